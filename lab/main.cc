@@ -1,0 +1,7 @@
+#include "cli/commands.h"
+
+int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
+  CLI::App app("Traffic, faults, checks and benchmarks for ChainWitness.", "chainwitness-lab");
+  [[maybe_unused]] CLI::App& bench = *app.add_subcommand("bench", "Measure one part")->require_subcommand(1);
+  return cw::cli::run(app, argc, argv);
+}

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/connection.h"
+#include "base/time.h"
+
+namespace cw {
+
+using ChainId = uint32_t;
+
+// Names one life of one tap's log for one chain. Random, and never 0.
+using LogId = uint64_t;
+
+// Flows are numbered within a tagger's log. The first two numbers are fixed.
+inline constexpr uint64_t kPoolFlow = 0;
+inline constexpr uint64_t kStrayFlow = 1;
+inline constexpr uint64_t kFirstOwnFlow = 2;
+
+enum class Outcome : uint8_t { kClean, kTampered, kUnverifiable };
+
+enum class Kind : uint8_t { kDrop, kModify, kInject, kReroute };
+
+enum class Reason : uint8_t {
+  kNone,
+  kTooFewCarriers,  // Too few packets followed the block in time to carry its MAC.
+  kTimingNoise,     // Enough followed, but their timing did not confirm the MAC.
+  kNoEvidence,      // The MAC was not confirmed, and the tagger's evidence could not be had.
+  kTapOverflow,     // The tap named in `where` lost packets itself.
+  kTapBlind,        // The tap named in `where` restarted, or its log overran.
+  kTaggerRestarted,
+  kSettingsChanged,
+  kLateOrInjected,  // A stray that may be one of many packets already reported as dropped.
+};
+
+struct Finding {
+  Kind kind = Kind::kDrop;
+  uint32_t packets = 0;
+  std::string where;                     // A link ("tagger>firewall", "ids>exit") or a function ("ids").
+  std::optional<Connection> connection;  // Absent in the finding that sums those past kMaxFindings.
+
+  bool operator==(const Finding&) const = default;
+};
+
+inline constexpr size_t kMaxFindings = 256;
+
+struct Verdict {
+  LogId log = 0;  // The tagger's log. With `flow` it makes the flow's public name.
+  uint64_t flow = 0;
+  uint64_t block = 0;  // Counts from 0 within the flow.
+  uint32_t packets = 0;
+  Nanos first_time = 0;  // The tagger's wall clock, in whole microseconds since 1970.
+  Nanos last_time = 0;
+  uint32_t settings_version = 0;
+  uint32_t policy_drops = 0;
+  uint32_t policy_sends = 0;
+  Outcome outcome = Outcome::kUnverifiable;
+  Reason reason = Reason::kNone;
+  bool intact = false;  // Unverifiable only: the evidence showed no difference.
+
+  // Unverifiable only: this record also stands for every later block of its flow. On the pool it
+  // stands for every block of the log, in any flow, that has no verdict of its own.
+  bool open_ended = false;
+
+  std::string where;                     // The tap that `reason` names, if any.
+  std::optional<Connection> connection;  // Set on block 0 of a connection's own flow.
+  std::vector<Finding> findings;
+
+  bool operator==(const Verdict&) const = default;
+};
+
+}  // namespace cw

@@ -1,0 +1,123 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "base/runtime.h"
+#include "tap/records.h"
+
+// The one call by which a verifier reads a tap, for all the chains that they share.
+//
+// The tap remembers a cursor for each log in a session, and answers only with what is new, so an idle
+// chain costs nothing. A verifier has one pull in flight in a session. After any failure it opens a new
+// session and subscribes again from where it stands.
+namespace cw::tap {
+
+inline constexpr Method kPull = 1;
+
+struct LogKey {
+  ChainId chain = 0;
+  uint8_t function = 0;  // Witness only: the function's place in the chain, from 0.
+  Side side = Side::kIn;
+
+  auto operator<=>(const LogKey&) const = default;
+};
+
+// Sets the cursor to `run` of `log`. If the tap has another log, or has let that run go, it starts from
+// the oldest run that it has. The first news after a subscription always has a LogStart. A tap that
+// does not know the chain yet keeps the subscription, and sends the news when it does.
+struct Subscribe {
+  LogKey key;
+  LogId log = 0;
+  uint64_t run = 0;
+
+  bool operator==(const Subscribe&) const = default;
+};
+
+// Runs before `run` will not be asked for again.
+using Release = Subscribe;
+
+struct Question {
+  LogKey key;
+  LogId log = 0;
+  uint64_t run = 0;
+  uint32_t sums = 0;  // If 0, asks for the details of `run`; else for this many runs' sums from `run` on.
+
+  bool operator==(const Question&) const = default;
+};
+
+struct NoiseReport {
+  ChainId chain = 0;
+  uint32_t noise_us = 0;
+
+  bool operator==(const NoiseReport&) const = default;
+};
+
+struct Pull {
+  uint64_t session = 0;         // Random.
+  uint64_t sequence = 0;        // 0 opens the session. Anything but the next number is refused (kConflict).
+  bool questions_only = false;  // Closes no run and brings no news; `through` is then unset.
+  std::vector<LogKey> unsubscribe;  // Applied before `subscribe`.
+  std::vector<Subscribe> subscribe;
+  std::vector<Release> release;
+  std::vector<Question> questions;
+  std::vector<NoiseReport> noise;
+
+  bool operator==(const Pull&) const = default;
+};
+
+// Says where the runs that follow stand. It is sent after a subscription, when a change of settings
+// begins a new log, and when the log overran the cursor.
+struct LogStart {
+  LogId log = 0;
+  uint32_t settings_version = 0;
+  uint64_t run = 0;
+  Nanos since = 0;  // Every packet of the chain that the tap handled after this is in `run` or later.
+
+  bool operator==(const LogStart&) const = default;
+};
+
+struct News {
+  LogKey key;
+  std::optional<LogStart> start;
+  std::vector<Run> runs;
+
+  // Set, and sent in every answer, while this log is complete only up to an earlier time than the
+  // answer's: a witness waits on its function, or the answer was full.
+  std::optional<Nanos> through;
+
+  bool operator==(const News&) const = default;
+};
+
+// Both lists are empty if the tap no longer has what was asked for.
+struct Evidence {
+  Question question;
+  std::vector<Detail> details;
+  std::vector<Sum> sums;
+
+  bool operator==(const Evidence&) const = default;
+};
+
+struct PullAnswer {
+  uint64_t boot = 0;  // Random for each start of the tap; names its clock.
+  Nanos now = 0;
+
+  // Every packet that reached this tap (for a tagger: left it) up to this time is in a run sent in this
+  // session, or is counted in a lapse sent in this session. No later run has an earlier packet.
+  Nanos through = 0;
+
+  bool more = false;          // The answer was full: pull again at once.
+  std::vector<Lapse> lapses;  // Those new to this session. Each is sent once, and never amended.
+  std::vector<News> news;
+  std::vector<Evidence> evidence;  // One for each question, in order.
+
+  bool operator==(const PullAnswer&) const = default;
+};
+
+std::string encode(const Pull& pull);
+std::string encode(const PullAnswer& answer);
+Result<Pull> decode_pull(std::string_view bytes);
+Result<PullAnswer> decode_pull_answer(std::string_view bytes);
+
+}  // namespace cw::tap

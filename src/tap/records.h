@@ -1,0 +1,128 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/connection.h"
+#include "base/verdict.h"
+#include "packet/sighting.h"
+#include "timing/plan.h"
+
+// What the taps' logs hold. All times are on the tap's monotonic clock, in whole microseconds.
+namespace cw::tap {
+
+inline constexpr uint32_t kMaxRunPackets = 512;
+inline constexpr Nanos kMaxRunTime = 250 * kMillisecond;  // A pull closes a run sooner.
+inline constexpr Nanos kMaxBlockTime = 1500 * kMillisecond;
+
+// A sum of digests, cut to the 48 bits that travel.
+using Sum = uint64_t;
+inline constexpr Sum kSumMask = (Sum{1} << 48) - 1;
+
+// The few bits of a run's last digest by which a verifier finds where the run ends.
+constexpr uint32_t marker_of(Digest digest) { return digest >> 32; }
+
+// A tagger and an exit have one log for a chain, on kIn. A witness has one on each side.
+enum class Side : uint8_t { kIn, kOut };
+
+// A connection's block that has its first packet in this run. From this run to the one that closes
+// the block, every packet with this tag belongs to it. All other packets belong to the pool's block.
+struct Opened {
+  Tag tag = 0;
+  uint64_t flow = 0;
+  uint64_t block = 0;
+  std::optional<Connection> connection;  // On block 0 only.
+
+  // If set, this block's packets carry the MAC of the flow's previous block, and not the round's.
+  std::optional<timing::Plan> own_lane;
+
+  bool operator==(const Opened&) const = default;
+};
+
+// A block whose last packet is in this run or an earlier one.
+struct Closed {
+  Tag tag = 0;  // Unused for the pool.
+  uint32_t packets = 0;
+  Nanos first = 0;
+  Nanos last = 0;
+
+  bool operator==(const Closed&) const = default;
+};
+
+// The blocks that close together at the end of a run. One MAC covers them all, the pool's first, and
+// the packets of the shared lane carry it from the next run until the next round ends.
+struct Round {
+  uint64_t first_number = 0;   // The log numbers its blocks from 0, in the order that they close.
+  uint64_t pool_block = 0;     // The number of `pool` in its flow; of the next one if there is none.
+  std::optional<Closed> pool;  // Set whenever the pool has had a packet since the last round.
+  std::vector<Closed> blocks;
+  timing::Plan plan;
+  Nanos wall_offset = 0;  // Added to a time, gives the wall clock.
+
+  bool operator==(const Round&) const = default;
+};
+
+// The tagger's part of a run. It holds nothing from which the packets' contents could be checked.
+struct Manifest {
+  uint32_t marker = 0;
+  std::vector<Opened> opened;
+  std::vector<Tag> recalled;  // Own lanes whose packets serve the shared lane from this run on.
+  std::optional<Round> round;
+
+  bool operator==(const Manifest&) const = default;
+};
+
+// A packet that entered a function which may drop, and had not left it when the run was closed.
+struct Absent {
+  uint32_t index = 0;  // Its place in the run.
+  Digest digest = 0;
+  Tag tag = 0;
+  Health health = Health::kHealthy;
+
+  bool operator==(const Absent&) const = default;
+};
+
+// Consecutive packets of one chain at one point, in the order that they left a tagger or reached any
+// other tap. Runs are numbered from 0 in their log. Only a tagger's run may be empty: it ends a round.
+struct Run {
+  uint32_t count = 0;
+  Nanos first = 0;  // The times of the first and last packets, or when an empty run was made.
+  Nanos last = 0;
+  uint32_t unhealthy = 0;      // How many were weak or dead.
+  uint32_t unhealthy_sum = 0;  // Their digests' sum; 0 if they are none or all.
+
+  Sum sum = 0;                      // Witness only.
+  std::vector<Absent> absent;       // Witness, kIn only; by rising index.
+  Manifest manifest;                // Tagger only.
+  std::vector<Sighting> sightings;  // Exit only.
+
+  bool operator==(const Run&) const = default;
+};
+
+// One packet of a run in full, as a tap gives it on request.
+struct Detail {
+  Sighting sighting;
+  Connection connection;
+  bool returned = false;  // Witness, kOut only: it was listed as absent, and has left after all.
+
+  bool operator==(const Detail&) const = default;
+};
+
+// A time in which a tap itself lost or held packets, of any chain.
+struct Lapse {
+  enum class Kind : uint8_t {
+    kOverflow,    // `packets` reached the socket of `side` in this time, and were never received.
+    kSendFailed,  // `packets` logged on `side` in this time could not be sent on.
+    kStall,       // Packets that were logged or waiting in this time were sent on as late as `to`.
+  };
+
+  Kind kind = Kind::kOverflow;
+  Side side = Side::kIn;
+  Nanos from = 0;
+  Nanos to = 0;
+  uint64_t packets = 0;
+
+  bool operator==(const Lapse&) const = default;
+};
+
+}  // namespace cw::tap

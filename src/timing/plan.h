@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace cw::timing {
+
+// Carriers count only if they leave the tagger this soon after the last packet that their MAC covers.
+inline constexpr Nanos kCarryLimit = 1500 * kMillisecond;
+
+// How one MAC is carried. The tagger chooses it and the manifest records it.
+struct Plan {
+  uint32_t period_us = 0;  // 0 if the MAC is not carried at all, as when the tagger is overloaded.
+  uint32_t noise_us = 0;   // The jitter planned for.
+  uint32_t carriers = 0;   // How many the tagger means to send.
+  uint8_t thinning = 0;    // One packet in 2^thinning, picked by digest, is a candidate carrier.
+
+  bool operator==(const Plan&) const = default;
+};
+
+}  // namespace cw::timing

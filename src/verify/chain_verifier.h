@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+
+#include "base/verdict.h"
+#include "chain.pb.h"
+#include "tap/pull.h"
+
+namespace cw::verify {
+
+// Turns one chain's tap logs into verdicts. It does no I/O and reads no clock.
+//
+// Points are numbered along the chain: 0 is the tagger, 2i+1 and 2i+2 are the two sides of function i,
+// and the last is the exit. The caller puts all points on one timeline, good to kClockError: with each
+// input it gives the `offset` that, added to that tap's times, gives the timeline's.
+class ChainVerifier {
+ public:
+  struct Options {
+    // Ask for the tagger's sums before the timing fails, not after. Such a verifier never rewinds.
+    bool eager = false;
+  };
+
+  struct Question {
+    size_t point = 0;
+    tap::Question question;
+  };
+
+  ChainVerifier(const pb::Chain& chain, Options options);
+  ~ChainVerifier();
+
+  // Every point's input begins with a start. A `since` of kLongAgo says that it missed nothing.
+  void start(size_t point, const tap::LogStart& start, Nanos offset);
+  void add(size_t point, tap::Run run, Nanos offset);
+  void add(size_t point, const tap::Lapse& lapse, Nanos offset);
+
+  // The point has nothing more up to this time on the timeline. kForever ends its input.
+  void progress(size_t point, Nanos through);
+
+  // Every question needs an answer in the end, if only an empty one.
+  std::vector<Question> take_questions();
+  void answer(size_t point, tap::Evidence evidence, Nanos offset);
+
+  // Decides all that the input so far allows. Returns the new verdicts, in their final order.
+  std::vector<Verdict> advance();
+
+  // The oldest run of a point that a question may still name.
+  uint64_t oldest_needed(size_t point) const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace cw::verify

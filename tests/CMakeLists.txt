@@ -1,0 +1,21 @@
+include(GoogleTest)
+
+# Each folder that holds *_test.cc files is one program, <folder>_tests. A folder named after a
+# library links that library alone; any other links the lab, and so everything.
+file(GLOB test_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*_test.cc)
+list(TRANSFORM test_files REPLACE "/.*" "" OUTPUT_VARIABLE folders)
+list(REMOVE_DUPLICATES folders)
+foreach(folder ${folders})
+  file(GLOB sources CONFIGURE_DEPENDS ${folder}/*.cc)
+  add_executable(${folder}_tests ${sources})
+  target_include_directories(${folder}_tests PRIVATE ${CMAKE_SOURCE_DIR})
+  target_compile_definitions(${folder}_tests PRIVATE CW_SOURCE_DIR="${CMAKE_SOURCE_DIR}"
+                                                     CW_BINARY_DIR="${CMAKE_BINARY_DIR}")
+  if(TARGET cw_${folder})
+    target_link_libraries(${folder}_tests cw_${folder})
+  else()
+    target_link_libraries(${folder}_tests cw_lab)
+  endif()
+  target_link_libraries(${folder}_tests GTest::gmock_main rapidcheck)
+  gtest_discover_tests(${folder}_tests DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${folder})
+endforeach()
