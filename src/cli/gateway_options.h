@@ -1,0 +1,23 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "io/http_client.h"
+
+namespace cw::cli {
+
+// How a command reaches the gateways. What the flags and the environment leave unsaid comes from the data
+// folder of a local cluster: its gateways, its certificate authority and its operator's token.
+struct GatewayOptions {
+  std::vector<std::string> gateways;
+  std::string token_file;
+  std::string authority;
+  std::string data_dir;
+
+  // Adds --gateway, --token-file, --ca and --data-dir. This object must outlive the parsing.
+  void add_to(CLI::App& command);
+
+  Result<std::unique_ptr<http::Client>> connect() const;
+};
+
+}  // namespace cw::cli

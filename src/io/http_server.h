@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+
+#include "base/result.h"
+#include "io/credentials.h"
+#include "io/event_loop.h"
+#include "io/http.h"
+
+namespace cw::http {
+
+// An HTTP/1.1 server whose handlers run on the loop's thread.
+class Server {
+ public:
+  struct Options {
+    std::string listen;                  // "host:port", where port 0 picks a free one.
+    std::optional<io::Credentials> tls;  // Clients show no certificate, so `authority` is unused.
+    size_t max_header_bytes = 16 << 10;  // Past it: 431.
+    size_t max_body_bytes = 16 << 20;    // Past it: 413.
+    size_t max_held_bytes = 256 << 20;   // The bodies of all requests still being read. Past it: 503.
+    size_t max_connections = 10'000;     // Past it: 503.
+    size_t max_queued_bytes = 8 << 20;   // Of one streamed response.
+    Nanos io_timeout = 30 * kSecond;     // To read a request, or for the socket to take one write.
+  };
+
+  // `router` must outlive the server.
+  static Result<std::unique_ptr<Server>> open(io::EventLoop& loop, const Options& options,
+                                              const Router& router);
+  virtual ~Server() = default;
+
+  virtual uint16_t port() const = 0;
+  virtual size_t connections() const = 0;
+};
+
+}  // namespace cw::http

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "base/runtime.h"
+#include "io/credentials.h"
+#include "io/event_loop.h"
+
+namespace cw::io {
+
+inline constexpr size_t kMaxMessageBytes = 32 << 20;
+
+// What a runtime has sent. Each message is counted once in a cluster, by its sender.
+struct Traffic {
+  struct Scope {
+    std::array<uint64_t, 256> method_bytes{};  // Requests and replies with their frame headers.
+    uint64_t wire_bytes = 0;                   // All that was written to TCP, TLS included.
+  };
+
+  Scope local;   // To peers on this machine.
+  Scope remote;  // To the rest.
+  uint64_t connections = 0;
+  uint64_t refused = 0;  // Connections that failed the handshake or broke the protocol.
+};
+
+// The real Runtime: calls over mutual TLS 1.3, with one connection to each peer that it calls.
+//
+// A call fails with kLimit if a message passes kMaxMessageBytes, and with kUnavailable if it times out,
+// the peer cannot be reached or does not serve the method, or too much is already queued for that peer.
+// Use it on the loop's thread only, or before the loop runs. Other threads go through EventLoop::post.
+class NetRuntime : public Runtime {
+ public:
+  struct Options {
+    std::string listen;  // "host:port", where port 0 picks a free one. Empty if it only calls.
+    Credentials credentials;
+    Nanos idle_limit = 60 * kSecond;    // An unused connection is closed after this.
+    Nanos silence_limit = 2 * kSecond;  // A peer that owes an answer and ignores pings is dropped.
+    size_t max_connections = 16'000;    // Accepted ones.
+  };
+
+  static Result<std::unique_ptr<NetRuntime>> open(EventLoop& loop, const Options& options);
+
+  virtual uint16_t port() const = 0;
+  virtual const Traffic& traffic() const = 0;
+};
+
+}  // namespace cw::io
