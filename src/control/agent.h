@@ -1,0 +1,69 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/runtime.h"
+#include "control/directory.h"
+
+namespace cw::control {
+
+// What a role hears from its agent and tells it. Each is optional, and runs with the directory up to date.
+struct AgentHooks {
+  // A chain is new to this node, or its settings, its `removed` flag or (except on a tap) its assignment
+  // changed. A verifier gets it only after the chain's group.
+  std::function<void(const pb::ChainRecord&)> on_chain;
+  std::function<void(ChainId)> on_chain_gone;
+  std::function<void(const pb::Group&)> on_group;
+
+  // After the calls above, once for each batch of news.
+  std::function<void()> on_update;
+
+  // Fills in the node's load before each sync.
+  std::function<void(pb::NodeReport&)> report;
+
+  // Gives what to pass to start() after a restart. A tap's cache holds its chains' keys.
+  std::function<void(std::string cache)> save;
+};
+
+// Every node runs one. It registers the node, sends its heartbeats and keeps its Directory current.
+class Agent {
+ public:
+  // `ledgers` are RPC addresses of ledger nodes, used until group 0's members are known, and whenever
+  // those do not answer.
+  Agent(Runtime& runtime, pb::NodeSpec self, std::vector<std::string> ledgers, AgentHooks hooks);
+
+  // Runs the hooks for what `cache` holds before it returns, so a tap forwards with the cluster unreachable.
+  // The cache may be empty. An unreadable one is logged and left aside.
+  void start(const std::string& cache = {});
+
+  const pb::NodeSpec& self() const { return self_; }
+  const Directory& directory() const { return directory_; }
+
+  // When group 0 last confirmed the directory, on the runtime's clock, or kLongAgo.
+  Nanos synced_at() const { return synced_at_; }
+
+  // The RPC address that last answered: group 0's leader, except for a tap.
+  const std::string& replica() const { return replica_; }
+
+ private:
+  void sync();
+  void on_answer(const Result<pb::SyncUpdate>& update);
+  void try_elsewhere(const std::string& leader);
+  void learn(const pb::SyncUpdate& update);
+  bool is_news(const pb::ChainRecord& record) const;
+  std::string cache() const;
+
+  Runtime& runtime_;
+  const pb::NodeSpec self_;
+  const std::vector<std::string> ledgers_;
+  const AgentHooks hooks_;
+  Directory directory_;
+  std::string replica_;
+  std::string refusal_;  // The last one logged.
+  Nanos synced_at_ = kLongAgo;
+  int failures_ = 0;  // In a row.
+};
+
+}  // namespace cw::control

@@ -1,0 +1,79 @@
+#include "control/directory.h"
+
+#include <algorithm>
+
+#include "control/token.h"
+
+namespace cw::control {
+
+std::vector<ChainId> Directory::apply(const pb::SyncUpdate& update) {
+  revision_ = update.revision();
+  loaded_ = loaded_ || !update.more();
+  if (update.has_settings()) settings_ = update.settings();
+  for (const pb::Group& group : update.groups()) groups_[group.id()] = group;
+  for (const pb::TenantRecord& tenant : update.tenants()) put_tenant(tenant);
+  for (const pb::ChainRecord& record : update.chains()) {
+    const pb::Chain& chain = record.chain();
+    chains_[chain.id()] = record;
+    ids_by_tenant_[chain.tenant()].insert(chain.id());
+    ChainId& newest = newest_by_name_[{chain.tenant(), chain.name()}];
+    newest = std::max(newest, chain.id());
+  }
+
+  std::vector<ChainId> gone;
+  if (!update.has_keep()) return gone;
+  const std::set<ChainId> keep(update.keep().ids().begin(), update.keep().ids().end());
+  for (const auto& [id, record] : chains_) {
+    if (keep.contains(id)) continue;
+    gone.push_back(id);
+    ids_by_tenant_[record.chain().tenant()].erase(id);
+    const auto newest = newest_by_name_.find({record.chain().tenant(), record.chain().name()});
+    if (newest != newest_by_name_.end() && newest->second == id) newest_by_name_.erase(newest);
+  }
+  for (const ChainId id : gone) chains_.erase(id);
+  return gone;
+}
+
+void Directory::put_tenant(const pb::TenantRecord& tenant) {
+  pb::TenantRecord& held = tenants_[tenant.name()];
+  tenant_by_hash_.erase(held.token_hash());
+  held = tenant;
+  if (!tenant.removed()) tenant_by_hash_[tenant.token_hash()] = tenant.name();
+}
+
+// Comparing hashes need not take constant time: what leaks is part of a hash, not of a token.
+std::optional<Principal> Directory::authenticate(std::string_view token) const {
+  const std::string hash = hash_token(token);
+  if (hash == settings_.operator_token_hash()) return Principal{.is_operator = true};
+  const auto found = tenant_by_hash_.find(hash);
+  if (found == tenant_by_hash_.end()) return std::nullopt;
+  return Principal{.tenant = found->second};
+}
+
+const pb::ChainRecord* Directory::find_chain(ChainId id) const {
+  const auto found = chains_.find(id);
+  return found == chains_.end() ? nullptr : &found->second;
+}
+
+const pb::ChainRecord* Directory::find_chain(const std::string& tenant, const std::string& name) const {
+  const auto found = newest_by_name_.find({tenant, name});
+  return found == newest_by_name_.end() ? nullptr : find_chain(found->second);
+}
+
+std::vector<const pb::ChainRecord*> Directory::chains_of(const std::string& tenant) const {
+  std::vector<const pb::ChainRecord*> records;
+  const auto found = ids_by_tenant_.find(tenant);
+  if (found == ids_by_tenant_.end()) return records;
+  for (const ChainId id : found->second) records.push_back(find_chain(id));
+  return records;
+}
+
+std::vector<std::string> Directory::group_addresses(uint32_t group) const {
+  std::vector<std::string> addresses;
+  const auto found = groups_.find(group);
+  if (found == groups_.end()) return addresses;
+  for (const pb::GroupMember& member : found->second.members()) addresses.push_back(member.address());
+  return addresses;
+}
+
+}  // namespace cw::control

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.h"
+#include "base/verdict.h"
+#include "control.pb.h"
+
+namespace cw::control {
+
+// Who presented a token.
+struct Principal {
+  bool is_operator = false;
+  std::string tenant;  // Empty for the operator.
+
+  bool may_read(const pb::Chain& chain) const { return is_operator || chain.tenant() == tenant; }
+};
+
+// One node's copy of the part of the cluster's state that concerns it. A tap holds its chains and a
+// verifier those assigned to it, with their keys. A gateway holds every tenant and every chain, removed
+// ones included, without keys. All but taps hold every group. Pointers last until the next apply().
+class Directory {
+ public:
+  // Returns the chains that no longer concern this node.
+  std::vector<ChainId> apply(const pb::SyncUpdate& update);
+
+  uint64_t revision() const { return revision_; }
+
+  // Whether it has been whole at some time. Until then, what is absent may just not have arrived.
+  bool loaded() const { return loaded_; }
+
+  std::optional<Principal> authenticate(std::string_view token) const;
+
+  const pb::ChainRecord* find_chain(ChainId id) const;
+
+  // The tenant's newest chain of that name, which may have been removed.
+  const pb::ChainRecord* find_chain(const std::string& tenant, const std::string& name) const;
+
+  // The tenant's chains, removed ones included, oldest first.
+  std::vector<const pb::ChainRecord*> chains_of(const std::string& tenant) const;
+
+  // The RPC addresses of a group's replicas. Empty if the group is unknown.
+  std::vector<std::string> group_addresses(uint32_t group) const;
+
+  // How long verdicts are kept. 0 means for good.
+  Nanos retention() const { return settings_.retention(); }
+
+  const std::map<ChainId, pb::ChainRecord>& chains() const { return chains_; }
+  const std::map<uint32_t, pb::Group>& groups() const { return groups_; }
+  const std::map<std::string, pb::TenantRecord>& tenants() const { return tenants_; }
+
+ private:
+  void put_tenant(const pb::TenantRecord& tenant);
+
+  uint64_t revision_ = 0;
+  bool loaded_ = false;
+  pb::ClusterSettings settings_;
+  std::map<ChainId, pb::ChainRecord> chains_;
+  std::map<uint32_t, pb::Group> groups_;
+  std::map<std::string, pb::TenantRecord> tenants_;
+  std::map<std::string, std::string> tenant_by_hash_;
+  std::map<std::pair<std::string, std::string>, ChainId> newest_by_name_;
+  std::map<std::string, std::set<ChainId>> ids_by_tenant_;
+};
+
+}  // namespace cw::control

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "base/runtime.h"
+#include "control.pb.h"
+
+namespace cw::control {
+
+inline constexpr uint32_t kControlGroup = 0;
+
+// The version of commands, snapshots, sync messages and caches.
+inline constexpr uint32_t kFormat = 1;
+
+// Served by group 0's replicas.
+inline constexpr Method kSync = 60;      // SyncRequest -> SyncUpdate
+inline constexpr Method kCommand = 61;   // ControlCommand -> ControlResult
+inline constexpr Method kStatus = 62;    // StatusRequest -> ClusterStatus
+inline constexpr Method kPresence = 63;  // StatusRequest -> TapPresence
+
+inline bool is_tap(pb::NodeSpec::Role role) {
+  return role == pb::NodeSpec::TAGGER || role == pb::NodeSpec::WITNESS || role == pb::NodeSpec::EXIT;
+}
+
+// How long a replica holds a sync that has no news. Taps are many and nothing hangs on their liveness, so
+// they poll followers slowly. For the other roles a sync is also a heartbeat, sent to the leader.
+inline Nanos sync_hold(pb::NodeSpec::Role role) { return is_tap(role) ? 4 * kSecond : 400 * kMillisecond; }
+
+}  // namespace cw::control
