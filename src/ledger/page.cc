@@ -1,0 +1,151 @@
+#include "ledger/page.h"
+
+namespace cw::ledger {
+namespace {
+
+constexpr uint8_t kPageVersion = 1;
+
+// A verdict's first byte: its outcome, and which optional parts follow.
+constexpr uint8_t kOutcomeMask = 0x03;
+constexpr uint8_t kHasSource = 0x04;
+constexpr uint8_t kHasPolicy = 0x08;
+constexpr uint8_t kHasReason = 0x10;
+constexpr uint8_t kHasConnection = 0x20;
+constexpr uint8_t kHasFindings = 0x40;
+constexpr uint8_t kUnusedFlags = 0x80;
+
+// The byte that holds a reason holds these too.
+constexpr uint8_t kReasonMask = 0x1f;
+constexpr uint8_t kIntact = 0x20;
+constexpr uint8_t kOpenEnded = 0x40;
+constexpr uint8_t kHasWhere = 0x80;
+
+// And a finding's first byte, beside its kind.
+constexpr uint8_t kKindMask = 0x03;
+constexpr uint8_t kNamesConnection = 0x80;
+
+// Differences wrap, so that every value survives.
+uint64_t to_microseconds(Nanos time) { return static_cast<uint64_t>(time / kMicrosecond); }
+Nanos to_nanos(uint64_t microseconds) { return static_cast<Nanos>(microseconds * kMicrosecond); }
+int64_t difference(uint64_t value, uint64_t base) { return static_cast<int64_t>(value - base); }
+
+uint8_t flags_of(const Verdict& verdict, const PageContext& context) {
+  auto flags = static_cast<uint8_t>(verdict.outcome);
+  if (verdict.log != context.log || verdict.settings_version != context.settings_version) flags |= kHasSource;
+  if (verdict.policy_drops != 0 || verdict.policy_sends != 0) flags |= kHasPolicy;
+  if (verdict.reason != Reason::kNone || verdict.intact || verdict.open_ended || !verdict.where.empty()) {
+    flags |= kHasReason;
+  }
+  if (verdict.connection) flags |= kHasConnection;
+  if (!verdict.findings.empty()) flags |= kHasFindings;
+  return flags;
+}
+
+void write_reason(Writer& out, const Verdict& verdict) {
+  out.fixed(static_cast<uint8_t>(verdict.reason) | (verdict.intact ? kIntact : 0) |
+                (verdict.open_ended ? kOpenEnded : 0) | (verdict.where.empty() ? 0 : kHasWhere),
+            1);
+  if (!verdict.where.empty()) out.text(verdict.where);
+}
+
+void read_reason(Reader& in, uint8_t byte, Verdict& verdict) {
+  verdict.reason = static_cast<Reason>(byte & kReasonMask);
+  verdict.intact = (byte & kIntact) != 0;
+  verdict.open_ended = (byte & kOpenEnded) != 0;
+  verdict.where.clear();
+  if ((byte & kHasWhere) != 0) verdict.where = in.text();
+}
+
+void write_findings(Writer& out, const std::vector<Finding>& findings) {
+  out.varint(findings.size());
+  for (const Finding& finding : findings) {
+    out.fixed(static_cast<uint8_t>(finding.kind) | (finding.connection ? kNamesConnection : 0), 1);
+    out.varint(finding.packets);
+    out.text(finding.where);
+    if (finding.connection) write(out, *finding.connection);
+  }
+}
+
+void read_findings(Reader& in, std::vector<Finding>& findings) {
+  for (size_t left = in.count(); left > 0 && in.ok(); --left) {
+    Finding& finding = findings.emplace_back();
+    const uint64_t byte = in.fixed(1);
+    finding.kind = static_cast<Kind>(byte & kKindMask);
+    finding.packets = in.varint();
+    finding.where = in.text();
+    if ((byte & kNamesConnection) != 0) finding.connection = read_connection(in);
+  }
+}
+
+}  // namespace
+
+void PageWriter::add(const Verdict& verdict) {
+  Writer out(bytes_);
+  if (count_++ == 0) out.fixed(kPageVersion, 1);
+  const uint8_t flags = flags_of(verdict, context_);
+  const uint64_t first_time_us = to_microseconds(verdict.first_time);
+  out.fixed(flags, 1);
+  if ((flags & kHasSource) != 0) {
+    out.fixed(verdict.log, sizeof(LogId));
+    out.varint(verdict.settings_version);
+  }
+  out.zigzag(difference(verdict.flow, context_.flow));
+  out.zigzag(difference(verdict.block, context_.block));
+  out.varint(verdict.packets);
+  out.zigzag(difference(first_time_us, context_.first_time_us));
+  out.zigzag(difference(to_microseconds(verdict.last_time), first_time_us));
+  if ((flags & kHasPolicy) != 0) {
+    out.varint(verdict.policy_drops);
+    out.varint(verdict.policy_sends);
+  }
+  if ((flags & kHasReason) != 0) write_reason(out, verdict);
+  if ((flags & kHasConnection) != 0) write(out, *verdict.connection);
+  if ((flags & kHasFindings) != 0) write_findings(out, verdict.findings);
+  context_ = {verdict.log, verdict.flow, verdict.block, first_time_us, verdict.settings_version};
+}
+
+PageReader::PageReader(std::string_view page) : in_(page) {
+  if (!page.empty() && in_.fixed(1) != kPageVersion) in_.fail();
+}
+
+bool PageReader::next(Verdict& verdict) {
+  if (in_.done()) return false;
+  const uint64_t flags = in_.fixed(1);
+  if ((flags & kUnusedFlags) != 0 || (flags & kOutcomeMask) == kOutcomeMask) in_.fail();
+  verdict.outcome = static_cast<Outcome>(flags & kOutcomeMask);
+  if ((flags & kHasSource) != 0) {
+    context_.log = in_.fixed(sizeof(LogId));
+    context_.settings_version = in_.varint();
+  }
+  verdict.log = context_.log;
+  verdict.settings_version = context_.settings_version;
+  verdict.flow = context_.flow += in_.zigzag();
+  verdict.block = context_.block += in_.zigzag();
+  verdict.packets = in_.varint();
+  verdict.first_time = to_nanos(context_.first_time_us += in_.zigzag());
+  verdict.last_time = to_nanos(context_.first_time_us + in_.zigzag());
+  verdict.policy_drops = (flags & kHasPolicy) != 0 ? in_.varint() : 0;
+  verdict.policy_sends = (flags & kHasPolicy) != 0 ? in_.varint() : 0;
+  read_reason(in_, (flags & kHasReason) != 0 ? in_.fixed(1) : 0, verdict);
+  verdict.connection.reset();
+  if ((flags & kHasConnection) != 0) verdict.connection = read_connection(in_);
+  verdict.findings.clear();
+  if ((flags & kHasFindings) != 0) read_findings(in_, verdict.findings);
+  return in_.ok();
+}
+
+std::string encode_page(std::span<const Verdict> verdicts) {
+  PageWriter page;
+  for (const Verdict& verdict : verdicts) page.add(verdict);
+  return page.bytes();
+}
+
+Result<std::vector<Verdict>> decode_page(std::string_view page) {
+  std::vector<Verdict> verdicts;
+  PageReader reader(page);
+  for (Verdict verdict; reader.next(verdict);) verdicts.push_back(verdict);
+  if (!reader.ok()) return fail(Code::kInvalid, "a page of verdicts is malformed, or of an unknown version");
+  return verdicts;
+}
+
+}  // namespace cw::ledger

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "base/verdict.h"
+
+// A page is a string of verdicts, each written as its difference from the one before. Batches travel as
+// pages and are stored as pages. docs/ledger-format.md gives the bytes.
+namespace cw::ledger {
+
+// What the next verdict of a page is compared with.
+struct PageContext {
+  LogId log = 0;
+  uint64_t flow = 0;
+  uint64_t block = 0;
+  uint64_t first_time_us = 0;
+  uint32_t settings_version = 0;
+};
+
+class PageWriter {
+ public:
+  void add(const Verdict& verdict);
+
+  size_t count() const { return count_; }
+  const std::string& bytes() const { return bytes_; }  // Empty if there are no verdicts.
+
+ private:
+  std::string bytes_;
+  size_t count_ = 0;
+  PageContext context_;
+};
+
+class PageReader {
+ public:
+  explicit PageReader(std::string_view page);
+
+  // Overwrites `verdict`. Returns false at the end of the page, or where it is malformed.
+  bool next(Verdict& verdict);
+  bool ok() const { return in_.ok(); }
+
+ private:
+  Reader in_;
+  PageContext context_;
+};
+
+std::string encode_page(std::span<const Verdict> verdicts);
+Result<std::vector<Verdict>> decode_page(std::string_view page);
+
+}  // namespace cw::ledger
