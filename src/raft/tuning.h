@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/time.h"
+
+namespace cw::raft {
+
+// Replicas count ticks and read no clock, so a process that wakes from a pause hears its leader before it
+// times out. Safety depends on none of these.
+inline constexpr Nanos kTick = 25 * kMillisecond;
+inline constexpr int kHeartbeatTicks = 3;
+inline constexpr int kLoyaltyTicks = 10;   // A replica that heard a leader this recently backs no rival.
+inline constexpr int kElectionTicks = 14;  // A follower waits this long, and up to kSpreadTicks more.
+inline constexpr int kSpreadTicks = 8;
+inline constexpr int kRetryTicks = 3;     // Between polls that fail, with the same spread.
+inline constexpr int kSilenceTicks = 40;  // A leader gives up on a member, or on its majority, after this.
+
+// Sizes, for each replica. Tests shrink them, to reach snapshots and full windows with little data.
+struct Limits {
+  size_t message_bytes = 1 << 20;   // Of entries in one append, or of state in one chunk of a snapshot.
+  size_t window_bytes = 4 << 20;    // Sent to a follower and not yet on its disk.
+  size_t backlog_bytes = 32 << 20;  // Proposed and not yet applied. Beyond it, proposals are refused.
+  size_t cache_bytes = 4 << 20;     // Of applied entries kept in memory for followers that lag.
+  size_t trim_bytes = 8 << 20;      // The log is trimmed in steps of this much.
+  size_t log_bytes = 1 << 30;       // Kept for a member that lags. Beyond it, the member gets a snapshot.
+};
+
+}  // namespace cw::raft

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/runtime.h"
+
+namespace cw::raft {
+
+// Group 0 holds the cluster's own state, and the others hold verdicts. An id is never used twice.
+using GroupId = uint32_t;
+
+// A replica is named by the "host:port" at which the others call its process.
+using Address = std::string;
+using Addresses = std::vector<Address>;
+
+using Term = uint64_t;
+using Index = uint64_t;
+
+inline constexpr size_t kMaxCommandBytes = 8 << 20;
+inline constexpr size_t kMaxVoters = 7;
+
+inline constexpr Method kDeliverMethod = 20;     // Replica to replica.
+inline constexpr Method kFindLeaderMethod = 21;  // Client to replica.
+
+}  // namespace cw::raft
