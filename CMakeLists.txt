@@ -7,7 +7,7 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
-add_compile_options(-march=x86-64-v2)
+add_compile_options(-march=x86-64-v2 -maes -mpclmul)
 add_link_options(-fuse-ld=mold LINKER:--as-needed)
 
 find_package(Boost 1.81 REQUIRED)

@@ -1,0 +1,131 @@
+#include "packet/digester.h"
+
+#include <smmintrin.h>
+
+#include <algorithm>
+
+#include "packet/checksum.h"
+
+// The body is cut into chunks of 256 bytes. Each is compressed to one block by CLNH, an almost
+// XOR-universal hash of one carry-less multiplication for 16 bytes, and those blocks go through
+// CBC-MAC. The length enters the first block, so no input is another's prefix. See journal/digest.md.
+namespace cw::packet {
+namespace {
+
+constexpr size_t kBlock = 16;
+constexpr uint8_t kMaxDeadTtl = 1;
+constexpr uint8_t kMaxWeakTtl = 8;
+
+__m128i load_block(const uint8_t* at) { return _mm_loadu_si128(reinterpret_cast<const __m128i*>(at)); }
+
+// The last `count` bytes of `body`, at most one block, followed by zeros.
+__m128i load_tail(Bytes body, size_t count) {
+  if (body.size() < kBlock) [[unlikely]] {
+    std::array<uint8_t, kBlock> padded{};
+    std::ranges::copy(body, padded.begin());
+    return load_block(padded.data());
+  }
+  // An index past 15 gets its top bit set, which makes the shuffle write a zero.
+  const __m128i places = _mm_setr_epi8(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
+  const __m128i indexes = _mm_add_epi8(places, _mm_set1_epi8(0x70 + kBlock - count));
+  return _mm_shuffle_epi8(load_block(&body[body.size() - kBlock]), indexes);
+}
+
+// The bits of the first block that honest hops change.
+__m128i mutable_header_bits(uint8_t family) {
+  if (family == 4) return _mm_setr_epi8(0, -1, 0, 0, 0, 0, 0, 0, -1, 0, -1, -1, 0, 0, 0, 0);
+  if (family == 6) return _mm_setr_epi8(0x0f, -16, 0, 0, 0, 0, 0, -1, 0, 0, 0, 0, 0, 0, 0, 0);
+  return _mm_setzero_si128();
+}
+
+// All ones in the 16-bit word at an even offset.
+__m128i word_at(size_t offset) {
+  return _mm_cmpeq_epi16(_mm_setr_epi16(0, 2, 4, 6, 8, 10, 12, 14), _mm_set1_epi16(offset));
+}
+
+// Adds up 32-bit words in 64-bit lanes, so that no carry is lost.
+class WordSum {
+ public:
+  void add(__m128i block) {
+    pairs_ = _mm_add_epi64(pairs_, block);
+    highs_ = _mm_add_epi64(highs_, _mm_srli_epi64(block, 32));
+  }
+  uint64_t total() const {
+    const __m128i lanes = _mm_add_epi64(_mm_sub_epi64(pairs_, _mm_slli_epi64(highs_, 32)), highs_);
+    return lanes[0] + lanes[1];
+  }
+
+ private:
+  __m128i pairs_ = _mm_setzero_si128();
+  __m128i highs_ = _mm_setzero_si128();
+};
+
+Health health_of(const Parsed& packet, uint64_t body_sum) {
+  if (packet.connection.family == 0) return Health::kHealthy;
+  const bool ipv4 = packet.connection.family == 4;
+  const uint64_t header_sum = sum_words(packet.body.first(packet.transport));
+  if (packet.ttl <= kMaxDeadTtl || (ipv4 && fold(header_sum) != kRightSum)) return Health::kDead;
+
+  if (packet.checksum != 0) {
+    if (packet.connection.proto == kUdp && load<uint16_t>(&packet.body[packet.checksum]) == 0) {
+      if (!ipv4) return Health::kDead;  // Only IPv4 lets UDP go without a checksum.
+    } else if (packet.cut) {
+      return Health::kWeak;
+    } else if (fold(body_sum - header_sum + sum_pseudo_header(packet)) != kRightSum) {
+      return Health::kDead;
+    }
+  }
+  return packet.ttl <= kMaxWeakTtl ? Health::kWeak : Health::kHealthy;
+}
+
+}  // namespace
+
+Digester::Digester(const Key& chain_key) : prf_(chain_key.derive("digest cipher")) {
+  chain_key.expand("digest start", {reinterpret_cast<uint8_t*>(&initial_state_), sizeof initial_state_});
+  chain_key.expand("digest blocks", {reinterpret_cast<uint8_t*>(block_keys_), sizeof block_keys_});
+}
+
+Digester::Hashed Digester::hash(const Parsed& packet) const {
+  const Bytes body = packet.body;
+  const size_t last = body.empty() ? 0 : (body.size() - 1) / kBlock;
+  const size_t checksum_block = packet.checksum == 0 ? SIZE_MAX : packet.checksum / kBlock;
+  const __m128i checksum_bits = word_at(packet.checksum % kBlock);
+
+  __m128i state = initial_state_ ^ _mm_set_epi64x(packet.ether_type, body.size());
+  WordSum sum;
+  const auto absorb = [&](size_t index, __m128i block, __m128i left_out) {
+    sum.add(block);
+    const __m128i keyed = _mm_andnot_si128(left_out, block) ^ block_keys_[index % kChunkBlocks];
+    state ^= _mm_clmulepi64_si128(keyed, keyed, 0x01);
+  };
+  const auto absorb_later = [&](size_t index, __m128i block) {
+    if (index % kChunkBlocks == 0) state = prf_(state);
+    absorb(index, block, index == checksum_block ? checksum_bits : _mm_setzero_si128());
+  };
+
+  const __m128i tail = load_tail(body, body.size() - last * kBlock);
+  absorb(0, last == 0 ? tail : load_block(body.data()), mutable_header_bits(packet.connection.family));
+  for (size_t index = 1; index < last; ++index) absorb_later(index, load_block(&body[index * kBlock]));
+  if (last != 0) absorb_later(last, tail);
+  return {prf_(state)[0] & kDigestMask, sum.total()};
+}
+
+// CBC-MAC again. The family, in the first block, fixes the number of blocks.
+Tag Digester::tag(const Connection& connection) const {
+  const uint8_t* src = connection.src.data();
+  const uint8_t* dest = connection.dest.data();
+  const uint64_t addresses = load<uint32_t>(src) | uint64_t{load<uint32_t>(dest)} << 32;
+  const uint64_t rest = connection.src_port | uint64_t{connection.family} << 16 |
+                        uint64_t{connection.dest_port} << 32 | uint64_t{connection.proto} << 56;
+  __m128i state = prf_(_mm_set_epi64x(rest, addresses));
+  if (connection.family == 6) state = prf_(prf_(state ^ load_block(src)) ^ load_block(dest));
+  return _mm_cvtsi128_si32(state);
+}
+
+[[gnu::flatten]] Digested Digester::digest(Bytes frame, Link link) const {
+  const Parsed packet = parse(frame, link);
+  const Hashed hashed = hash(packet);
+  return {hashed.digest, tag(packet.connection), health_of(packet, hashed.word_sum), packet.connection};
+}
+
+}  // namespace cw::packet

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "base/key.h"
+#include "packet/parser.h"
+#include "packet/prf.h"
+#include "packet/sighting.h"
+
+namespace cw::packet {
+
+// All that a tap needs to know of one frame.
+struct Digested {
+  Digest digest = 0;
+  Tag tag = 0;
+  Health health = Health::kHealthy;
+  Connection connection;
+
+  Sighting at(Nanos time) const { return {digest, time, tag, health}; }
+};
+
+// Digests the frames of one chain. It is 448 bytes of keys and never changes, so threads may share it.
+//
+// The digest is a pseudorandom function of the IP packet to its stated length, less TTL or hop limit,
+// DSCP, ECN and the IP, TCP, UDP and ICMP checksums; or of any other frame's type and body. Without the
+// key, nobody can choose packets whose digests, or sums of digests, agree.
+class alignas(64) Digester {
+ public:
+  explicit Digester(const Key& chain_key);
+
+  // Accepts any bytes. For VXLAN, pass the frame that follows the header.
+  Digested digest(Bytes frame, Link link = Link::kEthernet) const;
+
+  Tag tag(const Connection& connection) const;
+
+ private:
+  static constexpr size_t kChunkBlocks = 16;
+
+  struct Hashed {
+    Digest digest;
+    uint64_t word_sum;  // Of the whole body, for the checksums.
+  };
+
+  Hashed hash(const Parsed& packet) const;
+
+  Prf prf_;
+  __m128i initial_state_;
+  __m128i block_keys_[kChunkBlocks];
+};
+
+}  // namespace cw::packet

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "base/connection.h"
+#include "base/wire.h"
+
+namespace cw::packet {
+
+// What a frame begins with. VXLAN always carries Ethernet; the others come from capture files.
+enum class Link : uint8_t { kEthernet, kSll, kSll2, kRawIp, kLoopback, kUnknown };
+
+inline constexpr uint8_t kIcmp = 1;
+inline constexpr uint8_t kTcp = 6;
+inline constexpr uint8_t kUdp = 17;
+inline constexpr uint8_t kIcmp6 = 58;
+inline constexpr uint8_t kSctp = 132;
+
+inline constexpr uint16_t kEtherIpv4 = 0x0800;
+inline constexpr uint16_t kEtherIpv6 = 0x86dd;
+inline constexpr uint16_t kEtherVlan = 0x8100;
+
+inline constexpr size_t kEthernetSize = 14;
+inline constexpr size_t kIpv4Size = 20;  // Without options.
+inline constexpr size_t kIpv6Size = 40;
+
+// Where a frame's parts are. Offsets count from the start of `body`, and lie within it or at its end.
+struct Parsed {
+  // The frame without link header, VLAN tags and padding: an IP packet to its stated length.
+  Bytes body;
+
+  // Its family is 0 if the frame is not IP or its IP header is malformed. The offsets are then 0.
+  Connection connection;
+
+  uint16_t ether_type = 0;
+  uint8_t ttl = 0;
+  bool cut = false;  // The frame ends before the IP packet's stated length.
+  bool fragment = false;
+  uint32_t transport = 0;   // After the IP header and its extensions.
+  uint32_t payload = 0;     // After the TCP or UDP header; else the same as `transport`.
+  uint32_t checksum = 0;    // The TCP, UDP or ICMP checksum; 0 if none, or if it covers other fragments too.
+  uint32_t final_dest = 0;  // The destination address that the checksum covers.
+};
+
+// Accepts any bytes, and reads none outside `frame`.
+Parsed parse(Bytes frame, Link link = Link::kEthernet);
+
+}  // namespace cw::packet

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+
+#include "base/wire.h"
+#include "packet/bytes.h"
+
+// The VXLAN header (RFC 7348). An Ethernet frame follows it.
+namespace cw::packet {
+
+inline constexpr size_t kVxlanSize = 8;
+inline constexpr uint32_t kMaxVni = 0xffffff;
+inline constexpr uint8_t kVxlanHasVni = 0x08;
+
+// The VNI of a UDP payload, or nothing if it does not begin with a VXLAN header.
+inline std::optional<uint32_t> read_vxlan(Bytes datagram) {
+  if (datagram.size() < kVxlanSize || (datagram[0] & kVxlanHasVni) == 0) return std::nullopt;
+  return load_be32(&datagram[4]) >> 8;
+}
+
+// Writes kVxlanSize bytes.
+inline void write_vxlan(uint8_t* out, uint32_t vni) {
+  store_be32(out, kVxlanHasVni << 24);
+  store_be32(out + 4, vni << 8);
+}
+
+}  // namespace cw::packet
