@@ -16,6 +16,11 @@ struct Plan {
   uint32_t carriers = 0;   // How many the tagger means to send.
   uint8_t thinning = 0;    // One packet in 2^thinning, picked by digest, is a candidate carrier.
 
+  // The fallback for a lane that turns out slower than planned. From `patience_ms` after the lane's first
+  // packet, every packet is a candidate and the period is `slow_period_us`. Both are 0 if there is none.
+  uint32_t patience_ms = 0;
+  uint32_t slow_period_us = 0;
+
   bool operator==(const Plan&) const = default;
 };
 

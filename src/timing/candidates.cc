@@ -1,0 +1,49 @@
+#include "timing/candidates.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace cw::timing {
+namespace {
+
+constexpr int kMaxThinning = 24;
+constexpr int kCounterShift = 24;  // Thinning fixes the bits below.
+
+// Jitter opens a gap of up to about this many standard deviations between packets that left together.
+constexpr float kFollowerGap = 1.5F;
+constexpr float kIndependentGap = 3.0F;
+
+}  // namespace
+
+Candidates::Candidates(const Plan& plan)
+    : plan_(plan), thinning_mask_((Digest{1} << std::min<int>(plan.thinning, kMaxThinning)) - 1) {}
+
+void Candidates::begin_stage(Nanos time) {
+  if (next_stage_ == kLongAgo) {
+    next_stage_ = plan_.slow_period_us == 0 ? kForever : time + plan_.patience_ms * kMillisecond;
+    return;
+  }
+  next_stage_ = kForever;
+  thinning_mask_ = 0;
+  slow_ = true;
+}
+
+std::optional<uint32_t> Candidates::count(Digest digest) {
+  uint8_t& seen = occurrences_[(digest >> kCounterShift) % kCounters];
+  if (seen == UINT8_MAX) return std::nullopt;
+  return seen++;
+}
+
+float Candidates::independence(Tag tag, Nanos time) {
+  const size_t slot = tag % kRecent;
+  const uint32_t time_us = time / kMicrosecond;
+  const bool same_connection = recent_tags_[slot] == tag;
+  const auto gap_us = static_cast<int32_t>(time_us - recent_us_[slot]);
+  recent_tags_[slot] = tag;
+  recent_us_[slot] = time_us;
+  if (!same_connection) return 1;
+  const float gap = std::abs(static_cast<float>(gap_us)) / std::max(plan_.noise_us, 1U);
+  return std::clamp((gap - kFollowerGap) / (kIndependentGap - kFollowerGap), 0.0F, 1.0F);
+}
+
+}  // namespace cw::timing

@@ -1,0 +1,122 @@
+#include "timing/decoder.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace cw::timing {
+namespace {
+
+// Shares of the wealth that move before each bet. Moving wealth keeps the bets fair.
+constexpr float kFirstStake = 0.9F;  // From the bank, when a period begins.
+constexpr float kToBank = 0.002F;    // Bounds what a stall or a jam can cost.
+constexpr float kFromBank = 0.05F;   // Spread over all offsets: finds the delay again after it jumps.
+constexpr float kDrift = 0.01F;      // To each neighbouring offset: follows the clocks and the load.
+
+constexpr float kWideSpread = 2;
+constexpr std::array<float, 3> kPriorFit = {28, 3, 1};
+
+// The verifier cannot tell exactly which candidates the tagger counted.
+constexpr float kSpareShare = 1.5F;
+constexpr float kSpareCarriers = 16;
+
+// Four partial sums, which the compiler turns into vector instructions.
+template <typename Term>
+float sum_over_offsets(Term term) {
+  std::array<float, 4> sums{};
+  for (size_t i = 0; i < kOffsets; i += sums.size()) {
+    for (size_t j = 0; j < sums.size(); ++j) sums[j] += term(i + j);
+  }
+  return (sums[0] + sums[1]) + (sums[2] + sums[3]);
+}
+
+}  // namespace
+
+Decoder::Decoder(const Keys& /*keys*/, const Mac& mac, const Plan& plan, int bits)
+    : mac_(mac),
+      candidates_(plan),
+      shape_(plan.period_us, plan.noise_us),
+      goal_(std::exp2(bits)),
+      fit_(kPriorFit),
+      spent_(plan.period_us == 0) {
+  use_period(plan.period_us);
+}
+
+void Decoder::use_period(uint32_t period_us) {
+  shape_ = Shape(period_us, candidates_.plan().noise_us);
+  narrow_ = &Density::nearest(shape_.spread());
+  wide_ = &Density::nearest(shape_.spread() * kWideSpread);
+  stakes_.fill(kFirstStake / kOffsets);
+  bank_ = 1 - kFirstStake;
+  fit_ = kPriorFit;
+}
+
+bool Decoder::offer_candidate(Digest digest, Tag tag, std::optional<Nanos> exit_time) {
+  if (matched_ || spent_) return false;
+  if (candidates_.slow() && !slow_) {
+    slow_ = true;
+    if (candidates_.period_us() != candidates_.plan().period_us) use_period(candidates_.period_us());
+  }
+  const std::optional<uint32_t> occurrence = candidates_.count(digest);
+  if (!occurrence || !exit_time) return false;
+  const float independence = candidates_.independence(tag, *exit_time);
+  if (independence == 0) return false;
+
+  restake();
+  last_residue_ = shape_.residue(*exit_time, symbol(mac_, digest, *occurrence));
+  settle(last_residue_, independence);
+  ++scored_;
+  used_ += independence;
+  matched_ = wealth_ >= goal_;
+  spent_ = !matched_ && used_ >= kSpareShare * candidates_.plan().carriers + kSpareCarriers;
+  return true;
+}
+
+void Decoder::restake() {
+  std::array<float, kOffsets + 2> ring;  // Each end repeats the other.
+  std::copy(stakes_.begin(), stakes_.end(), ring.begin() + 1);
+  ring.front() = stakes_.back();
+  ring.back() = stakes_.front();
+  const float grant = bank_ * kFromBank / kOffsets;
+  for (size_t i = 0; i < kOffsets; ++i) {
+    stakes_[i] = (1 - kToBank - 2 * kDrift) * ring[i + 1] + kDrift * (ring[i] + ring[i + 2]) + grant;
+  }
+  bank_ = bank_ * (1 - kFromBank) + (1 - bank_) * kToBank;
+}
+
+// The density's mix comes from earlier carriers and from timing alone, never from this residue.
+void Decoder::settle(uint32_t residue, float independence) {
+  const float fitted = fit_[kNarrow] + fit_[kWide] + fit_[kFlat];
+  const float narrow_share = independence * fit_[kNarrow] / fitted;
+  const float wide_share = independence * fit_[kWide] / fitted;
+  const float flat_share = 1 - narrow_share - wide_share;
+
+  std::array<float, kOffsets> narrow;
+  std::array<float, kOffsets> wide;
+  std::copy_n(narrow_->at(residue), kOffsets, narrow.begin());
+  std::copy_n(wide_->at(residue), kOffsets, wide.begin());
+  const float from_narrow = narrow_share * sum_over_offsets([&](size_t i) { return stakes_[i] * narrow[i]; });
+  const float from_wide = wide_share * sum_over_offsets([&](size_t i) { return stakes_[i] * wide[i]; });
+  const float from_flat = flat_share * sum_over_offsets([&](size_t i) { return stakes_[i]; });
+  const float growth = from_narrow + from_wide + from_flat + bank_;
+
+  const float scale = 1 / growth;
+  for (size_t i = 0; i < kOffsets; ++i) {
+    stakes_[i] *= (narrow_share * narrow[i] + wide_share * wide[i] + flat_share) * scale;
+  }
+  bank_ *= scale;
+  wealth_ *= growth;
+
+  fit_[kNarrow] += from_narrow * scale;
+  fit_[kWide] += from_wide * scale;
+  if (independence == 1) fit_[kFlat] += from_flat * scale;
+}
+
+double Decoder::bits() const { return std::log2(wealth_); }
+
+Nanos Decoder::last_error() const {
+  const uint64_t likeliest = std::max_element(stakes_.begin(), stakes_.end()) - stakes_.begin();
+  const auto error = static_cast<int32_t>(last_residue_ - (likeliest << 32) / kOffsets);
+  return (error * shape_.period()) >> 32;
+}
+
+}  // namespace cw::timing
