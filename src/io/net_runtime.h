@@ -41,6 +41,9 @@ class NetRuntime : public Runtime {
 
   static Result<std::unique_ptr<NetRuntime>> open(EventLoop& loop, const Options& options);
 
+  // Once the loop has stopped: waits for offloaded work, so that what it uses may be destroyed.
+  virtual void finish_offloaded() = 0;
+
   virtual uint16_t port() const = 0;
   virtual const Traffic& traffic() const = 0;
 };

@@ -1,0 +1,65 @@
+#include "cli/gateway_options.h"
+
+#include <cstdlib>
+#include <sstream>
+
+#include "io/files.h"
+#include "node/data_folder.h"
+
+namespace cw::cli {
+namespace {
+
+Result<std::vector<std::string>> local_gateways(const node::DataFolder& data) {
+  const auto listed = io::read_file(data.gateways());
+  if (!listed) {
+    return fail(Code::kInvalid,
+                "no gateway is known ({}). Give --gateway, or --data-dir, or run this where you ran "
+                "`chainwitness up`",
+                listed.error().message);
+  }
+  std::istringstream lines(*listed);
+  return std::vector<std::string>(std::istream_iterator<std::string>(lines), {});
+}
+
+Result<std::string> find_token(const GatewayOptions& options, const node::DataFolder& data) {
+  if (!options.token_file.empty()) return io::read_trimmed(options.token_file);
+  if (const char* token = std::getenv("CHAINWITNESS_TOKEN"); token && *token) return std::string(token);
+  // The operator's token goes only to the gateways of its own cluster, unless that folder was named.
+  if (options.gateways.empty() || !options.data_dir.empty()) {
+    auto token = io::read_trimmed(data.operator_token());
+    if (token || token.error().code != Code::kNotFound) return token;
+  }
+  return fail(Code::kInvalid, "no token was given. Use --token-file, or set CHAINWITNESS_TOKEN");
+}
+
+}  // namespace
+
+void GatewayOptions::add_to(CLI::App& command) {
+  const char* group = "Reaching the cluster";
+  command.add_option("--gateway", gateways, "A gateway's URL. Give several to fail over")
+      ->envname("CHAINWITNESS_GATEWAY")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->group(group);
+  command.add_option("--token-file", token_file, "A file that holds your token; or set CHAINWITNESS_TOKEN")
+      ->group(group);
+  command.add_option("--ca", authority, "The certificate authority that signed the gateways' certificates")
+      ->envname("CHAINWITNESS_CA")
+      ->group(group);
+  command.add_option("--data-dir", data_dir, "A cluster's data folder, for defaults (./chainwitness-data)")
+      ->envname("CHAINWITNESS_DATA")
+      ->group(group);
+}
+
+Result<std::unique_ptr<http::Client>> GatewayOptions::connect() const {
+  const node::DataFolder data{data_dir.empty() ? node::kDefaultDataFolder : data_dir};
+  auto urls = gateways.empty() ? local_gateways(data) : gateways;
+  if (!urls) return urls.error();
+  auto token = find_token(*this, data);
+  if (!token) return token.error();
+  http::Client::Options options{std::move(*urls), std::move(*token), authority};
+  if (authority.empty() && (gateways.empty() || !data_dir.empty())) options.authority = data.authority();
+  return http::Client::open(std::move(options));
+}
+
+}  // namespace cw::cli

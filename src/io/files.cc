@@ -1,0 +1,76 @@
+#include "io/files.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstdio>
+#include <memory>
+#include <system_error>
+
+#include "base/text.h"
+
+namespace cw::io {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Closer {
+  void operator()(FILE* file) const { std::fclose(file); }
+};
+using File = std::unique_ptr<FILE, Closer>;
+
+Error failure(std::string_view action, const fs::path& path) {
+  const int cause = errno;
+  return fail(cause == ENOENT ? Code::kNotFound : Code::kIo, "cannot {} {}: {}", action, path.string(),
+              std::generic_category().message(cause));
+}
+
+Status sync_folder(const fs::path& path) {
+  const File folder(std::fopen(path.c_str(), "re"));
+  if (!folder || fsync(fileno(folder.get())) != 0) return failure("sync", path);
+  return {};
+}
+
+}  // namespace
+
+Result<std::string> read_file(const fs::path& path) {
+  const File file(std::fopen(path.c_str(), "re"));
+  if (!file) return failure("read", path);
+  std::string contents;
+  std::array<char, 16 << 10> piece;
+  while (!std::feof(file.get())) {
+    contents.append(piece.data(), std::fread(piece.data(), 1, piece.size(), file.get()));
+    if (std::ferror(file.get())) return failure("read", path);
+  }
+  return contents;
+}
+
+Result<std::string> read_trimmed(const fs::path& path) {
+  auto contents = read_file(path);
+  if (contents) *contents = std::string(trim(*contents));
+  return contents;
+}
+
+Status make_folders(const fs::path& path) {
+  std::error_code ignored;
+  if (path.empty() || fs::is_directory(path, ignored)) return {};
+  if (Status made = make_folders(path.parent_path()); !made) return made;
+  if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) return failure("make the folder", path);
+  return {};
+}
+
+Status write_file(const fs::path& path, std::string_view contents, Sync sync) {
+  if (Status made = make_folders(path.parent_path()); !made) return made;
+  const std::string draft = path.string() + ".new";
+  const int descriptor = open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC | O_NOFOLLOW, 0600);
+  const File file(descriptor < 0 ? nullptr : fdopen(descriptor, "w"));
+  const bool written = file &&
+                       std::fwrite(contents.data(), 1, contents.size(), file.get()) == contents.size() &&
+                       std::fflush(file.get()) == 0 && (sync == Sync::kNo || fsync(descriptor) == 0);
+  if (!written || std::rename(draft.c_str(), path.c_str()) != 0) return failure("write", path);
+  return sync == Sync::kYes ? sync_folder(path.has_parent_path() ? path.parent_path() : ".") : Status();
+}
+
+}  // namespace cw::io

@@ -1,0 +1,201 @@
+#include "io/net_runtime.h"
+
+#include <sodium.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <optional>
+#include <unordered_map>
+
+#include "io/clock.h"
+#include "io/listener.h"
+#include "io/pending_calls.h"
+
+namespace cw::io {
+namespace {
+
+constexpr size_t kMaxQueuedBytes = 2 * kMaxMessageBytes;  // For one peer.
+constexpr size_t kMaxCallsPending = 1 << 16;              // Likewise.
+constexpr Nanos kReconnectPause = 50 * kMillisecond;
+constexpr Nanos kRefusalLogGap = 10 * kSecond;
+
+Error too_large(size_t size) {
+  return fail(Code::kLimit, "a message of {} bytes passes the limit of {}", size, kMaxMessageBytes);
+}
+
+Frame answer_frame(Method method, uint32_t call, Result<std::string> answer) {
+  if (answer && answer->size() > kMaxMessageBytes) answer = too_large(answer->size());
+  if (answer) return {Frame::Type::kAnswer, method, call, std::move(*answer)};
+  return {Frame::Type::kError, method, call, static_cast<char>(answer.error().code) + answer.error().message};
+}
+
+Result<std::string> outcome_of(Frame frame) {
+  if (frame.type == Frame::Type::kAnswer) return std::move(frame.body);
+  if (frame.body.empty()) return fail(Code::kInvalid, "malformed error frame");
+  return Error{static_cast<Code>(frame.body[0]), frame.body.substr(1)};
+}
+
+class TlsRuntime final : public NetRuntime, Link::Owner {
+ public:
+  TlsRuntime(EventLoop& loop, Options options, TlsContext tls)
+      : loop_(loop), options_(std::move(options)), tls_(std::move(tls)) {}
+
+  ~TlsRuntime() override {
+    finish_offloaded();
+    for (const auto& [key, link] : links_) link->close();
+  }
+
+  Status start() {
+    if (!options_.listen.empty()) {
+      Status listening = listener_.listen(options_.listen, std::bind_front(&TlsRuntime::accept, this));
+      if (!listening) return listening;
+    }
+    check_links();
+    return {};
+  }
+
+  Nanos now() const override { return monotonic_now(); }
+  Nanos wall() const override { return wall_now(); }
+  uint16_t port() const override { return listener_.port(); }
+  const Traffic& traffic() const override { return traffic_; }
+  void after(Nanos delay, Task task) override { loop_.after(delay, std::move(task)); }
+  void serve(Method method, Handler handler) override { handlers_[method] = std::move(handler); }
+
+  uint64_t random() override {
+    if (random_left_ == 0) {
+      randombytes_buf(random_.data(), sizeof random_);
+      random_left_ = random_.size();
+    }
+    return random_[--random_left_];
+  }
+
+  void call(const std::string& address, Method method, std::string request, Nanos timeout,
+            Reply reply) override {
+    const Result<Link*> link =
+        request.size() > kMaxMessageBytes ? too_large(request.size()) : link_to(address);
+    if (!link) return loop_.post([reply = std::move(reply), error = link.error()] { reply(error); });
+    const uint32_t number = calls_.add(**link, timeout, std::move(reply));
+    (*link)->send_frame({Frame::Type::kRequest, method, number, std::move(request)});
+  }
+
+  void offload(Task work, Task done) override {
+    if (!worker_) worker_.emplace(1);
+    boost::asio::post(*worker_, [this, work = std::move(work), done = std::move(done)]() mutable {
+      work();
+      // Both go back, so that what they captured is released on the loop's thread.
+      loop_.post([work = std::move(work), done = std::move(done)] { done(); });
+    });
+  }
+
+  void finish_offloaded() override {
+    if (worker_) worker_->join();
+  }
+
+ private:
+  Link& add_link(TlsSession session, const std::string& address) {
+    auto link = std::make_shared<Link>(loop_.context(), std::move(session), address,
+                                       static_cast<Link::Owner&>(*this), traffic_);
+    links_.emplace(link.get(), link);
+    traffic_.connections = links_.size();
+    return *link;
+  }
+
+  void accept(Channel::Socket socket) {
+    if (links_.size() - callees_.size() >= options_.max_connections) return refuse("too many connections");
+    add_link(tls_.accept(), {}).adopt(std::move(socket));
+  }
+
+  void refuse(std::string_view why) {
+    ++traffic_.refused;
+    if (now() - refusal_logged_at_ < kRefusalLogGap) return;
+    refusal_logged_at_ = now();
+    spdlog::warn("refused a connection: {}", why);
+  }
+
+  Result<Link*> link_to(const std::string& address) {
+    const auto known = callees_.find(address);
+    if (known == callees_.end()) return dial(address);
+    Link* link = known->second;
+    if (link->queued() > kMaxQueuedBytes || link->calls_pending >= kMaxCallsPending) {
+      return fail(Code::kUnavailable, "too much is waiting for {}", address);
+    }
+    return link;
+  }
+
+  Result<Link*> dial(const std::string& address) {
+    const auto peer = parse_host_port(address);
+    if (!peer) return peer.error();
+    Link& link = add_link(tls_.connect(), address);
+    callees_.emplace(address, &link);
+    const auto failed = failed_at_.extract(address);
+    after(failed ? failed.mapped() + kReconnectPause - now() : 0,
+          [link = link.shared_from_this(), peer = *peer] { link->connect(peer); });
+    return &link;
+  }
+
+  void on_frame(Link& link, Frame frame) override {
+    if (frame.type != Frame::Type::kRequest) {
+      const uint32_t number = frame.call;
+      return calls_.finish(link, number, outcome_of(std::move(frame)));
+    }
+    if (link.queued() > 2 * kMaxQueuedBytes) return link.lose("it does not read its answers");
+    Reply reply = [weak = link.weak_from_this(), method = frame.method,
+                   number = frame.call](Result<std::string> answer) {
+      const auto caller = std::static_pointer_cast<Link>(weak.lock());
+      if (caller) caller->send_frame(answer_frame(method, number, std::move(answer)));
+    };
+    const Handler& handler = handlers_[frame.method];
+    if (!handler) return reply(fail(Code::kUnavailable, "this node does not serve method {}", frame.method));
+    handler(std::move(frame.body), std::move(reply));
+  }
+
+  void on_lost(Link& link, const std::string& why) override {
+    links_.erase(&link);
+    traffic_.connections = links_.size();
+    if (link.address().empty()) {
+      if (why.starts_with("TLS")) refuse(fmt::format("{}: {}", link.peer().address().to_string(), why));
+      return;
+    }
+    callees_.erase(link.address());
+    failed_at_[link.address()] = now();
+    calls_.fail_all(link, fail(Code::kUnavailable, "cannot reach {}: {}", link.address(), why));
+  }
+
+  void check_links() {
+    const Nanos time = now();
+    std::erase_if(failed_at_, [&](const auto& entry) { return time - entry.second > kReconnectPause; });
+    std::vector<std::shared_ptr<Link>> links;
+    links.reserve(links_.size());
+    for (const auto& [key, link] : links_) links.push_back(link);
+    for (const auto& link : links) link->check(time, options_);
+    after(options_.silence_limit / 4, [this] { check_links(); });
+  }
+
+  EventLoop& loop_;
+  const Options options_;
+  const TlsContext tls_;
+  Listener listener_{loop_.context()};
+  PendingCalls calls_{loop_.context()};
+  std::array<Handler, 256> handlers_;
+  std::unordered_map<Link*, std::shared_ptr<Link>> links_;
+  std::unordered_map<std::string, Link*> callees_;
+  std::unordered_map<std::string, Nanos> failed_at_;
+  Traffic traffic_;
+  Nanos refusal_logged_at_ = kLongAgo;
+  std::array<uint64_t, 64> random_{};
+  size_t random_left_ = 0;
+  std::optional<boost::asio::thread_pool> worker_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<NetRuntime>> NetRuntime::open(EventLoop& loop, const Options& options) {
+  auto tls = TlsContext::between_nodes(options.credentials);
+  if (!tls) return tls.error();
+  auto runtime = std::make_unique<TlsRuntime>(loop, options, std::move(*tls));
+  if (Status started = runtime->start(); !started) return started.error();
+  return {std::move(runtime)};
+}
+
+}  // namespace cw::io
