@@ -1,0 +1,129 @@
+#include "tap/log.h"
+
+#include <algorithm>
+
+#include "tap/logs.h"
+#include "tap/run_codec.h"
+
+namespace cw::tap {
+
+Log::Log(Logs& owner, LogKey key, LogStart start) : owner_(owner), key_(key), start_(start) {}
+
+void Log::add(const Sighting& sighting, const Connection& connection, bool returned) {
+  const Nanos time = std::max(floor_to(sighting.time, kMicrosecond), last_time_);
+  if (open_.count == kMaxRunPackets || (open_.count > 0 && time - open_.first > kMaxRunTime)) close(time);
+  if (open_.count++ == 0) {
+    open_.first = time;
+    touch();
+  }
+  open_.last = last_time_ = time;
+  open_.sum += sighting.digest;
+  last_digest_ = sighting.digest;
+  if (sighting.health != Health::kHealthy) {
+    ++open_.unhealthy;
+    open_.unhealthy_sum += static_cast<uint32_t>(sighting.digest);
+  }
+  open_packets_.add(sighting, (time - open_.first) / kMicrosecond, connection, returned);
+}
+
+void Log::mark_absent(const Sighting& sighting) {
+  open_.absent.push_back({open_.count - 1, sighting.digest, sighting.tag, sighting.health});
+}
+
+void Log::touch() { owner_.changed(key_); }
+
+void Log::close(Nanos now) {
+  if (open_.count == 0) {
+    if (!open_.manifest.round) return;
+    open_.first = open_.last = last_time_ = std::max(floor_to(now, kMicrosecond), last_time_);
+    touch();
+  }
+  Stored& run = runs_.emplace_back();
+  run.first = open_.first;
+  run.last = open_.last;
+  run.sum = open_.sum & kSumMask;
+  run.packets = open_packets_;  // A copy is sized to fit, and leaves the buffer for the next run.
+  run.summary = summarize();
+  open_ = {};
+  open_packets_.clear();
+
+  detail_bytes_ += run.packets.bytes();
+  summary_bytes_ += run.summary_bytes();
+  owner_.grew(run.packets.bytes(), run.summary_bytes());
+}
+
+// Leaves in the open run only what this role may show, and encodes that.
+std::string Log::summarize() {
+  if (open_.unhealthy == open_.count) open_.unhealthy_sum = 0;
+  open_.sum = owner_.role() == Role::kWitness ? open_.sum & kSumMask : 0;
+  if (owner_.role() == Role::kTagger && open_.count > 0) open_.manifest.marker = marker_of(last_digest_);
+  if (owner_.role() == Role::kWitness) {
+    open_.first = floor_to(open_.first, kMillisecond);
+    open_.last = ceil_to(open_.last, kMillisecond);
+  }
+  std::string summary;
+  Writer out(summary);
+  RunCodec(open_.first).write(out, open_);
+  summary.shrink_to_fit();
+  return summary;
+}
+
+Nanos Log::seal(Nanos through) {
+  const Nanos complete = settle_ ? std::min(settle_(through), through) : through;
+  close(through);
+  return complete;
+}
+
+LogStart Log::start_at(uint64_t run) const {
+  LogStart start = start_;
+  start.run = run;
+  if (run > first_run_) start.since = std::max(start.since, stored(run - 1).last);
+  return start;
+}
+
+Run Log::read(uint64_t run) const {
+  const Stored& source = stored(run);
+  Reader in(source.summary);
+  const bool rounded = owner_.role() == Role::kWitness;
+  Run result = RunCodec(rounded ? floor_to(source.first, kMillisecond) : source.first).read(in);
+  if (owner_.role() == Role::kExit) result.sightings = source.packets.sightings(source.first);
+  return result;
+}
+
+Evidence Log::answer(const Question& question) const {
+  Evidence evidence{.question = question};
+  if (question.log != id() || question.run < first_run_ || question.run >= open_run()) return evidence;
+  if (question.sums == 0) {
+    evidence.details = stored(question.run).packets.details(stored(question.run).first);
+  } else if (question.sums <= open_run() - question.run) {
+    for (uint32_t i = 0; i < question.sums; ++i) evidence.sums.push_back(stored(question.run + i).sum);
+  }
+  return evidence;
+}
+
+void Log::release(uint64_t before_run) {
+  while (first_run_ < before_run && !runs_.empty()) evict_run();
+}
+
+void Log::evict_details() {
+  if (owner_.role() == Role::kExit) return evict_run();  // Its runs are nothing without their packets.
+  drop_details(runs_[first_detailed_++ - first_run_]);
+}
+
+void Log::evict_run() {
+  Stored& run = runs_.front();
+  drop_details(run);
+  summary_bytes_ -= run.summary_bytes();
+  owner_.shrank(0, run.summary_bytes());
+  start_.since = std::max(start_.since, run.last);
+  runs_.pop_front();
+  first_detailed_ = std::max(first_detailed_, ++first_run_);
+}
+
+void Log::drop_details(Stored& run) {
+  detail_bytes_ -= run.packets.bytes();
+  owner_.shrank(run.packets.bytes(), 0);
+  run.packets = {};
+}
+
+}  // namespace cw::tap

@@ -1,0 +1,109 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <string>
+
+#include "tap/packed_packets.h"
+#include "tap/pull.h"
+
+namespace cw::tap {
+
+enum class Role : uint8_t { kTagger, kWitness, kExit };
+
+constexpr Nanos floor_to(Nanos time, Nanos unit) { return time - ((time % unit) + unit) % unit; }
+constexpr Nanos ceil_to(Nanos time, Nanos unit) { return floor_to(time + unit - 1, unit); }
+
+class Logs;
+
+// One chain's packets at one point, in numbered runs. Logs::begin makes one.
+//
+// A run has a summary, which is what a pull brings, and details, which a question brings. Under the
+// memory budget the details go first.
+class Log {
+ public:
+  Log(Logs& owner, LogKey key, LogStart start);
+  Log(const Log&) = delete;
+  Log& operator=(const Log&) = delete;
+
+  // Adds a packet to the open run, after closing that run if it is full or kMaxRunTime old. The time
+  // is cut to whole microseconds, and raised to the last packet's if it is lower.
+  void add(const Sighting& sighting, const Connection& connection, bool returned = false);
+
+  // Witness: lists the packet just added as absent.
+  void mark_absent(const Sighting& sighting);
+
+  // Tagger: the open run's manifest, whose marker the log fills in. Since add() may begin a run, note a
+  // packet's block after adding it. What is noted while no run is open goes with the next one.
+  Manifest& manifest() { return open_.manifest; }
+
+  // Closes the open run. With no packet in it this does nothing, unless the manifest ends a round: that
+  // makes an empty run at `now`. A pull calls this too, so a writer may find its run closed at any time
+  // between its own calls.
+  void close(Nanos now);
+
+  uint64_t open_run() const { return first_run_ + runs_.size(); }  // The number of the open or next run.
+  uint32_t open_count() const { return open_.count; }
+
+  // For a writer that holds packets back from the log. A pull calls `settle` with its own `through`
+  // before it closes the run, and gets the time up to which this log is complete. It is called only
+  // after add() or touch(), and then by every pull until it holds nothing back.
+  using Settle = std::function<Nanos(Nanos through)>;
+  void on_pull(Settle settle) { settle_ = std::move(settle); }
+  void touch();
+
+  // The rest is for readers.
+
+  LogKey key() const { return key_; }
+  LogId id() const { return start_.log; }
+  uint64_t oldest_run() const { return first_run_; }
+
+  // Settles the log and closes its run. Returns how far it is complete: `through` at most.
+  Nanos seal(Nanos through);
+
+  // These need oldest_run() <= run, and run < open_run() (or equal, for start_at).
+  LogStart start_at(uint64_t run) const;
+  Run read(uint64_t run) const;
+  Nanos first_time(uint64_t run) const { return stored(run).first; }
+
+  Evidence answer(const Question& question) const;
+  void release(uint64_t before_run);
+
+  size_t detail_bytes() const { return detail_bytes_; }
+  size_t summary_bytes() const { return summary_bytes_; }
+  void evict_details();  // Of the oldest run that has them. Needs detail_bytes() > 0.
+  void evict_run();      // The oldest. Needs summary_bytes() > 0.
+
+ private:
+  struct Stored {
+    Nanos first = 0;  // Exact, where the summary's may be rounded.
+    Nanos last = 0;
+    Sum sum = 0;
+    std::string summary;
+    PackedPackets packets;
+
+    size_t summary_bytes() const { return sizeof(Stored) + summary.size(); }
+  };
+
+  const Stored& stored(uint64_t run) const { return runs_[run - first_run_]; }
+  std::string summarize();
+  void drop_details(Stored& run);
+
+  Logs& owner_;
+  LogKey key_;
+  LogStart start_;  // Its `since` is that of `first_run_`.
+  Settle settle_;
+
+  Run open_;
+  PackedPackets open_packets_;
+  Digest last_digest_ = 0;
+  Nanos last_time_ = kLongAgo;
+
+  std::deque<Stored> runs_;
+  uint64_t first_run_ = 0;
+  uint64_t first_detailed_ = 0;  // Never below `first_run_`.
+  size_t detail_bytes_ = 0;
+  size_t summary_bytes_ = 0;
+};
+
+}  // namespace cw::tap

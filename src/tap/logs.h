@@ -1,0 +1,64 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <memory>
+#include <random>
+
+#include "tap/lapse_log.h"
+#include "tap/log.h"
+
+namespace cw::tap {
+
+inline constexpr size_t kDefaultLogBytes = size_t{512} << 20;
+
+// A key as one number, for tables.
+constexpr uint64_t number_of(LogKey key) {
+  return uint64_t{key.chain} << 16 | uint64_t{key.function} << 8 | static_cast<uint8_t>(key.side);
+}
+
+// All that one tap remembers: a log for each of its points, and its lapses.
+//
+// Three quarters of the byte budget are for details and a quarter for summaries. When either is spent,
+// the log that holds most gives up its oldest, so a flood on one chain blinds only that chain.
+class Logs {
+ public:
+  // `seed` must differ at every start of a live tap, since the boot and log ids come from it.
+  Logs(Role role, uint64_t seed, size_t budget_bytes = kDefaultLogBytes);
+  Logs(const Logs&) = delete;
+  Logs& operator=(const Logs&) = delete;
+
+  // Begins a log with a new id, in place of any that has this key. It lives until it is replaced or ended.
+  Log& begin(LogKey key, uint32_t settings_version, Nanos since);
+  void end(LogKey key);
+  Log* find(LogKey key);
+
+  LapseLog& lapses() { return lapses_; }
+  Role role() const { return role_; }
+  uint64_t boot() const { return boot_; }
+  size_t bytes() const { return detail_bytes_ + summary_bytes_; }
+  uint64_t evictions() const { return evictions_; }  // Runs, or their details, lost to the budget.
+
+  // `listener` hears when a log begins, ends or opens a run. There is one: the pull service.
+  void listen(std::function<void(LogKey)> listener) { listener_ = std::move(listener); }
+
+ private:
+  friend class Log;
+  void changed(LogKey key) const;
+  void grew(size_t detail_bytes, size_t summary_bytes);
+  void shrank(size_t detail_bytes, size_t summary_bytes);
+  void evict(const size_t& used, size_t limit, size_t (Log::*held)() const, void (Log::*evict_one)());
+
+  Role role_;
+  size_t budget_bytes_;
+  std::mt19937_64 random_;
+  uint64_t boot_;
+  boost::unordered_flat_map<uint64_t, std::unique_ptr<Log>> logs_;
+  LapseLog lapses_;
+  std::function<void(LogKey)> listener_;
+  size_t detail_bytes_ = 0;
+  size_t summary_bytes_ = 0;
+  uint64_t evictions_ = 0;
+};
+
+}  // namespace cw::tap

@@ -1,0 +1,263 @@
+#include <algorithm>
+
+#include "tap/pull.h"
+#include "tap/run_codec.h"
+
+// The messages of pull.h, in the format of docs/tap-protocol.md.
+namespace cw::tap {
+namespace {
+
+constexpr uint8_t kVersion = 1;
+
+// News begins with one byte of these.
+enum NewsFlag : uint8_t {
+  kOutSide = 1 << 0,
+  kNewChain = 1 << 1,  // Otherwise the chain, or the function, is that of the news before.
+  kNewFunction = 1 << 2,
+  kHasStart = 1 << 3,
+  kHasThrough = 1 << 4,
+  kMirrored = 1 << 5,  // Each run is its like in the news before, less the absent packets.
+};
+constexpr int kRunCountShift = 6;  // The last two bits count the runs, up to kManyRuns.
+constexpr size_t kManyRuns = 3;
+
+template <typename T, typename WriteOne>
+void write_list(Writer& out, const std::vector<T>& list, WriteOne write_one) {
+  out.varint(list.size());
+  for (const T& item : list) write_one(item);
+}
+
+template <typename ReadOne>
+auto read_list(Reader& in, ReadOne read_one) {
+  std::vector<decltype(read_one())> list;
+  for (size_t left = in.count(); left > 0 && in.ok(); --left) list.push_back(read_one());
+  return list;
+}
+
+void write_time(Writer& out, Nanos time, Nanos now) { out.zigzag(wrapping_sub(now, time)); }
+Nanos read_time(Reader& in, Nanos now) { return wrapping_sub(now, in.zigzag()); }
+
+void write_key(Writer& out, LogKey key) {
+  out.varint(key.chain);
+  out.varint(key.function << 1 | static_cast<uint8_t>(key.side));
+}
+
+LogKey read_key(Reader& in) {
+  LogKey key;
+  key.chain = in.varint();
+  const uint64_t place = in.varint();
+  key.function = place >> 1;
+  key.side = static_cast<Side>(place & 1);
+  return key;
+}
+
+template <typename Position>
+void write_position(Writer& out, const Position& position) {
+  write_key(out, position.key);
+  out.fixed(position.log, sizeof(LogId));
+  out.varint(position.run);
+}
+
+template <typename Position>
+Position read_position(Reader& in) {
+  Position position;
+  position.key = read_key(in);
+  position.log = in.fixed(sizeof(LogId));
+  position.run = in.varint();
+  return position;
+}
+
+void write_question(Writer& out, const Question& question) {
+  write_position(out, question);
+  out.varint(question.sums);
+}
+
+Question read_question(Reader& in) {
+  auto question = read_position<Question>(in);
+  question.sums = in.varint();
+  return question;
+}
+
+void write_lapse(Writer& out, const Lapse& lapse, Nanos now) {
+  out.fixed(static_cast<uint8_t>(lapse.kind) << 1 | static_cast<uint8_t>(lapse.side), 1);
+  write_time(out, lapse.to, now);
+  write_time(out, lapse.from, lapse.to);
+  out.varint(lapse.packets);
+}
+
+Lapse read_lapse(Reader& in, Nanos now) {
+  const uint64_t cause = in.fixed(1);
+  Lapse lapse{.kind = static_cast<Lapse::Kind>(cause >> 1), .side = static_cast<Side>(cause & 1)};
+  if (lapse.kind > Lapse::Kind::kStall) in.fail();
+  lapse.to = read_time(in, now);
+  lapse.from = read_time(in, lapse.to);
+  lapse.packets = in.varint();
+  return lapse;
+}
+
+// The receipt for `entered` less its absent packets, with its two times later by a nibble of
+// milliseconds each.
+Run mirror(const Run& entered, uint8_t lags) {
+  Run run{.count = entered.count, .unhealthy = entered.unhealthy, .unhealthy_sum = entered.unhealthy_sum};
+  run.first = wrapping_add(entered.first, (lags >> 4) * kMillisecond);
+  run.last = wrapping_add(entered.last, (lags & 15) * kMillisecond);
+  run.sum = entered.sum;
+  for (const Absent& absent : entered.absent) {
+    --run.count;
+    run.sum = (run.sum - absent.digest) & kSumMask;
+    if (absent.health != Health::kHealthy) --run.unhealthy;
+  }
+  return run;
+}
+
+// The lags by which each of `runs` mirrors its like in `before`; empty if one does not.
+std::string mirror_lags(const std::vector<Run>& before, const std::vector<Run>& runs) {
+  if (runs.size() != before.size()) return {};
+  std::string all;
+  for (size_t i = 0; i < runs.size(); ++i) {
+    const Nanos first_lag = (runs[i].first - before[i].first) / kMillisecond;
+    const Nanos last_lag = (runs[i].last - before[i].last) / kMillisecond;
+    const uint8_t lags = (first_lag & 15) << 4 | (last_lag & 15);
+    if (mirror(before[i], lags) != runs[i]) return {};
+    all.push_back(static_cast<char>(lags));
+  }
+  return all;
+}
+
+void write_news(Writer& out, RunCodec& codec, const News& news, const News& before, Nanos now) {
+  const std::string lags = mirror_lags(before.runs, news.runs);
+  const uint8_t flags =
+      (news.key.side == Side::kOut ? kOutSide : 0) | (news.key.chain != before.key.chain ? kNewChain : 0) |
+      (news.key.function != before.key.function ? kNewFunction : 0) | (news.start ? kHasStart : 0) |
+      (news.through ? kHasThrough : 0) | (lags.empty() ? 0 : kMirrored);
+  out.fixed(flags | std::min(news.runs.size(), kManyRuns) << kRunCountShift, 1);
+  if (flags & kNewChain) out.varint(news.key.chain - before.key.chain);
+  if (flags & kNewFunction) out.fixed(news.key.function, 1);
+  if (news.start) {
+    out.fixed(news.start->log, sizeof(LogId));
+    out.varint(news.start->settings_version);
+    out.varint(news.start->run);
+    write_time(out, news.start->since, now);
+  }
+  if (news.through) write_time(out, *news.through, now);
+  if (flags & kMirrored) return out.raw(lags.data(), lags.size());
+  if (news.runs.size() >= kManyRuns) out.varint(news.runs.size());
+  for (const Run& run : news.runs) codec.write(out, run);
+}
+
+News read_news(Reader& in, RunCodec& codec, const News& before, Nanos now) {
+  const uint8_t flags = in.fixed(1);
+  News news{.key = before.key};
+  news.key.side = flags & kOutSide ? Side::kOut : Side::kIn;
+  if (flags & kNewChain) news.key.chain += in.varint();
+  if (flags & kNewFunction) news.key.function = in.fixed(1);
+  if (flags & kHasStart) {
+    LogStart& start = news.start.emplace();
+    start.log = in.fixed(sizeof(LogId));
+    start.settings_version = in.varint();
+    start.run = in.varint();
+    start.since = read_time(in, now);
+  }
+  if (flags & kHasThrough) news.through = read_time(in, now);
+  if (flags & kMirrored) {
+    for (const Run& entered : before.runs) news.runs.push_back(mirror(entered, in.fixed(1)));
+    return news;
+  }
+  size_t left = flags >> kRunCountShift;
+  if (left == kManyRuns) left = in.count();
+  for (; left > 0 && in.ok(); --left) news.runs.push_back(codec.read(in));
+  return news;
+}
+
+Status check_version(Reader& in) {
+  const uint64_t version = in.fixed(1);
+  if (version == kVersion) return {};
+  return fail(Code::kInvalid, "tap protocol version {} is not supported; this node speaks {}", version, kVersion);
+}
+
+}  // namespace
+
+std::string encode(const Pull& pull) {
+  std::string bytes;
+  Writer out(bytes);
+  out.fixed(kVersion, 1);
+  out.fixed(pull.session, sizeof(pull.session));
+  out.varint(pull.sequence);
+  out.fixed(pull.questions_only, 1);
+  write_list(out, pull.unsubscribe, [&](LogKey key) { write_key(out, key); });
+  write_list(out, pull.subscribe, [&](const Subscribe& position) { write_position(out, position); });
+  write_list(out, pull.release, [&](const Release& position) { write_position(out, position); });
+  write_list(out, pull.questions, [&](const Question& question) { write_question(out, question); });
+  write_list(out, pull.noise, [&](const NoiseReport& report) {
+    out.varint(report.chain);
+    out.varint(report.noise_us);
+  });
+  return bytes;
+}
+
+Result<Pull> decode_pull(std::string_view bytes) {
+  Reader in(bytes);
+  if (const Status known = check_version(in); !known) return known.error();
+  Pull pull;
+  pull.session = in.fixed(sizeof(pull.session));
+  pull.sequence = in.varint();
+  pull.questions_only = in.fixed(1) != 0;
+  pull.unsubscribe = read_list(in, [&] { return read_key(in); });
+  pull.subscribe = read_list(in, [&] { return read_position<Subscribe>(in); });
+  pull.release = read_list(in, [&] { return read_position<Release>(in); });
+  pull.questions = read_list(in, [&] { return read_question(in); });
+  pull.noise = read_list(in, [&] {
+    return NoiseReport{static_cast<ChainId>(in.varint()), static_cast<uint32_t>(in.varint())};
+  });
+  if (!in.ok() || !in.done()) return fail(Code::kInvalid, "malformed pull");
+  return pull;
+}
+
+std::string encode(const PullAnswer& answer) {
+  std::string bytes;
+  Writer out(bytes);
+  RunCodec codec(answer.now);
+  out.fixed(kVersion, 1);
+  out.fixed(answer.boot, sizeof(answer.boot));
+  out.zigzag(answer.now);
+  write_time(out, answer.through, answer.now);
+  out.fixed(answer.more, 1);
+  write_list(out, answer.lapses, [&](const Lapse& lapse) { write_lapse(out, lapse, answer.now); });
+  const News none;
+  const News* before = &none;
+  write_list(out, answer.news, [&](const News& news) {
+    write_news(out, codec, news, *std::exchange(before, &news), answer.now);
+  });
+  write_list(out, answer.evidence, [&](const Evidence& evidence) {
+    write_question(out, evidence.question);
+    codec.write(out, evidence.details);
+    write_list(out, evidence.sums, [&](Sum sum) { out.fixed(sum, kSumBytes); });
+  });
+  return bytes;
+}
+
+Result<PullAnswer> decode_pull_answer(std::string_view bytes) {
+  Reader in(bytes);
+  if (const Status known = check_version(in); !known) return known.error();
+  PullAnswer answer;
+  answer.boot = in.fixed(sizeof(answer.boot));
+  answer.now = in.zigzag();
+  answer.through = read_time(in, answer.now);
+  answer.more = in.fixed(1) != 0;
+  answer.lapses = read_list(in, [&] { return read_lapse(in, answer.now); });
+  RunCodec codec(answer.now);
+  const News none;
+  for (size_t left = in.count(); left > 0 && in.ok(); --left) {
+    answer.news.push_back(read_news(in, codec, answer.news.empty() ? none : answer.news.back(), answer.now));
+  }
+  answer.evidence = read_list(in, [&] {
+    Evidence evidence{.question = read_question(in)};
+    evidence.details = codec.read_details(in);
+    evidence.sums = read_list(in, [&] { return in.fixed(kSumBytes); });
+    return evidence;
+  });
+  if (!in.ok() || !in.done()) return fail(Code::kInvalid, "malformed answer to a pull");
+  return answer;
+}
+
+}  // namespace cw::tap

@@ -1,0 +1,192 @@
+#include "tap/pull_service.h"
+
+#include <algorithm>
+
+namespace cw::tap {
+namespace {
+
+size_t rough_bytes(const Run& run) {
+  const size_t closed = run.manifest.round ? run.manifest.round->blocks.size() + 2 : 0;
+  return 13 * (1 + run.sightings.size() + run.absent.size() + run.manifest.opened.size() + closed);
+}
+
+Status check_limits(const Pull& pull) {
+  if (pull.questions.size() > kMaxQuestions) {
+    return fail(Code::kLimit, "{} questions in one pull; the limit is {}", pull.questions.size(), kMaxQuestions);
+  }
+  size_t sums = 0;
+  for (const Question& question : pull.questions) sums += question.sums;
+  if (sums > kMaxSums) return fail(Code::kLimit, "{} sums in one pull; the limit is {}", sums, kMaxSums);
+  return {};
+}
+
+}  // namespace
+
+PullService::PullService(Logs& logs, size_t answer_bytes) : logs_(logs), answer_bytes_(answer_bytes) {
+  logs_.listen([this](LogKey key) {
+    const auto readers = readers_.find(number_of(key));
+    if (readers == readers_.end()) return;
+    for (Cursor* cursor : readers->second) mark_dirty(*cursor);
+  });
+}
+
+PullService::~PullService() { logs_.listen(nullptr); }
+
+Result<PullAnswer> PullService::pull(const Pull& pull, Nanos now, Nanos through) {
+  const Result<Session*> admitted = admit(pull, now);
+  if (!admitted) return admitted.error();
+  Session& session = **admitted;
+
+  for (const LogKey& key : pull.unsubscribe) unsubscribe(session, key);
+  for (const Subscribe& subscription : pull.subscribe) subscribe(session, subscription);
+  if (session.cursors.size() > kMaxSubscriptions) {
+    close_session(pull.session);
+    return fail(Code::kLimit, "a session may subscribe to {} logs at most", kMaxSubscriptions);
+  }
+
+  PullAnswer answer{.boot = logs_.boot(), .now = now};
+  for (const Question& question : pull.questions) {
+    const Log* log = logs_.find(question.key);
+    answer.evidence.push_back(log != nullptr ? log->answer(question) : Evidence{.question = question});
+  }
+  for (const Release& release : pull.release) {
+    Log* log = logs_.find(release.key);
+    if (log != nullptr && log->id() == release.log) log->release(release.run);
+  }
+  if (pull.questions_only) return answer;
+
+  answer.through = through;
+  answer.lapses = logs_.lapses().read(session.lapse_position);
+  gather_news(session, answer);
+  session.through = through;
+  return answer;
+}
+
+Result<PullService::Session*> PullService::admit(const Pull& pull, Nanos now) {
+  if (const Status within = check_limits(pull); !within) return within.error();
+  expire_sessions(now);
+  auto found = sessions_.find(pull.session);
+  if (found == sessions_.end()) {
+    if (pull.sequence != 0) return fail(Code::kConflict, "the tap does not know this session");
+    if (sessions_.size() == kMaxSessions) {
+      const auto last_used = [](const auto& entry) { return entry.second.last_used; };
+      close_session(std::ranges::min_element(sessions_, {}, last_used)->first);
+    }
+    found = sessions_.try_emplace(pull.session).first;
+  }
+  Session& session = found->second;
+  if (pull.sequence != session.next_sequence) {
+    return fail(Code::kConflict, "pull {} is out of turn; the next is {}", pull.sequence, session.next_sequence);
+  }
+  ++session.next_sequence;
+  session.last_used = now;
+  return &session;
+}
+
+void PullService::expire_sessions(Nanos now) {
+  if (now < next_expiry_) return;
+  next_expiry_ = now + kSecond;
+  std::vector<uint64_t> stale;
+  for (const auto& [id, session] : sessions_) {
+    if (now - session.last_used > kSessionLife) stale.push_back(id);
+  }
+  for (const uint64_t id : stale) close_session(id);
+}
+
+void PullService::close_session(uint64_t id) {
+  for (const auto& [key, cursor] : sessions_.at(id).cursors) forget(cursor);
+  sessions_.erase(id);
+}
+
+void PullService::subscribe(Session& session, const Subscribe& subscription) {
+  const auto [entry, is_new] = session.cursors.try_emplace(subscription.key);
+  Cursor& cursor = entry->second;
+  cursor = {.session = &session,
+            .key = subscription.key,
+            .log = subscription.log,
+            .run = subscription.run,
+            .dirty = cursor.dirty};
+  if (is_new) readers_[number_of(cursor.key)].push_back(&cursor);
+  mark_dirty(cursor);
+}
+
+void PullService::unsubscribe(Session& session, LogKey key) {
+  const auto found = session.cursors.find(key);
+  if (found == session.cursors.end()) return;
+  if (found->second.dirty) std::erase(session.dirty, &found->second);
+  forget(found->second);
+  session.cursors.erase(found);
+}
+
+void PullService::forget(const Cursor& cursor) {
+  const auto entry = readers_.find(number_of(cursor.key));
+  auto& readers = entry->second;
+  readers.erase(std::ranges::find(readers, &cursor));
+  if (readers.empty()) readers_.erase(entry);
+}
+
+void PullService::mark_dirty(Cursor& cursor) {
+  if (std::exchange(cursor.dirty, true)) return;
+  cursor.session->dirty.push_back(&cursor);
+  if (cursor.started) cursor.complete = cursor.session->through;
+}
+
+void PullService::gather_news(Session& session, PullAnswer& answer) {
+  // Sealing one log can evict from another, so all are sealed before any is read.
+  std::vector<Cursor*> dirty = std::exchange(session.dirty, {});
+  std::ranges::sort(dirty, {}, &Cursor::key);
+  for (Cursor* cursor : dirty) {
+    if (Log* log = logs_.find(cursor->key)) cursor->complete = log->seal(answer.through);
+  }
+  std::vector<Reading> readings;
+  readings.reserve(dirty.size());
+  for (Cursor* cursor : dirty) readings.push_back(begin_reading(*cursor));
+
+  answer.more = read_in_turns(readings);
+
+  for (auto& [cursor, log, news] : readings) {
+    const bool has_unread = log != nullptr && cursor->run < log->open_run();
+    if (has_unread) {
+      cursor->complete = std::min(cursor->complete, log->first_time(cursor->run) - kMicrosecond);
+    }
+    if (cursor->started && cursor->complete < answer.through) news.through = cursor->complete;
+    cursor->dirty = has_unread || news.through.has_value();
+    if (cursor->dirty) session.dirty.push_back(cursor);
+    if (news.start || !news.runs.empty() || news.through) answer.news.push_back(std::move(news));
+  }
+}
+
+// A cursor whose log has ended keeps its old `complete`, since what came after that is lost.
+PullService::Reading PullService::begin_reading(Cursor& cursor) {
+  Reading reading{.cursor = &cursor, .log = logs_.find(cursor.key), .news = {.key = cursor.key}};
+  const Log* log = reading.log;
+  if (log == nullptr) return reading;
+  const bool in_log = cursor.log == log->id() && cursor.run >= log->oldest_run() && cursor.run <= log->open_run();
+  if (!in_log) {
+    cursor.log = log->id();
+    cursor.run = log->oldest_run();
+  }
+  if (!in_log || !cursor.started) reading.news.start = log->start_at(cursor.run);
+  cursor.started = true;
+  return reading;
+}
+
+// Gives each log one run in turn, so that a flooded chain cannot crowd out another. Every log gets its
+// first turn, whatever the size. Returns whether runs were left.
+bool PullService::read_in_turns(std::vector<Reading>& readings) const {
+  const auto is_finished = [](const Reading* reading) {
+    return reading->log == nullptr || reading->cursor->run == reading->log->open_run();
+  };
+  std::vector<Reading*> waiting;
+  waiting.reserve(readings.size());
+  for (Reading& reading : readings) waiting.push_back(&reading);
+  std::erase_if(waiting, is_finished);
+  for (size_t bytes = 0; !waiting.empty() && bytes < answer_bytes_; std::erase_if(waiting, is_finished)) {
+    for (Reading* reading : waiting) {
+      bytes += rough_bytes(reading->news.runs.emplace_back(reading->log->read(reading->cursor->run++)));
+    }
+  }
+  return !waiting.empty();
+}
+
+}  // namespace cw::tap

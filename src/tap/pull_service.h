@@ -1,0 +1,80 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <map>
+
+#include "tap/logs.h"
+
+namespace cw::tap {
+
+inline constexpr size_t kMaxQuestions = 1024;  // In one pull. More are refused, with kLimit.
+inline constexpr size_t kMaxSums = 1 << 20;    // In all of one pull's questions.
+inline constexpr size_t kMaxSubscriptions = 1 << 18;
+inline constexpr size_t kMaxSessions = 4096;  // One more ends the session that was used longest ago.
+inline constexpr Nanos kSessionLife = 30 * kSecond;
+inline constexpr size_t kAnswerBytes = 1 << 20;  // Roughly, for the runs of one answer.
+
+// Answers verifiers' pulls from one tap's logs, keeping the promises of pull.h. The work of a pull
+// follows the number of its session's logs that changed, and not the number that it subscribes to.
+class PullService {
+ public:
+  explicit PullService(Logs& logs, size_t answer_bytes = kAnswerBytes);
+  ~PullService();
+  PullService(const PullService&) = delete;
+  PullService& operator=(const PullService&) = delete;
+
+  // The caller vouches that every packet and lapse up to `through` has been logged, and that all it
+  // logs from now on will be later, in whole microseconds. It also deals with `pull.noise`.
+  Result<PullAnswer> pull(const Pull& pull, Nanos now, Nanos through);
+
+  size_t sessions() const { return sessions_.size(); }
+
+ private:
+  struct Session;
+
+  struct Cursor {
+    Session* session = nullptr;
+    LogKey key;
+    LogId log = 0;
+    uint64_t run = 0;
+    bool started = false;       // A LogStart has been sent since the subscription.
+    bool dirty = false;         // It is in its session's list.
+    Nanos complete = kLongAgo;  // As of the last answer that had it dirty.
+  };
+
+  struct Session {
+    uint64_t next_sequence = 0;
+    Nanos last_used = 0;
+    Nanos through = kLongAgo;  // In the last answer.
+    uint64_t lapse_position = 0;
+    std::map<LogKey, Cursor> cursors;
+    std::vector<Cursor*> dirty;
+  };
+
+  // One dirty cursor's share of an answer.
+  struct Reading {
+    Cursor* cursor = nullptr;
+    Log* log = nullptr;
+    News news;
+  };
+
+  Result<Session*> admit(const Pull& pull, Nanos now);
+  void expire_sessions(Nanos now);
+  void close_session(uint64_t id);
+  void subscribe(Session& session, const Subscribe& subscription);
+  void unsubscribe(Session& session, LogKey key);
+  void forget(const Cursor& cursor);
+  static void mark_dirty(Cursor& cursor);
+
+  void gather_news(Session& session, PullAnswer& answer);
+  Reading begin_reading(Cursor& cursor);
+  bool read_in_turns(std::vector<Reading>& readings) const;
+
+  Logs& logs_;
+  size_t answer_bytes_;
+  std::map<uint64_t, Session> sessions_;
+  boost::unordered_flat_map<uint64_t, boost::container::small_vector<Cursor*, 1>> readers_;  // By key.
+  Nanos next_expiry_ = kLongAgo;
+};
+
+}  // namespace cw::tap

@@ -1,0 +1,294 @@
+#include "tap/run_codec.h"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+namespace cw::tap {
+namespace {
+
+// A run begins with these as a varint. The common ones fit its first byte.
+enum RunFlag : uint32_t {
+  kWholeMillis = 1 << 0,
+  kHasSum = 1 << 1,
+  kHasAbsent = 1 << 2,
+  kHasMarker = 1 << 3,
+  kHasOpened = 1 << 4,
+  kHasRound = 1 << 5,
+  kHasSightings = 1 << 6,
+  kHasUnhealthy = 1 << 7,
+  kHasRecalled = 1 << 8,
+};
+
+constexpr size_t kMarkerBytes = 3;
+constexpr size_t kTagBytes = sizeof(Tag);
+
+uint32_t flags_of(const Run& run) {
+  const auto flag = [](bool set, RunFlag bit) { return set ? bit : 0U; };
+  return flag(run.first % kMillisecond == 0 && run.last % kMillisecond == 0, kWholeMillis) |
+         flag(run.sum != 0, kHasSum) | flag(!run.absent.empty(), kHasAbsent) |
+         flag(run.manifest.marker != 0, kHasMarker) | flag(!run.manifest.opened.empty(), kHasOpened) |
+         flag(run.manifest.round.has_value(), kHasRound) | flag(!run.sightings.empty(), kHasSightings) |
+         flag(run.unhealthy != 0, kHasUnhealthy) | flag(!run.manifest.recalled.empty(), kHasRecalled);
+}
+
+// A time as a count of units before or after another. The wrong way round it is still exact, only long.
+uint64_t units_between(Nanos earlier, Nanos later, Nanos unit = kMicrosecond) {
+  return later / unit - earlier / unit;
+}
+Nanos units_after(Nanos base, uint64_t units, Nanos unit = kMicrosecond) {
+  return static_cast<Nanos>((base / unit + units) * unit);
+}
+Nanos units_before(Nanos base, uint64_t units, Nanos unit = kMicrosecond) {
+  return units_after(base, -units, unit);
+}
+
+Health read_health(Reader& in, uint64_t bits) {
+  if ((bits & 3) > static_cast<uint8_t>(Health::kDead)) in.fail();
+  return static_cast<Health>(bits & 3);
+}
+
+void write_plan(Writer& out, const timing::Plan& plan) {
+  out.varint(plan.period_us);
+  out.varint(plan.noise_us);
+  out.varint(plan.carriers);
+  out.fixed(plan.thinning, 1);
+}
+
+timing::Plan read_plan(Reader& in) {
+  timing::Plan plan;
+  plan.period_us = in.varint();
+  plan.noise_us = in.varint();
+  plan.carriers = in.varint();
+  plan.thinning = in.fixed(1);
+  return plan;
+}
+
+void write_absent(Writer& out, const std::vector<Absent>& absent) {
+  out.varint(absent.size());
+  uint64_t next = 0;
+  for (const Absent& packet : absent) {
+    out.varint((packet.index - next) << 2 | static_cast<uint8_t>(packet.health));
+    out.fixed(packet.digest, kDigestBytes);
+    out.fixed(packet.tag, kTagBytes);
+    next = packet.index + 1;
+  }
+}
+
+std::vector<Absent> read_absent(Reader& in, uint32_t run_count) {
+  std::vector<Absent> absent(in.count());
+  uint64_t next = 0;
+  for (Absent& packet : absent) {
+    const uint64_t head = in.varint();
+    if (next + (head >> 2) >= run_count) in.fail();
+    packet.index = next + (head >> 2);
+    packet.health = read_health(in, head);
+    packet.digest = in.fixed(kDigestBytes);
+    packet.tag = in.fixed(kTagBytes);
+    next = packet.index + 1;
+  }
+  return absent;
+}
+
+void write_opened(Writer& out, const std::vector<Opened>& blocks) {
+  out.varint(blocks.size());
+  uint64_t flow = 0;
+  for (const Opened& opened : blocks) {
+    out.fixed(opened.tag, kTagBytes);
+    out.zigzag(static_cast<int64_t>(opened.flow - std::exchange(flow, opened.flow)));
+    out.varint(opened.block << 2 | (opened.connection ? 2 : 0) | (opened.own_lane ? 1 : 0));
+    if (opened.connection) write(out, *opened.connection);
+    if (opened.own_lane) write_plan(out, *opened.own_lane);
+  }
+}
+
+std::vector<Opened> read_opened(Reader& in) {
+  std::vector<Opened> blocks;
+  uint64_t flow = 0;
+  for (size_t left = in.count(); left > 0 && in.ok(); --left) {
+    Opened& opened = blocks.emplace_back();
+    opened.tag = in.fixed(kTagBytes);
+    opened.flow = flow += in.zigzag();
+    const uint64_t head = in.varint();
+    opened.block = head >> 2;
+    if (head & 2) opened.connection = read_connection(in);
+    if (head & 1) opened.own_lane = read_plan(in);
+  }
+  return blocks;
+}
+
+void write_closed(Writer& out, const Closed& closed, Nanos run_last) {
+  out.varint(closed.packets);
+  out.varint(units_between(closed.last, run_last));
+  out.varint(units_between(closed.first, closed.last));
+}
+
+Closed read_closed(Reader& in, Tag tag, Nanos run_last) {
+  Closed closed{.tag = tag};
+  closed.packets = in.varint();
+  closed.last = units_before(run_last, in.varint());
+  closed.first = units_before(closed.last, in.varint());
+  return closed;
+}
+
+// The hot path of the exit's feed, so it fills a buffer and appends that once.
+void write_sightings(Writer& out, const Run& run) {
+  constexpr size_t kMostBytes = 10 + sizeof(Digest) + kTagBytes;
+  std::array<uint8_t, 64 * kMostBytes> buffer;
+  uint8_t* at = buffer.data();
+  Nanos time = run.first;
+  for (const Sighting& sighting : run.sightings) {
+    uint64_t head = units_between(std::exchange(time, sighting.time), sighting.time);
+    if (run.unhealthy != 0) head = head << 2 | static_cast<uint8_t>(sighting.health);
+    for (; head >= 0x80; head >>= 7) *at++ = head | 0x80;
+    *at++ = head;
+    std::memcpy(at, &sighting.digest, sizeof(Digest));
+    std::memcpy(at + kDigestBytes, &sighting.tag, kTagBytes);
+    at += kDigestBytes + kTagBytes;
+    if (at + kMostBytes > buffer.end()) out.raw(buffer.data(), std::exchange(at, buffer.data()) - buffer.data());
+  }
+  out.raw(buffer.data(), at - buffer.data());
+}
+
+void read_sightings(Reader& in, Run& run) {
+  if (run.count > in.left()) return in.fail();
+  run.sightings.resize(run.count);
+  Nanos time = run.first;
+  for (Sighting& sighting : run.sightings) {
+    uint64_t head = in.varint();
+    if (run.unhealthy != 0) {
+      sighting.health = read_health(in, head);
+      head >>= 2;
+    }
+    sighting.time = time = wrapping_add(time, head * kMicrosecond);
+    const std::string_view bytes = in.take(kDigestBytes + kTagBytes);
+    if (bytes.empty()) return;
+    std::memcpy(&sighting.digest, bytes.data(), sizeof(Digest));
+    sighting.digest &= kDigestMask;
+    std::memcpy(&sighting.tag, bytes.data() + kDigestBytes, kTagBytes);
+  }
+}
+
+}  // namespace
+
+void RunCodec::write(Writer& out, const Run& run) {
+  const uint32_t flags = flags_of(run);
+  const Nanos unit = flags & kWholeMillis ? kMillisecond : kMicrosecond;
+  out.varint(flags);
+  out.varint(run.count);
+  out.varint(units_between(run.first, now_, unit));
+  out.varint(units_between(run.first, run.last, unit));
+  if (flags & kHasUnhealthy) {
+    out.varint(run.unhealthy);
+    if (run.unhealthy != run.count) out.fixed(run.unhealthy_sum, sizeof(run.unhealthy_sum));
+  }
+  if (flags & kHasSum) out.fixed(run.sum, kSumBytes);
+  if (flags & kHasAbsent) write_absent(out, run.absent);
+  if (flags & kHasMarker) out.fixed(run.manifest.marker, kMarkerBytes);
+  if (flags & kHasOpened) write_opened(out, run.manifest.opened);
+  if (flags & kHasRecalled) {
+    out.varint(run.manifest.recalled.size());
+    for (const Tag tag : run.manifest.recalled) out.fixed(tag, kTagBytes);
+  }
+  if (flags & kHasRound) write(out, *run.manifest.round, run.last);
+  if (flags & kHasSightings) write_sightings(out, run);
+}
+
+Run RunCodec::read(Reader& in) {
+  Run run;
+  const uint64_t flags = in.varint();
+  const Nanos unit = flags & kWholeMillis ? kMillisecond : kMicrosecond;
+  const uint64_t count = in.varint();
+  if (count > kMaxRunPackets) in.fail();
+  run.count = count;
+  run.first = units_before(now_, in.varint(), unit);
+  run.last = units_after(run.first, in.varint(), unit);
+  if (flags & kHasUnhealthy) {
+    run.unhealthy = in.varint();
+    if (run.unhealthy != run.count) run.unhealthy_sum = in.fixed(sizeof(run.unhealthy_sum));
+  }
+  if (flags & kHasSum) run.sum = in.fixed(kSumBytes);
+  if (flags & kHasAbsent) run.absent = read_absent(in, run.count);
+  if (flags & kHasMarker) run.manifest.marker = in.fixed(kMarkerBytes);
+  if (flags & kHasOpened) run.manifest.opened = read_opened(in);
+  if (flags & kHasRecalled) {
+    run.manifest.recalled.resize(in.count());
+    for (Tag& tag : run.manifest.recalled) tag = in.fixed(kTagBytes);
+  }
+  if (flags & kHasRound) run.manifest.round = read_round(in, run.last);
+  if (flags & kHasSightings) read_sightings(in, run);
+  return run;
+}
+
+void RunCodec::write(Writer& out, const Round& round, Nanos run_last) {
+  out.varint(round.first_number);
+  out.varint(round.pool_block << 1 | (round.pool ? 1 : 0));
+  if (round.pool) write_closed(out, *round.pool, run_last);
+  out.varint(round.blocks.size());
+  for (const Closed& block : round.blocks) {
+    out.fixed(block.tag, kTagBytes);
+    write_closed(out, block, run_last);
+  }
+  write_plan(out, round.plan);
+  out.zigzag(wrapping_sub(round.wall_offset, std::exchange(wall_offset_, round.wall_offset)));
+}
+
+Round RunCodec::read_round(Reader& in, Nanos run_last) {
+  Round round;
+  round.first_number = in.varint();
+  const uint64_t head = in.varint();
+  round.pool_block = head >> 1;
+  if (head & 1) round.pool = read_closed(in, 0, run_last);
+  round.blocks.resize(in.count());
+  for (Closed& block : round.blocks) block = read_closed(in, in.fixed(kTagBytes), run_last);
+  round.plan = read_plan(in);
+  round.wall_offset = wall_offset_ = wrapping_add(wall_offset_, in.zigzag());
+  return round;
+}
+
+// A packet whose connection came earlier in the run says only how many packets earlier.
+void RunCodec::write(Writer& out, const std::vector<Detail>& details) const {
+  out.varint(details.size());
+  if (details.empty()) return;
+  Nanos time = details.front().sighting.time;
+  out.varint(units_between(time, now_));
+  boost::unordered_flat_map<Tag, size_t> last_seen;
+  for (size_t i = 0; i < details.size(); ++i) {
+    const auto& [sighting, connection, returned] = details[i];
+    const size_t earlier = std::exchange(last_seen.try_emplace(sighting.tag, i).first->second, i);
+    const size_t back = details[earlier].connection == connection ? i - earlier : 0;
+    out.varint(back << 3 | (returned ? 4 : 0) | static_cast<uint8_t>(sighting.health));
+    out.varint(units_between(std::exchange(time, sighting.time), sighting.time));
+    out.fixed(sighting.digest, kDigestBytes);
+    if (back > 0) continue;
+    out.fixed(sighting.tag, kTagBytes);
+    cw::write(out, connection);
+  }
+}
+
+std::vector<Detail> RunCodec::read_details(Reader& in) const {
+  const size_t count = in.count();
+  if (count > kMaxRunPackets) in.fail();
+  if (count == 0 || !in.ok()) return {};
+  std::vector<Detail> details(count);
+  Nanos time = units_before(now_, in.varint());
+  for (size_t i = 0; i < count && in.ok(); ++i) {
+    auto& [sighting, connection, returned] = details[i];
+    const uint64_t head = in.varint();
+    sighting.health = read_health(in, head);
+    returned = (head & 4) != 0;
+    sighting.time = time = units_after(time, in.varint());
+    sighting.digest = in.fixed(kDigestBytes);
+    const uint64_t back = head >> 3;
+    if (back > i) {
+      in.fail();
+    } else if (back > 0) {
+      sighting.tag = details[i - back].sighting.tag;
+      connection = details[i - back].connection;
+    } else {
+      sighting.tag = in.fixed(kTagBytes);
+      connection = read_connection(in);
+    }
+  }
+  return details;
+}
+
+}  // namespace cw::tap

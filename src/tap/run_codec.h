@@ -1,0 +1,37 @@
+#pragma once
+
+#include <utility>
+
+#include "base/wire.h"
+#include "tap/records.h"
+
+namespace cw::tap {
+
+inline constexpr size_t kSumBytes = 6;
+
+// Writes or reads a sequence of runs, in the format of docs/tap-protocol.md. Times are coded against
+// `now`, and some fields against the run before, so a reader must see the runs that the writer did.
+// Nothing is lost, provided that the runs keep the rules of records.h. A malformed run fails the Reader.
+class RunCodec {
+ public:
+  explicit RunCodec(Nanos now) : now_(now) {}
+
+  void write(Writer& out, const Run& run);
+  Run read(Reader& in);
+
+  void write(Writer& out, const std::vector<Detail>& details) const;
+  std::vector<Detail> read_details(Reader& in) const;
+
+ private:
+  void write(Writer& out, const Round& round, Nanos run_last);
+  Round read_round(Reader& in, Nanos run_last);
+
+  Nanos now_;
+  Nanos wall_offset_ = 0;
+};
+
+// Arithmetic that wraps, since a malformed message may hold any number.
+constexpr int64_t wrapping_add(int64_t a, uint64_t b) { return static_cast<int64_t>(a + b); }
+constexpr int64_t wrapping_sub(int64_t a, uint64_t b) { return static_cast<int64_t>(a - b); }
+
+}  // namespace cw::tap

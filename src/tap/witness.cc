@@ -1,0 +1,127 @@
+#include "tap/witness.h"
+
+#include <algorithm>
+
+namespace cw::tap {
+namespace {
+
+// How many packets in a row may be dropped before a match needs the index.
+constexpr uint64_t kLookAhead = 8;
+
+}  // namespace
+
+Witness::Witness(Logs& logs, const Settings& settings, Nanos since)
+    : logs_(logs),
+      in_(logs.begin({settings.chain, settings.function, Side::kIn}, settings.version, since)),
+      out_(logs.begin({settings.chain, settings.function, Side::kOut}, settings.version, since)),
+      may_drop_(settings.may_drop) {
+  if (may_drop_) in_.on_pull([this](Nanos through) { return settle(through); });
+}
+
+Witness::~Witness() {
+  logs_.end(in_.key());
+  logs_.end(out_.key());
+}
+
+void Witness::enter(const Sighting& sighting, const Connection& connection) {
+  if (!may_drop_) return in_.add(sighting, connection);
+  if (waiting_.size() == kMaxWaiting) log_oldest();
+  // While a run is open or a packet waits, every reader already knows to look.
+  if (waiting_.empty() && in_.open_count() == 0) in_.touch();
+  waiting_.push_back({.sighting = sighting, .connection = connection});
+}
+
+void Witness::leave(const Sighting& sighting, const Connection& connection) {
+  if (!may_drop_) return out_.add(sighting, connection);
+  const std::optional<uint64_t> number = find_waiting(sighting.digest);
+  if (number) mark_left(*number, sighting.time);
+  out_.add(sighting, connection, !number && take_absent(sighting.digest, sighting.time));
+  log_decided(sighting.time, /*by_silence=*/false);
+}
+
+// Of identical packets, prefers the first that has not been overtaken, then the latest that has.
+std::optional<uint64_t> Witness::find_waiting(Digest digest) {
+  const uint64_t near_end = std::min(expected_ + kLookAhead, end_waiting());
+  for (uint64_t number = expected_; number < near_end; ++number) {
+    if (waiting(number).sighting.digest == digest) return number;
+  }
+  for (indexed_end_ = std::max(indexed_end_, expected_); indexed_end_ < end_waiting(); ++indexed_end_) {
+    index(indexed_end_);
+  }
+  auto found = index_.lower_bound({digest, expected_});
+  if (found != index_.end() && found->first == digest) return found->second;
+  if (found != index_.begin() && (--found)->first == digest) return found->second;
+  return std::nullopt;
+}
+
+void Witness::index(uint64_t number) {
+  Waiting& packet = waiting(number);
+  if (!std::exchange(packet.indexed, true)) index_.emplace(packet.sighting.digest, number);
+}
+
+void Witness::unindex(uint64_t number) {
+  Waiting& packet = waiting(number);
+  if (std::exchange(packet.indexed, false)) index_.erase({packet.sighting.digest, number});
+}
+
+void Witness::mark_left(uint64_t number, Nanos time) {
+  waiting(number).left = true;
+  unindex(number);
+  for (; expected_ < number; ++expected_) {
+    waiting(expected_).overtaken_at = time;
+    index(expected_);
+  }
+  expected_ = std::max(expected_, number + 1);
+}
+
+bool Witness::take_absent(Digest digest, Nanos time) {
+  forget_absent(time);
+  const auto found = absent_.lower_bound({digest, 0});
+  if (found == absent_.end() || found->first != digest) return false;
+  absent_.erase(found);
+  return true;
+}
+
+void Witness::forget_absent(Nanos time) {
+  while (!absent_order_.empty() &&
+         (absent_order_.size() > kMaxRemembered || absent_order_.front().entered + kAbsentMemory < time)) {
+    absent_.erase(absent_order_.front().packet);
+    absent_order_.pop_front();
+  }
+}
+
+// Every packet that left up to `time` has been seen. Silence does not count while the tap itself stalled.
+void Witness::log_decided(Nanos time, bool by_silence) {
+  while (!waiting_.empty()) {
+    const Waiting& oldest = waiting_.front();
+    const bool decided =
+        oldest.left || oldest.overtaken_at + kOvertakenLimit <= time ||
+        (by_silence && std::max(oldest.sighting.time, logs_.lapses().last_stall_end()) + kSilenceLimit <= time);
+    if (!decided) return;
+    log_oldest();
+  }
+}
+
+void Witness::log_oldest() {
+  const Waiting& oldest = waiting_.front();
+  in_.add(oldest.sighting, oldest.connection);
+  if (!oldest.left) {
+    in_.mark_absent(oldest.sighting);
+    unindex(first_waiting_);
+    const Numbered packet{oldest.sighting.digest, first_waiting_};
+    absent_.insert(packet);
+    absent_order_.push_back({packet, oldest.sighting.time});
+    forget_absent(oldest.sighting.time);
+  }
+  waiting_.pop_front();
+  expected_ = std::max(expected_, ++first_waiting_);
+}
+
+Nanos Witness::settle(Nanos through) {
+  log_decided(through, /*by_silence=*/true);
+  if (waiting_.empty()) return through;
+  in_.touch();
+  return floor_to(waiting_.front().sighting.time, kMicrosecond) - kMicrosecond;
+}
+
+}  // namespace cw::tap

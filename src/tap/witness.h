@@ -1,0 +1,88 @@
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "tap/logs.h"
+
+namespace cw::tap {
+
+// Logs one chain's packets on both sides of one function, on one clock.
+//
+// If the function may drop, a packet joins the kIn log only once it is known whether it left. It is
+// absent when a later packet left kOvertakenLimit ago, or when it entered kSilenceLimit ago and nothing
+// later has left. If it leaves within kAbsentMemory after that, it is marked as returned.
+class Witness {
+ public:
+  static constexpr Nanos kOvertakenLimit = 50 * kMillisecond;
+  static constexpr Nanos kSilenceLimit = 1200 * kMillisecond;
+  static constexpr Nanos kAbsentMemory = 30 * kSecond;
+  static constexpr size_t kMaxWaiting = 1 << 18;  // Past this, the oldest is taken as absent at once.
+  static constexpr size_t kMaxRemembered = 1 << 18;
+
+  struct Settings {
+    ChainId chain = 0;
+    uint32_t version = 0;
+    uint8_t function = 0;
+    bool may_drop = false;
+  };
+
+  // Begins the two logs, and ends them when it is destroyed. `logs` must outlive it.
+  Witness(Logs& logs, const Settings& settings, Nanos since);
+  ~Witness();
+  Witness(const Witness&) = delete;
+  Witness& operator=(const Witness&) = delete;
+
+  // Times never fall on either side. A packet must enter before it leaves.
+  void enter(const Sighting& sighting, const Connection& connection);
+  void leave(const Sighting& sighting, const Connection& connection);
+
+ private:
+  // A packet that has entered and is not yet in the log. They are numbered as they enter.
+  struct Waiting {
+    Sighting sighting;
+    Nanos overtaken_at = kForever;
+    Connection connection;
+    bool left = false;
+    bool indexed = false;
+  };
+
+  using Numbered = std::pair<Digest, uint64_t>;
+
+  struct Remembered {
+    Numbered packet;
+    Nanos entered = 0;
+  };
+
+  Waiting& waiting(uint64_t number) { return waiting_[number - first_waiting_]; }
+  uint64_t end_waiting() const { return first_waiting_ + waiting_.size(); }
+
+  std::optional<uint64_t> find_waiting(Digest digest);
+  void index(uint64_t number);
+  void unindex(uint64_t number);
+  void mark_left(uint64_t number, Nanos time);
+  bool take_absent(Digest digest, Nanos time);
+  void forget_absent(Nanos time);
+  void log_decided(Nanos time, bool by_silence);
+  void log_oldest();
+  Nanos settle(Nanos through);
+
+  Logs& logs_;
+  Log& in_;
+  Log& out_;
+  bool may_drop_;
+
+  std::deque<Waiting> waiting_;
+  uint64_t first_waiting_ = 0;
+  uint64_t expected_ = 0;  // The first that nothing has overtaken; the likely next to leave.
+
+  // Packets that leave in order are matched without this. It holds every overtaken packet that has not
+  // left, and those below `indexed_end_` that have not.
+  std::set<Numbered> index_;
+  uint64_t indexed_end_ = 0;
+
+  std::set<Numbered> absent_;
+  std::deque<Remembered> absent_order_;
+};
+
+}  // namespace cw::tap
