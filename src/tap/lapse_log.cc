@@ -38,7 +38,8 @@ void LapseLog::add(Lapse lapse) {
 
 void LapseLog::fold_oldest() {
   const Lapse& oldest = lapses_.front();
-  const auto folded = std::ranges::find_if(folded_, [&](const Lapse& wide) { return same_cause(wide, oldest); });
+  const auto folded =
+      std::ranges::find_if(folded_, [&](const Lapse& wide) { return same_cause(wide, oldest); });
   if (folded == folded_.end()) {
     folded_.push_back(oldest);
   } else {

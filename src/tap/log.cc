@@ -69,7 +69,7 @@ std::string Log::summarize() {
 }
 
 Nanos Log::seal(Nanos through) {
-  const Nanos complete = settle_ ? std::min(settle_(through), through) : through;
+  const Nanos complete = settle_ ? settle_(through) : kForever;
   close(through);
   return complete;
 }

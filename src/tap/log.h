@@ -46,8 +46,8 @@ class Log {
   uint32_t open_count() const { return open_.count; }
 
   // For a writer that holds packets back from the log. A pull calls `settle` with its own `through`
-  // before it closes the run, and gets the time up to which this log is complete. It is called only
-  // after add() or touch(), and then by every pull until it holds nothing back.
+  // before it closes the run, and gets a time before every packet still held back, or kForever if there
+  // is none. It is called only after add() or touch(), and then by every pull until it says kForever.
   using Settle = std::function<Nanos(Nanos through)>;
   void on_pull(Settle settle) { settle_ = std::move(settle); }
   void touch();
@@ -58,7 +58,7 @@ class Log {
   LogId id() const { return start_.log; }
   uint64_t oldest_run() const { return first_run_; }
 
-  // Settles the log and closes its run. Returns how far it is complete: `through` at most.
+  // Settles the log and closes its run. Returns what `settle` does, or kForever.
   Nanos seal(Nanos through);
 
   // These need oldest_run() <= run, and run < open_run() (or equal, for start_at).

@@ -10,7 +10,8 @@ Logs::Logs(Role role, uint64_t seed, size_t budget_bytes)
 
 Log& Logs::begin(LogKey key, uint32_t settings_version, Nanos since) {
   end(key);
-  const LogStart start{.log = std::max<LogId>(random_(), 1), .settings_version = settings_version, .since = since};
+  const LogStart start{
+      .log = std::max<LogId>(random_(), 1), .settings_version = settings_version, .since = since};
   Log& log = *(logs_[number_of(key)] = std::make_unique<Log>(*this, key, start));
   changed(key);
   return log;

@@ -42,8 +42,10 @@ std::vector<Detail> PackedPackets::details(Nanos first) const {
   details.reserve(entries_.size());
   auto wide = wide_.begin();
   for (const Entry& entry : entries_) {
-    Connection connection{
-        .src_port = entry.src_port, .dest_port = entry.dest_port, .proto = entry.proto, .family = entry.family};
+    Connection connection{.src_port = entry.src_port,
+                          .dest_port = entry.dest_port,
+                          .proto = entry.proto,
+                          .family = entry.family};
     if (entry.family == 6) {
       connection.src = wide->src;
       connection.dest = wide->dest;

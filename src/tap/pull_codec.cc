@@ -172,7 +172,8 @@ News read_news(Reader& in, RunCodec& codec, const News& before, Nanos now) {
 Status check_version(Reader& in) {
   const uint64_t version = in.fixed(1);
   if (version == kVersion) return {};
-  return fail(Code::kInvalid, "tap protocol version {} is not supported; this node speaks {}", version, kVersion);
+  return fail(Code::kInvalid, "tap protocol version {} is not supported; this node speaks {}", version,
+              kVersion);
 }
 
 }  // namespace
@@ -206,9 +207,8 @@ Result<Pull> decode_pull(std::string_view bytes) {
   pull.subscribe = read_list(in, [&] { return read_position<Subscribe>(in); });
   pull.release = read_list(in, [&] { return read_position<Release>(in); });
   pull.questions = read_list(in, [&] { return read_question(in); });
-  pull.noise = read_list(in, [&] {
-    return NoiseReport{static_cast<ChainId>(in.varint()), static_cast<uint32_t>(in.varint())};
-  });
+  pull.noise = read_list(
+      in, [&] { return NoiseReport{static_cast<ChainId>(in.varint()), static_cast<uint32_t>(in.varint())}; });
   if (!in.ok() || !in.done()) return fail(Code::kInvalid, "malformed pull");
   return pull;
 }

@@ -12,7 +12,8 @@ size_t rough_bytes(const Run& run) {
 
 Status check_limits(const Pull& pull) {
   if (pull.questions.size() > kMaxQuestions) {
-    return fail(Code::kLimit, "{} questions in one pull; the limit is {}", pull.questions.size(), kMaxQuestions);
+    return fail(Code::kLimit, "{} questions in one pull; the limit is {}", pull.questions.size(),
+                kMaxQuestions);
   }
   size_t sums = 0;
   for (const Question& question : pull.questions) sums += question.sums;
@@ -76,7 +77,8 @@ Result<PullService::Session*> PullService::admit(const Pull& pull, Nanos now) {
   }
   Session& session = found->second;
   if (pull.sequence != session.next_sequence) {
-    return fail(Code::kConflict, "pull {} is out of turn; the next is {}", pull.sequence, session.next_sequence);
+    return fail(Code::kConflict, "pull {} is out of turn; the next is {}", pull.sequence,
+                session.next_sequence);
   }
   ++session.next_sequence;
   session.last_used = now;
@@ -145,12 +147,12 @@ void PullService::gather_news(Session& session, PullAnswer& answer) {
   answer.more = read_in_turns(readings);
 
   for (auto& [cursor, log, news] : readings) {
-    const bool has_unread = log != nullptr && cursor->run < log->open_run();
-    if (has_unread) {
+    if (log != nullptr && cursor->run < log->open_run()) {
       cursor->complete = std::min(cursor->complete, log->first_time(cursor->run) - kMicrosecond);
     }
-    if (cursor->started && cursor->complete < answer.through) news.through = cursor->complete;
-    cursor->dirty = has_unread || news.through.has_value();
+    cursor->dirty = cursor->started && cursor->complete != kForever;
+    if (cursor->dirty && cursor->complete < answer.through) news.through = cursor->complete;
+    cursor->complete = std::min(cursor->complete, answer.through);
     if (cursor->dirty) session.dirty.push_back(cursor);
     if (news.start || !news.runs.empty() || news.through) answer.news.push_back(std::move(news));
   }
@@ -161,7 +163,8 @@ PullService::Reading PullService::begin_reading(Cursor& cursor) {
   Reading reading{.cursor = &cursor, .log = logs_.find(cursor.key), .news = {.key = cursor.key}};
   const Log* log = reading.log;
   if (log == nullptr) return reading;
-  const bool in_log = cursor.log == log->id() && cursor.run >= log->oldest_run() && cursor.run <= log->open_run();
+  const bool in_log =
+      cursor.log == log->id() && cursor.run >= log->oldest_run() && cursor.run <= log->open_run();
   if (!in_log) {
     cursor.log = log->id();
     cursor.run = log->oldest_run();

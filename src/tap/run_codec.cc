@@ -47,10 +47,14 @@ Health read_health(Reader& in, uint64_t bits) {
 }
 
 void write_plan(Writer& out, const timing::Plan& plan) {
+  const bool has_fallback = plan.patience_ms != 0 || plan.slow_period_us != 0;
   out.varint(plan.period_us);
   out.varint(plan.noise_us);
   out.varint(plan.carriers);
-  out.fixed(plan.thinning, 1);
+  out.varint(plan.thinning << 1 | (has_fallback ? 1 : 0));
+  if (!has_fallback) return;
+  out.varint(plan.patience_ms);
+  out.varint(plan.slow_period_us);
 }
 
 timing::Plan read_plan(Reader& in) {
@@ -58,7 +62,12 @@ timing::Plan read_plan(Reader& in) {
   plan.period_us = in.varint();
   plan.noise_us = in.varint();
   plan.carriers = in.varint();
-  plan.thinning = in.fixed(1);
+  const uint64_t head = in.varint();
+  plan.thinning = head >> 1;
+  if (head & 1) {
+    plan.patience_ms = in.varint();
+    plan.slow_period_us = in.varint();
+  }
   return plan;
 }
 
@@ -143,7 +152,8 @@ void write_sightings(Writer& out, const Run& run) {
     std::memcpy(at, &sighting.digest, sizeof(Digest));
     std::memcpy(at + kDigestBytes, &sighting.tag, kTagBytes);
     at += kDigestBytes + kTagBytes;
-    if (at + kMostBytes > buffer.end()) out.raw(buffer.data(), std::exchange(at, buffer.data()) - buffer.data());
+    if (at + kMostBytes > buffer.end())
+      out.raw(buffer.data(), std::exchange(at, buffer.data()) - buffer.data());
   }
   out.raw(buffer.data(), at - buffer.data());
 }

@@ -96,7 +96,8 @@ void Witness::log_decided(Nanos time, bool by_silence) {
     const Waiting& oldest = waiting_.front();
     const bool decided =
         oldest.left || oldest.overtaken_at + kOvertakenLimit <= time ||
-        (by_silence && std::max(oldest.sighting.time, logs_.lapses().last_stall_end()) + kSilenceLimit <= time);
+        (by_silence &&
+         std::max(oldest.sighting.time, logs_.lapses().last_stall_end()) + kSilenceLimit <= time);
     if (!decided) return;
     log_oldest();
   }
@@ -119,8 +120,7 @@ void Witness::log_oldest() {
 
 Nanos Witness::settle(Nanos through) {
   log_decided(through, /*by_silence=*/true);
-  if (waiting_.empty()) return through;
-  in_.touch();
+  if (waiting_.empty()) return kForever;
   return floor_to(waiting_.front().sighting.time, kMicrosecond) - kMicrosecond;
 }
 

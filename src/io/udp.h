@@ -1,0 +1,118 @@
+#pragma once
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/result.h"
+#include "base/time.h"
+#include "base/wire.h"
+
+namespace cw::io {
+
+// CLOCK_MONOTONIC, the clock of every time in this file.
+Nanos monotonic_now();
+
+struct ClockPair {
+  Nanos monotonic = 0;
+  Nanos wall_offset = 0;  // Added to a monotonic time, gives the wall clock. Good to a few microseconds.
+};
+
+ClockPair read_both_clocks();
+
+// The monotonic time of a kernel's wall-clock stamp, which is known to lie from `earliest` to now. If the
+// wall clock stepped while the packet waited, it is `earlier_wall_offset` that puts the stamp there.
+Nanos arrival_time(Nanos wall_stamp, Nanos earliest, const ClockPair& now, Nanos earlier_wall_offset);
+
+// Owns a file descriptor.
+class Descriptor {
+ public:
+  explicit Descriptor(int fd) : fd_(fd) {}
+  Descriptor(Descriptor&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
+  Descriptor& operator=(Descriptor&& other) noexcept {
+    std::swap(fd_, other.fd_);
+    return *this;
+  }
+  ~Descriptor();
+
+  int get() const { return fd_; }
+
+ private:
+  int fd_;
+};
+
+// An IPv4 or IPv6 address with its port.
+struct Endpoint {
+  // From "host:port", where the port may be 0. Blocks while it looks up a name; prefers IPv4.
+  static Result<Endpoint> resolve(const std::string& host_port);
+
+  std::string text() const;
+  uint16_t port() const { return ntohs(address.sin6_port); }
+  socklen_t size() const {
+    return address.sin6_family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6);
+  }
+  bool operator==(const Endpoint& other) const;
+
+  sockaddr_in6 address{};  // Holds a sockaddr_in if the family is AF_INET. Family 0 is nowhere.
+};
+
+struct Datagram {
+  std::span<uint8_t> bytes;
+  Nanos time = 0;  // When the kernel received it. Never lower than that of the one before.
+};
+
+// A non-blocking UDP socket that receives in batches. Send through it with a UdpSender.
+class UdpSocket {
+ public:
+  // The most datagrams that the kernel hands over, or drops, as one message.
+  static constexpr size_t kMaxSegments = 128;
+
+  // Binds "host:port". Port 0 picks a free one.
+  static Result<UdpSocket> open(const std::string& host_port);
+
+  UdpSocket(UdpSocket&& other) noexcept;
+  UdpSocket& operator=(UdpSocket&& other) noexcept;
+  ~UdpSocket();
+
+  int fd() const { return fd_.get(); }
+  const Endpoint& local() const { return local_; }
+
+  // What is waiting, as far as one system call takes it. Valid until the next call.
+  std::span<Datagram> receive();
+
+  bool drained() const { return drained_; }  // The last receive() left nothing waiting.
+
+  // Every datagram that arrived up to this time has been returned, and all to come will be later by a
+  // microsecond or more. It moves with every receive(), even an empty one.
+  Nanos through() const { return through_; }
+
+  // How many messages the kernel has dropped since the socket was opened. A message is one datagram, or
+  // up to kMaxSegments that travelled together. Costs a system call.
+  uint64_t dropped_messages();
+
+ private:
+  struct Buffers;
+
+  UdpSocket(int fd, const Endpoint& local);
+  void split_messages(size_t count);
+
+  Descriptor fd_;
+  Endpoint local_;
+  std::unique_ptr<Buffers> buffers_;
+  std::vector<Datagram> datagrams_;
+  bool drained_ = true;
+  Nanos through_ = 0;
+  Nanos earlier_wall_offset_ = 0;  // As it was when the socket was last emptied.
+  uint64_t drops_ = 0;
+};
+
+// Blocks until one of `fds` can be read, or until `deadline`, which may be kForever. Returns a bit for
+// each that can. Call sharpen_timers() first, or the kernel may wake the thread 50 us late.
+uint32_t wait_readable(std::span<const int> fds, Nanos deadline);
+void sharpen_timers();  // For the calling thread.
+
+}  // namespace cw::io
