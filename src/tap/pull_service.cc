@@ -59,7 +59,6 @@ Result<PullAnswer> PullService::pull(const Pull& pull, Nanos now, Nanos through)
   answer.through = through;
   answer.lapses = logs_.lapses().read(session.lapse_position);
   gather_news(session, answer);
-  session.through = through;
   return answer;
 }
 
@@ -128,9 +127,7 @@ void PullService::forget(const Cursor& cursor) {
 }
 
 void PullService::mark_dirty(Cursor& cursor) {
-  if (std::exchange(cursor.dirty, true)) return;
-  cursor.session->dirty.push_back(&cursor);
-  if (cursor.started) cursor.complete = cursor.session->through;
+  if (!std::exchange(cursor.dirty, true)) cursor.session->dirty.push_back(&cursor);
 }
 
 void PullService::gather_news(Session& session, PullAnswer& answer) {
@@ -138,11 +135,12 @@ void PullService::gather_news(Session& session, PullAnswer& answer) {
   std::vector<Cursor*> dirty = std::exchange(session.dirty, {});
   std::ranges::sort(dirty, {}, &Cursor::key);
   for (Cursor* cursor : dirty) {
-    if (Log* log = logs_.find(cursor->key)) cursor->complete = log->seal(answer.through);
+    Log* log = logs_.find(cursor->key);
+    cursor->complete = log != nullptr ? log->seal(answer.through) : kForever;
   }
   std::vector<Reading> readings;
   readings.reserve(dirty.size());
-  for (Cursor* cursor : dirty) readings.push_back(begin_reading(*cursor));
+  for (Cursor* cursor : dirty) readings.push_back(begin_reading(*cursor, answer.now));
 
   answer.more = read_in_turns(readings);
 
@@ -150,19 +148,21 @@ void PullService::gather_news(Session& session, PullAnswer& answer) {
     if (log != nullptr && cursor->run < log->open_run()) {
       cursor->complete = std::min(cursor->complete, log->first_time(cursor->run) - kMicrosecond);
     }
-    cursor->dirty = cursor->started && cursor->complete != kForever;
-    if (cursor->dirty && cursor->complete < answer.through) news.through = cursor->complete;
-    cursor->complete = std::min(cursor->complete, answer.through);
+    cursor->dirty = cursor->complete != kForever;
+    if (cursor->complete < answer.through) news.through = cursor->complete;
     if (cursor->dirty) session.dirty.push_back(cursor);
     if (news.start || !news.runs.empty() || news.through) answer.news.push_back(std::move(news));
   }
 }
 
-// A cursor whose log has ended keeps its old `complete`, since what came after that is lost.
-PullService::Reading PullService::begin_reading(Cursor& cursor) {
+PullService::Reading PullService::begin_reading(Cursor& cursor, Nanos now) {
   Reading reading{.cursor = &cursor, .log = logs_.find(cursor.key), .news = {.key = cursor.key}};
   const Log* log = reading.log;
-  if (log == nullptr) return reading;
+  if (log == nullptr) {
+    // A reader that had the log must not take the chain for an idle one.
+    if (std::exchange(cursor.started, false)) reading.news.start = LogStart{.since = now};
+    return reading;
+  }
   const bool in_log =
       cursor.log == log->id() && cursor.run >= log->oldest_run() && cursor.run <= log->open_run();
   if (!in_log) {

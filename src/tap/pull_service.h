@@ -39,13 +39,12 @@ class PullService {
     uint64_t run = 0;
     bool started = false;       // A LogStart has been sent since the subscription.
     bool dirty = false;         // It is in its session's list.
-    Nanos complete = kLongAgo;  // As of the last answer that had it dirty.
+    Nanos complete = kLongAgo;  // While an answer is made: how far it brings this log.
   };
 
   struct Session {
     uint64_t next_sequence = 0;
     Nanos last_used = 0;
-    Nanos through = kLongAgo;  // In the last answer.
     uint64_t lapse_position = 0;
     std::map<LogKey, Cursor> cursors;
     std::vector<Cursor*> dirty;
@@ -67,7 +66,7 @@ class PullService {
   static void mark_dirty(Cursor& cursor);
 
   void gather_news(Session& session, PullAnswer& answer);
-  Reading begin_reading(Cursor& cursor);
+  Reading begin_reading(Cursor& cursor, Nanos now);
   bool read_in_turns(std::vector<Reading>& readings) const;
 
   Logs& logs_;
