@@ -2,42 +2,33 @@
 
 #include <sodium.h>
 
-#include <string>
-
 namespace cw::timing {
 namespace {
 
-template <size_t N>
-Mac sip128(const Keys::SipKey& key, const std::array<uint64_t, N>& input) {
-  Mac mac;
-  crypto_shorthash_siphashx24(reinterpret_cast<uint8_t*>(mac.words.data()),
-                              reinterpret_cast<const uint8_t*>(input.data()), sizeof input, key.data());
-  return mac;
+Key derive(const pb::Chain& chain, std::string_view purpose) {
+  Key key;
+  chain.key().copy(reinterpret_cast<char*>(key.bytes.data()), key.bytes.size());
+  return key.derive(fmt::format("{} of chain {}", purpose, chain.id()));
 }
 
-Keys::SipKey derive_sip_key(const pb::Chain& chain, std::string_view purpose) {
-  std::string input;
-  Writer out(input);
-  out.text(purpose);
-  out.fixed(chain.id(), 4);
-  out.text(chain.key());
-  Keys::SipKey key;
-  crypto_generichash(key.data(), key.size(), reinterpret_cast<const uint8_t*>(input.data()), input.size(),
-                     nullptr, 0);
-  return key;
-}
+Mac as_mac(packet::Prf::Block block) { return {{block.low, block.high}}; }
 
 }  // namespace
 
-Keys::Keys(const pb::Chain& chain)
-    : block_(derive_sip_key(chain, "block mac")), round_(derive_sip_key(chain, "round mac")) {}
+Keys::Keys(const pb::Chain& chain) : block_(derive(chain, "block mac")), round_(derive(chain, "round mac")) {}
 
 Mac block_mac(const Keys& keys, LogId log, uint64_t flow, uint64_t block, uint32_t packets,
               uint64_t digest_sum) {
-  return sip128<5>(keys.block(), {log, flow, block, packets, digest_sum});
+  using Block = packet::Prf::Block;
+  const packet::Prf& prf = keys.block();
+  return as_mac(prf(prf(prf(Block{log, flow}) ^ Block{block, packets}) ^ Block{digest_sum, 0}));
 }
 
-Mac RoundMac::finish(const Keys& keys) const { return sip128<3>(keys.round(), {sum_[0], sum_[1], blocks_}); }
+Mac RoundMac::finish(const Keys& keys) const {
+  using Block = packet::Prf::Block;
+  const packet::Prf& prf = keys.round();
+  return as_mac(prf(prf(Block{sum_[0], sum_[1]}) ^ Block{blocks_, 0}));
+}
 
 uint32_t symbol(const Mac& mac, Digest digest, uint32_t occurrence) {
   const std::array<uint64_t, 2> input = {digest, occurrence};

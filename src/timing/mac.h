@@ -5,24 +5,24 @@
 
 #include "base/verdict.h"
 #include "chain.pb.h"
+#include "packet/prf.h"
 #include "packet/sighting.h"
 
-// The MACs that travel in timing. Each is a SipHash-2-4 with 128 bits of output. None is ever sent or logged.
+// The MACs that travel in timing. Each is an AES CBC-MAC of an input of fixed size. None is ever sent or
+// logged.
 namespace cw::timing {
 
 // One chain's MAC keys, bound to its id and its key.
 class Keys {
  public:
-  using SipKey = std::array<uint8_t, 16>;
-
   explicit Keys(const pb::Chain& chain);
 
-  const SipKey& block() const { return block_; }
-  const SipKey& round() const { return round_; }
+  const packet::Prf& block() const { return block_; }
+  const packet::Prf& round() const { return round_; }
 
  private:
-  SipKey block_{};
-  SipKey round_{};
+  packet::Prf block_;
+  packet::Prf round_;
 };
 
 struct Mac {
@@ -50,7 +50,7 @@ class RoundMac {
   uint64_t blocks_ = 0;
 };
 
-// The phase that a carrier should have, in 2^-32ths of the period.
+// The phase that a carrier should have, in 2^-32ths of the period: a SipHash-2-4 keyed by the MAC.
 uint32_t symbol(const Mac& mac, Digest digest, uint32_t occurrence);
 
 }  // namespace cw::timing

@@ -26,6 +26,7 @@ class Shape {
   // The standard deviation of a carrier's phase at the exit, as a share of the period.
   float spread() const { return spread_; }
   Nanos period() const { return period_; }
+  Nanos longest_hold() const { return pull_ * period_; }
 
  private:
   Nanos period_;

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "chain.pb.h"
+#include "packet/digester.h"
+#include "tap/tagger_chain.h"
+
+namespace cw::tap {
+
+// Decides when each packet of many chains leaves, cuts the chains into flows, blocks and rounds, and writes
+// their runs to a sink. It does no I/O, reads no clock and keeps no packet's bytes. `now` never falls.
+//
+// On every tick, and by next_deadline() at the latest, its driver does this:
+//   1. release(), which gives the held packets that are due.
+//   2. admit() for each new packet. One that need not wait goes behind those of step 1.
+//   3. depart() for each packet of steps 1 and 2, in the order sent. That may differ from the order above,
+//      but not among the packets between the same two addresses.
+//   4. tick().
+class Tagger {
+ public:
+  // The driver's name for a packet that it holds.
+  using Ticket = uint64_t;
+
+  // `sink` must outlive the tagger, and must not call back into it.
+  Tagger(RunSink& sink, const TaggerOptions& options);
+
+  // Begins a log. The chain's id must not be open. The reference lasts until close().
+  TaggedChain& open(const pb::Chain& settings, LogId log);
+
+  // Gives up all the chain's held packets now, in order. They must depart before close().
+  void release_chain(TaggedChain& chain, std::vector<Ticket>& due);
+
+  // Closes the chain's open blocks in a last round, and forgets the chain.
+  void close(TaggedChain& chain, Nanos now);
+
+  // Returns false if the packet may leave now. Otherwise release() gives back `ticket`, within max_delay.
+  bool admit(TaggedChain& chain, const packet::Digested& packet, Ticket ticket, Nanos now) {
+    const Nanos until = chain.admit(packet, now, overloaded_ || held_.size() >= shared_.options.max_held);
+    if (until == kLongAgo) return false;
+    hold(chain, packet.tag, ticket, until);
+    return true;
+  }
+
+  // Appends the packets that are due to `due`, in the order that they must leave.
+  void release(Nanos now, std::vector<Ticket>& due);
+
+  // Logs a packet as leaving.
+  void depart(TaggedChain& chain, const packet::Digested& packet, Nanos now) {
+    if (chain.depart(packet, now)) schedule(chain);
+  }
+
+  // Closes the rounds that are due.
+  void tick(Nanos now);
+
+  // When release() or tick() next has work; kForever if neither ever will.
+  Nanos next_deadline() const;
+
+  // Ends the chain's open run, if it has one, as before answering a pull. Not between admit() and depart().
+  void close_run(TaggedChain& chain) { chain.close_run(); }
+
+  // While set, no new carrier is held. Blocks are still cut and logged.
+  void set_overloaded(bool overloaded) { overloaded_ = overloaded; }
+
+  // The verifier's latest report. It counts from the chain's next round.
+  void set_noise(TaggedChain& chain, uint32_t noise_us) { chain.set_noise(noise_us); }
+
+  // Added to `now`, gives the wall clock.
+  void set_wall_offset(Nanos offset) { shared_.wall_offset = offset; }
+
+  const TaggerStats& stats() const { return shared_.stats; }
+  size_t held() const { return held_.size(); }
+
+ private:
+  struct Held {
+    Nanos until;
+    uint64_t order;
+    Ticket ticket;
+    TaggedChain* chain;
+    Tag tag;
+
+    bool operator>(const Held& other) const {
+      return std::tie(until, order) > std::tie(other.until, other.order);
+    }
+  };
+
+  struct Entry {
+    std::unique_ptr<TaggedChain> chain;
+    Nanos timer = kForever;  // Its place in `timers_`, which may be earlier than its deadline.
+  };
+
+  void hold(TaggedChain& chain, Tag tag, Ticket ticket, Nanos until);
+  void schedule(TaggedChain& chain);
+
+  TaggerShared shared_;
+  boost::unordered_flat_map<ChainId, Entry> chains_;
+  std::set<std::pair<Nanos, ChainId>> timers_;
+  std::vector<Held> held_;  // A heap, earliest first.
+  uint64_t next_order_ = 0;
+  bool overloaded_ = false;
+};
+
+}  // namespace cw::tap

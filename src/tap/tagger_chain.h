@@ -1,0 +1,76 @@
+#pragma once
+
+#include "tap/tagger_flows.h"
+#include "tap/tagger_meter.h"
+#include "tap/tagger_trains.h"
+
+namespace cw::tap {
+
+// One chain inside a Tagger: its runs and rounds. Only the Tagger drives it.
+class TaggedChain {
+ public:
+  TaggedChain(TaggerShared& shared, const pb::Chain& settings, LogId log);
+
+  ChainId id() const { return id_; }
+  bool holds_packets() const { return !trains_.empty(); }
+
+ private:
+  friend class Tagger;
+
+  // When the packet must leave, or kLongAgo if it need not be held.
+  Nanos admit(const packet::Digested& packet, Nanos now, bool overloaded) {
+    if (lanes_.starving(now)) recall_lanes();
+    const Nanos ahead = trains_.ahead_of(packet);
+    Nanos until = lanes_.schedule(packet.digest, packet.tag, now, ahead);
+    if (until == kLongAgo) return until;
+    if (overloaded || trains_.crowded()) until = ahead;
+    if (until != kLongAgo) trains_.hold(packet, until);
+    return until;
+  }
+  void released(Tag tag) { trains_.released(tag); }
+
+  // Returns true if deadline() may have come nearer.
+  bool depart(const packet::Digested& packet, Nanos now) {
+    now -= now % kMicrosecond;
+    const bool nearer = now >= quick_until_ && prepare(now);
+    run_.push_back({packet.at(now), packet.connection});
+    last_ = now;
+    if (run_.size() == kMaxRunPackets) close_run();
+    return nearer;
+  }
+
+  Nanos deadline() const;
+  void tick(Nanos now);
+  void close_run();
+  void finish(Nanos now);
+  void set_noise(uint32_t noise_us) { noise_us_ = noise_us; }
+
+  bool prepare(Nanos now);
+  Nanos block_limit() const;
+  void close_round(Nanos now, bool all_blocks);
+  Run take_run(Nanos now);
+  void write(Run run);
+  void recall_lanes();
+
+  // Until then a packet may join the open run with no further thought.
+  Nanos quick_until_ = kLongAgo;
+  Nanos last_ = kLongAgo;
+  std::vector<Detail> run_;
+  Trains trains_;
+  Lanes lanes_;
+
+  TaggerShared& shared_;
+  ChainId id_;
+  Nanos max_delay_;
+  int bits_;
+  uint32_t own_lanes_;
+  uint32_t noise_us_;
+  Nanos round_first_ = kForever;  // The first packet since the last round.
+  Nanos round_ready_ = kForever;  // When a packet found that the round may close.
+  bool idle_ = true;              // It has no flows and holds no memory.
+  std::vector<Tag> recalled_;     // For the next run's manifest.
+  Meter meter_;
+  Flows flows_;
+};
+
+}  // namespace cw::tap

@@ -1,0 +1,87 @@
+#include "tap/tagger_lanes.h"
+
+#include <algorithm>
+
+namespace cw::tap {
+namespace {
+
+using timing::Planner;
+using timing::Rate;
+
+// Seconds in which a lane must be able to carry a MAC at the longest hold.
+constexpr double kOwnWindow = 1.0;
+constexpr double kSharedWindow = 0.4;
+
+// The shared lane starves if, after this long, it has had less than this share of the carriers expected.
+constexpr Nanos kStarvingAfter = 150 * kMillisecond;
+constexpr double kStarvingShare = 0.4;
+
+Rate without(const Rate& whole, const Rate& part) {
+  return {std::max(0.0, whole.packets - part.packets), std::max(0.0, whole.spaced - part.spaced)};
+}
+
+timing::Modulator modulator(const Planner& planner, const timing::Plan& plan, const timing::Mac& mac,
+                            Nanos last) {
+  return {mac, plan, planner.fewest_carriers(), planner.max_hold(), last + timing::kCarryLimit};
+}
+
+}  // namespace
+
+Rate Lanes::shared_rate(Rate chain_rate) const {
+  for (const auto& [tag, own] : own_) chain_rate = without(chain_rate, own.rate);
+  return chain_rate;
+}
+
+Nanos Lanes::time_to_carry(const Planner& planner, const Rate& chain_rate) const {
+  const Rate rate = shared_rate(chain_rate);
+  return Planner::time_to_carry(planner.plan(rate), rate);
+}
+
+size_t Lanes::grant(const Planner& planner, const Rate& chain_rate, const std::vector<SteadyBlock>& steady,
+                    size_t most) {
+  erase_if(own_, [](const auto& entry) { return !entry.second.opened; });  // Their flows never went on.
+  const double needed = planner.fewest_carriers();
+  if (needed == 0) return 0;
+
+  const size_t before = own_.size();
+  Rate left = shared_rate(chain_rate);
+  for (const SteadyBlock& block : steady) {
+    if (own_.size() >= most) break;
+    const Rate rest = without(left, block.rate);
+    if (block.rate.spaced * kOwnWindow < needed || rest.spaced * kSharedWindow < needed) continue;
+    own_.emplace(block.tag,
+                 Own{modulator(planner, planner.plan(block.rate), block.mac, block.last), block.rate});
+    left = rest;
+  }
+  return own_.size() - before;
+}
+
+timing::Plan Lanes::carry(const Planner& planner, const Rate& chain_rate, const timing::Mac& mac, Nanos last,
+                          Nanos now) {
+  const Rate rate = shared_rate(chain_rate);
+  const timing::Plan plan = planner.plan(rate);
+  shared_ = modulator(planner, plan, mac, last);
+  shared_began_ = now;
+  shared_expected_ = Planner::time_to_carry(plan, rate);
+  starving_from_ = own_.empty() ? kForever : now + kStarvingAfter;
+  return plan;
+}
+
+bool Lanes::shared_is_behind(Nanos now) const {
+  if (shared_->done(now)) return false;
+  const Nanos elapsed = now - shared_began_;
+  return elapsed >= timing::kCarryLimit / 2 ||
+         shared_->progress() * shared_expected_ < kStarvingShare * elapsed;
+}
+
+std::vector<Tag> Lanes::recall() {
+  std::vector<Tag> told;
+  for (const auto& [tag, own] : own_) {
+    if (own.opened) told.push_back(tag);
+  }
+  own_.clear();
+  starving_from_ = kForever;
+  return told;
+}
+
+}  // namespace cw::tap

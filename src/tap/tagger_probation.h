@@ -1,0 +1,58 @@
+#pragma once
+
+#include <vector>
+
+#include "packet/sighting.h"
+
+namespace cw::tap {
+
+// Picks out the sustained connections among a pool's packets, in memory that no flood can grow past a limit.
+//
+// Each slot follows one connection. Another's packet takes one off its count and gets the slot at zero, so
+// a steady connection outlasts the one-packet ones that share its slot.
+class Probation {
+ public:
+  // Counts a packet. Returns true if its connection now counts as sustained, and forgets it.
+  bool sustained(Tag tag, Nanos time) {
+    Slot& slot = slots_[tag & (slots_.size() - 1)];
+    const uint32_t now = time >> kTimeShift;
+    const uint32_t age = now - slot.since;
+    const bool same = slot.tag == tag;
+    if (age > kMostAge || (!same && slot.count <= 1)) {
+      slot = {tag, 1, now};
+      return false;
+    }
+    slot.count += same ? 1 : -1;
+    if (!same || slot.count < kLeastPackets || age < kLeastAge) return false;
+    slot = {};
+    return true;
+  }
+
+  // Makes room for a pool with this many packets in a round. Call it before the first packet.
+  void fit(size_t pool_packets) {
+    size_t size = std::max(slots_.size(), kFewestSlots);
+    while (size < kMostSlots && size * kPacketsPerSlot < pool_packets) size *= 4;
+    if (size != slots_.size()) slots_.assign(size, {});
+  }
+
+ private:
+  // Sustained means kLeastPackets within about 2 s, and still going after about 0.4 s.
+  static constexpr int kTimeShift = 20;  // About a millisecond.
+  static constexpr uint32_t kLeastPackets = 16;
+  static constexpr uint32_t kLeastAge = 400;
+  static constexpr uint32_t kMostAge = 2000;
+
+  static constexpr size_t kFewestSlots = 64;
+  static constexpr size_t kMostSlots = 1 << 14;
+  static constexpr size_t kPacketsPerSlot = 4;
+
+  struct Slot {
+    Tag tag = 0;
+    uint32_t count = 0;
+    uint32_t since = 0;  // Wraps.
+  };
+
+  std::vector<Slot> slots_;
+};
+
+}  // namespace cw::tap

@@ -1,0 +1,94 @@
+#include "timing/planner.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "timing/density.h"
+#include "timing/shape.h"
+
+namespace cw::timing {
+namespace {
+
+constexpr double kLeastNoiseUs = 40;  // A quieter path is planned as this, since a report can be out of date.
+constexpr uint32_t kMostNoiseUs = 1'000'000;
+constexpr double kUsefulHold = 24;  // In standard deviations of the noise; the offsets resolve no more.
+
+constexpr double kSearchBits = 5;  // What finding the path's delay costs.
+constexpr double kSureness = 4;    // In standard deviations of the evidence.
+constexpr uint32_t kMostCarriers = 4096;
+
+constexpr double kFastRate = 400;  // Under 500 packets/s by more than a round's estimate errs.
+constexpr Nanos kGentleHold = kMillisecond;
+constexpr double kLongestTrain = 512;  // Packets released together, which the next queue must take.
+
+// Seconds.
+constexpr double kGentleLimit = 0.9;
+constexpr double kSpareWindow = 0.45;
+constexpr double kThinnedSpan = 0.3;
+
+constexpr double kMostSpare = 2;  // Times the carriers needed, where they cost no time.
+constexpr double kPatience = 1.4;
+constexpr Nanos kLeastPatience = 450 * kMillisecond;
+constexpr Nanos kMostPatience = kSecond;
+
+// Thinning takes packets out of bursts long before it takes whole bursts.
+double carriers_per_second(const Rate& rate, int thinning) {
+  if (thinning == 0 || rate.spaced <= 0) return rate.spaced;
+  return rate.spaced * -std::expm1(-std::ldexp(rate.packets, -thinning) / rate.spaced);
+}
+
+}  // namespace
+
+Planner::Planner(Nanos max_delay, Nanos tick, uint32_t path_noise_us, int bits)
+    : max_hold_(std::max(max_delay - tick, max_delay / 2)),
+      noise_us_(std::max(kLeastNoiseUs,
+                         std::hypot(std::min(path_noise_us, kMostNoiseUs), tick / 3.0 / kMicrosecond))),
+      bits_(bits) {
+  const Nanos useful = std::min<Nanos>(max_hold_, kUsefulHold * noise_us_ * kMicrosecond);
+  full_ = choose(useful);
+  gentle_ = choose(std::min(useful, std::max(kGentleHold - tick / 2, kGentleHold / 2)));
+}
+
+// Solves n * mean - kSureness * deviation * sqrt(n) = the bits needed.
+Planner::Choice Planner::choose(Nanos hold) const {
+  const uint32_t period_us = Shape::period_for(hold / kMicrosecond, noise_us_);
+  const Density& density = Density::nearest(Shape(period_us, noise_us_).spread());
+  const double mean = density.mean_bits();
+  if (mean <= 0) return {};
+  const double doubt = kSureness * density.bits_deviation();
+  const double root = (doubt + std::sqrt(doubt * doubt + 4 * mean * (bits_ + kSearchBits))) / (2 * mean);
+  if (root * root > kMostCarriers) return {};
+  return {period_us, static_cast<uint32_t>(std::ceil(root * root))};
+}
+
+Plan Planner::plan(const Rate& rate) const {
+  if (full_.carriers == 0) return {.noise_us = noise_us_};
+
+  Choice choice = full_;
+  if (rate.packets >= kFastRate && gentle_.carriers > 0 && gentle_.carriers <= rate.spaced * kGentleLimit) {
+    choice = gentle_;
+  }
+  const Nanos train_hold = kLongestTrain * rate.spaced / std::max(rate.packets, 1.0) * kMillisecond;
+  if (rate.packets >= kFastRate && train_hold < Shape(choice.period_us, noise_us_).longest_hold()) {
+    if (const Choice shorter = choose(train_hold); shorter.carriers > 0) choice = shorter;
+  }
+
+  Plan plan{.period_us = choice.period_us, .noise_us = noise_us_};
+  plan.carriers =
+      std::clamp<double>(rate.spaced * kSpareWindow, choice.carriers, choice.carriers * kMostSpare);
+  while (carriers_per_second(rate, plan.thinning + 1) * kThinnedSpan >= plan.carriers) ++plan.thinning;
+
+  if (plan.thinning > 0 || plan.period_us != full_.period_us) {
+    const Nanos patience = kPatience * time_to_carry(plan, rate);
+    plan.patience_ms = std::clamp(patience, kLeastPatience, kMostPatience) / kMillisecond;
+    plan.slow_period_us = full_.period_us;
+  }
+  return plan;
+}
+
+Nanos Planner::time_to_carry(const Plan& plan, const Rate& rate) {
+  const double per_second = std::max(carriers_per_second(rate, plan.thinning), 1.0);
+  return std::min<Nanos>(plan.carriers / per_second * kSecond, kCarryLimit);
+}
+
+}  // namespace cw::timing

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "timing/plan.h"
+
+namespace cw::timing {
+
+// A lane's traffic, in packets a second.
+struct Rate {
+  double packets = 0;
+  double spaced =
+      0;  // Counting a connection once in each millisecond, since a burst gives about one carrier.
+};
+
+// Chooses how to carry each MAC on one path.
+//
+// A slow lane gets the longest hold, which needs the fewest carriers. A fast one gets a hold of under 1 ms if
+// it can still carry the MAC in time, and is thinned so that the carriers span a few tenths of a second.
+class Planner {
+ public:
+  // No hold is longer than `max_delay - tick`, where `tick` is how late the tagger may release a packet.
+  Planner(Nanos max_delay, Nanos tick, uint32_t path_noise_us, int bits);
+
+  Plan plan(const Rate& rate) const;
+
+  // How long a lane at this rate takes to send the plan's carriers; kCarryLimit at most.
+  static Nanos time_to_carry(const Plan& plan, const Rate& rate);
+
+  // The fewest spaced packets in which a MAC can be carried; 0 if the path is too noisy for any number.
+  uint32_t fewest_carriers() const { return full_.carriers; }
+
+  Nanos max_hold() const { return max_hold_; }
+
+ private:
+  struct Choice {
+    uint32_t period_us = 0;
+    uint32_t carriers = 0;
+  };
+
+  Choice choose(Nanos hold) const;
+
+  Nanos max_hold_;
+  uint32_t noise_us_;
+  int bits_;
+  Choice full_;
+  Choice gentle_;
+};
+
+}  // namespace cw::timing
