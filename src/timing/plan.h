@@ -6,6 +6,9 @@
 
 namespace cw::timing {
 
+// The default and the least for a chain. An altered block is clean with odds of at most 2^-bits.
+inline constexpr uint32_t kLeastMacBits = 32;
+
 // Carriers count only if they leave the tagger this soon after the last packet that their MAC covers.
 inline constexpr Nanos kCarryLimit = 1500 * kMillisecond;
 

@@ -1,0 +1,129 @@
+#include "cli/manifest_file.h"
+
+#include <zlib.h>
+
+#include <cerrno>
+#include <cstring>
+
+namespace cw::cli {
+namespace {
+
+constexpr std::string_view kMagic = "CWMANIF";
+constexpr uint8_t kVersion = 1;
+constexpr size_t kKeyCheckSize = 8;
+
+// A record is its length, a CRC-32 of its bytes, and the bytes. An empty one ends the file.
+constexpr size_t kFieldSize = 4;
+constexpr size_t kMaxRecordSize = 64 << 20;  // Holds a round that closes the most flows a tagger can have.
+
+std::string key_check(const Key& key) {
+  return key.derive("manifest check").to_bytes().substr(0, kKeyCheckSize);
+}
+
+uint32_t checksum(std::string_view record) {
+  return crc32_z(1, reinterpret_cast<const Bytef*>(record.data()), record.size());
+}
+
+}  // namespace
+
+Result<ManifestWriter> ManifestWriter::create(const std::string& path, const ManifestHeader& header,
+                                              const Key& key) {
+  ManifestWriter writer;
+  writer.path_ = path;
+  writer.file_.open(path, std::ios::binary);
+  if (!writer.file_) return fail(Code::kIo, "cannot create {}: {}", path, std::strerror(errno));
+  writer.file_ << kMagic << kVersion;
+
+  pb::Chain settings = header.chain;
+  settings.clear_key();
+  std::string record = key_check(key);
+  Writer out(record);
+  out.fixed(header.log, sizeof header.log);
+  out.text(settings.SerializeAsString());
+  writer.write_record(record);
+  return writer;
+}
+
+void ManifestWriter::write_record(std::string_view record) {
+  std::string head;
+  Writer out(head);
+  out.fixed(record.size(), kFieldSize);
+  out.fixed(checksum(record), kFieldSize);
+  file_ << head << record;
+}
+
+void ManifestWriter::write(const tap::Run& run) {
+  std::string record;
+  Writer out(record);
+  codec_.write(out, run);
+  write_record(record);
+}
+
+Status ManifestWriter::finish() {
+  write_record("");
+  file_.close();
+  if (!file_) return fail(Code::kIo, "cannot write {}: {}", path_, std::strerror(errno));
+  return {};
+}
+
+Result<ManifestReader> ManifestReader::open(const std::string& path, const Key& key) {
+  ManifestReader reader;
+  reader.path_ = path;
+  reader.file_.open(path, std::ios::binary);
+  if (!reader.file_) return fail(Code::kIo, "cannot open {}: {}", path, std::strerror(errno));
+  if (const Status read = reader.read_header(key); !read) return read.error();
+  return reader;
+}
+
+Status ManifestReader::read_header(const Key& key) {
+  std::string start(kMagic.size() + 1, '\0');
+  if (!file_.read(start.data(), start.size()) || !start.starts_with(kMagic)) {
+    return fail(Code::kInvalid, "{} is not a manifest; `chainwitness tag --manifest` writes one", path_);
+  }
+  if (const uint8_t version = start.back(); version != kVersion) {
+    return fail(Code::kInvalid, "{} is a manifest of version {}; this program reads version {}", path_,
+                version, kVersion);
+  }
+
+  const Result<std::string> record = read_record();
+  if (!record) return record.error();
+  Reader in(*record);
+  const std::string_view check = in.take(kKeyCheckSize);
+  header_.log = in.fixed(sizeof header_.log);
+  if (!header_.chain.ParseFromString(std::string(in.text())) || !in.ok()) return damaged();
+  if (check != key_check(key)) return fail(Code::kDenied, "{} was made with another key", path_);
+
+  // The file is not authenticated, so it must not be able to lower the bar for a clean block.
+  if (header_.chain.mac_bits() < timing::kLeastMacBits) return damaged();
+  header_.chain.set_key(key.to_bytes());
+  return {};
+}
+
+Error ManifestReader::damaged() const { return fail(Code::kInvalid, "the manifest {} is damaged", path_); }
+
+Result<std::string> ManifestReader::read_record() {
+  const auto cut_short = [&] { return fail(Code::kInvalid, "the manifest {} is cut short", path_); };
+  std::string head(2 * kFieldSize, '\0');
+  if (!file_.read(head.data(), head.size())) return cut_short();
+  Reader in(head);
+  const size_t size = in.fixed(kFieldSize);
+  if (size > kMaxRecordSize) return damaged();
+  std::string record(size, '\0');
+  if (!file_.read(record.data(), record.size())) return cut_short();
+  if (in.fixed(kFieldSize) != checksum(record)) return damaged();
+  return record;
+}
+
+Result<std::optional<tap::Run>> ManifestReader::next() {
+  if (ended_) return std::optional<tap::Run>();
+  const Result<std::string> record = read_record();
+  if (!record) return record.error();
+  ended_ = record->empty();
+  if (ended_) return std::optional<tap::Run>();
+  Reader in(*record);
+  tap::Run run = codec_.read(in);
+  if (!in.ok() || !in.done()) return damaged();
+  return std::optional(std::move(run));
+}
+
+}  // namespace cw::cli

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <string>
+
+#include "base/result.h"
+
+namespace cw::cli {
+
+// The arguments of `chainwitness tag`, as typed.
+struct TagOptions {
+  std::string input;
+  std::string key;
+  std::string out;
+  std::string manifest;
+  std::string index;  // Empty for none.
+  std::string flows = "auto";
+  std::string max_delay = "3ms";
+  std::string jitter = "200us";
+};
+
+// Tags a capture. After an error, no output file that it began is left.
+Status tag(const TagOptions& options);
+
+void add_tag(CLI::App& app);
+
+}  // namespace cw::cli

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <fstream>
+#include <span>
+
+#include "base/result.h"
+#include "tap/records.h"
+
+namespace cw::cli {
+
+// The CSV file of `tag --index`: the flow and block of each packet, named as in the verdicts.
+class IndexWriter {
+ public:
+  static Result<IndexWriter> create(const std::string& path, LogId log);
+
+  // Call it with every run of the log, in order.
+  void write(const tap::Manifest& manifest, std::span<const tap::Detail> packets);
+
+  // Reports any write that failed. Call it last.
+  Status finish();
+
+ private:
+  IndexWriter() = default;
+  std::string row(uint64_t flow, uint64_t block) const;
+
+  std::string path_;
+  std::ofstream file_;
+  LogId log_ = 0;
+  std::string pool_row_;
+  boost::unordered_flat_map<Tag, std::string> open_rows_;
+};
+
+}  // namespace cw::cli
