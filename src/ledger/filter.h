@@ -1,0 +1,27 @@
+#pragma once
+
+#include "ledger/protocol.h"
+#include "ledger/zone.h"
+
+namespace cw::ledger {
+
+bool matches(const pb::AddressFilter& filter, const Connection& connection);
+
+// Each function below checks one part of a filter.
+
+// The scopes `flow` and `pools`. The record that closes a log belongs to each of its flows.
+bool in_scope(const pb::VerdictFilter& filter, const Verdict& verdict);
+bool matches_outcome_and_time(const pb::VerdictFilter& filter, const Verdict& verdict);
+bool may_match_outcome_and_time(const pb::VerdictFilter& filter, const Zone& zone);
+
+// The verdict must have its flow's connection, if there is one. The record that closes a log may stand for
+// any address.
+bool matches_address(const pb::VerdictFilter& filter, const Verdict& verdict);
+
+// All three, for a filter whose scope is not a connection.
+inline bool matches(const pb::VerdictFilter& filter, const Verdict& verdict) {
+  return in_scope(filter, verdict) && matches_outcome_and_time(filter, verdict) &&
+         matches_address(filter, verdict);
+}
+
+}  // namespace cw::ledger

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <limits>
+#include <vector>
+
+#include "ledger/rows.h"
+
+// Finds flows and connections without a row for each verdict. A presence row has a bit for each of 64
+// neighbouring flows, set if the flow has a verdict in one window.
+namespace cw::ledger {
+
+struct FlowId {
+  LogId log = 0;
+  uint64_t flow = 0;
+
+  auto operator<=>(const FlowId&) const = default;
+};
+
+// The record that closes a log is also indexed as this flow, so that a read of any flow can find it.
+inline constexpr uint64_t kClosingFlow = std::numeric_limits<uint64_t>::max();
+
+inline constexpr uint64_t kBucketFlows = 64;
+inline FlowId bucket_of(FlowId id) { return {id.log, id.flow - id.flow % kBucketFlows}; }
+inline uint64_t presence_bit(FlowId id) { return uint64_t{1} << (id.flow % kBucketFlows); }
+uint64_t read_presence(std::string_view value);
+
+// A window's first sequence number completes the key.
+inline RowKey presence_prefix(ChainId chain, FlowId id) {
+  return RowKey(Table::kPresence, chain) / id.log / bucket_of(id).flow;
+}
+
+inline RowKey flow_key(ChainId chain, FlowId id) { return RowKey(Table::kFlow, chain) / id.log / id.flow; }
+FlowId flow_of_key(std::string_view key);
+
+struct FlowRow {
+  uint64_t first_sequence = 0;
+  Nanos first_time = 0;
+  std::optional<Connection> connection;
+};
+
+FlowRow read_flow_row(std::string_view value);
+
+// The value of a kConnectionFlow row.
+FlowId read_flow_id(std::string_view value);
+
+// Writes the index rows of one chain's open window.
+class FlowIndexer {
+ public:
+  FlowIndexer(ChainId chain, uint64_t window) : chain_(chain), window_(window) {}
+
+  void add(const Verdict& verdict, uint64_t sequence, Rows& rows, raft::Batch& changes);
+
+  // Writes the presence rows that add() has changed.
+  void flush(raft::Batch& changes);
+
+ private:
+  struct Presence {
+    uint64_t flows = 0;
+    bool changed = false;
+  };
+
+  // Returns whether the flow is new to the window.
+  bool mark(FlowId id, Rows& rows);
+  void put_flow(const Verdict& verdict, uint64_t sequence, raft::Batch& changes) const;
+
+  ChainId chain_;
+  uint64_t window_;
+  boost::unordered_flat_map<std::pair<LogId, uint64_t>, Presence> buckets_;  // A cache of the rows.
+  std::vector<FlowId> changed_;
+};
+
+// Erases what FlowIndexer wrote for a window that expires. Windows expire oldest first.
+class FlowUnindexer {
+ public:
+  FlowUnindexer(ChainId chain, uint64_t window) : chain_(chain), window_(window) {}
+
+  void add(const Verdict& verdict, uint64_t sequence, raft::Batch& changes);
+  void finish(Rows& rows, raft::Batch& changes);
+
+ private:
+  void erase_flows(FlowId bucket, Rows& rows, raft::Batch& changes) const;
+
+  ChainId chain_;
+  uint64_t window_;
+  std::vector<FlowId> buckets_;
+};
+
+}  // namespace cw::ledger

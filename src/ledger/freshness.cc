@@ -1,0 +1,114 @@
+#include "ledger/freshness.h"
+
+namespace cw::ledger {
+namespace {
+
+constexpr Nanos kForgetAfter = 600 * kSecond;
+
+// Two monotonic clocks differ in rate by less than one part in this many.
+constexpr Nanos kDriftDivisor = 500;
+
+}  // namespace
+
+pb::FreshnessReply Freshness::take(const pb::FreshnessReport& report, uint64_t commands, Nanos now) {
+  Owner& owner = owners_[report.owner()];
+  owner.heard_at = now;
+  const bool has_roster = report.has_roster() || report.roster_version() == owner.roster_version;
+  const bool well_formed = report.roster().chains_size() == report.roster().epochs_size() &&
+                           report.late_chains_size() == report.late_ages_size();
+
+  // A deposed leader may lack verdicts that the report counts on.
+  if (report.serial() > owner.serial && has_roster && well_formed && report.commands() <= commands) {
+    owner.serial = report.serial();
+    if (report.has_roster()) {
+      owner.roster_version = report.roster_version();
+      owner.epochs.clear();
+      for (int i = 0; i < report.roster().chains_size(); ++i) {
+        owner.epochs[report.roster().chains(i)] = report.roster().epochs(i);
+      }
+    }
+    const Nanos made_at = report.clock() == clock_ ? std::clamp(report.made_at(), kLongAgo, now) : kLongAgo;
+    owner.complete_at = moment_of(report.default_age(), made_at);
+    owner.late.clear();
+    for (int i = 0; i < report.late_chains_size(); ++i) {
+      owner.late[report.late_chains(i)] = moment_of(report.late_ages(i), made_at);
+    }
+  }
+
+  pb::FreshnessReply reply;
+  reply.set_clock(clock_);
+  reply.set_now(now);
+  reply.set_roster_version(owner.roster_version);
+  return reply;
+}
+
+Nanos Freshness::complete_at(ChainId chain, uint64_t owner, uint64_t epoch) const {
+  const auto found = owners_.find(owner);
+  if (found == owners_.end()) return kLongAgo;
+  const Owner& said = found->second;
+  const auto held = said.epochs.find(chain);
+  if (held == said.epochs.end() || held->second != epoch) return kLongAgo;
+  const auto late = said.late.find(chain);
+  return late == said.late.end() ? said.complete_at : late->second;
+}
+
+void Freshness::forget_silent_owners(Nanos now) {
+  std::erase_if(owners_, [&](const auto& entry) { return now - entry.second.heard_at > kForgetAfter; });
+}
+
+void Reporter::hold(ChainId chain, uint64_t epoch, std::function<Nanos()> complete_at) {
+  held_[chain] = {epoch, std::move(complete_at)};
+  ++roster_version_;
+}
+
+void Reporter::release(ChainId chain) { roster_version_ += held_.erase(chain); }
+
+bool Reporter::was_late(ChainId chain) const {
+  const auto found = held_.find(chain);
+  return found != held_.end() && found->second.late;
+}
+
+// The leader read its clock before its reply arrived, so it has moved on at least this far.
+Nanos Reporter::leader_time(Nanos now) const {
+  const Nanos since_reply = now - replied_at_;
+  return leader_.now() + since_reply - since_reply / kDriftDivisor;
+}
+
+pb::FreshnessReport Reporter::report(Nanos now) {
+  pb::FreshnessReport report;
+  report.set_owner(owner_);
+  report.set_serial(++serial_);
+  report.set_commands(commands_);
+  report.set_roster_version(roster_version_);
+  report.set_clock(leader_.clock());
+  report.set_made_at(leader_time(now));
+  pb::FreshnessReport::Roster* roster =
+      leader_.roster_version() == roster_version_ ? nullptr : report.mutable_roster();
+
+  Nanos oldest_on_time = now;
+  for (auto& [chain, held] : held_) {
+    const Nanos complete_at = held.complete_at();
+    held.late = complete_at < now - kBehindAfter / 2;
+    if (complete_at >= now - kOnTime) {
+      oldest_on_time = std::min(oldest_on_time, complete_at);
+    } else {
+      report.add_late_chains(chain);
+      report.add_late_ages(age_of(complete_at, now));
+    }
+    if (roster != nullptr) {
+      roster->add_chains(chain);
+      roster->add_epochs(held.epoch);
+    }
+  }
+  report.set_default_age(age_of(oldest_on_time, now));
+  return report;
+}
+
+bool Reporter::take(const pb::FreshnessReply& reply, Nanos now) {
+  const bool new_leader = reply.clock() != leader_.clock();
+  leader_ = reply;
+  replied_at_ = now;
+  return new_leader;
+}
+
+}  // namespace cw::ledger

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "ledger/expiry.h"
+#include "ledger/freshness.h"
+#include "raft/state_machine.h"
+
+namespace cw::ledger {
+
+// The state machine of a verdict group: a numbered list of verdicts for each chain. A list grows only at its
+// end, and only by the chain's newest owner. Any command may be repeated or arrive late without harm.
+//
+// A command or a store of an unknown format ends the process, since going on would make this replica differ.
+class Machine final : public raft::StateMachine {
+ public:
+  explicit Machine(const raft::View& state, const Layout& layout = {});
+
+  Result<std::string> apply(std::string_view command, raft::Batch& changes) override;
+  void reload() override;
+  void set_leading(bool leading) override;
+
+  const raft::View& state() const { return state_; }
+  const pb::LedgerMeta& meta() const { return meta_; }
+
+  // A chain that was never claimed has an empty list.
+  const ChainList& chain(ChainId id) const;
+
+  // What follows is not replicated, and is forgotten whenever leadership changes.
+  struct Leadership {
+    std::optional<Freshness> freshness;
+    std::optional<Nanos> ticked_at;
+    bool ticking = false;
+  };
+  Leadership& leadership() { return leadership_; }
+
+  Age age(ChainId id, Nanos now) const;
+
+ private:
+  using Write = pb::LedgerCommand::Write;
+
+  Status claim(uint64_t owner, const Write& write, Transaction& transaction, pb::LedgerResult::Write& result);
+  Status append(const Write& write, Transaction& transaction);
+
+  const raft::View& state_;
+  const Layout layout_;
+  const ChainList unclaimed_;
+  pb::LedgerMeta meta_;
+  Chains chains_;
+  Leadership leadership_;
+};
+
+}  // namespace cw::ledger

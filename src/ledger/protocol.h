@@ -1,0 +1,56 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/runtime.h"
+#include "base/verdict.h"
+#include "ledger.pb.h"
+
+namespace cw::ledger {
+
+// The version of commands and of stored rows.
+inline constexpr uint32_t kFormat = 1;
+
+// Served by the leader of each verdict group, to a raft::GroupClient.
+inline constexpr Method kWrite = 40;          // LedgerCommand -> LedgerResult
+inline constexpr Method kReport = 41;         // FreshnessReport -> FreshnessReply
+inline constexpr Method kReadVerdicts = 42;   // VerdictQuery -> VerdictSlice
+inline constexpr Method kReadFlows = 43;      // FlowQuery -> FlowList
+inline constexpr Method kPoll = 44;           // PollQuery -> PollAnswer
+inline constexpr Method kReadSummaries = 45;  // SummaryQuery -> SummaryList
+inline constexpr Method kReadIncidents = 46;  // IncidentQuery -> IncidentList
+
+inline constexpr uint32_t kMaxReadVerdicts = 10'000;
+inline constexpr uint32_t kMaxReadFlows = 10'000;
+inline constexpr uint32_t kMaxReadIncidents = 1'000;
+
+// A reader is behind when verdicts are complete only up to a moment longer ago than this.
+inline constexpr Nanos kBehindAfter = 2 * kSecond;
+
+// How long ago a chain's verdicts were complete, in the form that messages hold.
+using Age = uint32_t;
+inline constexpr Age kUnknownAge = 0;
+
+inline Age age_of(Nanos complete_at, Nanos now) {
+  constexpr Nanos kLongest = kSecond * 3600 * 24 * 40;
+  if (complete_at < now - kLongest) return kUnknownAge;
+  return static_cast<Age>((now - std::min(complete_at, now)) / kMillisecond + 1);
+}
+
+inline Nanos moment_of(Age age, Nanos now) {
+  return age == kUnknownAge ? kLongAgo : now - age * kMillisecond;
+}
+
+inline std::string pack(const Connection& connection) {
+  std::string bytes;
+  Writer out(bytes);
+  write(out, connection);
+  return bytes;
+}
+
+inline Connection unpack_connection(std::string_view bytes) {
+  Reader in(bytes);
+  return read_connection(in);
+}
+
+}  // namespace cw::ledger

@@ -1,0 +1,122 @@
+#include "ledger/reads.h"
+
+#include "ledger/coverage.h"
+#include "ledger/filter.h"
+#include "ledger/incident_writer.h"
+
+namespace cw::ledger {
+namespace {
+
+constexpr size_t kMaxFlowRowsScanned = 20'000;
+
+// A poll leaves out the chains with much news, so that they cannot hold up the rest. Their followers read for
+// themselves, within their tenant's share.
+constexpr uint64_t kPollVerdicts = 16'384;
+constexpr uint64_t kPollVerdictsPerChain = 2'048;
+constexpr uint64_t kFewVerdicts = 8;  // Always sent.
+
+void set_name(FlowId id, pb::FlowName& name) {
+  name.set_log(id.log);
+  name.set_flow(id.flow);
+}
+
+}  // namespace
+
+Result<pb::FlowList> read_flows(const Machine& machine, const pb::FlowQuery& query, Nanos now) {
+  const RowKey table(Table::kFlow, query.chain());
+  const std::string begin = query.has_after()
+                                ? flow_key(query.chain(), {query.after().log(), query.after().flow()}).end()
+                                : std::string(table);
+  const int limit = static_cast<int>(std::clamp<uint32_t>(query.limit(), 1, kMaxReadFlows));
+  pb::FlowList list;
+  *list.mutable_last_seen() = query.after();
+  size_t scanned = 0;
+  Rows rows(machine.state());
+  rows.scan(begin, table.end(), [&](std::string_view key, std::string_view value) {
+    list.set_more(list.flows_size() == limit || ++scanned > kMaxFlowRowsScanned);
+    if (list.more()) return false;
+    set_name(flow_of_key(key), *list.mutable_last_seen());
+    const FlowRow row = read_flow_row(value);
+    if (query.has_address() && !(row.connection && matches(query.address(), *row.connection))) return true;
+    pb::FlowList::Flow& flow = *list.add_flows();
+    *flow.mutable_name() = list.last_seen();
+    flow.set_first_time(row.first_time);
+    if (row.connection) flow.set_connection(pack(*row.connection));
+    return true;
+  });
+  if (!rows.status()) return rows.status().error();
+  list.set_age(machine.age(query.chain(), now));
+  return list;
+}
+
+Result<pb::PollAnswer> read_news(const Machine& machine, const pb::PollQuery& query, Nanos now) {
+  if (query.chains_size() != query.from_size()) return fail(Code::kInvalid, "malformed poll");
+  pb::PollAnswer answer;
+  uint64_t sent = 0;
+  for (int i = 0; i < query.chains_size(); ++i) {
+    const uint64_t end = machine.chain(query.chains(i)).next_sequence();
+    answer.add_next_sequences(end);
+    answer.add_ages(machine.age(query.chains(i), now));
+    if (query.from(i) >= end) continue;
+    const uint64_t news = end - query.from(i);
+    if (news > kFewVerdicts && (news > kPollVerdictsPerChain || sent + news > kPollVerdicts)) continue;
+    sent += news;
+
+    pb::VerdictQuery read;
+    read.set_chain(query.chains(i));
+    read.set_from(query.from(i));
+    read.set_limit(news);
+    auto slice = read_verdicts(machine, read, now);
+    if (!slice) return slice.error();
+    *answer.add_slices() = std::move(*slice);
+  }
+  return answer;
+}
+
+Result<pb::SummaryList> read_summaries(const Machine& machine, const pb::SummaryQuery& query, Nanos now) {
+  pb::SummaryList list;
+  for (const ChainId id : query.chains()) {
+    const ChainList& chain = machine.chain(id);
+    pb::SummaryList::Summary& summary = *list.add_chains();
+    summary.set_verdicts(chain.next_sequence());
+    *summary.mutable_total() = chain.head().total();
+    *summary.mutable_recent() = recent_coverage(chain.head());
+    summary.set_last_time(chain.head().last_time());
+    summary.set_age(machine.age(id, now));
+  }
+  return list;
+}
+
+Result<pb::IncidentList> read_incidents(const Machine& machine, const pb::IncidentQuery& query, Nanos now) {
+  const size_t limit = std::clamp<uint32_t>(query.limit(), 1, kMaxReadIncidents);
+  if (query.after() > machine.meta().incidents())
+    return fail(Code::kInvalid, "the cursor is past the last incident");
+  pb::IncidentList list;
+  uint64_t newest = query.after();
+  std::map<uint64_t, std::string> chosen;  // By position.
+  Rows rows(machine.state());
+  for (const ChainId id : query.chains()) {
+    const pb::ChainHead& head = machine.chain(id).head();
+    list.add_ages(machine.age(id, now));
+    if (head.expired_incident() > query.after()) list.set_expired(true);
+    if (head.last_incident() <= query.after()) continue;
+    newest = std::max(newest, head.last_incident());
+    rows.scan(incident_key(id, query.after() + 1), incident_key(id, head.last_incident() + 1), query.newest(),
+              [&](std::string_view key, std::string_view value) {
+                const auto added = chosen.emplace(last_number(key), value).first;
+                if (chosen.size() <= limit) return true;
+                const auto surplus = query.newest() ? chosen.begin() : std::prev(chosen.end());
+                const bool kept = surplus != added;
+                chosen.erase(surplus);
+                list.set_more(!query.newest());
+                return kept;
+              });
+  }
+  for (const auto& [position, value] : chosen)
+    rows.expect(list.add_incidents()->ParseFromString(value), "incident");
+  if (!rows.status()) return rows.status().error();
+  list.set_position(list.more() ? chosen.rbegin()->first : newest);
+  return list;
+}
+
+}  // namespace cw::ledger

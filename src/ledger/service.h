@@ -1,0 +1,31 @@
+#pragma once
+
+#include "ledger/machine.h"
+#include "raft/host.h"
+
+namespace cw::ledger {
+
+// Serves the ledger's calls for the verdict groups that a host leads, and keeps their clocks ticking. The
+// host's factory must make a ledger::Machine for each verdict group. It must last until the runtime has
+// stopped.
+class Service {
+ public:
+  // `retention` gives the operator's setting. It must give 0, which expires nothing, when it is unsure.
+  Service(Runtime& runtime, raft::Host& host, std::function<Nanos()> retention);
+
+ private:
+  template <typename Query, typename Answer>
+  void serve_read(Method method, Result<Answer> (*read)(const Machine&, const Query&, Nanos));
+
+  Machine* machine(raft::GroupId group) const;
+  void write(raft::GroupId group, std::string command, Runtime::Reply reply);
+  Result<pb::FreshnessReply> take_report(raft::GroupId group, const pb::FreshnessReport& report);
+  void keep_ticking();
+  void tick(raft::GroupId group);
+
+  Runtime& runtime_;
+  raft::Host& host_;
+  std::function<Nanos()> retention_;
+};
+
+}  // namespace cw::ledger

@@ -1,0 +1,180 @@
+#include "ledger/sink.h"
+
+#include <spdlog/spdlog.h>
+
+#include "ledger/page.h"
+
+namespace cw::ledger {
+namespace {
+
+constexpr Nanos kGather = 20 * kMillisecond;
+constexpr Nanos kReportEvery = 100 * kMillisecond;
+constexpr Nanos kReportTimeout = 500 * kMillisecond;
+constexpr int kMaxCommandsOut = 4;
+constexpr size_t kCommandBytes = 512 << 10;  // A single larger write goes alone.
+constexpr int kClaimsPerCommand = 256;       // Their answers hold checkpoints.
+constexpr size_t kMaxWriteBytes = raft::kMaxCommandBytes - 1024;
+
+ChainId chain_of(const pb::LedgerCommand::Write& write) {
+  return write.has_claim() ? write.claim().chain() : write.append().chain();
+}
+
+Result<pb::LedgerResult::Write> outcome_of(const pb::LedgerResult::Write& result) {
+  if (!result.refusal().empty()) return Error{Code::kConflict, result.refusal()};
+  return result;
+}
+
+}  // namespace
+
+Sink::Sink(Runtime& runtime, raft::GroupClient& groups)
+    : runtime_(runtime), client_(groups), owner_(runtime.random() | 1) {}
+
+void Sink::claim(ChainId chain, uint32_t group, uint64_t assignment, Completeness completeness,
+                 std::function<void(Result<SavedChain>)> done) {
+  release(chain);
+  groups_.try_emplace(group, Group{Reporter(owner_)});
+  pb::LedgerCommand::Write write;
+  write.mutable_claim()->set_chain(chain);
+  write.mutable_claim()->set_assignment(assignment);
+  enqueue(chains_[chain] = {group}, std::move(write),
+          [this, chain, group, completeness = std::move(completeness), done = std::move(done)](auto saved) {
+            if (!saved) {
+              release(chain);
+              return done(saved.error());
+            }
+            groups_.at(group).reporter.hold(chain, saved->epoch(), completeness);
+            if (!std::exchange(groups_.at(group).reporting, true)) {
+              runtime_.after(0, [this, group] { keep_reporting(group); });
+            }
+            done(SavedChain{saved->epoch(), saved->next_sequence(), saved->mark(), saved->checkpoint()});
+          });
+}
+
+void Sink::append(VerdictBatch batch, std::function<void(Status)> done) {
+  const auto chain = chains_.find(batch.chain);
+  if (chain == chains_.end() || chain->second.answer) {
+    Error error = fail(Code::kConflict, "chain {} is not claimed, or has a write under way", batch.chain);
+    return runtime_.after(0, [error = std::move(error), done = std::move(done)] { done(error); });
+  }
+  pb::LedgerCommand::Write write;
+  pb::LedgerCommand::Append& append = *write.mutable_append();
+  append.set_chain(batch.chain);
+  append.set_epoch(batch.epoch);
+  append.set_first_sequence(batch.first_sequence);
+  append.set_page(encode_page(batch.verdicts));
+  append.set_mark(std::move(batch.mark));
+  append.set_checkpoint(std::move(batch.checkpoint));
+  enqueue(chain->second, std::move(write),
+          [this, count = batch.verdicts.size(), done = std::move(done)](const auto& saved) {
+            if (!saved) return done(saved.error());
+            stats_.verdicts_saved += count;
+            done({});
+          });
+}
+
+void Sink::release(ChainId chain) {
+  const auto found = chains_.find(chain);
+  if (found == chains_.end()) return;
+  groups_.at(found->second.group).reporter.release(chain);
+  chains_.erase(found);
+}
+
+Sink::Stats Sink::stats() const {
+  Stats stats = stats_;
+  for (const auto& [id, chain] : chains_) stats.writes_waiting += chain.answer ? 1 : 0;
+  return stats;
+}
+
+Sink::Chain* Sink::chain_awaiting(const pb::LedgerCommand::Write& write) {
+  const auto found = chains_.find(chain_of(write));
+  return found != chains_.end() && found->second.serial == write.serial() ? &found->second : nullptr;
+}
+
+void Sink::enqueue(Chain& chain, pb::LedgerCommand::Write write, Answer answer) {
+  chain.serial = ++serial_;
+  chain.answer = std::move(answer);
+  write.set_serial(chain.serial);
+  if (const size_t size = write.ByteSizeLong(); size > kMaxWriteBytes) {
+    return runtime_.after(0, [this, size, write = std::move(write)] {
+      Chain* waiting = chain_awaiting(write);
+      if (waiting == nullptr) return;
+      std::exchange(waiting->answer, {})(
+          fail(Code::kLimit, "a batch of {} bytes is over the limit of {}", size, kMaxWriteBytes));
+    });
+  }
+  groups_.at(chain.group).queue.push_back(std::move(write));
+  gather(chain.group);
+}
+
+void Sink::gather(uint32_t id) {
+  Group& group = groups_.at(id);
+  if (group.queue.empty() || std::exchange(group.gathering, true)) return;
+  runtime_.after(kGather, [this, id, &group] {
+    group.gathering = false;
+    std::erase_if(group.queue, [this](const auto& write) { return chain_awaiting(write) == nullptr; });
+    while (!group.queue.empty() && group.commands_out < kMaxCommandsOut) send(id);
+  });
+}
+
+void Sink::send(uint32_t id) {
+  Group& group = groups_.at(id);
+  auto command = std::make_shared<pb::LedgerCommand>();
+  command->set_format(kFormat);
+  command->set_owner(owner_);
+  size_t bytes = 0;
+  int claims = 0;
+  for (; !group.queue.empty() && claims < kClaimsPerCommand; group.queue.pop_front()) {
+    bytes += group.queue.front().ByteSizeLong();
+    if (bytes > kCommandBytes && !command->writes().empty()) break;
+    claims += group.queue.front().has_claim() ? 1 : 0;
+    *command->add_writes() = std::move(group.queue.front());
+  }
+  ++group.commands_out;
+  raft::call<pb::LedgerResult>(client_, id, kWrite, *command,
+                               [this, id, command](const auto& result) { on_result(id, *command, result); });
+}
+
+void Sink::on_result(uint32_t id, pb::LedgerCommand& command, const Result<pb::LedgerResult>& result) {
+  Group& group = groups_.at(id);
+  --group.commands_out;
+  if (!result || result->writes_size() != command.writes_size()) {
+    if (!result) spdlog::warn("verdicts wait for group {}: {}", id, result.error().message);
+    ++stats_.retries;
+    auto& writes = *command.mutable_writes();
+    group.queue.insert(group.queue.begin(), std::move_iterator(writes.begin()),
+                       std::move_iterator(writes.end()));
+    return gather(id);
+  }
+  group.reporter.acknowledged(result->commands());
+  bool caught_up = false;
+  for (int i = 0; i < command.writes_size(); ++i) {
+    Chain* chain = chain_awaiting(command.writes(i));
+    if (chain == nullptr) continue;
+    caught_up = caught_up || group.reporter.was_late(chain_of(command.writes(i)));
+    std::exchange(chain->answer, {})(outcome_of(result->writes(i)));
+  }
+  // A quiet chain's verdict is due close to the moment when readers would be told that they are behind.
+  if (caught_up) report(id);
+  gather(id);
+}
+
+void Sink::keep_reporting(uint32_t id) {
+  Group& group = groups_.at(id);
+  const bool was_sent = !group.report_out;
+  report(id);
+  group.reporting = !group.reporter.empty() || !was_sent;
+  if (group.reporting) runtime_.after(kReportEvery, [this, id] { keep_reporting(id); });
+}
+
+void Sink::report(uint32_t id) {
+  Group& group = groups_.at(id);
+  if (std::exchange(group.report_out, true)) return;
+  raft::call<pb::FreshnessReply>(client_, id, kReport, group.reporter.report(runtime_.now()),
+                                 [this, id, &group](const auto& reply) {
+                                   group.report_out = false;
+                                   if (reply && group.reporter.take(*reply, runtime_.now())) report(id);
+                                 },
+                                 {.timeout = kReportTimeout});
+}
+
+}  // namespace cw::ledger

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "base/verdict_sink.h"
+#include "ledger/freshness.h"
+#include "raft/group_client.h"
+
+namespace cw::ledger {
+
+// The VerdictSink of one verifier process. Its owner tells `groups` where each group is. It must last until
+// the runtime has stopped.
+class Sink final : public VerdictSink {
+ public:
+  struct Stats {
+    uint64_t verdicts_saved = 0;
+    uint64_t writes_waiting = 0;
+    uint64_t retries = 0;
+  };
+
+  Sink(Runtime& runtime, raft::GroupClient& groups);
+
+  void claim(ChainId chain, uint32_t group, uint64_t assignment, Completeness completeness,
+             std::function<void(Result<SavedChain>)> done) override;
+
+  // Fails with kLimit if the batch takes more than raft::kMaxCommandBytes, some 700,000 clean verdicts.
+  void append(VerdictBatch batch, std::function<void(Status)> done) override;
+  void release(ChainId chain) override;
+
+  Stats stats() const;
+
+ private:
+  using Answer = std::function<void(Result<pb::LedgerResult::Write>)>;
+
+  // A chain has at most one write under way. One that is no longer its chain's is not sent or answered.
+  struct Chain {
+    uint32_t group = 0;
+    uint64_t serial = 0;
+    Answer answer;
+  };
+  struct Group {
+    Reporter reporter;
+    std::deque<pb::LedgerCommand::Write> queue;
+    int commands_out = 0;
+    bool gathering = false;
+    bool reporting = false;
+    bool report_out = false;
+  };
+
+  Chain* chain_awaiting(const pb::LedgerCommand::Write& write);
+  void enqueue(Chain& chain, pb::LedgerCommand::Write write, Answer answer);
+  void gather(uint32_t group);
+  void send(uint32_t group);
+  void on_result(uint32_t group, pb::LedgerCommand& command, const Result<pb::LedgerResult>& result);
+  void keep_reporting(uint32_t group);
+  void report(uint32_t group);
+
+  Runtime& runtime_;
+  raft::GroupClient& client_;
+  const uint64_t owner_;
+  uint64_t serial_ = 0;
+  std::map<ChainId, Chain> chains_;
+  std::map<uint32_t, Group> groups_;
+  Stats stats_;
+};
+
+}  // namespace cw::ledger
