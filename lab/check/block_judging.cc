@@ -1,0 +1,187 @@
+// How the checker holds one verdict against the packets that may be in its block.
+#include <algorithm>
+
+#include "lab/check/chain_checker.h"
+
+namespace cw::lab {
+namespace {
+
+// How far an injection may be from the times of the block that reports it.
+constexpr Nanos kInjectionReach = 5 * kSecond;
+
+// The longest that a packet which the first link never saw may have waited for the tagger.
+constexpr Nanos kUnseenReach = 30 * kSecond;
+
+bool may_be_reported(const Departure* packet) {
+  return packet->fate != Fate::kDelivered && packet->fate != Fate::kBlocked &&
+         packet->fate != Fate::kLostByTap;
+}
+
+bool names(const Finding& finding, uint64_t connection) {
+  return !finding.connection || connection_id(*finding.connection) == connection;
+}
+
+bool within_reach(const Injection& injection, const Verdict& verdict) {
+  return injection.time > verdict.first_time - kInjectionReach &&
+         injection.time < verdict.last_time + kInjectionReach;
+}
+
+// A reroute is placed at the function that was passed by; all else on a link.
+bool placed_right(const Finding& finding, const PathSettings& path, size_t hop) {
+  if (!finding.connection && finding.where.empty()) return true;
+  return finding.where == (finding.kind == Kind::kReroute ? path.functions[hop].name : path.link_name(hop));
+}
+
+}  // namespace
+
+uint64_t ChainChecker::unseen_near(const std::deque<Nanos>& unseen, const Verdict& verdict) const {
+  return std::ranges::upper_bound(unseen, verdict.last_time + kClockSlack) -
+         std::ranges::lower_bound(unseen, verdict.first_time - kUnseenReach);
+}
+
+ChainChecker::Bounds ChainChecker::gather(const Reading& reading) {
+  const Verdict& verdict = reading.verdict;
+  const bool pool = verdict.flow == kPoolFlow;
+  members_.clear();
+  if (pool) departures_.find(verdict.first_time, verdict.last_time, members_);
+  if (reading.connection != 0)
+    departures_.find(reading.connection, verdict.first_time, verdict.last_time, members_);
+  std::erase_if(members_, [](const Departure* packet) { return packet->owned; });
+
+  const uint64_t unseen = unseen_near(unseen_, verdict);
+  Bounds bounds{.most_packets = members_.size() + unseen, .most_blocked = unseen};
+  const bool holds_all = bounds.most_packets == verdict.packets;
+  for (Departure* packet : members_) {
+    const bool sure = holds_all || (packet->surely_in(verdict.first_time, verdict.last_time) &&
+                                    !(pool && packet->maybe_owned));
+    bounds.least_packets += sure;
+    bounds.least_blocked += sure && packet->fate == Fate::kBlocked;
+    bounds.most_blocked += packet->fate == Fate::kBlocked || packet->fate == Fate::kUnsure;
+    if (pool) continue;
+    packet->maybe_owned = true;
+    packet->owned = sure;
+    if (sure) packet->marks = {.reported = packet->marks.reported};
+  }
+  return bounds;
+}
+
+bool ChainChecker::check_counts(const Reading& reading, const Bounds& bounds) {
+  const Verdict& verdict = reading.verdict;
+  if (verdict.flow == kStrayFlow) return true;
+
+  // The tagger knows connections by a 32-bit tag, so on a large chain a connection's block now and then
+  // takes in another's packet. The chain's total still has to be exact.
+  const uint64_t extra = verdict.packets - std::min<uint64_t>(verdict.packets, bounds.most_packets);
+  const bool shared_tag = reading.connection != 0 && !members_.empty() && totals_.departed > 100'000;
+  if (shared_tag) tally_.shared_tags += extra;
+
+  // After a tagger's restart, the blocks that would account for the rest are never told.
+  const bool others_untold = verdict.flow == kPoolFlow && last_open_end_ > verdict.first_time;
+  if ((extra > 0 && !shared_tag) || (verdict.packets < bounds.least_packets && !others_untold)) {
+    violation("packet_count", verdict,
+              fmt::format("{} to {} packets fit", bounds.least_packets, bounds.most_packets));
+    return false;
+  }
+  const bool contents_known = verdict.outcome == Outcome::kClean || verdict.intact;
+  if (verdict.policy_drops > bounds.most_blocked + extra ||
+      (verdict.policy_drops < bounds.least_blocked && contents_known && !others_untold)) {
+    violation("policy_count", verdict,
+              fmt::format("{} to {} were blocked", bounds.least_blocked, bounds.most_blocked));
+    return false;
+  }
+  return true;
+}
+
+// Marks the events that a finding describes, and returns how many of its packets that explains.
+uint32_t ChainChecker::explain(const Verdict& verdict, const Finding& finding,
+                               const std::vector<Departure*>& suspects) {
+  uint32_t explained = 0;
+  const auto claim = [&](Departure::Marks& marks) {
+    if (marks.reported || explained == finding.packets) return;
+    marks.reported = true;
+    ++explained;
+  };
+  if (finding.kind == Kind::kInject) {
+    for (Injected& injection : injected_) {
+      if (within_reach(injection, verdict) && names(finding, injection.connection) &&
+          placed_right(finding, path_, injection.hop)) {
+        claim(injection.marks);
+      }
+    }
+    return explained;
+  }
+  const uint64_t connection = finding.connection ? connection_id(*finding.connection) : 0;
+  for (Departure* packet : suspects) {
+    if ((connection != 0 && packet->connection != connection) || kind_of(packet->fate) != finding.kind)
+      continue;
+    const bool anywhere = packet->fate == Fate::kLost || packet->fate == Fate::kUnsure;
+    if (anywhere || placed_right(finding, path_, packet->hop)) claim(packet->marks);
+  }
+  if (finding.kind == Kind::kDrop && placed_right(finding, path_, 0)) {
+    explained += std::min<uint64_t>(finding.packets - explained, unseen_near(unseen_lost_, verdict));
+  }
+  return explained;
+}
+
+bool ChainChecker::check_findings(const Reading& reading) {
+  const Verdict& verdict = reading.verdict;
+  if (verdict.outcome != Outcome::kTampered) return true;
+  std::vector<Departure*> suspects = members_;
+  const auto is_foreign = [&](const Finding& finding) { return !names(finding, reading.connection); };
+  if (reading.connection != 0 && std::ranges::any_of(verdict.findings, is_foreign)) {
+    suspects.clear();
+    departures_.find(verdict.first_time, verdict.last_time, suspects);
+  }
+  std::erase_if(suspects, std::not_fn(may_be_reported));
+
+  uint64_t explained = 0;
+  uint64_t unexplained = 0;
+  for (const Finding& finding : verdict.findings) {
+    const uint32_t packets = explain(verdict, finding, suspects);
+    explained += packets;
+    unexplained += finding.packets - packets;
+  }
+  if (explained > 0 && unexplained == 0) return true;
+
+  // The findings are off. The verdict is still right if something unreported was done to the block.
+  bool touched = explained > 0 || std::ranges::any_of(suspects, [](const Departure* packet) {
+                   return !packet->marks.reported;
+                 });
+  for (Injected& injection : injected_) {
+    const auto names_it = [&](const Finding& finding) { return names(finding, injection.connection); };
+    if (injection.marks.reported || !within_reach(injection, verdict) ||
+        std::ranges::none_of(verdict.findings, names_it))
+      continue;
+    touched = injection.marks.tampered = true;
+  }
+  if (touched) tally_.stray_findings += unexplained;
+  if (!touched) violation("false_tampered", verdict, "nothing was done to it");
+  return touched;
+}
+
+void ChainChecker::mark(const Reading& reading, bool right) {
+  const Verdict& verdict = reading.verdict;
+  const bool unverifiable = verdict.outcome == Outcome::kUnverifiable;
+  const bool unknown = unverifiable && !verdict.intact;
+  const bool untimely = !right || unverifiable || reading.read - verdict.last_time > kTimely;
+  for (Departure* packet : members_) {
+    packet->marks.judged = true;
+    packet->marks.untimely |= untimely;
+    packet->marks.unknown |= unknown;
+    packet->marks.tampered |= verdict.outcome == Outcome::kTampered;
+  }
+  if (!unknown) return;
+  for (Injected& injection : injected_) injection.marks.unknown |= within_reach(injection, verdict);
+}
+
+bool ChainChecker::judge(const Reading& reading, bool last_chance) {
+  const Bounds bounds = gather(reading);
+  const bool fits =
+      reading.verdict.packets >= bounds.least_packets && reading.verdict.policy_drops >= bounds.least_blocked;
+  if (!fits && !last_chance) return false;
+  const bool counts_right = check_counts(reading, bounds);
+  mark(reading, check_findings(reading) && counts_right);
+  return true;
+}
+
+}  // namespace cw::lab

@@ -1,0 +1,36 @@
+#include "lab/check/block_order.h"
+
+#include <utility>
+
+#include "lab/check/truth.h"
+
+namespace cw::lab {
+
+constexpr Nanos kFlowMemory = 60 * kSecond;
+
+BlockOrder::Flow& BlockOrder::find(const Verdict& verdict) {
+  const std::pair name(verdict.log, verdict.flow);
+  if (verdict.flow < kFirstOwnFlow) return shared_[name];
+  if (verdict.last_time > recent_since_ + kFlowMemory) {
+    older_ = std::exchange(recent_, {});
+    recent_since_ = verdict.last_time;
+  }
+  const auto [entry, fresh] = recent_.try_emplace(name);
+  if (const auto old = fresh ? older_.find(name) : older_.end(); old != older_.end())
+    entry->second = old->second;
+  return entry->second;
+}
+
+Result<uint64_t> BlockOrder::add(const Verdict& verdict) {
+  Flow& flow = find(verdict);
+  const uint64_t expected = std::exchange(flow.next_block, verdict.block + 1);
+  if (verdict.connection) flow.connection = connection_id(*verdict.connection);
+  if (std::exchange(flow.ended, verdict.open_ended)) return fail(Code::kInvalid, "its flow had been closed");
+  if (verdict.block != expected) return fail(Code::kInvalid, "block {} was due", expected);
+  if (verdict.flow >= kFirstOwnFlow && flow.connection == 0 && !verdict.open_ended) {
+    return fail(Code::kInvalid, "its flow names no connection");
+  }
+  return flow.connection;
+}
+
+}  // namespace cw::lab

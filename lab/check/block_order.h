@@ -1,0 +1,33 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "base/result.h"
+#include "base/verdict.h"
+
+namespace cw::lab {
+
+// Checks that each of a chain's flows is read in block order, with no block skipped or repeated.
+class BlockOrder {
+ public:
+  // Returns the connection_id() of the verdict's flow, or 0 if it is not one connection's.
+  Result<uint64_t> add(const Verdict& verdict);
+
+ private:
+  struct Flow {
+    uint64_t next_block = 0;
+    uint64_t connection = 0;
+    bool ended = false;
+  };
+  using Flows = boost::unordered_flat_map<std::pair<LogId, uint64_t>, Flow>;
+
+  Flow& find(const Verdict& verdict);
+
+  // A connection's flow is forgotten after one to two minutes of silence.
+  Flows shared_;
+  Flows recent_;
+  Flows older_;
+  Nanos recent_since_ = kLongAgo;
+};
+
+}  // namespace cw::lab

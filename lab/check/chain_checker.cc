@@ -1,0 +1,234 @@
+// The checker's intake and its final accounts. block_judging.cc holds one verdict against its packets.
+#include "lab/check/chain_checker.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/text.h"
+#include "base/verdict_text.h"
+
+namespace cw::lab {
+namespace {
+
+constexpr Nanos kLongestBlock = 1500 * kMillisecond;
+constexpr Nanos kReaderLag = kSecond;  // Allowed for the lab's own delay in reading a status.
+constexpr Nanos kPoolPatience = 20 * kSecond;
+constexpr Nanos kHorizon = 60 * kSecond;
+constexpr double kCoveredChain = 0.95;
+constexpr double kBusyChainRate = 50;
+
+}  // namespace
+
+ChainChecker::ChainChecker(std::string chain, const PathSettings& path, MeasuredTime measured, Tally& tally)
+    : chain_(std::move(chain)), path_(path), measured_(measured), tally_(tally) {}
+
+void ChainChecker::violation(const std::string& name, const Verdict& verdict, const std::string& why) {
+  tally_.violation(name, fmt::format("{}: {}", why, format_line(chain_, verdict, false)));
+}
+
+void ChainChecker::add(const Truth& truth) {
+  for (const PacketTruth& packet : truth.packets) {
+    const bool measured = measured_.has(packet.sent);
+    if (measured) tally_.added_delay.add(packet.departed - packet.sent);
+    if (!departures_.add(packet, measured)) {
+      tally_.violation("connection_reordered", fmt::format("{}, packet {}", chain_, packet.serial));
+    }
+  }
+  for (const PacketTruth& packet : truth.unseen) {
+    unseen_.push_back(packet.sent);
+    if (packet.fate == Fate::kLost) unseen_lost_.push_back(packet.sent);
+    ++(packet.fate == Fate::kLost ? tally_.lost_by_lab : tally_.lost_by_taps);
+    totals_.offered += measured_.has(packet.sent);
+  }
+  for (const Injection& injection : truth.injections) injected_.push_back({injection});
+  tally_.violation("bytes_changed", chain_, truth.changed);
+  tally_.violation("packet_invented", chain_, truth.invented);
+  totals_.departed += truth.packets.size();
+  totals_.unseen += truth.unseen.size();
+  totals_.policy_sends += truth.policy_sends;
+  truth_through_ = truth.through;
+}
+
+void ChainChecker::add(Verdict verdict, Nanos read) {
+  ++tally_.blocks;
+  const Result<uint64_t> connection = order_.add(verdict);
+  if (!connection) return violation("block_order", verdict, connection.error().message);
+  totals_.policy_sends_shown += verdict.policy_sends;
+  totals_.contents_known &= verdict.outcome != Outcome::kUnverifiable || verdict.intact;
+  if (verdict.open_ended) {
+    if (verdict.outcome != Outcome::kUnverifiable) violation("false_clean", verdict, "it is open-ended");
+    last_open_end_ = read;
+    return;
+  }
+  if (verdict.flow != kStrayFlow) {
+    totals_.in_verdicts += verdict.packets;
+    if (verdict.last_time - verdict.first_time > kLongestBlock)
+      violation("long_block", verdict, "over 1.5 s");
+    if (verdict.last_time + kTimely + kReaderLag < last_current_) {
+      violation("stale_read", verdict, "missing when called current at " + format_time(last_current_));
+    }
+    if (measured_.has(verdict.last_time)) {
+      tally_.verdict_delay.add(read - verdict.last_time);
+      tally_.delay_from_first.add(read - verdict.first_time);
+      tally_.late_verdicts += read - verdict.last_time > kTimely;
+      const bool decided = verdict.outcome != Outcome::kUnverifiable;
+      tally_.outcomes[std::string(decided ? name_of(verdict.outcome) : name_of(verdict.reason))] +=
+          verdict.packets;
+    }
+  }
+  readings_.push_back({std::move(verdict), read, *connection});
+}
+
+void ChainChecker::add_status(bool behind, Nanos read) {
+  if (behind) {
+    behind_since_ = std::min(behind_since_, read);
+    return;
+  }
+  if (behind_since_ != kForever && read > measured_.from) {
+    tally_.behind.add(read - std::max(behind_since_, measured_.from));
+  }
+  behind_since_ = kForever;
+  last_current_ = read;
+}
+
+void ChainChecker::judge_readings(Nanos now) {
+  for (; !readings_.empty(); readings_.pop_front()) {
+    Reading& reading = readings_.front();
+    const bool names_injection =
+        std::ranges::count(reading.verdict.findings, Kind::kInject, &Finding::kind) > 0;
+    const Nanos needed = names_injection ? reading.read : std::min(reading.read, reading.verdict.last_time);
+    if (needed + kClockSlack >= truth_through_) break;
+    reading.next_try = reading.read + kLongestBlock;
+    if (reading.verdict.flow == kPoolFlow) {
+      pooled_.push_back(std::move(reading));
+    } else {
+      judge(reading, true);
+    }
+  }
+  const Nanos read_through = readings_.empty() ? now : readings_.front().read;
+  for (; !pooled_.empty() && pooled_.front().next_try <= read_through; pooled_.pop_front()) {
+    Reading& reading = pooled_.front();
+    const bool last_chance = now == kForever ||
+                             std::min(read_through, last_current_) > reading.read + 2 * kTimely ||
+                             read_through > reading.read + kPoolPatience;
+    reading.next_try = read_through + kSecond / 2;
+    if (!judge(reading, last_chance)) break;
+  }
+}
+
+void ChainChecker::advance(Nanos now) {
+  judge_readings(now);
+
+  // A packet is settled once no block that is still to be judged can hold it.
+  Nanos unsettled = std::min({departures_.first_unjudged(), truth_through_, now - kTimely});
+  if (!readings_.empty()) unsettled = std::min(unsettled, readings_.front().verdict.last_time);
+  if (!pooled_.empty()) unsettled = std::min(unsettled, pooled_.front().verdict.last_time);
+  retire(std::max(now - kHorizon, unsettled - kLongestBlock - 2 * kClockSlack));
+
+  // An injection is in no block's time, so give it until the reader has been current well past it.
+  const Nanos told_through =
+      readings_.empty() && pooled_.empty() ? last_current_ : std::min(last_current_, unsettled);
+  for (; !injected_.empty(); injected_.pop_front()) {
+    const Injected& oldest = injected_.front();
+    if (oldest.time > std::max(now - kHorizon, told_through - 5 * kTimely)) break;
+    if (oldest.delivered) account(Kind::kInject, oldest.hop, oldest.time, oldest.marks);
+  }
+  for (std::deque<Nanos>* unseen : {&unseen_, &unseen_lost_}) {
+    while (!unseen->empty() && unseen->front() < now - kHorizon) unseen->pop_front();
+  }
+}
+
+bool ChainChecker::complete() { return readings_.empty() && departures_.first_unjudged() == kForever; }
+
+void ChainChecker::retire(Nanos before) {
+  while (!departures_.empty() && departures_.oldest().latest < before) retire(departures_.oldest());
+}
+
+void ChainChecker::retire(const Departure& packet) {
+  const Departure::Marks& marks = packet.marks;
+  bool timely = marks.judged && !marks.untimely;
+  if (!marks.judged) {
+    ++totals_.without_verdict;
+    if (packet.latest < last_open_end_) {
+      tally_.outcomes["open_ended"] += packet.measured;
+    } else if (packet.latest + kLongestBlock + kTimely + kReaderLag < last_current_) {
+      tally_.violation("block_skipped", fmt::format("{}: none holds the packet that left at {}", chain_,
+                                                    format_time(packet.latest)));
+    } else {
+      ++tally_.unjudged;
+    }
+  }
+  if (packet.fate == Fate::kDropped || packet.fate == Fate::kModified || packet.fate == Fate::kRerouted) {
+    account(kind_of(packet.fate), packet.hop, packet.latest, marks);
+    timely &= marks.tampered;
+  } else if (packet.fate == Fate::kLost || packet.fate == Fate::kLostByTap) {
+    ++(packet.fate == Fate::kLost ? tally_.lost_by_lab : tally_.lost_by_taps);
+    if (marks.judged && !marks.unknown && !marks.tampered && packet.latest > last_open_end_) {
+      tally_.violation("false_clean", fmt::format("{}: the packet that left at {} vanished after link {}",
+                                                  chain_, format_time(packet.latest), packet.hop));
+      timely = false;
+    }
+  }
+  totals_.offered += packet.measured;
+  totals_.timely += packet.measured && timely;
+  const Departures::Ended ended = departures_.remove_oldest(timely);
+  tally_.connections += ended >= Departures::Ended::kTimely;
+  tally_.timely_connections += ended == Departures::Ended::kTimely;
+}
+
+void ChainChecker::account(Kind kind, uint8_t hop, Nanos time, const Departure::Marks& marks) {
+  const std::string name(name_of(kind));
+  const bool overdue = kind == Kind::kInject && time + kLongestBlock + kTimely + kReaderLag < last_current_;
+  const bool judged = kind == Kind::kInject ? overdue : marks.judged;
+  ++tally_.tamperings[name];
+  if (marks.reported) {
+    ++tally_.reported[name];
+  } else if (marks.unknown || !judged || (time < last_open_end_ && time > last_open_end_ - kHorizon)) {
+    ++tally_.excused[name];
+  } else if (marks.tampered) {
+    ++tally_.misreported[name];
+  } else {
+    tally_.violation("false_clean", fmt::format("{}: no verdict shows the {} on {} at {}", chain_, name,
+                                                path_.link_name(hop), format_time(time)));
+  }
+}
+
+void ChainChecker::check_totals() {
+  const auto& totals = totals_;
+  if (totals.in_verdicts > totals.departed + totals.unseen ||
+      (totals.in_verdicts < totals.departed && totals.without_verdict == 0 && last_open_end_ == kLongAgo)) {
+    tally_.violation("packet_count", fmt::format("{}: {} packets left the tagger, but its blocks hold {}",
+                                                 chain_, totals.departed, totals.in_verdicts));
+  }
+  const bool all_shown = totals.contents_known && totals.without_verdict == 0;
+  if (totals.policy_sends_shown > totals.policy_sends ||
+      (all_shown && totals.policy_sends_shown < totals.policy_sends)) {
+    tally_.violation("policy_count", fmt::format("{}: functions sent {} packets, but verdicts show {}",
+                                                 chain_, totals.policy_sends, totals.policy_sends_shown));
+  }
+}
+
+void ChainChecker::finish(Nanos now) {
+  if (behind_since_ != kForever) tally_.behind.add(now - std::max(behind_since_, measured_.from));
+  truth_through_ = kForever;
+  judge_readings(kForever);
+  retire(kForever);
+  for (const Injected& injection : std::exchange(injected_, {})) {
+    if (injection.delivered) account(Kind::kInject, injection.hop, injection.time, injection.marks);
+  }
+  check_totals();
+
+  tally_.offered += totals_.offered;
+  tally_.timely += totals_.timely;
+  if (totals_.offered == 0) return;
+  const double coverage = static_cast<double>(totals_.timely) / static_cast<double>(totals_.offered);
+  const double seconds = (static_cast<double>(measured_.to) - static_cast<double>(measured_.from)) / kSecond;
+  const bool busy = static_cast<double>(totals_.offered) >= kBusyChainRate * seconds;
+  ++tally_.chains;
+  tally_.chain_coverage_sum += coverage;
+  tally_.covered_chains += coverage >= kCoveredChain;
+  tally_.busy_chains += busy;
+  tally_.covered_busy_chains += busy && coverage >= kCoveredChain;
+}
+
+}  // namespace cw::lab

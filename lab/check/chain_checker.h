@@ -1,0 +1,120 @@
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "base/verdict.h"
+#include "lab/check/block_order.h"
+#include "lab/check/departures.h"
+#include "lab/check/tally.h"
+#include "lab/path/path.h"
+
+namespace cw::lab {
+
+inline constexpr Nanos kTimely = 2 * kSecond;
+
+// Packets sent in this time count towards coverage and delays. Rightness is checked at all times.
+struct MeasuredTime {
+  Nanos from = kLongAgo;
+  Nanos to = kForever;
+
+  bool has(Nanos time) const { return time >= from && time < to; }
+};
+
+// Holds the verdicts that a client read for one chain against what really happened. It shares no logic
+// with the product, does no I/O, and keeps a few seconds of packets (at most a minute's).
+//
+// A verdict gives its block's count and times, not its packets. So each block is held to the packets that
+// are surely in it and those that may be, each tampered packet must be reported by one of the blocks that
+// may hold it, and the chain's counts must add up exactly.
+//
+// Times are on the wall clock of the tagger's machine. Truth and verdicts may come in either order.
+class ChainChecker {
+ public:
+  // `path` and `tally` must outlive the checker. Chains on one thread may share a tally.
+  ChainChecker(std::string chain, const PathSettings& path, MeasuredTime measured, Tally& tally);
+
+  void add(const Truth& truth);
+  void add(Verdict verdict, Nanos read);
+
+  // What the reader was told of its freshness. A reader that is cut off is behind.
+  void add_status(bool behind, Nanos read);
+
+  // Judges what it can, and forgets what is settled. Call it a few times a second.
+  void advance(Nanos now);
+
+  // Whether each packet told so far has a verdict.
+  bool complete();
+
+  // Call it last, once all truth has been added.
+  void finish(Nanos now);
+
+ private:
+  struct Reading {
+    Verdict verdict;
+    Nanos read = 0;
+    uint64_t connection = 0;  // 0 on the pool and on strays.
+    Nanos next_try = 0;
+  };
+
+  // What the packets that are or may be in a block allow its verdict to say.
+  struct Bounds {
+    uint64_t least_packets = 0;
+    uint64_t most_packets = 0;
+    uint64_t least_blocked = 0;
+    uint64_t most_blocked = 0;
+  };
+
+  struct Injected : Injection {
+    Departure::Marks marks;
+  };
+
+  void judge_readings(Nanos now);
+  bool judge(const Reading& reading, bool last_chance);
+  Bounds gather(const Reading& reading);
+  bool check_counts(const Reading& reading, const Bounds& bounds);
+  bool check_findings(const Reading& reading);
+  uint32_t explain(const Verdict& verdict, const Finding& finding, const std::vector<Departure*>& suspects);
+  void mark(const Reading& reading, bool right);
+  uint64_t unseen_near(const std::deque<Nanos>& unseen, const Verdict& verdict) const;
+
+  void retire(Nanos before);
+  void retire(const Departure& packet);
+  void account(Kind kind, uint8_t hop, Nanos time, const Departure::Marks& marks);
+  void check_totals();
+  void violation(const std::string& name, const Verdict& verdict, const std::string& why);
+
+  std::string chain_;
+  const PathSettings& path_;
+  MeasuredTime measured_;
+  Tally& tally_;
+
+  BlockOrder order_;
+  Departures departures_;
+  std::deque<Injected> injected_;
+  std::deque<Nanos> unseen_;       // When each packet was sent that was never seen to leave the tagger.
+  std::deque<Nanos> unseen_lost_;  // Those of them that the lab may have lost.
+  Nanos truth_through_ = kLongAgo;
+
+  std::deque<Reading> readings_;  // Waiting for their truth.
+  std::deque<Reading> pooled_;    // Waiting for the connections' blocks that overlap them.
+  std::vector<Departure*> members_;
+
+  Nanos last_current_ = kLongAgo;
+  Nanos behind_since_ = kForever;
+  Nanos last_open_end_ = kLongAgo;
+
+  struct {
+    uint64_t departed = 0;
+    uint64_t unseen = 0;
+    uint64_t without_verdict = 0;
+    uint64_t in_verdicts = 0;
+    uint64_t policy_sends = 0;
+    uint64_t policy_sends_shown = 0;
+    bool contents_known = true;
+    uint64_t offered = 0;
+    uint64_t timely = 0;
+  } totals_;
+};
+
+}  // namespace cw::lab

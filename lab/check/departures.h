@@ -1,0 +1,85 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <vector>
+
+#include "lab/check/truth.h"
+
+namespace cw::lab {
+
+// How far the tagger's wall clock may be from the lab's, on one machine.
+inline constexpr Nanos kClockSlack = 100 * kMicrosecond;
+
+// A packet that left the tagger, and what verdicts have said of it.
+struct Departure {
+  // The tagger's own time for it is unknown, but lies between these two: it cannot have left before it or
+  // any packet ahead of it was sent, nor after the first link had it. Both rise along the list.
+  Nanos earliest = 0;
+  Nanos latest = 0;
+  uint64_t connection = 0;
+  uint32_t to_next = 0;  // How many places on its connection's next packet is; 0 if there is none yet.
+  Fate fate = Fate::kDelivered;
+  uint8_t hop = 0;
+
+  bool measured : 1 = false;
+  bool owned : 1 = false;  // Surely in a block of its connection's own flow.
+  bool maybe_owned : 1 = false;
+
+  // Each of these is set if any block that may hold the packet has such a verdict.
+  struct Marks {
+    bool judged : 1 = false;
+    bool untimely : 1 = false;  // Late, unverifiable or wrong.
+    bool unknown : 1 = false;   // Contents unknown.
+    bool tampered : 1 = false;
+    bool reported : 1 = false;  // A finding describes what happened to this packet.
+  } marks;
+
+  bool may_be_in(Nanos first, Nanos last) const {
+    return latest + kClockSlack >= first && earliest - kClockSlack <= last;
+  }
+  bool surely_in(Nanos first, Nanos last) const {
+    return earliest - kClockSlack > first && latest + kClockSlack < last;
+  }
+};
+
+// A chain's recent packets in the order that they left the tagger, to be found by time and by connection.
+class Departures {
+ public:
+  // Returns false if the packet has overtaken another of its connection.
+  bool add(const PacketTruth& packet, bool measured);
+
+  // These append the packets that may have left between two times. For one connection, `first` must not
+  // fall from one call to the next.
+  void find(Nanos first, Nanos last, std::vector<Departure*>& found);
+  void find(uint64_t connection, Nanos first, Nanos last, std::vector<Departure*>& found);
+
+  bool empty() const { return list_.empty(); }
+  const Departure& oldest() const { return list_.front(); }
+
+  // The earliest time of the first packet that has no verdict; kForever if all have one.
+  Nanos first_unjudged();
+
+  // What became of a connection, once none of its packets is left.
+  enum class Ended : uint8_t { kNotYet, kUnmeasured, kTimely, kUntimely };
+  Ended remove_oldest(bool timely);
+
+ private:
+  struct Thread {
+    uint64_t cursor = 0;  // Its first packet that a block may still need.
+    uint64_t last = 0;
+    uint32_t last_serial = 0;
+    Ended so_far = Ended::kUnmeasured;
+  };
+
+  Departure& at(uint64_t place) { return list_[place - first_place_]; }
+
+  std::deque<Departure> list_;
+  uint64_t first_place_ = 0;
+  uint64_t first_unjudged_ = 0;
+  Nanos earliest_ = kLongAgo;
+  Nanos latest_ = kLongAgo;
+  boost::unordered_flat_map<uint64_t, Thread> threads_;
+};
+
+}  // namespace cw::lab

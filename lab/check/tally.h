@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "lab/check/histogram.h"
+
+namespace cw::lab {
+
+using Counts = std::map<std::string, uint64_t>;
+
+// What the checker found, for any number of chains. Every member is a sum, so tallies merge with add_up().
+struct Tally {
+  // Over the measured time.
+  uint64_t offered = 0;  // Packets sent to a tagger.
+  uint64_t timely = 0;   // Those with a right clean or tampered verdict, read within 2 s.
+  uint64_t connections = 0;
+  uint64_t timely_connections = 0;  // Those of which every packet was timely.
+  uint64_t chains = 0;              // Those that carried anything.
+  uint64_t covered_chains = 0;      // Those with a timely coverage of 95% or more.
+  uint64_t busy_chains = 0;         // The same two, for 50 packets a second or more.
+  uint64_t covered_busy_chains = 0;
+  double chain_coverage_sum = 0;
+  Histogram added_delay;       // From the source to the first link, so two sockets are included.
+  Histogram verdict_delay;     // From a block's last packet to its verdict being read.
+  Histogram delay_from_first;  // The same from its first packet.
+  uint64_t late_verdicts = 0;
+  Counts outcomes;  // Packets, by "clean", "tampered" or the reason for being unverifiable.
+
+  // Over the whole run.
+  uint64_t blocks = 0;
+  Counts tamperings;   // By kind. Packets that links lose are drops.
+  Counts reported;     // Those found with the right kind, hop and connection.
+  Counts misreported;  // Those in a tampered block whose findings do not describe them.
+  Counts excused;      // Those in a block whose contents are unknown, or which has no verdict yet.
+  uint64_t stray_findings =
+      0;  // Packets named by findings that describe nothing, in blocks truly tampered with.
+  uint64_t lost_by_taps = 0;
+  uint64_t lost_by_lab = 0;
+  uint64_t unjudged = 0;     // Packets still without a verdict, of which readers were warned.
+  uint64_t shared_tags = 0;  // Packets that a connection's block took from the pool.
+  Histogram behind;          // Each spell for which a chain's reader was behind or cut off.
+  Counts violations;         // Broken promises, by name. See docs/lab.md.
+  std::vector<std::string> examples;
+
+  void violation(const std::string& name, const std::string& example, uint64_t count = 1);
+  uint64_t wrong() const;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Histogram, buckets)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, offered, timely, connections, timely_connections, chains,
+                                   covered_chains, busy_chains, covered_busy_chains, chain_coverage_sum,
+                                   added_delay, verdict_delay, delay_from_first, late_verdicts, outcomes,
+                                   blocks, tamperings, reported, misreported, excused, stray_findings,
+                                   lost_by_taps, lost_by_lab, unjudged, shared_tags, behind, violations,
+                                   examples)
+
+// Adds numbers, arrays and objects member by member. Of lists of text it keeps the first few.
+void add_up(nlohmann::json& total, const nlohmann::json& part);
+
+uint64_t sum_of(const Counts& counts);
+
+}  // namespace cw::lab

@@ -1,0 +1,126 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <queue>
+
+#include "io/udp.h"
+#include "lab/path/path.h"
+#include "lab/station/delay_line.h"
+#include "lab/station/recorder.h"
+#include "lab/traffic/mix.h"
+#include "lab/traffic/recording.h"
+
+namespace cw::lab {
+
+// A chain's traffic, and the part of its path that one station plays.
+struct Route {
+  uint32_t vni = 0;
+  double rate = 0;
+  uint64_t seed = 0;
+  Shares shares;
+  std::shared_ptr<const Recording> recording;    // If set, it is sent in place of the mix.
+  std::vector<std::pair<Nanos, Tamper>> script;  // Each is done once, this long after the start. In order.
+
+  // The station that has link 0 is the chain's home: it has the source, the sink and the truth, and only
+  // it loses and tampers with packets.
+  Stages stages;
+  bool spread = false;             // Part of the path is on other machines.
+  std::vector<io::Endpoint> next;  // Where each stage sends. The sink's is the tagger, for the source.
+
+  bool home() const { return stages[0]; }
+};
+
+struct StationSettings {
+  PathSettings path;
+  TamperSettings tamper;
+  std::vector<Route> routes;
+  uint64_t seed = 0;
+  Nanos start = 0;  // The sources send from here to `stop`.
+  Nanos stop = kForever;
+};
+
+// Plays all the sources, links, functions and sinks of one server, which its chains share. It does no I/O.
+class Station {
+ public:
+  // Takes VXLAN datagrams. Those from one stage with the same `order` must stay in order.
+  class Outlet {
+   public:
+    virtual ~Outlet() = default;
+    virtual void send(Stage from, const io::Endpoint& to, Bytes datagram, uint64_t order) = 0;
+  };
+
+  Station(StationSettings settings, Outlet& outlet);
+
+  // A datagram reached a stage's socket at `time`. It may be altered.
+  void receive(Stage stage, std::span<uint8_t> datagram, Nanos time);
+
+  // The lab itself lost packets on their way to `stage`, at some moment up to `now`.
+  void note_overflow(Stage stage, Nanos now);
+  void note_failed_send(Nanos now);
+
+  // Each sends what is due. The source's packets must leave after `now`.
+  void release(Stage stage, Nanos now);
+  void generate(Nanos now);
+  Nanos next_due() const;
+
+  // Calls back once for each home chain. With a `now` of kForever, it gives up on all that is in flight.
+  void take_truth(Nanos now, const std::function<void(uint32_t vni, Truth)>& take);
+
+  // Packets that were not sent because the station could not keep up with its sources.
+  uint64_t shed() const { return shed_; }
+
+ private:
+  struct Chain {
+    Route route;
+    Mix mix;
+    size_t replayed = 0;
+    size_t scripted = 0;
+    Recorder recorder;
+  };
+
+  Nanos next_packet_time(const Chain& chain) const;
+  void send_next(Chain& chain, Nanos now, bool shed);
+  void send_strays(Nanos now);
+
+  void enter_link(Chain& chain, size_t link, std::span<uint8_t> datagram, Flight* flight, Nanos time);
+  void enter_function(Chain& chain, size_t function, Bytes datagram, Flight* flight, Nanos time);
+  void hold(Chain& chain, Stage stage, Bytes datagram, Flight* flight, Nanos due);
+  void plan_tampering(Chain& chain, Flight& flight);
+  bool tamper(Chain& chain, Flight& flight, std::span<uint8_t> datagram, size_t& link);
+  void inject(Chain& chain, size_t link, const Offer& offer, Nanos time);
+  void foresee_block(const Chain& chain, Flight& flight, size_t link) const;
+  bool blocks(const Chain& chain, size_t function, uint32_t serial) const;
+  Bytes make_datagram(const Chain& chain, const Offer& offer, uint32_t serial);
+  Fate inquest(const Chain& chain, const Flight& flight) const;
+
+  using Due = std::pair<Nanos, Chain*>;
+  struct Later {
+    bool operator()(const Due& a, const Due& b) const { return a.first > b.first; }
+  };
+
+  StationSettings settings_;
+  Outlet& outlet_;
+  Stage sink_;
+  Random random_;
+  Tamperer tamperer_;
+  std::deque<Chain> chains_;
+  std::vector<Chain*> home_chains_;
+  boost::unordered_flat_map<uint32_t, Chain*> by_vni_;
+  std::priority_queue<Due, std::vector<Due>, Later> sources_;
+  std::vector<Link> links_;
+  std::vector<Function> functions_;
+  std::vector<DelayLine<const Route*>> lines_;  // By stage.
+  std::vector<std::deque<Nanos>> overflows_;    // By stage; then the failed sends.
+  std::vector<uint8_t> scratch_;
+  Nanos next_stray_ = kForever;
+  uint32_t extras_ = 0;
+  uint64_t shed_ = 0;
+};
+
+// The number by which policy_blocks() knows a packet.
+constexpr uint64_t policy_name(uint32_t vni, uint32_t serial) { return uint64_t{vni} << 32 | serial; }
+
+// What an IPS sends in answer to a packet that it blocks.
+Offer reset_for(Offer blocked);
+
+}  // namespace cw::lab

@@ -1,0 +1,140 @@
+// What a station's links and functions do to packets. A packet meets at most one mishap.
+#include "lab/station/station.h"
+#include "lab/traffic/frame.h"
+#include "packet/parser.h"
+#include "packet/vxlan.h"
+
+namespace cw::lab {
+namespace {
+
+constexpr Nanos kLongHold = 1500 * kMillisecond;
+constexpr Nanos kReplayAfter = 5 * kMillisecond;
+constexpr size_t kLeastStampedFrame = 66;
+
+Bytes frame_of(Bytes datagram) { return datagram.subspan(packet::kVxlanSize); }
+
+}  // namespace
+
+Offer reset_for(Offer blocked) {
+  std::swap(blocked.src, blocked.dest);
+  std::swap(blocked.src_port, blocked.dest_port);
+  blocked.application = Application::kTcp;
+  blocked.size = kLeastStampedFrame;
+  blocked.last = true;
+  return blocked;
+}
+
+void Station::receive(Stage stage, std::span<uint8_t> datagram, Nanos time) {
+  const auto known = by_vni_.find(packet::read_vxlan(datagram).value_or(0));
+  if (known == by_vni_.end()) return;
+  Chain& chain = *known->second;
+  if (!chain.route.stages[stage]) return;
+  if (!chain.route.recording && frame_of(datagram).size() < kLeastStampedFrame) return;
+
+  Flight* flight = chain.route.home() ? chain.recorder.reached(stage, frame_of(datagram), time) : nullptr;
+  if (stage == 0 && flight != nullptr) plan_tampering(chain, *flight);
+  if (is_link(stage)) {
+    enter_link(chain, hop_of(stage), datagram, flight, time);
+  } else if (stage != sink_) {
+    enter_function(chain, hop_of(stage), datagram, flight, time);
+  }
+}
+
+bool Station::blocks(const Chain& chain, size_t function, uint32_t serial) const {
+  return serial < kExtraSerial &&
+         policy_blocks(settings_.path.functions[function], function, policy_name(chain.route.vni, serial));
+}
+
+void Station::plan_tampering(Chain& chain, Flight& flight) {
+  const auto& script = chain.route.script;
+  const bool scripted =
+      chain.scripted < script.size() && flight.seen >= settings_.start + script[chain.scripted].first;
+  std::optional<Tamper> plan =
+      scripted ? script[chain.scripted].second : tamperer_.choose(flight.truth.connection, flight.last);
+  if (!plan) return;
+  const bool drop = plan->attack == Attack::kDrop;
+  const bool reroute = plan->attack == Attack::kReroute;
+  if (chain.route.spread && reroute) return;
+  if (chain.route.spread) plan->hop = 0;
+  if (chain.route.recording && !drop && !reroute) return;
+  for (size_t function = 0; function < functions_.size(); ++function) {
+    const bool spared = (drop && plan->hop <= function) || (reroute && plan->hop == function);
+    if (!spared && blocks(chain, function, flight.truth.serial)) return;
+  }
+  flight.tamper = plan;
+  chain.scripted += scripted;
+}
+
+// Returns whether the packet goes on, and sets the link that takes it.
+bool Station::tamper(Chain& chain, Flight& flight, std::span<uint8_t> datagram, size_t& link) {
+  switch (flight.tamper->attack) {
+    case Attack::kDrop:
+      flight.end(Fate::kDropped, link);
+      return false;
+    case Attack::kModify:
+      alter_frame(datagram.subspan(packet::kVxlanSize));
+      flight.end(Fate::kModified, link);
+      return true;
+    case Attack::kReroute:
+      flight.end(Fate::kRerouted, link++);
+      return true;
+    case Attack::kInject:
+      inject(chain, link, offer_of(frame_of(datagram)), flight.seen);
+      return true;
+    case Attack::kReplay:
+      chain.recorder.injected({flight.seen, flight.truth.connection, static_cast<uint8_t>(link)},
+                              flight.truth.serial, 2);
+      hold(chain, link_stage(link), datagram, nullptr, links_[link].arrival(flight.seen) + kReplayAfter);
+      return true;
+  }
+  return true;
+}
+
+void Station::inject(Chain& chain, size_t link, const Offer& offer, Nanos time) {
+  const uint32_t serial = kExtraSerial | extras_++;
+  chain.recorder.injected({time, connection_id(offer.connection()), static_cast<uint8_t>(link)}, serial, 1);
+  hold(chain, link_stage(link), make_datagram(chain, offer, serial), nullptr, links_[link].arrival(time));
+}
+
+// Another process may play the functions ahead, but their policies are known.
+void Station::foresee_block(const Chain& chain, Flight& flight, size_t link) const {
+  for (size_t next = link; next < functions_.size() && !chain.route.stages[function_stage(next)]; ++next) {
+    if (blocks(chain, next, flight.truth.serial))
+      return flight.end(chain.route.spread ? Fate::kUnsure : Fate::kBlocked, next);
+    if (chain.route.stages[link_stage(next + 1)]) return;
+  }
+}
+
+void Station::enter_link(Chain& chain, size_t link, std::span<uint8_t> datagram, Flight* flight, Nanos time) {
+  if (flight != nullptr) {
+    if (flight->tamper && flight->tamper->hop == link && !tamper(chain, *flight, datagram, link)) return;
+    if (!flight->tamper && links_[link].loses()) return flight->end(Fate::kDropped, link);
+    if (!flight->ended) foresee_block(chain, *flight, link);
+  }
+  hold(chain, link_stage(link), datagram, flight, links_[link].arrival(time));
+}
+
+void Station::enter_function(Chain& chain, size_t function, Bytes datagram, Flight* flight, Nanos time) {
+  const Stage stage = function_stage(function);
+  const Nanos due = functions_[function].serve(time);
+  const bool stamped = !chain.route.recording;
+  const uint32_t serial = flight != nullptr ? flight->truth.serial
+                          : stamped         ? serial_of(frame_of(datagram))
+                                            : kExtraSerial;
+  if (!blocks(chain, function, serial)) return hold(chain, stage, datagram, flight, due);
+
+  if (flight != nullptr) flight->end(Fate::kBlocked, function);
+  if (settings_.path.functions[function].resets && stamped && chain.route.home()) {
+    chain.recorder.policy_sent();
+    const Offer reset = reset_for(offer_of(frame_of(datagram)));
+    hold(chain, stage, make_datagram(chain, reset, kExtraSerial | extras_++), nullptr, due);
+  }
+}
+
+void Station::hold(Chain& chain, Stage stage, Bytes datagram, Flight* flight, Nanos due) {
+  if (lines_[stage].full()) return note_failed_send(due);
+  if (flight != nullptr) flight->held |= due - flight->seen > kLongHold;
+  lines_[stage].add(due, &chain.route, datagram);
+}
+
+}  // namespace cw::lab
