@@ -1,0 +1,150 @@
+#include "verify/captures/aligner.h"
+
+#include <algorithm>
+
+namespace cw::verify {
+namespace {
+
+constexpr Nanos kMaxReordering = 400 * kMillisecond;  // The verifier calls anything later a drop.
+constexpr size_t kMinReach = 1 << 12;
+constexpr size_t kMaxCover = 1 << 16;  // Landmarks read on the word of the clock alone.
+
+// A jump along the timeline is put to the next few packets that match a landmark.
+constexpr int kVoters = 8;
+constexpr int kMaxAgainst = 2;
+
+}  // namespace
+
+Aligner::Aligner(PacketSource source, std::function<Nanos()> extend)
+    : source_(std::move(source)), extend_(std::move(extend)) {}
+
+bool Aligner::have_packet(size_t index) {
+  while (waiting_.size() <= index && !source_ended_) {
+    const std::optional<CapturedPacket> packet = source_();
+    if (packet) waiting_.push_back(*packet);
+    source_ended_ = !packet;
+  }
+  return index < waiting_.size();
+}
+
+void Aligner::cover(Nanos until, size_t most_landmarks) {
+  while (covered_ < std::min(until, kForever) && landmarks_.ahead() < most_landmarks) covered_ = extend_();
+}
+
+Aligner::Choices Aligner::choices_for(const CapturedPacket& packet) const {
+  const auto [key, times] = landmarks_.find(packet.digested.digest);
+  Choices choices{.key = key};
+  const auto ahead = std::ranges::lower_bound(times, landmarks_.frontier());
+  if (ahead != times.end()) choices.ahead = *ahead;
+  if (ahead != times.begin()) choices.behind = *(ahead - 1);
+  if (offset_) {
+    const Nanos expected = packet.clock + *offset_;
+    const auto near = std::ranges::lower_bound(times, expected - kTolerance);
+    if (near != times.end() && *near <= expected + kTolerance) choices.on_time = *near;
+  }
+  return choices;
+}
+
+// A match that needs no vote: on time and skipping no copy of itself, or only just overtaken.
+std::optional<Landmark> Aligner::plain_match(const Choices& choices) const {
+  if (choices.on_time) {
+    if (*choices.on_time <= choices.ahead.value_or(kForever)) return Landmark{choices.key, *choices.on_time};
+  } else if (choices.behind && *choices.behind >= landmarks_.frontier() - kMaxReordering) {
+    return Landmark{choices.key, *choices.behind};
+  }
+  return std::nullopt;
+}
+
+// Whether the packets after `index` agree that the capture has come as far as `time`. They do not after
+// a replayed packet that its sender happens to repeat later.
+bool Aligner::supported(size_t index, Nanos time, size_t reach, bool last_try) {
+  int voters = 0;
+  int against = 0;
+  for (size_t next = index + 1; voters < kVoters && next < reach && have_packet(next); ++next) {
+    const Choices choices = choices_for(waiting_[next]);
+    if (!choices.ahead) continue;
+    ++voters;
+    if (choices.on_time.value_or(*choices.ahead) < time - kMaxReordering) ++against;
+  }
+  return against <= kMaxAgainst && (voters == kVoters || last_try);
+}
+
+std::optional<Landmark> Aligner::match(size_t index, size_t reach, bool last_try) {
+  const Choices choices = choices_for(waiting_[index]);
+  if (const std::optional<Landmark> plain = plain_match(choices)) return plain;
+  for (const std::optional<Nanos>& time : {choices.on_time, choices.ahead}) {
+    if (time && supported(index, *time, reach, last_try)) return Landmark{choices.key, *time};
+  }
+  if (choices.behind && !choices.ahead) return Landmark{choices.key, *choices.behind};
+  return std::nullopt;
+}
+
+// Looks further on both sides until a packet matches, so that memory follows the longest difference.
+std::optional<Aligner::Anchor> Aligner::search() {
+  for (size_t reach = kMinReach; reach <= kMaxReach; reach *= 4) {
+    cover(kForever, reach);
+    const bool last_try = reach == kMaxReach || (covered_ == kForever && !have_packet(reach));
+    for (size_t index = 0; index < reach && have_packet(index); ++index) {
+      if (const std::optional<Landmark> landmark = match(index, reach, last_try))
+        return Anchor{index, landmark};
+    }
+    if (last_try) break;
+  }
+  return std::nullopt;
+}
+
+Aligner::Anchor Aligner::find_anchor() {
+  const Nanos clock = waiting_.front().clock;
+  if (offset_) {
+    cover(clock + *offset_ + kTolerance, kMaxCover);
+    if (const std::optional<Landmark> plain = plain_match(choices_for(waiting_.front()))) return {0, plain};
+    cover(clock + *offset_ + kMaxReordering, kMaxCover);
+  }
+  while (true) {
+    if (const std::optional<Anchor> anchor = search()) return *anchor;
+    if (!offset_) break;
+    // Nothing is in common within reach, so the clock is all that is left to go by.
+    const Nanos reached = std::min(clock + *offset_ - kMaxReordering, covered_);
+    if (covered_ == kForever || reached <= landmarks_.frontier()) break;
+    landmarks_.pass(reached);
+  }
+  if (!offset_) {
+    unrelated_ = !source_ended_ || covered_ != kForever;
+    offset_ = landmarks_.ahead() == 0 ? 0 : landmarks_.next_time() - clock;
+  }
+  return {source_ended_ ? waiting_.size() : kMaxReach / 2, std::nullopt};
+}
+
+// Between two known packets the clock may have stepped. The nearer one is the better guide.
+Nanos Aligner::time_of_unknown(Nanos clock) const {
+  if (!anchor_->landmark) return clock + *offset_;
+  const Nanos anchor_time = anchor_->landmark->time;
+  const Nanos until_anchor = waiting_[anchor_->index].clock - clock;
+  if (!offset_ || until_anchor < clock - last_known_clock_) return anchor_time - until_anchor;
+  return std::min(clock + *offset_, anchor_time);
+}
+
+Nanos Aligner::time_of_known(Nanos clock, Landmark landmark) {
+  const bool overtaken = landmark.time < landmarks_.frontier();
+  landmarks_.take(landmark);
+  last_known_clock_ = clock;
+  if (offset_ && std::abs(clock + *offset_ - landmarks_.frontier()) <= kTolerance) return clock + *offset_;
+  if (!overtaken) offset_ = landmark.time - clock;
+  return landmarks_.frontier();
+}
+
+std::optional<Aligner::Placed> Aligner::next() {
+  if (!have_packet(0)) return std::nullopt;
+  if (!anchor_) anchor_ = find_anchor();
+  if (unrelated_) return std::nullopt;
+
+  Placed placed{.packet = waiting_.front(), .known = anchor_->index == 0};
+  const Nanos clock = placed.packet.clock;
+  const Nanos time = placed.known ? time_of_known(clock, *anchor_->landmark) : time_of_unknown(clock);
+  placed.time = last_time_ = std::max(last_time_, time);
+  waiting_.pop_front();
+  if (placed.known || (--anchor_->index == 0 && !anchor_->landmark)) anchor_.reset();
+  return placed;
+}
+
+}  // namespace cw::verify

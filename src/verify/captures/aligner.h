@@ -1,0 +1,91 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+
+#include "packet/digester.h"
+#include "verify/captures/landmarks.h"
+
+namespace cw::verify {
+
+struct CapturedPacket {
+  packet::Digested digested;
+  Nanos clock = 0;  // The capture's own time.
+};
+
+// Gives a capture's packets in order, then nothing.
+using PacketSource = std::function<std::optional<CapturedPacket>()>;
+
+// Puts one capture on the tagger's timeline, by which packets it holds and not by what its clock says.
+//
+// A packet that an earlier point also saw is placed when that point saw it, or, if others have overtaken
+// it, with them. So a clock step and a stall of the whole path both vanish. The clock only tells identical
+// packets apart, and spaces out those that no earlier point saw. See journal/capture-clocks.md.
+class Aligner {
+ public:
+  // How far a capture's clock may stray before it is set again.
+  static constexpr Nanos kTolerance = 10 * kMillisecond;
+
+  // The most packets, on either side, that are searched for one in common.
+  static constexpr size_t kMaxReach = 1 << 20;
+
+  struct Placed {
+    CapturedPacket packet;
+    Nanos time = 0;      // On the timeline; never lower than the one before.
+    bool known = false;  // It matched a landmark.
+  };
+
+  // The times from `source` must not fall. `extend` makes the earlier points go on, which calls add(),
+  // and returns how far on the timeline they all are: kForever at their end.
+  Aligner(PacketSource source, std::function<Nanos()> extend);
+
+  void add(Landmark landmark) { landmarks_.add(landmark); }
+
+  // Nothing at the capture's end, or once it is unrelated().
+  std::optional<Placed> next();
+
+  // The first kMaxReach packets have nothing in common with the earlier points.
+  bool unrelated() const { return unrelated_; }
+
+ private:
+  // The next packet that matches a landmark, or, without `landmark`, a stretch in which none does.
+  struct Anchor {
+    size_t index = 0;  // In `waiting_`.
+    std::optional<Landmark> landmark;
+  };
+
+  // The copies of a packet that it might be.
+  struct Choices {
+    uint64_t key = 0;
+    std::optional<Nanos> on_time;  // Where the clock says.
+    std::optional<Nanos> ahead;    // The first at or after the frontier.
+    std::optional<Nanos> behind;   // The last before it.
+  };
+
+  bool have_packet(size_t index);
+  void cover(Nanos until, size_t most_landmarks);
+  Choices choices_for(const CapturedPacket& packet) const;
+  std::optional<Landmark> plain_match(const Choices& choices) const;
+  std::optional<Landmark> match(size_t index, size_t reach, bool last_try);
+  bool supported(size_t index, Nanos time, size_t reach, bool last_try);
+  std::optional<Anchor> search();
+  Anchor find_anchor();
+  Nanos time_of_unknown(Nanos clock) const;
+  Nanos time_of_known(Nanos clock, Landmark landmark);
+
+  PacketSource source_;
+  std::function<Nanos()> extend_;
+  std::deque<CapturedPacket> waiting_;
+  bool source_ended_ = false;
+  Landmarks landmarks_;
+  Nanos covered_ = kLongAgo;  // All landmarks before this time have been added.
+
+  std::optional<Anchor> anchor_;
+  std::optional<Nanos> offset_;  // Added to the clock, gives the timeline.
+  Nanos last_known_clock_ = 0;
+  Nanos last_time_ = kLongAgo;
+  bool unrelated_ = false;
+};
+
+}  // namespace cw::verify

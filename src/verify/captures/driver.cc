@@ -1,0 +1,110 @@
+#include "verify/captures/driver.h"
+
+#include <algorithm>
+#include <memory>
+
+#include "verify/captures/capture_stage.h"
+#include "verify/captures/steady_clock.h"
+#include "verify/captures/tagger_stage.h"
+
+namespace cw::verify {
+namespace {
+
+class Driver {
+ public:
+  explicit Driver(const Recording& recording);
+
+  Status run(const std::function<void(const Verdict&)>& emit);
+
+ private:
+  template <typename T>
+  std::optional<T> read(const Stream<T>& stream);
+  PacketSource steady(const Stream<CapturedPacket>& stream);
+  Stage::Announce announce_after(size_t point);
+  Stage& slowest(size_t points) const;
+  Nanos extend(size_t points);
+  void decide(const std::function<void(const Verdict&)>& emit);
+
+  ChainVerifier verifier_;
+  std::unique_ptr<TaggerStage> tagger_;
+  std::vector<std::unique_ptr<CaptureStage>> captures_;
+  std::vector<Stage*> stages_;  // By point.
+  Status status_;               // The first error. After it, every input reads as ended.
+};
+
+Driver::Driver(const Recording& recording) : verifier_(recording.chain, {.eager = true}) {
+  tagger_ = std::make_unique<TaggerStage>(
+      verifier_, recording.log, [this, &recording] { return read(recording.manifest); },
+      recording.entry ? steady(recording.entry) : nullptr, announce_after(0));
+  stages_.push_back(tagger_.get());
+  for (const Capture& capture : recording.captures) {
+    const size_t point = stages_.size();
+    const tap::Role role = point == recording.captures.size() ? tap::Role::kExit : tap::Role::kWitness;
+    captures_.push_back(std::make_unique<CaptureStage>(
+        verifier_, point, role, capture.name, steady(capture.packets),
+        [this, point] { return extend(point); }, announce_after(point)));
+    stages_.push_back(captures_.back().get());
+  }
+}
+
+template <typename T>
+std::optional<T> Driver::read(const Stream<T>& stream) {
+  if (!status_) return std::nullopt;
+  Result<std::optional<T>> record = stream();
+  if (record) return std::move(*record);
+  status_ = record.error();
+  return std::nullopt;
+}
+
+PacketSource Driver::steady(const Stream<CapturedPacket>& stream) {
+  return [this, &stream, clock = SteadyClock()]() mutable {
+    std::optional<CapturedPacket> packet = read(stream);
+    if (packet) packet->clock = clock.read(packet->clock);
+    return packet;
+  };
+}
+
+Stage::Announce Driver::announce_after(size_t point) {
+  return [this, point](Landmark landmark) {
+    for (const auto& later : std::span(captures_).subspan(point)) later->add(landmark);
+  };
+}
+
+Stage& Driver::slowest(size_t points) const {
+  return **std::ranges::min_element(std::span(stages_).first(points), {}, &Stage::covered);
+}
+
+// Steps the slowest of the first `points` stages, and returns how far they all are.
+Nanos Driver::extend(size_t points) {
+  if (Stage& stage = slowest(points); stage.covered() != kForever) {
+    Status stepped = stage.step();
+    if (status_) status_ = std::move(stepped);
+  }
+  return status_ ? slowest(points).covered() : kForever;
+}
+
+void Driver::decide(const std::function<void(const Verdict&)>& emit) {
+  std::vector<ChainVerifier::Question> questions;
+  do {
+    for (const Verdict& verdict : verifier_.advance()) emit(verdict);
+    questions = verifier_.take_questions();
+    for (const auto& [point, question] : questions) stages_[point]->answer(question);
+  } while (!questions.empty());
+  for (Stage* stage : stages_) stage->release();
+}
+
+Status Driver::run(const std::function<void(const Verdict&)>& emit) {
+  for (Nanos covered = kLongAgo; covered != kForever;) {
+    covered = extend(stages_.size());
+    if (status_) decide(emit);
+  }
+  return status_;
+}
+
+}  // namespace
+
+Status verify_recording(const Recording& recording, const std::function<void(const Verdict&)>& emit) {
+  return Driver(recording).run(emit);
+}
+
+}  // namespace cw::verify

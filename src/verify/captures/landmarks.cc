@@ -1,0 +1,46 @@
+#include "verify/captures/landmarks.h"
+
+#include <algorithm>
+
+#include "tap/records.h"
+
+namespace cw::verify {
+
+void Landmarks::add(Landmark landmark) {
+  if (--adds_until_sweep_ == 0) sweep();
+  auto& times = times_[landmark.key];
+  times.insert(std::ranges::upper_bound(times, landmark.time), landmark.time);
+  ahead_.push_back(landmark.time);
+}
+
+Landmarks::Copies Landmarks::find(Digest digest) const {
+  auto found = times_.find(digest);
+  if (found == times_.end()) found = times_.find(Landmark::marker_key(tap::marker_of(digest)));
+  if (found == times_.end()) return {};
+  return {found->first, {found->second.data(), found->second.size()}};
+}
+
+void Landmarks::take(Landmark landmark) {
+  const auto found = times_.find(landmark.key);
+  auto& times = found->second;
+  if (times.size() == 1) {
+    times_.erase(found);
+  } else {
+    times.erase(std::ranges::lower_bound(times, landmark.time));
+  }
+  pass(landmark.time);
+}
+
+void Landmarks::pass(Nanos time) {
+  frontier_ = std::max(frontier_, time);
+  while (!ahead_.empty() && ahead_.front() <= frontier_) ahead_.pop_front();
+}
+
+void Landmarks::sweep() {
+  const Nanos oldest_kept = frontier_ - 3 * kSecond;
+  for (auto& [key, times] : times_) times.erase(times.begin(), std::ranges::lower_bound(times, oldest_kept));
+  boost::unordered::erase_if(times_, [](const auto& entry) { return entry.second.empty(); });
+  adds_until_sweep_ = std::max(kMinSweepPeriod, times_.bucket_count());
+}
+
+}  // namespace cw::verify

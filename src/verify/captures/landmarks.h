@@ -1,0 +1,53 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <span>
+
+#include "packet/sighting.h"
+
+namespace cw::verify {
+
+// A packet whose time on the timeline is known from an earlier point. Its key is its digest, or, where
+// the manifest is all that there is, the marker of the run that it ends.
+struct Landmark {
+  uint64_t key = 0;
+  Nanos time = 0;
+
+  static constexpr uint64_t marker_key(uint32_t marker) { return kDigestMask + 1 + marker; }
+};
+
+// The landmarks that one capture has yet to show. The frontier is the latest that it has shown.
+class Landmarks {
+ public:
+  struct Copies {
+    uint64_t key = 0;
+    std::span<const Nanos> times;  // Rising. They last until the next change.
+  };
+
+  void add(Landmark landmark);
+  Copies find(Digest digest) const;
+
+  // Removes a landmark that find() gave, and moves the frontier up to it.
+  void take(Landmark landmark);
+
+  // Moves the frontier up. Landmarks far behind it are forgotten, in time.
+  void pass(Nanos time);
+
+  Nanos frontier() const { return frontier_; }
+  size_t ahead() const { return ahead_.size(); }
+  Nanos next_time() const { return ahead_.empty() ? frontier_ : ahead_.front(); }
+
+ private:
+  static constexpr size_t kMinSweepPeriod = 1 << 14;
+
+  void sweep();
+
+  boost::unordered_flat_map<uint64_t, boost::container::small_vector<Nanos, 1>> times_;
+  std::deque<Nanos> ahead_;
+  Nanos frontier_ = kLongAgo;
+  size_t adds_until_sweep_ = kMinSweepPeriod;
+};
+
+}  // namespace cw::verify

@@ -1,0 +1,67 @@
+#include "verify/captures/tagger_stage.h"
+
+#include <algorithm>
+
+namespace cw::verify {
+namespace {
+
+Error wrong_entry(std::string_view why) {
+  return fail(Code::kInvalid, "the entry capture is not the one that tag wrote with this manifest: {}", why);
+}
+
+}  // namespace
+
+TaggerStage::TaggerStage(ChainVerifier& verifier, LogId log, RunSource manifest, PacketSource entry,
+                         Announce announce)
+    : Stage(verifier, 0, tap::Role::kTagger, std::move(announce)),
+      manifest_(std::move(manifest)),
+      entry_(std::move(entry)) {
+  verifier_.start(point_, {.log = log, .settings_version = kSettingsVersion, .since = kLongAgo}, 0);
+}
+
+Status TaggerStage::step() {
+  std::optional<tap::Run> run = manifest_();
+  if (!run) {
+    end_input();
+    if (entry_ && entry_()) return wrong_entry(fmt::format("it has more than {} frames", packets_));
+    return {};
+  }
+  if (entry_) {
+    if (Status read = read_entry(*run); !read) return read;
+  } else if (run->count != 0) {
+    announce_({Landmark::marker_key(run->manifest.marker), run->last});
+  }
+  covered_ = run->last;
+  verifier_.add(point_, std::move(*run), 0);
+  verifier_.progress(point_, covered_ - 1);
+  return {};
+}
+
+Status TaggerStage::read_entry(const tap::Run& run) {
+  Nanos offset = 0;
+  for (uint32_t i = 0; i < run.count; ++i, ++packets_) {
+    const std::optional<CapturedPacket> packet = entry_();
+    if (!packet) return wrong_entry(fmt::format("it ends early, after {} frames", packets_));
+    const packet::Digested& digested = packet->digested;
+    if (i == 0) offset = run.first - packet->clock;
+    if (i + 1 == run.count && tap::marker_of(digested.digest) != run.manifest.marker) {
+      return wrong_entry(fmt::format("it differs at or before frame {}", packets_ + 1));
+    }
+    const Nanos time = std::min(packet->clock + offset, run.last);
+    log_.add(digested.at(time), digested.connection);
+    announce_({digested.digest, time});
+  }
+  if (run.count == 0) log_.manifest().round.emplace();  // Else the log would not number this run.
+  log_.close(run.last);
+  return {};
+}
+
+void TaggerStage::answer(const tap::Question& question) {
+  tap::Question logged = question;
+  logged.log = log_.id();
+  tap::Evidence evidence = log_.answer(logged);
+  evidence.question = question;
+  verifier_.answer(point_, std::move(evidence), 0);
+}
+
+}  // namespace cw::verify

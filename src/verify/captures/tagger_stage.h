@@ -1,0 +1,28 @@
+#pragma once
+
+#include "verify/captures/stage.h"
+
+namespace cw::verify {
+
+// Gives a manifest's runs in order, then nothing.
+using RunSource = std::function<std::optional<tap::Run>()>;
+
+// The tagger: its manifest, and the capture of what it sent if there is one. The manifest's times are the
+// timeline. The capture is tied to it by counting packets, so its own clock does not matter.
+class TaggerStage : public Stage {
+ public:
+  // `entry` may be empty. step() fails if it is not the capture that the manifest describes.
+  TaggerStage(ChainVerifier& verifier, LogId log, RunSource manifest, PacketSource entry, Announce announce);
+
+  Status step() override;
+  void answer(const tap::Question& question) override;
+
+ private:
+  Status read_entry(const tap::Run& run);
+
+  RunSource manifest_;
+  PacketSource entry_;
+  uint64_t packets_ = 0;
+};
+
+}  // namespace cw::verify

@@ -1,0 +1,77 @@
+#include "base/verdict_text.h"
+
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+namespace cw {
+namespace {
+
+const Connection kCall{{192, 0, 2, 7}, {198, 51, 100, 9}, 16384, 20000, 17, 4};
+
+Verdict dropped() {
+  return {.log = 0xc0ffee,
+          .flow = 2,
+          .block = 41,
+          .packets = 30,
+          .first_time = kSecond,
+          .last_time = 2 * kSecond,
+          .settings_version = 3,
+          .policy_drops = 1,
+          .outcome = Outcome::kTampered,
+          .findings = {{Kind::kDrop, 2, "firewall>ids", kCall}}};
+}
+
+nlohmann::json as_json(const Verdict& verdict, std::string_view chain = "web") {
+  std::string text;
+  append_json(text, chain, verdict, R"(,"sequence":7)");
+  return nlohmann::json::parse(text);
+}
+
+TEST(VerdictJson, HasThePublishedFields) {
+  EXPECT_EQ(as_json(dropped()), nlohmann::json::parse(R"({
+      "chain": "web", "flow": "0000000000c0ffee-2", "block": 41, "packets": 30, "verdict": "tampered",
+      "range": [41, 41], "first_time": "1970-01-01T00:00:01.000000Z", "last_time": "1970-01-01T00:00:02.000000Z",
+      "policy_drops": 1, "policy_sends": 0, "settings_version": 3, "sequence": 7,
+      "findings": [{"kind": "drop", "packets": 2, "where": "firewall>ids", "src_ip": "192.0.2.7",
+                    "src_port": 16384, "dest_ip": "198.51.100.9", "dest_port": 20000, "proto": "UDP"}]})"));
+}
+
+TEST(VerdictJson, OpenEndedRecordHasNoEndToItsRange) {
+  const nlohmann::json object = as_json({.block = 5, .reason = Reason::kTaggerRestarted, .open_ended = true});
+  EXPECT_EQ(object["range"].dump(), "[5,null]");
+  EXPECT_EQ(object["reason"], "tagger_restarted");
+  EXPECT_EQ(object["contents"], "unknown");
+}
+
+TEST(VerdictJson, NamesStayText) { EXPECT_EQ(as_json(dropped(), "a\"b\n")["chain"], "a\"b\n"); }
+
+TEST(VerdictJson, RoundTrips) {
+  Verdict odd_findings = dropped();
+  odd_findings.findings = {{Kind::kInject, 1, "ids", Connection{}},
+                           {Kind::kModify, 9, "ids>exit", std::nullopt}};
+  const Verdict blind{.reason = Reason::kTapBlind, .intact = true, .where = "ids", .connection = kCall};
+  for (const Verdict& verdict : {dropped(), odd_findings, blind})
+    EXPECT_EQ(*verdict_from_json(as_json(verdict)), verdict);
+}
+
+TEST(VerdictJson, MalformedObjectIsAnError) {
+  EXPECT_FALSE(verdict_from_json(nlohmann::json::parse(R"({"flow": 3})")));
+  EXPECT_FALSE(verdict_from_json(nlohmann::json::array()));
+}
+
+TEST(FlowName, RefusesOtherText) {
+  for (const char* text :
+       {"", "c0ffee-2", "0000000000c0ffee-", "0000000000c0ffeg-2", "0000000000c0ffee-2x"}) {
+    EXPECT_FALSE(parse_flow(text)) << text;
+  }
+}
+
+TEST(VerdictLine, NamesTheHopAndConnection) {
+  EXPECT_EQ(format_line("web", dropped(), false),
+            "1970-01-01T00:00:02.000000Z web 0000000000c0ffee-2 block 41, 30 packets: tampered drop 2 at "
+            "firewall>ids (UDP 192.0.2.7:16384 > 198.51.100.9:20000) [1 dropped by policy]");
+}
+
+}  // namespace
+}  // namespace cw
