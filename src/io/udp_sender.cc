@@ -11,7 +11,7 @@ constexpr size_t kMaxMessages = 1024;  // The most that sendmmsg takes.
 
 }  // namespace
 
-void UdpSender::add(const Endpoint& to, Bytes datagram, uint64_t order) {
+uint64_t UdpSender::add(const Endpoint& to, Bytes datagram, uint64_t order) {
   if (grouper_.groups() == kMaxMessages) flush();
   const size_t group = grouper_.place(number_of(to), datagram.size(), order);
   if (group == messages_.size()) messages_.emplace_back();
@@ -21,6 +21,7 @@ void UdpSender::add(const Endpoint& to, Bytes datagram, uint64_t order) {
     message.segment_size = datagram.size();
   }
   message.bytes.insert(message.bytes.end(), datagram.begin(), datagram.end());
+  return first_message_ + group;
 }
 
 // A number that no other destination of this batch has.
@@ -64,6 +65,7 @@ void UdpSender::flush() {
     messages_[i].datagrams = 0;
     messages_[i].bytes.clear();
   }
+  first_message_ += count;
   grouper_.clear();
   wide_destinations_.clear();
 }

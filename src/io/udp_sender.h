@@ -18,8 +18,8 @@ class UdpSender {
   explicit UdpSender(const UdpSocket& socket) : fd_(socket.fd()) {}
 
   // Copies the datagram. Those with the same `order` leave in the order given; others may be regrouped.
-  // Flushes by itself when it holds a great many.
-  void add(const Endpoint& to, Bytes datagram, uint64_t order = 0);
+  // Returns the number of its message, which rises in the order sent. Flushes when it holds a great many.
+  uint64_t add(const Endpoint& to, Bytes datagram, uint64_t order = 0);
 
   // Never blocks.
   void flush();
@@ -47,6 +47,7 @@ class UdpSender {
   std::vector<Message> messages_;  // One for each group, and spare ones that keep their buffers.
   std::vector<mmsghdr> headers_;
   std::vector<Endpoint> wide_destinations_;
+  uint64_t first_message_ = 0;
   Totals totals_;
 };
 

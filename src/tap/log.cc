@@ -11,14 +11,13 @@ Log::Log(Logs& owner, LogKey key, LogStart start) : owner_(owner), key_(key), st
 
 void Log::add(const Sighting& sighting, const Connection& connection, bool returned) {
   const Nanos time = std::max(floor_to(sighting.time, kMicrosecond), last_time_);
-  if (open_.count == kMaxRunPackets || (open_.count > 0 && time - open_.first > kMaxRunTime)) close(time);
+  if (open_.count == kMaxRunPackets || (open_.count > 0 && time - open_.first > kMaxRunTime)) close();
   if (open_.count++ == 0) {
     open_.first = time;
     touch();
   }
   open_.last = last_time_ = time;
   open_.sum += sighting.digest;
-  last_digest_ = sighting.digest;
   if (sighting.health != Health::kHealthy) {
     ++open_.unhealthy;
     open_.unhealthy_sum += static_cast<uint32_t>(sighting.digest);
@@ -32,12 +31,21 @@ void Log::mark_absent(const Sighting& sighting) {
 
 void Log::touch() { owner_.changed(key_); }
 
-void Log::close(Nanos now) {
-  if (open_.count == 0) {
-    if (!open_.manifest.round) return;
-    open_.first = open_.last = last_time_ = std::max(floor_to(now, kMicrosecond), last_time_);
-    touch();
+void Log::close() {
+  if (open_.count > 0) store();
+}
+
+void Log::append(Run run, std::span<const Detail> packets) {
+  open_ = std::move(run);
+  for (const auto& [sighting, connection, returned] : packets) {
+    open_.sum += sighting.digest;
+    open_packets_.add(sighting, (sighting.time - open_.first) / kMicrosecond, connection, returned);
   }
+  store();
+  touch();
+}
+
+void Log::store() {
   Stored& run = runs_.emplace_back();
   run.first = open_.first;
   run.last = open_.last;
@@ -56,7 +64,6 @@ void Log::close(Nanos now) {
 std::string Log::summarize() {
   if (open_.unhealthy == open_.count) open_.unhealthy_sum = 0;
   open_.sum = owner_.role() == Role::kWitness ? open_.sum & kSumMask : 0;
-  if (owner_.role() == Role::kTagger && open_.count > 0) open_.manifest.marker = marker_of(last_digest_);
   if (owner_.role() == Role::kWitness) {
     open_.first = floor_to(open_.first, kMillisecond);
     open_.last = ceil_to(open_.last, kMillisecond);
@@ -70,7 +77,7 @@ std::string Log::summarize() {
 
 Nanos Log::seal(Nanos through) {
   const Nanos complete = settle_ ? settle_(through) : kForever;
-  close(through);
+  close();
   return complete;
 }
 

@@ -33,14 +33,11 @@ class Log {
   // Witness: lists the packet just added as absent.
   void mark_absent(const Sighting& sighting);
 
-  // Tagger: the open run's manifest, whose marker the log fills in. Since add() may begin a run, note a
-  // packet's block after adding it. What is noted while no run is open goes with the next one.
-  Manifest& manifest() { return open_.manifest; }
+  // Closes the open run, if there is one. A pull does this too.
+  void close();
 
-  // Closes the open run. With no packet in it this does nothing, unless the manifest ends a round: that
-  // makes an empty run at `now`. A pull calls this too, so a writer may find its run closed at any time
-  // between its own calls.
-  void close(Nanos now);
+  // Tagger: adds a whole run, in place of add() and close().
+  void append(Run run, std::span<const Detail> packets);
 
   uint64_t open_run() const { return first_run_ + runs_.size(); }  // The number of the open or next run.
   uint32_t open_count() const { return open_.count; }
@@ -86,6 +83,7 @@ class Log {
   };
 
   const Stored& stored(uint64_t run) const { return runs_[run - first_run_]; }
+  void store();
   std::string summarize();
   void drop_details(Stored& run);
 
@@ -96,7 +94,6 @@ class Log {
 
   Run open_;
   PackedPackets open_packets_;
-  Digest last_digest_ = 0;
   Nanos last_time_ = kLongAgo;
 
   std::deque<Stored> runs_;

@@ -34,7 +34,7 @@ Status CaptureStage::step() {
                 "{} begins with no packet in common with the captures before it, within {} packets", name_,
                 Aligner::kMaxReach);
   }
-  log_.close(0);
+  log_.close();
   send_closed_run();
   end_input();
   return {};
@@ -43,7 +43,7 @@ Status CaptureStage::step() {
 void CaptureStage::log(const Aligner::Placed& placed) {
   const auto& [digested, clock] = placed.packet;
   const bool moved = std::abs(clock + offset_ - placed.time) > Aligner::kTolerance;
-  if (moved) log_.close(clock);
+  if (moved) log_.close();
   log_.add(digested.at(clock), digested.connection);
   send_closed_run();
   if (moved) offset_ = placed.time - clock;

@@ -51,8 +51,8 @@ Status TaggerStage::read_entry(const tap::Run& run) {
     log_.add(digested.at(time), digested.connection);
     announce_({digested.digest, time});
   }
-  if (run.count == 0) log_.manifest().round.emplace();  // Else the log would not number this run.
-  log_.close(run.last);
+  if (run.count == 0) log_.append(run, {});  // Else the log would not number this run.
+  log_.close();
   return {};
 }
 

@@ -1,0 +1,28 @@
+#include "io/pacer.h"
+
+#include <algorithm>
+#include <boost/container/static_vector.hpp>
+
+namespace cw::io {
+namespace {
+
+constexpr double kBusyPressure = 0.6;
+constexpr double kNewestWeight = 1.0 / 8;
+
+}  // namespace
+
+void Pacer::wait(size_t packets, Nanos deadline, std::span<const int> sockets, int interrupt) {
+  pressure_ += kNewestWeight * ((packets > 0 && last_wait_was_short_ ? 1 : 0) - pressure_);
+  const bool busy = pressure_ > kBusyPressure;
+  boost::container::static_vector<int, 32> watched{interrupt};
+  if (!busy) watched.insert(watched.end(), sockets.begin(), sockets.end());
+
+  // Deadlines that crowd each other share a wake, too.
+  const Nanos next_tick = last_wake_ + tick_;
+  wait_readable({watched.data(), watched.size()}, busy ? next_tick : std::max(deadline, next_tick));
+
+  last_wake_ = monotonic_now();
+  last_wait_was_short_ = busy || last_wake_ <= next_tick;
+}
+
+}  // namespace cw::io

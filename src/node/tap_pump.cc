@@ -1,0 +1,154 @@
+#include "node/tap_pump.h"
+
+namespace cw::node {
+namespace {
+
+using tap::Lapse;
+using tap::Side;
+
+// An overflow is placed between two looks at the kernel's counter, so this is how well.
+constexpr Nanos kOverflowCheckEvery = 20 * kMillisecond;
+
+}  // namespace
+
+TapPump::TapPump(const tap::TapOptions& options, std::vector<io::UdpSocket> sockets, LinkedFunction* linked)
+    : role_(options.role),
+      sockets_(std::move(sockets)),
+      tap_(tap::Tap::make(options, *this)),
+      linked_(linked) {
+  // A function gets its packets from the socket that it should answer to.
+  ports_.emplace_back(Side::kIn, sockets_.back());
+  ports_.emplace_back(Side::kOut, sockets_.front());
+  for (size_t i = 0; i < sockets_.size(); ++i) ports_[i].socket = &sockets_[i];
+}
+
+void TapPump::set_endpoint(const std::string& address, const io::Endpoint& endpoint) {
+  endpoints_[address] = endpoint;
+  for (const Side side : {Side::kIn, Side::kOut}) {
+    const auto found = routes_.find({address, side});
+    if (found != routes_.end()) ways_[found->second].endpoint = endpoint;
+  }
+}
+
+tap::Outlet::Route TapPump::route(Side side, const std::string& address) {
+  const auto [entry, is_new] = routes_.try_emplace({address, side}, ways_.size());
+  const bool to_linked = linked_ != nullptr && side == Side::kIn && address.empty();
+  if (is_new) ways_.push_back({to_linked ? nullptr : &port(side), endpoints_[address]});
+  return entry->second;
+}
+
+uint64_t TapPump::send(Route route, uint64_t order, Bytes datagram) {
+  const Way& way = ways_[route];
+  if (way.port != nullptr) return way.port->sender.add(way.endpoint, datagram, order);
+  entered_.push_back(datagram);
+  return 0;
+}
+
+TapPump::Turn TapPump::turn() {
+  Turn turn;
+  ++stats_.turns;
+  for (Port& port : ports_) {
+    if (port.socket != nullptr) receive(port, turn);
+    if (port.side == Side::kOut && linked_ != nullptr) run_linked();
+    flush(port);
+  }
+  return turn;
+}
+
+void TapPump::receive(Port& port, Turn& turn) {
+  arrivals_.clear();
+  for (const io::Datagram& datagram : port.socket->receive())
+    arrivals_.push_back({datagram.bytes, datagram.time});
+  turn.packets += arrivals_.size();
+  turn.drained &= port.socket->drained();
+
+  const io::ClockPair clocks = io::read_both_clocks();
+  if (role_ == tap::Role::kTagger) {
+    port.oldest = clocks.monotonic;  // Its packets join the chain only now.
+    tap_->set_wall_offset(clocks.wall_offset);
+  } else if (!arrivals_.empty()) {
+    port.oldest = arrivals_.front().time;
+  }
+  tap_->handle(port.side, arrivals_, clocks.monotonic);
+  if (clocks.monotonic - port.overflow_checked > kOverflowCheckEvery) check_overflow(port);
+}
+
+// The function shares this thread, so when it is called late the delay is the tap's.
+void TapPump::run_linked() {
+  const Nanos start = io::monotonic_now();
+  if (entered_.empty() && start < linked_deadline_) return;
+  Port& out = port(Side::kOut);
+  out.oldest = std::min({out.oldest, start, linked_deadline_});
+  leaving_.clear();
+  linked_deadline_ = linked_->process(entered_, start, leaving_);
+  entered_.clear();
+
+  const Nanos now = io::monotonic_now();
+  arrivals_.clear();
+  for (const Bytes datagram : leaving_) arrivals_.push_back({datagram, now});
+  tap_->handle(Side::kOut, arrivals_, now);
+}
+
+void TapPump::flush(Port& port) {
+  port.sender.flush();
+  const Nanos from = std::exchange(port.oldest, kForever);
+  if (from == kForever) return;
+  const Nanos now = io::monotonic_now();
+  if (const uint64_t failed = port.sender.totals().failed - port.send_failures; failed > 0) {
+    port.send_failures += failed;
+    tap_->add_lapse({Lapse::Kind::kSendFailed, port.side, from, now, failed});
+  }
+  if (now - from > kStallLimit) {
+    ++stats_.stalls;
+    tap_->add_lapse({Lapse::Kind::kStall, port.side, from, now});
+  }
+}
+
+// The kernel counts a dropped batch of datagrams as one, so the lapse gives the most that it can have been.
+void TapPump::check_overflow(Port& port) {
+  const Nanos from = std::exchange(port.overflow_checked, io::monotonic_now());
+  const uint64_t messages = port.socket->dropped_messages() - port.overflows;
+  if (messages == 0) return;
+  port.overflows += messages;
+  tap_->add_lapse(
+      {Lapse::Kind::kOverflow, port.side, from, io::monotonic_now(), messages * io::UdpSocket::kMaxSegments});
+}
+
+Status TapPump::set_chain(const pb::Chain& settings) {
+  Port& in = port(Side::kIn);
+  in.oldest = io::monotonic_now();
+  Status status = tap_->set_chain(settings, in.oldest);
+  flush(in);
+  return status;
+}
+
+void TapPump::remove_chain(ChainId id) {
+  Port& in = port(Side::kIn);
+  in.oldest = io::monotonic_now();
+  tap_->remove_chain(id, in.oldest);
+  flush(in);
+}
+
+Result<tap::PullAnswer> TapPump::pull(const tap::Pull& pull) {
+  turn();
+  Nanos through = kForever;
+  for (Port& port : ports_) {
+    if (port.socket == nullptr) continue;
+    through = std::min(through, port.socket->through());
+    check_overflow(port);
+  }
+  return tap_->pull(pull, io::monotonic_now(), through);
+}
+
+PumpStats TapPump::stats() const {
+  PumpStats stats = stats_;
+  for (const Port& port : ports_) {
+    stats.sent += port.sender.totals().sent;
+    stats.sent_messages += port.sender.totals().messages;
+    stats.send_failures += port.send_failures;
+    stats.overflows += port.overflows;
+  }
+  return stats;
+}
+
+}  // namespace cw::node

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <map>
+
+#include "io/udp_sender.h"
+#include "node/linked_function.h"
+#include "tap/tap.h"
+
+namespace cw::node {
+
+struct PumpStats {
+  uint64_t sent = 0;
+  uint64_t sent_messages = 0;  // What the kernel was given; one may hold many datagrams.
+  uint64_t send_failures = 0;
+  uint64_t overflows = 0;  // Messages that a full socket dropped.
+  uint64_t stalls = 0;     // Turns that sent a packet over kStallLimit late.
+  uint64_t turns = 0;
+};
+
+// Moves datagrams between a tap and its sockets, and records a lapse for each of its own losses and
+// stalls before a pull can pass it. For one thread.
+class TapPump : private tap::Outlet {
+ public:
+  static constexpr Nanos kStallLimit = 100 * kMillisecond;
+
+  struct Turn {
+    size_t packets = 0;
+    bool drained = true;  // Nothing was left waiting.
+  };
+
+  // `sockets` has the one for kIn, and a witness's for kOut if it has one. `linked` may be null.
+  TapPump(const tap::TapOptions& options, std::vector<io::UdpSocket> sockets, LinkedFunction* linked);
+
+  // Receives one batch on each side, does what is due, and sends.
+  Turn turn();
+  Nanos next_deadline() const { return std::min(tap_->next_deadline(), linked_deadline_); }
+
+  // Until an address is given here, sending to it fails.
+  void set_endpoint(const std::string& address, const io::Endpoint& endpoint);
+  Status set_chain(const pb::Chain& settings);
+  void remove_chain(ChainId id);
+  Result<tap::PullAnswer> pull(const tap::Pull& pull);
+
+  tap::TapStats tap_stats() const { return tap_->stats(); }
+  PumpStats stats() const;
+
+ private:
+  // One side's socket, and what has been done on that side since it last sent.
+  struct Port {
+    Port(tap::Side side, const io::UdpSocket& sends_from) : side(side), sender(sends_from) {}
+
+    tap::Side side;
+    io::UdpSender sender;
+    io::UdpSocket* socket = nullptr;
+    Nanos oldest = kForever;  // The earliest time that was logged, or due.
+    Nanos overflow_checked = io::monotonic_now();
+    uint64_t overflows = 0;
+    uint64_t send_failures = 0;
+  };
+
+  struct Way {
+    Port* port = nullptr;  // Null leads to the linked function.
+    io::Endpoint endpoint;
+  };
+
+  Route route(tap::Side side, const std::string& address) override;
+  uint64_t send(Route route, uint64_t order, Bytes datagram) override;
+
+  void receive(Port& port, Turn& turn);
+  void run_linked();
+  void flush(Port& port);
+  void check_overflow(Port& port);
+  Port& port(tap::Side side) { return ports_[static_cast<size_t>(side)]; }
+
+  tap::Role role_;
+  std::vector<io::UdpSocket> sockets_;
+  std::vector<Port> ports_;
+  std::unique_ptr<tap::Tap> tap_;
+  std::map<std::string, io::Endpoint> endpoints_;
+  std::map<std::pair<std::string, tap::Side>, Route> routes_;
+  std::vector<Way> ways_;  // By route.
+  std::vector<tap::Arrival> arrivals_;
+
+  LinkedFunction* linked_;
+  Nanos linked_deadline_ = kForever;
+  std::vector<Bytes> entered_;
+  std::vector<Bytes> leaving_;
+
+  PumpStats stats_;
+};
+
+}  // namespace cw::node

@@ -1,0 +1,173 @@
+#include "node/tap_server.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+
+#include <future>
+#include <system_error>
+
+#include "base/text.h"
+#include "io/pacer.h"
+
+namespace cw::node {
+namespace {
+
+constexpr Nanos kLookUpRetry = kSecond;
+constexpr Nanos kLookUpRefresh = 30 * kSecond;
+
+// A tick is jitter to every hop after it. The exit's adds none, since the kernel stamps its packets.
+Nanos default_tick(tap::Role role) { return (role == tap::Role::kExit ? 400 : 100) * kMicrosecond; }
+
+bool is_numeric(const std::string& address) {
+  const Result<HostPort> parsed = parse_host_port(address);
+  return parsed && parse_ip(parsed->host);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<TapServer>> TapServer::open(Runtime& runtime, const TapServerOptions& options) {
+  std::vector<std::string> addresses{options.packet_listen};
+  if (options.role == tap::Role::kWitness && !options.return_listen.empty()) {
+    addresses.push_back(options.return_listen);
+  }
+  std::vector<io::UdpSocket> sockets;
+  for (const std::string& address : addresses) {
+    Result<io::UdpSocket> socket = io::UdpSocket::open(address);
+    if (!socket) return socket.error();
+    sockets.push_back(std::move(*socket));
+  }
+  io::Descriptor wake(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
+  if (wake.get() < 0)
+    return fail(Code::kIo, "cannot make an eventfd: {}", std::system_category().message(errno));
+  return std::unique_ptr<TapServer>(new TapServer(runtime, options, std::move(sockets), std::move(wake)));
+}
+
+TapServer::TapServer(Runtime& runtime, const TapServerOptions& options, std::vector<io::UdpSocket> sockets,
+                     io::Descriptor wake)
+    : runtime_(runtime), role_(options.role), node_(options.node), wake_(std::move(wake)) {
+  for (const io::UdpSocket& socket : sockets) {
+    endpoints_.push_back(socket.local());
+    socket_fds_.push_back(socket.fd());
+  }
+  pump_ = std::make_unique<TapPump>(tap::TapOptions{role_, node_, runtime.random(), options.log_bytes},
+                                    std::move(sockets), options.linked);
+  thread_ =
+      std::thread([this, tick = options.tick > 0 ? options.tick : default_tick(role_)] { forward(tick); });
+  runtime.serve(tap::kPull, [this](const std::string& request, const Runtime::Reply& reply) {
+    reply(serve_pull(request));
+  });
+}
+
+TapServer::~TapServer() {
+  post([this](TapPump& /*pump*/) { stopping_ = true; });
+  thread_.join();
+}
+
+void TapServer::set_chain(const pb::Chain& settings) {
+  if (const std::optional<tap::Place> place = tap::find_place(settings, role_, node_)) {
+    learn_address(place->function_address);
+    learn_address(place->next_address);
+  }
+  post([settings](TapPump& pump) {
+    if (const Status status = pump.set_chain(settings); !status) spdlog::error("{}", status.error().message);
+  });
+}
+
+void TapServer::remove_chain(ChainId id) {
+  post([id](TapPump& pump) { pump.remove_chain(id); });
+}
+
+void TapServer::learn_address(const std::string& address) {
+  if (address.empty() || !known_addresses_.insert(address).second) return;
+  if (!is_numeric(address)) return look_up(address);
+  const Result<io::Endpoint> endpoint = io::Endpoint::resolve(address);
+  if (endpoint)
+    post([address, endpoint = *endpoint](TapPump& pump) { pump.set_endpoint(address, endpoint); });
+}
+
+// A name server may be slow or down, and the name may move, so this runs aside and again and again.
+void TapServer::look_up(const std::string& address) {
+  auto found = std::make_shared<Result<io::Endpoint>>();
+  runtime_.offload([address, found] { *found = io::Endpoint::resolve(address); },
+                   [this, address, found] {
+                     if (*found) {
+                       post([address, found](TapPump& pump) { pump.set_endpoint(address, **found); });
+                     } else {
+                       spdlog::warn("{}", found->error().message);
+                     }
+                     runtime_.after(*found ? kLookUpRefresh : kLookUpRetry,
+                                    [this, address] { look_up(address); });
+                   });
+}
+
+Result<std::string> TapServer::serve_pull(const std::string& request) {
+  const Result<tap::Pull> pull = tap::decode_pull(request);
+  if (!pull) return pull.error();
+  Result<tap::PullAnswer> answer;
+  run_and_wait([&](TapPump& pump) { answer = pump.pull(*pull); });
+  if (!answer) return answer.error();
+
+  std::string bytes = tap::encode(*answer);
+  size_t feed_bytes = 0;
+  if (role_ == tap::Role::kExit) {
+    answer->news.clear();
+    feed_bytes = bytes.size() - tap::encode(*answer).size();
+  }
+  ++served_.pulls;
+  served_.feed_bytes += feed_bytes;
+  served_.other_bytes += request.size() + bytes.size() - feed_bytes;
+  return bytes;
+}
+
+TapServerStats TapServer::stats() {
+  TapServerStats stats = served_;
+  run_and_wait([&](TapPump& pump) {
+    stats.tap = pump.tap_stats();
+    stats.pump = pump.stats();
+  });
+  return stats;
+}
+
+void TapServer::post(Job job) {
+  const std::lock_guard lock(mutex_);
+  jobs_.push_back(std::move(job));
+  if (!has_jobs_.exchange(true)) eventfd_write(wake_.get(), 1);
+}
+
+void TapServer::run_and_wait(const Job& job) {
+  auto done = std::make_shared<std::promise<void>>();
+  post([&job, done](TapPump& pump) {
+    job(pump);
+    done->set_value();
+  });
+  done->get_future().wait();
+}
+
+// Jobs and turns alternate, so that neither a burst of settings nor a flood holds up the other.
+void TapServer::forward(Nanos tick) {
+  pthread_setname_np(pthread_self(), "cw-data");
+  io::sharpen_timers();
+  io::Pacer pacer(tick);
+  while (!stopping_) {
+    const TapPump::Turn turn = pump_->turn();
+    const Nanos jobs_until = io::monotonic_now() + tick;
+    while (has_jobs_ && io::monotonic_now() < jobs_until) run_next_job();
+    if (turn.drained && !stopping_)
+      pacer.wait(turn.packets, pump_->next_deadline(), socket_fds_, wake_.get());
+  }
+}
+
+void TapServer::run_next_job() {
+  std::unique_lock lock(mutex_);
+  const Job job = std::move(jobs_.front());
+  jobs_.pop_front();
+  if (jobs_.empty()) {
+    has_jobs_ = false;
+    eventfd_t ignored = 0;
+    eventfd_read(wake_.get(), &ignored);
+  }
+  lock.unlock();
+  job(*pump_);
+}
+
+}  // namespace cw::node

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "base/runtime.h"
+#include "node/tap_pump.h"
+
+namespace cw::node {
+
+struct TapServerOptions {
+  tap::Role role = tap::Role::kExit;
+  std::string node;                  // As the chains' settings name this tap.
+  std::string packet_listen;         // "host:port", for VXLAN from the hop before. Port 0 picks a free one.
+  std::string return_listen;         // Witness only: for VXLAN back from functions. Empty if all are linked.
+  LinkedFunction* linked = nullptr;  // Witness only. Must outlive the server.
+  size_t log_bytes = tap::kDefaultLogBytes;
+  Nanos tick = 0;  // How long packets gather on a busy tap. 0 takes the role's default.
+};
+
+struct TapServerStats {
+  tap::TapStats tap;
+  PumpStats pump;
+  uint64_t pulls = 0;
+  uint64_t feed_bytes = 0;   // In answers to pulls: an exit's sightings,
+  uint64_t other_bytes = 0;  // and all else, with the pulls themselves.
+};
+
+// A live tagger, witness or exit. One thread owns the sockets and the logs, and forwards whatever happens
+// to the rest of the cluster. The runtime's thread hands it pulls, and does their encoding.
+//
+// Call it on the runtime's thread. A runtime has one tap at most, and must stop before the tap goes.
+class TapServer {
+ public:
+  static Result<std::unique_ptr<TapServer>> open(Runtime& runtime, const TapServerOptions& options);
+  ~TapServer();
+
+  // These return at once, and take effect in order. A chain that gives this node no place is ignored.
+  void set_chain(const pb::Chain& settings);
+  void remove_chain(ChainId id);
+
+  TapServerStats stats();
+  const io::Endpoint& packet_endpoint() const { return endpoints_.front(); }
+  const io::Endpoint& return_endpoint() const { return endpoints_.back(); }
+
+ private:
+  using Job = std::function<void(TapPump&)>;
+
+  TapServer(Runtime& runtime, const TapServerOptions& options, std::vector<io::UdpSocket> sockets,
+            io::Descriptor wake);
+
+  Result<std::string> serve_pull(const std::string& request);
+  void learn_address(const std::string& address);
+  void look_up(const std::string& address);
+  void post(Job job);
+  void run_and_wait(const Job& job);
+
+  void forward(Nanos tick);
+  void run_next_job();
+
+  Runtime& runtime_;
+  const tap::Role role_;
+  const std::string node_;
+  std::vector<io::Endpoint> endpoints_;
+  std::vector<int> socket_fds_;
+  std::set<std::string> known_addresses_;
+  TapServerStats served_;
+
+  std::unique_ptr<TapPump> pump_;  // The data thread's alone.
+  bool stopping_ = false;          // Likewise.
+
+  io::Descriptor wake_;  // Can be read while there are jobs.
+  std::mutex mutex_;
+  std::deque<Job> jobs_;
+  std::atomic<bool> has_jobs_ = false;
+  std::thread thread_;
+};
+
+}  // namespace cw::node

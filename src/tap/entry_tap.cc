@@ -1,0 +1,124 @@
+#include "tap/entry_tap.h"
+
+#include <algorithm>
+
+#include "packet/vxlan.h"
+
+namespace cw::tap {
+namespace {
+
+// When packets have waited this long to be read, the tagger adds no delay of its own.
+constexpr Nanos kOverloadWait = 2 * kMillisecond;
+
+// Packets between two addresses keep their order. That holds fragments, which have no ports, in place too.
+uint64_t order_of(ChainId chain, const Connection& connection) {
+  uint64_t order = chain;
+  for (const auto* address : {connection.src.data(), connection.dest.data()}) {
+    order =
+        (order ^ packet::load<uint64_t>(address) ^ packet::load<uint64_t>(address + 8)) * 0x9e3779b97f4a7c15;
+    order ^= order >> 32;
+  }
+  return order;
+}
+
+}  // namespace
+
+struct EntryTap::EntryChain : Chain {
+  EntryChain(const pb::Chain& settings, const Key& key, Logs& logs, Nanos now)
+      : Chain(settings, key), logs(logs), log(logs.begin({.chain = id}, version, now)) {}
+  ~EntryChain() override { logs.end(log.key()); }
+
+  Logs& logs;
+  Log& log;
+  TaggedChain* tagged = nullptr;  // Null once it has wound down.
+};
+
+EntryTap::EntryTap(const TapOptions& options, Outlet& outlet) : Tap(options, outlet), tagger_(*this, {}) {}
+
+std::unique_ptr<Tap::Chain> EntryTap::begin(const pb::Chain& settings, const Key& key, const Place& /*place*/,
+                                            Nanos now) {
+  auto chain = std::make_unique<EntryChain>(settings, key, logs(), now);
+  chain->tagged = &tagger_.open(settings, chain->log.id());
+  chain->log.on_pull([this, chain = chain.get()](Nanos /*through*/) {
+    if (chain->tagged != nullptr) tagger_.close_run(*chain->tagged);
+    return kForever;
+  });
+  return chain;
+}
+
+bool EntryTap::wind_down(Chain& chain, Nanos now) {
+  TaggedChain*& tagged = static_cast<EntryChain&>(chain).tagged;
+  if (tagged == nullptr) return false;
+  tagger_.release_chain(*tagged, due_);
+  send_due();
+  log_sent(now);
+  tagger_.close(*std::exchange(tagged, nullptr), now);
+  return false;
+}
+
+void EntryTap::hear_noise(Chain& chain, uint32_t noise_us) {
+  if (TaggedChain* tagged = static_cast<EntryChain&>(chain).tagged) tagger_.set_noise(*tagged, noise_us);
+}
+
+void EntryTap::run_began(ChainId chain) { logs().find({.chain = chain})->touch(); }
+
+void EntryTap::append(ChainId chain, Run run, std::span<const Detail> packets) {
+  logs().find({.chain = chain})->append(std::move(run), packets);
+}
+
+void EntryTap::handle(Side /*side*/, std::span<const Arrival> arrivals, Nanos now) {
+  now = loggable(now);
+  tagger_.set_overloaded(!arrivals.empty() && now - arrivals.front().time > kOverloadWait);
+  tagger_.release(now, due_);
+  send_due();
+  for (const Arrival& arrival : arrivals) {
+    if (Chain* chain = admit(arrival.datagram)) take(static_cast<EntryChain&>(*chain), arrival.datagram, now);
+  }
+  log_sent(now);
+  tagger_.tick(now);
+}
+
+void EntryTap::take(EntryChain& chain, Bytes datagram, Nanos now) {
+  const packet::Digested packet = chain.digester.digest(datagram.subspan(packet::kVxlanSize));
+  if (free_tickets_.empty()) {
+    free_tickets_.push_back(held_.size());
+    held_.emplace_back();
+  }
+  const Tagger::Ticket ticket = free_tickets_.back();
+  if (!tagger_.admit(*chain.tagged, packet, ticket, now)) return send(chain, packet, datagram);
+  free_tickets_.pop_back();
+  held_[ticket].chain = &chain;
+  held_[ticket].packet = packet;
+  held_[ticket].datagram.assign(datagram.begin(), datagram.end());
+}
+
+void EntryTap::send(EntryChain& chain, const packet::Digested& packet, Bytes datagram) {
+  leaving_.emplace_back(outlet().send(chain.next, order_of(chain.id, packet.connection), datagram),
+                        sent_.size());
+  sent_.push_back({&chain, packet});
+}
+
+void EntryTap::send_due() {
+  for (const Tagger::Ticket ticket : due_) {
+    send(*held_[ticket].chain, held_[ticket].packet, held_[ticket].datagram);
+    free_tickets_.push_back(ticket);
+  }
+  due_.clear();
+}
+
+void EntryTap::log_sent(Nanos now) {
+  if (!std::ranges::is_sorted(leaving_)) std::ranges::sort(leaving_);
+  for (const auto& [rank, index] : leaving_)
+    tagger_.depart(*sent_[index].chain->tagged, sent_[index].packet, now);
+  leaving_.clear();
+  sent_.clear();
+}
+
+TapStats EntryTap::stats() const {
+  TapStats stats = Tap::stats();
+  stats.delayed = tagger_.stats().held_packets;
+  stats.blocks = tagger_.stats().blocks;
+  return stats;
+}
+
+}  // namespace cw::tap

@@ -1,0 +1,114 @@
+#include "tap/tap.h"
+
+#include "packet/vxlan.h"
+#include "tap/entry_tap.h"
+#include "tap/exit_tap.h"
+#include "tap/witness_tap.h"
+
+namespace cw::tap {
+namespace {
+
+// Where the hop before function `index` sends; past the last function, to the exit.
+const std::string& entrance(const pb::Chain& chain, int index) {
+  return (index < chain.functions_size() ? chain.functions(index).witness() : chain.exit()).packet_address();
+}
+
+}  // namespace
+
+std::optional<Place> find_place(const pb::Chain& chain, Role role, const std::string& node) {
+  if (role == Role::kTagger && chain.tagger().node() == node)
+    return Place{.next_address = entrance(chain, 0)};
+  if (role == Role::kExit && chain.exit().node() == node)
+    return Place{.next_address = chain.egress_address()};
+  for (int i = 0; role == Role::kWitness && i < chain.functions_size(); ++i) {
+    const pb::Function& function = chain.functions(i);
+    if (function.witness().node() != node) continue;
+    return Place{static_cast<uint8_t>(i), function.address(), entrance(chain, i + 1)};
+  }
+  return std::nullopt;
+}
+
+std::unique_ptr<Tap> Tap::make(const TapOptions& options, Outlet& outlet) {
+  if (options.role == Role::kTagger) return std::make_unique<EntryTap>(options, outlet);
+  if (options.role == Role::kWitness) return std::make_unique<WitnessTap>(options, outlet);
+  return std::make_unique<ExitTap>(options, outlet);
+}
+
+Tap::Tap(const TapOptions& options, Outlet& outlet)
+    : node_(options.node),
+      outlet_(outlet),
+      logs_(options.role, options.seed, options.log_bytes),
+      pulls_(logs_) {}
+
+Status Tap::set_chain(const pb::Chain& settings, Nanos now) {
+  const std::optional<Place> place = find_place(settings, logs_.role(), node_);
+  if (!place) {
+    remove_chain(settings.id(), now);
+    return {};
+  }
+  Chain* chain = find(settings.id());
+  if (chain == nullptr || chain->version != settings.version()) {
+    const Result<Key> key = Key::from_bytes(settings.key());
+    if (!key) return fail(Code::kInvalid, "chain {}: {}", settings.name(), key.error().message);
+    remove_chain(settings.id(), now);
+    chain = (chains_[settings.id()] = begin(settings, *key, *place, loggable(now))).get();
+    // A removed chain's VNI may already have gone to another.
+    if (!settings.removed() || !by_vni_.contains(chain->vni)) by_vni_[chain->vni] = chain;
+  }
+  chain->next = outlet_.route(logs_.role() == Role::kWitness ? Side::kOut : Side::kIn, place->next_address);
+  if (settings.removed() && !wind_down(*chain, loggable(now))) stop_admitting(*chain);
+  return {};
+}
+
+void Tap::remove_chain(ChainId id, Nanos now) {
+  Chain* chain = find(id);
+  if (chain == nullptr) return;
+  wind_down(*chain, loggable(now));
+  stop_admitting(*chain);
+  chains_.erase(id);
+}
+
+void Tap::stop_admitting(const Chain& chain) {
+  const auto found = by_vni_.find(chain.vni);
+  if (found != by_vni_.end() && found->second == &chain) by_vni_.erase(found);
+}
+
+Tap::Chain* Tap::find(ChainId id) {
+  const auto found = chains_.find(id);
+  return found == chains_.end() ? nullptr : found->second.get();
+}
+
+Tap::Chain* Tap::admit(Bytes datagram) {
+  const std::optional<uint32_t> vni = packet::read_vxlan(datagram);
+  const auto found = vni ? by_vni_.find(*vni) : by_vni_.end();
+  if (found == by_vni_.end()) {
+    ++(vni ? stats_.unknown_vni : stats_.malformed);
+    return nullptr;
+  }
+  ++stats_.packets;
+  stats_.bytes += datagram.size();
+  return found->second;
+}
+
+Result<PullAnswer> Tap::pull(const Pull& pull, Nanos now, Nanos arrived_through) {
+  // A tagger logs packets as they leave, so those that wait for it do not hold its log back.
+  const Nanos through = floor_to(logs_.role() == Role::kTagger ? now : arrived_through, kMicrosecond);
+  Result<PullAnswer> answer = pulls_.pull(pull, now, through);
+  if (!answer) return answer;
+  earliest_time_ = std::max(earliest_time_, through + kMicrosecond);
+  for (const NoiseReport& report : pull.noise) {
+    if (Chain* chain = find(report.chain)) hear_noise(*chain, report.noise_us);
+  }
+  return answer;
+}
+
+TapStats Tap::stats() const {
+  TapStats stats = stats_;
+  stats.chains = chains_.size();
+  stats.log_bytes = logs_.bytes();
+  stats.evictions = logs_.evictions();
+  stats.sessions = pulls_.sessions();
+  return stats;
+}
+
+}  // namespace cw::tap

@@ -1,0 +1,140 @@
+#pragma once
+
+#include <span>
+
+#include "chain.pb.h"
+#include "packet/digester.h"
+#include "tap/pull_service.h"
+
+namespace cw::tap {
+
+// A VXLAN datagram, and when it reached the tap.
+struct Arrival {
+  Bytes datagram;
+  Nanos time = 0;
+};
+
+// Where a tap's datagrams go.
+class Outlet {
+ public:
+  using Route = uint32_t;
+
+  virtual ~Outlet() = default;
+
+  // Names the way to "host:port" for datagrams logged on `side`. A witness asks for an empty address
+  // if its function is linked into the same process.
+  virtual Route route(Side side, const std::string& address) = 0;
+
+  // Datagrams with the same `order` must leave in the order given. An outlet that regroups the others
+  // returns a rank: lower ranks leave first, and equal ones as given. One that does not returns 0.
+  virtual uint64_t send(Route route, uint64_t order, Bytes datagram) = 0;
+};
+
+// One node's part in one chain.
+struct Place {
+  uint8_t function = 0;          // Witness only, as is the address.
+  std::string function_address;  // Empty if the function links the witness.
+  std::string next_address;
+};
+
+std::optional<Place> find_place(const pb::Chain& chain, Role role, const std::string& node);
+
+struct TapOptions {
+  Role role = Role::kExit;
+  std::string node;   // As the chains' settings name this tap.
+  uint64_t seed = 0;  // Must differ at every start.
+  size_t log_bytes = kDefaultLogBytes;
+};
+
+struct TapStats {
+  uint64_t packets = 0;  // Taken in, on both sides, for a chain that it serves.
+  uint64_t bytes = 0;
+  uint64_t unknown_vni = 0;  // Dropped, as are the malformed.
+  uint64_t malformed = 0;
+  uint64_t delayed = 0;  // Tagger only: carriers, and the packets that waited behind one.
+  uint64_t blocks = 0;   // Tagger only.
+  uint64_t chains = 0;
+  uint64_t log_bytes = 0;
+  uint64_t evictions = 0;
+  uint64_t sessions = 0;
+};
+
+// A tagger, witness or exit for all the chains of one node. It does no I/O and reads no clock, and
+// `now` never falls. Its driver must report its own losses and delays with add_lapse().
+class Tap {
+ public:
+  // `outlet` must outlive the tap, and must not call back into it.
+  static std::unique_ptr<Tap> make(const TapOptions& options, Outlet& outlet);
+  virtual ~Tap() = default;
+
+  // Serves the chain by these settings, or stops if they give this node no place. A new version begins
+  // a new log. A tagger may send what it held.
+  Status set_chain(const pb::Chain& settings, Nanos now);
+  void remove_chain(ChainId id, Nanos now);
+
+  // Logs and sends on what has arrived, which may be nothing, and does what is due. kOut is for what a
+  // witness gets back from its function. Any bytes are safe.
+  virtual void handle(Side side, std::span<const Arrival> arrivals, Nanos now) = 0;
+
+  // When handle() must next be called, at the latest.
+  virtual Nanos next_deadline() const { return kForever; }
+
+  // Added to `now`, gives the wall clock. A tagger needs it for its manifests.
+  virtual void set_wall_offset(Nanos /*offset*/) {}
+
+  void add_lapse(const Lapse& lapse) { logs_.lapses().add(lapse); }
+
+  // `arrived_through`: all that arrived by then has been handled and sent, or is in a lapse.
+  Result<PullAnswer> pull(const Pull& pull, Nanos now, Nanos arrived_through);
+
+  virtual TapStats stats() const;
+
+ protected:
+  // Each role adds its own state. Destroying it ends the chain's logs.
+  struct Chain {
+    Chain(const pb::Chain& settings, const Key& key)
+        : digester(key), id(settings.id()), vni(settings.vni()), version(settings.version()) {}
+    virtual ~Chain() = default;
+
+    packet::Digester digester;
+    ChainId id;
+    uint32_t vni;
+    uint32_t version;
+    Outlet::Route next = 0;
+  };
+
+  Tap(const TapOptions& options, Outlet& outlet);
+
+  virtual std::unique_ptr<Chain> begin(const pb::Chain& settings, const Key& key, const Place& place,
+                                       Nanos now) = 0;
+
+  // The chain is about to be destroyed, or has been removed and only waits for its last verdicts.
+  // Returns whether it still takes packets. May be called again.
+  virtual bool wind_down(Chain& /*chain*/, Nanos /*now*/) { return true; }
+
+  virtual void hear_noise(Chain& /*chain*/, uint32_t /*noise_us*/) {}
+
+  // The chain of a datagram, or null if it is to be dropped. Counts it either way.
+  Chain* admit(Bytes datagram);
+
+  // The time to log: later than any that a pull has called complete.
+  Nanos loggable(Nanos time) const { return std::max(time, earliest_time_); }
+
+  Chain* find(ChainId id);
+  Outlet& outlet() { return outlet_; }
+  Logs& logs() { return logs_; }
+
+ private:
+  void stop_admitting(const Chain& chain);
+
+  std::string node_;
+  Outlet& outlet_;
+  Logs logs_;
+  PullService pulls_;
+  boost::unordered_flat_map<ChainId, std::unique_ptr<Chain>> chains_;
+  boost::unordered_flat_map<uint32_t, Chain*> by_vni_;
+  Nanos earliest_time_ = kLongAgo;
+  TapStats stats_;
+};
+
+}  // namespace cw::tap

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "tap/tap.h"
+
+namespace cw::tap {
+
+// Logs each packet on its way to a chain's function and again on its way back, and sends it on at once.
+class WitnessTap : public Tap {
+ public:
+  WitnessTap(const TapOptions& options, Outlet& outlet) : Tap(options, outlet) {}
+
+  void handle(Side side, std::span<const Arrival> arrivals, Nanos now) override;
+
+ private:
+  struct WitnessChain;
+
+  std::unique_ptr<Chain> begin(const pb::Chain& settings, const Key& key, const Place& place,
+                               Nanos now) override;
+};
+
+}  // namespace cw::tap
