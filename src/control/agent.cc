@@ -11,7 +11,6 @@ namespace {
 
 constexpr Nanos kAnswerMargin = 600 * kMillisecond;  // Beyond the hold, before a replica is given up.
 constexpr Nanos kRetryStep = 20 * kMillisecond;
-constexpr Nanos kLongestRetry = 300 * kMillisecond;
 constexpr Nanos kRetryAfterRefusal = kSecond;
 constexpr int kFailuresBeforeAnyLedger = 8;
 
@@ -38,6 +37,7 @@ void Agent::sync() {
   *request.mutable_node() = self_;
   request.set_revision(directory_.revision());
   request.set_at_once(failures_ > 0);
+  request.set_first(synced_at_ == kLongAgo);
   if (hooks_.report) hooks_.report(*request.mutable_report());
   const Nanos timeout = (request.at_once() ? 0 : sync_hold(self_.role())) + kAnswerMargin;
   call<pb::SyncUpdate>(runtime_, replica_, kSync, request, timeout,
@@ -75,9 +75,9 @@ void Agent::try_elsewhere(const std::string& leader) {
   } else if (!choices.empty()) {
     replica_ = choices[runtime_.random() % choices.size()];
   }
-  const Nanos pause = leader.empty() ? std::min(failures_ * kRetryStep, kLongestRetry) : 0;
+  const Nanos pause = std::min(failures_ * kRetryStep, sync_hold(self_.role()) / 2);
   ++failures_;
-  runtime_.after(pause + kMillisecond, [this] { sync(); });
+  runtime_.after(leader.empty() ? pause : kMillisecond, [this] { sync(); });
 }
 
 void Agent::learn(const pb::SyncUpdate& update) {

@@ -9,6 +9,7 @@ namespace cw::control {
 std::vector<ChainId> Directory::apply(const pb::SyncUpdate& update) {
   revision_ = update.revision();
   loaded_ = loaded_ || !update.more();
+  draining_.assign(update.draining().begin(), update.draining().end());
   if (update.has_settings()) settings_ = update.settings();
   for (const pb::Group& group : update.groups()) groups_[group.id()] = group;
   for (const pb::TenantRecord& tenant : update.tenants()) put_tenant(tenant);
@@ -66,6 +67,10 @@ std::vector<const pb::ChainRecord*> Directory::chains_of(const std::string& tena
   if (found == ids_by_tenant_.end()) return records;
   for (const ChainId id : found->second) records.push_back(find_chain(id));
   return records;
+}
+
+bool Directory::is_draining(const std::string& ledger) const {
+  return std::ranges::count(draining_, ledger) > 0;
 }
 
 std::vector<std::string> Directory::group_addresses(uint32_t group) const {

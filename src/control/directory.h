@@ -47,6 +47,9 @@ class Directory {
   // The RPC addresses of a group's replicas. Empty if the group is unknown.
   std::vector<std::string> group_addresses(uint32_t group) const;
 
+  // Only ledger nodes are told, and only of each other.
+  bool is_draining(const std::string& ledger) const;
+
   // How long verdicts are kept. 0 means for good.
   Nanos retention() const { return settings_.retention(); }
 
@@ -60,6 +63,7 @@ class Directory {
   uint64_t revision_ = 0;
   bool loaded_ = false;
   pb::ClusterSettings settings_;
+  std::vector<std::string> draining_;
   std::map<ChainId, pb::ChainRecord> chains_;
   std::map<uint32_t, pb::Group> groups_;
   std::map<std::string, pb::TenantRecord> tenants_;

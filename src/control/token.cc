@@ -14,6 +14,11 @@ std::string hash_token(std::string_view token) {
   return {hash.begin(), hash.end()};
 }
 
+Status check_token_hash(std::string_view hash) {
+  if (hash.size() != crypto_hash_sha256_BYTES) return fail(Code::kInvalid, "a token's hash is missing");
+  return {};
+}
+
 std::string new_token() {
   std::array<uint8_t, 32> bytes{};
   randombytes_buf(bytes.data(), bytes.size());

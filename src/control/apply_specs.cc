@@ -1,0 +1,148 @@
+#include "control/chain_settings.h"
+#include "control/edit.h"
+#include "control/limits.h"
+#include "control/spec_rules.h"
+#include "control/token.h"
+
+namespace cw::control {
+namespace {
+
+Status check_room(std::string_view what, size_t wanted, size_t limit) {
+  if (wanted <= limit) return {};
+  return fail(Code::kLimit, "the limit of {} {} would be passed", limit, what);
+}
+
+Status admit_nodes(const ClusterState& state, const pb::ApplySpecs& specs) {
+  size_t count = state.nodes().size();
+  for (const pb::NodeSpec& node : specs.nodes()) {
+    const pb::NodeRecord* old = state.node(node.name());
+    if (old == nullptr) {
+      ++count;
+    } else if (old->spec().role() != node.role()) {
+      return fail(Code::kConflict, "node '{}' has the role {}; remove it before reusing its name",
+                  node.name(), role_name(old->spec().role()));
+    } else if (node.role() == pb::NodeSpec::LEDGER && old->spec().rpc_address() != node.rpc_address()) {
+      return fail(Code::kConflict, "ledger node '{}' is known at {}; at another address it needs a new name",
+                  node.name(), old->spec().rpc_address());
+    }
+    if (old != nullptr || node.role() != pb::NodeSpec::LEDGER) continue;
+    for (const std::string& name : state.ledgers()) {
+      if (state.node(name)->spec().rpc_address() == node.rpc_address()) {
+        return fail(Code::kConflict, "{} is the address of ledger node '{}'", node.rpc_address(), name);
+      }
+    }
+  }
+  return check_room("nodes", count, kMaxNodes);
+}
+
+Status admit_tenants(const ClusterState& state, const pb::ApplySpecs& specs) {
+  size_t count = state.tenants().size();
+  for (const pb::TenantSpec& tenant : specs.tenants()) {
+    const pb::TenantRecord* old = state.tenant(tenant.name());
+    if (old == nullptr) {
+      if (Status hashed = check_token_hash(tenant.token_hash()); !hashed) return hashed;
+      ++count;
+    } else if (old->removed()) {
+      return fail(Code::kConflict, "tenant '{}' was removed, and its name stays with its verdicts",
+                  tenant.name());
+    } else if (specs.only_new()) {
+      return fail(Code::kConflict, "tenant '{}' already exists", tenant.name());
+    }
+  }
+  return check_room("tenants", count, kMaxTenants);
+}
+
+Status admit_chain(const ClusterState& state, const pb::ChainSpec& spec, bool only_new) {
+  const pb::ChainRecord* old = state.chain(spec.tenant(), spec.name());
+  if (old != nullptr && old->chain().removed()) {
+    return fail(Code::kConflict, "it was just removed; try again in about 10 s");
+  }
+  if (old != nullptr && only_new) return fail(Code::kConflict, "it already exists");
+  const pb::ChainRecord* holder = state.chain_with_vni(spec.vni());
+  if (holder == nullptr || holder == old) return {};
+  return fail(Code::kConflict, "VNI {} belongs to chain '{}' of tenant '{}'{}", spec.vni(),
+              holder->chain().name(), holder->chain().tenant(),
+              holder->chain().removed() ? " for about 10 s more" : "");
+}
+
+Status admit_chains(const ClusterState& state, const pb::ApplySpecs& specs) {
+  std::set<std::string_view> listed_tenants;
+  for (const pb::TenantSpec& tenant : specs.tenants()) listed_tenants.insert(tenant.name());
+
+  std::map<std::string_view, size_t> added_by_tenant;
+  size_t added = 0;
+  for (const pb::ChainSpec& spec : specs.chains()) {
+    const pb::TenantRecord* tenant = state.tenant(spec.tenant());
+    if (tenant == nullptr ? !listed_tenants.contains(spec.tenant()) : tenant->removed()) {
+      return about_chain(spec, fail(Code::kInvalid, "there is no such tenant"));
+    }
+    Status admitted = admit_chain(state, spec, specs.only_new());
+    if (admitted && state.chain(spec.tenant(), spec.name()) == nullptr) {
+      ++added;
+      const size_t wanted = state.chain_count(spec.tenant()) + ++added_by_tenant[spec.tenant()];
+      admitted = check_room("chains for a tenant", wanted, kMaxChainsPerTenant);
+    }
+    if (!admitted) return about_chain(spec, admitted.error());
+  }
+  if (Status room = check_room("chains", state.chains_by_name().size() + added, kMaxChains); !room)
+    return room;
+  return check_room("chains, counting removed ones,", state.chains().size() + added, kMaxChainsEver);
+}
+
+// A tap's new addresses are a change to each of its chains.
+void save_node(Edit edit, const pb::NodeSpec& spec, const FindNode& find_node) {
+  const pb::NodeRecord* old = edit.state.node(spec.name());
+  if (old != nullptr && old->spec().SerializeAsString() == spec.SerializeAsString()) return;
+  pb::NodeRecord record = old == nullptr ? pb::NodeRecord() : *old;
+  *record.mutable_spec() = spec;
+  edit.state.put(std::move(record));
+
+  const std::set<ChainId> chains = edit.state.work(spec.name()).chains;
+  for (const ChainId id : chains) {
+    const pb::ChainRecord* chain = edit.state.chain(id);
+    if (!chain->chain().removed()) save_chain(edit, chain, *resolve(spec_of(chain->chain()), find_node));
+  }
+}
+
+void save_tenant(Edit edit, const pb::TenantSpec& spec) {
+  if (edit.state.tenant(spec.name()) != nullptr) return;
+  pb::TenantRecord tenant;
+  tenant.set_name(spec.name());
+  tenant.set_token_hash(spec.token_hash());
+  edit.state.put(std::move(tenant));
+  edit.result.add_new_tenants(spec.name());
+}
+
+}  // namespace
+
+Status apply_specs(Edit edit, const pb::ApplySpecs& specs) {
+  if (Status checked = check_specs(specs); !checked) return checked;
+  for (const auto admit : {admit_nodes, admit_tenants, admit_chains}) {
+    if (Status admitted = admit(edit.state, specs); !admitted) return admitted;
+  }
+
+  std::map<std::string_view, const pb::NodeSpec*> listed_nodes;
+  for (const pb::NodeSpec& node : specs.nodes()) listed_nodes[node.name()] = &node;
+  const FindNode find_node = [&](const std::string& name) -> const pb::NodeSpec* {
+    if (const auto listed = listed_nodes.find(name); listed != listed_nodes.end()) return listed->second;
+    const pb::NodeRecord* known = edit.state.node(name);
+    return known == nullptr ? nullptr : &known->spec();
+  };
+  std::vector<pb::Chain> chains;
+  for (const pb::ChainSpec& spec : specs.chains()) {
+    auto chain = resolve(spec, find_node);
+    if (!chain) return chain.error();
+    chains.push_back(std::move(*chain));
+  }
+
+  // Nothing fails from here on.
+  for (const pb::NodeSpec& node : specs.nodes()) save_node(edit, node, find_node);
+  for (const pb::TenantSpec& tenant : specs.tenants()) save_tenant(edit, tenant);
+  for (pb::Chain& chain : chains) {
+    const pb::ChainRecord* old = edit.state.chain(chain.tenant(), chain.name());
+    save_chain(edit, old, std::move(chain));
+  }
+  return {};
+}
+
+}  // namespace cw::control

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "base/result.h"
+#include "control.pb.h"
+
+// Between a chain as the operator writes it and as taps get it.
+namespace cw::control {
+
+// Gives null for an unknown name.
+using FindNode = std::function<const pb::NodeSpec*(const std::string& name)>;
+
+// Fills in defaults and the taps' addresses, but no id, version or key. `spec` must have passed check_chain.
+Result<pb::Chain> resolve(const pb::ChainSpec& spec, const FindNode& find_node);
+
+pb::ChainSpec spec_of(const pb::Chain& chain);
+
+// What differs, in words for the chain's tenant, or "" if nothing does. Ids, versions and keys are ignored.
+std::string describe_change(const pb::Chain& before, const pb::Chain& after);
+
+std::string_view policy_name(pb::FlowPolicy policy);
+Result<pb::FlowPolicy> parse_policy(std::string_view name);
+
+}  // namespace cw::control

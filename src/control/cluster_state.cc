@@ -1,0 +1,251 @@
+#include "control/cluster_state.h"
+
+#include <cassert>
+
+#include "control/protocol.h"
+
+namespace cw::control {
+namespace {
+
+// A key is one of these letters, then the record's name or its number, high byte first. A value is the
+// record's protobuf message, or for the header the format and the revision.
+constexpr char kHeader = '#';
+constexpr char kAnswered = 'a';
+constexpr char kChain = 'c';
+constexpr char kGroup = 'g';
+constexpr char kNode = 'n';
+constexpr char kSettings = 's';
+constexpr char kTenant = 't';
+
+constexpr size_t kAnswersKept = 4096;
+
+std::string key_of(char kind, const std::string& name = {}) { return kind + name; }
+
+std::string key_of(char kind, uint64_t number) {
+  std::string key(1, kind);
+  raft::append_ordered(key, number);
+  return key;
+}
+
+template <typename Map>
+const typename Map::mapped_type* find_in(const Map& map, const typename Map::key_type& key) {
+  const auto found = map.find(key);
+  return found == map.end() ? nullptr : &found->second;
+}
+
+}  // namespace
+
+std::vector<const pb::Tap*> taps_of(const pb::Chain& chain) {
+  std::vector<const pb::Tap*> taps{&chain.tagger()};
+  for (const pb::Function& function : chain.functions()) taps.push_back(&function.witness());
+  taps.push_back(&chain.exit());
+  return taps;
+}
+
+Status ClusterState::load(const raft::View& saved) {
+  bool readable = true;
+  Status scanned = saved.scan("", "", [&](std::string_view key, std::string_view value) {
+    readable = load_record(key, std::string(value));
+    return readable;
+  });
+  if (!scanned) return scanned;
+  if (!readable) return fail(Code::kIo, "the cluster's saved state is damaged, or of a later version");
+  for (const pb::ChainRecord& record : chains_) index(record);
+  for (const auto& [name, node] : nodes_) index(node);
+  return {};
+}
+
+bool ClusterState::load_record(std::string_view key, const std::string& value) {
+  const std::string name(key.substr(1));
+  switch (key.front()) {
+    case kHeader: {
+      Reader header(value);
+      const bool known = header.varint() == kFormat;
+      revision_ = header.varint();
+      return known && header.ok();
+    }
+    case kAnswered:
+      return answered_[raft::read_ordered(name)].ParseFromString(value);
+    case kChain:
+      return chains_.emplace_back().ParseFromString(value) && chains_.back().chain().id() == chains_.size();
+    case kGroup:
+      return groups_[raft::read_ordered(name)].ParseFromString(value);
+    case kNode:
+      return nodes_[name].ParseFromString(value);
+    case kSettings:
+      return settings_.ParseFromString(value);
+    case kTenant:
+      return tenants_[name].ParseFromString(value);
+    default:
+      return false;
+  }
+}
+
+void ClusterState::flush(raft::Batch& changes) {
+  std::string header;
+  Writer(header).varint(kFormat);
+  Writer(header).varint(revision_);
+  changes.put(key_of(kHeader), std::move(header));
+  for (const raft::Batch::Change& change : unsaved_.changes()) {
+    if (change.kind == raft::Batch::Kind::kPut) {
+      changes.put(change.key, change.value);
+    } else {
+      changes.erase(change.key);
+    }
+  }
+  unsaved_ = raft::Batch();
+}
+
+size_t ClusterState::chain_count(const std::string& tenant) const {
+  const size_t* count = find_in(chain_counts_, tenant);
+  return count == nullptr ? 0 : *count;
+}
+
+const pb::NodeRecord* ClusterState::node(const std::string& name) const { return find_in(nodes_, name); }
+
+const pb::TenantRecord* ClusterState::tenant(const std::string& name) const {
+  return find_in(tenants_, name);
+}
+
+const pb::ChainRecord* ClusterState::chain(ChainId id) const {
+  return id == 0 || id > chains_.size() ? nullptr : &chains_[id - 1];
+}
+
+const pb::ChainRecord* ClusterState::chain(const std::string& tenant, const std::string& name) const {
+  const ChainId* id = find_in(by_name_, {tenant, name});
+  return id == nullptr ? nullptr : chain(*id);
+}
+
+const pb::ChainRecord* ClusterState::chain_with_vni(uint32_t vni) const {
+  const ChainId* id = find_in(by_vni_, vni);
+  return id == nullptr ? nullptr : chain(*id);
+}
+
+const pb::ControlResult* ClusterState::answer_to(uint64_t command) const {
+  for (const auto& [place, answered] : answered_) {
+    if (answered.id() == command) return &answered.result();
+  }
+  return nullptr;
+}
+
+const ClusterState::Work& ClusterState::work(const std::string& node) const {
+  static const Work none;
+  const Work* found = find_in(work_, node);
+  return found == nullptr ? none : *found;
+}
+
+void ClusterState::put(pb::ClusterSettings settings) {
+  settings.set_revision(++revision_);
+  unsaved_.put(key_of(kSettings), settings.SerializeAsString());
+  settings_ = std::move(settings);
+}
+
+void ClusterState::put(pb::NodeRecord node) {
+  const std::string name = node.spec().name();
+  ++revision_;
+  index(node);
+  unsaved_.put(key_of(kNode, name), node.SerializeAsString());
+  nodes_[name] = std::move(node);
+}
+
+void ClusterState::put(pb::TenantRecord tenant) {
+  const std::string name = tenant.name();
+  tenant.set_revision(++revision_);
+  unsaved_.put(key_of(kTenant, name), tenant.SerializeAsString());
+  tenants_[name] = std::move(tenant);
+}
+
+void ClusterState::put(pb::Group group) {
+  const uint32_t id = group.id();
+  group.set_revision(++revision_);
+  unsaved_.put(key_of(kGroup, id), group.SerializeAsString());
+  groups_[id] = std::move(group);
+}
+
+void ClusterState::put(pb::ChainRecord record) {
+  const ChainId id = record.chain().id();
+  assert(id >= 1 && id <= chains_.size() + 1);
+  record.set_revision(++revision_);
+  unsaved_.put(key_of(kChain, id), record.SerializeAsString());
+
+  bool concerns_taps = true;
+  if (id > chains_.size()) {
+    chains_.emplace_back();
+  } else {
+    const pb::ChainRecord& old = chains_[id - 1];
+    concerns_taps = old.chain().version() != record.chain().version() ||
+                    old.chain().removed() != record.chain().removed() || record.retired();
+    touch(old, concerns_taps);
+    unindex(old);
+  }
+  touch(record, concerns_taps);
+  index(record);
+  chains_[id - 1] = std::move(record);
+}
+
+void ClusterState::erase_node(const std::string& name) {
+  ++revision_;
+  unsaved_.erase(key_of(kNode, name));
+  work_.erase(name);
+  verifiers_.erase(name);
+  ledgers_.erase(name);
+  draining_.erase(name);
+  nodes_.erase(name);
+}
+
+void ClusterState::remember_answer(uint64_t command, const pb::ControlResult& result) {
+  const uint64_t place = answered_.empty() ? 0 : answered_.rbegin()->first + 1;
+  pb::AnsweredCommand& answered = answered_[place];
+  answered.set_id(command);
+  *answered.mutable_result() = result;
+  unsaved_.put(key_of(kAnswered, place), answered.SerializeAsString());
+  if (answered_.size() <= kAnswersKept) return;
+  unsaved_.erase(key_of(kAnswered, answered_.begin()->first));
+  answered_.erase(answered_.begin());
+}
+
+void ClusterState::index(const pb::NodeRecord& record) {
+  const pb::NodeSpec& node = record.spec();
+  // What the node last heard is unknown after a load, or when it was removed and returns with an old cache.
+  work_[node.name()].revision = revision_;
+  if (node.role() == pb::NodeSpec::VERIFIER) verifiers_.insert(node.name());
+  if (node.role() == pb::NodeSpec::LEDGER) ledgers_.insert(node.name());
+  draining_.erase(node.name());
+  if (record.draining()) draining_.insert(node.name());
+}
+
+void ClusterState::index(const pb::ChainRecord& record) {
+  const pb::Chain& chain = record.chain();
+  by_revision_[record.revision()] = chain.id();
+  if (record.retired()) return;
+  by_name_[{chain.tenant(), chain.name()}] = chain.id();
+  by_vni_[chain.vni()] = chain.id();
+  ++chain_counts_[chain.tenant()];
+  if (chain.removed()) closing_.insert(chain.id());
+  for (const pb::Tap* tap : taps_of(chain)) work_[tap->node()].chains.insert(chain.id());
+  (record.verifier().empty() ? unplaced_ : work_[record.verifier()].chains).insert(chain.id());
+}
+
+void ClusterState::unindex(const pb::ChainRecord& record) {
+  const pb::Chain& chain = record.chain();
+  by_revision_.erase(record.revision());
+  if (record.retired()) return;
+  by_name_.erase({chain.tenant(), chain.name()});
+  by_vni_.erase(chain.vni());
+  --chain_counts_[chain.tenant()];
+  closing_.erase(chain.id());
+  for (const pb::Tap* tap : taps_of(chain)) work_[tap->node()].chains.erase(chain.id());
+  (record.verifier().empty() ? unplaced_ : work_[record.verifier()].chains).erase(chain.id());
+}
+
+void ClusterState::touch(const pb::ChainRecord& record, bool taps_too) {
+  const auto touch_node = [this](const std::string& name) {
+    work_[name].revision = revision_;
+    touched_.insert(name);
+  };
+  if (!record.verifier().empty()) touch_node(record.verifier());
+  if (!taps_too) return;
+  for (const pb::Tap* tap : taps_of(record.chain())) touch_node(tap->node());
+}
+
+}  // namespace cw::control

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/verdict.h"
+#include "control.pb.h"
+#include "raft/store.h"
+
+namespace cw::control {
+
+// The taps of a chain, in the order that packets cross them.
+std::vector<const pb::Tap*> taps_of(const pb::Chain& chain);
+
+// Group 0's records and the indexes over them. It checks no rule: commands.h does. Each put gives its record
+// the next revision, and is remembered until flush().
+class ClusterState {
+ public:
+  // What a tap or a verifier has to do.
+  struct Work {
+    std::set<ChainId> chains;
+    uint64_t revision = 0;  // No later change concerns the node.
+  };
+
+  // Reads what flush() wrote. The state must be new.
+  Status load(const raft::View& saved);
+  void flush(raft::Batch& changes);
+
+  uint64_t revision() const { return revision_; }
+  bool seeded() const { return settings_.replicas() != 0; }
+  const pb::ClusterSettings& settings() const { return settings_; }
+  const std::map<std::string, pb::NodeRecord>& nodes() const { return nodes_; }
+  const std::set<std::string>& verifiers() const { return verifiers_; }
+  const std::set<std::string>& ledgers() const { return ledgers_; }
+  const std::set<std::string>& draining() const { return draining_; }
+  const std::map<std::string, pb::TenantRecord>& tenants() const { return tenants_; }
+  const std::map<uint32_t, pb::Group>& groups() const { return groups_; }
+
+  // A chain's id is its place here, from 1.
+  const std::deque<pb::ChainRecord>& chains() const { return chains_; }
+  const std::map<uint64_t, ChainId>& chains_by_revision() const { return by_revision_; }
+
+  // Chains that are not retired, by tenant and name.
+  const std::map<std::pair<std::string, std::string>, ChainId>& chains_by_name() const { return by_name_; }
+  const std::set<ChainId>& unplaced() const { return unplaced_; }
+  const std::set<ChainId>& closing() const { return closing_; }  // Removed, and not yet retired.
+  size_t chain_count(const std::string& tenant) const;
+
+  // Each gives null if there is none. By name and by VNI, retired chains are not found.
+  const pb::NodeRecord* node(const std::string& name) const;
+  const pb::TenantRecord* tenant(const std::string& name) const;
+  const pb::ChainRecord* chain(ChainId id) const;
+  const pb::ChainRecord* chain(const std::string& tenant, const std::string& name) const;
+  const pb::ChainRecord* chain_with_vni(uint32_t vni) const;
+  const pb::ControlResult* answer_to(uint64_t command) const;
+
+  const Work& work(const std::string& node) const;
+
+  void put(pb::ClusterSettings settings);
+  void put(pb::NodeRecord node);
+  void put(pb::TenantRecord tenant);
+  void put(pb::Group group);
+  void put(pb::ChainRecord record);  // A new chain must have the next id.
+  void erase_node(const std::string& name);
+  void remember_answer(uint64_t command, const pb::ControlResult& result);
+
+  // The nodes whose Work has changed since the last call.
+  std::set<std::string> take_touched() { return std::exchange(touched_, {}); }
+
+ private:
+  bool load_record(std::string_view key, const std::string& value);
+  void index(const pb::NodeRecord& record);
+  void index(const pb::ChainRecord& record);
+  void unindex(const pb::ChainRecord& record);
+  void touch(const pb::ChainRecord& record, bool taps_too);
+
+  uint64_t revision_ = 0;
+  pb::ClusterSettings settings_;
+  std::map<std::string, pb::NodeRecord> nodes_;
+  std::map<std::string, pb::TenantRecord> tenants_;
+  std::map<uint32_t, pb::Group> groups_;
+  std::deque<pb::ChainRecord> chains_;
+  std::map<uint64_t, pb::AnsweredCommand> answered_;  // In the order of the log.
+
+  std::map<uint64_t, ChainId> by_revision_;
+  std::map<std::pair<std::string, std::string>, ChainId> by_name_;
+  std::map<uint32_t, ChainId> by_vni_;
+  std::map<std::string, size_t> chain_counts_;
+  std::map<std::string, Work> work_;
+  std::set<std::string> verifiers_;
+  std::set<std::string> ledgers_;
+  std::set<std::string> draining_;
+  std::set<ChainId> unplaced_;
+  std::set<ChainId> closing_;
+
+  std::set<std::string> touched_;
+  raft::Batch unsaved_;
+};
+
+}  // namespace cw::control

@@ -1,0 +1,216 @@
+#include "control/commands.h"
+
+#include <algorithm>
+
+#include "base/key.h"
+#include "base/text.h"
+#include "control/edit.h"
+#include "control/groups.h"
+#include "control/protocol.h"
+#include "control/token.h"
+
+namespace cw::control {
+namespace {
+
+using Command = pb::ControlCommand;
+
+constexpr Nanos kLeastRetention = kSecond;
+
+Status check_retention(Nanos retention) {
+  if (retention == 0 || retention >= kLeastRetention) return {};
+  return fail(Code::kInvalid, "the retention time must be at least {}", format_duration(kLeastRetention));
+}
+
+Status seed(Edit edit, const pb::ClusterSeed& seed) {
+  if (edit.state.seeded()) return fail(Code::kConflict, "the cluster has been set up already");
+  if (Status checked = check_retention(seed.retention()); !checked) return checked;
+  if (Status applied = apply_specs(edit, seed.specs()); !applied) return applied;
+  for (const pb::Group& group : seed.groups()) edit.state.put(group);
+  pb::ClusterSettings settings;
+  settings.set_operator_token_hash(seed.operator_token_hash());
+  settings.set_replicas(seed.replicas());
+  settings.set_retention(seed.retention());
+  edit.state.put(std::move(settings));
+  return {};
+}
+
+Result<pb::TenantRecord> find_tenant(const ClusterState& state, const std::string& name) {
+  const pb::TenantRecord* tenant = state.tenant(name);
+  if (tenant == nullptr || tenant->removed()) return fail(Code::kNotFound, "there is no tenant '{}'", name);
+  return *tenant;
+}
+
+Status remove_tenant(ClusterState& state, const std::string& name) {
+  auto tenant = find_tenant(state, name);
+  if (!tenant) return tenant.error();
+  const auto& chains = state.chains_by_name();
+  for (auto at = chains.lower_bound({name, ""}); at != chains.end() && at->first.first == name; ++at) {
+    if (state.chain(at->second)->chain().removed()) continue;
+    return fail(Code::kConflict, "tenant '{}' still has chains, such as '{}'; remove them first", name,
+                at->first.second);
+  }
+  tenant->set_removed(true);
+  tenant->clear_token_hash();
+  state.put(std::move(*tenant));
+  return {};
+}
+
+Status rotate_token(ClusterState& state, const pb::TenantSpec& spec) {
+  auto tenant = find_tenant(state, spec.name());
+  if (!tenant) return tenant.error();
+  if (Status hashed = check_token_hash(spec.token_hash()); !hashed) return hashed;
+  tenant->set_token_hash(spec.token_hash());
+  state.put(std::move(*tenant));
+  return {};
+}
+
+Status rotate_operator_token(ClusterState& state, const std::string& hash) {
+  if (Status hashed = check_token_hash(hash); !hashed) return hashed;
+  pb::ClusterSettings settings = state.settings();
+  settings.set_operator_token_hash(hash);
+  state.put(std::move(settings));
+  return {};
+}
+
+Status set_retention(ClusterState& state, Nanos retention) {
+  if (Status checked = check_retention(retention); !checked) return checked;
+  pb::ClusterSettings settings = state.settings();
+  settings.set_retention(retention);
+  state.put(std::move(settings));
+  return {};
+}
+
+Status set_draining(ClusterState& state, const std::string& name, bool draining) {
+  if (state.node(name) == nullptr) return fail(Code::kNotFound, "there is no node '{}'", name);
+  pb::NodeRecord node = *state.node(name);
+  node.set_draining(draining);
+  state.put(std::move(node));
+  return {};
+}
+
+Status remove_node(ClusterState& state, const std::string& name) {
+  if (state.node(name) == nullptr) return fail(Code::kNotFound, "there is no node '{}'", name);
+  if (const size_t chains = state.work(name).chains.size(); chains > 0) {
+    return fail(Code::kConflict, "node '{}' still has {} chain(s); drain it first", name, chains);
+  }
+  for (const auto& [id, group] : state.groups()) {
+    if (!is_member(group, name)) continue;
+    return fail(Code::kConflict, "node '{}' still has a replica of group {}; drain it first", name, id);
+  }
+  state.erase_node(name);
+  return {};
+}
+
+bool has_role(const ClusterState& state, const std::string& name, pb::NodeSpec::Role role) {
+  return state.node(name) != nullptr && state.node(name)->spec().role() == role;
+}
+
+void move_chain(ClusterState& state, const Command::Move& move) {
+  const pb::ChainRecord* old = state.chain(move.chain());
+  if (old == nullptr || old->retired() || old->verifier() == move.verifier()) return;
+  if (!has_role(state, move.verifier(), pb::NodeSpec::VERIFIER)) return;
+  pb::ChainRecord record = *old;
+  if (record.group() == kControlGroup) record.set_group(move.group());
+  if (record.group() == kControlGroup || !state.groups().contains(record.group())) return;
+  record.set_verifier(move.verifier());
+  record.set_assignment(record.assignment() + 1);
+  state.put(std::move(record));
+}
+
+void retire_chain(ClusterState& state, ChainId id) {
+  if (!state.closing().contains(id)) return;
+  pb::ChainRecord record = *state.chain(id);
+  record.set_retired(true);
+  record.clear_verifier();
+  record.mutable_chain()->clear_key();
+  state.put(std::move(record));
+}
+
+void change_group(ClusterState& state, const pb::Group& group) {
+  const auto old = state.groups().find(group.id());
+  if (old == state.groups().end() || old->second.revision() != group.revision()) return;
+  const auto is_ledger = [&](const pb::GroupMember& member) {
+    return has_role(state, member.node(), pb::NodeSpec::LEDGER);
+  };
+  if (std::ranges::all_of(group.members(), is_ledger)) state.put(group);
+}
+
+Status decide(ClusterState& state, const Command::Decisions& decisions) {
+  for (const Command::Move& move : decisions.moves()) move_chain(state, move);
+  for (const ChainId id : decisions.retired()) retire_chain(state, id);
+  for (const pb::Group& group : decisions.groups()) change_group(state, group);
+  return {};
+}
+
+Status dispatch(Edit edit) {
+  const Command& command = edit.command;
+  if (command.format() != kFormat || command.entropy().size() != Key::kSize) {
+    return fail(Code::kInvalid, "the command is malformed, or of another version");
+  }
+  switch (command.action_case()) {
+    case Command::kSeed:
+      return seed(edit, command.seed());
+    case Command::kApply:
+      return apply_specs(edit, command.apply());
+    case Command::kRemoveChain:
+      return remove_chain(edit, command.remove_chain());
+    case Command::kRotateKey:
+      return rotate_key(edit, command.rotate_key());
+    case Command::kInsertFunction:
+      return insert_function(edit, command.insert_function());
+    case Command::kRemoveFunction:
+      return remove_function(edit, command.remove_function());
+    case Command::kRemoveTenant:
+      return remove_tenant(edit.state, command.remove_tenant());
+    case Command::kRotateToken:
+      return rotate_token(edit.state, command.rotate_token());
+    case Command::kRotateOperatorToken:
+      return rotate_operator_token(edit.state, command.rotate_operator_token());
+    case Command::kSetRetention:
+      return set_retention(edit.state, command.set_retention());
+    case Command::kDrainNode:
+      return set_draining(edit.state, command.drain_node(), true);
+    case Command::kUndrainNode:
+      return set_draining(edit.state, command.undrain_node(), false);
+    case Command::kRemoveNode:
+      return remove_node(edit.state, command.remove_node());
+    case Command::kDecisions:
+      return decide(edit.state, command.decisions());
+    case Command::ACTION_NOT_SET:
+      break;
+  }
+  return fail(Code::kInvalid, "the command is unknown");
+}
+
+}  // namespace
+
+void stamp(pb::ControlCommand& command, Nanos wall, const std::function<uint64_t()>& random) {
+  command.set_format(kFormat);
+  command.set_id(random());
+  command.set_time(wall);
+  std::string entropy;
+  while (entropy.size() < Key::kSize) Writer(entropy).fixed(random(), sizeof(uint64_t));
+  command.set_entropy(std::move(entropy));
+}
+
+pb::ControlResult execute(ClusterState& state, const pb::ControlCommand& command) {
+  // Decisions and registrations are too many to remember, and a repeat of one changes nothing.
+  const bool may_repeat = !command.has_decisions() && command.apply().nodes().empty();
+  if (const pb::ControlResult* first = may_repeat ? state.answer_to(command.id()) : nullptr) return *first;
+
+  pb::ControlResult result;
+  if (const Status done = dispatch({state, command, result}); !done) {
+    result.set_error_code(static_cast<uint32_t>(done.error().code));
+    result.set_error(done.error().message);
+  }
+  result.set_revision(state.revision());
+  if (may_repeat) state.remember_answer(command.id(), result);
+  return result;
+}
+
+Result<pb::ControlResult> outcome_of(Result<pb::ControlResult> result) {
+  if (!result || result->error().empty()) return result;
+  return Error{static_cast<Code>(result->error_code()), result->error()};
+}
+
+}  // namespace cw::control

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "control/cluster_state.h"
+
+namespace cw::control {
+
+// Gives a command its format, id, time and entropy.
+void stamp(pb::ControlCommand& command, Nanos wall, const std::function<uint64_t()>& random);
+
+// Runs one command, the same way on every replica. A command that fails changes no record, and a repeat of a
+// recent one only gets the first answer again.
+pb::ControlResult execute(ClusterState& state, const pb::ControlCommand& command);
+
+// Turns a result that holds an error into that error.
+Result<pb::ControlResult> outcome_of(Result<pb::ControlResult> result);
+
+}  // namespace cw::control

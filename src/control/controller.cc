@@ -1,0 +1,99 @@
+#include "control/controller.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include "control/commands.h"
+#include "control/machine.h"
+#include "control/protocol.h"
+#include "control/replica_plan.h"
+
+namespace cw::control {
+namespace {
+
+constexpr Nanos kTick = 100 * kMillisecond;
+constexpr Nanos kStall = 500 * kMillisecond;  // After a longer gap between ticks, heartbeats may be unread.
+constexpr Nanos kBalancePeriod = 2 * kSecond;
+constexpr Nanos kReplicaPeriod = 500 * kMillisecond;
+
+// A removed chain stays on its taps and its verifier for this long, and longer if the verifier is behind.
+constexpr Nanos kClosingTime = 10 * kSecond;
+constexpr Nanos kLongestClosingTime = 120 * kSecond;
+
+void log_decisions(const ClusterState& state, const pb::ControlCommand::Decisions& decisions) {
+  std::map<std::string_view, size_t> taken;
+  for (const auto& move : decisions.moves()) ++taken[state.chain(move.chain())->verifier()];
+  taken.erase("");
+  for (const auto& [verifier, chains] : taken) spdlog::info("moving {} chain(s) from {}", chains, verifier);
+  for (const pb::Group& group : decisions.groups()) {
+    if (group.target().empty()) continue;
+    spdlog::info("moving the replicas of group {} to {}", group.id(), fmt::join(group.target(), ", "));
+  }
+}
+
+}  // namespace
+
+Controller::Controller(Runtime& runtime, raft::Host& host, Roster& roster)
+    : runtime_(runtime), host_(host), roster_(roster) {
+  runtime_.after(kTick, [this] { tick(); });
+}
+
+void Controller::tick() {
+  runtime_.after(kTick, [this] { tick(); });
+  const ClusterState* state = state_on(host_);
+  if (state == nullptr || !host_.leads(kControlGroup)) {
+    led_at_ = kLongAgo;
+    return;
+  }
+  const Nanos now = runtime_.now();
+  if (std::exchange(led_at_, now) < now - kStall) roster_.begin_listening(now);
+  if (proposing_) return;
+
+  Decisions decisions = decide(*state, now);
+  if (decisions.ByteSizeLong() == 0) return;
+  log_decisions(*state, decisions);
+  propose(std::move(decisions));
+}
+
+Controller::Decisions Controller::decide(const ClusterState& state, Nanos now) {
+  Moves moves = plan_repairs(state, roster_, now);
+  if (moves.empty() && now >= next_balance_) {
+    next_balance_ = now + kBalancePeriod;
+    moves = balancer_.plan(state, roster_, now);
+    roster_.forget_all_but(state);
+  }
+  Decisions decisions;
+  decisions.mutable_moves()->Assign(moves.begin(), moves.end());
+  retire_closed_chains(state, now, decisions);
+  if (now >= next_replica_plan_) {
+    next_replica_plan_ = now + kReplicaPeriod;
+    for (pb::Group& group : plan_replicas(state, roster_, now)) *decisions.add_groups() = std::move(group);
+  }
+  return decisions;
+}
+
+void Controller::retire_closed_chains(const ClusterState& state, Nanos now, Decisions& decisions) {
+  std::erase_if(closing_since_,
+                [&](const auto& closing) { return !state.closing().contains(closing.first); });
+  for (const ChainId id : state.closing()) {
+    const Nanos waited = now - closing_since_.emplace(id, now).first->second;
+    if (waited < kClosingTime) continue;
+    const std::string& owner = state.chain(id)->verifier();
+    const bool caught_up = roster_.steady(owner, now) &&
+                           roster_.find(owner)->revision >= state.chain(id)->revision() &&
+                           roster_.find(owner)->max_lag_ms * kMillisecond < waited / 2;
+    if (caught_up || owner.empty() || waited >= kLongestClosingTime) decisions.add_retired(id);
+  }
+}
+
+void Controller::propose(Decisions decisions) {
+  pb::ControlCommand command;
+  *command.mutable_decisions() = std::move(decisions);
+  stamp(command, runtime_.wall(), [this] { return runtime_.random(); });
+  proposing_ = true;
+  // If it fails, the next tick decides afresh.
+  host_.propose(kControlGroup, command.SerializeAsString(),
+                [this](const Result<std::string>&) { proposing_ = false; });
+}
+
+}  // namespace cw::control

@@ -1,0 +1,108 @@
+#include "control/drain.h"
+
+#include <fmt/ranges.h>
+
+#include "control/groups.h"
+#include "control/protocol.h"
+#include "control/replica_plan.h"
+
+namespace cw::control {
+namespace {
+
+constexpr size_t kChainsNamed = 10;
+
+DrainProgress drain_tap(const ClusterState& state, const std::string& name) {
+  const std::set<ChainId>& chains = state.work(name).chains;
+  if (chains.empty()) return {true};
+  std::vector<std::string> names;
+  for (const ChainId id : chains) {
+    if (names.size() == kChainsNamed) break;
+    names.push_back(fmt::format("{}/{}", state.chain(id)->chain().tenant(), state.chain(id)->chain().name()));
+  }
+  return {false,
+          fmt::format("it carries the packets of {} chain(s), which only you can move or remove: {}{}",
+                      chains.size(), fmt::join(names, ", "), chains.size() > names.size() ? ", ..." : "")};
+}
+
+bool can_take_over(const ClusterState& state, const Roster& roster, const std::string& node, Nanos now) {
+  return !state.draining().contains(node) && roster.steady(node, now);
+}
+
+DrainProgress drain_verifier(const ClusterState& state, const Roster& roster, const std::string& name,
+                             Nanos now) {
+  const ClusterState::Work& work = state.work(name);
+  const auto is_open = [&](const std::string& other) { return can_take_over(state, roster, other, now); };
+  if (!work.chains.empty()) {
+    return {false, std::ranges::any_of(state.verifiers(), is_open)
+                       ? fmt::format("{} chain(s) are still to move", work.chains.size())
+                       : fmt::format("no other verifier is up to take its {} chain(s)", work.chains.size())};
+  }
+  for (const std::string& other : state.verifiers()) {
+    if (is_open(other) &&
+        roster.find(other)->revision < std::min(work.revision, state.work(other).revision)) {
+      return {false, fmt::format("{} has yet to confirm its chains", other)};
+    }
+  }
+  return {true};
+}
+
+// With no node to take its replica, a member may still stop if the others are all healthy and a majority.
+DrainProgress leave_in_place(const pb::Group& group, const Roster& roster, const pb::NodeSpec& node,
+                             Nanos now) {
+  const pb::ReplicaReport* leader = leader_report(group, roster, now);
+  if (leader == nullptr) return {false, fmt::format("group {} has no leader", group.id())};
+  if (group.members_size() == 1)
+    return {false, fmt::format("it has the only replica of group {}", group.id())};
+  for (const pb::GroupMember& member : group.members()) {
+    if (member.node() == node.name() || std::ranges::count(leader->unhealthy(), member.address()) == 0)
+      continue;
+    return {false, fmt::format("the replica of group {} on {} is not healthy", group.id(), member.node())};
+  }
+  const Roster::Entry* own = roster.find(node.name());
+  const auto is_it = [&](const pb::ReplicaReport& report) { return &report == leader; };
+  if (own != nullptr && std::ranges::any_of(own->replicas, is_it)) {
+    return {false, fmt::format("it still leads group {}", group.id())};
+  }
+  return {true};
+}
+
+DrainProgress drain_ledger(const ClusterState& state, const Roster& roster, const pb::NodeSpec& node,
+                           Nanos now) {
+  size_t kept = 0;
+  for (const auto& entry : state.groups()) {
+    const pb::Group& group = entry.second;
+    if (!is_member(group, node.name())) continue;
+    // Just after an election a spare node may not have been heard from yet.
+    const auto is_spare = [&](const std::string& other) {
+      return !is_member(group, other) && !state.draining().contains(other) &&
+             roster.silence(other, now) <= kSilenceLimit;
+    };
+    if (!group.target().empty() || std::ranges::any_of(state.ledgers(), is_spare)) {
+      return {false, fmt::format("its replica of group {} is still to move", group.id())};
+    }
+    for (const pb::GroupMember& member : group.members()) {
+      if (member.node() == node.name() || !state.draining().contains(member.node())) continue;
+      return {false, fmt::format("{} is draining too, and no node can take their replicas", member.node())};
+    }
+    if (DrainProgress progress = leave_in_place(group, roster, node, now); !progress.safe_to_stop)
+      return progress;
+    ++kept;
+  }
+  if (kept == 0) return {true};
+  return {true,
+          fmt::format("no other node can take its {} replica(s), so those groups are one short until it "
+                      "returns; keep its disk",
+                      kept)};
+}
+
+}  // namespace
+
+DrainProgress drain_progress(const ClusterState& state, const Roster& roster, const pb::NodeSpec& node,
+                             Nanos now) {
+  if (is_tap(node.role())) return drain_tap(state, node.name());
+  if (node.role() == pb::NodeSpec::VERIFIER) return drain_verifier(state, roster, node.name(), now);
+  if (node.role() == pb::NodeSpec::LEDGER) return drain_ledger(state, roster, node, now);
+  return {true, "its readers will resume on another gateway, if they were given one"};
+}
+
+}  // namespace cw::control

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "control.pb.h"
+#include "raft/types.h"
+
+namespace cw::control {
+
+inline bool is_member(const pb::Group& group, const std::string& node) {
+  return std::ranges::find(group.members(), node, &pb::GroupMember::node) != group.members().end();
+}
+
+// The members that the group will have once any move is over.
+inline std::vector<pb::GroupMember> wanted_members(const pb::Group& group) {
+  std::vector<pb::GroupMember> wanted;
+  for (const pb::GroupMember& member : group.members()) {
+    if (group.target().empty() || std::ranges::count(group.target(), member.node()) > 0)
+      wanted.push_back(member);
+  }
+  return wanted;
+}
+
+// Sorted, as Raft lists its voters.
+inline raft::Addresses wanted_addresses(const pb::Group& group) {
+  raft::Addresses addresses;
+  for (const pb::GroupMember& member : wanted_members(group)) addresses.push_back(member.address());
+  std::ranges::sort(addresses);
+  return addresses;
+}
+
+inline pb::GroupMember member_for(const pb::NodeSpec& node) {
+  pb::GroupMember member;
+  member.set_node(node.name());
+  member.set_address(node.rpc_address());
+  return member;
+}
+
+}  // namespace cw::control

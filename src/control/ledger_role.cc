@@ -1,0 +1,69 @@
+#include "control/ledger_role.h"
+
+#include "control/protocol.h"
+#include "control/replica_keeper.h"
+#include "control/status.h"
+
+namespace cw::control {
+namespace {
+
+constexpr Nanos kTick = 200 * kMillisecond;
+
+}  // namespace
+
+LedgerRole::LedgerRole(Runtime& runtime, raft::Store& store, Options options)
+    : runtime_(runtime),
+      groups_(runtime),
+      client_(runtime, groups_),
+      host_(runtime, store, host_options(options)),
+      controller_(runtime, host_, roster_),
+      agent_(runtime, options.self, options.ledgers, agent_hooks(options)) {
+  sync_server_.emplace(runtime, host_, client_, roster_);
+  serve_status(runtime, host_, roster_, options.self.name());
+  host_.serve(kCommand, [this](raft::GroupId, std::string command, Runtime::Reply reply) {
+    host_.propose(kControlGroup, std::move(command), std::move(reply));
+  });
+  groups_.set_members(kControlGroup, options.ledgers);
+  agent_.start(options.cache);
+
+  // Group 0 may need this node, even with an empty disk, before it can say who its members are.
+  if (host_.groups().empty() && std::ranges::count(options.ledgers, options.self.rpc_address()) > 0) {
+    if (const Status joined = host_.join(kControlGroup); !joined) options.stopped(joined.error());
+  }
+  tick();
+}
+
+raft::HostOptions LedgerRole::host_options(const Options& options) {
+  Machine::Hooks hooks{.applied =
+                           [this](const std::set<std::string>& touched) {
+                             if (sync_server_) sync_server_->on_applied(touched);
+                           },
+                       .unreadable = options.stopped};
+  auto make_machine = [hooks = std::move(hooks), others = options.make_machine](
+                          raft::GroupId group,
+                          const raft::View& saved) -> std::unique_ptr<raft::StateMachine> {
+    if (group == kControlGroup) return std::make_unique<Machine>(saved, hooks);
+    return others(group, saved);
+  };
+  return {.address = options.self.rpc_address(),
+          .make_machine = std::move(make_machine),
+          .stopped = options.stopped,
+          .limits = options.limits};
+}
+
+AgentHooks LedgerRole::agent_hooks(const Options& options) {
+  return {.on_group =
+              [this](const pb::Group& group) {
+                if (group.id() != kControlGroup) return;
+                groups_.set_members(kControlGroup, agent_.directory().group_addresses(kControlGroup));
+              },
+          .report = [this](pb::NodeReport& report) { report_replicas(host_, agent_.directory(), report); },
+          .save = options.save};
+}
+
+void LedgerRole::tick() {
+  runtime_.after(kTick, [this] { tick(); });
+  keep_replicas(host_, agent_.directory(), agent_.self());
+}
+
+}  // namespace cw::control

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "control/agent.h"
+#include "control/client.h"
+#include "control/controller.h"
+#include "control/sync_server.h"
+
+namespace cw::control {
+
+// A ledger node: its Raft host, its agent, and the control plane that runs wherever group 0 has a replica.
+// It must last until the runtime has stopped.
+class LedgerRole {
+ public:
+  struct Options {
+    pb::NodeSpec self;
+    std::vector<std::string> ledgers;           // As for Agent.
+    raft::MachineFactory make_machine;          // For every group but 0.
+    std::function<void(const Error&)> stopped;  // The store has failed; the process should exit.
+    std::string cache;                          // As for Agent::start.
+    std::function<void(std::string cache)> save;
+    raft::Limits limits;
+  };
+
+  // `store` holds what found_groups() wrote, or nothing if the node is joining a running cluster.
+  LedgerRole(Runtime& runtime, raft::Store& store, Options options);
+
+  raft::Host& host() { return host_; }
+  const Agent& agent() const { return agent_; }
+
+ private:
+  raft::HostOptions host_options(const Options& options);
+  AgentHooks agent_hooks(const Options& options);
+  void tick();
+
+  Runtime& runtime_;
+  Roster roster_;
+  raft::GroupClient groups_;
+  Client client_;
+  std::optional<SyncServer> sync_server_;  // Absent while the host, which it needs, starts its replicas.
+  raft::Host host_;
+  Controller controller_;
+  Agent agent_;
+};
+
+}  // namespace cw::control

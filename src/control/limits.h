@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace cw::control {
+
+inline constexpr size_t kMaxNameBytes = 64;
+inline constexpr size_t kMaxAddressBytes = 260;
+inline constexpr size_t kMaxNodes = 100'000;
+inline constexpr size_t kMaxTenants = 100'000;  // Removed ones count.
+inline constexpr size_t kMaxChains = 100'000;
+inline constexpr size_t kMaxChainsEver = 1'000'000;  // A removed chain keeps a small record.
+inline constexpr size_t kMaxChainsPerTenant = 50'000;
+inline constexpr int kMaxFunctions = 8;
+inline constexpr int kMaxHistory = 64;  // Settings changes kept for a chain.
+inline constexpr uint32_t kMaxVerdictGroups = 1024;
+inline constexpr uint32_t kMaxVni = (1 << 24) - 1;
+
+// A chain's numeric setting.
+struct Bounds {
+  uint32_t least;
+  uint32_t usual;  // The default.
+  uint32_t most;
+};
+
+inline constexpr Bounds kMaxDelayUs{100, 3000, 20'000};
+inline constexpr Bounds kMacBits{32, 32, 128};
+inline constexpr Bounds kOwnLanes{0, 32, 1'000'000};
+
+inline constexpr uint32_t kDefaultCapacityPps = 1'000'000;
+
+}  // namespace cw::control

@@ -1,0 +1,40 @@
+#include "control/machine.h"
+
+#include "control/commands.h"
+#include "control/protocol.h"
+
+namespace cw::control {
+
+Machine::Machine(const raft::View& saved, Hooks hooks) : saved_(saved), hooks_(std::move(hooks)) { load(); }
+
+Result<std::string> Machine::apply(std::string_view command, raft::Batch& changes) {
+  const auto parsed = parse_message<pb::ControlCommand>(std::string(command));
+  if (!parsed) return parsed.error();
+  const pb::ControlResult result = execute(state_, *parsed);
+  state_.flush(changes);
+  return result.SerializeAsString();
+}
+
+void Machine::applied() { hooks_.applied(state_.take_touched()); }
+
+void Machine::reload() {
+  state_ = ClusterState();
+  load();
+  std::set<std::string> everyone;
+  for (const auto& [name, node] : state_.nodes()) everyone.insert(name);
+  hooks_.applied(everyone);
+}
+
+void Machine::load() {
+  if (const Status loaded = state_.load(saved_); !loaded) {
+    state_ = ClusterState();
+    hooks_.unreadable(loaded.error());
+  }
+}
+
+const ClusterState* state_on(const raft::Host& host) {
+  const auto* machine = static_cast<const Machine*>(host.machine(kControlGroup));
+  return machine != nullptr && machine->state().seeded() ? &machine->state() : nullptr;
+}
+
+}  // namespace cw::control

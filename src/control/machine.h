@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+
+#include "control/cluster_state.h"
+#include "raft/host.h"
+
+namespace cw::control {
+
+// Group 0's state machine: a ClusterState that commands change.
+class Machine final : public raft::StateMachine {
+ public:
+  struct Hooks {
+    // The nodes whose chains have changed. Other records may have changed too.
+    std::function<void(const std::set<std::string>& touched)> applied;
+    std::function<void(const Error&)> unreadable;  // The process should exit.
+  };
+
+  Machine(const raft::View& saved, Hooks hooks);
+
+  Result<std::string> apply(std::string_view command, raft::Batch& changes) override;
+  void applied() override;
+  void reload() override;
+
+  const ClusterState& state() const { return state_; }
+
+ private:
+  void load();
+
+  const raft::View& saved_;
+  const Hooks hooks_;
+  ClusterState state_;
+};
+
+// Null unless the host has a replica of group 0 that is past the seed. Do not keep it past the callback.
+const ClusterState* state_on(const raft::Host& host);
+
+}  // namespace cw::control

@@ -1,0 +1,85 @@
+#include "control/news.h"
+
+#include <algorithm>
+
+#include "control/protocol.h"
+
+namespace cw::control {
+namespace {
+
+constexpr size_t kPageBytes = 512 << 10;
+
+// Chains by the revision at which they last changed for the node.
+using Changes = std::map<uint64_t, ChainId>;
+
+// Pages end at a chain's revision, and no two records share one, so the next page begins right after it.
+void add_page(const ClusterState& state, const Changes& changes, uint64_t since, bool for_gateway,
+              pb::SyncUpdate& update) {
+  size_t bytes = 0;
+  for (auto next = changes.upper_bound(since); next != changes.end(); ++next) {
+    if (bytes >= kPageBytes) {
+      update.set_revision(std::prev(next)->first);
+      return update.set_more(true);
+    }
+    pb::ChainRecord& record = *update.add_chains();
+    record = *state.chain(next->second);
+    for_gateway ? record.mutable_chain()->clear_key() : record.clear_history();
+    bytes += record.ByteSizeLong();
+  }
+}
+
+void add_work(const ClusterState& state, const pb::NodeSpec& node, uint64_t since, pb::SyncUpdate& update) {
+  const ClusterState::Work& work = state.work(node.name());
+  pb::SyncUpdate::ChainIds keep;
+  Changes changes;
+  if (work.revision <= since) return;
+  for (const ChainId id : work.chains) {
+    keep.add_ids(id);
+    const pb::ChainRecord& record = *state.chain(id);
+    const uint64_t changed = is_tap(node.role()) ? record.history().rbegin()->revision() : record.revision();
+    if (changed > since) changes[changed] = id;
+  }
+  *update.mutable_keep() = std::move(keep);
+  add_page(state, changes, since, false, update);
+}
+
+void add_tenants(const ClusterState& state, uint64_t since, pb::SyncUpdate& update) {
+  for (const auto& [name, tenant] : state.tenants()) {
+    if (tenant.revision() > since && tenant.revision() <= update.revision()) *update.add_tenants() = tenant;
+  }
+}
+
+}  // namespace
+
+pb::SyncUpdate news_for(const ClusterState& state, const pb::NodeSpec& node, uint64_t since) {
+  pb::SyncUpdate update;
+  update.set_format(kFormat);
+  update.set_revision(state.revision());
+  if (node.role() == pb::NodeSpec::LEDGER) {
+    for (const std::string& name : state.draining()) {
+      if (state.ledgers().contains(name)) update.add_draining(name);
+    }
+  }
+  if (since >= state.revision()) return update;
+
+  if (node.role() == pb::NodeSpec::GATEWAY) {
+    add_page(state, state.chains_by_revision(), since, true, update);
+    add_tenants(state, since, update);
+  } else if (node.role() != pb::NodeSpec::LEDGER) {
+    add_work(state, node, since, update);
+  }
+  for (const auto& [id, group] : state.groups()) {
+    if (id != kControlGroup && is_tap(node.role())) break;
+    if (group.revision() > since) *update.add_groups() = group;
+  }
+  const bool needs_settings = node.role() == pb::NodeSpec::GATEWAY || node.role() == pb::NodeSpec::LEDGER;
+  if (needs_settings && state.settings().revision() > since) *update.mutable_settings() = state.settings();
+  return update;
+}
+
+bool is_empty(const pb::SyncUpdate& update) {
+  return update.chains().empty() && !update.has_keep() && update.groups().empty() &&
+         update.tenants().empty() && !update.has_settings();
+}
+
+}  // namespace cw::control

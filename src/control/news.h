@@ -1,0 +1,13 @@
+#pragma once
+
+#include "control/cluster_state.h"
+
+// What each node is told of the cluster's state. Directory says what that is for each role.
+namespace cw::control {
+
+// The changes after revision `since` that concern the node, or their first page.
+pb::SyncUpdate news_for(const ClusterState& state, const pb::NodeSpec& node, uint64_t since);
+
+bool is_empty(const pb::SyncUpdate& update);
+
+}  // namespace cw::control

@@ -1,0 +1,161 @@
+#include "control/placement.h"
+
+#include <algorithm>
+
+#include "control/protocol.h"
+#include "control/verifier_pool.h"
+
+namespace cw::control {
+namespace {
+
+using Verifier = VerifierPool::Verifier;
+
+// When many verifiers fall silent together, the controller's own links are the likelier fault.
+constexpr size_t kFewVerifiers = 3;
+constexpr Nanos kMassSilenceLimit = 4 * kSecond;
+
+constexpr size_t kMaxRepairs = 10'000;  // In one command.
+constexpr size_t kMaxBalancingMoves = 1000;
+
+pb::ControlCommand::Move move_of(const pb::ChainRecord& record, const Verifier& to, uint32_t group) {
+  pb::ControlCommand::Move move;
+  move.set_chain(record.chain().id());
+  move.set_verifier(to.name());
+  move.set_group(group);
+  return move;
+}
+
+std::vector<ChainId> stranded_chains(const ClusterState& state, const Roster& roster, Nanos now) {
+  std::vector<std::pair<const std::string*, Nanos>> silent;
+  std::vector<ChainId> chains(state.unplaced().begin(), state.unplaced().end());
+  const auto add_chains_of = [&](const std::string& verifier) {
+    const std::set<ChainId>& owned = state.work(verifier).chains;
+    chains.insert(chains.end(), owned.begin(), owned.end());
+  };
+  for (const std::string& name : state.verifiers()) {
+    const Nanos silence = roster.silence(name, now);
+    if (state.draining().contains(name)) {
+      add_chains_of(name);
+    } else if (silence > kSilenceLimit && !state.work(name).chains.empty()) {
+      silent.emplace_back(&name, silence);
+    }
+  }
+  // Heartbeats are spread over their period, so count those that are about to pass the limit too.
+  const auto overdue = [&](const std::string& name) {
+    return !roster.steady(name, now) && roster.silence(name, now) <= kMassSilenceLimit;
+  };
+  const size_t suspects = silent.empty() ? 0 : std::ranges::count_if(state.verifiers(), overdue);
+  const bool mass = suspects > std::max(kFewVerifiers, state.verifiers().size() / 3);
+  for (const auto& [name, silence] : silent) {
+    if (!mass || silence > kMassSilenceLimit) add_chains_of(*name);
+  }
+  return chains;
+}
+
+// A host's chains share a group, which keeps its verifier's appends few. A new host gets the emptiest group.
+class GroupPicker {
+ public:
+  explicit GroupPicker(const ClusterState& state) : state_(state) {
+    if (state.unplaced().empty()) return;
+    for (const auto& [id, group] : state.groups()) {
+      if (id != kControlGroup) chain_counts_[id] = 0;
+    }
+    for (const pb::ChainRecord& record : state.chains()) {
+      if (record.retired() || record.group() == kControlGroup) continue;
+      by_host_.emplace(host_of(state, record), record.group());
+      ++chain_counts_[record.group()];
+    }
+  }
+
+  uint32_t pick(const pb::ChainRecord& record) {
+    if (record.group() != kControlGroup) return record.group();
+    const auto [entry, is_new] = by_host_.emplace(host_of(state_, record), 0);
+    if (is_new) {
+      entry->second =
+          std::ranges::min_element(chain_counts_, {}, [](auto& count) { return count.second; })->first;
+    }
+    ++chain_counts_[entry->second];
+    return entry->second;
+  }
+
+ private:
+  const ClusterState& state_;
+  std::unordered_map<std::string_view, uint32_t> by_host_;
+  std::map<uint32_t, size_t> chain_counts_;
+};
+
+void sort_heaviest_first(std::vector<ChainId>& chains, const VerifierPool& pool) {
+  std::ranges::stable_sort(chains, std::greater(), [&](ChainId id) { return pool.cost(id); });
+}
+
+// Where a chain on a healthy verifier would be better off, or null. Every move but one toward home lowers the
+// greater of the two loads, and one toward home leaves room, so with steady loads the moves come to an end.
+const Verifier* better_place(const VerifierPool& pool, const BalanceRules& rules,
+                             const pb::ChainRecord& record, const Verifier& owner, bool shedding) {
+  const double cost = pool.cost(record.chain().id());
+  const auto evens_out = [&](const Verifier& other) {
+    return owner.share() - other.share() > rules.uneven &&
+           other.share(cost) <= owner.share() - rules.uneven / 2;
+  };
+  const bool at_home = pool.is_home(owner, record);
+  const Verifier* home = pool.home_of(record);
+  if (home != nullptr && home->open && home->share(cost) <= rules.room && (!at_home || evens_out(*home))) {
+    return home;
+  }
+  const Verifier* lightest = pool.least_loaded();
+  const bool may_leave = !at_home || (shedding && owner.share() > rules.room);
+  return may_leave && evens_out(*lightest) ? lightest : nullptr;
+}
+
+}  // namespace
+
+Moves plan_repairs(const ClusterState& state, const Roster& roster, Nanos now) {
+  std::vector<ChainId> chains = stranded_chains(state, roster, now);
+  if (chains.empty()) return {};
+  VerifierPool pool(state, roster, now);
+  GroupPicker groups(state);
+  sort_heaviest_first(chains, pool);
+
+  Moves moves;
+  for (const ChainId id : chains) {
+    const pb::ChainRecord& record = *state.chain(id);
+    // A new chain may wait for a home verifier that is still starting. One with traffic may not.
+    const Verifier* to = pool.home_of(record);
+    const bool usable = to != nullptr && (to->open || record.verifier().empty());
+    if (!usable || to->share(pool.cost(id)) > BalanceRules().room) to = pool.least_loaded();
+    if (to == nullptr) continue;
+    pool.move(record, *to);
+    moves.push_back(move_of(record, *to, groups.pick(record)));
+    if (moves.size() == kMaxRepairs) break;
+  }
+  return moves;
+}
+
+Moves Balancer::plan(const ClusterState& state, const Roster& roster, Nanos now) {
+  std::erase_if(moved_at_, [&](const auto& moved) { return now - moved.second >= rules_.rest; });
+  VerifierPool pool(state, roster, now);
+  Moves moves;
+  for (const Verifier& owner : pool.verifiers()) {
+    if (!owner.open) continue;
+    const std::set<ChainId>& owned = state.work(owner.name()).chains;
+    std::vector<ChainId> chains(owned.begin(), owned.end());
+    sort_heaviest_first(chains, pool);
+    const bool shedding = owner.share() > rules_.full;
+    for (const ChainId id : chains) {
+      const pb::ChainRecord& record = *state.chain(id);
+      if (moved_at_.contains(id) || record.chain().removed()) continue;
+      const Verifier* to = better_place(pool, rules_, record, owner, shedding);
+      if (to == nullptr || !roster.steady(to->name(), now, rules_.settle)) continue;
+      const bool going_home = pool.is_home(*to, record) && !pool.is_home(owner, record);
+      const bool relieves = pool.cost(id) >= owner.load / owned.size() / 2;  // A light chain does not.
+      if (!going_home && !relieves) continue;
+      pool.move(record, *to);
+      moves.push_back(move_of(record, *to, record.group()));
+      moved_at_[id] = now;
+      if (moves.size() == kMaxBalancingMoves) return moves;
+    }
+  }
+  return moves;
+}
+
+}  // namespace cw::control

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <string>
+#include <unordered_map>
+
+#include "base/time.h"
+#include "control/cluster_state.h"
+
+namespace cw::control {
+
+// A verifier, ledger node or gateway that has been silent for this long is taken for dead.
+inline constexpr Nanos kSilenceLimit = 1400 * kMillisecond;
+
+// How long a new or woken controller waits for nodes to find it, before silence starts to count.
+inline constexpr Nanos kGrace = 1500 * kMillisecond;
+
+// What one replica has heard from the nodes. It is not replicated: a new leader starts with nothing.
+class Roster {
+ public:
+  struct Entry {
+    Nanos heard_at = kLongAgo;
+    Nanos up_since = 0;
+    uint64_t revision = 0;  // That the node knows.
+    uint32_t max_lag_ms = 0;
+    std::vector<pb::ReplicaReport> replicas;
+  };
+
+  void hear(const pb::SyncRequest& request, Nanos now);
+
+  // Drops the nodes and chains that the cluster no longer has.
+  void forget_all_but(const ClusterState& state);
+
+  // Says that this replica was not listening until now: it has just become leader, or woken from a pause.
+  void begin_listening(Nanos now) { counts_from_ = now + kGrace; }
+
+  // Null if the node has not been heard from.
+  const Entry* find(const std::string& node) const;
+
+  // How long the node has been silent while it could have been heard.
+  Nanos silence(const std::string& node, Nanos now) const;
+
+  // Whether its latest heartbeat is not overdue, and it has had no break for `duration`.
+  bool steady(const std::string& node, Nanos now, Nanos duration = 0) const;
+
+  // Smoothed over about two seconds, and carried over when the chain moves.
+  double pps(ChainId chain) const;
+
+  const std::unordered_map<std::string, Entry>& entries() const { return entries_; }
+
+ private:
+  struct Rate {
+    size_t reporter = 0;  // A hash of its name.
+    uint64_t packets = 0;
+    Nanos counted_at = 0;
+    double pps = 0;
+  };
+
+  void count(const pb::NodeReport::ChainLoad& load, size_t reporter, Nanos now);
+
+  std::unordered_map<std::string, Entry> entries_;
+  std::unordered_map<ChainId, Rate> rates_;
+  Nanos counts_from_ = 0;
+};
+
+}  // namespace cw::control

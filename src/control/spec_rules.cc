@@ -1,0 +1,177 @@
+#include "control/spec_rules.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/text.h"
+#include "control/limits.h"
+#include "control/protocol.h"
+
+namespace cw::control {
+namespace {
+
+Status check_address(std::string_view what, const std::string& address) {
+  if (address.empty()) return fail(Code::kInvalid, "{} is missing", what);
+  if (address.size() > kMaxAddressBytes) {
+    return fail(Code::kLimit, "{} is longer than {} bytes", what, kMaxAddressBytes);
+  }
+  const auto parsed = parse_host_port(address);
+  if (!parsed) return fail(Code::kInvalid, "{}: {}", what, parsed.error().message);
+  return {};
+}
+
+Status check_bounds(std::string_view what, bool present, uint32_t value, const Bounds& bounds) {
+  if (!present || (value >= bounds.least && value <= bounds.most)) return {};
+  return fail(Code::kInvalid, "{} must be from {} to {}, not {}", what, bounds.least, bounds.most, value);
+}
+
+Status first_failure(std::initializer_list<Status> checks) {
+  const auto* failed = std::ranges::find_if(checks, [](const Status& check) { return !check; });
+  return failed == checks.end() ? Status() : *failed;
+}
+
+// A finding names its hop by function names, as in "tagger>firewall", and must not be ambiguous.
+Status check_function(const pb::FunctionSpec& function) {
+  const std::string& name = function.name();
+  if (Status named = check_name("function", name); !named) return named;
+  if (name == "tagger" || name == "exit" || name.find('>') != std::string::npos) {
+    return fail(Code::kInvalid, "a function's name may not be 'tagger' or 'exit', or contain '>': '{}'",
+                name);
+  }
+  if (Status named = check_name("witness", function.witness()); !named) return named;
+  if (function.address().empty()) return {};
+  return check_address(fmt::format("the address of function '{}'", name), function.address());
+}
+
+Status check_functions(const pb::ChainSpec& chain) {
+  if (chain.functions_size() > kMaxFunctions) {
+    return fail(Code::kLimit, "a chain has at most {} functions", kMaxFunctions);
+  }
+  std::set<std::string_view> names;
+  std::set<std::string_view> witnesses;
+  for (const pb::FunctionSpec& function : chain.functions()) {
+    if (Status checked = check_function(function); !checked) return checked;
+    if (!names.insert(function.name()).second) {
+      return fail(Code::kInvalid, "two functions are named '{}'", function.name());
+    }
+    if (!witnesses.insert(function.witness()).second) {
+      return fail(Code::kInvalid, "witness '{}' is used twice; each function of a chain needs its own",
+                  function.witness());
+    }
+  }
+  return {};
+}
+
+Status check_max_delay(const pb::ChainSpec& chain) {
+  if (check_bounds("", chain.has_max_delay_us(), chain.max_delay_us(), kMaxDelayUs)) return {};
+  return fail(Code::kInvalid, "max_delay must be from {} to {}",
+              format_duration(kMaxDelayUs.least * kMicrosecond),
+              format_duration(kMaxDelayUs.most * kMicrosecond));
+}
+
+Status check_node(const pb::NodeSpec& node) {
+  if (Status named = check_name("node", node.name()); !named) return named;
+  const bool has_role = node.role() != pb::NodeSpec::UNKNOWN && pb::NodeSpec::Role_IsValid(node.role());
+  const bool has_host = !node.host().empty() && node.host().size() <= kMaxAddressBytes;
+  const Status checked = first_failure({
+      has_role ? Status() : fail(Code::kInvalid, "its role is unknown"),
+      has_host ? Status() : fail(Code::kInvalid, "its host must be 1 to {} bytes", kMaxAddressBytes),
+      check_address("its address", node.rpc_address()),
+      is_tap(node.role()) ? check_address("its packet address", node.packet_address()) : Status(),
+  });
+  if (!checked) return fail(checked.error().code, "node '{}': {}", node.name(), checked.error().message);
+  return {};
+}
+
+Status check_chains(const pb::ApplySpecs& specs) {
+  std::set<std::pair<std::string_view, std::string_view>> names;
+  std::map<uint32_t, const pb::ChainSpec*> by_vni;
+  for (const pb::ChainSpec& chain : specs.chains()) {
+    if (Status checked = check_chain(chain); !checked) return checked;
+    if (!names.emplace(chain.tenant(), chain.name()).second) {
+      return about_chain(chain, fail(Code::kInvalid, "it is listed twice"));
+    }
+    const auto [holder, is_new] = by_vni.emplace(chain.vni(), &chain);
+    if (!is_new) {
+      return about_chain(chain, fail(Code::kInvalid, "VNI {} is also given to chain '{}' of tenant '{}'",
+                                     chain.vni(), holder->second->name(), holder->second->tenant()));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+std::string_view role_name(pb::NodeSpec::Role role) {
+  switch (role) {
+    case pb::NodeSpec::TAGGER:
+      return "tagger";
+    case pb::NodeSpec::WITNESS:
+      return "witness";
+    case pb::NodeSpec::EXIT:
+      return "exit";
+    case pb::NodeSpec::VERIFIER:
+      return "verifier";
+    case pb::NodeSpec::LEDGER:
+      return "ledger";
+    case pb::NodeSpec::GATEWAY:
+      return "gateway";
+    default:
+      return "unknown";
+  }
+}
+
+Status check_name(std::string_view what, std::string_view name) {
+  if (name.empty()) return fail(Code::kInvalid, "the {}'s name is missing", what);
+  if (name.size() > kMaxNameBytes) {
+    return fail(Code::kInvalid, "the {}'s name is longer than {} bytes", what, kMaxNameBytes);
+  }
+  if (std::ranges::any_of(name, [](unsigned char byte) { return byte < 0x20 || byte == 0x7f; })) {
+    return fail(Code::kInvalid, "the {}'s name holds a control character", what);
+  }
+  if (name == "." || name == "..") return fail(Code::kInvalid, "the {}'s name may not be '{}'", what, name);
+  return {};
+}
+
+Status check_chain(const pb::ChainSpec& chain) {
+  if (Status named = first_failure({check_name("chain", chain.name()), check_name("tenant", chain.tenant())});
+      !named) {
+    return named;
+  }
+  const Status checked = first_failure({
+      check_bounds("vni", true, chain.vni(), {.least = 1, .most = kMaxVni}),
+      check_name("tagger", chain.tagger()),
+      check_name("exit", chain.exit()),
+      check_address("egress", chain.egress_address()),
+      pb::FlowPolicy_IsValid(chain.flows()) ? Status() : fail(Code::kInvalid, "its flow policy is unknown"),
+      check_max_delay(chain),
+      check_bounds("mac_bits", chain.has_mac_bits(), chain.mac_bits(), kMacBits),
+      check_bounds("own_lanes", chain.has_own_lanes(), chain.own_lanes(), kOwnLanes),
+      check_functions(chain),
+  });
+  return checked ? checked : about_chain(chain, checked.error());
+}
+
+Status check_specs(const pb::ApplySpecs& specs) {
+  std::set<std::string_view> nodes;
+  for (const pb::NodeSpec& node : specs.nodes()) {
+    if (Status checked = check_node(node); !checked) return checked;
+    if (!nodes.insert(node.name()).second)
+      return fail(Code::kInvalid, "node '{}' is listed twice", node.name());
+  }
+  std::set<std::string_view> tenants;
+  for (const pb::TenantSpec& tenant : specs.tenants()) {
+    if (Status named = check_name("tenant", tenant.name()); !named) return named;
+    if (!tenants.insert(tenant.name()).second) {
+      return fail(Code::kInvalid, "tenant '{}' is listed twice", tenant.name());
+    }
+  }
+  return check_chains(specs);
+}
+
+Error about_chain(const pb::ChainSpec& chain, const Error& cause) {
+  return fail(cause.code, "chain '{}' of tenant '{}': {}", chain.name(), chain.tenant(), cause.message);
+}
+
+}  // namespace cw::control

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/result.h"
+#include "control.pb.h"
+
+// The rules that specs must meet whatever the cluster holds.
+namespace cw::control {
+
+std::string_view role_name(pb::NodeSpec::Role role);
+
+// A name is any text of 1 to kMaxNameBytes bytes without control characters, except "." and "..", which
+// cannot stand in a URL. `what` is for the error, such as "tenant".
+Status check_name(std::string_view what, std::string_view name);
+
+// Also refuses two specs with one name, and two chains with one VNI.
+Status check_specs(const pb::ApplySpecs& specs);
+Status check_chain(const pb::ChainSpec& chain);
+
+// Puts the chain's name in front of the cause.
+Error about_chain(const pb::ChainSpec& chain, const Error& cause);
+
+}  // namespace cw::control

@@ -1,0 +1,135 @@
+#include "control/status.h"
+
+#include <algorithm>
+
+#include "control/drain.h"
+#include "control/machine.h"
+#include "control/protocol.h"
+
+namespace cw::control {
+namespace {
+
+constexpr Nanos kPresenceTimeout = 500 * kMillisecond;
+
+uint32_t in_milliseconds(Nanos duration) { return std::min<Nanos>(duration / kMillisecond, UINT32_MAX); }
+
+std::optional<Nanos> silence_of(const Roster& roster, const TapSilence& taps, const pb::NodeSpec& node,
+                                Nanos now) {
+  if (const auto found = taps.find(node.name()); found != taps.end()) return found->second;
+  const Roster::Entry* entry = roster.find(node.name());
+  return entry == nullptr ? std::nullopt : std::optional(now - entry->heard_at);
+}
+
+pb::NodeStatus node_status(const ClusterState& state, const Roster& roster, const TapSilence& taps,
+                           const pb::NodeRecord& record, Nanos now) {
+  const pb::NodeSpec& node = record.spec();
+  pb::NodeStatus status;
+  *status.mutable_record() = record;
+  if (const auto silence = silence_of(roster, taps, node, now)) {
+    status.set_silent_ms(in_milliseconds(*silence));
+    status.set_up(*silence <= (is_tap(node.role()) ? sync_hold(node.role()) + kSecond : kSilenceLimit));
+  }
+  const std::set<ChainId>& chains = state.work(node.name()).chains;
+  status.set_chains(chains.size());
+  double pps = 0;
+  for (const ChainId id : chains) pps += roster.pps(id);
+  status.set_pps(static_cast<uint64_t>(pps));
+  if (const Roster::Entry* entry = roster.find(node.name()); entry != nullptr && status.up()) {
+    status.set_max_lag_ms(entry->max_lag_ms);
+    status.mutable_replicas()->Assign(entry->replicas.begin(), entry->replicas.end());
+  }
+  if (record.draining()) {
+    DrainProgress progress = drain_progress(state, roster, node, now);
+    status.set_safe_to_stop(progress.safe_to_stop);
+    status.set_drain_note(std::move(progress.note));
+  }
+  return status;
+}
+
+pb::TapPresence presence(const ClusterState& state, const Roster& roster, const std::string& only,
+                         Nanos now) {
+  pb::TapPresence taps;
+  for (const auto& [name, node] : state.nodes()) {
+    if (!is_tap(node.spec().role()) || (!only.empty() && name != only)) continue;
+    const Roster::Entry* entry = roster.find(name);
+    if (entry == nullptr) continue;
+    taps.add_nodes(name);
+    taps.add_silent_ms(in_milliseconds(now - entry->heard_at));
+  }
+  return taps;
+}
+
+// Taps talk to the followers, so the leader asks every replica. One that does not answer adds nothing.
+void gather_taps(Runtime& runtime, const pb::Group& group, const pb::StatusRequest& request,
+                 std::function<void(const TapSilence&)> done) {
+  struct Gathering {
+    int waiting = 0;
+    TapSilence taps;
+    std::function<void(const TapSilence&)> done;
+  };
+  const auto gathering = std::make_shared<Gathering>(Gathering{group.members_size(), {}, std::move(done)});
+  const auto add = [gathering](const Result<pb::TapPresence>& heard) {
+    for (int i = 0; heard && i < std::min(heard->nodes_size(), heard->silent_ms_size()); ++i) {
+      Nanos& least = gathering->taps.emplace(heard->nodes(i), kForever).first->second;
+      least = std::min(least, heard->silent_ms(i) * kMillisecond);
+    }
+    if (--gathering->waiting == 0) gathering->done(gathering->taps);
+  };
+  for (const pb::GroupMember& member : group.members()) {
+    call<pb::TapPresence>(runtime, member.address(), kPresence, request, kPresenceTimeout, add);
+  }
+}
+
+Error not_ready() { return fail(Code::kUnavailable, "this node does not hold the cluster's state"); }
+
+}  // namespace
+
+pb::ClusterStatus make_status(const ClusterState& state, const Roster& roster, const TapSilence& taps,
+                              const std::string& node, Nanos now) {
+  pb::ClusterStatus status;
+  status.set_revision(state.revision());
+  status.set_retention(state.settings().retention());
+  status.set_chains(state.chains_by_name().size() - state.closing().size());
+  status.set_tenants(
+      std::ranges::count_if(state.tenants(), [](const auto& t) { return !t.second.removed(); }));
+  for (const auto& [id, group] : state.groups()) *status.add_groups() = group;
+  for (const auto& [name, record] : state.nodes()) {
+    if (node.empty() || node == name) *status.add_nodes() = node_status(state, roster, taps, record, now);
+  }
+  size_t unowned = state.unplaced().size();
+  for (const std::string& verifier : state.verifiers()) {
+    const Roster::Entry* entry = roster.find(verifier);
+    if (entry == nullptr || now - entry->heard_at > kSilenceLimit)
+      unowned += state.work(verifier).chains.size();
+  }
+  status.set_unowned_chains(unowned);
+  return status;
+}
+
+void serve_status(Runtime& runtime, raft::Host& host, const Roster& roster, std::string own_name) {
+  serve<pb::StatusRequest, pb::TapPresence>(runtime, kPresence,
+                                            [&](const pb::StatusRequest& request, const auto& answer) {
+                                              const ClusterState* state = state_on(host);
+                                              if (state == nullptr) return answer(not_ready());
+                                              answer(presence(*state, roster, request.node(), runtime.now()));
+                                            });
+  raft::serve<pb::StatusRequest, pb::ClusterStatus>(
+      host, kStatus,
+      [&, own_name = std::move(own_name)](raft::GroupId, const pb::StatusRequest& request,
+                                          const auto& answer) {
+        if (state_on(host) == nullptr) return answer(not_ready());
+        const pb::Group& group = state_on(host)->groups().at(kControlGroup);
+        gather_taps(runtime, group, request, [&, request, answer](const TapSilence& taps) {
+          const ClusterState* state = state_on(host);
+          if (state == nullptr || !host.leads(kControlGroup)) return answer(not_ready());
+          if (!request.node().empty() && state->node(request.node()) == nullptr) {
+            return answer(fail(Code::kNotFound, "there is no node '{}'", request.node()));
+          }
+          pb::ClusterStatus status = make_status(*state, roster, taps, request.node(), runtime.now());
+          status.set_controller(own_name);
+          answer(std::move(status));
+        });
+      });
+}
+
+}  // namespace cw::control
