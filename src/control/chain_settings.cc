@@ -28,6 +28,14 @@ Status resolve_tap(const std::string& name, pb::NodeSpec::Role role, const FindN
   return {};
 }
 
+void send_via(const std::string& address, pb::Tap& tap) {
+  if (address.empty()) return;
+  tap.set_packet_address(address);
+  tap.set_indirect(true);
+}
+
+std::string via_of(const pb::Tap& tap) { return tap.indirect() ? tap.packet_address() : ""; }
+
 const pb::Function* find_function(const pb::Chain& chain, const std::string& name) {
   const auto found = std::ranges::find(chain.functions(), name, &pb::Function::name);
   return found == chain.functions().end() ? nullptr : &*found;
@@ -87,8 +95,10 @@ Result<pb::Chain> resolve(const pb::ChainSpec& spec, const FindNode& find_node) 
     function.set_may_send(wanted.may_send());
     if (found)
       found = resolve_tap(wanted.witness(), pb::NodeSpec::WITNESS, find_node, *function.mutable_witness());
+    send_via(wanted.via(), *function.mutable_witness());
   }
   if (found) found = resolve_tap(spec.exit(), pb::NodeSpec::EXIT, find_node, *chain.mutable_exit());
+  send_via(spec.exit_via(), *chain.mutable_exit());
   if (!found) return about_chain(spec, found.error());
   return chain;
 }
@@ -100,6 +110,7 @@ pb::ChainSpec spec_of(const pb::Chain& chain) {
   spec.set_vni(chain.vni());
   spec.set_tagger(chain.tagger().node());
   spec.set_exit(chain.exit().node());
+  spec.set_exit_via(via_of(chain.exit()));
   spec.set_egress_address(chain.egress_address());
   spec.set_flows(chain.flows());
   spec.set_max_delay_us(chain.max_delay_us());
@@ -109,6 +120,7 @@ pb::ChainSpec spec_of(const pb::Chain& chain) {
     pb::FunctionSpec& added = *spec.add_functions();
     added.set_name(function.name());
     added.set_witness(function.witness().node());
+    added.set_via(via_of(function.witness()));
     added.set_address(function.address());
     added.set_may_drop(function.may_drop());
     added.set_may_send(function.may_send());
@@ -135,6 +147,10 @@ std::string describe_change(const pb::Chain& before, const pb::Chain& after) {
     changes.emplace_back("exit moved");
   if (before.egress_address() != after.egress_address()) changes.emplace_back("egress moved");
   return fmt::format("{}", fmt::join(changes, ", "));
+}
+
+void set_max_delay(pb::ChainSpec& spec, Nanos delay) {
+  spec.set_max_delay_us(std::min<Nanos>(delay / kMicrosecond, UINT32_MAX));
 }
 
 std::string_view policy_name(pb::FlowPolicy policy) {

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "base/time.h"
 #include "control.pb.h"
 
 // Between a chain as the operator writes it and as taps get it.
@@ -19,6 +20,9 @@ pb::ChainSpec spec_of(const pb::Chain& chain);
 
 // What differs, in words for the chain's tenant, or "" if nothing does. Ids, versions and keys are ignored.
 std::string describe_change(const pb::Chain& before, const pb::Chain& after);
+
+// A delay too long for the field is kept as one that check_chain refuses.
+void set_max_delay(pb::ChainSpec& spec, Nanos delay);
 
 std::string_view policy_name(pb::FlowPolicy policy);
 Result<pb::FlowPolicy> parse_policy(std::string_view name);

@@ -21,6 +21,10 @@ Status check_address(std::string_view what, const std::string& address) {
   return {};
 }
 
+Status check_optional_address(std::string_view what, const std::string& address) {
+  return address.empty() ? Status() : check_address(what, address);
+}
+
 Status check_bounds(std::string_view what, bool present, uint32_t value, const Bounds& bounds) {
   if (!present || (value >= bounds.least && value <= bounds.most)) return {};
   return fail(Code::kInvalid, "{} must be from {} to {}, not {}", what, bounds.least, bounds.most, value);
@@ -39,9 +43,10 @@ Status check_function(const pb::FunctionSpec& function) {
     return fail(Code::kInvalid, "a function's name may not be 'tagger' or 'exit', or contain '>': '{}'",
                 name);
   }
-  if (Status named = check_name("witness", function.witness()); !named) return named;
-  if (function.address().empty()) return {};
-  return check_address(fmt::format("the address of function '{}'", name), function.address());
+  return first_failure(
+      {check_name("witness", function.witness()),
+       check_optional_address(fmt::format("the address of function '{}'", name), function.address()),
+       check_optional_address(fmt::format("the via of function '{}'", name), function.via())});
 }
 
 Status check_functions(const pb::ChainSpec& chain) {
@@ -144,6 +149,7 @@ Status check_chain(const pb::ChainSpec& chain) {
       check_name("tagger", chain.tagger()),
       check_name("exit", chain.exit()),
       check_address("egress", chain.egress_address()),
+      check_optional_address("exit_via", chain.exit_via()),
       pb::FlowPolicy_IsValid(chain.flows()) ? Status() : fail(Code::kInvalid, "its flow policy is unknown"),
       check_max_delay(chain),
       check_bounds("mac_bits", chain.has_mac_bits(), chain.mac_bits(), kMacBits),

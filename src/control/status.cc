@@ -33,7 +33,7 @@ pb::NodeStatus node_status(const ClusterState& state, const Roster& roster, cons
   status.set_chains(chains.size());
   double pps = 0;
   for (const ChainId id : chains) pps += roster.pps(id);
-  status.set_pps(static_cast<uint64_t>(pps));
+  status.set_pps(static_cast<uint32_t>(pps));
   if (const Roster::Entry* entry = roster.find(node.name()); entry != nullptr && status.up()) {
     status.set_max_lag_ms(entry->max_lag_ms);
     status.mutable_replicas()->Assign(entry->replicas.begin(), entry->replicas.end());
