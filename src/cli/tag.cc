@@ -1,0 +1,194 @@
+#include "cli/tag.h"
+
+#include <filesystem>
+
+#include "base/text.h"
+#include "cli/commands.h"
+#include "cli/manifest_file.h"
+#include "cli/tag_index.h"
+#include "io/capture.h"
+#include "io/key_file.h"
+#include "packet/bytes.h"
+#include "tap/tagger_replay.h"
+#include "tap/tagger_settings.h"
+#include "verify/captures/steady_clock.h"
+
+namespace cw::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Nanos kLeastMaxDelay = 100 * kMicrosecond;
+constexpr Nanos kMostMaxDelay = 100 * kMillisecond;
+constexpr Nanos kMostJitter = 100 * kMillisecond;
+
+struct Frame {
+  std::vector<uint8_t> bytes;
+  uint32_t wire_size = 0;
+};
+
+// The files that a run of `tag` writes.
+class Outputs : public tap::RunSink {
+ public:
+  Outputs() = default;
+  Outputs(const Outputs&) = delete;
+  Outputs& operator=(const Outputs&) = delete;
+  ~Outputs() override {
+    std::error_code ignored;
+    for (const fs::path& path : unfinished_) {
+      if (fs::is_regular_file(fs::symlink_status(path, ignored))) fs::remove(path, ignored);
+    }
+  }
+
+  Status create(const TagOptions& options, const io::CaptureFormat& format, const ManifestHeader& header,
+                const Key& key) {
+    Status status = adopt(capture_, options.out, io::CaptureWriter::create(options.out, format));
+    if (status) status = adopt(manifest_, options.manifest, ManifestWriter::create(options.manifest, header, key));
+    if (status && !options.index.empty()) {
+      status = adopt(index_, options.index, IndexWriter::create(options.index, header.log));
+    }
+    return status;
+  }
+
+  void write(const Frame& frame, Nanos time) { capture_->write({time, frame.bytes, frame.wire_size}); }
+
+  void append(ChainId /*chain*/, tap::Run run, std::span<const tap::Detail> packets) override {
+    manifest_->write(run);
+    if (index_) index_->write(run.manifest, packets);
+  }
+
+  Status finish() {
+    Status status = capture_->finish();
+    if (status) status = manifest_->finish();
+    if (status && index_) status = index_->finish();
+    if (status) unfinished_.clear();
+    return status;
+  }
+
+ private:
+  template <typename File>
+  Status adopt(std::optional<File>& file, const std::string& path, Result<File> created) {
+    if (!created) return created.error();
+    file.emplace(std::move(*created));
+    unfinished_.emplace_back(path);
+    return {};
+  }
+
+  std::optional<io::CaptureWriter> capture_;
+  std::optional<ManifestWriter> manifest_;
+  std::optional<IndexWriter> index_;
+  std::vector<fs::path> unfinished_;
+};
+
+Result<uint32_t> parse_microseconds(std::string_view option, const std::string& text, Nanos least, Nanos most) {
+  const Result<Nanos> value = parse_duration(text);
+  if (!value) return fail(Code::kInvalid, "{}: {}", option, value.error().message);
+  if (*value < least || *value > most) {
+    return fail(Code::kInvalid, "{} must be from {} to {}, not {}", option, format_duration(least),
+                format_duration(most), text);
+  }
+  return *value / kMicrosecond;
+}
+
+Result<ManifestHeader> make_header(const TagOptions& options, const Key& key) {
+  const Result<uint32_t> max_delay_us =
+      parse_microseconds("--max-delay", options.max_delay, kLeastMaxDelay, kMostMaxDelay);
+  if (!max_delay_us) return max_delay_us.error();
+  const Result<pb::FlowPolicy> policy = tap::parse_flow_policy(options.flows);
+  if (!policy) return policy.error();
+
+  ManifestHeader header{.chain = tap::default_chain(1, key),
+                        .log = packet::load<LogId>(Key::generate().bytes.data()) | 1};
+  header.chain.set_name("capture");
+  header.chain.set_flows(*policy);
+  header.chain.set_max_delay_us(*max_delay_us);
+  return header;
+}
+
+bool same_file(const fs::path& a, const fs::path& b) {
+  std::error_code ignored;
+  if (fs::exists(a, ignored)) return fs::is_regular_file(a, ignored) && fs::equivalent(a, b, ignored);
+  const fs::path whole = fs::weakly_canonical(fs::absolute(a, ignored), ignored);
+  return !whole.empty() && whole == fs::weakly_canonical(fs::absolute(b, ignored), ignored);
+}
+
+// Writing an output must not destroy an input, or another output.
+Status check_distinct(const TagOptions& options) {
+  const std::vector<std::pair<std::string_view, std::string>> files = {{"the input", options.input},
+                                                                       {"--key", options.key},
+                                                                       {"--out", options.out},
+                                                                       {"--manifest", options.manifest},
+                                                                       {"--index", options.index}};
+  for (auto file = files.begin(); file != files.end(); ++file) {
+    for (auto earlier = files.begin(); earlier != file; ++earlier) {
+      if (file->second.empty() || !same_file(file->second, earlier->second)) continue;
+      return fail(Code::kInvalid, "{} and {} are the same file, {}", earlier->first, file->first, file->second);
+    }
+  }
+  return {};
+}
+
+Status tag_frames(io::CaptureReader& input, const ManifestHeader& header, const Key& key, uint32_t jitter_us,
+                  Outputs& outputs) {
+  tap::Tagger tagger(outputs, {.tick = 0, .noise_us = tap::noise_with_functions(jitter_us)});
+  tap::TaggedChain& chain = tagger.open(header.chain, header.log);
+  Nanos offset = 0;  // What the clock has left out of huge gaps. Backward steps stay out.
+  tap::TaggerReplay<Frame> replay(
+      tagger, [&](Frame& frame, const packet::Digested&, Nanos time) { outputs.write(frame, time + offset); });
+
+  const packet::Digester digester(key);
+  verify::SteadyClock clock;
+  Nanos now = 0;
+  for (;;) {
+    const Result<std::optional<io::CapturedFrame>> next = input.next();
+    if (!next) return next.error();
+    if (!*next) break;
+    const io::CapturedFrame& frame = **next;
+    now = clock.read(frame.time);
+    replay.run_until(now);
+    offset = std::max(offset, frame.time - now);
+    tagger.set_wall_offset(offset - offset % kMicrosecond);
+    replay.arrive(chain, digester.digest(frame.bytes, input.format().link()),
+                  {{frame.bytes.begin(), frame.bytes.end()}, frame.wire_size}, now);
+  }
+  tagger.close(chain, std::max(now, replay.drain()));
+  return outputs.finish();
+}
+
+}  // namespace
+
+Status tag(const TagOptions& options) {
+  if (const Status distinct = check_distinct(options); !distinct) return distinct;
+  const Result<uint32_t> jitter_us = parse_microseconds("--jitter", options.jitter, 0, kMostJitter);
+  if (!jitter_us) return jitter_us.error();
+  const Result<Key> key = io::read_key_file(options.key);
+  if (!key) return key.error();
+  const Result<ManifestHeader> header = make_header(options, *key);
+  if (!header) return header.error();
+  Result<io::CaptureReader> input = io::CaptureReader::open(options.input);
+  if (!input) return input.error();
+
+  Outputs outputs;
+  if (const Status created = outputs.create(options, input->format(), *header, *key); !created) return created;
+  return tag_frames(*input, *header, *key, *jitter_us, outputs);
+}
+
+void add_tag(CLI::App& app) {
+  const auto options = std::make_shared<TagOptions>();
+  CLI::App& command = *app.add_subcommand("tag", "Write MACs into the timing of a capture's packets");
+  command.add_option("IN", options->input, "A pcap or pcapng file, plain or gzip")->required();
+  command.add_option("--key", options->key, "The key file, from keygen")->required();
+  command.add_option("--out", options->out, "The tagged capture to write")->required();
+  command.add_option("--manifest", options->manifest, "The manifest to write, for verify")->required();
+  command.add_option("--index", options->index, "A CSV file to write, with each packet's flow and block");
+  command.add_option("--flows", options->flows, "auto, connection or chain")->capture_default_str();
+  command.add_option("--max-delay", options->max_delay, "The longest that a packet is held")
+      ->capture_default_str();
+  command.add_option("--jitter", options->jitter, "The link jitter to plan for")->capture_default_str();
+  on_run(command, [options]() -> Result<int> {
+    if (const Status tagged = tag(*options); !tagged) return tagged.error();
+    return 0;
+  });
+}
+
+}  // namespace cw::cli
