@@ -43,7 +43,8 @@ class Outputs : public tap::RunSink {
   Status create(const TagOptions& options, const io::CaptureFormat& format, const ManifestHeader& header,
                 const Key& key) {
     Status status = adopt(capture_, options.out, io::CaptureWriter::create(options.out, format));
-    if (status) status = adopt(manifest_, options.manifest, ManifestWriter::create(options.manifest, header, key));
+    if (status)
+      status = adopt(manifest_, options.manifest, ManifestWriter::create(options.manifest, header, key));
     if (status && !options.index.empty()) {
       status = adopt(index_, options.index, IndexWriter::create(options.index, header.log));
     }
@@ -80,7 +81,8 @@ class Outputs : public tap::RunSink {
   std::vector<fs::path> unfinished_;
 };
 
-Result<uint32_t> parse_microseconds(std::string_view option, const std::string& text, Nanos least, Nanos most) {
+Result<uint32_t> parse_microseconds(std::string_view option, const std::string& text, Nanos least,
+                                    Nanos most) {
   const Result<Nanos> value = parse_duration(text);
   if (!value) return fail(Code::kInvalid, "{}: {}", option, value.error().message);
   if (*value < least || *value > most) {
@@ -122,7 +124,8 @@ Status check_distinct(const TagOptions& options) {
   for (auto file = files.begin(); file != files.end(); ++file) {
     for (auto earlier = files.begin(); earlier != file; ++earlier) {
       if (file->second.empty() || !same_file(file->second, earlier->second)) continue;
-      return fail(Code::kInvalid, "{} and {} are the same file, {}", earlier->first, file->first, file->second);
+      return fail(Code::kInvalid, "{} and {} are the same file, {}", earlier->first, file->first,
+                  file->second);
     }
   }
   return {};
@@ -133,8 +136,9 @@ Status tag_frames(io::CaptureReader& input, const ManifestHeader& header, const 
   tap::Tagger tagger(outputs, {.tick = 0, .noise_us = tap::noise_with_functions(jitter_us)});
   tap::TaggedChain& chain = tagger.open(header.chain, header.log);
   Nanos offset = 0;  // What the clock has left out of huge gaps. Backward steps stay out.
-  tap::TaggerReplay<Frame> replay(
-      tagger, [&](Frame& frame, const packet::Digested&, Nanos time) { outputs.write(frame, time + offset); });
+  tap::TaggerReplay<Frame> replay(tagger, [&](Frame& frame, const packet::Digested&, Nanos time) {
+    outputs.write(frame, time + offset);
+  });
 
   const packet::Digester digester(key);
   verify::SteadyClock clock;
@@ -169,7 +173,8 @@ Status tag(const TagOptions& options) {
   if (!input) return input.error();
 
   Outputs outputs;
-  if (const Status created = outputs.create(options, input->format(), *header, *key); !created) return created;
+  if (const Status created = outputs.create(options, input->format(), *header, *key); !created)
+    return created;
   return tag_frames(*input, *header, *key, *jitter_us, outputs);
 }
 
