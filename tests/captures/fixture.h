@@ -1,0 +1,88 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <filesystem>
+#include <set>
+
+#include "cli/tag.h"
+#include "cli/verify.h"
+#include "io/capture.h"
+#include "lab/traffic/packet_builder.h"
+
+namespace cw::test {
+
+struct Packet {
+  Nanos time = 0;
+  lab::Frame bytes;
+  uint32_t bytes_cut = 0;
+  std::string block;  // Its row of the index, once it has been tagged.
+};
+
+using Trace = std::vector<Packet>;
+
+inline constexpr Nanos kStart = 1'800'000'000 * kSecond;
+
+Connection call();
+
+// A call of 50 packets a second, and DNS queries at random times, from kStart on.
+Trace call_and_queries(Nanos duration = 12 * kSecond, double queries_a_second = 150, uint64_t seed = 1);
+
+// A packet that no other is equal to.
+Packet made_up(Nanos time, uint64_t number);
+
+void sort_by_time(Trace& trace);
+void shift(Trace& trace, size_t from, Nanos by);
+
+// The packets as they reach the exit of the reference path, with none lost.
+Trace cross_reference_path(Trace trace);
+
+struct FunctionTraces {
+  std::string name;
+  Trace in;
+  Trace out;
+};
+
+struct Verified {
+  int exit_code = 0;
+  std::string error;
+  std::vector<Verdict> verdicts;
+
+  std::set<std::string> blocks(Outcome outcome) const;
+
+  // Each as "drop at tagger>exit", with its packets summed over all verdicts.
+  std::map<std::string, uint32_t> findings() const;
+
+  // Of the packets of `tagged`, its last 2 s aside.
+  double clean_share(const Trace& tagged) const;
+};
+
+// Runs `tag` and `verify` on files in a folder of its own.
+class CaptureTest : public testing::Test {
+ protected:
+  void SetUp() override;
+  void TearDown() override;
+
+  std::string path(std::string_view name) const { return folder_ / name; }
+  std::string write(std::string_view name, const Trace& trace) const;
+  Trace read(const std::string& file);
+
+  Trace tag_file(const std::string& file);
+  Trace tag(const Trace& input) { return tag_file(write("input", input)); }
+
+  // Also checks that no block is skipped, repeated or out of order in its flow.
+  Verified verify(const Trace& exit, const std::vector<FunctionTraces>& functions = {}) const;
+
+  // With one payload byte of exit[index] flipped, that packet's block and no other is `modify`.
+  void expect_flip_caught(Trace exit, size_t index, const std::vector<FunctionTraces>& functions = {}) const;
+
+  cli::TagOptions tag_options_;
+  cli::VerifyOptions verify_options_;
+  io::CaptureFormat format_;  // Of the last file read, and so of those written.
+
+ private:
+  std::filesystem::path folder_;
+  std::map<std::string, uint32_t> block_sizes_;
+};
+
+}  // namespace cw::test
