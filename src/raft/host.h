@@ -5,21 +5,15 @@
 #include <optional>
 
 #include "base/runtime.h"
+#include "raft/seed.h"
 #include "raft/state_machine.h"
 #include "raft/status.h"
 #include "raft/tuning.h"
 
 namespace cw::raft {
 
-// How a group begins. Every founder is given the same members and the same first commands, and starts out
-// as a recovering replica, like any that has restarted. So the first leader needs the vote of every founder,
-// and a founder that loses its disk and is seeded again is no more than a replica with an old disk: those
-// that hold the group's history refuse it their votes. An empty disk never founds a group by itself.
-//
-// `chainwitness init` calls this for group 0, on the store of each first replica. It syncs. It fails with
-// kConflict, and changes nothing, if the store already holds the group.
-Status seed_group(Store& store, GroupId group, const Addresses& founders,
-                  const std::vector<std::string>& commands = {});
+class Driver;
+class Group;
 
 struct HostOptions {
   Address address;  // This process, exactly as the groups' member lists spell it.
@@ -41,7 +35,7 @@ class Host {
   ~Host();
 
   // Starts a replica unless there is one; call it as often as you like. Without `founders` it is blank, and
-  // waits for the group's leader. With them it is seeded as above: pass them only until the group has had
+  // waits for the group's leader. With them it is seeded as in seed.h: pass them only until the group has had
   // its first leader, and never change the members before that. A process takes no part in a group that it
   // has not joined, so one that lost its disk must join again.
   Status join(GroupId group, const Addresses& founders = {});
@@ -78,8 +72,10 @@ class Host {
   Status health() const;
 
  private:
-  class Impl;
-  std::unique_ptr<Impl> impl_;
+  Result<Group*> led_group(GroupId group) const;
+  std::string hint(GroupId group) const;
+
+  std::unique_ptr<Driver> driver_;
 };
 
 // Host::serve for protobuf messages.

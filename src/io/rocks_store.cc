@@ -1,0 +1,237 @@
+#include "io/rocks_store.h"
+
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <fstream>
+#include <mutex>
+
+namespace cw::io {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Covers the keys of raft/layout.h too. No key of a group begins with this byte.
+constexpr std::string_view kVersionKey = "#format";
+constexpr std::string_view kVersion = "1";
+
+// Left in the folder when a running store meets corruption that opening it would not notice.
+constexpr std::string_view kCorruptMark = "CORRUPT";
+
+rocksdb::Options make_options() {
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  // Writes then touch only memory, and the disk is met in sync(), off the runtime's thread.
+  options.manual_wal_flush = true;
+  // A torn tail is what a power cut leaves. Damage further in makes the store an old one, which the restart
+  // rule allows for.
+  options.wal_recovery_mode = rocksdb::WALRecoveryMode::kPointInTimeRecovery;
+  options.max_bgerror_resume_count = 0;
+  options.allow_fallocate = false;
+  options.write_buffer_size = 32 << 20;
+  options.max_write_buffer_number = 4;
+  options.max_background_jobs = 2;
+  options.max_file_opening_threads = 1;
+  options.max_open_files = 512;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.compression = rocksdb::kNoCompression;
+  options.bottommost_compression = rocksdb::kLZ4Compression;
+  options.bytes_per_sync = 1 << 20;
+  options.avoid_unnecessary_blocking_io = true;
+  options.info_log_level = rocksdb::WARN_LEVEL;
+  options.keep_log_file_num = 2;
+  options.max_log_file_size = 1 << 20;
+  options.stats_dump_period_sec = 0;
+
+  rocksdb::BlockBasedTableOptions table;
+  table.block_size = 16 << 10;
+  table.block_cache = rocksdb::NewLRUCache(64 << 20, 2);
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  return options;
+}
+
+class RocksStore final : public raft::Store {
+ public:
+  explicit RocksStore(fs::path folder) : folder_(std::move(folder)) {}
+
+  Result<std::optional<std::string>> get(std::string_view key) const override { return get_at(nullptr, key); }
+  Status scan(std::string_view begin, std::string_view end, const Visitor& visit) const override {
+    return scan_at(nullptr, begin, end, false, visit);
+  }
+  Status scan_back(std::string_view begin, std::string_view end, const Visitor& visit) const override {
+    return scan_at(nullptr, begin, end, true, visit);
+  }
+
+  Status write(const raft::Batch& batch) override;
+  Status sync() override { return failed_ ? failure() : note(db_->FlushWAL(true)); }
+  std::unique_ptr<View> snapshot() const override { return std::make_unique<Snapshot>(*this); }
+  Status failure() const override;
+  Status reopen() override;
+
+ private:
+  class Snapshot final : public View {
+   public:
+    explicit Snapshot(const RocksStore& store) : store_(store), held_(store.db_.get()) {}
+
+    Result<std::optional<std::string>> get(std::string_view key) const override {
+      return store_.get_at(held_.snapshot(), key);
+    }
+    Status scan(std::string_view begin, std::string_view end, const Visitor& visit) const override {
+      return store_.scan_at(held_.snapshot(), begin, end, false, visit);
+    }
+    Status scan_back(std::string_view begin, std::string_view end, const Visitor& visit) const override {
+      return store_.scan_at(held_.snapshot(), begin, end, true, visit);
+    }
+
+   private:
+    const RocksStore& store_;
+    mutable rocksdb::ManagedSnapshot held_;
+  };
+
+  Result<std::optional<std::string>> get_at(const rocksdb::Snapshot* snapshot, std::string_view key) const;
+  Status scan_at(const rocksdb::Snapshot* snapshot, std::string_view begin, std::string_view end,
+                 bool backward, const Visitor& visit) const;
+  rocksdb::Status open();
+  Status set_aside();
+  Status check_version();
+  // Makes a failure lasting, and returns it.
+  Status note(const rocksdb::Status& status) const;
+  Status note(Error error) const;
+
+  fs::path folder_;
+  std::unique_ptr<rocksdb::DB> db_;  // Null only while the store has failed.
+  mutable std::mutex mutex_;
+  mutable Error error_;  // Guarded by the mutex.
+  mutable std::atomic<bool> failed_ = false;
+};
+
+Status RocksStore::write(const raft::Batch& batch) {
+  if (failed_) return failure();
+  size_t bytes = 16;
+  for (const raft::Batch::Change& change : batch.changes())
+    bytes += change.key.size() + change.value.size() + 12;
+  rocksdb::WriteBatch changes(bytes);
+  for (const auto& [kind, key, value] : batch.changes()) {
+    const rocksdb::Status added = kind == raft::Batch::Kind::kPut     ? changes.Put(key, value)
+                                  : kind == raft::Batch::Kind::kErase ? changes.Delete(key)
+                                                                      : changes.DeleteRange(key, value);
+    if (!added.ok()) return note(added);
+  }
+  return note(db_->Write({}, &changes));
+}
+
+Status RocksStore::failure() const {
+  if (!failed_) return {};
+  const std::scoped_lock lock(mutex_);
+  return error_;
+}
+
+Status RocksStore::reopen() {
+  db_.reset();
+  failed_ = false;
+  std::error_code error;
+  rocksdb::Status opened =
+      fs::exists(folder_ / kCorruptMark, error) ? rocksdb::Status::Corruption("found while it ran") : open();
+  if (opened.IsCorruption()) {
+    spdlog::error("the store in {} is corrupt, so it is set aside and refilled from the other replicas: {}",
+                  folder_.string(), opened.ToString());
+    if (Status moved = set_aside(); !moved) return moved;
+    opened = open();
+  }
+  return opened.ok() ? check_version() : note(opened);
+}
+
+Result<std::optional<std::string>> RocksStore::get_at(const rocksdb::Snapshot* snapshot,
+                                                      std::string_view key) const {
+  if (failed_) return failure().error();
+  rocksdb::ReadOptions options;
+  options.snapshot = snapshot;
+  std::string value;
+  const rocksdb::Status found = db_->Get(options, key, &value);
+  if (found.IsNotFound()) return std::optional<std::string>();
+  if (!found.ok()) return note(found).error();
+  return std::optional(std::move(value));
+}
+
+Status RocksStore::scan_at(const rocksdb::Snapshot* snapshot, std::string_view begin, std::string_view end,
+                           bool backward, const Visitor& visit) const {
+  if (failed_) return failure();
+  if (!end.empty() && begin >= end) return {};
+  const rocksdb::Slice lower(begin);
+  const rocksdb::Slice upper(end);
+  rocksdb::ReadOptions options;
+  options.snapshot = snapshot;
+  options.fill_cache = snapshot == nullptr;
+  options.iterate_lower_bound = &lower;
+  options.iterate_upper_bound = end.empty() ? nullptr : &upper;
+  const std::unique_ptr<rocksdb::Iterator> row(db_->NewIterator(options));
+  backward ? row->SeekToLast() : row->SeekToFirst();
+  while (row->Valid() && visit(row->key().ToStringView(), row->value().ToStringView())) {
+    backward ? row->Prev() : row->Next();
+  }
+  return note(row->status());
+}
+
+rocksdb::Status RocksStore::open() {
+  std::error_code error;
+  fs::create_directories(folder_, error);  // Opening says why, if this failed.
+  rocksdb::DB* db = nullptr;
+  rocksdb::Status opened = rocksdb::DB::Open(make_options(), folder_, &db);
+  db_.reset(db);
+  return opened;
+}
+
+Status RocksStore::set_aside() {
+  const fs::path aside = fs::path(folder_) += ".corrupt";
+  std::error_code error;
+  fs::remove_all(aside, error);
+  if (!error) fs::rename(folder_, aside, error);
+  if (!error) return {};
+  return note(fail(Code::kIo, "cannot move the corrupt store to {}: {}", aside.string(), error.message()));
+}
+
+Status RocksStore::check_version() {
+  const auto version = get(kVersionKey);
+  if (!version) return version.error();
+  if (*version == kVersion) return {};
+  bool empty = true;
+  if (Status scanned = scan("", "", [&](auto, auto) { return empty = false; }); !scanned) return scanned;
+  if (!empty) {
+    return note(fail(Code::kInvalid, "the store in {} has format {}, and this program reads format {}",
+                     folder_.string(), version->value_or("unknown"), kVersion));
+  }
+  raft::Batch batch;
+  batch.put(kVersionKey, std::string(kVersion));
+  const Status written = write(batch);
+  return written ? sync() : written;
+}
+
+Status RocksStore::note(const rocksdb::Status& status) const {
+  if (status.ok()) return {};
+  if (status.IsCorruption()) std::ofstream(folder_ / kCorruptMark) << status.ToString() << '\n';
+  return note(fail(status.IsNoSpace() ? Code::kLimit : Code::kIo, "the store in {} failed: {}",
+                   folder_.string(), status.ToString()));
+}
+
+Status RocksStore::note(Error error) const {
+  const std::scoped_lock lock(mutex_);
+  if (!failed_) error_ = std::move(error);
+  failed_ = true;
+  return error_;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<raft::Store>> open_rocks_store(const fs::path& folder) {
+  std::unique_ptr<raft::Store> store =
+      std::make_unique<RocksStore>(folder.has_filename() ? folder : folder.parent_path());
+  const Status opened = store->reopen();
+  if (!opened && opened.error().code != Code::kLimit) return opened.error();
+  return store;
+}
+
+}  // namespace cw::io

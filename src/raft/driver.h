@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "raft/group.h"
+#include "raft/host.h"
+#include "raft/transport.h"
+
+namespace cw::raft {
+
+// Runs a Host's groups: their ticks, messages and syncs, and what follows a failure of the store.
+class Driver {
+ public:
+  Driver(Runtime& runtime, Store& store, HostOptions options);
+
+  void start();
+
+  Status join(GroupId id, const Addresses& founders);
+  Status leave(GroupId id);
+
+  Group* find(GroupId id) const;
+  std::vector<GroupId> ids() const;
+  // The group has work to do. It is done after the current callback, together with all that came with it.
+  void wake(GroupId id);
+
+  Runtime& runtime() const { return runtime_; }
+  const Address& address() const { return options_.address; }
+  const Status& health() const { return health_; }
+
+ private:
+  Status open_all();
+  Status open(GroupId id);
+  void tick();
+  void flush();
+  void sync();
+  // Returns `status`, having stopped every replica if it is a failure.
+  Status check(Status status);
+  void retry_full_disk();
+
+  Runtime& runtime_;
+  Store& store_;
+  HostOptions options_;
+  Transport transport_;
+  // Shared, since a group's callbacks may make it leave while it is running them.
+  std::map<GroupId, std::shared_ptr<Group>> groups_;
+  std::set<GroupId> awake_;
+  uint64_t ticks_ = 0;
+  bool syncing_ = false;
+  Status health_;
+};
+
+}  // namespace cw::raft

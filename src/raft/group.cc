@@ -1,0 +1,109 @@
+#include "raft/group.h"
+
+namespace cw::raft {
+namespace {
+
+constexpr size_t kMaxWaitingReads = 100'000;
+
+}  // namespace
+
+Group::Group(Runtime& runtime, Store& store, GroupId id, const Address& self, const Limits& limits)
+    : runtime_(runtime), replica_(store, id, self, runtime.random(), limits) {}
+
+Status Group::load(const MachineFactory& make_machine) {
+  if (Status loaded = replica_.load(); !loaded) return loaded;
+  machine_ = make_machine(replica_.core().group, replica_.core().state.view());
+  if (!machine_) return fail(Code::kInvalid, "there is no state machine for group {}", replica_.core().group);
+  return {};
+}
+
+Leader* Group::leader() { return leading_term_ == replica_.core().log.term() ? replica_.leader() : nullptr; }
+
+Status Group::propose(std::string command, Runtime::Reply& done) {
+  if (command.size() > kMaxCommandBytes) {
+    return fail(Code::kLimit, "a command of {} bytes is over the limit of {}", command.size(),
+                kMaxCommandBytes);
+  }
+  const Result<Index> index = leader()->propose(std::move(command));
+  if (!index) return index.error();
+  proposals_.push_back({*index, std::move(done)});
+  return {};
+}
+
+Status Group::read(ReadDone& done) {
+  if (reads_.size() >= kMaxWaitingReads) {
+    return fail(Code::kUnavailable, "group {} has too many reads waiting", replica_.core().group);
+  }
+  reads_.push_back({leader()->request_round(), std::move(done)});
+  return {};
+}
+
+Status Group::apply() {
+  Core& core = replica_.core();
+  if (closed_) return {};
+  if (leading_term_ != 0 && leader() == nullptr) {
+    stop_leading();
+    machine_->set_leading(false);
+  }
+  if (std::exchange(installs_seen_, core.state.installs()) != core.state.installs()) machine_->reload();
+  if (closed_) return {};
+
+  const bool progress = core.commit > core.state.applied();
+  Answers answers;
+  Status status = apply_entries(answers);
+  if (status) core.log.release(core.state.applied(), core.trim);
+  if (status && progress) machine_->applied();
+  for (auto& [done, result] : answers) done(std::move(result));
+  if (!status || closed_) return status;
+
+  if (leading_term_ == 0 && replica_.leader() != nullptr && replica_.leader()->established()) {
+    leading_term_ = core.log.term();
+    machine_->set_leading(true);
+  }
+  finish_reads();
+  return {};
+}
+
+void Group::close() {
+  closed_ = true;
+  stop_leading();
+}
+
+Status Group::apply_entries(Answers& answers) {
+  Core& core = replica_.core();
+  Status saved;
+  Status read =
+      core.log.read(core.state.applied() + 1, core.commit, [&](Index index, const pb::Entry& entry) {
+        if (!saved) return;
+        Batch changes = core.state.new_changes();
+        Result<std::string> result;
+        if (entry.has_command()) result = machine_->apply(entry.command(), changes);
+        saved = core.state.save(index, std::move(changes));
+        if (saved && !proposals_.empty() && proposals_.front().index == index) {
+          answers.emplace_back(std::move(proposals_.front().done), std::move(result));
+          proposals_.pop_front();
+        }
+      });
+  return read ? saved : read;
+}
+
+// All that is committed has just been applied, so a confirmed round is all that a read still needs.
+void Group::finish_reads() {
+  while (!reads_.empty() && reads_.front().round <= leader()->confirmed_round()) {
+    const ReadDone done = std::move(reads_.front().done);
+    reads_.pop_front();
+    done({});
+  }
+}
+
+void Group::stop_leading() {
+  leading_term_ = 0;
+  if (proposals_.empty() && reads_.empty()) return;
+  const Error deposed = fail(Code::kUnavailable, "group {} lost its leader", replica_.core().group);
+  runtime_.after(0, [deposed, proposals = std::exchange(proposals_, {}), reads = std::exchange(reads_, {})] {
+    for (const Proposal& proposal : proposals) proposal.done(deposed);
+    for (const Read& read : reads) read.done(deposed);
+  });
+}
+
+}  // namespace cw::raft

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+
+#include "raft/replica.h"
+#include "raft/state_machine.h"
+
+namespace cw::raft {
+
+// A replica with its state machine, and the proposals and reads that wait on it.
+class Group {
+ public:
+  using ReadDone = std::function<void(Status)>;
+
+  Group(Runtime& runtime, Store& store, GroupId id, const Address& self, const Limits& limits);
+
+  Status load(const MachineFactory& make_machine);
+
+  Replica& replica() { return replica_; }
+  StateMachine& machine() { return *machine_; }
+  // Null unless this replica leads, and the machine has been told so.
+  Leader* leader();
+
+  // These need leader(). They take `done` only if they succeed.
+  Status propose(std::string command, Runtime::Reply& done);
+  Status read(ReadDone& done);
+
+  // Applies what is committed, runs the machine's hooks and answers those who waited. They may call the host.
+  Status apply();
+
+  // Fails all who wait. Nothing more is applied or answered.
+  void close();
+
+ private:
+  struct Proposal {
+    Index index;
+    Runtime::Reply done;
+  };
+  struct Read {
+    uint64_t round;
+    ReadDone done;
+  };
+  using Answers = std::vector<std::pair<Runtime::Reply, Result<std::string>>>;
+
+  Status apply_entries(Answers& answers);
+  void finish_reads();
+  void stop_leading();
+
+  Runtime& runtime_;
+  Replica replica_;
+  std::unique_ptr<StateMachine> machine_;
+  Term leading_term_ = 0;  // 0 while the machine has not been told that it leads.
+  uint64_t installs_seen_ = 0;
+  bool closed_ = false;
+  std::deque<Proposal> proposals_;
+  std::deque<Read> reads_;
+};
+
+}  // namespace cw::raft

@@ -1,0 +1,48 @@
+#include "raft/seed.h"
+
+#include "raft/layout.h"
+#include "raft/members.h"
+#include "raft/saved_state.h"
+
+namespace cw::raft {
+
+// The log begins after entry 1, so that a blank replica must take a snapshot, which names the members.
+Status write_seed(Store& store, GroupId group, const Addresses& founders,
+                  const std::vector<std::string>& commands) {
+  const auto voters = checked_voters(founders);
+  if (!voters) return voters.error();
+  const auto term = store.get(layout::term_key(group));
+  if (!term) return term.error();
+  if (*term) return fail(Code::kConflict, "this store already holds group {}", group);
+
+  // The term is written last, and the group exists only from then, so a crash here leaves no half of one.
+  (void)store.write(layout::erase_group(group));
+  pb::Position start;
+  start.set_index(1);
+  start.set_term(1);
+  start.mutable_members()->mutable_voters()->Assign(voters->begin(), voters->end());
+  Log log(store, group, {});
+  SavedState(store, group).install_spare(start, log);
+  for (const std::string& command : commands) {
+    pb::Entry entry;
+    entry.set_term(start.term());
+    entry.set_command(command);
+    log.put(log.last() + 1, std::move(entry));
+  }
+  log.set_term(start.term());
+  return store.failure();
+}
+
+Status write_blank(Store& store, GroupId group) {
+  Batch batch = layout::erase_group(group);
+  batch.put(layout::term_key(group), layout::number(0));
+  return store.write(batch);
+}
+
+Status seed_group(Store& store, GroupId group, const Addresses& founders,
+                  const std::vector<std::string>& commands) {
+  const Status written = write_seed(store, group, founders, commands);
+  return written ? store.sync() : written;
+}
+
+}  // namespace cw::raft

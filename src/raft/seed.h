@@ -1,0 +1,25 @@
+#pragma once
+
+#include "raft/store.h"
+#include "raft/types.h"
+
+namespace cw::raft {
+
+// How a group begins. Every founder is given the same members and the same first commands, and starts out
+// as a recovering replica, like any that has restarted. So the first leader needs the vote of every founder,
+// and a founder that loses its disk and is seeded again is no more than a replica with an old disk: those
+// that hold the group's history refuse it their votes. An empty disk never founds a group by itself.
+//
+// `chainwitness init` calls this for group 0, on the store of each first replica. It syncs. It fails with
+// kConflict, and changes nothing, if the store already holds the group.
+Status seed_group(Store& store, GroupId group, const Addresses& founders,
+                  const std::vector<std::string>& commands = {});
+
+// The same, without the sync.
+Status write_seed(Store& store, GroupId group, const Addresses& founders,
+                  const std::vector<std::string>& commands = {});
+
+// Records a replica that has nothing, not even a list of members.
+Status write_blank(Store& store, GroupId group);
+
+}  // namespace cw::raft
