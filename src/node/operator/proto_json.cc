@@ -9,7 +9,7 @@ std::string to_json(const google::protobuf::Message& message) {
   options.preserve_proto_field_names = true;
   options.always_print_primitive_fields = true;
   std::string json;
-  google::protobuf::util::MessageToJsonString(message, &json, options).IgnoreError();  // Only Any can fail.
+  google::protobuf::util::MessageToJsonString(message, &json, options);  // Only a field of type Any can fail.
   return json;
 }
 
