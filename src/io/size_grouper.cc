@@ -27,16 +27,13 @@ uint32_t SizeGrouper::capacity(size_t size) {
 }
 
 SizeGrouper::Group* SizeGrouper::open_group(uint64_t serial, uint64_t destination) {
-  if (serial < fence_serial_) return nullptr;
+  if (serial < first_serial_) return nullptr;
   Group& group = groups_[serial - first_serial_];
   return group.room > 0 && group.destination == destination ? &group : nullptr;
 }
 
-void SizeGrouper::fence() { fence_serial_ = first_serial_ + groups_.size(); }
-
 void SizeGrouper::clear() {
-  fence();
-  first_serial_ = fence_serial_;
+  first_serial_ += groups_.size();
   groups_.clear();
 }
 

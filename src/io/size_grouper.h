@@ -19,9 +19,6 @@ class SizeGrouper {
   // The datagram's group, from 0. A new group takes the next number.
   size_t place(uint64_t destination, size_t size, uint64_t order);
 
-  // Lets nothing that is placed later pass anything placed so far.
-  void fence();
-
   void clear();
   size_t groups() const { return groups_.size(); }
 
@@ -44,7 +41,6 @@ class SizeGrouper {
   std::array<uint64_t, 1 << kTableBits> latest_of_order_{};
   std::vector<Group> groups_;
   uint64_t first_serial_ = 1;
-  uint64_t fence_serial_ = 1;
 };
 
 }  // namespace cw::io

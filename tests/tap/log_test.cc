@@ -1,0 +1,147 @@
+#include "tests/tap/log_helpers.h"
+
+namespace cw::tap {
+namespace {
+
+using ::testing::ElementsAre;
+
+Evidence ask(const Log& log, uint64_t run, uint32_t sums = 0) {
+  return log.answer({log.key(), log.id(), run, sums});
+}
+
+TEST(Log, ClosesARunWhenItIsFullOrOld) {
+  Logs logs(Role::kExit, 1);
+  Log& log = logs.begin({1}, 1, 0);
+  for (uint32_t i = 0; i <= kMaxRunPackets; ++i) log.add(sighting(i, kSecond), {});
+  log.add(sighting(1, kSecond + kMaxRunTime + kMicrosecond), {});
+  log.close();
+  ASSERT_EQ(log.open_run(), 3);
+  EXPECT_EQ(log.read(0).count, kMaxRunPackets);
+  EXPECT_EQ(log.read(1).count, 1);
+  EXPECT_EQ(log.read(2).count, 1);
+}
+
+TEST(Log, KeepsEveryFieldOfEachFamily) {
+  const Connection four{
+      .src = {1, 2, 3, 4}, .dest = {5, 6, 7, 8}, .src_port = 9, .dest_port = 53, .proto = 17, .family = 4};
+  Connection six{.src_port = 65535, .proto = 6, .family = 6};
+  six.src.fill(0xab);
+  six.dest.fill(0xcd);
+  const std::vector<Detail> packets{{{kDigestMask, 1000, 0xffffffff, Health::kDead}, six, true},
+                                    {sighting(2, 2000), four},
+                                    {sighting(3, 2000, Health::kWeak), {}},
+                                    {sighting(4, 9000), six}};
+  Logs logs(Role::kWitness, 1);
+  Log& log = logs.begin({1}, 1, 0);
+  for (const Detail& packet : packets) log.add(packet.sighting, packet.connection, packet.returned);
+  log.close();
+  EXPECT_EQ(ask(log, 0).details, packets);
+  EXPECT_EQ(log.detail_bytes(), 6 * 32);
+}
+
+TEST(Log, TimesAreWholeMicrosecondsAndNeverFall) {
+  Logs logs(Role::kExit, 1);
+  Log& log = logs.begin({1}, 1, 0);
+  log.add(sighting(1, 5999), {});
+  log.add(sighting(2, 3000), {});
+  log.close();
+  EXPECT_THAT(log.read(0).sightings, ElementsAre(sighting(1, 5000), sighting(2, 5000)));
+}
+
+TEST(Log, AReceiptHasSumsAndTimesRoundedOutward) {
+  Logs logs(Role::kWitness, 1);
+  Log& log = logs.begin({1}, 1, 0);
+  log.add(sighting(kDigestMask, 1900 * kMicrosecond), {});
+  log.add(sighting(6, 2100 * kMicrosecond, Health::kDead), {});
+  log.close();
+  const tap::Run expected{.count = 2,
+                          .first = kMillisecond,
+                          .last = 3 * kMillisecond,
+                          .unhealthy = 1,
+                          .unhealthy_sum = 6,
+                          .sum = 5};
+  EXPECT_EQ(log.read(0), expected);
+}
+
+TEST(Log, ATaggersSumsComeOnlyOnRequest) {
+  Logs logs(Role::kTagger, 1);
+  Log& log = logs.begin({1}, 1, 0);
+  const std::vector<Detail> packets{{sighting(5, 1000)}, {sighting(6, 2000)}};
+  const tap::Run run{.count = 2, .first = 1000, .last = 2000, .manifest = {.marker = 77}};
+  const tap::Run empty{.first = 3000, .last = 3000, .manifest = {.round = Round{.first_number = 4}}};
+  log.append(run, packets);
+  log.append(empty, {});
+  EXPECT_EQ(log.read(0), run);
+  EXPECT_EQ(log.read(1), empty);
+  EXPECT_THAT(ask(log, 0, 2).sums, ElementsAre(11, 0));
+  EXPECT_TRUE(ask(log, 0, 3).sums.empty());
+}
+
+TEST(Log, ReleaseFreesRunsAndMovesSince) {
+  Logs logs(Role::kExit, 1);
+  Log& log = logs.begin({1}, 1, 0);
+  const Nanos end = fill(log, 2, kSecond);
+  fill(log, 1, end);
+  const LogStart start = log.start_at(2);
+  EXPECT_EQ(start.since, end - kMicrosecond);
+  log.release(2);
+  EXPECT_EQ(log.start_at(2), start);
+  EXPECT_TRUE(ask(log, 1).details.empty());
+  log.release(1000);
+  EXPECT_EQ(logs.bytes(), 0);
+  EXPECT_EQ(log.open_run(), 3);
+}
+
+TEST(Logs, AFloodEvictsOnlyItsOwnChain) {
+  constexpr size_t kBudget = 1 << 20;
+  Logs logs(Role::kExit, 1, kBudget);
+  Log& quiet = logs.begin({1}, 1, 0);
+  Log& flooded = logs.begin({2}, 1, 0);
+  fill(flooded, 500, fill(quiet, 5, 0));
+  EXPECT_LE(logs.bytes(), kBudget);
+  EXPECT_EQ(quiet.oldest_run(), 0);
+  EXPECT_GT(flooded.oldest_run(), 400);
+}
+
+TEST(Logs, SummariesOutliveDetailsButAreBoundedToo) {
+  constexpr size_t kBudget = 1 << 20;
+  Logs logs(Role::kWitness, 1, kBudget);
+  Log& log = logs.begin({1}, 1, 0);
+  const Nanos time = fill(log, 500, 0);
+  EXPECT_TRUE(ask(log, 0).details.empty());
+  EXPECT_EQ(ask(log, 0, 500).sums.size(), 500);
+  EXPECT_EQ(ask(log, 499).details.size(), kMaxRunPackets);
+  fill(log, 3000, time);
+  EXPECT_GT(log.oldest_run(), 0);
+  EXPECT_LE(logs.bytes(), kBudget);
+}
+
+TEST(LapseLog, JoinsOnlyLapsesThatTouchAndAreUnread) {
+  LapseLog log;
+  uint64_t position = 0;
+  log.add({.from = 0, .to = 1000, .packets = 1});
+  log.add({.from = 1000, .to = 2000, .packets = 2});
+  EXPECT_THAT(log.read(position), ElementsAre(Lapse{.from = 0, .to = 2000, .packets = 3}));
+  log.add({.from = 2000, .to = 3000, .packets = 4});
+  log.add({.side = Side::kOut, .from = 3000, .to = 4000});
+  log.add({.from = kSecond, .to = kSecond});
+  EXPECT_EQ(log.read(position).size(), 3);
+  EXPECT_TRUE(log.read(position).empty());
+}
+
+TEST(LapseLog, ForgetsNoLossPastItsBound) {
+  LapseLog log;
+  const size_t count = 3 * LapseLog::kMaxLapses;
+  for (size_t i = 0; i < count; ++i)
+    log.add({.from = Nanos(i) * kSecond, .to = Nanos(i) * kSecond, .packets = 1});
+  uint64_t position = 0;
+  const std::vector<Lapse> lapses = log.read(position);
+  uint64_t packets = 0;
+  for (const Lapse& lapse : lapses) packets += lapse.packets;
+  EXPECT_EQ(packets, count);
+  EXPECT_EQ(lapses.front().from, 0);
+  EXPECT_EQ(lapses.size(), LapseLog::kMaxLapses + 1);
+}
+
+}  // namespace
+}  // namespace cw::tap

@@ -1,0 +1,171 @@
+#include "tap/witness.h"
+
+#include <map>
+#include <random>
+
+#include "tests/tap/log_helpers.h"
+
+namespace cw::tap {
+namespace {
+
+using ::testing::ElementsAre;
+
+constexpr LogKey kInKey{1, 2, Side::kIn};
+constexpr LogKey kOutKey{1, 2, Side::kOut};
+
+class WitnessTest : public ::testing::Test {
+ protected:
+  explicit WitnessTest(bool may_drop = true) : witness(logs, {1, 1, 2, may_drop}, 0) {
+    puller.subscribe({kInKey, kOutKey});
+  }
+
+  void enter(Digest digest, Nanos ms) { witness.enter(sighting(digest, ms * kMillisecond), {}); }
+  void leave(Digest digest, Nanos ms) { witness.leave(sighting(digest, ms * kMillisecond), {}); }
+
+  // Gathers what the logs say, and checks that no packet turns up at a time already called complete.
+  void pull(Nanos ms) {
+    const PullAnswer answer = puller.pull(ms * kMillisecond);
+    Nanos through = answer.through;
+    for (const News& news : answer.news) {
+      if (news.key == kInKey) through = news.through.value_or(through);
+      for (const tap::Run& run : news.runs) take(news.key, run);
+    }
+    in_through = through;
+  }
+
+  void take(LogKey key, const tap::Run& run) {
+    const Log& log = *logs.find(key);
+    for (const Detail& packet : log.answer({key, log.id(), next_run[key]++}).details) {
+      (key == kInKey ? entered : left).push_back(packet.sighting.digest);
+      if (packet.returned) returned.push_back(packet.sighting.digest);
+      EXPECT_TRUE(key == kOutKey || packet.sighting.time > in_through);
+    }
+    for (const Absent& packet : run.absent) {
+      absent.push_back(packet.digest);
+      EXPECT_EQ(entered[entered.size() - run.count + packet.index], packet.digest);
+    }
+  }
+
+  Logs logs{Role::kWitness, 1};
+  PullService service{logs};
+  Puller puller{service};
+  Witness witness;
+  std::map<LogKey, uint64_t> next_run;
+  std::vector<Digest> entered, left, absent, returned;
+  Nanos in_through = 0;
+};
+
+class StrictWitnessTest : public WitnessTest {
+ protected:
+  StrictWitnessTest() : WitnessTest(false) {}
+};
+
+TEST_F(StrictWitnessTest, HoldsNothingAndListsNothing) {
+  enter(1, 1);
+  enter(2, 2);
+  leave(2, 3);
+  pull(4);
+  EXPECT_THAT(entered, ElementsAre(1, 2));
+  EXPECT_EQ(in_through, 4 * kMillisecond);
+  pull(5000);
+  EXPECT_TRUE(absent.empty());
+}
+
+TEST_F(WitnessTest, AnOvertakenPacketIsAbsentAfter50Milliseconds) {
+  for (const Digest digest : {1, 2, 3}) enter(digest, digest);
+  leave(1, 9);
+  leave(3, 10);
+  pull(59);
+  EXPECT_THAT(entered, ElementsAre(1));
+  EXPECT_EQ(in_through, 2 * kMillisecond - kMicrosecond);
+  pull(60);
+  EXPECT_THAT(entered, ElementsAre(1, 2, 3));
+  EXPECT_THAT(absent, ElementsAre(2));
+  EXPECT_EQ(in_through, 60 * kMillisecond);
+}
+
+TEST_F(WitnessTest, ALastPacketIsAbsentAfterSilence) {
+  enter(1, 10);
+  pull(1209);
+  EXPECT_TRUE(entered.empty());
+  pull(1210);
+  EXPECT_THAT(absent, ElementsAre(1));
+}
+
+TEST_F(WitnessTest, APacketLaterThanThePullIsNotForgotten) {
+  enter(1, 10);
+  pull(5);
+  pull(20);
+  EXPECT_LT(in_through, 10 * kMillisecond);
+}
+
+TEST_F(WitnessTest, TheTapsOwnStallIsNotTheFunctionsSilence) {
+  enter(1, 10);
+  logs.lapses().add({.kind = Lapse::Kind::kStall, .from = 0, .to = 3 * kSecond});
+  pull(3001);
+  leave(1, 3002);
+  pull(3003);
+  EXPECT_THAT(entered, ElementsAre(1));
+  EXPECT_TRUE(absent.empty());
+}
+
+TEST_F(WitnessTest, AnAbsentPacketReturnsOnceAndOnlyWhileRemembered) {
+  enter(1, 10);
+  enter(2, 10);
+  pull(2000);
+  leave(1, 3000);
+  leave(1, 3001);
+  leave(2, 31'000);
+  pull(32'000);
+  EXPECT_THAT(left, ElementsAre(1, 1, 2));
+  EXPECT_THAT(returned, ElementsAre(1));
+}
+
+TEST_F(WitnessTest, AMirroredReceiptCostsTwoBytes) {
+  enter(100, 10);
+  enter(101, 11);
+  enter(102, 12);
+  leave(100, 12);
+  leave(102, 13);
+  PullAnswer answer = puller.pull(100 * kMillisecond);
+  ASSERT_EQ(answer.news.size(), 2);
+  answer.news.pop_back();
+  EXPECT_EQ(puller.last_size - encode(answer).size(), 2);
+}
+
+TEST_F(WitnessTest, AFunctionThatKeepsEverythingCannotExhaustMemory) {
+  for (Digest digest = 0; digest < Witness::kMaxWaiting + 5; ++digest) enter(digest, 1);
+  pull(2);
+  EXPECT_EQ(absent.size(), 5);
+}
+
+// Few distinct digests, so that most packets have an identical twin in flight.
+TEST_F(WitnessTest, AccountsForEveryPacketUnderRepeatsDropsAndReordering) {
+  std::mt19937_64 random(7);
+  std::multimap<Nanos, Digest> inside;
+  std::map<Digest, int> kept;
+  for (Nanos ms = 1; ms < 30'000; ++ms) {
+    for (int i = ms < 20'000 ? random() % 30 : 0; i > 0; --i) {
+      const Digest digest = random() % 2 ? random() % 50 : random() & kDigestMask;
+      enter(digest, ms);
+      const uint64_t fate = random() % 1000;
+      if (fate < 100) {
+        ++kept[digest];
+      } else {
+        inside.emplace(ms + (fate < 105 ? 3000 : fate < 300 ? random() % 30 : 1), digest);
+      }
+    }
+    for (; !inside.empty() && inside.begin()->first <= ms; inside.erase(inside.begin())) {
+      leave(inside.begin()->second, ms);
+    }
+    if (ms % 100 == 99) pull(ms);
+  }
+  for (const Digest digest : absent) --kept[digest];
+  for (const Digest digest : returned) ++kept[digest];
+  EXPECT_THAT(kept, ::testing::Each(::testing::Pair(::testing::_, 0)));
+  EXPECT_EQ(entered.size() - absent.size(), left.size() - returned.size());
+  EXPECT_GT(returned.size(), 100);
+}
+
+}  // namespace
+}  // namespace cw::tap

@@ -1,0 +1,252 @@
+#include "node/tap_pump.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+#include <thread>
+
+#include "lab/traffic/packet_builder.h"
+#include "packet/vxlan.h"
+
+namespace cw::node {
+namespace {
+
+using tap::Lapse;
+using Packet = std::vector<uint8_t>;
+
+constexpr uint32_t kVni = 77;
+
+io::UdpSocket open_socket() { return std::move(*io::UdpSocket::open("127.0.0.1:0")); }
+
+// Packets with the same `host` belong to one connection.
+Packet make_packet(uint16_t number, size_t size = 20, int host = 1, uint32_t vni = kVni) {
+  const Packet payload(size);
+  const Connection connection =
+      lab::make_connection(17, fmt::format("192.0.2.{}", host), 9, "192.0.2.250", 53);
+  Packet packet = lab::build_frame({.connection = connection, .payload = payload, .ip_id = number});
+  packet.insert(packet.begin(), packet::kVxlanSize, 0);
+  packet::write_vxlan(packet.data(), vni);
+  return packet;
+}
+
+class DropsOddSizes : public LinkedFunction {
+  Nanos process(std::span<const Bytes> entered, Nanos /*now*/, std::vector<Bytes>& leaving) override {
+    std::ranges::copy_if(entered, std::back_inserter(leaving),
+                         [](Bytes bytes) { return bytes.size() % 2 == 0; });
+    return kForever;
+  }
+};
+
+// One tap between two of the test's own sockets. The test turns the pump, so it decides when the tap stalls.
+class TapPumpTest : public ::testing::Test {
+ protected:
+  void start(tap::Role role) {
+    std::vector<io::UdpSocket> sockets;
+    sockets.push_back(open_socket());
+    tap_address = sockets[0].local();
+    pump.emplace(tap::TapOptions{role, "tap", 1}, std::move(sockets), &function);
+    pump->set_endpoint("next", next.local());
+
+    chain.set_id(1);
+    chain.set_vni(kVni);
+    chain.set_version(1);
+    chain.set_key(std::string(Key::kSize, 'k'));
+    chain.set_max_delay_us(3000);
+    chain.set_mac_bits(32);
+    chain.set_egress_address("next");
+    chain.mutable_tagger()->set_node("tap");
+    chain.mutable_exit()->set_node("tap");
+    chain.mutable_exit()->set_packet_address("next");
+    if (role == tap::Role::kWitness) {
+      chain.add_functions()->mutable_witness()->set_node("tap");
+      chain.mutable_functions(0)->set_may_drop(true);
+    }
+    ASSERT_TRUE(pump->set_chain(chain));
+    pull({.subscribe = {{.key = {1}}}});
+  }
+
+  void send(const std::vector<Packet>& packets) {
+    for (const Packet& packet : packets) sender.add(tap_address, packet);
+    sender.flush();
+  }
+
+  // Turns the pump until the next hop has had `count` packets in all.
+  void deliver(size_t count) {
+    for (const Nanos limit = io::monotonic_now() + 20 * kSecond; delivered.size() < count;) {
+      ASSERT_LT(io::monotonic_now(), limit);
+      pump->turn();
+      for (const io::Datagram& got : next.receive())
+        delivered.emplace_back(got.bytes.begin(), got.bytes.end());
+    }
+  }
+
+  tap::PullAnswer pull(tap::Pull request = {}) {
+    request.sequence = sequence++;
+    tap::PullAnswer answer = *pump->pull(request);
+    for (const tap::News& news : answer.news) {
+      if (news.start) log = news.start->log;
+      runs.insert(runs.end(), news.runs.begin(), news.runs.end());
+    }
+    for (const Lapse& lapse : answer.lapses) lapses[lapse.kind].push_back(lapse);
+    return answer;
+  }
+
+  // Pulls until the log is complete up to the time of the call.
+  void catch_up() {
+    const Nanos now = io::monotonic_now();
+    for (bool behind = true; behind;) {
+      const tap::PullAnswer answer = pull();
+      behind = answer.through < now || (!answer.news.empty() && answer.news[0].through);
+    }
+  }
+
+  std::vector<Digest> logged() {
+    catch_up();
+    std::vector<Digest> digests;
+    for (uint64_t run = 0; run < runs.size(); ++run) {
+      const tap::PullAnswer answer = pull({.questions_only = true, .questions = {{{1}, log, run}}});
+      for (const tap::Detail& packet : answer.evidence[0].details) digests.push_back(packet.sighting.digest);
+    }
+    return digests;
+  }
+
+  std::vector<Digest> digests_of(const std::vector<Packet>& packets) const {
+    const packet::Digester digester(*Key::from_bytes(chain.key()));
+    std::vector<Digest> digests;
+    digests.reserve(packets.size());
+    for (const Packet& one : packets)
+      digests.push_back(digester.digest(Bytes(one).subspan(packet::kVxlanSize)).digest);
+    return digests;
+  }
+
+  io::UdpSocket next = open_socket();
+  io::UdpSender sender{next};
+  io::Endpoint tap_address;
+  DropsOddSizes function;
+  std::optional<TapPump> pump;
+  pb::Chain chain;
+
+  uint64_t sequence = 0;
+  LogId log = 0;
+  std::vector<Packet> delivered;
+  std::vector<tap::Run> runs;
+  std::map<Lapse::Kind, std::vector<Lapse>> lapses;
+};
+
+class EveryRole : public TapPumpTest, public ::testing::WithParamInterface<tap::Role> {};
+INSTANTIATE_TEST_SUITE_P(, EveryRole,
+                         ::testing::Values(tap::Role::kTagger, tap::Role::kWitness, tap::Role::kExit));
+
+TEST_P(EveryRole, LogsPacketsInTheOrderSentAndKeepsEachConnectionInOrder) {
+  start(GetParam());
+  std::mt19937 random(1);
+  std::vector<Packet> sent;
+  for (const Nanos end = io::monotonic_now() + 800 * kMillisecond; io::monotonic_now() < end;) {
+    std::vector<Packet> batch;
+    batch.reserve(20);
+    for (int i = 0; i < 20; ++i)
+      batch.push_back(make_packet(sent.size() + i, 20 + random() % 3 * 2, random() % 9));
+    send(batch);
+    sent.insert(sent.end(), batch.begin(), batch.end());
+    deliver(sent.size());
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  EXPECT_EQ(logged(), digests_of(delivered));
+  if (GetParam() == tap::Role::kTagger) {
+    const auto host = [](const Packet& packet) {
+      return packet[packet::kVxlanSize + packet::kEthernetSize + 15];
+    };
+    std::ranges::stable_sort(sent, {}, host);
+    std::ranges::stable_sort(delivered, {}, host);
+  }
+  EXPECT_EQ(delivered, sent);
+}
+
+TEST_P(EveryRole, CountsStrangersAndCarriesAnyFrame) {
+  start(GetParam());
+  send({{}, {1, 2, 3}, Packet(50), make_packet(1, 20, 1, kVni + 1)});
+  std::mt19937 random(1);
+  for (size_t count = 1; count <= 2000; ++count) {
+    Packet mangled = make_packet(count, 60);
+    for (int i = 0; i < 4; ++i) mangled[packet::kVxlanSize + 12 + random() % 30] = random();
+    mangled.resize(packet::kVxlanSize + random() % 50 * 2);
+    send({mangled});
+    deliver(count);
+    ASSERT_EQ(delivered.back(), mangled);
+  }
+  EXPECT_EQ(pump->tap_stats().malformed, 3);
+  EXPECT_EQ(pump->tap_stats().unknown_vni, 1);
+}
+
+TEST_F(TapPumpTest, AnOverflowIsALapseThoughNothingFollowsIt) {
+  start(tap::Role::kExit);
+  const std::vector<Packet> burst(40, make_packet(1, 1400));
+  const Nanos before = io::monotonic_now();
+  constexpr size_t kBursts = 1000;
+  for (size_t i = 0; i < kBursts; ++i) send(burst);
+  catch_up();
+  const uint64_t lost = kBursts * burst.size() - pump->tap_stats().packets;
+  ASSERT_GT(lost, 0);
+  ASSERT_EQ(lapses[Lapse::Kind::kOverflow].size(), 1);
+  EXPECT_GE(lapses[Lapse::Kind::kOverflow][0].packets, lost);
+  EXPECT_LE(lapses[Lapse::Kind::kOverflow][0].from, before);
+}
+
+TEST_F(TapPumpTest, AStallIsALapseInTheAnswerThatPassesIt) {
+  start(tap::Role::kExit);
+  std::this_thread::sleep_for(std::chrono::milliseconds(100));  // The kernel starts stamping a little late.
+  send({make_packet(1)});
+  const Nanos sent = io::monotonic_now();
+  std::this_thread::sleep_for(std::chrono::milliseconds(150));
+  const tap::PullAnswer answer = pull();
+  ASSERT_EQ(answer.lapses.size(), 1);
+  EXPECT_EQ(answer.lapses[0].kind, Lapse::Kind::kStall);
+  EXPECT_LE(answer.lapses[0].from, runs.at(0).first);
+  EXPECT_GE(answer.lapses[0].to, sent + 150 * kMillisecond);
+}
+
+TEST_F(TapPumpTest, AFailedSendIsALapse) {
+  start(tap::Role::kWitness);
+  pump->set_endpoint("next", {});
+  send({make_packet(1), make_packet(2)});
+  catch_up();
+  ASSERT_EQ(lapses[Lapse::Kind::kSendFailed].size(), 1);
+  EXPECT_EQ(lapses[Lapse::Kind::kSendFailed][0].side, tap::Side::kOut);
+  EXPECT_EQ(lapses[Lapse::Kind::kSendFailed][0].packets, 2);
+}
+
+TEST_F(TapPumpTest, ALinkedFunctionsDropIsListed) {
+  start(tap::Role::kWitness);
+  send({make_packet(1, 21), make_packet(2)});
+  deliver(1);
+  catch_up();
+  EXPECT_EQ(runs.at(0).absent.at(0).digest, digests_of({make_packet(1, 21)})[0]);
+}
+
+TEST_F(TapPumpTest, ARemovedChainsTaggerEndsItsRoundAndAdmitsNoMore) {
+  start(tap::Role::kTagger);
+  send({make_packet(1)});
+  deliver(1);
+  chain.set_removed(true);
+  ASSERT_TRUE(pump->set_chain(chain));
+  send({make_packet(2)});
+  catch_up();
+  EXPECT_EQ(runs.back().manifest.round->pool->packets, 1);
+  EXPECT_EQ(pump->tap_stats().unknown_vni, 1);
+}
+
+TEST_F(TapPumpTest, OnlyANewVersionBeginsANewLogAndABadKeyChangesNothing) {
+  start(tap::Role::kExit);
+  ASSERT_TRUE(pump->set_chain(chain));
+  EXPECT_TRUE(pull().news.empty());
+  chain.set_version(2);
+  pb::Chain broken = chain;
+  broken.set_key("short");
+  EXPECT_FALSE(pump->set_chain(broken));
+  EXPECT_TRUE(pull().news.empty());
+  ASSERT_TRUE(pump->set_chain(chain));
+  EXPECT_EQ(pull().news.at(0).start->settings_version, 2);
+}
+
+}  // namespace
+}  // namespace cw::node

@@ -1,0 +1,99 @@
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "io/udp_sender.h"
+
+namespace cw::io {
+namespace {
+
+UdpSocket open_socket(const std::string& address = "127.0.0.1:0") {
+  return std::move(*UdpSocket::open(address));
+}
+
+std::vector<std::vector<uint8_t>> receive(UdpSocket& socket, size_t count) {
+  std::vector<std::vector<uint8_t>> all;
+  const int fd = socket.fd();
+  Nanos last = 0;
+  while (all.size() < count && wait_readable({&fd, 1}, monotonic_now() + 10 * kSecond) != 0) {
+    const Nanos through = socket.through();
+    for (const Datagram& datagram : socket.receive()) {
+      EXPECT_GT(datagram.time, through);
+      EXPECT_GE(datagram.time, std::exchange(last, datagram.time));
+      all.emplace_back(datagram.bytes.begin(), datagram.bytes.end());
+    }
+  }
+  return all;
+}
+
+TEST(Udp, DatagramsOfEverySizeArriveWholeAndInOrder) {
+  UdpSocket socket = open_socket();
+  UdpSender sender(socket);
+  std::vector<std::vector<uint8_t>> sent;
+  for (const size_t size : {100, 100, 100, 40, 40, 0, 0, 1, 1400, 1400, 65'507, 100}) {
+    sender.add(socket.local(), sent.emplace_back(size, sent.size()));
+  }
+  sender.flush();
+  EXPECT_EQ(receive(socket, sent.size()), sent);
+  EXPECT_EQ(sender.totals().sent, sent.size());
+  EXPECT_LT(sender.totals().messages, sent.size());
+}
+
+TEST(Udp, AFailedSendIsCountedAndTheRestGoOn) {
+  UdpSocket socket = open_socket();
+  UdpSender sender(socket);
+  sender.add(socket.local(), std::vector<uint8_t>(70'000));
+  sender.add(Endpoint{}, std::vector<uint8_t>(10));
+  sender.add(socket.local(), std::vector<uint8_t>(10));
+  sender.flush();
+  EXPECT_EQ(sender.totals().failed, 2);
+  EXPECT_EQ(receive(socket, 1).size(), 1);
+}
+
+TEST(Udp, AnAddressInUseOrMalformedIsNamed) {
+  const UdpSocket socket = open_socket();
+  EXPECT_THAT(UdpSocket::open(socket.local().text()).error().message,
+              ::testing::HasSubstr(socket.local().text()));
+  EXPECT_THAT(UdpSocket::open("nonsense").error().message, ::testing::HasSubstr("nonsense"));
+}
+
+TEST(ArrivalTime, SurvivesAStepOfTheWallClock) {
+  constexpr Nanos kOffset = 1000 * kSecond;
+  constexpr Nanos kNow = 50 * kSecond;
+  constexpr Nanos kArrived = kNow - kMillisecond;
+  constexpr Nanos kEarliest = kNow - 100 * kMillisecond;
+  for (const Nanos step : {Nanos{0}, -kSecond, 5 * kSecond}) {
+    const ClockPair now{kNow, kOffset + step};
+    EXPECT_EQ(arrival_time(kArrived + kOffset, kEarliest, now, kOffset), kArrived);
+    EXPECT_EQ(arrival_time(kArrived + kOffset + step, kEarliest, now, kOffset), kArrived);
+  }
+  EXPECT_EQ(arrival_time(0, kEarliest, {kNow, kOffset}, kOffset), kEarliest);
+}
+
+TEST(SizeGrouper, GroupsAreSendableAndKeepEachOrder) {
+  std::mt19937_64 random(1);
+  SizeGrouper grouper;
+  for (int batch = 0; batch < 50; ++batch, grouper.clear()) {
+    std::map<uint64_t, size_t> last_group;
+    std::map<size_t, std::vector<std::pair<uint64_t, size_t>>> groups;
+    for (int i = 0; i < 2000; ++i) {
+      const uint64_t destination = random() % 3, order = random() % 200;
+      const size_t size = std::array{64, 200, 1400}[random() % 3];
+      const size_t group = grouper.place(destination, size, order);
+      ASSERT_GE(group, std::exchange(last_group[order], group));
+      auto& members = groups[group];
+      if (!members.empty()) {
+        ASSERT_EQ(members.back(), members.front());
+        ASSERT_EQ(destination, members.front().first);
+        ASSERT_LE(size, members.front().second);
+      }
+      members.emplace_back(destination, size);
+      ASSERT_LE(members.size(), SizeGrouper::kMaxSegments);
+      ASSERT_LE(members.size() * members.front().second, SizeGrouper::kMaxBytes);
+    }
+    EXPECT_LT(grouper.groups(), 500);
+  }
+}
+
+}  // namespace
+}  // namespace cw::io
