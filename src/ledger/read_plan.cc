@@ -32,7 +32,9 @@ ReadPlan::ReadPlan(const ChainList& chain, const pb::VerdictQuery& query, Rows& 
   } else {
     find_by_zones();
   }
-  for (const FlowId id : std::set(flows_)) flows_.insert({id.log, kClosingFlow});
+  if (!filter_.without_closing()) {
+    for (const FlowId id : std::set(flows_)) flows_.insert({id.log, kClosingFlow});
+  }
   for (const FlowId id : flows_) find_flow(id);
 }
 

@@ -18,9 +18,10 @@ class Walk {
         query_(query),
         rows_(rows),
         plan_(chain, query, rows),
-        limit_(std::clamp<uint32_t>(query.limit(), 1, kMaxReadVerdicts)) {}
+        limit_(std::min(query.limit(), kMaxReadVerdicts)) {}
 
   pb::VerdictSlice run() {
+    if (limit_ == 0) stopped_at_ = query_.backward() ? plan_.to() : plan_.from();
     for_each(plan_.windows(), [&](uint64_t sequence) { visit_window(sequence); });
     if (query_.backward()) std::ranges::reverse(found_);
 

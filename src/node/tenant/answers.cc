@@ -1,0 +1,99 @@
+#include "node/tenant/answers.h"
+
+#include "base/text.h"
+#include "base/verdict_text.h"
+#include "ledger/coverage.h"
+#include "ledger/page.h"
+#include "node/tenant/params.h"
+
+namespace cw::node::tenant {
+namespace {
+
+int status_of(Code code) {
+  switch (code) {
+    case Code::kInvalid:
+      return 400;
+    case Code::kDenied:
+      return 401;
+    case Code::kNotFound:
+      return 404;
+    case Code::kLimit:
+      return 429;
+    default:
+      return 503;
+  }
+}
+
+}  // namespace
+
+std::string dump(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
+
+void respond(http::Responder& responder, const Json& answer) { responder.respond({.body = dump(answer)}); }
+
+void respond(http::Responder& responder, const Error& error) {
+  responder.respond(http::error_response(status_of(error.code), error.message));
+}
+
+Json freshness_json(Nanos complete_at, Nanos now) {
+  const ledger::Age age = ledger::age_of(complete_at, now);
+  return {{"behind", is_behind(complete_at, now)},
+          {"age_ms", age == ledger::kUnknownAge ? Json() : Json(age)}};
+}
+
+Result<std::vector<NumberedVerdict>> verdicts_of(const pb::VerdictSlice& slice) {
+  std::vector<NumberedVerdict> verdicts(slice.sequences_size());
+  ledger::PageReader page(slice.page());
+  for (int i = 0; i < slice.sequences_size(); ++i) {
+    verdicts[i].sequence = slice.sequences(i);
+    if (!page.next(verdicts[i].verdict))
+      return fail(Code::kIo, "the ledger sent a malformed page of verdicts");
+  }
+  return verdicts;
+}
+
+void append_verdict(std::string& out, const ChainRef& chain, const NumberedVerdict& numbered) {
+  append_json(out, chain.name, numbered.verdict,
+              fmt::format(R"(,"sequence":{},"cursor":"{}")", numbered.sequence,
+                          format_cursor(chain.id, numbered.sequence + 1)));
+}
+
+void add_verdicts(std::string& object, std::string_view member, const ChainRef& chain,
+                  const std::vector<NumberedVerdict>& verdicts) {
+  object.pop_back();
+  object += fmt::format(R"(,"{}":[)", member);
+  for (const NumberedVerdict& numbered : verdicts) {
+    if (&numbered != verdicts.data()) object += ',';
+    append_verdict(object, chain, numbered);
+  }
+  object += "]}";
+}
+
+void add_connection(Json& object, const Connection& connection) {
+  std::string members;
+  append_json_members(members, connection);
+  members.front() = '{';
+  object.update(Json::parse(members + '}'));
+}
+
+Json flow_json(const pb::FlowList::Flow& flow) {
+  const uint64_t number = flow.name().flow();
+  const char* type = number == kPoolFlow ? "pool" : number == kStrayFlow ? "strays" : "connection";
+  Json json{{"flow", format_flow({flow.name().log(), number})},
+            {"type", type},
+            {"first_time", format_time(flow.first_time())}};
+  if (!flow.connection().empty()) add_connection(json, ledger::unpack_connection(flow.connection()));
+  return json;
+}
+
+Json coverage_json(const pb::Coverage& coverage) {
+  const uint64_t packets = ledger::packets_of(coverage);
+  const auto covered = static_cast<double>(packets - coverage.unverifiable());
+  return {{"packets", packets},
+          {"clean", coverage.clean()},
+          {"tampered", coverage.tampered()},
+          {"unverifiable", coverage.unverifiable()},
+          {"dropped", coverage.dropped()},
+          {"coverage", packets == 0 ? Json() : Json(covered / static_cast<double>(packets))}};
+}
+
+}  // namespace cw::node::tenant

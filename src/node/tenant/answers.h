@@ -1,0 +1,43 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "io/http.h"
+#include "ledger/protocol.h"
+#include "node/tenant/ledger_access.h"
+
+// The JSON of the tenant API. docs/openapi.json describes it.
+namespace cw::node::tenant {
+
+using Json = nlohmann::ordered_json;
+
+// Text that is not UTF-8 is mended, not refused.
+std::string dump(const Json& json);
+
+void respond(http::Responder& responder, const Json& answer);
+void respond(http::Responder& responder, const Error& error);
+
+// Both moments are on the gateway's clock. kLongAgo means unknown.
+inline bool is_behind(Nanos complete_at, Nanos now) { return complete_at < now - ledger::kBehindAfter; }
+Json freshness_json(Nanos complete_at, Nanos now);
+
+struct NumberedVerdict {
+  uint64_t sequence = 0;
+  Verdict verdict;
+};
+
+Result<std::vector<NumberedVerdict>> verdicts_of(const pb::VerdictSlice& slice);
+
+void append_verdict(std::string& out, const ChainRef& chain, const NumberedVerdict& numbered);
+
+// Adds an array of verdicts to the text of a JSON object that has members.
+void add_verdicts(std::string& object, std::string_view member, const ChainRef& chain,
+                  const std::vector<NumberedVerdict>& verdicts);
+
+// Adds src_ip to proto.
+void add_connection(Json& object, const Connection& connection);
+
+Json flow_json(const pb::FlowList::Flow& flow);
+Json coverage_json(const pb::Coverage& coverage);
+
+}  // namespace cw::node::tenant

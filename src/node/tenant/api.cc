@@ -1,0 +1,113 @@
+#include "node/tenant/api.h"
+
+#include "node/tenant/overview.h"
+
+namespace cw::node {
+
+using namespace tenant;
+
+TenantApi::TenantApi(Runtime& runtime, const control::Directory& directory, std::function<Nanos()> synced_at)
+    : runtime_(runtime),
+      directory_(directory),
+      ledger_(runtime, directory),
+      streams_(runtime, directory),
+      followers_(ledger_),
+      incidents_(ledger_, directory, std::move(synced_at)) {}
+
+void TenantApi::add_routes(http::Router& router) {
+  const auto add = [&](const char* method, std::string_view pattern, Endpoint endpoint) {
+    router.add(method, pattern, [this, endpoint](const http::Request& request, const auto& responder) {
+      if (const Status handled = handle(endpoint, request, responder); !handled)
+        respond(*responder, handled.error());
+    });
+  };
+  add("GET", "/v1/chains", &TenantApi::list_chains);
+  add("GET", "/v1/chains/{chain}/flows", &TenantApi::list_flows);
+  add("GET", "/v1/chains/{chain}/verdicts", &TenantApi::list_verdicts);
+  add("GET", "/v1/chains/{chain}/connection", &TenantApi::look_up_connection);
+  add("POST", "/v1/follow", &TenantApi::follow_chains);
+  add("GET", "/v1/incidents", &TenantApi::list_incidents);
+}
+
+TenantApi::Stats TenantApi::stats() const { return {stats_.requests, stats_.denied, streams_.size()}; }
+
+Status TenantApi::handle(Endpoint endpoint, const http::Request& request,
+                         const std::shared_ptr<http::Responder>& responder) {
+  ++stats_.requests;
+  if (!directory_.loaded()) return fail(Code::kUnavailable, "this gateway has not yet reached the cluster");
+  const auto principal = directory_.authenticate(request.bearer_token());
+  if (!principal) {
+    ++stats_.denied;
+    return fail(Code::kDenied, "send a valid token, as \"Authorization: Bearer TOKEN\"");
+  }
+  Call call{request, responder, *principal, Params(request.query, runtime_.wall())};
+  call.tenant = call.params.text("tenant").value_or(principal->tenant);
+  const bool known = principal->is_operator
+                         ? call.tenant.empty() || directory_.tenants().contains(call.tenant)
+                         : call.tenant == principal->tenant;
+  if (!known) return fail(Code::kNotFound, "this token reads no tenant named '{}'", call.tenant);
+  return (this->*endpoint)(call);
+}
+
+// Another tenant's chain and a chain that does not exist get the same answer.
+Result<ChainRef> TenantApi::find_chain(const std::string& tenant, const std::string& name) const {
+  const pb::ChainRecord* found = directory_.find_chain(tenant, name);
+  if (tenant.empty()) {
+    for (const auto& [candidate, record] : directory_.tenants()) {
+      const pb::ChainRecord* chain = directory_.find_chain(candidate, name);
+      if (chain == nullptr) continue;
+      if (found != nullptr)
+        return fail(Code::kInvalid, "several tenants have a chain '{}'; name the tenant", name);
+      found = chain;
+    }
+  }
+  if (found == nullptr) return fail(Code::kNotFound, "there is no chain named '{}'", name);
+  return ChainRef::of(*found);
+}
+
+Result<ChainRef> TenantApi::placed_chain(const std::string& tenant, const std::string& name) const {
+  auto chain = find_chain(tenant, name);
+  if (chain && chain->group == 0) return fail(Code::kUnavailable, "chain '{}' has no verifier yet", name);
+  return chain;
+}
+
+Status TenantApi::list_chains(Call& call) {
+  if (Status valid = call.params.status(); !valid) return valid;
+  std::vector<const pb::ChainRecord*> chains = chains_of(directory_, call.tenant);
+  std::erase_if(chains, [&](const pb::ChainRecord* record) {
+    return directory_.find_chain(record->chain().tenant(), record->chain().name()) != record;
+  });
+  read_overview(ledger_, call.share(), chains, [responder = call.responder](const Result<Json>& overview) {
+    overview ? respond(*responder, *overview) : respond(*responder, overview.error());
+  });
+  return {};
+}
+
+Status TenantApi::list_incidents(Call& call) {
+  FeedQuery query = FeedQuery::from(call.params);
+  query.tenant = call.tenant;
+  const auto name = call.params.text("chain");
+  const bool follow = call.params.flag("follow");
+  if (Status valid = call.params.status(); !valid) return valid;
+  if (name) {
+    const auto chain = find_chain(call.tenant, *name);
+    if (!chain) return chain.error();
+    query.chain = chain->id;
+  }
+  if (follow) {
+    return streams_.admit(std::make_shared<IncidentStream>(call.share(true), call.token(), call.responder,
+                                                           incidents_, query,
+                                                           chains_of(directory_, call.tenant).size()));
+  }
+  incidents_.read(call.share(), query, [this, responder = call.responder](Result<FeedPage> page) {
+    if (!page) return respond(*responder, page.error());
+    respond(*responder, Json{{"incidents", std::move(page->incidents)},
+                             {"cursor", page->cursor.format()},
+                             {"more", page->more},
+                             {"expired", page->expired},
+                             {"freshness", freshness_json(page->complete_at, runtime_.now())}});
+  });
+  return {};
+}
+
+}  // namespace cw::node

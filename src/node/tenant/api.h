@@ -1,0 +1,61 @@
+#pragma once
+
+#include "node/tenant/followers.h"
+#include "node/tenant/incident_feed.h"
+
+namespace cw::node {
+
+// Everything that a tenant reads: docs/api.md. It does no I/O of its own, so the simulator runs it too. It
+// must last until the runtime has stopped.
+class TenantApi {
+ public:
+  struct Stats {
+    uint64_t requests = 0;
+    uint64_t denied = 0;  // For want of a valid token.
+    uint64_t streams = 0;
+  };
+
+  // `synced_at` gives when the directory was last known to be current, as control::Agent does.
+  TenantApi(Runtime& runtime, const control::Directory& directory, std::function<Nanos()> synced_at);
+
+  void add_routes(http::Router& router);
+  Stats stats() const;
+
+ private:
+  // A request whose token is good.
+  struct Call {
+    const http::Request& request;
+    std::shared_ptr<http::Responder> responder;
+    control::Principal principal;
+    tenant::Params params;
+    std::string tenant;  // Whose chains it asks about. Empty for the operator, unless it names one.
+
+    tenant::Share share(bool streams = false) const { return {principal.tenant, streams}; }
+    std::string token() const { return std::string(request.bearer_token()); }
+  };
+
+  // Each either fails, or sees to the response.
+  using Endpoint = Status (TenantApi::*)(Call&);
+  Status list_chains(Call& call);
+  Status list_flows(Call& call);
+  Status list_verdicts(Call& call);
+  Status look_up_connection(Call& call);
+  Status follow_chains(Call& call);
+  Status list_incidents(Call& call);
+
+  Status handle(Endpoint endpoint, const http::Request& request,
+                const std::shared_ptr<http::Responder>& responder);
+  Result<tenant::ChainRef> find_chain(const std::string& tenant, const std::string& name) const;
+  Result<tenant::ChainRef> placed_chain(const std::string& tenant, const std::string& name) const;
+  Status follow_chain(Call& call, const tenant::ChainRef& chain, const pb::VerdictQuery& query);
+
+  Runtime& runtime_;
+  const control::Directory& directory_;
+  tenant::LedgerAccess ledger_;
+  tenant::Streams streams_;
+  tenant::Followers followers_;
+  tenant::IncidentFeed incidents_;
+  Stats stats_;
+};
+
+}  // namespace cw::node

@@ -1,0 +1,174 @@
+// The endpoints that read chains' lists of verdicts.
+
+#include "base/verdict_text.h"
+#include "node/tenant/api.h"
+#include "node/tenant/limits.h"
+
+namespace cw::node {
+
+using namespace tenant;
+
+namespace {
+
+constexpr const char* kPooledNote =
+    "This connection had no flow of its own at that time. These are the verdicts of the pool, which holds "
+    "all such "
+    "connections and does not record which of them were there. Any tampering with it is in `findings`.";
+
+Result<pb::FlowName> parse_flow_name(std::string_view text) {
+  const auto parsed = parse_flow(text);
+  if (!parsed) return parsed.error();
+  pb::FlowName name;
+  name.set_log(parsed->log);
+  name.set_flow(parsed->flow);
+  return name;
+}
+
+// `last=0` gives an empty range at the end of the list.
+pb::VerdictQuery range_query(Params& params, ChainId chain) {
+  pb::VerdictQuery query;
+  query.set_chain(chain);
+  query.set_from(params.cursor("cursor", chain).value_or(0));
+  if (const auto before = params.cursor("before", chain)) query.set_to(*before);
+  const auto limit = params.count("limit", 1, ledger::kMaxReadVerdicts);
+  const auto last = params.count("last", 0, ledger::kMaxReadVerdicts);
+  if (limit && last) params.reject(fail(Code::kInvalid, "give either limit or last"));
+  query.set_backward(last.has_value());
+  query.set_limit(last.value_or(limit.value_or(kDefaultLimit)));
+  *query.mutable_filter() = params.outcome_and_time();
+  return query;
+}
+
+Json range_json(const ChainRef& chain, const VerdictRange& range, bool backward, Nanos now) {
+  Json json{{"cursor", format_cursor(chain.id, range.to)},
+            {"more", range.more && !backward},
+            {"expired", range.expired}};
+  if (backward && range.more) json["earlier"] = format_cursor(chain.id, range.from);
+  json["freshness"] = freshness_json(range.complete_at, now);
+  return json;
+}
+
+// The member of a request's JSON, or "" if it is absent or null.
+Result<std::string> text_member(const Json& object, const char* name) {
+  if (!object.contains(name) || object[name].is_null()) return std::string();
+  if (!object[name].is_string()) return fail(Code::kInvalid, "a chain's \"{}\" must be a string", name);
+  return object[name].get<std::string>();
+}
+
+}  // namespace
+
+Status TenantApi::list_flows(Call& call) {
+  const auto chain = placed_chain(call.tenant, call.request.params.at("chain"));
+  if (!chain) return chain.error();
+  pb::FlowQuery query;
+  query.set_chain(chain->id);
+  query.set_limit(call.params.count("limit", 1, ledger::kMaxReadFlows).value_or(kDefaultLimit));
+  if (const auto after = call.params.get("cursor", parse_flow_name)) *query.mutable_after() = *after;
+  if (const auto address = call.params.address()) *query.mutable_address() = *address;
+  if (Status valid = call.params.status(); !valid) return valid;
+
+  ledger_.read<pb::FlowList>(
+      call.share(), chain->group, ledger::kReadFlows, query,
+      [this, responder = call.responder](const auto& list, Nanos asked_at) {
+        if (!list) return respond(*responder, list.error());
+        Json flows = Json::array();
+        for (const pb::FlowList::Flow& flow : list->flows()) flows.push_back(flow_json(flow));
+        respond(*responder, Json{{"flows", std::move(flows)},
+                                 {"cursor", format_flow({list->last_seen().log(), list->last_seen().flow()})},
+                                 {"more", list->more()},
+                                 {"freshness",
+                                  freshness_json(ledger::moment_of(list->age(), asked_at), runtime_.now())}});
+      });
+  return {};
+}
+
+Status TenantApi::list_verdicts(Call& call) {
+  const auto chain = placed_chain(call.tenant, call.request.params.at("chain"));
+  if (!chain) return chain.error();
+  pb::VerdictQuery query = range_query(call.params, chain->id);
+  if (const auto flow = call.params.get("flow", parse_flow_name))
+    *query.mutable_filter()->mutable_flow() = *flow;
+  if (const auto address = call.params.address()) *query.mutable_filter()->mutable_address() = *address;
+  const bool follow = call.params.flag("follow");
+  if (Status valid = call.params.status(); !valid) return valid;
+  if (follow) return follow_chain(call, *chain, query);
+
+  read_verdicts(
+      ledger_, call.share(), chain->group, query,
+      [this, chain = *chain, backward = query.backward(), responder = call.responder](const auto& range) {
+        if (!range) return respond(*responder, range.error());
+        std::string body = dump(range_json(chain, *range, backward, runtime_.now()));
+        add_verdicts(body, "verdicts", chain, range->verdicts);
+        responder->respond({.body = std::move(body)});
+      });
+  return {};
+}
+
+Status TenantApi::look_up_connection(Call& call) {
+  const auto chain = placed_chain(call.tenant, call.request.params.at("chain"));
+  if (!chain) return chain.error();
+  const pb::VerdictQuery query = range_query(call.params, chain->id);
+  const Connection connection = call.params.connection();
+  if (Status valid = call.params.status(); !valid) return valid;
+
+  look_up(
+      ledger_, call.share(), chain->group, connection, query,
+      [this, chain = *chain, backward = query.backward(), responder = call.responder](const auto& record) {
+        if (!record) return respond(*responder, record.error());
+        Json json = range_json(chain, record->verdicts, backward, runtime_.now());
+        json["pooled"] = record->pooled;
+        if (record->pooled) json["note"] = kPooledNote;
+        json["more_findings"] = record->findings.more;
+        std::string body = dump(json);
+        add_verdicts(body, "verdicts", chain, record->verdicts.verdicts);
+        add_verdicts(body, "findings", chain, record->findings.verdicts);
+        responder->respond({.body = std::move(body)});
+      });
+  return {};
+}
+
+Status TenantApi::follow_chain(Call& call, const ChainRef& chain, const pb::VerdictQuery& query) {
+  if (query.has_to()) return fail(Code::kInvalid, "a stream has no end, so it takes no 'before'");
+  const auto stream = std::make_shared<VerdictStream>(call.share(true), call.token(), call.responder);
+  stream->filter = query.filter();
+  stream->places = {{chain, query.from()}};
+  if (Status admitted = streams_.admit(stream); !admitted) return admitted;
+  if (!query.backward()) {
+    followers_.add(stream);
+    return {};
+  }
+  read_verdicts(ledger_, call.share(), chain.group, query, [this, stream](const Result<VerdictRange>& last) {
+    if (!last) return stream->end(last.error());
+    stream->places[0].next = last->verdicts.empty() ? last->to : last->verdicts.front().sequence;
+    followers_.add(stream);
+  });
+  return {};
+}
+
+Status TenantApi::follow_chains(Call& call) {
+  const auto stream = std::make_shared<VerdictStream>(call.share(true), call.token(), call.responder);
+  stream->filter = call.params.outcome_and_time();
+  if (Status valid = call.params.status(); !valid) return valid;
+  const Json body = Json::parse(call.request.body, nullptr, false);
+  if (!body.contains("chains") || !body["chains"].is_array() || body["chains"].empty()) {
+    return fail(Code::kInvalid, R"(the body must be like {{"chains": [{{"name": "web", "cursor": null}}]}})");
+  }
+  for (const Json& entry : body["chains"]) {
+    const auto name = text_member(entry, "name");
+    const auto owner = text_member(entry, "tenant");
+    const auto cursor = text_member(entry, "cursor");
+    for (const auto* member : {&name, &owner, &cursor}) {
+      if (!*member) return member->error();
+    }
+    const auto chain = placed_chain(call.tenant.empty() ? *owner : call.tenant, *name);
+    if (!chain) return chain.error();
+    const auto next = cursor->empty() ? uint64_t{0} : parse_cursor(chain->id, *cursor);
+    if (!next) return next.error();
+    stream->places.push_back({*chain, *next});
+  }
+  if (Status admitted = streams_.admit(stream); !admitted) return admitted;
+  followers_.add(stream);
+  return {};
+}
+
+}  // namespace cw::node

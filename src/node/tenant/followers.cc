@@ -1,0 +1,146 @@
+#include "node/tenant/followers.h"
+
+#include "ledger/filter.h"
+#include "node/tenant/params.h"
+
+namespace cw::node::tenant {
+namespace {
+
+constexpr Nanos kPollPause = 50 * kMillisecond;
+constexpr uint32_t kCatchUpVerdicts = 2'000;
+constexpr size_t kBytesPerLook = 16;  // What it costs to match a verdict against a filter.
+
+// A poll's news of one chain. Each line is written once, however many streams get it.
+class News {
+ public:
+  News(const pb::VerdictSlice& slice, std::vector<NumberedVerdict> verdicts)
+      : slice_(slice), verdicts_(std::move(verdicts)), lines_(verdicts_.size()) {}
+
+  void give(VerdictStream& stream, VerdictStream::Place& place) {
+    if (place.reading || stream.blocked() || place.next < slice_.from() || place.next >= slice_.to()) return;
+    stream.spend(verdicts_.size() * kBytesPerLook);
+    std::string out;
+    for (size_t i = 0; i < verdicts_.size(); ++i) {
+      if (verdicts_[i].sequence < place.next || !ledger::matches(stream.filter, verdicts_[i].verdict))
+        continue;
+      if (lines_[i].empty()) append_verdict(lines_[i], place.chain, verdicts_[i]);
+      out += lines_[i];
+      out += '\n';
+    }
+    place.next = slice_.to();
+    stream.write(std::move(out));
+  }
+
+ private:
+  const pb::VerdictSlice& slice_;
+  std::vector<NumberedVerdict> verdicts_;
+  std::vector<std::string> lines_;
+};
+
+}  // namespace
+
+Nanos VerdictStream::complete_at() const {
+  return std::ranges::min(places, {}, &Place::complete_at).complete_at;
+}
+
+Json VerdictStream::status(Nanos now) {
+  Json status{{"behind_chains", Json::array()}, {"expired_chains", Json::array()}};
+  if (places.size() == 1) status["cursor"] = format_cursor(places[0].chain.id, places[0].next);
+  for (Place& place : places) {
+    if (is_behind(place.complete_at, now)) status["behind_chains"].push_back(place.chain.name);
+    if (std::exchange(place.expired, false)) status["expired_chains"].push_back(place.chain.name);
+  }
+  return status;
+}
+
+void Followers::add(const std::shared_ptr<VerdictStream>& stream) {
+  stream->begin();
+  for (VerdictStream::Place& place : stream->places) {
+    const auto [group, is_new] = groups_.try_emplace(place.chain.group);
+    Feed& feed = group->second.try_emplace(place.chain.id, Feed{place.next}).first->second;
+    feed.followers.push_back({stream, &place});
+    if (is_new) ledger_.runtime().after(0, [this, id = group->first] { poll(id); });
+  }
+}
+
+void Followers::poll(uint32_t id) {
+  Group& group = groups_.at(id);
+  pb::PollQuery query;
+  for (auto entry = group.begin(); entry != group.end();) {
+    auto& [chain, feed] = *entry;
+    std::erase_if(feed.followers, [](const Follower& follower) { return follower.stream->closed(); });
+    if (feed.followers.empty()) {
+      entry = group.erase(entry);
+      continue;
+    }
+    query.add_chains(chain);
+    query.add_from(feed.next);
+    ++entry;
+  }
+  if (group.empty()) {
+    groups_.erase(id);
+    return;
+  }
+  ledger_.read_now<pb::PollAnswer>(id, ledger::kPoll, query,
+                                   [=, this, &group](const auto& answer, Nanos asked_at) {
+                                     if (answer) deliver(group, query, *answer, asked_at);
+                                     ledger_.runtime().after(kPollPause, [this, id] { poll(id); });
+                                   });
+}
+
+void Followers::deliver(Group& group, const pb::PollQuery& query, const pb::PollAnswer& answer,
+                        Nanos asked_at) {
+  if (answer.next_sequences_size() != query.chains_size() || answer.ages_size() != query.chains_size())
+    return;
+  for (const pb::VerdictSlice& slice : answer.slices()) {
+    auto verdicts = verdicts_of(slice);
+    if (!verdicts || !group.contains(slice.chain())) continue;
+    News news(slice, std::move(*verdicts));
+    for (const Follower& follower : group.at(slice.chain()).followers)
+      news.give(*follower.stream, *follower.place);
+  }
+  for (int i = 0; i < query.chains_size(); ++i) {
+    Feed& feed = group.at(query.chains(i));
+    feed.next = answer.next_sequences(i);
+    for (const Follower& follower : feed.followers) {
+      VerdictStream::Place& place = *follower.place;
+      if (place.next == feed.next) {
+        place.complete_at = std::max(place.complete_at, ledger::moment_of(answer.ages(i), asked_at));
+      } else {
+        catch_up(
+            follower);  // One that is ahead has just read for itself, or has a cursor that the read refuses.
+      }
+    }
+  }
+}
+
+void Followers::catch_up(const Follower& follower) {
+  VerdictStream& stream = *follower.stream;
+  VerdictStream::Place& place = *follower.place;
+  if (place.reading || stream.blocked() || stream.closed()) return;
+  if (!ledger_.has_room(stream.share(), place.chain.group)) return;
+  place.reading = true;
+  pb::VerdictQuery query;
+  query.set_chain(place.chain.id);
+  query.set_from(place.next);
+  query.set_limit(kCatchUpVerdicts);
+  *query.mutable_filter() = stream.filter;
+  read_verdicts(ledger_, stream.share(), place.chain.group, query,
+                [this, follower, &stream, &place](auto range) {
+                  place.reading = false;
+                  if (!range && range.error().code == Code::kInvalid) stream.end(range.error());
+                  if (!range || stream.blocked()) return;
+                  std::string lines;
+                  for (const NumberedVerdict& numbered : range->verdicts) {
+                    append_verdict(lines, place.chain, numbered);
+                    lines += '\n';
+                  }
+                  stream.write(std::move(lines));
+                  place.next = range->to;
+                  place.expired |= range->expired;
+                  if (range->more) return catch_up(follower);
+                  place.complete_at = std::max(place.complete_at, range->complete_at);
+                });
+}
+
+}  // namespace cw::node::tenant

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "node/tenant/stream.h"
+#include "node/tenant/verdict_read.h"
+
+namespace cw::node::tenant {
+
+// A stream of the verdicts of one or more chains.
+class VerdictStream final : public Stream {
+ public:
+  struct Place {
+    ChainRef chain;
+    uint64_t next = 0;  // All before this has been written, or does not match.
+    Nanos complete_at = kLongAgo;
+    bool reading = false;
+    bool expired = false;  // Since the last status.
+  };
+
+  using Stream::Stream;
+
+  size_t chains() const override { return places.size(); }
+
+  // Both are fixed before the stream is admitted.
+  pb::VerdictFilter filter;
+  std::vector<Place> places;
+
+ private:
+  Nanos complete_at() const override;
+  Json status(Nanos now) override;
+};
+
+// Feeds verdict streams. One poll of each group serves all the streams that keep up with it. A stream that is
+// further back, or follows a chain with too much news for the poll, reads for itself within its tenant's
+// share.
+class Followers {
+ public:
+  explicit Followers(LedgerAccess& ledger) : ledger_(ledger) {}
+
+  // Begins the stream, and lets it go once it has closed.
+  void add(const std::shared_ptr<VerdictStream>& stream);
+
+ private:
+  struct Follower {
+    std::shared_ptr<VerdictStream> stream;
+    VerdictStream::Place* place = nullptr;
+  };
+  struct Feed {
+    uint64_t next = 0;  // Where the last poll found the chain's end.
+    std::vector<Follower> followers;
+  };
+  using Group = std::map<ChainId, Feed>;
+
+  void poll(uint32_t group);
+  void deliver(Group& group, const pb::PollQuery& query, const pb::PollAnswer& answer, Nanos asked_at);
+  void catch_up(const Follower& follower);
+
+  LedgerAccess& ledger_;
+  std::map<uint32_t, Group> groups_;  // Each is being polled.
+};
+
+}  // namespace cw::node::tenant

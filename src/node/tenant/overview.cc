@@ -1,0 +1,84 @@
+#include "node/tenant/overview.h"
+
+#include "base/text.h"
+
+namespace cw::node::tenant {
+namespace {
+
+Json settings_json(const pb::Chain& chain) {
+  Json functions = Json::array();
+  for (const pb::Function& function : chain.functions()) {
+    functions.push_back(
+        {{"name", function.name()}, {"may_drop", function.may_drop()}, {"may_send", function.may_send()}});
+  }
+  return {{"name", chain.name()},
+          {"tenant", chain.tenant()},
+          {"functions", std::move(functions)},
+          {"settings_version", chain.version()},
+          {"removed", chain.removed()}};
+}
+
+struct Overview {
+  struct Row {
+    Json json;
+    Nanos complete_at = kLongAgo;
+  };
+
+  Runtime& runtime;
+  std::function<void(Result<Json>)> done;
+  std::map<ChainId, Row> rows;
+  Status status;
+  size_t waiting = 0;
+
+  void add(const pb::SummaryQuery& asked, const pb::SummaryList& list, Nanos asked_at) {
+    for (int i = 0; i < std::min(asked.chains_size(), list.chains_size()); ++i) {
+      const pb::SummaryList::Summary& summary = list.chains(i);
+      Row& row = rows.at(asked.chains(i));
+      row.json["verdicts"] = summary.verdicts();
+      if (summary.last_time() != 0) row.json["last_time"] = format_time(summary.last_time());
+      row.json["total"] = coverage_json(summary.total());
+      row.json["recent"] = coverage_json(summary.recent());
+      row.complete_at = ledger::moment_of(summary.age(), asked_at);
+    }
+  }
+
+  void finish_one() {
+    if (--waiting > 0) return;
+    if (!status) return done(status.error());
+    const Nanos now = runtime.now();
+    Nanos least_complete = now;
+    Json chains = Json::array();
+    for (auto& [id, row] : rows) {
+      if (row.json["removed"] == false) least_complete = std::min(least_complete, row.complete_at);
+      row.json["freshness"] = freshness_json(row.complete_at, now);
+      chains.push_back(std::move(row.json));
+    }
+    done(Json{{"chains", std::move(chains)}, {"freshness", freshness_json(least_complete, now)}});
+  }
+};
+
+}  // namespace
+
+void read_overview(LedgerAccess& ledger, const Share& share,
+                   const std::vector<const pb::ChainRecord*>& chains,
+                   std::function<void(Result<Json>)> done) {
+  const auto overview = std::make_shared<Overview>(Overview{ledger.runtime(), std::move(done)});
+  std::map<uint32_t, pb::SummaryQuery> groups;
+  for (const pb::ChainRecord* record : chains) {
+    overview->rows[record->chain().id()].json = settings_json(record->chain());
+    groups[record->group()].add_chains(record->chain().id());
+  }
+  overview->waiting = groups.size() + 1;
+  for (const auto& [group, asked] : groups) {
+    ledger.read<pb::SummaryList>(share, group, ledger::kReadSummaries, asked,
+                                 [overview, asked](const auto& list, Nanos asked_at) {
+                                   if (list) overview->add(asked, *list, asked_at);
+                                   if (!list && list.error().code == Code::kLimit)
+                                     overview->status = list.error();
+                                   overview->finish_one();
+                                 });
+  }
+  overview->finish_one();
+}
+
+}  // namespace cw::node::tenant

@@ -1,0 +1,86 @@
+#pragma once
+
+#include "node/tenant/answers.h"
+
+namespace cw::node::tenant {
+
+// What one tenant's streams use together.
+struct StreamUse {
+  size_t streams = 0;
+  size_t chains = 0;
+  size_t backlog = 0;
+  size_t spent = 0;  // Bytes, or their worth in other work, in this tick.
+};
+
+// A response that goes on, one JSON object a line.
+class Stream : public std::enable_shared_from_this<Stream> {
+ public:
+  Stream(Share share, std::string token, std::shared_ptr<http::Responder> responder)
+      : share_(std::move(share)), token_(std::move(token)), responder_(std::move(responder)) {}
+  virtual ~Stream() = default;
+
+  const Share& share() const { return share_; }
+  const std::string& token() const { return token_; }
+  bool closed() const { return ended_ || responder_->closed(); }
+
+  // The reader is slow, or its tenant has had its share, so it is to get nothing more for now.
+  bool blocked() const;
+  void spend(size_t bytes) { use_->spent += bytes; }
+
+  void begin();
+  void write(std::string lines);
+
+  // Says why in a last line, or answers with the error if the stream has not begun.
+  void end(const Error& error);
+
+  // Writes a status line if one is due, or if the stream has fallen behind or caught up.
+  virtual void tick(Nanos now);
+
+  // How many chains it follows.
+  virtual size_t chains() const = 0;
+
+ protected:
+  // The moment up to which all has been written, on the gateway's clock.
+  virtual Nanos complete_at() const = 0;
+
+  // The members of a status, other than its freshness.
+  virtual Json status(Nanos now) = 0;
+
+ private:
+  friend class Streams;
+
+  const Share share_;
+  const std::string token_;
+  const std::shared_ptr<http::Responder> responder_;
+  bool begun_ = false;
+  bool ended_ = false;
+  StreamUse* use_ = nullptr;  // Set when it is admitted.
+  Nanos admitted_at_ = 0;
+  size_t backlog_ = 0;
+  Nanos status_at_ = kLongAgo;
+  bool said_behind_ = false;
+};
+
+// A gateway's open streams. It holds them to the limits, keeps their status lines coming, and ends those
+// whose token is withdrawn.
+class Streams {
+ public:
+  Streams(Runtime& runtime, const control::Directory& directory);
+
+  // Fails with kLimit.
+  Status admit(const std::shared_ptr<Stream>& stream);
+
+  size_t size() const { return streams_.size(); }
+
+ private:
+  void keep_ticking();
+  void end_unauthorised();
+
+  Runtime& runtime_;
+  const control::Directory& directory_;
+  uint64_t checked_revision_ = 0;
+  std::vector<std::shared_ptr<Stream>> streams_;
+  std::map<std::string, StreamUse> use_;  // By tenant.
+};
+
+}  // namespace cw::node::tenant

@@ -1,0 +1,153 @@
+#include "node/tenant/verdict_read.h"
+
+#include "node/tenant/limits.h"
+
+namespace cw::node::tenant {
+namespace {
+
+constexpr Nanos kLongestSearch = kSecond;
+constexpr size_t kMaxPageBytes = 256 << 10;  // Some ten times as much in JSON.
+
+class Search : public std::enable_shared_from_this<Search> {
+ public:
+  Search(LedgerAccess& ledger, Share share, uint32_t group, pb::VerdictQuery query, VerdictsDone done)
+      : ledger_(ledger),
+        share_(std::move(share)),
+        group_(group),
+        query_(std::move(query)),
+        done_(std::move(done)),
+        deadline_(ledger.runtime().now() + kLongestSearch) {}
+
+  void next() {
+    ledger_.read<pb::VerdictSlice>(share_, group_, ledger::kReadVerdicts, query_,
+                                   [self = shared_from_this()](const auto& slice, Nanos asked_at) {
+                                     slice ? self->take(*slice, asked_at) : self->done_(slice.error());
+                                   });
+  }
+
+ private:
+  void take(const pb::VerdictSlice& slice, Nanos asked_at) {
+    auto verdicts = verdicts_of(slice);
+    if (!verdicts) return done_(verdicts.error());
+    range_.verdicts.insert(query_.backward() ? range_.verdicts.begin() : range_.verdicts.end(),
+                           std::move_iterator(verdicts->begin()), std::move_iterator(verdicts->end()));
+    if (first_ || query_.backward()) range_.from = slice.from();
+    if (first_ || !query_.backward()) {
+      range_.to = slice.to();
+      range_.complete_at = ledger::moment_of(slice.age(), asked_at);
+    }
+    first_ = false;
+    range_.expired |= query_.from() < slice.oldest_sequence() && slice.from() == slice.oldest_sequence();
+    bytes_ += slice.page().size();
+    advance(slice);
+    const bool full = query_.limit() == 0 || bytes_ > kMaxPageBytes;
+    if (range_.more && !full && ledger_.runtime().now() < deadline_) return next();
+    done_(std::move(range_));
+  }
+
+  void advance(const pb::VerdictSlice& slice) {
+    query_.set_limit(query_.limit() - slice.sequences_size());
+    if (query_.backward()) {
+      range_.more = slice.from() > std::max(query_.from(), slice.oldest_sequence());
+      query_.set_to(slice.from());
+    } else {
+      range_.more = slice.to() < std::min(query_.has_to() ? query_.to() : UINT64_MAX, slice.next_sequence());
+      query_.set_from(slice.to());
+    }
+  }
+
+  LedgerAccess& ledger_;
+  const Share share_;
+  const uint32_t group_;
+  pb::VerdictQuery query_;
+  const VerdictsDone done_;
+  const Nanos deadline_;
+  bool first_ = true;
+  size_t bytes_ = 0;
+  VerdictRange range_;
+};
+
+class LookUp : public std::enable_shared_from_this<LookUp> {
+ public:
+  using Done = std::function<void(Result<ConnectionRecord>)>;
+
+  LookUp(LedgerAccess& ledger, Share share, uint32_t group, const Connection& connection,
+         pb::VerdictQuery query, Done done)
+      : ledger_(ledger),
+        share_(std::move(share)),
+        group_(group),
+        connection_(ledger::pack(connection)),
+        query_(std::move(query)),
+        done_(std::move(done)) {}
+
+  // Whether the connection had a flow depends on the time alone, so every page of one look-up agrees.
+  void start() {
+    pb::VerdictQuery probe = newest_in_time(1);
+    probe.mutable_filter()->set_flows_of(connection_);
+    probe.mutable_filter()->clear_outcomes();
+    probe.mutable_filter()->set_without_closing(true);
+    read(probe, &LookUp::read_blocks);
+  }
+
+ private:
+  pb::VerdictQuery newest_in_time(uint32_t limit) const {
+    pb::VerdictQuery query;
+    query.set_chain(query_.chain());
+    query.set_backward(true);
+    query.set_limit(limit);
+    *query.mutable_filter() = query_.filter();
+    return query;
+  }
+
+  void read(const pb::VerdictQuery& query, void (LookUp::*then)(VerdictRange&)) {
+    read_verdicts(ledger_, share_, group_, query,
+                  [self = shared_from_this(), then](Result<VerdictRange> range) {
+                    range ? std::invoke(then, *self, *range) : self->done_(range.error());
+                  });
+  }
+
+  void read_blocks(VerdictRange& own) {
+    if (own.verdicts.empty() && own.more) {
+      return done_(fail(Code::kUnavailable, "the search for the connection took too long; try again"));
+    }
+    record_.pooled = own.verdicts.empty();
+    pb::VerdictQuery query = query_;
+    record_.pooled ? query.mutable_filter()->set_pools(true)
+                   : query.mutable_filter()->set_flows_of(connection_);
+    read(query, &LookUp::read_findings);
+  }
+
+  void read_findings(VerdictRange& blocks) {
+    record_.verdicts = std::move(blocks);
+    pb::VerdictQuery query = newest_in_time(kDefaultLimit);
+    query.mutable_filter()->set_findings_of(connection_);
+    read(query, &LookUp::finish);
+  }
+
+  void finish(VerdictRange& findings) {
+    record_.findings = std::move(findings);
+    done_(std::move(record_));
+  }
+
+  LedgerAccess& ledger_;
+  const Share share_;
+  const uint32_t group_;
+  const std::string connection_;
+  const pb::VerdictQuery query_;
+  const Done done_;
+  ConnectionRecord record_;
+};
+
+}  // namespace
+
+void read_verdicts(LedgerAccess& ledger, const Share& share, uint32_t group, pb::VerdictQuery query,
+                   VerdictsDone done) {
+  std::make_shared<Search>(ledger, share, group, std::move(query), std::move(done))->next();
+}
+
+void look_up(LedgerAccess& ledger, const Share& share, uint32_t group, const Connection& connection,
+             pb::VerdictQuery query, std::function<void(Result<ConnectionRecord>)> done) {
+  std::make_shared<LookUp>(ledger, share, group, connection, std::move(query), std::move(done))->start();
+}
+
+}  // namespace cw::node::tenant

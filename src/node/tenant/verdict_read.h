@@ -1,0 +1,35 @@
+#pragma once
+
+#include "node/tenant/answers.h"
+
+namespace cw::node::tenant {
+
+// Every match in [from, to), in order.
+struct VerdictRange {
+  std::vector<NumberedVerdict> verdicts;
+  uint64_t from = 0;
+  uint64_t to = 0;
+  bool more = false;     // Some of the range that was asked for has not been searched.
+  bool expired = false;  // The search ran into verdicts that retention has erased.
+  Nanos complete_at = kLongAgo;
+};
+
+using VerdictsDone = std::function<void(Result<VerdictRange>)>;
+
+// Joins the ledger's slices until it has the query's limit, has searched the whole range, or has taken about
+// a second.
+void read_verdicts(LedgerAccess& ledger, const Share& share, uint32_t group, pb::VerdictQuery query,
+                   VerdictsDone done);
+
+// What the ledger knows of one connection.
+struct ConnectionRecord {
+  bool pooled = false;  // It had no flow of its own in the query's time, so `verdicts` are the pool's.
+  VerdictRange verdicts;
+  VerdictRange findings;  // The newest verdicts of that time, in any flow, with a finding that names it.
+};
+
+// `query` has no scope.
+void look_up(LedgerAccess& ledger, const Share& share, uint32_t group, const Connection& connection,
+             pb::VerdictQuery query, std::function<void(Result<ConnectionRecord>)> done);
+
+}  // namespace cw::node::tenant
