@@ -49,18 +49,16 @@ DrainProgress drain_verifier(const ClusterState& state, const Roster& roster, co
 // With no node to take its replica, a member may still stop if the others are all healthy and a majority.
 DrainProgress leave_in_place(const pb::Group& group, const Roster& roster, const pb::NodeSpec& node,
                              Nanos now) {
-  const pb::ReplicaReport* leader = leader_report(group, roster, now);
-  if (leader == nullptr) return {false, fmt::format("group {} has no leader", group.id())};
+  const Leader leader = leader_of(group, roster, now);
+  if (leader.report == nullptr) return {false, fmt::format("group {} has no leader", group.id())};
   if (group.members_size() == 1)
     return {false, fmt::format("it has the only replica of group {}", group.id())};
   for (const pb::GroupMember& member : group.members()) {
-    if (member.node() == node.name() || std::ranges::count(leader->unhealthy(), member.address()) == 0)
+    if (member.node() == node.name() || std::ranges::count(leader.report->unhealthy(), member.address()) == 0)
       continue;
     return {false, fmt::format("the replica of group {} on {} is not healthy", group.id(), member.node())};
   }
-  const Roster::Entry* own = roster.find(node.name());
-  const auto is_it = [&](const pb::ReplicaReport& report) { return &report == leader; };
-  if (own != nullptr && std::ranges::any_of(own->replicas, is_it)) {
+  if (leader.node == node.name()) {
     return {false, fmt::format("it still leads group {}", group.id())};
   }
   return {true};

@@ -13,6 +13,9 @@ inline bool is_member(const pb::Group& group, const std::string& node) {
   return std::ranges::find(group.members(), node, &pb::GroupMember::node) != group.members().end();
 }
 
+// The node that a move under way is adding, which is listed last.
+inline const std::string& newcomer(const pb::Group& group) { return group.members().rbegin()->node(); }
+
 // The members that the group will have once any move is over.
 inline std::vector<pb::GroupMember> wanted_members(const pb::Group& group) {
   std::vector<pb::GroupMember> wanted;

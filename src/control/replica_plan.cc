@@ -18,13 +18,12 @@ class Planner {
       : state_(state), roster_(roster), now_(now) {
     for (const auto& [id, group] : state.groups()) {
       for (const pb::GroupMember& member : wanted_members(group)) ++replicas_[member.node()];
-      // A newcomer is listed last.
-      if (!group.target().empty()) ++arriving_[group.members().rbegin()->node()];
+      if (!group.target().empty()) ++arriving_[newcomer(group)];
     }
   }
 
   std::optional<pb::Group> plan(const pb::Group& group) {
-    const pb::ReplicaReport* leader = leader_report(group, roster_, now_);
+    const pb::ReplicaReport* leader = leader_of(group, roster_, now_).report;
     if (leader == nullptr) return std::nullopt;
     const Members wanted = wanted_members(group);
     const bool moving = !group.target().empty();
@@ -32,7 +31,7 @@ class Planner {
 
     for (const pb::GroupMember& member : wanted) {
       // A move under way waits for its newcomer, and so cannot end if that dies.
-      const bool blocks_move = member.node() == group.members().rbegin()->node();
+      const bool blocks_move = member.node() == newcomer(group);
       if (!must_leave(member.node()) || (moving && !blocks_move)) continue;
       if (const std::string* heir = best_heir(wanted, member.node(), 0))
         return swap(group, member.node(), *heir);
@@ -112,13 +111,13 @@ class Planner {
 
 }  // namespace
 
-const pb::ReplicaReport* leader_report(const pb::Group& group, const Roster& roster, Nanos now) {
-  const pb::ReplicaReport* best = nullptr;
+Leader leader_of(const pb::Group& group, const Roster& roster, Nanos now) {
+  Leader best;
   for (const pb::GroupMember& member : group.members()) {
     if (!roster.steady(member.node(), now)) continue;
     for (const pb::ReplicaReport& report : roster.find(member.node())->replicas) {
       if (report.group() != group.id() || !report.leader()) continue;
-      if (best == nullptr || report.term() > best->term()) best = &report;
+      if (best.report == nullptr || report.term() > best.report->term()) best = {member.node(), &report};
     }
   }
   return best;

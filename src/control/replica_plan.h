@@ -15,7 +15,12 @@ inline constexpr Nanos kReplaceAfter = 30 * kSecond;
 // replica that leaves is dropped from `members` only once the group's leader reports that target reached.
 std::vector<pb::Group> plan_replicas(const ClusterState& state, const Roster& roster, Nanos now);
 
-// The report of the group's leader in the highest term, among the nodes that are up. May be null.
-const pb::ReplicaReport* leader_report(const pb::Group& group, const Roster& roster, Nanos now);
+struct Leader {
+  std::string node;
+  const pb::ReplicaReport* report = nullptr;  // Null if there is no leader.
+};
+
+// The member that is up and claims to lead in the highest term.
+Leader leader_of(const pb::Group& group, const Roster& roster, Nanos now);
 
 }  // namespace cw::control

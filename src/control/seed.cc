@@ -5,7 +5,7 @@
 #include "control/limits.h"
 #include "control/protocol.h"
 #include "control/token.h"
-#include "raft/host.h"
+#include "raft/seed.h"
 
 namespace cw::control {
 namespace {

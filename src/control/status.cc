@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "control/drain.h"
+#include "control/groups.h"
 #include "control/machine.h"
 #include "control/protocol.h"
+#include "control/replica_plan.h"
 
 namespace cw::control {
 namespace {
@@ -42,6 +44,36 @@ pb::NodeStatus node_status(const ClusterState& state, const Roster& roster, cons
     DrainProgress progress = drain_progress(state, roster, node, now);
     status.set_safe_to_stop(progress.safe_to_stop);
     status.set_drain_note(std::move(progress.note));
+  }
+  return status;
+}
+
+std::string replica_state(const pb::Group& group, const pb::GroupMember& member, const Leader& leader,
+                          const Roster& roster, Nanos now) {
+  const Roster::Entry* entry = roster.find(member.node());
+  if (entry == nullptr || now - entry->heard_at > kSilenceLimit) return "down";
+  if (!group.target().empty()) {
+    if (std::ranges::count(group.target(), member.node()) == 0) return "leaving";
+    if (member.node() == newcomer(group)) return "joining";
+  }
+  const auto own = std::ranges::find(entry->replicas, group.id(), &pb::ReplicaReport::group);
+  const bool doubted =
+      leader.report != nullptr && std::ranges::count(leader.report->unhealthy(), member.address()) > 0;
+  return own == entry->replicas.end() || own->recovering() || doubted ? "catching up" : "healthy";
+}
+
+pb::GroupStatus group_status(const pb::Group& group, const Roster& roster, Nanos now) {
+  const Leader leader = leader_of(group, roster, now);
+  pb::GroupStatus status;
+  status.set_id(group.id());
+  status.set_leader(leader.node);
+  if (leader.report != nullptr) status.set_term(leader.report->term());
+  status.set_wanted(wanted_members(group).size());
+  for (const pb::GroupMember& member : group.members()) {
+    pb::GroupStatus::Replica& replica = *status.add_replicas();
+    replica.set_node(member.node());
+    replica.set_state(replica_state(group, member, leader, roster, now));
+    if (replica.state() == "healthy") status.set_healthy(status.healthy() + 1);
   }
   return status;
 }
@@ -92,7 +124,7 @@ pb::ClusterStatus make_status(const ClusterState& state, const Roster& roster, c
   status.set_chains(state.chains_by_name().size() - state.closing().size());
   status.set_tenants(
       std::ranges::count_if(state.tenants(), [](const auto& t) { return !t.second.removed(); }));
-  for (const auto& [id, group] : state.groups()) *status.add_groups() = group;
+  for (const auto& [id, group] : state.groups()) *status.add_groups() = group_status(group, roster, now);
   for (const auto& [name, record] : state.nodes()) {
     if (node.empty() || node == name) *status.add_nodes() = node_status(state, roster, taps, record, now);
   }

@@ -49,7 +49,7 @@ Status check_request(const Request& request) {
   }
   for (const http::Fields* fields : {&request.params, &request.query}) {
     for (const auto& [name, value] : *fields) {
-      if (!google::protobuf::internal::IsStructurallyValidUTF8(value)) {
+      if (!is_utf8(value)) {
         return fail(Code::kInvalid, "the {} is not valid UTF-8", name);
       }
     }

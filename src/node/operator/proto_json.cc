@@ -19,4 +19,6 @@ Status from_json(const std::string& json, google::protobuf::Message& message) {
   return {};
 }
 
+bool is_utf8(const std::string& text) { return google::protobuf::internal::IsStructurallyValidUTF8(text); }
+
 }  // namespace cw::node

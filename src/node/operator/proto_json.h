@@ -13,4 +13,7 @@ std::string to_json(const google::protobuf::Message& message);
 // An unknown field is an error that names it.
 Status from_json(const std::string& json, google::protobuf::Message& message);
 
+// Whether a message's string field can hold it.
+bool is_utf8(const std::string& text);
+
 }  // namespace cw::node

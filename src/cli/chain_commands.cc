@@ -1,0 +1,269 @@
+#include <fmt/ranges.h>
+
+#include "base/text.h"
+#include "cli/operator_client.h"
+#include "cli/operator_commands.h"
+#include "control/chain_settings.h"
+#include "control/spec_rules.h"
+#include "node/chain_file.h"
+
+namespace cw::cli {
+namespace {
+
+constexpr size_t kBatchBytes = 64 << 10;  // As protobuf. A few hundred chains, and some times more as JSON.
+
+struct ChainChoice {
+  std::string name;
+  std::string tenant;
+
+  std::string path(std::string_view rest = "") const {
+    return fmt::format("chains/{}{}?tenant={}", http::escape(name), rest, http::escape(tenant));
+  }
+};
+
+std::shared_ptr<ChainChoice> add_choice(CLI::App& command) {
+  const auto choice = std::make_shared<ChainChoice>();
+  command.add_option("CHAIN", choice->name, "The chain's name")->required();
+  command.add_option("--tenant", choice->tenant, "Its tenant, if several have a chain of that name");
+  return choice;
+}
+
+struct NewChain {
+  pb::ChainSpec spec;
+  uint32_t vni = 0;
+  std::vector<std::string> functions;
+  std::vector<std::string> may_drop;
+  std::vector<std::string> may_send;
+  std::string flows = "auto";
+  std::optional<std::string> max_delay;
+  std::optional<uint32_t> mac_bits;
+  std::optional<uint32_t> own_lanes;
+};
+
+Status add_functions(const NewChain& flags, pb::ChainSpec& spec) {
+  for (const std::string& text : flags.functions) {
+    const size_t equals = text.rfind('=');
+    if (equals == std::string::npos)
+      return fail(Code::kInvalid, "--function takes NAME=WITNESS,ADDRESS, not '{}'", text);
+    const size_t comma = std::min(text.find(',', equals), text.size());
+    pb::FunctionSpec& function = *spec.add_functions();
+    function.set_name(text.substr(0, equals));
+    function.set_witness(text.substr(equals + 1, comma - equals - 1));
+    if (comma < text.size()) function.set_address(text.substr(comma + 1));
+    function.set_may_drop(std::ranges::count(flags.may_drop, function.name()) > 0);
+    function.set_may_send(std::ranges::count(flags.may_send, function.name()) > 0);
+  }
+  for (const auto* names : {&flags.may_drop, &flags.may_send}) {
+    for (const std::string& name : *names) {
+      if (std::ranges::count(spec.functions(), name, &pb::FunctionSpec::name) > 0) continue;
+      return fail(Code::kInvalid, "no --function is named '{}'", name);
+    }
+  }
+  return {};
+}
+
+Result<pb::ChainSpec> spec_from(const NewChain& flags) {
+  pb::ChainSpec spec = flags.spec;
+  spec.set_vni(flags.vni);
+  const auto flows = control::parse_policy(flags.flows);
+  if (!flows) return flows.error();
+  spec.set_flows(*flows);
+  if (flags.max_delay) {
+    const auto delay = parse_duration(*flags.max_delay);
+    if (!delay) return delay.error();
+    control::set_max_delay(spec, *delay);
+  }
+  if (flags.mac_bits) spec.set_mac_bits(*flags.mac_bits);
+  if (flags.own_lanes) spec.set_own_lanes(*flags.own_lanes);
+  if (const Status added = add_functions(flags, spec); !added) return added.error();
+  return spec;
+}
+
+void add_add(CLI::App& command) {
+  const auto flags = std::make_shared<NewChain>();
+  pb::ChainSpec& spec = flags->spec;
+  command.add_option("CHAIN", *spec.mutable_name(), "The chain's name")->required()->check(utf8());
+  command.add_option("--tenant", *spec.mutable_tenant(), "Its tenant")->required()->check(utf8());
+  command.add_option("--vni", flags->vni, "The VXLAN network id of its packets")->required();
+  command.add_option("--tagger", *spec.mutable_tagger(), "The node at its entry")->required()->check(utf8());
+  command.add_option("--exit", *spec.mutable_exit(), "The node at its exit")->required()->check(utf8());
+  command.add_option("--egress", *spec.mutable_egress_address(), "HOST:PORT to which the exit sends")
+      ->required()
+      ->check(utf8());
+  command.add_option("--function", flags->functions, "NAME=WITNESS,HOST:PORT for each function, in order")
+      ->allow_extra_args(false)
+      ->check(utf8());
+  command.add_option("--may-drop", flags->may_drop, "A function that may drop packets")
+      ->allow_extra_args(false);
+  command.add_option("--may-send", flags->may_send, "A function that may send packets of its own")
+      ->allow_extra_args(false);
+  command.add_option("--flows", flags->flows, "auto (the default), connection or chain");
+  command.add_option("--max-delay", flags->max_delay, "The longest that a packet is held; default 3ms");
+  command.add_option("--mac-bits", flags->mac_bits,
+                     "An altered block passes with odds of 2^-this; default 32");
+  command.add_option("--own-lanes", flags->own_lanes,
+                     "The most flows that carry a MAC of their own; default 32");
+  on_operator_run(command, [flags](OperatorClient& client) -> Result<int> {
+    const auto chain = spec_from(*flags);
+    if (!chain) return chain.error();
+    pb::ApplySpecs specs;
+    *specs.add_chains() = *chain;
+    specs.set_only_new(true);
+    return client.change("POST", "apply", fmt::format("added chain '{}'", chain->name()), &specs);
+  });
+}
+
+std::vector<pb::ApplySpecs> split_into_batches(const pb::ApplySpecs& specs) {
+  std::vector<pb::ApplySpecs> batches(1);
+  size_t bytes = 0;
+  const auto batch_for = [&](const google::protobuf::Message& spec) -> pb::ApplySpecs& {
+    if (bytes >= kBatchBytes) {
+      batches.emplace_back();
+      bytes = 0;
+    }
+    bytes += spec.ByteSizeLong() + 32;  // Room for a token's hash, or for defaults that JSON spells out.
+    return batches.back();
+  };
+  for (const pb::TenantSpec& tenant : specs.tenants()) *batch_for(tenant).add_tenants() = tenant;
+  for (const pb::ChainSpec& chain : specs.chains()) *batch_for(chain).add_chains() = chain;
+  return batches;
+}
+
+// What was done is printed even after a failure, since new tenants' tokens are shown only once.
+Result<int> apply_file(OperatorClient& client, const std::string& path) {
+  auto file = io::TomlReader::open(path);
+  if (!file) return file.error();
+  const pb::ApplySpecs specs = node::read_specs(*file);
+  if (const Status read = file->finish(); !read) return read.error();
+  if (const Status checked = control::check_specs(specs); !checked) return checked.error();
+
+  pb::ChangeAnswer total;
+  Result<pb::ChangeAnswer> answer;
+  for (const pb::ApplySpecs& batch : split_into_batches(specs)) {
+    answer = client.ask<pb::ChangeAnswer>("POST", "apply", &batch);
+    if (!answer) break;
+    total.set_added(total.added() + answer->added());
+    total.set_changed(total.changed() + answer->changed());
+    total.set_unchanged(total.unchanged() + answer->unchanged());
+    total.mutable_tokens()->MergeFrom(answer->tokens());
+  }
+  std::string text;
+  for (const pb::NewToken& made : total.tokens()) {
+    text += fmt::format("added tenant '{}' with token {}\n", made.tenant(), made.token());
+  }
+  text += fmt::format("chains: {} added, {} changed, {} unchanged\n", total.added(), total.changed(),
+                      total.unchanged());
+  if (answer || total.ByteSizeLong() > 0) client.print(total, text);
+  return answer ? Result<int>(0) : answer.error();
+}
+
+std::vector<std::string> row_for(const pb::ChainInfo& chain) {
+  const pb::ChainSpec& spec = chain.spec();
+  std::vector<std::string> path{spec.tagger()};
+  for (const pb::FunctionSpec& function : spec.functions()) {
+    path.push_back(fmt::format("{}@{}", function.name(), function.witness()));
+  }
+  path.push_back(spec.exit());
+  const std::string owner = chain.removed()            ? "(removed)"
+                            : chain.verifier().empty() ? "(none)"
+                                                       : chain.verifier();
+  return {spec.tenant(),
+          spec.name(),
+          std::to_string(spec.vni()),
+          std::to_string(chain.version()),
+          owner,
+          std::to_string(chain.group()),
+          fmt::format("{}", fmt::join(path, " > "))};
+}
+
+void add_list(CLI::App& command) {
+  const auto tenant = std::make_shared<std::string>();
+  command.add_option("--tenant", *tenant, "Only this tenant's");
+  const CLI::Option* removed = command.add_flag("--removed")->description("Include removed chains");
+  const CLI::Option* toml =
+      command.add_flag("--toml")->description("Print a file that `chain apply` takes")->excludes("--removed");
+  on_operator_run(command, [=](OperatorClient& client) -> Result<int> {
+    pb::ChainList all;
+    do {
+      const auto page = client.ask<pb::ChainList>(
+          "GET", fmt::format("chains?tenant={}&after={}&removed={}", http::escape(*tenant), all.next(),
+                             removed->count() > 0));
+      if (!page) return page.error();
+      all.mutable_chains()->MergeFrom(page->chains());
+      all.set_next(page->next());
+    } while (all.next() != 0);
+
+    std::vector<std::vector<std::string>> rows{
+        {"TENANT", "CHAIN", "VNI", "VERSION", "VERIFIER", "GROUP", "PATH"}};
+    pb::ApplySpecs specs;
+    for (const pb::ChainInfo& chain : all.chains()) {
+      rows.push_back(row_for(chain));
+      *specs.add_chains() = chain.spec();
+    }
+    client.print(all, *toml ? node::write_specs(specs) : format_table(rows));
+    return 0;
+  });
+}
+
+void add_insert_function(CLI::App& command) {
+  const auto chain = add_choice(command);
+  const auto function = std::make_shared<pb::FunctionSpec>();
+  const auto before = std::make_shared<std::string>();
+  command.add_option("FUNCTION", *function->mutable_name(), "The function's name")->required()->check(utf8());
+  command.add_option("--witness", *function->mutable_witness(), "The node on both its sides")
+      ->required()
+      ->check(utf8());
+  command
+      .add_option("--address", *function->mutable_address(),
+                  "HOST:PORT where it receives VXLAN, unless it links the witness")
+      ->check(utf8());
+  command.add_option("--before", *before, "The function that is to follow it; by default it comes last");
+  command.add_flag_callback(
+      "--may-drop", [function] { function->set_may_drop(true); }, "It may drop packets");
+  command.add_flag_callback(
+      "--may-send", [function] { function->set_may_send(true); }, "It may send packets of its own");
+  on_operator_run(command, [=](OperatorClient& client) {
+    return client.change("POST", chain->path("/functions") + "&before=" + http::escape(*before),
+                         fmt::format("inserted function '{}'", function->name()), function.get());
+  });
+}
+
+void add_remove_function(CLI::App& command) {
+  const auto chain = add_choice(command);
+  const auto function = std::make_shared<std::string>();
+  command.add_option("FUNCTION", *function, "The function's name")->required();
+  on_operator_run(command, [=](OperatorClient& client) {
+    return client.change("DELETE", chain->path("/functions/" + http::escape(*function)),
+                         fmt::format("removed function '{}'", *function));
+  });
+}
+
+}  // namespace
+
+void add_chain_commands(CLI::App& app) {
+  CLI::App& chain =
+      *app.add_subcommand("chain", "Add, change, list and remove chains")->require_subcommand(1);
+  add_add(*chain.add_subcommand("add", "Add a chain"));
+  add_list(*chain.add_subcommand("list", "List chains, with their verifiers"));
+
+  CLI::App& apply = *chain.add_subcommand("apply", "Add or change the tenants and chains that a file lists");
+  const auto path = std::make_shared<std::string>();
+  apply.add_option("FILE", *path, "A TOML file of [[tenant]] and [[chain]] tables")->required();
+  on_operator_run(apply, [path](OperatorClient& client) { return apply_file(client, *path); });
+
+  CLI::App& remove = *chain.add_subcommand("remove", "Stop a chain's traffic; its verdicts stay readable");
+  on_operator_run(remove, [choice = add_choice(remove)](OperatorClient& client) {
+    return client.change("DELETE", choice->path(), fmt::format("removed chain '{}'", choice->name));
+  });
+
+  CLI::App& rotate = *chain.add_subcommand("rotate-key", "Give a chain a new key");
+  on_operator_run(rotate, [choice = add_choice(rotate)](OperatorClient& client) {
+    return client.change("POST", choice->path("/rotate-key"),
+                         fmt::format("chain '{}' has a new key", choice->name));
+  });
+
+  add_insert_function(*chain.add_subcommand("insert-function", "Put a function into a chain"));
+  add_remove_function(*chain.add_subcommand("remove-function", "Take a function out of a chain"));
+}
+
+}  // namespace cw::cli

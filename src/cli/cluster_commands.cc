@@ -1,0 +1,99 @@
+#include <chrono>
+#include <thread>
+
+#include "base/text.h"
+#include "cli/operator_client.h"
+#include "cli/operator_commands.h"
+#include "control/protocol.h"
+
+namespace cw::cli {
+namespace {
+
+constexpr std::chrono::milliseconds kPollPeriod{250};
+constexpr int kNotSafeExit = 1;
+
+std::shared_ptr<std::string> add_name(CLI::App& command) {
+  const auto name = std::make_shared<std::string>();
+  command.add_option("NODE", *name, "The node's name")->required();
+  return name;
+}
+
+std::string node_path(const std::string& name) { return "nodes/" + http::escape(name); }
+
+Result<int> report_drain(OperatorClient& client, const pb::NodeStatus& node) {
+  const std::string& note = node.drain_note();
+  client.print(node, fmt::format("{} is {} to stop{}{}\n", node.record().spec().name(),
+                                 node.safe_to_stop() ? "safe" : "NOT safe", note.empty() ? "" : ": ", note));
+  return node.safe_to_stop() ? 0 : kNotSafeExit;
+}
+
+Result<int> drain(OperatorClient& client, const std::string& name, const std::string& wait) {
+  const Result<Nanos> patience = parse_duration(wait);
+  if (!patience) return patience.error();
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::nanoseconds(*patience);
+  if (const auto begun = client.ask<pb::ChangeAnswer>("POST", node_path(name) + "/drain"); !begun) {
+    return begun.error();
+  }
+  for (std::string last_note;; std::this_thread::sleep_for(kPollPeriod)) {
+    const auto status = client.ask<pb::ClusterStatus>("GET", node_path(name));
+    const bool out_of_time = std::chrono::steady_clock::now() >= deadline;
+    if (!status && (out_of_time || status.error().code != Code::kUnavailable)) return status.error();
+    if (!status || status->nodes().empty()) continue;
+
+    const pb::NodeStatus& node = status->nodes(0);
+    if (!node.record().draining()) return fail(Code::kConflict, "someone has undrained node '{}'", name);
+    // Waiting does nothing for a tap: only the operator can move its chains.
+    if (node.safe_to_stop() || out_of_time || control::is_tap(node.record().spec().role())) {
+      return report_drain(client, node);
+    }
+    if (std::exchange(last_note, node.drain_note()) != node.drain_note())
+      fmt::print(stderr, "waiting: {}\n", last_note);
+  }
+}
+
+void add_node(CLI::App& node) {
+  CLI::App& empty =
+      *node.add_subcommand("drain", "Move a node's work elsewhere, and say when it is safe to stop");
+  const auto wait = std::make_shared<std::string>("10m");
+  empty.add_option("--wait", *wait, "Exit 1 if it is not safe by then; the drain goes on")
+      ->capture_default_str();
+  on_operator_run(
+      empty, [name = add_name(empty), wait](OperatorClient& client) { return drain(client, *name, *wait); });
+
+  CLI::App& undrain = *node.add_subcommand("undrain", "Let a drained node take work again");
+  on_operator_run(undrain, [name = add_name(undrain)](OperatorClient& client) {
+    return client.change("POST", node_path(*name) + "/undrain", fmt::format("{} may take work again", *name));
+  });
+
+  CLI::App& remove = *node.add_subcommand("remove", "Forget a node that is stopped and holds nothing");
+  on_operator_run(remove, [name = add_name(remove)](OperatorClient& client) {
+    return client.change("DELETE", node_path(*name), fmt::format("removed node '{}'", *name));
+  });
+}
+
+void add_retention(CLI::App& command) {
+  const auto wanted = std::make_shared<pb::Retention>();
+  const CLI::Option* given = command
+                                 .add_option("TIME", *wanted->mutable_retention(),
+                                             "Such as 30d, or forever. Older verdicts are erased")
+                                 ->check(utf8());
+  on_operator_run(command, [wanted, given](OperatorClient& client) -> Result<int> {
+    if (*given) {
+      if (const auto set = client.ask<pb::ChangeAnswer>("PUT", "retention", wanted.get()); !set)
+        return set.error();
+    }
+    const auto now = client.ask<pb::Retention>("GET", "retention");
+    if (!now) return now.error();
+    client.print(*now, fmt::format("verdicts are kept: {}\n", now->retention()));
+    return 0;
+  });
+}
+
+}  // namespace
+
+void add_cluster_commands(CLI::App& app) {
+  add_node(*app.add_subcommand("node", "Drain, undrain and remove nodes")->require_subcommand(1));
+  add_retention(*app.add_subcommand("retention", "Show or set how long verdicts are kept"));
+}
+
+}  // namespace cw::cli

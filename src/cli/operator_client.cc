@@ -1,0 +1,83 @@
+#include "cli/operator_client.h"
+
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "node/operator/proto_json.h"
+
+namespace cw::cli {
+namespace {
+
+constexpr int kAttemptsToRead = 3;
+
+Error refusal(const http::Response& response) {
+  const auto body = nlohmann::json::parse(response.body, nullptr, false);
+  const Code code = response.status == 503 ? Code::kUnavailable : Code::kInvalid;
+  if (body.is_object() && body.contains("error") && body["error"].is_string()) return {code, body["error"]};
+  return fail(code, "the gateway answered with status {}", response.status);
+}
+
+}  // namespace
+
+Status OperatorClient::exchange(std::string_view method, const std::string& path,
+                                const google::protobuf::Message* body, google::protobuf::Message& answer) {
+  // A change that failed may have taken effect, so only reads go on to the next gateway.
+  int attempts = method == "GET" ? kAttemptsToRead : 1;
+  while (true) {
+    const auto response =
+        http_->request(method, "/v1/operator/" + path, body == nullptr ? "" : node::to_json(*body));
+    if (response && response->status == 200) return node::from_json(response->body, answer);
+    const Error error = response ? refusal(*response) : response.error();
+    if (error.code != Code::kUnavailable || --attempts == 0) return error;
+  }
+}
+
+Result<int> OperatorClient::change(std::string_view method, const std::string& path, std::string_view done,
+                                   const google::protobuf::Message* body) {
+  const auto answer = ask<pb::ChangeAnswer>(method, path, body);
+  if (!answer) return answer.error();
+  print(*answer, fmt::format("{}\n", done));
+  return 0;
+}
+
+void OperatorClient::print(const google::protobuf::Message& answer, std::string_view text) const {
+  json_ ? fmt::print("{}\n", node::to_json(answer)) : fmt::print("{}", text);
+  std::fflush(stdout);
+}
+
+void on_operator_run(CLI::App& command, std::function<Result<int>(OperatorClient&)> action) {
+  struct Options {
+    GatewayOptions gateway;
+    bool json = false;
+  };
+  const auto options = std::make_shared<Options>();
+  options->gateway.add_to(command);
+  command.add_flag("--json", options->json, "Print the answer as JSON");
+  on_run(command, [options, action = std::move(action)]() -> Result<int> {
+    auto http = options->gateway.connect();
+    if (!http) return http.error();
+    OperatorClient client(std::move(*http), options->json);
+    return action(client);
+  });
+}
+
+CLI::Validator utf8() {
+  return {[](const std::string& text) { return node::is_utf8(text) ? "" : "it is not valid UTF-8"; }, ""};
+}
+
+std::string format_table(const std::vector<std::vector<std::string>>& rows) {
+  std::vector<size_t> widths;
+  for (const auto& row : rows) {
+    widths.resize(std::max(widths.size(), row.size()));
+    for (size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
+  }
+  std::string table;
+  for (const auto& row : rows) {
+    for (size_t i = 0; i < row.size(); ++i) table += fmt::format("{:{}}  ", row[i], widths[i]);
+    table.erase(table.find_last_not_of(' ') + 1);
+    table += '\n';
+  }
+  return table;
+}
+
+}  // namespace cw::cli

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <google/protobuf/message.h>
+
+#include "cli/gateway_options.h"
+#include "operator.pb.h"
+
+namespace cw::cli {
+
+// Calls a gateway's operator endpoints.
+class OperatorClient {
+ public:
+  OperatorClient(std::unique_ptr<http::Client> http, bool json) : http_(std::move(http)), json_(json) {}
+
+  // `path` follows "/v1/operator/". The gateway's refusal becomes the error.
+  template <typename Answer>
+  Result<Answer> ask(std::string_view method, const std::string& path,
+                     const google::protobuf::Message* body = nullptr) {
+    Answer answer;
+    if (const Status asked = exchange(method, path, body, answer); !asked) return asked.error();
+    return answer;
+  }
+
+  // Makes a change and prints `done`, or the answer if --json was given. Gives the exit code.
+  Result<int> change(std::string_view method, const std::string& path, std::string_view done,
+                     const google::protobuf::Message* body = nullptr);
+
+  // Prints the answer if --json was given, and else `text`.
+  void print(const google::protobuf::Message& answer, std::string_view text) const;
+
+ private:
+  Status exchange(std::string_view method, const std::string& path, const google::protobuf::Message* body,
+                  google::protobuf::Message& answer);
+
+  std::unique_ptr<http::Client> http_;
+  bool json_;
+};
+
+// Gives `command` the gateway's options and --json, and runs `action` when it is chosen.
+void on_operator_run(CLI::App& command, std::function<Result<int>(OperatorClient&)> action);
+
+// For every option that goes into a body: a message cannot hold text that is not UTF-8.
+CLI::Validator utf8();
+
+// Lines of columns, each as wide as its widest cell.
+std::string format_table(const std::vector<std::vector<std::string>>& rows);
+
+}  // namespace cw::cli

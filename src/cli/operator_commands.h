@@ -1,0 +1,19 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+namespace cw::cli {
+
+void add_chain_commands(CLI::App& app);
+void add_tenant_commands(CLI::App& app);   // Also rotate-operator-token.
+void add_cluster_commands(CLI::App& app);  // node and retention.
+void add_status(CLI::App& app);
+
+inline void add_operator_commands(CLI::App& app) {
+  add_status(app);
+  add_chain_commands(app);
+  add_tenant_commands(app);
+  add_cluster_commands(app);
+}
+
+}  // namespace cw::cli

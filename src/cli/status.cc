@@ -1,0 +1,102 @@
+#include <fmt/ranges.h>
+
+#include "base/text.h"
+#include "cli/operator_client.h"
+#include "cli/operator_commands.h"
+#include "control/spec_rules.h"
+#include "node/operator/listings.h"
+
+namespace cw::cli {
+namespace {
+
+using Rows = std::vector<std::vector<std::string>>;
+
+constexpr int kShortList = 60;  // Of more nodes than this, only those that need a look are shown.
+constexpr uint32_t kBehindMs = 2000;
+
+std::string format_ms(uint32_t milliseconds) { return format_duration(milliseconds * kMillisecond); }
+
+std::string state_of(const pb::NodeStatus& node) {
+  std::string state = "up";
+  if (!node.up()) state = node.has_silent_ms() ? "DOWN for " + format_ms(node.silent_ms()) : "DOWN";
+  if (node.max_lag_ms() > kBehindMs) state += ", BEHIND";
+  if (node.record().draining()) state += node.safe_to_stop() ? ", drained" : ", draining";
+  return state;
+}
+
+std::string work_of(const pb::NodeStatus& node) {
+  switch (node.record().spec().role()) {
+    case pb::NodeSpec::GATEWAY:
+      return "";
+    case pb::NodeSpec::LEDGER:
+      if (!node.up()) return "";
+      return fmt::format("{} replicas, leads {}", node.replicas_size(),
+                         std::ranges::count_if(node.replicas(), &pb::ReplicaReport::leader));
+    case pb::NodeSpec::VERIFIER:
+      if (!node.up()) return fmt::format("{} chains", node.chains());
+      return fmt::format("{} chains, {} packets/s, lag {}", node.chains(), node.pps(),
+                         format_ms(node.max_lag_ms()));
+    default:
+      return fmt::format("{} chains, {} packets/s", node.chains(), node.pps());
+  }
+}
+
+std::string node_table(const pb::ClusterStatus& status, bool all) {
+  Rows rows{{"NODE", "ROLE", "HOST", "STATE", "WORK"}};
+  size_t left_out = 0;
+  for (const pb::NodeStatus& node : status.nodes()) {
+    const pb::NodeSpec& spec = node.record().spec();
+    if (!all && status.nodes_size() > kShortList && state_of(node) == "up") {
+      ++left_out;
+      continue;
+    }
+    rows.push_back({spec.name(), std::string(control::role_name(spec.role())), spec.host(), state_of(node),
+                    work_of(node)});
+  }
+  if (left_out == 0) return format_table(rows);
+  return (rows.size() > 1 ? format_table(rows) : "") +
+         fmt::format("{} healthy nodes are not shown; see --all\n", left_out);
+}
+
+std::string group_table(const pb::ClusterStatus& status) {
+  Rows rows{{"GROUP", "LEADER", "TERM", "HEALTHY", "REPLICAS"}};
+  for (const pb::GroupStatus& group : status.groups()) {
+    std::vector<std::string> replicas;
+    for (const pb::GroupStatus::Replica& replica : group.replicas()) {
+      replicas.push_back(replica.state() == "healthy"
+                             ? replica.node()
+                             : fmt::format("{} ({})", replica.node(), replica.state()));
+    }
+    rows.push_back({std::to_string(group.id()), group.leader().empty() ? "NONE" : group.leader(),
+                    std::to_string(group.term()), fmt::format("{}/{}", group.healthy(), group.wanted()),
+                    fmt::format("{}", fmt::join(replicas, ", "))});
+  }
+  return format_table(rows);
+}
+
+std::string summary(const pb::ClusterStatus& status) {
+  std::string text = fmt::format(
+      "{} of {} nodes up, {} tenants, {} chains; controller on {}; verdicts kept: {}\n",
+      std::ranges::count_if(status.nodes(), &pb::NodeStatus::up), status.nodes_size(), status.tenants(),
+      status.chains(), status.controller(), node::format_retention(status.retention()));
+  if (status.unowned_chains() > 0)
+    text += fmt::format("{} chains have NO VERIFIER that is up\n", status.unowned_chains());
+  return text;
+}
+
+}  // namespace
+
+void add_status(CLI::App& app) {
+  CLI::App& command =
+      *app.add_subcommand("status", "Show the nodes, their lag and chains, and the replicas' health");
+  const CLI::Option* all = command.add_flag("--all")->description("List every node of a large cluster");
+  on_operator_run(command, [all](OperatorClient& client) -> Result<int> {
+    const auto status = client.ask<pb::ClusterStatus>("GET", "status");
+    if (!status) return status.error();
+    client.print(*status, fmt::format("{}\n{}\n{}", summary(*status), node_table(*status, all->count() > 0),
+                                      group_table(*status)));
+    return 0;
+  });
+}
+
+}  // namespace cw::cli
