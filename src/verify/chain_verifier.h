@@ -5,6 +5,7 @@
 #include "base/verdict.h"
 #include "chain.pb.h"
 #include "tap/pull.h"
+#include "verify/judge.h"
 
 namespace cw::verify {
 
@@ -18,11 +19,17 @@ class ChainVerifier {
   struct Options {
     // Ask for the tagger's sums before the timing fails, not after. Such a verifier never rewinds.
     bool eager = false;
+
+    Nanos wall_offset = 0;  // From the timeline to the wall clock, until the manifest gives the tagger's.
+
+    // What an earlier owner saved. The caller reads each log from its cursor.
+    Mark mark;
+    Checkpoint checkpoint;
   };
 
   struct Question {
     size_t point = 0;
-    tap::Question question;
+    tap::Question question;  // All but the key.
   };
 
   ChainVerifier(const pb::Chain& chain, Options options);
@@ -45,6 +52,25 @@ class ChainVerifier {
 
   // The oldest run of a point that a question may still name.
   uint64_t oldest_needed(size_t point) const;
+
+  // The tagger's sums differ from what its markers led to. No more verdicts will come: go on with an eager
+  // verifier made from mark() and checkpoint().
+  bool must_rewind() const;
+  void stop_being_eager();
+
+  // These describe the moment after the last advance().
+  const Mark& mark() const;
+  Checkpoint checkpoint();
+  Nanos complete_through() const;  // Every block that left the chain before this has its verdict.
+  bool idle() const;               // Nothing is half done, so only new runs can bring a verdict.
+  size_t backlog() const;          // Packets read and not yet dealt into blocks.
+  size_t open_blocks() const;
+
+  std::optional<uint32_t> take_noise_report();
+  std::vector<Explanation> take_explanations();
+
+  // Gives back the memory that a burst left behind.
+  void trim();
 
  private:
   struct Parts;

@@ -1,0 +1,269 @@
+#include "verify/assembler.h"
+
+namespace cw::verify {
+namespace {
+
+constexpr size_t kCheapSurvey = 32;
+
+void add_note(std::unique_ptr<Notes>& notes, const Event& event,
+              const std::optional<Connection>& connection) {
+  if (!notes) notes = std::make_unique<Notes>();
+  notes->add(event, connection);
+}
+
+}  // namespace
+
+// A block has two tries, its round's and its own lane's, which costs one more bit.
+Assembler::Assembler(const pb::Chain& chain, Stream& sent, Stories& stories, Judge& judge, SumCheck& sums,
+                     Nanos wall_offset)
+    : keys_(chain),
+      bits_(static_cast<int>(chain.mac_bits()) + 1),
+      sent_(sent),
+      stories_(stories),
+      judge_(judge),
+      sums_(sums),
+      wall_offset_(wall_offset) {}
+
+void Assembler::start(LogId log, Nanos since) { manifests_.push({.first = since, .new_log = log}); }
+
+void Assembler::add(RunId id, const tap::Run& run, tap::Manifest manifest, Nanos offset) {
+  manifests_.push({id, run.count, run.first, offset, 0, std::move(manifest)});
+}
+
+void Assembler::advance(Nanos through) {
+  while (step()) {
+  }
+  if (!any_open()) deal_loose();
+  if (own_.size() <= kCheapSurvey) survey();
+  if (manifests_.empty()) read_ = std::max(read_, through - offset_);
+}
+
+bool Assembler::step() {
+  // A run with no packets goes ahead of any ghosts, so that their order does not depend on the clocks.
+  const bool packetless = !manifests_.empty() && manifests_.front().count == 0;
+  if (!packetless && !sent_.empty() && sent_.front().ghosts_only) {
+    const Segment segment = sent_.front();
+    loose_.push_back({segment, sent_.head(), {&sent_[sent_.head()], &sent_[segment.end - 1] + 1}});
+    sent_.pop_to(segment.end);
+    return true;
+  }
+  if (manifests_.empty()) return false;
+
+  const Entry& entry = manifests_.front();
+  if (entry.new_log != 0) {
+    begin_log(entry);
+  } else {
+    offset_ = entry.offset;
+    read_ = entry.first;
+    if (!packetless && sent_.empty()) return false;
+    last_run_ = entry.id;
+    if (!packetless) deal_loose();
+    open(entry);
+    if (!packetless) deal(entry);
+    if (entry.manifest.round) close_round(entry);
+  }
+  manifests_.pop();
+  return true;
+}
+
+// What the evidence showed about the old log's open blocks would be lost with them, so it becomes strays.
+void Assembler::begin_log(const Entry& entry) {
+  const Place place{sent_.head(), last_run_};
+  const auto rescue = [&](Open& block) {
+    if (!block.notes || !block.notes->has_findings()) return;
+    Case strays{.type = Case::Type::kRescued,
+                .log = log_,
+                .start = block.start,
+                .end = place,
+                .offset = offset_,
+                .wall_offset = offset_ + wall_offset_};
+    strays.blocks.push_back({.flow = kStrayFlow,
+                             .closed = {.first = block.last_seen, .last = block.last_seen},
+                             .notes = std::move(block.notes)});
+    judge_.open(std::move(strays));
+  };
+  if (pool_) rescue(*pool_);
+  for (auto& [tag, block] : own_) rescue(block);
+  pool_.reset();
+  own_.clear();
+  survey();
+  shared_carry_.reset();
+  log_ = entry.new_log;
+  read_ = kLongAgo;
+  judge_.open({.type = Case::Type::kNewLog,
+               .log = log_,
+               .start = place,
+               .end = place,
+               .wall_offset = wall_offset_,
+               .last = entry.first});
+}
+
+void Assembler::open(const Entry& entry) {
+  const Place start{sent_.head(), entry.id};
+  for (const tap::Opened& opened : entry.manifest.opened) {
+    Open& block = own_[opened.tag] = {
+        .last_seen = entry.first, .flow = opened.flow, .number = opened.block, .start = start};
+    if (opened.connection) block.connection = std::make_unique<Connection>(*opened.connection);
+    block.own_lane = opened.own_lane.has_value();
+    if (ClosedBlock* previous =
+            block.own_lane ? judge_.unconfirmed(opened.flow, opened.block - 1) : nullptr) {
+      previous->own_carry = block.carry =
+          std::make_shared<Carry>(keys_, previous->mac, *opened.own_lane, bits_, false);
+    }
+    if (!own_start_) own_start_ = start;
+    own_last_ = std::min(own_last_, entry.first);
+  }
+  for (const Tag tag : entry.manifest.recalled) {
+    if (const auto block = own_.find(tag); block != own_.end()) block->second.own_lane = false;
+  }
+}
+
+void Assembler::deal(const Entry& entry) {
+  const Segment segment = sent_.front();
+  const uint64_t start = sent_.head();
+  const bool had_pool = pool_.has_value();
+  if (!had_pool) pool_ = {.flow = kPoolFlow, .start = {start, entry.id}};
+  Carry* shared = shared_carry_ && !shared_carry_->over() ? shared_carry_.get() : nullptr;
+
+  std::vector<Trace> ghosts;
+  uint64_t sum = 0;
+  for (const Trace& trace : std::span(&sent_[start], segment.end - start)) {
+    if (trace.is(Trace::kGhost)) [[unlikely]] {
+      ghosts.push_back(trace);
+      continue;
+    }
+    const auto own = own_.find(trace.tag);
+    Open& block = own != own_.end() ? own->second : *pool_;
+    sum += trace.digest;
+    block.sum += trace.digest;
+    block.last_seen = entry.first;
+    ++block.packets;
+    if (trace.flags != 0 || trace.story != 0 || unplaced_sends_ != 0) [[unlikely]]
+      note(trace, block);
+    if (Carry* lane = block.own_lane ? block.carry.get() : shared) lane->offer(trace, entry.first);
+  }
+
+  if (!had_pool && pool_->packets == 0) pool_.reset();
+  if (!segment.checked) sums_.add(entry.id, sum);
+  deal_ghosts(segment, start, ghosts);
+  sent_.pop_to(segment.end);
+}
+
+void Assembler::note(const Trace& trace, Open& block) {
+  block.policy_sends += std::exchange(unplaced_sends_, 0);
+  if (trace.is(Trace::kBlocked)) ++block.policy_drops;
+  if (trace.story == 0) return;
+  const Story story = stories_.take(trace.story);
+  for (const Event& event : story.events) add_note(block.notes, event, story.connection);
+}
+
+void Assembler::deal_loose() {
+  for (const Loose& loose : std::exchange(loose_, {})) deal_ghosts(loose.segment, loose.start, loose.ghosts);
+}
+
+// A ghost goes to its connection's open block, else to the pool's, else to the strays.
+void Assembler::deal_ghosts(const Segment& segment, uint64_t start, std::span<const Trace> ghosts) {
+  ClosedBlock strays{.flow = kStrayFlow, .closed = {.first = segment.first, .last = segment.last}};
+  for (const Trace& ghost : ghosts) {
+    const auto own = own_.find(ghost.tag);
+    Open* block = own != own_.end() ? &own->second : pool_ ? &*pool_ : nullptr;
+    if (ghost.is(Trace::kMade)) ++(block != nullptr ? block->policy_sends : unplaced_sends_);
+
+    Story story = stories_.take(ghost.story);
+    if (story.arrival && story.arrival->excuse == Reason::kTapBlind) {
+      // What a blind tagger sent is in the record that closes its log.
+      if (story.arrival->point == 0 || (story.missed & 1) == 0) continue;
+      story.events.clear();
+    }
+    if (story.arrival) story.events.push_back(*story.arrival);
+    for (const Event& event : story.events)
+      add_note(block != nullptr ? block->notes : strays.notes, event, story.connection);
+    if (block == nullptr && !story.events.empty()) ++strays.closed.packets;
+  }
+  if (!strays.notes) return;
+
+  Case found{.type = Case::Type::kStrays,
+             .log = log_,
+             .start = {start, last_run_},
+             .end = {segment.end, last_run_},
+             .wall_offset = wall_offset_};
+  found.blocks.push_back(std::move(strays));
+  judge_.open(std::move(found));
+}
+
+void Assembler::close_round(const Entry& entry) {
+  const tap::Round& round = *entry.manifest.round;
+  const Place end{sent_.head(), entry.id};
+  wall_offset_ = round.wall_offset - entry.offset;
+  Case closed{.log = log_,
+              .start = end,
+              .end = end,
+              .first_number = round.first_number,
+              .offset = entry.offset,
+              .wall_offset = round.wall_offset,
+              .last = kLongAgo};
+  closed.blocks.reserve(round.blocks.size() + 1);
+  timing::RoundMac mac;
+  const auto add = [&](Open block, const tap::Closed& record) {
+    closed.start = std::min(closed.start, block.start);
+    closed.last = std::max(closed.last, record.last);
+    closed.whole &= block.flow != ClosedBlock::kUnknownFlow;
+    mac.add(closed.blocks.emplace_back(close(std::move(block), record)).mac);
+  };
+
+  // Packets in a pool that the tagger does not know of must still spoil the MAC.
+  Open pool = pool_ ? std::move(*pool_) : Open{.flow = kPoolFlow, .start = end};
+  pool.number = round.pool_block;
+  if (round.pool) {
+    add(std::move(pool), *round.pool);
+  } else if (pool.packets > 0) {
+    mac.add(close(std::move(pool), {}).mac);
+  }
+  pool_.reset();
+  for (const tap::Closed& record : round.blocks) {
+    const auto own = own_.find(record.tag);
+    add(own != own_.end() ? std::move(own->second) : Open{.flow = ClosedBlock::kUnknownFlow, .start = end},
+        record);
+    if (own != own_.end()) own_.erase(own);
+  }
+  survey();
+
+  if (shared_carry_) std::exchange(shared_carry_, nullptr)->end();
+  if (closed.blocks.empty() || judge_.saved(log_, round.first_number + closed.blocks.size())) return;
+  shared_carry_ = closed.carry = std::make_shared<Carry>(keys_, mac.finish(keys_), round.plan, bits_, true);
+  judge_.open(std::move(closed));
+}
+
+ClosedBlock Assembler::close(Open block, const tap::Closed& closed) const {
+  return {block.flow,
+          block.number,
+          closed,
+          block.policy_drops,
+          block.policy_sends,
+          timing::block_mac(keys_, log_, block.flow, block.number, block.packets, block.sum),
+          std::move(block.connection),
+          std::move(block.notes)};
+}
+
+void Assembler::survey() {
+  own_start_.reset();
+  own_last_ = kForever;
+  for (const auto& [tag, block] : own_) {
+    own_start_ = std::min(own_start_.value_or(block.start), block.start);
+    own_last_ = std::min(own_last_, block.last_seen);
+  }
+}
+
+Place Assembler::oldest_start() const {
+  Place oldest{loose_.empty() ? sent_.head() : loose_.front().start, last_run_};
+  if (pool_) oldest = std::min(oldest, pool_->start);
+  return std::min(oldest, own_start_.value_or(oldest));
+}
+
+Nanos Assembler::oldest_last() const {
+  Nanos oldest = loose_.empty() ? kForever : loose_.front().segment.first;
+  if (pool_) oldest = std::min(oldest, pool_->last_seen + offset_);
+  return own_.empty() ? oldest : std::min(oldest, own_last_ + offset_);
+}
+
+}  // namespace cw::verify

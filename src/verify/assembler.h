@@ -1,0 +1,106 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "chain.pb.h"
+#include "verify/judge.h"
+
+namespace cw::verify {
+
+// Deals the packets that the tagger sent into blocks, as its manifest says, and offers each to the lane
+// that it served. Closed rounds and strays go to the judge.
+class Assembler {
+ public:
+  Assembler(const pb::Chain& chain, Stream& sent, Stories& stories, Judge& judge, SumCheck& sums,
+            Nanos wall_offset);
+
+  // The manifest, in order. A log begins at `since` on the timeline.
+  void start(LogId log, Nanos since);
+  void add(RunId id, const tap::Run& run, tap::Manifest manifest, Nanos offset);
+
+  // `through` is how far the manifest is complete, on the timeline.
+  void advance(Nanos through);
+
+  // The time on the tagger's clock before which every packet has been dealt.
+  Nanos read() const { return read_; }
+
+  bool idle() const { return manifests_.empty() && !any_open() && loose_.empty(); }
+  size_t open_blocks() const { return own_.size() + (pool_ ? 1 : 0); }
+
+  // Where the oldest open block began, or else the next packet.
+  Place oldest_start() const;
+
+  // No open block's last packet precedes this time on the timeline.
+  Nanos oldest_last() const;
+
+ private:
+  struct Entry {
+    RunId id;
+    uint32_t count = 0;
+    Nanos first = 0;
+    Nanos offset = 0;
+    LogId new_log = 0;  // If set, this is no run but the start of a log.
+    tap::Manifest manifest;
+  };
+
+  // What nearly every packet touches comes first.
+  struct Open {
+    uint64_t sum = 0;
+    Nanos last_seen = 0;
+    uint32_t packets = 0;
+    bool own_lane = false;
+    uint32_t policy_drops = 0;
+    uint32_t policy_sends = 0;
+    std::shared_ptr<Carry> carry;
+    uint64_t flow = 0;
+    uint64_t number = 0;
+    Place start;
+    std::unique_ptr<Connection> connection;
+    std::unique_ptr<Notes> notes;
+  };
+
+  // Ghosts between two runs.
+  struct Loose {
+    Segment segment;
+    uint64_t start = 0;
+    std::vector<Trace> ghosts;
+  };
+
+  bool step();
+  void begin_log(const Entry& entry);
+  void open(const Entry& entry);
+  void deal(const Entry& entry);
+  void note(const Trace& trace, Open& block);
+  void close_round(const Entry& entry);
+  ClosedBlock close(Open block, const tap::Closed& closed) const;
+
+  void deal_loose();
+  void deal_ghosts(const Segment& segment, uint64_t start, std::span<const Trace> ghosts);
+  bool any_open() const { return pool_ || !own_.empty(); }
+  void survey();
+
+  timing::Keys keys_;
+  int bits_;
+  Stream& sent_;
+  Stories& stories_;
+  Judge& judge_;
+  SumCheck& sums_;
+  Nanos wall_offset_;  // From the timeline.
+
+  Fifo<Entry> manifests_;
+  LogId log_ = 0;
+  RunId last_run_;
+  Nanos offset_ = 0;
+  Nanos read_ = kLongAgo;
+  std::optional<Open> pool_;
+  boost::unordered_flat_map<Tag, Open> own_;
+  std::shared_ptr<Carry> shared_carry_;
+  std::vector<Loose> loose_;
+  uint32_t unplaced_sends_ = 0;
+
+  // No later than the truth for `own_`, and exact just after a survey.
+  std::optional<Place> own_start_;
+  Nanos own_last_ = kForever;
+};
+
+}  // namespace cw::verify

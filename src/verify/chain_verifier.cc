@@ -1,0 +1,247 @@
+#include "verify/chain_verifier.h"
+
+#include <ranges>
+
+#include "verify/assembler.h"
+#include "verify/hop.h"
+
+namespace cw::verify {
+namespace {
+
+// Blindness this recent at a checkpoint may still explain something after it.
+constexpr Nanos kBlindnessLingers = kStallLimit + 2 * kSecond;
+
+// The exit's runs need no matching, so each one's start is a sync.
+struct ExitSync {
+  uint64_t index;
+  RunId run;
+  Nanos time;
+};
+
+}  // namespace
+
+struct ChainVerifier::Parts {
+  Parts(const pb::Chain& chain, Options given)
+      : options(std::move(given)),
+        layout(chain),
+        settings_version(chain.version()),
+        logs(layout.points()),
+        streams(layout.points()),
+        sums(logs[0]),
+        judge(layout, settings_version, options.mark, sums),
+        assembler(chain, streams[0], stories, judge, sums, options.wall_offset) {
+    Checkpoint& saved = options.checkpoint;
+    if (saved.settings_version != settings_version || saved.cursors.size() != layout.points()) {
+      saved = {.cursors = std::vector<Cursor>(layout.points())};
+      judge.forget_saved_strays();
+    }
+    for (size_t point = 0; point < layout.points(); ++point) {
+      streams[point].resume(point == 0 ? saved.trace : 0, saved.cursors[point].skip);
+      if (point == layout.exit()) break;
+      hops.push_back(std::make_unique<Hop>(HopEnds{static_cast<uint8_t>(point), layout.may_drop(point),
+                                                   layout.may_send(point), logs[point], logs[point + 1],
+                                                   streams[point + 1], streams[point], stories}));
+    }
+  }
+
+  void add_exit_run(const tap::Run& run, Nanos offset) {
+    Stream& stream = streams.back();
+    const RunId id = logs.back().next_id();
+    for (const Sighting& sighting : run.sightings) {
+      stream.push({.digest = sighting.digest,
+                   .exit_time = sighting.time,
+                   .tag = sighting.tag,
+                   .health = sighting.health});
+    }
+    stream.close({.first = run.first + offset, .last = run.last + offset, .run = id});
+    logs.back().add({}, offset, PointLog::SumState::kKnown);
+    exit_syncs.push({stream.end(), logs.back().next_id(), run.last + offset});
+  }
+
+  // If any log could not be taken up where the checkpoint stood, the streams may be out of step until then.
+  void begin() {
+    Nanos time = kLongAgo;
+    for (PointLog& log : logs) {
+      log.add_blind(kLongAgo, out_of_step_until);
+      time = std::max(time, std::min(log.cursor_time(), kForever / 2));
+    }
+    for (size_t point = 0; point < hops.size(); ++point)
+      hops[point]->begin(options.checkpoint.cursors[point].losses, time);
+    begun = true;
+  }
+
+  // The oldest run that the point's stream, or the hop that writes it, still holds.
+  RunId oldest_run(size_t point) const {
+    if (!streams[point].empty()) return streams[point].front().run;
+    return point == layout.exit() ? logs[point].next_id() : hops[point]->settler().next_run();
+  }
+
+  Place oldest_start() const {
+    const Place open = assembler.oldest_start();
+    return std::min(open, judge.oldest_start().value_or(open));
+  }
+
+  Options options;
+  Layout layout;
+  uint32_t settings_version;
+  std::vector<PointLog> logs;
+  std::vector<Stream> streams;
+  Stories stories;
+  std::vector<std::unique_ptr<Hop>> hops;
+  Fifo<ExitSync> exit_syncs;
+  SumCheck sums;
+  Judge judge;
+  Assembler assembler;
+  Nanos out_of_step_until = kLongAgo;
+  uint32_t advances = 0;
+  bool begun = false;
+};
+
+ChainVerifier::ChainVerifier(const pb::Chain& chain, Options options)
+    : parts_(std::make_unique<Parts>(chain, std::move(options))) {}
+
+ChainVerifier::~ChainVerifier() = default;
+
+void ChainVerifier::start(size_t point, const tap::LogStart& start, Nanos offset) {
+  Parts& parts = *parts_;
+  PointLog& log = parts.logs[point];
+  const Cursor& cursor = parts.options.checkpoint.cursors[point];
+  const Nanos since = start.since <= kLongAgo ? kLongAgo : start.since + offset;
+  const bool resumes = !log.started() && cursor.log == start.log && cursor.run == start.run;
+  if (!log.started() && !resumes && cursor.log != 0) {
+    parts.out_of_step_until = std::max(parts.out_of_step_until, since);
+    parts.streams[point].resume(parts.streams[point].head(), 0);
+    parts.judge.forget_saved_strays();
+  }
+  log.start(start.log, start.run, resumes && !cursor.unsure ? std::nullopt : std::optional(since));
+
+  if (point == parts.layout.exit()) parts.exit_syncs.push({parts.streams[point].end(), log.next_id(), since});
+  if (point == 0) {
+    parts.assembler.start(start.log, since);
+    parts.hops[0]->noise().report_again();
+  }
+}
+
+void ChainVerifier::add(size_t point, tap::Run run, Nanos offset) {
+  Parts& parts = *parts_;
+  if (point == parts.layout.exit()) return parts.add_exit_run(run, offset);
+  auto sum_state = PointLog::SumState::kKnown;
+  if (point == 0) {
+    const uint32_t marker = run.manifest.marker;
+    parts.assembler.add(parts.logs[0].next_id(), run, std::exchange(run.manifest, {.marker = marker}),
+                        offset);
+    sum_state = PointLog::SumState::kUnasked;
+  }
+  parts.logs[point].add(std::move(run), offset, sum_state);
+}
+
+void ChainVerifier::add(size_t point, const tap::Lapse& lapse, Nanos offset) {
+  parts_->logs[point].add(lapse, offset);
+}
+
+void ChainVerifier::progress(size_t point, Nanos through) {
+  if (parts_->logs[point].started()) parts_->logs[point].progress(through);
+}
+
+std::vector<ChainVerifier::Question> ChainVerifier::take_questions() {
+  std::vector<Question> questions;
+  for (size_t point = 0; point < parts_->logs.size(); ++point) {
+    for (const tap::Question& question : parts_->logs[point].take_questions())
+      questions.push_back({point, question});
+  }
+  return questions;
+}
+
+void ChainVerifier::answer(size_t point, tap::Evidence evidence, Nanos /*offset*/) {
+  if (point == 0) parts_->sums.answer(evidence);
+  parts_->logs[point].answer(std::move(evidence));
+}
+
+std::vector<Verdict> ChainVerifier::advance() {
+  Parts& parts = *parts_;
+  if (must_rewind() || !std::ranges::all_of(parts.logs, &PointLog::started)) return {};
+  if (!parts.begun) parts.begin();
+  if (parts.options.eager) parts.logs[0].ask_unasked_sums();
+
+  parts.streams.back().set_through(parts.logs.back().through());
+  for (const std::unique_ptr<Hop>& hop : parts.hops | std::views::reverse) hop->advance();
+  parts.assembler.advance(parts.logs[0].through());
+  std::vector<Verdict> verdicts;
+  parts.judge.decide(parts.assembler.read(), verdicts);
+
+  const Nanos settled = parts.streams[0].through();
+  for (size_t point = 0; point < parts.logs.size(); ++point) {
+    parts.logs[point].forget_details_before(parts.oldest_run(point));
+    if (settled > kLongAgo) parts.logs[point].forget_lapses_before(settled - kLateLimit);
+  }
+  parts.sums.forget_before(parts.oldest_start().run);
+  if (++parts.advances % 1024 == 0) checkpoint();  // Which forgets the syncs before it.
+  return verdicts;
+}
+
+uint64_t ChainVerifier::oldest_needed(size_t point) const {
+  const uint64_t held = parts_->oldest_run(point).number;
+  return point == 0 ? std::min(held, parts_->oldest_start().run.number) : held;
+}
+
+Checkpoint ChainVerifier::checkpoint() {
+  Parts& parts = *parts_;
+  if (!parts.begun) return parts.options.checkpoint;
+  Checkpoint checkpoint{.settings_version = parts.settings_version};
+  const auto add_cursor = [&](size_t point, RunId run, uint64_t skip, Nanos time) -> Cursor& {
+    const PointLog& log = parts.logs[point];
+    const bool unsure = log.blind_until() > kLongAgo && log.blind_until() + kBlindnessLingers > time;
+    return checkpoint.cursors.emplace_back(Cursor{log.log_of(run), run.number, skip, unsure});
+  };
+
+  uint64_t wanted = parts.oldest_start().trace;
+  for (size_t point = 0; point < parts.hops.size(); ++point) {
+    Settler& settler = parts.hops[point]->settler();
+    const Settler::Sync& sync = settler.sync_before(wanted);
+    if (point == 0) checkpoint.trace = wanted = sync.above;
+    add_cursor(point, sync.run, wanted - sync.above, sync.time).losses =
+        settler.losses().save(sync.above, sync.time);
+    wanted = sync.below;
+  }
+  Fifo<ExitSync>& syncs = parts.exit_syncs;
+  while (syncs.size() > 1 && syncs[1].index <= wanted) syncs.pop();
+  add_cursor(parts.layout.exit(), syncs.front().run, wanted - syncs.front().index, syncs.front().time);
+  return checkpoint;
+}
+
+Nanos ChainVerifier::complete_through() const {
+  const Parts& parts = *parts_;
+  if (!parts.begun || must_rewind()) return kLongAgo;
+  return std::min(
+      {parts.streams[0].unread_from(), parts.assembler.oldest_last(), parts.judge.oldest_undecided()});
+}
+
+bool ChainVerifier::idle() const {
+  const Parts& parts = *parts_;
+  return parts.begun && parts.assembler.idle() && parts.judge.idle() &&
+         std::ranges::all_of(parts.streams, &Stream::empty) &&
+         std::ranges::all_of(parts.logs, [](const PointLog& log) { return log.runs().empty(); }) &&
+         std::ranges::all_of(parts.hops, [](const auto& hop) { return hop->settler().empty(); });
+}
+
+size_t ChainVerifier::backlog() const {
+  size_t packets = 0;
+  for (const Stream& stream : parts_->streams) packets += stream.end() - stream.head();
+  for (const PointLog& log : parts_->logs)
+    packets += log.runs().size() * sizeof(PointLog::Entry) / sizeof(Trace);
+  return packets;
+}
+
+void ChainVerifier::trim() {
+  for (Stream& stream : parts_->streams) stream.trim();
+  for (PointLog& log : parts_->logs) log.runs().trim();
+}
+
+bool ChainVerifier::must_rewind() const { return parts_->sums.differs(); }
+void ChainVerifier::stop_being_eager() { parts_->options.eager = false; }
+const Mark& ChainVerifier::mark() const { return parts_->judge.mark(); }
+size_t ChainVerifier::open_blocks() const { return parts_->assembler.open_blocks(); }
+std::optional<uint32_t> ChainVerifier::take_noise_report() { return parts_->hops[0]->noise().take_report(); }
+std::vector<Explanation> ChainVerifier::take_explanations() { return parts_->judge.take_explanations(); }
+
+}  // namespace cw::verify

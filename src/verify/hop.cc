@@ -1,0 +1,211 @@
+#include "verify/hop.h"
+
+#include "verify/marker_cut.h"
+
+namespace cw::verify {
+namespace {
+
+constexpr size_t kMostReadAhead = 128;
+
+Segment segment_for(const PointLog::Entry& entry, bool checked) {
+  return {.first = entry.first(), .last = entry.last(), .run = entry.id, .checked = checked};
+}
+
+bool sum_known(const PointLog::Entry& entry) { return entry.sum_state == PointLog::SumState::kKnown; }
+
+}  // namespace
+
+void Hop::begin(const RecentLosses::Saved& losses, Nanos time) {
+  settler_.losses().restore(losses, time);
+  settler_.note_sync(time);
+}
+
+void Hop::advance() {
+  do {
+    settler_.settle();
+  } while (!ends_.up.runs().empty() && step());
+
+  const Nanos through = std::min({settler_.held_from(), ends_.up.cursor_time(), ends_.below.unread_from()});
+  ends_.above.set_through(through);
+  settler_.losses().expire(through);
+}
+
+// Matches the first run of `up`, if the input so far is enough.
+bool Hop::step() {
+  const PointLog::Entry& entry = ends_.up.runs().front();
+  if (entry.sum_state == PointLog::SumState::kAsked) return false;
+  Guess guess;
+  const Fit whole = matcher_ ? Fit::kDiffers : fit(entry, guess);
+  if (whole == Fit::kWait) return false;
+  if (whole == Fit::kDiffers) return match_in_full(entry);
+  read_ahead_ /= 2;
+  accept_whole(entry, guess);
+  return true;
+}
+
+Hop::Fit Hop::fit(const PointLog::Entry& entry, Guess& guess) {
+  if (!gather(entry.run.count - entry.run.absent.size(), guess)) {
+    return ends_.below.through() > entry.last() + kClockError ? Fit::kDiffers : Fit::kWait;
+  }
+  if (!adds_up(entry, guess)) return Fit::kDiffers;
+  const Fit in_time = guess.end > guess.begin ? fit_in_time(entry, guess) : Fit::kWhole;
+  return in_time == Fit::kWhole && !entry.run.absent.empty() ? fit_absent(entry, guess) : in_time;
+}
+
+bool Hop::gather(size_t count, Guess& guess) const {
+  const Stream& below = ends_.below;
+  guess.begin = guess.end = std::max(cursor_, below.head());
+  if (below.end() - guess.begin < count) return false;
+  for (; count > 0 && guess.end < below.end(); ++guess.end) {
+    const Trace& trace = below[guess.end];
+    if (trace.is(Trace::kTaken | Trace::kGhost)) [[unlikely]] {
+      guess.has_gaps = true;
+      continue;
+    }
+    if (trace.health != Health::kHealthy) [[unlikely]] {
+      ++guess.unhealthy;
+      guess.unhealthy_sum += trace.digest;
+      guess.has_dead |= trace.health == Health::kDead;
+    }
+    guess.sum += trace.digest;
+    --count;
+  }
+  return count == 0;
+}
+
+bool Hop::adds_up(const PointLog::Entry& entry, Guess guess) const {
+  const tap::Run& run = entry.run;
+  for (const tap::Absent& absent : run.absent) {
+    guess.sum += absent.digest;
+    if (absent.health == Health::kHealthy) continue;
+    ++guess.unhealthy;
+    guess.unhealthy_sum += absent.digest;
+  }
+  const bool none_killed = !guess.has_dead || run.unhealthy == run.count ||
+                           (run.unhealthy == guess.unhealthy && run.unhealthy_sum == guess.unhealthy_sum);
+  if (!none_killed) return false;
+  if (sum_known(entry)) return (guess.sum & tap::kSumMask) == run.sum;
+  return tap::marker_of(ends_.below[guess.end - 1].digest) == run.manifest.marker;
+}
+
+// The right digests at the wrong time may be a sender's repeats, or packets held past the limit.
+Hop::Fit Hop::fit_in_time(const PointLog::Entry& entry, const Guess& guess) const {
+  const Segment& last = ends_.below.segment_of(guess.end - 1);
+  if (!HopEnds::can_follow(ends_.below.segment_of(guess.begin), entry.first()) ||
+      last.first > ends_.deadline(entry.last(), kStallLimit)) {
+    return Fit::kDiffers;
+  }
+  const std::optional<Nanos> sent = ends_.delay.sent_at(ends_.below[guess.end - 1]);
+  if (!sent || *sent - entry.run.last <= kRepeatTolerance || entry.sum_state == PointLog::SumState::kGone) {
+    return Fit::kWhole;
+  }
+  if (ends_.up.runs().size() < 2) return ends_.up.through() > last.last ? Fit::kWhole : Fit::kWait;
+  const Nanos next = ends_.up.runs()[1].run.first;
+  const bool could_be_next = next - entry.run.last > kRepeatTolerance && *sent >= next - kRepeatTolerance;
+  return could_be_next ? Fit::kDiffers : Fit::kWhole;
+}
+
+// A packet that the function blocked may have been led around it, and be a ghost here or just after.
+Hop::Fit Hop::fit_absent(const PointLog::Entry& entry, const Guess& guess) const {
+  const Stream& below = ends_.below;
+  if (guess.end == below.end() && below.through() < entry.last() + kRepeatTolerance) return Fit::kWait;
+  const uint64_t from = guess.begin - std::min<uint64_t>(guess.begin - below.head(), tap::kMaxRunPackets);
+  for (uint64_t place = from; place < std::min(guess.end + 1, below.end()); ++place) {
+    if (below[place].is(Trace::kGhost) && !below[place].is(Trace::kTaken | Trace::kMade))
+      return Fit::kDiffers;
+  }
+  return Fit::kWhole;
+}
+
+void Hop::accept_whole(const PointLog::Entry& entry, const Guess& guess) {
+  Stream& below = ends_.below;
+  const tap::Run& run = entry.run;
+  if (guess.end > guess.begin && (run.absent.empty() || run.absent.back().index + 1 < run.count)) {
+    observe_delay(below[guess.end - 1], run.last);
+  }
+
+  if (!settler_.empty() || guess.has_gaps || guess.begin > below.head()) {
+    std::vector<Match> matches;
+    matches.reserve(run.count);
+    auto absent = run.absent.begin();
+    for (uint64_t place = guess.begin; matches.size() < run.count;) {
+      if (absent != run.absent.end() && absent->index == matches.size()) {
+        matches.push_back({{.digest = absent->digest, .tag = absent->tag, .health = absent->health}});
+        ++absent;
+      } else if (const uint64_t here = place++; !below[here].is(Trace::kTaken | Trace::kGhost)) {
+        matches.push_back({{.health = Health::kWeak}, here});
+      }
+    }
+    accept(entry, matches, entry.last(), sum_known(entry));
+    cursor_ = guess.end;
+    return;
+  }
+
+  const Segment segment = segment_for(entry, sum_known(entry));
+  uint64_t copied = guess.begin;
+  const auto copy_to = [&](uint64_t end) {
+    if (end > copied) ends_.above.append(&below[copied], &below[copied] + (end - copied));
+    copied = end;
+  };
+  for (size_t nth = 0; nth < run.absent.size(); ++nth) {
+    const tap::Absent& absent = run.absent[nth];
+    copy_to(guess.begin + absent.index - nth);
+    const Match match{{.digest = absent.digest, .tag = absent.tag, .health = absent.health}};
+    ends_.above.push(settler_.lose(match, segment, segment.last));
+  }
+  copy_to(guess.end);
+  ends_.above.close(segment);
+  below.pop_to(guess.end);
+  ends_.up.runs().pop();
+  settler_.note_sync(segment.last);
+}
+
+bool Hop::match_in_full(const PointLog::Entry& entry) {
+  const std::vector<tap::Detail>* details = ends_.up.details(entry.id);
+  for (size_t ahead = 1; ahead < std::min(read_ahead_, ends_.up.runs().size()); ++ahead) {
+    ends_.up.details(ends_.up.runs()[ahead].id);
+  }
+  if (details == nullptr) return false;
+
+  if (details->size() == entry.run.count) {
+    if (!matcher_) matcher_ = std::make_unique<RunMatcher>(ends_, *details);
+    if (!matcher_->advance()) return false;
+    const Match& last = matcher_->matches().back();
+    if (last.found()) observe_delay(ends_.below[last.place], last.sighting.time);
+    accept(entry, matcher_->matches(), matcher_->due(), true);
+    matcher_.reset();
+  } else if (ends_.point == 0) {
+    const std::optional<std::vector<Match>> matches = cut_by_marker(ends_);
+    if (!matches) return false;
+    accept(entry, *matches, entry.last(), false);
+  } else {
+    ends_.up.add_blind(entry.first(), entry.last());
+    ends_.up.runs().pop();
+  }
+  read_ahead_ = std::min(2 * read_ahead_ + 1, kMostReadAhead);
+  return true;
+}
+
+void Hop::accept(const PointLog::Entry& entry, std::span<const Match> matches, Nanos due, bool checked) {
+  settler_.hold(segment_for(entry, checked), matches, due);
+  ends_.up.runs().pop();
+
+  // What was passed over before the run's middle is likelier a ghost than a packet of the next run.
+  std::vector<uint64_t> places;
+  for (const Match& match : matches) {
+    if (match.found()) places.push_back(match.place);
+  }
+  if (places.empty()) return;
+  const auto middle = places.begin() + (std::ssize(places) - 1) / 2;
+  std::ranges::nth_element(places, middle);
+  cursor_ = *middle;
+  while (cursor_ < ends_.below.end() && ends_.below[cursor_].is(Trace::kTaken)) ++cursor_;
+}
+
+void Hop::observe_delay(const Trace& trace, Nanos sent) {
+  if (!trace.delivered()) return;
+  ends_.delay.observe(trace.exit_time - sent);
+  if (ends_.point == 0) noise_.observe(trace.exit_time - sent);
+}
+
+}  // namespace cw::verify

@@ -1,0 +1,168 @@
+#include "verify/judge.h"
+
+#include <ranges>
+
+namespace cw::verify {
+namespace {
+
+// Blocks that ended this close to their round's end are judged in flow order, which the ledger packs best.
+constexpr Nanos kFresh = 100 * kMillisecond;
+
+// A MAC this slow to be confirmed will probably not be. Asking for sums now keeps the verdict on time.
+constexpr Nanos kDoubtAfter = 1000 * kMillisecond;
+
+Nanos whole(Nanos time, Nanos unit) { return time / unit * unit; }
+
+}  // namespace
+
+void Judge::open(Case opened) {
+  std::ranges::sort(opened.blocks, {}, [&](const ClosedBlock& block) {
+    return std::pair(std::min(block.closed.last, opened.last - kFresh), block.flow);
+  });
+  cases_.push(std::move(opened));
+}
+
+ClosedBlock* Judge::unconfirmed(uint64_t flow, uint64_t number) {
+  for (Case& round : cases_ | std::views::reverse) {
+    if (round.type == Case::Type::kNewLog) break;
+    if (round.type != Case::Type::kRound || round.carry->matched_by(kForever - 1)) continue;
+    for (ClosedBlock& block : round.blocks | std::views::drop(round.decided)) {
+      if (block.flow == flow && block.number == number) return &block;
+    }
+  }
+  return nullptr;
+}
+
+void Judge::decide(Nanos read, std::vector<Verdict>& verdicts) {
+  const uint64_t base = verdicts_given_ - verdicts.size();
+  for (; !cases_.empty(); cases_.pop()) {
+    Case& first = cases_.front();
+    if (first.type == Case::Type::kNewLog) {
+      const bool changed = mark_.settings_version != settings_version_;
+      if (mark_.log != 0 && mark_.log != first.log) {
+        close_log(first, changed ? Reason::kSettingsChanged : Reason::kTaggerRestarted, verdicts);
+      }
+      if (mark_.log != first.log)
+        mark_ = {.log = first.log, .settings_version = settings_version_, .last_time = mark_.last_time};
+    } else if (first.type != Case::Type::kRound) {
+      if (!decide_strays(first, verdicts)) break;
+    } else {
+      // No more carriers can come once the tagger's log has ended.
+      const bool log_ended = std::ranges::count(cases_, Case::Type::kNewLog, &Case::type) > 0;
+      if (!decide_round(first, log_ended ? kForever : read, verdicts)) break;
+      const uint64_t count = std::min<uint64_t>(first.blocks.size(), base + verdicts.size());
+      explanations_.push_back({base + verdicts.size() - count, count, first.carry->take_reading()});
+    }
+  }
+  verdicts_given_ = base + verdicts.size();
+}
+
+bool Judge::decide_round(Case& round, Nanos read, std::vector<Verdict>& verdicts) {
+  if (round.first_number > mark_.next_block || (!round.whole && round.first_number == mark_.next_block)) {
+    close_log(round, Reason::kTapBlind, verdicts);
+    mark_.next_block = round.first_number;
+    ++mark_.next_pool_block;
+  }
+  round.whole = true;
+  round.decided = std::max<size_t>(round.decided, mark_.next_block - round.first_number);
+
+  for (; round.decided < round.blocks.size(); ++round.decided, ++mark_.next_block) {
+    ClosedBlock& block = round.blocks[round.decided];
+    // An open-ended record stands for a block whose flow is unknown, and for one whose number it took.
+    if (block.flow == ClosedBlock::kUnknownFlow ||
+        (block.flow == kPoolFlow && block.number < mark_.next_pool_block))
+      continue;
+    std::optional<Verdict> verdict = decide_block(round, block, read);
+    if (!verdict) return false;
+    if (block.own_carry) block.own_carry->end();
+    if (block.flow == kPoolFlow) mark_.next_pool_block = block.number + 1;
+    mark_.last_time = std::max(mark_.last_time, whole(verdict->last_time, kMillisecond));
+    verdicts.push_back(std::move(*verdict));
+  }
+  round.carry->end();
+  mark_.next_trace = std::max(mark_.next_trace, round.end.trace);
+  return true;
+}
+
+std::optional<Verdict> Judge::decide_block(const Case& round, ClosedBlock& block, Nanos read) {
+  const Nanos deadline = block.closed.last + timing::kCarryLimit;
+  const bool matched =
+      round.carry->matched_by(deadline) || (block.own_carry && block.own_carry->matched_by(deadline));
+
+  SumCheck::Result sums = SumCheck::Result::kAgree;
+  if (block.notes || (!matched && (round.carry->over() || read > block.closed.last + kDoubtAfter))) {
+    sums = sums_.check(round.start.run, round.end.run);
+    if (sums == SumCheck::Result::kPending) return std::nullopt;
+  }
+  if (!block.notes && !matched && read <= deadline) return std::nullopt;
+
+  Verdict verdict = describe(round, block);
+  if (block.notes && sums == SumCheck::Result::kUnavailable) block.notes->doubt_tagger();
+  if (block.notes && block.notes->decide(layout_, verdict)) return verdict;
+  if (matched) {
+    verdict.outcome = Outcome::kClean;
+  } else if (sums == SumCheck::Result::kUnavailable) {
+    verdict.reason = Reason::kNoEvidence;
+  } else {
+    verdict.reason = round.carry->had_carriers() ? Reason::kTimingNoise : Reason::kTooFewCarriers;
+    verdict.intact = true;
+  }
+  return verdict;
+}
+
+bool Judge::decide_strays(Case& strays, std::vector<Verdict>& verdicts) {
+  const bool reported = strays.type == Case::Type::kStrays && strays.end.trace <= mark_.next_trace;
+  if (reported || strays.log != mark_.log) return true;
+  const SumCheck::Result sums = sums_.check(strays.start.run, strays.end.run);
+  if (sums == SumCheck::Result::kPending) return false;
+
+  ClosedBlock& block = strays.blocks.front();
+  block.number = mark_.next_stray_block++;
+  mark_.next_trace = std::max(mark_.next_trace, strays.end.trace);
+  if (sums == SumCheck::Result::kUnavailable) block.notes->doubt_tagger();
+  block.notes->decide(layout_, verdicts.emplace_back(describe(strays, block)));
+  return true;
+}
+
+void Judge::close_log(const Case& next, Reason reason, std::vector<Verdict>& verdicts) {
+  const Nanos until = whole(next.last + next.wall_offset, kMicrosecond);
+  verdicts.push_back({.log = mark_.log,
+                      .flow = kPoolFlow,
+                      .block = mark_.next_pool_block,
+                      .first_time = mark_.last_time == 0 ? until : std::min(mark_.last_time, until),
+                      .last_time = until,
+                      .settings_version = mark_.settings_version,
+                      .reason = reason,
+                      .open_ended = true,
+                      .where = reason == Reason::kSettingsChanged ? "" : layout_.tap_name(0)});
+}
+
+Verdict Judge::describe(const Case& within, const ClosedBlock& block) const {
+  return {.log = within.log,
+          .flow = block.flow,
+          .block = block.number,
+          .packets = block.closed.packets,
+          .first_time = whole(block.closed.first + within.wall_offset, kMicrosecond),
+          .last_time = whole(block.closed.last + within.wall_offset, kMicrosecond),
+          .settings_version = settings_version_,
+          .policy_drops = block.policy_drops,
+          .policy_sends = block.policy_sends,
+          .connection = block.connection ? std::optional(*block.connection) : std::nullopt};
+}
+
+std::optional<Place> Judge::oldest_start() const {
+  if (cases_.empty()) return std::nullopt;
+  return std::ranges::min_element(cases_, {}, &Case::start)->start;
+}
+
+Nanos Judge::oldest_undecided() const {
+  Nanos oldest = kForever;
+  for (const Case& each : cases_) {
+    if (each.decided == each.blocks.size()) continue;
+    const Nanos later_blocks = each.decided + 1 < each.blocks.size() ? each.last - kFresh : kForever;
+    oldest = std::min(oldest, std::min(each.blocks[each.decided].closed.last, later_blocks) + each.offset);
+  }
+  return oldest;
+}
+
+}  // namespace cw::verify

@@ -1,0 +1,109 @@
+#pragma once
+
+#include <memory>
+
+#include "verify/carry.h"
+#include "verify/checkpoint.h"
+#include "verify/notes.h"
+#include "verify/sum_check.h"
+
+namespace cw::verify {
+
+// A place in the tagger's stream.
+struct Place {
+  uint64_t trace = 0;
+  RunId run;
+
+  auto operator<=>(const Place&) const = default;
+};
+
+// A block whose packets are all accounted for.
+struct ClosedBlock {
+  static constexpr uint64_t kUnknownFlow = UINT64_MAX;  // It began before the log was read from.
+
+  uint64_t flow = kUnknownFlow;
+  uint64_t number = 0;
+  tap::Closed closed;
+  uint32_t policy_drops = 0;
+  uint32_t policy_sends = 0;
+  timing::Mac mac;
+  std::unique_ptr<Connection> connection;
+  std::unique_ptr<Notes> notes;
+  std::shared_ptr<Carry> own_carry;
+};
+
+// Blocks that are judged together, in the order of the tagger's stream.
+struct Case {
+  enum class Type : uint8_t {
+    kRound,
+    kStrays,   // One block of ghosts that belong to no other.
+    kRescued,  // The findings of a block that was open when the tagger's log was lost, as strays.
+    kNewLog,   // The tagger's log before this is lost. No blocks.
+  };
+
+  Type type = Type::kRound;
+  LogId log = 0;
+  Place start;  // Before its first packet.
+  Place end;    // After its last packet, in its last run.
+  uint64_t first_number = 0;
+  Nanos offset = 0;       // From the times of its blocks to the timeline.
+  Nanos wall_offset = 0;  // From the same to the wall clock.
+  Nanos last = 0;         // Of its last packet; for a new log, when it began.
+  bool whole = true;      // False if any of its blocks has an unknown flow.
+  std::vector<ClosedBlock> blocks;
+  std::shared_ptr<Carry> carry;
+  size_t decided = 0;
+};
+
+// The reading of a round's MAC, and the verdicts that it is for.
+struct Explanation {
+  uint64_t first_verdict = 0;  // Counted from this verifier's first.
+  uint64_t verdicts = 0;
+  Reading reading;
+};
+
+// Gives closed blocks their verdicts, in an order that a replay repeats.
+class Judge {
+ public:
+  Judge(const Layout& layout, uint32_t settings_version, const Mark& mark, SumCheck& sums)
+      : layout_(layout), settings_version_(settings_version), mark_(mark), sums_(sums) {}
+
+  // Whether an earlier owner gave verdicts to all the blocks of a log before this number.
+  bool saved(LogId log, uint64_t end_number) const {
+    return log == mark_.log && end_number <= mark_.next_block;
+  }
+
+  void open(Case opened);
+
+  // The latest block of a flow, if it still needs its MAC confirmed.
+  ClosedBlock* unconfirmed(uint64_t flow, uint64_t number);
+
+  // `read` is the time on the tagger's clock before which every carrier has been offered.
+  void decide(Nanos read, std::vector<Verdict>& verdicts);
+
+  // The stream's indexes no longer line up with the earlier owner's.
+  void forget_saved_strays() { mark_.next_trace = 0; }
+
+  const Mark& mark() const { return mark_; }
+  bool idle() const { return cases_.empty(); }
+  std::optional<Place> oldest_start() const;
+  Nanos oldest_undecided() const;  // The time, on the timeline, of the earliest last packet.
+  std::vector<Explanation> take_explanations() { return std::exchange(explanations_, {}); }
+
+ private:
+  bool decide_round(Case& round, Nanos read, std::vector<Verdict>& verdicts);
+  std::optional<Verdict> decide_block(const Case& round, ClosedBlock& block, Nanos read);
+  bool decide_strays(Case& strays, std::vector<Verdict>& verdicts);
+  void close_log(const Case& next, Reason reason, std::vector<Verdict>& verdicts);
+  Verdict describe(const Case& within, const ClosedBlock& block) const;
+
+  const Layout& layout_;
+  uint32_t settings_version_;
+  Mark mark_;
+  SumCheck& sums_;
+  Fifo<Case> cases_;
+  uint64_t verdicts_given_ = 0;
+  std::vector<Explanation> explanations_;
+};
+
+}  // namespace cw::verify

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "chain.pb.h"
+#include "verify/story.h"
+
+namespace cw::verify {
+
+// The points of a chain, and their names in verdicts.
+class Layout {
+ public:
+  explicit Layout(const pb::Chain& chain) : functions_(chain.functions().begin(), chain.functions().end()) {}
+
+  size_t points() const { return 2 * functions_.size() + 2; }
+  size_t exit() const { return points() - 1; }
+
+  // A hop is named by its upstream point. The odd ones are functions, and the even ones links.
+  static bool is_function(size_t hop) { return hop % 2 == 1; }
+  bool may_drop(size_t hop) const { return is_function(hop) && functions_[hop / 2].may_drop; }
+  bool may_send(size_t hop) const { return is_function(hop) && functions_[hop / 2].may_send; }
+
+  std::string tap_name(size_t point) const {
+    return point == 0 ? "tagger" : point == exit() ? "exit" : functions_[(point - 1) / 2].name;
+  }
+
+  std::string where(const Event& event) const {
+    if (event.kind != Kind::kReroute) {
+      const std::string from = tap_name(event.point);
+      return is_function(event.point) ? from : from + ">" + tap_name(event.point + 1);
+    }
+    std::string skipped;
+    for (size_t in = 1; in < exit(); in += 2) {
+      if (((event.missed >> in) & 3) != 0) skipped += (skipped.empty() ? "" : ",") + tap_name(in);
+    }
+    return skipped;
+  }
+
+ private:
+  struct Function {
+    Function(const pb::Function& function)
+        : name(function.name()), may_drop(function.may_drop()), may_send(function.may_send()) {}
+
+    std::string name;
+    bool may_drop;
+    bool may_send;
+  };
+
+  std::vector<Function> functions_;
+};
+
+}  // namespace cw::verify

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+#include <tuple>
+
+#include "verify/layout.h"
+
+namespace cw::verify {
+
+// What the evidence has shown about the packets of one block.
+class Notes {
+ public:
+  void add(const Event& event, const std::optional<Connection>& connection);
+
+  bool has_findings() const { return !packets_.empty(); }
+  bool has_excuse() const { return excuse_.has_value(); }
+
+  // Drops the findings that rest on the tagger's evidence, for when it cannot be had.
+  void doubt_tagger();
+
+  // Sets the verdict's outcome if the notes decide it, and returns whether they do.
+  bool decide(const Layout& layout, Verdict& verdict) const;
+
+ private:
+  using Key = std::tuple<Kind, uint8_t, Points, std::optional<Connection>>;
+
+  std::map<Key, uint32_t> packets_;
+  std::optional<Event> excuse_;
+};
+
+}  // namespace cw::verify

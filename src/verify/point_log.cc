@@ -1,0 +1,119 @@
+#include "verify/point_log.h"
+
+#include "verify/limits.h"
+
+namespace cw::verify {
+
+void PointLog::start(LogId log, uint64_t run, std::optional<Nanos> since) {
+  if (since) add_blind(through_, *since);
+  next_ = {static_cast<uint32_t>(logs_.size()), run};
+  logs_.push_back(log);
+}
+
+void PointLog::add(tap::Run run, Nanos offset, SumState sum_state) {
+  if (run.count > 0) runs_.push({std::move(run), next_, offset, sum_state});
+  ++next_.number;
+}
+
+void PointLog::add(tap::Lapse lapse, Nanos offset) {
+  lapse.from += offset;
+  lapse.to += offset;
+  lapses_.push(lapse);
+}
+
+void PointLog::progress(Nanos through) { through_ = std::max(through_, through); }
+
+void PointLog::add_blind(Nanos from, Nanos to) {
+  if (to <= kLongAgo) return;
+  if (!blind_.empty() && from <= blind_.back().to + kClockError && to >= blind_.back().from) {
+    blind_.back() = {std::min(from, blind_.back().from), std::max(to, blind_.back().to)};
+  } else {
+    blind_.push({from, to});
+    std::ranges::sort(blind_, {}, &Interval::to);
+  }
+}
+
+const std::vector<tap::Detail>* PointLog::details(RunId id) {
+  const auto [entry, is_new] = details_.try_emplace(id);
+  if (is_new) questions_.push_back({.log = log_of(id), .run = id.number});
+  return entry->second ? &*entry->second : nullptr;
+}
+
+void PointLog::forget_details_before(RunId id) { details_.erase(details_.begin(), details_.lower_bound(id)); }
+
+void PointLog::ask_sums(RunId first, uint32_t count) {
+  questions_.push_back({.log = log_of(first), .run = first.number, .sums = count});
+}
+
+void PointLog::ask_unasked_sums() {
+  for (Entry* entry = runs_.begin(); entry != runs_.end();) {
+    const RunId first = entry->id;
+    const RunId beyond{first.life, first.number + kMostSums};
+    uint32_t count = 0;
+    for (; entry != runs_.end() && entry->id < beyond && entry->sum_state == SumState::kUnasked; ++entry) {
+      entry->sum_state = SumState::kAsked;
+      count = entry->id.number - first.number + 1;
+    }
+    if (count > 0) {
+      ask_sums(first, count);
+    } else {
+      ++entry;
+    }
+  }
+}
+
+void PointLog::answer(tap::Evidence evidence) {
+  const tap::Question& question = evidence.question;
+  if (question.sums == 0) {
+    for (uint32_t life = 0; life < logs_.size(); ++life) {
+      const auto entry = details_.find({life, question.run});
+      if (logs_[life] == question.log && entry != details_.end() && !entry->second) {
+        entry->second = std::move(evidence.details);
+        return;
+      }
+    }
+    return;
+  }
+  for (Entry& entry : runs_) {
+    const uint64_t index = entry.id.number - question.run;
+    if (entry.sum_state != SumState::kAsked || log_of(entry.id) != question.log || index >= question.sums) {
+      continue;
+    }
+    entry.sum_state = index < evidence.sums.size() ? SumState::kKnown : SumState::kGone;
+    if (index < evidence.sums.size()) entry.run.sum = evidence.sums[index];
+  }
+}
+
+bool PointLog::blind(Nanos from, Nanos to) const {
+  return std::ranges::any_of(blind_, [&](const Interval& blind) {
+    return blind.from - kClockError <= to && from <= blind.to + kClockError;
+  });
+}
+
+bool PointLog::explain_loss(tap::Lapse::Kind kind, Nanos from, Nanos to) {
+  for (tap::Lapse& lapse : lapses_) {
+    if (lapse.kind == kind && lapse.packets > 0 && lapse.from - kClockError <= to &&
+        from <= lapse.to + kClockError) {
+      --lapse.packets;
+      return true;
+    }
+  }
+  return false;
+}
+
+Nanos PointLog::deadline(Nanos time, Nanos limit) const {
+  Nanos deadline = time + limit;
+  for (const tap::Lapse& lapse : lapses_) {
+    if (lapse.kind == tap::Lapse::Kind::kStall && lapse.from <= deadline && lapse.to + kClockError >= time) {
+      deadline = std::max(deadline, lapse.to + limit);
+    }
+  }
+  return deadline;
+}
+
+void PointLog::forget_lapses_before(Nanos time) {
+  while (!lapses_.empty() && lapses_.front().to < time) lapses_.pop();
+  while (!blind_.empty() && blind_.front().to < time) blind_.pop();
+}
+
+}  // namespace cw::verify

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <map>
+
+#include "tap/pull.h"
+#include "verify/stream.h"
+
+namespace cw::verify {
+
+// What a verifier has read of one point's log and not yet used: runs, evidence, and the times in which the
+// tap cannot vouch for itself. Times are on the timeline unless they are inside a tap::Run or tap::Detail.
+class PointLog {
+ public:
+  static constexpr uint32_t kMostSums = 2048;  // In one question.
+
+  enum class SumState : uint8_t { kKnown, kUnasked, kAsked, kGone };
+
+  struct Entry {
+    tap::Run run;
+    RunId id;
+    Nanos offset = 0;
+    SumState sum_state = SumState::kKnown;
+
+    Nanos first() const { return run.first + offset; }
+    Nanos last() const { return run.last + offset; }
+  };
+
+  // Begins a life. Unless it continues exactly where a checkpoint stood, the tap was blind before `since`.
+  void start(LogId log, uint64_t run, std::optional<Nanos> since);
+  void add(tap::Run run, Nanos offset, SumState sum_state);
+  void add(tap::Lapse lapse, Nanos offset);
+  void progress(Nanos through);
+  void add_blind(Nanos from, Nanos to);
+
+  bool started() const { return !logs_.empty(); }
+  LogId log_of(RunId id) const { return logs_[id.life]; }
+  RunId next_id() const { return next_; }
+  Nanos through() const { return through_; }
+
+  Fifo<Entry>& runs() { return runs_; }
+  const Fifo<Entry>& runs() const { return runs_; }
+
+  // The run that is next to be matched, and a time that none of its packets precedes.
+  RunId cursor() const { return runs_.empty() ? next_ : runs_.front().id; }
+  Nanos cursor_time() const { return runs_.empty() ? through_ : runs_.front().first(); }
+
+  // A run in full: null until the tap has answered, and empty if it no longer has it. Asks on first use.
+  const std::vector<tap::Detail>* details(RunId id);
+  void forget_details_before(RunId id);
+
+  void ask_sums(RunId first, uint32_t count);
+  void ask_unasked_sums();
+  std::vector<tap::Question> take_questions() { return std::exchange(questions_, {}); }
+  void answer(tap::Evidence evidence);
+
+  bool blind(Nanos from, Nanos to) const;
+  Nanos blind_until() const { return blind_.empty() ? kLongAgo : blind_.back().to; }
+
+  // Charges one packet to a loss that the tap counted in this time, if any is left to charge.
+  bool explain_loss(tap::Lapse::Kind kind, Nanos from, Nanos to);
+
+  // When a wait that began at `time` ends, if the tap's own stalls do not count toward `limit`.
+  Nanos deadline(Nanos time, Nanos limit) const;
+
+  void forget_lapses_before(Nanos time);
+
+ private:
+  struct Interval {
+    Nanos from;
+    Nanos to;
+  };
+
+  std::vector<LogId> logs_;  // By life.
+  RunId next_;
+  Nanos through_ = kLongAgo;
+  Fifo<Entry> runs_;
+  Fifo<Interval> blind_;  // Rising by `to`.
+  Fifo<tap::Lapse> lapses_;
+  std::map<RunId, std::optional<std::vector<tap::Detail>>> details_;
+  std::vector<tap::Question> questions_;
+};
+
+}  // namespace cw::verify

@@ -1,0 +1,194 @@
+#include "verify/run_matcher.h"
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <ranges>
+
+namespace cw::verify {
+
+RunMatcher::RunMatcher(HopEnds& ends, const std::vector<tap::Detail>& details)
+    : ends_(ends), matches_(details.size()), next_copy_(details.size(), kNone), unfound_(details.size()) {
+  copies_.reserve(details.size());
+  for (uint32_t index = details.size(); index-- > 0;) {
+    matches_[index] = {details[index].sighting, Match::kNowhere, &details[index].connection};
+    const auto [copies, is_new] = copies_.try_emplace(details[index].sighting.digest);
+    if (!is_new) next_copy_[index] = copies->second.first;
+    copies->second = {index, index};
+  }
+}
+
+bool RunMatcher::advance() {
+  searched_ = searched_ || search();
+  if (!searched_ || !yield_to_later_copies()) return false;
+  if (unfound_ > 0) choose_among_copies();
+  return true;
+}
+
+bool RunMatcher::search() {
+  const Stream& below = ends_.below;
+  due_ = entry().last();
+  scanned_ = std::max(scanned_, below.head());
+  while (unfound_ > 0) {
+    if (scanned_ == below.end()) return past_limit(below.through()) == Answer::kYes;
+    const Segment& segment = below.segment_of(scanned_);
+    if (const Answer past = past_limit(segment.first); past != Answer::kNo) return past == Answer::kYes;
+    if (HopEnds::can_follow(segment, entry().first())) scan(segment);
+    scanned_ = segment.end;
+  }
+  return true;
+}
+
+// Identical packets take their copies first come, first served.
+void RunMatcher::scan(const Segment& segment) {
+  if (segment.first > ends_.deadline(entry().last(), kClockError)) passed_ += segment.end - scanned_;
+  for (uint64_t place = scanned_; place < segment.end; ++place) {
+    const Trace& trace = ends_.below[place];
+    const auto copies = copies_.find(trace.digest);
+    if (copies == copies_.end() || copies->second.unfound == kNone || trace.is(Trace::kTaken)) continue;
+    matches_[copies->second.unfound].place = place;
+    copies->second.unfound = next_copy_[copies->second.unfound];
+    --unfound_;
+  }
+}
+
+// Whether a packet that arrives at `time` is too late. Sets `due_`.
+RunMatcher::Answer RunMatcher::past_limit(Nanos time) {
+  if (passed_ < kPassedLimit && time <= entry().last() + kOvertakenLimit - kClockError) return Answer::kNo;
+
+  const auto last_unfound = std::ranges::find(matches_ | std::views::reverse, false, &Match::found);
+  std::optional<Nanos> overtaken;
+  if (last_unfound.base() != matches_.end()) {
+    overtaken = ends_.below.segment_of(last_unfound.base()->place).last;
+  } else if (find_overtaker() == Answer::kWait) {
+    return Answer::kWait;
+  } else {
+    overtaken = tail_overtaken_;
+  }
+
+  const Nanos stalled = ends_.deadline(entry().last(), kStallLimit);
+  due_ = std::min(overtaken.value_or(kForever), std::min(stalled, time));
+  const bool past = passed_ >= kPassedLimit || time > stalled ||
+                    (overtaken && time > ends_.deadline(*overtaken, kOvertakenLimit));
+  return past ? Answer::kYes : Answer::kNo;
+}
+
+// The run's last packet is missing. Only a packet of the next run can show that the hop is not stalled.
+RunMatcher::Answer RunMatcher::find_overtaker() {
+  if (tail_overtaken_) return Answer::kYes;
+  overtaker_scanned_ = std::max(overtaker_scanned_, ends_.below.head());
+  if (ends_.up.runs().size() < 2 || overtaker_scanned_ >= scanned_) return Answer::kNo;
+  const std::vector<tap::Detail>* details = ends_.up.details(ends_.up.runs()[1].id);
+  if (details == nullptr) return Answer::kWait;
+
+  boost::unordered_flat_set<Digest> later;
+  for (const tap::Detail& detail : *details) {
+    if (!copies_.contains(detail.sighting.digest)) later.insert(detail.sighting.digest);
+  }
+  for (; overtaker_scanned_ < scanned_; ++overtaker_scanned_) {
+    const Trace& trace = ends_.below[overtaker_scanned_];
+    if (!trace.is(Trace::kTaken | Trace::kGhost) && later.contains(trace.digest)) {
+      tail_overtaken_ = ends_.below.segment_of(overtaker_scanned_).last;
+      return Answer::kYes;
+    }
+  }
+  return Answer::kNo;
+}
+
+bool RunMatcher::yield_to_later_copies() {
+  for (Match& match : matches_ | std::views::reverse) {
+    const Answer later = match.found() ? belongs_to_later_copy(match) : Answer::kNo;
+    if (later == Answer::kWait) return false;
+    if (later == Answer::kYes) {
+      match.place = Match::kNowhere;
+      ++unfound_;
+    }
+  }
+  return true;
+}
+
+// A late trace may be the sender's repeat of a dropped packet, not the packet itself. It is so only if it,
+// and each copy that soon follows it, is on time for a repeat of its own. After a stall the copies come in
+// a bunch and fail this, so that a stall never reads as a drop.
+RunMatcher::Answer RunMatcher::belongs_to_later_copy(const Match& match) {
+  const Stream& below = ends_.below;
+  const std::optional<Nanos> sent = ends_.delay.sent_at(below[match.place]);
+  if (!sent || *sent - match.sighting.time <= kRepeatTolerance) return Answer::kNo;
+
+  const Nanos horizon = below.segment_of(match.place).last + kOvertakenLimit;
+  std::vector<const tap::Detail*> claimed;
+  for (uint64_t place = match.place; place < below.end();) {
+    const Segment& segment = below.segment_of(place);
+    if (segment.first > horizon) return Answer::kYes;
+    for (; place < segment.end; ++place) {
+      const Trace& trace = below[place];
+      if (trace.digest != match.sighting.digest || trace.is(Trace::kTaken)) continue;
+      const Answer has_own = find_later_copy(trace, segment.last, claimed);
+      if (has_own != Answer::kYes) return has_own;
+    }
+  }
+  return below.through() > horizon ? Answer::kYes : Answer::kWait;
+}
+
+RunMatcher::Answer RunMatcher::find_later_copy(const Trace& trace, Nanos seen_by,
+                                               std::vector<const tap::Detail*>& claimed) {
+  const std::optional<Nanos> sent = ends_.delay.sent_at(trace);
+  if (!sent) return Answer::kYes;  // Lost further down, so it has no time to hold against it.
+  const Fifo<PointLog::Entry>& runs = ends_.up.runs();
+  for (const PointLog::Entry& later : std::span(runs.begin() + 1, runs.end())) {
+    if (later.first() > seen_by + kClockError || later.run.first > *sent + kRepeatTolerance) {
+      return Answer::kNo;
+    }
+    if (later.run.last < *sent - kRepeatTolerance) continue;
+    const std::vector<tap::Detail>* details = ends_.up.details(later.id);
+    if (details == nullptr) return Answer::kWait;
+    for (const tap::Detail& detail : *details) {
+      if (detail.sighting.digest == trace.digest &&
+          std::abs(detail.sighting.time - *sent) <= kRepeatTolerance &&
+          std::ranges::find(claimed, &detail) == claimed.end()) {
+        claimed.push_back(&detail);
+        return Answer::kYes;
+      }
+    }
+  }
+  return ends_.up.through() > seen_by + kClockError ? Answer::kNo : Answer::kWait;
+}
+
+// Where only some copies of a packet arrived, decides which: by their order among the unrepeated packets
+// around them, and failing that by time.
+void RunMatcher::choose_among_copies() {
+  if (copies_.size() == matches_.size()) return;
+  std::vector<uint64_t> landmarks;
+  std::vector<int64_t> landmarks_before(matches_.size());
+  for (uint32_t index = 0; index < matches_.size(); ++index) {
+    landmarks_before[index] = std::ssize(landmarks);
+    const bool unrepeated =
+        next_copy_[index] == kNone && copies_[matches_[index].sighting.digest].first == index;
+    if (unrepeated && matches_[index].found()) landmarks.push_back(matches_[index].place);
+  }
+  std::ranges::sort(landmarks);
+
+  std::vector<uint32_t> sent;
+  std::vector<uint64_t> arrived;
+  for (const auto& [digest, copies] : copies_) {
+    sent.clear();
+    arrived.clear();
+    for (uint32_t index = copies.first; index != kNone; index = next_copy_[index]) {
+      sent.push_back(index);
+      if (matches_[index].found()) arrived.push_back(std::exchange(matches_[index].place, Match::kNowhere));
+    }
+    auto earliest = sent.begin();
+    for (size_t nth = 0; nth < arrived.size(); ++nth) {
+      const int64_t rank = std::ranges::lower_bound(landmarks, arrived[nth]) - landmarks.begin();
+      const std::optional<Nanos> sent_at = ends_.delay.sent_at(ends_.below[arrived[nth]]);
+      const auto misfit = [&](uint32_t index) {
+        return std::pair(std::abs(landmarks_before[index] - rank),
+                         sent_at ? std::abs(matches_[index].sighting.time - *sent_at) : 0);
+      };
+      const auto best =
+          std::ranges::min_element(earliest, sent.end() - (arrived.size() - nth - 1), {}, misfit);
+      matches_[*best].place = arrived[nth];
+      earliest = best + 1;
+    }
+  }
+}
+
+}  // namespace cw::verify

@@ -1,0 +1,278 @@
+#include "verify/settler.h"
+
+namespace cw::verify {
+namespace {
+
+constexpr size_t kBlockedRemembered = 64;
+constexpr int kPairingTries = 64;
+
+}  // namespace
+
+void Settler::hold(const Segment& segment, std::span<const Match> matches, Nanos due) {
+  if (held_.empty()) last_found_ = last_taker_ = highest_taker_ = next_serial_ - 1;
+  Held held{.segment = segment, .serial = next_serial_};
+  held.traces.reserve(matches.size());
+  for (const Match& match : matches) {
+    held.traces.push_back(match.found() ? take(match) : lose(match, segment, due));
+    if (match.found()) held.reach = std::max(held.reach, match.place + 1);
+    held.has_loss |= !match.found() && match.connection != nullptr;
+    ++next_serial_;
+  }
+  held_.push(std::move(held));
+}
+
+Trace Settler::take(const Match& match) {
+  Trace& below = ends_.below[match.place];
+  Trace trace = below;
+  below.flags |= Trace::kTaken;
+  below.taker = next_serial_;
+  last_found_ = next_serial_;
+
+  if (trace.is(Trace::kGhost)) {
+    // It was here and further down, but not in between.
+    Story& story = ends_.stories.of(trace.story);
+    if (story.missed != 0) {
+      story.events.push_back({.kind = Kind::kReroute, .point = ends_.point, .missed = story.missed});
+    } else {
+      story.events.push_back({.excuse = Reason::kTapBlind, .point = static_cast<uint8_t>(ends_.point + 1)});
+    }
+    story.arrival.reset();
+    trace.flags &= ~(Trace::kGhost | Trace::kMade);
+  }
+  if (trace.health == Health::kDead && match.sighting.health == Health::kHealthy) {
+    ends_.stories.of(trace.story).events.push_back({.kind = Kind::kModify, .point = ends_.point});
+    trace.health = Health::kHealthy;
+  }
+  if (trace.story != 0 && match.connection != nullptr)
+    ends_.stories.of(trace.story).connection = *match.connection;
+  return trace;
+}
+
+Trace Settler::lose(const Match& match, const Segment& segment, Nanos due) {
+  const Sighting& sighting = match.sighting;
+  Trace trace{.digest = sighting.digest, .tag = sighting.tag, .health = sighting.health};
+  const std::optional<Event> excuse = excuse_loss(segment.first, due);
+  if (!excuse && match.connection != nullptr) lost_.emplace(sighting.tag, Lost{next_serial_, last_found_});
+
+  if (!excuse && ends_.may_drop) {
+    trace.flags = Trace::kBlocked;
+    if (blocked_.size() == kBlockedRemembered) blocked_.pop();
+    blocked_.push(trace.digest);
+    if (match.connection == nullptr) return trace;  // The witness listed it, and knows it if it returns.
+  }
+  Story& story = ends_.stories.of(trace.story);
+  if (match.connection != nullptr) story.connection = *match.connection;
+  if (!trace.is(Trace::kBlocked)) story.events.push_back(excuse.value_or(Event{.point = ends_.point}));
+  losses_.add(trace.digest, due, ends_.above.end());
+  return trace;
+}
+
+std::optional<Event> Settler::excuse_loss(Nanos from, Nanos to) {
+  const uint8_t down = ends_.point + 1;
+  if (ends_.down.blind(from, to)) return Event{.excuse = Reason::kTapBlind, .point = down};
+  if (ends_.down.explain_loss(tap::Lapse::Kind::kOverflow, from, to)) {
+    return Event{.excuse = Reason::kTapOverflow, .point = down};
+  }
+  if (ends_.up.explain_loss(tap::Lapse::Kind::kSendFailed, from, to)) {
+    return Event{.excuse = Reason::kTapOverflow, .point = ends_.point};
+  }
+  return std::nullopt;
+}
+
+void Settler::settle() {
+  do {
+    release_ready();
+  } while (!ends_.below.empty() && settle_head());
+  close_ghosts();
+}
+
+// Moves the head of the stream below past one trace or more, if their fate is known.
+bool Settler::settle_head() {
+  Stream& below = ends_.below;
+  uint64_t head = below.head();
+  if (below[head].is(Trace::kTaken)) {
+    const uint64_t reach = held_.empty() ? 0 : held_.front().reach;
+    do {
+      last_taker_ = next_serial_ - static_cast<uint32_t>(next_serial_ - below[head].taker);
+      highest_taker_ = std::max(highest_taker_, last_taker_);
+    } while (++head < reach && below[head].is(Trace::kTaken));
+    close_ghosts();
+    below.pop_to(head);
+    return true;
+  }
+
+  const Segment segment = below.front();
+  if (HopEnds::can_follow(segment, ends_.up.cursor_time())) return false;
+  if (below[head].is(Trace::kGhost)) {
+    pass_ghost(below[head], segment);
+  } else if (!settle_new_ghost(below[head], segment)) {
+    return false;
+  }
+  below.pop_to(head + 1);
+  if (head + 1 == segment.end) close_ghosts();
+  return true;
+}
+
+// The packet first appeared at the lower end of this hop. Returns false while evidence is awaited.
+bool Settler::settle_new_ghost(Trace ghost, const Segment& segment) {
+  ghost.flags |= Trace::kGhost;
+  if (losses_.claim(ghost.digest)) {
+    if (ghost.story != 0) ends_.stories.take(ghost.story);
+    return true;
+  }
+  if (ends_.up.blind(segment.first - kClockError, segment.last)) {
+    ends_.stories.of(ghost.story).arrival = {.excuse = Reason::kTapBlind, .point = ends_.point};
+    place(ghost, segment);
+    return true;
+  }
+
+  const std::vector<tap::Detail>* details = ends_.down.details(segment.run);
+  if (details == nullptr) return false;
+  const auto detail =
+      std::ranges::find(*details, ghost.digest, [](const tap::Detail& each) { return each.sighting.digest; });
+  const bool known = detail != details->end();
+  if (!(known && detail->returned) && pair_with_lost(ghost, segment)) return true;
+
+  Story& story = ends_.stories.of(ghost.story);
+  story.missed = Points{1} << ends_.point;
+  if (known) story.connection = detail->connection;
+  if (known && detail->returned) {
+    story.missed = 0;
+  } else if (ends_.may_send) {
+    ghost.flags |= Trace::kMade;
+  } else if (ends_.may_drop && !known) {
+    story.arrival = {.excuse = Reason::kTapBlind, .point = ends_.point};
+  } else {
+    const Reason excuse = losses_.incomplete_at(segment.first) ? Reason::kLateOrInjected : Reason::kNone;
+    story.arrival = {.kind = Kind::kInject, .excuse = excuse, .point = ends_.point};
+  }
+  place(ghost, segment);
+  return true;
+}
+
+// The packet first appeared further down, and was not at the upper end of this hop either.
+void Settler::pass_ghost(Trace ghost, const Segment& segment) {
+  Story& story = ends_.stories.of(ghost.story);
+  const bool injected = story.arrival && story.arrival->excuse == Reason::kNone;
+  if (injected && (std::ranges::count(blocked_, ghost.digest) > 0 || losses_.claim(ghost.digest))) {
+    story.arrival = {.kind = Kind::kReroute, .point = ends_.point, .missed = story.missed};
+  }
+  if (!ends_.up.blind(segment.first - kClockError, segment.last)) story.missed |= Points{1} << ends_.point;
+  place(ghost, segment);
+}
+
+// A ghost that stands where a packet of its connection was lost is that packet, modified.
+bool Settler::pair_with_lost(const Trace& ghost, const Segment& segment) {
+  if (ends_.may_send && ends_.may_drop) return false;
+  auto best = lost_.end();
+  uint64_t best_distance = UINT64_MAX;
+  auto lost = lost_.lower_bound(ghost.tag);
+  for (int tries = 0; tries < kPairingTries && lost != lost_.end() && lost->first == ghost.tag;
+       ++tries, ++lost) {
+    const Held& held = *holder_of(lost->second.serial);
+    const uint64_t distance =
+        std::max(lost->second.after, last_taker_) - std::min(lost->second.after, last_taker_);
+    if (distance <= held.slack() && distance < best_distance &&
+        HopEnds::can_follow(segment, held.segment.first)) {
+      best = lost;
+      best_distance = distance;
+    }
+  }
+  if (best == lost_.end()) return false;
+
+  Held& held = *holder_of(best->second.serial);
+  Trace& trace = held.traces[best->second.serial - held.serial];
+  lost_.erase(best);
+  held.touched = true;
+  losses_.claim(trace.digest);
+  Story downstream = ghost.story != 0 ? ends_.stories.take(ghost.story) : Story{};
+  downstream.events.push_back({.kind = Kind::kModify, .point = ends_.point});
+  ends_.stories.of(trace.story).events = std::move(downstream.events);
+  trace.flags = ghost.flags & Trace::kBlocked;
+  trace.exit_time = ghost.exit_time;
+  return true;
+}
+
+void Settler::place(const Trace& ghost, const Segment& segment) {
+  Held* held = holder_of(last_taker_);
+  size_t before = held != nullptr ? last_taker_ - held->serial + 1 : 0;
+  if (held == nullptr || before == held->traces.size()) {
+    // Between two runs. It joins the second if it stands where that one's first packet was blocked.
+    Held* next = held == nullptr ? held_.begin() : held + 1;
+    if (next != held_.end() && next->has_loss && !next->traces.front().delivered() &&
+        HopEnds::can_follow(segment, next->segment.first)) {
+      held = next;
+      before = 0;
+    }
+  }
+  if (held == nullptr) return write_ghost(ghost, segment);
+  held->ghosts.push_back({before, ghost, segment});
+  held->touched = true;
+}
+
+// A run with a loss also waits for the traces just after its own, where an altered form could be.
+bool Settler::releasable(const Held& held) const {
+  if (ends_.below.head() < held.reach) return false;
+  return !held.has_loss || last_taker_ > held.end_serial() + held.slack() ||
+         ends_.below.unread_from() > held.segment.last + 2 * kClockError;
+}
+
+void Settler::release_ready() {
+  while (!held_.empty() && releasable(held_.front())) {
+    close_ghosts();
+    Held held = std::move(held_.front());
+    held_.pop();
+    if (held.has_loss) {
+      for (const Trace& trace : held.traces) {
+        for (auto lost = lost_.lower_bound(trace.tag);
+             lost != lost_.end() && lost->first == trace.tag && lost->second.serial < held.end_serial();) {
+          lost = lost_.erase(lost);
+        }
+      }
+    }
+
+    std::ranges::stable_sort(held.ghosts, {}, &Ghost::before);
+    auto ghost = held.ghosts.begin();
+    const Trace* written = held.traces.data();
+    for (; ghost != held.ghosts.end() && ghost->before < held.traces.size(); ++ghost) {
+      ends_.above.append(written, held.traces.data() + ghost->before);
+      written = held.traces.data() + ghost->before;
+      ends_.above.push(ghost->trace);
+    }
+    ends_.above.append(written, held.traces.data() + held.traces.size());
+    ends_.above.close(held.segment);
+    for (; ghost != held.ghosts.end(); ++ghost) write_ghost(ghost->trace, ghost->segment);
+    close_ghosts();
+    note_sync(held.segment.last);
+  }
+}
+
+void Settler::write_ghost(const Trace& ghost, const Segment& segment) {
+  if (!open_ghosts_) open_ghosts_ = {.first = segment.first, .ghosts_only = true};
+  open_ghosts_->last = segment.last;
+  ends_.above.push(ghost);
+}
+
+void Settler::close_ghosts() {
+  if (!open_ghosts_) return;
+  open_ghosts_->run = next_run();
+  ends_.above.close(*open_ghosts_);
+  note_sync(std::exchange(open_ghosts_, std::nullopt)->last);
+}
+
+Settler::Held* Settler::holder_of(uint64_t serial) {
+  Held* held = std::ranges::upper_bound(held_, serial, {}, &Held::end_serial);
+  return held != held_.end() && held->serial <= serial ? held : nullptr;
+}
+
+void Settler::note_sync(Nanos time) {
+  if (!held_.empty() && (highest_taker_ >= held_.front().serial || held_.front().touched)) return;
+  syncs_.push({ends_.above.end(), ends_.below.next_wanted(), next_run(), time});
+}
+
+const Settler::Sync& Settler::sync_before(uint64_t index) {
+  while (syncs_.size() > 1 && syncs_[1].above <= index) syncs_.pop();
+  return syncs_.front();
+}
+
+}  // namespace cw::verify

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "verify/hop_ends.h"
+#include "verify/recent_losses.h"
+
+namespace cw::verify {
+
+// Says what a hop did to the packets that do not match up, and writes the hop's output in order.
+//
+// A trace below that no run has taken is a ghost only once the runs that could hold it have all been
+// matched. Matched runs are therefore held until the traces among theirs are settled. A ghost then goes
+// into the output after the packet that it followed, or is paired with a lost one as its altered form.
+class Settler {
+ public:
+  // A moment at which nothing was half done, from which the hop can be replayed.
+  struct Sync {
+    uint64_t above = 0;  // The indexes of the next traces to write and to read.
+    uint64_t below = 0;
+    RunId run;
+    Nanos time = kLongAgo;
+  };
+
+  explicit Settler(HopEnds& ends) : ends_(ends) {}
+
+  // True if no run is held, so that a run which matches as a whole can be written straight out.
+  bool empty() const { return held_.empty(); }
+
+  // Takes the traces of a matched run. Those not found were due by `due`.
+  void hold(const Segment& segment, std::span<const Match> matches, Nanos due);
+
+  // The trace of a packet that went no further.
+  Trace lose(const Match& match, const Segment& segment, Nanos due);
+
+  // Settles and writes all that it can.
+  void settle();
+
+  // Records a sync here, if this is one.
+  void note_sync(Nanos time);
+
+  // The last sync at or before an index of the output. Earlier ones are forgotten.
+  const Sync& sync_before(uint64_t index);
+
+  Nanos held_from() const { return held_.empty() ? kForever : held_.front().segment.first; }
+  RunId next_run() const { return held_.empty() ? ends_.up.cursor() : held_.front().segment.run; }
+  RecentLosses& losses() { return losses_; }
+
+ private:
+  struct Ghost {
+    size_t before;  // The index in the run of the packet that it precedes.
+    Trace trace;
+    Segment segment;
+  };
+
+  struct Held {
+    Segment segment;
+    uint64_t serial = 0;  // Of its first packet. Packets are numbered from 1 as they are held.
+    uint64_t reach = 0;   // The index after the last trace that it took.
+    std::vector<Trace> traces;
+    std::vector<Ghost> ghosts;
+    bool has_loss = false;
+    bool touched = false;  // A trace that it did not take has been placed in it or paired with it.
+
+    uint64_t end_serial() const { return serial + traces.size(); }
+    uint64_t slack() const { return 2 + traces.size() / 8; }
+  };
+
+  struct Lost {
+    uint64_t serial;
+    uint64_t after;  // The serial of the last packet before it that was found.
+  };
+
+  Trace take(const Match& match);
+  std::optional<Event> excuse_loss(Nanos from, Nanos to);
+
+  bool settle_head();
+  bool settle_new_ghost(Trace ghost, const Segment& segment);
+  void pass_ghost(Trace ghost, const Segment& segment);
+  bool pair_with_lost(const Trace& ghost, const Segment& segment);
+  void place(const Trace& ghost, const Segment& segment);
+
+  bool releasable(const Held& held) const;
+  void release_ready();
+  void write_ghost(const Trace& ghost, const Segment& segment);
+  void close_ghosts();
+  Held* holder_of(uint64_t serial);
+
+  HopEnds& ends_;
+  Fifo<Held> held_;
+  uint64_t next_serial_ = 1;
+  uint64_t last_found_ = 0;
+  uint64_t last_taker_ = 0;  // Of the taken traces that the head of `below` has passed.
+  uint64_t highest_taker_ = 0;
+  std::multimap<Tag, Lost> lost_;  // In held runs, unexcused and unpaired.
+  Fifo<Digest> blocked_;           // The latest policy drops.
+  RecentLosses losses_;
+  std::optional<Segment> open_ghosts_;
+  Fifo<Sync> syncs_;
+};
+
+}  // namespace cw::verify
