@@ -14,8 +14,8 @@ void add_note(std::unique_ptr<Notes>& notes, const Event& event,
 }  // namespace
 
 // A block has two tries, its round's and its own lane's, which costs one more bit.
-Assembler::Assembler(const pb::Chain& chain, Stream& sent, Stories& stories, Judge& judge, SumCheck& sums,
-                     Nanos wall_offset)
+Assembler::Assembler(const pb::Chain& chain, TraceStream& sent, Stories& stories, Judge& judge,
+                     SumCheck& sums, Nanos wall_offset)
     : keys_(chain),
       bits_(static_cast<int>(chain.mac_bits()) + 1),
       sent_(sent),

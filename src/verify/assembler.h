@@ -11,7 +11,7 @@ namespace cw::verify {
 // that it served. Closed rounds and strays go to the judge.
 class Assembler {
  public:
-  Assembler(const pb::Chain& chain, Stream& sent, Stories& stories, Judge& judge, SumCheck& sums,
+  Assembler(const pb::Chain& chain, TraceStream& sent, Stories& stories, Judge& judge, SumCheck& sums,
             Nanos wall_offset);
 
   // The manifest, in order. A log begins at `since` on the timeline.
@@ -81,7 +81,7 @@ class Assembler {
 
   timing::Keys keys_;
   int bits_;
-  Stream& sent_;
+  TraceStream& sent_;
   Stories& stories_;
   Judge& judge_;
   SumCheck& sums_;

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "timing/decoder.h"
-#include "verify/stream.h"
+#include "verify/trace_stream.h"
 
 namespace cw::verify {
 

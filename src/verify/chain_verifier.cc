@@ -33,7 +33,6 @@ struct ChainVerifier::Parts {
     Checkpoint& saved = options.checkpoint;
     if (saved.settings_version != settings_version || saved.cursors.size() != layout.points()) {
       saved = {.cursors = std::vector<Cursor>(layout.points())};
-      judge.forget_saved_strays();
     }
     for (size_t point = 0; point < layout.points(); ++point) {
       streams[point].resume(point == 0 ? saved.trace : 0, saved.cursors[point].skip);
@@ -45,7 +44,7 @@ struct ChainVerifier::Parts {
   }
 
   void add_exit_run(const tap::Run& run, Nanos offset) {
-    Stream& stream = streams.back();
+    TraceStream& stream = streams.back();
     const RunId id = logs.back().next_id();
     for (const Sighting& sighting : run.sightings) {
       stream.push({.digest = sighting.digest,
@@ -85,14 +84,14 @@ struct ChainVerifier::Parts {
   Layout layout;
   uint32_t settings_version;
   std::vector<PointLog> logs;
-  std::vector<Stream> streams;
+  std::vector<TraceStream> streams;
   Stories stories;
   std::vector<std::unique_ptr<Hop>> hops;
   Fifo<ExitSync> exit_syncs;
   SumCheck sums;
   Judge judge;
   Assembler assembler;
-  Nanos out_of_step_until = kLongAgo;
+  Nanos out_of_step_until = options.doubt_until;
   uint32_t advances = 0;
   bool begun = false;
 };
@@ -108,7 +107,7 @@ void ChainVerifier::start(size_t point, const tap::LogStart& start, Nanos offset
   const Cursor& cursor = parts.options.checkpoint.cursors[point];
   const Nanos since = start.since <= kLongAgo ? kLongAgo : start.since + offset;
   const bool resumes = !log.started() && cursor.log == start.log && cursor.run == start.run;
-  if (!log.started() && !resumes && cursor.log != 0) {
+  if (!log.started() && !resumes && (cursor.log != 0 || start.run != 0)) {
     parts.out_of_step_until = std::max(parts.out_of_step_until, since);
     parts.streams[point].resume(parts.streams[point].head(), 0);
     parts.judge.forget_saved_strays();
@@ -157,7 +156,7 @@ void ChainVerifier::answer(size_t point, tap::Evidence evidence, Nanos /*offset*
   parts_->logs[point].answer(std::move(evidence));
 }
 
-std::vector<Verdict> ChainVerifier::advance() {
+std::vector<Verdict> ChainVerifier::advance(size_t most) {
   Parts& parts = *parts_;
   if (must_rewind() || !std::ranges::all_of(parts.logs, &PointLog::started)) return {};
   if (!parts.begun) parts.begin();
@@ -166,13 +165,12 @@ std::vector<Verdict> ChainVerifier::advance() {
   parts.streams.back().set_through(parts.logs.back().through());
   for (const std::unique_ptr<Hop>& hop : parts.hops | std::views::reverse) hop->advance();
   parts.assembler.advance(parts.logs[0].through());
-  std::vector<Verdict> verdicts;
-  parts.judge.decide(parts.assembler.read(), verdicts);
+  std::vector<Verdict> verdicts = parts.judge.decide(parts.assembler.read(), most);
 
   const Nanos settled = parts.streams[0].through();
   for (size_t point = 0; point < parts.logs.size(); ++point) {
     parts.logs[point].forget_details_before(parts.oldest_run(point));
-    if (settled > kLongAgo) parts.logs[point].forget_lapses_before(settled - kLateLimit);
+    if (settled > kLongAgo) parts.logs[point].forget_lapses_before(settled - kBlindnessLingers);
   }
   parts.sums.forget_before(parts.oldest_start().run);
   if (++parts.advances % 1024 == 0) checkpoint();  // Which forgets the syncs before it.
@@ -219,21 +217,21 @@ Nanos ChainVerifier::complete_through() const {
 bool ChainVerifier::idle() const {
   const Parts& parts = *parts_;
   return parts.begun && parts.assembler.idle() && parts.judge.idle() &&
-         std::ranges::all_of(parts.streams, &Stream::empty) &&
+         std::ranges::all_of(parts.streams, &TraceStream::empty) &&
          std::ranges::all_of(parts.logs, [](const PointLog& log) { return log.runs().empty(); }) &&
          std::ranges::all_of(parts.hops, [](const auto& hop) { return hop->settler().empty(); });
 }
 
 size_t ChainVerifier::backlog() const {
   size_t packets = 0;
-  for (const Stream& stream : parts_->streams) packets += stream.end() - stream.head();
+  for (const TraceStream& stream : parts_->streams) packets += stream.end() - stream.head();
   for (const PointLog& log : parts_->logs)
     packets += log.runs().size() * sizeof(PointLog::Entry) / sizeof(Trace);
   return packets;
 }
 
 void ChainVerifier::trim() {
-  for (Stream& stream : parts_->streams) stream.trim();
+  for (TraceStream& stream : parts_->streams) stream.trim();
   for (PointLog& log : parts_->logs) log.runs().trim();
 }
 

@@ -22,6 +22,8 @@ class ChainVerifier {
 
     Nanos wall_offset = 0;  // From the timeline to the wall clock, until the manifest gives the tagger's.
 
+    Nanos doubt_until = kLongAgo;  // Before this the timeline is not to be trusted.
+
     // What an earlier owner saved. The caller reads each log from its cursor.
     Mark mark;
     Checkpoint checkpoint;
@@ -48,7 +50,8 @@ class ChainVerifier {
   void answer(size_t point, tap::Evidence evidence, Nanos offset);
 
   // Decides all that the input so far allows. Returns the new verdicts, in their final order.
-  std::vector<Verdict> advance();
+  // If there are `most` or more, there may be others waiting.
+  std::vector<Verdict> advance(size_t most = SIZE_MAX);
 
   // The oldest run of a point that a question may still name.
   uint64_t oldest_needed(size_t point) const;

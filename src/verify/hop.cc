@@ -53,7 +53,7 @@ Hop::Fit Hop::fit(const PointLog::Entry& entry, Guess& guess) {
 }
 
 bool Hop::gather(size_t count, Guess& guess) const {
-  const Stream& below = ends_.below;
+  const TraceStream& below = ends_.below;
   guess.begin = guess.end = std::max(cursor_, below.head());
   if (below.end() - guess.begin < count) return false;
   for (; count > 0 && guess.end < below.end(); ++guess.end) {
@@ -107,7 +107,7 @@ Hop::Fit Hop::fit_in_time(const PointLog::Entry& entry, const Guess& guess) cons
 
 // A packet that the function blocked may have been led around it, and be a ghost here or just after.
 Hop::Fit Hop::fit_absent(const PointLog::Entry& entry, const Guess& guess) const {
-  const Stream& below = ends_.below;
+  const TraceStream& below = ends_.below;
   if (guess.end == below.end() && below.through() < entry.last() + kRepeatTolerance) return Fit::kWait;
   const uint64_t from = guess.begin - std::min<uint64_t>(guess.begin - below.head(), tap::kMaxRunPackets);
   for (uint64_t place = from; place < std::min(guess.end + 1, below.end()); ++place) {
@@ -118,7 +118,7 @@ Hop::Fit Hop::fit_absent(const PointLog::Entry& entry, const Guess& guess) const
 }
 
 void Hop::accept_whole(const PointLog::Entry& entry, const Guess& guess) {
-  Stream& below = ends_.below;
+  TraceStream& below = ends_.below;
   const tap::Run& run = entry.run;
   if (guess.end > guess.begin && (run.absent.empty() || run.absent.back().index + 1 < run.count)) {
     observe_delay(below[guess.end - 1], run.last);

@@ -31,8 +31,8 @@ struct HopEnds {
   bool may_send;
   PointLog& up;
   PointLog& down;
-  Stream& below;
-  Stream& above;
+  TraceStream& below;
+  TraceStream& above;
   Stories& stories;
   UsualDelay delay;
 

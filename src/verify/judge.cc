@@ -33,8 +33,8 @@ ClosedBlock* Judge::unconfirmed(uint64_t flow, uint64_t number) {
   return nullptr;
 }
 
-void Judge::decide(Nanos read, std::vector<Verdict>& verdicts) {
-  const uint64_t base = verdicts_given_ - verdicts.size();
+std::vector<Verdict> Judge::decide(Nanos read, size_t most) {
+  std::vector<Verdict> verdicts;
   for (; !cases_.empty(); cases_.pop()) {
     Case& first = cases_.front();
     if (first.type == Case::Type::kNewLog) {
@@ -49,15 +49,17 @@ void Judge::decide(Nanos read, std::vector<Verdict>& verdicts) {
     } else {
       // No more carriers can come once the tagger's log has ended.
       const bool log_ended = std::ranges::count(cases_, Case::Type::kNewLog, &Case::type) > 0;
-      if (!decide_round(first, log_ended ? kForever : read, verdicts)) break;
-      const uint64_t count = std::min<uint64_t>(first.blocks.size(), base + verdicts.size());
-      explanations_.push_back({base + verdicts.size() - count, count, first.carry->take_reading()});
+      if (!decide_round(first, log_ended ? kForever : read, most, verdicts)) break;
+      const uint64_t end = verdicts_given_ + verdicts.size();
+      const uint64_t count = std::min<uint64_t>(first.blocks.size(), end);
+      explanations_.push_back({end - count, count, first.carry->take_reading()});
     }
   }
-  verdicts_given_ = base + verdicts.size();
+  verdicts_given_ += verdicts.size();
+  return verdicts;
 }
 
-bool Judge::decide_round(Case& round, Nanos read, std::vector<Verdict>& verdicts) {
+bool Judge::decide_round(Case& round, Nanos read, size_t most, std::vector<Verdict>& verdicts) {
   if (round.first_number > mark_.next_block || (!round.whole && round.first_number == mark_.next_block)) {
     close_log(round, Reason::kTapBlind, verdicts);
     mark_.next_block = round.first_number;
@@ -67,6 +69,7 @@ bool Judge::decide_round(Case& round, Nanos read, std::vector<Verdict>& verdicts
   round.decided = std::max<size_t>(round.decided, mark_.next_block - round.first_number);
 
   for (; round.decided < round.blocks.size(); ++round.decided, ++mark_.next_block) {
+    if (verdicts.size() >= most) return false;
     ClosedBlock& block = round.blocks[round.decided];
     // An open-ended record stands for a block whose flow is unknown, and for one whose number it took.
     if (block.flow == ClosedBlock::kUnknownFlow ||

@@ -8,7 +8,7 @@ using Places = std::vector<uint64_t>;
 // The free traces that could be in this run or the next, up to the first that surely is not.
 std::optional<Places> candidates(const HopEnds& ends, bool with_ghosts) {
   const PointLog::Entry& entry = ends.up.runs().front();
-  const Stream& below = ends.below;
+  const TraceStream& below = ends.below;
   const Nanos horizon = ends.deadline(entry.last(), kStallLimit);
   const size_t most = 8 * tap::kMaxRunPackets;
   Places places;

@@ -25,6 +25,7 @@ void PointLog::progress(Nanos through) { through_ = std::max(through_, through);
 
 void PointLog::add_blind(Nanos from, Nanos to) {
   if (to <= kLongAgo) return;
+  blind_until_ = std::max(blind_until_, to);
   if (!blind_.empty() && from <= blind_.back().to + kClockError && to >= blind_.back().from) {
     blind_.back() = {std::min(from, blind_.back().from), std::max(to, blind_.back().to)};
   } else {

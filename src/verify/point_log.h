@@ -3,7 +3,7 @@
 #include <map>
 
 #include "tap/pull.h"
-#include "verify/stream.h"
+#include "verify/trace_stream.h"
 
 namespace cw::verify {
 
@@ -54,7 +54,7 @@ class PointLog {
   void answer(tap::Evidence evidence);
 
   bool blind(Nanos from, Nanos to) const;
-  Nanos blind_until() const { return blind_.empty() ? kLongAgo : blind_.back().to; }
+  Nanos blind_until() const { return blind_until_; }
 
   // Charges one packet to a loss that the tap counted in this time, if any is left to charge.
   bool explain_loss(tap::Lapse::Kind kind, Nanos from, Nanos to);
@@ -73,6 +73,7 @@ class PointLog {
   std::vector<LogId> logs_;  // By life.
   RunId next_;
   Nanos through_ = kLongAgo;
+  Nanos blind_until_ = kLongAgo;
   Fifo<Entry> runs_;
   Fifo<Interval> blind_;  // Rising by `to`.
   Fifo<tap::Lapse> lapses_;

@@ -24,7 +24,7 @@ bool RunMatcher::advance() {
 }
 
 bool RunMatcher::search() {
-  const Stream& below = ends_.below;
+  const TraceStream& below = ends_.below;
   due_ = entry().last();
   scanned_ = std::max(scanned_, below.head());
   while (unfound_ > 0) {
@@ -109,7 +109,7 @@ bool RunMatcher::yield_to_later_copies() {
 // and each copy that soon follows it, is on time for a repeat of its own. After a stall the copies come in
 // a bunch and fail this, so that a stall never reads as a drop.
 RunMatcher::Answer RunMatcher::belongs_to_later_copy(const Match& match) {
-  const Stream& below = ends_.below;
+  const TraceStream& below = ends_.below;
   const std::optional<Nanos> sent = ends_.delay.sent_at(below[match.place]);
   if (!sent || *sent - match.sighting.time <= kRepeatTolerance) return Answer::kNo;
 

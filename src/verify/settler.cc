@@ -88,7 +88,7 @@ void Settler::settle() {
 
 // Moves the head of the stream below past one trace or more, if their fate is known.
 bool Settler::settle_head() {
-  Stream& below = ends_.below;
+  TraceStream& below = ends_.below;
   uint64_t head = below.head();
   if (below[head].is(Trace::kTaken)) {
     const uint64_t reach = held_.empty() ? 0 : held_.front().reach;

@@ -51,7 +51,7 @@ struct Segment {
 };
 
 // The packets of one point in order, as the hop below it has rebuilt them for the hop above it.
-class Stream {
+class TraceStream {
  public:
   // A replay may have to begin earlier than its reader: the first `skip` traces are then discarded.
   void resume(uint64_t first_index, uint64_t skip) {

@@ -1,0 +1,36 @@
+#include "verify/outbox.h"
+
+namespace cw::verify {
+
+void Outbox::add(Item item) {
+  next_sequence_ += item.verdicts.size();
+  if (items_.size() < 2 || items_.back().verdicts.size() + item.verdicts.size() > kMostInBatch) {
+    items_.push(std::move(item));
+    if (items_.size() == 1) send();
+    return;
+  }
+  Item& last = items_.back();
+  std::ranges::move(item.verdicts, std::back_inserter(last.verdicts));
+  last.mark = item.mark;
+  if (item.checkpoint) last.checkpoint = std::move(item.checkpoint);
+}
+
+void Outbox::send() {
+  Item& item = items_.front();
+  const size_t count = item.verdicts.size();
+  VerdictBatch batch{chain_,
+                     epoch_,
+                     saved_sequence_,
+                     std::move(item.verdicts),
+                     encode(item.mark),
+                     item.checkpoint ? encode(*item.checkpoint) : std::string()};
+  sink_.append(std::move(batch), [this, count](const Status& status) {
+    if (!status) return hooks_.refused(status.error());
+    saved_sequence_ += count;
+    if (items_.front().checkpoint) hooks_.saved(*items_.front().checkpoint);
+    items_.pop();
+    if (!items_.empty()) send();
+  });
+}
+
+}  // namespace cw::verify

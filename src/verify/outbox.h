@@ -1,0 +1,53 @@
+#pragma once
+
+#include "base/verdict_sink.h"
+#include "verify/checkpoint.h"
+
+namespace cw::verify {
+
+// One chain's verdicts on their way to the ledger, in order.
+class Outbox {
+ public:
+  static constexpr size_t kMostInBatch = 20'000;
+
+  struct Item {
+    std::vector<Verdict> verdicts;
+    Mark mark;
+    std::optional<Checkpoint> checkpoint;
+    Nanos complete_without = kLongAgo;  // How far the chain is complete until this is saved.
+  };
+
+  struct Hooks {
+    std::function<void(const Checkpoint&)> saved;
+    std::function<void(const Error&)> refused;  // Nothing more is sent after it.
+  };
+
+  Outbox(VerdictSink& sink, ChainId chain, const SavedChain& saved, Hooks hooks)
+      : sink_(sink),
+        chain_(chain),
+        epoch_(saved.epoch),
+        saved_sequence_(saved.next_sequence),
+        next_sequence_(saved.next_sequence),
+        hooks_(std::move(hooks)) {}
+
+  // The outbox must outlive its appends: release the chain at the sink before destroying it.
+  void add(Item item);
+
+  bool empty() const { return items_.empty(); }
+  size_t unsaved() const { return next_sequence_ - saved_sequence_; }
+  uint64_t next_sequence() const { return next_sequence_; }
+  Nanos complete_through() const { return items_.empty() ? kForever : items_.front().complete_without; }
+
+ private:
+  void send();
+
+  VerdictSink& sink_;
+  ChainId chain_;
+  uint64_t epoch_;
+  uint64_t saved_sequence_;
+  uint64_t next_sequence_;
+  Hooks hooks_;
+  Fifo<Item> items_;  // The first is in flight.
+};
+
+}  // namespace cw::verify

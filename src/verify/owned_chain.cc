@@ -1,0 +1,283 @@
+#include "verify/owned_chain.h"
+
+#include <spdlog/spdlog.h>
+
+namespace cw::verify {
+namespace {
+
+// Past any of these the verifier is set aside, and the taps' logs hold the backlog instead.
+constexpr Nanos kPatience = 10 * kSecond;
+constexpr size_t kMostBacklog = 8'000'000;
+constexpr size_t kMostUnsaved = 200'000;
+
+// Tampering on the first link tends to go on, and a rewind for each block would be slow.
+constexpr Nanos kEagerFor = 30 * kSecond;
+
+// A checkpoint costs more bytes than a slow chain's verdicts, and such a chain replays in no time.
+constexpr Nanos kCheckpointEvery = 1 * kSecond;
+constexpr Nanos kSlowCheckpointEvery = 10 * kSecond;
+constexpr uint64_t kPacketsWorthACheckpoint = 2000;
+
+constexpr Nanos kClaimRetry = 2 * kSecond;
+
+void count(const Verdict& verdict, Counters& counters) {
+  const auto add = [&](uint64_t& verdicts, uint64_t& packets) {
+    ++verdicts;
+    packets += verdict.packets;
+  };
+  if (verdict.outcome == Outcome::kClean) add(counters.clean, counters.clean_packets);
+  if (verdict.outcome == Outcome::kTampered) add(counters.tampered, counters.tampered_packets);
+  if (verdict.outcome == Outcome::kUnverifiable) add(counters.unverifiable, counters.unverifiable_packets);
+}
+
+}  // namespace
+
+OwnedChain::OwnedChain(Host& host, const pb::Chain& settings, uint32_t group, uint64_t assignment)
+    : host_(host), settings_(settings), group_(group), assignment_(assignment) {
+  link_points();
+  claim();
+}
+
+OwnedChain::~OwnedChain() {
+  set_aside();
+  host_.sink.release(settings_.id());
+}
+
+void OwnedChain::link_points() {
+  std::vector<Point> points;
+  const auto add = [&](const pb::Tap& tap, int function, tap::Side side) {
+    points.push_back(
+        {host_.link_to(tap, points.size()), {settings_.id(), static_cast<uint8_t>(function), side}});
+  };
+  add(settings_.tagger(), 0, tap::Side::kIn);
+  for (int function = 0; function < settings_.functions_size(); ++function) {
+    add(settings_.functions(function).witness(), function, tap::Side::kIn);
+    add(settings_.functions(function).witness(), function, tap::Side::kOut);
+  }
+  add(settings_.exit(), 0, tap::Side::kIn);
+  points_ = std::move(points);
+}
+
+void OwnedChain::claim() {
+  claim_again_at_.reset();
+  set_aside();
+  host_.sink.release(settings_.id());
+  outbox_.reset();
+  decided_ = kLongAgo;
+  host_.sink.claim(
+      settings_.id(), group_, assignment_, [this] { return complete_through(); },
+      [this](Result<SavedChain> saved) {
+        if (saved) return take_saved(*saved);
+        spdlog::info("chain {} was not claimed: {}", settings_.id(), saved.error().message);
+        claim_again_at_ = host_.runtime.now() + kClaimRetry;
+      });
+}
+
+void OwnedChain::take_saved(const SavedChain& saved) {
+  const Result<Mark> mark = decode_mark(saved.mark);
+  const Result<Checkpoint> checkpoint = decode_checkpoint(saved.checkpoint);
+  if (!mark || !checkpoint) {
+    spdlog::error("chain {} cannot be verified: {}", settings_.id(),
+                  (mark ? checkpoint.error() : mark.error()).message);
+    return;
+  }
+  mark_ = *mark;
+  checkpoint_ = *checkpoint;
+  outbox_.emplace(host_.sink, settings_.id(), saved,
+                  Outbox::Hooks{.saved = [this](const Checkpoint& stored) { release_logs(stored); },
+                                .refused =
+                                    [this](const Error& error) {
+                                      spdlog::info("chain {} was taken over: {}", settings_.id(),
+                                                   error.message);
+                                      claim_again_at_ = host_.runtime.now() + kClaimRetry;
+                                      set_aside();
+                                    }});
+  resume();
+}
+
+void OwnedChain::set_settings(const pb::Chain& settings) {
+  const auto addresses = [](const pb::Chain& chain) {
+    std::string all = chain.tagger().rpc_address() + " " + chain.exit().rpc_address();
+    for (const pb::Function& function : chain.functions()) all += " " + function.witness().rpc_address();
+    return all;
+  };
+  if (settings.version() == settings_.version() && addresses(settings) == addresses(settings_)) return;
+  set_aside();
+  settings_ = settings;
+  link_points();
+  if (outbox_ && !claim_again_at_) resume();
+}
+
+void OwnedChain::resume() {
+  const Nanos now = host_.runtime.now();
+  const bool has_cut =
+      checkpoint_.settings_version == settings_.version() && checkpoint_.cursors.size() == points_.size();
+  for (size_t index = 0; index < points_.size(); ++index) {
+    Point& point = points_[index];
+    point.feed = {this, index, settings_.version(), {point.key}};
+    if (has_cut)
+      point.feed.next = {point.key, checkpoint_.cursors[index].log, checkpoint_.cursors[index].run};
+    point.lapses_read = 0;
+    point.moved_at = now;
+    point.link->subscribe(point.feed);
+  }
+  verifier_ = std::make_unique<ChainVerifier>(
+      settings_, ChainVerifier::Options{.eager = now < eager_until_,
+                                        .wall_offset = host_.runtime.wall() - now,
+                                        .doubt_until = doubt_until_,
+                                        .mark = mark_,
+                                        .checkpoint = std::move(checkpoint_)});
+  first_sequence_ = outbox_->next_sequence();
+  ++host_.counters.replays;
+}
+
+void OwnedChain::set_aside() {
+  if (!verifier_) return;
+  decided_ = decided_through();
+  idle_ = awake_ = clock_jumped_ = false;
+  checkpoint_ = verifier_->checkpoint();
+  verifier_.reset();
+  for (const Point& point : points_) point.link->unsubscribe(point.feed);
+}
+
+void OwnedChain::on_start(size_t point, const tap::LogStart& start, Nanos offset) {
+  stir();
+  feed_progress(point);
+  verifier_->start(point, start, offset);
+}
+
+void OwnedChain::on_runs(size_t point, std::vector<tap::Run> runs, Nanos offset) {
+  stir();
+  for (tap::Run& run : runs) {
+    packets_ += run.sightings.size();
+    host_.counters.packets += run.sightings.size();
+    verifier_->add(point, std::move(run), offset);
+  }
+}
+
+void OwnedChain::on_evidence(size_t point, tap::Evidence evidence) {
+  verifier_->answer(point, std::move(evidence), 0);
+  host_.wake(settings_.id(), points_[point].link.get());
+}
+
+void OwnedChain::on_clock_jump() {
+  stir();
+  clock_jumped_ = true;
+  doubt_until_ = host_.runtime.now();
+}
+
+// The exit is polled last, so its answer is when most can be decided.
+void OwnedChain::stir() {
+  decided_ = decided_through();
+  idle_ = false;
+  if (!std::exchange(awake_, true)) host_.wake(settings_.id(), points_.back().link.get());
+}
+
+void OwnedChain::feed_progress(size_t index) {
+  Point& point = points_[index];
+  point.link->lapses().read(point.lapses_read, [&](const tap::Lapse& lapse) {
+    if (lapse.side == point.key.side || lapse.kind == tap::Lapse::Kind::kStall)
+      verifier_->add(index, lapse, 0);
+  });
+  verifier_->progress(index, point.link->through(point.feed));
+}
+
+void OwnedChain::work() {
+  awake_ = false;
+  if (!verifier_) return;
+  for (size_t point = 0; point < points_.size(); ++point) feed_progress(point);
+  for (bool more = !clock_jumped_; more;) {
+    std::vector<Verdict> verdicts = verifier_->advance(Outbox::kMostInBatch);
+    more = verdicts.size() >= Outbox::kMostInBatch;
+    emit(std::move(verdicts));
+  }
+  if (clock_jumped_ || verifier_->must_rewind()) {
+    eager_until_ = host_.runtime.now() + kEagerFor;
+    set_aside();
+    return resume();
+  }
+
+  for (const auto& [point, question] : verifier_->take_questions()) {
+    points_[point].link->ask(points_[point].feed, question);
+    ++host_.counters.questions;
+  }
+  if (const auto noise_us = verifier_->take_noise_report())
+    points_[0].link->report_noise(settings_.id(), *noise_us);
+  if (verifier_->backlog() > kMostBacklog || outbox_->unsaved() > kMostUnsaved) return set_aside();
+  idle_ = verifier_->idle();
+  if (!idle_) stir();
+}
+
+void OwnedChain::emit(std::vector<Verdict> verdicts) {
+  for (const Verdict& verdict : verdicts) count(verdict, host_.counters);
+  for (Explanation& explanation : verifier_->take_explanations()) {
+    explanation.first_verdict += first_sequence_;
+    host_.explanations.add(settings_.id(), std::move(explanation));
+  }
+  const bool new_log = verifier_->mark().log != mark_.log;
+  mark_ = verifier_->mark();
+  if (!verdicts.empty() || new_log) {
+    Outbox::Item item{std::move(verdicts), mark_, std::nullopt, decided_};
+    if (new_log || checkpoint_due()) {
+      item.checkpoint = verifier_->checkpoint();
+      checkpoint_at_ = host_.runtime.now();
+      checkpoint_packets_ = packets_;
+    }
+    outbox_->add(std::move(item));
+  }
+  decided_ = std::max(decided_, verifier_->complete_through());
+}
+
+bool OwnedChain::checkpoint_due() const {
+  const bool busy = packets_ - checkpoint_packets_ >= kPacketsWorthACheckpoint;
+  return host_.runtime.now() >= checkpoint_at_ + (busy ? kCheckpointEvery : kSlowCheckpointEvery);
+}
+
+void OwnedChain::release_logs(const Checkpoint& saved) {
+  if (saved.settings_version != settings_.version()) return;
+  for (size_t point = 0; point < saved.cursors.size(); ++point) {
+    points_[point].link->release({points_[point].key, saved.cursors[point].log, saved.cursors[point].run});
+  }
+}
+
+void OwnedChain::tend() {
+  const Nanos now = host_.runtime.now();
+  if (claim_again_at_) {
+    if (now >= *claim_again_at_) claim();
+  } else if (verifier_) {
+    if (now >= eager_until_) verifier_->stop_being_eager();
+    if (packets_ != checkpoint_packets_ && idle_) verifier_->trim();
+    if (!idle_ && stuck(now)) set_aside();
+  } else if (outbox_ && outbox_->empty()) {
+    const auto answers = [&](const Point& point) { return point.link->last_heard() > now - kSecond; };
+    if (std::ranges::all_of(points_, answers)) resume();
+  }
+}
+
+// Whether some tap has told us nothing new for a long time.
+bool OwnedChain::stuck(Nanos now) {
+  bool stuck = false;
+  for (Point& point : points_) {
+    const Nanos through = point.link->through(point.feed);
+    if (std::exchange(point.tended_through, through) != through) point.moved_at = now;
+    stuck |= now - point.moved_at > kPatience;
+  }
+  return stuck;
+}
+
+// An idle chain is complete as far as its taps are, which costs nothing to keep up.
+Nanos OwnedChain::decided_through() const {
+  if (!idle_) return decided_;
+  Nanos through = kForever;
+  for (const Point& point : points_) through = std::min(through, point.link->through(point.feed));
+  return std::max(decided_, through);
+}
+
+Nanos OwnedChain::complete_through() const {
+  if (!outbox_) return kLongAgo;
+  Nanos clock_error = 0;
+  for (const Point& point : points_) clock_error = std::max(clock_error, point.link->clock_error());
+  return std::max(kLongAgo, std::min(decided_through(), outbox_->complete_through()) - clock_error);
+}
+
+}  // namespace cw::verify

@@ -1,0 +1,110 @@
+#pragma once
+
+#include "verify/chain_verifier.h"
+#include "verify/explanations.h"
+#include "verify/outbox.h"
+#include "verify/tap_link.h"
+
+namespace cw::verify {
+
+struct Counters {
+  uint64_t packets = 0;  // Read from exits, again in a replay.
+  uint64_t clean = 0;    // Verdicts.
+  uint64_t tampered = 0;
+  uint64_t unverifiable = 0;
+  uint64_t clean_packets = 0;
+  uint64_t tampered_packets = 0;
+  uint64_t unverifiable_packets = 0;
+  uint64_t questions = 0;
+  uint64_t replays = 0;
+};
+
+// A chain that this verifier has been given: claims it, feeds its taps' logs to a ChainVerifier, and sends
+// the verdicts to the ledger.
+//
+// Whatever goes wrong, the remedy is the same. It sets its verifier aside, keeping only a checkpoint, and
+// replays from there once its taps and the ledger answer. That also bounds its memory.
+class OwnedChain final : private TapLink::Reader {
+ public:
+  // What the chains of one verifier share.
+  struct Host {
+    Runtime& runtime;
+    VerdictSink& sink;
+    Explanations& explanations;
+    Counters& counters;
+    std::function<std::shared_ptr<TapLink>(const pb::Tap&, size_t point)> link_to;
+    std::function<void(ChainId, const TapLink* when)> wake;  // Asks for work() after that link's next answer.
+  };
+
+  OwnedChain(Host& host, const pb::Chain& settings, uint32_t group, uint64_t assignment);
+  ~OwnedChain() override;
+  OwnedChain(const OwnedChain&) = delete;
+  OwnedChain& operator=(const OwnedChain&) = delete;
+
+  void set_settings(const pb::Chain& settings);
+
+  void work();
+
+  // Call about twice a second.
+  void tend();
+
+  // Every block that left the chain before this has a saved verdict.
+  Nanos complete_through() const;
+
+  uint64_t assignment() const { return assignment_; }
+  uint64_t packets() const { return packets_; }
+  size_t open_blocks() const { return verifier_ ? verifier_->open_blocks() : 0; }
+
+ private:
+  struct Point {
+    std::shared_ptr<TapLink> link;
+    tap::LogKey key;
+    TapLink::Feed feed;
+    uint64_t lapses_read = 0;
+    Nanos tended_through = kLongAgo;
+    Nanos moved_at = 0;
+  };
+
+  void on_start(size_t point, const tap::LogStart& start, Nanos offset) override;
+  void on_runs(size_t point, std::vector<tap::Run> runs, Nanos offset) override;
+  void on_evidence(size_t point, tap::Evidence evidence) override;
+  void on_clock_jump() override;
+
+  void claim();
+  void take_saved(const SavedChain& saved);
+  void link_points();
+  void resume();
+  void set_aside();
+  bool stuck(Nanos now);
+  void stir();
+  void feed_progress(size_t point);
+  void emit(std::vector<Verdict> verdicts);
+  bool checkpoint_due() const;
+  void release_logs(const Checkpoint& saved);
+  Nanos decided_through() const;
+
+  Host& host_;
+  pb::Chain settings_;
+  uint32_t group_;
+  uint64_t assignment_;
+  std::vector<Point> points_;
+
+  std::optional<Outbox> outbox_;  // Set once the chain is claimed.
+  std::optional<Nanos> claim_again_at_;
+  std::unique_ptr<ChainVerifier> verifier_;
+  uint64_t first_sequence_ = 0;  // Of its verdicts.
+  Mark mark_;
+  Checkpoint checkpoint_;  // While there is no verifier.
+
+  Nanos decided_ = kLongAgo;  // Unless idle: see decided_through().
+  bool idle_ = false;
+  bool awake_ = false;  // The exit's next answer will bring a call of work().
+  bool clock_jumped_ = false;
+  Nanos doubt_until_ = kLongAgo;
+  Nanos eager_until_ = kLongAgo;
+  Nanos checkpoint_at_ = kLongAgo;
+  uint64_t checkpoint_packets_ = 0;
+  uint64_t packets_ = 0;
+};
+
+}  // namespace cw::verify

@@ -1,0 +1,100 @@
+#include "verify/service.h"
+
+namespace cw::verify {
+namespace {
+
+constexpr Nanos kPollEvery = 100 * kMillisecond;
+
+// A pull ends a tap's runs. Polling in chain order, this far apart, lets each run's packets reach the next
+// tap before that one's runs end, so that one round of polls carries them through every hop.
+constexpr Nanos kPollStagger = 4 * kMillisecond;
+constexpr size_t kLastStagger = 15;
+
+constexpr Nanos kBehind = 2 * kSecond;
+constexpr Nanos kLongestLag = 3600 * kSecond;
+
+}  // namespace
+
+VerifierService::VerifierService(Runtime& runtime, VerdictSink& sink)
+    : runtime_(runtime),
+      host_{runtime,
+            sink,
+            explanations_,
+            counters_,
+            [this](const pb::Tap& tap, size_t point) { return link_to(tap, point); },
+            [this](ChainId chain, const TapLink* when) { waiting_[when].push_back(chain); }} {
+  serve<pb::ExplainRequest, pb::ExplainAnswer>(
+      runtime, kExplain,
+      [this](const pb::ExplainRequest& request, const auto& reply) { reply(explanations_.find(request)); });
+  poll();
+  tend();
+}
+
+void VerifierService::assign(const pb::Chain& settings, uint32_t group, uint64_t assignment) {
+  std::unique_ptr<OwnedChain>& chain = chains_[settings.id()];
+  if (chain && chain->assignment() == assignment) return chain->set_settings(settings);
+  chain.reset();
+  chain = std::make_unique<OwnedChain>(host_, settings, group, assignment);
+}
+
+void VerifierService::unassign(ChainId chain) { chains_.erase(chain); }
+
+std::shared_ptr<TapLink> VerifierService::link_to(const pb::Tap& tap, size_t point) {
+  Link& entry = links_[tap.rpc_address()];
+  if (!entry.link) {
+    entry.link =
+        std::make_shared<TapLink>(runtime_, tap.rpc_address(), [this](TapLink& link) { work_after(link); });
+  }
+  entry.depth = std::max(entry.depth, point);
+  return entry.link;
+}
+
+void VerifierService::work_after(const TapLink& link) {
+  std::vector<ChainId> woken = std::exchange(waiting_[&link], {});
+  std::ranges::sort(woken);
+  woken.erase(std::ranges::unique(woken).begin(), woken.end());
+  for (const ChainId id : woken) {
+    if (const auto chain = chains_.find(id); chain != chains_.end()) chain->second->work();
+  }
+}
+
+void VerifierService::poll() {
+  std::array<std::vector<std::shared_ptr<TapLink>>, kLastStagger + 1> by_depth;
+  for (auto entry = links_.begin(); entry != links_.end();) {
+    const Link& link = entry->second;
+    if (link.link.use_count() > 1) {
+      by_depth[std::min(link.depth, kLastStagger)].push_back(link.link);
+      ++entry;
+    } else {
+      waiting_.erase(link.link.get());
+      entry = links_.erase(entry);
+    }
+  }
+  for (size_t depth = 0; depth < by_depth.size(); ++depth) {
+    if (by_depth[depth].empty()) continue;
+    runtime_.after(static_cast<Nanos>(depth) * kPollStagger, [links = std::move(by_depth[depth])] {
+      for (const std::shared_ptr<TapLink>& link : links) link->poll();
+    });
+  }
+  runtime_.after(kPollEvery, [this] { poll(); });
+}
+
+void VerifierService::tend() {
+  for (const auto& [id, chain] : chains_) chain->tend();
+  runtime_.after(kSecond / 2, [this] { tend(); });
+}
+
+VerifierStats VerifierService::stats() const {
+  VerifierStats stats{counters_, chains_.size()};
+  const Nanos now = runtime_.now();
+  for (const auto& [id, chain] : chains_) {
+    const Nanos lag = now - std::max(chain->complete_through(), now - kLongestLag);
+    stats.max_lag = std::max(stats.max_lag, lag);
+    stats.chains_behind += lag > kBehind ? 1 : 0;
+    stats.open_blocks += chain->open_blocks();
+    if (chain->packets() > 0) stats.chain_packets.emplace_back(id, chain->packets());
+  }
+  return stats;
+}
+
+}  // namespace cw::verify

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "verify/owned_chain.h"
+
+namespace cw::verify {
+
+inline constexpr Method kExplain = 10;  // pb::ExplainRequest to pb::ExplainAnswer.
+
+struct VerifierStats : Counters {
+  uint64_t chains = 0;
+  uint64_t chains_behind = 0;  // By more than 2 s.
+  Nanos max_lag = 0;           // At most an hour.
+  uint64_t open_blocks = 0;
+  std::vector<std::pair<ChainId, uint64_t>> chain_packets;  // Since each was assigned; idle ones left out.
+};
+
+// A verifier: reads the taps of the chains that it is given, and sends their verdicts to the ledger.
+// It must live as long as its runtime, and `sink` longer than it.
+class VerifierService {
+ public:
+  VerifierService(Runtime& runtime, VerdictSink& sink);
+
+  // May be repeated, with the same or newer settings.
+  void assign(const pb::Chain& settings, uint32_t group, uint64_t assignment);
+  void unassign(ChainId chain);
+
+  VerifierStats stats() const;
+
+ private:
+  struct Link {
+    std::shared_ptr<TapLink> link;
+    size_t depth = 0;  // The furthest point of any chain that it serves.
+  };
+
+  std::shared_ptr<TapLink> link_to(const pb::Tap& tap, size_t point);
+  void work_after(const TapLink& link);
+  void poll();
+  void tend();
+
+  Runtime& runtime_;
+  Explanations explanations_;
+  Counters counters_;
+  OwnedChain::Host host_;
+  std::map<std::string, Link> links_;  // By address.
+  boost::unordered_flat_map<const TapLink*, std::vector<ChainId>> waiting_;
+  std::map<ChainId, std::unique_ptr<OwnedChain>> chains_;
+};
+
+}  // namespace cw::verify

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <algorithm>
+
+#include "verify/limits.h"
+
+namespace cw::verify {
+
+// Bounds the offset from a tap's monotonic clock to ours. A tap reads its clock between our request and its
+// answer, so the bounds hold whatever the network does; delay only widens them.
+class TapClock {
+ public:
+  // Returns false if the sample contradicts the earlier ones: a clock has stood still or jumped.
+  bool observe(Nanos asked, Nanos theirs, Nanos answered) {
+    const Nanos drift = known_ ? (answered - sampled_) / kDriftDivisor : 0;
+    const Nanos low = asked - theirs - kMicrosecond;
+    const Nanos high = answered - theirs + kMicrosecond;
+    const bool overlaps = known_ && low <= high_ + drift && high >= low_ - drift;
+    const bool jumped = known_ && (low > high_ + drift + kSmallJump || high < low_ - drift - kSmallJump);
+    low_ = overlaps ? std::max(low, low_ - drift) : low;
+    high_ = overlaps ? std::min(high, high_ + drift) : high;
+    sampled_ = answered;
+    known_ = true;
+    return !jumped;
+  }
+
+  // Two taps whose clocks are both this good are within kClockError of each other.
+  bool good() const { return known_ && 2 * error() <= kClockError; }
+  Nanos offset() const { return low_ + error(); }
+  Nanos error() const { return (high_ - low_) / 2; }
+
+ private:
+  static constexpr Nanos kDriftDivisor = 1000;  // Twice the 500 ppm by which NTP may slew each clock.
+  static constexpr Nanos kSmallJump = 10 * kMillisecond;
+
+  Nanos low_ = 0;
+  Nanos high_ = 0;
+  Nanos sampled_ = 0;
+  bool known_ = false;
+};
+
+}  // namespace cw::verify

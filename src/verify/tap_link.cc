@@ -1,0 +1,162 @@
+#include "verify/tap_link.h"
+
+#include "tap/pull_service.h"
+
+namespace cw::verify {
+namespace {
+
+constexpr Nanos kPullTimeout = 2 * kSecond;
+constexpr size_t kMostQuestions = 256;  // In a pull, so that the tap's answer stays a few megabytes.
+
+}  // namespace
+
+TapLink::TapLink(Runtime& runtime, std::string address, std::function<void(TapLink&)> on_answer)
+    : runtime_(runtime),
+      address_(std::move(address)),
+      on_answer_(std::move(on_answer)),
+      session_(runtime.random()) {}
+
+void TapLink::subscribe(Feed& feed) {
+  feed.serial = ++feeds_made_;
+  feeds_[feed.next.key] = &feed;
+  unsent_.push_back(feed.next.key);
+}
+
+void TapLink::unsubscribe(const Feed& feed) {
+  feeds_.erase(feed.next.key);
+  unsubscribed_.push_back(feed.next.key);
+}
+
+void TapLink::ask(const Feed& feed, tap::Question question) {
+  question.key = feed.next.key;
+  questions_.push({feed.serial, question});
+  if (std::exchange(busy_, true)) return;
+  runtime_.after(0, [self = shared_from_this()] { self->send(); });
+}
+
+void TapLink::poll() {
+  poll_due_ = true;
+  if (!std::exchange(busy_, true)) send();
+}
+
+Nanos TapLink::through(const Feed& feed) const {
+  return feed.state != Feed::State::kLive || feed.held_in_answer == answers_ ? feed.own_through : through_;
+}
+
+void TapLink::send() {
+  tap::Pull pull = next_pull();
+  std::string request = tap::encode(pull);
+  runtime_.call(address_, tap::kPull, std::move(request), kPullTimeout,
+                [self = shared_from_this(), pull = std::move(pull), asked_at = runtime_.now()](
+                    Result<std::string> bytes) { self->receive(pull, asked_at, std::move(bytes)); });
+}
+
+// Until the tap's clock is known well enough to place its runs, a pull asks for nothing but the time.
+tap::Pull TapLink::next_pull() {
+  tap::Pull pull{.session = session_, .sequence = sequence_++, .questions_only = true};
+  if (!clock_.good() || pull.sequence == 0) return pull;
+
+  size_t sums = 0;
+  for (const Asked& asked : questions_) {
+    sums += asked.question.sums;
+    if (pull.questions.size() == kMostQuestions || sums > tap::kMaxSums) break;
+    pull.questions.push_back(asked.question);
+  }
+  if (!std::exchange(poll_due_, false)) return pull;
+
+  pull.questions_only = false;
+  pull.unsubscribe = std::exchange(unsubscribed_, {});
+  for (const tap::LogKey key : std::exchange(unsent_, {})) {
+    const auto feed = feeds_.find(key);
+    if (feed == feeds_.end() || feed->second->state != Feed::State::kUnsent) continue;
+    feed->second->state = Feed::State::kSent;
+    pull.subscribe.push_back(feed->second->next);
+  }
+  for (const auto& [key, release] : std::exchange(releases_, {})) pull.release.push_back(release);
+  for (const auto& [chain, noise_us] : std::exchange(noise_, {})) pull.noise.push_back({chain, noise_us});
+  return pull;
+}
+
+void TapLink::receive(const tap::Pull& pull, Nanos asked_at, Result<std::string> bytes) {
+  Result<tap::PullAnswer> answer = bytes ? tap::decode_pull_answer(*bytes) : bytes.error();
+  if (!answer || answer->evidence.size() != pull.questions.size() ||
+      (pull.sequence > 0 && answer->boot != boot_)) {
+    for (const tap::NoiseReport& report : pull.noise) noise_.try_emplace(report.chain, report.noise_us);
+    lose_session();
+    return;
+  }
+  last_heard_ = runtime_.now();
+  if (std::exchange(boot_, answer->boot) != answer->boot) clock_ = {};
+  if (!clock_.observe(asked_at, answer->now, last_heard_)) {
+    lose_session();
+    for (const auto& [key, feed] : feeds_) feed->reader->on_clock_jump();
+    return;
+  }
+
+  for (const tap::Lapse& lapse : answer->lapses) lapses_.add(lapse, clock_.offset());
+  if (!pull.questions_only) {
+    for (tap::News& news : answer->news) take_news(std::move(news));
+    ++answers_;
+    through_ = answer->through + clock_.offset();
+    poll_due_ |= answer->more;
+  }
+  for (tap::Evidence& evidence : answer->evidence) {
+    const auto feed = feeds_.find(questions_.front().question.key);
+    if (feed != feeds_.end() && feed->second->serial == questions_.front().feed_serial) {
+      feed->second->reader->on_evidence(feed->second->point, std::move(evidence));
+    }
+    questions_.pop();
+  }
+  if (!pull.questions_only || !pull.questions.empty()) on_answer_(*this);
+
+  busy_ = clock_.good() && (poll_due_ || !questions_.empty());
+  if (busy_) send();
+}
+
+void TapLink::take_news(tap::News news) {
+  const auto found = feeds_.find(news.key);
+  if (found == feeds_.end() || found->second->state == Feed::State::kUnsent) return;
+  Feed& feed = *found->second;
+  if (news.start) take_start(feed, *news.start);
+  if (feed.state != Feed::State::kLive) return;
+
+  feed.next.run += news.runs.size();
+  if (!news.runs.empty()) feed.reader->on_runs(feed.point, std::move(news.runs), clock_.offset());
+  if (news.through) {
+    feed.own_through = *news.through <= kLongAgo ? kLongAgo : *news.through + clock_.offset();
+    feed.held_in_answer = answers_ + 1;
+  }
+}
+
+// A log of other settings says nothing about ours. The feed waits for the tap, or for new settings.
+void TapLink::take_start(Feed& feed, const tap::LogStart& start) {
+  freeze(feed, Feed::State::kSent);
+  if (start.settings_version != feed.settings_version) return;
+  if (!feed.started || start.log != feed.next.log || start.run != feed.next.run) {
+    feed.reader->on_start(feed.point, start, clock_.offset());
+  }
+  feed.next.log = start.log;
+  feed.next.run = start.run;
+  feed.started = true;
+  feed.state = Feed::State::kLive;
+}
+
+void TapLink::freeze(Feed& feed, Feed::State state) {
+  feed.own_through = through(feed);
+  feed.state = state;
+}
+
+// The next poll opens a new session.
+void TapLink::lose_session() {
+  session_ = runtime_.random();
+  sequence_ = 0;
+  busy_ = false;
+  unsubscribed_.clear();
+  unsent_.clear();
+  for (const auto& [key, feed] : feeds_) {
+    freeze(*feed, Feed::State::kUnsent);
+    unsent_.push_back(key);
+  }
+}
+
+}  // namespace cw::verify

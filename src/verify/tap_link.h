@@ -1,0 +1,97 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "tap/pull.h"
+#include "verify/lapse_history.h"
+#include "verify/tap_clock.h"
+
+namespace cw::verify {
+
+// Reads one tap for all the chains that use it, and hides lost messages and new sessions from them.
+class TapLink : public std::enable_shared_from_this<TapLink> {
+ public:
+  // A chain, as its links see it. None of these may subscribe or unsubscribe.
+  class Reader {
+   public:
+    virtual ~Reader() = default;
+    virtual void on_start(size_t point, const tap::LogStart& start, Nanos offset) = 0;
+    virtual void on_runs(size_t point, std::vector<tap::Run> runs, Nanos offset) = 0;
+    virtual void on_evidence(size_t point, tap::Evidence evidence) = 0;
+    virtual void on_clock_jump() = 0;
+  };
+
+  // One log being read. The reader owns it, and the link keeps it up to date.
+  struct Feed {
+    Reader* reader = nullptr;
+    size_t point = 0;
+    uint32_t settings_version = 0;
+    tap::Subscribe next;
+
+    enum class State : uint8_t { kUnsent, kSent, kLive };
+    State state = State::kUnsent;
+    bool started = false;
+    uint64_t serial = 0;           // Tells it from earlier feeds with its key.
+    uint64_t held_in_answer = 0;   // The last answer that gave it a `through` of its own.
+    Nanos own_through = kLongAgo;  // That, or while it is not live, how far it had come.
+  };
+
+  // `on_answer` runs after each answer has been given to the readers.
+  TapLink(Runtime& runtime, std::string address, std::function<void(TapLink&)> on_answer);
+
+  void subscribe(Feed& feed);
+  void unsubscribe(const Feed& feed);
+  void ask(const Feed& feed, tap::Question question);
+  void release(const tap::Release& release) { releases_[release.key] = release; }
+  void report_noise(ChainId chain, uint32_t noise_us) { noise_[chain] = noise_us; }
+
+  // Fetches news now, or as soon as the pull in flight returns.
+  void poll();
+
+  // How far a feed is complete, on the timeline.
+  Nanos through(const Feed& feed) const;
+
+  const LapseHistory& lapses() const { return lapses_; }
+  Nanos clock_error() const { return clock_.error(); }
+  Nanos last_heard() const { return last_heard_; }
+
+ private:
+  struct Asked {
+    uint64_t feed_serial;
+    tap::Question question;
+  };
+
+  void send();
+  tap::Pull next_pull();
+  void receive(const tap::Pull& pull, Nanos asked_at, Result<std::string> bytes);
+  void take_news(tap::News news);
+  void take_start(Feed& feed, const tap::LogStart& start);
+  void freeze(Feed& feed, Feed::State state);
+  void lose_session();
+
+  Runtime& runtime_;
+  std::string address_;
+  std::function<void(TapLink&)> on_answer_;
+
+  std::map<tap::LogKey, Feed*> feeds_;
+  uint64_t feeds_made_ = 0;
+  std::vector<tap::LogKey> unsent_;
+  std::vector<tap::LogKey> unsubscribed_;
+  std::map<tap::LogKey, tap::Release> releases_;
+  std::map<ChainId, uint32_t> noise_;
+  Fifo<Asked> questions_;  // Until answered.
+
+  uint64_t session_ = 0;
+  uint64_t sequence_ = 0;
+  uint64_t answers_ = 0;  // That brought news.
+  uint64_t boot_ = 0;
+  TapClock clock_;
+  LapseHistory lapses_;
+  Nanos through_ = kLongAgo;
+  Nanos last_heard_ = kLongAgo;
+  bool busy_ = false;  // A pull is in flight, or about to be.
+  bool poll_due_ = false;
+};
+
+}  // namespace cw::verify
