@@ -1,6 +1,5 @@
 #include "lab/bench/digest_bench.h"
 
-#include <benchmark/benchmark.h>
 #include <intel-ipsec-mb.h>
 #include <sodium.h>
 
@@ -64,7 +63,10 @@ double nanos_a_packet(size_t chains, Work work) {
   double best = INFINITY;
   for (int pass = 0; pass < kRepeats; ++pass) {
     const auto start = std::chrono::steady_clock::now();
-    for (const uint32_t chain : order) benchmark::DoNotOptimize(work(chain));
+    for (const uint32_t chain : order) {
+      const packet::Digested result = work(chain);
+      asm volatile("" : : "m"(result));  // So that none of it is optimised away.
+    }
     const std::chrono::duration<double, std::nano> took = std::chrono::steady_clock::now() - start;
     best = std::min(best, took.count() / kPackets);
   }
@@ -99,13 +101,14 @@ void measure(IMB_MGR* manager, size_t chains) {
 }  // namespace
 
 void add_digest_bench(CLI::App& bench) {
-  cli::on_run(*bench.add_subcommand("digest", "Nanoseconds a packet for the digest and its rivals"), []() -> Result<int> {
-    const std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> manager(alloc_mb_mgr(0), free_mb_mgr);
-    init_mb_mgr_auto(manager.get(), nullptr);
-    fmt::print("chains  bytes   digest    GHASH  SipHash\n");
-    for (const size_t chains : {1, 10'000}) measure(manager.get(), chains);
-    return 0;
-  });
+  cli::on_run(*bench.add_subcommand("digest", "Nanoseconds a packet for the digest and its rivals"),
+              []() -> Result<int> {
+                const std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> manager(alloc_mb_mgr(0), free_mb_mgr);
+                init_mb_mgr_auto(manager.get(), nullptr);
+                fmt::print("chains  bytes   digest    GHASH  SipHash\n");
+                for (const size_t chains : {1, 10'000}) measure(manager.get(), chains);
+                return 0;
+              });
 }
 
 }  // namespace cw::lab
