@@ -1,10 +1,14 @@
 #include "cli/commands.h"
+#include "cli/keygen.h"
 #include "cli/operator_commands.h"
 #include "cli/tag.h"
+#include "cli/verify.h"
 
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   CLI::App app("Tells tenants when packets crossing their service chain were tampered with.", "chainwitness");
+  cw::cli::add_keygen(app);
   cw::cli::add_tag(app);
+  cw::cli::add_verify(app);
   cw::cli::add_operator_commands(app);
   return cw::cli::run(app, argc, argv);
 }
