@@ -88,26 +88,38 @@ Digester::Digester(const Key& chain_key) : prf_(chain_key.derive("digest cipher"
 Digester::Hashed Digester::hash(const Parsed& packet) const {
   const Bytes body = packet.body;
   const size_t last = body.empty() ? 0 : (body.size() - 1) / kBlock;
-  const size_t checksum_block = packet.checksum == 0 ? SIZE_MAX : packet.checksum / kBlock;
-  const __m128i checksum_bits = word_at(packet.checksum % kBlock);
+  const __m128i tail = load_tail(body, body.size() - last * kBlock);
+  const auto term = [&](size_t index, __m128i block) {
+    const __m128i keyed = block ^ block_keys_[index % kChunkBlocks];
+    return _mm_clmulepi64_si128(keyed, keyed, 0x01);
+  };
+  // Swaps a block's term for the one without these bits, which keeps masks out of the loop below.
+  const auto leave_out = [&](size_t index, __m128i bits) {
+    const __m128i block = index == last ? tail : load_block(&body[index * kBlock]);
+    return term(index, block) ^ term(index, _mm_andnot_si128(bits, block));
+  };
 
   __m128i state = initial_state_ ^ _mm_set_epi64x(packet.ether_type, body.size());
+  __m128i chunk = leave_out(0, mutable_header_bits(packet.connection.family));
   WordSum sum;
-  const auto absorb = [&](size_t index, __m128i block, __m128i left_out) {
-    sum.add(block);
-    const __m128i keyed = _mm_andnot_si128(left_out, block) ^ block_keys_[index % kChunkBlocks];
-    state ^= _mm_clmulepi64_si128(keyed, keyed, 0x01);
-  };
-  const auto absorb_later = [&](size_t index, __m128i block) {
-    if (index % kChunkBlocks == 0) state = prf_(state);
-    absorb(index, block, index == checksum_block ? checksum_bits : _mm_setzero_si128());
-  };
-
-  const __m128i tail = load_tail(body, body.size() - last * kBlock);
-  absorb(0, last == 0 ? tail : load_block(body.data()), mutable_header_bits(packet.connection.family));
-  for (size_t index = 1; index < last; ++index) absorb_later(index, load_block(&body[index * kBlock]));
-  if (last != 0) absorb_later(last, tail);
-  return {prf_(state)[0] & kDigestMask, sum.total()};
+  for (size_t first = 0;; first += kChunkBlocks) {
+    const uint8_t* blocks = body.data() + first * kBlock;
+    const size_t whole = std::min(kChunkBlocks, last - first);
+#pragma GCC unroll 2
+    for (size_t index = 0; index < whole; ++index) {
+      const __m128i block = load_block(blocks + index * kBlock);
+      sum.add(block);
+      chunk ^= term(index, block);
+    }
+    if (packet.checksum != 0 && packet.checksum / kBlock - first < kChunkBlocks) {
+      chunk ^= leave_out(packet.checksum / kBlock, word_at(packet.checksum % kBlock));
+    }
+    if (whole < kChunkBlocks) break;
+    state = prf_(state ^ chunk);
+    chunk = _mm_setzero_si128();
+  }
+  sum.add(tail);
+  return {prf_(state ^ chunk ^ term(last, tail))[0] & kDigestMask, sum.total()};
 }
 
 // CBC-MAC again. The family, in the first block, fixes the number of blocks.
