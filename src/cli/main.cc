@@ -2,6 +2,7 @@
 #include "cli/keygen.h"
 #include "cli/operator_commands.h"
 #include "cli/tag.h"
+#include "cli/tenant/commands.h"
 #include "cli/verify.h"
 
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
@@ -9,6 +10,9 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   cw::cli::add_keygen(app);
   cw::cli::add_tag(app);
   cw::cli::add_verify(app);
+  cw::cli::add_observe(app);
+  cw::cli::add_incidents(app);
+  cw::cli::add_flows(app);
   cw::cli::add_operator_commands(app);
   return cw::cli::run(app, argc, argv);
 }

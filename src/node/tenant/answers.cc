@@ -81,7 +81,12 @@ Json flow_json(const pb::FlowList::Flow& flow) {
   Json json{{"flow", format_flow({flow.name().log(), number})},
             {"type", type},
             {"first_time", format_time(flow.first_time())}};
-  if (!flow.connection().empty()) add_connection(json, ledger::unpack_connection(flow.connection()));
+  json["summary"] = type;
+  if (!flow.connection().empty()) {
+    const Connection connection = ledger::unpack_connection(flow.connection());
+    json["summary"] = format_connection(connection);
+    add_connection(json, connection);
+  }
   return json;
 }
 

@@ -43,6 +43,7 @@ Json range_json(const ChainRef& chain, const VerdictRange& range, bool backward,
   Json json{{"cursor", format_cursor(chain.id, range.to)},
             {"more", range.more && !backward},
             {"expired", range.expired}};
+  if (!range.verdicts.empty()) json["start"] = format_cursor(chain.id, range.verdicts.front().sequence);
   if (backward && range.more) json["earlier"] = format_cursor(chain.id, range.from);
   json["freshness"] = freshness_json(range.complete_at, now);
   return json;

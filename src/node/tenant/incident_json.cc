@@ -8,11 +8,35 @@
 namespace cw::node::tenant {
 namespace {
 
+double share(uint64_t part, uint64_t whole) {
+  return part == 0 ? 0 : static_cast<double>(part) / static_cast<double>(std::max(part, whole));
+}
+
 bool is_drop(const pb::Incident::Finding& finding) {
   return static_cast<Kind>(finding.kind()) == Kind::kDrop;
 }
 
+std::string summarize_tampering(const pb::Incident& incident) {
+  std::vector<Finding> findings;
+  for (const pb::Incident::Finding& finding : incident.findings()) {
+    const auto packets = static_cast<uint32_t>(std::min<uint64_t>(finding.packets(), UINT32_MAX));
+    findings.push_back({static_cast<Kind>(finding.kind()), packets, finding.where()});
+    if (!finding.connection().empty())
+      findings.back().connection = ledger::unpack_connection(finding.connection());
+  }
+  const std::string flow = format_flow({incident.log(), incident.flow()});
+  std::string blocks = fmt::format("{} blocks {}-{}", flow, incident.first_block(), incident.last_block());
+  if (incident.blocks() == 1) blocks = fmt::format("{} block {}", flow, incident.first_block());
+  if (incident.type() != pb::Incident::FLOW_TAMPERED)
+    blocks = fmt::format("{} blocks of many flows", incident.blocks());
+  std::string text = fmt::format("{}: {}", blocks, format_findings(findings));
+  if (std::ranges::none_of(incident.findings(), is_drop)) return text;
+  return fmt::format("{}; the chain lately lost {:.3g}% of its packets", text,
+                     100 * chain_drop_rate(incident));
+}
+
 void add_tampering(Json& json, const pb::Incident& incident) {
+  json["summary"] = summarize_tampering(incident);
   if (incident.type() == pb::Incident::FLOW_TAMPERED) {
     json["flow"] = format_flow({incident.log(), incident.flow()});
     json["range"] = {incident.first_block(), incident.last_block()};
@@ -28,15 +52,22 @@ void add_tampering(Json& json, const pb::Incident& incident) {
     if (is_drop(finding)) dropped += finding.packets();
   }
   json["dropped"] = dropped;
-  json["drop_rate"] =
-      static_cast<double>(dropped) / static_cast<double>(std::max({incident.packets(), dropped, 1UL}));
+  json["drop_rate"] = share(dropped, incident.packets());
   json["chain_drop_rate"] = chain_drop_rate(incident);
 }
 
 void add_lost_coverage(Json& json, const pb::Incident& incident) {
-  json["reason"] = name_of(static_cast<Reason>(incident.reason()));
+  const std::string_view reason = name_of(static_cast<Reason>(incident.reason()));
+  const char* contents = incident.contents_unknown() ? "unknown" : "intact";
+  const std::string extent = incident.open_ended()
+                                 ? "the rest of a tagger's run"
+                                 : fmt::format("{} packets in {} block{}", incident.packets(),
+                                               incident.blocks(), incident.blocks() == 1 ? "" : "s");
+  json["summary"] = fmt::format("{} unverifiable: {}{}{}, contents {}", extent, reason,
+                                incident.where().empty() ? "" : " at ", incident.where(), contents);
+  json["reason"] = reason;
   if (!incident.where().empty()) json["where"] = incident.where();
-  json["contents"] = incident.contents_unknown() ? "unknown" : "intact";
+  json["contents"] = contents;
   json["open_ended"] = incident.open_ended();
   json["chain_coverage"] = coverage_json(incident.chain_recent())["coverage"];
 }
@@ -50,9 +81,7 @@ std::string_view type_of(const pb::Incident& incident) {
 }
 
 double chain_drop_rate(const pb::Incident& incident) {
-  const pb::Coverage& recent = incident.chain_recent();
-  return static_cast<double>(recent.dropped()) /
-         static_cast<double>(std::max({ledger::packets_of(recent), recent.dropped(), 1UL}));
+  return share(incident.chain_recent().dropped(), ledger::packets_of(incident.chain_recent()));
 }
 
 Json incident_json(const pb::Chain& chain, const pb::Incident& incident) {
@@ -74,6 +103,7 @@ Json incident_json(const pb::Chain& chain, const pb::SettingsChange& change) {
           {"chain", chain.name()},
           {"first_time", format_time(change.time())},
           {"last_time", format_time(change.time())},
+          {"summary", fmt::format("version {}: {}", change.version(), change.what())},
           {"settings_version", change.version()},
           {"change", change.what()}};
 }

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+// The commands with which a tenant reads a live cluster.
+namespace cw::cli {
+
+void add_observe(CLI::App& app);
+void add_incidents(CLI::App& app);
+void add_flows(CLI::App& app);
+
+}  // namespace cw::cli

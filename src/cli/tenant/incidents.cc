@@ -1,0 +1,134 @@
+#include "cli/commands.h"
+#include "cli/tenant/commands.h"
+#include "cli/tenant/reader.h"
+#include "ledger/protocol.h"
+
+namespace cw::cli {
+namespace {
+
+using Json = ApiReader::Json;
+
+constexpr const char* kDefaultLast = "20";
+constexpr Nanos kRepeatAfter = 30 * kSecond;  // A line for an incident that only grows.
+constexpr size_t kMaxRemembered = 10'000;
+
+struct Options {
+  GatewayOptions gateway;
+  QueryFlags flags;
+  bool all = false;
+  bool follow = false;
+  bool json = false;
+};
+
+std::string text_at(const Json& object, const char* name) { return object.at(name).get<std::string>(); }
+
+// The feed sends an incident again whenever it grows. JSON has every update; lines have one now and then,
+// and the last.
+class IncidentPrinter {
+ public:
+  explicit IncidentPrinter(bool json) : json_(json) {}
+
+  void add(const Json& incident) {
+    if (json_) return fmt::print("{}\n", incident.dump());
+    if (seen_.size() >= kMaxRemembered) finish();
+    const auto [entry, is_new] = seen_.try_emplace(text_at(incident, "id"));
+    Seen& seen = entry->second;
+    seen.unshown = incident;
+    if (is_new || seen.type != text_at(incident, "type")) show(seen);
+  }
+
+  // `now` is the age of the stream, and so starts again when that reconnects.
+  void pass_time(Nanos now) {
+    now_ = now;
+    std::erase_if(seen_,
+                  [&](const auto& entry) { return is_due(entry.second) && entry.second.unshown.is_null(); });
+    for (auto& [id, seen] : seen_) {
+      if (is_due(seen)) show(seen);
+    }
+  }
+
+  void finish() {
+    for (auto& [id, seen] : std::exchange(seen_, {})) {
+      if (!seen.unshown.is_null()) show(seen);
+    }
+  }
+
+ private:
+  struct Seen {
+    std::string type;
+    Json unshown;
+    Nanos shown_at = 0;
+  };
+
+  bool is_due(const Seen& seen) const { return std::abs(now_ - seen.shown_at) >= kRepeatAfter; }
+
+  void show(Seen& seen) const {
+    const Json incident = std::exchange(seen.unshown, {});
+    seen.type = text_at(incident, "type");
+    seen.shown_at = now_;
+    fmt::print("{} {} {} {}\n", text_at(incident, "last_time"), text_at(incident, "chain"), seen.type,
+               text_at(incident, "summary"));
+  }
+
+  bool json_;
+  Nanos now_ = 0;
+  std::map<std::string, Seen> seen_;
+};
+
+Result<int> list_incidents(const Options& options) {
+  auto api = ApiReader::open(options.gateway);
+  if (!api) return api.error();
+  http::Fields query = options.flags.fields();
+  if (!options.all && !query.contains("since") && !query.contains("cursor"))
+    query.try_emplace("last", kDefaultLast);
+  query["limit"] = std::to_string(ledger::kMaxReadIncidents);
+  IncidentPrinter printer(options.json);
+  if (options.follow) {
+    return api
+        ->follow("/v1/incidents", query,
+                 [&](const Json& line) {
+                   line.contains("status")
+                       ? printer.pass_time(line.at("status").at("elapsed_ms").get<Nanos>() * kMillisecond)
+                       : printer.add(line);
+                   return Status();
+                 })
+        .error();
+  }
+  const auto last = api->get_all("/v1/incidents", query, [&](const Json& page) {
+    for (const Json& incident : page.at("incidents")) printer.add(incident);
+    return Status();
+  });
+  printer.finish();
+  if (!last) return last.error();
+  ApiReader::tell_freshness(*last);
+  fmt::print(stderr, "resume with --cursor {}\n", last->value("cursor", ""));
+  return 0;
+}
+
+}  // namespace
+
+void add_incidents(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command =
+      *app.add_subcommand("incidents", "Show tampering, lost coverage and changes of settings");
+  command.add_flag("-f,--follow", options->follow, "Go on showing incidents as they happen");
+  CLI::Option* last =
+      options->flags.add(command, "--last", "Begin with the last N (default 20)")->type_name("N");
+  command.add_flag("--all", options->all, "Begin with the first incident")->excludes(last);
+  options->flags.add(command, "--since", "Only incidents since then: 5m, or an RFC 3339 time")
+      ->type_name("WHEN");
+  options->flags.add(command, "--cursor", "Resume from where an earlier run ended");
+  options->flags.add(command, "--chain", "Only this chain")->type_name("NAME");
+  options->flags.add(command, "--type",
+                     "Only these, with commas: tampering, drop, coverage_lost, settings_changed");
+  options->flags
+      .add(command, "--min-drop-rate",
+           "Leave out drops while a chain loses less than this share, such as 0.001")
+      ->type_name("RATE");
+  command.add_flag("--json", options->json, "Print each incident as one line of JSON");
+  options->flags.add_tenant(command);
+  options->gateway.add_to(command);
+  on_run(command, [options] { return list_incidents(*options); });
+}
+
+}  // namespace cw::cli
