@@ -155,7 +155,8 @@ void Leader::advance_hand_over() {
   if (peer == peers_.end() || peer->second.durable() < core_.log.last() || core_.commit < core_.log.last()) {
     return;
   }
-  core_.send(std::exchange(successor_, {})).mutable_take_over();
+  core_.send(successor_).mutable_take_over();
+  must_resign_ = true;
 }
 
 // One round is open at a time, so that many reads cost few messages. Heartbeats repeat it.

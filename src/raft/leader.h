@@ -20,7 +20,7 @@ class Leader {
 
   // Whether an entry of this term is committed, and with it all that earlier leaders committed.
   bool established() const { return core_.commit >= first_index_; }
-  // Whether it has lost its quorum, or has left the group.
+  // Whether it has lost its quorum, has handed over, or has left the group.
   bool must_resign() const { return must_resign_; }
 
   Result<Index> propose(std::string command);
@@ -32,6 +32,7 @@ class Leader {
 
   void change_members(Addresses voters) { target_ = std::move(voters); }
   Status hand_over(const Address& successor);
+  const Address& successor() const { return successor_; }
   bool changing_members() const { return !target_.empty(); }
   std::vector<MemberStatus> member_status() const;
 

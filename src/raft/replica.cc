@@ -65,8 +65,9 @@ void Replica::flush() {
   if (follower_) follower_->flush();
   if (leader_) leader_->flush();
   if (leader_ && leader_->must_resign()) {
+    successor_ = leader_->successor();
     leader_.reset();
-    loyal_ticks_ = 0;
+    loyal_ticks_ = successor_.empty() ? 0 : kLoyaltyTicks;
     wait_ticks(kElectionTicks);
   }
 }
@@ -92,7 +93,8 @@ void Replica::campaign() {
 
 Address Replica::leader_address() const {
   if (leader_) return core_.self;
-  return follower_ && loyal_ticks_ > 0 ? follower_->leader() : Address();
+  if (loyal_ticks_ == 0) return {};
+  return follower_ ? follower_->leader() : successor_;
 }
 
 ReplicaStatus Replica::status() const {
@@ -118,6 +120,7 @@ void Replica::enter_term(Term term) {
   core_.log.set_term(term);
   may_vote_ = true;
   loyal_ticks_ = 0;
+  successor_.clear();
   follower_.reset();
   leader_.reset();
   poll_.reset();

@@ -58,6 +58,7 @@ class Replica {
   std::minstd_rand dice_;
   std::optional<Follower> follower_;
   std::optional<Leader> leader_;
+  Address successor_;  // To whom it has just handed over, for clients' hints.
   std::vector<Outgoing> leaving_with_sync_;
 
   // Whom it voted for is not saved. It never votes in the term that it started in, and never twice.

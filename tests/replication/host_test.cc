@@ -1,0 +1,316 @@
+// Times here are the simulator's, so they do not depend on the machine.
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "tests/replication/cluster.h"
+
+namespace cw::raft::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class HostTest : public testing::Test {
+ protected:
+  void start(Shape shape = {}, uint64_t seed = 1) {
+    cluster = std::make_unique<Cluster>(shape, seed);
+    for (int group = shape.groups - 1; group >= 0; --group) leader = cluster->await_health(group);
+    ASSERT_GE(leader, 0);
+    follower = (leader + 1) % shape.voters;
+  }
+
+  void TearDown() override { EXPECT_THAT(cluster->record().violations, IsEmpty()); }
+
+  void write_many(int count) {
+    for (int i = 0; i < count; ++i) ASSERT_TRUE(cluster->write(fmt::format("command {}", i)));
+  }
+
+  void restart_wiped(int node) {
+    cluster->node(node).kill();
+    cluster->node(node).disk().wipe();
+    cluster->node(node).start();
+  }
+
+  Nanos time_to_write() {
+    const Nanos start = cluster->world().now();
+    EXPECT_TRUE(cluster->write("timed"));
+    return cluster->world().now() - start;
+  }
+
+  std::unique_ptr<Cluster> cluster;
+  int leader = -1;
+  int follower = -1;
+};
+
+TEST_F(HostTest, AGroupOfOneServesAndRestarts) {
+  start({.voters = 1});
+  EXPECT_EQ(*cluster->write("a"), 1);
+  cluster->node(0).restart();
+  EXPECT_EQ(*cluster->read(), 1);
+}
+
+TEST_F(HostTest, FollowersApplyACommitWithoutWaitingForAHeartbeat) {
+  start();
+  for (size_t length = 1; length < 20; ++length) {
+    ASSERT_TRUE(cluster->write("a"));
+    cluster->world().run_for(kMillisecond);
+    EXPECT_EQ(cluster->machine(follower)->length(), length);
+  }
+}
+
+TEST_F(HostTest, WritesFlowAgainWithinASecondOfASilentLeadersDeath) {
+  std::vector<Nanos> gaps;
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    start({}, seed);
+    write_many(1);
+    cluster->world().run_for(cluster->world().dice().between(0, 100 * kMillisecond));
+    cluster->node(leader).power_off();
+    gaps.push_back(time_to_write());
+  }
+  std::ranges::sort(gaps);
+  fmt::print("median {} ms, worst {} ms\n", gaps[gaps.size() / 2] / kMillisecond, gaps.back() / kMillisecond);
+  EXPECT_LT(gaps.back(), kSecond);
+}
+
+TEST_F(HostTest, AFollowerThatWakesOrReturnsDoesNotDeposeTheLeader) {
+  start();
+  const Term term = cluster->status(leader).term;
+  cluster->node(follower).pause();
+  cluster->world().run_for(3 * kSecond);
+  cluster->node(follower).resume();
+  cluster->network().isolate(Cluster::address(follower));
+  cluster->world().run_for(3 * kSecond);
+  cluster->network().heal();
+  cluster->node(follower).restart();
+  EXPECT_EQ(cluster->await_health(), leader);
+  EXPECT_EQ(cluster->status(leader).term, term);
+}
+
+TEST_F(HostTest, ALeaderIsElectedAndKeptOnDisksSlowerThanTheElectionTimeout) {
+  start();
+  for (int i = 0; i < 5; ++i) cluster->node(i).set_disk_time(800 * kMillisecond);
+  cluster->node(leader).kill();
+  const int next = cluster->await_leader();
+  ASSERT_GE(next, 0);
+  const Term term = cluster->status(next).term;
+  write_many(5);
+  EXPECT_EQ(cluster->status(next).term, term);
+}
+
+TEST_F(HostTest, ACutOffLeaderAnswersNoRead) {
+  start();
+  cluster->network().isolate(Cluster::address(leader));
+  std::optional<Status> answer;
+  cluster->host(leader)->read(0, [&](Status status) { answer = std::move(status); });
+  cluster->world().run_for(2 * kSecond);
+  ASSERT_TRUE(answer.has_value());
+  EXPECT_FALSE(*answer);
+  EXPECT_FALSE(cluster->machine(leader)->leading());
+}
+
+TEST_F(HostTest, FiveReplicasSurviveOneDestroyedAndARestartOfEachOther) {
+  start();
+  cluster->node(0).power_off();
+  for (int i = 1; i < 5; ++i) {
+    cluster->node(i).restart();
+    ASSERT_TRUE(cluster->world().run_until([&] { return !cluster->status(i).recovering; }, 3 * kSecond));
+    EXPECT_EQ(*cluster->write("a"), i);
+  }
+}
+
+TEST_F(HostTest, AStuckGroupIsFreedByAnEmptyNodeAtTheLostAddress) {
+  start({.voters = 3});
+  write_many(3);
+  cluster->node(0).power_off();
+  cluster->node(1).restart();
+  EXPECT_EQ(cluster->read().error().code, Code::kUnavailable);
+  restart_wiped(0);
+  ASSERT_TRUE(cluster->host(0)->join(0));
+  EXPECT_EQ(*cluster->read(), 3);
+}
+
+TEST_F(HostTest, APowerCutNeedsNoOperator) {
+  start();
+  write_many(3);
+  for (int i = 0; i < 5; ++i) cluster->node(i).power_off();
+  for (int i = 0; i < 5; ++i) cluster->node(i).start();
+  EXPECT_EQ(*cluster->read(), 3);
+}
+
+TEST_F(HostTest, EmptyDisksFoundNothing) {
+  start({.voters = 3});
+  for (int i = 0; i < 3; ++i) {
+    restart_wiped(i);
+    ASSERT_TRUE(cluster->host(i)->join(0));
+  }
+  EXPECT_EQ(cluster->await_leader(), -1);
+}
+
+TEST_F(HostTest, FoundersToldAgainToFoundAGroupCannotReplaceItsHistory) {
+  start();
+  const Addresses founders = Cluster::addresses({0, 1, 2, 3, 4});
+  for (int i = 0; i < 5; ++i) ASSERT_TRUE(cluster->host(i)->join(7, founders));
+  ASSERT_GE(cluster->await_health(7), 0);
+  cluster->host(cluster->leader(7))->propose(7, "history", [](const auto&) {});
+  cluster->world().run_for(kSecond);
+
+  cluster->node(3).power_off();
+  cluster->node(4).power_off();
+  for (int i = 0; i < 3; ++i) {
+    restart_wiped(i);
+    ASSERT_TRUE(cluster->host(i)->join(7, founders));
+  }
+  EXPECT_EQ(cluster->await_leader(7), -1);
+  cluster->node(3).start();
+  cluster->node(4).start();
+  ASSERT_GE(cluster->await_health(7), 0);
+  EXPECT_THAT(cluster->machine(0, 7)->commands(), ElementsAre("history"));
+}
+
+TEST_F(HostTest, SeedCommandsComeFirstAndSeedingTwiceIsRefused) {
+  start({.voters = 1});
+  sim::Process& node = cluster->node(0);
+  EXPECT_EQ(seed_group(node.disk(), 0, {node.address()}).error().code, Code::kConflict);
+  node.kill();
+  ASSERT_TRUE(seed_group(node.disk(), 1, {node.address()}, {"first", "second"}));
+  node.start();
+  ASSERT_EQ(cluster->await_leader(1), 0);
+  EXPECT_THAT(cluster->machine(0, 1)->commands(), ElementsAre("first", "second"));
+}
+
+TEST_F(HostTest, AnEmptiedReplicaIsRefilledInChunks) {
+  start({.limits = kTinyLimits});
+  write_many(200);
+  restart_wiped(follower);
+  ASSERT_TRUE(cluster->host(follower)->join(0));
+  ASSERT_GE(cluster->await_health(), 0);
+  EXPECT_EQ(cluster->machine(follower)->commands().size(), 200);
+  EXPECT_EQ(cluster->record().reloads, 1);
+}
+
+TEST_F(HostTest, ADeadMemberDoesNotMakeTheLogGrowWithoutBound) {
+  start({.limits = kTinyLimits});
+  cluster->node(follower).kill();
+  cluster->world().run_for(2 * kSecond);
+  write_many(300);
+  EXPECT_LT(cluster->status(leader).log_bytes, kTinyLimits.log_bytes);
+  const MemberStatus dead = cluster->status(leader).members.at(follower);
+  EXPECT_FALSE(dead.reachable);
+  EXPECT_EQ(dead.lag, 300);
+}
+
+TEST_F(HostTest, AGroupMovesToAllNewNodesWhileItServes) {
+  start({.voters = 3, .spares = 3, .limits = kTinyLimits});
+  write_many(50);
+  for (int i = 3; i < 6; ++i) ASSERT_TRUE(cluster->host(i)->join(0));
+  ASSERT_TRUE(cluster->host(leader)->change_members(0, Cluster::addresses({3, 4, 5})));
+  for (int i = 0; i < 100; ++i) EXPECT_LT(time_to_write(), 100 * kMillisecond);
+  ASSERT_GE(cluster->await_health(), 3);
+
+  for (int i = 0; i < 3; ++i) ASSERT_TRUE(cluster->host(i)->leave(0));
+  ASSERT_TRUE(cluster->node(0).disk().sync());
+  EXPECT_EQ(cluster->node(0).disk().image().size(), 0);
+  EXPECT_GE(*cluster->read(), 150);
+}
+
+TEST_F(HostTest, ANewcomerThatNeverAnswersGetsNoVoteAndCanBeWithdrawn) {
+  start({.voters = 3, .spares = 1});
+  ASSERT_TRUE(cluster->host(leader)->change_members(0, Cluster::addresses({0, 1, 3})));
+  cluster->world().run_for(3 * kSecond);
+  EXPECT_EQ(cluster->status(leader).voters, Cluster::addresses({0, 1, 2}));
+  EXPECT_FALSE(cluster->status(leader).settled);
+  ASSERT_TRUE(cluster->host(leader)->change_members(0, Cluster::addresses({0, 1, 2})));
+  EXPECT_EQ(cluster->await_health(), leader);
+}
+
+TEST_F(HostTest, LeadershipIsHandedOverWithoutATimeout) {
+  start();
+  write_many(1);
+  ASSERT_TRUE(cluster->host(leader)->transfer_leadership(0, Cluster::address(follower)));
+  EXPECT_LT(time_to_write(), 100 * kMillisecond);
+  EXPECT_EQ(cluster->leader(), follower);
+}
+
+TEST_F(HostTest, FullDisksAcknowledgeNothingAndRecoverWithRoom) {
+  start();
+  write_many(3);
+  for (int i = 0; i < 5; ++i) cluster->node(i).disk().set_full(true);
+  EXPECT_FALSE(cluster->write("refused"));
+  EXPECT_EQ(cluster->host(leader)->health().error().code, Code::kLimit);
+  for (int i = 0; i < 5; ++i) cluster->node(i).disk().set_full(false);
+  ASSERT_GE(cluster->await_health(), 0);
+  EXPECT_EQ(*cluster->read(), 3);
+}
+
+TEST_F(HostTest, AFailedSyncStopsTheProcess) {
+  start({.voters = 1});
+  cluster->node(0).disk().fail_next_sync();
+  EXPECT_FALSE(cluster->write("a"));
+  EXPECT_FALSE(cluster->node(0).up());
+}
+
+TEST_F(HostTest, IdleGroupsShareMessagesAndNeverSync) {
+  start({.groups = 100});
+  const uint64_t syncs = cluster->node(0).disk().syncs();
+  int calls = 0;
+  cluster->network().filter = [&](const sim::Packet& packet) {
+    calls += !packet.is_reply;
+    return 0;
+  };
+  cluster->world().run_for(100 * kHeartbeatTicks * kTick);
+  // At most a heartbeat and its answer for each ordered pair of the five processes.
+  EXPECT_LE(calls, 101 * 2 * 20);
+  EXPECT_EQ(cluster->node(0).disk().syncs(), syncs);
+}
+
+TEST_F(HostTest, WritesToManyGroupsShareOneSync) {
+  start({.voters = 1, .groups = 20});
+  const uint64_t syncs = cluster->node(0).disk().syncs();
+  int done = 0;
+  for (int group = 0; group < 20; ++group)
+    cluster->host(0)->propose(group, "a", [&](auto result) { done += bool(result); });
+  cluster->world().run_for(kSecond);
+  EXPECT_EQ(done, 20);
+  EXPECT_EQ(cluster->node(0).disk().syncs(), syncs + 1);
+}
+
+TEST_F(HostTest, TooMuchWaitingIsRefusedAtOnce) {
+  start({.limits = kTinyLimits});
+  int refused = 0;
+  for (int i = 0; i < 10; ++i) {
+    cluster->host(leader)->propose(0, std::string(10'000, 'x'), [&](auto result) { refused += !result; });
+  }
+  cluster->world().run_for(0);
+  EXPECT_EQ(refused, 7);
+}
+
+TEST_F(HostTest, BadInputIsRefusedWithItsCause) {
+  start();
+  Host& host = *cluster->host(leader);
+  EXPECT_THAT(cluster->write(std::string(kMaxCommandBytes + 1, 'x')).error().message,
+              HasSubstr("over the limit"));
+  EXPECT_THAT(host.change_members(0, {}).error().message, HasSubstr("1 to 7 replicas"));
+  EXPECT_THAT(host.change_members(0, {"a:1", "a:1"}).error().message, HasSubstr("listed twice"));
+  EXPECT_THAT(host.transfer_leadership(0, "a:1").error().message, HasSubstr("not a voter"));
+  EXPECT_THAT(host.join(1, {"a:1"}).error().message, HasSubstr("not a founder"));
+  EXPECT_THAT(cluster->read(9).error().message, HasSubstr("none of its replicas is known"));
+}
+
+TEST_F(HostTest, MalformedMessagesAndOtherVersionsAreRefused) {
+  start();
+  sim::Process& stranger = cluster->world().add("stranger:1");
+  std::vector<std::string> errors;
+  for (const char* request : {"\xff\xff\xff", "\x08\x02", "\x08\x01"}) {
+    stranger.call(Cluster::address(leader), kDeliverMethod, request, kSecond,
+                  [&](auto reply) { errors.push_back(reply ? "" : reply.error().message); });
+    cluster->world().run_for(kSecond);
+  }
+  EXPECT_THAT(errors, ElementsAre(HasSubstr("malformed"), HasSubstr("version 1"), HasSubstr("calls itself")));
+  EXPECT_TRUE(cluster->write("a"));
+}
+
+}  // namespace
+}  // namespace cw::raft::test

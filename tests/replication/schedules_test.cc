@@ -1,0 +1,297 @@
+// Orders of events in which a Raft library has lost, or would lose, a committed write.
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "raft/seed.h"
+#include "tests/replication/script.h"
+
+namespace cw::raft::test {
+namespace {
+
+using Letter = Script::Letter;
+
+enum : uint8_t { kA, kB, kC, kD, kE };
+
+sim::Disk::Image blank_disk() {
+  sim::Disk::Image image;
+  EXPECT_TRUE(write_blank(image, 0));
+  return image;
+}
+
+TEST(Schedule, ADeposedLeadersOwnEntriesAreNotCountedAsTheNewLeaders) {
+  Script script(3);
+  script.propose(kA, "X1");
+  script.propose(kA, "X2");
+  script.step(kA);
+  script.elect(kB, {kB, kC});
+  const Index y = script.propose(kB, "Y");
+  ASSERT_EQ(y, script.core(kA).log.last());
+
+  script.talk({kA, kB}, [](const Letter& letter) { return letter.message.append().entries().empty(); });
+  EXPECT_LT(script.core(kB).commit, y);
+
+  script.wait({kA, kB});
+  EXPECT_TRUE(script.committed("Y"));
+  EXPECT_FALSE(script.committed("X1"));
+}
+
+// Figure 8 of the Raft paper.
+TEST(Schedule, AnOldTermsEntryIsNotCommittedByCountingCopies) {
+  Script script(5, {.message_bytes = 1});
+  const Index x = script.propose(kA, "X");
+  script.talk({kA, kB});
+  script.elect(kE, {kC, kD, kE});
+  script.elect(kA, {kA, kB, kC});
+  script.elect(kA, {kA, kB, kC});
+  ASSERT_TRUE(script.leads(kA));
+
+  const Term term = script.core(kA).log.term();
+  script.talk({kA, kB, kC}, [&](const Letter& letter) {
+    const pb::Append& append = letter.message.append();
+    return append.entries().empty() || append.entries(0).term() < term;
+  });
+  ASSERT_EQ(script.core(kC).log.last(), x);
+  EXPECT_FALSE(script.committed("X"));
+
+  script.elect(kE, {kB, kC, kD, kE});
+  script.elect(kE, {kB, kC, kD, kE});
+  script.wait({kA, kB, kC, kD, kE});
+  EXPECT_TRUE(script.leads(kE));
+  EXPECT_FALSE(script.committed("X"));
+}
+
+TEST(Schedule, AnOldDiskAndALaggingReplicaElectNoLeader) {
+  Script script(3);
+  const auto old_disk = script.disk(kB).image();
+  const Index x = script.propose(kA, "X");
+  script.talk({kA, kB});
+  ASSERT_TRUE(script.committed("X"));
+
+  script.restart_from(kB, old_disk);
+  script.wait({kB, kC});
+  EXPECT_FALSE(script.leads(kB) || script.leads(kC));
+
+  script.restart(kA);
+  script.wait({kA, kB, kC});
+  EXPECT_TRUE(script.leads(kA));
+  EXPECT_GT(script.core(kB).commit, x);
+}
+
+TEST(Schedule, AnOldDiskDoesNotReviveAPausedLeader) {
+  Script script(3);
+  const auto old_disk = script.disk(kB).image();
+  script.elect(kC, {kB, kC});
+  script.propose(kC, "Y");
+  script.talk({kB, kC});
+  ASSERT_TRUE(script.committed("Y"));
+
+  script.restart_from(kB, old_disk);
+  const Index x = script.propose(kA, "X");
+  const uint64_t round = script[kA].leader()->request_round();
+  script.talk({kA, kB});
+  ASSERT_GE(script.core(kB).log.durable(), x);
+  EXPECT_FALSE(script.committed("X"));
+  EXPECT_LT(script[kA].leader()->confirmed_round(), round);
+  EXPECT_TRUE(script.core(kB).recovering);
+}
+
+TEST(Schedule, AVoteThatItsGiverHasForgottenElectsNoOne) {
+  Script script(5);
+  const auto old_disk = script.disk(kB).image();
+  script[kE].campaign();
+  const Script::Letters requests = script.talk({kB, kE});
+
+  script.restart_from(kB, old_disk);
+  script.talk({kA, kB, kC, kD});
+  ASSERT_FALSE(script.core(kB).recovering);
+
+  script.deliver_to(kD, requests);
+  script.talk({kD, kE});
+  EXPECT_FALSE(script.leads(kE));
+}
+
+TEST(Schedule, AnAcknowledgementThatItsGiverHasForgottenLosesNothing) {
+  Script script(5);
+  const auto old_disk = script.disk(kB).image();
+  script.propose(kA, "X");
+  script.talk({kA, kB});
+  script.restart_from(kB, old_disk);
+  script.wait({kB, kD, kE});
+  script.talk({kA, kC});
+  ASSERT_TRUE(script.committed("X"));
+
+  script.wait({kB, kD, kE});
+  EXPECT_FALSE(script.leads(kB) || script.leads(kD) || script.leads(kE));
+}
+
+TEST(Schedule, VotesForAnEarlierBootOfACandidateAreVoid) {
+  Script script(3);
+  const auto old_disk = script.disk(kA).image();
+  script.propose(kA, "X");
+  script.talk({kA, kB, kC});
+  script[kA].campaign();
+  const auto votes = script.talk({kA, kB, kC}, [](const Letter& letter) { return letter.to != kA; });
+
+  script.restart_from(kA, old_disk);
+  script[kA].campaign();
+  script.deliver_to(kA, votes);
+  script.step(kA);
+  EXPECT_FALSE(script.leads(kA));
+}
+
+TEST(Schedule, AReplicaDoesNotVoteAgainAfterARestart) {
+  Script script(3);
+  script[kC].campaign();
+  const Script::Letters late_requests = script.step(kC);
+  script.elect(kA, {kA, kB});
+  script.restart(kB);
+  script.deliver_to(kB, late_requests);
+  EXPECT_TRUE(script.step(kB).empty());
+}
+
+TEST(Schedule, AnAdmissionIsGoodForOneBootOnly) {
+  Script script(3);
+  script.restart(kB);
+  const auto admissions =
+      script.talk({kA, kB, kC}, [](const Letter& letter) { return letter.message.append().admit() == 0; });
+  ASSERT_FALSE(admissions.empty());
+  script.restart(kB);
+  script.deliver_to(kB, admissions);
+  EXPECT_TRUE(script.core(kB).recovering);
+}
+
+TEST(Schedule, TwoOldDisksOfFiveAndAPowerCutLoseNothing) {
+  Script script(5);
+  const auto old_disk = script.disk(kA).image();
+  const Index x = script.propose(kA, "X");
+  script.talk({kA, kB, kC});
+  ASSERT_TRUE(script.committed("X"));
+
+  script.restart_from(kA, old_disk);
+  script.restart_from(kB, blank_disk());
+  for (const int i : {kC, kD, kE}) script.restart(i);
+  script.wait({kA, kB, kD, kE});
+  EXPECT_FALSE(script.leads(kA) || script.leads(kD) || script.leads(kE));
+
+  script.wait({kA, kB, kC, kD, kE});
+  EXPECT_TRUE(script.leads(kC));
+  for (const int i : {kA, kB, kC, kD, kE}) {
+    EXPECT_GT(script.core(i).commit, x);
+    EXPECT_FALSE(script.core(i).recovering);
+  }
+}
+
+TEST(Schedule, AMajorityOfBlankDisksElectsNoOne) {
+  Script script(3);
+  script.restart(kA);
+  script.restart_from(kB, blank_disk());
+  script.restart_from(kC, blank_disk());
+  script.wait({kA, kB, kC});
+  EXPECT_FALSE(script.leads(kA));
+}
+
+TEST(Schedule, ARemovedLeaderWithTheBestLogStillStands) {
+  Script script(3);
+  script[kA].leader()->change_members({"1", "2"});
+  script.talk({kA, kB, kC}, [](const Letter& letter) {
+    return std::ranges::none_of(letter.message.append().entries(), [](const pb::Entry& entry) {
+      return entry.has_members() && entry.members().outgoing().empty();
+    });
+  });
+  ASSERT_FALSE(is_voter(script.core(kA).log.members(), "0"));
+
+  for (const int i : {kA, kB, kC}) script.restart(i);
+  script.wait({kA, kB, kC});
+  EXPECT_TRUE(script.leads(kB) || script.leads(kC));
+}
+
+TEST(Boundary, AVoteLeavesOnlyOnceItsTermIsOnDisk) {
+  Script script(3);
+  script[kB].campaign();
+  script.deliver_to(kC, script.step(kB));
+  EXPECT_TRUE(script.step(kC, false).empty());
+  EXPECT_TRUE(script.step(kC).at(0).message.has_vote());
+}
+
+TEST(Boundary, ACandidateLeadsOnlyOnceItsTermIsOnDisk) {
+  Script script(3);
+  script[kB].campaign();
+  script.deliver_to(kC, script.step(kB, false));
+  script.deliver_to(kB, script.step(kC));
+  script.step(kB, false);
+  EXPECT_FALSE(script.leads(kB));
+  script.step(kB);
+  EXPECT_TRUE(script.leads(kB));
+}
+
+TEST(Boundary, AnEntryIsCommittedOnlyOnceAMajorityHasSyncedIt) {
+  Script script(3);
+  script.propose(kA, "X");
+  script[kA].tick(true);
+  script.deliver_to(kB, script.step(kA, false));
+  script.deliver_to(kA, script.step(kB, false));
+  script.step(kA, false);
+  EXPECT_FALSE(script.committed("X"));
+  script.deliver_to(kA, script.step(kB));
+  script.step(kA, false);
+  EXPECT_FALSE(script.committed("X"));
+  script.step(kA);
+  EXPECT_TRUE(script.committed("X"));
+}
+
+TEST(Boundary, AnEntryIsNotCommittedByAFollowersUnsyncedCopy) {
+  Script script(3);
+  script.propose(kA, "X");
+  script[kA].tick(true);
+  script.deliver_to(kB, script.step(kA));
+  script.deliver_to(kA, script.step(kB, false));
+  script.step(kA);
+  EXPECT_FALSE(script.committed("X"));
+}
+
+TEST(Boundary, ALeaderSendsNoMoreThanAWindowAheadOfAFollowersDisk) {
+  Script script(3, {.message_bytes = 1, .window_bytes = 25'000});
+  for (int i = 0; i < 10; ++i) script.propose(kA, std::string(10'000, 'x'));
+  EXPECT_EQ(std::ranges::count(script.step(kA), kB, &Letter::to), 3);
+}
+
+TEST(Boundary, AReplicaThatHearsItsLeaderBacksNoPoll) {
+  Script script(3);
+  const Term term = script.core(kA).log.term();
+  script.wait({kC});
+  for (int tick = 0; tick < kElectionTicks; ++tick) script[kC].tick(false);
+  script.talk({kB, kC});
+  EXPECT_EQ(script.core(kC).log.term(), term);
+}
+
+TEST(Boundary, ALeaderWithoutAQuorumResigns) {
+  Script script(5);
+  script.wait({kA, kB, kC});
+  EXPECT_TRUE(script.leads(kA));
+  script.wait({kA, kB});
+  EXPECT_FALSE(script.leads(kA));
+}
+
+TEST(Boundary, ACrashHalfwayThroughASnapshotKeepsTheOldLogAndState) {
+  Script script(3, {.message_bytes = 1, .trim_bytes = 1, .log_bytes = 1});
+  script.propose(kA, "kept");
+  script.talk({kA, kB, kC});
+  const Index kept = script.core(kC).log.last();
+  for (int i = 0; i < 5; ++i) script.propose(kA, "missed");
+  script.wait({kA, kB});
+  script.talk({kA, kB, kC}, [](const Letter& letter) { return letter.message.chunk().number() < 6; });
+
+  script.restart(kC);
+  EXPECT_EQ(script.core(kC).log.last(), kept);
+  EXPECT_EQ(*script.core(kC).state.view().get(std::to_string(kept)), "kept");
+  EXPECT_EQ(*script.core(kC).state.view().get(std::to_string(kept + 1)), std::nullopt);
+
+  script.wait({kA, kB, kC});
+  EXPECT_EQ(script.core(kC).state.installs(), 1);
+  EXPECT_EQ(*script.core(kC).state.view().get(std::to_string(kept + 5)), "missed");
+}
+
+}  // namespace
+}  // namespace cw::raft::test
