@@ -58,5 +58,7 @@ target_link_libraries(chainwitness cw_cli)
 add_executable(chainwitness-lab lab/main.cc)
 target_link_libraries(chainwitness-lab cw_lab)
 
+add_subdirectory(packaging)
+
 enable_testing()
 add_subdirectory(tests)

@@ -25,3 +25,8 @@ if(CMAKE_BUILD_TYPE STREQUAL "Fuzz")
   target_include_directories(fuzzer PRIVATE ${CMAKE_SOURCE_DIR})
   target_link_libraries(fuzzer cw_cli -fsanitize=fuzzer)
 endif()
+
+# These start the real program.
+add_dependencies(node_tests chainwitness)
+
+add_test(NAME AlertRules COMMAND promtool test rules ${CMAKE_CURRENT_SOURCE_DIR}/alerts_test.yml)

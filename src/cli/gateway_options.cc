@@ -1,7 +1,6 @@
 #include "cli/gateway_options.h"
 
 #include <cstdlib>
-#include <sstream>
 
 #include "io/files.h"
 #include "node/data_folder.h"
@@ -10,15 +9,14 @@ namespace cw::cli {
 namespace {
 
 Result<std::vector<std::string>> local_gateways(const node::DataFolder& data) {
-  const auto listed = io::read_file(data.gateways());
+  auto listed = io::read_words(data.gateways());
   if (!listed) {
     return fail(Code::kInvalid,
                 "no gateway is known ({}). Give --gateway, or --data-dir, or run this where you ran "
                 "`chainwitness up`",
                 listed.error().message);
   }
-  std::istringstream lines(*listed);
-  return std::vector<std::string>(std::istream_iterator<std::string>(lines), {});
+  return listed;
 }
 
 Result<std::string> find_token(const GatewayOptions& options, const node::DataFolder& data) {

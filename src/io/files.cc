@@ -1,12 +1,15 @@
 #include "io/files.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
 #include <cstdio>
+#include <iterator>
 #include <memory>
+#include <sstream>
 #include <system_error>
 
 #include "base/text.h"
@@ -51,6 +54,22 @@ Result<std::string> read_trimmed(const fs::path& path) {
   auto contents = read_file(path);
   if (contents) *contents = std::string(trim(*contents));
   return contents;
+}
+
+Result<std::vector<std::string>> read_words(const fs::path& path) {
+  const auto contents = read_trimmed(path);
+  if (!contents) return contents.error();
+  std::istringstream words(*contents);
+  return std::vector<std::string>(std::istream_iterator<std::string>(words), {});
+}
+
+Result<std::shared_ptr<void>> lock_file(const fs::path& path) {
+  if (Status made = make_folders(path.parent_path()); !made) return made.error();
+  File file(std::fopen(path.c_str(), "ae"));
+  if (!file) return failure("open", path);
+  if (flock(fileno(file.get()), LOCK_EX | LOCK_NB) == 0) return std::shared_ptr<void>(std::move(file));
+  if (errno != EWOULDBLOCK) return failure("lock", path);
+  return fail(Code::kConflict, "another process is using {}", path.parent_path().string());
 }
 
 Status make_folders(const fs::path& path) {

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "io/credentials.h"
+#include "io/http.h"
 
 namespace cw::node {
 
@@ -19,8 +20,13 @@ struct DataFolder {
   Path authority() const { return root / "ca.crt"; }
   Path authority_key() const { return root / "ca.key"; }
   Path gateways() const { return root / "gateways"; }  // One URL a line.
+  Path control() const { return root / "control"; }    // Group 0's first members, one address a line.
+  Path unfinished() const { return root / "setup-unfinished"; }  // There only during the first set-up.
+  Path founding() const { return root / "founding"; }  // A hash of the settings that count only at first.
   Path operator_token() const { return root / "operator.token"; }
-  Path tenant_token(const std::string& tenant) const { return root / "tenants" / (tenant + ".token"); }
+  Path tenant_token(const std::string& tenant) const {
+    return root / "tenants" / (http::escape(tenant) + ".token");
+  }
   Path log(const std::string& node) const { return root / "logs" / (node + ".log"); }
 
   // A node's certificate, then its key.
@@ -29,8 +35,11 @@ struct DataFolder {
     return {authority(), identity(node), identity(node)};
   }
 
-  // All that a node writes: its "disk". A ledger's store, or another role's cache of its settings.
+  // All that a node writes: its "disk".
   Path state(const std::string& node) const { return root / "state" / node; }
+  Path store(const std::string& node) const { return state(node) / "store"; }
+  Path cache(const std::string& node) const { return state(node) / "cache"; }
+  Path lock(const std::string& node) const { return state(node) / "lock"; }  // Made by the node's first run.
 };
 
 }  // namespace cw::node

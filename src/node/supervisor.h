@@ -23,7 +23,8 @@ class Supervisor {
   // Stops every node, and waits for it.
   virtual ~Supervisor() = default;
 
-  // Waits until every node's /healthz says that it is ready. The error names one that is not, and why.
+  // Waits until every node's /healthz says that it is ready. The error names one that is not, and why:
+  // kUnavailable at the timeout, or kIo as soon as one keeps failing to start.
   virtual Status wait_ready(Nanos timeout) = 0;
 
   // SIGKILL. The node has gone when this returns, and stays down until restart().

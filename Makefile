@@ -1,0 +1,58 @@
+# The front door to the CMake build. Each target first installs the Debian packages that it lacks.
+
+# A compiler can take about 1.5 GB, so memory limits the jobs as well as cores do.
+JOBS ?= $(shell awk -v cores="$$(nproc)" \
+  '/^MemAvailable/ { fit = int($$2 / 1500000); print (fit < 1 ? 1 : fit < cores ? fit : cores) }' /proc/meminfo)
+
+# Tests start whole clusters, so fewer of them run at once.
+TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+
+.PHONY: all demo test sanitize lint format package configure promtool clean
+.NOTPARALLEL:
+
+all: configure
+	cmake --build build -j $(JOBS) --target chainwitness chainwitness-lab
+
+configure:
+	@tools/install-packages build
+	@test -f build/build.ninja || cmake --preset release
+
+demo: all
+	build/chainwitness-lab demo
+
+# Debian's promtool comes with a server that installing would start, so the package is only unpacked.
+export PATH := $(PATH):$(CURDIR)/build/unpacked/usr/bin
+promtool: configure
+	@command -v promtool >/dev/null || \
+	  (cd build && apt-get -qq download prometheus && dpkg-deb --extract prometheus_*.deb unpacked && rm prometheus_*.deb)
+
+test: configure promtool
+	@tools/install-packages test
+	cmake --build build -j $(JOBS)
+	ctest --test-dir build -j $(TEST_JOBS) --output-on-failure --timeout 600
+
+# The tests of the product's libraries, under AddressSanitizer and UndefinedBehaviorSanitizer.
+UNITS := $(filter $(notdir $(wildcard src/*)),$(notdir $(wildcard tests/*)))
+sanitize: promtool
+	@tools/install-packages test
+	cmake --preset sanitize
+	cmake --build build-sanitize -j $(JOBS) --target chainwitness $(UNITS:%=%_tests)
+	ctest --test-dir build-sanitize -j $(JOBS) --output-on-failure --timeout 600 \
+	  -L "^($$(echo $(UNITS) | tr ' ' '|'))$$"
+
+lint: configure
+	@tools/install-packages lint
+	@command -v npx >/dev/null || tools/install-packages javascript
+	cmake --build build -j $(JOBS) --target cw_proto
+	tools/lint $(JOBS)
+
+format:
+	@tools/install-packages lint
+	find src lab tests -name '*.cc' -o -name '*.h' | xargs clang-format-19 -i
+
+package: all
+	@tools/install-packages package
+	cd build && cpack
+
+clean:
+	rm -rf build build-sanitize

@@ -1,0 +1,71 @@
+# Prometheus alert rules for ChainWitness. They expect its nodes to be scraped under job="chainwitness".
+groups:
+  - name: chainwitness
+    rules:
+      - alert: ChainWitnessNodeDown
+        expr: up{job="chainwitness"} == 0
+        for: 15s
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer."}
+
+      - alert: ChainWitnessNodeUnhealthy
+        expr: chainwitness_healthy == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} cannot do its job. Its /healthz says why."}
+
+      - alert: ChainWitnessNodeRestarting
+        expr: changes(process_start_time_seconds{job="chainwitness"}[5m]) > 2
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} keeps restarting."}
+
+      - alert: ChainWitnessVerdictsBehind
+        expr: chainwitness_chains_behind > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "Verdicts from {{ $labels.instance }} are more than 2 s late."}
+
+      # Ordinary loss on a link is a drop too, so this looks at the share of blocks.
+      - alert: ChainWitnessTampering
+        expr: >
+          sum by (instance) (rate(chainwitness_verdicts_total{verdict="tampered"}[1m]))
+          / sum by (instance) (rate(chainwitness_verdicts_total[1m])) > 0.05
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "Over 5% of the blocks that {{ $labels.instance }} judges were tampered with."}
+
+      - alert: ChainWitnessCoverageLow
+        expr: >
+          sum by (instance) (rate(chainwitness_verdict_packets_total{verdict="unverifiable"}[1m]))
+          / (sum by (instance) (rate(chainwitness_verdict_packets_total[1m])) > 100) > 0.05
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Over 5% of the packets that {{ $labels.instance }} judges are unverifiable."}
+
+      - alert: ChainWitnessTapLosingPackets
+        expr: sum by (instance) (rate(chainwitness_tap_lost_total[1m])) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} is losing tenants' packets."}
+
+      - alert: ChainWitnessGroupLeaderless
+        expr: max by (group) (chainwitness_replica_leading) == 0
+        for: 5s
+        labels: {severity: critical}
+        annotations: {summary: "Group {{ $labels.group }} has no leader, so it saves and shows nothing."}
+
+      - alert: ChainWitnessGroupDegraded
+        expr: max by (group) (chainwitness_group_voters - chainwitness_group_healthy_voters) > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "Group {{ $labels.group }} is short of healthy replicas."}
+
+      - alert: ChainWitnessStoreFailed
+        expr: chainwitness_store_failed == 1
+        labels: {severity: critical}
+        annotations: {summary: "The disk of {{ $labels.instance }} is full or broken."}
+
+      - alert: ChainWitnessConnectionsRefused
+        expr: rate(chainwitness_refused_connections_total[1m]) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} keeps refusing connections. Its log says whose."}

@@ -1,0 +1,112 @@
+#include "node/run_node.h"
+
+#include <spdlog/sinks/rotating_file_sink.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "cli/commands.h"
+#include "cli/up.h"
+#include "node/node_keys.h"
+#include "node/settings_file.h"
+
+namespace cw::cli {
+namespace {
+
+constexpr size_t kLogBytes = 8 << 20;
+
+struct RunFlags {
+  node::NodeSettings given;  // Holds only what the flags said.
+  std::string role;
+  std::string settings;
+  std::string data_dir;
+  std::vector<std::string> control;
+  std::string log;
+  pid_t parent = 0;
+};
+
+// Settings that hold the node, from the file or, given a role, from flags alone.
+Result<node::Settings> base_settings(const RunFlags& flags) {
+  const node::DataFolder data{flags.data_dir.empty() ? node::kDefaultDataFolder : flags.data_dir};
+  if (flags.role.empty()) {
+    auto read = node::read_settings(flags.settings.empty() ? data.settings().string() : flags.settings);
+    if (read && !flags.data_dir.empty()) read->data = data;
+    return read;
+  }
+  const Result<node::Role> role = node::parse_role(flags.role);
+  if (!role) return role.error();
+  const node::NodeSettings& given = flags.given;
+  return node::Settings{
+      .data = data,
+      .nodes = {node::make_node(given.name, *role, given.host.empty() ? "127.0.0.1" : given.host,
+                                given.port ? given.port : node::default_port(*role))}};
+}
+
+Result<node::RunOptions> run_options(const RunFlags& flags) {
+  auto settings = base_settings(flags);
+  if (!settings) return settings.error();
+  const node::NodeSettings* found = settings->find(flags.given.name);
+  if (!found) return fail(Code::kNotFound, "the settings have no node named \"{}\"", flags.given.name);
+  node::NodeSettings chosen = *found;
+  const node::NodeSettings unset;
+  node::for_each_node_key([&](const auto& key) {
+    if (flags.given.*key.field != unset.*key.field) chosen.*key.field = flags.given.*key.field;
+  });
+  settings->nodes = {chosen};
+  if (!flags.control.empty()) settings->control = flags.control;
+  if (Status sound = settings->check(); !sound) return sound.error();
+  return node::RunOptions{chosen, settings->data, settings->control};
+}
+
+Status log_to(const std::string& path) {
+  try {
+    spdlog::set_default_logger(spdlog::rotating_logger_mt("node", path, kLogBytes, 1));
+  } catch (const spdlog::spdlog_ex& error) {
+    return Error{Code::kIo, error.what()};
+  }
+  spdlog::flush_on(spdlog::level::info);
+  return {};
+}
+
+Result<int> run_one(const RunFlags& flags) {
+  if (flags.parent != 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    if (getppid() != flags.parent) return fail(Code::kUnavailable, "process {} has gone", flags.parent);
+  }
+  const auto options = run_options(flags);
+  if (!options) return options.error();
+  Status status = flags.log.empty() ? Status() : log_to(flags.log);
+  if (status) status = node::run_node(*options);
+  return status ? Result<int>(0) : status.error();
+}
+
+}  // namespace
+
+void add_run(CLI::App& app) {
+  const auto flags = std::make_shared<RunFlags>();
+  CLI::App& command = *app.add_subcommand("run", "Run one node, described by the settings file or by flags");
+  command.add_option("name", flags->given.name, "The node's name")->required();
+  auto* file = command.add_option("--settings", flags->settings, "The settings file (the data folder's own)");
+  command.add_option("--data-dir", flags->data_dir, "Where keys and data are kept (./chainwitness-data)")
+      ->envname("CHAINWITNESS_DATA");
+  auto* role = command.add_option("--role", flags->role,
+                                  "tagger, witness, exit, verifier, ledger or gateway. No file is then read");
+  role->excludes(file);
+  command.add_option("--host", flags->given.host, "How other nodes reach it (127.0.0.1)")->needs(role);
+  command.add_option("--port", flags->given.port, "TCP: calls from other nodes")
+      ->check(CLI::Range(1, 65533))
+      ->needs(role);
+  node::for_each_node_key([&](const auto& key) {
+    command.add_option(key.flag(), flags->given.*key.field, std::string(key.help));
+  });
+  command.add_option("--control", flags->control, "host:port of a ledger node (those in the data folder)")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command.add_option("--log", flags->log, "Log to this file, which is rotated, and not to standard output");
+  command.add_option("--parent", flags->parent, "Die with this process, which started it");
+  on_run(command, [flags] { return run_one(*flags); });
+}
+
+}  // namespace cw::cli

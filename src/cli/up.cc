@@ -1,0 +1,161 @@
+#include "cli/up.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "cli/commands.h"
+#include "io/files.h"
+#include "node/settings_file.h"
+#include "node/setup.h"
+#include "node/supervisor.h"
+
+namespace cw::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kWaitNoteEvery = 20;  // Looks at the nodes' health, of half a second each.
+
+struct ClusterFlags {
+  std::string settings;
+  std::string data_dir;
+  uint16_t first_port = 0;
+
+  void add_to(CLI::App& command) {
+    auto* file =
+        command.add_option("settings", settings, "The settings file. Default: the data folder's own");
+    command.add_option("--data-dir", data_dir, "Where keys and data are kept (./chainwitness-data)")
+        ->envname("CHAINWITNESS_DATA");
+    command
+        .add_option("--first-port", first_port, "The first of the 600 ports of a new default cluster (7100)")
+        ->check(CLI::Range(1, 64000))
+        ->excludes(file);
+  }
+
+  Result<node::Settings> read() const {
+    const node::DataFolder data{data_dir.empty() ? node::kDefaultDataFolder : data_dir};
+    std::error_code ignored;
+    if (settings.empty() && !exists(data.settings(), ignored)) {
+      if (exists(data.authority(), ignored)) {
+        return fail(Code::kInvalid, "{} was set up from a settings file; name that file", data.root.string());
+      }
+      const std::string text = node::default_settings_text(first_port ? first_port : node::kDefaultFirstPort);
+      if (Status written = io::write_file(data.settings(), text); !written) return written.error();
+    } else if (first_port != 0) {
+      return fail(Code::kInvalid, "--first-port is for a new cluster; see {}", data.settings().string());
+    }
+    auto read = node::read_settings(settings.empty() ? data.settings() : fs::path(settings));
+    if (read && !data_dir.empty()) read->data = data;
+    return read;
+  }
+
+  Result<node::Settings> set_up() const {
+    auto cluster = read();
+    if (!cluster) return cluster;
+    if (Status made = node::set_up(*cluster); !made) return made.error();
+    if (node::founding_changed(*cluster)) {
+      fmt::print(
+          stderr,
+          "note: tenants, chains, groups, replicas and retention are read from the settings only when a\n"
+          "cluster is made, so your changes to them were not applied. See `chainwitness chain --help`.\n");
+    }
+    return cluster;
+  }
+};
+
+Result<int> init(const ClusterFlags& flags, const std::string& bundles) {
+  const auto settings = flags.set_up();
+  if (!settings) return settings.error();
+  const node::DataFolder& data = settings->data;
+  fmt::print("{} is set up for {} nodes.\n  Operator's token: {}\n  Keep secret:      {}\n",
+             data.root.string(), settings->nodes.size(), data.operator_token().string(),
+             data.authority_key().string());
+  if (bundles.empty()) return 0;
+  if (Status written = node::write_bundles(*settings, bundles); !written) return written.error();
+  fmt::print("Copy each folder in {} to its machine, and there run: chainwitness up --data-dir FOLDER\n",
+             bundles);
+  return 0;
+}
+
+void print_next_steps(const node::Settings& settings) {
+  const node::DataFolder& data = settings.data;
+  fmt::print("ChainWitness is up. Logs are in {}. Ctrl-C stops it.\n", data.log("").parent_path().string());
+  const auto gateways = io::read_words(data.gateways());
+  if (gateways && !gateways->empty()) fmt::print("  Web page and API:  {}\n", gateways->front());
+  std::error_code ignored;
+  if (!exists(data.operator_token(), ignored)) return;
+  fmt::print("  Operator's token:  {}\n", data.operator_token().string());
+  const bool usual = fs::equivalent(data.root, node::kDefaultDataFolder, ignored);
+  const std::string flag = usual ? "" : " --data-dir " + data.root.string();
+  std::string commands = fmt::format("  chainwitness status{}\n", flag);
+  if (!settings.chains.empty()) {
+    const pb::ChainSpec& chain = settings.chains.front();
+    fmt::print("  Tenant's token:    {}\n", data.tenant_token(chain.tenant()).string());
+    if (const node::NodeSettings* tagger = settings.find(chain.tagger())) {
+      fmt::print("  Chain {} takes VXLAN with VNI {} at {}, and sends it on to {}.\n", chain.name(),
+                 chain.vni(), tagger->spec().packet_address(), chain.egress_address());
+    }
+    commands += fmt::format("  chainwitness observe {} --follow{}\n", chain.name(), flag);
+  }
+  fmt::print("In another terminal, try:\n{}", commands);
+}
+
+// Blocks the signals that stop `up`, in this thread and those that it starts, so that they can be waited for.
+sigset_t block_stop_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+Result<int> up(const ClusterFlags& flags, const std::vector<std::string>& hosts) {
+  const auto settings = flags.set_up();
+  if (!settings) return settings.error();
+  const sigset_t stop_signals = block_stop_signals();
+  const auto supervisor = node::Supervisor::start(*settings, {.hosts = hosts});
+  if (!supervisor) return supervisor.error();
+
+  // Other machines may be slow to start, so there is no limit on this wait.
+  for (int looks = 1;; ++looks) {
+    const Status ready = (*supervisor)->wait_ready(kSecond / 2);
+    if (ready) break;
+    if (ready.error().code != Code::kUnavailable) return ready.error();
+    const timespec at_once{};
+    if (sigtimedwait(&stop_signals, nullptr, &at_once) > 0) return 0;
+    if (looks % kWaitNoteEvery == 0) spdlog::warn("still waiting: {}", ready.error().message);
+  }
+  print_next_steps(*settings);
+  std::fflush(stdout);
+  int received = 0;
+  sigwait(&stop_signals, &received);
+  return 0;
+}
+
+}  // namespace
+
+void add_up_and_init(CLI::App& app) {
+  struct Flags {
+    ClusterFlags cluster;
+    std::string bundles;
+    std::vector<std::string> hosts;
+  };
+  const auto flags = std::make_shared<Flags>();
+
+  CLI::App& up_command =
+      *app.add_subcommand("up", "Run a cluster on this machine, setting it up if it is new");
+  flags->cluster.add_to(up_command);
+  up_command.add_option("--host", flags->hosts, "Run only the nodes of this host")->allow_extra_args(false);
+  on_run(up_command, [flags] { return up(flags->cluster, flags->hosts); });
+
+  CLI::App& init_command =
+      *app.add_subcommand("init", "Make a cluster's certificates, tokens and first disks, or add new nodes");
+  flags->cluster.add_to(init_command);
+  init_command.add_option("--bundles", flags->bundles,
+                          "Also write a data folder for each host into this folder");
+  on_run(init_command, [flags] { return init(flags->cluster, flags->bundles); });
+}
+
+}  // namespace cw::cli

@@ -1,0 +1,28 @@
+#include "node/roles/gateway_node.h"
+
+namespace cw::node {
+
+GatewayNode::GatewayNode(Runtime& runtime, Membership membership)
+    : runtime_(runtime),
+      agent_(runtime, std::move(membership.self), std::move(membership.control),
+             {.save = std::move(membership.save)}),
+      operator_api_(runtime, agent_),
+      tenant_api_(runtime, agent_.directory(), [this] { return agent_.synced_at(); }) {
+  tenant_api_.add_routes(router_);
+  operator_api_.add_routes(router_);
+  router_.add("GET", "/healthz", [this](const http::Request&, const std::shared_ptr<http::Responder>& out) {
+    out->respond(health_response(health()));
+  });
+  agent_.start(membership.cache);
+}
+
+void GatewayNode::report(io::Metrics& metrics) {
+  metrics.gauge("chainwitness_chains", "The chains that this node serves.",
+                agent_.directory().chains().size());
+  const TenantApi::Stats stats = tenant_api_.stats();
+  metrics.counter("chainwitness_api_requests_total", "Requests to read verdicts.", stats.requests);
+  metrics.counter("chainwitness_api_denied_total", "Those refused for want of a valid token.", stats.denied);
+  metrics.gauge("chainwitness_api_followers", "Streams that are open.", stats.streams);
+}
+
+}  // namespace cw::node

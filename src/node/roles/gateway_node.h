@@ -1,0 +1,28 @@
+#pragma once
+
+#include "io/http.h"
+#include "node/operator/api.h"
+#include "node/roles/service.h"
+#include "node/tenant/api.h"
+
+namespace cw::node {
+
+// The HTTP API. A server, or a simulated client, hands requests to its router.
+class GatewayNode final : public Service {
+ public:
+  GatewayNode(Runtime& runtime, Membership membership);
+
+  Status health() override { return check_contact(agent_, runtime_.now()); }
+  void report(io::Metrics& metrics) override;
+
+  const http::Router& router() const { return router_; }
+
+ private:
+  Runtime& runtime_;
+  control::Agent agent_;
+  OperatorApi operator_api_;
+  TenantApi tenant_api_;
+  http::Router router_;
+};
+
+}  // namespace cw::node

@@ -1,0 +1,66 @@
+#include "node/roles/ledger_node.h"
+
+#include <algorithm>
+
+namespace cw::node {
+namespace {
+
+std::unique_ptr<raft::StateMachine> make_verdict_machine(raft::GroupId, const raft::View& state) {
+  return std::make_unique<ledger::Machine>(state);
+}
+
+void report_replica(const raft::ReplicaStatus& replica, io::Metrics& metrics) {
+  const io::Metrics::Labels group{{"group", std::to_string(replica.group)}};
+  metrics.gauge("chainwitness_replica_leading", "1 if this replica leads its group.", replica.leading, group);
+  metrics.gauge("chainwitness_replica_recovering", "1 until a restarted replica may vote again.",
+                replica.recovering, group);
+  metrics.gauge("chainwitness_replica_term", "The replica's Raft term.", replica.term, group);
+  metrics.gauge("chainwitness_replica_applied", "The last entry that it has applied.", replica.applied,
+                group);
+  if (!replica.leading) return;
+  const auto healthy = std::ranges::count_if(
+      replica.members, [](const raft::MemberStatus& member) { return member.voter && member.healthy(); });
+  metrics.gauge("chainwitness_group_voters", "From a leader: its group's voters.", replica.voters.size(),
+                group);
+  metrics.gauge("chainwitness_group_healthy_voters", "From a leader: the voters that answer and count.",
+                healthy, group);
+}
+
+}  // namespace
+
+LedgerNode::LedgerNode(Runtime& runtime, raft::Store& store, Membership membership,
+                       std::function<void(const Error&)> stopped, const raft::Limits& limits)
+    : runtime_(runtime),
+      role_(runtime, store,
+            {.self = std::move(membership.self),
+             .ledgers = std::move(membership.control),
+             .make_machine = make_verdict_machine,
+             .stopped = std::move(stopped),
+             .cache = std::move(membership.cache),
+             .save = std::move(membership.save),
+             .limits = limits}),
+      service_(runtime, role_.host(), [this] { return retention(); }) {}
+
+// A stale setting could expire what the operator has since chosen to keep.
+Nanos LedgerNode::retention() const {
+  return check_contact(role_.agent(), runtime_.now()) ? role_.agent().directory().retention() : 0;
+}
+
+Status LedgerNode::health() {
+  if (Status disk = host().health(); !disk) return disk;
+  for (const raft::GroupId group : host().groups()) {
+    const auto replica = host().status(group);
+    if (!replica || replica->recovering) return fail(Code::kUnavailable, "group {} is recovering", group);
+    if (replica->leader.empty()) return fail(Code::kUnavailable, "group {} has no leader", group);
+  }
+  return check_contact(role_.agent(), runtime_.now());
+}
+
+void LedgerNode::report(io::Metrics& metrics) {
+  metrics.gauge("chainwitness_store_failed", "1 while the disk is full or broken.", !host().health());
+  for (const raft::GroupId group : host().groups()) {
+    if (const auto replica = host().status(group)) report_replica(*replica, metrics);
+  }
+}
+
+}  // namespace cw::node

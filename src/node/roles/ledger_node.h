@@ -1,0 +1,29 @@
+#pragma once
+
+#include "control/ledger_role.h"
+#include "ledger/service.h"
+#include "node/roles/service.h"
+
+namespace cw::node {
+
+// The replicas of one process: group 0's, which run the control plane, and those that hold verdicts.
+class LedgerNode final : public Service {
+ public:
+  // `stopped` runs if the store fails for good. The process should then exit.
+  LedgerNode(Runtime& runtime, raft::Store& store, Membership membership,
+             std::function<void(const Error&)> stopped, const raft::Limits& limits = {});
+
+  Status health() override;
+  void report(io::Metrics& metrics) override;
+
+  raft::Host& host() { return role_.host(); }
+
+ private:
+  Nanos retention() const;
+
+  Runtime& runtime_;
+  control::LedgerRole role_;
+  ledger::Service service_;
+};
+
+}  // namespace cw::node

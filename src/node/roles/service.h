@@ -1,0 +1,34 @@
+#pragma once
+
+#include "control/agent.h"
+#include "io/http.h"
+#include "io/metrics.h"
+
+namespace cw::node {
+
+// What a node needs in order to find its cluster.
+struct Membership {
+  pb::NodeSpec self;
+  std::vector<std::string> control;             // Where to look for group 0 at first.
+  std::string cache;                            // What `save` last got. May be empty.
+  std::function<void(std::string cache)> save;  // May be empty.
+};
+
+// One role at work. It starts when it is made, and must last until its runtime has stopped.
+class Service {
+ public:
+  virtual ~Service() = default;
+
+  // Whether it can do its whole job now, and if not, why.
+  virtual Status health() = 0;
+
+  virtual void report(io::Metrics& metrics) = 0;
+};
+
+// The answer to /healthz.
+http::Response health_response(const Status& health);
+
+// Fails unless the agent has heard from group 0 lately.
+Status check_contact(const control::Agent& agent, Nanos now);
+
+}  // namespace cw::node

@@ -1,0 +1,61 @@
+#include "node/roles/tap_node.h"
+
+#include "base/text.h"
+
+namespace cw::node {
+
+Result<std::unique_ptr<Service>> TapNode::open(Runtime& runtime, const NodeSettings& node,
+                                               Membership membership, LinkedFunction* linked) {
+  TapServerOptions options{.role = node.role == Role::kTagger ? tap::Role::kTagger : tap::Role::kExit,
+                           .node = node.name,
+                           .packet_listen = node.listen_address(node.packet_port)};
+  if (node.role == Role::kWitness) {
+    options.role = tap::Role::kWitness;
+    options.return_listen =
+        format_host_port({node.return_listen.empty() ? node.listen : node.return_listen, node.return_port});
+    options.linked = linked;
+  }
+  auto server = TapServer::open(runtime, options);
+  if (!server) return server.error();
+  return {std::make_unique<TapNode>(runtime, std::move(*server), std::move(membership))};
+}
+
+TapNode::TapNode(Runtime& runtime, std::unique_ptr<TapServer> server, Membership membership)
+    : runtime_(runtime),
+      server_(std::move(server)),
+      agent_(runtime, std::move(membership.self), std::move(membership.control),
+             {.on_chain = [this](const pb::ChainRecord& record) { server_->set_chain(record.chain()); },
+              .on_chain_gone = [this](ChainId id) { server_->remove_chain(id); },
+              .save = std::move(membership.save)}) {
+  agent_.start(membership.cache);
+}
+
+void TapNode::report(io::Metrics& metrics) {
+  const TapServerStats stats = server_->stats();
+  metrics.gauge("chainwitness_chains", "The chains that this node serves.", stats.tap.chains);
+  metrics.counter("chainwitness_tap_packets_total", "Packets taken in; a witness counts both sides.",
+                  stats.tap.packets);
+  metrics.counter("chainwitness_tap_packet_bytes_total", "The bytes of those packets.", stats.tap.bytes);
+  metrics.counter("chainwitness_tap_forwarded_total", "Packets sent on.", stats.pump.sent);
+  metrics.counter("chainwitness_tap_delayed_total", "Packets that a tagger held back.", stats.tap.delayed);
+  metrics.counter("chainwitness_tap_blocks_total", "Blocks that a tagger closed.", stats.tap.blocks);
+  for (const auto& [cause, count] :
+       {std::pair{"overflow", stats.pump.overflows}, {"send_failed", stats.pump.send_failures}}) {
+    metrics.counter("chainwitness_tap_lost_total", "Packets that the tap itself lost.", count,
+                    {{"cause", cause}});
+  }
+  for (const auto& [cause, count] :
+       {std::pair{"unknown_vni", stats.tap.unknown_vni}, {"malformed", stats.tap.malformed}}) {
+    metrics.counter("chainwitness_tap_ignored_total", "Datagrams that belong to none of its chains.", count,
+                    {{"cause", cause}});
+  }
+  metrics.counter("chainwitness_tap_stalls_total", "Times that it sent packets on very late.",
+                  stats.pump.stalls);
+  metrics.gauge("chainwitness_tap_log_bytes", "The memory that its logs hold.", stats.tap.log_bytes);
+  metrics.counter("chainwitness_tap_log_evictions_total", "Times that a full log let unread runs go.",
+                  stats.tap.evictions);
+  metrics.counter("chainwitness_tap_feed_bytes_total", "An exit's sightings, within the bytes of kind pull.",
+                  stats.feed_bytes);
+}
+
+}  // namespace cw::node

@@ -1,0 +1,65 @@
+#include "node/roles/verifier_node.h"
+
+namespace cw::node {
+
+VerifierNode::VerifierNode(Runtime& runtime, Membership membership)
+    : runtime_(runtime),
+      groups_(runtime),
+      sink_(runtime, groups_),
+      verifier_(runtime, sink_),
+      agent_(runtime, std::move(membership.self), std::move(membership.control),
+             hooks(std::move(membership.save))) {
+  // A cached assignment may be stale. That is safe, since the ledger refuses its claim.
+  agent_.start(membership.cache);
+}
+
+control::AgentHooks VerifierNode::hooks(std::function<void(std::string)> save) {
+  control::AgentHooks hooks{.save = std::move(save)};
+  hooks.on_chain = [this](const pb::ChainRecord& record) {
+    verifier_.assign(record.chain(), record.group(), record.assignment());
+  };
+  hooks.on_chain_gone = [this](ChainId id) { verifier_.unassign(id); };
+  hooks.on_group = [this](const pb::Group& group) {
+    groups_.set_members(group.id(), agent_.directory().group_addresses(group.id()));
+  };
+  hooks.report = [this](pb::NodeReport& report) { report_load(report); };
+  return hooks;
+}
+
+void VerifierNode::report_load(pb::NodeReport& report) const {
+  const verify::VerifierStats stats = verifier_.stats();
+  report.set_max_lag_ms(stats.max_lag / kMillisecond);
+  for (const auto& [chain, packets] : stats.chain_packets) {
+    pb::NodeReport::ChainLoad& load = *report.add_loads();
+    load.set_chain(chain);
+    load.set_packets(packets);
+  }
+}
+
+void VerifierNode::report(io::Metrics& metrics) {
+  const verify::VerifierStats stats = verifier_.stats();
+  metrics.gauge("chainwitness_chains", "The chains that this node serves.", stats.chains);
+  metrics.gauge("chainwitness_chains_behind", "Chains whose verdicts trail by over 2 s.",
+                stats.chains_behind);
+  metrics.gauge("chainwitness_max_lag_seconds", "How far the slowest chain's verdicts trail.",
+                static_cast<double>(stats.max_lag) / kSecond);
+  metrics.gauge("chainwitness_open_blocks", "Blocks that await a verdict.", stats.open_blocks);
+  for (const auto& [outcome, verdicts, packets] :
+       {std::tuple{"clean", stats.clean, stats.clean_packets},
+        {"tampered", stats.tampered, stats.tampered_packets},
+        {"unverifiable", stats.unverifiable, stats.unverifiable_packets}}) {
+    metrics.counter("chainwitness_verdicts_total", "Verdicts reached.", verdicts, {{"verdict", outcome}});
+    metrics.counter("chainwitness_verdict_packets_total", "The packets of those verdicts' blocks.", packets,
+                    {{"verdict", outcome}});
+  }
+  metrics.counter("chainwitness_evidence_questions_total", "Questions put to taps.", stats.questions);
+  metrics.counter("chainwitness_replays_total", "Times that a chain's logs were read again.", stats.replays);
+
+  const ledger::Sink::Stats saving = sink_.stats();
+  metrics.counter("chainwitness_verdicts_saved_total", "Verdicts that the ledger has acknowledged.",
+                  saving.verdicts_saved);
+  metrics.gauge("chainwitness_writes_waiting", "Writes that wait for the ledger.", saving.writes_waiting);
+  metrics.counter("chainwitness_write_retries_total", "Writes that had to be sent again.", saving.retries);
+}
+
+}  // namespace cw::node

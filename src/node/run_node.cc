@@ -1,0 +1,133 @@
+#include "node/run_node.h"
+
+#include <sys/resource.h>
+
+#include "io/http_server.h"
+#include "io/rocks_store.h"
+#include "node/cache_file.h"
+#include "node/monitor.h"
+#include "node/roles/gateway_node.h"
+#include "node/roles/ledger_node.h"
+#include "node/roles/tap_node.h"
+#include "node/roles/verifier_node.h"
+
+namespace cw::node {
+namespace {
+
+// Moves a result's value into `target`.
+template <typename Target, typename Value>
+Status keep(Target& target, Result<Value> result) {
+  if (!result) return result.error();
+  target = std::move(*result);
+  return {};
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+class Process {
+ public:
+  explicit Process(const RunOptions& options) : options_(options), node_(options.node), data_(options.data) {}
+
+  ~Process() {
+    if (runtime_) runtime_->finish_offloaded();
+  }
+
+  Status run() {
+    loop_.on_stop_signal([this] { loop_.stop(); });
+    Status status = keep(lock_, io::lock_file(data_.lock(node_.name)));
+    if (status) {
+      status = keep(runtime_, io::NetRuntime::open(loop_, {node_.listen_address(node_.port), credentials()}));
+    }
+    if (status) status = start_service();
+    if (status) status = start_monitor();
+    if (!status) return status;
+    spdlog::info("{} {} is running at {}", role_name(node_.role), node_.name, node_.address(node_.port));
+    loop_.run();
+    return outcome_;
+  }
+
+ private:
+  io::Credentials credentials() const { return data_.credentials(node_.name); }
+
+  Status start_service() {
+    cache_.emplace(*runtime_, data_.cache(node_.name));
+    Membership membership{node_.spec(), options_.control, cache_->load(),
+                          [this](std::string cache) { cache_->save(std::move(cache)); }};
+    if (membership.control.empty()) {
+      if (Status read = keep(membership.control, io::read_words(data_.control())); !read) return read;
+    }
+    if (node_.is_tap()) {
+      return keep(service_, TapNode::open(*runtime_, node_, std::move(membership), options_.linked));
+    }
+    if (node_.role == Role::kLedger) return start_ledger(std::move(membership));
+    if (node_.role == Role::kGateway) return start_gateway(std::move(membership));
+    service_ = std::make_unique<VerifierNode>(*runtime_, std::move(membership));
+    return {};
+  }
+
+  Status start_ledger(Membership membership) {
+    if (Status opened = keep(store_, io::open_rocks_store(data_.store(node_.name))); !opened) return opened;
+    service_ =
+        std::make_unique<LedgerNode>(*runtime_, *store_, std::move(membership), [this](const Error& why) {
+          outcome_ = why;
+          loop_.stop();
+        });
+    return {};
+  }
+
+  Status start_gateway(Membership membership) {
+    auto gateway = std::make_unique<GatewayNode>(*runtime_, std::move(membership));
+    const http::Router& router = gateway->router();
+    service_ = std::move(gateway);
+    http::Server::Options options{.listen = node_.listen_address(node_.api_port)};
+    if (node_.api_uses_tls()) {
+      options.tls =
+          node_.api_key.empty() ? credentials() : io::Credentials{{}, node_.api_certificate, node_.api_key};
+    }
+    return keep(api_server_, http::Server::open(loop_, options, router));
+  }
+
+  Status start_monitor() {
+    monitor_routes_ = monitor_routes(node_, *runtime_, *service_);
+    const http::Server::Options options{
+        .listen = node_.listen_address(node_.metrics_port), .max_body_bytes = 0, .max_connections = 64};
+    return keep(monitor_server_, http::Server::open(loop_, options, monitor_routes_));
+  }
+
+  const RunOptions& options_;
+  const NodeSettings& node_;
+  const DataFolder& data_;
+  Status outcome_;
+
+  // Each is destroyed before those above it, which it uses. The store is first because tasks left in the
+  // loop may hold views of it.
+  std::shared_ptr<void> lock_;
+  std::unique_ptr<raft::Store> store_;
+  io::EventLoop loop_;
+  std::unique_ptr<io::NetRuntime> runtime_;
+  std::optional<CacheFile> cache_;
+  std::unique_ptr<Service> service_;
+  http::Router monitor_routes_;
+  std::unique_ptr<http::Server> api_server_;
+  std::unique_ptr<http::Server> monitor_server_;
+};
+
+}  // namespace
+
+Status run_node(const RunOptions& options) {
+  std::error_code ignored;
+  if (exists(options.data.unfinished(), ignored) ||
+      !exists(options.data.identity(options.node.name), ignored)) {
+    return fail(Code::kNotFound, "{} is not set up for {}; run `chainwitness init` first",
+                options.data.root.string(), options.node.name);
+  }
+  raise_descriptor_limit();
+  return Process(options).run();
+}
+
+}  // namespace cw::node

@@ -1,0 +1,240 @@
+#include "node/setup.h"
+
+#include <fcntl.h>
+#include <sodium.h>
+#include <unistd.h>
+
+#include <future>
+#include <map>
+
+#include "base/text.h"
+#include "control/protocol.h"
+#include "control/seed.h"
+#include "control/token.h"
+#include "io/authority.h"
+#include "io/clock.h"
+#include "io/files.h"
+#include "io/rocks_store.h"
+#include "node/settings_file.h"
+
+namespace cw::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+using Files = std::vector<std::pair<fs::path, std::string>>;
+
+constexpr size_t kGatewaysListed = 16;
+
+bool is_there(const fs::path& path) { return access(path.c_str(), F_OK) == 0; }
+
+// Follow it with sync_disk(), which costs less than a sync for each of thousands of files.
+Status write_all(const Files& files) {
+  for (const auto& [path, contents] : files) {
+    if (Status written = io::write_file(path, contents, io::Sync::kNo); !written) return written;
+  }
+  return {};
+}
+
+Status sync_disk(const fs::path& folder) {
+  const int descriptor = open(folder.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return fail(Code::kIo, "cannot open {}", folder.string());
+  const bool synced = syncfs(descriptor) == 0;
+  close(descriptor);
+  return synced ? Status() : fail(Code::kIo, "cannot sync the disk of {}", folder.string());
+}
+
+std::string lines(const std::vector<std::string>& all) { return fmt::format("{}\n", fmt::join(all, "\n")); }
+
+std::string founding_hash(const Settings& settings) {
+  std::string text = fmt::format("{} {} {} {}", settings.groups, settings.replicas, settings.retention,
+                                 lines(settings.tenants));
+  for (const pb::ChainSpec& chain : settings.chains) text += chain.SerializeAsString();
+  return format_hex(control::hash_token(text));
+}
+
+uint64_t secret_number() {
+  uint64_t number = 0;
+  randombytes_buf(&number, sizeof number);
+  return number;
+}
+
+// Group 0's first command. Adds the files that go with it to `files`.
+Result<pb::ControlCommand> plan_cluster(const Settings& settings, Files& files) {
+  pb::ApplySpecs specs;
+  for (const NodeSettings& node : settings.nodes) *specs.add_nodes() = node.spec();
+  specs.mutable_chains()->Add(settings.chains.begin(), settings.chains.end());
+  for (const std::string& name : settings.tenants) {
+    const std::string token = control::new_token();
+    pb::TenantSpec& tenant = *specs.add_tenants();
+    tenant.set_name(name);
+    tenant.set_token_hash(control::hash_token(token));
+    files.emplace_back(settings.data.tenant_token(name), token + "\n");
+  }
+  const std::string operator_token = control::new_token();
+  auto seed = control::make_seed(std::move(specs), operator_token, settings.replicas, settings.groups);
+  if (!seed) return seed.error();
+  seed->set_retention(settings.retention);
+
+  std::vector<std::string> founders;
+  for (const auto& member : seed->groups(control::kControlGroup).members())
+    founders.push_back(member.address());
+  files.emplace_back(settings.data.control(), lines(founders));
+  files.emplace_back(settings.data.operator_token(), operator_token + "\n");
+  files.emplace_back(settings.data.founding(), founding_hash(settings));
+  return control::seed_command(std::move(*seed), io::wall_now(), secret_number);
+}
+
+// Runs `work` for each node on all cores, and gives the first failure.
+Status for_each_node(const std::vector<const NodeSettings*>& nodes,
+                     const std::function<Status(const NodeSettings&)>& work) {
+  const size_t threads =
+      std::min<size_t>(nodes.size(), std::clamp(std::thread::hardware_concurrency(), 1U, 8U));
+  std::vector<std::future<Status>> shares(threads);
+  for (size_t share = 0; share < threads; ++share) {
+    shares[share] = std::async(std::launch::async, [&, share] {
+      Status status;
+      for (size_t i = share; status && i < nodes.size(); i += threads) status = work(*nodes[i]);
+      return status;
+    });
+  }
+  for (auto& share : shares) {
+    if (Status status = share.get(); !status) return status;
+  }
+  return {};
+}
+
+std::vector<const NodeSettings*> nodes_where(const Settings& settings, const auto& condition) {
+  std::vector<const NodeSettings*> chosen;
+  for (const NodeSettings& node : settings.nodes) {
+    if (condition(node)) chosen.push_back(&node);
+  }
+  return chosen;
+}
+
+Status seed_disks(const Settings& settings, const pb::ControlCommand& seed) {
+  const auto ledgers =
+      nodes_where(settings, [](const NodeSettings& node) { return node.role == Role::kLedger; });
+  return for_each_node(ledgers, [&](const NodeSettings& node) -> Status {
+    if (Status made = io::make_folders(settings.data.state(node.name)); !made) return made;
+    auto store = io::open_rocks_store(settings.data.store(node.name));
+    return store ? control::found_groups(**store, node.name, seed) : store.error();
+  });
+}
+
+// No node runs while the `unfinished` mark is there, so a set-up that was cut short can start over.
+Status found_cluster(const Settings& settings) {
+  const DataFolder& data = settings.data;
+  if (!is_there(data.unfinished()) && is_there(data.state(""))) {
+    return fail(Code::kInvalid, "{} holds nodes' data, but {} is missing; restore it, or use another folder",
+                data.root.string(), data.authority().string());
+  }
+  const auto authority = io::Authority::create();
+  if (!authority) return authority.error();
+  Files files{{data.authority(), authority->certificate_pem()}, {data.authority_key(), authority->key_pem()}};
+  const auto seed = plan_cluster(settings, files);
+  if (!seed) return seed.error();
+
+  Status status = io::write_file(data.unfinished(), "");
+  if (!status) return status;
+  fs::remove_all(data.state(""));
+  status = write_all(files);
+  if (status) status = seed_disks(settings, *seed);
+  if (status) status = sync_disk(data.root);
+  if (status) fs::remove(data.unfinished());
+  return status;
+}
+
+Status issue_certificates(const Settings& settings) {
+  const DataFolder& data = settings.data;
+  const auto lacking =
+      nodes_where(settings, [&](const auto& node) { return !is_there(data.identity(node.name)); });
+  if (lacking.empty()) return {};
+  const auto certificate = io::read_file(data.authority());
+  const auto key = io::read_file(data.authority_key());
+  if (!certificate || !key) {
+    return fail(Code::kNotFound,
+                "{} has no certificate; make it with `chainwitness init` where the cluster was "
+                "set up ({})",
+                lacking[0]->name, (key ? certificate : key).error().message);
+  }
+  const auto authority = io::Authority::load(*certificate, *key);
+  if (!authority) return authority.error();
+  return for_each_node(lacking, [&](const NodeSettings& node) -> Status {
+    const auto identity = authority->issue(node.name, node.host);
+    return identity ? write_all({{data.identity(node.name), *identity}}) : identity.error();
+  });
+}
+
+std::string gateway_list(const Settings& settings) {
+  std::vector<std::string> urls;
+  for (const NodeSettings& node : settings.nodes) {
+    if (node.role == Role::kGateway && urls.size() < kGatewaysListed) urls.push_back(node.api_url());
+  }
+  return lines(urls);
+}
+
+Status set_up_locked(const Settings& settings) {
+  const DataFolder& data = settings.data;
+  const auto lock = io::lock_file(data.root / "setup.lock");
+  if (!lock) return lock.error();
+  Status status;
+  if (is_there(data.unfinished()) || !is_there(data.authority())) status = found_cluster(settings);
+  if (status) status = issue_certificates(settings);
+  if (!is_there(data.authority_key())) return status;  // A bundle, whose settings lack the other machines.
+  if (status) status = write_all({{data.gateways(), gateway_list(settings)}});
+  return status ? sync_disk(data.root) : status;
+}
+
+void write_bundle(const DataFolder& from, const DataFolder& to, const std::vector<NodeSettings>& nodes) {
+  const auto copy = [](const fs::path& source, const fs::path& target) {
+    fs::create_directories(target.parent_path());
+    fs::copy_file(source, target, fs::copy_options::overwrite_existing);
+  };
+  copy(from.authority(), to.authority());
+  copy(from.control(), to.control());
+  copy(from.gateways(), to.gateways());
+  for (const NodeSettings& node : nodes) {
+    copy(from.identity(node.name), to.identity(node.name));
+    if (!is_there(from.store(node.name)) || is_there(from.lock(node.name))) continue;
+    fs::create_directories(to.state(node.name));
+    fs::copy(from.state(node.name), to.state(node.name), fs::copy_options::recursive);
+    fs::remove_all(from.state(node.name));
+  }
+}
+
+Status catching_file_errors(const std::function<Status()>& work) {
+  try {
+    return work();
+  } catch (const fs::filesystem_error& error) {
+    return Error{Code::kIo, error.what()};
+  }
+}
+
+}  // namespace
+
+Status set_up(const Settings& settings) {
+  if (Status sound = settings.check(); !sound) return sound;
+  return catching_file_errors([&] { return set_up_locked(settings); });
+}
+
+bool founding_changed(const Settings& settings) {
+  const auto recorded = io::read_file(settings.data.founding());
+  return recorded && *recorded != founding_hash(settings);
+}
+
+Status write_bundles(const Settings& settings, const fs::path& folder) {
+  std::map<std::string, std::vector<NodeSettings>> machines;
+  for (const NodeSettings& node : settings.nodes) machines[node.host].push_back(node);
+  return catching_file_errors([&]() -> Status {
+    for (const auto& [host, nodes] : machines) {
+      const DataFolder bundle{folder / host};
+      Status written = write_all({{bundle.settings(), format_nodes(nodes, settings.control)}});
+      if (!written) return written;
+      write_bundle(settings.data, bundle, nodes);
+    }
+    return sync_disk(folder);
+  });
+}
+
+}  // namespace cw::node

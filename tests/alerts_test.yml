@@ -1,0 +1,130 @@
+# Each alert is quiet through a minute of normal life, and fires once its fault has lasted.
+rule_files: [../packaging/alerts.yml]
+evaluation_interval: 5s
+
+tests:
+  - interval: 5s
+    input_series:
+      - {series: 'up{job="chainwitness",instance="a"}', values: 1x12 0x48}
+    alert_rule_test:
+      - {alertname: ChainWitnessNodeDown, eval_time: 1m}
+      - alertname: ChainWitnessNodeDown
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {instance: a, job: chainwitness, severity: warning}
+            exp_annotations: {summary: "a does not answer."}
+
+  - interval: 5s
+    input_series:
+      - {series: 'chainwitness_healthy{node="a"}', values: 1x12 0x48}
+    alert_rule_test:
+      - {alertname: ChainWitnessNodeUnhealthy, eval_time: 1m}
+      - alertname: ChainWitnessNodeUnhealthy
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {node: a, severity: warning}
+            exp_annotations: {summary: "a cannot do its job. Its /healthz says why."}
+
+  - interval: 5s
+    input_series:
+      - {series: 'process_start_time_seconds{job="chainwitness",instance="a"}', values: 1x5 2x6 3+1x48}
+    alert_rule_test:
+      - {alertname: ChainWitnessNodeRestarting, eval_time: 1m}
+      - alertname: ChainWitnessNodeRestarting
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {instance: a, job: chainwitness, severity: warning}
+            exp_annotations: {summary: "a keeps restarting."}
+
+  - interval: 5s
+    input_series:
+      - {series: 'chainwitness_chains_behind{instance="a"}', values: 0x10 3 3 3x48}
+    alert_rule_test:
+      - {alertname: ChainWitnessVerdictsBehind, eval_time: 1m}
+      - alertname: ChainWitnessVerdictsBehind
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "Verdicts from a are more than 2 s late."}
+
+  - interval: 5s
+    input_series:
+      - {series: 'chainwitness_verdicts_total{instance="a",verdict="clean"}', values: 0+100x60}
+      - {series: 'chainwitness_verdicts_total{instance="a",verdict="tampered"}', values: 0+1x12 20+20x48}
+    alert_rule_test:
+      - {alertname: ChainWitnessTampering, eval_time: 1m}
+      - alertname: ChainWitnessTampering
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "Over 5% of the blocks that a judges were tampered with."}
+
+  - interval: 5s
+    input_series:
+      - {series: 'chainwitness_verdict_packets_total{instance="a",verdict="clean"}', values: 0+1000x60}
+      - {series: 'chainwitness_verdict_packets_total{instance="a",verdict="unverifiable"}', values: 0+10x12 200+200x48}
+      - {series: 'chainwitness_verdict_packets_total{instance="quiet",verdict="unverifiable"}', values: 0+5x60}
+    alert_rule_test:
+      - {alertname: ChainWitnessCoverageLow, eval_time: 1m}
+      - alertname: ChainWitnessCoverageLow
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "Over 5% of the packets that a judges are unverifiable."}
+
+  - interval: 5s
+    input_series:
+      - {series: 'chainwitness_tap_lost_total{instance="a",cause="overflow"}', values: 0x12 1+1x48}
+    alert_rule_test:
+      - {alertname: ChainWitnessTapLosingPackets, eval_time: 1m}
+      - alertname: ChainWitnessTapLosingPackets
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "a is losing tenants' packets."}
+
+  - interval: 5s
+    input_series:
+      - {series: 'chainwitness_replica_leading{instance="a",group="1"}', values: 1x5 0x55}
+      - {series: 'chainwitness_replica_leading{instance="b",group="1"}', values: 0x5 1x6 0x48}
+    alert_rule_test:
+      - {alertname: ChainWitnessGroupLeaderless, eval_time: 1m}
+      - alertname: ChainWitnessGroupLeaderless
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {group: "1", severity: critical}
+            exp_annotations: {summary: "Group 1 has no leader, so it saves and shows nothing."}
+
+  - interval: 5s
+    input_series:
+      - {series: 'chainwitness_group_voters{group="1"}', values: 5x60}
+      - {series: 'chainwitness_group_healthy_voters{group="1"}', values: 5x12 4x48}
+    alert_rule_test:
+      - {alertname: ChainWitnessGroupDegraded, eval_time: 1m}
+      - alertname: ChainWitnessGroupDegraded
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {group: "1", severity: warning}
+            exp_annotations: {summary: "Group 1 is short of healthy replicas."}
+
+  - interval: 5s
+    input_series:
+      - {series: 'chainwitness_store_failed{instance="a"}', values: 0x12 1x48}
+    alert_rule_test:
+      - {alertname: ChainWitnessStoreFailed, eval_time: 1m}
+      - alertname: ChainWitnessStoreFailed
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "The disk of a is full or broken."}
+
+  - interval: 5s
+    input_series:
+      - {series: 'chainwitness_refused_connections_total{instance="a"}', values: 0x5 1x6 2+1x48}
+    alert_rule_test:
+      - {alertname: ChainWitnessConnectionsRefused, eval_time: 1m}
+      - alertname: ChainWitnessConnectionsRefused
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "a keeps refusing connections. Its log says whose."}

@@ -1,0 +1,103 @@
+#include "node/setup.h"
+
+#include <gmock/gmock.h>
+
+#include "io/files.h"
+#include "io/temp_folder.h"
+#include "node/settings_file.h"
+
+namespace cw::node {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+class SetupTest : public testing::Test {
+ protected:
+  SetupTest() {
+    settings_.tenants = {"acme"};
+    settings_.replicas = 3;
+    for (const char* host : {"a", "b", "c"}) {
+      settings_.nodes.push_back(make_node(std::string("ledger-") + host, Role::kLedger, host, 7000));
+    }
+  }
+
+  io::TempFolder folder_;
+  Settings settings_{.data = {folder_.path() / "data"}};
+  const DataFolder& data_ = settings_.data;
+};
+
+TEST_F(SetupTest, OnlyTheOwnerCanReadTheSecrets) {
+  ASSERT_TRUE(set_up(settings_));
+  for (const fs::path& secret : {data_.authority_key(), data_.operator_token(), data_.tenant_token("acme"),
+                                 data_.identity("ledger-a"), data_.state("ledger-a")}) {
+    EXPECT_EQ(fs::status(secret).permissions() & ~fs::perms::owner_all, fs::perms::none) << secret;
+  }
+}
+
+TEST_F(SetupTest, NoTwoClustersShareASecret) {
+  Settings other = settings_;
+  other.data.root = folder_.path() / "other";
+  ASSERT_TRUE(set_up(settings_) && set_up(other));
+  EXPECT_NE(*io::read_file(data_.operator_token()), *io::read_file(other.data.operator_token()));
+  EXPECT_NE(*io::read_file(data_.authority_key()), *io::read_file(other.data.authority_key()));
+}
+
+TEST_F(SetupTest, ALostDiskIsNotSeededAgain) {
+  ASSERT_TRUE(set_up(settings_));
+  const std::string token = *io::read_file(data_.operator_token());
+  ASSERT_GT(fs::remove_all(data_.state("")), 0);
+  ASSERT_TRUE(set_up(settings_));
+  EXPECT_FALSE(exists(data_.store("ledger-a")));
+  EXPECT_EQ(*io::read_file(data_.operator_token()), token);
+}
+
+TEST_F(SetupTest, ALostAuthorityNeverWipesTheDisks) {
+  ASSERT_TRUE(set_up(settings_));
+  fs::remove(data_.authority());
+  EXPECT_THAT(set_up(settings_).error().message, HasSubstr("ca.crt is missing"));
+  EXPECT_TRUE(exists(data_.store("ledger-a")));
+}
+
+TEST_F(SetupTest, ASetUpThatWasCutShortStartsOver) {
+  ASSERT_TRUE(io::write_file(data_.unfinished(), ""));
+  ASSERT_TRUE(io::write_file(data_.authority(), "half"));
+  ASSERT_TRUE(io::write_file(data_.store("ledger-a") / "CURRENT", "half"));
+  ASSERT_TRUE(set_up(settings_));
+  EXPECT_FALSE(exists(data_.unfinished()));
+}
+
+TEST_F(SetupTest, RefusedSettingsLeaveNoCluster) {
+  settings_.replicas = 5;
+  EXPECT_FALSE(set_up(settings_));
+  EXPECT_FALSE(exists(data_.authority()));
+}
+
+TEST_F(SetupTest, ANodeAddedLaterGetsACertificateAndNoDisk) {
+  ASSERT_TRUE(set_up(settings_));
+  settings_.nodes.push_back(make_node("ledger-d", Role::kLedger, "d", 7000));
+  ASSERT_TRUE(set_up(settings_));
+  EXPECT_TRUE(exists(data_.identity("ledger-d")));
+  EXPECT_FALSE(exists(data_.store("ledger-d")));
+  EXPECT_FALSE(founding_changed(settings_));
+  settings_.tenants.emplace_back("late");
+  EXPECT_TRUE(founding_changed(settings_));
+}
+
+TEST_F(SetupTest, ABundleHoldsOneMachineAndGetsItsFirstDiskOnce) {
+  ASSERT_TRUE(set_up(settings_));
+  ASSERT_TRUE(write_bundles(settings_, folder_.path() / "first"));
+  ASSERT_TRUE(write_bundles(settings_, folder_.path() / "again"));
+  const auto bundle = read_settings(DataFolder{folder_.path() / "first/b"}.settings());
+  EXPECT_THAT(bundle->nodes, testing::ElementsAre(settings_.nodes[1]));
+  EXPECT_TRUE(set_up(*bundle));
+  EXPECT_TRUE(exists(bundle->data.store("ledger-b")));
+  EXPECT_FALSE(exists(DataFolder{folder_.path() / "again/b"}.store("ledger-b")));
+  for (const fs::path& secret :
+       {bundle->data.authority_key(), bundle->data.operator_token(), bundle->data.identity("ledger-a")}) {
+    EXPECT_FALSE(exists(secret)) << secret;
+  }
+}
+
+}  // namespace
+}  // namespace cw::node
