@@ -3,10 +3,13 @@
 #include "cli/operator_commands.h"
 #include "cli/tag.h"
 #include "cli/tenant/commands.h"
+#include "cli/up.h"
 #include "cli/verify.h"
 
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   CLI::App app("Tells tenants when packets crossing their service chain were tampered with.", "chainwitness");
+  cw::cli::add_up_and_init(app);
+  cw::cli::add_run(app);
   cw::cli::add_keygen(app);
   cw::cli::add_tag(app);
   cw::cli::add_verify(app);

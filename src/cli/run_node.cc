@@ -70,13 +70,17 @@ Status log_to(const std::string& path) {
   return {};
 }
 
-Result<int> run_one(const RunFlags& flags) {
+Result<int> run_one(const RunFlags& flags, const FunctionMaker& make_function) {
   if (flags.parent != 0) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (getppid() != flags.parent) return fail(Code::kUnavailable, "process {} has gone", flags.parent);
   }
-  const auto options = run_options(flags);
+  auto options = run_options(flags);
   if (!options) return options.error();
+  Result<std::unique_ptr<node::LinkedFunction>> function;
+  if (make_function && options->node.role == node::Role::kWitness) function = make_function(*options);
+  if (!function) return function.error();
+  options->linked = function->get();
   Status status = flags.log.empty() ? Status() : log_to(flags.log);
   if (status) status = node::run_node(*options);
   return status ? Result<int>(0) : status.error();
@@ -84,7 +88,7 @@ Result<int> run_one(const RunFlags& flags) {
 
 }  // namespace
 
-void add_run(CLI::App& app) {
+void add_run(CLI::App& app, FunctionMaker make_function) {
   const auto flags = std::make_shared<RunFlags>();
   CLI::App& command = *app.add_subcommand("run", "Run one node, described by the settings file or by flags");
   command.add_option("name", flags->given.name, "The node's name")->required();
@@ -106,7 +110,8 @@ void add_run(CLI::App& app) {
       ->allow_extra_args(false);
   command.add_option("--log", flags->log, "Log to this file, which is rotated, and not to standard output");
   command.add_option("--parent", flags->parent, "Die with this process, which started it");
-  on_run(command, [flags] { return run_one(*flags); });
+  on_run(command,
+         [flags, make_function = std::move(make_function)] { return run_one(*flags, make_function); });
 }
 
 }  // namespace cw::cli

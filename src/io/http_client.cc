@@ -82,8 +82,9 @@ class BlockingClient final : public Client {
     return exchange(method, target, body, options_.timeout, {});
   }
 
-  Result<Response> stream(std::string_view target, Nanos silence, const LineHandler& on_line) override {
-    return exchange("GET", target, {}, silence, on_line);
+  Result<Response> stream(std::string_view target, Nanos silence, const LineHandler& on_line,
+                          std::string body) override {
+    return exchange(body.empty() ? "GET" : "POST", target, body, silence, on_line);
   }
 
  private:

@@ -33,9 +33,11 @@ class Client {
   virtual Result<Response> request(std::string_view method, std::string_view target,
                                    std::string body = {}) = 0;
 
-  // GETs `target` and hands over the lines of a 200 response as they come, until it ends or `on_line` says
-  // stop. Any other status is returned with its body. Fails if nothing at all arrives for `silence`.
-  virtual Result<Response> stream(std::string_view target, Nanos silence, const LineHandler& on_line) = 0;
+  // GETs `target`, or POSTs a body to it, and hands over the lines of a 200 response as they come, until it
+  // ends or `on_line` says stop. Any other status is returned with its body. Fails if nothing at all arrives
+  // for `silence`.
+  virtual Result<Response> stream(std::string_view target, Nanos silence, const LineHandler& on_line,
+                                  std::string body = {}) = 0;
 };
 
 }  // namespace cw::http
