@@ -160,8 +160,10 @@ Verified CaptureTest::verify(const Trace& exit, const std::vector<FunctionTraces
 void CaptureTest::expect_flip_caught(Trace exit, size_t index,
                                      const std::vector<FunctionTraces>& functions) const {
   lab::Frame& frame = exit[index].bytes;
-  const Bytes body = packet::parse(frame, format_.link()).body;
-  frame[&body.back() - frame.data()] ^= 0x40;
+  const packet::Parsed parsed = packet::parse(frame, format_.link());
+  const size_t size = parsed.body.size();
+  const size_t flipped = parsed.checksum + 2 == size ? parsed.checksum - 1 : size - 1;
+  frame[&parsed.body[flipped] - frame.data()] ^= 0x40;
   const Verified twin = verify(exit, functions);
   const std::string link = (functions.empty() ? "tagger" : functions.back().name) + ">exit";
   EXPECT_THAT(twin.blocks(Outcome::kTampered), testing::ElementsAre(exit[index].block)) << "packet " << index;

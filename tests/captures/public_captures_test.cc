@@ -1,4 +1,4 @@
-// The public captures in ../shared/captures, beside the checkout. Without them these tests are skipped.
+// The public captures in $CHAINWITNESS_CAPTURES or ../shared/captures. Without them these tests are skipped.
 
 #include "tests/captures/fixture.h"
 
@@ -22,7 +22,11 @@ class PublicCaptures : public CaptureTest, public testing::WithParamInterface<Pu
     if (!std::filesystem::exists(file())) GTEST_SKIP() << file() << " is not here";
   }
 
-  static std::string file() { return std::string(CW_SOURCE_DIR "/../shared/captures/") + GetParam().name; }
+  static std::string file() {
+    const char* folder = std::getenv("CHAINWITNESS_CAPTURES");
+    return fmt::format("{}/{}", folder != nullptr ? folder : CW_SOURCE_DIR "/../shared/captures",
+                       GetParam().name);
+  }
 
   auto by_connection(const Trace& trace) const {
     std::map<Connection, std::vector<std::pair<lab::Frame, uint32_t>>> frames;
@@ -51,11 +55,15 @@ TEST_P(PublicCaptures, UntouchedIsNeverTampered) {
     const Verified verified = verify(cross_reference_path(tagged));
     EXPECT_THAT(verified.findings(), IsEmpty());
     EXPECT_EQ(verified.exit_code, verified.blocks(Outcome::kClean).empty() ? 3 : 0) << verified.error;
-    if (GetParam().modelled_coverage == 0) continue;
-    EXPECT_GE(verified.clean_share(tagged), GetParam().modelled_coverage - 0.05);
-    fmt::print("{} with --flows {}: {:.1f}% of packets clean\n", GetParam().name, policy,
-               100 * verified.clean_share(tagged));
   }
+}
+
+TEST_P(PublicCaptures, CoverageIsWithinFivePointsOfTheModel) {
+  if (GetParam().modelled_coverage == 0) GTEST_SKIP() << "too few packets to carry a MAC";
+  const Trace tagged = tag_file(file());
+  const double coverage = verify(cross_reference_path(tagged)).clean_share(tagged);
+  fmt::print("{}: {:.1f}% of packets are in clean blocks\n", GetParam().name, 100 * coverage);
+  EXPECT_GE(coverage, GetParam().modelled_coverage - 0.05);
 }
 
 TEST_P(PublicCaptures, AFlippedByteIsCaught) {

@@ -2,10 +2,11 @@
 
 #include <algorithm>
 
+#include "verify/limits.h"
+
 namespace cw::verify {
 namespace {
 
-constexpr Nanos kMaxReordering = 400 * kMillisecond;  // The verifier calls anything later a drop.
 constexpr size_t kMinReach = 1 << 12;
 constexpr size_t kMaxCover = 1 << 16;  // Landmarks read on the word of the clock alone.
 
@@ -49,7 +50,7 @@ Aligner::Choices Aligner::choices_for(const CapturedPacket& packet) const {
 std::optional<Landmark> Aligner::plain_match(const Choices& choices) const {
   if (choices.on_time) {
     if (*choices.on_time <= choices.ahead.value_or(kForever)) return Landmark{choices.key, *choices.on_time};
-  } else if (choices.behind && *choices.behind >= landmarks_.frontier() - kMaxReordering) {
+  } else if (choices.behind && *choices.behind >= landmarks_.frontier() - kOvertakenLimit) {
     return Landmark{choices.key, *choices.behind};
   }
   return std::nullopt;
@@ -64,7 +65,7 @@ bool Aligner::supported(size_t index, Nanos time, size_t reach, bool last_try) {
     const Choices choices = choices_for(waiting_[next]);
     if (!choices.ahead) continue;
     ++voters;
-    if (choices.on_time.value_or(*choices.ahead) < time - kMaxReordering) ++against;
+    if (choices.on_time.value_or(*choices.ahead) < time - kOvertakenLimit) ++against;
   }
   return against <= kMaxAgainst && (voters == kVoters || last_try);
 }
@@ -98,13 +99,13 @@ Aligner::Anchor Aligner::find_anchor() {
   if (offset_) {
     cover(clock + *offset_ + kTolerance, kMaxCover);
     if (const std::optional<Landmark> plain = plain_match(choices_for(waiting_.front()))) return {0, plain};
-    cover(clock + *offset_ + kMaxReordering, kMaxCover);
+    cover(clock + *offset_ + kOvertakenLimit, kMaxCover);
   }
   while (true) {
     if (const std::optional<Anchor> anchor = search()) return *anchor;
     if (!offset_) break;
     // Nothing is in common within reach, so the clock is all that is left to go by.
-    const Nanos reached = std::min(clock + *offset_ - kMaxReordering, covered_);
+    const Nanos reached = std::min(clock + *offset_ - kOvertakenLimit, covered_);
     if (covered_ == kForever || reached <= landmarks_.frontier()) break;
     landmarks_.pass(reached);
   }
@@ -138,12 +139,14 @@ std::optional<Aligner::Placed> Aligner::next() {
   if (!anchor_) anchor_ = find_anchor();
   if (unrelated_) return std::nullopt;
 
-  Placed placed{.packet = waiting_.front(), .known = anchor_->index == 0};
+  Placed placed{.packet = waiting_.front()};
   const Nanos clock = placed.packet.clock;
-  const Nanos time = placed.known ? time_of_known(clock, *anchor_->landmark) : time_of_unknown(clock);
+  const bool known = anchor_->index == 0;
+  if (known) placed.landmark_time = anchor_->landmark->time;
+  const Nanos time = known ? time_of_known(clock, *anchor_->landmark) : time_of_unknown(clock);
   placed.time = last_time_ = std::max(last_time_, time);
   waiting_.pop_front();
-  if (placed.known || (--anchor_->index == 0 && !anchor_->landmark)) anchor_.reset();
+  if (known || (--anchor_->index == 0 && !anchor_->landmark)) anchor_.reset();
   return placed;
 }
 

@@ -32,8 +32,8 @@ class Aligner {
 
   struct Placed {
     CapturedPacket packet;
-    Nanos time = 0;      // On the timeline; never lower than the one before.
-    bool known = false;  // It matched a landmark.
+    Nanos time = 0;                      // On the timeline; never lower than the one before.
+    std::optional<Nanos> landmark_time;  // Set if it matched a landmark.
   };
 
   // The times from `source` must not fall. `extend` makes the earlier points go on, which calls add(),

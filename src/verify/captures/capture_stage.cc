@@ -1,10 +1,15 @@
 #include "verify/captures/capture_stage.h"
 
+#include "verify/limits.h"
+
 namespace cw::verify {
 namespace {
 
 // How much earlier than the aligner's time a run can put a packet: by its offset, and by rounding.
 constexpr Nanos kSlack = Aligner::kTolerance + 2 * kMillisecond;
+
+constexpr Nanos kMaxBusyGap = 100 * kMillisecond;
+constexpr size_t kMaxHeldRuns = 1024;
 
 }  // namespace
 
@@ -22,44 +27,62 @@ void CaptureStage::add(Landmark landmark) {
 
 Status CaptureStage::step() {
   while (const std::optional<Aligner::Placed> placed = aligner_.next()) {
-    const uint64_t sent_before = runs_sent_;
+    const size_t held_before = held_.size();
     log(*placed);
-    if (runs_sent_ == sent_before) continue;
+    if (held_.size() == held_before) continue;
     covered_ = placed->time;
-    verifier_.progress(point_, covered_ - kSlack);
+    while (held_.size() > kMaxHeldRuns || busy_time_ - held_.front().closed_at > kOvertakenLimit)
+      send_oldest_run();
     return {};
   }
   if (aligner_.unrelated()) {
-    return fail(Code::kInvalid,
-                "{} begins with no packet in common with the captures before it, within {} packets", name_,
-                Aligner::kMaxReach);
+    return fail(Code::kInvalid, "{} and the captures before it have no packet in common in their first {}",
+                name_, Aligner::kMaxReach);
   }
   log_.close();
-  send_closed_run();
+  hold_closed_run();
+  while (!held_.empty()) send_oldest_run();
   end_input();
   return {};
 }
 
 void CaptureStage::log(const Aligner::Placed& placed) {
   const auto& [digested, clock] = placed.packet;
+  if (last_) busy_time_ += std::min(clock - last_->packet.clock, kMaxBusyGap);
   const bool moved = std::abs(clock + offset_ - placed.time) > Aligner::kTolerance;
   if (moved) log_.close();
   log_.add(digested.at(clock), digested.connection);
-  send_closed_run();
+  hold_closed_run();
   if (moved) offset_ = placed.time - clock;
-  if (!placed.known) announce_({digested.digest, placed.time});
+  last_ = placed;
+
+  if (placed.landmark_time) {
+    excuse_if_just_overtaken(placed);
+  } else {
+    announce_({digested.digest, placed.time});
+  }
 }
 
-void CaptureStage::send_closed_run() {
-  if (runs_sent_ == log_.open_run()) return;
-  verifier_.add(point_, log_.read(runs_sent_++), offset_);
-  offsets_.push_back(offset_);
-  while (offsets_.size() > runs_sent_ - log_.oldest_run()) offsets_.pop_front();
+// When a stalled path drains, or traffic is sparse, a moment's reordering spans seconds of the timeline.
+// The verifier is told that this was a stall, so that it waits.
+void CaptureStage::excuse_if_just_overtaken(const Aligner::Placed& placed) {
+  const Nanos due = *placed.landmark_time;
+  if (placed.time - due < kOvertakenLimit - kClockError || due < sent_through_ - kSlack) return;
+  if (!excuse_) excuse_ = {.kind = tap::Lapse::Kind::kStall, .from = due};
+  excuse_->from = std::min(excuse_->from, due);
+  excuse_->to = placed.time;
 }
 
-void CaptureStage::answer(const tap::Question& question) {
-  const uint64_t index = question.run - (runs_sent_ - offsets_.size());
-  verifier_.answer(point_, log_.answer(question), index < offsets_.size() ? offsets_[index] : offset_);
+void CaptureStage::hold_closed_run() {
+  if (runs_sent_ + held_.size() < log_.open_run()) held_.push_back({offset_, last_->time, busy_time_});
+}
+
+void CaptureStage::send_oldest_run() {
+  if (excuse_) verifier_.add(point_, *std::exchange(excuse_, std::nullopt), 0);
+  verifier_.add(point_, log_.read(runs_sent_++), held_.front().offset);
+  sent_through_ = held_.front().last_time;
+  verifier_.progress(point_, sent_through_ - kSlack);
+  held_.pop_front();
 }
 
 }  // namespace cw::verify

@@ -17,17 +17,30 @@ class CaptureStage : public Stage {
   void add(Landmark landmark);
 
   Status step() override;
-  void answer(const tap::Question& question) override;
 
  private:
+  // A closed run, kept from the verifier while packets that it overtook may still be on their way.
+  struct Held {
+    Nanos offset = 0;
+    Nanos last_time = 0;  // On the timeline.
+    Nanos closed_at = 0;  // By `busy_time_`.
+  };
+
   void log(const Aligner::Placed& placed);
-  void send_closed_run();
+  void excuse_if_just_overtaken(const Aligner::Placed& placed);
+  void hold_closed_run();
+  void send_oldest_run();
 
   std::string name_;
   Aligner aligner_;
-  Nanos offset_ = 0;           // Of the open run.
-  std::deque<Nanos> offsets_;  // Of the last runs sent, back to the log's oldest at least.
+  std::optional<Aligner::Placed> last_;
+  Nanos offset_ = 0;     // Of the open run.
+  Nanos busy_time_ = 0;  // By the capture's clock, with every long gap cut short, since it may be a step.
+
+  std::deque<Held> held_;
   uint64_t runs_sent_ = 0;
+  Nanos sent_through_ = kLongAgo;
+  std::optional<tap::Lapse> excuse_;
 };
 
 }  // namespace cw::verify

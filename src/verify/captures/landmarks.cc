@@ -37,7 +37,7 @@ void Landmarks::pass(Nanos time) {
 }
 
 void Landmarks::sweep() {
-  const Nanos oldest_kept = frontier_ - 3 * kSecond;
+  const Nanos oldest_kept = frontier_ - kKeptBehind;
   for (auto& [key, times] : times_) times.erase(times.begin(), std::ranges::lower_bound(times, oldest_kept));
   boost::unordered::erase_if(times_, [](const auto& entry) { return entry.second.empty(); });
   adds_until_sweep_ = std::max(kMinSweepPeriod, times_.bucket_count());

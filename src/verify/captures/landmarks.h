@@ -40,6 +40,7 @@ class Landmarks {
   Nanos next_time() const { return ahead_.empty() ? frontier_ : ahead_.front(); }
 
  private:
+  static constexpr Nanos kKeptBehind = 10 * kSecond;
   static constexpr size_t kMinSweepPeriod = 1 << 14;
 
   void sweep();

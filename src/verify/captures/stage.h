@@ -16,14 +16,19 @@ class Stage {
 
   virtual ~Stage() = default;
 
-  // Gives the verifier one more run, or ends the point's input. Needs covered() < kForever.
+  // Reads one more run, or ends the point's input. Needs covered() < kForever.
   virtual Status step() = 0;
 
   // Every landmark before this time on the timeline has been announced.
   Nanos covered() const { return covered_; }
 
   // From the packets that have been logged; empty if there are none.
-  virtual void answer(const tap::Question& question) = 0;
+  void answer(tap::Question question) {
+    const LogId asked = std::exchange(question.log, log_.id());
+    tap::Evidence evidence = log_.answer(question);
+    evidence.question.log = asked;
+    verifier_.answer(point_, std::move(evidence), 0);
+  }
 
   // Frees what the verifier can no longer ask for.
   void release() { log_.release(verifier_.oldest_needed(point_)); }

@@ -56,12 +56,4 @@ Status TaggerStage::read_entry(const tap::Run& run) {
   return {};
 }
 
-void TaggerStage::answer(const tap::Question& question) {
-  tap::Question logged = question;
-  logged.log = log_.id();
-  tap::Evidence evidence = log_.answer(logged);
-  evidence.question = question;
-  verifier_.answer(point_, std::move(evidence), 0);
-}
-
 }  // namespace cw::verify

@@ -15,7 +15,6 @@ class TaggerStage : public Stage {
   TaggerStage(ChainVerifier& verifier, LogId log, RunSource manifest, PacketSource entry, Announce announce);
 
   Status step() override;
-  void answer(const tap::Question& question) override;
 
  private:
   Status read_entry(const tap::Run& run);
