@@ -8,6 +8,11 @@ namespace {
 // Shorter rounds would cost more bytes in manifests and verdicts.
 constexpr Nanos kShortestRound = 500 * kMillisecond;
 
+// On a chain that has paused lately, any burst may be the last for a while, and what its last round holds
+// cannot be confirmed. Rounds are then as short as their MACs allow.
+constexpr Nanos kSteadyFor = 2 * kSecond;
+constexpr Nanos kShortestBurstRound = 50 * kMillisecond;
+
 // A round ends with a packet if it can, since a MAC's time runs from the last packet that it covers. A chain
 // that stays quiet for this long gets an empty run, which leaves time for its verdicts.
 constexpr Nanos kQuietLimit = kSecond;
@@ -25,6 +30,8 @@ TaggedChain::TaggedChain(TaggerShared& shared, const pb::Chain& settings, LogId 
       own_lanes_(settings.own_lanes()),
       noise_us_(shared.options.noise_us),
       flows_(shared, settings, log) {}
+
+bool TaggedChain::steady(Nanos now) const { return now <= last_ + kPause && resumed_ < now - kSteadyFor; }
 
 Nanos TaggedChain::block_limit() const {
   const Nanos oldest = std::min(round_first_, flows_.oldest_kept());
@@ -46,8 +53,8 @@ bool TaggedChain::prepare(Nanos now) {
 
   bool nearer = round_first_ == kForever;
   round_first_ = std::min(round_first_, now);
-  idle_ = false;
-  Nanos next_look = round_first_ + kShortestRound;
+  if (!std::exchange(idle_, false) && now > last_ + kPause) resumed_ = now;
+  Nanos next_look = round_first_ + (resumed_ < now - kSteadyFor ? kShortestRound : kShortestBurstRound);
   if (round_ready_ == kForever && now >= next_look && lanes_.shared_done(now)) {
     round_ready_ = now;  // tick() closes it, once the whole batch admitted under the old MAC has left.
     nearer = true;
@@ -75,7 +82,8 @@ void TaggedChain::finish(Nanos now) {
 void TaggedChain::close_round(Nanos now, bool all_blocks) {
   Run run = take_run(now);
   const timing::Planner planner(max_delay_, shared_.options.tick, noise_us_, bits_);
-  const timing::Rate rate = meter_.take(std::max(now - std::min(round_first_, now), kShortestRound));
+  timing::Rate rate = meter_.take(std::max(now - std::min(round_first_, now), kShortestBurstRound));
+  rate.steady = steady(now);
   const Nanos next_round = std::max(kShortestRound, lanes_.time_to_carry(planner, rate));
   const Nanos keep_from =
       all_blocks ? kForever : now + static_cast<Nanos>(kRoundMargin * next_round) - kMaxBlockTime;

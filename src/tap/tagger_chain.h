@@ -32,7 +32,7 @@ class TaggedChain {
   // Returns true if deadline() may have come nearer.
   bool depart(const packet::Digested& packet, Nanos now) {
     now -= now % kMicrosecond;
-    const bool nearer = now >= quick_until_ && prepare(now);
+    const bool nearer = (now >= quick_until_ || now > last_ + kPause) && prepare(now);
     run_.push_back({packet.at(now), packet.connection});
     last_ = now;
     if (run_.size() == kMaxRunPackets) close_run();
@@ -46,6 +46,7 @@ class TaggedChain {
   void set_noise(uint32_t noise_us) { noise_us_ = noise_us; }
 
   bool prepare(Nanos now);
+  bool steady(Nanos now) const;
   Nanos block_limit() const;
   void close_round(Nanos now, bool all_blocks);
   Run take_run(Nanos now);
@@ -65,6 +66,7 @@ class TaggedChain {
   int bits_;
   uint32_t own_lanes_;
   uint32_t noise_us_;
+  Nanos resumed_ = kLongAgo;      // When its last pause ended.
   Nanos round_first_ = kForever;  // The first packet since the last round.
   Nanos round_ready_ = kForever;  // When a packet found that the round may close.
   bool idle_ = true;              // It has no flows and holds no memory.

@@ -10,7 +10,7 @@ namespace {
 // A block has stopped if it has had no packet for this long. Closing it at once leaves its MAC the most time.
 constexpr Nanos kStoppedAfter = 100 * kMillisecond;
 
-// A flow is steady if its block lasted this long and has not stopped.
+// A flow is steady if its block lasted this long without a pause, and has not stopped.
 constexpr Nanos kSteadyFor = 400 * kMillisecond;
 
 // Under the auto policy a trickle goes back to the pool, since a verdict for a packet or two costs too much.
@@ -29,6 +29,7 @@ Flows::Flows(TaggerShared& shared, const pb::Chain& settings, LogId log)
 void Flows::Block::add(const Sighting& packet) {
   if (packets == 0) first = packet.time;
   spaced += packets == 0 || packet.time >> Meter::kSpacingShift != last >> Meter::kSpacingShift;
+  paused |= packets > 0 && packet.time > last + kPause;
   last = packet.time;
   sum += packet.digest;
   ++packets;
@@ -112,7 +113,8 @@ void Flows::close_own_block(Tag tag, Flow& flow, Nanos now, Lanes& lanes, Closin
   mac.add(own);
 
   const Nanos lasted = block.last - block.first;
-  if (closing.steady.size() >= most_steady_ || lasted < kSteadyFor || now - block.last > kStoppedAfter)
+  if (closing.steady.size() >= most_steady_ || lasted < kSteadyFor || block.paused ||
+      now - block.last > kStoppedAfter)
     return;
   const double seconds = static_cast<double>(lasted) / kSecond;
   closing.steady.push_back(

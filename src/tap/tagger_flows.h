@@ -13,6 +13,9 @@ namespace cw::tap {
 // A connection's flow is forgotten after this long with no packet. If it goes on, it is a new flow.
 inline constexpr Nanos kFlowExpiry = 15 * kSecond;
 
+// Traffic with a gap longer than this is not counted on to go on.
+inline constexpr Nanos kPause = 60 * kMillisecond;
+
 // Under the auto policy. It bounds the time that closing a round can take.
 inline constexpr size_t kMostAutoFlows = 1 << 14;
 
@@ -53,7 +56,8 @@ class Flows {
     uint32_t packets = 0;  // 0 if it is not open.
     uint16_t spaced = 0;   // As in timing::Rate.
     uint8_t thin_blocks = 0;
-    bool own_lane = false;
+    bool own_lane : 1 = false;
+    bool paused : 1 = false;
 
     void add(const Sighting& packet);
   };

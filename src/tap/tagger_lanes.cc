@@ -17,12 +17,8 @@ constexpr Nanos kStarvingAfter = 150 * kMillisecond;
 constexpr double kStarvingShare = 0.4;
 
 Rate without(const Rate& whole, const Rate& part) {
-  return {std::max(0.0, whole.packets - part.packets), std::max(0.0, whole.spaced - part.spaced)};
-}
-
-timing::Modulator modulator(const Planner& planner, const timing::Plan& plan, const timing::Mac& mac,
-                            Nanos last) {
-  return {mac, plan, planner.fewest_carriers(), planner.max_hold(), last + timing::kCarryLimit};
+  return {std::max(0.0, whole.packets - part.packets), std::max(0.0, whole.spaced - part.spaced),
+          whole.steady};
 }
 
 }  // namespace
@@ -50,7 +46,7 @@ size_t Lanes::grant(const Planner& planner, const Rate& chain_rate, const std::v
     const Rate rest = without(left, block.rate);
     if (block.rate.spaced * kOwnWindow < needed || rest.spaced * kSharedWindow < needed) continue;
     own_.emplace(block.tag,
-                 Own{modulator(planner, planner.plan(block.rate), block.mac, block.last), block.rate});
+                 Own{planner.modulator(planner.plan(block.rate), block.mac, block.last), block.rate});
     left = rest;
   }
   return own_.size() - before;
@@ -60,7 +56,7 @@ timing::Plan Lanes::carry(const Planner& planner, const Rate& chain_rate, const 
                           Nanos now) {
   const Rate rate = shared_rate(chain_rate);
   const timing::Plan plan = planner.plan(rate);
-  shared_ = modulator(planner, plan, mac, last);
+  shared_ = planner.modulator(plan, mac, last);
   shared_began_ = now;
   shared_expected_ = Planner::time_to_carry(plan, rate);
   starving_from_ = own_.empty() ? kForever : now + kStarvingAfter;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <array>
+#include <bitset>
 #include <utility>
 
 #include "packet/sighting.h"
@@ -12,10 +12,11 @@ namespace cw::tap {
 class Meter {
  public:
   void add(const Sighting& packet) {
-    const uint32_t burst = packet.tag + static_cast<uint32_t>(packet.time >> kSpacingShift);
-    uint32_t& recent = recent_[packet.tag % recent_.size()];
-    spaced_ += recent != burst;
-    recent = burst;
+    const Nanos moment = packet.time >> kSpacingShift;
+    if (std::exchange(moment_, moment) != moment) seen_.reset();
+    auto seen = seen_[packet.tag % seen_.size()];
+    spaced_ += !seen;
+    seen = true;
     ++packets_;
   }
 
@@ -28,7 +29,9 @@ class Meter {
   static constexpr int kSpacingShift = 20;  // About a millisecond.
 
  private:
-  std::array<uint32_t, 32> recent_{};
+  Nanos moment_ = 0;
+  std::bitset<256>
+      seen_;  // The connections of this moment. Collisions count too few, which is the safe side.
   uint64_t packets_ = 0;
   uint64_t spaced_ = 0;
 };

@@ -7,10 +7,14 @@ namespace cw::timing {
 namespace {
 
 // Shares of the wealth that move before each bet. Moving wealth keeps the bets fair.
-constexpr float kFirstStake = 0.9F;  // From the bank, when a period begins.
-constexpr float kToBank = 0.002F;    // Bounds what a stall or a jam can cost.
-constexpr float kFromBank = 0.05F;   // Spread over all offsets: finds the delay again after it jumps.
-constexpr float kDrift = 0.01F;      // To each neighbouring offset: follows the clocks and the load.
+constexpr float kFirstStake = 0.95F;  // From the bank, when a period begins.
+constexpr float kToBank = 0.002F;     // Bounds what a stall or a jam can cost.
+constexpr float kFromBank = 0.05F;    // Spread over all offsets: finds the delay again after it jumps.
+constexpr float kDrift = 0.01F;       // To each neighbouring offset: follows the clocks and the load.
+
+constexpr float kTrustInDelay = 0.85F;
+constexpr float kDelayDoubt = 0.5F;  // Of the noise.
+constexpr float kLeastDelayDoubt = 80 * kMicrosecond;
 
 constexpr float kWideSpread = 2;
 constexpr std::array<float, 3> kPriorFit = {28, 3, 1};
@@ -48,6 +52,18 @@ void Decoder::use_period(uint32_t period_us) {
   stakes_.fill(kFirstStake / kOffsets);
   bank_ = 1 - kFirstStake;
   fit_ = kPriorFit;
+  if (expected_delay_) expect_delay(*expected_delay_);
+}
+
+void Decoder::expect_delay(Nanos delay) {
+  expected_delay_ = delay;
+  const float doubt = std::hypot(kDelayDoubt * candidates_.plan().noise_us * kMicrosecond, kLeastDelayDoubt);
+  const Nanos shortfall = (shape_.period() - shape_.longest_hold()) / 2;  // Of a carrier from its phase.
+  const float* odds = Density::nearest(doubt / shape_.period()).at(shape_.residue(delay - shortfall, 0));
+  const float total = sum_over_offsets([&](size_t i) { return odds[i]; });
+  for (size_t i = 0; i < kOffsets; ++i) {
+    stakes_[i] = (1 - bank_) * std::lerp(1.0F / kOffsets, odds[i] / total, kTrustInDelay);
+  }
 }
 
 bool Decoder::offer_candidate(Digest digest, Tag tag, std::optional<Nanos> exit_time) {

@@ -20,6 +20,10 @@ class Decoder {
  public:
   Decoder(const Keys& keys, const Mac& mac, const Plan& plan, int bits);
 
+  // A guess at the path's delay, as from PathMeter, before the first offer. A good one saves about two
+  // carriers and a wrong one costs as many. The bound holds either way.
+  void expect_delay(Nanos delay);
+
   // Offer every packet of the lane in the order that it left the tagger, from the run after the round.
   // `exit_time` is unset for a lost packet; it may be on any clock, but one whose offset stays put for the
   // whole lane. Returns whether the packet was scored.
@@ -60,6 +64,7 @@ class Decoder {
   double goal_;
   std::array<float, kOffsets> stakes_{};
   float bank_ = 1;
+  std::optional<Nanos> expected_delay_;
 
   std::array<float, kComponents> fit_;  // How many earlier carriers each part of the density explained.
   float used_ = 0;                      // Carriers gone by, lost ones too.

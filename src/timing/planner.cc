@@ -19,17 +19,25 @@ constexpr uint32_t kMostCarriers = 4096;
 
 constexpr double kFastRate = 400;  // Under 500 packets/s by more than a round's estimate errs.
 constexpr Nanos kGentleHold = kMillisecond;
-constexpr double kLongestTrain = 512;  // Packets released together, which the next queue must take.
+
+// In packets for each spaced one. Candidates that crowd a connection hide each other. On a dense connection
+// each carrier also releases a train, which the next queue must take, and clear before the next carrier.
+constexpr double kMostCandidates = 2;
+constexpr double kDense = 32;
+constexpr double kLongestTrain = 512;
 
 // Seconds.
 constexpr double kGentleLimit = 0.9;
 constexpr double kSpareWindow = 0.45;
 constexpr double kThinnedSpan = 0.3;
+constexpr double kDenseSpan = 1.0;
 
 constexpr double kMostSpare = 2;  // Times the carriers needed, where they cost no time.
 constexpr double kPatience = 1.4;
 constexpr Nanos kLeastPatience = 450 * kMillisecond;
 constexpr Nanos kMostPatience = kSecond;
+
+bool is_dense(const Rate& rate) { return rate.packets > kDense * std::max(rate.spaced, kFastRate); }
 
 // Thinning takes packets out of bursts long before it takes whole bursts.
 double carriers_per_second(const Rate& rate, int thinning) {
@@ -61,22 +69,29 @@ Planner::Choice Planner::choose(Nanos hold) const {
   return {period_us, static_cast<uint32_t>(std::ceil(root * root))};
 }
 
+Planner::Choice Planner::choose_for(const Rate& rate) const {
+  if (is_dense(rate)) {
+    const Nanos hold = kLongestTrain * rate.spaced / rate.packets * kMillisecond;
+    if (hold >= Shape(full_.period_us, noise_us_).longest_hold()) return full_;
+    const Choice shorter = choose(hold);
+    return shorter.carriers > 0 ? shorter : full_;
+  }
+  const bool gentle_is_in_time = gentle_.carriers > 0 && gentle_.carriers <= rate.spaced * kGentleLimit;
+  return rate.steady && rate.packets >= kFastRate && gentle_is_in_time ? gentle_ : full_;
+}
+
 Plan Planner::plan(const Rate& rate) const {
   if (full_.carriers == 0) return {.noise_us = noise_us_};
+  const Choice choice = choose_for(rate);
+  Plan plan{.period_us = choice.period_us, .noise_us = noise_us_, .carriers = choice.carriers};
+  if (!rate.steady && !is_dense(rate)) return plan;  // Its next packets may be its last for a while.
 
-  Choice choice = full_;
-  if (rate.packets >= kFastRate && gentle_.carriers > 0 && gentle_.carriers <= rate.spaced * kGentleLimit) {
-    choice = gentle_;
-  }
-  const Nanos train_hold = kLongestTrain * rate.spaced / std::max(rate.packets, 1.0) * kMillisecond;
-  if (rate.packets >= kFastRate && train_hold < Shape(choice.period_us, noise_us_).longest_hold()) {
-    if (const Choice shorter = choose(train_hold); shorter.carriers > 0) choice = shorter;
-  }
-
-  Plan plan{.period_us = choice.period_us, .noise_us = noise_us_};
   plan.carriers =
       std::clamp<double>(rate.spaced * kSpareWindow, choice.carriers, choice.carriers * kMostSpare);
-  while (carriers_per_second(rate, plan.thinning + 1) * kThinnedSpan >= plan.carriers) ++plan.thinning;
+  while (std::ldexp(rate.packets, -plan.thinning) > kMostCandidates * std::max(rate.spaced, 1.0))
+    ++plan.thinning;
+  const double span = is_dense(rate) ? kDenseSpan : kThinnedSpan;
+  while (carriers_per_second(rate, plan.thinning + 1) * span >= plan.carriers) ++plan.thinning;
 
   if (plan.thinning > 0 || plan.period_us != full_.period_us) {
     const Nanos patience = kPatience * time_to_carry(plan, rate);
@@ -84,6 +99,13 @@ Plan Planner::plan(const Rate& rate) const {
     plan.slow_period_us = full_.period_us;
   }
   return plan;
+}
+
+Modulator Planner::modulator(const Plan& plan, const Mac& mac, Nanos last) const {
+  const uint32_t needed = plan.period_us == full_.period_us     ? full_.carriers
+                          : plan.period_us == gentle_.period_us ? gentle_.carriers
+                                                                : plan.carriers;
+  return {mac, plan, {needed, full_.carriers, max_hold_, last + kCarryLimit}};
 }
 
 Nanos Planner::time_to_carry(const Plan& plan, const Rate& rate) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "timing/plan.h"
+#include "timing/modulator.h"
 
 namespace cw::timing {
 
@@ -9,6 +9,7 @@ struct Rate {
   double packets = 0;
   double spaced =
       0;  // Counting a connection once in each millisecond, since a burst gives about one carrier.
+  bool steady = true;  // It had no pause, so it can be expected to go on.
 };
 
 // Chooses how to carry each MAC on one path.
@@ -28,7 +29,8 @@ class Planner {
   // The fewest spaced packets in which a MAC can be carried; 0 if the path is too noisy for any number.
   uint32_t fewest_carriers() const { return full_.carriers; }
 
-  Nanos max_hold() const { return max_hold_; }
+  // A modulator for one of this planner's plans, and a MAC that covers packets up to `last`.
+  Modulator modulator(const Plan& plan, const Mac& mac, Nanos last) const;
 
  private:
   struct Choice {
@@ -37,6 +39,7 @@ class Planner {
   };
 
   Choice choose(Nanos hold) const;
+  Choice choose_for(const Rate& rate) const;
 
   Nanos max_hold_;
   uint32_t noise_us_;

@@ -1,0 +1,241 @@
+#include "lab/bench/channel.h"
+
+#include <chrono>
+#include <mutex>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "base/text.h"
+#include "cli/commands.h"
+#include "lab/channel/rivals.h"
+#include "lab/traffic/mix.h"
+#include "tap/tagger_settings.h"
+
+namespace cw::lab {
+namespace {
+
+using channel::Figures;
+using Clock = std::chrono::steady_clock;
+using Report = nlohmann::ordered_json;
+
+constexpr Nanos kLongestChain = 120 * kSecond;
+constexpr Nanos kShortestChain = 4 * kSecond;
+constexpr Nanos kFleetTime = 30 * kSecond;
+constexpr double kPacketsPerChain = 1e6;
+constexpr uint64_t kMostRivalMacs = 20'000;
+constexpr double kCallRate = 50;
+
+struct Options {
+  uint64_t seed = 1;
+  uint64_t chains = 0;
+  uint64_t blocks = 0;
+  double seconds = 10;
+  unsigned threads = std::max(1U, std::thread::hardware_concurrency());
+  bool json = false;
+  bool rivals = false;
+
+  std::string traffic = "steady";
+  std::string capture;
+  std::string trace;
+  std::string flows = "auto";
+  double rate = kCallRate;
+  size_t connections = 1;
+  bool timing_alone = false;
+  channel::Scenario scenario;
+
+  channel::Recorded recorded;
+  std::vector<double> fleet_rates;
+};
+
+Status resolve(Options& options) {
+  const Result<pb::FlowPolicy> policy = tap::parse_flow_policy(options.flows);
+  if (!policy) return policy.error();
+  options.scenario.flows = *policy;
+  options.scenario.evidence = !options.timing_alone;
+  if (!options.trace.empty()) {
+    const auto trace = read_trace(options.trace);
+    if (!trace) return trace.error();
+    options.scenario.path.trace = *trace;
+  }
+  if (!options.capture.empty()) {
+    const Result<channel::Recorded> recorded = channel::read_recorded(options.capture);
+    if (!recorded) return recorded.error();
+    options.recorded = *recorded;
+  }
+  if (options.traffic == "fleet") {
+    if (options.chains == 0) return fail(Code::kInvalid, "--traffic fleet needs --chains");
+    options.fleet_rates = chain_rates(options.chains, options.chains * kReferenceChainRate, options.seed);
+  }
+  return {};
+}
+
+Figures simulate_chain(const Options& options, uint64_t chain) {
+  const uint64_t seed = scramble(options.seed, chain);
+  const auto run = [&](const channel::Traffic& traffic, double rate, Nanos duration) {
+    return channel::simulate(options.scenario, traffic, rate, duration, seed);
+  };
+  if (options.recorded) {
+    const Nanos length = std::max(options.recorded->back().time, kSecond);
+    return run(channel::recorded_traffic(options.recorded, seed), 1e9 * options.recorded->size() / length,
+               length - 2 * kSecond);
+  }
+  if (options.traffic == "fleet") {
+    const double rate = options.fleet_rates[chain];
+    return run(channel::mixed_traffic(rate, seed), rate, kFleetTime);
+  }
+  const double rate = options.rate;
+  const Nanos duration = std::clamp<Nanos>(kPacketsPerChain / rate * kSecond, kShortestChain, kLongestChain);
+  if (options.traffic == "queries") return run(channel::query_traffic(rate, seed), rate, duration);
+  if (options.traffic == "mix") return run(channel::mixed_traffic(rate, seed), rate, duration);
+  return run(channel::steady_traffic(rate, options.connections, seed), rate, duration);
+}
+
+struct Totals {
+  Figures figures;
+  uint64_t chains = 0;
+  double worst_chain = 1;  // The coverage of the worst that carried kCallRate or more.
+};
+
+// Simulates one chain after another on every thread, until the options' limit.
+Totals simulate_chains(const Options& options) {
+  const Clock::time_point start = Clock::now();
+  Totals totals;
+  std::mutex mutex;
+  const auto take_chain = [&]() -> std::optional<uint64_t> {
+    const std::scoped_lock lock(mutex);
+    const bool more = options.chains > 0 ? totals.chains < options.chains
+                      : options.blocks > 0
+                          ? totals.figures.untouched.blocks < options.blocks
+                          : std::chrono::duration<double>(Clock::now() - start).count() < options.seconds;
+    return more || totals.chains == 0 ? std::optional(totals.chains++) : std::nullopt;
+  };
+  const auto work = [&] {
+    while (const std::optional<uint64_t> chain = take_chain()) {
+      const Figures figures = simulate_chain(options, *chain);
+      const std::scoped_lock lock(mutex);
+      totals.figures += figures;
+      if (options.fleet_rates.empty() || options.fleet_rates[*chain] >= kCallRate) {
+        totals.worst_chain = std::min(totals.worst_chain, figures.coverage());
+      }
+    }
+  };
+  std::vector<std::jthread> threads;
+  threads.reserve(options.threads);
+  for (unsigned i = 0; i < options.threads; ++i) threads.emplace_back(work);
+  threads.clear();
+  return totals;
+}
+
+Report describe(const Totals& totals) {
+  const Figures& all = totals.figures;
+  const auto micros = [](const Histogram& of, double share) { return of.quantile(share) / kMicrosecond; };
+  return {
+      {"blocks", all.untouched.blocks},
+      {"clean_share", all.clean_share()},
+      {"false_tampered", all.false_tampered},
+      {"false_clean", all.false_clean},
+      {"touched_blocks", all.touched.blocks},
+      {"chains", totals.chains},
+      {"packets", all.sent},
+      {"coverage", all.coverage()},
+      {"worst_chain_coverage", totals.worst_chain},
+      {"clean_packet_share", Figures::share(all.clean.packets, all.untouched.packets)},
+      {"own_flow_packet_share", Figures::share(all.own.packets, all.untouched.packets)},
+      {"packets_per_block", Figures::share(all.untouched.packets, all.untouched.blocks)},
+      {"delayed_share", Figures::share(all.held, all.sent)},
+      {"added_delay_p99_us", std::min(micros(all.added_delay, 0.99), all.longest_delay / kMicrosecond)},
+      {"added_delay_max_us", all.longest_delay / kMicrosecond},
+      {"confirmed_p50_ms", micros(all.confirmed_after_last, 0.5) / 1000},
+      {"confirmed_p99_ms", micros(all.confirmed_after_last, 0.99) / 1000},
+      {"confirmed_from_first_p99_ms", micros(all.confirmed_after_first, 0.99) / 1000},
+      {"mean_carriers_to_match", Figures::share(all.carriers_to_match, all.macs_matched)},
+      {"rounds", all.rounds},
+      {"own_lanes", all.own_lanes},
+      {"recalled_lanes", all.recalled_lanes},
+      {"manifest_bytes_per_packet", Figures::share(all.manifest_bytes, all.sent)},
+  };
+}
+
+void describe_rivals(const Options& options, Report& report) {
+  const auto failures = [&](channel::Rival rival, double rate) {
+    return channel::failure_share(rival, options.scenario, rate, kMostRivalMacs, options.seed);
+  };
+  report["naive_false_flag_share"] = failures(channel::Rival::kNaive, kCallRate);
+  if (!options.rivals) return;
+  report["bch_false_flag_share"] = failures(channel::Rival::kBch, kCallRate);
+  report["soft_failure_share"] = failures(channel::Rival::kSoft, options.rate);
+  report["stamping_failure_share"] = failures(channel::Rival::kStamping, options.rate);
+}
+
+Result<int> run(Options& options) {
+  if (const Status resolved = resolve(options); !resolved) return resolved.error();
+  const Totals totals = simulate_chains(options);
+  Report report = describe(totals);
+  describe_rivals(options, report);
+  if (options.json) {
+    fmt::print("{}\n", report.dump());
+  } else {
+    for (const auto& item : report.items()) fmt::print("{:<30}{}\n", item.key(), item.value().dump());
+  }
+  const Figures& all = totals.figures;
+  return all.false_clean + all.false_tampered > 0 || all.longest_delay > options.scenario.max_delay ? 1 : 0;
+}
+
+void add_duration(CLI::App& command, const std::string& name, Nanos& value, const std::string& help) {
+  const auto set = [name, &value](const std::string& text) {
+    const Result<Nanos> parsed = parse_duration(text);
+    if (!parsed) throw CLI::ValidationError(name, parsed.error().message);
+    value = *parsed;
+  };
+  command.add_option_function<std::string>(name, set, help)->default_str(format_duration(value));
+}
+
+void add_scenario(CLI::App& command, Options& options) {
+  channel::Scenario& scenario = options.scenario;
+  const CLI::Range share(0.0, 0.999);
+  command.add_option("--flows", options.flows, "auto, connection or chain");
+  command.add_option("--own-lanes", scenario.own_lanes, "The most flows that carry a MAC of their own");
+  add_duration(command, "--max-delay", scenario.max_delay, "The longest hold");
+  add_duration(command, "--jitter", scenario.path.jitter, "The links' jitter over the whole chain");
+  add_duration(command, "--stall-every", scenario.path.stall_every, "The mean time between stalls");
+  add_duration(command, "--stall-for", scenario.path.stall_for, "The length of a stall");
+  const std::map<std::string, JitterShape> shapes = {{"normal", JitterShape::kNormal},
+                                                     {"exponential", JitterShape::kExponential},
+                                                     {"pareto", JitterShape::kPareto}};
+  command.add_option("--shape", scenario.path.shape, "The jitter's")
+      ->transform(CLI::CheckedTransformer(shapes));
+  command.add_option("--trace", options.trace, "A file of measured delays, in place of the jitter");
+  command.add_option("--load", scenario.path.load, "Each function's load")->check(share);
+  command.add_option("--loss", scenario.path.loss, "The share of packets that links lose")->check(share);
+  command.add_option("--reorder", scenario.path.reorder, "The share of packets reordered")->check(share);
+  command.add_option("--firewall-drops", scenario.path.firewall_drops, "The share blocked")->check(share);
+  command.add_option("--alter", scenario.altered, "The share of packets altered")->check(share);
+  command.add_option("--planned-noise-us", scenario.planned_noise_us, "Plan for this, and measure nothing");
+  command.add_flag("--timing-alone", options.timing_alone, "Use no receipts and no evidence");
+}
+
+}  // namespace
+
+void add_bench_channel(CLI::App& bench) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *bench.add_subcommand("channel", "The timing code, over a simulated path");
+  command.option_defaults()->always_capture_default();
+  command.add_option("--seed", options->seed);
+  command.add_option("--seconds", options->seconds, "Simulate chains for this long")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--blocks", options->blocks, "Or until there are this many untouched blocks");
+  command.add_option("--chains", options->chains,
+                     "Or this many chains; the figures then follow from the seed");
+  command.add_option("--threads", options->threads)->check(CLI::Range(1, 1024));
+  command.add_flag("--json", options->json, "Print one JSON object");
+  command.add_flag("--rivals", options->rivals, "Also try the other codes, on one steady flow");
+  command.add_option("--traffic", options->traffic, "fleet is the mix at the reference rates")
+      ->check(CLI::IsMember({"steady", "queries", "mix", "fleet"}));
+  command.add_option("--capture", options->capture, "A capture file, in place of made-up traffic");
+  command.add_option("--rate", options->rate, "Packets a second on each chain")->check(CLI::Range(1.0, 1e6));
+  command.add_option("--connections", options->connections, "Of steady traffic")->check(CLI::PositiveNumber);
+  add_scenario(command, *options);
+  cli::on_run(command, [options] { return run(*options); });
+}
+
+}  // namespace cw::lab
