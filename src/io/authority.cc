@@ -97,7 +97,7 @@ Result<Authority> Authority::load(const std::string& certificate_pem, const std:
 std::string Authority::certificate_pem() const { return to_pem(certificate_.get(), nullptr); }
 std::string Authority::key_pem() const { return to_pem(nullptr, key_.get()); }
 
-Result<std::string> Authority::issue(const std::string& node, const std::string& host) const {
+Result<std::string> Authority::issue(const std::string& host) const {
   if (!is_host(host)) return fail(Code::kInvalid, "\"{}\" is not a host name or an IP address", host);
   const Extensions extensions{{NID_basic_constraints, "critical,CA:FALSE"},
                               {NID_key_usage, "critical,digitalSignature"},
@@ -106,7 +106,8 @@ Result<std::string> Authority::issue(const std::string& node, const std::string&
                               {NID_subject_alt_name, fmt::format("{}:{},DNS:localhost,IP:127.0.0.1,IP:::1",
                                                                  is_ip_address(host) ? "IP" : "DNS", host)}};
   const PrivateKey key = new_key();
-  const auto certificate = certify(node, key.get(), extensions, certificate_.get(), key_.get());
+  const auto certificate =
+      certify("ChainWitness node", key.get(), extensions, certificate_.get(), key_.get());
   if (!certificate) return certificate.error();
   return to_pem(certificate->get(), key.get());
 }

@@ -20,9 +20,9 @@ class Authority {
   std::string certificate_pem() const;
   std::string key_pem() const;
 
-  // A new certificate and its key, in one PEM text, for a node that clients reach at `host` or on
-  // loopback. Several threads may call it at once.
-  Result<std::string> issue(const std::string& node, const std::string& host) const;
+  // A new certificate and its key, in one PEM text, for the nodes that clients reach at `host` or on
+  // loopback.
+  Result<std::string> issue(const std::string& host) const;
 
  private:
   Authority() = default;

@@ -18,7 +18,7 @@ using namespace std::chrono_literals;
 
 constexpr auto kStopLimit = 5s;
 constexpr auto kSettledAfter = 5s;
-constexpr auto kLongestPause = 2000ms;
+constexpr auto kLongestPause = 500ms;  // A tap must be back within a second.
 constexpr int kTroubleAfter = 3;
 
 double seconds(const timeval& time) { return time.tv_sec + time.tv_usec / 1e6; }
@@ -110,9 +110,11 @@ void Child::keep_running() {
     }
     const bool quick = !killed && std::chrono::steady_clock::now() - began < kSettledAfter;
     quick_failures_ = quick ? quick_failures_ + 1 : 0;
-    spdlog::log(killed ? spdlog::level::info : spdlog::level::warn, "{} {}; starting it again",
-                log_.stem().string(), last_failure_);
-    const auto pause = std::min(kLongestPause, 50ms * quick_failures_ * quick_failures_);
+    if (quick_failures_ <= 1) {
+      spdlog::log(killed ? spdlog::level::info : spdlog::level::warn, "{} {}; starting it again",
+                  log_.stem().string(), last_failure_);
+    }
+    const auto pause = std::min<std::chrono::milliseconds>(kLongestPause, 50ms * quick_failures_);
     changed_.wait_for(lock, pause, [this] { return stopping_; });
   }
 }

@@ -4,7 +4,6 @@
 #include <sodium.h>
 #include <unistd.h>
 
-#include <future>
 #include <map>
 
 #include "base/text.h"
@@ -23,6 +22,7 @@ namespace {
 namespace fs = std::filesystem;
 
 using Files = std::vector<std::pair<fs::path, std::string>>;
+using Machines = std::map<std::string, std::vector<NodeSettings>>;
 
 constexpr size_t kGatewaysListed = 16;
 
@@ -85,41 +85,23 @@ Result<pb::ControlCommand> plan_cluster(const Settings& settings, Files& files) 
   return control::seed_command(std::move(*seed), io::wall_now(), secret_number);
 }
 
-// Runs `work` for each node on all cores, and gives the first failure.
-Status for_each_node(const std::vector<const NodeSettings*>& nodes,
-                     const std::function<Status(const NodeSettings&)>& work) {
-  const size_t threads =
-      std::min<size_t>(nodes.size(), std::clamp(std::thread::hardware_concurrency(), 1U, 8U));
-  std::vector<std::future<Status>> shares(threads);
-  for (size_t share = 0; share < threads; ++share) {
-    shares[share] = std::async(std::launch::async, [&, share] {
-      Status status;
-      for (size_t i = share; status && i < nodes.size(); i += threads) status = work(*nodes[i]);
-      return status;
-    });
-  }
-  for (auto& share : shares) {
-    if (Status status = share.get(); !status) return status;
-  }
-  return {};
-}
-
-std::vector<const NodeSettings*> nodes_where(const Settings& settings, const auto& condition) {
-  std::vector<const NodeSettings*> chosen;
+Machines by_host(const Settings& settings, const std::function<bool(const NodeSettings&)>& chosen) {
+  Machines machines;
   for (const NodeSettings& node : settings.nodes) {
-    if (condition(node)) chosen.push_back(&node);
+    if (chosen(node)) machines[node.host].push_back(node);
   }
-  return chosen;
+  return machines;
 }
 
 Status seed_disks(const Settings& settings, const pb::ControlCommand& seed) {
-  const auto ledgers =
-      nodes_where(settings, [](const NodeSettings& node) { return node.role == Role::kLedger; });
-  return for_each_node(ledgers, [&](const NodeSettings& node) -> Status {
+  for (const NodeSettings& node : settings.nodes) {
+    if (node.role != Role::kLedger) continue;
     if (Status made = io::make_folders(settings.data.state(node.name)); !made) return made;
     auto store = io::open_rocks_store(settings.data.store(node.name));
-    return store ? control::found_groups(**store, node.name, seed) : store.error();
-  });
+    if (!store) return store.error();
+    if (Status founded = control::found_groups(**store, node.name, seed); !founded) return founded;
+  }
+  return {};
 }
 
 // No node runs while the `unfinished` mark is there, so a set-up that was cut short can start over.
@@ -145,25 +127,29 @@ Status found_cluster(const Settings& settings) {
   return status;
 }
 
+// The nodes of one host share a folder and a user, so they lose nothing by sharing a key.
 Status issue_certificates(const Settings& settings) {
   const DataFolder& data = settings.data;
-  const auto lacking =
-      nodes_where(settings, [&](const auto& node) { return !is_there(data.identity(node.name)); });
+  const Machines lacking =
+      by_host(settings, [&](const auto& node) { return !is_there(data.identity(node.name)); });
   if (lacking.empty()) return {};
   const auto certificate = io::read_file(data.authority());
   const auto key = io::read_file(data.authority_key());
   if (!certificate || !key) {
     return fail(Code::kNotFound,
-                "{} has no certificate; make it with `chainwitness init` where the cluster was "
-                "set up ({})",
-                lacking[0]->name, (key ? certificate : key).error().message);
+                "{} has no certificate; make it with `chainwitness init` where the cluster was set up ({})",
+                lacking.begin()->second.front().name, (key ? certificate : key).error().message);
   }
   const auto authority = io::Authority::load(*certificate, *key);
   if (!authority) return authority.error();
-  return for_each_node(lacking, [&](const NodeSettings& node) -> Status {
-    const auto identity = authority->issue(node.name, node.host);
-    return identity ? write_all({{data.identity(node.name), *identity}}) : identity.error();
-  });
+  Files files;
+  for (const auto& [host, nodes] : lacking) {
+    const auto identity = authority->issue(host);
+    if (!identity) return identity.error();
+    for (const NodeSettings& node : nodes) files.emplace_back(data.identity(node.name), *identity);
+  }
+  const Status written = write_all(files);
+  return written ? sync_disk(data.root) : written;
 }
 
 std::string gateway_list(const Settings& settings) {
@@ -182,8 +168,7 @@ Status set_up_locked(const Settings& settings) {
   if (is_there(data.unfinished()) || !is_there(data.authority())) status = found_cluster(settings);
   if (status) status = issue_certificates(settings);
   if (!is_there(data.authority_key())) return status;  // A bundle, whose settings lack the other machines.
-  if (status) status = write_all({{data.gateways(), gateway_list(settings)}});
-  return status ? sync_disk(data.root) : status;
+  return status ? io::write_file(data.gateways(), gateway_list(settings)) : status;
 }
 
 void write_bundle(const DataFolder& from, const DataFolder& to, const std::vector<NodeSettings>& nodes) {
@@ -224,8 +209,7 @@ bool founding_changed(const Settings& settings) {
 }
 
 Status write_bundles(const Settings& settings, const fs::path& folder) {
-  std::map<std::string, std::vector<NodeSettings>> machines;
-  for (const NodeSettings& node : settings.nodes) machines[node.host].push_back(node);
+  const Machines machines = by_host(settings, [](const NodeSettings&) { return true; });
   return catching_file_errors([&]() -> Status {
     for (const auto& [host, nodes] : machines) {
       const DataFolder bundle{folder / host};

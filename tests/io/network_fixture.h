@@ -15,10 +15,10 @@ namespace cw::io {
 // A certificate authority whose files last as long as it does.
 class TestCluster {
  public:
-  Credentials credentials(const std::string& node, const std::string& host = "127.0.0.1") const {
-    const Credentials files{folder_.path() / "ca.crt", folder_.path() / node, folder_.path() / node};
+  Credentials credentials(const std::string& node) const {
+    Credentials files{folder_.path() / "ca.crt", folder_.path() / node, folder_.path() / node};
     EXPECT_TRUE(write_file(files.authority, authority_->certificate_pem(), Sync::kNo));
-    EXPECT_TRUE(write_file(files.key, *authority_->issue(node, host), Sync::kNo));
+    EXPECT_TRUE(write_file(files.key, *authority_->issue("127.0.0.1"), Sync::kNo));
     return files;
   }
 
