@@ -1,11 +1,13 @@
 #include "cli/commands.h"
 #include "lab/bench/channel.h"
 #include "lab/bench/digest_bench.h"
+#include "lab/bench/transport_bench.h"
 
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   CLI::App app("Traffic, faults, checks and benchmarks for ChainWitness.", "chainwitness-lab");
   CLI::App& bench = *app.add_subcommand("bench", "Measure one part")->require_subcommand(1);
   cw::lab::add_digest_bench(bench);
   cw::lab::add_bench_channel(bench);
+  cw::lab::add_transport_bench(bench);
   return cw::cli::run(app, argc, argv);
 }
