@@ -27,7 +27,8 @@ void cross_link(Trace& trace, lab::Random& random) {
   const double reordering = random.chance(0.5) ? 0.01 : 0;
   Nanos free_at = 0;
   for (Packet& packet : trace) {
-    if (random.chance(0.3 / trace.size())) free_at = packet.time + random.between(0, 5 * kSecond);
+    if (random.chance(0.3 / trace.size()))
+      free_at = std::max(free_at, packet.time) + random.between(0, 5 * kSecond);
     packet.time = free_at = std::max<Nanos>(free_at, packet.time + random.exponential(100 * kMicrosecond));
     if (random.chance(reordering)) packet.time += random.between(0, 50 * kMillisecond);
   }

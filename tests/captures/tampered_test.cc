@@ -178,6 +178,15 @@ TEST_F(Tampered, TimingAloneSeparatesUntouchedFromAltered) {
   }
 }
 
+TEST_F(Tampered, WithoutEntryEveryLostBlockStillGetsAVerdict) {
+  verify_options_.entry.clear();
+  for (const size_t kept : {size_t{0}, exit_.size() / 2, exit_.size() - 1}) {
+    const Verified verified = verify({exit_.begin(), exit_.begin() + kept});
+    EXPECT_FALSE(verified.blocks(Outcome::kClean).contains(exit_[kept].block));
+    EXPECT_NE(verified.exit_code, 0);
+  }
+}
+
 TEST_F(Tampered, WithoutEntryAClockStepIsNotTampering) {
   verify_options_.entry.clear();
   for (const Nanos step : {-kSecond, 5 * kSecond}) {
