@@ -41,13 +41,13 @@ Station::Station(StationSettings settings, Outlet& outlet)
   std::vector<double> rates(sink_);
   for (Route& route : settings_.routes) {
     for (Stage stage = 0; stage < sink_; ++stage) rates[stage] += route.stages[stage] ? route.rate : 0;
-    Mix mix(route.home() && !route.recording ? route.rate : 0, route.seed, route.shares);
+    Mix mix(route.home && !route.recording ? route.rate : 0, route.seed, route.shares);
     Recorder recorder(!route.recording, sink_);
     Chain& chain = chains_.emplace_back(
         Chain{.route = std::move(route), .mix = std::move(mix), .recorder = std::move(recorder)});
     by_vni_[chain.route.vni] = &chain;
-    if (chain.route.home()) home_chains_.push_back(&chain);
-    if (chain.route.home()) sources_.emplace(next_packet_time(chain), &chain);
+    if (chain.route.home) home_chains_.push_back(&chain);
+    if (chain.route.home) sources_.emplace(next_packet_time(chain), &chain);
   }
   for (const LinkSettings& link : settings_.path.links) links_.emplace_back(link, random_.bits());
   for (const FunctionSettings& function : settings_.path.functions) {

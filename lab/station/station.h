@@ -21,13 +21,11 @@ struct Route {
   std::shared_ptr<const Recording> recording;    // If set, it is sent in place of the mix.
   std::vector<std::pair<Nanos, Tamper>> script;  // Each is done once, this long after the start. In order.
 
-  // The station that has link 0 is the chain's home: it has the source, the sink and the truth, and only
-  // it loses and tampers with packets.
+  // A chain's home has its source, its first link, its sink and its truth. Only there is it tampered with.
+  bool home = true;
   Stages stages;
   bool spread = false;             // Part of the path is on other machines.
   std::vector<io::Endpoint> next;  // Where each stage sends. The sink's is the tagger, for the source.
-
-  bool home() const { return stages[0]; }
 };
 
 struct StationSettings {

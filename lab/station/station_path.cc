@@ -31,7 +31,7 @@ void Station::receive(Stage stage, std::span<uint8_t> datagram, Nanos time) {
   if (!chain.route.stages[stage]) return;
   if (!chain.route.recording && frame_of(datagram).size() < kLeastStampedFrame) return;
 
-  Flight* flight = chain.route.home() ? chain.recorder.reached(stage, frame_of(datagram), time) : nullptr;
+  Flight* flight = chain.route.home ? chain.recorder.reached(stage, frame_of(datagram), time) : nullptr;
   if (stage == 0 && flight != nullptr) plan_tampering(chain, *flight);
   if (is_link(stage)) {
     enter_link(chain, hop_of(stage), datagram, flight, time);
@@ -124,7 +124,7 @@ void Station::enter_function(Chain& chain, size_t function, Bytes datagram, Flig
   if (!blocks(chain, function, serial)) return hold(chain, stage, datagram, flight, due);
 
   if (flight != nullptr) flight->end(Fate::kBlocked, function);
-  if (settings_.path.functions[function].resets && stamped && chain.route.home()) {
+  if (settings_.path.functions[function].resets && stamped && chain.route.home) {
     chain.recorder.policy_sent();
     const Offer reset = reset_for(offer_of(frame_of(datagram)));
     hold(chain, stage, make_datagram(chain, reset, kExtraSerial | extras_++), nullptr, due);

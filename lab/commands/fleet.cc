@@ -1,0 +1,213 @@
+// One experiment on many machines. `init` writes its description beside the cluster's secrets; each machine
+// gets a copy of that folder, derives the same plan and does its own part. No machine commands another.
+#include <set>
+#include <sstream>
+
+#include "base/text.h"
+#include "io/files.h"
+#include "lab/commands/flags.h"
+#include "lab/commands/live_commands.h"
+#include "lab/live/testbed.h"
+#include "node/setup.h"
+
+namespace cw::lab {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kDescription = "fleet.json";
+
+struct Fleet {
+  std::string hosts_file;
+  std::string pattern;
+  size_t count = 0;
+  Shape shape{.hosts = {}, .first_port = 7000};
+  Workload workload{.chains = 0, .rate = 0, .tamper = {.packets = 1e-5, .strays = 0.2}};
+  Schedule schedule{.length = 300 * kSecond, .lead_in = 5 * kSecond};
+  std::string data_dir;
+
+  size_t index = 0;
+  double start = 0;
+  Nanos patience = 30 * kSecond;
+  std::string out;
+};
+
+// The flags that `init` is given, and that `run` reads back.
+void add_plan_flags(CLI::App& command, Fleet& fleet) {
+  add_seconds(command, fleet.schedule.length);
+  add_duration(command, "--lead-in", fleet.schedule.lead_in, "Traffic before the measured time");
+  command.add_option("--control-hosts", fleet.shape.control_hosts, "The first hosts, which run only ledgers, gateways and pooled verifiers");
+  command.add_option("--spread", fleet.workload.spread_chains, "Chains with each hop on another host");
+  command.add_option("--first-port", fleet.shape.first_port, "Each host's ports count up from here")->check(CLI::Range(1, 65'535))->capture_default_str();
+  add_load_flags(command, fleet.workload);
+  add_shape_flags(command, fleet.shape);
+  add_chain_flags(command, fleet.workload);
+  add_path_flags(command, fleet.workload);
+}
+
+Result<std::vector<std::string>> list_hosts(const Fleet& fleet) {
+  std::vector<std::string> hosts;
+  if (fleet.hosts_file.empty()) {
+    const size_t gap = fleet.pattern.find("{}");
+    if (gap == std::string::npos) return fail(Code::kInvalid, "give --hosts, or --count and a --pattern such as 'host{{}}'");
+    for (size_t i = 0; i < fleet.count; ++i) hosts.push_back(std::string(fleet.pattern).replace(gap, 2, std::to_string(i)));
+    return hosts;
+  }
+  const Result<std::string> text = io::read_trimmed(fleet.hosts_file);
+  if (!text) return text.error();
+  std::istringstream words{std::string(trim(*text))};
+  for (std::string host; words >> host;) hosts.push_back(host);
+  return hosts;
+}
+
+Result<Plan> plan_of(Fleet& fleet) {
+  if (fleet.workload.chains == 0) fleet.workload.chains = std::max(1.0, fleet.workload.rate / kReferenceChainRate);
+  fleet.shape.servers_per_host = std::max<size_t>(1, fleet.shape.servers_per_host);
+  return make_plan(fleet.shape, fleet.workload, fleet.data_dir);
+}
+
+void describe(const Plan& plan) {
+  std::map<std::string, double> rates;
+  for (const ChainPlan& chain : plan.chains) rates[plan.servers[chain.servers[0]].host] += chain.route.rate;
+  const auto busiest = std::ranges::max_element(rates, {}, [](const auto& entry) { return entry.second; });
+  fmt::print("{} hosts, {} servers, {} nodes, {} chains\n", plan.shape.hosts.size(), plan.servers.size(), plan.settings.nodes.size(), plan.chains.size());
+  fmt::print("busiest host: {}, with {:.0f} packets a second\n", busiest->first, busiest->second);
+  const ChainPlan& chain = plan.chains.front();
+  const ServerPlan& server = plan.servers[chain.servers[0]];
+  fmt::print("busiest chain: {}, with {:.0f} packets a second, on server {} of {}\n", chain.name, chain.route.rate, server.name, server.host);
+}
+
+Result<int> init(Fleet& fleet, const CLI::App& command) {
+  if (std::error_code error; fs::exists(fs::path(fleet.data_dir) / kDescription, error)) {
+    return fail(Code::kConflict, "{} already holds a fleet; give a new folder", fleet.data_dir);
+  }
+  auto hosts = list_hosts(fleet);
+  if (!hosts) return hosts.error();
+  fleet.shape.hosts = *hosts;
+  const Result<Plan> plan = plan_of(fleet);
+  if (!plan) return plan.error();
+  if (Status made = node::set_up(plan->settings); !made) return made.error();
+
+  CLI::App shared;
+  Fleet unused;
+  add_plan_flags(shared, unused);
+  std::vector<std::string> flags;
+  for (const CLI::Option* option : command.get_options()) {
+    if (option->count() == 0 || shared.get_option_no_throw(option->get_name()) == nullptr) continue;
+    flags.push_back(fmt::format("{}={}", option->get_name(), fmt::join(option->results(), ",")));
+  }
+  const nlohmann::json description = {{"format", 1}, {"hosts", *hosts}, {"flags", flags}};
+  if (Status saved = io::write_file(fs::path(fleet.data_dir) / kDescription, description.dump(1)); !saved) return saved.error();
+  describe(*plan);
+  return 0;
+}
+
+Status read_description(Fleet& fleet) {
+  const fs::path file = fs::path(fleet.data_dir) / kDescription;
+  const Result<std::string> text = io::read_file(file);
+  if (!text) return text.error();
+  try {
+    const auto description = nlohmann::json::parse(*text);
+    if (description.at("format") != 1) return fail(Code::kInvalid, "{} has an unknown format", file.string());
+    fleet.shape.hosts = description.at("hosts");
+    CLI::App flags;
+    add_plan_flags(flags, fleet);
+    flags.parse(description.at("flags").get<std::vector<std::string>>());
+  } catch (const std::exception& error) {
+    return fail(Code::kInvalid, "{}: {}", file.string(), error.what());
+  }
+  return {};
+}
+
+Result<int> run(Fleet& fleet) {
+  if (Status read = read_description(fleet); !read) return read.error();
+  if (fleet.index >= fleet.shape.hosts.size()) return fail(Code::kInvalid, "--index must be below {}", fleet.shape.hosts.size());
+  Schedule& schedule = fleet.schedule;
+  schedule.start = std::llround(fleet.start * kSecond);
+  if (schedule.start < lab_now()) return fail(Code::kInvalid, "the start, {}, has passed", format_time(schedule.start));
+  auto plan = plan_of(fleet);
+  if (!plan) return plan.error();
+  const std::string& host = fleet.shape.hosts[fleet.index];
+  const auto testbed = Testbed::start_host(std::move(*plan), host);
+  if (!testbed) return testbed.error();
+
+  Experiment experiment;
+  if (Status added = experiment.add_host((*testbed)->plan(), host); !added) return added.error();
+  const Status current = experiment.wait_current(schedule.start - kSecond / 2);
+  fmt::print(stderr, "{}: {}, {} before the start\n", host, current ? "readers are current" : current.error().message,
+             format_duration(std::max<Nanos>(0, schedule.start - lab_now())));
+  experiment.start(schedule);
+  const Costs costs = (*testbed)->measure(schedule.measured());
+  Summary summary = experiment.finish(fleet.patience);
+  summary.costs = costs;
+  const nlohmann::json report = {{"host", host}, {"fleet_hosts", fleet.shape.hosts.size()}, {"summary", summary}};
+  if (Status saved = io::write_file(fleet.out, report.dump() + "\n"); !saved) return saved.error();
+  const Tally tally = summary.all();
+  fmt::print("{}: {} of {} packets timely, {} wrong verdicts, {} packets without one\n", host, tally.timely, tally.offered, tally.wrong(), tally.unjudged);
+  std::fflush(stdout);
+
+  // Other hosts may still need this one's nodes.
+  sleep_until(schedule.stop() + fleet.patience + 2 * kSecond);
+  return summary.right() ? 0 : 1;
+}
+
+Result<int> merge(const std::vector<std::string>& files, bool json) {
+  Summary total;
+  std::set<std::string> hosts;
+  size_t fleet_hosts = 0;
+  std::multimap<double, std::string> by_coverage;
+  for (const std::string& file : files) {
+    const Result<std::string> text = io::read_file(file);
+    if (!text) return text.error();
+    try {
+      const auto report = nlohmann::json::parse(*text);
+      const std::string host = report.at("host");
+      if (!hosts.insert(host).second) return fail(Code::kInvalid, "{} is a second summary from {}", file, host);
+      fleet_hosts = report.at("fleet_hosts");
+      const Summary summary = report.at("summary");
+      total.add(summary);
+      if (const Tally tally = summary.all(); tally.offered > 0) by_coverage.emplace(1.0 * tally.timely / tally.offered, host);
+    } catch (const std::exception& error) {
+      return fail(Code::kInvalid, "{} is not a host's summary: {}", file, error.what());
+    }
+  }
+  nlohmann::ordered_json figures = figures_of(total);
+  figures["hosts_missing"] = fleet_hosts - std::min(fleet_hosts, hosts.size());
+  for (const auto& [coverage, host] : by_coverage) {
+    if (figures["worst_hosts"].size() < 5) figures["worst_hosts"][host] = coverage;
+  }
+  print_figures(figures, json);
+  return total.right() ? 0 : 1;
+}
+
+}  // namespace
+
+void add_fleet(CLI::App& app) {
+  CLI::App& fleet = *app.add_subcommand("fleet", "One experiment on many machines")->require_subcommand(1);
+  auto options = std::make_shared<Fleet>();
+
+  CLI::App& init_command = *fleet.add_subcommand("init", "Make the folder that every machine needs a copy of");
+  init_command.add_option("--data-dir", options->data_dir, "A new folder")->required();
+  CLI::Option* hosts = init_command.add_option("--hosts", options->hosts_file, "A file with one host a line");
+  CLI::Option* count = init_command.add_option("--count", options->count, "Or, this many hosts")->excludes(hosts)->check(CLI::Range(1, 100'000));
+  init_command.add_option("--pattern", options->pattern, "Their names, with {} for the index")->needs(count);
+  add_plan_flags(init_command, *options);
+  init_command.get_option("--rate")->required();
+  cli::on_run(init_command, [options, &init_command] { return init(*options, init_command); });
+
+  CLI::App& run_command = *fleet.add_subcommand("run", "Run one machine's nodes and traffic, and check its chains");
+  run_command.add_option("--data-dir", options->data_dir, "This machine's own copy of that folder")->required();
+  run_command.add_option("--index", options->index, "This machine's place among the hosts, from 0")->required();
+  run_command.add_option("--start", options->start, "When traffic starts, in seconds since 1970")->required()->check(CLI::Range(0.0, 9e9));
+  run_command.add_option("--out", options->out, "The file for this machine's summary")->required();
+  add_duration(run_command, "--patience", options->patience, "How long to wait for the last verdicts");
+  cli::on_run(run_command, [options] { return run(*options); });
+
+  auto files = std::make_shared<std::vector<std::string>>();
+  CLI::App& merge_command = *fleet.add_subcommand("merge", "Add up the machines' summaries");
+  merge_command.add_option("FILES", *files, "The summaries")->required();
+  const CLI::Option* json = merge_command.add_flag("--json", "Print one JSON object");
+  cli::on_run(merge_command, [files, json] { return merge(*files, json->count() > 0); });
+}
+
+}  // namespace cw::lab

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <deque>
+
+#include "lab/live/plan.h"
+#include "lab/live/referee.h"
+#include "lab/live/station_runner.h"
+#include "lab/live/summary.h"
+
+namespace cw::lab {
+
+// When the sources send, by lab_now(). The margins keep a run's first and last blocks out of the figures.
+struct Schedule {
+  Nanos start = 0;
+  Nanos length = 0;  // Of the measured time.
+  Nanos lead_in = 2 * kSecond;
+  Nanos lead_out = 2 * kSecond;
+
+  MeasuredTime measured() const { return {start + lead_in, start + lead_in + length}; }
+  Nanos stop() const { return measured().to + lead_out; }
+};
+
+// One host's stations, readers and checkers, against a cluster that someone else runs. The cluster's nodes
+// may fail meanwhile.
+class Experiment {
+ public:
+  // Sees all that the readers hear, on their threads.
+  using Listener = std::function<void(const std::string& chain, const Heard&)>;
+
+  struct Reader {
+    uint32_t vni = 0;
+    std::string chain;
+    std::unique_ptr<http::Client> client;
+    bool from_start = true;
+  };
+
+  explicit Experiment(Listener listener = {}) : listener_(std::move(listener)) {}
+  ~Experiment() { stop_readers(); }
+
+  // These bind the sockets and start the readers. Each home route needs a reader.
+  Status add_host(const Plan& plan, const std::string& host);
+  Status add_station(StationSettings settings, const StationRunner::Options& options, std::vector<Reader> readers);
+
+  // Waits until every reader is told that it is current. The error names one that is not.
+  Status wait_current(Nanos deadline);
+
+  // Returns at once.
+  void start(const Schedule& schedule);
+
+  // Waits for the sources to stop, then up to `patience` for the last verdicts. Leaves the costs unset.
+  Summary finish(Nanos patience = 20 * kSecond);
+
+ private:
+  struct Part {
+    StationSettings settings;
+    std::unique_ptr<Referee> referee;
+    std::unique_ptr<StationRunner> runner;
+  };
+
+  void stop_readers();
+
+  Listener listener_;
+  Schedule schedule_;
+  std::deque<Part> parts_;
+  std::mutex mutex_;
+  std::string last_problem_;
+  std::deque<std::pair<std::string, std::unique_ptr<Follower>>> followers_;
+};
+
+}  // namespace cw::lab

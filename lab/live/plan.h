@@ -1,0 +1,83 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "chain.pb.h"
+#include "lab/station/station.h"
+#include "node/settings.h"
+
+namespace cw::lab {
+
+// The machines, and what runs on them.
+struct Shape {
+  std::vector<std::string> hosts = {"127.0.0.1"};
+  size_t servers_per_host = 1;  // A server has a tagger, a witness for each function, an exit and a station.
+  size_t pooled_verifiers = 0;  // If 0, each server has a verifier of its own.
+  size_t ledgers = 5;
+  size_t gateways = 1;
+  uint32_t groups = 0;  // 0 leaves it to the product.
+  uint32_t replicas = 5;
+
+  // The first hosts hold the ledgers, gateways and pooled verifiers. This many of them hold no server.
+  size_t control_hosts = 0;
+
+  bool linked_witnesses = false;  // Each function is a process that links its witness.
+  uint16_t first_port = 0;        // 0 picks ports that are free on this machine now.
+};
+
+// The chains, and what befalls their packets.
+struct Workload {
+  size_t chains = 1;
+  double rate = kReferenceChainRate;  // Packets a second, in all.
+  double max_chain_rate = kMaxChainRate;
+  std::vector<double> rates;  // If set, there is one chain for each, in place of the three above.
+  std::vector<std::string> names;  // Of the first chains. The rest are numbered.
+  size_t spread_chains = 0;   // Chains of low rate with each hop on another host.
+  pb::FlowPolicy flows = pb::FLOWS_AUTO;
+  Nanos max_delay = 0;  // 0 leaves the product's default.
+  PathConditions conditions;
+  TamperSettings tamper;
+  uint64_t seed = 1;
+
+  // A station wakes at most once a tick, and its sources send at most once a source tick.
+  Nanos tick = 100 * kMicrosecond;
+  Nanos source_tick = 200 * kMicrosecond;
+};
+
+struct ServerPlan {
+  std::string name;
+  std::string tenant;  // Owns the chains whose home this is.
+  std::string host;
+  std::string listen;
+  uint16_t station_port = 0;  // Stage s listens on this port plus s.
+  std::vector<size_t> taps;   // Places in Settings::nodes: the tagger, the witnesses, the exit.
+};
+
+struct ChainPlan {
+  std::string name;
+  Route route;                  // Without `home`, `stages` and `next`, which differ between stations.
+  std::vector<size_t> servers;  // Of each tap. The first is the chain's home.
+};
+
+// A whole experiment. The same shape and workload give the same plan on every machine.
+struct Plan {
+  Shape shape;
+  Workload workload;
+  PathSettings path;
+  node::Settings settings;
+  std::vector<ServerPlan> servers;
+  std::vector<ChainPlan> chains;
+
+  std::vector<std::string> gateway_urls() const;
+
+  // The server whose station plays a stage of a chain; none if the stage is a linked function.
+  std::optional<size_t> player(const ChainPlan& chain, Stage stage) const;
+
+  // What one server's station plays. It looks up the names of the hosts that the station sends to.
+  Result<StationSettings> station(size_t server) const;
+};
+
+Result<Plan> make_plan(Shape shape, Workload workload, const std::filesystem::path& data_dir);
+
+}  // namespace cw::lab

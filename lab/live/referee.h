@@ -1,0 +1,56 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+
+#include "lab/check/chain_checker.h"
+#include "lab/live/follower.h"
+
+namespace cw::lab {
+
+// Runs the checkers of one station's chains on a thread of its own, and is their mailbox.
+class Referee {
+ public:
+  explicit Referee(PathSettings path) : path_(std::move(path)) {}
+
+  // Before start().
+  void add_chain(uint32_t vni, std::string name, bool spread);
+  void start(MeasuredTime measured);
+
+  // From any thread, also before start().
+  void post(uint32_t vni, Truth truth);
+  void post(uint32_t vni, Heard heard);
+
+  // Whether all that was sent before `time` has been told, and has its verdict.
+  bool complete_through(Nanos time) const { return complete_through_ >= time; }
+
+  // Call it once nothing more will be posted. The tallies may be read afterwards.
+  void finish();
+  const Tally& tally(bool spread) const { return tallies_[spread]; }
+
+ private:
+  struct Chain {
+    std::string name;
+    bool spread = false;
+    std::optional<ChainChecker> checker;
+    std::optional<uint64_t> next_sequence;
+    Nanos truth_through = kLongAgo;
+  };
+
+  void read_mail();
+  void hear(Chain& chain, Heard heard);
+
+  PathSettings path_;
+  std::map<uint32_t, Chain> chains_;
+  std::array<Tally, 2> tallies_;
+  std::atomic<Nanos> complete_through_ = kLongAgo;
+
+  std::mutex mutex_;
+  std::vector<std::pair<uint32_t, Truth>> truths_;
+  std::vector<std::pair<uint32_t, Heard>> heard_;
+
+  std::jthread thread_;
+};
+
+}  // namespace cw::lab

@@ -1,0 +1,122 @@
+#include "lab/live/summary.h"
+
+#include <fmt/format.h>
+
+namespace cw::lab {
+namespace {
+
+using Figures = nlohmann::ordered_json;
+
+template <typename T>
+T sum(const T& a, const T& b) {
+  nlohmann::json total = a;
+  add_up(total, b);
+  return total.get<T>();
+}
+
+double ratio(double part, double whole) { return whole > 0 ? part / whole : 0; }
+double rounded(double value, double places) { return std::round(value * std::pow(10, places)) / std::pow(10, places); }
+double share(double part, double whole) { return std::floor(ratio(part, whole) * 1e6) / 1e6; }
+double millis(Nanos time) { return rounded(static_cast<double>(time) / kMillisecond, 1); }
+
+Figures coverage_figures(const Tally& tally, double seconds) {
+  const auto verdicts = static_cast<double>(tally.verdict_delay.count());
+  return {{"offered_pps", std::llround(ratio(tally.offered, seconds))},
+          {"timely_coverage", share(tally.timely, tally.offered)},
+          {"timely_coverage_by_connection", share(tally.timely_connections, tally.connections)},
+          {"timely_coverage_by_chain", share(tally.chain_coverage_sum, tally.chains)},
+          {"chains_with_traffic", tally.chains},
+          {"chains_covered_95", tally.covered_chains},
+          {"chains_50pps", tally.busy_chains},
+          {"chains_50pps_covered_95", tally.covered_busy_chains},
+          {"packets_by_outcome", tally.outcomes},
+          {"verdicts_per_s", std::llround(ratio(verdicts, seconds))},
+          {"verdicts_within_2s", share(verdicts - tally.late_verdicts, verdicts)},
+          {"verdict_delay_p50_ms", millis(tally.verdict_delay.quantile(0.5))},
+          {"verdict_delay_p99_ms", millis(tally.verdict_delay.quantile(0.99))},
+          {"verdict_delay_max_ms", millis(tally.verdict_delay.quantile(1))},
+          {"verdict_delay_from_first_p99_ms", millis(tally.delay_from_first.quantile(0.99))},
+          {"added_delay_p50_us", tally.added_delay.quantile(0.5) / kMicrosecond},
+          {"added_delay_p99_us", tally.added_delay.quantile(0.99) / kMicrosecond},
+          {"added_delay_p999_us", tally.added_delay.quantile(0.999) / kMicrosecond},
+          {"behind_spells", tally.behind.count()},
+          {"behind_p50_ms", millis(tally.behind.quantile(0.5))},
+          {"behind_max_ms", millis(tally.behind.quantile(1))},
+          {"wrong_verdicts", tally.wrong()},
+          {"unjudged_packets", tally.unjudged}};
+}
+
+Figures tampering_figures(const Tally& tally) {
+  Figures kinds = Figures::object();
+  const auto count = [](const Counts& counts, const std::string& kind) { return counts.contains(kind) ? counts.at(kind) : 0; };
+  for (const auto& [kind, done] : tally.tamperings) {
+    kinds[kind] = {{"done", done}, {"reported", count(tally.reported, kind)},
+                   {"misreported", count(tally.misreported, kind)}, {"excused", count(tally.excused, kind)}};
+  }
+  return {{"blocks", tally.blocks}, {"kinds", kinds}, {"stray_findings", tally.stray_findings},
+          {"lost_by_taps", tally.lost_by_taps}, {"lost_by_lab", tally.lost_by_lab}, {"shared_tags", tally.shared_tags},
+          {"violations", tally.violations}, {"examples", tally.examples}};
+}
+
+Figures cost_figures(const Costs& costs, const Tally& tally, double seconds) {
+  double cpu = 0;
+  Figures cores = Figures::object();
+  for (const auto& [role, used] : costs.cpu_seconds) {
+    cpu += used;
+    cores[role] = rounded(ratio(used, seconds), 3);
+  }
+  double feed = 0;
+  double other = 0;
+  double remote = 0;
+  Figures by_sender = Figures::object();
+  for (const auto& [name, bytes] : costs.sent_bytes) {
+    (name.starts_with("exit/tap/") ? feed : other) += bytes;
+    if (name.ends_with("/remote")) remote += bytes;
+    if (ratio(bytes, tally.offered) >= 0.0005) by_sender[name] = rounded(ratio(bytes, tally.offered), 3);
+  }
+  return {{"covered_pps_per_core", std::llround(ratio(tally.timely, cpu))},
+          {"cores", rounded(ratio(cpu, seconds), 3)},
+          {"cores_by_role", cores},
+          {"lab_cores", rounded(ratio(costs.lab_cpu_seconds, seconds), 3)},
+          {"feed_bytes_per_packet", rounded(ratio(feed, tally.offered), 3)},
+          {"other_bytes_per_packet", rounded(ratio(other, tally.offered), 3)},
+          {"remote_bytes_per_packet", rounded(ratio(remote, tally.offered), 3)},
+          {"bytes_per_packet_by_sender", by_sender}};
+}
+
+}  // namespace
+
+void Summary::add(const Summary& other) { *this = sum(*this, other); }
+Tally Summary::all() const { return sum(local, spread); }
+
+bool Summary::right() const {
+  const Tally tally = all();
+  return tally.wrong() == 0 && tally.unjudged == 0;
+}
+
+Figures figures_of(const Summary& summary) {
+  const double seconds = ratio(summary.host_seconds, summary.hosts);
+  const Tally all = summary.all();
+  Figures figures = {{"hosts", summary.hosts}, {"seconds", seconds}};
+  figures.update(coverage_figures(all, seconds));
+  figures.update(tampering_figures(all));
+  if (!summary.costs.cpu_seconds.empty()) figures.update(cost_figures(summary.costs, all, seconds));
+  figures["packets_per_message"] = rounded(ratio(summary.link_packets, summary.link_messages), 2);
+  figures["shed_by_lab"] = summary.shed;
+  if (summary.spread.offered > 0) {
+    figures["one_machine_chains"] = coverage_figures(summary.local, seconds);
+    figures["spread_chains"] = coverage_figures(summary.spread, seconds);
+  }
+  return figures;
+}
+
+void print_figures(const Figures& figures, bool json) {
+  if (json) return fmt::print("{}\n", figures.dump(-1, ' ', false, Figures::error_handler_t::replace));
+  for (const auto& [name, value] : figures.items()) {
+    if (!value.is_array()) fmt::print("{:<33} {}\n", name, value.dump());
+    if (!value.is_array()) continue;
+    for (const Figures& line : value) fmt::print("{}\n", line.get<std::string>());
+  }
+}
+
+}  // namespace cw::lab

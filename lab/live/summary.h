@@ -1,0 +1,41 @@
+#pragma once
+
+#include "lab/check/tally.h"
+
+namespace cw::lab {
+
+// What ChainWitness's processes used.
+struct Costs {
+  std::map<std::string, double> cpu_seconds;  // By role; user and kernel.
+  std::map<std::string, double> sent_bytes;   // By "role/kind/scope", as their metrics count them.
+  double lab_cpu_seconds = 0;                 // The lab's own, which no figure for the product includes.
+};
+
+// The outcome of an experiment on one host or many. Every member is a sum.
+struct Summary {
+  uint64_t hosts = 0;
+  double host_seconds = 0;  // Of measured time.
+  Tally local;              // The chains that have all their hops on one machine.
+  Tally spread;
+  uint64_t shed = 0;
+  uint64_t link_packets = 0;  // What the first links sent, and in how many messages.
+  uint64_t link_messages = 0;
+  Costs costs;
+
+  void add(const Summary& other);
+  Tally all() const;
+
+  // No promise was broken, and every packet got a verdict.
+  bool right() const;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Costs, cpu_seconds, sent_bytes, lab_cpu_seconds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, hosts, host_seconds, local, spread, shed, link_packets, link_messages, costs)
+
+// The figures of docs/lab.md.
+nlohmann::ordered_json figures_of(const Summary& summary);
+
+// Prints one figure a line, or all as one line of JSON.
+void print_figures(const nlohmann::ordered_json& figures, bool json);
+
+}  // namespace cw::lab

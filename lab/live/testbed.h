@@ -1,0 +1,48 @@
+#pragma once
+
+#include "lab/live/experiment.h"
+#include "node/supervisor.h"
+
+namespace cw::lab {
+
+// One host's nodes of a plan, running as processes.
+class Testbed {
+ public:
+  // A whole cluster on this machine. Its data goes in `data_dir`, which must be new; if that is empty,
+  // in a temporary folder that goes when the testbed does. Returns once every node is ready.
+  static Result<std::unique_ptr<Testbed>> start_local(const Shape& shape, const Workload& workload,
+                                                      const std::filesystem::path& data_dir = {});
+
+  // One host's part of a cluster whose data folder has been set up. It does not wait for the nodes.
+  static Result<std::unique_ptr<Testbed>> start_host(Plan plan, const std::string& host);
+
+  ~Testbed();
+
+  // Routes may be edited until an experiment takes them.
+  Plan& plan() { return plan_; }
+  const std::string& host() const { return host_; }
+
+  // Whichever supervisor runs this node.
+  node::Supervisor& supervisor(const std::string& node);
+
+  // What this host's nodes use between two of lab_now()'s times. Blocks until the second.
+  Costs measure(MeasuredTime time);
+
+  // Runs the plan's traffic as soon as the readers are current, and checks it. The schedule's start is ignored.
+  Result<Summary> run(Schedule schedule, const Experiment::Listener& listener = {});
+
+ private:
+  Testbed(Plan plan, std::string host) : plan_(std::move(plan)), host_(std::move(host)) {}
+
+  Status start_nodes();
+  bool is_linked(const node::NodeSettings& node) const;
+
+  Plan plan_;
+  std::string host_;
+  std::filesystem::path temporary_;
+  std::vector<node::NodeSettings> nodes_;
+  std::unique_ptr<node::Supervisor> product_;
+  std::unique_ptr<node::Supervisor> linked_functions_;
+};
+
+}  // namespace cw::lab
