@@ -1,0 +1,234 @@
+// The checker must pass a right record, and catch each fault planted in it.
+#include <gmock/gmock.h>
+
+#include "lab/check/chain_checker.h"
+#include "lab/traffic/packet_builder.h"
+
+namespace cw::lab {
+namespace {
+
+using testing::Contains;
+using testing::IsEmpty;
+using testing::Key;
+
+constexpr Nanos kStart = 1'800'000'000 * kSecond;
+constexpr Nanos kGap = 5 * kMillisecond;
+constexpr uint32_t kPackets = 4000;
+constexpr uint32_t kRoundPackets = 100;
+constexpr uint64_t kCallFlow = kFirstOwnFlow;
+
+// Even packets are one call, with a flow of its own. Odd ones are DNS queries, in the pool.
+Connection connection_of(uint32_t packet) {
+  return make_connection(17, "192.0.2.1", packet % 2 == 0 ? 5000 : 10'000 + packet, "198.51.100.1", 53);
+}
+
+class CheckerTest : public testing::Test {
+ protected:
+  CheckerTest() {
+    for (uint32_t i = 0; i < kPackets; ++i) {
+      const Nanos left = kStart + i * kGap;
+      truth_.packets.push_back({left - kMillisecond, left + 30 * kMicrosecond, connection_id(connection_of(i)), i});
+    }
+    for (uint32_t first = 0; first < kPackets; first += kRoundPackets) {
+      for (const uint32_t pooled : {1, 0}) {
+        verdicts_.push_back({.log = 1,
+                             .flow = pooled != 0 ? kPoolFlow : kCallFlow,
+                             .block = first / kRoundPackets,
+                             .packets = kRoundPackets / 2,
+                             .first_time = kStart + (first + pooled) * kGap,
+                             .last_time = kStart + (first + pooled + kRoundPackets - 2) * kGap,
+                             .outcome = Outcome::kClean});
+      }
+    }
+    verdict_of(0).connection = connection_of(0);
+  }
+
+  size_t place_of(uint32_t packet) const { return packet / kRoundPackets * 2 + 1 - packet % 2; }
+  Verdict& verdict_of(uint32_t packet) { return verdicts_[place_of(packet)]; }
+
+  void befall(uint32_t packet, Fate fate, uint8_t hop = 0) {
+    truth_.packets[packet].fate = fate;
+    truth_.packets[packet].hop = hop;
+  }
+
+  void inject_near(uint32_t packet) {
+    truth_.injections.push_back({kStart + packet * kGap, connection_id(connection_of(packet)), 3, true});
+  }
+
+  void accuse(uint32_t packet, Kind kind, const std::string& where) {
+    verdict_of(packet).outcome = Outcome::kTampered;
+    verdict_of(packet).findings.push_back({kind, 1, where, connection_of(packet)});
+  }
+
+  // Reads each verdict `delay` after its block, and is told the same of its freshness all along.
+  Tally check(Nanos delay = 300 * kMillisecond, bool behind = false) {
+    Tally tally;
+    ChainChecker checker("web", path_, {}, tally);
+    truth_.through = kForever;
+    checker.add(truth_);
+    auto next = verdicts_.begin();
+    const Nanos end = kStart + kPackets * kGap + 20 * kSecond;
+    for (Nanos now = kStart; now < end; now += 100 * kMillisecond) {
+      for (; next != verdicts_.end() && next->last_time + delay <= now; ++next) checker.add(*next, now);
+      checker.add_status(behind, now);
+      checker.advance(now);
+    }
+    checker.finish(end);
+    return tally;
+  }
+
+  PathSettings path_ = reference_path();
+  Truth truth_;
+  std::vector<Verdict> verdicts_;
+};
+
+TEST_F(CheckerTest, PassesARightRecord) {
+  befall(101, Fate::kDropped, 1);
+  accuse(101, Kind::kDrop, "firewall>ids");
+  befall(250, Fate::kModified, 0);
+  accuse(250, Kind::kModify, "tagger>firewall");
+  befall(399, Fate::kRerouted, 1);
+  accuse(399, Kind::kReroute, "ids");
+  inject_near(520);
+  accuse(520, Kind::kInject, "dpi>exit");
+  befall(600, Fate::kBlocked);
+  verdict_of(600).policy_drops = 1;
+
+  const Tally tally = check();
+  EXPECT_THAT(tally.examples, IsEmpty());
+  EXPECT_EQ(tally.reported, (Counts{{"drop", 1}, {"inject", 1}, {"modify", 1}, {"reroute", 1}}));
+  EXPECT_EQ(tally.offered, kPackets);
+  EXPECT_EQ(tally.timely, kPackets);
+  EXPECT_EQ(tally.timely_connections, kPackets / 2 + 1);
+}
+
+TEST_F(CheckerTest, CatchesAFalseCleanOfEachKind) {
+  befall(100, Fate::kDropped);  // A block's first packet.
+  befall(250, Fate::kModified);
+  befall(399, Fate::kRerouted);  // A block's last.
+  befall(431, Fate::kLostByTap);
+  inject_near(520);
+  EXPECT_EQ(check().violations, (Counts{{"false_clean", 5}}));
+}
+
+TEST_F(CheckerTest, CatchesContentsCalledIntactThatWereNot) {
+  befall(250, Fate::kModified);
+  verdict_of(250).outcome = Outcome::kUnverifiable;
+  verdict_of(250).intact = true;
+  EXPECT_EQ(check().violations, (Counts{{"false_clean", 1}}));
+}
+
+TEST_F(CheckerTest, ExcusesTamperingInABlockOfUnknownContents) {
+  befall(250, Fate::kModified);
+  verdict_of(250).outcome = Outcome::kUnverifiable;
+  const Tally tally = check();
+  EXPECT_THAT(tally.examples, IsEmpty());
+  EXPECT_EQ(tally.excused, (Counts{{"modify", 1}}));
+  EXPECT_EQ(tally.timely, kPackets - kRoundPackets / 2);
+}
+
+TEST_F(CheckerTest, CatchesAFalseTampered) {
+  accuse(250, Kind::kDrop, "ids>dpi");
+  EXPECT_EQ(check().violations, (Counts{{"false_tampered", 1}}));
+}
+
+TEST_F(CheckerTest, CatchesATapsOwnLossCalledADrop) {
+  befall(250, Fate::kLostByTap, 2);
+  accuse(250, Kind::kDrop, "ids>dpi");
+  EXPECT_EQ(check().violations, (Counts{{"false_tampered", 1}}));
+}
+
+TEST_F(CheckerTest, AllowsTheLabsOwnLossToBeCalledADrop) {
+  befall(250, Fate::kLost, 2);
+  accuse(250, Kind::kDrop, "ids>dpi");
+  EXPECT_THAT(check().examples, IsEmpty());
+}
+
+TEST_F(CheckerTest, CatchesADropChargedToTheNextBlock) {
+  befall(199, Fate::kDropped, 2);
+  verdict_of(201).outcome = Outcome::kTampered;
+  verdict_of(201).findings.push_back({Kind::kDrop, 1, "ids>dpi", connection_of(199)});
+  EXPECT_EQ(check().violations, (Counts{{"false_clean", 1}, {"false_tampered", 1}}));
+}
+
+TEST_F(CheckerTest, CountsAWrongKindHopOrConnection) {
+  for (const uint32_t packet : {101, 201, 301}) befall(packet, Fate::kDropped, 2);
+  accuse(101, Kind::kModify, "ids>dpi");
+  accuse(201, Kind::kDrop, "dpi>exit");
+  accuse(303, Kind::kDrop, "ids>dpi");
+  const Tally tally = check();
+  EXPECT_EQ(tally.misreported, (Counts{{"drop", 3}}));
+  EXPECT_EQ(tally.stray_findings, 3);
+}
+
+TEST_F(CheckerTest, CatchesASkippedBlock) {
+  verdicts_.erase(verdicts_.begin() + place_of(201));
+  EXPECT_THAT(check().violations, Contains(Key("block_order")));
+}
+
+TEST_F(CheckerTest, CatchesAMissingLastBlock) {
+  verdicts_.erase(verdicts_.begin() + place_of(kPackets - 1));
+  EXPECT_EQ(check().violations, (Counts{{"block_skipped", kRoundPackets / 2}}));
+}
+
+TEST_F(CheckerTest, CatchesARepeatedBlock) {
+  verdicts_.insert(verdicts_.begin() + place_of(200), Verdict(verdict_of(200)));
+  EXPECT_EQ(check().violations, (Counts{{"block_order", 1}}));
+}
+
+TEST_F(CheckerTest, CatchesAPacketCountThatIsOffByOne) {
+  ++verdict_of(200).packets;
+  EXPECT_THAT(check().violations, Contains(Key("packet_count")));
+  verdict_of(200).packets -= 2;
+  EXPECT_THAT(check().violations, Contains(Key("packet_count")));
+}
+
+TEST_F(CheckerTest, CatchesWrongPolicyCounts) {
+  befall(150, Fate::kBlocked);
+  verdict_of(351).policy_drops = 1;
+  verdict_of(551).policy_sends = 1;
+  EXPECT_EQ(check().violations, (Counts{{"policy_count", 3}}));
+}
+
+TEST_F(CheckerTest, CatchesAConnectionOutOfOrder) {
+  std::swap(truth_.packets[10].serial, truth_.packets[12].serial);
+  EXPECT_EQ(check().violations, (Counts{{"connection_reordered", 1}}));
+}
+
+TEST_F(CheckerTest, CatchesStaleDataShownAsCurrent) {
+  EXPECT_THAT(check(4 * kSecond).violations, Contains(Key("stale_read")));
+}
+
+TEST_F(CheckerTest, GivesLateVerdictsNoCoverage) {
+  const Tally tally = check(4 * kSecond, true);
+  EXPECT_THAT(tally.examples, IsEmpty());
+  EXPECT_EQ(tally.timely, 0);
+  EXPECT_EQ(tally.behind.count(), 1);
+}
+
+TEST_F(CheckerTest, TakesAnOpenEndedRecordForTheRestOfALog) {
+  verdicts_.resize(place_of(3901));
+  verdicts_.push_back({.log = 1, .block = 39, .last_time = kStart + kPackets * kGap, .open_ended = true});
+  const Tally tally = check();
+  EXPECT_THAT(tally.examples, IsEmpty());
+  EXPECT_EQ(tally.timely, 3900);
+}
+
+TEST(Tally, MergesThroughJson) {
+  Tally first{.offered = 3, .reported = {{"drop", 1}}};
+  Tally second{.offered = 4, .reported = {{"drop", 2}, {"inject", 1}}};
+  first.verdict_delay.add(kMillisecond);
+  second.verdict_delay.add(kSecond);
+  second.violation("false_clean", "here");
+  nlohmann::json total = first;
+  add_up(total, second);
+  const Tally sum = total;
+  EXPECT_EQ(sum.offered, 7);
+  EXPECT_EQ(sum.reported, (Counts{{"drop", 3}, {"inject", 1}}));
+  EXPECT_NEAR(sum.verdict_delay.quantile(0.5), kMillisecond, 0.04 * kMillisecond);
+  EXPECT_NEAR(sum.verdict_delay.quantile(1), kSecond, 0.04 * kSecond);
+  EXPECT_EQ(sum.examples, std::vector<std::string>{"false_clean: here"});
+}
+
+}  // namespace
+}  // namespace cw::lab

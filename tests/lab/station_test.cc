@@ -1,0 +1,118 @@
+#include "lab/station/station.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "packet/vxlan.h"
+#include "lab/traffic/frame.h"
+#include "lab/traffic/packet_builder.h"
+
+namespace cw::lab {
+namespace {
+
+constexpr Stage kSink = sink_stage(3);
+
+// Stands in for the taps: it hands what one stage sends to the next.
+class Loop final : public Station::Outlet {
+ public:
+  std::function<bool(Stage to, std::vector<uint8_t>& datagram)> tap = [](Stage, auto&) { return true; };
+  std::array<uint64_t, kSink + 1> arrivals{};
+  bool overflows = false;
+
+  void send(Stage from, const io::Endpoint& /*to*/, Bytes datagram, uint64_t /*order*/) override {
+    queue_.emplace_back(from == kSink ? 0 : from + 1, std::vector(datagram.begin(), datagram.end()));
+  }
+
+  Truth run(const PathConditions& conditions, const TamperSettings& tamper) {
+    const Route route{.vni = 7, .rate = 10'000, .stages = 0xff, .next = std::vector<io::Endpoint>(kSink + 1)};
+    Station station({reference_path(conditions), tamper, {route}, 1, 0, 2 * kSecond}, *this);
+    for (Nanos now = 0; now < 3 * kSecond; now += 100 * kMicrosecond) {
+      station.generate(now);
+      for (Stage stage = 0; stage < kSink; ++stage) station.release(stage, now);
+      for (auto& [stage, datagram] : std::exchange(queue_, {})) {
+        const bool arrives = tap(stage, datagram);
+        arrivals[stage] += arrives;
+        if (arrives) station.receive(stage, datagram, now);
+        if (!arrives && overflows) station.note_overflow(stage, now);
+      }
+    }
+    Truth truth;
+    station.take_truth(kForever, [&](uint32_t, Truth all) { truth = std::move(all); });
+    return truth;
+  }
+
+ private:
+  std::vector<std::pair<Stage, std::vector<uint8_t>>> queue_;
+};
+
+uint64_t count(const Truth& truth, Fate fate) { return std::ranges::count(truth.packets, fate, &PacketTruth::fate); }
+
+auto lose_every_hundredth_at(Stage stage) {
+  return [stage](Stage to, const std::vector<uint8_t>& datagram) { return to != stage || serial_of(datagram) % 100 != 0; };
+}
+
+TEST(Station, AccountsForEveryPacketThatReachesTheSink) {
+  Loop loop;
+  const Truth truth = loop.run({.loss = 0.01, .reorder = 0.01, .ips_drops = 0.01}, {.packets = 0.05, .strays = 20});
+  EXPECT_EQ(truth.packets.size(), loop.arrivals[0]);
+  EXPECT_EQ(loop.arrivals[kSink], count(truth, Fate::kDelivered) + count(truth, Fate::kModified) + count(truth, Fate::kRerouted) +
+                                      truth.injections.size() + truth.policy_sends);
+  for (const Fate fate : {Fate::kBlocked, Fate::kDropped, Fate::kModified, Fate::kRerouted}) EXPECT_GT(count(truth, fate), 100);
+  EXPECT_TRUE(std::ranges::all_of(truth.injections, &Injection::delivered));
+  EXPECT_EQ(count(truth, Fate::kLostByTap) + truth.changed + truth.invented + truth.unseen.size(), 0);
+}
+
+TEST(Station, SendsOnlyRightChecksums) {
+  Loop loop;
+  loop.tap = [](Stage, std::vector<uint8_t>& datagram) {
+    std::vector<uint8_t> fixed = datagram;
+    fix_checksums(std::span(fixed).subspan(packet::kVxlanSize));
+    return fixed == datagram;
+  };
+  const Truth truth = loop.run({}, {.attacks = {Attack::kModify}, .packets = 0.5});
+  EXPECT_EQ(truth.unseen.size(), 0);
+  EXPECT_EQ(loop.arrivals[kSink], truth.packets.size() - count(truth, Fate::kBlocked) - count(truth, Fate::kDropped));
+}
+
+TEST(Station, TellsItsOwnOverflowFromATapsLoss) {
+  for (const bool overflows : {false, true}) {
+    Loop loop;
+    loop.tap = lose_every_hundredth_at(link_stage(2));
+    loop.overflows = overflows;
+    const Truth truth = loop.run({}, {});
+    EXPECT_GT(count(truth, overflows ? Fate::kLost : Fate::kLostByTap), 100);
+    EXPECT_EQ(count(truth, overflows ? Fate::kLostByTap : Fate::kLost), 0);
+  }
+}
+
+TEST(Station, ListsPacketsThatNeverLeftTheTagger) {
+  Loop loop;
+  loop.tap = lose_every_hundredth_at(0);
+  const Truth truth = loop.run({}, {});
+  EXPECT_NEAR(truth.unseen.size(), truth.packets.size() / 99.0, 1);
+}
+
+TEST(Station, NoticesATapChangingBytes) {
+  Loop loop;
+  loop.tap = [](Stage to, std::vector<uint8_t>& datagram) {
+    if (to == kSink && serial_of(datagram) == 50) datagram[30] ^= 1;
+    return true;
+  };
+  EXPECT_EQ(loop.run({.firewall_drops = 0}, {}).changed, 1);
+}
+
+TEST(DelayLine, ReleasesInOrderOfTime) {
+  DelayLine<int> line;
+  int label = 0;
+  for (const Nanos due : {1, 9, 9, 2, 8, 3}) {
+ line.add(due, label, std::vector<uint8_t>(3, label));
+ ++label;
+}
+  std::vector<int> order;
+  line.release(9, [&](int which, Bytes bytes) { order.push_back(bytes[2] == which ? which : -1); });
+  EXPECT_EQ(order, (std::vector{0, 3, 5, 4, 1, 2}));
+}
+
+}  // namespace
+}  // namespace cw::lab
