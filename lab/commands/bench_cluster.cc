@@ -19,15 +19,18 @@ size_t usable_cores() {
 
 struct BenchCluster {
   Shape shape{.servers_per_host = 0};
-  Workload workload{.chains = 0, .rate = kDefaultRatePerCore * usable_cores(), .tamper = {.packets = 1e-5, .strays = 0.2}};
+  Workload workload{
+      .chains = 0, .rate = kDefaultRatePerCore * usable_cores(), .tamper = {.packets = 1e-5, .strays = 0.2}};
   Schedule schedule{.length = 20 * kSecond};
   std::string data_dir;
   bool json = false;
 
   Result<int> run() {
-    if (shape.servers_per_host == 0) shape.servers_per_host = std::max<size_t>(1, usable_cores() / kCoresPerServer);
+    if (shape.servers_per_host == 0)
+      shape.servers_per_host = std::max<size_t>(1, usable_cores() / kCoresPerServer);
     if (workload.chains == 0) workload.chains = std::max(1.0, workload.rate / kReferenceChainRate);
-    fmt::print(stderr, "{} packets a second on {} chains and {} servers\n", workload.rate, workload.chains, shape.servers_per_host);
+    fmt::print(stderr, "{} packets a second on {} chains and {} servers\n", workload.rate, workload.chains,
+               shape.servers_per_host);
     const auto testbed = Testbed::start_local(shape, workload, data_dir);
     if (!testbed) return testbed.error();
     const Result<Summary> summary = (*testbed)->run(schedule);

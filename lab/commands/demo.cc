@@ -62,7 +62,9 @@ int conclude(const Summary& summary) {
 
 Result<int> run_demo(const Workload& workload, const std::string& data_dir) {
   Narrator narrator;
-  fmt::print("Starting a local cluster: a tagger, three witnesses, an exit, two verifiers, five ledger nodes\nand a gateway.\n");
+  fmt::print(
+      "Starting a local cluster: a tagger, three witnesses, an exit, two verifiers, five ledger nodes\nand a "
+      "gateway.\n");
   std::fflush(stdout);
   const auto testbed = Testbed::start_local({.pooled_verifiers = 2}, workload, data_dir);
   if (!testbed) return testbed.error();
@@ -76,8 +78,11 @@ Result<int> run_demo(const Workload& workload, const std::string& data_dir) {
   Experiment experiment([&](const std::string& chain, const Heard& heard) { narrator.hear(chain, heard); });
   if (Status added = experiment.add_host(plan, (*testbed)->host()); !added) return added.error();
   if (Status current = experiment.wait_current(lab_now() + 60 * kSecond); !current) return current.error();
-  const Schedule schedule{.start = lab_now(), .length = kFirstAct + static_cast<Nanos>(kActs.size() - 2) * kBetweenActs};
-  narrator.say("DNS queries and calls cross  tagger > firewall > ids > dpi > exit.  The first verdicts, as a tenant\nreads them:");
+  const Schedule schedule{.start = lab_now(),
+                          .length = kFirstAct + static_cast<Nanos>(kActs.size() - 2) * kBetweenActs};
+  narrator.say(
+      "DNS queries and calls cross  tagger > firewall > ids > dpi > exit.  The first verdicts, as a "
+      "tenant\nreads them:");
   experiment.start(schedule);
   for (size_t i = 0; i < kActs.size(); ++i) {
     sleep_until(schedule.start + kFirstAct + i * kBetweenActs);
@@ -89,9 +94,11 @@ Result<int> run_demo(const Workload& workload, const std::string& data_dir) {
 }  // namespace
 
 void add_demo(CLI::App& app) {
-  auto workload = std::make_shared<Workload>(Workload{.rates = {400, 400}, .names = {"dns", "calls"}, .conditions = {.loss = 0}});
+  auto workload = std::make_shared<Workload>(
+      Workload{.rates = {400, 400}, .names = {"dns", "calls"}, .conditions = {.loss = 0}});
   auto data_dir = std::make_shared<std::string>();
-  CLI::App& command = *app.add_subcommand("demo", "Start a local cluster, tamper with its traffic and show the verdicts");
+  CLI::App& command =
+      *app.add_subcommand("demo", "Start a local cluster, tamper with its traffic and show the verdicts");
   command.add_option("--seed", workload->seed, "Makes the traffic");
   command.add_option("--data-dir", *data_dir, "Keep the cluster's data and logs in this new folder");
   add_chain_flags(command, *workload);

@@ -15,14 +15,17 @@ CLI::Validator between(double least, double most) {
 }
 
 template <typename T>
-void add_number(CLI::App& command, const std::string& name, T& value, double least, double most, const std::string& help) {
+void add_number(CLI::App& command, const std::string& name, T& value, double least, double most,
+                const std::string& help) {
   command.add_option(name, value, help)->check(between(least, most))->capture_default_str();
 }
 
 template <typename T>
-void add_choice(CLI::App& command, const std::string& name, T& value, const std::map<std::string, T>& choices, const std::string& help) {
+void add_choice(CLI::App& command, const std::string& name, T& value, const std::map<std::string, T>& choices,
+                const std::string& help) {
   const auto choose = [&value, choices](const std::string& text) { value = choices.at(text); };
-  CLI::Option* option = command.add_option_function<std::string>(name, choose, help)->check(CLI::IsMember(choices));
+  CLI::Option* option =
+      command.add_option_function<std::string>(name, choose, help)->check(CLI::IsMember(choices));
   for (const auto& [text, choice] : choices) {
     if (choice == value) option->default_str(text);
   }
@@ -30,16 +33,24 @@ void add_choice(CLI::App& command, const std::string& name, T& value, const std:
 
 void add_tamper_flags(CLI::App& command, TamperSettings& tamper) {
   add_number(command, "--tamper", tamper.packets, 0, 1, "Share of packets tampered with");
-  add_number(command, "--tamper-last", tamper.last_packets, 0, 1, "Share of connections whose last packet is");
-  add_number(command, "--tamper-connections", tamper.connections, 0, 1, "Share of connections whose every packet is");
-  add_number(command, "--strays", tamper.strays, 0, 1e4, "Packets a second that each server injects on random chains");
-  static const std::map<std::string, Attack> kAttacks = {{"drop", Attack::kDrop}, {"modify", Attack::kModify}, {"inject", Attack::kInject},
-      {"reroute", Attack::kReroute}, {"replay", Attack::kReplay}};
+  add_number(command, "--tamper-last", tamper.last_packets, 0, 1,
+             "Share of connections whose last packet is");
+  add_number(command, "--tamper-connections", tamper.connections, 0, 1,
+             "Share of connections whose every packet is");
+  add_number(command, "--strays", tamper.strays, 0, 1e4,
+             "Packets a second that each server injects on random chains");
+  static const std::map<std::string, Attack> kAttacks = {{"drop", Attack::kDrop},
+                                                         {"modify", Attack::kModify},
+                                                         {"inject", Attack::kInject},
+                                                         {"reroute", Attack::kReroute},
+                                                         {"replay", Attack::kReplay}};
   const auto choose = [&tamper](const std::vector<std::string>& names) {
     tamper.attacks.clear();
     for (const std::string& name : names) tamper.attacks.push_back(kAttacks.at(name));
   };
-  command.add_option_function<std::vector<std::string>>("--attacks", choose, "The kinds of tampering; default all")
+  command
+      .add_option_function<std::vector<std::string>>("--attacks", choose,
+                                                     "The kinds of tampering; default all")
       ->delimiter(',')
       ->check(CLI::IsMember(kAttacks));
 }
@@ -53,35 +64,51 @@ CLI::Option* add_duration(CLI::App& command, const std::string& name, Nanos& val
     if (*duration > 3600 * kSecond) throw CLI::ValidationError(name, "at most 1h");
     value = *duration;
   };
-  return command.add_option_function<std::string>(name, parse, help)->type_name("DURATION")->default_str(format_duration(value));
+  return command.add_option_function<std::string>(name, parse, help)
+      ->type_name("DURATION")
+      ->default_str(format_duration(value));
 }
 
 void add_seconds(CLI::App& command, Nanos& length) {
-  command.add_option_function<double>("--seconds", [&length](double seconds) { length = std::llround(seconds * kSecond); }, "How long to run")
+  command
+      .add_option_function<double>(
+          "--seconds", [&length](double seconds) { length = std::llround(seconds * kSecond); },
+          "How long to run")
       ->check(between(0.1, 1e6))
       ->default_str(fmt::format("{}", length / kSecond));
 }
 
 void add_path_flags(CLI::App& command, Workload& workload) {
   PathConditions& path = workload.conditions;
-  command.add_option("--seed", workload.seed, "Makes the traffic, delays and tampering")->capture_default_str();
-  add_duration(command, "--jitter", path.jitter, "Standard deviation of the links' delay over the whole chain");
+  command.add_option("--seed", workload.seed, "Makes the traffic, delays and tampering")
+      ->capture_default_str();
+  add_duration(command, "--jitter", path.jitter,
+               "Standard deviation of the links' delay over the whole chain");
   add_choice(command, "--jitter-shape", path.shape,
-             {{"normal", JitterShape::kNormal}, {"exponential", JitterShape::kExponential}, {"pareto", JitterShape::kPareto}}, "Its distribution");
+             {{"normal", JitterShape::kNormal},
+              {"exponential", JitterShape::kExponential},
+              {"pareto", JitterShape::kPareto}},
+             "Its distribution");
   const auto load_trace = [&path](const std::string& file) {
     const auto trace = read_trace(file);
     if (!trace) throw CLI::ValidationError("--jitter-trace", trace.error().message);
     path.trace = *trace;
   };
-  command.add_option_function<std::string>("--jitter-trace", load_trace, "A file of measured delays to use instead")->type_name("FILE");
+  command
+      .add_option_function<std::string>("--jitter-trace", load_trace,
+                                        "A file of measured delays to use instead")
+      ->type_name("FILE");
   add_number(command, "--load", path.load, 0, 0.99, "Of each function's queue, with other tenants' work");
   add_number(command, "--loss", path.loss, 0, 1, "Share of packets that the links lose");
   add_number(command, "--reorder", path.reorder, 0, 1, "Share of packets that the links let others pass");
   CLI::Option* stall = add_duration(command, "--stall", path.stall_for, "How long a link stalls");
   stall->needs(add_duration(command, "--stall-every", path.stall_every, "Mean time between stalls"));
-  add_duration(command, "--jam", path.jam, "A link holds each packet up to this long, to wipe out the timing");
-  add_number(command, "--firewall-drops", path.firewall_drops, 0, 1, "Share of packets that the firewall blocks");
-  add_number(command, "--ips-drops", path.ips_drops, 0, 1, "Share that the IDS blocks and answers with a reset");
+  add_duration(command, "--jam", path.jam,
+               "A link holds each packet up to this long, to wipe out the timing");
+  add_number(command, "--firewall-drops", path.firewall_drops, 0, 1,
+             "Share of packets that the firewall blocks");
+  add_number(command, "--ips-drops", path.ips_drops, 0, 1,
+             "Share that the IDS blocks and answers with a reset");
   add_tamper_flags(command, workload.tamper);
   add_duration(command, "--tick", workload.tick, "Links and functions move packets this often");
   add_duration(command, "--source-tick", workload.source_tick, "Sources send this often");
@@ -89,8 +116,10 @@ void add_path_flags(CLI::App& command, Workload& workload) {
 
 void add_chain_flags(CLI::App& command, Workload& workload) {
   add_choice(command, "--flows", workload.flows,
-             {{"auto", pb::FLOWS_AUTO}, {"connection", pb::FLOWS_CONNECTION}, {"chain", pb::FLOWS_CHAIN}}, "The chains' flow policy");
-  add_duration(command, "--max-delay", workload.max_delay, "The chains' max_delay; 0 for the product's default");
+             {{"auto", pb::FLOWS_AUTO}, {"connection", pb::FLOWS_CONNECTION}, {"chain", pb::FLOWS_CHAIN}},
+             "The chains' flow policy");
+  add_duration(command, "--max-delay", workload.max_delay,
+               "The chains' max_delay; 0 for the product's default");
 }
 
 void add_load_flags(CLI::App& command, Workload& workload) {
@@ -100,10 +129,13 @@ void add_load_flags(CLI::App& command, Workload& workload) {
 }
 
 void add_shape_flags(CLI::App& command, Shape& shape) {
-  add_number(command, "--servers", shape.servers_per_host, 0, 200, "Servers on each machine; 0 suits them to its cores");
-  add_number(command, "--verifier-pool", shape.pooled_verifiers, 0, 1e4, "Shared verifiers; 0 puts one on each server");
+  add_number(command, "--servers", shape.servers_per_host, 0, 200,
+             "Servers on each machine; 0 suits them to its cores");
+  add_number(command, "--verifier-pool", shape.pooled_verifiers, 0, 1e4,
+             "Shared verifiers; 0 puts one on each server");
   add_number(command, "--ledgers", shape.ledgers, 1, 1e3, "Ledger nodes");
-  add_number(command, "--groups", shape.groups, 0, 1e3, "Raft groups for verdicts; 0 for the product's default");
+  add_number(command, "--groups", shape.groups, 0, 1e3,
+             "Raft groups for verdicts; 0 for the product's default");
   add_number(command, "--replicas", shape.replicas, 1, 7, "Of each group");
   add_number(command, "--gateways", shape.gateways, 1, 1e3, "Gateway nodes");
   add_choice(command, "--witness", shape.linked_witnesses, {{"process", false}, {"library", true}},

@@ -10,7 +10,7 @@ namespace cw::lab {
 CLI::Option* add_duration(CLI::App& command, const std::string& name, Nanos& value, const std::string& help);
 void add_seconds(CLI::App& command, Nanos& length);
 
-void add_path_flags(CLI::App& command, Workload& workload);  // The links, functions and tampering; the seed.
+void add_path_flags(CLI::App& command, Workload& workload);   // The links, functions and tampering; the seed.
 void add_chain_flags(CLI::App& command, Workload& workload);  // The chains' settings.
 void add_load_flags(CLI::App& command, Workload& workload);   // How many chains, and how busy.
 void add_shape_flags(CLI::App& command, Shape& shape);

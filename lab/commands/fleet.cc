@@ -36,9 +36,12 @@ struct Fleet {
 void add_plan_flags(CLI::App& command, Fleet& fleet) {
   add_seconds(command, fleet.schedule.length);
   add_duration(command, "--lead-in", fleet.schedule.lead_in, "Traffic before the measured time");
-  command.add_option("--control-hosts", fleet.shape.control_hosts, "The first hosts, which run only ledgers, gateways and pooled verifiers");
+  command.add_option("--control-hosts", fleet.shape.control_hosts,
+                     "The first hosts, which run only ledgers, gateways and pooled verifiers");
   command.add_option("--spread", fleet.workload.spread_chains, "Chains with each hop on another host");
-  command.add_option("--first-port", fleet.shape.first_port, "Each host's ports count up from here")->check(CLI::Range(1, 65'535))->capture_default_str();
+  command.add_option("--first-port", fleet.shape.first_port, "Each host's ports count up from here")
+      ->check(CLI::Range(1, 65'535))
+      ->capture_default_str();
   add_load_flags(command, fleet.workload);
   add_shape_flags(command, fleet.shape);
   add_chain_flags(command, fleet.workload);
@@ -49,8 +52,10 @@ Result<std::vector<std::string>> list_hosts(const Fleet& fleet) {
   std::vector<std::string> hosts;
   if (fleet.hosts_file.empty()) {
     const size_t gap = fleet.pattern.find("{}");
-    if (gap == std::string::npos) return fail(Code::kInvalid, "give --hosts, or --count and a --pattern such as 'host{{}}'");
-    for (size_t i = 0; i < fleet.count; ++i) hosts.push_back(std::string(fleet.pattern).replace(gap, 2, std::to_string(i)));
+    if (gap == std::string::npos)
+      return fail(Code::kInvalid, "give --hosts, or --count and a --pattern such as 'host{{}}'");
+    for (size_t i = 0; i < fleet.count; ++i)
+      hosts.push_back(std::string(fleet.pattern).replace(gap, 2, std::to_string(i)));
     return hosts;
   }
   const Result<std::string> text = io::read_trimmed(fleet.hosts_file);
@@ -61,7 +66,8 @@ Result<std::vector<std::string>> list_hosts(const Fleet& fleet) {
 }
 
 Result<Plan> plan_of(Fleet& fleet) {
-  if (fleet.workload.chains == 0) fleet.workload.chains = std::max(1.0, fleet.workload.rate / kReferenceChainRate);
+  if (fleet.workload.chains == 0)
+    fleet.workload.chains = std::max(1.0, fleet.workload.rate / kReferenceChainRate);
   fleet.shape.servers_per_host = std::max<size_t>(1, fleet.shape.servers_per_host);
   return make_plan(fleet.shape, fleet.workload, fleet.data_dir);
 }
@@ -70,11 +76,13 @@ void describe(const Plan& plan) {
   std::map<std::string, double> rates;
   for (const ChainPlan& chain : plan.chains) rates[plan.servers[chain.servers[0]].host] += chain.route.rate;
   const auto busiest = std::ranges::max_element(rates, {}, [](const auto& entry) { return entry.second; });
-  fmt::print("{} hosts, {} servers, {} nodes, {} chains\n", plan.shape.hosts.size(), plan.servers.size(), plan.settings.nodes.size(), plan.chains.size());
+  fmt::print("{} hosts, {} servers, {} nodes, {} chains\n", plan.shape.hosts.size(), plan.servers.size(),
+             plan.settings.nodes.size(), plan.chains.size());
   fmt::print("busiest host: {}, with {:.0f} packets a second\n", busiest->first, busiest->second);
   const ChainPlan& chain = plan.chains.front();
   const ServerPlan& server = plan.servers[chain.servers[0]];
-  fmt::print("busiest chain: {}, with {:.0f} packets a second, on server {} of {}\n", chain.name, chain.route.rate, server.name, server.host);
+  fmt::print("busiest chain: {}, with {:.0f} packets a second, on server {} of {}\n", chain.name,
+             chain.route.rate, server.name, server.host);
 }
 
 Result<int> init(Fleet& fleet, const CLI::App& command) {
@@ -97,7 +105,8 @@ Result<int> init(Fleet& fleet, const CLI::App& command) {
     flags.push_back(fmt::format("{}={}", option->get_name(), fmt::join(option->results(), ",")));
   }
   const nlohmann::json description = {{"format", 1}, {"hosts", *hosts}, {"flags", flags}};
-  if (Status saved = io::write_file(fs::path(fleet.data_dir) / kDescription, description.dump(1)); !saved) return saved.error();
+  if (Status saved = io::write_file(fs::path(fleet.data_dir) / kDescription, description.dump(1)); !saved)
+    return saved.error();
   describe(*plan);
   return 0;
 }
@@ -121,10 +130,12 @@ Status read_description(Fleet& fleet) {
 
 Result<int> run(Fleet& fleet) {
   if (Status read = read_description(fleet); !read) return read.error();
-  if (fleet.index >= fleet.shape.hosts.size()) return fail(Code::kInvalid, "--index must be below {}", fleet.shape.hosts.size());
+  if (fleet.index >= fleet.shape.hosts.size())
+    return fail(Code::kInvalid, "--index must be below {}", fleet.shape.hosts.size());
   Schedule& schedule = fleet.schedule;
   schedule.start = std::llround(fleet.start * kSecond);
-  if (schedule.start < lab_now()) return fail(Code::kInvalid, "the start, {}, has passed", format_time(schedule.start));
+  if (schedule.start < lab_now())
+    return fail(Code::kInvalid, "the start, {}, has passed", format_time(schedule.start));
   auto plan = plan_of(fleet);
   if (!plan) return plan.error();
   const std::string& host = fleet.shape.hosts[fleet.index];
@@ -134,16 +145,19 @@ Result<int> run(Fleet& fleet) {
   Experiment experiment;
   if (Status added = experiment.add_host((*testbed)->plan(), host); !added) return added.error();
   const Status current = experiment.wait_current(schedule.start - kSecond / 2);
-  fmt::print(stderr, "{}: {}, {} before the start\n", host, current ? "readers are current" : current.error().message,
+  fmt::print(stderr, "{}: {}, {} before the start\n", host,
+             current ? "readers are current" : current.error().message,
              format_duration(std::max<Nanos>(0, schedule.start - lab_now())));
   experiment.start(schedule);
   const Costs costs = (*testbed)->measure(schedule.measured());
   Summary summary = experiment.finish(fleet.patience);
   summary.costs = costs;
-  const nlohmann::json report = {{"host", host}, {"fleet_hosts", fleet.shape.hosts.size()}, {"summary", summary}};
+  const nlohmann::json report = {
+      {"host", host}, {"fleet_hosts", fleet.shape.hosts.size()}, {"summary", summary}};
   if (Status saved = io::write_file(fleet.out, report.dump() + "\n"); !saved) return saved.error();
   const Tally tally = summary.all();
-  fmt::print("{}: {} of {} packets timely, {} wrong verdicts, {} packets without one\n", host, tally.timely, tally.offered, tally.wrong(), tally.unjudged);
+  fmt::print("{}: {} of {} packets timely, {} wrong verdicts, {} packets without one\n", host, tally.timely,
+             tally.offered, tally.wrong(), tally.unjudged);
   std::fflush(stdout);
 
   // Other hosts may still need this one's nodes.
@@ -162,11 +176,13 @@ Result<int> merge(const std::vector<std::string>& files, bool json) {
     try {
       const auto report = nlohmann::json::parse(*text);
       const std::string host = report.at("host");
-      if (!hosts.insert(host).second) return fail(Code::kInvalid, "{} is a second summary from {}", file, host);
+      if (!hosts.insert(host).second)
+        return fail(Code::kInvalid, "{} is a second summary from {}", file, host);
       fleet_hosts = report.at("fleet_hosts");
       const Summary summary = report.at("summary");
       total.add(summary);
-      if (const Tally tally = summary.all(); tally.offered > 0) by_coverage.emplace(1.0 * tally.timely / tally.offered, host);
+      if (const Tally tally = summary.all(); tally.offered > 0)
+        by_coverage.emplace(1.0 * tally.timely / tally.offered, host);
     } catch (const std::exception& error) {
       return fail(Code::kInvalid, "{} is not a host's summary: {}", file, error.what());
     }
@@ -186,19 +202,27 @@ void add_fleet(CLI::App& app) {
   CLI::App& fleet = *app.add_subcommand("fleet", "One experiment on many machines")->require_subcommand(1);
   auto options = std::make_shared<Fleet>();
 
-  CLI::App& init_command = *fleet.add_subcommand("init", "Make the folder that every machine needs a copy of");
+  CLI::App& init_command =
+      *fleet.add_subcommand("init", "Make the folder that every machine needs a copy of");
   init_command.add_option("--data-dir", options->data_dir, "A new folder")->required();
   CLI::Option* hosts = init_command.add_option("--hosts", options->hosts_file, "A file with one host a line");
-  CLI::Option* count = init_command.add_option("--count", options->count, "Or, this many hosts")->excludes(hosts)->check(CLI::Range(1, 100'000));
+  CLI::Option* count = init_command.add_option("--count", options->count, "Or, this many hosts")
+                           ->excludes(hosts)
+                           ->check(CLI::Range(1, 100'000));
   init_command.add_option("--pattern", options->pattern, "Their names, with {} for the index")->needs(count);
   add_plan_flags(init_command, *options);
   init_command.get_option("--rate")->required();
   cli::on_run(init_command, [options, &init_command] { return init(*options, init_command); });
 
-  CLI::App& run_command = *fleet.add_subcommand("run", "Run one machine's nodes and traffic, and check its chains");
-  run_command.add_option("--data-dir", options->data_dir, "This machine's own copy of that folder")->required();
-  run_command.add_option("--index", options->index, "This machine's place among the hosts, from 0")->required();
-  run_command.add_option("--start", options->start, "When traffic starts, in seconds since 1970")->required()->check(CLI::Range(0.0, 9e9));
+  CLI::App& run_command =
+      *fleet.add_subcommand("run", "Run one machine's nodes and traffic, and check its chains");
+  run_command.add_option("--data-dir", options->data_dir, "This machine's own copy of that folder")
+      ->required();
+  run_command.add_option("--index", options->index, "This machine's place among the hosts, from 0")
+      ->required();
+  run_command.add_option("--start", options->start, "When traffic starts, in seconds since 1970")
+      ->required()
+      ->check(CLI::Range(0.0, 9e9));
   run_command.add_option("--out", options->out, "The file for this machine's summary")->required();
   add_duration(run_command, "--patience", options->patience, "How long to wait for the last verdicts");
   cli::on_run(run_command, [options] { return run(*options); });

@@ -18,12 +18,14 @@ struct Replay {
     const auto recording = read_recording(capture, limit, kLongestGap);
     if (!recording) return recording.error();
     const Nanos duration = (*recording)->duration() + 1;
-    workload.rates = {static_cast<double>((*recording)->packets.size()) * kSecond / std::max(duration, kSecond)};
+    workload.rates = {static_cast<double>((*recording)->packets.size()) * kSecond /
+                      std::max(duration, kSecond)};
     const auto testbed = Testbed::start_local({}, workload, data_dir);
     if (!testbed) return testbed.error();
     (*testbed)->plan().chains[0].route.recording = *recording;
 
-    // Nothing follows the last packets to carry their MAC, so a long capture's end is left out of the figures.
+    // Nothing follows the last packets to carry their MAC, so a long capture's end is left out of the
+    // figures.
     const Nanos lead_out = duration > 2 * kTimely ? kTimely : kSecond / 10;
     const Nanos length = duration > 2 * kTimely ? duration - kTimely : duration + kSecond / 10;
     const Result<Summary> summary = (*testbed)->run({.length = length, .lead_in = 0, .lead_out = lead_out});
@@ -39,8 +41,12 @@ struct Replay {
 
 void add_replay(CLI::App& app) {
   auto options = std::make_shared<Replay>();
-  CLI::App& command = *app.add_subcommand("replay", "Carry a capture through a local cluster and check the verdicts");
-  command.add_option("CAPTURE", options->capture, "A pcap or pcapng file. Its frames travel only inside VXLAN, on loopback")->required();
+  CLI::App& command =
+      *app.add_subcommand("replay", "Carry a capture through a local cluster and check the verdicts");
+  command
+      .add_option("CAPTURE", options->capture,
+                  "A pcap or pcapng file. Its frames travel only inside VXLAN, on loopback")
+      ->required();
   add_seconds(command, options->limit);
   command.add_flag("--json", options->json, "Print one JSON object");
   command.add_option("--data-dir", options->data_dir, "Keep the cluster's data and logs in this new folder");

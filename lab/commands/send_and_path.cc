@@ -27,13 +27,16 @@ struct OneChain {
   void add_traffic_flags(CLI::App& command) {
     command.add_option("--vni", vni, "The chain's VNI")->required()->check(CLI::Range(1U, packet::kMaxVni));
     command.add_option("--tagger", tagger, "The tagger's packet address, HOST:PORT");
-    command.add_option("--rate", workload.rate, "Packets a second of the reference mix")->check(CLI::Range(0, 10'000'000))->capture_default_str();
+    command.add_option("--rate", workload.rate, "Packets a second of the reference mix")
+        ->check(CLI::Range(0, 10'000'000))
+        ->capture_default_str();
     command.add_option("--capture", capture, "Send this capture's frames instead, inside VXLAN");
     add_seconds(command, length);
   }
 
   Result<StationSettings> station() const {
-    StationSettings settings{.path = reference_path(workload.conditions), .tamper = workload.tamper, .seed = ~workload.seed};
+    StationSettings settings{
+        .path = reference_path(workload.conditions), .tamper = workload.tamper, .seed = ~workload.seed};
     Route route{.vni = vni, .rate = workload.rate, .seed = workload.seed, .home = !tagger.empty()};
     std::vector<std::string> next = taps;
     next.resize(sink_stage(settings.path.functions.size()));
@@ -74,7 +77,8 @@ struct OneChain {
     std::vector<Experiment::Reader> readers;
     readers.push_back({vni, chain, std::move(*client), false});
     Experiment experiment;
-    if (Status added = experiment.add_station(std::move(settings), options, std::move(readers)); !added) return added.error();
+    if (Status added = experiment.add_station(std::move(settings), options, std::move(readers)); !added)
+      return added.error();
     if (Status current = experiment.wait_current(lab_now() + 10 * kSecond); !current) return current.error();
     experiment.start({.start = lab_now(), .length = length});
     const Summary summary = experiment.finish();
@@ -87,8 +91,10 @@ struct OneChain {
     if (!settings) return settings.error();
     const auto first = taps.empty() ? HostPort{"0.0.0.0", 0} : parse_host_port(listen);
     if (!first) return first.error();
-    if (first->port > 65'535 - taps.size()) return fail(Code::kInvalid, "--listen needs {} ports in a row", taps.size() + 1);
-    if (tagger.empty() && workload.tamper.any()) return fail(Code::kInvalid, "the lab tampers only with its own traffic; give --tagger");
+    if (first->port > 65'535 - taps.size())
+      return fail(Code::kInvalid, "--listen needs {} ports in a row", taps.size() + 1);
+    if (tagger.empty() && workload.tamper.any())
+      return fail(Code::kInvalid, "the lab tampers only with its own traffic; give --tagger");
     const StationRunner::Options options{first->host, first->port, workload.tick, workload.source_tick};
     return chain.empty() ? play(std::move(*settings), options) : check(std::move(*settings), options);
   }
@@ -107,10 +113,17 @@ void add_send_and_path(CLI::App& app) {
   auto player = std::make_shared<OneChain>();
   CLI::App& path = *app.add_subcommand("path", "Play the links and functions of a running cluster's chain");
   player->add_traffic_flags(path);
-  path.add_option("--listen", player->listen, "The first of eight ports: link, firewall, link, ids, link, dpi, link, sink")->capture_default_str();
-  path.add_option("--taps", player->taps, "Where those send: each witness's packet and return address, then the exit's")
-      ->delimiter(',')->expected(7)->required();
-  path.add_option("--check", player->chain, "Read this chain's verdicts and check them")->type_name("CHAIN")->needs("--tagger");
+  path.add_option("--listen", player->listen,
+                  "The first of eight ports: link, firewall, link, ids, link, dpi, link, sink")
+      ->capture_default_str();
+  path.add_option("--taps", player->taps,
+                  "Where those send: each witness's packet and return address, then the exit's")
+      ->delimiter(',')
+      ->expected(7)
+      ->required();
+  path.add_option("--check", player->chain, "Read this chain's verdicts and check them")
+      ->type_name("CHAIN")
+      ->needs("--tagger");
   path.add_flag("--json", player->json, "Print one JSON object");
   player->gateways.add_to(path);
   add_path_flags(path, player->workload);

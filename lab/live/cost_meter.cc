@@ -32,11 +32,13 @@ void CostMeter::sample_cpu(const node::NodeSettings& node, pid_t pid) {
 
 void CostMeter::sample_bytes(const node::NodeSettings& node, pid_t pid) {
   const std::string host = node.listen == "0.0.0.0" ? "127.0.0.1" : node.listen;
-  auto client = http::Client::open({.urls = {"http://" + format_host_port({host, node.metrics_port})}, .timeout = kSecond});
+  auto client = http::Client::open(
+      {.urls = {"http://" + format_host_port({host, node.metrics_port})}, .timeout = kSecond});
   if (pid == 0 || !client) return;
   const auto metrics = (*client)->request("GET", "/metrics");
   if (!metrics) return;
-  static const std::regex kLine(R"re(chainwitness_sent_bytes_total\{.*kind="(\w+)".*scope="(\w+)".*\} (\S+))re");
+  static const std::regex kLine(
+      R"re(chainwitness_sent_bytes_total\{.*kind="(\w+)".*scope="(\w+)".*\} (\S+))re");
   std::istringstream lines(metrics->body);
   std::smatch match;
   for (std::string line; std::getline(lines, line);) {

@@ -7,8 +7,8 @@
 
 namespace cw::lab {
 
-// Adds up what nodes use, from the kernel's accounts and from their metrics. A process that dies is charged up to the last
-// sample, so sample often.
+// Adds up what nodes use, from the kernel's accounts and from their metrics. A process that dies is charged
+// up to the last sample, so sample often.
 class CostMeter {
  public:
   // What is sampled before begin() only sets the baseline.

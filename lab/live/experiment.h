@@ -39,7 +39,8 @@ class Experiment {
 
   // These bind the sockets and start the readers. Each home route needs a reader.
   Status add_host(const Plan& plan, const std::string& host);
-  Status add_station(StationSettings settings, const StationRunner::Options& options, std::vector<Reader> readers);
+  Status add_station(StationSettings settings, const StationRunner::Options& options,
+                     std::vector<Reader> readers);
 
   // Waits until every reader is told that it is current. The error names one that is not.
   Status wait_current(Nanos deadline);

@@ -14,7 +14,8 @@ constexpr Nanos kMostRetry = kSecond;
 
 }  // namespace
 
-Follower::Follower(std::unique_ptr<http::Client> client, const std::string& chain, bool from_start, Handler handler)
+Follower::Follower(std::unique_ptr<http::Client> client, const std::string& chain, bool from_start,
+                   Handler handler)
     : client_(std::move(client)),
       target_(fmt::format("/v1/chains/{}/verdicts?follow=true", http::escape(chain))),
       position_(from_start ? "" : "&last=0"),
@@ -34,7 +35,8 @@ void Follower::hear(std::string_view line) {
     const nlohmann::json& body = status ? object["status"] : object;
     position_ = "&cursor=" + http::escape(body.at("cursor").get<std::string>());
     if (status) {
-      heard.what = body.at("freshness").at("behind").get<bool>() ? Heard::What::kBehind : Heard::What::kCurrent;
+      heard.what =
+          body.at("freshness").at("behind").get<bool>() ? Heard::What::kBehind : Heard::What::kCurrent;
     } else {
       Result<Verdict> verdict = verdict_from_json(object);
       if (!verdict) throw std::invalid_argument(verdict.error().message);

@@ -29,8 +29,9 @@ class Builder {
     const Shape& shape = plan_.shape;
     const size_t hosts = shape.control_hosts > 0 ? shape.control_hosts : shape.hosts.size();
     size_t host = 0;
-    for (const auto& [role, count] : {std::pair(Role::kLedger, shape.ledgers), std::pair(Role::kGateway, shape.gateways),
-                                      std::pair(Role::kVerifier, shape.pooled_verifiers)}) {
+    for (const auto& [role, count] :
+         {std::pair(Role::kLedger, shape.ledgers), std::pair(Role::kGateway, shape.gateways),
+          std::pair(Role::kVerifier, shape.pooled_verifiers)}) {
       for (size_t number = 1; number <= count; ++number) {
         const std::string name = fmt::format("{}-{}", role_name(role), number);
         add_node(name, role, host++ % hosts, shape.hosts.size() == 1 ? name : "");
@@ -45,7 +46,8 @@ class Builder {
       return add_node(fmt::format("{}-{}", server.name, job), role, host, server.name);
     };
     server.taps.push_back(add("tagger", Role::kTagger));
-    for (const FunctionSettings& function : plan_.path.functions) server.taps.push_back(add(function.name, Role::kWitness));
+    for (const FunctionSettings& function : plan_.path.functions)
+      server.taps.push_back(add(function.name, Role::kWitness));
     server.taps.push_back(add("exit", Role::kExit));
     if (plan_.shape.pooled_verifiers == 0) add("verifier", Role::kVerifier);
     server.listen = plan_.settings.nodes.back().listen;
@@ -59,7 +61,8 @@ class Builder {
 
   size_t add_node(std::string name, Role role, size_t host, std::string server) {
     std::vector<node::NodeSettings>& nodes = plan_.settings.nodes;
-    nodes.push_back(make_node(std::move(name), role, plan_.shape.hosts[host], take_ports(host, node::kPortsPerNode)));
+    nodes.push_back(
+        make_node(std::move(name), role, plan_.shape.hosts[host], take_ports(host, node::kPortsPerNode)));
     nodes.back().server = std::move(server);
     return nodes.size() - 1;
   }
@@ -74,7 +77,9 @@ void place_chains(Plan& plan) {
   constexpr double kChainWeight = 20;
   const Workload& workload = plan.workload;
   const std::vector<double> rates =
-      workload.rates.empty() ? chain_rates(workload.chains, workload.rate, workload.seed, workload.max_chain_rate) : workload.rates;
+      workload.rates.empty()
+          ? chain_rates(workload.chains, workload.rate, workload.seed, workload.max_chain_rate)
+          : workload.rates;
   const size_t per_host = plan.shape.servers_per_host;
   const size_t hosts = plan.servers.size() / per_host;
   using Load = std::pair<double, size_t>;  // The second counts across hosts first.
@@ -85,9 +90,10 @@ void place_chains(Plan& plan) {
     loads.pop();
     loads.emplace(load + rate + kChainWeight, turn);
     const auto vni = static_cast<uint32_t>(plan.chains.size() + 1);
-    plan.chains.push_back({.name = vni <= workload.names.size() ? workload.names[vni - 1] : fmt::format("chain-{}", vni),
-                           .route = {.vni = vni, .rate = rate, .seed = scramble(workload.seed, vni)},
-                           .servers = std::vector(taps_of(plan), turn % hosts * per_host + turn / hosts)});
+    plan.chains.push_back(
+        {.name = vni <= workload.names.size() ? workload.names[vni - 1] : fmt::format("chain-{}", vni),
+         .route = {.vni = vni, .rate = rate, .seed = scramble(workload.seed, vni)},
+         .servers = std::vector(taps_of(plan), turn % hosts * per_host + turn / hosts)});
   }
 }
 
@@ -166,8 +172,10 @@ Status check(const Plan& plan) {
 Status add_nodes(Plan& plan) {
   Shape& shape = plan.shape;
   if (shape.first_port == 0) {
-    const size_t nodes = shape.ledgers + shape.gateways + shape.pooled_verifiers + shape.servers_per_host * (taps_of(plan) + 1);
-    const auto port = io::find_free_ports(nodes * node::kPortsPerNode + shape.servers_per_host * stages_of(plan));
+    const size_t nodes = shape.ledgers + shape.gateways + shape.pooled_verifiers +
+                         shape.servers_per_host * (taps_of(plan) + 1);
+    const auto port =
+        io::find_free_ports(nodes * node::kPortsPerNode + shape.servers_per_host * stages_of(plan));
     if (!port) return port.error();
     shape.first_port = *port;
   }
@@ -176,7 +184,8 @@ Status add_nodes(Plan& plan) {
   for (size_t host = shape.control_hosts; host < shape.hosts.size(); ++host) {
     for (size_t i = 0; i < shape.servers_per_host; ++i) builder.add_server(host);
   }
-  if (builder.last_port() > kLastPort) return fail(Code::kInvalid, "the nodes' ports would pass {}", kLastPort);
+  if (builder.last_port() > kLastPort)
+    return fail(Code::kInvalid, "the nodes' ports would pass {}", kLastPort);
   return plan.settings.check();
 }
 

@@ -31,9 +31,9 @@ struct Workload {
   size_t chains = 1;
   double rate = kReferenceChainRate;  // Packets a second, in all.
   double max_chain_rate = kMaxChainRate;
-  std::vector<double> rates;  // If set, there is one chain for each, in place of the three above.
+  std::vector<double> rates;       // If set, there is one chain for each, in place of the three above.
   std::vector<std::string> names;  // Of the first chains. The rest are numbered.
-  size_t spread_chains = 0;   // Chains of low rate with each hop on another host.
+  size_t spread_chains = 0;        // Chains of low rate with each hop on another host.
   pb::FlowPolicy flows = pb::FLOWS_AUTO;
   Nanos max_delay = 0;  // 0 leaves the product's default.
   PathConditions conditions;

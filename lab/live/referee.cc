@@ -13,7 +13,8 @@ void Referee::add_chain(uint32_t vni, std::string name, bool spread) {
 }
 
 void Referee::start(MeasuredTime measured) {
-  for (auto& [vni, chain] : chains_) chain.checker.emplace(chain.name, path_, measured, tallies_[chain.spread]);
+  for (auto& [vni, chain] : chains_)
+    chain.checker.emplace(chain.name, path_, measured, tallies_[chain.spread]);
   thread_ = std::jthread([this](const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), "referee");
     for (; !stop.stop_requested(); sleep_until(lab_now() + kReadMailEvery)) read_mail();
@@ -33,10 +34,12 @@ void Referee::post(uint32_t vni, Heard heard) {
 void Referee::hear(Chain& chain, Heard heard) {
   Tally& tally = tallies_[chain.spread];
   if (heard.what == Heard::What::kGarbled) return tally.violation("garbled_answer", heard.problem);
-  if (heard.what != Heard::What::kVerdict) return chain.checker->add_status(heard.what == Heard::What::kBehind, heard.read);
+  if (heard.what != Heard::What::kVerdict)
+    return chain.checker->add_status(heard.what == Heard::What::kBehind, heard.read);
   const uint64_t expected = std::exchange(chain.next_sequence, heard.sequence + 1).value_or(heard.sequence);
   if (heard.sequence != expected) {
-    tally.violation("list_order", fmt::format("{}: verdict {} came in place of {}", chain.name, heard.sequence, expected));
+    tally.violation("list_order",
+                    fmt::format("{}: verdict {} came in place of {}", chain.name, heard.sequence, expected));
   }
   chain.checker->add(std::move(heard.verdict), heard.read);
 }

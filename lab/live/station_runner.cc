@@ -18,7 +18,9 @@ Nanos wall_offset() {
 
 Nanos lab_now() { return wall_offset() + io::monotonic_now(); }
 
-void sleep_until(Nanos lab_time) { std::this_thread::sleep_for(std::chrono::nanoseconds(lab_time - lab_now())); }
+void sleep_until(Nanos lab_time) {
+  std::this_thread::sleep_for(std::chrono::nanoseconds(lab_time - lab_now()));
+}
 
 Result<std::unique_ptr<StationRunner>> StationRunner::open(const Options& options, size_t functions) {
   std::unique_ptr<StationRunner> runner(new StationRunner(options));
@@ -49,7 +51,8 @@ void StationRunner::receive(Stage stage) {
   io::UdpSocket& socket = sockets_[stage];
   const Nanos offset = wall_offset();
   for (int i = 0; i < kMaxReceivesInARow; ++i) {
-    for (const io::Datagram& datagram : socket.receive()) station_->receive(stage, datagram.bytes, datagram.time + offset);
+    for (const io::Datagram& datagram : socket.receive())
+      station_->receive(stage, datagram.bytes, datagram.time + offset);
     if (socket.drained()) break;
   }
 }
@@ -75,7 +78,8 @@ void StationRunner::run(const std::stop_token& stop) {
   Nanos next_truth = 0;
   Nanos next_source = 0;
   while (!stop.stop_requested()) {
-    const uint32_t readable = io::wait_readable(fds, std::min(next_truth, station_->next_due()) - wall_offset());
+    const uint32_t readable =
+        io::wait_readable(fds, std::min(next_truth, station_->next_due()) - wall_offset());
     const Nanos woke = lab_now();
     for (Stage stage = sink; stage >= 0; --stage) {
       if ((readable >> stage & 1) != 0) receive(stage);

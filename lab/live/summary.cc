@@ -15,7 +15,9 @@ T sum(const T& a, const T& b) {
 }
 
 double ratio(double part, double whole) { return whole > 0 ? part / whole : 0; }
-double rounded(double value, double places) { return std::round(value * std::pow(10, places)) / std::pow(10, places); }
+double rounded(double value, double places) {
+  return std::round(value * std::pow(10, places)) / std::pow(10, places);
+}
 double share(double part, double whole) { return std::floor(ratio(part, whole) * 1e6) / 1e6; }
 double millis(Nanos time) { return rounded(static_cast<double>(time) / kMillisecond, 1); }
 
@@ -48,14 +50,23 @@ Figures coverage_figures(const Tally& tally, double seconds) {
 
 Figures tampering_figures(const Tally& tally) {
   Figures kinds = Figures::object();
-  const auto count = [](const Counts& counts, const std::string& kind) { return counts.contains(kind) ? counts.at(kind) : 0; };
+  const auto count = [](const Counts& counts, const std::string& kind) {
+    return counts.contains(kind) ? counts.at(kind) : 0;
+  };
   for (const auto& [kind, done] : tally.tamperings) {
-    kinds[kind] = {{"done", done}, {"reported", count(tally.reported, kind)},
-                   {"misreported", count(tally.misreported, kind)}, {"excused", count(tally.excused, kind)}};
+    kinds[kind] = {{"done", done},
+                   {"reported", count(tally.reported, kind)},
+                   {"misreported", count(tally.misreported, kind)},
+                   {"excused", count(tally.excused, kind)}};
   }
-  return {{"blocks", tally.blocks}, {"kinds", kinds}, {"stray_findings", tally.stray_findings},
-          {"lost_by_taps", tally.lost_by_taps}, {"lost_by_lab", tally.lost_by_lab}, {"shared_tags", tally.shared_tags},
-          {"violations", tally.violations}, {"examples", tally.examples}};
+  return {{"blocks", tally.blocks},
+          {"kinds", kinds},
+          {"stray_findings", tally.stray_findings},
+          {"lost_by_taps", tally.lost_by_taps},
+          {"lost_by_lab", tally.lost_by_lab},
+          {"shared_tags", tally.shared_tags},
+          {"violations", tally.violations},
+          {"examples", tally.examples}};
 }
 
 Figures cost_figures(const Costs& costs, const Tally& tally, double seconds) {

@@ -30,7 +30,8 @@ struct Summary {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Costs, cpu_seconds, sent_bytes, lab_cpu_seconds)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, hosts, host_seconds, local, spread, shed, link_packets, link_messages, costs)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, hosts, host_seconds, local, spread, shed, link_packets,
+                                   link_messages, costs)
 
 // The figures of docs/lab.md.
 nlohmann::ordered_json figures_of(const Summary& summary);

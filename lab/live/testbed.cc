@@ -15,14 +15,17 @@ constexpr Nanos kSampleEvery = 250 * kMillisecond;
 
 Result<fs::path> make_temporary_folder() {
   std::string name = fs::temp_directory_path() / "chainwitness-lab-XXXXXX";
-  if (mkdtemp(name.data()) == nullptr) return fail(Code::kIo, "cannot make {}: {}", name, std::strerror(errno));
+  if (mkdtemp(name.data()) == nullptr)
+    return fail(Code::kIo, "cannot make {}: {}", name, std::strerror(errno));
   return fs::path(name);
 }
 
 }  // namespace
 
-Result<std::unique_ptr<Testbed>> Testbed::start_local(const Shape& shape, const Workload& workload, const fs::path& data_dir) {
-  if (std::error_code error; !data_dir.empty() && fs::exists(data_dir, error) && !fs::is_empty(data_dir, error)) {
+Result<std::unique_ptr<Testbed>> Testbed::start_local(const Shape& shape, const Workload& workload,
+                                                      const fs::path& data_dir) {
+  if (std::error_code error;
+      !data_dir.empty() && fs::exists(data_dir, error) && !fs::is_empty(data_dir, error)) {
     return fail(Code::kInvalid, "{} is not empty; a run needs a new data folder", data_dir.string());
   }
   auto plan = make_plan(shape, workload, data_dir);
@@ -59,11 +62,14 @@ bool Testbed::is_linked(const node::NodeSettings& node) const {
 }
 
 Status Testbed::start_nodes() {
-  std::ranges::copy_if(plan_.settings.nodes, std::back_inserter(nodes_), [&](const auto& node) { return node.host == host_; });
+  std::ranges::copy_if(plan_.settings.nodes, std::back_inserter(nodes_),
+                       [&](const auto& node) { return node.host == host_; });
   for (const bool linked : {false, true}) {
     node::Settings part{.data = plan_.settings.data, .control = plan_.settings.control};
-    std::ranges::copy_if(nodes_, std::back_inserter(part.nodes), [&](const auto& node) { return is_linked(node) == linked; });
-    const fs::path program = linked ? fs::read_symlink("/proc/self/exe").replace_filename("chainwitness-lab") : "";
+    std::ranges::copy_if(nodes_, std::back_inserter(part.nodes),
+                         [&](const auto& node) { return is_linked(node) == linked; });
+    const fs::path program =
+        linked ? fs::read_symlink("/proc/self/exe").replace_filename("chainwitness-lab") : "";
     auto supervisor = node::Supervisor::start(part, {.program = program});
     if (!supervisor) return supervisor.error();
     (linked ? linked_functions_ : product_) = std::move(*supervisor);
@@ -72,7 +78,8 @@ Status Testbed::start_nodes() {
 }
 
 node::Supervisor& Testbed::supervisor(const std::string& node) {
-  return is_linked(*std::ranges::find(nodes_, node, &node::NodeSettings::name)) ? *linked_functions_ : *product_;
+  return is_linked(*std::ranges::find(nodes_, node, &node::NodeSettings::name)) ? *linked_functions_
+                                                                                : *product_;
 }
 
 Costs Testbed::measure(MeasuredTime time) {

@@ -28,7 +28,8 @@ class Testbed {
   // What this host's nodes use between two of lab_now()'s times. Blocks until the second.
   Costs measure(MeasuredTime time);
 
-  // Runs the plan's traffic as soon as the readers are current, and checks it. The schedule's start is ignored.
+  // Runs the plan's traffic as soon as the readers are current, and checks it. The schedule's start is
+  // ignored.
   Result<Summary> run(Schedule schedule, const Experiment::Listener& listener = {});
 
  private:

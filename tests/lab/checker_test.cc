@@ -27,7 +27,8 @@ class CheckerTest : public testing::Test {
   CheckerTest() {
     for (uint32_t i = 0; i < kPackets; ++i) {
       const Nanos left = kStart + i * kGap;
-      truth_.packets.push_back({left - kMillisecond, left + 30 * kMicrosecond, connection_id(connection_of(i)), i});
+      truth_.packets.push_back(
+          {left - kMillisecond, left + 30 * kMicrosecond, connection_id(connection_of(i)), i});
     }
     for (uint32_t first = 0; first < kPackets; first += kRoundPackets) {
       for (const uint32_t pooled : {1, 0}) {

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "packet/vxlan.h"
 #include "lab/traffic/frame.h"
 #include "lab/traffic/packet_builder.h"
+#include "packet/vxlan.h"
 
 namespace cw::lab {
 namespace {
@@ -46,19 +46,26 @@ class Loop final : public Station::Outlet {
   std::vector<std::pair<Stage, std::vector<uint8_t>>> queue_;
 };
 
-uint64_t count(const Truth& truth, Fate fate) { return std::ranges::count(truth.packets, fate, &PacketTruth::fate); }
+uint64_t count(const Truth& truth, Fate fate) {
+  return std::ranges::count(truth.packets, fate, &PacketTruth::fate);
+}
 
 auto lose_every_hundredth_at(Stage stage) {
-  return [stage](Stage to, const std::vector<uint8_t>& datagram) { return to != stage || serial_of(datagram) % 100 != 0; };
+  return [stage](Stage to, const std::vector<uint8_t>& datagram) {
+    return to != stage || serial_of(datagram) % 100 != 0;
+  };
 }
 
 TEST(Station, AccountsForEveryPacketThatReachesTheSink) {
   Loop loop;
-  const Truth truth = loop.run({.loss = 0.01, .reorder = 0.01, .ips_drops = 0.01}, {.packets = 0.05, .strays = 20});
+  const Truth truth =
+      loop.run({.loss = 0.01, .reorder = 0.01, .ips_drops = 0.01}, {.packets = 0.05, .strays = 20});
   EXPECT_EQ(truth.packets.size(), loop.arrivals[0]);
-  EXPECT_EQ(loop.arrivals[kSink], count(truth, Fate::kDelivered) + count(truth, Fate::kModified) + count(truth, Fate::kRerouted) +
-                                      truth.injections.size() + truth.policy_sends);
-  for (const Fate fate : {Fate::kBlocked, Fate::kDropped, Fate::kModified, Fate::kRerouted}) EXPECT_GT(count(truth, fate), 100);
+  EXPECT_EQ(loop.arrivals[kSink], count(truth, Fate::kDelivered) + count(truth, Fate::kModified) +
+                                      count(truth, Fate::kRerouted) + truth.injections.size() +
+                                      truth.policy_sends);
+  for (const Fate fate : {Fate::kBlocked, Fate::kDropped, Fate::kModified, Fate::kRerouted})
+    EXPECT_GT(count(truth, fate), 100);
   EXPECT_TRUE(std::ranges::all_of(truth.injections, &Injection::delivered));
   EXPECT_EQ(count(truth, Fate::kLostByTap) + truth.changed + truth.invented + truth.unseen.size(), 0);
 }
@@ -72,7 +79,8 @@ TEST(Station, SendsOnlyRightChecksums) {
   };
   const Truth truth = loop.run({}, {.attacks = {Attack::kModify}, .packets = 0.5});
   EXPECT_EQ(truth.unseen.size(), 0);
-  EXPECT_EQ(loop.arrivals[kSink], truth.packets.size() - count(truth, Fate::kBlocked) - count(truth, Fate::kDropped));
+  EXPECT_EQ(loop.arrivals[kSink],
+            truth.packets.size() - count(truth, Fate::kBlocked) - count(truth, Fate::kDropped));
 }
 
 TEST(Station, TellsItsOwnOverflowFromATapsLoss) {
@@ -106,9 +114,9 @@ TEST(DelayLine, ReleasesInOrderOfTime) {
   DelayLine<int> line;
   int label = 0;
   for (const Nanos due : {1, 9, 9, 2, 8, 3}) {
- line.add(due, label, std::vector<uint8_t>(3, label));
- ++label;
-}
+    line.add(due, label, std::vector<uint8_t>(3, label));
+    ++label;
+  }
   std::vector<int> order;
   line.release(9, [&](int which, Bytes bytes) { order.push_back(bytes[2] == which ? which : -1); });
   EXPECT_EQ(order, (std::vector{0, 3, 5, 4, 1, 2}));
