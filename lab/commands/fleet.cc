@@ -230,8 +230,9 @@ void add_fleet(CLI::App& app) {
   auto files = std::make_shared<std::vector<std::string>>();
   CLI::App& merge_command = *fleet.add_subcommand("merge", "Add up the machines' summaries");
   merge_command.add_option("FILES", *files, "The summaries")->required();
-  const CLI::Option* json = merge_command.add_flag("--json", "Print one JSON object");
-  cli::on_run(merge_command, [files, json] { return merge(*files, json->count() > 0); });
+  auto json = std::make_shared<bool>();
+merge_command.add_flag("--json", *json, "Print one JSON object");
+ cli::on_run(merge_command, [files, json] { return merge(*files, *json); });
 }
 
 }  // namespace cw::lab

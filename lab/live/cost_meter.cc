@@ -1,7 +1,7 @@
 #include "lab/live/cost_meter.h"
 
 #include <ctime>
-#include <regex>
+
 #include <sstream>
 
 #include "base/text.h"
@@ -16,6 +16,11 @@ std::optional<double> cpu_seconds_of(pid_t pid) {
   timespec used{};
   if (clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &used) != 0) return std::nullopt;
   return static_cast<double>(used.tv_sec) + static_cast<double>(used.tv_nsec) / kSecond;
+}
+
+std::string label(const std::string& line, const std::string& name) {
+  const size_t start = line.find(name + "=\"") + name.size() + 2;
+  return line.substr(start, line.find('"', start) - start);
 }
 
 }  // namespace
@@ -37,14 +42,16 @@ void CostMeter::sample_bytes(const node::NodeSettings& node, pid_t pid) {
   if (pid == 0 || !client) return;
   const auto metrics = (*client)->request("GET", "/metrics");
   if (!metrics) return;
-  static const std::regex kLine(
-      R"re(chainwitness_sent_bytes_total\{.*kind="(\w+)".*scope="(\w+)".*\} (\S+))re");
   std::istringstream lines(metrics->body);
-  std::smatch match;
   for (std::string line; std::getline(lines, line);) {
-    if (!line.starts_with("chainwitness_sent_bytes") || !std::regex_match(line, match, kLine)) continue;
-    const std::string name = fmt::format("{}/{}/{}", role_name(node.role), match.str(1), match.str(2));
-    advance(pid, name, std::stod(match[3]), costs_.sent_bytes[name]);
+    double* total = nullptr;
+    if (line.starts_with("chainwitness_sent_bytes_total")) {
+      total = &costs_.sent_bytes[fmt::format("{}/{}", role_name(node.role), label(line, "kind"))];
+    }
+    if (line.starts_with("chainwitness_wire_bytes_total")) total = &costs_.wire_bytes[label(line, "scope")];
+    if (line.starts_with("chainwitness_tap_feed_bytes_total")) total = &costs_.feed_bytes;
+    const size_t gap = line.rfind(' ');
+    if (total != nullptr) advance(pid, line.substr(0, gap), std::strtod(&line[gap], nullptr), *total);
   }
 }
 

@@ -7,7 +7,9 @@ namespace cw::lab {
 // What ChainWitness's processes used.
 struct Costs {
   std::map<std::string, double> cpu_seconds;  // By role; user and kernel.
-  std::map<std::string, double> sent_bytes;   // By "role/kind/scope", as their metrics count them.
+  std::map<std::string, double> sent_bytes;   // By "role/kind", before TLS.
+ std::map<std::string, double> wire_bytes; // By "local" or "remote", with TLS.
+ double feed_bytes = 0; // The exits' sightings, which are among both.
   double lab_cpu_seconds = 0;                 // The lab's own, which no figure for the product includes.
 };
 
@@ -29,7 +31,7 @@ struct Summary {
   bool right() const;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Costs, cpu_seconds, sent_bytes, lab_cpu_seconds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Costs, cpu_seconds, sent_bytes, wire_bytes, feed_bytes, lab_cpu_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, hosts, host_seconds, local, spread, shed, link_packets,
                                    link_messages, costs)
 

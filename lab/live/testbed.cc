@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "lab/live/cost_meter.h"
+#include "lab/live/linked_queue.h"
 #include "node/setup.h"
 
 namespace cw::lab {
@@ -13,11 +14,21 @@ namespace fs = std::filesystem;
 constexpr Nanos kStartLimit = 60 * kSecond;
 constexpr Nanos kSampleEvery = 250 * kMillisecond;
 
-Result<fs::path> make_temporary_folder() {
-  std::string name = fs::temp_directory_path() / "chainwitness-lab-XXXXXX";
-  if (mkdtemp(name.data()) == nullptr)
-    return fail(Code::kIo, "cannot make {}: {}", name, std::strerror(errno));
-  return fs::path(name);
+LinkedQueueSettings linked_queue(const Plan& plan, size_t server, size_t place) {
+  LinkedQueueSettings settings{plan.path.functions[place], place, 0, scramble(plan.workload.seed + server, place)};
+  for (const ChainPlan& chain : plan.chains) settings.rate += chain.servers[place + 1] == server ? chain.route.rate : 0;
+  return settings;
+}
+
+Status write_linked_queues(const Plan& plan, const std::string& host) {
+  for (size_t server = 0; server < plan.servers.size(); ++server) {
+    for (size_t place = 0; plan.servers[server].host == host && place < plan.path.functions.size(); ++place) {
+      const std::string& witness = plan.settings.nodes[plan.servers[server].taps[place + 1]].name;
+      Status written = write_linked_queue(linked_queue_file(plan.settings.data, witness), linked_queue(plan, server, place));
+      if (!written) return written;
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -31,11 +42,7 @@ Result<std::unique_ptr<Testbed>> Testbed::start_local(const Shape& shape, const 
   auto plan = make_plan(shape, workload, data_dir);
   if (!plan) return plan.error();
   std::unique_ptr<Testbed> testbed(new Testbed(std::move(*plan), shape.hosts.at(0)));
-  if (data_dir.empty()) {
-    const auto folder = make_temporary_folder();
-    if (!folder) return folder.error();
-    testbed->plan_.settings.data.root = testbed->temporary_ = *folder;
-  }
+  if (data_dir.empty()) testbed->plan_.settings.data.root = testbed->temporary_.emplace().path();
   if (Status made = node::set_up(testbed->plan_.settings); !made) return made.error();
   if (Status started = testbed->start_nodes(); !started) return started.error();
   for (const auto* supervisor : {&testbed->product_, &testbed->linked_functions_}) {
@@ -50,18 +57,14 @@ Result<std::unique_ptr<Testbed>> Testbed::start_host(Plan plan, const std::strin
   return testbed;
 }
 
-Testbed::~Testbed() {
-  linked_functions_.reset();
-  product_.reset();
-  std::error_code ignored;
-  if (!temporary_.empty()) fs::remove_all(temporary_, ignored);
-}
+
 
 bool Testbed::is_linked(const node::NodeSettings& node) const {
   return plan_.shape.linked_witnesses && node.role == node::Role::kWitness;
 }
 
 Status Testbed::start_nodes() {
+ if (Status written = plan_.shape.linked_witnesses ? write_linked_queues(plan_, host_) : Status(); !written) return written;
   std::ranges::copy_if(plan_.settings.nodes, std::back_inserter(nodes_),
                        [&](const auto& node) { return node.host == host_; });
   for (const bool linked : {false, true}) {

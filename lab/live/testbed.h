@@ -1,5 +1,6 @@
 #pragma once
 
+#include "io/temp_folder.h"
 #include "lab/live/experiment.h"
 #include "node/supervisor.h"
 
@@ -16,7 +17,7 @@ class Testbed {
   // One host's part of a cluster whose data folder has been set up. It does not wait for the nodes.
   static Result<std::unique_ptr<Testbed>> start_host(Plan plan, const std::string& host);
 
-  ~Testbed();
+  
 
   // Routes may be edited until an experiment takes them.
   Plan& plan() { return plan_; }
@@ -40,7 +41,7 @@ class Testbed {
 
   Plan plan_;
   std::string host_;
-  std::filesystem::path temporary_;
+  std::optional<io::TempFolder> temporary_;
   std::vector<node::NodeSettings> nodes_;
   std::unique_ptr<node::Supervisor> product_;
   std::unique_ptr<node::Supervisor> linked_functions_;

@@ -26,13 +26,18 @@ class DelayLine {
 
   Nanos next_due() const { return std::min(queue_due(), aside_.empty() ? kForever : aside_.begin()->first); }
 
-  // Calls send(label, datagram) for all that is due, in order.
+  // Calls send(label, datagram) for all that is due, in order. The bytes last until the next change.
   template <typename Send>
   void release(Nanos now, Send send) {
+    released_.clear();
+    if (head_ >= 4 * (bytes_.size() - head_)) {
+      bytes_.erase(bytes_.begin(), bytes_.begin() + head_);
+      head_ = 0;
+    }
     while (next_due() <= now) {
       if (next_due() < queue_due()) {
-        const auto held = aside_.extract(aside_.begin());
-        send(held.mapped().first, Bytes(held.mapped().second));
+        auto held = aside_.extract(aside_.begin());
+        send(held.mapped().first, Bytes(released_.emplace_back(std::move(held.mapped().second))));
         continue;
       }
       const Entry& entry = queue_.front();
@@ -40,9 +45,7 @@ class DelayLine {
       head_ += entry.size;
       queue_.pop_front();
     }
-    if (head_ < 4 * (bytes_.size() - head_)) return;
-    bytes_.erase(bytes_.begin(), bytes_.begin() + head_);
-    head_ = 0;
+    
   }
 
  private:
@@ -66,6 +69,7 @@ class DelayLine {
   std::vector<uint8_t> bytes_;
   size_t head_ = 0;
   std::multimap<Nanos, std::pair<Label, std::vector<uint8_t>>> aside_;
+ std::vector<std::vector<uint8_t>> released_;
 };
 
 }  // namespace cw::lab

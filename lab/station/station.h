@@ -115,10 +115,9 @@ class Station {
   uint64_t shed_ = 0;
 };
 
-// The number by which policy_blocks() knows a packet.
-constexpr uint64_t policy_name(uint32_t vni, uint32_t serial) { return uint64_t{vni} << 32 | serial; }
-
-// What an IPS sends in answer to a packet that it blocks.
-Offer reset_for(Offer blocked);
+// Whether the function at this place in a chain blocks one of its packets.
+inline bool blocked(const FunctionSettings& function, size_t place, uint32_t vni, uint32_t serial) {
+  return serial < kExtraSerial && policy_blocks(function, place, uint64_t{vni} << 32 | serial);
+}
 
 }  // namespace cw::lab

@@ -13,8 +13,6 @@ constexpr size_t kLeastStampedFrame = 66;
 
 Bytes frame_of(Bytes datagram) { return datagram.subspan(packet::kVxlanSize); }
 
-}  // namespace
-
 Offer reset_for(Offer blocked) {
   std::swap(blocked.src, blocked.dest);
   std::swap(blocked.src_port, blocked.dest_port);
@@ -23,6 +21,8 @@ Offer reset_for(Offer blocked) {
   blocked.last = true;
   return blocked;
 }
+
+}  // namespace
 
 void Station::receive(Stage stage, std::span<uint8_t> datagram, Nanos time) {
   const auto known = by_vni_.find(packet::read_vxlan(datagram).value_or(0));
@@ -41,8 +41,7 @@ void Station::receive(Stage stage, std::span<uint8_t> datagram, Nanos time) {
 }
 
 bool Station::blocks(const Chain& chain, size_t function, uint32_t serial) const {
-  return serial < kExtraSerial &&
-         policy_blocks(settings_.path.functions[function], function, policy_name(chain.route.vni, serial));
+  return blocked(settings_.path.functions[function], function, chain.route.vni, serial);
 }
 
 void Station::plan_tampering(Chain& chain, Flight& flight) {
@@ -110,7 +109,9 @@ void Station::enter_link(Chain& chain, size_t link, std::span<uint8_t> datagram,
     if (flight->tamper && flight->tamper->hop == link && !tamper(chain, *flight, datagram, link)) return;
     if (!flight->tamper && links_[link].loses()) return flight->end(Fate::kDropped, link);
     if (!flight->ended) foresee_block(chain, *flight, link);
-  }
+} else if (!chain.route.home && !chain.route.spread && links_[link].loses()) {
+return;
+}
   hold(chain, link_stage(link), datagram, flight, links_[link].arrival(time));
 }
 
