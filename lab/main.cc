@@ -2,6 +2,7 @@
 #include "lab/bench/channel.h"
 #include "lab/bench/digest_bench.h"
 #include "lab/bench/transport_bench.h"
+#include "lab/commands/live_commands.h"
 
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   CLI::App app("Traffic, faults, checks and benchmarks for ChainWitness.", "chainwitness-lab");
@@ -9,5 +10,10 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   cw::lab::add_digest_bench(bench);
   cw::lab::add_bench_channel(bench);
   cw::lab::add_transport_bench(bench);
+  cw::lab::add_demo(app);
+  cw::lab::add_replay(app);
+  cw::lab::add_bench_cluster(bench);
+  cw::lab::add_send_and_path(app);
+  cw::lab::add_fleet(app);
   return cw::cli::run(app, argc, argv);
 }

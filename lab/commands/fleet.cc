@@ -231,8 +231,8 @@ void add_fleet(CLI::App& app) {
   CLI::App& merge_command = *fleet.add_subcommand("merge", "Add up the machines' summaries");
   merge_command.add_option("FILES", *files, "The summaries")->required();
   auto json = std::make_shared<bool>();
-merge_command.add_flag("--json", *json, "Print one JSON object");
- cli::on_run(merge_command, [files, json] { return merge(*files, *json); });
+  merge_command.add_flag("--json", *json, "Print one JSON object");
+  cli::on_run(merge_command, [files, json] { return merge(*files, *json); });
 }
 
 }  // namespace cw::lab

@@ -1,7 +1,6 @@
 #include "lab/live/cost_meter.h"
 
 #include <ctime>
-
 #include <sstream>
 
 #include "base/text.h"

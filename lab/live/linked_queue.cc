@@ -23,7 +23,8 @@ class LinkedQueue final : public node::LinkedFunction {
     for (const Bytes datagram : entered) {
       const Nanos due = queue_.serve(now);
       const uint32_t vni = packet::read_vxlan(datagram).value_or(0);
-      if (!blocked(settings_.function, settings_.place, vni, serial_of(datagram))) line_.add(due, 0, datagram);
+      if (!blocked(settings_.function, settings_.place, vni, serial_of(datagram)))
+        line_.add(due, 0, datagram);
     }
     line_.release(now, [&](int, Bytes datagram) { leaving.push_back(datagram); });
     return line_.next_due();

@@ -77,12 +77,11 @@ Figures cost_figures(const Costs& costs, const Tally& tally, double seconds) {
     cores[role] = rounded(ratio(used, seconds), 3);
   }
   const double feed = costs.feed_bytes;
- const double remote = costs.wire_bytes.contains("remote") ? costs.wire_bytes.at("remote") : 0;
- double other = -feed;
- for (const auto& [scope, bytes] : costs.wire_bytes) other += bytes;
+  const double remote = costs.wire_bytes.contains("remote") ? costs.wire_bytes.at("remote") : 0;
+  double other = -feed;
+  for (const auto& [scope, bytes] : costs.wire_bytes) other += bytes;
   Figures by_sender = Figures::object();
   for (const auto& [name, bytes] : costs.sent_bytes) {
-    
     if (ratio(bytes, tally.offered) >= 0.0005) by_sender[name] = rounded(ratio(bytes, tally.offered), 3);
   }
   return {{"covered_pps_per_core", std::llround(ratio(tally.timely, cpu))},

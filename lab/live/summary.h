@@ -8,8 +8,8 @@ namespace cw::lab {
 struct Costs {
   std::map<std::string, double> cpu_seconds;  // By role; user and kernel.
   std::map<std::string, double> sent_bytes;   // By "role/kind", before TLS.
- std::map<std::string, double> wire_bytes; // By "local" or "remote", with TLS.
- double feed_bytes = 0; // The exits' sightings, which are among both.
+  std::map<std::string, double> wire_bytes;   // By "local" or "remote", with TLS.
+  double feed_bytes = 0;                      // The exits' sightings, which are among both.
   double lab_cpu_seconds = 0;                 // The lab's own, which no figure for the product includes.
 };
 

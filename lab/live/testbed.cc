@@ -15,8 +15,10 @@ constexpr Nanos kStartLimit = 60 * kSecond;
 constexpr Nanos kSampleEvery = 250 * kMillisecond;
 
 LinkedQueueSettings linked_queue(const Plan& plan, size_t server, size_t place) {
-  LinkedQueueSettings settings{plan.path.functions[place], place, 0, scramble(plan.workload.seed + server, place)};
-  for (const ChainPlan& chain : plan.chains) settings.rate += chain.servers[place + 1] == server ? chain.route.rate : 0;
+  LinkedQueueSettings settings{plan.path.functions[place], place, 0,
+                               scramble(plan.workload.seed + server, place)};
+  for (const ChainPlan& chain : plan.chains)
+    settings.rate += chain.servers[place + 1] == server ? chain.route.rate : 0;
   return settings;
 }
 
@@ -24,7 +26,8 @@ Status write_linked_queues(const Plan& plan, const std::string& host) {
   for (size_t server = 0; server < plan.servers.size(); ++server) {
     for (size_t place = 0; plan.servers[server].host == host && place < plan.path.functions.size(); ++place) {
       const std::string& witness = plan.settings.nodes[plan.servers[server].taps[place + 1]].name;
-      Status written = write_linked_queue(linked_queue_file(plan.settings.data, witness), linked_queue(plan, server, place));
+      Status written = write_linked_queue(linked_queue_file(plan.settings.data, witness),
+                                          linked_queue(plan, server, place));
       if (!written) return written;
     }
   }
@@ -57,14 +60,13 @@ Result<std::unique_ptr<Testbed>> Testbed::start_host(Plan plan, const std::strin
   return testbed;
 }
 
-
-
 bool Testbed::is_linked(const node::NodeSettings& node) const {
   return plan_.shape.linked_witnesses && node.role == node::Role::kWitness;
 }
 
 Status Testbed::start_nodes() {
- if (Status written = plan_.shape.linked_witnesses ? write_linked_queues(plan_, host_) : Status(); !written) return written;
+  if (Status written = plan_.shape.linked_witnesses ? write_linked_queues(plan_, host_) : Status(); !written)
+    return written;
   std::ranges::copy_if(plan_.settings.nodes, std::back_inserter(nodes_),
                        [&](const auto& node) { return node.host == host_; });
   for (const bool linked : {false, true}) {

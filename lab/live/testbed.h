@@ -17,8 +17,6 @@ class Testbed {
   // One host's part of a cluster whose data folder has been set up. It does not wait for the nodes.
   static Result<std::unique_ptr<Testbed>> start_host(Plan plan, const std::string& host);
 
-  
-
   // Routes may be edited until an experiment takes them.
   Plan& plan() { return plan_; }
   const std::string& host() const { return host_; }

@@ -45,7 +45,6 @@ class DelayLine {
       head_ += entry.size;
       queue_.pop_front();
     }
-    
   }
 
  private:
@@ -69,7 +68,7 @@ class DelayLine {
   std::vector<uint8_t> bytes_;
   size_t head_ = 0;
   std::multimap<Nanos, std::pair<Label, std::vector<uint8_t>>> aside_;
- std::vector<std::vector<uint8_t>> released_;
+  std::vector<std::vector<uint8_t>> released_;
 };
 
 }  // namespace cw::lab

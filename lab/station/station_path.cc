@@ -109,9 +109,9 @@ void Station::enter_link(Chain& chain, size_t link, std::span<uint8_t> datagram,
     if (flight->tamper && flight->tamper->hop == link && !tamper(chain, *flight, datagram, link)) return;
     if (!flight->tamper && links_[link].loses()) return flight->end(Fate::kDropped, link);
     if (!flight->ended) foresee_block(chain, *flight, link);
-} else if (!chain.route.home && !chain.route.spread && links_[link].loses()) {
-return;
-}
+  } else if (!chain.route.home && !chain.route.spread && links_[link].loses()) {
+    return;
+  }
   hold(chain, link_stage(link), datagram, flight, links_[link].arrival(time));
 }
 
