@@ -15,5 +15,6 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   cw::lab::add_bench_cluster(bench);
   cw::lab::add_send_and_path(app);
   cw::lab::add_fleet(app);
+  cw::lab::add_linked_run(app);
   return cw::cli::run(app, argc, argv);
 }

@@ -79,6 +79,11 @@ void ChainChecker::add(Verdict verdict, Nanos read) {
   readings_.push_back({std::move(verdict), read, *connection});
 }
 
+void ChainChecker::add_history(const Verdict& verdict) {
+  if (const auto placed = order_.add(verdict); !placed)
+    violation("block_order", verdict, placed.error().message);
+}
+
 void ChainChecker::add_status(bool behind, Nanos read) {
   if (behind) {
     behind_since_ = std::min(behind_since_, read);

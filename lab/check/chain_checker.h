@@ -36,6 +36,7 @@ class ChainChecker {
 
   void add(const Truth& truth);
   void add(Verdict verdict, Nanos read);
+  void add_history(const Verdict& verdict);  // For traffic from before the truth begins.
 
   // What the reader was told of its freshness. A reader that is cut off is behind.
   void add_status(bool behind, Nanos read);

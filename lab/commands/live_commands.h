@@ -11,4 +11,7 @@ void add_bench_cluster(CLI::App& bench);
 void add_send_and_path(CLI::App& app);
 void add_fleet(CLI::App& app);
 
+// `run`, for a function that links its witness.
+void add_linked_run(CLI::App& app);
+
 }  // namespace cw::lab

@@ -74,10 +74,11 @@ struct OneChain {
   Result<int> check(StationSettings settings, const StationRunner::Options& options) const {
     auto client = gateways.connect();
     if (!client) return client.error();
-    std::vector<Experiment::Reader> readers;
-    readers.push_back({vni, chain, std::move(*client), false});
+
     Experiment experiment;
-    if (Status added = experiment.add_station(std::move(settings), options, std::move(readers)); !added)
+    if (Status added =
+            experiment.add_station(std::move(settings), options, {std::move(*client), {{chain, vni}}});
+        !added)
       return added.error();
     if (Status current = experiment.wait_current(lab_now() + 10 * kSecond); !current) return current.error();
     experiment.start({.start = lab_now(), .length = length});

@@ -28,19 +28,16 @@ class Experiment {
   using Listener = std::function<void(const std::string& chain, const Heard&)>;
 
   struct Reader {
-    uint32_t vni = 0;
-    std::string chain;
     std::unique_ptr<http::Client> client;
-    bool from_start = true;
+    Follower::Chains chains;  // All the station's home routes.
   };
 
   explicit Experiment(Listener listener = {}) : listener_(std::move(listener)) {}
   ~Experiment() { stop_readers(); }
 
-  // These bind the sockets and start the readers. Each home route needs a reader.
+  // These bind the sockets and start the readers.
   Status add_host(const Plan& plan, const std::string& host);
-  Status add_station(StationSettings settings, const StationRunner::Options& options,
-                     std::vector<Reader> readers);
+  Status add_station(StationSettings settings, const StationRunner::Options& options, Reader reader);
 
   // Waits until every reader is told that it is current. The error names one that is not.
   Status wait_current(Nanos deadline);
@@ -63,9 +60,7 @@ class Experiment {
   Listener listener_;
   Schedule schedule_;
   std::deque<Part> parts_;
-  std::mutex mutex_;
-  std::string last_problem_;
-  std::deque<std::pair<std::string, std::unique_ptr<Follower>>> followers_;
+  std::deque<Follower> followers_;
 };
 
 }  // namespace cw::lab

@@ -1,6 +1,7 @@
 #include "lab/live/follower.h"
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/verdict_text.h"
 #include "lab/live/station_runner.h"
@@ -8,46 +9,84 @@
 namespace cw::lab {
 namespace {
 
+using nlohmann::json;
+
 constexpr Nanos kSilence = 2 * kSecond;
 constexpr Nanos kLeastRetry = 100 * kMillisecond;
 constexpr Nanos kMostRetry = kSecond;
 
 }  // namespace
 
-Follower::Follower(std::unique_ptr<http::Client> client, const std::string& chain, bool from_start,
-                   Handler handler)
+Follower::Follower(std::unique_ptr<http::Client> client, Chains chains, Handler handler)
     : client_(std::move(client)),
-      target_(fmt::format("/v1/chains/{}/verdicts?follow=true", http::escape(chain))),
-      position_(from_start ? "" : "&last=0"),
+      chains_(std::move(chains)),
       handler_(std::move(handler)),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
-void Follower::tell(Heard heard) {
-  if (heard.what != Heard::What::kVerdict) current_ = heard.what == Heard::What::kCurrent;
-  handler_(std::move(heard));
+std::string Follower::why_behind() const {
+  const std::scoped_lock lock(mutex_);
+  return why_behind_;
+}
+
+void Follower::set_why_behind(std::string why) {
+  const std::scoped_lock lock(mutex_);
+  why_behind_ = std::move(why);
+}
+
+void Follower::hear_verdict(const json& object, Nanos read) {
+  const auto& chain = object.at("chain").get_ref<const std::string&>();
+  Result<Verdict> verdict = verdict_from_json(object);
+  if (!verdict) throw std::invalid_argument(verdict.error().message);
+  cursors_[chain] = object.at("cursor");
+  handler_(chain, {.vni = chains_.at(chain),
+                   .read = read,
+                   .verdict = std::move(*verdict),
+                   .sequence = object.at("sequence")});
+}
+
+void Follower::hear_status(const json& status, Nanos read) {
+  const auto behind = status.at("behind_chains").get<std::set<std::string>>();
+  const Nanos said = std::min(read, asked_ + status.at("elapsed_ms").get<Nanos>() * kMillisecond);
+  for (const auto& [chain, vni] : chains_) {
+    const bool current = !behind.contains(chain);
+    handler_(chain, {.what = current ? Heard::What::kCurrent : Heard::What::kBehind,
+                     .vni = vni,
+                     .read = current ? said : read});
+  }
+  set_why_behind(
+      behind.empty() ? "" : fmt::format("{} chains are behind, such as {}", behind.size(), *behind.begin()));
 }
 
 void Follower::hear(std::string_view line) {
-  Heard heard{.read = lab_now()};
+  const Nanos read = lab_now();
   try {
-    const auto object = nlohmann::json::parse(line);
-    const bool status = object.contains("status");
-    const nlohmann::json& body = status ? object["status"] : object;
-    position_ = "&cursor=" + http::escape(body.at("cursor").get<std::string>());
-    if (status) {
-      heard.what =
-          body.at("freshness").at("behind").get<bool>() ? Heard::What::kBehind : Heard::What::kCurrent;
-    } else {
-      Result<Verdict> verdict = verdict_from_json(object);
-      if (!verdict) throw std::invalid_argument(verdict.error().message);
-      heard.verdict = std::move(*verdict);
-      heard.sequence = object.at("sequence");
-    }
+    const json object = json::parse(line);
+    if (object.contains("status")) return hear_status(object["status"], read);
+    if (object.contains("error")) return cut_off(object["error"]);
+    hear_verdict(object, read);
   } catch (const std::exception& error) {
-    heard.what = Heard::What::kGarbled;
-    heard.problem = fmt::format("{} in {}", error.what(), line.substr(0, 200));
+    const auto& [chain, vni] = *chains_.begin();
+    handler_(chain, {.what = Heard::What::kGarbled,
+                     .vni = vni,
+                     .read = read,
+                     .problem = fmt::format("{} in {}", error.what(), line.substr(0, 200))});
   }
-  tell(std::move(heard));
+}
+
+void Follower::cut_off(const std::string& problem) {
+  for (const auto& [chain, vni] : chains_) {
+    handler_(chain, {.what = Heard::What::kBehind, .vni = vni, .read = lab_now(), .problem = problem});
+  }
+  set_why_behind(problem);
+}
+
+std::string Follower::request_body() const {
+  json body;
+  for (const auto& [chain, vni] : chains_) {
+    json& entry = body["chains"].emplace_back(json{{"name", chain}});
+    if (cursors_.contains(chain)) entry["cursor"] = cursors_.at(chain);
+  }
+  return body.dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
 void Follower::run(const std::stop_token& stop) {
@@ -58,14 +97,12 @@ void Follower::run(const std::stop_token& stop) {
     hear(line);
     return !stop.stop_requested();
   };
-  while (true) {
-    const Result<http::Response> ended = client_->stream(target_ + position_, kSilence, on_line);
+  while (!stop.stop_requested()) {
+    asked_ = lab_now();
+    const Result<http::Response> ended = client_->stream("/v1/follow", kSilence, on_line, request_body());
     if (stop.stop_requested()) return;
-    tell({.what = Heard::What::kBehind,
-          .read = lab_now(),
-          .problem = ended ? fmt::format("HTTP {} {}", ended->status, ended->body) : ended.error().message});
+    cut_off(ended ? fmt::format("HTTP {} {}", ended->status, ended->body) : ended.error().message);
     sleep_until(lab_now() + retry);
-    if (stop.stop_requested()) return;
     retry = std::min(kMostRetry, 2 * retry);
   }
 }

@@ -1,7 +1,9 @@
 #pragma once
 
-#include <atomic>
 #include <functional>
+#include <map>
+#include <mutex>
+#include <nlohmann/json_fwd.hpp>
 #include <thread>
 
 #include "base/verdict.h"
@@ -9,41 +11,49 @@
 
 namespace cw::lab {
 
-// One thing that a tenant's client read, or failed to.
+// One thing that a tenant's client read about a chain, or failed to.
 struct Heard {
   enum class What : uint8_t { kVerdict, kCurrent, kBehind, kGarbled };
 
   What what = What::kVerdict;
-  Nanos read = 0;  // By lab_now().
+  uint32_t vni = 0;
+  Nanos read = 0;  // By lab_now(). For kCurrent, when the gateway said so, if that is known to be earlier.
   Verdict verdict;
   uint64_t sequence = 0;  // The verdict's place in its chain's list.
-  std::string problem;    // Why it is garbled, or why it is behind if it is cut off.
+  std::string problem;    // Why it is garbled, or why the reader is cut off and so behind.
 };
 
-// Follows one chain's verdicts as a tenant would, on a thread of its own. When a gateway fails it goes on
-// from its cursor at the next.
+// Follows the verdicts of some of a tenant's chains from their start, in one stream, on a thread of its
+// own. When a gateway fails it goes on from its cursors at the next.
 class Follower {
  public:
-  using Handler = std::function<void(Heard)>;  // Runs on the follower's thread.
+  using Chains = std::map<std::string, uint32_t, std::less<>>;           // VNIs by name.
+  using Handler = std::function<void(const std::string& chain, Heard)>;  // Runs on the follower's thread.
 
-  // Reads the chain's whole list, or only what is new.
-  Follower(std::unique_ptr<http::Client> client, const std::string& chain, bool from_start, Handler handler);
+  Follower(std::unique_ptr<http::Client> client, Chains chains, Handler handler);
 
-  bool current() const { return current_; }
+  // Empty if every chain is current.
+  std::string why_behind() const;
 
   // It takes up to a second to stop, so ask them all before destroying any.
   void request_stop() { thread_.request_stop(); }
 
  private:
   void run(const std::stop_token& stop);
+  std::string request_body() const;
   void hear(std::string_view line);
-  void tell(Heard heard);
+  void hear_verdict(const nlohmann::json& object, Nanos read);
+  void hear_status(const nlohmann::json& status, Nanos read);
+  void cut_off(const std::string& problem);
+  void set_why_behind(std::string why);
 
   std::unique_ptr<http::Client> client_;
-  std::string target_;
-  std::string position_;  // The query parameter that says where to go on from.
+  Chains chains_;
+  std::map<std::string, std::string, std::less<>> cursors_;
   Handler handler_;
-  std::atomic<bool> current_ = false;
+  Nanos asked_ = 0;  // When the stream was opened.
+  mutable std::mutex mutex_;
+  std::string why_behind_ = "the gateway has not answered";
   std::jthread thread_;
 };
 

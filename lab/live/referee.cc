@@ -12,7 +12,8 @@ void Referee::add_chain(uint32_t vni, std::string name, bool spread) {
   chain.spread = spread;
 }
 
-void Referee::start(MeasuredTime measured) {
+void Referee::start(Nanos start, MeasuredTime measured) {
+  start_ = start;
   for (auto& [vni, chain] : chains_)
     chain.checker.emplace(chain.name, path_, measured, tallies_[chain.spread]);
   thread_ = std::jthread([this](const std::stop_token& stop) {
@@ -26,12 +27,13 @@ void Referee::post(uint32_t vni, Truth truth) {
   truths_.emplace_back(vni, std::move(truth));
 }
 
-void Referee::post(uint32_t vni, Heard heard) {
+void Referee::post(Heard heard) {
   const std::scoped_lock lock(mutex_);
-  heard_.emplace_back(vni, std::move(heard));
+  heard_.push_back(std::move(heard));
 }
 
-void Referee::hear(Chain& chain, Heard heard) {
+void Referee::hear(Heard& heard) {
+  Chain& chain = chains_.at(heard.vni);
   Tally& tally = tallies_[chain.spread];
   if (heard.what == Heard::What::kGarbled) return tally.violation("garbled_answer", heard.problem);
   if (heard.what != Heard::What::kVerdict)
@@ -41,6 +43,7 @@ void Referee::hear(Chain& chain, Heard heard) {
     tally.violation("list_order",
                     fmt::format("{}: verdict {} came in place of {}", chain.name, heard.sequence, expected));
   }
+  if (heard.read < start_) return chain.checker->add_history(heard.verdict);
   chain.checker->add(std::move(heard.verdict), heard.read);
 }
 
@@ -56,7 +59,7 @@ void Referee::read_mail() {
     chain.checker->add(truth);
     chain.truth_through = truth.through;
   }
-  for (auto& [vni, item] : heard) hear(chains_.at(vni), std::move(item));
+  for (Heard& item : heard) hear(item);
   Nanos through = kForever;
   for (auto& [vni, chain] : chains_) {
     chain.checker->advance(now);

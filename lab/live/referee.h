@@ -16,11 +16,13 @@ class Referee {
 
   // Before start().
   void add_chain(uint32_t vni, std::string name, bool spread);
-  void start(MeasuredTime measured);
+
+  // Verdicts read before `start` are of earlier traffic, and only their order is checked.
+  void start(Nanos start, MeasuredTime measured);
 
   // From any thread, also before start().
   void post(uint32_t vni, Truth truth);
-  void post(uint32_t vni, Heard heard);
+  void post(Heard heard);
 
   // Whether all that was sent before `time` has been told, and has its verdict.
   bool complete_through(Nanos time) const { return complete_through_ >= time; }
@@ -39,16 +41,17 @@ class Referee {
   };
 
   void read_mail();
-  void hear(Chain& chain, Heard heard);
+  void hear(Heard& heard);
 
   PathSettings path_;
+  Nanos start_ = 0;
   std::map<uint32_t, Chain> chains_;
   std::array<Tally, 2> tallies_;
   std::atomic<Nanos> complete_through_ = kLongAgo;
 
   std::mutex mutex_;
   std::vector<std::pair<uint32_t, Truth>> truths_;
-  std::vector<std::pair<uint32_t, Heard>> heard_;
+  std::vector<Heard> heard_;
 
   std::jthread thread_;
 };
