@@ -58,7 +58,7 @@ std::optional<Landmark> Aligner::plain_match(const Choices& choices) const {
 
 // Whether the packets after `index` agree that the capture has come as far as `time`. They do not after
 // a replayed packet that its sender happens to repeat later.
-bool Aligner::supported(size_t index, Nanos time, size_t reach, bool last_try) {
+Aligner::Vote Aligner::vote(size_t index, Nanos time, size_t reach) {
   int voters = 0;
   int against = 0;
   for (size_t next = index + 1; voters < kVoters && next < reach && have_packet(next); ++next) {
@@ -67,16 +67,19 @@ bool Aligner::supported(size_t index, Nanos time, size_t reach, bool last_try) {
     ++voters;
     if (choices.on_time.value_or(*choices.ahead) < time - kOvertakenLimit) ++against;
   }
-  return against <= kMaxAgainst && (voters == kVoters || last_try);
+  if (against > kMaxAgainst) return Vote::kAgainst;
+  return voters == kVoters ? Vote::kFor : Vote::kTooFew;
 }
 
 std::optional<Landmark> Aligner::match(size_t index, size_t reach, bool last_try) {
   const Choices choices = choices_for(waiting_[index]);
   if (const std::optional<Landmark> plain = plain_match(choices)) return plain;
   for (const std::optional<Nanos>& time : {choices.on_time, choices.ahead}) {
-    if (time && supported(index, *time, reach, last_try)) return Landmark{choices.key, *time};
+    const Vote outcome = time ? vote(index, *time, reach) : Vote::kAgainst;
+    if (outcome == Vote::kTooFew && !last_try) return std::nullopt;
+    if (outcome != Vote::kAgainst) return Landmark{choices.key, *time};
   }
-  if (choices.behind && !choices.ahead) return Landmark{choices.key, *choices.behind};
+  if (choices.behind) return Landmark{choices.key, *choices.behind};
   return std::nullopt;
 }
 
@@ -116,6 +119,10 @@ Aligner::Anchor Aligner::find_anchor() {
   return {source_ended_ ? waiting_.size() : kMaxReach / 2, std::nullopt};
 }
 
+bool Aligner::on_time(Nanos clock, Nanos time) const {
+  return offset_ && std::abs(clock + *offset_ - time) <= kTolerance;
+}
+
 // Between two known packets the clock may have stepped. The nearer one is the better guide.
 Nanos Aligner::time_of_unknown(Nanos clock) const {
   if (!anchor_->landmark) return clock + *offset_;
@@ -129,7 +136,7 @@ Nanos Aligner::time_of_known(Nanos clock, Landmark landmark) {
   const bool overtaken = landmark.time < landmarks_.frontier();
   landmarks_.take(landmark);
   last_known_clock_ = clock;
-  if (offset_ && std::abs(clock + *offset_ - landmarks_.frontier()) <= kTolerance) return clock + *offset_;
+  if (on_time(clock, landmarks_.frontier())) return clock + *offset_;
   if (!overtaken) offset_ = landmark.time - clock;
   return landmarks_.frontier();
 }
@@ -142,7 +149,10 @@ std::optional<Aligner::Placed> Aligner::next() {
   Placed placed{.packet = waiting_.front()};
   const Nanos clock = placed.packet.clock;
   const bool known = anchor_->index == 0;
-  if (known) placed.landmark_time = anchor_->landmark->time;
+  if (known) {
+    const Nanos matched = anchor_->landmark->time;
+    placed.due = on_time(clock, matched) ? matched : std::min(matched, choices_for(placed.packet).behind.value_or(matched));
+  }
   const Nanos time = known ? time_of_known(clock, *anchor_->landmark) : time_of_unknown(clock);
   placed.time = last_time_ = std::max(last_time_, time);
   waiting_.pop_front();

@@ -33,7 +33,9 @@ class Aligner {
   struct Placed {
     CapturedPacket packet;
     Nanos time = 0;                      // On the timeline; never lower than the one before.
-    std::optional<Nanos> landmark_time;  // Set if it matched a landmark.
+
+    // Set if it matched a landmark: its time, or that of an earlier copy which it might be instead.
+    std::optional<Nanos> due;
   };
 
   // The times from `source` must not fall. `extend` makes the earlier points go on, which calls add(),
@@ -63,14 +65,17 @@ class Aligner {
     std::optional<Nanos> behind;   // The last before it.
   };
 
+  enum class Vote : uint8_t { kFor, kAgainst, kTooFew };
+
   bool have_packet(size_t index);
   void cover(Nanos until, size_t most_landmarks);
   Choices choices_for(const CapturedPacket& packet) const;
   std::optional<Landmark> plain_match(const Choices& choices) const;
   std::optional<Landmark> match(size_t index, size_t reach, bool last_try);
-  bool supported(size_t index, Nanos time, size_t reach, bool last_try);
+  Vote vote(size_t index, Nanos time, size_t reach);
   std::optional<Anchor> search();
   Anchor find_anchor();
+  bool on_time(Nanos clock, Nanos time) const;
   Nanos time_of_unknown(Nanos clock) const;
   Nanos time_of_known(Nanos clock, Landmark landmark);
 

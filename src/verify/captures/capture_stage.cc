@@ -56,7 +56,7 @@ void CaptureStage::log(const Aligner::Placed& placed) {
   if (moved) offset_ = placed.time - clock;
   last_ = placed;
 
-  if (placed.landmark_time) {
+  if (placed.due) {
     excuse_if_just_overtaken(placed);
   } else {
     announce_({digested.digest, placed.time});
@@ -66,7 +66,7 @@ void CaptureStage::log(const Aligner::Placed& placed) {
 // When a stalled path drains, or traffic is sparse, a moment's reordering spans seconds of the timeline.
 // The verifier is told that this was a stall, so that it waits.
 void CaptureStage::excuse_if_just_overtaken(const Aligner::Placed& placed) {
-  const Nanos due = *placed.landmark_time;
+  const Nanos due = *placed.due;
   if (placed.time - due < kOvertakenLimit - kClockError || due < sent_through_ - kSlack) return;
   if (!excuse_) excuse_ = {.kind = tap::Lapse::Kind::kStall, .from = due};
   excuse_->from = std::min(excuse_->from, due);
