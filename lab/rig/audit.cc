@@ -1,0 +1,217 @@
+#include "lab/rig/audit.h"
+
+#include <fmt/format.h>
+
+#include "base/verdict_text.h"
+
+namespace cw::lab {
+namespace {
+
+constexpr size_t kNoBlock = SIZE_MAX;
+constexpr Nanos kRounding = 2 * kMicrosecond;
+constexpr Nanos kInjectionReach = 3 * kSecond;
+
+class Auditor {
+ public:
+  Auditor(const History& history, const MemoryLedger::Chain& chain)
+      : history_(history),
+        chain_(chain),
+        blocks_(chain.verdicts.size()),
+        block_of_(history.packets.size(), kNoBlock) {}
+
+  Audit run() {
+    index_flows();
+    deal_packets();
+    for (const History::Act& act : history_.acts) {
+      if (act.kind != Kind::kInject) weigh(act);
+    }
+    for (const History::Act& act : history_.acts) {
+      if (act.kind == Kind::kInject) weigh_injection(act);
+    }
+    for (size_t block = 0; block < blocks_.size(); ++block) judge(block);
+    return std::move(audit_);
+  }
+
+ private:
+  struct Block {
+    uint32_t packets = 0;
+    uint32_t blocked = 0;
+    bool touched = false;
+    bool lost_by_tap = false;
+    std::vector<Finding> unexplained;
+  };
+
+  void wrong(const std::string& what, size_t block) {
+    audit_.wrong.push_back(fmt::format("{}: {}", what, format_line("", chain_.verdicts[block], false)));
+  }
+
+  void index_flows() {
+    std::map<std::pair<LogId, uint64_t>, std::pair<uint64_t, std::optional<Connection>>> flows;
+    for (size_t block = 0; block < blocks_.size(); ++block) {
+      const Verdict& verdict = chain_.verdicts[block];
+      auto& [next, connection] = flows[{verdict.log, verdict.flow}];
+      if (verdict.block != next++) wrong("out of order", block);
+      if (verdict.connection) connection = verdict.connection;
+      blocks_[block].unexplained = verdict.findings;
+      if (verdict.outcome == Outcome::kTampered) tampered_.push_back(block);
+      if (verdict.open_ended) {
+        open_ended_.push_back(block);
+      } else if (verdict.flow != kStrayFlow) {
+        (connection ? own_[*connection] : pooled_).push_back(block);
+      }
+    }
+  }
+
+  // Where two blocks share a microsecond, the first is filled first.
+  size_t find(const std::vector<size_t>& blocks, Nanos time) const {
+    const auto last = [&](size_t block) { return chain_.verdicts[block].last_time + kRounding; };
+    for (auto block = std::ranges::lower_bound(blocks, time, {}, last); block != blocks.end(); ++block) {
+      const Verdict& verdict = chain_.verdicts[*block];
+      if (verdict.first_time - kRounding > time) break;
+      if (blocks_[*block].packets < verdict.packets) return *block;
+    }
+    return kNoBlock;
+  }
+
+  bool written_off(Nanos time) const {
+    return std::ranges::any_of(open_ended_, [&](size_t block) {
+      const Verdict& verdict = chain_.verdicts[block];
+      return verdict.first_time - 2 * kSecond <= time && time <= verdict.last_time + kSecond;
+    });
+  }
+
+  void deal_packets() {
+    std::vector<size_t> order(history_.packets.size());
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::stable_sort(order, {}, [&](size_t packet) { return history_.packets[packet].departed; });
+    for (const size_t index : order) {
+      const History::Packet& packet = history_.packets[index];
+      if (packet.departed == kForever) break;
+      ++audit_.packets;
+      const auto own = own_.find(packet.connection);
+      size_t block = own != own_.end() ? find(own->second, packet.departed) : kNoBlock;
+      if (block == kNoBlock && !written_off(packet.departed)) block = find(pooled_, packet.departed);
+      if (block == kNoBlock) {
+        if (!written_off(packet.departed))
+          audit_.wrong.push_back(fmt::format("packet {} has no verdict", index));
+        continue;
+      }
+      block_of_[index] = block;
+      ++blocks_[block].packets;
+      blocks_[block].blocked += packet.blocked ? 1 : 0;
+      blocks_[block].lost_by_tap |= packet.lost_by_tap;
+    }
+  }
+
+  bool explain(const History::Act& act, size_t block) {
+    for (Finding& finding : blocks_[block].unexplained) {
+      if (finding.packets > 0 && finding.kind == act.kind && finding.where == act.where &&
+          finding.connection.value_or(act.connection) == act.connection) {
+        --finding.packets;
+        return blocks_[block].touched = true;
+      }
+    }
+    return false;
+  }
+
+  void weigh(const History::Act& act) {
+    Audit::Acts& acts = audit_.acts[static_cast<size_t>(act.kind)];
+    ++acts.done;
+    const size_t block = block_of_[act.packet];
+    if (block == kNoBlock) {
+      ++acts.unknown;
+      for (const size_t other : tampered_) {
+        if (written_off(chain_.verdicts[other].last_time) && explain(act, other)) break;
+      }
+      return;
+    }
+    const Verdict& verdict = chain_.verdicts[block];
+    blocks_[block].touched = true;
+    if (verdict.outcome == Outcome::kTampered) {
+      ++acts.tampered;
+      acts.exact += explain(act, block) ? 1 : 0;
+    } else if (verdict.outcome == Outcome::kClean || verdict.intact) {
+      wrong(fmt::format("{} at {} missed", name_of(act.kind), act.where), block);
+    } else {
+      ++acts.unknown;
+    }
+  }
+
+  bool near(const History::Act& act, size_t block) const {
+    const Verdict& verdict = chain_.verdicts[block];
+    return verdict.first_time - kInjectionReach <= act.time &&
+           act.time <= verdict.last_time + kInjectionReach;
+  }
+
+  void weigh_injection(const History::Act& act) {
+    Audit::Acts& acts = audit_.acts[static_cast<size_t>(Kind::kInject)];
+    ++acts.done;
+    if (std::ranges::any_of(tampered_,
+                            [&](size_t block) { return near(act, block) && explain(act, block); })) {
+      ++acts.tampered;
+      ++acts.exact;
+      return;
+    }
+    bool unknown = written_off(act.time);
+    for (size_t block = 0; block < blocks_.size(); ++block) {
+      if (!near(act, block)) continue;
+      const Verdict& verdict = chain_.verdicts[block];
+      unknown |= verdict.outcome == Outcome::kUnverifiable && !verdict.intact;
+      const auto names_it = [&](const Finding& finding) { return finding.connection == act.connection; };
+      if (std::ranges::any_of(verdict.findings, names_it)) {
+        blocks_[block].touched = true;
+        ++acts.tampered;
+        return;
+      }
+    }
+    ++acts.unknown;
+    if (!unknown) audit_.wrong.push_back(fmt::format("inject at {} missed", act.where));
+  }
+
+  void judge(size_t index) {
+    const Verdict& verdict = chain_.verdicts[index];
+    const Block& block = blocks_[index];
+    const bool clean = verdict.outcome == Outcome::kClean;
+    const bool whole = verdict.flow == kStrayFlow || block.packets == verdict.packets;
+    if (!whole && !written_off(verdict.first_time) && !written_off(verdict.last_time))
+      wrong("wrong count", index);
+    if (verdict.outcome == Outcome::kTampered && !block.touched && whole) wrong("false tampered", index);
+    if (clean && block.lost_by_tap) wrong("clean, but a tap lost a packet", index);
+    if (clean && whole && block.blocked != verdict.policy_drops) wrong("wrong policy drops", index);
+    if (verdict.flow == kStrayFlow || verdict.open_ended) return;
+
+    const Nanos delay = chain_.saved_at[index] - verdict.last_time;
+    ++audit_.blocks;
+    audit_.delay.add(delay);
+    audit_.clean_blocks += clean ? 1 : 0;
+    audit_.unknown_blocks += verdict.outcome == Outcome::kUnverifiable && !verdict.intact ? 1 : 0;
+    if (verdict.outcome != Outcome::kUnverifiable && delay <= 2 * kSecond) audit_.timely += verdict.packets;
+  }
+
+  const History& history_;
+  const MemoryLedger::Chain& chain_;
+  std::vector<Block> blocks_;
+  std::vector<size_t> block_of_;
+  std::map<Connection, std::vector<size_t>> own_;
+  std::vector<size_t> pooled_;
+  std::vector<size_t> tampered_;
+  std::vector<size_t> open_ended_;
+  Audit audit_;
+};
+
+}  // namespace
+
+Audit::Acts Audit::all_acts() const {
+  Acts all;
+  for (const Acts& kind : acts) {
+    all = {all.done + kind.done, all.tampered + kind.tampered, all.exact + kind.exact,
+           all.unknown + kind.unknown};
+  }
+  return all;
+}
+
+Audit audit(const History& history, const MemoryLedger::Chain& chain) {
+  return Auditor(history, chain).run();
+}
+
+}  // namespace cw::lab

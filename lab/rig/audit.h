@@ -1,0 +1,56 @@
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "lab/check/histogram.h"
+#include "lab/rig/memory_ledger.h"
+
+namespace cw::lab {
+
+// Exactly what happened in a simulated chain. Times are on the tagger's wall clock.
+struct History {
+  struct Packet {
+    Connection connection;
+    Nanos departed = kForever;
+    bool blocked = false;
+    bool lost_by_tap = false;
+  };
+
+  struct Act {
+    Kind kind = Kind::kDrop;
+    std::string where;
+    Connection connection;
+    Nanos time = 0;
+    size_t packet = 0;  // Unused for an injection.
+  };
+
+  std::vector<Packet> packets;
+  std::vector<Act> acts;
+};
+
+struct Audit {
+  struct Acts {
+    uint64_t done = 0;
+    uint64_t tampered = 0;  // Its block's verdict says so.
+    uint64_t exact = 0;     // And a finding has its kind, hop and connection.
+    uint64_t unknown = 0;   // Its block's contents are unknown.
+  };
+
+  uint64_t packets = 0;
+  uint64_t timely = 0;  // In a clean or tampered block whose verdict was saved within 2 s.
+  uint64_t blocks = 0;
+  uint64_t clean_blocks = 0;
+  uint64_t unknown_blocks = 0;
+  Histogram delay;
+  std::array<Acts, 4> acts;  // By Kind.
+  std::vector<std::string> wrong;
+
+  Acts all_acts() const;
+};
+
+// Unlike the live checker, it knows each packet's exact departure time, and so its block.
+Audit audit(const History& history, const MemoryLedger::Chain& chain);
+
+}  // namespace cw::lab

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "base/runtime.h"
+#include "base/verdict_sink.h"
+
+namespace cw::lab {
+
+// A ledger that is one list a chain in memory, for runs that are about the verifier alone.
+struct MemoryLedger {
+  struct Chain {
+    SavedChain saved;
+    std::vector<Verdict> verdicts;
+    std::vector<Nanos> saved_at;  // For each verdict.
+    VerdictSink::Completeness completeness;
+  };
+
+  std::function<Nanos()> now;
+  std::map<ChainId, Chain> chains;
+  bool down = false;  // Calls wait while it is.
+};
+
+// One verifier's view of a MemoryLedger. Each call takes effect after a delay, and returns after another.
+class MemorySink final : public VerdictSink {
+ public:
+  MemorySink(Runtime& runtime, MemoryLedger& ledger) : runtime_(runtime), ledger_(ledger) {}
+
+  void claim(ChainId chain, uint32_t group, uint64_t assignment, Completeness completeness,
+             std::function<void(Result<SavedChain>)> done) override;
+  void append(VerdictBatch batch, std::function<void(Status)> done) override;
+  void release(ChainId chain) override;
+
+ private:
+  void later(ChainId chain, Runtime::Task task);
+
+  Runtime& runtime_;
+  MemoryLedger& ledger_;
+  std::map<ChainId, uint64_t> releases_;
+};
+
+}  // namespace cw::lab

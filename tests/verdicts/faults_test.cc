@@ -1,0 +1,117 @@
+#include "tests/verdicts/expect.h"
+
+namespace cw::lab {
+namespace {
+
+TamperSettings some_tampering() { return {.packets = 0.002, .strays = 0.5}; }
+
+class Faults : public testing::TestWithParam<std::tuple<double, int>> {
+ protected:
+  static Rig::Settings settings() {
+    const auto [rate, seed] = GetParam();
+    return {.seed = static_cast<uint64_t>(seed),
+            .rate = rate,
+            .path = {.reorder = 0.01},
+            .tamper = some_tampering()};
+  }
+  static Nanos between(Rig& rig, Nanos least, Nanos most) { return rig.world().dice().between(least, most); }
+};
+
+TEST_P(Faults, AVerifiersCrashesCostNoVerdict) {
+  Rig rig(settings());
+  for (int crash = 0; crash < 12; ++crash) {
+    rig.run_traffic(between(rig, 100 * kMillisecond, 3 * kSecond));
+    rig.verifier().kill();
+    rig.run_traffic(between(rig, 0, kSecond));
+    rig.verifier().start();
+  }
+  expect_all_caught(rig.finish());
+}
+
+TEST_P(Faults, ALongOutageOfATapsAnswersOrOfTheLedgerCostsOnlyTime) {
+  Rig rig(settings());
+  rig.run_traffic(3 * kSecond);
+  rig.world().network().isolate(rig.tap(std::get<1>(GetParam()) % 5).address());
+  rig.run_traffic(13 * kSecond);
+  EXPECT_GT(rig.lag(), 12 * kSecond);
+  rig.world().network().heal();
+  rig.ledger().down = true;
+  rig.run_traffic(5 * kSecond);
+  EXPECT_GT(rig.lag(), 4 * kSecond);
+  rig.ledger().down = false;
+  expect_all_caught(rig.finish());
+  EXPECT_LT(rig.lag(), kSecond);
+}
+
+TEST_P(Faults, LostLateAndRepeatedMessagesCostOnlyTime) {
+  Rig rig(settings());
+  rig.world().network().weather = {.lost = 0.01, .repeated = 0.02, .late = 0.02};
+  rig.run_traffic(20 * kSecond);
+  rig.world().network().weather = {};
+  expect_all_caught(rig.finish());
+}
+
+TEST_P(Faults, RestartsOfAnyNodeNeverReadAsTampering) {
+  Rig rig(settings());
+  for (int crash = 0; crash < 10; ++crash) {
+    rig.run_traffic(between(rig, 100 * kMillisecond, 5 * kSecond));
+    const uint64_t place = rig.world().dice().below(6);
+    sim::Process& victim = place < 5 ? rig.tap(place) : rig.verifier();
+    victim.kill();
+    rig.run_traffic(between(rig, 0, kSecond));
+    victim.start();
+  }
+  rig.run_traffic(5 * kSecond);
+  const Audit audit = rig.finish();
+  EXPECT_THAT(audit.wrong, testing::IsEmpty());
+  EXPECT_GT(audit.all_acts().exact, 0);
+}
+
+TEST_P(Faults, AKeyRotatesUnderTraffic) {
+  Rig rig(settings());
+  for (int change = 0; change < 3; ++change) {
+    rig.run_traffic(6 * kSecond);
+    rig.change_key(between(rig, kMillisecond, 2 * kSecond));
+  }
+  rig.run_traffic(6 * kSecond);
+  EXPECT_THAT(rig.finish().wrong, testing::IsEmpty());
+  EXPECT_EQ(std::ranges::count(rig.verdicts(), Reason::kSettingsChanged, &Verdict::reason), 3);
+}
+
+TEST_P(Faults, ATapsOwnLossesAreUnverifiableAndNameIt) {
+  Rig::Settings honest = settings();
+  honest.tamper = {};
+  honest.path.loss = 0;
+  Rig rig(honest);
+  rig.overflow = 0.01;
+  rig.run_traffic(20 * kSecond);
+  const Audit audit = rig.finish();
+  EXPECT_THAT(audit.wrong, testing::IsEmpty());
+  EXPECT_THAT(rig.verdicts(), testing::Contains(testing::Field(&Verdict::reason, Reason::kTapOverflow)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Verdicts, Faults,
+                         testing::Combine(testing::Values(20, 200, 2000), testing::Range(1, 6)));
+
+TEST(Freshness, AnIdleChainIsNotBehind) {
+  Rig rig({.rate = 0});
+  for (int second = 0; second < 60; ++second) {
+    rig.run_traffic(kSecond);
+    EXPECT_LT(rig.lag(), 300 * kMillisecond);
+  }
+}
+
+TEST(Freshness, NoChainIsBehindInSteadyState) {
+  for (const double rate : {1, 5, 20, 60, 2000}) {
+    Rig rig({.rate = rate, .path = {.loss = 0}});
+    Nanos worst = 0;
+    for (int step = 0; step < 3000; ++step) {
+      rig.run_traffic(20 * kMillisecond);
+      worst = std::max(worst, rig.lag());
+    }
+    EXPECT_LT(worst, 1900 * kMillisecond) << rate;
+  }
+}
+
+}  // namespace
+}  // namespace cw::lab

@@ -1,0 +1,95 @@
+#include "tests/verdicts/expect.h"
+
+namespace cw::lab {
+namespace {
+
+class EachPolicyAndRate : public testing::TestWithParam<std::tuple<pb::FlowPolicy, double>> {
+ protected:
+  static Rig::Settings settings() {
+    return {.seed = 7, .rate = std::get<1>(GetParam()), .flows = std::get<0>(GetParam())};
+  }
+  static Nanos time() {
+    return static_cast<Nanos>(std::min(300.0, 60'000 / std::get<1>(GetParam())) * kSecond);
+  }
+};
+
+TEST_P(EachPolicyAndRate, HonestTrafficIsNeverTampered) {
+  Rig::Settings honest = settings();
+  honest.path.loss = 0;
+  Rig rig(honest);
+  rig.run_traffic(time());
+  const Audit audit = rig.finish();
+  expect_all_exact(audit);
+  if (honest.rate >= 500) EXPECT_GT(share(audit.timely, audit.packets), 0.7);
+}
+
+TEST_P(EachPolicyAndRate, EveryTamperingIsNamed) {
+  Rig::Settings tampered = settings();
+  tampered.tamper = {.packets = 0.002, .last_packets = 0.002, .strays = 0.2};
+  Rig rig(tampered);
+  rig.run_traffic(time());
+  const Audit audit = rig.finish();
+  expect_all_exact(audit);
+  EXPECT_GT(audit.all_acts().done, 20);
+}
+
+TEST_P(EachPolicyAndRate, WholeConnectionsTamperedWithAreCaught) {
+  Rig::Settings tampered = settings();
+  tampered.tamper = {.connections = 0.05};
+  Rig rig(tampered);
+  rig.run_traffic(time());
+  expect_all_caught(rig.finish());
+}
+
+INSTANTIATE_TEST_SUITE_P(Verdicts, EachPolicyAndRate,
+                         testing::Combine(testing::Values(pb::FLOWS_AUTO, pb::FLOWS_CONNECTION,
+                                                          pb::FLOWS_CHAIN),
+                                          testing::Values(3, 60, 1000, 15'000)));
+
+TEST(Verdicts, InjectionsOnAnIdleChainAreStrays) {
+  Rig rig({.rate = 0, .tamper = {.strays = 1}});
+  rig.run_traffic(30 * kSecond);
+  expect_all_exact(rig.finish());
+  ASSERT_THAT(rig.verdicts(), testing::Not(testing::IsEmpty()));
+  for (const Verdict& verdict : rig.verdicts()) EXPECT_EQ(verdict.flow, kStrayFlow);
+}
+
+TEST(Verdicts, JammedTimingMakesNothingCleanAndHidesNothing) {
+  Rig rig({.rate = 200, .path = {.jam = 30 * kMillisecond}, .tamper = {.packets = 0.002}});
+  rig.run_traffic(60 * kSecond);
+  const Audit audit = rig.finish();
+  expect_all_exact(audit);
+  EXPECT_EQ(audit.clean_blocks, 0);
+}
+
+TEST(Verdicts, AChainSwallowedWholeStillGetsEveryVerdict) {
+  Rig rig({.rate = 500, .tamper = {.attacks = {Attack::kDrop}, .packets = 1}});
+  rig.run_traffic(10 * kSecond);
+  expect_all_exact(rig.finish());
+}
+
+TEST(Verdicts, EveryPacketModifiedOrRerouted) {
+  for (const Attack attack : {Attack::kModify, Attack::kReroute}) {
+    Rig rig({.rate = 500, .tamper = {.attacks = {attack}, .packets = 1}});
+    rig.run_traffic(5 * kSecond);
+    const Audit audit = rig.finish();
+    expect_all_caught(audit);
+    EXPECT_GT(share(audit.all_acts().exact, audit.all_acts().done), 0.99);
+  }
+}
+
+TEST(Verdicts, AModificationOnTheFirstLinkIsFoundByTimingThenProvedByReplay) {
+  Rig rig({.rate = 0, .path = {.loss = 0, .firewall_drops = 0}});
+  for (uint32_t serial = 0; serial < 400; ++serial) {
+    rig.send(kCall, serial, serial == 102 ? std::optional(Tamper{Attack::kModify, 0}) : std::nullopt);
+    rig.world().run_for(20 * kMillisecond);
+    if (serial == 100) EXPECT_EQ(rig.verifier_stats().questions, 0);
+  }
+  const Audit audit = rig.finish();
+  expect_all_exact(audit);
+  EXPECT_EQ(rig.verifier_stats().replays, 2);
+  EXPECT_LE(audit.delay.quantile(1), 2 * kSecond);
+}
+
+}  // namespace
+}  // namespace cw::lab
