@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
+#include "base/text.h"
 #include "base/verdict_text.h"
 
 namespace cw::lab {
@@ -62,12 +65,12 @@ class Auditor {
     }
   }
 
-  // Where two blocks share a microsecond, the first is filled first.
+  // Packets are dealt last first, so where two blocks share a microsecond the later one is filled first.
   size_t find(const std::vector<size_t>& blocks, Nanos time) const {
-    const auto last = [&](size_t block) { return chain_.verdicts[block].last_time + kRounding; };
-    for (auto block = std::ranges::lower_bound(blocks, time, {}, last); block != blocks.end(); ++block) {
-      const Verdict& verdict = chain_.verdicts[*block];
-      if (verdict.first_time - kRounding > time) break;
+    const auto first = [&](size_t block) { return chain_.verdicts[block].first_time - kRounding; };
+    for (auto block = std::ranges::upper_bound(blocks, time, {}, first); block != blocks.begin();) {
+      const Verdict& verdict = chain_.verdicts[*--block];
+      if (verdict.last_time + kRounding < time) break;
       if (blocks_[*block].packets < verdict.packets) return *block;
     }
     return kNoBlock;
@@ -84,9 +87,9 @@ class Auditor {
     std::vector<size_t> order(history_.packets.size());
     std::iota(order.begin(), order.end(), 0);
     std::ranges::stable_sort(order, {}, [&](size_t packet) { return history_.packets[packet].departed; });
-    for (const size_t index : order) {
+    for (const size_t index : order | std::views::reverse) {
       const History::Packet& packet = history_.packets[index];
-      if (packet.departed == kForever) break;
+      if (packet.departed == kForever) continue;
       ++audit_.packets;
       const auto own = own_.find(packet.connection);
       size_t block = own != own_.end() ? find(own->second, packet.departed) : kNoBlock;
@@ -120,21 +123,35 @@ class Auditor {
     const size_t block = block_of_[act.packet];
     if (block == kNoBlock) {
       ++acts.unknown;
-      for (const size_t other : tampered_) {
-        if (written_off(chain_.verdicts[other].last_time) && explain(act, other)) break;
-      }
+      touch_those_naming(act);
       return;
     }
     const Verdict& verdict = chain_.verdicts[block];
     blocks_[block].touched = true;
     if (verdict.outcome == Outcome::kTampered) {
       ++acts.tampered;
-      acts.exact += explain(act, block) ? 1 : 0;
+      if (explain(act, block)) {
+        ++acts.exact;
+        return;
+      }
     } else if (verdict.outcome == Outcome::kClean || verdict.intact) {
       wrong(fmt::format("{} at {} missed", name_of(act.kind), act.where), block);
     } else {
       ++acts.unknown;
     }
+    touch_those_naming(act);
+  }
+
+  // An act that could not be placed, as when a tap was blind, may be reported nearby as another kind.
+  bool touch_those_naming(const History::Act& act) {
+    bool any = false;
+    for (const size_t block : tampered_) {
+      const std::vector<Finding>& findings = chain_.verdicts[block].findings;
+      if (near(act, block) && std::ranges::count(findings, act.connection, &Finding::connection) > 0) {
+        any = blocks_[block].touched = true;
+      }
+    }
+    return any;
   }
 
   bool near(const History::Act& act, size_t block) const {
@@ -152,20 +169,19 @@ class Auditor {
       ++acts.exact;
       return;
     }
+    if (touch_those_naming(act)) {
+      ++acts.tampered;
+      return;
+    }
     bool unknown = written_off(act.time);
     for (size_t block = 0; block < blocks_.size(); ++block) {
       if (!near(act, block)) continue;
       const Verdict& verdict = chain_.verdicts[block];
       unknown |= verdict.outcome == Outcome::kUnverifiable && !verdict.intact;
-      const auto names_it = [&](const Finding& finding) { return finding.connection == act.connection; };
-      if (std::ranges::any_of(verdict.findings, names_it)) {
-        blocks_[block].touched = true;
-        ++acts.tampered;
-        return;
-      }
     }
     ++acts.unknown;
-    if (!unknown) audit_.wrong.push_back(fmt::format("inject at {} missed", act.where));
+    if (!unknown)
+      audit_.wrong.push_back(fmt::format("inject at {} missed, {}", act.where, format_time(act.time)));
   }
 
   void judge(size_t index) {
@@ -184,7 +200,8 @@ class Auditor {
     ++audit_.blocks;
     audit_.delay.add(delay);
     audit_.clean_blocks += clean ? 1 : 0;
-    audit_.unknown_blocks += verdict.outcome == Outcome::kUnverifiable && !verdict.intact ? 1 : 0;
+    if (verdict.outcome == Outcome::kUnverifiable && !verdict.intact)
+      audit_.unknown.push_back(format_line("", verdict, false));
     if (verdict.outcome != Outcome::kUnverifiable && delay <= 2 * kSecond) audit_.timely += verdict.packets;
   }
 

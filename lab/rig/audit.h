@@ -42,9 +42,10 @@ struct Audit {
   uint64_t timely = 0;  // In a clean or tampered block whose verdict was saved within 2 s.
   uint64_t blocks = 0;
   uint64_t clean_blocks = 0;
-  uint64_t unknown_blocks = 0;
+
   Histogram delay;
-  std::array<Acts, 4> acts;  // By Kind.
+  std::array<Acts, 4> acts;          // By Kind.
+  std::vector<std::string> unknown;  // The blocks whose contents are.
   std::vector<std::string> wrong;
 
   Acts all_acts() const;

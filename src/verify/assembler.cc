@@ -68,6 +68,7 @@ bool Assembler::step() {
 
 // What the evidence showed about the old log's open blocks would be lost with them, so it becomes strays.
 void Assembler::begin_log(const Entry& entry) {
+  deal_loose();
   const Place place{sent_.head(), last_run_};
   const auto rescue = [&](Open& block) {
     if (!block.notes || !block.notes->has_findings()) return;
@@ -193,7 +194,7 @@ void Assembler::deal_ghosts(const Segment& segment, uint64_t start, std::span<co
 
 void Assembler::close_round(const Entry& entry) {
   const tap::Round& round = *entry.manifest.round;
-  const Place end{sent_.head(), entry.id};
+  const Place end{next_undealt(), entry.id};
   wall_offset_ = round.wall_offset - entry.offset;
   Case closed{.log = log_,
               .start = end,
@@ -255,7 +256,7 @@ void Assembler::survey() {
 }
 
 Place Assembler::oldest_start() const {
-  Place oldest{loose_.empty() ? sent_.head() : loose_.front().start, last_run_};
+  Place oldest{next_undealt(), last_run_};
   if (pool_) oldest = std::min(oldest, pool_->start);
   return std::min(oldest, own_start_.value_or(oldest));
 }

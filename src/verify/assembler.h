@@ -77,6 +77,7 @@ class Assembler {
   void deal_loose();
   void deal_ghosts(const Segment& segment, uint64_t start, std::span<const Trace> ghosts);
   bool any_open() const { return pool_ || !own_.empty(); }
+  uint64_t next_undealt() const { return loose_.empty() ? sent_.head() : loose_.front().start; }
   void survey();
 
   timing::Keys keys_;

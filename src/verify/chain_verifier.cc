@@ -8,7 +8,7 @@
 namespace cw::verify {
 namespace {
 
-// Blindness this recent at a checkpoint may still explain something after it.
+// How long after a lapse or blindness it may still explain something.
 constexpr Nanos kBlindnessLingers = kStallLimit + 2 * kSecond;
 
 // The exit's runs need no matching, so each one's start is a sync.
@@ -188,7 +188,7 @@ Checkpoint ChainVerifier::checkpoint() {
   Checkpoint checkpoint{.settings_version = parts.settings_version};
   const auto add_cursor = [&](size_t point, RunId run, uint64_t skip, Nanos time) -> Cursor& {
     const PointLog& log = parts.logs[point];
-    const bool unsure = log.blind_until() > kLongAgo && log.blind_until() + kBlindnessLingers > time;
+    const bool unsure = log.blind_until() > kLongAgo && log.blind_until() + 2 * kClockError > time;
     return checkpoint.cursors.emplace_back(Cursor{log.log_of(run), run.number, skip, unsure});
   };
 
@@ -196,7 +196,10 @@ Checkpoint ChainVerifier::checkpoint() {
   for (size_t point = 0; point < parts.hops.size(); ++point) {
     Settler& settler = parts.hops[point]->settler();
     const Settler::Sync& sync = settler.sync_before(wanted);
-    if (point == 0) checkpoint.trace = wanted = sync.above;
+    if (point == 0) {
+      checkpoint.trace = wanted = sync.above;
+      parts.sums.forget_before(sync.run);  // The tagger may be told to let those go.
+    }
     add_cursor(point, sync.run, wanted - sync.above, sync.time).losses =
         settler.losses().save(sync.above, sync.time);
     wanted = sync.below;

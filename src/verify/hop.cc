@@ -157,7 +157,7 @@ void Hop::accept_whole(const PointLog::Entry& entry, const Guess& guess) {
   ends_.above.close(segment);
   below.pop_to(guess.end);
   ends_.up.runs().pop();
-  settler_.note_sync(segment.last);
+  settler_.written(segment, guess.end > guess.begin);
 }
 
 bool Hop::match_in_full(const PointLog::Entry& entry) {

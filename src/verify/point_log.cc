@@ -91,11 +91,11 @@ bool PointLog::blind(Nanos from, Nanos to) const {
   });
 }
 
-bool PointLog::explain_loss(tap::Lapse::Kind kind, Nanos from, Nanos to) {
+bool PointLog::explain_loss(tap::Lapse::Kind kind, Nanos from, Nanos to, bool charge) {
   for (tap::Lapse& lapse : lapses_) {
     if (lapse.kind == kind && lapse.packets > 0 && lapse.from - kClockError <= to &&
         from <= lapse.to + kClockError) {
-      --lapse.packets;
+      lapse.packets -= charge ? 1 : 0;
       return true;
     }
   }

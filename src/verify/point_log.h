@@ -56,8 +56,8 @@ class PointLog {
   bool blind(Nanos from, Nanos to) const;
   Nanos blind_until() const { return blind_until_; }
 
-  // Charges one packet to a loss that the tap counted in this time, if any is left to charge.
-  bool explain_loss(tap::Lapse::Kind kind, Nanos from, Nanos to);
+  // Whether the tap counted a loss in this time that is not used up. `charge` uses up one packet of it.
+  bool explain_loss(tap::Lapse::Kind kind, Nanos from, Nanos to, bool charge);
 
   // When a wait that began at `time` ends, if the tap's own stalls do not count toward `limit`.
   Nanos deadline(Nanos time, Nanos limit) const;

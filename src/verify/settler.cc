@@ -69,14 +69,24 @@ Trace Settler::lose(const Match& match, const Segment& segment, Nanos due) {
 
 std::optional<Event> Settler::excuse_loss(Nanos from, Nanos to) {
   const uint8_t down = ends_.point + 1;
+  const bool charge = !ends_.may_drop;  // There, any of the policy drops could be the one that the tap lost.
   if (ends_.down.blind(from, to)) return Event{.excuse = Reason::kTapBlind, .point = down};
-  if (ends_.down.explain_loss(tap::Lapse::Kind::kOverflow, from, to)) {
+  if (ends_.down.explain_loss(tap::Lapse::Kind::kOverflow, from, to, charge)) {
     return Event{.excuse = Reason::kTapOverflow, .point = down};
   }
-  if (ends_.up.explain_loss(tap::Lapse::Kind::kSendFailed, from, to)) {
+  if (ends_.up.explain_loss(tap::Lapse::Kind::kSendFailed, from, to, charge)) {
     return Event{.excuse = Reason::kTapOverflow, .point = ends_.point};
   }
   return std::nullopt;
+}
+
+// Had it left earlier than this, it would be past a limit.
+Nanos Settler::earliest_departure(Nanos arrival) const {
+  return std::min(arrival, std::max(arrival - kStallLimit, last_through_ - kOvertakenLimit)) - kClockError;
+}
+
+bool Settler::up_was_blind(const Segment& segment) const {
+  return ends_.up.blind(earliest_departure(segment.first), segment.last);
 }
 
 void Settler::settle() {
@@ -120,7 +130,7 @@ bool Settler::settle_new_ghost(Trace ghost, const Segment& segment) {
     if (ghost.story != 0) ends_.stories.take(ghost.story);
     return true;
   }
-  if (ends_.up.blind(segment.first - kClockError, segment.last)) {
+  if (up_was_blind(segment)) {
     ends_.stories.of(ghost.story).arrival = {.excuse = Reason::kTapBlind, .point = ends_.point};
     place(ghost, segment);
     return true;
@@ -157,7 +167,7 @@ void Settler::pass_ghost(Trace ghost, const Segment& segment) {
   if (injected && (std::ranges::count(blocked_, ghost.digest) > 0 || losses_.claim(ghost.digest))) {
     story.arrival = {.kind = Kind::kReroute, .point = ends_.point, .missed = story.missed};
   }
-  if (!ends_.up.blind(segment.first - kClockError, segment.last)) story.missed |= Points{1} << ends_.point;
+  if (!up_was_blind(segment)) story.missed |= Points{1} << ends_.point;
   place(ghost, segment);
 }
 
@@ -183,7 +193,7 @@ bool Settler::pair_with_lost(const Trace& ghost, const Segment& segment) {
   Held& held = *holder_of(best->second.serial);
   Trace& trace = held.traces[best->second.serial - held.serial];
   lost_.erase(best);
-  held.touched = true;
+  touched_through_ = std::max(touched_through_, held.serial);
   losses_.claim(trace.digest);
   Story downstream = ghost.story != 0 ? ends_.stories.take(ghost.story) : Story{};
   downstream.events.push_back({.kind = Kind::kModify, .point = ends_.point});
@@ -207,7 +217,7 @@ void Settler::place(const Trace& ghost, const Segment& segment) {
   }
   if (held == nullptr) return write_ghost(ghost, segment);
   held->ghosts.push_back({before, ghost, segment});
-  held->touched = true;
+  touched_through_ = std::max(touched_through_, held->serial);
 }
 
 // A run with a loss also waits for the traces just after its own, where an altered form could be.
@@ -233,17 +243,17 @@ void Settler::release_ready() {
 
     std::ranges::stable_sort(held.ghosts, {}, &Ghost::before);
     auto ghost = held.ghosts.begin();
-    const Trace* written = held.traces.data();
+    const Trace* copied = held.traces.data();
     for (; ghost != held.ghosts.end() && ghost->before < held.traces.size(); ++ghost) {
-      ends_.above.append(written, held.traces.data() + ghost->before);
-      written = held.traces.data() + ghost->before;
+      ends_.above.append(copied, held.traces.data() + ghost->before);
+      copied = held.traces.data() + ghost->before;
       ends_.above.push(ghost->trace);
     }
-    ends_.above.append(written, held.traces.data() + held.traces.size());
+    ends_.above.append(copied, held.traces.data() + held.traces.size());
     ends_.above.close(held.segment);
     for (; ghost != held.ghosts.end(); ++ghost) write_ghost(ghost->trace, ghost->segment);
     close_ghosts();
-    note_sync(held.segment.last);
+    written(held.segment, held.reach > 0);
   }
 }
 
@@ -265,9 +275,14 @@ Settler::Held* Settler::holder_of(uint64_t serial) {
   return held != held_.end() && held->serial <= serial ? held : nullptr;
 }
 
+void Settler::written(const Segment& segment, bool any_found) {
+  if (any_found) last_through_ = segment.first;
+  note_sync(segment.last);
+}
+
 void Settler::note_sync(Nanos time) {
-  if (!held_.empty() && (highest_taker_ >= held_.front().serial || held_.front().touched)) return;
-  syncs_.push({ends_.above.end(), ends_.below.next_wanted(), next_run(), time});
+  if (!held_.empty() && std::max(highest_taker_, touched_through_) >= held_.front().serial) return;
+  syncs_.push({ends_.above.end(), ends_.below.next_wanted(), next_run(), earliest_departure(time)});
 }
 
 const Settler::Sync& Settler::sync_before(uint64_t index) {

@@ -20,7 +20,7 @@ class Settler {
     uint64_t above = 0;  // The indexes of the next traces to write and to read.
     uint64_t below = 0;
     RunId run;
-    Nanos time = kLongAgo;
+    Nanos time = kLongAgo;  // No packet still to be read below passed `up` before this.
   };
 
   explicit Settler(HopEnds& ends) : ends_(ends) {}
@@ -36,6 +36,9 @@ class Settler {
 
   // Settles and writes all that it can.
   void settle();
+
+  // A run has been written out. `any_found` says whether any of its packets went on.
+  void written(const Segment& segment, bool any_found);
 
   // Records a sync here, if this is one.
   void note_sync(Nanos time);
@@ -61,7 +64,6 @@ class Settler {
     std::vector<Trace> traces;
     std::vector<Ghost> ghosts;
     bool has_loss = false;
-    bool touched = false;  // A trace that it did not take has been placed in it or paired with it.
 
     uint64_t end_serial() const { return serial + traces.size(); }
     uint64_t slack() const { return 2 + traces.size() / 8; }
@@ -75,6 +77,8 @@ class Settler {
   Trace take(const Match& match);
   std::optional<Event> excuse_loss(Nanos from, Nanos to);
 
+  Nanos earliest_departure(Nanos arrival) const;
+  bool up_was_blind(const Segment& segment) const;
   bool settle_head();
   bool settle_new_ghost(Trace ghost, const Segment& segment);
   void pass_ghost(Trace ghost, const Segment& segment);
@@ -93,6 +97,8 @@ class Settler {
   uint64_t last_found_ = 0;
   uint64_t last_taker_ = 0;  // Of the taken traces that the head of `below` has passed.
   uint64_t highest_taker_ = 0;
+  uint64_t touched_through_ = 0;  // The serial of the last held run that a trace it did not take has changed.
+  Nanos last_through_ = kLongAgo;  // When the last written run that got through began.
   std::multimap<Tag, Lost> lost_;  // In held runs, unexcused and unpaired.
   Fifo<Digest> blocked_;           // The latest policy drops.
   RecentLosses losses_;

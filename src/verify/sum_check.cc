@@ -24,6 +24,9 @@ void SumCheck::answer(const tap::Evidence& evidence) {
     return;
   }
   const RunId beyond{asked_->first.life, question.run + question.sums};
+  const bool start_let_go = !unchecked_.empty() && unchecked_.front().run > asked_->first;
+  asked_.reset();
+  if (evidence.sums.empty() && start_let_go) return;
   for (; !unchecked_.empty() && unchecked_.front().run < beyond; unchecked_.pop()) {
     const uint64_t index = unchecked_.front().run.number - question.run;
     if (index >= evidence.sums.size()) {
@@ -32,7 +35,6 @@ void SumCheck::answer(const tap::Evidence& evidence) {
       differs_ = true;
     }
   }
-  asked_.reset();
 }
 
 void SumCheck::forget_before(RunId run) {

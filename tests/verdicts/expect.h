@@ -14,7 +14,7 @@ inline double share(uint64_t part, uint64_t whole) {
 inline void expect_all_caught(const Audit& audit) {
   EXPECT_THAT(audit.wrong, testing::IsEmpty());
   EXPECT_EQ(audit.all_acts().tampered, audit.all_acts().done);
-  EXPECT_EQ(audit.unknown_blocks, 0);
+  EXPECT_THAT(audit.unknown, testing::IsEmpty());
 }
 
 // The same, and each with its kind, hop and connection.

@@ -16,7 +16,9 @@ class RoughPath : public testing::TestWithParam<double> {
 TEST_P(RoughPath, ReorderingIsRepaired) {
   const Audit audit = run({.path = {.loss = 0, .reorder = 0.05}});
   expect_all_exact(audit);
-  if (GetParam() >= 1000) EXPECT_GT(share(audit.timely, audit.packets), 0.8);
+  if (GetParam() >= 1000) {
+    EXPECT_GT(share(audit.timely, audit.packets), 0.8);
+  }
 }
 
 TEST_P(RoughPath, JitterLoadReorderingAndStallsAreNotTampering) {

@@ -20,7 +20,9 @@ TEST_P(EachPolicyAndRate, HonestTrafficIsNeverTampered) {
   rig.run_traffic(time());
   const Audit audit = rig.finish();
   expect_all_exact(audit);
-  if (honest.rate >= 500) EXPECT_GT(share(audit.timely, audit.packets), 0.7);
+  if (honest.rate >= 500) {
+    EXPECT_GT(share(audit.timely, audit.packets), 0.7);
+  }
 }
 
 TEST_P(EachPolicyAndRate, EveryTamperingIsNamed) {
@@ -83,7 +85,9 @@ TEST(Verdicts, AModificationOnTheFirstLinkIsFoundByTimingThenProvedByReplay) {
   for (uint32_t serial = 0; serial < 400; ++serial) {
     rig.send(kCall, serial, serial == 102 ? std::optional(Tamper{Attack::kModify, 0}) : std::nullopt);
     rig.world().run_for(20 * kMillisecond);
-    if (serial == 100) EXPECT_EQ(rig.verifier_stats().questions, 0);
+    if (serial == 100) {
+      EXPECT_EQ(rig.verifier_stats().questions, 0);
+    }
   }
   const Audit audit = rig.finish();
   expect_all_exact(audit);
