@@ -1,5 +1,6 @@
 #include "cli/commands.h"
 #include "lab/bench/channel.h"
+#include "lab/bench/core_tagger.h"
 #include "lab/bench/digest_bench.h"
 #include "lab/bench/transport_bench.h"
 #include "lab/commands/live_commands.h"
@@ -16,5 +17,6 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   cw::lab::add_send_and_path(app);
   cw::lab::add_fleet(app);
   cw::lab::add_linked_run(app);
+  cw::lab::add_bench_tagger(bench);
   return cw::cli::run(app, argc, argv);
 }

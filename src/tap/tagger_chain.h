@@ -20,10 +20,8 @@ class TaggedChain {
   // When the packet must leave, or kLongAgo if it need not be held.
   Nanos admit(const packet::Digested& packet, Nanos now, bool overloaded) {
     if (lanes_.starving(now)) recall_lanes();
-    const Nanos ahead = trains_.ahead_of(packet);
-    Nanos until = lanes_.schedule(packet.digest, packet.tag, now, ahead);
-    if (until == kLongAgo) return until;
-    if (overloaded || trains_.crowded()) until = ahead;
+    const Nanos until = lanes_.schedule(
+        {packet.digest, packet.tag, now, trains_.ahead_of(packet), !overloaded && !trains_.crowded()});
     if (until != kLongAgo) trains_.hold(packet, until);
     return until;
   }

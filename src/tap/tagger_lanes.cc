@@ -43,6 +43,7 @@ size_t Lanes::grant(const Planner& planner, const Rate& chain_rate, const std::v
   Rate left = shared_rate(chain_rate);
   for (const SteadyBlock& block : steady) {
     if (own_.size() >= most) break;
+    if (Planner::is_dense(block.rate)) continue;  // Its trains would disturb every other lane.
     const Rate rest = without(left, block.rate);
     if (block.rate.spaced * kOwnWindow < needed || rest.spaced * kSharedWindow < needed) continue;
     own_.emplace(block.tag,

@@ -28,9 +28,9 @@ class Lanes {
   };
 
   // When a packet that arrives now should leave, as for Modulator::schedule().
-  Nanos schedule(Digest digest, Tag tag, Nanos now, Nanos not_before) {
-    if (Own* own = find(tag)) return own->modulator.schedule(digest, tag, now, not_before);
-    return shared_ ? shared_->schedule(digest, tag, now, not_before) : not_before;
+  Nanos schedule(const timing::Modulator::Offer& packet) {
+    if (Own* own = find(packet.tag)) return own->modulator.schedule(packet);
+    return shared_ ? shared_->schedule(packet) : packet.not_before;
   }
 
   Own* find(Tag tag) {

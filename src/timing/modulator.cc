@@ -12,13 +12,14 @@ Modulator::Modulator(const Mac& mac, const Plan& plan, const Limits& limits)
       slow_shape_(plan.slow_period_us, plan.noise_us),
       limits_(limits) {}
 
-Nanos Modulator::schedule_candidate(Digest digest, Tag tag, Nanos now, Nanos not_before) {
+Nanos Modulator::schedule_candidate(const Offer& packet) {
+  const auto [digest, tag, now, not_before, may_hold] = packet;
   const bool slow = candidates_.slow();
   if (slow) goal_ = std::min(goal_, 1.0F);
   if (now >= limits_.expiry) goal_ = 0;
   if (progress_ >= goal_) return not_before;
   const std::optional<uint32_t> occurrence = candidates_.count(digest);
-  if (!occurrence) return not_before;
+  if (!occurrence || !may_hold) return not_before;
 
   const Nanos hold = (slow ? slow_shape_ : shape_).hold(now, symbol(mac_, digest, *occurrence));
   const Nanos leaves = std::max(now + std::min(hold, limits_.max_hold), not_before);

@@ -16,15 +16,22 @@ class Modulator {
     Nanos expiry = 0;  // No carrier counts after it.
   };
 
+  struct Offer {
+    Digest digest = 0;
+    Tag tag = 0;
+    Nanos now = 0;
+    Nanos not_before = kLongAgo;  // When the packet ahead of it in its connection leaves, if one is held.
+    bool may_hold = true;         // If not, a later packet takes its place as a carrier.
+  };
+
   Modulator(const Mac& mac, const Plan& plan, const Limits& limits);
 
-  // Offer every packet of the lane as it arrives. `not_before` is when the packet ahead of it in its
-  // connection leaves, or kLongAgo. Returns when this one should leave: `not_before`, or for a carrier a
-  // time that is later still, and within `max_hold` of `now`.
-  Nanos schedule(Digest digest, Tag tag, Nanos now, Nanos not_before) {
-    if (progress_ >= goal_) return not_before;
-    candidates_.observe(now);
-    return candidates_.includes(digest) ? schedule_candidate(digest, tag, now, not_before) : not_before;
+  // Offer every packet of the lane as it arrives. Returns when it should leave: `not_before`, or for a
+  // carrier perhaps later, within `max_hold` of `now`.
+  Nanos schedule(const Offer& packet) {
+    if (progress_ >= goal_) return packet.not_before;
+    candidates_.observe(packet.now);
+    return candidates_.includes(packet.digest) ? schedule_candidate(packet) : packet.not_before;
   }
 
   // No more packets will be held, and the last carrier is due to have left.
@@ -35,7 +42,7 @@ class Modulator {
   const Plan& plan() const { return candidates_.plan(); }
 
  private:
-  Nanos schedule_candidate(Digest digest, Tag tag, Nanos now, Nanos not_before);
+  Nanos schedule_candidate(const Offer& packet);
 
   float progress_ = 0;
   float goal_;

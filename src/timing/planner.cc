@@ -37,8 +37,6 @@ constexpr double kPatience = 1.4;
 constexpr Nanos kLeastPatience = 450 * kMillisecond;
 constexpr Nanos kMostPatience = kSecond;
 
-bool is_dense(const Rate& rate) { return rate.packets > kDense * std::max(rate.spaced, kFastRate); }
-
 // Thinning takes packets out of bursts long before it takes whole bursts.
 double carriers_per_second(const Rate& rate, int thinning) {
   if (thinning == 0 || rate.spaced <= 0) return rate.spaced;
@@ -68,6 +66,8 @@ Planner::Choice Planner::choose(Nanos hold) const {
   if (root * root > kMostCarriers) return {};
   return {period_us, static_cast<uint32_t>(std::ceil(root * root))};
 }
+
+bool Planner::is_dense(const Rate& rate) { return rate.packets > kDense * std::max(rate.spaced, kFastRate); }
 
 Planner::Choice Planner::choose_for(const Rate& rate) const {
   if (is_dense(rate)) {

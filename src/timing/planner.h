@@ -23,6 +23,9 @@ class Planner {
 
   Plan plan(const Rate& rate) const;
 
+  // Its connections are so fast that each carrier holds up a long train of packets.
+  static bool is_dense(const Rate& rate);
+
   // How long a lane at this rate takes to send the plan's carriers; kCarryLimit at most.
   static Nanos time_to_carry(const Plan& plan, const Rate& rate);
 
