@@ -7,7 +7,7 @@ JOBS ?= $(shell awk -v cores="$$(nproc)" \
 # Tests start whole clusters, so fewer of them run at once.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: all demo test sanitize lint format package configure promtool clean
+.PHONY: all demo test sanitize fuzz lint format package configure promtool clean
 .NOTPARALLEL:
 
 all: configure
@@ -32,13 +32,18 @@ test: configure promtool
 	ctest --test-dir build -j $(TEST_JOBS) --output-on-failure --timeout 600
 
 # The tests of the product's libraries, under AddressSanitizer and UndefinedBehaviorSanitizer.
-UNITS := $(filter $(notdir $(wildcard src/*)),$(notdir $(wildcard tests/*)))
+UNITS := $(filter $(notdir $(wildcard src/*)),$(notdir $(wildcard tests/*))) frames captures fuzz
 sanitize: promtool
 	@tools/install-packages test
 	cmake --preset sanitize
-	cmake --build build-sanitize -j $(JOBS) --target chainwitness $(UNITS:%=%_tests)
+	cmake --build build-sanitize build-fuzz -j $(JOBS) --target chainwitness $(UNITS:%=%_tests)
 	ctest --test-dir build-sanitize -j $(JOBS) --output-on-failure --timeout 600 \
 	  -L "^($$(echo $(UNITS) | tr ' ' '|'))$$"
+
+fuzz:
+	@tools/install-packages build
+	@tools/install-packages fuzz
+	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) tools/fuzz
 
 lint: configure
 	@tools/install-packages lint

@@ -3,6 +3,7 @@
 #include "lab/bench/core_tagger.h"
 #include "lab/bench/digest_bench.h"
 #include "lab/bench/transport_bench.h"
+#include "lab/commands/capture_command.h"
 #include "lab/commands/live_commands.h"
 
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
@@ -13,6 +14,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   cw::lab::add_transport_bench(bench);
   cw::lab::add_demo(app);
   cw::lab::add_replay(app);
+  cw::lab::add_capture(app);
   cw::lab::add_bench_cluster(bench);
   cw::lab::add_send_and_path(app);
   cw::lab::add_fleet(app);

@@ -86,16 +86,11 @@ double Verified::clean_share(const Trace& tagged) const {
 }
 
 void CaptureTest::SetUp() {
-  std::string folder = testing::TempDir() + "chainwitness-captures-XXXXXX";
-  ASSERT_NE(mkdtemp(folder.data()), nullptr);
-  folder_ = folder;
   ASSERT_TRUE(io::create_key_file(path("key"), Key().derive("test")));
   tag_options_ = {
       .key = path("key"), .out = path("tagged"), .manifest = path("manifest"), .index = path("index")};
   verify_options_ = {.key = path("key"), .manifest = path("manifest"), .entry = path("tagged")};
 }
-
-void CaptureTest::TearDown() { std::filesystem::remove_all(folder_); }
 
 std::string CaptureTest::write(std::string_view name, const Trace& trace) const {
   Result<io::CaptureWriter> writer = io::CaptureWriter::create(path(name), format_);

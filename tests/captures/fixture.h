@@ -8,6 +8,7 @@
 #include "cli/tag.h"
 #include "cli/verify.h"
 #include "io/capture.h"
+#include "io/temp_folder.h"
 #include "lab/traffic/packet_builder.h"
 
 namespace cw::test {
@@ -61,9 +62,8 @@ struct Verified {
 class CaptureTest : public testing::Test {
  protected:
   void SetUp() override;
-  void TearDown() override;
 
-  std::string path(std::string_view name) const { return folder_ / name; }
+  std::string path(std::string_view name) const { return folder_.path() / name; }
   std::string write(std::string_view name, const Trace& trace) const;
   Trace read(const std::string& file);
 
@@ -81,7 +81,7 @@ class CaptureTest : public testing::Test {
   io::CaptureFormat format_;  // Of the last file read, and so of those written.
 
  private:
-  std::filesystem::path folder_;
+  io::TempFolder folder_;
   std::map<std::string, uint32_t> block_sizes_;
 };
 
