@@ -5,6 +5,7 @@
 #include "lab/bench/transport_bench.h"
 #include "lab/commands/capture_command.h"
 #include "lab/commands/live_commands.h"
+#include "lab/forward/command.h"
 
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   CLI::App app("Traffic, faults, checks and benchmarks for ChainWitness.", "chainwitness-lab");
@@ -20,5 +21,6 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   cw::lab::add_fleet(app);
   cw::lab::add_linked_run(app);
   cw::lab::add_bench_tagger(bench);
+  cw::lab::add_bench_forward(bench);
   return cw::cli::run(app, argc, argv);
 }

@@ -23,12 +23,6 @@ constexpr int kSocketBufferBytes = 16 << 20;
 
 Nanos to_nanos(const timespec& time) { return time.tv_sec * kSecond + time.tv_nsec; }
 
-Nanos read_clock(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return to_nanos(time);
-}
-
 bool set_option(int fd, int level, int name, int value) {
   return setsockopt(fd, level, name, &value, sizeof value) == 0;
 }
@@ -62,15 +56,13 @@ Ancillary read_ancillary(msghdr& message) {
 
 }  // namespace
 
-Nanos monotonic_now() { return read_clock(CLOCK_MONOTONIC); }
-
 // Reads again if the thread was interrupted between the clocks.
 ClockPair read_both_clocks() {
   constexpr Nanos kLongestReading = 5 * kMicrosecond;
   constexpr int kTries = 4;
   for (int tries = 1;; ++tries) {
     const Nanos before = monotonic_now();
-    const Nanos wall = read_clock(CLOCK_REALTIME);
+    const Nanos wall = wall_now();
     const Nanos after = monotonic_now();
     if (after - before <= kLongestReading || tries == kTries) return {after, wall - after};
   }

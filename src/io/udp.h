@@ -11,11 +11,9 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "base/wire.h"
+#include "io/clock.h"
 
 namespace cw::io {
-
-// CLOCK_MONOTONIC, the clock of every time in this file.
-Nanos monotonic_now();
 
 struct ClockPair {
   Nanos monotonic = 0;

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "cli/commands.h"
+
+namespace cw::lab {
+
+// `bench forward`: the rate of 64-byte packets through a plain chain, ChainWitness and GMAC trailers.
+void add_bench_forward(CLI::App& bench);
+
+}  // namespace cw::lab
