@@ -30,3 +30,6 @@ endif()
 add_dependencies(node_tests chainwitness)
 
 add_test(NAME AlertRules COMMAND promtool test rules ${CMAKE_CURRENT_SOURCE_DIR}/alerts_test.yml)
+
+add_test(NAME WitnessInNamespaces COMMAND ${CMAKE_SOURCE_DIR}/lab/netns/prove.sh $<TARGET_FILE:chainwitness>)
+set_tests_properties(WitnessInNamespaces PROPERTIES SKIP_RETURN_CODE 77)

@@ -1,0 +1,77 @@
+#!/usr/bin/env bash
+# Builds or removes the network of docs/witness-guide.md, as namespaces named PREFIX-*. Needs root.
+# Usage: lab/netns/network.sh up|down [PREFIX]
+#
+#   client ---+                                          +--- firewall
+#             +--- edge ==== VXLAN ==== taps ==== VXLAN =+
+#   server ---+
+set -euo pipefail
+
+here=$(dirname "$(realpath "$0")")
+prefix=${2:-cw}
+names=(client server edge taps firewall)
+edge_mac=02:00:00:00:00:01
+firewall_mac=02:00:00:00:00:02
+
+inside() { ip netns exec "$prefix-$1" "${@:2}"; }
+
+# wire A ADDRESS B ADDRESS MTU: each end is named after the namespace that it leads to.
+wire() {
+  ip link add name "to-$3" netns "$prefix-$1" mtu "$5" type veth peer name "to-$1" netns "$prefix-$3" mtu "$5"
+  inside "$1" ip address add "$2" dev "to-$3"
+  inside "$3" ip address add "$4" dev "to-$1"
+  inside "$1" ip link set "to-$3" up
+  inside "$3" ip link set "to-$1" up
+}
+
+# tunnel NAMESPACE TAP PORT OWN_MAC NEXT_MAC: a router's way into the chain. 169.254.0.1 stands for whatever
+# is next on it.
+tunnel() {
+  inside "$1" sysctl -qw net.ipv4.ip_forward=1
+  inside "$1" ip link add name chain address "$4" mtu 1450 type vxlan id 100 remote "$2" dstport "$3" nolearning
+  inside "$1" ethtool -K chain tx off gso off gro off >/dev/null
+  inside "$1" ip link set chain up
+  inside "$1" ip neighbour add 169.254.0.1 lladdr "$5" dev chain
+}
+
+up() {
+  for name in "${names[@]}"; do
+    ip netns add "$prefix-$name"
+    # A function that speaks for itself, with redirects or IPv6 discovery, is injecting packets.
+    inside "$name" sysctl -qwe net.ipv4.conf.{all,default}.{send_redirects,rp_filter}=0 \
+      net.ipv6.conf.default.disable_ipv6=1
+    inside "$name" ip link set lo up
+  done
+  wire client 192.0.2.2/24 edge 192.0.2.1/24 1450
+  wire server 198.51.100.2/24 edge 198.51.100.1/24 1450
+  wire taps 10.77.1.1/24 edge 10.77.1.2/24 1500
+  wire taps 10.77.2.1/24 firewall 10.77.2.2/24 1500
+  inside client ip route add default via 192.0.2.1
+  inside server ip route add default via 198.51.100.1
+
+  # The edge steers both directions into the chain, and routes what comes out of it as usual.
+  tunnel edge 10.77.1.1 4789 "$edge_mac" "$firewall_mac"
+  inside edge ip route add default via 169.254.0.1 dev chain onlink table 100
+  inside edge ip rule add iif to-client table 100
+  inside edge ip rule add iif to-server table 100
+
+  # The firewall routes all that it lets through back to its witness.
+  tunnel firewall 10.77.2.1 4790 "$firewall_mac" "$edge_mac"
+  inside firewall ip route add default via 169.254.0.1 dev chain onlink
+  inside firewall nft -f "$here/firewall.nft"
+}
+
+down() {
+  for name in "${names[@]}"; do
+    if [[ -e /run/netns/$prefix-$name ]]; then ip netns delete "$prefix-$name"; fi
+  done
+}
+
+case ${1:-} in
+  up) up ;;
+  down) down ;;
+  *)
+    echo "usage: $0 up|down [PREFIX]" >&2
+    exit 2
+    ;;
+esac
