@@ -1,0 +1,234 @@
+#include "lab/fleet/fleet.h"
+
+#include <cstdlib>
+
+#include "control/groups.h"
+#include "control/protocol.h"
+#include "control/seed.h"
+#include "control/spec_rules.h"
+#include "control/token.h"
+
+namespace cw::fleet {
+namespace {
+
+using Role = pb::NodeSpec;
+
+class EmptyMachine final : public raft::StateMachine {
+ public:
+  Result<std::string> apply(std::string_view, raft::Batch&) override { return std::string(); }
+  void reload() override {}
+};
+
+struct LedgerProgram {
+  LedgerProgram(sim::Process& process, control::LedgerRole::Options options)
+      : runtime(process), role(runtime, process.disk(), std::move(options)) {}
+
+  MeteredRuntime runtime;
+  control::LedgerRole role;
+};
+
+struct AgentProgram {
+  std::optional<control::Agent> agent;
+  std::map<ChainId, double> packets;
+  Nanos counted_at = 0;
+};
+
+}  // namespace
+
+pb::NodeSpec node_spec(pb::NodeSpec::Role role, int number, const std::string& host) {
+  pb::NodeSpec spec;
+  spec.set_name(fmt::format("{}-{}", control::role_name(role), number));
+  spec.set_role(role);
+  spec.set_host(host);
+  spec.set_rpc_address(spec.name() + ":7000");
+  if (control::is_tap(role)) spec.set_packet_address(spec.name() + ":4789");
+  return spec;
+}
+
+pb::ChainSpec chain_spec(int number, int server) {
+  pb::ChainSpec spec;
+  spec.set_tenant("acme");
+  spec.set_name(fmt::format("chain-{}", number));
+  spec.set_vni(number + 1);
+  spec.set_tagger(fmt::format("tagger-{}", server));
+  spec.set_exit(fmt::format("exit-{}", server));
+  spec.set_egress_address("egress:4789");
+  pb::FunctionSpec& firewall = *spec.add_functions();
+  firewall.set_name("firewall");
+  firewall.set_witness(fmt::format("witness-{}", server));
+  firewall.set_address("firewall:4789");
+  return spec;
+}
+
+Fleet::Fleet(uint64_t seed, const Shape& shape)
+    : world_(seed), operator_(world_.add("operator:1")), groups_(operator_), client_(operator_, groups_) {
+  pb::ApplySpecs specs;
+  specs.add_tenants()->set_name("acme");
+  specs.mutable_tenants(0)->set_token_hash(control::hash_token("acme"));
+  for (int i = 0; i < shape.ledgers; ++i)
+    *specs.add_nodes() = node_spec(Role::LEDGER, i, fmt::format("store-{}", i));
+  const pb::ControlCommand first =
+      control::seed_command(*control::make_seed(specs, kOperatorToken, shape.replicas, shape.groups), 0,
+                            [&] { return operator_.random(); });
+  first_addresses_ = control::wanted_addresses(first.seed().groups(0));
+  for (const pb::NodeSpec& spec : specs.nodes()) {
+    sim::Process& process = add_stopped(spec);
+    if (!control::found_groups(process.disk(), spec.name(), first)) std::abort();
+    process.start();
+  }
+  for (int i = 0; i < shape.servers; ++i) {
+    const std::string host = fmt::format("server-{}", i);
+    for (const Role::Role role : {Role::TAGGER, Role::WITNESS, Role::EXIT}) add(node_spec(role, i, host));
+    if (shape.pooled_verifiers == 0) add(node_spec(Role::VERIFIER, i, host));
+  }
+  for (int i = 0; i < shape.pooled_verifiers; ++i)
+    add(node_spec(Role::VERIFIER, i, fmt::format("pool-{}", i)));
+  add(node_spec(Role::GATEWAY, 0, "front"));
+}
+
+void Fleet::add(const pb::NodeSpec& spec) { add_stopped(spec).start(); }
+
+sim::Process& Fleet::add_stopped(const pb::NodeSpec& spec) {
+  Node& node = nodes_[spec.name()] = {.spec = spec};
+  if (spec.role() == Role::LEDGER) ledgers_.push_back(spec.name());
+  node.process = &world_.add_stopped(spec.rpc_address(), [this, &node](sim::Process&) {
+    return node.spec.role() == Role::LEDGER ? boot_ledger(node) : boot_agent(node);
+  });
+  return *node.process;
+}
+
+std::shared_ptr<void> Fleet::boot_ledger(Node& node) {
+  control::LedgerRole::Options options{
+      .self = node.spec,
+      .ledgers = first_addresses_,
+      .make_machine = [](raft::GroupId, const raft::View&) { return std::make_unique<EmptyMachine>(); },
+      .stopped = [&node](const Error&) { node.process->exit(); },
+      .cache = node.cache,
+      .save = [&node](std::string cache) { node.cache = std::move(cache); }};
+  return std::make_shared<LedgerProgram>(*node.process, std::move(options));
+}
+
+std::shared_ptr<void> Fleet::boot_agent(Node& node) {
+  const auto program = std::make_shared<AgentProgram>();
+  control::AgentHooks hooks{.on_chain = [&node](const pb::ChainRecord&) { ++node.chain_events; },
+                            .on_chain_gone = [&self = *program](ChainId id) { self.packets.erase(id); },
+                            .save = [&node](std::string cache) { node.cache = std::move(cache); }};
+  if (node.spec.role() == Role::VERIFIER) {
+    hooks.report = [this, &self = *program](pb::NodeReport& report) {
+      const Nanos elapsed = world_.now() - std::exchange(self.counted_at, world_.now());
+      for (const auto& [id, record] : self.agent->directory().chains()) {
+        pb::NodeReport::ChainLoad& load = *report.add_loads();
+        load.set_chain(id);
+        load.set_packets(static_cast<uint64_t>(self.packets[id] += pps_[id] * elapsed / kSecond));
+      }
+    };
+  }
+  program->agent.emplace(*node.process, node.spec, first_addresses_, std::move(hooks)).start(node.cache);
+  return program;
+}
+
+std::vector<std::string> Fleet::nodes_on(const std::string& host) const {
+  std::vector<std::string> names;
+  for (const auto& [name, node] : nodes_) {
+    if (node.spec.host() == host) names.push_back(name);
+  }
+  return names;
+}
+
+const control::Agent& Fleet::agent(const std::string& node) {
+  if (nodes_.at(node).spec.role() == Role::LEDGER) return ledger(node).agent();
+  return *process(node).program<AgentProgram>()->agent;
+}
+
+control::LedgerRole& Fleet::ledger(const std::string& node) {
+  return process(node).program<LedgerProgram>()->role;
+}
+
+MeteredRuntime& Fleet::meter(const std::string& ledger) {
+  return process(ledger).program<LedgerProgram>()->runtime;
+}
+
+bool Fleet::runs(const std::string& node) const {
+  const auto found = nodes_.find(node);
+  return found != nodes_.end() && found->second.process->up() && !found->second.process->paused();
+}
+
+std::string Fleet::leader() {
+  std::string best;
+  raft::Term best_term = 0;
+  for (const std::string& name : ledgers_) {
+    if (!runs(name) || !ledger(name).host().leads(control::kControlGroup)) continue;
+    const raft::Term term = ledger(name).host().status(control::kControlGroup)->term;
+    if (term >= best_term) std::tie(best, best_term) = std::pair(name, term);
+  }
+  return best;
+}
+
+const control::ClusterState* Fleet::state() {
+  const std::string name = leader();
+  return name.empty() ? nullptr : control::state_on(ledger(name).host());
+}
+
+template <typename Answer>
+Result<Answer> Fleet::await(const std::function<void(std::function<void(Result<Answer>)>)>& begin) {
+  raft::Addresses addresses;
+  for (const std::string& name : ledgers_) addresses.push_back(process(name).address());
+  groups_.set_members(control::kControlGroup, addresses);
+  std::optional<Result<Answer>> answer;
+  begin([&](Result<Answer> given) { answer = std::move(given); });
+  world_.run_until([&] { return answer.has_value(); }, 60 * kSecond);  // The client gives up long before.
+  return *answer;
+}
+
+Result<pb::ControlResult> Fleet::submit(const pb::ControlCommand& command) {
+  return await<pb::ControlResult>([&](auto done) { client_.submit(command, std::move(done)); });
+}
+
+Result<pb::ClusterStatus> Fleet::status(const std::string& node) {
+  return await<pb::ClusterStatus>([&](auto done) { client_.status(node, std::move(done)); });
+}
+
+bool Fleet::holds_its_chains(const control::ClusterState& state, const std::string& node) {
+  const Role::Role role = nodes_.at(node).spec.role();
+  const auto& held = agent(node).directory().chains();
+  const std::set<ChainId>& work = state.work(node).chains;
+  if (held.size() != (role == Role::GATEWAY ? state.chains().size() : work.size())) return false;
+  return std::ranges::all_of(held, [&](const auto& entry) {
+    const auto& [id, copy] = entry;
+    const pb::ChainRecord* record = state.chain(id);
+    if (record == nullptr || (role != Role::GATEWAY && !work.contains(id))) return false;
+    return copy.chain().version() == record->chain().version() &&
+           copy.chain().removed() == record->chain().removed() &&
+           (control::is_tap(role) || copy.assignment() == record->assignment());
+  });
+}
+
+bool Fleet::in_step() {
+  const control::ClusterState* current = state();
+  if (current == nullptr || !current->unplaced().empty()) return false;
+  const auto stranded = [&](const std::string& name) {
+    return !runs(name) && !current->work(name).chains.empty();
+  };
+  if (std::ranges::any_of(current->verifiers(), stranded)) return false;
+  return std::ranges::all_of(nodes_, [&](const auto& entry) {
+    const std::string& name = entry.first;
+    if (!runs(name)) return true;
+    return current->node(name) != nullptr && agent(name).synced_at() != kLongAgo &&
+           holds_its_chains(*current, name);
+  });
+}
+
+Nanos Fleet::time_until(const std::function<bool()>& done, Nanos limit, Nanos step) {
+  const Nanos start = world_.now();
+  while (!done()) {
+    if (world_.now() - start >= limit) return kForever;
+    world_.run_for(step);
+  }
+  return world_.now() - start;
+}
+
+Nanos Fleet::time_until_in_step(Nanos limit, Nanos step) {
+  return time_until([this] { return in_step(); }, limit, step);
+}
+
+}  // namespace cw::fleet

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <chrono>
+
+#include "base/runtime.h"
+
+namespace cw::fleet {
+
+// Adds up the real time that one simulated process spends in its callbacks, and the calls that it serves.
+class MeteredRuntime final : public Runtime {
+ public:
+  explicit MeteredRuntime(Runtime& inner) : inner_(inner) {}
+
+  Nanos now() const override { return inner_.now(); }
+  Nanos wall() const override { return inner_.wall(); }
+  uint64_t random() override { return inner_.random(); }
+  void after(Nanos delay, Task task) override { inner_.after(delay, metered(std::move(task))); }
+  void offload(Task work, Task done) override { inner_.offload(std::move(work), metered(std::move(done))); }
+  void call(const std::string& address, Method method, std::string request, Nanos timeout,
+            Reply reply) override {
+    inner_.call(address, method, std::move(request), timeout, metered(std::move(reply)));
+  }
+  void serve(Method method, Handler handler) override {
+    inner_.serve(method,
+                 metered(Handler([this, handler = std::move(handler)](std::string request, Reply reply) {
+                   ++calls_served_;
+                   handler(std::move(request), std::move(reply));
+                 })));
+  }
+
+  Nanos busy() const { return busy_; }
+  uint64_t calls_served() const { return calls_served_; }
+  Nanos take_longest_callback() { return std::exchange(longest_, 0); }
+
+ private:
+  template <typename... Args>
+  std::function<void(Args...)> metered(std::function<void(Args...)> callback) {
+    return [this, callback = std::move(callback)](Args... args) {
+      const auto start = std::chrono::steady_clock::now();
+      callback(std::move(args)...);
+      const Nanos spent = std::chrono::nanoseconds(std::chrono::steady_clock::now() - start).count();
+      busy_ += spent;
+      longest_ = std::max(longest_, spent);
+    };
+  }
+
+  Runtime& inner_;
+  Nanos busy_ = 0;
+  Nanos longest_ = 0;
+  uint64_t calls_served_ = 0;
+};
+
+}  // namespace cw::fleet

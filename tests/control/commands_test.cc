@@ -1,0 +1,350 @@
+#include "control/commands.h"
+
+#include <gmock/gmock.h>
+
+#include "control/chain_settings.h"
+#include "control/directory.h"
+#include "control/limits.h"
+#include "control/news.h"
+#include "control/seed.h"
+#include "control/token.h"
+#include "raft/memory_store.h"
+
+namespace cw::control {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using Command = pb::ControlCommand;
+
+pb::NodeSpec node(const std::string& name, pb::NodeSpec::Role role, const std::string& host = "host") {
+  pb::NodeSpec spec;
+  spec.set_name(name);
+  spec.set_role(role);
+  spec.set_host(host);
+  spec.set_rpc_address(name + ":1");
+  spec.set_packet_address(name + ":2");
+  return spec;
+}
+
+pb::ChainSpec chain(const std::string& name, uint32_t vni, const std::string& tenant = "acme") {
+  pb::ChainSpec spec;
+  spec.set_tenant(tenant);
+  spec.set_name(name);
+  spec.set_vni(vni);
+  spec.set_tagger("t");
+  spec.set_exit("e");
+  spec.set_egress_address("out:4789");
+  spec.add_functions()->set_name("firewall");
+  spec.mutable_functions(0)->set_witness("w1");
+  return spec;
+}
+
+Command apply(std::initializer_list<pb::ChainSpec> chains) {
+  Command command;
+  for (const pb::ChainSpec& spec : chains) *command.mutable_apply()->add_chains() = spec;
+  return command;
+}
+
+class Commands : public ::testing::Test {
+ protected:
+  Commands() {
+    pb::ApplySpecs specs;
+    for (const auto& spec : {node("l", pb::NodeSpec::LEDGER), node("t", pb::NodeSpec::TAGGER),
+                             node("w1", pb::NodeSpec::WITNESS), node("w2", pb::NodeSpec::WITNESS),
+                             node("e", pb::NodeSpec::EXIT), node("v", pb::NodeSpec::VERIFIER)}) {
+      *specs.add_nodes() = spec;
+    }
+    for (const char* name : {"acme", "other"}) {
+      pb::TenantSpec& tenant = *specs.add_tenants();
+      tenant.set_name(name);
+      tenant.set_token_hash(hash_token(name));
+    }
+    *specs.add_chains() = chain("web", 1);
+    Command command;
+    *command.mutable_seed() = *make_seed(specs, "operator", 1, 2);
+    EXPECT_EQ(run(command).error(), "");
+  }
+
+  Command stamped(Command command) {
+    stamp(command, 0, [this] { return ++counter_; });
+    return command;
+  }
+  pb::ControlResult run(const Command& command) { return execute(state_, stamped(command)); }
+  const pb::Chain& web() const { return state_.chain(1)->chain(); }
+  std::string last_change() const { return state_.chain(1)->history().rbegin()->what(); }
+
+  Directory gateway() const {
+    Directory directory;
+    directory.apply(news_for(state_, node("g", pb::NodeSpec::GATEWAY), 0));
+    return directory;
+  }
+
+  void remove_web() {
+    Command command;
+    command.mutable_remove_chain()->set_name("web");
+    EXPECT_EQ(run(command).error(), "");
+  }
+
+  ClusterState state_;
+  uint64_t counter_ = 0;
+};
+
+TEST_F(Commands, FillInDefaults) {
+  EXPECT_EQ(web().flows(), pb::FLOWS_AUTO);
+  EXPECT_EQ(web().max_delay_us(), 3000);
+  EXPECT_EQ(web().mac_bits(), 32);
+  EXPECT_EQ(web().own_lanes(), 32);
+  EXPECT_EQ(web().version(), 1);
+  EXPECT_EQ(web().functions(0).witness().packet_address(), "w1:2");
+}
+
+TEST_F(Commands, RefuseABadChainByNamingTheCauseAndChangeNothing) {
+  using Spec = pb::ChainSpec;
+  const std::vector<std::pair<std::function<void(Spec&)>, std::string>> cases = {
+      {[](Spec& s) { s.set_name(""); }, "chain's name is missing"},
+      {[](Spec& s) { s.set_name(std::string(65, 'x')); }, "longer than 64 bytes"},
+      {[](Spec& s) { s.set_name("a\x1b[2J"); }, "control character"},
+      {[](Spec& s) { s.set_name("good"); }, "listed twice"},
+      {[](Spec& s) { s.set_tenant("nobody"); }, "no such tenant"},
+      {[](Spec& s) { s.set_vni(0); }, "vni must be from 1 to 16777215"},
+      {[](Spec& s) { s.set_vni(1 << 24); }, "vni must be from 1 to 16777215"},
+      {[](Spec& s) { s.set_vni(1); }, "VNI 1 belongs to chain 'web' of tenant 'acme'"},
+      {[](Spec& s) { s.set_vni(2); }, "VNI 2 is also given to chain 'good'"},
+      {[](Spec& s) { s.set_tagger("x"); }, "there is no node 'x'"},
+      {[](Spec& s) { s.set_exit("t"); }, "node 't' has the role tagger, not exit"},
+      {[](Spec& s) { s.set_egress_address("no-port"); }, "egress"},
+      {[](Spec& s) { set_max_delay(s, 0); }, "max_delay must be from 100us to 20ms"},
+      {[](Spec& s) { set_max_delay(s, (Nanos{1} << 32) * kMicrosecond + 3 * kMillisecond); },
+       "max_delay must"},
+      {[](Spec& s) { s.set_mac_bits(31); }, "mac_bits must be from 32"},
+      {[](Spec& s) { s.mutable_functions(0)->set_name("exit"); }, "may not be 'tagger' or 'exit'"},
+      {[](Spec& s) { s.mutable_functions(0)->set_name("a>b"); }, "contain '>'"},
+      {[](Spec& s) { *s.add_functions() = pb::FunctionSpec(s.functions(0)); }, "two functions are named"},
+      {[](Spec& s) {
+         s.add_functions()->set_name("ids");
+         s.mutable_functions(1)->set_witness("w1");
+       },
+       "'w1' is used twice"},
+      {[](Spec& s) {
+         for (int i = 0; i < kMaxFunctions; ++i) s.add_functions();
+       },
+       "at most 8 functions"},
+  };
+  const uint64_t revision = state_.revision();
+  for (const auto& [spoil, cause] : cases) {
+    Spec spec = chain("bad", 3);
+    spoil(spec);
+    EXPECT_THAT(run(apply({chain("good", 2), spec})).error(), HasSubstr(cause));
+    EXPECT_EQ(state_.revision(), revision);
+  }
+}
+
+TEST_F(Commands, KeepNamesAsText) {
+  const std::string name = "<b>sjø/\"%s{}\"?#";
+  EXPECT_EQ(run(apply({chain(name, 2)})).added(), 1);
+  EXPECT_NE(gateway().find_chain("acme", name), nullptr);
+}
+
+TEST_F(Commands, ApplyingTheSameAgainChangesNothing) {
+  pb::ChainSpec spec = chain("web", 1);
+  spec.set_mac_bits(32);
+  const uint64_t revision = state_.revision();
+  EXPECT_EQ(run(apply({spec})).unchanged(), 1);
+  EXPECT_EQ(state_.revision(), revision);
+
+  Command add = apply({spec});
+  add.mutable_apply()->set_only_new(true);
+  EXPECT_THAT(run(add).error(), HasSubstr("already exists"));
+}
+
+TEST_F(Commands, EverySettingMakesANewVersionAndKeepsTheKey) {
+  using Spec = pb::ChainSpec;
+  const std::vector<std::pair<std::function<void(Spec&)>, std::string>> cases = {
+      {[](Spec& s) { s.set_vni(9); }, "vni set to 9"},
+      {[](Spec& s) { s.set_flows(pb::FLOWS_CHAIN); }, "flows set to chain"},
+      {[](Spec& s) { s.set_max_delay_us(1500); }, "max_delay set to 1.5ms"},
+      {[](Spec& s) { s.set_mac_bits(40); }, "mac_bits set to 40"},
+      {[](Spec& s) { s.set_own_lanes(0); }, "own_lanes set to 0"},
+      {[](Spec& s) { s.set_egress_address("b:1"); }, "egress moved"},
+      {[](Spec& s) { s.set_exit_via("relay:1"); }, "exit moved"},
+      {[](Spec& s) { s.mutable_functions(0)->set_via("relay:2"); }, "function 'firewall' moved"},
+      {[](Spec& s) { s.mutable_functions(0)->set_may_drop(true); }, "function 'firewall' may now drop"},
+      {[](Spec& s) { s.mutable_functions(0)->set_may_send(true); }, "function 'firewall' may now send"},
+  };
+  const std::string key = web().key();
+  for (const auto& [change, what] : cases) {
+    const uint32_t version = web().version();
+    Spec spec = spec_of(web());
+    change(spec);
+    EXPECT_EQ(run(apply({spec})).changed(), 1);
+    EXPECT_EQ(web().version(), version + 1);
+    EXPECT_EQ(last_change(), what);
+  }
+  EXPECT_EQ(web().key(), key);
+}
+
+TEST_F(Commands, InsertAndRemoveAFunction) {
+  Command insert;
+  insert.mutable_insert_function()->mutable_chain()->set_name("web");
+  insert.mutable_insert_function()->mutable_function()->set_name("ids");
+  insert.mutable_insert_function()->mutable_function()->set_witness("w2");
+  insert.mutable_insert_function()->set_before("dpi");
+  EXPECT_THAT(run(insert).error(), HasSubstr("no function 'dpi'"));
+  insert.mutable_insert_function()->set_before("firewall");
+  EXPECT_EQ(run(insert).error(), "");
+  EXPECT_EQ(web().functions(0).name(), "ids");
+
+  Command remove;
+  remove.mutable_remove_function()->mutable_chain()->set_name("web");
+  remove.mutable_remove_function()->set_function("firewall");
+  EXPECT_EQ(run(remove).error(), "");
+  EXPECT_EQ(last_change(), "function 'firewall' removed");
+  EXPECT_TRUE(state_.work("w1").chains.empty());
+  EXPECT_THAT(state_.work("w2").chains, ElementsAre(1));
+}
+
+TEST_F(Commands, ChainsGetDistinctKeysAndARepeatedRotationCountsOnce) {
+  run(apply({chain("a", 2), chain("b", 3)}));
+  std::set<std::string> keys{web().key(), state_.chain(2)->chain().key(), state_.chain(3)->chain().key()};
+  Command rotate;
+  rotate.mutable_rotate_key()->set_name("web");
+  rotate = stamped(rotate);
+  execute(state_, rotate);
+  execute(state_, rotate);
+  EXPECT_EQ(web().version(), 2);
+  keys.insert(web().key());
+  EXPECT_EQ(keys.size(), 4);
+}
+
+TEST_F(Commands, HistoryIsBounded) {
+  Command rotate;
+  rotate.mutable_rotate_key()->set_name("web");
+  for (int i = 0; i < 100; ++i) run(rotate);
+  EXPECT_EQ(state_.chain(1)->history_size(), kMaxHistory);
+  EXPECT_EQ(state_.chain(1)->history().rbegin()->version(), 101);
+}
+
+TEST_F(Commands, NameThatTwoTenantsUseNeedsItsTenant) {
+  run(apply({chain("web", 2, "other")}));
+  Command remove;
+  remove.mutable_remove_chain()->set_name("web");
+  EXPECT_THAT(run(remove).error(), HasSubstr("several tenants"));
+  remove.mutable_remove_chain()->set_tenant("other");
+  EXPECT_EQ(run(remove).error(), "");
+  EXPECT_FALSE(web().removed());
+}
+
+TEST_F(Commands, RemovedChainFreesItsNameAndVniOnceRetiredButNeverItsId) {
+  remove_web();
+  EXPECT_THAT(run(apply({chain("web", 1)})).error(), HasSubstr("just removed"));
+  Command retire;
+  retire.mutable_decisions()->add_retired(1);
+  run(retire);
+  EXPECT_EQ(web().key(), "");
+  EXPECT_EQ(run(apply({chain("web", 1)})).added(), 1);
+  EXPECT_EQ(gateway().find_chain("acme", "web")->chain().id(), 2);
+  EXPECT_EQ(gateway().chains_of("acme").size(), 2);
+}
+
+TEST_F(Commands, ChainKeepsItsGroup) {
+  Command decide;
+  Command::Move& move = *decide.mutable_decisions()->add_moves();
+  move.set_chain(1);
+  move.set_verifier("v");
+  move.set_group(2);
+  run(decide);
+  Command add;
+  *add.mutable_apply()->add_nodes() = node("v2", pb::NodeSpec::VERIFIER);
+  run(add);
+  move.set_verifier("v2");
+  move.set_group(1);
+  run(decide);
+  EXPECT_EQ(state_.chain(1)->group(), 2);
+  EXPECT_EQ(state_.chain(1)->assignment(), 2);
+}
+
+TEST_F(Commands, RotatedAndRemovedTokensStopWorking) {
+  Directory directory = gateway();
+  const auto catch_up = [&] {
+    directory.apply(news_for(state_, node("g", pb::NodeSpec::GATEWAY), directory.revision()));
+  };
+  Command command;
+  command.mutable_rotate_token()->set_name("acme");
+  command.mutable_rotate_token()->set_token_hash(hash_token("fresh"));
+  run(command);
+  command.set_rotate_operator_token(hash_token("boss"));
+  run(command);
+  catch_up();
+  EXPECT_FALSE(directory.authenticate("acme"));
+  EXPECT_FALSE(directory.authenticate("operator"));
+  EXPECT_TRUE(directory.authenticate("boss")->is_operator);
+  EXPECT_FALSE(directory.authenticate("fresh")->is_operator);
+
+  command.set_remove_tenant("acme");
+  EXPECT_THAT(run(command).error(), HasSubstr("still has chains, such as 'web'"));
+  remove_web();
+  EXPECT_EQ(run(command).error(), "");
+  catch_up();
+  EXPECT_FALSE(directory.authenticate("fresh"));
+  command.mutable_apply()->add_tenants()->set_name("acme");
+  EXPECT_THAT(run(command).error(), HasSubstr("was removed"));
+}
+
+TEST_F(Commands, NodeInUseIsNotRemovedOrGivenAnotherRole) {
+  Command command;
+  for (const char* name : {"t", "l"}) {
+    command.set_remove_node(name);
+    EXPECT_THAT(run(command).error(), HasSubstr("drain it first"));
+  }
+  command.set_remove_node("w2");
+  EXPECT_EQ(run(command).error(), "");
+  *command.mutable_apply()->add_nodes() = node("t", pb::NodeSpec::EXIT);
+  EXPECT_THAT(run(command).error(), HasSubstr("has the role tagger"));
+}
+
+TEST_F(Commands, StateSurvivesSavingAndLoading) {
+  Command rotate;
+  rotate.mutable_rotate_key()->set_name("web");
+  rotate = stamped(rotate);
+  execute(state_, rotate);
+  raft::Batch changes;
+  state_.flush(changes);
+  raft::MemoryStore store;
+  ASSERT_TRUE(store.write(changes));
+
+  ClusterState loaded;
+  ASSERT_TRUE(loaded.load(store));
+  execute(loaded, rotate);
+  for (const auto& [name, record] : state_.nodes()) {
+    EXPECT_EQ(news_for(loaded, record.spec(), 0).DebugString(),
+              news_for(state_, record.spec(), 0).DebugString());
+  }
+
+  raft::Batch later_version;
+  later_version.put("#", "\x02\x01");
+  ASSERT_TRUE(store.write(later_version));
+  EXPECT_FALSE(ClusterState().load(store));
+}
+
+TEST(Seed, SpreadsEachGroupOverDistinctHosts) {
+  pb::ApplySpecs specs;
+  for (int i = 0; i < 6; ++i)
+    *specs.add_nodes() = node(fmt::format("l{}", i), pb::NodeSpec::LEDGER, fmt::format("h{}", i / 2));
+  const auto seed = make_seed(specs, "operator", 3, 5);
+  std::map<std::string, int> replicas;
+  for (const pb::Group& group : seed->groups()) {
+    std::set<int> hosts;
+    for (const pb::GroupMember& member : group.members()) {
+      hosts.insert((member.node()[1] - '0') / 2);
+      ++replicas[member.node()];
+    }
+    EXPECT_EQ(hosts.size(), 3);
+  }
+  EXPECT_THAT(replicas, ::testing::Each(::testing::Pair(::testing::_, 3)));
+  specs.mutable_nodes()->DeleteSubrange(0, 2);
+  EXPECT_THAT(make_seed(specs, "operator").error().message, HasSubstr("5 replicas need 5 ledger nodes"));
+}
+
+}  // namespace
+}  // namespace cw::control

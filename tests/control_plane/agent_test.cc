@@ -1,0 +1,160 @@
+#include "control/protocol.h"
+#include "tests/control_plane/fixture.h"
+
+namespace cw::fleet {
+namespace {
+
+using ::testing::HasSubstr;
+
+TEST(Agent, LearnsOnlyWhatConcernsIt) {
+  Started fleet({}, 6);
+  const control::Directory& tap = fleet.agent("exit-1").directory();
+  EXPECT_THAT(tap.chains(), ::testing::ElementsAre(::testing::Key(2), ::testing::Key(5)));
+  EXPECT_EQ(tap.find_chain(2)->chain().key().size(), 32);
+  EXPECT_TRUE(tap.tenants().empty());
+  EXPECT_EQ(tap.groups().size(), 1);
+  EXPECT_EQ(fleet.agent("verifier-1").directory().group_addresses(1).size(), 5);
+  EXPECT_TRUE(fleet.agent("ledger-0").directory().chains().empty());
+
+  const control::Directory& gateway = fleet.agent("gateway-0").directory();
+  ASSERT_EQ(gateway.chains().size(), 6);
+  for (const auto& [id, record] : gateway.chains()) EXPECT_TRUE(record.chain().key().empty());
+  EXPECT_TRUE(gateway.authenticate(kOperatorToken)->is_operator);
+  EXPECT_EQ(gateway.authenticate("acme")->tenant, "acme");
+  EXPECT_FALSE(gateway.authenticate(""));
+}
+
+TEST(Agent, GetsAChangeWithinMillisecondsAndOthersHearNothing) {
+  Started fleet({}, 3);
+  const int events = fleet.chain_events("tagger-1");
+  const Nanos start = fleet.world().now();
+  fleet.rotate_key("chain-0");
+  fleet.time_until_in_step(kSecond, kMillisecond);
+  EXPECT_LT(fleet.world().now() - start, 20 * kMillisecond);
+  EXPECT_EQ(fleet.agent("witness-0").directory().find_chain(1)->chain().version(), 2);
+  EXPECT_EQ(fleet.chain_events("tagger-1"), events);
+}
+
+TEST(Agent, TapsAreNotToldOfMovesBetweenVerifiers) {
+  Started fleet({}, 3);
+  fleet.process("verifier-0").kill();
+  fleet.world().run_for(10 * kSecond);
+  EXPECT_EQ(fleet.chain_events("exit-0"), 1);
+}
+
+TEST(Agent, RestartedTapHasItsChainsAtOnceWithTheClusterDown) {
+  Started fleet({}, 3);
+  fleet.rotate_key("chain-0");
+  fleet.time_until_in_step(kSecond);
+  const std::string key = fleet.state()->chain(1)->chain().key();
+  for (const std::string& ledger : fleet.ledgers()) fleet.process(ledger).power_off();
+  fleet.process("tagger-0").restart();
+  fleet.process("verifier-0").restart();
+  EXPECT_EQ(fleet.agent("tagger-0").directory().find_chain(1)->chain().key(), key);
+  EXPECT_TRUE(fleet.agent("verifier-0").directory().chains().empty());
+
+  for (const std::string& ledger : fleet.ledgers()) fleet.process(ledger).start();
+  EXPECT_LT(fleet.time_until_in_step(10 * kSecond), kForever);
+}
+
+TEST(Agent, TapThatWasDownForgetsARemovedChain) {
+  Started fleet({}, 6);
+  fleet.process("exit-0").kill();
+  pb::ControlCommand command;
+  command.mutable_remove_chain()->set_name("chain-0");
+  fleet.must(command);
+  fleet.world().run_for(15 * kSecond);
+  fleet.process("exit-0").start();
+  EXPECT_EQ(fleet.agent("exit-0").directory().chains().size(), 2);
+  EXPECT_LT(fleet.time_until_in_step(kSecond), kForever);
+  EXPECT_EQ(fleet.agent("exit-0").directory().chains().size(), 1);
+}
+
+TEST(Agent, RemovedChainLingersForItsLastVerdictsAndStaysReadable) {
+  Started fleet({}, 3);
+  pb::ControlCommand command;
+  command.mutable_remove_chain()->set_name("chain-0");
+  fleet.must(command);
+  fleet.world().run_for(9 * kSecond);
+  for (const char* node : {"tagger-0", "verifier-0"}) {
+    const pb::Chain& chain = fleet.agent(node).directory().find_chain(1)->chain();
+    EXPECT_TRUE(chain.removed());
+    EXPECT_EQ(chain.version(), 1);
+  }
+  fleet.world().run_for(2 * kSecond);
+  EXPECT_TRUE(fleet.agent("tagger-0").directory().chains().empty());
+  EXPECT_TRUE(fleet.agent("verifier-0").directory().chains().empty());
+  EXPECT_NE(fleet.agent("gateway-0").directory().find_chain("acme", "chain-0")->group(), 0);
+}
+
+TEST(Agent, ManyChainsArriveInPages) {
+  Started fleet({.servers = 1}, 6000);
+  size_t largest = 0;
+  fleet.world().network().filter = [&](const sim::Packet& packet) -> Nanos {
+    if (packet.method == control::kSync) largest = std::max(largest, packet.bytes.size());
+    return 0;
+  };
+  fleet.process("gateway-0").restart();
+  fleet.process("verifier-0").restart();
+  EXPECT_LT(fleet.time_until_in_step(5 * kSecond), kForever);
+  EXPECT_EQ(fleet.agent("gateway-0").directory().chains().size(), 6000);
+  EXPECT_LT(largest, 600'000);
+}
+
+TEST(Agent, TapsLeaveTheLeaderAlone) {
+  Started fleet({.servers = 20}, 0);
+  std::set<std::string> replicas;
+  for (int i = 0; i < 20; ++i) replicas.insert(fleet.agent(fmt::format("tagger-{}", i)).replica());
+  EXPECT_GE(replicas.size(), 3);
+  EXPECT_FALSE(replicas.contains(fleet.process(fleet.leader()).address()));
+}
+
+TEST(Agent, TapLeavesAFollowerThatIsCutOffFromTheOthers) {
+  Started fleet({}, 3);
+  std::vector<std::string> others;
+  const std::string follower = fleet.agent("tagger-0").replica();
+  for (const std::string& ledger : fleet.ledgers()) others.push_back(fleet.process(ledger).address());
+  std::erase(others, follower);
+  fleet.world().network().partition({follower}, others);
+  fleet.rotate_key("chain-0");
+  EXPECT_LT(fleet.time_until_in_step(10 * kSecond), 3 * kSecond);
+}
+
+TEST(Agent, WorksWithASingleReplica) {
+  Started fleet({.ledgers = 1, .replicas = 1}, 3);
+  fleet.rotate_key("chain-0");
+  EXPECT_LT(fleet.time_until_in_step(kSecond), 20 * kMillisecond);
+}
+
+TEST(Agent, TapAtANewAddressChangesItsChainsOnceEvenIfTheOldProcessRuns) {
+  Started fleet({}, 3);
+  pb::NodeSpec moved = node_spec(pb::NodeSpec::WITNESS, 0, "elsewhere");
+  moved.set_rpc_address("elsewhere:7000");
+  moved.set_packet_address("elsewhere:4789");
+  control::Agent agent(fleet.world().add(moved.rpc_address()), moved, {"ledger-0:7000", "ledger-1:7000"}, {});
+  agent.start();
+  fleet.world().run_for(30 * kSecond);
+  const pb::Chain& chain = fleet.agent("tagger-0").directory().find_chain(1)->chain();
+  EXPECT_EQ(chain.functions(0).witness().packet_address(), "elsewhere:4789");
+  EXPECT_EQ(chain.version(), 2);
+}
+
+TEST(Status, ShowsWhoIsDown) {
+  Started fleet({}, 3);
+  fleet.set_pps(2, 1000);
+  const std::string follower = fleet.leader() == "ledger-4" ? "ledger-3" : "ledger-4";
+  fleet.process("exit-0").kill();
+  fleet.process(follower).kill();
+  fleet.world().run_for(12 * kSecond);
+  const auto status = fleet.status();
+  for (const pb::NodeStatus& node : status->nodes()) {
+    const std::string& name = node.record().spec().name();
+    EXPECT_EQ(node.up(), name != "exit-0" && name != follower) << name;
+  }
+  for (const pb::GroupStatus& group : status->groups()) EXPECT_EQ(group.healthy(), 4);
+  EXPECT_NEAR(fleet.status_of("verifier-1").pps(), 1000, 20);
+  EXPECT_THAT(fleet.status("nobody").error().message, HasSubstr("no node 'nobody'"));
+}
+
+}  // namespace
+}  // namespace cw::fleet

@@ -1,0 +1,181 @@
+#include "tests/control_plane/fixture.h"
+
+namespace cw::fleet {
+namespace {
+
+using ::testing::HasSubstr;
+
+TEST(Placement, ChainGoesToItsExitsHostAndAHostsChainsShareAGroup) {
+  Started fleet({.servers = 4}, 12);
+  std::set<uint32_t> groups;
+  for (ChainId id = 1; id <= 12; ++id) {
+    const pb::ChainRecord& record = *fleet.state()->chain(id);
+    EXPECT_EQ(record.verifier(), fmt::format("verifier-{}", (id - 1) % 4));
+    EXPECT_EQ(record.group(), fleet.state()->chain((id - 1) % 4 + 1)->group());
+    groups.insert(record.group());
+  }
+  EXPECT_EQ(groups, (std::set<uint32_t>{1, 2}));
+}
+
+TEST(Placement, PoolSharesChainsEvenly) {
+  Started fleet({.pooled_verifiers = 3}, 30);
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(fleet.chains_on(fmt::format("verifier-{}", i)), 10);
+}
+
+TEST(Placement, SilentVerifierLosesItsChainsAndGetsThemBackOnceSettled) {
+  Started fleet({}, 9);
+  const uint32_t group = fleet.state()->chain(1)->group();
+  fleet.process("verifier-0").power_off();
+  EXPECT_LT(fleet.time_until_in_step(10 * kSecond), 1600 * kMillisecond);
+  EXPECT_EQ(fleet.state()->chain(1)->assignment(), 2);
+  EXPECT_EQ(fleet.state()->chain(1)->group(), group);
+
+  fleet.process("verifier-0").start();
+  fleet.world().run_for(8 * kSecond);
+  EXPECT_EQ(fleet.chains_on("verifier-0"), 0);
+  fleet.world().run_for(5 * kSecond);
+  EXPECT_EQ(fleet.state()->work("verifier-0").chains, (std::set<ChainId>{1, 4, 7}));
+}
+
+TEST(Placement, PausedVerifierLearnsThatItsChainsHaveGone) {
+  Started fleet({}, 9);
+  fleet.process("verifier-0").pause();
+  fleet.world().run_for(3 * kSecond);
+  fleet.process("verifier-0").resume();
+  EXPECT_LT(fleet.time_until_in_step(kSecond), 100 * kMillisecond);
+  EXPECT_TRUE(fleet.agent("verifier-0").directory().chains().empty());
+}
+
+TEST(Placement, VerifierInACrashLoopGetsNothingBack) {
+  Started fleet({}, 9);
+  for (int i = 0; i < 10; ++i) {
+    fleet.process("verifier-0").kill();
+    fleet.world().run_for(3 * kSecond);
+    fleet.process("verifier-0").start();
+    fleet.world().run_for(4 * kSecond);
+  }
+  EXPECT_EQ(fleet.assignments(), 9 + 3);
+}
+
+TEST(Placement, NoFaultOfTheControllerMovesAChain) {
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    Started fleet({.servers = 3}, 9, seed);
+    for (const Nanos outage : {200 * kMillisecond, 700 * kMillisecond, 1500 * kMillisecond, 6 * kSecond}) {
+      sim::Process& leader = fleet.process(fleet.leader());
+      seed % 3 == 0   ? leader.pause()
+      : seed % 3 == 1 ? leader.power_off()
+                      : fleet.world().network().isolate(leader.address());
+      fleet.world().run_for(outage);
+      fleet.world().network().heal();
+      leader.paused() ? leader.resume() : leader.start();
+      fleet.world().run_for(6 * kSecond);
+      ASSERT_EQ(fleet.assignments(), 9) << "seed " << seed << ", outage " << outage;
+    }
+  }
+}
+
+TEST(Placement, PauseOfEveryLedgerNodeMovesNoChain) {
+  Started fleet({}, 9);
+  for (const std::string& ledger : fleet.ledgers()) fleet.process(ledger).pause();
+  fleet.world().run_for(5 * kSecond);
+  for (const std::string& ledger : fleet.ledgers()) fleet.process(ledger).resume();
+  fleet.world().run_for(10 * kSecond);
+  EXPECT_EQ(fleet.assignments(), 9);
+}
+
+TEST(Placement, BriefSilenceOfManyVerifiersMovesNoChainButALongOneDoes) {
+  Started fleet({.servers = 12}, 12);
+  const auto isolate_half = [&] {
+    for (int i = 0; i < 6; ++i) fleet.world().network().isolate(fmt::format("verifier-{}:7000", i));
+  };
+  isolate_half();
+  fleet.world().run_for(2 * kSecond);
+  fleet.world().network().heal();
+  fleet.world().run_for(5 * kSecond);
+  EXPECT_EQ(fleet.assignments(), 12);
+  isolate_half();
+  fleet.world().run_for(4500 * kMillisecond);
+  EXPECT_EQ(fleet.assignments(), 18);
+}
+
+TEST(Placement, VerifierAndLeaderLostTogetherAreRepairedWithinFiveSeconds) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Started fleet({}, 9, seed);
+    fleet.process("verifier-0").power_off();
+    fleet.process(fleet.leader()).power_off();
+    EXPECT_LT(fleet.time_until_in_step(20 * kSecond), 4500 * kMillisecond) << "seed " << seed;
+  }
+}
+
+TEST(Balance, FullVerifierShedsAndTakesBackWhenTheLoadEnds) {
+  Started fleet({}, 12);
+  for (const ChainId id : {1, 4, 7, 10}) fleet.set_pps(id, 300'000);
+  fleet.world().run_for(20 * kSecond);
+  EXPECT_EQ(fleet.chains_on("verifier-0"), 2);
+  const uint64_t assignments = fleet.assignments();
+  fleet.world().run_for(120 * kSecond);
+  EXPECT_EQ(fleet.assignments(), assignments);
+
+  for (const ChainId id : {1, 4, 7, 10}) fleet.set_pps(id, 1000);
+  fleet.world().run_for(20 * kSecond);
+  EXPECT_EQ(fleet.chains_on("verifier-0"), 4);
+}
+
+TEST(Balance, ChainTooBigForAnyVerifierStaysPut) {
+  Started fleet({}, 3);
+  fleet.set_pps(1, 2'000'000);
+  fleet.world().run_for(120 * kSecond);
+  EXPECT_EQ(fleet.assignments(), 3);
+}
+
+TEST(Balance, PoolEvensOutAndThenRestsThoughLoadsWobble) {
+  Started fleet({.pooled_verifiers = 2}, 40);
+  fleet.add(node_spec(pb::NodeSpec::VERIFIER, 2, "pool-2"));
+  const auto run = [&](int seconds) {
+    for (int i = 0; i < seconds; ++i) {
+      for (ChainId id = 1; id <= 40; ++id) {
+        fleet.set_pps(id,
+                      300'000.0 / id * (0.8 + static_cast<double>(fleet.world().dice().next() % 400) / 1000));
+      }
+      fleet.world().run_for(kSecond);
+    }
+  };
+  run(90);
+  for (int i = 0; i < 3; ++i)
+    EXPECT_NEAR(fleet.status_of(fmt::format("verifier-{}", i)).pps(), 428'000, 100'000);
+  const uint64_t assignments = fleet.assignments();
+  run(300);
+  EXPECT_LE(fleet.assignments() - assignments, 3);
+}
+
+TEST(Drain, VerifierIsEmptiedAndRefilledWhenUndrained) {
+  Started fleet({}, 9);
+  fleet.drain("verifier-0");
+  ASSERT_TRUE(fleet.becomes_safe("verifier-0", 2 * kSecond));
+  EXPECT_TRUE(fleet.in_step());
+  fleet.world().run_for(60 * kSecond);
+  EXPECT_EQ(fleet.chains_on("verifier-0"), 0);
+
+  pb::ControlCommand command;
+  command.set_undrain_node("verifier-0");
+  fleet.must(command);
+  fleet.world().run_for(3 * kSecond);
+  EXPECT_EQ(fleet.chains_on("verifier-0"), 3);
+}
+
+TEST(Drain, LastVerifierIsNeverSafe) {
+  Started fleet({.servers = 1}, 2);
+  fleet.drain("verifier-0");
+  EXPECT_FALSE(fleet.becomes_safe("verifier-0", 10 * kSecond));
+  EXPECT_THAT(fleet.status_of("verifier-0").drain_note(), HasSubstr("no other verifier"));
+}
+
+TEST(Drain, TapNamesItsChains) {
+  Started fleet({}, 4);
+  fleet.drain("witness-0");
+  EXPECT_FALSE(fleet.status_of("witness-0").safe_to_stop());
+  EXPECT_THAT(fleet.status_of("witness-0").drain_note(), HasSubstr("acme/chain-0, acme/chain-3"));
+}
+
+}  // namespace
+}  // namespace cw::fleet
