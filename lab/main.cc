@@ -5,6 +5,7 @@
 #include "lab/bench/transport_bench.h"
 #include "lab/commands/capture_command.h"
 #include "lab/commands/live_commands.h"
+#include "lab/fleet/bench_control.h"
 #include "lab/forward/command.h"
 
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
@@ -22,5 +23,6 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   cw::lab::add_linked_run(app);
   cw::lab::add_bench_tagger(bench);
   cw::lab::add_bench_forward(bench);
+  cw::fleet::add_bench_control(bench);
   return cw::cli::run(app, argc, argv);
 }

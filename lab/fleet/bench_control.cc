@@ -4,9 +4,10 @@
 
 #include <cmath>
 #include <nlohmann/json.hpp>
-#include <unordered_set>
 
 #include "cli/commands.h"
+#include "io/net_runtime.h"
+#include "lab/fleet/connection_count.h"
 #include "lab/fleet/fleet.h"
 
 namespace cw::fleet {
@@ -49,6 +50,7 @@ Status add_chains(Fleet& fleet, const Options& options, Figures& figures) {
   }
   Status placed = wait_in_step(fleet, "placed_ms", figures);
   figures["apply_leader_cpu_ms"] = in_ms(meter.busy() - busy_before);
+  figures["apply_longest_callback_ms"] = in_ms(meter.take_longest_callback());
   return placed;
 }
 
@@ -59,25 +61,17 @@ uint64_t assignments(Fleet& fleet) {
 }
 
 void measure_steady_state(Fleet& fleet, Nanos time, Figures& figures) {
-  std::unordered_map<std::string, std::unordered_set<std::string>> callers;
-  fleet.world().network().filter = [&](const sim::Packet& packet) -> Nanos {
-    if (!packet.is_reply) callers[packet.to].insert(packet.from);
-    return 0;
-  };
   MeteredRuntime& meter = fleet.meter(fleet.leader());
   meter.take_longest_callback();
   const Nanos busy = meter.busy();
   const uint64_t calls = meter.calls_served();
   const uint64_t moves = assignments(fleet);
   fleet.world().run_for(time);
-  fleet.world().network().filter = {};
 
-  size_t most_callers = 0;
-  for (const auto& [address, from] : callers) most_callers = std::max(most_callers, from.size());
   figures["leader_logic_cores"] = static_cast<double>(meter.busy() - busy) / time;
   figures["leader_calls_per_s"] = (meter.calls_served() - calls) * kSecond / time;
   figures["leader_longest_callback_ms"] = in_ms(meter.take_longest_callback());
-  figures["most_callers_of_a_node"] = most_callers;
+
   figures["steady_moves"] = assignments(fleet) - moves;
 }
 
@@ -112,6 +106,7 @@ void destroy_servers(Fleet& fleet, const Shape& shape, int first) {
 
 Status measure(const Options& options, Figures& figures) {
   Fleet fleet(options.seed, options.shape);
+  ConnectionCount connections(fleet.world(), io::NetRuntime::Options().idle_limit);
   if (Status done = wait_in_step(fleet, "registered_ms", figures); !done) return done;
   figures["nodes"] = fleet.state()->nodes().size();
   if (Status done = add_chains(fleet, options, figures); !done) return done;
@@ -120,11 +115,16 @@ Status measure(const Options& options, Figures& figures) {
   measure_steady_state(fleet, options.seconds * kSecond, figures);
   if (Status done = measure_key_rotation(fleet, figures); !done) return done;
 
+  figures["most_connections"] = connections.take_peak();
+
   destroy_servers(fleet, options.shape, 0);
   if (Status done = wait_in_step(fleet, "repair_ms", figures); !done) return done;
   destroy_servers(fleet, options.shape, 1);
   fleet.process(fleet.leader()).power_off();
-  return wait_in_step(fleet, "repair_with_leader_lost_ms", figures);
+  if (Status done = wait_in_step(fleet, "repair_with_leader_lost_ms", figures); !done) return done;
+  fleet.world().run_for(6 * kSecond);  // For the taps that were polling it to give up.
+  figures["most_connections_with_leader_lost"] = connections.take_peak();
+  return {};
 }
 
 }  // namespace

@@ -89,7 +89,7 @@ Status admit_chains(const ClusterState& state, const pb::ApplySpecs& specs) {
   return check_room("chains, counting removed ones,", state.chains().size() + added, kMaxChainsEver);
 }
 
-// A tap's new addresses are a change to each of its chains.
+// A node's new addresses are a change to each of its chains.
 void save_node(Edit edit, const pb::NodeSpec& spec, const FindNode& find_node) {
   const pb::NodeRecord* old = edit.state.node(spec.name());
   if (old != nullptr && old->spec().SerializeAsString() == spec.SerializeAsString()) return;
@@ -100,7 +100,13 @@ void save_node(Edit edit, const pb::NodeSpec& spec, const FindNode& find_node) {
   const std::set<ChainId> chains = edit.state.work(spec.name()).chains;
   for (const ChainId id : chains) {
     const pb::ChainRecord* chain = edit.state.chain(id);
-    if (!chain->chain().removed()) save_chain(edit, chain, *resolve(spec_of(chain->chain()), find_node));
+    if (spec.role() == pb::NodeSpec::VERIFIER) {
+      pb::ChainRecord moved = *chain;
+      moved.set_verifier_address(spec.rpc_address());
+      edit.state.put(std::move(moved));
+    } else if (!chain->chain().removed()) {
+      save_chain(edit, chain, *resolve(spec_of(chain->chain()), find_node));
+    }
   }
 }
 

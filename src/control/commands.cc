@@ -113,6 +113,7 @@ void move_chain(ClusterState& state, const Command::Move& move) {
   if (record.group() == kControlGroup) record.set_group(move.group());
   if (record.group() == kControlGroup || !state.groups().contains(record.group())) return;
   record.set_verifier(move.verifier());
+  record.set_verifier_address(state.node(move.verifier())->spec().rpc_address());
   record.set_assignment(record.assignment() + 1);
   state.put(std::move(record));
 }
@@ -122,6 +123,7 @@ void retire_chain(ClusterState& state, ChainId id) {
   pb::ChainRecord record = *state.chain(id);
   record.set_retired(true);
   record.clear_verifier();
+  record.clear_verifier_address();
   record.mutable_chain()->clear_key();
   state.put(std::move(record));
 }

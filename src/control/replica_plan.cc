@@ -10,103 +10,118 @@ namespace {
 constexpr Nanos kSettle = 5 * kSecond;  // Before a node gets replicas that could stay where they are.
 constexpr int kMaxArriving = 2;         // Replicas being copied to one node at once.
 
-using Members = std::vector<pb::GroupMember>;
+struct Ledger {
+  const pb::NodeSpec* node = nullptr;
+  bool must_leave = false;  // It is draining, or has stayed dead.
+  bool open = false;        // It may be given replicas.
+  bool settled = false;     // Even replicas that could stay where they are.
+  int replicas = 0;         // Once the moves under way are over.
+  int arriving = 0;
+};
+
+using Members = std::vector<Ledger*>;
+
+// How ill a node suits a group: first its fellow members on the same host, then its count of replicas.
+std::pair<int, int> burden(const Members& members, const Ledger* leaving, const Ledger& ledger) {
+  const auto is_neighbour = [&](const Ledger* member) {
+    return member != leaving && member->node->host() == ledger.node->host();
+  };
+  const int own = &ledger == leaving ? 0 : 1;
+  return {std::ranges::count_if(members, is_neighbour), ledger.replicas + own};
+}
 
 class Planner {
  public:
-  Planner(const ClusterState& state, const Roster& roster, Nanos now)
-      : state_(state), roster_(roster), now_(now) {
+  Planner(const ClusterState& state, const Roster& roster, Nanos now) : roster_(roster), now_(now) {
+    for (const std::string& name : state.ledgers()) {
+      const bool draining = state.draining().contains(name);
+      ledgers_[name] = {.node = &state.node(name)->spec(),
+                        .must_leave = draining || roster.silence(name, now) > kReplaceAfter,
+                        .open = !draining && roster.steady(name, now),
+                        .settled = roster.steady(name, now, kSettle)};
+    }
     for (const auto& [id, group] : state.groups()) {
-      for (const pb::GroupMember& member : wanted_members(group)) ++replicas_[member.node()];
-      if (!group.target().empty()) ++arriving_[newcomer(group)];
+      for (Ledger* member : members_of(group)) ++member->replicas;
+      if (!group.target().empty()) ++ledgers_.at(newcomer(group)).arriving;
     }
   }
 
   std::optional<pb::Group> plan(const pb::Group& group) {
     const pb::ReplicaReport* leader = leader_of(group, roster_, now_).report;
     if (leader == nullptr) return std::nullopt;
-    const Members wanted = wanted_members(group);
     const bool moving = !group.target().empty();
-    if (moving && leader->settled() == group.revision()) return finish(group, wanted);
+    if (moving && leader->settled() == group.revision()) return finish(group);
 
-    for (const pb::GroupMember& member : wanted) {
-      // A move under way waits for its newcomer, and so cannot end if that dies.
-      const bool blocks_move = member.node() == newcomer(group);
-      if (!must_leave(member.node()) || (moving && !blocks_move)) continue;
-      if (const std::string* heir = best_heir(wanted, member.node(), 0))
-        return swap(group, member.node(), *heir);
+    const Members members = members_of(group);
+    for (Ledger* member : members) {
+      // A move under way is changed only for its newcomer, without which it cannot end.
+      if (!member->must_leave || (moving && member->node->name() != newcomer(group))) continue;
+      if (Ledger* heir = best_heir(members, member)) return swap(group, *member, *heir);
     }
     if (moving || !leader->unhealthy().empty()) return std::nullopt;
-    return even_out(group, wanted);
+    return even_out(group, members);
   }
 
  private:
-  bool must_leave(const std::string& node) const {
-    return state_.draining().contains(node) || roster_.silence(node, now_) > kReplaceAfter;
+  Members members_of(const pb::Group& group) {
+    Members members;
+    for (const pb::GroupMember& member : wanted_members(group))
+      members.push_back(&ledgers_.at(member.node()));
+    return members;
   }
 
-  // How many of the members, `except` aside, are on the node's host.
-  int neighbours(const Members& members, const std::string& except, const std::string& node) const {
-    const std::string& host = state_.node(node)->spec().host();
-    return std::ranges::count_if(members, [&](const pb::GroupMember& member) {
-      return member.node() != except && state_.node(member.node())->spec().host() == host;
-    });
-  }
-
-  const std::string* best_heir(const Members& members, const std::string& leaving, Nanos up_for) {
-    const std::string* best = nullptr;
-    const auto rank = [&](const std::string& node) {
-      return std::pair(neighbours(members, leaving, node), replicas_[node]);
-    };
-    for (const std::string& node : state_.ledgers()) {
-      const bool listed = std::ranges::count(members, node, &pb::GroupMember::node) > 0;
-      if (listed || state_.draining().contains(node) || !roster_.steady(node, now_, up_for)) continue;
-      if (best == nullptr || rank(node) < rank(*best)) best = &node;
+  // Null also while the best one is busy: it is worth waiting for.
+  Ledger* best_heir(const Members& members, const Ledger* leaving) {
+    Ledger* best = nullptr;
+    for (auto& [name, ledger] : ledgers_) {
+      if (!ledger.open || std::ranges::count(members, &ledger) > 0) continue;
+      if (best == nullptr || burden(members, leaving, ledger) < burden(members, leaving, *best))
+        best = &ledger;
     }
-    return best != nullptr && arriving_[*best] < kMaxArriving ? best : nullptr;
+    return best != nullptr && best->arriving < kMaxArriving ? best : nullptr;
   }
 
   std::optional<pb::Group> even_out(const pb::Group& group, const Members& members) {
-    const auto burden = [&](const pb::GroupMember& member) {
-      return std::pair(neighbours(members, member.node(), member.node()), replicas_[member.node()]);
-    };
-    const pb::GroupMember& worst = *std::ranges::max_element(members, {}, burden);
-    const std::string* heir = best_heir(members, worst.node(), kSettle);
-    if (heir == nullptr) return std::nullopt;
-    if (std::pair(neighbours(members, worst.node(), *heir), replicas_[*heir] + 1) >= burden(worst)) {
-      return std::nullopt;
+    Members worst_first = members;
+    std::ranges::stable_sort(worst_first, std::greater(),
+                             [&](Ledger* member) { return burden(members, member, *member); });
+    for (Ledger* member : worst_first) {
+      Ledger* heir = best_heir(members, member);
+      if (heir != nullptr && heir->settled &&
+          burden(members, member, *heir) < burden(members, member, *member)) {
+        return swap(group, *member, *heir);
+      }
     }
-    return swap(group, worst.node(), *heir);
+    return std::nullopt;
   }
 
-  pb::Group swap(const pb::Group& old, const std::string& leaving, const std::string& heir) {
+  static pb::Group swap(const pb::Group& old, Ledger& leaving, Ledger& heir) {
     pb::Group group = old;
     group.clear_members();
     group.clear_target();
     for (const pb::GroupMember& member : old.members()) {
-      if (member.node() != heir) *group.add_members() = member;
+      if (member.node() != heir.node->name()) *group.add_members() = member;
     }
-    *group.add_members() = member_for(state_.node(heir)->spec());
+    *group.add_members() = member_for(*heir.node);
     for (const pb::GroupMember& member : wanted_members(old)) {
-      group.add_target(member.node() == leaving ? heir : member.node());
+      group.add_target(member.node() == leaving.node->name() ? heir.node->name() : member.node());
     }
-    --replicas_[leaving];
-    ++replicas_[heir];
-    ++arriving_[heir];
+    --leaving.replicas;
+    ++heir.replicas;
+    ++heir.arriving;
     return group;
   }
 
-  static pb::Group finish(pb::Group group, const Members& wanted) {
+  static pb::Group finish(pb::Group group) {
+    const std::vector<pb::GroupMember> wanted = wanted_members(group);
     group.mutable_members()->Assign(wanted.begin(), wanted.end());
     group.clear_target();
     return group;
   }
 
-  const ClusterState& state_;
   const Roster& roster_;
   const Nanos now_;
-  std::map<std::string, int> replicas_;
-  std::map<std::string, int> arriving_;
+  std::map<std::string, Ledger> ledgers_;
 };
 
 }  // namespace

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "lab/sim/world.h"
+
+namespace cw::fleet {
+
+// Counts the connections that the real runtime would hold open to each ledger node: one for each process that
+// has called it within the idle limit. It must last as long as the world runs.
+class ConnectionCount {
+ public:
+  ConnectionCount(sim::World& world, Nanos idle_limit) : world_(world), idle_limit_(idle_limit) {
+    world.network().filter = [this](const sim::Packet& packet) -> Nanos {
+      if (!packet.is_reply) last_call_[packet.to][packet.from] = world_.now();
+      return 0;
+    };
+    sample();
+  }
+
+  // The most that a running process has had since the last call.
+  size_t take_peak() {
+    count();
+    return std::exchange(peak_, 0);
+  }
+
+ private:
+  void sample() {
+    count();
+    world_.after(kSecond, [this] { sample(); });
+  }
+
+  void count() {
+    for (auto& [address, callers] : last_call_) {
+      std::erase_if(callers, [&](const auto& caller) { return world_.now() - caller.second > idle_limit_; });
+      if (world_.find(address)->up()) peak_ = std::max(peak_, callers.size());
+    }
+  }
+
+  sim::World& world_;
+  const Nanos idle_limit_;
+  std::unordered_map<std::string, std::unordered_map<std::string, Nanos>> last_call_;
+  size_t peak_ = 0;
+};
+
+}  // namespace cw::fleet
