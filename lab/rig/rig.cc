@@ -7,7 +7,6 @@
 namespace cw::lab {
 namespace {
 
-constexpr Nanos kStartUp = kSecond;
 constexpr Nanos kWindDown = 20 * kSecond;
 
 struct VerifierProgram {
@@ -62,7 +61,7 @@ Rig::Rig(const Settings& settings)
     program->service.assign(chain_, 1, 1);
     return program;
   });
-  world_.run_for(kStartUp);
+  world_.run_for(settings.start_up);
   mix_start_ = world_.now();
   next_stray_ = mix_start_ + static_cast<Nanos>(std::min(tamperer_.stray_gap(), 1e6) * kSecond);
 }

@@ -24,6 +24,7 @@ class Rig {
     PathConditions path;
     TamperSettings tamper;
     double repeats = 0;  // The share of packets that their sender sends again, identically, within a second.
+    Nanos start_up = kSecond;  // From the taps' start to the first packet.
   };
 
   explicit Rig(const Settings& settings);

@@ -27,7 +27,7 @@ Assembler::Assembler(const pb::Chain& chain, TraceStream& sent, Stories& stories
 void Assembler::start(LogId log, Nanos since) { manifests_.push({.first = since, .new_log = log}); }
 
 void Assembler::add(RunId id, const tap::Run& run, tap::Manifest manifest, Nanos offset) {
-  manifests_.push({id, run.count, run.first, offset, 0, std::move(manifest)});
+  manifests_.push({id, run.count, run.first, run.last, offset, 0, std::move(manifest)});
 }
 
 void Assembler::advance(Nanos through) {
@@ -89,6 +89,7 @@ void Assembler::begin_log(const Entry& entry) {
   own_.clear();
   survey();
   shared_carry_.reset();
+  path_ = {};
   log_ = entry.new_log;
   read_ = kLongAgo;
   judge_.open({.type = Case::Type::kNewLog,
@@ -109,7 +110,7 @@ void Assembler::open(const Entry& entry) {
     if (ClosedBlock* previous =
             block.own_lane ? judge_.unconfirmed(opened.flow, opened.block - 1) : nullptr) {
       previous->own_carry = block.carry =
-          std::make_shared<Carry>(keys_, previous->mac, *opened.own_lane, bits_, false);
+          std::make_shared<Carry>(keys_, previous->mac, *opened.own_lane, bits_, path_.usual_delay(), false);
     }
     if (!own_start_) own_start_ = start;
     own_last_ = std::min(own_last_, entry.first);
@@ -144,6 +145,9 @@ void Assembler::deal(const Entry& entry) {
     if (Carry* lane = block.own_lane ? block.carry.get() : shared) lane->offer(trace, entry.first);
   }
 
+  if (const Trace& last = sent_[segment.end - 1]; last.delivered() && !last.is(Trace::kGhost)) {
+    path_.observe(entry.last, last.exit_time);
+  }
   if (!had_pool && pool_->packets == 0) pool_.reset();
   if (!segment.checked) sums_.add(entry.id, sum);
   deal_ghosts(segment, start, ghosts);
@@ -172,8 +176,7 @@ void Assembler::deal_ghosts(const Segment& segment, uint64_t start, std::span<co
 
     Story story = stories_.take(ghost.story);
     if (story.arrival && story.arrival->excuse == Reason::kTapBlind) {
-      // What a blind tagger sent is in the record that closes its log.
-      if (story.arrival->point == 0 || (story.missed & 1) == 0) continue;
+      block = nullptr;  // It may be no part of these blocks' traffic, and may have been reported before.
       story.events.clear();
     }
     if (story.arrival) story.events.push_back(*story.arrival);
@@ -231,7 +234,8 @@ void Assembler::close_round(const Entry& entry) {
 
   if (shared_carry_) std::exchange(shared_carry_, nullptr)->end();
   if (closed.blocks.empty() || judge_.saved(log_, round.first_number + closed.blocks.size())) return;
-  shared_carry_ = closed.carry = std::make_shared<Carry>(keys_, mac.finish(keys_), round.plan, bits_, true);
+  shared_carry_ = closed.carry =
+      std::make_shared<Carry>(keys_, mac.finish(keys_), round.plan, bits_, path_.usual_delay(), true);
   judge_.open(std::move(closed));
 }
 

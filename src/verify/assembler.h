@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "chain.pb.h"
+#include "timing/path_meter.h"
 #include "verify/judge.h"
 
 namespace cw::verify {
@@ -33,11 +34,14 @@ class Assembler {
   // No open block's last packet precedes this time on the timeline.
   Nanos oldest_last() const;
 
+  std::optional<uint32_t> take_noise_report() { return path_.take_report(); }
+
  private:
   struct Entry {
     RunId id;
     uint32_t count = 0;
     Nanos first = 0;
+    Nanos last = 0;
     Nanos offset = 0;
     LogId new_log = 0;  // If set, this is no run but the start of a log.
     tap::Manifest manifest;
@@ -98,6 +102,7 @@ class Assembler {
   std::shared_ptr<Carry> shared_carry_;
   std::vector<Loose> loose_;
   uint32_t unplaced_sends_ = 0;
+  timing::PathMeter path_;
 
   // No later than the truth for `own_`, and exact just after a survey.
   std::optional<Place> own_start_;

@@ -23,12 +23,15 @@ struct Reading {
 // One try at confirming a MAC from the timing of one lane.
 class Carry {
  public:
-  Carry(const timing::Keys& keys, const timing::Mac& mac, const timing::Plan& plan, int bits, bool record)
+  Carry(const timing::Keys& keys, const timing::Mac& mac, const timing::Plan& plan, int bits,
+        std::optional<Nanos> usual_delay, bool record)
       : decoder_(keys, mac, plan, bits),
         reading_{plan.period_us, static_cast<uint32_t>(bits), {}},
         planned_(plan.carriers),
         record_(record),
-        over_(decoder_.spent()) {}
+        over_(decoder_.spent()) {
+    if (usual_delay) decoder_.expect_delay(*usual_delay);
+  }
 
   // `sent` is when the packet's run began, on the tagger's clock.
   void offer(const Trace& trace, Nanos sent) {

@@ -115,10 +115,7 @@ void ChainVerifier::start(size_t point, const tap::LogStart& start, Nanos offset
   log.start(start.log, start.run, resumes && !cursor.unsure ? std::nullopt : std::optional(since));
 
   if (point == parts.layout.exit()) parts.exit_syncs.push({parts.streams[point].end(), log.next_id(), since});
-  if (point == 0) {
-    parts.assembler.start(start.log, since);
-    parts.hops[0]->noise().report_again();
-  }
+  if (point == 0) parts.assembler.start(start.log, since);
 }
 
 void ChainVerifier::add(size_t point, tap::Run run, Nanos offset) {
@@ -242,7 +239,7 @@ bool ChainVerifier::must_rewind() const { return parts_->sums.differs(); }
 void ChainVerifier::stop_being_eager() { parts_->options.eager = false; }
 const Mark& ChainVerifier::mark() const { return parts_->judge.mark(); }
 size_t ChainVerifier::open_blocks() const { return parts_->assembler.open_blocks(); }
-std::optional<uint32_t> ChainVerifier::take_noise_report() { return parts_->hops[0]->noise().take_report(); }
+std::optional<uint32_t> ChainVerifier::take_noise_report() { return parts_->assembler.take_noise_report(); }
 std::vector<Explanation> ChainVerifier::take_explanations() { return parts_->judge.take_explanations(); }
 
 }  // namespace cw::verify

@@ -203,9 +203,7 @@ void Hop::accept(const PointLog::Entry& entry, std::span<const Match> matches, N
 }
 
 void Hop::observe_delay(const Trace& trace, Nanos sent) {
-  if (!trace.delivered()) return;
-  ends_.delay.observe(trace.exit_time - sent);
-  if (ends_.point == 0) noise_.observe(trace.exit_time - sent);
+  if (trace.delivered()) ends_.delay.observe(trace.exit_time - sent);
 }
 
 }  // namespace cw::verify

@@ -2,7 +2,6 @@
 
 #include <memory>
 
-#include "verify/noise_meter.h"
 #include "verify/run_matcher.h"
 #include "verify/settler.h"
 
@@ -24,7 +23,6 @@ class Hop {
   void advance();
 
   Settler& settler() { return settler_; }
-  NoiseMeter& noise() { return noise_; }
 
  private:
   enum class Fit : uint8_t { kWhole, kDiffers, kWait };
@@ -53,7 +51,7 @@ class Hop {
 
   HopEnds ends_;
   Settler settler_;
-  NoiseMeter noise_;
+
   std::unique_ptr<RunMatcher> matcher_;  // For the first run of `up`, while it waits.
   uint64_t cursor_ = 0;                  // Where the next run is expected to begin below.
   size_t read_ahead_ = 0;                // Grows while run after run has to be read in full.

@@ -18,6 +18,11 @@ void Settler::hold(const Segment& segment, std::span<const Match> matches, Nanos
     held.has_loss |= !match.found() && match.connection != nullptr;
     ++next_serial_;
   }
+  if (matches.empty()) {
+    // A segment cannot be empty. A ghost with no story stands for nothing.
+    held.traces.push_back({.flags = Trace::kGhost});
+    ++next_serial_;
+  }
   held_.push(std::move(held));
 }
 
@@ -106,6 +111,8 @@ bool Settler::settle_head() {
       last_taker_ = next_serial_ - static_cast<uint32_t>(next_serial_ - below[head].taker);
       highest_taker_ = std::max(highest_taker_, last_taker_);
     } while (++head < reach && below[head].is(Trace::kTaken));
+    if (const Held* held = holder_of(last_taker_))
+      last_through_ = std::max(last_through_, held->segment.first);
     close_ghosts();
     below.pop_to(head);
     return true;

@@ -98,7 +98,7 @@ class Settler {
   uint64_t last_taker_ = 0;  // Of the taken traces that the head of `below` has passed.
   uint64_t highest_taker_ = 0;
   uint64_t touched_through_ = 0;  // The serial of the last held run that a trace it did not take has changed.
-  Nanos last_through_ = kLongAgo;  // When the last written run that got through began.
+  Nanos last_through_ = kLongAgo;  // When the last run began of which `below` has shown a packet.
   std::multimap<Tag, Lost> lost_;  // In held runs, unexcused and unpaired.
   Fifo<Digest> blocked_;           // The latest policy drops.
   RecentLosses losses_;

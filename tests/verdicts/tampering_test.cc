@@ -49,7 +49,7 @@ INSTANTIATE_TEST_SUITE_P(Verdicts, EachPolicyAndRate,
                                           testing::Values(3, 60, 1000, 15'000)));
 
 TEST(Verdicts, InjectionsOnAnIdleChainAreStrays) {
-  Rig rig({.rate = 0, .tamper = {.strays = 1}});
+  Rig rig({.rate = 0, .tamper = {.strays = 1}, .start_up = verify::kStallLimit + kSecond});
   rig.run_traffic(30 * kSecond);
   expect_all_exact(rig.finish());
   ASSERT_THAT(rig.verdicts(), testing::Not(testing::IsEmpty()));
