@@ -106,10 +106,11 @@ class Auditor {
     }
   }
 
-  bool explain(const History::Act& act, size_t block) {
+  // `unnamed` also lets a finding with no connection explain it.
+  bool explain(const History::Act& act, size_t block, bool unnamed) {
     for (Finding& finding : blocks_[block].unexplained) {
       if (finding.packets > 0 && finding.kind == act.kind && finding.where == act.where &&
-          finding.connection.value_or(act.connection) == act.connection) {
+          (finding.connection == act.connection || (unnamed && !finding.connection))) {
         --finding.packets;
         return blocks_[block].touched = true;
       }
@@ -130,7 +131,7 @@ class Auditor {
     blocks_[block].touched = true;
     if (verdict.outcome == Outcome::kTampered) {
       ++acts.tampered;
-      if (explain(act, block)) {
+      if (explain(act, block, false) || explain(act, block, true)) {
         ++acts.exact;
         return;
       }
@@ -163,8 +164,11 @@ class Auditor {
   void weigh_injection(const History::Act& act) {
     Audit::Acts& acts = audit_.acts[static_cast<size_t>(Kind::kInject)];
     ++acts.done;
-    if (std::ranges::any_of(tampered_,
-                            [&](size_t block) { return near(act, block) && explain(act, block); })) {
+    const auto explained = [&](bool unnamed) {
+      return std::ranges::any_of(
+          tampered_, [&](size_t block) { return near(act, block) && explain(act, block, unnamed); });
+    };
+    if (explained(false) || explained(true)) {
       ++acts.tampered;
       ++acts.exact;
       return;

@@ -175,7 +175,7 @@ void Assembler::deal_ghosts(const Segment& segment, uint64_t start, std::span<co
     if (ghost.is(Trace::kMade)) ++(block != nullptr ? block->policy_sends : unplaced_sends_);
 
     Story story = stories_.take(ghost.story);
-    if (story.arrival && story.arrival->excuse == Reason::kTapBlind) {
+    if (story.arrival && story.arrival->excuse != Reason::kNone) {
       block = nullptr;  // It may be no part of these blocks' traffic, and may have been reported before.
       story.events.clear();
     }

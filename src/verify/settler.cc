@@ -68,7 +68,8 @@ Trace Settler::lose(const Match& match, const Segment& segment, Nanos due) {
   Story& story = ends_.stories.of(trace.story);
   if (match.connection != nullptr) story.connection = *match.connection;
   if (!trace.is(Trace::kBlocked)) story.events.push_back(excuse.value_or(Event{.point = ends_.point}));
-  losses_.add(trace.digest, due, ends_.above.end());
+  // What a dead tap lost will not turn up, and would crowd out what may.
+  if (!excuse || excuse->excuse != Reason::kTapBlind) losses_.add(trace.digest, due, ends_.above.end());
   return trace;
 }
 
