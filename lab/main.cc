@@ -2,6 +2,7 @@
 #include "lab/bench/channel.h"
 #include "lab/bench/core_tagger.h"
 #include "lab/bench/digest_bench.h"
+#include "lab/bench/replica_bench.h"
 #include "lab/bench/transport_bench.h"
 #include "lab/commands/capture_command.h"
 #include "lab/commands/live_commands.h"
@@ -12,6 +13,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   CLI::App app("Traffic, faults, checks and benchmarks for ChainWitness.", "chainwitness-lab");
   CLI::App& bench = *app.add_subcommand("bench", "Measure one part")->require_subcommand(1);
   cw::lab::add_digest_bench(bench);
+  cw::lab::add_replica_bench(bench);
   cw::lab::add_bench_channel(bench);
   cw::lab::add_transport_bench(bench);
   cw::lab::add_demo(app);

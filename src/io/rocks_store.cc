@@ -18,7 +18,7 @@ namespace fs = std::filesystem;
 constexpr std::string_view kVersionKey = "#format";
 constexpr std::string_view kVersion = "1";
 
-// Left in the folder when a running store meets corruption that opening it would not notice.
+// A file that says what corruption was met, since opening the store again might not meet it.
 constexpr std::string_view kCorruptMark = "CORRUPT";
 
 rocksdb::Options make_options() {
@@ -95,7 +95,7 @@ class RocksStore final : public raft::Store {
   Result<std::optional<std::string>> get_at(const rocksdb::Snapshot* snapshot, std::string_view key) const;
   Status scan_at(const rocksdb::Snapshot* snapshot, std::string_view begin, std::string_view end,
                  bool backward, const Visitor& visit) const;
-  rocksdb::Status open();
+  Status open();
   Status set_aside();
   Status check_version();
   // Makes a failure lasting, and returns it.
@@ -107,6 +107,7 @@ class RocksStore final : public raft::Store {
   mutable std::mutex mutex_;
   mutable Error error_;  // Guarded by the mutex.
   mutable std::atomic<bool> failed_ = false;
+  mutable std::atomic<bool> corrupt_ = false;
 };
 
 Status RocksStore::write(const raft::Batch& batch) {
@@ -131,18 +132,17 @@ Status RocksStore::failure() const {
 }
 
 Status RocksStore::reopen() {
-  db_.reset();
-  failed_ = false;
   std::error_code error;
-  rocksdb::Status opened =
-      fs::exists(folder_ / kCorruptMark, error) ? rocksdb::Status::Corruption("found while it ran") : open();
-  if (opened.IsCorruption()) {
-    spdlog::error("the store in {} is corrupt, so it is set aside and refilled from the other replicas: {}",
-                  folder_.string(), opened.ToString());
-    if (Status moved = set_aside(); !moved) return moved;
-    opened = open();
+  if (!fs::exists(folder_ / kCorruptMark, error)) {
+    Status opened = open();
+    if (!corrupt_) return opened;
   }
-  return opened.ok() ? check_version() : note(opened);
+  spdlog::error(
+      "the store in {0} is corrupt, so it is set aside and refilled from the other replicas; "
+      "{0}.corrupt/{1} says what was found",
+      folder_.string(), kCorruptMark);
+  const Status moved = set_aside();
+  return moved ? open() : moved;
 }
 
 Result<std::optional<std::string>> RocksStore::get_at(const rocksdb::Snapshot* snapshot,
@@ -176,16 +176,19 @@ Status RocksStore::scan_at(const rocksdb::Snapshot* snapshot, std::string_view b
   return note(row->status());
 }
 
-rocksdb::Status RocksStore::open() {
+Status RocksStore::open() {
+  db_.reset();
+  failed_ = corrupt_ = false;
   std::error_code error;
   fs::create_directories(folder_, error);  // Opening says why, if this failed.
   rocksdb::DB* db = nullptr;
-  rocksdb::Status opened = rocksdb::DB::Open(make_options(), folder_, &db);
+  const rocksdb::Status opened = rocksdb::DB::Open(make_options(), folder_, &db);
   db_.reset(db);
-  return opened;
+  return opened.ok() ? check_version() : note(opened);
 }
 
 Status RocksStore::set_aside() {
+  db_.reset();
   const fs::path aside = fs::path(folder_) += ".corrupt";
   std::error_code error;
   fs::remove_all(aside, error);
@@ -212,7 +215,10 @@ Status RocksStore::check_version() {
 
 Status RocksStore::note(const rocksdb::Status& status) const {
   if (status.ok()) return {};
-  if (status.IsCorruption()) std::ofstream(folder_ / kCorruptMark) << status.ToString() << '\n';
+  if (status.IsCorruption()) {
+    corrupt_ = true;
+    std::ofstream(folder_ / kCorruptMark) << status.ToString() << '\n';
+  }
   return note(fail(status.IsNoSpace() ? Code::kLimit : Code::kIo, "the store in {} failed: {}",
                    folder_.string(), status.ToString()));
 }

@@ -31,7 +31,7 @@ class Cluster {
 
   sim::World& world() { return world_; }
   sim::Network& network() { return world_.network(); }
-  const Record& record() const { return record_; }
+  Record& record() { return record_; }
   int size() const { return static_cast<int>(nodes_.size()); }
   sim::Process& node(int i) { return *nodes_[i]; }
   Host* host(int i) { return node(i).program<Host>(); }  // Null while it is down.

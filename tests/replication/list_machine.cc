@@ -11,7 +11,10 @@ ListMachine::ListMachine(GroupId group, const View& state, Record& record)
 
 Result<std::string> ListMachine::apply(std::string_view command, Batch& changes) {
   std::vector<std::string>& agreed = record_.groups[group_].commands;
-  if (length_ == agreed.size()) agreed.emplace_back(command);
+  if (length_ == agreed.size()) {
+    agreed.emplace_back(command);
+    if (record_.on_commit) record_.on_commit(group_, command);
+  }
   if (length_ >= agreed.size() || agreed[length_] != command) {
     record_.violations.push_back(fmt::format("group {} applied two commands at place {}", group_, length_));
   }

@@ -16,6 +16,7 @@ struct Record {
   std::map<GroupId, History> groups;
   std::vector<std::string> violations;
   int reloads = 0;
+  std::function<void(GroupId, std::string_view command)> on_commit;  // When it is first applied.
 };
 
 // A list of commands. It answers each with the list's new length, and checks itself against the record.

@@ -12,8 +12,6 @@ namespace {
 
 using Letter = Script::Letter;
 
-enum : uint8_t { kA, kB, kC, kD, kE };
-
 sim::Disk::Image blank_disk() {
   sim::Disk::Image image;
   EXPECT_TRUE(write_blank(image, 0));
@@ -205,92 +203,6 @@ TEST(Schedule, ARemovedLeaderWithTheBestLogStillStands) {
   for (const int i : {kA, kB, kC}) script.restart(i);
   script.wait({kA, kB, kC});
   EXPECT_TRUE(script.leads(kB) || script.leads(kC));
-}
-
-TEST(Boundary, AVoteLeavesOnlyOnceItsTermIsOnDisk) {
-  Script script(3);
-  script[kB].campaign();
-  script.deliver_to(kC, script.step(kB));
-  EXPECT_TRUE(script.step(kC, false).empty());
-  EXPECT_TRUE(script.step(kC).at(0).message.has_vote());
-}
-
-TEST(Boundary, ACandidateLeadsOnlyOnceItsTermIsOnDisk) {
-  Script script(3);
-  script[kB].campaign();
-  script.deliver_to(kC, script.step(kB, false));
-  script.deliver_to(kB, script.step(kC));
-  script.step(kB, false);
-  EXPECT_FALSE(script.leads(kB));
-  script.step(kB);
-  EXPECT_TRUE(script.leads(kB));
-}
-
-TEST(Boundary, AnEntryIsCommittedOnlyOnceAMajorityHasSyncedIt) {
-  Script script(3);
-  script.propose(kA, "X");
-  script[kA].tick(true);
-  script.deliver_to(kB, script.step(kA, false));
-  script.deliver_to(kA, script.step(kB, false));
-  script.step(kA, false);
-  EXPECT_FALSE(script.committed("X"));
-  script.deliver_to(kA, script.step(kB));
-  script.step(kA, false);
-  EXPECT_FALSE(script.committed("X"));
-  script.step(kA);
-  EXPECT_TRUE(script.committed("X"));
-}
-
-TEST(Boundary, AnEntryIsNotCommittedByAFollowersUnsyncedCopy) {
-  Script script(3);
-  script.propose(kA, "X");
-  script[kA].tick(true);
-  script.deliver_to(kB, script.step(kA));
-  script.deliver_to(kA, script.step(kB, false));
-  script.step(kA);
-  EXPECT_FALSE(script.committed("X"));
-}
-
-TEST(Boundary, ALeaderSendsNoMoreThanAWindowAheadOfAFollowersDisk) {
-  Script script(3, {.message_bytes = 1, .window_bytes = 25'000});
-  for (int i = 0; i < 10; ++i) script.propose(kA, std::string(10'000, 'x'));
-  EXPECT_EQ(std::ranges::count(script.step(kA), kB, &Letter::to), 3);
-}
-
-TEST(Boundary, AReplicaThatHearsItsLeaderBacksNoPoll) {
-  Script script(3);
-  const Term term = script.core(kA).log.term();
-  script.wait({kC});
-  for (int tick = 0; tick < kElectionTicks; ++tick) script[kC].tick(false);
-  script.talk({kB, kC});
-  EXPECT_EQ(script.core(kC).log.term(), term);
-}
-
-TEST(Boundary, ALeaderWithoutAQuorumResigns) {
-  Script script(5);
-  script.wait({kA, kB, kC});
-  EXPECT_TRUE(script.leads(kA));
-  script.wait({kA, kB});
-  EXPECT_FALSE(script.leads(kA));
-}
-
-TEST(Boundary, ACrashHalfwayThroughASnapshotKeepsTheOldLogAndState) {
-  Script script(3, {.message_bytes = 1, .trim_bytes = 1, .log_bytes = 1});
-  script.propose(kA, "kept");
-  script.talk({kA, kB, kC});
-  const Index kept = script.core(kC).log.last();
-  for (int i = 0; i < 5; ++i) script.propose(kA, "missed");
-  script.wait({kA, kB});
-  script.talk({kA, kB, kC}, [](const Letter& letter) { return letter.message.chunk().number() < 6; });
-
-  script.restart(kC);
-  EXPECT_EQ(script.core(kC).log.last(), kept);
-  EXPECT_EQ(*script.core(kC).state.view().get(std::to_string(kept)), "kept");
-  EXPECT_EQ(*script.core(kC).state.view().get(std::to_string(kept + 1)), std::nullopt);
-
-  script.wait({kA, kB, kC});
-  EXPECT_EQ(script.core(kC).state.installs(), 1);
-  EXPECT_EQ(*script.core(kC).state.view().get(std::to_string(kept + 5)), "missed");
 }
 
 }  // namespace

@@ -8,8 +8,10 @@
 
 namespace cw::raft::test {
 
+enum : uint8_t { kA, kB, kC, kD, kE };
+
 // Bare replicas whose every message the test delivers, holds or loses. It fails the test if two of them ever
-// commit different entries at one index. At first replica 0 leads and none is recovering.
+// commit different entries at one index. At first A leads and none is recovering.
 class Script {
  public:
   struct Letter {

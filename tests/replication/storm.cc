@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "raft/layout.h"
+
 namespace cw::raft::test {
 namespace {
 
@@ -32,6 +34,7 @@ Shape Storm::draw_shape(uint64_t seed) {
 }
 
 StormReport Storm::run() {
+  cluster_.record().on_commit = [this](GroupId group, auto command) { check_saved(group, command); };
   repeat(dice_.between(10, 60) * kMillisecond, [this] { use(); });
   repeat(dice_.between(100, 900) * kMillisecond, [this] { strike(); });
   repeat(100 * kMillisecond, [this] {
@@ -64,7 +67,7 @@ void Storm::use() {
     cluster_.start_read(any_group(), [this](auto answer) { report_.reads += bool(answer); }, client);
   } else {
     cluster_.start_write(
-        any_group(), fmt::format("command {}", ++commands_),
+        any_group(), fmt::format("#{}", ++commands_),
         [this](auto answer) { report_.acknowledged += bool(answer); }, client);
   }
 }
@@ -82,7 +85,8 @@ void Storm::strike() {
   const uint64_t draw = dice_.below(100);
   if (draw < 30) return disturb_network();
   if (draw < 55) return disturb_process(victim);
-  if (draw < 73) return damage_disk(victim);
+  if (draw < 68) return damage_disk(victim);
+  if (draw < 73) return ambush(victim);
   if (draw < 82) return disturb_disk(victim);
   if (draw < 86) return cut_power();
   if (draw < 95) return move_group();
@@ -142,13 +146,40 @@ void Storm::disturb_disk(int node) {
 }
 
 void Storm::damage_disk(int node) {
+  if (!roll_back(node, dice_.chance(0.3) ? sim::Disk::Image() : dice_.pick(backups_[node]))) return;
+  cluster_.world().after(outage(), [this, node] { cluster_.node(node).start(); });
+}
+
+// Does nothing, and says so, if that would damage more than a minority of disks.
+bool Storm::roll_back(int node, const sim::Disk::Image& image) {
   note_recoveries();
-  if (!damaged_.contains(node) && std::ssize(damaged_) >= shape_.voters / 2) return;
+  if (!damaged_.contains(node) && std::ssize(damaged_) >= shape_.voters / 2) return false;
   for (int group = 0; group < shape_.groups; ++group) damaged_[node].insert(group);
-  sim::Process& process = cluster_.node(node);
-  process.kill();
-  process.disk().restore(dice_.chance(0.3) ? sim::Disk::Image() : dice_.pick(backups_[node]));
-  cluster_.world().after(outage(), [&process] { process.start(); });
+  commands_at_damage_[node] = commands_;
+  cluster_.node(node).kill();
+  cluster_.node(node).disk().restore(image);
+  return true;
+}
+
+// Chance alone almost never lines this up: a leader sleeps through an election, and wakes among replicas
+// whose disks have gone back to when it fell asleep.
+void Storm::ambush(int leader) {
+  for (int i = 0; i < cluster_.size(); ++i) backups_[i].push_back(cluster_.node(i).disk().image());
+  cluster_.network().isolate(Cluster::address(leader));
+  cluster_.node(leader).pause();
+  cluster_.world().after(dice_.between(500, 1200) * kMillisecond, [this, leader] {
+    std::array<std::vector<int>, 2> sides;
+    for (int i = 0, first = any_node(); i < cluster_.size(); ++i) {
+      const int node = (first + i) % cluster_.size();
+      const bool joins = node == leader || (stormy_ && roll_back(node, backups_[node].back()));
+      sides.at(joins).push_back(node);
+      if (joins) cluster_.node(node).start();
+    }
+    cluster_.network().heal();
+    cluster_.network().partition(Cluster::addresses(sides[0]), Cluster::addresses(sides[1]));
+    cluster_.node(leader).resume();
+    cluster_.world().after(outage(), [this] { cluster_.network().heal(); });
+  });
 }
 
 void Storm::cut_power() {
@@ -169,6 +200,9 @@ void Storm::move_group() {
   }
   placement.joined.insert(placement.target.begin(), placement.target.end());
   ++placement.version;
+  if (dice_.chance(0.5)) {
+    cluster_.world().after(dice_.between(0, 300 * kMillisecond), [this] { strike(); });
+  }
 }
 
 void Storm::control(GroupId group) {
@@ -222,6 +256,24 @@ void Storm::calm() {
   stormy_ = false;
   cluster_.network().heal();
   cluster_.network().weather = {};
+}
+
+// A command that is applied must be on a majority of the disks, as they would be after a power cut.
+void Storm::check_saved(GroupId group, std::string_view command) {
+  if (!command.starts_with('#')) return;
+  const int number = std::stoi(std::string(command.substr(1)));
+  int copies = 0;
+  for (int i = 0; i < cluster_.size(); ++i) {
+    bool saved = commands_at_damage_[i] >= number;  // It may have had a copy.
+    const PrefixView log(cluster_.node(i).disk().image(), layout::entry_prefix(group));
+    (void)log.scan_back("", "", [&](auto, std::string_view entry) {
+      saved |= entry.ends_with(command);
+      return !saved;
+    });
+    copies += saved;
+  }
+  if (2 * copies > shape_.voters) return;
+  report_.violations.push_back(fmt::format("{} was applied with {} copies on disk", command, copies));
 }
 
 void Storm::check_end() {

@@ -43,12 +43,15 @@ class Storm {
   void disturb_process(int node);
   void disturb_disk(int node);
   void damage_disk(int node);
+  bool roll_back(int node, const sim::Disk::Image& image);
+  void ambush(int leader);
   void cut_power();
   void move_group();
   void control(GroupId group);
   void finish_move(GroupId group);
   void note_recoveries();
   void calm();
+  void check_saved(GroupId group, std::string_view command);
   void check_end();
 
   int any_node() { return static_cast<int>(dice_.below(cluster_.size())); }
@@ -62,6 +65,7 @@ class Storm {
   StormReport report_;
   bool stormy_ = true;
   int commands_ = 0;
+  std::map<int, int> commands_at_damage_;  // By node: how many had been sent when its disk last lost some.
   std::vector<Placement> placements_;
   std::vector<std::vector<sim::Disk::Image>> backups_;
   std::map<int, std::set<GroupId>> damaged_;  // By node: the groups that have yet to recover there.

@@ -54,6 +54,7 @@ TEST(Storm, NoticesWritesAcknowledgedBeforeTheyWereSaved) {
     std::ranges::copy(Storm(seed, Planted::kLyingDisks).run().violations, std::back_inserter(violations));
   }
   EXPECT_THAT(violations, testing::Contains(testing::HasSubstr("applied two commands")));
+  EXPECT_THAT(violations, testing::Contains(testing::HasSubstr("copies on disk")));
   EXPECT_THAT(violations, testing::Contains(testing::HasSubstr("a read gave")));
 }
 
