@@ -194,6 +194,17 @@ TEST_F(Honest, TimesRoundedOrInBatches) {
   }
 }
 
+TEST_F(Honest, ClockStepsOnAChainOfNothingButKeepAlives) {
+  Trace input;
+  for (int second = 0; second < 30; ++second) input.push_back(made_up(kStart + second * kSecond, 0));
+  const Trace steady = tag_and_cross(input);
+  for (const Nanos step : {-kSecond, 5 * kSecond}) {
+    Trace exit = steady;
+    shift(exit, 10, step);
+    EXPECT_THAT(verify(exit).findings(), IsEmpty()) << step;
+  }
+}
+
 TEST_F(Honest, PathStalls) {
   const Trace flowing = tag_and_cross();
   for (const Nanos stall : {kSecond, 5 * kSecond}) {

@@ -5,7 +5,9 @@
 namespace cw::test {
 namespace {
 
+using testing::ElementsAre;
 using testing::IsEmpty;
+using testing::Pair;
 
 struct PublicCapture {
   const char* name;
@@ -79,6 +81,28 @@ TEST_P(PublicCaptures, AClockStepAnywhereIsNotTampering) {
       shift(exit, at, step);
       EXPECT_THAT(verify(exit).findings(), IsEmpty()) << step << " ns at packet " << at;
     }
+  }
+}
+
+TEST_P(PublicCaptures, SwappedNeighboursAreNotTampering) {
+  Trace exit = cross_reference_path(tag_file(file()));
+  for (size_t i = 1; i < exit.size(); i += 7) {
+    std::swap(exit[i - 1], exit[i]);
+    if (i % 2 == 0) std::swap(exit[i - 1].time, exit[i].time);
+  }
+  EXPECT_THAT(verify(exit).findings(), IsEmpty());
+}
+
+TEST_P(PublicCaptures, ADropOrAReplayIsCaught) {
+  const Trace honest = cross_reference_path(tag_file(file()));
+  for (size_t at = 0; at < honest.size(); at += honest.size() / 10 + 1) {
+    Trace exit = honest;
+    exit.erase(exit.begin() + at);
+    const Verified dropped = verify(exit);
+    EXPECT_THAT(dropped.findings(), ElementsAre(Pair("drop at tagger>exit", 1))) << "packet " << at;
+    EXPECT_THAT(dropped.blocks(Outcome::kTampered), ElementsAre(honest[at].block)) << "packet " << at;
+    exit.insert(exit.begin() + at, 2, honest[at]);
+    EXPECT_THAT(verify(exit).findings(), ElementsAre(Pair("inject at tagger>exit", 1))) << "packet " << at;
   }
 }
 

@@ -109,6 +109,28 @@ TEST_F(Tampered, TimeTellsWhichIdenticalPacketWasDropped) {
   expect_drop_caught(exit_, 333, 334);
 }
 
+TEST_F(Tampered, OneLoopOfALoopedCapture) {
+  Trace input;
+  for (int loop = 0; loop < 6; ++loop) {
+    Trace again = call_and_queries(5 * kSecond);
+    shift(again, 0, loop * 5 * kSecond);
+    input.insert(input.end(), again.begin(), again.end());
+  }
+  start_with(input);
+  shift(exit_, 0, 37 * kSecond);
+  expect_drop_caught(exit_, 0, 1);
+  expect_drop_caught(exit_, 2500, 2600);
+  expect_flip_caught(exit_, 2500);
+  exit_.insert(exit_.begin() + 2600, {exit_[2599].time, exit_[2500].bytes});
+  EXPECT_THAT(verify(exit_).findings(), ElementsAre(Pair("inject at tagger>exit", 1)));
+}
+
+TEST_F(Tampered, EveryPacketModified) {
+  shift(exit_, 0, 37 * kSecond);
+  for (Packet& packet : exit_) packet.bytes.back() ^= 1;
+  EXPECT_THAT(verify(exit_).findings(), ElementsAre(Pair("modify at tagger>exit", exit_.size())));
+}
+
 TEST_F(Tampered, HeldWhileOthersPass) {
   exit_[500].time += 2 * kSecond;
   const std::string block = exit_[500].block;

@@ -87,6 +87,7 @@ std::optional<Landmark> Aligner::match(size_t index, size_t reach, bool last_try
 std::optional<Aligner::Anchor> Aligner::search() {
   for (size_t reach = kMinReach; reach <= kMaxReach; reach *= 4) {
     cover(kForever, reach);
+    landmarks_.index_all();
     const bool last_try = reach == kMaxReach || (covered_ == kForever && !have_packet(reach));
     for (size_t index = 0; index < reach && have_packet(index); ++index) {
       if (const std::optional<Landmark> landmark = match(index, reach, last_try))
@@ -100,8 +101,11 @@ std::optional<Aligner::Anchor> Aligner::search() {
 Aligner::Anchor Aligner::find_anchor() {
   const Nanos clock = waiting_.front().clock;
   if (offset_) {
-    cover(clock + *offset_ + kTolerance, kMaxCover);
-    if (const std::optional<Landmark> plain = plain_match(choices_for(waiting_.front()))) return {0, plain};
+    const Nanos latest = clock + *offset_ + kTolerance;
+    cover(latest, kMaxCover);
+    landmarks_.index_as_far_as(waiting_.front().digested.digest, latest);
+    const Choices choices = choices_for(waiting_.front());
+    if (const auto plain = plain_match(choices); plain && choices.on_time) return {0, plain};
     cover(clock + *offset_ + kOvertakenLimit, kMaxCover);
   }
   while (true) {
@@ -151,7 +155,9 @@ std::optional<Aligner::Placed> Aligner::next() {
   const bool known = anchor_->index == 0;
   if (known) {
     const Nanos matched = anchor_->landmark->time;
-    placed.due = on_time(clock, matched) ? matched : std::min(matched, choices_for(placed.packet).behind.value_or(matched));
+    placed.due = on_time(clock, matched)
+                     ? matched
+                     : std::min(matched, choices_for(placed.packet).behind.value_or(matched));
   }
   const Nanos time = known ? time_of_known(clock, *anchor_->landmark) : time_of_unknown(clock);
   placed.time = last_time_ = std::max(last_time_, time);

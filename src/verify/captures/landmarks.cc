@@ -7,10 +7,28 @@
 namespace cw::verify {
 
 void Landmarks::add(Landmark landmark) {
+  unindexed_.push_back(landmark);
+  ahead_.push_back(landmark.time);
+}
+
+void Landmarks::index_next() {
   if (--adds_until_sweep_ == 0) sweep();
+  const Landmark landmark = unindexed_.front();
+  unindexed_.pop_front();
   auto& times = times_[landmark.key];
   times.insert(std::ranges::upper_bound(times, landmark.time), landmark.time);
-  ahead_.push_back(landmark.time);
+}
+
+void Landmarks::index_as_far_as(Digest digest, Nanos latest) {
+  bool found = times_.contains(digest);
+  while (!found && !unindexed_.empty() && unindexed_.front().time <= latest) {
+    found = unindexed_.front().key == digest;
+    index_next();
+  }
+}
+
+void Landmarks::index_all() {
+  while (!unindexed_.empty()) index_next();
 }
 
 Landmarks::Copies Landmarks::find(Digest digest) const {
@@ -40,6 +58,7 @@ void Landmarks::sweep() {
   const Nanos oldest_kept = frontier_ - kKeptBehind;
   for (auto& [key, times] : times_) times.erase(times.begin(), std::ranges::lower_bound(times, oldest_kept));
   boost::unordered::erase_if(times_, [](const auto& entry) { return entry.second.empty(); });
+  times_.rehash(2 * times_.size());
   adds_until_sweep_ = std::max(kMinSweepPeriod, times_.bucket_count());
 }
 

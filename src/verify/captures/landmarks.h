@@ -27,6 +27,11 @@ class Landmarks {
   };
 
   void add(Landmark landmark);
+
+  // find() sees only what has been indexed. While packets come in order, index_as_far_as() keeps the
+  // index small enough for the cache: it stops at that digest, or after `latest`.
+  void index_as_far_as(Digest digest, Nanos latest);
+  void index_all();
   Copies find(Digest digest) const;
 
   // Removes a landmark that find() gave, and moves the frontier up to it.
@@ -43,9 +48,11 @@ class Landmarks {
   static constexpr Nanos kKeptBehind = 10 * kSecond;
   static constexpr size_t kMinSweepPeriod = 1 << 14;
 
+  void index_next();
   void sweep();
 
   boost::unordered_flat_map<uint64_t, boost::container::small_vector<Nanos, 1>> times_;
+  std::deque<Landmark> unindexed_;
   std::deque<Nanos> ahead_;
   Nanos frontier_ = kLongAgo;
   size_t adds_until_sweep_ = kMinSweepPeriod;
