@@ -71,9 +71,20 @@ Aligner::Vote Aligner::vote(size_t index, Nanos time, size_t reach) {
   return voters == kVoters ? Vote::kFor : Vote::kTooFew;
 }
 
+// After a clock step, the wrong copy of a periodic packet can be on time, with only others like it to vote.
+// Once both sides have been read to their ends, the count tells that from a drop.
+bool Aligner::too_many_copies_follow(size_t index, Nanos time) const {
+  const Digest digest = waiting_[index].digested.digest;
+  const std::span<const Nanos> sent = landmarks_.find(digest).times;
+  const auto is_copy = [&](const CapturedPacket& packet) { return packet.digested.digest == digest; };
+  return std::count_if(waiting_.begin() + index, waiting_.end(), is_copy) >
+         sent.end() - std::ranges::lower_bound(sent, time);
+}
+
 std::optional<Landmark> Aligner::match(size_t index, size_t reach, bool last_try) {
-  const Choices choices = choices_for(waiting_[index]);
+  Choices choices = choices_for(waiting_[index]);
   if (const std::optional<Landmark> plain = plain_match(choices)) return plain;
+  if (choices.on_time && last_try && too_many_copies_follow(index, *choices.on_time)) choices.on_time.reset();
   for (const std::optional<Nanos>& time : {choices.on_time, choices.ahead}) {
     const Vote outcome = time ? vote(index, *time, reach) : Vote::kAgainst;
     if (outcome == Vote::kTooFew && !last_try) return std::nullopt;

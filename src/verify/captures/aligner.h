@@ -32,7 +32,7 @@ class Aligner {
 
   struct Placed {
     CapturedPacket packet;
-    Nanos time = 0;                      // On the timeline; never lower than the one before.
+    Nanos time = 0;  // On the timeline; never lower than the one before.
 
     // Set if it matched a landmark: its time, or that of an earlier copy which it might be instead.
     std::optional<Nanos> due;
@@ -72,6 +72,7 @@ class Aligner {
   Choices choices_for(const CapturedPacket& packet) const;
   std::optional<Landmark> plain_match(const Choices& choices) const;
   std::optional<Landmark> match(size_t index, size_t reach, bool last_try);
+  bool too_many_copies_follow(size_t index, Nanos time) const;
   Vote vote(size_t index, Nanos time, size_t reach);
   std::optional<Anchor> search();
   Anchor find_anchor();

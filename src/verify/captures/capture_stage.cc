@@ -36,8 +36,8 @@ Status CaptureStage::step() {
     return {};
   }
   if (aligner_.unrelated()) {
-    return fail(Code::kInvalid, "{} and the captures before it have no packet in common in their first {}",
-                name_, Aligner::kMaxReach);
+    return fail(Code::kInvalid, "{} and the captures before it share none of their first {} packets", name_,
+                Aligner::kMaxReach);
   }
   log_.close();
   hold_closed_run();
