@@ -52,7 +52,7 @@ class Reader {
   }
   void raw(void* data, size_t size) {
     if (size > in_.size()) return fail();
-    std::memcpy(data, in_.data(), size);
+    if (size > 0) std::memcpy(data, in_.data(), size);
     in_.remove_prefix(size);
   }
   uint64_t fixed(size_t size) {
