@@ -1,7 +1,9 @@
 #include "cli/commands.h"
 #include "lab/bench/channel.h"
+#include "lab/bench/core_ledger.h"
 #include "lab/bench/core_tagger.h"
 #include "lab/bench/digest_bench.h"
+#include "lab/bench/reads_bench.h"
 #include "lab/bench/replica_bench.h"
 #include "lab/bench/transport_bench.h"
 #include "lab/commands/capture_command.h"
@@ -14,6 +16,8 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   CLI::App& bench = *app.add_subcommand("bench", "Measure one part")->require_subcommand(1);
   cw::lab::add_digest_bench(bench);
   cw::lab::add_replica_bench(bench);
+  cw::lab::add_ledger_bench(bench);
+  cw::lab::add_reads_bench(bench);
   cw::lab::add_bench_channel(bench);
   cw::lab::add_transport_bench(bench);
   cw::lab::add_demo(app);

@@ -1,9 +1,8 @@
-#include <chrono>
-
 #include "cli/commands.h"
 #include "cli/tenant/commands.h"
 #include "cli/tenant/reader.h"
 #include "cli/tenant/verdict_printer.h"
+#include "io/clock.h"
 #include "ledger/protocol.h"
 
 namespace cw::cli {
@@ -23,8 +22,6 @@ struct Options {
   bool follow = false;
   bool json = false;
 };
-
-Nanos now() { return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count(); }
 
 class Observer {
  public:
@@ -110,7 +107,7 @@ class Observer {
   Status follow() {
     return api_.follow(path_, query_, [&](const Json& line) {
       if (!line.contains("status")) return show(line);
-      fmt::print("{}", printer_.pass_time(now()));
+      fmt::print("{}", printer_.pass_time(io::monotonic_now()));
       return Status();
     });
   }
@@ -120,7 +117,7 @@ class Observer {
     if (!verdict) return verdict.error();
     ++shown_;
     if (!options_.json) {
-      fmt::print("{}", printer_.add(*verdict, now()));
+      fmt::print("{}", printer_.add(*verdict, io::monotonic_now()));
       return {};
     }
     std::string line;

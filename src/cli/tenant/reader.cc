@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/text.h"
+#include "io/clock.h"
 #include "ledger/protocol.h"
 
 namespace cw::cli {
@@ -16,11 +17,6 @@ using Json = ApiReader::Json;
 constexpr Nanos kRetryFor = 5 * kSecond;
 constexpr std::chrono::milliseconds kRetryPause(200);
 constexpr Nanos kLongestSilence = 1200 * kMillisecond;  // A gateway speaks at least twice a second.
-
-template <typename Clock = std::chrono::steady_clock>
-Nanos now() {
-  return std::chrono::nanoseconds(Clock::now().time_since_epoch()).count();
-}
 
 std::string target_of(std::string_view path, const http::Fields& query) {
   std::string target(path);
@@ -86,7 +82,7 @@ http::Fields QueryFlags::fields() const {
   for (auto& [name, value] : fields) {
     const auto ago = parse_duration(value);
     if (!ago || (name != "since" && name != "until")) continue;
-    value = format_time(std::max<Nanos>(now<std::chrono::system_clock>() - *ago, 0));
+    value = format_time(std::max<Nanos>(io::wall_now() - *ago, 0));
   }
   return fields;
 }
@@ -98,7 +94,7 @@ Result<ApiReader> ApiReader::open(const GatewayOptions& options) {
 }
 
 Result<Json> ApiReader::get(std::string_view path, const http::Fields& query) {
-  for (const Nanos deadline = now() + kRetryFor;; std::this_thread::sleep_for(kRetryPause)) {
+  for (const Nanos deadline = io::monotonic_now() + kRetryFor;; std::this_thread::sleep_for(kRetryPause)) {
     const auto response = client_->request("GET", target_of(path, query));
     if (response && response->status == 200) {
       Json answer = Json::parse(response->body, nullptr, false);
@@ -108,7 +104,7 @@ Result<Json> ApiReader::get(std::string_view path, const http::Fields& query) {
       return answer;
     }
     Error error = response ? refusal_of(*response) : response.error();
-    if (error.code != Code::kUnavailable || now() > deadline) return error;
+    if (error.code != Code::kUnavailable || io::monotonic_now() > deadline) return error;
   }
 }
 
@@ -138,8 +134,8 @@ Status ApiReader::follow(std::string_view path, http::Fields query,
       }
       if (line.contains("status")) {
         const Nanos elapsed = place.at("elapsed_ms").get<Nanos>() * kMillisecond;
-        began = std::min(began, now() - elapsed);
-        tell_status(place, now() - began - elapsed);
+        began = std::min(began, io::monotonic_now() - elapsed);
+        tell_status(place, io::monotonic_now() - began - elapsed);
       }
       return on_line(line);
     };

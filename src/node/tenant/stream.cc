@@ -5,8 +5,11 @@
 namespace cw::node::tenant {
 namespace {
 
-constexpr Nanos kTickEvery = 100 * kMillisecond;
-constexpr Nanos kStatusEvery = 350 * kMillisecond;  // Rounded up to a tick.
+// Streams take turns, so that thousands of status lines do not hold up the thread in one burst.
+constexpr Nanos kTurn = 10 * kMillisecond;
+constexpr uint64_t kTurnsPerTick = 10;
+constexpr Nanos kTickEvery = kTurn * kTurnsPerTick;
+constexpr uint64_t kTicksPerStatus = 4;
 
 }  // namespace
 
@@ -46,26 +49,24 @@ void Stream::end(const Error& error) {
 }
 
 void Stream::tick(Nanos now) {
+  const bool due = ++ticks_ % kTicksPerStatus == 0;
   if (!begun_ || backlog_ > kStreamBacklogBytes) return;
   const Nanos complete = complete_at();
-  if (status_at_ == kLongAgo && complete == kLongAgo) {
-    // The ledger gets one interval in which to answer, so that a new stream does not open with a false alarm.
-    status_at_ = now;
-    said_behind_ = true;
-  }
-  if (status_at_ > now - kStatusEvery && is_behind(complete, now) == said_behind_) return;
-  status_at_ = now;
+  if (said_behind_ == is_behind(complete, now) && !due) return;
+
+  // The ledger gets a moment in which to answer, so that a new stream does not open with a false alarm.
+  if (complete == kLongAgo && now - admitted_at_ < kTickEvery * static_cast<Nanos>(kTicksPerStatus)) return;
   said_behind_ = is_behind(complete, now);
   Json line = status(now);
   line["freshness"] = freshness_json(complete, now);
   line["elapsed_ms"] =
       (now - admitted_at_) / kMillisecond;  // Shows a reader how long the line waited for it.
-  write(dump({{"status", std::move(line)}}) + '\n');
+  write(R"({"status":)" + dump(line) + "}\n");
 }
 
 Streams::Streams(Runtime& runtime, const control::Directory& directory)
-    : runtime_(runtime), directory_(directory) {
-  keep_ticking();
+    : runtime_(runtime), directory_(directory), next_turn_(runtime.now()) {
+  take_turn(0);
 }
 
 Status Streams::admit(const std::shared_ptr<Stream>& stream) {
@@ -85,12 +86,30 @@ Status Streams::admit(const std::shared_ptr<Stream>& stream) {
   use.chains += stream->chains();
   stream->use_ = &use;
   stream->admitted_at_ = runtime_.now();
+  stream->turn_ = admitted_ % kTurnsPerTick;
+  stream->ticks_ = admitted_++ / kTurnsPerTick;
   streams_.push_back(stream);
   return {};
 }
 
-void Streams::keep_ticking() {
-  if (std::exchange(checked_revision_, directory_.revision()) != directory_.revision()) end_unauthorised();
+void Streams::take_turn(uint64_t turn) {
+  if (turn == 0) {
+    if (std::exchange(checked_revision_, directory_.revision()) != directory_.revision()) end_unauthorised();
+    drop_closed();
+    for (auto& [tenant, use] : use_) use.spent = 0;
+  }
+  const Nanos now = runtime_.now();
+  for (const auto& stream : streams_) {
+    if (stream->turn_ == turn) stream->tick(now);
+  }
+
+  // Turns keep to the clock, so that a busy thread does not stretch the time between statuses.
+  next_turn_ = std::max(next_turn_ + (streams_.empty() ? kTickEvery : kTurn), now - kTickEvery);
+  runtime_.after(std::max<Nanos>(next_turn_ - now, 0),
+                 [this, next = streams_.empty() ? 0 : (turn + 1) % kTurnsPerTick] { take_turn(next); });
+}
+
+void Streams::drop_closed() {
   std::erase_if(streams_, [&](const auto& stream) {
     if (!stream->closed()) return false;
     StreamUse& use = *stream->use_;
@@ -99,9 +118,6 @@ void Streams::keep_ticking() {
     use.chains -= stream->chains();
     return true;
   });
-  for (auto& [tenant, use] : use_) use.spent = 0;
-  for (const auto& stream : streams_) stream->tick(runtime_.now());
-  runtime_.after(kTickEvery, [this] { keep_ticking(); });
 }
 
 void Streams::end_unauthorised() {

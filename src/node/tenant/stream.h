@@ -57,8 +57,9 @@ class Stream : public std::enable_shared_from_this<Stream> {
   StreamUse* use_ = nullptr;  // Set when it is admitted.
   Nanos admitted_at_ = 0;
   size_t backlog_ = 0;
-  Nanos status_at_ = kLongAgo;
-  bool said_behind_ = false;
+  uint64_t turn_ = 0;
+  uint64_t ticks_ = 0;
+  std::optional<bool> said_behind_;
 };
 
 // A gateway's open streams. It holds them to the limits, keeps their status lines coming, and ends those
@@ -73,12 +74,15 @@ class Streams {
   size_t size() const { return streams_.size(); }
 
  private:
-  void keep_ticking();
+  void take_turn(uint64_t turn);
+  void drop_closed();
   void end_unauthorised();
 
   Runtime& runtime_;
   const control::Directory& directory_;
   uint64_t checked_revision_ = 0;
+  uint64_t admitted_ = 0;
+  Nanos next_turn_;
   std::vector<std::shared_ptr<Stream>> streams_;
   std::map<std::string, StreamUse> use_;  // By tenant.
 };

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "ledger/reads.h"
+#include "raft/memory_store.h"
+
+namespace cw::ledger::test {
+
+inline constexpr ChainId kChain = 7;
+inline constexpr LogId kLog = 0xc0ffee;
+inline constexpr Nanos kStart = 1'800'000'000 * kSecond;
+
+// Small enough that a few dozen verdicts span pages and windows.
+inline constexpr Layout kTinyLayout{
+    .least_page = 3, .full_page = 5, .window_appends = 3, .window_verdicts = 20};
+
+inline Connection connection_of(uint64_t number) {
+  return {.src = {192, 0, 2, static_cast<uint8_t>(number)},
+          .dest = {198, 51, 100, 9},
+          .src_port = static_cast<uint16_t>(1000 + number),
+          .dest_port = 53,
+          .proto = 17,
+          .family = 4};
+}
+
+inline Verdict clean(uint64_t flow, uint64_t block) {
+  const Nanos time = kStart + static_cast<Nanos>(block) * kSecond;
+  return {.log = kLog,
+          .flow = flow,
+          .block = block,
+          .packets = 25,
+          .first_time = time,
+          .last_time = time + 900 * kMillisecond,
+          .settings_version = 1,
+          .outcome = Outcome::kClean};
+}
+
+inline Verdict tampered(uint64_t flow, uint64_t block, Kind kind = Kind::kDrop) {
+  Verdict verdict = clean(flow, block);
+  verdict.outcome = Outcome::kTampered;
+  verdict.findings = {{kind, 2, "firewall>ids", connection_of(flow)}};
+  return verdict;
+}
+
+inline Verdict unverifiable(uint64_t flow, uint64_t block, Reason reason = Reason::kTooFewCarriers) {
+  Verdict verdict = clean(flow, block);
+  verdict.outcome = Outcome::kUnverifiable;
+  verdict.reason = reason;
+  verdict.intact = true;
+  return verdict;
+}
+
+// One replica, without Raft.
+class Ledger {
+ public:
+  explicit Ledger(const Layout& layout = kTinyLayout) : machine_(store_, layout) {}
+
+  Machine& machine() { return machine_; }
+  raft::MemoryStore& store() { return store_; }
+
+  pb::LedgerResult apply(const pb::LedgerCommand& command) {
+    raft::Batch changes;
+    const auto result = machine_.apply(command.SerializeAsString(), changes);
+    EXPECT_TRUE(store_.write(changes));
+    return *parse_message<pb::LedgerResult>(*result);
+  }
+
+  pb::LedgerCommand claim_command(uint64_t owner, uint64_t assignment, ChainId chain = kChain) {
+    pb::LedgerCommand command = write_command(owner);
+    command.mutable_writes(0)->mutable_claim()->set_chain(chain);
+    command.mutable_writes(0)->mutable_claim()->set_assignment(assignment);
+    return command;
+  }
+
+  // For the end of the list, in the newest epoch.
+  pb::LedgerCommand append_command(const std::vector<Verdict>& verdicts, ChainId chain = kChain) {
+    pb::LedgerCommand command = write_command(machine_.chain(chain).head().owner());
+    pb::LedgerCommand::Append& append = *command.mutable_writes(0)->mutable_append();
+    append.set_chain(chain);
+    append.set_epoch(machine_.chain(chain).head().epoch());
+    append.set_first_sequence(machine_.chain(chain).next_sequence());
+    append.set_page(encode_page(verdicts));
+    return command;
+  }
+
+  pb::LedgerResult::Write write(const pb::LedgerCommand& command) { return apply(command).writes(0); }
+
+  void append(const std::vector<Verdict>& verdicts, ChainId chain = kChain) {
+    if (machine_.chain(chain).head().epoch() == 0) write(claim_command(1, 1, chain));
+    EXPECT_EQ(write(append_command(verdicts, chain)).refusal(), "");
+  }
+
+  void tick(Nanos elapsed, Nanos retention) {
+    pb::LedgerCommand command;
+    command.set_format(kFormat);
+    command.mutable_tick()->set_elapsed(elapsed);
+    command.mutable_tick()->set_retention(retention);
+    while (apply(command).more_to_expire()) command.mutable_tick()->set_elapsed(0);
+  }
+
+ private:
+  pb::LedgerCommand write_command(uint64_t owner) {
+    pb::LedgerCommand command;
+    command.set_format(kFormat);
+    command.set_owner(owner);
+    command.add_writes()->set_serial(++serial_);
+    return command;
+  }
+
+  raft::MemoryStore store_;
+  Machine machine_;
+  uint64_t serial_ = 0;
+};
+
+}  // namespace cw::ledger::test

@@ -1,0 +1,132 @@
+#include "tests/ledger/fixture.h"
+
+namespace cw::ledger::test {
+namespace {
+
+class MachineTest : public testing::Test, public Ledger {
+ protected:
+  uint64_t length() { return machine().chain(kChain).next_sequence(); }
+  bool refuses(const pb::LedgerCommand& command) { return !write(command).refusal().empty(); }
+
+  pb::LedgerCommand marked(const std::string& mark, const std::string& checkpoint = "") {
+    pb::LedgerCommand command = append_command({});
+    command.mutable_writes(0)->mutable_append()->set_mark(mark);
+    command.mutable_writes(0)->mutable_append()->set_checkpoint(checkpoint);
+    return command;
+  }
+};
+
+TEST_F(MachineTest, AClaimGetsTheNextEpochAndWhatWasSaved) {
+  append({clean(0, 0), clean(0, 1)});
+  write(marked("first", "checkpoint"));
+  write(marked("second"));
+  const auto saved = write(claim_command(2, 2));
+  EXPECT_EQ(saved.epoch(), 2);
+  EXPECT_EQ(saved.next_sequence(), 2);
+  EXPECT_EQ(saved.mark(), "second");
+  EXPECT_EQ(saved.checkpoint(), "checkpoint");
+}
+
+TEST_F(MachineTest, ARepeatedClaimKeepsItsEpoch) {
+  const auto claim = claim_command(1, 1);
+  EXPECT_EQ(write(claim).epoch(), 1);
+  const auto batch = append_command({clean(0, 0)});
+  EXPECT_EQ(write(claim).epoch(), 1);
+  EXPECT_FALSE(refuses(batch));
+}
+
+TEST_F(MachineTest, AnOlderAssignmentCannotClaim) {
+  write(claim_command(2, 5));
+  EXPECT_TRUE(refuses(claim_command(1, 4)));
+}
+
+TEST_F(MachineTest, ARestartedVerifierClaimsAndItsEarlierLifeCannotClaimBack) {
+  const auto earlier = claim_command(1, 1);
+  write(earlier);
+  EXPECT_EQ(write(claim_command(2, 1)).epoch(), 2);
+  EXPECT_TRUE(refuses(earlier));
+}
+
+TEST_F(MachineTest, AnOwnersLateClaimCannotUndoItsNewerOne) {
+  const auto late = claim_command(1, 1);
+  write(claim_command(1, 1));
+  EXPECT_TRUE(refuses(late));
+}
+
+TEST_F(MachineTest, AFormerOwnerWritesNothing) {
+  append({clean(0, 0)});
+  const auto paused = append_command({clean(0, 1)});
+  write(claim_command(2, 2));
+  EXPECT_TRUE(refuses(paused));
+  EXPECT_EQ(length(), 1);
+}
+
+TEST_F(MachineTest, AnUnclaimedChainTakesNoBatch) { EXPECT_TRUE(refuses(append_command({clean(0, 0)}))); }
+
+TEST_F(MachineTest, ABatchMustBeginAtTheEnd) {
+  append({clean(0, 0)});
+  for (const uint64_t first : {0, 2}) {
+    auto command = append_command({clean(0, 1)});
+    command.mutable_writes(0)->mutable_append()->set_first_sequence(first);
+    EXPECT_TRUE(refuses(command));
+  }
+  EXPECT_EQ(length(), 1);
+}
+
+TEST_F(MachineTest, ARetriedBatchSucceedsAndIsStoredOnce) {
+  append({});
+  const auto batch = append_command({clean(0, 0)});
+  EXPECT_FALSE(refuses(batch));
+  machine().reload();
+  EXPECT_FALSE(refuses(batch));
+  EXPECT_EQ(length(), 1);
+}
+
+TEST_F(MachineTest, ALateCopyOfAnEmptyBatchDoesNotBringBackItsMark) {
+  append({});
+  const auto old = marked("old");
+  write(old);
+  write(marked("new"));
+  write(old);
+  EXPECT_EQ(write(claim_command(2, 2)).mark(), "new");
+}
+
+TEST_F(MachineTest, RefusesToRunACommandOfAnotherFormat) {
+  auto command = claim_command(1, 1);
+  command.set_format(kFormat + 1);
+  EXPECT_DEATH(apply(command), "");
+}
+
+TEST_F(MachineTest, KeepsVerdictsForGoodWithNoRetentionTime) {
+  append({clean(0, 0)});
+  for (int i = 0; i < 1000; ++i) tick(kLongestTick, 0);
+  EXPECT_EQ(machine().chain(kChain).head().oldest_sequence(), 0);
+}
+
+TEST_F(MachineTest, OneLongTickCannotExpireNewVerdicts) {
+  for (uint64_t block = 0; block < 40; ++block) append({clean(0, block)});
+  tick(1'000'000 * kSecond, kSecond);
+  EXPECT_EQ(machine().chain(kChain).head().oldest_sequence(), 0);
+}
+
+TEST_F(MachineTest, ExpiresNothingEarlyAndInTheEndLeavesOnlyTheHead) {
+  constexpr Nanos kRetention = 100 * kSecond;
+  std::vector<Nanos> saved_at;
+  for (uint64_t block = 0; block < 100; ++block) {
+    Verdict own = tampered(kFirstOwnFlow + block * 40, 0);
+    own.connection = connection_of(block);
+    append({unverifiable(kPoolFlow, block), own});
+    saved_at.resize(length(), machine().meta().clock());
+    tick(5 * kSecond, kRetention);
+    if (const uint64_t oldest = machine().chain(kChain).head().oldest_sequence(); oldest > 0) {
+      EXPECT_GE(machine().meta().clock() - saved_at[oldest - 1], kRetention);
+    }
+  }
+  EXPECT_GT(machine().chain(kChain).head().oldest_sequence(), 100);
+  for (int i = 0; i < 50; ++i) tick(5 * kSecond, kRetention);
+  EXPECT_EQ(machine().chain(kChain).head().oldest_sequence(), length());
+  EXPECT_EQ(store().size(), 2);  // The head, and the group's own row.
+}
+
+}  // namespace
+}  // namespace cw::ledger::test
