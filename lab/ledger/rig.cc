@@ -73,7 +73,7 @@ LedgerRig::~LedgerRig() {
 Status LedgerRig::make_credentials() {
   const auto authority = io::Authority::create();
   if (!authority) return authority.error();
-  const auto identity = authority->issue("bench", "127.0.0.1");
+  const auto identity = authority->issue("127.0.0.1");
   if (!identity) return identity.error();
   credentials_ = {folder_.path() / "ca.crt", folder_.path() / "node.pem", folder_.path() / "node.pem"};
   const Status written = io::write_file(credentials_.authority, authority->certificate_pem());

@@ -40,6 +40,7 @@ class TenantApi {
   Status list_flows(Call& call);
   Status list_verdicts(Call& call);
   Status look_up_connection(Call& call);
+  Status explain_timing(Call& call);
   Status follow_chains(Call& call);
   Status list_incidents(Call& call);
 
@@ -55,6 +56,7 @@ class TenantApi {
   tenant::Streams streams_;
   tenant::Followers followers_;
   tenant::IncidentFeed incidents_;
+  std::map<std::string, size_t> explanations_under_way_;  // By tenant.
   Stats stats_;
 };
 

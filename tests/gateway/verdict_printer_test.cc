@@ -1,0 +1,38 @@
+#include "cli/tenant/verdict_printer.h"
+
+#include "tests/ledger/fixture.h"
+
+namespace cw::cli {
+namespace {
+
+using namespace ledger::test;
+using testing::HasSubstr;
+
+TEST(VerdictPrinter, ShowsConsecutiveTamperedBlocksAsOneIncident) {
+  VerdictPrinter printer("web", {});
+  EXPECT_EQ(printer.add(tampered(2, 41), 0), "");
+  EXPECT_THAT(printer.add(clean(3, 41), 0), HasSubstr("clean"));
+  EXPECT_EQ(printer.add(tampered(2, 42), 0), "");
+  const std::string lines = printer.add(clean(2, 43), 0);
+  EXPECT_THAT(lines, HasSubstr("blocks 41-42, 50 packets: tampered drop 4 at firewall>ids"));
+  EXPECT_EQ(std::ranges::count(lines, '\n'), 2);
+}
+
+TEST(VerdictPrinter, AGapBeginsANewIncident) {
+  VerdictPrinter printer("web", {});
+  printer.add(tampered(2, 41), 0);
+  EXPECT_THAT(printer.add(tampered(2, 43), 0), HasSubstr("block 41,"));
+  EXPECT_THAT(printer.finish(), HasSubstr("block 43,"));
+}
+
+TEST(VerdictPrinter, LiveShowsTheFirstBlockAtOnceAndTheRangeWhenItIsOver) {
+  VerdictPrinter printer("web", {.live = true});
+  EXPECT_THAT(printer.add(tampered(2, 41), 0), HasSubstr("block 41,"));
+  EXPECT_EQ(printer.add(tampered(2, 42), kSecond), "");
+  EXPECT_EQ(printer.pass_time(2 * kSecond), "");
+  EXPECT_THAT(printer.pass_time(6 * kSecond), HasSubstr("blocks 41-42,"));
+  EXPECT_EQ(printer.finish(), "");
+}
+
+}  // namespace
+}  // namespace cw::cli
