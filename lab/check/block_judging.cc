@@ -21,6 +21,10 @@ bool names(const Finding& finding, uint64_t connection) {
   return !finding.connection || connection_id(*finding.connection) == connection;
 }
 
+bool names(const Finding& finding, const Connection& connection) {
+  return !finding.connection || *finding.connection == connection;
+}
+
 bool within_reach(const Injection& injection, const Verdict& verdict) {
   return injection.time > verdict.first_time - kInjectionReach &&
          injection.time < verdict.last_time + kInjectionReach;

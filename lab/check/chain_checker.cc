@@ -30,6 +30,7 @@ void ChainChecker::add(const Truth& truth) {
   for (const PacketTruth& packet : truth.packets) {
     const bool measured = measured_.has(packet.sent);
     if (measured) tally_.added_delay.add(packet.departed - packet.sent);
+    if (measured && packet.transit_us != 0) tally_.path_delay.add(packet.transit_us * kMicrosecond);
     if (!departures_.add(packet, measured)) {
       tally_.violation("connection_reordered", fmt::format("{}, packet {}", chain_, packet.serial));
     }
@@ -136,7 +137,7 @@ void ChainChecker::advance(Nanos now) {
   for (; !injected_.empty(); injected_.pop_front()) {
     const Injected& oldest = injected_.front();
     if (oldest.time > std::max(now - kHorizon, told_through - 5 * kTimely)) break;
-    if (oldest.delivered) account(Kind::kInject, oldest.hop, oldest.time, oldest.marks);
+    if (oldest.delivered) account(oldest);
   }
   for (std::deque<Nanos>* unseen : {&unseen_, &unseen_lost_}) {
     while (!unseen->empty() && unseen->front() < now - kHorizon) unseen->pop_front();
@@ -164,7 +165,7 @@ void ChainChecker::retire(const Departure& packet) {
     }
   }
   if (packet.fate == Fate::kDropped || packet.fate == Fate::kModified || packet.fate == Fate::kRerouted) {
-    account(kind_of(packet.fate), packet.hop, packet.latest, marks);
+    account(kind_of(packet.fate), packet.latest, marks, path_.link_name(packet.hop));
     timely &= marks.tampered;
   } else if (packet.fate == Fate::kLost || packet.fate == Fate::kLostByTap) {
     ++(packet.fate == Fate::kLost ? tally_.lost_by_lab : tally_.lost_by_taps);
@@ -181,20 +182,25 @@ void ChainChecker::retire(const Departure& packet) {
   tally_.timely_connections += ended == Departures::Ended::kTimely;
 }
 
-void ChainChecker::account(Kind kind, uint8_t hop, Nanos time, const Departure::Marks& marks) {
+void ChainChecker::account(Injected injection) {
+  injection.marks.judged = injection.time + kLongestBlock + kTimely + kReaderLag < last_current_;
+  account(Kind::kInject, injection.time, injection.marks,
+          fmt::format("{} ({})", path_.link_name(injection.hop), format_connection(injection.connection)));
+}
+
+void ChainChecker::account(Kind kind, Nanos time, const Departure::Marks& marks, const std::string& place) {
   const std::string name(name_of(kind));
-  const bool overdue = kind == Kind::kInject && time + kLongestBlock + kTimely + kReaderLag < last_current_;
-  const bool judged = kind == Kind::kInject ? overdue : marks.judged;
+
   ++tally_.tamperings[name];
   if (marks.reported) {
     ++tally_.reported[name];
-  } else if (marks.unknown || !judged || (time < last_open_end_ && time > last_open_end_ - kHorizon)) {
+  } else if (marks.unknown || !marks.judged || (time < last_open_end_ && time > last_open_end_ - kHorizon)) {
     ++tally_.excused[name];
   } else if (marks.tampered) {
     ++tally_.misreported[name];
   } else {
     tally_.violation("false_clean", fmt::format("{}: no verdict shows the {} on {} at {}", chain_, name,
-                                                path_.link_name(hop), format_time(time)));
+                                                place, format_time(time)));
   }
 }
 
@@ -219,7 +225,7 @@ void ChainChecker::finish(Nanos now) {
   judge_readings(kForever);
   retire(kForever);
   for (const Injected& injection : std::exchange(injected_, {})) {
-    if (injection.delivered) account(Kind::kInject, injection.hop, injection.time, injection.marks);
+    if (injection.delivered) account(injection);
   }
   check_totals();
 

@@ -81,7 +81,8 @@ class ChainChecker {
 
   void retire(Nanos before);
   void retire(const Departure& packet);
-  void account(Kind kind, uint8_t hop, Nanos time, const Departure::Marks& marks);
+  void account(Injected injection);
+  void account(Kind kind, Nanos time, const Departure::Marks& marks, const std::string& place);
   void check_totals();
   void violation(const std::string& name, const Verdict& verdict, const std::string& why);
 

@@ -11,9 +11,9 @@
 
 namespace cw::lab {
 
-// Counts durations to within 3%, or 1 us. Two histograms merge by adding their buckets.
+// Counts durations to within 1%, or 1 us. Two histograms merge by adding their buckets.
 struct Histogram {
-  static constexpr int kFineBits = 5;
+  static constexpr int kFineBits = 7;
 
   std::vector<uint64_t> buckets;
 

@@ -24,6 +24,7 @@ struct Tally {
   uint64_t covered_busy_chains = 0;
   double chain_coverage_sum = 0;
   Histogram added_delay;       // From the source to the first link, so two sockets are included.
+  Histogram path_delay;        // From the first link to the sink.
   Histogram verdict_delay;     // From a block's last packet to its verdict being read.
   Histogram delay_from_first;  // The same from its first packet.
   uint64_t late_verdicts = 0;
@@ -52,10 +53,10 @@ struct Tally {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Histogram, buckets)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, offered, timely, connections, timely_connections, chains,
                                    covered_chains, busy_chains, covered_busy_chains, chain_coverage_sum,
-                                   added_delay, verdict_delay, delay_from_first, late_verdicts, outcomes,
-                                   blocks, tamperings, reported, misreported, excused, stray_findings,
-                                   lost_by_taps, lost_by_lab, unjudged, shared_tags, behind, violations,
-                                   examples)
+                                   added_delay, path_delay, verdict_delay, delay_from_first, late_verdicts,
+                                   outcomes, blocks, tamperings, reported, misreported, excused,
+                                   stray_findings, lost_by_taps, lost_by_lab, unjudged, shared_tags, behind,
+                                   violations, examples)
 
 // Adds numbers, arrays and objects member by member. Of lists of text it keeps the first few.
 void add_up(nlohmann::json& total, const nlohmann::json& part);

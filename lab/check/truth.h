@@ -46,12 +46,13 @@ struct PacketTruth {
   uint32_t serial = 0;  // Its place in the order of sending.
   Fate fate = Fate::kDelivered;
   uint8_t hop = 0;
+  uint16_t transit_us = 0;  // From the first link to the sink, cut to fit; 0 if it did not get there.
 };
 
 // A packet or a copy that the lab put on a link.
 struct Injection {
   Nanos time = 0;
-  uint64_t connection = 0;
+  Connection connection;
   uint8_t hop = 0;
   bool delivered = false;
 };

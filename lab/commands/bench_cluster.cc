@@ -2,7 +2,7 @@
 
 #include "lab/commands/flags.h"
 #include "lab/commands/live_commands.h"
-#include "lab/live/testbed.h"
+#include "lab/commands/local_run.h"
 
 namespace cw::lab {
 namespace {
@@ -22,8 +22,7 @@ struct BenchCluster {
   Workload workload{
       .chains = 0, .rate = kDefaultRatePerCore * usable_cores(), .tamper = {.packets = 1e-5, .strays = 0.2}};
   Schedule schedule{.length = 20 * kSecond};
-  std::string data_dir;
-  bool json = false;
+  LocalRun local;
 
   Result<int> run() {
     if (shape.servers_per_host == 0)
@@ -31,17 +30,13 @@ struct BenchCluster {
     if (workload.chains == 0) workload.chains = std::max(1.0, workload.rate / kReferenceChainRate);
     fmt::print(stderr, "{} packets a second on {} chains and {} servers\n", workload.rate, workload.chains,
                shape.servers_per_host);
-    const auto testbed = Testbed::start_local(shape, workload, data_dir);
+    const auto testbed = Testbed::start_local(shape, workload, local.data_dir);
     if (!testbed) return testbed.error();
-    const Result<Summary> summary = (*testbed)->run(schedule);
-    if (!summary) return summary.error();
-    nlohmann::ordered_json figures = {{"chains", workload.chains},
-                                      {"servers", shape.servers_per_host},
-                                      {"witness", shape.linked_witnesses ? "library" : "process"},
-                                      {"seed", workload.seed}};
-    figures.update(figures_of(*summary));
-    print_figures(figures, json);
-    return summary->right() ? 0 : 1;
+    return local.run(**testbed, schedule,
+                     {{"chains", workload.chains},
+                      {"servers", shape.servers_per_host},
+                      {"witness", shape.linked_witnesses ? "library" : "process"},
+                      {"seed", workload.seed}});
   }
 };
 
@@ -51,8 +46,7 @@ void add_bench_cluster(CLI::App& bench) {
   auto options = std::make_shared<BenchCluster>();
   CLI::App& command = *bench.add_subcommand("cluster", "The whole system on this machine, with real packets");
   add_seconds(command, options->schedule.length);
-  command.add_flag("--json", options->json, "Print one JSON object");
-  command.add_option("--data-dir", options->data_dir, "Keep the cluster's data and logs in this new folder");
+  options->local.add_to(command);
   add_load_flags(command, options->workload);
   add_shape_flags(command, options->shape);
   add_chain_flags(command, options->workload);

@@ -8,6 +8,7 @@
 #include "lab/commands/flags.h"
 #include "lab/commands/live_commands.h"
 #include "lab/live/testbed.h"
+#include "lab/live/verdict_log.h"
 #include "node/setup.h"
 
 namespace cw::lab {
@@ -30,6 +31,7 @@ struct Fleet {
   double start = 0;
   Nanos patience = 30 * kSecond;
   std::string out;
+  std::string verdict_log;
 };
 
 // The flags that `init` is given, and that `run` reads back.
@@ -142,7 +144,9 @@ Result<int> run(Fleet& fleet) {
   const auto testbed = Testbed::start_host(std::move(*plan), host);
   if (!testbed) return testbed.error();
 
-  Experiment experiment;
+  const auto listener = open_verdict_log(fleet.verdict_log);
+  if (!listener) return listener.error();
+  Experiment experiment(*listener);
   if (Status added = experiment.add_host((*testbed)->plan(), host); !added) return added.error();
   const Status current = experiment.wait_current(schedule.start - kSecond / 2);
   fmt::print(stderr, "{}: {}, {} before the start\n", host,
@@ -224,6 +228,8 @@ void add_fleet(CLI::App& app) {
       ->required()
       ->check(CLI::Range(0.0, 9e9));
   run_command.add_option("--out", options->out, "The file for this machine's summary")->required();
+  run_command.add_option("--verdict-log", options->verdict_log,
+                         "Write all that its readers read to this file");
   add_duration(run_command, "--patience", options->patience, "How long to wait for the last verdicts");
   cli::on_run(run_command, [options] { return run(*options); });
 

@@ -1,6 +1,6 @@
 #include "lab/commands/flags.h"
 #include "lab/commands/live_commands.h"
-#include "lab/live/testbed.h"
+#include "lab/commands/local_run.h"
 
 namespace cw::lab {
 namespace {
@@ -11,8 +11,7 @@ struct Replay {
   std::string capture;
   Nanos limit = 3600 * kSecond;
   Workload workload{.names = {"replay"}};
-  std::string data_dir;
-  bool json = false;
+  LocalRun local;
 
   Result<int> run() {
     const auto recording = read_recording(capture, limit, kLongestGap);
@@ -20,7 +19,7 @@ struct Replay {
     const Nanos duration = (*recording)->duration() + 1;
     workload.rates = {static_cast<double>((*recording)->packets.size()) * kSecond /
                       std::max(duration, kSecond)};
-    const auto testbed = Testbed::start_local({}, workload, data_dir);
+    const auto testbed = Testbed::start_local({}, workload, local.data_dir);
     if (!testbed) return testbed.error();
     (*testbed)->plan().chains[0].route.recording = *recording;
 
@@ -28,12 +27,8 @@ struct Replay {
     // figures.
     const Nanos lead_out = duration > 2 * kTimely ? kTimely : kSecond / 10;
     const Nanos length = duration > 2 * kTimely ? duration - kTimely : duration + kSecond / 10;
-    const Result<Summary> summary = (*testbed)->run({.length = length, .lead_in = 0, .lead_out = lead_out});
-    if (!summary) return summary.error();
-    nlohmann::ordered_json figures = {{"packets", (*recording)->packets.size()}};
-    figures.update(figures_of(*summary));
-    print_figures(figures, json);
-    return summary->right() ? 0 : 1;
+    return local.run(**testbed, {.length = length, .lead_in = 0, .lead_out = lead_out},
+                     {{"packets", (*recording)->packets.size()}});
   }
 };
 
@@ -48,8 +43,7 @@ void add_replay(CLI::App& app) {
                   "A pcap or pcapng file. Its frames travel only inside VXLAN, on loopback")
       ->required();
   add_seconds(command, options->limit);
-  command.add_flag("--json", options->json, "Print one JSON object");
-  command.add_option("--data-dir", options->data_dir, "Keep the cluster's data and logs in this new folder");
+  options->local.add_to(command);
   add_chain_flags(command, options->workload);
   add_path_flags(command, options->workload);
   cli::on_run(command, [options] { return options->run(); });

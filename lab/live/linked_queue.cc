@@ -26,7 +26,7 @@ class LinkedQueue final : public node::LinkedFunction {
       if (!blocked(settings_.function, settings_.place, vni, serial_of(datagram)))
         line_.add(due, 0, datagram);
     }
-    line_.release(now, [&](int, Bytes datagram) { leaving.push_back(datagram); });
+    line_.release(now, [&](int, Bytes datagram, Nanos) { leaving.push_back(datagram); });
     return line_.next_due();
   }
 

@@ -40,9 +40,9 @@ struct Workload {
   TamperSettings tamper;
   uint64_t seed = 1;
 
-  // A station wakes at most once a tick, and its sources send at most once a source tick.
-  Nanos tick = 100 * kMicrosecond;
-  Nanos source_tick = 200 * kMicrosecond;
+  // A station moves packets at most once a tick, and its sources send at most once a source tick.
+  Nanos tick = 400 * kMicrosecond;
+  Nanos source_tick = 400 * kMicrosecond;
 };
 
 struct ServerPlan {

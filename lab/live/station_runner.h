@@ -43,7 +43,10 @@ class StationRunner final : private Station::Outlet {
 
   void send(Stage from, const io::Endpoint& to, Bytes datagram, uint64_t order) override;
   void run(const std::stop_token& stop);
+  void turn(uint32_t readable);
   void receive(Stage stage);
+  void release(Stage stage);
+  void keep_last_link_until(Nanos time);
   void note_losses(Nanos now);
 
   Options options_;
@@ -51,6 +54,7 @@ class StationRunner final : private Station::Outlet {
   std::vector<io::UdpSender> senders_;
   std::vector<uint64_t> overflows_;
   uint64_t failed_sends_ = 0;
+  Nanos last_fine_tick_ = 0;
   std::unique_ptr<Station> station_;
   TruthHandler on_truth_;
   std::jthread thread_;

@@ -26,7 +26,7 @@ class DelayLine {
 
   Nanos next_due() const { return std::min(queue_due(), aside_.empty() ? kForever : aside_.begin()->first); }
 
-  // Calls send(label, datagram) for all that is due, in order. The bytes last until the next change.
+  // Calls send(label, datagram, due) for all that is due, in order. The bytes last until the next change.
   template <typename Send>
   void release(Nanos now, Send send) {
     released_.clear();
@@ -37,11 +37,11 @@ class DelayLine {
     while (next_due() <= now) {
       if (next_due() < queue_due()) {
         auto held = aside_.extract(aside_.begin());
-        send(held.mapped().first, Bytes(released_.emplace_back(std::move(held.mapped().second))));
+        send(held.mapped().first, Bytes(released_.emplace_back(std::move(held.mapped().second))), held.key());
         continue;
       }
       const Entry& entry = queue_.front();
-      send(entry.label, Bytes(bytes_).subspan(head_, entry.size));
+      send(entry.label, Bytes(bytes_).subspan(head_, entry.size), entry.due);
       head_ += entry.size;
       queue_.pop_front();
     }

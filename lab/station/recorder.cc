@@ -45,7 +45,9 @@ Flight* Recorder::reached(Stage stage, Bytes frame, Nanos time) {
   flight->stage = static_cast<int8_t>(stage);
   flight->seen = time;
   if (stage == 0 || stage == sink_) news_.changed += fingerprint(frame) != flight->fingerprint;
-  if (stage == sink_) flight->end(flight->held ? Fate::kUnsure : Fate::kDelivered, 0);
+  if (stage != sink_) return flight;
+  flight->truth.transit_us = std::clamp<Nanos>((time - flight->truth.departed) / kMicrosecond, 1, UINT16_MAX);
+  flight->end(flight->held ? Fate::kUnsure : Fate::kDelivered, 0);
   return flight;
 }
 

@@ -17,7 +17,8 @@ inline constexpr uint32_t kExtraSerial = 0x8000'0000;
 // A packet on its way along the chain.
 struct Flight {
   PacketTruth truth;
-  Nanos seen = 0;  // When it reached `stage`.
+  Nanos seen = 0;     // When it reached `stage`.
+  Nanos overdue = 0;  // How much later than the model said the station has sent it on.
   uint32_t fingerprint = 0;
   int8_t stage = kAtSource;
   bool last = false;  // Of its connection.
@@ -51,6 +52,8 @@ class Recorder {
   // take().
   Flight* reached(Stage stage, Bytes frame, Nanos time);
 
+  Flight* by_serial(uint32_t serial);
+
   // The packet with this serial counts as delivered once the sink has seen it `copies` times.
   void injected(const Injection& injection, uint32_t serial, int copies);
   void policy_sent() { ++news_.policy_sends; }
@@ -65,7 +68,6 @@ class Recorder {
     int copies = 0;
   };
 
-  Flight* by_serial(uint32_t serial);
   Flight* by_fingerprint(Stage stage, uint32_t print);
   void take_departed(Nanos overdue, const Inquest& inquest);
   void forget_told(Nanos overdue, const Inquest& inquest);

@@ -121,8 +121,10 @@ void Station::send_strays(Nanos now) {
 }
 
 void Station::release(Stage stage, Nanos now) {
-  lines_[stage].release(now, [&](const Route* route, Bytes datagram) {
-    outlet_.send(stage, route->next[stage], datagram, route->vni);
+  lines_[stage].release(now, [&](Held held, Bytes datagram, Nanos due) {
+    if (Flight* flight = held.chain->recorder.by_serial(held.serial)) flight->overdue = now - due;
+    const Route& route = held.chain->route;
+    outlet_.send(stage, route.next[stage], datagram, route.vni);
   });
 }
 

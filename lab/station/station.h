@@ -38,6 +38,9 @@ struct StationSettings {
 };
 
 // Plays all the sources, links, functions and sinks of one server, which its chains share. It does no I/O.
+//
+// A station that is called late, or only once a tick, would add jitter of its own at every stage. So it takes
+// a packet's lateness off the packet's next delay. What the taps add stays.
 class Station {
  public:
   // Takes VXLAN datagrams. Those from one stage with the same `order` must stay in order.
@@ -60,6 +63,7 @@ class Station {
   void release(Stage stage, Nanos now);
   void generate(Nanos now);
   Nanos next_due() const;
+  Nanos next_due(Stage stage) const { return lines_[stage].next_due(); }
 
   // Calls back once for each home chain. With a `now` of kForever, it gives up on all that is in flight.
   void take_truth(Nanos now, const std::function<void(uint32_t vni, Truth)>& take);
@@ -74,6 +78,11 @@ class Station {
     size_t replayed = 0;
     size_t scripted = 0;
     Recorder recorder;
+  };
+
+  struct Held {
+    Chain* chain;
+    uint32_t serial;  // kExtraSerial if it has no flight.
   };
 
   Nanos next_packet_time(const Chain& chain) const;
@@ -107,8 +116,8 @@ class Station {
   std::priority_queue<Due, std::vector<Due>, Later> sources_;
   std::vector<Link> links_;
   std::vector<Function> functions_;
-  std::vector<DelayLine<const Route*>> lines_;  // By stage.
-  std::vector<std::deque<Nanos>> overflows_;    // By stage; then the failed sends.
+  std::vector<DelayLine<Held>> lines_;        // By stage.
+  std::vector<std::deque<Nanos>> overflows_;  // By stage; then the failed sends.
   std::vector<uint8_t> scratch_;
   Nanos next_stray_ = kForever;
   uint32_t extras_ = 0;

@@ -33,6 +33,7 @@ void Station::receive(Stage stage, std::span<uint8_t> datagram, Nanos time) {
 
   Flight* flight = chain.route.home ? chain.recorder.reached(stage, frame_of(datagram), time) : nullptr;
   if (stage == 0 && flight != nullptr) plan_tampering(chain, *flight);
+  if (flight != nullptr) time -= flight->overdue;
   if (is_link(stage)) {
     enter_link(chain, hop_of(stage), datagram, flight, time);
   } else if (stage != sink_) {
@@ -66,6 +67,7 @@ void Station::plan_tampering(Chain& chain, Flight& flight) {
 
 // Returns whether the packet goes on, and sets the link that takes it.
 bool Station::tamper(Chain& chain, Flight& flight, std::span<uint8_t> datagram, size_t& link) {
+  const Nanos time = flight.seen - flight.overdue;
   switch (flight.tamper->attack) {
     case Attack::kDrop:
       flight.end(Fate::kDropped, link);
@@ -78,12 +80,13 @@ bool Station::tamper(Chain& chain, Flight& flight, std::span<uint8_t> datagram, 
       flight.end(Fate::kRerouted, link++);
       return true;
     case Attack::kInject:
-      inject(chain, link, offer_of(frame_of(datagram)), flight.seen);
+      inject(chain, link, offer_of(frame_of(datagram)), time);
       return true;
     case Attack::kReplay:
-      chain.recorder.injected({flight.seen, flight.truth.connection, static_cast<uint8_t>(link)},
-                              flight.truth.serial, 2);
-      hold(chain, link_stage(link), datagram, nullptr, links_[link].arrival(flight.seen) + kReplayAfter);
+      chain.recorder.injected(
+          {flight.seen, offer_of(frame_of(datagram)).connection(), static_cast<uint8_t>(link)},
+          flight.truth.serial, 2);
+      hold(chain, link_stage(link), datagram, nullptr, links_[link].arrival(time) + kReplayAfter);
       return true;
   }
   return true;
@@ -91,7 +94,7 @@ bool Station::tamper(Chain& chain, Flight& flight, std::span<uint8_t> datagram, 
 
 void Station::inject(Chain& chain, size_t link, const Offer& offer, Nanos time) {
   const uint32_t serial = kExtraSerial | extras_++;
-  chain.recorder.injected({time, connection_id(offer.connection()), static_cast<uint8_t>(link)}, serial, 1);
+  chain.recorder.injected({time, offer.connection(), static_cast<uint8_t>(link)}, serial, 1);
   hold(chain, link_stage(link), make_datagram(chain, offer, serial), nullptr, links_[link].arrival(time));
 }
 
@@ -135,7 +138,7 @@ void Station::enter_function(Chain& chain, size_t function, Bytes datagram, Flig
 void Station::hold(Chain& chain, Stage stage, Bytes datagram, Flight* flight, Nanos due) {
   if (lines_[stage].full()) return note_failed_send(due);
   if (flight != nullptr) flight->held |= due - flight->seen > kLongHold;
-  lines_[stage].add(due, &chain.route, datagram);
+  lines_[stage].add(due, {&chain, flight != nullptr ? flight->truth.serial : kExtraSerial}, datagram);
 }
 
 }  // namespace cw::lab

@@ -53,7 +53,7 @@ class CheckerTest : public testing::Test {
   }
 
   void inject_near(uint32_t packet) {
-    truth_.injections.push_back({kStart + packet * kGap, connection_id(connection_of(packet)), 3, true});
+    truth_.injections.push_back({kStart + packet * kGap, connection_of(packet), 3, true});
   }
 
   void accuse(uint32_t packet, Kind kind, const std::string& where) {

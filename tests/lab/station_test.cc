@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "lab/check/histogram.h"
 #include "lab/traffic/frame.h"
 #include "lab/traffic/packet_builder.h"
 #include "packet/vxlan.h"
@@ -11,6 +12,7 @@
 namespace cw::lab {
 namespace {
 
+constexpr Nanos kFineTick = 100 * kMicrosecond;
 constexpr Stage kSink = sink_stage(3);
 
 // Stands in for the taps: it hands what one stage sends to the next.
@@ -19,6 +21,7 @@ class Loop final : public Station::Outlet {
   std::function<bool(Stage to, std::vector<uint8_t>& datagram)> tap = [](Stage, auto&) { return true; };
   std::array<uint64_t, kSink + 1> arrivals{};
   bool overflows = false;
+  Nanos tick = kFineTick;  // Of every stage but the last link.
 
   void send(Stage from, const io::Endpoint& /*to*/, Bytes datagram, uint64_t /*order*/) override {
     queue_.emplace_back(from == kSink ? 0 : from + 1, std::vector(datagram.begin(), datagram.end()));
@@ -26,10 +29,14 @@ class Loop final : public Station::Outlet {
 
   Truth run(const PathConditions& conditions, const TamperSettings& tamper) {
     const Route route{.vni = 7, .rate = 10'000, .stages = 0xff, .next = std::vector<io::Endpoint>(kSink + 1)};
-    Station station({reference_path(conditions), tamper, {route}, 1, 0, 2 * kSecond}, *this);
-    for (Nanos now = 0; now < 3 * kSecond; now += 100 * kMicrosecond) {
+    PathSettings path = reference_path(conditions);
+    for (LinkSettings& link : path.links) link.delay += 3 * tick;
+    Station station({path, tamper, {route}, 1, 0, 2 * kSecond}, *this);
+    for (Nanos now = 0; now < 3 * kSecond; now += kFineTick) {
       station.generate(now);
-      for (Stage stage = 0; stage < kSink; ++stage) station.release(stage, now);
+      for (Stage stage = 0; stage < kSink; ++stage) {
+        if (now % tick == 0 || stage == kSink - 1) station.release(stage, now);
+      }
       for (auto& [stage, datagram] : std::exchange(queue_, {})) {
         const bool arrives = tap(stage, datagram);
         arrivals[stage] += arrives;
@@ -110,6 +117,23 @@ TEST(Station, NoticesATapChangingBytes) {
   EXPECT_EQ(loop.run({.firewall_drops = 0}, {}).changed, 1);
 }
 
+double path_jitter_us(Nanos tick) {
+  Loop loop;
+  loop.tick = tick;
+  Histogram transits;
+  const Truth truth = loop.run({}, {});
+  for (const PacketTruth& packet : truth.packets) {
+    if (packet.fate == Fate::kDelivered) transits.add(packet.transit_us * kMicrosecond - 12 * tick);
+  }
+  return (transits.quantile(0.8413) - transits.quantile(0.1587)) / 2.0 / kMicrosecond;
+}
+
+TEST(Station, AddsNoJitterOfItsOwnWithCoarseTicks) {
+  const double fine = path_jitter_us(kFineTick);
+  EXPECT_GT(fine, 200);
+  EXPECT_NEAR(path_jitter_us(kMillisecond), fine, 0.1 * fine);
+}
+
 TEST(DelayLine, ReleasesInOrderOfTime) {
   DelayLine<int> line;
   int label = 0;
@@ -118,7 +142,7 @@ TEST(DelayLine, ReleasesInOrderOfTime) {
     ++label;
   }
   std::vector<int> order;
-  line.release(9, [&](int which, Bytes bytes) { order.push_back(bytes[2] == which ? which : -1); });
+  line.release(9, [&](int which, Bytes bytes, Nanos) { order.push_back(bytes[2] == which ? which : -1); });
   EXPECT_EQ(order, (std::vector{0, 3, 5, 4, 1, 2}));
 }
 

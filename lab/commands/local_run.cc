@@ -1,0 +1,23 @@
+#include "lab/commands/local_run.h"
+
+#include "lab/live/verdict_log.h"
+
+namespace cw::lab {
+
+void LocalRun::add_to(CLI::App& command) {
+  command.add_flag("--json", json, "Print one JSON object");
+  command.add_option("--data-dir", data_dir, "Keep the cluster's data and logs in this new folder");
+  command.add_option("--verdict-log", verdict_log, "Write all that the readers read to this file");
+}
+
+Result<int> LocalRun::run(Testbed& testbed, const Schedule& schedule, nlohmann::ordered_json figures) const {
+  const auto listener = open_verdict_log(verdict_log);
+  if (!listener) return listener.error();
+  const Result<Summary> summary = testbed.run(schedule, *listener);
+  if (!summary) return summary.error();
+  figures.update(figures_of(*summary));
+  print_figures(figures, json);
+  return summary->right() ? 0 : 1;
+}
+
+}  // namespace cw::lab

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "cli/commands.h"
+#include "lab/live/testbed.h"
+
+namespace cw::lab {
+
+// What the commands that run and check a local cluster have in common.
+struct LocalRun {
+  std::string data_dir;
+  std::string verdict_log;
+  bool json = false;
+
+  void add_to(CLI::App& command);
+
+  // Prints `figures` and then the run's own. Returns the exit code.
+  Result<int> run(Testbed& testbed, const Schedule& schedule, nlohmann::ordered_json figures) const;
+};
+
+}  // namespace cw::lab
