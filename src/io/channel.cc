@@ -64,8 +64,8 @@ void Channel::connect(const HostPort& peer) {
 void Channel::begin() {
   if (closed()) return;
   error_code error;
-  socket_.set_option(tcp::no_delay(true), error);
-  socket_.non_blocking(true, error);
+  std::ignore = socket_.set_option(tcp::no_delay(true), error);
+  if (socket_.non_blocking(true, error)) return lose(error.message());
   const tcp::endpoint own = socket_.local_endpoint(error);
   peer_ = socket_.remote_endpoint(error);
   if (error) return lose(error.message());
@@ -185,13 +185,13 @@ size_t Channel::write_some() {
 
 void Channel::finish_sending() {
   error_code ignored;
-  socket_.shutdown(Socket::shutdown_send, ignored);
+  std::ignore = socket_.shutdown(Socket::shutdown_send, ignored);
 }
 
 void Channel::close() {
   state_ = State::kClosed;
   error_code ignored;
-  socket_.close(ignored);
+  std::ignore = socket_.close(ignored);
 }
 
 void Channel::lose(const std::string& why) {

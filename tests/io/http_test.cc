@@ -115,7 +115,7 @@ TEST_F(HttpTest, StreamsLinesInOrder) {
   int expected = 5000;
   const auto http = client();
   ASSERT_TRUE(http->stream("/count/5000", kPatient, [&](std::string_view line) {
-    return std::stoi(std::string(line)) == expected && --expected >= 0;
+    return std::stoi(std::string(line)) == expected--;
   }));
   EXPECT_EQ(expected, 0);
   EXPECT_EQ(http->stream("/absent", kPatient, [](std::string_view) { return true; })->status, 404);
