@@ -50,7 +50,7 @@ void Process::call(const std::string& address, Method method, std::string reques
   const Reply send_back = [this, server, method, waiting, life = life_](const Result<std::string>& answer) {
     const std::string_view bytes = answer ? *answer : answer.error().message;
     for (const Nanos delay : world_.network().route({server->address_, address_, method, true, bytes})) {
-      world_.after(delay, [this, waiting, life, answer]() mutable {
+      world_.after(delay, [this, waiting, life, answer = answer]() mutable {
         run(life, [waiting, answer = std::move(answer)]() mutable {
           if (*waiting) std::exchange(*waiting, nullptr)(std::move(answer));
         });

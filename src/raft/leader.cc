@@ -12,7 +12,8 @@ Leader::Leader(Core& core) : core_(core) {
 void Leader::tick(bool heartbeat) {
   for (auto& [address, peer] : peers_) peer.tick(heartbeat);
   if (quorum(1, [](const Peer& peer) { return !peer.silent(); }) == 0) must_resign_ = true;
-  if (hand_over_ticks_ > 0 && --hand_over_ticks_ == 0) {
+  if (hand_over_ticks_ == 0) return;
+  if (--hand_over_ticks_ == 0) {
     successor_.clear();
     must_resign_ |= !is_voter(core_.log.members_at(core_.commit), core_.self);
   }

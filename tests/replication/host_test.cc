@@ -271,7 +271,7 @@ TEST_F(HostTest, WritesToManyGroupsShareOneSync) {
   const uint64_t syncs = cluster->node(0).disk().syncs();
   int done = 0;
   for (int group = 0; group < 20; ++group)
-    cluster->host(0)->propose(group, "a", [&](auto result) { done += bool(result); });
+    cluster->host(0)->propose(group, "a", [&](const auto& result) { done += bool(result); });
   cluster->world().run_for(kSecond);
   EXPECT_EQ(done, 20);
   EXPECT_EQ(cluster->node(0).disk().syncs(), syncs + 1);
@@ -281,7 +281,8 @@ TEST_F(HostTest, TooMuchWaitingIsRefusedAtOnce) {
   start({.limits = kTinyLimits});
   int refused = 0;
   for (int i = 0; i < 10; ++i) {
-    cluster->host(leader)->propose(0, std::string(10'000, 'x'), [&](auto result) { refused += !result; });
+    cluster->host(leader)->propose(0, std::string(10'000, 'x'),
+                                   [&](const auto& result) { refused += !result; });
   }
   cluster->world().run_for(0);
   EXPECT_EQ(refused, 7);
@@ -305,7 +306,7 @@ TEST_F(HostTest, MalformedMessagesAndOtherVersionsAreRefused) {
   std::vector<std::string> errors;
   for (const char* request : {"\xff\xff\xff", "\x08\x02", "\x08\x01"}) {
     stranger.call(Cluster::address(leader), kDeliverMethod, request, kSecond,
-                  [&](auto reply) { errors.push_back(reply ? "" : reply.error().message); });
+                  [&](const auto& reply) { errors.push_back(reply ? "" : reply.error().message); });
     cluster->world().run_for(kSecond);
   }
   EXPECT_THAT(errors, ElementsAre(HasSubstr("malformed"), HasSubstr("version 1"), HasSubstr("calls itself")));

@@ -64,11 +64,11 @@ void Storm::use() {
   if (!stormy_) return;
   const int client = static_cast<int>(dice_.below(3));
   if (dice_.chance(0.4)) {
-    cluster_.start_read(any_group(), [this](auto answer) { report_.reads += bool(answer); }, client);
+    cluster_.start_read(any_group(), [this](const auto& answer) { report_.reads += bool(answer); }, client);
   } else {
     cluster_.start_write(
         any_group(), fmt::format("#{}", ++commands_),
-        [this](auto answer) { report_.acknowledged += bool(answer); }, client);
+        [this](const auto& answer) { report_.acknowledged += bool(answer); }, client);
   }
 }
 
