@@ -71,10 +71,10 @@ void write_transport(const PacketSpec& spec, uint8_t* out) {
   }
 }
 
-void write_checksum(uint8_t* field, uint64_t sum_with_old_value) {
-  // In ones' complement, adding the old value's complement takes it out.
-  const uint16_t old_complement = ~packet::load<uint16_t>(field);
-  packet::store<uint16_t>(field, ~packet::fold(sum_with_old_value + old_complement));
+// `field` lies within `covered`.
+void write_checksum(uint8_t* field, Bytes covered, uint64_t pseudo_header = 0) {
+  packet::store<uint16_t>(field, 0);
+  packet::store<uint16_t>(field, ~packet::fold(packet::sum_words(covered) + pseudo_header));
 }
 
 Frame build_fragment(const PacketSpec& spec, Bytes piece, size_t offset, bool more) {
@@ -140,13 +140,11 @@ std::vector<Frame> build_fragments(const PacketSpec& spec, size_t piece) {
 void fix_checksums(std::span<uint8_t> frame, packet::Link link) {
   const packet::Parsed parsed = packet::parse(frame, link);
   uint8_t* ip = frame.data() + (parsed.body.data() - frame.data());
-  if (parsed.connection.family == 4)
-    write_checksum(ip + 10, packet::sum_words(parsed.body.first(parsed.transport)));
+  if (parsed.connection.family == 4) write_checksum(ip + 10, parsed.body.first(parsed.transport));
   if (parsed.checksum == 0 || parsed.cut) return;
 
   uint8_t* field = ip + parsed.checksum;
-  write_checksum(
-      field, packet::sum_words(parsed.body.subspan(parsed.transport)) + packet::sum_pseudo_header(parsed));
+  write_checksum(field, parsed.body.subspan(parsed.transport), packet::sum_pseudo_header(parsed));
   const bool reads_as_absent = parsed.connection.proto == packet::kUdp && packet::load<uint16_t>(field) == 0;
   if (reads_as_absent) store_be16(field, 0xffff);
 }

@@ -11,6 +11,8 @@ namespace cw::verify {
 // that is merely out of place takes the time of the one before it. A backward step is taken out.
 class SteadyClock {
  public:
+  static constexpr Nanos kLatest = kForever / 4 * 3;  // In the year 2134.
+
   Nanos read(Nanos captured) {
     if (!latest_) latest_ = now_ = captured;
     const Nanos elapsed = captured - *latest_;
@@ -18,7 +20,7 @@ class SteadyClock {
     const bool stepped = far_behind && was_far_behind_;
     was_far_behind_ = far_behind && !stepped;
     if (elapsed > 0 || stepped) latest_ = captured;
-    now_ = std::min(now_ + std::clamp<Nanos>(elapsed, 0, kMaxGap), kForever / 4 * 3);
+    now_ = std::min(now_ + std::clamp<Nanos>(elapsed, 0, kMaxGap), kLatest);
     return now_;
   }
 

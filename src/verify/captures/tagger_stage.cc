@@ -2,11 +2,29 @@
 
 #include <algorithm>
 
+#include "verify/captures/steady_clock.h"
+
 namespace cw::verify {
 namespace {
 
 Error wrong_entry(std::string_view why) {
   return fail(Code::kInvalid, "the entry capture is not the one that tag wrote with this manifest: {}", why);
+}
+
+// A manifest is not authenticated, and the verifier expects its runs to be a tagger's.
+bool could_be_from_a_tagger(const tap::Run& run, Nanos earliest) {
+  const auto is_time = [](Nanos time) { return time >= 0 && time <= SteadyClock::kLatest + kSecond; };
+  if (!is_time(run.first) || !is_time(run.last) || run.first < earliest || run.last < run.first ||
+      run.last - run.first > tap::kMaxRunTime || !run.absent.empty() || !run.sightings.empty()) {
+    return false;
+  }
+  const std::optional<tap::Round>& round = run.manifest.round;
+  if (!round) return run.count != 0;
+  const auto is_past = [&](const tap::Closed& block) {
+    return block.first >= 0 && block.first <= block.last && block.last <= run.last;
+  };
+  return std::ranges::all_of(round->blocks, is_past) && (!round->pool || is_past(*round->pool)) &&
+         round->wall_offset >= -run.last && round->wall_offset <= kForever - run.last;
 }
 
 }  // namespace
@@ -25,6 +43,9 @@ Status TaggerStage::step() {
     end_input();
     if (entry_ && entry_()) return wrong_entry(fmt::format("it has more than {} frames", packets_));
     return {};
+  }
+  if (!could_be_from_a_tagger(*run, covered_)) {
+    return fail(Code::kInvalid, "the manifest is damaged: it has a run that no tagger could have written");
   }
   if (entry_) {
     if (Status read = read_entry(*run); !read) return read;
