@@ -6,7 +6,8 @@ namespace cw::tap {
 namespace {
 
 // Shorter rounds would cost more bytes in manifests and verdicts.
-constexpr Nanos kShortestRound = 500 * kMillisecond;
+constexpr Nanos kShortestRound = 480 * kMillisecond;
+constexpr Nanos kRoundSpread = 40 * kMillisecond;  // So that chains which start together close apart.
 
 // On a chain that has paused lately, any burst may be the last for a while, and what its last round holds
 // cannot be confirmed. Rounds are then as short as their MACs allow.
@@ -26,7 +27,8 @@ TaggedChain::TaggedChain(TaggerShared& shared, const pb::Chain& settings, LogId 
     : shared_(shared),
       id_(settings.id()),
       max_delay_(settings.max_delay_us() * kMicrosecond),
-      bits_(settings.mac_bits() + 1),  // A block has two tries: its round's MAC and its own.
+      shortest_round_(kShortestRound + log % kRoundSpread),
+ bits_(settings.mac_bits() + 1),  // A block has two tries: its round's MAC and its own.
       own_lanes_(settings.own_lanes()),
       noise_us_(shared.options.noise_us),
       flows_(shared, settings, log) {}
@@ -54,7 +56,7 @@ bool TaggedChain::prepare(Nanos now) {
   bool nearer = round_first_ == kForever;
   round_first_ = std::min(round_first_, now);
   if (!std::exchange(idle_, false) && now > last_ + kPause) resumed_ = now;
-  Nanos next_look = round_first_ + (resumed_ < now - kSteadyFor ? kShortestRound : kShortestBurstRound);
+  Nanos next_look = round_first_ + (resumed_ < now - kSteadyFor ? shortest_round_ : kShortestBurstRound);
   if (round_ready_ == kForever && now >= next_look && lanes_.shared_done(now)) {
     round_ready_ = now;  // tick() closes it, once the whole batch admitted under the old MAC has left.
     nearer = true;
@@ -84,7 +86,7 @@ void TaggedChain::close_round(Nanos now, bool all_blocks) {
   const timing::Planner planner(max_delay_, shared_.options.tick, noise_us_, bits_);
   timing::Rate rate = meter_.take(std::max(now - std::min(round_first_, now), kShortestBurstRound));
   rate.steady = steady(now);
-  const Nanos next_round = std::max(kShortestRound, lanes_.time_to_carry(planner, rate));
+  const Nanos next_round = std::max(shortest_round_, lanes_.time_to_carry(planner, rate));
   const Nanos keep_from =
       all_blocks ? kForever : now + static_cast<Nanos>(kRoundMargin * next_round) - kMaxBlockTime;
 

@@ -32,6 +32,7 @@ class TaggedChain {
     now -= now % kMicrosecond;
     const bool nearer = (now >= quick_until_ || now > last_ + kPause) && prepare(now);
     run_.push_back({packet.at(now), packet.connection});
+    __builtin_prefetch(run_.data() + std::min(run_.size() + 1, run_.capacity()), 1);
     last_ = now;
     if (run_.size() == kMaxRunPackets) close_run();
     return nearer;
@@ -61,6 +62,7 @@ class TaggedChain {
   TaggerShared& shared_;
   ChainId id_;
   Nanos max_delay_;
+  Nanos shortest_round_;
   int bits_;
   uint32_t own_lanes_;
   uint32_t noise_us_;

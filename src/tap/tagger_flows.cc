@@ -67,15 +67,18 @@ std::vector<Opened> Flows::account(std::span<const Detail> run, Lanes& lanes) {
     return opened;
   }
 
+  const bool on_probation = policy_ == pb::FLOWS_AUTO;
+  if (on_probation) probation_.fit(pool_.packets);
+
   // These look-ups do not depend on each other, so their cache misses overlap.
   for (const Detail& packet : run) {
     if (const auto found = flows_.find(packet.sighting.tag); found != flows_.end()) {
       __builtin_prefetch(&found->second.number);
-    }
+ } else if (on_probation) {
+ probation_.prefetch(packet.sighting.tag);
+}
   }
 
-  const bool on_probation = policy_ == pb::FLOWS_AUTO;
-  if (on_probation) probation_.fit(pool_.packets);
   std::vector<Sighting> sustained;
   for (const Detail& packet : run) {
     const Sighting& sighting = packet.sighting;

@@ -28,6 +28,8 @@ class Probation {
     return true;
   }
 
+  void prefetch(Tag tag) const { __builtin_prefetch(&slots_[tag & (slots_.size() - 1)]); }
+
   // Makes room for a pool with this many packets in a round. Call it before the first packet.
   void fit(size_t pool_packets) {
     size_t size = std::max(slots_.size(), kFewestSlots);
