@@ -66,6 +66,7 @@ Traffic recorded_traffic(Recorded packets, uint64_t seed) {
     if (next == packets->size()) return std::nullopt;
     Arrival arrival = (*packets)[next++];
     arrival.packet.digest = scramble(arrival.packet.digest, seed) & kDigestMask;
+    arrival.packet.tag = scramble(arrival.packet.tag, seed);
     return arrival;
   };
 }

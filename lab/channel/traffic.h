@@ -30,7 +30,7 @@ Traffic query_traffic(double rate, uint64_t seed);
 // The reference mix of DNS, calls and transfers.
 Traffic mixed_traffic(double rate, uint64_t seed);
 
-// A capture's packets, with digests that differ by seed.
+// A capture's packets, with digests and tags that differ by seed.
 using Recorded = std::shared_ptr<const std::vector<Arrival>>;
 Result<Recorded> read_recorded(const std::string& path);
 Traffic recorded_traffic(Recorded packets, uint64_t seed);

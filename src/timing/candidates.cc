@@ -35,9 +35,10 @@ std::optional<uint32_t> Candidates::count(Digest digest) {
 }
 
 float Candidates::independence(Tag tag, Nanos time) {
-  const size_t slot = tag % kRecent;
   const uint32_t time_us = time / kMicrosecond;
-  const bool same_connection = recent_tags_[slot] == tag;
+  size_t slot = std::ranges::find(recent_tags_, tag) - recent_tags_.begin();
+  const bool same_connection = slot < kRecent;
+  if (!same_connection) slot = next_recent_++ % kRecent;
   const auto gap_us = static_cast<int32_t>(time_us - recent_us_[slot]);
   recent_tags_[slot] = tag;
   recent_us_[slot] = time_us;

@@ -34,7 +34,7 @@ class Candidates {
 
  private:
   static constexpr size_t kCounters = 128;
-  static constexpr size_t kRecent = 8;
+  static constexpr size_t kRecent = 16;
 
   void begin_stage(Nanos time);
 
@@ -42,6 +42,7 @@ class Candidates {
   Nanos next_stage_ = kLongAgo;
   Digest thinning_mask_;
   bool slow_ = false;
+  uint8_t next_recent_ = 0;
   std::array<uint8_t, kCounters> occurrences_{};
   std::array<Tag, kRecent> recent_tags_{};
   std::array<uint32_t, kRecent> recent_us_{};  // Wraps.

@@ -23,7 +23,9 @@ Nanos Modulator::schedule_candidate(const Offer& packet) {
 
   const Nanos hold = (slow ? slow_shape_ : shape_).hold(now, symbol(mac_, digest, *occurrence));
   const Nanos leaves = std::max(now + std::min(hold, limits_.max_hold), not_before);
-  progress_ += candidates_.independence(tag, leaves) / (slow ? limits_.slow_needed : limits_.needed);
+  const float independence = candidates_.independence(tag, leaves);
+  if (leaves == not_before) return leaves;
+  progress_ += independence / (slow ? limits_.slow_needed : limits_.needed);
   last_carrier_ = std::max(last_carrier_, leaves);
   return leaves;
 }
