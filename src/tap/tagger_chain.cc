@@ -21,6 +21,9 @@ constexpr Nanos kQuietLimit = kSecond;
 // A block stays open over the end of a round only if it could wait this many times the next round's length.
 constexpr double kRoundMargin = 1.3;
 
+// On a slower chain every block closes with every round, since the chain may stop when one flow does.
+constexpr double kLongBlockRate = 140;
+
 }  // namespace
 
 TaggedChain::TaggedChain(TaggerShared& shared, const pb::Chain& settings, LogId log)
@@ -87,8 +90,8 @@ void TaggedChain::close_round(Nanos now, bool all_blocks) {
   timing::Rate rate = meter_.take(std::max(now - std::min(round_first_, now), kShortestBurstRound));
   rate.steady = steady(now);
   const Nanos next_round = std::max(shortest_round_, lanes_.time_to_carry(planner, rate));
-  const Nanos keep_from =
-      all_blocks ? kForever : now + static_cast<Nanos>(kRoundMargin * next_round) - kMaxBlockTime;
+  const bool keep_none = all_blocks || rate.spaced < kLongBlockRate;
+  const Nanos keep_from = keep_none ? kForever : now + static_cast<Nanos>(kRoundMargin * next_round) - kMaxBlockTime;
 
   if (std::optional<Flows::Closing> closing = flows_.close_round(now, keep_from, lanes_)) {
     shared_.stats.own_lanes += lanes_.grant(planner, rate, closing->steady, own_lanes_);
