@@ -100,7 +100,7 @@ Result<ManifestHeader> make_header(const TagOptions& options, const Key& key) {
   if (!policy) return policy.error();
 
   ManifestHeader header{.chain = tap::default_chain(1, key),
-                        .log = packet::load<LogId>(Key::generate().bytes.data()) | 1};
+                        .log = options.log.value_or(packet::load<LogId>(Key::generate().bytes.data()) | 1)};
   header.chain.set_name("capture");
   header.chain.set_flows(*policy);
   header.chain.set_max_delay_us(*max_delay_us);

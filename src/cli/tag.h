@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "base/verdict.h"
 
 namespace cw::cli {
 
@@ -17,6 +18,10 @@ struct TagOptions {
   std::string flows = "auto";
   std::string max_delay = "3ms";
   std::string jitter = "200us";
+
+  // For tests that must repeat. Two captures tagged under one key and one log id could stand in for each
+  // other.
+  std::optional<LogId> log;
 };
 
 // Tags a capture. After an error, no output file that it began is left.

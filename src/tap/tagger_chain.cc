@@ -31,7 +31,7 @@ TaggedChain::TaggedChain(TaggerShared& shared, const pb::Chain& settings, LogId 
       id_(settings.id()),
       max_delay_(settings.max_delay_us() * kMicrosecond),
       shortest_round_(kShortestRound + log % kRoundSpread),
- bits_(settings.mac_bits() + 1),  // A block has two tries: its round's MAC and its own.
+      bits_(settings.mac_bits() + 1),  // A block has two tries: its round's MAC and its own.
       own_lanes_(settings.own_lanes()),
       noise_us_(shared.options.noise_us),
       flows_(shared, settings, log) {}
@@ -91,7 +91,8 @@ void TaggedChain::close_round(Nanos now, bool all_blocks) {
   rate.steady = steady(now);
   const Nanos next_round = std::max(shortest_round_, lanes_.time_to_carry(planner, rate));
   const bool keep_none = all_blocks || rate.spaced < kLongBlockRate;
-  const Nanos keep_from = keep_none ? kForever : now + static_cast<Nanos>(kRoundMargin * next_round) - kMaxBlockTime;
+  const Nanos keep_from =
+      keep_none ? kForever : now + static_cast<Nanos>(kRoundMargin * next_round) - kMaxBlockTime;
 
   if (std::optional<Flows::Closing> closing = flows_.close_round(now, keep_from, lanes_)) {
     shared_.stats.own_lanes += lanes_.grant(planner, rate, closing->steady, own_lanes_);

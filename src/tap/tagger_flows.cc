@@ -74,9 +74,9 @@ std::vector<Opened> Flows::account(std::span<const Detail> run, Lanes& lanes) {
   for (const Detail& packet : run) {
     if (const auto found = flows_.find(packet.sighting.tag); found != flows_.end()) {
       __builtin_prefetch(&found->second.number);
- } else if (on_probation) {
- probation_.prefetch(packet.sighting.tag);
-}
+    } else if (on_probation) {
+      probation_.prefetch(packet.sighting.tag);
+    }
   }
 
   std::vector<Sighting> sustained;

@@ -1,0 +1,214 @@
+#include <set>
+
+#include "tests/tap/tagger_rig.h"
+
+namespace cw::tap {
+namespace {
+
+constexpr Nanos kCallGap = 20 * kMillisecond;
+constexpr Nanos kMaxDelay = 3 * kMillisecond;
+
+size_t own_flows(const TaggerRig& rig) {
+  std::set<uint64_t> flows;
+  for (const TaggerRig::Block& block : rig.blocks) flows.insert(block.flow);
+  return flows.size() - flows.count(kPoolFlow);
+}
+
+// One call on connection 1, among queries that each have a connection of their own.
+void send_call_and_queries(TaggerRig& rig, Nanos query_gap, Nanos from, Nanos to) {
+  for (Nanos now = from; now < to; now += query_gap) {
+    if (now % kCallGap == 0) rig.send(1, now);
+    rig.send(1001 + 2 * (now / query_gap), now);
+  }
+}
+
+TEST(Tagger, AnIdleChainHasNoDeadline) {
+  TaggerRig rig;
+  EXPECT_EQ(rig.tagger.next_deadline(), kForever);
+  rig.send_steadily(1, 1, kCallGap, 0, 3 * kSecond);
+  rig.wait_until(5 * kSecond);
+  EXPECT_EQ(rig.tagger.stats().flows, 1);
+  rig.wait_until(4 * kSecond + kFlowExpiry);
+  EXPECT_EQ(rig.tagger.stats().flows, 0);
+  EXPECT_EQ(rig.tagger.next_deadline(), kForever);
+}
+
+TEST(Tagger, ALonePacketsRoundEndsInAnEmptyRunWithinASecond) {
+  TaggerRig rig;
+  rig.send(1, kSecond);
+  rig.tagger.close_run(rig.chain);
+  rig.wait_until(2 * kSecond);
+  ASSERT_EQ(rig.runs.size(), 2);
+  EXPECT_EQ(rig.runs[1].count, 0);
+  EXPECT_EQ(rig.blocks.size(), 1);
+}
+
+TEST(Tagger, PoliciesChooseTheFlows) {
+  const auto flows_under = [](pb::FlowPolicy policy) {
+    TaggerRig rig(policy);
+    send_call_and_queries(rig, 10 * kMillisecond, 0, 3 * kSecond);
+    rig.finish(3 * kSecond);
+    return own_flows(rig);
+  };
+  EXPECT_EQ(flows_under(pb::FLOWS_CHAIN), 0);
+  EXPECT_EQ(flows_under(pb::FLOWS_AUTO), 1);
+  EXPECT_EQ(flows_under(pb::FLOWS_CONNECTION), 301);
+}
+
+TEST(Tagger, AFloodStaysInThePoolAndHidesNoCall) {
+  TaggerRig rig;
+  send_call_and_queries(rig, 5 * kMicrosecond, 0, 3 * kSecond);
+  EXPECT_EQ(rig.tagger.stats().flows, 1);
+  rig.finish(3 * kSecond);
+}
+
+TEST(Tagger, ConnectionsPastTheLimitShareThePool) {
+  TaggerRig rig(pb::FLOWS_CONNECTION, {.tick = 0, .max_flows = 10});
+  rig.send_steadily(1, 50, kMillisecond, 0, 2 * kSecond);
+  rig.finish(2 * kSecond);
+  EXPECT_EQ(own_flows(rig), 10);
+}
+
+TEST(Tagger, AConnectionThatComesBackAfterExpiryIsANewFlow) {
+  TaggerRig rig(pb::FLOWS_CONNECTION);
+  rig.send(1, 0);
+  rig.send_steadily(2, 1, kCallGap, 0, kFlowExpiry + 2 * kSecond);
+  rig.send(1, kFlowExpiry + 2 * kSecond);
+  rig.finish(kFlowExpiry + 2 * kSecond);
+  EXPECT_EQ(own_flows(rig), 3);
+}
+
+TEST(Tagger, ATrickleGoesBackToThePool) {
+  TaggerRig rig;
+  rig.send_steadily(1, 1, kCallGap, 0, 2 * kSecond);
+  EXPECT_EQ(rig.tagger.stats().flows, 1);
+  rig.send_steadily(1, 1, kSecond, 2 * kSecond, 12 * kSecond);
+  EXPECT_EQ(rig.tagger.stats().flows, 0);
+}
+
+TEST(Tagger, SteadyBlocksAreLongAndAStoppedOneClosesAtTheNextRound) {
+  TaggerRig rig;
+  send_call_and_queries(rig, kMillisecond, 0, 6 * kSecond);
+  rig.send_steadily(5000, 1 << 20, kMillisecond, 6 * kSecond, 8 * kSecond);
+  std::erase_if(rig.blocks, [](const auto& block) { return block.flow == kPoolFlow; });
+  ASSERT_GE(rig.blocks.size(), 5);
+  for (size_t i = 1; i + 1 < rig.blocks.size(); ++i) {
+    EXPECT_GT(rig.blocks[i].last - rig.blocks[i].first, 900 * kMillisecond);
+    EXPECT_TRUE(rig.blocks[i].own_lane);
+  }
+  EXPECT_GE(rig.blocks.back().last, 6 * kSecond - kCallGap);
+  EXPECT_LT(rig.blocks.back().closed, 6700 * kMillisecond);
+}
+
+TEST(Tagger, OwnLanesAreLimitedAndLeaveTheSharedLaneEnough) {
+  const auto lanes_among = [](uint32_t calls) {
+    TaggerRig rig;
+    rig.send_steadily(1, calls, kCallGap / calls, 0, 6 * kSecond);
+    return std::ranges::count_if(rig.blocks, [](const auto& block) {
+      return block.own_lane && block.first < 4 * kSecond && block.last >= 4 * kSecond;
+    });
+  };
+  EXPECT_EQ(lanes_among(2), 0);
+  EXPECT_EQ(lanes_among(5), 2);
+  EXPECT_NEAR(lanes_among(100), 31, 1);
+}
+
+TEST(Tagger, OwnLanesAreRecalledWhenTheSharedLaneStarves) {
+  uint64_t recalled = 0;
+  for (Nanos stop = 3 * kSecond; stop < 4 * kSecond; stop += 100 * kMillisecond) {
+    TaggerRig rig;
+    send_call_and_queries(rig, 5 * kMillisecond, 0, stop);
+    EXPECT_EQ(rig.tagger.stats().recalled_lanes, 0);
+    rig.send_steadily(1, 1, kCallGap, stop, stop + 2 * kSecond);
+    recalled += rig.tagger.stats().recalled_lanes;
+    rig.finish(stop + 2 * kSecond);
+  }
+  EXPECT_GT(recalled, 0);
+}
+
+TEST(Tagger, OverloadStopsTheDelaysAndNothingElse) {
+  TaggerRig rig;
+  rig.tagger.set_overloaded(true);
+  rig.send_steadily(1, 3, kMillisecond, 0, 4 * kSecond);
+  EXPECT_EQ(rig.tagger.stats().held_packets, 0);
+  EXPECT_GT(rig.blocks.size(), 2);
+  rig.tagger.set_overloaded(false);
+  rig.send_steadily(1, 3, kMillisecond, 4 * kSecond, 6 * kSecond);
+  EXPECT_GT(rig.tagger.stats().held_packets, 0);
+  rig.finish(6 * kSecond);
+}
+
+TEST(Tagger, PlansForTheReportedNoise) {
+  TaggerRig rig;
+  rig.tagger.set_noise(rig.chain, 400);
+  rig.send_steadily(1, 1, kCallGap, 0, kSecond);
+  rig.finish(kSecond);
+  EXPECT_EQ(rig.runs.back().manifest.round->plan.noise_us, 400);
+}
+
+TEST(Tagger, ReleasingOneChainKeepsItsOrderAndLeavesTheOthersHeld) {
+  struct Discard : RunSink {
+    void append(ChainId /*chain*/, tap::Run /*run*/, std::span<const Detail> /*packets*/) override {}
+  } sink;
+  Tagger tagger(sink, {});
+  const std::array chains = {&tagger.open(default_chain(1, Key{}), 1),
+                             &tagger.open(default_chain(2, Key{}), 2)};
+  for (TaggedChain* chain : chains) tagger.depart(*chain, {}, 0);
+  tagger.tick(kSecond);
+  for (Tagger::Ticket ticket = 0; ticket < 6; ++ticket) {
+    ASSERT_TRUE(tagger.admit(*chains[ticket % 2], {.digest = ticket}, ticket, kSecond));
+  }
+  std::vector<Tagger::Ticket> due;
+  tagger.release_chain(*chains[1], due);
+  tagger.release(kSecond + kMaxDelay, due);
+  EXPECT_EQ(due, std::vector<Tagger::Ticket>({1, 3, 5, 0, 2, 4}));
+}
+
+// Traffic that swings between silence, trickles and bursts, on a few connections and their fragments.
+void send_random_traffic(TaggerRig& rig, uint64_t seed) {
+  std::mt19937_64 dice(seed);
+  Nanos now = 0;
+  for (int spell = 0; spell < 12; ++spell) {
+    const Nanos mean_gap = Nanos{1} << (12 + dice() % 19);
+    const uint32_t connections = 1 + dice() % 12;
+    if (dice() % 4 == 0) rig.tagger.set_noise(rig.chain, dice() % 1000);
+    rig.tagger.set_overloaded(dice() % 8 == 0);
+    for (uint64_t left = dice() % (mean_gap > 30 * kMillisecond ? 20 : 1500); left > 0; --left) {
+      const uint32_t pick = dice() % connections;
+      rig.send(pick / 4 * 1000 + pick % 4, now += dice() % (2 * mean_gap));
+      if (dice() % 100 == 0) rig.tagger.close_run(rig.chain);
+    }
+    if (dice() % 8 == 0) now += dice() % (2 * kFlowExpiry);
+  }
+  rig.finish(now);
+}
+
+TEST(Tagger, RandomTrafficKeepsItsOrderAndItsDelayLimit) {
+  for (uint64_t seed = 0; seed < 150 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    TaggerRig rig(static_cast<pb::FlowPolicy>(seed % 3));
+    send_random_traffic(rig, seed);
+
+    std::map<std::pair<int, int>, uint64_t> latest;  // The last to leave, by hosts and port; -1 for any port.
+    for (const auto& [serial, arrived, left, packet] : rig.departures) {
+      ASSERT_GE(left, arrived);
+      ASSERT_LE(left, arrived + kMaxDelay);
+      const int hosts = packet.connection.src[0];
+      const int port = packet.connection.src_port;
+      ASSERT_GE(serial, std::max(latest[{hosts, port == 0 ? -1 : port}], latest[{hosts, 0}]));
+      latest[{hosts, port}] = serial;
+      latest[{hosts, -1}] = std::max(latest[{hosts, -1}], serial);
+    }
+  }
+}
+
+TEST(Tagger, ACarrierHoldsBackNoOtherConnection) {
+  TaggerRig rig;
+  rig.send_steadily(1, 2, 100 * kMicrosecond, 0, 2 * kSecond);
+  const auto overtaken = std::ranges::adjacent_find(
+      rig.departures, [](const auto& a, const auto& b) { return a.serial > b.serial; });
+  EXPECT_NE(overtaken, rig.departures.end());
+}
+
+}  // namespace
+}  // namespace cw::tap

@@ -1,0 +1,95 @@
+#include <gtest/gtest.h>
+
+#include "tests/timing/lane.h"
+#include "timing/path_meter.h"
+
+namespace cw::timing {
+namespace {
+
+Nanos longest_hold(const Plan& plan) { return Shape(plan.period_us, plan.noise_us).longest_hold(); }
+
+const Planner& usual_planner() {
+  static const Planner planner(kMaxDelay, 100 * kMicrosecond, kNoiseUs, kBits);
+  return planner;
+}
+
+TEST(Planner, ACallCarriesAMacWithinASecond) {
+  const Plan plan = usual_planner().plan({50, 50});
+  EXPECT_LE(Planner::time_to_carry(plan, {50, 50}), kSecond);
+  EXPECT_GT(longest_hold(plan), 2800 * kMicrosecond);
+  EXPECT_EQ(plan.thinning, 0);
+}
+
+TEST(Planner, AFastSteadyLaneIsHeldUnderAMillisecond) {
+  for (const double rate : {500, 5'000, 500'000}) {
+    const Plan plan = usual_planner().plan({rate, rate});
+    EXPECT_LT(longest_hold(plan), kMillisecond) << rate;
+    EXPECT_LT(Planner::time_to_carry(plan, {rate, rate}), plan.patience_ms * kMillisecond) << rate;
+  }
+}
+
+TEST(Planner, CoverageComesBeforeShortHolds) {
+  EXPECT_GT(longest_hold(usual_planner().plan({5000, 5000, false})), 2 * kMillisecond);
+  EXPECT_GT(longest_hold(Planner(kMaxDelay, 0, 450, kBits).plan({500, 500})), 2 * kMillisecond);
+}
+
+TEST(Planner, HoldsNothingOnAHopelessPath) {
+  EXPECT_EQ(Planner(kMaxDelay, 0, 5000, kBits).plan({1000, 1000}).period_us, 0);
+}
+
+TEST(Planner, NoPlanHoldsPastMaxDelay) {
+  Dice dice(1);
+  for (int trial = 0; trial < 20'000; ++trial) {
+    const Nanos max_delay = (1 + dice() % 10'000) * kMicrosecond;
+    const double packets = dice() >> (40 + dice() % 24);
+    const Plan plan = Planner(max_delay, 0, dice() >> (48 + dice() % 16), kBits)
+                          .plan({packets, packets / static_cast<double>(1 + dice() % 100), dice() % 2 == 0});
+    if (plan.period_us == 0) continue;
+    ASSERT_LE(longest_hold(plan), max_delay + kMicrosecond) << trial;
+    ASSERT_GT(plan.carriers, 0) << trial;
+  }
+}
+
+TEST(Modulator, StopsOnceTheMacIsCarriedOrTooLate) {
+  Dice dice(2);
+  const auto held = [&](Nanos gap) {
+    const std::vector<Sent> packets = arrivals(500, dice, gap);
+    Modulator modulator =
+        usual_planner().modulator(usual_planner().plan({}), random_mac(dice), packets[0].time);
+    const auto count = std::ranges::count_if(packets, [&](const Sent& packet) {
+      return modulator.schedule({packet.digest, packet.tag, packet.time}) != kLongAgo;
+    });
+    EXPECT_TRUE(modulator.done(packets.back().time));
+    return count;
+  };
+  EXPECT_NEAR(held(kGap), usual_planner().fewest_carriers(), 1);
+  EXPECT_EQ(held(kCarryLimit / 10), 10);
+}
+
+TEST(PathMeter, IgnoresDriftStallsAndNeighbours) {
+  Dice dice(3);
+  PathMeter meter;
+  EXPECT_FALSE(meter.take_report());
+  Nanos delay = 0;
+  for (Nanos sent = 0; sent < 10 * kSecond; sent += 100 * kMicrosecond) {
+    if (sent % kMillisecond == 0) delay = 37 * kSecond + sent / 10'000 + normal(dice, 300);
+    const bool stalled = sent % kSecond < 10 * kMillisecond;
+    meter.observe(sent, sent + delay + (stalled ? 50 * kMillisecond : 0));
+  }
+  EXPECT_NEAR(*meter.take_report(), 300, 45);
+  EXPECT_NEAR(*meter.usual_delay(), 37 * kSecond + kMillisecond, 300 * kMicrosecond);
+  EXPECT_FALSE(meter.take_report());
+  meter.report_again();
+  EXPECT_TRUE(meter.take_report());
+}
+
+TEST(PathMeter, FollowsAClockStep) {
+  PathMeter meter;
+  for (Nanos sent = 0; sent < 2 * kSecond; sent += 100 * kMillisecond) {
+    meter.observe(sent, sent + (sent < kSecond ? 0 : 5 * kSecond));
+  }
+  EXPECT_EQ(meter.usual_delay(), 5 * kSecond);
+}
+
+}  // namespace
+}  // namespace cw::timing
