@@ -29,6 +29,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   cw::lab::add_linked_run(app);
   cw::lab::add_bench_tagger(bench);
   cw::lab::add_bench_forward(bench);
+  cw::lab::add_bench_taps(bench);
   cw::fleet::add_bench_control(bench);
   return cw::cli::run(app, argc, argv);
 }

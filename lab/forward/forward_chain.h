@@ -4,12 +4,11 @@
 #include <memory>
 
 #include "io/udp.h"
+#include "lab/forward/stand_ins.h"
 
 namespace cw::lab {
 
 inline constexpr uint32_t kForwardVni = 100;
-inline constexpr size_t kForwardFunctions = 3;
-inline constexpr const char* kAnyLoopbackPort = "127.0.0.1:0";
 
 // An entry, three functions that pass everything, and an exit, each with its own loopback socket. One
 // thread turns them all, so that its CPU time is the cost of the whole chain.

@@ -27,11 +27,9 @@ class InlineRuntime : public Runtime {
     });
   }
 
-  // The runtime's own address is the empty one.
-  void serve(Method method, Handler handler) override { serve_at("", method, std::move(handler)); }
-  void serve_at(const std::string& address, Method method, Handler handler) {
-    handlers_[{address, method}] = std::move(handler);
-  }
+  // One runtime plays many nodes. This names the one that the next calls to serve() are for.
+  void serve_as(std::string address) { address_ = std::move(address); }
+  void serve(Method method, Handler handler) override { handlers_[{address_, method}] = std::move(handler); }
 
   void offload(Task work, Task done) override {
     after(0, std::move(work));
@@ -47,6 +45,7 @@ class InlineRuntime : public Runtime {
 
  private:
   std::mt19937_64 random_;
+  std::string address_;
   std::multimap<Nanos, Task> tasks_;
   std::map<std::pair<std::string, Method>, Handler> handlers_;
 };

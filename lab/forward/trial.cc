@@ -1,6 +1,5 @@
 #include "lab/forward/trial.h"
 
-#include <ctime>
 #include <optional>
 
 #include "lab/forward/probe.h"
@@ -14,12 +13,6 @@ constexpr double kQueueSeconds = 0.03;
 constexpr size_t kMostInFlight = 8192;
 constexpr Nanos kTailGap = 300 * kMicrosecond;
 constexpr Nanos kDrainLimit = 10 * kSecond;
-
-Nanos thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec * kSecond + time.tv_nsec;
-}
 
 class Trial {
  public:
@@ -50,9 +43,9 @@ class Trial {
 
   Status turn(size_t offered) {
     probe_.send(chain_.entrance(), offered, in_flight());
-    const Nanos cpu = thread_cpu_time();
+    const Nanos cpu = cpu_time();
     chain_.turn();
-    chain_cpu_ += thread_cpu_time() - cpu;
+    chain_cpu_ += cpu_time() - cpu;
     const uint64_t earlier_side_bytes = std::exchange(side_bytes_, chain_.side_bytes());
     if (link_ != nullptr) {
       link_->occupy(side_bytes_ - earlier_side_bytes, io::monotonic_now());

@@ -13,64 +13,21 @@ constexpr Nanos kVerdictLimit = 10 * kSecond;
 constexpr size_t kSegmentBytes = 1400;
 constexpr size_t kSegmentOverhead = SlowLink::kWireOverhead + 24 + 22 + 16;
 
-class PassEverything : public node::LinkedFunction {
-  Nanos process(std::span<const Bytes> entered, Nanos /*now*/, std::vector<Bytes>& leaving) override {
-    leaving.assign(entered.begin(), entered.end());
-    return kForever;
-  }
-};
-
-// Stands in for the ledger.
-class Tally : public VerdictSink {
- public:
-  explicit Tally(Runtime& runtime) : runtime_(runtime) {}
-
-  void claim(ChainId /*chain*/, uint32_t /*group*/, uint64_t /*assignment*/, Completeness /*completeness*/,
-             std::function<void(Result<SavedChain>)> done) override {
-    runtime_.after(0, [done] { done(SavedChain{.epoch = 1}); });
-  }
-
-  void append(VerdictBatch batch, std::function<void(Status)> done) override {
-    for (const Verdict& verdict : batch.verdicts) {
-      packets += verdict.packets;
-      clean_packets += verdict.outcome == Outcome::kClean ? verdict.packets : 0;
-      tampered_blocks += verdict.outcome == Outcome::kTampered ? 1 : 0;
-    }
-    runtime_.after(0, [done] { done({}); });
-  }
-
-  void release(ChainId /*chain*/) override {}
-
-  uint64_t packets = 0;
-  uint64_t clean_packets = 0;
-  uint64_t tampered_blocks = 0;
-
- private:
-  Runtime& runtime_;
-};
-
 // The verifier runs on the same thread as the taps. Its pulls are encoded and decoded, but cross no socket.
 class WitnessedChain : public ForwardChain {
  public:
-  explicit WitnessedChain(uint64_t seed) : runtime_(seed), tally_(runtime_), verifier_(runtime_, tally_) {
-    settings_.set_id(1);
-    settings_.set_name("bench");
-    settings_.set_vni(kForwardVni);
-    settings_.set_version(1);
-    settings_.set_key(fmt::format("{:032}", seed));
-    settings_.set_max_delay_us(3000);
-    settings_.set_mac_bits(32);
-  }
+  explicit WitnessedChain(uint64_t seed)
+      : runtime_(seed),
+        tally_(runtime_),
+        verifier_(runtime_, tally_),
+        settings_(bench_chain(1, kForwardVni, seed)) {}
 
   Status build(const ForwardWiring& wiring) {
-    Status made = add_tap(tap::Role::kTagger, "tagger", *settings_.mutable_tagger());
-    for (size_t i = 0; made && i < kForwardFunctions; ++i) {
-      pb::Function& function = *settings_.add_functions();
-      function.set_name(fmt::format("function-{}", i));
-      function.set_may_drop(i == 0);  // As a firewall may, which costs its witness the matching.
-      made = add_tap(tap::Role::kWitness, function.name(), *function.mutable_witness());
+    Status made = add_tap(tap::Role::kTagger, *settings_.mutable_tagger());
+    for (pb::Function& function : *settings_.mutable_functions()) {
+      if (made) made = add_tap(tap::Role::kWitness, *function.mutable_witness());
     }
-    if (made) made = add_tap(tap::Role::kExit, "exit", *settings_.mutable_exit());
+    if (made) made = add_tap(tap::Role::kExit, *settings_.mutable_exit());
     if (!made) return made;
 
     endpoints_["exit"] = wiring.last_link(endpoints_["exit"]);
@@ -99,21 +56,15 @@ class WitnessedChain : public ForwardChain {
       turn();
       io::wait_readable({}, io::monotonic_now() + kMillisecond);
     }
-    if (tally_.tampered_blocks > 0) {
-      return fail(Code::kInvalid, "{} untouched blocks were called tampered", tally_.tampered_blocks);
-    }
-    if (tally_.packets != packets) {
-      return fail(Code::kInvalid, "the verdicts cover {} packets of {}", tally_.packets, packets);
-    }
+    if (const Status right = tally_.check(packets); !right) return right.error();
     return tally_.clean_packets;
   }
 
  private:
-  Status add_tap(tap::Role role, const std::string& name, pb::Tap& tap) {
+  Status add_tap(tap::Role role, pb::Tap& tap) {
     Result<io::UdpSocket> socket = io::UdpSocket::open(kAnyLoopbackPort);
     if (!socket) return socket.error();
-    tap.set_node(name);
-    tap.set_rpc_address(name);
+    const std::string& name = tap.node();
     tap.set_packet_address(name);
     endpoints_[name] = socket->local();
     std::vector<io::UdpSocket> sockets;
@@ -121,10 +72,10 @@ class WitnessedChain : public ForwardChain {
     node::TapPump& pump =
         pumps_.emplace_back(tap::TapOptions{role, name, runtime_.random()}, std::move(sockets),
                             role == tap::Role::kWitness ? &function_ : nullptr);
-    runtime_.serve_at(name, tap::kPull,
-                      [this, &pump, role](const std::string& request, const Runtime::Reply& reply) {
-                        reply(serve_pull(pump, role, request));
-                      });
+    runtime_.serve_as(name);
+    runtime_.serve(tap::kPull, [this, &pump, role](const std::string& request, const Runtime::Reply& reply) {
+      reply(serve_pull(pump, role, request));
+    });
     return {};
   }
 
@@ -143,7 +94,7 @@ class WitnessedChain : public ForwardChain {
   PassEverything function_;
   std::deque<node::TapPump> pumps_;
   InlineRuntime runtime_;
-  Tally tally_;
+  CountingSink tally_;
   verify::VerifierService verifier_;
   pb::Chain settings_;
   std::map<std::string, io::Endpoint> endpoints_;

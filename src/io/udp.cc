@@ -5,7 +5,10 @@
 #include <netdb.h>
 #include <netinet/udp.h>
 #include <poll.h>
+#include <sched.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -210,6 +213,20 @@ uint32_t wait_readable(std::span<const int> fds, Nanos deadline) {
   return readable;
 }
 
-void sharpen_timers() { prctl(PR_SET_TIMERSLACK, 1); }
+// From Linux 6.12, a thread that asks for a short slice takes the CPU when it wakes, where it would have
+// waited milliseconds for another's slice to end. It needs no privilege, and gets no larger share.
+void sharpen_timers() {
+  struct {
+    uint32_t size = 48;
+    uint32_t policy = SCHED_OTHER;
+    uint64_t flags = 0x08;  // SCHED_FLAG_KEEP_POLICY.
+    int32_t nice = getpriority(PRIO_PROCESS, 0);
+    uint32_t priority = 0;
+    uint64_t slice = 100 * kMicrosecond;
+    uint64_t unused[2]{};
+  } attributes;  // The kernel's sched_attr, which glibc does not declare.
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+  prctl(PR_SET_TIMERSLACK, 1);
+}
 
 }  // namespace cw::io
