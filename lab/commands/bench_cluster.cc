@@ -1,5 +1,3 @@
-#include <sched.h>
-
 #include "lab/commands/flags.h"
 #include "lab/commands/live_commands.h"
 #include "lab/commands/local_run.h"
@@ -10,12 +8,6 @@ namespace {
 // The lab's stations need about as much of the machine as ChainWitness does.
 constexpr double kDefaultRatePerCore = 10'000;
 constexpr size_t kCoresPerServer = 8;
-
-size_t usable_cores() {
-  cpu_set_t cores;
-  sched_getaffinity(0, sizeof cores, &cores);
-  return CPU_COUNT(&cores);
-}
 
 struct BenchCluster {
   Shape shape{.servers_per_host = 0};
@@ -36,6 +28,8 @@ struct BenchCluster {
                      {{"chains", workload.chains},
                       {"servers", shape.servers_per_host},
                       {"witness", shape.linked_witnesses ? "library" : "process"},
+                      {"own_load", workload.conditions.own_load},
+                      {"source_tick_us", workload.source_tick / kMicrosecond},
                       {"seed", workload.seed}});
   }
 };

@@ -99,6 +99,8 @@ void add_path_flags(CLI::App& command, Workload& workload) {
                                         "A file of measured delays to use instead")
       ->type_name("FILE");
   add_number(command, "--load", path.load, 0, 0.99, "Of each function's queue, with other tenants' work");
+  add_number(command, "--own-load", path.own_load, 0.01, 0.99,
+             "The most of that load which our own packets make");
   add_number(command, "--loss", path.loss, 0, 1, "Share of packets that the links lose");
   add_number(command, "--reorder", path.reorder, 0, 1, "Share of packets that the links let others pass");
   CLI::Option* stall = add_duration(command, "--stall", path.stall_for, "How long a link stalls");
@@ -126,6 +128,8 @@ void add_load_flags(CLI::App& command, Workload& workload) {
   add_number(command, "--rate", workload.rate, 0, 1e9, "Packets a second, in all");
   add_number(command, "--chains", workload.chains, 0, 1e6, "0 gives one for each 625 packets a second");
   add_number(command, "--max-chain-rate", workload.max_chain_rate, 1, 1e7, "Of the busiest chains");
+  add_number(command, "--station-threads", workload.station_threads, 0, 8,
+             "The lab's threads for each server; 0 suits them to its rate");
 }
 
 void add_shape_flags(CLI::App& command, Shape& shape) {

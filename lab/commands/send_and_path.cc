@@ -67,7 +67,7 @@ struct OneChain {
     (*runner)->start(std::move(settings), [](uint32_t, const Truth&) {});
     sleep_until(stop + kSecond / 5);
     (*runner)->stop();
-    fmt::print("{} {} packets\n", tagger.empty() ? "carried" : "sent", (*runner)->sent(counted));
+    fmt::print("{} {} packets\n", tagger.empty() ? "carried" : "sent", (*runner)->totals(counted).sent);
     return 0;
   }
 

@@ -12,6 +12,16 @@ constexpr Nanos kPollEvery = 50 * kMillisecond;
 // Strays have no packets to show that their verdicts are missing, so they are given this long.
 constexpr Nanos kLeastWait = 2500 * kMillisecond;
 
+// As many as the station's rate calls for, within half of the machine.
+size_t threads_for(const Plan& plan, const StationSettings& station) {
+  constexpr double kRatePerThread = 12'000;
+  if (plan.workload.station_threads > 0) return plan.workload.station_threads;
+  double rate = 0;
+  for (const Route& route : station.routes) rate += route.rate;
+  const size_t room = std::max<size_t>(1, usable_cores() / 2 / plan.shape.servers_per_host);
+  return std::min({room, size_t{4}, static_cast<size_t>(rate / kRatePerThread) + 1});
+}
+
 Result<Experiment::Reader> reader_for(const Plan& plan, size_t server) {
   const node::DataFolder& data = plan.settings.data;
   const Result<std::string> token = io::read_trimmed(data.tenant_token(plan.servers[server].tenant));
@@ -38,7 +48,7 @@ Status Experiment::add_host(const Plan& plan, const std::string& host) {
     auto reader = reader_for(plan, index);
     if (!reader) return reader.error();
     const StationRunner::Options options{server.listen, server.station_port, plan.workload.tick,
-                                         plan.workload.source_tick};
+                                         plan.workload.source_tick, threads_for(plan, *settings)};
     if (Status added = add_station(std::move(*settings), options, std::move(*reader)); !added) return added;
   }
   return {};
@@ -103,8 +113,8 @@ Summary Experiment::finish(Nanos patience) {
     summary.add({.local = part.referee->tally(false),
                  .spread = part.referee->tally(true),
                  .shed = part.runner->shed(),
-                 .link_packets = part.runner->sent(0),
-                 .link_messages = part.runner->messages(0)});
+                 .link_packets = part.runner->totals(0).sent,
+                 .link_messages = part.runner->totals(0).messages});
   }
   return summary;
 }

@@ -9,7 +9,7 @@
 
 namespace cw::lab {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FunctionSettings, name, load, service, drop_share, resets)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FunctionSettings, name, load, service, own_load, drop_share, resets)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkedQueueSettings, function, place, rate, seed)
 
 namespace {

@@ -43,6 +43,7 @@ struct Workload {
   // A station moves packets at most once a tick, and its sources send at most once a source tick.
   Nanos tick = 400 * kMicrosecond;
   Nanos source_tick = 400 * kMicrosecond;
+  size_t station_threads = 0;  // 0 suits them to each station's rate.
 };
 
 struct ServerPlan {

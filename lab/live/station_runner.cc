@@ -1,14 +1,22 @@
 #include "lab/live/station_runner.h"
 
+#include <sched.h>
+
+#include <algorithm>
+
 #include "base/text.h"
 #include "io/clock.h"
 
 namespace cw::lab {
 namespace {
 
-constexpr Nanos kTruthEvery = 100 * kMillisecond;
 constexpr Nanos kFineTick = 100 * kMicrosecond;
 constexpr int kMaxReceivesInARow = 8;
+
+// Several threads mean a busy station. Its truth is then taken in small pieces, and no thread sleeps long
+// through what another has put on its stages.
+constexpr Nanos kChoresEvery = 100 * kMillisecond;
+constexpr Nanos kBusyChoresEvery = 20 * kMillisecond;
 
 Nanos wall_offset() {
   static const Nanos offset = io::read_both_clocks().wall_offset;
@@ -23,15 +31,20 @@ void sleep_until(Nanos lab_time) {
   std::this_thread::sleep_for(std::chrono::nanoseconds(lab_time - lab_now()));
 }
 
+size_t usable_cores() {
+  cpu_set_t cores;
+  sched_getaffinity(0, sizeof cores, &cores);
+  return CPU_COUNT(&cores);
+}
+
 Result<std::unique_ptr<StationRunner>> StationRunner::open(const Options& options, size_t functions) {
   std::unique_ptr<StationRunner> runner(new StationRunner(options));
   for (Stage stage = 0; stage <= sink_stage(functions); ++stage) {
     const uint16_t port = options.first_port == 0 ? 0 : options.first_port + stage;
     auto socket = io::UdpSocket::open(format_host_port({options.listen, port}));
     if (!socket) return socket.error();
-    runner->senders_.emplace_back(*socket);
-    runner->sockets_.push_back(std::move(*socket));
-    runner->overflows_.push_back(0);
+    io::UdpSender sender(*socket);
+    runner->ports_.push_back({std::move(*socket), std::move(sender)});
   }
   return runner;
 }
@@ -41,91 +54,107 @@ void StationRunner::start(StationSettings settings, TruthHandler on_truth) {
   for (LinkSettings& link : settings.path.links) link.delay += 3 * options_.tick;
   station_ = std::make_unique<Station>(std::move(settings), static_cast<Outlet&>(*this));
   on_truth_ = std::move(on_truth);
-  thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+
+  // Shares count back from the last link, so that it and the busy source are on different threads.
+  std::vector<std::vector<Stage>> shares(std::clamp<size_t>(options_.threads, 1, ports_.size()));
+  for (size_t i = 0; i < ports_.size(); ++i) {
+    const Stage stage = last_link() - static_cast<Stage>(i);
+    shares[i * shares.size() / ports_.size()].push_back(stage == kAtSource ? sink() : stage);
+  }
+  for (const std::vector<Stage>& stages : shares) {
+    threads_.emplace_back([this, stages](const std::stop_token& stop) { run(stages, stop); });
+  }
 }
 
-void StationRunner::stop() { thread_ = {}; }
+void StationRunner::stop() {
+  threads_.clear();
+  take_truth(true);
+}
 
 void StationRunner::send(Stage from, const io::Endpoint& to, Bytes datagram, uint64_t order) {
-  senders_[from].add(to, datagram, order);
+  ports_[from].sender.add(to, datagram, order);
 }
 
 void StationRunner::receive(Stage stage) {
-  io::UdpSocket& socket = sockets_[stage];
+  io::UdpSocket& socket = ports_[stage].socket;
   const Nanos offset = wall_offset();
   for (int i = 0; i < kMaxReceivesInARow; ++i) {
-    for (const io::Datagram& datagram : socket.receive())
+    const std::span<io::Datagram> datagrams = socket.receive();
+    const std::scoped_lock lock(mutex_);
+    for (const io::Datagram& datagram : datagrams)
       station_->receive(stage, datagram.bytes, datagram.time + offset);
     if (socket.drained()) break;
   }
 }
 
-void StationRunner::note_losses(Nanos now) {
-  uint64_t failed = 0;
-  for (Stage stage = 0; stage < std::ssize(sockets_); ++stage) {
-    const uint64_t dropped = sockets_[stage].dropped_messages();
-    if (std::exchange(overflows_[stage], dropped) != dropped) station_->note_overflow(stage, now);
-    failed += senders_[stage].totals().failed;
-  }
-  if (std::exchange(failed_sends_, failed) != failed) station_->note_failed_send(now);
+void StationRunner::release(Stage stage) {
+  std::unique_lock lock(mutex_);
+  stage == sink() ? station_->generate(lab_now()) : station_->release(stage, lab_now());
+  lock.unlock();
+  ports_[stage].sender.flush();
 }
 
-void StationRunner::release(Stage stage) {
-  station_->release(stage, lab_now());
-  senders_[stage].flush();
+Nanos StationRunner::next_due(std::span<const Stage> stages) {
+  const std::scoped_lock lock(mutex_);
+  Nanos due = kForever;
+  for (const Stage stage : stages) due = std::min(due, station_->next_due(stage));
+  return due;
 }
 
 // The exit's kernel stamps each packet as it comes, so only the last link has to keep fine time.
 void StationRunner::keep_last_link_until(Nanos time) {
-  const Stage last_link = std::ssize(sockets_) - 2;
-  while (true) {
-    const Nanos due = std::max(station_->next_due(last_link), last_fine_tick_ + kFineTick);
+  do {
+    const Nanos due = std::max(next_due(std::array{last_link()}), next_fine_tick_);
     if (due > std::max(time, lab_now())) return;
     sleep_until(due);
-    last_fine_tick_ = lab_now();
-    release(last_link);
-    if (last_fine_tick_ >= time) return;
-  }
+    next_fine_tick_ = lab_now() + kFineTick;
+    release(last_link());
+  } while (lab_now() < time);
 }
 
-void StationRunner::turn(uint32_t readable) {
-  const Stage sink = std::ssize(sockets_) - 1;
-  for (Stage stage = sink; stage >= 0; --stage) {
-    if ((readable >> stage & 1) != 0) receive(stage);
-    if (stage < sink - 1) release(stage);
-    keep_last_link_until(0);
-  }
+void StationRunner::note_losses(Stage stage) {
+  Port& port = ports_[stage];
+  const uint64_t overflows = port.socket.dropped_messages();
+  const uint64_t failed_sends = port.sender.totals().failed;
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(port.overflows, overflows) != overflows) station_->note_overflow(stage, lab_now());
+  if (std::exchange(port.failed_sends, failed_sends) != failed_sends) station_->note_failed_send(lab_now());
 }
 
-void StationRunner::run(const std::stop_token& stop) {
+void StationRunner::take_truth(bool last) {
+  const std::scoped_lock lock(mutex_);
+  station_->take_truth(last ? kForever : lab_now(), on_truth_);
+}
+
+void StationRunner::run(const std::vector<Stage>& stages, const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "station");
   io::sharpen_timers();
-  std::vector<int> fds;
-  fds.reserve(sockets_.size());
-  for (const io::UdpSocket& socket : sockets_) fds.push_back(socket.fd());
+  std::vector<int> fds(stages.size());
+  std::ranges::transform(stages, fds.begin(), [&](Stage stage) { return ports_[stage].socket.fd(); });
+  const bool has_last_link = stages.front() == last_link();
+  const bool has_source = stages.back() == sink();
 
-  Nanos next_truth = 0;
-  Nanos next_source = 0;
-  while (!stop.stop_requested()) {
-    const uint32_t readable =
-        io::wait_readable(fds, std::min(next_truth, station_->next_due()) - wall_offset());
+  for (Nanos next_chores = 0, next_source = 0; !stop.stop_requested();) {
+    const uint32_t readable = io::wait_readable(fds, std::min(next_chores, next_due(stages)) - wall_offset());
     const Nanos woke = lab_now();
-    turn(readable);
-    if (woke >= next_source) {
+    for (size_t i = 0; i < stages.size(); ++i) {
+      if ((readable >> i & 1) != 0) receive(stages[i]);
+      if (stages[i] < last_link()) release(stages[i]);
+      if (has_last_link) keep_last_link_until(0);
+    }
+    if (has_source && woke >= next_source) {
       next_source = woke + options_.source_tick - options_.tick / 2;
-      station_->generate(lab_now());
-      senders_.back().flush();
+      release(sink());
     }
-    if (woke >= next_truth) {
-      next_truth = woke + kTruthEvery;
-      note_losses(lab_now());
-      station_->take_truth(lab_now(), on_truth_);
+    if (woke >= next_chores) {
+      next_chores = woke + (options_.threads > 1 ? kBusyChoresEvery : kChoresEvery);
+      for (const Stage stage : stages) note_losses(stage);
+      if (has_source) take_truth(false);
     }
-    keep_last_link_until(woke + options_.tick);
+    if (has_last_link) keep_last_link_until(woke + options_.tick);
     sleep_until(woke + options_.tick);
   }
-  note_losses(lab_now());
-  station_->take_truth(kForever, on_truth_);
+  for (const Stage stage : stages) note_losses(stage);
 }
 
 }  // namespace cw::lab

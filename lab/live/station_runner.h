@@ -1,5 +1,6 @@
 #pragma once
 
+#include <mutex>
 #include <thread>
 
 #include "io/udp_sender.h"
@@ -11,7 +12,10 @@ namespace cw::lab {
 Nanos lab_now();
 void sleep_until(Nanos lab_time);
 
-// Puts a station on UDP sockets, on a thread of its own.
+size_t usable_cores();
+
+// Puts a station on UDP sockets. Its threads share out the stages: they take turns at the station's logic,
+// and make their system calls, which cost far more, side by side.
 class StationRunner final : private Station::Outlet {
  public:
   struct Options {
@@ -19,13 +23,13 @@ class StationRunner final : private Station::Outlet {
     uint16_t first_port = 0;  // Stage s listens on this port plus s. 0 picks any.
     Nanos tick = 0;
     Nanos source_tick = 0;
+    size_t threads = 1;  // At most one for each stage is used.
   };
 
-  // Runs on the station's thread.
+  // Runs on one of the station's threads.
   using TruthHandler = std::function<void(uint32_t vni, Truth)>;
 
   static Result<std::unique_ptr<StationRunner>> open(const Options& options, size_t functions);
-  ~StationRunner() override { stop(); }
 
   // Times in `settings` are lab_now()'s.
   void start(StationSettings settings, TruthHandler on_truth);
@@ -35,29 +39,38 @@ class StationRunner final : private Station::Outlet {
 
   // These may be read after stop().
   uint64_t shed() const { return station_->shed(); }
-  uint64_t sent(Stage stage) const { return senders_[stage].totals().sent; }
-  uint64_t messages(Stage stage) const { return senders_[stage].totals().messages; }
+  const io::UdpSender::Totals& totals(Stage stage) const { return ports_[stage].sender.totals(); }
 
  private:
+  // Each belongs to one thread. The source sends from the sink's.
+  struct Port {
+    io::UdpSocket socket;
+    io::UdpSender sender;
+    uint64_t overflows = 0;
+    uint64_t failed_sends = 0;
+  };
+
   explicit StationRunner(Options options) : options_(std::move(options)) {}
 
+  Stage sink() const { return std::ssize(ports_) - 1; }
+  Stage last_link() const { return sink() - 1; }
+
   void send(Stage from, const io::Endpoint& to, Bytes datagram, uint64_t order) override;
-  void run(const std::stop_token& stop);
-  void turn(uint32_t readable);
+  void run(const std::vector<Stage>& stages, const std::stop_token& stop);
+  Nanos next_due(std::span<const Stage> stages);
   void receive(Stage stage);
   void release(Stage stage);
   void keep_last_link_until(Nanos time);
-  void note_losses(Nanos now);
+  void note_losses(Stage stage);
+  void take_truth(bool last);
 
   Options options_;
-  std::vector<io::UdpSocket> sockets_;  // By stage. The source sends from the sink's.
-  std::vector<io::UdpSender> senders_;
-  std::vector<uint64_t> overflows_;
-  uint64_t failed_sends_ = 0;
-  Nanos last_fine_tick_ = 0;
-  std::unique_ptr<Station> station_;
+  std::vector<Port> ports_;  // By stage.
+  Nanos next_fine_tick_ = 0;
   TruthHandler on_truth_;
-  std::jthread thread_;
+  std::mutex mutex_;  // Guards the station.
+  std::unique_ptr<Station> station_;
+  std::vector<std::jthread> threads_;
 };
 
 }  // namespace cw::lab

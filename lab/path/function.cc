@@ -5,10 +5,8 @@
 namespace cw::lab {
 namespace {
 
-constexpr double kMaxOwnShareOfLoad = 0.75;
-
 double service_time(const FunctionSettings& settings, double own_rate) {
-  const double needed = kMaxOwnShareOfLoad * settings.load * kSecond / std::max(own_rate, 1.0);
+  const double needed = settings.own_load * settings.load * kSecond / std::max(own_rate, 1.0);
   return std::min(static_cast<double>(settings.service), needed);
 }
 

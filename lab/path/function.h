@@ -11,8 +11,9 @@ struct FunctionSettings {
   std::string name;
   double load = 0.8;                  // Below 1. Other tenants' work makes up what our packets do not.
   Nanos service = 10 * kMicrosecond;  // The mean; less where our own rate needs it.
-  double drop_share = 0;              // The packets that its policy blocks.
-  bool resets = false;                // It answers each blocked packet with a reset, as an IPS does.
+  double own_load = 0.25;  // The most of `load` that our packets make. Service speeds up to keep it so.
+  double drop_share = 0;   // The packets that its policy blocks.
+  bool resets = false;     // It answers each blocked packet with a reset, as an IPS does.
 };
 
 // A firewall, IDS or DPI: one first-come, first-served queue with exponential service times, which our

@@ -15,6 +15,7 @@ PathSettings reference_path(const PathConditions& conditions) {
                      .drop_share = conditions.ips_drops,
                      .resets = conditions.ips_drops > 0},
                     {.name = "dpi", .load = conditions.load}};
+  for (FunctionSettings& function : path.functions) function.own_load = conditions.own_load;
   const size_t links = path.functions.size() + 1;
   path.links.assign(links,
                     {.delay = 20 * kMicrosecond,

@@ -23,6 +23,7 @@ struct PathConditions {
   JitterShape shape = JitterShape::kNormal;
   std::shared_ptr<const Trace> trace;  // If set, it takes the place of the jitter.
   double load = 0.8;
+  double own_load = FunctionSettings().own_load;
   double loss = 1e-5;  // Over the whole chain, as is `reorder`.
   double reorder = 0;
   Nanos stall_every = 0;

@@ -128,10 +128,9 @@ void Station::release(Stage stage, Nanos now) {
   });
 }
 
-Nanos Station::next_due() const {
-  Nanos due = std::min(next_stray_, sources_.empty() ? kForever : sources_.top().first);
-  for (const auto& line : lines_) due = std::min(due, line.next_due());
-  return due;
+Nanos Station::next_due(Stage stage) const {
+  if (stage != sink_) return lines_[stage].next_due();
+  return std::min(next_stray_, sources_.empty() ? kForever : sources_.top().first);
 }
 
 void Station::note_overflow(Stage stage, Nanos now) { note(overflows_[stage], now); }

@@ -62,8 +62,7 @@ class Station {
   // Each sends what is due. The source's packets must leave after `now`.
   void release(Stage stage, Nanos now);
   void generate(Nanos now);
-  Nanos next_due() const;
-  Nanos next_due(Stage stage) const { return lines_[stage].next_due(); }
+  Nanos next_due(Stage stage) const;  // The sink's is the sources'.
 
   // Calls back once for each home chain. With a `now` of kForever, it gives up on all that is in flight.
   void take_truth(Nanos now, const std::function<void(uint32_t vni, Truth)>& take);
