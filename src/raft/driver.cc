@@ -42,8 +42,9 @@ Status Driver::leave(GroupId id) {
   Group* group = find(id);
   if (group == nullptr) return health_;
   group->close();
+  Status erased = group->replica().core().log.erase();
   groups_.erase(id);
-  return check(store_.write(layout::erase_group(id)));
+  return check(std::move(erased));
 }
 
 Group* Driver::find(GroupId id) const {

@@ -3,7 +3,7 @@
 namespace cw::raft::layout {
 namespace {
 
-enum Table : char { kApplied = 'a', kBase = 'b', kTerm = 'g', kLog = 'l', kState = 's' };
+enum Table : char { kApplied = 'a', kBase = 'b', kFarewell = 'f', kTerm = 'g', kLog = 'l', kState = 's' };
 
 std::string key(Table table, GroupId group) {
   std::string key(1, table);
@@ -16,6 +16,7 @@ std::string key(Table table, GroupId group) {
 std::string term_key(GroupId group) { return key(kTerm, group); }
 std::string base_key(GroupId group) { return key(kBase, group); }
 std::string applied_key(GroupId group) { return key(kApplied, group); }
+std::string farewell_key(GroupId group) { return key(kFarewell, group); }
 std::string entry_prefix(GroupId group) { return key(kLog, group); }
 std::string entry_key(GroupId group, Index index) { return entry_prefix(group) + number(index); }
 std::string state_prefix(GroupId group, bool slot) { return key(kState, group) + static_cast<char>(slot); }

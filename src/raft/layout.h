@@ -9,6 +9,7 @@ namespace cw::raft::layout {
 std::string term_key(GroupId group);  // It exists for exactly the groups that the store holds.
 std::string base_key(GroupId group);
 std::string applied_key(GroupId group);
+std::string farewell_key(GroupId group);
 std::string entry_prefix(GroupId group);
 std::string entry_key(GroupId group, Index index);
 std::string state_prefix(GroupId group, bool slot);
@@ -16,6 +17,6 @@ std::string state_prefix(GroupId group, bool slot);
 std::string number(uint64_t value);
 
 Result<std::vector<GroupId>> list_groups(const View& store);
-Batch erase_group(GroupId group);
+Batch erase_group(GroupId group);  // All but its farewell.
 
 }  // namespace cw::raft::layout

@@ -16,11 +16,28 @@ constexpr size_t kEntryOverhead = 256;
 Status Log::load() {
   const auto term = store_.get(layout::term_key(group_));
   if (!term) return term.error();
-  term_ = read_ordered(term->value_or(""));
-  const auto base = store_.get(layout::base_key(group_));
-  if (!base) return base.error();
-  if (!base_.ParseFromString(base->value_or(""))) return damaged(0);
+  pb::Farewell farewell;
+  if (Status loaded = load_record(layout::farewell_key(group_), farewell); !loaded) return loaded;
+  term_ = std::max(read_ordered(term->value_or("")), farewell.term());
+  erased_end_ = {farewell.last_term(), farewell.last_index()};
+  if (Status loaded = load_record(layout::base_key(group_), base_); !loaded) return loaded;
   return load_entries();
+}
+
+Status Log::erase() {
+  pb::Farewell farewell;
+  farewell.set_term(term_);
+  farewell.set_last_term(furthest_end().first);
+  farewell.set_last_index(furthest_end().second);
+  Batch batch = layout::erase_group(group_);
+  batch.put(layout::farewell_key(group_), farewell.SerializeAsString());
+  return store_.write(batch);
+}
+
+Status Log::load_record(const std::string& key, google::protobuf::MessageLite& record) const {
+  const auto bytes = store_.get(key);
+  if (!bytes) return bytes.error();
+  return record.ParseFromString(bytes->value_or("")) ? Status() : damaged(0);
 }
 
 Status Log::load_entries() {

@@ -18,15 +18,22 @@ class Log {
  public:
   using Visitor = std::function<void(Index index, const pb::Entry& entry)>;
 
+  using End = std::pair<Term, Index>;  // Of two logs, the one with the greater end is more up to date.
+
   Log(Store& store, GroupId group, const Limits& limits) : store_(store), group_(group), limits_(limits) {}
 
   Status load();
+  // Erases the group from the store, state and all, but keeps the term and furthest_end(). Without them a
+  // replica that left and joined again would be one more lost disk to anyone who missed its leaving.
+  Status erase();
 
   Term term() const { return term_; }
   void set_term(Term term);
 
   Index base() const { return base_.index(); }
   Index last() const { return base() + slots_.size(); }
+  End end() const { return {term_at(last()), last()}; }
+  End furthest_end() const { return std::max(end(), erased_end_); }
   // These take an index from base() to last().
   Term term_at(Index index) const;
   pb::Position position_at(Index index) const;
@@ -67,6 +74,7 @@ class Log {
     Index index = 0;
   };
 
+  Status load_record(const std::string& key, google::protobuf::MessageLite& record) const;
   Status load_entries();
   void remember(const pb::Entry& entry, size_t size);
   void forget_after(Index index);
@@ -80,6 +88,7 @@ class Log {
   Limits limits_;
 
   Term term_ = 0;
+  End erased_end_;
   pb::Position base_;
   uint64_t bytes_through_base_ = 0;
   std::deque<Slot> slots_;

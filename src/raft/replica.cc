@@ -146,6 +146,7 @@ void Replica::wait_ticks(int least) {
 // A voter that its own log removes must still stand until that is committed, since it may have the best log.
 bool Replica::may_stand() const {
   const Log& log = core_.log;
+  if (log.end() < log.furthest_end()) return false;
   if (is_voter(log.members(), core_.self)) return true;
   return log.members_index() > core_.commit && is_voter(log.members_at(log.members_index() - 1), core_.self);
 }
@@ -170,8 +171,7 @@ void Replica::on_vote_request(const Address& from, const pb::Message& message) {
   const pb::VoteRequest& request = message.vote_request();
   const Log& log = core_.log;
   const bool willing = request.poll() ? !leader_ && loyal_ticks_ == 0 : may_vote_;
-  const bool up_to_date =
-      std::pair(request.last_term(), request.last_index()) >= std::pair(log.term_at(log.last()), log.last());
+  const bool up_to_date = Log::End(request.last_term(), request.last_index()) >= log.furthest_end();
   if (!willing || !up_to_date) return;
 
   pb::Message& answer = request.poll() ? core_.send(from) : core_.send_after_sync(from);

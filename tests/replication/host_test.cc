@@ -212,7 +212,7 @@ TEST_F(HostTest, AGroupMovesToAllNewNodesWhileItServes) {
 
   for (int i = 0; i < 3; ++i) ASSERT_TRUE(cluster->host(i)->leave(0));
   ASSERT_TRUE(cluster->node(0).disk().sync());
-  EXPECT_EQ(cluster->node(0).disk().image().size(), 0);
+  EXPECT_EQ(cluster->node(0).disk().image().size(), 1);  // The farewell.
   EXPECT_GE(*cluster->read(), 150);
 }
 

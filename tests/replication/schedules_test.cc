@@ -190,6 +190,24 @@ TEST(Schedule, AMajorityOfBlankDisksElectsNoOne) {
   EXPECT_FALSE(script.leads(kA));
 }
 
+TEST(Schedule, AReplicaThatLeftAndJoinedAgainIsNotASecondLostDisk) {
+  Script script(3);
+  const auto old_disk = script.disk(kB).image();
+  script.elect(kB, {kB, kC});
+  script[kB].leader()->change_members({"1"});
+  script.talk({kB, kC});
+  ASSERT_TRUE(script[kB].status().settled);
+
+  ASSERT_TRUE(script.core(kC).log.erase());
+  ASSERT_TRUE(write_blank(script.disk(kC), 0) && script.disk(kC).sync());
+  script.restart(kC);
+  script.restart_from(kB, old_disk);
+  script.propose(kA, "X");
+  script.wait({kA, kB, kC});
+  EXPECT_FALSE(script.committed("X"));
+  EXPECT_FALSE(script.leads(kA) || script.leads(kB));
+}
+
 TEST(Schedule, ARemovedLeaderWithTheBestLogStillStands) {
   Script script(3);
   script[kA].leader()->change_members({"1", "2"});

@@ -40,6 +40,11 @@ TEST_P(Storms, LoseNothingAndReadNothingStale) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Storms, testing::Range<uint64_t>(0, 8));
 
+TEST(Storm, PassesTheSeedsThatOnceFailed) {
+  for (const uint64_t seed : {13617, 18661, 24944})
+    EXPECT_THAT(Storm(seed).run().violations, testing::IsEmpty());
+}
+
 TEST(Storm, RepeatsExactlyFromItsSeed) {
   const StormReport once = Storm(7).run();
   const StormReport again = Storm(7).run();
