@@ -1,7 +1,9 @@
 #include "cli/commands.h"
 #include "lab/bench/channel.h"
+#include "lab/bench/core.h"
 #include "lab/bench/core_ledger.h"
 #include "lab/bench/core_tagger.h"
+#include "lab/bench/detect.h"
 #include "lab/bench/digest_bench.h"
 #include "lab/bench/reads_bench.h"
 #include "lab/bench/replica_bench.h"
@@ -19,6 +21,8 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   cw::lab::add_ledger_bench(bench);
   cw::lab::add_reads_bench(bench);
   cw::lab::add_bench_channel(bench);
+  cw::lab::add_bench_core(bench);
+  cw::lab::add_bench_detect(bench);
   cw::lab::add_transport_bench(bench);
   cw::lab::add_demo(app);
   cw::lab::add_replay(app);

@@ -1,9 +1,9 @@
 #include "lab/bench/core_tagger.h"
 
-#include <ctime>
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
+#include "lab/rig/timed_runtime.h"
 #include "lab/traffic/frame.h"
 #include "packet/vxlan.h"
 #include "tap/tagger_settings.h"
@@ -14,12 +14,6 @@ namespace {
 
 constexpr Nanos kTick = 100 * kMicrosecond;
 constexpr Nanos kWarmUp = 2 * kSecond;  // Simulated. The auto policy has then given out its flows.
-
-Nanos thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec * kSecond + time.tv_nsec;
-}
 
 // Adds up the serial numbers of what the tagger sends.
 class CountingOutlet : public tap::Outlet {

@@ -224,10 +224,7 @@ class Auditor {
 
 Audit::Acts Audit::all_acts() const {
   Acts all;
-  for (const Acts& kind : acts) {
-    all = {all.done + kind.done, all.tampered + kind.tampered, all.exact + kind.exact,
-           all.unknown + kind.unknown};
-  }
+  for (const Acts& kind : acts) all += kind;
   return all;
 }
 

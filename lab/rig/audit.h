@@ -36,6 +36,10 @@ struct Audit {
     uint64_t tampered = 0;  // Its block's verdict says so.
     uint64_t exact = 0;     // And a finding has its kind, hop and connection.
     uint64_t unknown = 0;   // Its block's contents are unknown.
+
+    void operator+=(const Acts& more) {
+      *this = {done + more.done, tampered + more.tampered, exact + more.exact, unknown + more.unknown};
+    }
   };
 
   uint64_t packets = 0;

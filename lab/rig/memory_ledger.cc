@@ -30,7 +30,7 @@ void MemorySink::append(VerdictBatch batch, std::function<void(Status)> done) {
     }
     std::ranges::move(batch.verdicts, std::back_inserter(stored.verdicts));
     stored.saved_at.resize(stored.verdicts.size(), ledger_.now());
-    stored.saved.next_sequence = stored.verdicts.size();
+    stored.saved.next_sequence += batch.verdicts.size();
     stored.saved.mark = std::move(batch.mark);
     if (!batch.checkpoint.empty()) stored.saved.checkpoint = std::move(batch.checkpoint);
     later(batch.chain, [done] { done({}); });

@@ -9,55 +9,24 @@ namespace {
 
 constexpr Nanos kWindDown = 20 * kSecond;
 
-struct VerifierProgram {
-  VerifierProgram(Runtime& runtime, MemoryLedger& ledger) : sink(runtime, ledger), service(runtime, sink) {}
-
-  MemorySink sink;
-  verify::VerifierService service;
-};
-
-std::string make_key(Random& random) {
-  std::string key;
-  while (key.size() < 32) key.push_back(static_cast<char>(random.bits()));
-  return key;
-}
-
 }  // namespace
 
 Rig::Rig(const Settings& settings)
     : settings_(settings),
       path_(reference_path(settings.path)),
+      chain_(sim_chain(1, path_, settings.flows, settings.seed)),
       world_(settings.seed),
       random_(scramble(settings.seed, 1)),
       mix_(settings.rate, scramble(settings.seed, 2), settings.shares),
       tamperer_(settings.tamper, path_.functions.size(), scramble(settings.seed, 3)) {
-  chain_.set_id(1);
-  chain_.set_vni(1);
-  chain_.set_version(1);
-  chain_.set_key(make_key(random_));
-  chain_.set_flows(settings.flows);
-  chain_.set_max_delay_us(3000);
-  chain_.set_mac_bits(32);
-  chain_.set_own_lanes(32);
-  chain_.set_egress_address("egress:1");
   for (const LinkSettings& link : path_.links) links_.emplace_back(link, random_.bits());
-
-  add_tap(0, tap::Role::kTagger, *chain_.mutable_tagger());
-  for (const FunctionSettings& function : path_.functions) {
+  for (const FunctionSettings& function : path_.functions)
     functions_.emplace_back(function, settings.rate, random_.bits());
-    pb::Function& added = *chain_.add_functions();
-    added.set_name(function.name);
-    added.set_address(function.name + ":1");
-    added.set_may_drop(function.drop_share > 0);
-    added.set_may_send(function.resets);
-    add_tap(taps_.size(), tap::Role::kWitness, *added.mutable_witness());
-  }
-  add_tap(taps_.size(), tap::Role::kExit, *chain_.mutable_exit());
-  for (sim::Process* process : taps_) process->start();
+  while (taps_.size() < functions_.size() + 2) add_tap(taps_.size());
 
   ledger_.now = [this] { return tap(0).wall(); };
   verifier_ = &world_.add("verifier:1", [this](sim::Process& process) {
-    auto program = std::make_shared<VerifierProgram>(process, ledger_);
+    auto program = std::make_shared<SimVerifier>(process, ledger_);
     program->service.assign(chain_, 1, 1);
     return program;
   });
@@ -66,15 +35,11 @@ Rig::Rig(const Settings& settings)
   next_stray_ = mix_start_ + static_cast<Nanos>(std::min(tamperer_.stray_gap(), 1e6) * kSecond);
 }
 
-void Rig::add_tap(size_t place, tap::Role role, pb::Tap& settings) {
-  const std::string name = fmt::format("tap{}", place);
-  settings.set_node(name);
-  settings.set_rpc_address(name + ":1");
-  settings.set_packet_address(name + ":2");
-  taps_.push_back(&world_.add_stopped(settings.rpc_address(), [=, this](sim::Process& process) {
+void Rig::add_tap(size_t place) {
+  taps_.push_back(&world_.add(sim_tap_address(place), [=, this](sim::Process& process) {
     if (place == 0) in_tagger_.clear();
     auto program = std::make_shared<SimTap>(
-        process, role, name, process.random(),
+        process, sim_tap_role(place, path_), sim_tap_name(place),
         [=, this](tap::Side side, const std::string&, Bytes datagram) { on_sent(place, side, datagram); });
     program->set_chain(chain_);
     return program;
@@ -209,16 +174,16 @@ void Rig::record(Kind kind, size_t link, const Flight& flight) {
 
 void Rig::change_key(Nanos spread) {
   chain_.set_version(chain_.version() + 1);
-  chain_.set_key(make_key(random_));
+  chain_.set_key(sim_chain(1, path_, settings_.flows, random_.bits()).key());
   const auto soon = [&] { return static_cast<Nanos>(random_.below(spread)); };
   for (sim::Process* process : taps_) {
     process->after(soon(), [=, this] { process->program<SimTap>()->set_chain(chain_); });
   }
-  verifier_->after(soon(), [this] { verifier_->program<VerifierProgram>()->service.assign(chain_, 1, 1); });
+  verifier_->after(soon(), [this] { verifier_->program<SimVerifier>()->service.assign(chain_, 1, 1); });
 }
 
 verify::VerifierStats Rig::verifier_stats() const {
-  return verifier_->program<VerifierProgram>()->service.stats();
+  return verifier_->program<SimVerifier>()->service.stats();
 }
 
 Nanos Rig::lag() {

@@ -5,10 +5,10 @@
 #include "lab/path/path.h"
 #include "lab/path/tamperer.h"
 #include "lab/rig/audit.h"
+#include "lab/rig/sim_chain.h"
 #include "lab/rig/sim_tap.h"
 #include "lab/sim/world.h"
 #include "lab/traffic/mix.h"
-#include "verify/service.h"
 
 namespace cw::lab {
 
@@ -64,7 +64,7 @@ class Rig {
     bool honest = true;  // Only packets that nothing else befalls are lost or blocked.
   };
 
-  void add_tap(size_t place, tap::Role role, pb::Tap& settings);
+  void add_tap(size_t place);
   void on_sent(size_t place, tap::Side side, Bytes datagram);
   void enter_link(size_t link, Flight flight);
   void enter_function(size_t function, Flight flight);

@@ -2,8 +2,8 @@
 
 namespace cw::lab {
 
-SimTap::SimTap(Runtime& runtime, tap::Role role, const std::string& node, uint64_t seed, Send send)
-    : runtime_(runtime), send_(std::move(send)), tap_(tap::Tap::make({role, node, seed}, *this)) {
+SimTap::SimTap(Runtime& runtime, tap::Role role, const std::string& node, Send send)
+    : runtime_(runtime), send_(std::move(send)), tap_(tap::Tap::make({role, node, runtime.random()}, *this)) {
   runtime.serve(tap::kPull, [this](const std::string& request, const Runtime::Reply& reply) {
     const Result<tap::Pull> pull = tap::decode_pull(request);
     if (!pull) return reply(pull.error());

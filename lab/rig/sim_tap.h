@@ -10,10 +10,11 @@ class SimTap final : private tap::Outlet {
  public:
   using Send = std::function<void(tap::Side, const std::string& address, Bytes datagram)>;
 
-  SimTap(Runtime& runtime, tap::Role role, const std::string& node, uint64_t seed, Send send);
+  SimTap(Runtime& runtime, tap::Role role, const std::string& node, Send send);
 
   void set_chain(const pb::Chain& chain);
   void receive(tap::Side side, Bytes datagram);
+  void handle(tap::Side side, std::span<const tap::Arrival> arrivals);
 
   // Counts a datagram that its socket had no room for.
   void overflow(tap::Side side);
@@ -23,7 +24,6 @@ class SimTap final : private tap::Outlet {
  private:
   Route route(tap::Side side, const std::string& address) override;
   uint64_t send(Route route, uint64_t order, Bytes datagram) override;
-  void handle(tap::Side side, std::span<const tap::Arrival> arrivals);
 
   Runtime& runtime_;
   Send send_;

@@ -238,7 +238,9 @@ void ChainVerifier::trim() {
 bool ChainVerifier::must_rewind() const { return parts_->sums.differs(); }
 void ChainVerifier::stop_being_eager() { parts_->options.eager = false; }
 const Mark& ChainVerifier::mark() const { return parts_->judge.mark(); }
-size_t ChainVerifier::open_blocks() const { return parts_->assembler.open_blocks(); }
+size_t ChainVerifier::open_blocks() const {
+  return parts_->assembler.open_blocks() + parts_->judge.undecided();
+}
 std::optional<uint32_t> ChainVerifier::take_noise_report() { return parts_->assembler.take_noise_report(); }
 std::vector<Explanation> ChainVerifier::take_explanations() { return parts_->judge.take_explanations(); }
 

@@ -67,7 +67,7 @@ class ChainVerifier {
   Nanos complete_through() const;  // Every block that left the chain before this has its verdict.
   bool idle() const;               // Nothing is half done, so only new runs can bring a verdict.
   size_t backlog() const;          // Packets read and not yet dealt into blocks.
-  size_t open_blocks() const;
+  size_t open_blocks() const;      // Those that await a verdict.
 
   std::optional<uint32_t> take_noise_report();
   std::vector<Explanation> take_explanations();

@@ -153,6 +153,12 @@ Verdict Judge::describe(const Case& within, const ClosedBlock& block) const {
           .connection = block.connection ? std::optional(*block.connection) : std::nullopt};
 }
 
+size_t Judge::undecided() const {
+  size_t blocks = 0;
+  for (const Case& each : cases_) blocks += each.blocks.size() - each.decided;
+  return blocks;
+}
+
 std::optional<Place> Judge::oldest_start() const {
   if (cases_.empty()) return std::nullopt;
   return std::ranges::min_element(cases_, {}, &Case::start)->start;

@@ -86,6 +86,7 @@ class Judge {
 
   const Mark& mark() const { return mark_; }
   bool idle() const { return cases_.empty(); }
+  size_t undecided() const;
   std::optional<Place> oldest_start() const;
   Nanos oldest_undecided() const;  // The time, on the timeline, of the earliest last packet.
   std::vector<Explanation> take_explanations() { return std::exchange(explanations_, {}); }

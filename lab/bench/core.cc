@@ -1,0 +1,132 @@
+#include "lab/bench/core.h"
+
+#include <malloc.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "lab/bench/core_ledger.h"
+#include "lab/bench/core_tagger.h"
+#include "lab/rig/bulk_rig.h"
+#include "tap/tagger_settings.h"
+
+namespace cw::lab {
+namespace {
+
+using Report = nlohmann::ordered_json;
+
+constexpr Nanos kWarmUp = 2 * kSecond;
+
+struct VerifierFigures {
+  double packets_per_second = 0;
+  double bytes_per_flow = 0;
+  uint64_t flows = 0;
+  double decided_share = 0;
+};
+
+double heap_in_use() {
+  const struct mallinfo2 heap = mallinfo2();
+  return static_cast<double>(heap.uordblks + heap.hblkhd);
+}
+
+// Its memory is what killing it frees. The verdicts are checked only after its successor has replayed.
+Result<VerifierFigures> measure_verifier(const BulkRig::Settings& settings, Nanos simulated) {
+  BulkRig rig(settings);
+  rig.run_traffic(kWarmUp);
+  const uint64_t packets_before = rig.verifier_stats().packets;
+  const Nanos cpu_before = rig.verifier_cpu();
+  rig.run_traffic(simulated);
+
+  const verify::VerifierStats stats = rig.verifier_stats();
+  VerifierFigures figures{static_cast<double>(stats.packets - packets_before) * kSecond /
+                          (rig.verifier_cpu() - cpu_before)};
+  const double heap = heap_in_use();
+  rig.verifier().kill();
+  figures.flows = stats.open_blocks;
+  figures.bytes_per_flow = (heap - heap_in_use()) / static_cast<double>(std::max<uint64_t>(figures.flows, 1));
+  rig.verifier().start();
+
+  const Result<BulkRig::Totals> totals = rig.finish();
+  if (!totals) return totals.error();
+  figures.decided_share = static_cast<double>(totals->decided_packets) / static_cast<double>(totals->packets);
+  return figures;
+}
+
+struct Options {
+  uint64_t seed = 1;
+  double seconds = 20;
+  bool json = false;
+  BulkRig::Settings verifier;
+  std::string flows = "auto";
+};
+
+Nanos simulated_time(double seconds) { return static_cast<Nanos>(std::max(1.0, seconds) * kSecond); }
+
+Result<Report> measure_core(const Options& options) {
+  const Result<CoreTaggerFigures> tagger =
+      measure_core_tagger({.seed = options.seed, .seconds = options.seconds / 6});
+  if (!tagger) return tagger.error();
+  const Result<VerifierFigures> pooled =
+      measure_verifier({.seed = options.seed}, simulated_time(options.seconds / 5));
+  if (!pooled) return pooled.error();
+  const Result<VerifierFigures> apart =
+      measure_verifier({.seed = options.seed, .rate = 2e6, .flows = pb::FLOWS_CONNECTION},
+                       simulated_time(options.seconds / 20));
+  if (!apart) return apart.error();
+  const Result<LedgerFigures> ledger = measure_ledger({.seed = options.seed, .seconds = options.seconds / 5});
+  if (!ledger) return ledger.error();
+  return Report{{"tagger_pps_per_core", std::llround(tagger->packets_per_second)},
+                {"verifier_pps_per_core", std::llround(pooled->packets_per_second)},
+                {"verifier_bytes_per_flow", std::llround(apart->bytes_per_flow)},
+                {"verifier_flows", apart->flows},
+                {"verifier_pps_per_core_connection_policy", std::llround(apart->packets_per_second)},
+                {"ledger_verdicts_per_s", std::llround(ledger->verdicts_per_s)},
+                {"ledger_bytes_per_verdict", ledger->bytes_per_verdict}};
+}
+
+Result<Report> measure_verifier_alone(Options options) {
+  const Result<pb::FlowPolicy> flows = tap::parse_flow_policy(options.flows);
+  if (!flows) return flows.error();
+  options.verifier.flows = *flows;
+  options.verifier.seed = options.seed;
+  const Result<VerifierFigures> figures =
+      measure_verifier(options.verifier, simulated_time(options.seconds / 5));
+  if (!figures) return figures.error();
+  return Report{{"verifier_pps_per_core", std::llround(figures->packets_per_second)},
+                {"verifier_bytes_per_flow", std::llround(figures->bytes_per_flow)},
+                {"verifier_flows", figures->flows},
+                {"clean_or_tampered_share", figures->decided_share}};
+}
+
+CLI::App& add(CLI::App& bench, const char* name, const char* description,
+              const std::shared_ptr<Options>& options,
+              const std::function<Result<Report>(const Options&)>& measure) {
+  CLI::App& command = *bench.add_subcommand(name, description);
+  command.option_defaults()->always_capture_default();
+  command.add_option("--seed", options->seed);
+  command.add_option("--seconds", options->seconds, "About how long to run")->check(CLI::PositiveNumber);
+  command.add_flag("--json", options->json, "Print one JSON object");
+  cli::on_run(command, [=]() -> Result<int> {
+    const Result<Report> report = measure(*options);
+    if (report) {
+      fmt::print("{}\n", report->dump(options->json ? -1 : 2));
+    } else {
+      fmt::print(stderr, "{}\n", report.error().message);
+    }
+    return report ? 0 : 1;
+  });
+  return command;
+}
+
+}  // namespace
+
+void add_bench_core(CLI::App& bench) {
+  const auto options = std::make_shared<Options>();
+  add(bench, "core", "The tagger, the verifier and the ledger, without sockets", options, measure_core);
+  CLI::App& verifier =
+      add(bench, "verifier", "The verifier without its sockets", options, measure_verifier_alone);
+  verifier.add_option("--rate", options->verifier.rate, "Packets a second")->check(CLI::Range(1e3, 1e7));
+  verifier.add_option("--flows", options->flows, "auto, connection or chain");
+}
+
+}  // namespace cw::lab

@@ -1,0 +1,152 @@
+#include "lab/bench/detect.h"
+
+#include <atomic>
+#include <mutex>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "base/verdict_text.h"
+#include "cli/commands.h"
+#include "lab/rig/rig.h"
+
+namespace cw::lab {
+namespace {
+
+struct Options {
+  uint64_t seed = 1;
+  uint64_t trials = 10'000;
+  unsigned threads = std::thread::hardware_concurrency();
+  std::string trace;
+  std::string only;
+};
+
+constexpr double kAnyRate = -1;  // From 10 to 20,000 packets a second.
+
+struct Scenario {
+  std::string name;
+  Rig::Settings settings;
+};
+
+std::vector<Scenario> scenarios(const std::shared_ptr<const Trace>& trace) {
+  const PathConditions rough{.jitter = 2 * kMillisecond,
+                             .load = 0.95,
+                             .reorder = 0.01,
+                             .stall_every = 10 * kSecond,
+                             .stall_for = kSecond};
+  const TamperSettings single{.packets = 0.003};
+  std::vector<Scenario> all;
+  const auto add = [&](const char* name, const TamperSettings& tamper,
+                       double rate = kAnyRate) -> Rig::Settings& {
+    Scenario& scenario = all.emplace_back();
+    scenario.name = name;
+    scenario.settings.rate = rate;
+    scenario.settings.tamper = tamper;
+    return scenario.settings;
+  };
+  add("single_packets", single);
+  Rig::Settings& queries = add("one_packet_flows", single);
+  queries.shares = {1, 0, 0};
+  queries.flows = pb::FLOWS_CONNECTION;
+  add("last_packets", {.last_packets = 0.02});
+  add("whole_connections", {.connections = 0.01});
+  add("quiet_chains", {.packets = 0.3}, 0.5);
+  add("idle_chains", {.strays = 1}, 0);
+  add("timing_jammed", single).path.jam = 10 * kMillisecond;
+  add("rough_path", single).path = rough;
+  add("repeats", {.attacks = {Attack::kDrop, Attack::kModify}, .packets = single.packets}).repeats = 0.1;
+  add("ips", single).path.ips_drops = 0.01;
+  if (trace) add("trace", single).path.trace = trace;
+  return all;
+}
+
+struct Score {
+  std::array<Audit::Acts, 4> acts;
+  uint64_t chains = 0;
+  uint64_t blocks = 0;
+  std::vector<std::string> wrong;
+
+  // Kinds that the scenario does not make on purpose, as drops by lossy links, are not waited for.
+  bool enough(uint64_t trials) const {
+    const uint64_t most = std::ranges::max(acts, {}, &Audit::Acts::done).done;
+    return most >= trials && std::ranges::all_of(acts, [&](const Audit::Acts& kind) {
+             return kind.done >= trials || kind.done < most / 20;
+           });
+  }
+};
+
+Score run(const Scenario& scenario, const Options& options) {
+  Score score;
+  std::mutex mutex;
+  const auto work = [&] {
+    for (std::unique_lock lock(mutex); !score.enough(options.trials);) {
+      Rig::Settings settings = scenario.settings;
+      settings.seed = scramble(options.seed, ++score.chains) >> 32;
+      lock.unlock();
+      if (settings.rate == kAnyRate) settings.rate = std::pow(10, Random(settings.seed).between(1, 4.3));
+      settings.start_up = verify::kStallLimit + kSecond;
+      Rig rig(settings);
+      rig.run_traffic(static_cast<Nanos>(std::clamp(30'000 / (settings.rate + 1), 4.0, 120.0) * kSecond));
+      const Audit audit = rig.finish();
+
+      lock.lock();
+      score.blocks += audit.blocks;
+      for (size_t kind = 0; kind < audit.acts.size(); ++kind) score.acts[kind] += audit.acts[kind];
+      for (const std::string& wrong : audit.wrong) {
+        score.wrong.push_back(
+            fmt::format("{}, seed {}, rate {}: {}", scenario.name, settings.seed, settings.rate, wrong));
+      }
+    }
+  };
+  std::vector<std::jthread> threads;
+  while (threads.size() < options.threads) threads.emplace_back(work);
+  threads.clear();
+  return score;
+}
+
+Result<int> run_all(const Options& options) {
+  Result<std::shared_ptr<const Trace>> trace =
+      options.trace.empty() ? std::shared_ptr<const Trace>() : read_trace(options.trace);
+  if (!trace) return trace.error();
+  nlohmann::ordered_json report;
+  Audit::Acts all;
+  uint64_t wrong = 0;
+  for (const Scenario& scenario : scenarios(*trace)) {
+    if (!options.only.empty() && scenario.name != options.only) continue;
+    const Score score = run(scenario, options);
+    nlohmann::ordered_json row = {{"blocks", score.blocks}, {"wrong", score.wrong.size()}};
+    for (size_t kind = 0; kind < score.acts.size(); ++kind) {
+      const Audit::Acts& acts = score.acts[kind];
+      row[std::string(name_of(static_cast<Kind>(kind)))] = {
+          {"done", acts.done}, {"tampered", acts.tampered}, {"exact", acts.exact}};
+      all += acts;
+    }
+    for (size_t nth = 0; nth < std::min<size_t>(score.wrong.size(), 5); ++nth)
+      fmt::print("{}\n", score.wrong[nth]);
+    fmt::print("{} {}\n", scenario.name, row.dump());
+    wrong += score.wrong.size();
+    report["scenarios"][scenario.name] = row;
+  }
+  report.update({{"tamperings", all.done},
+                 {"tampered", all.tampered},
+                 {"exact", all.exact},
+                 {"wrong_verdicts", wrong}});
+  fmt::print("{}\n", report.dump());
+  return wrong == 0 ? 0 : 1;
+}
+
+}  // namespace
+
+void add_bench_detect(CLI::App& bench) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command =
+      *bench.add_subcommand("detect", "Tamperings caught and named, on simulated chains; prints JSON");
+  command.option_defaults()->always_capture_default();
+  command.add_option("--seed", options->seed);
+  command.add_option("--trials", options->trials, "At least this many of each kind, in each scenario");
+  command.add_option("--threads", options->threads)->check(CLI::Range(1, 1024));
+  command.add_option("--jitter-trace", options->trace, "Adds a scenario with this file's delays");
+  command.add_option("--only", options->only, "Run one scenario");
+  cli::on_run(command, [options] { return run_all(*options); });
+}
+
+}  // namespace cw::lab

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "lab/path/path.h"
+#include "lab/rig/memory_ledger.h"
+#include "tap/log.h"
+#include "verify/service.h"
+
+// What the rigs share.
+namespace cw::lab {
+
+// A chain at its default settings, on taps named by sim_tap_name(). Its VNI is its id.
+pb::Chain sim_chain(ChainId id, const PathSettings& path, pb::FlowPolicy flows, uint64_t key_seed);
+
+// The tagger is place 0, then come the witnesses, then the exit.
+std::string sim_tap_name(size_t place);
+std::string sim_tap_address(size_t place);
+tap::Role sim_tap_role(size_t place, const PathSettings& path);
+
+struct SimVerifier {
+  SimVerifier(Runtime& runtime, MemoryLedger& ledger) : sink(runtime, ledger), service(runtime, sink) {}
+
+  MemorySink sink;
+  verify::VerifierService service;
+};
+
+}  // namespace cw::lab
