@@ -165,8 +165,12 @@ std::string Fleet::leader() {
 }
 
 const control::ClusterState* Fleet::state() {
-  const std::string name = leader();
-  return name.empty() ? nullptr : control::state_on(ledger(name).host());
+  const control::ClusterState* newest = nullptr;
+  for (const std::string& name : ledgers_) {
+    const control::ClusterState* held = runs(name) ? control::state_on(ledger(name).host()) : nullptr;
+    if (held != nullptr && (newest == nullptr || held->revision() > newest->revision())) newest = held;
+  }
+  return newest;
 }
 
 template <typename Answer>
@@ -205,7 +209,7 @@ bool Fleet::holds_its_chains(const control::ClusterState& state, const std::stri
 
 bool Fleet::in_step() {
   const control::ClusterState* current = state();
-  if (current == nullptr || !current->unplaced().empty()) return false;
+  if (current == nullptr || leader().empty() || !current->unplaced().empty()) return false;
   const auto stranded = [&](const std::string& name) {
     return !runs(name) && !current->work(name).chains.empty();
   };

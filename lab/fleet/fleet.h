@@ -47,8 +47,9 @@ class Fleet {
   // How many times the node's on_chain hook has run, over all its lives.
   int chain_events(const std::string& node) const { return nodes_.at(node).chain_events; }
 
-  // The node that leads group 0 in the highest term, or "", and its state, or null.
+  // The node that leads group 0 in the highest term, or "".
   std::string leader();
+  // The newest that a running replica has, or null.
   const control::ClusterState* state();
 
   // What the chain's verifier will report.

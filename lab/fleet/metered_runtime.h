@@ -1,12 +1,12 @@
 #pragma once
 
-#include <chrono>
+#include <ctime>
 
 #include "base/runtime.h"
 
 namespace cw::fleet {
 
-// Adds up the real time that one simulated process spends in its callbacks, and the calls that it serves.
+// Adds up the CPU time that one simulated process spends in its callbacks, and the calls that it serves.
 class MeteredRuntime final : public Runtime {
  public:
   explicit MeteredRuntime(Runtime& inner) : inner_(inner) {}
@@ -33,12 +33,18 @@ class MeteredRuntime final : public Runtime {
   Nanos take_longest_callback() { return std::exchange(longest_, 0); }
 
  private:
+  static Nanos thread_time() {
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return time.tv_sec * kSecond + time.tv_nsec;
+  }
+
   template <typename... Args>
   std::function<void(Args...)> metered(std::function<void(Args...)> callback) {
     return [this, callback = std::move(callback)](Args... args) {
-      const auto start = std::chrono::steady_clock::now();
+      const Nanos start = thread_time();
       callback(std::move(args)...);
-      const Nanos spent = std::chrono::nanoseconds(std::chrono::steady_clock::now() - start).count();
+      const Nanos spent = thread_time() - start;
       busy_ += spent;
       longest_ = std::max(longest_, spent);
     };

@@ -10,6 +10,7 @@ namespace cw::control {
 namespace {
 
 constexpr Nanos kAnswerMargin = 600 * kMillisecond;  // Beyond the hold, before a replica is given up.
+constexpr Nanos kAskAgainPause = 100 * kMillisecond;
 constexpr Nanos kRetryStep = 20 * kMillisecond;
 constexpr Nanos kRetryAfterRefusal = kSecond;
 constexpr int kFailuresBeforeAnyLedger = 8;
@@ -52,11 +53,16 @@ void Agent::on_answer(const Result<pb::SyncUpdate>& update) {
     return runtime_.after(kRetryAfterRefusal, [this] { try_elsewhere(""); });
   }
   if (!update) return try_elsewhere("");
+  if (update->ask_again()) {
+    failures_ = 1;
+    return runtime_.after(kAskAgainPause, [this] { sync(); });
+  }
   if (update->redirected()) return try_elsewhere(update->leader());
   if (update->revision() < directory_.revision()) return try_elsewhere("");
 
   failures_ = 0;
   refusal_.clear();
+  untried_.clear();
   synced_at_ = runtime_.now();
   learn(*update);
   // Only a tap's cache holds chains, so only their news is worth a write.
@@ -65,16 +71,23 @@ void Agent::on_answer(const Result<pb::SyncUpdate>& update) {
   sync();
 }
 
-// Choosing at random spreads the taps over the replicas.
-void Agent::try_elsewhere(const std::string& leader) {
-  std::vector<std::string> choices = directory_.group_addresses(kControlGroup);
-  if (choices.empty() || (failures_ >= kFailuresBeforeAnyLedger && failures_ % 2 == 0)) choices = ledgers_;
-  if (choices.size() > 1) std::erase(choices, replica_);
-  if (!leader.empty()) {
-    replica_ = leader;
-  } else if (!choices.empty()) {
-    replica_ = choices[runtime_.random() % choices.size()];
+// Choosing at random spreads the nodes over the replicas. None is tried twice before all have been.
+std::string Agent::next_replica() {
+  if (untried_.empty()) {
+    untried_ = directory_.group_addresses(kControlGroup);
+    if (untried_.empty() || failures_ >= kFailuresBeforeAnyLedger) {
+      untried_.insert(untried_.end(), ledgers_.begin(), ledgers_.end());
+    }
+    std::erase(untried_, replica_);
+    if (untried_.empty()) return replica_;
   }
+  std::string next = untried_[runtime_.random() % untried_.size()];
+  std::erase(untried_, next);
+  return next;
+}
+
+void Agent::try_elsewhere(const std::string& leader) {
+  replica_ = leader.empty() ? next_replica() : leader;
   const Nanos pause = std::min(failures_ * kRetryStep, sync_hold(self_.role()) / 2);
   ++failures_;
   runtime_.after(leader.empty() ? pause : kMillisecond, [this] { sync(); });

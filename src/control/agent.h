@@ -44,12 +44,13 @@ class Agent {
   // When group 0 last confirmed the directory, on the runtime's clock, or kLongAgo.
   Nanos synced_at() const { return synced_at_; }
 
-  // The RPC address that last answered: group 0's leader, except for a tap.
+  // The RPC address that last answered: group 0's leader, if syncs_with_leader().
   const std::string& replica() const { return replica_; }
 
  private:
   void sync();
   void on_answer(const Result<pb::SyncUpdate>& update);
+  std::string next_replica();
   void try_elsewhere(const std::string& leader);
   void learn(const pb::SyncUpdate& update);
   bool is_news(const pb::ChainRecord& record) const;
@@ -61,6 +62,7 @@ class Agent {
   const AgentHooks hooks_;
   Directory directory_;
   std::string replica_;
+  std::vector<std::string> untried_;
   std::string refusal_;  // The last one logged.
   Nanos synced_at_ = kLongAgo;
   int failures_ = 0;  // In a row.

@@ -50,8 +50,8 @@ Status ClusterState::load(const raft::View& saved) {
   });
   if (!scanned) return scanned;
   if (!readable) return fail(Code::kIo, "the cluster's saved state is damaged, or of a later version");
-  for (const pb::ChainRecord& record : chains_) index(record);
   for (const auto& [name, node] : nodes_) index(node);
+  for (const pb::ChainRecord& record : chains_) index(record);
   return {};
 }
 
@@ -207,7 +207,13 @@ void ClusterState::remember_answer(uint64_t command, const pb::ControlResult& re
 void ClusterState::index(const pb::NodeRecord& record) {
   const pb::NodeSpec& node = record.spec();
   // What the node last heard is unknown after a load, or when it was removed and returns with an old cache.
-  work_[node.name()].revision = revision_;
+  Work& work = work_[node.name()];
+  work.revision = revision_;
+  work.capacity_pps = node.capacity_pps();
+  work.host = host_ids_.emplace(node.host(), host_ids_.size()).first->second;
+  if (node.role() == pb::NodeSpec::EXIT) {
+    for (const ChainId id : work.chains) placings_[id].host = work.host;
+  }
   if (node.role() == pb::NodeSpec::VERIFIER) verifiers_.insert(node.name());
   if (node.role() == pb::NodeSpec::LEDGER) ledgers_.insert(node.name());
   draining_.erase(node.name());
@@ -217,6 +223,8 @@ void ClusterState::index(const pb::NodeRecord& record) {
 void ClusterState::index(const pb::ChainRecord& record) {
   const pb::Chain& chain = record.chain();
   by_revision_[record.revision()] = chain.id();
+  placings_.resize(chains_.size() + 1);
+  placings_[chain.id()] = {work(chain.exit().node()).host, record.group(), chain.removed()};
   if (record.retired()) return;
   by_name_[{chain.tenant(), chain.name()}] = chain.id();
   by_vni_[chain.vni()] = chain.id();

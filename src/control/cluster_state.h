@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "base/verdict.h"
@@ -19,10 +20,22 @@ std::vector<const pb::Tap*> taps_of(const pb::Chain& chain);
 // the next revision, and is remembered until flush().
 class ClusterState {
  public:
+  // Equal for equal host names, within one state.
+  using HostId = uint32_t;
+
   // What a tap or a verifier has to do.
   struct Work {
     std::set<ChainId> chains;
     uint64_t revision = 0;  // No later change concerns the node.
+    HostId host = 0;        // These two repeat its spec, for speed.
+    uint32_t capacity_pps = 0;
+  };
+
+  // What placement needs of a chain. It looks over every chain often, and records are slow to walk.
+  struct Placing {
+    HostId host = 0;  // Its exit's.
+    uint32_t group = 0;
+    bool removed = false;
   };
 
   // Reads what flush() wrote. The state must be new.
@@ -41,6 +54,7 @@ class ClusterState {
 
   // A chain's id is its place here, from 1.
   const std::deque<pb::ChainRecord>& chains() const { return chains_; }
+  const std::vector<Placing>& placings() const { return placings_; }  // By id; the first is unused.
   const std::map<uint64_t, ChainId>& chains_by_revision() const { return by_revision_; }
 
   // Chains that are not retired, by tenant and name.
@@ -89,7 +103,9 @@ class ClusterState {
   std::map<std::pair<std::string, std::string>, ChainId> by_name_;
   std::map<uint32_t, ChainId> by_vni_;
   std::map<std::string, size_t> chain_counts_;
-  std::map<std::string, Work> work_;
+  std::unordered_map<std::string, Work> work_;
+  std::unordered_map<std::string, HostId> host_ids_;
+  std::vector<Placing> placings_;
   std::set<std::string> verifiers_;
   std::set<std::string> ledgers_;
   std::set<std::string> draining_;

@@ -60,7 +60,6 @@ Controller::Decisions Controller::decide(const ClusterState& state, Nanos now) {
   if (moves.empty() && now >= next_balance_) {
     next_balance_ = now + kBalancePeriod;
     moves = balancer_.plan(state, roster_, now);
-    roster_.forget_all_but(state);
   }
   Decisions decisions;
   decisions.mutable_moves()->Assign(moves.begin(), moves.end());

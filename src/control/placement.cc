@@ -14,13 +14,13 @@ using Verifier = VerifierPool::Verifier;
 constexpr size_t kFewVerifiers = 3;
 constexpr Nanos kMassSilenceLimit = 4 * kSecond;
 
-constexpr size_t kMaxRepairs = 10'000;  // In one command.
+constexpr size_t kMaxRepairs = 2000;  // In one command, so that applying it holds up no replica for long.
 constexpr size_t kMaxBalancingMoves = 1000;
 
-pb::ControlCommand::Move move_of(const pb::ChainRecord& record, const Verifier& to, uint32_t group) {
+pb::ControlCommand::Move move_of(ChainId chain, const Verifier& to, uint32_t group) {
   pb::ControlCommand::Move move;
-  move.set_chain(record.chain().id());
-  move.set_verifier(to.name());
+  move.set_chain(chain);
+  move.set_verifier(*to.name);
   move.set_group(group);
   return move;
 }
@@ -60,16 +60,17 @@ class GroupPicker {
     for (const auto& [id, group] : state.groups()) {
       if (id != kControlGroup) chain_counts_[id] = 0;
     }
-    for (const pb::ChainRecord& record : state.chains()) {
-      if (record.retired() || record.group() == kControlGroup) continue;
-      by_host_.emplace(host_of(state, record), record.group());
-      ++chain_counts_[record.group()];
+    for (const ClusterState::Placing& placing : state.placings()) {
+      if (placing.removed || placing.group == kControlGroup) continue;
+      by_host_.try_emplace(placing.host, placing.group);
+      ++chain_counts_[placing.group];
     }
   }
 
-  uint32_t pick(const pb::ChainRecord& record) {
-    if (record.group() != kControlGroup) return record.group();
-    const auto [entry, is_new] = by_host_.emplace(host_of(state_, record), 0);
+  uint32_t pick(ChainId chain) {
+    const ClusterState::Placing& placing = state_.placings()[chain];
+    if (placing.group != kControlGroup) return placing.group;
+    const auto [entry, is_new] = by_host_.emplace(placing.host, 0);
     if (is_new) {
       entry->second =
           std::ranges::min_element(chain_counts_, {}, [](auto& count) { return count.second; })->first;
@@ -80,7 +81,7 @@ class GroupPicker {
 
  private:
   const ClusterState& state_;
-  std::unordered_map<std::string_view, uint32_t> by_host_;
+  std::unordered_map<ClusterState::HostId, uint32_t> by_host_;
   std::map<uint32_t, size_t> chain_counts_;
 };
 
@@ -90,15 +91,15 @@ void sort_heaviest_first(std::vector<ChainId>& chains, const VerifierPool& pool)
 
 // Where a chain on a healthy verifier would be better off, or null. Every move but one toward home lowers the
 // greater of the two loads, and one toward home leaves room, so with steady loads the moves come to an end.
-const Verifier* better_place(const VerifierPool& pool, const BalanceRules& rules,
-                             const pb::ChainRecord& record, const Verifier& owner, bool shedding) {
-  const double cost = pool.cost(record.chain().id());
+const Verifier* better_place(const VerifierPool& pool, const BalanceRules& rules, ChainId chain,
+                             const Verifier& owner, bool shedding) {
+  const double cost = pool.cost(chain);
   const auto evens_out = [&](const Verifier& other) {
     return owner.share() - other.share() > rules.uneven &&
            other.share(cost) <= owner.share() - rules.uneven / 2;
   };
-  const bool at_home = pool.is_home(owner, record);
-  const Verifier* home = pool.home_of(record);
+  const bool at_home = pool.is_home(owner, chain);
+  const Verifier* home = pool.home_of(chain);
   if (home != nullptr && home->open && home->share(cost) <= rules.room && (!at_home || evens_out(*home))) {
     return home;
   }
@@ -118,14 +119,13 @@ Moves plan_repairs(const ClusterState& state, const Roster& roster, Nanos now) {
 
   Moves moves;
   for (const ChainId id : chains) {
-    const pb::ChainRecord& record = *state.chain(id);
     // A new chain may wait for a home verifier that is still starting. One with traffic may not.
-    const Verifier* to = pool.home_of(record);
-    const bool usable = to != nullptr && (to->open || record.verifier().empty());
+    const Verifier* to = pool.home_of(id);
+    const bool usable = to != nullptr && (to->open || state.unplaced().contains(id));
     if (!usable || to->share(pool.cost(id)) > BalanceRules().room) to = pool.least_loaded();
     if (to == nullptr) continue;
-    pool.move(record, *to);
-    moves.push_back(move_of(record, *to, groups.pick(record)));
+    pool.add_load(*to, pool.cost(id));
+    moves.push_back(move_of(id, *to, groups.pick(id)));
     if (moves.size() == kMaxRepairs) break;
   }
   return moves;
@@ -137,20 +137,20 @@ Moves Balancer::plan(const ClusterState& state, const Roster& roster, Nanos now)
   Moves moves;
   for (const Verifier& owner : pool.verifiers()) {
     if (!owner.open) continue;
-    const std::set<ChainId>& owned = state.work(owner.name()).chains;
+    const std::set<ChainId>& owned = owner.work->chains;
     std::vector<ChainId> chains(owned.begin(), owned.end());
     sort_heaviest_first(chains, pool);
     const bool shedding = owner.share() > rules_.full;
     for (const ChainId id : chains) {
-      const pb::ChainRecord& record = *state.chain(id);
-      if (moved_at_.contains(id) || record.chain().removed()) continue;
-      const Verifier* to = better_place(pool, rules_, record, owner, shedding);
-      if (to == nullptr || !roster.steady(to->name(), now, rules_.settle)) continue;
-      const bool going_home = pool.is_home(*to, record) && !pool.is_home(owner, record);
+      if (moved_at_.contains(id) || state.placings()[id].removed) continue;
+      const Verifier* to = better_place(pool, rules_, id, owner, shedding);
+      if (to == nullptr || !roster.steady(*to->name, now, rules_.settle)) continue;
+      const bool going_home = pool.is_home(*to, id) && !pool.is_home(owner, id);
       const bool relieves = pool.cost(id) >= owner.load / owned.size() / 2;  // A light chain does not.
       if (!going_home && !relieves) continue;
-      pool.move(record, *to);
-      moves.push_back(move_of(record, *to, record.group()));
+      pool.add_load(owner, -pool.cost(id));
+      pool.add_load(*to, pool.cost(id));
+      moves.push_back(move_of(id, *to, state.placings()[id].group));
       moved_at_[id] = now;
       if (moves.size() == kMaxBalancingMoves) return moves;
     }

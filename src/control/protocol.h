@@ -15,13 +15,19 @@ inline constexpr Method kSync = 60;      // SyncRequest -> SyncUpdate
 inline constexpr Method kCommand = 61;   // ControlCommand -> ControlResult
 inline constexpr Method kStatus = 62;    // StatusRequest -> ClusterStatus
 inline constexpr Method kPresence = 63;  // StatusRequest -> TapPresence
+inline constexpr Method kRelay = 64;     // Heartbeats -> an empty message
 
 inline bool is_tap(pb::NodeSpec::Role role) {
   return role == pb::NodeSpec::TAGGER || role == pb::NodeSpec::WITNESS || role == pb::NodeSpec::EXIT;
 }
 
-// How long a replica holds a sync that has no news. Taps are many and nothing hangs on their liveness, so
-// they poll followers slowly. For the other roles a sync is also a heartbeat, sent to the leader.
+// Ledger nodes and gateways are few, and must not act on an old view. The many others use any replica.
+inline bool syncs_with_leader(pb::NodeSpec::Role role) {
+  return role == pb::NodeSpec::LEDGER || role == pb::NodeSpec::GATEWAY;
+}
+
+// How long a replica holds a sync that has no news. Nothing hangs on a tap's liveness, so taps poll slowly.
+// For the other roles a sync is also a heartbeat.
 inline Nanos sync_hold(pb::NodeSpec::Role role) { return is_tap(role) ? 4 * kSecond : 400 * kMillisecond; }
 
 }  // namespace cw::control

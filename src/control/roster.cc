@@ -6,20 +6,39 @@ namespace cw::control {
 namespace {
 
 constexpr Nanos kOverdue = 750 * kMillisecond;
+constexpr Nanos kRelayBreak = 250 * kMillisecond;
 constexpr Nanos kLeastSample = 200 * kMillisecond;
 constexpr Nanos kSmoothing = 2 * kSecond;
 
 }  // namespace
 
-void Roster::hear(const pb::SyncRequest& request, Nanos now) {
-  Entry& entry = entries_[request.node().name()];
-  if (request.first() || entry.heard_at < now - kSilenceLimit) entry.up_since = now;
+void Roster::hear(const ClusterState& state, const pb::SyncRequest& request, Nanos now) {
+  rates_.resize(state.chains().size() + 1);
+  note(request.node().name(), request.first(), request.revision(), request.report(), now).relay = nullptr;
+}
+
+void Roster::hear(const ClusterState& state, const pb::Heartbeats& batch, Nanos now) {
+  rates_.resize(state.chains().size() + 1);
+  Relay& relay = relays_[batch.relay()];
+  if (std::exchange(relay.heard_at, now) < now - kRelayBreak) relay.resumed_at = now;
+  for (const pb::Heartbeats::Beat& beat : batch.beats()) {
+    note(beat.node(), beat.first(), beat.revision(), beat.report(), now).relay = &relay;
+  }
+}
+
+Roster::Entry& Roster::note(const std::string& node, bool first, uint64_t revision,
+                            const pb::NodeReport& report, Nanos now) {
+  Entry& entry = entries_[node];
+  if (first || entry.heard_at < now - kSilenceLimit) entry.up_since = now;
   entry.heard_at = now;
-  entry.revision = request.revision();
-  entry.max_lag_ms = request.report().max_lag_ms();
-  entry.replicas.assign(request.report().replicas().begin(), request.report().replicas().end());
-  const size_t reporter = std::hash<std::string>()(request.node().name());
-  for (const auto& load : request.report().loads()) count(load, reporter, now);
+  entry.revision = revision;
+  entry.max_lag_ms = report.max_lag_ms();
+  entry.replicas.assign(report.replicas().begin(), report.replicas().end());
+  const size_t reporter = std::hash<std::string>()(node);
+  for (const auto& load : report.loads()) {
+    if (load.chain() < rates_.size()) count(load, reporter, now);
+  }
+  return entry;
 }
 
 void Roster::count(const pb::NodeReport::ChainLoad& load, size_t reporter, Nanos now) {
@@ -37,9 +56,6 @@ void Roster::count(const pb::NodeReport::ChainLoad& load, size_t reporter, Nanos
 
 void Roster::forget_all_but(const ClusterState& state) {
   std::erase_if(entries_, [&](const auto& entry) { return state.node(entry.first) == nullptr; });
-  std::erase_if(rates_, [&](const auto& rate) {
-    return state.chain(rate.first) == nullptr || state.chain(rate.first)->retired();
-  });
 }
 
 const Roster::Entry* Roster::find(const std::string& node) const {
@@ -47,19 +63,20 @@ const Roster::Entry* Roster::find(const std::string& node) const {
   return found == entries_.end() ? nullptr : &found->second;
 }
 
+// A break in a node's relay excuses it, but only so far, so that a faltering relay cannot hide a death.
 Nanos Roster::silence(const std::string& node, Nanos now) const {
   const Entry* entry = find(node);
-  return std::max<Nanos>(0, now - std::max(counts_from_, entry == nullptr ? kLongAgo : entry->heard_at));
+  Nanos from = entry == nullptr ? kLongAgo : entry->heard_at;
+  if (entry != nullptr && entry->relay != nullptr) {
+    const Nanos excused_until = entry->relay->heard_at < now - kRelayBreak ? now : entry->relay->resumed_at;
+    from = std::clamp(excused_until, from, from + kGrace);
+  }
+  return std::max<Nanos>(0, now - std::max(counts_from_, from));
 }
 
 bool Roster::steady(const std::string& node, Nanos now, Nanos duration) const {
   const Entry* entry = find(node);
   return entry != nullptr && now - entry->heard_at <= kOverdue && now - entry->up_since >= duration;
-}
-
-double Roster::pps(ChainId chain) const {
-  const auto found = rates_.find(chain);
-  return found == rates_.end() ? 0 : found->second.pps;
 }
 
 }  // namespace cw::control

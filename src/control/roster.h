@@ -2,6 +2,7 @@
 
 #include <string>
 #include <unordered_map>
+#include <vector>
 
 #include "base/time.h"
 #include "control/cluster_state.h"
@@ -11,24 +12,36 @@ namespace cw::control {
 // A verifier, ledger node or gateway that has been silent for this long is taken for dead.
 inline constexpr Nanos kSilenceLimit = 1400 * kMillisecond;
 
-// How long a new or woken controller waits for nodes to find it, before silence starts to count.
+// The time that nodes get to find another replica, or a new leader, before their silence starts to count.
 inline constexpr Nanos kGrace = 1500 * kMillisecond;
 
-// What one replica has heard from the nodes. It is not replicated: a new leader starts with nothing.
+// A follower that has lost touch with the leader for this long sends its nodes away, within their grace.
+inline constexpr Nanos kOutOfTouchLimit = 1200 * kMillisecond;
+
+// What one replica has heard from the nodes. It is not replicated: a new leader starts with little.
 class Roster {
  public:
+  // A follower that passes heartbeats on.
+  struct Relay {
+    Nanos heard_at = kLongAgo;
+    Nanos resumed_at = kLongAgo;  // After its last break.
+  };
+
   struct Entry {
     Nanos heard_at = kLongAgo;
     Nanos up_since = 0;
     uint64_t revision = 0;  // That the node knows.
     uint32_t max_lag_ms = 0;
+    const Relay* relay = nullptr;  // Null if it was heard directly.
     std::vector<pb::ReplicaReport> replicas;
   };
 
-  void hear(const pb::SyncRequest& request, Nanos now);
+  void hear(const ClusterState& state, const pb::SyncRequest& request, Nanos now);
+  void hear(const ClusterState& state, const pb::Heartbeats& batch, Nanos now);
 
-  // Drops the nodes and chains that the cluster no longer has.
+  // Drops the nodes that the cluster no longer has.
   void forget_all_but(const ClusterState& state);
+  size_t size() const { return entries_.size(); }
 
   // Says that this replica was not listening until now: it has just become leader, or woken from a pause.
   void begin_listening(Nanos now) { counts_from_ = now + kGrace; }
@@ -43,9 +56,7 @@ class Roster {
   bool steady(const std::string& node, Nanos now, Nanos duration = 0) const;
 
   // Smoothed over about two seconds, and carried over when the chain moves.
-  double pps(ChainId chain) const;
-
-  const std::unordered_map<std::string, Entry>& entries() const { return entries_; }
+  double pps(ChainId chain) const { return chain < rates_.size() ? rates_[chain].pps : 0; }
 
  private:
   struct Rate {
@@ -55,10 +66,13 @@ class Roster {
     double pps = 0;
   };
 
+  Entry& note(const std::string& node, bool first, uint64_t revision, const pb::NodeReport& report,
+              Nanos now);
   void count(const pb::NodeReport::ChainLoad& load, size_t reporter, Nanos now);
 
   std::unordered_map<std::string, Entry> entries_;
-  std::unordered_map<ChainId, Rate> rates_;
+  std::unordered_map<std::string, Relay> relays_;
+  std::vector<Rate> rates_;  // By chain id.
   Nanos counts_from_ = 0;
 };
 

@@ -91,7 +91,7 @@ pb::TapPresence presence(const ClusterState& state, const Roster& roster, const 
   return taps;
 }
 
-// Taps talk to the followers, so the leader asks every replica. One that does not answer adds nothing.
+// Taps talk to any replica, so the leader asks every replica. One that does not answer adds nothing.
 void gather_taps(Runtime& runtime, const pb::Group& group, const pb::StatusRequest& request,
                  std::function<void(const TapSilence&)> done) {
   struct Gathering {

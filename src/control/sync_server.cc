@@ -1,5 +1,6 @@
 #include "control/sync_server.h"
 
+#include "control/groups.h"
 #include "control/news.h"
 #include "control/protocol.h"
 
@@ -8,8 +9,8 @@ namespace {
 
 constexpr Nanos kTick = 20 * kMillisecond;
 
-// A follower keeps its taps through an election, which spares the cluster a rush of thousands of calls.
-constexpr Nanos kLeaderlessLimit = 1500 * kMillisecond;
+// When a whole cluster starts, no replica is ready, and nodes that tried each in turn would connect to all.
+constexpr Nanos kStartingTime = kSecond;
 
 bool same_spec(const pb::NodeSpec& a, const pb::NodeSpec& b) {
   return a.role() == b.role() && a.host() == b.host() && a.rpc_address() == b.rpc_address() &&
@@ -18,8 +19,14 @@ bool same_spec(const pb::NodeSpec& a, const pb::NodeSpec& b) {
 
 }  // namespace
 
-SyncServer::SyncServer(Runtime& runtime, raft::Host& host, Client& client, Roster& roster)
-    : runtime_(runtime), host_(host), client_(client), roster_(roster) {
+SyncServer::SyncServer(Runtime& runtime, raft::Host& host, Client& client, Roster& roster, raft::Address self)
+    : runtime_(runtime),
+      host_(host),
+      client_(client),
+      roster_(roster),
+      self_(std::move(self)),
+      started_at_(runtime.now()),
+      relay_(runtime, host, roster, self_) {
   serve<pb::SyncRequest, pb::SyncUpdate>(runtime_, kSync, std::bind_front(&SyncServer::on_sync, this));
   runtime_.after(kTick, [this] { tick(); });
 }
@@ -37,8 +44,9 @@ void SyncServer::on_sync(pb::SyncRequest request, Answer answer) {
     return answer(fail(Code::kConflict, "another process has since registered as '{}', at {}", node.name(),
                        known->spec().rpc_address()));
   }
-  roster_.hear(request, runtime_.now());
-  if (!request.first() || is_tap(node.role())) return answer_or_hold(request, std::move(answer));
+  roster_.hear(*state, request, runtime_.now());
+  if (node.role() == pb::NodeSpec::VERIFIER) relay_.pass_on(request);
+  if (!request.first() || !syncs_with_leader(node.role())) return answer_or_hold(request, std::move(answer));
 
   // A process's first view must not come from a deposed leader: a ledger node erases the replicas that its
   // view does not list. From then on its revision only rises.
@@ -48,17 +56,17 @@ void SyncServer::on_sync(pb::SyncRequest request, Answer answer) {
              });
 }
 
+// The node is then sent back here, by when this replica has most likely applied its registration.
 void SyncServer::register_node(const pb::SyncRequest& request, Answer answer) {
   pb::ControlCommand command;
   *command.mutable_apply()->add_nodes() = request.node();
-  client_.submit(std::move(command),
-                 [this, answer = std::move(answer)](const Result<pb::ControlResult>& result) {
-                   if (!result) return answer(result.error());
-                   pb::SyncUpdate again;
-                   again.set_redirected(true);
-                   if (host_.leads(kControlGroup)) again.set_leader(leader_);
-                   answer(again);
-                 });
+  client_.submit(std::move(command), [answer = std::move(answer)](const Result<pb::ControlResult>& result) {
+    if (!result) return answer(result.error());
+    pb::SyncUpdate again;
+    again.set_redirected(true);
+    again.set_ask_again(true);
+    answer(again);
+  });
 }
 
 void SyncServer::answer_or_hold(const pb::SyncRequest& request, Answer answer) {
@@ -70,27 +78,33 @@ void SyncServer::answer_or_hold(const pb::SyncRequest& request, Answer answer) {
   const Nanos deadline = runtime_.now() + sync_hold(node.role());
   held_[node.name()] = {node, request.revision(), deadline, std::move(answer)};
   by_deadline_.emplace(deadline, node.name());
-  if (node.role() == pb::NodeSpec::GATEWAY || node.role() == pb::NodeSpec::LEDGER) {
-    watching_all_.insert(node.name());
-  }
+  if (syncs_with_leader(node.role())) watching_all_.insert(node.name());
 }
 
 bool SyncServer::serves(pb::NodeSpec::Role role) const {
-  if (host_.leads(kControlGroup)) return !is_tap(role) || alone_;
-  return is_tap(role) && led_at_ > runtime_.now() - kLeaderlessLimit;
+  return syncs_with_leader(role) ? host_.leads(kControlGroup) : relay_.in_touch();
 }
 
 pb::SyncUpdate SyncServer::redirect(pb::NodeSpec::Role role) const {
   pb::SyncUpdate update;
   update.set_redirected(true);
-  if (!is_tap(role)) update.set_leader(leader_);
+  if (syncs_with_leader(role)) {
+    update.set_leader(leader_);
+  } else if (runtime_.now() - started_at_ < kStartingTime) {
+    update.set_ask_again(true);
+  }
   return update;
 }
 
 pb::SyncUpdate SyncServer::update_for(const pb::NodeSpec& node, uint64_t revision) const {
   const ClusterState* state = state_on(host_);
   if (state == nullptr || !serves(node.role())) return redirect(node.role());
-  return news_for(*state, node, revision);
+  pb::SyncUpdate news = news_for(*state, node, revision);
+  // A replica that is to leave may never learn that it has, so it passes on the new members and then sends
+  // its nodes away.
+  const pb::Group& group = state->groups().at(kControlGroup);
+  const bool leaving = !group.target().empty() && std::ranges::count(wanted_addresses(group), self_) == 0;
+  return leaving && !syncs_with_leader(node.role()) && is_empty(news) ? redirect(node.role()) : news;
 }
 
 void SyncServer::release(const std::string& node, bool even_without_news) {
@@ -110,9 +124,16 @@ void SyncServer::review_all() {
   for (const auto& [deadline, node] : all) release(node, false);
 }
 
-// Verifiers and taps learn of a group's new members when their hold ends, which is soon enough.
+// Verifiers learn of other groups' new members when their hold ends. Everyone must learn of group 0's at
+// once, before the members that they know are gone.
 void SyncServer::on_applied(const std::set<std::string>& touched) {
   for (const std::string& node : touched) release(node, false);
+  const ClusterState* state = state_on(host_);
+  const uint64_t members = state == nullptr ? 0 : state->groups().at(kControlGroup).revision();
+  std::exchange(members_revision_, members) == members ? review_watchers() : review_all();
+}
+
+void SyncServer::review_watchers() {
   for (const std::string& node : std::set(watching_all_)) release(node, false);
 }
 
@@ -121,12 +142,14 @@ void SyncServer::tick() {
   const Nanos now = runtime_.now();
   const auto status = host_.status(kControlGroup);
   const raft::Address leader = status ? status->leader : "";
-  const bool was_led = led_at_ > now - kLeaderlessLimit - 2 * kTick;
-  if (!leader.empty() && !status->recovering) led_at_ = now;
-  alone_ = status && status->voters.size() == 1;
-
-  const bool newly_cut_off = was_led && led_at_ <= now - kLeaderlessLimit;
-  if (std::exchange(leader_, leader) != leader || newly_cut_off) review_all();
+  const bool leader_changed = std::exchange(leader_, leader) != leader;
+  const bool lost_touch = std::exchange(in_touch_, relay_.in_touch()) && !relay_.in_touch();
+  if (lost_touch) review_all();
+  if (leader_changed) review_watchers();
+  if (const ClusterState* state = state_on(host_);
+      state != nullptr && state->nodes().size() < roster_.size()) {
+    roster_.forget_all_but(*state);
+  }
   while (!by_deadline_.empty() && by_deadline_.begin()->first <= now) {
     release(std::string(by_deadline_.begin()->second), true);
   }

@@ -3,16 +3,17 @@
 #include <map>
 
 #include "control/client.h"
+#include "control/heartbeat_relay.h"
 #include "control/machine.h"
 #include "control/roster.h"
 
 namespace cw::control {
 
 // Answers agents on a replica of group 0. It holds each sync until there is news for that node or its time
-// is up. Followers serve the taps, and the leader serves the rest.
+// is up.
 class SyncServer {
  public:
-  SyncServer(Runtime& runtime, raft::Host& host, Client& client, Roster& roster);
+  SyncServer(Runtime& runtime, raft::Host& host, Client& client, Roster& roster, raft::Address self);
 
   // For Machine::Hooks::applied.
   void on_applied(const std::set<std::string>& touched);
@@ -34,20 +35,25 @@ class SyncServer {
   pb::SyncUpdate update_for(const pb::NodeSpec& node, uint64_t revision) const;
   void release(const std::string& node, bool even_without_news);
   void review_all();
+  void review_watchers();
   void tick();
 
   Runtime& runtime_;
   raft::Host& host_;
   Client& client_;
   Roster& roster_;
+
+  const raft::Address self_;
+  const Nanos started_at_;
+  HeartbeatRelay relay_;
   std::unordered_map<std::string, Held> held_;  // At most one for each known node.
   std::set<std::pair<Nanos, std::string>> by_deadline_;
   std::set<std::string> watching_all_;  // Gateways and ledger nodes among those held.
 
   // Of this replica, as of the last tick.
   raft::Address leader_;
-  Nanos led_at_ = kLongAgo;  // When it last knew of a leader.
-  bool alone_ = false;
+  bool in_touch_ = false;
+  uint64_t members_revision_ = 0;  // Of group 0.
 };
 
 }  // namespace cw::control

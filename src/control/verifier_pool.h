@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <set>
 #include <vector>
 
@@ -13,12 +12,12 @@ namespace cw::control {
 class VerifierPool {
  public:
   struct Verifier {
-    const pb::NodeRecord* node = nullptr;
+    const std::string* name = nullptr;
+    const ClusterState::Work* work = nullptr;
     double capacity = 0;
     double load = 0;
     bool open = false;  // It is heard from, and not draining.
 
-    const std::string& name() const { return node->spec().name(); }
     double share(double extra = 0) const { return (load + extra) / capacity; }
   };
 
@@ -28,29 +27,24 @@ class VerifierPool {
   double cost(ChainId chain) const;
 
   const std::vector<Verifier>& verifiers() const { return verifiers_; }
-  const Verifier* find(const std::string& name) const;
 
   // The least loaded verifier on the host of the chain's exit that is not draining or dead. May be null.
-  const Verifier* home_of(const pb::ChainRecord& record) const;
-  bool is_home(const Verifier& verifier, const pb::ChainRecord& record) const;
+  const Verifier* home_of(ChainId chain) const;
+  bool is_home(const Verifier& verifier, ChainId chain) const {
+    return verifier.work->host == state_.placings()[chain].host;
+  }
 
   // Of the open ones. May be null.
   const Verifier* least_loaded() const;
 
-  // Shifts the chain's cost from its present verifier, if it has one.
-  void move(const pb::ChainRecord& record, const Verifier& to);
-
- private:
   void add_load(const Verifier& verifier, double load);
 
+ private:
   const ClusterState& state_;
   const Roster& roster_;
-  std::vector<Verifier> verifiers_;  // By name.
-  std::multimap<std::string_view, size_t> by_host_;
+  std::vector<Verifier> verifiers_;                               // By name.
+  std::vector<std::pair<ClusterState::HostId, size_t>> by_host_;  // Sorted.
   std::set<std::pair<double, size_t>> open_by_share_;
 };
-
-// The host of a chain's exit.
-const std::string& host_of(const ClusterState& state, const pb::ChainRecord& record);
 
 }  // namespace cw::control

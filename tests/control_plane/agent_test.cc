@@ -101,12 +101,12 @@ TEST(Agent, ManyChainsArriveInPages) {
   EXPECT_LT(largest, 600'000);
 }
 
-TEST(Agent, TapsLeaveTheLeaderAlone) {
+TEST(Agent, NodesSpreadOverTheReplicas) {
   Started fleet({.servers = 20}, 0);
   std::set<std::string> replicas;
-  for (int i = 0; i < 20; ++i) replicas.insert(fleet.agent(fmt::format("tagger-{}", i)).replica());
+  for (int i = 0; i < 20; ++i) replicas.insert(fleet.agent(fmt::format("verifier-{}", i)).replica());
   EXPECT_GE(replicas.size(), 3);
-  EXPECT_FALSE(replicas.contains(fleet.process(fleet.leader()).address()));
+  EXPECT_EQ(fleet.agent("gateway-0").replica(), fleet.process(fleet.leader()).address());
 }
 
 TEST(Agent, TapLeavesAFollowerThatIsCutOffFromTheOthers) {

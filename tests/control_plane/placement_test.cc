@@ -74,6 +74,34 @@ TEST(Placement, NoFaultOfTheControllerMovesAChain) {
   }
 }
 
+TEST(Placement, NoFaultOfAVerifiersRelayMovesAChain) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    Started fleet({}, 9, seed);
+    for (const Nanos outage : {300 * kMillisecond, 900 * kMillisecond, 1500 * kMillisecond, 6 * kSecond}) {
+      sim::Process& relay = *fleet.world().find(fleet.agent("verifier-0").replica());
+      const std::string& leader = fleet.process(fleet.leader()).address();
+      if (seed % 4 == 0) relay.pause();
+      if (seed % 4 == 1) relay.power_off();
+      if (seed % 4 >= 2) fleet.world().network().cut(relay.address(), leader);
+      if (seed % 4 == 3) fleet.world().network().cut(leader, relay.address());
+      fleet.world().run_for(outage);
+      fleet.world().network().heal();
+      relay.paused() ? relay.resume() : relay.start();
+      fleet.world().run_for(6 * kSecond);
+      ASSERT_EQ(fleet.assignments(), 9) << "seed " << seed << ", outage " << outage;
+    }
+  }
+}
+
+TEST(Placement, VerifierAndItsRelayLostTogetherAreRepairedWithinFiveSeconds) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Started fleet({}, 9, seed);
+    fleet.world().find(fleet.agent("verifier-0").replica())->power_off();
+    fleet.process("verifier-0").power_off();
+    EXPECT_LT(fleet.time_until_in_step(20 * kSecond), 4500 * kMillisecond) << "seed " << seed;
+  }
+}
+
 TEST(Placement, PauseOfEveryLedgerNodeMovesNoChain) {
   Started fleet({}, 9);
   for (const std::string& ledger : fleet.ledgers()) fleet.process(ledger).pause();

@@ -1,0 +1,58 @@
+#include "control/heartbeat_relay.h"
+
+#include "control/machine.h"
+#include "control/protocol.h"
+
+namespace cw::control {
+namespace {
+
+constexpr Nanos kPeriod = 50 * kMillisecond;
+constexpr Nanos kTimeout = 500 * kMillisecond;
+
+}  // namespace
+
+HeartbeatRelay::HeartbeatRelay(Runtime& runtime, raft::Host& host, Roster& roster, raft::Address self)
+    : runtime_(runtime), host_(host), roster_(roster), self_(std::move(self)) {
+  serve<pb::Heartbeats, pb::Heartbeats>(
+      runtime_, kRelay, [this](const pb::Heartbeats& batch, const auto& answer) { answer(receive(batch)); });
+  runtime_.after(kPeriod, [this] { send(); });
+}
+
+void HeartbeatRelay::pass_on(const pb::SyncRequest& request) {
+  if (host_.leads(kControlGroup)) return;
+  pb::Heartbeats::Beat& beat = *waiting_.add_beats();
+  beat.set_node(request.node().name());
+  beat.set_revision(request.revision());
+  beat.set_first(request.first());
+  *beat.mutable_report() = request.report();
+}
+
+bool HeartbeatRelay::in_touch() const {
+  return host_.leads(kControlGroup) || in_touch_at_ > runtime_.now() - kOutOfTouchLimit;
+}
+
+// An empty batch goes too, since it tells the leader that silence from this replica's verifiers is theirs.
+void HeartbeatRelay::send() {
+  runtime_.after(kPeriod, [this] { send(); });
+  pb::Heartbeats batch = std::exchange(waiting_, {});
+  const auto status = host_.status(kControlGroup);
+  if (!status || status->leader.empty() || status->recovering) return;
+  if (status->leader == self_) {
+    in_touch_at_ = runtime_.now();
+    return;
+  }
+  batch.set_relay(self_);
+  call<pb::Heartbeats>(runtime_, status->leader, kRelay, batch, kTimeout,
+                       [this](const Result<pb::Heartbeats>& answer) {
+                         if (answer) in_touch_at_ = runtime_.now();
+                       });
+}
+
+Result<pb::Heartbeats> HeartbeatRelay::receive(const pb::Heartbeats& batch) {
+  const ClusterState* state = state_on(host_);
+  if (state == nullptr || !host_.leads(kControlGroup)) return fail(Code::kUnavailable, "it does not lead");
+  roster_.hear(*state, batch, runtime_.now());
+  return pb::Heartbeats();
+}
+
+}  // namespace cw::control

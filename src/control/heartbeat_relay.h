@@ -1,0 +1,33 @@
+#pragma once
+
+#include "control/roster.h"
+#include "raft/host.h"
+
+namespace cw::control {
+
+// Verifiers are too many to all call group 0's leader, so each calls any replica, and followers pass their
+// heartbeats on in batches. One of these runs on every ledger node, as both sender and receiver.
+class HeartbeatRelay {
+ public:
+  HeartbeatRelay(Runtime& runtime, raft::Host& host, Roster& roster, raft::Address self);
+
+  // A heartbeat that is lost on the way is not sent again: the next one is soon due.
+  void pass_on(const pb::SyncRequest& request);
+
+  // Whether this replica leads, or has lately both heard the leader and been heard by it. It stays true
+  // through an election, which spares the cluster a rush of thousands of nodes looking for another replica.
+  bool in_touch() const;
+
+ private:
+  void send();
+  Result<pb::Heartbeats> receive(const pb::Heartbeats& batch);
+
+  Runtime& runtime_;
+  raft::Host& host_;
+  Roster& roster_;
+  const raft::Address self_;
+  pb::Heartbeats waiting_;  // Emptied many times a second, whether or not there is a leader.
+  Nanos in_touch_at_ = kLongAgo;
+};
+
+}  // namespace cw::control
