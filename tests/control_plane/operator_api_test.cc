@@ -1,0 +1,189 @@
+#include <nlohmann/json.hpp>
+
+#include "node/chain_file.h"
+#include "node/operator/proto_json.h"
+#include "node/roles/gateway_node.h"
+#include "tests/control_plane/fixture.h"
+
+namespace cw::fleet {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::Not;
+using Json = nlohmann::json;
+
+struct Reply final : http::Responder {
+  void respond(http::Response given) override { response = std::move(given); }
+  void begin(http::Response) override {}
+  void write(std::string, std::function<void()>) override {}
+  void end() override {}
+  bool closed() const override { return response.has_value(); }
+
+  std::optional<http::Response> response;
+};
+
+struct Call {
+  std::string method;
+  std::string path;
+  std::string body;
+};
+
+const std::vector<Call>& every_endpoint() {
+  static const std::vector<Call> calls = {
+      {"GET", "status"},
+      {"GET", "chains"},
+      {"GET", "tenants"},
+      {"GET", "retention"},
+      {"GET", "nodes/exit-0"},
+      {"POST", "apply", R"({"tenants": [{"name": "new"}]})"},
+      {"POST", "chains/chain-0/rotate-key"},
+      {"POST", "chains/chain-0/functions", R"({"name": "ids", "witness": "witness-1"})"},
+      {"DELETE", "chains/chain-0/functions/firewall"},
+      {"DELETE", "chains/chain-1"},
+      {"POST", "tenants/acme/rotate-token"},
+      {"DELETE", "tenants/new"},
+      {"PUT", "retention", R"({"retention": "30d"})"},
+      {"POST", "nodes/verifier-0/drain"},
+      {"POST", "nodes/verifier-0/undrain"},
+      {"DELETE", "nodes/exit-2"},
+      {"PUT", "token", R"({"sha256": "AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA="})"},
+  };
+  return calls;
+}
+
+class OperatorApi : public ::testing::Test {
+ protected:
+  OperatorApi() {
+    fleet_.process("exit-2").kill();
+    fleet_.world().run_for(6 * kSecond);
+  }
+
+  http::Response send(const Call& call, std::string_view token = kOperatorToken) {
+    const auto reply = std::make_shared<Reply>();
+    gateway_.program<node::GatewayNode>()->router().dispatch(
+        {.method = call.method,
+         .target = "/v1/operator/" + call.path,
+         .headers = {{"authorization", fmt::format("Bearer {}", token)}},
+         .body = call.body},
+        reply);
+    EXPECT_TRUE(fleet_.world().run_until([&] { return reply->closed(); }, 20 * kSecond));
+    return reply->response.value_or(http::Response{.status = 0});
+  }
+
+  Json json(const Call& call) { return Json::parse(send(call).body); }
+
+  Started fleet_{{}, 2};
+  sim::Process& gateway_ = fleet_.world().add("gateway-1:7000", [](sim::Process& process) {
+    return std::make_shared<node::GatewayNode>(
+        process,
+        node::Membership{.self = node_spec(pb::NodeSpec::GATEWAY, 1, "front"), .control = {"ledger-0:7000"}});
+  });
+};
+
+TEST_F(OperatorApi, TenantAndStrangerCanDoNothing) {
+  const uint64_t revision = fleet_.state()->revision();
+  for (const Call& call : every_endpoint()) {
+    EXPECT_EQ(send(call, "acme").status, 403) << call.path;
+    EXPECT_EQ(send(call, "guess").status, 401) << call.path;
+    EXPECT_EQ(send(call, "").status, 401) << call.path;
+  }
+  EXPECT_EQ(fleet_.state()->revision(), revision);
+}
+
+TEST_F(OperatorApi, OperatorCanDoEverythingAndSeesNoKeyOrHash) {
+  for (const Call& call : every_endpoint()) {
+    const http::Response response = send(call);
+    EXPECT_EQ(response.status, 200) << call.path << response.body;
+    EXPECT_THAT(response.body, Not(::testing::ContainsRegex("\"key\"|hash")));
+  }
+  EXPECT_EQ(send({"GET", "status"}).status, 401);  // The last one changed the token.
+}
+
+TEST_F(OperatorApi, TokenIsShownOnceAndWorksAtOnce) {
+  const Call apply{"POST", "apply", R"({"tenants": [{"name": "acme"}, {"name": "a/b <i>"}]})"};
+  const Json tokens = json(apply)["tokens"];
+  ASSERT_EQ(tokens.size(), 1);
+  const std::string token = tokens[0]["token"];
+  EXPECT_EQ(send({"GET", "status"}, token).status, 403);
+  EXPECT_TRUE(json(apply)["tokens"].empty());
+
+  const std::string fresh =
+      json({"POST", "tenants/" + http::escape("a/b <i>") + "/rotate-token"})["tokens"][0]["token"];
+  EXPECT_EQ(send({"GET", "status"}, token).status, 401);
+  EXPECT_EQ(send({"GET", "status"}, fresh).status, 403);
+}
+
+TEST_F(OperatorApi, BadRequestsNameTheirCause) {
+  const std::vector<std::tuple<Call, int, std::string>> cases = {
+      {{"POST", "apply", "{"}, 400, "bad JSON"},
+      {{"POST", "apply", R"({"chians": []})"}, 400, "chians"},
+      {{"POST", "apply", R"({"nodes": [{}]})"}, 400, "register themselves"},
+      {{"DELETE", "chains/none"}, 404, "no chain 'none'"},
+      {{"DELETE", "chains/chain-0?tenat=other"}, 400, "no parameter 'tenat'"},
+      {{"DELETE", "chains/%ff"}, 400, "UTF-8"},
+      {{"GET", "chains?after=x"}, 400, "after"},
+      {{"GET", "chains?tenant=none"}, 404, "no tenant 'none'"},
+      {{"DELETE", "tenants/acme"}, 409, "still has chains"},
+      {{"PUT", "retention", R"({"retention": "0"})"}, 400, "forever"},
+      {{"PUT", "token", "{}"}, 400, "hash is missing"},
+      {{"DELETE", "nodes/witness-2"}, 409, "stop it first"},
+      {{"POST", "nodes/none/drain"}, 404, "no node 'none'"},
+  };
+  for (const auto& [call, status, cause] : cases) {
+    const http::Response response = send(call);
+    EXPECT_EQ(response.status, status) << call.path;
+    EXPECT_THAT(response.body, HasSubstr(cause));
+  }
+}
+
+TEST_F(OperatorApi, ListsManyChainsInPages) {
+  pb::ApplySpecs specs;
+  for (int i = 0; i < 600; ++i) *specs.add_chains() = chain_spec(i, i % 3);
+  const Json answer = json({"POST", "apply", node::to_json(specs)});
+  EXPECT_EQ(answer["added"], 598);
+  EXPECT_EQ(answer["unchanged"], 2);
+  const Json first = json({"GET", "chains"});
+  const Json second = json({"GET", fmt::format("chains?after={}", first["next"].get<int>())});
+  EXPECT_EQ(first["chains"].size() + second["chains"].size(), 600);
+  EXPECT_EQ(second["next"], 0);
+}
+
+TEST_F(OperatorApi, SaysSoWhenTheControllerIsOutOfReach) {
+  for (const std::string& ledger : fleet_.ledgers()) fleet_.process(ledger).power_off();
+  EXPECT_THAT(send({"POST", "chains/chain-0/rotate-key"}).body, HasSubstr("may or may not"));
+  fleet_.world().run_for(kSecond);
+  EXPECT_THAT(send({"GET", "chains"}).body, HasSubstr("cannot reach"));
+}
+
+Result<pb::ApplySpecs> read(const std::string& text) {
+  auto file = io::TomlReader::parse(text, "chains.toml");
+  if (!file) return file.error();
+  pb::ApplySpecs specs = node::read_specs(*file);
+  const Status finished = file->finish();
+  return finished ? Result<pb::ApplySpecs>(specs) : finished.error();
+}
+
+TEST(ChainFile, ReadsWhatItWrote) {
+  pb::ApplySpecs specs;
+  specs.add_tenants()->set_name("sjø \"\\");
+  pb::ChainSpec& chain = *specs.add_chains() = chain_spec(0, 0);
+  chain.set_flows(pb::FLOWS_CHAIN);
+  chain.set_max_delay_us(1234);
+  chain.set_own_lanes(0);
+  chain.mutable_functions(0)->set_may_drop(true);
+  EXPECT_EQ(read(node::write_specs(specs))->DebugString(), specs.DebugString());
+}
+
+TEST(ChainFile, FaultsNameTheirLine) {
+  pb::ApplySpecs specs;
+  *specs.add_chains() = chain_spec(0, 0);
+  const std::string text = node::write_specs(specs);
+  EXPECT_THAT(read(text + "may_dorp = true\n").error().message,
+              ::testing::ContainsRegex("toml:15:.*may_dorp"));
+  specs.mutable_chains(0)->mutable_functions(0)->set_name("exit");
+  EXPECT_THAT(read(node::write_specs(specs)).error().message,
+              ::testing::ContainsRegex("toml:2:.*may not be"));
+}
+
+}  // namespace
+}  // namespace cw::fleet
