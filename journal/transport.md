@@ -67,3 +67,10 @@ those disks by moving them, so a bundle made later for a replaced machine starts
 ## How light a node is
 
 25 nodes on two cores, with one idle chain: 0.09 of a core and 84 MB (proportional set size) in all.
+
+## A bug
+
+Without TLS, `Channel` swapped newly queued bytes into its write buffer whenever none of that buffer had been sent,
+taking this to mean that it was empty. If a write had found the socket exactly full, the waiting bytes were lost. A
+slow follower on plain HTTP would have missed verdicts. Rereading the code found it. A test that streamed 12 MB to a
+stalled reader did not reproduce it, so `Channel.KeepsWhatAFullSocketTookNoneOf` fills the socket a byte at a time first.

@@ -153,7 +153,7 @@ void Channel::flush(bool waited) {
   if (socket_full_ || closed()) return;
   if (open() && !clear_.empty() && wire_sent_ == 0) {
     if (!tls_) {
-      wire_.swap(clear_);
+      wire_.append(clear_);
     } else if (const int result = SSL_write(tls_.get(), clear_.data(), clear_.size()); result <= 0) {
       return handle_tls_failure(result);
     }
