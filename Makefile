@@ -36,7 +36,7 @@ UNITS := $(filter $(notdir $(wildcard src/*)),$(notdir $(wildcard tests/*))) fra
 sanitize: promtool
 	@tools/install-packages test
 	cmake --preset sanitize
-	cmake --build build-sanitize build-fuzz -j $(JOBS) --target chainwitness $(UNITS:%=%_tests)
+	cmake --build build-sanitize -j $(JOBS) --target chainwitness $(UNITS:%=%_tests)
 	ctest --test-dir build-sanitize -j $(JOBS) --output-on-failure --timeout 600 \
 	  -L "^($$(echo $(UNITS) | tr ' ' '|'))$$"
 
