@@ -60,4 +60,4 @@ package: all
 	cd build && cpack
 
 clean:
-	rm -rf build build-sanitize
+	rm -rf build build-sanitize build-fuzz
