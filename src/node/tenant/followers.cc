@@ -28,7 +28,7 @@ class News {
       out += '\n';
     }
     place.next = slice_.to();
-    stream.write(std::move(out));
+    stream.write(out);
   }
 
  private:
@@ -135,7 +135,7 @@ void Followers::catch_up(const Follower& follower) {
                     append_verdict(lines, place.chain, numbered);
                     lines += '\n';
                   }
-                  stream.write(std::move(lines));
+                  stream.write(lines);
                   place.next = range->to;
                   place.expired |= range->expired;
                   if (range->more) return catch_up(follower);

@@ -176,7 +176,7 @@ void IncidentStream::take(const Result<FeedPage>& page) {
   if (!page) return;
   std::string lines;
   for (const Json& incident : page->incidents) lines += dump(incident) + '\n';
-  write(std::move(lines));
+  write(lines);
   query_.cursor = page->cursor;
   query_.last.reset();
   query_.limit = ledger::kMaxReadIncidents;

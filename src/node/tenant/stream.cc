@@ -11,6 +11,8 @@ constexpr uint64_t kTurnsPerTick = 10;
 constexpr Nanos kTickEvery = kTurn * kTurnsPerTick;
 constexpr uint64_t kTicksPerStatus = 4;
 
+constexpr size_t kFlushesAtOnce = 32;  // For each tenant.
+
 }  // namespace
 
 bool Stream::blocked() const {
@@ -23,13 +25,20 @@ void Stream::begin() {
   responder_->begin({.content_type = "application/x-ndjson", .headers = {{"cache-control", "no-store"}}});
 }
 
-void Stream::write(std::string lines) {
+void Stream::write(std::string_view lines) {
   if (lines.empty() || closed()) return;
-  const size_t size = lines.size();
-  backlog_ += size;
-  use_->backlog += size;
-  spend(size);
-  responder_->write(std::move(lines), [weak = weak_from_this(), size] {
+  if (unflushed_.empty()) use_->unflushed.push_back(shared_from_this());
+  unflushed_ += lines;
+  backlog_ += lines.size();
+  use_->backlog += lines.size();
+  spend(lines.size());
+  streams_->flush_soon();
+}
+
+void Stream::flush() {
+  if (closed()) return;
+  const size_t size = unflushed_.size();
+  responder_->write(std::exchange(unflushed_, {}), [weak = weak_from_this(), size] {
     const auto self = weak.lock();
     if (!self || self->closed()) return;
     self->backlog_ -= size;
@@ -41,6 +50,7 @@ void Stream::end(const Error& error) {
   if (closed()) return;
   if (begun_) {
     write(dump({{"error", error.message}}) + '\n');
+    flush();
     responder_->end();
   } else {
     respond(*responder_, error);
@@ -84,12 +94,28 @@ Status Streams::admit(const std::shared_ptr<Stream>& stream) {
   }
   ++use.streams;
   use.chains += stream->chains();
+  stream->streams_ = this;
   stream->use_ = &use;
   stream->admitted_at_ = runtime_.now();
   stream->turn_ = admitted_ % kTurnsPerTick;
   stream->ticks_ = admitted_++ / kTurnsPerTick;
   streams_.push_back(stream);
   return {};
+}
+
+// Writing to a socket is most of what a stream costs. Between a few writes, the thread answers other
+// requests.
+void Streams::flush_soon() {
+  if (std::exchange(flushing_, true)) return;
+  runtime_.after(kMicrosecond, [this] {
+    flushing_ = false;
+    for (auto& [tenant, use] : use_) {
+      for (size_t i = 0; i < kFlushesAtOnce && !use.unflushed.empty(); ++i, use.unflushed.pop_front()) {
+        use.unflushed.front()->flush();
+      }
+      if (!use.unflushed.empty()) flush_soon();
+    }
+  });
 }
 
 void Streams::take_turn(uint64_t turn) {

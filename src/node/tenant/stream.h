@@ -4,11 +4,15 @@
 
 namespace cw::node::tenant {
 
+class Stream;
+class Streams;
+
 // What one tenant's streams use together.
 struct StreamUse {
   size_t streams = 0;
   size_t chains = 0;
   size_t backlog = 0;
+  std::deque<std::shared_ptr<Stream>> unflushed;
   size_t spent = 0;  // Bytes, or their worth in other work, in this tick.
 };
 
@@ -28,7 +32,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
   void spend(size_t bytes) { use_->spent += bytes; }
 
   void begin();
-  void write(std::string lines);
+  void write(std::string_view lines);
 
   // Says why in a last line, or answers with the error if the stream has not begun.
   void end(const Error& error);
@@ -49,12 +53,16 @@ class Stream : public std::enable_shared_from_this<Stream> {
  private:
   friend class Streams;
 
+  void flush();
+
   const Share share_;
   const std::string token_;
   const std::shared_ptr<http::Responder> responder_;
   bool begun_ = false;
   bool ended_ = false;
-  StreamUse* use_ = nullptr;  // Set when it is admitted.
+  Streams* streams_ = nullptr;  // Both are set when it is admitted.
+  StreamUse* use_ = nullptr;
+  std::string unflushed_;
   Nanos admitted_at_ = 0;
   size_t backlog_ = 0;
   uint64_t turn_ = 0;
@@ -74,6 +82,9 @@ class Streams {
   size_t size() const { return streams_.size(); }
 
  private:
+  friend class Stream;
+
+  void flush_soon();
   void take_turn(uint64_t turn);
   void drop_closed();
   void end_unauthorised();
@@ -83,6 +94,7 @@ class Streams {
   uint64_t checked_revision_ = 0;
   uint64_t admitted_ = 0;
   Nanos next_turn_;
+  bool flushing_ = false;
   std::vector<std::shared_ptr<Stream>> streams_;
   std::map<std::string, StreamUse> use_;  // By tenant.
 };
