@@ -59,6 +59,7 @@ add_executable(chainwitness-lab lab/main.cc)
 target_link_libraries(chainwitness-lab cw_lab)
 
 add_subdirectory(packaging)
+add_subdirectory(web)
 
 enable_testing()
 add_subdirectory(tests)

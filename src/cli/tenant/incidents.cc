@@ -66,7 +66,7 @@ class IncidentPrinter {
     const Json incident = std::exchange(seen.unshown, {});
     seen.type = text_at(incident, "type");
     seen.shown_at = now_;
-    fmt::print("{} {} {} {}\n", text_at(incident, "last_time"), text_at(incident, "chain"), seen.type,
+    fmt::print("{} {} {}: {}\n", text_at(incident, "last_time"), text_at(incident, "chain"), seen.type,
                text_at(incident, "summary"));
   }
 

@@ -1,6 +1,7 @@
 #include "node/tenant/api.h"
 
 #include "node/tenant/overview.h"
+#include "node/tenant/web_page.h"
 
 namespace cw::node {
 
@@ -28,6 +29,7 @@ void TenantApi::add_routes(http::Router& router) {
   add("GET", "/v1/chains/{chain}/verdicts/{sequence}/timing", &TenantApi::explain_timing);
   add("POST", "/v1/follow", &TenantApi::follow_chains);
   add("GET", "/v1/incidents", &TenantApi::list_incidents);
+  add_web_page(router);
 }
 
 TenantApi::Stats TenantApi::stats() const { return {stats_.requests, stats_.denied, streams_.size()}; }

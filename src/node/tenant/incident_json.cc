@@ -25,11 +25,11 @@ std::string summarize_tampering(const pb::Incident& incident) {
       findings.back().connection = ledger::unpack_connection(finding.connection());
   }
   const std::string flow = format_flow({incident.log(), incident.flow()});
-  std::string blocks = fmt::format("{} blocks {}-{}", flow, incident.first_block(), incident.last_block());
-  if (incident.blocks() == 1) blocks = fmt::format("{} block {}", flow, incident.first_block());
+  std::string blocks = fmt::format("blocks {}-{} of {}", incident.first_block(), incident.last_block(), flow);
+  if (incident.blocks() == 1) blocks = fmt::format("block {} of {}", incident.first_block(), flow);
   if (incident.type() != pb::Incident::FLOW_TAMPERED)
     blocks = fmt::format("{} blocks of many flows", incident.blocks());
-  std::string text = fmt::format("{}: {}", blocks, format_findings(findings));
+  std::string text = fmt::format("{}, in {}", format_findings(findings), blocks);
   if (std::ranges::none_of(incident.findings(), is_drop)) return text;
   return fmt::format("{}; the chain lately lost {:.3g}% of its packets", text,
                      100 * chain_drop_rate(incident));

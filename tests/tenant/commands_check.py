@@ -1,0 +1,87 @@
+"""Uses observe, incidents and flows as a tenant would."""
+
+import json
+import os
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+from typing import Any
+
+from cluster import CONNECTION, ODD_NAME, PATIENCE_S, PROGRAM, TOKEN, URLS, paused, tampered, wait_for
+
+ENVIRONMENT = os.environ | {"CHAINWITNESS_GATEWAY": ",".join(URLS), "CHAINWITNESS_TOKEN": TOKEN}
+
+
+def run(*arguments: str) -> "subprocess.CompletedProcess[str]":
+    return subprocess.run([PROGRAM, *arguments], env=ENVIRONMENT, capture_output=True, text=True, timeout=PATIENCE_S)
+
+
+def objects(text: str) -> list[Any]:
+    """Leaves out a last line that is still being written."""
+    return [json.loads(line) for line in text.split("\n")[:-1]]
+
+
+class Commands(unittest.TestCase):
+    def test_json_is_one_verdict_a_line_and_freshness_goes_to_stderr(self) -> None:
+        tampered("calls", "drop")
+        everything = run("observe", "calls", "--all", "--json")
+        sequences = [verdict["sequence"] for verdict in objects(everything.stdout)]
+        self.assertEqual(sequences, list(range(max(len(sequences), 3))))
+        self.assertRegex(everything.stderr, "^(current|BEHIND): ")
+        last = objects(run("observe", "calls", "--last", "2", "--json").stdout)
+        self.assertEqual([verdict["sequence"] - last[0]["sequence"] for verdict in last], [0, 1])
+        self.assertGreaterEqual(last[1]["sequence"], sequences[-1])
+
+    def test_filters_find_the_tampering(self) -> None:
+        _, finding = tampered("dns", "modify")
+        for flags in (["--verdict", "tampered"], ["--since", "1h", "--port", str(finding["src_port"])]):
+            self.assertIn("modify 1 at ids>dpi", run("observe", "dns", *flags).stdout)
+        self.assertIn("no verdicts match", run("observe", "dns", "--until", "1h").stderr)
+
+    def test_a_pooled_connection_is_looked_up(self) -> None:
+        _, finding = tampered("dns", "reroute")
+        flags = [f"--{name.replace('_', '-')}={finding[name]}" for name in CONNECTION]
+        result = run("observe", "dns", "--last", "1", *flags)
+        self.assertIn("reroute 1 at ids", result.stdout)
+        self.assertIn("no flow of its own", result.stderr)
+
+    def test_incidents_and_flows(self) -> None:
+        tampered("calls", "drop")
+        self.assertRegex(run("incidents", "--type", "drop").stdout, "calls drop: drop 1 at firewall>ids")
+        self.assertIn("pool", [flow["type"] for flow in objects(run("flows", "calls", "--json").stdout)])
+        self.assertEqual(run("flows", ODD_NAME).returncode, 0)
+
+    def test_mistakes_are_named(self) -> None:
+        for arguments, words in [(["nowhere"], "no chain named 'nowhere'"), ([], "name one of the 3 chains"),
+                                 (["dns", "--follow", "--since", "noon"], "'noon' is neither")]:
+            result = run("observe", *arguments)
+            self.assertEqual(result.returncode, 2)
+            self.assertIn(words, result.stderr)
+
+    def test_a_follower_says_when_it_hears_nothing_and_resumes_on_another_gateway(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            out, err = Path(folder, "out"), Path(folder, "err")
+            with out.open("w") as stdout, err.open("w") as stderr:
+                follower = subprocess.Popen([PROGRAM, "observe", "calls", "--follow", "--all", "--json"],
+                                            env=ENVIRONMENT, stdout=stdout, stderr=stderr)
+
+            def says(word: str) -> bool:
+                return err.read_text().strip().split("\n")[-1].startswith(word)
+
+            try:
+                wait_for("a current follower", lambda: says("current") and out.read_text())
+                with paused(0):
+                    with paused(1):
+                        wait_for("the follower say behind", lambda: says("BEHIND"))
+                        before = len(objects(out.read_text()))
+                    wait_for("more verdicts", lambda: says("current") and len(objects(out.read_text())) > before)
+            finally:
+                follower.terminate()
+                follower.wait()
+            sequences = [verdict["sequence"] for verdict in objects(out.read_text())]
+            self.assertEqual(sequences, list(range(len(sequences))))
+
+
+if __name__ == "__main__":
+    unittest.main()

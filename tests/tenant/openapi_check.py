@@ -1,0 +1,127 @@
+"""Calls every operation in the server's OpenAPI file, and holds each answer against that file."""
+
+import base64
+import hashlib
+import json
+import unittest
+from pathlib import Path
+from typing import Any
+from urllib.parse import quote, urlencode
+
+import jsonschema
+
+from cluster import CONNECTION, OPERATOR_TOKEN, TENANT, TOKEN, get, send, tampered, wait_for
+
+API = get("/openapi.json")
+VERDICT = get("/verdict.schema.json")
+CHAIN = "/v1/chains/{chain}"
+OPERATOR = "/v1/operator"
+
+
+def resolve(part: Any) -> Any:
+    return API["components"][part["$ref"].split("/")[2]][part["$ref"].split("/")[3]] if "$ref" in part else part
+
+
+def validate(value: Any, schema: Any) -> None:
+    resolver = jsonschema.RefResolver("file:///openapi.json", API, store={"file:///verdict.schema.json": VERDICT})
+    jsonschema.Draft202012Validator(schema, resolver=resolver).validate(value)
+
+
+class OpenApi(unittest.TestCase):
+    def setUp(self) -> None:
+        self.called: set[tuple[str, str]] = set()
+
+    def call(self, method: str, path: str, body: Any = None, status: int = 200, **values: Any) -> Any:
+        """`values` fill the path, and the rest are the query. A stream is read up to its first status."""
+        operation = API["paths"][path][method]
+        self.assertLessEqual(set(values), {resolve(part)["name"] for part in operation.get("parameters", [])})
+        if body is not None:
+            validate(body, operation["requestBody"]["content"]["application/json"]["schema"])
+        target = path.format(**{name: quote(str(value), safe="") for name, value in values.items()})
+        query = urlencode({name: value for name, value in values.items() if f"{{{name}}}" not in path})
+        target += f"?{query}" if query else ""
+        for token, refusal in [("wrong", 401)] + [(TOKEN, 403)] * path.startswith(OPERATOR):
+            with send(method.upper(), target, body, token) as response:
+                self.assertEqual(response.status, refusal, target)
+
+        with send(method.upper(), target, body, OPERATOR_TOKEN if path.startswith(OPERATOR) else TOKEN) as response:
+            kind = response.headers["Content-Type"]
+            answers = [json.loads(response.readline())]
+            while kind.endswith("ndjson") and "status" not in answers[-1]:
+                answers.append(json.loads(response.readline()))
+            self.assertEqual(response.status, status, f"{target}: {answers[0]}")
+        content = resolve(operation["responses"].get(str(status), operation["responses"]["default"]))["content"]
+        for answer in answers:
+            validate(answer, content[kind]["schema"])
+        self.called.add((method, path))
+        return answers[0]
+
+    def read_as_tenant(self) -> None:
+        verdict, finding = tampered("calls", "drop")
+        self.call("get", "/v1/chains")
+        self.assertTrue(self.call("get", CHAIN + "/flows", chain="calls")["flows"])
+        self.assertTrue(self.call("get", CHAIN + "/verdicts", chain="calls", limit=10000)["verdicts"])
+        self.call("get", CHAIN + "/verdicts", chain="calls", last=1, since="1h", flow=verdict["flow"])
+        self.call("get", CHAIN + "/verdicts", chain="calls", follow="true")
+        self.call("get", CHAIN + "/verdicts", status=404, chain="nowhere")
+        self.call("get", CHAIN + "/verdicts", status=400, chain="calls", verdict="dirty")
+        self.assertTrue(self.call("get", CHAIN + "/connection", chain="calls",
+                                  **{name: finding[name] for name in CONNECTION})["findings"])
+        timing = "/v1/chains/dns/verdicts/{sequence}/timing"
+        explained = wait_for("a block with timing", lambda: [
+            last for last in get("/v1/chains/dns/verdicts?last=1")["verdicts"]
+            if get(timing.format(**last)).get("carriers")])
+        self.call("get", CHAIN + "/verdicts/{sequence}/timing", chain="dns", sequence=explained[0]["sequence"])
+        self.call("post", "/v1/follow", {"chains": [{"name": "calls"}, {"name": "dns", "cursor": None}]})
+        self.call("get", "/v1/incidents", follow="true")
+
+    def change_chains(self) -> None:
+        spec = self.call("get", OPERATOR + "/chains", tenant=TENANT)["chains"][0]["spec"]
+        function = spec["functions"][0]
+        spec.update(tenant="new", name="spare", vni=4242, functions=[])
+        self.call("post", OPERATOR + "/apply", {"tenants": [{"name": "new"}], "chains": [spec]})
+        chain = OPERATOR + "/chains/{chain}"
+        self.call("post", chain + "/functions", function, chain="spare")
+        self.call("delete", chain + "/functions/{function}", chain="spare", function=function["name"])
+        self.call("delete", chain, chain="spare")
+        self.call("post", chain + "/rotate-key", chain="calls")
+        wait_for("the change", lambda: get("/v1/incidents?type=settings_changed&last=1")["incidents"])
+        self.call("get", "/v1/incidents", limit=1000)
+        self.call("get", CHAIN + "/verdicts", chain="calls", last=1000)
+
+    def change_cluster(self) -> None:
+        self.call("get", OPERATOR + "/tenants")
+        self.call("post", OPERATOR + "/tenants/{tenant}/rotate-token", tenant="new")
+        self.call("delete", OPERATOR + "/tenants/{tenant}", tenant="new")
+        self.call("put", OPERATOR + "/retention", {"retention": "30d"})
+        self.call("get", OPERATOR + "/retention")
+        specs = [node["record"]["spec"] for node in self.call("get", OPERATOR + "/status")["nodes"]]
+        gateway = [spec["name"] for spec in specs if spec["role"] == "GATEWAY"][-1]
+        node = OPERATOR + "/nodes/{node}"
+        self.call("get", node, node=gateway)
+        self.call("post", node + "/drain", node=gateway)
+        self.call("post", node + "/undrain", node=gateway)
+        self.call("delete", node, status=404, node="nowhere")
+        self.call("put", OPERATOR + "/token", {"sha256": base64.b64encode(hashlib.sha256(b"new").digest()).decode()})
+
+    def test_every_operation(self) -> None:
+        self.read_as_tenant()
+        self.change_chains()
+        self.change_cluster()
+        self.assertEqual(self.called, {(method, path) for path, item in API["paths"].items() for method in item})
+
+    def test_the_server_has_the_files_in_docs(self) -> None:
+        docs = Path(__file__).parents[2] / "docs"
+        self.assertEqual(API, json.loads((docs / "openapi.json").read_text()))
+        self.assertEqual(VERDICT, json.loads((docs / "verdict.schema.json").read_text()))
+
+    def test_the_schema_refuses_a_wrong_verdict(self) -> None:
+        verdict, _ = tampered("dns", "modify")
+        schema = {"$ref": "verdict.schema.json"}
+        validate(verdict, schema)
+        for wrong in ({"verdict": "clean"}, {"findings": []}, {"findings": [{"kind": "lost"}]}, {"extra": 1}):
+            self.assertRaises(jsonschema.ValidationError, validate, verdict | wrong, schema)
+
+
+if __name__ == "__main__":
+    unittest.main()
