@@ -44,21 +44,25 @@ up() {
   done
   wire client 192.0.2.2/24 edge 192.0.2.1/24 1450
   wire server 198.51.100.2/24 edge 198.51.100.1/24 1450
-  wire taps 10.77.1.1/24 edge 10.77.1.2/24 1500
-  wire taps 10.77.2.1/24 firewall 10.77.2.2/24 1500
+  wire taps 10.200.1.1/24 edge 10.200.1.2/24 1500
+  wire taps 10.200.2.1/24 firewall 10.200.2.2/24 1500
   inside client ip route add default via 192.0.2.1
   inside server ip route add default via 198.51.100.1
 
   # The edge steers both directions into the chain, and routes what comes out of it as usual.
-  tunnel edge 10.77.1.1 4789 "$edge_mac" "$firewall_mac"
+  tunnel edge 10.200.1.1 4789 "$edge_mac" "$firewall_mac"
   inside edge ip route add default via 169.254.0.1 dev chain onlink table 100
   inside edge ip rule add iif to-client table 100
   inside edge ip rule add iif to-server table 100
 
   # The firewall routes all that it lets through back to its witness.
-  tunnel firewall 10.77.2.1 4790 "$firewall_mac" "$edge_mac"
+  tunnel firewall 10.200.2.1 4790 "$firewall_mac" "$edge_mac"
   inside firewall ip route add default via 169.254.0.1 dev chain onlink
   inside firewall nft -f "$here/firewall.nft"
+
+  # The witness believes what reaches its return port, so only the firewall's link may.
+  inside taps nft 'table inet witness { chain input { type filter hook input priority filter;
+    udp dport 4790 iifname != "to-firewall" drop; }; }'
 }
 
 down() {

@@ -17,9 +17,8 @@ void Pacer::wait(size_t packets, Nanos deadline, std::span<const int> sockets, i
   boost::container::static_vector<int, 32> watched{interrupt};
   if (!busy) watched.insert(watched.end(), sockets.begin(), sockets.end());
 
-  // Deadlines that crowd each other share a wake, too.
   const Nanos next_tick = last_wake_ + tick_;
-  wait_readable({watched.data(), watched.size()}, busy ? next_tick : std::max(deadline, next_tick));
+  wait_readable({watched.data(), watched.size()}, busy ? next_tick : deadline);
 
   last_wake_ = monotonic_now();
   last_wait_was_short_ = busy || last_wake_ <= next_tick;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 
 #include "io/udp.h"
@@ -11,6 +12,9 @@ namespace cw::io {
 class Pacer {
  public:
   explicit Pacer(Nanos tick) : tick_(tick) {}
+
+  Nanos tick() const { return tick_; }
+  void limit_tick(Nanos longest) { tick_ = std::min(tick_, longest); }
 
   // Call after a turn that took in `packets` and left none waiting. Returns within a tick of `deadline`, or
   // at once if `interrupt`, a descriptor or -1, can be read.

@@ -9,6 +9,9 @@ using tap::Side;
 // An overflow is placed between two looks at the kernel's counter, so this is how well.
 constexpr Nanos kOverflowCheckEvery = 20 * kMillisecond;
 
+// A pull of a thousand active chains takes milliseconds, which would be jitter to every packet.
+constexpr Nanos kTurnDuringPullEvery = 150 * kMicrosecond;
+
 }  // namespace
 
 TapPump::TapPump(const tap::TapOptions& options, std::vector<io::UdpSocket> sockets, LinkedFunction* linked)
@@ -137,7 +140,14 @@ Result<tap::PullAnswer> TapPump::pull(const tap::Pull& pull) {
     through = std::min(through, port.socket->through());
     check_overflow(port);
   }
-  return tap_->pull(pull, io::monotonic_now(), through);
+  Nanos turned = io::monotonic_now();
+  Result<tap::PullAnswer> answer = tap_->pull(pull, turned, through, [&] {
+    if (io::monotonic_now() - turned < kTurnDuringPullEvery) return;
+    turn();
+    turned = io::monotonic_now();
+  });
+  if (answer) answer->now = io::monotonic_now();  // Times are coded shortest when none is later than this.
+  return answer;
 }
 
 PumpStats TapPump::stats() const {

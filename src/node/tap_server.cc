@@ -7,11 +7,10 @@
 #include <system_error>
 
 #include "base/text.h"
-#include "io/pacer.h"
-
 namespace cw::node {
 namespace {
 
+constexpr Nanos kJobsAtOnce = 100 * kMicrosecond;
 constexpr Nanos kLookUpRetry = kSecond;
 constexpr Nanos kLookUpRefresh = 30 * kSecond;
 
@@ -27,7 +26,7 @@ bool is_numeric(const std::string& address) {
 
 Result<std::unique_ptr<TapServer>> TapServer::open(Runtime& runtime, const TapServerOptions& options) {
   std::vector<std::string> addresses{options.packet_listen};
-  if (options.role == tap::Role::kWitness && !options.return_listen.empty()) {
+  if (options.role == tap::Role::kWitness && options.linked == nullptr) {
     addresses.push_back(options.return_listen);
   }
   std::vector<io::UdpSocket> sockets;
@@ -44,15 +43,19 @@ Result<std::unique_ptr<TapServer>> TapServer::open(Runtime& runtime, const TapSe
 
 TapServer::TapServer(Runtime& runtime, const TapServerOptions& options, std::vector<io::UdpSocket> sockets,
                      io::Descriptor wake)
-    : runtime_(runtime), role_(options.role), node_(options.node), wake_(std::move(wake)) {
+    : runtime_(runtime),
+      role_(options.role),
+      node_(options.node),
+      pacer_(options.tick > 0 ? options.tick : default_tick(role_)),
+      wake_(std::move(wake)) {
   for (const io::UdpSocket& socket : sockets) {
     endpoints_.push_back(socket.local());
     socket_fds_.push_back(socket.fd());
   }
-  pump_ = std::make_unique<TapPump>(tap::TapOptions{role_, node_, runtime.random(), options.log_bytes},
-                                    std::move(sockets), options.linked);
-  thread_ =
-      std::thread([this, tick = options.tick > 0 ? options.tick : default_tick(role_)] { forward(tick); });
+  pump_ = std::make_unique<TapPump>(
+      tap::TapOptions{role_, node_, runtime.random(), options.log_bytes, pacer_.tick()}, std::move(sockets),
+      options.linked);
+  thread_ = std::thread([this] { forward(); });
   runtime.serve(tap::kPull, [this](const std::string& request, const Runtime::Reply& reply) {
     reply(serve_pull(request));
   });
@@ -68,7 +71,9 @@ void TapServer::set_chain(const pb::Chain& settings) {
     learn_address(place->function_address);
     learn_address(place->next_address);
   }
-  post([settings](TapPump& pump) {
+  post([this, settings](TapPump& pump) {
+    // A hold and the tick that ends it must fit in max_delay together.
+    if (role_ == tap::Role::kTagger) pacer_.limit_tick(settings.max_delay_us() * kMicrosecond / 2);
     if (const Status status = pump.set_chain(settings); !status) spdlog::error("{}", status.error().message);
   });
 }
@@ -144,16 +149,15 @@ void TapServer::run_and_wait(const Job& job) {
 }
 
 // Jobs and turns alternate, so that neither a burst of settings nor a flood holds up the other.
-void TapServer::forward(Nanos tick) {
+void TapServer::forward() {
   pthread_setname_np(pthread_self(), "cw-data");
   io::sharpen_timers();
-  io::Pacer pacer(tick);
   while (!stopping_) {
     const TapPump::Turn turn = pump_->turn();
-    const Nanos jobs_until = io::monotonic_now() + tick;
+    const Nanos jobs_until = io::monotonic_now() + kJobsAtOnce;
     while (has_jobs_ && io::monotonic_now() < jobs_until) run_next_job();
     if (turn.drained && !stopping_)
-      pacer.wait(turn.packets, pump_->next_deadline(), socket_fds_, wake_.get());
+      pacer_.wait(turn.packets, pump_->next_deadline(), socket_fds_, wake_.get());
   }
 }
 

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/runtime.h"
+#include "io/pacer.h"
 #include "node/tap_pump.h"
 
 namespace cw::node {
@@ -14,7 +15,7 @@ struct TapServerOptions {
   tap::Role role = tap::Role::kExit;
   std::string node;                  // As the chains' settings name this tap.
   std::string packet_listen;         // "host:port", for VXLAN from the hop before. Port 0 picks a free one.
-  std::string return_listen;         // Witness only: for VXLAN back from functions. Empty if all are linked.
+  std::string return_listen;         // Witness only: for VXLAN back from functions. Unused with `linked`.
   LinkedFunction* linked = nullptr;  // Witness only. Must outlive the server.
   size_t log_bytes = tap::kDefaultLogBytes;
   Nanos tick = 0;  // How long packets gather on a busy tap. 0 takes the role's default.
@@ -57,7 +58,7 @@ class TapServer {
   void post(Job job);
   void run_and_wait(const Job& job);
 
-  void forward(Nanos tick);
+  void forward();
   void run_next_job();
 
   Runtime& runtime_;
@@ -68,8 +69,10 @@ class TapServer {
   std::set<std::string> known_addresses_;
   TapServerStats served_;
 
-  std::unique_ptr<TapPump> pump_;  // The data thread's alone.
-  bool stopping_ = false;          // Likewise.
+  // The data thread's alone.
+  std::unique_ptr<TapPump> pump_;
+  io::Pacer pacer_;
+  bool stopping_ = false;
 
   io::Descriptor wake_;  // Can be read while there are jobs.
   std::mutex mutex_;

@@ -33,7 +33,8 @@ struct EntryTap::EntryChain : Chain {
   TaggedChain* tagged = nullptr;  // Null once it has wound down.
 };
 
-EntryTap::EntryTap(const TapOptions& options, Outlet& outlet) : Tap(options, outlet), tagger_(*this, {}) {}
+EntryTap::EntryTap(const TapOptions& options, Outlet& outlet)
+    : Tap(options, outlet), tagger_(*this, {.tick = options.tick}) {}
 
 std::unique_ptr<Tap::Chain> EntryTap::begin(const pb::Chain& settings, const Key& key, const Place& /*place*/,
                                             Nanos now) {

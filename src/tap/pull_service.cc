@@ -33,13 +33,16 @@ PullService::PullService(Logs& logs, size_t answer_bytes) : logs_(logs), answer_
 
 PullService::~PullService() { logs_.listen(nullptr); }
 
-Result<PullAnswer> PullService::pull(const Pull& pull, Nanos now, Nanos through) {
+Result<PullAnswer> PullService::pull(const Pull& pull, Nanos now, Nanos through, const Meanwhile& meanwhile) {
   const Result<Session*> admitted = admit(pull, now);
   if (!admitted) return admitted.error();
   Session& session = **admitted;
 
   for (const LogKey& key : pull.unsubscribe) unsubscribe(session, key);
-  for (const Subscribe& subscription : pull.subscribe) subscribe(session, subscription);
+  for (const Subscribe& subscription : pull.subscribe) {
+    meanwhile();
+    subscribe(session, subscription);
+  }
   if (session.cursors.size() > kMaxSubscriptions) {
     close_session(pull.session);
     return fail(Code::kLimit, "a session may subscribe to {} logs at most", kMaxSubscriptions);
@@ -47,10 +50,12 @@ Result<PullAnswer> PullService::pull(const Pull& pull, Nanos now, Nanos through)
 
   PullAnswer answer{.boot = logs_.boot(), .now = now};
   for (const Question& question : pull.questions) {
+    meanwhile();
     const Log* log = logs_.find(question.key);
     answer.evidence.push_back(log != nullptr ? log->answer(question) : Evidence{.question = question});
   }
   for (const Release& release : pull.release) {
+    meanwhile();
     Log* log = logs_.find(release.key);
     if (log != nullptr && log->id() == release.log) log->release(release.run);
   }
@@ -58,7 +63,7 @@ Result<PullAnswer> PullService::pull(const Pull& pull, Nanos now, Nanos through)
 
   answer.through = through;
   answer.lapses = logs_.lapses().read(session.lapse_position);
-  gather_news(session, answer);
+  gather_news(session, answer, meanwhile);
   return answer;
 }
 
@@ -130,39 +135,49 @@ void PullService::mark_dirty(Cursor& cursor) {
   if (!std::exchange(cursor.dirty, true)) cursor.session->dirty.push_back(&cursor);
 }
 
-void PullService::gather_news(Session& session, PullAnswer& answer) {
-  // Sealing one log can evict from another, so all are sealed before any is read.
+void PullService::gather_news(Session& session, PullAnswer& answer, const Meanwhile& meanwhile) {
   std::vector<Cursor*> dirty = std::exchange(session.dirty, {});
   std::ranges::sort(dirty, {}, &Cursor::key);
-  for (Cursor* cursor : dirty) {
-    Log* log = logs_.find(cursor->key);
-    cursor->complete = log != nullptr ? log->seal(answer.through) : kForever;
-  }
   std::vector<Reading> readings;
   readings.reserve(dirty.size());
-  for (Cursor* cursor : dirty) readings.push_back(begin_reading(*cursor, answer.now));
+  size_t bytes = 0;
+  for (Cursor* cursor : dirty) {
+    if (cursor->key.side == Side::kIn) meanwhile();  // Not between a witness's sides, which should mirror.
+    bytes += readings.emplace_back(begin_reading(*cursor, answer)).read_run();
+  }
 
-  answer.more = read_in_turns(readings);
+  // Every log has had one run, whatever the size. The rest go in turns, so a flood crowds out no chain.
+  std::vector<Reading*> waiting;
+  for (Reading& reading : readings) {
+    if (reading.can_read()) waiting.push_back(&reading);
+  }
+  while (!waiting.empty() && bytes < answer_bytes_) {
+    meanwhile();
+    for (Reading* reading : waiting) bytes += reading->read_run();
+    std::erase_if(waiting, [](const Reading* reading) { return !reading->can_read(); });
+  }
 
-  for (auto& [cursor, log, news] : readings) {
-    if (log != nullptr && cursor->run < log->open_run()) {
-      cursor->complete = std::min(cursor->complete, log->first_time(cursor->run) - kMicrosecond);
-    }
-    cursor->dirty = cursor->complete != kForever;
-    if (cursor->complete < answer.through) news.through = cursor->complete;
-    if (cursor->dirty) session.dirty.push_back(cursor);
+  for (Reading& reading : readings) {
+    answer.more |= reading.before_unread != kForever;
+    News& news = reading.news;
+    const Nanos complete = std::min(reading.before_held, reading.before_unread);
+    if (complete != kForever) mark_dirty(*reading.cursor);
+    if (complete < answer.through) news.through = complete;
     if (news.start || !news.runs.empty() || news.through) answer.news.push_back(std::move(news));
   }
 }
 
-PullService::Reading PullService::begin_reading(Cursor& cursor, Nanos now) {
-  Reading reading{.cursor = &cursor, .log = logs_.find(cursor.key), .news = {.key = cursor.key}};
-  const Log* log = reading.log;
+PullService::Reading PullService::begin_reading(Cursor& cursor, const PullAnswer& answer) {
+  Log* log = logs_.find(cursor.key);
+  Reading reading{.cursor = &cursor, .log = log, .news = {.key = cursor.key}};
+  if (log != nullptr) reading.before_held = log->seal(answer.through);
+  cursor.dirty = false;
   if (log == nullptr) {
     // A reader that had the log must not take the chain for an idle one.
-    if (std::exchange(cursor.started, false)) reading.news.start = LogStart{.since = now};
+    if (std::exchange(cursor.started, false)) reading.news.start = LogStart{.since = answer.now};
     return reading;
   }
+  reading.end_run = log->open_run();
   const bool in_log =
       cursor.log == log->id() && cursor.run >= log->oldest_run() && cursor.run <= log->open_run();
   if (!in_log) {
@@ -174,22 +189,16 @@ PullService::Reading PullService::begin_reading(Cursor& cursor, Nanos now) {
   return reading;
 }
 
-// Gives each log one run in turn, so that a flooded chain cannot crowd out another. Every log gets its
-// first turn, whatever the size. Returns whether runs were left.
-bool PullService::read_in_turns(std::vector<Reading>& readings) const {
-  const auto is_finished = [](const Reading* reading) {
-    return reading->log == nullptr || reading->cursor->run == reading->log->open_run();
-  };
-  std::vector<Reading*> waiting;
-  waiting.reserve(readings.size());
-  for (Reading& reading : readings) waiting.push_back(&reading);
-  std::erase_if(waiting, is_finished);
-  for (size_t bytes = 0; !waiting.empty() && bytes < answer_bytes_; std::erase_if(waiting, is_finished)) {
-    for (Reading* reading : waiting) {
-      bytes += rough_bytes(reading->news.runs.emplace_back(reading->log->read(reading->cursor->run++)));
-    }
-  }
-  return !waiting.empty();
+// A log may overrun its cursor while the answer is made. The next answer then starts it again.
+bool PullService::Reading::can_read() const {
+  return cursor->run < end_run && cursor->run >= log->oldest_run();
+}
+
+size_t PullService::Reading::read_run() {
+  if (!can_read()) return 0;
+  const Run& run = news.runs.emplace_back(log->read(cursor->run++));
+  before_unread = cursor->run < end_run ? log->first_time(cursor->run) - kMicrosecond : kForever;
+  return rough_bytes(run);
 }
 
 }  // namespace cw::tap

@@ -14,6 +14,10 @@ inline constexpr size_t kMaxSessions = 4096;  // One more ends the session that 
 inline constexpr Nanos kSessionLife = 30 * kSecond;
 inline constexpr size_t kAnswerBytes = 1 << 20;  // Roughly, for the runs of one answer.
 
+// Called often while a pull is answered, so that a long answer need not hold up packets. It may add packets
+// and lapses to the logs, but must not begin or end one.
+using Meanwhile = std::function<void()>;
+
 // Answers verifiers' pulls from one tap's logs, keeping the promises of pull.h. The work of a pull
 // follows the number of its session's logs that changed, and not the number that it subscribes to.
 class PullService {
@@ -25,7 +29,7 @@ class PullService {
 
   // The caller vouches that every packet and lapse up to `through` has been logged, and that all it
   // logs from now on will be later, in whole microseconds. It also deals with `pull.noise`.
-  Result<PullAnswer> pull(const Pull& pull, Nanos now, Nanos through);
+  Result<PullAnswer> pull(const Pull& pull, Nanos now, Nanos through, const Meanwhile& meanwhile = [] {});
 
   size_t sessions() const { return sessions_.size(); }
 
@@ -37,9 +41,8 @@ class PullService {
     LogKey key;
     LogId log = 0;
     uint64_t run = 0;
-    bool started = false;       // A LogStart has been sent since the subscription.
-    bool dirty = false;         // It is in its session's list.
-    Nanos complete = kLongAgo;  // While an answer is made: how far it brings this log.
+    bool started = false;  // A LogStart has been sent since the subscription.
+    bool dirty = false;    // It is in its session's list.
   };
 
   struct Session {
@@ -55,6 +58,12 @@ class PullService {
     Cursor* cursor = nullptr;
     Log* log = nullptr;
     News news;
+    uint64_t end_run = 0;
+    Nanos before_held = kForever;    // Just before the first packet that the log holds back,
+    Nanos before_unread = kForever;  // and the first that this answer leaves for the next.
+
+    bool can_read() const;
+    size_t read_run();  // Returns roughly the bytes that it added.
   };
 
   Result<Session*> admit(const Pull& pull, Nanos now);
@@ -65,9 +74,8 @@ class PullService {
   void forget(const Cursor& cursor);
   static void mark_dirty(Cursor& cursor);
 
-  void gather_news(Session& session, PullAnswer& answer);
-  Reading begin_reading(Cursor& cursor, Nanos now);
-  bool read_in_turns(std::vector<Reading>& readings) const;
+  void gather_news(Session& session, PullAnswer& answer, const Meanwhile& meanwhile);
+  Reading begin_reading(Cursor& cursor, const PullAnswer& answer);
 
   Logs& logs_;
   size_t answer_bytes_;

@@ -90,12 +90,12 @@ Tap::Chain* Tap::admit(Bytes datagram) {
   return found->second;
 }
 
-Result<PullAnswer> Tap::pull(const Pull& pull, Nanos now, Nanos arrived_through) {
+Result<PullAnswer> Tap::pull(const Pull& pull, Nanos now, Nanos arrived_through, const Meanwhile& meanwhile) {
   // A tagger logs packets as they leave, so those that wait for it do not hold its log back.
   const Nanos through = floor_to(logs_.role() == Role::kTagger ? now : arrived_through, kMicrosecond);
-  Result<PullAnswer> answer = pulls_.pull(pull, now, through);
-  if (!answer) return answer;
   earliest_time_ = std::max(earliest_time_, through + kMicrosecond);
+  Result<PullAnswer> answer = pulls_.pull(pull, now, through, meanwhile);
+  if (!answer) return answer;
   for (const NoiseReport& report : pull.noise) {
     if (Chain* chain = find(report.chain)) hear_noise(*chain, report.noise_us);
   }

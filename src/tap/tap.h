@@ -44,6 +44,7 @@ struct TapOptions {
   std::string node;   // As the chains' settings name this tap.
   uint64_t seed = 0;  // Must differ at every start.
   size_t log_bytes = kDefaultLogBytes;
+  Nanos tick = 100 * kMicrosecond;  // Tagger only: how long after next_deadline() handle() may come.
 };
 
 struct TapStats {
@@ -84,8 +85,10 @@ class Tap {
 
   void add_lapse(const Lapse& lapse) { logs_.lapses().add(lapse); }
 
-  // `arrived_through`: all that arrived by then has been handled and sent, or is in a lapse.
-  Result<PullAnswer> pull(const Pull& pull, Nanos now, Nanos arrived_through);
+  // `arrived_through`: all that arrived by then has been handled and sent, or is in a lapse. `meanwhile` may
+  // call handle().
+  Result<PullAnswer> pull(
+      const Pull& pull, Nanos now, Nanos arrived_through, const Meanwhile& meanwhile = [] {});
 
   virtual TapStats stats() const;
 

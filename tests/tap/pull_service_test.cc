@@ -77,6 +77,23 @@ TEST_F(PullServiceTest, AFullAnswerHoldsBackOnlyTheFloodedChain) {
   EXPECT_FALSE(answer.news[0].through);
 }
 
+// The flood overruns its cursor in the middle of an answer, and the quiet log grows after it was read.
+TEST_F(PullServiceTest, WhatIsLoggedWhileItAnswersIsNotLost) {
+  Log& flooded = logs.begin({2}, 1, 0);
+  const Nanos through = fill(flooded, 3, 0);
+  int calls = 0;
+  const PullAnswer first = *service.pull({.subscribe = {{{1}}, {{2}}}}, through, through, [&] {
+    if (++calls != 5) return;  // After the two subscriptions, and the first turn of each log.
+    log.add(sighting(9, kSecond), {});
+    fill(flooded, 200, kSecond);
+  });
+  EXPECT_TRUE(first.more);
+  EXPECT_EQ(first.news.at(1).through, first.news[1].runs.back().last);
+  const PullAnswer second = *service.pull({.sequence = 1}, 2 * kSecond, 2 * kSecond);
+  EXPECT_THAT(second.news.at(0).runs.at(0).sightings, ElementsAre(sighting(9, kSecond)));
+  EXPECT_GT(second.news.at(1).start->run, 3);
+}
+
 TEST_F(PullServiceTest, TwoSessionsEachGetEveryRunAndLapseOnce) {
   Puller other(service, 2);
   puller.subscribe({{1}});
