@@ -7,9 +7,9 @@
 #include "io/files.h"
 #include "lab/commands/flags.h"
 #include "lab/commands/live_commands.h"
+#include "lab/live/founding.h"
 #include "lab/live/testbed.h"
 #include "lab/live/verdict_log.h"
-#include "node/setup.h"
 
 namespace cw::lab {
 namespace {
@@ -96,7 +96,10 @@ Result<int> init(Fleet& fleet, const CLI::App& command) {
   fleet.shape.hosts = *hosts;
   const Result<Plan> plan = plan_of(fleet);
   if (!plan) return plan.error();
-  if (Status made = node::set_up(plan->settings); !made) return made.error();
+  if (Status made = found_cluster(*plan); !made) return made.error();
+
+  // Each machine makes its own certificates, so that there are few files to copy.
+  fs::remove_all(plan->settings.data.identity("any").parent_path());
 
   CLI::App shared;
   Fleet unused;
@@ -143,6 +146,11 @@ Result<int> run(Fleet& fleet) {
   const std::string& host = fleet.shape.hosts[fleet.index];
   const auto testbed = Testbed::start_host(std::move(*plan), host);
   if (!testbed) return testbed.error();
+
+  if (fleet.index == 0) {
+    const Status added = add_remaining_chains((*testbed)->plan(), schedule.start);
+    if (!added) fmt::print(stderr, "{}: some chains could not be added: {}\n", host, added.error().message);
+  }
 
   const auto listener = open_verdict_log(fleet.verdict_log);
   if (!listener) return listener.error();

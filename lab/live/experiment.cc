@@ -112,7 +112,8 @@ Summary Experiment::finish(Nanos patience) {
     part.referee->finish();
     summary.add({.local = part.referee->tally(false),
                  .spread = part.referee->tally(true),
-                 .shed = part.runner->shed(),
+                 .shed = part.runner->station().shed(),
+                 .lateness = part.runner->station().lateness(),
                  .link_packets = part.runner->totals(0).sent,
                  .link_messages = part.runner->totals(0).messages});
   }

@@ -191,6 +191,8 @@ Status add_nodes(Plan& plan) {
 
 }  // namespace
 
+pb::ChainSpec Plan::spec(const ChainPlan& chain) const { return spec_of(*this, chain); }
+
 std::vector<std::string> Plan::gateway_urls() const {
   std::vector<std::string> urls;
   for (const node::NodeSettings& node : settings.nodes) {
@@ -234,7 +236,7 @@ Result<Plan> make_plan(Shape shape, Workload workload, const std::filesystem::pa
   if (Status added = add_nodes(plan); !added) return added.error();
   place_chains(plan);
   spread_chains(plan);
-  for (const ChainPlan& chain : plan.chains) plan.settings.chains.push_back(spec_of(plan, chain));
+
   return plan;
 }
 

@@ -66,10 +66,11 @@ struct Plan {
   Shape shape;
   Workload workload;
   PathSettings path;
-  node::Settings settings;
+  node::Settings settings;  // Without the chains.
   std::vector<ServerPlan> servers;
   std::vector<ChainPlan> chains;
 
+  pb::ChainSpec spec(const ChainPlan& chain) const;
   std::vector<std::string> gateway_urls() const;
 
   // The server whose station plays a stage of a chain; none if the stage is a linked function.

@@ -13,8 +13,9 @@ namespace {
 constexpr Nanos kFineTick = 100 * kMicrosecond;
 constexpr int kMaxReceivesInARow = 8;
 
-// Several threads mean a busy station. Its truth is then taken in small pieces, and no thread sleeps long
-// through what another has put on its stages.
+// Taking the truth holds up the packets, so it is done a few chains at a time, and more often on a station
+// that is busy enough for several threads.
+constexpr size_t kChainsInAChore = 64;
 constexpr Nanos kChoresEvery = 100 * kMillisecond;
 constexpr Nanos kBusyChoresEvery = 20 * kMillisecond;
 
@@ -68,7 +69,7 @@ void StationRunner::start(StationSettings settings, TruthHandler on_truth) {
 
 void StationRunner::stop() {
   threads_.clear();
-  take_truth(true);
+  station_->take_truth(kForever, station_->home_chains(), on_truth_);
 }
 
 void StationRunner::send(Stage from, const io::Endpoint& to, Bytes datagram, uint64_t order) {
@@ -121,9 +122,9 @@ void StationRunner::note_losses(Stage stage) {
   if (std::exchange(port.failed_sends, failed_sends) != failed_sends) station_->note_failed_send(lab_now());
 }
 
-void StationRunner::take_truth(bool last) {
+void StationRunner::take_truth() {
   const std::scoped_lock lock(mutex_);
-  station_->take_truth(last ? kForever : lab_now(), on_truth_);
+  station_->take_truth(lab_now(), kChainsInAChore, on_truth_);
 }
 
 void StationRunner::run(const std::vector<Stage>& stages, const std::stop_token& stop) {
@@ -133,6 +134,9 @@ void StationRunner::run(const std::vector<Stage>& stages, const std::stop_token&
   std::ranges::transform(stages, fds.begin(), [&](Stage stage) { return ports_[stage].socket.fd(); });
   const bool has_last_link = stages.front() == last_link();
   const bool has_source = stages.back() == sink();
+  const auto chores = static_cast<Nanos>(has_source ? station_->home_chains() / kChainsInAChore + 1 : 1);
+  const Nanos chores_every =
+      std::min(kChoresEvery / chores, options_.threads > 1 ? kBusyChoresEvery : kForever);
 
   for (Nanos next_chores = 0, next_source = 0; !stop.stop_requested();) {
     const uint32_t readable = io::wait_readable(fds, std::min(next_chores, next_due(stages)) - wall_offset());
@@ -147,9 +151,9 @@ void StationRunner::run(const std::vector<Stage>& stages, const std::stop_token&
       release(sink());
     }
     if (woke >= next_chores) {
-      next_chores = woke + (options_.threads > 1 ? kBusyChoresEvery : kChoresEvery);
+      next_chores = woke + chores_every;
       for (const Stage stage : stages) note_losses(stage);
-      if (has_source) take_truth(false);
+      if (has_source) take_truth();
     }
     if (has_last_link) keep_last_link_until(woke + options_.tick);
     sleep_until(woke + options_.tick);

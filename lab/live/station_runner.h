@@ -38,7 +38,7 @@ class StationRunner final : private Station::Outlet {
   void stop();
 
   // These may be read after stop().
-  uint64_t shed() const { return station_->shed(); }
+  const Station& station() const { return *station_; }
   const io::UdpSender::Totals& totals(Stage stage) const { return ports_[stage].sender.totals(); }
 
  private:
@@ -62,7 +62,7 @@ class StationRunner final : private Station::Outlet {
   void release(Stage stage);
   void keep_last_link_until(Nanos time);
   void note_losses(Stage stage);
-  void take_truth(bool last);
+  void take_truth();
 
   Options options_;
   std::vector<Port> ports_;  // By stage.

@@ -116,6 +116,8 @@ Figures figures_of(const Summary& summary) {
   figures.update(tampering_figures(all));
   if (!summary.costs.cpu_seconds.empty()) figures.update(cost_figures(summary.costs, all, seconds));
   figures["packets_per_message"] = rounded(ratio(summary.link_packets, summary.link_messages), 2);
+  figures["lab_late_p50_us"] = summary.lateness.quantile(0.5) / kMicrosecond;
+  figures["lab_late_p99_us"] = summary.lateness.quantile(0.99) / kMicrosecond;
   figures["shed_by_lab"] = summary.shed;
   if (summary.spread.offered > 0) {
     figures["one_machine_chains"] = coverage_figures(summary.local, seconds);

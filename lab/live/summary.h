@@ -20,6 +20,7 @@ struct Summary {
   Tally local;              // The chains that have all their hops on one machine.
   Tally spread;
   uint64_t shed = 0;
+  Histogram lateness;
   uint64_t link_packets = 0;  // What the first links sent, and in how many messages.
   uint64_t link_messages = 0;
   Costs costs;
@@ -32,7 +33,7 @@ struct Summary {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Costs, cpu_seconds, sent_bytes, wire_bytes, feed_bytes, lab_cpu_seconds)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, hosts, host_seconds, local, spread, shed, link_packets,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, hosts, host_seconds, local, spread, shed, lateness, link_packets,
                                    link_messages, costs)
 
 // The figures of docs/lab.md.

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "lab/live/cost_meter.h"
+#include "lab/live/founding.h"
 #include "lab/live/linked_queue.h"
-#include "node/setup.h"
 
 namespace cw::lab {
 namespace {
@@ -46,16 +46,19 @@ Result<std::unique_ptr<Testbed>> Testbed::start_local(const Shape& shape, const 
   if (!plan) return plan.error();
   std::unique_ptr<Testbed> testbed(new Testbed(std::move(*plan), shape.hosts.at(0)));
   if (data_dir.empty()) testbed->plan_.settings.data.root = testbed->temporary_.emplace().path();
-  if (Status made = node::set_up(testbed->plan_.settings); !made) return made.error();
+  if (Status made = found_cluster(testbed->plan_); !made) return made.error();
   if (Status started = testbed->start_nodes(); !started) return started.error();
   for (const auto* supervisor : {&testbed->product_, &testbed->linked_functions_}) {
     if (Status ready = (*supervisor)->wait_ready(kStartLimit); !ready) return ready.error();
   }
+  if (Status added = add_remaining_chains(testbed->plan_, lab_now() + kStartLimit); !added)
+    return added.error();
   return testbed;
 }
 
 Result<std::unique_ptr<Testbed>> Testbed::start_host(Plan plan, const std::string& host) {
   std::unique_ptr<Testbed> testbed(new Testbed(std::move(plan), host));
+  if (Status made = certify_host(testbed->plan_, host); !made) return made.error();
   if (Status started = testbed->start_nodes(); !started) return started.error();
   return testbed;
 }

@@ -123,6 +123,7 @@ void Station::send_strays(Nanos now) {
 void Station::release(Stage stage, Nanos now) {
   lines_[stage].release(now, [&](Held held, Bytes datagram, Nanos due) {
     if (Flight* flight = held.chain->recorder.by_serial(held.serial)) flight->overdue = now - due;
+    if (stage == sink_ - 1) lateness_.add(now - due);
     const Route& route = held.chain->route;
     outlet_.send(stage, route.next[stage], datagram, route.vni);
   });
@@ -149,8 +150,9 @@ Fate Station::inquest(const Chain& chain, const Flight& flight) const {
   return unnoticed ? Fate::kUnsure : Fate::kLost;
 }
 
-void Station::take_truth(Nanos now, const std::function<void(uint32_t, Truth)>& take) {
-  for (Chain* chain : home_chains_) {
+void Station::take_truth(Nanos now, size_t chains, const std::function<void(uint32_t, Truth)>& take) {
+  for (size_t left = std::min(chains, home_chains_.size()); left > 0; --left) {
+    Chain* chain = home_chains_[truths_taken_++ % home_chains_.size()];
     const auto vanished = [this, chain](const Flight& flight) { return inquest(*chain, flight); };
     take(chain->route.vni, chain->recorder.take(now, vanished));
   }

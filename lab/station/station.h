@@ -4,6 +4,7 @@
 #include <queue>
 
 #include "io/udp.h"
+#include "lab/check/histogram.h"
 #include "lab/path/path.h"
 #include "lab/station/delay_line.h"
 #include "lab/station/recorder.h"
@@ -64,11 +65,16 @@ class Station {
   void generate(Nanos now);
   Nanos next_due(Stage stage) const;  // The sink's is the sources'.
 
-  // Calls back once for each home chain. With a `now` of kForever, it gives up on all that is in flight.
-  void take_truth(Nanos now, const std::function<void(uint32_t vni, Truth)>& take);
+  // Calls back for the next `chains` home chains in turn, or for all if there are no more. With a `now` of
+  // kForever, it gives up on all that they have in flight.
+  void take_truth(Nanos now, size_t chains, const std::function<void(uint32_t vni, Truth)>& take);
+  size_t home_chains() const { return home_chains_.size(); }
 
   // Packets that were not sent because the station could not keep up with its sources.
   uint64_t shed() const { return shed_; }
+
+  // How late the last link sent each packet, which is all that the station adds to the model's delay.
+  const Histogram& lateness() const { return lateness_; }
 
  private:
   struct Chain {
@@ -119,8 +125,10 @@ class Station {
   std::vector<std::deque<Nanos>> overflows_;  // By stage; then the failed sends.
   std::vector<uint8_t> scratch_;
   Nanos next_stray_ = kForever;
+  size_t truths_taken_ = 0;
   uint32_t extras_ = 0;
   uint64_t shed_ = 0;
+  Histogram lateness_;
 };
 
 // Whether the function at this place in a chain blocks one of its packets.

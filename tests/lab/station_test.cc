@@ -45,7 +45,7 @@ class Loop final : public Station::Outlet {
       }
     }
     Truth truth;
-    station.take_truth(kForever, [&](uint32_t, Truth all) { truth = std::move(all); });
+    station.take_truth(kForever, 1, [&](uint32_t, Truth all) { truth = std::move(all); });
     return truth;
   }
 

@@ -1,0 +1,54 @@
+#include "lab/live/founding.h"
+
+#include "cli/operator_client.h"
+#include "io/files.h"
+#include "lab/live/station_runner.h"
+#include "node/setup.h"
+
+namespace cw::lab {
+namespace {
+
+constexpr size_t kFoundingChains = 10'000;
+constexpr size_t kChainsInABatch = 500;
+constexpr Nanos kRetryAfter = 500 * kMillisecond;
+
+}  // namespace
+
+Status found_cluster(const Plan& plan) {
+  node::Settings settings = plan.settings;
+  for (size_t i = 0; i < std::min(kFoundingChains, plan.chains.size()); ++i)
+    settings.chains.push_back(plan.spec(plan.chains[i]));
+  return node::set_up(settings);
+}
+
+Status add_remaining_chains(const Plan& plan, Nanos deadline) {
+  const node::DataFolder& data = plan.settings.data;
+  const Result<std::string> token = io::read_trimmed(data.operator_token());
+  if (!token) return token.error();
+  auto http =
+      http::Client::open({.urls = plan.gateway_urls(), .token = *token, .authority = data.authority()});
+  if (!http) return http.error();
+  cli::OperatorClient client(std::move(*http), false);
+  for (size_t next = kFoundingChains; next < plan.chains.size();) {
+    pb::ApplySpecs batch;
+    for (size_t i = next; i < std::min(next + kChainsInABatch, plan.chains.size()); ++i)
+      *batch.add_chains() = plan.spec(plan.chains[i]);
+    const auto answer = client.ask<pb::ChangeAnswer>("POST", "apply", &batch);
+    if (!answer && lab_now() > deadline) return answer.error();
+    if (!answer) sleep_until(lab_now() + kRetryAfter);
+    if (answer) next += kChainsInABatch;
+  }
+  return {};
+}
+
+Status certify_host(const Plan& plan, const std::string& host) {
+  node::Settings settings{.data = plan.settings.data};
+
+  // The gateways stay, since set-up lists them for the command-line clients.
+  for (const node::NodeSettings& node : plan.settings.nodes) {
+    if (node.host == host || node.role == node::Role::kGateway) settings.nodes.push_back(node);
+  }
+  return node::set_up(settings);
+}
+
+}  // namespace cw::lab
