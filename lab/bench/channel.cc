@@ -8,7 +8,7 @@
 #include "base/text.h"
 #include "cli/commands.h"
 #include "lab/channel/rivals.h"
-#include "lab/traffic/mix.h"
+#include "lab/rig/rig.h"
 #include "tap/tagger_settings.h"
 
 namespace cw::lab {
@@ -21,6 +21,7 @@ using Report = nlohmann::ordered_json;
 constexpr Nanos kLongestChain = 120 * kSecond;
 constexpr Nanos kShortestChain = 4 * kSecond;
 constexpr Nanos kFleetTime = 30 * kSecond;
+constexpr Nanos kVerifierTime = 200 * kSecond;
 constexpr double kPacketsPerChain = 1e6;
 constexpr uint64_t kMostRivalMacs = 20'000;
 constexpr double kCallRate = 50;
@@ -167,18 +168,41 @@ void describe_rivals(const Options& options, Report& report) {
   report["stamping_failure_share"] = failures(channel::Rival::kStamping, options.rate);
 }
 
+// The simulation is told the truth about every packet, so it could hardly call honest traffic tampered. This
+// sends some calls through the real taps and verifier as well. Returns how many of their verdicts are wrong.
+uint64_t check_real_verifier(const Options& options, Report& report) {
+  Rig::Settings settings{.seed = options.seed,
+                         .rate = 10 * kCallRate,
+                         .shares = {.dns = 0, .rtp = 1, .tcp = 0},
+                         .flows = options.scenario.flows,
+                         .path = options.scenario.path};
+  settings.path.loss = 0;
+  Rig rig(settings);
+  rig.run_traffic(kVerifierTime);
+  const Audit audit = rig.finish();
+  for (const std::string& wrong : audit.wrong) fmt::print(stderr, "wrong: {}\n", wrong);
+  report["false_tampered"] = report["false_tampered"].get<uint64_t>() +
+                             std::ranges::count(rig.verdicts(), Outcome::kTampered, &Verdict::outcome);
+  report["real_verifier_blocks"] = audit.blocks;
+  report["real_verifier_clean_share"] = Figures::share(audit.clean_blocks, audit.blocks);
+  return audit.wrong.size();
+}
+
 Result<int> run(Options& options) {
   if (const Status resolved = resolve(options); !resolved) return resolved.error();
   const Totals totals = simulate_chains(options);
   Report report = describe(totals);
   describe_rivals(options, report);
+  const uint64_t wrong = check_real_verifier(options, report);
   if (options.json) {
     fmt::print("{}\n", report.dump());
   } else {
     for (const auto& item : report.items()) fmt::print("{:<30}{}\n", item.key(), item.value().dump());
   }
   const Figures& all = totals.figures;
-  return all.false_clean + all.false_tampered > 0 || all.longest_delay > options.scenario.max_delay ? 1 : 0;
+  return wrong + all.false_clean + all.false_tampered > 0 || all.longest_delay > options.scenario.max_delay
+             ? 1
+             : 0;
 }
 
 void add_duration(CLI::App& command, const std::string& name, Nanos& value, const std::string& help) {

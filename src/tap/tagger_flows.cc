@@ -120,8 +120,9 @@ void Flows::close_own_block(Tag tag, Flow& flow, Nanos now, Lanes& lanes, Closin
       now - block.last > kStoppedAfter)
     return;
   const double seconds = static_cast<double>(lasted) / kSecond;
-  closing.steady.push_back(
-      {tag, own, {(block.packets - 1) / seconds, (block.spaced - 1) / seconds}, block.last});
+  timing::Rate rate{.packets = (block.packets - 1) / seconds, .spaced = (block.spaced - 1) / seconds};
+  rate.crowded = std::min(rate.spaced, rate.packets - rate.spaced);  // At most.
+  closing.steady.push_back({tag, own, rate, block.last});
 }
 
 std::optional<Flows::Closing> Flows::close_round(Nanos now, Nanos keep_from, Lanes& lanes) {

@@ -18,7 +18,7 @@ constexpr double kStarvingShare = 0.4;
 
 Rate without(const Rate& whole, const Rate& part) {
   return {std::max(0.0, whole.packets - part.packets), std::max(0.0, whole.spaced - part.spaced),
-          whole.steady};
+          std::max(0.0, whole.crowded - part.crowded), whole.steady};
 }
 
 }  // namespace

@@ -13,17 +13,24 @@ class Meter {
  public:
   void add(const Sighting& packet) {
     const Nanos moment = packet.time >> kSpacingShift;
-    if (std::exchange(moment_, moment) != moment) seen_.reset();
-    auto seen = seen_[packet.tag % seen_.size()];
-    spaced_ += !seen;
-    seen = true;
+    if (std::exchange(moment_, moment) != moment) {
+      seen_.reset();
+      seen_twice_.reset();
+    }
+    const size_t slot = packet.tag % seen_.size();
+    const bool again = seen_[slot];
+    spaced_ += !again;
+    crowded_ += again && !seen_twice_[slot];
+    seen_[slot] = true;
+    seen_twice_[slot] = again;
     ++packets_;
   }
 
   // The rate since the last call, which was `elapsed` ago.
   timing::Rate take(Nanos elapsed) {
     const double seconds = static_cast<double>(elapsed) / kSecond;
-    return {std::exchange(packets_, 0) / seconds, std::exchange(spaced_, 0) / seconds};
+    return {std::exchange(packets_, 0) / seconds, std::exchange(spaced_, 0) / seconds,
+            std::exchange(crowded_, 0) / seconds};
   }
 
   static constexpr int kSpacingShift = 20;  // About a millisecond.
@@ -32,8 +39,10 @@ class Meter {
   Nanos moment_ = 0;
   std::bitset<256>
       seen_;  // The connections of this moment. Collisions count too few, which is the safe side.
+  std::bitset<256> seen_twice_;
   uint64_t packets_ = 0;
   uint64_t spaced_ = 0;
+  uint64_t crowded_ = 0;
 };
 
 }  // namespace cw::tap

@@ -16,6 +16,8 @@ constexpr double kUsefulHold = 24;  // In standard deviations of the noise; the 
 constexpr double kSearchBits = 5;  // What finding the path's delay costs.
 constexpr double kSureness = 4;    // In standard deviations of the evidence.
 constexpr uint32_t kMostCarriers = 4096;
+constexpr int kLeastExtraCarriers =
+    12;  // Over one a bit. A quiet path can turn rough before the next report.
 
 constexpr double kFastRate = 400;  // Under 500 packets/s by more than a round's estimate errs.
 constexpr Nanos kGentleHold = kMillisecond;
@@ -23,6 +25,7 @@ constexpr Nanos kGentleHold = kMillisecond;
 // In packets for each spaced one. Candidates that crowd a connection hide each other. On a dense connection
 // each carrier also releases a train, which the next queue must take, and clear before the next carrier.
 constexpr double kMostCandidates = 2;
+constexpr double kMostlyCrowded = 0.7;  // Of the spaced packets.
 constexpr double kDense = 32;
 constexpr double kLongestTrain = 512;
 
@@ -39,8 +42,10 @@ constexpr Nanos kMostPatience = kSecond;
 
 // Thinning takes packets out of bursts long before it takes whole bursts.
 double carriers_per_second(const Rate& rate, int thinning) {
-  if (thinning == 0 || rate.spaced <= 0) return rate.spaced;
-  return rate.spaced * -std::expm1(-std::ldexp(rate.packets, -thinning) / rate.spaced);
+  if (thinning == 0) return rate.spaced;
+  const double lone = std::max(0.0, rate.spaced - rate.crowded);
+  const double per_burst = std::max(0.0, rate.packets - lone) / std::max(rate.crowded, 1.0);
+  return std::ldexp(lone, -thinning) - rate.crowded * std::expm1(-std::ldexp(per_burst, -thinning));
 }
 
 }  // namespace
@@ -64,7 +69,7 @@ Planner::Choice Planner::choose(Nanos hold) const {
   const double doubt = kSureness * density.bits_deviation();
   const double root = (doubt + std::sqrt(doubt * doubt + 4 * mean * (bits_ + kSearchBits))) / (2 * mean);
   if (root * root > kMostCarriers) return {};
-  return {period_us, static_cast<uint32_t>(std::ceil(root * root))};
+  return {period_us, std::max<uint32_t>(std::ceil(root * root), bits_ + kLeastExtraCarriers)};
 }
 
 bool Planner::is_dense(const Rate& rate) { return rate.packets > kDense * std::max(rate.spaced, kFastRate); }
@@ -88,8 +93,10 @@ Plan Planner::plan(const Rate& rate) const {
 
   plan.carriers =
       std::clamp<double>(rate.spaced * kSpareWindow, choice.carriers, choice.carriers * kMostSpare);
-  while (std::ldexp(rate.packets, -plan.thinning) > kMostCandidates * std::max(rate.spaced, 1.0))
-    ++plan.thinning;
+  if (rate.crowded > kMostlyCrowded * rate.spaced) {
+    while (std::ldexp(rate.packets, -plan.thinning) > kMostCandidates * std::max(rate.spaced, 1.0))
+      ++plan.thinning;
+  }
   const double span = is_dense(rate) ? kDenseSpan : kThinnedSpan;
   while (carriers_per_second(rate, plan.thinning + 1) * span >= plan.carriers) ++plan.thinning;
 

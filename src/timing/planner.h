@@ -9,6 +9,7 @@ struct Rate {
   double packets = 0;
   double spaced =
       0;  // Counting a connection once in each millisecond, since a burst gives about one carrier.
+  double crowded = 0;  // The part of `spaced` in which the connection had more than one packet.
   bool steady = true;  // It had no pause, so it can be expected to go on.
 };
 

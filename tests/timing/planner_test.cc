@@ -29,7 +29,7 @@ TEST(Planner, AFastSteadyLaneIsHeldUnderAMillisecond) {
 }
 
 TEST(Planner, CoverageComesBeforeShortHolds) {
-  EXPECT_GT(longest_hold(usual_planner().plan({5000, 5000, false})), 2 * kMillisecond);
+  EXPECT_GT(longest_hold(usual_planner().plan({5000, 5000, 0, false})), 2 * kMillisecond);
   EXPECT_GT(longest_hold(Planner(kMaxDelay, 0, 450, kBits).plan({500, 500})), 2 * kMillisecond);
 }
 
@@ -42,8 +42,9 @@ TEST(Planner, NoPlanHoldsPastMaxDelay) {
   for (int trial = 0; trial < 20'000; ++trial) {
     const Nanos max_delay = (1 + dice() % 10'000) * kMicrosecond;
     const double packets = dice() >> (40 + dice() % 24);
-    const Plan plan = Planner(max_delay, 0, dice() >> (48 + dice() % 16), kBits)
-                          .plan({packets, packets / static_cast<double>(1 + dice() % 100), dice() % 2 == 0});
+    const Plan plan =
+        Planner(max_delay, 0, dice() >> (48 + dice() % 16), kBits)
+            .plan({packets, packets / static_cast<double>(1 + dice() % 100), packets / 200, dice() % 2 == 0});
     if (plan.period_us == 0) continue;
     ASSERT_LE(longest_hold(plan), max_delay + kMicrosecond) << trial;
     ASSERT_GT(plan.carriers, 0) << trial;
