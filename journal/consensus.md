@@ -1,0 +1,135 @@
+# Consensus that survives an old disk
+
+The rules as they stand are in [docs/replication.md](../docs/replication.md). This is how they were reached. Real
+timings come from one shared 32-core VM with a load average of about 50, and all five replicas on one virtual disk.
+
+## The problem
+
+Raft assumes that a disk never forgets. We promise more: a minority of disks may come back old or empty. An old disk
+looks like a good one, so the replica may have forgotten votes and acknowledgements that others still count on.
+
+The starting design reported that Debian's libraft 0.15 fails four schedules and that etcd 3.4 loses 20 of 20 writes in
+one of them (not our own runs). So the core is ours, and those four are the first tests in
+`tests/replication/schedules_test.cc`.
+
+## The restart rule
+
+The starting design's rule was untested: a restarted replica asks enough others to meet every majority (three of the
+other four), adopts the highest term and the best log, and then counts again. We modelled it and its rivals in spin
+before writing the core (`lab/models/check.sh REPLICAS TERMS ENTRIES RESTARTS [RULE]`; all still run).
+
+| Rule | Size | Result |
+|---|---|---|
+| Trust the disk (`PLAIN_RAFT`) | 3 2 2 3 | loses a write, after 2,215 states |
+| No vote while recovering, but acknowledgements count (`ACKS_COUNT`) | 3 2 2 3 | loses a write, 63,641 |
+| Count again once it has the leader's whole log (`NO_BARRIER`) | 3 2 2 3 | loses a write, 99,480 |
+| Ask enough peers and copy the best (`ASK_PEERS`) | 5 2 1 1 | loses a write, 470,092 |
+| After a power cut, all but one may decide (`ALL_BUT_ONE`) | 3 2 2 3 | loses a write, 5,887 |
+| **Barrier, and a majority of the recovered or else everyone** | 3 2 2 3 | holds in 367,648 states |
+| | 5 2 1 1 | holds in 2,291,540 |
+| | 3 3 3 3 | holds in 16,642,444 |
+| | 5 2 2 1 | holds in 22,947,244 |
+| | 5 2 1 2 | holds in 31,764,296 |
+
+Asking peers has two holes. The replica may have voted for, or acknowledged, the one peer that it did not ask, and that
+tally goes on after the restart. And peers that are recovering too may have old disks themselves. Our model of it is
+the plain reading, with no boot ids passed between third parties; adding those would close the first hole, at the price
+of a vector of boots in every vote and acknowledgement.
+
+What won needs no recovery protocol at all:
+
+- **A quorum is a majority of the recovered, or everyone.** Everyone includes a good disk from every past majority. So
+  a power cut ends with an ordinary election, and the log check that Raft already makes picks the best log.
+- **A barrier entry ends recovery.** It is made after the new boot is seen. Once it is committed, any candidate that the
+  old boot voted for has too old a log.
+
+Founding a group came free. A founder is a recovering replica at the start of time, so seeding one twice is only a
+rollback. We chose joint consensus over one change at a time, because "every past majority" is then easy to state, and
+a group never has an even size.
+
+The price is availability. With five replicas, one destroyed and two restarted together stop the group until the lost
+node is started with an empty disk. A power cut needs all five back. No rule can do better under this fault model: the
+absent disk and the two restarted ones may be the majority that held a write, and those two may have lost it.
+
+The model's sizes are small, and it leaves out changes of members, snapshots, reads and unsynced writes. The one real
+bug was in the part that it leaves out.
+
+## Bugs that the checks found
+
+| Found by | Bug | Fix |
+|---|---|---|
+| Simulator, 3 of 25,000 seeds (13617, 18661, 24944); none of the first 4,400, run before the faults were aimed | A stale read, and writes could have been lost. A replica was removed, erased and added again, so it was blank. With one rolled-back disk it made "everyone" for a leader that had missed the change. Our own erasing was a second lost disk. | A replica that leaves keeps its term and the end of its log. |
+| Reading the code again | A candidate asks for votes before its own term is synced. After a rollback it could stand in the same term with a shorter log, and count the votes given to its earlier boot. | A vote names the candidate's boot. Only a scripted test reaches this. |
+| Scripted test of a move | A leader that handed over left clients searching, and one write took 123 ms. | It names its successor. |
+| Store test | Corruption in the block that holds the format version refused the store, where any other sets it aside. | One path for both. |
+
+After the fixes, seeds 1,000 to 25,999 pass: 1,438,827 faults, 9,361,829 acknowledged writes, 6,266,173 reads, 172,852
+snapshots and 36,092 moves.
+
+### One that remains
+
+We also ran 10,000 seeds of a throwaway variant with five times as many moves. One lost a write. A member missed a whole
+change, and stayed behind. The removed replica then lost its disk, farewell and all, and was added again; and a third
+member was rolled back. That is two of the old list's three disks, though only one of the new list's. We count it as
+outside the fault model, and the docs say that a removed disk counts until every remaining member has heard of the
+change. Making a change wait for that would let one dead member block the replacement of another. The better cure, not
+built, is for the controller to tell a joining replica the term of the last settled change.
+
+## The simulator was weaker than it looked
+
+The first 4,400 seeds all passed, which proved little. So we broke the core in 19 ways, one line each, and counted the
+failing seeds out of 400. Acknowledging before the sync passed them all. We then added a check that each applied command
+is on a majority of the synced disks, and an ambush: a leader sleeps through an election and wakes among rolled-back
+disks. The run that found the real bug came after that.
+
+| Planted bug | Failing seeds, before | After | A scripted test fails |
+|---|---|---|---|
+| Trust a restarted disk | 69 | 187 | yes |
+| Count a recovering replica's votes | 19 | 57 | yes |
+| Count its acknowledgements | 0 | 38 | yes |
+| Admit it before the barrier is committed | 0 | 36 | yes |
+| Admit it before it holds the barrier | 0 | 0 | added |
+| Use an old entry as the barrier | 0 | 18 | yes |
+| Ignore a new boot id | 132 | 137 | yes |
+| Count votes for an earlier boot | 0 | 0 | yes |
+| Acknowledge before the sync | 0 | 385 | yes |
+| Count the leader's unsynced copy | 7 | 199 | yes |
+| Acknowledge one's own last index | 42 | 97 | yes |
+| Commit an old term's entry | 0 | 0 | yes |
+| Commit past what is known to match | crashes | crashes | added |
+| Vote without the log check | 158 | 196 | yes |
+| Vote twice in a term | 0 | 1 | yes |
+| Read without a round | 21 | 34 | yes |
+| Ignore the old voters during a change | 0 | 1 | added |
+| Install a snapshot over a log that holds it | 0 | 0 | added |
+| Take a chunk ahead of its turn | 0 | 0 | no; the sender never sends one |
+
+Random faults and scripted schedules catch different things, so both stay.
+
+## Failover
+
+A silent leader is replaced after 350 to 550 ms, against the 1.1 to 2 s that the starting design reported for its two
+peers. Such a short timeout is safe on a busy machine because a wrong suspicion costs little: a poll changes no term,
+timers count ticks, and heartbeats do not wait for the disk.
+
+| Where | Longest wait of a write when the leader falls silent |
+|---|---|
+| Simulator, 300 seeds | median 377 ms, worst 527 ms |
+| `bench replicas`, six runs, four of them at full load, one of those on two cores | 440 to 539 ms |
+
+## Speed
+
+`chainwitness-lab bench replicas`, five replicas in one process with TLS and RocksDB, one run a row. A million verdicts a
+second is 16 to 25 MB/s of commands. The commands here are random bytes, so the ledger's own work is left out.
+
+| Load | MB/s | Commands/s | Delay p50 / p99 | Cores, all five and the client |
+|---|---|---|---|---|
+| 25 MB/s offered, 32 KiB commands, 60 s | 25.0 | 763 | 11 / 86 ms | 2.7 |
+| No limit, 8 s | 46.8 | 1,428 | 39 / 124 ms | 2.5 |
+| No limit, on two cores, 10 s | 38.7 | 1,181 | 53 / 90 ms | 1.9 |
+| 256-byte commands, 8 s | 4.9 | 18,950 | 12 / 24 ms | 2.1 |
+
+The profile at 25 MB/s is flat: 56% is the kernel (file writes, syncs, loopback TCP and wake-ups), and a fifth is
+RocksDB's flushes and compactions. Each byte is written as a log entry and again as state. A column family or plain files
+for the log would save some of that; we did not try it, since the target was met. Nothing longer than a minute was run, so
+compaction over hundreds of gigabytes is not measured.
