@@ -120,7 +120,7 @@ Result<CaptureWriter> CaptureWriter::create(const std::string& path, const Captu
     std::fclose(file);
     return fail(Code::kIo, "cannot write {}: {}", path, pcap_geterr(handle.get()));
   }
-  return writer;
+  return writer;  // NOLINT(clang-analyzer-unix.Stream): the dumper owns the file.
 }
 
 void CaptureWriter::write(const CapturedFrame& frame) {

@@ -1,0 +1,65 @@
+# The packet digest
+
+## Problem
+
+A chain of three functions digests each packet eight times, and the tagger has 100 ns a packet for all its work. A
+block's MAC is made from the *sum* of its digests, so the digest must be a pseudorandom function: a bare universal hash
+is linear, and two edits can cancel in the sum. The same pass must also parse the frame, leave out the fields that
+honest hops change without touching the frame, check two checksums and hash the connection. A node holds keys for
+10,000 chains or more, and need not have AVX-512.
+
+## Options
+
+All three do that whole job, and run in `chainwitness-lab bench digest`. Nanoseconds a packet, best of five passes of a
+million, on a shared AMD EPYC VM with few of its cores busy. With 10,000 chains, each packet picks one at random.
+
+| Chains | Frame | CLNH and CBC-MAC (chosen) | GHASH and one AES block (libipsec-mb) | SipHash-2-4 (libsodium) |
+|---|---|---|---|---|
+| 1 | 64 | 22 | 44 | 47 |
+| 1 | 200 | 27 | 52 | 96 |
+| 1 | 1,400 | 103 | 165 | 575 |
+| 10,000 | 64 | 27 | 59 | 66 |
+| 10,000 | 200 | 40 | 114 | 121 |
+| 10,000 | 1,400 | 121 | 748 | 751 |
+
+The figures move with the machine's load. With every core busy, three runs gave 44 to 46, 30 to 53 and 115 to 166 ns for
+the first three rows of the chosen digest, and 52 to 64, 50 to 78 and 167 to 253 for GHASH.
+
+The starting design chose GHASH, from 22 / 28 / 77 ns for the hash alone (not our run). A library hash cannot skip
+fields, so it needs a masked copy of the packet and a second pass for the checksum, which about doubles that. Its keys
+are also about 1 KB a chain, against our 448 bytes, which shows with many chains.
+
+## The construction
+
+1. The body is cut into chunks of 256 bytes. CLNH, the carry-less NH hash, compresses each to one block: XOR 16 bytes
+   with a key block, multiply the two halves, XOR the products. For two different chunks, the odds that the results
+   differ by any given value are about 2^-63.
+2. Those blocks go through AES CBC-MAC, from a secret start into which the length and EtherType are XORed, so that no
+   input is a prefix of another. A PRF of an almost-universal hash is a PRF.
+3. The low 56 bits are the digest. The inner hash is never exposed, and digests travel only inside TLS.
+
+The checksum's word sum rides in the same loop. The connection's tag is CBC-MAC under the same AES key: one block for
+IPv4, three for IPv6.
+
+The price is that this is our own composition of standard parts, in about 60 lines of intrinsics, and no cryptographer
+has reviewed it. Tests check AES against FIPS 197, and flip every bit of frames of many sizes to show that exactly the
+stated fields are left out. It needs AES-NI and PCLMULQDQ.
+
+## What we tried and got wrong
+
+- The first loop chose a mask for every block, to leave out the transport checksum: 17 / 24 / 126 ns. Since CLNH's terms
+  are XORed, the loop can hash everything and then swap two terms for their masked forms: 22 / 27 / 103 ns. That trades
+  a little on small packets for more on large ones, and is about even on the reference mix.
+- We expected 50 ns at 1,400 bytes from the count of multiplications. The likely cause of the rest is the chain of six
+  dependent AES calls; we did not confirm it. **A full-size packet alone uses up the tagger's 100 ns.**
+- Leaving out every transport checksum opens a hole: no tap can check a first fragment's, so a link could spoil it
+  unseen. It is covered by the digest instead, as is a UDP checksum whose length disagrees with IP's.
+- With an IPv6 routing header the checksum covers the final destination, not the one in the header. Without that rule
+  such packets would be dead at every tap, and a link could kill them unseen.
+
+## Fuzzing
+
+`make fuzz` checks that offsets stay inside the frame, that checksums never change the digest, and that right checksums
+read as healthy. It found that the lab's packet builder wrote 0 for the checksum of an all-zero ICMP message, where only
+0xffff is right, and a `memcpy` from a null pointer in the message reader after a failed read. It found nothing in the
+parser or the digest.
