@@ -7,6 +7,11 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::Pair;
 
+std::string next_in_flow(const std::string& block) {
+  const size_t number = block.find(',') + 1;
+  return block.substr(0, number) + std::to_string(std::stoul(block.substr(number)) + 1);
+}
+
 class Tampered : public CaptureTest {
  protected:
   void SetUp() override {
@@ -195,8 +200,8 @@ TEST_F(Tampered, TimingAloneSeparatesUntouchedFromAltered) {
     if (index % 3 == 2) exit.insert(exit.begin() + index, exit_[index]);
     const Verified altered = verify(exit);
     const std::set<std::string> clean = altered.blocks(Outcome::kClean);
-    // An extra copy of a block's last packet stands after that block, and spoils the next one.
-    const bool next_is_spoilt = index % 3 == 2 && !clean.contains(exit_[index + 1].block);
+    // An extra copy of a round's last packet stands after that round, and spoils its flow's next block.
+    const bool next_is_spoilt = index % 3 == 2 && !clean.contains(next_in_flow(exit_[index].block));
     EXPECT_TRUE(!clean.contains(exit_[index].block) || next_is_spoilt) << index;
     EXPECT_GE(altered.clean_share(tagged_), 0.7) << index;
     EXPECT_NE(altered.exit_code, 0) << index;
