@@ -1,6 +1,8 @@
 // How the checker holds one verdict against the packets that may be in its block.
 #include <algorithm>
 
+#include "base/text.h"
+#include "base/verdict_text.h"
 #include "lab/check/chain_checker.h"
 
 namespace cw::lab {
@@ -144,6 +146,9 @@ bool ChainChecker::check_findings(const Reading& reading) {
     const uint32_t packets = explain(verdict, finding, suspects);
     explained += packets;
     unexplained += finding.packets - packets;
+    if (packets == finding.packets) continue;
+    tally_.misreport(fmt::format("{}: only {} of this happened by {}: {}", chain_, packets,
+                                 format_time(verdict.last_time), format_findings({finding})));
   }
   if (explained > 0 && unexplained == 0) return true;
 

@@ -198,6 +198,8 @@ void ChainChecker::account(Kind kind, Nanos time, const Departure::Marks& marks,
     ++tally_.excused[name];
   } else if (marks.tampered) {
     ++tally_.misreported[name];
+    tally_.misreport(
+        fmt::format("{}: the truth was a {} on {} at {}", chain_, name, place, format_time(time)));
   } else {
     tally_.violation("false_clean", fmt::format("{}: no verdict shows the {} on {} at {}", chain_, name,
                                                 place, format_time(time)));

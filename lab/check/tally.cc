@@ -14,6 +14,10 @@ void Tally::violation(const std::string& name, const std::string& example, uint6
   violations[name] += count;
 }
 
+void Tally::misreport(const std::string& example) {
+  if (misreports.size() < kMaxExamples) misreports.push_back(example);
+}
+
 uint64_t Tally::wrong() const { return sum_of(violations); }
 
 uint64_t sum_of(const Counts& counts) {

@@ -45,8 +45,10 @@ struct Tally {
   Histogram behind;          // Each spell for which a chain's reader was behind or cut off.
   Counts violations;         // Broken promises, by name. See docs/lab.md.
   std::vector<std::string> examples;
+  std::vector<std::string> misreports;  // Examples of misreported tamperings and stray findings.
 
   void violation(const std::string& name, const std::string& example, uint64_t count = 1);
+  void misreport(const std::string& example);
   uint64_t wrong() const;
 };
 
@@ -56,7 +58,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, offered, timely, connections, timely_c
                                    added_delay, path_delay, verdict_delay, delay_from_first, late_verdicts,
                                    outcomes, blocks, tamperings, reported, misreported, excused,
                                    stray_findings, lost_by_taps, lost_by_lab, unjudged, shared_tags, behind,
-                                   violations, examples)
+                                   violations, examples, misreports)
 
 // Adds numbers, arrays and objects member by member. Of lists of text it keeps the first few.
 void add_up(nlohmann::json& total, const nlohmann::json& part);

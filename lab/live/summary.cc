@@ -70,7 +70,8 @@ Figures tampering_figures(const Tally& tally) {
           {"lost_by_lab", tally.lost_by_lab},
           {"shared_tags", tally.shared_tags},
           {"violations", tally.violations},
-          {"examples", tally.examples}};
+          {"examples", tally.examples},
+          {"misreports", tally.misreports}};
 }
 
 Figures cost_figures(const Costs& costs, const Tally& tally, double seconds) {
