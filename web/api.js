@@ -5,22 +5,31 @@ const RETRY_MS = 500;
 const REQUEST_MS = 5000;
 
 export const session = {
-  get token() { return sessionStorage.getItem('token'); },
-  set token(value) { value === null ? sessionStorage.removeItem('token') : sessionStorage.setItem('token', value); },
+  get token() {
+    return sessionStorage.getItem('token');
+  },
+  set token(value) {
+    value === null ? sessionStorage.removeItem('token') : sessionStorage.setItem('token', value);
+  },
 };
 
 async function request(path, query, signal) {
-  const response = await fetch(`v1/${path}?${new URLSearchParams(query).toString().replaceAll('+', '%20')}`,
-      {headers: {Authorization: `Bearer ${session.token}`}, cache: 'no-store', signal});
+  const response = await fetch(`v1/${path}?${new URLSearchParams(query).toString().replaceAll('+', '%20')}`, {
+    headers: {Authorization: `Bearer ${session.token}`},
+    cache: 'no-store',
+    signal,
+  });
   if (response.ok) return response;
   throw Object.assign(new Error((await response.json()).error), {status: response.status});
 }
 
-export const get = async (path, query = {}) => (await request(path, query, AbortSignal.timeout(REQUEST_MS))).json();
+export const get = async (path, query = {}) =>
+  (await request(path, query, AbortSignal.timeout(REQUEST_MS))).json();
 
 const pathOf = (chain, rest) => `chains/${encodeURIComponent(chain.name)}/${rest}`;
 
-export const getOfChain = (chain, rest, query = {}) => get(pathOf(chain, rest), {tenant: chain.tenant, ...query});
+export const getOfChain = (chain, rest, query = {}) =>
+  get(pathOf(chain, rest), {tenant: chain.tenant, ...query});
 
 async function* linesOf(response, onBytes) {
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
@@ -46,8 +55,11 @@ export async function follow(chain, last, signal, onVerdict, onComplete) {
     };
     try {
       heard();
-      const response = await request(pathOf(chain, 'verdicts'), {tenant: chain.tenant, follow: true, ...place},
-          AbortSignal.any([signal, silence.signal]));
+      const response = await request(
+        pathOf(chain, 'verdicts'),
+        {tenant: chain.tenant, follow: true, ...place},
+        AbortSignal.any([signal, silence.signal]),
+      );
       let began = Infinity;
       for await (const line of linesOf(response, heard)) {
         if (line.error) break;
@@ -57,7 +69,10 @@ export async function follow(chain, last, signal, onVerdict, onComplete) {
           continue;
         }
         // A status counts from when it was written, however long it then waited to be read.
-        const {elapsed_ms: elapsed, freshness: {age_ms: age}} = line.status;
+        const {
+          elapsed_ms: elapsed,
+          freshness: {age_ms: age},
+        } = line.status;
         began = Math.min(began, performance.now() - elapsed);
         if (age !== null) onComplete(began + elapsed - age);
       }

@@ -18,11 +18,15 @@ let refreshing = false;
 const keyOf = (chain) => JSON.stringify([chain.tenant, chain.name]);
 
 function coverageBar(recent) {
-  return html('div', {class: 'bar'}, ['clean', 'tampered', 'unverifiable'].map((verdict) => {
-    const part = html('span', {class: verdict});
-    part.style.flexGrow = recent?.[verdict] ?? 0;
-    return part;
-  }));
+  return html(
+    'div',
+    {class: 'bar'},
+    ['clean', 'tampered', 'unverifiable'].map((verdict) => {
+      const part = html('span', {class: verdict});
+      part.style.flexGrow = recent?.[verdict] ?? 0;
+      return part;
+    }),
+  );
 }
 
 function stateOf(chain) {
@@ -34,22 +38,34 @@ function stateOf(chain) {
 function chainButton(chain, severalTenants) {
   const {recent} = chain;
   const covered = recent?.packets > 0 ? `${percent(recent.coverage)} covered` : 'No packets';
-  return html('button', {class: 'chain', 'aria-current': keyOf(chain) === chosenKey, onpointerdown: () => choose(chain), onclick: () => choose(chain)},
-      html('div', {class: 'heading'}, html('strong', {}, chain.name), stateOf(chain)),
-      severalTenants && note(chain.tenant),
-      coverageBar(recent),
-      html('div', {class: 'heading'}, note(recent ? covered : 'No answer'), recent?.tampered > 0 && pill('tampered')));
+  return html(
+    'button',
+    {
+      class: 'chain',
+      'aria-current': keyOf(chain) === chosenKey,
+      onpointerdown: () => choose(chain),
+      onclick: () => choose(chain),
+    },
+    html('div', {class: 'heading'}, html('strong', {}, chain.name), stateOf(chain)),
+    severalTenants && note(chain.tenant),
+    coverageBar(recent),
+    html(
+      'div',
+      {class: 'heading'},
+      note(recent ? covered : 'No answer'),
+      recent?.tampered > 0 && pill('tampered'),
+    ),
+  );
 }
 
 function drawChains() {
-  const wanted = byId('chain-filter').value.toLowerCase();
-  const matching = chains.filter(({name}) => name.toLowerCase().includes(wanted));
   const severalTenants = chains.some(({tenant}) => tenant !== chains[0].tenant);
   const focused = [...byId('chains').children].indexOf(document.activeElement);
-  show(byId('chains'), matching.slice(0, MOST_LISTED).map((chain) => chainButton(chain, severalTenants)));
+  show(
+    byId('chains'),
+    chains.map((chain) => chainButton(chain, severalTenants)),
+  );
   byId('chains').children[focused]?.focus();
-  const hidden = matching.length - MOST_LISTED;
-  byId('chains-note').textContent = hidden > 0 ? `And ${hidden} more; filter by name.` : matching.length > 0 ? '' : 'No chains.';
 }
 
 function choose(chain) {
@@ -82,14 +98,18 @@ async function refresh() {
   refreshing = true;
   try {
     const askedAt = performance.now();
-    const answer = await get('chains');
+    const answer = await get('chains', {limit: MOST_LISTED, name_contains: byId('chain-filter').value});
     if (session.token !== token) return;
     [chains, listedAt] = [answer.chains, askedAt];
     showSignedIn(true);
+    byId('chains-note').textContent = answer.more
+      ? 'There are more; filter by name.'
+      : chains.length > 0
+        ? ''
+        : 'No chains.';
     if (chosenKey === null && chains.length > 0) choose(chains[0]);
     drawChains();
-    const chosen = chains.find((chain) => keyOf(chain) === chosenKey);
-    if (chosen) await view.refresh(chosen);
+    await view?.refresh(chains.find((chain) => keyOf(chain) === chosenKey));
   } catch (error) {
     if (error.status === 401) signOut('That token is not valid.');
     else if (byId('app').hidden) signOut(`Cannot sign in: ${error.message}`);
@@ -112,7 +132,7 @@ onSubmit('sign-in', ({token}) => {
 });
 onSubmit('search', (fields) => view.search(fields));
 byId('sign-out').addEventListener('click', () => signOut());
-byId('chain-filter').addEventListener('input', drawChains);
+byId('chain-filter').addEventListener('input', refresh);
 
 setInterval(() => {
   drawChains();

@@ -10,32 +10,49 @@ export function describeBlock(verdict) {
   const facts = [
     ['Verdict', pill(verdict.verdict)],
     ['Flow', flowName(verdict)],
-    ['Block', `${count(verdict.block)}${openEnded ? ' and all after it' : ''}, ${count(verdict.packets)} packets, ` +
-              `ended ${clock(verdict.last_time)}`],
+    [
+      'Block',
+      `${count(verdict.block)}${openEnded ? ' and all after it' : ''}, ${count(verdict.packets)} packets, ` +
+        `ended ${clock(verdict.last_time)}`,
+    ],
     verdict.reason && ['Reason', reason(verdict)],
-    verdict.policy_drops + verdict.policy_sends > 0 &&
-        ['By policy', `${count(verdict.policy_drops)} dropped, ${count(verdict.policy_sends)} sent`],
+    verdict.policy_drops + verdict.policy_sends > 0 && [
+      'By policy',
+      `${count(verdict.policy_drops)} dropped, ${count(verdict.policy_sends)} sent`,
+    ],
     ...verdict.findings.map((found) => ['Found', finding(found)]),
   ];
-  return html('dl', {}, facts.filter(Boolean).flatMap(([name, value]) => [html('dt', {}, name), html('dd', {}, value)]));
+  return html(
+    'dl',
+    {},
+    facts.filter(Boolean).flatMap(([name, value]) => [html('dt', {}, name), html('dd', {}, value)]),
+  );
 }
 
 // `draw` gets the scales, and returns the shapes.
 function plot(title, values, [low, high], draw) {
-  const x = (i) => LEFT + (i + 0.5) / values.length * (WIDTH - LEFT);
-  const y = (value) => TOP + (high - value) / (high - low) * (HEIGHT - TOP - BOTTOM);
+  const x = (i) => LEFT + ((i + 0.5) / values.length) * (WIDTH - LEFT);
+  const y = (value) => TOP + ((high - value) / (high - low)) * (HEIGHT - TOP - BOTTOM);
   const levels = [...new Set([low, high])].flatMap((level) => [
     svg('line', {class: 'grid', x1: LEFT, x2: WIDTH, y1: y(level), y2: y(level)}),
-    svg('text', {x: LEFT - 6, y: y(level) + 4, 'text-anchor': 'end'}, count(level))]);
+    svg('text', {x: LEFT - 6, y: y(level) + 4, 'text-anchor': 'end'}, count(level)),
+  ]);
   return [
     html('h3', {}, title),
-    svg('svg', {viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: 'img', 'aria-label': title, class: 'plot'}, levels, draw(x, y),
-        svg('text', {x: WIDTH, y: HEIGHT - 4, 'text-anchor': 'end'}, `carrier 1 to ${count(values.length)}`)),
+    svg(
+      'svg',
+      {viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: 'img', 'aria-label': title, class: 'plot'},
+      levels,
+      draw(x, y),
+      svg('text', {x: WIDTH, y: HEIGHT - 4, 'text-anchor': 'end'}, `carrier 1 to ${count(values.length)}`),
+    ),
   ];
 }
 
 function scatter(title, values, range) {
-  return plot(title, values, range, (x, y) => values.map((value, i) => svg('circle', {class: 'dot', cx: x(i), cy: y(value), r: 2.5})));
+  return plot(title, values, range, (x, y) =>
+    values.map((value, i) => svg('circle', {class: 'dot', cx: x(i), cy: y(value), r: 2.5})),
+  );
 }
 
 export function plotTiming({carriers, needed_bits: needed, period_us: period}) {

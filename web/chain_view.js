@@ -14,7 +14,11 @@ const REDRAW_MS = 250;
 const LISTED = 50;
 
 function row(time, tone, text, onclick) {
-  const cells = [html('time', {datetime: time, title: time}, clock(time)), pill(tone), html('span', {}, text)];
+  const cells = [
+    html('time', {datetime: time, title: time}, clock(time)),
+    pill(tone),
+    html('span', {}, text),
+  ];
   return onclick ? html('button', {class: 'row', onclick}, cells) : html('div', {class: 'row'}, cells);
 }
 
@@ -59,7 +63,9 @@ export class ChainView {
     clearInterval(this.#timer);
   }
 
-  get #closed() { return this.#stop.signal.aborted; }
+  get #closed() {
+    return this.#stop.signal.aborted;
+  }
 
   // The age keeps counting when nothing is heard, so a lost gateway shows as behind by itself.
   #redraw() {
@@ -69,21 +75,38 @@ export class ChainView {
     const connecting = age === Infinity && performance.now() - this.#openedAt < CONNECTING_MS;
     badge.className = connecting ? 'pill' : `pill ${age > BEHIND_MS ? 'behind' : 'clean'}`;
     const unknown = connecting ? 'Connecting…' : 'Behind: verdicts may be missing';
-    badge.textContent = age === Infinity ? unknown :
-        `${age > BEHIND_MS ? 'Behind: complete only' : 'Current: complete'} up to ${seconds} s ago`;
+    badge.textContent =
+      age === Infinity
+        ? unknown
+        : `${age > BEHIND_MS ? 'Behind: complete only' : 'Current: complete'} up to ${seconds} s ago`;
     if (!this.#changed) return;
     this.#changed = false;
-    byId('timeline').replaceChildren(...this.#timeline.draw(this.#chosen, (verdict) => this.#choose(verdict)));
+    byId('timeline').replaceChildren(
+      ...this.#timeline.draw(this.#chosen, (verdict) => this.#choose(verdict)),
+    );
   }
 
-  async refresh(chain) {
-    this.#chain = chain;
+  // `listed` is the chain as the list has it, unless the list's filter hides it.
+  async refresh(listed) {
+    const {tenant, name} = this.#chain;
+    const chain =
+      listed ??
+      (await get('chains', {tenant, name_contains: name})).chains.find((found) => found.name === name);
+    if (this.#closed) return;
     show(byId('figures'), figures(chain));
-    const {incidents, freshness} = await get('incidents', {tenant: chain.tenant, chain: chain.name, last: LISTED});
+    const {incidents, freshness} = await get('incidents', {tenant, chain: name, last: LISTED});
     if (this.#closed) return;
     show(byId('path'), drawPath(chain, incidents));
-    const rows = incidents.toReversed().map((incident) => row(incident.last_time, incident.type, incident.summary,
-        incident.blocks && (() => this.#chooseAt(incident.id))));
+    const rows = incidents
+      .toReversed()
+      .map((incident) =>
+        row(
+          incident.last_time,
+          incident.type,
+          incident.summary,
+          incident.blocks && (() => this.#chooseAt(incident.id)),
+        ),
+      );
     if (freshness.behind) rows.unshift(note('This list is behind, so incidents may be missing.', 'error'));
     show(byId('incidents'), rows.length > 0 ? rows : note('None.'));
   }
@@ -103,35 +126,65 @@ export class ChainView {
     this.#chosen = verdict;
     this.#changed = true;
     show(byId('block'), describeBlock(verdict));
-    const plots = await getOfChain(this.#chain, `verdicts/${verdict.sequence}/timing`)
-        .then(plotTiming, (error) => [html('h3', {}, 'Timing'), note(`No plot: ${error.message}.`)]);
+    const plots = await getOfChain(this.#chain, `verdicts/${verdict.sequence}/timing`).then(
+      plotTiming,
+      (error) => [html('h3', {}, 'Timing'), note(`No plot: ${error.message}.`)],
+    );
     if (!this.#closed && this.#chosen === verdict) show(byId('block'), describeBlock(verdict), plots);
   }
 
   // With all five fields it is a look-up, which also covers pooled connections. With fewer it is a filter.
   async search(fields) {
-    const given = Object.fromEntries(Object.entries(fields).map(([name, value]) => [name, value.trim()]).filter(([, value]) => value));
+    const given = Object.fromEntries(
+      Object.entries(fields)
+        .map(([name, value]) => [name, value.trim()])
+        .filter(([, value]) => value),
+    );
     const whole = Object.keys(given).length === Object.keys(fields).length;
     const search = ++this.#searches;
-    const results = await getOfChain(this.#chain, whole ? 'connection' : 'verdicts', {...given, last: LISTED})
-        .then((answer) => this.#results(answer, whole), (error) => [note(error.message, 'error')]);
+    const results = await getOfChain(this.#chain, whole ? 'connection' : 'verdicts', {
+      ...given,
+      last: LISTED,
+    }).then(
+      (answer) => this.#results(answer, whole),
+      (error) => [note(error.message, 'error')],
+    );
     if (!this.#closed && search === this.#searches) byId('found').replaceChildren(...results);
   }
 
   #results(answer, whole) {
     const line = (verdict) => {
-      const detail = verdict.findings.slice(0, 2).map(finding).join('; ') || (verdict.reason && reason(verdict));
-      return row(verdict.last_time, verdict.verdict,
-          `${flowName(verdict)}, block ${count(verdict.block)}${detail ? `: ${detail}` : ''}`, () => this.#choose(verdict));
+      const detail =
+        verdict.findings.slice(0, 2).map(finding).join('; ') || (verdict.reason && reason(verdict));
+      return row(
+        verdict.last_time,
+        verdict.verdict,
+        `${flowName(verdict)}, block ${count(verdict.block)}${detail ? `: ${detail}` : ''}`,
+        () => this.#choose(verdict),
+      );
     };
     const named = answer.findings ?? [];
-    const others = answer.verdicts.filter(({sequence}) => named.every((verdict) => verdict.sequence !== sequence));
+    const others = answer.verdicts.filter(({sequence}) =>
+      named.every((verdict) => verdict.sequence !== sequence),
+    );
     return [
       answer.freshness.behind && note('These results are behind, so verdicts may be missing.', 'error'),
-      whole && note(named.length > 0 ? 'Blocks with a finding that names this connection come first.' : 'No finding names this connection.'),
-      answer.pooled && note('It had no flow of its own, so the other verdicts are those of the pool that would have carried it.'),
-      !whole && note('A pooled connection shows only where a finding names it. Fill in every field to look one up.'),
-      answer.verdicts.length === 0 && note(answer.earlier ? 'No recent verdict matches; older ones were not searched.' : 'No verdict matches.'),
+      whole &&
+        note(
+          named.length > 0
+            ? 'Blocks with a finding that names this connection come first.'
+            : 'No finding names this connection.',
+        ),
+      answer.pooled &&
+        note(
+          'It had no flow of its own, so the other verdicts are those of the pool that would have carried it.',
+        ),
+      !whole &&
+        note('A pooled connection shows only where a finding names it. Fill in every field to look one up.'),
+      answer.verdicts.length === 0 &&
+        note(
+          answer.earlier ? 'No recent verdict matches; older ones were not searched.' : 'No verdict matches.',
+        ),
       ...named.toReversed().map(line),
       ...others.toReversed().map(line),
     ].filter(Boolean);

@@ -9,7 +9,8 @@ function fill(element, attributes, children) {
   return element;
 }
 
-export const html = (tag, attributes = {}, ...children) => fill(document.createElement(tag), attributes, children);
+export const html = (tag, attributes = {}, ...children) =>
+  fill(document.createElement(tag), attributes, children);
 
 export const svg = (tag, attributes = {}, ...children) =>
   fill(document.createElementNS('http://www.w3.org/2000/svg', tag), attributes, children);
@@ -21,6 +22,7 @@ export const pill = (tone, text = tone.replace('_', ' ')) => html('span', {class
 // Leaves the old children alone if they look the same, so that a refresh does not take away a selection or focus.
 export function show(parent, ...children) {
   const next = children.flat();
-  const same = next.length === parent.children.length && next.every((child, i) => child.isEqualNode(parent.children[i]));
+  const same =
+    next.length === parent.children.length && next.every((child, i) => child.isEqualNode(parent.children[i]));
   if (!same) parent.replaceChildren(...next);
 }

@@ -23,15 +23,22 @@ function findingsByPlace(incidents) {
 const label = (x, y, text, style = '') => svg('text', {x, y, 'text-anchor': 'middle', class: style}, text);
 
 function marked(style, place, places, x, ...shapes) {
-  const kinds = [...places.get(place) ?? []];
-  return svg('g', {class: `${style} ${kinds.length > 0 ? 'tampered' : ''}`, 'data-place': place},
-      svg('title', {}, place), shapes,
-      kinds.map(([kind, packets], i) =>
-        label(x, STOP.top + STOP.height + LINE * (i + 1), `${kind}: ${count(packets)}`, 'finding')));
+  const kinds = [...(places.get(place) ?? [])];
+  return svg(
+    'g',
+    {class: `${style} ${kinds.length > 0 ? 'tampered' : ''}`, 'data-place': place},
+    svg('title', {}, place),
+    shapes,
+    kinds.map(([kind, packets], i) =>
+      label(x, STOP.top + STOP.height + LINE * (i + 1), `${kind}: ${count(packets)}`, 'finding'),
+    ),
+  );
 }
 
 const allowance = ({may_drop, may_send}) =>
-  may_drop || may_send ? `may ${[may_drop && 'drop', may_send && 'send'].filter(Boolean).join(', ')}` : 'forwards all';
+  may_drop || may_send
+    ? `may ${[may_drop && 'drop', may_send && 'send'].filter(Boolean).join(', ')}`
+    : 'forwards all';
 
 export function drawPath(chain, incidents) {
   const stops = [
@@ -47,16 +54,32 @@ export function drawPath(chain, incidents) {
 
   const boxes = stops.map(({name, role}, i) => {
     const centre = left(i) + STOP.width / 2;
-    return marked('stop', name, places, centre,
-        svg('rect', {x: left(i), y: STOP.top, width: STOP.width, height: STOP.height, rx: 8}),
-        label(centre, middle - 2, shorten(name, 13), 'name'), label(centre, middle + 14, role));
+    return marked(
+      'stop',
+      name,
+      places,
+      centre,
+      svg('rect', {x: left(i), y: STOP.top, width: STOP.width, height: STOP.height, rx: 8}),
+      label(centre, middle - 2, shorten(name, 13), 'name'),
+      label(centre, middle + 14, role),
+    );
   });
   const links = stops.slice(1).map(({name}, i) => {
     const [from, to] = [left(i) + STOP.width + 6, left(i + 1) - 6];
-    return marked('link', `${stops[i].name}>${name}`, places, (from + to) / 2,
-        svg('path', {d: `M${from} ${middle}H${to}m-8 -6l8 6l-8 6`}));
+    return marked(
+      'link',
+      `${stops[i].name}>${name}`,
+      places,
+      (from + to) / 2,
+      svg('path', {d: `M${from} ${middle}H${to}m-8 -6l8 6l-8 6`}),
+    );
   });
-  const height = STOP.top + STOP.height + 6 + LINE * Math.max(0, ...[...places.values()].map((kinds) => kinds.size));
-  return svg('svg', {viewBox: `0 0 ${width} ${height}`, role: 'img', 'aria-label': 'The chain and its findings'},
-      links, boxes);
+  const height =
+    STOP.top + STOP.height + 6 + LINE * Math.max(0, ...[...places.values()].map((kinds) => kinds.size));
+  return svg(
+    'svg',
+    {viewBox: `0 0 ${width} ${height}`, role: 'img', 'aria-label': 'The chain and its findings'},
+    links,
+    boxes,
+  );
 }

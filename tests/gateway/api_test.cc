@@ -108,6 +108,15 @@ TEST_F(Api, ListsChainsWithCoverageAndFreshness) {
   EXPECT_EQ(chains[1]["freshness"], Json({{"behind", true}, {"age_ms", nullptr}}));  // It has no verifier.
 }
 
+TEST_F(Api, ListsChainsInPagesAndByName) {
+  const Json first = get("/v1/chains?limit=1")->body;
+  EXPECT_EQ(first["more"], true);
+  const Json second = get("/v1/chains?cursor=" + first["cursor"].get<std::string>())->body;
+  EXPECT_THAT(column(second["chains"], "name"), ElementsAre("voice"));
+  EXPECT_EQ(second["more"], false);
+  EXPECT_THAT(column(get("/v1/chains?name_contains=oi")->body["chains"], "name"), ElementsAre("voice"));
+}
+
 TEST_F(Api, AnIdleChainIsNotBehindUntilItsVerifierFallsSilent) {
   world.run_for(60 * kSecond);
   EXPECT_LT(verdicts("")["freshness"]["age_ms"], 150);

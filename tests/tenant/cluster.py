@@ -8,9 +8,7 @@ import time
 import urllib.error
 import urllib.request
 from pathlib import Path
-from typing import Any, Callable, Iterator, Optional, TypeVar
-
-T = TypeVar("T")
+from typing import Any, Callable, Iterator, Optional
 
 PATIENCE_S = 90
 DATA = Path(os.environ["CHECK_DATA"])
@@ -26,7 +24,9 @@ CONNECTION = ("src_ip", "src_port", "dest_ip", "dest_port", "proto")
 def send(method: str, target: str, body: Any = None, token: str = TOKEN) -> Any:
     """Returns the response, whatever its status."""
     data = None if body is None else json.dumps(body).encode()
-    request = urllib.request.Request(URLS[0] + target, data, {"Authorization": f"Bearer {token}"}, method=method)
+    request = urllib.request.Request(
+        URLS[0] + target, data, {"Authorization": f"Bearer {token}"}, method=method
+    )
     try:
         return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=PATIENCE_S)
     except urllib.error.HTTPError as refusal:
@@ -38,7 +38,7 @@ def get(target: str) -> Any:
         return json.load(response)
 
 
-def wait_for(what: str, look: Callable[[], Optional[T]]) -> T:
+def wait_for(what: str, look: Callable[[], Any]) -> Any:
     deadline = time.monotonic() + PATIENCE_S
     while time.monotonic() < deadline:
         if found := look():
@@ -49,10 +49,13 @@ def wait_for(what: str, look: Callable[[], Optional[T]]) -> T:
 
 def tampered(chain: str, kind: str) -> tuple[Any, Any]:
     """Waits for a verdict with a finding of this kind, and returns both."""
+
     def look() -> Optional[tuple[Any, Any]]:
         verdicts = get(f"/v1/chains/{chain}/verdicts?verdict=tampered").get("verdicts", [])
         return next(((v, f) for v in verdicts for f in v["findings"] if f["kind"] == kind), None)
-    return wait_for(f"a {kind} on {chain}", look)
+
+    verdict, finding = wait_for(f"a {kind} on {chain}", look)
+    return verdict, finding
 
 
 @contextlib.contextmanager

@@ -14,7 +14,9 @@ ENVIRONMENT = os.environ | {"CHAINWITNESS_GATEWAY": ",".join(URLS), "CHAINWITNES
 
 
 def run(*arguments: str) -> "subprocess.CompletedProcess[str]":
-    return subprocess.run([PROGRAM, *arguments], env=ENVIRONMENT, capture_output=True, text=True, timeout=PATIENCE_S)
+    return subprocess.run(
+        [PROGRAM, *arguments], env=ENVIRONMENT, capture_output=True, text=True, timeout=PATIENCE_S
+    )
 
 
 def objects(text: str) -> list[Any]:
@@ -53,9 +55,12 @@ class Commands(unittest.TestCase):
         self.assertEqual(run("flows", ODD_NAME).returncode, 0)
 
     def test_mistakes_are_named(self) -> None:
-        for arguments, words in [(["nowhere"], "no chain named 'nowhere'"), ([], "name one of the 3 chains"),
-                                 (["dns", "--follow", "--since", "noon"], "'noon' is neither")]:
-            result = run("observe", *arguments)
+        for arguments, words in [
+            ("nowhere", "no chain named 'nowhere'"),
+            ("", "name one of the 3 chains"),
+            ("dns --follow --since noon", "'noon' is neither"),
+        ]:
+            result = run("observe", *arguments.split())
             self.assertEqual(result.returncode, 2)
             self.assertIn(words, result.stderr)
 
@@ -63,8 +68,12 @@ class Commands(unittest.TestCase):
         with tempfile.TemporaryDirectory() as folder:
             out, err = Path(folder, "out"), Path(folder, "err")
             with out.open("w") as stdout, err.open("w") as stderr:
-                follower = subprocess.Popen([PROGRAM, "observe", "calls", "--follow", "--all", "--json"],
-                                            env=ENVIRONMENT, stdout=stdout, stderr=stderr)
+                follower = subprocess.Popen(
+                    [PROGRAM, "observe", "calls", "--follow", "--all", "--json"],
+                    env=ENVIRONMENT,
+                    stdout=stdout,
+                    stderr=stderr,
+                )
 
             def says(word: str) -> bool:
                 return err.read_text().strip().split("\n")[-1].startswith(word)
@@ -75,7 +84,9 @@ class Commands(unittest.TestCase):
                     with paused(1):
                         wait_for("the follower say behind", lambda: says("BEHIND"))
                         before = len(objects(out.read_text()))
-                    wait_for("more verdicts", lambda: says("current") and len(objects(out.read_text())) > before)
+                    wait_for(
+                        "more verdicts", lambda: says("current") and len(objects(out.read_text())) > before
+                    )
             finally:
                 follower.terminate()
                 follower.wait()

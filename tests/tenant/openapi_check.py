@@ -19,11 +19,15 @@ OPERATOR = "/v1/operator"
 
 
 def resolve(part: Any) -> Any:
-    return API["components"][part["$ref"].split("/")[2]][part["$ref"].split("/")[3]] if "$ref" in part else part
+    return (
+        API["components"][part["$ref"].split("/")[2]][part["$ref"].split("/")[3]] if "$ref" in part else part
+    )
 
 
 def validate(value: Any, schema: Any) -> None:
-    resolver = jsonschema.RefResolver("file:///openapi.json", API, store={"file:///verdict.schema.json": VERDICT})
+    resolver = jsonschema.RefResolver(
+        "file:///openapi.json", API, store={"file:///verdict.schema.json": VERDICT}
+    )
     jsonschema.Draft202012Validator(schema, resolver=resolver).validate(value)
 
 
@@ -44,13 +48,17 @@ class OpenApi(unittest.TestCase):
             with send(method.upper(), target, body, token) as response:
                 self.assertEqual(response.status, refusal, target)
 
-        with send(method.upper(), target, body, OPERATOR_TOKEN if path.startswith(OPERATOR) else TOKEN) as response:
+        with send(
+            method.upper(), target, body, OPERATOR_TOKEN if path.startswith(OPERATOR) else TOKEN
+        ) as response:
             kind = response.headers["Content-Type"]
             answers = [json.loads(response.readline())]
             while kind.endswith("ndjson") and "status" not in answers[-1]:
                 answers.append(json.loads(response.readline()))
             self.assertEqual(response.status, status, f"{target}: {answers[0]}")
-        content = resolve(operation["responses"].get(str(status), operation["responses"]["default"]))["content"]
+        content = resolve(operation["responses"].get(str(status), operation["responses"]["default"]))[
+            "content"
+        ]
         for answer in answers:
             validate(answer, content[kind]["schema"])
         self.called.add((method, path))
@@ -65,13 +73,23 @@ class OpenApi(unittest.TestCase):
         self.call("get", CHAIN + "/verdicts", chain="calls", follow="true")
         self.call("get", CHAIN + "/verdicts", status=404, chain="nowhere")
         self.call("get", CHAIN + "/verdicts", status=400, chain="calls", verdict="dirty")
-        self.assertTrue(self.call("get", CHAIN + "/connection", chain="calls",
-                                  **{name: finding[name] for name in CONNECTION})["findings"])
+        self.assertTrue(
+            self.call(
+                "get", CHAIN + "/connection", chain="calls", **{name: finding[name] for name in CONNECTION}
+            )["findings"]
+        )
         timing = "/v1/chains/dns/verdicts/{sequence}/timing"
-        explained = wait_for("a block with timing", lambda: [
-            last for last in get("/v1/chains/dns/verdicts?last=1")["verdicts"]
-            if get(timing.format(**last)).get("carriers")])
-        self.call("get", CHAIN + "/verdicts/{sequence}/timing", chain="dns", sequence=explained[0]["sequence"])
+        explained = wait_for(
+            "a block with timing",
+            lambda: [
+                last
+                for last in get("/v1/chains/dns/verdicts?last=1")["verdicts"]
+                if get(timing.format(**last)).get("carriers")
+            ],
+        )
+        self.call(
+            "get", CHAIN + "/verdicts/{sequence}/timing", chain="dns", sequence=explained[0]["sequence"]
+        )
         self.call("post", "/v1/follow", {"chains": [{"name": "calls"}, {"name": "dns", "cursor": None}]})
         self.call("get", "/v1/incidents", follow="true")
 
@@ -102,13 +120,17 @@ class OpenApi(unittest.TestCase):
         self.call("post", node + "/drain", node=gateway)
         self.call("post", node + "/undrain", node=gateway)
         self.call("delete", node, status=404, node="nowhere")
-        self.call("put", OPERATOR + "/token", {"sha256": base64.b64encode(hashlib.sha256(b"new").digest()).decode()})
+        self.call(
+            "put", OPERATOR + "/token", {"sha256": base64.b64encode(hashlib.sha256(b"new").digest()).decode()}
+        )
 
     def test_every_operation(self) -> None:
         self.read_as_tenant()
         self.change_chains()
         self.change_cluster()
-        self.assertEqual(self.called, {(method, path) for path, item in API["paths"].items() for method in item})
+        self.assertEqual(
+            self.called, {(method, path) for path, item in API["paths"].items() for method in item}
+        )
 
     def test_the_server_has_the_files_in_docs(self) -> None:
         docs = Path(__file__).parents[2] / "docs"

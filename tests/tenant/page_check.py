@@ -11,35 +11,56 @@ from selenium.webdriver.common.by import By
 
 from cluster import CONNECTION, ODD_NAME, TOKEN, URLS, paused, tampered, wait_for
 
-FLAGS = ["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
-         "--disable-component-update", "--disable-sync", "--no-proxy-server", "--window-size=1440,1330",
-         "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]
+FLAGS = [
+    "--headless",
+    "--disable-gpu",
+    "--disable-quic",
+    "--no-first-run",
+    "--disable-background-networking",
+    "--disable-component-update",
+    "--disable-sync",
+    "--no-proxy-server",
+    "--window-size=1440,1330",
+    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+]
 
 
 class Page(unittest.TestCase):
     def setUp(self) -> None:
-        options = webdriver.ChromeOptions()
+        options: Any = webdriver.ChromeOptions()
         for flag in FLAGS + ["--no-sandbox"] * (os.geteuid() == 0):
             options.add_argument(flag)
         options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
-        self.browser: Any = webdriver.Chrome(service=Service(shutil.which("chromedriver") or "chromedriver"),
-                                             options=options)
+        self.browser: Any = webdriver.Chrome(
+            service=Service(shutil.which("chromedriver") or "chromedriver"), options=options
+        )
         self.addCleanup(self.browser.quit)
         self.browser.get(URLS[0])
 
     # The page redraws often, so each of these looks and acts in one step.
     def texts(self, selector: str) -> list[str]:
-        return list(self.browser.execute_script(
-            "return [...document.querySelectorAll(arguments[0])].map((e) => e.textContent)", selector))
+        return list(
+            self.browser.execute_script(
+                "return [...document.querySelectorAll(arguments[0])].map((e) => e.textContent)", selector
+            )
+        )
 
     def see(self, selector: str, text: str = "") -> None:
         wait_for(f"'{text}' in {selector}", lambda: any(text in found for found in self.texts(selector)))
 
     def press(self, selector: str, text: str = "") -> None:
-        wait_for(f"'{text}' in {selector}", lambda: self.browser.execute_script("""
-            const found = [...document.querySelectorAll(arguments[0])].findLast((e) => e.textContent.includes(arguments[1]));
+        wait_for(
+            f"'{text}' in {selector}",
+            lambda: self.browser.execute_script(
+                """
+            const all = [...document.querySelectorAll(arguments[0])];
+            const found = all.findLast((e) => e.textContent.includes(arguments[1]));
             for (const type of ['pointerdown', 'click']) found?.dispatchEvent(new PointerEvent(type));
-            return found !== undefined;""", selector, text))
+            return found !== undefined;""",
+                selector,
+                text,
+            ),
+        )
 
     def submit(self, form: str, fields: dict[str, Any]) -> None:
         for name, value in fields.items():
@@ -81,6 +102,7 @@ class Page(unittest.TestCase):
                 return True
             self.press("#timeline g:first-of-type .block:not(.tampered)")
             return False
+
         wait_for("a block's plots", plotted)
         self.see("#block", "a match needs")
         self.picture("chain")
@@ -96,6 +118,9 @@ class Page(unittest.TestCase):
         self.see("#freshness", "Current")
         self.see("#incidents *")
         self.assertEqual(self.texts("#app img"), [])
+        self.browser.find_element(By.ID, "chain-filter").send_keys("dn")
+        wait_for("one chain", lambda: self.texts("#chains strong") == ["dns"])
+        self.browser.find_element(By.ID, "chain-filter").clear()
 
     def check_behind(self) -> None:
         with paused(0):
@@ -110,9 +135,13 @@ class Page(unittest.TestCase):
         self.check_search_and_plots()
         self.check_other_chains()
         self.check_behind()
-        loaded = self.browser.execute_script("return performance.getEntriesByType('resource').map((e) => e.name)")
+        loaded = self.browser.execute_script(
+            "return performance.getEntriesByType('resource').map((e) => e.name)"
+        )
         self.assertEqual([url for url in loaded if not url.startswith(URLS[0]) or TOKEN in url], [])
-        self.assertEqual([entry for entry in self.browser.get_log("browser") if entry["source"] != "network"], [])
+        self.assertEqual(
+            [entry for entry in self.browser.get_log("browser") if entry["source"] != "network"], []
+        )
 
 
 if __name__ == "__main__":

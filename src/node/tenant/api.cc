@@ -1,5 +1,6 @@
 #include "node/tenant/api.h"
 
+#include "node/tenant/limits.h"
 #include "node/tenant/overview.h"
 #include "node/tenant/web_page.h"
 
@@ -75,14 +76,28 @@ Result<ChainRef> TenantApi::placed_chain(const std::string& tenant, const std::s
 }
 
 Status TenantApi::list_chains(Call& call) {
+  uint64_t after = call.params.count("cursor", 0, UINT32_MAX).value_or(0);
+  const uint64_t limit = call.params.count("limit", 1, kMaxListedChains).value_or(kMaxListedChains);
+  const std::string part_of_name = call.params.text("name_contains").value_or("");
   if (Status valid = call.params.status(); !valid) return valid;
-  std::vector<const pb::ChainRecord*> chains = chains_of(directory_, call.tenant);
-  std::erase_if(chains, [&](const pb::ChainRecord* record) {
-    return directory_.find_chain(record->chain().tenant(), record->chain().name()) != record;
-  });
-  read_overview(ledger_, call.share(), chains, [responder = call.responder](const Result<Json>& overview) {
-    overview ? respond(*responder, *overview) : respond(*responder, overview.error());
-  });
+
+  std::vector<const pb::ChainRecord*> page;
+  bool more = false;
+  for (const pb::ChainRecord* record : chains_of(directory_, call.tenant)) {
+    const pb::Chain& chain = record->chain();
+    if (chain.id() <= after || chain.name().find(part_of_name) == std::string::npos) continue;
+    if (directory_.find_chain(chain.tenant(), chain.name()) != record) continue;  // Its name was reused.
+    more = page.size() == limit;
+    if (more) break;
+    page.push_back(record);
+    after = chain.id();
+  }
+  read_overview(ledger_, call.share(), page,
+                [after, more, responder = call.responder](Result<Json> overview) {
+                  if (!overview) return respond(*responder, overview.error());
+                  overview->update({{"cursor", std::to_string(after)}, {"more", more}});
+                  respond(*responder, *overview);
+                });
   return {};
 }
 

@@ -50,7 +50,7 @@ Json range_json(const ChainRef& chain, const VerdictRange& range, bool backward,
 }
 
 // The member of a request's JSON, or "" if it is absent or null.
-Result<std::string> text_member(const Json& object, const char* name) {
+Result<std::string> text_member(const nlohmann::json& object, const char* name) {
   if (!object.contains(name) || object[name].is_null()) return std::string();
   if (!object[name].is_string()) return fail(Code::kInvalid, "a chain's \"{}\" must be a string", name);
   return object[name].get<std::string>();
@@ -150,11 +150,15 @@ Status TenantApi::follow_chains(Call& call) {
   const auto stream = std::make_shared<VerdictStream>(call.share(true), call.token(), call.responder);
   stream->filter = call.params.outcome_and_time();
   if (Status valid = call.params.status(); !valid) return valid;
-  const Json body = Json::parse(call.request.body, nullptr, false);
+  if (call.request.body.size() > kMaxFollowBodyBytes) {
+    return fail(Code::kInvalid, "the body passes the limit of {} bytes", kMaxFollowBodyBytes);
+  }
+  // Not the ordered kind, which takes quadratic time to read an object.
+  const auto body = nlohmann::json::parse(call.request.body, nullptr, false);
   if (!body.contains("chains") || !body["chains"].is_array() || body["chains"].empty()) {
     return fail(Code::kInvalid, R"(the body must be like {{"chains": [{{"name": "web", "cursor": null}}]}})");
   }
-  for (const Json& entry : body["chains"]) {
+  for (const nlohmann::json& entry : body["chains"]) {
     const auto name = text_member(entry, "name");
     const auto owner = text_member(entry, "tenant");
     const auto cursor = text_member(entry, "cursor");

@@ -8,6 +8,9 @@ namespace cw::node::tenant {
 
 inline constexpr uint32_t kDefaultLimit = 100;
 
+inline constexpr uint32_t kMaxListedChains = 1'000;
+inline constexpr size_t kMaxFollowBodyBytes = 4 << 20;
+
 inline constexpr size_t kMaxStreams = 8'000;
 inline constexpr size_t kMaxStreamsPerTenant = 5'000;
 inline constexpr size_t kMaxFollowedChainsPerTenant = 50'000;  // Counted once for each stream.
