@@ -34,10 +34,10 @@ void respond(http::Responder& responder, const Error& error) {
   responder.respond(http::error_response(status_of(error.code), error.message));
 }
 
-Json freshness_json(Nanos complete_at, Nanos now) {
+std::string freshness_text(Nanos complete_at, Nanos now) {
   const ledger::Age age = ledger::age_of(complete_at, now);
-  return {{"behind", is_behind(complete_at, now)},
-          {"age_ms", age == ledger::kUnknownAge ? Json() : Json(age)}};
+  return fmt::format(R"({{"behind":{},"age_ms":{}}})", is_behind(complete_at, now),
+                     age == ledger::kUnknownAge ? "null" : std::to_string(age));
 }
 
 Result<std::vector<NumberedVerdict>> verdicts_of(const pb::VerdictSlice& slice) {

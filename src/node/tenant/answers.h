@@ -19,7 +19,10 @@ void respond(http::Responder& responder, const Error& error);
 
 // Both moments are on the gateway's clock. kLongAgo means unknown.
 inline bool is_behind(Nanos complete_at, Nanos now) { return complete_at < now - ledger::kBehindAfter; }
-Json freshness_json(Nanos complete_at, Nanos now);
+std::string freshness_text(Nanos complete_at, Nanos now);
+inline Json freshness_json(Nanos complete_at, Nanos now) {
+  return Json::parse(freshness_text(complete_at, now));
+}
 
 struct NumberedVerdict {
   uint64_t sequence = 0;

@@ -43,14 +43,17 @@ Nanos VerdictStream::complete_at() const {
   return std::ranges::min(places, {}, &Place::complete_at).complete_at;
 }
 
-Json VerdictStream::status(Nanos now) {
-  Json status{{"behind_chains", Json::array()}, {"expired_chains", Json::array()}};
-  if (places.size() == 1) status["cursor"] = format_cursor(places[0].chain.id, places[0].next);
+std::string VerdictStream::status(Nanos now) {
+  std::vector<std::string> behind;
+  std::vector<std::string> expired;
   for (Place& place : places) {
-    if (is_behind(place.complete_at, now)) status["behind_chains"].push_back(place.chain.name);
-    if (std::exchange(place.expired, false)) status["expired_chains"].push_back(place.chain.name);
+    if (is_behind(place.complete_at, now)) behind.push_back(dump(place.chain.name));
+    if (std::exchange(place.expired, false)) expired.push_back(dump(place.chain.name));
   }
-  return status;
+  const std::string cursor =
+      places.size() == 1 ? R"("cursor":")" + format_cursor(places[0].chain.id, places[0].next) + "\"," : "";
+  return fmt::format(R"({}"behind_chains":[{}],"expired_chains":[{}])", cursor, fmt::join(behind, ","),
+                     fmt::join(expired, ","));
 }
 
 void Followers::add(const std::shared_ptr<VerdictStream>& stream) {

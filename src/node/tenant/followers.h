@@ -26,7 +26,7 @@ class VerdictStream final : public Stream {
 
  private:
   Nanos complete_at() const override;
-  Json status(Nanos now) override;
+  std::string status(Nanos now) override;
 };
 
 // Feeds verdict streams. One poll of each group serves all the streams that keep up with it. A stream that is

@@ -184,8 +184,8 @@ void IncidentStream::take(const Result<FeedPage>& page) {
   if (!page->more) complete_at_ = std::max(complete_at_, page->complete_at);
 }
 
-Json IncidentStream::status(Nanos /*now*/) {
-  return {{"cursor", query_.cursor.format()}, {"expired", std::exchange(expired_, false)}};
+std::string IncidentStream::status(Nanos /*now*/) {
+  return fmt::format(R"("cursor":"{}","expired":{})", query_.cursor.format(), std::exchange(expired_, false));
 }
 
 }  // namespace cw::node::tenant

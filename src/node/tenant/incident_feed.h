@@ -76,7 +76,7 @@ class IncidentStream final : public Stream {
 
  private:
   Nanos complete_at() const override { return complete_at_; }
-  Json status(Nanos now) override;
+  std::string status(Nanos now) override;
   void take(const Result<FeedPage>& page);
 
   IncidentFeed& feed_;

@@ -11,7 +11,7 @@ constexpr uint64_t kTurnsPerTick = 10;
 constexpr Nanos kTickEvery = kTurn * kTurnsPerTick;
 constexpr uint64_t kTicksPerStatus = 4;
 
-constexpr size_t kFlushesAtOnce = 32;  // For each tenant.
+constexpr size_t kFlushesAtOnce = 8;  // For each tenant.
 
 }  // namespace
 
@@ -67,11 +67,9 @@ void Stream::tick(Nanos now) {
   // The ledger gets a moment in which to answer, so that a new stream does not open with a false alarm.
   if (complete == kLongAgo && now - admitted_at_ < kTickEvery * static_cast<Nanos>(kTicksPerStatus)) return;
   said_behind_ = is_behind(complete, now);
-  Json line = status(now);
-  line["freshness"] = freshness_json(complete, now);
-  line["elapsed_ms"] =
-      (now - admitted_at_) / kMillisecond;  // Shows a reader how long the line waited for it.
-  write(R"({"status":)" + dump(line) + "}\n");
+  // The elapsed time shows a reader how long the line waited for it.
+  write(fmt::format(R"({{"status":{{{},"freshness":{},"elapsed_ms":{}}}}}{})", status(now),
+                    freshness_text(complete, now), (now - admitted_at_) / kMillisecond, '\n'));
 }
 
 Streams::Streams(Runtime& runtime, const control::Directory& directory)

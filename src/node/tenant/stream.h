@@ -47,8 +47,8 @@ class Stream : public std::enable_shared_from_this<Stream> {
   // The moment up to which all has been written, on the gateway's clock.
   virtual Nanos complete_at() const = 0;
 
-  // The members of a status, other than its freshness.
-  virtual Json status(Nanos now) = 0;
+  // The stream's own members of a status. They are text, since a gateway may write 20,000 statuses a second.
+  virtual std::string status(Nanos now) = 0;
 
  private:
   friend class Streams;

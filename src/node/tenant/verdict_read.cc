@@ -80,13 +80,22 @@ class LookUp : public std::enable_shared_from_this<LookUp> {
         query_(std::move(query)),
         done_(std::move(done)) {}
 
-  // Whether the connection had a flow depends on the time alone, so every page of one look-up agrees.
+  // Three reads go at once. Whether the connection had a flow depends on the time alone, so that every page
+  // of one look-up agrees.
   void start() {
     pb::VerdictQuery probe = newest_in_time(1);
     probe.mutable_filter()->set_flows_of(connection_);
     probe.mutable_filter()->clear_outcomes();
     probe.mutable_filter()->set_without_closing(true);
-    read(probe, &LookUp::read_blocks);
+    read(probe, last_own_);
+
+    pb::VerdictQuery own = query_;
+    own.mutable_filter()->set_flows_of(connection_);
+    read(own, record_.verdicts);
+
+    pb::VerdictQuery findings = newest_in_time(kDefaultLimit);
+    findings.mutable_filter()->set_findings_of(connection_);
+    read(findings, record_.findings);
   }
 
  private:
@@ -99,34 +108,29 @@ class LookUp : public std::enable_shared_from_this<LookUp> {
     return query;
   }
 
-  void read(const pb::VerdictQuery& query, void (LookUp::*then)(VerdictRange&)) {
+  void read(const pb::VerdictQuery& query, VerdictRange& into) {
+    ++waiting_;
     read_verdicts(ledger_, share_, group_, query,
-                  [self = shared_from_this(), then](Result<VerdictRange> range) {
-                    range ? std::invoke(then, *self, *range) : self->done_(range.error());
+                  [this, alive = shared_from_this(), &into](Result<VerdictRange> range) {
+                    if (range) into = std::move(*range);
+                    if (!range) status_ = range.error();
+                    if (--waiting_ == 0) finish();
                   });
   }
 
-  void read_blocks(VerdictRange& own) {
-    if (own.verdicts.empty() && own.more) {
-      return done_(fail(Code::kUnavailable, "the search for the connection took too long; try again"));
+  void finish() {
+    if (!status_) return done_(status_.error());
+    if (record_.pooled || !last_own_.verdicts.empty()) {
+      // The findings may have been read first.
+      record_.verdicts.complete_at = std::min(record_.verdicts.complete_at, record_.findings.complete_at);
+      return done_(std::move(record_));
     }
-    record_.pooled = own.verdicts.empty();
-    pb::VerdictQuery query = query_;
-    record_.pooled ? query.mutable_filter()->set_pools(true)
-                   : query.mutable_filter()->set_flows_of(connection_);
-    read(query, &LookUp::read_findings);
-  }
-
-  void read_findings(VerdictRange& blocks) {
-    record_.verdicts = std::move(blocks);
-    pb::VerdictQuery query = newest_in_time(kDefaultLimit);
-    query.mutable_filter()->set_findings_of(connection_);
-    read(query, &LookUp::finish);
-  }
-
-  void finish(VerdictRange& findings) {
-    record_.findings = std::move(findings);
-    done_(std::move(record_));
+    if (last_own_.more)
+      return done_(fail(Code::kUnavailable, "the search for the connection took too long; try again"));
+    record_.pooled = true;
+    pb::VerdictQuery pools = query_;
+    pools.mutable_filter()->set_pools(true);
+    read(pools, record_.verdicts);
   }
 
   LedgerAccess& ledger_;
@@ -135,6 +139,9 @@ class LookUp : public std::enable_shared_from_this<LookUp> {
   const std::string connection_;
   const pb::VerdictQuery query_;
   const Done done_;
+  int waiting_ = 0;
+  Status status_;
+  VerdictRange last_own_;
   ConnectionRecord record_;
 };
 
