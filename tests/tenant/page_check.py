@@ -121,6 +121,7 @@ class Page(unittest.TestCase):
         self.browser.find_element(By.ID, "chain-filter").send_keys("dn")
         wait_for("one chain", lambda: self.texts("#chains strong") == ["dns"])
         self.browser.find_element(By.ID, "chain-filter").clear()
+        wait_for("all chains", lambda: len(self.texts("#chains strong")) == 3)
 
     def check_behind(self) -> None:
         with paused(0):
