@@ -49,7 +49,8 @@ std::vector<Scenario> scenarios(const std::shared_ptr<const Trace>& trace) {
   queries.flows = pb::FLOWS_CONNECTION;
   add("last_packets", {.last_packets = 0.02});
   add("whole_connections", {.connections = 0.01});
-  add("quiet_chains", {.packets = 0.3}, 0.5);
+  add("quiet_chains", {.packets = 0.3}, 0.5).shares = {1, 0, 0};
+  add("every_third_packet", {.packets = 0.3}, 100);
   add("idle_chains", {.strays = 1}, 0);
   add("timing_jammed", single).path.jam = 10 * kMillisecond;
   add("rough_path", single).path = rough;

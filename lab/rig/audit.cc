@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <ranges>
+#include <set>
 
 #include "base/text.h"
 #include "base/verdict_text.h"
@@ -76,6 +77,15 @@ class Auditor {
     return kNoBlock;
   }
 
+  size_t find_own(const History::Packet& packet) const {
+    for (auto [same, end] = tags_.equal_range(packet.tag); same != end; ++same) {
+      const auto own = own_.find(same->second);
+      const size_t block = own != own_.end() ? find(own->second, packet.departed) : kNoBlock;
+      if (block != kNoBlock) return block;
+    }
+    return kNoBlock;
+  }
+
   bool written_off(Nanos time) const {
     return std::ranges::any_of(open_ended_, [&](size_t block) {
       const Verdict& verdict = chain_.verdicts[block];
@@ -84,6 +94,10 @@ class Auditor {
   }
 
   void deal_packets() {
+    std::set<std::pair<Tag, Connection>> tags;
+    for (const History::Packet& packet : history_.packets) tags.emplace(packet.tag, packet.connection);
+    tags_.insert(tags.begin(), tags.end());
+
     std::vector<size_t> order(history_.packets.size());
     std::iota(order.begin(), order.end(), 0);
     std::ranges::stable_sort(order, {}, [&](size_t packet) { return history_.packets[packet].departed; });
@@ -91,8 +105,7 @@ class Auditor {
       const History::Packet& packet = history_.packets[index];
       if (packet.departed == kForever) continue;
       ++audit_.packets;
-      const auto own = own_.find(packet.connection);
-      size_t block = own != own_.end() ? find(own->second, packet.departed) : kNoBlock;
+      size_t block = find_own(packet);
       if (block == kNoBlock && !written_off(packet.departed)) block = find(pooled_, packet.departed);
       if (block == kNoBlock) {
         if (!written_off(packet.departed))
@@ -214,6 +227,7 @@ class Auditor {
   std::vector<Block> blocks_;
   std::vector<size_t> block_of_;
   std::map<Connection, std::vector<size_t>> own_;
+  std::multimap<Tag, Connection> tags_;
   std::vector<size_t> pooled_;
   std::vector<size_t> tampered_;
   std::vector<size_t> open_ended_;

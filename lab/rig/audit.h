@@ -6,6 +6,7 @@
 
 #include "lab/check/histogram.h"
 #include "lab/rig/memory_ledger.h"
+#include "packet/sighting.h"
 
 namespace cw::lab {
 
@@ -13,6 +14,7 @@ namespace cw::lab {
 struct History {
   struct Packet {
     Connection connection;
+    Tag tag = 0;  // Connections whose tags collide share a flow.
     Nanos departed = kForever;
     bool blocked = false;
     bool lost_by_tap = false;

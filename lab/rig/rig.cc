@@ -15,6 +15,7 @@ Rig::Rig(const Settings& settings)
     : settings_(settings),
       path_(reference_path(settings.path)),
       chain_(sim_chain(1, path_, settings.flows, settings.seed)),
+      digester_(*Key::from_bytes(chain_.key())),
       world_(settings.seed),
       random_(scramble(settings.seed, 1)),
       mix_(settings.rate, scramble(settings.seed, 2), settings.shares),
@@ -83,7 +84,8 @@ void Rig::send(const Offer& offer, uint32_t serial, std::optional<Tamper> tamper
   flight.packet = history_.packets.size();
   flight.tamper = tamper;
   flight.honest = !tamper;
-  history_.packets.push_back({offer.connection()});
+  const Tag tag = digester_.digest(Bytes(flight.datagram).subspan(packet::kVxlanSize)).tag;
+  history_.packets.push_back({offer.connection(), tag});
   const std::vector<uint8_t> datagram = flight.datagram;
   in_tagger_[fingerprint(datagram)].push_back(std::move(flight));
   tagger->receive(tap::Side::kIn, datagram);

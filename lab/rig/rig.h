@@ -76,6 +76,7 @@ class Rig {
   Settings settings_;
   PathSettings path_;
   pb::Chain chain_;
+  packet::Digester digester_;  // Of the first key.
   MemoryLedger ledger_;
   sim::World world_;
   Random random_;

@@ -14,7 +14,10 @@ void Settler::hold(const Segment& segment, std::span<const Match> matches, Nanos
   held.traces.reserve(matches.size());
   for (const Match& match : matches) {
     held.traces.push_back(match.found() ? take(match) : lose(match, segment, due));
-    if (match.found()) held.reach = std::max(held.reach, match.place + 1);
+    if (match.found()) {
+      held.reach = std::max(held.reach, match.place + 1);
+      held.found_end = held.traces.size();
+    }
     held.has_loss |= !match.found() && match.connection != nullptr;
     ++next_serial_;
   }
@@ -214,6 +217,9 @@ bool Settler::pair_with_lost(const Trace& ghost, const Segment& segment) {
 void Settler::place(const Trace& ghost, const Segment& segment) {
   Held* held = holder_of(last_taker_);
   size_t before = held != nullptr ? last_taker_ - held->serial + 1 : 0;
+  if (held != nullptr && before >= held->found_end && segment.first > held->segment.last + kClockError) {
+    before = held->traces.size();  // Only lost packets of that run follow it, and it came well after them.
+  }
   if (held == nullptr || before == held->traces.size()) {
     // Between two runs. It joins the second if it stands where that one's first packet was blocked.
     Held* next = held == nullptr ? held_.begin() : held + 1;
