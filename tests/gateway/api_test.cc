@@ -125,6 +125,17 @@ TEST_F(Api, AnIdleChainIsNotBehindUntilItsVerifierFallsSilent) {
   EXPECT_EQ(verdicts("")["freshness"]["behind"], true);
 }
 
+TEST_F(Api, ARetiredChainIsNotBehind) {
+  sink().release(kWeb);
+  world.run_for(kSecond);
+  EXPECT_EQ(verdicts("")["freshness"]["behind"], true);
+  pb::SyncUpdate update;
+  (*update.add_chains() = *directory.directory().find_chain(kWeb)).set_retired(true);
+  directory.apply(update);
+  EXPECT_EQ(verdicts("")["freshness"]["behind"], false);
+  EXPECT_EQ(get("/v1/incidents?chain=web")->body["freshness"]["behind"], false);
+}
+
 TEST_F(Api, ALeaderThatIsCutOffFromItsGroupAnswersNothing) {
   std::vector<std::string> others;
   for (int i = 0; i < kReplicas; ++i) {

@@ -70,15 +70,15 @@ Status TenantApi::list_flows(Call& call) {
 
   ledger_.read<pb::FlowList>(
       call.share(), chain->group, ledger::kReadFlows, query,
-      [this, responder = call.responder](const auto& list, Nanos asked_at) {
+      [this, id = chain->id, responder = call.responder](const auto& list, Nanos asked_at) {
         if (!list) return respond(*responder, list.error());
         Json flows = Json::array();
         for (const pb::FlowList::Flow& flow : list->flows()) flows.push_back(flow_json(flow));
         respond(*responder, Json{{"flows", std::move(flows)},
                                  {"cursor", format_flow({list->last_seen().log(), list->last_seen().flow()})},
                                  {"more", list->more()},
-                                 {"freshness",
-                                  freshness_json(ledger::moment_of(list->age(), asked_at), runtime_.now())}});
+                                 {"freshness", freshness_json(ledger_.complete_at(id, list->age(), asked_at),
+                                                              runtime_.now())}});
       });
   return {};
 }

@@ -108,7 +108,8 @@ void Followers::deliver(Group& group, const pb::PollQuery& query, const pb::Poll
     for (const Follower& follower : feed.followers) {
       VerdictStream::Place& place = *follower.place;
       if (place.next == feed.next) {
-        place.complete_at = std::max(place.complete_at, ledger::moment_of(answer.ages(i), asked_at));
+        place.complete_at =
+            std::max(place.complete_at, ledger_.complete_at(place.chain.id, answer.ages(i), asked_at));
       } else {
         catch_up(
             follower);  // One that is ahead has just read for itself, or has a cursor that the read refuses.

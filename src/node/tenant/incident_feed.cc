@@ -148,9 +148,8 @@ void IncidentFeed::add_group(uint32_t group, const pb::IncidentQuery& asked, con
   page.more |= list.more();
   page.expired |= list.expired();
   for (int i = 0; i < std::min(asked.chains_size(), list.ages_size()); ++i) {
-    const pb::ChainRecord* record = directory_.find_chain(asked.chains(i));
-    if (record == nullptr || record->chain().removed()) continue;
-    page.complete_at = std::min(page.complete_at, ledger::moment_of(list.ages(i), asked_at));
+    page.complete_at =
+        std::min(page.complete_at, ledger_.complete_at(asked.chains(i), list.ages(i), asked_at));
   }
   for (const pb::Incident& incident : list.incidents()) {
     const pb::ChainRecord* record = directory_.find_chain(incident.chain());

@@ -9,6 +9,15 @@ constexpr Nanos kReadTimeout = 1500 * kMillisecond;
 
 }  // namespace
 
+// No verifier vouches for a retired chain, but its list is final.
+Nanos LedgerAccess::complete_at(ChainId chain, ledger::Age age, Nanos asked_at) const {
+  if (age == ledger::kUnknownAge || age * kMillisecond > ledger::kBehindAfter / 2) {
+    const pb::ChainRecord* record = directory_.find_chain(chain);
+    if (record != nullptr && record->retired()) return asked_at;
+  }
+  return ledger::moment_of(age, asked_at);
+}
+
 bool LedgerAccess::has_room(const Share& share, uint32_t group) const {
   const auto lane = lanes_.find({share, group});
   return lane == lanes_.end() || lane->second.waiting.size() < kReadsWaiting;

@@ -52,6 +52,9 @@ class LedgerAccess {
     send(group, {method, query.SerializeAsString(), parsing<Answer>(std::move(done))});
   }
 
+  // The moment up to which a chain's verdicts are complete, from the age in an answer.
+  Nanos complete_at(ChainId chain, ledger::Age age, Nanos asked_at) const;
+
   bool has_room(const Share& share, uint32_t group) const;
 
  private:

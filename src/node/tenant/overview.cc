@@ -24,7 +24,7 @@ struct Overview {
     Nanos complete_at = kLongAgo;
   };
 
-  Runtime& runtime;
+  LedgerAccess& ledger;
   std::function<void(Result<Json>)> done;
   std::map<ChainId, Row> rows;
   Status status;
@@ -38,14 +38,14 @@ struct Overview {
       if (summary.last_time() != 0) row.json["last_time"] = format_time(summary.last_time());
       row.json["total"] = coverage_json(summary.total());
       row.json["recent"] = coverage_json(summary.recent());
-      row.complete_at = ledger::moment_of(summary.age(), asked_at);
+      row.complete_at = ledger.complete_at(asked.chains(i), summary.age(), asked_at);
     }
   }
 
   void finish_one() {
     if (--waiting > 0) return;
     if (!status) return done(status.error());
-    const Nanos now = runtime.now();
+    const Nanos now = ledger.runtime().now();
     Nanos least_complete = now;
     Json chains = Json::array();
     for (auto& [id, row] : rows) {
@@ -62,7 +62,7 @@ struct Overview {
 void read_overview(LedgerAccess& ledger, const Share& share,
                    const std::vector<const pb::ChainRecord*>& chains,
                    std::function<void(Result<Json>)> done) {
-  const auto overview = std::make_shared<Overview>(Overview{ledger.runtime(), std::move(done)});
+  const auto overview = std::make_shared<Overview>(Overview{ledger, std::move(done)});
   std::map<uint32_t, pb::SummaryQuery> groups;
   for (const pb::ChainRecord* record : chains) {
     overview->rows[record->chain().id()].json = settings_json(record->chain());

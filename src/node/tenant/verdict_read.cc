@@ -34,7 +34,7 @@ class Search : public std::enable_shared_from_this<Search> {
     if (first_ || query_.backward()) range_.from = slice.from();
     if (first_ || !query_.backward()) {
       range_.to = slice.to();
-      range_.complete_at = ledger::moment_of(slice.age(), asked_at);
+      range_.complete_at = ledger_.complete_at(slice.chain(), slice.age(), asked_at);
     }
     first_ = false;
     range_.expired |= query_.from() < slice.oldest_sequence() && slice.from() == slice.oldest_sequence();
