@@ -11,6 +11,7 @@ namespace {
 
 constexpr Nanos kAnswerMargin = 600 * kMillisecond;  // Beyond the hold, before a replica is given up.
 constexpr Nanos kAskAgainPause = 100 * kMillisecond;
+constexpr Nanos kLingering = 10 * kSecond;
 constexpr Nanos kRetryStep = 20 * kMillisecond;
 constexpr Nanos kRetryAfterRefusal = kSecond;
 constexpr int kFailuresBeforeAnyLedger = 8;
@@ -98,16 +99,34 @@ void Agent::learn(const pb::SyncUpdate& update) {
   for (const pb::ChainRecord& record : update.chains()) {
     if (is_news(record)) news.push_back(&record);
   }
-  const std::vector<ChainId> gone = directory_.apply(update);
+  const std::vector<pb::Chain> gone = directory_.apply(update);
 
   if (hooks_.on_group) std::ranges::for_each(update.groups(), hooks_.on_group);
-  if (hooks_.on_chain_gone) std::ranges::for_each(gone, hooks_.on_chain_gone);
-  if (hooks_.on_chain) {
-    for (const pb::ChainRecord* record : news) hooks_.on_chain(*record);
+  for (const pb::Chain& chain : gone) let_go(chain);
+  for (const pb::ChainRecord* record : news) {
+    std::erase_if(lingering_, [&](const auto& entry) { return entry.second.id() == record->chain().id(); });
+    end_lingering(record->chain().vni());
+    if (hooks_.on_chain) hooks_.on_chain(*record);
   }
   const bool changed = !news.empty() || !gone.empty() || !update.groups().empty() ||
                        !update.tenants().empty() || update.has_settings();
   if (changed && hooks_.on_update) hooks_.on_update();
+}
+
+void Agent::let_go(const pb::Chain& chain) {
+  if (!hooks_.on_chain_gone) return;
+  if (self_.role() != pb::NodeSpec::WITNESS || chain.removed()) return hooks_.on_chain_gone(chain.id());
+  end_lingering(chain.vni());
+  lingering_[chain.vni()] = chain;
+  runtime_.after(kLingering, [this, vni = chain.vni(), id = chain.id(), version = chain.version()] {
+    const auto found = lingering_.find(vni);
+    if (found != lingering_.end() && found->second.id() == id && found->second.version() == version)
+      end_lingering(vni);
+  });
+}
+
+void Agent::end_lingering(uint32_t vni) {
+  if (const auto held = lingering_.extract(vni)) hooks_.on_chain_gone(held.mapped().id());
 }
 
 bool Agent::is_news(const pb::ChainRecord& record) const {

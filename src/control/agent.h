@@ -14,6 +14,9 @@ struct AgentHooks {
   // A chain is new to this node, or its settings, its `removed` flag or (except on a tap) its assignment
   // changed. A verifier gets it only after the chain's group.
   std::function<void(const pb::ChainRecord&)> on_chain;
+  // A witness that is taken out of a chain hears this some seconds late, so that it goes on forwarding what
+  // is
+  // inside its function, or comes from a tap that has yet to learn of the change.
   std::function<void(ChainId)> on_chain_gone;
   std::function<void(const pb::Group&)> on_group;
 
@@ -53,6 +56,8 @@ class Agent {
   std::string next_replica();
   void try_elsewhere(const std::string& leader);
   void learn(const pb::SyncUpdate& update);
+  void let_go(const pb::Chain& chain);
+  void end_lingering(uint32_t vni);
   bool is_news(const pb::ChainRecord& record) const;
   std::string cache() const;
 
@@ -61,6 +66,7 @@ class Agent {
   const std::vector<std::string> ledgers_;
   const AgentHooks hooks_;
   Directory directory_;
+  std::map<uint32_t, pb::Chain> lingering_;  // By VNI.
   std::string replica_;
   std::vector<std::string> untried_;
   std::string refusal_;  // The last one logged.

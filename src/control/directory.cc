@@ -6,7 +6,7 @@
 
 namespace cw::control {
 
-std::vector<ChainId> Directory::apply(const pb::SyncUpdate& update) {
+std::vector<pb::Chain> Directory::apply(const pb::SyncUpdate& update) {
   revision_ = update.revision();
   loaded_ = loaded_ || !update.more();
   draining_.assign(update.draining().begin(), update.draining().end());
@@ -21,17 +21,17 @@ std::vector<ChainId> Directory::apply(const pb::SyncUpdate& update) {
     newest = std::max(newest, chain.id());
   }
 
-  std::vector<ChainId> gone;
+  std::vector<pb::Chain> gone;
   if (!update.has_keep()) return gone;
   const std::set<ChainId> keep(update.keep().ids().begin(), update.keep().ids().end());
   for (const auto& [id, record] : chains_) {
     if (keep.contains(id)) continue;
-    gone.push_back(id);
+    gone.push_back(record.chain());
     ids_by_tenant_[record.chain().tenant()].erase(id);
     const auto newest = newest_by_name_.find({record.chain().tenant(), record.chain().name()});
     if (newest != newest_by_name_.end() && newest->second == id) newest_by_name_.erase(newest);
   }
-  for (const ChainId id : gone) chains_.erase(id);
+  for (const pb::Chain& chain : gone) chains_.erase(chain.id());
   return gone;
 }
 

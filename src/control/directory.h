@@ -27,7 +27,7 @@ struct Principal {
 class Directory {
  public:
   // Returns the chains that no longer concern this node.
-  std::vector<ChainId> apply(const pb::SyncUpdate& update);
+  std::vector<pb::Chain> apply(const pb::SyncUpdate& update);
 
   uint64_t revision() const { return revision_; }
 

@@ -87,6 +87,37 @@ TEST(Agent, RemovedChainLingersForItsLastVerdictsAndStaysReadable) {
   EXPECT_NE(fleet.agent("gateway-0").directory().find_chain("acme", "chain-0")->group(), 0);
 }
 
+TEST(Agent, WitnessTakenOutOfAChainLingersUnlessItIsPutBackOrItsVniIsNeeded) {
+  Started fleet({}, 0);
+  std::vector<ChainId> gone;
+  const pb::NodeSpec spec = node_spec(pb::NodeSpec::WITNESS, 9, "spare");
+  control::Agent agent(fleet.world().add(spec.rpc_address()), spec, {"ledger-0:7000"},
+                       {.on_chain_gone = [&](ChainId id) { gone.push_back(id); }});
+  agent.start();
+  const auto set = [&](int number, uint32_t vni, const char* witness) {
+    fleet.world().run_for(kSecond);
+    pb::ControlCommand command;
+    pb::ChainSpec& chain = *command.mutable_apply()->add_chains() = chain_spec(number, 0);
+    chain.set_vni(vni);
+    chain.mutable_functions(0)->set_witness(witness);
+    fleet.must(command);
+  };
+  set(0, 1, "witness-9");
+  set(0, 1, "witness-0");
+  set(0, 1, "witness-9");
+  set(0, 1, "witness-0");
+  fleet.world().run_for(9 * kSecond);
+  EXPECT_TRUE(gone.empty());
+  fleet.world().run_for(2 * kSecond);
+  EXPECT_EQ(gone.size(), 1);
+
+  set(0, 1, "witness-9");
+  set(0, 2, "witness-0");
+  set(1, 1, "witness-9");
+  fleet.world().run_for(kSecond);
+  EXPECT_THAT(gone, ::testing::ElementsAre(1, 1));
+}
+
 TEST(Agent, ManyChainsArriveInPages) {
   Started fleet({.servers = 1}, 6000);
   size_t largest = 0;

@@ -136,6 +136,14 @@ TEST_F(OperatorApi, BadRequestsNameTheirCause) {
   }
 }
 
+TEST_F(OperatorApi, WitnessThatWouldNotHearOfTheChainIsNotInserted) {
+  const Call insert{"POST", "chains/chain-0/functions", R"({"name": "ids", "witness": "witness-1"})"};
+  fleet_.world().find(fleet_.agent("witness-1").replica())->pause();
+  EXPECT_THAT(send(insert).body, HasSubstr("not in touch"));
+  fleet_.world().run_for(6 * kSecond);
+  EXPECT_EQ(send(insert).status, 200);
+}
+
 TEST_F(OperatorApi, ListsManyChainsInPages) {
   pb::ApplySpecs specs;
   for (int i = 0; i < 600; ++i) *specs.add_chains() = chain_spec(i, i % 3);

@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "control/protocol.h"
+#include "control/spec_rules.h"
 #include "control/token.h"
 #include "node/operator/listings.h"
 #include "node/operator/proto_json.h"
@@ -145,12 +146,8 @@ void OperatorApi::add_chain_routes(http::Router& router) {
                *change.command.mutable_rotate_key() = chain_name(request);
                return Status();
              }));
-  router.add("POST", route("chains/{chain}/functions"), changing([](const Request& request, Change& change) {
-               auto& insertion = *change.command.mutable_insert_function();
-               *insertion.mutable_chain() = chain_name(request);
-               insertion.set_before(query(request, "before"));
-               return from_json(request.body, *insertion.mutable_function());
-             }));
+  router.add("POST", route("chains/{chain}/functions"),
+             guarded(std::bind_front(&OperatorApi::insert_function, this)));
   router.add("DELETE", route("chains/{chain}/functions/{function}"),
              changing([](const Request& request, Change& change) {
                auto& removal = *change.command.mutable_remove_function();
@@ -255,6 +252,26 @@ void OperatorApi::answer_when_known(uint64_t revision, Nanos deadline, pb::Chang
 void OperatorApi::show_status(const std::string& node, Responder responder) {
   client_.status(node, [responder = std::move(responder)](const Result<pb::ClusterStatus>& status) {
     responder->respond(status ? response_for(*status) : response_for(status.error()));
+  });
+}
+
+// A witness drops a chain's packets until it hears of the chain, so it must be in touch with a replica now.
+void OperatorApi::insert_function(const Request& request, Responder responder) {
+  Change change;
+  auto& insertion = *change.command.mutable_insert_function();
+  *insertion.mutable_chain() = chain_name(request);
+  insertion.set_before(query(request, "before"));
+  Status read = from_json(request.body, *insertion.mutable_function());
+  const std::string witness = insertion.function().witness();
+  if (read) read = control::check_name("witness", witness);
+  if (!read) return responder->respond(response_for(read.error()));
+  client_.status(witness, [this, witness, change = std::move(change),
+                           responder = std::move(responder)](const Result<pb::ClusterStatus>& status) {
+    if (!status) return responder->respond(response_for(status.error()));
+    if (status->nodes_size() == 1 && status->nodes(0).up()) return submit(change, responder);
+    responder->respond(response_for(
+        fail(Code::kConflict,
+             "witness '{}' is not in touch with the cluster, and would drop the chain's packets", witness)));
   });
 }
 
