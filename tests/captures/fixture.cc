@@ -89,6 +89,7 @@ void CaptureTest::SetUp() {
   ASSERT_TRUE(io::create_key_file(path("key"), Key().derive("test")));
   tag_options_ = {
       .key = path("key"), .out = path("tagged"), .manifest = path("manifest"), .index = path("index")};
+  tag_options_.log = 1;
   verify_options_ = {.key = path("key"), .manifest = path("manifest"), .entry = path("tagged")};
 }
 
