@@ -40,7 +40,8 @@ tampered packet. The findings must be exactly that one.
 | First | 23 of the first 112 |
 | Waiting for packets that were only just overtaken | 8 of 1,000 |
 | The same, after fixing the test's link (below) | 4 of 4,000 |
-| A late packet may be its own earlier copy | 1 of 10,000 |
+| A late packet may be its own earlier copy | 1 of 10,000; 3 of 10,000 once the log id was fixed |
+| The verifier gives no untimed packet to a later copy | 0 of 10,000 |
 
 - **Our wrong guess** was that a stall vanishes entirely. When a 5 s queue drains in 50 ms, a packet reordered by 50 ms
   is overtaken by seconds of the timeline, and read as dropped. All the fixed cases had passed. Each run is now
@@ -48,9 +49,12 @@ tampered packet. The findings must be exactly that one.
   as a stall. Gaps count for at most 100 ms each, since any of them may be a step.
 - The test's link had a fault of its own: a second stall could end before the first, so packets really were overtaken by
   seconds, and `drop` was the right verdict.
-- The one in 10,000 is a chain that was tampered with, where an injection was named `reroute`. In an earlier run, a
-  replay that met both a stall and a step on a chain of 2 packets/s got extra findings. No honest chain was accused in
-  the last run. `tag` draws a new log id each time, so a seed does not repeat to the microsecond.
+- The three in 10,000 were a fault of the verifier, which the live system shared. Of two identical packets, one came a
+  little late and the firewall blocked the other, which so had no exit time. The verifier took that for a sign that both
+  were the later copy, and called the first dropped.
+- While `tag` still drew a new log id for each run, two other cases showed once each and were not fixed. Both chains had
+  been tampered with: an injection was named `reroute`, and a replay that met both a stall and a step on a chain of
+  2 packets/s got extra findings.
 - On a chain of nothing but one keep-alive a second, a +5 s step put the wrong copy exactly on time, and gave five
   false drops. Counting the copies that remain settles it, but only once both files are read to their ends. Beyond
   4,096 identical packets that case is still open.
