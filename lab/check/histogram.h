@@ -32,7 +32,8 @@ struct Histogram {
     const auto wanted = static_cast<uint64_t>(std::ceil(share * static_cast<double>(count())));
     uint64_t seen = 0;
     for (size_t bucket = 0; bucket < buckets.size(); ++bucket) {
-      if ((seen += buckets[bucket]) < wanted) continue;
+      seen += buckets[bucket];
+      if (seen < wanted) continue;
       const size_t shift = std::max<size_t>(1, bucket >> kFineBits) - 1;
       return static_cast<Nanos>((bucket - (shift << kFineBits) + 1) << shift) * kMicrosecond;
     }

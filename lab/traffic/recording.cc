@@ -40,8 +40,8 @@ Result<std::shared_ptr<const Recording>> read_recording(const std::string& path,
     if (frame.bytes.size() > kMaxFrame) {
       return fail(Code::kLimit, "{}: frame {} is too long for VXLAN", path, recording.packets.size() + 1);
     }
-    if ((bytes += frame.bytes.size()) > kMaxBytes)
-      return fail(Code::kLimit, "{}: over 2 GiB to replay; use --seconds", path);
+    bytes += frame.bytes.size();
+    if (bytes > kMaxBytes) return fail(Code::kLimit, "{}: over 2 GiB to replay; use --seconds", path);
     const packet::Parsed parsed = packet::parse(frame.bytes, link);
     recording.packets.push_back({time, parsed.connection, as_ethernet(frame.bytes, parsed, link)});
   }
