@@ -26,8 +26,8 @@ Assembler::Assembler(const pb::Chain& chain, TraceStream& sent, Stories& stories
 
 void Assembler::start(LogId log, Nanos since) { manifests_.push({.first = since, .new_log = log}); }
 
-void Assembler::add(RunId id, const tap::Run& run, tap::Manifest manifest, Nanos offset) {
-  manifests_.push({id, run.count, run.first, run.last, offset, 0, std::move(manifest)});
+void Assembler::add(RunId id, tap::Run& run, Nanos offset) {
+  manifests_.push({id, run.count, run.first, run.last, offset, 0, std::move(run.manifest)});
 }
 
 void Assembler::advance(Nanos through) {

@@ -17,7 +17,7 @@ class Assembler {
 
   // The manifest, in order. A log begins at `since` on the timeline.
   void start(LogId log, Nanos since);
-  void add(RunId id, const tap::Run& run, tap::Manifest manifest, Nanos offset);
+  void add(RunId id, tap::Run& run, Nanos offset);  // Takes the lists of its manifest.
 
   // `through` is how far the manifest is complete, on the timeline.
   void advance(Nanos through);

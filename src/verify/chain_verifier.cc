@@ -46,14 +46,14 @@ struct ChainVerifier::Parts {
   void add_exit_run(const tap::Run& run, Nanos offset) {
     TraceStream& stream = streams.back();
     const RunId id = logs.back().next_id();
-    for (const Sighting& sighting : run.sightings) {
-      stream.push({.digest = sighting.digest,
+    std::ranges::transform(run.sightings, stream.extend(run.sightings.size()), [](const Sighting& sighting) {
+      return Trace{.digest = sighting.digest,
                    .exit_time = sighting.time,
                    .tag = sighting.tag,
-                   .health = sighting.health});
-    }
+                   .health = sighting.health};
+    });
     stream.close({.first = run.first + offset, .last = run.last + offset, .run = id});
-    logs.back().add({}, offset, PointLog::SumState::kKnown);
+    logs.back().skip_run();
     exit_syncs.push({stream.end(), logs.back().next_id(), run.last + offset});
   }
 
@@ -118,17 +118,15 @@ void ChainVerifier::start(size_t point, const tap::LogStart& start, Nanos offset
   if (point == 0) parts.assembler.start(start.log, since);
 }
 
-void ChainVerifier::add(size_t point, tap::Run run, Nanos offset) {
+void ChainVerifier::add(size_t point, tap::Run&& run, Nanos offset) {
   Parts& parts = *parts_;
   if (point == parts.layout.exit()) return parts.add_exit_run(run, offset);
   auto sum_state = PointLog::SumState::kKnown;
   if (point == 0) {
-    const uint32_t marker = run.manifest.marker;
-    parts.assembler.add(parts.logs[0].next_id(), run, std::exchange(run.manifest, {.marker = marker}),
-                        offset);
+    parts.assembler.add(parts.logs[0].next_id(), run, offset);
     sum_state = PointLog::SumState::kUnasked;
   }
-  parts.logs[point].add(std::move(run), offset, sum_state);
+  parts.logs[point].add(run, offset, sum_state);
 }
 
 void ChainVerifier::add(size_t point, const tap::Lapse& lapse, Nanos offset) {
@@ -166,7 +164,7 @@ std::vector<Verdict> ChainVerifier::advance(size_t most) {
 
   const Nanos settled = parts.streams[0].through();
   for (size_t point = 0; point < parts.logs.size(); ++point) {
-    parts.logs[point].forget_details_before(parts.oldest_run(point));
+    if (parts.logs[point].has_details()) parts.logs[point].forget_details_before(parts.oldest_run(point));
     if (settled > kLongAgo) parts.logs[point].forget_lapses_before(settled - kBlindnessLingers);
   }
   parts.sums.forget_before(parts.oldest_start().run);

@@ -39,7 +39,7 @@ class ChainVerifier {
 
   // Every point's input begins with a start. A `since` of kLongAgo says that it missed nothing.
   void start(size_t point, const tap::LogStart& start, Nanos offset);
-  void add(size_t point, tap::Run run, Nanos offset);
+  void add(size_t point, tap::Run&& run, Nanos offset);
   void add(size_t point, const tap::Lapse& lapse, Nanos offset);
 
   // The point has nothing more up to this time on the timeline. kForever ends its input.

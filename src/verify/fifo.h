@@ -26,6 +26,10 @@ class Fifo {
   const T& back() const { return items_.back(); }
 
   T& push(T item) { return items_.emplace_back(std::move(item)); }
+  T* extend(size_t count) {
+    items_.resize(items_.size() + count);
+    return end() - count;
+  }
   void append(const T* first, const T* last) { items_.insert(items_.end(), first, last); }
 
   void pop(size_t count = 1) {
@@ -33,6 +37,8 @@ class Fifo {
     if (head_ < size()) return;
     items_.erase(items_.begin(), items_.begin() + head_);
     head_ = 0;
+    // The next queue to grow then gets memory that is still in the cache.
+    if (items_.empty()) items_ = std::vector<T>();
   }
 
   // Gives back the memory of a queue that has been much longer.

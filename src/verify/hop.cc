@@ -74,7 +74,7 @@ bool Hop::gather(size_t count, Guess& guess) const {
 }
 
 bool Hop::adds_up(const PointLog::Entry& entry, Guess guess) const {
-  const tap::Run& run = entry.run;
+  const PointLog::Summary& run = entry.run;
   for (const tap::Absent& absent : run.absent) {
     guess.sum += absent.digest;
     if (absent.health == Health::kHealthy) continue;
@@ -85,7 +85,7 @@ bool Hop::adds_up(const PointLog::Entry& entry, Guess guess) const {
                            (run.unhealthy == guess.unhealthy && run.unhealthy_sum == guess.unhealthy_sum);
   if (!none_killed) return false;
   if (sum_known(entry)) return (guess.sum & tap::kSumMask) == run.sum;
-  return tap::marker_of(ends_.below[guess.end - 1].digest) == run.manifest.marker;
+  return tap::marker_of(ends_.below[guess.end - 1].digest) == run.marker;
 }
 
 // The right digests at the wrong time may be a sender's repeats, or packets held past the limit.
@@ -119,7 +119,7 @@ Hop::Fit Hop::fit_absent(const PointLog::Entry& entry, const Guess& guess) const
 
 void Hop::accept_whole(const PointLog::Entry& entry, const Guess& guess) {
   TraceStream& below = ends_.below;
-  const tap::Run& run = entry.run;
+  const PointLog::Summary& run = entry.run;
   if (guess.end > guess.begin && (run.absent.empty() || run.absent.back().index + 1 < run.count)) {
     observe_delay(below[guess.end - 1], run.last);
   }

@@ -23,15 +23,14 @@ std::optional<Places> candidates(const HopEnds& ends, bool with_ghosts) {
   return below.through() > horizon ? std::optional(places) : std::nullopt;
 }
 
-bool ends_run(const HopEnds& ends, const Places& places, size_t count, const tap::Run& run) {
-  return count <= places.size() &&
-         tap::marker_of(ends.below[places[count - 1]].digest) == run.manifest.marker;
+bool ends_run(const HopEnds& ends, const Places& places, size_t count, const PointLog::Summary& run) {
+  return count <= places.size() && tap::marker_of(ends.below[places[count - 1]].digest) == run.marker;
 }
 
 // The run is not simply the next `count` packets. Keeps those that most likely are in it.
 void narrow(const HopEnds& ends, Places& places) {
   const Fifo<PointLog::Entry>& runs = ends.up.runs();
-  const tap::Run& run = runs.front().run;
+  const PointLog::Summary& run = runs.front().run;
   const auto distance = [&](size_t count) {
     return std::max<size_t>(count, run.count) - std::min<size_t>(count, run.count);
   };
@@ -60,7 +59,7 @@ void narrow(const HopEnds& ends, Places& places) {
 }  // namespace
 
 std::optional<std::vector<Match>> cut_by_marker(const HopEnds& ends) {
-  const tap::Run& run = ends.up.runs().front().run;
+  const PointLog::Summary& run = ends.up.runs().front().run;
   std::optional<Places> places = candidates(ends, true);
   if (places && ends_run(ends, *places, run.count, run)) {
     places->resize(run.count);  // The ghosts among them went around a function.

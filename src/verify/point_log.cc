@@ -10,9 +10,15 @@ void PointLog::start(LogId log, uint64_t run, std::optional<Nanos> since) {
   logs_.push_back(log);
 }
 
-void PointLog::add(tap::Run run, Nanos offset, SumState sum_state) {
-  if (run.count > 0) runs_.push({std::move(run), next_, offset, sum_state});
-  ++next_.number;
+void PointLog::add(tap::Run& run, Nanos offset, SumState sum_state) {
+  if (run.count > 0) {
+    runs_.push({{run.count, run.manifest.marker, run.first, run.last, run.unhealthy, run.unhealthy_sum,
+                 run.sum, std::move(run.absent)},
+                next_,
+                offset,
+                sum_state});
+  }
+  skip_run();
 }
 
 void PointLog::add(tap::Lapse lapse, Nanos offset) {

@@ -8,15 +8,27 @@
 namespace cw::verify {
 
 // What a verifier has read of one point's log and not yet used: runs, evidence, and the times in which the
-// tap cannot vouch for itself. Times are on the timeline unless they are inside a tap::Run or tap::Detail.
+// tap cannot vouch for itself. Times are on the timeline unless they are inside a Summary or a tap::Detail.
 class PointLog {
  public:
   static constexpr uint32_t kMostSums = 2048;  // In one question.
 
   enum class SumState : uint8_t { kKnown, kUnasked, kAsked, kGone };
 
+  // What matching needs of a tap::Run, at a quarter of its size.
+  struct Summary {
+    uint32_t count = 0;
+    uint32_t marker = 0;
+    Nanos first = 0;
+    Nanos last = 0;
+    uint32_t unhealthy = 0;
+    uint32_t unhealthy_sum = 0;
+    tap::Sum sum = 0;
+    std::vector<tap::Absent> absent;
+  };
+
   struct Entry {
-    tap::Run run;
+    Summary run;
     RunId id;
     Nanos offset = 0;
     SumState sum_state = SumState::kKnown;
@@ -27,7 +39,8 @@ class PointLog {
 
   // Begins a life. Unless it continues exactly where a checkpoint stood, the tap was blind before `since`.
   void start(LogId log, uint64_t run, std::optional<Nanos> since);
-  void add(tap::Run run, Nanos offset, SumState sum_state);
+  void add(tap::Run& run, Nanos offset, SumState sum_state);  // Takes its absent list.
+  void skip_run() { ++next_.number; }
   void add(tap::Lapse lapse, Nanos offset);
   void progress(Nanos through);
   void add_blind(Nanos from, Nanos to);
@@ -46,6 +59,7 @@ class PointLog {
 
   // A run in full: null until the tap has answered, and empty if it no longer has it. Asks on first use.
   const std::vector<tap::Detail>* details(RunId id);
+  bool has_details() const { return !details_.empty(); }
   void forget_details_before(RunId id);
 
   void ask_sums(RunId first, uint32_t count);

@@ -131,7 +131,7 @@ RunMatcher::Answer RunMatcher::belongs_to_later_copy(const Match& match) {
 RunMatcher::Answer RunMatcher::find_later_copy(const Trace& trace, Nanos seen_by,
                                                std::vector<const tap::Detail*>& claimed) {
   const std::optional<Nanos> sent = ends_.delay.sent_at(trace);
-  if (!sent) return Answer::kYes;  // Lost further down, so it has no time to hold against it.
+  if (!sent) return Answer::kNo;  // Lost further down, so nothing shows that it was on time.
   const Fifo<PointLog::Entry>& runs = ends_.up.runs();
   for (const PointLog::Entry& later : std::span(runs.begin() + 1, runs.end())) {
     if (later.first() > seen_by + kClockError || later.run.first > *sent + kRepeatTolerance) {

@@ -18,12 +18,12 @@ TapLink::TapLink(Runtime& runtime, std::string address, std::function<void(TapLi
 
 void TapLink::subscribe(Feed& feed) {
   feed.serial = ++feeds_made_;
-  feeds_[feed.next.key] = &feed;
+  feeds_[tap::number_of(feed.next.key)] = &feed;
   unsent_.push_back(feed.next.key);
 }
 
 void TapLink::unsubscribe(const Feed& feed) {
-  feeds_.erase(feed.next.key);
+  feeds_.erase(tap::number_of(feed.next.key));
   unsubscribed_.push_back(feed.next.key);
 }
 
@@ -41,6 +41,11 @@ void TapLink::poll() {
 
 Nanos TapLink::through(const Feed& feed) const {
   return feed.state != Feed::State::kLive || feed.held_in_answer == answers_ ? feed.own_through : through_;
+}
+
+TapLink::Feed* TapLink::find(tap::LogKey key) const {
+  const auto feed = feeds_.find(tap::number_of(key));
+  return feed == feeds_.end() ? nullptr : feed->second;
 }
 
 void TapLink::send() {
@@ -67,10 +72,10 @@ tap::Pull TapLink::next_pull() {
   pull.questions_only = false;
   pull.unsubscribe = std::exchange(unsubscribed_, {});
   for (const tap::LogKey key : std::exchange(unsent_, {})) {
-    const auto feed = feeds_.find(key);
-    if (feed == feeds_.end() || feed->second->state != Feed::State::kUnsent) continue;
-    feed->second->state = Feed::State::kSent;
-    pull.subscribe.push_back(feed->second->next);
+    Feed* feed = find(key);
+    if (feed == nullptr || feed->state != Feed::State::kUnsent) continue;
+    feed->state = Feed::State::kSent;
+    pull.subscribe.push_back(feed->next);
   }
   for (const auto& [key, release] : std::exchange(releases_, {})) pull.release.push_back(release);
   for (const auto& [chain, noise_us] : std::exchange(noise_, {})) pull.noise.push_back({chain, noise_us});
@@ -101,9 +106,9 @@ void TapLink::receive(const tap::Pull& pull, Nanos asked_at, Result<std::string>
     poll_due_ |= answer->more;
   }
   for (tap::Evidence& evidence : answer->evidence) {
-    const auto feed = feeds_.find(questions_.front().question.key);
-    if (feed != feeds_.end() && feed->second->serial == questions_.front().feed_serial) {
-      feed->second->reader->on_evidence(feed->second->point, std::move(evidence));
+    const Feed* feed = find(questions_.front().question.key);
+    if (feed != nullptr && feed->serial == questions_.front().feed_serial) {
+      feed->reader->on_evidence(feed->point, std::move(evidence));
     }
     questions_.pop();
   }
@@ -114,9 +119,9 @@ void TapLink::receive(const tap::Pull& pull, Nanos asked_at, Result<std::string>
 }
 
 void TapLink::take_news(tap::News news) {
-  const auto found = feeds_.find(news.key);
-  if (found == feeds_.end() || found->second->state == Feed::State::kUnsent) return;
-  Feed& feed = *found->second;
+  Feed* found = find(news.key);
+  if (found == nullptr || found->state == Feed::State::kUnsent) return;
+  Feed& feed = *found;
   if (news.start) take_start(feed, *news.start);
   if (feed.state != Feed::State::kLive) return;
 
@@ -155,8 +160,9 @@ void TapLink::lose_session() {
   unsent_.clear();
   for (const auto& [key, feed] : feeds_) {
     freeze(*feed, Feed::State::kUnsent);
-    unsent_.push_back(key);
+    unsent_.push_back(feed->next.key);
   }
+  std::ranges::sort(unsent_);
 }
 
 }  // namespace cw::verify

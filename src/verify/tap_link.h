@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <memory>
 
@@ -62,6 +63,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
     tap::Question question;
   };
 
+  Feed* find(tap::LogKey key) const;
   void send();
   tap::Pull next_pull();
   void receive(const tap::Pull& pull, Nanos asked_at, Result<std::string> bytes);
@@ -74,7 +76,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   std::string address_;
   std::function<void(TapLink&)> on_answer_;
 
-  std::map<tap::LogKey, Feed*> feeds_;
+  boost::unordered_flat_map<uint64_t, Feed*> feeds_;  // By the number of their key.
   uint64_t feeds_made_ = 0;
   std::vector<tap::LogKey> unsent_;
   std::vector<tap::LogKey> unsubscribed_;

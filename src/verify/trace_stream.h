@@ -80,6 +80,7 @@ class TraceStream {
   Nanos unread_from() const { return empty() ? through_ : std::min(through_, front().first); }
 
   void push(const Trace& trace) { traces_.push(trace); }
+  Trace* extend(size_t count) { return traces_.extend(count); }
   void append(const Trace* first, const Trace* last) { traces_.append(first, last); }
 
   // Ends a segment after the traces pushed so far.
