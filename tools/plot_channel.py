@@ -25,14 +25,15 @@ class Sweep:
 
 
 SWEEPS = (
-    Sweep("link jitter (us)", "--jitter", "us", (50, 100, 200, 300, 400, 500, 600, 800, 1000)),
-    Sweep("load of each function", "--load", "", (0.5, 0.7, 0.8, 0.9, 0.93, 0.95, 0.97)),
-    Sweep("max_delay (ms)", "--max-delay", "ms", (0.5, 1, 1.5, 2, 3, 4, 6)),
+    Sweep("link jitter (us)", "--jitter", "us", (100, 200, 300, 400, 500, 600, 800)),
+    Sweep("load of each function", "--load", "", (0.5, 0.7, 0.8, 0.85, 0.9, 0.93)),
+    Sweep("max_delay (ms)", "--max-delay", "ms", (0.5, 1, 1.5, 2, 3, 4)),
 )
 
 
 def bench(lab: str, *options: str) -> Report:
-    run = subprocess.run([lab, "bench", "channel", "--json", *options], check=True, stdout=subprocess.PIPE)
+    run = subprocess.run([lab, "bench", "channel", "--json", "--threads", "4", *options],
+                         check=True, stdout=subprocess.PIPE)
     report: Report = json.loads(run.stdout.splitlines()[-1])
     return report
 
@@ -40,7 +41,7 @@ def bench(lab: str, *options: str) -> Report:
 def measure(lab: str, *setting: str) -> dict[str, float]:
     """The coverage of each curve at one point."""
     call = bench(lab, "--chains", "32", "--rivals", *setting)
-    fleet = bench(lab, "--chains", "200", "--traffic", "fleet", *setting)
+    fleet = bench(lab, "--chains", "100", "--traffic", "fleet", *setting)
     return {
         "reference mix, soft": fleet["coverage"],
         "one call, soft": call["clean_packet_share"],

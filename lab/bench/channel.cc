@@ -206,12 +206,16 @@ Result<int> run(Options& options) {
 }
 
 void add_duration(CLI::App& command, const std::string& name, Nanos& value, const std::string& help) {
-  const auto set = [name, &value](const std::string& text) {
+  const auto to_nanos = [](std::string& text) {
     const Result<Nanos> parsed = parse_duration(text);
-    if (!parsed) throw CLI::ValidationError(name, parsed.error().message);
-    value = *parsed;
+    if (!parsed) return parsed.error().message;
+    text = std::to_string(*parsed);
+    return std::string();
   };
-  command.add_option_function<std::string>(name, set, help)->default_str(format_duration(value));
+  command.add_option(name, value, help)
+      ->transform(CLI::Validator(to_nanos, ""))
+      ->type_name("DURATION")
+      ->default_str(format_duration(value));
 }
 
 void add_scenario(CLI::App& command, Options& options) {

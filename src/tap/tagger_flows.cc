@@ -37,7 +37,7 @@ void Flows::Block::add(const Sighting& packet) {
 
 Flows::Flow* Flows::admit(Tag tag) {
   if (shared_.stats.flows >= shared_.options.max_flows) return nullptr;
-  if (policy_ == pb::FLOWS_AUTO && flows_.size() >= kMostAutoFlows) return nullptr;
+  if (flows_.size() >= (policy_ == pb::FLOWS_AUTO ? kMostAutoFlows : kMostConnectionFlows)) return nullptr;
   const auto [entry, added] = flows_.try_emplace(tag, Flow{.number = next_flow_});
   next_flow_ += added;
   shared_.stats.flows += added;
@@ -116,9 +116,8 @@ void Flows::close_own_block(Tag tag, Flow& flow, Nanos now, Lanes& lanes, Closin
   mac.add(own);
 
   const Nanos lasted = block.last - block.first;
-  if (closing.steady.size() >= most_steady_ || lasted < kSteadyFor || block.paused ||
-      now - block.last > kStoppedAfter)
-    return;
+  const bool steady = lasted >= kSteadyFor && !block.paused && now - block.last <= kStoppedAfter;
+  if (!steady || closing.steady.size() >= most_steady_) return;
   const double seconds = static_cast<double>(lasted) / kSecond;
   timing::Rate rate{.packets = (block.packets - 1) / seconds, .spaced = (block.spaced - 1) / seconds};
   rate.crowded = std::min(rate.spaced, rate.packets - rate.spaced);  // At most.

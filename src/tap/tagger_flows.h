@@ -16,8 +16,10 @@ inline constexpr Nanos kFlowExpiry = 15 * kSecond;
 // Traffic with a gap longer than this is not counted on to go on.
 inline constexpr Nanos kPause = 60 * kMillisecond;
 
-// Under the auto policy. It bounds the time that closing a round can take.
+// In one chain, under each policy. They bound the time that closing a round can take, and keep one chain
+// from using up the tagger's flows.
 inline constexpr size_t kMostAutoFlows = 1 << 14;
+inline constexpr size_t kMostConnectionFlows = 1 << 20;
 
 // One chain's flows and their open blocks, under its flow policy.
 class Flows {
