@@ -68,6 +68,9 @@ class Tagger {
   // The verifier's latest report. It counts from the chain's next round.
   void set_noise(TaggedChain& chain, uint32_t noise_us) { chain.set_noise(noise_us); }
 
+  // Changes TaggerOptions::tick. MACs that are already being carried keep the holds planned for the old one.
+  void set_tick(Nanos tick) { shared_.options.tick = tick; }
+
   // Added to `now`, gives the wall clock.
   void set_wall_offset(Nanos offset) { shared_.wall_offset = offset; }
 
