@@ -111,7 +111,10 @@ PageReader::PageReader(std::string_view page) : in_(page) {
 bool PageReader::next(Verdict& verdict) {
   if (in_.done()) return false;
   const uint64_t flags = in_.fixed(1);
-  if ((flags & kUnusedFlags) != 0 || (flags & kOutcomeMask) == kOutcomeMask) in_.fail();
+  if ((flags & kUnusedFlags) != 0 || (flags & kOutcomeMask) > static_cast<uint8_t>(Outcome::kUnverifiable)) {
+    in_.fail();
+    return false;
+  }
   verdict.outcome = static_cast<Outcome>(flags & kOutcomeMask);
   if ((flags & kHasSource) != 0) {
     context_.log = in_.fixed(sizeof(LogId));

@@ -43,7 +43,7 @@ class Walk {
   // In the direction of the read, until it stops.
   template <typename Items, typename Visit>
   void for_each(Items&& items, Visit visit) {
-    const auto go = [&](auto item, auto end) {
+    const auto go = [&](auto item, const auto& end) {
       for (; item != end && !stopped_at_; ++item) visit(*item);
     };
     query_.backward() ? go(items.rbegin(), items.rend()) : go(items.begin(), items.end());

@@ -71,6 +71,18 @@ TEST_F(Follow, ASlowReaderHoldsLittleMemoryAndMissesNothing) {
   EXPECT_TRUE(world.run_until([&] { return next == maker.made(); }, 10 * kSecond));
 }
 
+TEST_F(Follow, AStreamThatCannotCatchUpIsBehindThoughTheLedgerIsCurrent) {
+  claim(kWeb);
+  const auto stream = get(kFollowWeb);
+  world.network().filter = [](const sim::Packet& packet) {
+    return packet.method == ledger::kReadVerdicts ? kForever : 0;
+  };
+  save(kWeb, lab::VerdictMaker(1, kWeb, 5'000).next_round());  // Too many for a poll.
+  world.run_for(3 * kSecond);
+  EXPECT_EQ(stream->lines.back()["status"]["freshness"]["behind"], true);
+  EXPECT_EQ(get("/v1/chains")->body["chains"][0]["freshness"]["behind"], false);
+}
+
 TEST_F(Follow, FiveThousandShareOnePollAndOneMoreIsRefused) {
   claim(kWeb);
   std::vector<std::shared_ptr<Exchange>> streams(tenant::kMaxStreamsPerTenant);

@@ -1,0 +1,57 @@
+# Saying how current an answer is
+
+## The problem
+
+A reader must be told when verdicts are more than 2 s behind, stale data must never look current, and an idle chain
+must not look behind. So silence cannot mean "nothing happened": someone has to keep saying "complete up to now"
+for 40,000 chains. No two clocks agree, and any message may be held up. A quiet chain's verdict rightly comes about
+1.7 s after its block, which leaves 0.3 s for the saying.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Log a completeness time with each batch | Idle chains would need a synced write several times a second, and a new leader would replay old claims. Not built. |
+| Send wall-clock times | A verifier whose clock is 37 s fast hides 37 s of delay. Not built. |
+| Send an age, and count it from its arrival | A report that was held up looks fresh. Tried by setting `made_at` to `now` in `Freshness::take`: 6 of the 40 seeded storms then saw a status fresher than the truth. |
+| **Send a lower bound on the leader's own monotonic clock** | Chosen. None of the 40 did. |
+
+Each reply gives the leader's clock. The leader read it before the reply arrived, so the verifier knows that the
+clock has since moved at least as far as its own, less an allowance for drift. Delay in either direction can only
+make a chain look older. The clock has a random name for each time in office, so a new leader can use nothing that
+was meant for the old one, and says "unknown" for two round trips.
+
+The gateway counts an age from when it sent the read, not from the answer. Counting from the answer failed 26 of
+the 40 storms. The command and the web page do the same once more, with each status's `elapsed_ms`.
+
+## Keeping idle chains free
+
+A report has one age for every chain that is under 600 ms old, and lists the others. With 10,000 idle chains it is
+under 50 bytes (a test holds it to that), ten times a second. The price is that such a chain shows the age of the
+slowest of them, up to 600 ms.
+
+The danger of a default is that it covers a chain which the verifier has released, or whose claim has been applied
+but not yet heard of. A first design logged releases and ordered them against claims. It was simpler to make
+membership soft state too: the verifier sends its roster of chains and epochs whenever the leader lacks that
+version, and the default holds only for a chain whose stored owner and epoch are on it.
+
+A deposed leader could get a true report about verdicts that only its successor holds. The read index nearly closes
+that, but not for a report that arrives between the index and the answer. So a report names the number of commands
+that it counts on, and a replica that has applied fewer ignores it.
+
+## The 0.3 s
+
+Writes gather for 20 ms. A report follows at once when a write was for a chain more than 1 s old, so a quiet chain
+does not wait for the next 100 ms tick. Gateways pause 50 ms between polls. In the simulator an idle chain reads
+under 150 ms old. In `bench reads`, with 5,000 followers on a shared machine, none of 250,000 statuses said behind.
+
+## What the checks found
+
+The storms (`tests/gateway/follow_test.cc`) hold every status against the simulator's true time while replicas and
+gateways die, pause and are cut off. They found no fault in the design. Planting faults found a gap in the storms:
+a stream that took the ledger's freshness before it had caught up passed all 40, because catching up takes a
+millisecond there. That case now has its own test.
+
+In use, a removed chain read as behind for ever, since no verifier vouches for it. Once the controller has retired
+it, its list is final and is shown as current. That does not prove that its last blocks got verdicts: if its
+verifier was down for the whole grace time, they have none.

@@ -1,0 +1,87 @@
+# How verdicts are stored and found
+
+Figures are from a 32-core VM shared with other work (load average 30 to 70), one run each. Rates moved by a
+third between runs and tail times by several times; the byte counts do not depend on load.
+
+## The problem
+
+One five-replica group must take a million verdicts a second at 16 bytes each, and find one flow among 100
+million verdicts in 50 ms. The load has two shapes that want opposite things. A busy chain appends thousands of
+verdicts at once, so anything done per verdict is too slow. Most chains append one or two, so anything stored per
+batch is too large.
+
+## What was tried
+
+`chainwitness-lab bench ledger --layout L`: five replicas in one process, mutual TLS, synced RocksDB, every verdict
+read back. Busy is 50 chains of 2,000 calls; slow is `--chains 500 --calls 0`, one verdict a batch. Bytes are the
+table files made of one replica's rows, indexes included, without the Raft log.
+
+| A row for each | Busy: verdicts/s | Busy: bytes | Slow: bytes |
+|---|---|---|---|
+| verdict (`rows`) | 192,000 | 70.8 | 76.4 |
+| batch (`batches`) | 855,000 | 12.6 | 76.4 |
+| **page (`pages`)** | 999,000 (1,325,000 at load 19) | 12.3 (11.8) | 13.7 |
+
+"Store batches" is enough only for busy chains. Pages win because the chain's head has to be rewritten by every
+append anyway, for the verifier's mark, so the unfinished page can ride in it for no extra row. The price is write
+amplification: the tail is rewritten until it has 48 verdicts. The two losers keep a zone for each row, which a
+design made for them would not; the bare key and the undifferenced log id and time would still be over 16 bytes.
+
+Where it is weaker:
+
+- A flow's first verdict writes two index rows. Starting 500,000 flows at once (`--chains 10 --calls 50000`, so
+  that 12% of the verdicts were first ones) gave 405,000 verdicts/s and 21.7 bytes. One-packet flows under the
+  `connection` policy will be worse than that; under `auto` they stay in the pool.
+- One-verdict batches cost a head each. 10,000 such chains gave 34,000 batches/s in one group, with each chain
+  waiting for its last append, and 18.9 bytes at 28 verdicts a chain, where the heads still count.
+
+## Finding a flow
+
+These were weighed on paper and not built:
+
+- A row for each verdict of a flow is the `rows` line above.
+- Zones alone (each page's least and greatest flow) find a live flow in one page a round. But no verdict says that
+  a flow has ended, and a dead flow's number stays inside some page's range while any older flow lives. Proving
+  that it has no more verdicts would read a page a round for ever.
+- Stopping at a gap in time would lean on the tagger's idle limit and clock, and fail by silently omitting verdicts.
+
+So each window of about 64 rounds has a bitmap row for every 64 flows. It is exact, costs one put for 64 flows a
+window, and zones then pick the pages within the window. It is written from a cache that a restart may lose, so a
+test restarts one replica after every append and compares its rows with a steady one's.
+
+`bench reads`: 100 million verdicts on 10 chains of 10,000 calls; the first or last 100 verdicts of a random flow,
+through HTTP, every answer checked. Each follower has a chain of its own with four verdicts a second.
+
+| Case | Flow p50 / p99 | Connection p50 / p99 |
+|---|---|---|
+| No followers, one replica, load 40 | 5 / 10 ms | 6 / 13 ms |
+| 5,000 followers, first version, load 60 | 16 / 264 ms | 38 / 375 ms |
+| 5,000 followers, now, load 47 | 15 / 330 ms | 18 / 297 ms |
+| 5,000 followers, now, load 33 | 10 / 73 ms | 11 / 69 ms |
+
+**The 50 ms target is met without followers and missed with them, on this shared machine.** The wrong guess was
+that the index would be the hard part. The profile shows the gateway's one thread about 80% busy, over half of it
+in the kernel, with some 22,000 small socket writes a second. Spreading the status lines over time, writing eight
+streams between other events, formatting statuses without the JSON library and sending a look-up's three reads
+at once took the medians, at 3 million verdicts, from 13 and 37 ms to 2.5 and 2.9, and p99 from 102 and 153 ms to
+53 and 49. What remains is to hand a poll's news out in parts, or to spread followers over two gateways.
+
+## Incidents
+
+A feed across 10,000 chains cannot have a cursor for each. Each group numbers its incidents, and the cursor has a
+number for each group. Merging consecutive blocks while reading would give a different range at every page
+boundary, so the state machine keeps open incidents in the head, and moves an incident's row to the end of the feed
+when it grows. A gateway that has not yet heard of a new chain can pass that chain's first incidents, unless they
+grow again. That takes a directory that lags, and the feed says behind once it lags by 2 s.
+
+## Retention
+
+Comparing verdict times with the leader's wall clock lets one clock step erase everything. Ages are counted on a
+clock made of logged monotonic ticks, which can only run slow. A test steps every replica's wall clock by a year.
+
+## What the checks found
+
+- Damaging pages at random showed that a place name which is not UTF-8 was stored in a protobuf `string` in the
+  head. The head could then not be parsed, so every replica would have stopped at its next start. It is `bytes` now.
+- The comparison of indexed reads with a plain search, on random histories with clock steps, tagger restarts and
+  expiry, has found nothing so far.
