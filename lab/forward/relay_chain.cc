@@ -25,9 +25,9 @@ class Relay {
     sender_.flush();
   }
 
-  io::Endpoint next;
   std::optional<Trailer> incoming;
   std::optional<Trailer> outgoing;
+  io::Endpoint next;
   uint64_t rejected = 0;
 
  private:

@@ -85,6 +85,7 @@ Result<int> run(Options options) {
   const Nanos subscribed = io::monotonic_now() + kSecond;
   turn_until(line, [&] { return io::monotonic_now() > subscribed; });
 
+  const uint64_t turns_before = line.pump_totals().turns;
   const Nanos process_before = cpu_time(CLOCK_PROCESS_CPUTIME_ID) - line.function_cpu();
   const Nanos verifier_before = cpu_time();
   auto offering =
@@ -106,7 +107,7 @@ Result<int> run(Options options) {
       {"pps_per_core", std::llround(1.0 * traffic.sent * kSecond / (taps_cpu + verifier_cpu))},
       {"clean_share", line.tally().clean_packets / packets},
       {"packets_per_message", 1.0 * pumps.sent / std::max<uint64_t>(pumps.sent_messages, 1)},
-      {"turns_per_s", std::llround(pumps.turns / options.seconds)},
+      {"turns_per_s", std::llround((pumps.turns - turns_before) / options.seconds)},
       {"transit_p10_us", traffic.transit.quantile(0.1) / kMicrosecond},
       {"transit_p50_us", traffic.transit.quantile(0.5) / kMicrosecond},
       {"transit_p75_us", traffic.transit.quantile(0.75) / kMicrosecond},

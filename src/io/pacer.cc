@@ -9,15 +9,21 @@ namespace {
 constexpr double kBusyPressure = 0.6;
 constexpr double kNewestWeight = 1.0 / 8;
 
+constexpr double kNewestWorkWeight = 1.0 / 256;
+constexpr double kTickOverWork = 8;
+
 }  // namespace
 
+Nanos Pacer::tick() const { return std::min(std::max<Nanos>(kTickOverWork * work_, shortest_), longest_); }
+
 void Pacer::wait(size_t packets, Nanos deadline, std::span<const int> sockets, int interrupt) {
+  work_ += kNewestWorkWeight * (std::min(monotonic_now() - last_wake_, longest_) - work_);
   pressure_ += kNewestWeight * ((packets > 0 && last_wait_was_short_ ? 1 : 0) - pressure_);
   const bool busy = pressure_ > kBusyPressure;
   boost::container::static_vector<int, 32> watched{interrupt};
   if (!busy) watched.insert(watched.end(), sockets.begin(), sockets.end());
 
-  const Nanos next_tick = last_wake_ + tick_;
+  const Nanos next_tick = last_wake_ + tick();
   wait_readable({watched.data(), watched.size()}, busy ? next_tick : deadline);
 
   last_wake_ = monotonic_now();

@@ -9,22 +9,25 @@ namespace cw::io {
 
 // Decides how a forwarding thread waits between turns. Waking costs as much as many packets do, so while
 // packets come faster than one a tick it sleeps from tick to tick. Otherwise it blocks until one comes.
+// A tick is jitter, so it is only as long as it must be for the thread to sleep most of the time.
 class Pacer {
  public:
-  explicit Pacer(Nanos tick) : tick_(tick) {}
+  Pacer(Nanos shortest_tick, Nanos longest_tick) : shortest_(shortest_tick), longest_(longest_tick) {}
 
-  Nanos tick() const { return tick_; }
-  void limit_tick(Nanos longest) { tick_ = std::min(tick_, longest); }
+  Nanos tick() const;
+  void limit_tick(Nanos longest) { longest_ = std::min(longest_, longest); }
 
   // Call after a turn that took in `packets` and left none waiting. Returns within a tick of `deadline`, or
   // at once if `interrupt`, a descriptor or -1, can be read.
   void wait(size_t packets, Nanos deadline, std::span<const int> sockets, int interrupt = -1);
 
  private:
-  Nanos tick_;
-  Nanos last_wake_ = 0;
+  Nanos shortest_;
+  Nanos longest_;
+  Nanos last_wake_ = monotonic_now();
   bool last_wait_was_short_ = false;
   double pressure_ = 0;  // The share of recent waits that packets ended, or would have, within a tick.
+  double work_ = 0;      // The mean time awake in a turn.
 };
 
 }  // namespace cw::io

@@ -3,37 +3,49 @@
 #include <algorithm>
 
 namespace cw::io {
+namespace {
 
-size_t SizeGrouper::place(uint64_t destination, size_t size, uint64_t order) {
+constexpr size_t kGroupsToSearch = 12;
+
+}  // namespace
+
+SizeGrouper::Place SizeGrouper::place(uint64_t destination, size_t size, uint64_t order) {
   uint64_t& of_size = latest_of_size_[slot(destination * 0x10001 + size)];
   uint64_t& of_order = latest_of_order_[slot(order)];
-
-  if (Group* same = open_group(of_size, destination);
-      same != nullptr && same->size == size && of_size >= of_order) {
-    --same->room;
-    of_order = of_size;
-  } else if (Group* longer = open_group(of_order, destination);
-             longer != nullptr && size > 0 && size < longer->size) {
-    longer->room = 0;
-  } else {
-    of_size = of_order = first_serial_ + groups_.size();
-    groups_.push_back({destination, static_cast<uint32_t>(size), capacity(size) - 1});
+  const uint64_t least = std::max(of_order, base_);
+  if (of_size >= least) {
+    const Place place{.group = (of_size - base_) / 2};
+    if (Group& same = groups_[place.group];
+        same.room > 0 && same.size == size && same.destination == destination) {
+      --same.room;
+      of_order = of_size;
+      return place;
+    }
   }
-  return of_order - first_serial_;
+  const Place place = place_alone(destination, size, least - base_);
+  of_order = base_ + place.rank();
+  if (!place.tail) of_size = of_order;
+  return place;
 }
 
-uint32_t SizeGrouper::capacity(size_t size) {
-  return size == 0 ? 1 : std::clamp<size_t>(kMaxBytes / size, 1, kMaxSegments);
-}
-
-SizeGrouper::Group* SizeGrouper::open_group(uint64_t serial, uint64_t destination) {
-  if (serial < first_serial_) return nullptr;
-  Group& group = groups_[serial - first_serial_];
-  return group.room > 0 && group.destination == destination ? &group : nullptr;
+// Takes a free tail, which saves a message if no more of this size come, or else begins a group.
+SizeGrouper::Place SizeGrouper::place_alone(uint64_t destination, size_t size, uint64_t least_rank) {
+  const size_t first =
+      std::max<size_t>(least_rank / 2, groups_.size() - std::min(groups_.size(), kGroupsToSearch));
+  for (size_t number = groups_.size(); size > 0 && number-- > first;) {
+    Group& group = groups_[number];
+    if (group.has_tail || group.room == 0 || group.size <= size || group.destination != destination) continue;
+    group.has_tail = true;
+    --group.room;
+    return {.group = number, .tail = true};
+  }
+  const size_t capacity = size == 0 ? 1 : std::clamp<size_t>(kMaxBytes / size, 1, kMaxSegments);
+  groups_.push_back({destination, static_cast<uint32_t>(size), static_cast<uint16_t>(capacity - 1)});
+  return {.group = groups_.size() - 1};
 }
 
 void SizeGrouper::clear() {
-  first_serial_ += groups_.size();
+  base_ += 2 * groups_.size();
   groups_.clear();
 }
 

@@ -13,15 +13,16 @@ constexpr size_t kMaxMessages = 1024;  // The most that sendmmsg takes.
 
 uint64_t UdpSender::add(const Endpoint& to, Bytes datagram, uint64_t order) {
   if (grouper_.groups() == kMaxMessages) flush();
-  const size_t group = grouper_.place(number_of(to), datagram.size(), order);
-  if (group == messages_.size()) messages_.emplace_back();
-  Message& message = messages_[group];
+  const SizeGrouper::Place place = grouper_.place(number_of(to), datagram.size(), order);
+  if (place.group == messages_.size()) messages_.emplace_back();
+  Message& message = messages_[place.group];
   if (message.datagrams++ == 0) {
     message.to = to;
     message.segment_size = datagram.size();
   }
-  message.bytes.insert(message.bytes.end(), datagram.begin(), datagram.end());
-  return first_message_ + group;
+  std::vector<uint8_t>& bytes = place.tail ? message.tail : message.bytes;
+  bytes.insert(bytes.end(), datagram.begin(), datagram.end());
+  return first_rank_ + place.rank();
 }
 
 // A number that no other destination of this batch has.
@@ -37,6 +38,8 @@ uint64_t UdpSender::number_of(const Endpoint& to) {
 }
 
 msghdr UdpSender::Message::header() {
+  bytes.insert(bytes.end(), tail.begin(), tail.end());
+  tail.clear();
   vector = {bytes.data(), bytes.size()};
   msghdr header{.msg_name = &to.address, .msg_namelen = to.size(), .msg_iov = &vector, .msg_iovlen = 1};
   if (datagrams == 1) return header;
@@ -65,7 +68,7 @@ void UdpSender::flush() {
     messages_[i].datagrams = 0;
     messages_[i].bytes.clear();
   }
-  first_message_ += count;
+  first_rank_ += 2 * count;
   grouper_.clear();
   wide_destinations_.clear();
 }

@@ -18,7 +18,7 @@ class UdpSender {
   explicit UdpSender(const UdpSocket& socket) : fd_(socket.fd()) {}
 
   // Copies the datagram. Those with the same `order` leave in the order given; others may be regrouped.
-  // Returns the number of its message, which rises in the order sent. Flushes when it holds a great many.
+  // Returns its rank: lower ones leave first, equal ones as given. Flushes when it holds a great many.
   uint64_t add(const Endpoint& to, Bytes datagram, uint64_t order = 0);
 
   // Never blocks.
@@ -33,10 +33,11 @@ class UdpSender {
     uint32_t segment_size = 0;
     uint32_t datagrams = 0;
     std::vector<uint8_t> bytes;
+    std::vector<uint8_t> tail;
     iovec vector{};
     alignas(cmsghdr) uint8_t control[CMSG_SPACE(sizeof(uint16_t))]{};
 
-    msghdr header();
+    msghdr header();  // Joins the tail to the rest.
   };
 
   uint64_t number_of(const Endpoint& to);
@@ -47,7 +48,7 @@ class UdpSender {
   std::vector<Message> messages_;  // One for each group, and spare ones that keep their buffers.
   std::vector<mmsghdr> headers_;
   std::vector<Endpoint> wide_destinations_;
-  uint64_t first_message_ = 0;
+  uint64_t first_rank_ = 0;
   Totals totals_;
 };
 

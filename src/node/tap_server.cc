@@ -14,8 +14,15 @@ constexpr Nanos kJobsAtOnce = 100 * kMicrosecond;
 constexpr Nanos kLookUpRetry = kSecond;
 constexpr Nanos kLookUpRefresh = 30 * kSecond;
 
-// A tick is jitter to every hop after it. The exit's adds none, since the kernel stamps its packets.
-Nanos default_tick(tap::Role role) { return (role == tap::Role::kExit ? 400 : 100) * kMicrosecond; }
+// A tick is jitter to every hop after it. The exit's adds none, since the kernel stamps its packets. The
+// tagger's also comes out of each carrier's hold, which on a fast flow must stay under a millisecond.
+io::Pacer pacer_for(const TapServerOptions& options) {
+  if (options.tick > 0) return {options.tick, options.tick};
+  const Nanos longest_us = options.role == tap::Role::kTagger    ? 200
+                           : options.role == tap::Role::kWitness ? 300
+                                                                 : 600;
+  return {100 * kMicrosecond, longest_us * kMicrosecond};
+}
 
 bool is_numeric(const std::string& address) {
   const Result<HostPort> parsed = parse_host_port(address);
@@ -46,7 +53,7 @@ TapServer::TapServer(Runtime& runtime, const TapServerOptions& options, std::vec
     : runtime_(runtime),
       role_(options.role),
       node_(options.node),
-      pacer_(options.tick > 0 ? options.tick : default_tick(role_)),
+      pacer_(pacer_for(options)),
       wake_(std::move(wake)) {
   for (const io::UdpSocket& socket : sockets) {
     endpoints_.push_back(socket.local());

@@ -18,7 +18,7 @@ struct TapServerOptions {
   std::string return_listen;         // Witness only: for VXLAN back from functions. Unused with `linked`.
   LinkedFunction* linked = nullptr;  // Witness only. Must outlive the server.
   size_t log_bytes = tap::kDefaultLogBytes;
-  Nanos tick = 0;  // How long packets gather on a busy tap. 0 takes the role's default.
+  Nanos tick = 0;  // How long packets gather on a busy tap. 0 suits it to the load.
 };
 
 struct TapServerStats {

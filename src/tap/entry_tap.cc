@@ -10,6 +10,9 @@ namespace {
 // When packets have waited this long to be read, the tagger adds no delay of its own.
 constexpr Nanos kOverloadWait = 2 * kMillisecond;
 
+constexpr Nanos kTickSamples = 64;
+constexpr Nanos kLongestTickSample = 4;  // In ticks, so that one stall is not taken for a slow pace.
+
 // Packets between two addresses keep their order. That holds fragments, which have no ports, in place too.
 uint64_t order_of(ChainId chain, const Connection& connection) {
   uint64_t order = chain;
@@ -34,7 +37,7 @@ struct EntryTap::EntryChain : Chain {
 };
 
 EntryTap::EntryTap(const TapOptions& options, Outlet& outlet)
-    : Tap(options, outlet), tagger_(*this, {.tick = options.tick}) {}
+    : Tap(options, outlet), tagger_(*this, {.tick = options.tick}), planned_tick_(options.tick) {}
 
 std::unique_ptr<Tap::Chain> EntryTap::begin(const pb::Chain& settings, const Key& key, const Place& /*place*/,
                                             Nanos now) {
@@ -70,13 +73,24 @@ void EntryTap::append(ChainId chain, Run run, std::span<const Detail> packets) {
 void EntryTap::handle(Side /*side*/, std::span<const Arrival> arrivals, Nanos now) {
   now = loggable(now);
   tagger_.set_overloaded(!arrivals.empty() && now - arrivals.front().time > kOverloadWait);
+  const Nanos deadline = tagger_.next_deadline();
   tagger_.release(now, due_);
+  if (!due_.empty()) measure_tick(now - deadline, now - last_handled_);
+  last_handled_ = now;
   send_due();
   for (const Arrival& arrival : arrivals) {
     if (Chain* chain = admit(arrival.datagram)) take(static_cast<EntryChain&>(*chain), arrival.datagram, now);
   }
   log_sent(now);
   tagger_.tick(now);
+}
+
+// Under load, turns outlast the tick and carriers leave later than planned. The verifier cannot report that
+// as noise, since it measures from departure. A carrier is half a turn late on average.
+void EntryTap::measure_tick(Nanos lateness, Nanos turn) {
+  const Nanos sample = std::min({2 * lateness, turn, kLongestTickSample * std::max(tick_, planned_tick_)});
+  tick_ += (sample - tick_) / kTickSamples;
+  tagger_.set_tick(std::max(tick_, planned_tick_));
 }
 
 void EntryTap::take(EntryChain& chain, Bytes datagram, Nanos now) {

@@ -37,12 +37,16 @@ class EntryTap : public Tap, private RunSink {
   void run_began(ChainId chain) override;
   void append(ChainId chain, Run run, std::span<const Detail> packets) override;
 
+  void measure_tick(Nanos lateness, Nanos turn);
   void take(EntryChain& chain, Bytes datagram, Nanos now);
   void send(EntryChain& chain, const packet::Digested& packet, Bytes datagram);
   void send_due();
   void log_sent(Nanos now);
 
   Tagger tagger_;
+  Nanos planned_tick_;
+  Nanos tick_ = 0;  // As measured.
+  Nanos last_handled_ = 0;
   std::vector<Held> held_;  // By ticket.
   std::vector<Tagger::Ticket> free_tickets_;
   std::vector<Tagger::Ticket> due_;

@@ -42,8 +42,9 @@ Nanos units_before(Nanos base, uint64_t units, Nanos unit = kMicrosecond) {
 }
 
 Health read_health(Reader& in, uint64_t bits) {
-  if ((bits & 3) > static_cast<uint8_t>(Health::kDead)) in.fail();
-  return static_cast<Health>(bits & 3);
+  if ((bits & 3) <= static_cast<uint8_t>(Health::kDead)) return static_cast<Health>(bits & 3);
+  in.fail();
+  return Health::kHealthy;
 }
 
 void write_plan(Writer& out, const timing::Plan& plan) {

@@ -48,9 +48,9 @@ std::optional<uint64_t> Witness::find_waiting(Digest digest) {
   for (indexed_end_ = std::max(indexed_end_, expected_); indexed_end_ < end_waiting(); ++indexed_end_) {
     index(indexed_end_);
   }
-  auto found = index_.lower_bound({digest, expected_});
+  const auto found = index_.lower_bound({digest, expected_});
   if (found != index_.end() && found->first == digest) return found->second;
-  if (found != index_.begin() && (--found)->first == digest) return found->second;
+  if (found != index_.begin() && std::prev(found)->first == digest) return std::prev(found)->second;
   return std::nullopt;
 }
 

@@ -29,6 +29,13 @@ Packet make_packet(uint16_t number, size_t size = 20, int host = 1, uint32_t vni
   return packet;
 }
 
+std::map<Connection, std::vector<Packet>> by_connection(const std::vector<Packet>& packets) {
+  std::map<Connection, std::vector<Packet>> sorted;
+  for (const Packet& one : packets)
+    sorted[packet::parse(Bytes(one).subspan(packet::kVxlanSize)).connection].push_back(one);
+  return sorted;
+}
+
 class DropsOddSizes : public LinkedFunction {
   Nanos process(std::span<const Bytes> entered, Nanos /*now*/, std::vector<Bytes>& leaving) override {
     std::ranges::copy_if(entered, std::back_inserter(leaving),
@@ -152,14 +159,8 @@ TEST_P(EveryRole, LogsPacketsInTheOrderSentAndKeepsEachConnectionInOrder) {
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
   EXPECT_EQ(logged(), digests_of(delivered));
-  if (GetParam() == tap::Role::kTagger) {
-    const auto host = [](const Packet& packet) {
-      return packet[packet::kVxlanSize + packet::kEthernetSize + 15];
-    };
-    std::ranges::stable_sort(sent, {}, host);
-    std::ranges::stable_sort(delivered, {}, host);
-  }
-  EXPECT_EQ(delivered, sent);
+  EXPECT_EQ(by_connection(delivered), by_connection(sent));
+  EXPECT_TRUE(GetParam() == tap::Role::kTagger || delivered == sent);
 }
 
 TEST_P(EveryRole, CountsStrangersAndCarriesAnyFrame) {

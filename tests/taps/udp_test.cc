@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <random>
+#include <set>
 
 #include "io/udp_sender.h"
 
@@ -74,20 +75,19 @@ TEST(SizeGrouper, GroupsAreSendableAndKeepEachOrder) {
   std::mt19937_64 random(1);
   SizeGrouper grouper;
   for (int batch = 0; batch < 50; ++batch, grouper.clear()) {
-    std::map<uint64_t, size_t> last_group;
+    std::map<uint64_t, uint64_t> last_rank;
     std::map<size_t, std::vector<std::pair<uint64_t, size_t>>> groups;
+    std::set<size_t> tailed;
     for (int i = 0; i < 2000; ++i) {
       const uint64_t destination = random() % 3, order = random() % 200;
       const size_t size = std::array{64, 200, 1400}[random() % 3];
-      const size_t group = grouper.place(destination, size, order);
-      ASSERT_GE(group, std::exchange(last_group[order], group));
-      auto& members = groups[group];
-      if (!members.empty()) {
-        ASSERT_EQ(members.back(), members.front());
-        ASSERT_EQ(destination, members.front().first);
-        ASSERT_LE(size, members.front().second);
-      }
+      const SizeGrouper::Place place = grouper.place(destination, size, order);
+      ASSERT_GE(place.rank(), std::exchange(last_rank[order], place.rank()));
+      auto& members = groups[place.group];
       members.emplace_back(destination, size);
+      ASSERT_EQ(destination, members.front().first);
+      ASSERT_TRUE(place.tail ? size < members.front().second && tailed.insert(place.group).second
+                             : size == members.front().second);
       ASSERT_LE(members.size(), SizeGrouper::kMaxSegments);
       ASSERT_LE(members.size() * members.front().second, SizeGrouper::kMaxBytes);
     }
