@@ -86,7 +86,7 @@ class GroupPicker {
 };
 
 void sort_heaviest_first(std::vector<ChainId>& chains, const VerifierPool& pool) {
-  std::ranges::stable_sort(chains, std::greater(), [&](ChainId id) { return pool.cost(id); });
+  std::ranges::sort(chains, {}, [&](ChainId id) { return std::pair(-pool.cost(id), id); });
 }
 
 // Where a chain on a healthy verifier would be better off, or null. Every move but one toward home lowers the

@@ -83,8 +83,8 @@ class Planner {
 
   std::optional<pb::Group> even_out(const pb::Group& group, const Members& members) {
     Members worst_first = members;
-    std::ranges::stable_sort(worst_first, std::greater(),
-                             [&](Ledger* member) { return burden(members, member, *member); });
+    std::ranges::sort(worst_first, std::greater(),
+                      [&](Ledger* member) { return burden(members, member, *member); });
     for (Ledger* member : worst_first) {
       Ledger* heir = best_heir(members, member);
       if (heir != nullptr && heir->settled &&

@@ -54,7 +54,7 @@ std::string format_retention(Nanos retention) {
 // "0" could mean either nothing or everything, so it means neither.
 Result<Nanos> parse_retention(std::string_view text) {
   if (text == kForGood) return 0;
-  const Result<Nanos> retention = parse_duration(text);
+  Result<Nanos> retention = parse_duration(text);
   if (retention && *retention > 0) return retention;
   return fail(Code::kInvalid, "the retention time must be like \"30d\" or \"{}\", not \"{}\"", kForGood,
               text);

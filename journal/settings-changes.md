@@ -1,0 +1,57 @@
+# Changing a chain under traffic
+
+## The problem
+
+A chain's key or functions change while packets are in flight, and packets carry no version. For a moment its taps
+disagree, and a packet that one logged under the old key and the next under the new looks like a drop and an injection.
+
+## Options
+
+1. **Log digests under both keys while a key rotates.** No block need be lost. But it doubles the hashing for a while,
+   needs a rule for when the old key ends, and does nothing for an inserted function or a restarted tap. Not built.
+2. **Every change begins new logs on all the chain's taps**, as a restart does. What a lost log could explain is
+   `unverifiable`. One path then serves keys, functions, tuning and restarts, and every restart test exercises it.
+
+The second was chosen, on a guess that it would cost about 2 s of coverage a change.
+
+## What it costs
+
+`lab/settings_changes.py` sends Poisson traffic through a real local cluster, and changes the chain with the operator's
+commands. The cost is the seconds of traffic around a change that got no clean verdict. The VM was shared (load average
+30 to 75). Six rounds a run; figures are median and worst.
+
+| Change | Trials a run | 1,000 packets/s | 100 packets/s | 1,000 packets/s, a ledger node always paused or just resumed (3 rounds) |
+|---|---|---|---|---|
+| None | 6 | 0.00, 0.03 | 0.00, 0.06 | 0.00, 0.01 |
+| New key | 6 | 0.31, 0.63 | 0.44, 0.68 | 0.49, 1.77 |
+| Function inserted | 12 | 0.55, 0.86 | 0.54, 0.83 | 0.45, 0.92 |
+| Function removed | 12 | 0.43, 1.06 | 0.47, 0.75 | 0.52, 1.47 |
+| Chain removed | 1 | 0.47 | 0.14 | 0.49 |
+
+So a change costs about half a second, a quarter of the guess. None of the 1,334 verdicts of these runs and the one
+below was `tampered`. Nor did the lab's checker find a wrong verdict when five keys were rotated during `bench cluster`
+with tampering on.
+
+The loss is the old log's open blocks and the new log's first, not the time that taps disagree, which is milliseconds.
+Tampering in that half second reads as `unverifiable`, never as clean. Rotating daily costs 0.0005% of coverage, so the
+first option would buy little.
+
+## The cost that I had not looked for: packets
+
+Counting arrivals showed that changes of path lost tenants' packets.
+
+- **A removed witness dropped what was still inside its function:** 7 packets in 12 removals. It now keeps forwarding for
+  10 s, which also covers a tap before it that hears of the change late. A repeat of the first run lost none. A tagger
+  does not linger in this way: packets from an old tagger would be in no current log, and read as injected.
+- **An inserted witness drops the chain's packets until it hears of the chain.** That is 1 or 2 packets in 12
+  insertions, but it was 748 when the witness was polling the paused ledger node. `insert-function` now first asks the
+  replicas whether one of them has the witness in touch, and refuses if not. That is tested only in the simulator.
+
+The full cure is two steps: tell the new witness, wait for it to confirm, then tell the rest. It would cover
+`chain apply` too, and is not built.
+
+## Removing a chain
+
+Removal is the one change that keeps the version, because new logs would cost the last blocks their verdicts. The tagger
+admits nothing more, and the logs stay for 10 s, or up to 120 s while the verifier is down or behind. No packet follows
+the last block to carry its MAC, so it cannot be clean; that is the table's last row.
