@@ -86,3 +86,12 @@ it started, because a deposed leader's view could predate its joining.
 
 `chain apply` of 40,000 chains with three functions each, all on one set of taps, took 13.4 s, and 6.6 s when repeated
 with no change. Over 3 s of each is the command's own CPU. The load average was 75.
+
+A verifier stopped with SIGSTOP lost its chain after 1.20, 1.21 and 1.24 s. With a sixth ledger node started, draining
+one of the five moved its three near-empty replicas, group 0's included, in 1.9 s.
+
+## Random faults
+
+`Churn` in `tests/control_plane` kills, pauses and cuts off nodes on lossy links while the operator drains nodes and
+changes chains. Afterwards every node must come into step, every group must be whole, and no key rotation may be lost or
+doubled. It passed 400 seeds (`CHAINWITNESS_SEEDS=400`), and found nothing that the scripted tests had not.
