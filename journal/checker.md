@@ -62,7 +62,7 @@ queue is shared by all of a server's chains, not one, so the default became 25%.
 the figure and it makes the path easier, so `--own-load 0.75` stays, and every result states which it used.
 
 **Taking the truth.** Handing over 6,000 chains' truth at once, under the lock, came with 8 ms of jitter and no
-coverage at all. It is now done 64 chains at a time.
+coverage at all. It is now done 64 chains at a time, and the same run measured 1.1 ms.
 
 ## Cost
 
@@ -75,7 +75,9 @@ One thread with no sockets, one chain at 500,000 packets/s, on the same loaded m
 | The checker | 0.38 us |
 
 The station's logic is serial, so one server cannot be offered more than about 500,000 packets/s, and less with
-sockets. More servers scale; a single chain at the reference mix's cap is at the edge.
+sockets. More servers scale, but a single chain at the reference mix's cap has not been carried. The most that one
+server was offered without shedding is 98,000 packets/s, on four threads and 2.1 cores, with the last link 113 us
+late at the median and 1.3 ms at p99; higher rates were not tried after the threads were added.
 
 ## What it found
 
