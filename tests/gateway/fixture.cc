@@ -66,7 +66,7 @@ Cluster::Replica::Replica(sim::Process& process, const Nanos& retention)
     : host(process, process.disk(),
            {.address = process.address(),
             .make_machine = make_machine,
-            .stopped = [&process](auto) { process.exit(); }}),
+            .stopped = [&process](const Error&) { process.exit(); }}),
       service(process, host, [&retention] { return retention; }) {}
 
 Cluster::Cluster(uint64_t seed) : world(seed) {

@@ -59,8 +59,7 @@ std::string describe(bool behind, std::optional<Nanos> age) {
 CLI::Option* QueryFlags::add(CLI::App& command, const std::string& flag, const std::string& help) {
   std::string name = flag.substr(2);
   std::ranges::replace(name, '-', '_');
-  return command.add_option_function<std::string>(
-      flag, [this, name](const std::string& value) { values_[name] = value; }, help);
+  return command.add_option(flag, values_[name], help);
 }
 
 void QueryFlags::add_addresses(CLI::App& command) {
@@ -78,8 +77,10 @@ void QueryFlags::add_tenant(CLI::App& command) {
 }
 
 http::Fields QueryFlags::fields() const {
-  http::Fields fields = values_;
-  for (auto& [name, value] : fields) {
+  http::Fields fields;
+  for (const auto& [name, given] : values_) {
+    if (!given) continue;
+    std::string& value = fields[name] = *given;
     const auto ago = parse_duration(value);
     if (!ago || (name != "since" && name != "until")) continue;
     value = format_time(std::max<Nanos>(io::wall_now() - *ago, 0));

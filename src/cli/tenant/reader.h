@@ -17,7 +17,7 @@ class QueryFlags {
   http::Fields fields() const;
 
  private:
-  http::Fields values_;
+  std::map<std::string, std::optional<std::string>> values_;
 };
 
 // Reads the tenant API, through whichever gateway answers. It tells the user on stderr whenever what it reads
