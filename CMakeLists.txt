@@ -52,6 +52,8 @@ cw_library(io src/io cw_packet cw_raft OpenSSL::SSL rocksdb pcap ZLIB::ZLIB prom
 cw_library(node src/node cw_verify cw_ledger cw_control cw_io)
 cw_library(cli src/cli cw_node)
 cw_library(lab lab cw_cli)
+set_source_files_properties(lab/faults/alert_watch.cc PROPERTIES
+                            COMPILE_DEFINITIONS CW_ALERT_RULES="${CMAKE_SOURCE_DIR}/packaging/alerts.yml")
 
 add_executable(chainwitness src/cli/main.cc)
 target_link_libraries(chainwitness cw_cli)

@@ -10,6 +10,7 @@
 #include "lab/bench/transport_bench.h"
 #include "lab/commands/capture_command.h"
 #include "lab/commands/live_commands.h"
+#include "lab/faults/command.h"
 #include "lab/fleet/bench_control.h"
 #include "lab/forward/command.h"
 
@@ -29,6 +30,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   cw::lab::add_capture(app);
   cw::lab::add_bench_cluster(bench);
   cw::lab::add_send_and_path(app);
+  cw::lab::add_faults(app);
   cw::lab::add_fleet(app);
   cw::lab::add_linked_run(app);
   cw::lab::add_bench_tagger(bench);

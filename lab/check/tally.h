@@ -43,6 +43,7 @@ struct Tally {
   uint64_t unjudged = 0;     // Packets still without a verdict, of which readers were warned.
   uint64_t shared_tags = 0;  // Packets that a connection's block took from the pool.
   Histogram behind;          // Each spell for which a chain's reader was behind or cut off.
+  Counts checked;            // What the second readers went through.
   Counts violations;         // Broken promises, by name. See docs/lab.md.
   std::vector<std::string> examples;
   std::vector<std::string> misreports;  // Examples of misreported tamperings and stray findings.
@@ -58,7 +59,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, offered, timely, connections, timely_c
                                    added_delay, path_delay, verdict_delay, delay_from_first, late_verdicts,
                                    outcomes, blocks, tamperings, reported, misreported, excused,
                                    stray_findings, lost_by_taps, lost_by_lab, unjudged, shared_tags, behind,
-                                   violations, examples, misreports)
+                                   checked, violations, examples, misreports)
 
 // Adds numbers, arrays and objects member by member. Of lists of text it keeps the first few.
 void add_up(nlohmann::json& total, const nlohmann::json& part);

@@ -39,7 +39,7 @@ Result<Experiment::Reader> reader_for(const Plan& plan, size_t server) {
 
 }  // namespace
 
-Status Experiment::add_host(const Plan& plan, const std::string& host) {
+Status Experiment::add_host(const Plan& plan, const std::string& host, const ClientFilter& filter) {
   for (size_t index = 0; index < plan.servers.size(); ++index) {
     const ServerPlan& server = plan.servers[index];
     if (server.host != host) continue;
@@ -47,6 +47,7 @@ Status Experiment::add_host(const Plan& plan, const std::string& host) {
     if (!settings) return settings.error();
     auto reader = reader_for(plan, index);
     if (!reader) return reader.error();
+    if (filter) reader->client = filter(std::move(reader->client));
     const StationRunner::Options options{server.listen, server.station_port, plan.workload.tick,
                                          plan.workload.source_tick, threads_for(plan, *settings)};
     if (Status added = add_station(std::move(*settings), options, std::move(*reader)); !added) return added;

@@ -27,6 +27,9 @@ class Experiment {
   // Sees all that the readers hear, on their threads.
   using Listener = std::function<void(const std::string& chain, const Heard&)>;
 
+  // Wraps a reader's client, so that a test can plant lies in what it reads.
+  using ClientFilter = std::function<std::unique_ptr<http::Client>(std::unique_ptr<http::Client>)>;
+
   struct Reader {
     std::unique_ptr<http::Client> client;
     Follower::Chains chains;  // All the station's home routes.
@@ -36,7 +39,7 @@ class Experiment {
   ~Experiment() { stop_readers(); }
 
   // These bind the sockets and start the readers.
-  Status add_host(const Plan& plan, const std::string& host);
+  Status add_host(const Plan& plan, const std::string& host, const ClientFilter& filter = {});
   Status add_station(StationSettings settings, const StationRunner::Options& options, Reader reader);
 
   // Waits until every reader is told that it is current. The error names one that is not.

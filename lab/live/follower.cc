@@ -17,6 +17,18 @@ constexpr Nanos kMostRetry = kSecond;
 
 }  // namespace
 
+Heard heard_verdict(const json& object, Nanos read) {
+  Result<Verdict> verdict = verdict_from_json(object);
+  if (!verdict) throw std::invalid_argument(verdict.error().message);
+  Heard heard{.read = read, .verdict = std::move(*verdict), .sequence = object.at("sequence")};
+  for (const auto& member : object.items()) {
+    if (member.key() == "cursor") continue;
+    heard.digest =
+        scramble(heard.digest + std::hash<std::string>()(member.key()), std::hash<json>()(member.value()));
+  }
+  return heard;
+}
+
 Follower::Follower(std::unique_ptr<http::Client> client, Chains chains, Handler handler)
     : client_(std::move(client)),
       chains_(std::move(chains)),
@@ -35,13 +47,10 @@ void Follower::set_why_behind(std::string why) {
 
 void Follower::hear_verdict(const json& object, Nanos read) {
   const auto& chain = object.at("chain").get_ref<const std::string&>();
-  Result<Verdict> verdict = verdict_from_json(object);
-  if (!verdict) throw std::invalid_argument(verdict.error().message);
+  Heard heard = heard_verdict(object, read);
+  heard.vni = chains_.at(chain);
   cursors_[chain] = object.at("cursor");
-  handler_(chain, {.vni = chains_.at(chain),
-                   .read = read,
-                   .verdict = std::move(*verdict),
-                   .sequence = object.at("sequence")});
+  handler_(chain, std::move(heard));
 }
 
 void Follower::hear_status(const json& status, Nanos read) {

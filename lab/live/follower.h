@@ -20,8 +20,12 @@ struct Heard {
   Nanos read = 0;  // By lab_now(). For kCurrent, when the gateway said so, if that is known to be earlier.
   Verdict verdict;
   uint64_t sequence = 0;  // The verdict's place in its chain's list.
+  uint64_t digest = 0;    // Of all its members as they were written, but for the cursor.
   std::string problem;    // Why it is garbled, or why the reader is cut off and so behind.
 };
+
+// Reads one verdict of an answer. Throws if it is not one.
+Heard heard_verdict(const nlohmann::json& object, Nanos read);
 
 // Follows the verdicts of some of a tenant's chains from their start, in one stream, on a thread of its
 // own. When a gateway fails it goes on from its cursors at the next.

@@ -69,6 +69,7 @@ Figures tampering_figures(const Tally& tally) {
           {"lost_by_taps", tally.lost_by_taps},
           {"lost_by_lab", tally.lost_by_lab},
           {"shared_tags", tally.shared_tags},
+          {"checked", tally.checked},
           {"violations", tally.violations},
           {"examples", tally.examples},
           {"misreports", tally.misreports}};

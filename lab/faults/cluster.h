@@ -1,0 +1,63 @@
+#pragma once
+
+#include "cli/operator_client.h"
+#include "lab/faults/probe.h"
+#include "lab/faults/relay.h"
+#include "node/supervisor.h"
+
+namespace cw::lab {
+
+// A plan's cluster on this machine, with a relay between its nodes and a probe through each server, and what
+// an operator can see of it and do to it. Every method may be called from any thread.
+class FaultCluster {
+ public:
+  using Nodes = Relay::Nodes;
+
+  struct Replica {
+    std::string node;
+    uint32_t group = 0;
+    bool leading = false;
+    bool recovering = false;
+  };
+
+  // Makes the plan's data folder. Returns once every node is ready.
+  static Result<std::unique_ptr<FaultCluster>> start(Plan plan);
+
+  const Plan& plan() const { return plan_; }
+  const node::Settings& settings() const { return settings_; }  // As the nodes have them.
+  node::Supervisor& supervisor() const { return *supervisor_; }
+  Relay& relay() const { return *relay_; }
+  const std::vector<std::unique_ptr<Probe>>& probes() const { return probes_; }
+
+  Nodes all() const;
+  Nodes all(node::Role role) const;
+
+  // From the metrics of the ledger nodes that answer.
+  std::vector<Replica> replicas() const;
+
+  // Whether every group has a leader and all its replicas, and none is recovering.
+  bool ledgers_whole() const;
+
+  // Calls an operator's endpoint, and tries again until `deadline` while the cluster cannot answer.
+  Status operate(std::string_view method, const std::string& path, Nanos deadline,
+                 const google::protobuf::Message* body = nullptr) const;
+  Result<pb::ChainList> chains() const;
+  Result<pb::ClusterStatus> status() const;
+
+ private:
+  explicit FaultCluster(Plan plan) : plan_(std::move(plan)), settings_(plan_.settings) {}
+
+  Status found();
+
+  template <typename Answer>
+  Result<Answer> ask(std::string_view method, const std::string& path,
+                     const google::protobuf::Message* body = nullptr) const;
+
+  Plan plan_;
+  node::Settings settings_;
+  std::vector<std::unique_ptr<Probe>> probes_;
+  std::unique_ptr<node::Supervisor> supervisor_;
+  std::unique_ptr<Relay> relay_;
+};
+
+}  // namespace cw::lab

@@ -1,0 +1,101 @@
+#include "lab/faults/probe.h"
+
+#include "lab/live/station_runner.h"
+#include "lab/traffic/frame.h"
+#include "packet/vxlan.h"
+
+namespace cw::lab {
+namespace {
+
+constexpr uint32_t kFirstVni = 1'000'000;
+constexpr Nanos kTick = 2 * kMillisecond;
+constexpr Nanos kFloodTick = 250 * kMicrosecond;
+constexpr Nanos kMostCatchingUp = 50 * kMillisecond;
+constexpr uint32_t kClients = 0xc6120000;  // 198.18.0.0/16
+constexpr uint32_t kServer = 0xc6130001;
+constexpr uint32_t kPorts = 60'000;
+constexpr Offer kCall{.src = kClients,
+                      .dest = kServer,
+                      .src_port = 5004,
+                      .dest_port = 5004,
+                      .size = 214,
+                      .application = Application::kRtp};
+
+}  // namespace
+
+Result<std::unique_ptr<Probe>> Probe::open(const Plan& plan, size_t server) {
+  const std::vector<size_t>& taps = plan.servers[server].taps;
+  const node::NodeSettings& tagger = plan.settings.nodes[taps.front()];
+  auto socket = io::UdpSocket::open(tagger.address(0));
+  if (!socket) return socket.error();
+  const auto endpoint = io::Endpoint::resolve(tagger.address(tagger.packet_port));
+  if (!endpoint) return endpoint.error();
+  std::unique_ptr<Probe> probe(new Probe(std::move(*socket), *endpoint));
+
+  pb::ChainSpec& spec = probe->spec_;
+  spec.set_tenant(kTenant);
+  spec.set_name("probe-" + plan.servers[server].name);
+  spec.set_vni(kFirstVni + server);
+  spec.set_tagger(tagger.name);
+  for (size_t i = 0; i < plan.path.functions.size(); ++i) {
+    const node::NodeSettings& witness = plan.settings.nodes[taps[i + 1]];
+    pb::FunctionSpec& function = *spec.add_functions();
+    function.set_name(plan.path.functions[i].name);
+    function.set_witness(witness.name);
+    function.set_address(witness.address(witness.return_port));
+  }
+  spec.set_exit(plan.settings.nodes[taps.back()].name);
+  spec.set_egress_address(probe->socket_.local().text());
+  return probe;
+}
+
+void Probe::start(Arrival on_arrival) {
+  thread_ = std::jthread(
+      [this, on_arrival = std::move(on_arrival)](const std::stop_token& stop) { run(on_arrival, stop); });
+}
+
+void Probe::send(const Offer& offer, uint32_t serial) {
+  std::array<uint8_t, packet::kVxlanSize + kCall.size> datagram{};
+  packet::write_vxlan(datagram.data(), spec_.vni());
+  write_frame(offer, serial, &datagram[packet::kVxlanSize]);
+  sender_.add(tagger_, Bytes(datagram).first(packet::kVxlanSize + offer.size));
+}
+
+void Probe::flood(Nanos length) {
+  for (auto left = std::llround(kFloodRate * length / kSecond); left > 0; --left) {
+    const uint64_t number = flooded_++;
+    send({.src = static_cast<uint32_t>(kClients + 1 + number / kPorts),
+          .dest = kServer,
+          .src_port = static_cast<uint16_t>(1024 + number % kPorts),
+          .dest_port = 53,
+          .size = 78},
+         0);
+  }
+}
+
+// A packet's serial is the millisecond at which it was sent.
+void Probe::run(const Arrival& on_arrival, const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "probe");
+  const Nanos began = lab_now();
+  const Nanos wall_offset = began - io::monotonic_now();
+  for (Nanos before = began, next_call = began; !stop.stop_requested();) {
+    const Nanos now = lab_now();
+    if (now >= next_call) {
+      send(kCall, (now - began) / kMillisecond);
+      next_call = now + kTick;
+    }
+    if (flooding_) flood(std::min(now - before, kMostCatchingUp));
+    before = now;
+    sender_.flush();
+    do {
+      for (const io::Datagram& datagram : socket_.receive()) {
+        if (datagram.bytes.size() != packet::kVxlanSize + kCall.size) continue;
+        on_arrival(began + serial_of(datagram.bytes.subspan(packet::kVxlanSize)) * kMillisecond,
+                   datagram.time + wall_offset);
+      }
+    } while (!socket_.drained());
+    sleep_until(flooding_ ? now + kFloodTick : next_call);
+  }
+}
+
+}  // namespace cw::lab

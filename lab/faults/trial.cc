@@ -1,0 +1,191 @@
+#include "lab/faults/trial.h"
+
+#include "base/verdict_text.h"
+#include "io/temp_folder.h"
+#include "lab/faults/alert_watch.h"
+#include "lab/live/verdict_log.h"
+
+namespace cw::lab {
+namespace {
+
+constexpr Nanos kLeadIn = 2 * kSecond;
+constexpr Nanos kLeadOut = 2 * kSecond;
+
+// After a recovery, so that the fault's last late verdicts are charged to it.
+constexpr double kSettleSeconds = 0.5;
+
+using Deck = std::vector<FaultKind>;
+
+Result<std::vector<Deck>> deal(const TrialOptions& options) {
+  Deck kinds = all_fault_kinds();
+  for (const std::string& name : options.kinds) {
+    if (std::ranges::count(kinds, name, &FaultKind::name) == 0)
+      return fail(Code::kInvalid, "no fault is called {}; see --list", name);
+  }
+  std::map<Lane, Deck> lanes;
+  for (FaultKind& kind : kinds) {
+    const bool chosen = options.kinds.empty() || std::ranges::count(options.kinds, kind.name) > 0;
+    if (chosen && !(options.overlap && kind.lane == Lane::kAll))
+      lanes[options.overlap ? kind.lane : Lane::kAll].push_back(std::move(kind));
+  }
+  std::vector<Deck> decks;
+  decks.reserve(lanes.size());
+  for (auto& [lane, deck] : lanes) decks.push_back(std::move(deck));
+  return decks;
+}
+
+class Trial {
+ public:
+  Trial(const TrialOptions& options, FaultCluster& cluster) : options_(options), cluster_(cluster) {}
+
+  Status start_readers();
+  Result<TrialResult> run(const std::vector<Deck>& decks);
+
+ private:
+  void hear(const std::string& chain, const Heard& heard);
+  void hear_probe(const std::string& chain, const Heard& heard);
+  void play(Deck deck, uint64_t seed, Nanos until);
+  bool stage(const FaultKind& kind, uint64_t seed, bool alone);
+
+  const TrialOptions& options_;
+  FaultCluster& cluster_;
+  Experiment::Listener log_;
+  std::optional<Timeline> timeline_;
+  std::unique_ptr<AlertWatch> alerts_;
+  std::unique_ptr<SecondReaders> readers_;
+  std::map<std::string, BlockOrder> probe_orders_;
+  std::mutex mutex_;  // Guards the next two.
+  TrialResult result_;
+  Tally tally_;
+  std::optional<Follower> probe_follower_;
+  Experiment experiment_{std::bind_front(&Trial::hear, this)};
+};
+
+void Trial::hear(const std::string& chain, const Heard& heard) {
+  if (log_) log_(chain, heard);
+  timeline_->hear(chain, heard);
+  readers_->hear(chain, heard);
+}
+
+void Trial::hear_probe(const std::string& chain, const Heard& heard) {
+  hear(chain, heard);
+  if (heard.what != Heard::What::kVerdict) return;
+  const std::scoped_lock lock(mutex_);
+  const auto violation = [&](const std::string& name, const std::string& why) {
+    tally_.violation(name, fmt::format("{}: {}", why, format_line(chain, heard.verdict, false)));
+  };
+  ++tally_.blocks;
+  if (const auto placed = probe_orders_[chain].add(heard.verdict); !placed)
+    violation("block_order", placed.error().message);
+  if (heard.verdict.outcome == Outcome::kTampered) violation("false_tampered", "nothing is done to a probe");
+}
+
+Status Trial::start_readers() {
+  const Plan& plan = cluster_.plan();
+  const auto log = open_verdict_log(options_.verdict_log);
+  if (!log) return log.error();
+  log_ = *log;
+  SecondReaders::Tenant probes{.name = Probe::kTenant};
+  std::vector<std::string> names;
+  for (const auto& probe : cluster_.probes())
+    probes.chains[names.emplace_back(probe->spec().name())] = probe->spec().vni();
+  timeline_.emplace(names);
+
+  auto readers = SecondReaders::start(plan, plan.shape.hosts[0], {probes});
+  if (!readers) return readers.error();
+  readers_ = std::move(*readers);
+  auto client = open_gateways(plan, plan.settings.data.tenant_token(Probe::kTenant), 0);
+  if (!client) return client.error();
+  probe_follower_.emplace(std::move(*client), probes.chains, std::bind_front(&Trial::hear_probe, this));
+  if (Status added = experiment_.add_host(plan, plan.shape.hosts[0], options_.filter); !added) return added;
+  if (options_.alerts) {
+    auto alerts = AlertWatch::start(cluster_.settings());
+    if (!alerts) return alerts.error();
+    alerts_ = std::move(*alerts);
+  }
+  return experiment_.wait_current(lab_now() + Scene::kPatience);
+}
+
+// Returns whether the cluster recovered.
+bool Trial::stage(const FaultKind& kind, uint64_t seed, bool alone) {
+  Scene scene(cluster_, *readers_, *timeline_, seed);
+  const Nanos start = lab_now();
+  kind.stage(scene);
+  const Nanos ended = lab_now();
+  if (alone || kind.lane == Lane::kLedgers) wait_until_ledgers_whole(scene);
+  if (alone) scene.wait_until("recovery", [&] { return timeline_->recovered_since(ended); });
+  scene.wait(kSettleSeconds, alone ? kSettleSeconds : 4 * kSettleSeconds);
+  const Impact impact = timeline_->impact(start, scene.marked.value_or(ended), lab_now(), scene.touched);
+  const std::set<std::string> firing = alerts_ ? alerts_->firing() : std::set<std::string>();
+
+  const std::scoped_lock lock(mutex_);
+  fmt::print(stderr, "{}{}: {}\n", kind.name,
+             alone ? fmt::format(", {} ms", impact.recovery / kMillisecond) : "",
+             fmt::join(scene.notes, "; "));
+  for (const std::string& what : scene.stuck) tally_.violation("no_recovery", kind.name + ": " + what);
+  for (const std::string& alert : firing) result_.alerts[alert].insert(kind.name);
+  result_.faults.push_back({kind.name, impact});
+  return scene.stuck.empty();
+}
+
+// Draws each kind once, in a random order, before any comes again.
+void Trial::play(Deck deck, uint64_t seed, Nanos until) {
+  Random random(seed);
+  for (size_t next = 0; lab_now() < until; next = (next + 1) % deck.size()) {
+    std::swap(deck[next], deck[next + random.below(deck.size() - next)]);
+    if (!stage(deck[next], random.bits(), !options_.overlap)) return;
+  }
+}
+
+Result<TrialResult> Trial::run(const std::vector<Deck>& decks) {
+  const Schedule schedule{
+      .start = lab_now(), .length = options_.length, .lead_in = kLeadIn, .lead_out = kLeadOut};
+  experiment_.start(schedule);
+  for (const auto& probe : cluster_.probes())
+    probe->start(std::bind_front(&Timeline::delivered, &*timeline_, probe->spec().name()));
+  sleep_until(schedule.measured().from);
+
+  std::vector<std::jthread> lanes;
+  for (const Deck& deck : decks) {
+    const uint64_t seed = scramble(options_.workload.seed, lanes.size());
+    lanes.emplace_back([&, seed] { play(deck, seed, schedule.measured().to); });
+  }
+  lanes.clear();
+
+  Scene last(cluster_, *readers_, *timeline_, 0);
+  last.wait_until("the end", [&, ended = lab_now()] { return timeline_->recovered_since(ended); });
+  result_.summary = experiment_.finish(lab_now() - schedule.stop() + 20 * kSecond);
+  for (const auto& probe : cluster_.probes()) probe->stop();
+  probe_follower_.reset();
+
+  // The last re-read is of what the disks hold.
+  const Scene::Nodes holders = without(cluster_.all(), cluster_.all(node::Role::kVerifier));
+  last.kill(cluster_.all());
+  last.restart(holders);
+  const Tally second = readers_->finish(lab_now() + Scene::kPatience);
+  for (const std::string& what : last.stuck) tally_.violation("no_recovery", what);
+  result_.summary.add({.local = tally_});
+  result_.summary.add({.local = second});
+  return result_;
+}
+
+}  // namespace
+
+Result<TrialResult> run_trial(const TrialOptions& options) {
+  const auto decks = deal(options);
+  if (!decks) return decks.error();
+  const io::TempFolder temporary;
+  const std::filesystem::path folder =
+      options.data_dir.empty() ? temporary.path().string() : options.data_dir;
+  if (std::error_code error; exists(folder, error) && !is_empty(folder, error))
+    return fail(Code::kInvalid, "{} is not empty; a run needs a new data folder", folder.string());
+  auto plan = make_plan(options.shape, options.workload, folder);
+  if (!plan) return plan.error();
+  const auto cluster = FaultCluster::start(std::move(*plan));
+  if (!cluster) return cluster.error();
+  Trial trial(options, **cluster);
+  if (Status started = trial.start_readers(); !started) return started.error();
+  return trial.run(*decks);
+}
+
+}  // namespace cw::lab
