@@ -22,7 +22,8 @@ class Puller {
  public:
   explicit Puller(PullService& service, uint64_t session = 1) : service_(service), session_(session) {}
 
-  PullAnswer pull(Nanos through, Pull request = {}) {
+  PullAnswer pull(Nanos through, const Pull& contents = {}) {
+    Pull request = contents;
     request.session = session_;
     request.sequence = sequence_++;
     const Result<PullAnswer> answer = service_.pull(*decode_pull(encode(request)), through, through);
