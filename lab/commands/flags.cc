@@ -25,7 +25,7 @@ void add_choice(CLI::App& command, const std::string& name, T& value, const std:
                 const std::string& help) {
   const auto choose = [&value, choices](const std::string& text) { value = choices.at(text); };
   CLI::Option* option =
-      command.add_option_function<std::string>(name, choose, help)->check(CLI::IsMember(choices));
+      command.add_option(name)->description(help)->check(CLI::IsMember(choices))->each(choose);
   for (const auto& [text, choice] : choices) {
     if (choice == value) option->default_str(text);
   }
