@@ -234,6 +234,8 @@ void add_scenario(CLI::App& command, Options& options) {
       ->transform(CLI::CheckedTransformer(shapes));
   command.add_option("--trace", options.trace, "A file of measured delays, in place of the jitter");
   command.add_option("--load", scenario.path.load, "Each function's load")->check(share);
+  command.add_option("--own-load", scenario.path.own_load, "The most of it that is the chain's own")
+      ->check(share);
   command.add_option("--loss", scenario.path.loss, "The share of packets that links lose")->check(share);
   command.add_option("--reorder", scenario.path.reorder, "The share of packets reordered")->check(share);
   command.add_option("--firewall-drops", scenario.path.firewall_drops, "The share blocked")->check(share);

@@ -12,6 +12,13 @@ constexpr float kToBank = 0.002F;     // Bounds what a stall or a jam can cost.
 constexpr float kFromBank = 0.05F;    // Spread over all offsets: finds the delay again after it jumps.
 constexpr float kDrift = 0.01F;       // To each neighbouring offset: follows the clocks and the load.
 
+// A plan with this many times the carriers that its noise needs is for a rough path. There the delay wanders
+// between carriers, and a reserve is staked bit by bit, so that any calm spell can match on its own.
+constexpr float kRoughSurplus = 8;
+constexpr float kRoughDrift = 0.25F;
+constexpr double kReserve = 0.5;
+constexpr float kRoughMemory = 0.97F;  // Of the densities' fit, from one carrier to the next.
+
 constexpr float kTrustInDelay = 0.85F;
 constexpr float kDelayDoubt = 0.5F;  // Of the noise.
 constexpr float kLeastDelayDoubt = 80 * kMicrosecond;
@@ -43,6 +50,10 @@ Decoder::Decoder(const Keys& /*keys*/, const Mac& mac, const Plan& plan, int bit
       fit_(kPriorFit),
       spent_(plan.period_us == 0) {
   use_period(plan.period_us);
+  const bool rough = plan.carriers * narrow_->mean_bits() > kRoughSurplus * bits;
+  drift_ = rough ? kRoughDrift : kDrift;
+  reserve_ = rough ? kReserve : 0;
+  wealth_ -= reserve_;
 }
 
 void Decoder::use_period(uint32_t period_us) {
@@ -77,6 +88,7 @@ bool Decoder::offer_candidate(Digest digest, Tag tag, std::optional<Nanos> exit_
   const float independence = candidates_.independence(tag, *exit_time);
   if (independence == 0) return false;
 
+  if (reserve_ > 0) start_afresh();
   restake();
   last_residue_ = shape_.residue(*exit_time, symbol(mac_, digest, *occurrence));
   settle(last_residue_, independence);
@@ -87,6 +99,17 @@ bool Decoder::offer_candidate(Digest digest, Tag tag, std::optional<Nanos> exit_
   return true;
 }
 
+void Decoder::start_afresh() {
+  const double stake = reserve_ / candidates_.plan().carriers;
+  reserve_ -= stake;
+  wealth_ += stake;
+  const auto share = static_cast<float>(stake / wealth_);
+  for (float& old : stakes_) old = old * (1 - share) + share / kOffsets;
+  bank_ *= 1 - share;
+  for (size_t i = 0; i < kComponents; ++i)
+    fit_[i] = kRoughMemory * fit_[i] + (1 - kRoughMemory) * kPriorFit[i] / 4;
+}
+
 void Decoder::restake() {
   std::array<float, kOffsets + 2> ring;  // Each end repeats the other.
   std::copy(stakes_.begin(), stakes_.end(), ring.begin() + 1);
@@ -94,7 +117,7 @@ void Decoder::restake() {
   ring.back() = stakes_.front();
   const float grant = bank_ * kFromBank / kOffsets;
   for (size_t i = 0; i < kOffsets; ++i) {
-    stakes_[i] = (1 - kToBank - 2 * kDrift) * ring[i + 1] + kDrift * (ring[i] + ring[i + 2]) + grant;
+    stakes_[i] = (1 - kToBank - 2 * drift_) * ring[i + 1] + drift_ * (ring[i] + ring[i + 2]) + grant;
   }
   bank_ = bank_ * (1 - kFromBank) + (1 - bank_) * kToBank;
 }

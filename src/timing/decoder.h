@@ -51,6 +51,7 @@ class Decoder {
   bool offer_candidate(Digest digest, Tag tag, std::optional<Nanos> exit_time);
   void use_period(uint32_t period_us);
   void restake();
+  void start_afresh();
   void settle(uint32_t residue, float independence);
 
   Mac mac_;
@@ -64,6 +65,8 @@ class Decoder {
   double goal_;
   std::array<float, kOffsets> stakes_{};
   float bank_ = 1;
+  float drift_ = 0;
+  double reserve_ = 0;  // Outside `wealth_`; with it, the first wealth of 1.
   std::optional<Nanos> expected_delay_;
 
   std::array<float, kComponents> fit_;  // How many earlier carriers each part of the density explained.

@@ -14,7 +14,7 @@ inline constexpr Nanos kCarryLimit = 1500 * kMillisecond;
 
 // How one MAC is carried. The tagger chooses it and the manifest records it.
 struct Plan {
-  uint32_t period_us = 0;  // 0 if the MAC is not carried at all, because the path is too noisy.
+  uint32_t period_us = 0;  // 0 if the MAC is not carried at all.
   uint32_t noise_us = 0;   // The jitter planned for.
   uint32_t carriers = 0;   // How many the tagger means to send.
   uint8_t thinning = 0;    // One packet in 2^thinning, picked by digest, is a candidate carrier.

@@ -16,8 +16,16 @@ constexpr double kUsefulHold = 24;  // In standard deviations of the noise; the 
 constexpr double kSearchBits = 5;  // What finding the path's delay costs.
 constexpr double kSureness = 4;    // In standard deviations of the evidence.
 constexpr uint32_t kMostCarriers = 4096;
-constexpr int kLeastExtraCarriers =
-    12;  // Over one a bit. A quiet path can turn rough before the next report.
+// Over one a bit. A quiet path can turn rough before the next report.
+constexpr int kLeastExtraCarriers = 12;
+
+// A path is rough if the longest hold is under this many standard deviations of its noise. Its calm spells
+// are taken to be this quiet, and a lane must afford this many times the carriers that normal noise needs.
+constexpr double kRoughHold = 7;
+constexpr double kCalmHold = 11;
+constexpr double kLeastRoughSpare = 3;
+constexpr double kMostRoughSpare = 8;
+constexpr double kMostRoughCarriers = 3000;
 
 constexpr double kFastRate = 400;  // Under 500 packets/s by more than a round's estimate errs.
 constexpr Nanos kGentleHold = kMillisecond;
@@ -34,6 +42,7 @@ constexpr double kGentleLimit = 0.9;
 constexpr double kSpareWindow = 0.45;
 constexpr double kThinnedSpan = 0.3;
 constexpr double kDenseSpan = 1.0;
+constexpr double kRoughSpan = 0.7;
 
 constexpr double kMostSpare = 2;  // Times the carriers needed, where they cost no time.
 constexpr double kPatience = 1.4;
@@ -46,6 +55,19 @@ double carriers_per_second(const Rate& rate, int thinning) {
   const double lone = std::max(0.0, rate.spaced - rate.crowded);
   const double per_burst = std::max(0.0, rate.packets - lone) / std::max(rate.crowded, 1.0);
   return std::ldexp(lone, -thinning) - rate.crowded * std::expm1(-std::ldexp(per_burst, -thinning));
+}
+
+// Spreads the plan's carriers over up to `span` seconds, with a fallback in case the lane slows down.
+void thin(Plan& plan, const Rate& rate, double span, uint32_t slow_period_us) {
+  if (rate.crowded > kMostlyCrowded * rate.spaced) {
+    const double most = kMostCandidates * std::max(rate.spaced, 1.0);
+    while (std::ldexp(rate.packets, -plan.thinning) > most) ++plan.thinning;
+  }
+  while (carriers_per_second(rate, plan.thinning + 1) * span >= plan.carriers) ++plan.thinning;
+  if (plan.thinning == 0 && plan.period_us == slow_period_us) return;
+  const Nanos patience = kPatience * Planner::time_to_carry(plan, rate);
+  plan.patience_ms = std::clamp(patience, kLeastPatience, kMostPatience) / kMillisecond;
+  plan.slow_period_us = slow_period_us;
 }
 
 }  // namespace
@@ -85,34 +107,45 @@ Planner::Choice Planner::choose_for(const Rate& rate) const {
   return rate.steady && rate.packets >= kFastRate && gentle_is_in_time ? gentle_ : full_;
 }
 
+bool Planner::calls_for_rough_plan(const Rate& rate) const {
+  if (full_.carriers == 0) return true;
+  if (max_hold_ >= kRoughHold * noise_us_ * kMicrosecond || is_dense(rate)) return false;
+  return rate.spaced * kRoughSpan >= kLeastRoughSpare * full_.carriers;
+}
+
+// Noise this large comes from queues and stalls, which come and go, and change little from one packet of a
+// busy lane to the next. So it plans for the calm spells, and sends enough carriers to meet some.
+Plan Planner::rough_plan(const Rate& rate) const {
+  const uint32_t hold_us = max_hold_ / kMicrosecond;
+  const uint32_t noise_us = std::max(1.0, hold_us / kCalmHold);
+  const double most = full_.carriers == 0 ? kMostRoughCarriers
+                                          : std::min(kMostRoughCarriers, kMostRoughSpare * full_.carriers);
+  Plan plan{.period_us = Shape::period_for(hold_us, noise_us), .noise_us = noise_us};
+  plan.carriers = std::max<double>(std::min(rate.spaced * kRoughSpan, most), kMostSpare * bits_);
+  thin(plan, rate, kRoughSpan, plan.period_us);
+  return plan;
+}
+
 Plan Planner::plan(const Rate& rate) const {
-  if (full_.carriers == 0) return {.noise_us = noise_us_};
+  if (calls_for_rough_plan(rate)) return rough_plan(rate);
   const Choice choice = choose_for(rate);
   Plan plan{.period_us = choice.period_us, .noise_us = noise_us_, .carriers = choice.carriers};
   if (!rate.steady && !is_dense(rate)) return plan;  // Its next packets may be its last for a while.
 
   plan.carriers =
       std::clamp<double>(rate.spaced * kSpareWindow, choice.carriers, choice.carriers * kMostSpare);
-  if (rate.crowded > kMostlyCrowded * rate.spaced) {
-    while (std::ldexp(rate.packets, -plan.thinning) > kMostCandidates * std::max(rate.spaced, 1.0))
-      ++plan.thinning;
-  }
-  const double span = is_dense(rate) ? kDenseSpan : kThinnedSpan;
-  while (carriers_per_second(rate, plan.thinning + 1) * span >= plan.carriers) ++plan.thinning;
-
-  if (plan.thinning > 0 || plan.period_us != full_.period_us) {
-    const Nanos patience = kPatience * time_to_carry(plan, rate);
-    plan.patience_ms = std::clamp(patience, kLeastPatience, kMostPatience) / kMillisecond;
-    plan.slow_period_us = full_.period_us;
-  }
+  thin(plan, rate, is_dense(rate) ? kDenseSpan : kThinnedSpan, full_.period_us);
   return plan;
 }
 
 Modulator Planner::modulator(const Plan& plan, const Mac& mac, Nanos last) const {
+  if (plan.noise_us != noise_us_) {  // A rough plan, in which no carrier is spare.
+    return {mac, plan, {plan.carriers, plan.carriers, max_hold_, last + kCarryLimit}};
+  }
   const uint32_t needed = plan.period_us == full_.period_us     ? full_.carriers
                           : plan.period_us == gentle_.period_us ? gentle_.carriers
                                                                 : plan.carriers;
-  return {mac, plan, {needed, full_.carriers, max_hold_, last + kCarryLimit}};
+  return {mac, plan, {needed, std::max(full_.carriers, 1U), max_hold_, last + kCarryLimit}};
 }
 
 Nanos Planner::time_to_carry(const Plan& plan, const Rate& rate) {

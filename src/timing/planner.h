@@ -17,6 +17,7 @@ struct Rate {
 //
 // A slow lane gets the longest hold, which needs the fewest carriers. A fast one gets a hold of under 1 ms if
 // it can still carry the MAC in time, and is thinned so that the carriers span a few tenths of a second.
+// On a rough path it never gives up: a lane then sends all the carriers that it can afford.
 class Planner {
  public:
   // No hold is longer than `max_delay - tick`, where `tick` is how late the tagger may release a packet.
@@ -30,7 +31,7 @@ class Planner {
   // How long a lane at this rate takes to send the plan's carriers; kCarryLimit at most.
   static Nanos time_to_carry(const Plan& plan, const Rate& rate);
 
-  // The fewest spaced packets in which a MAC can be carried; 0 if the path is too noisy for any number.
+  // The fewest spaced packets in which a MAC can be carried; 0 if no number can be counted on.
   uint32_t fewest_carriers() const { return full_.carriers; }
 
   // A modulator for one of this planner's plans, and a MAC that covers packets up to `last`.
@@ -44,6 +45,8 @@ class Planner {
 
   Choice choose(Nanos hold) const;
   Choice choose_for(const Rate& rate) const;
+  bool calls_for_rough_plan(const Rate& rate) const;
+  Plan rough_plan(const Rate& rate) const;
 
   Nanos max_hold_;
   uint32_t noise_us_;

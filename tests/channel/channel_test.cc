@@ -45,6 +45,10 @@ TEST(Channel, ARougherPathIsMeasuredAndPlannedFor) {
   EXPECT_GE(mix({.path = {.shape = JitterShape::kPareto, .reorder = 0.01}}).coverage(), 0.95);
 }
 
+TEST(Channel, ABusyChainIsCoveredThroughJitterAsLargeAsItsHolds) {
+  EXPECT_GE(mix({.path = {.jitter = 2 * kMillisecond}}, 10'000, 30 * kSecond).coverage(), 0.95);
+}
+
 TEST(Channel, StrippedTimingOrAWrongKeyGivesNoCleanBlock) {
   for (const Scenario& scenario : {Scenario{.strip_timing = true}, Scenario{.wrong_key = true}}) {
     for (const Figures& figures : {call(scenario), mix(scenario, 1000, 20 * kSecond)}) {

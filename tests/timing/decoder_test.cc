@@ -72,6 +72,13 @@ TEST(Decoder, RecoversFromALongJamAndAJumpInDelay) {
   EXPECT_EQ(matches(plan_of(140), jammed), kTrials);
 }
 
+TEST(Decoder, OneCalmSpellIsEnoughOnARoughPlan) {
+  const auto mostly_jammed = [](size_t place, Nanos sent, Dice& dice) {
+    return sent + normal(dice, place >= 800 && place < 950 ? kNoiseUs : 1500);
+  };
+  EXPECT_EQ(matches(plan_of(1000), mostly_jammed, 20 * kMillisecond), kTrials);
+}
+
 TEST(Decoder, ReadsIdenticalPacketsThoughSomeAreLost) {
   Dice dice(2);
   const Mac mac = random_mac(dice);

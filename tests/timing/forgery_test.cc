@@ -92,6 +92,22 @@ TEST(Forgery, TimingChosenFromTheScoreSoFar) {
   EXPECT_GT(matched, 0);
 }
 
+TEST(Forgery, StartingAfreshOnARoughPlanGivesNoExtraTries) {
+  constexpr int kLowBits = 4;
+  constexpr int kLongTrials = kTrials / 4;
+  Dice dice(1);
+  int matched = 0;
+  for (int trial = 0; trial < kLongTrials; ++trial) {
+    Decoder decoder(test_keys(), random_mac(dice), plan_of(400), kLowBits);
+    for (const Sent& packet : arrivals(700, dice)) decoder.offer(packet.digest, packet.tag, packet.time);
+    matched += decoder.matched();
+  }
+  fmt::print("{} false matches in {} trials; the bound is {}\n", matched, kLongTrials,
+             kLongTrials >> kLowBits);
+  EXPECT_LE(matched, kLongTrials >> kLowBits);
+  EXPECT_GT(matched, 0);
+}
+
 TEST(Forgery, ADigestNeverGetsAnOccurrenceNumberTwice) {
   Candidates candidates(plan_of(kCarriers));
   int64_t last = -1;

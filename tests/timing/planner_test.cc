@@ -33,8 +33,11 @@ TEST(Planner, CoverageComesBeforeShortHolds) {
   EXPECT_GT(longest_hold(Planner(kMaxDelay, 0, 450, kBits).plan({500, 500})), 2 * kMillisecond);
 }
 
-TEST(Planner, HoldsNothingOnAHopelessPath) {
-  EXPECT_EQ(Planner(kMaxDelay, 0, 5000, kBits).plan({1000, 1000}).period_us, 0);
+TEST(Planner, ABusyLaneOnARoughPathPlansForCalmSpells) {
+  const Plan plan = Planner(kMaxDelay, 0, 5000, kBits).plan({50'000, 50'000});
+  EXPECT_LT(plan.noise_us, 300);
+  EXPECT_GT(plan.carriers, 2000);
+  EXPECT_LT(Planner::time_to_carry(plan, {50'000, 50'000}), 750 * kMillisecond);
 }
 
 TEST(Planner, NoPlanHoldsPastMaxDelay) {
@@ -45,7 +48,6 @@ TEST(Planner, NoPlanHoldsPastMaxDelay) {
     const Plan plan =
         Planner(max_delay, 0, dice() >> (48 + dice() % 16), kBits)
             .plan({packets, packets / static_cast<double>(1 + dice() % 100), packets / 200, dice() % 2 == 0});
-    if (plan.period_us == 0) continue;
     ASSERT_LE(longest_hold(plan), max_delay + kMicrosecond) << trial;
     ASSERT_GT(plan.carriers, 0) << trial;
   }
