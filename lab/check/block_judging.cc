@@ -82,7 +82,7 @@ bool ChainChecker::check_counts(const Reading& reading, const Bounds& bounds) {
   if (shared_tag) tally_.shared_tags += extra;
 
   // After a tagger's restart, the blocks that would account for the rest are never told.
-  const bool others_untold = verdict.flow == kPoolFlow && last_open_end_ > verdict.first_time;
+  const bool others_untold = verdict.flow == kPoolFlow && open_ended(verdict.first_time, verdict.last_time);
   if ((extra > 0 && !shared_tag) || (verdict.packets < bounds.least_packets && !others_untold)) {
     violation("packet_count", verdict,
               fmt::format("{} to {} packets fit", bounds.least_packets, bounds.most_packets));

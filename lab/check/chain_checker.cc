@@ -58,11 +58,12 @@ void ChainChecker::add(Verdict verdict, Nanos read) {
   totals_.contents_known &= verdict.outcome != Outcome::kUnverifiable || verdict.intact;
   if (verdict.open_ended) {
     if (verdict.outcome != Outcome::kUnverifiable) violation("false_clean", verdict, "it is open-ended");
-    last_open_end_ = read;
+    open_ends_.push_back({newest_told_ - kLongestBlock - kTimely, read});
     return;
   }
   if (verdict.flow != kStrayFlow) {
     totals_.in_verdicts += verdict.packets;
+    newest_told_ = std::max(newest_told_, verdict.last_time);
     if (verdict.last_time - verdict.first_time > kLongestBlock)
       violation("long_block", verdict, "over 1.5 s");
     if (verdict.last_time + kTimely + kReaderLag < last_current_) {
@@ -78,6 +79,11 @@ void ChainChecker::add(Verdict verdict, Nanos read) {
     }
   }
   readings_.push_back({std::move(verdict), read, *connection});
+}
+
+bool ChainChecker::open_ended(Nanos first, Nanos last) const {
+  return std::ranges::any_of(open_ends_,
+                             [&](const MeasuredTime& span) { return last >= span.from && first < span.to; });
 }
 
 void ChainChecker::add_history(const Verdict& verdict) {
@@ -155,7 +161,7 @@ void ChainChecker::retire(const Departure& packet) {
   bool timely = marks.judged && !marks.untimely;
   if (!marks.judged) {
     ++totals_.without_verdict;
-    if (packet.latest < last_open_end_) {
+    if (open_ended(packet.latest, packet.latest)) {
       tally_.outcomes["open_ended"] += packet.measured;
     } else if (packet.latest + kLongestBlock + kTimely + kReaderLag < last_current_) {
       tally_.violation("block_skipped", fmt::format("{}: none holds the packet that left at {}", chain_,
@@ -169,7 +175,7 @@ void ChainChecker::retire(const Departure& packet) {
     timely &= marks.tampered;
   } else if (packet.fate == Fate::kLost || packet.fate == Fate::kLostByTap) {
     ++(packet.fate == Fate::kLost ? tally_.lost_by_lab : tally_.lost_by_taps);
-    if (marks.judged && !marks.unknown && !marks.tampered && packet.latest > last_open_end_) {
+    if (marks.judged && !marks.unknown && !marks.tampered && !open_ended(packet.latest, packet.latest)) {
       tally_.violation("false_clean", fmt::format("{}: the packet that left at {} vanished after link {}",
                                                   chain_, format_time(packet.latest), packet.hop));
       timely = false;
@@ -194,7 +200,7 @@ void ChainChecker::account(Kind kind, Nanos time, const Departure::Marks& marks,
   ++tally_.tamperings[name];
   if (marks.reported) {
     ++tally_.reported[name];
-  } else if (marks.unknown || !marks.judged || (time < last_open_end_ && time > last_open_end_ - kHorizon)) {
+  } else if (marks.unknown || !marks.judged || open_ended(time, time)) {
     ++tally_.excused[name];
   } else if (marks.tampered) {
     ++tally_.misreported[name];
@@ -209,7 +215,7 @@ void ChainChecker::account(Kind kind, Nanos time, const Departure::Marks& marks,
 void ChainChecker::check_totals() {
   const auto& totals = totals_;
   if (totals.in_verdicts > totals.departed + totals.unseen ||
-      (totals.in_verdicts < totals.departed && totals.without_verdict == 0 && last_open_end_ == kLongAgo)) {
+      (totals.in_verdicts < totals.departed && totals.without_verdict == 0 && open_ends_.empty())) {
     tally_.violation("packet_count", fmt::format("{}: {} packets left the tagger, but its blocks hold {}",
                                                  chain_, totals.departed, totals.in_verdicts));
   }

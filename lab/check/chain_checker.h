@@ -79,6 +79,7 @@ class ChainChecker {
   void mark(const Reading& reading, bool right);
   uint64_t unseen_near(const std::deque<Nanos>& unseen, const Verdict& verdict) const;
 
+  bool open_ended(Nanos first, Nanos last) const;
   void retire(Nanos before);
   void retire(const Departure& packet);
   void account(Injected injection);
@@ -104,7 +105,11 @@ class ChainChecker {
 
   Nanos last_current_ = kLongAgo;
   Nanos behind_since_ = kForever;
-  Nanos last_open_end_ = kLongAgo;
+  Nanos newest_told_ = 0;
+
+  // The times that open-ended records may stand for. An untold block cannot be much older than the newest
+  // that was told, and what came before is held to its own verdicts.
+  std::vector<MeasuredTime> open_ends_;
 
   struct {
     uint64_t departed = 0;

@@ -7,6 +7,7 @@
 #include "io/files.h"
 #include "lab/commands/flags.h"
 #include "lab/commands/live_commands.h"
+#include "lab/faults/second_readers.h"
 #include "lab/live/founding.h"
 #include "lab/live/testbed.h"
 #include "lab/live/verdict_log.h"
@@ -17,6 +18,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kDescription = "fleet.json";
+constexpr Nanos kRereadTime = 20 * kSecond;
+constexpr Nanos kLeastLateRun = 10 * kSecond;
 
 struct Fleet {
   std::string hosts_file;
@@ -25,6 +28,7 @@ struct Fleet {
   Shape shape{.hosts = {}, .first_port = 7000};
   Workload workload{.chains = 0, .rate = 0, .tamper = {.packets = 1e-5, .strays = 0.2}};
   Schedule schedule{.length = 300 * kSecond, .lead_in = 5 * kSecond};
+  bool audit = false;
   std::string data_dir;
 
   size_t index = 0;
@@ -44,6 +48,7 @@ void add_plan_flags(CLI::App& command, Fleet& fleet) {
   command.add_option("--first-port", fleet.shape.first_port, "Each host's ports count up from here")
       ->check(CLI::Range(1, 65'535))
       ->capture_default_str();
+  command.add_flag("--audit", fleet.audit, "Add the second readers of `faults`, and their last re-read");
   add_load_flags(command, fleet.workload);
   add_shape_flags(command, fleet.shape);
   add_chain_flags(command, fleet.workload);
@@ -133,37 +138,69 @@ Status read_description(Fleet& fleet) {
   return {};
 }
 
+// A host that comes back after the start has lost its record. It begins a new one once its readers are
+// current, if there is time for that.
+bool start_traffic(Experiment& experiment, Schedule& schedule, const std::string& host) {
+  const bool late = schedule.start < lab_now();
+  const Nanos last_start = schedule.measured().to - schedule.lead_in - kLeastLateRun;
+  const Status current = experiment.wait_current(late ? last_start : schedule.start - kSecond / 2);
+  fmt::print(stderr, "{}: {}, {} {} the start\n", host,
+             current ? "readers are current" : current.error().message,
+             format_duration(std::abs(schedule.start - lab_now())), late ? "after" : "before");
+  if (late) {
+    // By then, a current reader has every verdict on the traffic from before.
+    const Nanos start = lab_now() + 2 * kTimely;
+    if (!current || start > last_start) return false;
+    schedule.length -= start - schedule.start;
+    schedule.start = start;
+  }
+  experiment.start(schedule);
+  return true;
+}
+
+Result<Summary> check_host(const Fleet& fleet, Testbed& testbed, Nanos end) {
+  const auto log = open_verdict_log(fleet.verdict_log);
+  if (!log) return log.error();
+  auto second =
+      fleet.audit ? SecondReaders::start(testbed.plan(), testbed.host()) : std::unique_ptr<SecondReaders>();
+  if (!second) return second.error();
+  Experiment experiment([&](const std::string& chain, const Heard& heard) {
+    if (*log) (*log)(chain, heard);
+    if (*second) (*second)->hear(chain, heard);
+  });
+  if (Status added = experiment.add_host(testbed.plan(), testbed.host()); !added) return added.error();
+  Summary summary{.hosts = 1};
+  if (Schedule schedule = fleet.schedule; start_traffic(experiment, schedule, testbed.host())) {
+    const Costs costs = testbed.measure(schedule.measured());
+    summary = experiment.finish(fleet.patience);
+    summary.costs = costs;
+  }
+  if (*second) summary.add({.local = (*second)->finish(end)});
+  return summary;
+}
+
 Result<int> run(Fleet& fleet) {
   if (Status read = read_description(fleet); !read) return read.error();
   if (fleet.index >= fleet.shape.hosts.size())
     return fail(Code::kInvalid, "--index must be below {}", fleet.shape.hosts.size());
   Schedule& schedule = fleet.schedule;
   schedule.start = std::llround(fleet.start * kSecond);
-  if (schedule.start < lab_now())
-    return fail(Code::kInvalid, "the start, {}, has passed", format_time(schedule.start));
+  const Nanos end = schedule.stop() + fleet.patience + (fleet.audit ? kRereadTime : 0);
+  if (end < lab_now()) return fail(Code::kInvalid, "the run ended at {}", format_time(end));
   auto plan = plan_of(fleet);
   if (!plan) return plan.error();
   const std::string& host = fleet.shape.hosts[fleet.index];
   const auto testbed = Testbed::start_host(std::move(*plan), host);
   if (!testbed) return testbed.error();
 
-  if (fleet.index == 0) {
+  if (fleet.index == 0 && lab_now() < schedule.start) {
     const Status added = add_remaining_chains((*testbed)->plan(), schedule.start);
     if (!added) fmt::print(stderr, "{}: some chains could not be added: {}\n", host, added.error().message);
   }
 
-  const auto listener = open_verdict_log(fleet.verdict_log);
-  if (!listener) return listener.error();
-  Experiment experiment(*listener);
-  if (Status added = experiment.add_host((*testbed)->plan(), host); !added) return added.error();
-  const Status current = experiment.wait_current(schedule.start - kSecond / 2);
-  fmt::print(stderr, "{}: {}, {} before the start\n", host,
-             current ? "readers are current" : current.error().message,
-             format_duration(std::max<Nanos>(0, schedule.start - lab_now())));
-  experiment.start(schedule);
-  const Costs costs = (*testbed)->measure(schedule.measured());
-  Summary summary = experiment.finish(fleet.patience);
-  summary.costs = costs;
+  const Result<Summary> checked = check_host(fleet, **testbed, end);
+  if (!checked) return checked.error();
+  const Summary& summary = *checked;
   const nlohmann::json report = {
       {"host", host}, {"fleet_hosts", fleet.shape.hosts.size()}, {"summary", summary}};
   if (Status saved = io::write_file(fleet.out, report.dump() + "\n"); !saved) return saved.error();
@@ -173,7 +210,7 @@ Result<int> run(Fleet& fleet) {
   std::fflush(stdout);
 
   // Other hosts may still need this one's nodes.
-  sleep_until(schedule.stop() + fleet.patience + 2 * kSecond);
+  sleep_until(end + 2 * kSecond);
   return summary.right() ? 0 : 1;
 }
 
