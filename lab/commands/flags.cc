@@ -58,13 +58,15 @@ void add_tamper_flags(CLI::App& command, TamperSettings& tamper) {
 }  // namespace
 
 CLI::Option* add_duration(CLI::App& command, const std::string& name, Nanos& value, const std::string& help) {
-  const auto parse = [&value, name](const std::string& text) {
+  const auto parse = [&value](const std::string& text) {
     const Result<Nanos> duration = parse_duration(text);
-    if (!duration) throw CLI::ValidationError(name, duration.error().message);
-    if (*duration > 3600 * kSecond) throw CLI::ValidationError(name, "at most 1h");
+    if (!duration) throw CLI::ValidationError(duration.error().message);
+    if (*duration > 3600 * kSecond) throw CLI::ValidationError("at most 1h");
     value = *duration;
   };
-  return command.add_option_function<std::string>(name, parse, help)
+  return command.add_option(name)
+      ->description(help)
+      ->each(parse)
       ->type_name("DURATION")
       ->default_str(format_duration(value));
 }
