@@ -50,7 +50,7 @@ or a move of wealth between stakes.
 | A prior on the delay, from the ends of runs | slow chains | 23 carriers became 21 |
 | 128 one-byte counters for occurrence numbers | identical packets | no symbol is scored twice, in fixed memory |
 
-A decoder is 552 bytes. On the shared machine a carrier cost 82 ns and any other packet 0.5 ns.
+A decoder is under 576 bytes. On the shared machine a carrier cost 82 ns and any other packet 0.5 ns.
 
 False matches in 20,000 trials, at lowered thresholds (`tests/timing/forgery_test.cc`):
 
@@ -61,7 +61,7 @@ False matches in 20,000 trials, at lowered thresholds (`tests/timing/forgery_tes
 | Random | 2,541 | 337 | 36 |
 | One carrier copied at the same phase | 2,482 | 367 | 39 |
 | Made with another key | 2,540 | 365 | 47 |
-| Chosen while watching the score | | 367 | |
+| Chosen while watching the score | | 292 | |
 
 ## The planner, and what the first version got wrong
 
@@ -83,6 +83,29 @@ False matches in 20,000 trials, at lowered thresholds (`tests/timing/forgery_tes
 - **Planning only for the reported noise.** With half the true noise planned, a call had 69% coverage. A floor of
   45 carriers gave 98%, and cut the failures of the 10-million-block run from 345 to 10.
 
+## Rough paths
+
+The planner first took all noise to be normal, and gave up past about 1.1 ms. Live, that left 43% coverage at 80,000
+packets/s, where a chain's own bursts filled the functions' queues, and 54% on 20 machines with 1.9 ms of jitter.
+The simulation had not shown it.
+
+Noise that large comes from queues. It has calm spells, and on a busy lane it changes little between neighbours. So
+such a lane now plans for a quiet path and sends up to 3,000 carriers. The decoder leaks 25% of each stake to each
+neighbouring offset, forgets its fit, and stakes a reserve bit by bit. It needed no new field in the manifest.
+
+| The mix on one chain, simulated | Before | After |
+|---|---|---|
+| 20,000 packets/s, 2 ms of normal jitter | 0.6% | 99.0% |
+| The same, Pareto | 4.5% | 99.0% |
+| 3,000 packets/s, 2 ms of exponential jitter | 0.6% | 98.4% |
+| 400 chains on the overloaded VM's trace | 88% | 95% |
+
+What is left is mostly the cold start. The links keep order, which smooths a busy lane's delay; slow chains gain
+nothing, and the whole reference mix at 2 ms has 73%. One live run afterwards (`bench cluster --rate 80000
+--own-load 0.75`, 12 s, shared machine) had 99.1% and no wrong verdict. The lab had also changed in between, so that
+is not a paired figure. The price is delay: half or more of such a chain's packets may be held, for up to `max_delay`.
+With the reserve, false matches at 4 bits were 179 in 5,000, against a bound of 312.
+
 ## Where it stands
 
 | Case | Result | Target |
@@ -91,7 +114,7 @@ False matches in 20,000 trials, at lowered thresholds (`tests/timing/forgery_tes
 | Confirmed after, on those: median, p99; p99 from the block's first packet | 0.42 s, 0.58 s; 1.6 s | |
 | Reference mix, 400 chains for 30 s | 99.6% of packets | 99% |
 | The same at 400 us and 90% load, cold start included | 96.9% | 95% |
-| The same on the two `two_vms` traces; on the overloaded one | 99.7%, 99.7%; 88% | 95% |
+| The same on the two `two_vms` traces; on the overloaded one | 99.7%, 99.7%; 95% | 95% |
 | Added delay p99 on one flow of 500, 1,000, 20,000 packets/s | 996, 1,000, 852 us | 1 ms |
 | The same at 40,000 and 200,000 packets/s | 2.4, 1.9 ms: **missed** | 1 ms |
 
