@@ -8,6 +8,7 @@
 #include "lab/bench/reads_bench.h"
 #include "lab/bench/replica_bench.h"
 #include "lab/bench/transport_bench.h"
+#include "lab/cluster_sim/command.h"
 #include "lab/commands/capture_command.h"
 #include "lab/commands/live_commands.h"
 #include "lab/faults/command.h"
@@ -37,5 +38,6 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   cw::lab::add_bench_forward(bench);
   cw::lab::add_bench_taps(bench);
   cw::fleet::add_bench_control(bench);
+  cw::cluster_sim::add_simulate(app);
   return cw::cli::run(app, argc, argv);
 }

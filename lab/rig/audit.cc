@@ -24,6 +24,7 @@ class Auditor {
         block_of_(history.packets.size(), kNoBlock) {}
 
   Audit run() {
+    for (const Verdict& verdict : chain_.verdicts) audit_.left_chain.push_back(verdict.last_time);
     index_flows();
     deal_packets();
     for (const History::Act& act : history_.acts) {
@@ -50,11 +51,18 @@ class Auditor {
   }
 
   void index_flows() {
-    std::map<std::pair<LogId, uint64_t>, std::pair<uint64_t, std::optional<Connection>>> flows;
+    std::map<std::pair<LogId, uint64_t>, std::tuple<uint64_t, std::optional<Connection>, size_t>> flows;
     for (size_t block = 0; block < blocks_.size(); ++block) {
       const Verdict& verdict = chain_.verdicts[block];
-      auto& [next, connection] = flows[{verdict.log, verdict.flow}];
-      if (verdict.block != next++) wrong("out of order", block);
+      auto& [next, connection, previous] = flows[{verdict.log, verdict.flow}];
+      // Only an open-ended record of the same log, since the flow's last verdict, stands for missing blocks.
+      const bool may_skip = verdict.flow != kStrayFlow &&
+                            std::ranges::any_of(open_ended_, [&, since = previous](size_t record) {
+                              return record >= since && chain_.verdicts[record].log == verdict.log;
+                            });
+      if (may_skip ? verdict.block < next : verdict.block != next) wrong("out of order", block);
+      next = verdict.block + 1;
+      previous = block;
       if (verdict.connection) connection = verdict.connection;
       blocks_[block].unexplained = verdict.findings;
       if (verdict.outcome == Outcome::kTampered) tampered_.push_back(block);
@@ -109,10 +117,13 @@ class Auditor {
       if (block == kNoBlock && !written_off(packet.departed)) block = find(pooled_, packet.departed);
       if (block == kNoBlock) {
         if (!written_off(packet.departed))
-          audit_.wrong.push_back(fmt::format("packet {} has no verdict", index));
+          audit_.wrong.push_back(fmt::format("packet {} has no verdict, {} {}", index,
+                                             format_time(packet.departed),
+                                             format_connection(packet.connection)));
         continue;
       }
       block_of_[index] = block;
+      audit_.left_chain[block] = std::max(audit_.left_chain[block], packet.last_seen);
       ++blocks_[block].packets;
       blocks_[block].blocked += packet.blocked ? 1 : 0;
       blocks_[block].lost_by_tap |= packet.lost_by_tap;

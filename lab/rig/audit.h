@@ -16,6 +16,7 @@ struct History {
     Connection connection;
     Tag tag = 0;  // Connections whose tags collide share a flow.
     Nanos departed = kForever;
+    Nanos last_seen = 0;  // When it last reached a tap.
     bool blocked = false;
     bool lost_by_tap = false;
   };
@@ -53,6 +54,7 @@ struct Audit {
   std::array<Acts, 4> acts;          // By Kind.
   std::vector<std::string> unknown;  // The blocks whose contents are.
   std::vector<std::string> wrong;
+  std::vector<Nanos> left_chain;  // For each verdict: when the last packet of its block did.
 
   Acts all_acts() const;
 };

@@ -38,7 +38,7 @@ BulkRig::BulkRig(const Settings& settings)
     taps_.push_back(&world_.add(sim_tap_address(place), [=, this](sim::Process& process) {
       auto tap = std::make_shared<SimTap>(
           process, sim_tap_role(place, path_), sim_tap_name(place),
-          [=, this](tap::Side side, const std::string&, Bytes datagram) { on_sent(place, side, datagram); });
+          [=, this](const SimTap::Sent& sent) { on_sent(place, sent.side, sent.datagram); });
       for (const pb::Chain& chain : chains_) tap->set_chain(chain);
       return tap;
     }));

@@ -1,54 +1,125 @@
 #include "lab/rig/sim_tap.h"
 
+#include "node/tap_pump.h"
+
 namespace cw::lab {
 
-SimTap::SimTap(Runtime& runtime, tap::Role role, const std::string& node, Send send)
-    : runtime_(runtime), send_(std::move(send)), tap_(tap::Tap::make({role, node, runtime.random()}, *this)) {
-  runtime.serve(tap::kPull, [this](const std::string& request, const Runtime::Reply& reply) {
+using tap::Lapse;
+using tap::Side;
+
+SimTap::SimTap(sim::Process& process, tap::Role role, const std::string& node, Send send, const Sizes& sizes)
+    : process_(process),
+      role_(role),
+      send_(std::move(send)),
+      socket_datagrams_(sizes.socket_datagrams),
+      tap_(tap::Tap::make({role, node, process.random(), sizes.log_bytes}, *this)),
+      overflow_checked_(process.now()) {
+  process.serve(tap::kPull, [this](const std::string& request, const Runtime::Reply& reply) {
     const Result<tap::Pull> pull = tap::decode_pull(request);
     if (!pull) return reply(pull.error());
-    handle(tap::Side::kIn, {});
-    const Result<tap::PullAnswer> answer = tap_->pull(*pull, runtime_.now(), runtime_.now() - kMicrosecond);
+    const Nanos pause_before = std::exchange(pause_before_, kLongAgo);
+    catch_up();
+    handle(Side::kIn, {});
+    pause_before_ = pause_before;
+    overflow_checked_ = process_.now();
+    const Result<tap::PullAnswer> answer = tap_->pull(*pull, process_.now(), process_.now() - kMicrosecond);
     reply(answer ? Result<std::string>(tap::encode(*answer)) : answer.error());
   });
 }
 
 void SimTap::set_chain(const pb::Chain& chain) {
-  tap_->set_wall_offset(runtime_.wall() - runtime_.now());
-  if (const Status set = tap_->set_chain(chain, runtime_.now()); !set)
+  pause_before_ = kLongAgo;
+  catch_up();
+  tap_->set_wall_offset(process_.wall() - process_.now());
+  if (const Status set = tap_->set_chain(chain, process_.now()); !set)
     throw std::invalid_argument(set.error().message);
 }
 
-void SimTap::receive(tap::Side side, Bytes datagram) {
-  const tap::Arrival arrival{datagram, runtime_.now()};
+void SimTap::remove_chain(ChainId id) {
+  pause_before_ = kLongAgo;
+  catch_up();
+  tap_->remove_chain(id, process_.now());
+}
+
+bool SimTap::has_room(Side side) {
+  if (socket(side).waiting.size() < socket_datagrams_) return true;
+  ++socket(side).dropped;
+  return false;
+}
+
+void SimTap::receive(Side side, Bytes datagram) {
+  if (process_.paused() || behind_) {
+    socket(side).waiting.push_back({{datagram.begin(), datagram.end()}, process_.now()});
+    return catch_up_on_waking();
+  }
+  const tap::Arrival arrival{datagram, process_.now()};
   handle(side, {&arrival, 1});
 }
 
-void SimTap::overflow(tap::Side side) {
-  tap_->add_lapse({tap::Lapse::Kind::kOverflow, side, runtime_.now(), runtime_.now(), 1});
+void SimTap::overflow(Side side) {
+  tap_->add_lapse({Lapse::Kind::kOverflow, side, process_.now(), process_.now(), 1});
 }
 
-void SimTap::handle(tap::Side side, std::span<const tap::Arrival> arrivals) {
-  const Nanos now = runtime_.now();
-  tap_->set_wall_offset(runtime_.wall() - now);
+void SimTap::handle(Side side, std::span<const tap::Arrival> arrivals) {
+  const Nanos now = process_.now();
+  tap_->set_wall_offset(process_.wall() - now);
   tap_->handle(side, arrivals, now);
   const Nanos deadline = std::max(tap_->next_deadline(), now + kMicrosecond);
   if (deadline >= timer_at_) return;
   timer_at_ = deadline;
-  runtime_.after(deadline - now, [this, deadline] {
+  process_.after(deadline - now, [this, deadline] {
     if (timer_at_ != deadline) return;
     timer_at_ = kForever;
-    handle(tap::Side::kIn, {});
+    catch_up();
+    handle(Side::kIn, {});
   });
 }
 
-SimTap::Route SimTap::route(tap::Side side, const std::string& address) {
+void SimTap::catch_up_on_waking() {
+  if (!std::exchange(behind_, true)) process_.after(0, [this] { catch_up(); });
+}
+
+void SimTap::catch_up() {
+  if (!std::exchange(behind_, false)) return;
+  pause_before_ = kLongAgo;
+  for (const Kept& kept : std::exchange(unsent_, {})) {
+    const auto& [side, address] = routes_[kept.route];
+    send_({side, address, kept.datagram, kept.time});
+    report_stall(side, kept.time);
+  }
+  for (const Side side : {Side::kIn, Side::kOut}) {
+    const Socket taken = std::exchange(socket(side), {});
+    if (taken.waiting.empty()) continue;
+    std::vector<tap::Arrival> arrivals;
+    arrivals.reserve(taken.waiting.size());
+    for (const Kept& kept : taken.waiting) arrivals.push_back({kept.datagram, kept.time});
+    handle(side, arrivals);
+    if (role_ != tap::Role::kTagger) report_stall(side, arrivals.front().time);
+    if (taken.dropped == 0) continue;
+    tap_->add_lapse({Lapse::Kind::kOverflow, side, overflow_checked_, process_.now(),
+                     taken.dropped * io::UdpSocket::kMaxSegments});
+  }
+}
+
+void SimTap::report_stall(Side side, Nanos from) {
+  if (process_.now() - from > node::TapPump::kStallLimit)
+    tap_->add_lapse({Lapse::Kind::kStall, side, from, process_.now()});
+}
+
+SimTap::Route SimTap::route(Side side, const std::string& address) {
   routes_.emplace_back(side, address);
   return routes_.size() - 1;
 }
 
 uint64_t SimTap::send(Route route, uint64_t /*order*/, Bytes datagram) {
-  send_(routes_[route].first, routes_[route].second, datagram);
+  const Nanos now = process_.now();
+  if (now < pause_before_) process_.pause();
+  if (process_.paused()) {
+    unsent_.push_back({{datagram.begin(), datagram.end()}, now, route});
+    catch_up_on_waking();
+  } else {
+    send_({routes_[route].first, routes_[route].second, datagram, now});
+  }
   return 0;
 }
 

@@ -1,35 +1,81 @@
 #pragma once
 
-#include "base/runtime.h"
+#include "lab/sim/process.h"
 #include "tap/tap.h"
 
 namespace cw::lab {
 
-// A real tap on a simulated runtime, whose datagrams come and go by function call.
+// A real tap in a simulated process, whose datagrams come and go by function call. It stands in for
+// node::TapPump and its sockets: while the process is paused, datagrams wait with their times of arrival or
+// overflow, and it then reports the lapses that the pump would.
 class SimTap final : private tap::Outlet {
  public:
-  using Send = std::function<void(tap::Side, const std::string& address, Bytes datagram)>;
+  struct Sent {
+    tap::Side side;
+    const std::string& address;
+    Bytes datagram;
+    Nanos logged;  // On the process's clock.
+  };
+  using Send = std::function<void(const Sent&)>;
 
-  SimTap(Runtime& runtime, tap::Role role, const std::string& node, Send send);
+  struct Sizes {
+    size_t socket_datagrams = 4096;
+    size_t log_bytes = tap::kDefaultLogBytes;
+  };
+
+  SimTap(sim::Process& process, tap::Role role, const std::string& node, Send send, const Sizes& sizes);
+  SimTap(sim::Process& process, tap::Role role, const std::string& node, Send send)
+      : SimTap(process, role, node, std::move(send), Sizes()) {}
 
   void set_chain(const pb::Chain& chain);
+  void remove_chain(ChainId id);
+
+  // Ask before each receive(). If the answer is no, the socket has counted the datagram as dropped.
+  bool has_room(tap::Side side);
   void receive(tap::Side side, Bytes datagram);
   void handle(tap::Side side, std::span<const tap::Arrival> arrivals);
 
-  // Counts a datagram that its socket had no room for.
+  // Reports exactly one datagram as lost, now.
   void overflow(tap::Side side);
+
+  // Pauses the process when it has next logged a packet and not yet sent it, if that is before `until`.
+  void pause_in_a_turn(Nanos until) { pause_before_ = until; }
 
   tap::Tap& tap() { return *tap_; }
 
  private:
+  struct Kept {
+    std::vector<uint8_t> datagram;
+    Nanos time = 0;
+    Route route = 0;  // If it is on its way out.
+  };
+
+  struct Socket {
+    std::vector<Kept> waiting;
+    uint64_t dropped = 0;
+  };
+
   Route route(tap::Side side, const std::string& address) override;
   uint64_t send(Route route, uint64_t order, Bytes datagram) override;
 
-  Runtime& runtime_;
+  void catch_up();
+  void catch_up_on_waking();
+  void report_stall(tap::Side side, Nanos from);
+  Socket& socket(tap::Side side) { return sockets_.at(static_cast<size_t>(side)); }
+
+  sim::Process& process_;
+  tap::Role role_;
   Send send_;
+  size_t socket_datagrams_;
   std::vector<std::pair<tap::Side, std::string>> routes_;
   std::unique_ptr<tap::Tap> tap_;
   Nanos timer_at_ = kForever;
+
+  std::array<Socket, 2> sockets_;
+  std::vector<Kept> unsent_;
+  bool behind_ = false;  // Something is in a socket, or unsent.
+  Nanos overflow_checked_;
+  Nanos pause_before_ = kLongAgo;
 };
 
 }  // namespace cw::lab

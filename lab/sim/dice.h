@@ -18,7 +18,7 @@ class Dice {
   bool chance(double share) { return share > 0 && static_cast<double>(next() >> 11) * 0x1p-53 < share; }
 
   template <typename List>
-  auto& pick(List& list) {
+  auto& pick(List&& list) {
     return list[below(list.size())];
   }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <set>
 #include <string>
@@ -33,11 +34,13 @@ class Network {
  public:
   // Returns the extra delay for a message, or kForever to lose it.
   using Filter = std::function<Nanos(const Packet&)>;
+  using Watcher = std::function<void(std::string request, std::string answer)>;
 
   explicit Network(uint64_t seed) : dice_(seed) {}
 
   Weather weather;
-  Filter filter;  // For scripted schedules, and for counting traffic.
+  Filter filter;                      // For scripted schedules, and for counting traffic.
+  std::array<Watcher, 256> watchers;  // By method. Each sees every answer as its server gives it.
 
   // Loses what `from` sends to `to`, and nothing the other way.
   void cut(const std::string& from, const std::string& to) { cuts_.emplace(from, to); }

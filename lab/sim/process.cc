@@ -72,7 +72,12 @@ void Process::receive(Method method, std::string request, const Reply& reply) {
     if (handler == handlers_.end()) {
       return reply(fail(Code::kUnavailable, "{} does not serve method {}", address_, method));
     }
-    handler->second(std::move(request), reply);
+    const Network::Watcher& watcher = world_.network().watchers[method];
+    if (!watcher) return handler->second(std::move(request), reply);
+    handler->second(request, [&watcher, request, reply](Result<std::string> answer) {
+      if (answer) watcher(request, *answer);
+      reply(std::move(answer));
+    });
   });
 }
 
@@ -113,7 +118,7 @@ void Process::restart() {
 
 void Process::resume() {
   paused_ = false;
-  while (!held_.empty()) {
+  while (!paused_ && !held_.empty()) {
     const Task task = std::move(held_.front());
     held_.pop_front();
     task();

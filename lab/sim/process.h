@@ -21,7 +21,7 @@ class Process final : public Runtime {
   Process(World& world, std::string address, Boot boot);
 
   Nanos now() const override;
-  Nanos wall() const override { return now() + wall_offset_; }
+  Nanos wall() const override { return steady_wall() + wall_steps_; }
   uint64_t random() override { return dice_.next(); }
   void after(Nanos delay, Task task) override;
   void call(const std::string& address, Method method, std::string request, Nanos timeout,
@@ -30,6 +30,7 @@ class Process final : public Runtime {
   // The work takes about as long as set_disk_time says, and takes effect at some moment in between.
   void offload(Task work, Task done) override;
 
+  Nanos steady_wall() const { return now() + wall_offset_; }  // As if it had never stepped.
   const std::string& address() const { return address_; }
   Disk& disk() { return disk_; }
   bool up() const { return up_; }
@@ -49,7 +50,7 @@ class Process final : public Runtime {
   void pause() { paused_ = true; }  // Its clocks run on, and its events wait.
   void resume();
   void set_drift(double parts_per_million);
-  void step_wall(Nanos step) { wall_offset_ += step; }
+  void step_wall(Nanos step) { wall_steps_ += step; }
   void set_disk_time(Nanos time) { disk_time_ = time; }
 
   // For the program itself: kills the process once the current callback has returned.
@@ -79,6 +80,7 @@ class Process final : public Runtime {
   Nanos world_base_;
   double drift_ = 0;
   Nanos wall_offset_;
+  Nanos wall_steps_ = 0;
 
   Nanos disk_time_ = kMillisecond;
   Nanos worker_free_at_ = 0;

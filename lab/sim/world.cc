@@ -8,6 +8,7 @@ namespace cw::sim {
 // Programs may still use the network and one another's processes while they are destroyed.
 World::~World() {
   network_.filter = nullptr;
+  network_.watchers.fill([](const std::string&, const std::string&) {});
   for (auto& [address, process] : processes_) process->kill();
   std::exchange(events_, {}).clear();
 }

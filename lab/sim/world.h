@@ -12,9 +12,10 @@ namespace cw::sim {
 // Processes, a network and a clock in one thread. The same seed and the same calls give the same run.
 //
 //   World world(seed);
-//   Process& server = world.add("server:1", [](Process& p) { return std::make_shared<Server>(p, p.disk());
-//   }); Process& client = world.add("client:1"); client.call("server:1", kMethod, "hello", kSecond,
-//   on_reply); world.run_for(kSecond); server.restart();
+//   Process& server = world.add("server:1", [](Process& p) { return std::make_shared<Server>(p); });
+//   world.add("client:1").call("server:1", kMethod, "hello", kSecond, on_reply);
+//   world.run_for(kSecond);
+//   server.restart();
 class World {
  public:
   explicit World(uint64_t seed) : dice_(seed), network_(dice_.next()) {}

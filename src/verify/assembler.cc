@@ -149,7 +149,7 @@ void Assembler::deal(const Entry& entry) {
     path_.observe(entry.last, last.exit_time);
   }
   if (!had_pool && pool_->packets == 0) pool_.reset();
-  if (!segment.checked) sums_.add(entry.id, sum);
+  if (!segment.checked) sums_.add(entry.id, sum, segment.guessed);
   deal_ghosts(segment, start, ghosts);
   sent_.pop_to(segment.end);
 }

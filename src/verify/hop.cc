@@ -136,7 +136,7 @@ void Hop::accept_whole(const PointLog::Entry& entry, const Guess& guess) {
         matches.push_back({{.health = Health::kWeak}, here});
       }
     }
-    accept(entry, matches, entry.last(), sum_known(entry));
+    accept(segment_for(entry, sum_known(entry)), matches, entry.last());
     cursor_ = guess.end;
     return;
   }
@@ -172,12 +172,14 @@ bool Hop::match_in_full(const PointLog::Entry& entry) {
     if (!matcher_->advance()) return false;
     const Match& last = matcher_->matches().back();
     if (last.found()) observe_delay(ends_.below[last.place], last.sighting.time);
-    accept(entry, matcher_->matches(), matcher_->due(), true);
+    accept(segment_for(entry, true), matcher_->matches(), matcher_->due());
     matcher_.reset();
   } else if (ends_.point == 0) {
     const std::optional<std::vector<Match>> matches = cut_by_marker(ends_);
     if (!matches) return false;
-    accept(entry, *matches, entry.last(), false);
+    Segment segment = segment_for(entry, false);
+    segment.guessed = true;
+    accept(segment, *matches, entry.last());
   } else {
     ends_.up.add_blind(entry.first(), entry.last());
     ends_.up.runs().pop();
@@ -186,8 +188,8 @@ bool Hop::match_in_full(const PointLog::Entry& entry) {
   return true;
 }
 
-void Hop::accept(const PointLog::Entry& entry, std::span<const Match> matches, Nanos due, bool checked) {
-  settler_.hold(segment_for(entry, checked), matches, due);
+void Hop::accept(const Segment& segment, std::span<const Match> matches, Nanos due) {
+  settler_.hold(segment, matches, due);
   ends_.up.runs().pop();
 
   // What was passed over before the run's middle is likelier a ghost than a packet of the next run.

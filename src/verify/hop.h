@@ -46,7 +46,7 @@ class Hop {
   Fit fit_absent(const PointLog::Entry& entry, const Guess& guess) const;
   void accept_whole(const PointLog::Entry& entry, const Guess& guess);
   bool match_in_full(const PointLog::Entry& entry);
-  void accept(const PointLog::Entry& entry, std::span<const Match> matches, Nanos due, bool checked);
+  void accept(const Segment& segment, std::span<const Match> matches, Nanos due);
   void observe_delay(const Trace& trace, Nanos sent);
 
   HopEnds ends_;

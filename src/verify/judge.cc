@@ -42,8 +42,11 @@ std::vector<Verdict> Judge::decide(Nanos read, size_t most) {
       if (mark_.log != 0 && mark_.log != first.log) {
         close_log(first, changed ? Reason::kSettingsChanged : Reason::kTaggerRestarted, verdicts);
       }
-      if (mark_.log != first.log)
-        mark_ = {.log = first.log, .settings_version = settings_version_, .last_time = mark_.last_time};
+      if (mark_.log != first.log) {
+        mark_ = {.log = first.log,
+                 .settings_version = settings_version_,
+                 .last_time = whole(first.last + first.wall_offset, kMillisecond)};
+      }
     } else if (first.type != Case::Type::kRound) {
       if (!decide_strays(first, verdicts)) break;
     } else {
@@ -79,7 +82,7 @@ bool Judge::decide_round(Case& round, Nanos read, size_t most, std::vector<Verdi
     if (!verdict) return false;
     if (block.own_carry) block.own_carry->end();
     if (block.flow == kPoolFlow) mark_.next_pool_block = block.number + 1;
-    mark_.last_time = std::max(mark_.last_time, whole(verdict->last_time, kMillisecond));
+    mark_.last_time = whole(verdict->last_time, kMillisecond);
     verdicts.push_back(std::move(*verdict));
   }
   round.carry->end();
@@ -132,7 +135,7 @@ void Judge::close_log(const Case& next, Reason reason, std::vector<Verdict>& ver
   verdicts.push_back({.log = mark_.log,
                       .flow = kPoolFlow,
                       .block = mark_.next_pool_block,
-                      .first_time = mark_.last_time == 0 ? until : std::min(mark_.last_time, until),
+                      .first_time = std::min(mark_.last_time, until),
                       .last_time = until,
                       .settings_version = mark_.settings_version,
                       .reason = reason,

@@ -29,10 +29,12 @@ void SumCheck::answer(const tap::Evidence& evidence) {
   if (evidence.sums.empty() && start_let_go) return;
   for (; !unchecked_.empty() && unchecked_.front().run < beyond; unchecked_.pop()) {
     const uint64_t index = unchecked_.front().run.number - question.run;
-    if (index >= evidence.sums.size()) {
-      last_unavailable_ = unchecked_.front().run;
-    } else if (evidence.sums[index] != unchecked_.front().sum) {
+    const bool given = index < evidence.sums.size();
+    if (given && evidence.sums[index] == unchecked_.front().sum) continue;
+    if (given && !unchecked_.front().guessed) {
       differs_ = true;
+    } else {
+      last_unavailable_ = unchecked_.front().run;
     }
   }
 }

@@ -12,7 +12,7 @@ class SumCheck {
 
   explicit SumCheck(PointLog& tagger) : tagger_(tagger) {}
 
-  void add(RunId run, uint64_t sum) { unchecked_.push({run, sum & tap::kSumMask}); }
+  void add(RunId run, uint64_t sum, bool guessed) { unchecked_.push({run, sum & tap::kSumMask, guessed}); }
 
   // The state of every run from `first` to `last`. Asks if need be.
   Result check(RunId first, RunId last);
@@ -28,6 +28,7 @@ class SumCheck {
   struct Unchecked {
     RunId run;
     tap::Sum sum;
+    bool guessed;  // As in Segment.
   };
 
   PointLog& tagger_;

@@ -47,7 +47,8 @@ struct Segment {
   Nanos last = 0;
   RunId run;  // For ghosts, the run that follows.
   bool ghosts_only = false;
-  bool checked = true;  // False for a tagger's run that was cut by its marker alone.
+  bool checked = true;   // False for a tagger's run that was cut by its marker alone.
+  bool guessed = false;  // And the tagger no longer had that run in full, so a replay would do no better.
 };
 
 // The packets of one point in order, as the hop below it has rebuilt them for the hop above it.

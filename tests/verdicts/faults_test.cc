@@ -83,7 +83,7 @@ TEST_P(Faults, ATapsOwnLossesAreUnverifiableAndNameIt) {
   honest.tamper = {};
   honest.path.loss = 0;
   Rig rig(honest);
-  rig.overflow = 0.01;
+  rig.set_overflow(0.01);
   rig.run_traffic(20 * kSecond);
   const Audit audit = rig.finish();
   EXPECT_THAT(audit.wrong, testing::IsEmpty());

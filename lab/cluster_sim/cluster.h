@@ -1,0 +1,71 @@
+#pragma once
+
+#include <deque>
+
+#include "control/client.h"
+#include "lab/rig/sim_path.h"
+#include "node/roles/ledger_node.h"
+
+namespace cw::cluster_sim {
+
+inline constexpr const char* kTenant = "acme";  // Also its token.
+
+// Every role's real logic, in a cluster whose shape is drawn from the world's dice: three or five replicas
+// with up to two spare ledger nodes, two or three verifiers, two gateways, and two or three chains that share
+// seven taps.
+class Cluster {
+ public:
+  struct Node {
+    pb::NodeSpec spec;
+    sim::Process* process = nullptr;
+    std::string cache;
+  };
+
+  struct Chain {
+    Chain(sim::World& world, const lab::SimPath::Settings& settings, uint32_t vni)
+        : path(world, settings, vni) {}
+
+    lab::SimPath path;
+    pb::ChainSpec spec;  // As it began.
+    bool may_lose_a_function = false;
+  };
+
+  explicit Cluster(uint64_t seed);
+
+  sim::World& world() { return world_; }
+  std::deque<Node>& nodes() { return nodes_; }
+  std::vector<Node*> nodes_in(pb::NodeSpec::Role role);
+  std::deque<Chain>& chains() { return chains_; }
+  uint32_t replicas() const { return replicas_; }
+
+  // Offers every chain's traffic from now until this time has passed.
+  void send_traffic(Nanos time);
+
+  // Sends an operator's command, which may or may not take effect. `done` may be empty.
+  void submit(const pb::ControlCommand& command, std::function<void(bool)> done = {});
+
+  // Null while the node is down.
+  static raft::Host* host_of(const Node& ledger);
+  // The newest that a running replica has, or null.
+  const control::ClusterState* state();
+
+ private:
+  Node& add_node(pb::NodeSpec::Role role, int number);
+  void add_chain(uint32_t index);
+  void found();
+  std::shared_ptr<void> boot(Node& node);
+  std::shared_ptr<void> boot_tap(Node& node, const node::Membership& membership);
+  void offer_until(Chain& chain, Nanos end);
+
+  std::deque<Node> nodes_;
+  std::deque<Chain> chains_;
+  sim::World world_;
+  uint32_t replicas_;
+  raft::Limits limits_;
+  lab::SimTap::Sizes tap_sizes_;
+  raft::Addresses founders_;  // Of group 0.
+  raft::GroupClient groups_;
+  control::Client client_;
+};
+
+}  // namespace cw::cluster_sim

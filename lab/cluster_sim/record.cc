@@ -1,0 +1,102 @@
+#include "lab/cluster_sim/record.h"
+
+#include "base/text.h"
+#include "base/verdict_text.h"
+
+namespace cw::cluster_sim {
+namespace {
+
+// Ages are whole milliseconds, and are measured on clocks that drift.
+constexpr Nanos kAgeError = 25 * kMillisecond;
+
+}  // namespace
+
+void Record::show(uint64_t seen, uint64_t sequence, const Verdict& verdict) {
+  if (sequence != seen)
+    return report_.violate("{}: verdict {} came where {} was due", name(), sequence, seen);
+  if (sequence == size()) {
+    shown_.verdicts.push_back(verdict);
+    shown_.saved_at.push_back(now());
+  } else if (sequence < size() && shown_.verdicts[sequence] != verdict) {
+    report_.violate("{}: verdict {} changed from {} to {}", name(), sequence,
+                    format_line("", shown_.verdicts[sequence], false), format_line("", verdict, false));
+  }
+}
+
+void Record::vouch(uint64_t seen, Nanos age) { claims_.push_back({seen, now() - age}); }
+
+// An open-ended record's two times say nothing if the clock stepped between them. It then stands for what
+// came after the verdicts before it.
+lab::MemoryLedger::Chain Record::without_wall_steps() const {
+  lab::MemoryLedger::Chain steady = shown_;
+  const auto steps_in = [&](Nanos time) { return tap::floor_to(time - now() + kWallStep / 2, kWallStep); };
+  bool stepped = false;
+  Nanos decided = now() - kWallStep;
+  for (Verdict& verdict : steady.verdicts) {
+    stepped |= steps_in(verdict.first_time) != 0 || steps_in(verdict.last_time) != 0;
+    verdict.first_time -= steps_in(verdict.first_time);
+    verdict.last_time -= steps_in(verdict.last_time);
+    if (verdict.open_ended && stepped) verdict.first_time = std::min(decided, verdict.last_time);
+    if (!verdict.open_ended && verdict.flow != kStrayFlow) decided = std::max(decided, verdict.last_time);
+  }
+  return steady;
+}
+
+void Record::check(Nanos calm_from) {
+  const lab::MemoryLedger::Chain steady = without_wall_steps();
+  const lab::Audit audit = lab::audit(chain_.path.history(), steady);
+  for (const std::string& wrong : audit.wrong) report_.violate("{}: {}", name(), wrong);
+  check_claims(audit.left_chain);
+  check_calm(steady.verdicts, calm_from);
+
+  report_.counts["packets"] += audit.packets;
+  report_.counts["tamperings"] += audit.all_acts().done;
+  report_.counts["tamperings_named"] += audit.all_acts().exact;
+  report_.counts["freshness_claims"] += claims_.size();
+  for (const Verdict& verdict : steady.verdicts) {
+    const bool has_reason = verdict.outcome == Outcome::kUnverifiable;
+    ++report_.counts[fmt::format("verdicts/{}",
+                                 has_reason ? name_of(verdict.reason) : name_of(verdict.outcome))];
+  }
+}
+
+void Record::list() const {
+  for (const Verdict& verdict : without_wall_steps().verdicts) {
+    report_.verdicts.push_back(
+        fmt::format("{} {}", format_time(verdict.first_time), format_line(name(), verdict, false)));
+  }
+}
+
+void Record::check_claims(const std::vector<Nanos>& left_chain) {
+  std::vector<Nanos> oldest_from(size() + 1, kForever);
+  for (size_t sequence = size(); sequence-- > 0;) {
+    // A replay that finds a tap's log gone meets old packets again, and can say only that it cannot place
+    // them.
+    const Verdict& verdict = shown_.verdicts[sequence];
+    const bool says_nothing = verdict.flow == kStrayFlow && verdict.outcome == Outcome::kUnverifiable;
+    oldest_from[sequence] =
+        std::min(says_nothing ? kForever : left_chain[sequence], oldest_from[sequence + 1]);
+  }
+  for (const Claim& claim : claims_) {
+    const Nanos oldest = oldest_from[std::min(claim.seen, size())];
+    if (oldest >= claim.complete - kAgeError) continue;
+    const size_t sequence =
+        std::find(left_chain.begin() + static_cast<int64_t>(claim.seen), left_chain.end(), oldest) -
+        left_chain.begin();
+    return report_.violate(
+        "{}: stale: complete to {} with {} verdicts, but verdict {} left the chain at {}: {}", name(),
+        format_time(claim.complete), claim.seen, sequence, format_time(oldest),
+        format_line("", shown_.verdicts[sequence], false));
+  }
+}
+
+// A cluster that called everything unverifiable would pass every other check.
+void Record::check_calm(const std::vector<Verdict>& verdicts, Nanos calm_from) {
+  for (const Verdict& verdict : verdicts) {
+    const bool unknown = verdict.outcome == Outcome::kUnverifiable && !verdict.intact;
+    if (unknown && verdict.first_time > calm_from)
+      return report_.violate("{}: unknown after the faults: {}", name(), format_line("", verdict, false));
+  }
+}
+
+}  // namespace cw::cluster_sim

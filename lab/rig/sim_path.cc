@@ -1,0 +1,164 @@
+#include "lab/rig/sim_path.h"
+
+#include "lab/check/truth.h"
+#include "lab/rig/sim_chain.h"
+#include "lab/traffic/frame.h"
+#include "packet/vxlan.h"
+
+namespace cw::lab {
+
+SimPath::SimPath(sim::World& world, const Settings& settings, uint32_t vni)
+    : world_(world),
+      settings_(settings),
+      layout_(reference_path(settings.path)),
+      vni_(vni),
+      digester_(*Key::from_bytes(sim_chain(vni, layout_, settings.flows, settings.seed).key())),
+      random_(scramble(settings.seed, 1)),
+      mix_(settings.rate, scramble(settings.seed, 2), settings.shares),
+      tamperer_(settings.tamper, layout_.functions.size(), scramble(settings.seed, 3)) {
+  for (const LinkSettings& link : layout_.links) links_.emplace_back(link, random_.bits());
+  for (const FunctionSettings& function : layout_.functions)
+    functions_.emplace_back(function, settings.rate, random_.bits());
+}
+
+void SimPath::add_tap(sim::Process& process, const std::string& packet_address) {
+  taps_.push_back({&process, packet_address});
+}
+
+void SimPath::on_start(const sim::Process& process) {
+  const auto place = std::ranges::find(taps_, &process, &Place::process);
+  if (place != taps_.end()) place->inside.clear();
+}
+
+void SimPath::begin_traffic() {
+  mix_start_ = world_.now();
+  next_stray_ = mix_start_ + static_cast<Nanos>(std::min(tamperer_.stray_gap(), 1e6) * kSecond);
+}
+
+void SimPath::offer() {
+  if (next_offer() == next_stray_) return inject_stray();
+  const Offer offer = mix_.next();
+  const uint32_t serial = ++serial_;
+  const uint64_t connection = connection_id(offer.connection());
+  send(offer, serial, tamperer_.choose(connection, offer.last));
+  if (random_.chance(settings_.repeats)) {
+    const auto gap = static_cast<Nanos>(std::pow(10, random_.between(4, 9)));
+    world_.after(gap, [=, this] { send(offer, serial, tamperer_.choose(connection, false)); });
+  }
+}
+
+SimPath::Flight SimPath::make_flight(const Offer& offer, uint32_t serial) const {
+  Flight flight{std::vector<uint8_t>(packet::kVxlanSize + offer.size), offer};
+  packet::write_vxlan(flight.datagram.data(), vni_);
+  write_frame(offer, serial, flight.datagram.data() + packet::kVxlanSize);
+  return flight;
+}
+
+void SimPath::send(const Offer& offer, uint32_t serial, std::optional<Tamper> tamper) {
+  if (!tap(0).up()) return;
+  Flight flight = make_flight(offer, serial);
+  flight.packet = history_.packets.size();
+  flight.tamper = tamper;
+  flight.honest = !tamper;
+  const Tag tag = digester_.digest(Bytes(flight.datagram).subspan(packet::kVxlanSize)).tag;
+  history_.packets.push_back({offer.connection(), tag});
+  enter_tap(0, tap::Side::kIn, std::move(flight));
+}
+
+void SimPath::inject_stray() {
+  next_stray_ += static_cast<Nanos>(tamperer_.stray_gap() * kSecond);
+  const Offer offer{.src = 0xc6130001,
+                    .dest = 0xc6130002,
+                    .src_port = static_cast<uint16_t>(random_.bits()),
+                    .dest_port = 53,
+                    .size = 90};
+  Flight stray = make_flight(offer, ++serial_);
+  stray.honest = false;
+  const size_t from = tamperer_.stray_hop();
+  record(Kind::kInject, {from, from + 1}, stray);
+  enter_link({from, from + 1}, std::move(stray));
+}
+
+void SimPath::on_sent(const sim::Process& process, const SimTap::Sent& sent) {
+  const size_t place = std::ranges::find(taps_, &process, &Place::process) - taps_.begin();
+  auto& inside = taps_[place].inside;
+  Flight flight =
+      std::move(inside.extract(inside.lower_bound({sent.side, fingerprint(sent.datagram)})).mapped());
+  if (flight.packet != Flight::kForeign) {
+    history_.packets[flight.packet].lost_by_tap = false;
+    if (place == 0) history_.packets[flight.packet].departed = now() - (process.now() - sent.logged);
+  }
+  if (place == places() - 1) return;
+  if (place > 0 && sent.side == tap::Side::kIn) return enter_function(place - 1, std::move(flight));
+  const size_t to = std::ranges::find(taps_, sent.address, &Place::packet_address) - taps_.begin();
+  enter_link({place, to}, std::move(flight));
+}
+
+void SimPath::enter_link(Leg leg, Flight flight) {
+  Link& link = links_[leg.to - 1];
+  const Nanos at = link.arrival(world_.now());
+  if (flight.honest && link.loses()) return record(Kind::kDrop, leg, flight);
+  if (!flight.tamper || flight.tamper->hop != leg.to - 1)
+    return deliver(at, leg.to, tap::Side::kIn, std::move(flight));
+
+  const Attack attack = std::exchange(flight.tamper, std::nullopt)->attack;
+  if (attack == Attack::kDrop) return record(Kind::kDrop, leg, flight);
+  if (attack == Attack::kReroute) {
+    record(Kind::kReroute, leg, flight);
+    return world_.after(at - world_.now(), [=, this] { enter_link({leg.to, leg.to + 1}, flight); });
+  }
+  if (attack == Attack::kModify) {
+    record(Kind::kModify, leg, flight);
+    alter_frame(flight.datagram);
+    return deliver(at, leg.to, tap::Side::kIn, std::move(flight));
+  }
+  Flight extra = attack == Attack::kReplay ? flight : make_flight(flight.offer, ++serial_);
+  extra.packet = Flight::kForeign;
+  extra.honest = false;
+  record(Kind::kInject, leg, extra);
+  deliver(at, leg.to, tap::Side::kIn, std::move(flight));
+  deliver(link.arrival(world_.now()), leg.to, tap::Side::kIn, std::move(extra));
+}
+
+void SimPath::enter_function(size_t function, Flight flight) {
+  const Nanos at = functions_[function].serve(world_.now());
+  if (flight.honest && policy_blocks(layout_.functions[function], function, fingerprint(flight.datagram))) {
+    history_.packets[flight.packet].blocked = true;
+    if (!layout_.functions[function].resets) return;
+    Offer reset = flight.offer;
+    std::swap(reset.src, reset.dest);
+    flight = make_flight(reset, ++serial_);
+    flight.honest = false;
+  }
+  deliver(at, function + 1, tap::Side::kOut, std::move(flight));
+}
+
+void SimPath::deliver(Nanos at, size_t place, tap::Side side, Flight flight) {
+  world_.after(at - world_.now(), [=, this, flight = std::move(flight)]() mutable {
+    enter_tap(place, side, std::move(flight));
+  });
+}
+
+// A packet counts as lost by the tap until it comes out.
+void SimPath::enter_tap(size_t place, tap::Side side, Flight flight) {
+  if (flight.packet != Flight::kForeign) {
+    history_.packets[flight.packet].lost_by_tap = true;
+    history_.packets[flight.packet].last_seen = now();
+  }
+  SimTap* program = tap(place).program<SimTap>();
+  if (program == nullptr || !program->has_room(side)) return;
+  if (place > 0 && flight.honest && random_.chance(overflow_)) return program->overflow(side);
+  const std::vector<uint8_t> datagram = flight.datagram;
+  taps_[place].inside.emplace(std::pair(side, fingerprint(datagram)), std::move(flight));
+  program->receive(side, datagram);
+}
+
+void SimPath::record(Kind kind, Leg leg, const Flight& flight) {
+  const auto name = [&](size_t place) {
+    return place == 0 ? "tagger" : place == places() - 1 ? "exit" : layout_.functions[place - 1].name;
+  };
+  history_.acts.push_back({kind, kind == Kind::kReroute ? name(leg.to) : name(leg.from) + ">" + name(leg.to),
+                           flight.offer.connection(), now(), flight.packet});
+}
+
+}  // namespace cw::lab

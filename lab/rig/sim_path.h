@@ -1,0 +1,109 @@
+#pragma once
+
+#include <deque>
+
+#include "lab/path/path.h"
+#include "lab/path/tamperer.h"
+#include "lab/rig/audit.h"
+#include "lab/rig/sim_tap.h"
+#include "lab/sim/world.h"
+#include "lab/traffic/mix.h"
+
+namespace cw::lab {
+
+// One chain's traffic, links, functions and tampering around simulated taps, with an exact record of what
+// befell each packet. Chains may share taps.
+class SimPath {
+ public:
+  struct Settings {
+    uint64_t seed = 1;
+    double rate = 1000;
+    Shares shares;
+    pb::FlowPolicy flows = pb::FLOWS_AUTO;
+    PathConditions path;
+    TamperSettings tamper;
+    double repeats = 0;  // The share of packets that their sender sends again, identically, within a second.
+    Nanos start_up = kSecond;  // From the taps' start to the first packet.
+  };
+
+  SimPath(sim::World& world, const Settings& settings, uint32_t vni);
+
+  // Add the tagger, each witness and the exit, in order. Each one's program must be a SimTap.
+  void add_tap(sim::Process& process, const std::string& packet_address);
+  // Call these when any tap starts, and when one sends a datagram with this chain's VNI.
+  void on_start(const sim::Process& process);
+  void on_sent(const sim::Process& process, const SimTap::Sent& sent);
+
+  // The mix and the strays count from now. Call offer() at each next_offer(), which is on the world's clock.
+  void begin_traffic();
+  Nanos next_offer() const {
+    return std::min(std::min(mix_.next_time(), kForever / 2) + mix_start_, next_stray_);
+  }
+  void offer();
+
+  // Sends one packet now. Those with the same offer and serial are identical.
+  void send(const Offer& offer, uint32_t serial, std::optional<Tamper> tamper = {});
+
+  // The share of packets that each tap after the tagger loses, and counts.
+  void set_overflow(double share) { overflow_ = share; }
+
+  const Settings& settings() const { return settings_; }
+  const PathSettings& layout() const { return layout_; }
+  size_t places() const { return functions_.size() + 2; }
+  sim::Process& tap(size_t place) const { return *taps_[place].process; }
+  Random& random() { return random_; }
+
+  const History& history() const { return history_; }
+  Nanos now() const { return tap(0).steady_wall(); }  // The history's clock.
+
+ private:
+  struct Flight {
+    static constexpr size_t kForeign = SIZE_MAX;
+
+    std::vector<uint8_t> datagram;
+    Offer offer;
+    size_t packet = kForeign;
+    std::optional<Tamper> tamper;
+    bool honest = true;  // Only packets that nothing else befalls are lost or blocked.
+  };
+
+  struct Place {
+    sim::Process* process;
+    std::string packet_address;
+    std::multimap<std::pair<tap::Side, uint32_t>, Flight> inside;  // By fingerprint, oldest first.
+  };
+
+  // From one place to a later one: the next, unless a function has been taken out.
+  struct Leg {
+    size_t from;
+    size_t to;
+  };
+
+  void enter_link(Leg leg, Flight flight);
+  void enter_function(size_t function, Flight flight);
+  void deliver(Nanos at, size_t place, tap::Side side, Flight flight);
+  void enter_tap(size_t place, tap::Side side, Flight flight);
+  void record(Kind kind, Leg leg, const Flight& flight);
+  Flight make_flight(const Offer& offer, uint32_t serial) const;
+  void inject_stray();
+
+  sim::World& world_;
+  Settings settings_;
+  PathSettings layout_;
+  uint32_t vni_;
+  packet::Digester digester_;  // Of the rig's first key.
+  Random random_;
+  Mix mix_;
+  Tamperer tamperer_;
+  std::vector<Link> links_;
+  std::vector<Function> functions_;
+  std::vector<Place> taps_;
+  double overflow_ = 0;
+
+  History history_;
+  uint32_t serial_ = 0;
+  Nanos mix_start_ = 0;
+  Nanos next_stray_ = 0;
+};
+
+}  // namespace cw::lab
