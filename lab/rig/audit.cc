@@ -64,6 +64,7 @@ class Auditor {
       next = verdict.block + 1;
       previous = block;
       if (verdict.connection) connection = verdict.connection;
+      if (!connection && may_skip && verdict.flow >= kFirstOwnFlow) connection = connection_of(verdict);
       blocks_[block].unexplained = verdict.findings;
       if (verdict.outcome == Outcome::kTampered) tampered_.push_back(block);
       if (verdict.open_ended) {
@@ -72,6 +73,22 @@ class Auditor {
         (connection ? own_[*connection] : pooled_).push_back(block);
       }
     }
+  }
+
+  // For a flow whose first block, which names it, was lost with a log.
+  std::optional<Connection> connection_of(const Verdict& verdict) const {
+    std::map<Connection, uint32_t> packets;
+    for (const History::Packet& packet : history_.packets) {
+      if (packet.departed >= verdict.first_time - kRounding &&
+          packet.departed <= verdict.last_time + kRounding)
+        ++packets[packet.connection];
+    }
+    for (const History::Packet& packet : history_.packets) {
+      if (std::abs(packet.departed - verdict.first_time) <= kRounding &&
+          packets[packet.connection] == verdict.packets)
+        return packet.connection;
+    }
+    return std::nullopt;
   }
 
   // Packets are dealt last first, so where two blocks share a microsecond the later one is filled first.
@@ -201,7 +218,7 @@ class Auditor {
       ++acts.tampered;
       return;
     }
-    bool unknown = written_off(act.time);
+    bool unknown = !act.seen || written_off(act.time);
     for (size_t block = 0; block < blocks_.size(); ++block) {
       if (!near(act, block)) continue;
       const Verdict& verdict = chain_.verdicts[block];

@@ -27,6 +27,7 @@ struct History {
     Connection connection;
     Nanos time = 0;
     size_t packet = 0;  // Unused for an injection.
+    bool seen = true;   // False for an injected packet that the very next tap lost.
   };
 
   std::vector<Packet> packets;

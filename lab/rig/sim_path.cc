@@ -75,7 +75,7 @@ void SimPath::inject_stray() {
   Flight stray = make_flight(offer, ++serial_);
   stray.honest = false;
   const size_t from = tamperer_.stray_hop();
-  record(Kind::kInject, {from, from + 1}, stray);
+  record_injection({from, from + 1}, stray);
   enter_link({from, from + 1}, std::move(stray));
 }
 
@@ -88,6 +88,7 @@ void SimPath::on_sent(const sim::Process& process, const SimTap::Sent& sent) {
     history_.packets[flight.packet].lost_by_tap = false;
     if (place == 0) history_.packets[flight.packet].departed = now() - (process.now() - sent.logged);
   }
+  if (flight.injection) history_.acts[*std::exchange(flight.injection, {})].seen = true;
   if (place == places() - 1) return;
   if (place > 0 && sent.side == tap::Side::kIn) return enter_function(place - 1, std::move(flight));
   const size_t to = std::ranges::find(taps_, sent.address, &Place::packet_address) - taps_.begin();
@@ -115,7 +116,7 @@ void SimPath::enter_link(Leg leg, Flight flight) {
   Flight extra = attack == Attack::kReplay ? flight : make_flight(flight.offer, ++serial_);
   extra.packet = Flight::kForeign;
   extra.honest = false;
-  record(Kind::kInject, leg, extra);
+  record_injection(leg, extra);
   deliver(at, leg.to, tap::Side::kIn, std::move(flight));
   deliver(link.arrival(world_.now()), leg.to, tap::Side::kIn, std::move(extra));
 }
@@ -151,6 +152,12 @@ void SimPath::enter_tap(size_t place, tap::Side side, Flight flight) {
   const std::vector<uint8_t> datagram = flight.datagram;
   taps_[place].inside.emplace(std::pair(side, fingerprint(datagram)), std::move(flight));
   program->receive(side, datagram);
+}
+
+void SimPath::record_injection(Leg leg, Flight& flight) {
+  flight.injection = history_.acts.size();
+  record(Kind::kInject, leg, flight);
+  history_.acts.back().seen = false;
 }
 
 void SimPath::record(Kind kind, Leg leg, const Flight& flight) {

@@ -63,6 +63,7 @@ class SimPath {
     std::vector<uint8_t> datagram;
     Offer offer;
     size_t packet = kForeign;
+    std::optional<size_t> injection;  // Its act, until a tap has passed it on.
     std::optional<Tamper> tamper;
     bool honest = true;  // Only packets that nothing else befalls are lost or blocked.
   };
@@ -84,6 +85,7 @@ class SimPath {
   void deliver(Nanos at, size_t place, tap::Side side, Flight flight);
   void enter_tap(size_t place, tap::Side side, Flight flight);
   void record(Kind kind, Leg leg, const Flight& flight);
+  void record_injection(Leg leg, Flight& flight);
   Flight make_flight(const Offer& offer, uint32_t serial) const;
   void inject_stray();
 

@@ -180,9 +180,11 @@ void Assembler::deal_ghosts(const Segment& segment, uint64_t start, std::span<co
       story.events.clear();
     }
     if (story.arrival) story.events.push_back(*story.arrival);
-    for (const Event& event : story.events)
-      add_note(block != nullptr ? block->notes : strays.notes, event, story.connection);
-    if (block == nullptr && !story.events.empty()) ++strays.closed.packets;
+    if (story.events.empty() || (judge_.reported().is_repeat(ghost.digest) && block == nullptr)) continue;
+    std::unique_ptr<Notes>& notes = block != nullptr ? block->notes : strays.notes;
+    for (const Event& event : story.events) add_note(notes, event, story.connection);
+    if (story.events.back().excuse == Reason::kNone) notes->add_ghost(ghost.digest);
+    if (block == nullptr) ++strays.closed.packets;
   }
   if (!strays.notes) return;
 

@@ -66,6 +66,9 @@ struct ChainVerifier::Parts {
     }
     for (size_t point = 0; point < hops.size(); ++point)
       hops[point]->begin(options.checkpoint.cursors[point].losses, time);
+    judge.reported().add(options.checkpoint.reported,
+                         std::ranges::max_element(logs, {}, &PointLog::through)->through());
+    if (out_of_step) judge.reported().expect_again();
     begun = true;
   }
 
@@ -93,6 +96,7 @@ struct ChainVerifier::Parts {
   Assembler assembler;
   Nanos out_of_step_until = options.doubt_until;
   uint32_t advances = 0;
+  bool out_of_step = false;
   bool begun = false;
 };
 
@@ -111,6 +115,7 @@ void ChainVerifier::start(size_t point, const tap::LogStart& start, Nanos offset
     parts.out_of_step_until = std::max(parts.out_of_step_until, since);
     parts.streams[point].resume(parts.streams[point].head(), 0);
     parts.judge.forget_saved_strays();
+    parts.out_of_step = true;
   }
   log.start(start.log, start.run, resumes && !cursor.unsure ? std::nullopt : std::optional(since));
 
@@ -181,7 +186,9 @@ Checkpoint ChainVerifier::checkpoint() {
   Parts& parts = *parts_;
   if (!parts.begun) return parts.options.checkpoint;
   Checkpoint checkpoint{.settings_version = parts.settings_version};
+  Nanos earliest = kForever;
   const auto add_cursor = [&](size_t point, RunId run, uint64_t skip, Nanos time) -> Cursor& {
+    earliest = std::min(earliest, time);
     const PointLog& log = parts.logs[point];
     const bool unsure = log.blind_until() > kLongAgo && log.blind_until() + 2 * kClockError > time;
     return checkpoint.cursors.emplace_back(Cursor{log.log_of(run), run.number, skip, unsure});
@@ -202,6 +209,7 @@ Checkpoint ChainVerifier::checkpoint() {
   Fifo<ExitSync>& syncs = parts.exit_syncs;
   while (syncs.size() > 1 && syncs[1].index <= wanted) syncs.pop();
   add_cursor(parts.layout.exit(), syncs.front().run, wanted - syncs.front().index, syncs.front().time);
+  checkpoint.reported = parts.judge.reported().save(earliest - kBlindnessLingers);
   return checkpoint;
 }
 

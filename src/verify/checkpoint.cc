@@ -72,6 +72,7 @@ std::string encode(const Checkpoint& checkpoint) {
     for (size_t index = lost.size() - saved; index < lost.size(); ++index) out.fixed(lost[index], 4);
     previous = cursor.log;
   }
+  for (const uint32_t digest : checkpoint.reported) out.fixed(digest, 4);
   return bytes;
 }
 
@@ -91,6 +92,7 @@ Result<Checkpoint> decode_checkpoint(std::string_view bytes) {
       cursor.losses.digests.resize((flags & kHasLosses) != 0 ? in.count() : 0);
       for (uint32_t& digest : cursor.losses.digests) digest = in.fixed(4);
     }
+    while (in.ok() && !in.done()) checkpoint.reported.push_back(in.fixed(4));
   });
 }
 

@@ -37,8 +37,9 @@ struct Cursor {
 // A cut across all the logs, before every packet that has no verdict yet.
 struct Checkpoint {
   uint32_t settings_version = 0;
-  uint64_t trace = 0;           // The index of the tagger's stream at the cut.
-  std::vector<Cursor> cursors;  // By point; empty to read every log from its oldest run.
+  uint64_t trace = 0;              // The index of the tagger's stream at the cut.
+  std::vector<Cursor> cursors;     // By point; empty to read every log from its oldest run.
+  std::vector<uint32_t> reported;  // See ReportedGhosts.
 
   bool operator==(const Checkpoint&) const = default;
 };

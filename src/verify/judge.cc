@@ -80,6 +80,7 @@ bool Judge::decide_round(Case& round, Nanos read, size_t most, std::vector<Verdi
       continue;
     std::optional<Verdict> verdict = decide_block(round, block, read);
     if (!verdict) return false;
+    if (block.notes) reported_.add(block.notes->ghosts(), round.last + round.offset);
     if (block.own_carry) block.own_carry->end();
     if (block.flow == kPoolFlow) mark_.next_pool_block = block.number + 1;
     mark_.last_time = whole(verdict->last_time, kMillisecond);
@@ -121,6 +122,7 @@ bool Judge::decide_strays(Case& strays, std::vector<Verdict>& verdicts) {
   if (reported || strays.log != mark_.log) return true;
   const SumCheck::Result sums = sums_.check(strays.start.run, strays.end.run);
   if (sums == SumCheck::Result::kPending) return false;
+  reported_.add(strays.blocks.front().notes->ghosts(), strays.blocks.front().closed.last + strays.offset);
 
   ClosedBlock& block = strays.blocks.front();
   block.number = mark_.next_stray_block++;

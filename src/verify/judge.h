@@ -84,6 +84,7 @@ class Judge {
   // The stream's indexes no longer line up with the earlier owner's.
   void forget_saved_strays() { mark_.next_trace = 0; }
 
+  ReportedGhosts& reported() { return reported_; }
   const Mark& mark() const { return mark_; }
   bool idle() const { return cases_.empty(); }
   size_t undecided() const;
@@ -103,6 +104,7 @@ class Judge {
   Mark mark_;
   SumCheck& sums_;
   Fifo<Case> cases_;
+  ReportedGhosts reported_;
   uint64_t verdicts_given_ = 0;
   std::vector<Explanation> explanations_;
 };

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "verify/layout.h"
+#include "verify/reported_ghosts.h"
 
 namespace cw::verify {
 
@@ -11,6 +12,11 @@ namespace cw::verify {
 class Notes {
  public:
   void add(const Event& event, const std::optional<Connection>& connection);
+
+  void add_ghost(uint64_t digest) {
+    if (ghosts_.size() < ReportedGhosts::kMost) ghosts_.push_back(static_cast<uint32_t>(digest));
+  }
+  const std::vector<uint32_t>& ghosts() const { return ghosts_; }  // The extra packets among the findings.
 
   bool has_findings() const { return !packets_.empty(); }
   bool has_excuse() const { return excuse_.has_value(); }
@@ -26,6 +32,7 @@ class Notes {
 
   std::map<Key, uint32_t> packets_;
   std::optional<Event> excuse_;
+  std::vector<uint32_t> ghosts_;
 };
 
 }  // namespace cw::verify

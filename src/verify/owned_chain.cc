@@ -30,6 +30,13 @@ void count(const Verdict& verdict, Counters& counters) {
   if (verdict.outcome == Outcome::kUnverifiable) add(counters.unverifiable, counters.unverifiable_packets);
 }
 
+// The checkpoint remembers such packets, so it must be saved with their verdicts.
+bool names_a_ghost(const Verdict& verdict) {
+  return std::ranges::any_of(verdict.findings, [](const Finding& finding) {
+    return finding.kind == Kind::kInject || finding.kind == Kind::kReroute;
+  });
+}
+
 }  // namespace
 
 OwnedChain::OwnedChain(Host& host, const pb::Chain& settings, uint32_t group, uint64_t assignment)
@@ -217,8 +224,9 @@ void OwnedChain::emit(std::vector<Verdict> verdicts) {
   const bool new_log = verifier_->mark().log != mark_.log;
   mark_ = verifier_->mark();
   if (!verdicts.empty() || new_log) {
+    const bool must_save = new_log || std::ranges::any_of(verdicts, names_a_ghost);
     Outbox::Item item{std::move(verdicts), mark_, std::nullopt, decided_};
-    if (new_log || checkpoint_due()) {
+    if (must_save || checkpoint_due()) {
       item.checkpoint = verifier_->checkpoint();
       checkpoint_at_ = host_.runtime.now();
       checkpoint_packets_ = packets_;

@@ -1,0 +1,49 @@
+#include "lab/cluster_sim/simulation.h"
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+namespace cw::cluster_sim {
+namespace {
+
+using testing::IsEmpty;
+
+constexpr uint64_t kShards = 10;
+constexpr uint64_t kSeedsPerShard = 30;
+
+class Simulations : public testing::TestWithParam<uint64_t> {
+ protected:
+  void SetUp() override { spdlog::set_level(spdlog::level::critical); }
+};
+
+// To see why one fails: chainwitness-lab simulate --seed N --verbose
+TEST_P(Simulations, KeepEveryPromise) {
+  std::map<std::string, uint64_t> counts;
+  for (uint64_t nth = 1; nth <= kSeedsPerShard; ++nth) {
+    const uint64_t seed = GetParam() * kSeedsPerShard + nth;
+    const Report report = simulate(seed);
+    EXPECT_THAT(report.violations, IsEmpty()) << "seed " << seed;
+    for (const auto& [name, count] : report.counts) counts[name] += count;
+  }
+  for (const char* name :
+       {"verdicts/clean", "verdicts/tampered", "freshness_claims", "faults/kill", "faults/pause"})
+    EXPECT_GT(counts[name], 0) << name;
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Simulations, testing::Range<uint64_t>(0, kShards));
+
+TEST_F(Simulations, RepeatExactlyFromTheirSeeds) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    const Report once = simulate(seed, {.list_verdicts = true});
+    EXPECT_NE(once.fingerprint, simulate(seed + 1).fingerprint);
+    EXPECT_TRUE(once == simulate(seed, {.list_verdicts = true})) << "seed " << seed;
+  }
+}
+
+TEST_F(Simulations, NoticeVerdictsShownBeforeTheyWereSaved) {
+  for (uint64_t seed = 1; seed <= 3; ++seed)
+    EXPECT_THAT(simulate(seed, {.lying_disks = true}).violations, testing::Not(IsEmpty())) << "seed " << seed;
+}
+
+}  // namespace
+}  // namespace cw::cluster_sim
