@@ -50,7 +50,7 @@ struct HostPort {
   bool operator==(const HostPort&) const = default;
 };
 
-// "node3:7400", "10.0.0.1:7400" or "[::1]:7400". Names are not resolved.
+// "edge3:7400", "10.0.0.1:7400" or "[::1]:7400". Names are not resolved.
 Result<HostPort> parse_host_port(std::string_view text);
 std::string format_host_port(const HostPort& address);
 

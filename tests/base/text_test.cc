@@ -48,7 +48,7 @@ TEST(Time, PrintsWholeMicrosecondsInUtc) {
 
 TEST(Address, RoundTrips) {
   for (const char* text : {"192.0.2.7", "2001:db8::7"}) EXPECT_EQ(format_ip(*parse_ip(text)), text);
-  for (const char* text : {"node3:7400", "10.0.0.1:0", "[::1]:65535"}) {
+  for (const char* text : {"edge3:7400", "10.0.0.1:0", "[::1]:65535"}) {
     EXPECT_EQ(format_host_port(*parse_host_port(text)), text);
   }
 }
