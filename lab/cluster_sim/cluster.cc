@@ -1,5 +1,7 @@
 #include "lab/cluster_sim/cluster.h"
 
+#include <fmt/ranges.h>
+
 #include "control/groups.h"
 #include "control/machine.h"
 #include "control/protocol.h"
@@ -177,6 +179,32 @@ std::vector<Cluster::Node*> Cluster::nodes_in(Role::Role role) {
     if (node.spec.role() == role) found.push_back(&node);
   }
   return found;
+}
+
+std::vector<std::string> Cluster::describe() const {
+  std::vector<std::string> lines{
+      fmt::format("{} replicas; taps' sockets hold {} datagrams and their logs {} bytes", replicas_,
+                  tap_sizes_.socket_datagrams, tap_sizes_.log_bytes)};
+  for (const Chain& chain : chains_)
+    lines.push_back(
+        fmt::format("{} packets/s on {}", chain.path.settings().rate, chain.spec.ShortDebugString()));
+  return lines;
+}
+
+std::vector<std::string> Cluster::describe_replicas() {
+  std::vector<std::string> lines;
+  for (const Node* ledger : nodes_in(Role::LEDGER)) {
+    const raft::Host* host = host_of(*ledger);
+    for (const raft::GroupId group : host != nullptr ? host->groups() : std::vector<raft::GroupId>()) {
+      const raft::ReplicaStatus replica = host->status(group).value();
+      lines.push_back(
+          fmt::format("group {} on {}: term {}, applied {}, recovering {}, leader '{}', voters {}", group,
+                      ledger->spec.name(), replica.term, replica.applied, replica.recovering, replica.leader,
+                      fmt::join(replica.voters, " ")));
+    }
+  }
+  std::ranges::sort(lines);
+  return lines;
 }
 
 void Cluster::send_traffic(Nanos time) {

@@ -37,6 +37,8 @@ class Cluster {
   std::vector<Node*> nodes_in(pb::NodeSpec::Role role);
   std::deque<Chain>& chains() { return chains_; }
   uint32_t replicas() const { return replicas_; }
+  std::vector<std::string> describe() const;
+  std::vector<std::string> describe_replicas();
 
   // Offers every chain's traffic from now until this time has passed.
   void send_traffic(Nanos time);

@@ -34,10 +34,6 @@ Nemesis::Nemesis(Cluster& cluster, Report& report)
 void Nemesis::rage(Nanos time) {
   end_ = world_.now() + time;
   for (const Node& node : cluster_.nodes()) first_caches_[node.spec.name()] = node.cache;
-  for (const Cluster::Chain& chain : cluster_.chains()) {
-    report_.story.push_back(
-        fmt::format("{} packets/s on {}", chain.path.settings().rate, chain.spec.ShortDebugString()));
-  }
   take_backups();
   const Nanos longest_gap = dice_.between(300 * kMillisecond, 3 * kSecond);
   for (;;) {

@@ -61,6 +61,10 @@ void Record::check(Nanos calm_from) {
 }
 
 void Record::list() const {
+  for (const lab::History::Act& act : chain_.path.history().acts) {
+    report_.verdicts.push_back(fmt::format("{} {} truth: {} at {} ({})", format_time(act.time), name(),
+                                           name_of(act.kind), act.where, format_connection(act.connection)));
+  }
   for (const Verdict& verdict : without_wall_steps().verdicts) {
     report_.verdicts.push_back(
         fmt::format("{} {}", format_time(verdict.first_time), format_line(name(), verdict, false)));

@@ -37,6 +37,7 @@ class Simulation {
   }
 
   Report run() && {
+    report_.story = cluster_.describe();
     if (await_current("at the start")) suffer();
     if (options_.list_verdicts) std::ranges::for_each(records_, &Record::list);
     report_.counts["events"] = world_.events_run();
@@ -80,6 +81,7 @@ class Simulation {
       if (std::ranges::all_of(readers_, &Reader::current)) return true;
     }
     report_.violate("readers were still behind {} {}", format_duration(kRecoveryLimit), when);
+    std::ranges::move(cluster_.describe_replicas(), std::back_inserter(report_.story));
     return false;
   }
 

@@ -189,7 +189,10 @@ class Auditor {
     bool any = false;
     for (const size_t block : tampered_) {
       const std::vector<Finding>& findings = chain_.verdicts[block].findings;
-      if (near(act, block) && std::ranges::count(findings, act.connection, &Finding::connection) > 0) {
+      const auto names = [&](const Finding& finding) {
+        return finding.connection ? finding.connection == act.connection : finding.where == act.where;
+      };
+      if (near(act, block) && std::ranges::any_of(findings, names)) {
         any = blocks_[block].touched = true;
       }
     }
@@ -199,7 +202,7 @@ class Auditor {
   bool near(const History::Act& act, size_t block) const {
     const Verdict& verdict = chain_.verdicts[block];
     return verdict.first_time - kInjectionReach <= act.time &&
-           act.time <= verdict.last_time + kInjectionReach;
+           act.time <= audit_.left_chain[block] + kInjectionReach;
   }
 
   void weigh_injection(const History::Act& act) {
@@ -223,6 +226,8 @@ class Auditor {
       if (!near(act, block)) continue;
       const Verdict& verdict = chain_.verdicts[block];
       unknown |= verdict.outcome == Outcome::kUnverifiable && !verdict.intact;
+      unknown |= verdict.flow == kStrayFlow &&
+                 verdict.packets > verdict.findings.size();  // It counts one that it does not name.
     }
     ++acts.unknown;
     if (!unknown)
