@@ -25,6 +25,7 @@ class Auditor {
 
   Audit run() {
     for (const Verdict& verdict : chain_.verdicts) audit_.left_chain.push_back(verdict.last_time);
+    audit_.policy_sends_not_shown = static_cast<int64_t>(history_.policy_sends);
     index_flows();
     deal_packets();
     for (const History::Act& act : history_.acts) {
@@ -238,6 +239,7 @@ class Auditor {
     const Verdict& verdict = chain_.verdicts[index];
     const Block& block = blocks_[index];
     const bool clean = verdict.outcome == Outcome::kClean;
+    audit_.policy_sends_not_shown -= verdict.policy_sends;
     const bool whole = verdict.flow == kStrayFlow || block.packets == verdict.packets;
     if (!whole && !written_off(verdict.first_time) && !written_off(verdict.last_time))
       wrong("wrong count", index);

@@ -32,6 +32,7 @@ struct History {
 
   std::vector<Packet> packets;
   std::vector<Act> acts;
+  uint64_t policy_sends = 0;
 };
 
 struct Audit {
@@ -50,6 +51,7 @@ struct Audit {
   uint64_t timely = 0;  // In a clean or tampered block whose verdict was saved within 2 s.
   uint64_t blocks = 0;
   uint64_t clean_blocks = 0;
+  int64_t policy_sends_not_shown = 0;
 
   Histogram delay;
   std::array<Acts, 4> acts;          // By Kind.

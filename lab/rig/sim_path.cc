@@ -126,6 +126,7 @@ void SimPath::enter_function(size_t function, Flight flight) {
   if (flight.honest && policy_blocks(layout_.functions[function], function, fingerprint(flight.datagram))) {
     history_.packets[flight.packet].blocked = true;
     if (!layout_.functions[function].resets) return;
+    ++history_.policy_sends;
     Offer reset = flight.offer;
     std::swap(reset.src, reset.dest);
     flight = make_flight(reset, ++serial_);

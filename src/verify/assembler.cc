@@ -140,7 +140,8 @@ void Assembler::deal(const Entry& entry) {
     block.sum += trace.digest;
     block.last_seen = entry.first;
     ++block.packets;
-    if (trace.flags != 0 || trace.story != 0 || unplaced_sends_ != 0) [[unlikely]]
+    last_tag_ = trace.tag;
+    if (trace.flags != 0 || trace.story != 0) [[unlikely]]
       note(trace, block);
     if (Carry* lane = block.own_lane ? block.carry.get() : shared) lane->offer(trace, entry.first);
   }
@@ -155,7 +156,6 @@ void Assembler::deal(const Entry& entry) {
 }
 
 void Assembler::note(const Trace& trace, Open& block) {
-  block.policy_sends += std::exchange(unplaced_sends_, 0);
   if (trace.is(Trace::kBlocked)) ++block.policy_drops;
   if (trace.story == 0) return;
   const Story story = stories_.take(trace.story);
@@ -166,13 +166,20 @@ void Assembler::deal_loose() {
   for (const Loose& loose : std::exchange(loose_, {})) deal_ghosts(loose.segment, loose.start, loose.ghosts);
 }
 
-// A ghost goes to its connection's open block, else to the pool's, else to the strays.
+// A ghost goes to its connection's open block, else to the pool's. A function's own packet is an answer to
+// another, so failing those it goes with the last one dealt.
+Assembler::Open* Assembler::block_for(const Trace& ghost) {
+  auto own = own_.find(ghost.tag);
+  if (own == own_.end() && pool_) return &*pool_;
+  if (own == own_.end() && ghost.is(Trace::kMade)) own = own_.find(last_tag_);
+  return own != own_.end() ? &own->second : nullptr;
+}
+
 void Assembler::deal_ghosts(const Segment& segment, uint64_t start, std::span<const Trace> ghosts) {
   ClosedBlock strays{.flow = kStrayFlow, .closed = {.first = segment.first, .last = segment.last}};
   for (const Trace& ghost : ghosts) {
-    const auto own = own_.find(ghost.tag);
-    Open* block = own != own_.end() ? &own->second : pool_ ? &*pool_ : nullptr;
-    if (ghost.is(Trace::kMade)) ++(block != nullptr ? block->policy_sends : unplaced_sends_);
+    Open* block = block_for(ghost);
+    if (ghost.is(Trace::kMade)) ++(block != nullptr ? block->policy_sends : strays.policy_sends);
 
     Story story = stories_.take(ghost.story);
     if (story.arrival && story.arrival->excuse != Reason::kNone) {
@@ -180,13 +187,15 @@ void Assembler::deal_ghosts(const Segment& segment, uint64_t start, std::span<co
       story.events.clear();
     }
     if (story.arrival) story.events.push_back(*story.arrival);
+    if (block == nullptr && story.events.empty() && ghost.is(Trace::kMade)) ++strays.closed.packets;
     if (story.events.empty() || (judge_.reported().is_repeat(ghost.digest) && block == nullptr)) continue;
     std::unique_ptr<Notes>& notes = block != nullptr ? block->notes : strays.notes;
     for (const Event& event : story.events) add_note(notes, event, story.connection);
     if (story.events.back().excuse == Reason::kNone) notes->add_ghost(ghost.digest);
     if (block == nullptr) ++strays.closed.packets;
   }
-  if (!strays.notes) return;
+  if (strays.closed.packets == 0) return;
+  if (!strays.notes) strays.notes = std::make_unique<Notes>();
 
   Case found{.type = Case::Type::kStrays,
              .log = log_,

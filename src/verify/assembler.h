@@ -78,6 +78,7 @@ class Assembler {
   void close_round(const Entry& entry);
   ClosedBlock close(Open block, const tap::Closed& closed) const;
 
+  Open* block_for(const Trace& ghost);
   void deal_loose();
   void deal_ghosts(const Segment& segment, uint64_t start, std::span<const Trace> ghosts);
   bool any_open() const { return pool_ || !own_.empty(); }
@@ -101,7 +102,7 @@ class Assembler {
   boost::unordered_flat_map<Tag, Open> own_;
   std::shared_ptr<Carry> shared_carry_;
   std::vector<Loose> loose_;
-  uint32_t unplaced_sends_ = 0;
+  Tag last_tag_ = 0;  // Of the last packet dealt.
   timing::PathMeter path_;
 
   // No later than the truth for `own_`, and exact just after a survey.

@@ -44,17 +44,23 @@ bool Hop::step() {
 }
 
 Hop::Fit Hop::fit(const PointLog::Entry& entry, Guess& guess) {
-  if (!gather(entry.run.count - entry.run.absent.size(), guess)) {
-    return ends_.below.through() > entry.last() + kClockError ? Fit::kDiffers : Fit::kWait;
-  }
-  if (!adds_up(entry, guess)) return Fit::kDiffers;
+  const Fit counted = fit_count(entry, std::max(cursor_, ends_.below.head()), guess);
+  if (counted != Fit::kWhole) return counted;
   const Fit in_time = guess.end > guess.begin ? fit_in_time(entry, guess) : Fit::kWhole;
   return in_time == Fit::kWhole && !entry.run.absent.empty() ? fit_absent(entry, guess) : in_time;
 }
 
+Hop::Fit Hop::fit_count(const PointLog::Entry& entry, uint64_t begin, Guess& guess) const {
+  guess.begin = guess.end = begin;
+  if (gather(entry.run.count - entry.run.absent.size(), guess))
+    return adds_up(entry, guess) ? Fit::kWhole : Fit::kDiffers;
+  // Nothing can be called lost sooner, so the evidence can wait too.
+  return ends_.below.through() > entry.last() + kOvertakenLimit - kClockError ? Fit::kDiffers : Fit::kWait;
+}
+
 bool Hop::gather(size_t count, Guess& guess) const {
   const TraceStream& below = ends_.below;
-  guess.begin = guess.end = std::max(cursor_, below.head());
+
   if (below.end() - guess.begin < count) return false;
   for (; count > 0 && guess.end < below.end(); ++guess.end) {
     const Trace& trace = below[guess.end];
@@ -100,9 +106,15 @@ Hop::Fit Hop::fit_in_time(const PointLog::Entry& entry, const Guess& guess) cons
     return Fit::kWhole;
   }
   if (ends_.up.runs().size() < 2) return ends_.up.through() > last.last ? Fit::kWhole : Fit::kWait;
-  const Nanos next = ends_.up.runs()[1].run.first;
-  const bool could_be_next = next - entry.run.last > kRepeatTolerance && *sent >= next - kRepeatTolerance;
-  return could_be_next ? Fit::kDiffers : Fit::kWhole;
+  const PointLog::Entry& next = ends_.up.runs()[1];
+  if (next.run.first - entry.run.last <= kRepeatTolerance || *sent < next.run.first - kRepeatTolerance)
+    return Fit::kWhole;
+
+  // Had this run taken a packet of the next, that one would add up only by taking the same packet in turn.
+  Guess after;
+  const Fit next_fit = fit_count(next, guess.end, after);
+  if (next_fit != Fit::kWhole) return next_fit;
+  return ends_.below[after.end - 1].digest == ends_.below[guess.end - 1].digest ? Fit::kDiffers : Fit::kWhole;
 }
 
 // A packet that the function blocked may have been led around it, and be a ghost here or just after.

@@ -30,7 +30,9 @@ bool RunMatcher::search() {
   while (unfound_ > 0) {
     if (scanned_ == below.end()) return past_limit(below.through()) == Answer::kYes;
     const Segment& segment = below.segment_of(scanned_);
-    if (const Answer past = past_limit(segment.first); past != Answer::kNo) return past == Answer::kYes;
+    // Ghosts did not cross this hop, so they may have overtaken a stall and say nothing about it.
+    const Answer past = segment.ghosts_only ? Answer::kNo : past_limit(segment.first);
+    if (past != Answer::kNo) return past == Answer::kYes;
     if (HopEnds::can_follow(segment, entry().first())) scan(segment);
     scanned_ = segment.end;
   }
@@ -39,11 +41,13 @@ bool RunMatcher::search() {
 
 // Identical packets take their copies first come, first served.
 void RunMatcher::scan(const Segment& segment) {
-  if (segment.first > ends_.deadline(entry().last(), kClockError)) passed_ += segment.end - scanned_;
+  if (!segment.ghosts_only && segment.first > ends_.deadline(entry().last(), kClockError))
+    passed_ += segment.end - scanned_;
   for (uint64_t place = scanned_; place < segment.end; ++place) {
     const Trace& trace = ends_.below[place];
     const auto copies = copies_.find(trace.digest);
-    if (copies == copies_.end() || copies->second.unfound == kNone || trace.is(Trace::kTaken)) continue;
+    if (copies == copies_.end() || copies->second.unfound == kNone || trace.is(Trace::kTaken | Trace::kMade))
+      continue;
     matches_[copies->second.unfound].place = place;
     copies->second.unfound = next_copy_[copies->second.unfound];
     --unfound_;
@@ -52,12 +56,16 @@ void RunMatcher::scan(const Segment& segment) {
 
 // Whether a packet that arrives at `time` is too late. Sets `due_`.
 RunMatcher::Answer RunMatcher::past_limit(Nanos time) {
+  if (only_absent_unfound()) return time > entry().last() + kClockError ? Answer::kYes : Answer::kNo;
   if (passed_ < kPassedLimit && time <= entry().last() + kOvertakenLimit - kClockError) return Answer::kNo;
 
   const auto last_unfound = std::ranges::find(matches_ | std::views::reverse, false, &Match::found);
+  const auto overtaker = std::find_if(last_unfound.base(), matches_.end(), [&](const Match& match) {
+    return !ends_.below[match.place].is(Trace::kGhost);
+  });
   std::optional<Nanos> overtaken;
-  if (last_unfound.base() != matches_.end()) {
-    overtaken = ends_.below.segment_of(last_unfound.base()->place).last;
+  if (overtaker != matches_.end()) {
+    overtaken = ends_.below.segment_of(overtaker->place).last;
   } else if (find_overtaker() == Answer::kWait) {
     return Answer::kWait;
   } else {
@@ -69,6 +77,15 @@ RunMatcher::Answer RunMatcher::past_limit(Nanos time) {
   const bool past = passed_ >= kPassedLimit || time > stalled ||
                     (overtaken && time > ends_.deadline(*overtaken, kOvertakenLimit));
   return past ? Answer::kYes : Answer::kNo;
+}
+
+// The witness has already waited for those that it lists as absent.
+bool RunMatcher::only_absent_unfound() const {
+  const std::vector<tap::Absent>& absent = entry().run.absent;
+  if (unfound_ > absent.size()) return false;
+  return std::ranges::count_if(absent, [&](const tap::Absent& packet) {
+           return !matches_[packet.index].found();
+         }) == static_cast<ptrdiff_t>(unfound_);
 }
 
 // The run's last packet is missing. Only a packet of the next run can show that the hop is not stalled.

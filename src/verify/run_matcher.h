@@ -35,6 +35,7 @@ class RunMatcher {
   bool search();
   void scan(const Segment& segment);
   Answer past_limit(Nanos time);
+  bool only_absent_unfound() const;
   Answer find_overtaker();
 
   bool yield_to_later_copies();

@@ -123,7 +123,8 @@ bool Settler::settle_head() {
   }
 
   const Segment segment = below.front();
-  if (HopEnds::can_follow(segment, ends_.up.cursor_time())) return false;
+  // What a function made was sent by no point upstream, so it need not wait for their runs.
+  if (!below[head].is(Trace::kMade) && HopEnds::can_follow(segment, ends_.up.cursor_time())) return false;
   if (below[head].is(Trace::kGhost)) {
     pass_ghost(below[head], segment);
   } else if (!settle_new_ghost(below[head], segment)) {
@@ -221,12 +222,12 @@ void Settler::place(const Trace& ghost, const Segment& segment) {
     before = held->traces.size();  // Only lost packets of that run follow it, and it came well after them.
   }
   if (held == nullptr || before == held->traces.size()) {
-    // Between two runs. It joins the second if it stands where that one's first packet was blocked.
+    // Between two runs. If the second one's first packet was blocked, it follows that packet.
     Held* next = held == nullptr ? held_.begin() : held + 1;
     if (next != held_.end() && next->has_loss && !next->traces.front().delivered() &&
         HopEnds::can_follow(segment, next->segment.first)) {
       held = next;
-      before = 0;
+      before = 1;
     }
   }
   if (held == nullptr) return write_ghost(ghost, segment);

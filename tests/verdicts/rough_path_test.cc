@@ -48,6 +48,7 @@ TEST_P(RoughPath, TheRightCopyOfARepeatIsBlamed) {
 TEST_P(RoughPath, AnIpsMayDropAndReset) {
   const Audit audit = run({.path = {.ips_drops = 0.01}, .tamper = {.packets = 0.001}});
   expect_all_exact(audit);
+  EXPECT_EQ(audit.policy_sends_not_shown, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Verdicts, RoughPath, testing::Values(5, 60, 1000, 15'000));
