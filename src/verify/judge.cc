@@ -128,7 +128,11 @@ bool Judge::decide_strays(Case& strays, std::vector<Verdict>& verdicts) {
   block.number = mark_.next_stray_block++;
   mark_.next_trace = std::max(mark_.next_trace, strays.end.trace);
   if (sums == SumCheck::Result::kUnavailable) block.notes->doubt_tagger();
-  block.notes->decide(layout_, verdicts.emplace_back(describe(strays, block)));
+  Verdict& verdict = verdicts.emplace_back(describe(strays, block));
+  if (!block.notes->decide(layout_, verdict)) {
+    verdict.reason = Reason::kTooFewCarriers;  // A function's own packets, which no MAC covers.
+    verdict.intact = true;
+  }
   return true;
 }
 
