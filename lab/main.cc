@@ -11,6 +11,7 @@
 #include "lab/cluster_sim/command.h"
 #include "lab/commands/capture_command.h"
 #include "lab/commands/live_commands.h"
+#include "lab/failover/command.h"
 #include "lab/faults/command.h"
 #include "lab/fleet/bench_control.h"
 #include "lab/forward/command.h"
@@ -25,6 +26,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   cw::lab::add_bench_channel(bench);
   cw::lab::add_bench_core(bench);
   cw::lab::add_bench_detect(bench);
+  cw::lab::add_bench_failover(bench);
   cw::lab::add_transport_bench(bench);
   cw::lab::add_demo(app);
   cw::lab::add_replay(app);

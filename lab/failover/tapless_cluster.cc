@@ -1,0 +1,86 @@
+#include "lab/failover/tapless_cluster.h"
+
+#include "cli/operator_client.h"
+#include "control/agent.h"
+#include "io/files.h"
+#include "io/net_runtime.h"
+#include "lab/faults/tenant_client.h"
+#include "lab/live/cost_meter.h"
+
+namespace cw::lab {
+namespace {
+
+constexpr Nanos kStartLimit = 60 * kSecond;
+
+}  // namespace
+
+Result<std::unique_ptr<TaplessCluster>> TaplessCluster::start(const Plan& plan) {
+  std::unique_ptr<TaplessCluster> cluster(new TaplessCluster(plan));
+  node::Settings settings = plan.settings;
+  settings.data.root = cluster->folder_.path();
+  std::erase_if(settings.nodes, std::mem_fn(&node::NodeSettings::is_tap));
+  std::error_code error;
+  copy(plan.settings.data.root, settings.data.root, std::filesystem::copy_options::recursive, error);
+  if (error) return fail(Code::kIo, "cannot copy the data folder: {}", error.message());
+
+  auto supervisor = node::Supervisor::start(settings, {});
+  if (!supervisor) return supervisor.error();
+  cluster->supervisor_ = std::move(*supervisor);
+  if (Status ready = cluster->supervisor_->wait_ready(kStartLimit); !ready) return ready.error();
+  return cluster;
+}
+
+Result<std::map<std::string, pb::Chain>> TaplessCluster::chains() const {
+  const node::DataFolder& data = plan_.settings.data;
+  const Result<std::vector<std::string>> ledgers = io::read_words(data.control());
+  if (!ledgers) return ledgers.error();
+
+  std::map<std::string, pb::Chain> chains;
+  io::EventLoop loop;
+  std::vector<std::unique_ptr<io::NetRuntime>> runtimes;
+  std::deque<control::Agent> agents;
+  const auto on_chain = [&](const pb::ChainRecord& record) {
+    chains[record.chain().name()] = record.chain();
+    if (chains.size() == plan_.chains.size()) loop.stop();
+  };
+  for (const ServerPlan& server : plan_.servers) {
+    const node::NodeSettings& tagger = plan_.settings.nodes[server.taps.front()];
+    auto runtime = io::NetRuntime::open(loop, {.credentials = data.credentials(tagger.name)});
+    if (!runtime) return runtime.error();
+    runtimes.push_back(std::move(*runtime));
+    agents.emplace_back(*runtimes.back(), tagger.spec(), *ledgers, control::AgentHooks{.on_chain = on_chain})
+        .start();
+  }
+  loop.after(kStartLimit, [&] { loop.stop(); });
+  loop.run();
+  if (chains.size() < plan_.chains.size())
+    return fail(Code::kUnavailable, "the taggers never got their chains");
+  return chains;
+}
+
+Status TaplessCluster::drain(const std::string& node) const {
+  auto http = open_gateways(plan_, plan_.settings.data.operator_token(), 0);
+  if (!http) return http.error();
+  const auto answer =
+      cli::OperatorClient(std::move(*http), false).ask<pb::ChangeAnswer>("POST", "nodes/" + node + "/drain");
+  return answer ? Status() : answer.error();
+}
+
+std::map<std::string, double> TaplessCluster::cpu_seconds() const {
+  CostMeter meter;
+  for (const node::NodeSettings& node : plan_.settings.nodes) {
+    if (!node.is_tap()) meter.sample_cpu(node, supervisor_->pid(node.name));
+  }
+  return meter.end().cpu_seconds;
+}
+
+std::optional<double> TaplessCluster::metric(const std::string& node, const std::string& name) const {
+  const node::NodeSettings& settings = *plan_.settings.find(node);
+  auto client = http::Client::open({.urls = {"http://" + settings.listen_address(settings.metrics_port)}});
+  const auto answer = client ? (*client)->request("GET", "/metrics") : client.error();
+  const size_t line = answer ? answer->body.find('\n' + name + ' ') : std::string::npos;
+  if (line == std::string::npos) return std::nullopt;
+  return std::strtod(&answer->body[line + name.size() + 2], nullptr);
+}
+
+}  // namespace cw::lab

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "io/temp_folder.h"
+#include "lab/live/plan.h"
+#include "node/supervisor.h"
+
+namespace cw::lab {
+
+// A plan's ledgers, gateways and verifiers as processes, without its taps. It runs on a copy of the plan's
+// data folder, so every one begins with the same keys and an empty ledger.
+class TaplessCluster {
+ public:
+  static Result<std::unique_ptr<TaplessCluster>> start(const Plan& plan);
+
+  node::Supervisor& supervisor() { return *supervisor_; }
+
+  // Every chain's settings, key and all, by name. It gets them as the taggers would.
+  Result<std::map<std::string, pb::Chain>> chains() const;
+
+  Status drain(const std::string& node) const;
+
+  // One of a node's metrics, if the node answers.
+  std::optional<double> metric(const std::string& node, const std::string& name) const;
+
+  // What the processes that are now running have used, by role.
+  std::map<std::string, double> cpu_seconds() const;
+
+ private:
+  explicit TaplessCluster(const Plan& plan) : plan_(plan) {}
+
+  const Plan& plan_;
+  io::TempFolder folder_;
+  std::unique_ptr<node::Supervisor> supervisor_;
+};
+
+}  // namespace cw::lab

@@ -1,0 +1,67 @@
+#include "lab/failover/verdict_list.h"
+
+#include <fmt/format.h>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+namespace cw::lab {
+namespace {
+
+constexpr size_t kMostExamples = 10;
+constexpr std::array kStateNames = {"clean", "intact", "tampered", "unknown"};
+
+uint64_t name_of(const ListedVerdict& verdict) { return uint64_t{verdict.flow} << 32 | verdict.block; }
+
+// `expected` is null if the reference has no such block.
+uint64_t Differences::* classify(const ListedVerdict* expected, const ListedVerdict& got) {
+  if (expected != nullptr && *expected == got) return &Differences::same;
+  if (got.state == ListedVerdict::kUnknown) return &Differences::blinded;
+  const bool marginal = expected != nullptr && expected->block_digest == got.block_digest &&
+                        expected->state <= ListedVerdict::kIntact && got.state <= ListedVerdict::kIntact;
+  return marginal ? &Differences::marginal : &Differences::changed;
+}
+
+}  // namespace
+
+void Differences::add(const std::string& chain, const VerdictList& reference, const VerdictList& run) {
+  const auto count = [&](uint64_t Differences::* kind, const ListedVerdict& verdict, std::string_view was,
+                         std::string_view is) {
+    ++(this->*kind);
+    if (kind == &Differences::same || this->*kind > kMostExamples) return;
+    examples.push_back(
+        fmt::format("{} flow {} block {}: {}, then {}", chain, verdict.flow, verdict.block, was, is));
+  };
+  if (reference.verdicts == run.verdicts) {
+    same += run.verdicts.size();
+    return;
+  }
+
+  boost::unordered_flat_map<uint64_t, size_t> unmatched;  // Places in the reference.
+  for (const ListedVerdict& verdict : reference.verdicts)
+    unmatched.emplace(name_of(verdict), unmatched.size());
+  boost::unordered_flat_map<uint64_t, ListedVerdict::State> seen;
+  size_t last_place = 0;
+  bool reordered = false;
+  for (const ListedVerdict& got : run.verdicts) {
+    if (!seen.emplace(name_of(got), got.state).second) {
+      count(&Differences::repeated, got, kStateNames[seen[name_of(got)]], "repeated");
+      continue;
+    }
+    const auto place = unmatched.find(name_of(got));
+    const ListedVerdict* expected = place == unmatched.end() ? nullptr : &reference.verdicts[place->second];
+    count(classify(expected, got), got, expected != nullptr ? kStateNames[expected->state] : "absent",
+          kStateNames[got.state]);
+    if (expected == nullptr) continue;
+    if (got.state != ListedVerdict::kUnknown)
+      reordered |= std::exchange(last_place, place->second) > place->second;
+    unmatched.erase(place);
+  }
+  reordered_chains += reordered ? 1 : 0;
+  for (const auto& [name, place] : unmatched) {
+    const ListedVerdict& missing = reference.verdicts[place];
+    count(run.open_ended ? &Differences::blinded : &Differences::skipped, missing, kStateNames[missing.state],
+          "absent");
+  }
+}
+
+}  // namespace cw::lab
