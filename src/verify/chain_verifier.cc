@@ -28,7 +28,7 @@ struct ChainVerifier::Parts {
         logs(layout.points()),
         streams(layout.points()),
         sums(logs[0]),
-        judge(layout, settings_version, options.mark, sums),
+        judge(layout, settings_version, options.mark, options.began, sums),
         assembler(chain, streams[0], stories, judge, sums, options.wall_offset) {
     Checkpoint& saved = options.checkpoint;
     if (saved.settings_version != settings_version || saved.cursors.size() != layout.points()) {

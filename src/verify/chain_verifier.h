@@ -22,6 +22,8 @@ class ChainVerifier {
 
     Nanos wall_offset = 0;  // From the timeline to the wall clock, until the manifest gives the tagger's.
 
+    Nanos began = kLongAgo;  // Now, on the timeline, if there may have been an earlier owner.
+
     Nanos doubt_until = kLongAgo;  // Before this the timeline is not to be trusted.
 
     // What an earlier owner saved. The caller reads each log from its cursor.

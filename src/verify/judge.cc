@@ -11,6 +11,9 @@ constexpr Nanos kFresh = 100 * kMillisecond;
 // A MAC this slow to be confirmed will probably not be. Asking for sums now keeps the verdict on time.
 constexpr Nanos kDoubtAfter = 1000 * kMillisecond;
 
+// No undecided block began this long before the newest decided packet, by any tap's clock.
+constexpr Nanos kUndecidedReach = 2000 * kMillisecond;
+
 Nanos whole(Nanos time, Nanos unit) { return time / unit * unit; }
 
 }  // namespace
@@ -125,14 +128,24 @@ bool Judge::decide_strays(Case& strays, std::vector<Verdict>& verdicts) {
   reported_.add(strays.blocks.front().notes->ghosts(), strays.blocks.front().closed.last + strays.offset);
 
   ClosedBlock& block = strays.blocks.front();
-  block.number = mark_.next_stray_block++;
-  mark_.next_trace = std::max(mark_.next_trace, strays.end.trace);
+  block.number = mark_.next_stray_block;
   if (sums == SumCheck::Result::kUnavailable) block.notes->doubt_tagger();
-  Verdict& verdict = verdicts.emplace_back(describe(strays, block));
+  Verdict verdict = describe(strays, block);
   if (!block.notes->decide(layout_, verdict)) {
     verdict.reason = Reason::kTooFewCarriers;  // A function's own packets, which no MAC covers.
     verdict.intact = true;
   }
+
+  // A replay without some tap's old log finds strays among packets that have their verdicts. Where no block
+  // is still undecided they are no news. The rest may be, and stand for all the time since, as readers may
+  // have been told that it was complete.
+  if (block.closed.last < began_ && verdict.reason == Reason::kTapBlind) {
+    if (verdict.last_time + kUndecidedReach < mark_.last_time) return true;
+    verdict.last_time = whole(began_ + strays.wall_offset, kMicrosecond);
+  }
+  ++mark_.next_stray_block;
+  mark_.next_trace = std::max(mark_.next_trace, strays.end.trace);
+  verdicts.push_back(std::move(verdict));
   return true;
 }
 

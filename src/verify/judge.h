@@ -65,8 +65,8 @@ struct Explanation {
 // Gives closed blocks their verdicts, in an order that a replay repeats.
 class Judge {
  public:
-  Judge(const Layout& layout, uint32_t settings_version, const Mark& mark, SumCheck& sums)
-      : layout_(layout), settings_version_(settings_version), mark_(mark), sums_(sums) {}
+  Judge(const Layout& layout, uint32_t settings_version, const Mark& mark, Nanos began, SumCheck& sums)
+      : layout_(layout), settings_version_(settings_version), mark_(mark), began_(began), sums_(sums) {}
 
   // Whether an earlier owner gave verdicts to all the blocks of a log before this number.
   bool saved(LogId log, uint64_t end_number) const {
@@ -102,6 +102,7 @@ class Judge {
   const Layout& layout_;
   uint32_t settings_version_;
   Mark mark_;
+  Nanos began_;  // On the timeline. What is older is a replay.
   SumCheck& sums_;
   Fifo<Case> cases_;
   ReportedGhosts reported_;

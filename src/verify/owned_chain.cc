@@ -131,6 +131,7 @@ void OwnedChain::resume() {
   verifier_ = std::make_unique<ChainVerifier>(
       settings_, ChainVerifier::Options{.eager = now < eager_until_,
                                         .wall_offset = host_.runtime.wall() - now,
+                                        .began = now,
                                         .doubt_until = doubt_until_,
                                         .mark = mark_,
                                         .checkpoint = std::move(checkpoint_)});

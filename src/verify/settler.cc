@@ -14,10 +14,7 @@ void Settler::hold(const Segment& segment, std::span<const Match> matches, Nanos
   held.traces.reserve(matches.size());
   for (const Match& match : matches) {
     held.traces.push_back(match.found() ? take(match) : lose(match, segment, due));
-    if (match.found()) {
-      held.reach = std::max(held.reach, match.place + 1);
-      held.found_end = held.traces.size();
-    }
+    if (match.found()) held.reach = std::max(held.reach, match.place + 1);
     held.has_loss |= !match.found() && match.connection != nullptr;
     ++next_serial_;
   }
@@ -218,13 +215,14 @@ bool Settler::pair_with_lost(const Trace& ghost, const Segment& segment) {
 void Settler::place(const Trace& ghost, const Segment& segment) {
   Held* held = holder_of(last_taker_);
   size_t before = held != nullptr ? last_taker_ - held->serial + 1 : 0;
-  if (held != nullptr && before >= held->found_end && segment.first > held->segment.last + kClockError) {
-    before = held->traces.size();  // Only lost packets of that run follow it, and it came well after them.
-  }
+
+  // One that came well after a run, as by overtaking it in a stall, is no part of it.
+  const auto in_time_for = [&](const Held& run) { return segment.first <= run.segment.last + kClockError; };
+  if (held != nullptr && !in_time_for(*held)) before = held->traces.size();
   if (held == nullptr || before == held->traces.size()) {
     // Between two runs. If the second one's first packet was blocked, it follows that packet.
     Held* next = held == nullptr ? held_.begin() : held + 1;
-    if (next != held_.end() && next->has_loss && !next->traces.front().delivered() &&
+    if (next != held_.end() && next->has_loss && !next->traces.front().delivered() && in_time_for(*next) &&
         HopEnds::can_follow(segment, next->segment.first)) {
       held = next;
       before = 1;
@@ -259,13 +257,16 @@ void Settler::release_ready() {
     std::ranges::stable_sort(held.ghosts, {}, &Ghost::before);
     auto ghost = held.ghosts.begin();
     const Trace* copied = held.traces.data();
+    Segment whole =
+        held.segment;  // It must reach to its ghosts' times, or the hop above could not match them.
     for (; ghost != held.ghosts.end() && ghost->before < held.traces.size(); ++ghost) {
+      if (ends_.point > 0) whole.last = std::max(whole.last, ghost->segment.last);
       ends_.above.append(copied, held.traces.data() + ghost->before);
       copied = held.traces.data() + ghost->before;
       ends_.above.push(ghost->trace);
     }
     ends_.above.append(copied, held.traces.data() + held.traces.size());
-    ends_.above.close(held.segment);
+    ends_.above.close(whole);
     for (; ghost != held.ghosts.end(); ++ghost) write_ghost(ghost->trace, ghost->segment);
     close_ghosts();
     written(held.segment, held.reach > 0);

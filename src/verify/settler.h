@@ -59,9 +59,8 @@ class Settler {
 
   struct Held {
     Segment segment;
-    uint64_t serial = 0;   // Of its first packet. Packets are numbered from 1 as they are held.
-    uint64_t reach = 0;    // The index after the last trace that it took.
-    size_t found_end = 0;  // The index in the run after its last packet that was found.
+    uint64_t serial = 0;  // Of its first packet. Packets are numbered from 1 as they are held.
+    uint64_t reach = 0;   // The index after the last trace that it took.
     std::vector<Trace> traces;
     std::vector<Ghost> ghosts;
     bool has_loss = false;

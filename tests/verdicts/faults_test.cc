@@ -1,3 +1,4 @@
+#include "base/verdict_text.h"
 #include "tests/verdicts/expect.h"
 
 namespace cw::lab {
@@ -65,6 +66,25 @@ TEST_P(Faults, RestartsOfAnyNodeNeverReadAsTampering) {
   const Audit audit = rig.finish();
   EXPECT_THAT(audit.wrong, testing::IsEmpty());
   EXPECT_GT(audit.all_acts().exact, 0);
+}
+
+TEST_P(Faults, AReplayPastAWitnessesLostLogAddsNothingToTheSettledPast) {
+  Rig rig(settings());
+  for (int crash = 0; crash < 6; ++crash) {
+    rig.run_traffic(between(rig, kSecond, 12 * kSecond));
+    const Nanos complete = rig.tap(0).wall() - rig.lag();
+    const size_t shown = rig.verdicts().size();
+    for (sim::Process* victim : {&rig.verifier(), &rig.tap(1 + crash % 3)}) {
+      victim->kill();
+      victim->start();
+    }
+    rig.run_traffic(8 * kSecond);
+    for (const Verdict& verdict : std::span(rig.verdicts()).subspan(shown)) {
+      if (verdict.flow != kStrayFlow) continue;
+      EXPECT_GT(verdict.last_time, complete - 100 * kMillisecond) << format_line("", verdict, false);
+    }
+  }
+  EXPECT_THAT(rig.finish().wrong, testing::IsEmpty());
 }
 
 TEST_P(Faults, AKeyRotatesUnderTraffic) {
