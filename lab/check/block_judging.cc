@@ -11,6 +11,8 @@ namespace {
 // How far an injection may be from the times of the block that reports it.
 constexpr Nanos kInjectionReach = 5 * kSecond;
 
+constexpr Nanos kOpenBlockReach = 1500 * kMillisecond;
+
 // The longest that a packet which the first link never saw may have waited for the tagger.
 constexpr Nanos kUnseenReach = 30 * kSecond;
 
@@ -138,6 +140,9 @@ bool ChainChecker::check_findings(const Reading& reading) {
     suspects.clear();
     departures_.find(verdict.first_time, verdict.last_time, suspects);
   }
+  // A block that was open when its tagger died leaves its findings as a stray, dated by its last run.
+  if (verdict.flow == kStrayFlow && verdict.packets == 0)
+    departures_.find(verdict.first_time - kOpenBlockReach, verdict.last_time + kOpenBlockReach, suspects);
   std::erase_if(suspects, std::not_fn(may_be_reported));
 
   uint64_t explained = 0;

@@ -120,9 +120,14 @@ void ChainChecker::judge_readings(Nanos now) {
   const Nanos read_through = readings_.empty() ? now : readings_.front().read;
   for (; !pooled_.empty() && pooled_.front().next_try <= read_through; pooled_.pop_front()) {
     Reading& reading = pooled_.front();
-    const bool last_chance = now == kForever ||
-                             std::min(read_through, last_current_) > reading.read + 2 * kTimely ||
-                             read_through > reading.read + kPoolPatience;
+    const bool overdue = std::min(read_through, last_current_) > reading.read + 2 * kTimely ||
+                         read_through > reading.read + kPoolPatience;
+
+    // After an outage, its connections' blocks may have been read long after it and still await their truth.
+    const auto overlaps = [&](const Reading& other) {
+      return other.verdict.first_time <= reading.verdict.last_time;
+    };
+    const bool last_chance = now == kForever || (overdue && std::ranges::none_of(readings_, overlaps));
     reading.next_try = read_through + kSecond / 2;
     if (!judge(reading, last_chance)) break;
   }

@@ -14,12 +14,7 @@ constexpr Nanos kMostCatchingUp = 50 * kMillisecond;
 constexpr uint32_t kClients = 0xc6120000;  // 198.18.0.0/16
 constexpr uint32_t kServer = 0xc6130001;
 constexpr uint32_t kPorts = 60'000;
-constexpr Offer kCall{.src = kClients,
-                      .dest = kServer,
-                      .src_port = 5004,
-                      .dest_port = 5004,
-                      .size = 214,
-                      .application = Application::kRtp};
+constexpr Offer kQuery{.src = kClients, .dest = kServer, .src_port = 1024, .dest_port = 53, .size = 142};
 
 }  // namespace
 
@@ -55,7 +50,7 @@ void Probe::start(Arrival on_arrival) {
 }
 
 void Probe::send(const Offer& offer, uint32_t serial) {
-  std::array<uint8_t, packet::kVxlanSize + kCall.size> datagram{};
+  std::array<uint8_t, packet::kVxlanSize + kQuery.size> datagram{};
   packet::write_vxlan(datagram.data(), spec_.vni());
   write_frame(offer, serial, &datagram[packet::kVxlanSize]);
   sender_.add(tagger_, Bytes(datagram).first(packet::kVxlanSize + offer.size));
@@ -78,23 +73,25 @@ void Probe::run(const Arrival& on_arrival, const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "probe");
   const Nanos began = lab_now();
   const Nanos wall_offset = began - io::monotonic_now();
-  for (Nanos before = began, next_call = began; !stop.stop_requested();) {
+  for (Nanos before = began, next_query = began; !stop.stop_requested();) {
     const Nanos now = lab_now();
-    if (now >= next_call) {
-      send(kCall, (now - began) / kMillisecond);
-      next_call = now + kTick;
+    if (now >= next_query) {
+      Offer query = kQuery;
+      query.src_port += (now - began) / kMillisecond % kPorts;
+      send(query, (now - began) / kMillisecond);
+      next_query = now + kTick;
     }
     if (flooding_) flood(std::min(now - before, kMostCatchingUp));
     before = now;
     sender_.flush();
     do {
       for (const io::Datagram& datagram : socket_.receive()) {
-        if (datagram.bytes.size() != packet::kVxlanSize + kCall.size) continue;
+        if (datagram.bytes.size() != packet::kVxlanSize + kQuery.size) continue;
         on_arrival(began + serial_of(datagram.bytes.subspan(packet::kVxlanSize)) * kMillisecond,
                    datagram.time + wall_offset);
       }
     } while (!socket_.drained());
-    sleep_until(flooding_ ? now + kFloodTick : next_call);
+    sleep_until(flooding_ ? now + kFloodTick : next_query);
   }
 }
 

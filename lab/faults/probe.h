@@ -9,8 +9,9 @@
 
 namespace cw::lab {
 
-// A steady call on a chain of its own, through one server's taps and no station: each witness is its own
-// function. Its gaps show when the taps forwarded nothing. Nobody tampers with it. It also carries the flood.
+// 500 DNS queries a second on a chain of its own, through one server's taps and no station: each witness is
+// its own function. Its gaps show when the taps forwarded nothing. Nobody tampers with it. It also carries
+// the flood.
 class Probe {
  public:
   static constexpr const char* kTenant = "neighbour";

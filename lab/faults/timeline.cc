@@ -12,8 +12,9 @@ void Impact::take_worst(const Impact& other) {
   }
 }
 
-Timeline::Timeline(const std::vector<std::string>& probes) {
-  for (const std::string& probe : probes) chains_[probe].probe = true;
+void Timeline::add_chain(const std::string& name, size_t server, bool probe) {
+  chains_[name] = {.server = server, .probe = probe};
+  verdicts_by_server_[server];
 }
 
 void Timeline::hear(const std::string& name, const Heard& heard) {
@@ -24,6 +25,7 @@ void Timeline::hear(const std::string& name, const Heard& heard) {
   if (heard.what == Heard::What::kCurrent && behind) chain.behind.back().to = heard.read;
   if (heard.what != Heard::What::kVerdict || heard.verdict.open_ended) return;
   chain.verdicts.push_back({heard.verdict.last_time, heard.read});
+  verdicts_by_server_[chain.server].push_back(chain.verdicts.back());
   chain.judged_through = std::max(chain.judged_through, heard.verdict.last_time);
 }
 
@@ -81,7 +83,7 @@ Impact Timeline::impact(Nanos start, Nanos mark, Nanos end, const std::set<std::
       const Nanos flowing = std::max(first_after(chain.packets, mark), first_after(chain.verdicts, mark));
       impact.take_worst({.recovery = std::min(end, flowing) - mark,
                          .traffic_gap = longest_gap(chain.packets, start, end),
-                         .verdict_gap = longest_gap(chain.verdicts, start, end)});
+                         .verdict_gap = longest_gap(verdicts_by_server_.at(chain.server), start, end)});
     }
     for (const Span& spell : chain.behind) {
       if (spell.to < start || spell.from > end) continue;

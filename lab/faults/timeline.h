@@ -12,7 +12,7 @@ namespace cw::lab {
 struct Impact {
   Nanos recovery = 0;      // From the fault's mark until packets and verdicts flow, and no reader is behind.
   Nanos traffic_gap = 0;   // The longest that a probe delivered nothing.
-  Nanos verdict_gap = 0;   // The longest that a probe's reader got no verdict.
+  Nanos verdict_gap = 0;   // The longest that none of a server's chains got a verdict.
   Nanos behind = 0;        // The longest that a reader was behind or cut off.
   Nanos untold = 0;        // The longest that a block was without its verdict before its reader was warned.
   Nanos others_delay = 0;  // The slowest verdict on a chain that the fault did not touch.
@@ -23,8 +23,8 @@ struct Impact {
 // When packets, verdicts and warnings arrived. It reads no clock, and may be called from any thread.
 class Timeline {
  public:
-  // `probes` are the names of the chains that carry a steady call.
-  explicit Timeline(const std::vector<std::string>& probes);
+  // Before anything is heard.
+  void add_chain(const std::string& name, size_t server, bool probe);
 
   void hear(const std::string& chain, const Heard& heard);
   void delivered(const std::string& probe, Nanos sent, Nanos arrived);
@@ -45,6 +45,7 @@ class Timeline {
   };
 
   struct Chain {
+    size_t server = 0;
     bool probe = false;
     std::vector<Span> packets;   // From being sent to being delivered; by `to`.
     std::vector<Span> verdicts;  // From the block's last packet to being read; by `to`.
@@ -58,6 +59,7 @@ class Timeline {
 
   mutable std::mutex mutex_;
   std::map<std::string, Chain> chains_;
+  std::map<size_t, std::vector<Span>> verdicts_by_server_;
 };
 
 }  // namespace cw::lab

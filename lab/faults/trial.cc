@@ -50,7 +50,7 @@ class Trial {
   const TrialOptions& options_;
   FaultCluster& cluster_;
   Experiment::Listener log_;
-  std::optional<Timeline> timeline_;
+  Timeline timeline_;
   std::unique_ptr<AlertWatch> alerts_;
   std::unique_ptr<SecondReaders> readers_;
   std::map<std::string, BlockOrder> probe_orders_;
@@ -63,7 +63,7 @@ class Trial {
 
 void Trial::hear(const std::string& chain, const Heard& heard) {
   if (log_) log_(chain, heard);
-  timeline_->hear(chain, heard);
+  timeline_.hear(chain, heard);
   readers_->hear(chain, heard);
 }
 
@@ -86,10 +86,12 @@ Status Trial::start_readers() {
   if (!log) return log.error();
   log_ = *log;
   SecondReaders::Tenant probes{.name = Probe::kTenant};
-  std::vector<std::string> names;
-  for (const auto& probe : cluster_.probes())
-    probes.chains[names.emplace_back(probe->spec().name())] = probe->spec().vni();
-  timeline_.emplace(names);
+  for (const ChainPlan& chain : plan.chains) timeline_.add_chain(chain.name, chain.servers[0], false);
+  for (size_t server = 0; server < plan.servers.size(); ++server) {
+    const pb::ChainSpec& spec = cluster_.probes()[server]->spec();
+    probes.chains[spec.name()] = spec.vni();
+    timeline_.add_chain(spec.name(), server, true);
+  }
 
   auto readers = SecondReaders::start(plan, plan.shape.hosts[0], {probes});
   if (!readers) return readers.error();
@@ -108,14 +110,14 @@ Status Trial::start_readers() {
 
 // Returns whether the cluster recovered.
 bool Trial::stage(const FaultKind& kind, uint64_t seed, bool alone) {
-  Scene scene(cluster_, *readers_, *timeline_, seed);
+  Scene scene(cluster_, *readers_, timeline_, seed);
   const Nanos start = lab_now();
   kind.stage(scene);
   const Nanos ended = lab_now();
   if (alone || kind.lane == Lane::kLedgers) wait_until_ledgers_whole(scene);
-  if (alone) scene.wait_until("recovery", [&] { return timeline_->recovered_since(ended); });
+  if (alone) scene.wait_until("recovery", [&] { return timeline_.recovered_since(ended); });
   scene.wait(kSettleSeconds, alone ? kSettleSeconds : 4 * kSettleSeconds);
-  const Impact impact = timeline_->impact(start, scene.marked.value_or(ended), lab_now(), scene.touched);
+  const Impact impact = timeline_.impact(start, scene.marked.value_or(ended), lab_now(), scene.touched);
   const std::set<std::string> firing = alerts_ ? alerts_->firing() : std::set<std::string>();
 
   const std::scoped_lock lock(mutex_);
@@ -142,7 +144,7 @@ Result<TrialResult> Trial::run(const std::vector<Deck>& decks) {
       .start = lab_now(), .length = options_.length, .lead_in = kLeadIn, .lead_out = kLeadOut};
   experiment_.start(schedule);
   for (const auto& probe : cluster_.probes())
-    probe->start(std::bind_front(&Timeline::delivered, &*timeline_, probe->spec().name()));
+    probe->start(std::bind_front(&Timeline::delivered, &timeline_, probe->spec().name()));
   sleep_until(schedule.measured().from);
 
   std::vector<std::jthread> lanes;
@@ -152,8 +154,8 @@ Result<TrialResult> Trial::run(const std::vector<Deck>& decks) {
   }
   lanes.clear();
 
-  Scene last(cluster_, *readers_, *timeline_, 0);
-  last.wait_until("the end", [&, ended = lab_now()] { return timeline_->recovered_since(ended); });
+  Scene last(cluster_, *readers_, timeline_, 0);
+  last.wait_until("the end", [&, ended = lab_now()] { return timeline_.recovered_since(ended); });
   result_.summary = experiment_.finish(lab_now() - schedule.stop() + 20 * kSecond);
   for (const auto& probe : cluster_.probes()) probe->stop();
   probe_follower_.reset();
