@@ -30,6 +30,7 @@ endif()
 add_dependencies(node_tests chainwitness)
 add_dependencies(tenant_tests chainwitness)
 add_dependencies(live_tests chainwitness chainwitness-lab)
+add_dependencies(faults_tests chainwitness)
 
 add_test(NAME AlertRules COMMAND promtool test rules ${CMAKE_CURRENT_SOURCE_DIR}/alerts_test.yml)
 
