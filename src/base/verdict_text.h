@@ -28,7 +28,7 @@ Result<Outcome> parse_outcome(std::string_view text);
 
 // Appends one JSON object, with no line end. `extra` is more members, each after a comma: `,"sequence":7`.
 void append_json(std::string& out, std::string_view chain, const Verdict& verdict,
-                 std::string_view extra = {});
+                 std::string_view extra = "");
 
 // Append members of an open object, each after a comma.
 void append_json_members(std::string& out, const Connection& connection);  // src_ip to proto.
