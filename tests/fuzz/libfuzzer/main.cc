@@ -21,7 +21,8 @@ extern "C" int LLVMFuzzerInitialize(int* argc, char*** argv) {
   target = &*found;
   int number = 0;
   for (const std::string& seed : target->seeds()) {
-    if (const cw::Status written = cw::io::write_file(fmt::format("{}/seed-{}", (*argv)[2], number++), seed); !written) {
+    if (const cw::Status written = cw::io::write_file(fmt::format("{}/seed-{}", (*argv)[2], number++), seed);
+        !written) {
       fmt::print(stderr, "{}\n", written.error().message);
       std::exit(2);
     }
