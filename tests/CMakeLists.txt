@@ -16,7 +16,7 @@ foreach(folder ${folders})
   else()
     target_link_libraries(${folder}_tests cw_lab)
   endif()
-  target_link_libraries(${folder}_tests GTest::gmock_main rapidcheck)
+  target_link_libraries(${folder}_tests GTest::gmock_main)
   gtest_discover_tests(${folder}_tests DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${folder})
 endforeach()
 
