@@ -45,11 +45,12 @@ fuzz:
 	@tools/install-packages fuzz
 	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) tools/fuzz
 
+# `make lint SINCE=COMMIT` gives clang-tidy only the files that have changed since.
 lint: configure
 	@tools/install-packages lint
 	@command -v npx >/dev/null || tools/install-packages javascript
 	cmake --build build -j $(JOBS) --target cw_proto
-	tools/lint $(JOBS)
+	tools/lint $(JOBS) $(SINCE)
 
 format:
 	@tools/install-packages lint
