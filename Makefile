@@ -4,7 +4,7 @@
 JOBS ?= $(shell awk -v cores="$$(nproc)" \
   '/^MemAvailable/ { fit = int($$2 / 1500000); print (fit < 1 ? 1 : fit < cores ? fit : cores) }' /proc/meminfo)
 
-# Tests start whole clusters, so fewer of them run at once.
+# Some tests use real sockets and time limits, so they are left most of the cores.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
 .PHONY: all demo test sanitize fuzz lint format package configure promtool clean

@@ -1,5 +1,8 @@
 include(GoogleTest)
 
+# These start real clusters. Each runs alone, since two that start together can choose the same free port.
+set(cluster_folders faults live node tenant)
+
 # Each folder that holds *_test.cc files is one program, <folder>_tests. A folder named after a
 # library links that library alone; any other links the lab, and so everything.
 file(GLOB test_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*_test.cc)
@@ -17,7 +20,13 @@ foreach(folder ${folders})
     target_link_libraries(${folder}_tests cw_lab)
   endif()
   target_link_libraries(${folder}_tests GTest::gmock_main)
-  gtest_discover_tests(${folder}_tests DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${folder})
+  set(alone OFF)
+  if(folder IN_LIST cluster_folders)
+    set(alone ON)
+    add_dependencies(${folder}_tests chainwitness)
+  endif()
+  gtest_discover_tests(${folder}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120
+                       PROPERTIES LABELS ${folder} RUN_SERIAL ${alone})
 endforeach()
 
 if(CMAKE_BUILD_TYPE STREQUAL "Fuzz")
@@ -26,13 +35,9 @@ if(CMAKE_BUILD_TYPE STREQUAL "Fuzz")
   target_link_libraries(fuzzer cw_cli -fsanitize=fuzzer)
 endif()
 
-# These start the real program.
-add_dependencies(node_tests chainwitness)
-add_dependencies(tenant_tests chainwitness)
-add_dependencies(live_tests chainwitness chainwitness-lab)
-add_dependencies(faults_tests chainwitness)
+add_dependencies(live_tests chainwitness-lab)
 
 add_test(NAME AlertRules COMMAND promtool test rules ${CMAKE_CURRENT_SOURCE_DIR}/alerts_test.yml)
 
 add_test(NAME WitnessInNamespaces COMMAND ${CMAKE_SOURCE_DIR}/lab/netns/prove.sh $<TARGET_FILE:chainwitness>)
-set_tests_properties(WitnessInNamespaces PROPERTIES SKIP_RETURN_CODE 77)
+set_tests_properties(WitnessInNamespaces PROPERTIES SKIP_RETURN_CODE 77 RUN_SERIAL ON)
