@@ -3,6 +3,7 @@
 #include "lab/forward/stand_ins.h"
 #include "lab/traffic/packet_builder.h"
 #include "packet/vxlan.h"
+#include "timing/shape.h"
 
 namespace cw::tap {
 namespace {
@@ -55,8 +56,20 @@ class EntryTapTest : public ::testing::Test {
 TEST_F(EntryTapTest, PlansForItsOwnLatenessWhenTurnsAreSlow) {
   turn_for(2 * kSecond, 100 * kMicrosecond);
   const uint32_t prompt = last_plan().noise_us;
-  turn_for(4 * kSecond, 900 * kMicrosecond);
+  turn_for(4 * kSecond, 700 * kMicrosecond);
   EXPECT_GT(last_plan().noise_us, prompt * 5 / 4);
+}
+
+// So much lateness makes the path rough, and a rough path's plan states only the noise of its calm spells.
+TEST_F(EntryTapTest, LeavesRoomForVerySlowTurnsAndSendsMoreCarriers) {
+  constexpr Nanos kSlowTurn = 900 * kMicrosecond;
+  turn_for(2 * kSecond, 100 * kMicrosecond);
+  const timing::Plan prompt = last_plan();
+  turn_for(4 * kSecond, kSlowTurn);
+  const timing::Plan slow = last_plan();
+  const Nanos hold = timing::Shape(slow.period_us, slow.noise_us).longest_hold();
+  EXPECT_LE(hold + kSlowTurn * 3 / 4, chain.max_delay_us() * kMicrosecond);
+  EXPECT_GT(slow.carriers, prompt.carriers * 5 / 4);
 }
 
 TEST_F(EntryTapTest, DelaysNothingWhilePacketsQueueForIt) {
