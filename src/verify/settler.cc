@@ -111,7 +111,8 @@ bool Settler::settle_head() {
     do {
       last_taker_ = next_serial_ - static_cast<uint32_t>(next_serial_ - below[head].taker);
       highest_taker_ = std::max(highest_taker_, last_taker_);
-    } while (++head < reach && below[head].is(Trace::kTaken));
+      ++head;
+    } while (head < reach && below[head].is(Trace::kTaken));
     if (const Held* held = holder_of(last_taker_))
       last_through_ = std::max(last_through_, held->segment.first);
     close_ghosts();
