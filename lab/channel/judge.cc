@@ -69,22 +69,22 @@ std::shared_ptr<Judge::Block> Judge::close(Block block, const tap::Closed& close
 }
 
 void Judge::end_round(const tap::Round& round) {
-  end(shared_lane_);
-  last_round_.clear();
-  std::vector<std::shared_ptr<Block>> blocks;
+  if (closing_.empty()) last_round_.clear();
   if (round.pool) {
     pool_.number = round.pool_block;
-    blocks.push_back(close(std::exchange(pool_, {}), *round.pool));
+    closing_.push_back(close(std::exchange(pool_, {}), *round.pool));
   }
   for (const tap::Closed& closed : round.blocks) {
     Open& entry = open_.at(closed.tag);
     end(entry.own_lane);
-    blocks.push_back(last_round_[closed.tag] = close(entry.block, closed));
+    closing_.push_back(last_round_[closed.tag] = close(entry.block, closed));
     open_.erase(closed.tag);
   }
+  if (round.unfinished) return;
+  end(shared_lane_);
   timing::RoundMac mac;
-  for (const std::shared_ptr<Block>& block : blocks) mac.add(block->mac);
-  shared_lane_ = begin(mac.finish(keys_), round.plan, std::move(blocks));
+  for (const std::shared_ptr<Block>& block : closing_) mac.add(block->mac);
+  shared_lane_ = begin(mac.finish(keys_), round.plan, std::exchange(closing_, {}));
 }
 
 void Judge::end(std::unique_ptr<Attempt>& attempt) {

@@ -77,6 +77,7 @@ class Judge {
   Block pool_;
   boost::unordered_flat_map<Tag, Open> open_;
   boost::unordered_flat_map<Tag, std::shared_ptr<Block>> last_round_;
+  std::vector<std::shared_ptr<Block>> closing_;  // The parts so far of a round.
   std::unique_ptr<Attempt> shared_lane_;
 };
 

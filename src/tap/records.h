@@ -51,6 +51,9 @@ struct Closed {
 
 // The blocks that close together at the end of a run. One MAC covers them all, the pool's first, and
 // the packets of the shared lane carry it from the next run until the next round ends.
+//
+// A round of many blocks closes in parts, at the ends of several runs. All but the last are `unfinished`, and
+// have only `first_number` and `blocks`. No flow is in two parts.
 struct Round {
   uint64_t first_number = 0;   // The log numbers its blocks from 0, in the order that they close.
   uint64_t pool_block = 0;     // The number of `pool` in its flow; of the next one if there is none.
@@ -58,6 +61,7 @@ struct Round {
   std::vector<Closed> blocks;
   timing::Plan plan;
   Nanos wall_offset = 0;  // Added to a time, gives the wall clock.
+  bool unfinished = false;
 
   bool operator==(const Round&) const = default;
 };
@@ -83,7 +87,7 @@ struct Absent {
 };
 
 // Consecutive packets of one chain at one point, in the order that they left a tagger or reached any
-// other tap. Runs are numbered from 0 in their log. Only a tagger's run may be empty: it ends a round.
+// other tap. Runs are numbered from 0 in their log. Only a tagger's run may be empty: it closes blocks.
 struct Run {
   uint32_t count = 0;
   Nanos first = 0;  // The times of the first and last packets, or when an empty run was made.

@@ -16,6 +16,7 @@ enum RunFlag : uint32_t {
   kHasSightings = 1 << 6,
   kHasUnhealthy = 1 << 7,
   kHasRecalled = 1 << 8,
+  kUnfinished = 1 << 9,
 };
 
 constexpr size_t kMarkerBytes = 3;
@@ -27,7 +28,8 @@ uint32_t flags_of(const Run& run) {
          flag(run.sum != 0, kHasSum) | flag(!run.absent.empty(), kHasAbsent) |
          flag(run.manifest.marker != 0, kHasMarker) | flag(!run.manifest.opened.empty(), kHasOpened) |
          flag(run.manifest.round.has_value(), kHasRound) | flag(!run.sightings.empty(), kHasSightings) |
-         flag(run.unhealthy != 0, kHasUnhealthy) | flag(!run.manifest.recalled.empty(), kHasRecalled);
+         flag(run.unhealthy != 0, kHasUnhealthy) | flag(!run.manifest.recalled.empty(), kHasRecalled) |
+         flag(run.manifest.round && run.manifest.round->unfinished, kUnfinished);
 }
 
 // A time as a count of units before or after another. The wrong way round it is still exact, only long.
@@ -224,7 +226,10 @@ Run RunCodec::read(Reader& in) {
     run.manifest.recalled.resize(in.count());
     for (Tag& tag : run.manifest.recalled) tag = in.fixed(kTagBytes);
   }
-  if (flags & kHasRound) run.manifest.round = read_round(in, run.last);
+  if (flags & kHasRound) {
+    run.manifest.round = read_round(in, run.last);
+    run.manifest.round->unfinished = (flags & kUnfinished) != 0;
+  }
   if (flags & kHasSightings) read_sightings(in, run);
   return run;
 }

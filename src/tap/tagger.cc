@@ -4,6 +4,12 @@
 #include <cassert>
 
 namespace cw::tap {
+namespace {
+
+// What a chain's step costs apart from its flows, counted in flows.
+constexpr size_t kStepWork = 32;
+
+}  // namespace
 
 Tagger::Tagger(RunSink& sink, const TaggerOptions& options) : shared_{.sink = sink, .options = options} {}
 
@@ -58,11 +64,11 @@ void Tagger::schedule(TaggedChain& chain) {
 }
 
 void Tagger::tick(Nanos now) {
-  while (!timers_.empty() && timers_.begin()->first <= now) {
+  for (size_t work = 0; work < kFlowsPerPart && !timers_.empty() && timers_.begin()->first <= now;) {
     Entry& entry = chains_.at(timers_.begin()->second);
     timers_.erase(timers_.begin());
     entry.timer = kForever;
-    entry.chain->tick(now);
+    work += kStepWork + entry.chain->tick(now);
     schedule(*entry.chain);
   }
 }

@@ -53,7 +53,7 @@ class Tagger {
     if (chain.depart(packet, now)) schedule(chain);
   }
 
-  // Closes the rounds that are due.
+  // Closes rounds that are due, for some tens of microseconds. If more is left, next_deadline() has passed.
   void tick(Nanos now);
 
   // When release() or tick() next has work; kForever if neither ever will.

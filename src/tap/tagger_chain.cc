@@ -24,6 +24,9 @@ constexpr double kRoundMargin = 1.3;
 // On a slower chain every block closes with every round, since the chain may stop when one flow does.
 constexpr double kLongBlockRate = 140;
 
+// How early a round must begin to close, for each part but its last. A turn of a busy tagger fits in it.
+constexpr Nanos kPartTime = 400 * kMicrosecond;
+
 }  // namespace
 
 TaggedChain::TaggedChain(TaggerShared& shared, const pb::Chain& settings, LogId log)
@@ -43,16 +46,21 @@ Nanos TaggedChain::block_limit() const {
   return oldest == kForever ? kForever : oldest + kMaxBlockTime;
 }
 
+Nanos TaggedChain::closing_time() const {
+  return static_cast<Nanos>(flows_.size() / kFlowsPerPart) * kPartTime;
+}
+
 Nanos TaggedChain::deadline() const {
   if (idle_) return kForever;
+  if (flows_.closing()) return round_ready_;
   const Nanos limit = block_limit();
   if (limit == kForever) return last_ + kFlowExpiry;
-  return std::min({round_ready_, limit, last_ + kQuietLimit});
+  return std::min({round_ready_, limit - closing_time(), last_ + kQuietLimit});
 }
 
 // Makes a run ready for a packet that leaves now.
 bool TaggedChain::prepare(Nanos now) {
-  if (now >= block_limit()) close_round(now, false);
+  while (now >= block_limit()) close_round(now, false);  // Only if tick() has fallen far behind.
   if (!run_.empty() && now >= run_.front().sighting.time + kMaxRunTime) close_run();
   if (run_.empty()) shared_.sink.run_began(id_);
 
@@ -60,7 +68,8 @@ bool TaggedChain::prepare(Nanos now) {
   round_first_ = std::min(round_first_, now);
   if (!std::exchange(idle_, false) && now > last_ + kPause) resumed_ = now;
   Nanos next_look = round_first_ + (resumed_ < now - kSteadyFor ? shortest_round_ : kShortestBurstRound);
-  if (round_ready_ == kForever && now >= next_look && lanes_.shared_done(now)) {
+  const Nanos latest = block_limit() - closing_time();  // It moves as flows are added.
+  if (round_ready_ == kForever && (now >= latest || (now >= next_look && lanes_.shared_done(now)))) {
     round_ready_ = now;  // tick() closes it, once the whole batch admitted under the old MAC has left.
     nearer = true;
   }
@@ -70,40 +79,64 @@ bool TaggedChain::prepare(Nanos now) {
   return nearer;
 }
 
-void TaggedChain::tick(Nanos now) {
+size_t TaggedChain::tick(Nanos now) {
   now -= now % kMicrosecond;
-  if (now < deadline()) return;
-  if (block_limit() != kForever) return close_round(now, false);
-  flows_.forget();
-  lanes_ = {};
-  run_ = std::vector<Detail>();
-  idle_ = true;
+  if (now < deadline()) return 0;
+  const size_t visited = std::min(flows_.size(), kFlowsPerPart);
+  if (block_limit() != kForever) {
+    close_part(now, false);
+  } else if (flows_.forget_part()) {
+    lanes_ = {};
+    run_ = std::vector<Detail>();
+    idle_ = true;
+  }
+  return visited;
 }
 
 void TaggedChain::finish(Nanos now) {
-  if (block_limit() != kForever) close_round(now - now % kMicrosecond, true);
+  while (block_limit() != kForever) close_round(now - now % kMicrosecond, true);
+}
+
+timing::Planner TaggedChain::planner() const { return {max_delay_, shared_.options.tick, noise_us_, bits_}; }
+
+void TaggedChain::begin_round(Nanos now, bool all_blocks) {
+  rate_ = meter_.rate(std::max(now - std::min(round_first_, now), kShortestBurstRound));
+  rate_.steady = steady(now);
+  const Nanos next_round = std::max(shortest_round_, lanes_.time_to_carry(planner(), rate_));
+  const Nanos wait = static_cast<Nanos>(kRoundMargin * next_round) + 2 * closing_time();
+  const bool keep_none = all_blocks || rate_.spaced < kLongBlockRate;
+  flows_.begin_round(keep_none ? kForever : now + wait - kMaxBlockTime);
+}
+
+// Closes the next part of the round that is closing, or else the first of a new one.
+void TaggedChain::close_part(Nanos now, bool all_blocks) {
+  Run run = take_run(now);
+  if (!flows_.closing()) begin_round(now, all_blocks);
+  if (std::optional<Flows::Closing> closing = flows_.close_part(now, lanes_)) {
+    if (!closing->round.unfinished) carry(*closing, now);
+    run.manifest.round = std::move(closing->round);
+  }
+  round_ready_ = flows_.closing() ? now : kForever;
+  if (!flows_.closing()) {
+    round_first_ = kForever;
+    meter_.restart();  // What came between the parts is no part of the next round.
+  }
+  quick_until_ = kLongAgo;
+  if (run.count > 0 || run.manifest.round) write(std::move(run));
+}
+
+void TaggedChain::carry(Flows::Closing& closing, Nanos now) {
+  const timing::Planner planner = this->planner();
+  shared_.stats.own_lanes += lanes_.grant(planner, rate_, closing.steady, own_lanes_);
+  closing.round.plan = lanes_.carry(planner, rate_, closing.mac, last_, now);
+  closing.round.wall_offset = shared_.wall_offset;
+  ++shared_.stats.rounds;
 }
 
 void TaggedChain::close_round(Nanos now, bool all_blocks) {
-  Run run = take_run(now);
-  const timing::Planner planner(max_delay_, shared_.options.tick, noise_us_, bits_);
-  timing::Rate rate = meter_.take(std::max(now - std::min(round_first_, now), kShortestBurstRound));
-  rate.steady = steady(now);
-  const Nanos next_round = std::max(shortest_round_, lanes_.time_to_carry(planner, rate));
-  const bool keep_none = all_blocks || rate.spaced < kLongBlockRate;
-  const Nanos keep_from =
-      keep_none ? kForever : now + static_cast<Nanos>(kRoundMargin * next_round) - kMaxBlockTime;
-
-  if (std::optional<Flows::Closing> closing = flows_.close_round(now, keep_from, lanes_)) {
-    shared_.stats.own_lanes += lanes_.grant(planner, rate, closing->steady, own_lanes_);
-    closing->round.plan = lanes_.carry(planner, rate, closing->mac, last_, now);
-    closing->round.wall_offset = shared_.wall_offset;
-    run.manifest.round = std::move(closing->round);
-    ++shared_.stats.rounds;
-  }
-  round_first_ = kForever;
-  round_ready_ = kForever;
-  if (run.count > 0 || run.manifest.round) write(std::move(run));
+  do {
+    close_part(now, all_blocks);
+  } while (flows_.closing());
 }
 
 void TaggedChain::close_run() {

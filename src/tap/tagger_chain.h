@@ -39,7 +39,7 @@ class TaggedChain {
   }
 
   Nanos deadline() const;
-  void tick(Nanos now);
+  size_t tick(Nanos now);  // Does one step. Returns about how many flows it visited.
   void close_run();
   void finish(Nanos now);
   void set_noise(uint32_t noise_us) { noise_us_ = noise_us; }
@@ -47,6 +47,11 @@ class TaggedChain {
   bool prepare(Nanos now);
   bool steady(Nanos now) const;
   Nanos block_limit() const;
+  Nanos closing_time() const;
+  timing::Planner planner() const;
+  void begin_round(Nanos now, bool all_blocks);
+  void close_part(Nanos now, bool all_blocks);
+  void carry(Flows::Closing& closing, Nanos now);
   void close_round(Nanos now, bool all_blocks);
   Run take_run(Nanos now);
   void write(Run run);
@@ -68,9 +73,10 @@ class TaggedChain {
   uint32_t noise_us_;
   Nanos resumed_ = kLongAgo;      // When its last pause ended.
   Nanos round_first_ = kForever;  // The first packet since the last round.
-  Nanos round_ready_ = kForever;  // When a packet found that the round may close.
+  Nanos round_ready_ = kForever;  // When the round, or its next part, was found ready to close.
   bool idle_ = true;              // It has no flows and holds no memory.
   std::vector<Tag> recalled_;     // For the next run's manifest.
+  timing::Rate rate_;             // Of the round that is closing.
   Meter meter_;
   Flows flows_;
 };

@@ -38,20 +38,24 @@ void Flows::Block::add(const Sighting& packet) {
 Flows::Flow* Flows::admit(Tag tag) {
   if (shared_.stats.flows >= shared_.options.max_flows) return nullptr;
   if (flows_.size() >= (policy_ == pb::FLOWS_AUTO ? kMostAutoFlows : kMostConnectionFlows)) return nullptr;
-  const auto [entry, added] = flows_.try_emplace(tag, Flow{.number = next_flow_});
-  next_flow_ += added;
-  shared_.stats.flows += added;
-  return &entry->second;
+  ++shared_.stats.flows;
+  return &flows_.add(tag, {.number = next_flow_++});
+}
+
+void Flows::remove(size_t place) {
+  flows_.remove_at(place);
+  --shared_.stats.flows;
 }
 
 Flows::Flow* Flows::find_or_admit(Tag tag) {
-  if (const auto found = flows_.find(tag); found != flows_.end()) return &found->second;
+  if (Flow* flow = flows_.find(tag)) return flow;
   return policy_ == pb::FLOWS_CONNECTION ? admit(tag) : nullptr;
 }
 
 Opened Flows::open_block(Flow& flow, const Detail& packet, Lanes& lanes) {
   Opened opened{.tag = packet.sighting.tag, .flow = flow.number, .block = flow.block.number};
   if (opened.block == 0) opened.connection = packet.connection;
+  if (sweep_) sweep_->oldest_kept = std::min(sweep_->oldest_kept, packet.sighting.time);
   if (Lanes::Own* lane = lanes.find(opened.tag)) {
     lane->opened = true;
     opened.own_lane = lane->modulator.plan();
@@ -70,13 +74,9 @@ std::vector<Opened> Flows::account(std::span<const Detail> run, Lanes& lanes) {
   const bool on_probation = policy_ == pb::FLOWS_AUTO;
   if (on_probation) probation_.fit(pool_.packets);
 
-  // These look-ups do not depend on each other, so their cache misses overlap.
-  for (const Detail& packet : run) {
-    if (const auto found = flows_.find(packet.sighting.tag); found != flows_.end()) {
-      __builtin_prefetch(&found->second.number);
-    } else if (on_probation) {
-      probation_.prefetch(packet.sighting.tag);
-    }
+  if (!flows_.empty()) {
+    for (const Detail& packet : run) flows_.prefetch_bucket(packet.sighting.tag);
+    for (const Detail& packet : run) flows_.prefetch_entry(packet.sighting.tag);
   }
 
   std::vector<Sighting> sustained;
@@ -93,27 +93,28 @@ std::vector<Opened> Flows::account(std::span<const Detail> run, Lanes& lanes) {
 
   // Only now, since all of a run's packets of one connection belong to one block.
   for (const Sighting& sighting : sustained) {
+    if (flows_.find(sighting.tag) != nullptr) continue;
     if (Flow* flow = admit(sighting.tag)) flow->block.last = sighting.time;
   }
   return opened;
 }
 
-timing::Mac Flows::close_block(uint64_t flow, Block& block, Tag tag, Closed& record) const {
+timing::Mac Flows::close_block(uint64_t flow, Block& block, Tag tag, Closed& record) {
   record = {tag, block.packets, block.first, block.last};
   const timing::Mac mac = timing::block_mac(keys_, log_, flow, block.number, block.packets, block.sum);
   const bool thin = block.packets < kThinPackets;
   block = {.last = block.last,
            .number = block.number + 1,
            .thin_blocks = static_cast<uint8_t>(thin ? block.thin_blocks + 1 : 0)};
+  sweep_->mac.add(mac);
   return mac;
 }
 
-void Flows::close_own_block(Tag tag, Flow& flow, Nanos now, Lanes& lanes, Closing& closing,
-                            timing::RoundMac& mac) {
+void Flows::close_own_block(Tag tag, Flow& flow, Nanos now, Lanes& lanes, Closing& closing) {
   const Block block = flow.block;
   if (block.own_lane) lanes.end(tag);
   const timing::Mac own = close_block(flow.number, flow.block, tag, closing.round.blocks.emplace_back());
-  mac.add(own);
+  if (closing.round.unfinished) return;  // Its next block may open before lanes are granted.
 
   const Nanos lasted = block.last - block.first;
   const bool steady = lasted >= kSteadyFor && !block.paused && now - block.last <= kStoppedAfter;
@@ -124,36 +125,52 @@ void Flows::close_own_block(Tag tag, Flow& flow, Nanos now, Lanes& lanes, Closin
   closing.steady.push_back({tag, own, rate, block.last});
 }
 
-std::optional<Flows::Closing> Flows::close_round(Nanos now, Nanos keep_from, Lanes& lanes) {
-  Closing closing{.round = {.first_number = next_number_, .pool_block = pool_.number}};
-  timing::RoundMac mac;
-  if (pool_.packets > 0) mac.add(close_block(kPoolFlow, pool_, 0, closing.round.pool.emplace()));
+void Flows::visit(size_t place, Nanos now, Lanes& lanes, Closing& closing) {
+  Flow& flow = flows_.value_at(place);
+  const Block& block = flow.block;
+  if (block.packets == 0) {
+    if (now - block.last >= kFlowExpiry) remove(place);
+  } else if (block.first >= sweep_->keep_from && now - block.last <= kStoppedAfter) {
+    sweep_->oldest_kept = std::min(sweep_->oldest_kept, block.first);
+  } else {
+    close_own_block(flows_.tag_at(place), flow, now, lanes, closing);
+    if (policy_ == pb::FLOWS_AUTO && block.thin_blocks >= kMostThinBlocks) remove(place);
+  }
+}
 
-  oldest_kept_ = kForever;
-  shared_.stats.flows -= erase_if(flows_, [&](auto& entry) {
-    Flow& flow = entry.second;
-    const Block& block = flow.block;
-    if (block.packets == 0) return now - block.last >= kFlowExpiry;
-    if (block.first >= keep_from && now - block.last <= kStoppedAfter) {
-      oldest_kept_ = std::min(oldest_kept_, block.first);
-      return false;
-    }
-    close_own_block(entry.first, flow, now, lanes, closing, mac);
-    return policy_ == pb::FLOWS_AUTO && block.thin_blocks >= kMostThinBlocks;
-  });
+void Flows::begin_round(Nanos keep_from) {
+  sweep_ = {.keep_from = keep_from, .unvisited = flows_.size(), .first_number = next_number_};
+}
 
-  const size_t closed = closing.round.blocks.size() + closing.round.pool.has_value();
-  if (closed == 0) return std::nullopt;
+std::optional<Flows::Closing> Flows::close_part(Nanos now, Lanes& lanes) {
+  // The last part is a whole one, of the oldest flows, since only its flows can get own lanes.
+  const size_t left = (std::max<size_t>(sweep_->unvisited, 1) - 1) / kFlowsPerPart * kFlowsPerPart;
+  Closing closing{.round = {.first_number = next_number_, .unfinished = left > 0}};
+  Round& round = closing.round;
+  while (sweep_->unvisited > left) visit(--sweep_->unvisited, now, lanes, closing);
+  if (!round.unfinished) {
+    round.pool_block = pool_.number;
+    if (pool_.packets > 0) close_block(kPoolFlow, pool_, 0, round.pool.emplace());
+  }
+
+  const size_t closed = round.blocks.size() + round.pool.has_value();
   next_number_ += closed;
   shared_.stats.blocks += closed;
-  closing.mac = mac.finish(keys_);
+  if (round.unfinished) return closed == 0 ? std::nullopt : std::optional(std::move(closing));
+
+  const Sweep sweep = *std::exchange(sweep_, std::nullopt);
+  oldest_kept_ = sweep.oldest_kept;
+  if (next_number_ == sweep.first_number) return std::nullopt;
+  closing.mac = sweep.mac.finish(keys_);
   return closing;
 }
 
-void Flows::forget() {
-  shared_.stats.flows -= flows_.size();
-  flows_ = decltype(flows_)();
+bool Flows::forget_part() {
+  for (size_t i = 0; i < kFlowsPerPart && !flows_.empty(); ++i) remove(flows_.size() - 1);
+  if (!flows_.empty()) return false;
+  flows_ = {};
   probation_ = {};
+  return true;
 }
 
 }  // namespace cw::tap

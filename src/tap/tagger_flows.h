@@ -1,9 +1,9 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <span>
 
 #include "chain.pb.h"
+#include "tap/tag_table.h"
 #include "tap/tagger_lanes.h"
 #include "tap/tagger_probation.h"
 #include "tap/tagger_shared.h"
@@ -16,18 +16,20 @@ inline constexpr Nanos kFlowExpiry = 15 * kSecond;
 // Traffic with a gap longer than this is not counted on to go on.
 inline constexpr Nanos kPause = 60 * kMillisecond;
 
-// In one chain, under each policy. They bound the time that closing a round can take, and keep one chain
-// from using up the tagger's flows.
+// In one chain, under each policy. They keep one chain from using up the tagger's flows.
 inline constexpr size_t kMostAutoFlows = 1 << 14;
 inline constexpr size_t kMostConnectionFlows = 1 << 20;
+
+// The most flows that one step closes or forgets, which bounds how long packets wait for it.
+inline constexpr size_t kFlowsPerPart = 1024;
 
 // One chain's flows and their open blocks, under its flow policy.
 class Flows {
  public:
-  // What the end of a round gives.
+  // What closing one part of a round gives.
   struct Closing {
-    Round round;  // Without its plan or wall offset.
-    timing::Mac mac;
+    Round round;      // Without its plan or wall offset.
+    timing::Mac mac;  // Only the last part has this and the next.
     std::vector<SteadyBlock> steady;
   };
 
@@ -39,15 +41,20 @@ class Flows {
   // Adds a run's packets to their blocks. Returns the blocks that open in it.
   std::vector<Opened> account(std::span<const Detail> run, Lanes& lanes);
 
-  // Closes the pool's block, and every other that has stopped or that began before `keep_from`. Nothing if
-  // there was none.
-  std::optional<Closing> close_round(Nanos now, Nanos keep_from, Lanes& lanes);
+  // Begins to close a round: the pool's block, and every other that has stopped or began before `keep_from`.
+  void begin_round(Nanos keep_from);
 
-  // When the oldest block that the last round left open began; kForever if it left none.
+  // Closes the next part; closing() turns false after the last. Nothing if there is nothing to tell.
+  std::optional<Closing> close_part(Nanos now, Lanes& lanes);
+  bool closing() const { return sweep_.has_value(); }
+
+  // No block that the last round left open began before this; kForever if it left none.
   Nanos oldest_kept() const { return oldest_kept_; }
 
-  // Frees all memory. No block may be open.
-  void forget();
+  // Forgets one part's worth of flows. Returns true once all memory is freed. No block may be open.
+  bool forget_part();
+
+  size_t size() const { return flows_.size(); }
 
  private:
   struct Block {
@@ -69,22 +76,35 @@ class Flows {
     uint64_t number = 0;
   };
 
+  // A round that is closing. It visits the table's places downwards, so removals and new flows do not upset
+  // it.
+  struct Sweep {
+    Nanos keep_from = 0;
+    size_t unvisited = 0;
+    uint64_t first_number = 0;
+    Nanos oldest_kept = kForever;
+    timing::RoundMac mac;
+  };
+
   Flow* find_or_admit(Tag tag);
   Flow* admit(Tag tag);
-  static Opened open_block(Flow& flow, const Detail& packet, Lanes& lanes);
-  timing::Mac close_block(uint64_t flow, Block& block, Tag tag, Closed& record) const;
-  void close_own_block(Tag tag, Flow& flow, Nanos now, Lanes& lanes, Closing& closing, timing::RoundMac& mac);
+  void remove(size_t place);
+  Opened open_block(Flow& flow, const Detail& packet, Lanes& lanes);
+  timing::Mac close_block(uint64_t flow, Block& block, Tag tag, Closed& record);
+  void close_own_block(Tag tag, Flow& flow, Nanos now, Lanes& lanes, Closing& closing);
+  void visit(size_t place, Nanos now, Lanes& lanes, Closing& closing);
 
   TaggerShared& shared_;
   pb::FlowPolicy policy_;
   size_t most_steady_;
   LogId log_;
   Block pool_;
-  boost::unordered_flat_map<Tag, Flow> flows_;
+  TagTable<Flow> flows_;
   Probation probation_;
   uint64_t next_flow_ = kFirstOwnFlow;
   uint64_t next_number_ = 0;
   Nanos oldest_kept_ = kForever;
+  std::optional<Sweep> sweep_;
   timing::Keys keys_;
 };
 

@@ -26,12 +26,12 @@ class Meter {
     ++packets_;
   }
 
-  // The rate since the last call, which was `elapsed` ago.
-  timing::Rate take(Nanos elapsed) {
+  // The rate since restart(), which was `elapsed` ago.
+  timing::Rate rate(Nanos elapsed) const {
     const double seconds = static_cast<double>(elapsed) / kSecond;
-    return {std::exchange(packets_, 0) / seconds, std::exchange(spaced_, 0) / seconds,
-            std::exchange(crowded_, 0) / seconds};
+    return {packets_ / seconds, spaced_ / seconds, crowded_ / seconds};
   }
+  void restart() { packets_ = spaced_ = crowded_ = 0; }
 
   static constexpr int kSpacingShift = 20;  // About a millisecond.
 

@@ -60,7 +60,7 @@ bool Assembler::step() {
     if (!packetless) deal_loose();
     open(entry);
     if (!packetless) deal(entry);
-    if (entry.manifest.round) close_round(entry);
+    if (entry.manifest.round) close_part(entry);
   }
   manifests_.pop();
   return true;
@@ -70,21 +70,25 @@ bool Assembler::step() {
 void Assembler::begin_log(const Entry& entry) {
   deal_loose();
   const Place place{sent_.head(), last_run_};
-  const auto rescue = [&](Open& block) {
-    if (!block.notes || !block.notes->has_findings()) return;
+  const auto rescue = [&](std::unique_ptr<Notes>& notes, Place start, Nanos time) {
+    if (!notes || !notes->has_findings()) return;
     Case strays{.type = Case::Type::kRescued,
                 .log = log_,
-                .start = block.start,
+                .start = start,
                 .end = place,
                 .offset = offset_,
                 .wall_offset = offset_ + wall_offset_};
-    strays.blocks.push_back({.flow = kStrayFlow,
-                             .closed = {.first = block.last_seen, .last = block.last_seen},
-                             .notes = std::move(block.notes)});
+    strays.blocks.push_back(
+        {.flow = kStrayFlow, .closed = {.first = time, .last = time}, .notes = std::move(notes)});
     judge_.open(std::move(strays));
   };
-  if (pool_) rescue(*pool_);
-  for (auto& [tag, block] : own_) rescue(block);
+  if (closing_) {
+    for (ClosedBlock& block : closing_->round.blocks)
+      rescue(block.notes, closing_->round.start, block.closed.last);
+  }
+  if (pool_) rescue(pool_->notes, pool_->start, pool_->last_seen);
+  for (auto& [tag, block] : own_) rescue(block.notes, block.start, block.last_seen);
+  closing_.reset();
   pool_.reset();
   own_.clear();
   survey();
@@ -206,48 +210,58 @@ void Assembler::deal_ghosts(const Segment& segment, uint64_t start, std::span<co
   judge_.open(std::move(found));
 }
 
-void Assembler::close_round(const Entry& entry) {
-  const tap::Round& round = *entry.manifest.round;
+void Assembler::close_part(const Entry& entry) {
+  const tap::Round& part = *entry.manifest.round;
   const Place end{next_undealt(), entry.id};
-  wall_offset_ = round.wall_offset - entry.offset;
-  Case closed{.log = log_,
-              .start = end,
-              .end = end,
-              .first_number = round.first_number,
-              .offset = entry.offset,
-              .wall_offset = round.wall_offset,
-              .last = kLongAgo};
-  closed.blocks.reserve(round.blocks.size() + 1);
-  timing::RoundMac mac;
+  if (!closing_) {
+    closing_ = {.round = {.log = log_, .start = end, .first_number = part.first_number, .last = kLongAgo}};
+    closing_->round.blocks.reserve(part.blocks.size() + 1);
+  }
+  Case& round = closing_->round;
+  round.end = end;
   const auto add = [&](Open block, const tap::Closed& record) {
-    closed.start = std::min(closed.start, block.start);
-    closed.last = std::max(closed.last, record.last);
-    closed.whole &= block.flow != ClosedBlock::kUnknownFlow;
-    mac.add(closed.blocks.emplace_back(close(std::move(block), record)).mac);
+    round.start = std::min(round.start, block.start);
+    round.last = std::max(round.last, record.last);
+    round.whole &= block.flow != ClosedBlock::kUnknownFlow;
+    closing_->oldest_last = std::min(closing_->oldest_last, record.last);
+    closing_->mac.add(round.blocks.emplace_back(close(std::move(block), record)).mac);
   };
 
-  // Packets in a pool that the tagger does not know of must still spoil the MAC.
-  Open pool = pool_ ? std::move(*pool_) : Open{.flow = kPoolFlow, .start = end};
-  pool.number = round.pool_block;
-  if (round.pool) {
-    add(std::move(pool), *round.pool);
-  } else if (pool.packets > 0) {
-    mac.add(close(std::move(pool), {}).mac);
-  }
-  pool_.reset();
-  for (const tap::Closed& record : round.blocks) {
+  for (const tap::Closed& record : part.blocks) {
     const auto own = own_.find(record.tag);
     add(own != own_.end() ? std::move(own->second) : Open{.flow = ClosedBlock::kUnknownFlow, .start = end},
         record);
     if (own != own_.end()) own_.erase(own);
   }
+  if (part.unfinished) return;
+
+  // Packets in a pool that the tagger does not know of must still spoil the MAC.
+  Open pool = pool_ ? std::move(*pool_) : Open{.flow = kPoolFlow, .start = end};
+  pool_.reset();
+  pool.number = part.pool_block;
+  if (part.pool) {
+    add(std::move(pool), *part.pool);
+  } else if (pool.packets > 0) {
+    closing_->mac.add(close(std::move(pool), {}).mac);
+  }
+  end_round(entry);
+}
+
+void Assembler::end_round(const Entry& entry) {
+  const tap::Round& part = *entry.manifest.round;
+  const timing::Mac mac = closing_->mac.finish(keys_);
+  Case round = std::move(closing_->round);
+  closing_.reset();
+  round.offset = entry.offset;
+  round.wall_offset = part.wall_offset;
+  wall_offset_ = part.wall_offset - entry.offset;
   survey();
 
   if (shared_carry_) std::exchange(shared_carry_, nullptr)->end();
-  if (closed.blocks.empty() || judge_.saved(log_, round.first_number + closed.blocks.size())) return;
-  shared_carry_ = closed.carry =
-      std::make_shared<Carry>(keys_, mac.finish(keys_), round.plan, bits_, path_.usual_delay(), true);
-  judge_.open(std::move(closed));
+  if (round.blocks.empty() || judge_.saved(log_, round.first_number + round.blocks.size())) return;
+  shared_carry_ = round.carry =
+      std::make_shared<Carry>(keys_, mac, part.plan, bits_, path_.usual_delay(), true);
+  judge_.open(std::move(round));
 }
 
 ClosedBlock Assembler::close(Open block, const tap::Closed& closed) const {
@@ -273,12 +287,14 @@ void Assembler::survey() {
 Place Assembler::oldest_start() const {
   Place oldest{next_undealt(), last_run_};
   if (pool_) oldest = std::min(oldest, pool_->start);
+  if (closing_) oldest = std::min(oldest, closing_->round.start);
   return std::min(oldest, own_start_.value_or(oldest));
 }
 
 Nanos Assembler::oldest_last() const {
   Nanos oldest = loose_.empty() ? kForever : loose_.front().segment.first;
   if (pool_) oldest = std::min(oldest, pool_->last_seen + offset_);
+  if (closing_) oldest = std::min(oldest, closing_->oldest_last + offset_);
   return own_.empty() ? oldest : std::min(oldest, own_last_ + offset_);
 }
 

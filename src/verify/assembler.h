@@ -26,7 +26,9 @@ class Assembler {
   Nanos read() const { return read_; }
 
   bool idle() const { return manifests_.empty() && !any_open() && loose_.empty(); }
-  size_t open_blocks() const { return own_.size() + (pool_ ? 1 : 0); }
+  size_t open_blocks() const {
+    return own_.size() + (pool_ ? 1 : 0) + (closing_ ? closing_->round.blocks.size() : 0);
+  }
 
   // Where the oldest open block began, or else the next packet.
   Place oldest_start() const;
@@ -63,6 +65,13 @@ class Assembler {
     std::unique_ptr<Notes> notes;
   };
 
+  // The parts so far of a round that the tagger has not finished closing.
+  struct Closing {
+    Case round;
+    timing::RoundMac mac;
+    Nanos oldest_last = kForever;
+  };
+
   // Ghosts between two runs.
   struct Loose {
     Segment segment;
@@ -75,13 +84,14 @@ class Assembler {
   void open(const Entry& entry);
   void deal(const Entry& entry);
   void note(const Trace& trace, Open& block);
-  void close_round(const Entry& entry);
+  void close_part(const Entry& entry);
+  void end_round(const Entry& entry);
   ClosedBlock close(Open block, const tap::Closed& closed) const;
 
   Open* block_for(const Trace& ghost);
   void deal_loose();
   void deal_ghosts(const Segment& segment, uint64_t start, std::span<const Trace> ghosts);
-  bool any_open() const { return pool_ || !own_.empty(); }
+  bool any_open() const { return pool_ || !own_.empty() || closing_; }
   uint64_t next_undealt() const { return loose_.empty() ? sent_.head() : loose_.front().start; }
   void survey();
 
@@ -100,6 +110,7 @@ class Assembler {
   Nanos read_ = kLongAgo;
   std::optional<Open> pool_;
   boost::unordered_flat_map<Tag, Open> own_;
+  std::optional<Closing> closing_;
   std::shared_ptr<Carry> shared_carry_;
   std::vector<Loose> loose_;
   Tag last_tag_ = 0;  // Of the last packet dealt.

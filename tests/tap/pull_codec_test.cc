@@ -76,6 +76,7 @@ class Maker {
     manifest.round =
         Round{number(), number(), {}, list([&] { return closed(word()); }), plan(), Nanos(random_())};
     if (coin()) manifest.round->pool = closed(0);
+    manifest.round->unfinished = coin();
     return manifest;
   }
 

@@ -82,7 +82,8 @@ void TaggerRig::append(ChainId /*id*/, Run run, std::span<const Detail> packets)
 
   if (const std::optional<Round>& round = run.manifest.round) {
     EXPECT_EQ(round->first_number, blocks.size());
-    EXPECT_EQ(round->pool.has_value(), pool_.packets > 0);
+    EXPECT_EQ(round->pool.has_value(), pool_.packets > 0 && !round->unfinished);
+    EXPECT_LE(round->blocks.size(), kFlowsPerPart);
     pool_.number = round->pool_block;
     if (round->pool) close(pool_, *round->pool, run.last);
     for (const Closed& closed : round->blocks) {

@@ -78,6 +78,31 @@ TEST(Tagger, AConnectionThatComesBackAfterExpiryIsANewFlow) {
   EXPECT_EQ(own_flows(rig), 3);
 }
 
+TEST(Tagger, ABigRoundClosesInParts) {
+  constexpr uint32_t kFlows = 5 * kFlowsPerPart;
+  TaggerRig rig(pb::FLOWS_CONNECTION);
+  rig.send_steadily(1, kFlows, 50 * kMicrosecond, 0, 4 * kSecond);
+  rig.finish(4 * kSecond);
+  EXPECT_EQ(own_flows(rig), kFlows);
+  EXPECT_TRUE(std::ranges::any_of(
+      rig.runs, [](const tap::Run& run) { return run.manifest.round && run.manifest.round->unfinished; }));
+}
+
+TEST(Tagger, OneTickClosesOrForgetsOnlyOnePart) {
+  constexpr uint32_t kFlows = 3 * kFlowsPerPart;
+  TaggerRig rig(pb::FLOWS_CONNECTION);
+  rig.send_steadily(1, kFlows, kMicrosecond, 0, kFlows * kMicrosecond);
+  for (size_t part = 1; part <= 3; ++part) {
+    rig.tagger.tick(1200 * kMillisecond);
+    EXPECT_EQ(rig.blocks.size(), part * kFlowsPerPart);
+  }
+  for (size_t part = 1; part <= 3; ++part) {
+    rig.tagger.tick(kSecond + kFlowExpiry);
+    EXPECT_EQ(rig.tagger.stats().flows, kFlows - part * kFlowsPerPart);
+  }
+  EXPECT_EQ(rig.tagger.next_deadline(), kForever);
+}
+
 TEST(Tagger, ATrickleGoesBackToThePool) {
   TaggerRig rig;
   rig.send_steadily(1, 1, kCallGap, 0, 2 * kSecond);

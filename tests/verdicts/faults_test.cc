@@ -29,6 +29,19 @@ TEST_P(Faults, AVerifiersCrashesCostNoVerdict) {
   expect_all_caught(rig.finish());
 }
 
+TEST(BigRounds, AreJudgedRightThroughAVerifiersCrashes) {
+  Rig rig({.rate = 12'000, .flows = pb::FLOWS_CONNECTION, .tamper = some_tampering()});
+  for (int crash = 0; crash < 8; ++crash) {
+    rig.run_traffic(rig.world().dice().between(100 * kMillisecond, 2 * kSecond));
+    rig.verifier().kill();
+    rig.verifier().start();
+  }
+  rig.run_traffic(3 * kSecond);
+  const Audit audit = rig.finish();
+  expect_all_caught(audit);
+  EXPECT_GT(share(audit.clean_blocks, audit.blocks), 0.9);
+}
+
 TEST_P(Faults, ALongOutageOfATapsAnswersOrOfTheLedgerCostsOnlyTime) {
   Rig rig(settings());
   rig.run_traffic(3 * kSecond);
