@@ -15,11 +15,13 @@ constexpr Nanos kLeastWait = 2500 * kMillisecond;
 // As many as the station's rate calls for, within half of the machine.
 size_t threads_for(const Plan& plan, const StationSettings& station) {
   constexpr double kRatePerThread = 12'000;
+  constexpr double kRateForSourceThread = 200'000;  // Messages, which cost most, level off before this.
   if (plan.workload.station_threads > 0) return plan.workload.station_threads;
   double rate = 0;
   for (const Route& route : station.routes) rate += route.rate;
   const size_t room = std::max<size_t>(1, usable_cores() / 2 / plan.shape.servers_per_host);
-  return std::min({room, size_t{4}, static_cast<size_t>(rate / kRatePerThread) + 1});
+  return std::min({room, rate < kRateForSourceThread ? size_t{4} : size_t{5},
+                   static_cast<size_t>(rate / kRatePerThread) + 1});
 }
 
 Result<Experiment::Reader> reader_for(const Plan& plan, size_t server) {

@@ -56,11 +56,12 @@ void StationRunner::start(StationSettings settings, TruthHandler on_truth) {
   station_ = std::make_unique<Station>(std::move(settings), static_cast<Outlet&>(*this));
   on_truth_ = std::move(on_truth);
 
-  // Shares count back from the last link, so that it and the busy source are on different threads.
+  // Shares count back from the last link, so that the busy source is on another thread, with the least share.
   std::vector<std::vector<Stage>> shares(std::clamp<size_t>(options_.threads, 1, ports_.size()));
-  for (size_t i = 0; i < ports_.size(); ++i) {
-    const Stage stage = last_link() - static_cast<Stage>(i);
-    shares[i * shares.size() / ports_.size()].push_back(stage == kAtSource ? sink() : stage);
+  Stage stage = last_link();
+  for (size_t i = 0; i < shares.size(); ++i) {
+    const size_t count = (ports_.size() + shares.size() - 1 - i) / shares.size();
+    for (; shares[i].size() < count; --stage) shares[i].push_back(stage == kAtSource ? sink() : stage);
   }
   for (const std::vector<Stage>& stages : shares) {
     threads_.emplace_back([this, stages](const std::stop_token& stop) { run(stages, stop); });
@@ -80,23 +81,17 @@ void StationRunner::receive(Stage stage) {
   io::UdpSocket& socket = ports_[stage].socket;
   const Nanos offset = wall_offset();
   for (int i = 0; i < kMaxReceivesInARow; ++i) {
-    const std::span<io::Datagram> datagrams = socket.receive();
-    const std::scoped_lock lock(mutex_);
-    for (const io::Datagram& datagram : datagrams)
-      station_->receive(stage, datagram.bytes, datagram.time + offset);
+    station_->receive(stage, socket.receive(), offset);
     if (socket.drained()) break;
   }
 }
 
 void StationRunner::release(Stage stage) {
-  std::unique_lock lock(mutex_);
   stage == sink() ? station_->generate(lab_now()) : station_->release(stage, lab_now());
-  lock.unlock();
   ports_[stage].sender.flush();
 }
 
 Nanos StationRunner::next_due(std::span<const Stage> stages) {
-  const std::scoped_lock lock(mutex_);
   Nanos due = kForever;
   for (const Stage stage : stages) due = std::min(due, station_->next_due(stage));
   return due;
@@ -117,15 +112,11 @@ void StationRunner::note_losses(Stage stage) {
   Port& port = ports_[stage];
   const uint64_t overflows = port.socket.dropped_messages();
   const uint64_t failed_sends = port.sender.totals().failed;
-  const std::scoped_lock lock(mutex_);
   if (std::exchange(port.overflows, overflows) != overflows) station_->note_overflow(stage, lab_now());
   if (std::exchange(port.failed_sends, failed_sends) != failed_sends) station_->note_failed_send(lab_now());
 }
 
-void StationRunner::take_truth() {
-  const std::scoped_lock lock(mutex_);
-  station_->take_truth(lab_now(), kChainsInAChore, on_truth_);
-}
+void StationRunner::take_truth() { station_->take_truth(lab_now(), kChainsInAChore, on_truth_); }
 
 void StationRunner::run(const std::vector<Stage>& stages, const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "station");

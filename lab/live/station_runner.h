@@ -1,6 +1,5 @@
 #pragma once
 
-#include <mutex>
 #include <thread>
 
 #include "io/udp_sender.h"
@@ -14,8 +13,7 @@ void sleep_until(Nanos lab_time);
 
 size_t usable_cores();
 
-// Puts a station on UDP sockets. Its threads share out the stages: they take turns at the station's logic,
-// and make their system calls, which cost far more, side by side.
+// Puts a station on UDP sockets. Its threads share out the stages, and do not wait for each other.
 class StationRunner final : private Station::Outlet {
  public:
   struct Options {
@@ -43,7 +41,7 @@ class StationRunner final : private Station::Outlet {
 
  private:
   // Each belongs to one thread. The source sends from the sink's.
-  struct Port {
+  struct alignas(64) Port {
     io::UdpSocket socket;
     io::UdpSender sender;
     uint64_t overflows = 0;
@@ -56,6 +54,7 @@ class StationRunner final : private Station::Outlet {
   Stage last_link() const { return sink() - 1; }
 
   void send(Stage from, const io::Endpoint& to, Bytes datagram, uint64_t order) override;
+  void lend(Stage from, Bytes memory) override { ports_[from].sender.lend(memory); }
   void run(const std::vector<Stage>& stages, const std::stop_token& stop);
   Nanos next_due(std::span<const Stage> stages);
   void receive(Stage stage);
@@ -68,7 +67,6 @@ class StationRunner final : private Station::Outlet {
   std::vector<Port> ports_;  // By stage.
   Nanos next_fine_tick_ = 0;
   TruthHandler on_truth_;
-  std::mutex mutex_;  // Guards the station.
   std::unique_ptr<Station> station_;
   std::vector<std::jthread> threads_;
 };

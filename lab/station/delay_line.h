@@ -17,6 +17,8 @@ class DelayLine {
 
   bool full() const { return bytes_.size() - head_ > kMaxBytes; }
 
+  Bytes memory() const { return bytes_; }  // Where most of what release() gives next will lie.
+
   // Quick while times rise. Packets that were out of order take the slow way.
   void add(Nanos due, Label label, Bytes datagram) {
     while (!queue_.empty() && queue_.back().due > due) set_last_aside();
@@ -30,7 +32,7 @@ class DelayLine {
   template <typename Send>
   void release(Nanos now, Send send) {
     released_.clear();
-    if (head_ >= 4 * (bytes_.size() - head_)) {
+    if (head_ >= 2 * (bytes_.size() - head_)) {
       bytes_.erase(bytes_.begin(), bytes_.begin() + head_);
       head_ = 0;
     }

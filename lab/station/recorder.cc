@@ -8,71 +8,91 @@
 namespace cw::lab {
 
 void Recorder::sent(Bytes frame, uint64_t connection, bool last, Nanos now) {
-  flights_.push_back({.truth = {.sent = now, .connection = connection, .serial = next_serial()},
-                      .seen = now,
-                      .fingerprint = fingerprint(frame),
-                      .last = last});
-  if (!stamped_) fingerprints_.emplace(flights_.back().fingerprint, &flights_.back());
-}
-
-Flight* Recorder::by_serial(uint32_t serial) {
-  const uint32_t place = (serial - first_serial_) & ~kExtraSerial;
-  return serial < kExtraSerial && place < flights_.size() ? &flights_[place] : nullptr;
+  Flight& flight = flights_.add(connection, fingerprint(frame), last, now);
+  if (stamped_) return;
+  const std::scoped_lock lock(mutex_);
+  fingerprints_.emplace(flight.fingerprint, &flight);
 }
 
 Flight* Recorder::by_fingerprint(Stage stage, uint32_t print) {
+  const std::scoped_lock lock(mutex_);
   for (auto [entry, end] = fingerprints_.equal_range(print); entry != end; ++entry) {
-    if (!entry->second->ended && entry->second->stage < stage) return entry->second;
+    if (!entry->second->ended.get() && entry->second->stage.get() < stage) return entry->second;
   }
   return nullptr;
 }
 
-Flight* Recorder::reached(Stage stage, Bytes frame, Nanos time) {
-  if (stamped_ && stage == sink_) {
-    for (Extra& extra : extras_) extra.copies -= extra.serial == serial_of(frame);
-  }
-  Flight* flight = stamped_ ? by_serial(serial_of(frame)) : by_fingerprint(stage, fingerprint(frame));
-  if (flight == nullptr || flight->ended || flight->stage >= stage) {
-    if (stage == 0) given_up_ > 0 ? --given_up_ : ++news_.invented;
-    return nullptr;
-  }
-  if (stage == 0) {
-    flight->truth.departed = time;
-    departed_.push_back(flight);
-  } else if (flight->stage == kAtSource) {
-    return nullptr;
-  }
-  flight->stage = static_cast<int8_t>(stage);
-  flight->seen = time;
-  if (stage == 0 || stage == sink_) news_.changed += fingerprint(frame) != flight->fingerprint;
-  if (stage != sink_) return flight;
-  flight->truth.transit_us = std::clamp<Nanos>((time - flight->truth.departed) / kMicrosecond, 1, UINT16_MAX);
-  flight->end(flight->held ? Fate::kUnsure : Fate::kDelivered, 0);
+Flight* Recorder::follow(Stage stage, Bytes frame, Nanos time) {
+  Flight* flight = stamped_ ? flights_.find(serial_of(frame)) : by_fingerprint(stage, fingerprint(frame));
+  if (flight == nullptr || flight->ended.get()) return nullptr;
+  const Stage before = flight->stage.get();
+  if (before >= stage || (before == kAtSource && stage > 0)) return nullptr;
+  flight->seen.set(time);
+  flight->stage.set(static_cast<int8_t>(stage));
   return flight;
 }
 
+Flight* Recorder::reached(Stage stage, Bytes frame, Nanos time) {
+  Flight* flight = follow(stage, frame, time);
+  if (stage == 0) note_departure(frame, flight, time);
+  if (stage != sink_) return flight;
+  note_delivery(frame, flight, time);
+  return nullptr;
+}
+
+void Recorder::note_departure(Bytes frame, Flight* flight, Nanos time) {
+  const std::scoped_lock lock(mutex_);
+  if (flight == nullptr) {
+    given_up_ > 0 ? --given_up_ : ++news_.invented;
+    return;
+  }
+  news_.changed += fingerprint(frame) != flight->fingerprint;
+  flight->truth.departed = time;
+  departed_.push_back(flight);
+}
+
+void Recorder::note_delivery(Bytes frame, Flight* flight, Nanos time) {
+  const bool changed = flight != nullptr && fingerprint(frame) != flight->fingerprint;
+  if (flight == nullptr || flight->tamper || changed) {
+    const std::scoped_lock lock(mutex_);
+    news_.changed += changed;
+    for (Extra& extra : extras_) extra.copies -= stamped_ && extra.serial == serial_of(frame);
+  }
+  if (flight == nullptr) return;
+  flight->truth.transit_us = std::clamp<Nanos>((time - flight->truth.departed) / kMicrosecond, 1, UINT16_MAX);
+  flight->end(flight->held ? Fate::kUnsure : Fate::kDelivered, 0);
+}
+
 void Recorder::injected(const Injection& injection, uint32_t serial, int copies) {
+  const std::scoped_lock lock(mutex_);
   extras_.push_back({injection, serial, copies});
+}
+
+void Recorder::policy_sent() {
+  const std::scoped_lock lock(mutex_);
+  ++news_.policy_sends;
 }
 
 void Recorder::take_departed(Nanos overdue, const Inquest& inquest) {
   for (; !departed_.empty(); departed_.pop_front()) {
     Flight& flight = *departed_.front();
-    if (!flight.ended && flight.seen > overdue) break;
-    if (!flight.ended) flight.end(inquest(flight), hop_of(flight.stage));
+    if (!flight.ended.get()) {
+      if (flight.seen.get() > overdue) break;
+      flight.end(inquest(flight), hop_of(flight.stage.get()));
+    }
     news_.packets.push_back(flight.truth);
-    flight.stage = kTold;
+    flight.stage.set(kTold);
   }
 }
 
 void Recorder::forget_told(Nanos overdue, const Inquest& inquest) {
-  for (; !flights_.empty(); flights_.pop_front(), ++first_serial_) {
+  for (; !flights_.empty(); flights_.remove_front()) {
     Flight& flight = flights_.front();
-    if (flight.stage == kAtSource && flight.seen <= overdue) {
+    if (flight.stage.get() == kAtSource && flight.seen.get() <= overdue) {
       flight.end(inquest(flight), 0);
       news_.unseen.push_back(flight.truth);
       ++given_up_;
-    } else if (flight.stage != kTold) {
+    } else if (flight.stage.get() != kTold) {
       break;
     }
     if (!stamped_) fingerprints_.erase(fingerprints_.lower_bound(flight.fingerprint));
@@ -80,6 +100,7 @@ void Recorder::forget_told(Nanos overdue, const Inquest& inquest) {
 }
 
 Truth Recorder::take(Nanos now, const Inquest& inquest) {
+  const std::scoped_lock lock(mutex_);
   const Nanos overdue = now - kPatience;
   take_departed(overdue, inquest);
   forget_told(overdue, inquest);

@@ -3,37 +3,14 @@
 #include <deque>
 #include <functional>
 #include <map>
-#include <optional>
+#include <mutex>
 
-#include "lab/check/truth.h"
-#include "lab/path/tamperer.h"
-#include "lab/station/stage.h"
+#include "lab/station/flights.h"
 
 namespace cw::lab {
 
-// Serial numbers with this bit belong to packets that links and functions made.
-inline constexpr uint32_t kExtraSerial = 0x8000'0000;
-
-// A packet on its way along the chain.
-struct Flight {
-  PacketTruth truth;
-  Nanos seen = 0;     // When it reached `stage`.
-  Nanos overdue = 0;  // How much later than the model said the station has sent it on.
-  uint32_t fingerprint = 0;
-  int8_t stage = kAtSource;
-  bool last = false;  // Of its connection.
-  bool held = false;  // The lab kept it so long that it may rightly count as dropped.
-  bool ended = false;
-  std::optional<Tamper> tamper;
-
-  void end(Fate fate, size_t hop) {
-    truth.fate = fate;
-    truth.hop = hop;
-    ended = true;
-  }
-};
-
-// Follows each packet of one chain from the source to its end, and writes down the truth.
+// Follows each packet of one chain from the source to its end, and writes down the truth. sent() and take()
+// are for one thread; the rest are for any.
 class Recorder {
  public:
   // A packet that has not reached the next stage after this long never will.
@@ -45,18 +22,18 @@ class Recorder {
   // Frames that are not `stamped` with their serial number are known by their fingerprints.
   Recorder(bool stamped, Stage sink) : stamped_(stamped), sink_(sink) {}
 
-  uint32_t next_serial() const { return (first_serial_ + flights_.size()) & ~kExtraSerial; }
+  uint32_t next_serial() const { return flights_.next_serial(); }
   void sent(Bytes frame, uint64_t connection, bool last, Nanos now);
 
-  // Null if the frame is not one of the source's, has been here before or has already ended. Valid until
-  // take().
+  // Null if the frame is not one of the source's, has been here before or has ended, as all do at the sink.
+  // Valid until it ends.
   Flight* reached(Stage stage, Bytes frame, Nanos time);
 
-  Flight* by_serial(uint32_t serial);
+  const Flights& flights() const { return flights_; }
 
   // The packet with this serial counts as delivered once the sink has seen it `copies` times.
   void injected(const Injection& injection, uint32_t serial, int copies);
-  void policy_sent() { ++news_.policy_sends; }
+  void policy_sent();
 
   // Hands over what has ended since the last call. With a `now` of kForever, that is everything.
   Truth take(Nanos now, const Inquest& inquest);
@@ -69,6 +46,9 @@ class Recorder {
   };
 
   Flight* by_fingerprint(Stage stage, uint32_t print);
+  Flight* follow(Stage stage, Bytes frame, Nanos time);
+  void note_departure(Bytes frame, Flight* flight, Nanos time);
+  void note_delivery(Bytes frame, Flight* flight, Nanos time);
   void take_departed(Nanos overdue, const Inquest& inquest);
   void forget_told(Nanos overdue, const Inquest& inquest);
 
@@ -76,8 +56,8 @@ class Recorder {
 
   bool stamped_;
   Stage sink_;
-  std::deque<Flight> flights_;  // By serial.
-  uint32_t first_serial_ = 0;
+  Flights flights_;
+  alignas(64) std::mutex mutex_;  // Guards the rest, which stamped packets need only at the first link.
   std::deque<Flight*> departed_;
   std::multimap<uint32_t, Flight*> fingerprints_;
   std::deque<Extra> extras_;

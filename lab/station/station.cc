@@ -34,26 +34,27 @@ Station::Station(StationSettings settings, Outlet& outlet)
     : settings_(std::move(settings)),
       outlet_(outlet),
       sink_(sink_stage(settings_.path.functions.size())),
+      posts_(sink_),
       random_(settings_.seed),
+      strays_(settings_.tamper, settings_.path.functions.size(), scramble(settings_.seed, 1)),
       tamperer_(settings_.tamper, settings_.path.functions.size(), random_.bits()),
-      lines_(sink_),
       overflows_(sink_ + 2) {
   std::vector<double> rates(sink_);
   for (Route& route : settings_.routes) {
     for (Stage stage = 0; stage < sink_; ++stage) rates[stage] += route.stages[stage] ? route.rate : 0;
-    Mix mix(route.home && !route.recording ? route.rate : 0, route.seed, route.shares);
-    Recorder recorder(!route.recording, sink_);
-    Chain& chain = chains_.emplace_back(
-        Chain{.route = std::move(route), .mix = std::move(mix), .recorder = std::move(recorder)});
+    Chain& chain = chains_.emplace_back(std::move(route), sink_);
     by_vni_[chain.route.vni] = &chain;
     if (chain.route.home) home_chains_.push_back(&chain);
     if (chain.route.home) sources_.emplace(next_packet_time(chain), &chain);
   }
-  for (const LinkSettings& link : settings_.path.links) links_.emplace_back(link, random_.bits());
-  for (const FunctionSettings& function : settings_.path.functions) {
-    functions_.emplace_back(function, rates[function_stage(functions_.size())], random_.bits());
+  for (Stage stage = 0; stage < sink_; ++stage) {
+    if (is_link(stage)) {
+      posts_[stage].link.emplace(settings_.path.links[hop_of(stage)], random_.bits());
+    } else {
+      posts_[stage].function.emplace(settings_.path.functions[hop_of(stage)], rates[stage], random_.bits());
+    }
   }
-  if (!home_chains_.empty()) next_stray_ = after_seconds(settings_.start, tamperer_.stray_gap());
+  if (!home_chains_.empty()) next_stray_ = after_seconds(settings_.start, strays_.stray_gap());
 }
 
 Nanos Station::next_packet_time(const Chain& chain) const {
@@ -65,11 +66,12 @@ Nanos Station::next_packet_time(const Chain& chain) const {
   return time < settings_.stop - settings_.start ? settings_.start + time : kForever;
 }
 
-Bytes Station::make_datagram(const Chain& chain, const Offer& offer, uint32_t serial) {
-  if (scratch_.size() < packet::kVxlanSize + offer.size) scratch_.resize(packet::kVxlanSize + offer.size);
-  packet::write_vxlan(scratch_.data(), chain.route.vni);
-  write_frame(offer, serial, &scratch_[packet::kVxlanSize]);
-  return Bytes(scratch_).first(packet::kVxlanSize + offer.size);
+Bytes Station::make_datagram(const Chain& chain, const Offer& offer, uint32_t serial,
+                             std::vector<uint8_t>& buffer) {
+  if (buffer.size() < packet::kVxlanSize + offer.size) buffer.resize(packet::kVxlanSize + offer.size);
+  packet::write_vxlan(buffer.data(), chain.route.vni);
+  write_frame(offer, serial, &buffer[packet::kVxlanSize]);
+  return Bytes(buffer).first(packet::kVxlanSize + offer.size);
 }
 
 void Station::send_next(Chain& chain, Nanos now, bool shed) {
@@ -87,7 +89,7 @@ void Station::send_next(Chain& chain, Nanos now, bool shed) {
     const Offer offer = chain.mix.next();
     shed_ += shed;
     if (shed) return;
-    datagram = make_datagram(chain, offer, chain.recorder.next_serial());
+    datagram = make_datagram(chain, offer, chain.recorder.next_serial(), scratch_);
     connection = connection_id(offer.connection());
     last = offer.last;
   }
@@ -108,7 +110,7 @@ void Station::generate(Nanos now) {
 }
 
 void Station::send_strays(Nanos now) {
-  for (; next_stray_ <= now; next_stray_ = after_seconds(next_stray_, tamperer_.stray_gap())) {
+  for (; next_stray_ <= now; next_stray_ = after_seconds(next_stray_, strays_.stray_gap())) {
     Chain& chain = *home_chains_[random_.below(home_chains_.size())];
     if (next_stray_ >= settings_.stop || chain.route.recording) continue;
     const Offer stray{.src = 0xcb007101,   // 203.0.113.1
@@ -116,33 +118,48 @@ void Station::send_strays(Nanos now) {
                       .src_port = static_cast<uint16_t>(1024 + extras_ % 60'000),
                       .dest_port = 53,
                       .size = 86};
-    inject(chain, chain.route.spread ? 0 : tamperer_.stray_hop(), stray, now);
+    inject(chain, chain.route.spread ? 0 : strays_.stray_hop(), stray, now);
   }
 }
 
 void Station::release(Stage stage, Nanos now) {
-  lines_[stage].release(now, [&](Held held, Bytes datagram, Nanos due) {
-    if (Flight* flight = held.chain->recorder.by_serial(held.serial)) flight->overdue = now - due;
+  if (posts_[stage].has_detours.get()) take_detours(stage);
+  Post& post = posts_[stage];
+  outlet_.lend(stage, post.line.memory());
+  post.released.clear();
+  post.line.release(now, [&](Held held, Bytes datagram, Nanos due) {
+    held.chain->recorder.flights().prefetch(held.serial);
+    post.released.emplace_back(held, now - due);
     if (stage == sink_ - 1) lateness_.add(now - due);
     const Route& route = held.chain->route;
     outlet_.send(stage, route.next[stage], datagram, route.vni);
   });
+  for (const auto& [held, overdue] : post.released) {
+    if (Flight* flight = held.chain->recorder.flights().find(held.serial)) {
+      flight->overdue.set(std::min<Nanos>(overdue, UINT32_MAX));
+    }
+  }
 }
 
 Nanos Station::next_due(Stage stage) const {
-  if (stage != sink_) return lines_[stage].next_due();
+  if (stage != sink_) return posts_[stage].has_detours.get() ? 0 : posts_[stage].line.next_due();
   return std::min(next_stray_, sources_.empty() ? kForever : sources_.top().first);
 }
 
-void Station::note_overflow(Stage stage, Nanos now) { note(overflows_[stage], now); }
-void Station::note_failed_send(Nanos now) { note(overflows_.back(), now); }
+void Station::note_overflow(Stage stage, Nanos now) {
+  const std::scoped_lock lock(mutex_);
+  note(overflows_[stage], now);
+}
+
+void Station::note_failed_send(Nanos now) { note_overflow(sink_ + 1, now); }
 
 Fate Station::inquest(const Chain& chain, const Flight& flight) const {
-  Stage next = flight.stage + 1;
+  const std::scoped_lock lock(mutex_);
+  Stage next = flight.stage.get() + 1;
   while (!chain.route.stages[next]) ++next;
-  const bool overflowed = noted_soon_after(overflows_[next], flight.seen);
-  if (flight.stage == kAtSource) return overflowed ? Fate::kLost : Fate::kLostByTap;
-  if (chain.route.spread || flight.held || noted_soon_after(overflows_.back(), flight.seen))
+  const bool overflowed = noted_soon_after(overflows_[next], flight.seen.get());
+  if (flight.stage.get() == kAtSource) return overflowed ? Fate::kLost : Fate::kLostByTap;
+  if (chain.route.spread || flight.held || noted_soon_after(overflows_.back(), flight.seen.get()))
     return Fate::kUnsure;
   if (!overflowed) return Fate::kLostByTap;
   const bool unnoticed =

@@ -42,6 +42,8 @@ struct StationSettings {
 //
 // A station that is called late, or only once a tick, would add jitter of its own at every stage. So it takes
 // a packet's lateness off the packet's next delay. What the taps add stays.
+//
+// Each stage may have a thread of its own. The sink's also calls generate() and take_truth().
 class Station {
  public:
   // Takes VXLAN datagrams. Those from one stage with the same `order` must stay in order.
@@ -49,6 +51,9 @@ class Station {
    public:
     virtual ~Outlet() = default;
     virtual void send(Stage from, const io::Endpoint& to, Bytes datagram, uint64_t order) = 0;
+
+    // These bytes stay as they are until the station is next called for this stage.
+    virtual void lend(Stage /*from*/, Bytes /*memory*/) {}
   };
 
   Station(StationSettings settings, Outlet& outlet);
@@ -56,11 +61,14 @@ class Station {
   // A datagram reached a stage's socket at `time`. It may be altered.
   void receive(Stage stage, std::span<uint8_t> datagram, Nanos time);
 
+  // The same for a batch, whose times lack `offset`. It is quicker, since it fetches their flights together.
+  void receive(Stage stage, std::span<const io::Datagram> datagrams, Nanos offset);
+
   // The lab itself lost packets on their way to `stage`, at some moment up to `now`.
   void note_overflow(Stage stage, Nanos now);
   void note_failed_send(Nanos now);
 
-  // Each sends what is due. The source's packets must leave after `now`.
+  // Each sends what is due. The packets must leave after it returns.
   void release(Stage stage, Nanos now);
   void generate(Nanos now);
   Nanos next_due(Stage stage) const;  // The sink's is the sources'.
@@ -78,11 +86,16 @@ class Station {
 
  private:
   struct Chain {
+    Chain(Route from, Stage sink)
+        : route(std::move(from)),
+          recorder(!route.recording, sink),
+          mix(route.home && !route.recording ? route.rate : 0, route.seed, route.shares) {}
+
     Route route;
-    Mix mix;
-    size_t replayed = 0;
     size_t scripted = 0;
     Recorder recorder;
+    alignas(64) Mix mix;
+    size_t replayed = 0;
   };
 
   struct Held {
@@ -90,6 +103,25 @@ class Station {
     uint32_t serial;  // kExtraSerial if it has no flight.
   };
 
+  // A packet that a link gets from another stage's thread.
+  struct Detour {
+    Chain* chain;
+    Nanos time;
+    std::vector<uint8_t> datagram;
+  };
+
+  // What one stage's thread works on.
+  struct alignas(64) Post {
+    std::optional<Link> link;
+    std::optional<Function> function;
+    DelayLine<Held> line;
+    std::vector<std::pair<Held, Nanos>> released;  // And how late. Their flights are being fetched.
+    std::vector<Detour> detours;                   // Under the station's mutex.
+    Published<bool> has_detours;
+  };
+
+  Link& link_at(size_t link) { return *posts_[link_stage(link)].link; }
+  Chain* chain_of(Stage stage, Bytes datagram) const;
   Nanos next_packet_time(const Chain& chain) const;
   void send_next(Chain& chain, Nanos now, bool shed);
   void send_strays(Nanos now);
@@ -98,11 +130,14 @@ class Station {
   void enter_function(Chain& chain, size_t function, Bytes datagram, Flight* flight, Nanos time);
   void hold(Chain& chain, Stage stage, Bytes datagram, Flight* flight, Nanos due);
   void plan_tampering(Chain& chain, Flight& flight);
-  bool tamper(Chain& chain, Flight& flight, std::span<uint8_t> datagram, size_t& link);
+  bool tamper(Chain& chain, Flight& flight, std::span<uint8_t> datagram, size_t link);
+  void divert(Chain& chain, size_t link, Bytes datagram, Nanos time);
+  void take_detours(Stage stage);
   void inject(Chain& chain, size_t link, const Offer& offer, Nanos time);
-  void foresee_block(const Chain& chain, Flight& flight, size_t link) const;
+  bool ends_ahead(const Chain& chain, Flight& flight, size_t link) const;
   bool blocks(const Chain& chain, size_t function, uint32_t serial) const;
-  Bytes make_datagram(const Chain& chain, const Offer& offer, uint32_t serial);
+  static Bytes make_datagram(const Chain& chain, const Offer& offer, uint32_t serial,
+                             std::vector<uint8_t>& buffer);
   Fate inquest(const Chain& chain, const Flight& flight) const;
 
   using Due = std::pair<Nanos, Chain*>;
@@ -113,22 +148,26 @@ class Station {
   StationSettings settings_;
   Outlet& outlet_;
   Stage sink_;
-  Random random_;
-  Tamperer tamperer_;
   std::deque<Chain> chains_;
   std::vector<Chain*> home_chains_;
   boost::unordered_flat_map<uint32_t, Chain*> by_vni_;
+  std::vector<Post> posts_;  // By stage.
+
+  // The source's.
+  alignas(64) Random random_;
+  Tamperer strays_;
   std::priority_queue<Due, std::vector<Due>, Later> sources_;
-  std::vector<Link> links_;
-  std::vector<Function> functions_;
-  std::vector<DelayLine<Held>> lines_;        // By stage.
-  std::vector<std::deque<Nanos>> overflows_;  // By stage; then the failed sends.
   std::vector<uint8_t> scratch_;
   Nanos next_stray_ = kForever;
   size_t truths_taken_ = 0;
-  uint32_t extras_ = 0;
   uint64_t shed_ = 0;
-  Histogram lateness_;
+
+  alignas(64) Tamperer tamperer_;   // The first link's.
+  alignas(64) Histogram lateness_;  // The last link's.
+
+  std::atomic<uint32_t> extras_ = 0;
+  mutable std::mutex mutex_;                  // For what is rare: detours and overflows.
+  std::vector<std::deque<Nanos>> overflows_;  // By stage; then the failed sends.
 };
 
 // Whether the function at this place in a chain blocks one of its packets.

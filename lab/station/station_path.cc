@@ -24,16 +24,29 @@ Offer reset_for(Offer blocked) {
 
 }  // namespace
 
-void Station::receive(Stage stage, std::span<uint8_t> datagram, Nanos time) {
+Station::Chain* Station::chain_of(Stage stage, Bytes datagram) const {
   const auto known = by_vni_.find(packet::read_vxlan(datagram).value_or(0));
-  if (known == by_vni_.end()) return;
-  Chain& chain = *known->second;
-  if (!chain.route.stages[stage]) return;
-  if (!chain.route.recording && frame_of(datagram).size() < kLeastStampedFrame) return;
+  if (known == by_vni_.end()) return nullptr;
+  const Route& route = known->second->route;
+  const bool whole = route.recording || frame_of(datagram).size() >= kLeastStampedFrame;
+  return route.stages[stage] && whole ? known->second : nullptr;
+}
 
+void Station::receive(Stage stage, std::span<const io::Datagram> datagrams, Nanos offset) {
+  for (const io::Datagram& datagram : datagrams) {
+    const Chain* chain = chain_of(stage, datagram.bytes);
+    if (chain != nullptr) chain->recorder.flights().prefetch(serial_of(datagram.bytes));
+  }
+  for (const io::Datagram& datagram : datagrams) receive(stage, datagram.bytes, datagram.time + offset);
+}
+
+void Station::receive(Stage stage, std::span<uint8_t> datagram, Nanos time) {
+  Chain* known = chain_of(stage, datagram);
+  if (known == nullptr) return;
+  Chain& chain = *known;
   Flight* flight = chain.route.home ? chain.recorder.reached(stage, frame_of(datagram), time) : nullptr;
   if (stage == 0 && flight != nullptr) plan_tampering(chain, *flight);
-  if (flight != nullptr) time -= flight->overdue;
+  if (flight != nullptr) time -= flight->overdue.get();
   if (is_link(stage)) {
     enter_link(chain, hop_of(stage), datagram, flight, time);
   } else if (stage != sink_) {
@@ -48,7 +61,7 @@ bool Station::blocks(const Chain& chain, size_t function, uint32_t serial) const
 void Station::plan_tampering(Chain& chain, Flight& flight) {
   const auto& script = chain.route.script;
   const bool scripted =
-      chain.scripted < script.size() && flight.seen >= settings_.start + script[chain.scripted].first;
+      chain.scripted < script.size() && flight.seen.get() >= settings_.start + script[chain.scripted].first;
   std::optional<Tamper> plan =
       scripted ? script[chain.scripted].second : tamperer_.choose(flight.truth.connection, flight.last);
   if (!plan) return;
@@ -57,7 +70,7 @@ void Station::plan_tampering(Chain& chain, Flight& flight) {
   if (chain.route.spread && reroute) return;
   if (chain.route.spread) plan->hop = 0;
   if (chain.route.recording && !drop && !reroute) return;
-  for (size_t function = 0; function < functions_.size(); ++function) {
+  for (size_t function = 0; function < settings_.path.functions.size(); ++function) {
     const bool spared = (drop && plan->hop <= function) || (reroute && plan->hop == function);
     if (!spared && blocks(chain, function, flight.truth.serial)) return;
   }
@@ -65,9 +78,9 @@ void Station::plan_tampering(Chain& chain, Flight& flight) {
   chain.scripted += scripted;
 }
 
-// Returns whether the packet goes on, and sets the link that takes it.
-bool Station::tamper(Chain& chain, Flight& flight, std::span<uint8_t> datagram, size_t& link) {
-  const Nanos time = flight.seen - flight.overdue;
+// Returns whether the flight goes on.
+bool Station::tamper(Chain& chain, Flight& flight, std::span<uint8_t> datagram, size_t link) {
+  const Nanos time = flight.seen.get() - flight.overdue.get();
   switch (flight.tamper->attack) {
     case Attack::kDrop:
       flight.end(Fate::kDropped, link);
@@ -75,18 +88,20 @@ bool Station::tamper(Chain& chain, Flight& flight, std::span<uint8_t> datagram, 
     case Attack::kModify:
       alter_frame(datagram.subspan(packet::kVxlanSize));
       flight.end(Fate::kModified, link);
-      return true;
+      hold(chain, link_stage(link), datagram, nullptr, link_at(link).arrival(time));
+      return false;
     case Attack::kReroute:
-      flight.end(Fate::kRerouted, link++);
-      return true;
+      flight.end(Fate::kRerouted, link);
+      divert(chain, link + 1, datagram, time);
+      return false;
     case Attack::kInject:
       inject(chain, link, offer_of(frame_of(datagram)), time);
       return true;
     case Attack::kReplay:
       chain.recorder.injected(
-          {flight.seen, offer_of(frame_of(datagram)).connection(), static_cast<uint8_t>(link)},
+          {flight.seen.get(), offer_of(frame_of(datagram)).connection(), static_cast<uint8_t>(link)},
           flight.truth.serial, 2);
-      hold(chain, link_stage(link), datagram, nullptr, links_[link].arrival(time) + kReplayAfter);
+      hold(chain, link_stage(link), datagram, nullptr, link_at(link).arrival(time) + kReplayAfter);
       return true;
   }
   return true;
@@ -95,32 +110,54 @@ bool Station::tamper(Chain& chain, Flight& flight, std::span<uint8_t> datagram, 
 void Station::inject(Chain& chain, size_t link, const Offer& offer, Nanos time) {
   const uint32_t serial = kExtraSerial | extras_++;
   chain.recorder.injected({time, offer.connection(), static_cast<uint8_t>(link)}, serial, 1);
-  hold(chain, link_stage(link), make_datagram(chain, offer, serial), nullptr, links_[link].arrival(time));
+  std::vector<uint8_t> buffer;
+  divert(chain, link, make_datagram(chain, offer, serial, buffer), time);
+}
+
+void Station::divert(Chain& chain, size_t link, Bytes datagram, Nanos time) {
+  Post& post = posts_[link_stage(link)];
+  const std::scoped_lock lock(mutex_);
+  post.detours.push_back({&chain, time, {datagram.begin(), datagram.end()}});
+  post.has_detours.set(true);
+}
+
+void Station::take_detours(Stage stage) {
+  Post& post = posts_[stage];
+  std::unique_lock lock(mutex_);
+  const std::vector<Detour> detours = std::exchange(post.detours, {});
+  post.has_detours.set(false);
+  lock.unlock();
+  for (const auto& [chain, time, datagram] : detours)
+    hold(*chain, stage, datagram, nullptr, post.link->arrival(time));
 }
 
 // Another process may play the functions ahead, but their policies are known.
-void Station::foresee_block(const Chain& chain, Flight& flight, size_t link) const {
-  for (size_t next = link; next < functions_.size() && !chain.route.stages[function_stage(next)]; ++next) {
-    if (blocks(chain, next, flight.truth.serial))
-      return flight.end(chain.route.spread ? Fate::kUnsure : Fate::kBlocked, next);
-    if (chain.route.stages[link_stage(next + 1)]) return;
+bool Station::ends_ahead(const Chain& chain, Flight& flight, size_t link) const {
+  for (size_t next = link;
+       next < settings_.path.functions.size() && !chain.route.stages[function_stage(next)]; ++next) {
+    if (blocks(chain, next, flight.truth.serial)) {
+      flight.end(chain.route.spread ? Fate::kUnsure : Fate::kBlocked, next);
+      return true;
+    }
+    if (chain.route.stages[link_stage(next + 1)]) break;
   }
+  return false;
 }
 
 void Station::enter_link(Chain& chain, size_t link, std::span<uint8_t> datagram, Flight* flight, Nanos time) {
   if (flight != nullptr) {
     if (flight->tamper && flight->tamper->hop == link && !tamper(chain, *flight, datagram, link)) return;
-    if (!flight->tamper && links_[link].loses()) return flight->end(Fate::kDropped, link);
-    if (!flight->ended) foresee_block(chain, *flight, link);
-  } else if (!chain.route.home && !chain.route.spread && links_[link].loses()) {
+    if (!flight->tamper && link_at(link).loses()) return flight->end(Fate::kDropped, link);
+    if (ends_ahead(chain, *flight, link)) flight = nullptr;
+  } else if (!chain.route.home && !chain.route.spread && link_at(link).loses()) {
     return;
   }
-  hold(chain, link_stage(link), datagram, flight, links_[link].arrival(time));
+  hold(chain, link_stage(link), datagram, flight, link_at(link).arrival(time));
 }
 
 void Station::enter_function(Chain& chain, size_t function, Bytes datagram, Flight* flight, Nanos time) {
   const Stage stage = function_stage(function);
-  const Nanos due = functions_[function].serve(time);
+  const Nanos due = posts_[stage].function->serve(time);
   const bool stamped = !chain.route.recording;
   const uint32_t serial = flight != nullptr ? flight->truth.serial
                           : stamped         ? serial_of(frame_of(datagram))
@@ -131,14 +168,15 @@ void Station::enter_function(Chain& chain, size_t function, Bytes datagram, Flig
   if (settings_.path.functions[function].resets && stamped && chain.route.home) {
     chain.recorder.policy_sent();
     const Offer reset = reset_for(offer_of(frame_of(datagram)));
-    hold(chain, stage, make_datagram(chain, reset, kExtraSerial | extras_++), nullptr, due);
+    std::vector<uint8_t> buffer;
+    hold(chain, stage, make_datagram(chain, reset, kExtraSerial | extras_++, buffer), nullptr, due);
   }
 }
 
 void Station::hold(Chain& chain, Stage stage, Bytes datagram, Flight* flight, Nanos due) {
-  if (lines_[stage].full()) return note_failed_send(due);
-  if (flight != nullptr) flight->held |= due - flight->seen > kLongHold;
-  lines_[stage].add(due, {&chain, flight != nullptr ? flight->truth.serial : kExtraSerial}, datagram);
+  if (posts_[stage].line.full()) return note_failed_send(due);
+  if (flight != nullptr) flight->held |= due - flight->seen.get() > kLongHold;
+  posts_[stage].line.add(due, {&chain, flight != nullptr ? flight->truth.serial : kExtraSerial}, datagram);
 }
 
 }  // namespace cw::lab

@@ -173,6 +173,8 @@ std::span<Datagram> UdpSocket::receive() {
   return datagrams_;
 }
 
+Bytes UdpSocket::memory() const { return {buffers_->data[0], sizeof buffers_->data}; }
+
 void UdpSocket::split_messages(size_t count) {
   const ClockPair clocks = read_both_clocks();
   for (size_t i = 0; i < count; ++i) {

@@ -82,6 +82,8 @@ class UdpSocket {
   // What is waiting, as far as one system call takes it. Valid until the next call.
   std::span<Datagram> receive();
 
+  Bytes memory() const;  // Where those datagrams lie.
+
   bool drained() const { return drained_; }  // The last receive() left nothing waiting.
 
   // Every datagram that arrived up to this time has been returned, and all to come will be later by a

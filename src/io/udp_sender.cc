@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t kMaxMessages = 1024;  // The most that sendmmsg takes.
 
+iovec vector_of(Bytes bytes) { return {const_cast<uint8_t*>(bytes.data()), bytes.size()}; }
+
 }  // namespace
 
 uint64_t UdpSender::add(const Endpoint& to, Bytes datagram, uint64_t order) {
@@ -20,9 +22,30 @@ uint64_t UdpSender::add(const Endpoint& to, Bytes datagram, uint64_t order) {
     message.to = to;
     message.segment_size = datagram.size();
   }
-  std::vector<uint8_t>& bytes = place.tail ? message.tail : message.bytes;
-  bytes.insert(bytes.end(), datagram.begin(), datagram.end());
+  (place.tail ? message.tail : message.body).append(datagram, is_lent(datagram));
   return first_rank_ + place.rank();
+}
+
+bool UdpSender::is_lent(Bytes datagram) const {
+  return reinterpret_cast<uintptr_t>(datagram.data()) - reinterpret_cast<uintptr_t>(lent_.data()) <
+         lent_.size();
+}
+
+void UdpSender::Piece::append(Bytes datagram, bool lent) {
+  if (copied_.empty()) {
+    if (lent && borrowed_.empty()) borrowed_ = datagram.first(0);
+    if (lent && std::to_address(borrowed_.end()) == datagram.data()) {
+      borrowed_ = {borrowed_.data(), borrowed_.size() + datagram.size()};
+      return;
+    }
+    copied_.assign(borrowed_.begin(), borrowed_.end());
+  }
+  copied_.insert(copied_.end(), datagram.begin(), datagram.end());
+}
+
+void UdpSender::Piece::clear() {
+  borrowed_ = {};
+  copied_.clear();
 }
 
 // A number that no other destination of this batch has.
@@ -38,10 +61,12 @@ uint64_t UdpSender::number_of(const Endpoint& to) {
 }
 
 msghdr UdpSender::Message::header() {
-  bytes.insert(bytes.end(), tail.begin(), tail.end());
-  tail.clear();
-  vector = {bytes.data(), bytes.size()};
-  msghdr header{.msg_name = &to.address, .msg_namelen = to.size(), .msg_iov = &vector, .msg_iovlen = 1};
+  vectors[0] = vector_of(body.bytes());
+  vectors[1] = vector_of(tail.bytes());
+  msghdr header{.msg_name = &to.address,
+                .msg_namelen = to.size(),
+                .msg_iov = vectors,
+                .msg_iovlen = tail.bytes().empty() ? 1U : 2U};
   if (datagrams == 1) return header;
   header.msg_control = control;
   header.msg_controllen = sizeof control;
@@ -66,9 +91,11 @@ void UdpSender::flush() {
   }
   for (size_t i = 0; i < count; ++i) {
     messages_[i].datagrams = 0;
-    messages_[i].bytes.clear();
+    messages_[i].body.clear();
+    messages_[i].tail.clear();
   }
   first_rank_ += 2 * count;
+  lent_ = {};
   grouper_.clear();
   wide_destinations_.clear();
 }
@@ -76,8 +103,9 @@ void UdpSender::flush() {
 // The kernel refuses a group whose datagrams exceed the path's MTU, but will fragment each one.
 void UdpSender::send_singly(const Message& message) {
   const auto* to = reinterpret_cast<const sockaddr*>(&message.to.address);
-  Bytes rest = message.bytes;
+  Bytes rest = message.body.bytes();
   for (uint32_t i = 0; i < message.datagrams; ++i) {
+    if (rest.empty()) rest = message.tail.bytes();
     const size_t size = std::min<size_t>(message.segment_size, rest.size());
     const bool sent = sendto(fd_, rest.data(), size, MSG_DONTWAIT, to, message.to.size()) >= 0;
     ++(sent ? totals_.sent : totals_.failed);

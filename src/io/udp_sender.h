@@ -21,29 +21,47 @@ class UdpSender {
   // Returns its rank: lower ones leave first, equal ones as given. Flushes when it holds a great many.
   uint64_t add(const Endpoint& to, Bytes datagram, uint64_t order = 0);
 
-  // Never blocks.
+  // Promises that these bytes stay as they are from each add() to the next flush(). Datagrams that lie end to
+  // end in them, as a received message's do, are then sent from there without a copy.
+  void lend(Bytes memory) { lent_ = memory; }
+
+  // Never blocks. Ends the loan.
   void flush();
 
   bool empty() const { return grouper_.groups() == 0; }
   const Totals& totals() const { return totals_; }
 
  private:
+  // Bytes that are borrowed for as long as they lie together, and else copied.
+  class Piece {
+   public:
+    void append(Bytes datagram, bool lent);
+    Bytes bytes() const { return copied_.empty() ? borrowed_ : copied_; }
+    void clear();
+
+   private:
+    Bytes borrowed_;
+    std::vector<uint8_t> copied_;
+  };
+
   struct Message {
     Endpoint to;
     uint32_t segment_size = 0;
     uint32_t datagrams = 0;
-    std::vector<uint8_t> bytes;
-    std::vector<uint8_t> tail;
-    iovec vector{};
+    Piece body;
+    Piece tail;
+    iovec vectors[2]{};
     alignas(cmsghdr) uint8_t control[CMSG_SPACE(sizeof(uint16_t))]{};
 
-    msghdr header();  // Joins the tail to the rest.
+    msghdr header();
   };
 
   uint64_t number_of(const Endpoint& to);
+  bool is_lent(Bytes datagram) const;
   void send_singly(const Message& message);
 
   int fd_;
+  Bytes lent_;
   SizeGrouper grouper_;
   std::vector<Message> messages_;  // One for each group, and spare ones that keep their buffers.
   std::vector<mmsghdr> headers_;

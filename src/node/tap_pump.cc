@@ -72,6 +72,7 @@ void TapPump::receive(Port& port, Turn& turn) {
   } else if (!arrivals_.empty()) {
     port.oldest = arrivals_.front().time;
   }
+  port.sender.lend(port.socket->memory());
   tap_->handle(port.side, arrivals_, clocks.monotonic);
   if (clocks.monotonic - port.overflow_checked > kOverflowCheckEvery) check_overflow(port);
 }
