@@ -190,7 +190,8 @@ Checkpoint ChainVerifier::checkpoint() {
   const auto add_cursor = [&](size_t point, RunId run, uint64_t skip, Nanos time) -> Cursor& {
     earliest = std::min(earliest, time);
     const PointLog& log = parts.logs[point];
-    const bool unsure = log.blind_until() > kLongAgo && log.blind_until() + 2 * kClockError > time;
+    // Its blindness explains what the hops above it lost, and their cuts may be much earlier than its own.
+    const bool unsure = log.blind_until() > kLongAgo && log.blind_until() + 2 * kClockError > earliest;
     return checkpoint.cursors.emplace_back(Cursor{log.log_of(run), run.number, skip, unsure});
   };
 

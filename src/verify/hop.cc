@@ -17,7 +17,7 @@ bool sum_known(const PointLog::Entry& entry) { return entry.sum_state == PointLo
 
 void Hop::begin(const RecentLosses::Saved& losses, Nanos time) {
   settler_.losses().restore(losses, time);
-  settler_.note_sync(time);
+  settler_.note_sync(std::min(time, ends_.up.cursor_time()));
 }
 
 void Hop::advance() {

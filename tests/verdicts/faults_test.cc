@@ -100,6 +100,26 @@ TEST_P(Faults, AReplayPastAWitnessesLostLogAddsNothingToTheSettledPast) {
   EXPECT_THAT(rig.finish().wrong, testing::IsEmpty());
 }
 
+// Tampering on the first link makes the new owner rewind to a checkpoint of its own, within the outage.
+TEST_P(Faults, ARewindRemembersThatATapWasDown) {
+  Rig rig(settings());
+  for (int crash = 0; crash < 8; ++crash) {
+    sim::Process& victim = rig.tap(1 + crash % 4);
+    rig.run_traffic(between(rig, kSecond, 2 * kSecond));
+    victim.kill();
+    rig.run_traffic(between(rig, 0, kSecond));
+    rig.verifier().kill();
+    rig.run_traffic(between(rig, 0, 2 * kSecond));
+    victim.start();
+    rig.run_traffic(between(rig, 300 * kMillisecond, kSecond));
+    rig.send(kCall, crash, Tamper{Attack::kModify, 0});
+    rig.run_traffic(between(rig, 0, 6 * kSecond));
+    rig.verifier().start();
+  }
+  rig.run_traffic(3 * kSecond);
+  EXPECT_THAT(rig.finish().wrong, testing::IsEmpty());
+}
+
 TEST_P(Faults, AKeyRotatesUnderTraffic) {
   Rig rig(settings());
   for (int change = 0; change < 3; ++change) {
