@@ -95,6 +95,8 @@ void print_next_steps(const node::Settings& settings) {
     if (const node::NodeSettings* tagger = settings.find(chain.tagger())) {
       fmt::print("  Chain {} takes VXLAN with VNI {} at {}, and sends it on to {}.\n", chain.name(),
                  chain.vni(), tagger->spec().packet_address(), chain.egress_address());
+      commands += fmt::format("  chainwitness-lab send --tagger {} --vni {} --rate 500 --seconds 10\n",
+                              tagger->spec().packet_address(), chain.vni());
     }
     commands += fmt::format("  chainwitness observe {} --follow{}\n", chain.name(), flag);
   }

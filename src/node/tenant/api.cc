@@ -42,7 +42,7 @@ Status TenantApi::handle(Endpoint endpoint, const http::Request& request,
   const auto principal = directory_.authenticate(request.bearer_token());
   if (!principal) {
     ++stats_.denied;
-    return fail(Code::kDenied, "send a valid token, as \"Authorization: Bearer TOKEN\"");
+    return fail(Code::kDenied, "the token is missing or unknown; send it as \"Authorization: Bearer TOKEN\"");
   }
   Call call{request, responder, *principal, Params(request.query, runtime_.wall())};
   call.tenant = call.params.text("tenant").value_or(principal->tenant);
