@@ -56,6 +56,17 @@ cw_library(lab lab cw_cli)
 set_source_files_properties(lab/faults/alert_watch.cc PROPERTIES
                             COMPILE_DEFINITIONS CW_ALERT_RULES="${CMAKE_SOURCE_DIR}/packaging/alerts.yml")
 
+# The lab's models stand apart, so that a test which needs no more does not wait for the whole lab to build.
+get_target_property(lab_sources cw_lab SOURCES)
+set(model_sources ${lab_sources})
+list(FILTER model_sources INCLUDE REGEX "/lab/(check|path|rig|sim|traffic)/[^/]*$")
+list(REMOVE_ITEM lab_sources ${model_sources})
+set_target_properties(cw_lab PROPERTIES SOURCES "${lab_sources}")
+add_library(cw_models STATIC ${model_sources})
+target_include_directories(cw_models PUBLIC ${CMAKE_BINARY_DIR}/include/lab)
+target_link_libraries(cw_models PUBLIC cw_cli)
+target_link_libraries(cw_lab PUBLIC cw_models)
+
 add_executable(chainwitness src/cli/main.cc)
 target_link_libraries(chainwitness cw_cli)
 add_executable(chainwitness-lab lab/main.cc)

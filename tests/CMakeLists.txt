@@ -2,9 +2,11 @@ include(GoogleTest)
 
 # These start real clusters. Each runs alone, since two that start together can choose the same free port.
 set(cluster_folders faults live node tenant)
+# These need only the lab's models.
+set(model_folders captures frames fuzz replication store verdicts)
 
 # Each folder that holds *_test.cc files is one program, <folder>_tests. A folder named after a
-# library links that library alone; any other links the lab, and so everything.
+# library links that library alone; any other links the lab or its models.
 file(GLOB test_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*_test.cc)
 list(TRANSFORM test_files REPLACE "/.*" "" OUTPUT_VARIABLE folders)
 list(REMOVE_DUPLICATES folders)
@@ -16,6 +18,8 @@ foreach(folder ${folders})
                                                      CW_BINARY_DIR="${CMAKE_BINARY_DIR}")
   if(TARGET cw_${folder})
     target_link_libraries(${folder}_tests cw_${folder})
+  elseif(folder IN_LIST model_folders)
+    target_link_libraries(${folder}_tests cw_models)
   else()
     target_link_libraries(${folder}_tests cw_lab)
   endif()
