@@ -34,7 +34,7 @@ it (not our run) covers 0% of the DNS capture and 18% to 94% of the others.
 
 So own lanes add no coverage while evidence can be had, and they hold nearly every packet of a call for up to
 3 ms. They do what they were kept for, in proportion to their number. A tenant who values delay over independence
-from the taps' evidence should set `own_lanes = 0`.
+from the taps' evidence should set `own_lanes = 0`. `tag` allows 1,024, since `verify` may be given no evidence at all.
 
 ## When a round ends
 

@@ -10,6 +10,10 @@
 namespace cw::lab {
 namespace {
 
+// A block of a flow of 50 packets a second or more.
+constexpr uint32_t kFastBlock = 10;
+constexpr Nanos kFastGap = 20 * kMillisecond;
+
 constexpr Nanos kLongestBlock = 1500 * kMillisecond;
 constexpr Nanos kReaderLag = kSecond;  // Allowed for the lab's own delay in reading a status.
 constexpr Nanos kPoolPatience = 20 * kSecond;
@@ -71,6 +75,10 @@ void ChainChecker::add(Verdict verdict, Nanos read) {
     }
     if (measured_.has(verdict.last_time)) {
       tally_.verdict_delay.add(read - verdict.last_time);
+      if (verdict.packets >= kFastBlock &&
+          verdict.last_time - verdict.first_time <= verdict.packets * kFastGap) {
+        tally_.fast_verdict_delay.add(read - verdict.last_time);
+      }
       tally_.delay_from_first.add(read - verdict.first_time);
       tally_.late_verdicts += read - verdict.last_time > kTimely;
       const bool decided = verdict.outcome != Outcome::kUnverifiable;

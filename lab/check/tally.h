@@ -23,10 +23,11 @@ struct Tally {
   uint64_t busy_chains = 0;         // The same two, for 50 packets a second or more.
   uint64_t covered_busy_chains = 0;
   double chain_coverage_sum = 0;
-  Histogram added_delay;       // From the source to the first link, so two sockets are included.
-  Histogram path_delay;        // From the first link to the sink.
-  Histogram verdict_delay;     // From a block's last packet to its verdict being read.
-  Histogram delay_from_first;  // The same from its first packet.
+  Histogram added_delay;         // From the source to the first link, so two sockets are included.
+  Histogram path_delay;          // From the first link to the sink.
+  Histogram verdict_delay;       // From a block's last packet to its verdict being read.
+  Histogram delay_from_first;    // The same from its first packet.
+  Histogram fast_verdict_delay;  // From the last packet, on flows of 50 packets a second or more.
   uint64_t late_verdicts = 0;
   Counts outcomes;  // Packets, by "clean", "tampered" or the reason for being unverifiable.
 
@@ -56,10 +57,10 @@ struct Tally {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Histogram, buckets)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, offered, timely, connections, timely_connections, chains,
                                    covered_chains, busy_chains, covered_busy_chains, chain_coverage_sum,
-                                   added_delay, path_delay, verdict_delay, delay_from_first, late_verdicts,
-                                   outcomes, blocks, tamperings, reported, misreported, excused,
-                                   stray_findings, lost_by_taps, lost_by_lab, unjudged, shared_tags, behind,
-                                   checked, violations, examples, misreports)
+                                   added_delay, path_delay, verdict_delay, delay_from_first,
+                                   fast_verdict_delay, late_verdicts, outcomes, blocks, tamperings, reported,
+                                   misreported, excused, stray_findings, lost_by_taps, lost_by_lab, unjudged,
+                                   shared_tags, behind, checked, violations, examples, misreports)
 
 // Adds numbers, arrays and objects member by member. Of lists of text it keeps the first few.
 void add_up(nlohmann::json& total, const nlohmann::json& part);

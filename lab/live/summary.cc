@@ -36,6 +36,7 @@ Figures coverage_figures(const Tally& tally, double seconds) {
           {"verdicts_within_2s", share(verdicts - tally.late_verdicts, verdicts)},
           {"verdict_delay_p50_ms", millis(tally.verdict_delay.quantile(0.5))},
           {"verdict_delay_p99_ms", millis(tally.verdict_delay.quantile(0.99))},
+          {"verdict_delay_50pps_p99_ms", millis(tally.fast_verdict_delay.quantile(0.99))},
           {"verdict_delay_max_ms", millis(tally.verdict_delay.quantile(1))},
           {"verdict_delay_from_first_p99_ms", millis(tally.delay_from_first.quantile(0.99))},
           {"added_delay_p50_us", tally.added_delay.quantile(0.5) / kMicrosecond},

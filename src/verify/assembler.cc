@@ -24,7 +24,9 @@ Assembler::Assembler(const pb::Chain& chain, TraceStream& sent, Stories& stories
       sums_(sums),
       wall_offset_(wall_offset) {}
 
-void Assembler::start(LogId log, Nanos since) { manifests_.push({.first = since, .new_log = log}); }
+void Assembler::start(LogId log, RunId first, Nanos since) {
+  manifests_.push({.id = first, .first = since, .new_log = log});
+}
 
 void Assembler::add(RunId id, tap::Run& run, Nanos offset) {
   manifests_.push({id, run.count, run.first, run.last, offset, 0, std::move(run.manifest)});
@@ -95,6 +97,7 @@ void Assembler::begin_log(const Entry& entry) {
   shared_carry_.reset();
   path_ = {};
   log_ = entry.new_log;
+  last_run_ = entry.id;
   read_ = kLongAgo;
   judge_.open({.type = Case::Type::kNewLog,
                .log = log_,

@@ -16,7 +16,7 @@ class Assembler {
             Nanos wall_offset);
 
   // The manifest, in order. A log begins at `since` on the timeline.
-  void start(LogId log, Nanos since);
+  void start(LogId log, RunId first, Nanos since);
   void add(RunId id, tap::Run& run, Nanos offset);  // Takes the lists of its manifest.
 
   // `through` is how far the manifest is complete, on the timeline.

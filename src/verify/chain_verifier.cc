@@ -120,7 +120,7 @@ void ChainVerifier::start(size_t point, const tap::LogStart& start, Nanos offset
   log.start(start.log, start.run, resumes && !cursor.unsure ? std::nullopt : std::optional(since));
 
   if (point == parts.layout.exit()) parts.exit_syncs.push({parts.streams[point].end(), log.next_id(), since});
-  if (point == 0) parts.assembler.start(start.log, since);
+  if (point == 0) parts.assembler.start(start.log, log.next_id(), since);
 }
 
 void ChainVerifier::add(size_t point, tap::Run&& run, Nanos offset) {

@@ -146,6 +146,20 @@ TEST_P(Faults, ATapsOwnLossesAreUnverifiableAndNameIt) {
 INSTANTIATE_TEST_SUITE_P(Verdicts, Faults,
                          testing::Combine(testing::Values(20, 200, 2000), testing::Range(1, 6)));
 
+TEST(TaggerRestart, InjectionsOnAChainThatStaysIdleAreStillProved) {
+  Rig rig({.rate = 0, .tamper = {.strays = 2}});
+  for (uint32_t serial = 0; serial < 10; ++serial) rig.send(kCall, 1'000'000 + serial);
+  rig.run_traffic(300 * kMillisecond);
+  rig.tap(0).restart();
+  rig.run_traffic(6 * kSecond);
+  const size_t before = rig.verdicts().size();
+  rig.run_traffic(30 * kSecond);
+  ASSERT_GT(rig.verdicts().size(), before + 20);
+  for (const Verdict& verdict : std::span(rig.verdicts()).subspan(before)) {
+    EXPECT_EQ(verdict.outcome, Outcome::kTampered);
+  }
+}
+
 TEST(Freshness, AnIdleChainIsNotBehind) {
   Rig rig({.rate = 0});
   for (int second = 0; second < 60; ++second) {
