@@ -41,9 +41,61 @@ are also about 1 KB a chain, against our 448 bytes, which shows with many chains
 The checksum's word sum rides in the same loop. The connection's tag is CBC-MAC under the same AES key: one block for
 IPv4, three for IPv6.
 
-The price is that this is our own composition of standard parts, in about 60 lines of intrinsics, and no cryptographer
-has reviewed it. Tests check AES against FIPS 197, and flip every bit of frames of many sizes to show that exactly the
+The price is that this is our own composition of standard parts, in about 60 lines of intrinsics. It has had only the
+review below, by a model, and none by an outside cryptographer. Tests check AES against FIPS 197, and flip every bit of frames of many sizes to show that exactly the
 stated fields are left out. It needs AES-NI and PCLMULQDQ.
+
+## Review
+
+The attacker has no key. It reads and rewrites every link, sees all timing and verdicts, and may also send packets of its
+choice into the chain. The arguments are sketches, not machine-checked proofs.
+
+**The digest is a PRF of (EtherType, length, masked body).**
+
+- The first AES input is *start* ^ (length, type) ^ CLNH(first chunk). Length and hash share a block, which looks wrong,
+  but CLNH is almost *XOR*-universal, so it hits the difference of two lengths with odds of only 2^-63. That holds for
+  chunks of different sizes too, since a term that only one has is a product of two secret halves.
+- So two inputs share a CBC prefix only if their lengths agree, and the set is prefix-free, as CBC-MAC needs. Padding the
+  last block with zeros is safe for the same reason. Chunks share CLNH keys, but an AES call lies between any two.
+- The tag uses the same AES key on inputs that the attacker knows. The digest's inputs are masked by the secret start,
+  so the two meet only by a 128-bit accident.
+- Masking is injective on what is left. Each mask's place depends only on the version, header lengths, protocol,
+  fragment fields and stated lengths, and none of those is masked. A malformed IP header masks nothing, and cannot equal a
+  masked good one, since the same unmasked bytes decide which is which. Fragments' checksums, IPv4 options and IPv6
+  extension headers are all covered. A cut frame has another length.
+
+**Sums.** Blocks and receipts also fix the count. Two different multisets then differ by a sum of *c* × *d* over
+independent digests *d*. If every *c* is a multiple of 2^*k*, as when 2^*k* copies of one packet are swapped for copies of
+another, a sum modulo 2^*n* keeps only *n* - *k* bits.
+
+| Check | Bits | Most copies | Odds of a collision |
+|---|---|---|---|
+| Receipt | 48 | 2^9, a run | 2^-39 for each comparison |
+| Block's sum | 64, of 56-bit digests | 2^24, at 10 million packets/s | 2^-40 |
+| Round's sum of block MACs | 128 | 1, since a MAC binds its log, flow and number | 2^-127 |
+
+No sum can be tested offline, and a failed try is reported as tampering. The block and round MACs are CBC-MACs of fixed
+size under separate keys, and are used only as SipHash keys. A tag collision (2^-32 a pair) merges two flows; it changes
+no digest.
+
+**Found and fixed.**
+
+1. *The bound had no room for collisions.* Two tries at 2^-33 used all of 2^-32. The round's try now has 7/8, an own
+   lane's 1/16, and collisions 1/16 (2^-36). That also made rounds 0.8 bits cheaper to confirm.
+2. *Timing leaked the bits that sums depend on most.* A carrier's low `thinning` bits were 0, up to 24 of them, and
+   anyone can see which packets are held. An attacker who sent in 512 copies each of two carriers could swap them past a
+   receipt with odds of 2^-(39 - *t*): 2^-26 on a lane thinned by 13 bits. Thinning now takes the top bits, at most 16.
+   Copies shift those out first, so the two losses no longer add up, and the table holds.
+3. *An 802.3 frame's length escaped when it was too large.* A link could raise it on an unpadded frame, which a receiver
+   then discards. Such a length is now digested.
+4. *A CPU without AES-NI or PCLMULQDQ died of an illegal instruction.* Both programs now check before any other
+   initializer, and exit with a message.
+
+**Left, and stated in the threat model.** Link headers, VLAN tags, and bytes after the IP packet's stated length are not
+covered. A packet that is weak or dead at the tagger can be damaged further, or repaired, unseen; checksum offload makes
+honest repairs common. That includes valid packets whose checksum we misjudge: IPv4 source routes, Mobile IPv6's home
+address, and IPv6 UDP tunnels with a zero checksum. A runt of under 14 bytes has the digest of a frame of type 0 with that
+body; no receiver takes either. `mac_bits` over 35 buys little, since the sums stay near 2^-39.
 
 ## What we tried and got wrong
 

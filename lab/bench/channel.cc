@@ -94,7 +94,8 @@ Figures simulate_chain(const Options& options, uint64_t chain) {
 struct Totals {
   Figures figures;
   uint64_t chains = 0;
-  double worst_chain = 1;  // The coverage of the worst that carried kCallRate or more.
+  double worst_chain = 1;       // The coverage of the worst that carried kCallRate or more.
+  double worst_busy_chain = 1;  // The same, going by the packets that it really sent.
 };
 
 // Simulates one chain after another on every thread, until the options' limit.
@@ -115,6 +116,8 @@ Totals simulate_chains(const Options& options) {
       const Figures figures = simulate_chain(options, *chain);
       const std::scoped_lock lock(mutex);
       totals.figures += figures;
+      if (figures.rate() >= kCallRate)
+        totals.worst_busy_chain = std::min(totals.worst_busy_chain, figures.coverage());
       if (options.fleet_rates.empty() || options.fleet_rates[*chain] >= kCallRate) {
         totals.worst_chain = std::min(totals.worst_chain, figures.coverage());
       }
@@ -140,6 +143,7 @@ Report describe(const Totals& totals) {
       {"packets", all.sent},
       {"coverage", all.coverage()},
       {"worst_chain_coverage", totals.worst_chain},
+      {"worst_coverage_at_measured_50_pps", totals.worst_busy_chain},
       {"clean_packet_share", Figures::share(all.clean.packets, all.untouched.packets)},
       {"own_flow_packet_share", Figures::share(all.own.packets, all.untouched.packets)},
       {"packets_per_block", Figures::share(all.untouched.packets, all.untouched.blocks)},

@@ -18,6 +18,7 @@ struct Figures {
   uint64_t false_clean = 0;     // Touched blocks whose MAC was confirmed.
   uint64_t false_tampered = 0;  // Untouched blocks whose packets at the exit do not add up to the tagger's.
 
+  Nanos duration = 0;  // Of one chain's counted blocks. It is not added up.
   uint64_t sent = 0;
   uint64_t held = 0;
   uint64_t rounds = 0;
@@ -37,6 +38,7 @@ struct Figures {
   double coverage() const {
     return share(clean.packets + touched.packets, untouched.packets + touched.packets);
   }
+  double rate() const { return share(untouched.packets + touched.packets, duration) * kSecond; }
   double clean_share() const { return share(clean.blocks, untouched.blocks); }
 
   static double share(double part, double whole) { return whole == 0 ? 0 : part / whole; }

@@ -5,10 +5,12 @@ namespace cw::lab::channel {
 Judge::Judge(const pb::Chain& chain, LogId log, bool evidence, Nanos count_until, Figures& figures)
     : keys_(chain),
       log_(log),
-      bits_(chain.mac_bits() + 1),
+      mac_bits_(chain.mac_bits()),
       evidence_(evidence),
       count_until_(count_until),
-      figures_(figures) {}
+      figures_(figures) {
+  figures_.duration = count_until;
+}
 
 void Judge::add(const tap::Manifest& manifest, std::span<const Fate> packets) {
   for (const Tag tag : manifest.recalled) end(open_.at(tag).own_lane);
@@ -37,12 +39,12 @@ void Judge::open(const tap::Opened& opened) {
   if (!opened.own_lane) return;
   const std::shared_ptr<Block>& previous = last_round_.at(opened.tag);
   ++previous->tries_left;
-  entry.own_lane = begin(previous->mac, *opened.own_lane, {previous});
+  entry.own_lane = begin(previous->mac, *opened.own_lane, timing::own_lane_bits(mac_bits_), {previous});
 }
 
-std::unique_ptr<Judge::Attempt> Judge::begin(const timing::Mac& mac, const timing::Plan& plan,
+std::unique_ptr<Judge::Attempt> Judge::begin(const timing::Mac& mac, const timing::Plan& plan, double bits,
                                              std::vector<std::shared_ptr<Block>> blocks) const {
-  auto attempt = std::make_unique<Attempt>(Attempt{{keys_, mac, plan, bits_}, std::move(blocks)});
+  auto attempt = std::make_unique<Attempt>(Attempt{{keys_, mac, plan, bits}, std::move(blocks)});
   if (const std::optional<Nanos> delay = path_.usual_delay()) attempt->decoder.expect_delay(*delay);
   return attempt;
 }
@@ -84,7 +86,8 @@ void Judge::end_round(const tap::Round& round) {
   end(shared_lane_);
   timing::RoundMac mac;
   for (const std::shared_ptr<Block>& block : closing_) mac.add(block->mac);
-  shared_lane_ = begin(mac.finish(keys_), round.plan, std::exchange(closing_, {}));
+  shared_lane_ =
+      begin(mac.finish(keys_), round.plan, timing::round_bits(mac_bits_), std::exchange(closing_, {}));
 }
 
 void Judge::end(std::unique_ptr<Attempt>& attempt) {

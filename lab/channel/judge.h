@@ -59,7 +59,7 @@ class Judge {
   };
 
   void open(const tap::Opened& opened);
-  std::unique_ptr<Attempt> begin(const timing::Mac& mac, const timing::Plan& plan,
+  std::unique_ptr<Attempt> begin(const timing::Mac& mac, const timing::Plan& plan, double bits,
                                  std::vector<std::shared_ptr<Block>> blocks) const;
   void offer(Attempt& attempt, const Fate& packet);
   void end_round(const tap::Round& round);
@@ -69,7 +69,7 @@ class Judge {
 
   timing::Keys keys_;
   LogId log_;
-  int bits_;
+  uint32_t mac_bits_;
   bool evidence_;
   Nanos count_until_;
   Figures& figures_;

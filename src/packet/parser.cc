@@ -51,6 +51,8 @@ void strip_link(Parsed& out, Link link) {
 // For a body that is not IP. Where it states no length, padding can only be told by its zeros.
 void strip_padding(Parsed& out, Link link) {
   if (link == Link::kEthernet && out.ether_type != 0 && out.ether_type <= kMaxEtherLength) {
+    if (out.ether_type > out.body.size())
+      return;  // No receiver takes it, so it must not pass for one that fits.
     limit_body(out, out.ether_type);
     out.ether_type = kEtherLlc;
   } else if (out.ether_type == kEtherArp && out.body.size() >= 8) {

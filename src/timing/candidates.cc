@@ -6,8 +6,10 @@
 namespace cw::timing {
 namespace {
 
-constexpr int kMaxThinning = 24;
-constexpr int kCounterShift = 24;  // Thinning fixes the bits below.
+// Whoever watches the timing learns that a carrier's thinning bits are 0. They are the digest's top ones,
+// which a 48-bit sum mostly drops, and at least 40 others stay secret.
+constexpr int kMaxThinning = 16;
+constexpr int kCounterShift = 24;
 
 // Jitter opens a gap of up to about this many standard deviations between packets that left together.
 constexpr float kFollowerGap = 1.5F;
@@ -16,7 +18,7 @@ constexpr float kIndependentGap = 3.0F;
 }  // namespace
 
 Candidates::Candidates(const Plan& plan)
-    : plan_(plan), thinning_mask_((Digest{1} << std::min<int>(plan.thinning, kMaxThinning)) - 1) {}
+    : plan_(plan), thinning_mask_(kDigestMask ^ kDigestMask >> std::min<int>(plan.thinning, kMaxThinning)) {}
 
 void Candidates::begin_stage(Nanos time) {
   if (next_stage_ == kLongAgo) {

@@ -42,7 +42,7 @@ float sum_over_offsets(Term term) {
 
 }  // namespace
 
-Decoder::Decoder(const Keys& /*keys*/, const Mac& mac, const Plan& plan, int bits)
+Decoder::Decoder(const Keys& /*keys*/, const Mac& mac, const Plan& plan, double bits)
     : mac_(mac),
       candidates_(plan),
       shape_(plan.period_us, plan.noise_us),

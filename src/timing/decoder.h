@@ -18,7 +18,7 @@ namespace cw::timing {
 // inequality it reaches 2^bits with odds of at most 2^-bits, whoever controls the timing.
 class Decoder {
  public:
-  Decoder(const Keys& keys, const Mac& mac, const Plan& plan, int bits);
+  Decoder(const Keys& keys, const Mac& mac, const Plan& plan, double bits);
 
   // A guess at the path's delay, as from PathMeter, before the first offer. A good one saves about two
   // carriers and a wrong one costs as many. The bound holds either way.

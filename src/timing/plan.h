@@ -9,8 +9,14 @@ namespace cw::timing {
 // The default and the least for a chain. An altered block is clean with odds of at most 2^-bits.
 inline constexpr uint32_t kLeastMacBits = 32;
 
-// Carriers count only if they leave the tagger this soon after the last packet that their MAC covers.
-inline constexpr Nanos kCarryLimit = 1500 * kMillisecond;
+// Those odds are shared out: 7/8 to the round's MAC, 1/16 to an own lane's, and 1/16 to digests or sums that
+// agree by chance. These give the evidence that confirms each MAC.
+constexpr double round_bits(uint32_t mac_bits) { return mac_bits + 0.1927; }  // Over log2(8/7).
+constexpr double own_lane_bits(uint32_t mac_bits) { return mac_bits + 4.0; }
+
+// Carriers count only if they leave the tagger this soon after the last packet that their MAC covers. It is
+// a little longer than a block, so that a slow chain's next round does not outlast it.
+inline constexpr Nanos kCarryLimit = 1650 * kMillisecond;
 
 // How one MAC is carried. The tagger chooses it and the manifest records it.
 struct Plan {

@@ -13,11 +13,10 @@ void add_note(std::unique_ptr<Notes>& notes, const Event& event,
 
 }  // namespace
 
-// A block has two tries, its round's and its own lane's, which costs one more bit.
 Assembler::Assembler(const pb::Chain& chain, TraceStream& sent, Stories& stories, Judge& judge,
                      SumCheck& sums, Nanos wall_offset)
     : keys_(chain),
-      bits_(static_cast<int>(chain.mac_bits()) + 1),
+      mac_bits_(chain.mac_bits()),
       sent_(sent),
       stories_(stories),
       judge_(judge),
@@ -117,7 +116,8 @@ void Assembler::open(const Entry& entry) {
     if (ClosedBlock* previous =
             block.own_lane ? judge_.unconfirmed(opened.flow, opened.block - 1) : nullptr) {
       previous->own_carry = block.carry =
-          std::make_shared<Carry>(keys_, previous->mac, *opened.own_lane, bits_, path_.usual_delay(), false);
+          std::make_shared<Carry>(keys_, previous->mac, *opened.own_lane, timing::own_lane_bits(mac_bits_),
+                                  path_.usual_delay(), false);
     }
     if (!own_start_) own_start_ = start;
     own_last_ = std::min(own_last_, entry.first);
@@ -262,8 +262,8 @@ void Assembler::end_round(const Entry& entry) {
 
   if (shared_carry_) std::exchange(shared_carry_, nullptr)->end();
   if (round.blocks.empty() || judge_.saved(log_, round.first_number + round.blocks.size())) return;
-  shared_carry_ = round.carry =
-      std::make_shared<Carry>(keys_, mac, part.plan, bits_, path_.usual_delay(), true);
+  shared_carry_ = round.carry = std::make_shared<Carry>(keys_, mac, part.plan, timing::round_bits(mac_bits_),
+                                                        path_.usual_delay(), true);
   judge_.open(std::move(round));
 }
 

@@ -96,7 +96,7 @@ class Assembler {
   void survey();
 
   timing::Keys keys_;
-  int bits_;
+  uint32_t mac_bits_;
   TraceStream& sent_;
   Stories& stories_;
   Judge& judge_;

@@ -23,7 +23,7 @@ struct Reading {
 // One try at confirming a MAC from the timing of one lane.
 class Carry {
  public:
-  Carry(const timing::Keys& keys, const timing::Mac& mac, const timing::Plan& plan, int bits,
+  Carry(const timing::Keys& keys, const timing::Mac& mac, const timing::Plan& plan, double bits,
         std::optional<Nanos> usual_delay, bool record)
       : decoder_(keys, mac, plan, bits),
         reading_{plan.period_us, static_cast<uint32_t>(bits), {}},

@@ -65,6 +65,11 @@ TEST(Digest, IgnoresLinkHeadersTagsAndPadding) {
   }
 }
 
+TEST(Digest, TellsAnLlcFrameFromOneThatClaimsToBeLonger) {
+  EXPECT_NE(digest(hex("0180c20000000200000000010005424203000a")).digest,
+            digest(hex("0180c20000000200000000010006424203000a")).digest);
+}
+
 TEST(Digest, TellsLengthsOfZerosApart) {
   std::set<Digest> seen;
   for (size_t size = 61; size < 700; ++size)

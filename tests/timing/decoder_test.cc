@@ -96,10 +96,10 @@ TEST(Decoder, ScoresOnlyCandidatesUntilTheFallback) {
   plan.patience_ms = 100;
   plan.slow_period_us = plan.period_us;
   Decoder decoder(test_keys(), {}, plan, kBits);
-  EXPECT_FALSE(decoder.offer(0x11, 1, 0));
-  EXPECT_TRUE(decoder.offer(0x10, 2, 50 * kMillisecond));
-  EXPECT_FALSE(decoder.offer(0x21, 3, 99 * kMillisecond));
-  EXPECT_TRUE(decoder.offer(0x31, 4, 100 * kMillisecond));
+  EXPECT_FALSE(decoder.offer(Digest{0x11} << 48, 1, 0));
+  EXPECT_TRUE(decoder.offer(Digest{0x0f} << 48, 2, 50 * kMillisecond));
+  EXPECT_FALSE(decoder.offer(Digest{0x81} << 48, 3, 99 * kMillisecond));
+  EXPECT_TRUE(decoder.offer(Digest{0x31} << 48, 4, 100 * kMillisecond));
   EXPECT_EQ(decoder.carriers_seen(), 2);
 }
 
