@@ -87,7 +87,7 @@ class Simulation : tap::RunSink {
     fates_.push_back(fate);
   }
 
-  void append(ChainId /*chain*/, tap::Run run, std::span<const tap::Detail> /*packets*/) override {
+  void append(ChainId /*chain*/, tap::Run run, const tap::PackedPackets& /*packets*/) override {
     const std::span<const Fate> packets(fates_.data(), run.count);
     judge_.add(run.manifest, packets);
     fates_.erase(fates_.begin(), fates_.begin() + run.count);

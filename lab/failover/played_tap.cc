@@ -55,13 +55,15 @@ void PlayedTap::play(const Tape::Frame& frame) {
     for (tap::Run& run : news.runs) {
       auto [question, details, sums] = std::move(*evidence++);
       const std::vector<Sighting> sightings = std::exchange(run.sightings, {});
+      tap::PackedPackets packets;
+      for (const auto& [sighting, connection, returned] : details)
+        packets.add(sighting, connection, returned);
       if (details.empty()) {
-        details.reserve(sightings.size());
-        for (const Sighting& sighting : sightings) details.push_back({sighting});
+        for (const Sighting& sighting : sightings) packets.add(sighting, {});
       }
       if (!sums.empty()) run.sum = sums.front();
-      if (!details.empty()) run.sum = 0;
-      logs_.find(news.key)->append(std::move(run), details);
+      if (!packets.empty()) run.sum = 0;
+      logs_.find(news.key)->append(std::move(run), packets);
     }
   }
 }

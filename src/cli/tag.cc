@@ -56,9 +56,9 @@ class Outputs : public tap::RunSink {
 
   void write(const Frame& frame, Nanos time) { capture_->write({time, frame.bytes, frame.wire_size}); }
 
-  void append(ChainId /*chain*/, tap::Run run, std::span<const tap::Detail> packets) override {
+  void append(ChainId /*chain*/, tap::Run run, const tap::PackedPackets& packets) override {
     manifest_->write(run);
-    if (index_) index_->write(run.manifest, packets);
+    if (index_) index_->write(run.manifest, packets.details());
   }
 
   Status finish() {

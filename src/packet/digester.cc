@@ -134,10 +134,10 @@ Tag Digester::tag(const Connection& connection) const {
   return _mm_cvtsi128_si32(state);
 }
 
-[[gnu::flatten]] Digested Digester::digest(Bytes frame, Link link) const {
+[[gnu::flatten]] void Digester::digest(Bytes frame, Digested& result, Link link) const {
   const Parsed packet = parse(frame, link);
   const Hashed hashed = hash(packet);
-  return {hashed.digest, tag(packet.connection), health_of(packet, hashed.word_sum), packet.connection};
+  result = {hashed.digest, tag(packet.connection), health_of(packet, hashed.word_sum), packet.connection};
 }
 
 }  // namespace cw::packet

@@ -27,7 +27,12 @@ class alignas(64) Digester {
   explicit Digester(const Key& chain_key);
 
   // Accepts any bytes. For VXLAN, pass the frame that follows the header.
-  Digested digest(Bytes frame, Link link = Link::kEthernet) const;
+  Digested digest(Bytes frame, Link link = Link::kEthernet) const {
+    Digested result;
+    digest(frame, result, link);
+    return result;
+  }
+  void digest(Bytes frame, Digested& result, Link link = Link::kEthernet) const;
 
   Tag tag(const Connection& connection) const;
 

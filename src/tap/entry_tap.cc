@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "packet/vxlan.h"
-
 namespace cw::tap {
 namespace {
 
@@ -30,6 +28,9 @@ struct EntryTap::EntryChain : Chain {
   EntryChain(const pb::Chain& settings, const Key& key, Logs& logs, Nanos now)
       : Chain(settings, key), logs(logs), log(logs.begin({.chain = id}, version, now)) {}
   ~EntryChain() override { logs.end(log.key()); }
+
+  void prefetch_state(Side /*side*/) const { tagged->prefetch_state(); }
+  void prefetch_end(Side /*side*/) const { tagged->prefetch_end(); }
 
   Logs& logs;
   Log& log;
@@ -66,11 +67,11 @@ void EntryTap::hear_noise(Chain& chain, uint32_t noise_us) {
 
 void EntryTap::run_began(ChainId chain) { logs().find({.chain = chain})->touch(); }
 
-void EntryTap::append(ChainId chain, Run run, std::span<const Detail> packets) {
+void EntryTap::append(ChainId chain, Run run, const PackedPackets& packets) {
   logs().find({.chain = chain})->append(std::move(run), packets);
 }
 
-void EntryTap::handle(Side /*side*/, std::span<const Arrival> arrivals, Nanos now) {
+void EntryTap::handle(Side side, std::span<const Arrival> arrivals, Nanos now) {
   now = loggable(now);
   tagger_.set_overloaded(!arrivals.empty() && now - arrivals.front().time > kOverloadWait);
   const Nanos deadline = tagger_.next_deadline();
@@ -78,9 +79,10 @@ void EntryTap::handle(Side /*side*/, std::span<const Arrival> arrivals, Nanos no
   if (!due_.empty()) measure_tick(now - deadline, now - last_handled_);
   last_handled_ = now;
   send_due();
-  for (const Arrival& arrival : arrivals) {
-    if (Chain* chain = admit(arrival.datagram)) take(static_cast<EntryChain&>(*chain), arrival.datagram, now);
-  }
+  for_each_packet<EntryChain>(side, arrivals,
+                              [&](EntryChain& chain, const Arrival& arrival, const auto& packet) {
+                                take(chain, packet, arrival.datagram, now);
+                              });
   log_sent(now);
   tagger_.tick(now);
 }
@@ -93,8 +95,7 @@ void EntryTap::measure_tick(Nanos lateness, Nanos turn) {
   tagger_.set_tick(std::max(tick_, planned_tick_));
 }
 
-void EntryTap::take(EntryChain& chain, Bytes datagram, Nanos now) {
-  const packet::Digested packet = chain.digester.digest(datagram.subspan(packet::kVxlanSize));
+void EntryTap::take(EntryChain& chain, const packet::Digested& packet, Bytes datagram, Nanos now) {
   if (free_tickets_.empty()) {
     free_tickets_.push_back(held_.size());
     held_.emplace_back();
@@ -110,7 +111,7 @@ void EntryTap::take(EntryChain& chain, Bytes datagram, Nanos now) {
 void EntryTap::send(EntryChain& chain, const packet::Digested& packet, Bytes datagram) {
   leaving_.emplace_back(outlet().send(chain.next, order_of(chain.id, packet.connection), datagram),
                         sent_.size());
-  sent_.push_back({&chain, packet});
+  sent_.push_back({chain.tagged, packet});
 }
 
 void EntryTap::send_due() {
@@ -123,8 +124,7 @@ void EntryTap::send_due() {
 
 void EntryTap::log_sent(Nanos now) {
   if (!std::ranges::is_sorted(leaving_)) std::ranges::sort(leaving_);
-  for (const auto& [rank, index] : leaving_)
-    tagger_.depart(*sent_[index].chain->tagged, sent_[index].packet, now);
+  for (const auto& [rank, index] : leaving_) tagger_.depart(*sent_[index].chain, sent_[index].packet, now);
   leaving_.clear();
   sent_.clear();
 }

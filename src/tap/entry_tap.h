@@ -25,7 +25,7 @@ class EntryTap : public Tap, private RunSink {
   };
 
   struct Sent {
-    EntryChain* chain = nullptr;
+    TaggedChain* chain = nullptr;
     packet::Digested packet;
   };
 
@@ -35,10 +35,10 @@ class EntryTap : public Tap, private RunSink {
   void hear_noise(Chain& chain, uint32_t noise_us) override;
 
   void run_began(ChainId chain) override;
-  void append(ChainId chain, Run run, std::span<const Detail> packets) override;
+  void append(ChainId chain, Run run, const PackedPackets& packets) override;
 
   void measure_tick(Nanos lateness, Nanos turn);
-  void take(EntryChain& chain, Bytes datagram, Nanos now);
+  void take(EntryChain& chain, const packet::Digested& packet, Bytes datagram, Nanos now);
   void send(EntryChain& chain, const packet::Digested& packet, Bytes datagram);
   void send_due();
   void log_sent(Nanos now);

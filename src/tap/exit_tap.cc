@@ -1,13 +1,14 @@
 #include "tap/exit_tap.h"
 
-#include "packet/vxlan.h"
-
 namespace cw::tap {
 
 struct ExitTap::ExitChain : Chain {
   ExitChain(const pb::Chain& settings, const Key& key, Logs& logs, Nanos now)
       : Chain(settings, key), logs(logs), log(logs.begin({.chain = id}, version, now)) {}
   ~ExitChain() override { logs.end(log.key()); }
+
+  void prefetch_state(Side /*side*/) const { log.prefetch_state(); }
+  void prefetch_end(Side /*side*/) const { log.prefetch_end(); }
 
   Logs& logs;
   Log& log;
@@ -18,14 +19,12 @@ std::unique_ptr<Tap::Chain> ExitTap::begin(const pb::Chain& settings, const Key&
   return std::make_unique<ExitChain>(settings, key, logs(), now);
 }
 
-void ExitTap::handle(Side /*side*/, std::span<const Arrival> arrivals, Nanos /*now*/) {
-  for (const auto& [datagram, time] : arrivals) {
-    auto* chain = static_cast<ExitChain*>(admit(datagram));
-    if (chain == nullptr) continue;
-    const packet::Digested packet = chain->digester.digest(datagram.subspan(packet::kVxlanSize));
-    chain->log.add(packet.at(loggable(time)), packet.connection);
-    outlet().send(chain->next, chain->id, datagram);
-  }
+void ExitTap::handle(Side side, std::span<const Arrival> arrivals, Nanos /*now*/) {
+  for_each_packet<ExitChain>(side, arrivals,
+                             [&](ExitChain& chain, const Arrival& arrival, const auto& packet) {
+                               chain.log.add(packet.at(loggable(arrival.time)), packet.connection);
+                               outlet().send(chain.next, chain.id, arrival.datagram);
+                             });
 }
 
 }  // namespace cw::tap

@@ -22,7 +22,7 @@ void Log::add(const Sighting& sighting, const Connection& connection, bool retur
     ++open_.unhealthy;
     open_.unhealthy_sum += static_cast<uint32_t>(sighting.digest);
   }
-  open_packets_.add(sighting, (time - open_.first) / kMicrosecond, connection, returned);
+  open_packets_.add({sighting.digest, time, sighting.tag, sighting.health}, connection, returned);
 }
 
 void Log::mark_absent(const Sighting& sighting) {
@@ -32,28 +32,25 @@ void Log::mark_absent(const Sighting& sighting) {
 void Log::touch() { owner_.changed(key_); }
 
 void Log::close() {
-  if (open_.count > 0) store();
+  if (open_.count > 0) store(open_packets_);
+  open_packets_.clear();
 }
 
-void Log::append(Run run, std::span<const Detail> packets) {
+void Log::append(Run run, const PackedPackets& packets) {
   open_ = std::move(run);
-  for (const auto& [sighting, connection, returned] : packets) {
-    open_.sum += sighting.digest;
-    open_packets_.add(sighting, (sighting.time - open_.first) / kMicrosecond, connection, returned);
-  }
-  store();
+  for (size_t i = 0; i < packets.size(); ++i) open_.sum += packets.sighting(i).digest;
+  store(packets);
   touch();
 }
 
-void Log::store() {
+void Log::store(const PackedPackets& packets) {
   Stored& run = runs_.emplace_back();
   run.first = open_.first;
   run.last = open_.last;
   run.sum = open_.sum & kSumMask;
-  run.packets = open_packets_;  // A copy is sized to fit, and leaves the buffer for the next run.
+  run.packets = packets;  // A copy is sized to fit, and leaves the buffer for the next run.
   run.summary = summarize();
   open_ = {};
-  open_packets_.clear();
 
   detail_bytes_ += run.packets.bytes();
   summary_bytes_ += run.summary_bytes();
@@ -93,7 +90,7 @@ Run Log::read(uint64_t run) const {
   Reader in(source.summary);
   const bool rounded = owner_.role() == Role::kWitness;
   Run result = RunCodec(rounded ? floor_to(source.first, kMillisecond) : source.first).read(in);
-  if (owner_.role() == Role::kExit) result.sightings = source.packets.sightings(source.first);
+  if (owner_.role() == Role::kExit) result.sightings = source.packets.sightings();
   return result;
 }
 
@@ -101,7 +98,7 @@ Evidence Log::answer(const Question& question) const {
   Evidence evidence{.question = question};
   if (question.log != id() || question.run < first_run_ || question.run >= open_run()) return evidence;
   if (question.sums == 0) {
-    evidence.details = stored(question.run).packets.details(stored(question.run).first);
+    evidence.details = stored(question.run).packets.details();
   } else if (question.sums <= open_run() - question.run) {
     for (uint32_t i = 0; i < question.sums; ++i) evidence.sums.push_back(stored(question.run + i).sum);
   }

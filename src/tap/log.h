@@ -4,6 +4,7 @@
 #include <functional>
 #include <string>
 
+#include "base/prefetch.h"
 #include "tap/packed_packets.h"
 #include "tap/pull.h"
 
@@ -20,7 +21,7 @@ class Logs;
 //
 // A run has a summary, which is what a pull brings, and details, which a question brings. Under the
 // memory budget the details go first.
-class Log {
+class alignas(kCacheLine) Log {
  public:
   Log(Logs& owner, LogKey key, LogStart start);
   Log(const Log&) = delete;
@@ -30,6 +31,10 @@ class Log {
   // is cut to whole microseconds, and raised to the last packet's if it is lower.
   void add(const Sighting& sighting, const Connection& connection, bool returned = false);
 
+  // Fetch what add() will touch: first the one, and a little later the other.
+  void prefetch_state() const { prefetch<2 * kCacheLine>(this); }
+  void prefetch_end() const { open_packets_.prefetch_end(); }
+
   // Witness: lists the packet just added as absent.
   void mark_absent(const Sighting& sighting);
 
@@ -37,7 +42,7 @@ class Log {
   void close();
 
   // Tagger: adds a whole run, in place of add() and close().
-  void append(Run run, std::span<const Detail> packets);
+  void append(Run run, const PackedPackets& packets);
 
   uint64_t open_run() const { return first_run_ + runs_.size(); }  // The number of the open or next run.
   uint32_t open_count() const { return open_.count; }
@@ -83,18 +88,19 @@ class Log {
   };
 
   const Stored& stored(uint64_t run) const { return runs_[run - first_run_]; }
-  void store();
+  void store(const PackedPackets& packets);
   std::string summarize();
   void drop_details(Stored& run);
+
+  // What add() touches comes first.
+  PackedPackets open_packets_;
+  Nanos last_time_ = kLongAgo;
+  Run open_;
 
   Logs& owner_;
   LogKey key_;
   LogStart start_;  // Its `since` is that of `first_run_`.
   Settle settle_;
-
-  Run open_;
-  PackedPackets open_packets_;
-  Nanos last_time_ = kLongAgo;
 
   std::deque<Stored> runs_;
   uint64_t first_run_ = 0;

@@ -1,40 +1,66 @@
 #pragma once
 
 #include <array>
+#include <cstring>
 #include <vector>
 
 #include "tap/records.h"
 
 namespace cw::tap {
 
-// The packets of one run, at 32 bytes each and 32 more for IPv6. Times are kept as microseconds from
-// the run's first, so the caller remembers that one.
+// The packets of one run, at 32 bytes each and 32 more for IPv6. Their times must rise, and span under 4 s.
 class PackedPackets {
  public:
-  void add(const Sighting& sighting, uint32_t offset_us, const Connection& connection, bool returned);
+  void add(const Sighting& sighting, const Connection& connection, bool returned = false) {
+    if (entries_.empty()) first_ = sighting.time;
+    Entry& entry = entries_.emplace_back();
+    entry.digest = sighting.digest;
+    entry.tag = sighting.tag;
+    entry.offset = sighting.time - first_;
+    std::memcpy(&entry.src, connection.src.data(), sizeof entry.src);
+    std::memcpy(&entry.dest, connection.dest.data(), sizeof entry.dest);
+    entry.src_port = connection.src_port;
+    entry.dest_port = connection.dest_port;
+    entry.proto = connection.proto;
+    entry.family = connection.family;
+    entry.health = sighting.health;
+    entry.returned = returned;
+    if (connection.family != 6) return;
+    entry.src = wide_.size();
+    wide_.push_back({connection.src, connection.dest});
+  }
   void clear();
 
+  // Fetches the memory that the next add() writes.
+  void prefetch_end() const { __builtin_prefetch(entries_.data() + entries_.size(), 1); }
+
+  bool empty() const { return entries_.empty(); }
   size_t size() const { return entries_.size(); }
   size_t bytes() const { return entries_.size() * sizeof(Entry) + wide_.size() * sizeof(WideAddresses); }
+  Nanos first_time() const { return first_; }
 
-  std::vector<Sighting> sightings(Nanos first) const;
-  std::vector<Detail> details(Nanos first) const;
+  Sighting sighting(size_t index) const {
+    const Entry& entry = entries_[index];
+    return {entry.digest, first_ + entry.offset, entry.tag, entry.health};
+  }
+  Connection connection(size_t index) const;
+
+  std::vector<Sighting> sightings() const;
+  std::vector<Detail> details() const;
 
  private:
   struct Entry {
-    uint64_t digest : 56;
-    uint64_t health : 7;
-    uint64_t returned : 1;
+    Digest digest;
     Tag tag;
-    uint32_t offset_us;
-    std::array<uint8_t, 4> src;  // Unused for IPv6, whose addresses are the next ones in `wide_`.
-    std::array<uint8_t, 4> dest;
+    uint32_t offset;  // From `first_`.
+    uint32_t src;     // For IPv6, the place of both addresses in `wide_`.
+    uint32_t dest;
     uint16_t src_port;
     uint16_t dest_port;
     uint8_t proto;
     uint8_t family;
-
-    Sighting sighting(Nanos first) const;
+    Health health;
+    bool returned;
   };
   static_assert(sizeof(Entry) == 32);
 
@@ -44,6 +70,7 @@ class PackedPackets {
   };
 
   std::vector<Entry> entries_;
+  Nanos first_ = 0;
   std::vector<WideAddresses> wide_;
 };
 

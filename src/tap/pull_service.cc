@@ -5,6 +5,8 @@
 namespace cw::tap {
 namespace {
 
+constexpr uint64_t kRunsFreedAtOnce = 64;
+
 size_t rough_bytes(const Run& run) {
   const size_t closed = run.manifest.round ? run.manifest.round->blocks.size() + 2 : 0;
   return 13 * (1 + run.sightings.size() + run.absent.size() + run.manifest.opened.size() + closed);
@@ -55,9 +57,11 @@ Result<PullAnswer> PullService::pull(const Pull& pull, Nanos now, Nanos through,
     answer.evidence.push_back(log != nullptr ? log->answer(question) : Evidence{.question = question});
   }
   for (const Release& release : pull.release) {
-    meanwhile();
     Log* log = logs_.find(release.key);
-    if (log != nullptr && log->id() == release.log) log->release(release.run);
+    if (log == nullptr || log->id() != release.log) continue;
+    for (const uint64_t end = std::min(release.run, log->open_run()); log->oldest_run() < end; meanwhile()) {
+      log->release(std::min(end, log->oldest_run() + kRunsFreedAtOnce));
+    }
   }
   if (pull.questions_only) return answer;
 

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <bit>
-#include <boost/container/deque.hpp>
 #include <utility>
 
 #include "packet/sighting.h"
+#include "tap/paged_vector.h"
 
 namespace cw::tap {
 
@@ -16,8 +16,8 @@ namespace cw::tap {
 template <typename Value>
 class TagTable {
  public:
-  size_t size() const { return entries_.size(); }
-  bool empty() const { return entries_.empty(); }
+  size_t size() const { return bucket_count_ / kBucketsPerEntry; }
+  bool empty() const { return bucket_count_ == 0; }
 
   Tag tag_at(size_t place) const { return entries_[place].tag; }
   Value& value_at(size_t place) { return entries_[place].value; }
@@ -32,17 +32,22 @@ class TagTable {
     return nullptr;
   }
 
-  // A find() costs two cache misses. Call each of these for a batch of tags, in turn, to overlap them. The
-  // table must not be empty.
-  void prefetch_bucket(Tag tag) { __builtin_prefetch(&bucket_of(tag)); }
-  void prefetch_entry(Tag tag) {
-    if (const uint32_t place = bucket_of(tag); place != kNone) __builtin_prefetch(&entries_[place]);
+  // A find() costs two cache misses. These start the first and then the second, which returns false if the
+  // tag is surely absent.
+  void prefetch_bucket(Tag tag) {
+    if (!empty()) __builtin_prefetch(&bucket_of(tag));
+  }
+  bool prefetch_entry(Tag tag) {
+    const uint32_t place = empty() ? kNone : bucket_of(tag);
+    if (place != kNone) __builtin_prefetch(&entries_[place]);
+    return place != kNone;
   }
 
   // The tag must be new. It takes the last place.
   Value& add(Tag tag, const Value& value) {
+    const size_t place = size();
     for (size_t i = 0; i < kBucketsPerEntry; ++i) split();
-    entries_.push_back({value, tag, std::exchange(bucket_of(tag), size())});
+    entries_.push_back({value, tag, std::exchange(bucket_of(tag), place)});
     return entries_.back().value;
   }
 
@@ -59,8 +64,7 @@ class TagTable {
 
  private:
   static constexpr uint32_t kNone = UINT32_MAX;
-  static constexpr size_t kBucketsPerEntry = 2;
-  static constexpr size_t kPageBytes = 4096;
+  static constexpr size_t kBucketsPerEntry = 4;
 
   struct alignas(64) Entry {
     Value value;
@@ -68,14 +72,8 @@ class TagTable {
     uint32_t next;  // In its bucket.
   };
 
-  template <typename T>
-  using Paged =
-      boost::container::deque<T, std::allocator<T>,
-                              boost::container::deque_options_t<boost::container::block_bytes<kPageBytes>>>;
-
   uint32_t& bucket_of(Tag tag) {
-    const uint32_t index = tag & mask_;
-    return buckets_[index < bucket_count_ ? index : tag & mask_ >> 1];
+    return buckets_[tag & mask_ >> static_cast<int>((tag & mask_) >= bucket_count_)];
   }
 
   uint32_t& link_to(size_t place) {
@@ -109,8 +107,8 @@ class TagTable {
 
   uint32_t bucket_count_ = 0;
   uint32_t mask_ = 0;
-  Paged<uint32_t> buckets_;  // The place of each one's first entry.
-  Paged<Entry> entries_;
+  PagedVector<uint32_t> buckets_;  // The place of each one's first entry.
+  PagedVector<Entry> entries_;
 };
 
 }  // namespace cw::tap

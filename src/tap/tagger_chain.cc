@@ -34,7 +34,7 @@ TaggedChain::TaggedChain(TaggerShared& shared, const pb::Chain& settings, LogId 
       id_(settings.id()),
       max_delay_(settings.max_delay_us() * kMicrosecond),
       shortest_round_(kShortestRound + log % kRoundSpread),
-      bits_(settings.mac_bits() + 1),  // A block has two tries: its round's MAC and its own.
+      bits_(settings.mac_bits() + 1),  // To plan for: between what a round's MAC and an own lane's need.
       own_lanes_(settings.own_lanes()),
       noise_us_(shared.options.noise_us),
       flows_(shared, settings, log) {}
@@ -61,7 +61,7 @@ Nanos TaggedChain::deadline() const {
 // Makes a run ready for a packet that leaves now.
 bool TaggedChain::prepare(Nanos now) {
   while (now >= block_limit()) close_round(now, false);  // Only if tick() has fallen far behind.
-  if (!run_.empty() && now >= run_.front().sighting.time + kMaxRunTime) close_run();
+  if (!run_.empty() && now >= run_.first_time() + kMaxRunTime) close_run();
   if (run_.empty()) shared_.sink.run_began(id_);
 
   bool nearer = round_first_ == kForever;
@@ -74,7 +74,7 @@ bool TaggedChain::prepare(Nanos now) {
     nearer = true;
   }
   if (round_ready_ != kForever) next_look = kForever;
-  const Nanos run_first = run_.empty() ? now : run_.front().sighting.time;
+  const Nanos run_first = run_.empty() ? now : run_.first_time();
   quick_until_ = std::min({next_look, run_first + kMaxRunTime, block_limit()});
   return nearer;
 }
@@ -87,7 +87,7 @@ size_t TaggedChain::tick(Nanos now) {
     close_part(now, false);
   } else if (flows_.forget_part()) {
     lanes_ = {};
-    run_ = std::vector<Detail>();
+    run_ = {};
     idle_ = true;
   }
   return visited;
@@ -146,16 +146,17 @@ void TaggedChain::close_run() {
 Run TaggedChain::take_run(Nanos now) {
   Run run{.count = static_cast<uint32_t>(run_.size()), .first = now, .last = now};
   if (run_.empty()) return run;
-  run.first = run_.front().sighting.time;
-  run.last = run_.back().sighting.time;
-  for (const Detail& packet : run_) {
-    meter_.add(packet.sighting);
-    if (packet.sighting.health == Health::kHealthy) continue;
+  run.first = run_.first_time();
+  run.last = last_;
+  for (size_t i = 0; i < run_.size(); ++i) {
+    const Sighting packet = run_.sighting(i);
+    meter_.add(packet);
+    if (packet.health == Health::kHealthy) continue;
     ++run.unhealthy;
-    run.unhealthy_sum += packet.sighting.digest;
+    run.unhealthy_sum += packet.digest;
   }
   if (run.unhealthy == run.count) run.unhealthy_sum = 0;
-  run.manifest.marker = marker_of(run_.back().sighting.digest);
+  run.manifest.marker = marker_of(run_.sighting(run_.size() - 1).digest);
   run.manifest.opened = flows_.account(run_, lanes_);
   return run;
 }

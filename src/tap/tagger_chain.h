@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/prefetch.h"
 #include "tap/tagger_flows.h"
 #include "tap/tagger_meter.h"
 #include "tap/tagger_trains.h"
@@ -7,12 +8,16 @@
 namespace cw::tap {
 
 // One chain inside a Tagger: its runs and rounds. Only the Tagger drives it.
-class TaggedChain {
+class alignas(kCacheLine) TaggedChain {
  public:
   TaggedChain(TaggerShared& shared, const pb::Chain& settings, LogId log);
 
   ChainId id() const { return id_; }
   bool holds_packets() const { return !trains_.empty(); }
+
+  // Fetch what a packet will touch: first the one, and a little later the other.
+  void prefetch_state() const { prefetch<5 * kCacheLine>(this); }
+  void prefetch_end() const { run_.prefetch_end(); }
 
  private:
   friend class Tagger;
@@ -31,8 +36,7 @@ class TaggedChain {
   bool depart(const packet::Digested& packet, Nanos now) {
     now -= now % kMicrosecond;
     const bool nearer = (now >= quick_until_ || now > last_ + kPause) && prepare(now);
-    run_.push_back({packet.at(now), packet.connection});
-    __builtin_prefetch(run_.data() + std::min(run_.size() + 1, run_.capacity()), 1);
+    run_.add(packet.at(now), packet.connection);
     last_ = now;
     if (run_.size() == kMaxRunPackets) close_run();
     return nearer;
@@ -60,7 +64,7 @@ class TaggedChain {
   // Until then a packet may join the open run with no further thought.
   Nanos quick_until_ = kLongAgo;
   Nanos last_ = kLongAgo;
-  std::vector<Detail> run_;
+  PackedPackets run_;
   Trains trains_;
   Lanes lanes_;
 

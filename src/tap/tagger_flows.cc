@@ -17,6 +17,9 @@ constexpr Nanos kSteadyFor = 400 * kMillisecond;
 constexpr uint32_t kThinPackets = 4;
 constexpr uint8_t kMostThinBlocks = 4;
 
+// In packets: about how many are counted in the time of a cache miss.
+constexpr size_t kPrefetchLead = 24;
+
 }  // namespace
 
 Flows::Flows(TaggerShared& shared, const pb::Chain& settings, LogId log)
@@ -52,10 +55,11 @@ Flows::Flow* Flows::find_or_admit(Tag tag) {
   return policy_ == pb::FLOWS_CONNECTION ? admit(tag) : nullptr;
 }
 
-Opened Flows::open_block(Flow& flow, const Detail& packet, Lanes& lanes) {
-  Opened opened{.tag = packet.sighting.tag, .flow = flow.number, .block = flow.block.number};
-  if (opened.block == 0) opened.connection = packet.connection;
-  if (sweep_) sweep_->oldest_kept = std::min(sweep_->oldest_kept, packet.sighting.time);
+Opened Flows::open_block(Flow& flow, const PackedPackets& run, size_t index, Lanes& lanes) {
+  const Sighting packet = run.sighting(index);
+  Opened opened{.tag = packet.tag, .flow = flow.number, .block = flow.block.number};
+  if (opened.block == 0) opened.connection = run.connection(index);
+  if (sweep_) sweep_->oldest_kept = std::min(sweep_->oldest_kept, packet.time);
   if (Lanes::Own* lane = lanes.find(opened.tag)) {
     lane->opened = true;
     opened.own_lane = lane->modulator.plan();
@@ -64,26 +68,31 @@ Opened Flows::open_block(Flow& flow, const Detail& packet, Lanes& lanes) {
   return opened;
 }
 
-std::vector<Opened> Flows::account(std::span<const Detail> run, Lanes& lanes) {
+// Starts the first step of the look-up for the packet at `index`, and the second for an earlier one.
+void Flows::prefetch(const PackedPackets& run, size_t index) {
+  if (index < run.size()) flows_.prefetch_bucket(run.sighting(index).tag);
+  if (index - kPrefetchLead >= run.size()) return;
+  const Tag tag = run.sighting(index - kPrefetchLead).tag;
+  if (!flows_.prefetch_entry(tag) && policy_ == pb::FLOWS_AUTO) probation_.prefetch(tag);
+}
+
+[[gnu::flatten]] std::vector<Opened> Flows::account(const PackedPackets& run, Lanes& lanes) {
   std::vector<Opened> opened;
   if (policy_ == pb::FLOWS_CHAIN) {
-    for (const Detail& packet : run) pool_.add(packet.sighting);
+    for (size_t i = 0; i < run.size(); ++i) pool_.add(run.sighting(i));
     return opened;
   }
 
   const bool on_probation = policy_ == pb::FLOWS_AUTO;
   if (on_probation) probation_.fit(pool_.packets);
 
-  if (!flows_.empty()) {
-    for (const Detail& packet : run) flows_.prefetch_bucket(packet.sighting.tag);
-    for (const Detail& packet : run) flows_.prefetch_entry(packet.sighting.tag);
-  }
-
+  for (size_t i = 0; i < 2 * kPrefetchLead; ++i) prefetch(run, i);
   std::vector<Sighting> sustained;
-  for (const Detail& packet : run) {
-    const Sighting& sighting = packet.sighting;
+  for (size_t i = 0; i < run.size(); ++i) {
+    prefetch(run, i + 2 * kPrefetchLead);
+    const Sighting sighting = run.sighting(i);
     if (Flow* flow = find_or_admit(sighting.tag)) {
-      if (flow->block.packets == 0) opened.push_back(open_block(*flow, packet, lanes));
+      if (flow->block.packets == 0) opened.push_back(open_block(*flow, run, i, lanes));
       flow->block.add(sighting);
       continue;
     }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <span>
+#include <optional>
 
 #include "chain.pb.h"
 #include "tap/tag_table.h"
@@ -39,7 +39,7 @@ class Flows {
   Flows& operator=(const Flows&) = delete;
 
   // Adds a run's packets to their blocks. Returns the blocks that open in it.
-  std::vector<Opened> account(std::span<const Detail> run, Lanes& lanes);
+  std::vector<Opened> account(const PackedPackets& run, Lanes& lanes);
 
   // Begins to close a round: the pool's block, and every other that has stopped or began before `keep_from`.
   void begin_round(Nanos keep_from);
@@ -89,7 +89,8 @@ class Flows {
   Flow* find_or_admit(Tag tag);
   Flow* admit(Tag tag);
   void remove(size_t place);
-  Opened open_block(Flow& flow, const Detail& packet, Lanes& lanes);
+  void prefetch(const PackedPackets& run, size_t index);
+  Opened open_block(Flow& flow, const PackedPackets& run, size_t index, Lanes& lanes);
   timing::Mac close_block(uint64_t flow, Block& block, Tag tag, Closed& record);
   void close_own_block(Tag tag, Flow& flow, Nanos now, Lanes& lanes, Closing& closing);
   void visit(size_t place, Nanos now, Lanes& lanes, Closing& closing);

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <span>
-
-#include "tap/records.h"
+#include "tap/packed_packets.h"
 
 namespace cw::tap {
 
@@ -16,7 +14,7 @@ class RunSink {
 
   // The chain's next run, complete, and its packets in the order that they left. A run that only ends a
   // round has no packets, and no run_began().
-  virtual void append(ChainId chain, Run run, std::span<const Detail> packets) = 0;
+  virtual void append(ChainId chain, Run run, const PackedPackets& packets) = 0;
 };
 
 // The jitter of links with this standard deviation and of three busy functions, together.

@@ -1,6 +1,5 @@
 #include "tap/tap.h"
 
-#include "packet/vxlan.h"
 #include "tap/entry_tap.h"
 #include "tap/exit_tap.h"
 #include "tap/witness_tap.h"
@@ -78,16 +77,24 @@ Tap::Chain* Tap::find(ChainId id) {
   return found == chains_.end() ? nullptr : found->second.get();
 }
 
-Tap::Chain* Tap::admit(Bytes datagram) {
-  const std::optional<uint32_t> vni = packet::read_vxlan(datagram);
-  const auto found = vni ? by_vni_.find(*vni) : by_vni_.end();
-  if (found == by_vni_.end()) {
-    ++(vni ? stats_.unknown_vni : stats_.malformed);
-    return nullptr;
+std::span<Tap::Admitted> Tap::admit_group(std::span<const Arrival>& arrivals) {
+  const std::span<const Arrival> taken = arrivals.first(std::min(kGroup, arrivals.size()));
+  arrivals = arrivals.subspan(taken.size());
+  size_t admitted = 0;
+  for (const Arrival& arrival : taken) {
+    const std::optional<uint32_t> vni = packet::read_vxlan(arrival.datagram);
+    const auto found = vni ? by_vni_.find(*vni) : by_vni_.end();
+    if (found == by_vni_.end()) {
+      ++(vni ? stats_.unknown_vni : stats_.malformed);
+      continue;
+    }
+    stats_.bytes += arrival.datagram.size();
+    prefetch<sizeof(Chain) + kCacheLine>(found->second);  // With the start of the role's own part.
+    group_[admitted].chain = found->second;
+    group_[admitted++].arrival = &arrival;
   }
-  ++stats_.packets;
-  stats_.bytes += datagram.size();
-  return found->second;
+  stats_.packets += admitted;
+  return std::span(group_).first(admitted);
 }
 
 Result<PullAnswer> Tap::pull(const Pull& pull, Nanos now, Nanos arrived_through, const Meanwhile& meanwhile) {

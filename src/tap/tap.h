@@ -2,8 +2,10 @@
 
 #include <span>
 
+#include "base/prefetch.h"
 #include "chain.pb.h"
 #include "packet/digester.h"
+#include "packet/vxlan.h"
 #include "tap/pull_service.h"
 
 namespace cw::tap {
@@ -96,14 +98,14 @@ class Tap {
   // Each role adds its own state. Destroying it ends the chain's logs.
   struct Chain {
     Chain(const pb::Chain& settings, const Key& key)
-        : digester(key), id(settings.id()), vni(settings.vni()), version(settings.version()) {}
+        : id(settings.id()), vni(settings.vni()), version(settings.version()), digester(key) {}
     virtual ~Chain() = default;
 
-    packet::Digester digester;
     ChainId id;
     uint32_t vni;
     uint32_t version;
     Outlet::Route next = 0;
+    packet::Digester digester;
   };
 
   Tap(const TapOptions& options, Outlet& outlet);
@@ -117,8 +119,24 @@ class Tap {
 
   virtual void hear_noise(Chain& /*chain*/, uint32_t /*noise_us*/) {}
 
-  // The chain of a datagram, or null if it is to be dropped. Counts it either way.
-  Chain* admit(Bytes datagram);
+  // Counts the datagrams, and calls `use(chain, arrival, digested)` for each that has a chain, in order.
+  //
+  // With many chains, most of a packet's cost is cache misses on its chain's state. So this works on a group
+  // at a time, in steps that each start the misses of the next. `RoleChain` has prefetch_state(side) and
+  // prefetch_end(side), as a Log does.
+  template <typename RoleChain, typename Use>
+  void for_each_packet(Side side, std::span<const Arrival> arrivals, Use use) {
+    while (!arrivals.empty()) {
+      const std::span<Admitted> group = admit_group(arrivals);
+      for (const Admitted& each : group) static_cast<RoleChain*>(each.chain)->prefetch_state(side);
+      for (Admitted& each : group) {
+        each.chain->digester.digest(each.arrival->datagram.subspan(packet::kVxlanSize), each.packet);
+        static_cast<RoleChain*>(each.chain)->prefetch_end(side);
+      }
+      for (const Admitted& each : group)
+        use(static_cast<RoleChain&>(*each.chain), *each.arrival, each.packet);
+    }
+  }
 
   // The time to log: later than any that a pull has called complete.
   Nanos loggable(Nanos time) const { return std::max(time, earliest_time_); }
@@ -128,6 +146,16 @@ class Tap {
   Logs& logs() { return logs_; }
 
  private:
+  static constexpr size_t kGroup = 32;
+
+  struct Admitted {
+    Chain* chain = nullptr;
+    const Arrival* arrival = nullptr;
+    packet::Digested packet;
+  };
+
+  // Takes up to kGroup from the front of `arrivals`, and returns those that have a chain, not yet digested.
+  std::span<Admitted> admit_group(std::span<const Arrival>& arrivals);
   void stop_admitting(const Chain& chain);
 
   std::string node_;
@@ -138,6 +166,7 @@ class Tap {
   boost::unordered_flat_map<uint32_t, Chain*> by_vni_;
   Nanos earliest_time_ = kLongAgo;
   TapStats stats_;
+  std::array<Admitted, kGroup> group_;
 };
 
 }  // namespace cw::tap

@@ -23,12 +23,24 @@ Witness::~Witness() {
   logs_.end(out_.key());
 }
 
+void Witness::prefetch_state(Side side) const {
+  if (may_drop_) prefetch<2 * kCacheLine>(&waiting_);
+  if (may_drop_ || side == Side::kIn) in_.prefetch_state();
+  if (side == Side::kOut) out_.prefetch_state();
+}
+
+// If the function may drop, a packet that leaves is what moves packets into the kIn log.
+void Witness::prefetch_end(Side side) const {
+  if (side == (may_drop_ ? Side::kOut : Side::kIn)) in_.prefetch_end();
+  if (side == Side::kOut) out_.prefetch_end();
+}
+
 void Witness::enter(const Sighting& sighting, const Connection& connection) {
   if (!may_drop_) return in_.add(sighting, connection);
   if (waiting_.size() == kMaxWaiting) log_oldest();
   // While a run is open or a packet waits, every reader already knows to look.
   if (waiting_.empty() && in_.open_count() == 0) in_.touch();
-  waiting_.push_back({.sighting = sighting, .connection = connection});
+  waiting_.push_back(Waiting{.sighting = sighting, .connection = connection});
 }
 
 void Witness::leave(const Sighting& sighting, const Connection& connection) {

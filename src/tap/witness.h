@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/deque.hpp>
 #include <deque>
 #include <set>
 
@@ -37,6 +38,10 @@ class Witness {
   void enter(const Sighting& sighting, const Connection& connection);
   void leave(const Sighting& sighting, const Connection& connection);
 
+  // As for a Log, before a packet enters or leaves.
+  void prefetch_state(Side side) const;
+  void prefetch_end(Side side) const;
+
  private:
   // A packet that has entered and is not yet in the log. They are numbered as they enter.
   struct Waiting {
@@ -72,7 +77,9 @@ class Witness {
   Log& out_;
   bool may_drop_;
 
-  std::deque<Waiting> waiting_;
+  // A std::deque would allocate for every seventh packet.
+  boost::container::deque<Waiting, void, boost::container::deque_options_t<boost::container::block_size<32>>>
+      waiting_;
   uint64_t first_waiting_ = 0;
   uint64_t expected_ = 0;  // The first that nothing has overtaken; the likely next to leave.
 

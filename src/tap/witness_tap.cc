@@ -1,6 +1,5 @@
 #include "tap/witness_tap.h"
 
-#include "packet/vxlan.h"
 #include "tap/witness.h"
 
 namespace cw::tap {
@@ -9,6 +8,9 @@ struct WitnessTap::WitnessChain : Chain {
   WitnessChain(const pb::Chain& settings, const Key& key, uint8_t place, Logs& logs, Nanos now)
       : Chain(settings, key),
         witness(logs, {id, version, place, settings.functions(place).may_drop()}, now) {}
+
+  void prefetch_state(Side side) const { witness.prefetch_state(side); }
+  void prefetch_end(Side side) const { witness.prefetch_end(side); }
 
   Outlet::Route function = 0;
   Witness witness;
@@ -22,17 +24,15 @@ std::unique_ptr<Tap::Chain> WitnessTap::begin(const pb::Chain& settings, const K
 }
 
 void WitnessTap::handle(Side side, std::span<const Arrival> arrivals, Nanos /*now*/) {
-  for (const auto& [datagram, time] : arrivals) {
-    auto* chain = static_cast<WitnessChain*>(admit(datagram));
-    if (chain == nullptr) continue;
-    const packet::Digested packet = chain->digester.digest(datagram.subspan(packet::kVxlanSize));
-    if (side == Side::kIn) {
-      chain->witness.enter(packet.at(loggable(time)), packet.connection);
-    } else {
-      chain->witness.leave(packet.at(loggable(time)), packet.connection);
-    }
-    outlet().send(side == Side::kIn ? chain->function : chain->next, chain->id, datagram);
-  }
+  for_each_packet<WitnessChain>(
+      side, arrivals, [&](WitnessChain& chain, const Arrival& arrival, const auto& packet) {
+        if (side == Side::kIn) {
+          chain.witness.enter(packet.at(loggable(arrival.time)), packet.connection);
+        } else {
+          chain.witness.leave(packet.at(loggable(arrival.time)), packet.connection);
+        }
+        outlet().send(side == Side::kIn ? chain.function : chain.next, chain.id, arrival.datagram);
+      });
 }
 
 }  // namespace cw::tap

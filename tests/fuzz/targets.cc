@@ -70,7 +70,7 @@ struct Tagged : tap::RunSink {
     tagger.close(tagged, std::max(3 * kSecond, replay.drain()));
   }
 
-  void append(ChainId /*chain*/, tap::Run run, std::span<const tap::Detail> /*packets*/) override {
+  void append(ChainId /*chain*/, tap::Run run, const tap::PackedPackets& /*packets*/) override {
     runs.push_back(std::move(run));
   }
 

@@ -69,7 +69,9 @@ TEST(Log, ATaggersSumsComeOnlyOnRequest) {
   const std::vector<Detail> packets{{sighting(5, 1000)}, {sighting(6, 2000)}};
   const tap::Run run{.count = 2, .first = 1000, .last = 2000, .manifest = {.marker = 77}};
   const tap::Run empty{.first = 3000, .last = 3000, .manifest = {.round = Round{.first_number = 4}}};
-  log.append(run, packets);
+  PackedPackets packed;
+  for (const Detail& packet : packets) packed.add(packet.sighting, packet.connection);
+  log.append(run, packed);
   log.append(empty, {});
   EXPECT_EQ(log.read(0), run);
   EXPECT_EQ(log.read(1), empty);

@@ -62,7 +62,7 @@ void TaggerRig::close(Block& block, const Closed& closed, Nanos now) {
   blocks.push_back(std::exchange(block, {}));
 }
 
-void TaggerRig::append(ChainId /*id*/, Run run, std::span<const Detail> packets) {
+void TaggerRig::append(ChainId /*id*/, Run run, const PackedPackets& packets) {
   ASSERT_EQ(run.count, packets.size());
   EXPECT_TRUE(run.count > 0 || run.manifest.round);
   EXPECT_LE(run.count, kMaxRunPackets);
@@ -71,7 +71,7 @@ void TaggerRig::append(ChainId /*id*/, Run run, std::span<const Detail> packets)
   for (const Tag tag : run.manifest.recalled) EXPECT_TRUE(open_.at(tag).own_lane);
   for (const Opened& opened : run.manifest.opened) open(opened);
 
-  for (const Detail& packet : packets) {
+  for (const Detail& packet : packets.details()) {
     const Departure& departure = departures.at(logged_++);
     ASSERT_EQ(packet.sighting, departure.packet.at(departure.left - departure.left % kMicrosecond));
     const auto own = open_.find(packet.sighting.tag);

@@ -46,7 +46,7 @@ class TaggerRig : RunSink {
   std::vector<Run> runs;
 
  private:
-  void append(ChainId id, Run run, std::span<const Detail> packets) override;
+  void append(ChainId id, Run run, const PackedPackets& packets) override;
   void open(const Opened& opened);
   void close(Block& block, const Closed& closed, Nanos now);
 

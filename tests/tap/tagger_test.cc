@@ -173,7 +173,7 @@ TEST(Tagger, PlansForTheReportedNoise) {
 
 TEST(Tagger, ReleasingOneChainKeepsItsOrderAndLeavesTheOthersHeld) {
   struct Discard : RunSink {
-    void append(ChainId /*chain*/, tap::Run /*run*/, std::span<const Detail> /*packets*/) override {}
+    void append(ChainId /*chain*/, tap::Run /*run*/, const PackedPackets& /*packets*/) override {}
   } sink;
   Tagger tagger(sink, {});
   const std::array chains = {&tagger.open(default_chain(1, Key{}), 1),
