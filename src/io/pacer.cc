@@ -18,7 +18,8 @@ Nanos Pacer::tick() const { return std::min(std::max<Nanos>(kTickOverWork * work
 
 void Pacer::wait(size_t packets, Nanos deadline, std::span<const int> sockets, int interrupt) {
   work_ += kNewestWorkWeight * (std::min(monotonic_now() - last_wake_, longest_) - work_);
-  pressure_ += kNewestWeight * ((packets > 0 && last_wait_was_short_ ? 1 : 0) - pressure_);
+  const bool had_work = std::exchange(last_deadline_, deadline) <= last_wake_ || packets > 0;
+  pressure_ += kNewestWeight * ((had_work && last_wait_was_short_ ? 1 : 0) - pressure_);
   const bool busy = pressure_ > kBusyPressure;
   boost::container::static_vector<int, 32> watched{interrupt};
   if (!busy) watched.insert(watched.end(), sockets.begin(), sockets.end());

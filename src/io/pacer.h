@@ -8,7 +8,7 @@
 namespace cw::io {
 
 // Decides how a forwarding thread waits between turns. Waking costs as much as many packets do, so while
-// packets come faster than one a tick it sleeps from tick to tick. Otherwise it blocks until one comes.
+// packets or deadlines come faster than one a tick it sleeps from tick to tick. Otherwise it blocks for one.
 // A tick is jitter, so it is only as long as it must be for the thread to sleep most of the time.
 class Pacer {
  public:
@@ -25,8 +25,9 @@ class Pacer {
   Nanos shortest_;
   Nanos longest_;
   Nanos last_wake_ = monotonic_now();
+  Nanos last_deadline_ = kForever;
   bool last_wait_was_short_ = false;
-  double pressure_ = 0;  // The share of recent waits that packets ended, or would have, within a tick.
+  double pressure_ = 0;  // The share of recent waits that work ended, or would have, within a tick.
   double work_ = 0;      // The mean time awake in a turn.
 };
 
