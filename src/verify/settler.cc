@@ -1,5 +1,7 @@
 #include "verify/settler.h"
 
+#include "tap/witness.h"
+
 namespace cw::verify {
 namespace {
 
@@ -77,7 +79,9 @@ std::optional<Event> Settler::excuse_loss(Nanos from, Nanos to) {
   const uint8_t down = ends_.point + 1;
   const bool charge = !ends_.may_drop;  // There, any of the policy drops could be the one that the tap lost.
   if (ends_.down.blind(from, to)) return Event{.excuse = Reason::kTapBlind, .point = down};
-  if (ends_.down.explain_loss(tap::Lapse::Kind::kOverflow, from, to, charge)) {
+  // A packet that the witness lists as absent may have come back at any time while it waited.
+  const Nanos latest = ends_.may_drop ? to + tap::Witness::kSilenceLimit : to;
+  if (ends_.down.explain_loss(tap::Lapse::Kind::kOverflow, from, latest, charge)) {
     return Event{.excuse = Reason::kTapOverflow, .point = down};
   }
   if (ends_.up.explain_loss(tap::Lapse::Kind::kSendFailed, from, to, charge)) {
@@ -148,10 +152,12 @@ bool Settler::settle_new_ghost(Trace ghost, const Segment& segment) {
 
   const std::vector<tap::Detail>* details = ends_.down.details(segment.run);
   if (details == nullptr) return false;
-  const auto detail =
-      std::ranges::find(*details, ghost.digest, [](const tap::Detail& each) { return each.sighting.digest; });
+  const auto digest = [](const tap::Detail& each) { return each.sighting.digest; };
+  const auto detail = std::ranges::find(*details, ghost.digest, digest);
   const bool known = detail != details->end();
-  if (!(known && detail->returned) && pair_with_lost(ghost, segment)) return true;
+  const bool copy =
+      known && std::ranges::find(detail + 1, details->end(), ghost.digest, digest) != details->end();
+  if (!copy && !(known && detail->returned) && pair_with_lost(ghost, segment)) return true;
 
   Story& story = ends_.stories.of(ghost.story);
   story.missed = Points{1} << ends_.point;

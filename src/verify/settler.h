@@ -66,7 +66,8 @@ class Settler {
     bool has_loss = false;
 
     uint64_t end_serial() const { return serial + traces.size(); }
-    uint64_t slack() const { return 2 + traces.size() / 8; }
+    // How many places an altered packet may have moved.
+    uint64_t slack() const { return 1 + traces.size() / 128; }
   };
 
   struct Lost {
