@@ -117,6 +117,9 @@ void ChainVerifier::start(size_t point, const tap::LogStart& start, Nanos offset
     parts.judge.forget_saved_strays();
     parts.out_of_step = true;
   }
+  // A cut that is unsure at every point was made while the streams were still out of step.
+  if (resumes && start.run == 0 && std::ranges::all_of(parts.options.checkpoint.cursors, &Cursor::unsure))
+    parts.out_of_step_until = std::max(parts.out_of_step_until, since);
   log.start(start.log, start.run, resumes && !cursor.unsure ? std::nullopt : std::optional(since));
 
   if (point == parts.layout.exit()) parts.exit_syncs.push({parts.streams[point].end(), log.next_id(), since});

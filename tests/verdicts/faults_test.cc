@@ -104,7 +104,7 @@ TEST_P(Faults, AReplayPastAWitnessesLostLogAddsNothingToTheSettledPast) {
 TEST_P(Faults, ARewindRemembersThatATapWasDown) {
   Rig rig(settings());
   for (int crash = 0; crash < 8; ++crash) {
-    sim::Process& victim = rig.tap(1 + crash % 4);
+    sim::Process& victim = rig.tap((1 + crash) % 5);
     rig.run_traffic(between(rig, kSecond, 2 * kSecond));
     victim.kill();
     rig.run_traffic(between(rig, 0, kSecond));
