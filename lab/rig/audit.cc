@@ -203,7 +203,7 @@ class Auditor {
   bool near(const History::Act& act, size_t block) const {
     const Verdict& verdict = chain_.verdicts[block];
     return verdict.first_time - kInjectionReach <= act.time &&
-           act.time <= audit_.left_chain[block] + kInjectionReach;
+           act.time - act.tagger_asleep <= audit_.left_chain[block] + kInjectionReach;
   }
 
   void weigh_injection(const History::Act& act) {

@@ -26,8 +26,9 @@ struct History {
     std::string where;
     Connection connection;
     Nanos time = 0;
-    size_t packet = 0;  // Unused for an injection.
-    bool seen = true;   // False for an injected packet that the very next tap lost.
+    size_t packet = 0;        // Unused for an injection.
+    Nanos tagger_asleep = 0;  // For how long. Its blocks stay open meanwhile.
+    bool seen = true;         // False for an injected packet that the very next tap lost.
   };
 
   std::vector<Packet> packets;

@@ -166,7 +166,7 @@ void SimPath::record(Kind kind, Leg leg, const Flight& flight) {
     return place == 0 ? "tagger" : place == places() - 1 ? "exit" : layout_.functions[place - 1].name;
   };
   history_.acts.push_back({kind, kind == Kind::kReroute ? name(leg.to) : name(leg.from) + ">" + name(leg.to),
-                           flight.offer.connection(), now(), flight.packet});
+                           flight.offer.connection(), now(), flight.packet, tap(0).paused_for()});
 }
 
 }  // namespace cw::lab

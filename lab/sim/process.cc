@@ -116,6 +116,10 @@ void Process::restart() {
   start();
 }
 
+void Process::pause() {
+  if (!std::exchange(paused_, true)) paused_at_ = now();
+}
+
 void Process::resume() {
   paused_ = false;
   while (!paused_ && !held_.empty()) {

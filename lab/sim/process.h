@@ -35,6 +35,7 @@ class Process final : public Runtime {
   Disk& disk() { return disk_; }
   bool up() const { return up_; }
   bool paused() const { return paused_; }
+  Nanos paused_for() const { return paused_ ? now() - paused_at_ : 0; }
 
   // What `boot` returned, or null while the process is down.
   template <typename Program>
@@ -47,7 +48,7 @@ class Process final : public Runtime {
   void kill();       // New calls to it are refused at once. Unsynced writes may be lost.
   void power_off();  // The same, but calls to it get no answer.
   void restart();
-  void pause() { paused_ = true; }  // Its clocks run on, and its events wait.
+  void pause();  // Its clocks run on, and its events wait.
   void resume();
   void set_drift(double parts_per_million);
   void step_wall(Nanos step) { wall_steps_ += step; }
@@ -71,6 +72,7 @@ class Process final : public Runtime {
   bool up_ = false;
   bool powered_ = true;
   bool paused_ = false;
+  Nanos paused_at_ = 0;
   uint64_t life_ = 0;  // Counts deaths.
   std::deque<Task> held_;
   std::map<Method, Handler> handlers_;

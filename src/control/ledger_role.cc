@@ -8,6 +8,7 @@ namespace cw::control {
 namespace {
 
 constexpr Nanos kTick = 200 * kMillisecond;
+constexpr Nanos kJoinUnasked = kSecond;
 
 }  // namespace
 
@@ -25,11 +26,7 @@ LedgerRole::LedgerRole(Runtime& runtime, raft::Store& store, Options options)
   });
   groups_.set_members(kControlGroup, options.ledgers);
   agent_.start(options.cache);
-
-  // Group 0 may need this node, even with an empty disk, before it can say who its members are.
-  if (host_.groups().empty() && std::ranges::count(options.ledgers, options.self.rpc_address()) > 0) {
-    if (const Status joined = host_.join(kControlGroup); !joined) options.stopped(joined.error());
-  }
+  runtime.after(kJoinUnasked, [this] { offer_a_vote(); });
   tick();
 }
 
@@ -59,6 +56,13 @@ AgentHooks LedgerRole::agent_hooks(const Options& options) {
               },
           .report = [this](pb::NodeReport& report) { report_replicas(host_, agent_.directory(), report); },
           .save = options.save};
+}
+
+// Group 0 may need this node's vote before it can say who its members are, and an empty or old disk does not
+// say whether the node is one. If it is not, it leaves again.
+void LedgerRole::offer_a_vote() {
+  if (agent_.directory().loaded()) return;
+  if (!host_.join(kControlGroup)) runtime_.after(kJoinUnasked, [this] { offer_a_vote(); });
 }
 
 void LedgerRole::tick() {

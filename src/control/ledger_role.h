@@ -30,6 +30,7 @@ class LedgerRole {
  private:
   raft::HostOptions host_options(const Options& options);
   AgentHooks agent_hooks(const Options& options);
+  void offer_a_vote();
   void tick();
 
   Runtime& runtime_;

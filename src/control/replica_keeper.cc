@@ -25,7 +25,7 @@ Status keep_replica(raft::Host& host, const pb::Group& group, const Directory& d
                     const pb::NodeSpec& self) {
   const auto status = host.status(group.id());
   if (!is_member(group, self.name())) return status ? host.leave(group.id()) : Status();
-  if (!status) return host.join(group.id());
+  if (!status) return host.join_after(group.id(), {group.moved_term(), group.moved_index()});
   if (!status->leading) return {};
   if (!has_reached(*status, group)) return host.change_members(group.id(), wanted_addresses(group));
   return directory.is_draining(self.name()) ? hand_over(host, *status, group, directory) : Status();
@@ -52,6 +52,8 @@ void report_replicas(const raft::Host& host, const Directory& directory, pb::Nod
     replica.set_recovering(status->recovering);
     replica.set_term(status->term);
     replica.set_applied(status->applied);
+    replica.set_committed(status->committed);
+    replica.set_known_to_all(status->known_to_all);
     if (has_reached(*status, group)) replica.set_settled(group.revision());
     for (const raft::MemberStatus& member : status->members) {
       if (!member.healthy()) replica.add_unhealthy(member.address);

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "control/groups.h"
+#include "control/protocol.h"
 
 namespace cw::control {
 namespace {
@@ -50,12 +51,15 @@ class Planner {
     const pb::ReplicaReport* leader = leader_of(group, roster_, now_).report;
     if (leader == nullptr) return std::nullopt;
     const bool moving = !group.target().empty();
-    if (moving && leader->settled() == group.revision()) return finish(group);
+    const bool reached = moving && leader->settled() == group.revision();
+    // A node may have to join group 0 with nobody to tell it of the last move. So there the replica that
+    // leaves stays one of the group's, and keeps its copy, until no member could still vote by the old list.
+    if (reached && (group.id() != kControlGroup || leader->known_to_all())) return finish(group, *leader);
 
     const Members members = members_of(group);
     for (Ledger* member : members) {
       // A move under way is changed only for its newcomer, without which it cannot end.
-      if (!member->must_leave || (moving && member->node->name() != newcomer(group))) continue;
+      if (!member->must_leave || (moving && !reached && member->node->name() != newcomer(group))) continue;
       if (Ledger* heir = best_heir(members, member)) return swap(group, *member, *heir);
     }
     if (moving || !leader->unhealthy().empty()) return std::nullopt;
@@ -112,7 +116,9 @@ class Planner {
     return group;
   }
 
-  static pb::Group finish(pb::Group group) {
+  static pb::Group finish(pb::Group group, const pb::ReplicaReport& leader) {
+    group.set_moved_term(leader.term());
+    group.set_moved_index(leader.committed());
     const std::vector<pb::GroupMember> wanted = wanted_members(group);
     group.mutable_members()->Assign(wanted.begin(), wanted.end());
     group.clear_target();

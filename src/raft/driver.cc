@@ -29,12 +29,12 @@ void Driver::start() {
   runtime_.after(kTick, [this] { tick(); });
 }
 
-Status Driver::join(GroupId id, const Addresses& founders) {
+Status Driver::join(GroupId id, const Addresses& founders, Milestone passed) {
   if (!health_ || groups_.contains(id)) return health_;
   if (!founders.empty() && std::ranges::find(founders, address()) == founders.end()) {
     return fail(Code::kInvalid, "{} is not a founder of group {}", address(), id);
   }
-  Status written = founders.empty() ? write_blank(store_, id) : write_seed(store_, id, founders);
+  Status written = founders.empty() ? write_blank(store_, id, passed) : write_seed(store_, id, founders);
   return written ? check(open(id)) : written;
 }
 

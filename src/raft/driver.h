@@ -16,7 +16,7 @@ class Driver {
 
   void start();
 
-  Status join(GroupId id, const Addresses& founders);
+  Status join(GroupId id, const Addresses& founders, Milestone passed);
   Status leave(GroupId id);
 
   Group* find(GroupId id) const;

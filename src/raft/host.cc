@@ -16,7 +16,9 @@ Host::Host(Runtime& runtime, Store& store, HostOptions options)
 
 Host::~Host() = default;
 
-Status Host::join(GroupId group, const Addresses& founders) { return driver_->join(group, founders); }
+Status Host::join(GroupId group, const Addresses& founders) { return driver_->join(group, founders, {}); }
+
+Status Host::join_after(GroupId group, Milestone passed) { return driver_->join(group, {}, passed); }
 
 Status Host::leave(GroupId group) { return driver_->leave(group); }
 

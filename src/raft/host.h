@@ -40,6 +40,11 @@ class Host {
   // has not joined, so one that lost its disk must join again.
   Status join(GroupId group, const Addresses& founders = {});
 
+  // Joins as a blank replica that helps no leader or candidate from before `passed`. Give it the term and
+  // commit index of a leader that was settled after the group's last change of members. Otherwise members
+  // that missed or forgot the change could, with this one, elect a leader by the old list.
+  Status join_after(GroupId group, Milestone passed);
+
   // Stops the replica and erases its data. Only for a replica that a settled leader does not list.
   Status leave(GroupId group);
 

@@ -102,6 +102,8 @@ ReplicaStatus Replica::status() const {
   const pb::Members& members = log.members();
   const bool changing = !members.outgoing().empty() || !members.learners().empty() ||
                         log.members_index() > core_.commit || (leader_ && leader_->changing_members());
+  std::vector<MemberStatus> peers = leader_ ? leader_->member_status() : std::vector<MemberStatus>();
+  const auto knows = [&](const MemberStatus& peer) { return core_.commit - peer.lag >= log.members_index(); };
   return {.group = core_.group,
           .term = log.term(),
           .leader = leader_address(),
@@ -112,7 +114,8 @@ ReplicaStatus Replica::status() const {
           .log_bytes = log.bytes_between(log.base(), log.last()),
           .voters = all_voters(members),
           .settled = !changing && !members.voters().empty(),
-          .members = leader_ ? leader_->member_status() : std::vector<MemberStatus>()};
+          .known_to_all = leader_ && !changing && std::ranges::all_of(peers, knows),
+          .members = std::move(peers)};
 }
 
 void Replica::enter_term(Term term) {

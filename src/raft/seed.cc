@@ -33,8 +33,18 @@ Status write_seed(Store& store, GroupId group, const Addresses& founders,
   return store.failure();
 }
 
-Status write_blank(Store& store, GroupId group) {
+Status write_blank(Store& store, GroupId group, Milestone passed) {
+  const auto saved = store.get(layout::farewell_key(group));
+  if (!saved) return saved.error();
+  auto farewell = parse_message<pb::Farewell>(saved->value_or(""));
+  if (!farewell) return fail(Code::kIo, "the farewell of group {} is damaged", group);
   Batch batch = layout::erase_group(group);
+  if (Log::End(passed.term, passed.index) > Log::End(farewell->last_term(), farewell->last_index())) {
+    farewell->set_term(std::max(farewell->term(), passed.term));
+    farewell->set_last_term(passed.term);
+    farewell->set_last_index(passed.index);
+    batch.put(layout::farewell_key(group), farewell->SerializeAsString());
+  }
   batch.put(layout::term_key(group), layout::number(0));
   return store.write(batch);
 }

@@ -19,7 +19,8 @@ Status seed_group(Store& store, GroupId group, const Addresses& founders,
 Status write_seed(Store& store, GroupId group, const Addresses& founders,
                   const std::vector<std::string>& commands = {});
 
-// Records a replica that has nothing, not even a list of members.
-Status write_blank(Store& store, GroupId group);
+// Records a replica that has nothing, not even a list of members, but knows that the group has passed
+// `passed`.
+Status write_blank(Store& store, GroupId group, Milestone passed = {});
 
 }  // namespace cw::raft

@@ -31,6 +31,7 @@ struct ReplicaStatus {
   // No change of members is under way. If a leader says so, `voters` is committed and any other replica
   // may leave.
   bool settled = false;
+  bool known_to_all = false;          // On a settled leader: every voter has `voters` on its disk.
   std::vector<MemberStatus> members;  // On the leader only; includes the leader.
 };
 

@@ -18,6 +18,12 @@ using Addresses = std::vector<Address>;
 using Term = uint64_t;
 using Index = uint64_t;
 
+// A committed entry. Every later leader's log reaches it.
+struct Milestone {
+  Term term = 0;
+  Index index = 0;
+};
+
 inline constexpr size_t kMaxCommandBytes = 8 << 20;
 inline constexpr size_t kMaxVoters = 7;
 

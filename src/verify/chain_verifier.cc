@@ -59,13 +59,16 @@ struct ChainVerifier::Parts {
 
   // If any log could not be taken up where the checkpoint stood, the streams may be out of step until then.
   void begin() {
-    Nanos time = kLongAgo;
+    Nanos earliest = kForever;
+    Nanos latest = kLongAgo;
     for (PointLog& log : logs) {
       log.add_blind(kLongAgo, out_of_step_until);
-      time = std::max(time, std::min(log.cursor_time(), kForever / 2));
+      const Nanos time = std::min(log.cursor_time(), kForever / 2);
+      earliest = std::min(earliest, time);
+      latest = std::max(latest, time);
     }
     for (size_t point = 0; point < hops.size(); ++point)
-      hops[point]->begin(options.checkpoint.cursors[point].losses, time);
+      hops[point]->begin(options.checkpoint.cursors[point].losses, earliest, latest);
     judge.reported().add(options.checkpoint.reported,
                          std::ranges::max_element(logs, {}, &PointLog::through)->through());
     if (out_of_step) judge.reported().expect_again();

@@ -15,9 +15,9 @@ bool sum_known(const PointLog::Entry& entry) { return entry.sum_state == PointLo
 
 }  // namespace
 
-void Hop::begin(const RecentLosses::Saved& losses, Nanos time) {
-  settler_.losses().restore(losses, time);
-  settler_.note_sync(std::min(time, ends_.up.cursor_time()));
+void Hop::begin(const RecentLosses::Saved& losses, Nanos earliest, Nanos latest) {
+  settler_.losses().restore(losses, latest);
+  settler_.note_sync(earliest);
 }
 
 void Hop::advance() {

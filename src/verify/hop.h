@@ -18,7 +18,8 @@ class Hop {
   Hop& operator=(const Hop&) = delete;
 
   // Call once, when both ends have started. `time` is about where their logs begin.
-  void begin(const RecentLosses::Saved& losses, Nanos time);
+  // The times are those at which the chain's logs begin.
+  void begin(const RecentLosses::Saved& losses, Nanos earliest, Nanos latest);
 
   void advance();
 

@@ -1,3 +1,5 @@
+#include "raft.pb.h"
+#include "raft/layout.h"
 #include "tests/control_plane/fixture.h"
 
 namespace cw::fleet {
@@ -33,6 +35,58 @@ TEST(Replicas, NodeWithAnEmptyDiskRejoinsItsGroups) {
   process.start();
   fleet.world().run_for(3 * kSecond);
   EXPECT_TRUE(fleet.groups_become_whole(10 * kSecond));
+}
+
+TEST(Replicas, LateMemberWithAnEmptyDiskRejoinsAGroupZeroThatNeedsItsVote) {
+  Started fleet({.ledgers = 3, .replicas = 3}, 3);
+  add_ledger(fleet, 3);
+  fleet.world().run_for(kSecond);
+  fleet.drain("ledger-0");
+  ASSERT_TRUE(fleet.becomes_safe("ledger-0", 60 * kSecond));
+  for (const char* node : {"ledger-1", "ledger-2", "ledger-3"}) fleet.process(node).kill();
+  fleet.process("ledger-3").disk().wipe();
+  for (const char* node : {"ledger-1", "ledger-2", "ledger-3"}) fleet.process(node).start();
+  EXPECT_TRUE(fleet.groups_become_whole(20 * kSecond));
+}
+
+// Were it let go sooner, its disk could be reused. One old disk would then make all of the old list agree.
+TEST(Replicas, NodeStaysInGroupZeroUntilEveryMemberHasHeardThatItLeft) {
+  Started fleet({.ledgers = 3, .replicas = 3}, 3);
+  fleet.world().network().isolate(fleet.process("ledger-2").address());
+  add_ledger(fleet, 3);
+  fleet.world().run_for(3 * kSecond);
+  fleet.drain("ledger-0");
+  EXPECT_FALSE(fleet.becomes_safe("ledger-0", 20 * kSecond));
+  EXPECT_EQ(fleet.ledger("ledger-0").host().groups(), std::vector<raft::GroupId>{0});
+  fleet.world().network().heal();
+  EXPECT_TRUE(fleet.becomes_safe("ledger-0", 10 * kSecond));
+}
+
+TEST(Replicas, TwoNodesThatStayDeadAreBothReplaced) {
+  Started fleet({}, 3);
+  for (const int number : {5, 6}) add_ledger(fleet, number);
+  for (const char* node : {"ledger-0", "ledger-1"}) fleet.process(node).power_off();
+  fleet.world().run_for(25 * kSecond);
+  ASSERT_TRUE(fleet.groups_become_whole(40 * kSecond));
+  EXPECT_EQ(fleet.replicas_on("ledger-0") + fleet.replicas_on("ledger-1"), 0);
+}
+
+TEST(Replicas, NodeThatJoinsIsToldOfTheLastMove) {
+  Started fleet({.ledgers = 3, .replicas = 3, .groups = 1}, 3);
+  add_ledger(fleet, 3);
+  fleet.world().run_for(kSecond);
+  fleet.drain("ledger-0");
+  ASSERT_TRUE(fleet.becomes_safe("ledger-0", 60 * kSecond));
+  const pb::Group group = fleet.state()->groups().at(1);
+  ASSERT_GT(group.moved_index(), 0);
+
+  fleet.process("ledger-3").kill();
+  fleet.process("ledger-3").disk().wipe();
+  fleet.process("ledger-3").start();
+  ASSERT_TRUE(fleet.groups_become_whole(20 * kSecond));
+  fleet.world().run_for(3 * kSecond);
+  const auto farewell = fleet.process("ledger-3").disk().get(raft::layout::farewell_key(1));
+  EXPECT_EQ(parse_message<raft::pb::Farewell>(farewell->value_or(""))->last_index(), group.moved_index());
 }
 
 TEST(Replicas, WholeLedgerMovesToNewNodesAndAgentsFollow) {

@@ -313,5 +313,43 @@ TEST_F(HostTest, MalformedMessagesAndOtherVersionsAreRefused) {
   EXPECT_TRUE(cluster->write("a"));
 }
 
+// Replica 2 misses a whole move from 0 to 3. Replica 0 is then wiped and joins again, and 1 gets an old disk.
+// Those three are all of the old list, though only one of the group's disks is damaged. Says whether they
+// elect a leader, which would lack an acknowledged write.
+bool old_list_elects_a_leader(bool tell_of_the_move) {
+  Cluster cluster({.voters = 3, .spares = 1});
+  EXPECT_GE(cluster.await_health(), 0);
+  const sim::Disk::Image old_disk = cluster.node(1).disk().image();
+  cluster.network().isolate(Cluster::address(2));
+  EXPECT_TRUE(cluster.host(3)->join(0));
+  const Addresses target = Cluster::addresses({1, 2, 3});
+  ReplicaStatus moved;
+  for (int step = 0; step < 100 && !(moved.leading && moved.settled && moved.voters == target); ++step) {
+    const int leader = cluster.await_leader();
+    (void)cluster.host(leader)->change_members(0, target);
+    cluster.world().run_for(100 * kMillisecond);
+    moved = cluster.status(leader);
+  }
+  EXPECT_EQ(moved.voters, target);
+  EXPECT_FALSE(moved.known_to_all);
+  EXPECT_TRUE(cluster.write("after the move"));
+
+  for (const int node : {0, 1}) cluster.node(node).kill();
+  cluster.node(0).disk().wipe();
+  cluster.node(1).disk().restore(old_disk);
+  cluster.network().heal();
+  cluster.network().isolate(Cluster::address(3));
+  for (const int node : {0, 1}) cluster.node(node).start();
+  EXPECT_TRUE(cluster.host(0)->join_after(
+      0, tell_of_the_move ? Milestone{moved.term, moved.committed} : Milestone{}));
+  return cluster.world().run_until([&] { return cluster.status(1).leading || cluster.status(2).leading; },
+                                   10 * kSecond);
+}
+
+TEST(Members, AWipedReplicaThatIsToldOfTheLastMoveElectsNoLeaderByTheOldList) {
+  EXPECT_TRUE(old_list_elects_a_leader(false));
+  EXPECT_FALSE(old_list_elects_a_leader(true));
+}
+
 }  // namespace
 }  // namespace cw::raft::test
