@@ -66,14 +66,26 @@ bug was in the part that it leaves out.
 After the fixes, seeds 1,000 to 25,999 pass: 1,438,827 faults, 9,361,829 acknowledged writes, 6,266,173 reads, 172,852
 snapshots and 36,092 moves.
 
-### One that remains
+### A removed disk that is reused
 
 We also ran 10,000 seeds of a throwaway variant with five times as many moves. One lost a write. A member missed a whole
 change, and stayed behind. The removed replica then lost its disk, farewell and all, and was added again; and a third
-member was rolled back. That is two of the old list's three disks, though only one of the new list's. We count it as
-outside the fault model, and the docs say that a removed disk counts until every remaining member has heard of the
-change. Making a change wait for that would let one dead member block the replacement of another. The better cure, not
-built, is for the controller to tell a joining replica the term of the last settled change.
+member was rolled back. That is two of the old list's three disks, but only one of the new list's. At first we called it
+outside the fault model. It is not: an operator who is told that a node is safe to stop may well reuse it.
+
+A change is committed on a majority of the old list. So an election by that list needs every one of that majority to
+have forgotten, and the only disk among them that the fault model leaves uncounted is the removed one. Two cures follow.
+
+| Cure | Used for | Why |
+|---|---|---|
+| The controller records an entry committed after each move. A replica that joins takes it as its farewell. | Every join that the controller orders | It costs no availability. `AWipedReplicaThatIsToldOfTheLastMove...` runs the schedule with and without it; without, the old list elects a leader. |
+| The removed node stays a member, with its copy, until every remaining member has the change on disk. | Group 0 | An emptied node must offer group 0 its vote before anyone can tell it anything. Our fear that one dead member would block the replacement of another was unfounded: the next move simply begins before this one is finished. |
+
+One case is left, in group 0 alone. A member misses a move and is itself replaced, without having heard. It later
+returns with its disk, while the first removed node runs with an empty one and a current member is rolled back to before
+the move, and all of the old list are cut off from the newer members. That is a majority of the old list's disks emptied or
+rolled back at once. No rule can refuse it: each of those replicas is in just the state that it would have had after a
+power cut with one empty disk and no move, and then they must elect a leader.
 
 ## The simulator was weaker than it looked
 

@@ -73,14 +73,8 @@ void Record::list() const {
 
 void Record::check_claims(const std::vector<Nanos>& left_chain) {
   std::vector<Nanos> oldest_from(size() + 1, kForever);
-  for (size_t sequence = size(); sequence-- > 0;) {
-    // A replay that finds a tap's log gone meets old packets again, and can say only that it cannot place
-    // them.
-    const Verdict& verdict = shown_.verdicts[sequence];
-    const bool says_nothing = verdict.flow == kStrayFlow && verdict.outcome == Outcome::kUnverifiable;
-    oldest_from[sequence] =
-        std::min(says_nothing ? kForever : left_chain[sequence], oldest_from[sequence + 1]);
-  }
+  for (size_t sequence = size(); sequence-- > 0;)
+    oldest_from[sequence] = std::min(left_chain[sequence], oldest_from[sequence + 1]);
   for (const Claim& claim : claims_) {
     const Nanos oldest = oldest_from[std::min(claim.seen, size())];
     if (oldest >= claim.complete - kAgeError) continue;

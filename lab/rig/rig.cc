@@ -27,7 +27,8 @@ void Rig::add_tap(size_t place) {
     path_.on_start(process);
     auto program = std::make_shared<SimTap>(
         process, sim_tap_role(place, path_.layout()), sim_tap_name(place),
-        [this, &process](const SimTap::Sent& sent) { path_.on_sent(process, sent); });
+        [this, &process](const SimTap::Sent& sent) { path_.on_sent(process, sent); },
+        SimTap::Sizes{.log_bytes = log_bytes});
     program->set_chain(chain_);
     return program;
   });

@@ -37,6 +37,7 @@ class Rig {
   // How far the verifier says that the saved verdicts trail the present.
   Nanos lag();
 
+  size_t log_bytes = tap::kDefaultLogBytes;  // For each tap that starts from now on.
   void set_overflow(double share) { path_.set_overflow(share); }
 
  private:

@@ -160,6 +160,40 @@ TEST(TaggerRestart, InjectionsOnAChainThatStaysIdleAreStillProved) {
   }
 }
 
+TEST(LostLogs, AnOpenEndedRecordCoversALogThatHadNoVerdict) {
+  Rig rig({.rate = 100});
+  rig.verifier().kill();
+  rig.run_traffic(6 * kSecond);
+  rig.tap(0).restart();
+  rig.verifier().start();
+  EXPECT_THAT(rig.finish().wrong, testing::IsEmpty());
+}
+
+TEST(LostLogs, TamperingWhoseEvidenceHasGoneDoesNotStopTheChain) {
+  Rig rig({.rate = 2000, .flows = pb::FLOWS_CHAIN});
+  rig.log_bytes = 80'000;
+  rig.tap(0).restart();
+  rig.run_traffic(2 * kSecond);
+  rig.verifier().kill();
+  rig.send(kCall, 1'000'000, Tamper{Attack::kDrop, 0});
+  rig.run_traffic(4 * kSecond);
+  rig.verifier().start();
+  EXPECT_THAT(rig.finish().wrong, testing::IsEmpty());
+  EXPECT_THAT(rig.verdicts(), testing::Contains(testing::Field(&Verdict::reason, Reason::kNoEvidence)));
+  EXPECT_LT(rig.lag(), kSecond);
+}
+
+TEST(LostLogs, AReplayDoesNotReportAnInjectionAgain) {
+  Rig rig({.rate = 0, .tamper = {.strays = 2}});
+  rig.tap(4).restart();
+  rig.run_traffic(8 * kSecond);
+  rig.world().run_for(kSecond);
+  rig.verifier().restart();
+  const Audit audit = rig.finish();
+  EXPECT_THAT(audit.wrong, testing::IsEmpty());
+  EXPECT_GT(audit.all_acts().exact, 0);
+}
+
 TEST(Freshness, AnIdleChainIsNotBehind) {
   Rig rig({.rate = 0});
   for (int second = 0; second < 60; ++second) {

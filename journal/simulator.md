@@ -1,0 +1,67 @@
+# A whole cluster from one seed
+
+## The problem
+
+Each part had its own simulated tests: the verifier on a ledger in memory, Raft with a list for a state machine, the
+controller with agents that did nothing, the gateway with a scripted verifier. All passed. But the promises are about
+the whole, and the rig's faults came one at a time with quiet between them. Nothing had yet asked what happens when a
+tap restarts *and then* its chain moves.
+
+## Method
+
+`chainwitness-lab simulate` boots the same `LedgerNode`, `VerifierNode` and `GatewayNode` that the servers do, and real
+taps under real agents, in `lab/sim`'s one thread. [docs/lab.md](../docs/lab.md#the-cluster-simulator) lists the faults
+and the checks. These choices mattered; the alternatives were not built.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| Check what readers were sent, as JSON | Reading the ledger's state | Cursors, freshness and the gateway's codec are then under test, and "shown" means shown. |
+| The rig's path and exact audit, made to serve several chains | The live checker | That one must guess a packet's block from times. Here a single misplaced packet fails a seed. |
+| Slow chains (0 to 200 packets/s) and many seeds | Realistic rates | Every bug below needed an order of events and none needed volume. Most hid on quiet chains, whose checkpoints are 10 s old. |
+| Each seed drops about half the kinds of fault and of victim | All kinds in every seed | The rest then meet often enough to overlap. |
+| 40% of chains are never touched | Tampering everywhere | A false finding cannot hide in a block that is tampered anyway. |
+| Wall clocks step by whole hours | Any step | The checker can then undo a step in a verdict's time, and keep the audit exact. |
+| Logs, sockets and Raft's limits shrink in some seeds | Defaults | Eviction, overflow and snapshots then happen within seconds. |
+
+A paused tap is modelled on `node::TapPump`. Datagrams wait with their arrival times or overflow, a pause can fall
+between logging a packet and sending it, and on waking the tap reports the same lapses. The pump itself is not run.
+
+## Bugs found
+
+The first 200 seeds had 66 failures. Seed numbers are from the build of the time: any change to the product changes
+what a seed does, so each fix has a scripted test too.
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 19, and about one in seven | Packets with no verdict | When a tagger's log was lost before its first verdict, the open-ended record began and ended at the same moment, and so stood for nothing. | The mark holds the time at which a log began. |
+| 51, 142 | A chain stayed behind for good | A run differed from the tagger's sum, but the tagger had evicted its details. The verifier rewound to fetch them, cut the run by its marker again, and rewound again. One dropped packet in a long outage would do it. | A run that could only be guessed at is `no_evidence`. |
+| 437, 457, 481, 488 | One injection was reported twice | Strays are recognised by their place in the stream, and a replay that finds a tap's log gone has lost the places. | The checkpoint keeps the digests of the extra packets lately reported. |
+| 13, and about one in seven | `tap_blind` strays dated before what readers had been told was complete | The same replay met packets that already had verdicts. | Found at the same time with real processes, and fixed there. |
+| 813 | Dozens of false drops | A packet injected below a paused witness overtook the waiting ones, and its time ran out their limit at the hop above. | It went with a fix to how ghosts are placed, made for a failure with real processes. |
+| 995 | A false injection | One witness learned new settings 5 s late. The first checkpoint took every point's time from the latest log, and so forgot that the tagger had just been blind. | It takes the earliest. Real processes met the same a few minutes later. |
+| 1305, 1431 | The cluster stopped for good | A node that had joined group 0 after its founding lost its disk. Only founders offered the group a blank replica, the group needed that vote, and the node waited for the group to tell it to join. | Any ledger node offers one if it cannot reach the controller. |
+
+The one known way to lose an acknowledged write was closed alongside: see
+[consensus.md](consensus.md#a-removed-disk-that-is-reused).
+
+## Where the checks were wrong
+
+Each of these was a right verdict that the audit had never met. None was made to pass by widening a tolerance.
+
+| It demanded | Now |
+|---|---|
+| That a flow's block numbers never skip | They may skip only across an open-ended record of the same log. |
+| That every flow names its connection | If the first block went with a log, the audit finds the connection from the packets. The tenant cannot, except from findings. |
+| That an injection is in a block that left the tagger within 3 s | Within 3 s of that block's leaving the chain, not counting time in which the tagger was paused. |
+| That every injection is reported | Not one that the very next tap lost. A stray verdict may also count an excused packet beside one that it names. |
+| That a finding near an act names its connection | A finding whose details were lost has none, and must name the hop. |
+
+For a while the freshness check passed over unverifiable strays, which we took for harmless repeats. It covers them again.
+
+## What it does not show
+
+- Faults begin once every chain is current. A chain whose very first log is lost before any verifier has saved its id
+  gets no record of that log.
+- Chains are not added or removed, and retention is off. Other tests cover those without faults in the taps.
+- Computing takes no time, so it says nothing of overload. Threads, sockets, TLS and RocksDB are not run.
+- Monotonic clocks drift but never jump.
