@@ -83,8 +83,12 @@ bool ChainChecker::check_counts(const Reading& reading, const Bounds& bounds) {
   const bool shared_tag = reading.connection != 0 && !members_.empty() && totals_.departed > 100'000;
   if (shared_tag) tally_.shared_tags += extra;
 
-  // After a tagger's restart, the blocks that would account for the rest are never told.
-  const bool others_untold = verdict.flow == kPoolFlow && open_ended(verdict.first_time, verdict.last_time);
+  // The blocks that would account for the rest are never told after a tagger's restart, and may be still to
+  // come for a reader that has been behind ever since.
+  const bool still_behind =
+      behind_since_ != kForever && last_current_ < verdict.last_time + kOpenBlockReach + kTimely;
+  const bool others_untold =
+      verdict.flow == kPoolFlow && (still_behind || open_ended(verdict.first_time, verdict.last_time));
   if ((extra > 0 && !shared_tag) || (verdict.packets < bounds.least_packets && !others_untold)) {
     violation("packet_count", verdict,
               fmt::format("{} to {} packets fit", bounds.least_packets, bounds.most_packets));

@@ -1,0 +1,86 @@
+# Checking the promises on real processes
+
+## The problem
+
+The simulator runs the real logic, but not the real sockets, RocksDB, HTTP or scheduler. `faults` holds real processes
+to the promises from outside, and was written from the requirements and the docs. [promises.md](../docs/promises.md)
+has the checks.
+
+## Method
+
+| Question | Options | Chosen |
+|---|---|---|
+| How to cut nodes off | Namespaces with nftables need privileges, and on loopback all callers share an address. | A TCP relay that asks the kernel whose each connection is. It holds bytes and delivers them late, as TCP does. |
+| How to see an early acknowledgement | SIGKILL keeps unsynced writes, so a re-read alone proves little. | Also pause four of six ledger nodes: no block that ends meanwhile may be shown. Groups of one replica fail this, which is the planted case. |
+| How strict "stale" is | The checker allowed 3 s after "current". | Each page's own `age_ms`, with 50 ms of slack. That found bug 1. |
+| One fault at a time, or several | One at a time gives times by kind. | Both. Bugs 3 and 4 need two faults at once. |
+
+## Bugs in the product
+
+1. **Strays in the settled past.** A replay without a witness's old log reported packets of clean blocks as `tap_blind`
+   strays, dated up to 9 s before what readers had been told was complete. Now those older than any undecided block are
+   left out, and the rest are dated up to the replay. They cannot all be left out, since one may be an injection that
+   no verdict shows. So an unverifiable stray can still repeat a packet that has a verdict.
+2. **A reroute around a paused witness read as an injection in an untouched block,** and a drop in its own. The packet
+   took on the time of the run that it overtook. The first fix, placing it after that run, left one case in three runs;
+   a run now also reaches to the times of the packets placed in it. The rig's paused taps stamp packets when they wake,
+   not when the kernel got them, so only a live test shows this.
+3. **A dead tap's losses read as drops and reroutes,** up to 380 false `tampered` verdicts a run. A new owner's
+   checkpoint dated each hop by the latest of all the logs, and so forgot that a tap had been down. It took a tap's
+   outage, a replay across it, and then a rewind or a second move.
+4. **An injection was reported twice** after the same steps: the doubt that a lost log casts on all the others was lost
+   at the rewind.
+5. **Group 0 never came back** after a power cut that emptied two disks, one of them on a node that had joined it by a
+   move. The simulator found the same deadlock.
+
+## Bugs in the checker
+
+- It excused every tampering in the minute before a tagger's restart, which is most of a short run. Now only the time
+  that the open-ended record can stand for is excused.
+- It raised false alarms by judging a pool's count before its connections' blocks had their truth or had been read,
+  and by taking the findings rescued from a dead tagger's open blocks for inventions.
+- The probes were calls at first, whose 1 s blocks were too coarse to time a failover.
+
+## Still open
+
+- **An injection on an idle chain can vanish.** Once, both taps that had logged it restarted before a verifier read
+  them. No block was there to be `tap_blind`, so nothing recorded the gap. The run reported `false_clean`.
+- Once, with `--flows connection` and 15,000 flows, a packet was shown in another connection's flow, as when two share
+  a 32-bit tag. That is a documented limit, but the run reported `block_skipped`.
+- At a load average of 117, three runs on the code before the fixes to bugs 3 and 4 ended with their busiest chain
+  behind for over 30 s. The cause was not found, and the same seeds passed afterwards.
+- In the first half second after taps start, some reroutes are reported without their kind.
+- No run with faults has been made on separate machines, as none could be had. `fleet --audit` was rehearsed on seven
+  loopback hosts, three of them killed and run again, one with its disk emptied: no violation.
+
+## Figures
+
+From a shared 32-core machine, so the times are upper bounds.
+
+| Code | Runs with `--overlap` | Runs with violations |
+|---|---|---|
+| Before any fix | 4 | 4 |
+| With 1 and 2 fixed | 26 | 12 |
+| With 3 fixed | 11 | 3: bug 4, bug 5 and a false alarm |
+| With 4 fixed | 3 | 0 |
+
+Each had 37 to 55 faults. One fault at a time, in milliseconds, the worst of one or two of each kind:
+
+| Figure | Target | Load average 20 to 50 (`--seed 2 --seconds 180`) | About 115 (`--seed 7 --seconds 300`) |
+|---|---|---|---|
+| Traffic stopped by a tap's crash | 1,000 | 37 | 194 |
+| The same with the rest down | 1,000 | 27 | 288 |
+| Traffic stopped by other nodes' faults | none | 8 | 143 |
+| A new verdict after a leader's kill | 1,000 | 793 | a gap of 902, but readers current after 6,160 |
+| Readers current after a verifier's kill | 5,000 | 1,599 | 6,300 |
+| The same after a power cut | | 497 to 861 | 6,389 to 14,783 |
+| A block with neither verdict nor warning | 2,000 | **2,382**, leaving out bug 1 | **2,438** |
+| The same behind a paused gateway | 2,000 | **3,172** | **3,276** |
+| Other tenants' slowest verdict in a flood | 2,000 | **2,099** | **3,740** |
+
+The warning comes late because a stream's statuses are up to 500 ms apart, and a paused gateway sends none. Slow
+chains' verdicts take about 1.8 s with no fault, so a flood on their taps has little room.
+
+In the 300 s run a real Prometheus had the project's alert rules. `Tampering`, `CoverageLow`, `NodeRestarting` and
+`VerdictsBehind` fired, each rightly. The other seven did not: most wait longer than these faults last, so this run
+says nothing about them.
