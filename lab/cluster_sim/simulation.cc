@@ -55,7 +55,9 @@ class Simulation {
 
     const Nanos end = world_.now();
     std::vector<Nanos> calm_from;
-    for (const Record& record : records_) calm_from.push_back(record.now() + kAftermath - kCalm);
+    // A small log is a fault that never ends: any burst may overrun it.
+    for (const Record& record : records_)
+      calm_from.push_back(cluster_.has_small_logs() ? kForever : record.now() + kAftermath - kCalm);
     if (!await_current("after the faults")) return;
     report_.recovery = world_.now() - end;
     world_.run_for(end + kAftermath + kWindDown - world_.now());

@@ -222,7 +222,7 @@ class Auditor {
       ++acts.tampered;
       return;
     }
-    bool unknown = !act.seen || written_off(act.time);
+    bool unknown = act.logged_by == 0 || written_off(act.time);
     for (size_t block = 0; block < blocks_.size(); ++block) {
       if (!near(act, block)) continue;
       const Verdict& verdict = chain_.verdicts[block];

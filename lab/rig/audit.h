@@ -28,7 +28,8 @@ struct History {
     Nanos time = 0;
     size_t packet = 0;        // Unused for an injection.
     Nanos tagger_asleep = 0;  // For how long. Its blocks stay open meanwhile.
-    bool seen = true;         // False for an injected packet that the very next tap lost.
+    uint32_t logged_by =
+        0;  // For an injection: a bit for each tap that passed it on and never restarted after.
   };
 
   std::vector<Packet> packets;

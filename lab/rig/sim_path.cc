@@ -27,7 +27,9 @@ void SimPath::add_tap(sim::Process& process, const std::string& packet_address) 
 
 void SimPath::on_start(const sim::Process& process) {
   const auto place = std::ranges::find(taps_, &process, &Place::process);
-  if (place != taps_.end()) place->inside.clear();
+  if (place == taps_.end()) return;
+  place->inside.clear();
+  for (History::Act& act : history_.acts) act.logged_by &= ~(1U << (place - taps_.begin()));
 }
 
 void SimPath::begin_traffic() {
@@ -88,7 +90,7 @@ void SimPath::on_sent(const sim::Process& process, const SimTap::Sent& sent) {
     history_.packets[flight.packet].lost_by_tap = false;
     if (place == 0) history_.packets[flight.packet].departed = now() - (process.now() - sent.logged);
   }
-  if (flight.injection) history_.acts[*std::exchange(flight.injection, {})].seen = true;
+  if (flight.injection) history_.acts[*flight.injection].logged_by |= 1U << place;
   if (place == places() - 1) return;
   if (place > 0 && sent.side == tap::Side::kIn) return enter_function(place - 1, std::move(flight));
   const size_t to = std::ranges::find(taps_, sent.address, &Place::packet_address) - taps_.begin();
@@ -158,7 +160,6 @@ void SimPath::enter_tap(size_t place, tap::Side side, Flight flight) {
 void SimPath::record_injection(Leg leg, Flight& flight) {
   flight.injection = history_.acts.size();
   record(Kind::kInject, leg, flight);
-  history_.acts.back().seen = false;
 }
 
 void SimPath::record(Kind kind, Leg leg, const Flight& flight) {

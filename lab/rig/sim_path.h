@@ -63,7 +63,7 @@ class SimPath {
     std::vector<uint8_t> datagram;
     Offer offer;
     size_t packet = kForeign;
-    std::optional<size_t> injection;  // Its act, until a tap has passed it on.
+    std::optional<size_t> injection;  // Its act.
     std::optional<Tamper> tamper;
     bool honest = true;  // Only packets that nothing else befalls are lost or blocked.
   };

@@ -195,7 +195,9 @@ void Assembler::deal_ghosts(const Segment& segment, uint64_t start, std::span<co
     }
     if (story.arrival) story.events.push_back(*story.arrival);
     if (block == nullptr && story.events.empty() && ghost.is(Trace::kMade)) ++strays.closed.packets;
-    if (story.events.empty() || (judge_.reported().is_repeat(ghost.digest) && block == nullptr)) continue;
+    if (story.events.empty() ||
+        (judge_.reported().is_repeat(ghost.digest, segment.first) && block == nullptr))
+      continue;
     std::unique_ptr<Notes>& notes = block != nullptr ? block->notes : strays.notes;
     for (const Event& event : story.events) add_note(notes, event, story.connection);
     if (story.events.back().excuse == Reason::kNone) notes->add_ghost(ghost.digest);
@@ -275,7 +277,9 @@ ClosedBlock Assembler::close(Open block, const tap::Closed& closed) const {
           block.policy_sends,
           timing::block_mac(keys_, log_, block.flow, block.number, block.packets, block.sum),
           std::move(block.connection),
-          std::move(block.notes)};
+          std::move(block.notes),
+          nullptr,
+          block.packets != closed.packets};
 }
 
 void Assembler::survey() {

@@ -69,9 +69,8 @@ struct ChainVerifier::Parts {
     }
     for (size_t point = 0; point < hops.size(); ++point)
       hops[point]->begin(options.checkpoint.cursors[point].losses, earliest, latest);
-    judge.reported().add(options.checkpoint.reported,
-                         std::ranges::max_element(logs, {}, &PointLog::through)->through());
-    if (out_of_step) judge.reported().expect_again();
+    judge.reported().restore(options.checkpoint.reported,
+                             std::ranges::max_element(logs, {}, &PointLog::through)->through());
     begun = true;
   }
 
@@ -99,7 +98,6 @@ struct ChainVerifier::Parts {
   Assembler assembler;
   Nanos out_of_step_until = options.doubt_until;
   uint32_t advances = 0;
-  bool out_of_step = false;
   bool begun = false;
 };
 
@@ -118,7 +116,6 @@ void ChainVerifier::start(size_t point, const tap::LogStart& start, Nanos offset
     parts.out_of_step_until = std::max(parts.out_of_step_until, since);
     parts.streams[point].resume(parts.streams[point].head(), 0);
     parts.judge.forget_saved_strays();
-    parts.out_of_step = true;
   }
   // A cut that is unsure at every point was made while the streams were still out of step.
   if (resumes && start.run == 0 && std::ranges::all_of(parts.options.checkpoint.cursors, &Cursor::unsure))

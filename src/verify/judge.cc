@@ -66,7 +66,14 @@ std::vector<Verdict> Judge::decide(Nanos read, size_t most) {
 }
 
 bool Judge::decide_round(Case& round, Nanos read, size_t most, std::vector<Verdict>& verdicts) {
-  if (round.first_number > mark_.next_block || (!round.whole && round.first_number == mark_.next_block)) {
+  // An earlier owner gave some of its verdicts, in an order that cannot be repeated without the blocks'
+  // flows.
+  if (!round.whole && round.first_number < mark_.next_block) {
+    close_log(round, Reason::kTapBlind, verdicts);
+    mark_.next_block = round.first_number + round.blocks.size();
+    ++mark_.next_pool_block;
+  } else if (round.first_number > mark_.next_block ||
+             (!round.whole && round.first_number == mark_.next_block)) {
     close_log(round, Reason::kTapBlind, verdicts);
     mark_.next_block = round.first_number;
     ++mark_.next_pool_block;
@@ -111,7 +118,7 @@ std::optional<Verdict> Judge::decide_block(const Case& round, ClosedBlock& block
   if (block.notes && block.notes->decide(layout_, verdict)) return verdict;
   if (matched) {
     verdict.outcome = Outcome::kClean;
-  } else if (sums == SumCheck::Result::kUnavailable) {
+  } else if (sums == SumCheck::Result::kUnavailable || block.miscounted) {
     verdict.reason = Reason::kNoEvidence;
   } else {
     verdict.reason = round.carry->had_carriers() ? Reason::kTimingNoise : Reason::kTooFewCarriers;

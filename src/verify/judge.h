@@ -30,6 +30,7 @@ struct ClosedBlock {
   std::unique_ptr<Connection> connection;
   std::unique_ptr<Notes> notes;
   std::shared_ptr<Carry> own_carry;
+  bool miscounted = false;  // The packets that were found for it are not as many as the tagger says.
 };
 
 // Blocks that are judged together, in the order of the tagger's stream.

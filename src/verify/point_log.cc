@@ -118,6 +118,15 @@ Nanos PointLog::deadline(Nanos time, Nanos limit) const {
   return deadline;
 }
 
+Nanos PointLog::before_stalls(Nanos from, Nanos to) const {
+  Nanos earliest = from;
+  for (const tap::Lapse& lapse : lapses_) {
+    if (lapse.kind == tap::Lapse::Kind::kStall && lapse.to >= from && lapse.to <= to + kClockError)
+      earliest = std::min(earliest, lapse.from);
+  }
+  return earliest;
+}
+
 void PointLog::forget_lapses_before(Nanos time) {
   while (!lapses_.empty() && lapses_.front().to < time) lapses_.pop();
   while (!blind_.empty() && blind_.front().to < time) blind_.pop();

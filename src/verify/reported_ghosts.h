@@ -8,9 +8,9 @@
 
 namespace cw::verify {
 
-// The extra packets that verdicts have lately named, by the low bits of their digests. A replay normally
-// skips them by their place in the stream. If a tap's log has gone the places are lost, and only this keeps
-// them from being reported again as strays.
+// The extra packets that verdicts have lately named, by the low bits of their digests. A replay skips most by
+// their place in the stream. But it may place one a little later, and if a tap's log has gone it has no
+// places at all. This keeps them from being reported again as strays.
 class ReportedGhosts {
  public:
   static constexpr size_t kMost = 1024;
@@ -23,25 +23,25 @@ class ReportedGhosts {
     }
   }
 
-  // For a replay that has lost the places: all that were added so far may be met again.
-  void expect_again() {
-    for (const Ghost& ghost : ghosts_) ++expected_[ghost.digest];
+  // A replay that begins `now` may meet these again.
+  void restore(std::span<const uint32_t> digests, Nanos now) {
+    add(digests, now);
+    for (const uint32_t digest : digests) ++expected_[digest];
+    restored_at_ = now;
   }
 
-  // True once for each time that the packet is expected.
-  bool is_repeat(uint64_t digest) {
+  // True once for each time that a packet, seen at `time`, was reported before the replay.
+  bool is_repeat(uint64_t digest, Nanos time) {
     const auto expected = expected_.find(static_cast<uint32_t>(digest));
-    if (expected == expected_.end()) return false;
+    if (expected == expected_.end() || time > restored_at_) return false;
     if (--expected->second == 0) expected_.erase(expected);
     return true;
   }
 
   // Those that a replay from `time` could meet. It forgets the rest.
   std::vector<uint32_t> save(Nanos time) {
-    while (!ghosts_.empty() && ghosts_.front().time < time) {
-      is_repeat(ghosts_.front().digest);
-      ghosts_.pop();
-    }
+    while (!ghosts_.empty() && ghosts_.front().time < time) ghosts_.pop();
+    if (restored_at_ < time) expected_ = {};
     std::vector<uint32_t> digests;
     for (const Ghost& ghost : ghosts_) digests.push_back(ghost.digest);
     return digests;
@@ -55,6 +55,7 @@ class ReportedGhosts {
 
   Fifo<Ghost> ghosts_;
   boost::unordered_flat_map<uint32_t, uint32_t> expected_;
+  Nanos restored_at_ = kLongAgo;
 };
 
 }  // namespace cw::verify

@@ -96,7 +96,10 @@ Nanos Settler::earliest_departure(Nanos arrival) const {
 }
 
 bool Settler::up_was_blind(const Segment& segment) const {
-  return ends_.up.blind(earliest_departure(segment.first), segment.last);
+  const Nanos from = earliest_departure(segment.first);
+  return ends_.up.blind(
+      std::min(ends_.up.before_stalls(from, segment.last), ends_.down.before_stalls(from, segment.last)),
+      segment.last);
 }
 
 void Settler::settle() {
