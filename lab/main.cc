@@ -5,6 +5,7 @@
 #include "lab/bench/core_tagger.h"
 #include "lab/bench/detect.h"
 #include "lab/bench/digest_bench.h"
+#include "lab/bench/idle_bench.h"
 #include "lab/bench/reads_bench.h"
 #include "lab/bench/replica_bench.h"
 #include "lab/bench/transport_bench.h"
@@ -27,6 +28,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   cw::lab::add_bench_core(bench);
   cw::lab::add_bench_detect(bench);
   cw::lab::add_bench_failover(bench);
+  cw::lab::add_idle_bench(bench);
   cw::lab::add_transport_bench(bench);
   cw::lab::add_demo(app);
   cw::lab::add_replay(app);

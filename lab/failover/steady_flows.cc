@@ -20,10 +20,11 @@ void SteadyFlows::add(uint32_t vni, size_t flows, double mean_rate, bool uneven)
   for (double& weight : weights) weight = uneven ? std::min(random_.pareto(1, kShape), kMostWeight) : 1;
   const double mean_weight = std::reduce(weights.begin(), weights.end()) / static_cast<double>(flows);
 
+  const uint64_t start = random_.below(kLatestStart);
   for (uint32_t index = 0; index < flows; ++index) {
     const double rate = mean_rate * weights[index] / mean_weight;
     const Nanos gap = std::clamp(static_cast<Nanos>(kSecond / rate), kShortestGap, kLongestGap);
-    schedule({.offer = {.time = static_cast<Nanos>(random_.below(gap)),
+    schedule({.offer = {.time = static_cast<Nanos>(start + random_.below(gap)),
                         .src = kClients + (index & 0xffff),
                         .dest = kServer + (index >> 16),
                         .src_port = 16'384,

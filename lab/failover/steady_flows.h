@@ -11,7 +11,7 @@ class SteadyFlows {
  public:
   static constexpr Nanos kTick = 100 * kMicrosecond;
 
-  explicit SteadyFlows(uint64_t seed) : random_(seed), wheel_(kLongestGap / kTick + 2) {}
+  explicit SteadyFlows(uint64_t seed) : random_(seed), wheel_((kLatestStart + kLongestGap) / kTick + 2) {}
 
   // If `uneven`, the flows' rates follow Pareto's law, from about a third of `mean_rate` upward.
   void add(uint32_t vni, size_t flows, double mean_rate, bool uneven);
@@ -29,6 +29,7 @@ class SteadyFlows {
   }
 
  private:
+  static constexpr Nanos kLatestStart = kSecond / 2;  // So that chains close their rounds out of step.
   static constexpr Nanos kLongestGap = 2 * kSecond;
   static constexpr Nanos kShortestGap = 2 * kTick;
 

@@ -70,7 +70,7 @@ class Reporter {
   Nanos leader_time(Nanos now) const;
 
   uint64_t owner_;
-  std::map<ChainId, Held> held_;
+  boost::unordered_flat_map<ChainId, Held> held_;
   uint64_t serial_ = 0;
   uint64_t commands_ = 0;
   uint64_t roster_version_ = 1;

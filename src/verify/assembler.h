@@ -38,6 +38,11 @@ class Assembler {
 
   std::optional<uint32_t> take_noise_report() { return path_.take_report(); }
 
+  void prefetch() const {
+    manifests_.prefetch(2);
+    prefetch_object(shared_carry_.get());
+  }
+
  private:
   struct Entry {
     RunId id;

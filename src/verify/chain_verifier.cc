@@ -245,6 +245,36 @@ void ChainVerifier::trim() {
   for (PointLog& log : parts_->logs) log.runs().trim();
 }
 
+void ChainVerifier::prefetch_for_add(size_t point) const {
+  const Parts& parts = *parts_;
+  prefetch_object(&parts.logs[point]);
+  if (point == 0) parts.assembler.prefetch();
+  if (point == parts.layout.exit()) {
+    prefetch_object(&parts.streams[point]);
+    parts.exit_syncs.prefetch(0);
+  }
+}
+
+void ChainVerifier::prefetch_for_advance(int depth) const {
+  const Parts& parts = *parts_;
+  if (depth == 0) {
+    prefetch_object(&parts);
+  } else if (depth == 1) {
+    prefetch_items(parts.logs);
+    prefetch_items(parts.streams);
+    prefetch_items(parts.hops);
+  } else if (depth == 2) {
+    for (const std::unique_ptr<Hop>& hop : parts.hops) prefetch_object(hop.get());
+  } else {
+    for (const PointLog& log : parts.logs) log.runs().prefetch(2);
+    for (const TraceStream& stream : parts.streams) stream.prefetch();
+    for (const std::unique_ptr<Hop>& hop : parts.hops) hop->settler().prefetch();
+    parts.sums.prefetch();
+    parts.judge.prefetch();
+    parts.assembler.prefetch();
+  }
+}
+
 bool ChainVerifier::must_rewind() const { return parts_->sums.differs(); }
 void ChainVerifier::stop_being_eager() { parts_->options.eager = false; }
 const Mark& ChainVerifier::mark() const { return parts_->judge.mark(); }

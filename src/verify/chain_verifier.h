@@ -77,6 +77,11 @@ class ChainVerifier {
   // Gives back the memory that a burst left behind.
   void trim();
 
+  // Call these a while before add() and advance(). Each depth reads what the one before asked for.
+  static constexpr int kPrefetchDepths = 4;
+  void prefetch_for_add(size_t point) const;
+  void prefetch_for_advance(int depth) const;
+
  private:
   struct Parts;
   std::unique_ptr<Parts> parts_;

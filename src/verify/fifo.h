@@ -1,8 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <utility>
 #include <vector>
+
+#include "verify/prefetch.h"
 
 namespace cw::verify {
 
@@ -44,6 +47,13 @@ class Fifo {
   // Gives back the memory of a queue that has been much longer.
   void trim() {
     if (items_.capacity() > 4 * items_.size()) items_.shrink_to_fit();
+  }
+
+  // The first items, and the place of the next.
+  void prefetch(size_t most = 1) const {
+    if (empty()) return;
+    prefetch_bytes(begin(), std::min(size(), most) * sizeof(T));
+    prefetch_line(end());
   }
 
  private:

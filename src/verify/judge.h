@@ -86,6 +86,8 @@ class Judge {
   void forget_saved_strays() { mark_.next_trace = 0; }
 
   ReportedGhosts& reported() { return reported_; }
+  void prefetch() const { cases_.prefetch(2); }
+
   const Mark& mark() const { return mark_; }
   bool idle() const { return cases_.empty(); }
   size_t undecided() const;

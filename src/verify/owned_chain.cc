@@ -63,6 +63,10 @@ void OwnedChain::link_points() {
   }
   add(settings_.exit(), 0, tap::Side::kIn);
   points_ = std::move(points);
+  links_.clear();
+  for (const Point& point : points_) {
+    if (point.key.side == tap::Side::kIn) links_.push_back(point.link.get());
+  }
 }
 
 void OwnedChain::claim() {
@@ -142,7 +146,7 @@ void OwnedChain::resume() {
 void OwnedChain::set_aside() {
   if (!verifier_) return;
   decided_ = decided_through();
-  idle_ = awake_ = clock_jumped_ = false;
+  resting_ = idle_ = awake_ = clock_jumped_ = false;
   checkpoint_ = verifier_->checkpoint();
   verifier_.reset();
   for (const Point& point : points_) point.link->unsubscribe(point.feed);
@@ -174,10 +178,28 @@ void OwnedChain::on_clock_jump() {
   doubt_until_ = host_.runtime.now();
 }
 
+void OwnedChain::expect_runs(size_t point) const {
+  prefetch_object(&packets_);
+  prefetch_object(&awake_);
+  if (point == 0) prefetch_items(points_);
+  verifier_->prefetch_for_add(point);
+}
+
+void OwnedChain::prefetch(int depth) const {
+  if (depth == 0) {
+    prefetch_object(this);
+  } else if (depth == 1) {
+    prefetch_items(points_);
+    prefetch_object(verifier_.get());
+  } else if (verifier_) {
+    verifier_->prefetch_for_advance(depth - 2);
+  }
+}
+
 // The exit is polled last, so its answer is when most can be decided.
 void OwnedChain::stir() {
   decided_ = decided_through();
-  idle_ = false;
+  resting_ = idle_ = false;
   if (!std::exchange(awake_, true)) host_.wake(settings_.id(), points_.back().link.get());
 }
 
@@ -191,7 +213,7 @@ void OwnedChain::feed_progress(size_t index) {
 }
 
 void OwnedChain::work() {
-  awake_ = false;
+  resting_ = awake_ = false;
   if (!verifier_) return;
   for (size_t point = 0; point < points_.size(); ++point) feed_progress(point);
   for (bool more = !clock_jumped_; more;) {
@@ -250,6 +272,7 @@ void OwnedChain::release_logs(const Checkpoint& saved) {
 }
 
 void OwnedChain::tend() {
+  if (resting_) return;
   const Nanos now = host_.runtime.now();
   if (claim_again_at_) {
     if (now >= *claim_again_at_) claim();
@@ -257,10 +280,16 @@ void OwnedChain::tend() {
     if (now >= eager_until_) verifier_->stop_being_eager();
     if (packets_ != checkpoint_packets_ && idle_) verifier_->trim();
     if (!idle_ && stuck(now)) set_aside();
+    resting_ = now >= eager_until_ && can_rest();
   } else if (outbox_ && outbox_->empty()) {
     const auto answers = [&](const Point& point) { return point.link->last_heard() > now - kSecond; };
     if (std::ranges::all_of(points_, answers)) resume();
   }
+}
+
+bool OwnedChain::can_rest() const {
+  const auto keeps_up = [](const Point& point) { return point.link->keeps_up(point.feed); };
+  return idle_ && outbox_->empty() && std::ranges::all_of(points_, keeps_up);
 }
 
 // Whether some tap has told us nothing new for a long time.
@@ -283,10 +312,14 @@ Nanos OwnedChain::decided_through() const {
 }
 
 Nanos OwnedChain::complete_through() const {
-  if (!outbox_) return kLongAgo;
+  Nanos through = kForever;
   Nanos clock_error = 0;
-  for (const Point& point : points_) clock_error = std::max(clock_error, point.link->clock_error());
-  return std::max(kLongAgo, std::min(decided_through(), outbox_->complete_through()) - clock_error);
+  for (const TapLink* link : links_) {
+    through = std::min(through, link->through());
+    clock_error = std::max(clock_error, link->clock_error());
+  }
+  if (!resting_) through = outbox_ ? std::min(decided_through(), outbox_->complete_through()) : kLongAgo;
+  return std::max(kLongAgo, through - clock_error);
 }
 
 }  // namespace cw::verify

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+
 #include "verify/chain_verifier.h"
 #include "verify/explanations.h"
 #include "verify/outbox.h"
@@ -45,6 +47,10 @@ class OwnedChain final : private TapLink::Reader {
 
   void work();
 
+  // Call it with each depth in turn, a while apart, before work().
+  static constexpr int kPrefetchDepths = ChainVerifier::kPrefetchDepths + 2;
+  void prefetch(int depth) const;
+
   // Call about twice a second.
   void tend();
 
@@ -53,7 +59,7 @@ class OwnedChain final : private TapLink::Reader {
 
   uint64_t assignment() const { return assignment_; }
   uint64_t packets() const { return packets_; }
-  size_t open_blocks() const { return verifier_ ? verifier_->open_blocks() : 0; }
+  size_t open_blocks() const { return !resting_ && verifier_ ? verifier_->open_blocks() : 0; }
 
  private:
   struct Point {
@@ -69,12 +75,15 @@ class OwnedChain final : private TapLink::Reader {
   void on_runs(size_t point, std::vector<tap::Run> runs, Nanos offset) override;
   void on_evidence(size_t point, tap::Evidence evidence) override;
   void on_clock_jump() override;
+  void on_held() override { resting_ = false; }
+  void expect_runs(size_t point) const override;
 
   void claim();
   void take_saved(const SavedChain& saved);
   void link_points();
   void resume();
   void set_aside();
+  bool can_rest() const;
   bool stuck(Nanos now);
   void stir();
   void feed_progress(size_t point);
@@ -82,6 +91,12 @@ class OwnedChain final : private TapLink::Reader {
   bool checkpoint_due() const;
   void release_logs(const Checkpoint& saved);
   Nanos decided_through() const;
+
+  // A chain rests while it is idle, all its verdicts are saved and all its feeds keep up. Its upkeep then
+  // reads only these first members.
+  bool resting_ = false;
+  uint64_t packets_ = 0;
+  boost::container::small_vector<const TapLink*, 5> links_;
 
   Host& host_;
   pb::Chain settings_;
@@ -104,7 +119,6 @@ class OwnedChain final : private TapLink::Reader {
   Nanos eager_until_ = kLongAgo;
   Nanos checkpoint_at_ = kLongAgo;
   uint64_t checkpoint_packets_ = 0;
-  uint64_t packets_ = 0;
 };
 
 }  // namespace cw::verify

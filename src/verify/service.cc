@@ -53,8 +53,17 @@ void VerifierService::work_after(const TapLink& link) {
   std::vector<ChainId> woken = std::exchange(waiting_[&link], {});
   std::ranges::sort(woken);
   woken.erase(std::ranges::unique(woken).begin(), woken.end());
+  std::vector<OwnedChain*> chains;
+  chains.reserve(woken.size());
   for (const ChainId id : woken) {
-    if (const auto chain = chains_.find(id); chain != chains_.end()) chain->second->work();
+    if (const auto chain = chains_.find(id); chain != chains_.end()) chains.push_back(chain->second.get());
+  }
+  for (size_t index = 0; index < chains.size(); ++index) {
+    for (int depth = 0; depth < OwnedChain::kPrefetchDepths; ++depth) {
+      const size_t ahead = index + OwnedChain::kPrefetchDepths - depth;
+      if (ahead < chains.size()) chains[ahead]->prefetch(depth);
+    }
+    chains[index]->work();
   }
 }
 

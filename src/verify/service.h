@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "verify/owned_chain.h"
@@ -45,7 +46,7 @@ class VerifierService {
   OwnedChain::Host host_;
   std::map<std::string, Link> links_;  // By address.
   boost::unordered_flat_map<const TapLink*, std::vector<ChainId>> waiting_;
-  std::map<ChainId, std::unique_ptr<OwnedChain>> chains_;
+  boost::container::flat_map<ChainId, std::unique_ptr<OwnedChain>> chains_;
 };
 
 }  // namespace cw::verify

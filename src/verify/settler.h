@@ -50,6 +50,11 @@ class Settler {
   RunId next_run() const { return held_.empty() ? ends_.up.cursor() : held_.front().segment.run; }
   RecentLosses& losses() { return losses_; }
 
+  void prefetch() const {
+    syncs_.prefetch(0);
+    blocked_.prefetch(0);
+  }
+
  private:
   struct Ghost {
     size_t before;  // The index in the run of the packet that it precedes.

@@ -24,6 +24,8 @@ class SumCheck {
 
   void forget_before(RunId run);
 
+  void prefetch() const { unchecked_.prefetch(2); }
+
  private:
   struct Unchecked {
     RunId run;

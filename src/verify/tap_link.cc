@@ -39,10 +39,6 @@ void TapLink::poll() {
   if (!std::exchange(busy_, true)) send();
 }
 
-Nanos TapLink::through(const Feed& feed) const {
-  return feed.state != Feed::State::kLive || feed.held_in_answer == answers_ ? feed.own_through : through_;
-}
-
 TapLink::Feed* TapLink::find(tap::LogKey key) const {
   const auto feed = feeds_.find(tap::number_of(key));
   return feed == feeds_.end() ? nullptr : feed->second;
@@ -100,7 +96,7 @@ void TapLink::receive(const tap::Pull& pull, Nanos asked_at, Result<std::string>
 
   for (const tap::Lapse& lapse : answer->lapses) lapses_.add(lapse, clock_.offset());
   if (!pull.questions_only) {
-    for (tap::News& news : answer->news) take_news(std::move(news));
+    take_news(answer->news);
     ++answers_;
     through_ = answer->through + clock_.offset();
     poll_due_ |= answer->more;
@@ -118,10 +114,28 @@ void TapLink::receive(const tap::Pull& pull, Nanos asked_at, Result<std::string>
   if (busy_) send();
 }
 
-void TapLink::take_news(tap::News news) {
-  Feed* found = find(news.key);
-  if (found == nullptr || found->state == Feed::State::kUnsent) return;
-  Feed& feed = *found;
+// Within a group the steps do not depend on each other, so their cache misses overlap.
+void TapLink::take_news(std::span<tap::News> all) {
+  constexpr size_t kGroup = 32;
+  for (size_t first = 0; first < all.size(); first += kGroup) {
+    const std::span<tap::News> group = all.subspan(first, std::min(kGroup, all.size() - first));
+    std::array<Feed*, kGroup> feeds{};
+    for (size_t i = 0; i < group.size(); ++i) {
+      feeds[i] = find(group[i].key);
+      prefetch_object(feeds[i]);
+      prefetch_object(group[i].runs.data());
+    }
+    for (const Feed* feed : feeds) {
+      if (feed != nullptr) feed->reader->expect_runs(feed->point);
+    }
+    for (size_t i = 0; i < group.size(); ++i) {
+      if (feeds[i] != nullptr) take_news(*feeds[i], group[i]);
+    }
+  }
+}
+
+void TapLink::take_news(Feed& feed, tap::News& news) {
+  if (feed.state == Feed::State::kUnsent) return;
   if (news.start) take_start(feed, *news.start);
   if (feed.state != Feed::State::kLive) return;
 
@@ -130,6 +144,7 @@ void TapLink::take_news(tap::News news) {
   if (news.through) {
     feed.own_through = *news.through <= kLongAgo ? kLongAgo : *news.through + clock_.offset();
     feed.held_in_answer = answers_ + 1;
+    feed.reader->on_held();
   }
 }
 
@@ -149,6 +164,7 @@ void TapLink::take_start(Feed& feed, const tap::LogStart& start) {
 void TapLink::freeze(Feed& feed, Feed::State state) {
   feed.own_through = through(feed);
   feed.state = state;
+  feed.reader->on_held();
 }
 
 // The next poll opens a new session.

@@ -21,6 +21,8 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
     virtual void on_runs(size_t point, std::vector<tap::Run> runs, Nanos offset) = 0;
     virtual void on_evidence(size_t point, tap::Evidence evidence) = 0;
     virtual void on_clock_jump() = 0;
+    virtual void on_held() = 0;                        // A feed no longer keeps up with the link.
+    virtual void expect_runs(size_t point) const = 0;  // A hint to prefetch.
   };
 
   // One log being read. The reader owns it, and the link keeps it up to date.
@@ -51,7 +53,13 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   void poll();
 
   // How far a feed is complete, on the timeline.
-  Nanos through(const Feed& feed) const;
+  Nanos through(const Feed& feed) const { return keeps_up(feed) ? through_ : feed.own_through; }
+
+  // A feed that keeps up is complete as far as the link is, until its reader hears on_held().
+  bool keeps_up(const Feed& feed) const {
+    return feed.state == Feed::State::kLive && feed.held_in_answer != answers_;
+  }
+  Nanos through() const { return through_; }
 
   const LapseHistory& lapses() const { return lapses_; }
   Nanos clock_error() const { return clock_.error(); }
@@ -67,7 +75,8 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   void send();
   tap::Pull next_pull();
   void receive(const tap::Pull& pull, Nanos asked_at, Result<std::string> bytes);
-  void take_news(tap::News news);
+  void take_news(std::span<tap::News> all);
+  void take_news(Feed& feed, tap::News& news);
   void take_start(Feed& feed, const tap::LogStart& start);
   void freeze(Feed& feed, Feed::State state);
   void lose_session();

@@ -97,6 +97,11 @@ class TraceStream {
     while (!segments_.empty() && segments_.front().end <= index) segments_.pop();
   }
 
+  void prefetch() const {
+    traces_.prefetch(32);
+    segments_.prefetch(2);
+  }
+
   void trim() { traces_.trim(); }
 
  private:

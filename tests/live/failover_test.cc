@@ -1,0 +1,56 @@
+#include "lab/failover/failover.h"
+
+#include <gmock/gmock.h>
+
+namespace cw::lab {
+namespace {
+
+using enum ListedVerdict::State;
+
+Differences compare(std::deque<ListedVerdict> run, bool open_ended = false) {
+  const VerdictList reference{{{2, 0, 10, 1, kClean}, {3, 0, 11, 2, kTampered}, {2, 1, 12, 1, kClean}}};
+  Differences differences;
+  differences.add("chain", reference, {.verdicts = std::move(run), .open_ended = open_ended});
+  return differences;
+}
+
+TEST(Differences, FindPlantedFaults) {
+  const ListedVerdict first{2, 0, 10, 1, kClean};
+  const ListedVerdict second{3, 0, 11, 2, kTampered};
+  const ListedVerdict third{2, 1, 12, 1, kClean};
+  EXPECT_TRUE(compare({first, second, third}).none());
+  EXPECT_EQ(compare({first, third}).skipped, 1);
+  EXPECT_EQ(compare({first, second, second, third}).repeated, 1);
+  EXPECT_EQ(compare({second, first, third}).reordered_chains, 1);
+  EXPECT_EQ(compare({first, {3, 0, 11, 1, kClean}, third}).changed, 1);
+  EXPECT_EQ(compare({first, second, {2, 1, 13, 1, kClean}}).changed, 1);
+  EXPECT_EQ(compare({first, second, {2, 1, 12, 3, kIntact}}).marginal, 1);
+  EXPECT_EQ(compare({first, {3, 0, 11, 4, kUnknown}}, true).blinded, 2);
+}
+
+// A replay guesses the path's delay afresh, so a block that was only just confirmed may not be again.
+TEST(Failover, VerdictsSurviveACrashAndADisturbedMove) {
+  const auto failover = Failover::prepare({.flows = 2000,
+                                           .rate = 5000,
+                                           .chains = 4,
+                                           .servers = 1,
+                                           .ledgers = 3,
+                                           .gateways = 1,
+                                           .duration = 5 * kSecond,
+                                           .disturb_after = 2 * kSecond,
+                                           .tamper = 0.002});
+  ASSERT_TRUE(failover) << failover.error().message;
+  for (const std::string_view name : {"none", "kill", "move_pause_old"}) {
+    SCOPED_TRACE(name);
+    const auto figures = (*failover)->run(*std::ranges::find(kDisturbances, name, &Disturbance::name));
+    ASSERT_TRUE(figures) << figures.error().message;
+    EXPECT_GT(figures->verdicts[kClean], 0);
+    EXPECT_GT(figures->verdicts[kTampered], 0);
+    EXPECT_EQ(figures->verdicts[kUnknown], 0);
+    EXPECT_THAT(figures->untrue_chains, testing::IsEmpty());
+    EXPECT_FALSE(figures->differences.wrong()) << testing::PrintToString(figures->differences.examples);
+  }
+}
+
+}  // namespace
+}  // namespace cw::lab
