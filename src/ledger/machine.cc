@@ -116,6 +116,13 @@ Status Machine::claim(uint64_t owner, const Write& write, Transaction& transacti
   ChainList& chain = chains_.try_emplace(id, id, pb::ChainHead(), layout_).first->second;
   pb::ChainHead& head = chain.head();
   if (is_superseded(head, owner, write.serial(), assignment)) {
+    // The claim that displaced it may itself have been a late one, of a life that is over. So one that goes
+    // on asking wins.
+    auto& former = *head.mutable_former_owners();
+    if (const auto found = std::ranges::find(former, owner); found != former.end()) {
+      former.erase(found);
+      chain.save(transaction.changes);
+    }
     return fail(Code::kConflict, "chain {} has been claimed since, under assignment {}", id,
                 head.assignment());
   }

@@ -196,7 +196,7 @@ void Assembler::deal_ghosts(const Segment& segment, uint64_t start, std::span<co
     if (story.arrival) story.events.push_back(*story.arrival);
     if (block == nullptr && story.events.empty() && ghost.is(Trace::kMade)) ++strays.closed.packets;
     if (story.events.empty() ||
-        (judge_.reported().is_repeat(ghost.digest, segment.first) && block == nullptr))
+        (block == nullptr && judge_.reported().is_repeat(ghost.digest, segment.first)))
       continue;
     std::unique_ptr<Notes>& notes = block != nullptr ? block->notes : strays.notes;
     for (const Event& event : story.events) add_note(notes, event, story.connection);

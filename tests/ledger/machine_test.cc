@@ -47,6 +47,13 @@ TEST_F(MachineTest, ARestartedVerifierClaimsAndItsEarlierLifeCannotClaimBack) {
   EXPECT_TRUE(refuses(earlier));
 }
 
+TEST_F(MachineTest, AVerifierWinsItsChainBackFromTheLateFirstClaimOfItsEarlierLife) {
+  write(claim_command(2, 1));
+  write(claim_command(1, 1));
+  EXPECT_TRUE(refuses(claim_command(2, 1)));
+  EXPECT_EQ(write(claim_command(2, 1)).epoch(), 3);
+}
+
 TEST_F(MachineTest, AnOwnersLateClaimCannotUndoItsNewerOne) {
   const auto late = claim_command(1, 1);
   write(claim_command(1, 1));
