@@ -55,6 +55,7 @@ class Simulation {
 
     const Nanos end = world_.now();
     std::vector<Nanos> calm_from;
+    calm_from.reserve(records_.size());
     // A small log is a fault that never ends: any burst may overrun it.
     for (const Record& record : records_)
       calm_from.push_back(cluster_.has_small_logs() ? kForever : record.now() + kAftermath - kCalm);

@@ -37,7 +37,7 @@ Scene::Nodes Scene::some(Nodes nodes, size_t count) {
 }
 
 std::string Scene::leader(uint32_t group) {
-  const std::string fallback = any(cluster.all(node::Role::kLedger));
+  std::string fallback = any(cluster.all(node::Role::kLedger));
   for (const FaultCluster::Replica& replica : cluster.replicas()) {
     if (replica.group == group && replica.leading) return replica.node;
   }

@@ -113,7 +113,8 @@ void SecondReaders::overstep(http::Client& client, const std::string& name) {
   if (other == plan_.chains.end()) return;
   const std::vector<std::string> allowed = try_overstepping(client, name, tenant_of(*other), other->name);
   const std::scoped_lock lock(mutex_);
-  for (const std::string& request : allowed) tally_.violation("tenants_mixed", own + " could " + request);
+  for (const std::string& request : allowed)
+    tally_.violation("tenants_mixed", fmt::format("{} could {}", own, request));
   ++tally_.checked["rounds_of_forbidden_requests"];
 }
 

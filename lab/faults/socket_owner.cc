@@ -34,7 +34,7 @@ ino_t tcp_socket_inode(const sockaddr& own, const sockaddr& peer) {
     inet_diag_msg body;
   } answer{};
   const io::Descriptor kernel(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
-  if (send(kernel.get(), &question, sizeof question, 0) < 0 ||
+  if (kernel.get() < 0 || send(kernel.get(), &question, sizeof question, 0) < 0 ||
       recv(kernel.get(), &answer, sizeof answer, 0) < 0)
     return 0;
   return answer.header.nlmsg_type == SOCK_DIAG_BY_FAMILY ? answer.body.idiag_inode : 0;

@@ -25,7 +25,7 @@ Flight* Recorder::by_fingerprint(Stage stage, uint32_t print) {
 Flight* Recorder::follow(Stage stage, Bytes frame, Nanos time) {
   Flight* flight = stamped_ ? flights_.find(serial_of(frame)) : by_fingerprint(stage, fingerprint(frame));
   if (flight == nullptr || flight->ended.get()) return nullptr;
-  const Stage before = flight->stage.get();
+  const Stage before = flight->stage.get();  // NOLINT(bugprone-signed-char-misuse): it is a number.
   if (before >= stage || (before == kAtSource && stage > 0)) return nullptr;
   flight->seen.set(time);
   flight->stage.set(static_cast<int8_t>(stage));
