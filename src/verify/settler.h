@@ -72,7 +72,7 @@ class Settler {
 
     uint64_t end_serial() const { return serial + traces.size(); }
     // How many places an altered packet may have moved.
-    uint64_t slack() const { return 1 + traces.size() / 128; }
+    uint64_t slack() const { return 2 + traces.size() / 128; }
   };
 
   struct Lost {
