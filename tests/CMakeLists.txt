@@ -39,6 +39,7 @@ if(CMAKE_BUILD_TYPE STREQUAL "Fuzz")
   target_link_libraries(fuzzer cw_cli -fsanitize=fuzzer)
 endif()
 
+add_dependencies(captures_tests chainwitness)
 add_dependencies(live_tests chainwitness-lab)
 
 add_test(NAME AlertRules COMMAND promtool test rules ${CMAKE_CURRENT_SOURCE_DIR}/alerts_test.yml)

@@ -44,13 +44,13 @@ class LedgerAccess {
   template <typename Answer, typename Query>
   void read(const Share& share, uint32_t group, Method method, const Query& query, Done<Answer> done) {
     submit({share, group}, {method, query.SerializeAsString(), parsing<Answer>(std::move(done))});
-  }  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): it loses track of a moved std::function.
+  }
 
   // For reads that the gateway makes on behalf of all tenants.
   template <typename Answer, typename Query>
   void read_now(uint32_t group, Method method, const Query& query, Done<Answer> done) {
     send(group, {method, query.SerializeAsString(), parsing<Answer>(std::move(done))});
-  }  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): it loses track of a moved std::function.
+  }
 
   // The moment up to which a chain's verdicts are complete, from the age in an answer.
   Nanos complete_at(ChainId chain, ledger::Age age, Nanos asked_at) const;
