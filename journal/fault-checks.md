@@ -31,7 +31,7 @@ has the checks.
 4. **An injection was reported twice** after the same steps: the doubt that a lost log casts on all the others was lost
    at the rewind.
 5. **Group 0 never came back** after a power cut that emptied two disks, one of them on a node that had joined it by a
-   move. The simulator found the same deadlock.
+   move. The simulator found the same deadlock. With its fix, that seed and six more such power cuts passed.
 
 ## Bugs in the checker
 
@@ -50,8 +50,6 @@ has the checks.
 - At a load average of 117, three runs on the code before the fixes to bugs 3 and 4 ended with their busiest chain
   behind for over 30 s. The cause was not found, and the same seeds passed afterwards.
 - In the first half second after taps start, some reroutes are reported without their kind.
-- No run with faults has been made on separate machines, as none could be had. `fleet --audit` was rehearsed on seven
-  loopback hosts, three of them killed and run again, one with its disk emptied: no violation.
 
 ## Figures
 
@@ -62,7 +60,7 @@ From a shared 32-core machine, so the times are upper bounds.
 | Before any fix | 4 | 4 |
 | With 1 and 2 fixed | 26 | 12 |
 | With 3 fixed | 11 | 3: bug 4, bug 5 and a false alarm |
-| With 4 fixed | 3 | 0 |
+| With 4 fixed | 4 | 0 |
 
 Each had 37 to 55 faults. One fault at a time, in milliseconds, the worst of one or two of each kind:
 
@@ -84,3 +82,11 @@ chains' verdicts take about 1.8 s with no fault, so a flood on their taps has li
 In the 300 s run a real Prometheus had the project's alert rules. `Tampering`, `CoverageLow`, `NodeRestarting` and
 `VerdictsBehind` fired, each rightly. The other seven did not: most wait longer than these faults last, so this run
 says nothing about them.
+
+## On separate machines
+
+One run of `fleet --audit`, on 11 machines since a twelfth could not be had: three power cuts of ledger hosts (two of
+all five), two partitions, slow disks, a pause, and a power cut of a server. No machine was destroyed. The hosts'
+summaries hold 35,311 blocks, 42,628 verdicts re-read and no violation. Of 2,596 tamperings, 2,592 were reported
+exactly, one was in a block of unknown contents, and three drops on spread chains were in tampered blocks whose
+findings the checker could not match to them.
