@@ -1,5 +1,7 @@
 #include "lab/failover/command.h"
 
+#include <spdlog/spdlog.h>
+
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
@@ -52,6 +54,7 @@ void print(const Report& report) {
 }
 
 Result<int> bench_failover(Options options) {
+  spdlog::set_level(spdlog::level::warn);
   options.settings.duration = static_cast<Nanos>(options.seconds * kSecond);
   options.settings.disturb_after = static_cast<Nanos>(options.disturb_after * kSecond);
   options.settings.log_bytes = options.log_mib << 20;

@@ -1,0 +1,84 @@
+# Failing over with 500,000 flows
+
+## The problem
+
+A verifier that dies holds half-decoded blocks, and its heir must reach the same verdicts from the taps' logs. Live
+traffic cannot show that: no two runs have the same timing, so their verdicts differ anyway. Nor can one machine
+push 25 million packets/s through sockets.
+
+## Method
+
+`bench failover` founds a cluster and learns its chains' keys as a tagger would. It passes the flows through the
+real taps' logic once, pulls them every 100 ms, and keeps the answers as *tapes*. Each run starts real ledger,
+gateway and verifier processes on a copy of the new data folder. Lab threads at the taps' addresses write the tapes
+into real `tap::Log`s in real time, and the real pull service answers from those. One reader a tenant follows every
+verdict through the API.
+
+The first run is undisturbed and its logs have no limit. Its verdicts must add up to the packets, policy drops and
+tamperings that were made, by kind and hop. Every later run is compared with it verdict by verdict, in order.
+
+| Choice | Other way | Why |
+|---|---|---|
+| Play into real logs | Answer pulls straight from the tape | A release that came too early, or a log that overran, would not show. |
+| Keep details for one chain in eight, and tamper only there | Keep all | 300 million packets at eight points would take tens of gigabytes. A question about another chain gets no evidence, and would show as a difference. |
+| Scan verdict lines for a few members, and hash the rest | The lab's usual follower | There are 570,000 lines a second. |
+
+A tape adds up to 100 ms to each verdict, since its runs close on its own schedule and not when the verifier pulls.
+The tagger hears one noise report, at the start. A stray's times are not compared, as they rest on the verifier's
+estimate of a tap's clock. Keys are new at each invocation, so a seed fixes the traffic but not the carriers.
+
+## Figures
+
+### Full size
+
+**Neither full-size kill has been measured yet.** At 1 million packets/s the flows make 570,000 verdicts a second,
+which takes about 16 cores. On a machine at a load of 130 the undisturbed run gave all 9,090,024 verdicts for 16
+million packets, and they added up on every chain, with all 74 tamperings. But it ended 145 s behind, so the run was
+stopped there.
+
+One verifier cannot keep up with 25 million packets/s. On such traffic it does about 7 million a core (see the last
+table), so the load needs four verifiers or more.
+
+### Small: 10,000 flows at 20,000 packets/s
+
+`--flows 10000 --rate 20000 --chains 16 --servers 2 --gateways 1 --seconds 10 --disturb-after 4 --tamper 0.0002`,
+on two cores of a loaded machine; one run each. All 111,463 verdicts, 25 of them tampered, were the same in every run.
+
+| Run | Readers behind, after the disturbance | Slowest verdict |
+|---|---|---|
+| `none` | never | 1.55 s |
+| `kill` | 0.9 to 1.9 s | 2.88 s |
+| `move` | never | 1.58 s |
+| `move_kill_old` | never | 1.61 s |
+| `move_kill_new` | never | 1.57 s |
+| `move_pause_old` | never | 1.75 s |
+| `move_pause_new` | 1.0 to 5.2 s; no third verifier could take the chains | 5.15 s |
+
+### When the logs overrun
+
+`--even --flows 20000 --rate 1e6 --chains 20 --servers 1 --gateways 1 --seconds 8 --disturb-after 4 --log-mib 64`,
+on the same two cores. The exit's log then holds 1.5 s, which is less than a failover needs.
+
+| Run | Same | Blinded | Skipped, repeated or changed | Verifier's CPU | Current again |
+|---|---|---|---|---|---|
+| `none` | 162,675 | 0 | 0 | 1.1 s | never behind |
+| `kill` | 64,013 | 103,853 | 0 | 8.5 s | 14.2 s |
+
+Nothing was wrong, and readers were told. But far more was lost than the gap: about two thirds of the run. Packets
+that a blind tap cannot account for take the verifier's slow path, so it seems to fall behind and overrun the logs
+again. **This is not fixed.** The default log holds 12 s at a million packets/s a tap.
+
+## The guess of the path's delay
+
+A replay starts its `PathMeter` afresh, so its first MACs are decoded without the guess that saves about two
+carriers. A block that was only just confirmed could turn from clean to unverifiable, or back. The comparison counts
+those as `marginal`. There were none in the runs above. These chains have thousands of carriers to spare, though. A chain of 20 to 50
+packets/s has none, and was not tried. The old owner's verdict is the only one that anyone sees, or the heir's, so
+the cost would be coverage and never a changed answer.
+
+## Wrong guesses
+
+- That 500,000 flows mean 500,000 open blocks. A block closes with its chain's round, about twice a second, once
+  its flow has paused for 100 ms. At a mean of 2 packets/s under half of the flows have one open. At 50 packets/s all do.
+- That the verifier would be the main cost. For 9.1 million verdicts it took 21 s of CPU, the gateways 37 s, and the
+  five ledgers 157 s.
