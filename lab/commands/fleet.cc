@@ -175,6 +175,9 @@ Result<Summary> check_host(const Fleet& fleet, Testbed& testbed, Nanos end) {
     summary = experiment.finish(fleet.patience);
     summary.costs = costs;
   }
+
+  // Rates are over the whole run, even on a host that came back late.
+  summary.host_seconds = static_cast<double>(fleet.schedule.length) / kSecond;
   if (*second) summary.add({.local = (*second)->finish(end)});
   return summary;
 }
