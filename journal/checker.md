@@ -74,10 +74,8 @@ One thread with no sockets, one chain at 500,000 packets/s, on the same loaded m
 | The station's logic: source, seven stages, truth | 1.95 us, a fifth of it copying |
 | The checker | 0.38 us |
 
-The station's logic is serial, so one server cannot be offered more than about 500,000 packets/s, and less with
-sockets. More servers scale, but a single chain at the reference mix's cap has not been carried. The most that one
-server was offered without shedding is 98,000 packets/s, on four threads and 2.1 cores, with the last link 113 us
-late at the median and 1.3 ms at p99; higher rates were not tried after the threads were added.
+While one lock guarded the station's logic, a server could be offered about 145,000 packets/s. The stages now run side
+by side; [the data plane's entry](data-plane.md#a-lab-that-can-keep-a-tap-busy) has the figures.
 
 ## What it found
 

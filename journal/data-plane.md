@@ -38,15 +38,81 @@ coverage falls. Now a tick is eight times the mean turn, from 100 us up to a lim
 packet a tick blocks instead. The tagger's limit is lower because its tick comes out of each carrier's hold. Busy
 polling was not tried: it costs a core a tap whatever the load.
 
-**The target is missed.** That is 45,000 packets/s a core around the functions and 56,000 linked. The cost follows the
-messages, at about 14 us each with all else counted in, and at this rate a message holds five packets. Messages a
-second stop growing at nine a tick, so a busier tap is cheaper for each packet; we have not measured one here.
+That is 45,000 packets/s a core around the functions and 56,000 linked. The cost follows the messages, at about 14 us
+each with all else counted in, and at this rate a message holds five packets. Messages a second stop growing at nine a
+tick, so a busier tap is cheaper for each packet.
 
 Where the threads run matters as much as the tick. The same linked run took 1.60 cores when spread over twelve CPUs,
 1.14 on two and 0.76 on one, presumably because each buffer is otherwise filled on one CPU and freed on another. On one CPU the
 clean share fell from 0.87 to 0.68. Running a host's taps as one thread would have that saving without the contention, and
 is the next thing to try. Connected sockets would save the route look-up, 5% of the profile, for a socket to each next
 hop; we did not build that.
+
+## A lab that can keep a tap busy
+
+The figures in this section and the next are from `bench cluster --servers 1`, in runs of 3 to 5 s on 12 cores kept for
+them, while the VM's other 20 had a load average of 90 to 150. That still reached us, as stalls of up to 300 ms: the
+same build and seed covered 97% in one run and 63% in another. Trust the cores used more than the coverage.
+
+Offered 300,000 packets/s, the station sent 144,000 at under two cores, with 12 ms of jitter. Its threads were queueing
+for the lock around its logic. We weighed three cures:
+
+| Option | Outcome |
+|---|---|
+| A station for each share of the chains | Not built. It cannot carry one fast chain, and it splits the messages. |
+| One thread, with warm caches | Not built. Its system calls alone would fill a core at about 270,000 packets/s. |
+| **A thread owns its stages' state** | Built. A packet's record passes along with the packet, and is found without a lock (`Flights`). Reroutes and injections reach another stage through a locked list. |
+
+The mix, the path's model, the ticks and the CPU accounting did not change. Strays now have their own generator, so a
+seed places them elsewhere than it did.
+
+| Offered | Sent | Product's cores | Lab's cores | Packets a message | Jitter | Timely coverage | Covered a core |
+|---|---|---|---|---|---|---|---|
+| 200,000, before | 145,000 | 2.50 | 1.88 | 13 | 11 ms | 61% | 35,000 |
+| 160,000 | 154,000 | 2.76 | 2.19 | 7.5 | 0.48 ms | 98.9% | 55,000 |
+| 200,000 on 8 cores, two seeds | all | 2.83, 3.14 | 2.30, 2.54 | 9, 10 | 0.8, 1.9 ms | 95%, 70% | 66,000, 45,000 |
+| **300,000**, two seeds | all | 3.47, 3.70 | 3.05, 3.24 | 11 | 0.64, 0.86 ms | 98.8%, 98.1% | 85,000, 78,000 |
+| 400,000 | all | 4.35 | 3.73 | 18 | 4 ms | 56% | 52,000 |
+| 500,000 | all | 4.42 | 3.95 | 21 | over 60 ms | 6% | 7,000 |
+| 500,000 on one chain | 489,000 | 3.15 | 3.24 | 22 | 0.67 ms | 100% | 155,000 |
+
+From 400,000 the threads of the lab and of the firewall's witness are about 80% busy, and are slow to catch up after a
+stall. One chain costs less than 800 at the same size of message, presumably because its state stays in the cache.
+
+## Where the rest goes
+
+**The tagger never ticked.** A quarter of its profile was `ppoll`, mostly setting timers, and changing its tick changed
+nothing. The pacer counted only packets as work. Sources send every 400 us, so most wakes were for a carrier and brought
+no packet; the pacer took that for a quiet tap, and went on waking for each carrier. Deadlines now count too. At 160,000
+packets/s the tagger fell from 0.87 cores to 0.50, and its messages grew, which every later hop gains from.
+
+At 80,000 packets/s, in alternating runs on three seeds, with the new station and the taps' prefetching in the later build too:
+
+| | Cores | Tagger | Witnesses | Covered a core | Timely coverage |
+|---|---|---|---|---|---|
+| Before | 2.72, 2.68, 2.68 | 0.73 | 1.28 | 27,600, 29,000, 29,000 | 90.9%, 98.3%, 94.4% |
+| After | 2.29, 2.22, 2.32 | 0.40 | 1.20 | 35,700, 34,900, 34,400 | 99.2%, 98.1%, 96.8% |
+| After, with jemalloc | 2.27, 2.29, 2.10 | 0.40 | 1.18 | 35,200, 34,200, 38,400 | 97.2%, 99.2%, 98.3% |
+
+| Also tried | Result |
+|---|---|
+| Are trains split on the way? | No. Packets a message at the seven stages were 10.2, 10.6, 10.5, 10.8, 10.7, 10.9 and 10.3. The tagger's turn fixes the size for the whole chain. |
+| Tagger's tick of 400 us | 9.0 packets a message for 7.5, but only 3% less CPU, and p99.9 of added delay rose from 3.6 to 3.7 ms. Not kept. |
+| Tagger 800 us, witnesses 400, exit 1,000 | 25% less CPU, but p99 of added delay was 4.8 ms, well over `max_delay`. Not kept. |
+| Witnesses' tick of 150 or 450 us | 1.18 and 1.10 cores for 1.23, in one run each. Waking is only 3% of a busy witness. Not kept. |
+| Sending a received train from where it lies (`UdpSender::lend`) | Kept, for the trailer chain too. `memmove` left the witnesses' profiles, where it had been about 2%; the runs cannot resolve that. |
+| jemalloc; huge pages through it or glibc | Within the noise, as above and at 250,000 packets/s. Not linked. |
+| Connected sockets | Not built. Routes and IP ids are 4 to 7% of a tap, and a witness must send to its function from the port that it listens on. |
+| Ticks on a shared grid | Not built. It would save wakes, which are cheap by now, and no messages. |
+
+**The targets are missed:** 85,000 packets/s a core at best on the reference mix, against 250,000, and 2 million on 32
+cores was not run. Half or more of a witness is the kernel's UDP path, in a flat profile, for about ten messages a tick at
+each of eight hops. Only a way around those sockets, such as AF_XDP, or fewer hops, as with linked witnesses, would remove that.
+
+**Two wrong answers turned up, in overloaded runs.** At 500,000 packets/s, with the lab 400 ms late and sockets of both
+the lab and the taps overflowing, 99 packets that vanished at the firewall were in clean blocks and 1,468 blocks counted
+policy drops that the lab had not made. We suspect the witness's return socket overflowed long after they had entered,
+but did not confirm it. In one other run of about forty, a one-packet block's time fitted no packet; that is unexplained.
 
 ## The tagger's own lateness
 
@@ -88,6 +154,10 @@ counts that thread's CPU. ChainWitness also pays for its verifier. 64-byte packe
 The link-bound target of 99% is met, with manifests and receipts charged to the link. **The CPU-bound target is missed**:
 ChainWitness runs at 76% of the trailers' rate here, and 49 to 67% in other runs. Both hash a packet eight times. The trailer
 then forgets it, while we parse it, log it eight times, match it at the firewall and rebuild it at the verifier.
+
+With trains sent uncopied by all three, and a load average over 100, the CPU-bound rates were 2,096,000, 679,000 and
+1,166,000, or 58%. The digest and its parser are a quarter of our profile, the kernel two fifths with the probe's share, and nothing else
+is over 4%. Runs of ours alone ranged from 560,000 to 843,000, which hid any effect of jemalloc or mimalloc.
 
 The first version drove the verifier from the simulator's clock, which stood still while it worked, and most trials
 got no verdict. It now runs on the real clock.

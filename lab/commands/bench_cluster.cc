@@ -5,14 +5,20 @@
 namespace cw::lab {
 namespace {
 
-// The lab's stations need about as much of the machine as ChainWitness does.
-constexpr double kDefaultRatePerCore = 10'000;
-constexpr size_t kCoresPerServer = 8;
+// A busy server is the cheapest for each packet. With its station it needs about ten threads that seldom
+// wait for a core, so a smaller machine gets a far lighter load.
+constexpr size_t kCoresPerServer = 10;
+constexpr double kBusyServerRate = 300'000;
+constexpr double kSmallMachineRatePerCore = 10'000;
+
+double default_rate() {
+  const size_t busy_servers = usable_cores() / kCoresPerServer;
+  return busy_servers > 0 ? kBusyServerRate * busy_servers : kSmallMachineRatePerCore * usable_cores();
+}
 
 struct BenchCluster {
   Shape shape{.servers_per_host = 0};
-  Workload workload{
-      .chains = 0, .rate = kDefaultRatePerCore * usable_cores(), .tamper = {.packets = 1e-5, .strays = 0.2}};
+  Workload workload{.chains = 0, .rate = default_rate(), .tamper = {.packets = 1e-5, .strays = 0.2}};
   Schedule schedule{.length = 20 * kSecond};
   LocalRun local;
 

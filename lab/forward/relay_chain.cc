@@ -15,6 +15,7 @@ class Relay {
   const io::Endpoint& local() const { return socket_.local(); }
 
   void turn() {
+    sender_.lend(socket_.memory());
     for (const io::Datagram& datagram : socket_.receive()) {
       if (incoming && !incoming->check(datagram.bytes)) {
         ++rejected;

@@ -84,6 +84,7 @@ void TapPump::run_linked() {
   Port& out = port(Side::kOut);
   out.oldest = std::min({out.oldest, start, linked_deadline_});
   leaving_.clear();
+  out.sender.lend(sockets_.front().memory());  // A function may give back the very bytes that it got.
   linked_deadline_ = linked_->process(entered_, start, leaving_);
   entered_.clear();
 

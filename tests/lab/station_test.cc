@@ -134,6 +134,22 @@ TEST(Station, AddsNoJitterOfItsOwnWithCoarseTicks) {
   EXPECT_NEAR(path_jitter_us(kMillisecond), fine, 0.1 * fine);
 }
 
+TEST(Flights, FindsExactlyThoseInTheQueueAsItGrowsAndWraps) {
+  Flights flights;
+  std::deque<Flight*> queue;
+  for (uint32_t serial = 0; serial < 5000; ++serial) {
+    EXPECT_EQ(flights.find(serial), nullptr);
+    queue.push_back(&flights.add(0, 0, false, 0));
+    if (serial % 3 != 0) {
+      flights.remove_front();
+      queue.pop_front();
+    }
+    const uint32_t first = serial + 1 - queue.size();
+    EXPECT_EQ(flights.find(first - 1), nullptr);
+    for (uint32_t i = 0; i < queue.size(); i += 7) ASSERT_EQ(flights.find(first + i), queue[i]);
+  }
+}
+
 TEST(DelayLine, ReleasesInOrderOfTime) {
   DelayLine<int> line;
   int label = 0;

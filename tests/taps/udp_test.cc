@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <numeric>
 #include <random>
 #include <set>
 
@@ -38,6 +39,29 @@ TEST(Udp, DatagramsOfEverySizeArriveWholeAndInOrder) {
   EXPECT_EQ(receive(socket, sent.size()), sent);
   EXPECT_EQ(sender.totals().sent, sent.size());
   EXPECT_LT(sender.totals().messages, sent.size());
+}
+
+TEST(Udp, LentDatagramsArriveWholeWhetherOrNotTheyLieTogether) {
+  UdpSocket socket = open_socket();
+  UdpSender sender(socket);
+  std::vector<uint8_t> lent(200);
+  std::iota(lent.begin(), lent.end(), 0);
+  sender.lend(lent);
+  std::vector<std::vector<uint8_t>> sent;
+  for (const auto& [start, size] :
+       {std::pair{0, 10}, {10, 10}, {20, 4}, {30, 20}, {50, 20}, {100, 20}, {120, 20}}) {
+    const Bytes datagram = Bytes(lent).subspan(start, size);
+    sender.add(socket.local(), datagram);
+    sent.emplace_back(datagram.begin(), datagram.end());
+  }
+  std::vector<uint8_t> reused(20, 1);
+  sender.add(socket.local(), sent.emplace_back(reused));
+  sender.add(socket.local(), reused);
+  sent.push_back(reused);
+  std::ranges::fill(reused, 2);
+  sender.flush();
+  EXPECT_EQ(receive(socket, sent.size()), sent);
+  EXPECT_EQ(sender.totals().messages, 2);
 }
 
 TEST(Udp, AFailedSendIsCountedAndTheRestGoOn) {
