@@ -7,10 +7,13 @@ namespace cw {
 inline constexpr size_t kCacheLine = 64;
 
 // Starts to load the `Bytes` that begin at `object` into the cache. Any address is safe.
-template <size_t Bytes>
+//
+// Not __builtin_prefetch: GCC takes a function that does nothing else for a pure one, and drops calls to it.
+template <size_t Bytes = 1>
 void prefetch(const void* object) {
-#pragma GCC unroll 8
-  for (size_t at = 0; at < Bytes; at += kCacheLine) __builtin_prefetch(static_cast<const char*>(object) + at);
+#pragma GCC unroll 16
+  for (size_t at = 0; at < Bytes; at += kCacheLine)
+    asm volatile("prefetcht0 %a0" : : "p"(static_cast<const char*>(object) + at));
 }
 
 }  // namespace cw

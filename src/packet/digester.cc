@@ -137,7 +137,10 @@ Tag Digester::tag(const Connection& connection) const {
 [[gnu::flatten]] void Digester::digest(Bytes frame, Digested& result, Link link) const {
   const Parsed packet = parse(frame, link);
   const Hashed hashed = hash(packet);
-  result = {hashed.digest, tag(packet.connection), health_of(packet, hashed.word_sum), packet.connection};
+  result.digest = hashed.digest;
+  result.tag = tag(packet.connection);
+  result.health = health_of(packet, hashed.word_sum);
+  result.connection = packet.connection;
 }
 
 }  // namespace cw::packet

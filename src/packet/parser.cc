@@ -1,5 +1,7 @@
 #include "packet/parser.h"
 
+#include <emmintrin.h>
+
 #include <algorithm>
 
 #include "packet/bytes.h"
@@ -78,8 +80,9 @@ bool parse_ipv4(Parsed& out) {
   apply_stated_length(out, stated);
   out.connection.family = 4;
   out.connection.proto = ip[9];
-  std::memcpy(out.connection.src.data(), &ip[12], 4);
-  std::memcpy(out.connection.dest.data(), &ip[16], 4);
+  // Stored whole, since the CPU stalls when it copies what was just written in pieces.
+  store(out.connection.src.data(), _mm_cvtsi32_si128(load<int32_t>(&ip[12])));
+  store(out.connection.dest.data(), _mm_cvtsi32_si128(load<int32_t>(&ip[16])));
   out.ttl = ip[8];
   out.fragment = (load_be16(&ip[6]) & 0x3fff) != 0;
   out.transport = header;

@@ -8,6 +8,8 @@ namespace {
 // When packets have waited this long to be read, the tagger adds no delay of its own.
 constexpr Nanos kOverloadWait = 2 * kMillisecond;
 
+constexpr size_t kPrefetchLead = 16;  // Packets.
+
 constexpr Nanos kTickSamples = 64;
 constexpr Nanos kLongestTickSample = 4;  // In ticks, so that one stall is not taken for a slow pace.
 
@@ -111,7 +113,9 @@ void EntryTap::take(EntryChain& chain, const packet::Digested& packet, Bytes dat
 void EntryTap::send(EntryChain& chain, const packet::Digested& packet, Bytes datagram) {
   leaving_.emplace_back(outlet().send(chain.next, order_of(chain.id, packet.connection), datagram),
                         sent_.size());
-  sent_.push_back({chain.tagged, packet});
+  Sent& sent = sent_.emplace_back();
+  sent.chain = chain.tagged;
+  sent.packet = packet;
 }
 
 void EntryTap::send_due() {
@@ -124,7 +128,11 @@ void EntryTap::send_due() {
 
 void EntryTap::log_sent(Nanos now) {
   if (!std::ranges::is_sorted(leaving_)) std::ranges::sort(leaving_);
-  for (const auto& [rank, index] : leaving_) tagger_.depart(*sent_[index].chain, sent_[index].packet, now);
+  for (size_t i = 0; i < leaving_.size(); ++i) {
+    if (i + kPrefetchLead < leaving_.size()) sent_[leaving_[i + kPrefetchLead].second].chain->prefetch_end();
+    const Sent& sent = sent_[leaving_[i].second];
+    tagger_.depart(*sent.chain, sent.packet, now);
+  }
   leaving_.clear();
   sent_.clear();
 }

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "tap/records.h"
 
 namespace cw::tap {
@@ -32,7 +33,7 @@ class PackedPackets {
   void clear();
 
   // Fetches the memory that the next add() writes.
-  void prefetch_end() const { __builtin_prefetch(entries_.data() + entries_.size(), 1); }
+  void prefetch_end() const { prefetch(entries_.data() + entries_.size()); }
 
   bool empty() const { return entries_.empty(); }
   size_t size() const { return entries_.size(); }

@@ -3,6 +3,7 @@
 #include <bit>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "packet/sighting.h"
 #include "tap/paged_vector.h"
 
@@ -32,18 +33,16 @@ class TagTable {
     return nullptr;
   }
 
-  // A find() costs two cache misses. These start the first and then the second, which returns false if the
-  // tag is surely absent.
+  // A find() costs two cache misses. These start the first, and then the second.
   void prefetch_bucket(Tag tag) {
-    if (!empty()) __builtin_prefetch(&bucket_of(tag));
+    if (!empty()) prefetch(&bucket_of(tag));
   }
-  bool prefetch_entry(Tag tag) {
+  void prefetch_entry(Tag tag) {
     const uint32_t place = empty() ? kNone : bucket_of(tag);
-    if (place != kNone) __builtin_prefetch(&entries_[place]);
-    return place != kNone;
+    if (place != kNone) prefetch(&entries_[place]);
   }
 
-  // The tag must be new. It takes the last place.
+  // The tag must be new. It takes the last place, and no other entry moves.
   Value& add(Tag tag, const Value& value) {
     const size_t place = size();
     for (size_t i = 0; i < kBucketsPerEntry; ++i) split();
@@ -66,7 +65,7 @@ class TagTable {
   static constexpr uint32_t kNone = UINT32_MAX;
   static constexpr size_t kBucketsPerEntry = 4;
 
-  struct alignas(64) Entry {
+  struct alignas(kCacheLine) Entry {
     Value value;
     Tag tag;
     uint32_t next;  // In its bucket.

@@ -17,9 +17,6 @@ constexpr Nanos kSteadyFor = 400 * kMillisecond;
 constexpr uint32_t kThinPackets = 4;
 constexpr uint8_t kMostThinBlocks = 4;
 
-// In packets: about how many are counted in the time of a cache miss.
-constexpr size_t kPrefetchLead = 24;
-
 }  // namespace
 
 Flows::Flows(TaggerShared& shared, const pb::Chain& settings, LogId log)
@@ -52,7 +49,7 @@ void Flows::remove(size_t place) {
 
 Flows::Flow* Flows::find_or_admit(Tag tag) {
   if (Flow* flow = flows_.find(tag)) return flow;
-  return policy_ == pb::FLOWS_CONNECTION ? admit(tag) : nullptr;
+  return admit(tag);
 }
 
 Opened Flows::open_block(Flow& flow, const PackedPackets& run, size_t index, Lanes& lanes) {
@@ -68,12 +65,16 @@ Opened Flows::open_block(Flow& flow, const PackedPackets& run, size_t index, Lan
   return opened;
 }
 
-// Starts the first step of the look-up for the packet at `index`, and the second for an earlier one.
-void Flows::prefetch(const PackedPackets& run, size_t index) {
-  if (index < run.size()) flows_.prefetch_bucket(run.sighting(index).tag);
-  if (index - kPrefetchLead >= run.size()) return;
-  const Tag tag = run.sighting(index - kPrefetchLead).tag;
-  if (!flows_.prefetch_entry(tag) && policy_ == pb::FLOWS_AUTO) probation_.prefetch(tag);
+// In passes, so that the cache misses of each overlap.
+std::array<Flows::Flow*, kMaxRunPackets> Flows::find_all(const PackedPackets& run) {
+  for (size_t i = 0; i < run.size(); ++i) flows_.prefetch_bucket(run.sighting(i).tag);
+  for (size_t i = 0; i < run.size(); ++i) flows_.prefetch_entry(run.sighting(i).tag);
+  std::array<Flow*, kMaxRunPackets> found;
+  for (size_t i = 0; i < run.size(); ++i) {
+    found[i] = flows_.find(run.sighting(i).tag);
+    if (found[i] == nullptr && policy_ == pb::FLOWS_AUTO) probation_.prefetch(run.sighting(i).tag);
+  }
+  return found;
 }
 
 [[gnu::flatten]] std::vector<Opened> Flows::account(const PackedPackets& run, Lanes& lanes) {
@@ -86,12 +87,11 @@ void Flows::prefetch(const PackedPackets& run, size_t index) {
   const bool on_probation = policy_ == pb::FLOWS_AUTO;
   if (on_probation) probation_.fit(pool_.packets);
 
-  for (size_t i = 0; i < 2 * kPrefetchLead; ++i) prefetch(run, i);
+  const std::array<Flow*, kMaxRunPackets> known = find_all(run);
   std::vector<Sighting> sustained;
   for (size_t i = 0; i < run.size(); ++i) {
-    prefetch(run, i + 2 * kPrefetchLead);
     const Sighting sighting = run.sighting(i);
-    if (Flow* flow = find_or_admit(sighting.tag)) {
+    if (Flow* flow = known[i] != nullptr || on_probation ? known[i] : find_or_admit(sighting.tag)) {
       if (flow->block.packets == 0) opened.push_back(open_block(*flow, run, i, lanes));
       flow->block.add(sighting);
       continue;
@@ -102,8 +102,7 @@ void Flows::prefetch(const PackedPackets& run, size_t index) {
 
   // Only now, since all of a run's packets of one connection belong to one block.
   for (const Sighting& sighting : sustained) {
-    if (flows_.find(sighting.tag) != nullptr) continue;
-    if (Flow* flow = admit(sighting.tag)) flow->block.last = sighting.time;
+    if (Flow* flow = find_or_admit(sighting.tag)) flow->block.last = sighting.time;
   }
   return opened;
 }

@@ -89,7 +89,7 @@ class Flows {
   Flow* find_or_admit(Tag tag);
   Flow* admit(Tag tag);
   void remove(size_t place);
-  void prefetch(const PackedPackets& run, size_t index);
+  std::array<Flow*, kMaxRunPackets> find_all(const PackedPackets& run);
   Opened open_block(Flow& flow, const PackedPackets& run, size_t index, Lanes& lanes);
   timing::Mac close_block(uint64_t flow, Block& block, Tag tag, Closed& record);
   void close_own_block(Tag tag, Flow& flow, Nanos now, Lanes& lanes, Closing& closing);

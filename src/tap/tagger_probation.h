@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/prefetch.h"
 #include "packet/sighting.h"
 
 namespace cw::tap {
@@ -28,7 +29,7 @@ class Probation {
     return true;
   }
 
-  void prefetch(Tag tag) const { __builtin_prefetch(&slots_[tag & (slots_.size() - 1)]); }
+  void prefetch(Tag tag) const { cw::prefetch(&slots_[tag & (slots_.size() - 1)]); }
 
   // Makes room for a pool with this many packets in a round. Call it before the first packet.
   void fit(size_t pool_packets) {

@@ -80,6 +80,7 @@ Tap::Chain* Tap::find(ChainId id) {
 std::span<Tap::Admitted> Tap::admit_group(std::span<const Arrival>& arrivals) {
   const std::span<const Arrival> taken = arrivals.first(std::min(kGroup, arrivals.size()));
   arrivals = arrivals.subspan(taken.size());
+  for (const Arrival& arrival : taken) prefetch<2 * kCacheLine>(arrival.datagram.data());
   size_t admitted = 0;
   for (const Arrival& arrival : taken) {
     const std::optional<uint32_t> vni = packet::read_vxlan(arrival.datagram);
@@ -89,7 +90,9 @@ std::span<Tap::Admitted> Tap::admit_group(std::span<const Arrival>& arrivals) {
       continue;
     }
     stats_.bytes += arrival.datagram.size();
-    prefetch<sizeof(Chain) + kCacheLine>(found->second);  // With the start of the role's own part.
+    if (admitted == 0 || group_[admitted - 1].chain != found->second) {
+      prefetch<sizeof(Chain) + kCacheLine>(found->second);  // With the start of the role's own part.
+    }
     group_[admitted].chain = found->second;
     group_[admitted++].arrival = &arrival;
   }

@@ -131,8 +131,8 @@ class Tap {
       for (const Admitted& each : group) static_cast<RoleChain*>(each.chain)->prefetch_state(side);
       for (Admitted& each : group) {
         each.chain->digester.digest(each.arrival->datagram.subspan(packet::kVxlanSize), each.packet);
-        static_cast<RoleChain*>(each.chain)->prefetch_end(side);
       }
+      for (const Admitted& each : group) static_cast<RoleChain*>(each.chain)->prefetch_end(side);
       for (const Admitted& each : group)
         use(static_cast<RoleChain&>(*each.chain), *each.arrival, each.packet);
     }
