@@ -225,6 +225,7 @@ void Assembler::close_part(const Entry& entry) {
   Case& round = closing_->round;
   round.end = end;
   const auto add = [&](Open block, const tap::Closed& record) {
+    if (block.carry) block.carry->end();
     round.start = std::min(round.start, block.start);
     round.last = std::max(round.last, record.last);
     round.whole &= block.flow != ClosedBlock::kUnknownFlow;

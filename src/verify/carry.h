@@ -41,7 +41,8 @@ class Carry {
     }
   }
 
-  void end() { over_ = true; }
+  void end() { over_ = ended_ = true; }
+  bool ended() const { return ended_; }
   bool over() const { return over_ || decoder_.spent(); }
   bool matched_by(Nanos sent) const { return matched_at_ <= sent; }
 
@@ -75,6 +76,7 @@ class Carry {
   uint32_t planned_;
   bool record_;
   bool over_;
+  bool ended_ = false;
 };
 
 }  // namespace cw::verify

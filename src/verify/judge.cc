@@ -16,6 +16,13 @@ constexpr Nanos kUndecidedReach = 2000 * kMillisecond;
 
 Nanos whole(Nanos time, Nanos unit) { return time / unit * unit; }
 
+// An own lane can begin until the next round ends, which is what ends this round's carry.
+bool has_tries_left(const Case& round, const ClosedBlock& block) {
+  if (!round.carry->over()) return true;
+  if (block.own_carry) return !block.own_carry->over();
+  return block.flow != kPoolFlow && !round.carry->ended();
+}
+
 }  // namespace
 
 void Judge::open(Case opened) {
@@ -111,7 +118,7 @@ std::optional<Verdict> Judge::decide_block(const Case& round, ClosedBlock& block
     sums = sums_.check(round.start.run, round.end.run);
     if (sums == SumCheck::Result::kPending) return std::nullopt;
   }
-  if (!block.notes && !matched && read <= deadline) return std::nullopt;
+  if (!block.notes && !matched && read <= deadline && has_tries_left(round, block)) return std::nullopt;
 
   Verdict verdict = describe(round, block);
   if (block.notes && sums == SumCheck::Result::kUnavailable) block.notes->doubt_tagger();
