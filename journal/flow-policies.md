@@ -57,5 +57,34 @@ blocks are counted when a run closes, in a pass that overlaps its cache misses. 
 profile and the digest a sixth; much of the rest is misses on each chain's own state. Not tried: a flow table with a
 true prefetch, and huge pages.
 
-One chain with 500,000 flows stalls the tagger for 38 ms when its round closes, which holds packets past
-`max_delay`. That is why `auto` stops at 16,384 flows a chain. `connection` has the stall.
+That table is from before the changes in [tap-speed.md](tap-speed.md).
+
+## Closing a big round
+
+One chain with 500,000 flows stalled the tagger for 38 ms when its round closed, and for up to 57 ms on a busy machine.
+That held packets past `max_delay`. The flow table's rehash, the encoding of the round and the freeing of an idle chain's
+table also grew with the flows.
+
+| Option | Why not, or why |
+|---|---|
+| Fewer flows a chain | Gives up the `connection` policy at the scale that it is for. |
+| Many small rounds | Each needs a MAC, and a lane carries only a few a second. |
+| Close on another thread | The logic would no longer run from a seed in one thread. |
+| **One round, closed in parts** | One flag in the manifest. The verifier joins the parts, so MACs and verdicts are as before. |
+
+A tick now visits about 1,024 flows, over all chains, and leaves the rest due. The table is linear hashing over pages, so
+it never rehashes, and a sweep from the top down survives additions and removals. Only the last part's flows can get own
+lanes, since the others may have opened their next block by then.
+
+The longest turn of `bench tagger`, in CPU time, on a machine with six times more runnable threads than cores. Each turn
+also forwards 1,000 packets, which takes 150 to 300 us there.
+
+| Case | Before | After |
+|---|---|---|
+| 1 chain, `connection`, 500,000 flows | 41 to 57 ms | 0.5 to 1.2 ms |
+| 1 chain, `auto`, 16,000 connections | 1.3 ms | 0.5 ms |
+| 100 chains, `auto` | 0.9 to 1.5 ms | 1.1 to 1.5 ms |
+
+What is left in the last row is not rounds. We think it is many chains' runs filling in one turn, at a tenth of a
+millisecond for each 512 packets, and the log's eviction; we did not confirm it. A round is still closed whole when its
+chain is removed or changed, and when a packet comes after a stall that outlasted a block.

@@ -69,10 +69,25 @@ packets/s, when a transfer that fed the shared lane ends. Coverage there is 99.9
 
 The mix should have 95% coverage on every chain of 50 packets/s or more.
 
-| Chain's mean rate | 50 | 70 | 100 | 200 |
-|---|---|---|---|---|
-| All of 64 chains, 120 s each | 92.7% | 98.9% | 99.96% | 100% |
-| The worst of them | 69% | 81% | 99.8% | 100% |
+| Chain's mean rate | 50 | 70 | 100 |
+|---|---|---|---|
+| All of 256 chains, 120 s each, seed 2: at first | 92.8% | 99.2% | 99.8% |
+| Now | 95.5% | 99.4% | 99.9% |
+| The worst of them: at first | 58% | 88% | 89% |
+| Now | 71% | 79% | 89% |
 
-Between calls such a chain has 17 queries a second and some bursts, and a MAC needs 21 carriers in 1.5 s. Only a
-longer `max_delay` or a later deadline would change that.
+With seed 1 at 50 packets/s, the mean went from 93.2% to 95.4% and the worst from 64% to 48%. The worst chain is luck,
+probably of whether the round at the end of a large transfer is confirmed. **The target is still missed.**
+
+Between calls such a chain has 17 queries a second and some bursts, and a MAC needs 21 carriers. That is near the floor:
+a phase within 2.9 ms under 220 us of noise holds 1.75 bits, and the decoder gets nearly all of them.
+
+| Idea | Result |
+|---|---|
+| Let carriers count for 1.65 s, not 1.5 | Kept. A slow round ends 1.5 s after its *first* packet, and the last MAC's time ran from the packet before that, so two of 26 carriers came too late. |
+| Give the round 7/8 of the forgery odds, not half | Kept: 21.5 carriers became 21.0. With the row above, queries at 15, 20 and 25 a second went from 53%, 90% and 99.0% to 64%, 94% and 99.5%. |
+| A MAC that also covers the round before | Not built. By the time it is carried, the earlier round's 2 s are nearly over. It could save stopped flows, whose time runs out before their round's; `--flows chain`, which has none, bounds that gain at 0.9 points. |
+| More packets of a burst | Not built. They must keep their order within the same 2.9 ms, so each adds less than the one before. |
+
+The later limit would also delay every `unverifiable` verdict by 0.15 s. So the judge now gives one as soon as a block has
+no try left, and waits for the limit only when carriers are still wanted.
