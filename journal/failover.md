@@ -72,9 +72,14 @@ again. **This is not fixed.** The default log holds 12 s at a million packets/s 
 
 A replay starts its `PathMeter` afresh, so its first MACs are decoded without the guess that saves about two
 carriers. A block that was only just confirmed could turn from clean to unverifiable, or back. The comparison counts
-those as `marginal`. There were none in the runs above. These chains have thousands of carriers to spare, though. A chain of 20 to 50
-packets/s has none, and was not tried. The old owner's verdict is the only one that anyone sees, or the heir's, so
-the cost would be coverage and never a changed answer.
+those as `marginal`. There were none in the runs above, whose chains have carriers to spare. Nor were there on slow
+chains: none of 9,000 verdicts, in a kill and in a move, on 500 chains of 25 packets/s (`--even --flows 1000 --rate
+12500 --chains 500 --servers 1 --seconds 12 --disturb-after 7.3`, which is about a second after their checkpoints).
+That is a small sample, and the flip remains possible. Only one owner's verdict is ever saved, so it would cost
+coverage and never change an answer.
+
+On 1,000 chains of 30 packets/s the verdicts were the same too, but the two cores were starved (`tap_late_max_s` 0.8)
+and a move left readers behind until 4.7 s. On the 500 chains no reader was behind in the move.
 
 ## Wrong guesses
 
