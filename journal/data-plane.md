@@ -51,7 +51,7 @@ hop; we did not build that.
 ## A lab that can keep a tap busy
 
 The figures in this section and the next are from `bench cluster --servers 1`, in runs of 3 to 5 s on 12 cores kept for
-them, while the VM's other 20 had a load average of 90 to 150. That still reached us, as stalls of up to 300 ms: the
+them, while the VM's other 20 had a load average of 50 to 150. That still reached us, as stalls of up to 300 ms: the
 same build and seed covered 97% in one run and 63% in another. Trust the cores used more than the coverage.
 
 Offered 300,000 packets/s, the station sent 144,000 at under two cores, with 12 ms of jitter. Its threads were queueing
@@ -71,12 +71,15 @@ seed places them elsewhere than it did.
 | 200,000, before | 145,000 | 2.50 | 1.88 | 13 | 11 ms | 61% | 35,000 |
 | 160,000 | 154,000 | 2.76 | 2.19 | 7.5 | 0.48 ms | 98.9% | 55,000 |
 | 200,000 on 8 cores, two seeds | all | 2.83, 3.14 | 2.30, 2.54 | 9, 10 | 0.8, 1.9 ms | 95%, 70% | 66,000, 45,000 |
-| **300,000**, two seeds | all | 3.47, 3.70 | 3.05, 3.24 | 11 | 0.64, 0.86 ms | 98.8%, 98.1% | 85,000, 78,000 |
+| 140,000, two seeds | all | 2.39, 2.65 | 1.90, 2.10 | 7 | 0.42, 0.51 ms | 99.5%, 99.4% | 58,000, 52,000 |
+| **200,000**, two seeds | all | 2.60, 2.91 | 2.15, 2.40 | 9 | 0.48, 0.54 ms | 99.1%, 98.8% | 76,000, 67,000 |
+| 300,000, five runs | all | 3.47 to 3.70 | 3.05 to 3.24 | 11 | 0.64 to 1.9 ms | 98.8%, 98.1%, 97.2%, 94.8%, 81% | 85,000 to 66,000 |
 | 400,000 | all | 4.35 | 3.73 | 18 | 4 ms | 56% | 52,000 |
 | 500,000 | all | 4.42 | 3.95 | 21 | over 60 ms | 6% | 7,000 |
 | 500,000 on one chain | 489,000 | 3.15 | 3.24 | 22 | 0.67 ms | 100% | 155,000 |
 
-From 400,000 the threads of the lab and of the firewall's witness are about 80% busy, and are slow to catch up after a
+We made 300,000 the default after its first two runs; three more showed that it does not hold 99%, so the default is
+200,000. From 400,000 the threads of the lab and of the firewall's witness are about 80% busy, and are slow to catch up after a
 stall. One chain costs less than 800 at the same size of message, presumably because its state stays in the cache.
 
 ## Where the rest goes
@@ -105,7 +108,7 @@ At 80,000 packets/s, in alternating runs on three seeds, with the new station an
 | Connected sockets | Not built. Routes and IP ids are 4 to 7% of a tap, and a witness must send to its function from the port that it listens on. |
 | Ticks on a shared grid | Not built. It would save wakes, which are cheap by now, and no messages. |
 
-**The targets are missed:** 85,000 packets/s a core at best on the reference mix, against 250,000, and 2 million on 32
+**The targets are missed:** 76,000 packets/s a core at best with 99% coverage, against 250,000, and 2 million on 32
 cores was not run. Half or more of a witness is the kernel's UDP path, in a flat profile, for about ten messages a tick at
 each of eight hops. Only a way around those sockets, such as AF_XDP, or fewer hops, as with linked witnesses, would remove that.
 
