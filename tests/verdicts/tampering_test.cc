@@ -64,6 +64,14 @@ TEST(Verdicts, JammedTimingMakesNothingCleanAndHidesNothing) {
   EXPECT_EQ(audit.clean_blocks, 0);
 }
 
+TEST(Verdicts, ABlockWithNoTryLeftDoesNotWaitForTheCarryLimit) {
+  Rig rig({.rate = 2000, .path = {.jam = 30 * kMillisecond}});
+  rig.run_traffic(20 * kSecond);
+  const Audit audit = rig.finish();
+  expect_all_exact(audit);
+  EXPECT_LT(audit.delay.quantile(0.5), timing::kCarryLimit);
+}
+
 TEST(Verdicts, AChainSwallowedWholeStillGetsEveryVerdict) {
   Rig rig({.rate = 500, .tamper = {.attacks = {Attack::kDrop}, .packets = 1}});
   rig.run_traffic(10 * kSecond);
