@@ -201,9 +201,9 @@ void Assembler::deal_ghosts(const Segment& segment, uint64_t start, std::span<co
     std::unique_ptr<Notes>& notes = block != nullptr ? block->notes : strays.notes;
     for (const Event& event : story.events) add_note(notes, event, story.connection);
     if (story.events.back().excuse == Reason::kNone) notes->add_ghost(ghost.digest);
-    if (block == nullptr) ++strays.closed.packets;
+    if (block == nullptr && ghost.digest != 0) ++strays.closed.packets;
   }
-  if (strays.closed.packets == 0) return;
+  if (!strays.notes && strays.closed.packets == 0) return;
   if (!strays.notes) strays.notes = std::make_unique<Notes>();
 
   Case found{.type = Case::Type::kStrays,

@@ -57,6 +57,21 @@ struct ChainVerifier::Parts {
     exit_syncs.push({stream.end(), logs.back().next_id(), run.last + offset});
   }
 
+  // Only the exit sees every injection, so what it missed must be said even if the chain seemed idle. A ghost
+  // with no digest carries that up to the strays.
+  void note_exit_gap(Nanos until) {
+    Trace gap{.flags = Trace::kGhost};
+    stories.of(gap.story).arrival = {.excuse = Reason::kTapBlind,
+                                     .point = static_cast<uint8_t>(layout.exit())};
+    const Nanos from = logs.back().through();
+    if (exit_syncs.empty()) exit_syncs.push({streams.back().end(), logs.back().next_id(), until});
+    streams.back().push(gap);
+    streams.back().close({.first = from > kLongAgo ? std::min(from, until) : until,
+                          .last = until,
+                          .run = logs.back().next_id(),
+                          .ghosts_only = true});
+  }
+
   // If any log could not be taken up where the checkpoint stood, the streams may be out of step until then.
   void begin() {
     Nanos earliest = kForever;
@@ -112,6 +127,7 @@ void ChainVerifier::start(size_t point, const tap::LogStart& start, Nanos offset
   const Cursor& cursor = parts.options.checkpoint.cursors[point];
   const Nanos since = start.since <= kLongAgo ? kLongAgo : start.since + offset;
   const bool resumes = !log.started() && cursor.log == start.log && cursor.run == start.run;
+  const bool lost_some = log.started() || (!resumes && cursor.log != 0);
   if (!log.started() && !resumes && (cursor.log != 0 || start.run != 0)) {
     parts.out_of_step_until = std::max(parts.out_of_step_until, since);
     parts.streams[point].resume(parts.streams[point].head(), 0);
@@ -122,6 +138,7 @@ void ChainVerifier::start(size_t point, const tap::LogStart& start, Nanos offset
     parts.out_of_step_until = std::max(parts.out_of_step_until, since);
   log.start(start.log, start.run, resumes && !cursor.unsure ? std::nullopt : std::optional(since));
 
+  if (point == parts.layout.exit() && lost_some) parts.note_exit_gap(since);
   if (point == parts.layout.exit()) parts.exit_syncs.push({parts.streams[point].end(), log.next_id(), since});
   if (point == 0) parts.assembler.start(start.log, log.next_id(), since);
 }

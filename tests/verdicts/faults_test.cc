@@ -194,6 +194,22 @@ TEST(LostLogs, AReplayDoesNotReportAnInjectionAgain) {
   EXPECT_GT(audit.all_acts().exact, 0);
 }
 
+TEST(ExitRestart, AnIdleChainSaysThatItWasNotWatched) {
+  Rig rig({.rate = 0});
+  rig.run_traffic(5 * kSecond);
+  rig.tap(4).kill();
+  rig.run_traffic(kSecond);
+  rig.tap(4).start();
+  rig.run_traffic(5 * kSecond);
+  ASSERT_EQ(rig.verdicts().size(), 1);
+  const Verdict& gap = rig.verdicts().front();
+  EXPECT_EQ(gap.flow, kStrayFlow);
+  EXPECT_EQ(gap.reason, Reason::kTapBlind);
+  EXPECT_EQ(gap.where, "exit");
+  EXPECT_EQ(gap.packets, 0);
+  EXPECT_GE(gap.last_time - gap.first_time, kSecond);
+}
+
 TEST(Freshness, AnIdleChainIsNotBehind) {
   Rig rig({.rate = 0});
   for (int second = 0; second < 60; ++second) {
