@@ -112,10 +112,11 @@ At 80,000 packets/s, in alternating runs on three seeds, with the new station an
 cores was not run. Half or more of a witness is the kernel's UDP path, in a flat profile, for about ten messages a tick at
 each of eight hops. Only a way around those sockets, such as AF_XDP, or fewer hops, as with linked witnesses, would remove that.
 
-**Two wrong answers turned up, in overloaded runs.** At 500,000 packets/s, with the lab 400 ms late and sockets of both
+**Two wrong answers turned up.** At 500,000 packets/s, with the lab 400 ms late and sockets of both
 the lab and the taps overflowing, 99 packets that vanished at the firewall were in clean blocks and 1,468 blocks counted
 policy drops that the lab had not made. We suspect the witness's return socket overflowed long after they had entered,
-but did not confirm it. In one other run of about forty, a one-packet block's time fitted no packet; that is unexplained.
+but did not confirm it. In one other run of about forty, a one-packet block's time fitted no packet, most likely through
+[a shared tag](checker.md#which-packets-are-in-a-block).
 
 ## The tagger's own lateness
 
