@@ -71,8 +71,23 @@ at once took the medians, at 3 million verdicts, from 13 and 37 ms to 2.5 and 2.
 A feed across 10,000 chains cannot have a cursor for each. Each group numbers its incidents, and the cursor has a
 number for each group. Merging consecutive blocks while reading would give a different range at every page
 boundary, so the state machine keeps open incidents in the head, and moves an incident's row to the end of the feed
-when it grows. A gateway that has not yet heard of a new chain can pass that chain's first incidents, unless they
-grow again. That takes a directory that lags, and the feed says behind once it lags by 2 s.
+when it grows.
+
+A cursor of one number a group could pass the incidents of a chain that the gateway had not yet heard of. A number for
+each new chain in the cursor would grow with a bulk apply. Instead the gateway says up to which id it knows every chain,
+and the group stops before the first incident of any later one. The ledger knows no tenants, so any tenant's new chain
+holds the feed, but only on a gateway that lags by more than a first verdict takes. Writing the test showed two more
+skips: a chain that is known but whose group is not, and a change of settings in a later page of the directory.
+
+## Fair and bounded writes
+
+With one queue a group, a tenant's single verdict waited for 38 of another's 40 batches of 400 KB (simulated). Tenants
+now fill each command in turn. Turns alone would leave the flood holding all four commands in flight, so a tenant may
+also have only 1 MiB unacknowledged. The test allows 8 of the 40 to pass it.
+
+Batches were bounded by count, and 500 verdicts with the most findings made one of 22 MB, which the ledger would have
+refused at every replay. A batch cannot be cut afterwards, because the mark that goes with it is known only where the
+judge stopped. So the judge and the outbox both count an upper bound on bytes.
 
 ## Retention
 

@@ -38,7 +38,7 @@ class DirectoryBuilder {
   }
 
   void apply(pb::SyncUpdate update) {
-    update.set_revision(directory_.revision() + 1);
+    update.set_revision(std::max(update.revision(), directory_.revision() + 1));
     directory_.apply(update);
   }
 

@@ -8,7 +8,7 @@ namespace cw::control {
 
 std::vector<pb::Chain> Directory::apply(const pb::SyncUpdate& update) {
   revision_ = update.revision();
-  loaded_ = loaded_ || !update.more();
+  if (!update.more()) whole_at_ = revision_;
   draining_.assign(update.draining().begin(), update.draining().end());
   if (update.has_settings()) settings_ = update.settings();
   for (const pb::Group& group : update.groups()) groups_[group.id()] = group;
@@ -20,6 +20,7 @@ std::vector<pb::Chain> Directory::apply(const pb::SyncUpdate& update) {
     ChainId& newest = newest_by_name_[{chain.tenant(), chain.name()}];
     newest = std::max(newest, chain.id());
   }
+  while (chains_.contains(known_through_ + 1)) ++known_through_;
 
   std::vector<pb::Chain> gone;
   if (!update.has_keep()) return gone;
@@ -31,7 +32,10 @@ std::vector<pb::Chain> Directory::apply(const pb::SyncUpdate& update) {
     const auto newest = newest_by_name_.find({record.chain().tenant(), record.chain().name()});
     if (newest != newest_by_name_.end() && newest->second == id) newest_by_name_.erase(newest);
   }
-  for (const pb::Chain& chain : gone) chains_.erase(chain.id());
+  for (const pb::Chain& chain : gone) {
+    chains_.erase(chain.id());
+    known_through_ = std::min(known_through_, chain.id() - 1);
+  }
   return gone;
 }
 

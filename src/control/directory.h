@@ -32,7 +32,13 @@ class Directory {
   uint64_t revision() const { return revision_; }
 
   // Whether it has been whole at some time. Until then, what is absent may just not have arrived.
-  bool loaded() const { return loaded_; }
+  bool loaded() const { return whole_at_.has_value(); }
+
+  // It lacks no change up to this revision. Between pages, that is less than revision().
+  uint64_t whole_revision() const { return whole_at_.value_or(0); }
+
+  // It has every chain whose id is this or less.
+  ChainId chains_known_through() const { return known_through_; }
 
   std::optional<Principal> authenticate(std::string_view token) const;
 
@@ -61,7 +67,8 @@ class Directory {
   void put_tenant(const pb::TenantRecord& tenant);
 
   uint64_t revision_ = 0;
-  bool loaded_ = false;
+  std::optional<uint64_t> whole_at_;
+  ChainId known_through_ = 0;
   pb::ClusterSettings settings_;
   std::vector<std::string> draining_;
   std::map<ChainId, pb::ChainRecord> chains_;

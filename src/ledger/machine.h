@@ -23,6 +23,7 @@ class Machine final : public raft::StateMachine {
 
   // A chain that was never claimed has an empty list.
   const ChainList& chain(ChainId id) const;
+  const Chains& chains() const { return chains_; }
 
   // What follows is not replicated, and is forgotten whenever leadership changes.
   struct Leadership {

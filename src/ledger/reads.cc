@@ -1,5 +1,7 @@
 #include "ledger/reads.h"
 
+#include <set>
+
 #include "ledger/coverage.h"
 #include "ledger/filter.h"
 #include "ledger/incident_writer.h"
@@ -18,6 +20,25 @@ constexpr uint64_t kFewVerdicts = 8;  // Always sent.
 void set_name(FlowId id, pb::FlowName& name) {
   name.set_log(id.log);
   name.set_flow(id.flow);
+}
+
+// The last position before any incident of a chain that the asker has not heard of.
+uint64_t horizon_of(const Machine& machine, const pb::IncidentQuery& query, Rows& rows) {
+  uint64_t horizon = machine.meta().incidents();
+  if (!query.has_known_through()) return horizon;
+  std::set<ChainId> asked;
+  std::ranges::copy_if(query.chains(), std::inserter(asked, asked.end()),
+                       [&](ChainId id) { return id > query.known_through(); });
+  for (auto at = machine.chains().upper_bound(query.known_through()); at != machine.chains().end(); ++at) {
+    const auto& [id, chain] = *at;
+    if (chain.head().last_incident() <= query.after() || asked.contains(id)) continue;
+    rows.scan(incident_key(id, query.after() + 1), incident_key(id, horizon + 1),
+              [&](std::string_view key, std::string_view) {
+                horizon = last_number(key) - 1;
+                return false;
+              });
+  }
+  return horizon;
 }
 
 }  // namespace
@@ -95,13 +116,16 @@ Result<pb::IncidentList> read_incidents(const Machine& machine, const pb::Incide
   uint64_t newest = query.after();
   std::map<uint64_t, std::string> chosen;  // By position.
   Rows rows(machine.state());
+  const uint64_t horizon = horizon_of(machine, query, rows);
   for (const ChainId id : query.chains()) {
     const pb::ChainHead& head = machine.chain(id).head();
     list.add_ages(machine.age(id, now));
     if (head.expired_incident() > query.after()) list.set_expired(true);
-    if (head.last_incident() <= query.after()) continue;
-    newest = std::max(newest, head.last_incident());
-    rows.scan(incident_key(id, query.after() + 1), incident_key(id, head.last_incident() + 1), query.newest(),
+    if (head.last_incident() > horizon) list.set_held_back(true);
+    const uint64_t last = std::min(head.last_incident(), horizon);
+    if (last <= query.after()) continue;
+    newest = std::max(newest, last);
+    rows.scan(incident_key(id, query.after() + 1), incident_key(id, last + 1), query.newest(),
               [&](std::string_view key, std::string_view value) {
                 const auto added = chosen.emplace(last_number(key), value).first;
                 if (chosen.size() <= limit) return true;

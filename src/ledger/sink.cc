@@ -11,8 +11,6 @@ constexpr Nanos kGather = 20 * kMillisecond;
 constexpr Nanos kReportEvery = 100 * kMillisecond;
 constexpr Nanos kReportTimeout = 500 * kMillisecond;
 constexpr int kMaxCommandsOut = 4;
-constexpr size_t kCommandBytes = 512 << 10;  // A single larger write goes alone.
-constexpr int kClaimsPerCommand = 256;       // Their answers hold checkpoints.
 constexpr size_t kMaxWriteBytes = raft::kMaxCommandBytes - 1024;
 
 ChainId chain_of(const pb::LedgerCommand::Write& write) {
@@ -26,8 +24,8 @@ Result<pb::LedgerResult::Write> outcome_of(const pb::LedgerResult::Write& result
 
 }  // namespace
 
-Sink::Sink(Runtime& runtime, raft::GroupClient& groups)
-    : runtime_(runtime), client_(groups), owner_(runtime.random() | 1) {}
+Sink::Sink(Runtime& runtime, raft::GroupClient& groups, TenantOf tenant_of)
+    : runtime_(runtime), client_(groups), tenant_of_(std::move(tenant_of)), owner_(runtime.random() | 1) {}
 
 void Sink::claim(ChainId chain, uint32_t group, uint64_t assignment, Completeness completeness,
                  std::function<void(Result<SavedChain>)> done) {
@@ -36,7 +34,7 @@ void Sink::claim(ChainId chain, uint32_t group, uint64_t assignment, Completenes
   pb::LedgerCommand::Write write;
   write.mutable_claim()->set_chain(chain);
   write.mutable_claim()->set_assignment(assignment);
-  enqueue(chains_[chain] = {group}, std::move(write),
+  enqueue(chains_[chain] = {group, tenant_of_(chain)}, std::move(write),
           [this, chain, group, completeness = std::move(completeness), done = std::move(done)](auto saved) {
             if (!saved) {
               release(chain);
@@ -102,7 +100,7 @@ void Sink::enqueue(Chain& chain, pb::LedgerCommand::Write write, Answer answer) 
           fail(Code::kLimit, "a batch of {} bytes is over the limit of {}", size, kMaxWriteBytes));
     });
   }
-  groups_.at(chain.group).queue.push_back(std::move(write));
+  groups_.at(chain.group).queue.push(chain.tenant, std::move(write));
   gather(chain.group);
 }
 
@@ -111,40 +109,32 @@ void Sink::gather(uint32_t id) {
   if (group.queue.empty() || std::exchange(group.gathering, true)) return;
   runtime_.after(kGather, [this, id, &group] {
     group.gathering = false;
-    std::erase_if(group.queue, [this](const auto& write) { return chain_awaiting(write) == nullptr; });
-    while (!group.queue.empty() && group.commands_out < kMaxCommandsOut) send(id);
+    group.queue.erase_if([this](const auto& write) { return chain_awaiting(write) == nullptr; });
+    while (group.commands_out < kMaxCommandsOut && send(id)) ++group.commands_out;
   });
 }
 
-void Sink::send(uint32_t id) {
-  Group& group = groups_.at(id);
-  auto command = std::make_shared<pb::LedgerCommand>();
-  command->set_format(kFormat);
-  command->set_owner(owner_);
-  size_t bytes = 0;
-  int claims = 0;
-  for (; !group.queue.empty() && claims < kClaimsPerCommand; group.queue.pop_front()) {
-    bytes += group.queue.front().ByteSizeLong();
-    if (bytes > kCommandBytes && !command->writes().empty()) break;
-    claims += group.queue.front().has_claim() ? 1 : 0;
-    *command->add_writes() = std::move(group.queue.front());
-  }
-  ++group.commands_out;
-  raft::call<pb::LedgerResult>(client_, id, kWrite, *command,
-                               [this, id, command](const auto& result) { on_result(id, *command, result); });
+bool Sink::send(uint32_t id) {
+  const auto parcel = std::make_shared<WriteQueue::Parcel>(groups_.at(id).queue.take());
+  if (parcel->command.writes().empty()) return false;
+  parcel->command.set_format(kFormat);
+  parcel->command.set_owner(owner_);
+  raft::call<pb::LedgerResult>(client_, id, kWrite, parcel->command,
+                               [this, id, parcel](const auto& result) { on_result(id, *parcel, result); });
+  return true;
 }
 
-void Sink::on_result(uint32_t id, pb::LedgerCommand& command, const Result<pb::LedgerResult>& result) {
+void Sink::on_result(uint32_t id, WriteQueue::Parcel& parcel, const Result<pb::LedgerResult>& result) {
   Group& group = groups_.at(id);
+  const pb::LedgerCommand& command = parcel.command;
   --group.commands_out;
   if (!result || result->writes_size() != command.writes_size()) {
     if (!result) spdlog::warn("verdicts wait for group {}: {}", id, result.error().message);
     ++stats_.retries;
-    auto& writes = *command.mutable_writes();
-    group.queue.insert(group.queue.begin(), std::move_iterator(writes.begin()),
-                       std::move_iterator(writes.end()));
+    group.queue.put_back(parcel);
     return gather(id);
   }
+  group.queue.delivered(parcel);
   group.reporter.acknowledged(result->commands());
   bool caught_up = false;
   for (int i = 0; i < command.writes_size(); ++i) {

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "base/verdict_sink.h"
 #include "ledger/freshness.h"
+#include "ledger/write_queue.h"
 #include "raft/group_client.h"
 
 namespace cw::ledger {
@@ -19,7 +19,10 @@ class Sink final : public VerdictSink {
     uint64_t retries = 0;
   };
 
-  Sink(Runtime& runtime, raft::GroupClient& groups);
+  // It is asked when a chain is claimed. By default all chains are one tenant's.
+  using TenantOf = std::function<std::string(ChainId)>;
+
+  Sink(Runtime& runtime, raft::GroupClient& groups, TenantOf tenant_of = [](ChainId) { return ""; });
 
   void claim(ChainId chain, uint32_t group, uint64_t assignment, Completeness completeness,
              std::function<void(Result<SavedChain>)> done) override;
@@ -36,12 +39,13 @@ class Sink final : public VerdictSink {
   // A chain has at most one write under way. One that is no longer its chain's is not sent or answered.
   struct Chain {
     uint32_t group = 0;
+    std::string tenant;
     uint64_t serial = 0;
     Answer answer;
   };
   struct Group {
     Reporter reporter;
-    std::deque<pb::LedgerCommand::Write> queue;
+    WriteQueue queue;
     int commands_out = 0;
     bool gathering = false;
     bool reporting = false;
@@ -51,13 +55,14 @@ class Sink final : public VerdictSink {
   Chain* chain_awaiting(const pb::LedgerCommand::Write& write);
   void enqueue(Chain& chain, pb::LedgerCommand::Write write, Answer answer);
   void gather(uint32_t group);
-  void send(uint32_t group);
-  void on_result(uint32_t group, pb::LedgerCommand& command, const Result<pb::LedgerResult>& result);
+  bool send(uint32_t group);
+  void on_result(uint32_t group, WriteQueue::Parcel& parcel, const Result<pb::LedgerResult>& result);
   void keep_reporting(uint32_t group);
   void report(uint32_t group);
 
   Runtime& runtime_;
   raft::GroupClient& client_;
+  const TenantOf tenant_of_;
   const uint64_t owner_;
   uint64_t serial_ = 0;
   std::map<ChainId, Chain> chains_;

@@ -180,6 +180,7 @@ TEST_F(Api, TheIncidentFeedSpansGroupsAndSettingsAndResumes) {
       *(*update.add_chains() = *directory.directory().find_chain(kWeb)).add_history();
   change.set_revision(100);
   change.set_what("key rotated");
+  update.set_revision(change.revision());
   directory.apply(update);
   save(kVoice, {tampered(0, 9)});
   world.run_for(kSecond);

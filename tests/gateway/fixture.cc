@@ -10,7 +10,11 @@ namespace {
 constexpr Nanos kPatience = 60 * kSecond;
 
 struct Verifier {
-  Verifier(Runtime& runtime, const raft::Addresses& members) : client(runtime), sink(runtime, client) {
+  Verifier(Runtime& runtime, const raft::Addresses& members, const control::Directory& directory)
+      : client(runtime), sink(runtime, client, [&directory](ChainId id) {
+          const pb::ChainRecord* record = directory.find_chain(id);
+          return record == nullptr ? "" : record->chain().tenant();
+        }) {
     for (const uint32_t group : {1, 2}) client.set_members(group, members);
   }
   raft::GroupClient client;
@@ -18,8 +22,8 @@ struct Verifier {
 };
 
 struct Gateway {
-  Gateway(Runtime& runtime, const control::Directory& directory)
-      : api(runtime, directory, [&runtime] { return runtime.now(); }) {
+  Gateway(Runtime& runtime, const control::Directory& directory, const std::optional<Nanos>& cut_off_at)
+      : api(runtime, directory, [&] { return cut_off_at.value_or(runtime.now()); }) {
     api.add_routes(router);
   }
   TenantApi api;
@@ -85,11 +89,13 @@ Cluster::Cluster(uint64_t seed) : world(seed) {
   directory.add_chain(kVoice, "acme", "voice", group_of(kVoice));
   directory.add_chain(kSecret, "zeta", "secret", group_of(kSecret));
   directory.add_chain(kOtherWeb, "zeta", "web", group_of(kOtherWeb));
-  world.add("verifier:0",
-            [members](sim::Process& self) { return std::make_shared<Verifier>(self, members); });
+  world.add("verifier:0", [this, members](sim::Process& self) {
+    return std::make_shared<Verifier>(self, members, directory.directory());
+  });
   for (const char* address : {"gateway:0", "gateway:1"}) {
-    world.add(address,
-              [this](sim::Process& self) { return std::make_shared<Gateway>(self, directory.directory()); });
+    world.add(address, [this](sim::Process& self) {
+      return std::make_shared<Gateway>(self, directory.directory(), cut_off_at);
+    });
   }
   EXPECT_TRUE(world.run_until([&] { return leader(1) != nullptr && leader(2) != nullptr; }, kPatience));
 }

@@ -208,5 +208,18 @@ TEST_P(Storm, EveryVerdictIsReadOnceAndNoStatusIsFresherThanTheTruth) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Storm, testing::Range<uint64_t>(0, 40));
 
+TEST_F(Follow, ChainsInEveryPartOfAPollGetTheirNews) {
+  constexpr ChainId kLast = 1300;
+  Json chains = Json::array();
+  for (ChainId id = 5; id <= kLast; ++id) {
+    directory.add_chain(id, "acme", std::to_string(id), group_of(id));
+    chains.push_back({{"name", std::to_string(id)}});
+  }
+  const auto stream = send("/v1/follow", "acme", 0, Json{{"chains", chains}}.dump());
+  for (const ChainId id : {5U, 504U, 505U, kLast}) save(id, {clean(0, 0)});
+  world.run_for(100 * kMillisecond);
+  EXPECT_THAT(column(stream->lines_with("block"), "chain"), ElementsAre("5", "504", "505", "1300"));
+}
+
 }  // namespace
 }  // namespace cw::node::test

@@ -60,5 +60,22 @@ TEST_F(Sink, ReleaseDropsTheCallbackAndTheVouching) {
   EXPECT_EQ(get("/v1/chains/web/verdicts")->body["freshness"]["age_ms"], nullptr);
 }
 
+TEST_F(Sink, OneTenantsFloodDoesNotDelayAnothersVerdicts) {
+  constexpr ChainId kFlooding = 40;
+  for (ChainId id = 5; id < 5 + kFlooding; ++id) {
+    directory.add_chain(id, "zeta", std::to_string(id), group_of(id));
+    claim(id);
+  }
+  claim(kWeb);
+  ChainId saved = 0;
+  for (ChainId id = 5; id < 5 + kFlooding; ++id) {
+    sink().append({id, 1, 0, {}, std::string(400'000, 'm')}, [&](const Status&) { ++saved; });
+  }
+  world.run_for(21 * kMillisecond);
+  EXPECT_TRUE(append({kWeb, 1, 0, {clean(0, 0)}}));
+  EXPECT_LE(saved, 8);
+  EXPECT_TRUE(world.run_until([&] { return saved == kFlooding; }, 10 * kSecond));
+}
+
 }  // namespace
 }  // namespace cw::node::test

@@ -24,6 +24,19 @@ int status_of(Code code) {
   }
 }
 
+// None of its members holds a user's text, so none needs escaping.
+void append_flow(std::string& out, const pb::FlowList::Flow& flow) {
+  const uint64_t number = flow.name().flow();
+  const char* type = number == kPoolFlow ? "pool" : number == kStrayFlow ? "strays" : "connection";
+  const bool has_connection = !flow.connection().empty();
+  const Connection connection = has_connection ? ledger::unpack_connection(flow.connection()) : Connection();
+  fmt::format_to(std::back_inserter(out), R"({{"flow":"{}","type":"{}","first_time":"{}","summary":"{}")",
+                 format_flow({flow.name().log(), number}), type, format_time(flow.first_time()),
+                 has_connection ? format_connection(connection) : type);
+  if (has_connection) append_json_members(out, connection);
+  out += '}';
+}
+
 }  // namespace
 
 std::string dump(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
@@ -75,19 +88,14 @@ void add_connection(Json& object, const Connection& connection) {
   object.update(Json::parse(members + '}'));
 }
 
-Json flow_json(const pb::FlowList::Flow& flow) {
-  const uint64_t number = flow.name().flow();
-  const char* type = number == kPoolFlow ? "pool" : number == kStrayFlow ? "strays" : "connection";
-  Json json{{"flow", format_flow({flow.name().log(), number})},
-            {"type", type},
-            {"first_time", format_time(flow.first_time())}};
-  json["summary"] = type;
-  if (!flow.connection().empty()) {
-    const Connection connection = ledger::unpack_connection(flow.connection());
-    json["summary"] = format_connection(connection);
-    add_connection(json, connection);
+void add_flows(std::string& object, const pb::FlowList& list) {
+  object.pop_back();
+  object += R"(,"flows":[)";
+  for (const pb::FlowList::Flow& flow : list.flows()) {
+    if (&flow != &list.flows(0)) object += ',';
+    append_flow(object, flow);
   }
-  return json;
+  object += "]}";
 }
 
 Json coverage_json(const pb::Coverage& coverage) {

@@ -40,7 +40,9 @@ void add_verdicts(std::string& object, std::string_view member, const ChainRef& 
 // Adds src_ip to proto.
 void add_connection(Json& object, const Connection& connection);
 
-Json flow_json(const pb::FlowList::Flow& flow);
+// Adds the member "flows" to the text of an object that has others.
+void add_flows(std::string& object, const pb::FlowList& list);
+
 Json coverage_json(const pb::Coverage& coverage);
 
 }  // namespace cw::node::tenant

@@ -12,7 +12,7 @@ TenantApi::TenantApi(Runtime& runtime, const control::Directory& directory, std:
     : runtime_(runtime),
       directory_(directory),
       ledger_(runtime, directory),
-      streams_(runtime, directory),
+      streams_(runtime, directory, synced_at),
       followers_(ledger_),
       incidents_(ledger_, directory, std::move(synced_at)) {}
 
@@ -38,7 +38,7 @@ TenantApi::Stats TenantApi::stats() const { return {stats_.requests, stats_.deni
 Status TenantApi::handle(Endpoint endpoint, const http::Request& request,
                          const std::shared_ptr<http::Responder>& responder) {
   ++stats_.requests;
-  if (!directory_.loaded()) return fail(Code::kUnavailable, "this gateway has not yet reached the cluster");
+  if (Status known = streams_.tokens_known(); !known) return known;
   const auto principal = directory_.authenticate(request.bearer_token());
   if (!principal) {
     ++stats_.denied;

@@ -72,13 +72,12 @@ Status TenantApi::list_flows(Call& call) {
       call.share(), chain->group, ledger::kReadFlows, query,
       [this, id = chain->id, responder = call.responder](const auto& list, Nanos asked_at) {
         if (!list) return respond(*responder, list.error());
-        Json flows = Json::array();
-        for (const pb::FlowList::Flow& flow : list->flows()) flows.push_back(flow_json(flow));
-        respond(*responder, Json{{"flows", std::move(flows)},
-                                 {"cursor", format_flow({list->last_seen().log(), list->last_seen().flow()})},
+        const Nanos complete_at = ledger_.complete_at(id, list->age(), asked_at);
+        std::string body = dump({{"cursor", format_flow({list->last_seen().log(), list->last_seen().flow()})},
                                  {"more", list->more()},
-                                 {"freshness", freshness_json(ledger_.complete_at(id, list->age(), asked_at),
-                                                              runtime_.now())}});
+                                 {"freshness", freshness_json(complete_at, runtime_.now())}});
+        add_flows(body, *list);
+        responder->respond({.body = std::move(body)});
       });
   return {};
 }

@@ -6,7 +6,13 @@
 namespace cw::node::tenant {
 namespace {
 
-constexpr Nanos kPollPause = 50 * kMillisecond;
+constexpr Nanos kPollEvery = 50 * kMillisecond;
+
+// A group's chains are polled in parts, so that reads do not wait, here or on the leader, for the news of
+// all.
+constexpr size_t kLeastInPart = 500;
+constexpr size_t kMostParts = 10;
+
 constexpr uint32_t kCatchUpVerdicts = 2'000;
 constexpr size_t kBytesPerLook = 16;  // What it costs to match a verdict against a filter.
 
@@ -62,14 +68,17 @@ void Followers::add(const std::shared_ptr<VerdictStream>& stream) {
     const auto [group, is_new] = groups_.try_emplace(place.chain.group);
     Feed& feed = group->second.try_emplace(place.chain.id, Feed{place.next}).first->second;
     feed.followers.push_back({stream, &place});
-    if (is_new) ledger_.runtime().after(0, [this, id = group->first] { poll(id); });
+    if (is_new)
+      ledger_.runtime().after(0, [this, id = group->first] { poll(id, 0, ledger_.runtime().now()); });
   }
 }
 
-void Followers::poll(uint32_t id) {
+void Followers::poll(uint32_t id, ChainId from, Nanos round_began) {
   Group& group = groups_.at(id);
+  const auto part = static_cast<int>(std::max(kLeastInPart, group.size() / kMostParts + 1));
   pb::PollQuery query;
-  for (auto entry = group.begin(); entry != group.end();) {
+  auto entry = group.lower_bound(from);
+  while (entry != group.end() && query.chains_size() < part) {
     auto& [chain, feed] = *entry;
     std::erase_if(feed.followers, [](const Follower& follower) { return follower.stream->closed(); });
     if (feed.followers.empty()) {
@@ -84,11 +93,15 @@ void Followers::poll(uint32_t id) {
     groups_.erase(id);
     return;
   }
-  ledger_.read_now<pb::PollAnswer>(id, ledger::kPoll, query,
-                                   [=, this, &group](const auto& answer, Nanos asked_at) {
-                                     if (answer) deliver(group, query, *answer, asked_at);
-                                     ledger_.runtime().after(kPollPause, [this, id] { poll(id); });
-                                   });
+  const std::optional<ChainId> rest = entry == group.end() ? std::nullopt : std::optional(entry->first);
+  ledger_.read_now<pb::PollAnswer>(
+      id, ledger::kPoll, query, [=, this, &group](const auto& answer, Nanos asked_at) {
+        if (answer) deliver(group, query, *answer, asked_at);
+        if (rest) return poll(id, *rest, round_began);
+        Runtime& runtime = ledger_.runtime();
+        const Nanos pause = std::max(round_began + kPollEvery - runtime.now(), kPollEvery / 2);
+        runtime.after(pause, [this, id, &runtime] { poll(id, 0, runtime.now()); });
+      });
 }
 
 void Followers::deliver(Group& group, const pb::PollQuery& query, const pb::PollAnswer& answer,

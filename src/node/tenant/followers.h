@@ -50,7 +50,7 @@ class Followers {
   };
   using Group = std::map<ChainId, Feed>;
 
-  void poll(uint32_t group);
+  void poll(uint32_t group, ChainId from, Nanos round_began);
   void deliver(Group& group, const pb::PollQuery& query, const pb::PollAnswer& answer, Nanos asked_at);
   void catch_up(const Follower& follower);
 

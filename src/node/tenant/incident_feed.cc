@@ -103,16 +103,20 @@ void IncidentFeed::read(const Share& share, const FeedQuery& query, Done done) {
   gathering->page.cursor = query.cursor;
   gathering->page.complete_at = synced_at_();
   std::map<uint32_t, pb::IncidentQuery> groups;
+  std::vector<ChainId> unplaced;  // As far as this gateway knows. Each may by now be in any group.
   for (const pb::ChainRecord* record : chains_of(directory_, query.tenant)) {
     if (query.chain && record->chain().id() != *query.chain) continue;
     add_settings_changes(*record, *gathering);
     if (record->group() != 0) groups[record->group()].add_chains(record->chain().id());
-    if (record->group() == 0 && !record->chain().removed()) gathering->page.complete_at = kLongAgo;
+    if (record->group() == 0 && !record->retired()) unplaced.push_back(record->chain().id());
   }
+  if (!unplaced.empty()) gathering->page.complete_at = kLongAgo;
 
   const bool filtered = !query.types.empty() || query.min_drop_rate > 0;
   gathering->waiting = groups.size() + 1;
   for (auto& [group, asked] : groups) {
+    asked.mutable_chains()->Add(unplaced.begin(), unplaced.end());
+    if (!query.chain) asked.set_known_through(directory_.chains_known_through());
     asked.set_after(gathering->page.cursor.positions[group]);
     asked.set_newest(query.last.has_value());
     asked.set_limit(query.last && filtered ? ledger::kMaxReadIncidents : query.last.value_or(query.limit));
@@ -134,6 +138,7 @@ void IncidentFeed::read(const Share& share, const FeedQuery& query, Done done) {
 void IncidentFeed::add_settings_changes(const pb::ChainRecord& record, Gathering& gathering) const {
   for (const pb::SettingsChange& change : record.history()) {
     if (change.revision() <= gathering.query.cursor.revision) continue;
+    if (change.revision() > directory_.whole_revision()) return;  // An earlier one may be yet to come.
     gathering.page.cursor.revision = std::max(gathering.page.cursor.revision, change.revision());
     if (wants(gathering.query, "settings_changed", change.time())) {
       gathering.found.emplace(change.time(), incident_json(record.chain(), change));
@@ -146,6 +151,7 @@ void IncidentFeed::add_group(uint32_t group, const pb::IncidentQuery& asked, con
   FeedPage& page = gathering.page;
   page.cursor.positions[group] = list.position();
   page.more |= list.more();
+  if (list.held_back()) page.complete_at = kLongAgo;
   page.expired |= list.expired();
   for (int i = 0; i < std::min(asked.chains_size(), list.ages_size()); ++i) {
     page.complete_at =

@@ -9,7 +9,7 @@ constexpr Nanos kReadTimeout = 1500 * kMillisecond;
 
 }  // namespace
 
-// No verifier vouches for a retired chain, but its list is final.
+// No verifier vouches for a retired chain, but it is retired only once its list is whole.
 Nanos LedgerAccess::complete_at(ChainId chain, ledger::Age age, Nanos asked_at) const {
   if (age == ledger::kUnknownAge || age * kMillisecond > ledger::kBehindAfter / 2) {
     const pb::ChainRecord* record = directory_.find_chain(chain);

@@ -3,8 +3,14 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/time.h"
+
 // What one gateway allows. docs/api.md states these.
 namespace cw::node::tenant {
+
+// A gateway that is cut off from the controller trusts the tokens that it knows for this long. That outlasts
+// elections and restarts, during which tenants most want to be told that they are behind.
+inline constexpr Nanos kTokenTrust = 30 * kSecond;
 
 inline constexpr uint32_t kDefaultLimit = 100;
 

@@ -49,7 +49,7 @@ struct Overview {
     Nanos least_complete = now;
     Json chains = Json::array();
     for (auto& [id, row] : rows) {
-      if (row.json["removed"] == false) least_complete = std::min(least_complete, row.complete_at);
+      least_complete = std::min(least_complete, row.complete_at);
       row.json["freshness"] = freshness_json(row.complete_at, now);
       chains.push_back(std::move(row.json));
     }

@@ -72,9 +72,16 @@ void Stream::tick(Nanos now) {
                     freshness_text(complete, now), (now - admitted_at_) / kMillisecond, '\n'));
 }
 
-Streams::Streams(Runtime& runtime, const control::Directory& directory)
-    : runtime_(runtime), directory_(directory), next_turn_(runtime.now()) {
+Streams::Streams(Runtime& runtime, const control::Directory& directory, std::function<Nanos()> synced_at)
+    : runtime_(runtime), directory_(directory), synced_at_(std::move(synced_at)), next_turn_(runtime.now()) {
   take_turn(0);
+}
+
+Status Streams::tokens_known() const {
+  if (!directory_.loaded()) return fail(Code::kUnavailable, "this gateway has not yet reached the cluster");
+  if (synced_at_() >= runtime_.now() - kTokenTrust) return {};
+  return fail(Code::kUnavailable,
+              "this gateway has lost touch with the cluster and cannot check tokens; try another");
 }
 
 Status Streams::admit(const std::shared_ptr<Stream>& stream) {
@@ -118,7 +125,7 @@ void Streams::flush_soon() {
 
 void Streams::take_turn(uint64_t turn) {
   if (turn == 0) {
-    if (std::exchange(checked_revision_, directory_.revision()) != directory_.revision()) end_unauthorised();
+    if (!streams_.empty()) end_unauthorised();
     drop_closed();
     for (auto& [tenant, use] : use_) use.spent = 0;
   }
@@ -145,7 +152,10 @@ void Streams::drop_closed() {
 }
 
 void Streams::end_unauthorised() {
+  const Status known = tokens_known();
+  if (known && std::exchange(checked_revision_, directory_.revision()) == directory_.revision()) return;
   for (const auto& stream : streams_) {
+    if (!known) stream->end(known.error());
     if (!directory_.authenticate(stream->token()))
       stream->end(fail(Code::kDenied, "the token is no longer valid"));
   }

@@ -74,7 +74,11 @@ class Stream : public std::enable_shared_from_this<Stream> {
 // whose token is withdrawn.
 class Streams {
  public:
-  Streams(Runtime& runtime, const control::Directory& directory);
+  // `synced_at` gives when the directory was last known to be current.
+  Streams(Runtime& runtime, const control::Directory& directory, std::function<Nanos()> synced_at);
+
+  // Fails with kUnavailable if the directory is too old to say whose tokens are good.
+  Status tokens_known() const;
 
   // Fails with kLimit.
   Status admit(const std::shared_ptr<Stream>& stream);
@@ -91,6 +95,7 @@ class Streams {
 
   Runtime& runtime_;
   const control::Directory& directory_;
+  const std::function<Nanos()> synced_at_;
   uint64_t checked_revision_ = 0;
   uint64_t admitted_ = 0;
   Nanos next_turn_;
