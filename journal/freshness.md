@@ -42,7 +42,7 @@ that it counts on, and a replica that has applied fewer ignores it.
 ## The 0.3 s
 
 Writes gather for 20 ms. A report follows at once when a write was for a chain more than 1 s old, so a quiet chain
-does not wait for the next 100 ms tick. Gateways pause 50 ms between polls. In the simulator an idle chain reads
+does not wait for the next 100 ms tick. Gateways poll every 50 ms. In the simulator an idle chain reads
 under 150 ms old. In `bench reads`, with 5,000 followers on a shared machine, none of 250,000 statuses said behind.
 
 ## What the checks found
@@ -53,5 +53,13 @@ a stream that took the ledger's freshness before it had caught up passed all 40,
 millisecond there. That case now has its own test.
 
 In use, a removed chain read as behind for ever, since no verifier vouches for it. Once the controller has retired
-it, its list is final and is shown as current. That does not prove that its last blocks got verdicts: if its
-verifier was down for the whole grace time, they have none.
+it, its list is final and is shown as current. At first the controller retired it after 120 s whatever its
+verifier had done, so lost last blocks looked like a whole list. Retiring now needs the verifier's word; see
+[settings-changes](settings-changes.md#removing-a-chain).
+
+## How old the directory may be
+
+A gateway that is cut off cannot learn that a token was withdrawn. Refusing tenants after 5 s, as it does the operator,
+would turn every slow election into a 503 just when readers need to hear that they are behind. It refuses after 30 s.
+The time counts from when the last whole answer was asked for, since a paused gateway finds an old answer in its
+socket.

@@ -53,6 +53,15 @@ starts counting 1.5 s later. If over a third of the verifiers are overdue togeth
 is safe, since the ledger lets only the newest assignment write, but it costs a replay. The tests pause, power off and
 cut off the leader and the relays for 0.2 to 6 s, over 70 seeds, and no chain moves.
 
+## A verifier that reaches group 0 but not its taps
+
+Its heartbeats kept it its chains for good. It now lists the chains whose taps are silent. It cannot tell its own broken
+links from dead taps, and asking the replicas about each tap would take 5 s, so the controller simply tries one other
+verifier. Two things would then flap. The chain would go home after 30 s, and in a pool the emptied verifier would
+attract other chains, so balancing avoids it for a time that doubles. A chain with dead taps would tour the fleet, so it
+is tried once in 16 minutes. In the simulator the chain moves within 5 s, and at most 4 more times in 200 s; one with
+dead taps moves at most once.
+
 ## Balancing without flapping
 
 Verifiers report packet counts, and the controller smooths them over 2 s. A chain goes home below 70% and is shed above

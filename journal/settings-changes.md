@@ -43,15 +43,28 @@ Counting arrivals showed that changes of path lost tenants' packets.
 - **A removed witness dropped what was still inside its function:** 7 packets in 12 removals. It now keeps forwarding for
   10 s, which also covers a tap before it that hears of the change late. A repeat of the first run lost none. A tagger
   does not linger in this way: packets from an old tagger would be in no current log, and read as injected.
-- **An inserted witness drops the chain's packets until it hears of the chain.** That is 1 or 2 packets in 12
-  insertions, but it was 748 when the witness was polling the paused ledger node. `insert-function` now first asks the
-  replicas whether one of them has the witness in touch, and refuses if not. That is tested only in the simulator.
+- **An inserted witness dropped the chain's packets until it heard of the chain.** That was 1 or 2 packets in 12
+  insertions, and 748 when the witness was polling the paused ledger node.
 
-The full cure is two steps: tell the new witness, wait for it to confirm, then tell the rest. It would cover
-`chain apply` too, and is not built.
+The first cure had `insert-function` refuse a witness that was out of touch. That left the race, and `chain apply`.
+The second weighed having the gateway prepare the witness and then apply, but a gateway that died between the two would
+leave a half-made change. So the steps are in group 0's state. New settings wait beside those in effect, and only the
+taps that they add are told. The controller puts them into effect once those taps' revisions show that they know. A tap
+that leaves keeps its old settings, on disk too, until every other tap has confirmed; a timer alone lost packets when
+the hop before was cut off for longer, or the witness restarted. Followers relay a tap's sync only while a chain
+awaits it, so the leader's steady load is unchanged.
+
+`tests/control_plane/rollout_test.cc` follows a packet through the taps' own settings after every simulated event, with
+taps cut off and restarted and the leader changing. An insertion takes under 200 ms there.
 
 ## Removing a chain
 
 Removal is the one change that keeps the version, because new logs would cost the last blocks their verdicts. The tagger
-admits nothing more, and the logs stay for 10 s, or up to 120 s while the verifier is down or behind. No packet follows
+admits nothing more, and the logs stay for at least 10 s. No packet follows
 the last block to carry its MAC, so it cannot be clean; that is the table's last row.
+
+The first version retired the chain once its verifier's worst lag was small, or after 120 s regardless. That lost
+verdicts silently in three ways: the verifier was down, the taps were dead, or the tagger had not heard and was still
+admitting packets. Now the tagger confirms, the verifier then waits until the chain is complete 4.5 s past that news,
+and only its report retires the chain. The 120 s moved to the verifier, where it counts only while the ledger answers,
+and ends in an open-ended record. The price is that a name and VNI stay taken while no verifier is up.

@@ -104,6 +104,22 @@ void destroy_servers(Fleet& fleet, const Shape& shape, int first) {
   if (first + 2 < shape.pooled_verifiers) fleet.process(fmt::format("verifier-{}", first)).power_off();
 }
 
+// Every replica runs and none hears another.
+Status measure_leaderless(Fleet& fleet, ConnectionCount& connections, Figures& figures) {
+  raft::Addresses ledgers;
+  for (const std::string& ledger : fleet.ledgers()) ledgers.push_back(fleet.process(ledger).address());
+  fleet.world().network().partition(ledgers, ledgers);
+  const size_t made = connections.made();
+  fleet.world().run_for(20 * kSecond);
+  figures["most_connections_leaderless_20s"] = connections.take_peak();
+  figures["connections_made_leaderless_20s"] = connections.made() - made;
+  const uint64_t moves = assignments(fleet);
+  fleet.world().network().heal();
+  fleet.world().run_for(6 * kSecond);
+  figures["moves_after_leaderless"] = assignments(fleet) - moves;
+  return wait_in_step(fleet, "in_step_6s_after_leaderless_ms", figures);
+}
+
 Status measure(const Options& options, Figures& figures) {
   Fleet fleet(options.seed, options.shape);
   ConnectionCount connections(fleet.world(), io::NetRuntime::Options().idle_limit);
@@ -124,7 +140,7 @@ Status measure(const Options& options, Figures& figures) {
   if (Status done = wait_in_step(fleet, "repair_with_leader_lost_ms", figures); !done) return done;
   fleet.world().run_for(6 * kSecond);  // For the taps that were polling it to give up.
   figures["most_connections_with_leader_lost"] = connections.take_peak();
-  return {};
+  return measure_leaderless(fleet, connections, figures);
 }
 
 }  // namespace

@@ -7,13 +7,17 @@
 namespace cw::fleet {
 
 // Counts the connections that the real runtime would hold open to each ledger node: one for each process that
-// has called it within the idle limit. It must last as long as the world runs.
+// has called it within the idle limit, and not hung up. It must last as long as the world runs.
 class ConnectionCount {
  public:
   ConnectionCount(sim::World& world, Nanos idle_limit) : world_(world), idle_limit_(idle_limit) {
     world.network().filter = [this](const sim::Packet& packet) -> Nanos {
-      if (!packet.is_reply) last_call_[packet.to][packet.from] = world_.now();
+      if (packet.is_reply) return 0;
+      made_ += last_call_[packet.to].insert_or_assign(packet.from, world_.now()).second ? 1 : 0;
       return 0;
+    };
+    world.network().on_hang_up = [this](const std::string& from, const std::string& to) {
+      last_call_[to].erase(from);
     };
     sample();
   }
@@ -23,6 +27,9 @@ class ConnectionCount {
     count();
     return std::exchange(peak_, 0);
   }
+
+  // Each costs a handshake.
+  size_t made() const { return made_; }
 
  private:
   void sample() {
@@ -41,6 +48,7 @@ class ConnectionCount {
   const Nanos idle_limit_;
   std::unordered_map<std::string, std::unordered_map<std::string, Nanos>> last_call_;
   size_t peak_ = 0;
+  size_t made_ = 0;
 };
 
 }  // namespace cw::fleet

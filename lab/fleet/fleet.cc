@@ -118,6 +118,7 @@ std::shared_ptr<void> Fleet::boot_agent(Node& node) {
       const Nanos elapsed = world_.now() - std::exchange(self.counted_at, world_.now());
       for (const auto& [id, record] : self.agent->directory().chains()) {
         pb::NodeReport::ChainLoad& load = *report.add_loads();
+        if (record.tagger_stopped()) report.add_finished(id);
         load.set_chain(id);
         load.set_packets(static_cast<uint64_t>(self.packets[id] += pps_[id] * elapsed / kSecond));
       }
@@ -210,6 +211,7 @@ bool Fleet::holds_its_chains(const control::ClusterState& state, const std::stri
 bool Fleet::in_step() {
   const control::ClusterState* current = state();
   if (current == nullptr || leader().empty() || !current->unplaced().empty()) return false;
+  if (!current->awaiting().empty()) return false;
   const auto stranded = [&](const std::string& name) {
     return !runs(name) && !current->work(name).chains.empty();
   };

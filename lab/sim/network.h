@@ -42,6 +42,8 @@ class Network {
   Filter filter;                      // For scripted schedules, and for counting traffic.
   std::array<Watcher, 256> watchers;  // By method. Each sees every answer as its server gives it.
 
+  std::function<void(const std::string& from, const std::string& to)> on_hang_up;
+
   // Loses what `from` sends to `to`, and nothing the other way.
   void cut(const std::string& from, const std::string& to) { cuts_.emplace(from, to); }
   void partition(const std::vector<std::string>& side, const std::vector<std::string>& other_side);

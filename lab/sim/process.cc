@@ -81,6 +81,10 @@ void Process::receive(Method method, std::string request, const Reply& reply) {
   });
 }
 
+void Process::hang_up(const std::string& address) {
+  if (world_.network().on_hang_up) world_.network().on_hang_up(address_, address);
+}
+
 void Process::offload(Task work, Task done) {
   const Nanos wait = std::max<Nanos>(worker_free_at_ - world_.now(), 0);
   const Nanos length = dice_.between(disk_time_ / 2, disk_time_ * 3 / 2);

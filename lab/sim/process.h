@@ -26,6 +26,7 @@ class Process final : public Runtime {
   void after(Nanos delay, Task task) override;
   void call(const std::string& address, Method method, std::string request, Nanos timeout,
             Reply reply) override;
+  void hang_up(const std::string& address) override;
   void serve(Method method, Handler handler) override { handlers_[method] = std::move(handler); }
   // The work takes about as long as set_disk_time says, and takes effect at some moment in between.
   void offload(Task work, Task done) override;

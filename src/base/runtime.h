@@ -35,6 +35,9 @@ class Runtime {
   virtual void call(const std::string& address, Method method, std::string request, Nanos timeout,
                     Reply reply) = 0;
 
+  // Says that no more calls to the address are expected, so that a connection which carries none may close.
+  virtual void hang_up(const std::string& /*address*/) {}
+
   // The handler may keep `reply` and answer later, at most once.
   virtual void serve(Method method, Handler handler) = 0;
 

@@ -33,6 +33,7 @@ enum class Reason : uint8_t {
   kTaggerRestarted,
   kSettingsChanged,
   kLateOrInjected,  // A stray that may be one of many packets already reported as dropped.
+  kChainRemoved,    // The chain was removed, and its taps never gave their last logs.
 };
 
 struct Finding {
@@ -70,5 +71,18 @@ struct Verdict {
 
   bool operator==(const Verdict&) const = default;
 };
+
+// No less than the verdict takes in the ledger's pages, and about what it takes in memory.
+inline size_t bytes_at_most(const Verdict& verdict) {
+  size_t bytes = 160 + verdict.where.size();
+  for (const Finding& finding : verdict.findings) bytes += 80 + finding.where.size();
+  return bytes;
+}
+
+inline size_t bytes_at_most(const std::vector<Verdict>& verdicts) {
+  size_t bytes = 0;
+  for (const Verdict& verdict : verdicts) bytes += bytes_at_most(verdict);
+  return bytes;
+}
 
 }  // namespace cw

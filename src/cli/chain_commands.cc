@@ -1,5 +1,7 @@
 #include <fmt/ranges.h>
 
+#include <set>
+
 #include "base/text.h"
 #include "cli/operator_client.h"
 #include "cli/operator_commands.h"
@@ -138,6 +140,7 @@ Result<int> apply_file(OperatorClient& client, const std::string& path) {
   if (const Status checked = control::check_specs(specs); !checked) return checked.error();
 
   pb::ChangeAnswer total;
+  std::set<std::string> waiting_for;
   Result<pb::ChangeAnswer> answer;
   for (const pb::ApplySpecs& batch : split_into_batches(specs)) {
     answer = client.ask<pb::ChangeAnswer>("POST", "apply", &batch);
@@ -146,7 +149,9 @@ Result<int> apply_file(OperatorClient& client, const std::string& path) {
     total.set_changed(total.changed() + answer->changed());
     total.set_unchanged(total.unchanged() + answer->unchanged());
     total.mutable_tokens()->MergeFrom(answer->tokens());
+    waiting_for.insert(answer->waiting_for().begin(), answer->waiting_for().end());
   }
+  total.mutable_waiting_for()->Assign(waiting_for.begin(), waiting_for.end());
   std::string text;
   for (const pb::NewToken& made : total.tokens()) {
     text += fmt::format("added tenant '{}' with token {}\n", made.tenant(), made.token());
@@ -154,7 +159,7 @@ Result<int> apply_file(OperatorClient& client, const std::string& path) {
   text += fmt::format("chains: {} added, {} changed, {} unchanged\n", total.added(), total.changed(),
                       total.unchanged());
   if (answer || total.ByteSizeLong() > 0) client.print(total, text);
-  return answer ? Result<int>(0) : answer.error();
+  return answer ? Result<int>(exit_code_of(total)) : answer.error();
 }
 
 std::vector<std::string> row_for(const pb::ChainInfo& chain) {
@@ -164,6 +169,8 @@ std::vector<std::string> row_for(const pb::ChainInfo& chain) {
     path.push_back(fmt::format("{}@{}", function.name(), function.witness()));
   }
   path.push_back(spec.exit());
+  if (!chain.waiting_for().empty())
+    path.back() += fmt::format(" (waits for {})", fmt::join(chain.waiting_for(), ", "));
   const std::string owner = chain.removed()            ? "(removed)"
                             : chain.verifier().empty() ? "(none)"
                                                        : chain.verifier();

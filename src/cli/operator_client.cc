@@ -1,5 +1,7 @@
 #include "cli/operator_client.h"
 
+#include <fmt/ranges.h>
+
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
@@ -36,8 +38,15 @@ Result<int> OperatorClient::change(std::string_view method, const std::string& p
                                    const google::protobuf::Message* body) {
   const auto answer = ask<pb::ChangeAnswer>(method, path, body);
   if (!answer) return answer.error();
-  print(*answer, fmt::format("{}\n", done));
-  return 0;
+  print(*answer, answer->waiting_for().empty() ? fmt::format("{}\n", done) : "");
+  return exit_code_of(*answer);
+}
+
+int exit_code_of(const pb::ChangeAnswer& answer) {
+  if (answer.waiting_for().empty()) return 0;
+  fmt::print(stderr, "saved, but not in effect until each of these taps is in touch with the cluster: {}\n",
+             fmt::join(answer.waiting_for(), ", "));
+  return 1;
 }
 
 void OperatorClient::print(const google::protobuf::Message& answer, std::string_view text) const {

@@ -15,6 +15,8 @@ constexpr Nanos kLingering = 10 * kSecond;
 constexpr Nanos kRetryStep = 20 * kMillisecond;
 constexpr Nanos kRetryAfterRefusal = kSecond;
 constexpr int kFailuresBeforeAnyLedger = 8;
+constexpr int kFailuresBeforeStaying = 3;  // A majority of five.
+constexpr Nanos kLongestStay = 10 * kSecond;
 
 }  // namespace
 
@@ -30,6 +32,7 @@ void Agent::start(const std::string& cache) {
       spdlog::warn("{}: the saved settings are unreadable, so they must come from the cluster", self_.name());
     }
   }
+  failing_since_ = runtime_.now();
   try_elsewhere("");
 }
 
@@ -39,14 +42,17 @@ void Agent::sync() {
   *request.mutable_node() = self_;
   request.set_revision(directory_.revision());
   request.set_at_once(failures_ > 0);
-  request.set_first(synced_at_ == kLongAgo);
+  request.set_first(!answered_);
   if (hooks_.report) hooks_.report(*request.mutable_report());
   const Nanos timeout = (request.at_once() ? 0 : sync_hold(self_.role())) + kAnswerMargin;
   call<pb::SyncUpdate>(runtime_, replica_, kSync, request, timeout,
-                       [this](const Result<pb::SyncUpdate>& update) { on_answer(update); });
+                       [this, asked_at = runtime_.now()](const Result<pb::SyncUpdate>& update) {
+                         on_answer(update, asked_at);
+                       });
 }
 
-void Agent::on_answer(const Result<pb::SyncUpdate>& update) {
+void Agent::on_answer(const Result<pb::SyncUpdate>& update, Nanos asked_at) {
+  if (failures_ == 0) failing_since_ = runtime_.now();
   if (!update && update.error().code != Code::kUnavailable && update.error().code != Code::kIo) {
     if (std::exchange(refusal_, update.error().message) != update.error().message) {
       spdlog::error("{}: the cluster refuses this node: {}", self_.name(), refusal_);
@@ -58,18 +64,30 @@ void Agent::on_answer(const Result<pb::SyncUpdate>& update) {
     failures_ = 1;
     return runtime_.after(kAskAgainPause, [this] { sync(); });
   }
+  if (update->redirected() && should_stay()) {
+    return runtime_.after(sync_hold(self_.role()) / 2, [this] { sync(); });
+  }
   if (update->redirected()) return try_elsewhere(update->leader());
   if (update->revision() < directory_.revision()) return try_elsewhere("");
 
   failures_ = 0;
   refusal_.clear();
   untried_.clear();
-  synced_at_ = runtime_.now();
+  answered_ = true;
+  if (!update->more()) synced_at_ = asked_at;
   learn(*update);
   // Only a tap's cache holds chains, so only their news is worth a write.
   const bool chains_changed = is_tap(self_.role()) && update->has_keep();
   if (hooks_.save && (chains_changed || !update->groups().empty())) hooks_.save(cache());
   sync();
+}
+
+// After a few replicas in a row have no leader, the whole group most likely has none. Each move then costs a
+// handshake, and those of a fleet would keep the replicas from their election.
+bool Agent::should_stay() const {
+  if (syncs_with_leader(self_.role()) || failures_ + 1 < kFailuresBeforeStaying) return false;
+  const Nanos stay = std::clamp(arrived_at_ - failing_since_, 2 * sync_hold(self_.role()), kLongestStay);
+  return runtime_.now() - arrived_at_ < stay;
 }
 
 // Choosing at random spreads the nodes over the replicas. None is tried twice before all have been.
@@ -88,7 +106,9 @@ std::string Agent::next_replica() {
 }
 
 void Agent::try_elsewhere(const std::string& leader) {
-  replica_ = leader.empty() ? next_replica() : leader;
+  const std::string former = std::exchange(replica_, leader.empty() ? next_replica() : leader);
+  if (former != replica_ && !syncs_with_leader(self_.role())) runtime_.hang_up(former);
+  arrived_at_ = runtime_.now();
   const Nanos pause = std::min(failures_ * kRetryStep, sync_hold(self_.role()) / 2);
   ++failures_;
   runtime_.after(leader.empty() ? pause : kMillisecond, [this] { sync(); });
@@ -115,7 +135,8 @@ void Agent::learn(const pb::SyncUpdate& update) {
 
 void Agent::let_go(const pb::Chain& chain) {
   if (!hooks_.on_chain_gone) return;
-  if (self_.role() != pb::NodeSpec::WITNESS || chain.removed()) return hooks_.on_chain_gone(chain.id());
+  const bool receives = self_.role() == pb::NodeSpec::WITNESS || self_.role() == pb::NodeSpec::EXIT;
+  if (!receives || chain.removed()) return hooks_.on_chain_gone(chain.id());
   end_lingering(chain.vni());
   lingering_[chain.vni()] = chain;
   runtime_.after(kLingering, [this, vni = chain.vni(), id = chain.id(), version = chain.version()] {
@@ -134,7 +155,8 @@ bool Agent::is_news(const pb::ChainRecord& record) const {
   if (held == nullptr) return true;
   return held->chain().version() != record.chain().version() ||
          held->chain().removed() != record.chain().removed() ||
-         (!is_tap(self_.role()) && held->assignment() != record.assignment());
+         (!is_tap(self_.role()) &&
+          (held->assignment() != record.assignment() || held->tagger_stopped() != record.tagger_stopped()));
 }
 
 // Only a tap may act on old settings. The other roles save just where to find group 0.

@@ -12,11 +12,10 @@ namespace cw::control {
 // What a role hears from its agent and tells it. Each is optional, and runs with the directory up to date.
 struct AgentHooks {
   // A chain is new to this node, or its settings, its `removed` flag or (except on a tap) its assignment
-  // changed. A verifier gets it only after the chain's group.
+  // or `tagger_stopped` changed. A verifier gets it only after the chain's group.
   std::function<void(const pb::ChainRecord&)> on_chain;
-  // A witness that is taken out of a chain hears this some seconds late, so that it goes on forwarding what
-  // is
-  // inside its function, or comes from a tap that has yet to learn of the change.
+  // A witness or exit that is taken out of a chain hears this some seconds late, so that it goes on
+  // forwarding what is inside its function, or on its way.
   std::function<void(ChainId)> on_chain_gone;
   std::function<void(const pb::Group&)> on_group;
 
@@ -44,7 +43,7 @@ class Agent {
   const pb::NodeSpec& self() const { return self_; }
   const Directory& directory() const { return directory_; }
 
-  // When group 0 last confirmed the directory, on the runtime's clock, or kLongAgo.
+  // When it last asked group 0 and so came to have the whole directory, on the runtime's clock, or kLongAgo.
   Nanos synced_at() const { return synced_at_; }
 
   // The RPC address that last answered: group 0's leader, if syncs_with_leader().
@@ -52,7 +51,8 @@ class Agent {
 
  private:
   void sync();
-  void on_answer(const Result<pb::SyncUpdate>& update);
+  void on_answer(const Result<pb::SyncUpdate>& update, Nanos asked_at);
+  bool should_stay() const;
   std::string next_replica();
   void try_elsewhere(const std::string& leader);
   void learn(const pb::SyncUpdate& update);
@@ -71,7 +71,10 @@ class Agent {
   std::vector<std::string> untried_;
   std::string refusal_;  // The last one logged.
   Nanos synced_at_ = kLongAgo;
+  bool answered_ = false;
   int failures_ = 0;  // In a row.
+  Nanos failing_since_ = 0;
+  Nanos arrived_at_ = 0;  // At `replica_`.
 };
 
 }  // namespace cw::control

@@ -105,7 +105,7 @@ void save_node(Edit edit, const pb::NodeSpec& spec, const FindNode& find_node) {
       moved.set_verifier_address(spec.rpc_address());
       edit.state.put(std::move(moved));
     } else if (!chain->chain().removed()) {
-      save_chain(edit, chain, *resolve(spec_of(chain->chain()), find_node));
+      readdress_chain(edit, id, find_node);
     }
   }
 }

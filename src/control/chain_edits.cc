@@ -14,7 +14,12 @@ std::string new_key(Edit edit, const pb::Chain& chain) {
   return entropy.derive(fmt::format("chain {} version {}", chain.id(), chain.version())).to_bytes();
 }
 
-// Every change that taps see goes through here, so a chain's last history entry tells them what is new.
+void put_changed(Edit edit, pb::ChainRecord record) {
+  record.set_changed_at(edit.state.revision() + 1);
+  edit.state.put(std::move(record));
+}
+
+// Every change that takes effect goes through here, so a chain's last history entry tells taps what is new.
 void put_with_history(Edit edit, pb::ChainRecord record, std::string what) {
   auto& history = *record.mutable_history();
   if (history.size() >= kMaxHistory) history.erase(history.begin());
@@ -23,7 +28,51 @@ void put_with_history(Edit edit, pb::ChainRecord record, std::string what) {
   change.set_version(record.chain().version());
   change.set_time(edit.command.time());
   change.set_what(std::move(what));
-  edit.state.put(std::move(record));
+  put_changed(edit, std::move(record));
+}
+
+uint32_t new_version(pb::ChainRecord& record) {
+  record.set_last_version(std::max(record.last_version(), record.chain().version()) + 1);
+  return record.last_version();
+}
+
+// `chain` has its id and version. Any settings that were waiting are dropped.
+void take_effect(Edit edit, pb::ChainRecord record, pb::Chain chain) {
+  NodeNames leaving = receivers_only_in(record.chain(), chain);
+  leaving.insert(record.leaving().begin(), record.leaving().end());
+  for (const pb::Tap* tap : taps_of(chain)) leaving.erase(tap->node());
+  if (chain.vni() != record.chain().vni()) leaving.clear();  // Another chain may take the old one.
+  record.mutable_leaving()->Assign(leaving.begin(), leaving.end());
+  record.clear_next();
+
+  std::string what = describe_change(record.chain(), chain);
+  chain.set_key(record.chain().key());
+  *record.mutable_chain() = std::move(chain);
+  put_with_history(edit, std::move(record), std::move(what));
+}
+
+// A new VNI breaks off the traffic anyway, and is not reserved while it waits, so it takes effect at once.
+void change_chain(Edit edit, pb::ChainRecord record, pb::Chain chain) {
+  if (describe_change(record.chain(), chain).empty()) {
+    record.clear_next();
+    return put_changed(edit, std::move(record));
+  }
+  chain.set_id(record.chain().id());
+  chain.set_version(new_version(record));
+  if (chain.vni() != record.chain().vni() || receivers_only_in(chain, record.chain()).empty()) {
+    return take_effect(edit, std::move(record), std::move(chain));
+  }
+  *record.mutable_next() = std::move(chain);
+  put_changed(edit, std::move(record));
+}
+
+void add_chain(Edit edit, pb::Chain chain) {
+  pb::ChainRecord record;
+  chain.set_id(edit.state.chains().size() + 1);
+  chain.set_version(new_version(record));
+  chain.set_key(new_key(edit, chain));
+  *record.mutable_chain() = std::move(chain);
+  put_with_history(edit, std::move(record), "chain added");
 }
 
 Result<const pb::ChainRecord*> find_chain(const ClusterState& state, const pb::ChainName& name) {
@@ -57,22 +106,33 @@ Result<int> function_index(const pb::ChainSpec& spec, const std::string& name) {
 }  // namespace
 
 void save_chain(Edit edit, const pb::ChainRecord* old, pb::Chain chain) {
-  pb::ChainRecord record = old == nullptr ? pb::ChainRecord() : *old;
-  std::string what = old == nullptr ? "chain added" : describe_change(old->chain(), chain);
-  if (what.empty()) return edit.result.set_unchanged(edit.result.unchanged() + 1);
-
-  chain.set_version(record.chain().version() + 1);
   if (old == nullptr) {
-    chain.set_id(edit.state.chains().size() + 1);
-    chain.set_key(new_key(edit, chain));
-    edit.result.set_added(edit.result.added() + 1);
+    add_chain(edit, std::move(chain));
+    return edit.result.set_added(edit.result.added() + 1);
+  }
+  const ChainId id = old->chain().id();
+  if (describe_change(wanted_settings(*old), chain).empty()) {
+    edit.result.set_unchanged(edit.result.unchanged() + 1);
   } else {
-    chain.set_id(old->chain().id());
-    chain.set_key(old->chain().key());
+    change_chain(edit, *old, std::move(chain));
     edit.result.set_changed(edit.result.changed() + 1);
   }
-  *record.mutable_chain() = std::move(chain);
-  put_with_history(edit, std::move(record), std::move(what));
+  if (edit.state.chain(id)->has_next()) edit.result.add_waiting(id);
+}
+
+void readdress_chain(Edit edit, ChainId id, const FindNode& find_node) {
+  const pb::ChainRecord old = *edit.state.chain(id);
+  save_chain(edit, edit.state.chain(id), *resolve(spec_of(old.chain()), find_node));
+  if (old.has_next()) save_chain(edit, edit.state.chain(id), *resolve(spec_of(old.next()), find_node));
+}
+
+void confirm_change(Edit edit, const pb::ControlCommand::Confirmed& confirmed) {
+  if (!edit.state.awaiting().contains(confirmed.chain())) return;
+  pb::ChainRecord record = *edit.state.chain(confirmed.chain());
+  if (record.changed_at() != confirmed.changed_at()) return;
+  if (record.has_next()) return take_effect(edit, record, record.next());
+  record.chain().removed() ? record.set_tagger_stopped(true) : record.clear_leaving();
+  edit.state.put(std::move(record));
 }
 
 Status remove_chain(Edit edit, const pb::ChainName& name) {
@@ -80,6 +140,7 @@ Status remove_chain(Edit edit, const pb::ChainName& name) {
   if (!found) return found.error();
   pb::ChainRecord record = **found;
   record.mutable_chain()->set_removed(true);
+  record.clear_next();
   put_with_history(edit, std::move(record), "chain removed");
   return {};
 }
@@ -89,8 +150,9 @@ Status rotate_key(Edit edit, const pb::ChainName& name) {
   if (!found) return found.error();
   pb::ChainRecord record = **found;
   pb::Chain& chain = *record.mutable_chain();
-  chain.set_version(chain.version() + 1);
+  chain.set_version(new_version(record));
   chain.set_key(new_key(edit, chain));
+  if (record.has_next()) record.mutable_next()->set_version(new_version(record));
   put_with_history(edit, std::move(record), "key rotated");
   return {};
 }
@@ -98,7 +160,7 @@ Status rotate_key(Edit edit, const pb::ChainName& name) {
 Status insert_function(Edit edit, const pb::ControlCommand::InsertFunction& insertion) {
   const auto found = find_chain(edit.state, insertion.chain());
   if (!found) return found.error();
-  pb::ChainSpec spec = spec_of((*found)->chain());
+  pb::ChainSpec spec = spec_of(wanted_settings(**found));
   const Result<int> place = insertion.before().empty() ? Result<int>(spec.functions_size())
                                                        : function_index(spec, insertion.before());
   if (!place) return place.error();
@@ -110,7 +172,7 @@ Status insert_function(Edit edit, const pb::ControlCommand::InsertFunction& inse
 Status remove_function(Edit edit, const pb::ControlCommand::RemoveFunction& removal) {
   const auto found = find_chain(edit.state, removal.chain());
   if (!found) return found.error();
-  pb::ChainSpec spec = spec_of((*found)->chain());
+  pb::ChainSpec spec = spec_of(wanted_settings(**found));
   const Result<int> place = function_index(spec, removal.function());
   if (!place) return place.error();
   spec.mutable_functions()->DeleteSubrange(*place, 1);

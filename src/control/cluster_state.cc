@@ -35,13 +35,6 @@ const typename Map::mapped_type* find_in(const Map& map, const typename Map::key
 
 }  // namespace
 
-std::vector<const pb::Tap*> taps_of(const pb::Chain& chain) {
-  std::vector<const pb::Tap*> taps{&chain.tagger()};
-  for (const pb::Function& function : chain.functions()) taps.push_back(&function.witness());
-  taps.push_back(&chain.exit());
-  return taps;
-}
-
 Status ClusterState::load(const raft::View& saved) {
   bool readable = true;
   Status scanned = saved.scan("", "", [&](std::string_view key, std::string_view value) {
@@ -173,8 +166,8 @@ void ClusterState::put(pb::ChainRecord record) {
     chains_.emplace_back();
   } else {
     const pb::ChainRecord& old = chains_[id - 1];
-    concerns_taps = old.chain().version() != record.chain().version() ||
-                    old.chain().removed() != record.chain().removed() || record.retired();
+    concerns_taps = old.changed_at() != record.changed_at() || old.leaving_size() != record.leaving_size() ||
+                    record.retired();
     touch(old, concerns_taps);
     unindex(old);
   }
@@ -212,7 +205,9 @@ void ClusterState::index(const pb::NodeRecord& record) {
   work.capacity_pps = node.capacity_pps();
   work.host = host_ids_.emplace(node.host(), host_ids_.size()).first->second;
   if (node.role() == pb::NodeSpec::EXIT) {
-    for (const ChainId id : work.chains) placings_[id].host = work.host;
+    for (const ChainId id : work.chains) {
+      if (chain(id)->chain().exit().node() == node.name()) placings_[id].host = work.host;
+    }
   }
   if (node.role() == pb::NodeSpec::VERIFIER) verifiers_.insert(node.name());
   if (node.role() == pb::NodeSpec::LEDGER) ledgers_.insert(node.name());
@@ -230,7 +225,11 @@ void ClusterState::index(const pb::ChainRecord& record) {
   by_vni_[chain.vni()] = chain.id();
   ++chain_counts_[chain.tenant()];
   if (chain.removed()) closing_.insert(chain.id());
-  for (const pb::Tap* tap : taps_of(chain)) work_[tap->node()].chains.insert(chain.id());
+  for (const std::string& tap : involved_taps(record)) work_[tap].chains.insert(chain.id());
+  for (const std::string& tap : awaited_taps(record)) {
+    ++work_[tap].awaited_by;
+    awaiting_.insert(chain.id());
+  }
   (record.verifier().empty() ? unplaced_ : work_[record.verifier()].chains).insert(chain.id());
 }
 
@@ -242,7 +241,9 @@ void ClusterState::unindex(const pb::ChainRecord& record) {
   by_vni_.erase(chain.vni());
   --chain_counts_[chain.tenant()];
   closing_.erase(chain.id());
-  for (const pb::Tap* tap : taps_of(chain)) work_[tap->node()].chains.erase(chain.id());
+  awaiting_.erase(chain.id());
+  for (const std::string& tap : involved_taps(record)) work_[tap].chains.erase(chain.id());
+  for (const std::string& tap : awaited_taps(record)) --work_[tap].awaited_by;
   (record.verifier().empty() ? unplaced_ : work_[record.verifier()].chains).erase(chain.id());
 }
 
@@ -253,7 +254,7 @@ void ClusterState::touch(const pb::ChainRecord& record, bool taps_too) {
   };
   if (!record.verifier().empty()) touch_node(record.verifier());
   if (!taps_too) return;
-  for (const pb::Tap* tap : taps_of(record.chain())) touch_node(tap->node());
+  for (const std::string& tap : involved_taps(record)) touch_node(tap);
 }
 
 }  // namespace cw::control

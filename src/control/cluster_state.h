@@ -8,13 +8,10 @@
 #include <vector>
 
 #include "base/verdict.h"
-#include "control.pb.h"
+#include "control/rollout.h"
 #include "raft/store.h"
 
 namespace cw::control {
-
-// The taps of a chain, in the order that packets cross them.
-std::vector<const pb::Tap*> taps_of(const pb::Chain& chain);
 
 // Group 0's records and the indexes over them. It checks no rule: commands.h does. Each put gives its record
 // the next revision, and is remembered until flush().
@@ -29,6 +26,7 @@ class ClusterState {
     uint64_t revision = 0;  // No later change concerns the node.
     HostId host = 0;        // These two repeat its spec, for speed.
     uint32_t capacity_pps = 0;
+    size_t awaited_by = 0;  // How many chains await its confirmation.
   };
 
   // What placement needs of a chain. It looks over every chain often, and records are slow to walk.
@@ -60,7 +58,8 @@ class ClusterState {
   // Chains that are not retired, by tenant and name.
   const std::map<std::pair<std::string, std::string>, ChainId>& chains_by_name() const { return by_name_; }
   const std::set<ChainId>& unplaced() const { return unplaced_; }
-  const std::set<ChainId>& closing() const { return closing_; }  // Removed, and not yet retired.
+  const std::set<ChainId>& closing() const { return closing_; }    // Removed, and not yet retired.
+  const std::set<ChainId>& awaiting() const { return awaiting_; }  // Those with awaited_taps().
   size_t chain_count(const std::string& tenant) const;
 
   // Each gives null if there is none. By name and by VNI, retired chains are not found.
@@ -111,6 +110,7 @@ class ClusterState {
   std::set<std::string> draining_;
   std::set<ChainId> unplaced_;
   std::set<ChainId> closing_;
+  std::set<ChainId> awaiting_;
 
   std::set<std::string> touched_;
   raft::Batch unsaved_;

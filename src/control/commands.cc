@@ -122,6 +122,7 @@ void retire_chain(ClusterState& state, ChainId id) {
   if (!state.closing().contains(id)) return;
   pb::ChainRecord record = *state.chain(id);
   record.set_retired(true);
+  record.clear_leaving();
   record.clear_verifier();
   record.clear_verifier_address();
   record.mutable_chain()->clear_key();
@@ -137,7 +138,9 @@ void change_group(ClusterState& state, const pb::Group& group) {
   if (std::ranges::all_of(group.members(), is_ledger)) state.put(group);
 }
 
-Status decide(ClusterState& state, const Command::Decisions& decisions) {
+Status decide(Edit edit, const Command::Decisions& decisions) {
+  ClusterState& state = edit.state;
+  for (const Command::Confirmed& confirmed : decisions.confirmed()) confirm_change(edit, confirmed);
   for (const Command::Move& move : decisions.moves()) move_chain(state, move);
   for (const ChainId id : decisions.retired()) retire_chain(state, id);
   for (const pb::Group& group : decisions.groups()) change_group(state, group);
@@ -177,7 +180,7 @@ Status dispatch(Edit edit) {
     case Command::kRemoveNode:
       return remove_node(edit.state, command.remove_node());
     case Command::kDecisions:
-      return decide(edit.state, command.decisions());
+      return decide(edit, command.decisions());
     case Command::ACTION_NOT_SET:
       break;
   }

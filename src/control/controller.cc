@@ -16,9 +16,26 @@ constexpr Nanos kStall = 500 * kMillisecond;  // After a longer gap between tick
 constexpr Nanos kBalancePeriod = 2 * kSecond;
 constexpr Nanos kReplicaPeriod = 500 * kMillisecond;
 
-// A removed chain stays on its taps and its verifier for this long, and longer if the verifier is behind.
+// A removed chain stays on its taps and its verifier for this long, and until the verifier has finished.
 constexpr Nanos kClosingTime = 10 * kSecond;
-constexpr Nanos kLongestClosingTime = 120 * kSecond;
+
+constexpr int kMostChainSteps = 500;  // Of each kind in one command, so that it holds up no replica for long.
+
+void confirm_changes(const ClusterState& state, const Roster& roster,
+                     pb::ControlCommand::Decisions& decisions) {
+  for (const ChainId id : state.awaiting()) {
+    const pb::ChainRecord& record = *state.chain(id);
+    const auto knows = [&](const std::string& tap) {
+      const Roster::Entry* heard = roster.find(tap);
+      return heard != nullptr && heard->revision >= record.changed_at();
+    };
+    if (!std::ranges::all_of(awaited_taps(record), knows)) continue;
+    pb::ControlCommand::Confirmed& confirmed = *decisions.add_confirmed();
+    confirmed.set_chain(id);
+    confirmed.set_changed_at(record.changed_at());
+    if (decisions.confirmed_size() == kMostChainSteps) return;
+  }
+}
 
 void log_decisions(const ClusterState& state, const pb::ControlCommand::Decisions& decisions) {
   std::map<std::string_view, size_t> taken;
@@ -63,6 +80,7 @@ Controller::Decisions Controller::decide(const ClusterState& state, Nanos now) {
   }
   Decisions decisions;
   decisions.mutable_moves()->Assign(moves.begin(), moves.end());
+  confirm_changes(state, roster_, decisions);
   retire_closed_chains(state, now, decisions);
   if (now >= next_replica_plan_) {
     next_replica_plan_ = now + kReplicaPeriod;
@@ -77,11 +95,9 @@ void Controller::retire_closed_chains(const ClusterState& state, Nanos now, Deci
   for (const ChainId id : state.closing()) {
     const Nanos waited = now - closing_since_.emplace(id, now).first->second;
     if (waited < kClosingTime) continue;
-    const std::string& owner = state.chain(id)->verifier();
-    const bool caught_up = roster_.steady(owner, now) &&
-                           roster_.find(owner)->revision >= state.chain(id)->revision() &&
-                           roster_.find(owner)->max_lag_ms * kMillisecond < waited / 2;
-    if (caught_up || owner.empty() || waited >= kLongestClosingTime) decisions.add_retired(id);
+    const Roster::Entry* owner = roster_.find(state.chain(id)->verifier());
+    if (owner != nullptr && std::ranges::binary_search(owner->finished, id)) decisions.add_retired(id);
+    if (decisions.retired_size() == kMostChainSteps) return;
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control/chain_settings.h"
 #include "control/cluster_state.h"
 
 // The commands of group 0, by subject. Each either fails and changes nothing, or takes full effect.
@@ -16,8 +17,13 @@ struct Edit {
 Status apply_specs(Edit edit, const pb::ApplySpecs& specs);
 
 // chain_edits.cc
-// Saves `chain` as a new chain, or as the next version of `old` unless nothing differs.
+// Saves `chain` as a new chain, or as the next version of `old` unless nothing differs. A version that adds
+// taps waits for them.
 void save_chain(Edit edit, const pb::ChainRecord* old, pb::Chain chain);
+// Gives the chain its taps' present addresses.
+void readdress_chain(Edit edit, ChainId id, const FindNode& find_node);
+// Takes the step that waited for the chain's taps, unless the chain has changed since.
+void confirm_change(Edit edit, const pb::ControlCommand::Confirmed& confirmed);
 Status remove_chain(Edit edit, const pb::ChainName& name);
 Status rotate_key(Edit edit, const pb::ChainName& name);
 Status insert_function(Edit edit, const pb::ControlCommand::InsertFunction& insertion);

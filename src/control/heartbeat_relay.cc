@@ -9,6 +9,10 @@ namespace {
 constexpr Nanos kPeriod = 50 * kMillisecond;
 constexpr Nanos kTimeout = 500 * kMillisecond;
 
+// A leader may have been alone for this long. If it outlasted its followers, all their nodes would come to
+// it.
+constexpr Nanos kTimeToResign = raft::kSilenceTicks * raft::kTick;
+
 }  // namespace
 
 HeartbeatRelay::HeartbeatRelay(Runtime& runtime, raft::Host& host, Roster& roster, raft::Address self)
@@ -38,7 +42,7 @@ void HeartbeatRelay::send() {
   const auto status = host_.status(kControlGroup);
   if (!status || status->leader.empty() || status->recovering) return;
   if (status->leader == self_) {
-    in_touch_at_ = runtime_.now();
+    in_touch_at_ = runtime_.now() - kTimeToResign;
     return;
   }
   batch.set_relay(self_);

@@ -12,8 +12,29 @@ constexpr size_t kPageBytes = 512 << 10;
 // Chains by the revision at which they last changed for the node.
 using Changes = std::map<uint64_t, ChainId>;
 
+// When the chain last changed for a tap, or 0 if the tap is only to keep what it has.
+uint64_t changed_for_tap(const pb::ChainRecord& record, const std::string& tap) {
+  if (std::ranges::count(taps_of(record.chain()), tap, &pb::Tap::node) > 0)
+    return record.history().rbegin()->revision();
+  return joining_taps(record).contains(tap) ? record.changed_at() : 0;
+}
+
+pb::ChainRecord view_for(pb::ChainRecord record, const pb::NodeSpec& node) {
+  if (node.role() == pb::NodeSpec::GATEWAY) {
+    record.mutable_chain()->clear_key();
+    return record;
+  }
+  if (joining_taps(record).contains(node.name())) {
+    record.mutable_next()->set_key(record.chain().key());
+    record.mutable_chain()->Swap(record.mutable_next());
+  }
+  record.clear_next();
+  record.clear_history();
+  return record;
+}
+
 // Pages end at a chain's revision, and no two records share one, so the next page begins right after it.
-void add_page(const ClusterState& state, const Changes& changes, uint64_t since, bool for_gateway,
+void add_page(const ClusterState& state, const Changes& changes, uint64_t since, const pb::NodeSpec& node,
               pb::SyncUpdate& update) {
   size_t bytes = 0;
   for (auto next = changes.upper_bound(since); next != changes.end(); ++next) {
@@ -21,9 +42,7 @@ void add_page(const ClusterState& state, const Changes& changes, uint64_t since,
       update.set_revision(std::prev(next)->first);
       return update.set_more(true);
     }
-    pb::ChainRecord& record = *update.add_chains();
-    record = *state.chain(next->second);
-    for_gateway ? record.mutable_chain()->clear_key() : record.clear_history();
+    const pb::ChainRecord& record = *update.add_chains() = view_for(*state.chain(next->second), node);
     bytes += record.ByteSizeLong();
   }
 }
@@ -36,11 +55,11 @@ void add_work(const ClusterState& state, const pb::NodeSpec& node, uint64_t sinc
   for (const ChainId id : work.chains) {
     keep.add_ids(id);
     const pb::ChainRecord& record = *state.chain(id);
-    const uint64_t changed = is_tap(node.role()) ? record.history().rbegin()->revision() : record.revision();
+    const uint64_t changed = is_tap(node.role()) ? changed_for_tap(record, node.name()) : record.revision();
     if (changed > since) changes[changed] = id;
   }
   *update.mutable_keep() = std::move(keep);
-  add_page(state, changes, since, false, update);
+  add_page(state, changes, since, node, update);
 }
 
 void add_tenants(const ClusterState& state, uint64_t since, pb::SyncUpdate& update) {
@@ -63,7 +82,7 @@ pb::SyncUpdate news_for(const ClusterState& state, const pb::NodeSpec& node, uin
   if (since >= state.revision()) return update;
 
   if (node.role() == pb::NodeSpec::GATEWAY) {
-    add_page(state, state.chains_by_revision(), since, true, update);
+    add_page(state, state.chains_by_revision(), since, node, update);
     add_tenants(state, since, update);
   } else if (node.role() != pb::NodeSpec::LEDGER) {
     add_work(state, node, since, update);

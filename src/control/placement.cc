@@ -1,9 +1,9 @@
 #include "control/placement.h"
 
 #include <algorithm>
+#include <span>
 
 #include "control/protocol.h"
-#include "control/verifier_pool.h"
 
 namespace cw::control {
 namespace {
@@ -14,8 +14,16 @@ using Verifier = VerifierPool::Verifier;
 constexpr size_t kFewVerifiers = 3;
 constexpr Nanos kMassSilenceLimit = 4 * kSecond;
 
-constexpr size_t kMaxRepairs = 2000;  // In one command, so that applying it holds up no replica for long.
-constexpr size_t kMaxBalancingMoves = 1000;
+constexpr size_t kMaxRepairs = 500;  // In one command, so that applying it holds up no replica for long.
+constexpr size_t kMaxBalancingMoves = 500;
+
+constexpr Nanos kLongestDoubt = 16 * 60 * kSecond;
+
+// Sorted.
+std::span<const ChainId> unreached_by(const Verifier& verifier, const Roster& roster) {
+  if (!verifier.open) return {};
+  return roster.find(*verifier.name)->unreached;
+}
 
 pb::ControlCommand::Move move_of(ChainId chain, const Verifier& to, uint32_t group) {
   pb::ControlCommand::Move move;
@@ -100,12 +108,13 @@ const Verifier* better_place(const VerifierPool& pool, const BalanceRules& rules
   };
   const bool at_home = pool.is_home(owner, chain);
   const Verifier* home = pool.home_of(chain);
-  if (home != nullptr && home->open && home->share(cost) <= rules.room && (!at_home || evens_out(*home))) {
+  if (home != nullptr && home->open && !home->avoided && home->share(cost) <= rules.room &&
+      (!at_home || evens_out(*home))) {
     return home;
   }
   const Verifier* lightest = pool.least_loaded();
   const bool may_leave = !at_home || (shedding && owner.share() > rules.room);
-  return may_leave && evens_out(*lightest) ? lightest : nullptr;
+  return may_leave && lightest != nullptr && evens_out(*lightest) ? lightest : nullptr;
 }
 
 }  // namespace
@@ -133,7 +142,40 @@ Moves plan_repairs(const ClusterState& state, const Roster& roster, Nanos now) {
 
 Moves Balancer::plan(const ClusterState& state, const Roster& roster, Nanos now) {
   std::erase_if(moved_at_, [&](const auto& moved) { return now - moved.second >= rules_.rest; });
+  std::erase_if(rescued_at_, [&](const auto& rescued) { return now - rescued.second >= kLongestDoubt; });
+  std::erase_if(doubts_, [&](const auto& doubt) { return now - doubt.second.until >= kLongestDoubt; });
   VerifierPool pool(state, roster, now);
+  for (const Verifier& verifier : pool.verifiers()) {
+    const auto doubt = doubts_.find(*verifier.name);
+    if (doubt != doubts_.end() && now < doubt->second.until) pool.avoid(verifier);
+  }
+  const Moves rescues = rescue(state, roster, pool, now);
+  return rescues.empty() ? even_out(state, roster, pool, now) : rescues;
+}
+
+// A verifier cannot tell dead taps from its own broken links, so a chain is tried on one other verifier.
+Moves Balancer::rescue(const ClusterState& state, const Roster& roster, VerifierPool& pool, Nanos now) {
+  Moves moves;
+  for (const Verifier& owner : pool.verifiers()) {
+    const size_t moves_before = moves.size();
+    for (const ChainId id : unreached_by(owner, roster)) {
+      if (rescued_at_.contains(id) || !owner.work->chains.contains(id)) continue;
+      pool.avoid(owner);
+      const Verifier* to = pool.least_loaded();
+      if (to == nullptr || moves.size() == kMaxBalancingMoves) break;
+      pool.add_load(*to, pool.cost(id));
+      moves.push_back(move_of(id, *to, state.placings()[id].group));
+      rescued_at_[id] = now;
+    }
+    if (moves.size() == moves_before) continue;
+    Doubt& doubt = doubts_[*owner.name];
+    if (now >= doubt.until) doubt.length = std::clamp(2 * doubt.length, rules_.rest, kLongestDoubt);
+    doubt.until = now + doubt.length;
+  }
+  return moves;
+}
+
+Moves Balancer::even_out(const ClusterState& state, const Roster& roster, VerifierPool& pool, Nanos now) {
   Moves moves;
   for (const Verifier& owner : pool.verifiers()) {
     if (!owner.open) continue;
@@ -143,6 +185,7 @@ Moves Balancer::plan(const ClusterState& state, const Roster& roster, Nanos now)
     const bool shedding = owner.share() > rules_.full;
     for (const ChainId id : chains) {
       if (moved_at_.contains(id) || state.placings()[id].removed) continue;
+      if (std::ranges::binary_search(unreached_by(owner, roster), id)) continue;
       const Verifier* to = better_place(pool, rules_, id, owner, shedding);
       if (to == nullptr || !roster.steady(*to->name, now, rules_.settle)) continue;
       const bool going_home = pool.is_home(*to, id) && !pool.is_home(owner, id);
@@ -152,6 +195,7 @@ Moves Balancer::plan(const ClusterState& state, const Roster& roster, Nanos now)
       pool.add_load(*to, pool.cost(id));
       moves.push_back(move_of(id, *to, state.placings()[id].group));
       moved_at_[id] = now;
+      rescued_at_.erase(id);
       if (moves.size() == kMaxBalancingMoves) return moves;
     }
   }

@@ -3,8 +3,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "control/cluster_state.h"
-#include "control/roster.h"
+#include "control/verifier_pool.h"
 
 namespace cw::control {
 
@@ -23,7 +22,8 @@ struct BalanceRules {
   Nanos rest = 30 * kSecond;    // A chain that it moved stays put for this long.
 };
 
-// Moves chains between healthy verifiers: home, off full ones, and toward equal loads.
+// Moves chains between running verifiers: off those that cannot reach their taps, home, off full ones, and
+// toward equal loads.
 class Balancer {
  public:
   explicit Balancer(BalanceRules rules = {}) : rules_(rules) {}
@@ -31,8 +31,19 @@ class Balancer {
   Moves plan(const ClusterState& state, const Roster& roster, Nanos now);
 
  private:
+  // A verifier that lost chains for not reaching their taps is given none for a time, which doubles.
+  struct Doubt {
+    Nanos until = kLongAgo;
+    Nanos length = 0;
+  };
+
+  Moves rescue(const ClusterState& state, const Roster& roster, VerifierPool& pool, Nanos now);
+  Moves even_out(const ClusterState& state, const Roster& roster, VerifierPool& pool, Nanos now);
+
   const BalanceRules rules_;
-  std::unordered_map<ChainId, Nanos> moved_at_;  // Those still at rest.
+  std::unordered_map<std::string, Doubt> doubts_;
+  std::unordered_map<ChainId, Nanos> rescued_at_;  // Those whose last move was a rescue.
+  std::unordered_map<ChainId, Nanos> moved_at_;    // Those still at rest.
 };
 
 }  // namespace cw::control

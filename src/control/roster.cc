@@ -34,6 +34,8 @@ Roster::Entry& Roster::note(const std::string& node, bool first, uint64_t revisi
   entry.revision = revision;
   entry.max_lag_ms = report.max_lag_ms();
   entry.replicas.assign(report.replicas().begin(), report.replicas().end());
+  entry.finished.assign(report.finished().begin(), report.finished().end());
+  entry.unreached.assign(report.unreached().begin(), report.unreached().end());
   const size_t reporter = std::hash<std::string>()(node);
   for (const auto& load : report.loads()) {
     if (load.chain() < rates_.size()) count(load, reporter, now);

@@ -34,6 +34,8 @@ class Roster {
     uint32_t max_lag_ms = 0;
     const Relay* relay = nullptr;  // Null if it was heard directly.
     std::vector<pb::ReplicaReport> replicas;
+    std::vector<ChainId> finished;  // These two are as in NodeReport, and sorted.
+    std::vector<ChainId> unreached;
   };
 
   void hear(const ClusterState& state, const pb::SyncRequest& request, Nanos now);

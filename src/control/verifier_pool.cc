@@ -51,7 +51,13 @@ void VerifierPool::add_load(const Verifier& verifier, double load) {
   const size_t index = &verifier - verifiers_.data();
   open_by_share_.erase({verifier.share(), index});
   verifiers_[index].load += load;
-  if (verifier.open) open_by_share_.emplace(verifier.share(), index);
+  if (verifier.open && !verifier.avoided) open_by_share_.emplace(verifier.share(), index);
+}
+
+void VerifierPool::avoid(const Verifier& verifier) {
+  const size_t index = &verifier - verifiers_.data();
+  open_by_share_.erase({verifier.share(), index});
+  verifiers_[index].avoided = true;
 }
 
 }  // namespace cw::control

@@ -17,6 +17,7 @@ class VerifierPool {
     double capacity = 0;
     double load = 0;
     bool open = false;  // It is heard from, and not draining.
+    bool avoided = false;
 
     double share(double extra = 0) const { return (load + extra) / capacity; }
   };
@@ -34,10 +35,11 @@ class VerifierPool {
     return verifier.work->host == state_.placings()[chain].host;
   }
 
-  // Of the open ones. May be null.
+  // Of the open ones that are not avoided. May be null.
   const Verifier* least_loaded() const;
 
   void add_load(const Verifier& verifier, double load);
+  void avoid(const Verifier& verifier);
 
  private:
   const ClusterState& state_;

@@ -79,6 +79,14 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
     (*link)->send_frame({Frame::Type::kRequest, method, number, std::move(request)});
   }
 
+  void hang_up(const std::string& address) override {
+    // Later, since this may run within the link's own delivery of an answer.
+    loop_.post([this, address] {
+      const auto known = callees_.find(address);
+      if (known != callees_.end() && known->second->calls_pending == 0) known->second->lose("hung up");
+    });
+  }
+
   void offload(Task work, Task done) override {
     if (!worker_) worker_.emplace(1);
     boost::asio::post(*worker_, [this, work = std::move(work), done = std::move(done)]() mutable {

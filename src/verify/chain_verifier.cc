@@ -176,7 +176,7 @@ void ChainVerifier::answer(size_t point, tap::Evidence evidence, Nanos /*offset*
   parts_->logs[point].answer(std::move(evidence));
 }
 
-std::vector<Verdict> ChainVerifier::advance(size_t most) {
+std::vector<Verdict> ChainVerifier::advance(size_t most_bytes) {
   Parts& parts = *parts_;
   if (must_rewind() || !std::ranges::all_of(parts.logs, &PointLog::started)) return {};
   if (!parts.begun) parts.begin();
@@ -185,7 +185,7 @@ std::vector<Verdict> ChainVerifier::advance(size_t most) {
   parts.streams.back().set_through(parts.logs.back().through());
   for (const std::unique_ptr<Hop>& hop : parts.hops | std::views::reverse) hop->advance();
   parts.assembler.advance(parts.logs[0].through());
-  std::vector<Verdict> verdicts = parts.judge.decide(parts.assembler.read(), most);
+  std::vector<Verdict> verdicts = parts.judge.decide(parts.assembler.read(), most_bytes);
 
   const Nanos settled = parts.streams[0].through();
   for (size_t point = 0; point < parts.logs.size(); ++point) {

@@ -52,8 +52,8 @@ class ChainVerifier {
   void answer(size_t point, tap::Evidence evidence, Nanos offset);
 
   // Decides all that the input so far allows. Returns the new verdicts, in their final order.
-  // If there are `most` or more, there may be others waiting.
-  std::vector<Verdict> advance(size_t most = SIZE_MAX);
+  // If their bytes_at_most() reach `most_bytes`, there may be others waiting.
+  std::vector<Verdict> advance(size_t most_bytes = SIZE_MAX);
 
   // The oldest run of a point that a question may still name.
   uint64_t oldest_needed(size_t point) const;

@@ -12,6 +12,8 @@ namespace cw::verify {
 
 // What has been decided. A replay reports nothing up to here.
 struct Mark {
+  static constexpr uint64_t kAllBlocks = UINT64_MAX;  // As `next_block`: the chain's list is closed for good.
+
   LogId log = 0;  // The tagger's; 0 until one is seen.
   uint32_t settings_version = 0;
   uint64_t next_block = 0;  // In the log's own numbering.

@@ -23,6 +23,8 @@ bool has_tries_left(const Case& round, const ClosedBlock& block) {
   return block.flow != kPoolFlow && !round.carry->ended();
 }
 
+void use_up(size_t& room, const Verdict& verdict) { room -= std::min(room, bytes_at_most(verdict)); }
+
 }  // namespace
 
 void Judge::open(Case opened) {
@@ -43,9 +45,9 @@ ClosedBlock* Judge::unconfirmed(uint64_t flow, uint64_t number) {
   return nullptr;
 }
 
-std::vector<Verdict> Judge::decide(Nanos read, size_t most) {
+std::vector<Verdict> Judge::decide(Nanos read, size_t most_bytes) {
   std::vector<Verdict> verdicts;
-  for (; !cases_.empty(); cases_.pop()) {
+  for (size_t room = most_bytes; !cases_.empty() && room > 0; cases_.pop()) {
     Case& first = cases_.front();
     if (first.type == Case::Type::kNewLog) {
       const bool changed = mark_.settings_version != settings_version_;
@@ -58,11 +60,13 @@ std::vector<Verdict> Judge::decide(Nanos read, size_t most) {
                  .last_time = whole(first.last + first.wall_offset, kMillisecond)};
       }
     } else if (first.type != Case::Type::kRound) {
+      const size_t given = verdicts.size();
       if (!decide_strays(first, verdicts)) break;
+      if (verdicts.size() > given) use_up(room, verdicts.back());
     } else {
       // No more carriers can come once the tagger's log has ended.
       const bool log_ended = std::ranges::count(cases_, Case::Type::kNewLog, &Case::type) > 0;
-      if (!decide_round(first, log_ended ? kForever : read, most, verdicts)) break;
+      if (!decide_round(first, log_ended ? kForever : read, room, verdicts)) break;
       const uint64_t end = verdicts_given_ + verdicts.size();
       const uint64_t count = std::min<uint64_t>(first.blocks.size(), end);
       explanations_.push_back({end - count, count, first.carry->take_reading()});
@@ -72,7 +76,7 @@ std::vector<Verdict> Judge::decide(Nanos read, size_t most) {
   return verdicts;
 }
 
-bool Judge::decide_round(Case& round, Nanos read, size_t most, std::vector<Verdict>& verdicts) {
+bool Judge::decide_round(Case& round, Nanos read, size_t& room, std::vector<Verdict>& verdicts) {
   // An earlier owner gave some of its verdicts, in an order that cannot be repeated without the blocks'
   // flows.
   if (!round.whole && round.first_number < mark_.next_block) {
@@ -89,7 +93,7 @@ bool Judge::decide_round(Case& round, Nanos read, size_t most, std::vector<Verdi
   round.decided = std::max<size_t>(round.decided, mark_.next_block - round.first_number);
 
   for (; round.decided < round.blocks.size(); ++round.decided, ++mark_.next_block) {
-    if (verdicts.size() >= most) return false;
+    if (room == 0) return false;
     ClosedBlock& block = round.blocks[round.decided];
     // An open-ended record stands for a block whose flow is unknown, and for one whose number it took.
     if (block.flow == ClosedBlock::kUnknownFlow ||
@@ -101,6 +105,7 @@ bool Judge::decide_round(Case& round, Nanos read, size_t most, std::vector<Verdi
     if (block.own_carry) block.own_carry->end();
     if (block.flow == kPoolFlow) mark_.next_pool_block = block.number + 1;
     mark_.last_time = whole(verdict->last_time, kMillisecond);
+    use_up(room, *verdict);
     verdicts.push_back(std::move(*verdict));
   }
   round.carry->end();

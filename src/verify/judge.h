@@ -80,7 +80,7 @@ class Judge {
   ClosedBlock* unconfirmed(uint64_t flow, uint64_t number);
 
   // `read` is the time on the tagger's clock before which every carrier has been offered.
-  std::vector<Verdict> decide(Nanos read, size_t most);
+  std::vector<Verdict> decide(Nanos read, size_t most_bytes);
 
   // The stream's indexes no longer line up with the earlier owner's.
   void forget_saved_strays() { mark_.next_trace = 0; }
@@ -96,7 +96,7 @@ class Judge {
   std::vector<Explanation> take_explanations() { return std::exchange(explanations_, {}); }
 
  private:
-  bool decide_round(Case& round, Nanos read, size_t most, std::vector<Verdict>& verdicts);
+  bool decide_round(Case& round, Nanos read, size_t& room, std::vector<Verdict>& verdicts);
   std::optional<Verdict> decide_block(const Case& round, ClosedBlock& block, Nanos read);
   bool decide_strays(Case& strays, std::vector<Verdict>& verdicts);
   void close_log(const Case& next, Reason reason, std::vector<Verdict>& verdicts);

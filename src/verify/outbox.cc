@@ -4,13 +4,16 @@ namespace cw::verify {
 
 void Outbox::add(Item item) {
   next_sequence_ += item.verdicts.size();
-  if (items_.size() < 2 || items_.back().verdicts.size() + item.verdicts.size() > kMostInBatch) {
+  item.bytes = bytes_at_most(item.verdicts);
+  unsaved_bytes_ += item.bytes;
+  if (items_.size() < 2 || items_.back().bytes + item.bytes > kBatchBytes) {
     items_.push(std::move(item));
     if (items_.size() == 1) send();
     return;
   }
   Item& last = items_.back();
   std::ranges::move(item.verdicts, std::back_inserter(last.verdicts));
+  last.bytes += item.bytes;
   last.mark = item.mark;
   if (item.checkpoint) last.checkpoint = std::move(item.checkpoint);
 }
@@ -27,6 +30,7 @@ void Outbox::send() {
   sink_.append(std::move(batch), [this, count](const Status& status) {
     if (!status) return hooks_.refused(status.error());
     saved_sequence_ += count;
+    unsaved_bytes_ -= items_.front().bytes;
     if (items_.front().checkpoint) hooks_.saved(*items_.front().checkpoint);
     items_.pop();
     if (!items_.empty()) send();

@@ -8,13 +8,15 @@ namespace cw::verify {
 // One chain's verdicts on their way to the ledger, in order.
 class Outbox {
  public:
-  static constexpr size_t kMostInBatch = 20'000;
+  // By bytes_at_most(). An item may pass it by one verdict, and leaves ample room for its checkpoint.
+  static constexpr size_t kBatchBytes = 3 << 20;
 
   struct Item {
     std::vector<Verdict> verdicts;
     Mark mark;
     std::optional<Checkpoint> checkpoint;
     Nanos complete_without = kLongAgo;  // How far the chain is complete until this is saved.
+    size_t bytes = 0;                   // Set by add().
   };
 
   struct Hooks {
@@ -34,7 +36,7 @@ class Outbox {
   void add(Item item);
 
   bool empty() const { return items_.empty(); }
-  size_t unsaved() const { return next_sequence_ - saved_sequence_; }
+  size_t unsaved_bytes() const { return unsaved_bytes_; }
   uint64_t next_sequence() const { return next_sequence_; }
   Nanos complete_through() const { return items_.empty() ? kForever : items_.front().complete_without; }
 
@@ -46,6 +48,7 @@ class Outbox {
   uint64_t epoch_;
   uint64_t saved_sequence_;
   uint64_t next_sequence_;
+  size_t unsaved_bytes_ = 0;
   Hooks hooks_;
   Fifo<Item> items_;  // The first is in flight.
 };

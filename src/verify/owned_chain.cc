@@ -2,13 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include "verify/limits.h"
+
 namespace cw::verify {
 namespace {
 
 // Past any of these the verifier is set aside, and the taps' logs hold the backlog instead.
 constexpr Nanos kPatience = 10 * kSecond;
 constexpr size_t kMostBacklog = 8'000'000;
-constexpr size_t kMostUnsaved = 200'000;
+constexpr size_t kMostUnsavedBytes = 32 << 20;
 
 // Tampering on the first link tends to go on, and a rewind for each block would be slow.
 constexpr Nanos kEagerFor = 30 * kSecond;
@@ -19,6 +21,13 @@ constexpr Nanos kSlowCheckpointEvery = 10 * kSecond;
 constexpr uint64_t kPacketsWorthACheckpoint = 2000;
 
 constexpr Nanos kClaimRetry = 2 * kSecond;
+
+// How long a removed chain's last logs are waited for.
+constexpr Nanos kClosingPatience = 120 * kSecond;
+// Readers take a retired chain's list as whole, so a read from before its last record must by then be stale.
+constexpr Nanos kClosingNotice = 2 * kSecond;
+
+constexpr Nanos kAllTapsSilent = 2 * kSecond;
 
 void count(const Verdict& verdict, Counters& counters) {
   const auto add = [&](uint64_t& verdicts, uint64_t& packets) {
@@ -67,6 +76,7 @@ void OwnedChain::link_points() {
   for (const Point& point : points_) {
     if (point.key.side == tap::Side::kIn) links_.push_back(point.link.get());
   }
+  linked_at_ = host_.runtime.now();
 }
 
 void OwnedChain::claim() {
@@ -94,6 +104,7 @@ void OwnedChain::take_saved(const SavedChain& saved) {
   }
   mark_ = *mark;
   checkpoint_ = *checkpoint;
+  patient_since_ = host_.runtime.now();
   outbox_.emplace(host_.sink, settings_.id(), saved,
                   Outbox::Hooks{.saved = [this](const Checkpoint& stored) { release_logs(stored); },
                                 .refused =
@@ -112,6 +123,11 @@ void OwnedChain::set_settings(const pb::Chain& settings) {
     for (const pb::Function& function : chain.functions()) all += " " + function.witness().rpc_address();
     return all;
   };
+  if (settings.removed() && !settings_.removed()) {
+    settings_.set_removed(true);
+    patient_since_ = host_.runtime.now();
+    resting_ = false;
+  }
   if (settings.version() == settings_.version() && addresses(settings) == addresses(settings_)) return;
   set_aside();
   settings_ = settings;
@@ -119,7 +135,47 @@ void OwnedChain::set_settings(const pb::Chain& settings) {
   if (outbox_ && !claim_again_at_) resume();
 }
 
+void OwnedChain::wind_up() { stopped_at_ = std::min(stopped_at_, host_.runtime.now()); }
+
+bool OwnedChain::finished() const {
+  if (!settings_.removed() || !outbox_ || !outbox_->empty()) return false;
+  if (closed()) return host_.runtime.now() >= patient_since_ + kClosingNotice;
+  return complete_through() - kStallLimit - timing::kCarryLimit >= stopped_at_;
+}
+
+void OwnedChain::watch_removal(Nanos now) {
+  if (!settings_.removed()) return;
+  if (!outbox_ || !outbox_->empty()) patient_since_ = now;
+  if (now - patient_since_ >= kClosingPatience && !closed() && !finished()) close_list(now);
+}
+
+void OwnedChain::close_list(Nanos now) {
+  set_aside();
+  const Nanos until = host_.runtime.wall() / kMicrosecond * kMicrosecond;
+  const Verdict record{.log = mark_.log,
+                       .flow = kPoolFlow,
+                       .block = mark_.next_pool_block,
+                       .first_time = std::min(mark_.last_time == 0 ? until : mark_.last_time, until),
+                       .last_time = until,
+                       .settings_version = settings_.version(),
+                       .reason = Reason::kChainRemoved,
+                       .open_ended = true};
+  mark_.next_block = Mark::kAllBlocks;
+  outbox_->add({{record}, mark_, std::nullopt, decided_});
+  patient_since_ = now;
+}
+
+bool OwnedChain::unreached() const {
+  const Nanos now = host_.runtime.now();
+  const auto silence = [&](const Point& point) {
+    return now - std::max(linked_at_, point.link->last_heard());
+  };
+  const auto [least, most] = std::ranges::minmax_element(points_, {}, silence);
+  return !closed() && (silence(*least) > kAllTapsSilent || silence(*most) > kPatience);
+}
+
 void OwnedChain::resume() {
+  if (closed()) return;
   const Nanos now = host_.runtime.now();
   const bool has_cut =
       checkpoint_.settings_version == settings_.version() && checkpoint_.cursors.size() == points_.size();
@@ -217,8 +273,8 @@ void OwnedChain::work() {
   if (!verifier_) return;
   for (size_t point = 0; point < points_.size(); ++point) feed_progress(point);
   for (bool more = !clock_jumped_; more;) {
-    std::vector<Verdict> verdicts = verifier_->advance(Outbox::kMostInBatch);
-    more = verdicts.size() >= Outbox::kMostInBatch;
+    std::vector<Verdict> verdicts = verifier_->advance(Outbox::kBatchBytes);
+    more = bytes_at_most(verdicts) >= Outbox::kBatchBytes;
     emit(std::move(verdicts));
   }
   if (clock_jumped_ || verifier_->must_rewind()) {
@@ -233,7 +289,7 @@ void OwnedChain::work() {
   }
   if (const auto noise_us = verifier_->take_noise_report())
     points_[0].link->report_noise(settings_.id(), *noise_us);
-  if (verifier_->backlog() > kMostBacklog || outbox_->unsaved() > kMostUnsaved) return set_aside();
+  if (verifier_->backlog() > kMostBacklog || outbox_->unsaved_bytes() > kMostUnsavedBytes) return set_aside();
   idle_ = verifier_->idle();
   if (!idle_) stir();
 }
@@ -274,6 +330,7 @@ void OwnedChain::release_logs(const Checkpoint& saved) {
 void OwnedChain::tend() {
   if (resting_) return;
   const Nanos now = host_.runtime.now();
+  watch_removal(now);
   if (claim_again_at_) {
     if (now >= *claim_again_at_) claim();
   } else if (verifier_) {
@@ -289,7 +346,7 @@ void OwnedChain::tend() {
 
 bool OwnedChain::can_rest() const {
   const auto keeps_up = [](const Point& point) { return point.link->keeps_up(point.feed); };
-  return idle_ && outbox_->empty() && std::ranges::all_of(points_, keeps_up);
+  return idle_ && !settings_.removed() && outbox_->empty() && std::ranges::all_of(points_, keeps_up);
 }
 
 // Whether some tap has told us nothing new for a long time.

@@ -45,6 +45,15 @@ class OwnedChain final : private TapLink::Reader {
 
   void set_settings(const pb::Chain& settings);
 
+  // The chain is removed and its tagger admits no more packets. May be repeated.
+  void wind_up();
+
+  // The chain is removed, and every block has a saved verdict or a record that stands for it.
+  bool finished() const;
+
+  // Its taps have been silent for so long that another verifier might do better.
+  bool unreached() const;
+
   void work();
 
   // Call it with each depth in turn, a while apart, before work().
@@ -86,6 +95,9 @@ class OwnedChain final : private TapLink::Reader {
   bool can_rest() const;
   bool stuck(Nanos now);
   void stir();
+  void watch_removal(Nanos now);
+  void close_list(Nanos now);
+  bool closed() const { return mark_.next_block == Mark::kAllBlocks; }
   void feed_progress(size_t point);
   void emit(std::vector<Verdict> verdicts);
   bool checkpoint_due() const;
@@ -118,6 +130,9 @@ class OwnedChain final : private TapLink::Reader {
   Nanos doubt_until_ = kLongAgo;
   Nanos eager_until_ = kLongAgo;
   Nanos checkpoint_at_ = kLongAgo;
+  Nanos linked_at_ = 0;
+  Nanos stopped_at_ = kForever;  // No packet entered the chain after this.
+  Nanos patient_since_ = 0;      // Once it is removed, the last time that it waited for the ledger.
   uint64_t checkpoint_packets_ = 0;
 };
 

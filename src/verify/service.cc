@@ -101,6 +101,8 @@ VerifierStats VerifierService::stats() const {
     stats.max_lag = std::max(stats.max_lag, lag);
     stats.chains_behind += lag > kBehind ? 1 : 0;
     stats.open_blocks += chain->open_blocks();
+    if (chain->finished()) stats.finished.push_back(id);
+    if (lag > kBehind && chain->unreached()) stats.unreached.push_back(id);
     if (chain->packets() > 0) stats.chain_packets.emplace_back(id, chain->packets());
   }
   return stats;

@@ -15,6 +15,8 @@ struct VerifierStats : Counters {
   Nanos max_lag = 0;           // At most an hour.
   uint64_t open_blocks = 0;
   std::vector<std::pair<ChainId, uint64_t>> chain_packets;  // Since each was assigned; idle ones left out.
+  std::vector<ChainId> finished;                            // These two are as in OwnedChain, and sorted.
+  std::vector<ChainId> unreached;
 };
 
 // A verifier: reads the taps of the chains that it is given, and sends their verdicts to the ledger.
@@ -25,6 +27,7 @@ class VerifierService {
 
   // May be repeated, with the same or newer settings.
   void assign(const pb::Chain& settings, uint32_t group, uint64_t assignment);
+  void wind_up(ChainId chain) { chains_.at(chain)->wind_up(); }
   void unassign(ChainId chain);
 
   VerifierStats stats() const;

@@ -80,6 +80,14 @@ class Commands : public ::testing::Test {
     return directory;
   }
 
+  void confirm_web() {
+    Command command;
+    Command::Confirmed& confirmed = *command.mutable_decisions()->add_confirmed();
+    confirmed.set_chain(1);
+    confirmed.set_changed_at(state_.chain(1)->changed_at());
+    EXPECT_EQ(run(command).error(), "");
+  }
+
   void remove_web() {
     Command command;
     command.mutable_remove_chain()->set_name("web");
@@ -193,6 +201,7 @@ TEST_F(Commands, InsertAndRemoveAFunction) {
   EXPECT_THAT(run(insert).error(), HasSubstr("no function 'dpi'"));
   insert.mutable_insert_function()->set_before("firewall");
   EXPECT_EQ(run(insert).error(), "");
+  confirm_web();
   EXPECT_EQ(web().functions(0).name(), "ids");
 
   Command remove;
@@ -200,6 +209,7 @@ TEST_F(Commands, InsertAndRemoveAFunction) {
   remove.mutable_remove_function()->set_function("firewall");
   EXPECT_EQ(run(remove).error(), "");
   EXPECT_EQ(last_change(), "function 'firewall' removed");
+  confirm_web();
   EXPECT_TRUE(state_.work("w1").chains.empty());
   EXPECT_THAT(state_.work("w2").chains, ElementsAre(1));
 }

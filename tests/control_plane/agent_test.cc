@@ -1,4 +1,5 @@
 #include "control/protocol.h"
+#include "lab/fleet/connection_count.h"
 #include "tests/control_plane/fixture.h"
 
 namespace cw::fleet {
@@ -185,6 +186,19 @@ TEST(Status, ShowsWhoIsDown) {
   for (const pb::GroupStatus& group : status->groups()) EXPECT_EQ(group.healthy(), 4);
   EXPECT_NEAR(fleet.status_of("verifier-1").pps(), 1000, 20);
   EXPECT_THAT(fleet.status("nobody").error().message, HasSubstr("no node 'nobody'"));
+}
+
+TEST(Agent, HoldsOneConnectionWhileGroupZeroHasNoLeader) {
+  Started fleet({.servers = 25}, 0);
+  ConnectionCount connections(fleet.world(), 60 * kSecond);
+  for (const std::string& ledger : fleet.ledgers()) {
+    for (const std::string& other : fleet.ledgers())
+      fleet.world().network().cut(fleet.process(ledger).address(), fleet.process(other).address());
+  }
+  fleet.world().run_for(30 * kSecond);
+  EXPECT_LT(connections.take_peak(), 45);  // Of 100 agents, on each of five replicas.
+  fleet.world().network().heal();
+  EXPECT_LT(fleet.time_until_in_step(10 * kSecond), 3 * kSecond);
 }
 
 }  // namespace

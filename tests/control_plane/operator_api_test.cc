@@ -136,12 +136,16 @@ TEST_F(OperatorApi, BadRequestsNameTheirCause) {
   }
 }
 
-TEST_F(OperatorApi, WitnessThatWouldNotHearOfTheChainIsNotInserted) {
-  const Call insert{"POST", "chains/chain-0/functions", R"({"name": "ids", "witness": "witness-1"})"};
-  fleet_.world().find(fleet_.agent("witness-1").replica())->pause();
-  EXPECT_THAT(send(insert).body, HasSubstr("not in touch"));
-  fleet_.world().run_for(6 * kSecond);
-  EXPECT_EQ(send(insert).status, 200);
+TEST_F(OperatorApi, InsertionIsAnsweredOnceInEffectOrNamesTheTapThatItWaitsFor) {
+  EXPECT_TRUE(
+      json({"POST", "chains/chain-0/functions", R"({"name": "ids", "witness": "witness-1"})"})["waiting_for"]
+          .empty());
+  EXPECT_EQ(fleet_.state()->chain(1)->chain().functions_size(), 2);
+  fleet_.process("witness-2").kill();
+  EXPECT_EQ(json({"POST", "chains/chain-0/functions",
+                  R"({"name": "dpi", "witness": "witness-2"})"})["waiting_for"][0],
+            "witness-2");
+  EXPECT_EQ(json({"GET", "chains"})["chains"][0]["waiting_for"][0], "witness-2");
 }
 
 TEST_F(OperatorApi, ListsManyChainsInPages) {

@@ -209,5 +209,17 @@ TEST_F(NetRuntimeTest, NamesAMissingCertificateAndATakenPort) {
               HasSubstr("absent.pem as a certificate: No such"));
 }
 
+TEST_F(NetRuntimeTest, HangsUpOnlyAConnectionThatCarriesNoCall) {
+  const auto hang_up = [&] { caller_.thread->run([&] { caller_.runtime->hang_up(server_.address); }); };
+  auto answer = caller_.start_call(server_.address, kHold);
+  ASSERT_TRUE(server_.thread->eventually([&] { return !server_.held.empty(); }));
+  hang_up();
+  server_.thread->run([&] { server_.held.front()(std::string("late")); });
+  EXPECT_EQ(*answer.get(), "late");
+  hang_up();
+  EXPECT_TRUE(server_.thread->eventually([&] { return server_.runtime->traffic().connections == 0; }));
+  EXPECT_EQ(*caller_.call(server_.address, kEcho, "again"), "again");
+}
+
 }  // namespace
 }  // namespace cw::io

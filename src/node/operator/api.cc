@@ -3,7 +3,7 @@
 #include <charconv>
 
 #include "control/protocol.h"
-#include "control/spec_rules.h"
+#include "control/rollout.h"
 #include "control/token.h"
 #include "node/operator/listings.h"
 #include "node/operator/proto_json.h"
@@ -16,6 +16,8 @@ using http::Request;
 constexpr Nanos kStaleAfter = 5 * kSecond;  // Beyond this the operator's token may have been rotated unseen.
 constexpr Nanos kCatchUpLimit = 2 * kSecond;
 constexpr Nanos kCatchUpStep = 2 * kMillisecond;
+constexpr Nanos kRolloutLimit = 6 * kSecond;  // Enough for a new tap to give up on a replica that hangs.
+constexpr Nanos kRolloutStep = 20 * kMillisecond;
 
 std::string route(std::string_view path) { return fmt::format("/v1/operator/{}", path); }
 
@@ -146,8 +148,12 @@ void OperatorApi::add_chain_routes(http::Router& router) {
                *change.command.mutable_rotate_key() = chain_name(request);
                return Status();
              }));
-  router.add("POST", route("chains/{chain}/functions"),
-             guarded(std::bind_front(&OperatorApi::insert_function, this)));
+  router.add("POST", route("chains/{chain}/functions"), changing([](const Request& request, Change& change) {
+               auto& insertion = *change.command.mutable_insert_function();
+               *insertion.mutable_chain() = chain_name(request);
+               insertion.set_before(query(request, "before"));
+               return from_json(request.body, *insertion.mutable_function());
+             }));
   router.add("DELETE", route("chains/{chain}/functions/{function}"),
              changing([](const Request& request, Change& change) {
                auto& removal = *change.command.mutable_remove_function();
@@ -235,43 +241,36 @@ void OperatorApi::submit(Change change, Responder responder) {
           shown.set_tenant(tenant);
           shown.set_token(token);
         }
-        answer_when_known(result->revision(), runtime_.now() + kCatchUpLimit, std::move(answer), responder);
+        const Nanos patience = result->waiting().empty() ? kCatchUpLimit : kRolloutLimit;
+        answer_when_known(*result, runtime_.now() + patience, std::move(answer), responder);
       });
 }
 
-void OperatorApi::answer_when_known(uint64_t revision, Nanos deadline, pb::ChangeAnswer answer,
+void OperatorApi::answer_when_known(pb::ControlResult result, Nanos deadline, pb::ChangeAnswer answer,
                                     Responder responder) {
-  if (agent_.directory().revision() >= revision || runtime_.now() >= deadline) {
+  control::NodeNames joining;
+  for (const ChainId id : result.waiting()) {
+    const pb::ChainRecord* record = agent_.directory().find_chain(id);
+    if (record != nullptr) joining.merge(control::joining_taps(*record));
+  }
+  const bool known = agent_.directory().revision() >= result.revision();
+  if ((known && joining.empty()) || runtime_.now() >= deadline) {
+    if (!known && !result.waiting().empty()) {
+      return responder->respond(
+          http::error_response(503, "the change is saved, but may not yet be in effect"));
+    }
+    answer.mutable_waiting_for()->Assign(joining.begin(), joining.end());
     return responder->respond(response_for(answer));
   }
-  runtime_.after(kCatchUpStep, [=, this, answer = std::move(answer), responder = std::move(responder)] {
-    answer_when_known(revision, deadline, answer, responder);
-  });
+  runtime_.after(result.waiting().empty() ? kCatchUpStep : kRolloutStep,
+                 [=, this, answer = std::move(answer), responder = std::move(responder)] {
+                   answer_when_known(result, deadline, answer, responder);
+                 });
 }
 
 void OperatorApi::show_status(const std::string& node, Responder responder) {
   client_.status(node, [responder = std::move(responder)](const Result<pb::ClusterStatus>& status) {
     responder->respond(status ? response_for(*status) : response_for(status.error()));
-  });
-}
-
-// A witness drops a chain's packets until it hears of the chain, so it must be in touch with a replica now.
-void OperatorApi::insert_function(const Request& request, Responder responder) {
-  Change change;
-  auto& insertion = *change.command.mutable_insert_function();
-  *insertion.mutable_chain() = chain_name(request);
-  insertion.set_before(query(request, "before"));
-  Status read = from_json(request.body, *insertion.mutable_function());
-  const std::string witness = insertion.function().witness();
-  if (read) read = control::check_name("witness", witness);
-  if (!read) return responder->respond(response_for(read.error()));
-  client_.status(witness, [this, witness, change = std::move(change),
-                           responder = std::move(responder)](const Result<pb::ClusterStatus>& status) {
-    if (!status) return responder->respond(response_for(status.error()));
-    if (status->nodes_size() == 1 && status->nodes(0).up()) return submit(change, responder);
-    responder->respond(response_for(
-        fail(Code::kConflict,
-             "witness '{}' is not in touch with the cluster, and would drop the chain's packets", witness)));
   });
 }
 

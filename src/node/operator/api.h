@@ -31,9 +31,9 @@ class OperatorApi {
   void add_cluster_routes(http::Router& router);
 
   void submit(Change change, Responder responder);
-  void answer_when_known(uint64_t revision, Nanos deadline, pb::ChangeAnswer answer, Responder responder);
+  void answer_when_known(pb::ControlResult result, Nanos deadline, pb::ChangeAnswer answer,
+                         Responder responder);
   void show_status(const std::string& node, Responder responder);
-  void insert_function(const http::Request& request, Responder responder);
   void remove_node(const std::string& node, Responder responder);
 
   Runtime& runtime_;

@@ -5,7 +5,8 @@ namespace cw::node {
 VerifierNode::VerifierNode(Runtime& runtime, Membership membership)
     : runtime_(runtime),
       groups_(runtime),
-      sink_(runtime, groups_),
+      sink_(runtime, groups_,
+            [this](ChainId id) { return agent_.directory().find_chain(id)->chain().tenant(); }),
       verifier_(runtime, sink_),
       agent_(runtime, std::move(membership.self), std::move(membership.control),
              hooks(std::move(membership.save))) {
@@ -17,6 +18,7 @@ control::AgentHooks VerifierNode::hooks(std::function<void(std::string)> save) {
   control::AgentHooks hooks{.save = std::move(save)};
   hooks.on_chain = [this](const pb::ChainRecord& record) {
     verifier_.assign(record.chain(), record.group(), record.assignment());
+    if (record.tagger_stopped()) verifier_.wind_up(record.chain().id());
   };
   hooks.on_chain_gone = [this](ChainId id) { verifier_.unassign(id); };
   hooks.on_group = [this](const pb::Group& group) {
@@ -29,6 +31,8 @@ control::AgentHooks VerifierNode::hooks(std::function<void(std::string)> save) {
 void VerifierNode::report_load(pb::NodeReport& report) const {
   const verify::VerifierStats stats = verifier_.stats();
   report.set_max_lag_ms(stats.max_lag / kMillisecond);
+  report.mutable_finished()->Assign(stats.finished.begin(), stats.finished.end());
+  report.mutable_unreached()->Assign(stats.unreached.begin(), stats.unreached.end());
   for (const auto& [chain, packets] : stats.chain_packets) {
     pb::NodeReport::ChainLoad& load = *report.add_loads();
     load.set_chain(chain);

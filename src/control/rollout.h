@@ -1,0 +1,34 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "control.pb.h"
+
+// A change of path reaches the taps in an order that loses no packet. Taps that join learn it first, and the
+// rest once those have confirmed it. Taps that leave keep their old settings until the rest have confirmed.
+namespace cw::control {
+
+using NodeNames = std::set<std::string>;
+
+// The taps of a chain, in the order that packets cross them.
+std::vector<const pb::Tap*> taps_of(const pb::Chain& chain);
+
+// The witnesses and the exit of `chain` that `other` lacks.
+NodeNames receivers_only_in(const pb::Chain& chain, const pb::Chain& other);
+
+// What the operator last asked for, in effect or not.
+inline const pb::Chain& wanted_settings(const pb::ChainRecord& record) {
+  return record.has_next() ? record.next() : record.chain();
+}
+
+NodeNames joining_taps(const pb::ChainRecord& record);
+
+// Those that must know the record's `changed_at` before the chain's next step. Empty if there is no step.
+NodeNames awaited_taps(const pb::ChainRecord& record);
+
+// Every tap that is to keep the chain if it has it: those of its path, of its next one, and those that leave.
+NodeNames involved_taps(const pb::ChainRecord& record);
+
+}  // namespace cw::control
