@@ -30,7 +30,7 @@ function coverageBar(recent) {
 }
 
 function stateOf(chain) {
-  if (chain.removed) return pill('removed');
+  if (chain.removed && !chain.freshness.behind) return pill('removed');
   const stale = performance.now() - listedAt > STALE_MS;
   return chain.freshness.behind || stale ? pill('behind') : pill('clean', 'current');
 }
