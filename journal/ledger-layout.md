@@ -64,7 +64,8 @@ that the index would be the hard part. The profile shows the gateway's one threa
 in the kernel, with some 22,000 small socket writes a second. Spreading the status lines over time, writing eight
 streams between other events, formatting statuses without the JSON library and sending a look-up's three reads
 at once took the medians, at 3 million verdicts, from 13 and 37 ms to 2.5 and 2.9, and p99 from 102 and 153 ms to
-53 and 49. What remains is to hand a poll's news out in parts, or to spread followers over two gateways.
+53 and 49. A poll now covers 500 chains at a time, or a tenth of them, so that no read waits for the news of all
+5,000. The table is from before that, and the socket writes are as many as they were.
 
 ## Incidents
 

@@ -43,8 +43,13 @@ A verifier that dies together with its relay is replaced in about 3 s.
 | A pool of 40 verifiers (`--pool 40`) | 0.14 cores | 4,554 | 1.5 s, 3.5 s |
 | Three replicas (`--replicas 3`) | 0.28 cores | **12,027** | 1.5 s, 3.5 s |
 
-Still over the limit: three replicas at this size, and any group 0 that has no leader for several seconds, since every
-agent then visits every replica. Closing a connection when an agent moves on would end the second.
+Three replicas at this size are still over the limit.
+
+A group 0 with no leader for some seconds made every agent visit, and stay connected to, every replica: 102 connections
+on each in a test with 100 agents. Agents now hang up on the replica that they leave. That alone would trade connections
+for TLS handshakes on the very nodes that must hold an election, so after three refusals in a row an agent stays put, for
+longer as the outage goes on. At full size the peak was then still 13,318: the deposed leader counted itself in touch for
+a second longer than its followers did, and their agents all came to it. It now gives up when they do.
 
 ## Not declaring everyone dead
 
@@ -83,7 +88,7 @@ it started, because a deposed leader's view could predate its joining.
 
 - **The balancer held up the leader for 0.29 to 0.34 s**, about an election timeout. It walked 40,000 protobuf records
   and looked up each exit by name. With a dense table of host and group, the longest callback is 79 ms. Applying chains
-  still has callbacks of 0.15 to 0.27 s here.
+  had callbacks of 0.15 to 0.27 s while one command could place 2,000 chains. It now places 500.
 - **Replacing all of group 0 quickly stranded a node for good.** Taps learned new members only when their 4 s hold ended,
   by when every address they knew was gone. A change of group 0 now wakes everyone.
 - **The same test then showed a needless failover.** A replica that is voted out never learns so, and kept serving its
