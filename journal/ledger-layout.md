@@ -101,3 +101,22 @@ clock made of logged monotonic ticks, which can only run slow. A test steps ever
   head. The head could then not be parsed, so every replica would have stopped at its next start. It is `bytes` now.
 - The comparison of indexed reads with a plain search, on random histories with clock steps, tagger restarts and
   expiry, has found nothing so far.
+
+## Each call at ten times the size
+
+`lab/read_times.py` reads a tenant with 100 chains and 5,000 flows, and one with ten times both. Each figure is the
+least of five, in ms, at a load average of 75 to 125, so differences under a factor of two are noise.
+
+| Call | Small | Ten times |
+|---|---|---|
+| The last 20 verdicts; one connection | 5; 3 | 2; 3 |
+| 1,000 or 10,000 verdicts | 24 | 78 |
+| 1,000 or 10,000 flows, before and after | 17, 18 | **230, 58** |
+| Chains | 7 | 52 |
+| Incidents | 8 | 28 |
+| `observe` | 62 | 38 |
+| `observe --all --json` | 209 | 2,397 |
+
+The worst gap was a page of flows, which held the gateway's thread while each flow was built as a JSON tree, printed,
+parsed and merged. Flows are now written as text, as verdicts are. `observe --all` is linear but slow, at 30 to 50 us a
+verdict against the gateway's 8, and has not been profiled.
