@@ -136,7 +136,15 @@ void ChainVerifier::start(size_t point, const tap::LogStart& start, Nanos offset
   // A cut that is unsure at every point was made while the streams were still out of step.
   if (resumes && start.run == 0 && std::ranges::all_of(parts.options.checkpoint.cursors, &Cursor::unsure))
     parts.out_of_step_until = std::max(parts.out_of_step_until, since);
-  log.start(start.log, start.run, resumes && !cursor.unsure ? std::nullopt : std::optional(since));
+  // A replay takes a tap that was lately blind to be so up to its cursor. An extra packet that had gone to an
+  // open block may then be a stray.
+  if (!log.started() && cursor.unsure) parts.judge.forget_saved_strays();
+  // It may also rebuild an altered packet as two, skip one too few, and find one over at the first hop.
+  const std::vector<Cursor>& cursors = parts.options.checkpoint.cursors;
+  const bool may_miscount = point == 0 && std::ranges::any_of(cursors, &Cursor::unsure) &&
+                            std::ranges::any_of(cursors, [](const Cursor& each) { return each.skip > 0; });
+  log.start(start.log, start.run,
+            resumes && !cursor.unsure && !may_miscount ? std::nullopt : std::optional(since));
 
   if (point == parts.layout.exit() && lost_some) parts.note_exit_gap(since);
   if (point == parts.layout.exit()) parts.exit_syncs.push({parts.streams[point].end(), log.next_id(), since});

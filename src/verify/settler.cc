@@ -1,5 +1,7 @@
 #include "verify/settler.h"
 
+#include <bit>
+
 #include "tap/witness.h"
 
 namespace cw::verify {
@@ -38,7 +40,9 @@ Trace Settler::take(const Match& match) {
   if (trace.is(Trace::kGhost)) {
     // It was here and further down, but not in between.
     Story& story = ends_.stories.of(trace.story);
-    if (story.missed != 0) {
+    // A tap on the way that was blind may have had other settings, and sent it elsewhere by those.
+    const Points watched = story.missed >> (ends_.point + 1);
+    if (watched != 0 && std::has_single_bit(watched + 1)) {
       story.events.push_back({.kind = Kind::kReroute, .point = ends_.point, .missed = story.missed});
     } else {
       story.events.push_back({.excuse = Reason::kTapBlind, .point = static_cast<uint8_t>(ends_.point + 1)});
@@ -169,7 +173,7 @@ bool Settler::settle_new_ghost(Trace ghost, const Segment& segment) {
     story.missed = 0;
   } else if (ends_.may_send) {
     ghost.flags |= Trace::kMade;
-  } else if (ends_.may_drop && !known) {
+  } else if (!known) {
     story.arrival = {.excuse = Reason::kTapBlind, .point = ends_.point};
   } else {
     const Reason excuse = losses_.incomplete_at(segment.first) ? Reason::kLateOrInjected : Reason::kNone;

@@ -6,6 +6,8 @@ namespace cw::verify {
 namespace {
 
 constexpr Nanos kPullTimeout = 2 * kSecond;
+constexpr Nanos kErrorFades =
+    kMillisecond / 4;  // With each answer, as times placed by a rougher clock get their verdicts.
 constexpr size_t kMostQuestions = 256;  // In a pull, so that the tap's answer stays a few megabytes.
 
 }  // namespace
@@ -97,6 +99,7 @@ void TapLink::receive(const tap::Pull& pull, Nanos asked_at, Result<std::string>
   for (const tap::Lapse& lapse : answer->lapses) lapses_.add(lapse, clock_.offset());
   if (!pull.questions_only) {
     take_news(answer->news);
+    clock_error_ = std::max(clock_.error(), clock_error_ - kErrorFades);
     ++answers_;
     through_ = answer->through + clock_.offset();
     poll_due_ |= answer->more;

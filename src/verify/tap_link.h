@@ -62,7 +62,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   Nanos through() const { return through_; }
 
   const LapseHistory& lapses() const { return lapses_; }
-  Nanos clock_error() const { return clock_.error(); }
+  Nanos clock_error() const { return clock_error_; }  // Of the times that it has lately placed.
   Nanos last_heard() const { return last_heard_; }
 
  private:
@@ -98,6 +98,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   uint64_t answers_ = 0;  // That brought news.
   uint64_t boot_ = 0;
   TapClock clock_;
+  Nanos clock_error_ = 0;
   LapseHistory lapses_;
   Nanos through_ = kLongAgo;
   Nanos last_heard_ = kLongAgo;
