@@ -29,7 +29,8 @@ between logging a packet and sending it, and on waking the tap reports the same 
 ## Bugs found
 
 The first 200 seeds had 66 failures. Seed numbers are from the build of the time: any change to the product changes
-what a seed does, so each fix has a scripted test too.
+what a seed does. The first three fixes, group 0's and the claim's have scripted tests. Those from seed 1759 down were
+checked only by running their seeds again.
 
 | Seed | Symptom | Cause | Fix |
 |---|---|---|---|
@@ -40,21 +41,56 @@ what a seed does, so each fix has a scripted test too.
 | 813 | Dozens of false drops | A packet injected below a paused witness overtook the waiting ones, and its time ran out their limit at the hop above. | It went with a fix to how ghosts are placed, made for a failure with real processes. |
 | 995 | A false injection | One witness learned new settings 5 s late. The first checkpoint took every point's time from the latest log, and so forgot that the tagger had just been blind. | It takes the earliest. Real processes met the same a few minutes later. |
 | 1305, 1431 | The cluster stopped for good | A node that had joined group 0 after its founding lost its disk. Only founders offered the group a blank replica, the group needed that vote, and the node waited for the group to tell it to join. | Any ledger node offers one if it cannot reach the controller. |
+| 1585, 1688 | A chain stayed behind for good | The first claim of a verifier's earlier life arrived after its new life's. The running one became a former owner, and was refused from then on. | A former owner that asks again wins. |
+| 1759, 2122 | Blocks were skipped with no record | A round was half decided when the tagger's log overran. | An open-ended record closes it. |
+| 1924, 2849 | False injections and reroutes | Packets waited in a paused witness, whose details then went. Its blindness was dated at their arrival, seconds before they turned up. | Blindness reaches across a stall. |
+| 3946 | An altered block read as `intact` | None of its packets could be found, so no run of its was checked. | A block with the wrong count is `no_evidence`. |
+| 3336, 4869 | A false injection; a missed one, in a clean block | A replay takes a lately blind tap to be blind up to its cursor, which the first pass did not. It then counts and places extra packets differently. | The tagger counts as blind there too, and strays are not skipped by place. This treats symptoms: the checkpoint should say when the blindness ended. |
+| 4700 | Freshness was overstated by 26 ms | Times placed by a rough clock were corrected by the error of a later, better one. | The error fades slowly. |
+| 4922 | False injections | The extra packets' details had gone. | They are `tap_blind`. |
+| 5477 | False reroutes | A witness still on old settings sent packets past a new function. | No reroute is found across a blind tap. |
 
 The one known way to lose an acknowledged write was closed alongside: see
 [consensus.md](consensus.md#a-removed-disk-that-is-reused).
 
+## Figures, and what still fails
+
+A seed takes about 0.2 s of one core. **The long run does not pass.**
+
+| Run | Build | Failing seeds |
+|---|---|---|
+| Seeds 1 to 20,000, in 144 s on a quiet 32-core VM | 30d7a9c, before the fixes from seed 1585 down | 83 |
+| Those 83 again | With every fix above | 26 |
+| Seeds 1 to 300, which the suite runs | The same | 0 |
+
+The 20,000 were not run again after the last fix. The 300 are 8,963 simulated seconds with 968,934 packets, 5,247
+tamperings, 1,753 owners of chains and 96,469 claims of freshness. Readers were current again a median of 0.95 s after
+the last fault, and at worst 5.2 s.
+
+Of the 26, only seed 5370 has been traced. Some may be the checks' errors, but each counts against the product until that
+is shown. None is a shown verdict changed or lost, or a write by a former owner, going by each seed's first violation.
+
+| First violation | Seeds | What is known |
+|---|---|---|
+| A false injection | 5370, 7107, 7416, 10157, 14024, 14102, 16778, 17793 | In each a function was taken out. In 5370 its witness was paused, and later let old packets into the new chain, whose verifier no longer reads that witness's lapses. |
+| A false drop or reroute | 8332, 9411, 9939 | The drops are with logs under 200 kB. |
+| A missed injection | 7550, 7630, 10152, 10550, 11721, 11728, 14121, 15823 | Six have a tap's restart. |
+| A stray dated before what was called complete | 6126, 15662, 16046, 17385 | |
+| Readers still behind after 15 s | 9042, 16185 | |
+| `late_or_injected` 10 s after the faults | 6118 | That reason may rightly last 30 s. |
+
 ## Where the checks were wrong
 
-Each of these was a right verdict that the audit had never met. None was made to pass by widening a tolerance.
+The audit had never met these cases. The last three rows make it weaker than it was.
 
 | It demanded | Now |
 |---|---|
 | That a flow's block numbers never skip | They may skip only across an open-ended record of the same log. |
 | That every flow names its connection | If the first block went with a log, the audit finds the connection from the packets. The tenant cannot, except from findings. |
 | That an injection is in a block that left the tagger within 3 s | Within 3 s of that block's leaving the chain, not counting time in which the tagger was paused. |
-| That every injection is reported | Not one that the very next tap lost. A stray verdict may also count an excused packet beside one that it names. |
+| That every injection is reported | Not one that no tap logged, or whose every tap restarted later. That is a gap in the product too: on an idle chain nothing says so. A stray verdict may also count an excused packet beside one that it names. |
 | That a finding near an act names its connection | A finding whose details were lost has none, and must name the hop. |
+| That no block is unknown once the faults have ended | Not in the fifth of seeds with tiny logs, which any burst overruns. |
 
 For a while the freshness check passed over unverifiable strays, which we took for harmless repeats. It covers them again.
 
