@@ -31,13 +31,28 @@ estimate of a tap's clock. Keys are new at each invocation, so a seed fixes the 
 
 ### Full size
 
-**Neither full-size kill has been measured yet.** At 1 million packets/s the flows make 570,000 verdicts a second,
-which takes about 16 cores. On a machine at a load of 130 the undisturbed run gave all 9,090,024 verdicts for 16
-million packets, and they added up on every chain, with all 74 tamperings. But it ended 145 s behind, so the run was
-stopped there.
+One run each. The quiet machine is a 32-core AMD EPYC VM, with the verifier as it was at 30d7a9c.
 
-One verifier cannot keep up with 25 million packets/s. On such traffic it does about 7 million a core (see the last
-table), so the load needs four verifiers or more.
+| Case | Open blocks | Verdicts after the kill | Current again: undisturbed | killed |
+|---|---|---|---|---|
+| 1 million packets/s for 16 s, quiet machine | 256,534 | The run was cut off at a time limit | 91.5 s | |
+| The same for 5 s, on two cores of a loaded one | 253,558 | All 2,718,975 the same, 21 tampered | 42.6 s | 47.1 s |
+| 25 million packets/s for 7 s, one verifier, `--log-mib 4096`, quiet machine | 500,224 | All 3,751,266 the same; 241 tamperings | 20.5 s | 25.7 s |
+
+**The verdicts are the same, but the 5 s target is missed, and no move was timed at this size**: readers fall behind
+with no fault at all. At 1 million packets/s the flows make 570,000 verdicts a second, and under 100,000 a second
+reached the readers. The verifier is not the cause: it took 15 s of CPU for the 16 s, against 42 s for the gateways
+and 134 s for the ledgers.
+
+Part of that was the benchmark's fault. To keep the chains on one verifier it gave all exits one server, which also
+put every chain in one Raft group, so one leader's thread served all reads. It now drains the spare verifiers
+instead, and the chains spread over the groups. **The full size has not been timed since.** In a short profile of
+the new layout the ledgers' time went to RocksDB's inserts and compactions. A read also scans flow rows to name each
+verdict's connection, which is a suspect but was not measured.
+
+One verifier cannot keep up with 25 million packets/s: it is behind, and not wrong. On such traffic it does about
+7 million a core (see the last table), so the load needs four or more. `--verifiers` shares it out, and has not been run
+at that size. The run above had logs eight times the default, so that none overran.
 
 ### Small: 10,000 flows at 20,000 packets/s
 
@@ -85,5 +100,4 @@ and a move left readers behind until 4.7 s. On the 500 chains no reader was behi
 
 - That 500,000 flows mean 500,000 open blocks. A block closes with its chain's round, about twice a second, once
   its flow has paused for 100 ms. At a mean of 2 packets/s under half of the flows have one open. At 50 packets/s all do.
-- That the verifier would be the main cost. For 9.1 million verdicts it took 21 s of CPU, the gateways 37 s, and the
-  five ledgers 157 s.
+- That the verifier would be the main cost. At a verdict for every two packets, the ledgers are.

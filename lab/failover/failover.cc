@@ -38,7 +38,7 @@ Result<std::unique_ptr<Failover>> Failover::prepare(const Settings& settings) {
   return failover;
 }
 
-// The controller keeps a chain on its exit's server while the verifiers there have room.
+// The verifiers claim such capacity that the controller never moves a chain to even out their load.
 Status Failover::found() {
   Result<Plan> plan =
       make_plan({.servers_per_host = settings_.servers,
@@ -49,12 +49,8 @@ Status Failover::found() {
                 {.rates = chain_rates_for(settings_), .flows = pb::FLOWS_CONNECTION}, folder_.path());
   if (!plan) return plan.error();
   plan_ = std::move(*plan);
-  size_t verifiers = 0;
   for (node::NodeSettings& node : plan_.settings.nodes) {
-    const bool verifier = node.role == node::Role::kVerifier;
-    if (verifier) node.capacity_pps = UINT32_MAX;
-    if (node.role == node::Role::kExit || (verifier && ++verifiers <= settings_.verifiers))
-      node.server = "home";
+    if (node.role == node::Role::kVerifier) node.capacity_pps = UINT32_MAX;
   }
   return found_cluster(plan_);
 }
@@ -109,6 +105,7 @@ Result<Failover::Figures> Failover::run(const Disturbance& disturbance) {
   auto started = TaplessCluster::start(plan_);
   if (!started) return started.error();
   TaplessCluster& cluster = **started;
+  if (Status gathered = cluster.gather_chains(settings_.verifiers); !gathered) return gathered.error();
   const node::DataFolder& data = plan_.settings.data;
   const Nanos due = kTrafficStart + settings_.disturb_after;
   const Nanos end = kTrafficStart + settings_.duration;

@@ -6,6 +6,7 @@
 #include "io/net_runtime.h"
 #include "lab/faults/tenant_client.h"
 #include "lab/live/cost_meter.h"
+#include "lab/live/station_runner.h"
 
 namespace cw::lab {
 namespace {
@@ -58,11 +59,30 @@ Result<std::map<std::string, pb::Chain>> TaplessCluster::chains() const {
   return chains;
 }
 
-Status TaplessCluster::drain(const std::string& node) const {
+Status TaplessCluster::gather_chains(size_t verifiers) const {
+  const auto name = [](size_t index) { return fmt::format("verifier-{}", index + 1); };
+  const auto on_spares = [&](const std::string& action) {
+    Status done;
+    for (size_t index = verifiers; done && index < plan_.shape.pooled_verifiers; ++index)
+      done = operate(name(index), action);
+    return done;
+  };
+  if (Status draining = on_spares("drain"); !draining) return draining;
+  for (const Nanos limit = lab_now() + kStartLimit; lab_now() < limit;
+       sleep_until(lab_now() + kSecond / 10)) {
+    size_t chains = 0;
+    for (size_t index = 0; index < verifiers; ++index)
+      chains += std::llround(metric(name(index), "chainwitness_chains").value_or(0));
+    if (chains == plan_.chains.size()) return on_spares("undrain");
+  }
+  return fail(Code::kUnavailable, "the spare verifiers kept their chains");
+}
+
+Status TaplessCluster::operate(const std::string& node, const std::string& action) const {
   auto http = open_gateways(plan_, plan_.settings.data.operator_token(), 0);
   if (!http) return http.error();
-  const auto answer =
-      cli::OperatorClient(std::move(*http), false).ask<pb::ChangeAnswer>("POST", "nodes/" + node + "/drain");
+  const auto answer = cli::OperatorClient(std::move(*http), false)
+                          .ask<pb::ChangeAnswer>("POST", "nodes/" + node + "/" + action);
   return answer ? Status() : answer.error();
 }
 

@@ -17,7 +17,10 @@ class TaplessCluster {
   // Every chain's settings, key and all, by name. It gets them as the taggers would.
   Result<std::map<std::string, pb::Chain>> chains() const;
 
-  Status drain(const std::string& node) const;
+  // Leaves all the chains with the first `verifiers`, and the others free to take some.
+  Status gather_chains(size_t verifiers) const;
+
+  Status drain(const std::string& node) const { return operate(node, "drain"); }
 
   // One of a node's metrics, if the node answers.
   std::optional<double> metric(const std::string& node, const std::string& name) const;
@@ -27,6 +30,8 @@ class TaplessCluster {
 
  private:
   explicit TaplessCluster(const Plan& plan) : plan_(plan) {}
+
+  Status operate(const std::string& node, const std::string& action) const;
 
   const Plan& plan_;
   io::TempFolder folder_;
