@@ -24,12 +24,15 @@ total, which must be exact. `tests/lab/checker_test.cc` plants each fault.
 
 What it cannot see: a packet moved between two neighbouring blocks within the blur, with both counts changed to
 match; and a connection's block taking packets from the pool on a chain of over 10,000 packets, which the
-tagger's 32-bit tags make legitimate (`shared_tags` counts them). At first that excuse needed one of the connection's
-own packets in the block. Busy runs then showed a clean one-packet block that "no packet fitted", on a transfer's flow
-from the start of the run. The tagger remembers a flow for 15 s, so most tags that a new connection can hit belong to
-transfers that have ended. At 60,000 packets/s on a chain we estimate one such hit a minute. The checker now asks instead
-that enough packets left at that time. We inferred this cause from the verdict and the odds; the lab has no key with
-which to compute the two tags.
+tagger's 32-bit tags make legitimate (`shared_tags` counts them). Four of eight runs with chains of over 100,000 packets/s
+had some. At first that excuse needed one of the connection's own packets in the block, which is wrong: the tagger
+remembers a flow for 15 s, and about a third of the mix's calls are silent or over. The checker now asks instead that
+enough packets left at that time.
+
+We looked at this because one run showed a clean one-packet block that no packet fitted. **Its cause is not known.** It
+was on a transfer's flow, and those are only 3% of flows, so a shared tag is a poor fit. A verdict so late that the checker
+had let the packet go, or packets reordered on their way to the first link, would look the same. Such a block would now
+count in `shared_tags`, and only the chain's exact total would catch a real miscount.
 
 ## Whose loss is it
 

@@ -115,8 +115,8 @@ each of eight hops. Only a way around those sockets, such as AF_XDP, or fewer ho
 **Two wrong answers turned up.** At 500,000 packets/s, with the lab 400 ms late and sockets of both
 the lab and the taps overflowing, 99 packets that vanished at the firewall were in clean blocks and 1,468 blocks counted
 policy drops that the lab had not made. We suspect the witness's return socket overflowed long after they had entered,
-but did not confirm it. In one other run of about forty, a one-packet block's time fitted no packet, most likely through
-[a shared tag](checker.md#which-packets-are-in-a-block).
+but did not confirm it. In one other run of about forty, a one-packet block's time fitted no packet; that is
+[unexplained](checker.md#which-packets-are-in-a-block).
 
 ## The tagger's own lateness
 
