@@ -65,7 +65,9 @@ in the kernel, with some 22,000 small socket writes a second. Spreading the stat
 streams between other events, formatting statuses without the JSON library and sending a look-up's three reads
 at once took the medians, at 3 million verdicts, from 13 and 37 ms to 2.5 and 2.9, and p99 from 102 and 153 ms to
 53 and 49. A poll now covers 500 chains at a time, or a tenth of them, so that no read waits for the news of all
-5,000. The table is from before that, and the socket writes are as many as they were.
+5,000. The table is from before that, the socket writes are as many as they were, and no gain has been shown. At 3 million
+verdicts, under loads that differed, a flow's p99 was 144 ms with parts and 40 without. Run side by side on a saturated
+machine it was 403 and 289 ms with parts, and 340 and 365 without. It needs a quiet machine.
 
 ## Incidents
 

@@ -50,6 +50,7 @@ on each in a test with 100 agents. Agents now hang up on the replica that they l
 for TLS handshakes on the very nodes that must hold an election, so after three refusals in a row an agent stays put, for
 longer as the outage goes on. At full size the peak was then still 13,318: the deposed leader counted itself in touch for
 a second longer than its followers did, and their agents all came to it. It now gives up when they do.
+The peak through 20 s without a leader is 7,344, at the price of 121,000 new connections, and no chain moves afterwards.
 
 ## Not declaring everyone dead
 
@@ -88,7 +89,8 @@ it started, because a deposed leader's view could predate its joining.
 
 - **The balancer held up the leader for 0.29 to 0.34 s**, about an election timeout. It walked 40,000 protobuf records
   and looked up each exit by name. With a dense table of host and group, the longest callback is 79 ms. Applying chains
-  had callbacks of 0.15 to 0.27 s while one command could place 2,000 chains. It now places 500.
+  still has callbacks of 0.15 to 0.27 s here. I guessed at the command that places 2,000 chains, but with 500 the longest
+  was 0.22 s and placing took 7.9 s instead of 1.9, so that was undone. The cause has not been found.
 - **Replacing all of group 0 quickly stranded a node for good.** Taps learned new members only when their 4 s hold ended,
   by when every address they knew was gone. A change of group 0 now wakes everyone.
 - **The same test then showed a needless failover.** A replica that is voted out never learns so, and kept serving its

@@ -75,8 +75,8 @@ class Tenant:
                  "flows, a fifth": f"chains/c0/flows?limit={page}",
                  "connection": f"chains/c0/connection?{CONNECTION}"}
         commands = ["observe c0", "observe c0 --all", "observe c0 --all --json", "flows c0", "incidents"]
-        return ({f"GET {name}": least_ms(partial(self.get, port, f"/v1/{path}")) for name, path in calls.items()}
-                | {line: least_ms(partial(self.run, f"{line} --tenant {self.name}")) for line in commands})
+        api = {f"GET {name}": least_ms(partial(self.get, port, f"/v1/{to}")) for name, to in calls.items()}
+        return api | {line: least_ms(partial(self.run, f"{line} --tenant {self.name}")) for line in commands}
 
 
 def main() -> None:

@@ -14,8 +14,8 @@ using Verifier = VerifierPool::Verifier;
 constexpr size_t kFewVerifiers = 3;
 constexpr Nanos kMassSilenceLimit = 4 * kSecond;
 
-constexpr size_t kMaxRepairs = 500;  // In one command, so that applying it holds up no replica for long.
-constexpr size_t kMaxBalancingMoves = 500;
+constexpr size_t kMaxRepairs = 2000;  // In one command, so that applying it holds up no replica for long.
+constexpr size_t kMaxBalancingMoves = 1000;
 
 constexpr Nanos kLongestDoubt = 16 * 60 * kSecond;
 
