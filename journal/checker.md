@@ -23,16 +23,14 @@ clean, unless the neighbour is itself tampered or unknown; and a count that is o
 total, which must be exact. `tests/lab/checker_test.cc` plants each fault.
 
 What it cannot see: a packet moved between two neighbouring blocks within the blur, with both counts changed to
-match; and a connection's block taking packets from the pool on a chain of over 10,000 packets, which the
+match; and a connection's block taking packets from the pool on a chain of over 100,000 packets, which the
 tagger's 32-bit tags make legitimate (`shared_tags` counts them). Four of eight runs with chains of over 100,000 packets/s
-had some. At first that excuse needed one of the connection's own packets in the block, which is wrong: the tagger
-remembers a flow for 15 s, and about a third of the mix's calls are silent or over. The checker now asks instead that
-enough packets left at that time.
+had some. That excuse needs one of the connection's own packets in the block. It is too strict for a flow that is
+silent or over, which the tagger remembers for 15 s, but the looser one that we tried was worse (below).
 
 We looked at this because one run showed a clean one-packet block that no packet fitted. **Its cause is not known.** It
 was on a transfer's flow, and those are only 3% of flows, so a shared tag is a poor fit. A verdict so late that the checker
-had let the packet go, or packets reordered on their way to the first link, would look the same. Such a block would now
-count in `shared_tags`, and only the chain's exact total would catch a real miscount.
+had let the packet go, or packets reordered on their way to the first link, would look the same. 
 
 ## Whose loss is it
 
@@ -95,3 +93,9 @@ by side; [the data plane's entry](data-plane.md#a-lab-that-can-keep-a-tap-busy) 
   injection on one connection and link, read as one modification.
 - One run under heavy tampering counted six injections on quiet chains as never reported. It kept no log of its
   verdicts, which is why `--verdict-log` exists; six more runs did not repeat it, and it is unexplained.
+
+## A looser excuse that was taken back
+
+For a time a connection's block could be excused as a shared tag with none of its own packets in it, on chains of over
+10,000 packets. A review found that this compared no tags, had no cap, and excused a failure that was still unexplained.
+The stricter rule is back, so a busy run may again report that failure as `packet_count`.

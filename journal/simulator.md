@@ -94,6 +94,10 @@ The audit had never met these cases. The last three rows make it weaker than it 
 
 For a while the freshness check passed over unverifiable strays, which we took for harmless repeats. It covers them again.
 
+A review judged that four of the audit's excuses could hide a broken promise, and they are **not yet tightened**: an
+injection is excused however much later its taps restart; one unnamed packet excuses any number nearby; a finding
+with no connection is matched without using it up; and seeds with tiny logs skip the whole check after the faults.
+
 ## What it does not show
 
 - Faults begin once every chain is current. A chain whose very first log is lost before any verifier has saved its id

@@ -15,7 +15,8 @@ namespace {
 
 using Report = nlohmann::ordered_json;
 
-constexpr Nanos kWarmUp = 2 * kSecond;
+constexpr Nanos kWarmUp =
+    1200 * kMillisecond;  // Two rounds. Simulating the taps takes far longer than verifying.
 
 struct VerifierFigures {
   double packets_per_second = 0;
@@ -60,18 +61,18 @@ struct Options {
   std::string flows = "auto";
 };
 
-Nanos simulated_time(double seconds) { return static_cast<Nanos>(std::max(1.0, seconds) * kSecond); }
+Nanos simulated_time(double seconds) { return static_cast<Nanos>(std::max(0.5, seconds) * kSecond); }
 
 Result<Report> measure_core(const Options& options) {
   const Result<CoreTaggerFigures> tagger =
       measure_core_tagger({.seed = options.seed, .seconds = options.seconds / 6});
   if (!tagger) return tagger.error();
   const Result<VerifierFigures> pooled =
-      measure_verifier({.seed = options.seed}, simulated_time(options.seconds / 5));
+      measure_verifier({.seed = options.seed}, simulated_time(options.seconds / 13));
   if (!pooled) return pooled.error();
   const Result<VerifierFigures> apart =
       measure_verifier({.seed = options.seed, .rate = 2e6, .flows = pb::FLOWS_CONNECTION},
-                       simulated_time(options.seconds / 20));
+                       simulated_time(options.seconds / 40));
   if (!apart) return apart.error();
   const Result<LedgerFigures> ledger = measure_ledger({.seed = options.seed, .seconds = options.seconds / 5});
   if (!ledger) return ledger.error();

@@ -16,9 +16,6 @@ constexpr Nanos kOpenBlockReach = 1500 * kMillisecond;
 // The longest that a packet which the first link never saw may have waited for the tagger.
 constexpr Nanos kUnseenReach = 30 * kSecond;
 
-// In packets. On a smaller chain, the odds that a connection hits a flow's tag are about 1 in 10,000.
-constexpr uint64_t kLargeChain = 10'000;
-
 bool may_be_reported(const Departure* packet) {
   return packet->fate != Fate::kDelivered && packet->fate != Fate::kBlocked &&
          packet->fate != Fate::kLostByTap;
@@ -81,14 +78,9 @@ bool ChainChecker::check_counts(const Reading& reading, const Bounds& bounds) {
   if (verdict.flow == kStrayFlow) return true;
 
   // The tagger knows connections by a 32-bit tag, so on a large chain a connection's block now and then
-  // takes in another's packets, even seconds after its own have ended. There must have been such packets at
-  // the time, and the chain's total still has to be exact.
+  // takes in another's packet. The chain's total still has to be exact.
   const uint64_t extra = verdict.packets - std::min<uint64_t>(verdict.packets, bounds.most_packets);
-  std::vector<Departure*> at_the_time;
-  if (extra > 0 && reading.connection != 0 && totals_.departed > kLargeChain) {
-    departures_.find(verdict.first_time, verdict.last_time, at_the_time);
-  }
-  const bool shared_tag = at_the_time.size() >= verdict.packets;
+  const bool shared_tag = reading.connection != 0 && !members_.empty() && totals_.departed > 100'000;
   if (shared_tag) tally_.shared_tags += extra;
 
   // The blocks that would account for the rest are never told after a tagger's restart, and may be still to
