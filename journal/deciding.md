@@ -63,6 +63,21 @@ them; a chain's first log has no such record.
 
 The capture-file tests found that a run wholly lost, with no entry capture, left later blocks with no verdict.
 
+## What live runs found
+
+- **Evidence of 58 bytes a packet under 10 ms of jitter.** Any run whose last packet was 5 ms late was read in full, in
+  case the packet was a sender's repeat, and the read-ahead then fetched all the rest. Now such a run is accepted if the
+  next one adds up too: 1.7 bytes in a like run.
+- **Drops read as modifications.** Pairing a lost packet with a ghost up to an eighth of a run away got 99.83% of kinds
+  right. Within 2 places plus a 128th of the run, and never with a copy, it gets 99.98%. One place fewer broke two
+  capture tests.
+- **An IPS's resets went uncounted** when no block was open, as they were kept in a counter that a replay forgot. They
+  are now strays.
+- **Waits add up.** With 1% of packets tampered with on all hops, the median verdict takes 2 s. Not fixed.
+
+[simulator.md](simulator.md) and [fault-checks.md](fault-checks.md) have the many bugs in replays. Most came from one
+choice here: checkpoints that count packets, so that a replay which has lost one tap's log is out of step with the rest.
+
 ## Wrong guesses
 
 - That a median of 25 delay steps would do as a noise estimate. It was off by 12% at random and read low on busy

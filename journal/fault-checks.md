@@ -90,3 +90,8 @@ all five), two partitions, slow disks, a pause, and a power cut of a server. No 
 summaries hold 35,311 blocks, 42,628 verdicts re-read and no violation. Of 2,596 tamperings, 2,592 were reported
 exactly, one was in a block of unknown contents, and three drops on spread chains were in tampered blocks whose
 findings the checker could not match to them.
+
+## The last run on one machine
+
+At `a201688`, `faults --seconds 100` with seed 31, and with `--overlap` on seeds 32 and 33, side by side with other work:
+271 faults, 25,274 blocks and no violation. The slowest recoveries were 3.3, 10.3 and 7.9 s.
