@@ -62,8 +62,13 @@ A seed takes about 0.2 s of one core. **The long run does not pass.**
 | Seeds 1 to 20,000, in 144 s on a quiet 32-core VM | 30d7a9c, before the fixes from seed 1585 down | 83 |
 | Those 83 again | With every fix above | 26 |
 | Seeds 1 to 300, which the suite runs | The same | 0 |
+| Seeds 1 to 20,000 again | a201688, after every fix; seeds no longer play out as in the first run | **30** |
 
-The 20,000 were not run again after the last fix. The 300 are 8,963 simulated seconds with 968,934 packets, 5,247
+By first violation the 30 are 16 false `tampered`, 8 stale reads, 5 missed injections and 1 unknown block: seeds 1965,
+2598, 3121, 5370, 5612, 6118, 6490, 7107, 7416, 9411, 9535, 9762, 9939, 10157, 10550, 11721, 11728, 13647, 14121, 14124,
+15662, 15823, 15826, 16046, 16778, 17276, 17310, 17385, 17993 and 19127.
+
+The 300 are 8,963 simulated seconds with 968,934 packets, 5,247
 tamperings, 1,753 owners of chains and 96,469 claims of freshness. Readers were current again a median of 0.95 s after
 the last fault, and at worst 5.2 s.
 
