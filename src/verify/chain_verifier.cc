@@ -179,7 +179,7 @@ std::vector<ChainVerifier::Question> ChainVerifier::take_questions() {
   return questions;
 }
 
-void ChainVerifier::answer(size_t point, tap::Evidence evidence, Nanos /*offset*/) {
+void ChainVerifier::answer(size_t point, tap::Evidence evidence) {
   if (point == 0) parts_->sums.answer(evidence);
   parts_->logs[point].answer(std::move(evidence));
 }

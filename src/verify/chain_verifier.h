@@ -49,7 +49,7 @@ class ChainVerifier {
 
   // Every question needs an answer in the end, if only an empty one.
   std::vector<Question> take_questions();
-  void answer(size_t point, tap::Evidence evidence, Nanos offset);
+  void answer(size_t point, tap::Evidence evidence);
 
   // Decides all that the input so far allows. Returns the new verdicts, in their final order.
   // If their bytes_at_most() reach `most_bytes`, there may be others waiting.

@@ -224,7 +224,7 @@ void OwnedChain::on_runs(size_t point, std::vector<tap::Run> runs, Nanos offset)
 }
 
 void OwnedChain::on_evidence(size_t point, tap::Evidence evidence) {
-  verifier_->answer(point, std::move(evidence), 0);
+  verifier_->answer(point, std::move(evidence));
   host_.wake(settings_.id(), points_[point].link.get());
 }
 

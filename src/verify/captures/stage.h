@@ -27,7 +27,7 @@ class Stage {
     const LogId asked = std::exchange(question.log, log_.id());
     tap::Evidence evidence = log_.answer(question);
     evidence.question.log = asked;
-    verifier_.answer(point_, std::move(evidence), 0);
+    verifier_.answer(point_, std::move(evidence));
   }
 
   // Frees what the verifier can no longer ask for.
