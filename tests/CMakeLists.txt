@@ -46,3 +46,7 @@ add_test(NAME AlertRules COMMAND promtool test rules ${CMAKE_CURRENT_SOURCE_DIR}
 
 add_test(NAME WitnessInNamespaces COMMAND ${CMAKE_SOURCE_DIR}/lab/netns/prove.sh $<TARGET_FILE:chainwitness>)
 set_tests_properties(WitnessInNamespaces PROPERTIES SKIP_RETURN_CODE 77 RUN_SERIAL ON)
+
+add_test(NAME ReleasedDataOpensWhole
+         COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/released/check.py ${CMAKE_BINARY_DIR})
+set_tests_properties(ReleasedDataOpensWhole PROPERTIES RUN_SERIAL ON)

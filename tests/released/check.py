@@ -1,0 +1,80 @@
+"""Opens what each release stored (see record.py) with the programs in the folder given as the argument."""
+
+import subprocess
+import sys
+import tempfile
+import tomllib
+import unittest
+from pathlib import Path
+from typing import Any, Iterator
+
+from deployment import Deployment, objects, wait_for
+
+PROGRAMS = Path(sys.argv.pop(1))
+ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
+UNORDERED = {"incidents": "id", "flows": "flow"}
+
+
+def as_then(now: Any, then: Any) -> Any:
+    """`now` without the fields that have been added since."""
+    if isinstance(now, dict) and isinstance(then, dict):
+        return {name: as_then(value, then[name]) for name, value in now.items() if name in then}
+    if isinstance(now, list) and isinstance(then, list) and len(now) == len(then):
+        return [as_then(*pair) for pair in zip(now, then)]
+    return now
+
+
+class Released(unittest.TestCase):
+    def releases(self) -> Iterator[tuple[Deployment, Any]]:
+        self.assertTrue(ARCHIVES)
+        for archive in ARCHIVES:
+            with tempfile.TemporaryDirectory() as folder:
+                subprocess.run(["tar", "--no-same-owner", "-xf", archive, "-C", folder], check=True)
+                answers = objects(Path(folder, "answers.json").read_text())[0]
+                yield Deployment(PROGRAMS, Path(folder)), answers
+
+    def expect_stored(self, cluster: Deployment, answers: Any) -> None:
+        """A list may have grown, since the restart ends the taggers' logs."""
+        chains = tomllib.loads(answers["chains"])
+        self.assertEqual(as_then(tomllib.loads(cluster.run("chain", "list", "--toml")), chains), chains)
+        for words, then in answers["reads"]:
+            now = objects(cluster.run(*words, "--json"))
+            self.assertTrue(0 < len(then) <= len(now), f"{words}: {len(now)} of {len(then)}")
+            if key := UNORDERED.get(words[0]):
+                by_key = {item[key]: item for item in now}
+                then = [item for item in then if item["type"] != "coverage_lost"]  # Those may grow.
+                now = [by_key.get(item[key]) for item in then]
+            for new, old in zip(now, then):
+                self.assertEqual(as_then(new, old), old, words)
+
+    def expect_new_verdicts(self, cluster: Deployment) -> None:
+        def verdicts() -> list[Any]:
+            token = "chainwitness-data/tenants/globex.token"
+            return objects(cluster.run("observe", "--all", "--json", "--token-file", token))
+
+        def judged_more() -> bool:
+            cluster.send(101, 2)
+            return any(verdict["verdict"] == "clean" for verdict in verdicts()[before:])
+
+        before = len(verdicts())
+        wait_for("a new clean verdict", judged_more)
+        after = verdicts()
+        self.assertEqual([verdict["sequence"] for verdict in after], list(range(len(after))))
+        self.assertNotIn("tampered", {verdict["verdict"] for verdict in after})
+
+    def test_a_tagged_capture_gets_the_same_verdicts(self) -> None:
+        for cluster, answers in self.releases():
+            words, then = answers["verify"]
+            self.assertEqual(as_then(objects(cluster.run(*words)), then), then)
+
+    def test_a_cluster_opens_whole_carries_on_and_opens_again(self) -> None:
+        for cluster, answers in self.releases():
+            for _ in range(2):
+                with cluster.running():
+                    cluster.wait_current("web")
+                    self.expect_stored(cluster, answers)
+                    self.expect_new_verdicts(cluster)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,131 @@
+"""Stores what a release writes, and what it answers, for check.py.
+
+Run it once for each release, with that release's programs:
+
+    python3 tests/released/record.py build tests/released/VERSION.tar.xz
+
+The traffic is made up, and the keys and tokens in an archive guard nothing else.
+"""
+
+import json
+import shutil
+import sys
+import tarfile
+import tempfile
+import time
+from pathlib import Path
+from typing import Any
+
+from deployment import HOST, Deployment, objects
+
+FUNCTIONS = ("firewall", "ids", "dpi")
+TAPS = [9100, 9101, 9103, 9104, 9106, 9107, 9200]
+ODD_NAME = 'büro "7"'
+
+
+def chain(tenant: str, name: str, vni: int, more: str = "") -> str:
+    return f"""[[chain]]
+tenant = "{tenant}"
+name = '{name}'
+vni = {vni}
+tagger = "tagger"
+exit = "exit"
+egress = "{HOST}:9907"
+{more}
+"""
+
+
+def settings() -> str:
+    text = 'first_port = 9000\nreplicas = 3\ngroups = 2\nretention = "36500d"\n'
+    for role in ("tagger", "witness", "exit", "verifier", "ledger", "gateway"):
+        text += f'[[node]]\nrole = "{role}"\nhost = "{HOST}"\n'
+        text += "count = 3\n" * (role in ("witness", "ledger"))
+    text += '[[tenant]]\nname = "acme"\n[[tenant]]\nname = "globex"\n'
+    text += chain("acme", "web", 100, f'flows = "connection"\nexit_via = "{HOST}:9906"')
+    for i, name in enumerate(FUNCTIONS):
+        text += f'[[chain.function]]\nname = "{name}"\nwitness = "witness-{i + 1}"\n'
+        text += f'via = "{HOST}:{9900 + 2 * i}"\naddress = "{HOST}:{9901 + 2 * i}"\n'
+        text += "may_drop = true\n" * (name == "firewall")
+    return text + chain("globex", ODD_NAME, 101, "mac_bits = 48") + chain("acme", "old", 102)
+
+
+def live_a_little(cluster: Deployment) -> None:
+    cluster.wait_current("web")
+    cluster.send(102, 3)
+    cluster.run("chain", "remove", "old")
+    cluster.send(101, 3)
+    cluster.run("chain", "rotate-key", ODD_NAME)
+    cluster.send(101, 3)
+    taps = ",".join(f"{HOST}:{port}" for port in TAPS)
+    path = f"--vni 100 --listen {HOST}:9900 --tagger {HOST}:9000 --taps {taps} --tamper 0.002 --rate 500"
+    cluster.run("path", *path.split(), "--seconds", "25", program="chainwitness-lab")
+    cluster.run("tenant", "add", "gone")
+    cluster.run("tenant", "remove", "gone")
+    time.sleep(6)  # For the last verdicts.
+
+
+def questions(cluster: Deployment) -> list[list[str]]:
+    """Between them they use each of the ledger's indexes, and each kind of token."""
+    tampered = objects(cluster.run("observe", "web", "--verdict", "tampered", "--json"))[0]
+    finding = tampered["findings"][0]
+    connection = [
+        f"--{name.replace('_', '-')}={finding[name]}"
+        for name in ("src_ip", "src_port", "dest_ip", "dest_port", "proto")
+    ]
+    web = ["observe", "web", "--all"]
+    return [
+        web + ["--token-file", "chainwitness-data/tenants/acme.token"],
+        web + ["--verdict", "tampered"],
+        web + ["--flow", tampered["flow"]],
+        web + ["--port", str(finding["src_port"])],
+        web + connection,
+        ["observe", "web", "--cursor", tampered["cursor"]],
+        ["observe", "old", "--all"],
+        ["observe", "--all", "--token-file", "chainwitness-data/tenants/globex.token"],
+        ["flows", "web"],
+        ["incidents", "--all", "--chain", "web"],
+        ["incidents", "--all", "--chain", ODD_NAME],
+        ["tenant", "list"],
+        ["retention"],
+    ]
+
+
+def tag_a_capture(cluster: Deployment) -> list[str]:
+    """Returns the command that verifies it."""
+    cluster.run("capture", "in.pcap", "--packets", "3000", program="chainwitness-lab")
+    cluster.run("keygen", "key")
+    cluster.run(*"tag in.pcap --key key --out tagged.pcap --manifest manifest".split())
+    (cluster.folder / "in.pcap").unlink()
+    return "verify tagged.pcap --key key --manifest manifest --entry tagged.pcap --json".split()
+
+
+def record(cluster: Deployment) -> dict[str, Any]:
+    (cluster.folder / "cluster.toml").write_text(settings())
+    verify = tag_a_capture(cluster)
+    with cluster.running():
+        live_a_little(cluster)
+    with cluster.running():  # A restart leaves RocksDB with tables as well as a log.
+        cluster.wait_current("web")
+        cluster.send(101, 3)
+        time.sleep(6)
+        return {
+            "verify": [verify, objects(cluster.run(*verify))],
+            "chains": cluster.run("chain", "list", "--toml"),
+            "reads": [[words, objects(cluster.run(*words, "--json"))] for words in questions(cluster)],
+        }
+
+
+def main(programs: str, archive: str) -> None:
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        (folder / "answers.json").write_text(json.dumps(record(Deployment(Path(programs), folder))))
+        shutil.rmtree(folder / "chainwitness-data/logs")
+        (folder / "chainwitness-data/ca.key").unlink()
+        for diary in list(folder.rglob("LOG*")):
+            diary.unlink()
+        with tarfile.open(archive, "w:xz") as out:
+            out.add(folder, ".")
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])
