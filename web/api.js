@@ -1,5 +1,8 @@
 // The gateway's API. The token stays in this tab, and travels only in the Authorization header.
 
+// Verdicts that are complete only up to longer ago than this are behind.
+export const BEHIND_MS = 1970;
+
 const LONGEST_SILENCE_MS = 1500;
 const RETRY_MS = 500;
 const REQUEST_MS = 5000;

@@ -1,19 +1,23 @@
 // Signing in, and the list of chains.
 
-import {get, session} from './api.js';
+import {BEHIND_MS, get, session} from './api.js';
 import {ChainView} from './chain_view.js';
 import {byId, html, note, pill, show} from './dom.js';
 import {percent} from './format.js';
 
 const REFRESH_MS = 1000;
-const STALE_MS = 2000;
+const RENEW_AHEAD_MS = 150;
+const LEAST_PAUSE_MS = 80;
 const MOST_LISTED = 200;
 
 let chains = [];
 let listedAt = -Infinity;
 let chosenKey = null;
 let view = null;
-let refreshing = false;
+let listing = false;
+let refreshingView = false;
+let renewal;
+let lapse;
 
 const keyOf = (chain) => JSON.stringify([chain.tenant, chain.name]);
 
@@ -29,10 +33,15 @@ function coverageBar(recent) {
   );
 }
 
+// How much longer the list's word that a chain is current holds.
+const currentFor = ({freshness}) =>
+  freshness.behind ? 0 : listedAt - freshness.age_ms + BEHIND_MS - performance.now();
+
+const firstLapse = () => Math.min(BEHIND_MS, ...chains.map(currentFor).filter((left) => left > 0));
+
 function stateOf(chain) {
   if (chain.removed && !chain.freshness.behind) return pill('removed');
-  const stale = performance.now() - listedAt > STALE_MS;
-  return chain.freshness.behind || stale ? pill('behind') : pill('clean', 'current');
+  return currentFor(chain) > 0 ? pill('clean', 'current') : pill('behind');
 }
 
 function chainButton(chain, severalTenants) {
@@ -66,6 +75,8 @@ function drawChains() {
     chains.map((chain) => chainButton(chain, severalTenants)),
   );
   byId('chains').children[focused]?.focus();
+  clearTimeout(lapse);
+  lapse = setTimeout(drawChains, firstLapse() + 1);
 }
 
 function choose(chain) {
@@ -75,7 +86,7 @@ function choose(chain) {
   view = new ChainView(chain);
   byId('chain').hidden = false;
   drawChains();
-  refresh();
+  refreshView();
 }
 
 function showSignedIn(signedIn) {
@@ -92,10 +103,19 @@ function signOut(why = '') {
   showSignedIn(false);
 }
 
+async function refreshView() {
+  if (refreshingView) return;
+  refreshingView = true;
+  // A failure shows in the list and the stream.
+  await view?.refresh(chains.find((chain) => keyOf(chain) === chosenKey)).catch(() => {});
+  refreshingView = false;
+}
+
+// The list is read again just before any chain in it would turn behind.
 async function refresh() {
   const {token} = session;
-  if (token === null || refreshing) return;
-  refreshing = true;
+  if (token === null || listing) return;
+  listing = true;
   try {
     const askedAt = performance.now();
     const answer = await get('chains', {limit: MOST_LISTED, name_contains: byId('chain-filter').value});
@@ -109,12 +129,15 @@ async function refresh() {
         : 'No chains.';
     if (chosenKey === null && chains.length > 0) choose(chains[0]);
     drawChains();
-    await view?.refresh(chains.find((chain) => keyOf(chain) === chosenKey));
+    clearTimeout(renewal);
+    if (firstLapse() < REFRESH_MS + RENEW_AHEAD_MS) {
+      renewal = setTimeout(refresh, Math.max(firstLapse() - RENEW_AHEAD_MS, LEAST_PAUSE_MS));
+    }
   } catch (error) {
     if (error.status === 401) signOut('That token is not valid.');
     else if (byId('app').hidden) signOut(`Cannot sign in: ${error.message}`);
   } finally {
-    refreshing = false;
+    listing = false;
   }
 }
 
@@ -135,7 +158,7 @@ byId('sign-out').addEventListener('click', () => signOut());
 byId('chain-filter').addEventListener('input', refresh);
 
 setInterval(() => {
-  drawChains();
   refresh();
+  refreshView();
 }, REFRESH_MS);
 session.token === null ? signOut() : refresh();

@@ -1,13 +1,12 @@
 // Everything that the page shows of the chosen chain.
 
-import {follow, get, getOfChain} from './api.js';
+import {BEHIND_MS, follow, get, getOfChain} from './api.js';
 import {describeBlock, plotTiming} from './block.js';
 import {byId, html, note, pill, show} from './dom.js';
 import {clock, count, finding, flowName, percent, reason} from './format.js';
 import {drawPath} from './path.js';
 import {Timeline} from './timeline.js';
 
-const BEHIND_MS = 2000;
 const CONNECTING_MS = 1000;
 const FIRST_VERDICTS = 2000;
 const REDRAW_MS = 250;
@@ -42,6 +41,7 @@ export class ChainView {
   #chosen;
   #changed = true;
   #searches = 0;
+  #lapse;
   #timer = setInterval(() => this.#redraw(), REDRAW_MS);
 
   constructor(chain) {
@@ -54,13 +54,17 @@ export class ChainView {
       this.#timeline.add(verdict);
       this.#changed = true;
     };
-    follow(chain, FIRST_VERDICTS, this.#stop.signal, add, (moment) => (this.#completeAt = moment));
+    follow(chain, FIRST_VERDICTS, this.#stop.signal, add, (moment) => {
+      this.#completeAt = moment;
+      this.#drawFreshness();
+    });
     this.#redraw();
   }
 
   close() {
     this.#stop.abort();
     clearInterval(this.#timer);
+    clearTimeout(this.#lapse);
   }
 
   get #closed() {
@@ -68,8 +72,11 @@ export class ChainView {
   }
 
   // The age keeps counting when nothing is heard, so a lost gateway shows as behind by itself.
-  #redraw() {
+  #drawFreshness() {
+    if (this.#closed) return;
     const age = performance.now() - this.#completeAt;
+    clearTimeout(this.#lapse);
+    if (age <= BEHIND_MS) this.#lapse = setTimeout(() => this.#drawFreshness(), BEHIND_MS - age + 1);
     const seconds = (age / 1000).toFixed(1);
     const badge = byId('freshness');
     const connecting = age === Infinity && performance.now() - this.#openedAt < CONNECTING_MS;
@@ -79,6 +86,10 @@ export class ChainView {
       age === Infinity
         ? unknown
         : `${age > BEHIND_MS ? 'Behind: complete only' : 'Current: complete'} up to ${seconds} s ago`;
+  }
+
+  #redraw() {
+    this.#drawFreshness();
     if (!this.#changed) return;
     this.#changed = false;
     byId('timeline').replaceChildren(

@@ -23,6 +23,10 @@ void Timeline::hear(const std::string& name, const Heard& heard) {
   const bool behind = !chain.behind.empty() && chain.behind.back().to == kForever;
   if (heard.what == Heard::What::kBehind && !behind) chain.behind.push_back({.from = heard.read});
   if (heard.what == Heard::What::kCurrent && behind) chain.behind.back().to = heard.read;
+  if (heard.what == Heard::What::kBehind || heard.what == Heard::What::kCurrent) {
+    const Nanos lapses = std::exchange(chain.lapses, heard.lapses);
+    if (lapses < heard.read) chain.lapsed.push_back({lapses, heard.read});
+  }
   if (heard.what != Heard::What::kVerdict || heard.verdict.open_ended) return;
   chain.verdicts.push_back({heard.verdict.last_time, heard.read});
   verdicts_by_server_[chain.server].push_back(chain.verdicts.back());
@@ -71,8 +75,11 @@ Nanos Timeline::first_after(const std::vector<Span>& events, Nanos time) {
 }
 
 Nanos Timeline::untold(const Chain& chain, const Span& verdict) {
-  const auto warning = std::ranges::lower_bound(chain.behind, verdict.from, {}, &Span::to);
-  return std::min(verdict.to, warning == chain.behind.end() ? kForever : warning->from) - verdict.from;
+  const auto first = [&](const std::vector<Span>& warnings) {
+    const auto warning = std::ranges::lower_bound(warnings, verdict.from, {}, &Span::to);
+    return warning == warnings.end() ? kForever : warning->from;
+  };
+  return std::min({verdict.to, first(chain.behind), first(chain.lapsed)}) - verdict.from;
 }
 
 Impact Timeline::impact(Nanos start, Nanos mark, Nanos end, const std::set<std::string>& touched) const {

@@ -50,6 +50,8 @@ class Timeline {
     std::vector<Span> packets;   // From being sent to being delivered; by `to`.
     std::vector<Span> verdicts;  // From the block's last packet to being read; by `to`.
     std::vector<Span> behind;
+    std::vector<Span> lapsed;  // The reader knew it from the age of its last status alone.
+    Nanos lapses = kForever;
     Nanos judged_through = kLongAgo;
   };
 

@@ -12,6 +12,7 @@ namespace {
 using nlohmann::json;
 
 constexpr Nanos kSilence = 2 * kSecond;
+constexpr Nanos kCurrentFor = 1970 * kMillisecond;  // As docs/api.md tells readers.
 constexpr Nanos kLeastRetry = 100 * kMillisecond;
 constexpr Nanos kMostRetry = kSecond;
 
@@ -56,11 +57,14 @@ void Follower::hear_verdict(const json& object, Nanos read) {
 void Follower::hear_status(const json& status, Nanos read) {
   const auto behind = status.at("behind_chains").get<std::set<std::string>>();
   const Nanos said = std::min(read, asked_ + status.at("elapsed_ms").get<Nanos>() * kMillisecond);
+  const json& age = status.at("freshness").at("age_ms");
+  const Nanos lapses = behind.empty() ? said - age.get<Nanos>() * kMillisecond + kCurrentFor : kForever;
   for (const auto& [chain, vni] : chains_) {
     const bool current = !behind.contains(chain);
     handler_(chain, {.what = current ? Heard::What::kCurrent : Heard::What::kBehind,
                      .vni = vni,
-                     .read = current ? said : read});
+                     .read = current ? said : read,
+                     .lapses = lapses});
   }
   set_why_behind(
       behind.empty() ? "" : fmt::format("{} chains are behind, such as {}", behind.size(), *behind.begin()));

@@ -18,6 +18,8 @@ struct Heard {
   What what = What::kVerdict;
   uint32_t vni = 0;
   Nanos read = 0;  // By lab_now(). For kCurrent, when the gateway said so, if that is known to be earlier.
+  Nanos lapses =
+      kForever;  // For kCurrent, when a reader that hears no more knows by itself that it is behind.
   Verdict verdict;
   uint64_t sequence = 0;  // The verdict's place in its chain's list.
   uint64_t digest = 0;    // Of all its members as they were written, but for the cursor.

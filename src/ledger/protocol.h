@@ -24,8 +24,11 @@ inline constexpr uint32_t kMaxReadVerdicts = 10'000;
 inline constexpr uint32_t kMaxReadFlows = 10'000;
 inline constexpr uint32_t kMaxReadIncidents = 1'000;
 
-// A reader is behind when verdicts are complete only up to a moment longer ago than this.
-inline constexpr Nanos kBehindAfter = 2 * kSecond;
+// A reader is behind when verdicts are complete only up to a moment longer ago than this. The promise is 2 s,
+// and the rest is for the word to reach the reader.
+inline constexpr Nanos kBehindAfter = 1970 * kMillisecond;
+
+inline bool is_behind(Nanos complete_at, Nanos now) { return complete_at < now - kBehindAfter; }
 
 // How long ago a chain's verdicts were complete, in the form that messages hold.
 using Age = uint32_t;

@@ -112,7 +112,11 @@ VerdictSink& Cluster::sink() { return verifier().program<Verifier>()->sink; }
 
 void Cluster::claim(ChainId chain) {
   sink().claim(
-      chain, group_of(chain), 1, [this] { return verifier().now(); },
+      chain, group_of(chain), 1,
+      [this, chain] {
+        const Nanos now = verifier().now();
+        return complete_at.contains(chain) ? complete_at.at(chain)(now) : now;
+      },
       [this, chain](const Result<SavedChain>& saved) { saved_[chain] = *saved; });
   ASSERT_TRUE(world.run_until([&] { return saved_.contains(chain); }, kPatience));
   world.run_for(300 * kMillisecond);

@@ -77,6 +77,7 @@ class Cluster {
 
   lab::DirectoryBuilder directory;
   Nanos retention = 0;
+  std::map<ChainId, std::function<Nanos(Nanos now)>> complete_at;  // For chains that trail the present.
   std::optional<Nanos> cut_off_at;  // When the gateways last heard from the controller, if not just now.
   sim::World world;
 

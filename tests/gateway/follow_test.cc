@@ -31,10 +31,37 @@ TEST_F(Follow, SpeaksTwiceASecondAndSaysBehindWithin2sOfLosingTheLedger) {
   };
   EXPECT_FALSE(world.run_until([&] { return behind; }, 5 * kSecond));
   world.network().isolate("gateway:0");
-  EXPECT_TRUE(world.run_until([&] { return behind; }, 2100 * kMillisecond));
+  EXPECT_TRUE(world.run_until([&] { return behind; }, 2 * kSecond));
   world.run_for(5 * kSecond);
   world.network().heal();
   EXPECT_TRUE(world.run_until([&] { return !behind; }, 3 * kSecond));
+}
+
+TEST_F(Follow, NamesEachChainWithin2sOfItsStopThoughAnotherIsAlreadyBehind) {
+  claim(kWeb);
+  const auto stream = send("/v1/follow", "acme", 0, R"({"chains": [{"name": "web"}, {"name": "voice"}]})");
+  const auto behind = [&] { return stream->lines.back()["status"]["behind_chains"].size(); };
+  for (int trial = 0; trial < 10; ++trial) {
+    complete_at.clear();
+    world.run_for(kSecond + trial * 37 * kMillisecond);
+    ASSERT_EQ(behind(), 1);
+    complete_at[kWeb] = [stopped = verifier().now()](Nanos) { return stopped; };
+    EXPECT_TRUE(world.run_until([&] { return behind() == 2; }, 2 * kSecond));
+  }
+}
+
+// A quiet chain's verdicts come 1.7 s after their blocks.
+TEST_F(Follow, AReaderThatCountsTheAgeItselfNeverFindsAQuietChainBehind) {
+  complete_at[kWeb] = [](Nanos now) { return now - 1700 * kMillisecond; };
+  claim(kWeb);
+  const auto stream = get(kFollowWeb);
+  Nanos lapses = kForever;
+  stream->on_line = [&](const Json& line) {
+    lapses = world.now() + ledger::kBehindAfter -
+             line["status"]["freshness"]["age_ms"].get<Nanos>() * kMillisecond;
+  };
+  EXPECT_FALSE(world.run_until([&] { return world.now() > lapses; }, 10 * kSecond));
+  EXPECT_NE(lapses, kForever);
 }
 
 TEST_F(Follow, OneStreamCarriesChainsOfSeveralGroups) {

@@ -6,14 +6,15 @@
 #include <thread>
 
 #include "base/text.h"
+#include "cli/tenant/freshness_notice.h"
 #include "io/clock.h"
-#include "ledger/protocol.h"
 
 namespace cw::cli {
 namespace {
 
 using Json = ApiReader::Json;
 
+constexpr const char* kReadAt = "read_at";  // Added to each page.
 constexpr Nanos kRetryFor = 5 * kSecond;
 constexpr std::chrono::milliseconds kRetryPause(200);
 constexpr Nanos kLongestSilence = 1200 * kMillisecond;  // A gateway speaks at least twice a second.
@@ -43,15 +44,10 @@ Status guarded(const std::function<Status()>& use) {
   }
 }
 
-std::optional<Nanos> age_of(const Json& freshness) {
-  if (freshness.at("age_ms").is_null()) return std::nullopt;
-  return freshness.at("age_ms").get<Nanos>() * kMillisecond;
-}
-
-std::string describe(bool behind, std::optional<Nanos> age) {
-  if (!age) return "BEHIND: it is not known how far the verdicts are complete, so some may be missing";
-  if (behind) return fmt::format("BEHIND: verdicts are complete only up to {} ago", format_duration(*age));
-  return fmt::format("current: verdicts are complete up to {} ago", format_duration(*age));
+// `said_at` is when the gateway gave the age.
+Nanos complete_at(const Json& answer, Nanos said_at) {
+  const Json& age = answer.at("freshness").at("age_ms");
+  return age.is_null() ? kLongAgo : said_at - age.get<Nanos>() * kMillisecond;
 }
 
 }  // namespace
@@ -97,11 +93,13 @@ Result<ApiReader> ApiReader::open(const GatewayOptions& options) {
 Result<Json> ApiReader::get(std::string_view path, const http::Fields& query) {
   for (const Nanos deadline = io::monotonic_now() + kRetryFor;; std::this_thread::sleep_for(kRetryPause)) {
     const auto response = client_->request("GET", target_of(path, query));
+    const Nanos read_at = io::monotonic_now();
     if (response && response->status == 200) {
       Json answer = Json::parse(response->body, nullptr, false);
       if (!answer.contains("freshness"))
         return fail(Code::kInvalid, "the answer is not from a ChainWitness gateway");
       tell_expiry(answer);
+      answer[kReadAt] = read_at;
       return answer;
     }
     Error error = response ? refusal_of(*response) : response.error();
@@ -123,6 +121,7 @@ Result<Json> ApiReader::get_all(std::string_view path, http::Fields query,
 Status ApiReader::follow(std::string_view path, http::Fields query,
                          const std::function<Status(const Json&)>& on_line) {
   query["follow"] = "true";
+  FreshnessNotice notice;
   for (;; std::this_thread::sleep_for(kRetryPause)) {
     Nanos began = kForever;  // When the gateway began the stream, at the latest.
     Status used;
@@ -135,8 +134,9 @@ Status ApiReader::follow(std::string_view path, http::Fields query,
       }
       if (line.contains("status")) {
         const Nanos elapsed = place.at("elapsed_ms").get<Nanos>() * kMillisecond;
+        tell_expiry(place);
         began = std::min(began, io::monotonic_now() - elapsed);
-        tell_status(place, io::monotonic_now() - began - elapsed);
+        notice.complete_at(complete_at(place, began + elapsed));
       }
       return on_line(line);
     };
@@ -150,7 +150,7 @@ Status ApiReader::follow(std::string_view path, http::Fields query,
     Error error = fail(Code::kUnavailable, "the gateway ended the stream");
     if (!response || response->status != 200) error = response ? refusal_of(*response) : response.error();
     if (error.code != Code::kUnavailable) return error;
-    tell_behind(true, fmt::format("BEHIND: hearing nothing ({}); trying again", error.message));
+    notice.cut_off(error.message);
   }
 }
 
@@ -176,7 +176,7 @@ Result<std::string> ApiReader::chain_path(std::string& name, const http::Fields&
 
 void ApiReader::tell_freshness(const Json& page) {
   static_cast<void>(std::fflush(stdout));
-  fmt::print(stderr, "{}\n", describe(page.at("freshness").at("behind"), age_of(page.at("freshness"))));
+  fmt::print(stderr, "{}\n", describe_freshness(complete_at(page, page.at(kReadAt)), io::monotonic_now()));
 }
 
 void ApiReader::tell_expiry(const Json& answer) {
@@ -184,19 +184,6 @@ void ApiReader::tell_expiry(const Json& answer) {
   if (expired && !std::exchange(told_expiry_, true)) {
     fmt::print(stderr, "note: older history has expired under the operator's retention time\n");
   }
-}
-
-// `waited` is how long the line took to be read, as when stdout is a slow pipe.
-void ApiReader::tell_status(const Json& status, Nanos waited) {
-  tell_expiry(status);
-  std::optional<Nanos> age = age_of(status.at("freshness"));
-  if (age) *age += waited / kMillisecond * kMillisecond;
-  const bool behind = !age || *age > ledger::kBehindAfter;
-  tell_behind(behind, describe(behind, age));
-}
-
-void ApiReader::tell_behind(bool behind, std::string_view message) {
-  if (std::exchange(behind_, behind) != behind) fmt::print(stderr, "{}\n", message);
 }
 
 bool stdout_takes_colour() { return isatty(STDOUT_FILENO) != 0 && std::getenv("NO_COLOR") == nullptr; }

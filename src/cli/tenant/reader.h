@@ -42,18 +42,15 @@ class ApiReader {
   // The path of the named chain, or of the only one if `name` is empty, which it then fills in.
   Result<std::string> chain_path(std::string& name, const http::Fields& query);
 
-  // Says how current a last page was.
+  // Says how current a last page is by now.
   static void tell_freshness(const Json& page);
 
  private:
   explicit ApiReader(std::unique_ptr<http::Client> client) : client_(std::move(client)) {}
 
   void tell_expiry(const Json& answer);
-  void tell_status(const Json& status, Nanos waited);
-  void tell_behind(bool behind, std::string_view message);
 
   std::unique_ptr<http::Client> client_;
-  std::optional<bool> behind_;  // As last said.
   bool told_expiry_ = false;
 };
 

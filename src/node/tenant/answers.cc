@@ -49,7 +49,7 @@ void respond(http::Responder& responder, const Error& error) {
 
 std::string freshness_text(Nanos complete_at, Nanos now) {
   const ledger::Age age = ledger::age_of(complete_at, now);
-  return fmt::format(R"({{"behind":{},"age_ms":{}}})", is_behind(complete_at, now),
+  return fmt::format(R"({{"behind":{},"age_ms":{}}})", ledger::is_behind(complete_at, now),
                      age == ledger::kUnknownAge ? "null" : std::to_string(age));
 }
 

@@ -18,7 +18,6 @@ void respond(http::Responder& responder, const Json& answer);
 void respond(http::Responder& responder, const Error& error);
 
 // Both moments are on the gateway's clock. kLongAgo means unknown.
-inline bool is_behind(Nanos complete_at, Nanos now) { return complete_at < now - ledger::kBehindAfter; }
 std::string freshness_text(Nanos complete_at, Nanos now);
 inline Json freshness_json(Nanos complete_at, Nanos now) {
   return Json::parse(freshness_text(complete_at, now));

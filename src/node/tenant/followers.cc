@@ -49,11 +49,19 @@ Nanos VerdictStream::complete_at() const {
   return std::ranges::min(places, {}, &Place::complete_at).complete_at;
 }
 
+Nanos VerdictStream::least_current(Nanos now) const {
+  Nanos least = kForever;
+  for (const Place& place : places) {
+    if (!ledger::is_behind(place.complete_at, now)) least = std::min(least, place.complete_at);
+  }
+  return least;
+}
+
 std::string VerdictStream::status(Nanos now) {
   std::vector<std::string> behind;
   std::vector<std::string> expired;
   for (Place& place : places) {
-    if (is_behind(place.complete_at, now)) behind.push_back(dump(place.chain.name));
+    if (ledger::is_behind(place.complete_at, now)) behind.push_back(dump(place.chain.name));
     if (std::exchange(place.expired, false)) expired.push_back(dump(place.chain.name));
   }
   const std::string cursor =

@@ -26,6 +26,7 @@ class VerdictStream final : public Stream {
 
  private:
   Nanos complete_at() const override;
+  Nanos least_current(Nanos now) const override;
   std::string status(Nanos now) override;
 };
 

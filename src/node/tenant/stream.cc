@@ -10,6 +10,7 @@ constexpr Nanos kTurn = 10 * kMillisecond;
 constexpr uint64_t kTurnsPerTick = 10;
 constexpr Nanos kTickEvery = kTurn * kTurnsPerTick;
 constexpr uint64_t kTicksPerStatus = 4;
+constexpr Nanos kRenewAhead = 100 * kMillisecond;
 
 constexpr size_t kFlushesAtOnce = 8;  // For each tenant.
 
@@ -58,16 +59,34 @@ void Stream::end(const Error& error) {
   ended_ = true;
 }
 
+Nanos Stream::least_current(Nanos now) const {
+  return ledger::is_behind(complete_at(), now) ? kForever : complete_at();
+}
+
 void Stream::tick(Nanos now) {
   const bool due = ++ticks_ % kTicksPerStatus == 0;
-  if (!begun_ || backlog_ > kStreamBacklogBytes) return;
+  if (!begun_) return;
   const Nanos complete = complete_at();
-  if (said_behind_ == is_behind(complete, now) && !due) return;
+  if (said_behind_ == ledger::is_behind(complete, now) && !due) return;
 
   // The ledger gets a moment in which to answer, so that a new stream does not open with a false alarm.
   if (complete == kLongAgo && now - admitted_at_ < kTickEvery * static_cast<Nanos>(kTicksPerStatus)) return;
-  said_behind_ = is_behind(complete, now);
-  // The elapsed time shows a reader how long the line waited for it.
+  write_status(now);
+}
+
+// Readers go on counting the age of the last status. Before that runs out they get a newer one, or are told
+// of each chain that has fallen behind.
+void Stream::renew_status(Nanos now) {
+  const Nanos ahead = said_behind_ == false ? kRenewAhead : 0;
+  if (ledger::is_behind(vouched_, now + ahead) && least_current(now) != vouched_) write_status(now);
+}
+
+// The elapsed time shows a reader how long the line waited for it.
+void Stream::write_status(Nanos now) {
+  if (backlog_ > kStreamBacklogBytes) return;
+  const Nanos complete = complete_at();
+  said_behind_ = ledger::is_behind(complete, now);
+  vouched_ = least_current(now);
   write(fmt::format(R"({{"status":{{{},"freshness":{},"elapsed_ms":{}}}}}{})", status(now),
                     freshness_text(complete, now), (now - admitted_at_) / kMillisecond, '\n'));
 }
@@ -132,6 +151,7 @@ void Streams::take_turn(uint64_t turn) {
   const Nanos now = runtime_.now();
   for (const auto& stream : streams_) {
     if (stream->turn_ == turn) stream->tick(now);
+    stream->renew_status(now);
   }
 
   // Turns keep to the clock, so that a busy thread does not stretch the time between statuses.

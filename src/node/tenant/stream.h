@@ -47,6 +47,9 @@ class Stream : public std::enable_shared_from_this<Stream> {
   // The moment up to which all has been written, on the gateway's clock.
   virtual Nanos complete_at() const = 0;
 
+  // The same, for those of its parts that are not behind; kForever if all are.
+  virtual Nanos least_current(Nanos now) const;
+
   // The stream's own members of a status. They are text, since a gateway may write 20,000 statuses a second.
   virtual std::string status(Nanos now) = 0;
 
@@ -54,6 +57,8 @@ class Stream : public std::enable_shared_from_this<Stream> {
   friend class Streams;
 
   void flush();
+  void renew_status(Nanos now);
+  void write_status(Nanos now);
 
   const Share share_;
   const std::string token_;
@@ -68,6 +73,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
   uint64_t turn_ = 0;
   uint64_t ticks_ = 0;
   std::optional<bool> said_behind_;
+  Nanos vouched_ = kForever;  // What least_current() was at the last status.
 };
 
 // A gateway's open streams. It holds them to the limits, keeps their status lines coming, and ends those
