@@ -74,13 +74,13 @@ void ChainChecker::add(Verdict verdict, Nanos read) {
       violation("stale_read", verdict, "missing when called current at " + format_time(last_current_));
     }
     if (measured_.has(verdict.last_time)) {
-      tally_.verdict_delay.add(read - verdict.last_time);
+      tally_.add_delay(verdict.last_time - measured_.from, read - verdict.last_time,
+                       read - verdict.last_time > kTimely);
       if (verdict.packets >= kFastBlock &&
           verdict.last_time - verdict.first_time <= verdict.packets * kFastGap) {
         tally_.fast_verdict_delay.add(read - verdict.last_time);
       }
       tally_.delay_from_first.add(read - verdict.first_time);
-      tally_.late_verdicts += read - verdict.last_time > kTimely;
       const bool decided = verdict.outcome != Outcome::kUnverifiable;
       tally_.outcomes[std::string(decided ? name_of(verdict.outcome) : name_of(verdict.reason))] +=
           verdict.packets;
@@ -105,7 +105,7 @@ void ChainChecker::add_status(bool behind, Nanos read) {
     return;
   }
   if (behind_since_ != kForever && read > measured_.from) {
-    tally_.behind.add(read - std::max(behind_since_, measured_.from));
+    tally_.add_behind(behind_since_ - measured_.from, read - measured_.from);
   }
   behind_since_ = kForever;
   last_current_ = read;
@@ -241,7 +241,7 @@ void ChainChecker::check_totals() {
 }
 
 void ChainChecker::finish(Nanos now) {
-  if (behind_since_ != kForever) tally_.behind.add(now - std::max(behind_since_, measured_.from));
+  if (behind_since_ != kForever) tally_.add_behind(behind_since_ - measured_.from, now - measured_.from);
   truth_through_ = kForever;
   judge_readings(kForever);
   retire(kForever);

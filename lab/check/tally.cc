@@ -6,6 +6,32 @@ namespace {
 constexpr size_t kMaxExamples = 20;
 constexpr uint64_t kExamplesOfAKind = 4;
 
+uint64_t& in_second(std::vector<uint64_t>& seconds, Nanos time) {
+  const auto second = static_cast<size_t>(std::max<Nanos>(0, time / kSecond));
+  if (second >= seconds.size()) seconds.resize(second + 1);
+  return seconds[second];
+}
+
+void merge(nlohmann::json& total, const nlohmann::json& part, bool greatest) {
+  if (total.is_null()) {
+    total = part;
+  } else if (part.is_object()) {
+    for (const auto& [name, value] : part.items())
+      merge(total[name], value, greatest || name.starts_with("most_"));
+  } else if (part.is_array()) {
+    for (size_t i = 0; i < part.size(); ++i) {
+      if (!part[i].is_string()) merge(total[i], part[i], greatest);
+      if (part[i].is_string() && total.size() < kMaxExamples) total.push_back(part[i]);
+    }
+  } else if (greatest) {
+    total = std::max(total, part);
+  } else if (part.is_number_float()) {
+    total = total.get<double>() + part.get<double>();
+  } else {
+    total = total.get<uint64_t>() + part.get<uint64_t>();
+  }
+}
+
 }  // namespace
 
 void Tally::violation(const std::string& name, const std::string& example, uint64_t count) {
@@ -18,6 +44,20 @@ void Tally::misreport(const std::string& example) {
   if (misreports.size() < kMaxExamples) misreports.push_back(example);
 }
 
+void Tally::add_delay(Nanos block_end, Nanos delay, bool late) {
+  verdict_delay.add(delay);
+  late_verdicts += late;
+  in_second(late_by_second, block_end) += late;
+  uint64_t& most = in_second(most_delay_ms_by_second, block_end);
+  most = std::max<Nanos>(most, delay / kMillisecond);
+}
+
+void Tally::add_behind(Nanos from, Nanos to) {
+  from = std::max<Nanos>(from, 0);
+  behind.add(to - from);
+  for (Nanos time = from / kSecond * kSecond; time < to; time += kSecond) ++in_second(behind_by_second, time);
+}
+
 uint64_t Tally::wrong() const { return sum_of(violations); }
 
 uint64_t sum_of(const Counts& counts) {
@@ -26,21 +66,6 @@ uint64_t sum_of(const Counts& counts) {
   return sum;
 }
 
-void add_up(nlohmann::json& total, const nlohmann::json& part) {
-  if (total.is_null()) {
-    total = part;
-  } else if (part.is_object()) {
-    for (const auto& [name, value] : part.items()) add_up(total[name], value);
-  } else if (part.is_array()) {
-    for (size_t i = 0; i < part.size(); ++i) {
-      if (!part[i].is_string()) add_up(total[i], part[i]);
-      if (part[i].is_string() && total.size() < kMaxExamples) total.push_back(part[i]);
-    }
-  } else if (part.is_number_float()) {
-    total = total.get<double>() + part.get<double>();
-  } else {
-    total = total.get<uint64_t>() + part.get<uint64_t>();
-  }
-}
+void add_up(nlohmann::json& total, const nlohmann::json& part) { merge(total, part, false); }
 
 }  // namespace cw::lab

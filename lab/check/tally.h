@@ -11,7 +11,7 @@ namespace cw::lab {
 
 using Counts = std::map<std::string, uint64_t>;
 
-// What the checker found, for any number of chains. Every member is a sum, so tallies merge with add_up().
+// What the checker found, for any number of chains. Tallies merge with add_up().
 struct Tally {
   // Over the measured time.
   uint64_t offered = 0;  // Packets sent to a tagger.
@@ -30,6 +30,11 @@ struct Tally {
   Histogram fast_verdict_delay;  // From the last packet, on flows of 50 packets a second or more.
   uint64_t late_verdicts = 0;
   Counts outcomes;  // Packets, by "clean", "tampered" or the reason for being unverifiable.
+
+  // For each second since the measured time began. A verdict counts in the second when its block ended.
+  std::vector<uint64_t> most_delay_ms_by_second;
+  std::vector<uint64_t> late_by_second;
+  std::vector<uint64_t> behind_by_second;  // Spells that reached into it.
 
   // Over the whole run.
   uint64_t blocks = 0;
@@ -51,6 +56,11 @@ struct Tally {
 
   void violation(const std::string& name, const std::string& example, uint64_t count = 1);
   void misreport(const std::string& example);
+
+  // Times count from the start of the measured time.
+  void add_delay(Nanos block_end, Nanos delay, bool late);
+  void add_behind(Nanos from, Nanos to);
+
   uint64_t wrong() const;
 };
 
@@ -58,11 +68,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Histogram, buckets)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, offered, timely, connections, timely_connections, chains,
                                    covered_chains, busy_chains, covered_busy_chains, chain_coverage_sum,
                                    added_delay, path_delay, verdict_delay, delay_from_first,
-                                   fast_verdict_delay, late_verdicts, outcomes, blocks, tamperings, reported,
+                                   fast_verdict_delay, late_verdicts, outcomes, most_delay_ms_by_second,
+                                   late_by_second, behind_by_second, blocks, tamperings, reported,
                                    misreported, excused, stray_findings, lost_by_taps, lost_by_lab, unjudged,
                                    shared_tags, behind, checked, violations, examples, misreports)
 
-// Adds numbers, arrays and objects member by member. Of lists of text it keeps the first few.
+// Adds numbers, arrays and objects member by member. Of lists of text it keeps the first few, and within a
+// member whose name begins with "most_", the greater numbers.
 void add_up(nlohmann::json& total, const nlohmann::json& part);
 
 uint64_t sum_of(const Counts& counts);

@@ -9,6 +9,7 @@
 #include "lab/commands/live_commands.h"
 #include "lab/faults/second_readers.h"
 #include "lab/live/founding.h"
+#include "lab/live/planned_kills.h"
 #include "lab/live/testbed.h"
 #include "lab/live/verdict_log.h"
 
@@ -28,6 +29,7 @@ struct Fleet {
   Shape shape{.hosts = {}, .first_port = 7000};
   Workload workload{.chains = 0, .rate = 0, .tamper = {.packets = 1e-5, .strays = 0.2}};
   Schedule schedule{.length = 300 * kSecond, .lead_in = 5 * kSecond};
+  KillPlan kills;
   bool audit = false;
   std::string data_dir;
 
@@ -38,6 +40,15 @@ struct Fleet {
   std::string verdict_log;
 };
 
+// What one host writes.
+struct Report {
+  std::string host;
+  size_t fleet_hosts = 0;
+  std::set<std::string> spread_over;
+  Summary summary;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, host, fleet_hosts, spread_over, summary)
+
 // The flags that `init` is given, and that `run` reads back.
 void add_plan_flags(CLI::App& command, Fleet& fleet) {
   add_seconds(command, fleet.schedule.length);
@@ -45,6 +56,13 @@ void add_plan_flags(CLI::App& command, Fleet& fleet) {
   command.add_option("--control-hosts", fleet.shape.control_hosts,
                      "The first hosts, which run only ledgers, gateways and pooled verifiers");
   command.add_option("--spread", fleet.workload.spread_chains, "Chains with each hop on another host");
+  add_duration(command, "--spread-max-delay", fleet.workload.spread_max_delay,
+               "Their max_delay, if not the other chains'");
+  add_duration(command, "--kill-verifier", fleet.kills.verifier_at,
+               "When to kill the busiest server's verifier, in the measured time; 0 for never");
+  add_duration(command, "--kill-leader", fleet.kills.leader_at,
+               "The same for the ledger node that leads group 1");
+  add_duration(command, "--down-for", fleet.kills.down_for, "How long each of those stays down");
   command.add_option("--first-port", fleet.shape.first_port, "Each host's ports count up from here")
       ->check(CLI::Range(1, 65'535))
       ->capture_default_str();
@@ -86,6 +104,8 @@ void describe(const Plan& plan) {
   fmt::print("{} hosts, {} servers, {} nodes, {} chains\n", plan.shape.hosts.size(), plan.servers.size(),
              plan.settings.nodes.size(), plan.chains.size());
   fmt::print("busiest host: {}, with {:.0f} packets a second\n", busiest->first, busiest->second);
+  const auto [fullest, rate] = plan.busiest_server();
+  fmt::print("busiest server: {} of {}, with {:.0f} packets a second\n", fullest->name, fullest->host, rate);
   const ChainPlan& chain = plan.chains.front();
   const ServerPlan& server = plan.servers[chain.servers[0]];
   fmt::print("busiest chain: {}, with {:.0f} packets a second, on server {} of {}\n", chain.name,
@@ -171,6 +191,7 @@ Result<Summary> check_host(const Fleet& fleet, Testbed& testbed, Nanos end) {
   if (Status added = experiment.add_host(testbed.plan(), testbed.host()); !added) return added.error();
   Summary summary{.hosts = 1};
   if (Schedule schedule = fleet.schedule; start_traffic(experiment, schedule, testbed.host())) {
+    const PlannedKills kills(testbed, fleet.kills, fleet.schedule.measured().from);
     const Costs costs = testbed.measure(schedule.measured());
     summary = experiment.finish(fleet.patience);
     summary.costs = costs;
@@ -180,6 +201,16 @@ Result<Summary> check_host(const Fleet& fleet, Testbed& testbed, Nanos end) {
   summary.host_seconds = static_cast<double>(fleet.schedule.length) / kSecond;
   if (*second) summary.add({.local = (*second)->finish(end)});
   return summary;
+}
+
+// The hosts of the taps of this host's spread chains.
+std::set<std::string> spread_over(const Plan& plan, const std::string& host) {
+  std::set<std::string> hosts;
+  for (const ChainPlan& chain : plan.chains) {
+    if (!chain.route.spread || plan.servers[chain.servers[0]].host != host) continue;
+    for (const size_t server : chain.servers) hosts.insert(plan.servers[server].host);
+  }
+  return hosts;
 }
 
 Result<int> run(Fleet& fleet) {
@@ -198,14 +229,16 @@ Result<int> run(Fleet& fleet) {
 
   if (fleet.index == 0 && lab_now() < schedule.start) {
     const Status added = add_remaining_chains((*testbed)->plan(), schedule.start);
-    if (!added) fmt::print(stderr, "{}: some chains could not be added: {}\n", host, added.error().message);
+    fmt::print(stderr, "{}: {}, {} before the start\n", host,
+               added ? "all chains are added" : "some chains could not be added: " + added.error().message,
+               format_duration(std::max<Nanos>(0, schedule.start - lab_now())));
   }
 
   const Result<Summary> checked = check_host(fleet, **testbed, end);
   if (!checked) return checked.error();
   const Summary& summary = *checked;
-  const nlohmann::json report = {
-      {"host", host}, {"fleet_hosts", fleet.shape.hosts.size()}, {"summary", summary}};
+  const nlohmann::json report =
+      Report{host, fleet.shape.hosts.size(), spread_over((*testbed)->plan(), host), summary};
   if (Status saved = io::write_file(fleet.out, report.dump() + "\n"); !saved) return saved.error();
   const Tally tally = summary.all();
   fmt::print("{}: {} of {} packets timely, {} wrong verdicts, {} packets without one\n", host, tally.timely,
@@ -217,30 +250,39 @@ Result<int> run(Fleet& fleet) {
   return summary.right() ? 0 : 1;
 }
 
-Result<int> merge(const std::vector<std::string>& files, bool json) {
-  Summary total;
-  std::set<std::string> hosts;
-  size_t fleet_hosts = 0;
-  std::multimap<double, std::string> by_coverage;
+Result<std::map<std::string, Report>> read_reports(const std::vector<std::string>& files) {
+  std::map<std::string, Report> by_host;
   for (const std::string& file : files) {
     const Result<std::string> text = io::read_file(file);
     if (!text) return text.error();
     try {
-      const auto report = nlohmann::json::parse(*text);
-      const std::string host = report.at("host");
-      if (!hosts.insert(host).second)
-        return fail(Code::kInvalid, "{} is a second summary from {}", file, host);
-      fleet_hosts = report.at("fleet_hosts");
-      const Summary summary = report.at("summary");
-      total.add(summary);
-      if (const Tally tally = summary.all(); tally.offered > 0)
-        by_coverage.emplace(1.0 * tally.timely / tally.offered, host);
+      const Report report = nlohmann::json::parse(*text);
+      if (!by_host.emplace(report.host, report).second)
+        return fail(Code::kInvalid, "{} is a second summary from {}", file, report.host);
     } catch (const std::exception& error) {
       return fail(Code::kInvalid, "{} is not a host's summary: {}", file, error.what());
     }
   }
+  return by_host;
+}
+
+Result<int> merge(const std::vector<std::string>& files, bool timeline, bool json) {
+  auto reports = read_reports(files);
+  if (!reports) return reports.error();
+  Summary total;
+  std::multimap<double, std::string> by_coverage;
+  for (auto& [host, report] : *reports) {
+    Summary& summary = report.summary;
+    if (!std::ranges::all_of(report.spread_over, [&](const auto& other) { return reports->contains(other); }))
+      std::swap(summary.spread, summary.severed);
+    total.add(summary);
+    if (const Tally tally = summary.all(); tally.offered > 0)
+      by_coverage.emplace(1.0 * tally.timely / tally.offered, host);
+  }
   nlohmann::ordered_json figures = figures_of(total);
-  figures["hosts_missing"] = fleet_hosts - std::min(fleet_hosts, hosts.size());
+  const size_t fleet_hosts = reports->begin()->second.fleet_hosts;
+  figures["hosts_missing"] = fleet_hosts - std::min(fleet_hosts, reports->size());
+  if (timeline) figures["timeline"] = timeline_of(total.all());
   for (const auto& [coverage, host] : by_coverage) {
     if (figures["worst_hosts"].size() < 5) figures["worst_hosts"][host] = coverage;
   }
@@ -286,7 +328,9 @@ void add_fleet(CLI::App& app) {
   merge_command.add_option("FILES", *files, "The summaries")->required();
   auto json = std::make_shared<bool>();
   merge_command.add_flag("--json", *json, "Print one JSON object");
-  cli::on_run(merge_command, [files, json] { return merge(*files, *json); });
+  auto timeline = std::make_shared<bool>();
+  merge_command.add_flag("--timeline", *timeline, "Add figures for each second");
+  cli::on_run(merge_command, [files, timeline, json] { return merge(*files, *timeline, *json); });
 }
 
 }  // namespace cw::lab

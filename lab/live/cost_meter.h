@@ -7,6 +7,9 @@
 
 namespace cw::lab {
 
+// By name and labels, as the node writes them. Empty if it does not answer.
+std::map<std::string, double> read_metrics(const node::NodeSettings& node);
+
 // Adds up what nodes use, from the kernel's accounts and from their metrics. A process that dies is charged
 // up to the last sample, so sample often.
 class CostMeter {
@@ -14,14 +17,23 @@ class CostMeter {
   // What is sampled before begin() only sets the baseline.
   void sample_cpu(const node::NodeSettings& node, pid_t pid);
   void sample_bytes(const node::NodeSettings& node, pid_t pid);
+  void sample_files(const node::NodeSettings& node, pid_t pid);
   void begin();
   Costs end() const;
 
  private:
-  // Adds the rise of a process's counter to `total`.
-  void advance(pid_t pid, const std::string& counter, double value, double& total);
+  struct NodeUse {
+    std::string role;  // Or "controller", for a ledger node with a replica of group 0.
+    double cpu_seconds = 0;
+    uint64_t most_files = 0;
+  };
+
+  // How much a process's counter has risen since its last sample.
+  double rise(pid_t pid, const std::string& counter, double value);
+  NodeUse& use_of(const node::NodeSettings& node);
 
   std::map<std::pair<pid_t, std::string>, double> counters_;
+  std::map<std::string, NodeUse> nodes_;
   Costs costs_;
 };
 

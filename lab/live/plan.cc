@@ -128,7 +128,9 @@ pb::ChainSpec spec_of(const Plan& plan, const ChainPlan& chain) {
   spec.set_name(chain.name);
   spec.set_vni(chain.route.vni);
   spec.set_flows(plan.workload.flows);
-  if (plan.workload.max_delay > 0) spec.set_max_delay_us(plan.workload.max_delay / kMicrosecond);
+  const bool own_delay = chain.route.spread && plan.workload.spread_max_delay > 0;
+  const Nanos max_delay = own_delay ? plan.workload.spread_max_delay : plan.workload.max_delay;
+  if (max_delay > 0) spec.set_max_delay_us(max_delay / kMicrosecond);
   spec.set_tagger(tap_node(plan, chain, 0).name);
   for (size_t i = 0; i < functions; ++i) {
     pb::FunctionSpec& function = *spec.add_functions();
@@ -199,6 +201,13 @@ std::vector<std::string> Plan::gateway_urls() const {
     if (node.role == Role::kGateway) urls.push_back(node.api_url());
   }
   return urls;
+}
+
+std::pair<const ServerPlan*, double> Plan::busiest_server() const {
+  std::vector<double> rates(servers.size());
+  for (const ChainPlan& chain : chains) rates[chain.servers.back()] += chain.route.rate;
+  const auto busiest = std::ranges::max_element(rates);
+  return {&servers[busiest - rates.begin()], *busiest};
 }
 
 // A link is played beside the tap that sends on it, and a function beside its witness.

@@ -35,7 +35,8 @@ struct Workload {
   std::vector<std::string> names;  // Of the first chains. The rest are numbered.
   size_t spread_chains = 0;        // Chains of low rate with each hop on another host.
   pb::FlowPolicy flows = pb::FLOWS_AUTO;
-  Nanos max_delay = 0;  // 0 leaves the product's default.
+  Nanos max_delay = 0;         // 0 leaves the product's default.
+  Nanos spread_max_delay = 0;  // If not 0, the spread chains have this instead.
   PathConditions conditions;
   TamperSettings tamper;
   uint64_t seed = 1;
@@ -72,6 +73,9 @@ struct Plan {
 
   pb::ChainSpec spec(const ChainPlan& chain) const;
   std::vector<std::string> gateway_urls() const;
+
+  // With the packets a second that leave by its exit.
+  std::pair<const ServerPlan*, double> busiest_server() const;
 
   // The server whose station plays a stage of a chain; none if the stage is a linked function.
   std::optional<size_t> player(const ChainPlan& chain, Stage stage) const;

@@ -83,6 +83,8 @@ Figures cost_figures(const Costs& costs, const Tally& tally, double seconds) {
     cpu += used;
     cores[role] = rounded(ratio(used, seconds), 3);
   }
+  Figures busiest = Figures::object();
+  for (const auto& [role, used] : costs.most_cpu_seconds) busiest[role] = rounded(ratio(used, seconds), 3);
   const double feed = costs.feed_bytes;
   const double remote = costs.wire_bytes.contains("remote") ? costs.wire_bytes.at("remote") : 0;
   double other = -feed;
@@ -94,6 +96,8 @@ Figures cost_figures(const Costs& costs, const Tally& tally, double seconds) {
   return {{"covered_pps_per_core", std::llround(ratio(tally.timely, cpu))},
           {"cores", rounded(ratio(cpu, seconds), 3)},
           {"cores_by_role", cores},
+          {"busiest_node_cores", busiest},
+          {"most_open_files", costs.most_files},
           {"lab_cores", rounded(ratio(costs.lab_cpu_seconds, seconds), 3)},
           {"feed_bytes_per_packet", rounded(ratio(feed, tally.offered), 3)},
           {"other_bytes_per_packet", rounded(ratio(other, tally.offered), 3)},
@@ -104,7 +108,9 @@ Figures cost_figures(const Costs& costs, const Tally& tally, double seconds) {
 }  // namespace
 
 void Summary::add(const Summary& other) { *this = sum(*this, other); }
-Tally Summary::all() const { return sum(local, spread); }
+Tally Summary::all() const {
+  return sum(sum(local, spread), Tally{.violations = severed.violations, .examples = severed.examples});
+}
 
 bool Summary::right() const {
   const Tally tally = all();
@@ -126,7 +132,14 @@ Figures figures_of(const Summary& summary) {
     figures["one_machine_chains"] = coverage_figures(summary.local, seconds);
     figures["spread_chains"] = coverage_figures(summary.spread, seconds);
   }
+  if (summary.severed.offered > 0) figures["severed_chains"] = coverage_figures(summary.severed, seconds);
   return figures;
+}
+
+Figures timeline_of(const Tally& tally) {
+  return {{"slowest_verdict_ms", tally.most_delay_ms_by_second},
+          {"late_verdicts", tally.late_by_second},
+          {"chains_behind", tally.behind_by_second}};
 }
 
 void print_figures(const Figures& figures, bool json) {

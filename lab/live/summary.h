@@ -6,19 +6,23 @@ namespace cw::lab {
 
 // What ChainWitness's processes used.
 struct Costs {
-  std::map<std::string, double> cpu_seconds;  // By role; user and kernel.
-  std::map<std::string, double> sent_bytes;   // By "role/kind", before TLS.
-  std::map<std::string, double> wire_bytes;   // By "local" or "remote", with TLS.
-  double feed_bytes = 0;                      // The exits' sightings, which are among both.
-  double lab_cpu_seconds = 0;                 // The lab's own, which no figure for the product includes.
+  std::map<std::string, double> cpu_seconds;       // By role; user and kernel.
+  std::map<std::string, double> sent_bytes;        // By "role/kind", before TLS.
+  std::map<std::string, double> wire_bytes;        // By "local" or "remote", with TLS.
+  double feed_bytes = 0;                           // The exits' sightings, which are among both.
+  std::map<std::string, double> most_cpu_seconds;  // Of one node, by role.
+  Counts most_files;                               // Open at once in one node, connections included.
+  double lab_cpu_seconds = 0;                      // The lab's own, which no figure for the product includes.
 };
 
-// The outcome of an experiment on one host or many. Every member is a sum.
+// The outcome of an experiment on one host or many. Summaries merge with add_up().
 struct Summary {
   uint64_t hosts = 0;
   double host_seconds = 0;  // Of measured time.
   Tally local;              // The chains that have all their hops on one machine.
   Tally spread;
+  Tally severed;  // Spread chains that had a tap on a machine which was lost.
+
   uint64_t shed = 0;
   Histogram lateness;
   uint64_t link_packets = 0;  // What the first links sent, and in how many messages.
@@ -26,18 +30,24 @@ struct Summary {
   Costs costs;
 
   void add(const Summary& other);
+
+  // Of the severed chains, only the violations count.
   Tally all() const;
 
   // No promise was broken, and every packet got a verdict.
   bool right() const;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Costs, cpu_seconds, sent_bytes, wire_bytes, feed_bytes, lab_cpu_seconds)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, hosts, host_seconds, local, spread, shed, lateness, link_packets,
-                                   link_messages, costs)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Costs, cpu_seconds, sent_bytes, wire_bytes, feed_bytes, most_cpu_seconds,
+                                   most_files, lab_cpu_seconds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, hosts, host_seconds, local, spread, severed, shed, lateness,
+                                   link_packets, link_messages, costs)
 
 // The figures of docs/lab.md.
 nlohmann::ordered_json figures_of(const Summary& summary);
+
+// The figures for each second of the measured time.
+nlohmann::ordered_json timeline_of(const Tally& tally);
 
 // Prints one figure a line, or all as one line of JSON.
 void print_figures(const nlohmann::ordered_json& figures, bool json);

@@ -13,6 +13,7 @@ namespace fs = std::filesystem;
 
 constexpr Nanos kStartLimit = 60 * kSecond;
 constexpr Nanos kSampleEvery = 250 * kMillisecond;
+constexpr Nanos kCountFilesEvery = 8 * kSampleEvery;
 
 LinkedQueueSettings linked_queue(const Plan& plan, size_t server, size_t place) {
   LinkedQueueSettings settings{plan.path.functions[place], place, 0,
@@ -102,6 +103,7 @@ Costs Testbed::measure(MeasuredTime time) {
   for (Nanos next = time.from; next < time.to;) {
     sleep_until(next = std::min(time.to, next + kSampleEvery));
     sample(&CostMeter::sample_cpu);
+    if ((next - time.from) % kCountFilesEvery == 0) sample(&CostMeter::sample_files);
   }
   sample(&CostMeter::sample_bytes);
   return meter.end();

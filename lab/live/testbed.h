@@ -21,6 +21,8 @@ class Testbed {
   Plan& plan() { return plan_; }
   const std::string& host() const { return host_; }
 
+  const std::vector<node::NodeSettings>& nodes() const { return nodes_; }
+
   // Whichever supervisor runs this node.
   node::Supervisor& supervisor(const std::string& node);
 

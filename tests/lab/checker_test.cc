@@ -215,6 +215,22 @@ TEST_F(CheckerTest, TakesAnOpenEndedRecordForTheRestOfALog) {
   EXPECT_EQ(tally.timely, 3900);
 }
 
+TEST(Tally, KeepsEachSecondsSlowestVerdictAndAddsUpTheRest) {
+  Tally first;
+  Tally second;
+  first.add_delay(0, 900 * kMillisecond, false);
+  first.add_behind(-kSecond, kSecond + 1);
+  second.add_delay(0, 400 * kMillisecond, false);
+  second.add_delay(2 * kSecond, 3 * kSecond, true);
+  second.add_behind(kSecond, 3 * kSecond);
+  nlohmann::json total = first;
+  add_up(total, second);
+  const Tally sum = total;
+  EXPECT_EQ(sum.most_delay_ms_by_second, (std::vector<uint64_t>{900, 0, 3000}));
+  EXPECT_EQ(sum.late_by_second, (std::vector<uint64_t>{0, 0, 1}));
+  EXPECT_EQ(sum.behind_by_second, (std::vector<uint64_t>{1, 2, 1}));
+}
+
 TEST(Tally, MergesThroughJson) {
   Tally first{.offered = 3, .reported = {{"drop", 1}}};
   Tally second{.offered = 4, .reported = {{"drop", 2}, {"inject", 1}}};

@@ -85,6 +85,15 @@ TEST(Plan, PutsEachHopOfASpreadChainOnAnotherHost) {
   EXPECT_EQ(chains_by_hosts, (std::map<size_t, size_t>{{1, 1800}, {5, 200}}));
 }
 
+TEST(Plan, GivesOnlySpreadChainsTheirOwnMaxDelay) {
+  const Shape shape{.hosts = {"a", "b", "c", "d", "e"}, .first_port = 7000};
+  const auto plan = make_plan(
+      shape, {.rates = {900, 90}, .spread_chains = 1, .spread_max_delay = 15 * kMillisecond}, "data");
+  ASSERT_TRUE(plan) << plan.error().message;
+  EXPECT_FALSE(plan->spec(plan->chains[0]).has_max_delay_us());
+  EXPECT_EQ(plan->spec(plan->chains[1]).max_delay_us(), 15'000);
+}
+
 TEST(Plan, RefusesToSpreadOverTooFewHosts) {
   EXPECT_EQ(make_plan({}, {.spread_chains = 1}, "data").error().message,
             "a spread chain needs 5 hosts that run servers");

@@ -1,0 +1,41 @@
+#include "lab/live/planned_kills.h"
+
+#include "base/text.h"
+#include "lab/live/cost_meter.h"
+
+namespace cw::lab {
+namespace {
+
+using IsVictim = std::function<bool(const node::NodeSettings&)>;
+
+bool leads_first_group(const node::NodeSettings& node) {
+  return node.role == node::Role::kLedger &&
+         read_metrics(node)[R"(chainwitness_replica_leading{group="1"})"] == 1;
+}
+
+void kill_for_a_time(Testbed& testbed, Nanos time, Nanos down_for, const IsVictim& is_victim) {
+  if (time < lab_now()) return;  // This host started late.
+  sleep_until(time);
+  const auto victim = std::ranges::find_if(testbed.nodes(), is_victim);
+  if (victim == testbed.nodes().end()) return;
+  testbed.supervisor(victim->name).kill(victim->name);
+  fmt::print(stderr, "{}: killed {} at {}\n", testbed.host(), victim->name, format_time(lab_now()));
+  sleep_until(time + down_for);
+  testbed.supervisor(victim->name).restart(victim->name);
+}
+
+}  // namespace
+
+PlannedKills::PlannedKills(Testbed& testbed, const KillPlan& plan, Nanos measured_from) {
+  const IsVictim is_busiest_verifier = [server =
+                                            testbed.plan().busiest_server().first->name](const auto& node) {
+    return node.role == node::Role::kVerifier && node.server == server;
+  };
+  for (const auto& [at, is_victim] : {std::pair(plan.verifier_at, is_busiest_verifier),
+                                      std::pair(plan.leader_at, IsVictim(leads_first_group))}) {
+    if (at > 0)
+      threads_.emplace_back(kill_for_a_time, std::ref(testbed), measured_from + at, plan.down_for, is_victim);
+  }
+}
+
+}  // namespace cw::lab

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <thread>
+
+#include "lab/live/testbed.h"
+
+namespace cw::lab {
+
+// Times count from the start of the measured time. 0 is never.
+struct KillPlan {
+  Nanos verifier_at = 0;  // The verifier of the busiest server.
+  Nanos leader_at = 0;    // The ledger node that then leads the first group of verdicts.
+  Nanos down_for = 20 * kSecond;
+};
+
+// Does this host's part of the kills, and prints each. Every host decides for its own nodes.
+class PlannedKills {
+ public:
+  PlannedKills(Testbed& testbed, const KillPlan& plan, Nanos measured_from);
+
+ private:
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace cw::lab
