@@ -12,6 +12,10 @@ constexpr Nanos kOverflowCheckEvery = 20 * kMillisecond;
 // A pull of a thousand active chains takes milliseconds, which would be jitter to every packet.
 constexpr Nanos kTurnDuringPullEvery = 150 * kMicrosecond;
 
+// An overloaded tap's turns take milliseconds too. A pull still gets a share, so that it ends in time.
+constexpr Nanos kTurnOverPull = 4;
+constexpr Nanos kMostPullAtOnce = 2 * kMillisecond;
+
 }  // namespace
 
 TapPump::TapPump(const tap::TapOptions& options, std::vector<io::UdpSocket> sockets, LinkedFunction* linked)
@@ -85,7 +89,7 @@ void TapPump::run_linked() {
   out.oldest = std::min({out.oldest, start, linked_deadline_});
   leaving_.clear();
   out.sender.lend(sockets_.front().memory());  // A function may give back the very bytes that it got.
-  linked_deadline_ = linked_->process(entered_, start, leaving_);
+  linked_deadline_ = std::max(start, linked_->process(entered_, start, leaving_));
   entered_.clear();
 
   const Nanos now = io::monotonic_now();
@@ -135,19 +139,21 @@ void TapPump::remove_chain(ChainId id) {
 }
 
 Result<tap::PullAnswer> TapPump::pull(const tap::Pull& pull) {
-  turn();
-  Nanos through = kForever;
-  for (Port& port : ports_) {
-    if (port.socket == nullptr) continue;
-    through = std::min(through, port.socket->through());
-    check_overflow(port);
-  }
-  Nanos turned = io::monotonic_now();
-  Result<tap::PullAnswer> answer = tap_->pull(pull, turned, through, [&] {
-    if (io::monotonic_now() - turned < kTurnDuringPullEvery) return;
+  Nanos next_turn = 0;
+  const auto turn_and_own_up = [&] {
+    const Nanos start = io::monotonic_now();
+    if (start < next_turn) return;
     turn();
-    turned = io::monotonic_now();
-  });
+    for (Port& port : ports_) {
+      if (port.socket != nullptr) check_overflow(port);
+    }
+    const Nanos end = io::monotonic_now();
+    next_turn = end + std::clamp((end - start) / kTurnOverPull, kTurnDuringPullEvery, kMostPullAtOnce);
+  };
+  turn_and_own_up();
+  Nanos through = kForever;
+  for (const io::UdpSocket& socket : sockets_) through = std::min(through, socket.through());
+  Result<tap::PullAnswer> answer = tap_->pull(pull, io::monotonic_now(), through, turn_and_own_up);
   if (answer) answer->now = io::monotonic_now();  // Times are coded shortest when none is later than this.
   return answer;
 }

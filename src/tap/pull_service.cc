@@ -66,8 +66,9 @@ Result<PullAnswer> PullService::pull(const Pull& pull, Nanos now, Nanos through,
   if (pull.questions_only) return answer;
 
   answer.through = through;
-  answer.lapses = logs_.lapses().read(session.lapse_position);
   gather_news(session, answer, meanwhile);
+  // Last, since the news may show the gaps that the tap itself made meanwhile.
+  answer.lapses = logs_.lapses().read(session.lapse_position);
   return answer;
 }
 

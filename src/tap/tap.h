@@ -88,7 +88,7 @@ class Tap {
   void add_lapse(const Lapse& lapse) { logs_.lapses().add(lapse); }
 
   // `arrived_through`: all that arrived by then has been handled and sent, or is in a lapse. `meanwhile` may
-  // call handle().
+  // call handle(), and must then add the lapses up to that time.
   Result<PullAnswer> pull(
       const Pull& pull, Nanos now, Nanos arrived_through, const Meanwhile& meanwhile = [] {});
 

@@ -41,10 +41,10 @@ bool RunMatcher::search() {
 
 // Identical packets take their copies first come, first served.
 void RunMatcher::scan(const Segment& segment) {
-  if (!segment.ghosts_only && segment.first > ends_.deadline(entry().last(), kClockError))
-    passed_ += segment.end - scanned_;
+  const bool late = !segment.ghosts_only && segment.first > ends_.deadline(entry().last(), kClockError);
   for (uint64_t place = scanned_; place < segment.end; ++place) {
     const Trace& trace = ends_.below[place];
+    passed_ += late && !trace.is(Trace::kTaken);  // An earlier run's packet has passed nothing.
     const auto copies = copies_.find(trace.digest);
     if (copies == copies_.end() || copies->second.unfound == kNone || trace.is(Trace::kTaken | Trace::kMade))
       continue;

@@ -84,7 +84,7 @@ std::optional<Event> Settler::excuse_loss(Nanos from, Nanos to) {
   const bool charge = !ends_.may_drop;  // There, any of the policy drops could be the one that the tap lost.
   if (ends_.down.blind(from, to)) return Event{.excuse = Reason::kTapBlind, .point = down};
   // A packet that the witness lists as absent may have come back at any time while it waited.
-  const Nanos latest = ends_.may_drop ? to + tap::Witness::kSilenceLimit : to;
+  const Nanos latest = ends_.may_drop ? ends_.deadline(to, tap::Witness::kSilenceLimit) : to;
   if (ends_.down.explain_loss(tap::Lapse::Kind::kOverflow, from, latest, charge)) {
     return Event{.excuse = Reason::kTapOverflow, .point = down};
   }

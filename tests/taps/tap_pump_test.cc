@@ -37,10 +37,15 @@ std::map<Connection, std::vector<Packet>> by_connection(const std::vector<Packet
 }
 
 class DropsOddSizes : public LinkedFunction {
+ public:
+  std::function<void()> on_turn;
+
+ private:
   Nanos process(std::span<const Bytes> entered, Nanos /*now*/, std::vector<Bytes>& leaving) override {
     std::ranges::copy_if(entered, std::back_inserter(leaving),
                          [](Bytes bytes) { return bytes.size() % 2 == 0; });
-    return kForever;
+    if (on_turn) on_turn();
+    return 0;
   }
 };
 
@@ -191,6 +196,24 @@ TEST_F(TapPumpTest, AnOverflowIsALapseThoughNothingFollowsIt) {
   ASSERT_EQ(lapses[Lapse::Kind::kOverflow].size(), 1);
   EXPECT_GE(lapses[Lapse::Kind::kOverflow][0].packets, lost);
   EXPECT_LE(lapses[Lapse::Kind::kOverflow][0].from, before);
+}
+
+TEST_F(TapPumpTest, AnOverflowDuringAPullIsInItsAnswer) {
+  start(tap::Role::kWitness);
+  send({make_packet(1)});
+  deliver(1);
+  tap::Pull many{.questions_only = true};  // So that the next pull has much to look at.
+  for (ChainId id = 2; id < 100'000; ++id) many.subscribe.push_back({.key = {id}});
+  pull(many);
+  int turns = 0;
+  function.on_turn = [&] {
+    if (++turns != 2) return;
+    const std::vector<Packet> burst(40, make_packet(1, 1400));
+    for (int i = 0; i < 1000; ++i) send(burst);
+  };
+  const tap::PullAnswer answer = pull();
+  ASSERT_GE(turns, 2);
+  EXPECT_THAT(answer.lapses, testing::Contains(testing::Field(&Lapse::kind, Lapse::Kind::kOverflow)));
 }
 
 TEST_F(TapPumpTest, AStallIsALapseInTheAnswerThatPassesIt) {

@@ -1,0 +1,32 @@
+#include "tests/verdicts/expect.h"
+
+namespace cw::lab {
+namespace {
+
+// The stall lets go of more packets at once than may pass a missing one, but all in their order.
+TEST(Overload, ABacklogOnAFastChainIsNoDrop) {
+  Rig rig({.rate = 150'000,
+           .path = {.stall_every = 300 * kMillisecond, .stall_for = 500 * kMillisecond},
+           .tamper = {.attacks = {Attack::kDrop, Attack::kInject}, .packets = 0.0002}});
+  rig.run_traffic(2 * kSecond);
+  expect_all_caught(rig.finish());
+}
+
+// The witness lets the packet in two seconds after it arrived, and loses it as it comes back.
+TEST(Overload, ALossOnTheWayBackFromAFirewallAfterAStallIsNoPolicyDrop) {
+  Rig rig({.rate = 0, .path = {.loss = 0}});
+  rig.run_traffic(4 * kSecond);
+  rig.tap(1).pause();
+  rig.send(kCall, 1);
+  rig.run_traffic(2 * kSecond);
+  rig.tap(1).resume();
+  rig.set_overflow(1);
+  rig.run_traffic(kSecond);
+  EXPECT_THAT(rig.finish().wrong, testing::IsEmpty());
+  ASSERT_EQ(rig.verdicts().size(), 1);
+  EXPECT_EQ(rig.verdicts().front().reason, Reason::kTapOverflow);
+  EXPECT_EQ(rig.verdicts().front().policy_drops, 0);
+}
+
+}  // namespace
+}  // namespace cw::lab
