@@ -21,10 +21,6 @@ bool may_be_reported(const Departure* packet) {
          packet->fate != Fate::kLostByTap;
 }
 
-bool names(const Finding& finding, uint64_t connection) {
-  return !finding.connection || connection_id(*finding.connection) == connection;
-}
-
 bool names(const Finding& finding, const Connection& connection) {
   return !finding.connection || *finding.connection == connection;
 }
@@ -68,6 +64,7 @@ ChainChecker::Bounds ChainChecker::gather(const Reading& reading) {
     if (pool) continue;
     packet->maybe_owned = true;
     packet->owned = sure;
+    tally_.shared_tags += sure && packet->connection != reading.connection;
     if (sure) packet->marks = {.reported = packet->marks.reported};
   }
   return bounds;
@@ -77,25 +74,19 @@ bool ChainChecker::check_counts(const Reading& reading, const Bounds& bounds) {
   const Verdict& verdict = reading.verdict;
   if (verdict.flow == kStrayFlow) return true;
 
-  // The tagger knows connections by a 32-bit tag, so on a large chain a connection's block now and then
-  // takes in another's packet. The chain's total still has to be exact.
-  const uint64_t extra = verdict.packets - std::min<uint64_t>(verdict.packets, bounds.most_packets);
-  const bool shared_tag = reading.connection != 0 && !members_.empty() && totals_.departed > 100'000;
-  if (shared_tag) tally_.shared_tags += extra;
-
   // The blocks that would account for the rest are never told after a tagger's restart, and may be still to
   // come for a reader that has been behind ever since.
   const bool still_behind =
       behind_since_ != kForever && last_current_ < verdict.last_time + kOpenBlockReach + kTimely;
   const bool others_untold =
       verdict.flow == kPoolFlow && (still_behind || open_ended(verdict.first_time, verdict.last_time));
-  if ((extra > 0 && !shared_tag) || (verdict.packets < bounds.least_packets && !others_untold)) {
+  if (verdict.packets > bounds.most_packets || (verdict.packets < bounds.least_packets && !others_untold)) {
     violation("packet_count", verdict,
               fmt::format("{} to {} packets fit", bounds.least_packets, bounds.most_packets));
     return false;
   }
   const bool contents_known = verdict.outcome == Outcome::kClean || verdict.intact;
-  if (verdict.policy_drops > bounds.most_blocked + extra ||
+  if (verdict.policy_drops > bounds.most_blocked ||
       (verdict.policy_drops < bounds.least_blocked && contents_known && !others_untold)) {
     violation("policy_count", verdict,
               fmt::format("{} to {} were blocked", bounds.least_blocked, bounds.most_blocked));
@@ -122,7 +113,7 @@ uint32_t ChainChecker::explain(const Verdict& verdict, const Finding& finding,
     }
     return explained;
   }
-  const uint64_t connection = finding.connection ? connection_id(*finding.connection) : 0;
+  const uint64_t connection = finding.connection ? ids_.of(*finding.connection) : 0;
   for (Departure* packet : suspects) {
     if ((connection != 0 && packet->connection != connection) || kind_of(packet->fate) != finding.kind)
       continue;
@@ -139,19 +130,22 @@ bool ChainChecker::check_findings(const Reading& reading) {
   const Verdict& verdict = reading.verdict;
   if (verdict.outcome != Outcome::kTampered) return true;
   std::vector<Departure*> suspects = members_;
-  const auto is_foreign = [&](const Finding& finding) { return !names(finding, reading.connection); };
-  if (reading.connection != 0 && std::ranges::any_of(verdict.findings, is_foreign)) {
-    suspects.clear();
-    departures_.find(verdict.first_time, verdict.last_time, suspects);
-  }
+
   // A block that was open when its tagger died leaves its findings as a stray, dated by its last run.
   if (verdict.flow == kStrayFlow && verdict.packets == 0)
     departures_.find(verdict.first_time - kOpenBlockReach, verdict.last_time + kOpenBlockReach, suspects);
   std::erase_if(suspects, std::not_fn(may_be_reported));
 
+  // What must be reported is matched before what only may be, and exact findings before those that fit any.
+  std::ranges::stable_partition(suspects,
+                                [](const Departure* packet) { return packet->fate != Fate::kUnsure; });
+  std::vector<Finding> findings = verdict.findings;
+  std::ranges::stable_partition(findings,
+                                [](const Finding& finding) { return finding.connection.has_value(); });
+
   uint64_t explained = 0;
   uint64_t unexplained = 0;
-  for (const Finding& finding : verdict.findings) {
+  for (const Finding& finding : findings) {
     const uint32_t packets = explain(verdict, finding, suspects);
     explained += packets;
     unexplained += finding.packets - packets;

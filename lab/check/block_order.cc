@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "lab/check/truth.h"
-
 namespace cw::lab {
 
 constexpr Nanos kFlowMemory = 60 * kSecond;
@@ -21,10 +19,10 @@ BlockOrder::Flow& BlockOrder::find(const Verdict& verdict) {
   return entry->second;
 }
 
-Result<uint64_t> BlockOrder::add(const Verdict& verdict) {
+Result<uint64_t> BlockOrder::add(const Verdict& verdict, const ConnectionIds& ids) {
   Flow& flow = find(verdict);
   const uint64_t expected = std::exchange(flow.next_block, verdict.block + 1);
-  if (verdict.connection) flow.connection = connection_id(*verdict.connection);
+  if (verdict.connection) flow.connection = ids.of(*verdict.connection);
   if (std::exchange(flow.ended, verdict.open_ended)) return fail(Code::kInvalid, "its flow had been closed");
   if (verdict.block != expected) return fail(Code::kInvalid, "block {} was due", expected);
   if (verdict.flow >= kFirstOwnFlow && flow.connection == 0 && !verdict.open_ended) {

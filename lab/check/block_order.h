@@ -4,6 +4,7 @@
 
 #include "base/result.h"
 #include "base/verdict.h"
+#include "lab/check/connection_ids.h"
 
 namespace cw::lab {
 
@@ -11,7 +12,7 @@ namespace cw::lab {
 class BlockOrder {
  public:
   // Returns the connection_id() of the verdict's flow, or 0 if it is not one connection's.
-  Result<uint64_t> add(const Verdict& verdict);
+  Result<uint64_t> add(const Verdict& verdict, const ConnectionIds& ids = {});
 
  private:
   struct Flow {

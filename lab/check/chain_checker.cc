@@ -21,10 +21,21 @@ constexpr Nanos kHorizon = 60 * kSecond;
 constexpr double kCoveredChain = 0.95;
 constexpr double kBusyChainRate = 50;
 
+// Such a finding fits any packet, so it must not take one that another block's finding will name.
+bool has_nameless_finding(const Verdict& verdict) {
+  return std::ranges::any_of(verdict.findings, [](const Finding& finding) { return !finding.connection; });
+}
+
 }  // namespace
 
-ChainChecker::ChainChecker(std::string chain, const PathSettings& path, MeasuredTime measured, Tally& tally)
-    : chain_(std::move(chain)), path_(path), measured_(measured), tally_(tally) {}
+ChainChecker::ChainChecker(std::string chain, const PathSettings& path, MeasuredTime measured, Tally& tally,
+                           ConnectionIds ids)
+    : chain_(std::move(chain)),
+      path_(path),
+      measured_(measured),
+      tally_(tally),
+      ids_(std::move(ids)),
+      departures_(ids_.flow_mask()) {}
 
 void ChainChecker::violation(const std::string& name, const Verdict& verdict, const std::string& why) {
   tally_.violation(name, fmt::format("{}: {}", why, format_line(chain_, verdict, false)));
@@ -56,7 +67,7 @@ void ChainChecker::add(const Truth& truth) {
 
 void ChainChecker::add(Verdict verdict, Nanos read) {
   ++tally_.blocks;
-  const Result<uint64_t> connection = order_.add(verdict);
+  const Result<uint64_t> connection = order_.add(verdict, ids_);
   if (!connection) return violation("block_order", verdict, connection.error().message);
   totals_.policy_sends_shown += verdict.policy_sends;
   totals_.contents_known &= verdict.outcome != Outcome::kUnverifiable || verdict.intact;
@@ -95,7 +106,7 @@ bool ChainChecker::open_ended(Nanos first, Nanos last) const {
 }
 
 void ChainChecker::add_history(const Verdict& verdict) {
-  if (const auto placed = order_.add(verdict); !placed)
+  if (const auto placed = order_.add(verdict, ids_); !placed)
     violation("block_order", verdict, placed.error().message);
 }
 
@@ -111,6 +122,12 @@ void ChainChecker::add_status(bool behind, Nanos read) {
   last_current_ = read;
 }
 
+// Whether every connection's block that may hold a packet of these times has been judged. Rounds are told in
+// order, so one that began after those blocks must have ended shows it.
+bool ChainChecker::neighbours_judged(const Verdict& pool) const {
+  return newest_judged_first_ > pool.last_time + 2 * kLongestBlock;
+}
+
 void ChainChecker::judge_readings(Nanos now) {
   for (; !readings_.empty(); readings_.pop_front()) {
     Reading& reading = readings_.front();
@@ -119,6 +136,8 @@ void ChainChecker::judge_readings(Nanos now) {
     const Nanos needed = names_injection ? reading.read : std::min(reading.read, reading.verdict.last_time);
     if (needed + kClockSlack >= truth_through_) break;
     reading.next_try = reading.read + kLongestBlock;
+    if (reading.verdict.flow != kStrayFlow)
+      newest_judged_first_ = std::max(newest_judged_first_, reading.verdict.first_time);
     if (reading.verdict.flow == kPoolFlow) {
       pooled_.push_back(std::move(reading));
     } else {
@@ -137,6 +156,7 @@ void ChainChecker::judge_readings(Nanos now) {
     };
     const bool last_chance = now == kForever || (overdue && std::ranges::none_of(readings_, overlaps));
     reading.next_try = read_through + kSecond / 2;
+    if (!last_chance && has_nameless_finding(reading.verdict) && !neighbours_judged(reading.verdict)) break;
     if (!judge(reading, last_chance)) break;
   }
 }

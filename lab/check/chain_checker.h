@@ -31,8 +31,11 @@ struct MeasuredTime {
 // Times are on the wall clock of the tagger's machine. Truth and verdicts may come in either order.
 class ChainChecker {
  public:
-  // `path` and `tally` must outlive the checker. Chains on one thread may share a tally.
-  ChainChecker(std::string chain, const PathSettings& path, MeasuredTime measured, Tally& tally);
+  // `path` and `tally` must outlive the checker. Chains on one thread may share a tally. The truth must
+  // number
+  // its connections by `ids`.
+  ChainChecker(std::string chain, const PathSettings& path, MeasuredTime measured, Tally& tally,
+               ConnectionIds ids = {});
 
   void add(const Truth& truth);
   void add(Verdict verdict, Nanos read);
@@ -71,6 +74,7 @@ class ChainChecker {
   };
 
   void judge_readings(Nanos now);
+  bool neighbours_judged(const Verdict& pool) const;
   bool judge(const Reading& reading, bool last_chance);
   Bounds gather(const Reading& reading);
   bool check_counts(const Reading& reading, const Bounds& bounds);
@@ -92,6 +96,7 @@ class ChainChecker {
   MeasuredTime measured_;
   Tally& tally_;
 
+  ConnectionIds ids_;
   BlockOrder order_;
   Departures departures_;
   std::deque<Injected> injected_;
@@ -106,6 +111,7 @@ class ChainChecker {
   Nanos last_current_ = kLongAgo;
   Nanos behind_since_ = kForever;
   Nanos newest_told_ = 0;
+  Nanos newest_judged_first_ = 0;
 
   // The times that open-ended records may stand for. An untold block cannot be much older than the newest
   // that was told, and what came before is held to its own verdicts.

@@ -16,12 +16,15 @@ bool Departures::add(const PacketTruth& packet, bool measured) {
                    .hop = packet.hop,
                    .measured = measured});
 
-  const auto [entry, fresh] = threads_.try_emplace(packet.connection, Thread{place, place, packet.serial});
+  const auto [entry, fresh] =
+      threads_.try_emplace(packet.connection & flow_mask_, Thread{place, place, packet.serial});
   if (fresh) return true;
   Thread& thread = entry->second;
+  const bool same_connection = at(thread.last).connection == packet.connection;
   at(thread.last).to_next = place - thread.last;
   thread.last = place;
-  return static_cast<int32_t>(packet.serial - std::exchange(thread.last_serial, packet.serial)) > 0;
+  return static_cast<int32_t>(packet.serial - std::exchange(thread.last_serial, packet.serial)) > 0 ||
+         !same_connection;
 }
 
 void Departures::find(Nanos first, Nanos last, std::vector<Departure*>& found) {
@@ -30,7 +33,7 @@ void Departures::find(Nanos first, Nanos last, std::vector<Departure*>& found) {
 }
 
 void Departures::find(uint64_t connection, Nanos first, Nanos last, std::vector<Departure*>& found) {
-  const auto entry = threads_.find(connection);
+  const auto entry = threads_.find(connection & flow_mask_);
   if (entry == threads_.end()) return;
   uint64_t& cursor = entry->second.cursor;
   while (at(cursor).latest + kClockSlack < first && at(cursor).to_next != 0) cursor += at(cursor).to_next;
@@ -49,7 +52,7 @@ Nanos Departures::first_unjudged() {
 
 Departures::Ended Departures::remove_oldest(bool timely) {
   const Departure& packet = list_.front();
-  const auto entry = threads_.find(packet.connection);
+  const auto entry = threads_.find(packet.connection & flow_mask_);
   Thread& thread = entry->second;
   if (packet.measured) thread.so_far = std::max(thread.so_far, timely ? Ended::kTimely : Ended::kUntimely);
   thread.cursor = std::max(thread.cursor, first_place_ + packet.to_next);

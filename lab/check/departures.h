@@ -46,6 +46,9 @@ struct Departure {
 // A chain's recent packets in the order that they left the tagger, to be found by time and by connection.
 class Departures {
  public:
+  // Connections whose numbers agree in these bits are found together.
+  explicit Departures(uint64_t flow_mask) : flow_mask_(flow_mask) {}
+
   // Returns false if the packet has overtaken another of its connection.
   bool add(const PacketTruth& packet, bool measured);
 
@@ -74,6 +77,7 @@ class Departures {
 
   Departure& at(uint64_t place) { return list_[place - first_place_]; }
 
+  uint64_t flow_mask_;
   std::deque<Departure> list_;
   uint64_t first_place_ = 0;
   uint64_t first_unjudged_ = 0;

@@ -47,7 +47,7 @@ struct Tally {
   uint64_t lost_by_taps = 0;
   uint64_t lost_by_lab = 0;
   uint64_t unjudged = 0;     // Packets still without a verdict, of which readers were warned.
-  uint64_t shared_tags = 0;  // Packets that a connection's block took from the pool.
+  uint64_t shared_tags = 0;  // Packets in the flow of another connection with their tag.
   Histogram behind;          // Each spell for which a chain's reader was behind or cut off.
   Counts checked;            // What the second readers went through.
   Counts violations;         // Broken promises, by name. See docs/lab.md.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control.pb.h"
 #include "io/files.h"
 
 namespace cw::lab {
@@ -53,6 +54,7 @@ Status Experiment::add_host(const Plan& plan, const std::string& host, const Cli
     const StationRunner::Options options{server.listen, server.station_port, plan.workload.tick,
                                          plan.workload.source_tick, threads_for(plan, *settings)};
     if (Status added = add_station(std::move(*settings), options, std::move(*reader)); !added) return added;
+    parts_.back().tagger_cache = plan.settings.data.cache(plan.settings.nodes[server.taps.front()].name);
   }
   return {};
 }
@@ -84,9 +86,26 @@ Status Experiment::wait_current(Nanos deadline) {
   return {};
 }
 
+// Only a tap's saved settings show the chains' keys.
+void Experiment::learn_tags(Part& part) {
+  const Result<std::string> cache = io::read_file(part.tagger_cache);
+  pb::SyncUpdate saved;
+  if (!cache || !saved.ParseFromString(*cache)) return;
+  std::map<uint32_t, Result<Key>> keys;
+  for (const pb::ChainRecord& record : saved.chains())
+    keys.emplace(record.chain().vni(), Key::from_bytes(record.chain().key()));
+  for (Route& route : part.settings.routes) {
+    const auto key = keys.find(route.vni);
+    if (!route.home || key == keys.end() || !key->second) continue;
+    route.connection_ids = ConnectionIds(*key->second);
+    part.referee->set_connection_ids(route.vni, route.connection_ids);
+  }
+}
+
 void Experiment::start(const Schedule& schedule) {
   schedule_ = schedule;
   for (Part& part : parts_) {
+    learn_tags(part);
     part.settings.start = schedule.start;
     part.settings.stop = schedule.stop();
     part.referee->start(schedule.start, schedule.measured());

@@ -56,8 +56,10 @@ class Experiment {
     StationSettings settings;
     std::unique_ptr<Referee> referee;
     std::unique_ptr<StationRunner> runner;
+    std::filesystem::path tagger_cache;  // Empty if the cluster is not the lab's own.
   };
 
+  static void learn_tags(Part& part);
   void stop_readers();
 
   Listener listener_;

@@ -15,7 +15,7 @@ void Referee::add_chain(uint32_t vni, std::string name, bool spread) {
 void Referee::start(Nanos start, MeasuredTime measured) {
   start_ = start;
   for (auto& [vni, chain] : chains_)
-    chain.checker.emplace(chain.name, path_, measured, tallies_[chain.spread]);
+    chain.checker.emplace(chain.name, path_, measured, tallies_[chain.spread], chain.ids);
   thread_ = std::jthread([this](const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), "referee");
     for (; !stop.stop_requested(); sleep_until(lab_now() + kReadMailEvery)) read_mail();

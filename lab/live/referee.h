@@ -16,6 +16,7 @@ class Referee {
 
   // Before start().
   void add_chain(uint32_t vni, std::string name, bool spread);
+  void set_connection_ids(uint32_t vni, ConnectionIds ids) { chains_.at(vni).ids = std::move(ids); }
 
   // Verdicts read before `start` are of earlier traffic, and only their order is checked.
   void start(Nanos start, MeasuredTime measured);
@@ -35,6 +36,7 @@ class Referee {
   struct Chain {
     std::string name;
     bool spread = false;
+    ConnectionIds ids;
     std::optional<ChainChecker> checker;
     std::optional<uint64_t> next_sequence;
     Nanos truth_through = kLongAgo;

@@ -84,13 +84,13 @@ void Station::send_next(Chain& chain, Nanos now, bool shed) {
     packet::write_vxlan(scratch_.data(), chain.route.vni);
     scratch_.insert(scratch_.end(), packet.frame.begin(), packet.frame.end());
     datagram = scratch_;
-    connection = connection_id(packet.connection);
+    connection = chain.route.connection_ids.of(packet.connection);
   } else {
     const Offer offer = chain.mix.next();
     shed_ += shed;
     if (shed) return;
     datagram = make_datagram(chain, offer, chain.recorder.next_serial(), scratch_);
-    connection = connection_id(offer.connection());
+    connection = chain.route.connection_ids.of(offer.connection());
     last = offer.last;
   }
   chain.recorder.sent(datagram.subspan(packet::kVxlanSize), connection, last, now);

@@ -4,6 +4,7 @@
 #include <queue>
 
 #include "io/udp.h"
+#include "lab/check/connection_ids.h"
 #include "lab/check/histogram.h"
 #include "lab/path/path.h"
 #include "lab/station/delay_line.h"
@@ -19,6 +20,7 @@ struct Route {
   double rate = 0;
   uint64_t seed = 0;
   Shares shares;
+  ConnectionIds connection_ids;
   std::shared_ptr<const Recording> recording;    // If set, it is sent in place of the mix.
   std::vector<std::pair<Nanos, Tamper>> script;  // Each is done once, this long after the start. In order.
 

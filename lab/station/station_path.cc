@@ -63,7 +63,7 @@ void Station::plan_tampering(Chain& chain, Flight& flight) {
   const bool scripted =
       chain.scripted < script.size() && flight.seen.get() >= settings_.start + script[chain.scripted].first;
   std::optional<Tamper> plan =
-      scripted ? script[chain.scripted].second : tamperer_.choose(flight.truth.connection, flight.last);
+      scripted ? script[chain.scripted].second : tamperer_.choose(flight.truth.connection >> 32, flight.last);
   if (!plan) return;
   const bool drop = plan->attack == Attack::kDrop;
   const bool reroute = plan->attack == Attack::kReroute;

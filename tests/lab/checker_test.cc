@@ -64,13 +64,16 @@ class CheckerTest : public testing::Test {
   // Reads each verdict `delay` after its block, and is told the same of its freshness all along.
   Tally check(Nanos delay = 300 * kMillisecond, bool behind = false) {
     Tally tally;
-    ChainChecker checker("web", path_, {}, tally);
+    ChainChecker checker("web", path_, {}, tally, ids_);
     truth_.through = kForever;
     checker.add(truth_);
     auto next = verdicts_.begin();
     const Nanos end = kStart + kPackets * kGap + 20 * kSecond;
     for (Nanos now = kStart; now < end; now += 100 * kMillisecond) {
-      for (; next != verdicts_.end() && next->last_time + delay <= now; ++next) checker.add(*next, now);
+      const auto due = [&] {
+        return next->last_time + delay + (next - verdicts_.begin() >= late_from_ ? 4 * kSecond : 0);
+      };
+      for (; next != verdicts_.end() && due() <= now; ++next) checker.add(*next, now);
       checker.add_status(behind, now);
       checker.advance(now);
     }
@@ -79,8 +82,10 @@ class CheckerTest : public testing::Test {
   }
 
   PathSettings path_ = reference_path();
+  ConnectionIds ids_;
   Truth truth_;
   std::vector<Verdict> verdicts_;
+  ptrdiff_t late_from_ = kPackets;  // From this verdict on, they are read 4 s later still.
 };
 
 TEST_F(CheckerTest, PassesARightRecord) {
@@ -182,6 +187,40 @@ TEST_F(CheckerTest, CatchesAPacketCountThatIsOffByOne) {
   EXPECT_THAT(check().violations, Contains(Key("packet_count")));
   verdict_of(200).packets -= 2;
   EXPECT_THAT(check().violations, Contains(Key("packet_count")));
+}
+
+TEST_F(CheckerTest, AllowsOnlyAPacketWithTheSameTagInAnothersFlow) {
+  ids_ = ConnectionIds(*cw::Key::from_bytes(std::string(cw::Key::kSize, 'k')));
+  for (uint32_t i = 0; i < kPackets; ++i) truth_.packets[i].connection = ids_.of(connection_of(i));
+  ++verdict_of(250).packets;
+  --verdict_of(251).packets;
+  EXPECT_THAT(check().violations, Contains(Key("packet_count")));
+
+  truth_.packets[251].connection = ids_.of(connection_of(250)) ^ uint64_t { 1 } << 40;
+  const Tally tally = check();
+  EXPECT_THAT(tally.examples, IsEmpty());
+  EXPECT_EQ(tally.shared_tags, 1);
+}
+
+TEST_F(CheckerTest, GivesAFindingToARealDropBeforeAPacketThatARemoteFirewallMayHaveBlocked) {
+  befall(210, Fate::kUnsure);
+  verdict_of(210).policy_drops = 1;
+  befall(250, Fate::kDropped);
+  accuse(250, Kind::kDrop, "tagger>firewall");
+  EXPECT_EQ(check().reported, (Counts{{"drop", 1}}));
+}
+
+// The tagger is so far behind that times do not tell blocks apart, and the verifier so slow that a pool's
+// verdict comes seconds before that of the call beside it.
+TEST_F(CheckerTest, LetsNoNamelessFindingTakeAPacketThatALaterVerdictNames) {
+  for (PacketTruth& packet : truth_.packets) packet.sent -= 400 * kMillisecond;
+  befall(210, Fate::kLost, 2);
+  accuse(210, Kind::kDrop, "ids>dpi");
+  befall(251, Fate::kLost, 2);
+  verdict_of(251).outcome = Outcome::kTampered;
+  verdict_of(251).findings.push_back({Kind::kDrop, 1, "ids>dpi"});
+  late_from_ = place_of(210);
+  EXPECT_THAT(check(300 * kMillisecond, true).examples, IsEmpty());
 }
 
 TEST_F(CheckerTest, CatchesWrongPolicyCounts) {
