@@ -3,11 +3,12 @@
 namespace cw::lab {
 namespace {
 
+constexpr Nanos kTimelineEnd = 3600 * kSecond;
 constexpr size_t kMaxExamples = 20;
 constexpr uint64_t kExamplesOfAKind = 4;
 
 uint64_t& in_second(std::vector<uint64_t>& seconds, Nanos time) {
-  const auto second = static_cast<size_t>(std::max<Nanos>(0, time / kSecond));
+  const auto second = static_cast<size_t>(std::clamp<Nanos>(time, 0, kTimelineEnd) / kSecond);
   if (second >= seconds.size()) seconds.resize(second + 1);
   return seconds[second];
 }
@@ -55,7 +56,8 @@ void Tally::add_delay(Nanos block_end, Nanos delay, bool late) {
 void Tally::add_behind(Nanos from, Nanos to) {
   from = std::max<Nanos>(from, 0);
   behind.add(to - from);
-  for (Nanos time = from / kSecond * kSecond; time < to; time += kSecond) ++in_second(behind_by_second, time);
+  for (Nanos time = from / kSecond * kSecond; time < std::min(to, kTimelineEnd); time += kSecond)
+    ++in_second(behind_by_second, time);
 }
 
 uint64_t Tally::wrong() const { return sum_of(violations); }

@@ -31,7 +31,8 @@ struct Tally {
   uint64_t late_verdicts = 0;
   Counts outcomes;  // Packets, by "clean", "tampered" or the reason for being unverifiable.
 
-  // For each second since the measured time began. A verdict counts in the second when its block ended.
+  // For each second of an hour from the start of the measured time. A verdict counts in the second when its
+  // block ended.
   std::vector<uint64_t> most_delay_ms_by_second;
   std::vector<uint64_t> late_by_second;
   std::vector<uint64_t> behind_by_second;  // Spells that reached into it.
