@@ -42,6 +42,16 @@ class TagTable {
     if (place != kNone) prefetch(&entries_[place]);
   }
 
+  // After those: the value if it is the first of its bucket, as most are. If not, it fetches the second.
+  Value* find_first(Tag tag) {
+    const uint32_t place = empty() ? kNone : bucket_of(tag);
+    if (place == kNone) return nullptr;
+    Entry& entry = entries_[place];
+    if (entry.tag == tag) return &entry.value;
+    if (entry.next != kNone) prefetch(&entries_[entry.next]);
+    return nullptr;
+  }
+
   // The tag must be new. It takes the last place, and no other entry moves.
   Value& add(Tag tag, const Value& value) {
     const size_t place = size();

@@ -150,6 +150,7 @@ Run TaggedChain::take_run(Nanos now) {
   run.last = last_;
   for (size_t i = 0; i < run_.size(); ++i) {
     const Sighting packet = run_.sighting(i);
+    flows_.prefetch_bucket(packet.tag);
     meter_.add(packet);
     if (packet.health == Health::kHealthy) continue;
     ++run.unhealthy;

@@ -17,6 +17,8 @@ constexpr Nanos kSteadyFor = 400 * kMillisecond;
 constexpr uint32_t kThinPackets = 4;
 constexpr uint8_t kMostThinBlocks = 4;
 
+constexpr size_t kLead = 48;  // Packets whose flows are being fetched.
+
 }  // namespace
 
 Flows::Flows(TaggerShared& shared, const pb::Chain& settings, LogId log)
@@ -29,7 +31,7 @@ Flows::Flows(TaggerShared& shared, const pb::Chain& settings, LogId log)
 void Flows::Block::add(const Sighting& packet) {
   if (packets == 0) first = packet.time;
   spaced += packets == 0 || packet.time >> Meter::kSpacingShift != last >> Meter::kSpacingShift;
-  paused |= packets > 0 && packet.time > last + kPause;
+  paused |= static_cast<int>(packets > 0) & static_cast<int>(packet.time > last + kPause);  // No branch.
   last = packet.time;
   sum += packet.digest;
   ++packets;
@@ -65,13 +67,13 @@ Opened Flows::open_block(Flow& flow, const PackedPackets& run, size_t index, Lan
   return opened;
 }
 
-// In passes, so that the cache misses of each overlap.
-std::array<Flows::Flow*, kMaxRunPackets> Flows::find_all(const PackedPackets& run) {
-  for (size_t i = 0; i < run.size(); ++i) flows_.prefetch_bucket(run.sighting(i).tag);
-  for (size_t i = 0; i < run.size(); ++i) flows_.prefetch_entry(run.sighting(i).tag);
+// Finds most of the flows, and fetches what the other packets will touch. The cache misses all overlap.
+std::array<Flows::Flow*, kMaxRunPackets> Flows::find_most(const PackedPackets& run) {
+  for (size_t i = 0; i < std::min(kLead, run.size()); ++i) flows_.prefetch_entry(run.sighting(i).tag);
   std::array<Flow*, kMaxRunPackets> found;
   for (size_t i = 0; i < run.size(); ++i) {
-    found[i] = flows_.find(run.sighting(i).tag);
+    if (i + kLead < run.size()) flows_.prefetch_entry(run.sighting(i + kLead).tag);
+    found[i] = flows_.find_first(run.sighting(i).tag);
     if (found[i] == nullptr && policy_ == pb::FLOWS_AUTO) probation_.prefetch(run.sighting(i).tag);
   }
   return found;
@@ -87,11 +89,13 @@ std::array<Flows::Flow*, kMaxRunPackets> Flows::find_all(const PackedPackets& ru
   const bool on_probation = policy_ == pb::FLOWS_AUTO;
   if (on_probation) probation_.fit(pool_.packets);
 
-  const std::array<Flow*, kMaxRunPackets> known = find_all(run);
+  const std::array<Flow*, kMaxRunPackets> known = find_most(run);
   std::vector<Sighting> sustained;
   for (size_t i = 0; i < run.size(); ++i) {
     const Sighting sighting = run.sighting(i);
-    if (Flow* flow = known[i] != nullptr || on_probation ? known[i] : find_or_admit(sighting.tag)) {
+    Flow* flow = known[i];
+    if (flow == nullptr) flow = on_probation ? flows_.find(sighting.tag) : find_or_admit(sighting.tag);
+    if (flow != nullptr) {
       if (flow->block.packets == 0) opened.push_back(open_block(*flow, run, i, lanes));
       flow->block.add(sighting);
       continue;

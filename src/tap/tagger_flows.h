@@ -38,6 +38,9 @@ class Flows {
   Flows(const Flows&) = delete;
   Flows& operator=(const Flows&) = delete;
 
+  // Starts the first of the cache misses that account() would wait for.
+  void prefetch_bucket(Tag tag) { flows_.prefetch_bucket(tag); }
+
   // Adds a run's packets to their blocks. Returns the blocks that open in it.
   std::vector<Opened> account(const PackedPackets& run, Lanes& lanes);
 
@@ -89,7 +92,7 @@ class Flows {
   Flow* find_or_admit(Tag tag);
   Flow* admit(Tag tag);
   void remove(size_t place);
-  std::array<Flow*, kMaxRunPackets> find_all(const PackedPackets& run);
+  std::array<Flow*, kMaxRunPackets> find_most(const PackedPackets& run);
   Opened open_block(Flow& flow, const PackedPackets& run, size_t index, Lanes& lanes);
   timing::Mac close_block(uint64_t flow, Block& block, Tag tag, Closed& record);
   void close_own_block(Tag tag, Flow& flow, Nanos now, Lanes& lanes, Closing& closing);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <bitset>
+#include <array>
 #include <utility>
 
 #include "packet/sighting.h"
@@ -13,16 +13,12 @@ class Meter {
  public:
   void add(const Sighting& packet) {
     const Nanos moment = packet.time >> kSpacingShift;
-    if (std::exchange(moment_, moment) != moment) {
-      seen_.reset();
-      seen_twice_.reset();
-    }
-    const size_t slot = packet.tag % seen_.size();
-    const bool again = seen_[slot];
-    spaced_ += !again;
-    crowded_ += again && !seen_twice_[slot];
-    seen_[slot] = true;
-    seen_twice_[slot] = again;
+    if (std::exchange(moment_, moment) != moment) seen_.fill(Seen{});
+    Seen& seen = seen_[packet.tag % seen_.size()];
+    const auto before = static_cast<unsigned>(seen);
+    spaced_ += before == 0;
+    crowded_ += before == 1;
+    seen = static_cast<Seen>(before + (before < 2));
     ++packets_;
   }
 
@@ -37,9 +33,9 @@ class Meter {
 
  private:
   Nanos moment_ = 0;
-  std::bitset<256>
-      seen_;  // The connections of this moment. Collisions count too few, which is the safe side.
-  std::bitset<256> seen_twice_;
+  // Packets of each connection in this moment, up to 2. Collisions count too few, which is the safe side.
+  enum class Seen : uint8_t {};  // Not a plain byte, whose stores might alias every counter.
+  std::array<Seen, 256> seen_{};
   uint64_t packets_ = 0;
   uint64_t spaced_ = 0;
   uint64_t crowded_ = 0;

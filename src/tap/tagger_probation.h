@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "base/prefetch.h"
@@ -9,22 +10,24 @@ namespace cw::tap {
 
 // Picks out the sustained connections among a pool's packets, in memory that no flood can grow past a limit.
 //
-// Each slot follows one connection. Another's packet takes one off its count and gets the slot at zero, so
-// a steady connection outlasts the one-packet ones that share its slot.
+// Each slot follows one connection, whose packets add two to its grip. Another's packet takes one off and
+// gets the slot at zero. So a steady connection outlasts the one-packet ones that share its slot, and of two
+// equal ones the first wins, and leaves the slot to the other.
 class Probation {
  public:
   // Counts a packet. Returns true if its connection now counts as sustained, and forgets it.
   bool sustained(Tag tag, Nanos time) {
     Slot& slot = slots_[tag & (slots_.size() - 1)];
-    const uint32_t now = time >> kTimeShift;
-    const uint32_t age = now - slot.since;
+    const uint16_t now = time >> kTimeShift;
+    const uint16_t age = now - slot.since;
     const bool same = slot.tag == tag;
-    if (age > kMostAge || (!same && slot.count <= 1)) {
-      slot = {tag, 1, now};
+    if (age > kMostAge || (!same && slot.grip <= 1)) {
+      slot = {.tag = tag, .since = now, .packets = 1, .grip = 2};
       return false;
     }
-    slot.count += same ? 1 : -1;
-    if (!same || slot.count < kLeastPackets || age < kLeastAge) return false;
+    slot.grip = std::min(slot.grip + (same ? 2 : -1), UINT8_MAX);
+    slot.packets += same && slot.packets < kLeastPackets;
+    if (!same || slot.packets < kLeastPackets || age < kLeastAge) return false;
     slot = {};
     return true;
   }
@@ -49,10 +52,11 @@ class Probation {
   static constexpr size_t kMostSlots = 1 << 14;
   static constexpr size_t kPacketsPerSlot = 4;
 
-  struct Slot {
+  struct Slot {  // Of 8 bytes, so that none spans two cache lines.
     Tag tag = 0;
-    uint32_t count = 0;
-    uint32_t since = 0;  // Wraps.
+    uint16_t since = 0;  // Wraps, so a slot left alone for a minute may seem young for 2 s.
+    uint8_t packets = 0;
+    uint8_t grip = 0;
   };
 
   std::vector<Slot> slots_;

@@ -62,6 +62,16 @@ TEST(Tagger, AFloodStaysInThePoolAndHidesNoCall) {
   rig.finish(3 * kSecond);
 }
 
+TEST(Tagger, CallsThatShareAProbationSlotAllGetFlows) {
+  TaggerRig rig;
+  for (Nanos now = 0; now < 2 * kSecond; now += kCallGap) {
+    rig.send(1, now);
+    rig.send(1 + (1 << 16), now + kCallGap / 2);  // Its tag has the same low bits.
+  }
+  EXPECT_EQ(rig.tagger.stats().flows, 2);
+  rig.finish(2 * kSecond);
+}
+
 TEST(Tagger, ConnectionsPastTheLimitShareThePool) {
   TaggerRig rig(pb::FLOWS_CONNECTION, {.tick = 0, .max_flows = 10});
   rig.send_steadily(1, 50, kMillisecond, 0, 2 * kSecond);
