@@ -39,7 +39,7 @@ function(cw_library name folder)
   target_link_libraries(cw_${name} PUBLIC ${ARGN})
 endfunction()
 
-cw_library(base src/base cw_proto Boost::headers spdlog::spdlog sodium)
+cw_library(base src/base cw_proto Boost::headers spdlog::spdlog sodium jemalloc)
 cw_library(packet src/packet cw_base IPSec_MB)
 cw_library(timing src/timing cw_packet)
 cw_library(tap src/tap cw_timing)

@@ -1,12 +1,11 @@
 #include "lab/bench/core.h"
 
-#include <malloc.h>
-
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
 #include "lab/bench/core_ledger.h"
 #include "lab/bench/core_tagger.h"
+#include "lab/bench/heap.h"
 #include "lab/rig/bulk_rig.h"
 #include "tap/tagger_settings.h"
 
@@ -25,10 +24,7 @@ struct VerifierFigures {
   double decided_share = 0;
 };
 
-double heap_in_use() {
-  const struct mallinfo2 heap = mallinfo2();
-  return static_cast<double>(heap.uordblks + heap.hblkhd);
-}
+double heap_in_use() { return static_cast<double>(heap_bytes()); }
 
 // Its memory is what killing it frees. The verdicts are checked only after its successor has replayed.
 Result<VerifierFigures> measure_verifier(const BulkRig::Settings& settings, Nanos simulated) {

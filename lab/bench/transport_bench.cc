@@ -1,7 +1,5 @@
 #include "lab/bench/transport_bench.h"
 
-#include <malloc.h>
-
 #include <boost/asio/read.hpp>
 #include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/write.hpp>
@@ -13,6 +11,7 @@
 #include "io/files.h"
 #include "io/net_runtime.h"
 #include "io/temp_folder.h"
+#include "lab/bench/heap.h"
 
 namespace cw::lab {
 namespace {
@@ -94,7 +93,7 @@ nlohmann::json measure_connections(const io::TlsContext& tls, int64_t messages) 
   asio::ip::tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
   Rally rally;
   std::vector<std::shared_ptr<End>> ends;
-  const size_t heap_before = mallinfo2().uordblks;
+  const size_t heap_before = heap_bytes();
   for (int i = 0; i < kConnections; ++i) {
     Socket socket(context);
     socket.connect(acceptor.local_endpoint());
@@ -109,7 +108,7 @@ nlohmann::json measure_connections(const io::TlsContext& tls, int64_t messages) 
   for (int i = 0; i < kConnections; ++i) ends[2 * i]->serve();
   while (rally.arrived < messages + kConnections) context.run_one();
   return {{"cpu_us_per_message", (cpu_microseconds() - began) / rally.arrived},
-          {"heap_bytes_per_end", (mallinfo2().uordblks - heap_before) / ends.size()}};
+          {"heap_bytes_per_end", (heap_bytes() - heap_before) / ends.size()}};
 }
 
 // CPU microseconds a call, with `depth` calls in flight on one connection.

@@ -1,6 +1,7 @@
 #include "base/text.h"
 
 #include <arpa/inet.h>
+#include <fmt/compile.h>
 
 #include <algorithm>
 #include <boost/algorithm/hex.hpp>
@@ -9,7 +10,6 @@
 #include <chrono>
 #include <cmath>
 #include <optional>
-#include <regex>
 
 namespace cw {
 namespace {
@@ -60,6 +60,57 @@ std::string_view take_prefix(std::string_view& text, size_t size) {
   return prefix;
 }
 
+bool take_one_of(std::string_view& text, std::string_view characters) {
+  if (text.empty() || std::ranges::find(characters, text.front()) == characters.end()) return false;
+  text.remove_prefix(1);
+  return true;
+}
+
+std::optional<unsigned> take_digits(std::string_view& text, size_t digits, unsigned most) {
+  const auto value = text.size() < digits ? std::nullopt : to_number<unsigned>(take_prefix(text, digits));
+  return value <= most ? value : std::nullopt;
+}
+
+// The parts of an RFC 3339 time.
+
+std::optional<Nanos> take_date(std::string_view& text) {
+  const auto year = take_digits(text, 4, 2261);
+  const auto month = take_one_of(text, "-") ? take_digits(text, 2, 12) : std::nullopt;
+  const auto day = take_one_of(text, "-") ? take_digits(text, 2, 31) : std::nullopt;
+  if (!year || !month || !day || *year < 1970) return std::nullopt;
+  const auto date =
+      std::chrono::year(static_cast<int>(*year)) / std::chrono::month(*month) / std::chrono::day(*day);
+  if (!date.ok()) return std::nullopt;
+  return std::chrono::sys_days(date).time_since_epoch().count() * kDay;
+}
+
+std::optional<Nanos> take_hour_and_minute(std::string_view& text) {
+  const auto hour = take_digits(text, 2, 23);
+  const auto minute = take_one_of(text, ":") ? take_digits(text, 2, 59) : std::nullopt;
+  if (!hour || !minute) return std::nullopt;
+  return *hour * kHour + *minute * kMinute;
+}
+
+std::optional<Nanos> take_time_of_day(std::string_view& text) {
+  const auto minute = take_hour_and_minute(text);
+  const auto second = take_one_of(text, ":") ? take_digits(text, 2, 60) : std::nullopt;
+  if (!minute || !second) return std::nullopt;
+  Nanos time = *minute + *second * kSecond;
+  if (!take_one_of(text, ".")) return time;
+  const auto is_digit = [](char c) { return c >= '0' && c <= '9'; };
+  const std::string_view digits = take_prefix(text, std::ranges::find_if_not(text, is_digit) - text.begin());
+  Nanos place = kSecond;
+  for (const char digit : digits) time += (digit - '0') * (place /= 10);
+  return digits.empty() ? std::nullopt : std::optional(time);
+}
+
+std::optional<Nanos> take_offset(std::string_view& text) {
+  if (take_one_of(text, "Zz")) return 0;
+  const Nanos sign = text.starts_with('-') ? -1 : 1;
+  const auto offset = take_one_of(text, "+-") ? take_hour_and_minute(text) : std::nullopt;
+  return offset ? std::optional(sign * *offset) : std::nullopt;
+}
+
 }  // namespace
 
 std::string_view trim(std::string_view text) {
@@ -106,32 +157,37 @@ std::string format_duration(Nanos duration) {
 }
 
 Result<Nanos> parse_time(std::string_view text) {
-  static const std::regex kRfc3339(
-      R"((\d{4})-(\d\d)-(\d\d)[Tt ]([01]\d|2[0-3]):([0-5]\d):([0-5]\d|60)(?:\.(\d{1,18}))?)"
-      R"((?:[Zz]|([+-])([01]\d|2[0-3]):([0-5]\d)))");
-  const Error error = fail(Code::kInvalid, "'{}' is not a time such as 2027-01-05T11:37:39Z", text);
-  std::cmatch parts;
-  if (!std::regex_match(text.begin(), text.end(), parts, kRfc3339)) return error;
-  const auto field = [&](int index) { return std::stoi(parts[index]); };
-
-  const auto date = std::chrono::year(field(1)) / field(2) / field(3);
-  if (!date.ok() || field(1) < 1970 || field(1) > 2261) return error;
-  Nanos time = std::chrono::sys_days(date).time_since_epoch().count() * kDay + field(4) * kHour +
-               field(5) * kMinute + field(6) * kSecond;
-  time += std::stol((parts[7].str() + "000000000").substr(0, 9));
-  if (parts[8].matched) time -= (parts[8] == "-" ? -1 : 1) * (field(9) * kHour + field(10) * kMinute);
-  return time;
+  std::string_view rest = text;
+  const auto day = take_date(rest);
+  const auto clock = day && take_one_of(rest, "Tt ") ? take_time_of_day(rest) : std::nullopt;
+  const auto offset = clock ? take_offset(rest) : std::nullopt;
+  if (offset && rest.empty()) return *day + *clock - *offset;
+  return fail(Code::kInvalid, "'{}' is not a time such as 2027-01-05T11:37:39Z", text);
 }
 
-std::string format_time(Nanos since_1970) {
+void append_time(std::string& out, Nanos since_1970) {
   using namespace std::chrono;
   const auto time = floor<microseconds>(sys_time<nanoseconds>(nanoseconds(since_1970)));
   const year_month_day date(floor<days>(time));
   const hh_mm_ss clock(time - floor<days>(time));
-  return fmt::format("{:04}-{:02}-{:02}T{:02}:{:02}:{:02}.{:06}Z", static_cast<int>(date.year()),
-                     static_cast<unsigned>(date.month()), static_cast<unsigned>(date.day()),
-                     clock.hours().count(), clock.minutes().count(), clock.seconds().count(),
-                     clock.subseconds().count());
+  auto text = std::to_array("YYYY-MM-DDThh:mm:ss.uuuuuuZ");
+  const auto put = [&](size_t first, size_t digits, uint32_t value) {
+    for (; digits > 0; --digits, value /= 10) text[first + digits - 1] = static_cast<char>('0' + value % 10);
+  };
+  put(0, 4, static_cast<int>(date.year()));
+  put(5, 2, static_cast<unsigned>(date.month()));
+  put(8, 2, static_cast<unsigned>(date.day()));
+  put(11, 2, clock.hours().count());
+  put(14, 2, clock.minutes().count());
+  put(17, 2, clock.seconds().count());
+  put(20, 6, clock.subseconds().count());
+  out.append(text.data(), text.size() - 1);
+}
+
+std::string format_time(Nanos since_1970) {
+  std::string text;
+  append_time(text, since_1970);
+  return text;
 }
 
 Result<IpAddress> parse_ip(std::string_view text) {
@@ -146,8 +202,11 @@ Result<IpAddress> parse_ip(std::string_view text) {
 }
 
 std::string format_ip(const IpAddress& address) {
-  std::array<char, INET6_ADDRSTRLEN> text{};
-  return inet_ntop(address.family == 6 ? AF_INET6 : AF_INET, address.bytes.data(), text.data(), text.size());
+  std::array<char, INET6_ADDRSTRLEN> text;
+  const auto& bytes = address.bytes;
+  if (address.family == 6) return inet_ntop(AF_INET6, bytes.data(), text.data(), text.size());
+  return {text.data(),
+          fmt::format_to(text.data(), FMT_COMPILE("{}.{}.{}.{}"), bytes[0], bytes[1], bytes[2], bytes[3])};
 }
 
 Result<uint16_t> parse_port(std::string_view text) {

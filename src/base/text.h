@@ -29,6 +29,7 @@ Result<Nanos> parse_time(std::string_view text);
 
 // In UTC and whole microseconds: "2027-01-05T11:37:39.000250Z".
 std::string format_time(Nanos since_1970);
+void append_time(std::string& out, Nanos since_1970);
 
 // Laid out as in Connection.
 struct IpAddress {

@@ -1,7 +1,6 @@
 #include "base/verdict_text.h"
 
 #include <fmt/color.h>
-#include <fmt/compile.h>
 
 #include <algorithm>
 #include <charconv>
@@ -38,19 +37,56 @@ bool parse_whole(std::string_view text, uint64_t& value, int base) {
   return error == std::errc() && end == text.end();
 }
 
-std::string quote(std::string_view text) {
-  return json(text).dump(-1, ' ', false, json::error_handler_t::replace);
+// A gateway writes hundreds of thousands of verdicts a second, so their JSON is put together in place.
+struct Quoted {
+  std::string_view text;
+};
+
+struct Time {
+  Nanos since_1970;
+};
+
+void append_part(std::string& out, std::string_view text) { out += text; }
+void append_part(std::string& out, Time time) { append_time(out, time.since_1970); }
+
+void append_part(std::string& out, uint64_t number) {
+  const fmt::format_int digits(number);
+  out.append(digits.data(), digits.size());
+}
+
+void append_part(std::string& out, const FlowName& name) {
+  std::array<char, kLogDigits + 1> text;
+  for (size_t i = 0; i < kLogDigits; ++i)
+    text[kLogDigits - 1 - i] = "0123456789abcdef"[name.log >> (4 * i) & 15];
+  text.back() = '-';
+  out.append(text.data(), text.size());
+  append_part(out, name.flow);
+}
+
+void append_part(std::string& out, Quoted quoted) {
+  const auto is_plain = [](char c) { return c >= ' ' && c <= '~' && c != '"' && c != '\\'; };
+  if (std::ranges::all_of(quoted.text, is_plain)) {
+    out += '"';
+    out += quoted.text;
+    out += '"';
+  } else {
+    out += json(quoted.text).dump(-1, ' ', false, json::error_handler_t::replace);
+  }
+}
+
+template <typename... Parts>
+void append(std::string& out, const Parts&... parts) {
+  (append_part(out, parts), ...);
 }
 
 void append_outcome(std::string& out, const Verdict& verdict) {
-  const auto to = std::back_inserter(out);
-  fmt::format_to(to, FMT_COMPILE(R"(,"verdict":"{}","range":[{},{}])"), name_of(verdict.outcome),
-                 verdict.block, verdict.open_ended ? "null" : std::to_string(verdict.block));
+  append(out, R"(,"verdict":")", name_of(verdict.outcome), R"(","range":[)", verdict.block);
+  verdict.open_ended ? append(out, ",null]") : append(out, ",", verdict.block, "]");
   if (verdict.outcome == Outcome::kUnverifiable) {
-    fmt::format_to(to, R"(,"reason":"{}","contents":"{}")", name_of(verdict.reason),
-                   verdict.intact ? "intact" : "unknown");
+    append(out, R"(,"reason":")", name_of(verdict.reason),
+           verdict.intact ? R"(","contents":"intact")" : R"(","contents":"unknown")");
   }
-  if (!verdict.where.empty()) out += R"(,"where":)" + quote(verdict.where);
+  if (!verdict.where.empty()) append(out, R"(,"where":)", Quoted{verdict.where});
   append_json_members(out, verdict.findings);
 }
 
@@ -115,7 +151,9 @@ std::string describe(const Verdict& verdict) {
 }  // namespace
 
 std::string format_flow(const FlowName& name) {
-  return fmt::format(FMT_COMPILE("{:016x}-{}"), name.log, name.flow);
+  std::string text;
+  append(text, name);
+  return text;
 }
 
 Result<FlowName> parse_flow(std::string_view text) {
@@ -133,23 +171,18 @@ std::string_view name_of(Reason reason) { return kReasons.at(static_cast<size_t>
 Result<Outcome> parse_outcome(std::string_view text) { return parse_name<Outcome>(kOutcomes, text); }
 
 void append_json_members(std::string& out, const Connection& connection) {
-  const auto to = std::back_inserter(out);
-  if (connection.family == 0) {
-    fmt::format_to(to, R"(,"proto":"{}")", kNotIp);
-    return;
-  }
-  fmt::format_to(to, R"(,"src_ip":"{}","src_port":{},"dest_ip":"{}","dest_port":{},"proto":"{}")",
-                 format_ip({connection.src, connection.family}), connection.src_port,
-                 format_ip({connection.dest, connection.family}), connection.dest_port,
-                 format_proto(connection.proto));
+  if (connection.family == 0) return append(out, R"(,"proto":")", kNotIp, "\"");
+  append(out, R"(,"src_ip":")", format_ip({connection.src, connection.family}), R"(","src_port":)",
+         connection.src_port, R"(,"dest_ip":")", format_ip({connection.dest, connection.family}),
+         R"(","dest_port":)", connection.dest_port, R"(,"proto":")", format_proto(connection.proto), "\"");
 }
 
 void append_json_members(std::string& out, const std::vector<Finding>& findings) {
   out += R"(,"findings":[)";
   for (const Finding& finding : findings) {
     if (&finding != findings.data()) out += ',';
-    fmt::format_to(std::back_inserter(out), R"({{"kind":"{}","packets":{},"where":{})", name_of(finding.kind),
-                   finding.packets, quote(finding.where));
+    append(out, R"({"kind":")", name_of(finding.kind), R"(","packets":)", finding.packets, R"(,"where":)",
+           Quoted{finding.where});
     if (finding.connection) append_json_members(out, *finding.connection);
     out += '}';
   }
@@ -157,14 +190,13 @@ void append_json_members(std::string& out, const std::vector<Finding>& findings)
 }
 
 void append_json(std::string& out, std::string_view chain, const Verdict& verdict, std::string_view extra) {
-  out += fmt::format(FMT_COMPILE(R"({{"chain":{},"flow":"{}","block":{},"packets":{})"), quote(chain),
-                     format_flow({verdict.log, verdict.flow}), verdict.block, verdict.packets);
+  append(out, R"({"chain":)", Quoted{chain}, R"(,"flow":")", FlowName{verdict.log, verdict.flow},
+         R"(","block":)", verdict.block, R"(,"packets":)", verdict.packets);
   append_outcome(out, verdict);
   if (verdict.connection) append_json_members(out, *verdict.connection);
-  out += fmt::format(FMT_COMPILE(R"(,"first_time":"{}","last_time":"{}","policy_drops":{},"policy_sends":{})"
-                                 R"(,"settings_version":{}{}}})"),
-                     format_time(verdict.first_time), format_time(verdict.last_time), verdict.policy_drops,
-                     verdict.policy_sends, verdict.settings_version, extra);
+  append(out, R"(,"first_time":")", Time{verdict.first_time}, R"(","last_time":")", Time{verdict.last_time},
+         R"(","policy_drops":)", verdict.policy_drops, R"(,"policy_sends":)", verdict.policy_sends,
+         R"(,"settings_version":)", verdict.settings_version, extra, "}");
 }
 
 Result<Verdict> verdict_from_json(const json& object) {

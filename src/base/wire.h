@@ -62,10 +62,12 @@ class Reader {
   }
   uint64_t varint() {
     uint64_t value = 0;
-    for (int shift = 0; shift < 64; shift += 7) {
-      const uint64_t byte = fixed(1);
-      value |= (byte & 0x7f) << shift;
-      if (byte < 0x80) return value;
+    for (size_t size = 0; size < in_.size() && size < kLongestVarint; ++size) {
+      const uint64_t byte = static_cast<uint8_t>(in_[size]);
+      value |= (byte & 0x7f) << (7 * size);
+      if (byte >= 0x80) continue;
+      in_.remove_prefix(size + 1);
+      return value;
     }
     fail();
     return 0;
@@ -84,6 +86,8 @@ class Reader {
   }
 
  private:
+  static constexpr size_t kLongestVarint = 10;
+
   std::string_view in_;
   bool ok_ = true;
 };

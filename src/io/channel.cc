@@ -140,9 +140,12 @@ void Channel::handle_tls_failure(int result) {
   lose(why);
 }
 
-void Channel::send(std::string_view bytes) {
+void Channel::send(std::initializer_list<std::string_view> pieces) {
   if (closed()) return;
-  clear_.append(bytes);
+  size_t size = clear_.size();
+  for (const std::string_view piece : pieces) size += piece.size();
+  clear_.reserve(size);
+  for (const std::string_view piece : pieces) clear_.append(piece);
   if (flush_due_ || !open()) return;
   flush_due_ = true;
   asio::post(socket_.get_executor(), [self = shared_from_this()] { self->flush(false); });
@@ -152,7 +155,9 @@ void Channel::flush(bool waited) {
   flush_due_ = false;
   if (socket_full_ || closed()) return;
   if (open() && !clear_.empty() && wire_sent_ == 0) {
-    if (!tls_) {
+    if (!tls_ && wire_.empty()) {
+      wire_.swap(clear_);
+    } else if (!tls_) {
       wire_.append(clear_);
     } else if (const int result = SSL_write(tls_.get(), clear_.data(), clear_.size()); result <= 0) {
       return handle_tls_failure(result);

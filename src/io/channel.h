@@ -28,7 +28,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void connect(const HostPort& peer);
 
   // May be called before the channel is open. The protocol bounds queued().
-  void send(std::string_view bytes);
+  void send(std::initializer_list<std::string_view> pieces);
+  void send(std::string_view bytes) { send({bytes}); }
   size_t queued() const { return clear_.size() + wire_.size() - wire_sent_; }
 
   void close();

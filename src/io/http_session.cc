@@ -1,5 +1,7 @@
 #include "io/http_session.h"
 
+#include <fmt/compile.h>
+
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/beast/http/status.hpp>
 
@@ -154,7 +156,7 @@ void Session::write(std::string_view piece, std::function<void()> written) {
   if (phase_ != Phase::kStreaming) return;
   if (queued() > server_->options.max_queued_bytes) return close();  // check() clears it away.
   if (queued() == 0) last_progress_ = io::monotonic_now();
-  if (!piece.empty()) send(fmt::format("{:x}\r\n{}\r\n", piece.size(), piece));
+  if (!piece.empty()) send({fmt::format(FMT_COMPILE("{:x}\r\n"), piece.size()), piece, "\r\n"});
   if (written) on_drained_.push_back(std::move(written));
   if (queued() == 0) loop_.post([this, self = shared_from_this()] { notify_written(); });
 }

@@ -36,8 +36,7 @@ void Link::send_frame(const Frame& frame) {
   out.fixed(frame.call, 4);
   out.fixed(static_cast<uint8_t>(frame.type), 1);
   out.fixed(frame.method, 1);
-  send(header);
-  send(frame.body);
+  send({header, frame.body});
   const size_t bytes = header.size() + frame.body.size();
   if (open()) {
     scope().method_bytes[frame.method] += bytes;

@@ -2,9 +2,11 @@
 
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <atomic>
 #include <fstream>
 #include <mutex>
@@ -21,6 +23,24 @@ constexpr std::string_view kVersion = "1";
 // A file that says what corruption was met, since opening the store again might not meet it.
 constexpr std::string_view kCorruptMark = "CORRUPT";
 
+// A state's prefix in raft/layout.h, and the first byte of its own key.
+constexpr size_t kTablePrefixBytes = 7;
+
+using Change = raft::Batch::Change;
+
+// Only the order of the changes to one key matters, so those between two ranges can go by key.
+std::vector<const Change*> in_key_order(const raft::Batch& batch) {
+  std::vector<const Change*> order;
+  order.reserve(batch.changes().size());
+  for (const Change& change : batch.changes()) order.push_back(&change);
+  for (auto first = order.begin(); first != order.end();) {
+    const auto range = std::ranges::find(first, order.end(), raft::Batch::Kind::kEraseRange, &Change::kind);
+    std::ranges::stable_sort(first, range, {}, &Change::key);
+    first = range == order.end() ? range : std::next(range);
+  }
+  return order;
+}
+
 rocksdb::Options make_options() {
   rocksdb::Options options;
   options.create_if_missing = true;
@@ -31,6 +51,9 @@ rocksdb::Options make_options() {
   options.wal_recovery_mode = rocksdb::WALRecoveryMode::kPointInTimeRecovery;
   options.max_bgerror_resume_count = 0;
   options.allow_fallocate = false;
+  // Each table of each group remembers where its last row went, so sorted rows need no search from the top.
+  options.memtable_insert_with_hint_prefix_extractor.reset(
+      rocksdb::NewFixedPrefixTransform(kTablePrefixBytes));
   options.write_buffer_size = 32 << 20;
   options.max_write_buffer_number = 4;
   options.max_background_jobs = 2;
@@ -113,10 +136,10 @@ class RocksStore final : public raft::Store {
 Status RocksStore::write(const raft::Batch& batch) {
   if (failed_) return failure();
   size_t bytes = 16;
-  for (const raft::Batch::Change& change : batch.changes())
-    bytes += change.key.size() + change.value.size() + 12;
+  for (const Change& change : batch.changes()) bytes += change.key.size() + change.value.size() + 12;
   rocksdb::WriteBatch changes(bytes);
-  for (const auto& [kind, key, value] : batch.changes()) {
+  for (const Change* change : in_key_order(batch)) {
+    const auto& [kind, key, value] = *change;
     const rocksdb::Status added = kind == raft::Batch::Kind::kPut     ? changes.Put(key, value)
                                   : kind == raft::Batch::Kind::kErase ? changes.Delete(key)
                                                                       : changes.DeleteRange(key, value);

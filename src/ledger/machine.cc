@@ -74,17 +74,20 @@ void Machine::reload() {
   });
 }
 
-void Machine::set_leading(bool /*leading*/) { leadership_ = {}; }
+void Machine::set_leading(bool /*leading*/) {
+  leadership_ = {};
+  connections_ = ConnectionCache();
+}
 
 const ChainList& Machine::chain(ChainId id) const {
   const auto found = chains_.find(id);
   return found == chains_.end() ? unclaimed_ : found->second;
 }
 
-Age Machine::age(ChainId id, Nanos now) const {
+Age Machine::age(const ChainList& chain, Nanos now) const {
   if (!leadership_.freshness) return kUnknownAge;
-  const pb::ChainHead& head = chain(id).head();
-  return age_of(leadership_.freshness->complete_at(id, head.owner(), head.epoch()), now);
+  const pb::ChainHead& head = chain.head();
+  return age_of(leadership_.freshness->complete_at(chain.id(), head.owner(), head.epoch()), now);
 }
 
 Result<std::string> Machine::apply(std::string_view bytes, raft::Batch& changes) {

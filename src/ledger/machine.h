@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ledger/connection_cache.h"
 #include "ledger/expiry.h"
 #include "ledger/freshness.h"
 #include "raft/state_machine.h"
@@ -33,7 +34,9 @@ class Machine final : public raft::StateMachine {
   };
   Leadership& leadership() { return leadership_; }
 
-  Age age(ChainId id, Nanos now) const;
+  Age age(const ChainList& chain, Nanos now) const;
+  Age age(ChainId id, Nanos now) const { return age(chain(id), now); }
+  ConnectionCache& connections() const { return connections_; }
 
  private:
   using Write = pb::LedgerCommand::Write;
@@ -47,6 +50,7 @@ class Machine final : public raft::StateMachine {
   pb::LedgerMeta meta_;
   Chains chains_;
   Leadership leadership_;
+  mutable ConnectionCache connections_;
 };
 
 }  // namespace cw::ledger

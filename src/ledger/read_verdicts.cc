@@ -13,28 +13,24 @@ constexpr int64_t kWorkPerFinding = 20;
 // Walks the pages that a plan points to, until it has enough matches or has done its share of work.
 class Walk {
  public:
-  Walk(const ChainList& chain, const pb::VerdictQuery& query, Rows& rows)
+  Walk(const ChainList& chain, const pb::VerdictQuery& query, Rows& rows, ConnectionCache& connections)
       : chain_(chain),
         query_(query),
         rows_(rows),
+        connections_(connections),
         plan_(chain, query, rows),
         limit_(std::min(query.limit(), kMaxReadVerdicts)) {}
 
   pb::VerdictSlice run() {
     if (limit_ == 0) stopped_at_ = query_.backward() ? plan_.to() : plan_.from();
     for_each(plan_.windows(), [&](uint64_t sequence) { visit_window(sequence); });
-    if (query_.backward()) std::ranges::reverse(found_);
+    std::ranges::reverse(newest_first_);
+    for (const auto& [sequence, verdict] : newest_first_) write(sequence, verdict);
 
-    pb::VerdictSlice slice;
-    slice.set_from(query_.backward() ? stopped_at_.value_or(plan_.from()) : plan_.from());
-    slice.set_to(query_.backward() ? plan_.to() : stopped_at_.value_or(plan_.to()));
-    PageWriter page;
-    for (const auto& [sequence, verdict] : found_) {
-      slice.add_sequences(sequence);
-      page.add(verdict);
-    }
-    slice.set_page(page.bytes());
-    return slice;
+    slice_.set_from(query_.backward() ? stopped_at_.value_or(plan_.from()) : plan_.from());
+    slice_.set_to(query_.backward() ? plan_.to() : stopped_at_.value_or(plan_.to()));
+    slice_.set_page(page_.bytes());
+    return std::move(slice_);
   }
 
  private:
@@ -51,7 +47,7 @@ class Walk {
 
   // Everything up to the far side of [first, end) has been looked at.
   void stop_if_spent(uint64_t first, uint64_t end) {
-    if (stopped_at_ || (found_.size() < limit_ && work_ < kWorkPerRead)) return;
+    if (stopped_at_ || (found_ < limit_ && work_ < kWorkPerRead)) return;
     stopped_at_ = std::clamp(query_.backward() ? first : end, plan_.from(), plan_.to());
   }
 
@@ -83,52 +79,57 @@ class Walk {
     PageReader reader(page);
     uint64_t sequence = zone.first;
     for (Verdict verdict; reader.next(verdict); ++sequence) {
-      if (plan_.selects(verdict, sequence)) selected.emplace_back(sequence, verdict);
+      if (stopped_at_ || !plan_.selects(verdict, sequence)) continue;
+      if (query_.backward()) {
+        selected.emplace_back(sequence, verdict);
+      } else {
+        take(sequence, verdict);
+      }
     }
     rows_.expect(reader.ok() && sequence == zone.end, "page of verdicts");
-    for_each(selected, [&](Match& match) { take(match); });
+    for_each(selected, [&](Match& match) { take(match.first, match.second); });
     stop_if_spent(zone.first, zone.end);
   }
 
-  void take(Match& match) {
-    auto& [sequence, verdict] = match;
-    if (verdict.flow >= kFirstOwnFlow && !verdict.connection) {
-      verdict.connection = connection_of({verdict.log, verdict.flow});
-    }
+  void take(uint64_t sequence, Verdict& verdict) {
+    if (verdict.flow >= kFirstOwnFlow && !verdict.connection) add_connection(verdict);
     if (!matches_address(query_.filter(), verdict)) return;
     work_ += kWorkPerFinding * std::ssize(verdict.findings);
-    found_.emplace_back(sequence, std::move(verdict));
+    ++found_;
+    if (query_.backward()) {
+      newest_first_.emplace_back(sequence, std::move(verdict));
+    } else {
+      write(sequence, verdict);
+    }
     stop_if_spent(sequence, sequence + 1);
   }
 
-  // Neighbouring flows' verdicts lie together, so one scan serves many.
-  std::optional<Connection> connection_of(FlowId id) {
-    const auto key = [](FlowId flow) { return std::pair(flow.log, flow.flow); };
-    if (!connections_.contains(key(id))) {
-      const bool alone = query_.filter().scope_case() != pb::VerdictFilter::SCOPE_NOT_SET;
-      const FlowId first = alone ? id : bucket_of(id);
-      const FlowId last{id.log, alone ? id.flow : first.flow + (kBucketFlows - 1)};
-      work_ += kWorkPerRow;
-      rows_.scan(flow_key(chain_.id(), first), flow_key(chain_.id(), last).end(),
-                 [&](std::string_view row, std::string_view value) {
-                   connections_[key(flow_of_key(row))] = read_flow_row(value).connection;
-                   work_ += kWorkPerRow / 10;
-                   return true;
-                 });
-    }
-    return connections_[key(id)];
+  void add_connection(Verdict& verdict) {
+    size_t rows_read = 0;
+    const Connection* connection =
+        connections_.find(chain_.id(), {verdict.log, verdict.flow}, rows_, rows_read);
+    if (connection != nullptr) verdict.connection = *connection;
+    if (rows_read > 0) work_ += kWorkPerRow + static_cast<int64_t>(rows_read) * kWorkPerRow / 10;
+  }
+
+  void write(uint64_t sequence, const Verdict& verdict) {
+    slice_.add_sequences(sequence);
+    page_.add(verdict);
   }
 
   const ChainList& chain_;
   const pb::VerdictQuery& query_;
   Rows& rows_;
+  ConnectionCache& connections_;
   const ReadPlan plan_;
   const size_t limit_;
   int64_t work_ = 0;
   Zone window_;
   std::optional<uint64_t> stopped_at_;
-  std::vector<Match> found_;
-  boost::unordered_flat_map<std::pair<LogId, uint64_t>, std::optional<Connection>> connections_;
+  size_t found_ = 0;
+  std::vector<Match> newest_first_;  // In a backward read, until it ends.
+  PageWriter page_;
+  pb::VerdictSlice slice_;
 };
 
 }  // namespace
@@ -139,12 +140,12 @@ Result<pb::VerdictSlice> read_verdicts(const Machine& machine, const pb::Verdict
     return fail(Code::kInvalid, "the cursor is past the end of the chain's verdicts");
   }
   Rows rows(machine.state());
-  pb::VerdictSlice slice = Walk(chain, query, rows).run();
+  pb::VerdictSlice slice = Walk(chain, query, rows, machine.connections()).run();
   if (!rows.status()) return rows.status().error();
   slice.set_chain(query.chain());
   slice.set_oldest_sequence(chain.head().oldest_sequence());
   slice.set_next_sequence(chain.next_sequence());
-  slice.set_age(machine.age(query.chain(), now));
+  slice.set_age(machine.age(chain, now));
   return slice;
 }
 

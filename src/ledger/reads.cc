@@ -75,9 +75,10 @@ Result<pb::PollAnswer> read_news(const Machine& machine, const pb::PollQuery& qu
   pb::PollAnswer answer;
   uint64_t sent = 0;
   for (int i = 0; i < query.chains_size(); ++i) {
-    const uint64_t end = machine.chain(query.chains(i)).next_sequence();
+    const ChainList& chain = machine.chain(query.chains(i));
+    const uint64_t end = chain.next_sequence();
     answer.add_next_sequences(end);
-    answer.add_ages(machine.age(query.chains(i), now));
+    answer.add_ages(machine.age(chain, now));
     if (query.from(i) >= end) continue;
     const uint64_t news = end - query.from(i);
     if (news > kFewVerdicts && (news > kPollVerdictsPerChain || sent + news > kPollVerdicts)) continue;

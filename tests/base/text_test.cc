@@ -31,13 +31,16 @@ TEST(Duration, PrintsAsItWasWritten) {
 
 TEST(Time, ParsesOffsetsAndFractions) {
   EXPECT_EQ(*parse_time("1970-01-01T00:00:01.5Z"), 1'500'000'000);
+  EXPECT_EQ(*parse_time("1970-01-01 00:00:00.12345678999z"), 123'456'789);
   EXPECT_EQ(*parse_time("2000-02-29T01:30:00+01:30"), 951'782'400 * kSecond);
   EXPECT_EQ(*parse_time("2000-02-28t23:00:00-01:00"), 951'782'400 * kSecond);
 }
 
 TEST(Time, RefusesImpossibleDates) {
-  for (const char* text :
-       {"", "2001-02-29T00:00:00Z", "2001-01-01T24:00:00Z", "2001-01-01T00:00:00", "9999-01-01T00:00:00Z"}) {
+  for (const char* text : {"", "2001-02-29T00:00:00Z", "2001-01-01T24:00:00Z", "2001-01-01T00:00:00",
+                           "9999-01-01T00:00:00Z", "1969-12-31T23:59:59Z", "2001-1-01T00:00:00Z",
+                           "2001-01-01T00:00:00.Z", "2001-01-01T00:00:00Z ", "2001-01-01T00:00:00+01",
+                           "2001-01-01T00:00:00+24:00", "2001-01-01T-1:00:00Z", "2001-00-01T00:00:00Z"}) {
     EXPECT_FALSE(parse_time(text)) << text;
   }
 }

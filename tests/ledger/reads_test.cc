@@ -194,6 +194,28 @@ TEST(Read, OfADeadFlowWithALongLivedNeighbourEnds) {
   }
 }
 
+TEST(ConnectionCache, ReadsARowOnceAndForgetsWhatIsPastItsLimit) {
+  constexpr uint64_t kFlows = 10 * kBucketFlows;
+  Ledger ledger;
+  ConnectionCache cache(2 * kBucketFlows);
+  Rows rows(ledger.store());
+  const auto rows_for = [&](uint64_t flow) {
+    size_t read = 0;
+    EXPECT_EQ(*cache.find(kChain, {kLog, flow}, rows, read), connection_of(flow));
+    return read;
+  };
+  for (uint64_t flow = kFirstOwnFlow; flow < kFlows; flow += 3) {
+    Verdict first = clean(flow, 0);
+    first.connection = connection_of(flow);
+    ledger.append({first});
+    EXPECT_GT(rows_for(flow), 0);
+    EXPECT_EQ(rows_for(flow), 0);
+  }
+  EXPECT_GT(rows_for(kFirstOwnFlow), 0);
+  size_t read = 0;
+  EXPECT_EQ(cache.find(kChain + 1, {kLog, kFirstOwnFlow}, rows, read), nullptr);
+}
+
 TEST(Read, OfALostPageFailsAndDoesNotSkipIt) {
   Ledger ledger;
   for (uint64_t block = 0; block < 10; ++block) ledger.append({clean(0, block)});

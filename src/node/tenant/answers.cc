@@ -1,5 +1,7 @@
 #include "node/tenant/answers.h"
 
+#include <fmt/compile.h>
+
 #include "base/text.h"
 #include "base/verdict_text.h"
 #include "ledger/coverage.h"
@@ -49,7 +51,7 @@ void respond(http::Responder& responder, const Error& error) {
 
 std::string freshness_text(Nanos complete_at, Nanos now) {
   const ledger::Age age = ledger::age_of(complete_at, now);
-  return fmt::format(R"({{"behind":{},"age_ms":{}}})", ledger::is_behind(complete_at, now),
+  return fmt::format(FMT_COMPILE(R"({{"behind":{},"age_ms":{}}})"), ledger::is_behind(complete_at, now),
                      age == ledger::kUnknownAge ? "null" : std::to_string(age));
 }
 
@@ -65,9 +67,10 @@ Result<std::vector<NumberedVerdict>> verdicts_of(const pb::VerdictSlice& slice) 
 }
 
 void append_verdict(std::string& out, const ChainRef& chain, const NumberedVerdict& numbered) {
-  append_json(out, chain.name, numbered.verdict,
-              fmt::format(R"(,"sequence":{},"cursor":"{}")", numbered.sequence,
-                          format_cursor(chain.id, numbered.sequence + 1)));
+  std::array<char, 96> place;
+  const char* end = fmt::format_to(place.data(), FMT_COMPILE(R"(,"sequence":{},"cursor":"{}")"),
+                                   numbered.sequence, format_cursor(chain.id, numbered.sequence + 1));
+  append_json(out, chain.name, numbered.verdict, {place.data(), end});
 }
 
 void add_verdicts(std::string& object, std::string_view member, const ChainRef& chain,

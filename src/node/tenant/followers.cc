@@ -14,33 +14,48 @@ constexpr size_t kLeastInPart = 500;
 constexpr size_t kMostParts = 10;
 
 constexpr uint32_t kCatchUpVerdicts = 2'000;
+constexpr size_t kUsualLineBytes = 420;
 constexpr size_t kBytesPerLook = 16;  // What it costs to match a verdict against a filter.
 
 // A poll's news of one chain. Each line is written once, however many streams get it.
 class News {
  public:
   News(const pb::VerdictSlice& slice, std::vector<NumberedVerdict> verdicts)
-      : slice_(slice), verdicts_(std::move(verdicts)), lines_(verdicts_.size()) {}
+      : slice_(slice), verdicts_(std::move(verdicts)), lines_(verdicts_.size()) {
+    text_.reserve(verdicts_.size() * kUsualLineBytes);
+  }
 
   void give(VerdictStream& stream, VerdictStream::Place& place) {
     if (place.reading || stream.blocked() || place.next < slice_.from() || place.next >= slice_.to()) return;
     stream.spend(verdicts_.size() * kBytesPerLook);
-    std::string out;
     for (size_t i = 0; i < verdicts_.size(); ++i) {
-      if (verdicts_[i].sequence < place.next || !ledger::matches(stream.filter, verdicts_[i].verdict))
-        continue;
-      if (lines_[i].empty()) append_verdict(lines_[i], place.chain, verdicts_[i]);
-      out += lines_[i];
-      out += '\n';
+      if (verdicts_[i].sequence >= place.next && ledger::matches(stream.filter, verdicts_[i].verdict))
+        stream.write(line(i, place.chain));
     }
     place.next = slice_.to();
-    stream.write(out);
   }
 
  private:
+  struct Line {
+    size_t begin = 0;
+    size_t size = 0;
+  };
+
+  std::string_view line(size_t index, const ChainRef& chain) {
+    Line& line = lines_[index];
+    if (line.size == 0) {
+      line.begin = text_.size();
+      append_verdict(text_, chain, verdicts_[index]);
+      text_ += '\n';
+      line.size = text_.size() - line.begin;
+    }
+    return std::string_view(text_).substr(line.begin, line.size);
+  }
+
   const pb::VerdictSlice& slice_;
   std::vector<NumberedVerdict> verdicts_;
-  std::vector<std::string> lines_;
+  std::vector<Line> lines_;
+  std::string text_;
 };
 
 }  // namespace
@@ -156,6 +171,7 @@ void Followers::catch_up(const Follower& follower) {
                   if (!range && range.error().code == Code::kInvalid) stream.end(range.error());
                   if (!range || stream.blocked()) return;
                   std::string lines;
+                  lines.reserve(range->verdicts.size() * kUsualLineBytes);
                   for (const NumberedVerdict& numbered : range->verdicts) {
                     append_verdict(lines, place.chain, numbered);
                     lines += '\n';

@@ -1,5 +1,7 @@
 #include "node/tenant/params.h"
 
+#include <fmt/compile.h>
+
 #include <charconv>
 
 #include "base/text.h"
@@ -27,7 +29,9 @@ Result<uint32_t> parse_outcomes(std::string_view text) {
 
 }  // namespace
 
-std::string format_cursor(ChainId chain, uint64_t sequence) { return fmt::format("{}.{}", chain, sequence); }
+std::string format_cursor(ChainId chain, uint64_t sequence) {
+  return fmt::format(FMT_COMPILE("{}.{}"), chain, sequence);
+}
 
 Result<uint64_t> parse_cursor(ChainId chain, std::string_view text) {
   const std::string prefix = fmt::format("{}.", chain);
