@@ -2,7 +2,6 @@
 
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
-#include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
 
@@ -22,9 +21,6 @@ constexpr std::string_view kVersion = "1";
 
 // A file that says what corruption was met, since opening the store again might not meet it.
 constexpr std::string_view kCorruptMark = "CORRUPT";
-
-// A state's prefix in raft/layout.h, and the first byte of its own key.
-constexpr size_t kTablePrefixBytes = 7;
 
 using Change = raft::Batch::Change;
 

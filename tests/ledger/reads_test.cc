@@ -197,7 +197,7 @@ TEST(Read, OfADeadFlowWithALongLivedNeighbourEnds) {
 TEST(ConnectionCache, ReadsARowOnceAndForgetsWhatIsPastItsLimit) {
   constexpr uint64_t kFlows = 10 * kBucketFlows;
   Ledger ledger;
-  ConnectionCache cache(2 * kBucketFlows);
+  ConnectionCache cache(kBucketFlows);
   Rows rows(ledger.store());
   const auto rows_for = [&](uint64_t flow) {
     size_t read = 0;
