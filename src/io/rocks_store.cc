@@ -47,9 +47,6 @@ rocksdb::Options make_options() {
   options.wal_recovery_mode = rocksdb::WALRecoveryMode::kPointInTimeRecovery;
   options.max_bgerror_resume_count = 0;
   options.allow_fallocate = false;
-  // Each table of each group remembers where its last row went, so sorted rows need no search from the top.
-  options.memtable_insert_with_hint_prefix_extractor.reset(
-      rocksdb::NewFixedPrefixTransform(kTablePrefixBytes));
   options.write_buffer_size = 32 << 20;
   options.max_write_buffer_number = 4;
   options.max_background_jobs = 2;
