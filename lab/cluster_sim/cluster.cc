@@ -181,6 +181,15 @@ std::vector<Cluster::Node*> Cluster::nodes_in(Role::Role role) {
   return found;
 }
 
+uint64_t Cluster::evictions() {
+  uint64_t evictions = 0;
+  for (const Node& node : nodes_) {
+    if (control::is_tap(node.spec.role()))
+      evictions += node.process->program<lab::SimTap>()->tap().stats().evictions;
+  }
+  return evictions;
+}
+
 std::vector<std::string> Cluster::describe() const {
   std::vector<std::string> lines{
       fmt::format("{} replicas; taps' sockets hold {} datagrams and their logs {} bytes", replicas_,

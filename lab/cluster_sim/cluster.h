@@ -37,7 +37,7 @@ class Cluster {
   std::vector<Node*> nodes_in(pb::NodeSpec::Role role);
   std::deque<Chain>& chains() { return chains_; }
   uint32_t replicas() const { return replicas_; }
-  bool has_small_logs() const { return tap_sizes_.log_bytes < tap::kDefaultLogBytes; }
+  uint64_t evictions();  // From the logs of all the taps, which must be up.
   std::vector<std::string> describe() const;
   std::vector<std::string> describe_replicas();
 

@@ -36,18 +36,19 @@ lab::MemoryLedger::Chain Record::without_wall_steps() const {
     stepped |= steps_in(verdict.first_time) != 0 || steps_in(verdict.last_time) != 0;
     verdict.first_time -= steps_in(verdict.first_time);
     verdict.last_time -= steps_in(verdict.last_time);
-    if (verdict.open_ended && stepped) verdict.first_time = std::min(decided, verdict.last_time);
+    const bool stands_for_a_time = verdict.open_ended || (verdict.flow == kStrayFlow && verdict.packets == 0);
+    if (stands_for_a_time && stepped) verdict.first_time = std::min(decided, verdict.last_time);
     if (!verdict.open_ended && verdict.flow != kStrayFlow) decided = std::max(decided, verdict.last_time);
   }
   return steady;
 }
 
-void Record::check(Nanos calm_from) {
+void Record::check(const Calm& calm) {
   const lab::MemoryLedger::Chain steady = without_wall_steps();
   const lab::Audit audit = lab::audit(chain_.path.history(), steady);
   for (const std::string& wrong : audit.wrong) report_.violate("{}: {}", name(), wrong);
   check_claims(audit.left_chain);
-  check_calm(steady.verdicts, calm_from);
+  check_calm(steady.verdicts, calm);
 
   report_.counts["packets"] += audit.packets;
   report_.counts["tamperings"] += audit.all_acts().done;
@@ -89,10 +90,13 @@ void Record::check_claims(const std::vector<Nanos>& left_chain) {
 }
 
 // A cluster that called everything unverifiable would pass every other check.
-void Record::check_calm(const std::vector<Verdict>& verdicts, Nanos calm_from) {
+void Record::check_calm(const std::vector<Verdict>& verdicts, const Calm& calm) {
   for (const Verdict& verdict : verdicts) {
     const bool unknown = verdict.outcome == Outcome::kUnverifiable && !verdict.intact;
-    if (unknown && verdict.first_time > calm_from)
+    const bool overrun = verdict.reason == Reason::kTapBlind || verdict.reason == Reason::kNoEvidence;
+    const bool by_old_path =
+        verdict.reason == Reason::kLateOrInjected && verdict.first_time <= calm.old_path_until;
+    if (unknown && verdict.first_time > calm.from && !(overrun && calm.logs_overran) && !by_old_path)
       return report_.violate("{}: unknown after the faults: {}", name(), format_line("", verdict, false));
   }
 }

@@ -20,9 +20,15 @@ class Record {
   // among them.
   void vouch(uint64_t seen, Nanos age);
 
+  // The time after the faults.
+  struct Calm {
+    Nanos from;            // A time that now() gave.
+    bool logs_overran;     // Small logs may, on any burst.
+    Nanos old_path_until;  // A change of path that the faults held up may still have been under way.
+  };
+
   // Checks the verdicts against the chain's history, and each claim of freshness against the verdicts.
-  // From `calm_from` on, which is a time that now() gave, the cluster was whole.
-  void check(Nanos calm_from);
+  void check(const Calm& calm);
   void list() const;  // Adds the verdicts to the report.
 
   Nanos now() const { return chain_.path.now(); }
@@ -35,7 +41,7 @@ class Record {
 
   lab::MemoryLedger::Chain without_wall_steps() const;
   void check_claims(const std::vector<Nanos>& left_chain);
-  void check_calm(const std::vector<Verdict>& verdicts, Nanos calm_from);
+  void check_calm(const std::vector<Verdict>& verdicts, const Calm& calm);
 
   const Cluster::Chain& chain_;
   Report& report_;

@@ -1,6 +1,7 @@
 #include "lab/cluster_sim/simulation.h"
 
 #include "base/text.h"
+#include "control/rollout.h"
 #include "lab/cluster_sim/nemesis.h"
 #include "lab/cluster_sim/reader.h"
 #include "lab/cluster_sim/write_watch.h"
@@ -54,19 +55,30 @@ class Simulation {
     nemesis_.rage(storm);
 
     const Nanos end = world_.now();
-    std::vector<Nanos> calm_from;
-    calm_from.reserve(records_.size());
-    // A small log is a fault that never ends: any burst may overrun it.
     for (const Record& record : records_)
-      calm_from.push_back(cluster_.has_small_logs() ? kForever : record.now() + kAftermath - kCalm);
+      calms_.push_back({record.now() + kAftermath - kCalm, false, kLongAgo});
+    watch_old_paths(end + kAftermath + kWindDown);
     if (!await_current("after the faults")) return;
     report_.recovery = world_.now() - end;
+    world_.run_for(std::max<Nanos>(end + kAftermath - kCalm - verify::kStallLimit - world_.now(), 0));
+    const uint64_t evictions = cluster_.evictions();
     world_.run_for(end + kAftermath + kWindDown - world_.now());
+    for (Record::Calm& calm : calms_) calm.logs_overran = cluster_.evictions() > evictions;
     if (!await_current("at the end")) return;
 
     read_all_again();
     writes_.check();
-    for (size_t chain = 0; chain < records_.size(); ++chain) records_[chain].check(calm_from[chain]);
+    for (size_t chain = 0; chain < records_.size(); ++chain) records_[chain].check(calms_[chain]);
+  }
+
+  void watch_old_paths(Nanos limit) {
+    const control::ClusterState* state = cluster_.state();
+    for (size_t chain = 0; state != nullptr && chain < records_.size(); ++chain) {
+      if (!control::old_path_open(*state->chain(chain + 1))) continue;
+      calms_[chain].old_path_until = records_[chain].now() + kSecond;  // For the verifier to hear.
+      if (world_.now() >= limit) report_.violate("{}: its old path stayed open", records_[chain].name());
+    }
+    if (world_.now() < limit) world_.after(100 * kMillisecond, [this, limit] { watch_old_paths(limit); });
   }
 
   // All that was ever shown must be there after one more power cut.
@@ -93,6 +105,7 @@ class Simulation {
   std::deque<Record> records_;
   std::deque<Reader> readers_;  // Before the cluster, whose gateways hold their connections.
   std::vector<Record*> all_;
+  std::vector<Record::Calm> calms_;
   Cluster cluster_;
   sim::World& world_;
   WriteWatch writes_;

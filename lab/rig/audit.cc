@@ -28,12 +28,15 @@ class Auditor {
     audit_.policy_sends_not_shown = static_cast<int64_t>(history_.policy_sends);
     index_flows();
     deal_packets();
-    for (const History::Act& act : history_.acts) {
-      if (act.kind != Kind::kInject) weigh(act);
-    }
-    for (const History::Act& act : history_.acts) {
-      if (act.kind == Kind::kInject) weigh_injection(act);
-    }
+    std::vector<const History::Act*> inexact;
+    for (const History::Act& act : history_.acts) inexact.push_back(&act);
+    // Each takes its own block's finding before any reaches for a neighbour's.
+    for (const Nanos reach : {Nanos{0}, kInjectionReach / 30, kInjectionReach})
+      std::erase_if(inexact, [&](const History::Act* act) { return weigh_exact(*act, reach); });
+    split_findings();
+    std::ranges::stable_partition(inexact,
+                                  [](const History::Act* act) { return act->kind == Kind::kInject; });
+    for (const History::Act* act : inexact) weigh_inexact(*act);
     for (size_t block = 0; block < blocks_.size(); ++block) judge(block);
     return std::move(audit_);
   }
@@ -45,6 +48,7 @@ class Auditor {
     bool touched = false;
     bool lost_by_tap = false;
     std::vector<Finding> unexplained;
+    int64_t unnamed = 0;  // Of strays: the packets beyond its findings.
   };
 
   void wrong(const std::string& what, size_t block) {
@@ -67,6 +71,10 @@ class Auditor {
       if (verdict.connection) connection = verdict.connection;
       if (!connection && may_skip && verdict.flow >= kFirstOwnFlow) connection = connection_of(verdict);
       blocks_[block].unexplained = verdict.findings;
+      if (verdict.flow == kStrayFlow) {
+        blocks_[block].unnamed = verdict.packets;
+        for (const Finding& finding : verdict.findings) blocks_[block].unnamed -= finding.packets;
+      }
       if (verdict.outcome == Outcome::kTampered) tampered_.push_back(block);
       if (verdict.open_ended) {
         open_ended_.push_back(block);
@@ -148,91 +156,105 @@ class Auditor {
     }
   }
 
-  // `unnamed` also lets a finding with no connection explain it.
-  bool explain(const History::Act& act, size_t block, bool unnamed) {
+  // Uses up one packet of the block's first finding that fits.
+  bool use_finding(size_t block, const auto& fits) {
     for (Finding& finding : blocks_[block].unexplained) {
-      if (finding.packets > 0 && finding.kind == act.kind && finding.where == act.where &&
-          (finding.connection == act.connection || (unnamed && !finding.connection))) {
-        --finding.packets;
-        return blocks_[block].touched = true;
-      }
+      if (finding.packets == 0 || !fits(finding)) continue;
+      --finding.packets;
+      return blocks_[block].touched = true;
     }
     return false;
   }
 
-  void weigh(const History::Act& act) {
+  // `unnamed` also lets a finding with no connection explain it.
+  bool explain(const History::Act& act, size_t block, bool unnamed) {
+    return use_finding(block, [&](const Finding& finding) {
+      return finding.kind == act.kind && finding.where == act.where &&
+             (finding.connection == act.connection || (unnamed && !finding.connection));
+    });
+  }
+
+  // Returns whether a finding has its kind and hop. Call it for every act before weigh_inexact() for any.
+  bool weigh_exact(const History::Act& act, Nanos reach) {
+    Audit::Acts& acts = audit_.acts[static_cast<size_t>(act.kind)];
+    const auto explained = [&](bool unnamed) {
+      if (act.kind != Kind::kInject)
+        return block_of_[act.packet] != kNoBlock && explain(act, block_of_[act.packet], unnamed);
+      return std::ranges::any_of(
+          tampered_, [&](size_t block) { return near(act, block, reach) && explain(act, block, unnamed); });
+    };
+    if (!explained(false) && !explained(true)) return false;
+    ++acts.done;
+    ++acts.tampered;
+    ++acts.exact;
+    return true;
+  }
+
+  void weigh_inexact(const History::Act& act) {
     Audit::Acts& acts = audit_.acts[static_cast<size_t>(act.kind)];
     ++acts.done;
+    const bool named = use_findings_naming(act);
+    if (act.kind == Kind::kInject) {
+      ++(named ? acts.tampered : acts.unknown);
+      if (!named && !excuse_injection(act))
+        audit_.wrong.push_back(fmt::format("inject at {} missed, {}", act.where, format_time(act.time)));
+      return;
+    }
     const size_t block = block_of_[act.packet];
-    if (block == kNoBlock) {
-      ++acts.unknown;
-      touch_those_naming(act);
-      return;
-    }
-    const Verdict& verdict = chain_.verdicts[block];
-    blocks_[block].touched = true;
-    if (verdict.outcome == Outcome::kTampered) {
-      ++acts.tampered;
-      if (explain(act, block, false) || explain(act, block, true)) {
-        ++acts.exact;
-        return;
-      }
-    } else if (verdict.outcome == Outcome::kClean || verdict.intact) {
-      wrong(fmt::format("{} at {} missed", name_of(act.kind), act.where), block);
-    } else {
-      ++acts.unknown;
-    }
-    touch_those_naming(act);
+    const Verdict* verdict = block != kNoBlock ? &chain_.verdicts[block] : nullptr;
+    if (verdict != nullptr) blocks_[block].touched = true;
+    if (verdict != nullptr && (verdict->outcome == Outcome::kClean || verdict->intact))
+      return wrong(fmt::format("{} at {} missed", name_of(act.kind), act.where), block);
+    ++(verdict != nullptr && verdict->outcome == Outcome::kTampered ? acts.tampered : acts.unknown);
   }
 
-  // An act that could not be placed, as when a tap was blind, may be reported nearby as another kind.
-  bool touch_those_naming(const History::Act& act) {
-    bool any = false;
+  // A modification or a reroute is one packet missing and one extra.
+  void split_findings() {
     for (const size_t block : tampered_) {
-      const std::vector<Finding>& findings = chain_.verdicts[block].findings;
-      const auto names = [&](const Finding& finding) {
-        return finding.connection ? finding.connection == act.connection : finding.where == act.where;
-      };
-      if (near(act, block) && std::ranges::any_of(findings, names)) {
-        any = blocks_[block].touched = true;
+      std::vector<Finding>& findings = blocks_[block].unexplained;
+      for (Finding extra : std::vector(findings)) {
+        if (extra.kind != Kind::kModify && extra.kind != Kind::kReroute) continue;
+        extra.kind = Kind::kInject;
+        findings.push_back(std::move(extra));
       }
     }
-    return any;
   }
 
-  bool near(const History::Act& act, size_t block) const {
-    const Verdict& verdict = chain_.verdicts[block];
-    return verdict.first_time - kInjectionReach <= act.time &&
-           act.time - act.tagger_asleep <= audit_.left_chain[block] + kInjectionReach;
-  }
-
-  void weigh_injection(const History::Act& act) {
-    Audit::Acts& acts = audit_.acts[static_cast<size_t>(Kind::kInject)];
-    ++acts.done;
-    const auto explained = [&](bool unnamed) {
-      return std::ranges::any_of(
-          tampered_, [&](size_t block) { return near(act, block) && explain(act, block, unnamed); });
+  // An act may be reported nearby as another kind, as when a tap was blind or a drop stood beside an
+  // injection.
+  bool use_findings_naming(const History::Act& act) {
+    const auto use = [&](bool extra) {
+      return std::ranges::any_of(tampered_, [&](size_t block) {
+        return near(act, block) && use_finding(block, [&](const Finding& finding) {
+                 return (finding.kind == Kind::kInject) == extra &&
+                        (finding.connection ? finding.connection == act.connection
+                                            : finding.where == act.where);
+               });
+      });
     };
-    if (explained(false) || explained(true)) {
-      ++acts.tampered;
-      ++acts.exact;
-      return;
-    }
-    if (touch_those_naming(act)) {
-      ++acts.tampered;
-      return;
-    }
-    bool unknown = act.logged_by == 0 || written_off(act.time);
+    const bool as_extra = act.kind != Kind::kDrop && use(true);
+    return (act.kind != Kind::kInject && use(false)) || as_extra;
+  }
+
+  bool near(const History::Act& act, size_t block, Nanos reach = kInjectionReach) const {
+    const Verdict& verdict = chain_.verdicts[block];
+    return verdict.first_time - reach <= act.time &&
+           act.time - act.tagger_asleep <= audit_.left_chain[block] + reach;
+  }
+
+  // It needs no finding if it was lost with every log that held it, or if readers were told that contents
+  // then are unknown. A stray verdict that counts more packets than it names says so once for each.
+  bool excuse_injection(const History::Act& act) {
+    if ((act.logged_by == 0 && !act.delivered) || written_off(act.time)) return true;
+    Block* counting = nullptr;
     for (size_t block = 0; block < blocks_.size(); ++block) {
       if (!near(act, block)) continue;
       const Verdict& verdict = chain_.verdicts[block];
-      unknown |= verdict.outcome == Outcome::kUnverifiable && !verdict.intact;
-      unknown |= verdict.flow == kStrayFlow &&
-                 verdict.packets > verdict.findings.size();  // It counts one that it does not name.
+      if (verdict.outcome == Outcome::kUnverifiable && !verdict.intact) return true;
+      if (counting == nullptr && blocks_[block].unnamed > 0) counting = &blocks_[block];
     }
-    ++acts.unknown;
-    if (!unknown)
-      audit_.wrong.push_back(fmt::format("inject at {} missed, {}", act.where, format_time(act.time)));
+    if (counting != nullptr) --counting->unnamed;
+    return counting != nullptr;
   }
 
   void judge(size_t index) {

@@ -28,8 +28,10 @@ struct History {
     Nanos time = 0;
     size_t packet = 0;        // Unused for an injection.
     Nanos tagger_asleep = 0;  // For how long. Its blocks stay open meanwhile.
-    uint32_t logged_by =
-        0;  // For an injection: a bit for each tap that passed it on and never restarted after.
+    // For an injection: a bit for each tap that passed it on and never restarted after, and whether the
+    // exit passed it on.
+    uint32_t logged_by = 0;
+    bool delivered = false;
   };
 
   std::vector<Packet> packets;

@@ -90,7 +90,10 @@ void SimPath::on_sent(const sim::Process& process, const SimTap::Sent& sent) {
     history_.packets[flight.packet].lost_by_tap = false;
     if (place == 0) history_.packets[flight.packet].departed = now() - (process.now() - sent.logged);
   }
-  if (flight.injection) history_.acts[*flight.injection].logged_by |= 1U << place;
+  if (flight.injection) {
+    history_.acts[*flight.injection].logged_by |= 1U << place;
+    history_.acts[*flight.injection].delivered = place == places() - 1;
+  }
   if (place == places() - 1) return;
   if (place > 0 && sent.side == tap::Side::kIn) return enter_function(place - 1, std::move(flight));
   const size_t to = std::ranges::find(taps_, sent.address, &Place::packet_address) - taps_.begin();

@@ -5,13 +5,13 @@
 #include <algorithm>
 
 #include "control/protocol.h"
+#include "control/rollout.h"
 
 namespace cw::control {
 namespace {
 
 constexpr Nanos kAnswerMargin = 600 * kMillisecond;  // Beyond the hold, before a replica is given up.
 constexpr Nanos kAskAgainPause = 100 * kMillisecond;
-constexpr Nanos kLingering = 10 * kSecond;
 constexpr Nanos kRetryStep = 20 * kMillisecond;
 constexpr Nanos kRetryAfterRefusal = kSecond;
 constexpr int kFailuresBeforeAnyLedger = 8;
@@ -156,7 +156,8 @@ bool Agent::is_news(const pb::ChainRecord& record) const {
   return held->chain().version() != record.chain().version() ||
          held->chain().removed() != record.chain().removed() ||
          (!is_tap(self_.role()) &&
-          (held->assignment() != record.assignment() || held->tagger_stopped() != record.tagger_stopped()));
+          (held->assignment() != record.assignment() || held->tagger_stopped() != record.tagger_stopped() ||
+           old_path_open(*held) != old_path_open(record)));
 }
 
 // Only a tap may act on old settings. The other roles save just where to find group 0.

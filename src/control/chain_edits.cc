@@ -28,6 +28,7 @@ void put_with_history(Edit edit, pb::ChainRecord record, std::string what) {
   change.set_version(record.chain().version());
   change.set_time(edit.command.time());
   change.set_what(std::move(what));
+  if (old_path_open(record)) record.set_old_path_version(record.chain().version());
   put_changed(edit, std::move(record));
 }
 
@@ -40,15 +41,29 @@ uint32_t new_version(pb::ChainRecord& record) {
 void take_effect(Edit edit, pb::ChainRecord record, pb::Chain chain) {
   NodeNames leaving = receivers_only_in(record.chain(), chain);
   leaving.insert(record.leaving().begin(), record.leaving().end());
-  for (const pb::Tap* tap : taps_of(chain)) leaving.erase(tap->node());
-  if (chain.vni() != record.chain().vni()) leaving.clear();  // Another chain may take the old one.
+  NodeNames departed(record.departed().begin(), record.departed().end());
+  departed.insert(record.chain().tagger().node());
+  for (NodeNames* former : {&leaving, &departed}) {
+    for (const pb::Tap* tap : taps_of(chain)) former->erase(tap->node());
+    if (chain.vni() != record.chain().vni()) former->clear();  // Another chain may take the old one.
+  }
   record.mutable_leaving()->Assign(leaving.begin(), leaving.end());
+  record.mutable_departed()->Assign(departed.begin(), departed.end());
   record.clear_next();
 
   std::string what = describe_change(record.chain(), chain);
   chain.set_key(record.chain().key());
   *record.mutable_chain() = std::move(chain);
   put_with_history(edit, std::move(record), std::move(what));
+}
+
+// No hop sends to the taps that were leaving any more. An exit sends nothing into the chain.
+void let_leave(Edit edit, pb::ChainRecord record) {
+  for (const std::string& tap : record.leaving()) {
+    if (edit.state.node(tap)->spec().role() != pb::NodeSpec::EXIT) record.add_departed(tap);
+  }
+  record.clear_leaving();
+  put_changed(edit, std::move(record));
 }
 
 // A new VNI breaks off the traffic anyway, and is not reserved while it waits, so it takes effect at once.
@@ -131,7 +146,8 @@ void confirm_change(Edit edit, const pb::ControlCommand::Confirmed& confirmed) {
   pb::ChainRecord record = *edit.state.chain(confirmed.chain());
   if (record.changed_at() != confirmed.changed_at()) return;
   if (record.has_next()) return take_effect(edit, record, record.next());
-  record.chain().removed() ? record.set_tagger_stopped(true) : record.clear_leaving();
+  if (!record.chain().removed() && !record.leaving().empty()) return let_leave(edit, std::move(record));
+  record.chain().removed() ? record.set_tagger_stopped(true) : record.clear_departed();
   edit.state.put(std::move(record));
 }
 

@@ -97,6 +97,12 @@ Status remove_node(ClusterState& state, const std::string& name) {
     if (!is_member(group, name)) continue;
     return fail(Code::kConflict, "node '{}' still has a replica of group {}; drain it first", name, id);
   }
+  for (const pb::ChainRecord& old : state.chains()) {
+    if (std::ranges::count(old.departed(), name) == 0) continue;
+    pb::ChainRecord record = old;
+    record.mutable_departed()->erase(std::ranges::find(record.departed(), name));
+    state.put(std::move(record));
+  }
   state.erase_node(name);
   return {};
 }
@@ -123,6 +129,7 @@ void retire_chain(ClusterState& state, ChainId id) {
   pb::ChainRecord record = *state.chain(id);
   record.set_retired(true);
   record.clear_leaving();
+  record.clear_departed();
   record.clear_verifier();
   record.clear_verifier_address();
   record.mutable_chain()->clear_key();

@@ -21,22 +21,6 @@ constexpr Nanos kClosingTime = 10 * kSecond;
 
 constexpr int kMostChainSteps = 500;  // Of each kind in one command, so that it holds up no replica for long.
 
-void confirm_changes(const ClusterState& state, const Roster& roster,
-                     pb::ControlCommand::Decisions& decisions) {
-  for (const ChainId id : state.awaiting()) {
-    const pb::ChainRecord& record = *state.chain(id);
-    const auto knows = [&](const std::string& tap) {
-      const Roster::Entry* heard = roster.find(tap);
-      return heard != nullptr && heard->revision >= record.changed_at();
-    };
-    if (!std::ranges::all_of(awaited_taps(record), knows)) continue;
-    pb::ControlCommand::Confirmed& confirmed = *decisions.add_confirmed();
-    confirmed.set_chain(id);
-    confirmed.set_changed_at(record.changed_at());
-    if (decisions.confirmed_size() == kMostChainSteps) return;
-  }
-}
-
 void log_decisions(const ClusterState& state, const pb::ControlCommand::Decisions& decisions) {
   std::map<std::string_view, size_t> taken;
   for (const auto& move : decisions.moves()) ++taken[state.chain(move.chain())->verifier()];
@@ -80,13 +64,35 @@ Controller::Decisions Controller::decide(const ClusterState& state, Nanos now) {
   }
   Decisions decisions;
   decisions.mutable_moves()->Assign(moves.begin(), moves.end());
-  confirm_changes(state, roster_, decisions);
+  confirm_changes(state, now, decisions);
   retire_closed_chains(state, now, decisions);
   if (now >= next_replica_plan_) {
     next_replica_plan_ = now + kReplicaPeriod;
     for (pb::Group& group : plan_replicas(state, roster_, now)) *decisions.add_groups() = std::move(group);
   }
   return decisions;
+}
+
+void Controller::confirm_changes(const ClusterState& state, Nanos now, Decisions& decisions) {
+  std::map<std::pair<ChainId, uint64_t>, Nanos> lingering_since;
+  for (const ChainId id : state.awaiting()) {
+    const pb::ChainRecord& record = *state.chain(id);
+    const auto knows = [&](const std::string& tap) {
+      const Roster::Entry* heard = roster_.find(tap);
+      return heard != nullptr && heard->revision >= record.changed_at();
+    };
+    if (!std::ranges::all_of(awaited_taps(record), knows)) continue;
+    if (awaits_departed(record)) {
+      const auto since = *lingering_since_.emplace(std::pair(id, record.changed_at()), now).first;
+      lingering_since.insert(since);
+      if (now < since.second + kLingering) continue;
+    }
+    pb::ControlCommand::Confirmed& confirmed = *decisions.add_confirmed();
+    confirmed.set_chain(id);
+    confirmed.set_changed_at(record.changed_at());
+    if (decisions.confirmed_size() == kMostChainSteps) return;
+  }
+  lingering_since_ = std::move(lingering_since);
 }
 
 void Controller::retire_closed_chains(const ClusterState& state, Nanos now, Decisions& decisions) {

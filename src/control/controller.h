@@ -19,6 +19,7 @@ class Controller {
 
   void tick();
   Decisions decide(const ClusterState& state, Nanos now);
+  void confirm_changes(const ClusterState& state, Nanos now, Decisions& decisions);
   void retire_closed_chains(const ClusterState& state, Nanos now, Decisions& decisions);
   void propose(Decisions decisions);
 
@@ -27,7 +28,8 @@ class Controller {
   Roster& roster_;
   Balancer balancer_;
   std::map<ChainId, Nanos> closing_since_;
-  Nanos led_at_ = kLongAgo;  // The last tick as leader.
+  std::map<std::pair<ChainId, uint64_t>, Nanos> lingering_since_;  // By chain and change.
+  Nanos led_at_ = kLongAgo;                                        // The last tick as leader.
   Nanos next_balance_ = 0;
   Nanos next_replica_plan_ = 0;
   bool proposing_ = false;

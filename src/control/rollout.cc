@@ -30,11 +30,12 @@ NodeNames joining_taps(const pb::ChainRecord& record) {
 }
 
 NodeNames awaited_taps(const pb::ChainRecord& record) {
+  if (awaits_departed(record)) return {record.departed().begin(), record.departed().end()};
   if (record.has_next()) return joining_taps(record);
   if (record.chain().removed()) {
     return record.tagger_stopped() ? NodeNames() : NodeNames{record.chain().tagger().node()};
   }
-  return record.leaving().empty() ? NodeNames() : names_of_taps(record.chain());
+  return names_of_taps(record.chain());
 }
 
 NodeNames involved_taps(const pb::ChainRecord& record) {

@@ -4,10 +4,12 @@
 #include <string>
 #include <vector>
 
+#include "base/time.h"
 #include "control.pb.h"
 
 // A change of path reaches the taps in an order that loses no packet. Taps that join learn it first, and the
-// rest once those have confirmed it. Taps that leave keep their old settings until the rest have confirmed.
+// rest once those have confirmed it. Taps that leave keep their old settings until the rest have confirmed,
+// and are then awaited themselves: one that is paused may yet let old packets into the new path.
 namespace cw::control {
 
 using NodeNames = std::set<std::string>;
@@ -24,6 +26,19 @@ inline const pb::Chain& wanted_settings(const pb::ChainRecord& record) {
 }
 
 NodeNames joining_taps(const pb::ChainRecord& record);
+
+// Whether a tap outside the chain's path may still hold packets of it.
+inline bool old_path_open(const pb::ChainRecord& record) {
+  return !record.leaving().empty() || !record.departed().empty();
+}
+
+// Whether the departed taps are all that the chain waits for.
+inline bool awaits_departed(const pb::ChainRecord& record) {
+  return !record.has_next() && !record.chain().removed() && record.leaving().empty();
+}
+
+// A witness that has left still forwards what its function lets go within this time.
+inline constexpr Nanos kLingering = 3 * kSecond;
 
 // Those that must know the record's `changed_at` before the chain's next step. Empty if there is no step.
 NodeNames awaited_taps(const pb::ChainRecord& record);

@@ -1,5 +1,7 @@
 #include "verify/assembler.h"
 
+#include "verify/limits.h"
+
 namespace cw::verify {
 namespace {
 
@@ -184,14 +186,17 @@ Assembler::Open* Assembler::block_for(const Trace& ghost) {
 
 void Assembler::deal_ghosts(const Segment& segment, uint64_t start, std::span<const Trace> ghosts) {
   ClosedBlock strays{.flow = kStrayFlow, .closed = {.first = segment.first, .last = segment.last}};
+  // One that overtook a stall is far later than the blocks among whose packets it came.
+  const bool in_time = segment.first <= read_ + offset_ + tap::kMaxBlockTime + kClockError;
   for (const Trace& ghost : ghosts) {
-    Open* block = block_for(ghost);
+    Open* block = in_time ? block_for(ghost) : nullptr;
     if (ghost.is(Trace::kMade)) ++(block != nullptr ? block->policy_sends : strays.policy_sends);
 
     Story story = stories_.take(ghost.story);
     if (story.arrival && story.arrival->excuse != Reason::kNone) {
-      block = nullptr;  // It may be no part of these blocks' traffic, and may have been reported before.
-      story.events.clear();
+      // It keeps the block from being clean, and is counted as a stray, since a finding there would hide it.
+      if (block != nullptr) add_note(std::exchange(block, nullptr)->notes, *story.arrival, std::nullopt);
+      story.events.clear();  // It may be a packet that has its verdict.
     }
     if (story.arrival) story.events.push_back(*story.arrival);
     if (block == nullptr && story.events.empty() && ghost.is(Trace::kMade)) ++strays.closed.packets;
@@ -201,7 +206,7 @@ void Assembler::deal_ghosts(const Segment& segment, uint64_t start, std::span<co
     std::unique_ptr<Notes>& notes = block != nullptr ? block->notes : strays.notes;
     for (const Event& event : story.events) add_note(notes, event, story.connection);
     if (story.events.back().excuse == Reason::kNone) notes->add_ghost(ghost.digest);
-    if (block == nullptr && ghost.digest != 0) ++strays.closed.packets;
+    if (block == nullptr) ++strays.closed.packets;
   }
   if (!strays.notes && strays.closed.packets == 0) return;
   if (!strays.notes) strays.notes = std::make_unique<Notes>();
@@ -264,6 +269,7 @@ void Assembler::end_round(const Entry& entry) {
   survey();
 
   if (shared_carry_) std::exchange(shared_carry_, nullptr)->end();
+  if (judge_.saved(log_, round.first_number + 1)) judge_.forget_queued_strays();
   if (round.blocks.empty() || judge_.saved(log_, round.first_number + round.blocks.size())) return;
   shared_carry_ = round.carry = std::make_shared<Carry>(keys_, mac, part.plan, timing::round_bits(mac_bits_),
                                                         path_.usual_delay(), true);

@@ -22,8 +22,7 @@ class Assembler {
   // `through` is how far the manifest is complete, on the timeline.
   void advance(Nanos through);
 
-  // The time on the tagger's clock before which every packet has been dealt.
-  Nanos read() const { return read_; }
+  Progress progress() const { return {read_, std::min(sent_.unread_from(), oldest_last()), wall_offset_}; }
 
   bool idle() const { return manifests_.empty() && !any_open() && loose_.empty(); }
   size_t open_blocks() const {

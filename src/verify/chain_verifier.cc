@@ -27,19 +27,19 @@ struct ChainVerifier::Parts {
         settings_version(chain.version()),
         logs(layout.points()),
         streams(layout.points()),
+        doubts{.had_other_settings = settings_version > 1},
         sums(logs[0]),
-        judge(layout, settings_version, options.mark, options.began, sums),
+        judge(layout, settings_version, options.mark, options.began, options.eager, sums),
         assembler(chain, streams[0], stories, judge, sums, options.wall_offset) {
     Checkpoint& saved = options.checkpoint;
     if (saved.settings_version != settings_version || saved.cursors.size() != layout.points()) {
       saved = {.cursors = std::vector<Cursor>(layout.points())};
     }
-    for (size_t point = 0; point < layout.points(); ++point) {
-      streams[point].resume(point == 0 ? saved.trace : 0, saved.cursors[point].skip);
-      if (point == layout.exit()) break;
+    streams[0] = TraceStream(saved.trace);
+    for (size_t point = 0; point < layout.exit(); ++point) {
       hops.push_back(std::make_unique<Hop>(HopEnds{static_cast<uint8_t>(point), layout.may_drop(point),
                                                    layout.may_send(point), logs[point], logs[point + 1],
-                                                   streams[point + 1], streams[point], stories}));
+                                                   streams[point + 1], streams[point], stories, doubts}));
     }
   }
 
@@ -57,23 +57,19 @@ struct ChainVerifier::Parts {
     exit_syncs.push({stream.end(), logs.back().next_id(), run.last + offset});
   }
 
-  // Only the exit sees every injection, so what it missed must be said even if the chain seemed idle. A ghost
-  // with no digest carries that up to the strays.
-  void note_exit_gap(Nanos until) {
-    Trace gap{.flags = Trace::kGhost};
-    stories.of(gap.story).arrival = {.excuse = Reason::kTapBlind,
-                                     .point = static_cast<uint8_t>(layout.exit())};
-    const Nanos from = logs.back().through();
-    if (exit_syncs.empty()) exit_syncs.push({streams.back().end(), logs.back().next_id(), until});
-    streams.back().push(gap);
-    streams.back().close({.first = from > kLongAgo ? std::min(from, until) : until,
-                          .last = until,
-                          .run = logs.back().next_id(),
-                          .ghosts_only = true});
-  }
-
-  // If any log could not be taken up where the checkpoint stood, the streams may be out of step until then.
+  // A replay repeats the first pass only if every log is taken up at its cursor and no tap was blind there.
+  // Otherwise the streams may be out of step until the last log's start, so every tap counts as blind until
+  // then, and places in the tagger's stream no longer mean what they did.
   void begin() {
+    const std::vector<Cursor>& cursors = options.checkpoint.cursors;
+    const bool exact = all_resumed && std::ranges::none_of(cursors, [](const Cursor& cursor) {
+                         return cursor.unsure_until.has_value();
+                       });
+    if (!exact) judge.forget_saved_strays();
+    for (size_t point = 0; all_resumed && point < streams.size(); ++point)
+      streams[point].skip(cursors[point].skip);
+    const Nanos out_of_step_until = std::max(options.doubt_until, exact ? kLongAgo : last_start);
+
     Nanos earliest = kForever;
     Nanos latest = kLongAgo;
     for (PointLog& log : logs) {
@@ -106,12 +102,14 @@ struct ChainVerifier::Parts {
   std::vector<PointLog> logs;
   std::vector<TraceStream> streams;
   Stories stories;
+  Doubts doubts;
   std::vector<std::unique_ptr<Hop>> hops;
   Fifo<ExitSync> exit_syncs;
   SumCheck sums;
   Judge judge;
   Assembler assembler;
-  Nanos out_of_step_until = options.doubt_until;
+  Nanos last_start = kLongAgo;  // Of the logs as first read, or the end of a blindness that they saved.
+  bool all_resumed = true;
   uint32_t advances = 0;
   bool begun = false;
 };
@@ -127,26 +125,17 @@ void ChainVerifier::start(size_t point, const tap::LogStart& start, Nanos offset
   const Cursor& cursor = parts.options.checkpoint.cursors[point];
   const Nanos since = start.since <= kLongAgo ? kLongAgo : start.since + offset;
   const bool resumes = !log.started() && cursor.log == start.log && cursor.run == start.run;
-  const bool lost_some = log.started() || (!resumes && cursor.log != 0);
-  if (!log.started() && !resumes && (cursor.log != 0 || start.run != 0)) {
-    parts.out_of_step_until = std::max(parts.out_of_step_until, since);
-    parts.streams[point].resume(parts.streams[point].head(), 0);
-    parts.judge.forget_saved_strays();
+  const bool is_new = !log.started() && cursor.log == 0 && start.run == 0;
+  if (!log.started()) {
+    parts.all_resumed &= resumes || is_new;
+    parts.last_start = std::max(parts.last_start, since);
+    if (resumes && cursor.unsure_until)
+      parts.last_start = std::max(parts.last_start, *cursor.unsure_until + offset);
   }
-  // A cut that is unsure at every point was made while the streams were still out of step.
-  if (resumes && start.run == 0 && std::ranges::all_of(parts.options.checkpoint.cursors, &Cursor::unsure))
-    parts.out_of_step_until = std::max(parts.out_of_step_until, since);
-  // A replay takes a tap that was lately blind to be so up to its cursor. An extra packet that had gone to an
-  // open block may then be a stray.
-  if (!log.started() && cursor.unsure) parts.judge.forget_saved_strays();
-  // It may also rebuild an altered packet as two, skip one too few, and find one over at the first hop.
-  const std::vector<Cursor>& cursors = parts.options.checkpoint.cursors;
-  const bool may_miscount = point == 0 && std::ranges::any_of(cursors, &Cursor::unsure) &&
-                            std::ranges::any_of(cursors, [](const Cursor& each) { return each.skip > 0; });
-  log.start(start.log, start.run,
-            resumes && !cursor.unsure && !may_miscount ? std::nullopt : std::optional(since));
+  // Only the exit sees every injection, so what it missed must be said even if the chain seemed idle.
+  if (point == parts.layout.exit() && !resumes && !is_new) parts.judge.note_exit_gap(log.through(), since);
+  log.start(start.log, start.run, resumes ? std::nullopt : std::optional(since), offset);
 
-  if (point == parts.layout.exit() && lost_some) parts.note_exit_gap(since);
   if (point == parts.layout.exit()) parts.exit_syncs.push({parts.streams[point].end(), log.next_id(), since});
   if (point == 0) parts.assembler.start(start.log, log.next_id(), since);
 }
@@ -168,6 +157,10 @@ void ChainVerifier::add(size_t point, const tap::Lapse& lapse, Nanos offset) {
 
 void ChainVerifier::progress(size_t point, Nanos through) {
   if (parts_->logs[point].started()) parts_->logs[point].progress(through);
+}
+
+void ChainVerifier::expect_old_packets(Nanos until) {
+  if (!parts_->options.checkpoint.past_old_packets) parts_->doubts.old_packets_until = until;
 }
 
 std::vector<ChainVerifier::Question> ChainVerifier::take_questions() {
@@ -193,7 +186,7 @@ std::vector<Verdict> ChainVerifier::advance(size_t most_bytes) {
   parts.streams.back().set_through(parts.logs.back().through());
   for (const std::unique_ptr<Hop>& hop : parts.hops | std::views::reverse) hop->advance();
   parts.assembler.advance(parts.logs[0].through());
-  std::vector<Verdict> verdicts = parts.judge.decide(parts.assembler.read(), most_bytes);
+  std::vector<Verdict> verdicts = parts.judge.decide(parts.assembler.progress(), most_bytes);
 
   const Nanos settled = parts.streams[0].through();
   for (size_t point = 0; point < parts.logs.size(); ++point) {
@@ -219,8 +212,11 @@ Checkpoint ChainVerifier::checkpoint() {
     earliest = std::min(earliest, time);
     const PointLog& log = parts.logs[point];
     // Its blindness explains what the hops above it lost, and their cuts may be much earlier than its own.
-    const bool unsure = log.blind_until() > kLongAgo && log.blind_until() + 2 * kClockError > earliest;
-    return checkpoint.cursors.emplace_back(Cursor{log.log_of(run), run.number, skip, unsure});
+    Cursor& cursor = checkpoint.cursors.emplace_back(Cursor{log.log_of(run), run.number, skip});
+    if (log.unsure_until() > kLongAgo && log.unsure_until() + 2 * kClockError > earliest)
+      cursor.unsure_until =
+          std::max<Nanos>(log.unsure_until() - log.offset(), 0) / kMillisecond * kMillisecond;
+    return cursor;
   };
 
   uint64_t wanted = parts.oldest_start().trace;
@@ -236,8 +232,10 @@ Checkpoint ChainVerifier::checkpoint() {
     wanted = sync.below;
   }
   Fifo<ExitSync>& syncs = parts.exit_syncs;
-  while (syncs.size() > 1 && syncs[1].index <= wanted) syncs.pop();
+  // A replay must meet the exit's gap again until its record has been given.
+  while (syncs.size() > 1 && syncs[1].index <= wanted && !parts.judge.has_exit_gap()) syncs.pop();
   add_cursor(parts.layout.exit(), syncs.front().run, wanted - syncs.front().index, syncs.front().time);
+  checkpoint.past_old_packets = earliest > parts.doubts.old_packets_until;
   checkpoint.reported = parts.judge.reported().save(earliest - kBlindnessLingers);
   return checkpoint;
 }
@@ -263,11 +261,6 @@ size_t ChainVerifier::backlog() const {
   for (const PointLog& log : parts_->logs)
     packets += log.runs().size() * sizeof(PointLog::Entry) / sizeof(Trace);
   return packets;
-}
-
-void ChainVerifier::trim() {
-  for (TraceStream& stream : parts_->streams) stream.trim();
-  for (PointLog& log : parts_->logs) log.runs().trim();
 }
 
 void ChainVerifier::prefetch_for_add(size_t point) const {

@@ -47,6 +47,9 @@ class ChainVerifier {
   // The point has nothing more up to this time on the timeline. kForever ends its input.
   void progress(size_t point, Nanos through);
 
+  // An extra packet seen by this time may have come by an earlier path, so it proves no injection.
+  void expect_old_packets(Nanos until);
+
   // Every question needs an answer in the end, if only an empty one.
   std::vector<Question> take_questions();
   void answer(size_t point, tap::Evidence evidence);
@@ -73,9 +76,6 @@ class ChainVerifier {
 
   std::optional<uint32_t> take_noise_report();
   std::vector<Explanation> take_explanations();
-
-  // Gives back the memory that a burst left behind.
-  void trim();
 
   // Call these a while before add() and advance(). Each depth reads what the one before asked for.
   static constexpr int kPrefetchDepths = 4;

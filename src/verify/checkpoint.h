@@ -29,8 +29,9 @@ struct Mark {
 struct Cursor {
   LogId log = 0;
   uint64_t run = 0;
-  uint64_t skip = 0;    // Traces to rebuild and discard before the hop above takes up the stream.
-  bool unsure = false;  // The tap had lately been blind.
+  uint64_t skip = 0;  // Traces to rebuild and discard before the hop above takes up the stream.
+  // Set if the tap had lately been blind: until when, in whole milliseconds on its own clock.
+  std::optional<Nanos> unsure_until;
   RecentLosses::Saved losses;
 
   bool operator==(const Cursor&) const = default;
@@ -42,6 +43,7 @@ struct Checkpoint {
   uint64_t trace = 0;              // The index of the tagger's stream at the cut.
   std::vector<Cursor> cursors;     // By point; empty to read every log from its oldest run.
   std::vector<uint32_t> reported;  // See ReportedGhosts.
+  bool past_old_packets = false;   // No packet of an earlier path can come after the cut.
 
   bool operator==(const Checkpoint&) const = default;
 };

@@ -44,11 +44,6 @@ class Fifo {
     if (items_.empty()) items_ = std::vector<T>();
   }
 
-  // Gives back the memory of a queue that has been much longer.
-  void trim() {
-    if (items_.capacity() > 4 * items_.size()) items_.shrink_to_fit();
-  }
-
   // The first items, and the place of the next.
   void prefetch(size_t most = 1) const {
     if (empty()) return;

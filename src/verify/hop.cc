@@ -66,6 +66,7 @@ bool Hop::gather(size_t count, Guess& guess) const {
     const Trace& trace = below[guess.end];
     if (trace.is(Trace::kTaken | Trace::kGhost)) [[unlikely]] {
       guess.has_gaps = true;
+      guess.has_taken |= trace.is(Trace::kTaken);
       continue;
     }
     if (trace.health != Health::kHealthy) [[unlikely]] {
@@ -91,7 +92,8 @@ bool Hop::adds_up(const PointLog::Entry& entry, Guess guess) const {
                            (run.unhealthy == guess.unhealthy && run.unhealthy_sum == guess.unhealthy_sum);
   if (!none_killed) return false;
   if (sum_known(entry)) return (guess.sum & tap::kSumMask) == run.sum;
-  return tap::marker_of(ends_.below[guess.end - 1].digest) == run.marker;
+  // A trace from among an earlier run's may be an injection into a block that is about to be called clean.
+  return !guess.has_taken && tap::marker_of(ends_.below[guess.end - 1].digest) == run.marker;
 }
 
 // The right digests at the wrong time may be a sender's repeats, or packets held past the limit.
@@ -191,6 +193,7 @@ bool Hop::match_in_full(const PointLog::Entry& entry) {
     if (!matches) return false;
     Segment segment = segment_for(entry, false);
     segment.guessed = true;
+    doubt_guess(entry, *matches);
     accept(segment, *matches, entry.last());
   } else {
     ends_.up.add_blind(entry.first(), entry.last());
@@ -198,6 +201,14 @@ bool Hop::match_in_full(const PointLog::Entry& entry) {
   }
   read_ahead_ = std::min(2 * read_ahead_ + 1, kMostReadAhead);
   return true;
+}
+
+// A guess may leave some of the run's own packets over, and take those of any run up to the last that it
+// took.
+void Hop::doubt_guess(const PointLog::Entry& entry, std::span<const Match> matches) {
+  Nanos until = entry.last();
+  for (const Match& match : matches) until = std::max(until, ends_.below.segment_of(match.place).last);
+  ends_.up.add_guess(entry.first(), until);
 }
 
 void Hop::accept(const Segment& segment, std::span<const Match> matches, Nanos due) {

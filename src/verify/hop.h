@@ -37,6 +37,7 @@ class Hop {
     uint32_t unhealthy_sum = 0;
     bool has_dead = false;
     bool has_gaps = false;  // Some traces in between are taken, or ghosts.
+    bool has_taken = false;
   };
 
   bool step();
@@ -48,6 +49,7 @@ class Hop {
   Fit fit_absent(const PointLog::Entry& entry, const Guess& guess) const;
   void accept_whole(const PointLog::Entry& entry, const Guess& guess);
   bool match_in_full(const PointLog::Entry& entry);
+  void doubt_guess(const PointLog::Entry& entry, std::span<const Match> matches);
   void accept(const Segment& segment, std::span<const Match> matches, Nanos due);
   void observe_delay(const Trace& trace, Nanos sent);
 

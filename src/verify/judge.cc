@@ -11,9 +11,6 @@ constexpr Nanos kFresh = 100 * kMillisecond;
 // A MAC this slow to be confirmed will probably not be. Asking for sums now keeps the verdict on time.
 constexpr Nanos kDoubtAfter = 1000 * kMillisecond;
 
-// No undecided block began this long before the newest decided packet, by any tap's clock.
-constexpr Nanos kUndecidedReach = 2000 * kMillisecond;
-
 Nanos whole(Nanos time, Nanos unit) { return time / unit * unit; }
 
 // An own lane can begin until the next round ends, which is what ends this round's carry.
@@ -45,8 +42,41 @@ ClosedBlock* Judge::unconfirmed(uint64_t flow, uint64_t number) {
   return nullptr;
 }
 
-std::vector<Verdict> Judge::decide(Nanos read, size_t most_bytes) {
+void Judge::note_exit_gap(Nanos from, Nanos until) {
+  exit_gap_ = {exit_gap_ ? exit_gap_->from : from, until};
+}
+
+void Judge::forget_queued_strays() {
+  for (Case& each : cases_) {
+    if (each.type == Case::Type::kStrays && each.log == mark_.log) each.decided = each.blocks.size();
+  }
+}
+
+// A replay that lacks some tap's log finds strays among packets that have their verdicts. Only the next round
+// shows whether these are such.
+bool Judge::may_be_old(Nanos dealt) const {
+  return dealt < began_ &&
+         std::ranges::all_of(cases_, [](const Case& each) { return each.type == Case::Type::kStrays; });
+}
+
+// Readers may have been told that the chain was complete up to `began_`, so the record reaches that far.
+void Judge::record_exit_gap(Nanos wall_offset, std::vector<Verdict>& verdicts) {
+  const Gap gap = *std::exchange(exit_gap_, std::nullopt);
+  const Nanos until = whole(std::max(gap.until, began_) + wall_offset, kMicrosecond);
+  const Nanos from = gap.from > kLongAgo ? whole(gap.from + wall_offset, kMicrosecond) : mark_.last_time;
+  verdicts.push_back({.log = mark_.log,
+                      .flow = kStrayFlow,
+                      .block = mark_.next_stray_block++,
+                      .first_time = std::min(from, until),
+                      .last_time = until,
+                      .settings_version = settings_version_,
+                      .reason = Reason::kTapBlind,
+                      .where = layout_.tap_name(layout_.exit())});
+}
+
+std::vector<Verdict> Judge::decide(const Progress& progress, size_t most_bytes) {
   std::vector<Verdict> verdicts;
+  if (exit_gap_ && mark_.log != 0) record_exit_gap(progress.wall_offset, verdicts);
   for (size_t room = most_bytes; !cases_.empty() && room > 0; cases_.pop()) {
     Case& first = cases_.front();
     if (first.type == Case::Type::kNewLog) {
@@ -60,13 +90,14 @@ std::vector<Verdict> Judge::decide(Nanos read, size_t most_bytes) {
                  .last_time = whole(first.last + first.wall_offset, kMillisecond)};
       }
     } else if (first.type != Case::Type::kRound) {
+      if (first.decided > 0) continue;
       const size_t given = verdicts.size();
-      if (!decide_strays(first, verdicts)) break;
+      if (may_be_old(progress.dealt) || !decide_strays(first, verdicts)) break;
       if (verdicts.size() > given) use_up(room, verdicts.back());
     } else {
       // No more carriers can come once the tagger's log has ended.
       const bool log_ended = std::ranges::count(cases_, Case::Type::kNewLog, &Case::type) > 0;
-      if (!decide_round(first, log_ended ? kForever : read, room, verdicts)) break;
+      if (!decide_round(first, log_ended ? kForever : progress.read, room, verdicts)) break;
       const uint64_t end = verdicts_given_ + verdicts.size();
       const uint64_t count = std::min<uint64_t>(first.blocks.size(), end);
       explanations_.push_back({end - count, count, first.carry->take_reading()});
@@ -155,13 +186,12 @@ bool Judge::decide_strays(Case& strays, std::vector<Verdict>& verdicts) {
     verdict.intact = true;
   }
 
-  // A replay without some tap's old log finds strays among packets that have their verdicts. Where no block
-  // is still undecided they are no news. The rest may be, and stand for all the time since, as readers may
-  // have been told that it was complete.
-  if (block.closed.last < began_ && verdict.reason == Reason::kTapBlind) {
-    if (verdict.last_time + kUndecidedReach < mark_.last_time) return true;
-    verdict.last_time = whole(began_ + strays.wall_offset, kMicrosecond);
-  }
+  // Readers may have been told that the time since was complete: the first pass had no such doubt, or took
+  // the packet for one that was dropped until its block's MAC failed. The verdict then lasts until it was
+  // found.
+  const bool unknown = verdict.outcome == Outcome::kUnverifiable && !verdict.intact;
+  if (block.closed.last + strays.offset < began_ && (unknown || rewound_))
+    verdict.last_time = whole(began_ - strays.offset + strays.wall_offset, kMicrosecond);
   ++mark_.next_stray_block;
   mark_.next_trace = std::max(mark_.next_trace, strays.end.trace);
   verdicts.push_back(std::move(verdict));
@@ -206,7 +236,7 @@ std::optional<Place> Judge::oldest_start() const {
 }
 
 Nanos Judge::oldest_undecided() const {
-  Nanos oldest = kForever;
+  Nanos oldest = exit_gap_ ? exit_gap_->until : kForever;
   for (const Case& each : cases_) {
     if (each.decided == each.blocks.size()) continue;
     const Nanos later_blocks = each.decided + 1 < each.blocks.size() ? each.last - kFresh : kForever;

@@ -63,11 +63,24 @@ struct Explanation {
   Reading reading;
 };
 
+// How far the tagger's packets have been dealt into blocks.
+struct Progress {
+  Nanos read = kLongAgo;   // On the tagger's clock: every carrier before this has been offered.
+  Nanos dealt = kLongAgo;  // On the timeline: every case before this has been opened.
+  Nanos wall_offset = 0;   // From the timeline.
+};
+
 // Gives closed blocks their verdicts, in an order that a replay repeats.
 class Judge {
  public:
-  Judge(const Layout& layout, uint32_t settings_version, const Mark& mark, Nanos began, SumCheck& sums)
-      : layout_(layout), settings_version_(settings_version), mark_(mark), began_(began), sums_(sums) {}
+  Judge(const Layout& layout, uint32_t settings_version, const Mark& mark, Nanos began, bool rewound,
+        SumCheck& sums)
+      : layout_(layout),
+        settings_version_(settings_version),
+        mark_(mark),
+        began_(began),
+        rewound_(rewound),
+        sums_(sums) {}
 
   // Whether an earlier owner gave verdicts to all the blocks of a log before this number.
   bool saved(LogId log, uint64_t end_number) const {
@@ -79,8 +92,14 @@ class Judge {
   // The latest block of a flow, if it still needs its MAC confirmed.
   ClosedBlock* unconfirmed(uint64_t flow, uint64_t number);
 
-  // `read` is the time on the tagger's clock before which every carrier has been offered.
-  std::vector<Verdict> decide(Nanos read, size_t most_bytes);
+  std::vector<Verdict> decide(const Progress& progress, size_t most_bytes);
+
+  // The exit's log for this time on the timeline is lost. `from` is kLongAgo if it is not known.
+  void note_exit_gap(Nanos from, Nanos until);
+  bool has_exit_gap() const { return exit_gap_.has_value(); }
+
+  // A round has come that an earlier owner judged, so it had dealt with all before.
+  void forget_queued_strays();
 
   // The stream's indexes no longer line up with the earlier owner's.
   void forget_saved_strays() { mark_.next_trace = 0; }
@@ -89,13 +108,20 @@ class Judge {
   void prefetch() const { cases_.prefetch(2); }
 
   const Mark& mark() const { return mark_; }
-  bool idle() const { return cases_.empty(); }
+  bool idle() const { return cases_.empty() && !exit_gap_; }
   size_t undecided() const;
   std::optional<Place> oldest_start() const;
   Nanos oldest_undecided() const;  // The time, on the timeline, of the earliest last packet.
   std::vector<Explanation> take_explanations() { return std::exchange(explanations_, {}); }
 
  private:
+  struct Gap {
+    Nanos from;
+    Nanos until;
+  };
+
+  bool may_be_old(Nanos dealt) const;
+  void record_exit_gap(Nanos wall_offset, std::vector<Verdict>& verdicts);
   bool decide_round(Case& round, Nanos read, size_t& room, std::vector<Verdict>& verdicts);
   std::optional<Verdict> decide_block(const Case& round, ClosedBlock& block, Nanos read);
   bool decide_strays(Case& strays, std::vector<Verdict>& verdicts);
@@ -106,8 +132,10 @@ class Judge {
   uint32_t settings_version_;
   Mark mark_;
   Nanos began_;  // On the timeline. What is older is a replay.
+  bool rewound_;
   SumCheck& sums_;
   Fifo<Case> cases_;
+  std::optional<Gap> exit_gap_;
   ReportedGhosts reported_;
   uint64_t verdicts_given_ = 0;
   std::vector<Explanation> explanations_;

@@ -272,6 +272,7 @@ void OwnedChain::work() {
   resting_ = awake_ = false;
   if (!verifier_) return;
   for (size_t point = 0; point < points_.size(); ++point) feed_progress(point);
+  verifier_->expect_old_packets(old_packets_until_);
   for (bool more = !clock_jumped_; more;) {
     std::vector<Verdict> verdicts = verifier_->advance(Outbox::kBatchBytes);
     more = bytes_at_most(verdicts) >= Outbox::kBatchBytes;
@@ -316,8 +317,10 @@ void OwnedChain::emit(std::vector<Verdict> verdicts) {
 }
 
 bool OwnedChain::checkpoint_due() const {
+  const Nanos now = host_.runtime.now();
   const bool busy = packets_ - checkpoint_packets_ >= kPacketsWorthACheckpoint;
-  return host_.runtime.now() >= checkpoint_at_ + (busy ? kCheckpointEvery : kSlowCheckpointEvery);
+  const bool in_doubt = now - kSlowCheckpointEvery < old_packets_until_;  // A new owner would prolong it.
+  return now >= checkpoint_at_ + (busy || in_doubt ? kCheckpointEvery : kSlowCheckpointEvery);
 }
 
 void OwnedChain::release_logs(const Checkpoint& saved) {
@@ -335,7 +338,7 @@ void OwnedChain::tend() {
     if (now >= *claim_again_at_) claim();
   } else if (verifier_) {
     if (now >= eager_until_) verifier_->stop_being_eager();
-    if (packets_ != checkpoint_packets_ && idle_) verifier_->trim();
+
     if (!idle_ && stuck(now)) set_aside();
     resting_ = now >= eager_until_ && can_rest();
   } else if (outbox_ && outbox_->empty()) {

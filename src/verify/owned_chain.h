@@ -45,6 +45,9 @@ class OwnedChain final : private TapLink::Reader {
 
   void set_settings(const pb::Chain& settings);
 
+  // Taps that these settings leave out may let old packets into the chain until this time.
+  void expect_old_packets(Nanos until) { old_packets_until_ = until; }
+
   // The chain is removed and its tagger admits no more packets. May be repeated.
   void wind_up();
 
@@ -129,6 +132,7 @@ class OwnedChain final : private TapLink::Reader {
   bool clock_jumped_ = false;
   Nanos doubt_until_ = kLongAgo;
   Nanos eager_until_ = kLongAgo;
+  Nanos old_packets_until_ = kLongAgo;
   Nanos checkpoint_at_ = kLongAgo;
   Nanos linked_at_ = 0;
   Nanos stopped_at_ = kForever;  // No packet entered the chain after this.

@@ -4,7 +4,8 @@
 
 namespace cw::verify {
 
-void PointLog::start(LogId log, uint64_t run, std::optional<Nanos> since) {
+void PointLog::start(LogId log, uint64_t run, std::optional<Nanos> since, Nanos offset) {
+  offset_ = offset;
   if (since) add_blind(through_, *since);
   next_ = {static_cast<uint32_t>(logs_.size()), run};
   logs_.push_back(log);
@@ -28,17 +29,6 @@ void PointLog::add(tap::Lapse lapse, Nanos offset) {
 }
 
 void PointLog::progress(Nanos through) { through_ = std::max(through_, through); }
-
-void PointLog::add_blind(Nanos from, Nanos to) {
-  if (to <= kLongAgo) return;
-  blind_until_ = std::max(blind_until_, to);
-  if (!blind_.empty() && from <= blind_.back().to + kClockError && to >= blind_.back().from) {
-    blind_.back() = {std::min(from, blind_.back().from), std::max(to, blind_.back().to)};
-  } else {
-    blind_.push({from, to});
-    std::ranges::sort(blind_, {}, &Interval::to);
-  }
-}
 
 const std::vector<tap::Detail>* PointLog::details(RunId id) {
   const auto [entry, is_new] = details_.try_emplace(id);
@@ -91,12 +81,6 @@ void PointLog::answer(tap::Evidence evidence) {
   }
 }
 
-bool PointLog::blind(Nanos from, Nanos to) const {
-  return std::ranges::any_of(blind_, [&](const Interval& blind) {
-    return blind.from - kClockError <= to && from <= blind.to + kClockError;
-  });
-}
-
 bool PointLog::explain_loss(tap::Lapse::Kind kind, Nanos from, Nanos to, bool charge) {
   for (tap::Lapse& lapse : lapses_) {
     if (lapse.kind == kind && lapse.packets > 0 && lapse.from - kClockError <= to &&
@@ -129,7 +113,8 @@ Nanos PointLog::before_stalls(Nanos from, Nanos to) const {
 
 void PointLog::forget_lapses_before(Nanos time) {
   while (!lapses_.empty() && lapses_.front().to < time) lapses_.pop();
-  while (!blind_.empty() && blind_.front().to < time) blind_.pop();
+  blind_.forget_before(time);
+  guessed_.forget_before(time);
 }
 
 }  // namespace cw::verify

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "tap/pull.h"
+#include "verify/spells.h"
 #include "verify/trace_stream.h"
 
 namespace cw::verify {
@@ -38,12 +39,15 @@ class PointLog {
   };
 
   // Begins a life. Unless it continues exactly where a checkpoint stood, the tap was blind before `since`.
-  void start(LogId log, uint64_t run, std::optional<Nanos> since);
+  void start(LogId log, uint64_t run, std::optional<Nanos> since, Nanos offset);
   void add(tap::Run& run, Nanos offset, SumState sum_state);  // Takes its absent list.
   void skip_run() { ++next_.number; }
   void add(tap::Lapse lapse, Nanos offset);
   void progress(Nanos through);
-  void add_blind(Nanos from, Nanos to);
+  void add_blind(Nanos from, Nanos to) { blind_.add(from, to); }
+  void add_guess(Nanos from, Nanos to) {
+    guessed_.add(from, to);
+  }  // Its packets were matched without evidence.
 
   bool started() const { return !logs_.empty(); }
   LogId log_of(RunId id) const { return logs_[id.life]; }
@@ -67,8 +71,10 @@ class PointLog {
   std::vector<tap::Question> take_questions() { return std::exchange(questions_, {}); }
   void answer(tap::Evidence evidence);
 
-  bool blind(Nanos from, Nanos to) const;
-  Nanos blind_until() const { return blind_until_; }
+  bool blind(Nanos from, Nanos to) const { return blind_.overlap(from, to); }
+  bool guessed(Nanos from, Nanos to) const { return guessed_.overlap(from, to); }
+  Nanos unsure_until() const { return std::max(blind_.end(), guessed_.end()); }  // Either of those.
+  Nanos offset() const { return offset_; }  // From the tap's clock, when it last started.
 
   // Whether the tap counted a loss in this time that is not used up. `charge` uses up one packet of it.
   bool explain_loss(tap::Lapse::Kind kind, Nanos from, Nanos to, bool charge);
@@ -83,17 +89,13 @@ class PointLog {
   void forget_lapses_before(Nanos time);
 
  private:
-  struct Interval {
-    Nanos from;
-    Nanos to;
-  };
-
   std::vector<LogId> logs_;  // By life.
   RunId next_;
   Nanos through_ = kLongAgo;
-  Nanos blind_until_ = kLongAgo;
+  Nanos offset_ = 0;
   Fifo<Entry> runs_;
-  Fifo<Interval> blind_;  // Rising by `to`.
+  Spells blind_;
+  Spells guessed_;
   Fifo<tap::Lapse> lapses_;
   std::map<RunId, std::optional<std::vector<tap::Detail>>> details_;
   std::vector<tap::Question> questions_;

@@ -28,6 +28,7 @@ class VerifierService {
   // May be repeated, with the same or newer settings.
   void assign(const pb::Chain& settings, uint32_t group, uint64_t assignment);
   void wind_up(ChainId chain) { chains_.at(chain)->wind_up(); }
+  void expect_old_packets(ChainId chain, Nanos until) { chains_.at(chain)->expect_old_packets(until); }
   void unassign(ChainId chain);
 
   VerifierStats stats() const;

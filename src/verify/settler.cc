@@ -14,7 +14,7 @@ constexpr int kPairingTries = 64;
 
 void Settler::hold(const Segment& segment, std::span<const Match> matches, Nanos due) {
   if (held_.empty()) last_found_ = last_taker_ = highest_taker_ = next_serial_ - 1;
-  Held held{.segment = segment, .serial = next_serial_};
+  Held held{.segment = segment, .earliest = segment.first, .serial = next_serial_};
   held.traces.reserve(matches.size());
   for (const Match& match : matches) {
     held.traces.push_back(match.found() ? take(match) : lose(match, segment, due));
@@ -83,6 +83,7 @@ std::optional<Event> Settler::excuse_loss(Nanos from, Nanos to) {
   const uint8_t down = ends_.point + 1;
   const bool charge = !ends_.may_drop;  // There, any of the policy drops could be the one that the tap lost.
   if (ends_.down.blind(from, to)) return Event{.excuse = Reason::kTapBlind, .point = down};
+  if (ends_.up.guessed(from, from)) return Event{.excuse = Reason::kNoEvidence};
   // A packet that the witness lists as absent may have come back at any time while it waited.
   const Nanos latest = ends_.may_drop ? ends_.deadline(to, tap::Witness::kSilenceLimit) : to;
   if (ends_.down.explain_loss(tap::Lapse::Kind::kOverflow, from, latest, charge)) {
@@ -157,6 +158,12 @@ bool Settler::settle_new_ghost(Trace ghost, const Segment& segment) {
     return true;
   }
 
+  if (ends_.up.guessed(earliest_departure(segment.first), segment.last)) {
+    ends_.stories.of(ghost.story).arrival = {.excuse = Reason::kNoEvidence};
+    place(ghost, segment);
+    return true;
+  }
+
   const std::vector<tap::Detail>* details = ends_.down.details(segment.run);
   if (details == nullptr) return false;
   const auto digest = [](const tap::Detail& each) { return each.sighting.digest; };
@@ -176,7 +183,9 @@ bool Settler::settle_new_ghost(Trace ghost, const Segment& segment) {
   } else if (!known) {
     story.arrival = {.excuse = Reason::kTapBlind, .point = ends_.point};
   } else {
-    const Reason excuse = losses_.incomplete_at(segment.first) ? Reason::kLateOrInjected : Reason::kNone;
+    const bool may_be_late =
+        losses_.incomplete_at(segment.first) || segment.first <= ends_.doubts.old_packets_until;
+    const Reason excuse = may_be_late ? Reason::kLateOrInjected : Reason::kNone;
     story.arrival = {.kind = Kind::kInject, .excuse = excuse, .point = ends_.point};
   }
   place(ghost, segment);
@@ -190,7 +199,11 @@ void Settler::pass_ghost(Trace ghost, const Segment& segment) {
   if (injected && (std::ranges::count(blocked_, ghost.digest) > 0 || losses_.claim(ghost.digest))) {
     story.arrival = {.kind = Kind::kReroute, .point = ends_.point, .missed = story.missed};
   }
-  if (!up_was_blind(segment)) story.missed |= Points{1} << ends_.point;
+  if (!up_was_blind(segment)) {
+    story.missed |= Points{1} << ends_.point;
+  } else if (injected && ends_.point == 0 && ends_.doubts.had_other_settings) {
+    story.arrival = {.excuse = Reason::kTapBlind};
+  }
   place(ghost, segment);
 }
 
@@ -213,10 +226,9 @@ bool Settler::pair_with_lost(const Trace& ghost, const Segment& segment) {
   }
   if (best == lost_.end()) return false;
 
-  Held& held = *holder_of(best->second.serial);
-  Trace& trace = held.traces[best->second.serial - held.serial];
+  touched_through_ = std::max(touched_through_, holder_of(best->second.serial)->serial);
+  Trace& trace = first_copy_in_place_of(best->second.serial);
   lost_.erase(best);
-  touched_through_ = std::max(touched_through_, held.serial);
   losses_.claim(trace.digest);
   Story downstream = ghost.story != 0 ? ends_.stories.take(ghost.story) : Story{};
   downstream.events.push_back({.kind = Kind::kModify, .point = ends_.point});
@@ -224,6 +236,22 @@ bool Settler::pair_with_lost(const Trace& ghost, const Segment& segment) {
   trace.flags = ghost.flags & Trace::kBlocked;
   trace.exit_time = ghost.exit_time;
   return true;
+}
+
+// Of identical packets the first took the copy that arrived. If that came after the ghost, it was the later
+// one's, and the two change places.
+Trace& Settler::first_copy_in_place_of(uint64_t lost) {
+  const auto trace_of = [this](uint64_t serial) -> Trace& {
+    Held& held = *holder_of(serial);
+    return held.traces[serial - held.serial];
+  };
+  for (uint64_t serial = std::max(last_taker_ + 1, held_.front().serial); serial < lost; ++serial) {
+    Trace& copy = trace_of(serial);
+    if (copy.digest != trace_of(lost).digest || !copy.delivered()) continue;
+    std::swap(copy, trace_of(lost));
+    return copy;
+  }
+  return trace_of(lost);
 }
 
 void Settler::place(const Trace& ghost, const Segment& segment) {
@@ -244,6 +272,7 @@ void Settler::place(const Trace& ghost, const Segment& segment) {
   }
   if (held == nullptr) return write_ghost(ghost, segment);
   held->ghosts.push_back({before, ghost, segment});
+  held->earliest = std::min(held->earliest, segment.first);
   touched_through_ = std::max(touched_through_, held->serial);
 }
 
@@ -298,6 +327,10 @@ void Settler::close_ghosts() {
   open_ghosts_->run = next_run();
   ends_.above.close(*open_ghosts_);
   note_sync(std::exchange(open_ghosts_, std::nullopt)->last);
+}
+
+Nanos Settler::held_from() const {
+  return held_.empty() ? kForever : std::ranges::min_element(held_, {}, &Held::earliest)->earliest;
 }
 
 Settler::Held* Settler::holder_of(uint64_t serial) {

@@ -46,7 +46,7 @@ class Settler {
   // The last sync at or before an index of the output. Earlier ones are forgotten.
   const Sync& sync_before(uint64_t index);
 
-  Nanos held_from() const { return held_.empty() ? kForever : held_.front().segment.first; }
+  Nanos held_from() const;
   RunId next_run() const { return held_.empty() ? ends_.up.cursor() : held_.front().segment.run; }
   RecentLosses& losses() { return losses_; }
 
@@ -64,6 +64,7 @@ class Settler {
 
   struct Held {
     Segment segment;
+    Nanos earliest = 0;   // Its ghosts' times included.
     uint64_t serial = 0;  // Of its first packet. Packets are numbered from 1 as they are held.
     uint64_t reach = 0;   // The index after the last trace that it took.
     std::vector<Trace> traces;
@@ -89,6 +90,7 @@ class Settler {
   bool settle_new_ghost(Trace ghost, const Segment& segment);
   void pass_ghost(Trace ghost, const Segment& segment);
   bool pair_with_lost(const Trace& ghost, const Segment& segment);
+  Trace& first_copy_in_place_of(uint64_t lost);
   void place(const Trace& ghost, const Segment& segment);
 
   bool releasable(const Held& held) const;

@@ -45,7 +45,8 @@ struct Segment {
   uint64_t end = 0;  // The index after its last trace.
   Nanos first = 0;   // On the timeline.
   Nanos last = 0;
-  RunId run;  // For ghosts, the run that follows.
+  RunId run;        // For ghosts, the run that follows.
+  Nanos floor = 0;  // Set by its stream: the earliest `first` of this segment and the later ones.
   bool ghosts_only = false;
   bool checked = true;   // False for a tagger's run that was cut by its marker alone.
   bool guessed = false;  // And the tagger no longer had that run in full, so a replay would do no better.
@@ -54,10 +55,12 @@ struct Segment {
 // The packets of one point in order, as the hop below it has rebuilt them for the hop above it.
 class TraceStream {
  public:
-  // A replay may have to begin earlier than its reader: the first `skip` traces are then discarded.
-  void resume(uint64_t first_index, uint64_t skip) {
-    head_ = first_index;
-    wanted_ = first_index + skip;
+  explicit TraceStream(uint64_t first_index = 0) : head_(first_index) {}
+
+  // A replay may have to begin earlier than its reader: the first traces are then discarded.
+  void skip(uint64_t traces) {
+    wanted_ = head_ + traces;
+    pop_to(std::min(wanted_, end()));
   }
 
   uint64_t head() const { return head_; }
@@ -78,7 +81,7 @@ class TraceStream {
   void set_through(Nanos through) { through_ = through; }
 
   // No trace that is unread, or to come, has a time before this.
-  Nanos unread_from() const { return empty() ? through_ : std::min(through_, front().first); }
+  Nanos unread_from() const { return empty() ? through_ : std::min(through_, front().floor); }
 
   void push(const Trace& trace) { traces_.push(trace); }
   Trace* extend(size_t count) { return traces_.extend(count); }
@@ -87,6 +90,11 @@ class TraceStream {
   // Ends a segment after the traces pushed so far.
   void close(Segment segment) {
     segment.end = end();
+    segment.floor = segment.first;
+    // A ghost that overtook a stall comes before packets that are older.
+    for (Segment* earlier = segments_.end();
+         earlier != segments_.begin() && (--earlier)->floor > segment.first;)
+      earlier->floor = segment.first;
     segments_.push(segment);
     if (head_ < wanted_) pop_to(std::min(wanted_, end()));
   }
@@ -101,8 +109,6 @@ class TraceStream {
     traces_.prefetch(32);
     segments_.prefetch(2);
   }
-
-  void trim() { traces_.trim(); }
 
  private:
   Fifo<Trace> traces_;

@@ -107,7 +107,7 @@ TEST(Agent, WitnessTakenOutOfAChainLingersUnlessItIsPutBackOrItsVniIsNeeded) {
   set(0, 1, "witness-0");
   set(0, 1, "witness-9");
   set(0, 1, "witness-0");
-  fleet.world().run_for(9 * kSecond);
+  fleet.world().run_for(control::kLingering - kSecond);
   EXPECT_TRUE(gone.empty());
   fleet.world().run_for(2 * kSecond);
   EXPECT_EQ(gone.size(), 1);

@@ -34,6 +34,11 @@ class Rollout : public testing::Test {
     fleet_.must(command);
   }
 
+  bool verifier_expects_old_packets() {
+    const std::string& verifier = fleet_.state()->chain(1)->verifier();
+    return control::old_path_open(*fleet_.agent(verifier).directory().find_chain(1));
+  }
+
   // Looks after every event.
   bool loses_packets_within(Nanos time) {
     return fleet_.world().run_until([&] { return route() == "lost"; }, time);
@@ -75,6 +80,30 @@ TEST_F(Rollout, RemovedWitnessStaysUntilTheHopBeforeHasLearnedThoughItRestarts) 
   ASSERT_FALSE(loses_packets_within(8 * kSecond));
   EXPECT_EQ(route(), "exit-0 ");
   EXPECT_EQ(held_by("witness-0"), nullptr);
+}
+
+TEST_F(Rollout, OldPathStaysOpenUntilAPausedWitnessHasAnsweredAndLingered) {
+  fleet_.process("witness-0").pause();
+  apply({});
+  fleet_.world().run_for(60 * kSecond);
+  EXPECT_TRUE(verifier_expects_old_packets());
+  fleet_.process("witness-0").resume();
+  fleet_.world().run_for(control::kLingering);
+  EXPECT_TRUE(verifier_expects_old_packets());
+  fleet_.world().run_for(8 * kSecond);
+  EXPECT_FALSE(verifier_expects_old_packets());
+}
+
+TEST_F(Rollout, RemovingADeadWitnessClosesTheOldPath) {
+  fleet_.process("witness-0").kill();
+  apply({});
+  fleet_.world().run_for(20 * kSecond);
+  EXPECT_TRUE(verifier_expects_old_packets());
+  pb::ControlCommand command;
+  command.set_remove_node("witness-0");
+  fleet_.must(command);
+  fleet_.world().run_for(5 * kSecond);
+  EXPECT_FALSE(verifier_expects_old_packets());
 }
 
 TEST_F(Rollout, ChangeThatWaitsSurvivesANewKeyAndANewLeader) {

@@ -210,6 +210,31 @@ TEST(ExitRestart, AnIdleChainSaysThatItWasNotWatched) {
   EXPECT_GE(gap.last_time - gap.first_time, kSecond);
 }
 
+TEST(ExitRestart, ANewOwnerSaysSoForAllTheTimeThatNoOneRead) {
+  Rig rig({.rate = 0, .tamper = {.strays = 1}});
+  rig.verifier().kill();
+  rig.run_traffic(15 * kSecond);
+  for (size_t place = 1; place <= 4; ++place) rig.tap(place).restart();
+  rig.verifier().start();
+  const Audit audit = rig.finish();
+  EXPECT_THAT(audit.wrong, testing::IsEmpty());
+  EXPECT_GT(audit.all_acts().unknown, 5);
+}
+
+TEST(LostLogs, AStepOfTheVerifiersClockHidesNoStray) {
+  Rig rig({.rate = 0, .tamper = {.strays = 1}});
+  rig.verifier().kill();
+  rig.run_traffic(10 * kSecond);
+  rig.tap(2).restart();
+  rig.verifier().step_wall(-3600 * kSecond);
+  rig.verifier().start();
+  const uint64_t injected = rig.finish().all_acts().done;
+  uint64_t counted = 0;
+  for (const Verdict& verdict : rig.verdicts()) counted += verdict.packets;
+  EXPECT_GT(injected, 5);
+  EXPECT_EQ(counted, injected);
+}
+
 TEST(Freshness, AnIdleChainIsNotBehind) {
   Rig rig({.rate = 0});
   for (int second = 0; second < 60; ++second) {

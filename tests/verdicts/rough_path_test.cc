@@ -68,6 +68,18 @@ TEST(IdenticalPackets, ADropIsPlacedByTime) {
     expect_all_exact(identical_call({.loss = 0, .firewall_drops = 0}, 301 + hop, hop));
 }
 
+// Pairs are so frequent that many blocks end between two copies.
+TEST(IdenticalPackets, AModificationIsPlacedByOrder) {
+  for (uint8_t hop = 0; hop < 4; ++hop) {
+    Rig rig({.rate = 0, .flows = pb::FLOWS_CHAIN, .path = {.loss = 0, .firewall_drops = 0}});
+    for (uint32_t nth = 0; nth < 6000; ++nth) {
+      rig.send(kCall, nth / 2, nth % 202 == 200 ? std::optional(Tamper{Attack::kModify, hop}) : std::nullopt);
+      rig.world().run_for(4 * kMillisecond);
+    }
+    expect_all_exact(rig.finish());
+  }
+}
+
 TEST(IdenticalPackets, AStallIsNoDrop) {
   expect_all_exact(identical_call(
       {.loss = 0, .stall_every = 3 * kSecond, .stall_for = kSecond, .firewall_drops = 0}, UINT32_MAX, 0));

@@ -56,6 +56,38 @@ TEST(Verdicts, InjectionsOnAnIdleChainAreStrays) {
   for (const Verdict& verdict : rig.verdicts()) EXPECT_EQ(verdict.flow, kStrayFlow);
 }
 
+TEST(Verdicts, EachInjectionJustAfterTheTapsStartIsCounted) {
+  Rig rig({.rate = 0, .tamper = {.strays = 10}, .start_up = 0});
+  rig.run_traffic(verify::kStallLimit + 2 * kSecond);
+  const Audit audit = rig.finish();
+  EXPECT_THAT(audit.wrong, testing::IsEmpty());
+  uint64_t counted = 0;
+  for (const Verdict& verdict : rig.verdicts()) {
+    EXPECT_FALSE(verdict.outcome == Outcome::kClean || verdict.intact);
+    counted += verdict.packets;
+  }
+  EXPECT_EQ(counted, audit.all_acts().done);
+  EXPECT_GT(audit.all_acts().exact, 0);
+}
+
+// The two leave every count as it was. In some of these the first ends one block and the second is in the
+// next.
+TEST(Verdicts, ADropOnTheFirstLinkDoesNotHideAnInjectionBeforeIt) {
+  Offer other = kCall;
+  other.src_port = 1;
+  for (uint32_t injected = 400; injected < 520; injected += 2) {
+    Rig rig({.rate = 0, .flows = pb::FLOWS_CHAIN, .path = {.loss = 0, .firewall_drops = 0}});
+    for (uint32_t nth = 0; nth < 800; ++nth) {
+      std::optional<Tamper> tamper;
+      if (nth == injected || nth == injected + 12)
+        tamper = {nth == injected ? Attack::kInject : Attack::kDrop, 0};
+      rig.send(nth == injected ? other : kCall, 1'000'000 + nth, tamper);
+      rig.world().run_for(5 * kMillisecond);
+    }
+    expect_all_exact(rig.finish());
+  }
+}
+
 TEST(Verdicts, JammedTimingMakesNothingCleanAndHidesNothing) {
   Rig rig({.rate = 200, .path = {.jam = 30 * kMillisecond}, .tamper = {.packets = 0.002}});
   rig.run_traffic(60 * kSecond);

@@ -1,6 +1,17 @@
 #include "node/roles/verifier_node.h"
 
+#include "control/rollout.h"
+
 namespace cw::node {
+namespace {
+
+// Until when packets of an earlier path may turn up on the chain's present one.
+Nanos old_packets_until(const pb::ChainRecord& record, Nanos now) {
+  if (control::old_path_open(record)) return kForever;
+  return record.old_path_version() == record.chain().version() ? now : kLongAgo;
+}
+
+}  // namespace
 
 VerifierNode::VerifierNode(Runtime& runtime, Membership membership)
     : runtime_(runtime),
@@ -19,6 +30,7 @@ control::AgentHooks VerifierNode::hooks(std::function<void(std::string)> save) {
   hooks.on_chain = [this](const pb::ChainRecord& record) {
     verifier_.assign(record.chain(), record.group(), record.assignment());
     if (record.tagger_stopped()) verifier_.wind_up(record.chain().id());
+    verifier_.expect_old_packets(record.chain().id(), old_packets_until(record, runtime_.now()));
   };
   hooks.on_chain_gone = [this](ChainId id) { verifier_.unassign(id); };
   hooks.on_group = [this](const pb::Group& group) {
