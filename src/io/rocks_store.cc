@@ -37,6 +37,20 @@ std::vector<const Change*> in_key_order(const raft::Batch& batch) {
   return order;
 }
 
+// RocksDB's own log file aborts the process when the disk has no room for a line.
+class NodeLog final : public rocksdb::Logger {
+ public:
+  NodeLog() : Logger(rocksdb::WARN_LEVEL) {}
+
+  using Logger::Logv;
+  void LogHeader(const char* /*format*/, va_list /*values*/) override {}
+  void Logv(const char* format, va_list values) override {
+    std::array<char, 1024> line{};
+    std::vsnprintf(line.data(), line.size(), format, values);
+    spdlog::warn("RocksDB: {}", line.data());
+  }
+};
+
 rocksdb::Options make_options() {
   rocksdb::Options options;
   options.create_if_missing = true;
@@ -57,9 +71,7 @@ rocksdb::Options make_options() {
   options.bottommost_compression = rocksdb::kLZ4Compression;
   options.bytes_per_sync = 1 << 20;
   options.avoid_unnecessary_blocking_io = true;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.keep_log_file_num = 2;
-  options.max_log_file_size = 1 << 20;
+  options.info_log = std::make_shared<NodeLog>();
   options.stats_dump_period_sec = 0;
 
   rocksdb::BlockBasedTableOptions table;

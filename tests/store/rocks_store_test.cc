@@ -128,6 +128,11 @@ void fill_and_free(const fs::path& disk) {
   store = std::move(*open_rocks_store(disk / "store"));
   EXPECT_EQ(store->failure().error().code, Code::kLimit);
 
+  // Another program takes the last byte.
+  std::ofstream(disk / "ballast", std::ios::app) << std::string(16 << 20, 'x');
+  EXPECT_EQ((*open_rocks_store(disk / "new"))->failure().error().code, Code::kLimit);
+  EXPECT_EQ(store->reopen().error().code, Code::kLimit);
+
   fs::remove(disk / "ballast");
   ASSERT_TRUE(store->reopen());
   for (int i = 0; i < saved; ++i) ASSERT_TRUE(*store->get(std::to_string(i)) == noise(i, kValueBytes)) << i;
