@@ -53,8 +53,6 @@ cw_library(node src/node cw_verify cw_ledger cw_control cw_io)
 cw_library(cli src/cli cw_node)
 set_source_files_properties(src/cli/commands.cc PROPERTIES COMPILE_DEFINITIONS CW_VERSION="${PROJECT_VERSION}")
 cw_library(lab lab cw_cli)
-set_source_files_properties(lab/faults/alert_watch.cc PROPERTIES
-                            COMPILE_DEFINITIONS CW_ALERT_RULES="${CMAKE_SOURCE_DIR}/packaging/alerts.yml")
 
 # The lab's models stand apart, so that a test which needs no more does not wait for the whole lab to build.
 get_target_property(lab_sources cw_lab SOURCES)

@@ -1,3 +1,8 @@
+# Puts the alert rules into the lab, for lab/faults/alert_watch.cc.
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS alerts.yml)
+file(READ alerts.yml rules)
+file(CONFIGURE OUTPUT ${CMAKE_BINARY_DIR}/alert_rules.inc CONTENT "R\"embedded(@rules@)embedded\"" @ONLY)
+
 # The Debian package. `make package` builds it.
 install(TARGETS chainwitness chainwitness-lab DESTINATION bin)
 install(FILES chainwitness.service chainwitness@.service DESTINATION /lib/systemd/system)

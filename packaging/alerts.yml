@@ -25,14 +25,19 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Verdicts from {{ $labels.instance }} are more than 2 s late."}
 
-      # Ordinary loss on a link is a drop too, so this looks at the share of blocks.
       - alert: ChainWitnessTampering
+        expr: sum by (instance, kind) (increase(chainwitness_finding_packets_total{kind!="drop"}[1m])) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has found tampering: {{ $labels.kind }}."}
+
+      # Ordinary loss on a link is a drop too, so this looks at the share of packets.
+      - alert: ChainWitnessPacketsDropped
         expr: >
-          sum by (instance) (rate(chainwitness_verdicts_total{verdict="tampered"}[1m]))
-          / sum by (instance) (rate(chainwitness_verdicts_total[1m])) > 0.05
+          (sum by (instance) (increase(chainwitness_finding_packets_total{kind="drop"}[1m])) > 10)
+          / sum by (instance) (increase(chainwitness_verdict_packets_total[1m])) > 0.001
         for: 15s
         labels: {severity: critical}
-        annotations: {summary: "Over 5% of the blocks that {{ $labels.instance }} judges were tampered with."}
+        annotations: {summary: "Over 0.1% of the packets that {{ $labels.instance }} judges were dropped."}
 
       - alert: ChainWitnessCoverageLow
         expr: >
@@ -62,7 +67,7 @@ groups:
       - alert: ChainWitnessStoreFailed
         expr: chainwitness_store_failed == 1
         labels: {severity: critical}
-        annotations: {summary: "The disk of {{ $labels.instance }} is full or broken."}
+        annotations: {summary: "The disk of {{ $labels.instance }} is full."}
 
       - alert: ChainWitnessConnectionsRefused
         expr: rate(chainwitness_refused_connections_total[1m]) > 0

@@ -49,15 +49,32 @@ tests:
 
   - interval: 5s
     input_series:
-      - {series: 'chainwitness_verdicts_total{instance="a",verdict="clean"}', values: 0+100x60}
-      - {series: 'chainwitness_verdicts_total{instance="a",verdict="tampered"}', values: 0+1x12 20+20x48}
+      - {series: 'chainwitness_finding_packets_total{instance="a",kind="drop"}', values: 0+1x60}
+      - {series: 'chainwitness_finding_packets_total{instance="a",kind="modify"}', values: 0x44 1x16}
     alert_rule_test:
       - {alertname: ChainWitnessTampering, eval_time: 1m}
       - alertname: ChainWitnessTampering
         eval_time: 4m
         exp_alerts:
+          - exp_labels: {instance: a, kind: modify, severity: critical}
+            exp_annotations: {summary: "a has found tampering: modify."}
+
+  # At first, and on "busy" throughout, 1 packet in 100,000 is lost.
+  - interval: 5s
+    input_series:
+      - {series: 'chainwitness_verdict_packets_total{instance="a",verdict="clean"}', values: 0+100000x60}
+      - {series: 'chainwitness_finding_packets_total{instance="a",kind="drop"}', values: 0+1x12 212+200x48}
+      - {series: 'chainwitness_verdict_packets_total{instance="busy",verdict="tampered"}', values: 0+2500000x60}
+      - {series: 'chainwitness_finding_packets_total{instance="busy",kind="drop"}', values: 0+25x60}
+      - {series: 'chainwitness_verdict_packets_total{instance="quiet",verdict="clean"}', values: 0+5x60}
+      - {series: 'chainwitness_finding_packets_total{instance="quiet",kind="drop"}', values: 0x40 1x20}
+    alert_rule_test:
+      - {alertname: ChainWitnessPacketsDropped, eval_time: 1m}
+      - alertname: ChainWitnessPacketsDropped
+        eval_time: 4m
+        exp_alerts:
           - exp_labels: {instance: a, severity: critical}
-            exp_annotations: {summary: "Over 5% of the blocks that a judges were tampered with."}
+            exp_annotations: {summary: "Over 0.1% of the packets that a judges were dropped."}
 
   - interval: 5s
     input_series:
@@ -116,7 +133,7 @@ tests:
         eval_time: 4m
         exp_alerts:
           - exp_labels: {instance: a, severity: critical}
-            exp_annotations: {summary: "The disk of a is full or broken."}
+            exp_annotations: {summary: "The disk of a is full."}
 
   - interval: 5s
     input_series:

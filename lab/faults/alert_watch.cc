@@ -12,7 +12,10 @@ namespace {
 
 using nlohmann::json;
 
-constexpr const char* kPrometheus = "/usr/bin/prometheus";
+constexpr const char* kRules =
+#include "alert_rules.inc"
+    ;
+constexpr const char* kNoAnswer = "(Prometheus did not answer)";
 constexpr Nanos kStartLimit = 30 * kSecond;
 
 // JSON is YAML too.
@@ -22,32 +25,31 @@ json configuration(const node::Settings& settings) {
   for (const node::NodeSettings& node : settings.nodes)
     targets.push_back(node.listen_address(node.metrics_port));
   return {{"global", {{"scrape_interval", "1s"}, {"evaluation_interval", "1s"}}},
-          {"rule_files", {CW_ALERT_RULES}},
+          {"rule_files", {"alerts.yml"}},
           {"scrape_configs", {{{"job_name", "chainwitness"}, {"static_configs", {{{"targets", targets}}}}}}}};
 }
 
 }  // namespace
 
 Result<std::unique_ptr<AlertWatch>> AlertWatch::start(const node::Settings& settings) {
-  if (!std::filesystem::exists(kPrometheus))
-    return fail(Code::kNotFound, "{} is missing; install the package prometheus", kPrometheus);
   const auto folder = absolute(settings.data.root) / "prometheus";
   const auto file = folder / "prometheus.yml";
   if (Status written = io::write_file(file, configuration(settings).dump(1)); !written)
     return written.error();
+  if (Status written = io::write_file(folder / "alerts.yml", kRules); !written) return written.error();
   const auto port = io::find_free_ports(1);
   if (!port) return port.error();
   const std::string address = fmt::format("127.0.0.1:{}", *port);
   std::unique_ptr<AlertWatch> watch(
-      new AlertWatch({kPrometheus, "--config.file=" + file.string(), "--web.listen-address=" + address,
-                      "--storage.tsdb.path=" + (folder / "data").string()},
+      new AlertWatch({"/usr/bin/env", "prometheus", "--config.file=" + file.string(),
+                      "--web.listen-address=" + address, "--storage.tsdb.path=" + (folder / "data").string()},
                      folder / "log", "http://" + address));
   for (const Nanos deadline = lab_now() + kStartLimit; !watch->get("/-/ready");
        sleep_until(lab_now() + kSecond / 10)) {
-    if (Status sound = watch->prometheus_.trouble(); !sound) return sound.error();
+    if (Status sound = watch->prometheus_.trouble(); !sound)
+      return fail(Code::kUnavailable, "Prometheus, which must be on the PATH, {}", sound.error().message);
     if (lab_now() > deadline) return fail(Code::kUnavailable, "Prometheus did not start");
   }
-  watch->last_asked_ = lab_now();
   return watch;
 }
 
@@ -59,13 +61,23 @@ Result<std::string> AlertWatch::get(const std::string& target) const {
   return answer->body;
 }
 
-std::set<std::string> AlertWatch::firing() {
-  const Nanos now = lab_now();
-  const Nanos seconds = (now - last_asked_.exchange(now)) / kSecond + 1;
+std::set<std::string> AlertWatch::rules() const {
+  const auto body = get("/api/v1/rules");
+  if (!body) return {kNoAnswer};
+  std::set<std::string> names;
+  const json answer = json::parse(*body);
+  for (const json& group : answer.at("data").at("groups")) {
+    for (const json& rule : group.at("rules")) names.emplace(rule.at("name"));
+  }
+  return names;
+}
+
+std::set<std::string> AlertWatch::fired_since(Nanos time) const {
+  const Nanos seconds = (lab_now() - time) / kSecond + 2;
   const auto body =
       get("/api/v1/query?query=" +
           http::escape(fmt::format("max_over_time(ALERTS{{alertstate=\"firing\"}}[{}s])", seconds)));
-  if (!body) return {"(Prometheus did not answer)"};
+  if (!body) return {kNoAnswer};
   std::set<std::string> names;
   const json answer = json::parse(*body);
   for (const json& series : answer.at("data").at("result"))

@@ -13,8 +13,9 @@ class AlertWatch {
   // Returns once it answers. Its files go in the cluster's data folder.
   static Result<std::unique_ptr<AlertWatch>> start(const node::Settings& settings);
 
-  // The alerts that are firing or have fired since the last call. Any thread may call it.
-  std::set<std::string> firing();
+  // These give names, or one that says that Prometheus did not answer. Any thread may call them.
+  std::set<std::string> rules() const;
+  std::set<std::string> fired_since(Nanos time) const;  // By lab_now(), to within two seconds.
 
  private:
   AlertWatch(std::vector<std::string> command, const std::filesystem::path& log, std::string url)
@@ -24,7 +25,6 @@ class AlertWatch {
 
   node::Child prometheus_;
   std::string url_;
-  std::atomic<Nanos> last_asked_ = 0;
 };
 
 }  // namespace cw::lab

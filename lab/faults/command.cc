@@ -1,6 +1,7 @@
 #include "lab/faults/command.h"
 
 #include "lab/commands/flags.h"
+#include "lab/faults/drill.h"
 #include "lab/faults/trial.h"
 
 namespace cw::lab {
@@ -52,10 +53,15 @@ Figures trial_figures(const TrialOptions& options, const TrialResult& result) {
   return figures;
 }
 
-Result<int> run(const Faults& options) {
+Result<int> run(Faults options) {
   if (options.list) {
     for (const FaultKind& kind : all_fault_kinds()) fmt::print("{}\n", kind.name);
     return 0;
+  }
+  if (options.trial.drill) {
+    if (Status prepared = prepare_for_drill(); !prepared) return prepared.error();
+    options.trial.alerts = true;
+    options.trial.length = kDrillLength;
   }
   const auto result = run_trial(options.trial);
   if (!result) return result.error();
@@ -75,6 +81,9 @@ void add_faults(CLI::App& app) {
   command.add_option("--only", trial.kinds, "Stage only these kinds")->delimiter(',');
   command.add_flag("--overlap", trial.overlap, "Harm taps, verifiers, ledgers and gateways at the same time");
   command.add_flag("--alerts", trial.alerts, "Run Prometheus with the alert rules, and say which fired");
+  command
+      .add_flag("--drill", trial.drill, "Hold one fault for each alert rule until it fires; takes 11 minutes")
+      ->excludes("--only", "--overlap", "--seconds");
   command.add_option("--data-dir", trial.data_dir, "Keep the cluster's data and logs in this new folder");
   command.add_option("--verdict-log", trial.verdict_log,
                      "Write all that the first readers read to this file");

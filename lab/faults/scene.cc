@@ -104,8 +104,8 @@ void Scene::wait(double least_seconds, double most_seconds) {
   sleep_until(lab_now() + std::llround(random.between(least_seconds, most_seconds) * kSecond));
 }
 
-void Scene::wait_until(const std::string& what, const std::function<Status()>& done) {
-  const Nanos deadline = lab_now() + kPatience;
+void Scene::wait_until(const std::string& what, const std::function<Status()>& done, Nanos patience) {
+  const Nanos deadline = lab_now() + patience;
   for (Status state; !(state = done()); sleep_until(lab_now() + kPollEvery)) {
     if (lab_now() > deadline) return stuck.push_back(fmt::format("{}: {}", what, state.error().message));
   }

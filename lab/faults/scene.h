@@ -37,8 +37,8 @@ class Scene {
 
   void wait(double least_seconds, double most_seconds);
 
-  // If it does not come true within kPatience, that is a violation.
-  void wait_until(const std::string& what, const std::function<Status()>& done);
+  // If it does not come true in time, that is a violation.
+  void wait_until(const std::string& what, const std::function<Status()>& done, Nanos patience = kPatience);
 
   // Recovery counts from now, if the cluster must ride the fault out. Else it counts from the fault's end.
   void mark();

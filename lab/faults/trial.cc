@@ -2,7 +2,7 @@
 
 #include "base/verdict_text.h"
 #include "io/temp_folder.h"
-#include "lab/faults/alert_watch.h"
+#include "lab/faults/drill.h"
 #include "lab/live/verdict_log.h"
 
 namespace cw::lab {
@@ -17,7 +17,7 @@ constexpr double kSettleSeconds = 0.5;
 using Deck = std::vector<FaultKind>;
 
 Result<std::vector<Deck>> deal(const TrialOptions& options) {
-  Deck kinds = all_fault_kinds();
+  Deck kinds = options.drill ? Deck() : all_fault_kinds();
   for (const std::string& name : options.kinds) {
     if (std::ranges::count(kinds, name, &FaultKind::name) == 0)
       return fail(Code::kInvalid, "no fault is called {}; see --list", name);
@@ -118,7 +118,7 @@ bool Trial::stage(const FaultKind& kind, uint64_t seed, bool alone) {
   if (alone) scene.wait_until("recovery", [&] { return timeline_.recovered_since(ended); });
   scene.wait(kSettleSeconds, alone ? kSettleSeconds : 4 * kSettleSeconds);
   const Impact impact = timeline_.impact(start, scene.marked.value_or(ended), lab_now(), scene.touched);
-  const std::set<std::string> firing = alerts_ ? alerts_->firing() : std::set<std::string>();
+  const std::set<std::string> firing = alerts_ ? alerts_->fired_since(start) : std::set<std::string>();
 
   const std::scoped_lock lock(mutex_);
   fmt::print(stderr, "{}{}: {}\n", kind.name,
@@ -147,6 +147,9 @@ Result<TrialResult> Trial::run(const std::vector<Deck>& decks) {
     probe->start(std::bind_front(&Timeline::delivered, &timeline_, probe->spec().name()));
   sleep_until(schedule.measured().from);
 
+  if (options_.drill) {
+    for (const FaultKind& kind : drill_faults(*alerts_)) stage(kind, options_.workload.seed, true);
+  }
   std::vector<std::jthread> lanes;
   for (const Deck& deck : decks) {
     const uint64_t seed = scramble(options_.workload.seed, lanes.size());
@@ -183,6 +186,7 @@ Result<TrialResult> run_trial(const TrialOptions& options) {
     return fail(Code::kInvalid, "{} is not empty; a run needs a new data folder", folder.string());
   auto plan = make_plan(options.shape, options.workload, folder);
   if (!plan) return plan.error();
+  if (options.drill) script_drill(*plan);
   const auto cluster = FaultCluster::start(std::move(*plan));
   if (!cluster) return cluster.error();
   Trial trial(options, **cluster);

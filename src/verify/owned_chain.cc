@@ -37,6 +37,8 @@ void count(const Verdict& verdict, Counters& counters) {
   if (verdict.outcome == Outcome::kClean) add(counters.clean, counters.clean_packets);
   if (verdict.outcome == Outcome::kTampered) add(counters.tampered, counters.tampered_packets);
   if (verdict.outcome == Outcome::kUnverifiable) add(counters.unverifiable, counters.unverifiable_packets);
+  for (const Finding& found : verdict.findings)
+    counters.found_packets.at(static_cast<size_t>(found.kind)) += found.packets;
 }
 
 // The checkpoint remembers such packets, so it must be saved with their verdicts.

@@ -17,6 +17,7 @@ struct Counters {
   uint64_t clean_packets = 0;
   uint64_t tampered_packets = 0;
   uint64_t unverifiable_packets = 0;
+  std::array<uint64_t, 4> found_packets{};  // Those that findings name, by Kind.
   uint64_t questions = 0;
   uint64_t replays = 0;
 };

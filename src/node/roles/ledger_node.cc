@@ -57,7 +57,7 @@ Status LedgerNode::health() {
 }
 
 void LedgerNode::report(io::Metrics& metrics) {
-  metrics.gauge("chainwitness_store_failed", "1 while the disk is full or broken.", !host().health());
+  metrics.gauge("chainwitness_store_failed", "1 while the disk is full.", !host().health());
   for (const raft::GroupId group : host().groups()) {
     if (const auto replica = host().status(group)) report_replica(*replica, metrics);
   }

@@ -1,5 +1,6 @@
 #include "node/roles/verifier_node.h"
 
+#include "base/verdict_text.h"
 #include "control/rollout.h"
 
 namespace cw::node {
@@ -67,6 +68,10 @@ void VerifierNode::report(io::Metrics& metrics) {
     metrics.counter("chainwitness_verdicts_total", "Verdicts reached.", verdicts, {{"verdict", outcome}});
     metrics.counter("chainwitness_verdict_packets_total", "The packets of those verdicts' blocks.", packets,
                     {{"verdict", outcome}});
+  }
+  for (size_t kind = 0; kind < stats.found_packets.size(); ++kind) {
+    metrics.counter("chainwitness_finding_packets_total", "Packets that were proven tampered with.",
+                    stats.found_packets[kind], {{"kind", std::string(name_of(static_cast<Kind>(kind)))}});
   }
   metrics.counter("chainwitness_evidence_questions_total", "Questions put to taps.", stats.questions);
   metrics.counter("chainwitness_replays_total", "Times that a chain's logs were read again.", stats.replays);
