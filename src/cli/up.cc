@@ -6,6 +6,7 @@
 
 #include "cli/commands.h"
 #include "io/files.h"
+#include "io/free_ports.h"
 #include "node/settings_file.h"
 #include "node/setup.h"
 #include "node/supervisor.h"
@@ -15,7 +16,29 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kWaitNoteEvery = 20;  // Looks at the nodes' health, of half a second each.
+constexpr timespec kBetweenLooks{.tv_nsec = 200 * kMillisecond};  // At the nodes' health.
+constexpr int kWaitNoteEvery = 50;
+
+// A ledger node's port is its identity, so a clash must be found before the cluster is made.
+Status check_ports_free(const node::Settings& settings) {
+  for (const node::NodeSettings& node : settings.nodes) {
+    for (const uint16_t port : {node.port, node.metrics_port, node.api_port}) {
+      if (io::is_free_port(port)) continue;
+      return fail(Code::kUnavailable, "port {} is in use; choose other ports with --first-port", port);
+    }
+  }
+  return {};
+}
+
+Status write_default_settings(const node::DataFolder& data, uint16_t first_port) {
+  if (Status written = io::write_file(data.settings(), node::default_settings_text(first_port)); !written)
+    return written;
+  const auto settings = node::read_settings(data.settings());
+  Status usable = settings ? check_ports_free(*settings) : settings.error();
+  std::error_code ignored;
+  if (!usable) fs::remove(data.settings(), ignored);
+  return usable;
+}
 
 struct ClusterFlags {
   std::string settings;
@@ -40,12 +63,14 @@ struct ClusterFlags {
       if (exists(data.authority(), ignored)) {
         return fail(Code::kInvalid, "{} was set up from a settings file; name that file", data.root.string());
       }
-      const std::string text = node::default_settings_text(first_port ? first_port : node::kDefaultFirstPort);
-      if (Status written = io::write_file(data.settings(), text); !written) return written.error();
-    } else if (first_port != 0) {
-      return fail(Code::kInvalid, "--first-port is for a new cluster; see {}", data.settings().string());
+      const Status written = write_default_settings(data, first_port ? first_port : node::kDefaultFirstPort);
+      if (!written) return written.error();
     }
     auto read = node::read_settings(settings.empty() ? data.settings() : fs::path(settings));
+    if (read && first_port != 0 && read->nodes.front().port != first_port) {
+      return fail(Code::kInvalid, "--first-port is for a new cluster, and {} has other ports",
+                  data.settings().string());
+    }
     if (read && !data_dir.empty()) read->data = data;
     return read;
   }
@@ -120,13 +145,13 @@ Result<int> up(const ClusterFlags& flags, const std::vector<std::string>& hosts)
   const auto supervisor = node::Supervisor::start(*settings, {.hosts = hosts});
   if (!supervisor) return supervisor.error();
 
-  // Other machines may be slow to start, so there is no limit on this wait.
+  // Other machines may be slow to start, so there is no limit on this wait. A node that cannot start, such
+  // as a ledger with a broken disk, must not stop the taps beside it.
   for (int looks = 1;; ++looks) {
-    const Status ready = (*supervisor)->wait_ready(kSecond / 2);
+    const Status ready = (*supervisor)->wait_ready(0);
     if (ready) break;
-    if (ready.error().code != Code::kUnavailable) return ready.error();
-    const timespec at_once{};
-    if (sigtimedwait(&stop_signals, nullptr, &at_once) > 0) return 0;
+    if (ready.error().code != Code::kUnavailable && (*supervisor)->all_failing()) return ready.error();
+    if (sigtimedwait(&stop_signals, nullptr, &kBetweenLooks) > 0) return 0;
     if (looks % kWaitNoteEvery == 0) spdlog::warn("still waiting: {}", ready.error().message);
   }
   print_next_steps(*settings);

@@ -6,7 +6,10 @@
 
 namespace cw::io {
 
-// The first of `count` ports in a row that are free on 127.0.0.1 now, for both TCP and UDP. They lie below
+// Whether it is free on 127.0.0.1 now, for both TCP and UDP.
+bool is_free_port(uint16_t port);
+
+// The first of `count` ports in a row that are free in that sense. They lie below
 // the kernel's usual range for outgoing connections, so none is taken while its owner restarts.
 Result<uint16_t> find_free_ports(int count);
 

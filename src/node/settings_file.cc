@@ -4,6 +4,7 @@
 
 #include <sstream>
 
+#include "control/limits.h"
 #include "io/toml_reader.h"
 #include "node/chain_file.h"
 #include "node/node_keys.h"
@@ -94,7 +95,7 @@ Result<Settings> read_settings(const fs::path& path) {
   const fs::path folder = path.parent_path();
   Settings settings;
   settings.data.root = (folder / file->text("data_dir").value_or(kDefaultDataFolder) / "").lexically_normal();
-  settings.groups = file->integer("groups", 1, 4096).value_or(settings.groups);
+  settings.groups = file->integer("groups", 1, control::kMaxVerdictGroups).value_or(settings.groups);
   settings.replicas = file->integer("replicas", 1, 7).value_or(settings.replicas);
   settings.retention = file->duration("retention").value_or(settings.retention);
   settings.control = file->texts("control");

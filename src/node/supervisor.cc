@@ -72,6 +72,11 @@ class ProcessSupervisor final : public Supervisor {
     return {};
   }
 
+  bool all_failing() const override {
+    return std::ranges::none_of(members_,
+                                [](const auto& named) { return bool(named.second.child->trouble()); });
+  }
+
   void kill(const std::string& node) override { child(node).kill(); }
   void restart(const std::string& node) override { child(node).restart(); }
   void signal(const std::string& node, int number) override { child(node).signal(number); }

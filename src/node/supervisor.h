@@ -27,6 +27,9 @@ class Supervisor {
   // kUnavailable at the timeout, or kIo as soon as one keeps failing to start.
   virtual Status wait_ready(Nanos timeout) = 0;
 
+  // Whether every node keeps failing to start.
+  virtual bool all_failing() const = 0;
+
   // SIGKILL. The node has gone when this returns, and stays down until restart().
   virtual void kill(const std::string& node) = 0;
   virtual void restart(const std::string& node) = 0;

@@ -8,6 +8,7 @@
 #include "io/free_ports.h"
 #include "io/http_client.h"
 #include "io/temp_folder.h"
+#include "io/udp.h"
 #include "node/child.h"
 #include "node/settings_file.h"
 #include "node/setup.h"
@@ -127,18 +128,59 @@ bool all_nodes_gone(const Settings& settings) {
   });
 }
 
-TEST(Up, LeavesNoNodeBehindHoweverItEnds) {
+bool prints(const fs::path& output, std::string_view text) {
+  return eventually([&] {
+    const auto printed = io::read_file(output);
+    return printed && printed->find(text) != std::string::npos;
+  });
+}
+
+class Up : public testing::Test {
+ protected:
+  int init(uint16_t port) const {
+    return std::system(
+        fmt::format("'{}' init --data-dir '{}' --first-port {}", kProgram, data.root.string(), port).c_str());
+  }
+
   const io::TempFolder folder;
   const DataFolder data{folder.path() / "data"};
-  ASSERT_TRUE(io::write_file(data.settings(), default_settings_text(*io::find_free_ports(600))));
+  const uint16_t first_port = *io::find_free_ports(600);
+};
+
+TEST_F(Up, MakesNoClusterOnAPortThatIsInUse) {
+  auto taken = io::UdpSocket::open(fmt::format("127.0.0.1:{}", first_port + 400));
+  ASSERT_TRUE(taken);
+  EXPECT_NE(init(first_port), 0);
+  EXPECT_FALSE(exists(data.settings()));
+  EXPECT_FALSE(exists(data.authority()));
+}
+
+TEST_F(Up, TakesTheSameFirstPortAgainButNoOther) {
+  ASSERT_EQ(init(first_port), 0);
+  EXPECT_EQ(init(first_port), 0);
+  EXPECT_NE(init(first_port + 1), 0);
+}
+
+TEST_F(Up, KeepsTheTapsRunningBesideALedgerThatCannotStart) {
+  ASSERT_EQ(init(first_port), 0);
+  const Settings settings = *read_settings(data.settings());
+  fs::remove_all(data.store("ledger-1"));
+  ASSERT_TRUE(io::write_file(data.store("ledger-1"), "not a folder"));
+  const Child up({kProgram, "up", "--data-dir", data.root}, folder.path() / "output");
+  ASSERT_TRUE(eventually([&] { return up.pid() != 0; }));
+  const pid_t first = up.pid();
+  ASSERT_TRUE(prints(folder.path() / "output", "ledger-1 cannot start"));
+  EXPECT_THAT(metrics_of(*settings.find("tagger-1")), HasSubstr("chainwitness_tap_packets_total"));
+  EXPECT_EQ(up.pid(), first);
+}
+
+TEST_F(Up, LeavesNoNodeBehindHoweverItEnds) {
+  ASSERT_EQ(init(first_port), 0);
   const Settings settings = *read_settings(data.settings());
   for (const bool killed : {true, false}) {
     const fs::path output = folder.path() / (killed ? "killed" : "stopped");
     Child up({kProgram, "up", "--data-dir", data.root}, output);
-    ASSERT_TRUE(eventually([&] {
-      const auto printed = io::read_file(output);
-      return printed && printed->find("chainwitness observe web") != std::string::npos;
-    }));
+    ASSERT_TRUE(prints(output, "chainwitness observe web"));
     EXPECT_FALSE(all_nodes_gone(settings));
     killed ? up.kill() : up.stop();
     EXPECT_TRUE(eventually([&] { return up.pid() == 0 && all_nodes_gone(settings); }));
