@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kPollPeriod{250};
 constexpr int kNotSafeExit = 1;
+constexpr Nanos kShortRetention = 24 * 3600 * kSecond;
 
 std::shared_ptr<std::string> add_name(CLI::App& command) {
   const auto name = std::make_shared<std::string>();
@@ -77,8 +78,17 @@ void add_retention(CLI::App& command) {
                                  .add_option("TIME", *wanted->mutable_retention(),
                                              "Such as 30d, or forever. Older verdicts are erased")
                                  ->check(utf8());
-  on_operator_run(command, [wanted, given](OperatorClient& client) -> Result<int> {
+  const CLI::Option* sure = command.add_flag("--yes")->description("Allow a time of less than a day");
+  on_operator_run(command, [=](OperatorClient& client) -> Result<int> {
     if (*given) {
+      // "6m" is minutes, whatever was meant.
+      const Result<Nanos> time = parse_duration(wanted->retention());
+      if (time && *time > 0 && *time < kShortRetention && !*sure) {
+        return fail(Code::kInvalid,
+                    "this erases for good every tenant's verdicts that are over {} seconds old; add --yes if "
+                    "you mean it",
+                    *time / kSecond);
+      }
       if (const auto set = client.ask<pb::ChangeAnswer>("PUT", "retention", wanted.get()); !set)
         return set.error();
     }

@@ -28,6 +28,17 @@ void on_run(CLI::App& command, std::function<Result<int>()> action) {
   });
 }
 
+// CLI11 says only that a subcommand is required, also when one was misspelt.
+static bool explain_missing_command(const CLI::App& app) {
+  if (!app.get_subcommands().empty()) return explain_missing_command(*app.get_subcommands().front());
+  if (app.get_require_subcommand_min() == 0) return false;
+  const std::vector<std::string> words = app.remaining();
+  fmt::print(stderr, "{}error: {}\n", app.help(),
+             words.empty() ? "name one of these commands"
+                           : fmt::format("'{}' is not one of these commands", words[0]));
+  return true;
+}
+
 int run(CLI::App& app, int argc, char** argv) {
   app.require_subcommand(1);
   app.set_version_flag("--version", app.get_name() + " " CW_VERSION);
@@ -36,7 +47,7 @@ int run(CLI::App& app, int argc, char** argv) {
   } catch (const CLI::RuntimeError& exit) {
     return exit.get_exit_code();
   } catch (const CLI::ParseError& error) {
-    if (argc == 1) fmt::print(stderr, "{}", app.help());
+    if (error.get_exit_code() != 0 && explain_missing_command(app)) return kErrorExit;
     return app.exit(error) == 0 ? 0 : kErrorExit;
   }
   return 0;

@@ -16,6 +16,10 @@ constexpr uint32_t kBehindMs = 2000;
 
 std::string format_ms(uint32_t milliseconds) { return format_duration(milliseconds * kMillisecond); }
 
+std::string counted(uint64_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
 std::string state_of(const pb::NodeStatus& node) {
   std::string state = "up";
   if (!node.up()) state = node.has_silent_ms() ? "DOWN for " + format_ms(node.silent_ms()) : "DOWN";
@@ -30,14 +34,14 @@ std::string work_of(const pb::NodeStatus& node) {
       return "";
     case pb::NodeSpec::LEDGER:
       if (!node.up()) return "";
-      return fmt::format("{} replicas, leads {}", node.replicas_size(),
+      return fmt::format("{}, leads {}", counted(node.replicas_size(), "replica"),
                          std::ranges::count_if(node.replicas(), &pb::ReplicaReport::leader));
     case pb::NodeSpec::VERIFIER:
-      if (!node.up()) return fmt::format("{} chains", node.chains());
-      return fmt::format("{} chains, {} packets/s, lag {}", node.chains(), node.pps(),
+      if (!node.up()) return counted(node.chains(), "chain");
+      return fmt::format("{}, {} packets/s, lag {}", counted(node.chains(), "chain"), node.pps(),
                          format_ms(node.max_lag_ms()));
     default:
-      return fmt::format("{} chains, {} packets/s", node.chains(), node.pps());
+      return fmt::format("{}, {} packets/s", counted(node.chains(), "chain"), node.pps());
   }
 }
 
@@ -75,12 +79,13 @@ std::string group_table(const pb::ClusterStatus& status) {
 }
 
 std::string summary(const pb::ClusterStatus& status) {
-  std::string text = fmt::format(
-      "{} of {} nodes up, {} tenants, {} chains; controller on {}; verdicts kept: {}\n",
-      std::ranges::count_if(status.nodes(), &pb::NodeStatus::up), status.nodes_size(), status.tenants(),
-      status.chains(), status.controller(), node::format_retention(status.retention()));
+  std::string text =
+      fmt::format("{} of {} nodes up, {}, {}; controller on {}; verdicts kept: {}\n",
+                  std::ranges::count_if(status.nodes(), &pb::NodeStatus::up), status.nodes_size(),
+                  counted(status.tenants(), "tenant"), counted(status.chains(), "chain"), status.controller(),
+                  node::format_retention(status.retention()));
   if (status.unowned_chains() > 0)
-    text += fmt::format("{} chains have NO VERIFIER that is up\n", status.unowned_chains());
+    text += fmt::format("NO VERIFIER is up for {}\n", counted(status.unowned_chains(), "chain"));
   return text;
 }
 
