@@ -7,7 +7,7 @@ JOBS ?= $(shell awk -v cores="$$(nproc)" \
 # Some tests use real sockets and time limits, so they are left most of the cores.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: all demo test sanitize fuzz lint format package configure promtool clean
+.PHONY: all demo test sanitize fuzz lint format package test-package drill configure promtool clean
 .NOTPARALLEL:
 
 all: configure
@@ -60,5 +60,14 @@ package: all
 	@tools/install-packages package
 	cd build && cpack
 
+# Needs root. Runs the package's units under systemd, in an emulated machine.
+test-package: package
+	@tools/install-packages machine
+	tests/package/boot.sh "$$(ls -t build/chainwitness_*.deb | head -n 1)" build-machine
+
+# Shows every alert rule firing, and clearing, in a real Prometheus.
+drill: all promtool
+	$(if $(filter 0,$(shell id -u)),,unshare --map-root-user) build/chainwitness-lab faults --drill
+
 clean:
-	rm -rf build build-sanitize build-fuzz
+	rm -rf build build-sanitize build-fuzz build-machine

@@ -1,0 +1,101 @@
+#!/usr/bin/env bash
+# Follows docs/install.md under a real systemd. boot.sh runs it at each boot of its virtual machine.
+set -euo pipefail
+export CHAINWITNESS_DATA=/var/lib/chainwitness
+cd /root
+
+cut_the_power() {
+  sleep 2 # For the serial line.
+  echo b >/proc/sysrq-trigger
+}
+trap 'echo "FAILED at line $LINENO"; journalctl -n 20 -u "chainwitness*"; cut_the_power' ERR
+
+eventually() {
+  local deadline=$((SECONDS + 240))
+  until "$@" >/dev/null 2>&1; do
+    ((SECONDS < deadline)) || return 1
+    sleep 1
+  done
+}
+
+all_up() { [[ $(chainwitness status) == "13 of 13 nodes up"* ]]; }
+clean_blocks() { chainwitness observe web --all --verdict clean --json 2>/dev/null | wc -l; }
+pid_of() { systemctl show --value --property MainPID "$1"; }
+runs_anew() { [[ $(pid_of "$1") != @(0|"$2") ]]; }
+
+gains_clean_blocks() {
+  chainwitness-lab send --tagger 127.0.0.1:7100 --vni 100 --rate 150 --seconds 10
+  (($(clean_blocks) > $1))
+}
+
+expect_main_job() {
+  eventually all_up
+  eventually gains_clean_blocks "$(clean_blocks)"
+  echo "ok: $1; $(clean_blocks) clean blocks"
+}
+
+# More often than systemd's default limit on restarts allows.
+crash_often() {
+  local pid
+  for _ in {1..7}; do
+    pid=$(pid_of "$1")
+    kill -KILL "$pid"
+    eventually runs_anew "$1" "$pid"
+  done
+}
+
+first_boot() {
+  systemd-analyze verify chainwitness.service chainwitness@tagger-1.service
+  systemctl enable --now chainwitness
+  eventually all_up
+  [[ $(stat --format %U "/proc/$(pid_of chainwitness)") == chainwitness ]]
+
+  # An emulated machine is slow to wake.
+  chainwitness chain list --toml | sed '/^max_delay/d; $a max_delay = "20ms"' >chains.toml
+  chainwitness chain apply chains.toml
+  expect_main_job "chainwitness.service"
+  crash_often chainwitness
+  expect_main_job "after crashes"
+
+  local pid
+  pid=$(pid_of chainwitness)
+  dpkg --install chainwitness.deb >/dev/null
+  [[ $(pid_of chainwitness) == "$pid" ]]
+  echo "ok: an upgrade restarts nothing"
+
+  chainwitness observe web --all --json >shown
+  sync shown /etc/systemd/system/multi-user.target.wants /var/lib/dpkg/status
+}
+
+second_boot() {
+  expect_main_job "after a power cut"
+  chainwitness observe web --all --json >now
+  cmp --bytes "$(stat --format %s shown)" shown now
+  echo "ok: the $(wc -l <shown) verdicts shown before it are the same"
+
+  systemctl disable --now chainwitness
+  [[ $(systemctl show --value --property Result chainwitness) == success ]]
+  local units=()
+  for identity in "$CHAINWITNESS_DATA"/identities/*.pem; do units+=("chainwitness@$(basename "$identity" .pem)"); done
+  systemctl enable --now --quiet "${units[@]}"
+  expect_main_job "one unit a node"
+  crash_often chainwitness@tagger-1
+  expect_main_job "after a tagger's crashes"
+
+  # What root writes there must not lock the nodes out.
+  printf '[[node]]\nname = "extra"\nrole = "verifier"\nport = 7450\n' >>"$CHAINWITNESS_DATA/chainwitness.toml"
+  chainwitness init >/dev/null
+  systemctl start chainwitness@extra
+  eventually chainwitness node drain extra
+  echo "ok: a node added by root"
+
+  dpkg --purge chainwitness >/dev/null
+  [[ -z $(systemctl list-units --state active --no-legend 'chainwitness*.service') ]]
+  [[ -z $(find /etc/systemd -name 'chainwitness*') && -d $CHAINWITNESS_DATA/state/ledger-1/store ]]
+  echo "ok: a purge stops the nodes and leaves the data"
+}
+
+set -o errtrace
+if [[ -e shown ]]; then second_boot; else first_boot; fi
+echo PASSED
+cut_the_power
