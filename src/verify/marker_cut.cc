@@ -54,6 +54,8 @@ void narrow(const HopEnds& ends, Places& places) {
   } else {
     places.resize(marked);
   }
+  // Some are extra. No one can say which, but leaving as many over makes them count as strays.
+  if (places.size() > run.count) places.erase(places.begin() + run.count - 1, places.end() - 1);
 }
 
 }  // namespace
