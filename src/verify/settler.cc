@@ -100,11 +100,14 @@ Nanos Settler::earliest_departure(Nanos arrival) const {
   return std::min(arrival, std::max(arrival - kStallLimit, last_through_ - kOvertakenLimit)) - kClockError;
 }
 
-bool Settler::up_was_blind(const Segment& segment) const {
-  const Nanos from = earliest_departure(segment.first);
-  return ends_.up.blind(
-      std::min(ends_.up.before_stalls(from, segment.last), ends_.down.before_stalls(from, segment.last)),
-      segment.last);
+// A ghost's time is where it was first seen, so it may have waited in any tap from here to there.
+bool Settler::up_was_blind(const Segment& segment, Nanos& stalled_from) const {
+  const Nanos departure = earliest_departure(segment.first);
+  for (const PointLog* log : {&ends_.down, &ends_.up}) {
+    const Nanos from = std::min(departure, stalled_from - kClockError);
+    if (const Nanos stall = log->before_stalls(from, segment.last); stall < from) stalled_from = stall;
+  }
+  return ends_.up.blind(std::min(departure, stalled_from), segment.last);
 }
 
 void Settler::settle() {
@@ -152,8 +155,11 @@ bool Settler::settle_new_ghost(Trace ghost, const Segment& segment) {
     if (ghost.story != 0) ends_.stories.take(ghost.story);
     return true;
   }
-  if (up_was_blind(segment)) {
-    ends_.stories.of(ghost.story).arrival = {.excuse = Reason::kTapBlind, .point = ends_.point};
+  Nanos stalled_from = kForever;
+  if (up_was_blind(segment, stalled_from)) {
+    Story& story = ends_.stories.of(ghost.story);
+    story.arrival = {.excuse = Reason::kTapBlind, .point = ends_.point};
+    story.stalled_from = stalled_from;
     place(ghost, segment);
     return true;
   }
@@ -175,6 +181,7 @@ bool Settler::settle_new_ghost(Trace ghost, const Segment& segment) {
 
   Story& story = ends_.stories.of(ghost.story);
   story.missed = Points{1} << ends_.point;
+  story.stalled_from = stalled_from;
   if (known) story.connection = detail->connection;
   if (known && detail->returned) {
     story.missed = 0;
@@ -199,7 +206,7 @@ void Settler::pass_ghost(Trace ghost, const Segment& segment) {
   if (injected && (std::ranges::count(blocked_, ghost.digest) > 0 || losses_.claim(ghost.digest))) {
     story.arrival = {.kind = Kind::kReroute, .point = ends_.point, .missed = story.missed};
   }
-  if (!up_was_blind(segment)) {
+  if (!up_was_blind(segment, story.stalled_from)) {
     story.missed |= Points{1} << ends_.point;
   } else if (injected && ends_.point == 0 && ends_.doubts.had_other_settings) {
     story.arrival = {.excuse = Reason::kTapBlind};

@@ -85,7 +85,7 @@ class Settler {
   std::optional<Event> excuse_loss(Nanos from, Nanos to);
 
   Nanos earliest_departure(Nanos arrival) const;
-  bool up_was_blind(const Segment& segment) const;
+  bool up_was_blind(const Segment& segment, Nanos& stalled_from) const;
   bool settle_head();
   bool settle_new_ghost(Trace ghost, const Segment& segment);
   void pass_ghost(Trace ghost, const Segment& segment);

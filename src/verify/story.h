@@ -28,6 +28,7 @@ struct Story {
   // arrival was made by a function that may send, or was let go late by one that may drop.
   std::optional<Event> arrival;
   Points missed = 0;
+  Nanos stalled_from = kForever;  // The start of the earliest stall of a tap that may have held it.
 };
 
 // The stories of a chain's packets in flight. Few packets have one, so a packet holds only a number.
