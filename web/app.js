@@ -156,6 +156,7 @@ onSubmit('sign-in', ({token}) => {
 onSubmit('search', (fields) => view.search(fields));
 byId('sign-out').addEventListener('click', () => signOut());
 byId('chain-filter').addEventListener('input', refresh);
+byId('incident-type').addEventListener('change', refresh);
 
 setInterval(() => {
   refresh();

@@ -1,7 +1,7 @@
 // One verdict in full, and plots of the timing that carried its MAC.
 
 import {html, note, pill, svg} from './dom.js';
-import {clock, count, finding, flowName, reason} from './format.js';
+import {count, finding, flowName, moment, reason} from './format.js';
 
 const [WIDTH, HEIGHT, LEFT, TOP, BOTTOM] = [460, 112, 44, 8, 20];
 
@@ -13,7 +13,7 @@ export function describeBlock(verdict) {
     [
       'Block',
       `${count(verdict.block)}${openEnded ? ' and all after it' : ''}, ${count(verdict.packets)} packets, ` +
-        `ended ${clock(verdict.last_time)}`,
+        `ended ${moment(verdict.last_time)}`,
     ],
     verdict.reason && ['Reason', reason(verdict)],
     verdict.policy_drops + verdict.policy_sends > 0 && [

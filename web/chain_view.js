@@ -3,7 +3,7 @@
 import {BEHIND_MS, follow, get, getOfChain} from './api.js';
 import {describeBlock, plotTiming} from './block.js';
 import {byId, html, note, pill, show} from './dom.js';
-import {clock, count, finding, flowName, percent, reason} from './format.js';
+import {count, finding, flowName, moment, percent, reason} from './format.js';
 import {drawPath} from './path.js';
 import {Timeline} from './timeline.js';
 
@@ -11,10 +11,11 @@ const CONNECTING_MS = 1000;
 const FIRST_VERDICTS = 2000;
 const REDRAW_MS = 250;
 const LISTED = 50;
+const TAMPERING_MS = 5000;
 
 function row(time, tone, text, onclick) {
   const cells = [
-    html('time', {datetime: time, title: time}, clock(time)),
+    html('time', {datetime: time, title: time}, moment(time)),
     pill(tone),
     html('span', {}, text),
   ];
@@ -41,6 +42,7 @@ export class ChainView {
   #chosen;
   #changed = true;
   #searches = 0;
+  #searched = {incidents: [], at: -Infinity};
   #lapse;
   #timer = setInterval(() => this.#redraw(), REDRAW_MS);
 
@@ -54,8 +56,8 @@ export class ChainView {
       this.#timeline.add(verdict);
       this.#changed = true;
     };
-    follow(chain, FIRST_VERDICTS, this.#stop.signal, add, (moment) => {
-      this.#completeAt = moment;
+    follow(chain, FIRST_VERDICTS, this.#stop.signal, add, (at) => {
+      this.#completeAt = at;
       this.#drawFreshness();
     });
     this.#redraw();
@@ -105,9 +107,14 @@ export class ChainView {
       (await get('chains', {tenant, name_contains: name})).chains.find((found) => found.name === name);
     if (this.#closed) return;
     show(byId('figures'), figures(chain));
-    const {incidents, freshness} = await get('incidents', {tenant, chain: name, last: LISTED});
+    const type = byId('incident-type').value;
+    const [{incidents, freshness}, tampering] = await Promise.all([
+      this.#incidents(type),
+      this.#tampering(),
+    ]);
     if (this.#closed) return;
-    show(byId('path'), drawPath(chain, incidents));
+    const marked = new Map([...tampering, ...incidents].map((incident) => [incident.id, incident]));
+    show(byId('path'), drawPath(chain, [...marked.values()]));
     const rows = incidents
       .toReversed()
       .map((incident) =>
@@ -120,6 +127,19 @@ export class ChainView {
       );
     if (freshness.behind) rows.unshift(note('This list is behind, so incidents may be missing.', 'error'));
     show(byId('incidents'), rows.length > 0 ? rows : note('None.'));
+  }
+
+  #incidents(type) {
+    const {tenant, name} = this.#chain;
+    return get('incidents', {tenant, chain: name, last: LISTED, ...(type && {type})});
+  }
+
+  // Ordinary loss soon pushes the rest out of the latest incidents, and must not take their marks away.
+  async #tampering() {
+    if (performance.now() - this.#searched.at > TAMPERING_MS) {
+      this.#searched = {...(await this.#incidents('tampering')), at: performance.now()};
+    }
+    return this.#searched.incidents;
   }
 
   // An incident's id is also the cursor of its first verdict.

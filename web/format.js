@@ -1,4 +1,9 @@
 export const clock = (time) => new Date(time).toLocaleTimeString([], {hourCycle: 'h23'});
+export const day = (time) => new Date(time).toLocaleDateString([], {dateStyle: 'medium'});
+
+// A time of day alone would pass for today's.
+export const moment = (time) => (day(time) === day(Date.now()) ? clock(time) : `${day(time)} ${clock(time)}`);
+
 export const count = (number) => number.toLocaleString();
 export const shorten = (text, most) => (text.length > most ? `${text.slice(0, most - 1)}…` : text);
 

@@ -8,11 +8,12 @@ const LEAST_WIDTH = 1100;
 const LEAST_STEP = 190;
 const LINE = 16;
 
-// Maps each place to its packets by kind. A reroute may name several functions.
-function findingsByPlace(incidents) {
+// Maps each place to its packets by kind. A reroute may name several functions, and a name may hold a comma.
+function findingsByPlace(incidents, stops) {
   const places = new Map();
   for (const {where, kind, packets} of incidents.flatMap((incident) => incident.findings ?? [])) {
-    for (const place of where.split(',')) {
+    const named = stops.map(({name}) => name).filter((name) => `,${where},`.includes(`,${name},`));
+    for (const place of where.includes('>') ? [where] : named) {
       if (!places.has(place)) places.set(place, new Map());
       places.get(place).set(kind, (places.get(place).get(kind) ?? 0) + packets);
     }
@@ -46,7 +47,7 @@ export function drawPath(chain, incidents) {
     ...chain.functions.map((stop) => ({name: stop.name, role: allowance(stop)})),
     {name: 'exit', role: 'to your network'},
   ];
-  const places = findingsByPlace(incidents);
+  const places = findingsByPlace(incidents, stops);
   const width = Math.max(LEAST_WIDTH, stops.length * LEAST_STEP);
   const step = (width - STOP.width - 4) / (stops.length - 1);
   const left = (i) => 2 + i * step;

@@ -1,7 +1,7 @@
 // The last half minute of verdicts, with a row for each of a few flows. Tampered flows get rows first.
 
 import {note, svg} from './dom.js';
-import {clock, flowName, shorten} from './format.js';
+import {clock, flowName, moment, shorten} from './format.js';
 
 const SPAN_MS = 30_000;
 const MARK_MS = 5_000;
@@ -94,6 +94,7 @@ export class Timeline {
         drawn,
         footer,
       ),
+      note(`The newest block ended ${moment(this.#end)}.`),
     ];
   }
 }

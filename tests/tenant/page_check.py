@@ -8,6 +8,7 @@ from typing import Any
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
+from selenium.webdriver.support.select import Select
 
 from cluster import CONNECTION, ODD_NAME, TOKEN, URLS, paused, tampered, wait_for
 
@@ -90,6 +91,20 @@ class Page(unittest.TestCase):
         self.see("#block", "drop of 1 at firewall>ids")
         self.picture("tampered-block")
 
+    def check_incident_filter(self) -> None:
+        """The mark for the injection stays, though its incident is no longer listed."""
+        choice: Any = Select
+        choice(self.browser.find_element(By.ID, "incident-type")).select_by_value("settings_changed")
+        wait_for("one incident", lambda: self.texts("#incidents .pill") == ["settings changed"])
+        self.see('#path .tampered[data-place="dpi>exit"]', "inject: 1")
+        choice(self.browser.find_element(By.ID, "incident-type")).select_by_value("")
+
+    def check_old_times_have_their_date(self) -> None:
+        self.browser.execute_script("window.now = Date.now; Date.now = () => window.now() + 86400e3")
+        wait_for("dates", lambda: all(len(time) > len("23:59:59") for time in self.texts("#incidents time")))
+        self.picture("tomorrow")
+        self.browser.execute_script("Date.now = window.now")
+
     def check_search_and_plots(self) -> None:
         _, finding = tampered("calls", "drop")
         self.submit("#search", {"src_ip": "not an address"})
@@ -134,6 +149,8 @@ class Page(unittest.TestCase):
         self.check_sign_in()
         self.check_tampering()
         self.check_search_and_plots()
+        self.check_old_times_have_their_date()
+        self.check_incident_filter()
         self.check_other_chains()
         self.check_behind()
         loaded = self.browser.execute_script(
