@@ -114,8 +114,10 @@ void write_opened(Writer& out, const std::vector<Opened>& blocks) {
 
 std::vector<Opened> read_opened(Reader& in) {
   std::vector<Opened> blocks;
+  const size_t count = in.count();
+  blocks.reserve(std::min<size_t>(count, kMaxRunPackets));
   uint64_t flow = 0;
-  for (size_t left = in.count(); left > 0 && in.ok(); --left) {
+  for (size_t left = count; left > 0 && in.ok(); --left) {
     Opened& opened = blocks.emplace_back();
     opened.tag = in.fixed(kTagBytes);
     opened.flow = flow += in.zigzag();

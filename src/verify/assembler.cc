@@ -90,7 +90,7 @@ void Assembler::begin_log(const Entry& entry) {
       rescue(block.notes, closing_->round.start, block.closed.last);
   }
   if (pool_) rescue(pool_->notes, pool_->start, pool_->last_seen);
-  for (auto& [tag, block] : own_) rescue(block.notes, block.start, block.last_seen);
+  own_.for_each([&](Open& block) { rescue(block.notes, block.start, block.last_seen); });
   closing_.reset();
   pool_.reset();
   own_.clear();
@@ -111,8 +111,8 @@ void Assembler::begin_log(const Entry& entry) {
 void Assembler::open(const Entry& entry) {
   const Place start{sent_.head(), entry.id};
   for (const tap::Opened& opened : entry.manifest.opened) {
-    Open& block = own_[opened.tag] = {
-        .last_seen = entry.first, .flow = opened.flow, .number = opened.block, .start = start};
+    Open& block = own_.put(
+        opened.tag, {.last_seen = entry.first, .flow = opened.flow, .number = opened.block, .start = start});
     if (opened.connection) block.connection = std::make_unique<Connection>(*opened.connection);
     block.own_lane = opened.own_lane.has_value();
     if (ClosedBlock* previous =
@@ -125,7 +125,7 @@ void Assembler::open(const Entry& entry) {
     own_last_ = std::min(own_last_, entry.first);
   }
   for (const Tag tag : entry.manifest.recalled) {
-    if (const auto block = own_.find(tag); block != own_.end()) block->second.own_lane = false;
+    if (Open* block = own_.find(tag)) block->own_lane = false;
   }
 }
 
@@ -143,8 +143,8 @@ void Assembler::deal(const Entry& entry) {
       ghosts.push_back(trace);
       continue;
     }
-    const auto own = own_.find(trace.tag);
-    Open& block = own != own_.end() ? own->second : *pool_;
+    Open* own = own_.find(trace.tag);
+    Open& block = own != nullptr ? *own : *pool_;
     sum += trace.digest;
     block.sum += trace.digest;
     block.last_seen = entry.first;
@@ -178,10 +178,9 @@ void Assembler::deal_loose() {
 // A ghost goes to its connection's open block, else to the pool's. A function's own packet is an answer to
 // another, so failing those it goes with the last one dealt.
 Assembler::Open* Assembler::block_for(const Trace& ghost) {
-  auto own = own_.find(ghost.tag);
-  if (own == own_.end() && pool_) return &*pool_;
-  if (own == own_.end() && ghost.is(Trace::kMade)) own = own_.find(last_tag_);
-  return own != own_.end() ? &own->second : nullptr;
+  if (Open* own = own_.find(ghost.tag)) return own;
+  if (pool_) return &*pool_;
+  return ghost.is(Trace::kMade) ? own_.find(last_tag_) : nullptr;
 }
 
 void Assembler::deal_ghosts(const Segment& segment, uint64_t start, std::span<const Trace> ghosts) {
@@ -225,11 +224,11 @@ void Assembler::close_part(const Entry& entry) {
   const Place end{next_undealt(), entry.id};
   if (!closing_) {
     closing_ = {.round = {.log = log_, .start = end, .first_number = part.first_number, .last = kLongAgo}};
-    closing_->round.blocks.reserve(part.blocks.size() + 1);
+    closing_->round.blocks.reserve((part.unfinished ? own_.size() : part.blocks.size()) + 1);
   }
   Case& round = closing_->round;
   round.end = end;
-  const auto add = [&](Open block, const tap::Closed& record) {
+  const auto add = [&](Open&& block, const tap::Closed& record) {
     if (block.carry) block.carry->end();
     round.start = std::min(round.start, block.start);
     round.last = std::max(round.last, record.last);
@@ -238,11 +237,11 @@ void Assembler::close_part(const Entry& entry) {
     closing_->mac.add(round.blocks.emplace_back(close(std::move(block), record)).mac);
   };
 
-  for (const tap::Closed& record : part.blocks) {
-    const auto own = own_.find(record.tag);
-    add(own != own_.end() ? std::move(own->second) : Open{.flow = ClosedBlock::kUnknownFlow, .start = end},
-        record);
-    if (own != own_.end()) own_.erase(own);
+  for (size_t i = 0; i < part.blocks.size(); ++i) {
+    if (const size_t ahead = i + TagMap<Open>::kAhead; ahead < part.blocks.size())
+      own_.prefetch(part.blocks[ahead].tag);
+    std::optional<Open> own = own_.take(part.blocks[i].tag);
+    add(own ? std::move(*own) : Open{.flow = ClosedBlock::kUnknownFlow, .start = end}, part.blocks[i]);
   }
   if (part.unfinished) return;
 
@@ -276,7 +275,7 @@ void Assembler::end_round(const Entry& entry) {
   judge_.open(std::move(round));
 }
 
-ClosedBlock Assembler::close(Open block, const tap::Closed& closed) const {
+ClosedBlock Assembler::close(Open&& block, const tap::Closed& closed) const {
   return {block.flow,
           block.number,
           closed,
@@ -292,10 +291,10 @@ ClosedBlock Assembler::close(Open block, const tap::Closed& closed) const {
 void Assembler::survey() {
   own_start_.reset();
   own_last_ = kForever;
-  for (const auto& [tag, block] : own_) {
+  own_.for_each([&](const Open& block) {
     own_start_ = std::min(own_start_.value_or(block.start), block.start);
     own_last_ = std::min(own_last_, block.last_seen);
-  }
+  });
 }
 
 Place Assembler::oldest_start() const {

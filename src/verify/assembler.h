@@ -1,10 +1,9 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
 #include "chain.pb.h"
 #include "timing/path_meter.h"
 #include "verify/judge.h"
+#include "verify/tag_map.h"
 
 namespace cw::verify {
 
@@ -90,7 +89,7 @@ class Assembler {
   void note(const Trace& trace, Open& block);
   void close_part(const Entry& entry);
   void end_round(const Entry& entry);
-  ClosedBlock close(Open block, const tap::Closed& closed) const;
+  ClosedBlock close(Open&& block, const tap::Closed& closed) const;
 
   Open* block_for(const Trace& ghost);
   void deal_loose();
@@ -113,7 +112,7 @@ class Assembler {
   Nanos offset_ = 0;
   Nanos read_ = kLongAgo;
   std::optional<Open> pool_;
-  boost::unordered_flat_map<Tag, Open> own_;
+  TagMap<Open> own_;
   std::optional<Closing> closing_;
   std::shared_ptr<Carry> shared_carry_;
   std::vector<Loose> loose_;

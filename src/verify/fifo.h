@@ -35,6 +35,12 @@ class Fifo {
   }
   void append(const T* first, const T* last) { items_.insert(items_.end(), first, last); }
 
+  // Makes room for so many more.
+  void expect(size_t count) {
+    if (items_.size() + count > items_.capacity())
+      items_.reserve(std::max(items_.size() + count, 2 * items_.size()));
+  }
+
   void pop(size_t count = 1) {
     head_ += count;
     if (head_ < size()) return;

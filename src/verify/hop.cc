@@ -156,6 +156,9 @@ void Hop::accept_whole(const PointLog::Entry& entry, const Guess& guess) {
   }
 
   const Segment segment = segment_for(entry, sum_known(entry));
+  // Those that follow will mostly pass too, with a few that this hop has lost.
+  const uint64_t waiting = below.end() - guess.begin;
+  if (ends_.above.empty()) ends_.above.expect(waiting + waiting / 32 + run.absent.size());
   uint64_t copied = guess.begin;
   const auto copy_to = [&](uint64_t end) {
     if (end > copied) ends_.above.append(&below[copied], &below[copied] + (end - copied));

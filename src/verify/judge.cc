@@ -20,14 +20,32 @@ bool has_tries_left(const Case& round, const ClosedBlock& block) {
   return block.flow != kPoolFlow && !round.carry->ended();
 }
 
+// Blocks are large, so only their keys are sorted.
+void put_in_order(Case& round) {
+  if (round.blocks.size() < 2) return;
+  struct Key {
+    Nanos time;
+    uint64_t flow;
+    ClosedBlock* block;
+  };
+  std::vector<Key> keys;
+  keys.reserve(round.blocks.size());
+  for (ClosedBlock& block : round.blocks)
+    keys.push_back({std::min(block.closed.last, round.last - kFresh), block.flow, &block});
+  std::ranges::sort(
+      keys, [](const Key& a, const Key& b) { return a.time != b.time ? a.time < b.time : a.flow < b.flow; });
+  std::vector<ClosedBlock> ordered;
+  ordered.reserve(keys.size());
+  for (const Key& key : keys) ordered.push_back(std::move(*key.block));
+  round.blocks = std::move(ordered);
+}
+
 void use_up(size_t& room, const Verdict& verdict) { room -= std::min(room, bytes_at_most(verdict)); }
 
 }  // namespace
 
 void Judge::open(Case opened) {
-  std::ranges::sort(opened.blocks, {}, [&](const ClosedBlock& block) {
-    return std::pair(std::min(block.closed.last, opened.last - kFresh), block.flow);
-  });
+  put_in_order(opened);
   cases_.push(std::move(opened));
 }
 
@@ -136,6 +154,8 @@ bool Judge::decide_round(Case& round, Nanos read, size_t& room, std::vector<Verd
     if (block.own_carry) block.own_carry->end();
     if (block.flow == kPoolFlow) mark_.next_pool_block = block.number + 1;
     mark_.last_time = whole(verdict->last_time, kMillisecond);
+    if (verdicts.empty())
+      verdicts.reserve(std::min(round.blocks.size() - round.decided, room / bytes_at_most(*verdict) + 1));
     use_up(room, *verdict);
     verdicts.push_back(std::move(*verdict));
   }

@@ -19,6 +19,7 @@ constexpr Nanos kEagerFor = 30 * kSecond;
 constexpr Nanos kCheckpointEvery = 1 * kSecond;
 constexpr Nanos kSlowCheckpointEvery = 10 * kSecond;
 constexpr uint64_t kPacketsWorthACheckpoint = 2000;
+constexpr uint64_t kPacketsWorthAVerdict = 10;  // In the time that a replay takes.
 
 constexpr Nanos kClaimRetry = 2 * kSecond;
 
@@ -312,6 +313,7 @@ void OwnedChain::emit(std::vector<Verdict> verdicts) {
       item.checkpoint = verifier_->checkpoint();
       checkpoint_at_ = host_.runtime.now();
       checkpoint_packets_ = packets_;
+      checkpoint_sequence_ = outbox_->next_sequence();
     }
     outbox_->add(std::move(item));
   }
@@ -320,7 +322,9 @@ void OwnedChain::emit(std::vector<Verdict> verdicts) {
 
 bool OwnedChain::checkpoint_due() const {
   const Nanos now = host_.runtime.now();
-  const bool busy = packets_ - checkpoint_packets_ >= kPacketsWorthACheckpoint;
+  const uint64_t verdicts = outbox_->next_sequence() - checkpoint_sequence_;
+  const bool busy =
+      packets_ - checkpoint_packets_ + verdicts * kPacketsWorthAVerdict >= kPacketsWorthACheckpoint;
   const bool in_doubt = now - kSlowCheckpointEvery < old_packets_until_;  // A new owner would prolong it.
   return now >= checkpoint_at_ + (busy || in_doubt ? kCheckpointEvery : kSlowCheckpointEvery);
 }

@@ -139,6 +139,7 @@ class OwnedChain final : private TapLink::Reader {
   Nanos stopped_at_ = kForever;  // No packet entered the chain after this.
   Nanos patient_since_ = 0;      // Once it is removed, the last time that it waited for the ledger.
   uint64_t checkpoint_packets_ = 0;
+  uint64_t checkpoint_sequence_ = 0;
 };
 
 }  // namespace cw::verify

@@ -83,6 +83,7 @@ class TraceStream {
   // No trace that is unread, or to come, has a time before this.
   Nanos unread_from() const { return empty() ? through_ : std::min(through_, front().floor); }
 
+  void expect(size_t count) { traces_.expect(count); }
   void push(const Trace& trace) { traces_.push(trace); }
   Trace* extend(size_t count) { return traces_.extend(count); }
   void append(const Trace* first, const Trace* last) { traces_.append(first, last); }
