@@ -20,6 +20,9 @@ class MeteredRuntime final : public Runtime {
             Reply reply) override {
     inner_.call(address, method, std::move(request), timeout, metered(std::move(reply)));
   }
+  void tell(const std::string& address, Method method, std::string request) override {
+    inner_.tell(address, method, std::move(request));
+  }
   void serve(Method method, Handler handler) override {
     inner_.serve(method,
                  metered(Handler([this, handler = std::move(handler)](std::string request, Reply reply) {

@@ -35,6 +35,11 @@ class Runtime {
   virtual void call(const std::string& address, Method method, std::string request, Nanos timeout,
                     Reply reply) = 0;
 
+  // A call whose answer nobody wants, so that none need be sent.
+  virtual void tell(const std::string& address, Method method, std::string request) {
+    call(address, method, std::move(request), 2 * kSecond, [](const Result<std::string>&) {});
+  }
+
   // Says that no more calls to the address are expected, so that a connection which carries none may close.
   virtual void hang_up(const std::string& /*address*/) {}
 

@@ -10,6 +10,7 @@ namespace cw::io {
 struct Frame {
   enum class Type : uint8_t { kRequest, kAnswer, kError, kPing, kPong };
   static constexpr size_t kHeaderBytes = 10;
+  static constexpr uint32_t kNoCall = 0;  // A request with this number wants no answer.
 
   Type type = Type::kPing;
   Method method = 0;

@@ -79,6 +79,12 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
     (*link)->send_frame({Frame::Type::kRequest, method, number, std::move(request)});
   }
 
+  void tell(const std::string& address, Method method, std::string request) override {
+    const Result<Link*> link =
+        request.size() > kMaxMessageBytes ? too_large(request.size()) : link_to(address);
+    if (link) (*link)->send_frame({Frame::Type::kRequest, method, Frame::kNoCall, std::move(request)});
+  }
+
   void hang_up(const std::string& address) override {
     // Later, since this may run within the link's own delivery of an answer.
     loop_.post([this, address] {
@@ -150,6 +156,7 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
     if (link.queued() > 2 * kMaxQueuedBytes) return link.lose("it does not read its answers");
     Reply reply = [weak = link.weak_from_this(), method = frame.method,
                    number = frame.call](Result<std::string> answer) {
+      if (number == Frame::kNoCall) return;
       const auto caller = std::static_pointer_cast<Link>(weak.lock());
       if (caller) caller->send_frame(answer_frame(method, number, std::move(answer)));
     };

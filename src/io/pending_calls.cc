@@ -5,6 +5,7 @@
 namespace cw::io {
 
 uint32_t PendingCalls::add(Link& link, Nanos timeout, Runtime::Reply reply) {
+  if (next_number_ == Frame::kNoCall) ++next_number_;
   const Id id{&link, next_number_++};
   const Nanos deadline = monotonic_now() + timeout;
   calls_.emplace(id, Call{deadline, std::move(reply)});

@@ -34,6 +34,8 @@ struct Core {
   Index commit = 0;
   Index trim = 0;  // No member needs the entries up to here.
 
+  bool announce_commits = true;  // At once, in a message of their own.
+
   // The disk may be an old one, and nothing here can tell. Only a leader ends this; see Leader::admit.
   bool recovering = true;
   Status failure;  // Of a read. Nothing may be sent after one.

@@ -26,7 +26,7 @@ Driver::Driver(Runtime& runtime, Store& store, HostOptions options)
 
 void Driver::start() {
   (void)check(open_all());
-  runtime_.after(kTick, [this] { tick(); });
+  runtime_.after(kTick, [this] { tick(1); });
 }
 
 Status Driver::join(GroupId id, const Addresses& founders, Milestone passed) {
@@ -83,15 +83,21 @@ Status Driver::open(GroupId id) {
 }
 
 // Every group beats on the same tick, so that their heartbeats share envelopes.
-void Driver::tick() {
-  runtime_.after(kTick, [this] { tick(); });
-  ++ticks_;
-  if (!health_ && ticks_ % kFullDiskRetryTicks == 0) retry_full_disk();
-  if (!health_ || !check(store_.failure())) return;
-  for (const auto& [id, group] : groups_) {
-    group->replica().tick(ticks_ % kHeartbeatTicks == 0);
-    wake(id);
+void Driver::tick(int count) {
+  for (; count > 0; --count) {
+    ++ticks_;
+    if (!health_ && ticks_ % kFullDiskRetryTicks == 0) retry_full_disk();
+    if (!health_ || !check(store_.failure())) continue;
+    for (const auto& [id, group] : groups_) {
+      group->replica().tick(ticks_ % kHeartbeatTicks == 0);
+      wake(id);
+    }
   }
+  // Waking is most of what an idle process costs, so one with no election in sight wakes only to beat.
+  const bool calm =
+      std::ranges::all_of(groups_, [](const auto& group) { return group.second->replica().calm(); });
+  const int next = calm ? kHeartbeatTicks - static_cast<int>(ticks_ % kHeartbeatTicks) : 1;
+  runtime_.after(next * kTick, [this, next] { tick(next); });
 }
 
 // Sends and starts the sync first, so that the network and the disk work while commands are applied.

@@ -31,7 +31,7 @@ class Driver {
  private:
   Status open_all();
   Status open(GroupId id);
-  void tick();
+  void tick(int count);
   void flush();
   void sync();
   // Returns `status`, having stopped every replica if it is a failure.

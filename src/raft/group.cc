@@ -14,6 +14,7 @@ Status Group::load(const MachineFactory& make_machine) {
   if (Status loaded = replica_.load(); !loaded) return loaded;
   machine_ = make_machine(replica_.core().group, replica_.core().state.view());
   if (!machine_) return fail(Code::kInvalid, "there is no state machine for group {}", replica_.core().group);
+  replica_.core().announce_commits = machine_->read_on_followers();
   return {};
 }
 

@@ -15,7 +15,9 @@ Peer::Peer(Core& core, Address address, uint64_t& serial)
 
 void Peer::tick(bool heartbeat) {
   silent_ticks_ = std::min(silent_ticks_ + 1, kSilenceTicks);
-  answer_wanted_ |= heartbeat;
+  heartbeat_due_ |= heartbeat;
+  const bool owes = !streaming_ || known_.recovering || known_.durable < sent_ || known_.round < sent_round_;
+  answer_wanted_ |= heartbeat && (owes || silent_ticks_ >= kQuietTicks);
   if (snapshot_ && !silent()) snapshot_->tick();
 }
 
@@ -60,7 +62,9 @@ void Peer::flush(uint64_t round) {
   if (streaming_) send_entries(round);
 
   answer_wanted_ |= (round > sent_round_ && !silent()) || (admissible() && !sent_admission_);
-  if (answer_wanted_ || (streaming_ && std::min(core_.commit, sent_) > sent_commit_)) new_append(round);
+  const bool commit_due =
+      core_.announce_commits && streaming_ && std::min(core_.commit, sent_) > sent_commit_;
+  if (answer_wanted_ || heartbeat_due_ || commit_due) new_append(round);
 }
 
 void Peer::probe_at(Index previous) {
@@ -85,6 +89,7 @@ pb::Append& Peer::new_append(uint64_t round) {
     append.set_answer(true);
     sent_admission_ = true;
   }
+  heartbeat_due_ = false;
   sent_commit_ = core_.commit;
   sent_round_ = round;
   return append;

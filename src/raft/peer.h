@@ -67,6 +67,7 @@ class Peer {
   uint64_t sent_round_ = 0;
   bool sent_admission_ = false;
   bool answer_wanted_ = false;
+  bool heartbeat_due_ = false;
   std::unique_ptr<SnapshotSender> snapshot_;
 };
 

@@ -23,6 +23,8 @@ class Replica {
   Status load();
 
   void tick(bool heartbeat);
+  // Whether its owner may give it all the ticks up to the next heartbeat at once.
+  bool calm() const { return leader_ || (follower_ && ticks_to_poll_ > 2 * kHeartbeatTicks); }
   // May take the entries out of `message`.
   void receive(const Address& from, pb::Message& message);
   void flush();

@@ -25,6 +25,10 @@ class StateMachine {
   // store refuses the changes and the replica stops.
   virtual Result<std::string> apply(std::string_view command, Batch& changes) = 0;
 
+  // Whether anyone reads it on followers. If not, they hear of a commit only with the next entry or
+  // heartbeat.
+  virtual bool read_on_followers() const { return true; }
+
   // One or more commands have been applied, and their changes are visible.
   virtual void applied() {}
 

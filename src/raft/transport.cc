@@ -7,7 +7,7 @@ namespace {
 
 constexpr uint32_t kWireVersion = 1;
 constexpr size_t kParcelBytes = 1 << 20;
-constexpr Nanos kDeliveryTimeout = 2 * kSecond;
+
 constexpr Nanos kWarningGap = 10 * kSecond;
 
 }  // namespace
@@ -17,6 +17,9 @@ Transport::Transport(Runtime& runtime, Address self, Receiver receiver)
   runtime_.serve(kDeliverMethod, [this](const std::string& bytes, const Runtime::Reply& reply) {
     const Status delivered = deliver(bytes);
     reply(delivered ? Result<std::string>() : delivered.error());
+    if (delivered || runtime_.now() < next_warning_) return;
+    next_warning_ = runtime_.now() + kWarningGap;
+    spdlog::warn("refused a replica's messages: {}", delivered.error().message);
   });
 }
 
@@ -56,12 +59,7 @@ void Transport::send(const Address& to, Parcel& parcel) {
   parcel.envelope.set_version(kWireVersion);
   parcel.envelope.set_from(self_);
   parcel.envelope.set_to(to);
-  runtime_.call(to, kDeliverMethod, parcel.envelope.SerializeAsString(), kDeliveryTimeout,
-                [this](const Result<std::string>& reply) {
-                  if (reply || reply.error().code != Code::kInvalid || runtime_.now() < next_warning_) return;
-                  next_warning_ = runtime_.now() + kWarningGap;
-                  spdlog::warn("a replica refused our messages: {}", reply.error().message);
-                });
+  runtime_.tell(to, kDeliverMethod, parcel.envelope.SerializeAsString());
   parcel = {};
 }
 

@@ -10,6 +10,7 @@ namespace cw::raft {
 // times out. Safety depends on none of these.
 inline constexpr Nanos kTick = 25 * kMillisecond;
 inline constexpr int kHeartbeatTicks = 3;
+inline constexpr int kQuietTicks = 8;      // A member that owes nothing is asked to answer only after this.
 inline constexpr int kLoyaltyTicks = 10;   // A replica that heard a leader this recently backs no rival.
 inline constexpr int kElectionTicks = 14;  // A follower waits this long, and up to kSpreadTicks more.
 inline constexpr int kSpreadTicks = 8;
