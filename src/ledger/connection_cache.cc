@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "base/prefetch.h"
+
 namespace cw::ledger {
 namespace {
 
@@ -17,8 +19,16 @@ const Connection* ConnectionCache::find(ChainId chain, FlowId id, Rows& rows, si
     rows_read += fill(key, bucket, rows);
     if (rows.status()) bucket.absent |= bit & ~bucket.present;
   }
-  if ((bucket.present & bit) == 0) return nullptr;
-  return &bucket.connections[std::popcount(bucket.present & (bit - 1))];
+  return bucket.at(bit);
+}
+
+void ConnectionCache::prefetch(ChainId chain, FlowId id) const {
+  const auto found = newer_.find({id.log, bucket_of(id).flow, chain});
+  if (found != newer_.end()) cw::prefetch<sizeof(Connection)>(found->second.at(presence_bit(id)));
+}
+
+const Connection* ConnectionCache::Bucket::at(uint64_t bit) const {
+  return (present & bit) == 0 ? nullptr : &connections[std::popcount(present & (bit - 1))];
 }
 
 ConnectionCache::Bucket& ConnectionCache::use(const Key& key) {

@@ -15,6 +15,8 @@ class ConnectionCache {
   // call. Adds the rows that it had to read to `rows_read`.
   const Connection* find(ChainId chain, FlowId id, Rows& rows, size_t& rows_read);
 
+  void prefetch(ChainId chain, FlowId id) const;
+
  private:
   struct Key {
     LogId log = 0;
@@ -32,6 +34,8 @@ class ConnectionCache {
     uint64_t present = 0;
     uint64_t absent = 0;
     std::vector<Connection> connections;  // Of those present, in order.
+
+    const Connection* at(uint64_t bit) const;
   };
 
   Bucket& use(const Key& key);

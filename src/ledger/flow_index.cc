@@ -53,7 +53,7 @@ void FlowIndexer::add(const Verdict& verdict, uint64_t sequence, Rows& rows, raf
 }
 
 bool FlowIndexer::mark(FlowId id, Rows& rows) {
-  const auto [entry, is_new] = buckets_.try_emplace({id.log, bucket_of(id).flow});
+  const auto [entry, is_new] = buckets_.try_emplace(bucket_of(id));
   Presence& presence = entry->second;
   if (is_new) presence.flows = read_presence(rows.get(presence_prefix(chain_, id) / window_).value_or(""));
   if ((presence.flows & presence_bit(id)) != 0) return false;
@@ -79,7 +79,7 @@ void FlowIndexer::put_flow(const Verdict& verdict, uint64_t sequence, raft::Batc
 
 void FlowIndexer::flush(raft::Batch& changes) {
   for (const FlowId bucket : changed_) {
-    Presence& presence = buckets_.at({bucket.log, bucket.flow});
+    Presence& presence = buckets_.at(bucket);
     presence.changed = false;
     std::string value;
     Writer(value).varint(presence.flows);

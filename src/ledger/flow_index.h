@@ -15,6 +15,7 @@ struct FlowId {
   uint64_t flow = 0;
 
   auto operator<=>(const FlowId&) const = default;
+  friend size_t hash_value(const FlowId& id) { return id.log + id.flow; }  // The table mixes it.
 };
 
 // The record that closes a log is also indexed as this flow, so that a read of any flow can find it.
@@ -66,7 +67,7 @@ class FlowIndexer {
 
   ChainId chain_;
   uint64_t window_;
-  boost::unordered_flat_map<std::pair<LogId, uint64_t>, Presence> buckets_;  // A cache of the rows.
+  boost::unordered_flat_map<FlowId, Presence> buckets_;  // A cache of the rows.
   std::vector<FlowId> changed_;
 };
 

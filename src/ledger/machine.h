@@ -16,6 +16,7 @@ class Machine final : public raft::StateMachine {
   explicit Machine(const raft::View& state, const Layout& layout = {});
 
   Result<std::string> apply(std::string_view command, raft::Batch& changes) override;
+  bool read_on_followers() const override { return false; }
   void reload() override;
   void set_leading(bool leading) override;
 

@@ -10,6 +10,8 @@ constexpr int64_t kWorkPerRead = 300'000;
 constexpr int64_t kWorkPerRow = 150;
 constexpr int64_t kWorkPerFinding = 20;
 
+bool lacks_connection(const Verdict& verdict) { return verdict.flow >= kFirstOwnFlow && !verdict.connection; }
+
 // Walks the pages that a plan points to, until it has enough matches or has done its share of work.
 class Walk {
  public:
@@ -75,24 +77,26 @@ class Walk {
         is_tail ? chain_.tail() : rows_.get(page_key(chain_.id(), zone.first)).value_or("");
     work_ += kWorkPerRow + static_cast<int64_t>(zone.size());
 
-    std::vector<Match> selected;
+    // Each verdict is decoded where it will stay if it is selected.
+    size_t selected = 0;
     PageReader reader(page);
     uint64_t sequence = zone.first;
-    for (Verdict verdict; reader.next(verdict); ++sequence) {
-      if (stopped_at_ || !plan_.selects(verdict, sequence)) continue;
-      if (query_.backward()) {
-        selected.emplace_back(sequence, verdict);
-      } else {
-        take(sequence, verdict);
-      }
+    for (;; ++sequence) {
+      if (selected == decoded_.size()) decoded_.emplace_back();
+      auto& [place, verdict] = decoded_[selected];
+      if (!reader.next(verdict)) break;
+      if (!plan_.selects(verdict, sequence)) continue;
+      place = sequence;
+      ++selected;
+      if (lacks_connection(verdict)) connections_.prefetch(chain_.id(), {verdict.log, verdict.flow});
     }
     rows_.expect(reader.ok() && sequence == zone.end, "page of verdicts");
-    for_each(selected, [&](Match& match) { take(match.first, match.second); });
+    for_each(std::span(decoded_).first(selected), [&](Match& match) { take(match.first, match.second); });
     stop_if_spent(zone.first, zone.end);
   }
 
   void take(uint64_t sequence, Verdict& verdict) {
-    if (verdict.flow >= kFirstOwnFlow && !verdict.connection) add_connection(verdict);
+    if (lacks_connection(verdict)) add_connection(verdict);
     if (!matches_address(query_.filter(), verdict)) return;
     work_ += kWorkPerFinding * std::ssize(verdict.findings);
     ++found_;
@@ -126,6 +130,7 @@ class Walk {
   int64_t work_ = 0;
   Zone window_;
   std::optional<uint64_t> stopped_at_;
+  std::vector<Match> decoded_;
   size_t found_ = 0;
   std::vector<Match> newest_first_;  // In a backward read, until it ends.
   PageWriter page_;

@@ -12,17 +12,22 @@ Error no_verdicts(raft::GroupId group) {
   return fail(Code::kUnavailable, "no verdicts of group {} are here", group);
 }
 
+bool needs_confirming(const google::protobuf::MessageLite& /*query*/) { return true; }
+bool needs_confirming(const pb::PollQuery& query) { return !query.unconfirmed(); }
+
 }  // namespace
 
 template <typename Query, typename Answer>
 void Service::serve_read(Method method, Result<Answer> (*read)(const Machine&, const Query&, Nanos)) {
   raft::serve<Query, Answer>(host_, method, [this, read](raft::GroupId group, Query query, auto reply) {
-    host_.read(group, [this, read, group, query = std::move(query),
-                       reply = std::move(reply)](const Status& current) {
+    const bool confirm = needs_confirming(query);
+    auto answer = [this, read, group, query = std::move(query),
+                   reply = std::move(reply)](const Status& current) {
       if (!current) return reply(current.error());
       const Machine* found = machine(group);
       reply(found == nullptr ? no_verdicts(group) : read(*found, query, runtime_.now()));
-    });
+    };
+    confirm ? host_.read(group, std::move(answer)) : answer({});
   });
 }
 

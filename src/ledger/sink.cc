@@ -109,9 +109,15 @@ void Sink::gather(uint32_t id) {
   if (group.queue.empty() || std::exchange(group.gathering, true)) return;
   runtime_.after(kGather, [this, id, &group] {
     group.gathering = false;
-    group.queue.erase_if([this](const auto& write) { return chain_awaiting(write) == nullptr; });
-    while (group.commands_out < kMaxCommandsOut && send(id)) ++group.commands_out;
+    send_due(id);
   });
+}
+
+void Sink::send_due(uint32_t id) {
+  Group& group = groups_.at(id);
+  group.queue.erase_if([this](const auto& write) { return chain_awaiting(write) == nullptr; });
+  while (group.commands_out < kMaxCommandsOut && send(id)) ++group.commands_out;
+  group.backlog = !group.queue.empty();
 }
 
 bool Sink::send(uint32_t id) {
@@ -145,6 +151,7 @@ void Sink::on_result(uint32_t id, WriteQueue::Parcel& parcel, const Result<pb::L
   }
   // A quiet chain's verdict is due close to the moment when readers would be told that they are behind.
   if (caught_up) report(id);
+  if (group.backlog) send_due(id);
   gather(id);
 }
 

@@ -48,6 +48,7 @@ class Sink final : public VerdictSink {
     WriteQueue queue;
     int commands_out = 0;
     bool gathering = false;
+    bool backlog = false;  // Writes that have been gathered wait for a command to come back.
     bool reporting = false;
     bool report_out = false;
   };
@@ -55,6 +56,7 @@ class Sink final : public VerdictSink {
   Chain* chain_awaiting(const pb::LedgerCommand::Write& write);
   void enqueue(Chain& chain, pb::LedgerCommand::Write write, Answer answer);
   void gather(uint32_t group);
+  void send_due(uint32_t group);
   bool send(uint32_t group);
   void on_result(uint32_t group, WriteQueue::Parcel& parcel, const Result<pb::LedgerResult>& result);
   void keep_reporting(uint32_t group);

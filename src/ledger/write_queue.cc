@@ -6,7 +6,8 @@ namespace cw::ledger {
 namespace {
 
 constexpr size_t kCommandBytes = 512 << 10;  // A single larger write goes alone.
-constexpr int kClaimsPerCommand = 256;       // Their answers hold checkpoints.
+// Reads wait while a command is applied, and the answers to claims hold checkpoints.
+constexpr size_t kWritesPerCommand = 256;
 constexpr size_t kTenantBytesOut = 2 * kCommandBytes;
 
 }  // namespace
@@ -29,13 +30,13 @@ WriteQueue::Parcel WriteQueue::take() {
   }
   Parcel parcel;
   size_t total = 0;
-  for (int claims = 0; !turns.empty() && claims < kClaimsPerCommand; turns.pop_front()) {
+  for (; !turns.empty() && parcel.charges.size() < kWritesPerCommand; turns.pop_front()) {
     auto& [tenant, lane] = *turns.front();
     if (lane.writes.empty() || lane.bytes_out >= kTenantBytesOut) continue;
     const size_t bytes = lane.writes.front().ByteSizeLong();
     total += bytes;
     if (total > kCommandBytes && !parcel.charges.empty()) break;
-    claims += lane.writes.front().has_claim() ? 1 : 0;
+
     *parcel.command.add_writes() = std::move(lane.writes.front());
     parcel.charges.emplace_back(tenant, bytes);
     lane.writes.pop_front();

@@ -8,25 +8,28 @@ namespace {
 
 constexpr Nanos kPollEvery = 50 * kMillisecond;
 
+// A leader that is asked to confirm that it leads sends a message to every replica. That is needed only now
+// and then, to find out that it has been cut off.
+constexpr uint64_t kConfirmEvery = 4;
+
 // A group's chains are polled in parts, so that reads do not wait, here or on the leader, for the news of
 // all.
 constexpr size_t kLeastInPart = 500;
 constexpr size_t kMostParts = 10;
 
 constexpr uint32_t kCatchUpVerdicts = 2'000;
+constexpr size_t kCatchUpReads = 6;  // For one stream, at once.
 constexpr size_t kUsualLineBytes = 420;
 constexpr size_t kBytesPerLook = 16;  // What it costs to match a verdict against a filter.
 
 // A poll's news of one chain. Each line is written once, however many streams get it.
 class News {
  public:
-  News(const pb::VerdictSlice& slice, std::vector<NumberedVerdict> verdicts)
-      : slice_(slice), verdicts_(std::move(verdicts)), lines_(verdicts_.size()) {
-    text_.reserve(verdicts_.size() * kUsualLineBytes);
-  }
+  explicit News(const pb::VerdictSlice& slice) : slice_(slice) {}
 
   void give(VerdictStream& stream, VerdictStream::Place& place) {
     if (place.reading || stream.blocked() || place.next < slice_.from() || place.next >= slice_.to()) return;
+    if (verdicts_.empty() && !decode()) return;
     stream.spend(verdicts_.size() * kBytesPerLook);
     for (size_t i = 0; i < verdicts_.size(); ++i) {
       if (verdicts_[i].sequence >= place.next && ledger::matches(stream.filter, verdicts_[i].verdict))
@@ -40,6 +43,15 @@ class News {
     size_t begin = 0;
     size_t size = 0;
   };
+
+  bool decode() {
+    auto verdicts = verdicts_of(slice_);
+    if (!verdicts) return false;
+    verdicts_ = std::move(*verdicts);
+    lines_.resize(verdicts_.size());
+    text_.reserve(verdicts_.size() * kUsualLineBytes);
+    return true;
+  }
 
   std::string_view line(size_t index, const ChainRef& chain) {
     Line& line = lines_[index];
@@ -57,6 +69,19 @@ class News {
   std::vector<Line> lines_;
   std::string text_;
 };
+
+void give(const VerdictRange& range, VerdictStream& stream, VerdictStream::Place& place) {
+  std::string lines;
+  lines.reserve(range.verdicts.size() * kUsualLineBytes);
+  for (const NumberedVerdict& numbered : range.verdicts) {
+    append_verdict(lines, place.chain, numbered);
+    lines += '\n';
+  }
+  stream.write(lines);
+  place.next = range.to;
+  place.expired |= range.expired;
+  if (!range.more) place.complete_at = std::max(place.complete_at, range.complete_at);
+}
 
 }  // namespace
 
@@ -87,101 +112,108 @@ std::string VerdictStream::status(Nanos now) {
 
 void Followers::add(const std::shared_ptr<VerdictStream>& stream) {
   stream->begin();
+  stream->on_written = [this, weak = std::weak_ptr(stream)] { read_lagging(weak.lock()); };
   for (VerdictStream::Place& place : stream->places) {
     const auto [group, is_new] = groups_.try_emplace(place.chain.group);
-    Feed& feed = group->second.try_emplace(place.chain.id, Feed{place.next}).first->second;
+    Feed& feed = group->second.feeds.try_emplace(place.chain.id, Feed{place.next}).first->second;
     feed.followers.push_back({stream, &place});
-    if (is_new)
-      ledger_.runtime().after(0, [this, id = group->first] { poll(id, 0, ledger_.runtime().now()); });
+    if (is_new) ledger_.runtime().after(0, [this, id = group->first] { begin_round(id); });
   }
 }
 
-void Followers::poll(uint32_t id, ChainId from, Nanos round_began) {
+void Followers::begin_round(uint32_t id) {
   Group& group = groups_.at(id);
-  const auto part = static_cast<int>(std::max(kLeastInPart, group.size() / kMostParts + 1));
-  pb::PollQuery query;
-  auto entry = group.lower_bound(from);
-  while (entry != group.end() && query.chains_size() < part) {
-    auto& [chain, feed] = *entry;
-    std::erase_if(feed.followers, [](const Follower& follower) { return follower.stream->closed(); });
-    if (feed.followers.empty()) {
-      entry = group.erase(entry);
-      continue;
-    }
-    query.add_chains(chain);
-    query.add_from(feed.next);
-    ++entry;
+  group.confirming = group.rounds++ % kConfirmEvery == 0;
+  group.round_began = ledger_.runtime().now();
+  if (group.confirming) drop_closed(group);
+  if (!group.feeds.empty()) return poll(id, 0);
+  groups_.erase(id);
+}
+
+void Followers::drop_closed(Group& group) {
+  for (auto entry = group.feeds.begin(); entry != group.feeds.end();) {
+    std::vector<Follower>& followers = entry->second.followers;
+    std::erase_if(followers, [](const Follower& follower) { return follower.stream->closed(); });
+    entry = followers.empty() ? group.feeds.erase(entry) : std::next(entry);
   }
-  if (group.empty()) {
-    groups_.erase(id);
-    return;
+}
+
+void Followers::poll(uint32_t id, ChainId from) {
+  Group& group = groups_.at(id);
+  const size_t size = std::max(kLeastInPart, group.feeds.size() / kMostParts + 1);
+  const auto part = std::make_shared<Part>();
+  part->query.set_unconfirmed(!group.confirming);
+  auto entry = group.feeds.lower_bound(from);
+  for (; entry != group.feeds.end() && part->feeds.size() < size; ++entry) {
+    part->query.add_chains(entry->first);
+    part->query.add_from(entry->second.next);
+    part->feeds.push_back(&entry->second);
   }
-  const std::optional<ChainId> rest = entry == group.end() ? std::nullopt : std::optional(entry->first);
+  const std::optional<ChainId> rest = entry == group.feeds.end() ? std::nullopt : std::optional(entry->first);
   ledger_.read_now<pb::PollAnswer>(
-      id, ledger::kPoll, query, [=, this, &group](const auto& answer, Nanos asked_at) {
-        if (answer) deliver(group, query, *answer, asked_at);
-        if (rest) return poll(id, *rest, round_began);
+      id, ledger::kPoll, part->query, [=, this, &group](const auto& answer, Nanos asked_at) {
+        if (answer) deliver(*part, *answer, asked_at);
+        if (rest) return poll(id, *rest);
         Runtime& runtime = ledger_.runtime();
-        const Nanos pause = std::max(round_began + kPollEvery - runtime.now(), kPollEvery / 2);
-        runtime.after(pause, [this, id, &runtime] { poll(id, 0, runtime.now()); });
+        const Nanos pause = std::max(group.round_began + kPollEvery - runtime.now(), kPollEvery / 2);
+        runtime.after(pause, [this, id] { begin_round(id); });
       });
 }
 
-void Followers::deliver(Group& group, const pb::PollQuery& query, const pb::PollAnswer& answer,
-                        Nanos asked_at) {
+void Followers::deliver(const Part& part, const pb::PollAnswer& answer, Nanos asked_at) {
+  const pb::PollQuery& query = part.query;
   if (answer.next_sequences_size() != query.chains_size() || answer.ages_size() != query.chains_size())
     return;
-  for (const pb::VerdictSlice& slice : answer.slices()) {
-    auto verdicts = verdicts_of(slice);
-    if (!verdicts || !group.contains(slice.chain())) continue;
-    News news(slice, std::move(*verdicts));
-    for (const Follower& follower : group.at(slice.chain()).followers)
-      news.give(*follower.stream, *follower.place);
-  }
+  auto slice = answer.slices().begin();
   for (int i = 0; i < query.chains_size(); ++i) {
-    Feed& feed = group.at(query.chains(i));
+    Feed& feed = *part.feeds[i];
+    if (slice != answer.slices().end() && slice->chain() == query.chains(i)) {
+      News news(*slice++);
+      for (const Follower& follower : feed.followers) news.give(*follower.stream, *follower.place);
+    }
     feed.next = answer.next_sequences(i);
+    // Only a confirmed leader's list of a retired chain is known to be whole.
+    const Nanos complete_at = query.unconfirmed()
+                                  ? ledger::moment_of(answer.ages(i), asked_at)
+                                  : ledger_.complete_at(query.chains(i), answer.ages(i), asked_at);
     for (const Follower& follower : feed.followers) {
-      VerdictStream::Place& place = *follower.place;
-      if (place.next == feed.next) {
-        place.complete_at =
-            std::max(place.complete_at, ledger_.complete_at(place.chain.id, answer.ages(i), asked_at));
+      // One that is ahead has just read for itself, or has a cursor that the read refuses.
+      if (follower.place->next != feed.next) {
+        catch_up(follower);
       } else {
-        catch_up(
-            follower);  // One that is ahead has just read for itself, or has a cursor that the read refuses.
+        follower.place->complete_at = std::max(follower.place->complete_at, complete_at);
       }
     }
   }
 }
 
 void Followers::catch_up(const Follower& follower) {
-  VerdictStream& stream = *follower.stream;
-  VerdictStream::Place& place = *follower.place;
-  if (place.reading || stream.blocked() || stream.closed()) return;
-  if (!ledger_.has_room(stream.share(), place.chain.group)) return;
-  place.reading = true;
-  pb::VerdictQuery query;
-  query.set_chain(place.chain.id);
-  query.set_from(place.next);
-  query.set_limit(kCatchUpVerdicts);
-  *query.mutable_filter() = stream.filter;
-  read_verdicts(ledger_, stream.share(), place.chain.group, query,
-                [this, follower, &stream, &place](auto range) {
-                  place.reading = false;
-                  if (!range && range.error().code == Code::kInvalid) stream.end(range.error());
-                  if (!range || stream.blocked()) return;
-                  std::string lines;
-                  lines.reserve(range->verdicts.size() * kUsualLineBytes);
-                  for (const NumberedVerdict& numbered : range->verdicts) {
-                    append_verdict(lines, place.chain, numbered);
-                    lines += '\n';
-                  }
-                  stream.write(lines);
-                  place.next = range->to;
-                  place.expired |= range->expired;
-                  if (range->more) return catch_up(follower);
-                  place.complete_at = std::max(place.complete_at, range->complete_at);
-                });
+  if (!std::exchange(follower.place->reading, true)) follower.stream->lagging.push_back(follower.place);
+  read_lagging(follower.stream);
+}
+
+void Followers::read_lagging(const std::shared_ptr<VerdictStream>& stream) {
+  while (!stream->lagging.empty() && stream->reads < kCatchUpReads && !stream->blocked() &&
+         !stream->closed()) {
+    VerdictStream::Place& place = *stream->lagging.front();
+    if (!ledger_.has_room(stream->share(), place.chain.group)) return;
+    stream->lagging.pop_front();
+    ++stream->reads;
+    pb::VerdictQuery query;
+    query.set_chain(place.chain.id);
+    query.set_from(place.next);
+    query.set_limit(kCatchUpVerdicts);
+    *query.mutable_filter() = stream->filter;
+    read_verdicts(ledger_, stream->share(), place.chain.group, query,
+                  [this, stream, &place](const auto& range) {
+                    --stream->reads;
+                    place.reading = false;
+                    if (!range && range.error().code == Code::kInvalid) stream->end(range.error());
+                    if (!range || stream->closed()) return;
+                    give(*range, *stream, place);
+                    range->more ? catch_up({stream, &place}) : read_lagging(stream);
+                  });
+  }
 }
 
 }  // namespace cw::node::tenant

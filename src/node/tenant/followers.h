@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+
 #include "node/tenant/stream.h"
 #include "node/tenant/verdict_read.h"
 
@@ -12,7 +14,7 @@ class VerdictStream final : public Stream {
     ChainRef chain;
     uint64_t next = 0;  // All before this has been written, or does not match.
     Nanos complete_at = kLongAgo;
-    bool reading = false;
+    bool reading = false;  // For itself, or waiting to.
     bool expired = false;  // Since the last status.
   };
 
@@ -23,6 +25,9 @@ class VerdictStream final : public Stream {
   // Both are fixed before the stream is admitted.
   pb::VerdictFilter filter;
   std::vector<Place> places;
+
+  std::list<Place*> lagging;  // Those that wait to read for themselves.
+  size_t reads = 0;           // Under way.
 
  private:
   Nanos complete_at() const override;
@@ -49,11 +54,23 @@ class Followers {
     uint64_t next = 0;  // Where the last poll found the chain's end.
     std::vector<Follower> followers;
   };
-  using Group = std::map<ChainId, Feed>;
+  struct Group {
+    std::map<ChainId, Feed> feeds;  // One is erased only between rounds.
+    uint64_t rounds = 0;
+    Nanos round_began = 0;
+    bool confirming = false;  // In this round.
+  };
+  struct Part {
+    pb::PollQuery query;
+    std::vector<Feed*> feeds;  // Of its chains.
+  };
 
-  void poll(uint32_t group, ChainId from, Nanos round_began);
-  void deliver(Group& group, const pb::PollQuery& query, const pb::PollAnswer& answer, Nanos asked_at);
+  void begin_round(uint32_t group);
+  static void drop_closed(Group& group);
+  void poll(uint32_t group, ChainId from);
+  void deliver(const Part& part, const pb::PollAnswer& answer, Nanos asked_at);
   void catch_up(const Follower& follower);
+  void read_lagging(const std::shared_ptr<VerdictStream>& stream);
 
   LedgerAccess& ledger_;
   std::map<uint32_t, Group> groups_;  // Each is being polled.

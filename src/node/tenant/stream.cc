@@ -44,6 +44,7 @@ void Stream::flush() {
     if (!self || self->closed()) return;
     self->backlog_ -= size;
     self->use_->backlog -= size;
+    if (self->on_written) self->on_written();
   });
 }
 

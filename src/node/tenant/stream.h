@@ -43,6 +43,9 @@ class Stream : public std::enable_shared_from_this<Stream> {
   // How many chains it follows.
   virtual size_t chains() const = 0;
 
+  // Runs when the socket has taken some of its lines.
+  std::function<void()> on_written;
+
  protected:
   // The moment up to which all has been written, on the gateway's clock.
   virtual Nanos complete_at() const = 0;

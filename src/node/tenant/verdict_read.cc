@@ -29,8 +29,8 @@ class Search : public std::enable_shared_from_this<Search> {
   void take(const pb::VerdictSlice& slice, Nanos asked_at) {
     auto verdicts = verdicts_of(slice);
     if (!verdicts) return done_(verdicts.error());
-    range_.verdicts.insert(query_.backward() ? range_.verdicts.begin() : range_.verdicts.end(),
-                           std::move_iterator(verdicts->begin()), std::move_iterator(verdicts->end()));
+    if (query_.backward() || first_) std::swap(range_.verdicts, *verdicts);
+    std::ranges::move(*verdicts, std::back_inserter(range_.verdicts));
     if (first_ || query_.backward()) range_.from = slice.from();
     if (first_ || !query_.backward()) {
       range_.to = slice.to();
