@@ -52,7 +52,8 @@ void Recorder::note_departure(Bytes frame, Flight* flight, Nanos time) {
 }
 
 void Recorder::note_delivery(Bytes frame, Flight* flight, Nanos time) {
-  const bool changed = flight != nullptr && fingerprint(frame) != flight->fingerprint;
+  const bool changed =
+      flight != nullptr && flight->truth.fate != Fate::kModified && fingerprint(frame) != flight->fingerprint;
   if (flight == nullptr || flight->tamper || changed) {
     const std::scoped_lock lock(mutex_);
     news_.changed += changed;
@@ -60,7 +61,7 @@ void Recorder::note_delivery(Bytes frame, Flight* flight, Nanos time) {
   }
   if (flight == nullptr) return;
   flight->truth.transit_us = std::clamp<Nanos>((time - flight->truth.departed) / kMicrosecond, 1, UINT16_MAX);
-  flight->end(flight->held ? Fate::kUnsure : Fate::kDelivered, 0);
+  flight->end(flight->held ? Fate::kUnsure : flight->truth.fate, flight->truth.hop);
 }
 
 void Recorder::injected(const Injection& injection, uint32_t serial, int copies) {
@@ -78,7 +79,12 @@ void Recorder::take_departed(Nanos overdue, const Inquest& inquest) {
     Flight& flight = *departed_.front();
     if (!flight.ended.get()) {
       if (flight.seen.get() > overdue) break;
-      flight.end(inquest(flight), hop_of(flight.stage.get()));
+      const Fate fate = inquest(flight);
+      if (flight.truth.fate == Fate::kModified && fate != Fate::kUnsure) {
+        flight.end(Fate::kModified, flight.truth.hop);
+      } else {
+        flight.end(fate, hop_of(flight.stage.get()));
+      }
     }
     news_.packets.push_back(flight.truth);
     flight.stage.set(kTold);

@@ -10,6 +10,7 @@ namespace cw::lab {
 namespace {
 
 constexpr int kMaxBurst = 1024;
+constexpr Nanos kLongHoldIfMayDrop = 1100 * kMillisecond;
 constexpr Nanos kShedAfter = 100 * kMillisecond;
 constexpr Nanos kOverflowReach = 2 * kSecond;
 constexpr size_t kMaxOverflowNotes = 4096;
@@ -34,7 +35,7 @@ Station::Station(StationSettings settings, Outlet& outlet)
     : settings_(std::move(settings)),
       outlet_(outlet),
       sink_(sink_stage(settings_.path.functions.size())),
-      posts_(sink_),
+      posts_(sink_ + 1),
       random_(settings_.seed),
       strays_(settings_.tamper, settings_.path.functions.size(), scramble(settings_.seed, 1)),
       tamperer_(settings_.tamper, settings_.path.functions.size(), random_.bits()),
@@ -44,6 +45,10 @@ Station::Station(StationSettings settings, Outlet& outlet)
     for (Stage stage = 0; stage < sink_; ++stage) rates[stage] += route.stages[stage] ? route.rate : 0;
     Chain& chain = chains_.emplace_back(std::move(route), sink_);
     by_vni_[chain.route.vni] = &chain;
+    for (const io::Endpoint& next : chain.route.next) {
+      const auto known = std::ranges::find(endpoints_, next);
+      chain.next.push_back(known != endpoints_.end() ? &*known : &endpoints_.emplace_back(next));
+    }
     if (chain.route.home) home_chains_.push_back(&chain);
     if (chain.route.home) sources_.emplace(next_packet_time(chain), &chain);
   }
@@ -52,6 +57,8 @@ Station::Station(StationSettings settings, Outlet& outlet)
       posts_[stage].link.emplace(settings_.path.links[hop_of(stage)], random_.bits());
     } else {
       posts_[stage].function.emplace(settings_.path.functions[hop_of(stage)], rates[stage], random_.bits());
+      if (settings_.path.functions[hop_of(stage)].drop_share > 0)
+        posts_[stage].long_hold = kLongHoldIfMayDrop;
     }
   }
   if (!home_chains_.empty()) next_stray_ = after_seconds(settings_.start, strays_.stray_gap());
@@ -94,7 +101,7 @@ void Station::send_next(Chain& chain, Nanos now, bool shed) {
     last = offer.last;
   }
   chain.recorder.sent(datagram.subspan(packet::kVxlanSize), connection, last, now);
-  outlet_.send(sink_, chain.route.next[sink_], datagram, chain.route.recording ? 0 : connection);
+  outlet_.send(sink_, *chain.next[sink_], datagram, chain.route.recording ? 0 : connection);
 }
 
 void Station::generate(Nanos now) {
@@ -126,19 +133,15 @@ void Station::release(Stage stage, Nanos now) {
   if (posts_[stage].has_detours.get()) take_detours(stage);
   Post& post = posts_[stage];
   outlet_.lend(stage, post.line.memory());
-  post.released.clear();
   post.line.release(now, [&](Held held, Bytes datagram, Nanos due) {
-    held.chain->recorder.flights().prefetch(held.serial);
-    post.released.emplace_back(held, now - due);
-    if (stage == sink_ - 1) lateness_.add(now - due);
-    const Route& route = held.chain->route;
-    outlet_.send(stage, route.next[stage], datagram, route.vni);
-  });
-  for (const auto& [held, overdue] : post.released) {
-    if (Flight* flight = held.chain->recorder.flights().find(held.serial)) {
-      flight->overdue.set(std::min<Nanos>(overdue, UINT32_MAX));
+    if (Flight* flight = held.flight; flight != nullptr && flight->serial.get() == held.serial) {
+      flight->overdue.set(std::min<Nanos>(now - due, UINT32_MAX));
+      flight->held |= now - flight->seen.get() > post.long_hold;
     }
-  }
+    if (stage == sink_ - 1) lateness_.add(now - due);
+    const io::Endpoint& next = *held.chain->next[stage];
+    outlet_.send(stage, next, datagram, reinterpret_cast<uintptr_t>(&next));
+  });
 }
 
 Nanos Station::next_due(Stage stage) const {

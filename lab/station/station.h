@@ -19,16 +19,17 @@ struct Route {
   uint32_t vni = 0;
   double rate = 0;
   uint64_t seed = 0;
-  Shares shares;
-  ConnectionIds connection_ids;
-  std::shared_ptr<const Recording> recording;    // If set, it is sent in place of the mix.
-  std::vector<std::pair<Nanos, Tamper>> script;  // Each is done once, this long after the start. In order.
 
   // A chain's home has its source, its first link, its sink and its truth. Only there is it tampered with.
   bool home = true;
   Stages stages;
   bool spread = false;             // Part of the path is on other machines.
   std::vector<io::Endpoint> next;  // Where each stage sends. The sink's is the tagger, for the source.
+
+  std::shared_ptr<const Recording> recording;  // If set, it is sent in place of the mix.
+  Shares shares;
+  ConnectionIds connection_ids;
+  std::vector<std::pair<Nanos, Tamper>> script;  // Each is done once, this long after the start. In order.
 };
 
 struct StationSettings {
@@ -87,12 +88,16 @@ class Station {
   const Histogram& lateness() const { return lateness_; }
 
  private:
-  struct Chain {
+  // What every stage reads comes first.
+  struct alignas(64) Chain {
     Chain(Route from, Stage sink)
         : route(std::move(from)),
           recorder(!route.recording, sink),
           mix(route.home && !route.recording ? route.rate : 0, route.seed, route.shares) {}
 
+    bool takes(Stage stage, Bytes datagram) const;
+
+    std::vector<const io::Endpoint*> next;  // By stage.
     Route route;
     size_t scripted = 0;
     Recorder recorder;
@@ -102,7 +107,8 @@ class Station {
 
   struct Held {
     Chain* chain;
-    uint32_t serial;  // kExtraSerial if it has no flight.
+    Flight* flight;  // May be null, and may have gone to another packet if this one was given up on.
+    uint32_t serial;
   };
 
   // A packet that a link gets from another stage's thread.
@@ -117,17 +123,22 @@ class Station {
     std::optional<Link> link;
     std::optional<Function> function;
     DelayLine<Held> line;
-    std::vector<std::pair<Held, Nanos>> released;  // And how late. Their flights are being fetched.
-    std::vector<Detour> detours;                   // Under the station's mutex.
+
+    // A packet kept longer, by the model or by a machine that stalls, may rightly count as dropped.
+    Nanos long_hold = 1500 * kMillisecond;
+
+    std::vector<Chain*> arrived;  // For each datagram of the batch in hand.
+    std::vector<Detour> detours;  // Under the station's mutex.
     Published<bool> has_detours;
   };
 
   Link& link_at(size_t link) { return *posts_[link_stage(link)].link; }
-  Chain* chain_of(Stage stage, Bytes datagram) const;
+
   Nanos next_packet_time(const Chain& chain) const;
   void send_next(Chain& chain, Nanos now, bool shed);
   void send_strays(Nanos now);
 
+  void admit(Chain& chain, Stage stage, std::span<uint8_t> datagram, Nanos time);
   void enter_link(Chain& chain, size_t link, std::span<uint8_t> datagram, Flight* flight, Nanos time);
   void enter_function(Chain& chain, size_t function, Bytes datagram, Flight* flight, Nanos time);
   void hold(Chain& chain, Stage stage, Bytes datagram, Flight* flight, Nanos due);
@@ -151,6 +162,7 @@ class Station {
   Outlet& outlet_;
   Stage sink_;
   std::deque<Chain> chains_;
+  std::deque<io::Endpoint> endpoints_;  // Each once, so that chains which go the same way share an order.
   std::vector<Chain*> home_chains_;
   boost::unordered_flat_map<uint32_t, Chain*> by_vni_;
   std::vector<Post> posts_;  // By stage.

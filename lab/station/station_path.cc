@@ -1,4 +1,5 @@
 // What a station's links and functions do to packets. A packet meets at most one mishap.
+#include "base/prefetch.h"
 #include "lab/station/station.h"
 #include "lab/traffic/frame.h"
 #include "packet/parser.h"
@@ -7,7 +8,6 @@
 namespace cw::lab {
 namespace {
 
-constexpr Nanos kLongHold = 1500 * kMillisecond;
 constexpr Nanos kReplayAfter = 5 * kMillisecond;
 constexpr size_t kLeastStampedFrame = 66;
 
@@ -24,26 +24,34 @@ Offer reset_for(Offer blocked) {
 
 }  // namespace
 
-Station::Chain* Station::chain_of(Stage stage, Bytes datagram) const {
-  const auto known = by_vni_.find(packet::read_vxlan(datagram).value_or(0));
-  if (known == by_vni_.end()) return nullptr;
-  const Route& route = known->second->route;
-  const bool whole = route.recording || frame_of(datagram).size() >= kLeastStampedFrame;
-  return route.stages[stage] && whole ? known->second : nullptr;
+bool Station::Chain::takes(Stage stage, Bytes datagram) const {
+  return route.stages[stage] && (frame_of(datagram).size() >= kLeastStampedFrame || route.recording);
 }
 
 void Station::receive(Stage stage, std::span<const io::Datagram> datagrams, Nanos offset) {
+  // Each pass starts the cache misses of the next.
+  std::vector<Chain*>& chains = posts_[stage].arrived;
+  chains.clear();
   for (const io::Datagram& datagram : datagrams) {
-    const Chain* chain = chain_of(stage, datagram.bytes);
-    if (chain != nullptr) chain->recorder.flights().prefetch(serial_of(datagram.bytes));
+    const auto known = by_vni_.find(packet::read_vxlan(datagram.bytes).value_or(0));
+    if (chains.emplace_back(known != by_vni_.end() ? known->second : nullptr) == nullptr) continue;
+    prefetch<2 * kCacheLine>(chains.back());
+    prefetch(&chains.back()->recorder);
   }
-  for (const io::Datagram& datagram : datagrams) receive(stage, datagram.bytes, datagram.time + offset);
+  for (size_t i = 0; i < chains.size(); ++i) {
+    if (chains[i] != nullptr && !chains[i]->takes(stage, datagrams[i].bytes)) chains[i] = nullptr;
+    if (chains[i] != nullptr) chains[i]->recorder.flights().prefetch(serial_of(datagrams[i].bytes));
+  }
+  for (size_t i = 0; i < chains.size(); ++i) {
+    if (chains[i] != nullptr) admit(*chains[i], stage, datagrams[i].bytes, datagrams[i].time + offset);
+  }
 }
 
 void Station::receive(Stage stage, std::span<uint8_t> datagram, Nanos time) {
-  Chain* known = chain_of(stage, datagram);
-  if (known == nullptr) return;
-  Chain& chain = *known;
+  receive(stage, std::array{io::Datagram{datagram, time}}, 0);
+}
+
+void Station::admit(Chain& chain, Stage stage, std::span<uint8_t> datagram, Nanos time) {
   Flight* flight = chain.route.home ? chain.recorder.reached(stage, frame_of(datagram), time) : nullptr;
   if (stage == 0 && flight != nullptr) plan_tampering(chain, *flight);
   if (flight != nullptr) time -= flight->overdue.get();
@@ -87,9 +95,9 @@ bool Station::tamper(Chain& chain, Flight& flight, std::span<uint8_t> datagram, 
       return false;
     case Attack::kModify:
       alter_frame(datagram.subspan(packet::kVxlanSize));
-      flight.end(Fate::kModified, link);
-      hold(chain, link_stage(link), datagram, nullptr, link_at(link).arrival(time));
-      return false;
+      flight.truth.fate = Fate::kModified;  // It is followed on, in case the lab loses it too.
+      flight.truth.hop = link;
+      return true;
     case Attack::kReroute:
       flight.end(Fate::kRerouted, link);
       divert(chain, link + 1, datagram, time);
@@ -175,8 +183,10 @@ void Station::enter_function(Chain& chain, size_t function, Bytes datagram, Flig
 
 void Station::hold(Chain& chain, Stage stage, Bytes datagram, Flight* flight, Nanos due) {
   if (posts_[stage].line.full()) return note_failed_send(due);
-  if (flight != nullptr) flight->held |= due - flight->seen.get() > kLongHold;
-  posts_[stage].line.add(due, {&chain, flight != nullptr ? flight->truth.serial : kExtraSerial}, datagram);
+
+  if (flight != nullptr) flight->held |= due - flight->seen.get() > posts_[stage].long_hold;
+  posts_[stage].line.add(due, {&chain, flight, flight != nullptr ? flight->truth.serial : kExtraSerial},
+                         datagram);
 }
 
 }  // namespace cw::lab

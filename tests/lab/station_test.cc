@@ -21,7 +21,8 @@ class Loop final : public Station::Outlet {
   std::function<bool(Stage to, std::vector<uint8_t>& datagram)> tap = [](Stage, auto&) { return true; };
   std::array<uint64_t, kSink + 1> arrivals{};
   bool overflows = false;
-  Nanos tick = kFineTick;  // Of every stage but the last link.
+  std::pair<Nanos, Nanos> stall;  // The station does not run between these times.
+  Nanos tick = kFineTick;         // Of every stage but the last link.
 
   void send(Stage from, const io::Endpoint& /*to*/, Bytes datagram, uint64_t /*order*/) override {
     queue_.emplace_back(from == kSink ? 0 : from + 1, std::vector(datagram.begin(), datagram.end()));
@@ -33,6 +34,7 @@ class Loop final : public Station::Outlet {
     for (LinkSettings& link : path.links) link.delay += 3 * tick;
     Station station({path, tamper, {route}, 1, 0, 2 * kSecond}, *this);
     for (Nanos now = 0; now < 3 * kSecond; now += kFineTick) {
+      if (now > stall.first && now < stall.second) continue;
       station.generate(now);
       for (Stage stage = 0; stage < kSink; ++stage) {
         if (now % tick == 0 || stage == kSink - 1) station.release(stage, now);
@@ -99,6 +101,24 @@ TEST(Station, TellsItsOwnOverflowFromATapsLoss) {
     EXPECT_GT(count(truth, overflows ? Fate::kLost : Fate::kLostByTap), 100);
     EXPECT_EQ(count(truth, overflows ? Fate::kLostByTap : Fate::kLost), 0);
   }
+}
+
+// The witness then rightly reports it both as altered and as dropped by policy.
+TEST(Station, FollowsAnAlteredPacketIntoItsOwnOverflowAtTheFirewall) {
+  Loop loop;
+  loop.tap = lose_every_hundredth_at(function_stage(0));
+  loop.overflows = true;
+  const Truth truth = loop.run({.loss = 0}, {.attacks = {Attack::kModify}, .packets = 1});
+  for (const PacketTruth& packet : truth.packets)
+    ASSERT_EQ(packet.fate == Fate::kUnsure, packet.serial % 100 == 0);
+}
+
+TEST(Station, OwnsUpToPacketsThatItHeldThroughAStall) {
+  Loop loop;
+  loop.stall = {kSecond, 2700 * kMillisecond};
+  const Truth truth = loop.run({}, {});
+  EXPECT_GT(count(truth, Fate::kUnsure), 0);
+  EXPECT_LT(count(truth, Fate::kUnsure), 100);
 }
 
 TEST(Station, ListsPacketsThatNeverLeftTheTagger) {
