@@ -12,18 +12,23 @@ namespace cw::io {
 // A tick is jitter, so it is only as long as it must be for the thread to sleep most of the time.
 class Pacer {
  public:
-  Pacer(Nanos shortest_tick, Nanos longest_tick) : shortest_(shortest_tick), longest_(longest_tick) {}
+  struct Ticks {
+    Nanos shortest = 0;
+    Nanos longest = 0;
+    Nanos longest_under_strain = 0;  // For a thread that would otherwise be awake half of the time.
+  };
+
+  explicit Pacer(const Ticks& ticks) : ticks_(ticks) {}
 
   Nanos tick() const;
-  void limit_tick(Nanos longest) { longest_ = std::min(longest_, longest); }
+  void limit_ticks(Nanos longest, Nanos longest_under_strain);
 
   // Call after a turn that took in `packets` and left none waiting. Returns within a tick of `deadline`, or
   // at once if `interrupt`, a descriptor or -1, can be read.
   void wait(size_t packets, Nanos deadline, std::span<const int> sockets, int interrupt = -1);
 
  private:
-  Nanos shortest_;
-  Nanos longest_;
+  Ticks ticks_;
   Nanos last_wake_ = monotonic_now();
   Nanos last_deadline_ = kForever;
   bool last_wait_was_short_ = false;

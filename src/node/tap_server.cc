@@ -16,12 +16,14 @@ constexpr Nanos kLookUpRefresh = 30 * kSecond;
 
 // A tick is jitter to every hop after it. The exit's adds none, since the kernel stamps its packets. The
 // tagger's also comes out of each carrier's hold, which on a fast flow must stay under a millisecond.
-io::Pacer pacer_for(const TapServerOptions& options) {
+//
+// Each of a tagger's turns makes a message for each size of packet, and every later hop pays by the message.
+// So a tagger under strain turns less often.
+io::Pacer::Ticks ticks_for(const TapServerOptions& options) {
+  constexpr Nanos kShortest = 100 * kMicrosecond;
   if (options.tick > 0) return {options.tick, options.tick};
-  const Nanos longest_us = options.role == tap::Role::kTagger    ? 200
-                           : options.role == tap::Role::kWitness ? 300
-                                                                 : 600;
-  return {100 * kMicrosecond, longest_us * kMicrosecond};
+  if (options.role == tap::Role::kTagger) return {kShortest, 200 * kMicrosecond, 600 * kMicrosecond};
+  return {kShortest, (options.role == tap::Role::kWitness ? 150 : 600) * kMicrosecond};
 }
 
 bool is_numeric(const std::string& address) {
@@ -53,7 +55,7 @@ TapServer::TapServer(Runtime& runtime, const TapServerOptions& options, std::vec
     : runtime_(runtime),
       role_(options.role),
       node_(options.node),
-      pacer_(pacer_for(options)),
+      pacer_(ticks_for(options)),
       wake_(std::move(wake)) {
   for (const io::UdpSocket& socket : sockets) {
     endpoints_.push_back(socket.local());
@@ -80,7 +82,8 @@ void TapServer::set_chain(const pb::Chain& settings) {
   }
   post([this, settings](TapPump& pump) {
     // A hold and the tick that ends it must fit in max_delay together.
-    if (role_ == tap::Role::kTagger) pacer_.limit_tick(settings.max_delay_us() * kMicrosecond / 2);
+    const Nanos max_delay = settings.max_delay_us() * kMicrosecond;
+    if (role_ == tap::Role::kTagger) pacer_.limit_ticks(max_delay / 2, max_delay / 5);
     if (const Status status = pump.set_chain(settings); !status) spdlog::error("{}", status.error().message);
   });
 }

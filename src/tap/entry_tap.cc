@@ -79,12 +79,15 @@ void EntryTap::handle(Side side, std::span<const Arrival> arrivals, Nanos now) {
   const Nanos deadline = tagger_.next_deadline();
   tagger_.release(now, due_);
   if (!due_.empty()) measure_tick(now - deadline, now - last_handled_);
-  last_handled_ = now;
+  const Nanos earliest = std::exchange(last_handled_, now);
   send_due();
-  for_each_packet<EntryChain>(side, arrivals,
-                              [&](EntryChain& chain, const Arrival& arrival, const auto& packet) {
-                                take(chain, packet, arrival.datagram, now);
-                              });
+  for_each_packet<EntryChain>(
+      side, arrivals, [&](EntryChain& chain, const Arrival& arrival, const auto& packet) {
+        take(chain, packet, arrival.datagram, std::clamp(arrival.time, earliest, now));
+      });
+  // A hold counts from the packet's arrival, so the wait for this turn may already have ended it.
+  tagger_.release(now, due_);
+  send_due();
   log_sent(now);
   tagger_.tick(now);
 }

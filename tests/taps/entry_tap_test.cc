@@ -80,6 +80,17 @@ TEST_F(EntryTapTest, DelaysNothingWhilePacketsQueueForIt) {
   EXPECT_GT(tap->stats().delayed, 0);
 }
 
+TEST_F(EntryTapTest, CountsAHoldFromThePacketsArrival) {
+  constexpr Nanos kWait = 1500 * kMicrosecond;
+  for (int packet = 0; packet < 500; ++packet) {
+    turn(4 * kMillisecond, kWait);
+    const Nanos limit = now - kWait + chain.max_delay_us() * kMicrosecond;
+    while (outlet.sent < offered) tap->handle(Side::kIn, {}, now = tap->next_deadline());
+    ASSERT_LE(now, limit);
+  }
+  EXPECT_GT(tap->stats().delayed, 0);
+}
+
 TEST_F(EntryTapTest, NewSettingsLoseNoHeldPacket) {
   while (outlet.sent == offered) turn(100 * kMicrosecond);
   chain.set_version(2);
