@@ -168,6 +168,7 @@ std::span<Datagram> UdpSocket::receive() {
   const int received = recvmmsg(fd(), buffers_->messages, kBatchMessages, MSG_DONTWAIT, nullptr);
   datagrams_.clear();
   drained_ = received < 0 ? errno == EAGAIN : received < static_cast<int>(kBatchMessages);
+  messages_ = std::max(received, 0);
   if (received > 0) split_messages(received);
   if (drained_) through_ = std::max(through_, before - kMicrosecond);
   return datagrams_;
@@ -194,13 +195,13 @@ void UdpSocket::split_messages(size_t count) {
   if (drained_) earlier_wall_offset_ = clocks.wall_offset;
 }
 
-uint64_t UdpSocket::dropped_messages() {
+UdpSocket::Pressure UdpSocket::pressure() {
   std::array<uint32_t, SK_MEMINFO_VARS> info{};
   socklen_t size = sizeof info;
   if (getsockopt(fd(), SOL_SOCKET, SO_MEMINFO, info.data(), &size) == 0) {
     drops_ += static_cast<uint32_t>(info[SK_MEMINFO_DROPS] - drops_);  // The kernel's count wraps.
   }
-  return drops_;
+  return {drops_, info[SK_MEMINFO_RMEM_ALLOC] > info[SK_MEMINFO_RCVBUF] / 2};
 }
 
 uint32_t wait_readable(std::span<const int> fds, Nanos deadline) {

@@ -82,7 +82,8 @@ class UdpSocket {
   // What is waiting, as far as one system call takes it. Valid until the next call.
   std::span<Datagram> receive();
 
-  Bytes memory() const;  // Where those datagrams lie.
+  size_t messages() const { return messages_; }  // How many those came in.
+  Bytes memory() const;                          // Where those datagrams lie.
 
   bool drained() const { return drained_; }  // The last receive() left nothing waiting.
 
@@ -90,9 +91,12 @@ class UdpSocket {
   // microsecond or more. It moves with every receive(), even an empty one.
   Nanos through() const { return through_; }
 
-  // How many messages the kernel has dropped since the socket was opened. A message is one datagram, or
-  // up to kMaxSegments that travelled together. Costs a system call.
-  uint64_t dropped_messages();
+  struct Pressure {
+    // Since the socket was opened. A message is one datagram, or up to kMaxSegments that travelled together.
+    uint64_t dropped_messages = 0;
+    bool half_full = false;
+  };
+  Pressure pressure();  // Costs a system call.
 
  private:
   struct Buffers;
@@ -104,6 +108,7 @@ class UdpSocket {
   Endpoint local_;
   std::unique_ptr<Buffers> buffers_;
   std::vector<Datagram> datagrams_;
+  size_t messages_ = 0;
   bool drained_ = true;
   Nanos through_ = 0;
   Nanos earlier_wall_offset_ = 0;  // As it was when the socket was last emptied.

@@ -16,6 +16,9 @@ constexpr Nanos kTurnDuringPullEvery = 150 * kMicrosecond;
 constexpr Nanos kTurnOverPull = 4;
 constexpr Nanos kMostPullAtOnce = 2 * kMillisecond;
 
+// Regrouping messages of this many datagrams would save few of them, and would mean copying the rest.
+constexpr size_t kLeastTrain = 4;
+
 }  // namespace
 
 TapPump::TapPump(const tap::TapOptions& options, std::vector<io::UdpSocket> sockets, LinkedFunction* linked)
@@ -46,30 +49,38 @@ tap::Outlet::Route TapPump::route(Side side, const std::string& address) {
 
 uint64_t TapPump::send(Route route, uint64_t order, Bytes datagram) {
   const Way& way = ways_[route];
-  if (way.port != nullptr) return way.port->sender.add(way.endpoint, datagram, order);
+  if (way.port != nullptr) return way.port->sender.add(way.endpoint, datagram, in_trains_ ? route : order);
   entered_.push_back(datagram);
   return 0;
 }
 
 TapPump::Turn TapPump::turn() {
-  Turn turn;
   ++stats_.turns;
-  for (Port& port : ports_) {
-    if (port.socket != nullptr) receive(port, turn);
-    if (port.side == Side::kOut && linked_ != nullptr) run_linked();
-    flush(port);
-  }
-  return turn;
+  Port& in = port(Side::kIn);
+  Port& out = port(Side::kOut);
+  const size_t entered = receive(in);
+  flush(in);
+
+  // A function may return singly what it got in trains. Any backlog must be on the way in, where a flood is
+  // shed.
+  size_t returned = 0;
+  do {
+    if (out.socket != nullptr) returned += receive(out);
+    if (linked_ != nullptr) run_linked();
+    flush(out);
+  } while (out.socket != nullptr && !out.socket->drained() && returned < entered);
+  return {entered + returned, !guard_.flooded() && std::ranges::all_of(sockets_, &io::UdpSocket::drained)};
 }
 
-void TapPump::receive(Port& port, Turn& turn) {
+// Returns how many packets it handled.
+size_t TapPump::receive(Port& port) {
   arrivals_.clear();
   for (const io::Datagram& datagram : port.socket->receive())
     arrivals_.push_back({datagram.bytes, datagram.time});
-  turn.packets += arrivals_.size();
-  turn.drained &= port.socket->drained();
+  in_trains_ = role_ != tap::Role::kTagger && arrivals_.size() >= kLeastTrain * port.socket->messages();
 
   const io::ClockPair clocks = io::read_both_clocks();
+  if (port.side == Side::kIn) shed_flood(clocks.monotonic);
   if (role_ == tap::Role::kTagger) {
     port.oldest = clocks.monotonic;  // Its packets join the chain only now.
     tap_->set_wall_offset(clocks.wall_offset);
@@ -79,6 +90,14 @@ void TapPump::receive(Port& port, Turn& turn) {
   port.sender.lend(port.socket->memory());
   tap_->handle(port.side, arrivals_, clocks.monotonic);
   if (clocks.monotonic - port.overflow_checked > kOverflowCheckEvery) check_overflow(port);
+  return arrivals_.size();
+}
+
+void TapPump::shed_flood(Nanos now) {
+  const Nanos from = arrivals_.empty() ? now : arrivals_.front().time;
+  const size_t shed = guard_.shed(arrivals_, port(Side::kIn).socket->drained(), now);
+  stats_.shed += shed;
+  if (shed > 0) tap_->add_lapse({Lapse::Kind::kOverflow, Side::kIn, from, now, shed});
 }
 
 // The function shares this thread, so when it is called late the delay is the tap's.
@@ -116,7 +135,9 @@ void TapPump::flush(Port& port) {
 // The kernel counts a dropped batch of datagrams as one, so the lapse gives the most that it can have been.
 void TapPump::check_overflow(Port& port) {
   const Nanos from = std::exchange(port.overflow_checked, io::monotonic_now());
-  const uint64_t messages = port.socket->dropped_messages() - port.overflows;
+  const io::UdpSocket::Pressure pressure = port.socket->pressure();
+  if (port.side == Side::kIn) guard_.set_half_full(pressure.half_full);
+  const uint64_t messages = pressure.dropped_messages - port.overflows;
   if (messages == 0) return;
   port.overflows += messages;
   tap_->add_lapse(

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "io/udp_sender.h"
+#include "node/flood_guard.h"
 #include "node/linked_function.h"
 #include "tap/tap.h"
 
@@ -13,6 +14,7 @@ struct PumpStats {
   uint64_t sent_messages = 0;  // What the kernel was given; one may hold many datagrams.
   uint64_t send_failures = 0;
   uint64_t overflows = 0;  // Messages that a full socket dropped.
+  uint64_t shed = 0;       // Packets of the busiest chains, in a flood.
   uint64_t stalls = 0;     // Turns that sent a packet over kStallLimit late.
   uint64_t turns = 0;
 };
@@ -25,13 +27,13 @@ class TapPump : private tap::Outlet {
 
   struct Turn {
     size_t packets = 0;
-    bool drained = true;  // Nothing was left waiting.
+    bool drained = true;  // Nothing was left waiting, and the thread may sleep.
   };
 
   // `sockets` has the one for kIn, and a witness's for kOut if it has one. `linked` may be null.
   TapPump(const tap::TapOptions& options, std::vector<io::UdpSocket> sockets, LinkedFunction* linked);
 
-  // Receives one batch on each side, does what is due, and sends.
+  // Takes in one batch and what has come back from functions, does what is due, and sends.
   Turn turn();
   Nanos next_deadline() const { return std::min(tap_->next_deadline(), linked_deadline_); }
 
@@ -66,7 +68,8 @@ class TapPump : private tap::Outlet {
   Route route(tap::Side side, const std::string& address) override;
   uint64_t send(Route route, uint64_t order, Bytes datagram) override;
 
-  void receive(Port& port, Turn& turn);
+  size_t receive(Port& port);
+  void shed_flood(Nanos now);
   void run_linked();
   void flush(Port& port);
   void check_overflow(Port& port);
@@ -80,12 +83,14 @@ class TapPump : private tap::Outlet {
   std::map<std::pair<std::string, tap::Side>, Route> routes_;
   std::vector<Way> ways_;  // By route.
   std::vector<tap::Arrival> arrivals_;
+  FloodGuard guard_;
 
   LinkedFunction* linked_;
   Nanos linked_deadline_ = kForever;
   std::vector<Bytes> entered_;
   std::vector<Bytes> leaving_;
 
+  bool in_trains_ = false;  // The batch in hand came in messages that are worth sending on as they are.
   PumpStats stats_;
 };
 

@@ -88,16 +88,18 @@ void Witness::mark_left(uint64_t number, Nanos time) {
 
 bool Witness::take_absent(Digest digest, Nanos time) {
   forget_absent(time);
-  const auto found = absent_.lower_bound({digest, 0});
-  if (found == absent_.end() || found->first != digest) return false;
-  absent_.erase(found);
+  const auto found = absent_.find(digest);
+  if (found == absent_.end() || found->second.returned == found->second.remembered) return false;
+  ++found->second.returned;
   return true;
 }
 
 void Witness::forget_absent(Nanos time) {
   while (!absent_order_.empty() &&
          (absent_order_.size() > kMaxRemembered || absent_order_.front().entered + kAbsentMemory < time)) {
-    absent_.erase(absent_order_.front().packet);
+    const auto oldest = absent_.find(absent_order_.front().digest);
+    oldest->second.returned -= oldest->second.returned > 0;
+    if (--oldest->second.remembered == 0) absent_.erase(oldest);
     absent_order_.pop_front();
   }
 }
@@ -121,9 +123,8 @@ void Witness::log_oldest() {
   if (!oldest.left) {
     in_.mark_absent(oldest.sighting);
     unindex(first_waiting_);
-    const Numbered packet{oldest.sighting.digest, first_waiting_};
-    absent_.insert(packet);
-    absent_order_.push_back({packet, oldest.sighting.time});
+    ++absent_[oldest.sighting.digest].remembered;
+    absent_order_.push_back({oldest.sighting.digest, oldest.sighting.time});
     forget_absent(oldest.sighting.time);
   }
   waiting_.pop_front();

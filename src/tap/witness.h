@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/deque.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <set>
 
@@ -54,8 +55,14 @@ class Witness {
 
   using Numbered = std::pair<Digest, uint64_t>;
 
+  // Identical packets return, and are forgotten, oldest first.
+  struct Copies {
+    uint32_t remembered = 0;
+    uint32_t returned = 0;
+  };
+
   struct Remembered {
-    Numbered packet;
+    Digest digest = 0;
     Nanos entered = 0;
   };
 
@@ -88,7 +95,7 @@ class Witness {
   std::set<Numbered> index_;
   uint64_t indexed_end_ = 0;
 
-  std::set<Numbered> absent_;
+  boost::unordered_flat_map<Digest, Copies> absent_;
   std::deque<Remembered> absent_order_;
 };
 

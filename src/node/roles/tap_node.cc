@@ -39,8 +39,9 @@ void TapNode::report(io::Metrics& metrics) {
   metrics.counter("chainwitness_tap_forwarded_total", "Packets sent on.", stats.pump.sent);
   metrics.counter("chainwitness_tap_delayed_total", "Packets that a tagger held back.", stats.tap.delayed);
   metrics.counter("chainwitness_tap_blocks_total", "Blocks that a tagger closed.", stats.tap.blocks);
-  for (const auto& [cause, count] :
-       {std::pair{"overflow", stats.pump.overflows}, {"send_failed", stats.pump.send_failures}}) {
+  for (const auto& [cause, count] : {std::pair{"overflow", stats.pump.overflows},
+                                     {"flood", stats.pump.shed},
+                                     {"send_failed", stats.pump.send_failures}}) {
     metrics.counter("chainwitness_tap_lost_total", "Packets that the tap itself lost.", count,
                     {{"cause", cause}});
   }

@@ -1,0 +1,100 @@
+#include "node/flood_guard.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+namespace cw::node {
+namespace {
+
+// A tap that takes 0.2 us to read a packet and 1 us to pass it on, behind a socket that two chains share.
+class FloodGuardTest : public ::testing::Test {
+ protected:
+  static constexpr size_t kSocketPackets = 100'000;
+  static constexpr size_t kBatchPackets = 2000;
+
+  struct Chain {
+    Chain(uint32_t vni, Nanos gap) : gap(gap) { packet::write_vxlan(datagram.data(), vni); }
+
+    Nanos gap;
+    Nanos next = 0;
+    std::array<uint8_t, 64> datagram{};
+    uint64_t lost = 0;
+    uint64_t passed = 0;
+    Nanos longest_wait = 0;
+  };
+
+  void let_pass(Nanos time) {
+    for (now += time; std::min(loud.next, quiet.next) <= now;) {
+      Chain& chain = quiet.next <= loud.next ? quiet : loud;
+      ++chain.lost;
+      if (socket.size() < kSocketPackets) socket.push_back({chain.datagram, chain.next});
+      chain.next += chain.gap;
+    }
+  }
+
+  // A packet counts as lost until it is passed on, so this ends between batches with an empty socket if it
+  // can.
+  void run_for(Nanos time) {
+    for (const Nanos end = now + time; now < end;) {
+      guard.set_half_full(socket.size() > kSocketPackets / 2);
+      std::vector<tap::Arrival> batch(socket.begin(),
+                                      socket.begin() + std::min(kBatchPackets, socket.size()));
+      socket.erase(socket.begin(), socket.begin() + batch.size());
+      const Nanos reading = kMicrosecond + batch.size() * 200;
+      guard.shed(batch, socket.empty(), now);
+      for (const tap::Arrival& arrival : batch) {
+        Chain& chain = arrival.datagram.data() == loud.datagram.data() ? loud : quiet;
+        --chain.lost;
+        ++chain.passed;
+        chain.longest_wait = std::max(chain.longest_wait, now - arrival.time);
+      }
+      let_pass(reading + batch.size() * kMicrosecond);
+    }
+  }
+
+  uint64_t lost(const Chain& chain) const {
+    return chain.lost - std::ranges::count(socket, chain.datagram.data(),
+                                           [](const tap::Arrival& each) { return each.datagram.data(); });
+  }
+
+  Nanos now = 0;
+  Chain loud{1, 2 * kMicrosecond};
+  Chain quiet{2, 20 * kMicrosecond};
+  std::deque<tap::Arrival> socket;
+  FloodGuard guard;
+};
+
+TEST_F(FloodGuardTest, AFloodCostsOnlyItsOwnChainPackets) {
+  loud.gap = 700;
+  run_for(kSecond / 2);
+  quiet.longest_wait = 0;
+  loud.passed = 0;
+  run_for(kSecond);
+  EXPECT_EQ(lost(quiet), 0);
+  EXPECT_LT(quiet.longest_wait, kMillisecond);
+  EXPECT_GT(lost(loud), 0);
+  EXPECT_GT(loud.passed, 600'000);
+}
+
+TEST_F(FloodGuardTest, TheBacklogOfAStallIsWorkedOffWhole) {
+  run_for(kSecond / 10);
+  let_pass(170 * kMillisecond);
+  run_for(kSecond);
+  EXPECT_EQ(lost(loud) + lost(quiet), 0);
+}
+
+TEST_F(FloodGuardTest, NothingIsShedOnceTheFloodIsOver) {
+  loud.gap = 700;
+  run_for(kSecond / 2);
+  loud.gap = 2 * kMicrosecond;
+  run_for(kSecond / 5);
+  const uint64_t in_flood = lost(loud);
+  let_pass(20 * kMillisecond);
+  run_for(kSecond / 2);
+  EXPECT_FALSE(guard.flooded());
+  EXPECT_EQ(lost(loud), in_flood);
+}
+
+}  // namespace
+}  // namespace cw::node
