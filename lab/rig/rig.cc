@@ -12,6 +12,7 @@ Rig::Rig(const Settings& settings)
       path_(world_, settings, 1),
       chain_(sim_chain(1, path_.layout(), settings.flows, settings.seed)) {
   for (size_t place = 0; place < path_.places(); ++place) add_tap(place);
+  chain_.set_added_at(path_.now());
   ledger_.now = [this] { return path_.now(); };
   verifier_ = &world_.add("verifier:1", [this](sim::Process& process) {
     auto program = std::make_shared<SimVerifier>(process, ledger_);
@@ -29,7 +30,9 @@ void Rig::add_tap(size_t place) {
         process, sim_tap_role(place, path_.layout()), sim_tap_name(place),
         [this, &process](const SimTap::Sent& sent) { path_.on_sent(process, sent); },
         SimTap::Sizes{.log_bytes = log_bytes});
-    program->set_chain(chain_);
+    pb::Chain settings = chain_;
+    settings.set_remembered(verifier_ != nullptr);
+    program->set_chain(settings);
     return program;
   });
   path_.add_tap(added, sim_tap_name(place) + ":2");

@@ -25,8 +25,9 @@ Agent::Agent(Runtime& runtime, pb::NodeSpec self, std::vector<std::string> ledge
 
 void Agent::start(const std::string& cache) {
   if (!cache.empty()) {
-    const auto saved = parse_message<pb::SyncUpdate>(cache);
+    auto saved = parse_message<pb::SyncUpdate>(cache);
     if (saved && saved->format() == kFormat) {
+      for (pb::ChainRecord& record : *saved->mutable_chains()) record.mutable_chain()->set_remembered(true);
       learn(*saved);
     } else {
       spdlog::warn("{}: the saved settings are unreadable, so they must come from the cluster", self_.name());

@@ -53,6 +53,7 @@ void take_effect(Edit edit, pb::ChainRecord record, pb::Chain chain) {
 
   std::string what = describe_change(record.chain(), chain);
   chain.set_key(record.chain().key());
+  chain.set_added_at(record.chain().added_at());
   *record.mutable_chain() = std::move(chain);
   put_with_history(edit, std::move(record), std::move(what));
 }
@@ -86,6 +87,7 @@ void add_chain(Edit edit, pb::Chain chain) {
   chain.set_id(edit.state.chains().size() + 1);
   chain.set_version(new_version(record));
   chain.set_key(new_key(edit, chain));
+  chain.set_added_at(edit.command.time());
   *record.mutable_chain() = std::move(chain);
   put_with_history(edit, std::move(record), "chain added");
 }

@@ -8,10 +8,11 @@ namespace cw::tap {
 Logs::Logs(Role role, uint64_t seed, size_t budget_bytes)
     : role_(role), budget_bytes_(budget_bytes), random_(seed), boot_(random_()) {}
 
-Log& Logs::begin(LogKey key, uint32_t settings_version, Nanos since) {
+Log& Logs::begin(LogKey key, uint32_t settings_version, Nanos since, bool follows) {
   end(key);
-  const LogStart start{
-      .log = std::max<LogId>(random_(), 1), .settings_version = settings_version, .since = since};
+  const LogStart start{.log = (std::max<LogId>(random_(), 2) & ~LogId{1}) | (follows ? 1 : 0),
+                       .settings_version = settings_version,
+                       .since = since};
   Log& log = *(logs_[number_of(key)] = std::make_unique<Log>(*this, key, start));
   changed(key);
   return log;

@@ -29,7 +29,8 @@ class Logs {
   Logs& operator=(const Logs&) = delete;
 
   // Begins a log with a new id, in place of any that has this key. It lives until it is replaced or ended.
-  Log& begin(LogKey key, uint32_t settings_version, Nanos since);
+  // `follows` is for follows_another().
+  Log& begin(LogKey key, uint32_t settings_version, Nanos since, bool follows = false);
   void end(LogKey key);
   Log* find(LogKey key);
 

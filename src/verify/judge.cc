@@ -99,7 +99,7 @@ std::vector<Verdict> Judge::decide(const Progress& progress, size_t most_bytes) 
     Case& first = cases_.front();
     if (first.type == Case::Type::kNewLog) {
       const bool changed = mark_.settings_version != settings_version_;
-      if (mark_.log != 0 && mark_.log != first.log) {
+      if (mark_.log != first.log && (mark_.log != 0 || tap::follows_another(first.log))) {
         close_log(first, changed ? Reason::kSettingsChanged : Reason::kTaggerRestarted, verdicts);
       }
       if (mark_.log != first.log) {
@@ -223,7 +223,7 @@ void Judge::close_log(const Case& next, Reason reason, std::vector<Verdict>& ver
   verdicts.push_back({.log = mark_.log,
                       .flow = kPoolFlow,
                       .block = mark_.next_pool_block,
-                      .first_time = std::min(mark_.last_time, until),
+                      .first_time = mark_.last_time == 0 ? until : std::min(mark_.last_time, until),
                       .last_time = until,
                       .settings_version = mark_.settings_version,
                       .reason = reason,

@@ -106,6 +106,8 @@ void OwnedChain::take_saved(const SavedChain& saved) {
     return;
   }
   mark_ = *mark;
+  if (mark_ == Mark())
+    mark_ = {.settings_version = 1, .last_time = settings_.added_at() / kMillisecond * kMillisecond};
   checkpoint_ = *checkpoint;
   patient_since_ = host_.runtime.now();
   outbox_.emplace(host_.sink, settings_.id(), saved,

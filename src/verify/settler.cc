@@ -42,7 +42,9 @@ Trace Settler::take(const Match& match) {
     Story& story = ends_.stories.of(trace.story);
     // A tap on the way that was blind may have had other settings, and sent it elsewhere by those.
     const Points watched = story.missed >> (ends_.point + 1);
-    if (watched != 0 && std::has_single_bit(watched + 1)) {
+    if (ends_.below.segment_of(match.place).first <= ends_.doubts.old_packets_until) {
+      story.events.push_back({.excuse = Reason::kLateOrInjected, .point = ends_.point});
+    } else if (watched != 0 && std::has_single_bit(watched + 1)) {
       story.events.push_back({.kind = Kind::kReroute, .point = ends_.point, .missed = story.missed});
     } else {
       story.events.push_back({.excuse = Reason::kTapBlind, .point = static_cast<uint8_t>(ends_.point + 1)});

@@ -169,6 +169,20 @@ TEST(LostLogs, AnOpenEndedRecordCoversALogThatHadNoVerdict) {
   EXPECT_THAT(rig.finish().wrong, testing::IsEmpty());
 }
 
+TEST(LostLogs, AnOpenEndedRecordCoversAFirstLogThatNoVerifierRead) {
+  for (const bool restart : {true, false}) {
+    Rig rig({.rate = 100, .start_up = 0});
+    rig.verifier().kill();
+    rig.run_traffic(8 * kSecond);
+    restart ? rig.tap(0).restart() : rig.change_key(kMillisecond);
+    rig.run_traffic(kSecond);
+    rig.verifier().start();
+    EXPECT_THAT(rig.finish().wrong, testing::IsEmpty());
+    ASSERT_FALSE(rig.verdicts().empty());
+    EXPECT_EQ(rig.verdicts().front().reason, restart ? Reason::kTaggerRestarted : Reason::kSettingsChanged);
+  }
+}
+
 TEST(LostLogs, TamperingWhoseEvidenceHasGoneDoesNotStopTheChain) {
   Rig rig({.rate = 2000, .flows = pb::FLOWS_CHAIN});
   rig.log_bytes = 80'000;
