@@ -1,6 +1,8 @@
 #include "cli/up.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <csignal>
 
@@ -40,10 +42,25 @@ Status write_default_settings(const node::DataFolder& data, uint16_t first_port)
   return usable;
 }
 
+// Root's files in a service's folder would lock the service out, so root does `work` as the folder's owner.
+Status as_owner_of(const fs::path& folder, const std::function<Status()>& work) {
+  struct stat owner{};
+  if (geteuid() != 0 || stat(folder.c_str(), &owner) != 0 || owner.st_uid == 0) return work();
+  const gid_t group = getegid();
+  const Error refused = fail(Code::kIo, "cannot act as the owner of {}", folder.string());
+  Status done = setegid(owner.st_gid) == 0 && seteuid(owner.st_uid) == 0 ? work() : refused;
+  return seteuid(0) == 0 && setegid(group) == 0 ? done : refused;
+}
+
 struct ClusterFlags {
   std::string settings;
   std::string data_dir;
   uint16_t first_port = 0;
+  bool runs_nodes = false;  // They write as this user, and so set-up does too.
+
+  Status write_to(const node::DataFolder& data, const std::function<Status()>& work) const {
+    return runs_nodes ? work() : as_owner_of(data.root, work);
+  }
 
   void add_to(CLI::App& command) {
     auto* file =
@@ -63,7 +80,9 @@ struct ClusterFlags {
       if (exists(data.authority(), ignored)) {
         return fail(Code::kInvalid, "{} was set up from a settings file; name that file", data.root.string());
       }
-      const Status written = write_default_settings(data, first_port ? first_port : node::kDefaultFirstPort);
+      const Status written = write_to(data, [&] {
+        return write_default_settings(data, first_port ? first_port : node::kDefaultFirstPort);
+      });
       if (!written) return written.error();
     }
     auto read = node::read_settings(settings.empty() ? data.settings() : fs::path(settings));
@@ -78,7 +97,8 @@ struct ClusterFlags {
   Result<node::Settings> set_up() const {
     auto cluster = read();
     if (!cluster) return cluster;
-    if (Status made = node::set_up(*cluster); !made) return made.error();
+    const Status made = write_to(cluster->data, [&] { return node::set_up(*cluster); });
+    if (!made) return made.error();
     if (node::founding_changed(*cluster)) {
       fmt::print(
           stderr,
@@ -138,7 +158,8 @@ sigset_t block_stop_signals() {
   return signals;
 }
 
-Result<int> up(const ClusterFlags& flags, const std::vector<std::string>& hosts) {
+Result<int> up(ClusterFlags flags, const std::vector<std::string>& hosts) {
+  flags.runs_nodes = true;
   const auto settings = flags.set_up();
   if (!settings) return settings.error();
   const sigset_t stop_signals = block_stop_signals();

@@ -1,6 +1,8 @@
 #include "node/supervisor.h"
 
 #include <gmock/gmock.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <csignal>
 
@@ -159,6 +161,19 @@ TEST_F(Up, TakesTheSameFirstPortAgainButNoOther) {
   ASSERT_EQ(init(first_port), 0);
   EXPECT_EQ(init(first_port), 0);
   EXPECT_NE(init(first_port + 1), 0);
+}
+
+TEST_F(Up, RootSetsUpAFolderForItsOwner) {
+  constexpr uid_t kService = 4242;
+  fs::create_directory(data.root);
+  fs::permissions(folder.path(), fs::perms::others_exec, fs::perm_options::add);
+  if (chown(data.root.c_str(), kService, kService) != 0) GTEST_SKIP() << "this needs root";
+  ASSERT_EQ(init(first_port), 0);
+  for (const fs::path& path : fs::recursive_directory_iterator(data.root)) {
+    struct stat file{};
+    ASSERT_EQ(stat(path.c_str(), &file), 0);
+    EXPECT_EQ(file.st_uid, kService) << path;
+  }
 }
 
 TEST_F(Up, KeepsTheTapsRunningBesideALedgerThatCannotStart) {
