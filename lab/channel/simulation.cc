@@ -40,7 +40,7 @@ class Simulation : tap::RunSink {
                figures_),
         tagger_(*this, options_for(scenario)),
         chain_(tagger_.open(settings_for(scenario, seed), seed | 1)),
-        replay_(tagger_, std::bind_front(&Simulation::cross, this), std::max<Nanos>(scenario.tick, 1)) {}
+        replay_(tagger_, std::bind_front(&Simulation::leave, this), std::max<Nanos>(scenario.tick, 1)) {}
 
   Figures run(const Traffic& traffic) {
     Nanos now = 0;
@@ -48,7 +48,8 @@ class Simulation : tap::RunSink {
     for (auto arrival = traffic(); arrival && arrival->time < duration_ + kRunOut; arrival = traffic()) {
       now = arrival->time;
       for (; next_pull <= now; next_pull += kPullEvery) pull(next_pull);
-      replay_.arrive(chain_, arrival->packet, now, now);
+      replay_.run_until(now);
+      replay_.arrive(chain_, arrival->packet, {now, scenario_.strip_timing ? cross(now) : Crossing{}}, now);
     }
     tagger_.close(chain_, std::max(now, replay_.drain()));
     judge_.finish();
@@ -63,6 +64,21 @@ class Simulation : tap::RunSink {
   }
 
  private:
+  struct Crossing {
+    Passage::End end = Passage::End::kLost;
+    Nanos time = 0;
+  };
+
+  struct Arrived {
+    Nanos time = 0;
+    Crossing unheld;  // Only if the timing is stripped: what it would have met without the tagger.
+  };
+
+  Crossing cross(Nanos time) {
+    const Passage& passage = path_.cross(time);
+    return {passage.end, passage.times.empty() ? time : passage.times.back()};
+  }
+
   void pull(Nanos now) {
     replay_.run_until(now);
     tagger_.close_run(chain_);
@@ -71,15 +87,14 @@ class Simulation : tap::RunSink {
     if (noise_us && !scenario_.planned_noise_us) tagger_.set_noise(chain_, *noise_us);
   }
 
-  void cross(Nanos arrived, const packet::Digested& packet, Nanos departure) {
-    figures_.added_delay.add(departure - arrived);
-    figures_.longest_delay = std::max(figures_.longest_delay, departure - arrived);
+  void leave(const Arrived& arrived, const packet::Digested& packet, Nanos departure) {
+    figures_.added_delay.add(departure - arrived.time);
+    figures_.longest_delay = std::max(figures_.longest_delay, departure - arrived.time);
 
     Fate fate{.sent = packet.digest, .received = packet.digest, .tag = packet.tag, .departure = departure};
-    const Passage& passage = path_.cross(scenario_.strip_timing ? std::max(arrived, entered_) : departure);
-    entered_ = std::max(arrived, entered_);
+    const Crossing passage = scenario_.strip_timing ? arrived.unheld : cross(departure);
     if (passage.end == Passage::End::kDelivered) {
-      fate.exit_time = on_other_clock(passage.times.back(), scenario_.drift_ppm, seed_);
+      fate.exit_time = on_other_clock(passage.time, scenario_.drift_ppm, seed_);
       if (random_.chance(scenario_.altered)) fate.received = random_.bits() & kDigestMask;
     } else if (passage.end == Passage::End::kLost || !scenario_.evidence) {
       fate.received = 0;
@@ -108,10 +123,9 @@ class Simulation : tap::RunSink {
   tap::RunCodec codec_{0};
   std::string encoded_;
   std::vector<Fate> fates_;  // Of the packets that are in no closed run yet.
-  Nanos entered_ = 0;
   tap::Tagger tagger_;
   tap::TaggedChain& chain_;
-  tap::TaggerReplay<Nanos> replay_;
+  tap::TaggerReplay<Arrived> replay_;
 };
 
 }  // namespace

@@ -9,7 +9,8 @@ namespace cw::cli {
 namespace {
 
 constexpr std::string_view kMagic = "CWMANIF";
-constexpr uint8_t kVersion = 1;
+constexpr uint8_t kVersion = 2;
+constexpr uint8_t kPulledVersion = 1;  // The same records, but see timing::Plan::pulled.
 constexpr size_t kKeyCheckSize = 8;
 
 // A record is its length, a CRC-32 of its bytes, and the bytes. An empty one ends the file.
@@ -22,6 +23,13 @@ std::string key_check(const Key& key) {
 
 uint32_t checksum(std::string_view record) {
   return crc32_z(1, reinterpret_cast<const Bytef*>(record.data()), record.size());
+}
+
+void mark_pulled(tap::Manifest& manifest) {
+  if (manifest.round) manifest.round->plan.pulled = true;
+  for (tap::Opened& opened : manifest.opened) {
+    if (opened.own_lane) opened.own_lane->pulled = true;
+  }
 }
 
 }  // namespace
@@ -80,9 +88,10 @@ Status ManifestReader::read_header(const Key& key) {
   if (!file_.read(start.data(), start.size()) || !start.starts_with(kMagic)) {
     return fail(Code::kInvalid, "{} is not a manifest; `chainwitness tag --manifest` writes one", path_);
   }
-  if (const uint8_t version = start.back(); version != kVersion) {
-    return fail(Code::kInvalid, "{} is a manifest of version {}; this program reads version {}", path_,
-                version, kVersion);
+  version_ = start.back();
+  if (version_ != kVersion && version_ != kPulledVersion) {
+    return fail(Code::kInvalid, "{} is a manifest of version {}; this program reads up to version {}", path_,
+                version_, kVersion);
   }
 
   const Result<std::string> record = read_record();
@@ -123,6 +132,7 @@ Result<std::optional<tap::Run>> ManifestReader::next() {
   Reader in(*record);
   tap::Run run = codec_.read(in);
   if (!in.ok() || !in.done()) return damaged();
+  if (version_ == kPulledVersion) mark_pulled(run.manifest);
   return std::optional(std::move(run));
 }
 

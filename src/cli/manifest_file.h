@@ -57,6 +57,7 @@ class ManifestReader {
   std::ifstream file_;
   ManifestHeader header_;
   tap::RunCodec codec_{0};
+  uint8_t version_ = 0;
   bool ended_ = false;
 };
 

@@ -10,8 +10,8 @@ constexpr Nanos kOverloadWait = 2 * kMillisecond;
 
 constexpr size_t kPrefetchLead = 16;  // Packets.
 
-constexpr Nanos kTickSamples = 64;
-constexpr Nanos kLongestTickSample = 4;  // In ticks, so that one stall is not taken for a slow pace.
+constexpr Nanos kTickSteps = 512;
+constexpr Nanos kPromptPerLate = 9;  // Turns that are within the measured tick, for each that is not.
 
 // Packets between two addresses keep their order. That holds fragments, which have no ports, in place too.
 uint64_t order_of(ChainId chain, const Connection& connection) {
@@ -42,7 +42,10 @@ struct EntryTap::EntryChain : Chain {
 };
 
 EntryTap::EntryTap(const TapOptions& options, Outlet& outlet)
-    : Tap(options, outlet), tagger_(*this, {.tick = options.tick}), planned_tick_(options.tick) {}
+    : Tap(options, outlet),
+      tagger_(*this, {.tick = options.tick}),
+      planned_tick_(options.tick),
+      tick_(options.tick) {}
 
 std::unique_ptr<Tap::Chain> EntryTap::begin(const pb::Chain& settings, const Key& key, const Place& /*place*/,
                                             Nanos now) {
@@ -80,7 +83,7 @@ void EntryTap::handle(Side side, std::span<const Arrival> arrivals, Nanos now) {
   tagger_.set_overloaded(!arrivals.empty() && now - arrivals.front().time > kOverloadWait);
   const Nanos deadline = tagger_.next_deadline();
   tagger_.release(now, due_);
-  if (!due_.empty()) measure_tick(now - deadline, now - last_handled_);
+  if (!due_.empty()) measure_tick(now - deadline);
   const Nanos earliest = std::exchange(last_handled_, now);
   send_due();
   for_each_packet<EntryChain>(
@@ -95,11 +98,11 @@ void EntryTap::handle(Side side, std::span<const Arrival> arrivals, Nanos now) {
 }
 
 // Under load, turns outlast the tick and carriers leave later than planned. The verifier cannot report that
-// as noise, since it measures from departure. A carrier is half a turn late on average.
-void EntryTap::measure_tick(Nanos lateness, Nanos turn) {
-  const Nanos sample = std::min({2 * lateness, turn, kLongestTickSample * std::max(tick_, planned_tick_)});
-  tick_ += (sample - tick_) / kTickSamples;
-  tagger_.set_tick(std::max(tick_, planned_tick_));
+// as noise, since it measures from departure. This follows a high quantile, which one stall hardly moves.
+void EntryTap::measure_tick(Nanos lateness) {
+  const Nanos step = std::max<Nanos>(tick_ / kTickSteps, 1);
+  tick_ = std::max(planned_tick_, lateness > tick_ ? tick_ + kPromptPerLate * step : tick_ - step);
+  tagger_.set_tick(tick_);
 }
 
 void EntryTap::take(EntryChain& chain, const packet::Digested& packet, Bytes datagram, Nanos now) {

@@ -37,7 +37,7 @@ class EntryTap : public Tap, private RunSink {
   void run_began(ChainId chain) override;
   void append(ChainId chain, Run run, const PackedPackets& packets) override;
 
-  void measure_tick(Nanos lateness, Nanos turn);
+  void measure_tick(Nanos lateness);
   void take(EntryChain& chain, const packet::Digested& packet, Bytes datagram, Nanos now);
   void send(EntryChain& chain, const packet::Digested& packet, Bytes datagram);
   void send_due();
@@ -45,7 +45,7 @@ class EntryTap : public Tap, private RunSink {
 
   Tagger tagger_;
   Nanos planned_tick_;
-  Nanos tick_ = 0;  // As measured.
+  Nanos tick_;  // As measured.
   Nanos last_handled_ = 0;
   std::vector<Held> held_;  // By ticket.
   std::vector<Tagger::Ticket> free_tickets_;

@@ -26,8 +26,8 @@ constexpr float kLeastDelayDoubt = 80 * kMicrosecond;
 constexpr float kWideSpread = 2;
 constexpr std::array<float, 3> kPriorFit = {28, 3, 1};
 
-// The verifier cannot tell exactly which candidates the tagger counted.
-constexpr float kSpareShare = 1.5F;
+// The verifier cannot tell which candidates the tagger counted, and an overloaded one passes many over.
+constexpr float kSpareShare = 3;
 constexpr float kSpareCarriers = 16;
 
 // Four partial sums, which the compiler turns into vector instructions.
@@ -57,7 +57,8 @@ Decoder::Decoder(const Keys& /*keys*/, const Mac& mac, const Plan& plan, double 
 }
 
 void Decoder::use_period(uint32_t period_us) {
-  shape_ = Shape(period_us, candidates_.plan().noise_us);
+  const Plan& plan = candidates_.plan();
+  shape_ = plan.pulled ? Shape::pulled(period_us, plan.noise_us) : Shape(period_us, plan.noise_us);
   narrow_ = &Density::nearest(shape_.spread());
   wide_ = &Density::nearest(shape_.spread() * kWideSpread);
   stakes_.fill(kFirstStake / kOffsets);
@@ -69,8 +70,8 @@ void Decoder::use_period(uint32_t period_us) {
 void Decoder::expect_delay(Nanos delay) {
   expected_delay_ = delay;
   const float doubt = std::hypot(kDelayDoubt * candidates_.plan().noise_us * kMicrosecond, kLeastDelayDoubt);
-  const Nanos shortfall = (shape_.period() - shape_.longest_hold()) / 2;  // Of a carrier from its phase.
-  const float* odds = Density::nearest(doubt / shape_.period()).at(shape_.residue(delay - shortfall, 0));
+  const float* odds =
+      Density::nearest(doubt / shape_.period()).at(shape_.residue(delay - shape_.shortfall(), 0));
   const float total = sum_over_offsets([&](size_t i) { return odds[i]; });
   for (size_t i = 0; i < kOffsets; ++i) {
     stakes_[i] = (1 - bank_) * std::lerp(1.0F / kOffsets, odds[i] / total, kTrustInDelay);

@@ -21,13 +21,19 @@ Nanos Modulator::schedule_candidate(const Offer& packet) {
   const std::optional<uint32_t> occurrence = candidates_.count(digest);
   if (!occurrence || !may_hold) return not_before;
 
-  const Nanos hold = (slow ? slow_shape_ : shape_).hold(now, symbol(mac_, digest, *occurrence));
-  const Nanos leaves = std::max(now + std::min(hold, limits_.max_hold), not_before);
+  const Shape& shape = slow ? slow_shape_ : shape_;
+  const Nanos earliest = std::max(now, not_before);
+  const Nanos latest = now + std::min(shape.longest_hold(), limits_.max_hold);
+  const uint32_t phase = symbol(mac_, digest, *occurrence);
+  Nanos leaves = shape.nearest(phase, earliest, std::max(earliest, latest));
+  // One that waits behind another and cannot reach its phase stays close behind, so that the decoder skips
+  // it.
+  if (not_before > now && !shape.is_near(leaves, phase)) leaves = not_before;
   const float independence = candidates_.independence(tag, leaves);
-  if (leaves == not_before) return leaves;
+  if (leaves == not_before) return not_before;
   progress_ += independence / (slow ? limits_.slow_needed : limits_.needed);
   last_carrier_ = std::max(last_carrier_, leaves);
-  return leaves;
+  return leaves == now ? not_before : leaves;
 }
 
 }  // namespace cw::timing

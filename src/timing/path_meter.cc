@@ -18,7 +18,10 @@ constexpr double kMemory = 2 * kSecond;
 constexpr double kFewestSamples = 64;
 constexpr double kMostSamples = 256;
 
+// A path that is far rougher than a tagger first plans for is reported sooner, though less exactly.
 constexpr uint64_t kSamplesToReport = 24;
+constexpr uint64_t kSamplesToWarn = 6;
+constexpr double kAlarmingStep = 400 * kMicrosecond;
 constexpr double kWorthReporting = 0.05;
 
 constexpr uint64_t kDelaySamples = 8;
@@ -57,7 +60,7 @@ void PathMeter::follow_delay(Nanos delay) {
 }
 
 std::optional<uint32_t> PathMeter::take_report() {
-  if (samples_ < kSamplesToReport) return std::nullopt;
+  if (samples_ < (mean_step_ > kAlarmingStep ? kSamplesToWarn : kSamplesToReport)) return std::nullopt;
   if (std::abs(mean_step_ - reported_step_) <= kWorthReporting * reported_step_) return std::nullopt;
   reported_step_ = mean_step_;
   return std::min<double>(mean_step_ / kMeanStepInDeviations / kMicrosecond, UINT32_MAX);

@@ -30,6 +30,10 @@ struct Plan {
   uint32_t patience_ms = 0;
   uint32_t slow_period_us = 0;
 
+  // Only in a manifest file of version 1, whose tagger moved each carrier a fixed share of the way to its
+  // phase.
+  bool pulled = false;
+
   bool operator==(const Plan&) const = default;
 };
 

@@ -79,7 +79,7 @@ Planner::Planner(Nanos max_delay, Nanos tick, uint32_t path_noise_us, int bits)
       bits_(bits) {
   const Nanos useful = std::min<Nanos>(max_hold_, kUsefulHold * noise_us_ * kMicrosecond);
   full_ = choose(useful);
-  gentle_ = choose(std::min(useful, std::max(kGentleHold - tick / 2, kGentleHold / 2)));
+  gentle_ = choose(std::min(useful, std::max(kGentleHold - tick, kGentleHold / 2)));
 }
 
 // Solves n * mean - kSureness * deviation * sqrt(n) = the bits needed.

@@ -9,21 +9,33 @@ namespace {
 constexpr uint32_t kMaxPeriodUs = 2'000'000;  // Keeps residue() within 64 bits, whatever a manifest says.
 constexpr double kUniformVariance = 1.0 / 12;
 
+// By how many standard deviations of the noise the period exceeds the longest hold.
+constexpr double kGuard = 4.5;
+
+Nanos guard_us(uint32_t noise_us) { return static_cast<Nanos>(kGuard * noise_us); }
+
 }  // namespace
 
-// The best pull is SNR / (1 + SNR), where the signal is the variance of the holds. Since the longest hold is
-// pull * period, the pull solves pull * (1 - pull) = 12 * (noise / period)^2. Below an SNR of 1 it stays 1/2.
+// The phases that are out of reach are missed by up to half of the guard, evenly.
 Shape::Shape(uint32_t period_us, uint32_t noise_us)
-    : period_(std::clamp(period_us, 1U, kMaxPeriodUs) * kMicrosecond) {
+    : period_(std::clamp(period_us, 1U, kMaxPeriodUs) * kMicrosecond),
+      longest_hold_(std::max<Nanos>(0, period_ - guard_us(noise_us) * kMicrosecond)) {
   const double noise = static_cast<double>(noise_us) * kMicrosecond / period_;
-  const double pull = 0.5 + std::sqrt(std::max(0.0, 0.25 - noise * noise / kUniformVariance));
-  pull_ = pull;
-  spread_ = std::sqrt(noise * noise + (1 - pull) * (1 - pull) * kUniformVariance);
+  const double missed = 1 - static_cast<double>(longest_hold_) / period_;
+  spread_ = std::sqrt(noise * noise + missed * missed * missed * kUniformVariance);
+}
+
+Shape Shape::pulled(uint32_t period_us, uint32_t noise_us) {
+  Shape shape(period_us, noise_us);
+  const double noise = static_cast<double>(noise_us) * kMicrosecond / shape.period_;
+  const double missed = 0.5 - std::sqrt(std::max(0.0, 0.25 - noise * noise / kUniformVariance));
+  shape.shortfall_ = static_cast<int32_t>(missed * shape.period_ / 2);
+  shape.spread_ = std::sqrt(noise * noise + missed * missed * kUniformVariance);
+  return shape;
 }
 
 uint32_t Shape::period_for(uint32_t hold_us, uint32_t noise_us) {
-  const double hold = std::max(hold_us, 1U);
-  return hold + std::min(hold, static_cast<double>(noise_us) * noise_us / kUniformVariance / hold);
+  return std::max(hold_us, 1U) + guard_us(noise_us);
 }
 
 uint32_t Shape::residue(Nanos time, uint32_t symbol) const {
@@ -32,9 +44,16 @@ uint32_t Shape::residue(Nanos time, uint32_t symbol) const {
   return static_cast<uint32_t>((phase << 32) / period_) - symbol;
 }
 
-Nanos Shape::hold(Nanos time, uint32_t symbol) const {
-  const uint32_t to_go = -residue(time, symbol);
-  return static_cast<Nanos>(pull_ * 0x1p-32 * to_go * period_);
+bool Shape::is_near(Nanos time, uint32_t symbol) const {
+  const Nanos miss = static_cast<int32_t>(residue(time, symbol)) * period_ >> 32;
+  return std::abs(miss) <= (period_ - longest_hold_) / 4;
+}
+
+Nanos Shape::nearest(uint32_t symbol, Nanos earliest, Nanos latest) const {
+  const uint32_t to_go = -residue(earliest, symbol);
+  const Nanos phase = earliest + (to_go * period_ >> 32);
+  if (phase <= latest) return phase;
+  return phase - latest < earliest - (phase - period_) ? latest : earliest;
 }
 
 }  // namespace cw::timing

@@ -8,29 +8,37 @@ namespace cw::timing {
 
 // What follows from a period and the noise planned for.
 //
-// A carrier is moved only the share `pull` of the way to its phase (distortion compensation). For a given
-// longest hold that allows a longer period, at the price of some noise of the tagger's own.
+// The period is longer than the longest hold, by a few standard deviations of the noise. A carrier leaves at
+// its phase if it can wait that long, and otherwise as near to it as it may: at once, or at the last moment.
 class Shape {
  public:
   Shape(uint32_t period_us, uint32_t noise_us);
 
+  // For reading a Plan that is `pulled`.
+  static Shape pulled(uint32_t period_us, uint32_t noise_us);
+
   // The best period that holds no carrier longer than `hold_us`.
   static uint32_t period_for(uint32_t hold_us, uint32_t noise_us);
 
-  // How long a packet that is ready at `time` waits to spell `symbol`.
-  Nanos hold(Nanos time, uint32_t symbol) const;
+  // The time from `earliest` to `latest` that is nearest to the phase `symbol`.
+  Nanos nearest(uint32_t symbol, Nanos earliest, Nanos latest) const;
+
+  // Whether `time` misses the phase by no more than about the noise.
+  bool is_near(Nanos time, uint32_t symbol) const;
 
   // How far `time` is past the phase `symbol`, in 2^-32ths of the period.
   uint32_t residue(Nanos time, uint32_t symbol) const;
 
   // The standard deviation of a carrier's phase at the exit, as a share of the period.
   float spread() const { return spread_; }
+  Nanos shortfall() const { return shortfall_; }  // How early a carrier is, on average.
   Nanos period() const { return period_; }
-  Nanos longest_hold() const { return pull_ * period_; }
+  Nanos longest_hold() const { return longest_hold_; }
 
  private:
   Nanos period_;
-  float pull_;
+  Nanos longest_hold_;
+  int32_t shortfall_ = 0;
   float spread_;
 };
 

@@ -51,7 +51,8 @@ TEST(Channel, ABusyChainIsCoveredThroughJitterAsLargeAsItsHolds) {
 
 TEST(Channel, StrippedTimingOrAWrongKeyGivesNoCleanBlock) {
   for (const Scenario& scenario : {Scenario{.strip_timing = true}, Scenario{.wrong_key = true}}) {
-    for (const Figures& figures : {call(scenario), mix(scenario, 1000, 20 * kSecond)}) {
+    for (const Figures& figures :
+         {call(scenario), mix(scenario, 1000, 20 * kSecond), mix(scenario, 20'000, 10 * kSecond)}) {
       EXPECT_GT(figures.untouched.blocks, 100);
       EXPECT_EQ(figures.clean.blocks, 0);
     }

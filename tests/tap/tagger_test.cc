@@ -190,8 +190,9 @@ TEST(Tagger, ReleasingOneChainKeepsItsOrderAndLeavesTheOthersHeld) {
                              &tagger.open(default_chain(2, Key{}), 2)};
   for (TaggedChain* chain : chains) tagger.depart(*chain, {}, 0);
   tagger.tick(kSecond);
-  for (Tagger::Ticket ticket = 0; ticket < 6; ++ticket) {
-    ASSERT_TRUE(tagger.admit(*chains[ticket % 2], {.digest = ticket}, ticket, kSecond));
+  for (Tagger::Ticket ticket = 0, digest = 0; ticket < 6; ++digest) {  // Some carriers leave at once.
+    ASSERT_LT(digest, 20);
+    ticket += tagger.admit(*chains[ticket % 2], {.digest = digest}, ticket, kSecond) ? 1 : 0;
   }
   std::vector<Tagger::Ticket> due;
   tagger.release_chain(*chains[1], due);

@@ -60,13 +60,49 @@ TEST(Modulator, StopsOnceTheMacIsCarriedOrTooLate) {
     Modulator modulator =
         usual_planner().modulator(usual_planner().plan({}), random_mac(dice), packets[0].time);
     const auto count = std::ranges::count_if(packets, [&](const Sent& packet) {
-      return modulator.schedule({packet.digest, packet.tag, packet.time}) != kLongAgo;
+      const float before = modulator.progress();  // A carrier that leaves at once shows only here.
+      return modulator.schedule({packet.digest, packet.tag, packet.time}) != kLongAgo ||
+             modulator.progress() > before;
     });
     EXPECT_TRUE(modulator.done(packets.back().time));
     return count;
   };
   EXPECT_NEAR(held(kGap), usual_planner().fewest_carriers(), 1);
   EXPECT_EQ(held(kCarryLimit / 10), 10);
+}
+
+TEST(Modulator, AFollowerThatCannotReachItsPhaseStaysBehindItsLeader) {
+  Dice dice(5);
+  const Plan plan = plan_of(1000);
+  Modulator modulator(random_mac(dice), plan, {1000, 1000, kMaxDelay, kForever});
+  int moved = 0;
+  for (const Sent& packet : arrivals(1000, dice)) {
+    const Nanos leader = packet.time + kMaxDelay - 100 * kMicrosecond;
+    moved += modulator.schedule({packet.digest, packet.tag, packet.time, leader}) != leader;
+  }
+  EXPECT_NEAR(moved, 90, 40);  // 100 us of room and a miss of up to 250, in a period of 4 ms.
+}
+
+TEST(Shape, ACarrierLeavesAtItsPhaseOrAtTheNearerEnd) {
+  const Shape shape(4000, 250);
+  const auto hold_us = [&](double phase) {
+    return shape.nearest(phase * 0x1p32, 0, 3 * kMillisecond) / kMicrosecond;
+  };
+  EXPECT_EQ(hold_us(0.5), 2000);
+  EXPECT_EQ(hold_us(0.85), 3000);
+  EXPECT_EQ(hold_us(0.9), 0);
+}
+
+TEST(PathMeter, ReportsARoughPathSooner) {
+  const auto samples_to_report = [](Nanos step) {
+    PathMeter meter;
+    Nanos samples = 0;
+    for (; !meter.take_report(); ++samples)
+      meter.observe(samples * kSecond, samples * kSecond + samples % 2 * step);
+    return samples;
+  };
+  EXPECT_EQ(samples_to_report(250 * kMicrosecond), 24);
+  EXPECT_EQ(samples_to_report(kMillisecond), 6);
 }
 
 TEST(PathMeter, IgnoresDriftStallsAndNeighbours) {
