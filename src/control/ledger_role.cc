@@ -59,10 +59,12 @@ AgentHooks LedgerRole::agent_hooks(const Options& options) {
 }
 
 // Group 0 may need this node's vote before it can say who its members are, and an empty or old disk does not
-// say whether the node is one. If it is not, it leaves again.
+// say whether the node is one. If it is not, it leaves again. A full disk takes the blank replica
+// away, so the offer stands until the node has heard from the group.
 void LedgerRole::offer_a_vote() {
   if (agent_.directory().loaded()) return;
-  if (!host_.join(kControlGroup)) runtime_.after(kJoinUnasked, [this] { offer_a_vote(); });
+  if (!host_.status(kControlGroup)) (void)host_.join(kControlGroup);
+  runtime_.after(kJoinUnasked, [this] { offer_a_vote(); });
 }
 
 void LedgerRole::tick() {
