@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kNoBlock = SIZE_MAX;
 constexpr Nanos kRounding = 2 * kMicrosecond;
 constexpr Nanos kInjectionReach = 3 * kSecond;
+// Each injection takes its own block's finding before any reaches for a neighbour's.
+constexpr std::array<Nanos, 3> kReaches{0, 100 * kMillisecond, kInjectionReach};
 
 class Auditor {
  public:
@@ -30,12 +32,12 @@ class Auditor {
     deal_packets();
     std::vector<const History::Act*> inexact;
     for (const History::Act& act : history_.acts) inexact.push_back(&act);
-    // Each takes its own block's finding before any reaches for a neighbour's.
-    for (const Nanos reach : {Nanos{0}, kInjectionReach / 30, kInjectionReach})
+    for (const Nanos reach : kReaches)
       std::erase_if(inexact, [&](const History::Act* act) { return weigh_exact(*act, reach); });
     split_findings();
-    std::ranges::stable_partition(inexact,
-                                  [](const History::Act* act) { return act->kind == Kind::kInject; });
+    for (const Nanos reach : kReaches)
+      std::erase_if(inexact,
+                    [&](const History::Act* act) { return weigh_injection_as_other_kind(*act, reach); });
     for (const History::Act* act : inexact) weigh_inexact(*act);
     for (size_t block = 0; block < blocks_.size(); ++block) judge(block);
     return std::move(audit_);
@@ -190,16 +192,22 @@ class Auditor {
     return true;
   }
 
+  bool weigh_injection_as_other_kind(const History::Act& act, Nanos reach) {
+    if (act.kind != Kind::kInject || !use_findings_naming(act, reach)) return false;
+    audit_.acts[static_cast<size_t>(act.kind)] += {.done = 1, .tampered = 1};
+    return true;
+  }
+
   void weigh_inexact(const History::Act& act) {
     Audit::Acts& acts = audit_.acts[static_cast<size_t>(act.kind)];
     ++acts.done;
-    const bool named = use_findings_naming(act);
     if (act.kind == Kind::kInject) {
-      ++(named ? acts.tampered : acts.unknown);
-      if (!named && !excuse_injection(act))
+      ++acts.unknown;
+      if (!excuse_injection(act))
         audit_.wrong.push_back(fmt::format("inject at {} missed, {}", act.where, format_time(act.time)));
       return;
     }
+    use_findings_naming(act, kInjectionReach);
     const size_t block = block_of_[act.packet];
     const Verdict* verdict = block != kNoBlock ? &chain_.verdicts[block] : nullptr;
     if (verdict != nullptr) blocks_[block].touched = true;
@@ -222,10 +230,10 @@ class Auditor {
 
   // An act may be reported nearby as another kind, as when a tap was blind or a drop stood beside an
   // injection.
-  bool use_findings_naming(const History::Act& act) {
+  bool use_findings_naming(const History::Act& act, Nanos reach) {
     const auto use = [&](bool extra) {
       return std::ranges::any_of(tampered_, [&](size_t block) {
-        return near(act, block) && use_finding(block, [&](const Finding& finding) {
+        return near(act, block, reach) && use_finding(block, [&](const Finding& finding) {
                  return (finding.kind == Kind::kInject) == extra &&
                         (finding.connection ? finding.connection == act.connection
                                             : finding.where == act.where);

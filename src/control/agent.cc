@@ -65,7 +65,7 @@ void Agent::on_answer(const Result<pb::SyncUpdate>& update, Nanos asked_at) {
     failures_ = 1;
     return runtime_.after(kAskAgainPause, [this] { sync(); });
   }
-  if (update->redirected() && should_stay()) {
+  if (update->redirected() && !update->no_replica() && should_stay()) {
     return runtime_.after(sync_hold(self_.role()) / 2, [this] { sync(); });
   }
   if (update->redirected()) return try_elsewhere(update->leader());

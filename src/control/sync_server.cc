@@ -89,6 +89,7 @@ bool SyncServer::serves(pb::NodeSpec::Role role) const {
 pb::SyncUpdate SyncServer::redirect(pb::NodeSpec::Role role) const {
   pb::SyncUpdate update;
   update.set_redirected(true);
+  update.set_no_replica(!host_.status(kControlGroup));
   if (syncs_with_leader(role)) {
     update.set_leader(leader_);
   } else if (runtime_.now() - started_at_ < kStartingTime) {

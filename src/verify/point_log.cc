@@ -102,8 +102,8 @@ Nanos PointLog::deadline(Nanos time, Nanos limit) const {
   return deadline;
 }
 
-Nanos PointLog::before_stalls(Nanos from, Nanos to) const {
-  Nanos earliest = from;
+Nanos PointLog::stalled_from(Nanos from, Nanos to) const {
+  Nanos earliest = kForever;
   for (const tap::Lapse& lapse : lapses_) {
     if (lapse.kind == tap::Lapse::Kind::kStall && lapse.to >= from && lapse.to <= to + kClockError)
       earliest = std::min(earliest, lapse.from);

@@ -82,9 +82,8 @@ class PointLog {
   // When a wait that began at `time` ends, if the tap's own stalls do not count toward `limit`.
   Nanos deadline(Nanos time, Nanos limit) const;
 
-  // `from`, or the start of a stall of this tap that ended between the two times: a packet may have waited
-  // that long.
-  Nanos before_stalls(Nanos from, Nanos to) const;
+  // The earliest start of a stall of this tap that ended between the two times, or kForever.
+  Nanos stalled_from(Nanos from, Nanos to) const;
 
   void forget_lapses_before(Nanos time);
 

@@ -105,10 +105,9 @@ Nanos Settler::earliest_departure(Nanos arrival) const {
 // A ghost's time is where it was first seen, so it may have waited in any tap from here to there.
 bool Settler::up_was_blind(const Segment& segment, Nanos& stalled_from) const {
   const Nanos departure = earliest_departure(segment.first);
-  for (const PointLog* log : {&ends_.down, &ends_.up}) {
-    const Nanos from = std::min(departure, stalled_from - kClockError);
-    if (const Nanos stall = log->before_stalls(from, segment.last); stall < from) stalled_from = stall;
-  }
+  for (const PointLog* log : {&ends_.down, &ends_.up})
+    stalled_from = std::min(stalled_from,
+                            log->stalled_from(std::min(departure, stalled_from - kClockError), segment.last));
   return ends_.up.blind(std::min(departure, stalled_from), segment.last);
 }
 
