@@ -46,6 +46,7 @@ struct ChainVerifier::Parts {
   void add_exit_run(const tap::Run& run, Nanos offset) {
     TraceStream& stream = streams.back();
     const RunId id = logs.back().next_id();
+    exit_syncs.back().time = run.first + offset;
     std::ranges::transform(run.sightings, stream.extend(run.sightings.size()), [](const Sighting& sighting) {
       return Trace{.digest = sighting.digest,
                    .exit_time = sighting.time,

@@ -21,6 +21,7 @@ void Hop::begin(const RecentLosses::Saved& losses, Nanos earliest, Nanos latest)
 }
 
 void Hop::advance() {
+  settler_.renew_sync(std::min(ends_.up.cursor_time(), ends_.below.unread_from()));
   do {
     settler_.settle();
   } while (!ends_.up.runs().empty() && step());

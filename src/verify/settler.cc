@@ -356,6 +356,12 @@ void Settler::note_sync(Nanos time) {
   syncs_.push({ends_.above.end(), ends_.below.next_wanted(), next_run(), earliest_departure(time)});
 }
 
+void Settler::renew_sync(Nanos time) {
+  Sync& last = syncs_.back();
+  if (held_.empty() && last.above == ends_.above.end() && last.below == ends_.below.next_wanted())
+    last.time = std::max(last.time, earliest_departure(std::min(time, kForever / 2)));
+}
+
 const Settler::Sync& Settler::sync_before(uint64_t index) {
   while (syncs_.size() > 1 && syncs_[1].above <= index) syncs_.pop();
   return syncs_.front();

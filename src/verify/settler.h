@@ -43,6 +43,9 @@ class Settler {
   // Records a sync here, if this is one.
   void note_sync(Nanos time);
 
+  // Nothing that is still to be read precedes `time`. If the hop has been idle, its last sync is that recent.
+  void renew_sync(Nanos time);
+
   // The last sync at or before an index of the output. Earlier ones are forgotten.
   const Sync& sync_before(uint64_t index);
 
