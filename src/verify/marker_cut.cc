@@ -54,8 +54,9 @@ void narrow(const HopEnds& ends, Places& places) {
   } else {
     places.resize(marked);
   }
-  // Some are extra. No one can say which, but leaving as many over makes them count as strays.
-  if (places.size() > run.count) places.erase(places.begin() + run.count - 1, places.end() - 1);
+  // Some are extra. No one can say which, but leaving as many over makes them count as strays. They are the
+  // first, since the next run would take the last ones, and so pass the surplus on for ever.
+  if (places.size() > run.count) places.erase(places.begin(), places.end() - run.count);
 }
 
 }  // namespace

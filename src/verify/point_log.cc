@@ -43,19 +43,16 @@ void PointLog::ask_sums(RunId first, uint32_t count) {
 }
 
 void PointLog::ask_unasked_sums() {
-  for (Entry* entry = runs_.begin(); entry != runs_.end();) {
+  const auto was_asked = [](const Entry& entry) { return entry.sum_state != SumState::kUnasked; };
+  for (Entry* entry = std::partition_point(runs_.begin(), runs_.end(), was_asked); entry != runs_.end();) {
     const RunId first = entry->id;
     const RunId beyond{first.life, first.number + kMostSums};
     uint32_t count = 0;
-    for (; entry != runs_.end() && entry->id < beyond && entry->sum_state == SumState::kUnasked; ++entry) {
+    for (; entry != runs_.end() && entry->id < beyond; ++entry) {
       entry->sum_state = SumState::kAsked;
       count = entry->id.number - first.number + 1;
     }
-    if (count > 0) {
-      ask_sums(first, count);
-    } else {
-      ++entry;
-    }
+    ask_sums(first, count);
   }
 }
 
@@ -71,13 +68,17 @@ void PointLog::answer(tap::Evidence evidence) {
     }
     return;
   }
-  for (Entry& entry : runs_) {
-    const uint64_t index = entry.id.number - question.run;
-    if (entry.sum_state != SumState::kAsked || log_of(entry.id) != question.log || index >= question.sums) {
-      continue;
+  for (uint32_t life = 0; life < logs_.size(); ++life) {
+    if (logs_[life] != question.log) continue;
+    const auto from = [&](uint64_t run) {
+      return std::ranges::lower_bound(runs_, RunId{life, run}, {}, &Entry::id);
+    };
+    for (Entry& entry : std::span(from(question.run), from(question.run + question.sums))) {
+      if (entry.sum_state != SumState::kAsked) continue;
+      const uint64_t index = entry.id.number - question.run;
+      entry.sum_state = index < evidence.sums.size() ? SumState::kKnown : SumState::kGone;
+      if (index < evidence.sums.size()) entry.run.sum = evidence.sums[index];
     }
-    entry.sum_state = index < evidence.sums.size() ? SumState::kKnown : SumState::kGone;
-    if (index < evidence.sums.size()) entry.run.sum = evidence.sums[index];
   }
 }
 

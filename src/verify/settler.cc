@@ -235,7 +235,7 @@ bool Settler::pair_with_lost(const Trace& ghost, const Segment& segment) {
   if (best == lost_.end()) return false;
 
   touched_through_ = std::max(touched_through_, holder_of(best->second.serial)->serial);
-  Trace& trace = first_copy_in_place_of(best->second.serial);
+  Trace& trace = first_copy_in_place_of(best->second);
   lost_.erase(best);
   losses_.claim(trace.digest);
   Story downstream = ghost.story != 0 ? ends_.stories.take(ghost.story) : Story{};
@@ -248,18 +248,18 @@ bool Settler::pair_with_lost(const Trace& ghost, const Segment& segment) {
 
 // Of identical packets the first took the copy that arrived. If that came after the ghost, it was the later
 // one's, and the two change places.
-Trace& Settler::first_copy_in_place_of(uint64_t lost) {
+Trace& Settler::first_copy_in_place_of(const Lost& lost) {
   const auto trace_of = [this](uint64_t serial) -> Trace& {
     Held& held = *holder_of(serial);
     return held.traces[serial - held.serial];
   };
-  for (uint64_t serial = std::max(last_taker_ + 1, held_.front().serial); serial < lost; ++serial) {
+  for (uint64_t serial = std::max(last_taker_ + 1, held_.front().serial); serial <= lost.after; ++serial) {
     Trace& copy = trace_of(serial);
-    if (copy.digest != trace_of(lost).digest || !copy.delivered()) continue;
-    std::swap(copy, trace_of(lost));
+    if (copy.digest != trace_of(lost.serial).digest || !copy.delivered()) continue;
+    std::swap(copy, trace_of(lost.serial));
     return copy;
   }
-  return trace_of(lost);
+  return trace_of(lost.serial);
 }
 
 void Settler::place(const Trace& ghost, const Segment& segment) {

@@ -32,7 +32,11 @@ class Driver {
   Status status_;               // The first error. After it, every input reads as ended.
 };
 
-Driver::Driver(const Recording& recording) : verifier_(recording.chain, {.eager = true}) {
+// The mark says that no other log came before this one, whatever its id.
+Driver::Driver(const Recording& recording)
+    : verifier_(
+          recording.chain,
+          {.eager = true, .mark = {.log = recording.log, .settings_version = Stage::kSettingsVersion}}) {
   tagger_ = std::make_unique<TaggerStage>(
       verifier_, recording.log, [this, &recording] { return read(recording.manifest); },
       recording.entry ? steady(recording.entry) : nullptr, announce_after(0));

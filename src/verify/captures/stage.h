@@ -11,6 +11,8 @@ namespace cw::verify {
 // Stands in for the tap at one point of the chain, and feeds the verifier from files.
 class Stage {
  public:
+  static constexpr uint32_t kSettingsVersion = 1;
+
   // Passes a landmark to the stages that follow.
   using Announce = std::function<void(Landmark)>;
 
@@ -46,8 +48,6 @@ class Stage {
     covered_ = kForever;
     verifier_.progress(point_, kForever);
   }
-
-  static constexpr uint32_t kSettingsVersion = 1;
 
   ChainVerifier& verifier_;
   size_t point_;
