@@ -24,6 +24,7 @@ std::string state_of(const pb::NodeStatus& node) {
   std::string state = "up";
   if (!node.up()) state = node.has_silent_ms() ? "DOWN for " + format_ms(node.silent_ms()) : "DOWN";
   if (node.max_lag_ms() > kBehindMs) state += ", BEHIND";
+  if (node.disk_full()) state += ", DISK FULL";
   if (node.record().draining()) state += node.safe_to_stop() ? ", drained" : ", draining";
   return state;
 }

@@ -43,6 +43,7 @@ void keep_replicas(raft::Host& host, const Directory& directory, const pb::NodeS
 }
 
 void report_replicas(const raft::Host& host, const Directory& directory, pb::NodeReport& report) {
+  report.set_disk_full(!host.health());  // Any other failure of the disk stops the node.
   for (const auto& [id, group] : directory.groups()) {
     const auto status = host.status(id);
     if (!status) continue;

@@ -33,6 +33,7 @@ Roster::Entry& Roster::note(const std::string& node, bool first, uint64_t revisi
   entry.heard_at = now;
   entry.revision = revision;
   entry.max_lag_ms = report.max_lag_ms();
+  entry.disk_full = report.disk_full();
   entry.replicas.assign(report.replicas().begin(), report.replicas().end());
   entry.finished.assign(report.finished().begin(), report.finished().end());
   entry.unreached.assign(report.unreached().begin(), report.unreached().end());

@@ -32,6 +32,7 @@ class Roster {
     Nanos up_since = 0;
     uint64_t revision = 0;  // That the node knows.
     uint32_t max_lag_ms = 0;
+    bool disk_full = false;
     const Relay* relay = nullptr;  // Null if it was heard directly.
     std::vector<pb::ReplicaReport> replicas;
     std::vector<ChainId> finished;  // These two are as in NodeReport, and sorted.

@@ -38,6 +38,7 @@ pb::NodeStatus node_status(const ClusterState& state, const Roster& roster, cons
   status.set_pps(static_cast<uint32_t>(pps));
   if (const Roster::Entry* entry = roster.find(node.name()); entry != nullptr && status.up()) {
     status.set_max_lag_ms(entry->max_lag_ms);
+    status.set_disk_full(entry->disk_full);
     status.mutable_replicas()->Assign(entry->replicas.begin(), entry->replicas.end());
   }
   if (record.draining()) {
@@ -52,6 +53,7 @@ std::string replica_state(const pb::Group& group, const pb::GroupMember& member,
                           const Roster& roster, Nanos now) {
   const Roster::Entry* entry = roster.find(member.node());
   if (entry == nullptr || now - entry->heard_at > kSilenceLimit) return "down";
+  if (entry->disk_full) return "disk full";
   if (!group.target().empty()) {
     if (std::ranges::count(group.target(), member.node()) == 0) return "leaving";
     if (member.node() == newcomer(group)) return "joining";

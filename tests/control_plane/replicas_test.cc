@@ -27,6 +27,19 @@ TEST(Replicas, NodeThatStaysDeadIsReplacedAndErasesItsCopiesOnReturn) {
   EXPECT_TRUE(fleet.groups_whole());
 }
 
+TEST(Replicas, StatusNamesAFullDiskUntilItHasRoom) {
+  Started fleet({}, 3);
+  fleet.process("ledger-1").disk().set_full(true);
+  fleet.rotate_key("chain-0");
+  fleet.world().run_for(5 * kSecond);
+  EXPECT_TRUE(fleet.status_of("ledger-1").disk_full());
+  EXPECT_THAT(fleet.status()->groups(0).DebugString(), HasSubstr("disk full"));
+
+  fleet.process("ledger-1").disk().set_full(false);
+  ASSERT_TRUE(fleet.groups_become_whole(20 * kSecond));
+  EXPECT_FALSE(fleet.status_of("ledger-1").disk_full());
+}
+
 TEST(Replicas, NodeWithAnEmptyDiskRejoinsItsGroups) {
   Started fleet({}, 3);
   sim::Process& process = fleet.process(fleet.leader());
