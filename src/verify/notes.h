@@ -21,8 +21,10 @@ class Notes {
   bool has_findings() const { return !packets_.empty(); }
   bool has_excuse() const { return excuse_.has_value(); }
 
-  // Drops the findings that rest on the tagger's evidence, for when it cannot be had.
+  // Drops the findings on the first link, for when the tagger's sums cannot be had: a run that was cut by its
+  // marker alone may have changed packets with the next.
   void doubt_tagger();
+  uint32_t doubted() const { return doubted_; }  // The packets of those findings.
 
   // Sets the verdict's outcome if the notes decide it, and returns whether they do.
   bool decide(const Layout& layout, Verdict& verdict) const;
@@ -32,6 +34,7 @@ class Notes {
 
   std::map<Key, uint32_t> packets_;
   std::optional<Event> excuse_;
+  uint32_t doubted_ = 0;
   std::vector<uint32_t> ghosts_;
 };
 
