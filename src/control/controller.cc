@@ -7,6 +7,7 @@
 #include "control/machine.h"
 #include "control/protocol.h"
 #include "control/replica_plan.h"
+#include "raft/beat.h"
 
 namespace cw::control {
 namespace {
@@ -40,7 +41,8 @@ Controller::Controller(Runtime& runtime, raft::Host& host, Roster& roster)
 }
 
 void Controller::tick() {
-  runtime_.after(kTick, [this] { tick(); });
+  const auto again = [this] { tick(); };
+  host_.leads(kControlGroup) ? runtime_.after(kTick, again) : raft::after_beats(runtime_, 1, again);
   const ClusterState* state = state_on(host_);
   if (state == nullptr || !host_.leads(kControlGroup)) {
     led_at_ = kLongAgo;

@@ -2,11 +2,11 @@
 
 #include "control/machine.h"
 #include "control/protocol.h"
+#include "raft/beat.h"
 
 namespace cw::control {
 namespace {
 
-constexpr Nanos kPeriod = 50 * kMillisecond;
 constexpr Nanos kTimeout = 500 * kMillisecond;
 
 // A leader may have been alone for this long. If it outlasted its followers, all their nodes would come to
@@ -19,7 +19,7 @@ HeartbeatRelay::HeartbeatRelay(Runtime& runtime, raft::Host& host, Roster& roste
     : runtime_(runtime), host_(host), roster_(roster), self_(std::move(self)) {
   serve<pb::Heartbeats, pb::Heartbeats>(
       runtime_, kRelay, [this](const pb::Heartbeats& batch, const auto& answer) { answer(receive(batch)); });
-  runtime_.after(kPeriod, [this] { send(); });
+  raft::after_beats(runtime_, 1, [this] { send(); });
 }
 
 void HeartbeatRelay::pass_on(const pb::SyncRequest& request) {
@@ -37,7 +37,7 @@ bool HeartbeatRelay::in_touch() const {
 
 // An empty batch goes too, since it tells the leader that silence from this replica's verifiers is theirs.
 void HeartbeatRelay::send() {
-  runtime_.after(kPeriod, [this] { send(); });
+  raft::after_beats(runtime_, 1, [this] { send(); });
   pb::Heartbeats batch = std::exchange(waiting_, {});
   const auto status = host_.status(kControlGroup);
   if (!status || status->leader.empty() || status->recovering) return;

@@ -3,11 +3,12 @@
 #include "control/protocol.h"
 #include "control/replica_keeper.h"
 #include "control/status.h"
+#include "raft/beat.h"
 
 namespace cw::control {
 namespace {
 
-constexpr Nanos kTick = 200 * kMillisecond;
+constexpr int kBeatsPerTick = 3;
 constexpr Nanos kJoinUnasked = kSecond;
 
 }  // namespace
@@ -68,7 +69,7 @@ void LedgerRole::offer_a_vote() {
 }
 
 void LedgerRole::tick() {
-  runtime_.after(kTick, [this] { tick(); });
+  raft::after_beats(runtime_, kBeatsPerTick, [this] { tick(); });
   keep_replicas(host_, agent_.directory(), agent_.self());
 }
 

@@ -3,11 +3,10 @@
 #include "control/groups.h"
 #include "control/news.h"
 #include "control/protocol.h"
+#include "raft/beat.h"
 
 namespace cw::control {
 namespace {
-
-constexpr Nanos kTick = 20 * kMillisecond;
 
 // When a whole cluster starts, no replica is ready, and nodes that tried each in turn would connect to all.
 constexpr Nanos kStartingTime = kSecond;
@@ -28,7 +27,7 @@ SyncServer::SyncServer(Runtime& runtime, raft::Host& host, Client& client, Roste
       started_at_(runtime.now()),
       relay_(runtime, host, roster, self_) {
   serve<pb::SyncRequest, pb::SyncUpdate>(runtime_, kSync, std::bind_front(&SyncServer::on_sync, this));
-  runtime_.after(kTick, [this] { tick(); });
+  raft::after_beats(runtime_, 1, [this] { tick(); });
 }
 
 void SyncServer::on_sync(pb::SyncRequest request, Answer answer) {
@@ -140,7 +139,7 @@ void SyncServer::review_watchers() {
 }
 
 void SyncServer::tick() {
-  runtime_.after(kTick, [this] { tick(); });
+  raft::after_beats(runtime_, 1, [this] { tick(); });
   const Nanos now = runtime_.now();
   const auto status = host_.status(kControlGroup);
   const raft::Address leader = status ? status->leader : "";

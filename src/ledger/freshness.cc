@@ -5,6 +5,10 @@ namespace {
 
 constexpr Nanos kForgetAfter = 600 * kSecond;
 
+// What a chain said stays true. So the more chains there are, the longer one that is on time goes unasked.
+constexpr Nanos kUnaskedPerChain = 200 * kMicrosecond;
+constexpr Nanos kLongestUnasked = 500 * kMillisecond;
+
 // Two monotonic clocks differ in rate by less than one part in this many.
 constexpr Nanos kDriftDivisor = 500;
 
@@ -85,9 +89,11 @@ pb::FreshnessReport Reporter::report(Nanos now) {
   pb::FreshnessReport::Roster* roster =
       leader_.roster_version() == roster_version_ ? nullptr : report.mutable_roster();
 
+  const Nanos ask_again = std::min(kLongestUnasked, std::ssize(held_) * kUnaskedPerChain);
   Nanos oldest_on_time = now;
   for (auto& [chain, held] : held_) {
-    const Nanos complete_at = held.complete_at();
+    if (held.known < now - ask_again) held.known = held.complete_at();
+    const Nanos complete_at = held.known;
     held.late = complete_at < now - kBehindAfter / 2;
     if (complete_at >= now - kOnTime) {
       oldest_on_time = std::min(oldest_on_time, complete_at);

@@ -64,6 +64,7 @@ class Reporter {
   struct Held {
     uint64_t epoch = 0;
     std::function<Nanos()> complete_at;
+    Nanos known = kLongAgo;  // What it last gave.
     bool late = false;
   };
 

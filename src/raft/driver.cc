@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "raft/beat.h"
 #include "raft/layout.h"
 
 namespace cw::raft {
@@ -93,11 +94,11 @@ void Driver::tick(int count) {
       wake(id);
     }
   }
-  // Waking is most of what an idle process costs, so one with no election in sight wakes only to beat.
+  // With no election in sight it wakes only to beat.
   const bool calm =
       std::ranges::all_of(groups_, [](const auto& group) { return group.second->replica().calm(); });
-  const int next = calm ? kHeartbeatTicks - static_cast<int>(ticks_ % kHeartbeatTicks) : 1;
-  runtime_.after(next * kTick, [this, next] { tick(next); });
+  if (!calm || ticks_ % kHeartbeatTicks != 0) return runtime_.after(kTick, [this] { tick(1); });
+  after_beats(runtime_, 1, [this] { tick(kHeartbeatTicks); });
 }
 
 // Sends and starts the sync first, so that the network and the disk work while commands are applied.
