@@ -48,9 +48,10 @@ std::vector<ChainId> stranded_chains(const ClusterState& state, const Roster& ro
       silent.emplace_back(&name, silence);
     }
   }
-  // Heartbeats are spread over their period, so count those that are about to pass the limit too.
+  // Heartbeats are spread over their period, so count those that are about to pass the limit too, and those
+  // that have only just come back.
   const auto overdue = [&](const std::string& name) {
-    return !roster.steady(name, now) && roster.silence(name, now) <= kMassSilenceLimit;
+    return !roster.steady(name, now, kSilenceLimit) && roster.silence(name, now) <= kMassSilenceLimit;
   };
   const size_t suspects = silent.empty() ? 0 : std::ranges::count_if(state.verifiers(), overdue);
   const bool mass = suspects > std::max(kFewVerifiers, state.verifiers().size() / 3);
