@@ -43,6 +43,7 @@ Report report_of(std::string_view name, const Failover::Figures& figures) {
           {"verdict_delay_p50_s", seconds_of(figures.delays.quantile(0.5))},
           {"verdict_delay_p999_s", seconds_of(figures.delays.quantile(0.999))},
           {"verdict_delay_max_s", seconds_of(figures.delays.quantile(1))},
+          {"verdict_gap_max_s", seconds_of(figures.verdict_gap)},
           {"tap_late_max_s", seconds_of(figures.tap_lateness)},
           {"cpu_seconds", figures.cpu_seconds},
           {"examples", differences.examples}};

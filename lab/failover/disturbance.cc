@@ -33,7 +33,11 @@ Status disturb(TaplessCluster& cluster, const Disturbance& disturbance) {
     if (Status drained = drain(cluster, disturbance.to_heir); !drained) return drained;
   }
   node::Supervisor& supervisor = cluster.supervisor();
-  const char* victim = disturbance.to_heir ? kHeir : kFirstVerifier;
+  const Result<std::string> chosen = disturbance.to_leader
+                                         ? cluster.busiest_leader()
+                                         : std::string(disturbance.to_heir ? kHeir : kFirstVerifier);
+  if (!chosen) return chosen.error();
+  const std::string& victim = *chosen;
   if (disturbance.harm == Disturbance::Harm::kKill) supervisor.kill(victim);
   if (disturbance.harm == Disturbance::Harm::kCrash) supervisor.signal(victim, SIGKILL);
   if (disturbance.harm == Disturbance::Harm::kPause) {

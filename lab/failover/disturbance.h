@@ -18,12 +18,14 @@ struct Disturbance {
   std::string_view name;
   bool drain = false;  // The harm then comes once the drain is accepted,
   Harm harm = Harm::kNone;
-  bool to_heir = false;  // or to the second verifier, just after it has got chains.
+  bool to_heir = false;    // or to the second verifier, just after it has got chains,
+  bool to_leader = false;  // or to the ledger node that leads the most chains.
 };
 
 inline constexpr auto kDisturbances = std::to_array<Disturbance>({
     {"none"},
     {"kill", false, Disturbance::Harm::kKill},
+    {.name = "kill_leader", .harm = Disturbance::Harm::kKill, .to_leader = true},
     {"move", true},
     {"move_kill_old", true, Disturbance::Harm::kKill},
     {"move_kill_new", true, Disturbance::Harm::kCrash, true},

@@ -1,6 +1,7 @@
 #include "lab/failover/failover.h"
 
 #include <future>
+#include <set>
 
 #include "io/clock.h"
 #include "lab/failover/played_tap.h"
@@ -23,6 +24,24 @@ std::vector<double> chain_rates_for(const Failover::Settings& settings) {
   const double sum = std::reduce(rates.begin(), rates.end());
   for (double& rate : rates) rate *= settings.rate / sum;
   return rates;
+}
+
+Nanos longest_gap(const std::vector<Readings>& readings, const std::map<std::string, uint32_t>& groups,
+                  Nanos from, Nanos to) {
+  std::map<uint32_t, std::set<Nanos>> by_group;
+  for (const Readings& tenant : readings) {
+    for (const auto& [chain, times] : tenant.arrivals) {
+      auto& group = by_group.try_emplace(groups.at(chain), std::set{from, to}).first->second;
+      std::ranges::copy_if(times, std::inserter(group, group.end()),
+                           [&](Nanos time) { return time > from && time < to; });
+    }
+  }
+  Nanos longest = 0;
+  for (const auto& [group, times] : by_group) {
+    Nanos before = from;
+    for (const Nanos time : times) longest = std::max(longest, time - std::exchange(before, time));
+  }
+  return longest;
 }
 
 }  // namespace
@@ -106,6 +125,8 @@ Result<Failover::Figures> Failover::run(const Disturbance& disturbance) {
   if (!started) return started.error();
   TaplessCluster& cluster = **started;
   if (Status gathered = cluster.gather_chains(settings_.verifiers); !gathered) return gathered.error();
+  const auto groups = cluster.groups();
+  if (!groups) return groups.error();
   const node::DataFolder& data = plan_.settings.data;
   const Nanos due = kTrafficStart + settings_.disturb_after;
   const Nanos end = kTrafficStart + settings_.duration;
@@ -140,6 +161,7 @@ Result<Failover::Figures> Failover::run(const Disturbance& disturbance) {
   for (TapeReader& reader : readers) readings.push_back(reader.finish());
   for (const auto& tap : taps) figures.tap_lateness = std::max(figures.tap_lateness, tap->lateness());
   figures.cpu_seconds = cluster.cpu_seconds();
+  figures.verdict_gap = longest_gap(readings, *groups, disturbed, end);
   for (size_t server = 0; server < readings.size(); ++server) {
     if (outcome) outcome = readings[server].outcome;
     add_readings(std::move(readings[server]), tapes_[server], disturbed, figures);

@@ -36,6 +36,7 @@ class Failover {
     std::optional<Readings::Spell> behind;
 
     Histogram delays;  // Of blocks that ended from 2 s before the disturbance to 2 s before the traffic did.
+    Nanos verdict_gap = 0;  // The longest that some group gave its readers nothing, from the disturbance on.
     Nanos tap_lateness = 0;
     std::map<std::string, double> cpu_seconds;  // By role.
   };

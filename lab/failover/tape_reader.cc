@@ -121,7 +121,10 @@ void TapeReader::hear_verdict(std::string_view line) {
   list.totals.policy_drops += next_number(rest, R"("policy_drops":)");
   if (next_number(rest, R"("sequence":)") != list.verdicts.size())
     throw std::invalid_argument("a gap or repeat");
-  if (last >= times_.measured_from && last < times_.measured_to) readings_.delays.add(now() - last);
+  const Nanos read = now();
+  if (last >= times_.measured_from && last < times_.measured_to) readings_.delays.add(read - last);
+  if (std::exchange(last_list_, &list) != &list || read > last_arrival_ + kMillisecond)
+    readings_.arrivals[chain->first].push_back(last_arrival_ = read);
 
   // A stray's times rest on the verifier's estimate of a tap's clock, so they are not compared.
   const std::hash<std::string_view> hash;

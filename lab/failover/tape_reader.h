@@ -18,6 +18,8 @@ struct Readings {
   std::map<std::string, VerdictList, std::less<>> lists;  // By chain name.
   std::vector<Spell> behind;                              // In which any of its chains was.
   Histogram delays;  // From a block's last packet to the read of its verdict.
+  std::map<std::string, std::vector<Nanos>, std::less<>>
+      arrivals;  // Of verdicts, by chain, to the millisecond.
   Status outcome;
 };
 
@@ -48,6 +50,8 @@ class TapeReader {
   Times times_;
   Readings readings_;
   Nanos opened_ = 0;
+  const VerdictList* last_list_ = nullptr;  // Of the last arrival noted,
+  Nanos last_arrival_ = 0;                  // and when that was.
   std::jthread thread_;
 };
 

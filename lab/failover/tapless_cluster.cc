@@ -78,11 +78,37 @@ Status TaplessCluster::gather_chains(size_t verifiers) const {
   return fail(Code::kUnavailable, "the spare verifiers kept their chains");
 }
 
-Status TaplessCluster::operate(const std::string& node, const std::string& action) const {
+template <typename Answer>
+Result<Answer> TaplessCluster::ask(const char* method, const std::string& path) const {
   auto http = open_gateways(plan_, plan_.settings.data.operator_token(), 0);
   if (!http) return http.error();
-  const auto answer = cli::OperatorClient(std::move(*http), false)
-                          .ask<pb::ChangeAnswer>("POST", "nodes/" + node + "/" + action);
+  return cli::OperatorClient(std::move(*http), false).ask<Answer>(method, path);
+}
+
+Result<std::map<std::string, uint32_t>> TaplessCluster::groups() const {
+  std::map<std::string, uint32_t> groups;
+  for (ChainId after = 0;;) {
+    const auto list = ask<pb::ChainList>("GET", fmt::format("chains?after={}", after));
+    if (!list) return list.error();
+    for (const pb::ChainInfo& chain : list->chains()) groups[chain.spec().name()] = chain.group();
+    after = list->next();
+    if (after == 0) return groups;
+  }
+}
+
+Result<std::string> TaplessCluster::busiest_leader() const {
+  const auto by_chain = groups();
+  const auto status = by_chain ? ask<pb::ClusterStatus>("GET", "status") : by_chain.error();
+  if (!status) return status.error();
+  const auto busiest = std::ranges::max_element(status->groups(), {}, [&](const pb::GroupStatus& group) {
+    return std::ranges::count_if(*by_chain, [&](const auto& chain) { return chain.second == group.id(); });
+  });
+  if (busiest->leader().empty()) return fail(Code::kUnavailable, "group {} has no leader", busiest->id());
+  return busiest->leader();
+}
+
+Status TaplessCluster::operate(const std::string& node, const std::string& action) const {
+  const auto answer = ask<pb::ChangeAnswer>("POST", "nodes/" + node + "/" + action);
   return answer ? Status() : answer.error();
 }
 

@@ -20,6 +20,12 @@ class TaplessCluster {
   // Leaves all the chains with the first `verifiers`, and the others free to take some.
   Status gather_chains(size_t verifiers) const;
 
+  // Each chain's verdict group, by name.
+  Result<std::map<std::string, uint32_t>> groups() const;
+
+  // The node that leads the verdict group with the most chains.
+  Result<std::string> busiest_leader() const;
+
   Status drain(const std::string& node) const { return operate(node, "drain"); }
 
   // One of a node's metrics, if the node answers.
@@ -31,6 +37,8 @@ class TaplessCluster {
  private:
   explicit TaplessCluster(const Plan& plan) : plan_(plan) {}
 
+  template <typename Answer>
+  Result<Answer> ask(const char* method, const std::string& path) const;
   Status operate(const std::string& node, const std::string& action) const;
 
   const Plan& plan_;
