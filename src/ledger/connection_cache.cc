@@ -51,15 +51,14 @@ size_t ConnectionCache::fill(const Key& key, Bucket& bucket, Rows& rows) {
   newer_flows_ -= bucket.connections.size();
   bucket.present = 0;
   bucket.connections.clear();
-  rows.scan(flow_key(key.chain, {key.log, key.first_flow}),
-            flow_key(key.chain, {key.log, key.first_flow + (kBucketFlows - 1)}).end(),
-            [&](std::string_view row, std::string_view value) {
-              if (const auto connection = read_flow_row(value).connection) {
-                bucket.present |= presence_bit(flow_of_key(row));
-                bucket.connections.push_back(*connection);
-              }
-              return true;
-            });
+  const FlowId first{key.log, key.first_flow};
+  scan_flows(rows, key.chain, first, last_in_bucket(first), [&](const FlowEntry& entry) {
+    if (entry.connection && (bucket.present & presence_bit(entry.id)) == 0) {
+      bucket.present |= presence_bit(entry.id);
+      bucket.connections.push_back(*entry.connection);
+    }
+    return true;
+  });
   bucket.connections.shrink_to_fit();
   newer_flows_ += bucket.connections.size();
   return bucket.connections.size() + 1;

@@ -15,21 +15,51 @@ RowKey connection_key(ChainId chain, const Connection& connection, uint64_t sequ
   return RowKey(Table::kConnectionFlow, chain) / connection / sequence;
 }
 
-}  // namespace
-
-uint64_t read_presence(std::string_view value) { return Reader(value).varint(); }
-
 FlowId flow_of_key(std::string_view key) {
   return {last_number(key.substr(0, key.size() - sizeof(uint64_t))), last_number(key)};
 }
 
-FlowRow read_flow_row(std::string_view value) {
-  Reader in(value);
-  FlowRow row;
-  row.first_sequence = in.varint();
-  row.first_time = static_cast<Nanos>(in.fixed(sizeof(Nanos)));
-  if (!in.done()) row.connection = read_connection(in);
-  return row;
+void write_entry(Writer& out, const FlowEntry& entry) {
+  out.varint(entry.first_sequence);
+  out.fixed(entry.first_time, sizeof(Nanos));
+  if (entry.connection) write(out, *entry.connection);
+}
+
+FlowEntry read_entry(Reader& in, FlowId id) {
+  FlowEntry entry{id, in.varint(), static_cast<Nanos>(in.fixed(sizeof(Nanos)))};
+  if (!in.done()) entry.connection = read_connection(in);
+  return entry;
+}
+
+// An entry with no connection is told by the end of its row, and is looked up by its own key.
+bool share_a_row(const FlowEntry& entry, const FlowEntry& next) {
+  return entry.connection && next.connection && bucket_of(entry.id) == bucket_of(next.id) &&
+         entry.id.flow + 1 == next.id.flow;
+}
+
+std::string pack(FlowId id) {
+  std::string bytes;
+  Writer(bytes).fixed(id.log, sizeof(LogId));
+  Writer(bytes).varint(id.flow);
+  return bytes;
+}
+
+}  // namespace
+
+uint64_t read_presence(std::string_view value) { return Reader(value).varint(); }
+
+void scan_flows(Rows& rows, ChainId chain, FlowId first, FlowId last,
+                const std::function<bool(const FlowEntry&)>& visit) {
+  rows.scan(flow_key(chain, bucket_of(first)), flow_key(chain, last).end(),
+            [&](std::string_view key, std::string_view value) {
+              Reader in(value);
+              for (FlowId id = flow_of_key(key); !in.done() && id <= last; ++id.flow) {
+                const FlowEntry entry = read_entry(in, id);
+                if (id >= first && !visit(entry)) return false;
+              }
+              rows.expect(in.ok(), "row of flows");
+              return true;
+            });
 }
 
 FlowId read_flow_id(std::string_view value) {
@@ -45,7 +75,7 @@ void FlowIndexer::add(const Verdict& verdict, uint64_t sequence, Rows& rows, raf
   // The pool and the strays last as long as their log, and so may outlive their rows.
   const bool needs_row =
       verdict.flow >= kFirstOwnFlow ? verdict.block == 0 : new_to_window && !rows.get(flow_key(chain_, id));
-  if (needs_row) put_flow(verdict, sequence, changes);
+  if (needs_row) new_flows_.push_back({id, sequence, verdict.first_time, verdict.connection});
 
   for (const Finding& finding : verdict.findings) {
     if (finding.connection) changes.put(finding_key(chain_, *finding.connection, sequence), {});
@@ -62,22 +92,25 @@ bool FlowIndexer::mark(FlowId id, Rows& rows) {
   return true;
 }
 
-void FlowIndexer::put_flow(const Verdict& verdict, uint64_t sequence, raft::Batch& changes) const {
-  std::string row;
-  Writer out(row);
-  out.varint(sequence);
-  out.fixed(verdict.first_time, sizeof(Nanos));
-  if (verdict.connection) write(out, *verdict.connection);
-  changes.put(flow_key(chain_, {verdict.log, verdict.flow}), std::move(row));
-  if (!verdict.connection) return;
-
-  std::string id;
-  Writer(id).fixed(verdict.log, sizeof(LogId));
-  Writer(id).varint(verdict.flow);
-  changes.put(connection_key(chain_, *verdict.connection, sequence), std::move(id));
+// A row costs far more to store than its bytes do, and new flows mostly come in the order of their numbers.
+void FlowIndexer::put_flows(raft::Batch& changes) {
+  std::vector<FlowEntry> flows = std::exchange(new_flows_, {});
+  std::ranges::stable_sort(flows, {}, &FlowEntry::id);
+  for (auto entry = flows.begin(); entry != flows.end();) {
+    const RowKey key = flow_key(chain_, entry->id);
+    std::string row;
+    Writer out(row);
+    do {
+      write_entry(out, *entry);
+      if (entry->connection)
+        changes.put(connection_key(chain_, *entry->connection, entry->first_sequence), pack(entry->id));
+    } while (++entry != flows.end() && share_a_row(entry[-1], *entry));
+    changes.put(key, std::move(row));
+  }
 }
 
 void FlowIndexer::flush(raft::Batch& changes) {
+  put_flows(changes);
   for (const FlowId bucket : changed_) {
     Presence& presence = buckets_.at(bucket);
     presence.changed = false;
@@ -113,11 +146,9 @@ void FlowUnindexer::finish(Rows& rows, raft::Batch& changes) {
 }
 
 void FlowUnindexer::erase_flows(FlowId bucket, Rows& rows, raft::Batch& changes) const {
-  const std::string end = flow_key(chain_, {bucket.log, bucket.flow + (kBucketFlows - 1)}).end();
-  rows.scan(flow_key(chain_, bucket), end, [&](std::string_view key, std::string_view value) {
-    const FlowRow row = read_flow_row(value);
-    if (row.connection) changes.erase(connection_key(chain_, *row.connection, row.first_sequence));
-    changes.erase(key);
+  scan_flows(rows, chain_, bucket, last_in_bucket(bucket), [&](const FlowEntry& entry) {
+    if (entry.connection) changes.erase(connection_key(chain_, *entry.connection, entry.first_sequence));
+    changes.erase(flow_key(chain_, entry.id));
     return true;
   });
 }

@@ -23,6 +23,7 @@ inline constexpr uint64_t kClosingFlow = std::numeric_limits<uint64_t>::max();
 
 inline constexpr uint64_t kBucketFlows = 64;
 inline FlowId bucket_of(FlowId id) { return {id.log, id.flow - id.flow % kBucketFlows}; }
+inline FlowId last_in_bucket(FlowId id) { return {id.log, bucket_of(id).flow + (kBucketFlows - 1)}; }
 inline uint64_t presence_bit(FlowId id) { return uint64_t{1} << (id.flow % kBucketFlows); }
 uint64_t read_presence(std::string_view value);
 
@@ -32,15 +33,18 @@ inline RowKey presence_prefix(ChainId chain, FlowId id) {
 }
 
 inline RowKey flow_key(ChainId chain, FlowId id) { return RowKey(Table::kFlow, chain) / id.log / id.flow; }
-FlowId flow_of_key(std::string_view key);
 
-struct FlowRow {
+struct FlowEntry {
+  FlowId id;
   uint64_t first_sequence = 0;
   Nanos first_time = 0;
   std::optional<Connection> connection;
 };
 
-FlowRow read_flow_row(std::string_view value);
+// Visits a chain's flows from `first` to `last` in order, until `visit` returns false. A row holds the
+// entries of consecutive flows of one bucket, and has the key of the first.
+void scan_flows(Rows& rows, ChainId chain, FlowId first, FlowId last,
+                const std::function<bool(const FlowEntry&)>& visit);
 
 // The value of a kConnectionFlow row.
 FlowId read_flow_id(std::string_view value);
@@ -52,7 +56,7 @@ class FlowIndexer {
 
   void add(const Verdict& verdict, uint64_t sequence, Rows& rows, raft::Batch& changes);
 
-  // Writes the presence rows that add() has changed.
+  // Writes the flows that add() has found, and the presence rows that it has changed.
   void flush(raft::Batch& changes);
 
  private:
@@ -63,12 +67,13 @@ class FlowIndexer {
 
   // Returns whether the flow is new to the window.
   bool mark(FlowId id, Rows& rows);
-  void put_flow(const Verdict& verdict, uint64_t sequence, raft::Batch& changes) const;
+  void put_flows(raft::Batch& changes);
 
   ChainId chain_;
   uint64_t window_;
   boost::unordered_flat_map<FlowId, Presence> buckets_;  // A cache of the rows.
   std::vector<FlowId> changed_;
+  std::vector<FlowEntry> new_flows_;
 };
 
 // Erases what FlowIndexer wrote for a window that expires. Windows expire oldest first.

@@ -17,9 +17,9 @@ Message must_parse(std::string_view bytes) {
   return message;
 }
 
-void must_know_format(uint32_t format) {
-  if (format == kFormat) return;
-  spdlog::critical("the ledger holds data of format {}, and this program reads format {}", format, kFormat);
+void must_know_format(uint32_t format, uint32_t newest) {
+  if (format >= 1 && format <= newest) return;
+  spdlog::critical("the ledger holds data of format {}, and this program reads format {}", format, newest);
   std::abort();
 }
 
@@ -62,9 +62,10 @@ Machine::Machine(const raft::View& state, const Layout& layout)
 void Machine::reload() {
   Rows rows(state_);
   meta_.Clear();
-  meta_.set_format(kFormat);
+  meta_.set_format(kRowFormat);
   if (const auto saved = rows.get(RowKey(Table::kMeta))) meta_ = must_parse<pb::LedgerMeta>(*saved);
-  must_know_format(meta_.format());
+  must_know_format(meta_.format(), kRowFormat);
+  meta_.set_format(kRowFormat);
   chains_.clear();
   const RowKey heads(Table::kHead);
   rows.scan(heads, heads.end(), [&](std::string_view key, std::string_view value) {
@@ -92,7 +93,7 @@ Age Machine::age(const ChainList& chain, Nanos now) const {
 
 Result<std::string> Machine::apply(std::string_view bytes, raft::Batch& changes) {
   const auto command = must_parse<pb::LedgerCommand>(bytes);
-  must_know_format(command.format());
+  must_know_format(command.format(), kFormat);
   Transaction transaction{Rows(state_), changes, meta_};
   pb::LedgerResult result;
   for (const Write& write : command.writes()) {

@@ -8,8 +8,9 @@
 
 namespace cw::ledger {
 
-// The version of commands and of stored rows.
+// The version of commands, and of stored rows. Rows of format 1 are also good rows of format 2.
 inline constexpr uint32_t kFormat = 1;
+inline constexpr uint32_t kRowFormat = 2;
 
 // Served by the leader of each verdict group, to a raft::GroupClient.
 inline constexpr Method kWrite = 40;          // LedgerCommand -> LedgerResult

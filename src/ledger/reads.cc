@@ -44,20 +44,18 @@ uint64_t horizon_of(const Machine& machine, const pb::IncidentQuery& query, Rows
 }  // namespace
 
 Result<pb::FlowList> read_flows(const Machine& machine, const pb::FlowQuery& query, Nanos now) {
-  const RowKey table(Table::kFlow, query.chain());
-  const std::string begin = query.has_after()
-                                ? flow_key(query.chain(), {query.after().log(), query.after().flow()}).end()
-                                : std::string(table);
+  const FlowId after{query.after().log(), query.after().flow()};
   const int limit = static_cast<int>(std::clamp<uint32_t>(query.limit(), 1, kMaxReadFlows));
   pb::FlowList list;
   *list.mutable_last_seen() = query.after();
   size_t scanned = 0;
   Rows rows(machine.state());
-  rows.scan(begin, table.end(), [&](std::string_view key, std::string_view value) {
+  scan_flows(rows, query.chain(), after, {UINT64_MAX, UINT64_MAX}, [&](const FlowEntry& row) {
+    if (query.has_after() && row.id == after) return true;
     list.set_more(list.flows_size() == limit || ++scanned > kMaxFlowRowsScanned);
     if (list.more()) return false;
-    set_name(flow_of_key(key), *list.mutable_last_seen());
-    const FlowRow row = read_flow_row(value);
+    set_name(row.id, *list.mutable_last_seen());
+
     if (query.has_address() && !(row.connection && matches(query.address(), *row.connection))) return true;
     pb::FlowList::Flow& flow = *list.add_flows();
     *flow.mutable_name() = list.last_seen();

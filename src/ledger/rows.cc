@@ -2,17 +2,15 @@
 
 namespace cw::ledger {
 
-RowKey RowKey::operator/(uint64_t number) const {
-  RowKey longer = *this;
-  raft::append_ordered(longer.bytes_, number);
-  return longer;
+RowKey operator/(RowKey key, uint64_t number) {
+  raft::append_ordered(key.bytes_, number);
+  return key;
 }
 
-RowKey RowKey::operator/(const Connection& connection) const {
-  RowKey longer = *this;
-  Writer out(longer.bytes_);
+RowKey operator/(RowKey key, const Connection& connection) {
+  Writer out(key.bytes_);
   write(out, connection);
-  return longer;
+  return key;
 }
 
 uint64_t last_number(std::string_view key) {

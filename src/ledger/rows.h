@@ -27,8 +27,8 @@ class RowKey {
   explicit RowKey(Table table) : bytes_(1, static_cast<char>(table)) {}
   RowKey(Table table, ChainId chain) : RowKey(table) { raft::append_ordered(bytes_, chain, sizeof chain); }
 
-  RowKey operator/(uint64_t number) const;
-  RowKey operator/(const Connection& connection) const;
+  friend RowKey operator/(RowKey key, uint64_t number);
+  friend RowKey operator/(RowKey key, const Connection& connection);
 
   operator std::string_view() const { return bytes_; }
   std::string end() const { return raft::prefix_end(bytes_); }  // Of the keys that begin with this one.

@@ -216,6 +216,36 @@ TEST(ConnectionCache, ReadsARowOnceAndForgetsWhatIsPastItsLimit) {
   EXPECT_EQ(cache.find(kChain + 1, {kLog, kFirstOwnFlow}, rows, read), nullptr);
 }
 
+TEST(Flows, ThatShareRowsAreListedOnceEachFromAnyCursorAndExpire) {
+  Ledger ledger(Layout{});
+  std::vector<Verdict> firsts;
+  for (uint64_t flow = 199; flow >= kFirstOwnFlow; --flow) {
+    firsts.push_back(clean(flow, 0));
+    firsts.back().connection = connection_of(flow);
+  }
+  ledger.append({firsts.begin(), firsts.begin() + 50});
+  ledger.append({firsts.begin() + 50, firsts.end()});
+  EXPECT_LT(ledger.store().size(), firsts.size() + 30);
+
+  pb::FlowQuery query;
+  query.set_chain(kChain);
+  query.set_limit(7);
+  uint64_t next = kFirstOwnFlow;
+  for (bool more = true; more;) {
+    const auto list = read_flows(ledger.machine(), query, 0);
+    for (const pb::FlowList::Flow& flow : list->flows()) {
+      EXPECT_EQ(flow.connection(), pack(connection_of(next)));
+      EXPECT_EQ(flow.name().flow(), next++);
+    }
+    *query.mutable_after() = list->last_seen();
+    more = list->more();
+  }
+  EXPECT_EQ(next, 200);
+
+  for (int i = 0; i < 10; ++i) ledger.tick(kLongestTick, kSecond);
+  EXPECT_EQ(ledger.store().size(), 2);  // The head, and the group's own row.
+}
+
 TEST(Read, OfALostPageFailsAndDoesNotSkipIt) {
   Ledger ledger;
   for (uint64_t block = 0; block < 10; ++block) ledger.append({clean(0, block)});
