@@ -15,8 +15,8 @@ void Landmarks::index_next() {
   if (--adds_until_sweep_ == 0) sweep();
   const Landmark landmark = unindexed_.front();
   unindexed_.pop_front();
-  auto& times = times_[landmark.key];
-  times.insert(std::ranges::upper_bound(times, landmark.time), landmark.time);
+  auto& [all, gone] = times_[landmark.key];
+  all.insert(std::upper_bound(all.begin() + gone, all.end(), landmark.time), landmark.time);
 }
 
 void Landmarks::index_as_far_as(Digest digest, Nanos latest) {
@@ -35,16 +35,19 @@ Landmarks::Copies Landmarks::find(Digest digest) const {
   auto found = times_.find(digest);
   if (found == times_.end()) found = times_.find(Landmark::marker_key(tap::marker_of(digest)));
   if (found == times_.end()) return {};
-  return {found->first, {found->second.data(), found->second.size()}};
+  return {found->first, found->second.kept()};
 }
 
 void Landmarks::take(Landmark landmark) {
   const auto found = times_.find(landmark.key);
-  auto& times = found->second;
+  const std::span<Nanos> times = found->second.kept();
   if (times.size() == 1) {
     times_.erase(found);
   } else {
-    times.erase(std::ranges::lower_bound(times, landmark.time));
+    const auto taken = std::ranges::lower_bound(times, landmark.time);
+    const auto first = taken - std::min(taken - times.begin(), kMostCopiesBehind);
+    std::move_backward(first, taken, taken + 1);
+    found->second.gone += first - times.begin() + 1;
   }
   pass(landmark.time);
 }
@@ -56,8 +59,11 @@ void Landmarks::pass(Nanos time) {
 
 void Landmarks::sweep() {
   const Nanos oldest_kept = frontier_ - kKeptBehind;
-  for (auto& [key, times] : times_) times.erase(times.begin(), std::ranges::lower_bound(times, oldest_kept));
-  boost::unordered::erase_if(times_, [](const auto& entry) { return entry.second.empty(); });
+  for (auto& [key, times] : times_) {
+    auto& [all, gone] = times;
+    all.erase(all.begin(), std::lower_bound(all.begin() + std::exchange(gone, 0), all.end(), oldest_kept));
+  }
+  boost::unordered::erase_if(times_, [](const auto& entry) { return entry.second.all.empty(); });
   times_.rehash(2 * times_.size());
   adds_until_sweep_ = std::max(kMinSweepPeriod, times_.bucket_count());
 }

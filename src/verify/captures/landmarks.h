@@ -48,10 +48,21 @@ class Landmarks {
   static constexpr Nanos kKeptBehind = 10 * kSecond;
   static constexpr size_t kMinSweepPeriod = 1 << 14;
 
+  static constexpr ptrdiff_t kMostCopiesBehind = 1024;
+
+  // One key's times. Taking one moves those before it, which are few, and not those after, which may be many.
+  struct Times {
+    boost::container::small_vector<Nanos, 1> all;
+    size_t gone = 0;  // From the front.
+
+    std::span<Nanos> kept() { return std::span(all.data(), all.size()).subspan(gone); }
+    std::span<const Nanos> kept() const { return std::span(all.data(), all.size()).subspan(gone); }
+  };
+
   void index_next();
   void sweep();
 
-  boost::unordered_flat_map<uint64_t, boost::container::small_vector<Nanos, 1>> times_;
+  boost::unordered_flat_map<uint64_t, Times> times_;
   std::deque<Landmark> unindexed_;
   std::deque<Nanos> ahead_;
   Nanos frontier_ = kLongAgo;
