@@ -28,9 +28,7 @@ uint64_t order_of(ChainId chain, const Connection& connection) {
 
 struct EntryTap::EntryChain : Chain {
   EntryChain(const pb::Chain& settings, const Key& key, Logs& logs, Nanos now)
-      : Chain(settings, key),
-        logs(logs),
-        log(logs.begin({.chain = id}, version, now, version > 1 || settings.remembered())) {}
+      : Chain(settings, key), logs(logs), log(logs.begin({.chain = id}, version, now, had_a_log(settings))) {}
   ~EntryChain() override { logs.end(log.key()); }
 
   void prefetch_state(Side /*side*/) const { tagged->prefetch_state(); }

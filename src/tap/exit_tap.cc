@@ -4,7 +4,7 @@ namespace cw::tap {
 
 struct ExitTap::ExitChain : Chain {
   ExitChain(const pb::Chain& settings, const Key& key, Logs& logs, Nanos now)
-      : Chain(settings, key), logs(logs), log(logs.begin({.chain = id}, version, now)) {}
+      : Chain(settings, key), logs(logs), log(logs.begin({.chain = id}, version, now, had_a_log(settings))) {}
   ~ExitChain() override { logs.end(log.key()); }
 
   void prefetch_state(Side /*side*/) const { log.prefetch_state(); }

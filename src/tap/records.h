@@ -22,7 +22,8 @@ inline constexpr Sum kSumMask = (Sum{1} << 48) - 1;
 // The few bits of a run's last digest by which a verifier finds where the run ends.
 constexpr uint32_t marker_of(Digest digest) { return digest >> 32; }
 
-// A log's id is random but for its last bit, by which a tagger says that the chain had an earlier log.
+// A log's id is random but for its last bit, by which a tagger or exit says that the chain had an earlier
+// log.
 constexpr bool follows_another(LogId log) { return (log & 1) != 0; }
 
 // A tagger and an exit have one log for a chain, on kIn. A witness has one on each side.

@@ -41,6 +41,9 @@ struct Place {
 
 std::optional<Place> find_place(const pb::Chain& chain, Role role, const std::string& node);
 
+// Whether a log that begins with these settings may not be the chain's first at its point.
+inline bool had_a_log(const pb::Chain& settings) { return settings.version() > 1 || settings.remembered(); }
+
 struct TapOptions {
   Role role = Role::kExit;
   std::string node;   // As the chains' settings name this tap.

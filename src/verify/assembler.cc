@@ -133,7 +133,7 @@ void Assembler::deal(const Entry& entry) {
   const Segment segment = sent_.front();
   const uint64_t start = sent_.head();
   const bool had_pool = pool_.has_value();
-  if (!had_pool) pool_ = {.flow = kPoolFlow, .start = {start, entry.id}};
+  if (!had_pool) pool_ = {.last_seen = entry.first, .flow = kPoolFlow, .start = {start, entry.id}};
   Carry* shared = shared_carry_ && !shared_carry_->over() ? shared_carry_.get() : nullptr;
 
   std::vector<Trace> ghosts;
@@ -147,7 +147,7 @@ void Assembler::deal(const Entry& entry) {
     Open& block = own != nullptr ? *own : *pool_;
     sum += trace.digest;
     block.sum += trace.digest;
-    block.last_seen = entry.first;
+    if (!segment.guessed) block.last_seen = entry.first;  // A guess may have put it in too late a run.
     ++block.packets;
     last_tag_ = trace.tag;
     if (trace.flags != 0 || trace.story != 0) [[unlikely]]

@@ -67,6 +67,8 @@ struct ChainVerifier::Parts {
                          return cursor.unsure_until.has_value();
                        });
     if (!exact) judge.forget_saved_strays();
+    // The record of the tagger's lost log ends where its new one begins, and an exit may have changed later.
+    if (exit_renewed > tagger_start + kClockError) judge.note_exit_gap(tagger_start, exit_renewed);
     for (size_t point = 0; all_resumed && point < streams.size(); ++point)
       streams[point].skip(cursors[point].skip);
     const Nanos out_of_step_until = std::max(options.doubt_until, exact ? kLongAgo : last_start);
@@ -110,6 +112,8 @@ struct ChainVerifier::Parts {
   Judge judge;
   Assembler assembler;
   Nanos last_start = kLongAgo;  // Of the logs as first read, or the end of a blindness that they saved.
+  Nanos tagger_start = kLongAgo;
+  Nanos exit_renewed = kLongAgo;  // When its log began, if that follows one which no checkpoint names.
   bool all_resumed = true;
   uint32_t advances = 0;
   bool begun = false;
@@ -129,6 +133,8 @@ void ChainVerifier::start(size_t point, const tap::LogStart& start, Nanos offset
   const bool is_new = !log.started() && cursor.log == 0 && start.run == 0;
   if (!log.started()) {
     parts.all_resumed &= resumes || is_new;
+    if (point == 0) parts.tagger_start = since;
+    if (point == parts.layout.exit() && is_new && tap::follows_another(start.log)) parts.exit_renewed = since;
     parts.last_start = std::max(parts.last_start, since);
     if (resumes && cursor.unsure_until)
       parts.last_start = std::max(parts.last_start, *cursor.unsure_until + offset);

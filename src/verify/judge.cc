@@ -121,6 +121,7 @@ std::vector<Verdict> Judge::decide(const Progress& progress, size_t most_bytes) 
       explanations_.push_back({end - count, count, first.carry->take_reading()});
     }
   }
+  if (exit_gap_ && mark_.log != 0) record_exit_gap(progress.wall_offset, verdicts);
   verdicts_given_ += verdicts.size();
   return verdicts;
 }
