@@ -9,12 +9,12 @@ constexpr Nanos kSpell = 50 * kMillisecond;
 constexpr Nanos kLongestTurn = 25 * kMillisecond;  // After a longer one, the wait says nothing of the pace.
 constexpr Nanos kLeastGain = kSpell / 20;
 
-// What the busiest chains may send on in a turn, which keeps it to a few hundred microseconds.
-constexpr size_t kAllowedInATurn = 256;
-constexpr size_t kBacklogOverAllowed = 4;
+// The share of packets that is kept falls after a spell that never emptied the socket, and else rises.
+constexpr double kFall = 0.8;
+constexpr double kRise = 1.1;
+constexpr double kLeastKept = 0.1;
 
-// The flood is over when less than one packet in this many is shed.
-constexpr uint64_t kCalmOneIn = 20;
+constexpr size_t kMostCounted = 1 << 16;  // VNIs in a spell, as a stranger may send any.
 
 uint32_t vni_of(const tap::Arrival& arrival) {
   return packet::read_vxlan(arrival.datagram).value_or(UINT32_MAX);
@@ -24,45 +24,67 @@ uint32_t vni_of(const tap::Arrival& arrival) {
 
 size_t FloodGuard::shed(std::vector<tap::Arrival>& arrivals, bool drained, Nanos now) {
   const Nanos wait = arrivals.empty() ? 0 : now - arrivals.front().time;
-  if (!flooded_) watch_backlog(wait, now);
-  if (!flooded_) return 0;
+  const bool steady = now - std::exchange(last_batch_, now) <= kLongestTurn;
+  if (!steady || !(flooded_ || half_full_)) begin_spell(wait, now);
+  if (!flooded_ && !half_full_) return 0;
 
-  arrived_ += arrivals.size();
-  const size_t removed = trim_busiest(
-      arrivals, drained ? kAllowedInATurn : std::min(kAllowedInATurn, arrivals.size() / kBacklogOverAllowed));
-  shed_ += removed;
+  caught_up_ |= drained;
+  for (const tap::Arrival& arrival : arrivals) {
+    if (counts_.size() < kMostCounted) ++counts_[vni_of(arrival)];
+  }
   if (now - spell_began_ >= kSpell) {
-    flooded_ = shed_ * kCalmOneIn > arrived_;
+    end_spell(wait);
     begin_spell(wait, now);
   }
-  return removed;
+  return flooded_ ? thin(arrivals) : 0;
 }
 
-void FloodGuard::watch_backlog(Nanos wait, Nanos now) {
-  const bool steady = now - std::exchange(last_batch_, now) <= kLongestTurn;
-  if (half_full_ && steady) {
-    if (now - spell_began_ < kSpell) return;
-    flooded_ = wait > 0 && wait > first_wait_ - kLeastGain;
+size_t FloodGuard::thin(std::vector<tap::Arrival>& arrivals) {
+  return std::erase_if(arrivals, [this](const tap::Arrival& arrival) {
+    const auto found = thinned_.find(vni_of(arrival));
+    if (found == thinned_.end()) return false;
+    Share& share = found->second;
+    if ((share.credit += share.kept) < 1) return true;
+    --share.credit;
+    return false;
+  });
+}
+
+void FloodGuard::end_spell(Nanos wait) {
+  const bool gained = wait <= first_wait_ - kLeastGain;
+  if (caught_up_) {
+    kept_ = std::min(kept_ * kRise, 1.0);
+  } else if (!gained) {
+    kept_ = std::max(kept_ * kFall, kLeastKept);
   }
-  begin_spell(wait, now);
+  flooded_ = kept_ < 1;
+  if (flooded_) share_out();
 }
 
 void FloodGuard::begin_spell(Nanos wait, Nanos now) {
   spell_began_ = now;
   first_wait_ = wait;
-  arrived_ = shed_ = 0;
+  caught_up_ = false;
+  if (!counts_.empty()) counts_.clear();
 }
 
-// The busiest are those that sent over half as much as any.
-size_t FloodGuard::trim_busiest(std::vector<tap::Arrival>& arrivals, size_t allowed) {
-  if (arrivals.size() <= allowed) return 0;
-  counts_.clear();
-  uint32_t most = 0;
-  for (const tap::Arrival& arrival : arrivals) most = std::max(most, ++counts_[vni_of(arrival)]);
-  size_t seen = 0;
-  return std::erase_if(arrivals, [&](const tap::Arrival& arrival) {
-    return 2 * counts_[vni_of(arrival)] > most && ++seen > allowed;
-  });
+// Holds every chain to one rate, as high as keeps `kept_` of the spell's packets.
+void FloodGuard::share_out() {
+  std::vector<std::pair<uint32_t, uint32_t>> rising;
+  rising.reserve(counts_.size());
+  double room = 0;
+  for (const auto& [vni, count] : counts_) {
+    rising.emplace_back(count, vni);
+    room += kept_ * count;
+  }
+  std::ranges::sort(rising);
+  thinned_.clear();
+  size_t left = rising.size();
+  for (const auto& [count, vni] : rising) {
+    const double granted = std::min<double>(count, room / left--);
+    room -= granted;
+    if (granted < count) thinned_[vni] = {.kept = granted / count};
+  }
 }
 
 }  // namespace cw::node

@@ -21,25 +21,31 @@ class FloodGuard {
   // Removes from a batch the datagrams to shed, and returns how many. `drained` says that no more waited.
   size_t shed(std::vector<tap::Arrival>& arrivals, bool drained, Nanos now);
 
-  // While this holds the tap must not sleep, or what gathers meanwhile would be shed.
+  // While this holds, the tap has no time to sleep.
   bool flooded() const { return flooded_; }
 
  private:
-  void watch_backlog(Nanos wait, Nanos now);
-  size_t trim_busiest(std::vector<tap::Arrival>& arrivals, size_t allowed);
+  struct Share {
+    double kept = 1;
+    double credit = 0;
+  };
+
+  size_t thin(std::vector<tap::Arrival>& arrivals);
+  void end_spell(Nanos wait);
   void begin_spell(Nanos wait, Nanos now);
+  void share_out();
 
   bool half_full_ = false;
   bool flooded_ = false;
   Nanos last_batch_ = kLongAgo;
+  double kept_ = 1;                                     // Of all packets.
+  boost::unordered_flat_map<uint32_t, Share> thinned_;  // By VNI.
 
-  // A spell is the time over which a flood is found to have begun, or to be over.
+  // Each spell's shares are set by the one before.
   Nanos spell_began_ = 0;
   Nanos first_wait_ = 0;
-  uint64_t arrived_ = 0;
-  uint64_t shed_ = 0;
-
-  boost::unordered_flat_map<uint32_t, uint32_t> counts_;  // In the batch, by VNI.
+  bool caught_up_ = false;
+  boost::unordered_flat_map<uint32_t, uint32_t> counts_;
 };
 
 }  // namespace cw::node

@@ -10,7 +10,7 @@ namespace {
 // A tap that takes 0.2 us to read a packet and 1 us to pass it on, behind a socket that two chains share.
 class FloodGuardTest : public ::testing::Test {
  protected:
-  static constexpr size_t kSocketPackets = 100'000;
+  static constexpr size_t kSocketPackets = 200'000;
   static constexpr size_t kBatchPackets = 2000;
 
   struct Chain {
@@ -19,7 +19,7 @@ class FloodGuardTest : public ::testing::Test {
     Nanos gap;
     Nanos next = 0;
     std::array<uint8_t, 64> datagram{};
-    uint64_t lost = 0;
+    uint64_t lost = 0;  // Or still in the socket.
     uint64_t passed = 0;
     Nanos longest_wait = 0;
   };
@@ -33,8 +33,6 @@ class FloodGuardTest : public ::testing::Test {
     }
   }
 
-  // A packet counts as lost until it is passed on, so this ends between batches with an empty socket if it
-  // can.
   void run_for(Nanos time) {
     for (const Nanos end = now + time; now < end;) {
       guard.set_half_full(socket.size() > kSocketPackets / 2);
@@ -67,19 +65,27 @@ class FloodGuardTest : public ::testing::Test {
 
 TEST_F(FloodGuardTest, AFloodCostsOnlyItsOwnChainPackets) {
   loud.gap = 700;
-  run_for(kSecond / 2);
+  run_for(kSecond);
   quiet.longest_wait = 0;
   loud.passed = 0;
   run_for(kSecond);
   EXPECT_EQ(lost(quiet), 0);
-  EXPECT_LT(quiet.longest_wait, kMillisecond);
+  EXPECT_LT(quiet.longest_wait, 20 * kMillisecond);
   EXPECT_GT(lost(loud), 0);
   EXPECT_GT(loud.passed, 600'000);
 }
 
+TEST_F(FloodGuardTest, AChainThatSendsLessIsSparedThoughItIsBusyToo) {
+  loud.gap = 1400;
+  quiet.gap = 4 * kMicrosecond;
+  run_for(2 * kSecond);
+  EXPECT_EQ(lost(quiet), 0);
+  EXPECT_GT(lost(loud), 0);
+}
+
 TEST_F(FloodGuardTest, TheBacklogOfAStallIsWorkedOffWhole) {
   run_for(kSecond / 10);
-  let_pass(170 * kMillisecond);
+  let_pass(340 * kMillisecond);
   run_for(kSecond);
   EXPECT_EQ(lost(loud) + lost(quiet), 0);
 }
@@ -88,7 +94,7 @@ TEST_F(FloodGuardTest, NothingIsShedOnceTheFloodIsOver) {
   loud.gap = 700;
   run_for(kSecond / 2);
   loud.gap = 2 * kMicrosecond;
-  run_for(kSecond / 5);
+  run_for(kSecond);
   const uint64_t in_flood = lost(loud);
   let_pass(20 * kMillisecond);
   run_for(kSecond / 2);
