@@ -126,6 +126,22 @@ uint32_t ChainChecker::explain(const Verdict& verdict, const Finding& finding,
   return explained;
 }
 
+// An altered packet is one that the tagger never sent, so a stray verdict that names its connection and link
+// is true. The packet's own block must still be tampered, or of unknown contents.
+uint32_t ChainChecker::explain_as_altered(const Verdict& strays, const Finding& finding) {
+  if (strays.flow != kStrayFlow || finding.kind != Kind::kInject) return 0;
+  uint32_t explained = 0;
+  std::erase_if(altered_, [&](const PacketTruth& packet) {
+    const bool named = explained < finding.packets && packet.departed < strays.last_time + kInjectionReach &&
+                       packet.departed > strays.first_time - kInjectionReach &&
+                       (!finding.connection || ids_.of(*finding.connection) == packet.connection) &&
+                       placed_right(finding, path_, packet.hop);
+    explained += named;
+    return named;
+  });
+  return explained;
+}
+
 bool ChainChecker::check_findings(const Reading& reading) {
   const Verdict& verdict = reading.verdict;
   if (verdict.outcome != Outcome::kTampered) return true;
@@ -146,7 +162,8 @@ bool ChainChecker::check_findings(const Reading& reading) {
   uint64_t explained = 0;
   uint64_t unexplained = 0;
   for (const Finding& finding : findings) {
-    const uint32_t packets = explain(verdict, finding, suspects);
+    uint32_t packets = explain(verdict, finding, suspects);
+    if (packets == 0) packets = explain_as_altered(verdict, finding);
     explained += packets;
     unexplained += finding.packets - packets;
     if (packets == finding.packets) continue;

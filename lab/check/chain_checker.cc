@@ -46,6 +46,7 @@ void ChainChecker::add(const Truth& truth) {
     const bool measured = measured_.has(packet.sent);
     if (measured) tally_.added_delay.add(packet.departed - packet.sent);
     if (measured && packet.transit_us != 0) tally_.path_delay.add(packet.transit_us * kMicrosecond);
+    if (packet.fate == Fate::kModified) altered_.push_back(packet);
     if (!departures_.add(packet, measured)) {
       tally_.violation("connection_reordered", fmt::format("{}, packet {}", chain_, packet.serial));
     }
@@ -178,6 +179,7 @@ void ChainChecker::advance(Nanos now) {
     if (oldest.time > std::max(now - kHorizon, told_through - 5 * kTimely)) break;
     if (oldest.delivered) account(oldest);
   }
+  while (!altered_.empty() && altered_.front().departed < now - kHorizon) altered_.pop_front();
   for (std::deque<Nanos>* unseen : {&unseen_, &unseen_lost_}) {
     while (!unseen->empty() && unseen->front() < now - kHorizon) unseen->pop_front();
   }

@@ -8,6 +8,7 @@ namespace {
 constexpr Nanos kSpell = 50 * kMillisecond;
 constexpr Nanos kLongestTurn = 25 * kMillisecond;  // After a longer one, the wait says nothing of the pace.
 constexpr Nanos kLeastGain = kSpell / 20;
+constexpr Nanos kLeastGainInAFlood = kSpell / 8;
 
 // The share of packets that is kept falls after a spell that never emptied the socket, and else rises.
 constexpr double kFall = 0.8;
@@ -51,7 +52,7 @@ size_t FloodGuard::thin(std::vector<tap::Arrival>& arrivals) {
 }
 
 void FloodGuard::end_spell(Nanos wait) {
-  const bool gained = wait <= first_wait_ - kLeastGain;
+  const bool gained = wait <= first_wait_ - (flooded_ ? kLeastGainInAFlood : kLeastGain);
   if (caught_up_) {
     kept_ = std::min(kept_ * kRise, 1.0);
   } else if (!gained) {

@@ -197,6 +197,7 @@ void Assembler::deal_ghosts(const Segment& segment, uint64_t start, std::span<co
       if (block != nullptr) add_note(std::exchange(block, nullptr)->notes, *story.arrival, std::nullopt);
       story.events.clear();  // It may be a packet that has its verdict.
     }
+    if (story.of_no_block) block = nullptr;
     if (story.arrival) story.events.push_back(*story.arrival);
     if (block == nullptr && story.events.empty() && ghost.is(Trace::kMade)) ++strays.closed.packets;
     if (story.events.empty() ||

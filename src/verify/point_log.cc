@@ -82,15 +82,10 @@ void PointLog::answer(tap::Evidence evidence) {
   }
 }
 
-bool PointLog::explain_loss(tap::Lapse::Kind kind, Nanos from, Nanos to, bool charge) {
-  for (tap::Lapse& lapse : lapses_) {
-    if (lapse.kind == kind && lapse.packets > 0 && lapse.from - kClockError <= to &&
-        from <= lapse.to + kClockError) {
-      lapse.packets -= charge ? 1 : 0;
-      return true;
-    }
-  }
-  return false;
+bool PointLog::lost_packets(tap::Lapse::Kind kind, Nanos from, Nanos to) const {
+  return std::ranges::any_of(lapses_, [&](const tap::Lapse& lapse) {
+    return lapse.kind == kind && lapse.from - kClockError <= to && from <= lapse.to + kClockError;
+  });
 }
 
 Nanos PointLog::deadline(Nanos time, Nanos limit) const {

@@ -76,8 +76,9 @@ class PointLog {
   Nanos unsure_until() const { return std::max(blind_.end(), guessed_.end()); }  // Either of those.
   Nanos offset() const { return offset_; }  // From the tap's clock, when it last started.
 
-  // Whether the tap counted a loss in this time that is not used up. `charge` uses up one packet of it.
-  bool explain_loss(tap::Lapse::Kind kind, Nanos from, Nanos to, bool charge);
+  // Whether the tap lost any packet in this time. Its count cannot say which, so it excuses all that are
+  // missing.
+  bool lost_packets(tap::Lapse::Kind kind, Nanos from, Nanos to) const;
 
   // When a wait that began at `time` ends, if the tap's own stalls do not count toward `limit`.
   Nanos deadline(Nanos time, Nanos limit) const;

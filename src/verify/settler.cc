@@ -15,6 +15,7 @@ constexpr int kPairingTries = 64;
 void Settler::hold(const Segment& segment, std::span<const Match> matches, Nanos due) {
   if (held_.empty()) last_found_ = last_taker_ = highest_taker_ = next_serial_ - 1;
   Held held{.segment = segment, .earliest = segment.first, .serial = next_serial_};
+  held.due = due;
   held.traces.reserve(matches.size());
   for (const Match& match : matches) {
     held.traces.push_back(match.found() ? take(match) : lose(match, segment, due));
@@ -65,6 +66,7 @@ Trace Settler::lose(const Match& match, const Segment& segment, Nanos due) {
   const Sighting& sighting = match.sighting;
   Trace trace{.digest = sighting.digest, .tag = sighting.tag, .health = sighting.health};
   const std::optional<Event> excuse = excuse_loss(segment.first, due);
+  if (excuse && excuse->excuse == Reason::kTapOverflow) last_excused_ = std::max(last_excused_, due);
   if (!excuse && match.connection != nullptr) lost_.emplace(sighting.tag, Lost{next_serial_, last_found_});
 
   if (!excuse && ends_.may_drop) {
@@ -83,15 +85,15 @@ Trace Settler::lose(const Match& match, const Segment& segment, Nanos due) {
 
 std::optional<Event> Settler::excuse_loss(Nanos from, Nanos to) {
   const uint8_t down = ends_.point + 1;
-  const bool charge = !ends_.may_drop;  // There, any of the policy drops could be the one that the tap lost.
+
   if (ends_.down.blind(from, to)) return Event{.excuse = Reason::kTapBlind, .point = down};
   if (ends_.up.guessed(from, from)) return Event{.excuse = Reason::kNoEvidence};
   // A packet that the witness lists as absent may have come back at any time while it waited.
   const Nanos latest = ends_.may_drop ? ends_.deadline(to, tap::Witness::kSilenceLimit) : to;
-  if (ends_.down.explain_loss(tap::Lapse::Kind::kOverflow, from, latest, charge)) {
+  if (ends_.down.lost_packets(tap::Lapse::Kind::kOverflow, from, latest)) {
     return Event{.excuse = Reason::kTapOverflow, .point = down};
   }
-  if (ends_.up.explain_loss(tap::Lapse::Kind::kSendFailed, from, to, charge)) {
+  if (ends_.up.lost_packets(tap::Lapse::Kind::kSendFailed, from, to)) {
     return Event{.excuse = Reason::kTapOverflow, .point = ends_.point};
   }
   return std::nullopt;
@@ -195,6 +197,7 @@ bool Settler::settle_new_ghost(Trace ghost, const Segment& segment) {
         losses_.incomplete_at(segment.first) || segment.first <= ends_.doubts.old_packets_until;
     const Reason excuse = may_be_late ? Reason::kLateOrInjected : Reason::kNone;
     story.arrival = {.kind = Kind::kInject, .excuse = excuse, .point = ends_.point};
+    story.of_no_block = segment.first <= last_excused_ + 2 * kClockError;
   }
   place(ghost, segment);
   return true;
@@ -288,7 +291,7 @@ void Settler::place(const Trace& ghost, const Segment& segment) {
 bool Settler::releasable(const Held& held) const {
   if (ends_.below.head() < held.reach) return false;
   return !held.has_loss || last_taker_ > held.end_serial() + held.slack() ||
-         ends_.below.unread_from() > held.segment.last + 2 * kClockError;
+         ends_.below.unread_from() > std::max(held.segment.last + 2 * kClockError, held.due);
 }
 
 void Settler::release_ready() {

@@ -73,6 +73,7 @@ class Settler {
     std::vector<Trace> traces;
     std::vector<Ghost> ghosts;
     bool has_loss = false;
+    Nanos due = 0;  // Of the packets that were not found.
 
     uint64_t end_serial() const { return serial + traces.size(); }
     // How many places an altered packet may have moved.
@@ -112,6 +113,7 @@ class Settler {
   Nanos last_through_ = kLongAgo;  // When the last run began of which `below` has shown a packet.
   std::multimap<Tag, Lost> lost_;  // In held runs, unexcused and unpaired.
   Fifo<Digest> blocked_;           // The latest policy drops.
+  Nanos last_excused_ = kLongAgo;  // When the latest packet was due that a tap may have lost.
   RecentLosses losses_;
   std::optional<Segment> open_ghosts_;
   Fifo<Sync> syncs_;

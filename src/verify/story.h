@@ -28,6 +28,7 @@ struct Story {
   // arrival was made by a function that may send, or was let go late by one that may drop.
   std::optional<Event> arrival;
   Points missed = 0;
+  bool of_no_block = false;       // It may be the altered form of a packet whose absence was excused.
   Nanos stalled_from = kForever;  // The start of the earliest stall of a tap that may have held it.
 };
 

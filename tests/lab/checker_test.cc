@@ -133,6 +133,24 @@ TEST_F(CheckerTest, ExcusesTamperingInABlockOfUnknownContents) {
   EXPECT_EQ(tally.timely, kPackets - kRoundPackets / 2);
 }
 
+TEST_F(CheckerTest, AllowsAnAlteredPacketToBeReportedOnceAsAStrayButInNoOtherBlock) {
+  befall(250, Fate::kModified, 2);
+  verdict_of(250).outcome = Outcome::kUnverifiable;
+  Verdict stray = verdicts_.back();
+  stray.flow = kStrayFlow;
+  stray.block = 0;
+  stray.first_time = stray.last_time = verdict_of(250).last_time;
+  stray.outcome = Outcome::kTampered;
+  stray.findings = {{Kind::kInject, 1, "ids>dpi", connection_of(250)}};
+  verdicts_.insert(verdicts_.begin() + place_of(3001), stray);
+  EXPECT_THAT(check(300 * kMillisecond, true).examples, IsEmpty());
+
+  accuse(350, Kind::kInject, "ids>dpi");
+  stray.block = 1;
+  verdicts_.insert(verdicts_.begin() + place_of(3501), stray);
+  EXPECT_EQ(check(300 * kMillisecond, true).violations, (Counts{{"false_tampered", 2}}));
+}
+
 TEST_F(CheckerTest, CatchesAFalseTampered) {
   accuse(250, Kind::kDrop, "ids>dpi");
   EXPECT_EQ(check().violations, (Counts{{"false_tampered", 1}}));

@@ -28,5 +28,30 @@ TEST(Overload, ALossOnTheWayBackFromAFirewallAfterAStallIsNoPolicyDrop) {
   EXPECT_EQ(rig.verdicts().front().policy_drops, 0);
 }
 
+// The original's absence is excused, so nothing says which block the altered packet belonged to.
+TEST(Overload, AnAlteredPacketAmongATapsOwnLossesAccusesNoOtherBlock) {
+  Rig rig({.rate = 3000, .path = {.loss = 0}, .tamper = {.attacks = {Attack::kModify}, .packets = 0.005}});
+  rig.set_overflow(0.02);
+  rig.run_traffic(10 * kSecond);
+  EXPECT_THAT(rig.finish().wrong, testing::IsEmpty());
+  size_t strays = 0;
+  for (const Verdict& verdict : rig.verdicts()) {
+    const bool injected = std::ranges::count(verdict.findings, Kind::kInject, &Finding::kind) > 0;
+    ASSERT_TRUE(!injected || verdict.flow == kStrayFlow);
+    strays += injected;
+  }
+  EXPECT_GT(strays, 0);
+}
+
+TEST(Overload, ARunsLastPacketThatIsAlteredAfterAStallIsNoDropAndInjection) {
+  Rig rig({.rate = 0, .path = {.loss = 0, .stall_every = kSecond, .stall_for = 700 * kMillisecond}});
+  rig.run_traffic(4 * kSecond);
+  for (uint32_t serial = 0; serial < 60; ++serial) {
+    rig.send(kCall, serial, serial % 6 == 0 ? std::optional(Tamper{Attack::kModify, 2}) : std::nullopt);
+    rig.run_traffic(300 * kMillisecond);
+  }
+  expect_all_exact(rig.finish());
+}
+
 }  // namespace
 }  // namespace cw::lab
