@@ -20,10 +20,14 @@ using Role = pb::NodeSpec;
 // What node::TapNode is, without the sockets.
 struct TapProgram {
   TapProgram(sim::Process& process, const node::Membership& membership, lab::SimTap::Send send,
-             const lab::SimTap::Sizes& sizes)
+             const lab::SimTap::Sizes& sizes, std::function<void(const pb::Chain&)> on_chain)
       : tap(process, role_of(membership.self), membership.self.name(), std::move(send), sizes),
         agent(process, membership.self, membership.control,
-              {.on_chain = [this](const pb::ChainRecord& record) { tap.set_chain(record.chain()); },
+              {.on_chain =
+                   [this, on_chain = std::move(on_chain)](const pb::ChainRecord& record) {
+                     tap.set_chain(record.chain());
+                     on_chain(record.chain());
+                   },
                .on_chain_gone = [this](ChainId id) { tap.remove_chain(id); },
                .save = membership.save}) {
     agent.start(membership.cache);
@@ -169,7 +173,10 @@ std::shared_ptr<void> Cluster::boot_tap(Node& node, const node::Membership& memb
   const auto send = [this, &process](const lab::SimTap::Sent& sent) {
     chains_[packet::read_vxlan(sent.datagram).value() - 1].path.on_sent(process, sent);
   };
-  const auto program = std::make_shared<TapProgram>(process, membership, send, tap_sizes_);
+  const auto on_chain = [this, &node](const pb::Chain& chain) {
+    if (node.spec.role() == Role::TAGGER) chains_[chain.id() - 1].path.set_key(chain.key());
+  };
+  const auto program = std::make_shared<TapProgram>(process, membership, send, tap_sizes_, on_chain);
   return {program, &program->tap};
 }
 

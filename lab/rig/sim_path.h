@@ -44,6 +44,9 @@ class SimPath {
   // Sends one packet now. Those with the same offer and serial are identical.
   void send(const Offer& offer, uint32_t serial, std::optional<Tamper> tamper = {});
 
+  // Call it when the tagger takes a key other than the rig's first, since the key decides whose tags collide.
+  void set_key(const std::string& key) { digester_ = packet::Digester(*Key::from_bytes(key)); }
+
   // The share of packets that each tap after the tagger loses, and counts.
   void set_overflow(double share) { overflow_ = share; }
 
@@ -93,7 +96,7 @@ class SimPath {
   Settings settings_;
   PathSettings layout_;
   uint32_t vni_;
-  packet::Digester digester_;  // Of the rig's first key.
+  packet::Digester digester_;
   Random random_;
   Mix mix_;
   Tamperer tamperer_;
