@@ -169,6 +169,7 @@ void describe_rivals(const Options& options, Report& report) {
   if (!options.rivals) return;
   report["bch_false_flag_share"] = failures(channel::Rival::kBch, kCallRate);
   report["soft_failure_share"] = failures(channel::Rival::kSoft, options.rate);
+  report["pulled_failure_share"] = failures(channel::Rival::kPulled, options.rate);
   report["stamping_failure_share"] = failures(channel::Rival::kStamping, options.rate);
 }
 

@@ -72,11 +72,14 @@ uint64_t send_hard(Channel& channel, Nanos period, uint64_t word, int bits) {
   return read;
 }
 
+uint32_t noise_to_plan_for(const Scenario& scenario) {
+  return scenario.planned_noise_us.value_or(tap::noise_with_functions(scenario.path.jitter / kMicrosecond));
+}
+
 // Stamper i sits before hop i, and holds only every `stampers`th packet, so no packet is held twice.
 bool send_soft(Channel& channel, const Scenario& scenario, size_t stampers, Random& random) {
   static const timing::Keys keys(tap::default_chain(1, Key{}));
-  const double path_noise_us =
-      scenario.planned_noise_us.value_or(tap::noise_with_functions(scenario.path.jitter / kMicrosecond));
+  const double path_noise_us = noise_to_plan_for(scenario);
   Arrival arrival = channel.next();
   const Nanos expiry = arrival.time + timing::kCarryLimit;
 
@@ -102,6 +105,31 @@ bool send_soft(Channel& channel, const Scenario& scenario, size_t stampers, Rand
   return all_matched();
 }
 
+// Distortion compensation. The best pull is SNR / (1 + SNR), where the signal is the variance of the holds.
+bool send_pulled(Channel& channel, const Scenario& scenario, Random& random) {
+  static const timing::Keys keys(tap::default_chain(1, Key{}));
+  const uint32_t noise_us = noise_to_plan_for(scenario);
+  const double hold_us = static_cast<double>(scenario.max_delay - scenario.tick) / kMicrosecond;
+  const auto period_us =
+      static_cast<uint32_t>(hold_us + std::min(hold_us, 12.0 * noise_us * noise_us / hold_us));
+  const timing::Plan plan{.period_us = period_us, .noise_us = noise_us, .carriers = 100, .pulled = true};
+  const timing::Shape shape = timing::Shape::pulled(period_us, noise_us);
+  const timing::Mac mac{{random.bits(), random.bits()}};
+  timing::Candidates candidates(plan);
+  timing::Decoder decoder(keys, mac, plan, kMacBits + 1);
+
+  Arrival arrival = channel.next();
+  const Nanos expiry = arrival.time + timing::kCarryLimit;
+  while ((arrival = channel.next()).time < expiry && !decoder.matched()) {
+    const Digest digest = arrival.packet.digest;
+    const uint32_t to_go =
+        -shape.residue(arrival.time, timing::symbol(mac, digest, candidates.count(digest).value_or(0)));
+    const Nanos leaves = arrival.time + static_cast<Nanos>(to_go * 0x1p-32 * hold_us * kMicrosecond);
+    decoder.offer(digest, arrival.packet.tag, channel.cross(channel.on_tick(leaves), 0, channel.hops()));
+  }
+  return decoder.matched();
+}
+
 bool send(Rival rival, Channel& channel, const Scenario& scenario, Random& random) {
   const Nanos period = scenario.max_delay - scenario.tick;
   const uint32_t mac = random.bits();
@@ -115,6 +143,8 @@ bool send(Rival rival, Channel& channel, const Scenario& scenario, Random& rando
     }
     case Rival::kSoft:
       return send_soft(channel, scenario, 1, random);
+    case Rival::kPulled:
+      return send_pulled(channel, scenario, random);
     case Rival::kStamping:
       return send_soft(channel, scenario, channel.hops(), random);
   }

@@ -36,6 +36,7 @@ constexpr double kMostCandidates = 2;
 constexpr double kMostlyCrowded = 0.7;  // Of the spaced packets.
 constexpr double kDense = 32;
 constexpr double kLongestTrain = 512;
+constexpr uint32_t kMostGentleTrains = 250;  // For one MAC. If short holds need more, long ones are used.
 
 // Seconds.
 constexpr double kGentleLimit = 0.9;
@@ -98,7 +99,10 @@ bool Planner::is_dense(const Rate& rate) { return rate.packets > kDense * std::m
 
 Planner::Choice Planner::choose_for(const Rate& rate) const {
   if (is_dense(rate)) {
-    const Nanos hold = kLongestTrain * rate.spaced / rate.packets * kMillisecond;
+    Nanos hold = kLongestTrain * rate.spaced / rate.packets * kMillisecond;
+    if (gentle_.carriers > 0 && gentle_.carriers <= kMostGentleTrains) {
+      hold = std::min(hold, Shape(gentle_.period_us, noise_us_).longest_hold());
+    }
     if (hold >= Shape(full_.period_us, noise_us_).longest_hold()) return full_;
     const Choice shorter = choose(hold);
     return shorter.carriers > 0 ? shorter : full_;

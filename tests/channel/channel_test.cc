@@ -33,7 +33,7 @@ TEST(Channel, TheMixIsCoveredUnderEveryPolicy) {
 }
 
 TEST(Channel, FastFlowsAreCoveredWithShortHolds) {
-  for (const double rate : {500, 2000, 20'000}) {
+  for (const double rate : {500, 2000, 20'000, 50'000}) {
     const Figures figures = simulate({}, steady_traffic(rate, 1, kSeed), rate, 30 * kSecond, kSeed);
     EXPECT_GE(figures.clean_share(), 0.99) << rate;
     EXPECT_LE(figures.added_delay.quantile(0.99), 1030 * kMicrosecond) << rate;  // Buckets are 3% wide.
@@ -84,6 +84,13 @@ TEST(Rivals, RankAsTheJournalSays) {
   EXPECT_LT(failures(Rival::kBch), 0.02);
   EXPECT_LT(failures(Rival::kSoft), failures(Rival::kBch));
   EXPECT_GT(failures(Rival::kStamping), 0.5);
+}
+
+TEST(Rivals, NearestPhaseBeatsPullingThroughNoise) {
+  const Scenario noisy{.path = {.jitter = 600 * kMicrosecond}};
+  EXPECT_LT(failure_share(Rival::kPulled, {}, 50, 1000, kSeed), 0.01);
+  EXPECT_LT(2 * failure_share(Rival::kSoft, noisy, 50, 1000, kSeed),
+            failure_share(Rival::kPulled, noisy, 50, 1000, kSeed));
 }
 
 TEST(Rivals, BchCodewordsAreElevenBitsApart) {
