@@ -17,6 +17,8 @@ constexpr Nanos kMassSilenceLimit = 4 * kSecond;
 constexpr size_t kMaxRepairs = 2000;  // In one command, so that applying it holds up no replica for long.
 constexpr size_t kMaxBalancingMoves = 1000;
 
+constexpr double kDrainStepPps = 10'000;  // Of a live verifier's traffic, at each of the controller's ticks.
+
 constexpr Nanos kLongestDoubt = 16 * 60 * kSecond;
 
 // Sorted.
@@ -33,6 +35,15 @@ pb::ControlCommand::Move move_of(ChainId chain, const Verifier& to, uint32_t gro
   return move;
 }
 
+// An heir must replay a few seconds of each chain that it gets. Given them all at once, it would fall behind.
+void add_drain_step(const std::set<ChainId>& owned, const Roster& roster, std::vector<ChainId>& chains) {
+  double pps = 0;
+  for (auto id = owned.begin(); id != owned.end() && pps < kDrainStepPps; ++id) {
+    chains.push_back(*id);
+    pps += roster.pps(*id);
+  }
+}
+
 std::vector<ChainId> stranded_chains(const ClusterState& state, const Roster& roster, Nanos now) {
   std::vector<std::pair<const std::string*, Nanos>> silent;
   std::vector<ChainId> chains(state.unplaced().begin(), state.unplaced().end());
@@ -43,7 +54,8 @@ std::vector<ChainId> stranded_chains(const ClusterState& state, const Roster& ro
   for (const std::string& name : state.verifiers()) {
     const Nanos silence = roster.silence(name, now);
     if (state.draining().contains(name)) {
-      add_chains_of(name);
+      roster.steady(name, now) ? add_drain_step(state.work(name).chains, roster, chains)
+                               : add_chains_of(name);
     } else if (silence > kSilenceLimit && !state.work(name).chains.empty()) {
       silent.emplace_back(&name, silence);
     }

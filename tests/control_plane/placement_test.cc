@@ -176,6 +176,17 @@ TEST(Balance, PoolEvensOutAndThenRestsThoughLoadsWobble) {
   EXPECT_LE(fleet.assignments() - assignments, 3);
 }
 
+TEST(Drain, ABusyVerifierIsEmptiedByDegrees) {
+  Started fleet({.servers = 2}, 20);
+  for (ChainId id = 1; id <= 20; ++id) fleet.set_pps(id, 20'000);
+  fleet.world().run_for(10 * kSecond);
+  fleet.drain("verifier-0");
+  fleet.world().run_for(500 * kMillisecond);
+  EXPECT_GE(fleet.chains_on("verifier-0"), 4);
+  EXPECT_LT(fleet.chains_on("verifier-0"), 10);
+  EXPECT_TRUE(fleet.becomes_safe("verifier-0", 5 * kSecond));
+}
+
 TEST(Drain, VerifierIsEmptiedAndRefilledWhenUndrained) {
   Started fleet({}, 9);
   fleet.drain("verifier-0");
