@@ -40,6 +40,7 @@ Report report_of(std::string_view name, const Failover::Figures& figures) {
           {"untrue_chains", figures.untrue_chains.size()},
           {"behind_from_s", figures.behind ? Report(seconds_of(figures.behind->from)) : Report()},
           {"current_again_s", figures.behind ? Report(seconds_of(figures.behind->to)) : Report()},
+          {"behind_in_all_s", seconds_of(figures.time_behind)},
           {"verdict_delay_p50_s", seconds_of(figures.delays.quantile(0.5))},
           {"verdict_delay_p999_s", seconds_of(figures.delays.quantile(0.999))},
           {"verdict_delay_max_s", seconds_of(figures.delays.quantile(1))},

@@ -177,12 +177,15 @@ void Failover::add_readings(Readings readings, const ServerTapes& tapes, Nanos d
     const VerdictList& reference = reference_.try_emplace(chain, list).first->second;
     figures.differences.add(chain, reference, list);
   }
+  Nanos time_behind = 0;
   for (const Readings::Spell& spell : readings.behind) {
     if (spell.to < disturbed || spell.from > kTrafficStart + settings_.duration - kSecond) continue;
+    time_behind += spell.to - std::max(spell.from, disturbed);
     const Readings::Spell so_far = figures.behind.value_or(Readings::Spell{kForever, kLongAgo});
     figures.behind = {std::min(so_far.from, spell.from - disturbed),
                       std::max(so_far.to, spell.to - disturbed)};
   }
+  figures.time_behind = std::max(figures.time_behind, time_behind);
   std::vector<uint64_t>& buckets = figures.delays.buckets;
   buckets.resize(std::max(buckets.size(), readings.delays.buckets.size()));
   std::ranges::transform(readings.delays.buckets, buckets, buckets.begin(), std::plus());

@@ -35,6 +35,8 @@ class Failover {
     // of the last. Spells that begin in the traffic's last second are left out.
     std::optional<Readings::Spell> behind;
 
+    Nanos time_behind = 0;  // Since the disturbance, of the reader that was behind longest.
+
     Histogram delays;  // Of blocks that ended from 2 s before the disturbance to 2 s before the traffic did.
     Nanos verdict_gap = 0;  // The longest that some group gave its readers nothing, from the disturbance on.
     Nanos tap_lateness = 0;
