@@ -113,6 +113,7 @@ struct ChainVerifier::Parts {
   Assembler assembler;
   Nanos last_start = kLongAgo;  // Of the logs as first read, or the end of a blindness that they saved.
   Nanos tagger_start = kLongAgo;
+  Nanos tagger_overran = kLongAgo;
   Nanos exit_renewed = kLongAgo;  // When its log began, if that follows one which no checkpoint names.
   bool all_resumed = true;
   uint32_t advances = 0;
@@ -139,6 +140,7 @@ void ChainVerifier::start(size_t point, const tap::LogStart& start, Nanos offset
     if (resumes && cursor.unsure_until)
       parts.last_start = std::max(parts.last_start, *cursor.unsure_until + offset);
   }
+  if (point == 0 && !resumes && start.run > 0) parts.tagger_overran = since;
   // Only the exit sees every injection, so what it missed must be said even if the chain seemed idle.
   if (point == parts.layout.exit() && !resumes && !is_new) parts.judge.note_exit_gap(log.through(), since);
   log.start(start.log, start.run, resumes ? std::nullopt : std::optional(since), offset);
@@ -250,8 +252,11 @@ Checkpoint ChainVerifier::checkpoint() {
 Nanos ChainVerifier::complete_through() const {
   const Parts& parts = *parts_;
   if (!parts.begun || must_rewind()) return kLongAgo;
-  return std::min(
+  const Nanos through = std::min(
       {parts.streams[0].unread_from(), parts.assembler.oldest_last(), parts.judge.oldest_undecided()});
+  // A block whose runs were overrun is known only once it closes.
+  const bool all_known = through > parts.tagger_overran + tap::kMaxBlockTime + kClockError;
+  return all_known ? through : std::min(through, parts.tagger_overran - tap::kMaxBlockTime);
 }
 
 bool ChainVerifier::idle() const {

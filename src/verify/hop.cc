@@ -13,6 +13,18 @@ Segment segment_for(const PointLog::Entry& entry, bool checked) {
 
 bool sum_known(const PointLog::Entry& entry) { return entry.sum_state == PointLog::SumState::kKnown; }
 
+// A run that adds up is written in the order below. So must any other be, since a checkpoint cuts runs by
+// count, and a replay need not read the same ones in full.
+void order_as_below(std::vector<Match>& matches) {
+  std::vector<Match> found;
+  std::ranges::copy_if(matches, std::back_inserter(found), &Match::found);
+  std::ranges::sort(found, {}, &Match::place);
+  auto next = found.begin();
+  for (Match& match : matches) {
+    if (match.found()) match = *next++;
+  }
+}
+
 }  // namespace
 
 void Hop::begin(const RecentLosses::Saved& losses, Nanos earliest, Nanos latest) {
@@ -190,7 +202,9 @@ bool Hop::match_in_full(const PointLog::Entry& entry) {
     if (!matcher_->advance()) return false;
     const Match& last = matcher_->matches().back();
     if (last.found()) observe_delay(ends_.below[last.place], last.sighting.time);
-    accept(segment_for(entry, true), matcher_->matches(), matcher_->due());
+    std::vector<Match> matches = matcher_->matches();
+    if (ends_.point > 0) order_as_below(matches);
+    accept(segment_for(entry, true), matches, matcher_->due());
     matcher_.reset();
   } else if (ends_.point == 0) {
     const std::optional<std::vector<Match>> matches = cut_by_marker(ends_);

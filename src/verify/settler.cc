@@ -107,6 +107,7 @@ Nanos Settler::earliest_departure(Nanos arrival) const {
 // A ghost's time is where it was first seen, so it may have waited in any tap from here to there.
 bool Settler::up_was_blind(const Segment& segment, Nanos& stalled_from) const {
   const Nanos departure = earliest_departure(segment.first);
+  stalled_from = std::min(stalled_from, segment.first);  // A run above that takes it in may be later.
   for (const PointLog* log : {&ends_.down, &ends_.up})
     stalled_from = std::min(stalled_from,
                             log->stalled_from(std::min(departure, stalled_from - kClockError), segment.last));
@@ -328,6 +329,8 @@ void Settler::release_ready() {
 }
 
 void Settler::write_ghost(const Trace& ghost, const Segment& segment) {
+  // Ghosts of other times keep those, or the hops above could not match them.
+  if (open_ghosts_ && open_ghosts_->first != segment.first) close_ghost_segment();
   if (!open_ghosts_) open_ghosts_ = {.first = segment.first, .ghosts_only = true};
   open_ghosts_->last = segment.last;
   ends_.above.push(ghost);
@@ -335,9 +338,14 @@ void Settler::write_ghost(const Trace& ghost, const Segment& segment) {
 
 void Settler::close_ghosts() {
   if (!open_ghosts_) return;
+  const Nanos last = open_ghosts_->last;
+  close_ghost_segment();
+  note_sync(last);
+}
+
+void Settler::close_ghost_segment() {
   open_ghosts_->run = next_run();
-  ends_.above.close(*open_ghosts_);
-  note_sync(std::exchange(open_ghosts_, std::nullopt)->last);
+  ends_.above.close(*std::exchange(open_ghosts_, std::nullopt));
 }
 
 Nanos Settler::held_from() const {

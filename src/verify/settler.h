@@ -101,6 +101,7 @@ class Settler {
   void release_ready();
   void write_ghost(const Trace& ghost, const Segment& segment);
   void close_ghosts();
+  void close_ghost_segment();
   Held* holder_of(uint64_t serial);
 
   HopEnds& ends_;

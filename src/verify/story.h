@@ -29,7 +29,7 @@ struct Story {
   std::optional<Event> arrival;
   Points missed = 0;
   bool of_no_block = false;       // It may be the altered form of a packet whose absence was excused.
-  Nanos stalled_from = kForever;  // The start of the earliest stall of a tap that may have held it.
+  Nanos stalled_from = kForever;  // When it was first seen, or a stall began that may have held it.
 };
 
 // The stories of a chain's packets in flight. Few packets have one, so a packet holds only a number.
