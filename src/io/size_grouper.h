@@ -26,6 +26,16 @@ class SizeGrouper {
 
   Place place(uint64_t destination, size_t size, uint64_t order);
 
+  // Places a datagram in the newest group, which must be of its destination and size, if that is where it
+  // would go whatever its order. It is much quicker than place().
+  bool extend_newest(uint64_t order) {
+    Group& newest = groups_.back();
+    if (newest.room == 0 || newest.has_tail) return false;
+    --newest.room;
+    latest_of_order_[slot(order)] = base_ + Place{.group = groups_.size() - 1}.rank();
+    return true;
+  }
+
   void clear();
   size_t groups() const { return groups_.size(); }
 

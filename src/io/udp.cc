@@ -109,10 +109,6 @@ std::string Endpoint::text() const {
   return format_host_port({host.data(), port()});
 }
 
-bool Endpoint::operator==(const Endpoint& other) const {
-  return std::memcmp(&address, &other.address, sizeof address) == 0;
-}
-
 struct UdpSocket::Buffers {
   struct alignas(cmsghdr) Control {
     uint8_t bytes[CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int))];

@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
+#include <cstring>
 #include <memory>
 #include <string>
 #include <utility>
@@ -53,7 +54,9 @@ struct Endpoint {
   socklen_t size() const {
     return address.sin6_family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6);
   }
-  bool operator==(const Endpoint& other) const;
+  bool operator==(const Endpoint& other) const {
+    return std::memcmp(&address, &other.address, sizeof address) == 0;
+  }
 
   sockaddr_in6 address{};  // Holds a sockaddr_in if the family is AF_INET. Family 0 is nowhere.
 };

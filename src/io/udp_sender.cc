@@ -13,7 +13,7 @@ iovec vector_of(Bytes bytes) { return {const_cast<uint8_t*>(bytes.data()), bytes
 
 }  // namespace
 
-uint64_t UdpSender::add(const Endpoint& to, Bytes datagram, uint64_t order) {
+uint64_t UdpSender::place(const Endpoint& to, Bytes datagram, uint64_t order) {
   if (grouper_.groups() == kMaxMessages) flush();
   const SizeGrouper::Place place = grouper_.place(number_of(to), datagram.size(), order);
   if (place.group == messages_.size()) messages_.emplace_back();
@@ -26,20 +26,12 @@ uint64_t UdpSender::add(const Endpoint& to, Bytes datagram, uint64_t order) {
   return first_rank_ + place.rank();
 }
 
-bool UdpSender::is_lent(Bytes datagram) const {
-  return reinterpret_cast<uintptr_t>(datagram.data()) - reinterpret_cast<uintptr_t>(lent_.data()) <
-         lent_.size();
-}
-
-void UdpSender::Piece::append(Bytes datagram, bool lent) {
-  if (copied_.empty()) {
-    if (lent && borrowed_.empty()) borrowed_ = datagram.first(0);
-    if (lent && std::to_address(borrowed_.end()) == datagram.data()) {
-      borrowed_ = {borrowed_.data(), borrowed_.size() + datagram.size()};
-      return;
-    }
-    copied_.assign(borrowed_.begin(), borrowed_.end());
+void UdpSender::Piece::append_apart(Bytes datagram, bool lent) {
+  if (lent && bytes().empty()) {
+    borrowed_ = datagram;
+    return;
   }
+  if (copied_.empty()) copied_.assign(borrowed_.begin(), borrowed_.end());
   copied_.insert(copied_.end(), datagram.begin(), datagram.end());
 }
 

@@ -19,7 +19,16 @@ class UdpSender {
 
   // Copies the datagram. Those with the same `order` leave in the order given; others may be regrouped.
   // Returns its rank: lower ones leave first, equal ones as given. Flushes when it holds a great many.
-  uint64_t add(const Endpoint& to, Bytes datagram, uint64_t order = 0);
+  uint64_t add(const Endpoint& to, Bytes datagram, uint64_t order = 0) {
+    if (empty()) return place(to, datagram, order);
+    const SizeGrouper::Place newest{.group = grouper_.groups() - 1};
+    Message& message = messages_[newest.group];
+    if (message.segment_size != datagram.size() || message.to != to || !grouper_.extend_newest(order))
+      return place(to, datagram, order);
+    ++message.datagrams;
+    message.body.append(datagram, is_lent(datagram));
+    return first_rank_ + newest.rank();
+  }
 
   // Promises that these bytes stay as they are from each add() to the next flush(). Datagrams that lie end to
   // end in them, as a received message's do, are then sent from there without a copy.
@@ -35,11 +44,17 @@ class UdpSender {
   // Bytes that are borrowed for as long as they lie together, and else copied.
   class Piece {
    public:
-    void append(Bytes datagram, bool lent);
+    void append(Bytes datagram, bool lent) {
+      if (!lent || !copied_.empty() || std::to_address(borrowed_.end()) != datagram.data())
+        return append_apart(datagram, lent);
+      borrowed_ = {borrowed_.data(), borrowed_.size() + datagram.size()};
+    }
     Bytes bytes() const { return copied_.empty() ? borrowed_ : copied_; }
     void clear();
 
    private:
+    void append_apart(Bytes datagram, bool lent);
+
     Bytes borrowed_;
     std::vector<uint8_t> copied_;
   };
@@ -57,7 +72,11 @@ class UdpSender {
   };
 
   uint64_t number_of(const Endpoint& to);
-  bool is_lent(Bytes datagram) const;
+  uint64_t place(const Endpoint& to, Bytes datagram, uint64_t order);
+  bool is_lent(Bytes datagram) const {
+    return reinterpret_cast<uintptr_t>(datagram.data()) - reinterpret_cast<uintptr_t>(lent_.data()) <
+           lent_.size();
+  }
   void send_singly(const Message& message);
 
   int fd_;

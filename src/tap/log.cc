@@ -9,20 +9,10 @@ namespace cw::tap {
 
 Log::Log(Logs& owner, LogKey key, LogStart start) : owner_(owner), key_(key), start_(start) {}
 
-void Log::add(const Sighting& sighting, const Connection& connection, bool returned) {
-  const Nanos time = std::max(floor_to(sighting.time, kMicrosecond), last_time_);
-  if (open_.count == kMaxRunPackets || (open_.count > 0 && time - open_.first > kMaxRunTime)) close();
-  if (open_.count++ == 0) {
-    open_.first = time;
-    touch();
-  }
-  open_.last = last_time_ = time;
-  open_.sum += sighting.digest;
-  if (sighting.health != Health::kHealthy) {
-    ++open_.unhealthy;
-    open_.unhealthy_sum += static_cast<uint32_t>(sighting.digest);
-  }
-  open_packets_.add({sighting.digest, time, sighting.tag, sighting.health}, connection, returned);
+void Log::begin_run(Nanos time) {
+  close();
+  open_.first = time;
+  touch();
 }
 
 void Log::mark_absent(const Sighting& sighting) {

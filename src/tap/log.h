@@ -12,7 +12,10 @@ namespace cw::tap {
 
 enum class Role : uint8_t { kTagger, kWitness, kExit };
 
-constexpr Nanos floor_to(Nanos time, Nanos unit) { return time - ((time % unit) + unit) % unit; }
+constexpr Nanos floor_to(Nanos time, Nanos unit) {
+  const Nanos rest = time % unit;
+  return time - rest - (rest < 0 ? unit : 0);
+}
 constexpr Nanos ceil_to(Nanos time, Nanos unit) { return floor_to(time + unit - 1, unit); }
 
 class Logs;
@@ -29,7 +32,19 @@ class alignas(kCacheLine) Log {
 
   // Adds a packet to the open run, after closing that run if it is full or kMaxRunTime old. The time
   // is cut to whole microseconds, and raised to the last packet's if it is lower.
-  void add(const Sighting& sighting, const Connection& connection, bool returned = false);
+  void add(const Sighting& sighting, const Connection& connection, bool returned = false) {
+    const Nanos time = std::max(floor_to(sighting.time, kMicrosecond), last_time_);
+    if (open_.count % kMaxRunPackets == 0 || time - open_.first > kMaxRunTime) [[unlikely]]
+      begin_run(time);
+    ++open_.count;
+    open_.last = last_time_ = time;
+    open_.sum += sighting.digest;
+    if (sighting.health != Health::kHealthy) [[unlikely]] {
+      ++open_.unhealthy;
+      open_.unhealthy_sum += static_cast<uint32_t>(sighting.digest);
+    }
+    open_packets_.add({sighting.digest, time, sighting.tag, sighting.health}, connection, returned);
+  }
 
   // Fetch what add() will touch: first the one, and a little later the other.
   void prefetch_state() const { prefetch<2 * kCacheLine>(this); }
@@ -88,6 +103,7 @@ class alignas(kCacheLine) Log {
   };
 
   const Stored& stored(uint64_t run) const { return runs_[run - first_run_]; }
+  void begin_run(Nanos time);
   void store(const PackedPackets& packets);
   std::string summarize();
   void drop_details(Stored& run);
