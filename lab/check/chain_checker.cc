@@ -46,7 +46,7 @@ void ChainChecker::add(const Truth& truth) {
     const bool measured = measured_.has(packet.sent);
     if (measured) tally_.added_delay.add(packet.departed - packet.sent);
     if (measured && packet.transit_us != 0) tally_.path_delay.add(packet.transit_us * kMicrosecond);
-    if (packet.fate == Fate::kModified) altered_.push_back(packet);
+
     if (!departures_.add(packet, measured)) {
       tally_.violation("connection_reordered", fmt::format("{}, packet {}", chain_, packet.serial));
     }
@@ -57,6 +57,7 @@ void ChainChecker::add(const Truth& truth) {
     ++(packet.fate == Fate::kLost ? tally_.lost_by_lab : tally_.lost_by_taps);
     totals_.offered += measured_.has(packet.sent);
   }
+  altered_.insert(altered_.end(), truth.altered.begin(), truth.altered.end());
   for (const Injection& injection : truth.injections) injected_.push_back({injection});
   tally_.violation("bytes_changed", chain_, truth.changed);
   tally_.violation("packet_invented", chain_, truth.invented);

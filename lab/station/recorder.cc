@@ -69,6 +69,13 @@ void Recorder::injected(const Injection& injection, uint32_t serial, int copies)
   extras_.push_back({injection, serial, copies});
 }
 
+void Recorder::altered(Flight& flight, size_t link) {
+  flight.truth.fate = Fate::kModified;
+  flight.truth.hop = link;
+  const std::scoped_lock lock(mutex_);
+  news_.altered.push_back(flight.truth);
+}
+
 void Recorder::policy_sent() {
   const std::scoped_lock lock(mutex_);
   ++news_.policy_sends;

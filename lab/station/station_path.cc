@@ -95,8 +95,7 @@ bool Station::tamper(Chain& chain, Flight& flight, std::span<uint8_t> datagram, 
       return false;
     case Attack::kModify:
       alter_frame(datagram.subspan(packet::kVxlanSize));
-      flight.truth.fate = Fate::kModified;  // It is followed on, in case the lab loses it too.
-      flight.truth.hop = link;
+      chain.recorder.altered(flight, link);
       return true;
     case Attack::kReroute:
       flight.end(Fate::kRerouted, link);
