@@ -152,19 +152,19 @@ struct Exercise {
   Names raises;
 };
 
-// Those whose alerts linger come first, so that they have cleared by the end.
+// Those that restart nodes most, or whose alerts linger, come first, so that all has cleared by the end.
 std::vector<Exercise> exercises() {
   return {{"one_packet_modified", hold_the_script, {"ChainWitnessTampering"}},
           {"lossy_link", hold_the_script, {"ChainWitnessPacketsDropped"}},
           {"crash_loop", crash_again_and_again, {"ChainWitnessNodeRestarting"}},
+          {"disk_full", fill_a_leaders_disk, {"ChainWitnessStoreFailed"}},
           {"max_delay_too_short", leave_no_room_for_timing, {"ChainWitnessCoverageLow"}},
           {"tagger_overflow", overflow_a_tagger, {"ChainWitnessTapLosingPackets"}},
           {"stranger", start_a_stranger, {"ChainWitnessConnectionsRefused"}},
           {"exit_down", lose_an_exit, {"ChainWitnessNodeDown", "ChainWitnessVerdictsBehind"}},
           {"verifier_cut_off", cut_off_a_verifier, {"ChainWitnessNodeUnhealthy"}},
           {"majority_paused", pause_a_majority, {"ChainWitnessGroupLeaderless"}},
-          {"two_ledgers_down", lose_two_ledgers, {"ChainWitnessGroupDegraded"}},
-          {"disk_full", fill_a_leaders_disk, {"ChainWitnessStoreFailed"}}};
+          {"two_ledgers_down", lose_two_ledgers, {"ChainWitnessGroupDegraded"}}};
 }
 
 // An alert counts only if it was quiet before the fault.

@@ -4,7 +4,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <boost/algorithm/string/replace.hpp>
 #include <csignal>
+#include <cstring>
 
 #include "cli/commands.h"
 #include "io/files.h"
@@ -123,6 +125,12 @@ Result<int> init(const ClusterFlags& flags, const std::string& bundles) {
   return 0;
 }
 
+std::string shell_word(const std::string& text) {
+  const bool plain =
+      std::ranges::all_of(text, [](unsigned char c) { return std::isalnum(c) || std::strchr("/._-", c); });
+  return plain ? text : "'" + boost::replace_all_copy(text, "'", R"('\'')") + "'";
+}
+
 void print_next_steps(const node::Settings& settings) {
   const node::DataFolder& data = settings.data;
   fmt::print("ChainWitness is up. Logs are in {}. Ctrl-C stops it.\n", data.log("").parent_path().string());
@@ -132,18 +140,19 @@ void print_next_steps(const node::Settings& settings) {
   if (!exists(data.operator_token(), ignored)) return;
   fmt::print("  Operator's token:  {}\n", data.operator_token().string());
   const bool usual = fs::equivalent(data.root, node::kDefaultDataFolder, ignored);
-  const std::string flag = usual ? "" : " --data-dir " + data.root.string();
-  std::string commands = fmt::format("  chainwitness status{}\n", flag);
+  const std::string flag = usual ? "" : " --data-dir " + shell_word(data.root.string());
+  const std::string program = shell_word(program_invocation_name);  // It may not be on the PATH.
+  std::string commands = fmt::format("  {} status{}\n", program, flag);
   if (!settings.chains.empty()) {
     const pb::ChainSpec& chain = settings.chains.front();
     fmt::print("  Tenant's token:    {}\n", data.tenant_token(chain.tenant()).string());
     if (const node::NodeSettings* tagger = settings.find(chain.tagger())) {
       fmt::print("  Chain {} takes VXLAN with VNI {} at {}, and sends it on to {}.\n", chain.name(),
                  chain.vni(), tagger->spec().packet_address(), chain.egress_address());
-      commands += fmt::format("  chainwitness-lab send --tagger {} --vni {} --rate 500 --seconds 10\n",
+      commands += fmt::format("  {}-lab send --tagger {} --vni {} --rate 500 --seconds 10\n", program,
                               tagger->spec().packet_address(), chain.vni());
     }
-    commands += fmt::format("  chainwitness observe {} --follow{}\n", chain.name(), flag);
+    commands += fmt::format("  {} observe {} --follow{}\n", program, shell_word(chain.name()), flag);
   }
   fmt::print("In another terminal, try:\n{}", commands);
 }

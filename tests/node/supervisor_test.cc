@@ -145,7 +145,7 @@ class Up : public testing::Test {
   }
 
   const io::TempFolder folder;
-  const DataFolder data{folder.path() / "data"};
+  const DataFolder data{folder.path() / "my data"};
   const uint16_t first_port = *io::find_free_ports(600);
 };
 
@@ -195,7 +195,7 @@ TEST_F(Up, LeavesNoNodeBehindHoweverItEnds) {
   for (const bool killed : {true, false}) {
     const fs::path output = folder.path() / (killed ? "killed" : "stopped");
     Child up({kProgram, "up", "--data-dir", data.root}, output);
-    ASSERT_TRUE(prints(output, "chainwitness observe web"));
+    ASSERT_TRUE(prints(output, fmt::format(" observe web --follow --data-dir '{}'", data.root.string())));
     EXPECT_FALSE(all_nodes_gone(settings));
     killed ? up.kill() : up.stop();
     EXPECT_TRUE(eventually([&] { return up.pid() == 0 && all_nodes_gone(settings); }));

@@ -1,0 +1,69 @@
+# Running it as an operator would
+
+## The problem
+
+The alert rules had only been tested on invented series, the systemd units had never run, and nothing checked that a
+release's stored data still opened. Each had passed review by reading. Running them found the faults below.
+
+## Alerts
+
+In a 300 s run of `faults --alerts`, 4 of 11 rules fired. Its faults last 1 to 3 s, and most rules wait 15 s or more.
+
+| Option | Why it lost or won |
+|---|---|
+| Shorten the rules' waits for the test | It would test other rules than those shipped. |
+| Record real scrapes and replay them to `promtool` | Fast, but the recording goes stale when a metric changes. |
+| Hold each fault until its alert fires (`faults --drill`) | Chosen. It takes 11 minutes, so CI keeps the `promtool` test. The promise checks stay on, which also tries them on long faults. |
+
+The drill asks Prometheus for its list of rules, so a rule without a fault fails it. An alert counts only if it was
+quiet before its fault.
+
+**`Tampering` was the wrong rule.** It fired when 5% of a verifier's blocks were tampered. One altered packet never
+reaches that, while the reference loss of 1 in 100,000 does once blocks hold about 5,000 packets, as under the `chain`
+policy. Verifiers now count packets by kind of finding. Anything but a drop fires at once, and drops fire above 0.1%.
+
+**A disk with no byte free aborted the ledger at every start.** The first guess was the write-ahead log, and the first
+plan a reserve of free space. The backtrace showed RocksDB's text log: Debian builds 7.8 with assertions, and one fails
+on the line after a line that could not be written. The store's own test had missed it, as reopening deleted an old log
+and so freed a page. RocksDB now logs through the node. `status` had shown such a node as up and catching up.
+
+`StoreFailed` was said to cover a broken disk too. It cannot, since the node exits.
+
+## The units
+
+| Option | Why it lost or won |
+|---|---|
+| `systemd-analyze verify`, and the unit's command as its user | Shows nothing of the sandbox, restarts, boot or removal. |
+| A container | Needs an engine, or control groups that a build machine may not give. |
+| A minimal Debian under QEMU's software emulation (`make test-package`) | Chosen. It also proves the package's dependencies, and can lose its power. Emulation is so jittery that the chain needs a `max_delay` of 20 ms, so it shows nothing about speed or coverage. |
+
+| Fault | Found by |
+|---|---|
+| `sudo chainwitness init` wrote a new node's certificate as root, and its unit could never start. | Suspected from reading, then seen there |
+| `up` exited if any one node could not start, so a ledger's broken disk kept the taps on its machine down. | Reading |
+| `chainwitness.service` had systemd's default limit of five starts in 10 s, and waited a whole second between them. | Reading |
+| The packaged lab looked for the alert rules in the checkout that built it. | Reading |
+| A first `up` on a port in use made the cluster anyway, and then refused `--first-port`. | Following the manual |
+
+For the first, a recursive `chown` by root would also have mended folders that were already wrong. But root would then
+walk a tree that the service can change under it, so `init` acts as the folder's owner instead.
+
+## Released data
+
+Building the old release in each test run would take minutes and need its history. A 330 KB archive of a crashed
+cluster, with that release's own answers, takes 12 s to check. It holds about 4,800 verdicts, a removed chain and
+tenant, a rotated key, and a tagged capture. New fields in an answer pass; a changed or missing one does not. A ledger's
+address is its identity, so the test always runs on 127.83.0.1, under a lock.
+
+## Lint
+
+clang-tidy took 70 CPU-minutes, most of it in library headers.
+
+| Option | Why it lost or won |
+|---|---|
+| Join each folder's files into one | The analyser reads only the main file, so it would check less. |
+| Only the files changed since a commit | Misses the other users of a changed header. Kept as `SINCE`, for quick looks. |
+| Remember passes by a hash of all the input | Chosen. Hashing the whole tree's input takes 13 CPU-seconds. A first run costs what it did. |
+
+Debian's ESLint 6 cannot parse private fields or `?.`, and Debian's Babel parser for it lacks a module, so ESLint still
+comes from npm.
