@@ -53,36 +53,18 @@ checked only by running their seeds again.
 The one known way to lose an acknowledged write was closed alongside: see
 [consensus.md](consensus.md#a-removed-disk-that-is-reused).
 
-## Figures, and what still fails
+Later bugs are in [replays.md](replays.md).
 
-A seed takes about 0.2 s of one core. **The long run does not pass.**
+## Figures
+
+A seed takes about 0.2 s of one core.
 
 | Run | Build | Failing seeds |
 |---|---|---|
 | Seeds 1 to 20,000, in 144 s on a quiet 32-core VM | 30d7a9c, before the fixes from seed 1585 down | 83 |
 | Those 83 again | With every fix above | 26 |
-| Seeds 1 to 300, which the suite runs | The same | 0 |
-| Seeds 1 to 20,000 again | a201688, after every fix; seeds no longer play out as in the first run | **30** |
-
-By first violation the 30 are 16 false `tampered`, 8 stale reads, 5 missed injections and 1 unknown block: seeds 1965,
-2598, 3121, 5370, 5612, 6118, 6490, 7107, 7416, 9411, 9535, 9762, 9939, 10157, 10550, 11721, 11728, 13647, 14121, 14124,
-15662, 15823, 15826, 16046, 16778, 17276, 17310, 17385, 17993 and 19127.
-
-The 300 are 8,963 simulated seconds with 968,934 packets, 5,247
-tamperings, 1,753 owners of chains and 96,469 claims of freshness. Readers were current again a median of 0.95 s after
-the last fault, and at worst 5.2 s.
-
-Of the 26, only seed 5370 has been traced. Some may be the checks' errors, but each counts against the product until that
-is shown. None is a shown verdict changed or lost, or a write by a former owner, going by each seed's first violation.
-
-| First violation | Seeds | What is known |
-|---|---|---|
-| A false injection | 5370, 7107, 7416, 10157, 14024, 14102, 16778, 17793 | In each a function was taken out. In 5370 its witness was paused, and later let old packets into the new chain, whose verifier no longer reads that witness's lapses. |
-| A false drop or reroute | 8332, 9411, 9939 | The drops are with logs under 200 kB. |
-| A missed injection | 7550, 7630, 10152, 10550, 11721, 11728, 14121, 15823 | Six have a tap's restart. |
-| A stray dated before what was called complete | 6126, 15662, 16046, 17385 | |
-| Readers still behind after 15 s | 9042, 16185 | |
-| `late_or_injected` 10 s after the faults | 6118 | That reason may rightly last 30 s. |
+| Seeds 1 to 20,000 again | 0.1.0 | 30 |
+| Four runs of 20,000 | While [those were mended](replays.md), with stricter checks | 4, 7, 5, 4 |
 
 ## Where the checks were wrong
 
@@ -99,14 +81,22 @@ The audit had never met these cases. The last three rows make it weaker than it 
 
 For a while the freshness check passed over unverifiable strays, which we took for harmless repeats. It covers them again.
 
-A review judged that four of the audit's excuses could hide a broken promise, and they are **not yet tightened**: an
-injection is excused however much later its taps restart; one unnamed packet excuses any number nearby; a finding
-with no connection is matched without using it up; and seeds with tiny logs skip the whole check after the faults.
+A review judged that four of these excuses could hide a broken promise. They were tightened, and at once found two more
+bugs.
+
+| Was | Now |
+|---|---|
+| An injection was excused however much later its taps restarted | Only if it never left the chain. Else a record must cover its time. |
+| One unnamed packet in a stray verdict excused any number | One each. |
+| A finding of another kind explained any number of acts | It is used up. A modification or reroute counts as one packet missing and one extra. |
+| Seeds with tiny logs skipped the check after the faults | Only `tap_blind` and `no_evidence` are allowed, and only if a log overran in that time. |
+
+One allowance is new: `late_or_injected` is right while a change of path that the faults held up is under way, and that
+change must end within 17 s of the last fault.
 
 ## What it does not show
 
-- Faults begin once every chain is current. A chain whose very first log is lost before any verifier has saved its id
-  gets no record of that log.
+- Faults begin once every chain is current.
 - Chains are not added or removed, and retention is off. Other tests cover those without faults in the taps.
 - Computing takes no time, so it says nothing of overload. Threads, sockets, TLS and RocksDB are not run.
 - Monotonic clocks drift but never jump.
