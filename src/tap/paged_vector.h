@@ -23,7 +23,8 @@ class PagedVector {
   }
 
  private:
-  static constexpr size_t kPerPage = 4096 / sizeof(T);
+  // Several of the machine's pages, since neighbouring ones are cheaper to translate.
+  static constexpr size_t kPerPage = (16 << 10) / sizeof(T);
   using Page = std::array<T, kPerPage>;
 
   std::vector<std::unique_ptr<Page>> pages_;

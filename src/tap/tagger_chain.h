@@ -16,7 +16,7 @@ class alignas(kCacheLine) TaggedChain {
   bool holds_packets() const { return !trains_.empty(); }
 
   // Fetch what a packet will touch: first the one, and a little later the other.
-  void prefetch_state() const { prefetch<5 * kCacheLine>(this); }
+  void prefetch_state() const { prefetch<4 * kCacheLine>(this); }
   void prefetch_end() const { run_.prefetch_end(); }
 
  private:

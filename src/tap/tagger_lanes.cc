@@ -65,10 +65,10 @@ timing::Plan Lanes::carry(const Planner& planner, const Rate& chain_rate, const 
 }
 
 bool Lanes::shared_is_behind(Nanos now) const {
-  if (shared_->done(now)) return false;
+  if (shared_.done(now)) return false;
   const Nanos elapsed = now - shared_began_;
   return elapsed >= timing::kCarryLimit / 2 ||
-         shared_->progress() * shared_expected_ < kStarvingShare * elapsed;
+         shared_.progress() * shared_expected_ < kStarvingShare * elapsed;
 }
 
 std::vector<Tag> Lanes::recall() {

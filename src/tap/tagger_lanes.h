@@ -1,7 +1,6 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <optional>
 #include <vector>
 
 #include "packet/sighting.h"
@@ -30,7 +29,7 @@ class Lanes {
   // When a packet that arrives now should leave, as for Modulator::schedule().
   Nanos schedule(const timing::Modulator::Offer& packet) {
     if (Own* own = find(packet.tag)) return own->modulator.schedule(packet);
-    return shared_ ? shared_->schedule(packet) : packet.not_before;
+    return shared_.schedule(packet);
   }
 
   Own* find(Tag tag) {
@@ -40,7 +39,7 @@ class Lanes {
   }
 
   // The round's MAC has had its carriers, or its time.
-  bool shared_done(Nanos now) const { return !shared_ || shared_->done(now); }
+  bool shared_done(Nanos now) const { return shared_.done(now); }
 
   // The shared lane has fallen far behind its plan, and there are own lanes to recall.
   bool starving(Nanos now) const { return now >= starving_from_ && shared_is_behind(now); }
@@ -69,7 +68,7 @@ class Lanes {
 
   Nanos starving_from_ = kForever;
   boost::unordered_flat_map<Tag, Own> own_;
-  std::optional<timing::Modulator> shared_;
+  timing::Modulator shared_{{}, {}, {}};  // It carries nothing before the first round.
   Nanos shared_began_ = 0;
   Nanos shared_expected_ = 0;
 };

@@ -40,6 +40,7 @@ void Trains::hold(const packet::Digested& packet, Nanos until) {
   }
   trains_.push_back({packet.tag, 1, until, hash_hosts(packet.connection), is_portless(packet.connection)});
   portless_ += trains_.back().portless;
+  tag_bits_ |= bit_of(packet.tag);
 }
 
 void Trains::released(Tag tag) {
@@ -48,6 +49,8 @@ void Trains::released(Tag tag) {
   portless_ -= train->portless;
   *train = trains_.back();
   trains_.pop_back();
+  tag_bits_ = 0;
+  for (const Train& left : trains_) tag_bits_ |= bit_of(left.tag);
 }
 
 }  // namespace cw::tap

@@ -19,8 +19,8 @@ class Trains {
 
   // When the last packet that this one must follow leaves, or kLongAgo if none is held.
   Nanos ahead_of(const packet::Digested& packet) const {
-    if (trains_.empty()) return kLongAgo;
     if (portless_ > 0 || is_portless(packet.connection)) return ahead_between_hosts(packet);
+    if ((tag_bits_ & bit_of(packet.tag)) == 0) return kLongAgo;
     for (const Train& train : trains_) {
       if (train.tag == packet.tag) return train.until;
     }
@@ -42,6 +42,7 @@ class Trains {
     bool portless;
   };
 
+  static uint32_t bit_of(Tag tag) { return 1U << tag % 32; }
   static bool is_portless(const Connection& connection) {
     return (connection.src_port | connection.dest_port) == 0;
   }
@@ -49,6 +50,7 @@ class Trains {
 
   std::vector<Train> trains_;
   uint32_t portless_ = 0;
+  uint32_t tag_bits_ = 0;  // Of all the trains, so that most packets need not look through them.
 };
 
 }  // namespace cw::tap
