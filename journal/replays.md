@@ -26,7 +26,7 @@ The count fell slowly because the tail is long: almost every later failure was o
 | Option | |
 |---|---|
 | Keep a special case for each way that a log can be missing | What 0.1.0 did. Each case assumed that the others had not also happened. |
-| Name packets in the checkpoint, in place of counting them | Not built. It mends a miscount, but only two of the 50 traced seeds were miscounts, and one of those had a simpler cause. It would add a sum for every packet at every hop. |
+| Name packets in the checkpoint, in place of counting them | Not built. It mends a miscount, but only two of the 50 failing seeds were miscounts, and one of those had a simpler cause. It would add a sum for every packet at every hop. |
 | Start every replay a few seconds early, and discard what is doubtful | Not built. A paused tap makes "a few seconds" unbounded, and strays would need a list with no limit. |
 | **A replay is exact, or it is blind everywhere** | Chosen. If every log resumes at its cursor and no tap was blind at the cut, counts and places hold. If not, every tap counts as blind until the last log's start or the saved end of the blindness. |
 
@@ -36,7 +36,7 @@ its old time, and a crash then changed two verdicts of 8.9 million in `bench fai
 
 ## Packets from a path that is no more
 
-Eight seeds had one cause. A witness is paused, its function is taken out of the chain, and on waking it lets old packets into
+Six seeds had one cause. A witness is paused, its function is taken out of the chain, and on waking it lets old packets into
 the new path, whose verifier no longer reads it. They read as injected. This is the likeliest of all these faults in
 production, since a hung function is the usual reason to take one out.
 
@@ -56,8 +56,8 @@ dropped anyway, since injections cannot be proved meanwhile.
 |---|---|---|---|
 | 11721 | **A clean block held an injection** | The run was read in full and the extra packet left over. The next run had a drop, was cut by its marker alone, and took the extra packet to make up its count. By the time that its MAC failed, the first block was saved. No fault is needed, so an attacker could have done it. | A run with no sum may not take a packet from among an earlier run's. |
 | 5370, 7107, 22254 and others | False injections and reroutes | The old path, above. | |
-| 5612, 15826 | False injections far from the tagger | A tagger on old settings sent packets that joined the path lower down. Only the first hop asked whether it was blind. | Any extra packet is in doubt while the tagger is, unless the chain never had other settings. |
-| 9411, 9939, 13647 | False drops | The tagger's evidence was overrun during a stall. The runs were guessed at, and took packets of runs 4 s later. | Nothing is proved on the first link up to the last packet that a guess took. |
+| 5612 | False injections far from the tagger | A tagger on old settings sent packets that joined the path lower down. Only the first hop asked whether it was blind. | Any extra packet is in doubt while the tagger is, unless the chain never had other settings. |
+| 9939, 9411, 13647 | False drops | The tagger's evidence was overrun during a stall. The runs were guessed at, and took packets of runs 4 s later. | Nothing is proved on the first link up to the last packet that a guess took. |
 | 10550, 11728, 14121 | Missed injections | A replay dropped strays that were "older than the last verdict" by the wall clock, which had stepped. | It drops those that come before a round which is saved. No clock is read. |
 | 4731 | A missed injection, from that fix | A doubtful packet always became a stray, even from an undecided block, and was then dropped with the old ones. | It also keeps its block from being clean. |
 | 15823, 41733 | Missed injections | The record of an exit's lost log began when it ended; and an exit that kept old settings for 6 s left no record. | The judge makes the record, from the last thing known. |
@@ -68,7 +68,7 @@ dropped anyway, since injections cannot be proved meanwhile.
 | 17310 | An injection in a block 3 s older | It had overtaken a stall. | It is a stray. |
 | 1541, 34717 | An injection that no verdict told of | Its block was tampered anyway, and a finding hid the doubt. | A stray counts it. |
 | 2598, 6490, 17385 | Stale reads | A stream took its first segment to be its oldest. | It keeps the least time of all. |
-| 3121, 15662 | Stale by 80 to 220 ms | An injection stood in for a drop until the block's MAC failed. To hold freshness back for every unchecked run would cost up to 1.5 s. | Such a stray lasts until it was found. This narrows what freshness claims. |
+| 15662, 3121 | Stale by 80 to 220 ms | An injection stood in for a drop until the block's MAC failed. To hold freshness back for every unchecked run would cost up to 1.5 s. | Such a stray lasts until it was found. This narrows what freshness claims. |
 | 41973, 60260 | Stale by 60 to 110 ms | A guessed run made a block look newer; a block in overrun runs was unknown until it closed. | Freshness waits for both. |
 | 9535 | A stray dated hours off | A time on the tagger's clock was compared with one on the verifier's. | |
 | 22500, 27872 | The cluster stopped for good | A wiped ledger node offered group 0 a blank replica once. A full disk took it away again. | The offer stands. |
@@ -76,7 +76,8 @@ dropped anyway, since injections cannot be proved meanwhile.
 | Found by reading | Packets with no verdict | A chain's first log was lost before any verifier had read it. | A log's id says whether it follows another. |
 | `bench detect`, 1 in 582,383 | A clean block had an altered packet | Of two identical packets, the first took the copy that arrived. | The order below decides. |
 
-The fixes for 11721, the clock step, the exit's record, the first log, the identical packets and the controller's part have
+Where a row names several seeds, the first was traced and the rest went with its fix. The causes of 5612, 9762, 2598 and 9535
+were read from the faults and the code, not traced. The fixes for 11721, the clock step, the exit's record, the first log, the identical packets and the controller's part have
 scripted tests. The rest were checked by running their seeds on the build that had failed, or on a later one, where a seed
 no longer plays out the same; for those only the long runs are evidence.
 

@@ -306,7 +306,8 @@ Place Assembler::oldest_start() const {
 }
 
 Nanos Assembler::oldest_last() const {
-  Nanos oldest = loose_.empty() ? kForever : loose_.front().segment.first;
+  Nanos oldest = kForever;
+  for (const Loose& loose : loose_) oldest = std::min(oldest, loose.segment.first);
   if (pool_) oldest = std::min(oldest, pool_->last_seen + offset_);
   if (closing_) oldest = std::min(oldest, closing_->oldest_last + offset_);
   return own_.empty() ? oldest : std::min(oldest, own_last_ + offset_);
