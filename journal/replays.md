@@ -17,6 +17,7 @@ The checks were tightened first. Then each failing seed was traced to its cause,
 | 20,001 to 40,000 | The next | 7 |
 | 30,001 to 50,000 | The next | 5 |
 | 50,001 to 70,000 | The next | 4 |
+| 70,001 to 90,000 | The next | 4 |
 
 The count fell slowly because the tail is long: almost every later failure was of a new kind.
 [simulator.md](simulator.md#figures) has the last run.
@@ -26,7 +27,7 @@ The count fell slowly because the tail is long: almost every later failure was o
 | Option | |
 |---|---|
 | Keep a special case for each way that a log can be missing | What 0.1.0 did. Each case assumed that the others had not also happened. |
-| Name packets in the checkpoint, in place of counting them | Not built. It mends a miscount, but only two of the 50 failing seeds were miscounts, and one of those had a simpler cause. It would add a sum for every packet at every hop. |
+| Name packets in the checkpoint, in place of counting them | Not built. It mends a miscount, but only two of the 54 failing seeds were miscounts, and one of those had a simpler cause. It would add a sum for every packet at every hop. |
 | Start every replay a few seconds early, and discard what is doubtful | Not built. A paused tap makes "a few seconds" unbounded, and strays would need a list with no limit. |
 | **A replay is exact, or it is blind everywhere** | Chosen. If every log resumes at its cursor and no tap was blind at the cut, counts and places hold. If not, every tap counts as blind until the last log's start or the saved end of the blindness. |
 
@@ -70,6 +71,9 @@ dropped anyway, since injections cannot be proved meanwhile.
 | 2598, 6490, 17385 | Stale reads | A stream took its first segment to be its oldest. | It keeps the least time of all. |
 | 15662, 3121 | Stale by 80 to 220 ms | An injection stood in for a drop until the block's MAC failed. To hold freshness back for every unchecked run would cost up to 1.5 s. | Such a stray lasts until it was found. This narrows what freshness claims. |
 | 41973, 60260 | Stale by 60 to 110 ms | A guessed run made a block look newer; a block in overrun runs was unknown until it closed. | Freshness waits for both. |
+| 72104, 79167 | Stale reads | Of the strays that waited between two runs, only the first held freshness back. | All do. |
+| 86987 | One injection reported twice | It was a stray the first time, and in a block in the replay. | That block is `late_or_injected`. |
+| 6118, 80022 | `late_or_injected` for 30 s after a move | A checkpoint held only 1,024 of a hop's recent losses. | It holds 16,384. More than that still costs the 30 s. |
 | 9535 | A stray dated hours off | A time on the tagger's clock was compared with one on the verifier's. | |
 | 22500, 27872 | The cluster stopped for good | A wiped ledger node offered group 0 a blank replica once. A full disk took it away again. | The offer stands. |
 | 21211, 38151 | A tap kept old settings for over 15 s | It waited 10 s for an election at each node that had left group 0. | Such a node says so. |

@@ -200,9 +200,14 @@ void Assembler::deal_ghosts(const Segment& segment, uint64_t start, std::span<co
     if (story.of_no_block) block = nullptr;
     if (story.arrival) story.events.push_back(*story.arrival);
     if (block == nullptr && story.events.empty() && ghost.is(Trace::kMade)) ++strays.closed.packets;
-    if (story.events.empty() ||
-        (block == nullptr && judge_.reported().is_repeat(ghost.digest, segment.first)))
+    if (story.events.empty()) continue;
+    if (judge_.reported().is_repeat(ghost.digest, segment.first)) {
+      // It was a stray the first time, unless this is another copy.
+      if (block != nullptr)
+        add_note(block->notes, {.excuse = Reason::kLateOrInjected, .point = story.events.back().point},
+                 std::nullopt);
       continue;
+    }
     std::unique_ptr<Notes>& notes = block != nullptr ? block->notes : strays.notes;
     for (const Event& event : story.events) add_note(notes, event, story.connection);
     if (story.events.back().excuse == Reason::kNone) notes->add_ghost(ghost.digest);

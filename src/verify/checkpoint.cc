@@ -7,7 +7,10 @@ namespace {
 
 constexpr uint8_t kMarkFormat = 1;
 constexpr uint8_t kCheckpointFormat = 2;
-constexpr size_t kMostSavedLosses = 4096;
+
+// A hop that lost more than fit is in doubt anyway, and may go on losing, so it saves few.
+constexpr size_t kMostSavedLosses = 16'384;
+constexpr size_t kSavedLossesInDoubt = 1024;
 
 enum CursorFlag : uint8_t { kUnsure = 1, kIncomplete = 2, kHasLosses = 4, kSameLog = 8, kFlagBits = 4 };
 
@@ -66,7 +69,7 @@ std::string encode(const Checkpoint& checkpoint) {
   LogId previous = 0;
   for (const Cursor& cursor : checkpoint.cursors) {
     const std::vector<uint32_t>& lost = cursor.losses.digests;
-    const size_t saved = std::min(lost.size(), kMostSavedLosses);
+    const size_t saved = lost.size() <= kMostSavedLosses ? lost.size() : kSavedLossesInDoubt;
     out.varint(cursor.skip << kFlagBits | (cursor.unsure_until ? kUnsure : 0) |
                (cursor.losses.incomplete || saved < lost.size() ? kIncomplete : 0) |
                (saved > 0 ? kHasLosses : 0) | (cursor.log == previous ? kSameLog : 0));
