@@ -23,14 +23,15 @@ clean, unless the neighbour is itself tampered or unknown; and a count that is o
 total, which must be exact. `tests/lab/checker_test.cc` plants each fault.
 
 What it cannot see: a packet moved between two neighbouring blocks within the blur, with both counts changed to
-match; and a connection's block taking packets from the pool on a chain of over 100,000 packets, which the
-tagger's 32-bit tags make legitimate (`shared_tags` counts them). Four of eight runs with chains of over 100,000 packets/s
-had some. That excuse needs one of the connection's own packets in the block. It is too strict for a flow that is
-silent or over, which the tagger remembers for 15 s, but the looser one that we tried was worse (below).
+match.
 
-We looked at this because one run showed a clean one-packet block that no packet fitted. **Its cause is not known.** It
-was on a transfer's flow, and those are only 3% of flows, so a shared tag is a poor fit. A verdict so late that the checker
-had let the packet go, or packets reordered on their way to the first link, would look the same. 
+Two connections with the same 32-bit tag rightly share a flow. At first the checker excused any surplus in a
+connection's block on a chain of over 100,000 packets, if the block held one of the connection's own. Then one run showed
+a clean one-packet block, on a transfer's flow, that no packet fitted. We doubted a shared tag, since transfers are only
+3% of flows. But they are short and the tagger remembers each for 15 s, so they are many of the flows that are over, which
+is the case that the excuse missed. The lab now reads the chains' keys from its tagger's saved settings and numbers
+connections by their real tags, so the excuse is gone and the rule is exact (`shared_tags` counts the packets). That run
+was not reproduced, so this remains the likely cause and not a proven one.
 
 ## Whose loss is it
 
@@ -97,5 +98,6 @@ by side; [the data plane's entry](data-plane.md#a-lab-that-can-keep-a-tap-busy) 
 ## A looser excuse that was taken back
 
 For a time a connection's block could be excused as a shared tag with none of its own packets in it, on chains of over
-10,000 packets. A review found that this compared no tags, had no cap, and excused a failure that was still unexplained.
-The stricter rule is back, so a busy run may again report that failure as `packet_count`.
+10,000 packets. A review found that this compared no tags and had no cap. Real tags have replaced it.
+
+[overload.md](overload.md) has the checker's and the lab's mistakes under overload.

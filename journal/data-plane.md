@@ -112,11 +112,9 @@ At 80,000 packets/s, in alternating runs on three seeds, with the new station an
 cores was not run. Half or more of a witness is the kernel's UDP path, in a flat profile, for about ten messages a tick at
 each of eight hops. Only a way around those sockets, such as AF_XDP, or fewer hops, as with linked witnesses, would remove that.
 
-**Two wrong answers turned up.** At 500,000 packets/s, with the lab 400 ms late and sockets of both
-the lab and the taps overflowing, 99 packets that vanished at the firewall were in clean blocks and 1,468 blocks counted
-policy drops that the lab had not made. We suspect the witness's return socket overflowed long after they had entered,
-but did not confirm it. In one other run of about forty, a one-packet block's time fitted no packet; that is
-[unexplained](checker.md#which-packets-are-in-a-block).
+Wrong answers turned up at 500,000 packets/s; [overload.md](overload.md) has their causes.
+
+NEWSECTION
 
 ## The tagger's own lateness
 
@@ -143,7 +141,7 @@ A tap's own loss must be reported before its `through` passes it, or it reads as
 - Kernel stamps are on the wall clock. After a step, only one of the old and new offsets puts a stamp between the last
   packet and now, and we take that one.
 
-All of a tap's chains share one socket, so a flood that overflows it costs the others packets and coverage too.
+All of a tap's chains share one socket; [overload.md](overload.md#one-tenants-flood) says how it is shared in a flood.
 
 ## Against trailers
 

@@ -1,0 +1,70 @@
+# Overload
+
+Overload may show as behind or unverifiable, never as a wrong verdict. Offered 2 million packets/s, `bench cluster` had
+called five blocks falsely tampered, and other overloaded runs had false cleans and a miscounted block. None had a known
+cause. All runs here were on 4 to 12 cores of a shared 32-core AMD EPYC VM.
+
+## How they were found
+
+Offering too much reproduced a wrong verdict in 3 runs of 19. But it mostly overloads the lab, whose own losses excuse
+almost anything. Two sharper ways overload only the product, from outside a run:
+
+- pin one tap's data thread to a core that one or two busy loops share;
+- stop a tap, a verifier or the lab with `SIGSTOP` for 60 ms to 2 s, again and again.
+
+With `--tamper 0.002`, the pauses gave a wrong verdict in about one run of three. Temporary prints gave each accused
+packet's fate, the taps' overflows and the verifier's windows.
+
+## Causes
+
+Each has a test that fails without its fix, except where the last column says otherwise.
+
+| Symptom | Whose | Cause | Evidence |
+|---|---|---|---|
+| False clean at the firewall | product | A pull read the lapses before the runs, and a tap forwards between the steps of a pull. Under overload a pull took over a second, so its runs showed gaps whose lapse came an answer later. | The packet was due back during a logged overflow, inside such a pull. |
+| The same | product | An overflow of the return socket explained an absence for 1.2 s from arrival, though a stalled witness may let the packet in much later. | Read from the code; then a rig test |
+| False drops on a fast chain | product | Packets of earlier runs, waiting behind an unsettled ghost, counted among the 32,768 that may pass a missing one. | Read from the code; then a rig test at 150,000 packets/s |
+| False drop beside a small loss of a tap's | product | A lapse's count was used up in order. A real drop took the excuse, and the tap's own loss accused another block. | A rig test written for the next row |
+| `inject` in an untouched block | product | An altered packet's original was excused by an overflow, so its ghost paired with nothing and went to the block that was open next. | Live, 42 cases in 5 runs; each one printed had an altered packet just before |
+| The same | product | A run was let go 200 ms after its own time, before a stalled altered form of its last packet came. | A rig test |
+| `false_tampered` for a packet that the lab had lost | checker | With the tagger 200 ms behind, times do not tell blocks apart. A pool's nameless finding, judged first, took a packet that a connection's verdict then named. | Live, 14 cases, each packet already claimed; a unit test of that order |
+| `false_tampered` for a stray | checker | The stray was an altered packet. Naming it is true, and is now allowed once for each. | Live |
+| `policy_count` | lab | The lab stopped following a packet once it had altered it, and then lost it in its firewall's socket. | Inferred from one verdict; a unit test |
+| Drops after the machine froze | lab | A link that holds a packet for 14 s has dropped it. The lab noted only the holds that its model chose. | A unit test |
+| Drops on spread chains counted as misreported | checker | A packet that a remote firewall may have blocked took the finding first. | A unit test; not rerun on many machines |
+| A one-packet block that no packet fitted | checker, probably | See [checker.md](checker.md#which-packets-are-in-a-block). | Not reproduced |
+
+The first row is the likeliest cause of the earlier 99 false cleans, and the seventh of the five false tampered. Those runs
+kept too little to prove it. Six injections that one early run counted as never reported are still unexplained.
+
+**A lapse no longer has a budget.** The design let it explain missing packets only up to its count, so that blindness
+would be no excuse. But a count cannot say which packets were the tap's, and a verdict accuses a block. The kernel's count
+had hidden this, since we multiply it by 128. Now all that go missing at that tap, within a few hundred milliseconds of
+its loss, are `tap_overflow`. None is clean.
+
+A first version sent a ghost to the strays after any excused loss, a blind tap's too. A replay then put it in a block and
+reported it twice, which the restart tests caught. It now holds for overflows only, and a verifier that crashes within
+200 ms of both an overflow and an injection could still report that injection twice.
+
+A pull also got only 150 us between turns of 5 ms. It now gets a fifth of an overloaded tap's time.
+
+## One tenant's flood
+
+A tap's chains share a socket, and the kernel drops all of them alike.
+
+| Option | Outcome |
+|---|---|
+| A socket for each share of the chains, steered by VNI | Not built. A message holds many chains' datagrams and is steered whole, so a chain would be reordered, or messages would have to be split. |
+| Read on, and shed the chains that send over half as much as any in the batch | Failed live. The busiest chain of the mix is a fifth of it, so too little was shed and the socket still overflowed: all 500 chains with traffic lost packets. |
+| Hold every chain to one limit in each batch | No overflow, but 288 chains lost packets: a small chain's burst of 64 fills its share of a batch. |
+| **Hold every chain to one rate, set each 50 ms** | FLOODRESULT |
+
+Shedding begins only when the socket is half full and steady work does not gain on it, so a stall's backlog is not
+shed. The other chains' packets wait several milliseconds meanwhile, so they keep their packets and timely verdicts, but
+may read `timing_noise`. Shares are by chain, so a tenant with many chains gets many. A flood of single datagrams costs
+nearly as much to read as to pass on, and can still fill the socket.
+
+## An overloaded tagger
+
+At 400,000 packets/s, a busy loop took half of the tagger's core. It had been holding 44% of packets. In the next second it
+held 3%, in three of those tenths none at all, and it lost none.
