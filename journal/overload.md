@@ -28,7 +28,7 @@ Each has a test that fails without its fix, except where the last column says ot
 | `inject` in an untouched block | product | An altered packet's original was excused by an overflow, so its ghost paired with nothing and went to the block that was open next. | Live, 42 cases in 5 runs; each one printed had an altered packet just before |
 | The same | product | A run was let go 200 ms after its own time, before a stalled altered form of its last packet came. | A rig test |
 | `false_tampered` for a packet that the lab had lost | checker | With the tagger 200 ms behind, times do not tell blocks apart. A pool's nameless finding, judged first, took a packet that a connection's verdict then named. | Live, 14 cases, each packet already claimed; a unit test of that order |
-| `false_tampered` for a stray | checker | The stray was an altered packet. Naming it is true, and is now allowed once for each. | Live |
+| `false_tampered` for a stray | checker | The stray was an altered or rerouted packet. Naming it is true, and is now allowed once for each. | Live for altered ones; inferred for one reroute |
 | `policy_count` | lab | The lab stopped following a packet once it had altered it, and then lost it in its firewall's socket. | Inferred from one verdict; a unit test |
 | Drops after the machine froze | lab | A link that holds a packet for 14 s has dropped it. The lab noted only the holds that its model chose. | A unit test |
 | Drops on spread chains counted as misreported | checker | A packet that a remote firewall may have blocked took the finding first. | A unit test; not rerun on many machines |
@@ -42,9 +42,10 @@ would be no excuse. But a count cannot say which packets were the tap's, and a v
 had hidden this, since we multiply it by 128. Now all that go missing at that tap, within a few hundred milliseconds of
 its loss, are `tap_overflow`. None is clean.
 
-A first version sent a ghost to the strays after any excused loss, a blind tap's too. A replay then put it in a block and
-reported it twice, which the restart tests caught. It now holds for overflows only, and a verifier that crashes within
-200 ms of both an overflow and an injection could still report that injection twice.
+A first version sent a ghost to the strays if the hop had lately excused a loss. A replay from a later checkpoint does not
+know that, so it put the ghost in a block and reported it twice. The restart tests caught this for blind taps. We narrowed
+it to overflows and thought the rest too rare, but 2 of 24 paused runs then named an injection on the first link that another
+verdict had named, and tampering there causes replays. The rule now reads only the lapses, which every replay gets.
 
 A pull also got only 150 us between turns of 5 ms. It now gets a fifth of an overloaded tap's time.
 

@@ -126,13 +126,16 @@ uint32_t ChainChecker::explain(const Verdict& verdict, const Finding& finding,
   return explained;
 }
 
-// An altered packet is one that the tagger never sent, so a stray verdict that names its connection and link
-// is true. The packet's own block must still be tampered, or of unknown contents.
-uint32_t ChainChecker::explain_as_altered(const Verdict& strays, const Finding& finding) {
-  if (strays.flow != kStrayFlow || finding.kind != Kind::kInject) return 0;
+// An altered packet is one that the tagger never sent, and a rerouted one may be found too late for its
+// block. A stray verdict that names either is true. Its own block must still be tampered, or of unknown
+// contents.
+uint32_t ChainChecker::explain_as_stray(const Verdict& strays, const Finding& finding) {
+  if (strays.flow != kStrayFlow) return 0;
   uint32_t explained = 0;
-  std::erase_if(altered_, [&](const PacketTruth& packet) {
-    const bool named = explained < finding.packets && packet.departed < strays.last_time + kInjectionReach &&
+  std::erase_if(misplaced_, [&](const PacketTruth& packet) {
+    const Kind kind = packet.fate == Fate::kModified ? Kind::kInject : Kind::kReroute;
+    const bool named = explained < finding.packets && finding.kind == kind &&
+                       packet.departed < strays.last_time + kInjectionReach &&
                        packet.departed > strays.first_time - kInjectionReach &&
                        (!finding.connection || ids_.of(*finding.connection) == packet.connection) &&
                        placed_right(finding, path_, packet.hop);
@@ -163,7 +166,7 @@ bool ChainChecker::check_findings(const Reading& reading) {
   uint64_t unexplained = 0;
   for (const Finding& finding : findings) {
     uint32_t packets = explain(verdict, finding, suspects);
-    if (packets == 0) packets = explain_as_altered(verdict, finding);
+    if (packets == 0) packets = explain_as_stray(verdict, finding);
     explained += packets;
     unexplained += finding.packets - packets;
     if (packets == finding.packets) continue;

@@ -57,7 +57,7 @@ void ChainChecker::add(const Truth& truth) {
     ++(packet.fate == Fate::kLost ? tally_.lost_by_lab : tally_.lost_by_taps);
     totals_.offered += measured_.has(packet.sent);
   }
-  altered_.insert(altered_.end(), truth.altered.begin(), truth.altered.end());
+  misplaced_.insert(misplaced_.end(), truth.misplaced.begin(), truth.misplaced.end());
   for (const Injection& injection : truth.injections) injected_.push_back({injection});
   tally_.violation("bytes_changed", chain_, truth.changed);
   tally_.violation("packet_invented", chain_, truth.invented);
@@ -180,7 +180,7 @@ void ChainChecker::advance(Nanos now) {
     if (oldest.time > std::max(now - kHorizon, told_through - 5 * kTimely)) break;
     if (oldest.delivered) account(oldest);
   }
-  while (!altered_.empty() && altered_.front().departed < now - kHorizon) altered_.pop_front();
+  while (!misplaced_.empty() && misplaced_.front().departed < now - kHorizon) misplaced_.pop_front();
   for (std::deque<Nanos>* unseen : {&unseen_, &unseen_lost_}) {
     while (!unseen->empty() && unseen->front() < now - kHorizon) unseen->pop_front();
   }

@@ -80,7 +80,7 @@ class ChainChecker {
   bool check_counts(const Reading& reading, const Bounds& bounds);
   bool check_findings(const Reading& reading);
   uint32_t explain(const Verdict& verdict, const Finding& finding, const std::vector<Departure*>& suspects);
-  uint32_t explain_as_altered(const Verdict& strays, const Finding& finding);
+  uint32_t explain_as_stray(const Verdict& strays, const Finding& finding);
   void mark(const Reading& reading, bool right);
   uint64_t unseen_near(const std::deque<Nanos>& unseen, const Verdict& verdict) const;
 
@@ -101,9 +101,9 @@ class ChainChecker {
   BlockOrder order_;
   Departures departures_;
   std::deque<Injected> injected_;
-  std::deque<PacketTruth> altered_;  // Each may be reported once as a stray.
-  std::deque<Nanos> unseen_;         // When each packet was sent that was never seen to leave the tagger.
-  std::deque<Nanos> unseen_lost_;    // Those of them that the lab may have lost.
+  std::deque<PacketTruth> misplaced_;  // Each may be reported once as a stray.
+  std::deque<Nanos> unseen_;           // When each packet was sent that was never seen to leave the tagger.
+  std::deque<Nanos> unseen_lost_;      // Those of them that the lab may have lost.
   Nanos truth_through_ = kLongAgo;
 
   std::deque<Reading> readings_;  // Waiting for their truth.

@@ -59,9 +59,9 @@ struct Injection {
 
 // The news of one chain since the last batch.
 struct Truth {
-  std::vector<PacketTruth> packets;  // In the order that they left the tagger.
-  std::vector<PacketTruth> unseen;   // Sent, but never seen to leave it; kLost or kLostByTap.
-  std::vector<PacketTruth> altered;  // Each as it was then, whatever became of it later.
+  std::vector<PacketTruth> packets;    // In the order that they left the tagger.
+  std::vector<PacketTruth> unseen;     // Sent, but never seen to leave it; kLost or kLostByTap.
+  std::vector<PacketTruth> misplaced;  // Those altered or rerouted, whatever became of them later.
   std::vector<Injection> injections;
   uint64_t policy_sends = 0;
   uint64_t changed = 0;   // Packets whose bytes differed, though the lab had not altered them.

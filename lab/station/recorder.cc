@@ -69,11 +69,11 @@ void Recorder::injected(const Injection& injection, uint32_t serial, int copies)
   extras_.push_back({injection, serial, copies});
 }
 
-void Recorder::altered(Flight& flight, size_t link) {
-  flight.truth.fate = Fate::kModified;
-  flight.truth.hop = link;
+void Recorder::misplaced(Flight& flight, Fate fate, size_t hop) {
+  flight.truth.fate = fate;
+  flight.truth.hop = hop;
   const std::scoped_lock lock(mutex_);
-  news_.altered.push_back(flight.truth);
+  news_.misplaced.push_back(flight.truth);
 }
 
 void Recorder::policy_sent() {

@@ -33,7 +33,7 @@ class Recorder {
 
   // The packet with this serial counts as delivered once the sink has seen it `copies` times.
   void injected(const Injection& injection, uint32_t serial, int copies);
-  void altered(Flight& flight, size_t link);  // It is followed on, in case the lab loses it too.
+  void misplaced(Flight& flight, Fate fate, size_t hop);  // It was altered or rerouted.
   void policy_sent();
 
   // Hands over what has ended since the last call. With a `now` of kForever, that is everything.

@@ -95,9 +95,10 @@ bool Station::tamper(Chain& chain, Flight& flight, std::span<uint8_t> datagram, 
       return false;
     case Attack::kModify:
       alter_frame(datagram.subspan(packet::kVxlanSize));
-      chain.recorder.altered(flight, link);
-      return true;
+      chain.recorder.misplaced(flight, Fate::kModified, link);
+      return true;  // It is followed on, in case the lab loses it too.
     case Attack::kReroute:
+      chain.recorder.misplaced(flight, Fate::kRerouted, link);
       flight.end(Fate::kRerouted, link);
       divert(chain, link + 1, datagram, time);
       return false;

@@ -66,7 +66,7 @@ Trace Settler::lose(const Match& match, const Segment& segment, Nanos due) {
   const Sighting& sighting = match.sighting;
   Trace trace{.digest = sighting.digest, .tag = sighting.tag, .health = sighting.health};
   const std::optional<Event> excuse = excuse_loss(segment.first, due);
-  if (excuse && excuse->excuse == Reason::kTapOverflow) last_excused_ = std::max(last_excused_, due);
+
   if (!excuse && match.connection != nullptr) lost_.emplace(sighting.tag, Lost{next_serial_, last_found_});
 
   if (!excuse && ends_.may_drop) {
@@ -112,6 +112,12 @@ bool Settler::up_was_blind(const Segment& segment, Nanos& stalled_from) const {
     stalled_from = std::min(stalled_from,
                             log->stalled_from(std::min(departure, stalled_from - kClockError), segment.last));
   return ends_.up.blind(std::min(departure, stalled_from), segment.last);
+}
+
+bool Settler::tap_was_losing(const Segment& segment) const {
+  const Nanos from = segment.first - kStallLimit;
+  return ends_.down.lost_packets(tap::Lapse::Kind::kOverflow, from, segment.last) ||
+         ends_.up.lost_packets(tap::Lapse::Kind::kSendFailed, from, segment.last);
 }
 
 void Settler::settle() {
@@ -175,7 +181,8 @@ bool Settler::settle_new_ghost(Trace ghost, const Segment& segment) {
   }
 
   const std::vector<tap::Detail>* details = ends_.down.details(segment.run);
-  if (details == nullptr) return false;
+  // A replay must know of the same lapses around it.
+  if (details == nullptr || ends_.down.through() < segment.last + kClockError) return false;
   const auto digest = [](const tap::Detail& each) { return each.sighting.digest; };
   const auto detail = std::ranges::find(*details, ghost.digest, digest);
   const bool known = detail != details->end();
@@ -198,7 +205,7 @@ bool Settler::settle_new_ghost(Trace ghost, const Segment& segment) {
         losses_.incomplete_at(segment.first) || segment.first <= ends_.doubts.old_packets_until;
     const Reason excuse = may_be_late ? Reason::kLateOrInjected : Reason::kNone;
     story.arrival = {.kind = Kind::kInject, .excuse = excuse, .point = ends_.point};
-    story.of_no_block = segment.first <= last_excused_ + 2 * kClockError;
+    story.of_no_block = tap_was_losing(segment);
   }
   place(ghost, segment);
   return true;

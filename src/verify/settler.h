@@ -90,6 +90,7 @@ class Settler {
 
   Nanos earliest_departure(Nanos arrival) const;
   bool up_was_blind(const Segment& segment, Nanos& stalled_from) const;
+  bool tap_was_losing(const Segment& segment) const;
   bool settle_head();
   bool settle_new_ghost(Trace ghost, const Segment& segment);
   void pass_ghost(Trace ghost, const Segment& segment);
@@ -114,7 +115,6 @@ class Settler {
   Nanos last_through_ = kLongAgo;  // When the last run began of which `below` has shown a packet.
   std::multimap<Tag, Lost> lost_;  // In held runs, unexcused and unpaired.
   Fifo<Digest> blocked_;           // The latest policy drops.
-  Nanos last_excused_ = kLongAgo;  // When the latest packet was due that a tap may have lost.
   RecentLosses losses_;
   std::optional<Segment> open_ghosts_;
   Fifo<Sync> syncs_;

@@ -136,7 +136,7 @@ TEST_F(CheckerTest, ExcusesTamperingInABlockOfUnknownContents) {
 TEST_F(CheckerTest, AllowsAnAlteredPacketToBeReportedOnceAsAStrayButInNoOtherBlock) {
   befall(250, Fate::kModified, 2);
   verdict_of(250).outcome = Outcome::kUnverifiable;
-  truth_.altered = {truth_.packets[250]};
+  truth_.misplaced = {truth_.packets[250]};
   Verdict stray = verdicts_.back();
   stray.flow = kStrayFlow;
   stray.block = 0;

@@ -111,7 +111,7 @@ TEST(Station, FollowsAnAlteredPacketIntoItsOwnOverflowAtTheFirewall) {
   const Truth truth = loop.run({.loss = 0}, {.attacks = {Attack::kModify}, .packets = 1});
   for (const PacketTruth& packet : truth.packets)
     ASSERT_EQ(packet.fate == Fate::kUnsure, packet.serial % 100 == 0);
-  EXPECT_GT(truth.altered.size(), count(truth, Fate::kModified));
+  EXPECT_GT(truth.misplaced.size(), count(truth, Fate::kModified));
 }
 
 TEST(Station, OwnsUpToPacketsThatItHeldThroughAStall) {
