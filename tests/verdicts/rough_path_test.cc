@@ -68,15 +68,24 @@ TEST(IdenticalPackets, ADropIsPlacedByTime) {
     expect_all_exact(identical_call({.loss = 0, .firewall_drops = 0}, 301 + hop, hop));
 }
 
-// Pairs are so frequent that many blocks end between two copies.
-TEST(IdenticalPackets, AModificationIsPlacedByOrder) {
-  for (uint8_t hop = 0; hop < 4; ++hop) {
-    Rig rig({.rate = 0, .flows = pb::FLOWS_CHAIN, .path = {.loss = 0, .firewall_drops = 0}});
-    for (uint32_t nth = 0; nth < 6000; ++nth) {
-      rig.send(kCall, nth / 2, nth % 202 == 200 ? std::optional(Tamper{Attack::kModify, hop}) : std::nullopt);
-      rig.world().run_for(4 * kMillisecond);
-    }
-    expect_all_exact(rig.finish());
+// Packet `altered` is modified on the first link, and the next is the same as it was.
+std::pair<Audit, std::vector<Verdict>> call_with_a_pair(uint32_t altered) {
+  Rig rig({.rate = 0, .flows = pb::FLOWS_CHAIN, .path = {.loss = 0, .firewall_drops = 0}});
+  for (uint32_t nth = 0; nth < 4000; ++nth) {
+    rig.send(kCall, nth == altered + 1 ? altered : nth,
+             nth == altered ? std::optional(Tamper{Attack::kModify, 0}) : std::nullopt);
+    rig.world().run_for(kMillisecond);
+  }
+  return {rig.finish(), rig.verdicts()};
+}
+
+TEST(IdenticalPackets, AModificationAtABlocksEndIsPlacedByOrder) {
+  uint32_t end = 0;
+  const std::vector<Verdict> blocks = call_with_a_pair(10'000).second;
+  for (const Verdict& block : blocks) {
+    end += block.packets;
+    for (uint32_t altered = end - 2; altered <= end; ++altered)
+      expect_all_exact(call_with_a_pair(altered).first);
   }
 }
 

@@ -75,11 +75,11 @@ TEST(Verdicts, EachInjectionJustAfterTheTapsStartIsCounted) {
 TEST(Verdicts, ADropOnTheFirstLinkDoesNotHideAnInjectionBeforeIt) {
   Offer other = kCall;
   other.src_port = 1;
-  for (uint32_t injected = 400; injected < 520; injected += 2) {
+  for (uint32_t injected = 440; injected < 540; ++injected) {
     Rig rig({.rate = 0, .flows = pb::FLOWS_CHAIN, .path = {.loss = 0, .firewall_drops = 0}});
     for (uint32_t nth = 0; nth < 800; ++nth) {
       std::optional<Tamper> tamper;
-      if (nth == injected || nth == injected + 12)
+      if (nth == injected || nth == injected + 4)
         tamper = {nth == injected ? Attack::kInject : Attack::kDrop, 0};
       rig.send(nth == injected ? other : kCall, 1'000'000 + nth, tamper);
       rig.world().run_for(5 * kMillisecond);
