@@ -105,8 +105,10 @@ bool Hop::adds_up(const PointLog::Entry& entry, Guess guess) const {
                            (run.unhealthy == guess.unhealthy && run.unhealthy_sum == guess.unhealthy_sum);
   if (!none_killed) return false;
   if (sum_known(entry)) return (guess.sum & tap::kSumMask) == run.sum;
-  // A trace from among an earlier run's may be an injection into a block that is about to be called clean.
-  return !guess.has_taken && tap::marker_of(ends_.below[guess.end - 1].digest) == run.marker;
+  // A trace from among an earlier run's may be an injection into a block that is about to be called clean,
+  // and one just after a loss may be the lost packet, altered.
+  return !guess.has_taken && !settler_.just_lost() &&
+         tap::marker_of(ends_.below[guess.end - 1].digest) == run.marker;
 }
 
 // The right digests at the wrong time may be a sender's repeats, or packets held past the limit.

@@ -28,6 +28,8 @@ class Settler {
   // True if no run is held, so that a run which matches as a whole can be written straight out.
   bool empty() const { return held_.empty(); }
 
+  bool just_lost() const { return !held_.empty() && held_.back().has_loss; }
+
   // Takes the traces of a matched run. Those not found were due by `due`.
   void hold(const Segment& segment, std::span<const Match> matches, Nanos due);
 
