@@ -150,6 +150,7 @@ void Sink::on_result(uint32_t id, WriteQueue::Parcel& parcel, const Result<pb::L
     std::exchange(chain->answer, {})(outcome_of(result->writes(i)));
   }
   // A quiet chain's verdict is due close to the moment when readers would be told that they are behind.
+  group.report_due |= caught_up;
   if (caught_up) report(id);
   if (group.backlog) send_due(id);
   gather(id);
@@ -166,12 +167,14 @@ void Sink::keep_reporting(uint32_t id) {
 void Sink::report(uint32_t id) {
   Group& group = groups_.at(id);
   if (std::exchange(group.report_out, true)) return;
-  raft::call<pb::FreshnessReply>(client_, id, kReport, group.reporter.report(runtime_.now()),
-                                 [this, id, &group](const auto& reply) {
-                                   group.report_out = false;
-                                   if (reply && group.reporter.take(*reply, runtime_.now())) report(id);
-                                 },
-                                 {.timeout = kReportTimeout});
+  group.report_due = false;
+  raft::call<pb::FreshnessReply>(
+      client_, id, kReport, group.reporter.report(runtime_.now()),
+      [this, id, &group](const auto& reply) {
+        group.report_out = false;
+        if (reply && (group.reporter.take(*reply, runtime_.now()) || group.report_due)) report(id);
+      },
+      {.timeout = kReportTimeout});
 }
 
 }  // namespace cw::ledger

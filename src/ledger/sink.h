@@ -51,6 +51,7 @@ class Sink final : public VerdictSink {
     bool backlog = false;  // Writes that have been gathered wait for a command to come back.
     bool reporting = false;
     bool report_out = false;
+    bool report_due = false;  // As soon as that one is answered.
   };
 
   Chain* chain_awaiting(const pb::LedgerCommand::Write& write);
