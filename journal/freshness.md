@@ -63,3 +63,27 @@ A gateway that is cut off cannot learn that a token was withdrawn. Refusing tena
 would turn every slow election into a 503 just when readers need to hear that they are behind. It refuses after 30 s.
 The time counts from when the last whole answer was asked for, since a paused gateway finds an old answer in its
 socket.
+
+## Telling within 2 s
+
+`faults` showed readers warned up to 2.4 s after a block, and 3.2 s behind a paused gateway. There were four causes.
+
+| Cause | Cure |
+|---|---|
+| A stream spoke at once only when it turned behind as a whole. A second chain waited for the next regular status, 400 ms. | A stream remembers the oldest moment that it vouched for, and speaks within 10 ms of that running out. |
+| The command waited for 1.2 s of silence on top of the last age, and could not speak while it was connecting. | It counts the age on a thread of its own. |
+| The page's list trusted an answer for 2 s, whatever its ages, and was redrawn once a second. | Each pill has its own deadline, and the list is read again just before the first. |
+| Turning behind at exactly 2 s tells the reader just after 2 s. | The limit is 1,970 ms. |
+
+Counting on the reader's side has a trap. A quiet chain rightly reads 1.7 s old, so with a status every 400 ms a reader
+would call it behind between two statuses, though the gateway knew better. The web page already did. So a gateway also
+renews a status 100 ms before it runs out, if it has anything newer.
+
+After this, `faults --seconds 70` with seven kinds of kill, pause and cut gave at most 1,966 ms for `untold_ms`. That figure
+now assumes a reader that counts, as docs/api.md asks; the promise checker itself is unchanged. With a real `observe
+--follow` and a gateway stopped by SIGSTOP, `BEHIND` came at an age of 1.97 s, or sooner for silence.
+
+The margin is thin. A quiet chain's verdict is read about 1.83 s after its block, and sometimes 1.93 s: 1.65 s in which its
+MAC may still be carried, one or two pulls, a write and a poll. Any stall of 100 ms shows as a short spell of `behind`. That,
+and not the flood, is also why other chains' slowest verdict during a flood of 200,000 connections a second was 1.93 s in one
+run and 2.10 s in another.

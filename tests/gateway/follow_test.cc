@@ -1,5 +1,6 @@
 #include "base/verdict_text.h"
 #include "node/tenant/limits.h"
+#include "raft/framing.h"
 #include "tests/gateway/fixture.h"
 
 namespace cw::node::test {
@@ -234,6 +235,38 @@ TEST_P(Storm, EveryVerdictIsReadOnceAndNoStatusIsFresherThanTheTruth) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Storm, testing::Range<uint64_t>(0, 40));
+
+TEST_F(Follow, AmongThousandsAnIdleChainIsPolledSeldomAndALateOneEveryTime) {
+  constexpr ChainId kLast = 2500;
+  Json chains = Json::array({{{"name", "web"}}});
+  for (ChainId id = 5; id <= kLast; ++id) {
+    directory.add_chain(id, "acme", std::to_string(id), group_of(id));
+    chains.push_back({{"name", std::to_string(id)}});
+  }
+  complete_at[kWeb] = [](Nanos now) { return now - 1700 * kMillisecond; };
+  claim(kWeb);
+  claim(kLast);
+  const auto stream = send("/v1/follow", "acme", 0, Json{{"chains", chains}}.dump());
+  world.run_for(kSecond);
+
+  std::map<ChainId, int> polls;
+  world.network().filter = [&](const sim::Packet& packet) {
+    if (packet.method != ledger::kPoll || packet.is_reply) return Nanos{0};
+    std::string request(packet.bytes);
+    EXPECT_TRUE(raft::framing::take_group(request));
+    const auto query = parse_message<pb::PollQuery>(request);
+    for (const ChainId id : query->chains()) ++polls[id];
+    return Nanos{0};
+  };
+  world.run_for(2 * kSecond);
+  EXPECT_NEAR(polls[kWeb], 40, 1);
+  EXPECT_NEAR(polls[kLast], 10, 1);
+  EXPECT_EQ(stream->lines.back()["status"]["behind_chains"].size(), chains.size() - 2);
+
+  save(kLast, {clean(0, 0)});
+  world.run_for(250 * kMillisecond);
+  EXPECT_EQ(stream->lines_with("block").size(), 1);
+}
 
 TEST_F(Follow, ChainsInEveryPartOfAPollGetTheirNews) {
   constexpr ChainId kLast = 1300;

@@ -75,6 +75,15 @@ TEST_F(NetRuntimeTest, CarriesMessagesOfEverySize) {
   }
 }
 
+TEST_F(NetRuntimeTest, DeliversWhatIsToldAndSendsNoAnswer) {
+  caller_.thread->run([&] {
+    caller_.runtime->tell(server_.address, kEcho, "unanswered");
+    caller_.runtime->tell(server_.address, kHold, "");
+  });
+  EXPECT_TRUE(server_.thread->eventually([&] { return server_.held.size() == 1; }));
+  EXPECT_EQ(server_.traffic().local.method_bytes[kEcho], 0);
+}
+
 TEST_F(NetRuntimeTest, RefusesAnOversizedMessage) {
   EXPECT_EQ(caller_.call(server_.address, kEcho, std::string(kMaxMessageBytes + 1, 0)).error().code,
             Code::kLimit);

@@ -12,6 +12,11 @@ constexpr Nanos kPollEvery = 50 * kMillisecond;
 // and then, to find out that it has been cut off.
 constexpr uint64_t kConfirmEvery = 4;
 
+// Among many chains, only those rounds ask about one that has had no verdicts lately and is far from behind.
+constexpr size_t kManyFeeds = 2'000;
+constexpr Nanos kBusyFor = kSecond;
+constexpr Nanos kFarFromBehind = 1200 * kMillisecond;
+
 // A group's chains are polled in parts, so that reads do not wait, here or on the leader, for the news of
 // all.
 constexpr size_t kLeastInPart = 500;
@@ -117,6 +122,7 @@ void Followers::add(const std::shared_ptr<VerdictStream>& stream) {
     const auto [group, is_new] = groups_.try_emplace(place.chain.group);
     Feed& feed = group->second.feeds.try_emplace(place.chain.id, Feed{place.next}).first->second;
     feed.followers.push_back({stream, &place});
+    feed.poll_from = kLongAgo;
     if (is_new) ledger_.runtime().after(0, [this, id = group->first] { begin_round(id); });
   }
 }
@@ -125,6 +131,9 @@ void Followers::begin_round(uint32_t id) {
   Group& group = groups_.at(id);
   group.confirming = group.rounds++ % kConfirmEvery == 0;
   group.round_began = ledger_.runtime().now();
+  size_t feeds = 0;
+  for (const auto& [other_id, other] : groups_) feeds += other.feeds.size();
+  group.asking_all = group.confirming || feeds < kManyFeeds;
   if (group.confirming) drop_closed(group);
   if (!group.feeds.empty()) return poll(id, 0);
   groups_.erase(id);
@@ -145,6 +154,7 @@ void Followers::poll(uint32_t id, ChainId from) {
   part->query.set_unconfirmed(!group.confirming);
   auto entry = group.feeds.lower_bound(from);
   for (; entry != group.feeds.end() && part->feeds.size() < size; ++entry) {
+    if (!group.asking_all && group.round_began < entry->second.poll_from) continue;
     part->query.add_chains(entry->first);
     part->query.add_from(entry->second.next);
     part->feeds.push_back(&entry->second);
@@ -171,11 +181,13 @@ void Followers::deliver(const Part& part, const pb::PollAnswer& answer, Nanos as
       News news(*slice++);
       for (const Follower& follower : feed.followers) news.give(*follower.stream, *follower.place);
     }
-    feed.next = answer.next_sequences(i);
+    if (std::exchange(feed.next, answer.next_sequences(i)) != answer.next_sequences(i))
+      feed.grew_at = asked_at;
     // Only a confirmed leader's list of a retired chain is known to be whole.
     const Nanos complete_at = query.unconfirmed()
                                   ? ledger::moment_of(answer.ages(i), asked_at)
                                   : ledger_.complete_at(query.chains(i), answer.ages(i), asked_at);
+    feed.poll_from = feed.grew_at > asked_at - kBusyFor ? kLongAgo : complete_at + kFarFromBehind;
     for (const Follower& follower : feed.followers) {
       // One that is ahead has just read for itself, or has a cursor that the read refuses.
       if (follower.place->next != feed.next) {

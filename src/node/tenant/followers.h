@@ -52,13 +52,16 @@ class Followers {
   };
   struct Feed {
     uint64_t next = 0;  // Where the last poll found the chain's end.
+    Nanos grew_at = kLongAgo;
+    Nanos poll_from = kLongAgo;  // Until then, most rounds may leave it out.
     std::vector<Follower> followers;
   };
   struct Group {
     std::map<ChainId, Feed> feeds;  // One is erased only between rounds.
     uint64_t rounds = 0;
     Nanos round_began = 0;
-    bool confirming = false;  // In this round.
+    bool confirming = false;  // These two are of the present round.
+    bool asking_all = false;
   };
   struct Part {
     pb::PollQuery query;
