@@ -6,6 +6,8 @@ namespace cw::verify {
 namespace {
 
 constexpr size_t kCheapSurvey = 32;
+// In a long round, what was surveyed at its start would make the chain look nearly behind.
+constexpr Nanos kStaleSurvey = 1200 * kMillisecond;
 
 void add_note(std::unique_ptr<Notes>& notes, const Event& event,
               const std::optional<Connection>& connection) {
@@ -37,7 +39,7 @@ void Assembler::advance(Nanos through) {
   while (step()) {
   }
   if (!any_open()) deal_loose();
-  if (own_.size() <= kCheapSurvey) survey();
+  if (own_.size() <= kCheapSurvey || own_last_ < read_ - kStaleSurvey) survey();
   if (manifests_.empty()) read_ = std::max(read_, through - offset_);
 }
 
