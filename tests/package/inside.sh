@@ -8,28 +8,31 @@ cut_the_power() {
   sleep 2 # For the serial line.
   echo b >/proc/sysrq-trigger
 }
-trap 'echo "FAILED at line $LINENO"; journalctl -n 20 -u "chainwitness*"; cut_the_power' ERR
+trap 'echo "FAILED: $BASH_COMMAND"; cat said; journalctl -n 20 -u "chainwitness*"; cut_the_power' EXIT
 
+# Emulated nodes can be too slow to keep a leader, so any call to the cluster may need repeating.
 eventually() {
   local deadline=$((SECONDS + 240))
-  until "$@" >/dev/null 2>&1; do
+  until "$@" >said 2>&1; do
     ((SECONDS < deadline)) || return 1
     sleep 1
   done
 }
 
 all_up() { [[ $(chainwitness status) == "13 of 13 nodes up"* ]]; }
-clean_blocks() { chainwitness observe web --all --verdict clean --json 2>/dev/null | wc -l; }
+save_verdicts() { chainwitness observe web --all --json >"$1"; }
+clean_blocks() { grep -c '"verdict":"clean"' verdicts || true; }
 pid_of() { systemctl show --value --property MainPID "$1"; }
 runs_anew() { [[ $(pid_of "$1") != @(0|"$2") ]]; }
 
 gains_clean_blocks() {
   chainwitness-lab send --tagger 127.0.0.1:7100 --vni 100 --rate 150 --seconds 10
-  (($(clean_blocks) > $1))
+  save_verdicts verdicts && (($(clean_blocks) > $1))
 }
 
 expect_main_job() {
   eventually all_up
+  eventually save_verdicts verdicts
   eventually gains_clean_blocks "$(clean_blocks)"
   echo "ok: $1; $(clean_blocks) clean blocks"
 }
@@ -52,7 +55,7 @@ first_boot() {
 
   # An emulated machine is slow to wake.
   chainwitness chain list --toml | sed '/^max_delay/d; $a max_delay = "20ms"' >chains.toml
-  chainwitness chain apply chains.toml
+  eventually chainwitness chain apply chains.toml
   expect_main_job "chainwitness.service"
   crash_often chainwitness
   expect_main_job "after crashes"
@@ -63,14 +66,13 @@ first_boot() {
   [[ $(pid_of chainwitness) == "$pid" ]]
   echo "ok: an upgrade restarts nothing"
 
-  chainwitness observe web --all --json >shown
+  eventually save_verdicts shown
   sync shown /etc/systemd/system/multi-user.target.wants /var/lib/dpkg/status
 }
 
 second_boot() {
   expect_main_job "after a power cut"
-  chainwitness observe web --all --json >now
-  cmp --bytes "$(stat --format %s shown)" shown now
+  cmp --bytes "$(stat --format %s shown)" shown verdicts
   echo "ok: the $(wc -l <shown) verdicts shown before it are the same"
 
   systemctl disable --now chainwitness
@@ -95,7 +97,6 @@ second_boot() {
   echo "ok: a purge stops the nodes and leaves the data"
 }
 
-set -o errtrace
 if [[ -e shown ]]; then second_boot; else first_boot; fi
 echo PASSED
 cut_the_power
