@@ -111,13 +111,37 @@ RunMatcher::Answer RunMatcher::find_overtaker() {
 }
 
 bool RunMatcher::yield_to_later_copies() {
-  for (Match& match : matches_ | std::views::reverse) {
-    const Answer later = match.found() ? belongs_to_later_copy(match) : Answer::kNo;
-    if (later == Answer::kWait) return false;
-    if (later == Answer::kYes) {
-      match.place = Match::kNowhere;
-      ++unfound_;
-    }
+  std::vector<Match*> late;
+  for (Match& match : matches_) {
+    const std::optional<Nanos> sent =
+        match.found() ? ends_.delay.sent_at(ends_.below[match.place]) : std::nullopt;
+    if (sent && *sent - match.sighting.time > kRepeatTolerance) late.push_back(&match);
+  }
+  std::ranges::sort(late, {},
+                    [](const Match* match) { return std::pair(match->sighting.digest, match->place); });
+  for (auto first = late.begin(); first != late.end();) {
+    const uint64_t segment_end = ends_.below.segment_of((*first)->place).end;
+    const auto last = std::find_if(first, late.end(), [&](const Match* match) {
+      return match->sighting.digest != (*first)->sighting.digest || match->place >= segment_end;
+    });
+    if (!yield_copies({first, last})) return false;
+    first = last;
+  }
+  return true;
+}
+
+// These are identical, in order, and share a horizon. If one belongs to a later copy, so do those after it.
+bool RunMatcher::yield_copies(std::span<Match* const> copies) {
+  bool must_wait = false;
+  const auto first_yielded = std::ranges::partition_point(copies, [&](const Match* match) {
+    const Answer later = must_wait ? Answer::kWait : belongs_to_later_copy(*match);
+    must_wait = later == Answer::kWait;
+    return later == Answer::kNo;
+  });
+  if (must_wait) return false;
+  for (Match* match : std::span(first_yielded, copies.end())) {
+    match->place = Match::kNowhere;
+    ++unfound_;
   }
   return true;
 }
@@ -127,43 +151,36 @@ bool RunMatcher::yield_to_later_copies() {
 // a bunch and fail this, so that a stall never reads as a drop.
 RunMatcher::Answer RunMatcher::belongs_to_later_copy(const Match& match) {
   const TraceStream& below = ends_.below;
-  const std::optional<Nanos> sent = ends_.delay.sent_at(below[match.place]);
-  if (!sent || *sent - match.sighting.time <= kRepeatTolerance) return Answer::kNo;
-
   const Nanos horizon = below.segment_of(match.place).last + kOvertakenLimit;
-  std::vector<const tap::Detail*> claimed;
+  Unclaimed next;
   for (uint64_t place = match.place; place < below.end();) {
     const Segment& segment = below.segment_of(place);
     if (segment.first > horizon) return Answer::kYes;
     for (; place < segment.end; ++place) {
       const Trace& trace = below[place];
       if (trace.digest != match.sighting.digest || trace.is(Trace::kTaken)) continue;
-      const Answer has_own = find_later_copy(trace, segment.last, claimed);
+      const Answer has_own = find_later_copy(trace, segment.last, next);
       if (has_own != Answer::kYes) return has_own;
     }
   }
   return below.through() > horizon ? Answer::kYes : Answer::kWait;
 }
 
-RunMatcher::Answer RunMatcher::find_later_copy(const Trace& trace, Nanos seen_by,
-                                               std::vector<const tap::Detail*>& claimed) {
+// Copies are claimed in order, so the search goes on from `next`, and leaves it after the one that it claims.
+RunMatcher::Answer RunMatcher::find_later_copy(const Trace& trace, Nanos seen_by, Unclaimed& next) {
   const std::optional<Nanos> sent = ends_.delay.sent_at(trace);
   if (!sent) return Answer::kNo;  // Lost further down, so nothing shows that it was on time.
-  const Fifo<PointLog::Entry>& runs = ends_.up.runs();
-  for (const PointLog::Entry& later : std::span(runs.begin() + 1, runs.end())) {
+  for (; next.run < ends_.up.runs().size(); next = {.run = next.run + 1}) {
+    const PointLog::Entry& later = ends_.up.runs()[next.run];
     if (later.first() > seen_by + kClockError || later.run.first > *sent + kRepeatTolerance) {
       return Answer::kNo;
     }
     if (later.run.last < *sent - kRepeatTolerance) continue;
-    const std::vector<tap::Detail>* details = ends_.up.details(later.id);
-    if (details == nullptr) return Answer::kWait;
-    for (const tap::Detail& detail : *details) {
-      if (detail.sighting.digest == trace.digest &&
-          std::abs(detail.sighting.time - *sent) <= kRepeatTolerance &&
-          std::ranges::find(claimed, &detail) == claimed.end()) {
-        claimed.push_back(&detail);
-        return Answer::kYes;
-      }
+    if (next.details == nullptr) next.details = ends_.up.details(later.id);
+    if (next.details == nullptr) return Answer::kWait;
+    while (next.index < next.details->size()) {
+      const Sighting& copy = (*next.details)[next.index++].sighting;
+      if (copy.digest == trace.digest && std::abs(copy.time - *sent) <= kRepeatTolerance) return Answer::kYes;
     }
   }
   return ends_.up.through() > seen_by + kClockError ? Answer::kNo : Answer::kWait;

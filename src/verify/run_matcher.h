@@ -23,6 +23,13 @@ class RunMatcher {
 
  private:
   enum class Answer : uint8_t { kYes, kNo, kWait };
+
+  // The first packet of the later runs that no trace has claimed or passed over.
+  struct Unclaimed {
+    size_t run = 1;
+    size_t index = 0;
+    const std::vector<tap::Detail>* details = nullptr;
+  };
   static constexpr uint32_t kNone = UINT32_MAX;
 
   struct Copies {
@@ -39,8 +46,9 @@ class RunMatcher {
   Answer find_overtaker();
 
   bool yield_to_later_copies();
+  bool yield_copies(std::span<Match* const> copies);
   Answer belongs_to_later_copy(const Match& match);
-  Answer find_later_copy(const Trace& trace, Nanos seen_by, std::vector<const tap::Detail*>& claimed);
+  Answer find_later_copy(const Trace& trace, Nanos seen_by, Unclaimed& next);
   void choose_among_copies();
 
   HopEnds& ends_;
