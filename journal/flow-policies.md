@@ -30,8 +30,8 @@ short connection's 1.5 s run from its own last packet, while the pool's run from
 
 ## Finding sustained connections
 
-A table of all recent connections would grow with a flood. `auto` keeps at most 16,384 slots a chain, of 12 bytes.
-Each follows one connection, and another's packet takes one off its count, so a call outlasts the queries that share
+A table of all recent connections would grow with a flood. `auto` keeps at most 16,384 slots a chain, of 8 bytes.
+Each follows one connection, whose packets add two to its grip while another's take one off, so a call outlasts the queries that share
 its slot. In the test, a call among 200,000 new connections a second gets its flow, and no other connection does.
 
 The bar is 16 packets over at least 0.4 s. Raising it to 32 over 0.9 s moved no capture by a point, and left fewer

@@ -2,7 +2,8 @@
 
 All figures are simulated: `chainwitness-lab bench channel`, seed 1, the reference path and 3 ms of `max_delay`
 unless stated. The captures and delay traces are inputs from `../shared`; the runs on them are ours. "Confirmed
-after" is the time to the deciding carrier, without the pull or the ledger.
+after" is the time to the deciding carrier, without the pull or the ledger. Figures before
+[Nearest phase](#nearest-phase) are for the first modulation.
 
 ## The problem
 
@@ -106,21 +107,90 @@ nothing, and the whole reference mix at 2 ms has 73%. One live run afterwards (`
 is not a paired figure. The price is delay: half or more of such a chain's packets may be held, for up to `max_delay`.
 With the reserve, false matches at 4 bits were 179 in 5,000, against a bound of 312.
 
+## Nearest phase
+
+Everything above used distortion compensation: each carrier moved a fixed share of the way to its phase. Live runs on a
+busy host had 73% coverage, so we recorded every packet's times at the tagger and the exit in three of them (8 cores; 2
+cores; 2 cores overloaded), and computed what a carrier could hold on those delays. The decoder was close to that figure.
+The modulation was what fell short. Distortion compensation is best under a limit on the *mean* square hold, and ours is on
+the *longest*. A longer period, whose unreachable phases go to the nearer end of the hold, does better everywhere.
+
+| Bits a carrier, holds to 2.8 ms, each at its best period (computed) | Pulled | Nearest phase | Its period, in holds |
+|---|---|---|---|
+| Normal noise of 220 us | 1.67 | 1.82 | 1.2 |
+| 400 us | 0.91 | 1.13 | 1.55 |
+| 600 us | 0.51 | 0.73 | 1.85 |
+| 1.2 ms | 0.12 | 0.26 | 3 |
+| 2 ms | 0.04 | 0.08 | 3.5, the most tried |
+| Recorded on 8 cores; on 2 cores | 0.54; 0.22 | 0.76; 0.32 | 1.7; 2 |
+
+Slopes from 0.8 to a step were tried, and 1 always won. The best period is near the hold plus 4.5 deviations.
+`--rivals` still runs the old code: on one call at 600 us, 22% of its MACs fail, against 0.3%.
+
+| Coverage of the mix on one chain, before and after | 50 packets/s | 120 | 300 | 800 | 2,500 |
+|---|---|---|---|---|---|
+| 400 us, 90% load | 58, 70 | 98.2, 99.6 | 99.5, 99.9 | 97.9, 99.5 | 97.6, 99.5 |
+| 900 us | 10, 44 | 46, 79 | 96, 99.5 | 97.7, 99.2 | 97.6, 99.5 |
+| 2 ms | 0, 0 | 0, 3 | 2, 59 | 27, 97 | 97.6, 100 |
+| 1 ms, Pareto | 43, 52 | 77, 93 | 98.6, 99.8 | 97.9, 99.2 | 97.6, 99.5 |
+| Recorded on 2 cores | 22, 34 | 46, 65 | 81, 90 | 92, 96 | 97.6, 99.5 |
+| Recorded on 2 cores, overloaded (14 ms) | 0, 0 | 0, 0 | 0, 1 | 1, 4 | 83, 95 |
+
+The gain on fast chains is mostly the cold start: a rough path is now reported after 6 samples, not 24.
+
+Live, `bench cluster --rate 30000 --servers 1 --seconds 15` on 2 cores of a shared machine, alternating with release
+0.1.0. The new build also has shorter ticks in its witnesses, and the host's noise differed from run to run.
+
+| Seed | Build | Jitter, ms | Coverage | Chains of 50 packets/s at 95% | Their verdicts' p99, s | Added delay p99.9, ms |
+|---|---|---|---|---|---|---|
+| 1 | 0.1.0 | 2.0 | 76.3% | 1 of 27 | 1.84 | 5.9 |
+| 1 | now | 1.7 | 95.6% | 16 of 27 | 1.84 | 14.9 |
+| 2 | 0.1.0 | 0.9 | 99.0% | 22 of 25 | 1.50 | 4.1 |
+| 2 | now | 0.7 | 99.7% | 25 of 25 | 1.01 | 3.6 |
+
+What went wrong on the way:
+
+- **Bursts got worse**: Teams fell from 92% to 87%. Behind a leader held to the limit, a follower's nearest time was its own
+  limit, which opened a gap, and the decoder scored it as a carrier and lost. A follower now moves only if it can reach its
+  phase, and Teams has 94.5%.
+- **More carriers wait the longest hold**, one in eight or more. The tagger's estimate of its lateness came to three quarters
+  of a turn, which no longer sufficed. It now follows the 90th percentile. A stall of the tagger's own thread still adds
+  to `max_delay`, and probably explains the 14.9 ms.
+- **"Stripped" timing gave 27 clean blocks.** The simulation kept the tagger's order, and gave each packet the time of the last
+  that had overtaken it. At 1,000 packets/s that leaves most of a hold in place, and the stronger code read it. It now sends
+  each packet when it arrived, and the test adds 20,000 packets/s. The six captures have no clean block when their order
+  is kept and their times are the original ones or evenly spaced. On a chain with many packets in each hold, order and
+  arrival times together still show the holds, so only a link that restores the order surely removes them.
+- **Old manifests.** Read with the new shape, a block of the released sample changed its verdict. Version 1 is therefore read
+  with its own shape, and three small retunings of the decoder and the meter, worth 0.1 to 0.4 points each, were dropped.
+
+| Idea | Why not |
+|---|---|
+| Read the MAC from the order of packets alone | By our estimate it would survive any jitter from about 500 packets/s. But a block would be clean with every time erased. |
+| Subtract each packet's delay, from the taps' logs | The MAC would then come from the tagger's log, and not across the chain. |
+| A MAC that also covers earlier rounds | A replay would need MACs that it has not read, and one unknown round would spoil the next. |
+| More spare carriers, other drifts, clips and mixes (30 settings) | None gained more than 0.5 points over the grid above. |
+
+Slow chains remain at the channel's limit. Three in eight of the chains with traffic carry 1 to 20 packets/s, and 19 carriers
+must leave in 1.65 s, so the mean over chains cannot go far past 65% at 3 ms.
+
 ## Where it stands
 
 | Case | Result | Target |
 |---|---|---|
-| 10,001,211 untouched blocks of lone calls | 99.9999% clean | 99.99% |
-| Confirmed after, on those: median, p99; p99 from the block's first packet | 0.42 s, 0.58 s; 1.6 s | |
-| Reference mix, 400 chains for 30 s | 99.6% of packets | 99% |
-| The same at 400 us and 90% load, cold start included | 96.9% | 95% |
-| The same on the two `two_vms` traces; on the overloaded one | 99.7%, 99.7%; 95% | 95% |
-| Added delay p99 on one flow of 500, 1,000, 20,000 packets/s | 996, 1,000, 852 us | 1 ms |
-| The same at 40,000 and 200,000 packets/s | 2.4, 1.9 ms: **missed** | 1 ms |
+| 10,000,401 untouched blocks of lone calls | all but 2 clean | 99.99% |
+| Confirmed after, on those: median, p99 | 0.38 s, 0.52 s | |
+| Reference mix, 400 chains for 30 s | 99.7% of packets | 99% |
+| The same at 400 us and 90% load, cold start included | 99.2% | 95% |
+| The same at 2 ms | 91.0% | |
+| The same on the two `two_vms` traces; on the overloaded one | 99.7%, 99.7%; 98.7% | 95% |
+| Added delay p99 on one flow of 500, 1,000, 20,000 packets/s | 999, 1,000, 900 us | 1 ms |
+| The same at 40,000, 200,000 and 500,000 packets/s | 900, 860, 864 us | 1 ms |
+| The mix at 50, 70 and 100 packets/s, 256 chains each, seed 2 | 97.4%, 99.5%, 99.9%; the worst 82%, 77%, 91%: **missed** | 95% on each |
 
 That run's judge is told the tagger's order, so its count of false `tampered` says little. `bench channel` also
 sends about 1,800 blocks through the real taps and verifier, and none was tampered.
 
-Short holds are fragile. They give a third of a bit a carrier, and next to nothing at twice the noise: with half
-the true noise planned and no reports, the mix has 60% coverage. The live system corrects that with its first
+Short holds are fragile. They give 0.6 bits a carrier, and little at twice the noise: with half
+the true noise planned and no reports, the mix had 60% coverage under the old modulation. The live system corrects that with its first
 report. `tag --jitter` cannot.
