@@ -7,10 +7,10 @@ cause. All runs here were on 4 to 12 cores of a shared 32-core AMD EPYC VM.
 ## How they were found
 
 Offering too much reproduced a wrong verdict in 3 runs of 19. But it mostly overloads the lab, whose own losses excuse
-almost anything. Two sharper ways overload only the product, from outside a run:
+almost anything. Two sharper ways overload only the product (`lab/overload.py`):
 
-- pin one tap's data thread to a core that one or two busy loops share;
-- stop a tap, a verifier or the lab with `SIGSTOP` for 60 ms to 2 s, again and again.
+- pin one tap's data thread to a core that a busy loop shares;
+- stop taps or a verifier with `SIGSTOP` for 60 ms to 1.6 s, again and again.
 
 With `--tamper 0.002`, the pauses gave a wrong verdict in about one run of three. Temporary prints gave each accused
 packet's fate, the taps' overflows and the verifier's windows.

@@ -8,7 +8,7 @@ namespace {
 // A busy server is the cheapest for each packet. With its station it needs about ten threads that seldom
 // wait for a core, so a smaller machine gets a far lighter load.
 constexpr size_t kCoresPerServer = 10;
-constexpr double kBusyServerRate = 200'000;
+constexpr double kBusyServerRate = 300'000;
 constexpr double kSmallMachineRatePerCore = 10'000;
 
 double default_rate() {

@@ -11,7 +11,7 @@ constexpr double kNewestWeight = 1.0 / 8;
 
 constexpr double kNewestWorkWeight = 1.0 / 256;
 constexpr double kTickOverWork = 8;
-constexpr double kStrainedTickOverWork = 2.5;
+constexpr double kStrainedTickOverWork = 5;
 
 }  // namespace
 

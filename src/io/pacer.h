@@ -15,7 +15,7 @@ class Pacer {
   struct Ticks {
     Nanos shortest = 0;
     Nanos longest = 0;
-    Nanos longest_under_strain = 0;  // For a thread that would otherwise be awake half of the time.
+    Nanos longest_under_strain = 0;  // For a thread that would otherwise be awake a fifth of the time.
   };
 
   explicit Pacer(const Ticks& ticks) : ticks_(ticks) {}
