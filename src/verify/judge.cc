@@ -159,7 +159,8 @@ bool Judge::decide_round(Case& round, Nanos read, size_t& room, std::vector<Verd
       verdicts.reserve(std::min(round.blocks.size() - round.decided, room / bytes_at_most(*verdict) + 1));
     use_up(room, *verdict);
     verdicts.push_back(std::move(*verdict));
-    if (block.notes && block.notes->has_findings() && block.notes->doubted() > 0)
+    if (block.notes && block.notes->has_findings() &&
+        (block.notes->doubted() > 0 || sums_.guessed_since(round.start.run)))
       verdicts.push_back(doubted_strays(verdicts.back(), block.notes->doubted()));
   }
   round.carry->end();

@@ -12,7 +12,10 @@ class SumCheck {
 
   explicit SumCheck(PointLog& tagger) : tagger_(tagger) {}
 
-  void add(RunId run, uint64_t sum, bool guessed) { unchecked_.push({run, sum & tap::kSumMask, guessed}); }
+  void add(RunId run, uint64_t sum, bool guessed) {
+    if (guessed) last_guessed_ = run;
+    unchecked_.push({run, sum & tap::kSumMask, guessed});
+  }
 
   // The state of every run from `first` to `last`. Asks if need be.
   Result check(RunId first, RunId last);
@@ -26,6 +29,8 @@ class SumCheck {
 
   void prefetch() const { unchecked_.prefetch(2); }
 
+  bool guessed_since(RunId run) const { return last_guessed_ >= run; }
+
  private:
   struct Unchecked {
     RunId run;
@@ -37,6 +42,7 @@ class SumCheck {
   Fifo<Unchecked> unchecked_;
   std::optional<std::pair<RunId, uint32_t>> asked_;
   std::optional<RunId> last_unavailable_;
+  std::optional<RunId> last_guessed_;
   bool differs_ = false;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <compare>
+#include <ranges>
 
 #include "packet/sighting.h"
 #include "verify/fifo.h"
@@ -93,9 +94,10 @@ class TraceStream {
     segment.end = end();
     segment.floor = segment.first;
     // A ghost that overtook a stall comes before packets that are older.
-    for (Segment* earlier = segments_.end();
-         earlier != segments_.begin() && (--earlier)->floor > segment.first;)
-      earlier->floor = segment.first;
+    for (Segment& earlier : segments_ | std::views::reverse) {
+      if (earlier.floor <= segment.first) break;
+      earlier.floor = segment.first;
+    }
     segments_.push(segment);
     if (head_ < wanted_) pop_to(std::min(wanted_, end()));
   }
