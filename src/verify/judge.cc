@@ -159,9 +159,9 @@ bool Judge::decide_round(Case& round, Nanos read, size_t& room, std::vector<Verd
       verdicts.reserve(std::min(round.blocks.size() - round.decided, room / bytes_at_most(*verdict) + 1));
     use_up(room, *verdict);
     verdicts.push_back(std::move(*verdict));
-    if (block.notes && block.notes->has_findings() &&
-        (block.notes->doubted() > 0 || sums_.guessed_since(round.start.run)))
-      verdicts.push_back(doubted_strays(verdicts.back(), block.notes->doubted()));
+    if (verdicts.back().outcome == Outcome::kTampered &&
+        (block.notes->may_lack_findings() || sums_.guessed_since(round.start.run)))
+      verdicts.push_back(doubt_findings(verdicts.back()));
   }
   round.carry->end();
   mark_.next_trace = std::max(mark_.next_trace, round.end.trace);
@@ -169,16 +169,15 @@ bool Judge::decide_round(Case& round, Nanos read, size_t& room, std::vector<Verd
 }
 
 // A tampered verdict has no place to say that more may have happened to its block.
-Verdict Judge::doubted_strays(const Verdict& tampered, uint32_t packets) {
+Verdict Judge::doubt_findings(const Verdict& tampered) {
   return {.log = tampered.log,
           .flow = kStrayFlow,
           .block = mark_.next_stray_block++,
-          .packets = packets,
+
           .first_time = tampered.first_time,
           .last_time = tampered.last_time,
           .settings_version = settings_version_,
-          .reason = Reason::kNoEvidence,
-          .where = layout_.tap_name(0)};
+          .reason = Reason::kNoEvidence};
 }
 
 std::optional<Verdict> Judge::decide_block(const Case& round, ClosedBlock& block, Nanos read) {

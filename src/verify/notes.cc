@@ -5,6 +5,7 @@ namespace cw::verify {
 void Notes::add(const Event& event, const std::optional<Connection>& connection) {
   if (event.excuse != Reason::kNone) {
     if (!excuse_) excuse_ = event;
+    may_lack_findings_ |= event.excuse != Reason::kTapOverflow;
     return;
   }
   Key key{event.kind, event.point, event.missed, connection};
@@ -13,13 +14,10 @@ void Notes::add(const Event& event, const std::optional<Connection>& connection)
 }
 
 void Notes::doubt_tagger() {
-  std::erase_if(packets_, [this](const auto& finding) {
-    const auto& [kind, point, missed, connection] = finding.first;
-    const bool doubted = point == 0 && kind != Kind::kReroute;
-    doubted_ += doubted ? finding.second : 0;
-    return doubted;
-  });
-  if (doubted_ > 0) add({.excuse = Reason::kNoEvidence}, std::nullopt);
+  const auto on_first_link = [](const auto& finding) {
+    return std::get<0>(finding.first) != Kind::kReroute && std::get<1>(finding.first) == 0;
+  };
+  if (std::erase_if(packets_, on_first_link) > 0) add({.excuse = Reason::kNoEvidence}, std::nullopt);
 }
 
 bool Notes::decide(const Layout& layout, Verdict& verdict) const {
