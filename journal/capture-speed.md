@@ -11,7 +11,7 @@ few frames takes 30 ms, mostly to load libraries.
 | 5 packets/s, for days | 1.2 s, 23 MB | 3.0 s, 68 MB | 3.1 s, 61 MB | 3.9 s, 48 MB | 5.5 s, 53 MB |
 | 500,000 new connections a second, `--flows connection` | 2.6 s, 139 MB | 2.8 s, 293 MB | 3.3 s, 259 MB | 4.5 s, 299 MB | 10.8 s, 359 MB |
 
-Those take 5 to 12 times as long as a tenth of the frames. Four cases did not, and three of them were in code that the live
+Those take 5 to 13 times as long as a tenth of the frames. Four cases did not, and three of them were in code that the live
 verifier shares, where one chain could have held up the others.
 
 | Input | Cause | Before | After |
