@@ -135,7 +135,7 @@ void add_load_flags(CLI::App& command, Workload& workload) {
 }
 
 void add_shape_flags(CLI::App& command, Shape& shape) {
-  add_number(command, "--servers", shape.servers_per_host, 0, 200,
+  add_number(command, "--servers", shape.servers_per_host, 0, 2000,
              "Servers on each machine; 0 suits them to its cores");
   add_number(command, "--verifier-pool", shape.pooled_verifiers, 0, 1e4,
              "Shared verifiers; 0 puts one on each server");

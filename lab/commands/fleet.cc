@@ -8,6 +8,7 @@
 #include "lab/commands/flags.h"
 #include "lab/commands/live_commands.h"
 #include "lab/faults/second_readers.h"
+#include "lab/live/agent_crowd.h"
 #include "lab/live/founding.h"
 #include "lab/live/planned_kills.h"
 #include "lab/live/testbed.h"
@@ -31,6 +32,7 @@ struct Fleet {
   Schedule schedule{.length = 300 * kSecond, .lead_in = 5 * kSecond};
   KillPlan kills;
   bool audit = false;
+  bool agents_only = false;
   std::string data_dir;
 
   size_t index = 0;
@@ -62,11 +64,16 @@ void add_plan_flags(CLI::App& command, Fleet& fleet) {
                "When to kill the busiest server's verifier, in the measured time; 0 for never");
   add_duration(command, "--kill-leader", fleet.kills.leader_at,
                "The same for the ledger node that leads group 1");
+  add_duration(command, "--kill-controller", fleet.kills.controller_at, "And the one that leads group 0");
   add_duration(command, "--down-for", fleet.kills.down_for, "How long each of those stays down");
   command.add_option("--first-port", fleet.shape.first_port, "Each host's ports count up from here")
       ->check(CLI::Range(1, 65'535))
       ->capture_default_str();
   command.add_flag("--audit", fleet.audit, "Add the second readers of `faults`, and their last re-read");
+  command
+      .add_flag("--agents-only", fleet.agents_only,
+                "Servers send no packets, and only talk to the controller")
+      ->needs("--control-hosts");
   add_load_flags(command, fleet.workload);
   add_shape_flags(command, fleet.shape);
   add_chain_flags(command, fleet.workload);
@@ -213,6 +220,22 @@ std::set<std::string> spread_over(const Plan& plan, const std::string& host) {
   return hosts;
 }
 
+Status save_report(const Fleet& fleet, const Plan& plan, const Summary& summary) {
+  const std::string& host = fleet.shape.hosts[fleet.index];
+  const nlohmann::json report = Report{host, fleet.shape.hosts.size(), spread_over(plan, host), summary};
+  return io::write_file(fleet.out, report.dump() + "\n");
+}
+
+Result<int> run_agents(const Fleet& fleet, const Plan& plan) {
+  const Result<Counts> agents =
+      run_agent_crowd(plan, fleet.shape.hosts[fleet.index], fleet.schedule.measured());
+  if (!agents) return agents.error();
+  const Status saved = save_report(
+      fleet, plan,
+      {.hosts = 1, .host_seconds = static_cast<double>(fleet.schedule.length) / kSecond, .agents = *agents});
+  return saved ? Result<int>(0) : saved.error();
+}
+
 Result<int> run(Fleet& fleet) {
   if (Status read = read_description(fleet); !read) return read.error();
   if (fleet.index >= fleet.shape.hosts.size())
@@ -223,6 +246,7 @@ Result<int> run(Fleet& fleet) {
   if (end < lab_now()) return fail(Code::kInvalid, "the run ended at {}", format_time(end));
   auto plan = plan_of(fleet);
   if (!plan) return plan.error();
+  if (fleet.agents_only && fleet.index >= fleet.shape.control_hosts) return run_agents(fleet, *plan);
   const std::string& host = fleet.shape.hosts[fleet.index];
   const auto testbed = Testbed::start_host(std::move(*plan), host);
   if (!testbed) return testbed.error();
@@ -237,9 +261,7 @@ Result<int> run(Fleet& fleet) {
   const Result<Summary> checked = check_host(fleet, **testbed, end);
   if (!checked) return checked.error();
   const Summary& summary = *checked;
-  const nlohmann::json report =
-      Report{host, fleet.shape.hosts.size(), spread_over((*testbed)->plan(), host), summary};
-  if (Status saved = io::write_file(fleet.out, report.dump() + "\n"); !saved) return saved.error();
+  if (Status saved = save_report(fleet, (*testbed)->plan(), summary); !saved) return saved.error();
   const Tally tally = summary.all();
   fmt::print("{}: {} of {} packets timely, {} wrong verdicts, {} packets without one\n", host, tally.timely,
              tally.offered, tally.wrong(), tally.unjudged);

@@ -8,9 +8,10 @@ namespace {
 
 using IsVictim = std::function<bool(const node::NodeSettings&)>;
 
-bool leads_first_group(const node::NodeSettings& node) {
-  return node.role == node::Role::kLedger &&
-         read_metrics(node)[R"(chainwitness_replica_leading{group="1"})"] == 1;
+IsVictim leader_of(int group) {
+  return [metric = fmt::format(R"(chainwitness_replica_leading{{group="{}"}})", group)](const auto& node) {
+    return node.role == node::Role::kLedger && read_metrics(node)[metric] == 1;
+  };
 }
 
 void kill_for_a_time(Testbed& testbed, Nanos time, Nanos down_for, const IsVictim& is_victim) {
@@ -31,8 +32,9 @@ PlannedKills::PlannedKills(Testbed& testbed, const KillPlan& plan, Nanos measure
                                             testbed.plan().busiest_server().first->name](const auto& node) {
     return node.role == node::Role::kVerifier && node.server == server;
   };
-  for (const auto& [at, is_victim] : {std::pair(plan.verifier_at, is_busiest_verifier),
-                                      std::pair(plan.leader_at, IsVictim(leads_first_group))}) {
+  for (const auto& [at, is_victim] :
+       {std::pair(plan.verifier_at, is_busiest_verifier), std::pair(plan.leader_at, leader_of(1)),
+        std::pair(plan.controller_at, leader_of(0))}) {
     if (at > 0)
       threads_.emplace_back(kill_for_a_time, std::ref(testbed), measured_from + at, plan.down_for, is_victim);
   }

@@ -8,8 +8,9 @@ namespace cw::lab {
 
 // Times count from the start of the measured time. 0 is never.
 struct KillPlan {
-  Nanos verifier_at = 0;  // The verifier of the busiest server.
-  Nanos leader_at = 0;    // The ledger node that then leads the first group of verdicts.
+  Nanos verifier_at = 0;    // The verifier of the busiest server.
+  Nanos leader_at = 0;      // The ledger node that then leads the first group of verdicts.
+  Nanos controller_at = 0;  // The one that leads group 0.
   Nanos down_for = 20 * kSecond;
 };
 

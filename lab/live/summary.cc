@@ -128,6 +128,7 @@ Figures figures_of(const Summary& summary) {
   figures["lab_late_p50_us"] = summary.lateness.quantile(0.5) / kMicrosecond;
   figures["lab_late_p99_us"] = summary.lateness.quantile(0.99) / kMicrosecond;
   figures["shed_by_lab"] = summary.shed;
+  if (!summary.agents.empty()) figures["agents"] = summary.agents;
   if (summary.spread.offered > 0) {
     figures["one_machine_chains"] = coverage_figures(summary.local, seconds);
     figures["spread_chains"] = coverage_figures(summary.spread, seconds);

@@ -28,6 +28,7 @@ struct Summary {
   uint64_t link_packets = 0;  // What the first links sent, and in how many messages.
   uint64_t link_messages = 0;
   Costs costs;
+  Counts agents;  // From hosts that ran only agents.
 
   void add(const Summary& other);
 
@@ -41,7 +42,7 @@ struct Summary {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Costs, cpu_seconds, sent_bytes, wire_bytes, feed_bytes, most_cpu_seconds,
                                    most_files, lab_cpu_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, hosts, host_seconds, local, spread, severed, shed, lateness,
-                                   link_packets, link_messages, costs)
+                                   link_packets, link_messages, costs, agents)
 
 // The figures of docs/lab.md.
 nlohmann::ordered_json figures_of(const Summary& summary);
