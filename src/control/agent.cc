@@ -15,8 +15,11 @@ constexpr Nanos kAskAgainPause = 100 * kMillisecond;
 constexpr Nanos kRetryStep = 20 * kMillisecond;
 constexpr Nanos kRetryAfterRefusal = kSecond;
 constexpr int kFailuresBeforeAnyLedger = 8;
-constexpr int kFailuresBeforeStaying = 3;  // A majority of five.
+constexpr int kFailuresBeforeStaying = 3;    // A majority of five.
+constexpr int kUnansweredBeforeWaiting = 2;  // As many as may be down.
 constexpr Nanos kLongestStay = 10 * kSecond;
+constexpr Nanos kLongestPatience = 10 * kSecond;
+constexpr Nanos kCrowdTimeForEachNode = 250 * kMicrosecond;  // A handshake's cost, shared by the replicas.
 
 }  // namespace
 
@@ -45,7 +48,7 @@ void Agent::sync() {
   request.set_at_once(failures_ > 0);
   request.set_first(!answered_);
   if (hooks_.report) hooks_.report(*request.mutable_report());
-  const Nanos timeout = (request.at_once() ? 0 : sync_hold(self_.role())) + kAnswerMargin;
+  const Nanos timeout = request.at_once() ? patience() : sync_hold(self_.role()) + kAnswerMargin;
   call<pb::SyncUpdate>(runtime_, replica_, kSync, request, timeout,
                        [this, asked_at = runtime_.now()](const Result<pb::SyncUpdate>& update) {
                          on_answer(update, asked_at);
@@ -60,7 +63,11 @@ void Agent::on_answer(const Result<pb::SyncUpdate>& update, Nanos asked_at) {
     }
     return runtime_.after(kRetryAfterRefusal, [this] { try_elsewhere(""); });
   }
-  if (!update) return try_elsewhere("");
+  if (!update) {
+    if (failures_ > 0 && runtime_.now() - asked_at >= kAnswerMargin) ++unanswered_;
+    return try_elsewhere("");
+  }
+  unanswered_ = 0;
   if (update->ask_again()) {
     failures_ = 1;
     return runtime_.after(kAskAgainPause, [this] { sync(); });
@@ -91,6 +98,17 @@ bool Agent::should_stay() const {
   return runtime_.now() - arrived_at_ < stay;
 }
 
+// How long the replicas would take to greet every node. Taps spread their moves over this time, so that
+// verifiers, whose silence would cost them their chains, do not queue behind them.
+Nanos Agent::crowd_time() const { return is_tap(self_.role()) ? cluster_nodes_ * kCrowdTimeForEachNode : 0; }
+
+// A replica that is slow to answer a newcomer may have a queue of them. To leave would waste its handshake,
+// and join another queue, so once two have been too slow, each wait is twice the last.
+Nanos Agent::patience() const {
+  const int doublings = std::clamp(unanswered_ + 1 - kUnansweredBeforeWaiting, 0, 5);
+  return std::min(kLongestPatience, (kAnswerMargin << doublings) + crowd_time());
+}
+
 // Choosing at random spreads the nodes over the replicas. None is tried twice before all have been.
 std::string Agent::next_replica() {
   if (untried_.empty()) {
@@ -110,12 +128,14 @@ void Agent::try_elsewhere(const std::string& leader) {
   const std::string former = std::exchange(replica_, leader.empty() ? next_replica() : leader);
   if (former != replica_ && !syncs_with_leader(self_.role())) runtime_.hang_up(former);
   arrived_at_ = runtime_.now();
-  const Nanos pause = std::min(failures_ * kRetryStep, sync_hold(self_.role()) / 2);
+  Nanos pause = std::min(failures_ * kRetryStep, sync_hold(self_.role()) / 2);
+  if (crowd_time() > 0) pause += static_cast<Nanos>(runtime_.random() % crowd_time());
   ++failures_;
   runtime_.after(leader.empty() ? pause : kMillisecond, [this] { sync(); });
 }
 
 void Agent::learn(const pb::SyncUpdate& update) {
+  cluster_nodes_ = update.nodes();
   std::vector<const pb::ChainRecord*> news;
   for (const pb::ChainRecord& record : update.chains()) {
     if (is_news(record)) news.push_back(&record);
@@ -167,6 +187,7 @@ std::string Agent::cache() const {
   saved.set_format(kFormat);
   const auto control = directory_.groups().find(kControlGroup);
   if (control != directory_.groups().end()) *saved.add_groups() = control->second;
+  saved.set_nodes(cluster_nodes_);
   saved.set_more(!is_tap(self_.role()));
   if (is_tap(self_.role())) {
     saved.set_revision(directory_.revision());

@@ -53,6 +53,8 @@ class Agent {
   void sync();
   void on_answer(const Result<pb::SyncUpdate>& update, Nanos asked_at);
   bool should_stay() const;
+  Nanos crowd_time() const;
+  Nanos patience() const;
   std::string next_replica();
   void try_elsewhere(const std::string& leader);
   void learn(const pb::SyncUpdate& update);
@@ -72,7 +74,9 @@ class Agent {
   std::string refusal_;  // The last one logged.
   Nanos synced_at_ = kLongAgo;
   bool answered_ = false;
-  int failures_ = 0;  // In a row.
+  uint32_t cluster_nodes_ = 0;
+  int failures_ = 0;    // In a row.
+  int unanswered_ = 0;  // Those of them that used up all their time.
   Nanos failing_since_ = 0;
   Nanos arrived_at_ = 0;  // At `replica_`.
 };

@@ -14,6 +14,10 @@ using Verifier = VerifierPool::Verifier;
 constexpr size_t kFewVerifiers = 3;
 constexpr Nanos kMassSilenceLimit = 4 * kSecond;
 
+// When a large cluster starts, its verifiers take many seconds to get through the replicas' handshakes.
+constexpr Nanos kArrivalWindow = 2 * kSecond;
+constexpr Nanos kArrivalLimit = 60 * kSecond;
+
 constexpr size_t kMaxRepairs = 2000;  // In one command, so that applying it holds up no replica for long.
 constexpr size_t kMaxBalancingMoves = 1000;
 
@@ -44,6 +48,13 @@ void add_drain_step(const std::set<ChainId>& owned, const Roster& roster, std::v
   }
 }
 
+bool still_arriving(const ClusterState& state, const Roster& roster, Nanos now) {
+  const auto is_new = [&](const std::string& name) {
+    return roster.steady(name, now) && !roster.steady(name, now, kArrivalWindow);
+  };
+  return static_cast<size_t>(std::ranges::count_if(state.verifiers(), is_new)) > kFewVerifiers;
+}
+
 std::vector<ChainId> stranded_chains(const ClusterState& state, const Roster& roster, Nanos now) {
   std::vector<std::pair<const std::string*, Nanos>> silent;
   std::vector<ChainId> chains(state.unplaced().begin(), state.unplaced().end());
@@ -67,8 +78,10 @@ std::vector<ChainId> stranded_chains(const ClusterState& state, const Roster& ro
   };
   const size_t suspects = silent.empty() ? 0 : std::ranges::count_if(state.verifiers(), overdue);
   const bool mass = suspects > std::max(kFewVerifiers, state.verifiers().size() / 3);
+  const bool arriving = !silent.empty() && still_arriving(state, roster, now);
   for (const auto& [name, silence] : silent) {
-    if (!mass || silence > kMassSilenceLimit) add_chains_of(*name);
+    const bool awaited = arriving && roster.find(*name) == nullptr;
+    if (silence > (awaited ? kArrivalLimit : mass ? kMassSilenceLimit : 0)) add_chains_of(*name);
   }
   return chains;
 }

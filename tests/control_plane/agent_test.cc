@@ -188,6 +188,26 @@ TEST(Status, ShowsWhoIsDown) {
   EXPECT_THAT(fleet.status("nobody").error().message, HasSubstr("no node 'nobody'"));
 }
 
+// Each replica greets one new connection at a time, even one whose caller has since hung up.
+TEST(Agent, JoinsThoughTheReplicasHaveAQueueOfHandshakes) {
+  constexpr Nanos kHandshake = 100 * kMillisecond;
+  Fleet fleet(1, {.servers = 25});
+  std::map<std::string, Nanos> busy_until;
+  std::map<std::pair<std::string, std::string>, Nanos> opens_at;
+  fleet.world().network().filter = [&](const sim::Packet& packet) -> Nanos {
+    if (packet.is_reply || packet.method != control::kSync) return 0;
+    const Nanos now = fleet.world().now();
+    const auto [connection, is_new] = opens_at.try_emplace({packet.from, packet.to});
+    if (is_new)
+      connection->second = busy_until[packet.to] = std::max(busy_until[packet.to], now) + kHandshake;
+    return std::max<Nanos>(0, connection->second - now);
+  };
+  fleet.world().network().on_hang_up = [&](const std::string& from, const std::string& to) {
+    opens_at.erase({from, to});
+  };
+  EXPECT_LT(fleet.time_until_in_step(60 * kSecond), 30 * kSecond);
+}
+
 TEST(Agent, HoldsOneConnectionWhileGroupZeroHasNoLeader) {
   Started fleet({.servers = 25}, 0);
   ConnectionCount connections(fleet.world(), 60 * kSecond);

@@ -126,6 +126,23 @@ TEST(Placement, BriefSilenceOfManyVerifiersMovesNoChainButALongOneDoes) {
   EXPECT_EQ(fleet.assignments(), 18);
 }
 
+TEST(Placement, VerifiersThatKeepArrivingAfterAPowerCutKeepTheirChains) {
+  constexpr int kServers = 60;
+  Started fleet({.servers = kServers}, kServers);
+  const uint64_t before = fleet.assignments();
+  const auto verifier = [&](int i) -> auto& { return fleet.process(fmt::format("verifier-{}", i)); };
+  for (int i = 0; i < kServers; ++i) verifier(i).power_off();
+  for (const std::string& ledger : fleet.ledgers()) fleet.process(ledger).power_off();
+  for (const std::string& ledger : fleet.ledgers()) fleet.process(ledger).start();
+  for (int i = 1; i < kServers; ++i) {
+    verifier(i).start();
+    fleet.world().run_for(200 * kMillisecond);
+  }
+  EXPECT_EQ(fleet.assignments(), before);
+  EXPECT_LT(fleet.time_until_in_step(10 * kSecond), 3 * kSecond);
+  EXPECT_EQ(fleet.assignments(), before + 1);  // The one that never came.
+}
+
 TEST(Placement, VerifierAndLeaderLostTogetherAreRepairedWithinFiveSeconds) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     Started fleet({}, 9, seed);
