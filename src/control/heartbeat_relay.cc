@@ -8,6 +8,7 @@ namespace cw::control {
 namespace {
 
 constexpr Nanos kTimeout = 500 * kMillisecond;
+constexpr size_t kUnevenCallers = 400;
 
 // A leader may have been alone for this long. If it outlasted its followers, all their nodes would come to
 // it.
@@ -46,9 +47,12 @@ void HeartbeatRelay::send() {
     return;
   }
   batch.set_relay(self_);
+  batch.set_callers(callers_);
   call<pb::Heartbeats>(runtime_, status->leader, kRelay, batch, kTimeout,
                        [this](const Result<pb::Heartbeats>& answer) {
-                         if (answer) in_touch_at_ = runtime_.now();
+                         if (!answer) return;
+                         in_touch_at_ = runtime_.now();
+                         others_ = {{answer->relay(), {answer->callers(), in_touch_at_}}};
                        });
 }
 
@@ -56,7 +60,26 @@ Result<pb::Heartbeats> HeartbeatRelay::receive(const pb::Heartbeats& batch) {
   const ClusterState* state = state_on(host_);
   if (state == nullptr || !host_.leads(kControlGroup)) return fail(Code::kUnavailable, "it does not lead");
   roster_.hear(*state, batch, runtime_.now());
-  return pb::Heartbeats();
+  others_[batch.relay()] = {batch.callers(), runtime_.now()};
+  return emptiest();
+}
+
+pb::Heartbeats HeartbeatRelay::emptiest() const {
+  pb::Heartbeats least;
+  least.set_relay(self_);
+  least.set_callers(callers_);
+  for (const auto& [address, load] : others_) {
+    if (load.callers >= least.callers() || load.heard_at < runtime_.now() - kTimeout) continue;
+    least.set_relay(address);
+    least.set_callers(load.callers);
+  }
+  return least;
+}
+
+raft::Address HeartbeatRelay::emptier_than(size_t callers) {
+  callers_ = callers;
+  const pb::Heartbeats least = emptiest();
+  return callers > least.callers() + kUnevenCallers && least.relay() != self_ ? least.relay() : "";
 }
 
 }  // namespace cw::control

@@ -18,7 +18,16 @@ class HeartbeatRelay {
   // through an election, which spares the cluster a rush of thousands of nodes looking for another replica.
   bool in_touch() const;
 
+  // Says how many nodes call this replica. Gives a replica that has far fewer, or "".
+  raft::Address emptier_than(size_t callers);
+
  private:
+  struct Load {
+    size_t callers = 0;
+    Nanos heard_at = kLongAgo;
+  };
+
+  pb::Heartbeats emptiest() const;
   void send();
   Result<pb::Heartbeats> receive(const pb::Heartbeats& batch);
 
@@ -28,6 +37,9 @@ class HeartbeatRelay {
   const raft::Address self_;
   pb::Heartbeats waiting_;  // Emptied many times a second, whether or not there is a leader.
   Nanos in_touch_at_ = kLongAgo;
+  size_t callers_ = 0;
+  std::map<raft::Address, Load>
+      others_;  // The leader hears of every relay, and a relay of the emptiest replica.
 };
 
 }  // namespace cw::control

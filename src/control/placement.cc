@@ -14,7 +14,8 @@ using Verifier = VerifierPool::Verifier;
 constexpr size_t kFewVerifiers = 3;
 constexpr Nanos kMassSilenceLimit = 4 * kSecond;
 
-// When a large cluster starts, its verifiers take many seconds to get through the replicas' handshakes.
+// When a large cluster starts, its verifiers take many seconds to get through the replicas' handshakes, which
+// also delay the heartbeats of those that have.
 constexpr Nanos kArrivalWindow = 2 * kSecond;
 constexpr Nanos kArrivalLimit = 60 * kSecond;
 
@@ -50,7 +51,8 @@ void add_drain_step(const std::set<ChainId>& owned, const Roster& roster, std::v
 
 bool still_arriving(const ClusterState& state, const Roster& roster, Nanos now) {
   const auto is_new = [&](const std::string& name) {
-    return roster.steady(name, now) && !roster.steady(name, now, kArrivalWindow);
+    const Roster::Entry* entry = roster.find(name);
+    return entry != nullptr && now - entry->first_heard_at < kArrivalWindow;
   };
   return static_cast<size_t>(std::ranges::count_if(state.verifiers(), is_new)) > kFewVerifiers;
 }
@@ -78,10 +80,10 @@ std::vector<ChainId> stranded_chains(const ClusterState& state, const Roster& ro
   };
   const size_t suspects = silent.empty() ? 0 : std::ranges::count_if(state.verifiers(), overdue);
   const bool mass = suspects > std::max(kFewVerifiers, state.verifiers().size() / 3);
-  const bool arriving = !silent.empty() && still_arriving(state, roster, now);
+  Nanos limit = mass ? kMassSilenceLimit : kSilenceLimit;
+  if (!silent.empty() && still_arriving(state, roster, now)) limit = kArrivalLimit;
   for (const auto& [name, silence] : silent) {
-    const bool awaited = arriving && roster.find(*name) == nullptr;
-    if (silence > (awaited ? kArrivalLimit : mass ? kMassSilenceLimit : 0)) add_chains_of(*name);
+    if (silence > limit) add_chains_of(*name);
   }
   return chains;
 }

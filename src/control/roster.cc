@@ -29,6 +29,7 @@ void Roster::hear(const ClusterState& state, const pb::Heartbeats& batch, Nanos 
 Roster::Entry& Roster::note(const std::string& node, bool first, uint64_t revision,
                             const pb::NodeReport& report, Nanos now) {
   Entry& entry = entries_[node];
+  if (entry.heard_at == kLongAgo) entry.first_heard_at = now;
   if (first || entry.heard_at < now - kSilenceLimit) entry.up_since = now;
   entry.heard_at = now;
   entry.revision = revision;

@@ -30,6 +30,7 @@ class Roster {
   struct Entry {
     Nanos heard_at = kLongAgo;
     Nanos up_since = 0;
+    Nanos first_heard_at = 0;
     uint64_t revision = 0;  // That the node knows.
     uint32_t max_lag_ms = 0;
     bool disk_full = false;

@@ -8,6 +8,8 @@
 namespace cw::control {
 namespace {
 
+constexpr int kSentAwayInATick = 2;
+
 // When a whole cluster starts, no replica is ready, and nodes that tried each in turn would connect to all.
 constexpr Nanos kStartingTime = kSecond;
 
@@ -113,11 +115,14 @@ void SyncServer::release(const std::string& node, bool even_without_news) {
   if (found == held_.end()) return;
   pb::SyncUpdate update = update_for(found->second.node, found->second.revision);
   if (!even_without_news && !update.redirected() && is_empty(update)) return;
-  const Held held = std::move(found->second);
-  held_.erase(found);
+  take_held(node)(std::move(update));
+}
+
+SyncServer::Answer SyncServer::take_held(const std::string& node) {
+  Held held = std::move(held_.extract(node).mapped());
   by_deadline_.erase({held.deadline, held.node.name()});
   watching_all_.erase(held.node.name());
-  held.answer(std::move(update));
+  return std::move(held.answer);
 }
 
 void SyncServer::review_all() {
@@ -138,6 +143,19 @@ void SyncServer::review_watchers() {
   for (const std::string& node : std::set(watching_all_)) release(node, false);
 }
 
+// A rush leaves the replicas uneven, and one that returns has no callers. Taps can move at no cost.
+void SyncServer::send_some_elsewhere() {
+  pb::SyncUpdate away;
+  away.set_redirected(true);
+  away.set_leader(relay_.emptier_than(held_.size()));
+  const auto is_of_tap = [this](const auto& entry) { return is_tap(held_.at(entry.second).node.role()); };
+  for (int i = 0; i < kSentAwayInATick && !away.leader().empty(); ++i) {
+    const auto tap = std::find_if(by_deadline_.rbegin(), by_deadline_.rend(), is_of_tap);
+    if (tap == by_deadline_.rend()) return;
+    take_held(tap->second)(away);
+  }
+}
+
 void SyncServer::tick() {
   raft::after_beats(runtime_, 1, [this] { tick(); });
   const Nanos now = runtime_.now();
@@ -147,6 +165,7 @@ void SyncServer::tick() {
   const bool lost_touch = std::exchange(in_touch_, relay_.in_touch()) && !relay_.in_touch();
   if (lost_touch) review_all();
   if (leader_changed) review_watchers();
+  send_some_elsewhere();
   if (const ClusterState* state = state_on(host_);
       state != nullptr && state->nodes().size() < roster_.size()) {
     roster_.forget_all_but(*state);

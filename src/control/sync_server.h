@@ -34,8 +34,10 @@ class SyncServer {
   pb::SyncUpdate redirect(pb::NodeSpec::Role role) const;
   pb::SyncUpdate update_for(const pb::NodeSpec& node, uint64_t revision) const;
   void release(const std::string& node, bool even_without_news);
+  Answer take_held(const std::string& node);
   void review_all();
   void review_watchers();
+  void send_some_elsewhere();
   void tick();
 
   Runtime& runtime_;

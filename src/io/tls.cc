@@ -73,7 +73,8 @@ Result<TlsContext> TlsContext::between_nodes(const Credentials& credentials) {
   SSL_CTX* context = tls.context_.get();
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
-  // Left to the library, the exchange may be on P-384, which makes a handshake six times dearer.
+  // A machine's own settings may put P-384 first. That makes a handshake six times dearer, and with P-256
+  // keys no stronger.
   SSL_CTX_set1_groups_list(context, "X25519:P-256:P-384");
   SSL_CTX_set_alpn_protos(context, protocols(), kProtocols.size());
   SSL_CTX_set_alpn_select_cb(context, choose_protocol, nullptr);

@@ -208,6 +208,26 @@ TEST(Agent, JoinsThoughTheReplicasHaveAQueueOfHandshakes) {
   EXPECT_LT(fleet.time_until_in_step(60 * kSecond), 30 * kSecond);
 }
 
+TEST(Agent, TapsFillAReplicaThatReturns) {
+  Started fleet({.servers = 700}, 0);
+  const std::string follower = fleet.ledgers()[fleet.ledgers()[0] == fleet.leader()];
+  const auto callers = [&] {
+    int count = 0;
+    for (int server = 0; server < 700; ++server) {
+      for (const std::string& node : fleet.nodes_on(fmt::format("server-{}", server)))
+        count += fleet.agent(node).replica() == fleet.process(follower).address();
+    }
+    return count;
+  };
+  fleet.process(follower).kill();
+  fleet.world().run_for(3 * kSecond);
+  EXPECT_EQ(callers(), 0);
+  fleet.process(follower).start();
+  fleet.world().run_for(6 * kSecond);
+  EXPECT_GT(callers(), 200);
+  EXPECT_LT(callers(), 560);  // Its even share.
+}
+
 TEST(Agent, HoldsOneConnectionWhileGroupZeroHasNoLeader) {
   Started fleet({.servers = 25}, 0);
   ConnectionCount connections(fleet.world(), 60 * kSecond);
