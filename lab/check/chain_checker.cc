@@ -168,6 +168,8 @@ void ChainChecker::advance(Nanos now) {
 
   // A packet is settled once no block that is still to be judged can hold it.
   Nanos unsettled = std::min({departures_.first_unjudged(), truth_through_, now - kTimely});
+  // One block that may hold it is not enough: its own may be the next, for which the reader still waits.
+  unsettled = std::min(unsettled, std::max(newest_told_, last_current_ - kTimely - kReaderLag));
   if (!readings_.empty()) unsettled = std::min(unsettled, readings_.front().verdict.last_time);
   if (!pooled_.empty()) unsettled = std::min(unsettled, pooled_.front().verdict.last_time);
   retire(std::max(now - kHorizon, unsettled - kLongestBlock - 2 * kClockSlack));

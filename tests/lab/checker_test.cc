@@ -258,6 +258,24 @@ TEST_F(CheckerTest, CatchesStaleDataShownAsCurrent) {
   EXPECT_THAT(check(4 * kSecond).violations, Contains(Key("stale_read")));
 }
 
+TEST_F(CheckerTest, KeepsAPacketThatFitsTwoBlocksUntilTheSecondIsRead) {
+  truth_.packets = {{kStart, kStart + kMillisecond, connection_id(connection_of(1)), 0},
+                    {kStart, kStart + 3 * kMillisecond, connection_id(connection_of(3)), 1}};
+  verdicts_.clear();
+  for (const uint32_t block : {0, 1}) {
+    const Nanos left = kStart + (1 + 2 * block) * kMillisecond;
+    verdicts_.push_back({.log = 1,
+                         .flow = kPoolFlow,
+                         .block = block,
+                         .packets = 1,
+                         .first_time = left,
+                         .last_time = left,
+                         .outcome = Outcome::kClean});
+  }
+  late_from_ = 1;
+  EXPECT_EQ(check(300 * kMillisecond, true).violations, Counts());
+}
+
 TEST_F(CheckerTest, GivesLateVerdictsNoCoverage) {
   const Tally tally = check(4 * kSecond, true);
   EXPECT_THAT(tally.examples, IsEmpty());
