@@ -65,6 +65,20 @@ TEST_F(Follow, AReaderThatCountsTheAgeItselfNeverFindsAQuietChainBehind) {
   EXPECT_NE(lapses, kForever);
 }
 
+TEST_F(Follow, AChainWithNoVerifierYetIsBehindAndHoldsUpNoOther) {
+  directory.add_chain(kVoice, "acme", "voice", 0);
+  save(kWeb, {clean(0, 0)});
+  const auto stream = send("/v1/follow", "acme", 0, R"({"chains": [{"name": "web"}, {"name": "voice"}]})");
+  world.run_for(kSecond);
+  ASSERT_THAT(column(stream->lines_with("block"), "chain"), ElementsAre("web"));
+  EXPECT_EQ(stream->lines.back()["status"]["behind_chains"], Json::array({"voice"}));
+  directory.add_chain(kVoice, "acme", "voice", group_of(kVoice));
+  save(kVoice, {clean(0, 0)});
+  world.run_for(kSecond);
+  EXPECT_THAT(column(stream->lines_with("block"), "chain"), ElementsAre("web", "voice"));
+  EXPECT_EQ(stream->lines.back()["status"]["behind_chains"], Json::array());
+}
+
 TEST_F(Follow, OneStreamCarriesChainsOfSeveralGroups) {
   save(kWeb, {clean(0, 0), clean(0, 1)});
   const auto stream =

@@ -164,7 +164,7 @@ Status TenantApi::follow_chains(Call& call) {
     for (const auto* member : {&name, &owner, &cursor}) {
       if (!*member) return member->error();
     }
-    const auto chain = placed_chain(call.tenant.empty() ? *owner : call.tenant, *name);
+    const auto chain = find_chain(call.tenant.empty() ? *owner : call.tenant, *name);
     if (!chain) return chain.error();
     const auto next = cursor->empty() ? uint64_t{0} : parse_cursor(chain->id, *cursor);
     if (!next) return next.error();

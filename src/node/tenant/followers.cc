@@ -7,6 +7,7 @@ namespace cw::node::tenant {
 namespace {
 
 constexpr Nanos kPollEvery = 50 * kMillisecond;
+constexpr Nanos kLookForGroupsEvery = 200 * kMillisecond;
 
 // A leader that is asked to confirm that it leads sends a message to every replica. That is needed only now
 // and then, to find out that it has been cut off.
@@ -118,13 +119,26 @@ std::string VerdictStream::status(Nanos now) {
 void Followers::add(const std::shared_ptr<VerdictStream>& stream) {
   stream->begin();
   stream->on_written = [this, weak = std::weak_ptr(stream)] { read_lagging(weak.lock()); };
-  for (VerdictStream::Place& place : stream->places) {
-    const auto [group, is_new] = groups_.try_emplace(place.chain.group);
-    Feed& feed = group->second.feeds.try_emplace(place.chain.id, Feed{place.next}).first->second;
-    feed.followers.push_back({stream, &place});
+  std::vector<VerdictStream::Place*> places;
+  for (VerdictStream::Place& place : stream->places) places.push_back(&place);
+  join_groups(stream, std::move(places));
+}
+
+void Followers::join_groups(const std::shared_ptr<VerdictStream>& stream,
+                            std::vector<VerdictStream::Place*> places) {
+  std::erase_if(places, [&](VerdictStream::Place* place) {
+    place->chain.group = ledger_.directory().find_chain(place->chain.id)->group();
+    if (place->chain.group == 0) return false;
+    const auto [group, is_new] = groups_.try_emplace(place->chain.group);
+    Feed& feed = group->second.feeds.try_emplace(place->chain.id, Feed{place->next}).first->second;
+    feed.followers.push_back({stream, place});
     feed.poll_from = kLongAgo;
     if (is_new) ledger_.runtime().after(0, [this, id = group->first] { begin_round(id); });
-  }
+    return true;
+  });
+  if (places.empty() || stream->closed()) return;
+  ledger_.runtime().after(kLookForGroupsEvery,
+                          [this, stream, places = std::move(places)] { join_groups(stream, places); });
 }
 
 void Followers::begin_round(uint32_t id) {

@@ -42,7 +42,8 @@ class Followers {
  public:
   explicit Followers(LedgerAccess& ledger) : ledger_(ledger) {}
 
-  // Begins the stream, and lets it go once it has closed.
+  // Begins the stream, and lets it go once it has closed. A chain that has no group yet is behind until it
+  // has.
   void add(const std::shared_ptr<VerdictStream>& stream);
 
  private:
@@ -68,6 +69,7 @@ class Followers {
     std::vector<Feed*> feeds;  // Of its chains.
   };
 
+  void join_groups(const std::shared_ptr<VerdictStream>& stream, std::vector<VerdictStream::Place*> places);
   void begin_round(uint32_t group);
   static void drop_closed(Group& group);
   void poll(uint32_t group, ChainId from);

@@ -39,6 +39,7 @@ class LedgerAccess {
       : runtime_(runtime), directory_(directory), groups_(runtime) {}
 
   Runtime& runtime() const { return runtime_; }
+  const control::Directory& directory() const { return directory_; }
 
   // `done` runs later. Fails with kLimit if the share's queue is full.
   template <typename Answer, typename Query>
