@@ -152,6 +152,7 @@ Moves plan_repairs(const ClusterState& state, const Roster& roster, Nanos now) {
   if (chains.empty()) return {};
   VerifierPool pool(state, roster, now);
   GroupPicker groups(state);
+  const bool arriving = still_arriving(state, roster, now);
   sort_heaviest_first(chains, pool);
 
   Moves moves;
@@ -159,6 +160,7 @@ Moves plan_repairs(const ClusterState& state, const Roster& roster, Nanos now) {
     // A new chain may wait for a home verifier that is still starting. One with traffic may not.
     const Verifier* to = pool.home_of(id);
     const bool usable = to != nullptr && (to->open || state.unplaced().contains(id));
+    if (!usable && arriving && state.unplaced().contains(id)) continue;
     if (!usable || to->share(pool.cost(id)) > BalanceRules().room) to = pool.least_loaded();
     if (to == nullptr) continue;
     pool.add_load(*to, pool.cost(id));

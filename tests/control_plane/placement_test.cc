@@ -137,10 +137,14 @@ TEST(Placement, VerifiersThatKeepArrivingAfterAPowerCutKeepTheirChains) {
   for (int i = 1; i < kServers; ++i) {
     verifier(i).start();
     fleet.world().run_for(200 * kMillisecond);
+    pb::ControlCommand command;
+    *command.mutable_apply()->add_chains() = chain_spec(kServers, kServers - 1);
+    if (i == kServers / 2) fleet.must(command);
   }
-  EXPECT_EQ(fleet.assignments(), before);
+  EXPECT_LE(fleet.assignments(), before + 1);
   EXPECT_LT(fleet.time_until_in_step(10 * kSecond), 3 * kSecond);
-  EXPECT_EQ(fleet.assignments(), before + 1);  // The one that never came.
+  EXPECT_EQ(fleet.assignments(), before + 2);  // The new chain, and that of the one that never came.
+  EXPECT_EQ(fleet.state()->chain(kServers + 1)->verifier(), fmt::format("verifier-{}", kServers - 1));
 }
 
 TEST(Placement, VerifierAndLeaderLostTogetherAreRepairedWithinFiveSeconds) {
