@@ -156,6 +156,12 @@ void Station::note_overflow(Stage stage, Nanos now) {
 
 void Station::note_failed_send(Nanos now) { note_overflow(sink_ + 1, now); }
 
+// Other machines play a spread chain's functions, so only the whole trip shows that one may have held it.
+void Station::note_remote_hold(Chain& chain, Bytes datagram, Nanos time) {
+  Flight* flight = chain.recorder.flights().find(serial_of(datagram));
+  if (flight != nullptr) flight->held |= time - flight->seen.get() > kLongHoldIfMayDrop;
+}
+
 Fate Station::inquest(const Chain& chain, const Flight& flight) const {
   const std::scoped_lock lock(mutex_);
   Stage next = flight.stage.get() + 1;

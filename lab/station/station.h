@@ -151,6 +151,7 @@ class Station {
   bool blocks(const Chain& chain, size_t function, uint32_t serial) const;
   static Bytes make_datagram(const Chain& chain, const Offer& offer, uint32_t serial,
                              std::vector<uint8_t>& buffer);
+  static void note_remote_hold(Chain& chain, Bytes datagram, Nanos time);
   Fate inquest(const Chain& chain, const Flight& flight) const;
 
   using Due = std::pair<Nanos, Chain*>;
