@@ -30,6 +30,8 @@ struct Fleet {
   Shape shape{.hosts = {}, .first_port = 7000};
   Workload workload{.chains = 0, .rate = 0, .tamper = {.packets = 1e-5, .strays = 0.2}};
   Schedule schedule{.length = 300 * kSecond, .lead_in = 5 * kSecond};
+  size_t big_hosts = 0;
+  size_t big_share = 8;
   KillPlan kills;
   bool audit = false;
   bool agents_only = false;
@@ -66,6 +68,11 @@ void add_plan_flags(CLI::App& command, Fleet& fleet) {
                "The same for the ledger node that leads group 1");
   add_duration(command, "--kill-controller", fleet.kills.controller_at, "And the one that leads group 0");
   add_duration(command, "--down-for", fleet.kills.down_for, "How long each of those stays down");
+  command.add_option("--big-hosts", fleet.big_hosts,
+                     "How many of the hosts after the control hosts are larger than the rest");
+  command.add_option("--big-share", fleet.big_share, "Each of those gets this many times the load")
+      ->check(CLI::Range(1, 1000))
+      ->capture_default_str();
   command.add_option("--first-port", fleet.shape.first_port, "Each host's ports count up from here")
       ->check(CLI::Range(1, 65'535))
       ->capture_default_str();
@@ -101,6 +108,9 @@ Result<Plan> plan_of(Fleet& fleet) {
   if (fleet.workload.chains == 0)
     fleet.workload.chains = std::max(1.0, fleet.workload.rate / kReferenceChainRate);
   fleet.shape.servers_per_host = std::max<size_t>(1, fleet.shape.servers_per_host);
+  const size_t big_end = std::min(fleet.shape.hosts.size(), fleet.shape.control_hosts + fleet.big_hosts);
+  for (size_t i = fleet.shape.control_hosts; i < big_end; ++i)
+    fleet.shape.weights[fleet.shape.hosts[i]] = fleet.big_share;
   return make_plan(fleet.shape, fleet.workload, fleet.data_dir);
 }
 

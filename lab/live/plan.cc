@@ -71,8 +71,8 @@ class Builder {
   std::vector<int> next_ports_;
 };
 
-// Gives each chain, busiest first, to the least loaded server. Every chain weighs something, so that idle
-// ones are spread too.
+// Gives each chain, busiest first, to the server that is then least loaded for its weight. Every chain counts
+// for something, so that idle ones are spread too.
 void place_chains(Plan& plan) {
   constexpr double kChainWeight = 20;
   const Workload& workload = plan.workload;
@@ -83,9 +83,16 @@ void place_chains(Plan& plan) {
   const size_t per_host = plan.shape.servers_per_host;
   const size_t hosts = plan.servers.size() / per_host;
   using Load = std::pair<double, size_t>;  // The second counts across hosts first.
-  std::priority_queue<Load, std::vector<Load>, std::greater<>> loads;
-  for (size_t turn = 0; turn < plan.servers.size(); ++turn) loads.emplace(0, turn);
+  std::map<double, std::priority_queue<Load, std::vector<Load>, std::greater<>>> by_weight;
+  for (size_t turn = 0; turn < plan.servers.size(); ++turn) {
+    const auto weight = plan.shape.weights.find(plan.servers[turn % hosts * per_host].host);
+    by_weight[weight == plan.shape.weights.end() ? 1 : weight->second].emplace(0, turn);
+  }
   for (const double rate : rates) {
+    const auto share_with_it = [rate](const auto& alike) {
+      return (alike.second.top().first + rate + kChainWeight) / alike.first;
+    };
+    auto& loads = std::ranges::min_element(by_weight, {}, share_with_it)->second;
     const auto [load, turn] = loads.top();
     loads.pop();
     loads.emplace(load + rate + kChainWeight, turn);

@@ -12,6 +12,7 @@ namespace cw::lab {
 // The machines, and what runs on them.
 struct Shape {
   std::vector<std::string> hosts = {"127.0.0.1"};
+  std::map<std::string, double> weights;  // A host gets load in proportion to this, which is 1 unless given.
   size_t servers_per_host = 1;  // A server has a tagger, a witness for each function, an exit and a station.
   size_t pooled_verifiers = 0;  // If 0, each server has a verifier of its own.
   size_t ledgers = 5;

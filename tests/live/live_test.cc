@@ -94,6 +94,14 @@ TEST(Plan, GivesOnlySpreadChainsTheirOwnMaxDelay) {
   EXPECT_EQ(plan->spec(plan->chains[1]).max_delay_us(), 15'000);
 }
 
+TEST(Plan, LoadsHostsByTheirWeights) {
+  const Shape shape{.hosts = {"small", "big"}, .weights = {{"big", 3}}, .first_port = 7000};
+  const auto plan = make_plan(shape, {.rates = std::vector<double>(40, 100)}, "data");
+  ASSERT_TRUE(plan) << plan.error().message;
+  EXPECT_EQ(plan->chains[0].servers[0], 1);
+  EXPECT_EQ(plan->busiest_server().second, 3000);
+}
+
 TEST(Plan, RefusesToSpreadOverTooFewHosts) {
   EXPECT_EQ(make_plan({}, {.spread_chains = 1}, "data").error().message,
             "a spread chain needs 5 hosts that run servers");
