@@ -2,7 +2,7 @@
 
 A live packet passes eight points, and each digests and logs it. The target for the tagger alone is 10 million packets/s
 a core with 500,000 connections. It was 5.8 million on a quiet machine before the first pass, which gained little there. After
-the [second](#second-pass), single runs on a shared machine gave 5 to 11.6 million, mostly 7 to 9, so **it is not reliably met**.
+the [second](#second-pass), single runs on a shared machine gave 5 to 11.6 million, mostly 6 to 9, so **it is not reliably met**.
 
 All figures below are from a machine with six times more runnable threads than cores, where repeats differed by half.
 So the old and new programs were run at once on the same core, which usually gave ratios within a few percent.
