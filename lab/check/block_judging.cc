@@ -105,12 +105,18 @@ uint32_t ChainChecker::explain(const Verdict& verdict, const Finding& finding,
     ++explained;
   };
   if (finding.kind == Kind::kInject) {
+    std::vector<Injected*> fitting;
     for (Injected& injection : injected_) {
       if (within_reach(injection, verdict) && names(finding, injection.connection) &&
           placed_right(finding, path_, injection.hop)) {
-        claim(injection.marks);
+        fitting.push_back(&injection);
       }
     }
+    // The nearest first, since the rest may be other blocks' to report.
+    std::ranges::stable_sort(fitting, {}, [&](const Injected* injection) {
+      return std::max({verdict.first_time - injection->time, injection->time - verdict.last_time, Nanos{0}});
+    });
+    for (Injected* injection : fitting) claim(injection->marks);
     return explained;
   }
   const uint64_t connection = finding.connection ? ids_.of(*finding.connection) : 0;

@@ -1,6 +1,7 @@
 // The checker must pass a right record, and catch each fault planted in it.
 #include <gmock/gmock.h>
 
+#include "base/text.h"
 #include "lab/check/chain_checker.h"
 #include "lab/traffic/packet_builder.h"
 
@@ -150,6 +151,17 @@ TEST_F(CheckerTest, AllowsAnAlteredPacketToBeReportedOnceAsAStrayButInNoOtherBlo
   stray.block = 1;
   verdicts_.insert(verdicts_.begin() + place_of(3501), stray);
   EXPECT_EQ(check(300 * kMillisecond, true).violations, (Counts{{"false_tampered", 2}}));
+}
+
+TEST_F(CheckerTest, GivesAFindingToTheInjectionInItsOwnBlock) {
+  inject_near(350);
+  accuse(350, Kind::kModify, "dpi>exit");
+  inject_near(1250);
+  accuse(1250, Kind::kInject, "dpi>exit");
+
+  const Tally tally = check();
+  EXPECT_THAT(tally.examples, IsEmpty());
+  EXPECT_THAT(tally.misreports, Contains(testing::EndsWith(format_time(truth_.injections[0].time))));
 }
 
 TEST_F(CheckerTest, CatchesAFalseTampered) {
