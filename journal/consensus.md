@@ -51,6 +51,11 @@ The price is availability. With five replicas, one destroyed and two restarted t
 node is started with an empty disk. A power cut needs all five back. No rule can do better under this fault model: the
 absent disk and the two restarted ones may be the majority that held a write, and those two may have lost it.
 
+We looked again for a way to serve with four of five after a power cut. It would be safe if the absent disk were known to be
+lost, as that leaves one damaged disk among the four. But nobody except the operator can know that, and starting the node
+with an empty disk is just that statement. It would also be safe if writes needed four disks, but then two failures would stop
+a group that now rides them out. `ALL_BUT_ONE` above is the rule without either, and loses a write.
+
 The model's sizes are small, and it leaves out changes of members, snapshots, reads and unsynced writes. The one real
 bug was in the part that it leaves out.
 
@@ -128,6 +133,17 @@ timers count ticks, and heartbeats do not wait for the disk.
 |---|---|
 | Simulator, 300 seeds | median 377 ms, worst 527 ms |
 | `bench replicas`, six runs, four of them at full load, one of those on two cores | 440 to 539 ms |
+
+## Fewer messages
+
+A command cost each follower an append, an acknowledgement and word of the commit, and each of those an empty answer. The
+answers are gone (`Runtime::tell`), and a verdict group's followers hear of a commit with the next append or heartbeat. Doing
+that for group 0 too made a change of settings take 73 ms to reach a tap and not under 20, so it is the machine's choice.
+
+At 100,000 packets/s on 160 chains Raft now sends 1.08 bytes a packet, which is four copies of the 0.26 that verifiers send, so
+little is left to save in Raft itself. All bytes beside the feed were 3.5 a packet there: 1.5 for pulls, 1.3 for writes, 0.4 for
+readers, and the rest control and TLS. **The target of 2 is missed.** By its format an append of two or three verdicts takes about 85 bytes,
+most of it the mark and the page's first verdict, which each spell out the log and the time.
 
 ## Speed
 

@@ -31,28 +31,36 @@ estimate of a tap's clock. Keys are new at each invocation, so a seed fixes the 
 
 ### Full size
 
-One run each. The quiet machine is a 32-core AMD EPYC VM, with the verifier as it was at 30d7a9c.
+At first readers fell 80 s behind at 1 million packets/s with no fault, because the ledgers could not serve 560,000
+verdicts a second; [ledger-layout](ledger-layout.md#following-half-a-million-verdicts-a-second) has the cure. These figures
+are from after it: `--seconds 24 --disturb-after 8`, with the cluster and the lab on six cores of a machine at a load of about
+30. About 250,000 blocks were open. **All 13.5 million verdicts were the same in every run.** Times vary with the other load,
+so every run at these settings is given.
 
-| Case | Open blocks | Verdicts after the kill | Current again: undisturbed | killed |
-|---|---|---|---|---|
-| 1 million packets/s for 16 s, quiet machine | 256,534 | The run was cut off at a time limit | 91.5 s | |
-| The same for 5 s, on two cores of a loaded one | 253,558 | All 2,718,975 the same, 21 tampered | 42.6 s | 47.1 s |
-| 25 million packets/s for 7 s, one verifier, `--log-mib 4096`, quiet machine | 500,224 | All 3,751,266 the same; 241 tamperings | 20.5 s | 25.7 s |
+| Run | Current again, s | Slowest verdict, s |
+|---|---|---|
+| No fault, of which the second and fourth met other load | never behind, 15.8, 5.3, 9.7 | 1.72, 3.33, 1.74, 2.85 |
+| `kill` | 6.4, 11.7 | 4.5, 4.6 |
+| `kill_leader`; verdicts paused for 0.44 s | 5.3 | 1.74 |
+| `move` | 5.4, 17.4 | 1.78, 4.5 |
+| `move_kill_old`, `move_pause_old` | 15.0, 5.5 | 5.1, 3.1 |
+| `move_kill_new`, `move_pause_new` | 18.1, 12.1 | 8.5, 6.7 |
 
-**The verdicts are the same, but the 5 s target is missed, and no move was timed at this size**: readers fall behind
-with no fault at all. At 1 million packets/s the flows make 570,000 verdicts a second, and under 100,000 a second
-reached the readers. The verifier is not the cause: it took 15 s of CPU for the 16 s, against 42 s for the gateways
-and 134 s for the ledgers.
+The figures of 5.3 and 5.4 s are one false alarm of about 0.3 s, at the same place in the traffic each time, while no verdict was
+late. A chain with many open blocks looked for the oldest only when a round ended, so a long round made it look older than
+it was. It now looks again after 1.2 s; the run that was never behind is from after that.
 
-Part of that was the benchmark's fault. To keep the chains on one verifier it gave all exits one server, which also
-put every chain in one Raft group, so one leader's thread served all reads. It now drains the spare verifiers
-instead, and the chains spread over the groups. **The full size has not been timed since.** In a short profile of
-the new layout the ledgers' time went to RocksDB's inserts and compactions. A read also scans flow rows to name each
-verdict's connection, which is a suspect but was not measured.
+**The 5 s target is missed here.** The controller takes about 1.4 s to give up on the verifier, and the heir then has about
+4 s of traffic to make up. The cluster and the lab need 3.5 of the six cores just to keep pace, so that takes some 5 s.
 
-One verifier cannot keep up with 25 million packets/s: it is behind, and not wrong. On such traffic it does about
-7 million a core (see the last table), so the load needs four or more. `--verifiers` shares it out, and has not been run
-at that size. The run above had logs eight times the default, so that none overran.
+A drain used to move every chain at once, which is a kill without the wait. It now moves about 10,000 packets/s every 100 ms.
+Each chain still pauses while its heir claims and replays it, so a verdict that was due at 1.8 s can be late. An heir that
+replays before it claims would close that gap, and was not built.
+
+With every flow at 50 packets/s (`--even --rate 25e6 --servers 16 --seconds 7 --disturb-after 4 --log-mib 4096`), 500,224
+blocks were open, and all 3,573,391 verdicts were the same after a kill. Readers were current after 22.4 s, and after 21.4 s with
+no kill: one verifier does about 8 million packets/s, so it is behind, and not wrong, and the load needs four. The logs were eight
+times the default, so that none overran, and the lab played them up to 0.5 s late.
 
 ### Small: 10,000 flows at 20,000 packets/s
 
@@ -100,4 +108,5 @@ and a move left readers behind until 4.7 s. On the 500 chains no reader was behi
 
 - That 500,000 flows mean 500,000 open blocks. A block closes with its chain's round, about twice a second, once
   its flow has paused for 100 ms. At a mean of 2 packets/s under half of the flows have one open. At 50 packets/s all do.
+- That spreading the chains over groups would let the ledgers keep up. The cost was in each read.
 - That the verifier would be the main cost. At a verdict for every two packets, the ledgers are.

@@ -56,18 +56,51 @@ through HTTP, every answer checked. Each follower has a chain of its own with fo
 |---|---|---|
 | No followers, one replica, load 40 | 5 / 10 ms | 6 / 13 ms |
 | 5,000 followers, first version, load 60 | 16 / 264 ms | 38 / 375 ms |
-| 5,000 followers, now, load 47 | 15 / 330 ms | 18 / 297 ms |
-| 5,000 followers, now, load 33 | 10 / 73 ms | 11 / 69 ms |
+| Statuses spread over time, eight writes between other events, load 47 and 33 | 15 / 330 and 10 / 73 ms | 18 / 297 and 11 / 69 ms |
+| With the changes of the next section, on six cores that a build shared | 13 / 81 ms | 17 / 86 ms |
+| The same, on six cores with less beside it | **7 / 35 ms** | **8 / 37 ms** |
 
-**The 50 ms target is met without followers and missed with them, on this shared machine.** The wrong guess was
-that the index would be the hard part. The profile shows the gateway's one thread about 80% busy, over half of it
-in the kernel, with some 22,000 small socket writes a second. Spreading the status lines over time, writing eight
-streams between other events, formatting statuses without the JSON library and sending a look-up's three reads
-at once took the medians, at 3 million verdicts, from 13 and 37 ms to 2.5 and 2.9, and p99 from 102 and 153 ms to
-53 and 49. A poll now covers 500 chains at a time, or a tenth of them, so that no read waits for the news of all
-5,000. The table is from before that, the socket writes are as many as they were, and no gain has been shown. At 3 million
-verdicts, under loads that differed, a flow's p99 was 144 ms with parts and 40 without. Run side by side on a saturated
-machine it was 403 and 289 ms with parts, and 340 and 365 without. It needs a quiet machine.
+The target is met when the cores are free, with little to spare. The wrong guess was that the index would be the hard
+part. The gateway's thread is about 60% busy, 70% of that in the kernel, with 22,000 small socket writes a second. A read
+waits mostly for the read index, behind replicas that are applying a command, so a command now holds at most 256 writes.
+
+## Following half a million verdicts a second
+
+`bench failover` at 1 million packets/s makes 560,000 verdicts a second on 500,000 flows, and readers fell 80 s behind with
+no fault. Spreading the chains over groups had changed nothing. CPU seconds for 16 s of traffic, one run a row, on six cores
+of a loaded machine:
+
+| Step | Five ledgers | Gateways | Slowest verdict |
+|---|---|---|---|
+| Before | 145 | 38 | 66 s |
+| Leaders cache connections; JSON is put together in place; jemalloc | 53 | 10 | 7.4 s |
+| A write's rows are sorted | 49 | 11 | 7.4 s |
+| Connections are prefetched; fewer Raft messages; a stream keeps what it reads | 40 | 9 | 4.1 s |
+| Consecutive new flows share a row | 34 | 10 | 2.2 s |
+
+- **Naming connections was most of it.** Only a flow's first verdict stores its connection, so a read looked up the rest,
+  64 rows at a time, on the guess that a page's flows are neighbours. They are only among blocks that end with their round.
+  The others come in order of time, so nearly every verdict cost a scan. Storing the connection in each verdict would double
+  the disk and the Raft traffic. A cache in each gateway would be filled once for each gateway, and the leader would still
+  need one for address filters. Neither was built.
+- **Debian's RocksDB is built with its assertions**, and a row costs 2 to 3 us to insert whatever its order, by the profile mostly in
+  checks of the skip list. So only the number of rows matters. New flows mostly get their first verdicts in the order of their
+  numbers, so a run of them shares a row, and an old row is simply a run of one. The index by connection still takes a row a
+  flow, so 500,000 flows that start within 2 s leave readers behind for some seconds.
+- **A blocked stream threw away the reads that came back**, up to 256 of them, and asked again. It now has six under way, keeps
+  them, and goes on when its socket drains.
+- **Insert hints failed.** With `memtable_insert_with_hint_prefix_extractor` ledgers aborted within seconds under load, though
+  the store's tests passed. RocksDB 7.8 shares one hint between rows and range tombstones
+  ([its fix](https://github.com/facebook/rocksdb/pull/12558)), and trimming the log writes those.
+
+A gateway polls each group every 50 ms, and each poll cost a round of messages to every replica. Now one in four does. The
+rest are safe, since a deposed leader holds only committed verdicts and its ages keep growing. That leans on its monotonic
+clock running, as all ages do. The one thing that needs a confirmed leader is calling a retired chain's list whole. Past 2,000
+followed chains, the other three polls also leave out chains that are idle and far from behind.
+
+What remains is the head. Each append rewrites it, about 700 bytes with its tail, and a slow chain's open incident too. With
+40,000 chains a ledger node wrote 75 MB/s for 39,000 verdicts a second. Writing heads back every few seconds, with the
+applied index, should cut that several times; it was not built.
 
 ## Incidents
 
@@ -120,5 +153,19 @@ least of five, in ms, at a load average of 75 to 125, so differences under a fac
 | `observe --all --json` | 209 | 2,397 |
 
 The worst gap was a page of flows, which held the gateway's thread while each flow was built as a JSON tree, printed,
-parsed and merged. Flows are now written as text, as verdicts are. `observe --all` is linear but slow, at 30 to 50 us a
-verdict against the gateway's 8, and has not been profiled.
+parsed and merged. Flows are now written as text, as verdicts are.
+
+The next was the text of a verdict: a JSON tree for each name, `sprintf` for each address, and a regular expression for each
+time that was read. After those went, at a load of about 30:
+
+| Call | Small | Ten times |
+|---|---|---|
+| The last 20 verdicts; one connection | 1.0; 1.0 | 0.8; 0.9 |
+| 1,000 or 10,000 verdicts; as many flows | 2.0; 2.3 | 8.1; 10.2 |
+| Chains; incidents | 2.5; 1.8 | 14.2; 6.5 |
+| `observe`; `incidents` | 23; 23 | 19; 29 |
+| `observe --all`; with `--json` | 125; 153 | 725; 1,056 |
+| `flows` | 62 | 428 |
+
+Nothing grows faster than its answer. `observe --all` is still the slowest, at 15 to 21 us a verdict against the gateway's
+0.8. Its profile is the JSON library building and freeing a tree for each page.

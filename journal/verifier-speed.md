@@ -21,15 +21,18 @@ calls on 20 chains, TLS and ledger writes included, which is 7 million a second 
 | Before | 1.58, 1.73 | 0.80, 0.89 | |
 | **Prefetch** | 2.16, 2.30 | 0.85, 0.92 | Kept: a third faster on the mix; within the noise under `connection` |
 | Prefetch and huge pages (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) | 2.51, 2.54 | 0.95, 0.95 | |
-| Prefetch and jemalloc (`LD_PRELOAD`) | 2.96, 3.00 | 1.20, 1.27 | Not yet linked |
+| Prefetch and jemalloc (`LD_PRELOAD`) | 2.96, 3.00 | 1.20, 1.27 | Now linked into every program |
 | Prefetch and mimalloc (`LD_PRELOAD`) | 2.69, 3.06 | 1.16, 1.33 | |
 
 The prefetching has two parts. A link looks up the feeds of 32 news at a time before it uses any, so their misses
 overlap. And the service asks for the next six chains' state while it works on one, one pointer deeper for each
 step nearer. Neither can change a decision.
 
-Another allocator is worth a further third, and is the obvious next step. It was left because it changes every
-role's memory use, the sanitizer builds and the benchmarks that read `mallinfo2`, and none of that was checked.
+Another allocator was worth a further third. The two were level, and jemalloc is the one that RocksDB is mostly run with.
+
+Where a verdict comes with every second packet (`bench failover`), the cost was the life of a block. Open blocks now lie
+apart from their hash table and are prefetched, a round sorts keys and not blocks, and lists are sized once. With jemalloc
+that took a verifier from 16 to about 10 s of CPU for 16 s of that traffic.
 
 ## What remains
 
@@ -51,9 +54,18 @@ side on the same loaded machine:
 | 10,000 chains, after | 5.5 | 10.9 | 1.5 | 17.9 |
 | 1 chain | 1.4 | 8.8 | 1.5 | 11.8 |
 
-A later run of the second row gave 4.3 and 14.6. **The target of 5% in all is missed**, by a cluster with one chain
-too: the ledgers' share is mostly wake-ups for Raft's 25 ms tick, heartbeats and the control plane's timers, which
-also set how fast a failure is noticed.
+A later run of the second row gave 4.3 and 14.6. The ledgers' share was wake-ups, at about 100 us each on this VM, so
+the next steps were to have fewer. On six cores of a loaded machine:
+
+| | Verifier | Ledgers | Taps and gateway | All |
+|---|---|---|---|---|
+| Before | 5.2 | 14.6 | 2.2 | 22.0 |
+| Raft's messages get no answers; idle followers answer one heartbeat in three; a calm process ticks every 75 ms | 4.3 | 12.8 | 1.7 | 18.7 |
+| The control plane's timers share that beat; among thousands of chains, one that is on time is asked every 0.5 s | 3.2 | 5.1 | 2.6 | 10.8 |
+
+**The target of 5% in all is still missed.** The wrong guess was Raft: the larger cost was four unrelated timers in each
+ledger, one of them at 20 ms. What is left is heartbeats, and ten pulls a second from each tap. Letting idle groups and idle
+links sleep would remove those, but only on a cluster with no traffic at all.
 
 The worst cost that grows with chains was the verifier's. Ten times a second it asked each chain how far it was
 complete, which read all eight points. Now a chain *rests* while it is idle, its verdicts are saved and its feeds
