@@ -104,7 +104,8 @@ void FlowIndexer::put_flows(raft::Batch& changes) {
       write_entry(out, *entry);
       if (entry->connection)
         changes.put(connection_key(chain_, *entry->connection, entry->first_sequence), pack(entry->id));
-    } while (++entry != flows.end() && share_a_row(entry[-1], *entry));
+      ++entry;
+    } while (entry != flows.end() && share_a_row(entry[-1], *entry));
     changes.put(key, std::move(row));
   }
 }
