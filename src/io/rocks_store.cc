@@ -61,8 +61,9 @@ rocksdb::Options make_options() {
   options.wal_recovery_mode = rocksdb::WALRecoveryMode::kPointInTimeRecovery;
   options.max_bgerror_resume_count = 0;
   options.allow_fallocate = false;
-  options.write_buffer_size = 32 << 20;
-  options.max_write_buffer_number = 4;
+  // Large, since each append rewrites its chain's head and only the last copy in a buffer is flushed.
+  options.write_buffer_size = 128 << 20;
+  options.max_write_buffer_number = 3;
   options.max_background_jobs = 2;
   options.max_file_opening_threads = 1;
   options.max_open_files = 512;
