@@ -60,7 +60,8 @@ through HTTP, every answer checked. Each follower has a chain of its own with fo
 | With the changes of the next section, on six cores that a build shared | 13 / 81 ms | 17 / 86 ms |
 | The same, on six cores with less beside it | **7 / 35 ms** | **8 / 37 ms** |
 
-The target is met when the cores are free, with little to spare. The wrong guess was that the index would be the hard
+The target was met in that last run, with little to spare. Three longer runs (50 and 75 s, 10 million verdicts), while the
+machine's load rose to over 100, gave p99s of 60 to 69 ms. The wrong guess was that the index would be the hard
 part. The gateway's thread is about 60% busy, 70% of that in the kernel, with 22,000 small socket writes a second. A read
 waits mostly for the read index, behind replicas that are applying a command, so a command now holds at most 256 writes.
 
@@ -99,8 +100,9 @@ clock running, as all ages do. The one thing that needs a confirmed leader is ca
 followed chains, the other three polls also leave out chains that are idle and far from behind.
 
 What remains is the head. Each append rewrites it, about 700 bytes with its tail, and a slow chain's open incident too. With
-40,000 chains a ledger node wrote 75 MB/s for 39,000 verdicts a second. Writing heads back every few seconds, with the
-applied index, should cut that several times; it was not built.
+40,000 chains a ledger node wrote 75 MB/s for 39,000 verdicts a second. Write buffers of 128 MiB and not 32 took a replica in
+`bench reads` from 9.7 to 6.8 MB/s, for about 100 MB more memory; the other figures here are from before that. Writing heads
+back every few seconds, with the applied index, should cut it several times, and was not built.
 
 ## Incidents
 
