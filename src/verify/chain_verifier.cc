@@ -59,19 +59,17 @@ struct ChainVerifier::Parts {
   }
 
   // A replay repeats the first pass only if every log is taken up at its cursor and no tap was blind there.
-  // Otherwise the streams may be out of step until the last log's start, so every tap counts as blind until
-  // then, and places in the tagger's stream no longer mean what they did.
+  // Otherwise the streams may be out of step until that blindness ended or the last log began, so every tap
+  // counts as blind until then, and places in the tagger's stream no longer mean what they did.
   void begin() {
     const std::vector<Cursor>& cursors = options.checkpoint.cursors;
-    const bool exact = all_resumed && std::ranges::none_of(cursors, [](const Cursor& cursor) {
-                         return cursor.unsure_until.has_value();
-                       });
-    if (!exact) judge.forget_saved_strays();
+    if (!all_resumed || unsure_until > kLongAgo) judge.forget_saved_strays();
     // The record of the tagger's lost log ends where its new one begins, and an exit may have changed later.
     if (exit_renewed > tagger_start + kClockError) judge.note_exit_gap(tagger_start, exit_renewed);
     for (size_t point = 0; all_resumed && point < streams.size(); ++point)
       streams[point].skip(cursors[point].skip);
-    const Nanos out_of_step_until = std::max(options.doubt_until, exact ? kLongAgo : last_start);
+    const Nanos out_of_step_until =
+        std::max({options.doubt_until, unsure_until, all_resumed ? kLongAgo : last_start});
 
     Nanos earliest = kForever;
     Nanos latest = kLongAgo;
@@ -111,7 +109,8 @@ struct ChainVerifier::Parts {
   SumCheck sums;
   Judge judge;
   Assembler assembler;
-  Nanos last_start = kLongAgo;  // Of the logs as first read, or the end of a blindness that they saved.
+  Nanos last_start = kLongAgo;  // Of the logs as first read.
+  Nanos unsure_until = kLongAgo;
   Nanos tagger_start = kLongAgo;
   Nanos tagger_overran = kLongAgo;
   Nanos exit_renewed = kLongAgo;  // When its log began, if that follows one which no checkpoint names.
@@ -137,8 +136,10 @@ void ChainVerifier::start(size_t point, const tap::LogStart& start, Nanos offset
     if (point == 0) parts.tagger_start = since;
     if (point == parts.layout.exit() && is_new && tap::follows_another(start.log)) parts.exit_renewed = since;
     parts.last_start = std::max(parts.last_start, since);
-    if (resumes && cursor.unsure_until)
-      parts.last_start = std::max(parts.last_start, *cursor.unsure_until + offset);
+    if (resumes && cursor.unsure_until) {
+      const bool has_time = *cursor.unsure_until > 0;  // Format 1 has none.
+      parts.unsure_until = std::max(parts.unsure_until, has_time ? *cursor.unsure_until + offset : since);
+    }
   }
   if (point == 0 && !resumes && start.run > 0) parts.tagger_overran = since;
   // Only the exit sees every injection, so what it missed must be said even if the chain seemed idle.
