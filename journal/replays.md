@@ -18,6 +18,8 @@ The checks were tightened first. Then each failing seed was traced to its cause,
 | 30,001 to 50,000 | The next | 5 |
 | 50,001 to 70,000 | The next | 4 |
 | 70,001 to 90,000 | The next | 4 |
+| 90,001 to 120,000 | The next | 4 |
+| 120,001 to 150,000 | The next | 1 |
 
 The count fell slowly because the tail is long: almost every later failure was of a new kind.
 [simulator.md](simulator.md#figures) has the last run.
@@ -27,13 +29,14 @@ The count fell slowly because the tail is long: almost every later failure was o
 | Option | |
 |---|---|
 | Keep a special case for each way that a log can be missing | What 0.1.0 did. Each case assumed that the others had not also happened. |
-| Name packets in the checkpoint, in place of counting them | Not built. It mends a miscount, but only two of the 54 failing seeds were miscounts, and one of those had a simpler cause. It would add a sum for every packet at every hop. |
+| Name packets in the checkpoint, in place of counting them | Not built. It mends a miscount, but only three of the 59 failing seeds were miscounts, and each had a simpler cure. It would add a sum for every packet at every hop. |
 | Start every replay a few seconds early, and discard what is doubtful | Not built. A paused tap makes "a few seconds" unbounded, and strays would need a list with no limit. |
-| **A replay is exact, or it is blind everywhere** | Chosen. If every log resumes at its cursor and no tap was blind at the cut, counts and places hold. If not, every tap counts as blind until the last log's start or the saved end of the blindness. |
+| **A replay is exact, or it is blind everywhere** | Chosen. If every log resumes at its cursor and no tap was blind at the cut, counts and places hold. If not, every tap counts as blind until the last log's start, or if all resumed, the saved end of the blindness. |
 
 The price is coverage: tampering in the second or so that such a replay repeats reads `tap_blind`. That was too dear at
 first. A chain whose taps had started 4 s before its traffic still made "unsure" cuts, because an idle hop's last sync kept
-its old time, and a crash then changed two verdicts of 8.9 million in `bench failover`. An idle hop now renews its sync.
+its old time, and a crash then changed two verdicts of 8.9 million in `bench failover`. An idle hop now renews its sync. And blindness
+up to the cursors, as first built, made `bench core` fail its own check after a restart.
 
 ## Packets from a path that is no more
 
@@ -74,6 +77,9 @@ dropped anyway, since injections cannot be proved meanwhile.
 | 72104, 79167 | Stale reads | Of the strays that waited between two runs, only the first held freshness back. | All do. |
 | 86987 | One injection reported twice | It was a stray the first time, and in a block in the replay. | That block is `late_or_injected`. |
 | 6118, 80022 | `late_or_injected` for 30 s after a move | A checkpoint held only 1,024 of a hop's recent losses. | It holds 16,384. More than that still costs the 30 s. |
+| 141379 | False drops | A replay could not rebuild runs that it was to discard, as their evidence had gone, and discarded later ones in their place. | That tap counts as blind for all that was discarded. |
+| 90157 | A modification read as a drop | Its altered form began the next run, which had a drop of its own and so added up. | The run after a loss on the first link is read in full. |
+| 104625, 111596 | A tampered block lacked a finding | Lost evidence hid it, and a verdict has room for findings or a reason but not both. | A stray verdict follows, which says so. |
 | 9535 | A stray dated hours off | A time on the tagger's clock was compared with one on the verifier's. | |
 | 22500, 27872 | The cluster stopped for good | A wiped ledger node offered group 0 a blank replica once. A full disk took it away again. | The offer stands. |
 | 21211, 38151 | A tap kept old settings for over 15 s | It waited 10 s for an election at each node that had left group 0. | Such a node says so. |
@@ -98,5 +104,9 @@ no longer plays out the same; for those only the long runs are evidence.
 - A tagger that loses its disk and restarts before any verifier has read a new chain leaves no record of the first log.
 - A drop and an injection in one run on the first link are seen only through the MAC. If the tagger's sums are lost within
   that second and the block is tampered for another reason, its findings lack those two.
+- The same pair can make a block look newer than it is until its MAC fails, so that freshness is overstated: by 440 ms in seed
+  94315, the one such case in 150,000. The cure is to send the tagger's sums with every run, or to hold freshness back by a block.
+- Of two identical packets under 5 ms apart, with a block's end between them, no one can tell which was dropped. `bench detect
+  --only repeats` blames the other copy's block on about one seed in three, and exits 1.
 - Where an extra packet is placed can depend on the clocks within 100 ms, so a replay's count can still differ by one. No seed
   has shown it.

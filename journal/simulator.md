@@ -64,7 +64,7 @@ A seed takes about 0.2 s of one core.
 | Seeds 1 to 20,000, in 144 s on a quiet 32-core VM | 30d7a9c, before the fixes from seed 1585 down | 83 |
 | Those 83 again | With every fix above | 26 |
 | Seeds 1 to 20,000 again | 0.1.0 | 30 |
-| Five runs of 20,000 | While [those were mended](replays.md), with stricter checks | 4, 7, 5, 4, 4 |
+| Seven runs of 20,000 or 30,000 | While [those were mended](replays.md), with stricter checks | 4, 7, 5, 4, 4, 4, 1 |
 
 ## Where the checks were wrong
 

@@ -38,6 +38,11 @@ void Hop::advance() {
     settler_.settle();
   } while (!ends_.up.runs().empty() && step());
 
+  if (may_skip_too_many_) {
+    ends_.up.add_blind(kLongAgo, ends_.above.skipped_through());
+    may_skip_too_many_ = ends_.above.skipping();
+  }
+
   const Nanos through = std::min({settler_.held_from(), ends_.up.cursor_time(), ends_.below.unread_from()});
   ends_.above.set_through(through);
   settler_.losses().expire(through);
@@ -218,6 +223,7 @@ bool Hop::match_in_full(const PointLog::Entry& entry) {
   } else {
     ends_.up.add_blind(entry.first(), entry.last());
     ends_.up.runs().pop();
+    may_skip_too_many_ |= ends_.above.skipping();
   }
   read_ahead_ = std::min(2 * read_ahead_ + 1, kMostReadAhead);
   return true;

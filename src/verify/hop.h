@@ -59,6 +59,7 @@ class Hop {
   std::unique_ptr<RunMatcher> matcher_;  // For the first run of `up`, while it waits.
   uint64_t cursor_ = 0;                  // Where the next run is expected to begin below.
   size_t read_ahead_ = 0;                // Grows while run after run has to be read in full.
+  bool may_skip_too_many_ = false;  // A run that a replay was to rebuild and discard could not be rebuilt.
 };
 
 }  // namespace cw::verify

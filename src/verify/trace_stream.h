@@ -64,6 +64,9 @@ class TraceStream {
     pop_to(std::min(wanted_, end()));
   }
 
+  bool skipping() const { return head_ < wanted_; }
+  Nanos skipped_through() const { return skipped_through_; }
+
   uint64_t head() const { return head_; }
   uint64_t end() const { return head_ + traces_.size(); }
   uint64_t next_wanted() const { return std::max(head_, wanted_); }
@@ -99,7 +102,9 @@ class TraceStream {
       earlier.floor = segment.first;
     }
     segments_.push(segment);
-    if (head_ < wanted_) pop_to(std::min(wanted_, end()));
+    if (!skipping()) return;
+    skipped_through_ = std::max(skipped_through_, segment.last);
+    pop_to(std::min(wanted_, end()));
   }
 
   void pop_to(uint64_t index) {
@@ -119,6 +124,7 @@ class TraceStream {
   uint64_t head_ = 0;
   uint64_t wanted_ = 0;
   Nanos through_ = kLongAgo;
+  Nanos skipped_through_ = kLongAgo;
 };
 
 }  // namespace cw::verify
