@@ -122,6 +122,33 @@ TEST(Station, OwnsUpToPacketsThatItHeldThroughAStall) {
   EXPECT_LT(count(truth, Fate::kUnsure), 100);
 }
 
+// Its first link is here, and the rest of its way takes as long as this test says.
+TEST(Station, DoubtsOnlyASpreadChainsPacketsWhoseTripPassedTheWitnessLimit) {
+  struct Sent final : Station::Outlet {
+    void send(Stage from, const io::Endpoint&, Bytes datagram, uint64_t) override {
+      if (from == kSink) datagrams.emplace_back(datagram.begin(), datagram.end());
+    }
+    std::vector<std::vector<uint8_t>> datagrams;
+  };
+  for (const Nanos trip : {kSecond, 1300 * kMillisecond}) {
+    Sent sent;
+    Route route{
+        .vni = 7, .rate = 10'000, .stages = 1 | 1 << kSink, .next = std::vector<io::Endpoint>(kSink + 1)};
+    route.spread = true;
+    Station station({reference_path({.loss = 0, .firewall_drops = 0}), {}, {route}, 1, 0, kSecond}, sent);
+    constexpr Nanos kLeft = 50 * kMillisecond;
+    station.generate(kLeft);
+    ASSERT_FALSE(sent.datagrams.empty());
+    for (std::vector<uint8_t>& datagram : sent.datagrams) {
+      station.receive(0, datagram, kLeft);
+      station.receive(kSink, datagram, kLeft + trip);
+    }
+    Truth truth;
+    station.take_truth(kForever, 1, [&](uint32_t, Truth all) { truth = std::move(all); });
+    EXPECT_EQ(count(truth, trip == kSecond ? Fate::kDelivered : Fate::kUnsure), sent.datagrams.size());
+  }
+}
+
 TEST(Station, ListsPacketsThatNeverLeftTheTagger) {
   Loop loop;
   loop.tap = lose_every_hundredth_at(0);
