@@ -4,6 +4,7 @@
 
 #include "verify/assembler.h"
 #include "verify/hop.h"
+#include "verify/resumption.h"
 
 namespace cw::verify {
 namespace {
@@ -58,23 +59,17 @@ struct ChainVerifier::Parts {
     exit_syncs.push({stream.end(), logs.back().next_id(), run.last + offset});
   }
 
-  // A replay repeats the first pass only if every log is taken up at its cursor and no tap was blind there.
-  // Otherwise the streams may be out of step until that blindness ended or the last log began, so every tap
-  // counts as blind until then, and places in the tagger's stream no longer mean what they did.
   void begin() {
-    const std::vector<Cursor>& cursors = options.checkpoint.cursors;
-    if (!all_resumed || unsure_until > kLongAgo) judge.forget_saved_strays();
+    if (!resumption.exact()) judge.forget_saved_strays();
+    for (size_t point = 0; resumption.counts_hold() && point < streams.size(); ++point)
+      streams[point].skip(options.checkpoint.cursors[point].skip);
     // The record of the tagger's lost log ends where its new one begins, and an exit may have changed later.
     if (exit_renewed > tagger_start + kClockError) judge.note_exit_gap(tagger_start, exit_renewed);
-    for (size_t point = 0; all_resumed && point < streams.size(); ++point)
-      streams[point].skip(cursors[point].skip);
-    const Nanos out_of_step_until =
-        std::max({options.doubt_until, unsure_until, all_resumed ? kLongAgo : last_start});
 
     Nanos earliest = kForever;
     Nanos latest = kLongAgo;
     for (PointLog& log : logs) {
-      log.add_blind(kLongAgo, out_of_step_until);
+      log.add_blind(kLongAgo, std::max(options.doubt_until, resumption.out_of_step_until()));
       const Nanos time = std::min(log.cursor_time(), kForever / 2);
       earliest = std::min(earliest, time);
       latest = std::max(latest, time);
@@ -109,12 +104,10 @@ struct ChainVerifier::Parts {
   SumCheck sums;
   Judge judge;
   Assembler assembler;
-  Nanos last_start = kLongAgo;  // Of the logs as first read.
-  Nanos unsure_until = kLongAgo;
-  Nanos tagger_start = kLongAgo;
+  Resumption resumption;
+  Nanos tagger_start = kForever;
   Nanos tagger_overran = kLongAgo;
   Nanos exit_renewed = kLongAgo;  // When its log began, if that follows one which no checkpoint names.
-  bool all_resumed = true;
   uint32_t advances = 0;
   bool begun = false;
 };
@@ -129,25 +122,21 @@ void ChainVerifier::start(size_t point, const tap::LogStart& start, Nanos offset
   PointLog& log = parts.logs[point];
   const Cursor& cursor = parts.options.checkpoint.cursors[point];
   const Nanos since = start.since <= kLongAgo ? kLongAgo : start.since + offset;
-  const bool resumes = !log.started() && cursor.log == start.log && cursor.run == start.run;
-  const bool is_new = !log.started() && cursor.log == 0 && start.run == 0;
-  if (!log.started()) {
-    parts.all_resumed &= resumes || is_new;
-    if (point == 0) parts.tagger_start = since;
-    if (point == parts.layout.exit() && is_new && tap::follows_another(start.log)) parts.exit_renewed = since;
-    parts.last_start = std::max(parts.last_start, since);
-    if (resumes && cursor.unsure_until) {
-      const bool has_time = *cursor.unsure_until > 0;  // Format 1 has none.
-      parts.unsure_until = std::max(parts.unsure_until, has_time ? *cursor.unsure_until + offset : since);
-    }
-  }
-  if (point == 0 && !resumes && start.run > 0) parts.tagger_overran = since;
-  // Only the exit sees every injection, so what it missed must be said even if the chain seemed idle.
-  if (point == parts.layout.exit() && !resumes && !is_new) parts.judge.note_exit_gap(log.through(), since);
-  log.start(start.log, start.run, resumes ? std::nullopt : std::optional(since), offset);
+  using enum Resumption::Start;
+  const Resumption::Start how =
+      log.started() ? kAfterGap : parts.resumption.take(cursor, start, since, offset);
+  log.start(start.log, start.run, how == kResumes ? std::nullopt : std::optional(since), offset);
 
-  if (point == parts.layout.exit()) parts.exit_syncs.push({parts.streams[point].end(), log.next_id(), since});
-  if (point == 0) parts.assembler.start(start.log, log.next_id(), since);
+  if (point == 0) {
+    parts.tagger_start = std::min(parts.tagger_start, since);
+    if (how == kAfterGap && start.run > 0) parts.tagger_overran = since;
+    parts.assembler.start(start.log, log.next_id(), since);
+  } else if (point == parts.layout.exit()) {
+    // Only the exit sees every injection, so what it missed must be said even if the chain seemed idle.
+    if (how == kAfterGap) parts.judge.note_exit_gap(log.through(), since);
+    if (how == kNew && tap::follows_another(start.log)) parts.exit_renewed = since;
+    parts.exit_syncs.push({parts.streams[point].end(), log.next_id(), since});
+  }
 }
 
 void ChainVerifier::add(size_t point, tap::Run&& run, Nanos offset) {

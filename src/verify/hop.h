@@ -17,8 +17,7 @@ class Hop {
   Hop(const Hop&) = delete;
   Hop& operator=(const Hop&) = delete;
 
-  // Call once, when both ends have started. `time` is about where their logs begin.
-  // The times are those at which the chain's logs begin.
+  // Call once, when both ends have started. The times are those at which the chain's logs begin.
   void begin(const RecentLosses::Saved& losses, Nanos earliest, Nanos latest);
 
   void advance();

@@ -2,8 +2,6 @@
 
 #include <bit>
 
-#include "tap/witness.h"
-
 namespace cw::verify {
 namespace {
 
@@ -65,8 +63,7 @@ Trace Settler::take(const Match& match) {
 Trace Settler::lose(const Match& match, const Segment& segment, Nanos due) {
   const Sighting& sighting = match.sighting;
   Trace trace{.digest = sighting.digest, .tag = sighting.tag, .health = sighting.health};
-  const std::optional<Event> excuse = excuse_loss(segment.first, due);
-
+  const std::optional<Event> excuse = excuses_.for_loss(segment.first, due);
   if (!excuse && match.connection != nullptr) lost_.emplace(sighting.tag, Lost{next_serial_, last_found_});
 
   if (!excuse && ends_.may_drop) {
@@ -81,43 +78,6 @@ Trace Settler::lose(const Match& match, const Segment& segment, Nanos due) {
   // What a dead tap lost will not turn up, and would crowd out what may.
   if (!excuse || excuse->excuse != Reason::kTapBlind) losses_.add(trace.digest, due, ends_.above.end());
   return trace;
-}
-
-std::optional<Event> Settler::excuse_loss(Nanos from, Nanos to) {
-  const uint8_t down = ends_.point + 1;
-
-  if (ends_.down.blind(from, to)) return Event{.excuse = Reason::kTapBlind, .point = down};
-  if (ends_.up.guessed(from, from)) return Event{.excuse = Reason::kNoEvidence};
-  // A packet that the witness lists as absent may have come back at any time while it waited.
-  const Nanos latest = ends_.may_drop ? ends_.deadline(to, tap::Witness::kSilenceLimit) : to;
-  if (ends_.down.lost_packets(tap::Lapse::Kind::kOverflow, from, latest)) {
-    return Event{.excuse = Reason::kTapOverflow, .point = down};
-  }
-  if (ends_.up.lost_packets(tap::Lapse::Kind::kSendFailed, from, to)) {
-    return Event{.excuse = Reason::kTapOverflow, .point = ends_.point};
-  }
-  return std::nullopt;
-}
-
-// Had it left earlier than this, it would be past a limit.
-Nanos Settler::earliest_departure(Nanos arrival) const {
-  return std::min(arrival, std::max(arrival - kStallLimit, last_through_ - kOvertakenLimit)) - kClockError;
-}
-
-// A ghost's time is where it was first seen, so it may have waited in any tap from here to there.
-bool Settler::up_was_blind(const Segment& segment, Nanos& stalled_from) const {
-  const Nanos departure = earliest_departure(segment.first);
-  stalled_from = std::min(stalled_from, segment.first);  // A run above that takes it in may be later.
-  for (const PointLog* log : {&ends_.down, &ends_.up})
-    stalled_from = std::min(stalled_from,
-                            log->stalled_from(std::min(departure, stalled_from - kClockError), segment.last));
-  return ends_.up.blind(std::min(departure, stalled_from), segment.last);
-}
-
-bool Settler::tap_was_losing(const Segment& segment) const {
-  const Nanos from = segment.first - kStallLimit;
-  return ends_.down.lost_packets(tap::Lapse::Kind::kOverflow, from, segment.last) ||
-         ends_.up.lost_packets(tap::Lapse::Kind::kSendFailed, from, segment.last);
 }
 
 void Settler::settle() {
@@ -138,8 +98,7 @@ bool Settler::settle_head() {
       highest_taker_ = std::max(highest_taker_, last_taker_);
       ++head;
     } while (head < reach && below[head].is(Trace::kTaken));
-    if (const Held* held = holder_of(last_taker_))
-      last_through_ = std::max(last_through_, held->segment.first);
+    if (const Held* held = holder_of(last_taker_)) excuses_.crossed(held->segment.first);
     close_ghosts();
     below.pop_to(head);
     return true;
@@ -166,7 +125,7 @@ bool Settler::settle_new_ghost(Trace ghost, const Segment& segment) {
     return true;
   }
   Nanos stalled_from = kForever;
-  if (up_was_blind(segment, stalled_from)) {
+  if (excuses_.up_was_blind(segment, stalled_from)) {
     Story& story = ends_.stories.of(ghost.story);
     story.arrival = {.excuse = Reason::kTapBlind, .point = ends_.point};
     story.stalled_from = stalled_from;
@@ -174,7 +133,7 @@ bool Settler::settle_new_ghost(Trace ghost, const Segment& segment) {
     return true;
   }
 
-  if (ends_.up.guessed(earliest_departure(segment.first), segment.last)) {
+  if (ends_.up.guessed(excuses_.earliest_departure(segment.first), segment.last)) {
     ends_.stories.of(ghost.story).arrival = {.excuse = Reason::kNoEvidence};
     place(ghost, segment);
     return true;
@@ -205,7 +164,7 @@ bool Settler::settle_new_ghost(Trace ghost, const Segment& segment) {
         losses_.incomplete_at(segment.first) || segment.first <= ends_.doubts.old_packets_until;
     const Reason excuse = may_be_late ? Reason::kLateOrInjected : Reason::kNone;
     story.arrival = {.kind = Kind::kInject, .excuse = excuse, .point = ends_.point};
-    story.of_no_block = tap_was_losing(segment);
+    story.of_no_block = excuses_.tap_was_losing(segment);
   }
   place(ghost, segment);
   return true;
@@ -218,7 +177,7 @@ void Settler::pass_ghost(Trace ghost, const Segment& segment) {
   if (injected && (std::ranges::count(blocked_, ghost.digest) > 0 || losses_.claim(ghost.digest))) {
     story.arrival = {.kind = Kind::kReroute, .point = ends_.point, .missed = story.missed};
   }
-  if (!up_was_blind(segment, story.stalled_from)) {
+  if (!excuses_.up_was_blind(segment, story.stalled_from)) {
     story.missed |= Points{1} << ends_.point;
   } else if (injected && ends_.point == 0 && ends_.doubts.had_other_settings) {
     story.arrival = {.excuse = Reason::kTapBlind};
@@ -365,19 +324,19 @@ Settler::Held* Settler::holder_of(uint64_t serial) {
 }
 
 void Settler::written(const Segment& segment, bool any_found) {
-  if (any_found) last_through_ = segment.first;
+  if (any_found) excuses_.crossed(segment.first);
   note_sync(segment.last);
 }
 
 void Settler::note_sync(Nanos time) {
   if (!held_.empty() && std::max(highest_taker_, touched_through_) >= held_.front().serial) return;
-  syncs_.push({ends_.above.end(), ends_.below.next_wanted(), next_run(), earliest_departure(time)});
+  syncs_.push({ends_.above.end(), ends_.below.next_wanted(), next_run(), excuses_.earliest_departure(time)});
 }
 
 void Settler::renew_sync(Nanos time) {
   Sync& last = syncs_.back();
   if (held_.empty() && last.above == ends_.above.end() && last.below == ends_.below.next_wanted())
-    last.time = std::max(last.time, earliest_departure(std::min(time, kForever / 2)));
+    last.time = std::max(last.time, excuses_.earliest_departure(std::min(time, kForever / 2)));
 }
 
 const Settler::Sync& Settler::sync_before(uint64_t index) {

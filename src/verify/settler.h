@@ -3,7 +3,7 @@
 #include <map>
 #include <span>
 
-#include "verify/hop_ends.h"
+#include "verify/excuses.h"
 #include "verify/recent_losses.h"
 
 namespace cw::verify {
@@ -88,11 +88,7 @@ class Settler {
   };
 
   Trace take(const Match& match);
-  std::optional<Event> excuse_loss(Nanos from, Nanos to);
 
-  Nanos earliest_departure(Nanos arrival) const;
-  bool up_was_blind(const Segment& segment, Nanos& stalled_from) const;
-  bool tap_was_losing(const Segment& segment) const;
   bool settle_head();
   bool settle_new_ghost(Trace ghost, const Segment& segment);
   void pass_ghost(Trace ghost, const Segment& segment);
@@ -108,13 +104,13 @@ class Settler {
   Held* holder_of(uint64_t serial);
 
   HopEnds& ends_;
+  Excuses excuses_{ends_};
   Fifo<Held> held_;
   uint64_t next_serial_ = 1;
   uint64_t last_found_ = 0;
   uint64_t last_taker_ = 0;  // Of the taken traces that the head of `below` has passed.
   uint64_t highest_taker_ = 0;
   uint64_t touched_through_ = 0;  // The serial of the last held run that a trace it did not take has changed.
-  Nanos last_through_ = kLongAgo;  // When the last run began of which `below` has shown a packet.
   std::multimap<Tag, Lost> lost_;  // In held runs, unexcused and unpaired.
   Fifo<Digest> blocked_;           // The latest policy drops.
   RecentLosses losses_;
