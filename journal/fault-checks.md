@@ -81,7 +81,7 @@ chains' verdicts take about 1.8 s with no fault, so a flood on their taps has li
 
 In the 300 s run a real Prometheus had the project's alert rules. `Tampering`, `CoverageLow`, `NodeRestarting` and
 `VerdictsBehind` fired, each rightly. The other seven did not: most wait longer than these faults last, so this run
-says nothing about them.
+says nothing about them. [The drill](operating.md#alerts) does.
 
 ## On separate machines
 

@@ -18,6 +18,11 @@ In a 300 s run of `faults --alerts`, 4 of 11 rules fired. Its faults last 1 to 3
 The drill asks Prometheus for its list of rules, so a rule without a fault fails it. An alert counts only if it was
 quiet before its fault.
 
+On four shared cores, `make drill` raised all 12 rules and none in the healthy time, and all cleared; 25,815 blocks had
+no violation. Its first run failed. Compilers on the same cores kept `CoverageLow` firing, the full disk below kept
+`NodeRestarting` firing, and a 14 s freeze of the whole machine made the checker count 20 wrong verdicts, all on packets
+that were then inside the lab's links.
+
 **`Tampering` was the wrong rule.** It fired when 5% of a verifier's blocks were tampered. One altered packet never
 reaches that, while the reference loss of 1 in 100,000 does once blocks hold about 5,000 packets, as under the `chain`
 policy. Verifiers now count packets by kind of finding. Anything but a drop fires at once, and drops fire above 0.1%.
@@ -54,6 +59,9 @@ Building the old release in each test run would take minutes and need its histor
 cluster, with that release's own answers, takes 12 s to check. It holds about 4,800 verdicts, a removed chain and
 tenant, a rotated key, and a tagged capture. New fields in an answer pass; a changed or missing one does not. A ledger's
 address is its identity, so the test always runs on 127.83.0.1, under a lock.
+
+Outside the tests, the 13 nodes of a 0.1.0 cluster were replaced one at a time under `chainwitness-lab path --check`, in
+the changelog's order. No verdict was wrong. Of 61 tamperings, 59 were reported and 2 were in blocks of unknown contents.
 
 ## Lint
 
