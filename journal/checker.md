@@ -93,7 +93,7 @@ by side; [the data plane's entry](data-plane.md#a-lab-that-can-keep-a-tap-busy) 
   named. That was all but two of the misreports listed in three runs with about 8,000 tamperings; those two were a drop and an
   injection on one connection and link, read as one modification.
 - One run under heavy tampering counted six injections on quiet chains as never reported. It kept no log of its
-  verdicts, which is why `--verdict-log` exists; six more runs did not repeat it, and it is unexplained.
+  verdicts, which is why `--verdict-log` exists; the same symptom later proved to be the checker's ([overload.md](overload.md#causes)).
 
 ## A looser excuse that was taken back
 

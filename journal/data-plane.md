@@ -108,13 +108,57 @@ At 80,000 packets/s, in alternating runs on three seeds, with the new station an
 | Connected sockets | Not built. Routes and IP ids are 4 to 7% of a tap, and a witness must send to its function from the port that it listens on. |
 | Ticks on a shared grid | Not built. It would save wakes, which are cheap by now, and no messages. |
 
-**The targets are missed:** 76,000 packets/s a core at best with 99% coverage, against 250,000, and 2 million on 32
+**The targets were missed:** 76,000 packets/s a core at best with 99% coverage, against 250,000, and 2 million on 32
 cores was not run. Half or more of a witness is the kernel's UDP path, in a flat profile, for about ten messages a tick at
 each of eight hops. Only a way around those sockets, such as AF_XDP, or fewer hops, as with linked witnesses, would remove that.
 
 Wrong answers turned up at 500,000 packets/s; [overload.md](overload.md) has their causes.
 
-NEWSECTION
+## Larger messages
+
+These figures are from `bench cluster --servers 1 --seconds 5`, on 12 cores of the shared VM. Its speed drifted by a third
+within minutes, so only neighbouring runs compare. A load that misses the second-level cache took 185 ns there, and one from
+another core 120 to 320 ns. A turn's packets flush that cache, so the profile is flat: nothing is over 9% of a tap.
+
+We had believed that the sources' tick sets the size of a message. Doubling it raised that only from 11.2 to 12.4 packets.
+Counting showed why. The tagger holds 44% of the mix, so each of its 3,300 turns a second releases nearly every size, and
+makes eight messages. Its turns are what must be fewer. That had failed before because a packet's wait for the turn came on
+top of its hold. A hold now counts from the kernel's stamp, so the wait is part of it.
+
+| Tagger's tick, at 250,000 packets/s; three seeds | Packets a message | Product's cores | Lab's cores | Timely coverage |
+|---|---|---|---|---|
+| 200 us | 9 | 3.40, 3.51, 3.53 | 3.2 | 98.9%, 94.3%, 97.7% |
+| 400 us | 13 | 3.13, 3.08, 3.28 | 2.9 | 98.2%, 99.1%, 98.5% |
+| 600 us | 16 | 2.86, 2.90, 2.84 | 2.7 | 98.8%, 99.0%, 99.2% |
+| **600 us, and the witnesses' 150 in place of 300** | 16 | 2.80, 2.84, 2.86 | 2.9 | 99.0%, 98.7%, 99.3% |
+
+We expected coverage to fall, and it rose, presumably since idler threads add less jitter than the tick does. A tagger's tick
+now stretches to five times its work, up to 600 us and a fifth of `max_delay`. At 2.5 times, it did not stretch when the host
+was fast, and saved nothing there.
+
+| Also tried | Result |
+|---|---|
+| Each data thread pinned to a core of its own | 8% less CPU and less jitter, in one run. Not built: which cores are free is the operator's knowledge. |
+| A server's taps and station all on one core, or two | No cheaper for each packet, and under 71% coverage. |
+| Huge pages | A run seemed 30% cheaper, but that was the host. Alternating runs gave 2 to 10%, and with jemalloc several times the jitter. Not used. |
+| Keeping idle cores awake | 6 to 9% less CPU, so cold wakes are not the cause. |
+| Sending trains on without regrouping; inlining the logs and the sender; a hash table for absent packets | Kept. Each shows in the profile, and none in the runs. |
+| Holding other packets for a window, apart from the carriers | Not built. With so many carriers it would save little over the longer tick. |
+| io_uring, connected sockets, AF_XDP, link-time optimisation | Not built. Routes and IP ids are now under 3% of a tap. A witness that is not a hop would not be inline. |
+
+Against release 0.1.0, at 300,000 packets/s in alternating runs on three seeds. The later build also has others' work on the
+ledger, the verifier and the timing code.
+
+| | Covered packets/s a core | Timely coverage | Other bytes a packet | Added delay, p99.9 |
+|---|---|---|---|---|
+| 0.1.0 | 78,301, 83,938, 84,212 | 90.0%, 98.8%, 98.8% | 3.5, 3.3, 3.6 | 5.6, 4.1, 4.0 ms |
+| Now | 124,000, 111,400, 116,519 | 99.6%, 99.7%, 99.7% | 3.3, 3.1, 3.3 | 3.6, 4.0, 3.7 ms |
+| Now, with linked witnesses at 400,000; one run | 132,885 | 99.5% | 3.1 | 4.4 ms |
+
+With witnesses as processes, 400,000 gave 93 to 94%, so the default is 300,000 a server. **The targets are still missed.** About
+half of a tap is the kernel's copies and messages, and the rest is cache misses on each chain's keys and logs. `bench forward`
+gave 962,000 packets/s CPU-bound, 66% of the trailer's 1,454,000. Of the other bytes, about a third are Raft's and a quarter the
+witnesses', mostly slow chains' receipts at each of ten pulls a second.
 
 ## The tagger's own lateness
 

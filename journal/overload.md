@@ -17,7 +17,7 @@ packet's fate, the taps' overflows and the verifier's windows.
 
 ## Causes
 
-Each has a test that fails without its fix, except where the last column says otherwise.
+All but the last have a test.
 
 | Symptom | Whose | Cause | Evidence |
 |---|---|---|---|
@@ -32,10 +32,11 @@ Each has a test that fails without its fix, except where the last column says ot
 | `policy_count` | lab | The lab stopped following a packet once it had altered it, and then lost it in its firewall's socket. | Inferred from one verdict; a unit test |
 | Drops after the machine froze | lab | A link that holds a packet for 14 s has dropped it. The lab noted only the holds that its model chose. | A unit test |
 | Drops on spread chains counted as misreported | checker | A packet that a remote firewall may have blocked took the finding first. | A unit test; not rerun on many machines |
-| A one-packet block that no packet fitted | checker, probably | See [checker.md](checker.md#which-packets-are-in-a-block). | Not reproduced |
+| Injections "never reported" under heavy tampering, with no overload | checker | A finding took the earliest injection within 5 s, which an earlier verdict had shown as another kind. | Live: 7 in 3 runs, of which the 5 that we looked up were in the verdicts; then 0 in 6 |
+| A one-packet block that no packet fitted | checker, probably | A shared tag ([checker.md](checker.md#which-packets-are-in-a-block)), or a packet that the checker had let go. | Not reproduced |
 
 The first row is the likeliest cause of the earlier 99 false cleans, and the seventh of the five false tampered. Those runs
-kept too little to prove it. Six injections that one early run counted as never reported are still unexplained.
+kept too little to prove it. 
 
 **A lapse no longer has a budget.** The design let it explain missing packets only up to its count, so that blindness
 would be no excuse. But a count cannot say which packets were the tap's, and a verdict accuses a block. The kernel's count
@@ -46,6 +47,12 @@ A first version sent a ghost to the strays if the hop had lately excused a loss.
 know that, so it put the ghost in a block and reported it twice. The restart tests caught this for blind taps. We narrowed
 it to overflows and thought the rest too rare, but 2 of 24 paused runs then named an injection on the first link that another
 verdict had named, and tampering there causes replays. The rule now reads only the lapses, which every replay gets.
+
+**One wrong verdict remains**, seen once in the last 16 paused runs, at `--tamper 0.001`. A packet was rerouted around a firewall
+whose witness was paused. It was rightly reported in its block, and also as an injection in one that had ended 1.4 s before it.
+We guess that an injection on the first link made up the run's count, so that the first pass took the rerouted packet for a ghost, and a later
+rewind found it. On many machines, `policy_count` has also failed when the lab ran seconds late; a remote station's hold is
+the suspect, since a chain's home cannot see it.
 
 A pull also got only 150 us between turns of 5 ms. It now gets a fifth of an overloaded tap's time.
 
@@ -58,7 +65,7 @@ A tap's chains share a socket, and the kernel drops all of them alike.
 | A socket for each share of the chains, steered by VNI | Not built. A message holds many chains' datagrams and is steered whole, so a chain would be reordered, or messages would have to be split. |
 | Read on, and shed the chains that send over half as much as any in the batch | Failed live. The busiest chain of the mix is a fifth of it, so too little was shed and the socket still overflowed: all 500 chains with traffic lost packets. |
 | Hold every chain to one limit in each batch | No overflow, but 288 chains lost packets: a small chain's burst of 64 fills its share of a batch. |
-| **Hold every chain to one rate, set each 50 ms** | FLOODRESULT |
+| **Hold every chain to one rate, set each 50 ms** | Built. With a witness and the exit on a third of a core each, at 400,000 packets/s, 216 and 128 of 512 chains lost packets, and 93% and 97% of verdicts came within 2 s. Release 0.1.0 had 506 and 11%; its slow pulls count in that too. In a model, a chain beside a flood loses nothing. |
 
 Shedding begins only when the socket is half full and steady work does not gain on it, so a stall's backlog is not
 shed. The other chains' packets wait several milliseconds meanwhile, so they keep their packets and timely verdicts, but

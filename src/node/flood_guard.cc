@@ -45,7 +45,8 @@ size_t FloodGuard::thin(std::vector<tap::Arrival>& arrivals) {
     const auto found = thinned_.find(vni_of(arrival));
     if (found == thinned_.end()) return false;
     Share& share = found->second;
-    if ((share.credit += share.kept) < 1) return true;
+    share.credit += share.kept;
+ if (share.credit < 1) return true;
     --share.credit;
     return false;
   });
