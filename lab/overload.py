@@ -65,7 +65,7 @@ def starve(nodes: list[int]) -> None:
 
 def main() -> int:
     ways = {"pause": pause, "starve": starve}
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--lab", default="build/chainwitness-lab")
     parser.add_argument("way", choices=ways)
     parser.add_argument("nodes", help="a regular expression for their names")
