@@ -48,10 +48,10 @@ know that, so it put the ghost in a block and reported it twice. The restart tes
 it to overflows and thought the rest too rare, but 2 of 24 paused runs then named an injection on the first link that another
 verdict had named, and tampering there causes replays. The rule now reads only the lapses, which every replay gets.
 
-**One wrong verdict remains**, seen once in the last 16 paused runs, at `--tamper 0.001`. A packet was rerouted around a firewall
-whose witness was paused. It was rightly reported in its block, and also as an injection in one that had ended 1.4 s before it.
-We guess that an injection on the first link made up the run's count, so that the first pass took the rerouted packet for a ghost, and a later
-rewind found it. On many machines, `policy_count` has also failed when the lab ran seconds late; a remote station's hold is
+**One wrong verdict remains**, seen once in the last 16 paused runs, at `--tamper 0.001`. A packet was rerouted around the firewall
+while taps were being paused. It was rightly reported in its block, and also as an injection in one that had ended 1.4 s before it.
+We guessed that an injection on the first link had made up its run's count, but twelve tries in the rig did not repeat it,
+so the cause is not known. On many machines, `policy_count` has also failed when the lab ran seconds late; a remote station's hold is
 the suspect, since a chain's home cannot see it.
 
 A pull also got only 150 us between turns of 5 ms. It now gets a fifth of an overloaded tap's time.
