@@ -39,16 +39,19 @@ so every run at these settings is given.
 
 | Run | Current again, s | Slowest verdict, s |
 |---|---|---|
-| No fault, of which the second and fourth met other load | never behind, 15.8, 5.3, 9.7 | 1.72, 3.33, 1.74, 2.85 |
-| `kill` | 6.4, 11.7 | 4.5, 4.6 |
+| No fault, with less beside it | never behind (twice); 5.1 to 5.6 (four times) | 1.72 to 1.97 |
+| No fault, with more | 15.8, 9.7 | 3.33, 2.85 |
+| `kill` | 6.4, 11.7, 5.6 | 4.5, 4.6, 4.3 |
 | `kill_leader`; verdicts paused for 0.44 s | 5.3 | 1.74 |
 | `move` | 5.4, 17.4 | 1.78, 4.5 |
 | `move_kill_old`, `move_pause_old` | 15.0, 5.5 | 5.1, 3.1 |
 | `move_kill_new`, `move_pause_new` | 18.1, 12.1 | 8.5, 6.7 |
 
-The figures of 5.3 and 5.4 s are one false alarm of about 0.3 s, at the same place in the traffic each time, while no verdict was
-late. A chain with many open blocks looked for the oldest only when a round ended, so a long round made it look older than
-it was. It now looks again after 1.2 s; the run that was never behind is from after that.
+The figures of 5.1 to 5.6 s are one spell of 0.1 to 0.3 s, at the same place in the traffic each time. Our first guess was
+that a chain with many open blocks looks for the oldest only when a round ends. That can make it look too old, so it now looks
+again after 1.2 s, but the spell came back. It is the busiest chain, which has about 80,000 verdicts a second: its reader gets a
+backlog at the tenant's limit of 100 MB/s. A stream's age also stood still until it had wholly caught up, and now follows it.
+The spell then showed in one run of two, for 0.1 s.
 
 **The 5 s target is missed here.** The controller takes about 1.4 s to give up on the verifier, and the heir then has about
 4 s of traffic to make up. The cluster and the lab need 3.5 of the six cores just to keep pace, so that takes some 5 s.

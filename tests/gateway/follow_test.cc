@@ -125,6 +125,28 @@ TEST_F(Follow, AStreamThatCannotCatchUpIsBehindThoughTheLedgerIsCurrent) {
   EXPECT_EQ(get("/v1/chains")->body["chains"][0]["freshness"]["behind"], false);
 }
 
+TEST_F(Follow, AStreamThatIsCatchingUpIsCompleteAsFarAsItHasCome) {
+  claim(kWeb);
+  const auto stream = get(kFollowWeb);
+  Nanos complete = kLongAgo;
+  stream->on_line = [&](const Json& line) {
+    if (line.contains("status"))
+      complete = world.now() - line["status"]["freshness"]["age_ms"].get<Nanos>() * kMillisecond;
+  };
+  world.network().filter = [](const sim::Packet& packet) {
+    return packet.method == ledger::kReadVerdicts && packet.is_reply ? 600 * kMillisecond : 0;
+  };
+  lab::VerdictMaker maker(1, kWeb, 3'000);
+  save(kWeb, maker.next_round());
+  world.run_for(400 * kMillisecond);
+  const Nanos more_came = world.now();
+  for (int round = 0; round < 4; ++round) save(kWeb, maker.next_round());
+  world.run_for(1400 *
+                kMillisecond);  // Two reads have come back, so it has the first round and not the second.
+  EXPECT_GT(complete, more_came - 200 * kMillisecond);
+  EXPECT_LT(complete, more_came + 50 * kMillisecond);
+}
+
 TEST_F(Follow, FiveThousandShareOnePollAndOneMoreIsRefused) {
   claim(kWeb);
   std::vector<std::shared_ptr<Exchange>> streams(tenant::kMaxStreamsPerTenant);

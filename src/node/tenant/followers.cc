@@ -24,7 +24,8 @@ constexpr size_t kLeastInPart = 500;
 constexpr size_t kMostParts = 10;
 
 constexpr uint32_t kCatchUpVerdicts = 2'000;
-constexpr size_t kCatchUpReads = 6;  // For one stream, at once.
+constexpr size_t kCatchUpReads = 6;    // For one stream, at once.
+constexpr size_t kMostEndsAhead = 40;  // An older one would be behind anyway.
 constexpr size_t kUsualLineBytes = 420;
 constexpr size_t kBytesPerLook = 16;  // What it costs to match a verdict against a filter.
 
@@ -41,7 +42,7 @@ class News {
       if (verdicts_[i].sequence >= place.next && ledger::matches(stream.filter, verdicts_[i].verdict))
         stream.write(line(i, place.chain));
     }
-    place.next = slice_.to();
+    place.advance_to(slice_.to());
   }
 
  private:
@@ -84,12 +85,28 @@ void give(const VerdictRange& range, VerdictStream& stream, VerdictStream::Place
     lines += '\n';
   }
   stream.write(lines);
-  place.next = range.to;
+  place.advance_to(range.to);
   place.expired |= range.expired;
   if (!range.more) place.complete_at = std::max(place.complete_at, range.complete_at);
 }
 
 }  // namespace
+
+void VerdictStream::Place::note_end(uint64_t end, Nanos moment) {
+  if (end == next) complete_at = std::max(complete_at, moment);
+  if (end <= next) return;
+  if (ahead.size() == kMostEndsAhead) ahead.erase(ahead.begin());
+  ahead.emplace_back(end, moment);
+}
+
+void VerdictStream::Place::advance_to(uint64_t sequence) {
+  next = sequence;
+  const auto passed = [&](const auto& end) { return end.first <= next; };
+  for (const auto& end : ahead) {
+    if (passed(end)) complete_at = std::max(complete_at, end.second);
+  }
+  std::erase_if(ahead, passed);
+}
 
 Nanos VerdictStream::complete_at() const {
   return std::ranges::min(places, {}, &Place::complete_at).complete_at;
@@ -204,11 +221,8 @@ void Followers::deliver(const Part& part, const pb::PollAnswer& answer, Nanos as
     feed.poll_from = feed.grew_at > asked_at - kBusyFor ? kLongAgo : complete_at + kFarFromBehind;
     for (const Follower& follower : feed.followers) {
       // One that is ahead has just read for itself, or has a cursor that the read refuses.
-      if (follower.place->next != feed.next) {
-        catch_up(follower);
-      } else {
-        follower.place->complete_at = std::max(follower.place->complete_at, complete_at);
-      }
+      if (follower.place->next != feed.next) catch_up(follower);
+      follower.place->note_end(feed.next, complete_at);
     }
   }
 }

@@ -16,6 +16,12 @@ class VerdictStream final : public Stream {
     Nanos complete_at = kLongAgo;
     bool reading = false;  // For itself, or waiting to.
     bool expired = false;  // Since the last status.
+    std::vector<std::pair<uint64_t, Nanos>>
+        ahead;  // Ends that polls have found beyond `next`, with their times.
+
+    // The chain's list was complete up to `moment` when it ended at `end`.
+    void note_end(uint64_t end, Nanos moment);
+    void advance_to(uint64_t sequence);
   };
 
   using Stream::Stream;
