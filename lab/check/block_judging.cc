@@ -60,7 +60,8 @@ ChainChecker::Bounds ChainChecker::gather(const Reading& reading) {
                                     !(pool && packet->maybe_owned));
     bounds.least_packets += sure;
     bounds.least_blocked += sure && packet->fate == Fate::kBlocked;
-    bounds.most_blocked += packet->fate == Fate::kBlocked || packet->fate == Fate::kUnsure;
+    bounds.most_blocked += packet->fate == Fate::kBlocked || packet->fate == Fate::kUnsure ||
+                           packet->fate == Fate::kModifiedThenUnsure;
     if (pool) continue;
     packet->maybe_owned = true;
     packet->owned = sure;

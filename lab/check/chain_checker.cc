@@ -208,7 +208,7 @@ void ChainChecker::retire(const Departure& packet) {
       ++tally_.unjudged;
     }
   }
-  if (packet.fate == Fate::kDropped || packet.fate == Fate::kModified || packet.fate == Fate::kRerouted) {
+  if (packet.fate == Fate::kDropped || kind_of(packet.fate) != Kind::kDrop) {
     account(kind_of(packet.fate), packet.latest, marks, path_.link_name(packet.hop));
     timely &= marks.tampered;
   } else if (packet.fate == Fate::kLost || packet.fate == Fate::kLostByTap) {

@@ -32,8 +32,7 @@ struct MeasuredTime {
 class ChainChecker {
  public:
   // `path` and `tally` must outlive the checker. Chains on one thread may share a tally. The truth must
-  // number
-  // its connections by `ids`.
+  // number its connections by `ids`.
   ChainChecker(std::string chain, const PathSettings& path, MeasuredTime measured, Tally& tally,
                ConnectionIds ids = {});
 

@@ -26,6 +26,7 @@ enum class Fate : uint8_t {
   // The lab did these, at `hop`. Each must be reported.
   kDropped,
   kModified,
+  kModifiedThenUnsure,  // As kUnsure afterwards, so it may also count as blocked.
   kRerouted,
 
   // The lab lost sight of the packet.
@@ -36,7 +37,8 @@ enum class Fate : uint8_t {
 
 // The kind of finding that would describe it.
 constexpr Kind kind_of(Fate fate) {
-  return fate == Fate::kModified ? Kind::kModify : fate == Fate::kRerouted ? Kind::kReroute : Kind::kDrop;
+  if (fate == Fate::kModified || fate == Fate::kModifiedThenUnsure) return Kind::kModify;
+  return fate == Fate::kRerouted ? Kind::kReroute : Kind::kDrop;
 }
 
 struct PacketTruth {

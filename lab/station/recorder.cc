@@ -6,6 +6,15 @@
 #include "lab/traffic/frame.h"
 
 namespace cw::lab {
+namespace {
+
+// Whatever became of an altered packet later, its block is not clean.
+void conclude(Flight& flight, Fate fate, size_t hop) {
+  if (flight.truth.fate != Fate::kModified) return flight.end(fate, hop);
+  flight.end(fate == Fate::kUnsure ? Fate::kModifiedThenUnsure : Fate::kModified, flight.truth.hop);
+}
+
+}  // namespace
 
 void Recorder::sent(Bytes frame, uint64_t connection, bool last, Nanos now) {
   Flight& flight = flights_.add(connection, fingerprint(frame), last, now);
@@ -61,7 +70,7 @@ void Recorder::note_delivery(Bytes frame, Flight* flight, Nanos time) {
   }
   if (flight == nullptr) return;
   flight->truth.transit_us = std::clamp<Nanos>((time - flight->truth.departed) / kMicrosecond, 1, UINT16_MAX);
-  flight->end(flight->held ? Fate::kUnsure : flight->truth.fate, flight->truth.hop);
+  conclude(*flight, flight->held ? Fate::kUnsure : flight->truth.fate, flight->truth.hop);
 }
 
 void Recorder::injected(const Injection& injection, uint32_t serial, int copies) {
@@ -86,12 +95,7 @@ void Recorder::take_departed(Nanos overdue, const Inquest& inquest) {
     Flight& flight = *departed_.front();
     if (!flight.ended.get()) {
       if (flight.seen.get() > overdue) break;
-      const Fate fate = inquest(flight);
-      if (flight.truth.fate == Fate::kModified && fate != Fate::kUnsure) {
-        flight.end(Fate::kModified, flight.truth.hop);
-      } else {
-        flight.end(fate, hop_of(flight.stage.get()));
-      }
+      conclude(flight, inquest(flight), hop_of(flight.stage.get()));
     }
     news_.packets.push_back(flight.truth);
     flight.stage.set(kTold);

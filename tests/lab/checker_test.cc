@@ -134,6 +134,17 @@ TEST_F(CheckerTest, ExcusesTamperingInABlockOfUnknownContents) {
   EXPECT_EQ(tally.timely, kPackets - kRoundPackets / 2);
 }
 
+TEST_F(CheckerTest, AnAlteredPacketThatTheLabThenLostMayCountAsBlockedButIsNeverClean) {
+  befall(250, Fate::kModifiedThenUnsure);
+  verdict_of(250).policy_drops = 1;
+  EXPECT_EQ(check().violations, (Counts{{"false_clean", 1}}));
+
+  accuse(250, Kind::kModify, "tagger>firewall");
+  const Tally tally = check();
+  EXPECT_THAT(tally.examples, IsEmpty());
+  EXPECT_EQ(tally.reported, (Counts{{"modify", 1}}));
+}
+
 TEST_F(CheckerTest, AllowsAnAlteredPacketToBeReportedOnceAsAStrayButInNoOtherBlock) {
   befall(250, Fate::kModified, 2);
   verdict_of(250).outcome = Outcome::kUnverifiable;

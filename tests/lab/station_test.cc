@@ -109,9 +109,12 @@ TEST(Station, FollowsAnAlteredPacketIntoItsOwnOverflowAtTheFirewall) {
   loop.tap = lose_every_hundredth_at(function_stage(0));
   loop.overflows = true;
   const Truth truth = loop.run({.loss = 0}, {.attacks = {Attack::kModify}, .packets = 1});
-  for (const PacketTruth& packet : truth.packets)
-    ASSERT_EQ(packet.fate == Fate::kUnsure, packet.serial % 100 == 0);
-  EXPECT_GT(truth.misplaced.size(), count(truth, Fate::kModified));
+  for (const PacketTruth& packet : truth.packets) {
+    ASSERT_EQ(packet.fate == Fate::kUnsure || packet.fate == Fate::kModifiedThenUnsure,
+              packet.serial % 100 == 0);
+  }
+  EXPECT_GT(count(truth, Fate::kModifiedThenUnsure), 0);
+  EXPECT_EQ(truth.misplaced.size(), count(truth, Fate::kModified) + count(truth, Fate::kModifiedThenUnsure));
 }
 
 TEST(Station, OwnsUpToPacketsThatItHeldThroughAStall) {
