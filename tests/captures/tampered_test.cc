@@ -180,6 +180,15 @@ TEST_F(Tampered, StrippedTimingGivesNoCleanBlockAndHidesNothing) {
   expect_flip_caught(exit, 500);
 }
 
+// With many packets in each hold, their order alone shows the holds. See docs/promises.md.
+TEST_F(Tampered, TheTaggersOrderAloneGivesNoCleanBlockAtAThousandPacketsASecond) {
+  const Trace input = call_and_queries(12 * kSecond, 950);
+  Trace exit = tag(input);
+  ASSERT_GE(verify(exit).clean_share(exit), 0.95);
+  for (size_t i = 0; i < exit.size(); ++i) exit[i].time = input[i].time;
+  EXPECT_THAT(verify(exit).blocks(Outcome::kClean), IsEmpty());
+}
+
 TEST_F(Tampered, UntaggedInputGivesNoCleanBlock) {
   const Verified verified = verify(call_and_queries());
   EXPECT_THAT(verified.blocks(Outcome::kClean), IsEmpty());

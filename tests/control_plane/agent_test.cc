@@ -107,7 +107,7 @@ TEST(Agent, WitnessTakenOutOfAChainLingersUnlessItIsPutBackOrItsVniIsNeeded) {
   set(0, 1, "witness-0");
   set(0, 1, "witness-9");
   set(0, 1, "witness-0");
-  fleet.world().run_for(control::kLingering - kSecond);
+  fleet.world().run_for(2 * kSecond);  // docs/operations.md promises 3 s.
   EXPECT_TRUE(gone.empty());
   fleet.world().run_for(2 * kSecond);
   EXPECT_EQ(gone.size(), 1);
