@@ -41,6 +41,22 @@ has the checks.
   and by taking the findings rescued from a dead tagger's open blocks for inventions.
 - The probes were calls at first, whose 1 s blocks were too coarse to time a failover.
 
+## A second look at the checks
+
+Every change to a test or checker since 0.1.0 was read again by a model that had written none of them.
+
+| Change | Finding | Done |
+|---|---|---|
+| `strip_timing` restores the packets' order too | The test had failed, and its replacement is weaker. With the tagger's order kept, dense traffic stays clean: see [the table](../docs/promises.md#order-is-timing-too). 0.1.0 does so too: evenly spaced, 493 of 1,499 blocks at 20,000 packets/s. Keeping a whole chain in order would end it, but every packet would then wait behind every carrier; that was not built. | Documented. A test keeps the order at 1,000 packets/s. |
+| The station follows an altered packet on | If the lab then held or lost it, or it vanished from a spread chain, any verdict passed, even `clean`. | Tightened: it must be reported. |
+| The simulator stretches strays of 0 packets after a clock step | Far wider than [its one case](simulator.md#where-the-checks-were-wrong) | Tightened |
+| The lingering test reads the constant | It would pass with any value. | It holds the documented 3 s. |
+| A spread chain's packet that took over 1.1 s is unsure | It also excuses a false `drop` by a paused tap. The home machine cannot tell whose delay it was. | Kept and documented |
+| `untold_ms` counts a reader's own warning | It cannot be compared with the older figures below. | Documented |
+| A stray may name an altered or rerouted packet once | True, and its own block is still checked. A packet named in both places passes. | Kept |
+
+The rest were as strict as before, or stricter.
+
 ## Still open
 
 - **An injection on an idle chain can vanish.** Once, both taps that had logged it restarted before a verifier read
