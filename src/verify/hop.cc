@@ -51,6 +51,11 @@ void Hop::advance() {
 // Matches the first run of `up`, if the input so far is enough.
 bool Hop::step() {
   const PointLog::Entry& entry = ends_.up.runs().front();
+  // A ghost that waits for this run may be one of its packets, rerouted, which a marker alone need not show.
+  const TraceStream& below = ends_.below;
+  if (entry.sum_state == PointLog::SumState::kUnasked && !below.empty() &&
+      below[below.head()].is(Trace::kGhost))
+    ends_.up.ask_unasked_sums();
   if (entry.sum_state == PointLog::SumState::kAsked) return false;
   Guess guess;
   const Fit whole = matcher_ ? Fit::kDiffers : fit(entry, guess);
