@@ -246,8 +246,12 @@ class Auditor {
 
   bool near(const History::Act& act, size_t block, Nanos reach = kInjectionReach) const {
     const Verdict& verdict = chain_.verdicts[block];
+    // A packet may wait in a paused tap for any time before it is touched, and its verdict bears its own
+    // time.
+    const Nanos began =
+        act.kind == Kind::kInject ? act.time : std::min(act.time, history_.packets[act.packet].departed);
     return verdict.first_time - reach <= act.time &&
-           act.time - act.tagger_asleep <= audit_.left_chain[block] + reach;
+           began - act.tagger_asleep <= audit_.left_chain[block] + reach;
   }
 
   // It needs no finding if it was lost with every log that held it, or if readers were told that contents

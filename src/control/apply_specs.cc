@@ -138,6 +138,9 @@ Status apply_specs(Edit edit, const pb::ApplySpecs& specs) {
   for (const pb::ChainSpec& spec : specs.chains()) {
     auto chain = resolve(spec, find_node);
     if (!chain) return chain.error();
+    if (std::ranges::count(taps_of(*chain), chain->egress_address(), &pb::Tap::packet_address) > 0)
+      return about_chain(spec,
+                         fail(Code::kInvalid, "its egress is one of its own taps, so packets would loop"));
     chains.push_back(std::move(*chain));
   }
 

@@ -160,7 +160,7 @@ bool Judge::decide_round(Case& round, Nanos read, size_t& room, std::vector<Verd
     use_up(room, *verdict);
     verdicts.push_back(std::move(*verdict));
     if (verdicts.back().outcome == Outcome::kTampered &&
-        (block.notes->may_lack_findings() || sums_.guessed_since(round.start.run)))
+        (block.notes->has_excuse() || sums_.guessed_since(round.start.run)))
       verdicts.push_back(doubt_findings(verdicts.back()));
   }
   round.carry->end();

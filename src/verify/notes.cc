@@ -5,7 +5,6 @@ namespace cw::verify {
 void Notes::add(const Event& event, const std::optional<Connection>& connection) {
   if (event.excuse != Reason::kNone) {
     if (!excuse_) excuse_ = event;
-    may_lack_findings_ |= event.excuse != Reason::kTapOverflow;
     return;
   }
   Key key{event.kind, event.point, event.missed, connection};

@@ -24,7 +24,6 @@ class Notes {
   // Drops the findings on the first link, for when the tagger's sums cannot be had: a run that was cut by its
   // marker alone may have changed packets with the next.
   void doubt_tagger();
-  bool may_lack_findings() const { return may_lack_findings_; }
 
   // Sets the verdict's outcome if the notes decide it, and returns whether they do.
   bool decide(const Layout& layout, Verdict& verdict) const;
@@ -34,7 +33,7 @@ class Notes {
 
   std::map<Key, uint32_t> packets_;
   std::optional<Event> excuse_;
-  bool may_lack_findings_ = false;
+
   std::vector<uint32_t> ghosts_;
 };
 
