@@ -106,6 +106,40 @@ with no change. Over 3 s of each is the command's own CPU. The load average was 
 A verifier stopped with SIGSTOP lost its chain after 1.20, 1.21 and 1.24 s. With a sixth ledger node started, draining
 one of the five moved its three near-empty replicas, group 0's included, in 1.9 s.
 
+## 36,000 nodes over real TLS
+
+The simulator has no handshakes, and they turned out to be the whole problem. `fleet init --agents-only` runs real ledger
+nodes against 36,000 real agents, each with its own TLS connection, all started within seconds. The ledgers had five
+cloud VMs of 4 cores, and the agents 13 to 45 of 8. Group 0's leader was killed for 10 s in each run.
+
+    fleet init --control-hosts 5 --ledgers 10 --groups 1 --gateways 1 --rate 1000000 --chains 40000 --servers 134 \
+        --agents-only --lead-in 0s --seconds 50 --kill-controller 15s --down-for 10s
+
+| Build, one run each | Until all had joined | Busiest replica, cores | Most open files | A verifier's longest silence |
+|---|---|---|---|---|
+| As released | **never**, in 116 s | 0.99 | 121 | 31 s |
+| Waits that double, and taps that spread their moves | **never**, in 99 s | 1.00 | 2,807 | 40 s |
+| X25519 too | 20 s | 0.45 | **10,017** | 1.4 s |
+| Replicas that even out their callers too | 18 s | 0.42 | 9,255 | 1.4 s |
+
+- **Every handshake was wasted.** An agent gave a replica 0.6 s. The accept queue was longer than that, so each replica
+  spent its whole core greeting callers that had left for another queue. After two such timeouts each wait is now twice
+  the last. A tap also pauses for up to 0.25 ms for each node of the cluster before it moves, so that verifiers go first.
+  The price is that, at full size, a tap can be out of touch for 9 s after it loses its replica.
+- **I expected that to be enough.** A profile then showed 88% in libcrypto: these machines' OpenSSL settings put P-384
+  first, and a handshake cost the server 3.4 ms, against 0.53 ms on X25519 and 0.93 ms on P-256. Links between nodes now
+  give their own order, as they already did for ciphers. That overrides the machine's order, though not with a group that
+  it left out here, and the certificates are on P-256 anyway. The gateway's HTTPS still follows the machine. X25519 without
+  the longer waits was not tried.
+- **The rush left 5,600 to 8,900 callers on each replica**, and one that returned got none. Relays now report their
+  count, and a replica with 400 more than the emptiest sends it a few dozen taps a second.
+- **About 7,000 chains were placed away from home**, as they were added before their verifiers had joined, and took a minute to
+  come back. While verifiers are still arriving, new chains now wait and no silence counts, for at most 60 s. The wait of
+  new chains came after the last of these runs, and is shown only in the simulator.
+
+Adding 30,000 chains took under 30 s in each of these runs, start-up included. The long callback above was 64 ms with 1,500
+servers; I did not look further for its cause.
+
 ## Random faults
 
 `Churn` in `tests/control_plane` kills, pauses and cuts off nodes on lossy links while the operator drains nodes and

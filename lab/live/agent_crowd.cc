@@ -93,6 +93,7 @@ Result<Counts> run_agent_crowd(const Plan& plan, const std::string& host, Measur
       return added.error();
   }
   std::vector<std::future<Counts>> runs;
+  runs.reserve(crowds.size());
   for (Crowd& crowd : crowds) runs.push_back(std::async(std::launch::async, &Crowd::run, &crowd));
   nlohmann::json total;
   for (std::future<Counts>& run : runs) add_up(total, run.get());
