@@ -6,19 +6,129 @@ One machine hides what a fleet adds: a real network between the hops, disks that
 with thousands of clients. `chainwitness-lab fleet` ([docs/lab.md](../docs/lab.md#many-machines)) runs the checked
 experiment on many. This entry lists every run, and every one that could not be made.
 
-The machines were cloud VMs joined by user-space tunnels; speeds vary up to twofold, and the tunnels use the VMs' own
-cores. All packets were real. No figure here is extrapolated.
+The machines were cloud VMs (AMD EPYC) joined by user-space tunnels with a round trip of 3 ms or more; speeds vary up to
+twofold, and the tunnels use the VMs' own cores. All packets were real. Each figure is from one run.
 
-**The two fleet runs were not made, nor the one on 100 machines.** The provider had no machines to give: it refused five
-requests of 12 to 64 cores within an hour, and the most that we could then gather was twelve small ones. So 25 million
-packets/s, 40,000 chains, 1,000 machines and the loss of 1% of them are all **unmet and unmeasured**. The controller's CPU
-and the connection counts at that size are known only [from the simulator](placement.md).
+**Neither fleet run was made at its full size.** The provider was short of machines: it refused five requests outright,
+and left out a tenth to a quarter of most of the rest. The most that we held was 776 cores in 99 machines for rate, and 206
+machines for width. So **25 million packets/s and 1,000 machines are unmet and unmeasured**. The runs from F on cost 722
+core-hours in all: about 85 each for R1 and R2, 30 for W1 and 45 for W2, 33 for a refused start, and the rest for the
+other runs and for machines that waited on builds or on more machines.
 
 ![Offered and covered packets a second against machines](../docs/scaling.svg)
 
-The plot (`tools/plot_scaling.py`) has all but the fault runs. Machines, loads and commits differ, so it is not a scaling curve.
+The plot (`tools/plot_scaling.py`) leaves out R2, which would hide R1, the fault runs and the overloads. Loads and commits differ; F, J and R1 have the
+same load on each server.
 
-## 20 machines, 1.5 million packets a second
+## Towards full rate: 99 machines
+
+Each server had a machine of 8 cores and 100,000 packets/s. Two things are easier than the reference conditions: the
+busiest chains are cut from 500,000 to 100,000 packets/s, and the 200 spread chains have a `max_delay` of 15 ms. All others
+have the default. The killed nodes stayed down for 20 s.
+
+    fleet init --max-chain-rate 100000 --spread 200 --spread-max-delay 15ms --seconds 300 --lead-in 10s \
+        --station-threads 3 --kill-verifier 100s --kill-leader 200s \
+        --control-hosts 10 --ledgers 20 --gateways 10 --rate 8900000 --seed 109                   # R1
+        --control-hosts 14 --ledgers 28 --gateways 14 --rate 8500000 --chains 40000 --seed 110    # R2
+
+Figures for the spread chains are in brackets.
+
+| | R1, 9cfe23e | R2, 9464a64 | Target |
+|---|---|---|---|
+| Chains | 14,240, the reference mix's mean rate | 40,000, a third of it | 40,000 |
+| Offered, packets/s | **8,886,511** (24,891) | **8,500,478** (10,001) | 25 million: missed |
+| Wrong verdicts, and packets without one | 0, 0 in 24.7 million blocks | 0, 0 in 27.8 million | 0 |
+| Tamperings and link losses, all reported exactly | 60,339 | 58,060 | |
+| Timely coverage | 99.17% (99.60%) | **95.33%** (94.85%) | 99% |
+| By connections; as a mean over chains | 99.04%; 68% | 93.9%; 51% | |
+| Chains of 50 packets/s or more that reached 95% | 6,588 of 7,137 (195 of 200) | 7,266 of 13,746 (68 of 79) | |
+| Verdicts within 2 s | 99.973% (99.999%) | 99.939% (99.986%) | 99.9% |
+| Verdict delay: median, p99, slowest | 0.36, 1.80, 3.36 s (0.35, 1.11, 2.03) | 0.43, 1.84, 4.69 s (0.48, 1.80, 2.51) | |
+| Slowest from 3 s before to 6 s after the verifier's kill | 3.17 s | 3.49 s | |
+| The same for the ledger leader's | 2.92 s | 2.98 s | |
+| The slowest of a median second | 2.73 s | 2.88 s | |
+| Longest spell behind | 1.5 s (0.1) | 2.8 s (0.6) | |
+| Bytes a packet between machines | 1.70 | **3.22** | at most 3 |
+| ChainWitness's cores; covered packets/s a core | 149; 58,952 | 153; 52,985 | 250,000: missed |
+| The lab's cores | 135 | 133 | |
+| Path jitter | 0.5 ms (1.5) | 0.5 ms (1.6) | |
+
+- **R2's misses follow from its thin chains.** 4.2% of its packets read `too_few_carriers`, against 0.7% in R1, and bytes
+  grow with chains and not with packets. The real fleet has R1's mean rate.
+- **The kills hardly show.** The verifier's made about 500 more verdicts late in R1, and the leader's about 75.
+- **The bottleneck is jitter from busy machines.** At 100,000 packets/s a machine is 40 to 47% busy, half of it the lab's.
+  At 200,000 it is 57% busy, jitter is 2.2 ms and coverage 77%. Witnesses take 65% of the product's CPU.
+- By extrapolation only, 25 million packets/s would take 250 such servers, on which ChainWitness would use 420 cores.
+
+## Towards full width
+
+No run had both the machines and the servers. W1 had 5 machines of 4 cores, 45 of 8 and 156 of 1. W2 had 4 of 4 cores and
+95 of 8. Chains were not capped: the busiest had 127,000 packets/s.
+
+    fleet init --rate 1000000 --chains 40000 --spread 200 --spread-max-delay 15ms --lead-in 10s \
+        --control-hosts 12 --ledgers 24 --groups 16 --gateways 12 --servers 6 --big-hosts 38 --big-share 20 --seconds 90 --seed 108  # W1
+        --control-hosts 14 --ledgers 28 --groups 20 --gateways 14 --servers 71 --seconds 60 --seed 111                              # W2
+
+| | W1, eeea1b3 | W2, 9464a64 | Target |
+|---|---|---|---|
+| Machines | **206** | **99** | 1,000: missed |
+| Servers, and nodes | **1,164**; 7,020 | 6,035; 36,252 | 6,000 |
+| Offered by the machines that lasted, packets/s | 997,941 (10,687) | **919,666** (10,156); the lab shed about 7% | 1 million |
+| Destroyed | 2 server machines, and 1 with two ledgers, a gateway and a replica of group 0 | 1 machine, with 71 servers | 1% |
+| Longest spell behind of a chain that kept its taps | 3.1 s (2.4) | 6.8 s (1.2) | 10 s |
+| Busiest replica of group 0, whole process | 0.52 cores | 0.65 cores | under 1 |
+| Most open files on a node | 2,044 | 7,454 | 10,000 connections |
+| Wrong verdicts | 0 in 2.9 million blocks | 0 in 2.0 million | 0 |
+| Timely coverage | 81.1% (77.0%) | 65.1% (46.9%) | |
+| Verdicts within 2 s, and the slowest | 99.4%, 4.9 s (99.3%, 4.4 s) | 96.8%, 7.3 s (96.9%, 3.2 s) | |
+| Spread chains that lost a tap, and stayed behind | 4 | 8 | |
+| Bytes a packet between machines | 25 | 41 | |
+| ChainWitness's cores | 151 | 335 | |
+
+- In W1 the three machines were cut off in one step, which took 2.5 s to reach everyone, and then destroyed. Within 5 s of its start the number of
+  chains behind was back to its usual 150. The controller replaced the lost replicas 30 s later. It also took chains from about 90
+  verifiers, though only 12 had died; I did not find out why, and suspect that the others' relay was the lost machine.
+- **W2 was overloaded throughout**, with about 2,500 chains briefly behind in any second, so the loss cannot be told from
+  the noise. Its 6.8 s is only a bound.
+- Coverage is low in both because a mean of 25 packets/s a chain leaves few carriers, and because the machines were
+  up to 85% busy. A slow server is dear: about 0.055 cores at 150 packets/s.
+- [placement.md](placement.md#36000-nodes-over-real-tls) has the controller's own death among 36,000 agents: 0.42 cores and 9,255 files.
+
+## The runs on the way
+
+Commits are those on the main line; "+" marks work of mine on top that had not yet landed. Control machines had 4 or 8
+cores, and servers 8, but for the 1-core ones of K and L. Spread chains had 15 ms.
+
+| | Commit | Machines, servers, chains | Offered | Covered (spread) | Within 2 s | Wrong | Other flags |
+|---|---|---|---|---|---|---|---|
+| F | d90b208+ | 18, 13, 2,080 | 1.30 million | 99.2% (99.9%) | 99.97% | 0 | 25 s, 30 spread, cap 100,000, 3 threads, seed 101 |
+| G | d90b208+ | 18, 13, 5,200 | 3.20 million | 71.9% (1.7%) | 97.4% | **1** | 40 s, cap 250,000, 3 threads, kills, seed 102 |
+| H | 6a96637+ | 25, 20, 6,400 | 3.99 million | 76.8% (90.1%) | 99.85% | 0 | 40 s, cap 200,000, 4 threads, kills, seed 103 |
+| I | 6a96637+ | 25, 20, 40,000 | 2.50 million | 72.9% (68.1%) | 99.07% | 0 | 40 s, cap 125,000, 3 threads, seed 104 |
+| X | 6a96637+ | 50, 6,006, 40,000 | collapsed | 6.9% | 27% | **12** | 30 s, 143 servers a machine, seed 105; only 13 machines reported; 12,212 files on a replica |
+| J | e7e3307+ | 50, 43, 6,880 | 4.31 million | 99.4% (99.7%) | 99.98% | 0 | 120 s, cap 100,000, 3 threads, kills, seed 106 |
+| K | 17e539b+ | 206, 1,164, 40,000 | 0.99 million | 56.4% (1.5%) | 96.8% | **15** | 25 s, W1 without `--big-hosts`, seed 107 |
+| L | eeea1b3 | 203, 1,146, 40,000 | 0.98 million | 55.8% (0.6%) | 95.9% | **13** | 50 s, otherwise K |
+
+### The verdicts that the checker called wrong
+
+All came where the lab itself ran far behind: 55 ms at p99 in G, and 0.5 to 1.8 s in X, K and L.
+
+- **G, one `policy_count`.** The lab stopped following a packet once it had altered it, and so missed its loss in the
+  lab's own socket. Fixed in the lab.
+- **X, one `packet_count`**, "0 to 0 packets fit", and another in a rehearsal on one machine. I first blamed the clocks. The
+  checker took a packet that also fitted the block before as judged, and had forgotten it when its own block came
+  seconds later. It now keeps it. A test gives the same violation without the fix.
+- **X and K, 26 `policy_count`**, 25 of them on spread chains, such as 957 of 957 packets "dropped by policy". A firewall that
+  holds a packet for 1.2 s has dropped it, and the checker knew of such holds only on its own machine. It now doubts a
+  spread packet whose whole trip took over 1.1 s. **That widens an excuse.** L repeated K with it and had none. The one on
+  an ordinary chain in X is **unexplained**.
+- **L, 13 `false_tampered`** on one machine, whose lab ran up to 4 s late: strays with a `drop` at `firewall>ids`. Stopping
+  only the lab's process for 1.5 s, and a millisecond later for 3 s, gives the same on one machine. The firewall holds a packet past
+  its limit, returns it, and a link then holds it past its own. That is a drop by the rules, but it is told as a stray, and
+  the checker looks for no packet there. I take it for a gap in the checker, and **did not change it**.
+
+## Earlier: 20 machines, 1.5 million packets a second
 
 One run, of about the `baseline` commit (the exact commit was not recorded). Five machines of 2 cores held the ledgers and
 gateways, and fifteen of 4 cores held a server each.
@@ -50,7 +160,7 @@ the lab 18.6, so the servers were about 70% busy, and waiting for a core made th
 model. The planner then gave up on such paths: 46% of packets read `too_few_carriers`, and only 0.1% `timing_noise`.
 That is why it now [plans for rough paths](timing-code.md#rough-paths).
 
-## 11 machines: what a real network does to the timing
+## Earlier: 11 machines, and what a real network does to the timing
 
 Commit 8768703, one run each. Six machines of 1 core held five ledgers and a gateway, and five of 2 cores held a server
 each. The tunnels' round trip was at least 3 ms.
@@ -88,7 +198,7 @@ Figures for the 10 spread chains are in brackets.
 - **The target of 3 bytes a packet was missed.** Raft alone sent 2.5 in C and 4.1 in A, and a spread chain's taps answer
   their verifier over the network. The 20-machine run, at twenty times C's rate, met it.
 
-## Faults on 11 and 12 machines
+## Earlier: faults on 11 and 12 machines
 
 The same machines, and in the second run one more server. The five ledger machines also held two of the three gateways
 and all three verifiers, so their faults hit those too. A power loss drops what was not synced.
@@ -131,15 +241,15 @@ What these runs do not show:
 - No server was destroyed. A second ledger machine was, but the step ran late, after the traffic had ended.
 - CPU and byte counts leave out the machines that restarted, so none are given.
 
-## What the runs found in the lab
+## What the earlier runs found in the lab
 
 - **`offered_pps` read 36,104 for a run of 20,000.** Hosts that came back late shortened the mean time. Fixed before the
   12-machine run, which read 18,793, the rest being the lost record.
 - **Eight drops on spread chains were counted as misreported**: three and four in the fault runs, and one in B. For the
   seven that I looked up, the log shows a `drop` on the right hop at that time. From the code, the checker is at fault: it
-  cannot see a remote firewall's policy drops, and lets one on the same connection claim the finding first. Not fixed. One
+  cannot see a remote firewall's policy drops, and lets one on the same connection claim the finding first. Since fixed. One
   modification was excused by a blind tap.
 - **A rehearsal of 40,000 chains on one machine failed**: 20 loopback hosts and 152 nodes, beside builds that took the load
   average to 115. The 40 s allowed did not suffice to add the chains, group 0 became unreachable, and no reader got a
   verdict, since a stream that names a chain with no verifier is refused whole. I could not tell the product's share in
-  that from the machine's, and had no quiet time to repeat it.
+  that from the machine's. Such streams are now served, and run I above added 40,000 chains in about 15 s.
