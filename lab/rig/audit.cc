@@ -31,6 +31,7 @@ class Auditor {
     index_flows();
     deal_packets();
     std::vector<const History::Act*> inexact;
+    inexact.reserve(history_.acts.size());
     for (const History::Act& act : history_.acts) inexact.push_back(&act);
     for (const Nanos reach : kReaches)
       std::erase_if(inexact, [&](const History::Act* act) { return weigh_exact(*act, reach); });

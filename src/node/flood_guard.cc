@@ -46,7 +46,7 @@ size_t FloodGuard::thin(std::vector<tap::Arrival>& arrivals) {
     if (found == thinned_.end()) return false;
     Share& share = found->second;
     share.credit += share.kept;
- if (share.credit < 1) return true;
+    if (share.credit < 1) return true;
     --share.credit;
     return false;
   });

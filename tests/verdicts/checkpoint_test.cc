@@ -19,10 +19,11 @@ TEST(Checkpoint, ComesBackAsItWasSaved) {
 
 TEST(Checkpoint, FormatOneIsStillRead) {
   const std::string bytes{1, 3, 100, 2, 0x01, 9, 0, 0, 0, 0, 0, 0, 0, 5, 0x28, 4, 7, 0, 0, 0};
-  const Checkpoint expected{.settings_version = 3,
-                            .trace = 100,
-                            .cursors = {{.log = 9, .run = 5, .unsure_until = 0}, {.log = 9, .run = 4, .skip = 2}},
-                            .reported = {7}};
+  const Checkpoint expected{
+      .settings_version = 3,
+      .trace = 100,
+      .cursors = {{.log = 9, .run = 5, .unsure_until = 0}, {.log = 9, .run = 4, .skip = 2}},
+      .reported = {7}};
   const Result<Checkpoint> read = decode_checkpoint(bytes);
   ASSERT_TRUE(read);
   EXPECT_EQ(*read, expected);
