@@ -107,7 +107,53 @@ summaries hold 35,311 blocks, 42,628 verdicts re-read and no violation. Of 2,596
 exactly, one was in a block of unknown contents, and three drops on spread chains were in tampered blocks whose
 findings the checker could not match to them.
 
-## The last run on one machine
+## The last run of 0.1.0 on one machine
 
 At `a201688`, `faults --seconds 100` with seed 31, and with `--overlap` on seeds 32 and 33, side by side with other work:
 271 faults, 25,274 blocks and no violation. The slowest recoveries were 3.3, 10.3 and 7.9 s.
+
+## The runs at `08683e3`
+
+### One machine
+
+`faults --seconds 200`, five runs side by side on 3 to 8 cores each of a shared machine. None was repeated.
+
+| Flags | Faults | Blocks | Violations | Slowest recovery | Tamperings: done, exact, misreported, excused |
+|---|---|---|---|---|---|
+| `--seed 61` | 71 | 7,796 | 0 | 3.1 s | 1,225, 1,208, 0, 17 |
+| `--seed 62 --overlap` | 249 | 37,252 | 0 | 5.8 s | 1,205, 1,017, 4, 184 |
+| `--seed 63 --rate 60000 --chains 100` | 60 | 365,613 | 0 | 4.9 s | 17,035, 16,558, 73, 404 |
+| `--seed 64 --overlap --rate 20000 --chains 40` | 249 | 112,955 | 0 | 9.3 s | 5,772, 4,564, 50, 1,158 |
+| `--seed 65 --jam 200ms --tamper-connections 0.001` | 70 | 31,403 | **1** | 4.1 s | 1,535, 1,483, 3, 49 |
+
+No packet was left without a verdict, and the jammed run had no clean block. Most of the misreports that were listed are
+a modification or a reroute told as a drop.
+
+These promises are only timed, and fail no run. The figures are in milliseconds, the worst of one or two of each kind.
+
+| Figure | Target | Seed 61 | Seed 63 | Seed 65 |
+|---|---|---|---|---|
+| Traffic stopped by a tap's crash, with the rest up or down | 1,000 | 38 | 37 | 33 |
+| Traffic stopped by other nodes' faults | none | 10 | 13 | 20 |
+| Readers current after a verifier's kill | 5,000 | 1,499 | 1,870 | 1,574 |
+| A block with neither verdict nor warning | 2,000 | 1,968 | 1,974 | 1,967 |
+| Other tenants' slowest verdict in a flood | 2,000 | 1,775 | **2,732** | **2,667** |
+
+In seeds 63 and 65 untouched chains were as late during faults other than the flood, so it is not shown to be the cause.
+
+### The violation: a reroute as its tagger dies
+
+    false_tampered: chain-4 block 188, 56 packets: tampered reroute 1 at dpi
+
+The tagger was killed 0.6 s after that block ended, and its evidence was lost. To narrow it down, six more runs used
+`faults --only tagger_crash --attacks reroute --tamper 0.003 --seconds 90`: seeds 76 and 77, and 72 to 75 with
+`--jam 200ms`. **All six failed**, with 18 `false_tampered` in 228 crashes and 21,956 blocks. Two runs of 50 s on seed 66,
+one of them jammed, had none. 0.1.0 showed both forms on that seed, jammed.
+
+| Form | Cases | Likely cause |
+|---|---|---|
+| A stray verdict says `inject` at `firewall>ids` | 16, with or without jamming | The packet was sent around the firewall, and the tagger died before it reported it. The first log that holds it is then the IDS's. The tampering is real, but the kind is wrong. |
+| An untouched block says `reroute` | 1, and seed 65's; both jammed | Such a packet skipped the jammed link and overtook the last reported block. With no entry in the tagger's log, it was dealt to that block as an extra packet. |
+
+One more was counted but not listed. The causes are read from the code and the verdicts, not traced.
+Neither is fixed, and the checker was not changed.
