@@ -28,7 +28,7 @@ struct ChainVerifier::Parts {
         settings_version(chain.version()),
         logs(layout.points()),
         streams(layout.points()),
-        doubts{.had_other_settings = settings_version > 1},
+
         sums(logs[0]),
         judge(layout, settings_version, options.mark, options.began, options.eager, sums),
         assembler(chain, streams[0], stories, judge, sums, options.wall_offset) {
@@ -38,9 +38,9 @@ struct ChainVerifier::Parts {
     }
     streams[0] = TraceStream(saved.trace);
     for (size_t point = 0; point < layout.exit(); ++point) {
-      hops.push_back(std::make_unique<Hop>(HopEnds{static_cast<uint8_t>(point), layout.may_drop(point),
-                                                   layout.may_send(point), logs[point], logs[point + 1],
-                                                   streams[point + 1], streams[point], stories, doubts}));
+      hops.push_back(std::make_unique<Hop>(
+          HopEnds{static_cast<uint8_t>(point), layout.may_drop(point), layout.may_send(point), logs[point],
+                  logs[point + 1], streams[point + 1], streams[point], stories, old_packets_until}));
     }
   }
 
@@ -98,7 +98,7 @@ struct ChainVerifier::Parts {
   std::vector<PointLog> logs;
   std::vector<TraceStream> streams;
   Stories stories;
-  Doubts doubts;
+  Nanos old_packets_until = kLongAgo;
   std::vector<std::unique_ptr<Hop>> hops;
   Fifo<ExitSync> exit_syncs;
   SumCheck sums;
@@ -159,7 +159,7 @@ void ChainVerifier::progress(size_t point, Nanos through) {
 }
 
 void ChainVerifier::expect_old_packets(Nanos until) {
-  if (!parts_->options.checkpoint.past_old_packets) parts_->doubts.old_packets_until = until;
+  if (!parts_->options.checkpoint.past_old_packets) parts_->old_packets_until = until;
 }
 
 std::vector<ChainVerifier::Question> ChainVerifier::take_questions() {
@@ -234,7 +234,7 @@ Checkpoint ChainVerifier::checkpoint() {
   // A replay must meet the exit's gap again until its record has been given.
   while (syncs.size() > 1 && syncs[1].index <= wanted && !parts.judge.has_exit_gap()) syncs.pop();
   add_cursor(parts.layout.exit(), syncs.front().run, wanted - syncs.front().index, syncs.front().time);
-  checkpoint.past_old_packets = earliest > parts.doubts.old_packets_until;
+  checkpoint.past_old_packets = earliest > parts.old_packets_until;
   checkpoint.reported = parts.judge.reported().save(earliest - kBlindnessLingers);
   return checkpoint;
 }

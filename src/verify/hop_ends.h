@@ -23,12 +23,6 @@ class UsualDelay {
   std::optional<Nanos> usual_;
 };
 
-// How a chain's earlier settings could explain an extra packet on any hop.
-struct Doubts {
-  bool had_other_settings = false;  // A tagger that is blind may then be sending by those.
-  Nanos old_packets_until = kLongAgo;
-};
-
 // What the parts of one hop share. The hop matches the runs of `up` against the stream `below`, and so
 // rebuilds the stream `above`.
 struct HopEnds {
@@ -40,7 +34,7 @@ struct HopEnds {
   TraceStream& below;
   TraceStream& above;
   Stories& stories;
-  const Doubts& doubts;
+  const Nanos& old_packets_until;  // See ChainVerifier::expect_old_packets().
   UsualDelay delay;
 
   // When a wait for a packet that left `up` at `time` ends.

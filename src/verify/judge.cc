@@ -159,23 +159,28 @@ bool Judge::decide_round(Case& round, Nanos read, size_t& room, std::vector<Verd
       verdicts.reserve(std::min(round.blocks.size() - round.decided, room / bytes_at_most(*verdict) + 1));
     use_up(room, *verdict);
     verdicts.push_back(std::move(*verdict));
-    if (verdicts.back().outcome == Outcome::kTampered &&
-        (block.notes->has_excuse() || sums_.guessed_since(round.start.run)))
-      verdicts.push_back(doubt_findings(verdicts.back()));
+    if (verdicts.back().outcome == Outcome::kTampered) {
+      if (block.notes->has_excuse() || sums_.guessed_since(round.start.run))
+        verdicts.push_back(strays_beside(verdicts.back()));
+    } else if (block.notes && block.notes->has_findings()) {
+      verdicts.push_back(strays_beside(verdicts.back()));
+      verdicts.back().reason = Reason::kNone;
+      block.notes->decide(layout_, verdicts.back());
+    }
   }
   round.carry->end();
   mark_.next_trace = std::max(mark_.next_trace, round.end.trace);
   return true;
 }
 
-// A tampered verdict has no place to say that more may have happened to its block.
-Verdict Judge::doubt_findings(const Verdict& tampered) {
-  return {.log = tampered.log,
+// A verdict has room for findings or for a doubt. This one has the other.
+Verdict Judge::strays_beside(const Verdict& block) {
+  return {.log = block.log,
           .flow = kStrayFlow,
           .block = mark_.next_stray_block++,
 
-          .first_time = tampered.first_time,
-          .last_time = tampered.last_time,
+          .first_time = block.first_time,
+          .last_time = block.last_time,
           .settings_version = settings_version_,
           .reason = Reason::kNoEvidence};
 }
@@ -194,7 +199,11 @@ std::optional<Verdict> Judge::decide_block(const Case& round, ClosedBlock& block
 
   Verdict verdict = describe(round, block);
   if (block.notes && sums == SumCheck::Result::kUnavailable) block.notes->doubt_tagger();
-  if (block.notes && block.notes->decide(layout_, verdict)) return verdict;
+  // Once a running tagger has lost its sums, only the MAC shows that the packets found are this block's.
+  const bool live = began_ > kLongAgo;
+  const bool unplaced = block.notes && block.notes->has_findings() && live && !matched &&
+                        sums == SumCheck::Result::kUnavailable;
+  if (block.notes && !unplaced && block.notes->decide(layout_, verdict)) return verdict;
   if (matched) {
     verdict.outcome = Outcome::kClean;
   } else if (sums == SumCheck::Result::kUnavailable || block.miscounted) {

@@ -124,7 +124,7 @@ class Judge {
   void record_exit_gap(Nanos wall_offset, std::vector<Verdict>& verdicts);
   bool decide_round(Case& round, Nanos read, size_t& room, std::vector<Verdict>& verdicts);
   std::optional<Verdict> decide_block(const Case& round, ClosedBlock& block, Nanos read);
-  Verdict doubt_findings(const Verdict& tampered);
+  Verdict strays_beside(const Verdict& block);
   bool decide_strays(Case& strays, std::vector<Verdict>& verdicts);
   void close_log(const Case& next, Reason reason, std::vector<Verdict>& verdicts);
   Verdict describe(const Case& within, const ClosedBlock& block) const;

@@ -41,7 +41,7 @@ Trace Settler::take(const Match& match) {
     Story& story = ends_.stories.of(trace.story);
     // A tap on the way that was blind may have had other settings, and sent it elsewhere by those.
     const Points watched = story.missed >> (ends_.point + 1);
-    if (ends_.below.segment_of(match.place).first <= ends_.doubts.old_packets_until) {
+    if (ends_.below.segment_of(match.place).first <= ends_.old_packets_until) {
       story.events.push_back({.excuse = Reason::kLateOrInjected, .point = ends_.point});
     } else if (watched != 0 && std::has_single_bit(watched + 1)) {
       story.events.push_back({.kind = Kind::kReroute, .point = ends_.point, .missed = story.missed});
@@ -160,8 +160,7 @@ bool Settler::settle_new_ghost(Trace ghost, const Segment& segment) {
   } else if (!known) {
     story.arrival = {.excuse = Reason::kTapBlind, .point = ends_.point};
   } else {
-    const bool may_be_late =
-        losses_.incomplete_at(segment.first) || segment.first <= ends_.doubts.old_packets_until;
+    const bool may_be_late = losses_.incomplete_at(segment.first) || segment.first <= ends_.old_packets_until;
     const Reason excuse = may_be_late ? Reason::kLateOrInjected : Reason::kNone;
     story.arrival = {.kind = Kind::kInject, .excuse = excuse, .point = ends_.point};
     story.of_no_block = excuses_.tap_was_losing(segment);
@@ -179,7 +178,8 @@ void Settler::pass_ghost(Trace ghost, const Segment& segment) {
   }
   if (!excuses_.up_was_blind(segment, story.stalled_from)) {
     story.missed |= Points{1} << ends_.point;
-  } else if (injected && ends_.point == 0 && ends_.doubts.had_other_settings) {
+  } else if (injected && ends_.point == 0) {
+    // The tagger may have sent it: by other settings, or before it was led around a function.
     story.arrival = {.excuse = Reason::kTapBlind};
   }
   place(ghost, segment);
