@@ -198,11 +198,11 @@ std::optional<Verdict> Judge::decide_block(const Case& round, ClosedBlock& block
   if (!block.notes && !matched && read <= deadline && has_tries_left(round, block)) return std::nullopt;
 
   Verdict verdict = describe(round, block);
-  if (block.notes && sums == SumCheck::Result::kUnavailable) block.notes->doubt_tagger();
+
   // Once a running tagger has lost its sums, only the MAC shows that the packets found are this block's.
-  const bool live = began_ > kLongAgo;
-  const bool unplaced = block.notes && block.notes->has_findings() && live && !matched &&
-                        sums == SumCheck::Result::kUnavailable;
+  const bool unproven = live() && !matched && sums == SumCheck::Result::kUnavailable;
+  if (block.notes && sums == SumCheck::Result::kUnavailable) block.notes->doubt_tagger(unproven);
+  const bool unplaced = unproven && block.notes && block.notes->has_findings();
   if (block.notes && !unplaced && block.notes->decide(layout_, verdict)) return verdict;
   if (matched) {
     verdict.outcome = Outcome::kClean;
@@ -224,7 +224,7 @@ bool Judge::decide_strays(Case& strays, std::vector<Verdict>& verdicts) {
 
   ClosedBlock& block = strays.blocks.front();
   block.number = mark_.next_stray_block;
-  if (sums == SumCheck::Result::kUnavailable) block.notes->doubt_tagger();
+  if (sums == SumCheck::Result::kUnavailable) block.notes->doubt_tagger(live());
   Verdict verdict = describe(strays, block);
   if (!block.notes->decide(layout_, verdict)) {
     verdict.reason = Reason::kTooFewCarriers;  // A function's own packets, which no MAC covers.

@@ -120,6 +120,7 @@ class Judge {
     Nanos until;
   };
 
+  bool live() const { return began_ > kLongAgo; }  // Capture files may never have had the sums.
   bool may_be_old(Nanos dealt) const;
   void record_exit_gap(Nanos wall_offset, std::vector<Verdict>& verdicts);
   bool decide_round(Case& round, Nanos read, size_t& room, std::vector<Verdict>& verdicts);

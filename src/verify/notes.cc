@@ -12,9 +12,9 @@ void Notes::add(const Event& event, const std::optional<Connection>& connection)
   ++packets_[key];
 }
 
-void Notes::doubt_tagger() {
-  const auto on_first_link = [](const auto& finding) {
-    return std::get<0>(finding.first) != Kind::kReroute && std::get<1>(finding.first) == 0;
+void Notes::doubt_tagger(bool reroutes_too) {
+  const auto on_first_link = [&](const auto& finding) {
+    return (reroutes_too || std::get<0>(finding.first) != Kind::kReroute) && std::get<1>(finding.first) == 0;
   };
   if (std::erase_if(packets_, on_first_link) > 0) add({.excuse = Reason::kNoEvidence}, std::nullopt);
 }

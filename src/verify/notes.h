@@ -22,8 +22,9 @@ class Notes {
   bool has_excuse() const { return excuse_.has_value(); }
 
   // Drops the findings on the first link, for when the tagger's sums cannot be had: a run that was cut by its
-  // marker alone may have changed packets with the next.
-  void doubt_tagger();
+  // marker alone may have changed packets with the next, and a guess may have taken an injected copy for a
+  // rerouted packet.
+  void doubt_tagger(bool reroutes_too);
 
   // Sets the verdict's outcome if the notes decide it, and returns whether they do.
   bool decide(const Layout& layout, Verdict& verdict) const;
