@@ -20,6 +20,8 @@ The checks were tightened first. Then each failing seed was traced to its cause,
 | 70,001 to 90,000 | The next | 4 |
 | 90,001 to 120,000 | The next | 4 |
 | 120,001 to 150,000 | The next | 1 |
+| 1 to 30,000 | The next | 2, one the audit's |
+| 200,001 to 220,000 | The next | 1 |
 
 The count fell slowly because the tail is long: almost every later failure was of a new kind.
 [simulator.md](simulator.md#figures) has the last run.
@@ -29,7 +31,7 @@ The count fell slowly because the tail is long: almost every later failure was o
 | Option | |
 |---|---|
 | Keep a special case for each way that a log can be missing | What 0.1.0 did. Each case assumed that the others had not also happened. |
-| Name packets in the checkpoint, in place of counting them | Not built. It mends a miscount, but only three of the 59 failing seeds were miscounts, and each had a simpler cure. It would add a sum for every packet at every hop. |
+| Name packets in the checkpoint, in place of counting them | Not built. It mends a miscount, but only three of the 62 failing seeds were miscounts, and each had a simpler cure. It would add a sum for every packet at every hop. |
 | Start every replay a few seconds early, and discard what is doubtful | Not built. A paused tap makes "a few seconds" unbounded, and strays would need a list with no limit. |
 | **A replay is exact, or it is blind everywhere** | Chosen. If every log resumes at its cursor and no tap was blind at the cut, counts and places hold. If not, every tap counts as blind until the last log's start, or if all resumed, the saved end of the blindness. |
 
@@ -60,7 +62,7 @@ dropped anyway, since injections cannot be proved meanwhile.
 |---|---|---|---|
 | 11721 | **A clean block held an injection** | The run was read in full and the extra packet left over. The next run had a drop, was cut by its marker alone, and took the extra packet to make up its count. By the time that its MAC failed, the first block was saved. No fault is needed, so an attacker could have done it. | A run with no sum may not take a packet from among an earlier run's. |
 | 5370, 7107, 22254 and others | False injections and reroutes | The old path, above. | |
-| 5612 | False injections far from the tagger | A tagger on old settings sent packets that joined the path lower down. Only the first hop asked whether it was blind. | Any extra packet is in doubt while the tagger is, unless the chain never had other settings. |
+| 5612 | False injections far from the tagger | A tagger on old settings sent packets that joined the path lower down. Only the first hop asked whether it was blind. | Any extra packet is in doubt while the tagger is. |
 | 9939, 9411, 13647 | False drops | The tagger's evidence was overrun during a stall. The runs were guessed at, and took packets of runs 4 s later. | Nothing is proved on the first link up to the last packet that a guess took. |
 | 10550, 11728, 14121 | Missed injections | A replay dropped strays that were "older than the last verdict" by the wall clock, which had stepped. | It drops those that come before a round which is saved. No clock is read. |
 | 4731 | A missed injection, from that fix | A doubtful packet always became a stray, even from an undecided block, and was then dropped with the old ones. | It also keeps its block from being clean. |
@@ -80,6 +82,9 @@ dropped anyway, since injections cannot be proved meanwhile.
 | 141379 | False drops | A replay could not rebuild runs that it was to discard, as their evidence had gone, and discarded later ones in their place. | That tap counts as blind for all that was discarded. |
 | 90157 | A modification read as a drop | Its altered form began the next run, which had a drop of its own and so added up. | The run after a loss on the first link is read in full. |
 | 104625, 111596 | A tampered block lacked a finding | Lost evidence hid it, and a verdict has room for findings or a reason but not both. | A stray verdict follows, which says so. |
+| 27523 | A tampered block lacked a finding | An injected copy took the place of a packet that the exit had lost. | The stray that says so follows an overflow too. |
+| 207813 | An injection read as a reroute | A guessed run took the injected copy for its own packet. | Without sums or a MAC, nothing on the first link is proved. |
+| `faults --only tagger_crash --attacks reroute` | Reroutes read as injections; one landed in an untouched block | The crashed tagger had never reported those packets, or its last run was cut by its marker and took one. The second cause is inferred. | Any extra packet is in doubt while the tagger is blind. Findings that no sum or MAC places in their block become strays. |
 | 9535 | A stray dated hours off | A time on the tagger's clock was compared with one on the verifier's. | |
 | 22500, 27872 | The cluster stopped for good | A wiped ledger node offered group 0 a blank replica once. A full disk took it away again. | The offer stands. |
 | 21211, 38151 | A tap kept old settings for over 15 s | It waited 10 s for an election at each node that had left group 0. | Such a node says so. |

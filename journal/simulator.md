@@ -64,7 +64,7 @@ A seed takes about 0.2 s of one core.
 | Seeds 1 to 20,000, in 144 s on a quiet 32-core VM | 30d7a9c, before the fixes from seed 1585 down | 83 |
 | Those 83 again | With every fix above | 26 |
 | Seeds 1 to 20,000 again | 0.1.0 | 30 |
-| Seven runs of 20,000 or 30,000 | While [those were mended](replays.md), with stricter checks | 4, 7, 5, 4, 4, 4, 1 |
+| Nine runs of 20,000 or 30,000 | While [those were mended](replays.md), with stricter checks | 4, 7, 5, 4, 4, 4, 1, 2, 1 |
 
 ## Where the checks were wrong
 
@@ -91,7 +91,9 @@ bugs.
 | A finding of another kind explained any number of acts | It is used up. A modification or reroute counts as one packet missing and one extra. |
 | Seeds with tiny logs skipped the check after the faults | Only `tap_blind` and `no_evidence` are allowed, and only if a log overran in that time. |
 
-One allowance is new: `late_or_injected` is right while a change of path that the faults held up is under way, and that
+An act may also be dated by its packet's departure, since a packet that waited in a paused tap is reported at its own time.
+
+One more allowance is new: `late_or_injected` is right while a change of path that the faults held up is under way, and that
 change must end within 17 s of the last fault.
 
 A second one covers a flaw in the product. If the tagger's wall clock stepped back during a gap in the exit's log, the
