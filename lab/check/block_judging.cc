@@ -30,6 +30,10 @@ bool within_reach(const Injection& injection, const Verdict& verdict) {
          injection.time < verdict.last_time + kInjectionReach;
 }
 
+Nanos distance_from(const Verdict& verdict, Nanos time) {
+  return std::max({verdict.first_time - time, time - verdict.last_time, Nanos{0}});
+}
+
 // A reroute is placed at the function that was passed by; all else on a link.
 bool placed_right(const Finding& finding, const PathSettings& path, size_t hop) {
   if (!finding.connection && finding.where.empty()) return true;
@@ -114,9 +118,8 @@ uint32_t ChainChecker::explain(const Verdict& verdict, const Finding& finding,
       }
     }
     // The nearest first, since the rest may be other blocks' to report.
-    std::ranges::stable_sort(fitting, {}, [&](const Injected* injection) {
-      return std::max({verdict.first_time - injection->time, injection->time - verdict.last_time, Nanos{0}});
-    });
+    std::ranges::stable_sort(
+        fitting, {}, [&](const Injected* injection) { return distance_from(verdict, injection->time); });
     for (Injected* injection : fitting) claim(injection->marks);
     return explained;
   }
@@ -161,6 +164,11 @@ bool ChainChecker::check_findings(const Reading& reading) {
   if (verdict.flow == kStrayFlow && verdict.packets == 0)
     departures_.find(verdict.first_time - kOpenBlockReach, verdict.last_time + kOpenBlockReach, suspects);
   std::erase_if(suspects, std::not_fn(may_be_reported));
+
+  // A stray takes the nearest, since the rest may be for blocks that are judged after it.
+  if (verdict.flow == kStrayFlow)
+    std::ranges::stable_sort(suspects, {},
+                             [&](const Departure* packet) { return distance_from(verdict, packet->latest); });
 
   // What must be reported is matched before what only may be, and exact findings before those that fit any.
   std::ranges::stable_partition(suspects,

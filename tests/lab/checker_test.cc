@@ -164,6 +164,23 @@ TEST_F(CheckerTest, AllowsAnAlteredPacketToBeReportedOnceAsAStrayButInNoOtherBlo
   EXPECT_EQ(check(300 * kMillisecond, true).violations, (Counts{{"false_tampered", 2}}));
 }
 
+// The stray is judged first, since a pool's verdict waits for its neighbours'.
+TEST_F(CheckerTest, GivesAStrayTheNearestPacketAndStillCatchesOneReportedTwice) {
+  befall(251, Fate::kRerouted, 2);
+  accuse(251, Kind::kReroute, "dpi");
+  verdict_of(351).outcome = Outcome::kUnverifiable;
+  Verdict stray = verdict_of(351);
+  stray.flow = kStrayFlow;
+  stray.block = stray.packets = 0;
+  stray.outcome = Outcome::kTampered;
+  stray.findings = {{Kind::kReroute, 1, "dpi"}};
+  verdicts_.insert(verdicts_.begin() + place_of(401), stray);
+  EXPECT_EQ(check().violations, (Counts{{"false_tampered", 1}}));
+
+  befall(351, Fate::kRerouted, 2);
+  EXPECT_THAT(check().examples, IsEmpty());
+}
+
 TEST_F(CheckerTest, GivesAFindingToTheInjectionInItsOwnBlock) {
   inject_near(350);
   accuse(350, Kind::kModify, "dpi>exit");
