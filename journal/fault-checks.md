@@ -114,8 +114,6 @@ At `a201688`, `faults --seconds 100` with seed 31, and with `--overlap` on seeds
 
 ## The runs at `08683e3`
 
-### One machine
-
 `faults --seconds 200`, five runs side by side on 3 to 8 cores each of a shared machine. None was repeated.
 
 | Flags | Faults | Blocks | Violations | Slowest recovery | Tamperings: done, exact, misreported, excused |
@@ -156,4 +154,36 @@ one of them jammed, had none. 0.1.0 showed both forms on that seed, jammed.
 | An untouched block says `reroute` | 1, and seed 65's; both jammed | Such a packet skipped the jammed link and overtook the last reported block. With no entry in the tagger's log, it was dealt to that block as an extra packet. |
 
 One more was counted but not listed. The causes are read from the code and the verdicts, not traced.
-Neither is fixed, and the checker was not changed.
+The verifier was then changed for both.
+
+## The runs at `6f6e488`
+
+The same machine and checker, after those changes. "Aimed" is the `--only tagger_crash` command above.
+
+| Flags | Faults | Blocks | Violations | Slowest recovery |
+|---|---|---|---|---|
+| `--seed 81` | 72 | 36,821 | 0 | 3.8 s |
+| `--seed 82 --overlap` | 246 | 7,626 | 0 | 12.6 s |
+| `--seed 83 --rate 60000 --chains 100` | 57 | 92,604 | 0 | 4.1 s |
+| `--seed 65 --jam 200ms --tamper-connections 0.001` | 67 | 29,920 | 0 | 4.5 s |
+| Aimed and jammed, seeds 72 and 73 | 68 | 7,000 | **1** | 4.9 s |
+| Aimed, seeds 76 and 77 | 93 | 7,199 | **1** | 3.8 s |
+
+In seeds 81, 83 and 65, a tap's crash stopped traffic for at most 60 ms, readers were current within 3.3 s of a verifier's
+kill, and no block went 2 s with neither verdict nor warning. Other tenants' slowest verdict in a flood took **2.2 to
+2.5 s**, against a target of 2 s; untouched chains took up to 4.8 s during other faults.
+
+- **Seed 72 is the first form again, and is not fixed:** `block 6, 40 packets: tampered inject 1 at firewall>ids`, a stray
+  of the dead tagger's log. The same finding also appears among that run's misreports.
+- **Seed 76 is probably the checker's:** `block 5, 87 packets: tampered reroute 1 at ids`, with a stray 0.5 s later that
+  names the same connection and hop. Strays are judged first and took the earliest packet that fitted, which could be
+  the block's. A test shows that false alarm. The run's truth was not kept, so a packet reported twice is not ruled out.
+  A stray now takes the nearest packet, and the same test shows that a double report is still caught. With that checker,
+  aimed seeds 76 and 91 to 95 had no violation in 277 crashes and 22,003 blocks.
+
+### Not run on separate machines
+
+The provider refused 13 machines, and ten minutes later 12 small ones. So neither commit has met a real power loss, slow
+disks or a partition of a real network. The last runs that did are [those on 11 and 12 machines](fleet.md), before 0.1.0.
+The verifier's replays and the ledger's rows have changed since, and only `simulate` has tested them against lost
+unsynced writes and stepped clocks.
