@@ -173,7 +173,10 @@ In seeds 81, 83 and 65, a tap's crash stopped traffic for at most 60 ms, readers
 kill, and no block went 2 s with neither verdict nor warning. Other tenants' slowest verdict in a flood took **2.2 to
 2.5 s**, against a target of 2 s; untouched chains took up to 4.8 s during other faults.
 
-- **Seed 72 is the first form again, and is not fixed:** `block 6, 40 packets: tampered inject 1 at firewall>ids`, a stray
+The changes cost findings: on aimed seeds 76 and 77, reroutes excused by unknown contents rose from 40 of 1,882 to 147 of
+1,887.
+
+- **Seed 72 looks like the first form again, and is not fixed:** `block 6, 40 packets: tampered inject 1 at firewall>ids`, a stray
   of the dead tagger's log. The same finding also appears among that run's misreports.
 - **Seed 76 is probably the checker's:** `block 5, 87 packets: tampered reroute 1 at ids`, with a stray 0.5 s later that
   names the same connection and hop. Strays are judged first and took the earliest packet that fitted, which could be
@@ -184,6 +187,6 @@ kill, and no block went 2 s with neither verdict nor warning. Other tenants' slo
 ### Not run on separate machines
 
 The provider refused 13 machines, and ten minutes later 12 small ones. So neither commit has met a real power loss, slow
-disks or a partition of a real network. The last runs that did are [those on 11 and 12 machines](fleet.md), before 0.1.0.
+disks or a partition of a real network. The last runs that had all three are [those on 11 and 12 machines](fleet.md), before 0.1.0.
 The verifier's replays and the ledger's rows have changed since, and only `simulate` has tested them against lost
 unsynced writes and stepped clocks.
