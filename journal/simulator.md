@@ -65,6 +65,10 @@ A seed takes about 0.2 s of one core.
 | Those 83 again | With every fix above | 26 |
 | Seeds 1 to 20,000 again | 0.1.0 | 30 |
 | Nine runs of 20,000 or 30,000 | While [those were mended](replays.md), with stricter checks | 4, 7, 5, 4, 4, 4, 1, 2, 1 |
+| **Seeds 300,001 to 320,000, run once** | 6f6e488, after the last fix | **0** |
+
+That last run had 371,323 faults, 60,346,059 packets and 347,236 tamperings. Readers were current again a median of 0.9 s after the
+last fault, and at worst 12.8 s. The runs before it suggest that about one seed in 20,000 to 50,000 would still fail.
 
 ## Where the checks were wrong
 
