@@ -157,7 +157,7 @@ bool Judge::decide_round(Case& round, Nanos read, size_t& room, std::vector<Verd
     mark_.last_time = whole(verdict->last_time, kMillisecond);
     if (verdicts.empty())
       verdicts.reserve(std::min(round.blocks.size() - round.decided, room / bytes_at_most(*verdict) + 1));
-    use_up(room, *verdict);
+    const size_t given = verdicts.size();
     verdicts.push_back(std::move(*verdict));
     if (verdicts.back().outcome == Outcome::kTampered) {
       if (block.notes->has_excuse() || sums_.guessed_since(round.start.run))
@@ -167,6 +167,7 @@ bool Judge::decide_round(Case& round, Nanos read, size_t& room, std::vector<Verd
       verdicts.back().reason = Reason::kNone;
       block.notes->decide(layout_, verdicts.back());
     }
+    for (const Verdict& each : verdicts | std::views::drop(given)) use_up(room, each);
   }
   round.carry->end();
   mark_.next_trace = std::max(mark_.next_trace, round.end.trace);
@@ -178,7 +179,6 @@ Verdict Judge::strays_beside(const Verdict& block) {
   return {.log = block.log,
           .flow = kStrayFlow,
           .block = mark_.next_stray_block++,
-
           .first_time = block.first_time,
           .last_time = block.last_time,
           .settings_version = settings_version_,
