@@ -24,7 +24,11 @@ constexpr Nanos kCrowdTimeForEachNode = 250 * kMicrosecond;  // A handshake's co
 }  // namespace
 
 Agent::Agent(Runtime& runtime, pb::NodeSpec self, std::vector<std::string> ledgers, AgentHooks hooks)
-    : runtime_(runtime), self_(std::move(self)), ledgers_(std::move(ledgers)), hooks_(std::move(hooks)) {}
+    : runtime_(runtime),
+      self_(std::move(self)),
+      ledgers_(std::move(ledgers)),
+      hooks_(std::move(hooks)),
+      life_(is_end_of_chain(self_.role()) ? runtime.random() | 1 : 0) {}
 
 void Agent::start(const std::string& cache) {
   if (!cache.empty()) {
@@ -47,6 +51,7 @@ void Agent::sync() {
   request.set_revision(directory_.revision());
   request.set_at_once(failures_ > 0);
   request.set_first(!answered_);
+  if (synced_at_ == kLongAgo) request.set_life(life_);
   if (hooks_.report) hooks_.report(*request.mutable_report());
   const Nanos timeout = request.at_once() ? patience() : sync_hold(self_.role()) + kAnswerMargin;
   call<pb::SyncUpdate>(runtime_, replica_, kSync, request, timeout,

@@ -67,6 +67,7 @@ class Agent {
   const pb::NodeSpec self_;
   const std::vector<std::string> ledgers_;
   const AgentHooks hooks_;
+  const uint64_t life_;
   Directory directory_;
   std::map<uint32_t, pb::Chain> lingering_;  // By VNI.
   std::string replica_;

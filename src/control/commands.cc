@@ -154,6 +154,18 @@ Status decide(Edit edit, const Command::Decisions& decisions) {
   return {};
 }
 
+Status note_starts(ClusterState& state, const Command::Starts& starts) {
+  for (const Command::Starts::Start& start : starts.taps()) {
+    const pb::NodeRecord* old = state.node(start.node());
+    if (old == nullptr || old->life() == start.life()) continue;
+    pb::NodeRecord node = *old;
+    if (node.life() != 0) node.set_chains_at_restart(state.chains().size());
+    node.set_life(start.life());
+    state.put(std::move(node));
+  }
+  return {};
+}
+
 Status dispatch(Edit edit) {
   const Command& command = edit.command;
   if (command.format() != kFormat || command.entropy().size() != Key::kSize) {
@@ -188,6 +200,8 @@ Status dispatch(Edit edit) {
       return remove_node(edit.state, command.remove_node());
     case Command::kDecisions:
       return decide(edit, command.decisions());
+    case Command::kStarts:
+      return note_starts(edit.state, command.starts());
     case Command::ACTION_NOT_SET:
       break;
   }
@@ -206,8 +220,9 @@ void stamp(pb::ControlCommand& command, Nanos wall, const std::function<uint64_t
 }
 
 pb::ControlResult execute(ClusterState& state, const pb::ControlCommand& command) {
-  // Decisions and registrations are too many to remember, and a repeat of one changes nothing.
-  const bool may_repeat = !command.has_decisions() && command.apply().nodes().empty();
+  // Decisions, starts and registrations are too many to remember, and a repeat of one changes nothing.
+  const bool may_repeat =
+      !command.has_decisions() && !command.has_starts() && command.apply().nodes().empty();
   if (const pb::ControlResult* first = may_repeat ? state.answer_to(command.id()) : nullptr) return *first;
 
   pb::ControlResult result;

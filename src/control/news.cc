@@ -19,7 +19,7 @@ uint64_t changed_for_tap(const pb::ChainRecord& record, const std::string& tap) 
   return joining_taps(record).contains(tap) ? record.changed_at() : 0;
 }
 
-pb::ChainRecord view_for(pb::ChainRecord record, const pb::NodeSpec& node) {
+pb::ChainRecord view_for(pb::ChainRecord record, const pb::NodeSpec& node, ChainId chains_at_restart) {
   if (node.role() == pb::NodeSpec::GATEWAY) {
     record.mutable_chain()->clear_key();
     return record;
@@ -28,6 +28,7 @@ pb::ChainRecord view_for(pb::ChainRecord record, const pb::NodeSpec& node) {
     record.mutable_next()->set_key(record.chain().key());
     record.mutable_chain()->Swap(record.mutable_next());
   }
+  record.mutable_chain()->set_remembered(record.chain().id() <= chains_at_restart);
   record.clear_next();
   record.clear_history();
   return record;
@@ -36,13 +37,16 @@ pb::ChainRecord view_for(pb::ChainRecord record, const pb::NodeSpec& node) {
 // Pages end at a chain's revision, and no two records share one, so the next page begins right after it.
 void add_page(const ClusterState& state, const Changes& changes, uint64_t since, const pb::NodeSpec& node,
               pb::SyncUpdate& update) {
+  const pb::NodeRecord* known = state.node(node.name());
+  const ChainId chains_at_restart = known == nullptr ? 0 : known->chains_at_restart();
   size_t bytes = 0;
   for (auto next = changes.upper_bound(since); next != changes.end(); ++next) {
     if (bytes >= kPageBytes) {
       update.set_revision(std::prev(next)->first);
       return update.set_more(true);
     }
-    const pb::ChainRecord& record = *update.add_chains() = view_for(*state.chain(next->second), node);
+    const pb::ChainRecord& record = *update.add_chains() =
+        view_for(*state.chain(next->second), node, chains_at_restart);
     bytes += record.ByteSizeLong();
   }
 }

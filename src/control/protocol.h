@@ -21,6 +21,12 @@ inline bool is_tap(pb::NodeSpec::Role role) {
   return role == pb::NodeSpec::TAGGER || role == pb::NodeSpec::WITNESS || role == pb::NodeSpec::EXIT;
 }
 
+// A log lost at either end needs a record of its own, so group 0 notes each start of these taps before it
+// tells them of any chain. Their own disks cannot be trusted to remember.
+inline bool is_end_of_chain(pb::NodeSpec::Role role) {
+  return role == pb::NodeSpec::TAGGER || role == pb::NodeSpec::EXIT;
+}
+
 // Ledger nodes and gateways are few, and must not act on an old view. The many others use any replica.
 inline bool syncs_with_leader(pb::NodeSpec::Role role) {
   return role == pb::NodeSpec::LEDGER || role == pb::NodeSpec::GATEWAY;

@@ -18,6 +18,15 @@ bool same_spec(const pb::NodeSpec& a, const pb::NodeSpec& b) {
          a.packet_address() == b.packet_address() && a.capacity_pps() == b.capacity_pps();
 }
 
+// The node is sent back here, by when this replica has most likely applied the command.
+Result<pb::SyncUpdate> ask_again_after(const Result<pb::ControlResult>& result) {
+  if (!result) return result.error();
+  pb::SyncUpdate again;
+  again.set_redirected(true);
+  again.set_ask_again(true);
+  return again;
+}
+
 }  // namespace
 
 SyncServer::SyncServer(Runtime& runtime, raft::Host& host, Client& client, Roster& roster, raft::Address self)
@@ -45,6 +54,10 @@ void SyncServer::on_sync(pb::SyncRequest request, Answer answer) {
     return answer(fail(Code::kConflict, "another process has since registered as '{}', at {}", node.name(),
                        known->spec().rpc_address()));
   }
+  if (request.life() != 0 && request.life() != known->life()) {
+    starting_[node.name()] = {request.life(), std::move(answer)};
+    return note_starts();
+  }
   roster_.hear(*state, request, runtime_.now());
   if (node.role() == pb::NodeSpec::VERIFIER || state->work(node.name()).awaited_by > 0)
     relay_.pass_on(request);
@@ -58,17 +71,29 @@ void SyncServer::on_sync(pb::SyncRequest request, Answer answer) {
              });
 }
 
-// The node is then sent back here, by when this replica has most likely applied its registration.
 void SyncServer::register_node(const pb::SyncRequest& request, Answer answer) {
   pb::ControlCommand command;
   *command.mutable_apply()->add_nodes() = request.node();
   client_.submit(std::move(command), [answer = std::move(answer)](const Result<pb::ControlResult>& result) {
-    if (!result) return answer(result.error());
-    pb::SyncUpdate again;
-    again.set_redirected(true);
-    again.set_ask_again(true);
-    answer(again);
+    answer(ask_again_after(result));
   });
+}
+
+// One command at a time, so that a whole fleet's start takes few.
+void SyncServer::note_starts() {
+  if (starting_.empty() || std::exchange(noting_starts_, true)) return;
+  pb::ControlCommand command;
+  for (const auto& [node, start] : starting_) {
+    pb::ControlCommand::Starts::Start& tap = *command.mutable_starts()->add_taps();
+    tap.set_node(node);
+    tap.set_life(start.life);
+  }
+  client_.submit(std::move(command),
+                 [this, noted = std::exchange(starting_, {})](const Result<pb::ControlResult>& result) {
+                   noting_starts_ = false;
+                   for (const auto& [node, start] : noted) start.answer(ask_again_after(result));
+                   note_starts();
+                 });
 }
 
 void SyncServer::answer_or_hold(const pb::SyncRequest& request, Answer answer) {

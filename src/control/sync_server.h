@@ -26,9 +26,14 @@ class SyncServer {
     Nanos deadline = 0;
     Answer answer;
   };
+  struct Starting {
+    uint64_t life = 0;
+    Answer answer;
+  };
 
   void on_sync(pb::SyncRequest request, Answer answer);
   void register_node(const pb::SyncRequest& request, Answer answer);
+  void note_starts();
   void answer_or_hold(const pb::SyncRequest& request, Answer answer);
   bool serves(pb::NodeSpec::Role role) const;
   pb::SyncUpdate redirect(pb::NodeSpec::Role role) const;
@@ -50,7 +55,9 @@ class SyncServer {
   HeartbeatRelay relay_;
   std::unordered_map<std::string, Held> held_;  // At most one for each known node.
   std::set<std::pair<Nanos, std::string>> by_deadline_;
-  std::set<std::string> watching_all_;  // Gateways and ledger nodes among those held.
+  std::set<std::string> watching_all_;        // Gateways and ledger nodes among those held.
+  std::map<std::string, Starting> starting_;  // By node, for the next command.
+  bool noting_starts_ = false;
 
   // Of this replica, as of the last tick.
   raft::Address leader_;

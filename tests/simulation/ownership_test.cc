@@ -8,14 +8,9 @@ namespace cw::cluster_sim {
 namespace {
 
 // Whole clusters, with one scripted fault each. The tests watch the first chain.
-class Ownership : public testing::TestWithParam<int> {
+class FirstChain : public testing::TestWithParam<int> {
  protected:
-  Ownership() {
-    spdlog::set_level(spdlog::level::err);
-    world_.run_for(15 * kSecond);
-    cluster_.send_traffic(5 * kSecond);
-    world_.run_for(2 * kSecond);
-  }
+  FirstChain() { spdlog::set_level(spdlog::level::err); }
 
   const pb::ChainRecord& record() { return *cluster_.state()->chain(1); }
   lab::SimPath& path() { return cluster_.chains().front().path; }
@@ -45,6 +40,15 @@ class Ownership : public testing::TestWithParam<int> {
 
   Cluster cluster_{static_cast<uint64_t>(GetParam())};
   sim::World& world_ = cluster_.world();
+};
+
+class Ownership : public FirstChain {
+ protected:
+  Ownership() {
+    world_.run_for(15 * kSecond);
+    cluster_.send_traffic(5 * kSecond);
+    world_.run_for(2 * kSecond);
+  }
 };
 
 TEST_P(Ownership, RemovedChainRetiresPromptlyAndWhole) {
@@ -100,7 +104,35 @@ TEST_P(Ownership, ChainWhoseTapsAreDeadMovesAtMostOnce) {
   EXPECT_LE(record().assignment() - assignment, 1);
 }
 
+TEST_P(Ownership, FirstStartOfATaggerLeavesNoRecord) {
+  EXPECT_THAT(verdicts(), testing::Each(testing::Field(&Verdict::open_ended, false)));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Ownership, testing::Range(1, 4));
+
+using NewChain = FirstChain;
+
+TEST_P(NewChain, HasARecordOfTheBlocksThatItsTaggerLostWithItsDiskBeforeAnyVerifierRead) {
+  for (Cluster::Node* node : cluster_.nodes_in(pb::NodeSpec::VERIFIER)) node->process->kill();
+  world_.run_for(5 * kSecond);
+  cluster_.send_traffic(3 * kSecond);
+  world_.run_for(3 * kSecond);
+  const Nanos lost_at = path().tap(0).wall();
+  path().tap(0).kill();
+  for (Cluster::Node* node : cluster_.nodes_in(pb::NodeSpec::TAGGER)) node->cache.clear();
+  path().tap(0).start();
+  world_.run_for(kSecond);
+  for (Cluster::Node* node : cluster_.nodes_in(pb::NodeSpec::VERIFIER)) node->process->start();
+  world_.run_for(15 * kSecond);
+
+  const std::vector<Verdict> saved = verdicts();
+  ASSERT_FALSE(saved.empty());
+  EXPECT_TRUE(saved.front().open_ended);
+  EXPECT_EQ(saved.front().reason, Reason::kTaggerRestarted);
+  EXPECT_GE(saved.front().last_time, lost_at);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, NewChain, testing::Range(1, 4));
 
 }  // namespace
 }  // namespace cw::cluster_sim
