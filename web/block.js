@@ -4,6 +4,7 @@ import {html, note, pill, svg} from './dom.js';
 import {count, finding, flowName, moment, reason} from './format.js';
 
 const [WIDTH, HEIGHT, LEFT, TOP, BOTTOM] = [460, 112, 44, 8, 20];
+const PROOF = "The taps' logs prove the finding. A match below only confirms what the tagger sent.";
 
 export function describeBlock(verdict) {
   const openEnded = verdict.range[1] === null;
@@ -55,7 +56,7 @@ function scatter(title, values, range) {
   );
 }
 
-export function plotTiming({carriers, needed_bits: needed, period_us: period}) {
+export function plotTiming({carriers, needed_bits: needed, period_us: period}, {verdict}) {
   if (carriers.length === 0) return [note('No packet followed this block in time to carry its MAC.')];
   const gaps = carriers.map(({gap_us}) => gap_us / 1000);
   const bits = carriers.map((carrier) => carrier.bits);
@@ -63,6 +64,7 @@ export function plotTiming({carriers, needed_bits: needed, period_us: period}) {
   const half = Math.ceil(Math.max(period / 2, 1, ...errors.map(Math.abs)));
   const bitRange = [Math.floor(Math.min(0, ...bits)), Math.ceil(Math.max(needed + 8, ...bits))];
   return [
+    ...(verdict === 'tampered' ? [note(PROOF)] : []),
     ...scatter('Gap before each carrier, ms', gaps, [0, Math.ceil(Math.max(1, ...gaps))]),
     ...scatter('Distance from the phase that the MAC gives, µs', errors, [-half, half]),
     ...plot('Evidence for the MAC, bits', bits, bitRange, (x, y) => [

@@ -158,7 +158,7 @@ export class ChainView {
     this.#changed = true;
     show(byId('block'), describeBlock(verdict));
     const plots = await getOfChain(this.#chain, `verdicts/${verdict.sequence}/timing`).then(
-      plotTiming,
+      (timing) => plotTiming(timing, verdict),
       (error) => [html('h3', {}, 'Timing'), note(`No plot: ${error.message}.`)],
     );
     if (!this.#closed && this.#chosen === verdict) show(byId('block'), describeBlock(verdict), plots);

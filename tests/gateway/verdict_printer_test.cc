@@ -11,11 +11,29 @@ using testing::HasSubstr;
 TEST(VerdictPrinter, ShowsConsecutiveTamperedBlocksAsOneIncident) {
   VerdictPrinter printer("web", {});
   EXPECT_EQ(printer.add(tampered(2, 41), 0), "");
-  EXPECT_THAT(printer.add(clean(3, 41), 0), HasSubstr("clean"));
-  EXPECT_EQ(printer.add(tampered(2, 42), 0), "");
+  EXPECT_EQ(printer.add(clean(3, 41), 0), "");
+  EXPECT_THAT(printer.add(tampered(2, 42), 0), HasSubstr("clean"));
   const std::string lines = printer.add(clean(2, 43), 0);
   EXPECT_THAT(lines, HasSubstr("blocks 41-42, 50 packets: tampered drop 4 at firewall>ids"));
   EXPECT_EQ(std::ranges::count(lines, '\n'), 2);
+}
+
+TEST(VerdictPrinter, ListsIncidentsInTheOrderOfTheirLastBlocks) {
+  VerdictPrinter printer("web", {});
+  std::string lines;
+  for (const Verdict& verdict :
+       {tampered(2, 7), tampered(3, 20), tampered(4, 30), tampered(3, 21), tampered(3, 25)})
+    lines += printer.add(verdict, 0);
+  EXPECT_THAT(lines + printer.finish(),
+              testing::ContainsRegex("block 7,.*block 30,.*blocks 20-21,.*block 25,"));
+}
+
+TEST(VerdictPrinter, AFlowThatEndsTamperedHoldsUpABoundedNumberOfLines) {
+  VerdictPrinter printer("web", {});
+  std::string lines = printer.add(tampered(2, 7), 0);
+  for (uint64_t block = 0; block < 100'000; ++block) lines += printer.add(clean(3, block), 0);
+  EXPECT_EQ(std::ranges::count(lines, '\n'), 100'001);
+  EXPECT_THAT(lines.substr(0, lines.find('\n')), HasSubstr("block 7,"));
 }
 
 TEST(VerdictPrinter, AGapBeginsANewIncident) {

@@ -54,6 +54,26 @@ class Commands(unittest.TestCase):
         self.assertIn("pool", [flow["type"] for flow in objects(run("flows", "calls", "--json").stdout)])
         self.assertEqual(run("flows", ODD_NAME).returncode, 0)
 
+    def test_a_killed_follower_of_incidents_resumes_from_its_cursor_file(self) -> None:
+        tampered("calls", "drop")
+        with tempfile.TemporaryDirectory() as folder:
+            out, place = Path(folder, "out"), Path(folder, "place")
+            words = ["incidents", "--all", "--json", "--type=settings_changed", f"--cursor-file={place}"]
+            everything = run(*words[:-1]).stdout
+            self.assertTrue(everything)
+            with out.open("w") as stdout:
+                follower = subprocess.Popen([PROGRAM, *words, "--follow"], env=ENVIRONMENT, stdout=stdout)
+            try:
+                wait_for("a saved place", place.exists)
+                wait_for("the end", lambda: not run(*words[:-1], "--cursor", place.read_text().strip()).stdout)
+            finally:
+                follower.kill()
+                follower.wait()
+            self.assertEqual(out.read_text() + run(*words).stdout, everything)
+            again = run(*words)
+            self.assertEqual(again.stdout, "")
+            self.assertIn("no incidents match", again.stderr)
+
     def test_mistakes_are_named(self) -> None:
         for arguments, words in [
             ("nowhere", "no chain named 'nowhere'"),

@@ -1,6 +1,7 @@
 #include "cli/commands.h"
 #include "cli/tenant/commands.h"
 #include "cli/tenant/reader.h"
+#include "io/files.h"
 #include "ledger/protocol.h"
 
 namespace cw::cli {
@@ -15,6 +16,7 @@ constexpr size_t kMaxRemembered = 10'000;
 struct Options {
   GatewayOptions gateway;
   QueryFlags flags;
+  std::string cursor_file;
   bool all = false;
   bool follow = false;
   bool json = false;
@@ -75,33 +77,75 @@ class IncidentPrinter {
   std::map<std::string, Seen> seen_;
 };
 
-Result<int> list_incidents(const Options& options) {
-  auto api = ApiReader::open(options.gateway);
-  if (!api) return api.error();
-  http::Fields query = options.flags.fields();
-  if (!options.all && !query.contains("since") && !query.contains("cursor"))
-    query.try_emplace("last", kDefaultLast);
-  query["limit"] = std::to_string(ledger::kMaxReadIncidents);
-  IncidentPrinter printer(options.json);
-  if (options.follow) {
-    return api
-        ->follow("/v1/incidents", query,
-                 [&](const Json& line) {
-                   line.contains("status")
-                       ? printer.pass_time(line.at("status").at("elapsed_ms").get<Nanos>() * kMillisecond)
-                       : printer.add(line);
-                   return Status();
-                 })
-        .error();
+// Keeps a reader's place between runs. With no path it keeps nothing.
+class CursorFile {
+ public:
+  explicit CursorFile(std::string path) : path_(std::move(path)) {}
+
+  // Makes `query` begin at the saved place, if there is one.
+  Status resume(http::Fields& query) {
+    if (path_.empty()) return {};
+    auto text = io::read_trimmed(path_);
+    if (!text) return text.error().code == Code::kNotFound ? Status() : text.error();
+    query["cursor"] = saved_ = std::move(*text);
+    query.erase("last");
+    return {};
   }
-  const auto last = api->get_all("/v1/incidents", query, [&](const Json& page) {
+
+  // The output goes first, so that a crash may repeat an incident but never loses one.
+  Status save(const std::string& cursor) {
+    if (path_.empty() || cursor == saved_) return {};
+    if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
+      return fail(Code::kIo, "cannot write the output, so {} stays as it was", path_);
+    saved_ = cursor;
+    return io::write_file(path_, cursor + '\n');
+  }
+
+ private:
+  std::string path_;
+  std::string saved_;
+};
+
+Status follow(ApiReader& api, const http::Fields& query, IncidentPrinter& printer, CursorFile& place) {
+  return api.follow("/v1/incidents", query, [&](const Json& line) {
+    if (!line.contains("status")) {
+      printer.add(line);
+      return Status();
+    }
+    const Json& status = line.at("status");
+    printer.pass_time(status.at("elapsed_ms").get<Nanos>() * kMillisecond);
+    return status.contains("cursor") ? place.save(text_at(status, "cursor")) : Status();
+  });
+}
+
+Status list(ApiReader& api, const http::Fields& query, IncidentPrinter& printer, CursorFile& place) {
+  size_t count = 0;
+  const auto last = api.get_all("/v1/incidents", query, [&](const Json& page) {
     for (const Json& incident : page.at("incidents")) printer.add(incident);
+    count += page.at("incidents").size();
     return Status();
   });
   printer.finish();
   if (!last) return last.error();
+  if (count == 0) fmt::print(stderr, "no incidents match\n");
   ApiReader::tell_freshness(*last);
-  fmt::print(stderr, "resume with --cursor {}\n", last->value("cursor", ""));
+  const std::string cursor = last->value("cursor", "");
+  fmt::print(stderr, "resume with --cursor {}\n", cursor);
+  return place.save(cursor);
+}
+
+Result<int> list_incidents(const Options& options) {
+  auto api = ApiReader::open(options.gateway);
+  if (!api) return api.error();
+  http::Fields query = options.flags.fields();
+  CursorFile place(options.cursor_file);
+  if (Status resumed = place.resume(query); !resumed) return resumed.error();
+  if (!options.all && !query.contains("since") && !query.contains("cursor"))
+    query.try_emplace("last", kDefaultLast);
+  query["limit"] = std::to_string(ledger::kMaxReadIncidents);
+  IncidentPrinter printer(options.json);
+  const Status done = (options.follow ? follow : list)(*api, query, printer, place);
+  if (!done) return done.error();
   return 0;
 }
 
@@ -117,7 +161,12 @@ void add_incidents(CLI::App& app) {
   command.add_flag("--all", options->all, "Begin with the first incident")->excludes(last);
   options->flags.add(command, "--since", "Only incidents since then: 5m, or an RFC 3339 time")
       ->type_name("WHEN");
-  options->flags.add(command, "--cursor", "Resume from where an earlier run ended");
+  CLI::Option* cursor = options->flags.add(command, "--cursor", "Resume from where an earlier run ended");
+  command
+      .add_option("--cursor-file", options->cursor_file,
+                  "Keep the place in this file, and resume from it if it exists")
+      ->type_name("FILE")
+      ->excludes(cursor);
   options->flags.add(command, "--chain", "Only this chain")->type_name("NAME");
   options->flags.add(command, "--type",
                      "Only these, with commas: tampering, drop, coverage_lost, settings_changed");

@@ -160,7 +160,7 @@ void add_observe(CLI::App& app) {
   CLI::Option* last =
       command.add_option("--last", options->last, "Begin with the last N matches (default 20)")
           ->type_name("N")
-          ->check(CLI::NonNegativeNumber);
+          ->check(CLI::Range(int64_t{0}, INT64_MAX).description(""));
   command.add_flag("--all", options->all, "Begin with the first verdict")->excludes(last);
   options->flags.add(command, "--since", "Only blocks since then: 5m, or an RFC 3339 time")
       ->type_name("WHEN");

@@ -11,7 +11,7 @@ namespace {
 
 constexpr Nanos kOverAfter = 4 * kSecond;  // With no further block.
 constexpr Nanos kShowEvery = 10 * kSecond;
-constexpr size_t kMaxOpenIncidents = 100'000;
+constexpr size_t kMaxHeld = 100'000;  // Open incidents, or lines behind one.
 
 void add_findings(const std::vector<Finding>& more, std::vector<Finding>& all) {
   for (Finding finding : more) {
@@ -33,8 +33,10 @@ void add_findings(const std::vector<Finding>& more, std::vector<Finding>& all) {
 
 std::string VerdictPrinter::add(const Verdict& verdict, Nanos now) {
   const bool tampered = verdict.outcome == Outcome::kTampered;
-  std::string lines = open_.size() >= kMaxOpenIncidents ? finish() : "";
-  if (const auto open = open_.find({verdict.log, verdict.flow}); open != open_.end()) {
+  const FlowKey flow = {verdict.log, verdict.flow};
+  std::string lines = options_.live && open_.size() >= kMaxHeld ? finish() : "";
+  ++place_;
+  if (const auto open = open_.find(flow); open != open_.end()) {
     Incident& incident = open->second;
     if (tampered && verdict.block == incident.sum.block + 1) {
       incident.sum.block = verdict.block;
@@ -43,14 +45,46 @@ std::string VerdictPrinter::add(const Verdict& verdict, Nanos now) {
       add_findings(verdict.findings, incident.sum.findings);
       incident.shown = false;
       incident.grew_at = now;
-      return lines;
+      if (held_.erase(std::exchange(incident.place, place_)) != 0) held_[place_] = flow;
+      return lines + release(kMaxHeld);
     }
-    lines += show(incident);
-    open_.erase(open);
+    lines += close(flow);
   }
-  if (!tampered) return lines + format_line(chain_, verdict, options_.colour) + '\n';
-  Incident& incident = open_[{verdict.log, verdict.flow}] = {verdict, verdict.block, false, now, now};
-  return options_.live ? lines + show(incident) : lines;
+  if (!tampered) {
+    lines += put(place_, format_line(chain_, verdict, options_.colour) + '\n');
+  } else if (Incident& incident = open_[flow] = {verdict, verdict.block, false, now, now, place_};
+             options_.live) {
+    lines += show(incident);
+  } else {
+    held_[place_] = flow;
+  }
+  return lines + release(kMaxHeld);
+}
+
+// Returns the line if it is due at once.
+std::string VerdictPrinter::put(uint64_t place, std::string line) {
+  if (options_.live) return line;
+  held_[place] = std::move(line);
+  return "";
+}
+
+std::string VerdictPrinter::close(FlowKey flow) {
+  Incident incident = std::move(open_.extract(flow).mapped());
+  return put(incident.place, show(incident));
+}
+
+// The lines before the first open incident. Ends incidents that hold up more than `most_held` lines.
+std::string VerdictPrinter::release(size_t most_held) {
+  std::string lines;
+  for (; !held_.empty(); held_.erase(held_.begin())) {
+    const Line& line = held_.begin()->second;
+    if (const FlowKey* flow = std::get_if<FlowKey>(&line)) {
+      if (held_.size() <= most_held) break;
+      close(*flow);
+    }
+    lines += std::get<std::string>(line);
+  }
+  return lines;
 }
 
 std::string VerdictPrinter::pass_time(Nanos now) {
@@ -65,11 +99,8 @@ std::string VerdictPrinter::pass_time(Nanos now) {
 }
 
 std::string VerdictPrinter::finish() {
-  std::multimap<Nanos, std::string> by_time;
-  for (auto& [flow, incident] : std::exchange(open_, {}))
-    by_time.emplace(incident.sum.last_time, show(incident));
-  std::string lines;
-  for (const auto& [time, line] : by_time) lines += line;
+  std::string lines = release(0);
+  while (!open_.empty()) lines += close(open_.begin()->first);
   return lines;
 }
 

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <map>
+#include <variant>
 
 #include "base/verdict_text.h"
 
 namespace cw::cli {
 
-// Turns verdicts into compact lines, in which a flow's consecutive tampered blocks are one incident.
+// Turns verdicts into compact lines, in which a flow's consecutive tampered blocks are one incident. Unless
+// live, an incident stands where its last block did, so later lines wait until it is known to be over.
 class VerdictPrinter {
  public:
   struct Options {
@@ -28,13 +30,22 @@ class VerdictPrinter {
     bool shown = false;
     Nanos shown_at = 0;
     Nanos grew_at = 0;
+    uint64_t place = 0;  // Of its last block.
   };
 
+  using FlowKey = std::pair<LogId, uint64_t>;
+  using Line = std::variant<std::string, FlowKey>;  // Final, or that of an open incident.
+
   std::string show(Incident& incident) const;
+  std::string put(uint64_t place, std::string line);
+  std::string close(FlowKey flow);
+  std::string release(size_t most_held);
 
   std::string chain_;
   Options options_;
-  std::map<std::pair<LogId, uint64_t>, Incident> open_;
+  std::map<FlowKey, Incident> open_;
+  std::map<uint64_t, Line> held_;  // By place. Empty if live.
+  uint64_t place_ = 0;
 };
 
 }  // namespace cw::cli
