@@ -32,6 +32,7 @@ struct Fleet {
   Schedule schedule{.length = 300 * kSecond, .lead_in = 5 * kSecond};
   size_t big_hosts = 0;
   size_t big_share = 8;
+  size_t big_servers = 0;
   KillPlan kills;
   bool audit = false;
   bool agents_only = false;
@@ -70,9 +71,11 @@ void add_plan_flags(CLI::App& command, Fleet& fleet) {
   add_duration(command, "--down-for", fleet.kills.down_for, "How long each of those stays down");
   command.add_option("--big-hosts", fleet.big_hosts,
                      "How many of the hosts after the control hosts are larger than the rest");
-  command.add_option("--big-share", fleet.big_share, "Each of those gets this many times the load")
+  command.add_option("--big-share", fleet.big_share, "Each server on those gets this many times the load")
       ->check(CLI::Range(1, 1000))
       ->capture_default_str();
+  command.add_option("--big-servers", fleet.big_servers, "Servers on each of those, if not --servers")
+      ->check(CLI::Range(1, 2000));
   command.add_option("--first-port", fleet.shape.first_port, "Each host's ports count up from here")
       ->check(CLI::Range(1, 65'535))
       ->capture_default_str();
@@ -109,8 +112,10 @@ Result<Plan> plan_of(Fleet& fleet) {
     fleet.workload.chains = std::max(1.0, fleet.workload.rate / kReferenceChainRate);
   fleet.shape.servers_per_host = std::max<size_t>(1, fleet.shape.servers_per_host);
   const size_t big_end = std::min(fleet.shape.hosts.size(), fleet.shape.control_hosts + fleet.big_hosts);
-  for (size_t i = fleet.shape.control_hosts; i < big_end; ++i)
+  for (size_t i = fleet.shape.control_hosts; i < big_end; ++i) {
     fleet.shape.weights[fleet.shape.hosts[i]] = fleet.big_share;
+    if (fleet.big_servers > 0) fleet.shape.servers[fleet.shape.hosts[i]] = fleet.big_servers;
+  }
   return make_plan(fleet.shape, fleet.workload, fleet.data_dir);
 }
 

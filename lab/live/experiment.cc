@@ -14,13 +14,13 @@ constexpr Nanos kPollEvery = 50 * kMillisecond;
 constexpr Nanos kLeastWait = 2500 * kMillisecond;
 
 // As many as the station's rate calls for, within half of the machine.
-size_t threads_for(const Plan& plan, const StationSettings& station) {
+size_t threads_for(const Plan& plan, const StationSettings& station, const std::string& host) {
   constexpr double kRatePerThread = 12'000;
   constexpr double kRateForSourceThread = 200'000;  // Messages, which cost most, level off before this.
   if (plan.workload.station_threads > 0) return plan.workload.station_threads;
   double rate = 0;
   for (const Route& route : station.routes) rate += route.rate;
-  const size_t room = std::max<size_t>(1, usable_cores() / 2 / plan.shape.servers_per_host);
+  const size_t room = std::max<size_t>(1, usable_cores() / 2 / plan.shape.servers_on(host));
   return std::min({room, rate < kRateForSourceThread ? size_t{4} : size_t{5},
                    static_cast<size_t>(rate / kRatePerThread) + 1});
 }
@@ -52,7 +52,7 @@ Status Experiment::add_host(const Plan& plan, const std::string& host, const Cli
     if (!reader) return reader.error();
     if (filter) reader->client = filter(std::move(reader->client));
     const StationRunner::Options options{server.listen, server.station_port, plan.workload.tick,
-                                         plan.workload.source_tick, threads_for(plan, *settings)};
+                                         plan.workload.source_tick, threads_for(plan, *settings, host)};
     if (Status added = add_station(std::move(*settings), options, std::move(*reader)); !added) return added;
     parts_.back().tagger_cache = plan.settings.data.cache(plan.settings.nodes[server.taps.front()].name);
   }

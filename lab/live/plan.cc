@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <queue>
+#include <ranges>
 
 #include "base/text.h"
 #include "io/free_ports.h"
@@ -71,6 +72,16 @@ class Builder {
   std::vector<int> next_ports_;
 };
 
+// The first server of every host, then the second of each, and so on.
+std::vector<size_t> across_hosts(const Plan& plan) {
+  std::map<std::string_view, size_t> seen;
+  std::multimap<size_t, size_t> by_place;
+  for (size_t server = 0; server < plan.servers.size(); ++server)
+    by_place.emplace(seen[plan.servers[server].host]++, server);
+  const auto servers = std::views::values(by_place);
+  return {servers.begin(), servers.end()};
+}
+
 // Gives each chain, busiest first, to the server that is then least loaded for its weight. Every chain counts
 // for something, so that idle ones are spread too.
 void place_chains(Plan& plan) {
@@ -80,12 +91,11 @@ void place_chains(Plan& plan) {
       workload.rates.empty()
           ? chain_rates(workload.chains, workload.rate, workload.seed, workload.max_chain_rate)
           : workload.rates;
-  const size_t per_host = plan.shape.servers_per_host;
-  const size_t hosts = plan.servers.size() / per_host;
-  using Load = std::pair<double, size_t>;  // The second counts across hosts first.
+  const std::vector<size_t> turns = across_hosts(plan);
+  using Load = std::pair<double, size_t>;  // The second is a place in `turns`.
   std::map<double, std::priority_queue<Load, std::vector<Load>, std::greater<>>> by_weight;
   for (size_t turn = 0; turn < plan.servers.size(); ++turn) {
-    const auto weight = plan.shape.weights.find(plan.servers[turn % hosts * per_host].host);
+    const auto weight = plan.shape.weights.find(plan.servers[turns[turn]].host);
     by_weight[weight == plan.shape.weights.end() ? 1 : weight->second].emplace(0, turn);
   }
   for (const double rate : rates) {
@@ -100,8 +110,16 @@ void place_chains(Plan& plan) {
     plan.chains.push_back(
         {.name = vni <= workload.names.size() ? workload.names[vni - 1] : fmt::format("chain-{}", vni),
          .route = {.vni = vni, .rate = rate, .seed = scramble(workload.seed, vni)},
-         .servers = std::vector(taps_of(plan), turn % hosts * per_host + turn / hosts)});
+         .servers = std::vector(taps_of(plan), turns[turn])});
   }
+}
+
+// The server at the same place on the next host, or as near to it as that host's count allows.
+size_t on_next_host(const Plan& plan, size_t server) {
+  const std::string& host = plan.servers[server].host;
+  const size_t first = std::ranges::find(plan.servers, host, &ServerPlan::host) - plan.servers.begin();
+  const size_t next = (first + plan.shape.servers_on(host)) % plan.servers.size();
+  return next + (server - first) % plan.shape.servers_on(plan.servers[next].host);
 }
 
 // Spreads the slowest chains that are still fast enough to be covered; slower ones if those run out.
@@ -112,7 +130,7 @@ void spread_chains(Plan& plan) {
   for (ChainPlan& chain : std::span(plan.chains).subspan(end - count, count)) {
     chain.route.spread = true;
     for (size_t tap = 1; tap < chain.servers.size(); ++tap) {
-      chain.servers[tap] = (chain.servers[0] + tap * plan.shape.servers_per_host) % plan.servers.size();
+      chain.servers[tap] = on_next_host(plan, chain.servers[tap - 1]);
     }
   }
 }
@@ -191,7 +209,7 @@ Status add_nodes(Plan& plan) {
   Builder builder(plan);
   builder.add_control_nodes();
   for (size_t host = shape.control_hosts; host < shape.hosts.size(); ++host) {
-    for (size_t i = 0; i < shape.servers_per_host; ++i) builder.add_server(host);
+    for (size_t i = 0; i < shape.servers_on(shape.hosts[host]); ++i) builder.add_server(host);
   }
   if (builder.last_port() > kLastPort)
     return fail(Code::kInvalid, "the nodes' ports would pass {}", kLastPort);

@@ -12,7 +12,8 @@ namespace cw::lab {
 // The machines, and what runs on them.
 struct Shape {
   std::vector<std::string> hosts = {"127.0.0.1"};
-  std::map<std::string, double> weights;  // A host gets load in proportion to this, which is 1 unless given.
+  std::map<std::string, double> weights;  // Of each server of a host: its share of the load. 1 unless given.
+  std::map<std::string, size_t> servers;  // Of the hosts that do not have `servers_per_host`.
   size_t servers_per_host = 1;  // A server has a tagger, a witness for each function, an exit and a station.
   size_t pooled_verifiers = 0;  // If 0, each server has a verifier of its own.
   size_t ledgers = 5;
@@ -25,6 +26,10 @@ struct Shape {
 
   bool linked_witnesses = false;  // Each function is a process that links its witness.
   uint16_t first_port = 0;        // 0 picks ports that are free on this machine now.
+
+  size_t servers_on(const std::string& host) const {
+    return servers.contains(host) ? servers.at(host) : servers_per_host;
+  }
 };
 
 // The chains, and what befalls their packets.

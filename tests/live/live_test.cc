@@ -102,6 +102,22 @@ TEST(Plan, LoadsHostsByTheirWeights) {
   EXPECT_EQ(plan->busiest_server().second, 3000);
 }
 
+TEST(Plan, SpreadsChainsOverHostsWithUnequalNumbersOfServers) {
+  const Shape shape{
+      .hosts = {"a", "b", "c", "d", "e"}, .servers = {{"b", 7}}, .servers_per_host = 2, .first_port = 7000};
+  const auto plan = make_plan(shape, {.rates = std::vector<double>(15, 100), .spread_chains = 15}, "data");
+  ASSERT_TRUE(plan) << plan.error().message;
+  EXPECT_EQ(plan->servers.size(), 15);
+  std::set<size_t> homes;
+  for (const ChainPlan& chain : plan->chains) {
+    std::set<std::string> hosts;
+    for (const size_t server : chain.servers) hosts.insert(plan->servers[server].host);
+    EXPECT_EQ(hosts.size(), 5) << chain.name;
+    homes.insert(chain.servers[0]);
+  }
+  EXPECT_EQ(homes.size(), 15);
+}
+
 TEST(Plan, RefusesToSpreadOverTooFewHosts) {
   EXPECT_EQ(make_plan({}, {.spread_chains = 1}, "data").error().message,
             "a spread chain needs 5 hosts that run servers");
