@@ -114,11 +114,12 @@ std::shared_ptr<void> Fleet::boot_agent(Node& node) {
                             .on_chain_gone = [&self = *program](ChainId id) { self.packets.erase(id); },
                             .save = [&node](std::string cache) { node.cache = std::move(cache); }};
   if (node.spec.role() == Role::VERIFIER) {
-    hooks.report = [this, &self = *program](pb::NodeReport& report) {
+    hooks.report = [this, &node, &self = *program](pb::NodeReport& report) {
       const Nanos elapsed = world_.now() - std::exchange(self.counted_at, world_.now());
       for (const auto& [id, record] : self.agent->directory().chains()) {
         pb::NodeReport::ChainLoad& load = *report.add_loads();
         if (record.tagger_stopped()) report.add_finished(id);
+        if (!node.reaches_taps || !runs(record.chain().exit().node())) report.add_unreached(id);
         load.set_chain(id);
         load.set_packets(static_cast<uint64_t>(self.packets[id] += pps_[id] * elapsed / kSecond));
       }

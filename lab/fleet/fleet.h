@@ -55,6 +55,9 @@ class Fleet {
   // What the chain's verifier will report.
   void set_pps(ChainId chain, double pps) { pps_[chain] = pps; }
 
+  // A verifier reports the chains whose exit is down as unreached. After this call it reports all of its own.
+  void cut_from_taps(const std::string& verifier) { nodes_.at(verifier).reaches_taps = false; }
+
   // Each runs the world until the operator has an answer.
   Result<pb::ControlResult> submit(const pb::ControlCommand& command);
   Result<pb::ClusterStatus> status(const std::string& node = "");
@@ -73,6 +76,7 @@ class Fleet {
     sim::Process* process = nullptr;
     std::string cache;
     int chain_events = 0;
+    bool reaches_taps = true;
   };
 
   sim::Process& add_stopped(const pb::NodeSpec& spec);

@@ -32,6 +32,12 @@ std::span<const ChainId> unreached_by(const Verifier& verifier, const Roster& ro
   return roster.find(*verifier.name)->unreached;
 }
 
+// If not, it may have died with the verifier that had the chain before, and then no other would reach it.
+bool exit_heard_since_move(const pb::ChainRecord& record, const Roster& roster) {
+  const Roster::Entry* exit = roster.find(record.chain().exit().node());
+  return exit != nullptr && exit->revision >= record.revision();
+}
+
 pb::ControlCommand::Move move_of(ChainId chain, const Verifier& to, uint32_t group) {
   pb::ControlCommand::Move move;
   move.set_chain(chain);
@@ -190,6 +196,7 @@ Moves Balancer::rescue(const ClusterState& state, const Roster& roster, Verifier
     const size_t moves_before = moves.size();
     for (const ChainId id : unreached_by(owner, roster)) {
       if (rescued_at_.contains(id) || !owner.work->chains.contains(id)) continue;
+      if (!exit_heard_since_move(*state.chain(id), roster)) continue;
       pool.avoid(owner);
       const Verifier* to = pool.least_loaded();
       if (to == nullptr || moves.size() == kMaxBalancingMoves) break;

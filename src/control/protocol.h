@@ -32,7 +32,7 @@ inline bool syncs_with_leader(pb::NodeSpec::Role role) {
   return role == pb::NodeSpec::LEDGER || role == pb::NodeSpec::GATEWAY;
 }
 
-// How long a replica holds a sync that has no news. Nothing hangs on a tap's liveness, so taps poll slowly.
+// How long a replica holds a sync that has no news. Little hangs on a tap's liveness, so taps poll slowly.
 // For the other roles a sync is also a heartbeat.
 inline Nanos sync_hold(pb::NodeSpec::Role role) { return is_tap(role) ? 4 * kSecond : 400 * kMillisecond; }
 

@@ -59,8 +59,8 @@ void SyncServer::on_sync(pb::SyncRequest request, Answer answer) {
     return note_starts();
   }
   roster_.hear(*state, request, runtime_.now());
-  if (node.role() == pb::NodeSpec::VERIFIER || state->work(node.name()).awaited_by > 0)
-    relay_.pass_on(request);
+  const bool guides_placement = node.role() == pb::NodeSpec::VERIFIER || node.role() == pb::NodeSpec::EXIT;
+  if (guides_placement || state->work(node.name()).awaited_by > 0) relay_.pass_on(request);
   if (!request.first() || !syncs_with_leader(node.role())) return answer_or_hold(request, std::move(answer));
 
   // A process's first view must not come from a deposed leader: a ledger node erases the replicas that its

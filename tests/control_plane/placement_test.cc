@@ -156,6 +156,26 @@ TEST(Placement, VerifierAndLeaderLostTogetherAreRepairedWithinFiveSeconds) {
   }
 }
 
+TEST(Placement, ChainsOfALostServerMoveOnlyOnce) {
+  Started fleet({.servers = 6}, 30);
+  for (const std::string& node : fleet.nodes_on("server-0")) fleet.process(node).power_off();
+  fleet.world().run_for(60 * kSecond);
+  EXPECT_EQ(fleet.chains_on("verifier-0"), 0);
+  EXPECT_EQ(fleet.assignments(), 30 + 5);
+}
+
+TEST(Placement, HeirThatCannotReachLiveTapsLosesTheChain) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    Started fleet({.servers = 3}, 1, seed);
+    fleet.process("verifier-0").power_off();
+    ASSERT_LT(fleet.time_until_in_step(5 * kSecond), kForever);
+    const std::string heir = fleet.state()->chain(1)->verifier();
+    fleet.cut_from_taps(heir);
+    fleet.world().run_for(7 * kSecond);
+    EXPECT_EQ(fleet.chains_on(heir), 0) << "seed " << seed;
+  }
+}
+
 TEST(Balance, FullVerifierShedsAndTakesBackWhenTheLoadEnds) {
   Started fleet({}, 12);
   for (const ChainId id : {1, 4, 7, 10}) fleet.set_pps(id, 300'000);
