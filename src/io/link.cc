@@ -97,7 +97,7 @@ void Link::heard() {
 void Link::check(Nanos now, const NetRuntime::Options& limits) {
   const Nanos silence = now - last_heard_;
   if (!open()) {
-    if (silence > (connected() ? kHandshakeLimit : limits.silence_limit)) lose("connecting timed out");
+    if (silence > (connected() ? kHandshakeLimit : limits.connect_limit)) lose("connecting timed out");
     return;
   }
   // Only the caller closes a live link, so no request is lost to a close that crossed it.

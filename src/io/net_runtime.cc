@@ -51,7 +51,6 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
       Status listening = listener_.listen(options_.listen, std::bind_front(&TlsRuntime::accept, this));
       if (!listening) return listening;
     }
-    check_links();
     return {};
   }
 
@@ -112,6 +111,7 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
                                        static_cast<Link::Owner&>(*this), traffic_);
     links_.emplace(link.get(), link);
     traffic_.connections = links_.size();
+    check_soon(std::min(options_.connect_limit, options_.silence_limit) / 4);
     return *link;
   }
 
@@ -184,7 +184,20 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
     links.reserve(links_.size());
     for (const auto& [key, link] : links_) links.push_back(link);
     for (const auto& link : links) link->check(time, options_);
-    after(options_.silence_limit / 4, [this] { check_links(); });
+    const bool connecting = !std::ranges::all_of(links, &Link::open);
+    check_soon(
+        (connecting ? std::min(options_.connect_limit, options_.silence_limit) : options_.silence_limit) / 4);
+  }
+
+  void check_soon(Nanos delay) {
+    const Nanos time = now() + delay;
+    if (time >= check_at_) return;
+    check_at_ = time;
+    after(delay, [this, time] {
+      if (check_at_ != time) return;
+      check_at_ = kForever;
+      check_links();
+    });
   }
 
   EventLoop& loop_;
@@ -197,6 +210,7 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
   std::unordered_map<std::string, Link*> callees_;
   std::unordered_map<std::string, Nanos> failed_at_;
   Traffic traffic_;
+  Nanos check_at_ = kForever;
   Nanos refusal_logged_at_ = kLongAgo;
   std::array<uint64_t, 64> random_{};
   size_t random_left_ = 0;

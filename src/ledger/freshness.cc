@@ -91,9 +91,11 @@ pb::FreshnessReport Reporter::report(Nanos now) {
 
   const Nanos ask_again = std::min(kLongestUnasked, std::ssize(held_) * kUnaskedPerChain);
   Nanos oldest_on_time = now;
+  least_complete_ = now;
   for (auto& [chain, held] : held_) {
     if (held.known < now - ask_again) held.known = held.complete_at();
     const Nanos complete_at = held.known;
+    least_complete_ = std::min(least_complete_, complete_at);
     held.late = complete_at < now - kBehindAfter / 2;
     if (complete_at >= now - kOnTime) {
       oldest_on_time = std::min(oldest_on_time, complete_at);

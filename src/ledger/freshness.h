@@ -57,6 +57,9 @@ class Reporter {
 
   pb::FreshnessReport report(Nanos now);
 
+  // The earliest moment that the last report gave for any chain.
+  Nanos least_complete() const { return least_complete_; }
+
   // Returns whether the leader is new, and so could make no use of the report.
   bool take(const pb::FreshnessReply& reply, Nanos now);
 
@@ -72,6 +75,7 @@ class Reporter {
 
   uint64_t owner_;
   boost::unordered_flat_map<ChainId, Held> held_;
+  Nanos least_complete_ = kLongAgo;
   uint64_t serial_ = 0;
   uint64_t commands_ = 0;
   uint64_t roster_version_ = 1;

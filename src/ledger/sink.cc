@@ -8,7 +8,12 @@ namespace cw::ledger {
 namespace {
 
 constexpr Nanos kGather = 20 * kMillisecond;
-constexpr Nanos kReportEvery = 100 * kMillisecond;
+
+// Reports are seldom, unless the last one is about to leave a chain behind.
+constexpr Nanos kShortestReportGap = 100 * kMillisecond;
+constexpr Nanos kLongestReportGap = 300 * kMillisecond;
+constexpr Nanos kRenewAtAge = 1800 * kMillisecond;
+
 constexpr Nanos kReportTimeout = 500 * kMillisecond;
 constexpr int kMaxCommandsOut = 4;
 constexpr size_t kMaxWriteBytes = raft::kMaxCommandBytes - 1024;
@@ -158,10 +163,14 @@ void Sink::on_result(uint32_t id, WriteQueue::Parcel& parcel, const Result<pb::L
 
 void Sink::keep_reporting(uint32_t id) {
   Group& group = groups_.at(id);
+  const Nanos now = runtime_.now();
+  if (now < group.next_report)
+    return runtime_.after(group.next_report - now, [this, id] { keep_reporting(id); });
   const bool was_sent = !group.report_out;
   report(id);
   group.reporting = !group.reporter.empty() || !was_sent;
-  if (group.reporting) runtime_.after(kReportEvery, [this, id] { keep_reporting(id); });
+  const Nanos gap = std::max(group.next_report - now, kShortestReportGap);
+  if (group.reporting) runtime_.after(gap, [this, id] { keep_reporting(id); });
 }
 
 void Sink::report(uint32_t id) {
@@ -175,6 +184,8 @@ void Sink::report(uint32_t id) {
         if (reply && (group.reporter.take(*reply, runtime_.now()) || group.report_due)) report(id);
       },
       {.timeout = kReportTimeout});
+  group.next_report = std::clamp(group.reporter.least_complete() + kRenewAtAge,
+                                 runtime_.now() + kShortestReportGap, runtime_.now() + kLongestReportGap);
 }
 
 }  // namespace cw::ledger

@@ -46,6 +46,7 @@ class Sink final : public VerdictSink {
   struct Group {
     Reporter reporter;
     WriteQueue queue;
+    Nanos next_report = kLongAgo;
     int commands_out = 0;
     bool gathering = false;
     bool backlog = false;  // Writes that have been gathered wait for a command to come back.

@@ -14,6 +14,8 @@
 namespace cw::node {
 namespace {
 
+constexpr Nanos kTapSilenceLimit = 10 * kSecond;
+
 // Moves a result's value into `target`.
 template <typename Target, typename Value>
 Status keep(Target& target, Result<Value> result) {
@@ -40,9 +42,7 @@ class Process {
   Status run() {
     loop_.on_stop_signal([this] { loop_.stop(); });
     Status status = keep(lock_, io::lock_file(data_.lock(node_.name)));
-    if (status) {
-      status = keep(runtime_, io::NetRuntime::open(loop_, {node_.listen_address(node_.port), credentials()}));
-    }
+    if (status) status = keep(runtime_, io::NetRuntime::open(loop_, link_options()));
     if (status) status = start_service();
     if (status) status = start_monitor();
     if (!status) return status;
@@ -53,6 +53,13 @@ class Process {
 
  private:
   io::Credentials credentials() const { return data_.credentials(node_.name); }
+
+  // A tap's only calls are syncs, which are silent for long on purpose. Pings would wake it and the replica.
+  io::NetRuntime::Options link_options() const {
+    io::NetRuntime::Options options{node_.listen_address(node_.port), credentials()};
+    if (node_.is_tap()) options.silence_limit = kTapSilenceLimit;
+    return options;
+  }
 
   Status start_service() {
     cache_.emplace(*runtime_, data_.cache(node_.name));

@@ -46,7 +46,8 @@ void GroupClient::call(GroupId group, Method method, std::string request, Runtim
   } else {
     send(group, id, call);
   }
-  watch(group);
+  watch(group,
+        route.leader.empty() ? kReviewGap : std::min(options.patience, options.timeout) + kMillisecond);
 }
 
 Address GroupClient::leader(GroupId group) const {
@@ -79,6 +80,7 @@ void GroupClient::on_reply(GroupId group, uint64_t id, uint64_t attempt, const A
   }
   if (call->second.attempt != attempt) return;
   call->second.sent_to.clear();
+  watch(group, kReviewGap);
   if (!reply) route.last_failure = reply.error().message;
   if (reply && framing::take_kind(*reply, framing::Reply::kHint)) {
     follow_hint(group, from, *reply);
@@ -92,13 +94,17 @@ void GroupClient::finish(Route& route, uint64_t id, Result<std::string> result) 
   reply(std::move(result));
 }
 
-void GroupClient::watch(GroupId group) {
-  if (std::exchange(routes_[group].watching, true)) return;
-  runtime_.after(kReviewGap, [this, group] {
-    Route& route = routes_[group];
-    route.watching = false;
+// Most calls are answered long before their patience ends, and so need no review.
+void GroupClient::watch(GroupId group, Nanos delay) {
+  Route& route = routes_[group];
+  const Nanos time = runtime_.now() + delay;
+  if (time >= route.review_at) return;
+  route.review_at = time;
+  runtime_.after(delay, [this, group, time, &route] {
+    if (route.review_at != time) return;
+    route.review_at = kForever;
     review(group);
-    if (!route.calls.empty()) watch(group);
+    if (!route.calls.empty()) watch(group, kReviewGap);
   });
 }
 

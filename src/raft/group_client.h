@@ -55,7 +55,7 @@ class GroupClient {
     int searches = 0;  // Since the leader last answered.
     size_t next_member = 0;
     bool doubted = false;  // A call to the leader has failed since the last review.
-    bool watching = false;
+    Nanos review_at = kForever;
     std::string last_failure;
     std::map<uint64_t, Call> calls;
   };
@@ -63,7 +63,7 @@ class GroupClient {
   void send(GroupId group, uint64_t id, Call& call);
   void on_reply(GroupId group, uint64_t id, uint64_t attempt, const Address& from, Result<std::string> reply);
   static void finish(Route& route, uint64_t id, Result<std::string> result);
-  void watch(GroupId group);
+  void watch(GroupId group, Nanos delay);
   void review(GroupId group);
   void search(GroupId group);
   void follow_hint(GroupId group, const Address& from, const std::string& bytes);

@@ -64,6 +64,9 @@ struct Pull {
   std::vector<Question> questions;
   std::vector<NoiseReport> noise;
 
+  // Sorted. If there are any, the pull closes and brings only their runs, and `through` speaks only for them.
+  std::vector<ChainId> only;
+
   bool operator==(const Pull&) const = default;
 };
 
@@ -108,6 +111,7 @@ struct PullAnswer {
   Nanos through = 0;
 
   bool more = false;          // The answer was full: pull again at once.
+  bool selective = false;     // Says, when a session opens, that the tap understands `only`.
   std::vector<Lapse> lapses;  // Those new to this session. Each is sent once, and never amended.
   std::vector<News> news;
   std::vector<Evidence> evidence;  // One for each question, in order.

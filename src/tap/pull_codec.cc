@@ -9,6 +9,9 @@ namespace {
 
 constexpr uint8_t kVersion = 1;
 
+enum PullKind : uint8_t { kAllNews, kQuestionsOnly, kSomeNews };
+enum AnswerFlag : uint8_t { kMore = 1 << 0, kSelective = 1 << 1 };
+
 // News begins with one byte of these.
 enum NewsFlag : uint8_t {
   kOutSide = 1 << 0,
@@ -184,7 +187,8 @@ std::string encode(const Pull& pull) {
   out.fixed(kVersion, 1);
   out.fixed(pull.session, sizeof(pull.session));
   out.varint(pull.sequence);
-  out.fixed(pull.questions_only, 1);
+  const PullKind kind = pull.questions_only ? kQuestionsOnly : pull.only.empty() ? kAllNews : kSomeNews;
+  out.fixed(kind, 1);
   write_list(out, pull.unsubscribe, [&](LogKey key) { write_key(out, key); });
   write_list(out, pull.subscribe, [&](const Subscribe& position) { write_position(out, position); });
   write_list(out, pull.release, [&](const Release& position) { write_position(out, position); });
@@ -193,6 +197,9 @@ std::string encode(const Pull& pull) {
     out.varint(report.chain);
     out.varint(report.noise_us);
   });
+  ChainId last = 0;
+  if (kind == kSomeNews)
+    write_list(out, pull.only, [&](ChainId id) { out.varint(id - std::exchange(last, id)); });
   return bytes;
 }
 
@@ -202,13 +209,18 @@ Result<Pull> decode_pull(std::string_view bytes) {
   Pull pull;
   pull.session = in.fixed(sizeof(pull.session));
   pull.sequence = in.varint();
-  pull.questions_only = in.fixed(1) != 0;
+  const uint64_t kind = in.fixed(1);
+  pull.questions_only = kind == kQuestionsOnly;
   pull.unsubscribe = read_list(in, [&] { return read_key(in); });
   pull.subscribe = read_list(in, [&] { return read_position<Subscribe>(in); });
   pull.release = read_list(in, [&] { return read_position<Release>(in); });
   pull.questions = read_list(in, [&] { return read_question(in); });
   pull.noise = read_list(
       in, [&] { return NoiseReport{static_cast<ChainId>(in.varint()), static_cast<uint32_t>(in.varint())}; });
+  ChainId last = 0;
+  if (kind == kSomeNews) pull.only = read_list(in, [&] { return last += in.varint(); });
+  if (kind > kSomeNews || (kind == kSomeNews && pull.only.empty()) || !std::ranges::is_sorted(pull.only))
+    in.fail();
   if (!in.ok() || !in.done()) return fail(Code::kInvalid, "malformed pull");
   return pull;
 }
@@ -221,7 +233,7 @@ std::string encode(const PullAnswer& answer) {
   out.fixed(answer.boot, sizeof(answer.boot));
   out.zigzag(answer.now);
   write_time(out, answer.through, answer.now);
-  out.fixed(answer.more, 1);
+  out.fixed((answer.more ? kMore : 0) | (answer.selective ? kSelective : 0), 1);
   write_list(out, answer.lapses, [&](const Lapse& lapse) { write_lapse(out, lapse, answer.now); });
   const News none;
   const News* before = &none;
@@ -243,7 +255,9 @@ Result<PullAnswer> decode_pull_answer(std::string_view bytes) {
   answer.boot = in.fixed(sizeof(answer.boot));
   answer.now = in.zigzag();
   answer.through = read_time(in, answer.now);
-  answer.more = in.fixed(1) != 0;
+  const uint64_t flags = in.fixed(1);
+  answer.more = (flags & kMore) != 0;
+  answer.selective = (flags & kSelective) != 0;
   answer.lapses = read_list(in, [&] { return read_lapse(in, answer.now); });
   RunCodec codec(answer.now);
   const News none;

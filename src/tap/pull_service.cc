@@ -63,10 +63,11 @@ Result<PullAnswer> PullService::pull(const Pull& pull, Nanos now, Nanos through,
       log->release(std::min(end, log->oldest_run() + kRunsFreedAtOnce));
     }
   }
+  answer.selective = pull.questions_only && pull.sequence == 0;
   if (pull.questions_only) return answer;
 
   answer.through = through;
-  gather_news(session, answer, meanwhile);
+  gather_news(take_dirty(session, pull.only), answer, meanwhile);
   // Last, since the news may show the gaps that the tap itself made meanwhile.
   answer.lapses = logs_.lapses().read(session.lapse_position);
   return answer;
@@ -140,9 +141,19 @@ void PullService::mark_dirty(Cursor& cursor) {
   if (!std::exchange(cursor.dirty, true)) cursor.session->dirty.push_back(&cursor);
 }
 
-void PullService::gather_news(Session& session, PullAnswer& answer, const Meanwhile& meanwhile) {
-  std::vector<Cursor*> dirty = std::exchange(session.dirty, {});
-  std::ranges::sort(dirty, {}, &Cursor::key);
+std::vector<PullService::Cursor*> PullService::take_dirty(Session& session,
+                                                          const std::vector<ChainId>& only) {
+  const auto wanted = std::ranges::partition(session.dirty, [&](const Cursor* cursor) {
+    return !only.empty() && !std::ranges::binary_search(only, cursor->key.chain);
+  });
+  std::vector<Cursor*> taken(wanted.begin(), wanted.end());
+  session.dirty.erase(wanted.begin(), wanted.end());
+  std::ranges::sort(taken, {}, &Cursor::key);
+  return taken;
+}
+
+void PullService::gather_news(const std::vector<Cursor*>& dirty, PullAnswer& answer,
+                              const Meanwhile& meanwhile) {
   std::vector<Reading> readings;
   readings.reserve(dirty.size());
   size_t bytes = 0;

@@ -74,7 +74,8 @@ class PullService {
   void forget(const Cursor& cursor);
   static void mark_dirty(Cursor& cursor);
 
-  void gather_news(Session& session, PullAnswer& answer, const Meanwhile& meanwhile);
+  static std::vector<Cursor*> take_dirty(Session& session, const std::vector<ChainId>& only);
+  void gather_news(const std::vector<Cursor*>& dirty, PullAnswer& answer, const Meanwhile& meanwhile);
   Reading begin_reading(Cursor& cursor, const PullAnswer& answer);
 
   Logs& logs_;

@@ -21,6 +21,12 @@ constexpr Nanos kSlowCheckpointEvery = 10 * kSecond;
 constexpr uint64_t kPacketsWorthACheckpoint = 2000;
 constexpr uint64_t kPacketsWorthAVerdict = 10;  // In the time that a replay takes.
 
+// A chain this fast fills a run between two polls, so polling it less often would save few bytes.
+constexpr double kFastRate = 2000;
+
+// Packets that were between two taps at a poll can hold a chain's verdicts up for several more.
+constexpr Nanos kUnsettledAge = 1200 * kMillisecond;
+
 constexpr Nanos kClaimRetry = 2 * kSecond;
 
 // How long a removed chain's last logs are waited for.
@@ -202,6 +208,7 @@ void OwnedChain::resume() {
                                         .checkpoint = std::move(checkpoint_)});
   first_sequence_ = outbox_->next_sequence();
   ++host_.counters.replays;
+  host_.schedule.set_due(settings_.id(), kLongAgo);
 }
 
 void OwnedChain::set_aside() {
@@ -210,6 +217,7 @@ void OwnedChain::set_aside() {
   resting_ = idle_ = awake_ = clock_jumped_ = false;
   checkpoint_ = verifier_->checkpoint();
   verifier_.reset();
+  host_.schedule.set_due(settings_.id(), kForever);
   for (const Point& point : points_) point.link->unsubscribe(point.feed);
 }
 
@@ -217,6 +225,7 @@ void OwnedChain::on_start(size_t point, const tap::LogStart& start, Nanos offset
   stir();
   feed_progress(point);
   verifier_->start(point, start, offset);
+  started_at_ = host_.runtime.now();
 }
 
 void OwnedChain::on_runs(size_t point, std::vector<tap::Run> runs, Nanos offset) {
@@ -230,7 +239,16 @@ void OwnedChain::on_runs(size_t point, std::vector<tap::Run> runs, Nanos offset)
 
 void OwnedChain::on_evidence(size_t point, tap::Evidence evidence) {
   verifier_->answer(point, std::move(evidence));
-  host_.wake(settings_.id(), points_[point].link.get());
+  host_.wake_now(settings_.id());
+}
+
+void OwnedChain::on_hurried(size_t point) {
+  if (point + 1 == points_.size()) host_.wake_now(settings_.id());
+}
+
+void OwnedChain::hurry() {
+  if (!verifier_) return;
+  for (const Point& point : points_) point.link->hurry(point.feed);
 }
 
 void OwnedChain::on_clock_jump() {
@@ -261,7 +279,7 @@ void OwnedChain::prefetch(int depth) const {
 void OwnedChain::stir() {
   decided_ = decided_through();
   resting_ = idle_ = false;
-  if (!std::exchange(awake_, true)) host_.wake(settings_.id(), points_.back().link.get());
+  if (!std::exchange(awake_, true)) host_.wake_after_sweep(settings_.id(), points_.back().link.get());
 }
 
 void OwnedChain::feed_progress(size_t index) {
@@ -298,6 +316,20 @@ void OwnedChain::work() {
   if (verifier_->backlog() > kMostBacklog || outbox_->unsaved_bytes() > kMostUnsavedBytes) return set_aside();
   idle_ = verifier_->idle();
   if (!idle_) stir();
+  plan_poll();
+}
+
+// Sweeps serve a chain well until its oldest block has waited as long for its MAC as it may.
+void OwnedChain::plan_poll() {
+  const Nanos now = host_.runtime.now();
+  if (const Nanos time = now - metered_at_; time >= PollSchedule::kSweepEvery / 2) {
+    fast_ = (packets_ - std::exchange(metered_packets_, packets_)) * 1e9 >= kFastRate * time;
+    metered_at_ = now;
+  }
+  Nanos due = decided_ + (verifier_->backlog() > 0 ? kUnsettledAge : timing::kCarryLimit);
+  // What a tap may have missed before its log began is excused by whole runs, so those are kept short.
+  if (fast_ || now < started_at_ + kStallLimit) due = kLongAgo;
+  host_.schedule.set_due(settings_.id(), idle_ ? kForever : due);
 }
 
 void OwnedChain::emit(std::vector<Verdict> verdicts) {

@@ -5,6 +5,7 @@
 #include "verify/chain_verifier.h"
 #include "verify/explanations.h"
 #include "verify/outbox.h"
+#include "verify/poll_schedule.h"
 #include "verify/tap_link.h"
 
 namespace cw::verify {
@@ -36,7 +37,9 @@ class OwnedChain final : private TapLink::Reader {
     Explanations& explanations;
     Counters& counters;
     std::function<std::shared_ptr<TapLink>(const pb::Tap&, size_t point)> link_to;
-    std::function<void(ChainId, const TapLink* when)> wake;  // Asks for work() after that link's next answer.
+    std::function<void(ChainId, const TapLink*)> wake_after_sweep;  // Asks for work() after that link's next.
+    std::function<void(ChainId)> wake_now;                          // After the answer that is being read.
+    PollSchedule& schedule;
   };
 
   OwnedChain(Host& host, const pb::Chain& settings, uint32_t group, uint64_t assignment);
@@ -59,6 +62,9 @@ class OwnedChain final : private TapLink::Reader {
   bool unreached() const;
 
   void work();
+
+  // Has the next poll of each of its taps fetch its news.
+  void hurry();
 
   // Call it with each depth in turn, a while apart, before work().
   static constexpr int kPrefetchDepths = ChainVerifier::kPrefetchDepths + 2;
@@ -87,6 +93,7 @@ class OwnedChain final : private TapLink::Reader {
   void on_start(size_t point, const tap::LogStart& start, Nanos offset) override;
   void on_runs(size_t point, std::vector<tap::Run> runs, Nanos offset) override;
   void on_evidence(size_t point, tap::Evidence evidence) override;
+  void on_hurried(size_t point) override;
   void on_clock_jump() override;
   void on_held() override { resting_ = false; }
   void expect_runs(size_t point) const override;
@@ -99,6 +106,7 @@ class OwnedChain final : private TapLink::Reader {
   bool can_rest() const;
   bool stuck(Nanos now);
   void stir();
+  void plan_poll();
   void watch_removal(Nanos now);
   void close_list(Nanos now);
   bool closed() const { return mark_.next_block == Mark::kAllBlocks; }
@@ -129,12 +137,16 @@ class OwnedChain final : private TapLink::Reader {
 
   Nanos decided_ = kLongAgo;  // Unless idle: see decided_through().
   bool idle_ = false;
-  bool awake_ = false;  // The exit's next answer will bring a call of work().
+  bool awake_ = false;  // The exit's next sweep will bring a call of work().
   bool clock_jumped_ = false;
   Nanos doubt_until_ = kLongAgo;
   Nanos eager_until_ = kLongAgo;
   Nanos old_packets_until_ = kLongAgo;
   Nanos checkpoint_at_ = kLongAgo;
+  Nanos started_at_ = kLongAgo;  // Of any log.
+  Nanos metered_at_ = 0;
+  uint64_t metered_packets_ = 0;
+  bool fast_ = false;
   Nanos linked_at_ = 0;
   Nanos stopped_at_ = kForever;  // No packet entered the chain after this.
   Nanos patient_since_ = 0;      // Once it is removed, the last time that it waited for the ledger.

@@ -3,7 +3,7 @@
 namespace cw::verify {
 namespace {
 
-constexpr Nanos kPollEvery = 100 * kMillisecond;
+constexpr Nanos kTendEvery = 400 * kMillisecond;  // With the first round after this.
 
 // A pull ends a tap's runs. Polling in chain order, this far apart, lets each run's packets reach the next
 // tap before that one's runs end, so that one round of polls carries them through every hop.
@@ -17,17 +17,18 @@ constexpr Nanos kLongestLag = 3600 * kSecond;
 
 VerifierService::VerifierService(Runtime& runtime, VerdictSink& sink)
     : runtime_(runtime),
+      schedule_(runtime, std::bind_front(&VerifierService::poll, this)),
       host_{runtime,
             sink,
             explanations_,
             counters_,
             [this](const pb::Tap& tap, size_t point) { return link_to(tap, point); },
-            [this](ChainId chain, const TapLink* when) { waiting_[when].push_back(chain); }} {
+            [this](ChainId chain, const TapLink* when) { waiting_[when].push_back(chain); },
+            [this](ChainId chain) { woken_.push_back(chain); },
+            schedule_} {
   serve<pb::ExplainRequest, pb::ExplainAnswer>(
       runtime, kExplain,
       [this](const pb::ExplainRequest& request, const auto& reply) { reply(explanations_.find(request)); });
-  poll();
-  tend();
 }
 
 void VerifierService::assign(const pb::Chain& settings, uint32_t group, uint64_t assignment) {
@@ -42,15 +43,16 @@ void VerifierService::unassign(ChainId chain) { chains_.erase(chain); }
 std::shared_ptr<TapLink> VerifierService::link_to(const pb::Tap& tap, size_t point) {
   Link& entry = links_[tap.rpc_address()];
   if (!entry.link) {
-    entry.link =
-        std::make_shared<TapLink>(runtime_, tap.rpc_address(), [this](TapLink& link) { work_after(link); });
+    entry.link = std::make_shared<TapLink>(runtime_, tap.rpc_address(),
+                                           std::bind_front(&VerifierService::work_after, this));
   }
   entry.depth = std::max(entry.depth, point);
   return entry.link;
 }
 
-void VerifierService::work_after(const TapLink& link) {
-  std::vector<ChainId> woken = std::exchange(waiting_[&link], {});
+void VerifierService::work_after(const TapLink& link, bool swept) {
+  std::vector<ChainId> woken = std::exchange(woken_, {});
+  if (swept) std::ranges::copy(std::exchange(waiting_[&link], {}), std::back_inserter(woken));
   std::ranges::sort(woken);
   woken.erase(std::ranges::unique(woken).begin(), woken.end());
   std::vector<OwnedChain*> chains;
@@ -67,12 +69,15 @@ void VerifierService::work_after(const TapLink& link) {
   }
 }
 
-void VerifierService::poll() {
+void VerifierService::poll(const std::vector<ChainId>& only) {
+  tend();
+  for (const ChainId id : only) chains_.at(id)->hurry();
   std::array<std::vector<std::shared_ptr<TapLink>>, kLastStagger + 1> by_depth;
   for (auto entry = links_.begin(); entry != links_.end();) {
     const Link& link = entry->second;
     if (link.link.use_count() > 1) {
-      by_depth[std::min(link.depth, kLastStagger)].push_back(link.link);
+      if (only.empty()) link.link->sweep();
+      if (link.link->wants_poll()) by_depth[std::min(link.depth, kLastStagger)].push_back(link.link);
       ++entry;
     } else {
       waiting_.erase(link.link.get());
@@ -85,12 +90,12 @@ void VerifierService::poll() {
       for (const std::shared_ptr<TapLink>& link : links) link->poll();
     });
   }
-  runtime_.after(kPollEvery, [this] { poll(); });
 }
 
 void VerifierService::tend() {
+  if (runtime_.now() < tended_at_ + kTendEvery) return;
+  tended_at_ = runtime_.now();
   for (const auto& [id, chain] : chains_) chain->tend();
-  runtime_.after(kSecond / 2, [this] { tend(); });
 }
 
 VerifierStats VerifierService::stats() const {

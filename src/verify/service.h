@@ -40,16 +40,19 @@ class VerifierService {
   };
 
   std::shared_ptr<TapLink> link_to(const pb::Tap& tap, size_t point);
-  void work_after(const TapLink& link);
-  void poll();
+  void work_after(const TapLink& link, bool swept);
+  void poll(const std::vector<ChainId>& only);
   void tend();
 
   Runtime& runtime_;
   Explanations explanations_;
   Counters counters_;
+  PollSchedule schedule_;
   OwnedChain::Host host_;
-  std::map<std::string, Link> links_;  // By address.
-  boost::unordered_flat_map<const TapLink*, std::vector<ChainId>> waiting_;
+  std::map<std::string, Link> links_;                                        // By address.
+  boost::unordered_flat_map<const TapLink*, std::vector<ChainId>> waiting_;  // For its sweep.
+  std::vector<ChainId> woken_;
+  Nanos tended_at_ = kLongAgo;
   boost::container::flat_map<ChainId, std::unique_ptr<OwnedChain>> chains_;
 };
 

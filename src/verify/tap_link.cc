@@ -12,7 +12,7 @@ constexpr size_t kMostQuestions = 256;  // In a pull, so that the tap's answer s
 
 }  // namespace
 
-TapLink::TapLink(Runtime& runtime, std::string address, std::function<void(TapLink&)> on_answer)
+TapLink::TapLink(Runtime& runtime, std::string address, OnAnswer on_answer)
     : runtime_(runtime),
       address_(std::move(address)),
       on_answer_(std::move(on_answer)),
@@ -65,9 +65,19 @@ tap::Pull TapLink::next_pull() {
     if (pull.questions.size() == kMostQuestions || sums > tap::kMaxSums) break;
     pull.questions.push_back(asked.question);
   }
-  if (!std::exchange(poll_due_, false)) return pull;
+  if (std::exchange(poll_due_, false)) choose_news(pull);
+  return pull;
+}
 
+void TapLink::choose_news(tap::Pull& pull) {
   pull.questions_only = false;
+  being_hurried_ = std::exchange(hurried_, {});
+  if (!std::exchange(sweep_wanted_, false) && selective_ && unsent_.empty() && !being_hurried_.empty()) {
+    std::ranges::transform(being_hurried_, std::back_inserter(pull.only), &tap::LogKey::chain);
+    std::ranges::sort(pull.only);
+    pull.only.erase(std::ranges::unique(pull.only).begin(), pull.only.end());
+    return;
+  }
   pull.unsubscribe = std::exchange(unsubscribed_, {});
   for (const tap::LogKey key : std::exchange(unsent_, {})) {
     Feed* feed = find(key);
@@ -77,7 +87,6 @@ tap::Pull TapLink::next_pull() {
   }
   for (const auto& [key, release] : std::exchange(releases_, {})) pull.release.push_back(release);
   for (const auto& [chain, noise_us] : std::exchange(noise_, {})) pull.noise.push_back({chain, noise_us});
-  return pull;
 }
 
 void TapLink::receive(const tap::Pull& pull, Nanos asked_at, Result<std::string> bytes) {
@@ -97,13 +106,9 @@ void TapLink::receive(const tap::Pull& pull, Nanos asked_at, Result<std::string>
   }
 
   for (const tap::Lapse& lapse : answer->lapses) lapses_.add(lapse, clock_.offset());
-  if (!pull.questions_only) {
-    take_news(answer->news);
-    clock_error_ = std::max(clock_.error(), clock_error_ - kErrorFades);
-    ++answers_;
-    through_ = answer->through + clock_.offset();
-    poll_due_ |= answer->more;
-  }
+  if (pull.sequence == 0) selective_ = answer->selective;
+  const bool swept = !pull.questions_only && pull.only.empty();
+  if (!pull.questions_only) take_progress(*answer, swept);
   for (tap::Evidence& evidence : answer->evidence) {
     const Feed* feed = find(questions_.front().question.key);
     if (feed != nullptr && feed->serial == questions_.front().feed_serial) {
@@ -111,10 +116,36 @@ void TapLink::receive(const tap::Pull& pull, Nanos asked_at, Result<std::string>
     }
     questions_.pop();
   }
-  if (!pull.questions_only || !pull.questions.empty()) on_answer_(*this);
+  if (!pull.questions_only || !pull.questions.empty()) on_answer_(*this, swept);
 
   busy_ = clock_.good() && (poll_due_ || !questions_.empty());
   if (busy_) send();
+}
+
+// News may start a feed afresh, which keeps how far it had come. So progress counts only after it.
+void TapLink::take_progress(tap::PullAnswer& answer, bool swept) {
+  take_news(answer.news);
+  const Nanos through = answer.through + clock_.offset();
+  if (swept) {
+    ++sweeps_;
+    through_ = through;
+  }
+  for (const tap::LogKey key : std::exchange(being_hurried_, {})) {
+    Feed* feed = find(key);
+    if (swept || feed == nullptr || feed->state != Feed::State::kLive) continue;
+    feed->own_through = through;
+    feed->reader->on_hurried(feed->point);
+  }
+  for (const tap::News& news : answer.news) {
+    Feed* feed = news.through ? find(news.key) : nullptr;
+    if (feed == nullptr || feed->state != Feed::State::kLive) continue;
+    feed->own_through = *news.through <= kLongAgo ? kLongAgo : *news.through + clock_.offset();
+    feed->held_in_sweep = sweeps_;
+    feed->reader->on_held();
+  }
+  clock_error_ = std::max(clock_.error(), clock_error_ - kErrorFades);
+  poll_due_ |= answer.more;
+  sweep_wanted_ |= answer.more;
 }
 
 // Within a group the steps do not depend on each other, so their cache misses overlap.
@@ -144,11 +175,6 @@ void TapLink::take_news(Feed& feed, tap::News& news) {
 
   feed.next.run += news.runs.size();
   if (!news.runs.empty()) feed.reader->on_runs(feed.point, std::move(news.runs), clock_.offset());
-  if (news.through) {
-    feed.own_through = *news.through <= kLongAgo ? kLongAgo : *news.through + clock_.offset();
-    feed.held_in_answer = answers_ + 1;
-    feed.reader->on_held();
-  }
 }
 
 // A log of other settings says nothing about ours. The feed waits for the tap, or for new settings.
@@ -175,6 +201,7 @@ void TapLink::lose_session() {
   session_ = runtime_.random();
   sequence_ = 0;
   busy_ = false;
+  hurried_.clear();
   unsubscribed_.clear();
   unsent_.clear();
   for (const auto& [key, feed] : feeds_) {

@@ -20,6 +20,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
     virtual void on_start(size_t point, const tap::LogStart& start, Nanos offset) = 0;
     virtual void on_runs(size_t point, std::vector<tap::Run> runs, Nanos offset) = 0;
     virtual void on_evidence(size_t point, tap::Evidence evidence) = 0;
+    virtual void on_hurried(size_t point) = 0;  // The answer that hurry() asked for has come.
     virtual void on_clock_jump() = 0;
     virtual void on_held() = 0;                        // A feed no longer keeps up with the link.
     virtual void expect_runs(size_t point) const = 0;  // A hint to prefetch.
@@ -36,12 +37,14 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
     State state = State::kUnsent;
     bool started = false;
     uint64_t serial = 0;           // Tells it from earlier feeds with its key.
-    uint64_t held_in_answer = 0;   // The last answer that gave it a `through` of its own.
-    Nanos own_through = kLongAgo;  // That, or while it is not live, how far it had come.
+    uint64_t held_in_sweep = 0;    // The last in or after which it got a `through` of its own.
+    Nanos own_through = kLongAgo;  // That, or a pull of few chains', or where it stopped being live.
   };
 
-  // `on_answer` runs after each answer has been given to the readers.
-  TapLink(Runtime& runtime, std::string address, std::function<void(TapLink&)> on_answer);
+  // Runs after each answer has been given to the readers, and hears whether it was for all their chains.
+  using OnAnswer = std::function<void(TapLink&, bool swept)>;
+
+  TapLink(Runtime& runtime, std::string address, OnAnswer on_answer);
 
   void subscribe(Feed& feed);
   void unsubscribe(const Feed& feed);
@@ -49,15 +52,22 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   void release(const tap::Release& release) { releases_[release.key] = release; }
   void report_noise(ChainId chain, uint32_t noise_us) { noise_[chain] = noise_us; }
 
-  // Fetches news now, or as soon as the pull in flight returns.
+  // Has the next poll() fetch this feed's news, or every feed's.
+  void hurry(const Feed& feed) { hurried_.push_back(feed.next.key); }
+  void sweep() { sweep_wanted_ = true; }
+  bool wants_poll() const { return sweep_wanted_ || !hurried_.empty() || !unsent_.empty(); }
+
+  // Fetches that news now, or as soon as the pull in flight returns.
   void poll();
 
   // How far a feed is complete, on the timeline.
-  Nanos through(const Feed& feed) const { return keeps_up(feed) ? through_ : feed.own_through; }
+  Nanos through(const Feed& feed) const {
+    return keeps_up(feed) ? std::max(through_, feed.own_through) : feed.own_through;
+  }
 
   // A feed that keeps up is complete as far as the link is, until its reader hears on_held().
   bool keeps_up(const Feed& feed) const {
-    return feed.state == Feed::State::kLive && feed.held_in_answer != answers_;
+    return feed.state == Feed::State::kLive && feed.held_in_sweep != sweeps_;
   }
   Nanos through() const { return through_; }
 
@@ -74,7 +84,9 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   Feed* find(tap::LogKey key) const;
   void send();
   tap::Pull next_pull();
+  void choose_news(tap::Pull& pull);
   void receive(const tap::Pull& pull, Nanos asked_at, Result<std::string> bytes);
+  void take_progress(tap::PullAnswer& answer, bool swept);
   void take_news(std::span<tap::News> all);
   void take_news(Feed& feed, tap::News& news);
   void take_start(Feed& feed, const tap::LogStart& start);
@@ -83,19 +95,21 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
 
   Runtime& runtime_;
   std::string address_;
-  std::function<void(TapLink&)> on_answer_;
+  OnAnswer on_answer_;
 
   boost::unordered_flat_map<uint64_t, Feed*> feeds_;  // By the number of their key.
   uint64_t feeds_made_ = 0;
   std::vector<tap::LogKey> unsent_;
   std::vector<tap::LogKey> unsubscribed_;
+  std::vector<tap::LogKey> hurried_;
+  std::vector<tap::LogKey> being_hurried_;  // By the pull in flight.
   std::map<tap::LogKey, tap::Release> releases_;
   std::map<ChainId, uint32_t> noise_;
   Fifo<Asked> questions_;  // Until answered.
 
   uint64_t session_ = 0;
   uint64_t sequence_ = 0;
-  uint64_t answers_ = 0;  // That brought news.
+  uint64_t sweeps_ = 1;  // Counts the answers that were for all chains.
   uint64_t boot_ = 0;
   TapClock clock_;
   Nanos clock_error_ = 0;
@@ -104,6 +118,8 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   Nanos last_heard_ = kLongAgo;
   bool busy_ = false;  // A pull is in flight, or about to be.
   bool poll_due_ = false;
+  bool sweep_wanted_ = false;
+  bool selective_ = false;
 };
 
 }  // namespace cw::verify
