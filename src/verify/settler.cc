@@ -94,8 +94,10 @@ bool Settler::settle_head() {
   if (below[head].is(Trace::kTaken)) {
     const uint64_t reach = held_.empty() ? 0 : held_.front().reach;
     do {
-      last_taker_ = next_serial_ - static_cast<uint32_t>(next_serial_ - below[head].taker);
-      highest_taker_ = std::max(highest_taker_, last_taker_);
+      const uint64_t taker = next_serial_ - static_cast<uint32_t>(next_serial_ - below[head].taker);
+      highest_taker_ = std::max(highest_taker_, taker);
+      // A ghost may have overtaken a stall, so it says nothing of where the traces after it belong.
+      if (!below[head].is(Trace::kGhost)) last_taker_ = taker;
       ++head;
     } while (head < reach && below[head].is(Trace::kTaken));
     if (const Held* held = holder_of(last_taker_)) excuses_.crossed(held->segment.first);

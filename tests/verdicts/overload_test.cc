@@ -28,6 +28,22 @@ TEST(Overload, ALossOnTheWayBackFromAFirewallAfterAStallIsNoPolicyDrop) {
   EXPECT_EQ(rig.verdicts().front().policy_drops, 0);
 }
 
+// The second overtakes the stall, and so comes just before the first among the DPI's packets.
+TEST(Overload, ARerouteInAStallKeepsItsPlaceBehindALaterOneThatOvertookIt) {
+  Rig rig({.rate = 0, .path = {.loss = 0, .firewall_drops = 0}});
+  rig.run_traffic(4 * kSecond);
+  for (uint32_t serial = 1; serial <= 200; ++serial) {
+    if (serial == 53) rig.tap(3).pause();
+    if (serial == 130) rig.tap(3).resume();
+    std::optional<Tamper> tamper;
+    if (serial == 53) tamper = {Attack::kReroute, 1};
+    if (serial == 120) tamper = {Attack::kReroute, 2};
+    rig.send(kCall, serial, tamper);
+    rig.run_traffic(20 * kMillisecond);
+  }
+  expect_all_exact(rig.finish());
+}
+
 // The original's absence is excused, so nothing says which block the altered packet belonged to.
 TEST(Overload, AnAlteredPacketAmongATapsOwnLossesAccusesNoOtherBlock) {
   Rig rig({.rate = 3000, .path = {.loss = 0}, .tamper = {.attacks = {Attack::kModify}, .packets = 0.005}});
