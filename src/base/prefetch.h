@@ -16,4 +16,7 @@ void prefetch(const void* object) {
     asm volatile("prefetcht0 %a0" : : "p"(static_cast<const char*>(object) + at));
 }
 
+// The same for a line that is about to be written, and that another core may have.
+inline void prefetch_to_write(const void* object) { asm volatile("prefetchw %a0" : : "p"(object)); }
+
 }  // namespace cw

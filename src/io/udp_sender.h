@@ -32,7 +32,8 @@ class UdpSender {
 
   // Promises that these bytes stay as they are from each add() to the next flush(). Datagrams that lie end to
   // end in them, as a received message's do, are then sent from there without a copy.
-  void lend(Bytes memory) { lent_ = memory; }
+  void lend(Bytes memory) { lent_ = {reinterpret_cast<uintptr_t>(memory.data()), memory.size()}; }
+  void lend_all() { lent_ = {0, SIZE_MAX}; }
 
   // Never blocks. Ends the loan.
   void flush();
@@ -59,6 +60,11 @@ class UdpSender {
     std::vector<uint8_t> copied_;
   };
 
+  struct Loan {
+    uintptr_t start = 0;
+    size_t size = 0;
+  };
+
   struct Message {
     Endpoint to;
     uint32_t segment_size = 0;
@@ -74,13 +80,12 @@ class UdpSender {
   uint64_t number_of(const Endpoint& to);
   uint64_t place(const Endpoint& to, Bytes datagram, uint64_t order);
   bool is_lent(Bytes datagram) const {
-    return reinterpret_cast<uintptr_t>(datagram.data()) - reinterpret_cast<uintptr_t>(lent_.data()) <
-           lent_.size();
+    return reinterpret_cast<uintptr_t>(datagram.data()) - lent_.start < lent_.size;
   }
   void send_singly(const Message& message);
 
   int fd_;
-  Bytes lent_;
+  Loan lent_;
   SizeGrouper grouper_;
   std::vector<Message> messages_;  // One for each group, and spare ones that keep their buffers.
   std::vector<mmsghdr> headers_;

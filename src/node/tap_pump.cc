@@ -107,7 +107,7 @@ void TapPump::run_linked() {
   Port& out = port(Side::kOut);
   out.oldest = std::min({out.oldest, start, linked_deadline_});
   leaving_.clear();
-  out.sender.lend(sockets_.front().memory());  // A function may give back the very bytes that it got.
+  out.sender.lend_all();
   linked_deadline_ = std::max(start, linked_->process(entered_, start, leaving_));
   entered_.clear();
 

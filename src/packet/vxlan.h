@@ -24,4 +24,10 @@ inline void write_vxlan(uint8_t* out, uint32_t vni) {
   store_be32(out + 4, vni << 8);
 }
 
+// Boost 1.81's own mixing puts a few hundred consecutive numbers into neighbouring groups, which overflow.
+struct VniHash {
+  using is_avalanching = void;  // NOLINT(readability-identifier-naming)
+  size_t operator()(uint32_t vni) const { return vni * 0x9e3779b97f4a7c15; }
+};
+
 }  // namespace cw::packet

@@ -151,12 +151,6 @@ class Tap {
  private:
   static constexpr size_t kGroup = 32;
 
-  // Boost 1.81's own mixing puts a few hundred consecutive numbers into neighbouring groups, which overflow.
-  struct VniHash {
-    using is_avalanching = void;  // NOLINT(readability-identifier-naming)
-    size_t operator()(uint32_t vni) const { return vni * 0x9e3779b97f4a7c15; }
-  };
-
   struct Admitted {
     Chain* chain = nullptr;
     const Arrival* arrival = nullptr;
@@ -172,7 +166,7 @@ class Tap {
   Logs logs_;
   PullService pulls_;
   boost::unordered_flat_map<ChainId, std::unique_ptr<Chain>> chains_;
-  boost::unordered_flat_map<uint32_t, Chain*, VniHash> by_vni_;
+  boost::unordered_flat_map<uint32_t, Chain*, packet::VniHash> by_vni_;
   Nanos earliest_time_ = kLongAgo;
   TapStats stats_;
   std::array<Admitted, kGroup> group_;

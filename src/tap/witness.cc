@@ -8,6 +8,16 @@ namespace {
 // How many packets in a row may be dropped before a match needs the index.
 constexpr uint64_t kLookAhead = 8;
 
+constexpr size_t kLeastRoom = 4;
+constexpr size_t kKeptRoom = 256;
+
+// Behind a dropped packet, a busy chain's packets wait so long that they leave the cache.
+template <typename T>
+void prefetch_after(const T& packet) {
+  constexpr size_t kLead = 6 * sizeof(T);
+  prefetch<2 * kCacheLine>(reinterpret_cast<const char*>(&packet) + kLead);
+}
+
 }  // namespace
 
 Witness::Witness(Logs& logs, const Settings& settings, Nanos since)
@@ -33,6 +43,11 @@ void Witness::prefetch_state(Side side) const {
 void Witness::prefetch_end(Side side) const {
   if (side == (may_drop_ ? Side::kOut : Side::kIn)) in_.prefetch_end();
   if (side == Side::kOut) out_.prefetch_end();
+  if (!may_drop_) return;
+  if (side == Side::kIn)
+    prefetch<2 * kCacheLine>(waiting_.empty() ? waiting_.array_one().first : &waiting_.back() + 1);
+  if (side == Side::kOut && expected_ < end_waiting())
+    prefetch<2 * kCacheLine>(&waiting_[expected_ - first_waiting_]);
 }
 
 void Witness::enter(const Sighting& sighting, const Connection& connection) {
@@ -40,7 +55,9 @@ void Witness::enter(const Sighting& sighting, const Connection& connection) {
   if (waiting_.size() == kMaxWaiting) log_oldest();
   // While a run is open or a packet waits, every reader already knows to look.
   if (waiting_.empty() && in_.open_count() == 0) in_.touch();
+  if (waiting_.full()) waiting_.set_capacity(std::max(2 * waiting_.size(), kLeastRoom));
   waiting_.push_back(Waiting{.sighting = sighting, .connection = connection});
+  prefetch_after(waiting_.back());
 }
 
 void Witness::leave(const Sighting& sighting, const Connection& connection) {
@@ -127,12 +144,15 @@ void Witness::log_oldest() {
     absent_order_.push_back({oldest.sighting.digest, oldest.sighting.time});
     forget_absent(oldest.sighting.time);
   }
+  prefetch_after(oldest);
   waiting_.pop_front();
   expected_ = std::max(expected_, ++first_waiting_);
 }
 
 Nanos Witness::settle(Nanos through) {
   log_decided(through, /*by_silence=*/true);
+  if (waiting_.capacity() > kKeptRoom && waiting_.size() < waiting_.capacity() / 8)
+    waiting_.set_capacity(waiting_.capacity() / 2);
   if (waiting_.empty()) return kForever;
   return floor_to(waiting_.front().sighting.time, kMicrosecond) - kMicrosecond;
 }

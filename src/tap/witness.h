@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/container/deque.hpp>
+#include <boost/circular_buffer.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <set>
@@ -84,9 +84,7 @@ class Witness {
   Log& out_;
   bool may_drop_;
 
-  // A std::deque would allocate for every seventh packet.
-  boost::container::deque<Waiting, void, boost::container::deque_options_t<boost::container::block_size<32>>>
-      waiting_;
+  boost::circular_buffer<Waiting> waiting_;  // Grows as it fills, and shrinks at pulls.
   uint64_t first_waiting_ = 0;
   uint64_t expected_ = 0;  // The first that nothing has overtaken; the likely next to leave.
 
