@@ -83,11 +83,17 @@ void StationRunner::receive(Stage stage) {
   for (int i = 0; i < kMaxReceivesInARow; ++i) {
     station_->receive(stage, socket.receive(), offset);
     if (socket.drained()) break;
+    if (stage != sink()) release(stage);  // A backlog then passes through the same memory.
   }
 }
 
 void StationRunner::release(Stage stage) {
-  stage == sink() ? station_->generate(lab_now()) : station_->release(stage, lab_now());
+  if (stage == sink()) {
+    station_->generate(lab_now());
+  } else {
+    ports_[stage].sender.lend_all();
+    station_->release(stage, lab_now());
+  }
   ports_[stage].sender.flush();
 }
 

@@ -54,7 +54,7 @@ class StationRunner final : private Station::Outlet {
   Stage last_link() const { return sink() - 1; }
 
   void send(Stage from, const io::Endpoint& to, Bytes datagram, uint64_t order) override;
-  void lend(Stage from, Bytes memory) override { ports_[from].sender.lend(memory); }
+
   void run(const std::vector<Stage>& stages, const std::stop_token& stop);
   Nanos next_due(std::span<const Stage> stages);
   void receive(Stage stage);

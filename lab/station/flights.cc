@@ -15,7 +15,7 @@ Flight& Flights::add(uint64_t connection, uint32_t fingerprint, bool last, Nanos
   flight.stage.set(kAtSource);
   flight.ended.set(false);
   flight.serial.set(next_serial());
-  ++end_;
+  prefetch(++end_);
   return flight;
 }
 

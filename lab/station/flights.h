@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "lab/check/truth.h"
 #include "lab/path/tamperer.h"
 #include "lab/station/stage.h"
@@ -63,7 +64,7 @@ class Flights {
     return flight != nullptr && flight->serial.get() == serial ? flight : nullptr;
   }
 
-  void prefetch(uint32_t serial) const { __builtin_prefetch(slot(serial), 1); }
+  void prefetch(uint32_t serial) const { prefetch_to_write(slot(serial)); }
 
  private:
   static constexpr uint32_t kChunkFlights = 32;

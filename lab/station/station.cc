@@ -132,8 +132,7 @@ void Station::send_strays(Nanos now) {
 void Station::release(Stage stage, Nanos now) {
   if (posts_[stage].has_detours.get()) take_detours(stage);
   Post& post = posts_[stage];
-  outlet_.lend(stage, post.line.memory());
-  post.line.release(now, [&](Held held, Bytes datagram, Nanos due) {
+  const auto send = [&](Held held, Bytes datagram, Nanos due) {
     if (Flight* flight = held.flight; flight != nullptr && flight->serial.get() == held.serial) {
       flight->overdue.set(std::min<Nanos>(now - due, UINT32_MAX));
       flight->held |= now - flight->seen.get() > post.long_hold;
@@ -141,7 +140,8 @@ void Station::release(Stage stage, Nanos now) {
     if (stage == sink_ - 1) lateness_.add(now - due);
     const io::Endpoint& next = *held.chain->next[stage];
     outlet_.send(stage, next, datagram, reinterpret_cast<uintptr_t>(&next));
-  });
+  };
+  post.line.release(now, send, [](const Held& held) { prefetch_to_write(held.flight); });
 }
 
 Nanos Station::next_due(Stage stage) const {

@@ -11,6 +11,7 @@
 #include "lab/station/recorder.h"
 #include "lab/traffic/mix.h"
 #include "lab/traffic/recording.h"
+#include "packet/vxlan.h"
 
 namespace cw::lab {
 
@@ -54,9 +55,6 @@ class Station {
    public:
     virtual ~Outlet() = default;
     virtual void send(Stage from, const io::Endpoint& to, Bytes datagram, uint64_t order) = 0;
-
-    // These bytes stay as they are until the station is next called for this stage.
-    virtual void lend(Stage /*from*/, Bytes /*memory*/) {}
   };
 
   Station(StationSettings settings, Outlet& outlet);
@@ -71,7 +69,8 @@ class Station {
   void note_overflow(Stage stage, Nanos now);
   void note_failed_send(Nanos now);
 
-  // Each sends what is due. The packets must leave after it returns.
+  // Each sends what is due. The packets must leave after it returns. Those of release() stay where they lie
+  // until the station is next called for that stage.
   void release(Stage stage, Nanos now);
   void generate(Nanos now);
   Nanos next_due(Stage stage) const;  // The sink's is the sources'.
@@ -165,7 +164,7 @@ class Station {
   std::deque<Chain> chains_;
   std::deque<io::Endpoint> endpoints_;  // Each once, so that chains which go the same way share an order.
   std::vector<Chain*> home_chains_;
-  boost::unordered_flat_map<uint32_t, Chain*> by_vni_;
+  boost::unordered_flat_map<uint32_t, Chain*, packet::VniHash> by_vni_;
   std::vector<Post> posts_;  // By stage.
 
   // The source's.

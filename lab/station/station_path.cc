@@ -36,7 +36,7 @@ void Station::receive(Stage stage, std::span<const io::Datagram> datagrams, Nano
     const auto known = by_vni_.find(packet::read_vxlan(datagram.bytes).value_or(0));
     if (chains.emplace_back(known != by_vni_.end() ? known->second : nullptr) == nullptr) continue;
     prefetch<2 * kCacheLine>(chains.back());
-    prefetch(&chains.back()->recorder);
+    prefetch<2 * kCacheLine>(&chains.back()->recorder);
   }
   for (size_t i = 0; i < chains.size(); ++i) {
     if (chains[i] != nullptr && !chains[i]->takes(stage, datagrams[i].bytes)) chains[i] = nullptr;
