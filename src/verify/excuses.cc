@@ -33,6 +33,10 @@ bool Excuses::up_was_blind(const Segment& segment, Nanos& stalled_from) const {
   return ends_.up.blind(std::min(departure, stalled_from), segment.last);
 }
 
+bool Excuses::up_was_guessed(const Segment& segment) const {
+  return ends_.up.guessed(earliest_departure(segment.first), segment.last);
+}
+
 bool Excuses::tap_was_losing(const Segment& segment) const {
   const Nanos from = segment.first - kStallLimit;
   return ends_.down.lost_packets(tap::Lapse::Kind::kOverflow, from, segment.last) ||

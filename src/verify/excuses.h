@@ -16,6 +16,9 @@ class Excuses {
   // packet keeps for the hops above.
   bool up_was_blind(const Segment& segment, Nanos& stalled_from) const;
 
+  // Whether a guess at the upper end's runs may have left over a packet of this segment.
+  bool up_was_guessed(const Segment& segment) const;
+
   // Whether either tap lost packets itself shortly before.
   bool tap_was_losing(const Segment& segment) const;
 

@@ -13,6 +13,8 @@ class UsualDelay {
     usual_ = jumped ? sample : *usual_ + (sample - *usual_) / 8;
   }
 
+  bool known() const { return usual_.has_value(); }
+
   // When a delivered packet would usually have passed the point, on the point's clock.
   std::optional<Nanos> sent_at(const Trace& trace) const {
     if (!usual_ || !trace.delivered()) return std::nullopt;

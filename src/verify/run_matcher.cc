@@ -18,7 +18,9 @@ RunMatcher::RunMatcher(HopEnds& ends, const std::vector<tap::Detail>& details)
 
 bool RunMatcher::advance() {
   searched_ = searched_ || search();
-  if (!searched_ || !yield_to_later_copies()) return false;
+  if (!searched_) return false;
+  if (!ends_.delay.known()) learn_delay();
+  if (!yield_to_later_copies()) return false;
   if (unfound_ > 0) choose_among_copies();
   return true;
 }
@@ -110,11 +112,31 @@ RunMatcher::Answer RunMatcher::find_overtaker() {
   return Answer::kNo;
 }
 
+// A replay begins with no usual delay, and must still tell copies apart as the first pass did.
+void RunMatcher::learn_delay() {
+  Nanos least = kForever;
+  for (const Match& match : matches_) {
+    if (match.found() && ends_.below[match.place].delivered())
+      least = std::min(least, ends_.below[match.place].exit_time - match.sighting.time);
+  }
+  if (least < kForever) ends_.delay.observe(least);
+}
+
+// When the trace passed `up`, if it was not delayed. One that was not delivered goes by two close neighbours.
+std::optional<Nanos> RunMatcher::sent_at(uint64_t place) const {
+  const TraceStream& below = ends_.below;
+  if (below[place].delivered()) return ends_.delay.sent_at(below[place]);
+  const Segment& segment = below.segment_of(place);
+  if (place == below.head() || place + 1 == segment.end) return std::nullopt;
+  const std::optional<Nanos> before = ends_.delay.sent_at(below[place - 1]);
+  const std::optional<Nanos> after = ends_.delay.sent_at(below[place + 1]);
+  return before && after && std::abs(*after - *before) <= kRepeatTolerance ? before : std::nullopt;
+}
+
 bool RunMatcher::yield_to_later_copies() {
   std::vector<Match*> late;
   for (Match& match : matches_) {
-    const std::optional<Nanos> sent =
-        match.found() ? ends_.delay.sent_at(ends_.below[match.place]) : std::nullopt;
+    const std::optional<Nanos> sent = match.found() ? sent_at(match.place) : std::nullopt;
     if (sent && *sent - match.sighting.time > kRepeatTolerance) late.push_back(&match);
   }
   std::ranges::sort(late, {},
@@ -140,10 +162,26 @@ bool RunMatcher::yield_copies(std::span<Match* const> copies) {
   });
   if (must_wait) return false;
   for (Match* match : std::span(first_yielded, copies.end())) {
-    match->place = Match::kNowhere;
-    ++unfound_;
+    match->place = undelivered_copy_after(*match);
+    if (!match->found()) ++unfound_;
   }
   return true;
+}
+
+// A hop below may have blamed the later copy for the loss of this one. The two then change places.
+uint64_t RunMatcher::undelivered_copy_after(const Match& match) const {
+  const TraceStream& below = ends_.below;
+  const Nanos horizon = horizon_of(match);
+  for (uint64_t place = match.place + 1; place < below.end() && below.segment_of(place).first <= horizon;) {
+    for (const uint64_t end = below.segment_of(place).end; place < end; ++place) {
+      const Trace& trace = below[place];
+      if (trace.digest == match.sighting.digest && !trace.delivered() &&
+          !trace.is(Trace::kTaken | Trace::kGhost) &&
+          std::ranges::find(matches_, place, &Match::place) == matches_.end())
+        return place;
+    }
+  }
+  return Match::kNowhere;
 }
 
 // A late trace may be the sender's repeat of a dropped packet, not the packet itself. It is so only if it,
@@ -151,7 +189,7 @@ bool RunMatcher::yield_copies(std::span<Match* const> copies) {
 // a bunch and fail this, so that a stall never reads as a drop.
 RunMatcher::Answer RunMatcher::belongs_to_later_copy(const Match& match) {
   const TraceStream& below = ends_.below;
-  const Nanos horizon = below.segment_of(match.place).last + kOvertakenLimit;
+  const Nanos horizon = horizon_of(match);
   Unclaimed next;
   for (uint64_t place = match.place; place < below.end();) {
     const Segment& segment = below.segment_of(place);
@@ -159,7 +197,9 @@ RunMatcher::Answer RunMatcher::belongs_to_later_copy(const Match& match) {
     for (; place < segment.end; ++place) {
       const Trace& trace = below[place];
       if (trace.digest != match.sighting.digest || trace.is(Trace::kTaken)) continue;
-      const Answer has_own = find_later_copy(trace, segment.last, next);
+      // One that was lost further down has no time to go by, and stands for the packet itself.
+      if (place > match.place && !trace.delivered() && place == undelivered_copy_after(match)) continue;
+      const Answer has_own = find_later_copy(place, segment.last, next);
       if (has_own != Answer::kYes) return has_own;
     }
   }
@@ -167,8 +207,9 @@ RunMatcher::Answer RunMatcher::belongs_to_later_copy(const Match& match) {
 }
 
 // Copies are claimed in order, so the search goes on from `next`, and leaves it after the one that it claims.
-RunMatcher::Answer RunMatcher::find_later_copy(const Trace& trace, Nanos seen_by, Unclaimed& next) {
-  const std::optional<Nanos> sent = ends_.delay.sent_at(trace);
+RunMatcher::Answer RunMatcher::find_later_copy(uint64_t place, Nanos seen_by, Unclaimed& next) {
+  const Trace& trace = ends_.below[place];
+  const std::optional<Nanos> sent = sent_at(place);
   if (!sent) return Answer::kNo;  // Lost further down, so nothing shows that it was on time.
   for (; next.run < ends_.up.runs().size(); next = {.run = next.run + 1}) {
     const PointLog::Entry& later = ends_.up.runs()[next.run];

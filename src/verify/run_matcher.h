@@ -45,10 +45,16 @@ class RunMatcher {
   bool only_absent_unfound() const;
   Answer find_overtaker();
 
+  void learn_delay();
+  std::optional<Nanos> sent_at(uint64_t place) const;
+  Nanos horizon_of(const Match& match) const {
+    return ends_.below.segment_of(match.place).last + kOvertakenLimit;
+  }
   bool yield_to_later_copies();
   bool yield_copies(std::span<Match* const> copies);
   Answer belongs_to_later_copy(const Match& match);
-  Answer find_later_copy(const Trace& trace, Nanos seen_by, Unclaimed& next);
+  uint64_t undelivered_copy_after(const Match& match) const;
+  Answer find_later_copy(uint64_t place, Nanos seen_by, Unclaimed& next);
   void choose_among_copies();
 
   HopEnds& ends_;

@@ -135,7 +135,7 @@ bool Settler::settle_new_ghost(Trace ghost, const Segment& segment) {
     return true;
   }
 
-  if (ends_.up.guessed(excuses_.earliest_departure(segment.first), segment.last)) {
+  if (excuses_.up_was_guessed(segment)) {
     ends_.stories.of(ghost.story).arrival = {.excuse = Reason::kNoEvidence};
     place(ghost, segment);
     return true;
@@ -184,6 +184,8 @@ void Settler::pass_ghost(Trace ghost, const Segment& segment) {
     // The tagger may have sent it: by other settings, or before it was led around a function.
     story.arrival = {.excuse = Reason::kTapBlind};
   }
+  // A guess at the tagger's runs may have left out one that it sent.
+  if (injected && excuses_.up_was_guessed(segment)) story.arrival = {.excuse = Reason::kNoEvidence};
   place(ghost, segment);
 }
 
@@ -207,7 +209,7 @@ bool Settler::pair_with_lost(const Trace& ghost, const Segment& segment) {
   if (best == lost_.end()) return false;
 
   touched_through_ = std::max(touched_through_, holder_of(best->second.serial)->serial);
-  Trace& trace = first_copy_in_place_of(best->second);
+  Trace& trace = copy_in_ghosts_place(best->second);
   lost_.erase(best);
   losses_.claim(trace.digest);
   Story downstream = ghost.story != 0 ? ends_.stories.take(ghost.story) : Story{};
@@ -218,20 +220,23 @@ bool Settler::pair_with_lost(const Trace& ghost, const Segment& segment) {
   return true;
 }
 
-// Of identical packets the first took the copy that arrived. If that came after the ghost, it was the later
-// one's, and the two change places.
-Trace& Settler::first_copy_in_place_of(const Lost& lost) {
+// Identical packets are taken to keep their order. If one that arrived was sent before the lost one but came
+// after the ghost, or the other way round, the two change places.
+Trace& Settler::copy_in_ghosts_place(const Lost& lost) {
   const auto trace_of = [this](uint64_t serial) -> Trace& {
     Held& held = *holder_of(serial);
     return held.traces[serial - held.serial];
   };
-  for (uint64_t serial = std::max(last_taker_ + 1, held_.front().serial); serial <= lost.after; ++serial) {
+  Trace& missing = trace_of(lost.serial);
+  const bool came_early = last_taker_ < lost.serial;
+  for (uint64_t serial = came_early ? std::max(last_taker_ + 1, held_.front().serial) : last_taker_;
+       serial != lost.serial; came_early ? ++serial : --serial) {
     Trace& copy = trace_of(serial);
-    if (copy.digest != trace_of(lost.serial).digest || !copy.delivered()) continue;
-    std::swap(copy, trace_of(lost.serial));
+    if (copy.digest != missing.digest || !copy.delivered()) continue;
+    std::swap(copy, missing);
     return copy;
   }
-  return trace_of(lost.serial);
+  return missing;
 }
 
 void Settler::place(const Trace& ghost, const Segment& segment) {

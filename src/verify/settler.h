@@ -93,7 +93,7 @@ class Settler {
   bool settle_new_ghost(Trace ghost, const Segment& segment);
   void pass_ghost(Trace ghost, const Segment& segment);
   bool pair_with_lost(const Trace& ghost, const Segment& segment);
-  Trace& first_copy_in_place_of(const Lost& lost);
+  Trace& copy_in_ghosts_place(const Lost& lost);
   void place(const Trace& ghost, const Segment& segment);
 
   bool releasable(const Held& held) const;

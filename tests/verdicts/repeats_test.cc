@@ -1,0 +1,48 @@
+// Senders repeat packets byte for byte. The finding must go to the copy that was touched.
+#include "tests/verdicts/expect.h"
+
+namespace cw::lab {
+namespace {
+
+// In some of these the repeat begins the witness's next run, so that the run before it adds up.
+TEST(Repeats, ADropIsNotBlamedOnARepeatInTheNextBlock) {
+  for (uint32_t first = 300; first < 800; ++first) {
+    Rig rig({.rate = 0, .flows = pb::FLOWS_CHAIN, .path = {.loss = 0, .firewall_drops = 0}});
+    for (uint32_t nth = 0; nth < 1500; ++nth) {
+      rig.send(kCall, nth == first + 90 ? first : nth,
+               nth == first ? std::optional(Tamper{Attack::kDrop, 2}) : std::nullopt);
+      rig.world().run_for(kMillisecond);
+    }
+    expect_all_exact(rig.finish());
+  }
+}
+
+TEST(Repeats, AModificationGoesToTheCopyInWhosePlaceItStands) {
+  Rig rig({.rate = 40,
+           .path = {.loss = 0, .firewall_drops = 0},
+           .tamper = {.attacks = {Attack::kModify}, .packets = 0.01},
+           .repeats = 1});
+  rig.run_traffic(8000 * kSecond);
+  expect_all_caught(rig.finish());
+}
+
+// If it took the other copy, the packets would change places, and its checkpoint would cut a run elsewhere.
+TEST(Repeats, AReplayTellsCopiesApartAsTheFirstPassDid) {
+  Rig rig({.rate = 2000,
+           .path = {.loss = 0, .firewall_drops = 0},
+           .tamper = {.attacks = {Attack::kDrop}, .packets = 0.01},
+           .repeats = 1});
+  for (int crash = 0; crash < 60; ++crash) {
+    rig.run_traffic(rig.world().dice().between(kSecond, 3 * kSecond));
+    rig.verifier().restart();
+  }
+  const Audit audit = rig.finish();
+  std::map<Kind, uint64_t> found;
+  for (const Verdict& verdict : rig.verdicts()) {
+    for (const Finding& finding : verdict.findings) found[finding.kind] += finding.packets;
+  }
+  EXPECT_THAT(found, testing::ElementsAre(testing::Pair(Kind::kDrop, audit.all_acts().done)));
+}
+
+}  // namespace
+}  // namespace cw::lab
