@@ -13,6 +13,7 @@ namespace {
 
 constexpr size_t kNoBlock = SIZE_MAX;
 constexpr Nanos kRounding = 2 * kMicrosecond;
+constexpr Nanos kTwinsApart = 5 * kMillisecond;
 constexpr Nanos kInjectionReach = 3 * kSecond;
 // Each injection takes its own block's finding before any reaches for a neighbour's.
 constexpr std::array<Nanos, 3> kReaches{0, 100 * kMillisecond, kInjectionReach};
@@ -35,6 +36,7 @@ class Auditor {
     for (const History::Act& act : history_.acts) inexact.push_back(&act);
     for (const Nanos reach : kReaches)
       std::erase_if(inexact, [&](const History::Act* act) { return weigh_exact(*act, reach); });
+    std::erase_if(inexact, [&](const History::Act* act) { return weigh_as_twins_drop(*act); });
     split_findings();
     for (const Nanos reach : kReaches)
       std::erase_if(inexact,
@@ -191,6 +193,25 @@ class Auditor {
     ++acts.tampered;
     ++acts.exact;
     return true;
+  }
+
+  // A link that drops one of two identical packets which left together delivers just what it would by
+  // dropping the other. The finding must then be exact for that one, which nothing else befell.
+  bool weigh_as_twins_drop(History::Act act) {
+    if (act.kind != Kind::kDrop) return false;
+    const History::Packet& dropped = history_.packets[act.packet];
+    for (size_t other = 0; other < history_.packets.size(); ++other) {
+      const History::Packet& twin = history_.packets[other];
+      if (twin.serial != dropped.serial || twin.connection != dropped.connection || twin.blocked ||
+          twin.lost_by_tap || std::abs(twin.departed - dropped.departed) > kTwinsApart)
+        continue;
+      const bool touched = std::ranges::any_of(history_.acts, [&](const History::Act& each) {
+        return each.kind != Kind::kInject && each.packet == other;
+      });
+      act.packet = other;
+      if (!touched && weigh_exact(act, 0)) return true;
+    }
+    return false;
   }
 
   bool weigh_injection_as_other_kind(const History::Act& act, Nanos reach) {

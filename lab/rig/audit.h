@@ -14,7 +14,8 @@ namespace cw::lab {
 struct History {
   struct Packet {
     Connection connection;
-    Tag tag = 0;  // Connections whose tags collide share a flow.
+    Tag tag = 0;          // Connections whose tags collide share a flow.
+    uint32_t serial = 0;  // A connection's packets with one serial are identical.
     Nanos departed = kForever;
     Nanos last_seen = 0;  // When it last reached a tap.
     bool blocked = false;

@@ -63,7 +63,7 @@ void SimPath::send(const Offer& offer, uint32_t serial, std::optional<Tamper> ta
   flight.tamper = tamper;
   flight.honest = !tamper;
   const Tag tag = digester_.digest(Bytes(flight.datagram).subspan(packet::kVxlanSize)).tag;
-  history_.packets.push_back({offer.connection(), tag});
+  history_.packets.push_back({offer.connection(), tag, serial});
   enter_tap(0, tap::Side::kIn, std::move(flight));
 }
 
