@@ -26,8 +26,7 @@ void Record::show(uint64_t seen, uint64_t sequence, const Verdict& verdict) {
 void Record::vouch(uint64_t seen, Nanos age) { claims_.push_back({seen, now() - age}); }
 
 // An open-ended record's two times say nothing if the clock stepped between them. It then stands for what
-// came after the verdicts before it. So does the record of a gap in the exit's log, if a step back left it no
-// length.
+// came after the verdicts before it.
 lab::MemoryLedger::Chain Record::without_wall_steps() const {
   lab::MemoryLedger::Chain steady = shown_;
   const auto steps_in = [&](Nanos time) { return tap::floor_to(time - now() + kWallStep / 2, kWallStep); };
@@ -37,10 +36,7 @@ lab::MemoryLedger::Chain Record::without_wall_steps() const {
     stepped |= steps_in(verdict.first_time) != 0 || steps_in(verdict.last_time) != 0;
     verdict.first_time -= steps_in(verdict.first_time);
     verdict.last_time -= steps_in(verdict.last_time);
-    const bool collapsed_gap = verdict.flow == kStrayFlow && verdict.packets == 0 &&
-                               verdict.reason == Reason::kTapBlind && verdict.first_time == verdict.last_time;
-    if ((verdict.open_ended || collapsed_gap) && stepped)
-      verdict.first_time = std::min(decided, verdict.last_time);
+    if (verdict.open_ended && stepped) verdict.first_time = std::min(decided, verdict.last_time);
     if (!verdict.open_ended && verdict.flow != kStrayFlow) decided = std::max(decided, verdict.last_time);
   }
   return steady;

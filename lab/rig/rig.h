@@ -21,6 +21,8 @@ class Rig {
     path_.send(offer, serial, tamper);
   }
 
+  void inject(const Offer& offer, uint32_t serial, size_t link) { path_.inject(offer, serial, link); }
+
   // Lets every verdict come, and checks them all.
   Audit finish();
 

@@ -74,9 +74,12 @@ void SimPath::inject_stray() {
                     .src_port = static_cast<uint16_t>(random_.bits()),
                     .dest_port = 53,
                     .size = 90};
-  Flight stray = make_flight(offer, ++serial_);
+  inject(offer, ++serial_, tamperer_.stray_hop());
+}
+
+void SimPath::inject(const Offer& offer, uint32_t serial, size_t from) {
+  Flight stray = make_flight(offer, serial);
   stray.honest = false;
-  const size_t from = tamperer_.stray_hop();
   record_injection({from, from + 1}, stray);
   enter_link({from, from + 1}, std::move(stray));
 }

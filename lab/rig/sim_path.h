@@ -44,6 +44,9 @@ class SimPath {
   // Sends one packet now. Those with the same offer and serial are identical.
   void send(const Offer& offer, uint32_t serial, std::optional<Tamper> tamper = {});
 
+  // Puts a forged packet on the link after that place.
+  void inject(const Offer& offer, uint32_t serial, size_t from);
+
   // Call it when the tagger takes a key other than the rig's first, since the key decides whose tags collide.
   void set_key(const std::string& key) { digester_ = packet::Digester(*Key::from_bytes(key)); }
 

@@ -57,6 +57,7 @@ class Outputs : public tap::RunSink {
   void write(const Frame& frame, Nanos time) { capture_->write({time, frame.bytes, frame.wire_size}); }
 
   void append(ChainId /*chain*/, tap::Run run, const tap::PackedPackets& packets) override {
+    run.sum = 0;  // It serves only the freshness of a live chain.
     manifest_->write(run);
     if (index_) index_->write(run.manifest, packets.details());
   }

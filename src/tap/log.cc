@@ -22,22 +22,23 @@ void Log::mark_absent(const Sighting& sighting) {
 void Log::touch() { owner_.changed(key_); }
 
 void Log::close() {
-  if (open_.count > 0) store(open_packets_);
+  if (open_.count > 0) store(open_packets_, open_.sum);
   open_packets_.clear();
 }
 
 void Log::append(Run run, const PackedPackets& packets) {
   open_ = std::move(run);
-  for (size_t i = 0; i < packets.size(); ++i) open_.sum += packets.sighting(i).digest;
-  store(packets);
+  Sum digests = 0;
+  for (size_t i = 0; i < packets.size(); ++i) digests += packets.sighting(i).digest;
+  store(packets, digests);
   touch();
 }
 
-void Log::store(const PackedPackets& packets) {
+void Log::store(const PackedPackets& packets, Sum digests) {
   Stored& run = runs_.emplace_back();
   run.first = open_.first;
   run.last = open_.last;
-  run.sum = open_.sum & kSumMask;
+  run.sum = digests & kSumMask;
   run.packets = packets;  // A copy is sized to fit, and leaves the buffer for the next run.
   run.summary = summarize();
   open_ = {};
@@ -50,7 +51,7 @@ void Log::store(const PackedPackets& packets) {
 // Leaves in the open run only what this role may show, and encodes that.
 std::string Log::summarize() {
   if (open_.unhealthy == open_.count) open_.unhealthy_sum = 0;
-  open_.sum = owner_.role() == Role::kWitness ? open_.sum & kSumMask : 0;
+  open_.sum = owner_.role() == Role::kExit ? 0 : open_.sum & kSumMask;
   if (owner_.role() == Role::kWitness) {
     open_.first = floor_to(open_.first, kMillisecond);
     open_.last = ceil_to(open_.last, kMillisecond);

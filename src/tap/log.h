@@ -104,7 +104,7 @@ class alignas(kCacheLine) Log {
 
   const Stored& stored(uint64_t run) const { return runs_[run - first_run_]; }
   void begin_run(Nanos time);
-  void store(const PackedPackets& packets);
+  void store(const PackedPackets& packets, Sum digests);
   std::string summarize();
   void drop_details(Stored& run);
 

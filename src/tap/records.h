@@ -99,7 +99,10 @@ struct Run {
   uint32_t unhealthy = 0;      // How many were weak or dead.
   uint32_t unhealthy_sum = 0;  // Their digests' sum; 0 if they are none or all.
 
-  Sum sum = 0;                      // Witness only.
+  // A witness's is of the digests. A tagger's is of the tags, which says only which connections the packets
+  // are of; it is 0 if the pool is the only flow.
+  Sum sum = 0;
+
   std::vector<Absent> absent;       // Witness, kIn only; by rising index.
   Manifest manifest;                // Tagger only.
   std::vector<Sighting> sightings;  // Exit only.

@@ -152,6 +152,7 @@ Run TaggedChain::take_run(Nanos now) {
     const Sighting packet = run_.sighting(i);
     flows_.prefetch_bucket(packet.tag);
     meter_.add(packet);
+    run.sum += packet.tag;
     if (packet.health == Health::kHealthy) continue;
     ++run.unhealthy;
     run.unhealthy_sum += packet.digest;
@@ -159,6 +160,7 @@ Run TaggedChain::take_run(Nanos now) {
   if (run.unhealthy == run.count) run.unhealthy_sum = 0;
   run.manifest.marker = marker_of(run_.sighting(run_.size() - 1).digest);
   run.manifest.opened = flows_.account(run_, lanes_);
+  if (flows_.size() == 0 || run.count == 1) run.sum = 0;  // The marker tells as much.
   return run;
 }
 

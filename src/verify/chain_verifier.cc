@@ -28,7 +28,6 @@ struct ChainVerifier::Parts {
         settings_version(chain.version()),
         logs(layout.points()),
         streams(layout.points()),
-
         sums(logs[0]),
         judge(layout, settings_version, options.mark, options.began, options.eager, sums),
         assembler(chain, streams[0], stories, judge, sums, options.wall_offset) {
@@ -65,6 +64,8 @@ struct ChainVerifier::Parts {
       streams[point].skip(options.checkpoint.cursors[point].skip);
     // The record of the tagger's lost log ends where its new one begins, and an exit may have changed later.
     if (exit_renewed > tagger_start + kClockError) judge.note_exit_gap(tagger_start, exit_renewed);
+    // The last verdict's time alone would not do, since the wall clock may have stepped back.
+    if (exit_lost_until) judge.note_exit_gap(tagger_start, *exit_lost_until, true);
 
     Nanos earliest = kForever;
     Nanos latest = kLongAgo;
@@ -107,7 +108,8 @@ struct ChainVerifier::Parts {
   Resumption resumption;
   Nanos tagger_start = kForever;
   Nanos tagger_overran = kLongAgo;
-  Nanos exit_renewed = kLongAgo;  // When its log began, if that follows one which no checkpoint names.
+  Nanos exit_renewed = kLongAgo;         // When its log began, if that follows one which no checkpoint names.
+  std::optional<Nanos> exit_lost_until;  // If its log does not resume at the checkpoint.
   uint32_t advances = 0;
   bool begun = false;
 };
@@ -133,7 +135,11 @@ void ChainVerifier::start(size_t point, const tap::LogStart& start, Nanos offset
     parts.assembler.start(start.log, log.next_id(), since);
   } else if (point == parts.layout.exit()) {
     // Only the exit sees every injection, so what it missed must be said even if the chain seemed idle.
-    if (how == kAfterGap) parts.judge.note_exit_gap(log.through(), since);
+    if (how == kAfterGap && log.next_id().life == 0) {
+      parts.exit_lost_until = since;
+    } else if (how == kAfterGap) {
+      parts.judge.note_exit_gap(log.through(), since);
+    }
     if (how == kNew && tap::follows_another(start.log)) parts.exit_renewed = since;
     parts.exit_syncs.push({parts.streams[point].end(), log.next_id(), since});
   }

@@ -98,6 +98,7 @@ bool Hop::gather(size_t count, Guess& guess) const {
       guess.has_dead |= trace.health == Health::kDead;
     }
     guess.sum += trace.digest;
+    guess.tags += trace.tag;
     --count;
   }
   return count == 0;
@@ -115,6 +116,8 @@ bool Hop::adds_up(const PointLog::Entry& entry, Guess guess) const {
                            (run.unhealthy == guess.unhealthy && run.unhealthy_sum == guess.unhealthy_sum);
   if (!none_killed) return false;
   if (sum_known(entry)) return (guess.sum & tap::kSumMask) == run.sum;
+  // A forged packet of a flow that has ended would make its block look recent until the MAC failed.
+  if (entry.sum_state == PointLog::SumState::kUnasked && run.sum != 0 && run.sum != guess.tags) return false;
   // A trace from among an earlier run's may be an injection into a block that is about to be called clean,
   // and one just after a loss may be the lost packet, altered.
   return !guess.has_taken && !settler_.just_lost() &&

@@ -32,6 +32,7 @@ class Hop {
     uint64_t begin = 0;
     uint64_t end = 0;
     uint64_t sum = 0;
+    uint64_t tags = 0;
     uint32_t unhealthy = 0;
     uint32_t unhealthy_sum = 0;
     bool has_dead = false;

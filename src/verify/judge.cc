@@ -60,8 +60,9 @@ ClosedBlock* Judge::unconfirmed(uint64_t flow, uint64_t number) {
   return nullptr;
 }
 
-void Judge::note_exit_gap(Nanos from, Nanos until) {
-  exit_gap_ = {exit_gap_ ? exit_gap_->from : from, until};
+void Judge::note_exit_gap(Nanos from, Nanos until, bool since_verdict) {
+  const Gap gap = exit_gap_.value_or(Gap{from, until, since_verdict});
+  exit_gap_ = {std::min(gap.from, from), std::max(gap.until, until), gap.since_verdict || since_verdict};
 }
 
 void Judge::forget_queued_strays() {
@@ -81,15 +82,10 @@ bool Judge::may_be_old(Nanos dealt) const {
 void Judge::record_exit_gap(Nanos wall_offset, std::vector<Verdict>& verdicts) {
   const Gap gap = *std::exchange(exit_gap_, std::nullopt);
   const Nanos until = whole(std::max(gap.until, began_) + wall_offset, kMicrosecond);
-  const Nanos from = gap.from > kLongAgo ? whole(gap.from + wall_offset, kMicrosecond) : mark_.last_time;
-  verdicts.push_back({.log = mark_.log,
-                      .flow = kStrayFlow,
-                      .block = mark_.next_stray_block++,
-                      .first_time = std::min(from, until),
-                      .last_time = until,
-                      .settings_version = settings_version_,
-                      .reason = Reason::kTapBlind,
-                      .where = layout_.tap_name(layout_.exit())});
+  const Nanos from = gap.from > kLongAgo ? whole(gap.from + wall_offset, kMicrosecond) : until;
+  Verdict& record = verdicts.emplace_back(stray_of_no_packets(
+      std::min({from, until, gap.since_verdict ? mark_.last_time : until}), until, Reason::kTapBlind));
+  record.where = layout_.tap_name(layout_.exit());
 }
 
 std::vector<Verdict> Judge::decide(const Progress& progress, size_t most_bytes) {
@@ -159,14 +155,7 @@ bool Judge::decide_round(Case& round, Nanos read, size_t& room, std::vector<Verd
       verdicts.reserve(std::min(round.blocks.size() - round.decided, room / bytes_at_most(*verdict) + 1));
     const size_t given = verdicts.size();
     verdicts.push_back(std::move(*verdict));
-    if (verdicts.back().outcome == Outcome::kTampered) {
-      if (block.notes->has_excuse() || sums_.guessed_since(round.start.run))
-        verdicts.push_back(strays_beside(verdicts.back()));
-    } else if (block.notes && block.notes->has_findings()) {
-      verdicts.push_back(strays_beside(verdicts.back()));
-      verdicts.back().reason = Reason::kNone;
-      block.notes->decide(layout_, verdicts.back());
-    }
+    if (block.notes) add_stray_beside(round, *block.notes, verdicts);
     for (const Verdict& each : verdicts | std::views::drop(given)) use_up(room, each);
   }
   round.carry->end();
@@ -174,15 +163,26 @@ bool Judge::decide_round(Case& round, Nanos read, size_t& room, std::vector<Verd
   return true;
 }
 
-// A verdict has room for findings or for a doubt. This one has the other.
-Verdict Judge::strays_beside(const Verdict& block) {
-  return {.log = block.log,
+Verdict Judge::stray_of_no_packets(Nanos first, Nanos last, Reason reason) {
+  return {.log = mark_.log,
           .flow = kStrayFlow,
           .block = mark_.next_stray_block++,
-          .first_time = block.first_time,
-          .last_time = block.last_time,
+          .first_time = first,
+          .last_time = last,
           .settings_version = settings_version_,
-          .reason = Reason::kNoEvidence};
+          .reason = reason};
+}
+
+// A verdict has room for findings or for a doubt. If the last one's block has both, a stray takes the other.
+void Judge::add_stray_beside(const Case& round, const Notes& notes, std::vector<Verdict>& verdicts) {
+  const Nanos first = verdicts.back().first_time;
+  const Nanos last = verdicts.back().last_time;
+  if (verdicts.back().outcome == Outcome::kTampered) {
+    if (notes.has_excuse() || sums_.guessed_since(round.start.run))
+      verdicts.push_back(stray_of_no_packets(first, last, Reason::kNoEvidence));
+  } else if (notes.has_findings()) {
+    notes.decide(layout_, verdicts.emplace_back(stray_of_no_packets(first, last, Reason::kNone)));
+  }
 }
 
 std::optional<Verdict> Judge::decide_block(const Case& round, ClosedBlock& block, Nanos read) {

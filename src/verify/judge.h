@@ -94,8 +94,9 @@ class Judge {
 
   std::vector<Verdict> decide(const Progress& progress, size_t most_bytes);
 
-  // The exit's log for this time on the timeline is lost. `from` is kLongAgo if it is not known.
-  void note_exit_gap(Nanos from, Nanos until);
+  // The exit's log for this time on the timeline is lost. With `since_verdict`, so is all since the last
+  // verdict.
+  void note_exit_gap(Nanos from, Nanos until, bool since_verdict = false);
   bool has_exit_gap() const { return exit_gap_.has_value(); }
 
   // A round has come that an earlier owner judged, so it had dealt with all before.
@@ -118,6 +119,7 @@ class Judge {
   struct Gap {
     Nanos from;
     Nanos until;
+    bool since_verdict;
   };
 
   bool live() const { return began_ > kLongAgo; }  // Capture files may never have had the sums.
@@ -125,7 +127,8 @@ class Judge {
   void record_exit_gap(Nanos wall_offset, std::vector<Verdict>& verdicts);
   bool decide_round(Case& round, Nanos read, size_t& room, std::vector<Verdict>& verdicts);
   std::optional<Verdict> decide_block(const Case& round, ClosedBlock& block, Nanos read);
-  Verdict strays_beside(const Verdict& block);
+  void add_stray_beside(const Case& round, const Notes& notes, std::vector<Verdict>& verdicts);
+  Verdict stray_of_no_packets(Nanos first, Nanos last, Reason reason);
   bool decide_strays(Case& strays, std::vector<Verdict>& verdicts);
   void close_log(const Case& next, Reason reason, std::vector<Verdict>& verdicts);
   Verdict describe(const Case& within, const ClosedBlock& block) const;

@@ -24,7 +24,7 @@ class PointLog {
     Nanos last = 0;
     uint32_t unhealthy = 0;
     uint32_t unhealthy_sum = 0;
-    tap::Sum sum = 0;
+    tap::Sum sum = 0;  // Of the digests once it is known, and till then as in tap::Run.
     std::vector<tap::Absent> absent;
   };
 

@@ -160,6 +160,26 @@ TEST(TaggerRestart, InjectionsOnAChainThatStaysIdleAreStillProved) {
   }
 }
 
+// The crash takes the evidence for runs that were already reported, so the verifier must guess at them.
+TEST(TaggerRestart, ARerouteJustBeforeItIsNeverToldAsAnInjection) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    Rig rig({.seed = seed,
+             .rate = seed % 2 == 0 ? 200.0 : 1500.0,
+             .path = {.jam = seed % 4 < 2 ? 0 : 200 * kMillisecond},
+             .tamper = {.attacks = {Attack::kReroute}, .packets = 0.005}});
+    for (int crash = 0; crash < 10; ++crash) {
+      rig.run_traffic(rig.world().dice().between(kSecond, 6 * kSecond));
+      rig.tap(0).restart();
+    }
+    const Audit audit = rig.finish();
+    EXPECT_THAT(audit.wrong, testing::IsEmpty());
+    EXPECT_GT(audit.all_acts().exact, 0);
+    for (const Verdict& verdict : rig.verdicts())
+      EXPECT_EQ(std::ranges::count(verdict.findings, Kind::kInject, &Finding::kind), 0)
+          << format_line("", verdict, false);
+  }
+}
+
 TEST(LostLogs, AnOpenEndedRecordCoversALogThatHadNoVerdict) {
   Rig rig({.rate = 100});
   rig.verifier().kill();
@@ -235,6 +255,20 @@ TEST(ExitRestart, ANewOwnerSaysSoForAllTheTimeThatNoOneRead) {
   EXPECT_GT(audit.all_acts().unknown, 5);
 }
 
+TEST(ExitRestart, ItsRecordCoversTheGapThoughTheWallClockSteppedBack) {
+  Rig rig({.rate = 0});
+  rig.run_traffic(5 * kSecond);
+  rig.verifier().kill();
+  rig.run_traffic(10 * kSecond);
+  rig.tap(4).restart();
+  rig.tap(0).step_wall(-3600 * kSecond);
+  rig.verifier().step_wall(-3600 * kSecond);
+  rig.verifier().start();
+  rig.run_traffic(5 * kSecond);
+  ASSERT_EQ(rig.verdicts().size(), 1);
+  EXPECT_GE(rig.verdicts().front().last_time - rig.verdicts().front().first_time, 10 * kSecond);
+}
+
 TEST(LostLogs, AStepOfTheVerifiersClockHidesNoStray) {
   Rig rig({.rate = 0, .tamper = {.strays = 1}});
   rig.verifier().kill();
@@ -254,6 +288,33 @@ TEST(Freshness, AnIdleChainIsNotBehind) {
   for (int second = 0; second < 60; ++second) {
     rig.run_traffic(kSecond);
     EXPECT_LT(rig.lag(), 300 * kMillisecond);
+  }
+}
+
+// A call ends. Forged packets of it then stand in for others that are dropped, so that every run has its
+// count.
+TEST(Freshness, IsNotOverstatedByAFlowThatAForgerKeepsAlive) {
+  Offer other = kCall;
+  other.src_port = 1;
+  for (uint32_t end = 300; end < 360; end += 5) {
+    Rig rig({.rate = 0, .flows = pb::FLOWS_CONNECTION, .path = {.loss = 0, .firewall_drops = 0}});
+    std::vector<std::pair<size_t, Nanos>> claims;
+    for (uint32_t nth = 0; nth < 500; ++nth) {
+      if (nth < end) rig.send(kCall, nth);
+      if (nth >= end && nth < end + 40) {
+        rig.inject(kCall, nth, 0);
+        rig.send(other, 1'000'000 + nth, Tamper{Attack::kDrop, 0});
+      }
+      rig.world().run_for(5 * kMillisecond);
+      rig.send(other, nth);
+      rig.world().run_for(15 * kMillisecond);
+      claims.emplace_back(rig.verdicts().size(), rig.tap(0).wall() - rig.lag());
+    }
+    expect_all_caught(rig.finish());
+    for (const auto& [shown, complete] : claims) {
+      for (const Verdict& verdict : std::span(rig.verdicts()).subspan(shown))
+        ASSERT_GT(verdict.last_time, complete - 5 * kMillisecond) << format_line("", verdict, false);
+    }
   }
 }
 
