@@ -20,6 +20,8 @@ Nanos Pacer::tick() const {
                   std::min<Nanos>(kStrainedTickOverWork * work_, ticks_.longest_under_strain));
 }
 
+bool Pacer::ticking() const { return pressure_ > kBusyPressure; }
+
 void Pacer::limit_ticks(Nanos longest, Nanos longest_under_strain) {
   ticks_.longest = std::min(ticks_.longest, longest);
   ticks_.longest_under_strain = std::min(ticks_.longest_under_strain, longest_under_strain);
@@ -30,7 +32,7 @@ void Pacer::wait(size_t packets, Nanos deadline, std::span<const int> sockets, i
   work_ += kNewestWorkWeight * (std::min(monotonic_now() - last_wake_, longest) - work_);
   const bool had_work = std::exchange(last_deadline_, deadline) <= last_wake_ || packets > 0;
   pressure_ += kNewestWeight * ((had_work && last_wait_was_short_ ? 1 : 0) - pressure_);
-  const bool busy = pressure_ > kBusyPressure;
+  const bool busy = ticking();
   boost::container::static_vector<int, 32> watched{interrupt};
   if (!busy) watched.insert(watched.end(), sockets.begin(), sockets.end());
 

@@ -21,6 +21,7 @@ class Pacer {
   explicit Pacer(const Ticks& ticks) : ticks_(ticks) {}
 
   Nanos tick() const;
+  bool ticking() const;
   void limit_ticks(Nanos longest, Nanos longest_under_strain);
 
   // Call after a turn that took in `packets` and left none waiting. Returns within a tick of `deadline`, or

@@ -149,7 +149,17 @@ void TapServer::post(Job job) {
   if (!has_jobs_.exchange(true)) eventfd_write(wake_.get(), 1);
 }
 
+// Handing a job over and back takes two wake-ups, which cost more than a quiet tap's whole pull.
+bool TapServer::run_while_asleep(const Job& job) {
+  const std::unique_lock lock(pump_mutex_, std::try_to_lock);
+  if (!lock || has_jobs_) return false;
+  job(*pump_);
+  if (pump_->next_deadline() < asleep_until_) post([](TapPump& /*pump*/) {});
+  return true;
+}
+
 void TapServer::run_and_wait(const Job& job) {
+  if (run_while_asleep(job)) return;
   auto done = std::make_shared<std::promise<void>>();
   post([&job, done](TapPump& pump) {
     job(pump);
@@ -162,12 +172,16 @@ void TapServer::run_and_wait(const Job& job) {
 void TapServer::forward() {
   pthread_setname_np(pthread_self(), "cw-data");
   io::sharpen_timers();
+  std::unique_lock lock(pump_mutex_);
   while (!stopping_) {
     const TapPump::Turn turn = pump_->turn();
     const Nanos jobs_until = io::monotonic_now() + kJobsAtOnce;
     while (has_jobs_ && io::monotonic_now() < jobs_until) run_next_job();
-    if (turn.drained && !stopping_)
-      pacer_.wait(turn.packets, pump_->next_deadline(), socket_fds_, wake_.get());
+    if (!turn.drained || stopping_) continue;
+    const Nanos deadline = asleep_until_ = pump_->next_deadline();
+    if (!pacer_.ticking()) lock.unlock();
+    pacer_.wait(turn.packets, deadline, socket_fds_, wake_.get());
+    if (!lock) lock.lock();
   }
 }
 

@@ -56,6 +56,7 @@ class TapServer {
   void learn_address(const std::string& address);
   void look_up(const std::string& address);
   void post(Job job);
+  bool run_while_asleep(const Job& job);
   void run_and_wait(const Job& job);
 
   void forward();
@@ -69,8 +70,12 @@ class TapServer {
   std::set<std::string> known_addresses_;
   TapServerStats served_;
 
-  // The data thread's alone.
+  // The data thread lets go of these only while it sleeps for want of packets.
+  std::mutex pump_mutex_;
   std::unique_ptr<TapPump> pump_;
+  Nanos asleep_until_ = kForever;
+
+  // The data thread's alone.
   io::Pacer pacer_;
   bool stopping_ = false;
 
