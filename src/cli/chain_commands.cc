@@ -1,18 +1,14 @@
 #include <fmt/ranges.h>
 
-#include <set>
-
 #include "base/text.h"
 #include "cli/operator_client.h"
 #include "cli/operator_commands.h"
+#include "cli/spec_file.h"
 #include "control/chain_settings.h"
-#include "control/spec_rules.h"
 #include "node/chain_file.h"
 
 namespace cw::cli {
 namespace {
-
-constexpr size_t kBatchBytes = 64 << 10;  // As protobuf. A few hundred chains, and some times more as JSON.
 
 struct ChainChoice {
   std::string name;
@@ -115,53 +111,6 @@ void add_add(CLI::App& command) {
   });
 }
 
-std::vector<pb::ApplySpecs> split_into_batches(const pb::ApplySpecs& specs) {
-  std::vector<pb::ApplySpecs> batches(1);
-  size_t bytes = 0;
-  const auto batch_for = [&](const google::protobuf::Message& spec) -> pb::ApplySpecs& {
-    if (bytes >= kBatchBytes) {
-      batches.emplace_back();
-      bytes = 0;
-    }
-    bytes += spec.ByteSizeLong() + 32;  // Room for a token's hash, or for defaults that JSON spells out.
-    return batches.back();
-  };
-  for (const pb::TenantSpec& tenant : specs.tenants()) *batch_for(tenant).add_tenants() = tenant;
-  for (const pb::ChainSpec& chain : specs.chains()) *batch_for(chain).add_chains() = chain;
-  return batches;
-}
-
-// What was done is printed even after a failure, since new tenants' tokens are shown only once.
-Result<int> apply_file(OperatorClient& client, const std::string& path) {
-  auto file = io::TomlReader::open(path);
-  if (!file) return file.error();
-  const pb::ApplySpecs specs = node::read_specs(*file);
-  if (const Status read = file->finish(); !read) return read.error();
-  if (const Status checked = control::check_specs(specs); !checked) return checked.error();
-
-  pb::ChangeAnswer total;
-  std::set<std::string> waiting_for;
-  Result<pb::ChangeAnswer> answer;
-  for (const pb::ApplySpecs& batch : split_into_batches(specs)) {
-    answer = client.ask<pb::ChangeAnswer>("POST", "apply", &batch);
-    if (!answer) break;
-    total.set_added(total.added() + answer->added());
-    total.set_changed(total.changed() + answer->changed());
-    total.set_unchanged(total.unchanged() + answer->unchanged());
-    total.mutable_tokens()->MergeFrom(answer->tokens());
-    waiting_for.insert(answer->waiting_for().begin(), answer->waiting_for().end());
-  }
-  total.mutable_waiting_for()->Assign(waiting_for.begin(), waiting_for.end());
-  std::string text;
-  for (const pb::NewToken& made : total.tokens()) {
-    text += fmt::format("added tenant '{}' with token {}\n", made.tenant(), made.token());
-  }
-  text += fmt::format("chains: {} added, {} changed, {} unchanged\n", total.added(), total.changed(),
-                      total.unchanged());
-  if (answer || total.ByteSizeLong() > 0) client.print(total, text);
-  return answer ? Result<int>(exit_code_of(total)) : answer.error();
-}
-
 std::vector<std::string> row_for(const pb::ChainInfo& chain) {
   const pb::ChainSpec& spec = chain.spec();
   std::vector<std::string> path{spec.tagger()};
@@ -212,6 +161,16 @@ void add_list(CLI::App& command) {
   });
 }
 
+void add_remove(CLI::App& command) {
+  const auto choice = add_choice(command);
+  const auto file = add_file_instead(command, "CHAIN");
+  command.get_option("--tenant")->excludes("--file");
+  on_operator_run(command, [=](OperatorClient& client) {
+    if (*file) return remove_listed(client, **file, Listed::kChains);
+    return client.change("DELETE", choice->path(), fmt::format("removed chain '{}'", choice->name));
+  });
+}
+
 void add_insert_function(CLI::App& command) {
   const auto chain = add_choice(command);
   const auto function = std::make_shared<pb::FunctionSpec>();
@@ -258,10 +217,7 @@ void add_chain_commands(CLI::App& app) {
   apply.add_option("FILE", *path, "A TOML file of [[tenant]] and [[chain]] tables")->required();
   on_operator_run(apply, [path](OperatorClient& client) { return apply_file(client, *path); });
 
-  CLI::App& remove = *chain.add_subcommand("remove", "Stop a chain's traffic; its verdicts stay readable");
-  on_operator_run(remove, [choice = add_choice(remove)](OperatorClient& client) {
-    return client.change("DELETE", choice->path(), fmt::format("removed chain '{}'", choice->name));
-  });
+  add_remove(*chain.add_subcommand("remove", "Stop a chain's traffic; its verdicts stay readable"));
 
   CLI::App& rotate = *chain.add_subcommand("rotate-key", "Give a chain a new key");
   on_operator_run(rotate, [choice = add_choice(rotate)](OperatorClient& client) {

@@ -2,6 +2,7 @@
 
 #include "cli/operator_client.h"
 #include "cli/operator_commands.h"
+#include "cli/spec_file.h"
 #include "control/token.h"
 #include "io/files.h"
 
@@ -60,10 +61,13 @@ void add_tenant_commands(CLI::App& app) {
 
   CLI::App& remove =
       *tenant.add_subcommand("remove", "Remove a tenant that has no chains, and end its token");
-  on_operator_run(remove, [name = add_name(remove)](OperatorClient& client) {
-    return client.change("DELETE", "tenants/" + http::escape(*name),
-                         fmt::format("removed tenant '{}'", *name));
-  });
+  const auto removed = add_name(remove);
+  on_operator_run(remove,
+                  [name = removed, file = add_file_instead(remove, "TENANT")](OperatorClient& client) {
+                    if (*file) return remove_listed(client, **file, Listed::kTenants);
+                    return client.change("DELETE", "tenants/" + http::escape(*name),
+                                         fmt::format("removed tenant '{}'", *name));
+                  });
 
   CLI::App& rotate =
       *tenant.add_subcommand("rotate-token", "End a tenant's token, and print a new one this once");

@@ -93,19 +93,25 @@ void add_chain(Edit edit, pb::Chain chain) {
 }
 
 Result<const pb::ChainRecord*> find_chain(const ClusterState& state, const pb::ChainName& name) {
+  const auto of = [&](const std::string& tenant) {
+    const pb::ChainRecord* record = state.chain(tenant, name.name());
+    return record == nullptr || record->chain().removed() ? nullptr : record;
+  };
+  if (!name.tenant().empty()) {
+    if (const pb::ChainRecord* record = of(name.tenant())) return record;
+    return fail(Code::kNotFound, "tenant '{}' has no chain '{}'", name.tenant(), name.name());
+  }
   const pb::ChainRecord* match = nullptr;
   for (const auto& [tenant, record] : state.tenants()) {
-    if (!name.tenant().empty() && name.tenant() != tenant) continue;
-    const pb::ChainRecord* candidate = state.chain(tenant, name.name());
-    if (candidate == nullptr || candidate->chain().removed()) continue;
+    const pb::ChainRecord* candidate = of(tenant);
+    if (candidate == nullptr) continue;
     if (match != nullptr) {
       return fail(Code::kInvalid, "several tenants have a chain '{}'; name the tenant", name.name());
     }
     match = candidate;
   }
   if (match != nullptr) return match;
-  if (name.tenant().empty()) return fail(Code::kNotFound, "there is no chain '{}'", name.name());
-  return fail(Code::kNotFound, "tenant '{}' has no chain '{}'", name.tenant(), name.name());
+  return fail(Code::kNotFound, "there is no chain '{}'", name.name());
 }
 
 Status respecify(Edit edit, const pb::ChainSpec& spec) {

@@ -40,18 +40,38 @@ Result<pb::TenantRecord> find_tenant(const ClusterState& state, const std::strin
   return *tenant;
 }
 
-Status remove_tenant(ClusterState& state, const std::string& name) {
-  auto tenant = find_tenant(state, name);
-  if (!tenant) return tenant.error();
+Status check_no_chains(const ClusterState& state, const std::string& name) {
   const auto& chains = state.chains_by_name();
   for (auto at = chains.lower_bound({name, ""}); at != chains.end() && at->first.first == name; ++at) {
     if (state.chain(at->second)->chain().removed()) continue;
     return fail(Code::kConflict, "tenant '{}' still has chains, such as '{}'; remove them first", name,
                 at->first.second);
   }
+  return {};
+}
+
+Status remove_tenant(ClusterState& state, const std::string& name) {
+  auto tenant = find_tenant(state, name);
+  if (!tenant) return tenant.error();
+  if (Status empty = check_no_chains(state, name); !empty) return empty;
   tenant->set_removed(true);
   tenant->clear_token_hash();
   state.put(std::move(*tenant));
+  return {};
+}
+
+// After these checks, a name can fail only by being absent.
+Status remove_many(Edit edit, const pb::Removal& removal) {
+  for (const pb::ChainName& chain : removal.chains()) {
+    if (chain.tenant().empty()) return fail(Code::kInvalid, "chain '{}' needs its tenant", chain.name());
+  }
+  for (const std::string& tenant : removal.tenants()) {
+    if (Status empty = check_no_chains(edit.state, tenant); !empty) return empty;
+  }
+  uint32_t removed = 0;
+  for (const pb::ChainName& chain : removal.chains()) removed += remove_chain(edit, chain) ? 1 : 0;
+  for (const std::string& tenant : removal.tenants()) removed += remove_tenant(edit.state, tenant) ? 1 : 0;
+  edit.result.set_removed(removed);
   return {};
 }
 
@@ -178,6 +198,8 @@ Status dispatch(Edit edit) {
       return apply_specs(edit, command.apply());
     case Command::kRemoveChain:
       return remove_chain(edit, command.remove_chain());
+    case Command::kRemove:
+      return remove_many(edit, command.remove());
     case Command::kRotateKey:
       return rotate_key(edit, command.rotate_key());
     case Command::kInsertFunction:

@@ -55,8 +55,8 @@ Result<TomlReader> TomlReader::parse(std::string_view text, const std::string& f
 void TomlReader::reject(std::string_view key, std::string_view why) {
   if (file_->fault) return;
   const toml::node* value = table_->values->get(key);
-  file_->fault =
-      file_->error_at(value ? value->source() : table_->values->source(), fmt::format("{}: {}", key, why));
+  file_->fault = file_->error_at(value ? value->source() : table_->values->source(),
+                                 key.empty() ? std::string(why) : fmt::format("{}: {}", key, why));
 }
 
 std::optional<std::string> TomlReader::text(std::string_view key) {

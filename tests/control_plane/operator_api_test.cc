@@ -40,6 +40,7 @@ const std::vector<Call>& every_endpoint() {
       {"POST", "chains/chain-0/functions", R"({"name": "ids", "witness": "witness-1"})"},
       {"DELETE", "chains/chain-0/functions/firewall"},
       {"DELETE", "chains/chain-1"},
+      {"POST", "remove", R"({"chains": [{"tenant": "acme", "name": "chain-1"}]})"},
       {"POST", "tenants/acme/rotate-token"},
       {"DELETE", "tenants/new"},
       {"PUT", "retention", R"({"retention": "30d"})"},
@@ -111,6 +112,21 @@ TEST_F(OperatorApi, TokenIsShownOnceAndWorksAtOnce) {
       json({"POST", "tenants/" + http::escape("a/b <i>") + "/rotate-token"})["tokens"][0]["token"];
   EXPECT_EQ(send({"GET", "status"}, token).status, 401);
   EXPECT_EQ(send({"GET", "status"}, fresh).status, 403);
+}
+
+TEST_F(OperatorApi, RemovesManyAtOnceAllOrNoneAndRepeatably) {
+  const std::string chains =
+      R"("chains": [{"tenant": "acme", "name": "chain-0"}, {"tenant": "acme", "name": "chain-1"}])";
+  EXPECT_EQ(send({"POST", "remove", "{" + chains + R"(, "tenants": ["acme"]})"}).status, 409);
+  EXPECT_EQ(send({"POST", "remove", R"({"chains": [{"name": "chain-0"}]})"}).status, 400);
+  EXPECT_EQ(json({"GET", "chains"})["chains"].size(), 2);
+
+  EXPECT_EQ(json({"POST", "remove", "{" + chains + "}"})["removed"], 2);
+  EXPECT_EQ(json({"GET", "chains"})["chains"].size(), 0);
+  const Call both{"POST", "remove", "{" + chains + R"(, "tenants": ["acme", "never"]})"};
+  EXPECT_EQ(json(both)["removed"], 1);
+  EXPECT_EQ(json(both)["removed"], 0);
+  EXPECT_EQ(send({"GET", "status"}, "acme").status, 401);
 }
 
 TEST_F(OperatorApi, BadRequestsNameTheirCause) {

@@ -8,7 +8,7 @@ import unittest
 from pathlib import Path
 from typing import Any
 
-from cluster import CONNECTION, ODD_NAME, PATIENCE_S, PROGRAM, TOKEN, URLS, paused, tampered, wait_for
+from cluster import CONNECTION, DATA, ODD_NAME, PATIENCE_S, PROGRAM, TOKEN, URLS, paused, tampered, wait_for
 
 ENVIRONMENT = os.environ | {"CHAINWITNESS_GATEWAY": ",".join(URLS), "CHAINWITNESS_TOKEN": TOKEN}
 
@@ -58,14 +58,15 @@ class Commands(unittest.TestCase):
         tampered("calls", "drop")
         with tempfile.TemporaryDirectory() as folder:
             out, place = Path(folder, "out"), Path(folder, "place")
-            words = ["incidents", "--all", "--json", "--type=settings_changed", f"--cursor-file={place}"]
-            everything = run(*words[:-1]).stdout
+            feed = ["incidents", "--all", "--json", "--type=settings_changed"]
+            words = [*feed, f"--cursor-file={place}"]
+            everything = run(*feed).stdout
             self.assertTrue(everything)
             with out.open("w") as stdout:
                 follower = subprocess.Popen([PROGRAM, *words, "--follow"], env=ENVIRONMENT, stdout=stdout)
             try:
                 wait_for("a saved place", place.exists)
-                wait_for("the end", lambda: not run(*words[:-1], "--cursor", place.read_text().strip()).stdout)
+                wait_for("the end", lambda: not run(*feed, "--cursor", place.read_text().strip()).stdout)
             finally:
                 follower.kill()
                 follower.wait()
@@ -73,6 +74,23 @@ class Commands(unittest.TestCase):
             again = run(*words)
             self.assertEqual(again.stdout, "")
             self.assertIn("no incidents match", again.stderr)
+
+    def test_an_operator_removes_what_a_file_added(self) -> None:
+        def operate(*words: str) -> str:
+            result = run(*words, f"--token-file={DATA / 'operator.token'}")
+            return result.stdout + result.stderr
+
+        spec = json.loads(operate("chain", "list", "--json"))["chains"][0]["spec"]
+        path = f'tagger = "{spec["tagger"]}", exit = "{spec["exit"]}", egress = "127.0.0.1:9"'
+        chains = ",".join(f'{{tenant = "bulk", name = "c{i}", vni = {9000 + i}, {path}}}' for i in range(2))
+        with tempfile.NamedTemporaryFile("w") as file:
+            print(f'tenant = [{{name = "bulk"}}]\nchain = [{chains}]', file=file, flush=True)
+            self.assertIn("2 added", operate("chain", "apply", file.name))
+            self.assertIn("still has chains", operate("tenant", "remove", "--file", file.name))
+            self.assertIn("chains: 2 removed, 0 not", operate("chain", "remove", "--file", file.name))
+            self.assertIn("chains: 0 removed, 2 not", operate("chain", "remove", "--file", file.name))
+            self.assertIn("tenants: 1 removed, 0 not", operate("tenant", "remove", "--file", file.name))
+        self.assertIn("CHAIN or --file is required", operate("chain", "remove"))
 
     def test_mistakes_are_named(self) -> None:
         for arguments, words in [

@@ -140,6 +140,9 @@ void OperatorApi::add_chain_routes(http::Router& router) {
                for (pb::TenantSpec& tenant : *specs.mutable_tenants()) give_token(tenant, change.tokens);
                return {};
              }));
+  router.add("POST", route("remove"), changing([](const Request& request, Change& change) {
+               return from_json(request.body, *change.command.mutable_remove());
+             }));
   router.add("DELETE", route("chains/{chain}"), changing([](const Request& request, Change& change) {
                *change.command.mutable_remove_chain() = chain_name(request);
                return Status();
@@ -234,6 +237,7 @@ void OperatorApi::submit(Change change, Responder responder) {
         answer.set_added(result->added());
         answer.set_changed(result->changed());
         answer.set_unchanged(result->unchanged());
+        answer.set_removed(result->removed());
         const std::set<std::string> made(result->new_tenants().begin(), result->new_tenants().end());
         for (const auto& [tenant, token] : tokens) {
           if (!rotates && !made.contains(tenant)) continue;

@@ -1,0 +1,111 @@
+#include "cli/spec_file.h"
+
+#include <set>
+
+#include "control/spec_rules.h"
+#include "node/chain_file.h"
+
+namespace cw::cli {
+namespace {
+
+constexpr size_t kBatchBytes = 64 << 10;  // As protobuf. A few hundred chains, and some times more as JSON.
+
+Result<pb::ApplySpecs> read_spec_file(const std::string& path) {
+  auto file = io::TomlReader::open(path);
+  if (!file) return file.error();
+  pb::ApplySpecs specs = node::read_specs(*file);
+  if (const Status read = file->finish(); !read) return read.error();
+  if (const Status checked = control::check_specs(specs); !checked) return checked.error();
+  return specs;
+}
+
+std::vector<pb::ApplySpecs> split_into_batches(const pb::ApplySpecs& specs) {
+  std::vector<pb::ApplySpecs> batches(1);
+  size_t bytes = 0;
+  const auto batch_for = [&](const google::protobuf::Message& spec) -> pb::ApplySpecs& {
+    if (bytes >= kBatchBytes) {
+      batches.emplace_back();
+      bytes = 0;
+    }
+    bytes += spec.ByteSizeLong() + 32;  // Room for a token's hash, or for defaults that JSON spells out.
+    return batches.back();
+  };
+  for (const pb::TenantSpec& tenant : specs.tenants()) *batch_for(tenant).add_tenants() = tenant;
+  for (const pb::ChainSpec& chain : specs.chains()) *batch_for(chain).add_chains() = chain;
+  return batches;
+}
+
+pb::Removal removal_of(const pb::ApplySpecs& specs) {
+  pb::Removal removal;
+  for (const pb::TenantSpec& tenant : specs.tenants()) removal.add_tenants(tenant.name());
+  for (const pb::ChainSpec& chain : specs.chains()) {
+    pb::ChainName& name = *removal.add_chains();
+    name.set_tenant(chain.tenant());
+    name.set_name(chain.name());
+  }
+  return removal;
+}
+
+}  // namespace
+
+// What was done is printed even after a failure, since new tenants' tokens are shown only once.
+Result<int> apply_file(OperatorClient& client, const std::string& path) {
+  const auto specs = read_spec_file(path);
+  if (!specs) return specs.error();
+
+  pb::ChangeAnswer total;
+  std::set<std::string> waiting_for;
+  Result<pb::ChangeAnswer> answer;
+  for (const pb::ApplySpecs& batch : split_into_batches(*specs)) {
+    answer = client.ask<pb::ChangeAnswer>("POST", "apply", &batch);
+    if (!answer) break;
+    total.set_added(total.added() + answer->added());
+    total.set_changed(total.changed() + answer->changed());
+    total.set_unchanged(total.unchanged() + answer->unchanged());
+    total.mutable_tokens()->MergeFrom(answer->tokens());
+    waiting_for.insert(answer->waiting_for().begin(), answer->waiting_for().end());
+  }
+  total.mutable_waiting_for()->Assign(waiting_for.begin(), waiting_for.end());
+  std::string text;
+  for (const pb::NewToken& made : total.tokens()) {
+    text += fmt::format("added tenant '{}' with token {}\n", made.tenant(), made.token());
+  }
+  text += fmt::format("chains: {} added, {} changed, {} unchanged\n", total.added(), total.changed(),
+                      total.unchanged());
+  if (answer || total.ByteSizeLong() > 0) client.print(total, text);
+  return answer ? Result<int>(exit_code_of(total)) : answer.error();
+}
+
+Result<int> remove_listed(OperatorClient& client, const std::string& path, Listed what) {
+  auto specs = read_spec_file(path);
+  if (!specs) return specs.error();
+  what == Listed::kChains ? specs->clear_tenants() : specs->clear_chains();
+
+  pb::ChangeAnswer total;
+  for (const pb::ApplySpecs& batch : split_into_batches(*specs)) {
+    const pb::Removal removal = removal_of(batch);
+    const auto answer = client.ask<pb::ChangeAnswer>("POST", "remove", &removal);
+    if (!answer && total.removed() == 0) return answer.error();
+    if (!answer)
+      return fail(answer.error().code, "{} (after {} were removed)", answer.error().message, total.removed());
+    total.set_removed(total.removed() + answer->removed());
+  }
+  client.print(total,
+               fmt::format("{}: {} removed, {} not there\n", what == Listed::kChains ? "chains" : "tenants",
+                           total.removed(), specs->chains_size() + specs->tenants_size() - total.removed()));
+  return 0;
+}
+
+std::shared_ptr<std::optional<std::string>> add_file_instead(CLI::App& command, const std::string& name) {
+  const auto path = std::make_shared<std::optional<std::string>>();
+  CLI::Option* one = command.get_option(name)->required(false);
+  command.add_option("--file", *path, "Instead, all those that this file for `chain apply` lists")
+      ->type_name("FILE")
+      ->excludes(one);
+  command.parse_complete_callback([=] {
+    if (!*path && one->empty()) throw CLI::RequiredError(name + " or --file");
+  });
+  return path;
+}
+
+}  // namespace cw::cli
