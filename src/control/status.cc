@@ -26,7 +26,8 @@ pb::NodeStatus node_status(const ClusterState& state, const Roster& roster, cons
                            const pb::NodeRecord& record, Nanos now) {
   const pb::NodeSpec& node = record.spec();
   pb::NodeStatus status;
-  *status.mutable_record() = record;
+  *status.mutable_record()->mutable_spec() = node;
+  status.mutable_record()->set_draining(record.draining());
   if (const auto silence = silence_of(roster, taps, node, now)) {
     status.set_silent_ms(in_milliseconds(*silence));
     status.set_up(*silence <= (is_tap(node.role()) ? sync_hold(node.role()) + kSecond : kSilenceLimit));
