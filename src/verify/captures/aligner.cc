@@ -14,6 +14,16 @@ constexpr size_t kMaxCover = 1 << 16;  // Landmarks read on the word of the cloc
 constexpr int kVoters = 8;
 constexpr int kMaxAgainst = 2;
 
+// Among this many pairs of a packet and a marker, one matches by chance with odds of 2^-12.
+constexpr size_t kFewPairs = 1 << 12;
+
+// The first of the times that is within the tolerance.
+std::optional<Nanos> near(std::span<const Nanos> times, Nanos expected) {
+  const auto found = std::ranges::lower_bound(times, expected - Aligner::kTolerance);
+  if (found == times.end() || *found > expected + Aligner::kTolerance) return std::nullopt;
+  return *found;
+}
+
 }  // namespace
 
 Aligner::Aligner(PacketSource source, std::function<Nanos()> extend)
@@ -38,11 +48,7 @@ Aligner::Choices Aligner::choices_for(const CapturedPacket& packet) const {
   const auto ahead = std::ranges::lower_bound(times, landmarks_.frontier());
   if (ahead != times.end()) choices.ahead = *ahead;
   if (ahead != times.begin()) choices.behind = *(ahead - 1);
-  if (offset_) {
-    const Nanos expected = packet.clock + *offset_;
-    const auto near = std::ranges::lower_bound(times, expected - kTolerance);
-    if (near != times.end() && *near <= expected + kTolerance) choices.on_time = *near;
-  }
+  if (offset_) choices.on_time = near(times, packet.clock + *offset_);
   return choices;
 }
 
@@ -71,6 +77,22 @@ Aligner::Vote Aligner::vote(size_t index, Nanos time, size_t reach) {
   return voters == kVoters ? Vote::kFor : Vote::kTooFew;
 }
 
+// A marker is so short that a long search finds false ones. Such a match counts only if one of the next is
+// as far from it on the timeline as on the clock.
+bool Aligner::beyond_chance(size_t index, Landmark landmark, size_t reach) {
+  if (!Landmark::is_marker(landmark.key) || landmarks_.among_next(kFewPairs / (index + 1), landmark.time))
+    return true;
+  const Nanos offset = landmark.time - waiting_[index].clock;
+  int voters = 0;
+  for (size_t next = index + 1; voters < kVoters && next < reach && have_packet(next); ++next) {
+    const auto [key, times] = landmarks_.find(waiting_[next].digested.digest);
+    if (times.empty() || key == landmark.key) continue;
+    if (near(times, waiting_[next].clock + offset)) return true;
+    ++voters;
+  }
+  return false;
+}
+
 // After a clock step, the wrong copy of a periodic packet can be on time, with only others like it to vote.
 // Once both sides have been read to their ends, the count tells that from a drop.
 bool Aligner::too_many_copies_follow(size_t index, Nanos time) const {
@@ -85,6 +107,7 @@ std::optional<Landmark> Aligner::match(size_t index, size_t reach, bool last_try
   Choices choices = choices_for(waiting_[index]);
   if (const std::optional<Landmark> plain = plain_match(choices)) return plain;
   if (choices.on_time && last_try && too_many_copies_follow(index, *choices.on_time)) choices.on_time.reset();
+  if (choices.ahead && !beyond_chance(index, {choices.key, *choices.ahead}, reach)) choices.ahead.reset();
   for (const std::optional<Nanos>& time : {choices.on_time, choices.ahead}) {
     const Vote outcome = time ? vote(index, *time, reach) : Vote::kAgainst;
     if (outcome == Vote::kTooFew && !last_try) return std::nullopt;

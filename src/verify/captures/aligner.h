@@ -73,6 +73,7 @@ class Aligner {
   std::optional<Landmark> plain_match(const Choices& choices) const;
   std::optional<Landmark> match(size_t index, size_t reach, bool last_try);
   bool too_many_copies_follow(size_t index, Nanos time) const;
+  bool beyond_chance(size_t index, Landmark landmark, size_t reach);
   Vote vote(size_t index, Nanos time, size_t reach);
   std::optional<Anchor> search();
   Anchor find_anchor();

@@ -16,6 +16,7 @@ struct Landmark {
   Nanos time = 0;
 
   static constexpr uint64_t marker_key(uint32_t marker) { return kDigestMask + 1 + marker; }
+  static constexpr bool is_marker(uint64_t key) { return key > kDigestMask; }
 };
 
 // The landmarks that one capture has yet to show. The frontier is the latest that it has shown.
@@ -43,6 +44,7 @@ class Landmarks {
   Nanos frontier() const { return frontier_; }
   size_t ahead() const { return ahead_.size(); }
   Nanos next_time() const { return ahead_.empty() ? frontier_ : ahead_.front(); }
+  bool among_next(size_t count, Nanos time) const { return count >= ahead_.size() || time < ahead_[count]; }
 
  private:
   static constexpr Nanos kKeptBehind = 10 * kSecond;
