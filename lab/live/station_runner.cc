@@ -13,6 +13,11 @@ namespace {
 constexpr Nanos kFineTick = 100 * kMicrosecond;
 constexpr int kMaxReceivesInARow = 8;
 
+// A station stands for other machines, so it goes before the checker and the verifiers. It yields to the
+// taps, since a stage that is late makes up for it at the next. The last link cannot, and ranks with them.
+constexpr int kStagePriority = 5;
+constexpr int kLastLinkPriority = 10;
+
 // Taking the truth holds up the packets, so it is done a few chains at a time, and more often on a station
 // that is busy enough for several threads.
 constexpr size_t kChainsInAChore = 64;
@@ -131,6 +136,7 @@ void StationRunner::run(const std::vector<Stage>& stages, const std::stop_token&
   std::ranges::transform(stages, fds.begin(), [&](Stage stage) { return ports_[stage].socket.fd(); });
   const bool has_last_link = stages.front() == last_link();
   const bool has_source = stages.back() == sink();
+  io::raise_priority(has_last_link ? kLastLinkPriority : kStagePriority);
   const auto chores = static_cast<Nanos>(has_source ? station_->home_chains() / kChainsInAChore + 1 : 1);
   const Nanos chores_every =
       std::min(kChoresEvery / chores, options_.threads > 1 ? kBusyChoresEvery : kForever);

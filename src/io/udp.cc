@@ -228,4 +228,6 @@ void sharpen_timers() {
   prctl(PR_SET_TIMERSLACK, 1);
 }
 
+void raise_priority(int steps) { setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) - steps); }
+
 }  // namespace cw::io

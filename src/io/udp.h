@@ -123,4 +123,7 @@ class UdpSocket {
 uint32_t wait_readable(std::span<const int> fds, Nanos deadline);
 void sharpen_timers();  // For the calling thread.
 
+// Lowers the calling thread's nice value by `steps`, if CAP_SYS_NICE or RLIMIT_NICE allows it.
+void raise_priority(int steps);
+
 }  // namespace cw::io

@@ -10,6 +10,9 @@
 namespace cw::node {
 namespace {
 
+// Waiting for a core is jitter. This gives a data thread nine times an ordinary thread's weight.
+constexpr int kForwardingPriority = 10;
+
 constexpr Nanos kJobsAtOnce = 100 * kMicrosecond;
 constexpr Nanos kLookUpRetry = kSecond;
 constexpr Nanos kLookUpRefresh = 30 * kSecond;
@@ -172,6 +175,7 @@ void TapServer::run_and_wait(const Job& job) {
 void TapServer::forward() {
   pthread_setname_np(pthread_self(), "cw-data");
   io::sharpen_timers();
+  io::raise_priority(kForwardingPriority);
   std::unique_lock lock(pump_mutex_);
   while (!stopping_) {
     const TapPump::Turn turn = pump_->turn();
