@@ -23,6 +23,8 @@ class Rig {
 
   void inject(const Offer& offer, uint32_t serial, size_t link) { path_.inject(offer, serial, link); }
 
+  void stall_firewall(Nanos time) { path_.stall_firewall(time); }
+
   // Lets every verdict come, and checks them all.
   Audit finish();
 

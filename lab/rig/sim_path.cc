@@ -130,7 +130,7 @@ void SimPath::enter_link(Leg leg, Flight flight) {
 }
 
 void SimPath::enter_function(size_t function, Flight flight) {
-  const Nanos at = functions_[function].serve(world_.now());
+  const Nanos at = functions_[function].serve(std::max(world_.now(), function == 0 ? firewall_wakes_ : 0));
   if (flight.honest && policy_blocks(layout_.functions[function], function, fingerprint(flight.datagram))) {
     history_.packets[flight.packet].blocked = true;
     if (!layout_.functions[function].resets) return;

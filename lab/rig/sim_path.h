@@ -44,6 +44,9 @@ class SimPath {
   // Sends one packet now. Those with the same offer and serial are identical.
   void send(const Offer& offer, uint32_t serial, std::optional<Tamper> tamper = {});
 
+  // The first function keeps what it gets in this time until its end. The history does not show it.
+  void stall_firewall(Nanos time) { firewall_wakes_ = world_.now() + time; }
+
   // Puts a forged packet on the link after that place.
   void inject(const Offer& offer, uint32_t serial, size_t from);
 
@@ -106,6 +109,7 @@ class SimPath {
   std::vector<Link> links_;
   std::vector<Function> functions_;
   std::vector<Place> taps_;
+  Nanos firewall_wakes_ = kLongAgo;
   double overflow_ = 0;
 
   History history_;

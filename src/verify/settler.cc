@@ -157,6 +157,7 @@ bool Settler::settle_new_ghost(Trace ghost, const Segment& segment) {
   if (known) story.connection = detail->connection;
   if (known && detail->returned) {
     story.missed = 0;
+    story.of_no_block = true;
   } else if (ends_.may_send) {
     ghost.flags |= Trace::kMade;
   } else if (!known) {

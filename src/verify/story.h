@@ -28,7 +28,7 @@ struct Story {
   // arrival was made by a function that may send, or was let go late by one that may drop.
   std::optional<Event> arrival;
   Points missed = 0;
-  bool of_no_block = false;       // It may be the altered form of a packet whose absence was excused.
+  bool of_no_block = false;       // It was let go late, or may be the altered form of an excused loss.
   Nanos stalled_from = kForever;  // When it was first seen, or a stall began that may have held it.
 };
 

@@ -28,6 +28,25 @@ TEST(Overload, ALossOnTheWayBackFromAFirewallAfterAStallIsNoPolicyDrop) {
   EXPECT_EQ(rig.verdicts().front().policy_drops, 0);
 }
 
+// Its own block shows it as blocked by then, and the one that is open need not have held it.
+TEST(Overload, TheDropOfAPacketThatAFirewallLetGoLateIsAStray) {
+  Rig rig({.rate = 0, .path = {.loss = 0}});
+  rig.run_traffic(4 * kSecond);
+  rig.stall_firewall(2 * kSecond);
+  rig.send(kCall, 1, Tamper{Attack::kDrop, 1});
+  for (uint32_t serial = 2; serial < 150; ++serial) {
+    rig.send(kCall, serial);
+    rig.run_traffic(20 * kMillisecond);
+  }
+  rig.finish();
+  EXPECT_GT(rig.verdicts().front().policy_drops, 0);
+  std::vector<uint64_t> tampered_flows;
+  for (const Verdict& verdict : rig.verdicts()) {
+    if (verdict.outcome == Outcome::kTampered) tampered_flows.push_back(verdict.flow);
+  }
+  EXPECT_THAT(tampered_flows, testing::ElementsAre(kStrayFlow));
+}
+
 // The second overtakes the stall, and so comes just before the first among the DPI's packets.
 TEST(Overload, ARerouteInAStallKeepsItsPlaceBehindALaterOneThatOvertookIt) {
   Rig rig({.rate = 0, .path = {.loss = 0, .firewall_drops = 0}});
