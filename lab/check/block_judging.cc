@@ -11,6 +11,9 @@ namespace {
 // How far an injection may be from the times of the block that reports it.
 constexpr Nanos kInjectionReach = 5 * kSecond;
 
+// How far a packet's return may be from the times of the stray verdict that tells what then befell it.
+constexpr Nanos kReturnReach = 500 * kMillisecond;
+
 constexpr Nanos kOpenBlockReach = 1500 * kMillisecond;
 
 // The longest that a packet which the first link never saw may have waited for the tagger.
@@ -32,6 +35,15 @@ bool within_reach(const Injection& injection, const Verdict& verdict) {
 
 Nanos distance_from(const Verdict& verdict, Nanos time) {
   return std::max({verdict.first_time - time, time - verdict.last_time, Nanos{0}});
+}
+
+// Only a stray verdict may tell of a returned packet, and it bears the time of the return.
+bool dates(const Verdict& verdict, const LongHold& hold) {
+  return verdict.flow == kStrayFlow && distance_from(verdict, hold.until) < kReturnReach;
+}
+
+bool tampered_after(const Departure& packet, const LongHold& hold) {
+  return (packet.fate == Fate::kDropped || kind_of(packet.fate) != Kind::kDrop) && packet.hop > hold.hop;
 }
 
 // A reroute is placed at the function that was passed by; all else on a link.
@@ -65,7 +77,7 @@ ChainChecker::Bounds ChainChecker::gather(const Reading& reading) {
     bounds.least_packets += sure;
     bounds.least_blocked += sure && packet->fate == Fate::kBlocked;
     bounds.most_blocked += packet->fate == Fate::kBlocked || packet->fate == Fate::kUnsure ||
-                           packet->fate == Fate::kModifiedThenUnsure;
+                           packet->fate == Fate::kModifiedThenUnsure || packet->returned;
     if (pool) continue;
     packet->maybe_owned = true;
     packet->owned = sure;
@@ -136,6 +148,16 @@ uint32_t ChainChecker::explain(const Verdict& verdict, const Finding& finding,
   return explained;
 }
 
+// A tap first saw it so when it left the tagger, or when the lab let it go from a hold on the way there.
+Nanos ChainChecker::seen_misplaced(const PacketTruth& packet) const {
+  const size_t link = packet.hop + (packet.fate == Fate::kRerouted);
+  Nanos seen = packet.departed;
+  for (const LongHold& hold : long_holds_of(packet.serial)) {
+    if (size_t{hold.hop} + hold.in_function <= link) seen = hold.until;
+  }
+  return seen;
+}
+
 // An altered packet is one that the tagger never sent, and a rerouted one may be found too late for its
 // block. A stray verdict that names either is true. Its own block must still be tampered, or of unknown
 // contents.
@@ -145,14 +167,56 @@ uint32_t ChainChecker::explain_as_stray(const Verdict& strays, const Finding& fi
   std::erase_if(misplaced_, [&](const PacketTruth& packet) {
     const Kind kind = packet.fate == Fate::kModified ? Kind::kInject : Kind::kReroute;
     const bool named = explained < finding.packets && finding.kind == kind &&
-                       packet.departed < strays.last_time + kInjectionReach &&
-                       packet.departed > strays.first_time - kInjectionReach &&
+                       distance_from(strays, seen_misplaced(packet)) < kInjectionReach &&
                        (!finding.connection || ids_.of(*finding.connection) == packet.connection) &&
                        placed_right(finding, path_, packet.hop);
     explained += named;
     return named;
   });
   return explained;
+}
+
+bool ChainChecker::held_again(const Returned& returned, const std::string& where) const {
+  return std::ranges::any_of(long_holds_of(returned.hold.serial), [&](const LongHold& hold) {
+    return hold.hop > returned.hold.hop &&
+           where == (hold.in_function ? path_.functions[hold.hop].name : path_.link_name(hold.hop));
+  });
+}
+
+// Each packet of the finding must be one that returned at the stray's time, and that the lab then tampered
+// with or held again, at that very place.
+uint32_t ChainChecker::explain_as_returned(const Verdict& strays, const Finding& finding, uint32_t most) {
+  uint32_t explained = 0;
+  for (Returned& returned : returned_) {
+    Departure& packet = *returned.packet;
+    if (explained == most || !dates(strays, returned.hold) ||
+        (finding.connection && ids_.of(*finding.connection) != packet.connection))
+      continue;
+    if (tampered_after(packet, returned.hold) && !packet.marks.reported &&
+        kind_of(packet.fate) == finding.kind && placed_right(finding, path_, packet.hop)) {
+      packet.marks.reported = true;
+      ++explained;
+    } else if (finding.kind == Kind::kDrop && !returned.called_late && held_again(returned, finding.where)) {
+      returned.called_late = packet.marks.tampered = true;
+      ++explained;
+    }
+  }
+  return explained;
+}
+
+// Whether a finding names the connection of a returned packet whose tampering no verdict has described.
+bool ChainChecker::touches_returned(const Verdict& strays) {
+  bool touched = false;
+  for (const Returned& returned : returned_) {
+    Departure& packet = *returned.packet;
+    const auto names_it = [&](const Finding& finding) {
+      return !finding.connection || ids_.of(*finding.connection) == packet.connection;
+    };
+    if (dates(strays, returned.hold) && tampered_after(packet, returned.hold) && !packet.marks.reported &&
+        std::ranges::any_of(strays.findings, names_it))
+      touched = packet.marks.tampered = true;
+  }
+  return touched;
 }
 
 bool ChainChecker::check_findings(const Reading& reading) {
@@ -181,6 +245,7 @@ bool ChainChecker::check_findings(const Reading& reading) {
   uint64_t unexplained = 0;
   for (const Finding& finding : findings) {
     uint32_t packets = explain(verdict, finding, suspects);
+    packets += explain_as_returned(verdict, finding, finding.packets - packets);
     if (packets == 0) packets = explain_as_stray(verdict, finding);
     explained += packets;
     unexplained += finding.packets - packets;
@@ -194,6 +259,7 @@ bool ChainChecker::check_findings(const Reading& reading) {
   bool touched = explained > 0 || std::ranges::any_of(suspects, [](const Departure* packet) {
                    return !packet->marks.reported;
                  });
+  touched |= touches_returned(verdict);
   for (Injected& injection : injected_) {
     const auto names_it = [&](const Finding& finding) { return names(finding, injection.connection); };
     if (injection.marks.reported || !within_reach(injection, verdict) ||

@@ -41,7 +41,16 @@ void ChainChecker::violation(const std::string& name, const Verdict& verdict, co
   tally_.violation(name, fmt::format("{}: {}", why, format_line(chain_, verdict, false)));
 }
 
+void ChainChecker::note_return(uint32_t serial) {
+  for (const LongHold& hold : long_holds_of(serial)) {
+    if (!hold.in_function || path_.functions[hold.hop].drop_share == 0) continue;
+    departures_.newest().returned = true;
+    return returned_.push_back({hold, &departures_.newest()});
+  }
+}
+
 void ChainChecker::add(const Truth& truth) {
+  for (const LongHold& hold : truth.long_holds) long_holds_.emplace(hold.serial, hold);
   for (const PacketTruth& packet : truth.packets) {
     const bool measured = measured_.has(packet.sent);
     if (measured) tally_.added_delay.add(packet.departed - packet.sent);
@@ -50,6 +59,7 @@ void ChainChecker::add(const Truth& truth) {
     if (!departures_.add(packet, measured)) {
       tally_.violation("connection_reordered", fmt::format("{}, packet {}", chain_, packet.serial));
     }
+    if (!long_holds_.empty()) note_return(packet.serial);
   }
   for (const PacketTruth& packet : truth.unseen) {
     unseen_.push_back(packet.sent);
@@ -172,17 +182,26 @@ void ChainChecker::advance(Nanos now) {
   unsettled = std::min(unsettled, std::max(newest_told_, last_current_ - kTimely - kReaderLag));
   if (!readings_.empty()) unsettled = std::min(unsettled, readings_.front().verdict.last_time);
   if (!pooled_.empty()) unsettled = std::min(unsettled, pooled_.front().verdict.last_time);
-  retire(std::max(now - kHorizon, unsettled - kLongestBlock - 2 * kClockSlack));
 
-  // An injection is in no block's time, so give it until the reader has been current well past it.
+  // An injection or a return is in no block's time, so give it until the reader has been current well past
+  // it.
   const Nanos told_through =
       readings_.empty() && pooled_.empty() ? last_current_ : std::min(last_current_, unsettled);
+  for (; !returned_.empty(); returned_.pop_front()) {
+    const Returned& oldest = returned_.front();
+    if (oldest.packet->latest < now - kHorizon || oldest.hold.until < told_through - 5 * kTimely) continue;
+    unsettled = std::min(unsettled, oldest.packet->latest);
+    break;
+  }
+  retire(std::max(now - kHorizon, unsettled - kLongestBlock - 2 * kClockSlack));
+
   for (; !injected_.empty(); injected_.pop_front()) {
     const Injected& oldest = injected_.front();
     if (oldest.time > std::max(now - kHorizon, told_through - 5 * kTimely)) break;
     if (oldest.delivered) account(oldest);
   }
   while (!misplaced_.empty() && misplaced_.front().departed < now - kHorizon) misplaced_.pop_front();
+  std::erase_if(long_holds_, [&](const auto& hold) { return hold.second.until < now - kHorizon; });
   for (std::deque<Nanos>* unseen : {&unseen_, &unseen_lost_}) {
     while (!unseen->empty() && unseen->front() < now - kHorizon) unseen->pop_front();
   }
@@ -269,6 +288,7 @@ void ChainChecker::finish(Nanos now) {
   if (behind_since_ != kForever) tally_.add_behind(behind_since_ - measured_.from, now - measured_.from);
   truth_through_ = kForever;
   judge_readings(kForever);
+  returned_.clear();
   retire(kForever);
   for (const Injected& injection : std::exchange(injected_, {})) {
     if (injection.delivered) account(injection);

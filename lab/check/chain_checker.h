@@ -1,6 +1,8 @@
 #pragma once
 
 #include <deque>
+#include <map>
+#include <ranges>
 #include <string>
 
 #include "base/verdict.h"
@@ -72,6 +74,19 @@ class ChainChecker {
     Departure::Marks marks;
   };
 
+  // A packet that its block may show as blocked. What befalls it after its return is told as a stray.
+  struct Returned {
+    LongHold hold;
+    Departure* packet = nullptr;
+    bool called_late = false;  // A stray has named a later hold of it as a drop.
+  };
+
+  auto long_holds_of(uint32_t serial) const {
+    const auto [first, last] = long_holds_.equal_range(serial);
+    return std::ranges::subrange(first, last) | std::views::values;
+  }
+
+  void note_return(uint32_t serial);
   void judge_readings(Nanos now);
   bool neighbours_judged(const Verdict& pool) const;
   bool judge(const Reading& reading, bool last_chance);
@@ -80,6 +95,10 @@ class ChainChecker {
   bool check_findings(const Reading& reading);
   uint32_t explain(const Verdict& verdict, const Finding& finding, const std::vector<Departure*>& suspects);
   uint32_t explain_as_stray(const Verdict& strays, const Finding& finding);
+  Nanos seen_misplaced(const PacketTruth& packet) const;
+  uint32_t explain_as_returned(const Verdict& strays, const Finding& finding, uint32_t most);
+  bool held_again(const Returned& returned, const std::string& where) const;
+  bool touches_returned(const Verdict& strays);
   void mark(const Reading& reading, bool right);
   uint64_t unseen_near(const std::deque<Nanos>& unseen, const Verdict& verdict) const;
 
@@ -103,6 +122,8 @@ class ChainChecker {
   std::deque<PacketTruth> misplaced_;  // Each may be reported once as a stray.
   std::deque<Nanos> unseen_;           // When each packet was sent that was never seen to leave the tagger.
   std::deque<Nanos> unseen_lost_;      // Those of them that the lab may have lost.
+  std::multimap<uint32_t, LongHold> long_holds_;  // By serial.
+  std::deque<Returned> returned_;                 // In the order of `departures_`, which keeps their packets.
   Nanos truth_through_ = kLongAgo;
 
   std::deque<Reading> readings_;  // Waiting for their truth.

@@ -25,6 +25,7 @@ struct Departure {
   bool measured : 1 = false;
   bool owned : 1 = false;  // Surely in a block of its connection's own flow.
   bool maybe_owned : 1 = false;
+  bool returned : 1 = false;  // A function that may drop let it go so late that it may count as blocked.
 
   // Each of these is set if any block that may hold the packet has such a verdict.
   struct Marks {
@@ -59,6 +60,7 @@ class Departures {
 
   bool empty() const { return list_.empty(); }
   const Departure& oldest() const { return list_.front(); }
+  Departure& newest() { return list_.back(); }  // It stays in place until it is removed.
 
   // The earliest time of the first packet that has no verdict; kForever if all have one.
   Nanos first_unjudged();

@@ -59,12 +59,21 @@ struct Injection {
   bool delivered = false;
 };
 
+// A link or function of the lab kept a packet so long that it may rightly count as dropped there.
+struct LongHold {
+  uint32_t serial = 0;
+  uint8_t hop = 0;
+  bool in_function = false;
+  Nanos until = 0;
+};
+
 // The news of one chain since the last batch.
 struct Truth {
   std::vector<PacketTruth> packets;    // In the order that they left the tagger.
   std::vector<PacketTruth> unseen;     // Sent, but never seen to leave it; kLost or kLostByTap.
   std::vector<PacketTruth> misplaced;  // Those altered or rerouted, whatever became of them later.
   std::vector<Injection> injections;
+  std::vector<LongHold> long_holds;  // Each packet's are in order, and told no later than the packet.
   uint64_t policy_sends = 0;
   uint64_t changed = 0;   // Packets whose bytes differed, though the lab had not altered them.
   uint64_t invented = 0;  // Packets that left the tagger without having been sent to it.

@@ -85,6 +85,16 @@ void Recorder::misplaced(Flight& flight, Fate fate, size_t hop) {
   news_.misplaced.push_back(flight.truth);
 }
 
+void Recorder::held_long(uint32_t serial, Stage stage, Nanos until) {
+  const std::scoped_lock lock(mutex_);
+  news_.long_holds.push_back({serial, static_cast<uint8_t>(hop_of(stage)), !is_link(stage), until});
+
+  // No tap can see an injection before its link lets it go.
+  for (Extra& extra : extras_) {
+    if (extra.serial == serial && link_stage(extra.injection.hop) == stage) extra.injection.time = until;
+  }
+}
+
 void Recorder::policy_sent() {
   const std::scoped_lock lock(mutex_);
   ++news_.policy_sends;

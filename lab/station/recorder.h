@@ -34,6 +34,7 @@ class Recorder {
   // The packet with this serial counts as delivered once the sink has seen it `copies` times.
   void injected(const Injection& injection, uint32_t serial, int copies);
   void misplaced(Flight& flight, Fate fate, size_t hop);  // It was altered or rerouted.
+  void held_long(uint32_t serial, Stage stage, Nanos until);
   void policy_sent();
 
   // Hands over what has ended since the last call. With a `now` of kForever, that is everything.

@@ -135,7 +135,12 @@ void Station::release(Stage stage, Nanos now) {
   const auto send = [&](Held held, Bytes datagram, Nanos due) {
     if (Flight* flight = held.flight; flight != nullptr && flight->serial.get() == held.serial) {
       flight->overdue.set(std::min<Nanos>(now - due, UINT32_MAX));
-      flight->held |= now - flight->seen.get() > post.long_hold;
+      if (now - flight->seen.get() > post.long_hold) {
+        flight->held = true;
+        held.chain->recorder.held_long(held.serial, stage, now);
+      }
+    } else if (now - due > post.long_hold && held.chain->route.home && !held.chain->route.recording) {
+      held.chain->recorder.held_long(serial_of(datagram), stage, now);
     }
     if (stage == sink_ - 1) lateness_.add(now - due);
     const io::Endpoint& next = *held.chain->next[stage];

@@ -173,7 +173,7 @@ void Station::enter_function(Chain& chain, size_t function, Bytes datagram, Flig
                                             : kExtraSerial;
   if (!blocks(chain, function, serial)) return hold(chain, stage, datagram, flight, due);
 
-  if (flight != nullptr) flight->end(Fate::kBlocked, function);
+  if (flight != nullptr) flight->end(flight->held ? Fate::kUnsure : Fate::kBlocked, function);
   if (settings_.path.functions[function].resets && stamped && chain.route.home) {
     chain.recorder.policy_sent();
     const Offer reset = reset_for(offer_of(frame_of(datagram)));

@@ -62,6 +62,21 @@ class CheckerTest : public testing::Test {
     verdict_of(packet).findings.push_back({kind, 1, where, connection_of(packet)});
   }
 
+  // The firewall lets a packet go 1.5 s late. Its block shows it as blocked, and a stray as dropped.
+  Verdict& return_then_accuse(uint32_t packet, const std::string& where) {
+    const Nanos returned = kStart + packet * kGap + 1500 * kMillisecond;
+    truth_.long_holds.push_back({packet, 0, true, returned});
+    verdict_of(packet).policy_drops = 1;
+    return *verdicts_.insert(verdicts_.begin() + place_of(packet + 1000),
+                             {.log = 1,
+                              .flow = kStrayFlow,
+                              .packets = 1,
+                              .first_time = returned,
+                              .last_time = returned,
+                              .outcome = Outcome::kTampered,
+                              .findings = {{Kind::kDrop, 1, where, connection_of(packet)}}});
+  }
+
   // Reads each verdict `delay` after its block, and is told the same of its freshness all along.
   Tally check(Nanos delay = 300 * kMillisecond, bool behind = false) {
     Tally tally;
@@ -179,6 +194,51 @@ TEST_F(CheckerTest, GivesAStrayTheNearestPacketAndStillCatchesOneReportedTwice) 
 
   befall(351, Fate::kRerouted, 2);
   EXPECT_THAT(check().examples, IsEmpty());
+}
+
+TEST_F(CheckerTest, TakesAStrayDropOnlyForAReturnedPacketThatWasHeldAgainThere) {
+  befall(250, Fate::kUnsure);
+  Verdict& stray = return_then_accuse(250, "firewall>ids");
+  const Counts accused{{"false_tampered", 1}};
+  EXPECT_EQ(check().violations, accused) << "it was held only by the firewall";
+
+  truth_.long_holds.push_back({250, 1, false, stray.last_time + 3 * kSecond});
+  EXPECT_THAT(check().examples, IsEmpty());
+  EXPECT_THAT(check().misreports, IsEmpty());
+
+  const Verdict right = stray;
+  stray.findings[0].where = "ids>dpi";
+  EXPECT_EQ(check().violations, accused) << "another place";
+  stray = right;
+  stray.findings[0].connection = connection_of(251);
+  EXPECT_EQ(check().violations, accused) << "another connection";
+  stray = right;
+  stray.first_time = stray.last_time += kSecond;
+  EXPECT_EQ(check().violations, accused) << "another time";
+  stray = right;
+  verdicts_.push_back(right);
+  verdicts_.back().block = 1;
+  EXPECT_EQ(check().violations, accused) << "twice";
+}
+
+TEST_F(CheckerTest, WantsTheDropOfAReturnedPacketToldAsAStrayAndInNoOtherBlock) {
+  befall(250, Fate::kDropped, 1);
+  Verdict& stray = return_then_accuse(250, "firewall>ids");
+  const Tally tally = check();
+  EXPECT_THAT(tally.examples, IsEmpty());
+  EXPECT_EQ(tally.reported, (Counts{{"drop", 1}}));
+
+  stray.outcome = Outcome::kUnverifiable;
+  EXPECT_EQ(check().violations, (Counts{{"false_clean", 1}}));
+  accuse(550, Kind::kDrop, "firewall>ids");
+  EXPECT_EQ(check().violations, (Counts{{"false_clean", 1}, {"false_tampered", 1}}));
+}
+
+TEST_F(CheckerTest, TakesNoStrayDropForAPacketThatAFunctionWhichMayNotDropHeld) {
+  befall(250, Fate::kDropped, 2);
+  return_then_accuse(250, "ids>dpi");
+  truth_.long_holds[0].hop = 1;
+  EXPECT_EQ(check().violations, (Counts{{"false_clean", 1}, {"false_tampered", 1}, {"policy_count", 1}}));
 }
 
 TEST_F(CheckerTest, GivesAFindingToTheInjectionInItsOwnBlock) {

@@ -123,6 +123,27 @@ TEST(Station, OwnsUpToPacketsThatItHeldThroughAStall) {
   const Truth truth = loop.run({}, {});
   EXPECT_GT(count(truth, Fate::kUnsure), 0);
   EXPECT_LT(count(truth, Fate::kUnsure), 100);
+  EXPECT_GE(truth.long_holds.size(), count(truth, Fate::kUnsure));
+  for (const LongHold& hold : truth.long_holds) EXPECT_EQ(hold.until, loop.stall.second);
+}
+
+// The witness has called it a drop by then, and counts no policy drop.
+TEST(Station, DoubtsAPacketThatItHeldOnALinkAndThenBlocked) {
+  Loop loop;
+  loop.stall = {kSecond, 2700 * kMillisecond};
+  loop.tick = kMillisecond;
+  const Truth truth = loop.run({.loss = 0, .firewall_drops = 1}, {});
+  EXPECT_GT(truth.long_holds.size(), 0);
+  EXPECT_EQ(count(truth, Fate::kUnsure), truth.long_holds.size());
+}
+
+TEST(Station, DatesAnInjectionThatItHeldThroughAStallByItsRelease) {
+  Loop loop;
+  loop.stall = {kSecond, 2700 * kMillisecond};
+  const Truth truth = loop.run({}, {.attacks = {Attack::kInject}, .packets = 1});
+  EXPECT_GT(std::ranges::count_if(truth.injections,
+                                  [&](const Injection& each) { return each.time == loop.stall.second; }),
+            0);
 }
 
 // Its first link is here, and the rest of its way takes as long as this test says.
