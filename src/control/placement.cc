@@ -14,6 +14,10 @@ using Verifier = VerifierPool::Verifier;
 constexpr size_t kFewVerifiers = 3;
 constexpr Nanos kMassSilenceLimit = 4 * kSecond;
 
+// One slow replica silences hundreds. Moving their chains would cost the ledger nodes thousands of handshakes
+// and claims, and so silence more.
+constexpr Nanos kLimitForEachSuspect = 10 * kMillisecond;
+
 // When a large cluster starts, its verifiers take many seconds to get through the replicas' handshakes, which
 // also delay the heartbeats of those that have.
 constexpr Nanos kArrivalWindow = 2 * kSecond;
@@ -63,6 +67,21 @@ bool still_arriving(const ClusterState& state, const Roster& roster, Nanos now) 
   return static_cast<size_t>(std::ranges::count_if(state.verifiers(), is_new)) > kFewVerifiers;
 }
 
+Nanos silence_limit(const ClusterState& state, const Roster& roster, Nanos now) {
+  if (still_arriving(state, roster, now)) return kArrivalLimit;
+  size_t overdue = 0;
+  Nanos crowd_limit = 0;
+  for (const std::string& name : state.verifiers()) {
+    // Heartbeats are spread over their period, so count those that are about to pass the limit too, and those
+    // that have only just come back.
+    if (roster.steady(name, now, kSilenceLimit)) continue;
+    if (roster.silence(name, now) <= kMassSilenceLimit) ++overdue;
+    if (!state.work(name).chains.empty()) crowd_limit += kLimitForEachSuspect;
+  }
+  const bool mass = overdue > std::max(kFewVerifiers, state.verifiers().size() / 3);
+  return std::clamp(crowd_limit, mass ? kMassSilenceLimit : kSilenceLimit, kArrivalLimit);
+}
+
 std::vector<ChainId> stranded_chains(const ClusterState& state, const Roster& roster, Nanos now) {
   std::vector<std::pair<const std::string*, Nanos>> silent;
   std::vector<ChainId> chains(state.unplaced().begin(), state.unplaced().end());
@@ -79,15 +98,7 @@ std::vector<ChainId> stranded_chains(const ClusterState& state, const Roster& ro
       silent.emplace_back(&name, silence);
     }
   }
-  // Heartbeats are spread over their period, so count those that are about to pass the limit too, and those
-  // that have only just come back.
-  const auto overdue = [&](const std::string& name) {
-    return !roster.steady(name, now, kSilenceLimit) && roster.silence(name, now) <= kMassSilenceLimit;
-  };
-  const size_t suspects = silent.empty() ? 0 : std::ranges::count_if(state.verifiers(), overdue);
-  const bool mass = suspects > std::max(kFewVerifiers, state.verifiers().size() / 3);
-  Nanos limit = mass ? kMassSilenceLimit : kSilenceLimit;
-  if (!silent.empty() && still_arriving(state, roster, now)) limit = kArrivalLimit;
+  const Nanos limit = silent.empty() ? kSilenceLimit : silence_limit(state, roster, now);
   for (const auto& [name, silence] : silent) {
     if (silence > limit) add_chains_of(*name);
   }

@@ -126,6 +126,24 @@ TEST(Placement, BriefSilenceOfManyVerifiersMovesNoChainButALongOneDoes) {
   EXPECT_EQ(fleet.assignments(), 18);
 }
 
+// As when one replica of group 0 falls behind: a fifth of a large fleet, and so no majority.
+TEST(Placement, CrowdOfSilentVerifiersGetsTimeToComeBack) {
+  constexpr int kCrowd = 400;
+  Started fleet({.servers = 1, .pooled_verifiers = 5 * kCrowd}, 5 * kCrowd);
+  const uint64_t before = fleet.assignments();
+  const auto isolate_crowd = [&] {
+    for (int i = 0; i < kCrowd; ++i) fleet.world().network().isolate(fmt::format("verifier-{}:7000", i));
+  };
+  isolate_crowd();
+  fleet.world().run_for(2500 * kMillisecond);
+  fleet.world().network().heal();
+  fleet.world().run_for(3 * kSecond);
+  EXPECT_EQ(fleet.assignments(), before);
+  isolate_crowd();
+  fleet.world().run_for(4500 * kMillisecond);
+  EXPECT_EQ(fleet.assignments(), before + kCrowd);
+}
+
 TEST(Placement, VerifiersThatKeepArrivingAfterAPowerCutKeepTheirChains) {
   constexpr int kServers = 60;
   Started fleet({.servers = kServers}, kServers);
