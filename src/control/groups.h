@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "control.pb.h"
+#include "control/protocol.h"
 #include "raft/types.h"
 
 namespace cw::control {
@@ -32,6 +33,13 @@ inline raft::Addresses wanted_addresses(const pb::Group& group) {
   for (const pb::GroupMember& member : wanted_members(group)) addresses.push_back(member.address());
   std::ranges::sort(addresses);
   return addresses;
+}
+
+// What a replica of the group counts for on a ledger node. Group 0's answer every node of the cluster, on the
+// thread that also runs the node's other groups, so in a large cluster they get nodes to themselves.
+inline int replica_weight(uint32_t group, size_t cluster_nodes) {
+  constexpr size_t kNodesLikeAGroup = 4000;
+  return 1 + (group == kControlGroup ? static_cast<int>(cluster_nodes / kNodesLikeAGroup) : 0);
 }
 
 inline pb::GroupMember member_for(const pb::NodeSpec& node) {

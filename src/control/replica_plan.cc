@@ -16,24 +16,25 @@ struct Ledger {
   bool must_leave = false;  // It is draining, or has stayed dead.
   bool open = false;        // It may be given replicas.
   bool settled = false;     // Even replicas that could stay where they are.
-  int replicas = 0;         // Once the moves under way are over.
+  int load = 0;             // The weight of its replicas, once the moves under way are over.
   int arriving = 0;
 };
 
 using Members = std::vector<Ledger*>;
 
-// How ill a node suits a group: first its fellow members on the same host, then its count of replicas.
-std::pair<int, int> burden(const Members& members, const Ledger* leaving, const Ledger& ledger) {
+// How ill a node suits a group: first its fellow members on the same host, then its load with the replica.
+std::pair<int, int> burden(const Members& members, int weight, const Ledger* leaving, const Ledger& ledger) {
   const auto is_neighbour = [&](const Ledger* member) {
     return member != leaving && member->node->host() == ledger.node->host();
   };
-  const int own = &ledger == leaving ? 0 : 1;
-  return {std::ranges::count_if(members, is_neighbour), ledger.replicas + own};
+  const int own = &ledger == leaving ? 0 : weight;
+  return {std::ranges::count_if(members, is_neighbour), ledger.load + own};
 }
 
 class Planner {
  public:
-  Planner(const ClusterState& state, const Roster& roster, Nanos now) : roster_(roster), now_(now) {
+  Planner(const ClusterState& state, const Roster& roster, Nanos now)
+      : roster_(roster), now_(now), nodes_(state.nodes().size()) {
     for (const std::string& name : state.ledgers()) {
       const bool draining = state.draining().contains(name);
       ledgers_[name] = {.node = &state.node(name)->spec(),
@@ -42,7 +43,7 @@ class Planner {
                         .settled = roster.steady(name, now, kSettle)};
     }
     for (const auto& [id, group] : state.groups()) {
-      for (Ledger* member : members_of(group)) ++member->replicas;
+      for (Ledger* member : members_of(group)) member->load += weight(group);
       if (!group.target().empty()) ++ledgers_.at(newcomer(group)).arriving;
     }
   }
@@ -60,13 +61,15 @@ class Planner {
     for (Ledger* member : members) {
       // A move under way is changed only for its newcomer, without which it cannot end.
       if (!member->must_leave || (moving && !reached && member->node->name() != newcomer(group))) continue;
-      if (Ledger* heir = best_heir(members, member)) return swap(group, *member, *heir);
+      if (Ledger* heir = best_heir(group, members, member)) return swap(group, *member, *heir);
     }
     if (moving || !leader->unhealthy().empty()) return std::nullopt;
     return even_out(group, members);
   }
 
  private:
+  int weight(const pb::Group& group) const { return replica_weight(group.id(), nodes_); }
+
   Members members_of(const pb::Group& group) {
     Members members;
     for (const pb::GroupMember& member : wanted_members(group))
@@ -75,11 +78,12 @@ class Planner {
   }
 
   // Null also while the best one is busy: it is worth waiting for.
-  Ledger* best_heir(const Members& members, const Ledger* leaving) {
+  Ledger* best_heir(const pb::Group& group, const Members& members, const Ledger* leaving) {
     Ledger* best = nullptr;
     for (auto& [name, ledger] : ledgers_) {
       if (!ledger.open || std::ranges::count(members, &ledger) > 0) continue;
-      if (best == nullptr || burden(members, leaving, ledger) < burden(members, leaving, *best))
+      if (best == nullptr ||
+          burden(members, weight(group), leaving, ledger) < burden(members, weight(group), leaving, *best))
         best = &ledger;
     }
     return best != nullptr && best->arriving < kMaxArriving ? best : nullptr;
@@ -88,18 +92,18 @@ class Planner {
   std::optional<pb::Group> even_out(const pb::Group& group, const Members& members) {
     Members worst_first = members;
     std::ranges::sort(worst_first, std::greater(),
-                      [&](Ledger* member) { return burden(members, member, *member); });
+                      [&](Ledger* member) { return burden(members, weight(group), member, *member); });
     for (Ledger* member : worst_first) {
-      Ledger* heir = best_heir(members, member);
+      Ledger* heir = best_heir(group, members, member);
       if (heir != nullptr && heir->settled &&
-          burden(members, member, *heir) < burden(members, member, *member)) {
+          burden(members, weight(group), member, *heir) < burden(members, weight(group), member, *member)) {
         return swap(group, *member, *heir);
       }
     }
     return std::nullopt;
   }
 
-  static pb::Group swap(const pb::Group& old, Ledger& leaving, Ledger& heir) {
+  pb::Group swap(const pb::Group& old, Ledger& leaving, Ledger& heir) const {
     pb::Group group = old;
     group.clear_members();
     group.clear_target();
@@ -110,8 +114,8 @@ class Planner {
     for (const pb::GroupMember& member : wanted_members(old)) {
       group.add_target(member.node() == leaving.node->name() ? heir.node->name() : member.node());
     }
-    --leaving.replicas;
-    ++heir.replicas;
+    leaving.load -= weight(old);
+    heir.load += weight(old);
     ++heir.arriving;
     return group;
   }
@@ -127,6 +131,7 @@ class Planner {
 
   const Roster& roster_;
   const Nanos now_;
+  const size_t nodes_;  // Of the cluster.
   std::map<std::string, Ledger> ledgers_;
 };
 

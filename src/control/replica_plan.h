@@ -11,7 +11,7 @@ namespace cw::control {
 inline constexpr Nanos kReplaceAfter = 30 * kSecond;
 
 // The groups whose members should change, one replica each: off dead and draining nodes, onto distinct
-// hosts, and toward equal counts. A move first adds the newcomer to `members` and names a `target`; the
+// hosts, and toward equal loads. A move first adds the newcomer to `members` and names a `target`; the
 // replica that leaves is dropped from `members` only once the group's leader reports that target reached.
 std::vector<pb::Group> plan_replicas(const ClusterState& state, const Roster& roster, Nanos now);
 

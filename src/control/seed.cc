@@ -12,21 +12,20 @@ namespace {
 
 struct Founder {
   const pb::NodeSpec* node;
-  int replicas = 0;
+  int load = 0;
 };
 
-pb::Group lay_out_group(uint32_t id, uint32_t replicas, std::vector<Founder>& founders) {
+pb::Group lay_out_group(uint32_t id, uint32_t replicas, int weight, std::vector<Founder>& founders) {
   pb::Group group;
   group.set_id(id);
   std::map<std::string, int> on_host;
   for (uint32_t i = 0; i < replicas; ++i) {
     Founder& best = *std::ranges::min_element(founders, {}, [&](const Founder& founder) {
-      return std::tuple(is_member(group, founder.node->name()), on_host[founder.node->host()],
-                        founder.replicas);
+      return std::tuple(is_member(group, founder.node->name()), on_host[founder.node->host()], founder.load);
     });
     *group.add_members() = member_for(*best.node);
     ++on_host[best.node->host()];
-    ++best.replicas;
+    best.load += weight;
   }
   return group;
 }
@@ -55,7 +54,7 @@ Result<pb::ClusterSeed> make_seed(pb::ApplySpecs specs, std::string_view operato
   if (verdict_groups > kMaxVerdictGroups)
     return fail(Code::kLimit, "there are at most {} groups", kMaxVerdictGroups);
   for (uint32_t id = 0; id <= verdict_groups; ++id)
-    *seed.add_groups() = lay_out_group(id, replicas, founders);
+    *seed.add_groups() = lay_out_group(id, replicas, replica_weight(id, seed.specs().nodes_size()), founders);
 
   ClusterState trial;
   const auto tried = outcome_of(execute(trial, seed_command(seed, 0, [] { return 0; })));

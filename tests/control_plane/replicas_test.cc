@@ -1,3 +1,4 @@
+#include "control/seed.h"
 #include "raft.pb.h"
 #include "raft/layout.h"
 #include "tests/control_plane/fixture.h"
@@ -9,6 +10,39 @@ using ::testing::HasSubstr;
 
 void add_ledger(Fleet& fleet, int number, const std::string& host = "") {
   fleet.add(node_spec(pb::NodeSpec::LEDGER, number, host.empty() ? fmt::format("store-{}", number) : host));
+}
+
+void add_idle_taps(pb::ApplySpecs& specs, int from, int to) {
+  for (int i = from; i < to; ++i) *specs.add_nodes() = node_spec(pb::NodeSpec::WITNESS, i, "idle");
+}
+
+TEST(Replicas, LargeClusterIsFoundedWithGroupZeroOnNodesOfItsOwn) {
+  pb::ApplySpecs specs;
+  for (int i = 0; i < 15; ++i)
+    *specs.add_nodes() = node_spec(pb::NodeSpec::LEDGER, i, fmt::format("store-{}", i));
+  add_idle_taps(specs, 0, 12'000);
+  const auto seed = control::make_seed(specs, kOperatorToken, 5, 6);
+  ASSERT_TRUE(seed) << seed.error().message;
+  for (const pb::GroupMember& member : seed->groups(0).members()) {
+    const auto holds = [&](const pb::Group& group) { return control::is_member(group, member.node()); };
+    EXPECT_EQ(std::ranges::count_if(seed->groups(), holds), 1) << member.node();
+  }
+}
+
+TEST(Replicas, GroupZeroGetsNodesOfItsOwnAsTheClusterGrows) {
+  Started fleet({.ledgers = 15, .groups = 6}, 3);
+  for (int from = 1000; from < 13'000; from += 1000) {
+    pb::ControlCommand command;
+    add_idle_taps(*command.mutable_apply(), from, from + 1000);
+    fleet.must(command);
+  }
+  fleet.world().run_for(30 * kSecond);
+  ASSERT_TRUE(fleet.groups_become_whole(20 * kSecond));
+  const uint64_t settled = fleet.state()->revision();
+  fleet.world().run_for(20 * kSecond);
+  EXPECT_EQ(fleet.state()->revision(), settled);
+  for (const pb::GroupMember& member : fleet.state()->groups().at(0).members())
+    EXPECT_EQ(fleet.replicas_on(member.node()), 1) << member.node();
 }
 
 TEST(Replicas, NodeThatStaysDeadIsReplacedAndErasesItsCopiesOnReturn) {
