@@ -166,10 +166,19 @@ bool Settler::settle_new_ghost(Trace ghost, const Segment& segment) {
     const bool may_be_late = losses_.incomplete_at(segment.first) || segment.first <= ends_.old_packets_until;
     const Reason excuse = may_be_late ? Reason::kLateOrInjected : Reason::kNone;
     story.arrival = {.kind = Kind::kInject, .excuse = excuse, .point = ends_.point};
-    story.of_no_block = excuses_.tap_was_losing(segment);
+    story.of_no_block = excuses_.tap_was_losing(segment) || beside_overflowed_run(segment);
   }
   place(ghost, segment);
   return true;
+}
+
+// An overflow excuses all of a run's losses, also those that came well before it.
+bool Settler::beside_overflowed_run(const Segment& segment) const {
+  return std::ranges::any_of(held_, [&](const Held& held) {
+    if (!held.has_loss || !HopEnds::can_follow(segment, held.segment.first)) return false;
+    const std::optional<Event> excuse = excuses_.for_loss(held.segment.first, held.due);
+    return excuse && excuse->excuse == Reason::kTapOverflow;
+  });
 }
 
 // The packet first appeared further down, and was not at the upper end of this hop either.

@@ -91,6 +91,7 @@ class Settler {
 
   bool settle_head();
   bool settle_new_ghost(Trace ghost, const Segment& segment);
+  bool beside_overflowed_run(const Segment& segment) const;
   void pass_ghost(Trace ghost, const Segment& segment);
   bool pair_with_lost(const Trace& ghost, const Segment& segment);
   Trace& copy_in_ghosts_place(const Lost& lost);

@@ -47,6 +47,22 @@ TEST(Overload, TheDropOfAPacketThatAFirewallLetGoLateIsAStray) {
   EXPECT_THAT(tampered_flows, testing::ElementsAre(kStrayFlow));
 }
 
+// A run's losses are excused together, those well before the overflow too.
+TEST(Overload, AnAlteredPacketJustBeforeATapsOverflowAccusesNoOtherBlock) {
+  Rig rig({.rate = 1000, .path = {.loss = 0}, .tamper = {.attacks = {Attack::kModify}, .packets = 0.02}});
+  for (int spell = 0; spell < 30; ++spell) {
+    rig.run_traffic(4013 * kMillisecond);
+    rig.set_overflow(1);
+    rig.run_traffic(500 * kMillisecond);
+    rig.set_overflow(0);
+  }
+  EXPECT_THAT(rig.finish().wrong, testing::IsEmpty());
+  for (const Verdict& verdict : rig.verdicts()) {
+    if (verdict.flow == kStrayFlow) continue;
+    EXPECT_EQ(std::ranges::count(verdict.findings, Kind::kInject, &Finding::kind), 0);
+  }
+}
+
 // The second overtakes the stall, and so comes just before the first among the DPI's packets.
 TEST(Overload, ARerouteInAStallKeepsItsPlaceBehindALaterOneThatOvertookIt) {
   Rig rig({.rate = 0, .path = {.loss = 0, .firewall_drops = 0}});
