@@ -9,8 +9,10 @@ const REFRESH_MS = 1000;
 const RENEW_AHEAD_MS = 150;
 const LEAST_PAUSE_MS = 80;
 const MOST_LISTED = 200;
+const TAMPERED_REFRESH_MS = 5000;
 
 let chains = [];
+let hasMore = false;
 let listedAt = -Infinity;
 let chosenKey = null;
 let view = null;
@@ -97,8 +99,8 @@ function showSignedIn(signedIn) {
 function signOut(why = '') {
   session.token = null;
   view?.close();
-  [chains, view, chosenKey] = [[], null, null];
-  byId('chain').hidden = true;
+  [chains, hasMore, view, chosenKey] = [[], false, null, null];
+  byId('chain').hidden = byId('tampered-chains').hidden = true;
   byId('sign-in-error').textContent = why;
   showSignedIn(false);
 }
@@ -120,7 +122,7 @@ async function refresh() {
     const askedAt = performance.now();
     const answer = await get('chains', {limit: MOST_LISTED, name_contains: byId('chain-filter').value});
     if (session.token !== token) return;
-    [chains, listedAt] = [answer.chains, askedAt];
+    [chains, hasMore, listedAt] = [answer.chains, answer.more, askedAt];
     showSignedIn(true);
     byId('chains-note').textContent = answer.more
       ? 'There are more; filter by name.'
@@ -139,6 +141,25 @@ async function refresh() {
   } finally {
     listing = false;
   }
+}
+
+function filterButton(name) {
+  const onclick = () => {
+    byId('chain-filter').value = name;
+    refresh();
+  };
+  return html('button', {onclick}, name);
+}
+
+// When the list has no room for every chain, tampering must not hide among the rest.
+async function refreshTampered() {
+  const {token} = session;
+  const query = {type: 'tampering', since: '1h', last: 100};
+  const answer = hasMore ? await get('incidents', query).catch(() => null) : {incidents: []};
+  if (answer === null || session.token !== token) return;
+  const names = [...new Set(answer.incidents.map(({chain}) => chain).reverse())];
+  byId('tampered-chains').hidden = names.length === 0;
+  show(byId('tampered-chains'), html('div', {}, 'Tampered with in the last hour:'), names.map(filterButton));
 }
 
 function onSubmit(id, handle) {
@@ -162,4 +183,5 @@ setInterval(() => {
   refresh();
   refreshView();
 }, REFRESH_MS);
+setInterval(refreshTampered, TAMPERED_REFRESH_MS);
 session.token === null ? signOut() : refresh();

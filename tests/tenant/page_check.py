@@ -1,5 +1,6 @@
 """Uses the web page in Chromium. With SCREENSHOTS set to a folder, it saves pictures there."""
 
+import json
 import os
 import shutil
 import unittest
@@ -10,7 +11,7 @@ from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.select import Select
 
-from cluster import CONNECTION, ODD_NAME, TOKEN, URLS, paused, tampered, wait_for
+from cluster import CONNECTION, ODD_NAME, OPERATOR_TOKEN, TOKEN, URLS, paused, send, tampered, wait_for
 
 FLAGS = [
     "--headless",
@@ -145,6 +146,19 @@ class Page(unittest.TestCase):
             self.picture("behind")
         self.see("#freshness", "Current")
 
+    def check_too_many_chains_to_list(self) -> None:
+        self.assertFalse(self.browser.find_element(By.ID, "tampered-chains").is_displayed())
+        with send("GET", "/v1/operator/chains", token=OPERATOR_TOKEN) as answer:
+            spec = next(c["spec"] for c in json.load(answer)["chains"] if c["spec"]["name"] == ODD_NAME)
+        more = [spec | {"name": f"spare-{i}", "vni": 9000 + i} for i in range(200)]
+        with send("POST", "/v1/operator/apply", {"chains": more}, OPERATOR_TOKEN) as answer:
+            self.assertEqual(answer.status, 200)
+        self.see("#chains-note", "There are more")
+        self.see("#tampered-chains button", "dns")
+        self.picture("many-chains")
+        self.press("#tampered-chains button", "dns")
+        wait_for("one chain", lambda: self.texts("#chains strong") == ["dns"])
+
     def test_a_tenants_visit(self) -> None:
         self.check_sign_in()
         self.check_tampering()
@@ -153,6 +167,7 @@ class Page(unittest.TestCase):
         self.check_incident_filter()
         self.check_other_chains()
         self.check_behind()
+        self.check_too_many_chains_to_list()
         loaded = self.browser.execute_script(
             "return performance.getEntriesByType('resource').map((e) => e.name)"
         )
