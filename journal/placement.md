@@ -59,6 +59,16 @@ starts counting 1.5 s later. If over a third of the verifiers are overdue togeth
 is safe, since the ledger lets only the newest assignment write, but it costs a replay. The tests pause, power off and
 cut off the leader and the relays for 0.2 to 6 s, over 70 seeds, and no chain moves.
 
+A third was the wrong line for a large fleet, where one slow replica silences a fifth. [On 1,000 machines](fleet.md#full-width-1000-machines)
+each wrong failover cost claims and handshakes on the same nodes, which silenced more verifiers, until about half had lost their chains.
+The limit is now at least 10 ms for each suspect that has chains: unchanged up to 140 of them, and 12 s for 1,200. The price is that a real loss
+of 1,200 verifiers waits as long. A cap on failovers a second was the other choice; it would still have moved live verifiers' chains, only more slowly.
+
+In that run group 0's replicas also shared their thread with about three groups of verdicts each, and used 0.9 to 1.0 cores. Alone they
+[take 0.42](#36000-nodes-over-real-tls). A replica of group 0 now weighs one more for each 4,000 nodes, in founding and in
+balancing, so it gets a node to itself when there are enough. A new role would have done the same, with one more thing to set up.
+**Both changes have run only in the simulator.**
+
 ## A verifier that reaches group 0 but not its taps
 
 Its heartbeats kept it its chains for good. It now lists the chains whose taps are silent. It cannot tell its own broken
@@ -67,6 +77,12 @@ verifier. Two things would then flap. The chain would go home after 30 s, and in
 attract other chains, so balancing avoids it for a time that doubles. A chain with dead taps would tour the fleet, so it
 is tried once in 16 minutes. In the simulator the chain moves within 5 s, and at most 4 more times in 200 s; one with
 dead taps moves at most once.
+
+That rule misfired when whole servers died. On 206 machines, the 108 chains of 12 dead verifiers went to about 90 others, which all
+reported dead taps, lost the chains again and were avoided for 30 s. I had blamed a lost relay; the controller's log showed one
+chain taken from each, at the balancer's next turn. Replicas now relay the exits' heartbeats too, a tenth more, and a chain is
+rescued only if its exit has reported a revision from after the chain's last move. Skipping every chain whose home verifier is dead
+would have needed no heartbeats, but would strand one whose heir is cut off from live taps. Both cases have a test.
 
 ## Balancing without flapping
 
