@@ -99,7 +99,7 @@ bool send_soft(Channel& channel, const Scenario& scenario, size_t stampers, Rand
     const size_t i = sent % stampers;
     const packet::Digested& packet = arrival.packet;
     const Nanos ready = channel.cross(arrival.time, 0, i);
-    const Nanos leaves = std::max(ready, modulators[i].schedule({packet.digest, packet.tag, ready}));
+    const Nanos leaves = std::max(ready, modulators[i].schedule({packet.digest, ready}).leaves);
     decoders[i].offer(packet.digest, packet.tag, channel.cross(channel.on_tick(leaves), i, channel.hops()));
   }
   return all_matched();

@@ -1,5 +1,7 @@
 #include "lab/channel/simulation.h"
 
+#include <queue>
+
 #include "lab/channel/judge.h"
 #include "packet/bytes.h"
 #include "tap/run_codec.h"
@@ -48,8 +50,8 @@ class Simulation : tap::RunSink {
     for (auto arrival = traffic(); arrival && arrival->time < duration_ + kRunOut; arrival = traffic()) {
       now = arrival->time;
       for (; next_pull <= now; next_pull += kPullEvery) pull(next_pull);
-      replay_.run_until(now);
-      replay_.arrive(chain_, arrival->packet, {now, scenario_.strip_timing ? cross(now) : Crossing{}}, now);
+      if (scenario_.strip_timing) input_times_.push(now);
+      replay_.arrive(chain_, arrival->packet, now, now);
     }
     tagger_.close(chain_, std::max(now, replay_.drain()));
     judge_.finish();
@@ -64,19 +66,10 @@ class Simulation : tap::RunSink {
   }
 
  private:
-  struct Crossing {
-    Passage::End end = Passage::End::kLost;
-    Nanos time = 0;
-  };
-
-  struct Arrived {
-    Nanos time = 0;
-    Crossing unheld;  // Only if the timing is stripped: what it would have met without the tagger.
-  };
-
-  Crossing cross(Nanos time) {
-    const Passage& passage = path_.cross(time);
-    return {passage.end, passage.times.empty() ? time : passage.times.back()};
+  Nanos take_input_time() {
+    const Nanos time = input_times_.front();
+    input_times_.pop();
+    return time;
   }
 
   void pull(Nanos now) {
@@ -87,14 +80,14 @@ class Simulation : tap::RunSink {
     if (noise_us && !scenario_.planned_noise_us) tagger_.set_noise(chain_, *noise_us);
   }
 
-  void leave(const Arrived& arrived, const packet::Digested& packet, Nanos departure) {
-    figures_.added_delay.add(departure - arrived.time);
-    figures_.longest_delay = std::max(figures_.longest_delay, departure - arrived.time);
+  void leave(Nanos arrived, const packet::Digested& packet, Nanos departure) {
+    figures_.added_delay.add(departure - arrived);
+    figures_.longest_delay = std::max(figures_.longest_delay, departure - arrived);
 
     Fate fate{.sent = packet.digest, .received = packet.digest, .tag = packet.tag, .departure = departure};
-    const Crossing passage = scenario_.strip_timing ? arrived.unheld : cross(departure);
+    const Passage& passage = path_.cross(scenario_.strip_timing ? take_input_time() : departure);
     if (passage.end == Passage::End::kDelivered) {
-      fate.exit_time = on_other_clock(passage.time, scenario_.drift_ppm, seed_);
+      fate.exit_time = on_other_clock(passage.times.back(), scenario_.drift_ppm, seed_);
       if (random_.chance(scenario_.altered)) fate.received = random_.bits() & kDigestMask;
     } else if (passage.end == Passage::End::kLost || !scenario_.evidence) {
       fate.received = 0;
@@ -123,9 +116,10 @@ class Simulation : tap::RunSink {
   tap::RunCodec codec_{0};
   std::string encoded_;
   std::vector<Fate> fates_;  // Of the packets that are in no closed run yet.
+  std::queue<Nanos> input_times_;
   tap::Tagger tagger_;
   tap::TaggedChain& chain_;
-  tap::TaggerReplay<Arrived> replay_;
+  tap::TaggerReplay<Nanos> replay_;
 };
 
 }  // namespace

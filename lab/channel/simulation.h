@@ -20,8 +20,8 @@ struct Scenario {
 
   bool evidence = true;                      // Without it the verifier knows only what reached the exit.
   std::optional<uint32_t> planned_noise_us;  // If set, the verifier reports no noise.
-  bool strip_timing = false;                 // Packets enter the path when they reached the tagger.
-  bool wrong_key = false;                    // The verifier has another key than the tagger.
+  bool strip_timing = false;  // Packets enter the path in the tagger's order, at the times of its input.
+  bool wrong_key = false;     // The verifier has another key than the tagger.
 };
 
 // Runs one chain from a cold start, through the real tagger, a simulated path and the real decoder. Blocks

@@ -109,6 +109,8 @@ void add_path_flags(CLI::App& command, Workload& workload) {
   stall->needs(add_duration(command, "--stall-every", path.stall_every, "Mean time between stalls"));
   add_duration(command, "--jam", path.jam,
                "A link holds each packet up to this long, to wipe out the timing");
+  add_duration(command, "--restamp", path.restamp,
+               "The first link undoes the holds: it keeps each packet until this long after it was sent");
   add_number(command, "--firewall-drops", path.firewall_drops, 0, 1,
              "Share of packets that the firewall blocks");
   add_number(command, "--ips-drops", path.ips_drops, 0, 1,

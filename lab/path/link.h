@@ -33,6 +33,10 @@ struct LinkSettings {
   Nanos stall_every = 0;  // The mean time between stalls; 0 for none.
   Nanos stall_for = 0;
   Nanos jam = 0;  // Each packet is held up to this long at random, to wipe out the timing.
+
+  // In a station: each packet is held until this long after its source sent it, which undoes the tagger's
+  // holds.
+  Nanos restamp = 0;
 };
 
 // The timing and losses of one link. It keeps packets in order, but for those that it reorders.

@@ -23,6 +23,7 @@ PathSettings reference_path(const PathConditions& conditions) {
                      .shape = conditions.shape,
                      .loss = conditions.loss / links,
                      .reorder = conditions.reorder / links});
+  path.links[0].restamp = conditions.restamp;
   LinkSettings& rough = path.links[2];
   rough.trace = conditions.trace;
   rough.stall_every = conditions.stall_every;

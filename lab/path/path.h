@@ -29,6 +29,7 @@ struct PathConditions {
   Nanos stall_every = 0;
   Nanos stall_for = 0;
   Nanos jam = 0;
+  Nanos restamp = 0;
   double firewall_drops = 0.01;
   double ips_drops = 0;  // If set, the IDS drops this share and sends resets.
 };

@@ -99,6 +99,7 @@ class Station {
     std::vector<const io::Endpoint*> next;  // By stage.
     Route route;
     size_t scripted = 0;
+    Nanos restamped = 0;  // When its last packet leaves a link that restamps.
     Recorder recorder;
     alignas(64) Mix mix;
     size_t replayed = 0;

@@ -157,6 +157,10 @@ void Station::enter_link(Chain& chain, size_t link, std::span<uint8_t> datagram,
   if (flight != nullptr) {
     if (flight->tamper && flight->tamper->hop == link && !tamper(chain, *flight, datagram, link)) return;
     if (!flight->tamper && link_at(link).loses()) return flight->end(Fate::kDropped, link);
+    if (const Nanos restamp = settings_.path.links[link].restamp; restamp > 0) {
+      chain.restamped = std::max(chain.restamped + 1, flight->truth.sent + restamp);
+      return hold(chain, link_stage(link), datagram, flight, chain.restamped);
+    }
     if (ends_ahead(chain, *flight, link)) flight = nullptr;
   } else if (!chain.route.home && !chain.route.spread && link_at(link).loses()) {
     return;

@@ -9,8 +9,8 @@ namespace cw::cli {
 namespace {
 
 constexpr std::string_view kMagic = "CWMANIF";
-constexpr uint8_t kVersion = 2;
-constexpr uint8_t kPulledVersion = 1;  // The same records, but see timing::Plan::pulled.
+constexpr uint8_t kVersion = 3;
+constexpr uint8_t kFirstVersion = 1;  // All have the same records, but see the last fields of timing::Plan.
 constexpr size_t kKeyCheckSize = 8;
 
 // A record is its length, a CRC-32 of its bytes, and the bytes. An empty one ends the file.
@@ -25,10 +25,14 @@ uint32_t checksum(std::string_view record) {
   return crc32_z(1, reinterpret_cast<const Bytef*>(record.data()), record.size());
 }
 
-void mark_pulled(tap::Manifest& manifest) {
-  if (manifest.round) manifest.round->plan.pulled = true;
+void note_version(tap::Manifest& manifest, uint8_t version) {
+  const auto note = [&](timing::Plan& plan) {
+    plan.pulled = version < 2;
+    plan.overtaken = version < 3;
+  };
+  if (manifest.round) note(manifest.round->plan);
   for (tap::Opened& opened : manifest.opened) {
-    if (opened.own_lane) opened.own_lane->pulled = true;
+    if (opened.own_lane) note(*opened.own_lane);
   }
 }
 
@@ -89,7 +93,7 @@ Status ManifestReader::read_header(const Key& key) {
     return fail(Code::kInvalid, "{} is not a manifest; `chainwitness tag --manifest` writes one", path_);
   }
   version_ = start.back();
-  if (version_ != kVersion && version_ != kPulledVersion) {
+  if (version_ < kFirstVersion || version_ > kVersion) {
     return fail(Code::kInvalid, "{} is a manifest of version {}; this program reads up to version {}", path_,
                 version_, kVersion);
   }
@@ -132,7 +136,7 @@ Result<std::optional<tap::Run>> ManifestReader::next() {
   Reader in(*record);
   tap::Run run = codec_.read(in);
   if (!in.ok() || !in.done()) return damaged();
-  if (version_ == kPulledVersion) mark_pulled(run.manifest);
+  note_version(run.manifest, version_);
   return std::optional(std::move(run));
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -34,6 +35,12 @@ class SizeGrouper {
     --newest.room;
     latest_of_order_[slot(order)] = base_ + Place{.group = groups_.size() - 1}.rank();
     return true;
+  }
+
+  // From now on, no datagram with this order gets a rank below `rank`, which a place already has.
+  void keep_behind(uint64_t order, uint64_t rank) {
+    uint64_t& latest = latest_of_order_[slot(order)];
+    latest = std::max(latest, base_ + rank);
   }
 
   void clear();

@@ -30,6 +30,11 @@ class UdpSender {
     return first_rank_ + newest.rank();
   }
 
+  // From now on, no datagram with this order gets a rank below `rank`, which add() has returned.
+  void keep_behind(uint64_t order, uint64_t rank) {
+    if (rank > first_rank_) grouper_.keep_behind(order, rank - first_rank_);
+  }
+
   // Promises that these bytes stay as they are from each add() to the next flush(). Datagrams that lie end to
   // end in them, as a received message's do, are then sent from there without a copy.
   void lend(Bytes memory) { lent_ = {reinterpret_cast<uintptr_t>(memory.data()), memory.size()}; }

@@ -54,6 +54,10 @@ uint64_t TapPump::send(Route route, uint64_t order, Bytes datagram) {
   return 0;
 }
 
+void TapPump::keep_behind(Route route, uint64_t order, uint64_t rank) {
+  ways_[route].port->sender.keep_behind(order, rank);
+}
+
 TapPump::Turn TapPump::turn() {
   ++stats_.turns;
   Port& in = port(Side::kIn);

@@ -37,6 +37,10 @@ struct EntryTap::EntryChain : Chain {
   Logs& logs;
   Log& log;
   TaggedChain* tagged = nullptr;  // Null once it has wound down.
+
+  uint64_t last_rank = 0;     // The highest that its packets have had.
+  uint64_t pinned_rank = 0;   // Its last pinned packet's,
+  uint64_t pinned_batch = 0;  // which left in this batch.
 };
 
 EntryTap::EntryTap(const TapOptions& options, Outlet& outlet)
@@ -108,27 +112,46 @@ void EntryTap::take(EntryChain& chain, const packet::Digested& packet, Bytes dat
     free_tickets_.push_back(held_.size());
     held_.emplace_back();
   }
-  const Tagger::Ticket ticket = free_tickets_.back();
-  if (!tagger_.admit(*chain.tagged, packet, ticket, now)) return send(chain, packet, datagram);
+  const Ticket ticket = free_tickets_.back();
+  const auto [held, pinned] = tagger_.admit(*chain.tagged, packet, ticket, now);
+  if (!held) return send(chain, packet, datagram, pinned);
   free_tickets_.pop_back();
   held_[ticket].chain = &chain;
   held_[ticket].packet = packet;
+  held_[ticket].pinned = pinned;
   held_[ticket].datagram.assign(datagram.begin(), datagram.end());
 }
 
-void EntryTap::send(EntryChain& chain, const packet::Digested& packet, Bytes datagram) {
-  leaving_.emplace_back(outlet().send(chain.next, order_of(chain.id, packet.connection), datagram),
-                        sent_.size());
+// The outlet may regroup a batch, and which packets share a batch depends on the holds. So a carrier is
+// pinned to its place in its chain, or that place would show its hold.
+void EntryTap::send(EntryChain& chain, const packet::Digested& packet, Bytes datagram, bool pinned) {
+  const uint64_t order = order_of(chain.id, packet.connection);
+  if (pinned || chain.pinned_batch == batch_)
+    outlet().keep_behind(chain.next, order, pinned ? chain.last_rank : chain.pinned_rank);
+  const uint64_t rank = outlet().send(chain.next, order, datagram);
+  chain.last_rank = std::max(chain.last_rank, rank);
+  if (pinned) {
+    chain.pinned_rank = rank;
+    chain.pinned_batch = batch_;
+  }
+  leaving_.emplace_back(rank, sent_.size());
   Sent& sent = sent_.emplace_back();
   sent.chain = chain.tagged;
   sent.packet = packet;
 }
 
+// The first of each train goes ahead of all the others. The groups that the rest may join are then nearly all
+// behind it.
 void EntryTap::send_due() {
-  for (const Tagger::Ticket ticket : due_) {
-    send(*held_[ticket].chain, held_[ticket].packet, held_[ticket].datagram);
-    free_tickets_.push_back(ticket);
+  const auto chain_at = [&](size_t i) { return i < due_.size() ? held_[due_[i]].chain : nullptr; };
+  for (const bool leaders : {true, false}) {
+    for (size_t i = 0; i < due_.size(); ++i) {
+      const Held& held = held_[due_[i]];
+      const bool leads = held.chain != chain_at(i - 1) && held.chain == chain_at(i + 1);
+      if (leads == leaders) send(*held.chain, held.packet, held.datagram, held.pinned);
+    }
   }
+  free_tickets_.insert(free_tickets_.end(), due_.begin(), due_.end());
   due_.clear();
 }
 
@@ -141,6 +164,7 @@ void EntryTap::log_sent(Nanos now) {
   }
   leaving_.clear();
   sent_.clear();
+  ++batch_;
 }
 
 TapStats EntryTap::stats() const {

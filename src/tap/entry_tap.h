@@ -21,6 +21,7 @@ class EntryTap : public Tap, private RunSink {
   struct Held {
     EntryChain* chain = nullptr;
     packet::Digested packet;
+    bool pinned = false;
     std::vector<uint8_t> datagram;
   };
 
@@ -39,7 +40,7 @@ class EntryTap : public Tap, private RunSink {
 
   void measure_tick(Nanos lateness);
   void take(EntryChain& chain, const packet::Digested& packet, Bytes datagram, Nanos now);
-  void send(EntryChain& chain, const packet::Digested& packet, Bytes datagram);
+  void send(EntryChain& chain, const packet::Digested& packet, Bytes datagram, bool pinned);
   void send_due();
   void log_sent(Nanos now);
 
@@ -47,9 +48,10 @@ class EntryTap : public Tap, private RunSink {
   Nanos planned_tick_;
   Nanos tick_;  // As measured.
   Nanos last_handled_ = 0;
+  uint64_t batch_ = 1;
   std::vector<Held> held_;  // By ticket.
-  std::vector<Tagger::Ticket> free_tickets_;
-  std::vector<Tagger::Ticket> due_;
+  std::vector<Ticket> free_tickets_;
+  std::vector<Ticket> due_;
   std::vector<Sent> sent_;                            // In this batch.
   std::vector<std::pair<uint64_t, size_t>> leaving_;  // Their ranks, and places in `sent_`.
 };

@@ -2,6 +2,8 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "timing/marks.h"
+
 namespace cw::tap {
 namespace {
 
@@ -54,7 +56,7 @@ void write_plan(Writer& out, const timing::Plan& plan) {
   out.varint(plan.period_us);
   out.varint(plan.noise_us);
   out.varint(plan.carriers);
-  out.varint(plan.thinning << 1 | (has_fallback ? 1 : 0));
+  out.varint(plan.mark_bits << 9 | plan.thinning << 1 | (has_fallback ? 1 : 0));
   if (!has_fallback) return;
   out.varint(plan.patience_ms);
   out.varint(plan.slow_period_us);
@@ -67,6 +69,7 @@ timing::Plan read_plan(Reader& in) {
   plan.carriers = in.varint();
   const uint64_t head = in.varint();
   plan.thinning = head >> 1;
+  plan.mark_bits = head >> 9 & timing::kMostMarkBits;
   if (head & 1) {
     plan.patience_ms = in.varint();
     plan.slow_period_us = in.varint();

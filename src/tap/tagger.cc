@@ -28,30 +28,38 @@ void Tagger::close(TaggedChain& chain, Nanos now) {
   chains_.erase(entry);
 }
 
-void Tagger::hold(TaggedChain& chain, Tag tag, Ticket ticket, Nanos until) {
-  held_.push_back({until, next_order_++, ticket, &chain, tag});
-  std::push_heap(held_.begin(), held_.end(), std::greater());
+void Tagger::count_held(TaggedChain& chain) {
+  ++held_;
   ++shared_.stats.held_packets;
+  if (chain.queue_.size() == 1) await_queue(chain);
+}
+
+void Tagger::await_queue(TaggedChain& chain) {
+  queues_.push_back({chain.queue_.front().until, chain.id(), &chain});
+  std::ranges::push_heap(queues_, std::greater());
+}
+
+void Tagger::release_queue(TaggedChain& chain, Nanos now, std::vector<Ticket>& due) {
+  const size_t before = due.size();
+  chain.release(now, due);
+  held_ -= due.size() - before;
 }
 
 void Tagger::release(Nanos now, std::vector<Ticket>& due) {
-  while (!held_.empty() && held_.front().until <= now) {
-    held_.front().chain->released(held_.front().tag);
-    due.push_back(held_.front().ticket);
-    std::pop_heap(held_.begin(), held_.end(), std::greater());
-    held_.pop_back();
+  while (!queues_.empty() && queues_.front().until <= now) {
+    TaggedChain& chain = *queues_.front().chain;
+    std::ranges::pop_heap(queues_, std::greater());
+    queues_.pop_back();
+    release_queue(chain, now, due);
+    if (chain.holds_packets()) await_queue(chain);
   }
 }
 
 void Tagger::release_chain(TaggedChain& chain, std::vector<Ticket>& due) {
   if (!chain.holds_packets()) return;
-  std::sort(held_.rbegin(), held_.rend(), std::greater());  // Rising order is also a heap.
-  std::erase_if(held_, [&](const Held& held) {
-    if (held.chain != &chain) return false;
-    chain.released(held.tag);
-    due.push_back(held.ticket);
-    return true;
-  });
+  release_queue(chain, kForever, due);
+  std::erase_if(queues_, [&](const Queue& queue) { return queue.chain == &chain; });
+  std::ranges::make_heap(queues_, std::greater());
 }
 
 void Tagger::schedule(TaggedChain& chain) {
@@ -74,7 +82,7 @@ void Tagger::tick(Nanos now) {
 }
 
 Nanos Tagger::next_deadline() const {
-  return std::min(held_.empty() ? kForever : held_.front().until,
+  return std::min(queues_.empty() ? kForever : queues_.front().until,
                   timers_.empty() ? kForever : timers_.begin()->first);
 }
 

@@ -14,17 +14,18 @@ namespace cw::tap {
 // Decides when each packet of many chains leaves, cuts the chains into flows, blocks and rounds, and writes
 // their runs to a sink. It does no I/O, reads no clock and keeps no packet's bytes. `now` never falls.
 //
+// A chain's packets leave in the order that they came: a held one holds back all that follow it. So the MACs
+// are in the times alone, and packets that get new times no longer carry them.
+//
 // On every tick, and by next_deadline() at the latest, its driver does this:
 //   1. release(), which gives the held packets that are due.
 //   2. admit() for each new packet. One that need not wait goes behind those of step 1.
 //   3. depart() for each packet of steps 1 and 2, in the order sent. That may differ from the order above,
-//      but not among the packets between the same two addresses.
+//      but not among the packets between the same two addresses, and no packet of its chain may cross one
+//      that is pinned.
 //   4. tick().
 class Tagger {
  public:
-  // The driver's name for a packet that it holds.
-  using Ticket = uint64_t;
-
   // `sink` must outlive the tagger, and must not call back into it.
   Tagger(RunSink& sink, const TaggerOptions& options);
 
@@ -37,15 +38,15 @@ class Tagger {
   // Closes the chain's open blocks in a last round, and forgets the chain.
   void close(TaggedChain& chain, Nanos now);
 
-  // Returns false if the packet may leave now. Otherwise release() gives back `ticket`, within max_delay.
-  bool admit(TaggedChain& chain, const packet::Digested& packet, Ticket ticket, Nanos now) {
-    const Nanos until = chain.admit(packet, now, overloaded_ || held_.size() >= shared_.options.max_held);
-    if (until == kLongAgo) return false;
-    hold(chain, packet.tag, ticket, until);
-    return true;
+  // A packet that is not held may leave now. Otherwise release() gives back `ticket`, within max_delay.
+  Admission admit(TaggedChain& chain, const packet::Digested& packet, Ticket ticket, Nanos now) {
+    const Admission admission =
+        chain.admit(packet, ticket, now, !overloaded_ && held_ < shared_.options.max_held);
+    if (admission.held) count_held(chain);
+    return admission;
   }
 
-  // Appends the packets that are due to `due`, in the order that they must leave.
+  // Appends the packets that are due to `due`, in the order that they must leave. Each chain's lie together.
   void release(Nanos now, std::vector<Ticket>& due);
 
   // Logs a packet as leaving.
@@ -75,19 +76,16 @@ class Tagger {
   void set_wall_offset(Nanos offset) { shared_.wall_offset = offset; }
 
   const TaggerStats& stats() const { return shared_.stats; }
-  size_t held() const { return held_.size(); }
+  size_t held() const { return held_; }
 
  private:
-  struct Held {
+  // A chain that holds packets, and when the first is due.
+  struct Queue {
     Nanos until;
-    uint64_t order;
-    Ticket ticket;
+    ChainId id;
     TaggedChain* chain;
-    Tag tag;
 
-    bool operator>(const Held& other) const {
-      return std::tie(until, order) > std::tie(other.until, other.order);
-    }
+    bool operator>(const Queue& other) const { return std::tie(until, id) > std::tie(other.until, other.id); }
   };
 
   struct Entry {
@@ -95,14 +93,16 @@ class Tagger {
     Nanos timer = kForever;  // Its place in `timers_`, which may be earlier than its deadline.
   };
 
-  void hold(TaggedChain& chain, Tag tag, Ticket ticket, Nanos until);
+  void count_held(TaggedChain& chain);
+  void await_queue(TaggedChain& chain);
+  void release_queue(TaggedChain& chain, Nanos now, std::vector<Ticket>& due);
   void schedule(TaggedChain& chain);
 
   TaggerShared shared_;
   boost::unordered_flat_map<ChainId, Entry> chains_;
   std::set<std::pair<Nanos, ChainId>> timers_;
-  std::vector<Held> held_;  // A heap, earliest first.
-  uint64_t next_order_ = 0;
+  std::vector<Queue> queues_;  // A heap, earliest first.
+  size_t held_ = 0;
   bool overloaded_ = false;
 };
 

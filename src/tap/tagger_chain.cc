@@ -1,6 +1,7 @@
 #include "tap/tagger_chain.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace cw::tap {
 namespace {
@@ -38,6 +39,12 @@ TaggedChain::TaggedChain(TaggerShared& shared, const pb::Chain& settings, LogId 
       own_lanes_(settings.own_lanes()),
       noise_us_(shared.options.noise_us),
       flows_(shared, settings, log) {}
+
+void TaggedChain::release(Nanos now, std::vector<Ticket>& due) {
+  const auto end = std::ranges::upper_bound(queue_, now, {}, &Waiting::until);
+  std::transform(queue_.begin(), end, std::back_inserter(due), std::mem_fn(&Waiting::ticket));
+  queue_.erase(queue_.begin(), end);
+}
 
 bool TaggedChain::steady(Nanos now) const { return now <= last_ + kPause && resumed_ < now - kSteadyFor; }
 
@@ -88,6 +95,7 @@ size_t TaggedChain::tick(Nanos now) {
   } else if (flows_.forget_part()) {
     lanes_ = {};
     run_ = {};
+    queue_.shrink_to_fit();
     idle_ = true;
   }
   return visited;
@@ -151,7 +159,6 @@ Run TaggedChain::take_run(Nanos now) {
   for (size_t i = 0; i < run_.size(); ++i) {
     const Sighting packet = run_.sighting(i);
     flows_.prefetch_bucket(packet.tag);
-    meter_.add(packet);
     run.sum += packet.tag;
     if (packet.health == Health::kHealthy) continue;
     ++run.unhealthy;

@@ -1,19 +1,28 @@
 #pragma once
 
 #include "base/prefetch.h"
+#include "packet/digester.h"
 #include "tap/tagger_flows.h"
 #include "tap/tagger_meter.h"
-#include "tap/tagger_trains.h"
 
 namespace cw::tap {
 
-// One chain inside a Tagger: its runs and rounds. Only the Tagger drives it.
+// The driver's name for a packet that it holds.
+using Ticket = uint64_t;
+
+// What becomes of a packet that has just arrived.
+struct Admission {
+  bool held = false;
+  bool pinned = false;  // As in timing::Modulator::Slot.
+};
+
+// One chain inside a Tagger: its queue, runs and rounds. Only the Tagger drives it.
 class alignas(kCacheLine) TaggedChain {
  public:
   TaggedChain(TaggerShared& shared, const pb::Chain& settings, LogId log);
 
   ChainId id() const { return id_; }
-  bool holds_packets() const { return !trains_.empty(); }
+  bool holds_packets() const { return !queue_.empty(); }
 
   // Fetch what a packet will touch: first the one, and a little later the other.
   void prefetch_state() const { prefetch<4 * kCacheLine>(this); }
@@ -22,15 +31,22 @@ class alignas(kCacheLine) TaggedChain {
  private:
   friend class Tagger;
 
-  // When the packet must leave, or kLongAgo if it need not be held.
-  Nanos admit(const packet::Digested& packet, Nanos now, bool overloaded) {
+  struct Waiting {
+    Nanos until;
+    Ticket ticket;
+  };
+
+  Admission admit(const packet::Digested& packet, Ticket ticket, Nanos now, bool may_hold) {
+    meter_.add(now);
     if (lanes_.starving(now)) recall_lanes();
-    const Nanos until = lanes_.schedule(
-        {packet.digest, packet.tag, now, trains_.ahead_of(packet), !overloaded && !trains_.crowded()});
-    if (until != kLongAgo) trains_.hold(packet, until);
-    return until;
+    const Nanos ahead = queue_.empty() ? kLongAgo : queue_.back().until;
+    const auto [until, pinned] = lanes_.schedule(packet.tag, {packet.digest, now, ahead, may_hold});
+    if (until != kLongAgo) queue_.push_back({until, ticket});
+    return {until != kLongAgo, pinned};
   }
-  void released(Tag tag) { trains_.released(tag); }
+
+  // Takes the packets that are due by `now` off the queue.
+  void release(Nanos now, std::vector<Ticket>& due);
 
   // Returns true if deadline() may have come nearer.
   bool depart(const packet::Digested& packet, Nanos now) {
@@ -65,7 +81,8 @@ class alignas(kCacheLine) TaggedChain {
   Nanos quick_until_ = kLongAgo;
   Nanos last_ = kLongAgo;
   PackedPackets run_;
-  Trains trains_;
+  Meter meter_;
+  std::vector<Waiting> queue_;  // As they arrived, which is also by `until`.
   Lanes lanes_;
 
   TaggerShared& shared_;
@@ -81,7 +98,6 @@ class alignas(kCacheLine) TaggedChain {
   bool idle_ = true;              // It has no flows and holds no memory.
   std::vector<Tag> recalled_;     // For the next run's manifest.
   timing::Rate rate_;             // Of the round that is closing.
-  Meter meter_;
   Flows flows_;
 };
 

@@ -12,6 +12,10 @@ using timing::Rate;
 constexpr double kOwnWindow = 1.0;
 constexpr double kSharedWindow = 0.4;
 
+// A chain has one queue, so each lane's holds spoil some of the others' carriers. This is the share of the
+// time for which all the own lanes together may hold it.
+constexpr double kMostHeldForOwn = 0.3;
+
 // The shared lane starves if, after this long, it has had less than this share of the carriers expected.
 constexpr Nanos kStarvingAfter = 150 * kMillisecond;
 constexpr double kStarvingShare = 0.4;
@@ -41,13 +45,19 @@ size_t Lanes::grant(const Planner& planner, const Rate& chain_rate, const std::v
 
   const size_t before = own_.size();
   Rate left = shared_rate(chain_rate);
+  double held = 0;
+  for (const auto& [tag, own] : own_) held += own.share_held;
   for (const SteadyBlock& block : steady) {
     if (own_.size() >= most) break;
-    if (Planner::is_dense(block.rate)) continue;  // Its trains would disturb every other lane.
     const Rate rest = without(left, block.rate);
     if (block.rate.spaced * kOwnWindow < needed || rest.spaced * kSharedWindow < needed) continue;
-    own_.emplace(block.tag,
-                 Own{planner.modulator(planner.plan(block.rate), block.mac, block.last), block.rate});
+    // A slow lane's holds are long, and a fast chain's packets should not wait for those.
+    if (Planner::is_fast(chain_rate) && !(Planner::is_fast(block.rate) && Planner::is_fast(rest))) continue;
+    const timing::Plan plan = planner.plan(block.rate);
+    const double share = Planner::share_held(plan, block.rate);
+    if (held + share > kMostHeldForOwn) continue;
+    own_.emplace(block.tag, Own{planner.modulator(plan, block.mac, block.last), block.rate, share});
+    held += share;
     left = rest;
   }
   return own_.size() - before;

@@ -23,12 +23,13 @@ class Lanes {
   struct Own {
     timing::Modulator modulator;
     timing::Rate rate;
+    double share_held = 0;
     bool opened = false;  // The manifest has told of it.
   };
 
   // When a packet that arrives now should leave, as for Modulator::schedule().
-  Nanos schedule(const timing::Modulator::Offer& packet) {
-    if (Own* own = find(packet.tag)) return own->modulator.schedule(packet);
+  timing::Modulator::Slot schedule(Tag tag, const timing::Modulator::Offer& packet) {
+    if (Own* own = find(tag)) return own->modulator.schedule(packet);
     return shared_.schedule(packet);
   }
 

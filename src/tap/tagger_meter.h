@@ -1,24 +1,18 @@
 #pragma once
 
-#include <array>
-#include <utility>
-
-#include "packet/sighting.h"
 #include "timing/planner.h"
 
 namespace cw::tap {
 
-// Measures one chain's traffic over a round.
+// Measures one chain's traffic over a round, as it arrives.
 class Meter {
  public:
-  void add(const Sighting& packet) {
-    const Nanos moment = packet.time >> kSpacingShift;
-    if (std::exchange(moment_, moment) != moment) seen_.fill(Seen{});
-    Seen& seen = seen_[packet.tag % seen_.size()];
-    const auto before = static_cast<unsigned>(seen);
-    spaced_ += before == 0;
-    crowded_ += before == 1;
-    seen = static_cast<Seen>(before + (before < 2));
+  void add(Nanos time) {
+    const Nanos moment = time >> kSpacingShift;
+    in_moment_ = moment == moment_ ? in_moment_ + 1 : 0;
+    moment_ = moment;
+    spaced_ += in_moment_ == 0;
+    crowded_ += in_moment_ == 1;
     ++packets_;
   }
 
@@ -32,13 +26,11 @@ class Meter {
   static constexpr int kSpacingShift = 20;  // About a millisecond.
 
  private:
-  Nanos moment_ = 0;
-  // Packets of each connection in this moment, up to 2. Collisions count too few, which is the safe side.
-  enum class Seen : uint8_t {};  // Not a plain byte, whose stores might alias every counter.
-  std::array<Seen, 256> seen_{};
-  uint64_t packets_ = 0;
-  uint64_t spaced_ = 0;
-  uint64_t crowded_ = 0;
+  Nanos moment_ = kLongAgo;
+  uint32_t in_moment_ = 0;  // Packets, after its first.
+  uint32_t packets_ = 0;
+  uint32_t spaced_ = 0;
+  uint32_t crowded_ = 0;
 };
 
 }  // namespace cw::tap

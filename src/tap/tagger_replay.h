@@ -24,7 +24,7 @@ class TaggerReplay {
       free_.push_back(waiting_.size());
       waiting_.emplace_back();
     }
-    if (tagger_.admit(chain, packet, free_.back(), now)) {
+    if (tagger_.admit(chain, packet, free_.back(), now).held) {
       waiting_[free_.back()] = {&chain, packet, std::move(payload)};
       free_.pop_back();
       return;
@@ -62,7 +62,7 @@ class TaggerReplay {
     const Nanos now = next_step();
     due_.clear();
     tagger_.release(now, due_);
-    for (const Tagger::Ticket ticket : due_) {
+    for (const Ticket ticket : due_) {
       Waiting& held = waiting_[ticket];
       leave_(held.payload, held.packet, now);
       tagger_.depart(*held.chain, held.packet, now);
@@ -76,8 +76,8 @@ class TaggerReplay {
   Leave leave_;
   Nanos tick_;
   std::vector<Waiting> waiting_;  // By ticket.
-  std::vector<Tagger::Ticket> free_;
-  std::vector<Tagger::Ticket> due_;
+  std::vector<Ticket> free_;
+  std::vector<Ticket> due_;
 };
 
 }  // namespace cw::tap

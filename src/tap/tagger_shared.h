@@ -30,7 +30,7 @@ struct TaggerOptions {
   // Over all chains. Past it, new connections stay in their chain's pool, under every policy.
   size_t max_flows = 1 << 21;
 
-  // Past it no new carrier is held. A packet behind a held one of its connection still waits.
+  // Past it no new carrier is held. A packet behind a held one of its chain still waits.
   size_t max_held = 1 << 14;
 };
 

@@ -30,6 +30,9 @@ class Outlet {
   // Datagrams with the same `order` must leave in the order given. An outlet that regroups the others
   // returns a rank: lower ranks leave first, and equal ones as given. One that does not returns 0.
   virtual uint64_t send(Route route, uint64_t order, Bytes datagram) = 0;
+
+  // From now on, no datagram with this `order` gets a rank below `rank`, which send() has returned.
+  virtual void keep_behind(Route /*route*/, uint64_t /*order*/, uint64_t /*rank*/) {}
 };
 
 // One node's part in one chain.

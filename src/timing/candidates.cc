@@ -11,9 +11,14 @@ namespace {
 constexpr int kMaxThinning = 16;
 constexpr int kCounterShift = 24;
 
-// Jitter opens a gap of up to about this many standard deviations between packets that left together.
-constexpr float kFollowerGap = 1.5F;
-constexpr float kIndependentGap = 3.0F;
+// Jitter opens a gap between packets that left together. From the first of these, in standard deviations, a
+// gap may be a carrier's, and from the second it is taken for one.
+struct Gaps {
+  float follower;
+  float independent;
+};
+constexpr Gaps kGaps = {0.7F, 1.5F};
+constexpr Gaps kOvertakenGaps = {1.5F, 3.0F};
 
 }  // namespace
 
@@ -37,6 +42,7 @@ std::optional<uint32_t> Candidates::count(Digest digest) {
 }
 
 float Candidates::independence(Tag tag, Nanos time) {
+  if (!plan_.overtaken) tag = 0;
   const uint32_t time_us = time / kMicrosecond;
   size_t slot = std::ranges::find(recent_tags_, tag) - recent_tags_.begin();
   const bool same_connection = slot < kRecent;
@@ -46,7 +52,8 @@ float Candidates::independence(Tag tag, Nanos time) {
   recent_us_[slot] = time_us;
   if (!same_connection) return 1;
   const float gap = std::abs(static_cast<float>(gap_us)) / std::max(plan_.noise_us, 1U);
-  return std::clamp((gap - kFollowerGap) / (kIndependentGap - kFollowerGap), 0.0F, 1.0F);
+  const auto [follower, independent] = plan_.overtaken ? kOvertakenGaps : kGaps;
+  return std::clamp((gap - follower) / (independent - follower), 0.0F, 1.0F);
 }
 
 }  // namespace cw::timing

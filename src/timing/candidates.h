@@ -22,14 +22,15 @@ class Candidates {
   // The plan's fallback has begun.
   bool slow() const { return slow_; }
   uint32_t period_us() const { return slow_ ? plan_.slow_period_us : plan_.period_us; }
+  bool marked() const { return plan_.mark_bits != 0 && !slow_; }
   const Plan& plan() const { return plan_; }
 
   // A candidate's occurrence number. A digest never gets the same number twice; it gets none once its
   // counter, which it shares with one digest in 128, is used up.
   std::optional<uint32_t> count(Digest digest);
 
-  // How likely a candidate at `time` is to have a phase of its own, from 0 to 1. One that follows another of
-  // its connection closely was probably just queued behind it.
+  // How likely a candidate at `time` is to have a phase of its own, from 0 to 1. One that follows another
+  // closely was probably just queued behind it.
   float independence(Tag tag, Nanos time);
 
  private:
@@ -44,7 +45,7 @@ class Candidates {
   bool slow_ = false;
   uint8_t next_recent_ = 0;
   std::array<uint8_t, kCounters> occurrences_{};
-  std::array<Tag, kRecent> recent_tags_{};
+  std::array<Tag, kRecent> recent_tags_{};     // All 0, unless the plan is `overtaken`.
   std::array<uint32_t, kRecent> recent_us_{};  // Wraps.
 };
 

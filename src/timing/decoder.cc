@@ -50,9 +50,8 @@ Decoder::Decoder(const Keys& /*keys*/, const Mac& mac, const Plan& plan, double 
       fit_(kPriorFit),
       spent_(plan.period_us == 0) {
   use_period(plan.period_us);
-  const bool rough = plan.carriers * narrow_->mean_bits() > kRoughSurplus * bits;
-  drift_ = rough ? kRoughDrift : kDrift;
-  reserve_ = rough ? kReserve : 0;
+  rough_ = plan.mark_bits == 0 && plan.carriers * narrow_->mean_bits() > kRoughSurplus * bits;
+  reserve_ = rough_ ? kReserve : 0;
   wealth_ -= reserve_;
 }
 
@@ -64,7 +63,7 @@ void Decoder::use_period(uint32_t period_us) {
   stakes_.fill(kFirstStake / kOffsets);
   bank_ = 1 - kFirstStake;
   fit_ = kPriorFit;
-  if (expected_delay_) expect_delay(*expected_delay_);
+  if (expected_delay_ != kForever) expect_delay(expected_delay_);
 }
 
 void Decoder::expect_delay(Nanos delay) {
@@ -78,7 +77,7 @@ void Decoder::expect_delay(Nanos delay) {
   }
 }
 
-bool Decoder::offer_candidate(Digest digest, Tag tag, std::optional<Nanos> exit_time) {
+bool Decoder::offer_candidate(Digest digest, Tag tag, std::optional<Nanos> exit_time, int32_t gap_us) {
   if (matched_ || spent_) return false;
   if (candidates_.slow() && !slow_) {
     slow_ = true;
@@ -86,17 +85,32 @@ bool Decoder::offer_candidate(Digest digest, Tag tag, std::optional<Nanos> exit_
   }
   const std::optional<uint32_t> occurrence = candidates_.count(digest);
   if (!occurrence || !exit_time) return false;
-  const float independence = candidates_.independence(tag, *exit_time);
-  if (independence == 0) return false;
 
-  if (reserve_ > 0) start_afresh();
-  restake();
-  last_residue_ = shape_.residue(*exit_time, symbol(mac_, digest, *occurrence));
-  settle(last_residue_, independence);
-  ++scored_;
-  used_ += independence;
+  const uint32_t drawn = symbol(mac_, digest, *occurrence);
+  const bool carrier =
+      candidates_.marked() ? bet_on_mark(drawn, gap_us * kMicrosecond) : bet_on_phase(drawn, tag, *exit_time);
   matched_ = wealth_ >= goal_;
   spent_ = !matched_ && used_ >= kSpareShare * candidates_.plan().carriers + kSpareCarriers;
+  scored_ += carrier;
+  return carrier || matched_;
+}
+
+bool Decoder::bet_on_mark(uint32_t symbol, Nanos gap) {
+  const int bits = candidates_.plan().mark_bits;
+  const bool mark = is_mark(symbol, bits);
+  wealth_ *= marks_.settle(gap, shape_.period(), bits, mark);
+  last_residue_ = std::clamp<Nanos>(gap, 0, 2 * shape_.period()) / kMicrosecond;
+  return mark;
+}
+
+bool Decoder::bet_on_phase(uint32_t symbol, Tag tag, Nanos exit_time) {
+  const float independence = candidates_.independence(tag, exit_time);
+  if (independence == 0) return false;
+  if (reserve_ > 0) start_afresh();
+  restake();
+  last_residue_ = shape_.residue(exit_time, symbol);
+  settle(last_residue_, independence);
+  used_ += independence;
   return true;
 }
 
@@ -116,9 +130,10 @@ void Decoder::restake() {
   std::copy(stakes_.begin(), stakes_.end(), ring.begin() + 1);
   ring.front() = stakes_.back();
   ring.back() = stakes_.front();
+  const float drift = rough_ ? kRoughDrift : kDrift;
   const float grant = bank_ * kFromBank / kOffsets;
   for (size_t i = 0; i < kOffsets; ++i) {
-    stakes_[i] = (1 - kToBank - 2 * drift_) * ring[i + 1] + drift_ * (ring[i] + ring[i + 2]) + grant;
+    stakes_[i] = (1 - kToBank - 2 * drift) * ring[i + 1] + drift * (ring[i] + ring[i + 2]) + grant;
   }
   bank_ = bank_ * (1 - kFromBank) + (1 - bank_) * kToBank;
 }
@@ -154,6 +169,7 @@ void Decoder::settle(uint32_t residue, float independence) {
 double Decoder::bits() const { return std::log2(wealth_); }
 
 Nanos Decoder::last_error() const {
+  if (candidates_.marked()) return last_residue_ * kMicrosecond - shape_.period();
   const uint64_t likeliest = std::max_element(stakes_.begin(), stakes_.end()) - stakes_.begin();
   const auto error = static_cast<int32_t>(last_residue_ - (likeliest << 32) / kOffsets);
   return (error * shape_.period()) >> 32;

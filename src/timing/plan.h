@@ -25,14 +25,20 @@ struct Plan {
   uint32_t carriers = 0;   // How many the tagger means to send.
   uint8_t thinning = 0;    // One packet in 2^thinning, picked by digest, is a candidate carrier.
 
-  // The fallback for a lane that turns out slower than planned. From `patience_ms` after the lane's first
-  // packet, every packet is a candidate and the period is `slow_period_us`. Both are 0 if there is none.
-  uint32_t patience_ms = 0;
-  uint32_t slow_period_us = 0;
+  // If not 0, the carriers are marks (marks.h) until the fallback, and `period_us` is how long each is held.
+  uint8_t mark_bits = 0;
+
+  // Only in a manifest file before version 3, whose tagger let other connections pass a carrier.
+  bool overtaken = false;
 
   // Only in a manifest file of version 1, whose tagger moved each carrier a fixed share of the way to its
   // phase.
   bool pulled = false;
+
+  // The fallback for a lane that turns out slower than planned. From `patience_ms` after the lane's first
+  // packet, every packet is a candidate and the period is `slow_period_us`. Both are 0 if there is none.
+  uint32_t patience_ms = 0;
+  uint32_t slow_period_us = 0;
 
   bool operator==(const Plan&) const = default;
 };

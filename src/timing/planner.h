@@ -7,17 +7,16 @@ namespace cw::timing {
 // A lane's traffic, in packets a second.
 struct Rate {
   double packets = 0;
-  double spaced =
-      0;  // Counting a connection once in each millisecond, since a burst gives about one carrier.
-  double crowded = 0;  // The part of `spaced` in which the connection had more than one packet.
+  double spaced = 0;   // Counting one in each millisecond, since a burst has room for about one phase.
+  double crowded = 0;  // The milliseconds that had more than one.
   bool steady = true;  // It had no pause, so it can be expected to go on.
 };
 
 // Chooses how to carry each MAC on one path.
 //
-// A slow lane gets the longest hold, which needs the fewest carriers. A fast one gets a hold of under 1 ms if
-// it can still carry the MAC in time, and is thinned so that the carriers span a few tenths of a second.
-// On a rough path it never gives up: a lane then sends all the carriers that it can afford.
+// A slow lane gets phases and the longest hold, which needs the fewest carriers. A fast one gets a hold of
+// under 1 ms if it can still carry the MAC in time. A lane with several packets in each hold gets marks. On a
+// rough path it never gives up: a lane then sends all the carriers that it can afford.
 class Planner {
  public:
   // No hold is longer than `max_delay - tick`, where `tick` is how late the tagger may release a packet.
@@ -25,8 +24,11 @@ class Planner {
 
   Plan plan(const Rate& rate) const;
 
-  // Its connections are so fast that each carrier holds up a long train of packets.
-  static bool is_dense(const Rate& rate);
+  // Its packets should be held for under 1 ms.
+  static bool is_fast(const Rate& rate);
+
+  // The share of the time for which a lane's carriers hold the chain, while they are being sent.
+  static double share_held(const Plan& plan, const Rate& rate);
 
   // How long a lane at this rate takes to send the plan's carriers; kCarryLimit at most.
   static Nanos time_to_carry(const Plan& plan, const Rate& rate);
@@ -44,11 +46,15 @@ class Planner {
   };
 
   Choice choose(Nanos hold) const;
-  Choice choose_for(const Rate& rate) const;
-  bool calls_for_rough_plan(const Rate& rate) const;
+  Plan plan_of(const Choice& choice) const;
+  bool is_in_time(const Choice& choice, const Rate& rate, double seconds) const;
+  Nanos mark_hold(double packets) const;
+  Plan marked_plan(const Rate& rate, Nanos hold) const;
+  Plan phased_plan(const Rate& rate, const Choice& choice) const;
   Plan rough_plan(const Rate& rate) const;
 
   Nanos max_hold_;
+  Nanos gentle_hold_;
   uint32_t noise_us_;
   int bits_;
   Choice full_;

@@ -26,7 +26,7 @@ class Carry {
   Carry(const timing::Keys& keys, const timing::Mac& mac, const timing::Plan& plan, double bits,
         std::optional<Nanos> usual_delay, bool record)
       : decoder_(keys, mac, plan, bits),
-        reading_{plan.period_us, static_cast<uint32_t>(bits), {}},
+        reading_{plan.mark_bits == 0 ? plan.period_us : 2 * plan.period_us, static_cast<uint32_t>(bits), {}},
         planned_(plan.carriers),
         record_(record),
         over_(decoder_.spent()) {

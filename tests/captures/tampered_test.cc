@@ -180,13 +180,19 @@ TEST_F(Tampered, StrippedTimingGivesNoCleanBlockAndHidesNothing) {
   expect_flip_caught(exit, 500);
 }
 
-// With many packets in each hold, their order alone shows the holds. See docs/promises.md.
-TEST_F(Tampered, TheTaggersOrderAloneGivesNoCleanBlockAtAThousandPacketsASecond) {
-  const Trace input = call_and_queries(12 * kSecond, 950);
-  Trace exit = tag(input);
-  ASSERT_GE(verify(exit).clean_share(exit), 0.95);
-  for (size_t i = 0; i < exit.size(); ++i) exit[i].time = input[i].time;
-  EXPECT_THAT(verify(exit).blocks(Outcome::kClean), IsEmpty());
+// With many packets in each hold, an order that depended on the holds would show them.
+TEST_F(Tampered, NewTimesInTheTaggersOrderGiveNoCleanBlockAtAnyRate) {
+  for (const double rate : {950, 5000, 50'000}) {
+    SCOPED_TRACE(rate);
+    const Trace input = call_and_queries(4 * kSecond, rate);
+    Trace exit = tag(input);
+    ASSERT_GE(verify(exit).clean_share(exit), 0.95);
+    for (size_t i = 0; i < exit.size(); ++i) exit[i].time = input[i].time;
+    EXPECT_THAT(verify(exit).blocks(Outcome::kClean), IsEmpty());
+    const Nanos gap = (input.back().time - kStart) / input.size();
+    for (size_t i = 0; i < exit.size(); ++i) exit[i].time = kStart + i * gap;
+    EXPECT_THAT(verify(exit).blocks(Outcome::kClean), IsEmpty());
+  }
 }
 
 TEST_F(Tampered, UntaggedInputGivesNoCleanBlock) {

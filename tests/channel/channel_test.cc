@@ -52,7 +52,8 @@ TEST(Channel, ABusyChainIsCoveredThroughJitterAsLargeAsItsHolds) {
 TEST(Channel, StrippedTimingOrAWrongKeyGivesNoCleanBlock) {
   for (const Scenario& scenario : {Scenario{.strip_timing = true}, Scenario{.wrong_key = true}}) {
     for (const Figures& figures :
-         {call(scenario), mix(scenario, 1000, 20 * kSecond), mix(scenario, 20'000, 10 * kSecond)}) {
+         {call(scenario), mix(scenario, 1000, 20 * kSecond), mix(scenario, 5000, 10 * kSecond),
+          mix(scenario, 20'000, 10 * kSecond), mix(scenario, 200'000, 3 * kSecond)}) {
       EXPECT_GT(figures.untouched.blocks, 100);
       EXPECT_EQ(figures.clean.blocks, 0);
     }
@@ -69,13 +70,13 @@ TEST(Channel, TimingAloneSeparatesUntouchedFromAltered) {
 TEST(Channel, OwnLanesSaveCallsFromAnAlteredNeighbour) {
   const auto clean_share = [](uint32_t own_lanes) {
     const Scenario scenario{
-        .own_lanes = own_lanes, .path = {.firewall_drops = 0}, .altered = 0.003, .evidence = false};
-    const Figures figures = simulate(scenario, steady_traffic(1000, 20, kSeed), 1000, 60 * kSecond, kSeed);
+        .own_lanes = own_lanes, .path = {.firewall_drops = 0}, .altered = 0.008, .evidence = false};
+    const Figures figures = simulate(scenario, steady_traffic(350, 7, kSeed), 350, 60 * kSecond, kSeed);
     EXPECT_EQ(figures.false_clean, 0);
     return figures.clean_share();
   };
   EXPECT_LT(clean_share(0), 0.4);
-  EXPECT_GT(clean_share(32), 0.7);
+  EXPECT_GT(clean_share(32), 4.0 / 7);  // The queue has time for four lanes.
 }
 
 TEST(Rivals, RankAsTheJournalSays) {

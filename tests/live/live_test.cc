@@ -57,6 +57,14 @@ TEST(Live, FindsEveryKindButNothingCleanWhenTheTimingIsJammed) {
   EXPECT_FALSE(tally.outcomes.contains("clean"));
 }
 
+TEST(Live, NothingIsCleanWhenALinkUndoesTheHoldsAndKeepsTheOrder) {
+  Workload workload{.rates = {12'000, 3000, 500}};
+  workload.conditions.restamp = 200 * kMillisecond;
+  const Tally tally = run({}, workload);
+  expect_right(tally);
+  EXPECT_FALSE(tally.outcomes.contains("clean"));
+}
+
 TEST(Live, CarriesACaptureUnchanged) {
   const char* folder = std::getenv("CHAINWITNESS_CAPTURES");
   const auto capture =

@@ -58,7 +58,7 @@ class Maker {
   Nanos time() { return Nanos(number() % (1ULL << 40)) * (coin() ? kMillisecond : kMicrosecond); }
   LogKey key() { return {word(), uint8_t(below(3)), Side(below(2))}; }
   Question question() { return {key(), random_(), number(), word()}; }
-  timing::Plan plan() { return {word(), word(), word(), uint8_t(word()), word(), word()}; }
+  timing::Plan plan() { return {.period_us = word(), .noise_us = word(), .carriers = word(), .thinning = uint8_t(word()), .mark_bits = static_cast<uint8_t>(word() % 8), .patience_ms = word(), .slow_period_us = word()}; }
   Closed closed(Tag tag) { return {tag, word(), time(), time()}; }
   Sighting packet() { return {random_() & kDigestMask, time(), Tag(below(3)), Health(below(3))}; }
   Connection connection() { return {.src = {uint8_t(below(2))}, .family = uint8_t(coin() ? 4 : 6)}; }

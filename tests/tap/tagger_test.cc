@@ -123,8 +123,8 @@ TEST(Tagger, ATrickleGoesBackToThePool) {
 
 TEST(Tagger, SteadyBlocksAreLongAndAStoppedOneClosesAtTheNextRound) {
   TaggerRig rig;
-  send_call_and_queries(rig, kMillisecond, 0, 6 * kSecond);
-  rig.send_steadily(5000, 1 << 20, kMillisecond, 6 * kSecond, 8 * kSecond);
+  send_call_and_queries(rig, 4 * kMillisecond, 0, 6 * kSecond);
+  rig.send_steadily(5000, 1 << 20, 4 * kMillisecond, 6 * kSecond, 8 * kSecond);
   std::erase_if(rig.blocks, [](const auto& block) { return block.flow == kPoolFlow; });
   ASSERT_GE(rig.blocks.size(), 5);
   for (size_t i = 1; i + 1 < rig.blocks.size(); ++i) {
@@ -145,7 +145,8 @@ TEST(Tagger, OwnLanesAreLimitedAndLeaveTheSharedLaneEnough) {
   };
   EXPECT_EQ(lanes_among(2), 0);
   EXPECT_EQ(lanes_among(5), 2);
-  EXPECT_NEAR(lanes_among(100), 31, 1);
+  EXPECT_EQ(lanes_among(7), 4);
+  EXPECT_EQ(lanes_among(100), 0);  // Their long holds would delay the whole of a fast chain.
 }
 
 TEST(Tagger, OwnLanesAreRecalledWhenTheSharedLaneStarves) {
@@ -190,14 +191,14 @@ TEST(Tagger, ReleasingOneChainKeepsItsOrderAndLeavesTheOthersHeld) {
                              &tagger.open(default_chain(2, Key{}), 2)};
   for (TaggedChain* chain : chains) tagger.depart(*chain, {}, 0);
   tagger.tick(kSecond);
-  for (Tagger::Ticket ticket = 0, digest = 0; ticket < 6; ++digest) {  // Some carriers leave at once.
+  for (Ticket ticket = 0, digest = 0; ticket < 6; ++digest) {  // Some carriers leave at once.
     ASSERT_LT(digest, 20);
-    ticket += tagger.admit(*chains[ticket % 2], {.digest = digest}, ticket, kSecond) ? 1 : 0;
+    ticket += tagger.admit(*chains[ticket % 2], {.digest = digest}, ticket, kSecond).held ? 1 : 0;
   }
-  std::vector<Tagger::Ticket> due;
+  std::vector<Ticket> due;
   tagger.release_chain(*chains[1], due);
   tagger.release(kSecond + kMaxDelay, due);
-  EXPECT_EQ(due, std::vector<Tagger::Ticket>({1, 3, 5, 0, 2, 4}));
+  EXPECT_EQ(due, std::vector<Ticket>({1, 3, 5, 0, 2, 4}));
 }
 
 // Traffic that swings between silence, trickles and bursts, on a few connections and their fragments.
@@ -225,25 +226,20 @@ TEST(Tagger, RandomTrafficKeepsItsOrderAndItsDelayLimit) {
     TaggerRig rig(static_cast<pb::FlowPolicy>(seed % 3));
     send_random_traffic(rig, seed);
 
-    std::map<std::pair<int, int>, uint64_t> latest;  // The last to leave, by hosts and port; -1 for any port.
     for (const auto& [serial, arrived, left, packet] : rig.departures) {
       ASSERT_GE(left, arrived);
       ASSERT_LE(left, arrived + kMaxDelay);
-      const int hosts = packet.connection.src[0];
-      const int port = packet.connection.src_port;
-      ASSERT_GE(serial, std::max(latest[{hosts, port == 0 ? -1 : port}], latest[{hosts, 0}]));
-      latest[{hosts, port}] = serial;
-      latest[{hosts, -1}] = std::max(latest[{hosts, -1}], serial);
     }
+    ASSERT_TRUE(std::ranges::is_sorted(rig.departures, {}, &TaggerRig::Departure::serial));
   }
 }
 
-TEST(Tagger, ACarrierHoldsBackNoOtherConnection) {
+TEST(Tagger, ABusyChainHoldsFewOfItsPackets) {
   TaggerRig rig;
-  rig.send_steadily(1, 2, 100 * kMicrosecond, 0, 2 * kSecond);
-  const auto overtaken = std::ranges::adjacent_find(
-      rig.departures, [](const auto& a, const auto& b) { return a.serial > b.serial; });
-  EXPECT_NE(overtaken, rig.departures.end());
+  rig.send_steadily(1, 200, 10 * kMicrosecond, 0, 4 * kSecond);
+  rig.finish(4 * kSecond);
+  EXPECT_GT(rig.tagger.stats().held_packets, 0);
+  EXPECT_LT(rig.tagger.stats().held_packets, rig.departures.size() / 8);
 }
 
 }  // namespace

@@ -106,20 +106,27 @@ TEST(Decoder, ScoresOnlyCandidatesUntilTheFallback) {
 TEST(Decoder, ReadsAFastPlanOnALaneThatSlowedDown) {
   const Planner planner(kMaxDelay, 0, kNoiseUs, kBits);
   const Plan plan = planner.plan({.packets = 20'000, .spaced = 20'000});
-  ASSERT_GE(plan.thinning, 3);
+  ASSERT_GE(plan.mark_bits + plan.thinning, 3);
   Dice dice(3);
   const Mac mac = random_mac(dice);
   std::vector<Sent> packets = arrivals(140, dice, 10 * kMillisecond);
   Modulator modulator = planner.modulator(plan, mac, packets.front().time);
   for (Sent& packet : packets)
-    packet.time = std::max(packet.time, modulator.schedule({packet.digest, 7, packet.time}));
+    packet.time = std::max(packet.time, modulator.schedule({packet.digest, packet.time}).leaves);
   EXPECT_TRUE(decode(mac, plan, packets, usual_path, dice).matched());
 }
 
-TEST(Decoder, SkipsFollowersOfInterleavedConnections) {
-  Decoder decoder(test_keys(), {}, plan_of(50), kBits);
-  for (Digest i = 0; i < 100; ++i) decoder.offer(i << 24, (i % 4 + 1) << 16, kSecond + i * 10 * kMicrosecond);
-  EXPECT_EQ(decoder.carriers_seen(), 4);
+TEST(Decoder, SkipsFollowersOfAnyConnectionUnlessTheyCouldOvertake) {
+  const auto scored = [](bool overtaken) {
+    Plan plan = plan_of(50);
+    plan.overtaken = overtaken;
+    Decoder decoder(test_keys(), {}, plan, kBits);
+    for (Digest i = 0; i < 100; ++i)
+      decoder.offer(i << 24, (i % 4 + 1) << 16, kSecond + i * 10 * kMicrosecond);
+    return decoder.carriers_seen();
+  };
+  EXPECT_EQ(scored(false), 1);
+  EXPECT_EQ(scored(true), 4);
 }
 
 TEST(Decoder, IsSpentByAWrongMacOrAnEmptyPlan) {
@@ -173,7 +180,14 @@ TEST(Decoder, AcceptsAnyPlan) {
   for (int trial = 0; trial < 2000; ++trial) {
     const auto any = [&] { return static_cast<uint32_t>(dice() >> (32 + dice() % 32)); };
     Decoder decoder(test_keys(), random_mac(dice),
-                    {any(), any(), any(), static_cast<uint8_t>(any()), any(), any()}, kBits);
+                    {.period_us = any(),
+                     .noise_us = any(),
+                     .carriers = any(),
+                     .thinning = static_cast<uint8_t>(any()),
+                     .mark_bits = static_cast<uint8_t>(any() & kMostMarkBits),
+                     .patience_ms = any(),
+                     .slow_period_us = any()},
+                    kBits);
     decoder.expect_delay(any());
     for (const Sent& packet : arrivals(30, dice)) decoder.offer(packet.digest, packet.tag, packet.time);
     ASSERT_FALSE(decoder.matched());

@@ -53,8 +53,11 @@ inline std::vector<Sent> arrivals(size_t count, Dice& dice, Nanos gap = kGap) {
 
 inline std::vector<Sent> modulate(const Mac& mac, const Plan& plan, std::vector<Sent> packets) {
   Modulator modulator(mac, plan, {plan.carriers, plan.carriers, kMaxDelay, kForever});
+  Nanos ahead = kLongAgo;
   for (Sent& packet : packets) {
-    packet.time = std::max(packet.time, modulator.schedule({packet.digest, packet.tag, packet.time}));
+    const Nanos leaves =
+        modulator.schedule({packet.digest, packet.time, ahead > packet.time ? ahead : kLongAgo}).leaves;
+    ahead = packet.time = std::max(packet.time, leaves);
   }
   return packets;
 }

@@ -6,7 +6,10 @@
 namespace cw::timing {
 namespace {
 
-Nanos longest_hold(const Plan& plan) { return Shape(plan.period_us, plan.noise_us).longest_hold(); }
+Nanos longest_hold(const Plan& plan) {
+  return plan.mark_bits != 0 ? plan.period_us * kMicrosecond
+                             : Shape(plan.period_us, plan.noise_us).longest_hold();
+}
 
 const Planner& usual_planner() {
   static const Planner planner(kMaxDelay, 100 * kMicrosecond, kNoiseUs, kBits);
@@ -33,11 +36,20 @@ TEST(Planner, CoverageComesBeforeShortHolds) {
   EXPECT_GT(longest_hold(Planner(kMaxDelay, 0, 450, kBits).plan({500, 500})), 2 * kMillisecond);
 }
 
-TEST(Planner, ABusyLaneOnARoughPathPlansForCalmSpells) {
-  const Plan plan = Planner(kMaxDelay, 0, 5000, kBits).plan({50'000, 50'000});
+TEST(Planner, ASlowLaneOnARoughPathPlansForCalmSpells) {
+  const Plan plan = Planner(kMaxDelay, 0, 5000, kBits).plan({200, 200});
   EXPECT_LT(plan.noise_us, 300);
-  EXPECT_GT(plan.carriers, 2000);
-  EXPECT_LT(Planner::time_to_carry(plan, {50'000, 50'000}), 750 * kMillisecond);
+  EXPECT_GT(plan.carriers, 100);
+  EXPECT_LT(Planner::time_to_carry(plan, {200, 200}), 750 * kMillisecond);
+}
+
+TEST(Planner, ABusyLaneGetsMarksWhoseTrainsAreBounded) {
+  const Planner rough(kMaxDelay, 0, 5000, kBits);
+  const Plan plan = rough.plan({50'000, 950});
+  EXPECT_GT(plan.mark_bits, 0);
+  EXPECT_EQ(longest_hold(plan), kMaxDelay);
+  EXPECT_LT(Planner::time_to_carry(plan, {50'000, 950}), 750 * kMillisecond);
+  EXPECT_LE(longest_hold(rough.plan({400'000, 950})), 1300 * kMicrosecond);
 }
 
 TEST(Planner, NoPlanHoldsPastMaxDelay) {
@@ -61,7 +73,7 @@ TEST(Modulator, StopsOnceTheMacIsCarriedOrTooLate) {
         usual_planner().modulator(usual_planner().plan({}), random_mac(dice), packets[0].time);
     const auto count = std::ranges::count_if(packets, [&](const Sent& packet) {
       const float before = modulator.progress();  // A carrier that leaves at once shows only here.
-      return modulator.schedule({packet.digest, packet.tag, packet.time}) != kLongAgo ||
+      return modulator.schedule({packet.digest, packet.time}).leaves != kLongAgo ||
              modulator.progress() > before;
     });
     EXPECT_TRUE(modulator.done(packets.back().time));
@@ -77,10 +89,10 @@ TEST(Modulator, AFollowerThatCannotReachItsPhaseStaysBehindItsLeader) {
   Modulator modulator(random_mac(dice), plan, {1000, 1000, kMaxDelay, kForever});
   int moved = 0;
   for (const Sent& packet : arrivals(1000, dice)) {
-    const Nanos leader = packet.time + kMaxDelay - 100 * kMicrosecond;
-    moved += modulator.schedule({packet.digest, packet.tag, packet.time, leader}) != leader;
+    const Nanos leader = packet.time + kMaxDelay - 300 * kMicrosecond;
+    moved += modulator.schedule({packet.digest, packet.time, leader}).leaves != leader;
   }
-  EXPECT_NEAR(moved, 90, 40);  // 100 us of room and a miss of up to 250, in a period of 4 ms.
+  EXPECT_NEAR(moved, 140, 40);  // 300 us of room and a miss of up to 250, in a period of 4 ms.
 }
 
 TEST(Shape, ACarrierLeavesAtItsPhaseOrAtTheNearerEnd) {
