@@ -63,6 +63,40 @@ address is its identity, so the test always runs on 127.83.0.1, under a lock.
 Outside the tests, the 13 nodes of a 0.1.0 cluster were replaced one at a time under `chainwitness-lab path --check`, in
 the changelog's order. No verdict was wrong. Of 61 tamperings, 59 were reported and 2 were in blocks of unknown contents.
 
+A second archive holds what commit 6809cc1 wrote, since checkpoints, ledger rows and manifests had all changed format.
+
+## As a new user
+
+We went through the tenant's and the operator's tasks on a running cluster with only the manual, and built on a Debian 12
+made by `debootstrap --variant=minbase`, as a user with `sudo`, `git` and `make`. There `make demo` passed from a `file://`
+URL, in 31 CPU-minutes, and so did the installed package's demo with the checkout moved away.
+
+| What got in the way | Mended by |
+|---|---|
+| Chains and tenants could be added from a file, but removed only one by one, and a repeat was an error. | `remove --file`: 10,000 chains in 1.6 s. It is a command of group 0, since a loop in the client costs a commit for each. Chains and tenants are two commands, since a tenant's name never comes back. |
+| `incidents --follow` gave no cursor, so a pager's script could not resume. | `--cursor-file`. A cursor on each line lost: the feed's place is known only for a whole page. |
+| `observe --verdict tampered` printed an incident when its flow's next verdict came, or at the end. The last line was often the oldest. | Lines wait behind an open incident, up to 100,000. |
+| The page lists 200 chains, so a larger tenant's could look clean. | It names the tampered ones, from the feed. |
+| A tampered block's plot showed its MAC matching, with no word of why. | A note |
+
+Of 88 respellings of a settings or chain file (CRLF, a byte-order mark, other scripts, quoted numbers), none was misread. Each
+refusal named its cause. A chain file that is empty is accepted, since `chain list --toml` of an empty cluster is one.
+
+Times in ms, on shared cores; the median of three for HTTP, and one run for commands:
+
+| | 0.1 million verdicts, 1,000 chains | 1 million, 10,000 chains |
+|---|---|---|
+| `verdicts?last=20`, also by `verdict` or `flow`; `connection` | 1 to 7 | 2 to 14 |
+| `/v1/chains`; `verdicts?limit=10000` | 18; 15 | 31; 23 |
+| `/v1/incidents?last=20` | 9 | 35 |
+| `verdicts?last=20` by an `ip` or `port` that matches nothing | 7 | 56 to 87 |
+| Operator's `status`, `chains`, `tenants` | 1 to 7 | 3 to 5 |
+| `observe` | 28 | 22 |
+| `observe --all` | 1,700 | 19,900 |
+
+Two gaps stay. A filter on part of a connection takes time in proportion to the list. `observe --all` spends most of its
+19 µs a verdict on building and freeing JSON trees, which only a second JSON library would cure.
+
 ## Lint
 
 clang-tidy took 70 CPU-minutes, most of it in library headers.
