@@ -1,5 +1,6 @@
 #include "lab/cluster_sim/write_watch.h"
 
+#include "ledger/command.h"
 #include "ledger/page.h"
 #include "raft/framing.h"
 
@@ -10,7 +11,7 @@ WriteWatch::WriteWatch(sim::Network& network, Report& report) : report_(report) 
     if (!raft::framing::take_group(request) ||
         !raft::framing::take_kind(reply, raft::framing::Reply::kAnswer))
       return;
-    const pb::LedgerCommand command = *parse_message<pb::LedgerCommand>(request);
+    const pb::LedgerCommand command = *ledger::parse_command(request);
     const pb::LedgerResult result = *parse_message<pb::LedgerResult>(reply);
     for (int i = 0; i < command.writes_size(); ++i)
       take(command.owner(), command.writes(i), result.writes(i));

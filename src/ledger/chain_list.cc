@@ -2,9 +2,13 @@
 
 #include "ledger/coverage.h"
 #include "ledger/incident_writer.h"
+#include "ledger/patch.h"
 
 namespace cw::ledger {
 namespace {
+
+// They are overwritten in turn.
+constexpr uint64_t kStepRows = 8;
 
 Zone window_of(const pb::ChainHead& head) {
   Reader in(head.window());
@@ -12,6 +16,17 @@ Zone window_of(const pb::ChainHead& head) {
 }
 
 }  // namespace
+
+std::string Transaction::checkpoint(ChainId chain) {
+  const auto changed = checkpoints.find(chain);
+  return changed != checkpoints.end() ? changed->second
+                                      : rows.get(RowKey(Table::kCheckpoint, chain)).value_or("");
+}
+
+void Transaction::put_checkpoint(ChainId chain, std::string checkpoint) {
+  changes.put(RowKey(Table::kCheckpoint, chain), checkpoint);
+  checkpoints[chain] = std::move(checkpoint);
+}
 
 std::vector<Zone> page_zones(Rows& rows, ChainId chain, uint64_t from, uint64_t to) {
   std::vector<Zone> zones;
@@ -36,7 +51,8 @@ ChainList::ChainList(ChainId id, pb::ChainHead head, const Layout& layout)
       head_(std::move(head)),
       window_(window_of(head_)),
       tail_zone_(Zone::at(window_.end)),
-      indexer_(id, window_.first) {
+      indexer_(id, window_.first),
+      saved_appends_(head_.appends()) {
   PageReader reader(head_.tail());
   for (Verdict verdict; reader.next(verdict);) {
     tail_.add(verdict);
@@ -44,13 +60,55 @@ ChainList::ChainList(ChainId id, pb::ChainHead head, const Layout& layout)
   }
 }
 
-void ChainList::append(std::string_view page, Transaction& transaction) {
+void ChainList::append(const Step& step, Transaction& transaction) {
   raft::Batch& changes = transaction.changes;
-  if (!has_open_verdicts()) head_.set_window_opened(transaction.meta.clock());
-  IncidentWriter incidents(id_, head_, transaction.meta, changes);
-  PageReader reader(page);
+  const bool opens_window = !has_open_verdicts();
+  const uint64_t sealed = window_.end;
+  const uint64_t incidents = transaction.meta.incidents();
+  if (opens_window) head_.set_window_opened(transaction.meta.clock());
+  fold(step, transaction.meta, changes, &transaction.rows);
+  indexer_.flush(changes);
+  if (tail_.count() >= layout_.least_page || tail().size() >= layout_.least_page_bytes) seal_tail(changes);
+  put_zones(changes);
+  if (head_.window_appends() >= layout_.window_appends || window_.size() >= layout_.window_verdicts) {
+    close_window(transaction);
+  }
+  if (opens_window || window_.end != sealed || head_.appends() - saved_appends_ > kStepRows)
+    return save(changes);
+
+  std::string row;
+  Writer out(row);
+  for (const uint64_t number : {head_.appends(), incidents, step.serial}) out.varint(number);
+  out.text(step.page);
+  out.text(step.mark);
+  changes.put(RowKey(Table::kStep, id_) / (head_.appends() % kStepRows), std::move(row));
+}
+
+// A step sealed no page, and the rows that it wrote are in the store. So only the head is left to change.
+bool ChainList::catch_up(std::span<const std::string> rows) {
+  std::map<uint64_t, Reader> steps;
+  for (const std::string& row : rows) {
+    Reader in(row);
+    const uint64_t number = in.varint();
+    if (number > head_.appends()) steps.emplace(number, in);
+  }
+  for (auto& [number, in] : steps) {
+    pb::LedgerMeta meta;
+    meta.set_incidents(in.varint());
+    const Step step{in.varint(), in.text(), in.text()};
+    if (!in.ok() || number != head_.appends() + 1 || !apply_patch(head_.mark(), step.mark)) return false;
+    raft::Batch written;
+    fold(step, meta, written, nullptr);
+  }
+  return true;
+}
+
+// Given no rows, it indexes nothing.
+void ChainList::fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& changes, Rows* rows) {
+  IncidentWriter incidents(id_, head_, meta, changes);
+  PageReader reader(step.page, unpack_context(head_.context()));
   for (Verdict verdict; reader.next(verdict);) {
-    indexer_.add(verdict, next_sequence(), transaction.rows, changes);
+    if (rows != nullptr) indexer_.add(verdict, next_sequence(), *rows, changes);
     count_coverage(verdict, head_);
     incidents.add(verdict, next_sequence());
     tail_.add(verdict);
@@ -58,12 +116,10 @@ void ChainList::append(std::string_view page, Transaction& transaction) {
     if (tail_.count() >= layout_.full_page || tail().size() >= layout_.full_page_bytes) seal_tail(changes);
   }
   incidents.finish();
-  indexer_.flush(changes);
-  if (tail_.count() >= layout_.least_page || tail().size() >= layout_.least_page_bytes) seal_tail(changes);
-  put_zones(changes);
-  if (head_.window_appends() >= layout_.window_appends || window_.size() >= layout_.window_verdicts) {
-    close_window(transaction);
-  }
+  head_.set_context(pack(reader.context()));
+  head_.set_mark(apply_patch(head_.mark(), step.mark).value_or(""));
+  head_.set_serial(step.serial);
+  head_.set_appends(head_.appends() + 1);
 }
 
 void ChainList::seal_tail(raft::Batch& changes) {
@@ -71,7 +127,7 @@ void ChainList::seal_tail(raft::Batch& changes) {
   changes.put(page_key(id_, tail_zone_.first), tail_.bytes());
   new_zones_ += pack(tail_zone_);
   window_.add(tail_zone_);
-  tail_ = {};
+  tail_ = PageWriter();
   tail_zone_ = Zone::at(window_.end);
 }
 
@@ -96,7 +152,13 @@ void ChainList::close_window(Transaction& transaction) {
   indexer_ = FlowIndexer(id_, window_.first);
 }
 
+void ChainList::save_alone(raft::Batch& changes) {
+  save(changes);
+  for (uint64_t slot = 0; slot < kStepRows; ++slot) changes.erase(RowKey(Table::kStep, id_) / slot);
+}
+
 void ChainList::save(raft::Batch& changes) {
+  saved_appends_ = head_.appends();
   head_.set_window(pack(window_));
   head_.set_tail(tail_.bytes());
   changes.put(RowKey(Table::kHead) / id_, head_.SerializeAsString());

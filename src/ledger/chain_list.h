@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "ledger/flow_index.h"
 #include "ledger/page.h"
 #include "ledger/protocol.h"
@@ -12,6 +14,10 @@ struct Transaction {
   Rows rows;
   raft::Batch& changes;
   pb::LedgerMeta& meta;
+  std::map<ChainId, std::string> checkpoints;  // Those in `changes`, which `rows` does not show yet.
+
+  std::string checkpoint(ChainId chain);
+  void put_checkpoint(ChainId chain, std::string checkpoint);
 };
 
 // The most that one tick moves the ledger's clock.
@@ -32,8 +38,18 @@ inline RowKey page_key(ChainId chain, uint64_t first) { return RowKey(Table::kPa
 // The zones of the sealed pages that overlap [from, to), which lies within one window.
 std::vector<Zone> page_zones(Rows& rows, ChainId chain, uint64_t from, uint64_t to);
 
+// An append that has been checked. Both strings are relative, and well formed.
+struct Step {
+  uint64_t serial = 0;
+  std::string_view page;
+  std::string_view mark;
+};
+
 // One chain's numbered list of verdicts: closed windows of pages, then the open window's pages, then the
-// tail. Changes to the head reach the store with save().
+// tail. Changes to the head reach the store with save(), but for those of append().
+//
+// A head is some ten times the size of a slow chain's append. So most appends write only a step row, from
+// which the next start can bring the stored head up to date.
 class ChainList {
  public:
   // An empty head begins an empty list.
@@ -48,15 +64,21 @@ class ChainList {
   const Zone& tail_zone() const { return tail_zone_; }
   const std::string& tail() const { return tail_.bytes(); }
 
-  // `page` must be well formed.
-  void append(std::string_view page, Transaction& transaction);
+  void append(const Step& step, Transaction& transaction);
+
+  // Takes in the chain's step rows, in any order. Returns false if one is malformed.
+  bool catch_up(std::span<const std::string> rows);
 
   bool has_open_verdicts() const { return next_sequence() > window_.first; }
   void close_window(Transaction& transaction);
 
   void save(raft::Batch& changes);
 
+  // Also erases the step rows, which may hold copies of verdicts that have expired.
+  void save_alone(raft::Batch& changes);
+
  private:
+  void fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& changes, Rows* rows);
   void seal_tail(raft::Batch& changes);
   void put_zones(raft::Batch& changes);
 
@@ -68,6 +90,7 @@ class ChainList {
   PageWriter tail_;
   std::string new_zones_;  // Of the pages that this command has sealed.
   FlowIndexer indexer_;
+  uint64_t saved_appends_;  // Those that the stored head includes.
 };
 
 }  // namespace cw::ledger

@@ -73,7 +73,7 @@ bool expire(Chains& chains, Nanos retention, Transaction& transaction) {
     erase_verdicts(id, window, transaction);
     chain.head().set_oldest_sequence(window.end);
     erase_incidents(chain, transaction);
-    chain.save(transaction.changes);
+    chain.save_alone(transaction.changes);
   }
   for (auto& [id, chain] : chains) {
     if (work <= 0) break;

@@ -2,18 +2,24 @@
 
 #include <spdlog/spdlog.h>
 
+#include "ledger/command.h"
+#include "ledger/patch.h"
+
 namespace cw::ledger {
 namespace {
 
 constexpr int kFormerOwners = 4;
 
+[[noreturn]] void stop_at_malformed(std::string_view what) {
+  spdlog::critical("the ledger holds a malformed {}", what);
+  std::abort();
+}
+
 template <typename Message>
 Message must_parse(std::string_view bytes) {
   Message message;
-  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-    spdlog::critical("the ledger holds a malformed {}", message.GetTypeName());
-    std::abort();
-  }
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())))
+    stop_at_malformed(message.GetTypeName());
   return message;
 }
 
@@ -28,6 +34,30 @@ bool well_formed(std::string_view page) {
   for (Verdict verdict; reader.next(verdict);) {
   }
   return reader.ok();
+}
+
+Error malformed_batch(ChainId chain) {
+  return fail(Code::kInvalid, "a batch for chain {} is malformed", chain);
+}
+
+// Its page must be well formed.
+pb::LedgerCommand::Append made_relative(pb::LedgerCommand::Append append, const pb::ChainHead& head,
+                                        std::string_view checkpoint) {
+  PageContext context = unpack_context(head.context());
+  append.set_page(encode_page(*decode_page(append.page()), context));
+  append.set_mark(make_patch(head.mark(), append.mark()));
+  if (!append.checkpoint().empty()) append.set_checkpoint(make_patch(checkpoint, append.checkpoint()));
+  return append;
+}
+
+Status take_append(ChainList& chain, uint64_t serial, const pb::LedgerCommand::Append& append,
+                   std::string_view old_checkpoint, Transaction& transaction) {
+  std::optional<std::string> checkpoint = apply_patch(old_checkpoint, append.checkpoint());
+  if (!apply_patch(chain.head().mark(), append.mark()) || (!checkpoint && !append.checkpoint().empty()))
+    return malformed_batch(chain.id());
+  chain.append({serial, append.page(), append.mark()}, transaction);
+  if (checkpoint) transaction.put_checkpoint(chain.id(), std::move(*checkpoint));
+  return {};
 }
 
 // Within one assignment a restarted verifier is a new owner, and a late claim of its earlier life must lose.
@@ -50,6 +80,7 @@ void take_next_epoch(pb::ChainHead& head, uint64_t owner, uint64_t serial, uint6
   head.set_owner(owner);
   head.set_claim_serial(serial);
   head.set_serial(serial);
+  head.clear_context();
 }
 
 }  // namespace
@@ -73,11 +104,23 @@ void Machine::reload() {
     chains_.try_emplace(id, id, must_parse<pb::ChainHead>(value), layout_);
     return true;
   });
+  std::map<ChainId, std::vector<std::string>> steps;
+  const RowKey step_rows(Table::kStep);
+  rows.scan(step_rows, step_rows.end(), [&](std::string_view key, std::string_view value) {
+    steps[raft::read_ordered(key.substr(1, sizeof(ChainId)))].emplace_back(value);
+    return true;
+  });
+  for (const auto& [id, of_chain] : steps) {
+    // After a failed read the store has stopped the replica.
+    if (rows.status() && !(chains_.contains(id) && chains_.at(id).catch_up(of_chain)))
+      stop_at_malformed("step");
+  }
 }
 
 void Machine::set_leading(bool /*leading*/) {
   leadership_ = {};
   connections_ = ConnectionCache();
+  polls_ = {};
 }
 
 const ChainList& Machine::chain(ChainId id) const {
@@ -92,7 +135,9 @@ Age Machine::age(const ChainList& chain, Nanos now) const {
 }
 
 Result<std::string> Machine::apply(std::string_view bytes, raft::Batch& changes) {
-  const auto command = must_parse<pb::LedgerCommand>(bytes);
+  const Result<pb::LedgerCommand> parsed = parse_command(bytes);
+  if (!parsed) stop_at_malformed("command");
+  const pb::LedgerCommand& command = *parsed;
   must_know_format(command.format(), kFormat);
   Transaction transaction{Rows(state_), changes, meta_};
   pb::LedgerResult result;
@@ -137,7 +182,7 @@ Status Machine::claim(uint64_t owner, const Write& write, Transaction& transacti
   result.set_epoch(head.epoch());
   result.set_next_sequence(chain.next_sequence());
   result.set_mark(head.mark());
-  result.set_checkpoint(transaction.rows.get(RowKey(Table::kCheckpoint, id)).value_or(""));
+  result.set_checkpoint(transaction.checkpoint(id));
   return {};
 }
 
@@ -153,17 +198,12 @@ Status Machine::append(const Write& write, Transaction& transaction) {
     return fail(Code::kConflict, "a batch begins at {}, but the list of chain {} ends at {}",
                 batch.first_sequence(), batch.chain(), chain.next_sequence());
   }
-  if (!well_formed(batch.page()))
-    return fail(Code::kInvalid, "a batch for chain {} is malformed", batch.chain());
+  if (!well_formed(batch.page())) return malformed_batch(chain.id());
 
-  chain.append(batch.page(), transaction);
-  chain.head().set_serial(write.serial());
-  chain.head().set_mark(batch.mark());
-  chain.save(transaction.changes);
-  if (!batch.checkpoint().empty()) {
-    transaction.changes.put(RowKey(Table::kCheckpoint, batch.chain()), batch.checkpoint());
-  }
-  return {};
+  const std::string checkpoint = batch.checkpoint().empty() ? "" : transaction.checkpoint(chain.id());
+  if (batch.relative()) return take_append(chain, write.serial(), batch, checkpoint, transaction);
+  return take_append(chain, write.serial(), made_relative(batch, chain.head(), checkpoint), checkpoint,
+                     transaction);
 }
 
 }  // namespace cw::ledger

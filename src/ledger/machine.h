@@ -3,6 +3,7 @@
 #include "ledger/connection_cache.h"
 #include "ledger/expiry.h"
 #include "ledger/freshness.h"
+#include "ledger/poll.h"
 #include "raft/state_machine.h"
 
 namespace cw::ledger {
@@ -38,6 +39,7 @@ class Machine final : public raft::StateMachine {
   Age age(const ChainList& chain, Nanos now) const;
   Age age(ChainId id, Nanos now) const { return age(chain(id), now); }
   ConnectionCache& connections() const { return connections_; }
+  PollSessions& polls() const { return polls_; }
 
  private:
   using Write = pb::LedgerCommand::Write;
@@ -52,6 +54,7 @@ class Machine final : public raft::StateMachine {
   Chains chains_;
   Leadership leadership_;
   mutable ConnectionCache connections_;
+  mutable PollSessions polls_;
 };
 
 }  // namespace cw::ledger

@@ -79,6 +79,20 @@ void read_findings(Reader& in, std::vector<Finding>& findings) {
 
 }  // namespace
 
+std::string pack(const PageContext& context) {
+  std::string bytes;
+  Writer out(bytes);
+  out.fixed(context.log, sizeof(LogId));
+  for (const uint64_t number : {context.flow, context.block, context.first_time_us}) out.varint(number);
+  out.varint(context.settings_version);
+  return bytes;
+}
+
+PageContext unpack_context(std::string_view bytes) {
+  Reader in(bytes);
+  return {in.fixed(sizeof(LogId)), in.varint(), in.varint(), in.varint(), static_cast<uint32_t>(in.varint())};
+}
+
 void PageWriter::add(const Verdict& verdict) {
   Writer out(bytes_);
   if (count_++ == 0) out.fixed(kPageVersion, 1);
@@ -104,7 +118,7 @@ void PageWriter::add(const Verdict& verdict) {
   context_ = {verdict.log, verdict.flow, verdict.block, first_time_us, verdict.settings_version};
 }
 
-PageReader::PageReader(std::string_view page) : in_(page) {
+PageReader::PageReader(std::string_view page, const PageContext& context) : in_(page), context_(context) {
   if (!page.empty() && in_.fixed(1) != kPageVersion) in_.fail();
 }
 
@@ -138,8 +152,14 @@ bool PageReader::next(Verdict& verdict) {
 }
 
 std::string encode_page(std::span<const Verdict> verdicts) {
-  PageWriter page;
+  PageContext none;
+  return encode_page(verdicts, none);
+}
+
+std::string encode_page(std::span<const Verdict> verdicts, PageContext& context) {
+  PageWriter page(context);
   for (const Verdict& verdict : verdicts) page.add(verdict);
+  context = page.context();
   return page.bytes();
 }
 

@@ -21,12 +21,19 @@ struct PageContext {
   uint32_t settings_version = 0;
 };
 
+std::string pack(const PageContext& context);
+PageContext unpack_context(std::string_view bytes);  // Of no verdict, if they are empty.
+
+// A stored page stands alone. One that is appended goes on from the last.
 class PageWriter {
  public:
+  explicit PageWriter(const PageContext& context = {}) : context_(context) {}
+
   void add(const Verdict& verdict);
 
   size_t count() const { return count_; }
   const std::string& bytes() const { return bytes_; }  // Empty if there are no verdicts.
+  const PageContext& context() const { return context_; }
 
  private:
   std::string bytes_;
@@ -36,11 +43,12 @@ class PageWriter {
 
 class PageReader {
  public:
-  explicit PageReader(std::string_view page);
+  explicit PageReader(std::string_view page, const PageContext& context = {});
 
   // Overwrites `verdict`. Returns false at the end of the page, or where it is malformed.
   bool next(Verdict& verdict);
   bool ok() const { return in_.ok(); }
+  const PageContext& context() const { return context_; }
 
  private:
   Reader in_;
@@ -48,6 +56,7 @@ class PageReader {
 };
 
 std::string encode_page(std::span<const Verdict> verdicts);
+std::string encode_page(std::span<const Verdict> verdicts, PageContext& context);  // Which it moves on.
 Result<std::vector<Verdict>> decode_page(std::string_view page);
 
 }  // namespace cw::ledger

@@ -8,9 +8,12 @@
 
 namespace cw::ledger {
 
-// The version of commands, and of stored rows. Rows of format 1 are also good rows of format 2.
-inline constexpr uint32_t kFormat = 1;
-inline constexpr uint32_t kRowFormat = 2;
+// The newest version of commands, and of stored rows. Those of earlier formats are also good ones of these.
+inline constexpr uint32_t kFormat = 2;
+inline constexpr uint32_t kRowFormat = 3;
+
+// A leader's own commands need nothing newer, so followers can be upgraded after it.
+inline constexpr uint32_t kTickFormat = 1;
 
 // Served by the leader of each verdict group, to a raft::GroupClient.
 inline constexpr Method kWrite = 40;          // LedgerCommand -> LedgerResult

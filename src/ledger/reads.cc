@@ -11,12 +11,6 @@ namespace {
 
 constexpr size_t kMaxFlowRowsScanned = 20'000;
 
-// A poll leaves out the chains with much news, so that they cannot hold up the rest. Their followers read for
-// themselves, within their tenant's share.
-constexpr uint64_t kPollVerdicts = 16'384;
-constexpr uint64_t kPollVerdictsPerChain = 2'048;
-constexpr uint64_t kFewVerdicts = 8;  // Always sent.
-
 void set_name(FlowId id, pb::FlowName& name) {
   name.set_log(id.log);
   name.set_flow(id.flow);
@@ -69,28 +63,7 @@ Result<pb::FlowList> read_flows(const Machine& machine, const pb::FlowQuery& que
 }
 
 Result<pb::PollAnswer> read_news(const Machine& machine, const pb::PollQuery& query, Nanos now) {
-  if (query.chains_size() != query.from_size()) return fail(Code::kInvalid, "malformed poll");
-  pb::PollAnswer answer;
-  uint64_t sent = 0;
-  for (int i = 0; i < query.chains_size(); ++i) {
-    const ChainList& chain = machine.chain(query.chains(i));
-    const uint64_t end = chain.next_sequence();
-    answer.add_next_sequences(end);
-    answer.add_ages(machine.age(chain, now));
-    if (query.from(i) >= end) continue;
-    const uint64_t news = end - query.from(i);
-    if (news > kFewVerdicts && (news > kPollVerdictsPerChain || sent + news > kPollVerdicts)) continue;
-    sent += news;
-
-    pb::VerdictQuery read;
-    read.set_chain(query.chains(i));
-    read.set_from(query.from(i));
-    read.set_limit(news);
-    auto slice = read_verdicts(machine, read, now);
-    if (!slice) return slice.error();
-    *answer.add_slices() = std::move(*slice);
-  }
-  return answer;
+  return machine.polls().answer(machine, query, now);
 }
 
 Result<pb::SummaryList> read_summaries(const Machine& machine, const pb::SummaryQuery& query, Nanos now) {

@@ -9,6 +9,7 @@ namespace cw::ledger {
 enum class Table : char {
   kMeta = 'm',
   kHead = 'h',
+  kStep = 's',
   kCheckpoint = 'k',
   kPage = 'p',
   kPageZones = 'z',

@@ -1,5 +1,6 @@
 #include "ledger/service.h"
 
+#include "ledger/command.h"
 #include "ledger/reads.h"
 
 namespace cw::ledger {
@@ -53,10 +54,10 @@ Machine* Service::machine(raft::GroupId group) const { return dynamic_cast<Machi
 // Only what every replica can apply may enter the log.
 void Service::write(raft::GroupId group, std::string command, Runtime::Reply reply) {
   if (machine(group) == nullptr) return reply(no_verdicts(group));
-  const auto parsed = parse_message<pb::LedgerCommand>(command);
+  const auto parsed = parse_command(command);
   if (!parsed) return reply(parsed.error());
-  if (parsed->format() != kFormat || parsed->has_tick()) {
-    return reply(fail(Code::kInvalid, "the ledger takes only claims and appends, of format {}", kFormat));
+  if (parsed->format() == 0 || parsed->format() > kFormat || parsed->has_tick()) {
+    return reply(fail(Code::kInvalid, "the ledger takes only claims and appends, up to format {}", kFormat));
   }
   host_.propose(group, std::move(command), std::move(reply));
 }
@@ -81,9 +82,10 @@ void Service::tick(raft::GroupId group) {
   if (std::exchange(leadership.ticking, true)) return;
   const Nanos now = runtime_.now();
   if (leadership.freshness) leadership.freshness->forget_silent_owners(now);
+  machine(group)->polls().forget_unused(now);
 
   pb::LedgerCommand command;
-  command.set_format(kFormat);
+  command.set_format(kTickFormat);
   command.mutable_tick()->set_elapsed(now - leadership.ticked_at.value_or(now));
   command.mutable_tick()->set_retention(retention_());
   leadership.ticked_at = now;

@@ -2,7 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "ledger/page.h"
+#include "ledger/command.h"
+#include "ledger/patch.h"
 
 namespace cw::ledger {
 namespace {
@@ -17,10 +18,6 @@ constexpr Nanos kRenewAtAge = 1800 * kMillisecond;
 constexpr Nanos kReportTimeout = 500 * kMillisecond;
 constexpr int kMaxCommandsOut = 4;
 constexpr size_t kMaxWriteBytes = raft::kMaxCommandBytes - 1024;
-
-ChainId chain_of(const pb::LedgerCommand::Write& write) {
-  return write.has_claim() ? write.claim().chain() : write.append().chain();
-}
 
 Result<pb::LedgerResult::Write> outcome_of(const pb::LedgerResult::Write& result) {
   if (!result.refusal().empty()) return Error{Code::kConflict, result.refusal()};
@@ -45,6 +42,7 @@ void Sink::claim(ChainId chain, uint32_t group, uint64_t assignment, Completenes
               release(chain);
               return done(saved.error());
             }
+            chains_.at(chain).saved = {.mark = saved->mark(), .checkpoint = saved->checkpoint()};
             groups_.at(group).reporter.hold(chain, saved->epoch(), completeness);
             if (!std::exchange(groups_.at(group).reporting, true)) {
               runtime_.after(0, [this, group] { keep_reporting(group); });
@@ -64,12 +62,18 @@ void Sink::append(VerdictBatch batch, std::function<void(Status)> done) {
   append.set_chain(batch.chain);
   append.set_epoch(batch.epoch);
   append.set_first_sequence(batch.first_sequence);
-  append.set_page(encode_page(batch.verdicts));
-  append.set_mark(std::move(batch.mark));
-  append.set_checkpoint(std::move(batch.checkpoint));
+  append.set_relative(true);
+  const Saved& saved = chain->second.saved;
+  Saved after{saved.context, std::move(batch.mark), std::move(batch.checkpoint)};
+  append.set_page(encode_page(batch.verdicts, after.context));
+  append.set_mark(make_patch(saved.mark, after.mark));
+  if (!after.checkpoint.empty()) append.set_checkpoint(make_patch(saved.checkpoint, after.checkpoint));
   enqueue(chain->second, std::move(write),
-          [this, count = batch.verdicts.size(), done = std::move(done)](const auto& saved) {
-            if (!saved) return done(saved.error());
+          [this, &chain = chain->second, after = std::move(after), count = batch.verdicts.size(),
+           done = std::move(done)](const auto& result) mutable {
+            if (!result) return done(result.error());
+            if (after.checkpoint.empty()) after.checkpoint = std::move(chain.saved.checkpoint);
+            chain.saved = std::move(after);
             stats_.verdicts_saved += count;
             done({});
           });
@@ -128,10 +132,11 @@ void Sink::send_due(uint32_t id) {
 bool Sink::send(uint32_t id) {
   const auto parcel = std::make_shared<WriteQueue::Parcel>(groups_.at(id).queue.take());
   if (parcel->command.writes().empty()) return false;
-  parcel->command.set_format(kFormat);
   parcel->command.set_owner(owner_);
-  raft::call<pb::LedgerResult>(client_, id, kWrite, parcel->command,
-                               [this, id, parcel](const auto& result) { on_result(id, *parcel, result); });
+  client_.call(id, kWrite, pack_command(parcel->command),
+               [this, id, parcel](const Result<std::string>& bytes) {
+                 on_result(id, *parcel, bytes ? parse_message<pb::LedgerResult>(*bytes) : bytes.error());
+               });
   return true;
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/verdict_sink.h"
 #include "ledger/freshness.h"
+#include "ledger/page.h"
 #include "ledger/write_queue.h"
 #include "raft/group_client.h"
 
@@ -36,12 +37,20 @@ class Sink final : public VerdictSink {
  private:
   using Answer = std::function<void(Result<pb::LedgerResult::Write>)>;
 
+  // What the ledger holds of a chain, against which the next append is coded.
+  struct Saved {
+    PageContext context;
+    std::string mark;
+    std::string checkpoint;
+  };
+
   // A chain has at most one write under way. One that is no longer its chain's is not sent or answered.
   struct Chain {
     uint32_t group = 0;
     std::string tenant;
     uint64_t serial = 0;
     Answer answer;
+    Saved saved;
   };
   struct Group {
     Reporter reporter;

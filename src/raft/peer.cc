@@ -97,6 +97,10 @@ pb::Append& Peer::new_append(uint64_t round) {
 
 void Peer::send_entries(uint64_t round) {
   const Log& log = core_.log;
+  // They could not be synced before those under way anyway, and each message costs more than a small entry.
+  if (known_.durable < sent_ && !heartbeat_due_ &&
+      log.bytes_between(sent_, log.last()) < core_.limits.gather_bytes)
+    return;
   while (sent_ < log.last() && log.bytes_between(known_.durable, sent_) < core_.limits.window_bytes) {
     const Index end = log.end_of_run(sent_ + 1, core_.limits.message_bytes);
     pb::Append& append = new_append(round);

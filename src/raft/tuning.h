@@ -21,6 +21,7 @@ inline constexpr int kSilenceTicks = 40;  // A leader gives up on a member, or o
 struct Limits {
   size_t message_bytes = 1 << 20;   // Of entries in one append, or of state in one chunk of a snapshot.
   size_t window_bytes = 4 << 20;    // Sent to a follower and not yet on its disk.
+  size_t gather_bytes = 32 << 10;   // Less than this waits for the follower to sync what it has been sent.
   size_t backlog_bytes = 32 << 20;  // Proposed and not yet applied. Beyond it, proposals are refused.
   size_t cache_bytes = 4 << 20;     // Of applied entries kept in memory for followers that lag.
   size_t trim_bytes = 8 << 20;      // The log is trimmed in steps of this much.

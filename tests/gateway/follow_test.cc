@@ -272,7 +272,7 @@ TEST_P(Storm, EveryVerdictIsReadOnceAndNoStatusIsFresherThanTheTruth) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Storm, testing::Range<uint64_t>(0, 40));
 
-TEST_F(Follow, AmongThousandsAnIdleChainIsPolledSeldomAndALateOneEveryTime) {
+TEST_F(Follow, AmongThousandsOnlyTheChainsThatChangeCostBytes) {
   constexpr ChainId kLast = 2500;
   Json chains = Json::array({{{"name", "web"}}});
   for (ChainId id = 5; id <= kLast; ++id) {
@@ -285,22 +285,21 @@ TEST_F(Follow, AmongThousandsAnIdleChainIsPolledSeldomAndALateOneEveryTime) {
   const auto stream = send("/v1/follow", "acme", 0, Json{{"chains", chains}}.dump());
   world.run_for(kSecond);
 
-  std::map<ChainId, int> polls;
+  size_t messages = 0;
+  size_t largest = 0;
   world.network().filter = [&](const sim::Packet& packet) {
-    if (packet.method != ledger::kPoll || packet.is_reply) return Nanos{0};
-    std::string request(packet.bytes);
-    EXPECT_TRUE(raft::framing::take_group(request));
-    const auto query = parse_message<pb::PollQuery>(request);
-    for (const ChainId id : query->chains()) ++polls[id];
+    if (packet.method != ledger::kPoll) return Nanos{0};
+    ++messages;
+    largest = std::max(largest, packet.bytes.size());
     return Nanos{0};
   };
   world.run_for(2 * kSecond);
-  EXPECT_NEAR(polls[kWeb], 40, 1);
-  EXPECT_NEAR(polls[kLast], 10, 1);
+  EXPECT_GE(messages, 2 * 40);
+  EXPECT_LT(largest, 40);
   EXPECT_EQ(stream->lines.back()["status"]["behind_chains"].size(), chains.size() - 2);
 
   save(kLast, {clean(0, 0)});
-  world.run_for(250 * kMillisecond);
+  world.run_for(100 * kMillisecond);
   EXPECT_EQ(stream->lines_with("block").size(), 1);
 }
 

@@ -56,10 +56,12 @@ std::string freshness_text(Nanos complete_at, Nanos now) {
 }
 
 Result<std::vector<NumberedVerdict>> verdicts_of(const pb::VerdictSlice& slice) {
-  std::vector<NumberedVerdict> verdicts(slice.sequences_size());
+  const bool whole_range = slice.sequences().empty() && !slice.page().empty();
+  const uint64_t count = whole_range ? slice.to() - slice.from() : slice.sequences_size();
+  std::vector<NumberedVerdict> verdicts(std::min<uint64_t>(count, slice.page().size() + 1));
   ledger::PageReader page(slice.page());
-  for (int i = 0; i < slice.sequences_size(); ++i) {
-    verdicts[i].sequence = slice.sequences(i);
+  for (int i = 0; i < std::ssize(verdicts); ++i) {
+    verdicts[i].sequence = whole_range ? slice.from() + i : slice.sequences(i);
     if (!page.next(verdicts[i].verdict))
       return fail(Code::kIo, "the ledger sent a malformed page of verdicts");
   }

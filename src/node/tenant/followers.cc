@@ -13,11 +13,6 @@ constexpr Nanos kLookForGroupsEvery = 200 * kMillisecond;
 // and then, to find out that it has been cut off.
 constexpr uint64_t kConfirmEvery = 4;
 
-// Among many chains, only those rounds ask about one that has had no verdicts lately and is far from behind.
-constexpr size_t kManyFeeds = 2'000;
-constexpr Nanos kBusyFor = kSecond;
-constexpr Nanos kFarFromBehind = 1200 * kMillisecond;
-
 // A group's chains are polled in parts, so that reads do not wait, here or on the leader, for the news of
 // all.
 constexpr size_t kLeastInPart = 500;
@@ -76,6 +71,11 @@ class News {
   std::vector<Line> lines_;
   std::string text_;
 };
+
+bool is_whole(const pb::PollAnswer& answer) {
+  return !answer.lost() && answer.steps_size() == answer.next_sequences_size() &&
+         answer.steps_size() == answer.ages_size();
+}
 
 void give(const VerdictRange& range, VerdictStream& stream, VerdictStream::Place& place) {
   std::string lines;
@@ -147,9 +147,8 @@ void Followers::join_groups(const std::shared_ptr<VerdictStream>& stream,
     place->chain.group = ledger_.directory().find_chain(place->chain.id)->group();
     if (place->chain.group == 0) return false;
     const auto [group, is_new] = groups_.try_emplace(place->chain.group);
-    Feed& feed = group->second.feeds.try_emplace(place->chain.id, Feed{place->next}).first->second;
+    Feed& feed = group->second.feeds.try_emplace(place->chain.id, Feed{{place->next}}).first->second;
     feed.followers.push_back({stream, place});
-    feed.poll_from = kLongAgo;
     if (is_new) ledger_.runtime().after(0, [this, id = group->first] { begin_round(id); });
     return true;
   });
@@ -162,9 +161,6 @@ void Followers::begin_round(uint32_t id) {
   Group& group = groups_.at(id);
   group.confirming = group.rounds++ % kConfirmEvery == 0;
   group.round_began = ledger_.runtime().now();
-  size_t feeds = 0;
-  for (const auto& [other_id, other] : groups_) feeds += other.feeds.size();
-  group.asking_all = group.confirming || feeds < kManyFeeds;
   if (group.confirming) drop_closed(group);
   if (!group.feeds.empty()) return poll(id, 0);
   groups_.erase(id);
@@ -174,27 +170,48 @@ void Followers::drop_closed(Group& group) {
   for (auto entry = group.feeds.begin(); entry != group.feeds.end();) {
     std::vector<Follower>& followers = entry->second.followers;
     std::erase_if(followers, [](const Follower& follower) { return follower.stream->closed(); });
+    if (followers.empty()) group.dropped.push_back(entry->first);
     entry = followers.empty() ? group.feeds.erase(entry) : std::next(entry);
   }
 }
 
+Followers::Part Followers::next_part(Group& group, ChainId from) {
+  if (group.session == 0) {
+    group.session = ledger_.runtime().random() | 1;
+    group.previous = 0;
+  }
+  Part part;
+  pb::PollQuery& query = part.query;
+  query.set_unconfirmed(!group.confirming);
+  query.set_session(group.session);
+  query.set_previous(group.previous);
+  query.set_first_chain(from);
+  for (const ChainId id : std::exchange(group.dropped, {})) query.add_dropped(id);
+
+  const size_t size = std::max(kLeastInPart, group.feeds.size() / kMostParts + 1);
+  auto entry = group.feeds.lower_bound(from);
+  for (; entry != group.feeds.end() && part.feeds.size() < size; ++entry) {
+    auto& [id, feed] = *entry;
+    part.feeds.emplace_back(id, &feed);
+    if (std::exchange(feed.session, group.session) == group.session) continue;
+    query.add_chains(id);
+    query.add_from(feed.watch.next);
+  }
+  if (entry != group.feeds.end()) query.set_end_chain(entry->first);
+  return part;
+}
+
 void Followers::poll(uint32_t id, ChainId from) {
   Group& group = groups_.at(id);
-  const size_t size = std::max(kLeastInPart, group.feeds.size() / kMostParts + 1);
-  const auto part = std::make_shared<Part>();
-  part->query.set_unconfirmed(!group.confirming);
-  auto entry = group.feeds.lower_bound(from);
-  for (; entry != group.feeds.end() && part->feeds.size() < size; ++entry) {
-    if (!group.asking_all && group.round_began < entry->second.poll_from) continue;
-    part->query.add_chains(entry->first);
-    part->query.add_from(entry->second.next);
-    part->feeds.push_back(&entry->second);
-  }
-  const std::optional<ChainId> rest = entry == group.feeds.end() ? std::nullopt : std::optional(entry->first);
+  const auto part = std::make_shared<Part>(next_part(group, from));
   ledger_.read_now<pb::PollAnswer>(
       id, ledger::kPoll, part->query, [=, this, &group](const auto& answer, Nanos asked_at) {
-        if (answer) deliver(*part, *answer, asked_at);
-        if (rest) return poll(id, *rest);
+        const bool in_step = answer && is_whole(*answer);
+        if (in_step) deliver(*part, *answer, asked_at);
+        if (in_step) group.previous = answer->now();
+        if (!in_step) group.session = 0;
+        if (answer && answer->lost() && part->query.previous() != 0) return poll(id, from);
+        if (part->query.end_chain() != 0) return poll(id, part->query.end_chain());
         Runtime& runtime = ledger_.runtime();
         const Nanos pause = std::max(group.round_began + kPollEvery - runtime.now(), kPollEvery / 2);
         runtime.after(pause, [this, id] { begin_round(id); });
@@ -202,27 +219,26 @@ void Followers::poll(uint32_t id, ChainId from) {
 }
 
 void Followers::deliver(const Part& part, const pb::PollAnswer& answer, Nanos asked_at) {
-  const pb::PollQuery& query = part.query;
-  if (answer.next_sequences_size() != query.chains_size() || answer.ages_size() != query.chains_size())
-    return;
   auto slice = answer.slices().begin();
-  for (int i = 0; i < query.chains_size(); ++i) {
-    Feed& feed = *part.feeds[i];
-    if (slice != answer.slices().end() && slice->chain() == query.chains(i)) {
+  int listed = 0;
+  ChainId last_listed = 0;
+  for (const auto& [id, feed] : part.feeds) {
+    if (slice != answer.slices().end() && slice->chain() == id) {
       News news(*slice++);
-      for (const Follower& follower : feed.followers) news.give(*follower.stream, *follower.place);
+      for (const Follower& follower : feed->followers) news.give(*follower.stream, *follower.place);
     }
-    if (std::exchange(feed.next, answer.next_sequences(i)) != answer.next_sequences(i))
-      feed.grew_at = asked_at;
+    if (listed < answer.steps_size() && last_listed + answer.steps(listed) / 2 == id) {
+      feed->watch.hear(answer, listed++);
+      last_listed = id;
+    }
     // Only a confirmed leader's list of a retired chain is known to be whole.
-    const Nanos complete_at = query.unconfirmed()
-                                  ? ledger::moment_of(answer.ages(i), asked_at)
-                                  : ledger_.complete_at(query.chains(i), answer.ages(i), asked_at);
-    feed.poll_from = feed.grew_at > asked_at - kBusyFor ? kLongAgo : complete_at + kFarFromBehind;
-    for (const Follower& follower : feed.followers) {
+    const ledger::Age age = feed->watch.age(answer);
+    const Nanos complete_at =
+        part.query.unconfirmed() ? ledger::moment_of(age, asked_at) : ledger_.complete_at(id, age, asked_at);
+    for (const Follower& follower : feed->followers) {
       // One that is ahead has just read for itself, or has a cursor that the read refuses.
-      if (follower.place->next != feed.next) catch_up(follower);
-      follower.place->note_end(feed.next, complete_at);
+      if (follower.place->next != feed->watch.next) catch_up(follower);
+      follower.place->note_end(feed->watch.next, complete_at);
     }
   }
 }

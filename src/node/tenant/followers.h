@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "ledger/poll.h"
 #include "node/tenant/stream.h"
 #include "node/tenant/verdict_read.h"
 
@@ -58,27 +59,29 @@ class Followers {
     VerdictStream::Place* place = nullptr;
   };
   struct Feed {
-    uint64_t next = 0;  // Where the last poll found the chain's end.
-    Nanos grew_at = kLongAgo;
-    Nanos poll_from = kLongAgo;  // Until then, most rounds may leave it out.
+    ledger::Watch watch;
+    uint64_t session = 0;  // In which the leader watches it.
     std::vector<Follower> followers;
   };
   struct Group {
     std::map<ChainId, Feed> feeds;  // One is erased only between rounds.
     uint64_t rounds = 0;
     Nanos round_began = 0;
-    bool confirming = false;  // These two are of the present round.
-    bool asking_all = false;
+    bool confirming = false;  // In the present round.
+    uint64_t session = 0;     // 0 until the next poll opens one.
+    Nanos previous = 0;
+    std::vector<ChainId> dropped;  // Since the last poll.
   };
   struct Part {
     pb::PollQuery query;
-    std::vector<Feed*> feeds;  // Of its chains.
+    std::vector<std::pair<ChainId, Feed*>> feeds;
   };
 
   void join_groups(const std::shared_ptr<VerdictStream>& stream, std::vector<VerdictStream::Place*> places);
   void begin_round(uint32_t group);
   static void drop_closed(Group& group);
   void poll(uint32_t group, ChainId from);
+  Part next_part(Group& group, ChainId from);
   void deliver(const Part& part, const pb::PollAnswer& answer, Nanos asked_at);
   void catch_up(const Follower& follower);
   void read_lagging(const std::shared_ptr<VerdictStream>& stream);

@@ -1,0 +1,71 @@
+#include "ledger/command.h"
+
+namespace cw::ledger {
+namespace {
+
+using Write = pb::LedgerCommand::Write;
+
+enum Kind : uint8_t { kClaim, kAppend, kAppendWithCheckpoint, kKinds = 4 };
+
+Kind kind_of(const Write& write) {
+  if (write.has_claim()) return kClaim;
+  return write.append().checkpoint().empty() ? kAppend : kAppendWithCheckpoint;
+}
+
+void write_append(Writer& out, const pb::LedgerCommand::Append& append) {
+  out.varint(append.epoch());
+  out.varint(append.first_sequence());
+  out.text(append.page());
+  out.text(append.mark());
+  if (!append.checkpoint().empty()) out.text(append.checkpoint());
+}
+
+void read_append(Reader& in, bool with_checkpoint, pb::LedgerCommand::Append& append) {
+  append.set_relative(true);
+  append.set_epoch(in.varint());
+  append.set_first_sequence(in.varint());
+  append.set_page(std::string(in.text()));
+  append.set_mark(std::string(in.text()));
+  if (with_checkpoint) append.set_checkpoint(std::string(in.text()));
+}
+
+}  // namespace
+
+std::string pack_command(const pb::LedgerCommand& command) {
+  pb::LedgerCommand packed;
+  packed.set_format(kFormat);
+  packed.set_owner(command.owner());
+  Writer out(*packed.mutable_packed());
+  uint64_t serial = 0;
+  for (const Write& write : command.writes()) {
+    out.zigzag(static_cast<int64_t>(write.serial() - std::exchange(serial, write.serial())));
+    out.varint(uint64_t{chain_of(write)} * kKinds + kind_of(write));
+    write.has_claim() ? out.varint(write.claim().assignment()) : write_append(out, write.append());
+  }
+  return packed.SerializeAsString();
+}
+
+Result<pb::LedgerCommand> parse_command(std::string_view bytes) {
+  pb::LedgerCommand command;
+  const bool parsed = command.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+  const std::string packed = std::move(*command.mutable_packed());
+  command.clear_packed();
+  Reader in(packed);
+  for (uint64_t serial = 0; !in.done();) {
+    Write& write = *command.add_writes();
+    write.set_serial(serial += in.zigzag());
+    const uint64_t head = in.varint();
+    if (head % kKinds > kAppendWithCheckpoint) in.fail();
+    if (head % kKinds == kClaim) {
+      write.mutable_claim()->set_chain(head / kKinds);
+      write.mutable_claim()->set_assignment(in.varint());
+    } else {
+      write.mutable_append()->set_chain(head / kKinds);
+      read_append(in, head % kKinds == kAppendWithCheckpoint, *write.mutable_append());
+    }
+  }
+  if (!parsed || !in.ok()) return fail(Code::kInvalid, "malformed {}", command.GetTypeName());
+  return command;
+}
+
+}  // namespace cw::ledger

@@ -1,0 +1,87 @@
+#include "ledger/command.h"
+
+#include <random>
+
+#include "ledger/patch.h"
+#include "tests/ledger/fixture.h"
+
+namespace cw::ledger::test {
+namespace {
+
+TEST(Patch, TurnsAnyStringIntoAnyOther) {
+  std::mt19937 dice(1);
+  const auto draw = [&] {
+    std::string text(dice() % 40, 0);
+    for (char& letter : text) letter = static_cast<char>(dice() % 3 * 127);
+    return text;
+  };
+  for (int trial = 0; trial < 2000; ++trial) {
+    const std::string old = draw();
+    const std::string wanted = draw();
+    EXPECT_EQ(apply_patch(old, make_patch(old, wanted)), wanted);
+  }
+}
+
+TEST(Patch, CostsABitForEachByteThatStays) {
+  EXPECT_EQ(make_patch("0123456789abcdef", "0123456789abcdeF").size(), 4);
+}
+
+TEST(Patch, IsRefusedIfCutShortOrForALongerString) {
+  const std::string patch = make_patch("abcd", "abcD");
+  EXPECT_EQ(apply_patch("ab", patch), std::nullopt);
+  EXPECT_EQ(apply_patch("abcd", patch + "x"), std::nullopt);
+  for (size_t size = 0; size < patch.size(); ++size)
+    EXPECT_EQ(apply_patch("abcd", patch.substr(0, size)), std::nullopt);
+}
+
+TEST(Command, SurvivesPacking) {
+  Ledger ledger;
+  pb::LedgerCommand command = ledger.claim_command(9, 4, UINT32_MAX);
+  for (const char* checkpoint : {"", "some"}) {
+    pb::LedgerCommand::Write& write = *command.add_writes() = ledger.append_command({clean(0, 0)}).writes(0);
+    write.set_serial(1000 / command.writes_size());
+    write.mutable_append()->set_relative(true);
+    write.mutable_append()->set_mark("mark");
+    write.mutable_append()->set_checkpoint(checkpoint);
+  }
+  EXPECT_EQ(parse_command(pack_command(command))->SerializeAsString(), command.SerializeAsString());
+}
+
+TEST(Command, WithAPatchThatDoesNotFitChangesNothing) {
+  Ledger ledger;
+  ledger.append({});
+  pb::LedgerCommand command = ledger.append_command({clean(0, 0)});
+  pb::LedgerCommand::Append& append = *command.mutable_writes(0)->mutable_append();
+  append.set_relative(true);
+  append.set_mark(make_patch("", "mark"));
+  append.set_checkpoint(make_patch("never saved", "never saved"));
+  EXPECT_NE(ledger.write(command).refusal(), "");
+  EXPECT_EQ(ledger.machine().chain(kChain).next_sequence(), 0);
+  EXPECT_EQ(ledger.machine().chain(kChain).head().mark(), "");
+}
+
+TEST(Steps, BringTheStoredHeadUpToDateAndSpareMostOfItsWrites) {
+  Ledger ledger((Layout()));
+  size_t head_writes = 0;
+  std::optional<std::string> stored;
+  for (uint64_t block = 0; block < 180; ++block) {
+    ledger.append({block % 7 < 3 ? unverifiable(kPoolFlow, block) : tampered(kPoolFlow, block)}, kChain + 1);
+    ledger.append({unverifiable(kPoolFlow, block)});
+    const auto head = *ledger.store().get(RowKey(Table::kHead) / kChain);
+    head_writes += std::exchange(stored, head) != head ? 1 : 0;
+
+    const Machine restarted(ledger.store());
+    for (const ChainId id : {kChain, kChain + 1}) {
+      ChainList again = restarted.chain(id);
+      ChainList steady = ledger.machine().chain(id);
+      raft::Batch saved;
+      again.save(saved);
+      steady.save(saved);
+      ASSERT_EQ(again.head().DebugString(), steady.head().DebugString());
+    }
+  }
+  EXPECT_LT(head_writes, 30);
+}
+
+}  // namespace
+}  // namespace cw::ledger::test
