@@ -48,11 +48,24 @@ void RunMatcher::scan(const Segment& segment) {
     const Trace& trace = ends_.below[place];
     passed_ += late && !trace.is(Trace::kTaken);  // An earlier run's packet has passed nothing.
     const auto copies = copies_.find(trace.digest);
-    if (copies == copies_.end() || copies->second.unfound == kNone || trace.is(Trace::kTaken | Trace::kMade))
+    if (copies == copies_.end() || trace.is(Trace::kTaken | Trace::kMade)) continue;
+    if (copies->second.unfound == kNone) {
+      if (!trace.is(Trace::kGhost)) displace_ghost(copies->second.first, place);
       continue;
+    }
     matches_[copies->second.unfound].place = place;
     copies->second.unfound = next_copy_[copies->second.unfound];
     --unfound_;
+  }
+}
+
+// A copy that crossed this hop is the packet. One that did not is then an injection, and no sign of a
+// reroute.
+void RunMatcher::displace_ghost(uint32_t first_copy, uint64_t place) {
+  for (uint32_t index = first_copy; index != kNone; index = next_copy_[index]) {
+    if (!ends_.below[matches_[index].place].is(Trace::kGhost)) continue;
+    matches_[index].place = place;
+    return;
   }
 }
 

@@ -41,6 +41,7 @@ class RunMatcher {
 
   bool search();
   void scan(const Segment& segment);
+  void displace_ghost(uint32_t first_copy, uint64_t place);
   Answer past_limit(Nanos time);
   bool only_absent_unfound() const;
   Answer find_overtaker();
