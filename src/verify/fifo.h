@@ -50,10 +50,11 @@ class Fifo {
     if (items_.empty()) items_ = std::vector<T>();
   }
 
-  // The first items, and the place of the next.
+  // The first items, the last, and the place of the next.
   void prefetch(size_t most = 1) const {
     if (empty()) return;
     prefetch_bytes(begin(), std::min(size(), most) * sizeof(T));
+    prefetch_line(end() - 1);
     prefetch_line(end());
   }
 

@@ -81,10 +81,31 @@ Hop::Fit Hop::fit_count(const PointLog::Entry& entry, uint64_t begin, Guess& gue
   return ends_.below.through() > entry.last() + kOvertakenLimit - kClockError ? Fit::kDiffers : Fit::kWait;
 }
 
+// Nearly always the traces are all free and healthy, which takes no branch to see.
+bool Hop::gather_plain(std::span<const Trace> traces, Guess& guess) {
+  uint64_t sum = 0;
+  uint64_t tags = 0;
+  uint8_t flags = 0;
+  uint8_t health = 0;
+  for (const Trace& trace : traces) {
+    sum += trace.digest;
+    tags += trace.tag;
+    flags |= trace.flags;
+    health |= static_cast<uint8_t>(trace.health);
+  }
+  static_assert(Health{} == Health::kHealthy);
+  if ((flags & (Trace::kTaken | Trace::kGhost)) != 0 || health != 0) return false;
+  guess.sum = sum;
+  guess.tags = tags;
+  guess.end += traces.size();
+  return true;
+}
+
 bool Hop::gather(size_t count, Guess& guess) const {
   const TraceStream& below = ends_.below;
 
   if (below.end() - guess.begin < count) return false;
+  if (count > 0 && gather_plain({&below[guess.begin], count}, guess)) return true;
   for (; count > 0 && guess.end < below.end(); ++guess.end) {
     const Trace& trace = below[guess.end];
     if (trace.is(Trace::kTaken | Trace::kGhost)) [[unlikely]] {

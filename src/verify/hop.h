@@ -43,6 +43,7 @@ class Hop {
   bool step();
   Fit fit(const PointLog::Entry& entry, Guess& guess);
   Fit fit_count(const PointLog::Entry& entry, uint64_t begin, Guess& guess) const;
+  static bool gather_plain(std::span<const Trace> traces, Guess& guess);
   bool gather(size_t count, Guess& guess) const;
   bool adds_up(const PointLog::Entry& entry, Guess guess) const;
   Fit fit_in_time(const PointLog::Entry& entry, const Guess& guess) const;
