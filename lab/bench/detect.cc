@@ -27,6 +27,26 @@ struct Scenario {
   Rig::Settings settings;
 };
 
+// It runs only when named, since it finds the known wrong answers of docs/failures.md.
+constexpr const char* kRepeatsUnderStress = "repeats_under_stress";
+
+void draw_conditions(Rig::Settings& settings) {
+  Random random(scramble(settings.seed, 1));
+  settings.rate = std::min(settings.rate, 6000.0);
+  settings.flows = random.chance(0.5)   ? pb::FLOWS_AUTO
+                   : random.chance(0.5) ? pb::FLOWS_CHAIN
+                                        : pb::FLOWS_CONNECTION;
+  PathConditions& path = settings.path;
+  if (random.chance(0.3)) path.reorder = 0.01;
+  if (random.chance(0.3)) path.jitter = 2 * kMillisecond;
+  if (random.chance(0.3)) path.jam = 10 * kMillisecond;
+  if (random.chance(0.3)) path.ips_drops = 0.01;
+  if (random.chance(0.3)) {
+    path.stall_every = 5 * kSecond;
+    path.stall_for = static_cast<Nanos>(random.between(0.05, 1) * kSecond);
+  }
+}
+
 std::vector<Scenario> scenarios(const std::shared_ptr<const Trace>& trace) {
   const PathConditions rough{.jitter = 2 * kMillisecond,
                              .load = 0.95,
@@ -56,6 +76,7 @@ std::vector<Scenario> scenarios(const std::shared_ptr<const Trace>& trace) {
   add("rough_path", single).path = rough;
   add("repeats", {.attacks = {Attack::kDrop, Attack::kModify}, .packets = single.packets}).repeats = 0.1;
   add("ips", single).path.ips_drops = 0.01;
+  add(kRepeatsUnderStress, single).repeats = 0.5;
   if (trace) add("trace", single).path.trace = trace;
   return all;
 }
@@ -84,6 +105,7 @@ Score run(const Scenario& scenario, const Options& options) {
       settings.seed = scramble(options.seed, ++score.chains) >> 32;
       lock.unlock();
       if (settings.rate == kAnyRate) settings.rate = std::pow(10, Random(settings.seed).between(1, 4.3));
+      if (scenario.name == kRepeatsUnderStress) draw_conditions(settings);
       settings.start_up = verify::kStallLimit + kSecond;
       Rig rig(settings);
       rig.run_traffic(static_cast<Nanos>(std::clamp(30'000 / (settings.rate + 1), 4.0, 120.0) * kSecond));
@@ -112,7 +134,7 @@ Result<int> run_all(const Options& options) {
   Audit::Acts all;
   uint64_t wrong = 0;
   for (const Scenario& scenario : scenarios(*trace)) {
-    if (!options.only.empty() && scenario.name != options.only) continue;
+    if (options.only.empty() ? scenario.name == kRepeatsUnderStress : scenario.name != options.only) continue;
     const Score score = run(scenario, options);
     nlohmann::ordered_json row = {{"blocks", score.blocks}, {"wrong", score.wrong.size()}};
     for (size_t kind = 0; kind < score.acts.size(); ++kind) {

@@ -26,6 +26,32 @@ TEST(Repeats, AModificationGoesToTheCopyInWhosePlaceItStands) {
   expect_all_caught(rig.finish());
 }
 
+// Copies that were replayed or rerouted lie about unmatched, and ghosts overtake each stall.
+TEST(Repeats, StrayCopiesDoNotTurnAStallIntoDrops) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    Rig rig({.seed = seed,
+             .rate = 2000,
+             .path = {.loss = 0, .stall_every = 2 * kSecond, .stall_for = kSecond},
+             .tamper = {.attacks = {Attack::kInject, Attack::kReplay}, .packets = 0.01},
+             .repeats = 1});
+    rig.run_traffic(30 * kSecond);
+    EXPECT_GT(rig.finish().all_acts().exact, 500);
+    for (const Verdict& verdict : rig.verdicts())
+      ASSERT_EQ(std::ranges::count(verdict.findings, Kind::kDrop, &Finding::kind), 0) << seed;
+  }
+}
+
+TEST(Repeats, ARerouteIsNotBlamedOnARepeatInTheNextBlock) {
+  Rig rig({.rate = 0, .flows = pb::FLOWS_CHAIN, .path = {.loss = 0, .firewall_drops = 0}});
+  for (uint32_t nth = 1000; nth < 200'000; ++nth) {
+    const bool hit = nth % 1300 == 0;
+    rig.send(kCall, nth % 1300 == 60 ? nth - 60 : nth,
+             hit ? std::optional(Tamper{Attack::kReroute, 1}) : std::nullopt);
+    rig.world().run_for(kMillisecond);
+  }
+  expect_all_exact(rig.finish());
+}
+
 // If it took the other copy, the packets would change places, and its checkpoint would cut a run elsewhere.
 TEST(Repeats, AReplayTellsCopiesApartAsTheFirstPassDid) {
   Rig rig({.rate = 2000,
