@@ -3,6 +3,8 @@
 namespace cw::verify {
 namespace {
 
+constexpr uint64_t kNeighbours = 2;
+
 // Ghosts may have overtaken a stall, so older packets can follow them.
 bool beyond(const Segment& segment, Nanos horizon) { return !segment.ghosts_only && segment.first > horizon; }
 
@@ -223,12 +225,13 @@ void Copies::choose_among_copies() {
           });
       continue;
     }
-    // One that follows every landmark may be the next run's.
-    if (const auto surplus = surplus_.find(digest); surplus != surplus_.end() && !marks.places.empty() &&
-                                                    any_in_doubt(sent, arrived, marks.least_delay)) {
-      std::ranges::copy_if(surplus->second, std::back_inserter(arrived), [&](uint64_t place) {
-        return place > arrived.back() && place < marks.places.back();
-      });
+    if (const auto surplus = surplus_.find(digest);
+        surplus != surplus_.end() && any_in_doubt(sent, arrived, marks.least_delay)) {
+      // One that comes well after every landmark and every other copy may be the next run's.
+      const uint64_t last = arrived.back();
+      const uint64_t end = std::max(last + kNeighbours + 1, marks.places.empty() ? 0 : marks.places.back());
+      std::ranges::copy_if(surplus->second, std::back_inserter(arrived),
+                           [&](uint64_t place) { return place > last && place < end; });
     }
     pair_in_order(
         sent, arrived, [&](uint32_t index, uint64_t place) { matches_[index].place = place; },

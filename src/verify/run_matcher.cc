@@ -9,7 +9,8 @@ namespace {
 std::vector<Match> unmatched(const std::vector<tap::Detail>& details) {
   std::vector<Match> matches;
   matches.reserve(details.size());
-  for (const tap::Detail& detail : details) matches.push_back({detail.sighting, Match::kNowhere, &detail.connection});
+  for (const tap::Detail& detail : details)
+    matches.push_back({detail.sighting, Match::kNowhere, &detail.connection});
   return matches;
 }
 
