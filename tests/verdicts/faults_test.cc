@@ -228,26 +228,19 @@ TEST(LostLogs, AReplayDoesNotReportAnInjectionAgain) {
   EXPECT_GT(audit.all_acts().exact, 0);
 }
 
-// The injection on the first link has the tagger's run read in full, where both copies fit its packet.
+// An injection on the first link has the tagger's run read in full, where both copies fit its packet.
 TEST(LostLogs, ACopyMadeBehindAWitnessThatLostItsLogIsNoReroute) {
-  for (uint64_t seed = 1; seed <= 40; ++seed) {
-    Rig rig(
-        {.seed = seed, .rate = 0, .flows = pb::FLOWS_CONNECTION, .path = {.loss = 0, .firewall_drops = 0}});
+  for (uint64_t seed = 1; seed <= 150; ++seed) {
+    Rig rig({.seed = seed,
+             .rate = 20,
+             .flows = pb::FLOWS_CONNECTION,
+             .path = {.loss = 0, .firewall_drops = 0},
+             .tamper = {.attacks = {Attack::kReplay, Attack::kInject}, .packets = 0.3}});
     rig.run_traffic(5 * kSecond + static_cast<Nanos>(seed) * 7 * kMillisecond);
-    rig.send(kCall, 0);
-    rig.world().run_for(200 * kMillisecond);
-    rig.send(kCall, 1, Tamper{Attack::kReplay, 2});
-    rig.world().run_for(6 * kMillisecond);
-    rig.send(kCall, 2, Tamper{Attack::kInject, 0});
-    rig.world().run_for(44 * kMillisecond);
-    rig.send(kCall, 3);
-    rig.world().run_for(10 * kMillisecond);
     rig.tap(2).kill();
-    for (uint32_t serial = 4; serial < 12; ++serial) {
-      rig.world().run_for(150 * kMillisecond);
-      rig.send(kCall, serial);
-    }
+    rig.run_traffic(kSecond);
     rig.tap(2).start();
+    rig.run_traffic(kSecond);
     EXPECT_THAT(rig.finish().wrong, testing::IsEmpty()) << seed;
     for (const Verdict& verdict : rig.verdicts())
       EXPECT_EQ(std::ranges::count(verdict.findings, Kind::kReroute, &Finding::kind), 0) << seed;
