@@ -9,6 +9,11 @@ namespace {
 constexpr Nanos kTickEvery = kLongestTick / 2;
 constexpr Nanos kExpiryPause = 100 * kMillisecond;  // Between ticks, while more is due to expire.
 
+// Each batch of proposals costs every replica a sync and some messages. A quiet server's command is tiny, and
+// a group may serve hundreds, so those that come this soon after a batch wait for each other.
+constexpr Nanos kProposalGap = 12 * kMillisecond;
+constexpr size_t kWorthABatch = 64 << 10;
+
 Error no_verdicts(raft::GroupId group) {
   return fail(Code::kUnavailable, "no verdicts of group {} are here", group);
 }
@@ -59,7 +64,21 @@ void Service::write(raft::GroupId group, std::string command, Runtime::Reply rep
   if (parsed->format() == 0 || parsed->format() > kFormat || parsed->has_tick()) {
     return reply(fail(Code::kInvalid, "the ledger takes only claims and appends, up to format {}", kFormat));
   }
-  host_.propose(group, std::move(command), std::move(reply));
+  gathered_bytes_ += command.size();
+  gathered_.push_back({group, std::move(command), std::move(reply)});
+  const Nanos wait = proposed_at_ + kProposalGap - runtime_.now();
+  if (wait <= 0 || gathered_bytes_ >= kWorthABatch) return propose_gathered();
+  if (gathered_.size() > 1) return;
+  runtime_.after(wait, [this, last = proposed_at_] {
+    if (proposed_at_ == last) propose_gathered();
+  });
+}
+
+void Service::propose_gathered() {
+  proposed_at_ = runtime_.now();
+  gathered_bytes_ = 0;
+  for (Proposal& proposal : std::exchange(gathered_, {}))
+    host_.propose(proposal.group, std::move(proposal.command), std::move(proposal.reply));
 }
 
 Result<pb::FreshnessReply> Service::take_report(raft::GroupId group, const pb::FreshnessReport& report) {

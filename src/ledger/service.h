@@ -14,11 +14,18 @@ class Service {
   Service(Runtime& runtime, raft::Host& host, std::function<Nanos()> retention);
 
  private:
+  struct Proposal {
+    raft::GroupId group = 0;
+    std::string command;
+    Runtime::Reply reply;
+  };
+
   template <typename Query, typename Answer>
   void serve_read(Method method, Result<Answer> (*read)(const Machine&, const Query&, Nanos));
 
   Machine* machine(raft::GroupId group) const;
   void write(raft::GroupId group, std::string command, Runtime::Reply reply);
+  void propose_gathered();
   Result<pb::FreshnessReply> take_report(raft::GroupId group, const pb::FreshnessReport& report);
   void keep_ticking();
   void tick(raft::GroupId group);
@@ -26,6 +33,9 @@ class Service {
   Runtime& runtime_;
   raft::Host& host_;
   std::function<Nanos()> retention_;
+  std::vector<Proposal> gathered_;
+  size_t gathered_bytes_ = 0;
+  Nanos proposed_at_ = kLongAgo;
 };
 
 }  // namespace cw::ledger

@@ -27,6 +27,9 @@ constexpr double kFastRate = 2000;
 // Packets that were between two taps at a poll can hold a chain's verdicts up for several more.
 constexpr Nanos kUnsettledAge = 1200 * kMillisecond;
 
+// A chain this far behind waits for a tap or a core, and more polls would only add to the load.
+constexpr Nanos kHopelessAge = 2500 * kMillisecond;
+
 constexpr Nanos kClaimRetry = 2 * kSecond;
 
 // How long a removed chain's last logs are waited for.
@@ -327,6 +330,7 @@ void OwnedChain::plan_poll() {
     metered_at_ = now;
   }
   Nanos due = decided_ + (verifier_->backlog() > 0 ? kUnsettledAge : timing::kCarryLimit);
+  if (now > decided_ + kHopelessAge) due = now + kSecond;
   // What a tap may have missed before its log began is excused by whole runs, so those are kept short.
   if (fast_ || now < started_at_ + kStallLimit) due = kLongAgo;
   host_.schedule.set_due(settings_.id(), idle_ ? kForever : due);

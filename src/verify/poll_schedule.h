@@ -18,7 +18,7 @@ class PollSchedule {
   static constexpr Nanos kSweepEvery =
       240 * kMillisecond;                                // At the longest. A tap's runs last a little more.
   static constexpr Nanos kLeastGap = 80 * kMillisecond;  // Between two rounds.
-  static constexpr Nanos kSlack = 30 * kMillisecond;     // A due chain waits this long for company.
+  static constexpr Nanos kSlack = 15 * kMillisecond;     // A due chain waits this long for company.
 
   // Gets the chains to poll, or none for a sweep.
   using Round = std::function<void(const std::vector<ChainId>& only)>;
