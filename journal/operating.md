@@ -32,6 +32,11 @@ plan a reserve of free space. The backtrace showed RocksDB's text log: Debian bu
 on the line after a line that could not be written. The store's own test had missed it, as reopening deleted an old log
 and so freed a page. RocksDB now logs through the node. `status` had shown such a node as up and catching up.
 
+**A disk that filled could still abort a ledger, once.** A later drill passed, but its supervisor noted a SIGABRT. Twelve
+fills of a live cluster's disk did not repeat it. RocksDB's `FlushWAL` lets go of its log's lock before it records a failure,
+and a write from the other thread then meets the same assertion. A test that writes while another thread syncs hit that at once. Writes
+and flushes now share a lock of ours, and the `fsync` stays outside it.
+
 `StoreFailed` was said to cover a broken disk too. It cannot, since the node exits.
 
 ## The units

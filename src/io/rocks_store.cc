@@ -96,7 +96,7 @@ class RocksStore final : public raft::Store {
   }
 
   Status write(const raft::Batch& batch) override;
-  Status sync() override { return failed_ ? failure() : note(db_->FlushWAL(true)); }
+  Status sync() override;
   std::unique_ptr<View> snapshot() const override { return std::make_unique<Snapshot>(*this); }
   Status failure() const override;
   Status reopen() override;
@@ -133,6 +133,8 @@ class RocksStore final : public raft::Store {
 
   fs::path folder_;
   std::unique_ptr<rocksdb::DB> db_;  // Null only while the store has failed.
+  // RocksDB aborts the process if a write reaches its log just after a flush of it has failed.
+  std::mutex log_mutex_;
   mutable std::mutex mutex_;
   mutable Error error_;  // Guarded by the mutex.
   mutable std::atomic<bool> failed_ = false;
@@ -151,7 +153,16 @@ Status RocksStore::write(const raft::Batch& batch) {
                                                                       : changes.DeleteRange(key, value);
     if (!added.ok()) return note(added);
   }
-  return note(db_->Write({}, &changes));
+  const std::scoped_lock lock(log_mutex_);
+  return failed_ ? failure() : note(db_->Write({}, &changes));
+}
+
+Status RocksStore::sync() {
+  {
+    const std::scoped_lock lock(log_mutex_);
+    if (Status flushed = failed_ ? failure() : note(db_->FlushWAL(false)); !flushed) return flushed;
+  }
+  return note(db_->SyncWAL());
 }
 
 Status RocksStore::failure() const {

@@ -4,6 +4,7 @@
 
 #include <cstdlib>
 #include <fstream>
+#include <thread>
 
 #include "io/files.h"
 #include "io/temp_folder.h"
@@ -139,9 +140,29 @@ void fill_and_free(const fs::path& disk) {
   EXPECT_TRUE(save(*store, "more", "value"));
 }
 
+// A ledger syncs on one thread while it goes on writing on another.
+void fill_while_syncing(const fs::path& disk) {
+  for (int round = 0; round < 40; ++round) {
+    for (const fs::path& old : fs::directory_iterator(disk)) fs::remove_all(old);
+    std::ofstream(disk / "ballast") << std::string(15 << 20, 'x');
+    const std::unique_ptr<raft::Store> store = std::move(*open_rocks_store(disk / "store"));
+    const std::jthread syncer([&] {
+      while (store->sync()) std::this_thread::yield();
+    });
+    raft::Batch batch;
+    batch.put("key", std::string(100, 'x'));
+    while (store->write(batch)) {
+    }
+    EXPECT_EQ(store->failure().error().code, Code::kLimit);
+  }
+}
+
 // Runs itself again in a mount namespace of its own, where it has a 16 MiB disk.
 TEST_F(RocksStoreTest, LosesNothingOnAFullDisk) {
-  if (const char* disk = std::getenv("CW_SMALL_DISK")) return fill_and_free(disk);
+  if (const char* disk = std::getenv("CW_SMALL_DISK")) {
+    fill_and_free(disk);
+    return fill_while_syncing(disk);
+  }
   const auto on_small_disk = [&](const std::string& command) {
     const std::string line = fmt::format(
         R"(CW_SMALL_DISK='{}' unshare -Urm sh -c 'mount -t tmpfs -o size=16m none "$CW_SMALL_DISK" && "$@"' - {})",
