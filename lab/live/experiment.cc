@@ -13,14 +13,18 @@ constexpr Nanos kPollEvery = 50 * kMillisecond;
 // Strays have no packets to show that their verdicts are missing, so they are given this long.
 constexpr Nanos kLeastWait = 2500 * kMillisecond;
 
-// As many as the station's rate calls for, within half of the machine.
+// As many as the station's rate calls for; within half of the machine, unless it is very busy.
 size_t threads_for(const Plan& plan, const StationSettings& station, const std::string& host) {
   constexpr double kRatePerThread = 12'000;
   constexpr double kRateForSourceThread = 200'000;  // Messages, which cost most, level off before this.
+  constexpr double kRateForStageThreads = 350'000;  // A thread with two stages is then too slow to catch up.
+  constexpr size_t kStageThreads = 8;
   if (plan.workload.station_threads > 0) return plan.workload.station_threads;
   double rate = 0;
   for (const Route& route : station.routes) rate += route.rate;
-  const size_t room = std::max<size_t>(1, usable_cores() / 2 / plan.shape.servers_on(host));
+  const size_t cores = usable_cores() / plan.shape.servers_on(host);
+  if (rate >= kRateForStageThreads && cores >= kStageThreads) return kStageThreads;
+  const size_t room = std::max<size_t>(1, cores / 2);
   return std::min({room, rate < kRateForSourceThread ? size_t{4} : size_t{5},
                    static_cast<size_t>(rate / kRatePerThread) + 1});
 }

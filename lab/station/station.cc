@@ -45,10 +45,12 @@ Station::Station(StationSettings settings, Outlet& outlet)
     for (Stage stage = 0; stage < sink_; ++stage) rates[stage] += route.stages[stage] ? route.rate : 0;
     Chain& chain = chains_.emplace_back(std::move(route), sink_);
     by_vni_[chain.route.vni] = &chain;
+    Way way;
     for (const io::Endpoint& next : chain.route.next) {
       const auto known = std::ranges::find(endpoints_, next);
-      chain.next.push_back(known != endpoints_.end() ? &*known : &endpoints_.emplace_back(next));
+      way.push_back(known != endpoints_.end() ? &*known : &endpoints_.emplace_back(next));
     }
+    chain.next = &*ways_.insert(std::move(way)).first;
     if (chain.route.home) home_chains_.push_back(&chain);
     if (chain.route.home) sources_.emplace(next_packet_time(chain), &chain);
   }
@@ -101,7 +103,7 @@ void Station::send_next(Chain& chain, Nanos now, bool shed) {
     last = offer.last;
   }
   chain.recorder.sent(datagram.subspan(packet::kVxlanSize), connection, last, now);
-  outlet_.send(sink_, *chain.next[sink_], datagram, chain.route.recording ? 0 : connection);
+  outlet_.send(sink_, *(*chain.next)[sink_], datagram, chain.route.recording ? 0 : connection);
 }
 
 void Station::generate(Nanos now) {
@@ -143,8 +145,7 @@ void Station::release(Stage stage, Nanos now) {
       held.chain->recorder.held_long(serial_of(datagram), stage, now);
     }
     if (stage == sink_ - 1) lateness_.add(now - due);
-    const io::Endpoint& next = *held.chain->next[stage];
-    outlet_.send(stage, next, datagram, reinterpret_cast<uintptr_t>(&next));
+    outlet_.send(stage, *held.next, datagram, reinterpret_cast<uintptr_t>(held.next));
   };
   post.line.release(now, send, [](const Held& held) { prefetch_to_write(held.flight); });
 }

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <queue>
+#include <set>
 
 #include "io/udp.h"
 #include "lab/check/connection_ids.h"
@@ -87,6 +88,8 @@ class Station {
   const Histogram& lateness() const { return lateness_; }
 
  private:
+  using Way = std::vector<const io::Endpoint*>;  // Where each stage sends.
+
   // What every stage reads comes first.
   struct alignas(64) Chain {
     Chain(Route from, Stage sink)
@@ -96,7 +99,7 @@ class Station {
 
     bool takes(Stage stage, Bytes datagram) const;
 
-    std::vector<const io::Endpoint*> next;  // By stage.
+    const Way* next = nullptr;
     Route route;
     size_t scripted = 0;
     Nanos restamped = 0;  // When its last packet leaves a link that restamps.
@@ -107,6 +110,7 @@ class Station {
 
   struct Held {
     Chain* chain;
+    const io::Endpoint* next;
     Flight* flight;  // May be null, and may have gone to another packet if this one was given up on.
     uint32_t serial;
   };
@@ -164,6 +168,7 @@ class Station {
   Stage sink_;
   std::deque<Chain> chains_;
   std::deque<io::Endpoint> endpoints_;  // Each once, so that chains which go the same way share an order.
+  std::set<Way> ways_;                  // Each once, so that it stays in the cache.
   std::vector<Chain*> home_chains_;
   boost::unordered_flat_map<uint32_t, Chain*, packet::VniHash> by_vni_;
   std::vector<Post> posts_;  // By stage.

@@ -190,8 +190,9 @@ void Station::hold(Chain& chain, Stage stage, Bytes datagram, Flight* flight, Na
   if (posts_[stage].line.full()) return note_failed_send(due);
 
   if (flight != nullptr) flight->held |= due - flight->seen.get() > posts_[stage].long_hold;
-  posts_[stage].line.add(due, {&chain, flight, flight != nullptr ? flight->truth.serial : kExtraSerial},
-                         datagram);
+  posts_[stage].line.add(
+      due, {&chain, (*chain.next)[stage], flight, flight != nullptr ? flight->truth.serial : kExtraSerial},
+      datagram);
 }
 
 }  // namespace cw::lab
