@@ -19,10 +19,9 @@ constexpr Nanos kWarmUp = 2 * kSecond;  // Simulated. The auto policy has then g
 class CountingOutlet : public tap::Outlet {
  public:
   Route route(tap::Side /*side*/, const std::string& /*address*/) override { return 0; }
-  uint64_t send(Route /*route*/, uint64_t /*order*/, Bytes datagram) override {
+  void send(Route /*route*/, uint64_t /*order*/, Bytes datagram) override {
     ++packets;
     serials += packet::load<uint32_t>(&datagram[datagram.size() - sizeof(uint32_t)]);
-    return 0;
   }
 
   uint64_t packets = 0;

@@ -34,10 +34,7 @@ Datagrams RecordedTap::handle(tap::Side side, const Datagrams& datagrams, Nanos 
   return std::exchange(sent_, {});
 }
 
-uint64_t RecordedTap::send(Route /*route*/, uint64_t /*order*/, Bytes datagram) {
-  sent_.add(datagram);
-  return 0;
-}
+void RecordedTap::send(Route /*route*/, uint64_t /*order*/, Bytes datagram) { sent_.add(datagram); }
 
 Result<tap::PullAnswer> RecordedTap::exchange(Nanos now) {
   const tap::Pull pull = std::exchange(next_pull_, {.sequence = next_pull_.sequence + 1});

@@ -50,7 +50,7 @@ class RecordedTap final : private tap::Outlet {
 
  private:
   Route route(tap::Side /*side*/, const std::string& /*address*/) override { return 0; }
-  uint64_t send(Route /*route*/, uint64_t /*order*/, Bytes datagram) override;
+  void send(Route /*route*/, uint64_t /*order*/, Bytes datagram) override;
 
   Result<tap::PullAnswer> exchange(Nanos now);
   Result<tap::Evidence> evidence_for(const tap::Subscribe& run, Nanos now);

@@ -111,7 +111,7 @@ SimTap::Route SimTap::route(Side side, const std::string& address) {
   return routes_.size() - 1;
 }
 
-uint64_t SimTap::send(Route route, uint64_t /*order*/, Bytes datagram) {
+void SimTap::send(Route route, uint64_t /*order*/, Bytes datagram) {
   const Nanos now = process_.now();
   if (now < pause_before_) process_.pause();
   if (process_.paused()) {
@@ -120,7 +120,6 @@ uint64_t SimTap::send(Route route, uint64_t /*order*/, Bytes datagram) {
   } else {
     send_({routes_[route].first, routes_[route].second, datagram, now});
   }
-  return 0;
 }
 
 }  // namespace cw::lab

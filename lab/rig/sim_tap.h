@@ -56,7 +56,7 @@ class SimTap final : private tap::Outlet {
   };
 
   Route route(tap::Side side, const std::string& address) override;
-  uint64_t send(Route route, uint64_t order, Bytes datagram) override;
+  void send(Route route, uint64_t order, Bytes datagram) override;
 
   void catch_up();
   void catch_up_on_waking();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "packet/train.h"
+
 namespace cw::io {
 namespace {
 
@@ -39,7 +41,7 @@ SizeGrouper::Place SizeGrouper::place_alone(uint64_t destination, size_t size, u
     --group.room;
     return {.group = number, .tail = true};
   }
-  const size_t capacity = size == 0 ? 1 : std::clamp<size_t>(kMaxBytes / size, 1, kMaxSegments);
+  const size_t capacity = packet::train_capacity(size);
   groups_.push_back({destination, static_cast<uint32_t>(size), static_cast<uint16_t>(capacity - 1)});
   return {.group = groups_.size() - 1};
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -8,15 +7,10 @@
 
 namespace cw::io {
 
-// Sorts datagrams into groups that the kernel can send as one message (UDP_SEGMENT): the same destination
-// and size, and then one shorter datagram, the tail. The kernel's cost is mostly for each message.
-//
-// Datagrams with the same `order` never pass each other.
+// Sorts datagrams into trains (packet/train.h) as they come. Those with the same `order` never pass each
+// other.
 class SizeGrouper {
  public:
-  static constexpr size_t kMaxSegments = 64;
-  static constexpr size_t kMaxBytes = 65000;
-
   // Datagrams leave by rising rank, and within a rank as they were placed.
   struct Place {
     size_t group = 0;  // From 0. A new group takes the next number.
@@ -35,12 +29,6 @@ class SizeGrouper {
     --newest.room;
     latest_of_order_[slot(order)] = base_ + Place{.group = groups_.size() - 1}.rank();
     return true;
-  }
-
-  // From now on, no datagram with this order gets a rank below `rank`, which a place already has.
-  void keep_behind(uint64_t order, uint64_t rank) {
-    uint64_t& latest = latest_of_order_[slot(order)];
-    latest = std::max(latest, base_ + rank);
   }
 
   void clear();

@@ -13,7 +13,7 @@ iovec vector_of(Bytes bytes) { return {const_cast<uint8_t*>(bytes.data()), bytes
 
 }  // namespace
 
-uint64_t UdpSender::place(const Endpoint& to, Bytes datagram, uint64_t order) {
+void UdpSender::place(const Endpoint& to, Bytes datagram, uint64_t order) {
   if (grouper_.groups() == kMaxMessages) flush();
   const SizeGrouper::Place place = grouper_.place(number_of(to), datagram.size(), order);
   if (place.group == messages_.size()) messages_.emplace_back();
@@ -23,7 +23,6 @@ uint64_t UdpSender::place(const Endpoint& to, Bytes datagram, uint64_t order) {
     message.segment_size = datagram.size();
   }
   (place.tail ? message.tail : message.body).append(datagram, is_lent(datagram));
-  return first_rank_ + place.rank();
 }
 
 void UdpSender::Piece::append_apart(Bytes datagram, bool lent) {
@@ -86,7 +85,6 @@ void UdpSender::flush() {
     messages_[i].body.clear();
     messages_[i].tail.clear();
   }
-  first_rank_ += 2 * count;
   lent_ = {};
   grouper_.clear();
   wide_destinations_.clear();

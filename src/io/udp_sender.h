@@ -18,21 +18,14 @@ class UdpSender {
   explicit UdpSender(const UdpSocket& socket) : fd_(socket.fd()) {}
 
   // Copies the datagram. Those with the same `order` leave in the order given; others may be regrouped.
-  // Returns its rank: lower ones leave first, equal ones as given. Flushes when it holds a great many.
-  uint64_t add(const Endpoint& to, Bytes datagram, uint64_t order = 0) {
+  // Flushes when it holds a great many.
+  void add(const Endpoint& to, Bytes datagram, uint64_t order = 0) {
     if (empty()) return place(to, datagram, order);
-    const SizeGrouper::Place newest{.group = grouper_.groups() - 1};
-    Message& message = messages_[newest.group];
+    Message& message = messages_[grouper_.groups() - 1];
     if (message.segment_size != datagram.size() || message.to != to || !grouper_.extend_newest(order))
       return place(to, datagram, order);
     ++message.datagrams;
     message.body.append(datagram, is_lent(datagram));
-    return first_rank_ + newest.rank();
-  }
-
-  // From now on, no datagram with this order gets a rank below `rank`, which add() has returned.
-  void keep_behind(uint64_t order, uint64_t rank) {
-    if (rank > first_rank_) grouper_.keep_behind(order, rank - first_rank_);
   }
 
   // Promises that these bytes stay as they are from each add() to the next flush(). Datagrams that lie end to
@@ -83,7 +76,7 @@ class UdpSender {
   };
 
   uint64_t number_of(const Endpoint& to);
-  uint64_t place(const Endpoint& to, Bytes datagram, uint64_t order);
+  void place(const Endpoint& to, Bytes datagram, uint64_t order);
   bool is_lent(Bytes datagram) const {
     return reinterpret_cast<uintptr_t>(datagram.data()) - lent_.start < lent_.size;
   }
@@ -95,7 +88,7 @@ class UdpSender {
   std::vector<Message> messages_;  // One for each group, and spare ones that keep their buffers.
   std::vector<mmsghdr> headers_;
   std::vector<Endpoint> wide_destinations_;
-  uint64_t first_rank_ = 0;
+
   Totals totals_;
 };
 

@@ -47,15 +47,10 @@ tap::Outlet::Route TapPump::route(Side side, const std::string& address) {
   return entry->second;
 }
 
-uint64_t TapPump::send(Route route, uint64_t order, Bytes datagram) {
+void TapPump::send(Route route, uint64_t order, Bytes datagram) {
   const Way& way = ways_[route];
   if (way.port != nullptr) return way.port->sender.add(way.endpoint, datagram, in_trains_ ? route : order);
   entered_.push_back(datagram);
-  return 0;
-}
-
-void TapPump::keep_behind(Route route, uint64_t order, uint64_t rank) {
-  ways_[route].port->sender.keep_behind(order, rank);
 }
 
 TapPump::Turn TapPump::turn() {

@@ -66,8 +66,8 @@ class TapPump : private tap::Outlet {
   };
 
   Route route(tap::Side side, const std::string& address) override;
-  uint64_t send(Route route, uint64_t order, Bytes datagram) override;
-  void keep_behind(Route route, uint64_t order, uint64_t rank) override;
+  void send(Route route, uint64_t order, Bytes datagram) override;
+  bool sends_trains() const override { return true; }
 
   size_t receive(Port& port);
   void shed_flood(Nanos now);

@@ -37,17 +37,14 @@ struct EntryTap::EntryChain : Chain {
   Logs& logs;
   Log& log;
   TaggedChain* tagged = nullptr;  // Null once it has wound down.
-
-  uint64_t last_rank = 0;     // The highest that its packets have had.
-  uint64_t pinned_rank = 0;   // Its last pinned packet's,
-  uint64_t pinned_batch = 0;  // which left in this batch.
 };
 
 EntryTap::EntryTap(const TapOptions& options, Outlet& outlet)
     : Tap(options, outlet),
       tagger_(*this, {.tick = options.tick}),
       planned_tick_(options.tick),
-      tick_(options.tick) {}
+      tick_(options.tick),
+      regroups_(outlet.sends_trains()) {}
 
 std::unique_ptr<Tap::Chain> EntryTap::begin(const pb::Chain& settings, const Key& key, const Place& /*place*/,
                                             Nanos now) {
@@ -64,8 +61,8 @@ bool EntryTap::wind_down(Chain& chain, Nanos now) {
   TaggedChain*& tagged = static_cast<EntryChain&>(chain).tagged;
   if (tagged == nullptr) return false;
   tagger_.release_chain(*tagged, due_);
-  send_due();
-  log_sent(now);
+  add_due();
+  send_batch(now);
   tagger_.close(*std::exchange(tagged, nullptr), now);
   return false;
 }
@@ -87,15 +84,15 @@ void EntryTap::handle(Side side, std::span<const Arrival> arrivals, Nanos now) {
   tagger_.release(now, due_);
   if (!due_.empty()) measure_tick(now - deadline);
   const Nanos earliest = std::exchange(last_handled_, now);
-  send_due();
+  add_due();
   for_each_packet<EntryChain>(
       side, arrivals, [&](EntryChain& chain, const Arrival& arrival, const auto& packet) {
         take(chain, packet, arrival.datagram, std::clamp(arrival.time, earliest, now));
       });
   // A hold counts from the packet's arrival, so the wait for this turn may already have ended it.
   tagger_.release(now, due_);
-  send_due();
-  log_sent(now);
+  add_due();
+  send_batch(now);
   tagger_.tick(now);
 }
 
@@ -114,7 +111,7 @@ void EntryTap::take(EntryChain& chain, const packet::Digested& packet, Bytes dat
   }
   const Ticket ticket = free_tickets_.back();
   const auto [held, pinned] = tagger_.admit(*chain.tagged, packet, ticket, now);
-  if (!held) return send(chain, packet, datagram, pinned);
+  if (!held) return add_to_batch(chain, packet, datagram, pinned);
   free_tickets_.pop_back();
   held_[ticket].chain = &chain;
   held_[ticket].packet = packet;
@@ -122,49 +119,40 @@ void EntryTap::take(EntryChain& chain, const packet::Digested& packet, Bytes dat
   held_[ticket].datagram.assign(datagram.begin(), datagram.end());
 }
 
-// The outlet may regroup a batch, and which packets share a batch depends on the holds. So a carrier is
-// pinned to its place in its chain, or that place would show its hold.
-void EntryTap::send(EntryChain& chain, const packet::Digested& packet, Bytes datagram, bool pinned) {
-  const uint64_t order = order_of(chain.id, packet.connection);
-  if (pinned || chain.pinned_batch == batch_)
-    outlet().keep_behind(chain.next, order, pinned ? chain.last_rank : chain.pinned_rank);
-  const uint64_t rank = outlet().send(chain.next, order, datagram);
-  chain.last_rank = std::max(chain.last_rank, rank);
-  if (pinned) {
-    chain.pinned_rank = rank;
-    chain.pinned_batch = batch_;
-  }
-  leaving_.emplace_back(rank, sent_.size());
-  Sent& sent = sent_.emplace_back();
-  sent.chain = chain.tagged;
-  sent.packet = packet;
+// Which packets share a batch depends on the holds. So a carrier is pinned to its place in its chain, or that
+// place would show its hold.
+void EntryTap::add_to_batch(EntryChain& chain, const packet::Digested& packet, Bytes datagram, bool pinned) {
+  Leaving& leaving = batch_.emplace_back();
+  leaving.chain = chain.tagged;
+  leaving.route = chain.next;
+  leaving.datagram = datagram;
+  leaving.packet = packet;
+  if (regroups_)
+    planner_.add({chain.next, static_cast<uint32_t>(datagram.size()), chain.id,
+                  order_of(chain.id, packet.connection), pinned});
 }
 
-// The first of each train goes ahead of all the others. The groups that the rest may join are then nearly all
-// behind it.
-void EntryTap::send_due() {
-  const auto chain_at = [&](size_t i) { return i < due_.size() ? held_[due_[i]].chain : nullptr; };
-  for (const bool leaders : {true, false}) {
-    for (size_t i = 0; i < due_.size(); ++i) {
-      const Held& held = held_[due_[i]];
-      const bool leads = held.chain != chain_at(i - 1) && held.chain == chain_at(i + 1);
-      if (leads == leaders) send(*held.chain, held.packet, held.datagram, held.pinned);
-    }
+void EntryTap::add_due() {
+  for (const Ticket ticket : due_) {
+    const Held& held = held_[ticket];
+    add_to_batch(*held.chain, held.packet, held.datagram, held.pinned);
   }
-  free_tickets_.insert(free_tickets_.end(), due_.begin(), due_.end());
+  spent_tickets_.insert(spent_tickets_.end(), due_.begin(), due_.end());
   due_.clear();
 }
 
-void EntryTap::log_sent(Nanos now) {
-  if (!std::ranges::is_sorted(leaving_)) std::ranges::sort(leaving_);
-  for (size_t i = 0; i < leaving_.size(); ++i) {
-    if (i + kPrefetchLead < leaving_.size()) sent_[leaving_[i + kPrefetchLead].second].chain->prefetch_end();
-    const Sent& sent = sent_[leaving_[i].second];
-    tagger_.depart(*sent.chain, sent.packet, now);
+void EntryTap::send_batch(Nanos now) {
+  const std::span<const uint32_t> plan = planner_.plan();
+  const auto at = [&](size_t place) -> const Leaving& { return batch_[regroups_ ? plan[place] : place]; };
+  for (size_t place = 0; place < batch_.size(); ++place) {
+    if (place + kPrefetchLead < batch_.size()) at(place + kPrefetchLead).chain->prefetch_end();
+    const Leaving& leaving = at(place);
+    outlet().send(leaving.route, /*order=*/leaving.route, leaving.datagram);
+    tagger_.depart(*leaving.chain, leaving.packet, now);
   }
-  leaving_.clear();
-  sent_.clear();
-  ++batch_;
+  batch_.clear();
+  free_tickets_.insert(free_tickets_.end(), spent_tickets_.begin(), spent_tickets_.end());
+  spent_tickets_.clear();
 }
 
 TapStats EntryTap::stats() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tap/batch_planner.h"
 #include "tap/tagger.h"
 #include "tap/tap.h"
 
@@ -25,8 +26,10 @@ class EntryTap : public Tap, private RunSink {
     std::vector<uint8_t> datagram;
   };
 
-  struct Sent {
+  struct Leaving {
     TaggedChain* chain = nullptr;
+    Outlet::Route route = 0;
+    Bytes datagram;
     packet::Digested packet;
   };
 
@@ -40,20 +43,21 @@ class EntryTap : public Tap, private RunSink {
 
   void measure_tick(Nanos lateness);
   void take(EntryChain& chain, const packet::Digested& packet, Bytes datagram, Nanos now);
-  void send(EntryChain& chain, const packet::Digested& packet, Bytes datagram, bool pinned);
-  void send_due();
-  void log_sent(Nanos now);
+  void add_to_batch(EntryChain& chain, const packet::Digested& packet, Bytes datagram, bool pinned);
+  void add_due();
+  void send_batch(Nanos now);
 
   Tagger tagger_;
   Nanos planned_tick_;
   Nanos tick_;  // As measured.
   Nanos last_handled_ = 0;
-  uint64_t batch_ = 1;
+  bool regroups_;
   std::vector<Held> held_;  // By ticket.
   std::vector<Ticket> free_tickets_;
   std::vector<Ticket> due_;
-  std::vector<Sent> sent_;                            // In this batch.
-  std::vector<std::pair<uint64_t, size_t>> leaving_;  // Their ranks, and places in `sent_`.
+  std::vector<Ticket> spent_tickets_;  // Their bytes are in the batch.
+  std::vector<Leaving> batch_;
+  BatchPlanner planner_;
 };
 
 }  // namespace cw::tap

@@ -27,12 +27,11 @@ class Outlet {
   // if its function is linked into the same process.
   virtual Route route(Side side, const std::string& address) = 0;
 
-  // Datagrams with the same `order` must leave in the order given. An outlet that regroups the others
-  // returns a rank: lower ranks leave first, and equal ones as given. One that does not returns 0.
-  virtual uint64_t send(Route route, uint64_t order, Bytes datagram) = 0;
+  // Datagrams with the same `order` must leave in the order given.
+  virtual void send(Route route, uint64_t order, Bytes datagram) = 0;
 
-  // From now on, no datagram with this `order` gets a rank below `rank`, which send() has returned.
-  virtual void keep_behind(Route /*route*/, uint64_t /*order*/, uint64_t /*rank*/) {}
+  // Whether datagrams cost less in trains (packet/train.h). A tagger then reorders its batches to make them.
+  virtual bool sends_trains() const { return false; }
 };
 
 // One node's part in one chain.

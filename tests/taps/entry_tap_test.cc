@@ -11,7 +11,7 @@ namespace {
 class CountingOutlet : public Outlet {
  public:
   Route route(Side /*side*/, const std::string& /*address*/) override { return 0; }
-  uint64_t send(Route /*route*/, uint64_t /*order*/, Bytes /*datagram*/) override { return ++sent; }
+  void send(Route /*route*/, uint64_t /*order*/, Bytes /*datagram*/) override { ++sent; }
 
   uint64_t sent = 0;
 };

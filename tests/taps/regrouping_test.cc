@@ -39,14 +39,10 @@ class Regrouping : public Outlet {
   };
 
   Route route(Side /*side*/, const std::string& /*address*/) override { return 0; }
-  uint64_t send(Route /*route*/, uint64_t order, Bytes datagram) override {
-    const uint64_t rank = first_rank_ + grouper_.place(0, datagram.size(), order).rank();
-    batch_.push_back(
-        {rank, *packet::read_vxlan(datagram), lab::serial_of(datagram.subspan(packet::kVxlanSize))});
-    return rank;
-  }
-  void keep_behind(Route /*route*/, uint64_t order, uint64_t rank) override {
-    if (rank > first_rank_) grouper_.keep_behind(order, rank - first_rank_);
+  bool sends_trains() const override { return true; }
+  void send(Route /*route*/, uint64_t order, Bytes datagram) override {
+    batch_.push_back({grouper_.place(0, datagram.size(), order).rank(), *packet::read_vxlan(datagram),
+                      lab::serial_of(datagram.subspan(packet::kVxlanSize))});
   }
 
   std::vector<Arrival> arrive(Nanos now) {
@@ -76,7 +72,6 @@ class Regrouping : public Outlet {
     }
     packets += batch_.size();
     messages += grouper_.groups();
-    first_rank_ += 2 * grouper_.groups();
     batch_.clear();
     grouper_.clear();
   }
@@ -86,7 +81,6 @@ class Regrouping : public Outlet {
   std::vector<std::vector<uint8_t>> datagrams_;
   io::SizeGrouper grouper_;
   std::vector<Placed> batch_;
-  uint64_t first_rank_ = 0;
 };
 
 TEST(Regrouping, NoPacketCrossesACarrier) {
@@ -108,7 +102,7 @@ TEST(Regrouping, NoPacketCrossesACarrier) {
 
 TEST(Regrouping, CarriersLeaveTheMessagesLarge) {
   const Regrouping run(lab::chain_rates(480, 300'000, 1), 4 * kSecond);
-  EXPECT_GT(run.packets, 14 * run.messages);  // With no packet pinned, it would be 17.
+  EXPECT_GT(run.packets, 17 * run.messages);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "io/udp_sender.h"
+#include "packet/train.h"
 
 namespace cw::io {
 namespace {
@@ -112,8 +113,8 @@ TEST(SizeGrouper, GroupsAreSendableAndKeepEachOrder) {
       ASSERT_EQ(destination, members.front().first);
       ASSERT_TRUE(place.tail ? size < members.front().second && tailed.insert(place.group).second
                              : size == members.front().second);
-      ASSERT_LE(members.size(), SizeGrouper::kMaxSegments);
-      ASSERT_LE(members.size() * members.front().second, SizeGrouper::kMaxBytes);
+      ASSERT_LE(members.size(), packet::kMaxTrainDatagrams);
+      ASSERT_LE(members.size() * members.front().second, packet::kMaxTrainBytes);
     }
     EXPECT_LT(grouper.groups(), 500);
   }
