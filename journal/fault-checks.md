@@ -47,7 +47,7 @@ Every change to a test or checker since 0.1.0 was read again by a model that had
 
 | Change | Finding | Done |
 |---|---|---|
-| `strip_timing` restores the packets' order too | The test had failed, and its replacement is weaker. With the tagger's order kept, dense traffic stays clean: see [the table](../docs/promises.md#order-is-timing-too). 0.1.0 does so too: evenly spaced, 493 of 1,499 blocks at 20,000 packets/s. Keeping a whole chain in order would end it, but every packet would then wait behind every carrier; that was not built. | Documented. A test keeps the order at 1,000 packets/s. |
+| `strip_timing` restores the packets' order too | The test had failed, and its replacement is weaker. With the tagger's order kept, dense traffic stays clean: 1,336 of 1,488 blocks at 20,000 packets/s with the input's times. 0.1.0 does so too: evenly spaced, 493 of 1,499 blocks at 20,000 packets/s. Keeping a whole chain in order would end it, but every packet would then wait behind every carrier; that was not built then. | Documented, and since [fixed](../docs/promises.md#with-the-timing-wiped-out). |
 | The station follows an altered packet on | If the lab then held or lost it, or it vanished from a spread chain, any verdict passed, even `clean`. | Tightened: it must be reported. |
 | The simulator stretches strays of 0 packets after a clock step | Far wider than [its one case](simulator.md#where-the-checks-were-wrong) | Tightened |
 | The lingering test reads the constant | It would pass with any value. | It holds the documented 3 s. |
