@@ -45,6 +45,7 @@ Trace Settler::take(const Match& match) {
       story.events.push_back({.excuse = Reason::kLateOrInjected, .point = ends_.point});
     } else if (watched != 0 && std::has_single_bit(watched + 1)) {
       story.events.push_back({.kind = Kind::kReroute, .point = ends_.point, .missed = story.missed});
+      below.flags |= Trace::kRerouted;
     } else {
       story.events.push_back({.excuse = Reason::kTapBlind, .point = static_cast<uint8_t>(ends_.point + 1)});
     }
@@ -96,8 +97,8 @@ bool Settler::settle_head() {
     do {
       const uint64_t taker = next_serial_ - static_cast<uint32_t>(next_serial_ - below[head].taker);
       highest_taker_ = std::max(highest_taker_, taker);
-      // A ghost may have overtaken a stall, so it says nothing of where the traces after it belong.
-      if (!below[head].is(Trace::kGhost)) last_taker_ = taker;
+      // One that was led around a tap may have overtaken a stall, and so be far from its neighbours.
+      if (!below[head].is(Trace::kRerouted)) last_taker_ = taker;
       ++head;
     } while (head < reach && below[head].is(Trace::kTaken));
     if (const Held* held = holder_of(last_taker_)) excuses_.crossed(held->segment.first);

@@ -13,10 +13,11 @@ namespace cw::verify {
 // A packet at some point of the chain, with what became of it downstream.
 struct Trace {
   enum Flag : uint8_t {
-    kGhost = 1,    // It was not at this point: it first appeared further down.
-    kTaken = 2,    // The hop upstream has matched it.
-    kBlocked = 4,  // A function dropped it, by policy.
-    kMade = 8,     // A function made it, by policy.
+    kGhost = 1,      // It was not at this point: it first appeared further down.
+    kTaken = 2,      // The hop upstream has matched it.
+    kBlocked = 4,    // A function dropped it, by policy.
+    kMade = 8,       // A function made it, by policy.
+    kRerouted = 16,  // A taken ghost that was led around this point.
   };
   static constexpr Nanos kNoExit = kLongAgo;
 
