@@ -44,7 +44,6 @@ void PlayedTap::play_due() {
   loop_.after(std::max<Nanos>(0, tape_.frames[next_frame_].time - now()), [this] { play_due(); });
 }
 
-// Log::append adds the packets' digests to the run's sum.
 void PlayedTap::play(const Tape::Frame& frame) {
   Result<tap::PullAnswer> answer = tap::decode_pull_answer(frame.answer);
   if (!answer) throw std::logic_error(answer.error().message);
@@ -61,9 +60,7 @@ void PlayedTap::play(const Tape::Frame& frame) {
       if (details.empty()) {
         for (const Sighting& sighting : sightings) packets.add(sighting, {});
       }
-      if (!sums.empty()) run.sum = sums.front();
-      if (!packets.empty()) run.sum = 0;
-      logs_.find(news.key)->append(std::move(run), packets);
+      logs_.find(news.key)->append(std::move(run), packets, sums.empty() ? 0 : sums.front());
     }
   }
 }

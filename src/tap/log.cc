@@ -27,9 +27,13 @@ void Log::close() {
 }
 
 void Log::append(Run run, const PackedPackets& packets) {
-  open_ = std::move(run);
   Sum digests = 0;
   for (size_t i = 0; i < packets.size(); ++i) digests += packets.sighting(i).digest;
+  append(std::move(run), packets, digests);
+}
+
+void Log::append(Run run, const PackedPackets& packets, Sum digests) {
+  open_ = std::move(run);
   store(packets, digests);
   touch();
 }

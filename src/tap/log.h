@@ -58,6 +58,7 @@ class alignas(kCacheLine) Log {
 
   // Tagger: adds a whole run, in place of add() and close().
   void append(Run run, const PackedPackets& packets);
+  void append(Run run, const PackedPackets& packets, Sum digests);  // Which may be more than those packets'.
 
   uint64_t open_run() const { return first_run_ + runs_.size(); }  // The number of the open or next run.
   uint32_t open_count() const { return open_.count; }
