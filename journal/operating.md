@@ -68,7 +68,9 @@ address is its identity, so the test always runs on 127.83.0.1, under a lock.
 Outside the tests, the 13 nodes of a 0.1.0 cluster were replaced one at a time under `chainwitness-lab path --check`, in
 the changelog's order. No verdict was wrong. Of 61 tamperings, 59 were reported and 2 were in blocks of unknown contents.
 
-A second archive holds what commit 6809cc1 wrote, since checkpoints, ledger rows and manifests had all changed format.
+A second archive holds what commit 6809cc1 wrote, since checkpoints, ledger rows and manifests had all changed format. The same
+rolling replacement from that commit, at 2,000 packets/s, gave no wrong verdict and left readers behind for 1.8 s at most. Of 49
+tamperings, 46 were reported, 2 were of unknown contents, and a modification beside a witness's restart was told as a drop.
 
 ## As a new user
 
