@@ -190,3 +190,86 @@ The provider refused 13 machines, and ten minutes later 12 small ones. So neithe
 disks or a partition of a real network. The last runs that had all three are [those on 11 and 12 machines](fleet.md), before 0.1.0.
 The verifier's replays and the ledger's rows have changed since, and only `simulate` has tested them against lost
 unsynced writes and stepped clocks.
+
+## The runs for 0.2.0
+
+All were on 4 cores of a shared machine, beside each other and beside builds. A request for 12 machines was refused
+again, so the section above still holds.
+
+### Three wrong verdicts that `faults` never showed
+
+Each accused an untouched block, and each now has a test in `tests/verdicts/overload_test.cc` that fails without its fix.
+
+| Symptom | Found by | Cause |
+|---|---|---|
+| A reroute read as a drop in its own block, and as a reroute 0.5 to 1.5 s later | `overload.py pause` on all taps with `--rate 50000 --tamper 0.002 --attacks reroute`: 2 of 8 runs, then 0 of 24 | Another rerouted packet had overtaken the paused tap, and stood just ahead of it. A ghost is placed after the packet that it followed, so it went into that one's run, a second late. Traced twice with temporary prints. |
+| A drop in a block that never held the packet: two drops in a block of one | Stopping the lab, below | The firewall had let the packet go after it was counted as blocked. It was then dealt like an injection, to the open block. It is now a stray. |
+| An `inject` just after a `tap_overflow` block | `overload.py pause` with all attacks: 1 of 16 runs, then 0 of 7 | An overflow excuses all of a run's losses, but sent a ghost to the strays only from 100 ms before it. A packet altered earlier in the run fell between. The live case was not traced; the rig repeats the symptom. |
+
+The first fix ignored every ghost that a run had taken. Behind a blind witness all packets are such ghosts, and in order, so
+it was too wide, and is the likely cause of a false reroute on simulator seed 558. It now ignores only rerouted ones.
+
+The case that was listed as known, a reroute that is also an `inject` on the first link, did not recur in 75 paused runs
+with reroutes. Its cause is still unconfirmed.
+
+### The stray drops were the checker's
+
+Stopping only the lab for 1.5 s, and a millisecond later for 3.3 s, gave 79 `false_tampered` and 2 `false_clean` in three
+runs of `bench cluster --servers 1 --rate 20000 --tamper 0.002`. The packets were real. In the plainest case the record has a
+drop on `firewall>ids` of a packet that left at 33.36 s, its block shows policy drops, and a stray names that drop at
+38.23 s, when the firewall let it go.
+
+| Gap | Now |
+|---|---|
+| No packet was sought behind a stray | [One is, exactly](../docs/promises.md#when-the-lab-is-late). Tests show that another place, connection or time, or a second report, is still caught. |
+| A packet that the firewall held, and a link then dropped, could not count as blocked | It may, and its drop must still be reported. |
+| A packet that a link held past the limit, and the firewall then blocked, had to count as blocked | It is unsure, as any other that was held so long. |
+| An injection or reroute that the lab held for 5 s was dated before the hold | It is dated by its release. |
+
+With these and the second fix above, ten such runs at 10,000 packets/s had 37 strays with a drop or a modification, and
+no violation. The second and third gaps can each give a `policy_count`, but no run here did, and the fleet's one
+case left no record. A stop between the station's reading of its clock and its send would still hide a hold.
+
+### `faults`
+
+| Commit | Flags | Faults | Blocks | Violations | Slowest recovery |
+|---|---|---|---|---|---|
+| `a0eefa4` | `--seed 101 --seconds 200` | 60 | 7,053 | 0 | 5.5 s |
+| | `--seed 102 --seconds 200 --overlap` | 225 | 57,355 | 0 | 13.3 s |
+| | `--seed 103 --seconds 150 --rate 30000 --chains 60` | 7 | 47,524 | **1** | 33.5 s |
+| | `--seed 104 --seconds 150 --overlap --tamper 0.004` | 165 | 14,522 | 0 | 12.3 s |
+| `24993cd` | Seed 103 again | 7 | 43,926 | **1** | 32.9 s |
+| | `--seed 105 --seconds 200` | 66 | 32,863 | 0 | 4.1 s |
+| | `--seed 106 --seconds 150 --jam 200ms --tamper-connections 0.001`; none clean | 41 | 60,214 | 0 | 9.7 s |
+| | `--seed 107 --seconds 90 --only tagger_crash --attacks reroute --tamper 0.003` | 33 | 3,097 | 0 | 3.9 s |
+| | `--seconds 100 --overlap --tamper 0.002`, one attack each, seeds 111 to 115 | 588 | 131,986 | 0 | 15.2 s |
+| `f27ac17` and the narrower fix | Seed 103 a third time, with none of these runs beside it | 42 | 141,229 | 0 | 11.2 s |
+| `0fad303` | `--seed 120 --seconds 130 --overlap` | 154 | 4,542 | 0 | 8.0 s |
+
+Both violations are `no_recovery` after `move_new_owner_killed`: the busiest chain was behind, or kept falling behind,
+for 30 s. Those runs also ended with 2,116 and 18 packets still unjudged, of which readers were warned. No verdict was wrong.
+All the busy chains were late then, and as late in spells with no fault, so I take it for want of CPU. The busier a chain, the later
+it was. A hop asks for one differing run in each round trip, which would explain that, but **it was not traced**. The
+third run does not clear the first two, since both its load and its code differ.
+
+| Figure, in milliseconds | Target | Seed 101 | 105 | 106 | 103, third run |
+|---|---|---|---|---|---|
+| Traffic stopped by a tap's crash | 1,000 | 432 | 135 | 56 | 51 |
+| Readers current after a verifier's kill | 5,000 | 1,527 | 1,565 | **5,261** | 2,038 |
+| A block with neither verdict nor warning | 2,000 | 1,973 | 1,967 | 1,970 | 1,975 |
+| Other tenants' slowest verdict in a flood | 2,000 | **2,265** | 1,839 | **2,635** | **2,677** |
+
+### What `faults` does not read
+
+A throwaway client in Python sent its own packets, played a link and a function, and read the HTTP API. Meanwhile it killed or
+paused ledgers, verifiers and gateways, up to all at once, and removed a busy chain. Four runs had 140 faults, 4,008
+verdicts and 586 tamperings, and broke none of these:
+
+- Blocks add up to the packets sent, on the removed chain too, and the findings are exactly what was done. That includes
+  injections on an idle chain.
+- No verdict comes for a time that an earlier page's `age_ms` had covered.
+- Reads by `verdict`, by `flow`, and backwards with `last` and `before` agree with the whole list.
+- Every tampered verdict is in an incident, on a feed that was resumed every few seconds on either gateway.
+- Another tenant's token sees nothing, a rotated one stays dead after a restart, and malformed parameters get a 400.
+
+Retention, inserting a function, and a cut-off gateway's 31 s were not checked from outside.
