@@ -104,14 +104,20 @@ no longer plays out the same; for those only the long runs are evidence.
 - That seed 49686, a packet with no verdict, was the product's. Two connections had one 32-bit tag, which
   [docs/verdicts.md](../docs/verdicts.md#connections-and-flows) allows, and the audit had used the wrong key to look for that.
 
+## Three later fixes
+
+Each has a scripted test that failed first.
+
+| Symptom | Cause | Options | Fix |
+|---|---|---|---|
+| A reroute read as an injection after a tagger's crash, in most runs of ten crashes | The crash took the evidence for runs that were already reported. They were guessed at, and a guess leaves out a ghost. | | A ghost beside a guess proves nothing. |
+| Freshness overstated, by 0.44 s in seed 94315 | A forged packet of a flow that had ended stood in for a dropped one, and made its block look recent. | Sending each run's sum would make the timing decoration. Holding freshness back by a block would show healthy chains as behind. | A run has the sum of its connection tags: 6 bytes, only on chains with flows of their own. It says nothing of contents. |
+| The record of an exit's lost log had no length | Its start was the last verdict's wall time, which had since stepped back. | Saving a monotonic time would need a new format. | It starts no later than the tagger's last run before the cursor. The simulator's allowance is gone. |
+
 ## What is still open
 
-- A tagger that loses its disk and restarts before any verifier has read a new chain leaves no record of the first log.
-- A drop and an injection in one run on the first link are seen only through the MAC. If the tagger's sums are lost within
-  that second and the block is tampered for another reason, its findings lack those two.
-- The same pair can make a block look newer than it is until its MAC fails, so that freshness is overstated: by 440 ms in seed
-  94315, the one such case in 150,000. The cure is to send the tagger's sums with every run, or to hold freshness back by a block.
-- Of two identical packets under 5 ms apart, with a block's end between them, no one can tell which was dropped. `bench detect
-  --only repeats` blames the other copy's block on about one seed in three, and exits 1.
+- A drop and an injection in one run on the first link, of one connection or on a chain that is one flow, are seen only through
+  the MAC. If the tagger's sums are lost within that second and the block is tampered for another reason, its findings lack those two.
+- [Identical packets](identical-packets.md) can be mistaken for each other.
 - Where an extra packet is placed can depend on the clocks within 100 ms, so a replay's count can still differ by one. No seed
   has shown it.

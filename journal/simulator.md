@@ -100,10 +100,8 @@ An act may also be dated by its packet's departure, since a packet that waited i
 One more allowance is new: `late_or_injected` is right while a change of path that the faults held up is under way, and that
 change must end within 17 s of the last fault.
 
-A second one covers a flaw in the product. If the tagger's wall clock stepped back during a gap in the exit's log, the
-gap's record can have no length, and the audit then takes it to reach back to the last verdict. A tenant cannot see that
-from the record. Without the allowance one seed in 16,000 fails (14191: an injection on an idle chain, 7 s before the
-record). It first applied to every stray verdict of 0 packets.
+A second one covered a flaw in the product: a gap's record had no length if the wall clock stepped back (seed 14191). Both
+[are gone](replays.md#three-later-fixes).
 
 ## What it does not show
 
