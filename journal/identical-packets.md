@@ -8,7 +8,7 @@ the verifier must say which, or the finding lands in the wrong block and the rig
 We believed that this was solved but for copies under 5 ms apart, because one run of `bench detect` had one miss in 665,279.
 Forty seeds of its `repeats` scenario showed otherwise. They had 17 chains with a wrong answer in about 800,000 tamperings, 13 of
 them a false `tampered`. Drawing the path's conditions at random for each chain, with up to half of all packets repeated, found more.
-Every one involved a repeat and some tampering nearby. Chains without repeats had none, in about 15,000 chains drawn.
+Every one involved a repeat and some tampering nearby. Chains without repeats had none, in about 5,000 drawn.
 
 ## Causes
 
@@ -46,7 +46,7 @@ rest are a finding on the other copy.
 ## The audit
 
 It now accepts a drop's finding on an identical packet that left within 5 ms, if that finding is exact and nothing else befell that
-packet. The link delivers the same bytes either way. That is a looser check, and excused two of the first six failing seeds.
+packet. The link delivers the same bytes either way. That is a looser check, and excused two of the first six misses.
 
 ## Wrong guesses
 
