@@ -32,6 +32,7 @@ void Assembler::start(LogId log, RunId first, Nanos since) {
 }
 
 void Assembler::add(RunId id, tap::Run& run, Nanos offset) {
+  waiting_ += run.count;
   manifests_.push({id, run.count, run.first, run.last, offset, 0, std::move(run.manifest)});
 }
 
@@ -41,6 +42,7 @@ void Assembler::advance(Nanos through) {
   if (!any_open()) deal_loose();
   if (own_.size() <= kCheapSurvey || own_last_ < read_ - kStaleSurvey) survey();
   if (manifests_.empty()) read_ = std::max(read_, through - offset_);
+  listed_ = through - offset_;
 }
 
 bool Assembler::step() {
@@ -67,6 +69,7 @@ bool Assembler::step() {
     if (!packetless) deal(entry);
     if (entry.manifest.round) close_part(entry);
   }
+  waiting_ -= entry.count;
   manifests_.pop();
   return true;
 }

@@ -21,7 +21,9 @@ class Assembler {
   // `through` is how far the manifest is complete, on the timeline.
   void advance(Nanos through);
 
-  Progress progress() const { return {read_, std::min(sent_.unread_from(), oldest_last()), wall_offset_}; }
+  Progress progress() const {
+    return {read_, std::min(sent_.unread_from(), oldest_last()), wall_offset_, listed_, waiting_};
+  }
 
   bool idle() const { return manifests_.empty() && !any_open() && loose_.empty(); }
   size_t open_blocks() const {
@@ -111,6 +113,8 @@ class Assembler {
   RunId last_run_;
   Nanos offset_ = 0;
   Nanos read_ = kLongAgo;
+  Nanos listed_ = kLongAgo;
+  uint64_t waiting_ = 0;  // Packets in `manifests_`.
   std::optional<Open> pool_;
   TagMap<Open> own_;
   std::optional<Closing> closing_;

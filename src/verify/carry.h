@@ -46,6 +46,11 @@ class Carry {
   bool over() const { return over_ || decoder_.spent(); }
   bool matched_by(Nanos sent) const { return matched_at_ <= sent; }
 
+  // Whether so many more packets could still confirm it.
+  bool within_reach(uint64_t packets) const {
+    return decoder_.bits() + kMostBitsEach * static_cast<double>(packets) >= reading_.needed_bits;
+  }
+
   // Whether the MAC had a fair chance.
   bool had_carriers() const { return planned_ > 0 && 4 * decoder_.carriers_seen() >= 3 * planned_; }
 
@@ -53,6 +58,7 @@ class Carry {
 
  private:
   static constexpr size_t kMostRecorded = 256;
+  static constexpr double kMostBitsEach = 5;  // The narrowest Density gives 4.3.
 
   void scored(Nanos exit_time, Nanos sent) {
     if (decoder_.matched()) matched_at_ = sent;

@@ -111,7 +111,7 @@ std::vector<Verdict> Judge::decide(const Progress& progress, size_t most_bytes) 
     } else {
       // No more carriers can come once the tagger's log has ended.
       const bool log_ended = std::ranges::count(cases_, Case::Type::kNewLog, &Case::type) > 0;
-      if (!decide_round(first, log_ended ? kForever : progress.read, room, verdicts)) break;
+      if (!decide_round(first, log_ended ? Progress{.read = kForever} : progress, room, verdicts)) break;
       const uint64_t end = verdicts_given_ + verdicts.size();
       const uint64_t count = std::min<uint64_t>(first.blocks.size(), end);
       explanations_.push_back({end - count, count, first.carry->take_reading()});
@@ -122,7 +122,8 @@ std::vector<Verdict> Judge::decide(const Progress& progress, size_t most_bytes) 
   return verdicts;
 }
 
-bool Judge::decide_round(Case& round, Nanos read, size_t& room, std::vector<Verdict>& verdicts) {
+bool Judge::decide_round(Case& round, const Progress& progress, size_t& room,
+                         std::vector<Verdict>& verdicts) {
   // An earlier owner gave some of its verdicts, in an order that cannot be repeated without the blocks'
   // flows.
   if (!round.whole && round.first_number < mark_.next_block) {
@@ -145,7 +146,7 @@ bool Judge::decide_round(Case& round, Nanos read, size_t& room, std::vector<Verd
     if (block.flow == ClosedBlock::kUnknownFlow ||
         (block.flow == kPoolFlow && block.number < mark_.next_pool_block))
       continue;
-    std::optional<Verdict> verdict = decide_block(round, block, read);
+    std::optional<Verdict> verdict = decide_block(round, block, progress);
     if (!verdict) return false;
     if (block.notes) reported_.add(block.notes->ghosts(), round.last + round.offset);
     if (block.own_carry) block.own_carry->end();
@@ -185,8 +186,13 @@ void Judge::add_stray_beside(const Case& round, const Notes& notes, std::vector<
   }
 }
 
-std::optional<Verdict> Judge::decide_block(const Case& round, ClosedBlock& block, Nanos read) {
+std::optional<Verdict> Judge::decide_block(const Case& round, ClosedBlock& block, const Progress& progress) {
   const Nanos deadline = block.closed.last + timing::kCarryLimit;
+  // On a quiet chain a later packet may be held up, as by a firewall. If it cannot matter, nothing waits for
+  // it.
+  const bool hopeless =
+      progress.listed > deadline && block.flow == kPoolFlow && !round.carry->within_reach(progress.waiting);
+  const Nanos read = hopeless ? progress.listed : progress.read;
   const bool matched =
       round.carry->matched_by(deadline) || (block.own_carry && block.own_carry->matched_by(deadline));
 

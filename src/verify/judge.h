@@ -65,9 +65,11 @@ struct Explanation {
 
 // How far the tagger's packets have been dealt into blocks.
 struct Progress {
-  Nanos read = kLongAgo;   // On the tagger's clock: every carrier before this has been offered.
-  Nanos dealt = kLongAgo;  // On the timeline: every case before this has been opened.
-  Nanos wall_offset = 0;   // From the timeline.
+  Nanos read = kLongAgo;    // On the tagger's clock: every carrier before this has been offered.
+  Nanos dealt = kLongAgo;   // On the timeline: every case before this has been opened.
+  Nanos wall_offset = 0;    // From the timeline.
+  Nanos listed = kLongAgo;  // On the tagger's clock: the manifest is complete up to this.
+  uint64_t waiting = 0;     // Packets that it lists, and that have not been dealt.
 };
 
 // Gives closed blocks their verdicts, in an order that a replay repeats.
@@ -125,8 +127,8 @@ class Judge {
   bool live() const { return began_ > kLongAgo; }  // Capture files may never have had the sums.
   bool may_be_old(Nanos dealt) const;
   void record_exit_gap(Nanos wall_offset, std::vector<Verdict>& verdicts);
-  bool decide_round(Case& round, Nanos read, size_t& room, std::vector<Verdict>& verdicts);
-  std::optional<Verdict> decide_block(const Case& round, ClosedBlock& block, Nanos read);
+  bool decide_round(Case& round, const Progress& progress, size_t& room, std::vector<Verdict>& verdicts);
+  std::optional<Verdict> decide_block(const Case& round, ClosedBlock& block, const Progress& progress);
   void add_stray_beside(const Case& round, const Notes& notes, std::vector<Verdict>& verdicts);
   Verdict stray_of_no_packets(Nanos first, Nanos last, Reason reason);
   bool decide_strays(Case& strays, std::vector<Verdict>& verdicts);

@@ -337,6 +337,14 @@ TEST(Freshness, IsNotOverstatedByAFlowThatAForgerKeepsAlive) {
   }
 }
 
+TEST(Freshness, AQuietChainsVerdictDoesNotWaitForALaterBlockedPacket) {
+  Rig rig({.rate = 2, .path = {.loss = 0, .firewall_drops = 0.1}});
+  rig.run_traffic(3000 * kSecond);
+  const Audit audit = rig.finish();
+  expect_all_exact(audit);
+  EXPECT_LE(audit.delay.quantile(0.99), 2 * kSecond);
+}
+
 TEST(Freshness, NoChainIsBehindInSteadyState) {
   for (const double rate : {1, 5, 20, 60, 2000}) {
     Rig rig({.rate = rate, .path = {.loss = 0}});
