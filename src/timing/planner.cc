@@ -33,9 +33,10 @@ constexpr double kMostCandidates = 2;
 constexpr double kMostlyCrowded = 0.7;  // Of the spaced packets.
 
 // In the packets that arrive during one hold. Marks are used from here on; sooner if phases would come too
-// late, and later if the lane may stop at any time.
+// late or cannot be counted on at all, and later if the lane may stop at any time.
 constexpr double kMarkedTrain = 3;
-constexpr double kDesperateTrain = 0.7;
+constexpr double kLateTrain = 1;
+constexpr double kHopelessTrain = 0.2;
 constexpr double kUnsteadyTrain = 30;
 constexpr double kLongestTrain = 512;  // The next queue must take them all at once.
 
@@ -198,8 +199,10 @@ Plan Planner::plan(const Rate& rate) const {
   if (rate.steady || fills(max_hold_, kUnsteadyTrain)) {
     if (const Nanos hold = mark_hold(packets); fills(hold, kMarkedTrain)) return marked_plan(rate, hold);
     if (is_fast(rate) && is_in_time(gentle_, rate, kGentleLimit)) return phased_plan(rate, gentle_);
-    if (fills(max_hold_, is_in_time(full_, rate, kPhasedLimit) ? kMarkedTrain : kDesperateTrain))
-      return marked_plan(rate, max_hold_);
+    const double train = full_.carriers == 0                     ? kHopelessTrain
+                         : is_in_time(full_, rate, kPhasedLimit) ? kMarkedTrain
+                                                                 : kLateTrain;
+    if (fills(max_hold_, train)) return marked_plan(rate, max_hold_);
   }
   return full_.carriers > 0 ? phased_plan(rate, full_) : rough_plan(rate);
 }
