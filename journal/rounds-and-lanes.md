@@ -1,7 +1,7 @@
 # Rounds and lanes
 
 Figures are simulated (`chainwitness-lab bench channel`, seed 1, reference path). The captures are inputs from
-`../shared`.
+`../shared`. All are from before a chain kept its order, which left room for [far fewer own lanes](chain-order.md#what-it-cost).
 
 ## The choice
 

@@ -3,7 +3,8 @@
 All figures are simulated: `chainwitness-lab bench channel`, seed 1, the reference path and 3 ms of `max_delay`
 unless stated. The captures and delay traces are inputs from `../shared`; the runs on them are ours. "Confirmed
 after" is the time to the deciding carrier, without the pull or the ledger. Figures before
-[Nearest phase](#nearest-phase) are for the first modulation.
+[Nearest phase](#nearest-phase) are for the first modulation. All are from before a chain kept its order and busy
+lanes used marks; [chain-order.md](chain-order.md) has what changed.
 
 ## The problem
 

@@ -66,7 +66,7 @@ export function plotTiming({carriers, needed_bits: needed, period_us: period}, {
   return [
     ...(verdict === 'tampered' ? [note(PROOF)] : []),
     ...scatter('Gap before each carrier, ms', gaps, [0, Math.ceil(Math.max(1, ...gaps))]),
-    ...scatter('Distance from the phase that the MAC gives, µs', errors, [-half, half]),
+    ...scatter('Distance from the timing that the MAC gives, µs', errors, [-half, half]),
     ...plot('Evidence for the MAC, bits', bits, bitRange, (x, y) => [
       svg('line', {class: 'limit', x1: LEFT, x2: WIDTH, y1: y(needed), y2: y(needed)}),
       svg('text', {x: LEFT + 4, y: y(needed) + 14}, `a match needs ${needed}`),
