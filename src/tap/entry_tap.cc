@@ -93,6 +93,7 @@ void EntryTap::handle(Side side, std::span<const Arrival> arrivals, Nanos now) {
   tagger_.release(now, due_);
   add_due();
   send_batch(now);
+  keep_held();
   tagger_.tick(now);
 }
 
@@ -116,7 +117,19 @@ void EntryTap::take(EntryChain& chain, const packet::Digested& packet, Bytes dat
   held_[ticket].chain = &chain;
   held_[ticket].packet = packet;
   held_[ticket].pinned = pinned;
-  held_[ticket].datagram.assign(datagram.begin(), datagram.end());
+  held_[ticket].datagram = datagram;
+  borrowing_.push_back(ticket);
+}
+
+// Many holds end within the turn that began them, so only the packets that outlast it are copied.
+void EntryTap::keep_held() {
+  for (const Ticket ticket : borrowing_) {
+    Held& held = held_[ticket];
+    if (held.chain == nullptr) continue;
+    held.copy.assign(held.datagram.begin(), held.datagram.end());
+    held.datagram = held.copy;
+  }
+  borrowing_.clear();
 }
 
 // Which packets share a batch depends on the holds. So a carrier is pinned to its place in its chain, or that
@@ -133,9 +146,11 @@ void EntryTap::add_to_batch(EntryChain& chain, const packet::Digested& packet, B
 }
 
 void EntryTap::add_due() {
+  for (const Ticket ticket : due_) prefetch<sizeof(Held)>(&held_[ticket]);
   for (const Ticket ticket : due_) {
-    const Held& held = held_[ticket];
-    add_to_batch(*held.chain, held.packet, held.datagram, held.pinned);
+    Held& held = held_[ticket];
+    prefetch<2 * kCacheLine>(held.datagram.data());
+    add_to_batch(*std::exchange(held.chain, nullptr), held.packet, held.datagram, held.pinned);
   }
   spent_tickets_.insert(spent_tickets_.end(), due_.begin(), due_.end());
   due_.clear();

@@ -20,10 +20,11 @@ class EntryTap : public Tap, private RunSink {
   struct EntryChain;
 
   struct Held {
-    EntryChain* chain = nullptr;
+    EntryChain* chain = nullptr;  // Null once it is due.
     packet::Digested packet;
     bool pinned = false;
-    std::vector<uint8_t> datagram;
+    Bytes datagram;  // The arrival's, and after that turn the copy's.
+    std::vector<uint8_t> copy;
   };
 
   struct Leaving {
@@ -44,6 +45,7 @@ class EntryTap : public Tap, private RunSink {
   void measure_tick(Nanos lateness);
   void take(EntryChain& chain, const packet::Digested& packet, Bytes datagram, Nanos now);
   void add_to_batch(EntryChain& chain, const packet::Digested& packet, Bytes datagram, bool pinned);
+  void keep_held();
   void add_due();
   void send_batch(Nanos now);
 
@@ -55,6 +57,7 @@ class EntryTap : public Tap, private RunSink {
   std::vector<Held> held_;  // By ticket.
   std::vector<Ticket> free_tickets_;
   std::vector<Ticket> due_;
+  std::vector<Ticket> borrowing_;      // Given out in this turn.
   std::vector<Ticket> spent_tickets_;  // Their bytes are in the batch.
   std::vector<Leaving> batch_;
   BatchPlanner planner_;
