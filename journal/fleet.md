@@ -9,16 +9,78 @@ experiment on many. This entry lists every run, and every one that could not be 
 The machines were cloud VMs (AMD EPYC) joined by user-space tunnels with a round trip of 3 ms or more; speeds vary up to
 twofold, and the tunnels use the VMs' own cores. All packets were real. Each figure is from one run.
 
-**Neither fleet run was made at its full size.** The provider was short of machines: it refused five requests outright,
-and left out a tenth to a quarter of most of the rest. The most that we held was 776 cores in 99 machines for rate, and 206
-machines for width. So **25 million packets/s and 1,000 machines are unmet and unmeasured**. The runs from F on cost 722
-core-hours in all: about 85 each for R1 and R2, 30 for W1 and 45 for W2, 33 for a refused start, and the rest for the
-other runs and for machines that waited on builds or on more machines.
+**Both runs have been made at full size, once each. Full rate missed its coverage by 0.3 points, and full width missed all three of its
+targets.** They cost 451 and 364 core-hours, of which 279 and 111 went on waiting for the machines to start, so neither could be repeated. Before
+that the provider had given at most 99 large or 206 small machines; the runs of that time cost 722 core-hours and are further down.
 
 ![Offered and covered packets a second against machines](../docs/scaling.svg)
 
-The plot (`tools/plot_scaling.py`) leaves out R2, which would hide R1, the fault runs and the overloads. Loads and commits differ; F, J and R1 have the
-same load on each server.
+The plot (`tools/plot_scaling.py`) leaves out R2, which would hide R1, the fault runs and the early overloads. Loads and commits differ; F, J, R1 and R3
+have about the same mean load on each server.
+
+## Full rate: 256 machines
+
+R3, commit 4c52bed, `--seed 130`. [docs/performance.md](../docs/performance.md#full-rate) has the command and the main figures: 25,115,211
+packets/s, **98.69% covered in time against a target of 99%**, and 0 wrong. The killed nodes stayed down for 20 s.
+
+| More figures | All chains (the 200 spread ones) |
+|---|---|
+| Chains of 50 packets/s or more that reached 95% | 16,703 of 20,045 (188 of 200) |
+| Not covered: `too_few_carriers`, `timing_noise` | 1.03%, 0.28% |
+| Verdicts a second; their delay at the median, p99 and most | 222,652; 0.45, 1.80, 4.29 s (0.59, 1.54, 1.98) |
+| Longest spell behind | 2.3 s (0.15) |
+| Path jitter | 0.53 ms (1.8) |
+| Cores: witnesses, taggers, exits, ledgers, verifiers, gateways; the lab | 259, 65, 47, 15, 15, 2; 398 |
+| Busiest ledger node; busiest replica of group 0 | 0.46; 0.34 cores |
+
+| Servers, by the CPU that `vmstat` showed as stolen | Count | Covered |
+|---|---|---|
+| Under 0.5% | 163 | 99.61% |
+| 0.5 to 1% | 25 | 99.48% |
+| 1 to 3% | 30 | 99.01% |
+| 3% or more | 26 | **90.98%** |
+
+- **The miss is on a tenth of the machines.** Servers were 37% busy on average. The five worst covered 76 to 84%, with 9 to 13% of their
+  CPU stolen. Halvorsen's own servers might not suffer so, but that is a guess; the figure is 98.69%.
+- **The kills hardly show.** The verifier's chains moved after 1.2 s. The kills made about 80 and 290 more verdicts late, beside 46 in a usual second.
+- **The cap on chains was too cautious.** The 25 servers that had a chain of 175,000 packets/s and little else covered 99.997%, and were no busier
+  than the others. I had taken the cap from the runs below, whose servers carry hundreds of slower chains too. Chains of 500,000 remain untried on these machines.
+
+To choose the cap, six servers and one control machine ran for 20 s at each load, with the cap equal to the load. None gave a wrong verdict.
+
+| Packets/s a server; the lab's threads | 5b655ba | 4c52bed | Covered packets/s a core, 4c52bed |
+|---|---|---|---|
+| 125,000; 3 | 99.2% | 98.8% | 67,000 |
+| 175,000; 4 | 95.6% | 99.5% | 84,000 |
+| 250,000; 4 | 90.4% | 96.9% | 101,000 |
+| 400,000; 5 | | 75.6% | 105,000 |
+
+The two columns had different machines, and stolen CPU moves these figures as much as the commit may.
+
+## Full width: 1,000 machines
+
+W3, commit 0be9e2f, `--seed 120`, with `fleet run --patience 12s`. [docs/performance.md](../docs/performance.md#full-width) has the command and
+the main figures. All 36,258 nodes joined, and every reader was current before the traffic began. Then **it fell behind and never caught up while the traffic ran**. No verdict was wrong.
+
+| Measured time | What happened |
+|---|---|
+| From the lead-in to 33 s | 13,000 to 26,000 chains were behind in each second, and about 40% of verdicts were late. The controller took chains from 486 live verifiers. |
+| 33 to 58 s | The request to destroy ten machines ran: eight small, one large, and one with two ledgers, a gateway and a replica of group 0. It does not say when each went. |
+| 44 and 59 s | Two waves of failovers. In all, at least 2,879 verifiers lost chains, of which 57 had died; the log that I kept is cut short. Group 0 changed its leader at least four times. |
+| 60 to 90 s | 25,000 to 40,000 chains were behind. Ledger nodes refused 20,000 claims as out of date in the whole run. |
+| After the traffic | Most chains were current within 12 s. 99,910 packets still had no verdict when the readers stopped, so they are unchecked. |
+
+- **The lateness was central.** Before the loss, a host's slowest verdict in a typical second was 2.8 to 3.1 s, whether it was under 45% busy or over 65%. The median
+  small machine was 46% busy.
+- **Group 0's replicas used 0.90 to 1.00 cores**, on the one thread that also ran about three groups of verdicts. Other ledger nodes took 0.4 to 0.8.
+  W2 had the same layout on 99 machines, with 0.65 cores and 97% of verdicts in time. I suspect that tunnels to 1,000 peers make each message dearer and slower, but did not measure them.
+- **Failover fed the overload.** Each chain that moves costs its heir five handshakes with taps, often more with another group's ledgers, and a claim. Ledger nodes without group 0 reached
+  3,900 open files, against 1,400 in W2.
+- Six of the 13 gateways that lasted had no readers, and one had about 1,450. Readers seem to have left them during start-up, and nothing sends a reader back.
+
+[placement.md](placement.md#not-declaring-everyone-dead) has the two changes that followed, and verifiers have since come to pull and append less. **None
+of that has run at this size.** A next run should also give a dead verifier's chains to few heirs in the same group, which is not built. Starting 1,000 machines took 12 minutes, copying 60 MB to each 2, and
+fetching their summaries 80 s.
 
 ## Towards full rate: 99 machines
 
@@ -58,11 +120,11 @@ Figures for the spread chains are in brackets.
 - **The kills hardly show.** The verifier's made about 500 more verdicts late in R1, and the leader's about 75.
 - **The bottleneck is jitter from busy machines.** At 100,000 packets/s a machine is 40 to 47% busy, half of it the lab's.
   At 200,000 it is 57% busy, jitter is 2.2 ms and coverage 77%. Witnesses take 65% of the product's CPU.
-- By extrapolation only, 25 million packets/s would take 250 such servers, on which ChainWitness would use 420 cores.
+- From these I extrapolated 420 cores on 250 servers for 25 million packets/s. R3 took 402.
 
 ## Towards full width
 
-No run had both the machines and the servers. W1 had 5 machines of 4 cores, 45 of 8 and 156 of 1. W2 had 4 of 4 cores and
+Neither of these had both the machines and the servers. W1 had 5 machines of 4 cores, 45 of 8 and 156 of 1. W2 had 4 of 4 cores and
 95 of 8. Chains were not capped: the busiest had 127,000 packets/s.
 
     fleet init --rate 1000000 --chains 40000 --spread 200 --spread-max-delay 15ms --lead-in 10s \
@@ -87,7 +149,8 @@ No run had both the machines and the servers. W1 had 5 machines of 4 cores, 45 o
 
 - In W1 the three machines were cut off in one step, which took 2.5 s to reach everyone, and then destroyed. Within 5 s of its start the number of
   chains behind was back to its usual 150. The controller replaced the lost replicas 30 s later. It also took chains from about 90
-  verifiers, though only 12 had died; I did not find out why, and suspect that the others' relay was the lost machine.
+  verifiers, though only 12 had died; four live ones lost all theirs, and the rest only the dead ones' chains, which
+  [moved twice](placement.md#a-verifier-that-reaches-group-0-but-not-its-taps).
 - **W2 was overloaded throughout**, with about 2,500 chains briefly behind in any second, so the loss cannot be told from
   the noise. Its 6.8 s is only a bound.
 - Coverage is low in both because a mean of 25 packets/s a chain leaves few carriers, and because the machines were
@@ -126,7 +189,7 @@ All came where the lab itself ran far behind: 55 ms at p99 in G, and 0.5 to 1.8 
 - **L, 13 `false_tampered`** on one machine, whose lab ran up to 4 s late: strays with a `drop` at `firewall>ids`. Stopping
   only the lab's process for 1.5 s, and a millisecond later for 3 s, gives the same on one machine. The firewall holds a packet past
   its limit, returns it, and a link then holds it past its own. That is a drop by the rules, but it is told as a stray, and
-  the checker looks for no packet there. I take it for a gap in the checker, and **did not change it**.
+  the checker looks for no packet there. It was a gap in the checker, which [now finds the packet](fault-checks.md) behind each such stray.
 
 ## Earlier: 20 machines, 1.5 million packets a second
 

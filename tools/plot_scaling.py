@@ -43,7 +43,7 @@ def plot(runs: list[Run]) -> Figure:
                       xytext=(9, 0), textcoords="offset points", va="center", fontsize=7)
     ticks = [10, 20, 50, 100, 200, 500, 1000]
     axes.set_xticks(ticks, [str(count) for count in ticks])
-    axes.set(xlabel="machines", ylabel="packets a second", xlim=(min(machines) / 1.5, max(machines) * 2.5))
+    axes.set(xlabel="machines", ylabel="packets a second", xlim=(min(machines) / 1.5, max(machines) * 3.5))
     axes.xaxis.set_minor_formatter(NullFormatter())
     axes.yaxis.set_major_formatter(EngFormatter())
     axes.grid(alpha=0.3)
