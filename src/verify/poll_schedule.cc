@@ -43,7 +43,9 @@ void PollSchedule::run_round() {
 
   // Timers run a little late, which must not cost a round.
   const bool last_chance = round_at_ + kLeastGap - kLeastGap / 8 > swept_at_ + kSweepEvery;
-  if (last_chance || only.empty() || active_.size() <= 2 * only.size() + kFewChains) {
+  const bool just_swept = round_at_ < swept_at_ + kLeastGap + kLeastGap / 2;
+  const bool few_left_out = active_.size() <= 2 * only.size() + kFewChains;
+  if (last_chance || only.empty() || (few_left_out && !just_swept)) {
     only.clear();
     swept_at_ = round_at_;
   }

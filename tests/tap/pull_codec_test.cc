@@ -58,7 +58,15 @@ class Maker {
   Nanos time() { return Nanos(number() % (1ULL << 40)) * (coin() ? kMillisecond : kMicrosecond); }
   LogKey key() { return {word(), uint8_t(below(3)), Side(below(2))}; }
   Question question() { return {key(), random_(), number(), word()}; }
-  timing::Plan plan() { return {.period_us = word(), .noise_us = word(), .carriers = word(), .thinning = uint8_t(word()), .mark_bits = static_cast<uint8_t>(word() % 8), .patience_ms = word(), .slow_period_us = word()}; }
+  timing::Plan plan() {
+    return {.period_us = word(),
+            .noise_us = word(),
+            .carriers = word(),
+            .thinning = uint8_t(word()),
+            .mark_bits = static_cast<uint8_t>(word() % 8),
+            .patience_ms = word(),
+            .slow_period_us = word()};
+  }
   Closed closed(Tag tag) { return {tag, word(), time(), time()}; }
   Sighting packet() { return {random_() & kDigestMask, time(), Tag(below(3)), Health(below(3))}; }
   Connection connection() { return {.src = {uint8_t(below(2))}, .family = uint8_t(coin() ? 4 : 6)}; }
@@ -106,6 +114,13 @@ TEST(PullCodec, RoundTripsAnyMessage) {
     ASSERT_EQ(*decode_pull(encode(pull)), pull) << seed;
     ASSERT_EQ(*decode_pull_answer(encode(answer)), answer) << seed;
   }
+}
+
+TEST(PullCodec, RoundTripsAPullOfSomeChainsAndRefusesThemOutOfOrder) {
+  const Pull pull{.only = {3, 4, 70'000}};
+  EXPECT_EQ(*decode_pull(encode(pull)), pull);
+  EXPECT_FALSE(decode_pull(encode(Pull{.only = {4, 3}})));
+  EXPECT_TRUE(decode_pull_answer(encode(PullAnswer{.selective = true}))->selective);
 }
 
 TEST(PullCodec, RefusesEveryTruncationAndAnotherVersion) {

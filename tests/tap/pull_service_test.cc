@@ -31,6 +31,21 @@ TEST_F(PullServiceTest, IdleChainsBringNoNews) {
   EXPECT_LT(puller.last_size, 32);
 }
 
+TEST_F(PullServiceTest, APullOfSomeChainsLeavesTheOthersRunsOpen) {
+  Log& other = logs.begin({2}, 1, 0);
+  puller.subscribe({{1}, {2}});
+  log.add(sighting(9, 1000), {});
+  other.add(sighting(8, 1000), {});
+  const PullAnswer some = puller.pull(2000, {.only = {2, 5}});
+  ASSERT_EQ(some.news.size(), 1);
+  EXPECT_EQ(some.news[0].key.chain, 2);
+
+  log.add(sighting(7, 3000), {});
+  const PullAnswer all = puller.pull(4000);
+  ASSERT_EQ(all.news.size(), 1);
+  EXPECT_EQ(all.news[0].runs.at(0).count, 2);
+}
+
 TEST_F(PullServiceTest, ANewSessionResumesWhereItAsks) {
   fill(log, 3, 0);
   const PullAnswer answer = puller.pull(kSecond, {.subscribe = {{{1}, log.id(), 2}}});
