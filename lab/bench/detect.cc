@@ -152,6 +152,7 @@ Result<int> run_all(const Options& options) {
   report.update({{"tamperings", all.done},
                  {"tampered", all.tampered},
                  {"exact", all.exact},
+                 {"drops_told_on_a_twin", all.on_twin},
                  {"wrong_verdicts", wrong}});
   fmt::print("{}\n", report.dump());
   return wrong == 0 ? 0 : 1;

@@ -197,7 +197,7 @@ class Auditor {
 
   // A link that drops one of two identical packets which left together delivers just what it would by
   // dropping the other. The finding must then be exact for that one, which nothing else befell.
-  bool weigh_as_twins_drop(History::Act act) {
+  bool weigh_as_twins_drop(const History::Act& act) {
     if (act.kind != Kind::kDrop) return false;
     const History::Packet& dropped = history_.packets[act.packet];
     for (size_t other = 0; other < history_.packets.size(); ++other) {
@@ -208,8 +208,9 @@ class Auditor {
       const bool touched = std::ranges::any_of(history_.acts, [&](const History::Act& each) {
         return each.kind != Kind::kInject && each.packet == other;
       });
-      act.packet = other;
-      if (!touched && weigh_exact(act, 0)) return true;
+      if (touched || block_of_[other] == kNoBlock || !explain(act, block_of_[other], false)) continue;
+      audit_.acts[static_cast<size_t>(act.kind)] += {.done = 1, .on_twin = 1};
+      return true;
     }
     return false;
   }

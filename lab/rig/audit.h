@@ -46,9 +46,11 @@ struct Audit {
     uint64_t tampered = 0;  // Its block's verdict says so.
     uint64_t exact = 0;     // And a finding has its kind, hop and connection.
     uint64_t unknown = 0;   // Its block's contents are unknown.
+    uint64_t on_twin = 0;   // The finding went to an identical packet's block. It is in none of those three.
 
     void operator+=(const Acts& more) {
-      *this = {done + more.done, tampered + more.tampered, exact + more.exact, unknown + more.unknown};
+      *this = {done + more.done, tampered + more.tampered, exact + more.exact, unknown + more.unknown,
+               on_twin + more.on_twin};
     }
   };
 

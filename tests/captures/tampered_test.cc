@@ -232,6 +232,22 @@ TEST_F(Tampered, WithoutEntryEveryLostBlockStillGetsAVerdict) {
   }
 }
 
+TEST_F(Tampered, WithoutEntryALongAlteredStretchSpoilsNothingAfterIt) {
+  Trace input;
+  for (uint64_t i = 0; i < 20'000; ++i) input.push_back(made_up(kStart + i * 200 * kMillisecond, i));
+  const size_t altered = input.size();
+  Trace calls = call_and_queries();
+  shift(calls, 0, input.back().time + 5 * kSecond - kStart);
+  input.insert(input.end(), calls.begin(), calls.end());
+  verify_options_.entry.clear();
+  const Trace tagged = tag(input);
+  Trace exit = tagged;
+  for (size_t i = 0; i < altered; ++i) exit[i].bytes.back() ^= 0x55;
+  const Verified verified = verify(exit);
+  EXPECT_THAT(verified.findings(), IsEmpty());
+  EXPECT_GE(verified.clean_share({tagged.begin() + altered, tagged.end()}), 0.95);
+}
+
 // Some altered packets match a run's marker by chance, which must not move the timeline.
 TEST_F(Tampered, WithoutEntryWhollyAlteredTrafficStaysInItsOwnTime) {
   Trace input;

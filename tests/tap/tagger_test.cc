@@ -122,17 +122,20 @@ TEST(Tagger, ATrickleGoesBackToThePool) {
 }
 
 TEST(Tagger, SteadyBlocksAreLongAndAStoppedOneClosesAtTheNextRound) {
-  TaggerRig rig;
-  send_call_and_queries(rig, 4 * kMillisecond, 0, 6 * kSecond);
-  rig.send_steadily(5000, 1 << 20, 4 * kMillisecond, 6 * kSecond, 8 * kSecond);
-  std::erase_if(rig.blocks, [](const auto& block) { return block.flow == kPoolFlow; });
-  ASSERT_GE(rig.blocks.size(), 5);
-  for (size_t i = 1; i + 1 < rig.blocks.size(); ++i) {
-    EXPECT_GT(rig.blocks[i].last - rig.blocks[i].first, 900 * kMillisecond);
-    EXPECT_TRUE(rig.blocks[i].own_lane);
+  for (const auto& [query_gap, own_lane] : {std::pair(kMillisecond, false), {4 * kMillisecond, true}}) {
+    SCOPED_TRACE(query_gap);
+    TaggerRig rig;
+    send_call_and_queries(rig, query_gap, 0, 6 * kSecond);
+    rig.send_steadily(5000, 1 << 20, query_gap, 6 * kSecond, 8 * kSecond);
+    std::erase_if(rig.blocks, [](const auto& block) { return block.flow == kPoolFlow; });
+    ASSERT_GE(rig.blocks.size(), 5);
+    for (size_t i = 1; i + 1 < rig.blocks.size(); ++i) {
+      EXPECT_GT(rig.blocks[i].last - rig.blocks[i].first, 900 * kMillisecond);
+      EXPECT_EQ(rig.blocks[i].own_lane, own_lane);
+    }
+    EXPECT_GE(rig.blocks.back().last, 6 * kSecond - kCallGap);
+    EXPECT_LT(rig.blocks.back().closed, 6700 * kMillisecond);
   }
-  EXPECT_GE(rig.blocks.back().last, 6 * kSecond - kCallGap);
-  EXPECT_LT(rig.blocks.back().closed, 6700 * kMillisecond);
 }
 
 TEST(Tagger, OwnLanesAreLimitedAndLeaveTheSharedLaneEnough) {

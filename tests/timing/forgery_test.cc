@@ -92,6 +92,33 @@ TEST(Forgery, TimingChosenFromTheScoreSoFar) {
   EXPECT_GT(matched, 0);
 }
 
+// Under a plan of marks, it repeats the packet that last raised the score, after a wide gap. Half of its
+// tries go on into the fallback.
+TEST(Forgery, GapsChosenFromTheScoreSoFar) {
+  constexpr int kLowBits = 5;
+  constexpr Nanos kHold = kMillisecond;
+  Plan plan = plan_of(kCarriers);
+  plan.slow_period_us = std::exchange(plan.period_us, kHold / kMicrosecond);
+  Dice dice(1);
+  int matched = 0;
+  for (int trial = 0; trial < kTrials; ++trial) {
+    plan.mark_bits = 1 + trial % kMostMarkBits;
+    plan.patience_ms = trial % 2 == 0 ? 30 : 1000;
+    Decoder decoder(test_keys(), random_mac(dice), plan, kLowBits);
+    Sent packet = arrivals(1, dice).front();
+    for (int sent = 0; sent < 200 && !decoder.matched(); ++sent) {
+      const double before = decoder.bits();
+      const bool paid = decoder.offer(packet.digest, packet.tag, packet.time) && decoder.bits() > before;
+      if (!paid) packet.digest = dice() & kDigestMask;
+      packet.time += paid || dice() % 2 == 0 ? kHold : kMicrosecond;
+    }
+    matched += decoder.matched();
+  }
+  fmt::print("{} false matches in {} trials; the bound is {}\n", matched, kTrials, kTrials >> kLowBits);
+  EXPECT_LE(matched, kTrials >> kLowBits);
+  EXPECT_GT(matched, 0);
+}
+
 TEST(Forgery, StartingAfreshOnARoughPlanGivesNoExtraTries) {
   constexpr int kLowBits = 4;
   constexpr int kLongTrials = kTrials / 4;
