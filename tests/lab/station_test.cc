@@ -222,6 +222,22 @@ TEST(Flights, FindsExactlyThoseInTheQueueAsItGrowsAndWraps) {
   }
 }
 
+TEST(DelayLine, KeepsBytesWhileItsBlocksAreReused) {
+  DelayLine<int> line;
+  const auto datagram_of = [](int label) { return std::vector<uint8_t>(label * 7919 % 9000, label); };
+  int released = 0;
+  const auto check = [&](int label, Bytes datagram, Nanos /*due*/) {
+    ++released;
+    ASSERT_TRUE(std::ranges::equal(datagram, datagram_of(label))) << label;
+  };
+  for (int now = 0; now < 2000; ++now) {
+    line.add(now + (now % 50 == 0 ? 300 : 100), now, datagram_of(now));
+    line.release(now, check);
+  }
+  line.release(3000, check);
+  EXPECT_EQ(released, 2000);
+}
+
 TEST(DelayLine, ReleasesInOrderOfTime) {
   DelayLine<int> line;
   int label = 0;
