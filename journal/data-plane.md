@@ -1,5 +1,7 @@
 # The data plane
 
+[throughput.md](throughput.md) has later work, and a measured floor.
+
 A packet crosses eight tap hops when witnesses stand around three functions, and five when they are linked in. The
 target of 250,000 covered packets/s a core allows 4 us for all of them and the verifier. One UDP send on a VM costs
 about that. And whatever a tap does to save CPU is jitter, which the timing code must then beat.
