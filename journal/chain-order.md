@@ -56,7 +56,7 @@ own meter and planner; build the commit.
 | Packets held on that last flow | 16% | 3% |
 | Live added delay, median, four pairs of runs | 1.4, 1.2, 2.0, 2.2 ms | 0.7, 0.5, 1.3, 1.5 ms |
 
-The mix still misses 1 ms, since a hold grows with the measured noise, and a round with no packet for 60 ms gets long holds.
+The mix still misses 1 ms, probably because its transfers raise the measured noise, and holds grow with that.
 
 ## What it cost
 
@@ -73,6 +73,12 @@ The mix still misses 1 ms, since a hold grows with the measured noise, and a rou
 
 The last row is the own lanes. A call's lane holds the queue 7% of the time, so 32 cannot fit, and on a fast chain their
 3 ms holds would delay every packet.
+
+Marks also have a weakness of their own. A queue that never empties closes their gaps, yet may add little to the measured
+noise, so the hold does not grow. The mix at 200,000 packets/s had 100% under trains in both of these cases. It has 93% at 95%
+load with `--own-load 0.75`, and no clean block with `--reorder 0.2`, where each simulated function waits for every late packet.
+With `--reorder 0.01`, or at 20,000 packets/s, all have 99.6% or more. A verifier that reported more noise after marks had failed
+should cure it; that was not built.
 
 Live, both builds ran at once on the same cores, at 60,000 packets/s each, so that they met the same host:
 

@@ -68,6 +68,15 @@ took each other's count down. A slot's owner now gains two for each one that it 
 | The parser inlined, and compiled apart for plain IPv4 | 22 ns in place of 23; not kept |
 | Other prefetch distances, and prefetching to the second level | 0% to 3% slower |
 
+## After chains kept their order
+
+One queue a chain ([chain-order.md](chain-order.md)) needs no search of trains, and we expected it to be faster. It was not: at
+`bench tagger`'s rates few packets had been held anyway, and marks need a SipHash for each candidate. With the batch planner's
+list, it ran 5% to 13% slower than commit 558fbad. Half of the time in adding to that list was a `rep stos` that cleared each
+entry before it was filled. Without that, and with no branch in the meter, three runs at once on one core gave 6.5, 6.2 and
+6.8 million packets/s, against that commit's 6.6, 6.5 and 6.8. The benchmark's outlet does not regroup, so the planning itself
+is not in these figures.
+
 ## What remains
 
 Flows are a quarter of the tagger, nearly all of it waiting for memory, and the digest and the parser are another. Entries

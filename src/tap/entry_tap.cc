@@ -135,11 +135,7 @@ void EntryTap::keep_held() {
 // Which packets share a batch depends on the holds. So a carrier is pinned to its place in its chain, or that
 // place would show its hold.
 void EntryTap::add_to_batch(EntryChain& chain, const packet::Digested& packet, Bytes datagram, bool pinned) {
-  Leaving& leaving = batch_.emplace_back();
-  leaving.chain = chain.tagged;
-  leaving.route = chain.next;
-  leaving.datagram = datagram;
-  leaving.packet = packet;
+  batch_.emplace_back(chain.tagged, chain.next, datagram, packet);
   if (regroups_)
     planner_.add({chain.next, static_cast<uint32_t>(datagram.size()), chain.id,
                   order_of(chain.id, packet.connection), pinned});

@@ -9,7 +9,7 @@ class Meter {
  public:
   void add(Nanos time) {
     const Nanos moment = time >> kSpacingShift;
-    in_moment_ = moment == moment_ ? in_moment_ + 1 : 0;
+    in_moment_ = (in_moment_ + 1) * static_cast<uint32_t>(moment == moment_);  // No branch.
     moment_ = moment;
     spaced_ += in_moment_ == 0;
     crowded_ += in_moment_ == 1;
