@@ -72,6 +72,11 @@ A second archive holds what commit 6809cc1 wrote, since checkpoints, ledger rows
 rolling replacement from that commit, at 2,000 packets/s, gave no wrong verdict and left readers behind for 1.8 s at most. Of 49
 tamperings, 46 were reported, 2 were of unknown contents, and a modification beside a witness's restart was told as a drop.
 
+A review then tried a wrong order, as an upgrade host by host would give: three of five ledger nodes, then the tagger and the exit. Old
+replicas of group 0 passed over the command that notes a tap's start, and new ones gave it a revision. They stayed at 20 and 25 after all
+were upgraded, and a gateway that had heard 25 could not use a leader at 20. A start now takes no revision. Group 0 still passes over
+a command that it does not know, where a group of verdicts stops, so any new command must be as harmless to miss, or wait for all replicas.
+
 ## As a new user
 
 We went through the tenant's and the operator's tasks on a running cluster with only the manual, and built on a Debian 12

@@ -197,6 +197,15 @@ void ClusterState::remember_answer(uint64_t command, const pb::ControlResult& re
   answered_.erase(answered_.begin());
 }
 
+void ClusterState::note_start(const std::string& tap, uint64_t life) {
+  const auto found = nodes_.find(tap);
+  if (found == nodes_.end() || found->second.life() == life) return;
+  pb::NodeRecord& node = found->second;
+  if (node.life() != 0) node.set_chains_at_restart(chains_.size());
+  node.set_life(life);
+  unsaved_.put(key_of(kNode, tap), node.SerializeAsString());
+}
+
 void ClusterState::index(const pb::NodeRecord& record) {
   const pb::NodeSpec& node = record.spec();
   // What the node last heard is unknown after a load, or when it was removed and returns with an old cache.

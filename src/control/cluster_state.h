@@ -80,6 +80,9 @@ class ClusterState {
   void erase_node(const std::string& name);
   void remember_answer(uint64_t command, const pb::ControlResult& result);
 
+  // Takes no revision. A replica of an earlier release passes over starts, and must keep the others' numbers.
+  void note_start(const std::string& tap, uint64_t life);
+
   // The nodes whose Work has changed since the last call.
   std::set<std::string> take_touched() { return std::exchange(touched_, {}); }
 

@@ -175,14 +175,7 @@ Status decide(Edit edit, const Command::Decisions& decisions) {
 }
 
 Status note_starts(ClusterState& state, const Command::Starts& starts) {
-  for (const Command::Starts::Start& start : starts.taps()) {
-    const pb::NodeRecord* old = state.node(start.node());
-    if (old == nullptr || old->life() == start.life()) continue;
-    pb::NodeRecord node = *old;
-    if (node.life() != 0) node.set_chains_at_restart(state.chains().size());
-    node.set_life(start.life());
-    state.put(std::move(node));
-  }
+  for (const Command::Starts::Start& start : starts.taps()) state.note_start(start.node(), start.life());
   return {};
 }
 

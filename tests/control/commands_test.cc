@@ -338,6 +338,31 @@ TEST_F(Commands, StateSurvivesSavingAndLoading) {
   EXPECT_FALSE(ClusterState().load(store));
 }
 
+// During an upgrade some replicas do not know the command.
+TEST_F(Commands, ATapsStartIsSavedButTakesNoRevision) {
+  const uint64_t revision = state_.revision();
+  const auto remembered_after_start = [this](uint64_t life) {
+    Command command;
+    Command::Starts::Start& start = *command.mutable_starts()->add_taps();
+    start.set_node("t");
+    start.set_life(life);
+    EXPECT_EQ(run(command).error(), "");
+    return news_for(state_, node("t", pb::NodeSpec::TAGGER), 0).chains(0).chain().remembered();
+  };
+  EXPECT_FALSE(remembered_after_start(7));
+  EXPECT_FALSE(remembered_after_start(7));
+  EXPECT_TRUE(remembered_after_start(9));
+  EXPECT_EQ(state_.revision(), revision);
+
+  raft::Batch changes;
+  state_.flush(changes);
+  raft::MemoryStore store;
+  ASSERT_TRUE(store.write(changes));
+  ClusterState loaded;
+  ASSERT_TRUE(loaded.load(store));
+  EXPECT_EQ(loaded.node("t")->DebugString(), state_.node("t")->DebugString());
+}
+
 TEST(Seed, SpreadsEachGroupOverDistinctHosts) {
   pb::ApplySpecs specs;
   for (int i = 0; i < 6; ++i)
