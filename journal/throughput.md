@@ -102,4 +102,8 @@ earlier it had covered 71 to 92% of it. The best 10-second runs at 99% were 171,
 `bench forward` stays at 58 to 60% of the trailer's rate. Trailers add about 210 ns to a plain chain's 310. We add about 580: eight digests are
 a quarter of that, and the rest is eight logs with their page faults, the tagger and the verifier.
 
+Link-bound it forwards 99.3% of the plain rate, but only 28 to 29% of those packets are now clean, where 99% were in five runs of six. The
+planner is not the cause: the share is the same without it. A link with a standing queue closes every gap, so the old figure presumably came
+from the order of packets, which no longer shows the holds.
+
 What remains is to leave the UDP sockets, which loopback cannot show fairly, or to have fewer hops, as linked witnesses do.
