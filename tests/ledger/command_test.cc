@@ -83,5 +83,41 @@ TEST(Steps, BringTheStoredHeadUpToDateAndSpareMostOfItsWrites) {
   EXPECT_LT(head_writes, 30);
 }
 
+// Restarts fall between claims, expiries and appends whose heads were not written.
+TEST(Steps, ARestartAtAnyPointChangesNoRow) {
+  constexpr Layout kLongTail{.least_page = 25, .full_page = 30, .window_appends = 3, .window_verdicts = 200};
+  std::mt19937 dice(1);
+  Ledger steady(kLongTail);
+  Ledger restarting(kLongTail);
+  std::string mark;
+  std::string checkpoint;
+  for (uint64_t turn = 0, block = 0; turn < 5000; ++turn) {
+    std::vector<Verdict> verdicts(dice() % 3);
+    for (Verdict& verdict : verdicts)
+      verdict = dice() % 3 == 0 ? tampered(dice() % 4, block++) : unverifiable(dice() % 4, block++);
+    const bool claims = turn % 53 == 0;
+    const bool ticks = dice() % 5 == 0;
+    const std::string new_mark = std::to_string(dice() % 2000);
+    const std::string new_checkpoint = dice() % 4 == 0 ? std::to_string(dice() % 2000) : "";
+    for (Ledger* ledger : {&steady, &restarting}) {
+      if (claims) {
+        const pb::LedgerResult::Write saved = ledger->write(ledger->claim_command(1 + turn, 1 + turn));
+        ASSERT_EQ(saved.mark(), mark);
+        ASSERT_EQ(saved.checkpoint(), checkpoint);
+      }
+      pb::LedgerCommand command = ledger->append_command(verdicts);
+      command.mutable_writes(0)->mutable_append()->set_mark(new_mark);
+      command.mutable_writes(0)->mutable_append()->set_checkpoint(new_checkpoint);
+      ASSERT_EQ(ledger->write(command).refusal(), "");
+      if (ticks) ledger->tick(kLongestTick, 20 * kLongestTick);
+    }
+    mark = new_mark;
+    if (!new_checkpoint.empty()) checkpoint = new_checkpoint;
+    if (dice() % 3 == 0) restarting.machine().reload();
+    ASSERT_TRUE(rows_of(steady.store()) == rows_of(restarting.store())) << turn;
+  }
+  EXPECT_GT(restarting.machine().chain(kChain).head().oldest_sequence(), 4000);
+}
+
 }  // namespace
 }  // namespace cw::ledger::test

@@ -51,6 +51,12 @@ inline Verdict unverifiable(uint64_t flow, uint64_t block, Reason reason = Reaso
   return verdict;
 }
 
+inline std::map<std::string, std::string> rows_of(const raft::View& view) {
+  std::map<std::string, std::string> rows;
+  EXPECT_TRUE(view.scan("", "", [&](auto key, auto value) { return rows.emplace(key, value).second; }));
+  return rows;
+}
+
 // One replica, without Raft.
 class Ledger {
  public:

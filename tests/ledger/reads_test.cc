@@ -140,12 +140,6 @@ void check_random_queries(const Machine& machine, const std::vector<Verdict>& al
   }
 }
 
-std::map<std::string, std::string> rows_of(const raft::View& view) {
-  std::map<std::string, std::string> rows;
-  EXPECT_TRUE(view.scan("", "", [&](auto key, auto value) { return rows.emplace(key, value).second; }));
-  return rows;
-}
-
 class Reads : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(Reads, FindExactlyWhatAPlainSearchFinds) {
