@@ -109,3 +109,12 @@ A second one covered a flaw in the product: a gap's record had no length if the 
 - Chains are not added or removed, and retention is off. Other tests cover those without faults in the taps.
 - Computing takes no time, so it says nothing of overload. Threads, sockets, TLS and RocksDB are not run.
 - Monotonic clocks drift but never jump.
+
+## Two failures that were the audit's
+
+Seeds 500,001 to 520,000 had two failures. In both the verdicts were right.
+
+- **507741, packets with no verdict.** The audit names a flow whose first block was lost by its count and first time. A tagger that
+  keeps a chain in order releases several connections in one microsecond, so it took another call. It now needs the last time too.
+- **515578, a missed injection.** The packet waited 3.6 s in a paused witness, and was counted in a stray of that later time. The
+  audit looked only 3 s from the injection. It now looks from then until a tap last passed the packet on, which is wider.

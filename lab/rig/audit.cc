@@ -91,16 +91,16 @@ class Auditor {
 
   // For a flow whose first block, which names it, was lost with a log.
   std::optional<Connection> connection_of(const Verdict& verdict) const {
-    std::map<Connection, uint32_t> packets;
+    std::map<Connection, std::vector<Nanos>> departures;
     for (const History::Packet& packet : history_.packets) {
       if (packet.departed >= verdict.first_time - kRounding &&
           packet.departed <= verdict.last_time + kRounding)
-        ++packets[packet.connection];
+        departures[packet.connection].push_back(packet.departed);
     }
-    for (const History::Packet& packet : history_.packets) {
-      if (std::abs(packet.departed - verdict.first_time) <= kRounding &&
-          packets[packet.connection] == verdict.packets)
-        return packet.connection;
+    for (const auto& [connection, times] : departures) {
+      if (times.size() == verdict.packets && times.front() <= verdict.first_time + kRounding &&
+          times.back() >= verdict.last_time - kRounding)
+        return connection;
     }
     return std::nullopt;
   }
@@ -273,7 +273,7 @@ class Auditor {
     // time.
     const Nanos began =
         act.kind == Kind::kInject ? act.time : std::min(act.time, history_.packets[act.packet].departed);
-    return verdict.first_time - reach <= act.time &&
+    return verdict.first_time - reach <= std::max(act.time, act.last_passed) &&
            began - act.tagger_asleep <= audit_.left_chain[block] + reach;
   }
 

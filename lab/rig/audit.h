@@ -33,6 +33,7 @@ struct History {
     // exit passed it on.
     uint32_t logged_by = 0;
     bool delivered = false;
+    Nanos last_passed = 0;  // When a tap last passed it on.
   };
 
   std::vector<Packet> packets;

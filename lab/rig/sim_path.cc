@@ -95,6 +95,7 @@ void SimPath::on_sent(const sim::Process& process, const SimTap::Sent& sent) {
   }
   if (flight.injection) {
     history_.acts[*flight.injection].logged_by |= 1U << place;
+    history_.acts[*flight.injection].last_passed = now();
     history_.acts[*flight.injection].delivered = place == places() - 1;
   }
   if (place == places() - 1) return;
