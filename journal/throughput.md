@@ -99,6 +99,17 @@ Alternating with the previous release, on three seeds. The later build also has 
 earlier it had covered 71 to 92% of it. The best 10-second runs at 99% were 171,832 a core at 500,000 packets/s, and 185,548 with linked witnesses at
 600,000.
 
+A whole 32-core VM is slower for each packet than those 12 cores were, and no higher load held 99% on it, so the default stays at
+900,000 packets/s on three servers.
+
+| 32 cores, nothing else running | Timely coverage | Covered a core |
+|---|---|---|
+| 1.0 million on 2 servers | 95.1%, 97.5%, 97.4% | 129,000 to 143,000 |
+| 1.2 million on 3 | 82%, 93%, 94% | 92,000 to 109,000 |
+| 1.4 million on 2, linked witnesses | 94% | 168,000 |
+| 2.01 million on 4, linked witnesses | 75.5% | 113,000 |
+| 2.01 million on 5, witnesses as processes | collapsed | |
+
 `bench forward` stays at 58 to 60% of the trailer's rate. Trailers add about 210 ns to a plain chain's 310. We add about 580: eight digests are
 a quarter of that, and the rest is eight logs with their page faults, the tagger and the verifier.
 
