@@ -60,8 +60,14 @@ constexpr Nanos kMostPatience = kSecond;
 
 double seconds(Nanos time) { return static_cast<double>(time) / kSecond; }
 
-// The packets that a lane can be counted on for. Its bursts come and go.
-double dependable(const Rate& rate) { return rate.packets * std::min(1.0, rate.spaced / kMoments); }
+// The packets that a lane can be counted on for, since its bursts come and go. That is the random traffic
+// that would fill as many of its moments, or nearly all of its packets if it has few empty ones.
+double dependable(const Rate& rate) {
+  const double filled = rate.spaced / kMoments;
+  if (filled >= 1) return rate.packets;
+  return std::min(rate.packets,
+                  std::max(-kMoments * std::log1p(-filled), rate.packets * std::pow(filled, 6)));
+}
 
 Nanos mean_hold(const Plan& plan) {
   return plan.mark_bits != 0 ? plan.period_us * kMicrosecond
