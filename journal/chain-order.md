@@ -33,11 +33,11 @@ needs no clock: jitter hurts only if it closes the gap or opens false ones. The 
 
 | Coverage of the mix on one chain; in brackets, carriers to a match | Trains | Queue, phases (*) | Queue, marks |
 |---|---|---|---|
-| 20,000 packets/s, 200 us of jitter | 100% (79) | 100% (110) | 100% (7) |
+| 20,000 packets/s, 200 us of jitter | 100% (79) | 100% (110) | 100% (8) |
 | The same, 900 us | 100% (50) | 98.3% (116) | 100% (11) |
 | The same, 2 ms | 100% (45) | **9%** | 100% (19) |
-| 3,000 packets/s, 2 ms | 99.6% (278) | **3%** | 99.6% (30) |
-| 1,500 packets/s, 2 ms | 99.5% (296) | **3%** | 99.6% (67) |
+| 3,000 packets/s, 2 ms | 99.6% (278) | **3%** | 99.6% (32) |
+| 1,500 packets/s, 2 ms | 99.5% (296) | **3%** | 99.3% (67) |
 
 (*) The first try, with the planner and decoder of trains. It was not tuned. Both first columns are with `--own-lanes 0`.
 
@@ -49,9 +49,9 @@ own meter and planner; build the commit.
 
 | | Trains | Now |
 |---|---|---|
-| Reference mix, 400 chains | 99.67% | 99.69% |
-| Its packets held | 40% | 35% |
-| Added delay p99, the mix at 1,500, 3,000 and 20,000 packets/s | 2.98, 2.98, 1.86 ms | 1.98, 1.37, 1.54 ms |
+| Reference mix, 400 chains | 99.67% | 99.65% |
+| Its packets held | 40% | 36% |
+| Added delay p99, the mix at 1,500, 3,000 and 20,000 packets/s | 2.98, 2.98, 1.86 ms | 1.62, 1.19, 1.54 ms |
 | The same on one flow of 500, 5,000 and 200,000 packets/s | 999, 999, 852 us | 999, 1,000, 688 us |
 | Packets held on that last flow | 16% | 3% |
 | Live added delay, median, four pairs of runs | 1.4, 1.2, 2.0, 2.2 ms | 0.7, 0.5, 1.3, 1.5 ms |
@@ -63,12 +63,12 @@ The mix still misses 1 ms, probably because its transfers raise the measured noi
 | | Trains | Now |
 |---|---|---|
 | Reference mix at 400 us and 90% load | 99.2% | 98.8% |
-| At 2 ms | 91.0% | 85.3% |
-| On the overloaded VM's trace | 98.7% | 98.5% |
-| One chain of 300 and of 600 packets/s, at 2 ms | 60%, 93% | 16%, 56% |
+| At 2 ms | 91.0% | 86.0% |
+| On the overloaded VM's trace | 98.7% | 98.4% |
+| One chain of 300 and of 600 packets/s, at 2 ms | 60%, 93% | 16%, 75% |
 | Teams capture; web capture | 94.5%, 98.0% | 87.6%, 97.3% |
 | The other four long captures | | within 0.6 points |
-| Confirmed after, reference mix: median, p99 | 78, 634 ms | 98, 647 ms |
+| Confirmed after, reference mix: median, p99 | 78, 634 ms | 97, 643 ms |
 | No evidence, one packet in 1,000 altered: coverage of 7 calls, 20 calls, the mix at 2,000 packets/s | 89%, 95%, 85% | 89%, 52%, 69% |
 
 The last row is the own lanes. A call's lane holds the queue 7% of the time, so 32 cannot fit, and on a fast chain their
@@ -80,7 +80,8 @@ load with `--own-load 0.75`, and no clean block with `--reorder 0.2`, where each
 With `--reorder 0.01`, or at 20,000 packets/s, all have 99.6% or more. A verifier that reported more noise after marks had failed
 should cure it; that was not built.
 
-Live, both builds ran at once on the same cores, at 60,000 packets/s each, so that they met the same host:
+Live, both builds ran at once on the same cores, at 60,000 packets/s each, so that they met the same host. These runs are from before
+the last two changes to the planner, listed below.
 
 | Jitter, ms | Timely coverage: trains | Now | Tagger's cores: trains | Now |
 |---|---|---|---|---|
@@ -109,6 +110,9 @@ used to have many phases. **A noisy host now costs more coverage than it did.** 
   is about a chain's own order, and `--restamp` now keeps only that. It gives no clean block at 100,000 packets/s.
 - **Marks that were planned for a transfer** told little once it had ended, yet counted toward the MAC, so the fallback stopped
   too soon. The mix at 1,500 packets/s lost 0.6 points until the fallback began from nothing.
+- **A transfer made a slow chain look busy.** Its packets first counted in proportion to the milliseconds that they filled, and
+  the next round got marks that it could not carry. Now a lane is taken for the random traffic that would fill as many. At 600 us
+  of jitter, 400 packets/s went from 99.15% to 99.65%, against 99.69% for trains.
 - **The meter read departures**, which the holds now bunch. It reads arrivals.
 
 | Tried | Result |
@@ -116,5 +120,5 @@ used to have many phases. **A noisy host now costs more coverage than it did.** 
 | Skip a candidate within 0.7 to 1.5 deviations of the last, not 1.5 to 3 | Kept. Teams went from 83% to 88%, and 600 packets/s at 2 ms from 30% to 61%. At 0.4 to 1, slow chains lost a point. |
 | Let a follower move only by a short, useful gap, to fit more in a burst | Five settings, none better by more than 1 point on any traffic without losing on another |
 | Plan for calm spells from 0.6 ms of noise | Far worse on delays recorded from our own busy host: 27% for 84% at 300 packets/s |
-| Marks from 0.2 packets a hold, where phases are hopeless | Kept. On the worst of those recordings, 700 packets/s went from 46% to 80%. At 2 ms of normal jitter, 600 went from 63% to 56%. |
+| Marks from about 250 packets/s, where phases are hopeless | Kept. On the worst of those recordings, 700 packets/s went from 46% to 80%. |
 | Faster drift in the decoder | No change |

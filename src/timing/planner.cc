@@ -36,7 +36,7 @@ constexpr double kMostlyCrowded = 0.7;  // Of the spaced packets.
 // late or cannot be counted on at all, and later if the lane may stop at any time.
 constexpr double kMarkedTrain = 3;
 constexpr double kLateTrain = 1;
-constexpr double kHopelessTrain = 0.2;
+constexpr double kHopelessTrain = 0.7;
 constexpr double kUnsteadyTrain = 30;
 constexpr double kLongestTrain = 512;  // The next queue must take them all at once.
 
@@ -203,7 +203,8 @@ Plan Planner::plan(const Rate& rate) const {
   const double packets = std::max(dependable(rate), 1.0);
   const auto fills = [&](Nanos hold, double train) { return packets * seconds(hold) >= train; };
   if (rate.steady || fills(max_hold_, kUnsteadyTrain)) {
-    if (const Nanos hold = mark_hold(packets); fills(hold, kMarkedTrain)) return marked_plan(rate, hold);
+    if (const Nanos hold = mark_hold(std::max(rate.packets, 1.0)); fills(hold, kMarkedTrain))
+      return marked_plan(rate, hold);
     if (is_fast(rate) && is_in_time(gentle_, rate, kGentleLimit)) return phased_plan(rate, gentle_);
     const double train = full_.carriers == 0                     ? kHopelessTrain
                          : is_in_time(full_, rate, kPhasedLimit) ? kMarkedTrain
