@@ -39,6 +39,7 @@ Status wait_in_step(Fleet& fleet, const std::string& figure, Figures& figures) {
 // Loads follow Zipf's law, capped, with half of the chains idle.
 Status add_chains(Fleet& fleet, const Options& options, Figures& figures) {
   MeteredRuntime& meter = fleet.meter(fleet.leader());
+  figures["founding_longest_callback_ms"] = in_ms(meter.take_longest_callback());
   const Nanos busy_before = meter.busy();
   pb::ControlCommand command;
   for (int i = 0; i < options.chains; ++i) {
