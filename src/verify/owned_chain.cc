@@ -152,7 +152,7 @@ void OwnedChain::set_settings(const pb::Chain& settings) {
 void OwnedChain::wind_up() { stopped_at_ = std::min(stopped_at_, host_.runtime.now()); }
 
 bool OwnedChain::finished() const {
-  if (!settings_.removed() || !outbox_ || !outbox_->empty()) return false;
+  if (resting_ || !settings_.removed() || !outbox_ || !outbox_->empty()) return false;
   if (closed()) return host_.runtime.now() >= patient_since_ + kClosingNotice;
   return complete_through() - kStallLimit - timing::kCarryLimit >= stopped_at_;
 }

@@ -1,5 +1,7 @@
 #include "verify/service.h"
 
+#include "base/prefetch.h"
+
 namespace cw::verify {
 namespace {
 
@@ -12,6 +14,15 @@ constexpr size_t kLastStagger = 15;
 
 constexpr Nanos kBehind = 2 * kSecond;
 constexpr Nanos kLongestLag = 3600 * kSecond;
+
+// Most chains rest, and cost only the wait for their first members.
+void for_each_chain(const auto& chains, const auto& visit) {
+  constexpr ptrdiff_t kAhead = 16;
+  for (auto entry = chains.begin(); entry != chains.end(); ++entry) {
+    if (chains.end() - entry > kAhead) cw::prefetch<2 * kCacheLine>(entry[kAhead].second.get());
+    visit(entry->first, *entry->second);
+  }
+}
 
 }  // namespace
 
@@ -95,21 +106,21 @@ void VerifierService::poll(const std::vector<ChainId>& only) {
 void VerifierService::tend() {
   if (runtime_.now() < tended_at_ + kTendEvery) return;
   tended_at_ = runtime_.now();
-  for (const auto& [id, chain] : chains_) chain->tend();
+  for_each_chain(chains_, [](ChainId /*id*/, OwnedChain& chain) { chain.tend(); });
 }
 
 VerifierStats VerifierService::stats() const {
   VerifierStats stats{counters_, chains_.size()};
   const Nanos now = runtime_.now();
-  for (const auto& [id, chain] : chains_) {
-    const Nanos lag = now - std::max(chain->complete_through(), now - kLongestLag);
+  for_each_chain(chains_, [&](ChainId id, const OwnedChain& chain) {
+    const Nanos lag = now - std::max(chain.complete_through(), now - kLongestLag);
     stats.max_lag = std::max(stats.max_lag, lag);
     stats.chains_behind += lag > kBehind ? 1 : 0;
-    stats.open_blocks += chain->open_blocks();
-    if (chain->finished()) stats.finished.push_back(id);
-    if (lag > kBehind && chain->unreached()) stats.unreached.push_back(id);
-    if (chain->packets() > 0) stats.chain_packets.emplace_back(id, chain->packets());
-  }
+    stats.open_blocks += chain.open_blocks();
+    if (chain.finished()) stats.finished.push_back(id);
+    if (lag > kBehind && chain.unreached()) stats.unreached.push_back(id);
+    if (chain.packets() > 0) stats.chain_packets.emplace_back(id, chain.packets());
+  });
   return stats;
 }
 
