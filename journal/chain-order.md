@@ -81,7 +81,7 @@ With `--reorder 0.01`, or at 20,000 packets/s, all have 99.6% or more. A verifie
 should cure it; that was not built.
 
 Live, both builds ran at once on the same cores, at 60,000 packets/s each, so that they met the same host. These runs are from before
-the last two changes to the planner, listed below.
+the last three changes to the planner, listed below.
 
 | Jitter, ms | Timely coverage: trains | Now | Tagger's cores: trains | Now |
 |---|---|---|---|---|
@@ -113,6 +113,10 @@ used to have many phases. **A noisy host now costs more coverage than it did.** 
 - **A transfer made a slow chain look busy.** Its packets first counted in proportion to the milliseconds that they filled, and
   the next round got marks that it could not carry. Now a lane is taken for the random traffic that would fill as many. At 600 us
   of jitter, 400 packets/s went from 99.15% to 99.65%, against 99.69% for trains.
+- **Live chains lost their first three or four rounds.** Short holds were planned for the reference path until the verifier had
+  measured the real one, and three pairs of runs at 0.8 to 1.1 ms were 1.7 to 5.4 points behind trains. A live tagger now holds
+  long until its first report. Four pairs at 55,000 packets/s then gave 98.7% against 99.2% at 0.7 ms, and at about 1.4 ms
+  88.5%, 92.5% and 96.4% against 95.7%, 96.6% and 94.7%. The host was too unsteady to show how much the change itself gained.
 - **The meter read departures**, which the holds now bunch. It reads arrivals.
 
 | Tried | Result |

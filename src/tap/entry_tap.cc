@@ -41,7 +41,7 @@ struct EntryTap::EntryChain : Chain {
 
 EntryTap::EntryTap(const TapOptions& options, Outlet& outlet)
     : Tap(options, outlet),
-      tagger_(*this, {.tick = options.tick}),
+      tagger_(*this, {.tick = options.tick, .noise_is_guess = true}),
       planned_tick_(options.tick),
       tick_(options.tick),
       regroups_(outlet.sends_trains()) {}

@@ -62,7 +62,7 @@ class alignas(kCacheLine) TaggedChain {
   size_t tick(Nanos now);  // Does one step. Returns about how many flows it visited.
   void close_run();
   void finish(Nanos now);
-  void set_noise(uint32_t noise_us) { noise_us_ = noise_us; }
+  void set_noise(uint32_t noise_us) { noise_us_ = noise_us; noise_is_guess_ = false; }
 
   bool prepare(Nanos now);
   bool steady(Nanos now) const;
@@ -92,6 +92,7 @@ class alignas(kCacheLine) TaggedChain {
   int bits_;
   uint32_t own_lanes_;
   uint32_t noise_us_;
+  bool noise_is_guess_;
   Nanos resumed_ = kLongAgo;      // When its last pause ended.
   Nanos round_first_ = kForever;  // The first packet since the last round.
   Nanos round_ready_ = kForever;  // When the round, or its next part, was found ready to close.

@@ -26,6 +26,7 @@ struct TaggerOptions {
 
   // Planned for until the verifier reports.
   uint32_t noise_us = noise_with_functions(200);
+  bool noise_is_guess = false;
 
   // Over all chains. Past it, new connections stay in their chain's pool, under every policy.
   size_t max_flows = 1 << 21;

@@ -112,15 +112,15 @@ void thin(Plan& plan, const Rate& rate, double span, uint32_t slow_period_us) {
 
 }  // namespace
 
-Planner::Planner(Nanos max_delay, Nanos tick, uint32_t path_noise_us, int bits)
+Planner::Planner(Nanos max_delay, Nanos tick, uint32_t path_noise_us, int bits, bool noise_is_guess)
     : max_hold_(std::max(max_delay - tick, max_delay / 2)),
       gentle_hold_(std::min(max_hold_, std::max(kGentleHold - tick, kGentleHold / 2))),
       noise_us_(std::max(kLeastNoiseUs,
                          std::hypot(std::min(path_noise_us, kMostNoiseUs), tick / 3.0 / kMicrosecond))),
-      bits_(bits) {
+      bits_(bits), noise_is_guess_(noise_is_guess) {
   const Nanos useful = std::min<Nanos>(max_hold_, kUsefulHold * noise_us_ * kMicrosecond);
   full_ = choose(useful);
-  gentle_ = choose(std::min(useful, gentle_hold_));
+  if (!noise_is_guess) gentle_ = choose(std::min(useful, gentle_hold_));
 }
 
 // Solves n * mean - kSureness * deviation * sqrt(n) = the bits needed.
@@ -176,7 +176,7 @@ Plan Planner::rough_plan(const Rate& rate) const {
 
 // The shortest hold whose gap stands out from the noise, unless that releases too many packets at once.
 Nanos Planner::mark_hold(double packets) const {
-  const double clear = kClearMark * noise_us_ * kMicrosecond;
+  const double clear = noise_is_guess_ ? max_hold_ : kClearMark * noise_us_ * kMicrosecond;
   return std::clamp<double>(std::min(clear, kLongestTrain / packets * kSecond), gentle_hold_, max_hold_);
 }
 

@@ -20,7 +20,8 @@ struct Rate {
 class Planner {
  public:
   // No hold is longer than `max_delay - tick`, where `tick` is how late the tagger may release a packet.
-  Planner(Nanos max_delay, Nanos tick, uint32_t path_noise_us, int bits);
+  // Short holds fail on a path that is noisier than planned, so they are not chosen while the noise is a guess.
+  Planner(Nanos max_delay, Nanos tick, uint32_t path_noise_us, int bits, bool noise_is_guess = false);
 
   Plan plan(const Rate& rate) const;
 
@@ -57,6 +58,7 @@ class Planner {
   Nanos gentle_hold_;
   uint32_t noise_us_;
   int bits_;
+  bool noise_is_guess_;
   Choice full_;
   Choice gentle_;
 };

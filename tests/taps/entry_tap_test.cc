@@ -3,6 +3,7 @@
 #include "lab/forward/stand_ins.h"
 #include "lab/traffic/packet_builder.h"
 #include "packet/vxlan.h"
+#include "tap/tagger_shared.h"
 #include "timing/shape.h"
 
 namespace cw::tap {
@@ -36,6 +37,11 @@ class EntryTapTest : public ::testing::Test {
     for (const Nanos end = now + time; now < end;) turn(length, waited);
   }
 
+  void report_usual_noise() {
+    EXPECT_TRUE(
+        tap->pull({.session = UINT32_MAX, .noise = {{chain.id(), noise_with_functions(200)}}}, now, now));
+  }
+
   timing::Plan last_plan() {
     const Result<PullAnswer> answer =
         tap->pull({.session = offered, .subscribe = {{{chain.id()}}}}, now, now);
@@ -53,7 +59,16 @@ class EntryTapTest : public ::testing::Test {
   uint64_t offered = 0;
 };
 
+TEST_F(EntryTapTest, HoldsLongUntilItHearsOfThePathsNoise) {
+  turn_for(2 * kSecond, 100 * kMicrosecond);
+  EXPECT_GT(last_plan().period_us, 2000);
+  report_usual_noise();
+  turn_for(2 * kSecond, 100 * kMicrosecond);
+  EXPECT_LT(last_plan().period_us, 1000);
+}
+
 TEST_F(EntryTapTest, PlansForItsOwnLatenessWhenTurnsAreSlow) {
+  report_usual_noise();
   turn_for(2 * kSecond, 100 * kMicrosecond);
   const uint32_t prompt = last_plan().noise_us;
   turn_for(4 * kSecond, 700 * kMicrosecond);

@@ -36,6 +36,12 @@ TEST(Planner, CoverageComesBeforeShortHolds) {
   EXPECT_GT(longest_hold(Planner(kMaxDelay, 0, 450, kBits).plan({500, 500})), 2 * kMillisecond);
 }
 
+TEST(Planner, NoHoldIsShortWhileTheNoiseIsAGuess) {
+  const Planner planner(kMaxDelay, 0, kNoiseUs, kBits, true);
+  for (const double rate : {500, 2000, 50'000})
+    EXPECT_GT(longest_hold(planner.plan({rate, std::min(rate, 950.0)})), 2 * kMillisecond) << rate;
+}
+
 TEST(Planner, ASlowLaneOnARoughPathPlansForCalmSpells) {
   const Plan plan = Planner(kMaxDelay, 0, 5000, kBits).plan({200, 200});
   EXPECT_LT(plan.noise_us, 300);
