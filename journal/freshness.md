@@ -39,6 +39,8 @@ A deposed leader could get a true report about verdicts that only its successor 
 that, but not for a report that arrives between the index and the answer. So a report names the number of commands
 that it counts on, and a replica that has applied fewer ignores it.
 
+Reports have since become rarer, and an idle chain can read up to 1 s old: see [quiet-servers](quiet-servers.md).
+
 ## The 0.3 s
 
 Writes gather for 20 ms. A report follows at once when a write was for a chain more than 1 s old, so a quiet chain

@@ -96,13 +96,13 @@ of a loaded machine:
 
 A gateway polls each group every 50 ms, and each poll cost a round of messages to every replica. Now one in four does. The
 rest are safe, since a deposed leader holds only committed verdicts and its ages keep growing. That leans on its monotonic
-clock running, as all ages do. The one thing that needs a confirmed leader is calling a retired chain's list whole. Past 2,000
-followed chains, the other three polls also leave out chains that are idle and far from behind.
+clock running, as all ages do. The one thing that needs a confirmed leader is calling a retired chain's list whole. A poll
+lists only the chains that have changed.
 
 What remains is the head. Each append rewrites it, about 700 bytes with its tail, and a slow chain's open incident too. With
 40,000 chains a ledger node wrote 75 MB/s for 39,000 verdicts a second. Write buffers of 128 MiB and not 32 took a replica in
-`bench reads` from 9.7 to 6.8 MB/s, for about 100 MB more memory; the other figures here are from before that. Writing heads
-back every few seconds, with the applied index, should cut it several times, and was not built.
+`bench reads` from 9.7 to 6.8 MB/s, for about 100 MB more memory; the other figures here are from before that. Most appends now
+write a small row instead: see [quiet-servers](quiet-servers.md#appends-heads-and-polls).
 
 ## Incidents
 

@@ -105,8 +105,8 @@ it started, because a deposed leader's view could predate its joining.
 
 - **The balancer held up the leader for 0.29 to 0.34 s**, about an election timeout. It walked 40,000 protobuf records
   and looked up each exit by name. With a dense table of host and group, the longest callback is 79 ms. Applying chains
-  still has callbacks of 0.15 to 0.27 s here. I guessed at the command that places 2,000 chains, but with 500 the longest
-  was 0.22 s and placing took 7.9 s instead of 1.9, so that was undone. The cause has not been found.
+  seemed to have callbacks of 0.15 to 0.27 s, and smaller commands did not shorten them. They were the seed command, with its
+  24,000 nodes, since the meter was not reset after it. Timed apart, founding takes 110 ms and the longest callback of an apply 49.
 - **Replacing all of group 0 quickly stranded a node for good.** Taps learned new members only when their 4 s hold ended,
   by when every address they knew was gone. A change of group 0 now wakes everyone.
 - **The same test then showed a needless failover.** A replica that is voted out never learns so, and kept serving its

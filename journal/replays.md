@@ -121,3 +121,12 @@ Each has a scripted test that failed first.
 - [Identical packets](identical-packets.md) can be mistaken for each other.
 - Where an extra packet is placed can depend on the clocks within 100 ms, so a replay's count can still differ by one. No seed
   has shown it.
+
+## A first log that nobody read
+
+A tagger says whether its log follows another, and knew that only from its own disk. If it lost the disk before any verifier had
+read a new chain, the lost blocks got no record. Comparing the log's start with when the chain was added leans on two wall clocks.
+Doubting every chain that a tap learns at its start would put a false record on each chain of a new cluster. So group 0 commits
+each start of a tagger or exit before it tells the tap anything, in one command for all that wait, and remembers which chains an
+earlier process may have served. My first version raised the state's revision, which a replica of the last release does not, so a
+tap upgraded before the ledgers made them differ for good. A review found that, and a start now raises none.

@@ -55,7 +55,8 @@ With 32 chains at 20,000 packets/s they sent 0.85 and 0.41, and the verifier's p
 thirds of the witnesses' part is the 14 bytes that each sends for each active chain at each pull, so it follows the number
 of chains and not of packets. We found no cheap cut. Six of the 14 are the sum, which the forgery bound needs
 ([digest.md](digest.md)), and packing the flags harder would save two. Pulling half as often would save up to half, but adds
-up to 100 ms to every verdict, which slow chains cannot spare.
+up to 100 ms to every verdict, which slow chains cannot spare. Pulling them only when they are due
+[was built later](quiet-servers.md#pulls).
 
 Evidence can dwarf both. With milliseconds of jitter on an overloaded machine the verifier asked for most runs in full,
 to tell repeated packets apart, and the witnesses sent 3 to 28 bytes a packet.
