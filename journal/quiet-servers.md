@@ -7,7 +7,7 @@ with the host, so only neighbouring runs compare. Byte counts held to a few perc
 
 Most of Halvorsen's 6,000 servers carry a few hundred packets a second, and most chains under a hundred. Their cost followed
 the clock and not the traffic: five pulls and a report ten times a second, and a ping a second from every tap. A profile of 20
-such servers had no hot function. It was wake-ups, at 25 to 100 us each. On a busy server the same clock cut a receipt for every
+such servers had no hot function. It was wake-ups, by division some 25 to 100 us each. On a busy server the same clock cut a receipt for every
 active chain ten times a second, and each of its tiny appends was sent five times with some 65 bytes of wrapping.
 
 ## Pulls
@@ -88,5 +88,6 @@ new flows' rows. Full size does not fit on four cores.
 Other tenants' slowest verdict in `faults --only flood` was 1.81 and 1.91 s, and 1.82 s on the old build. The 2.2 to 2.5 s seen
 earlier did not recur on either.
 
-On very slow chains about one verdict in 700 takes 2.2 s or more, on both builds. By the timing, the block waits for its MAC's last chance, while
-the firewall's witness waits 1.2 s for a later packet that was dropped with nothing behind it. That is not fixed.
+On very slow chains about one verdict in 700 took 2.2 s or more, on both builds. By the timing, the block waited for its MAC's last
+chance, while the firewall's witness waited 1.2 s for a later packet that was dropped with nothing behind it. The judge no longer waits
+for packets that cannot help, and the four runs since had every verdict within 2 s, to four places.
