@@ -184,17 +184,15 @@ The changes cost findings: on aimed seeds 76 and 77, reroutes excused by unknown
   A stray now takes the nearest packet, and the same test shows that a double report is still caught. With that checker,
   aimed seeds 76 and 91 to 95 had no violation in 277 crashes and 22,003 blocks.
 
-### Not run on separate machines
+### Not run on separate machines then
 
-The provider refused 13 machines, and ten minutes later 12 small ones. So neither commit has met a real power loss, slow
-disks or a partition of a real network. The last runs that had all three are [those on 11 and 12 machines](fleet.md), before 0.1.0.
-The verifier's replays and the ledger's rows have changed since, and only `simulate` has tested them against lost
-unsynced writes and stepped clocks.
+The provider refused 13 machines, and ten minutes later 12 small ones. So neither commit met a real power loss, slow
+disks or a partition of a real network. [The closing check](#the-closing-check) of 0.2.0 had all three.
 
 ## The runs for 0.2.0
 
 All were on 4 cores of a shared machine, beside each other and beside builds. A request for 12 machines was refused
-again, so the section above still holds.
+again; [a later one](#the-closing-check) was granted.
 
 ### Three wrong verdicts that `faults` never showed
 
@@ -273,3 +271,87 @@ verdicts and 586 tamperings, and broke none of these:
 - Another tenant's token sees nothing, a rotated one stays dead after a restart, and malformed parameters get a 400.
 
 Retention, inserting a function, and a cut-off gateway's 31 s were not checked from outside.
+
+## The closing check
+
+Made at `d3037fb` by a model that had written none of the code. Each run was made once.
+
+### Twelve machines
+
+    fleet init --count 12 --control-hosts 6 --ledgers 5 --gateways 3 --verifier-pool 3 --spread 6 --spread-max-delay 15ms \
+        --rate 20000 --max-chain-rate 3000 --chains 60 --tamper 0.0005 --strays 1 --seconds 215 --audit --seed 1913
+    fleet run --patience 10s
+
+Six machines of 1 core held the ledgers, gateways and verifiers, and six of 2 cores a server each. These came in turn, under traffic:
+
+- Power losses of 3 s, which drop unsynced writes: of one ledger machine, of all six control machines, and later of a server.
+- Two ledger machines cut off for 8 s, and two others one way.
+- All control disks held to 20 operations a second for 8 s, and a ledger machine paused for 6 s.
+- The clock of one ledger and verifier machine stepped 60 s forward for 8 s, and another's back.
+- A ledger and verifier machine destroyed, and replaced 48 s later from the founding copy of its disk.
+
+| Blocks; verdicts read again | Violations | Tamperings: done, exact, excused | Timely coverage | Slowest verdict; longest spell behind |
+|---|---|---|---|---|
+| 43,731; 48,480 | **6** `stale_read` | 3,081, 3,079, 2 | 94.5% | 6.5 s; 4.9 s |
+
+**The six are a bug in the product.** Each is an injection on an idle chain, dated 62 to 72 ms before a time to which a page
+had called the list complete. Until a manifest comes, strays were dated by the verifier's wall clock, and all else by the
+tagger's. Idle chains' strays seemed about 70 ms slower than other chains' throughout, so I take the clocks to have differed by that. It
+showed only while the disks were slow, since an age under 1 s is otherwise shared with slower chains. No verdict was lost.
+On one machine, with only the verifiers' wall clocks 5 s slow, `faults --seed 207 --seconds 15 --only follower_kill --strays 3`
+gave 60 `stale_read`.
+
+### One machine
+
+`faults`, on five cores a run and at most four runs at once.
+
+| Flags | Faults | Blocks | Violations | Slowest recovery | Tamperings: done, misreported, excused |
+|---|---|---|---|---|---|
+| `--seed 201 --seconds 200` | 71 | 8,411 | 0 | 3.3 s | 1,239, 4, 38 |
+| `--seed 202 --seconds 200 --overlap` | 260 | 78,552 | 0 | 7.5 s | 1,153, 4, 188 |
+| `--seed 203 --seconds 200 --rate 60000 --chains 100` | 58 | 782,543 | 0 | 7.9 s | 16,740, 65, 396 |
+| `--seed 204 --seconds 200 --jam 200ms --tamper-connections 0.001`; none clean | 54 | 6,769 | 0 | 16.8 s | 2,450, 3, 43 |
+| `--seed 205 --seconds 120 --only tagger_crash --attacks reroute --tamper 0.003` | 68 | 4,620 | 0 | 4.4 s | 1,480, 0, 175 |
+| `--seed 206 --seconds 120 --only flood` | 28 | 5,209 | 0 | 1.2 s | 721, 0, 2 |
+| `--seed 103 --seconds 150 --rate 30000 --chains 60` | 48 | 151,927 | **2** | 4.3 s | 6,620, 35, 145 |
+
+**Seed 103's two are the checker's**, a `packet_count` and a `block_skipped` for one packet that was shown in another
+connection's flow. Under the key in the tagger's cache the two connections have the same tag, which is a
+[documented limit](../docs/verdicts.md#connections-and-flows). The run had rotated that key, and the checker read keys only at the start.
+Its earlier `no_recovery` did not recur.
+
+| Figure, in milliseconds | Target | Seed 201 | 203 | 204 | 103 | 206 |
+|---|---|---|---|---|---|---|
+| Traffic stopped by a tap's crash; with its disk emptied | 1,000 | 43; 171 | 53; 184 | 37; 145 | 39; 48 | |
+| Traffic stopped by other faults | none | 24 | 23 | 13 | 16 | 17 |
+| Readers current after a verifier's kill | 5,000 | 1,638 | 3,977 | 4,032 | 1,650 | |
+| A block with neither verdict nor warning | 2,000 | 1,967 | **2,164** | 1,970 | 1,967 | 1,965 |
+| Other tenants' slowest verdict in a flood | 2,000 | 1,816 | **3,263** | **2,826** | **2,190** | **2,043** |
+| An untouched chain's slowest verdict in any fault | | 3,256 | 3,263 | 3,452 | 2,425 | 2,043 |
+
+The 2,164 came with all but the taps killed. Seed 203's floods also gave 2,004.
+
+**Jamming makes a chain late with no fault and with CPU to spare.** Seed 204's busiest chain was behind for 13 and 15.5 s.
+`bench cluster --seed 204 --seconds 60 --rate 3000 --chains 10 --servers 2 --jam 200ms --tamper 0.001 --tamper-connections 0.001`
+took 0.46 cores, and that chain was behind for 15.7 s; 65% of verdicts came within 2 s, and the slowest after 5.9 s. Readers were told, and
+none was wrong. That fits the guess above of one differing run in each round trip, which is still not traced.
+
+### By promise
+
+Two runs of `bench cluster --seconds 30 --servers 2` had no faults: seed 209 with `--rate 60000 --chains 100`, and seed 208 with
+`--rate 20000 --chains 40 --restamp 200ms`.
+
+| Promise | At `d3037fb` |
+|---|---|
+| 1. Zero bytes | No packet changed, invented or reordered. Added delay in seed 209 was **3.06 ms** at p99 and 3.17 at p99.9, against a `max_delay` of 3. |
+| 2. One verdict a block | Held, with no packet left unjudged. But **111 of 30,403** tamperings on one machine had a wrong kind or hop, mostly told as drops. |
+| 3. Clean is earned | No false `clean`, and none at all when jammed or restamped |
+| 4. Tampered is proven | No false `tampered` |
+| 5. Saved means saved | None lost or changed, through real power losses too |
+| 6. In order and on time | In order. Seed 209 had every verdict within 2 s. **Broken** by the six strays, and by warnings up to 164 ms late. |
+| 7. Moves are seamless | Held |
+| 8. Traffic comes first | Held |
+| 9. Tenants are apart | No access across tenants. **Missed** for floods. |
+
+Not checked: faults at a fleet's full load; retention; a full disk; a stepped clock on a server; a destroyed server; that the
+replaced ledger caught up; the odds of 2^-32; and what the server that lost power had sent before, since its record went with it.

@@ -264,7 +264,8 @@ Figures for the 10 spread chains are in brackets.
 ## Earlier: faults on 11 and 12 machines
 
 The same machines, and in the second run one more server. The five ledger machines also held two of the three gateways
-and all three verifiers, so their faults hit those too. A power loss drops what was not synced.
+and all three verifiers, so their faults hit those too. A power loss drops what was not synced. Both were before 0.1.0;
+[the closing check](fault-checks.md#the-closing-check) repeated the second for 0.2.0.
 
     fleet init --count 12 --control-hosts 6 --ledgers 5 --gateways 3 --verifier-pool 3 --spread 6 --rate 20000 \
         --max-chain-rate 3000 --chains 60 --tamper 0.0005 --strays 1 --seconds 240 --audit --seed 45
