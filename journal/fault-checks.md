@@ -294,8 +294,8 @@ Six machines of 1 core held the ledgers, gateways and verifiers, and six of 2 co
 |---|---|---|---|---|
 | 43,731; 48,480 | **6** `stale_read` | 3,081, 3,079, 2 | 94.5% | 6.5 s; 4.9 s |
 
-**The six are a bug in the product.** Each is an injection on an idle chain, dated 62 to 72 ms before a time to which a page
-had called the list complete. Until a manifest comes, strays were dated by the verifier's wall clock, and all else by the
+**The six are a bug in the product, open at that commit.** Each is an injection on an idle chain, dated 62 to 72 ms before a time to which a page
+had called the list complete. Until a manifest comes, strays are dated by the verifier's wall clock, and all else by the
 tagger's. Idle chains' strays seemed about 70 ms slower than other chains' throughout, so I take the clocks to have differed by that. It
 showed only while the disks were slow, since an age under 1 s is otherwise shared with slower chains. No verdict was lost.
 On one machine, with only the verifiers' wall clocks 5 s slow, `faults --seed 207 --seconds 15 --only follower_kill --strays 3`
