@@ -14,6 +14,7 @@ class EntryTap : public Tap, private RunSink {
   void handle(Side side, std::span<const Arrival> arrivals, Nanos now) override;
   Nanos next_deadline() const override { return tagger_.next_deadline(); }
   void set_wall_offset(Nanos offset) override { tagger_.set_wall_offset(offset); }
+  std::optional<Nanos> wall_offset() const override { return tagger_.wall_offset(); }
   TapStats stats() const override;
 
  private:

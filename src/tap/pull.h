@@ -110,6 +110,8 @@ struct PullAnswer {
   // session, or is counted in a lapse sent in this session. No later run has an earlier packet.
   Nanos through = 0;
 
+  std::optional<Nanos> wall_offset;  // A tagger's. Added to `now`, gives its wall clock.
+
   bool more = false;          // The answer was full: pull again at once.
   bool selective = false;     // Says, when a session opens, that the tap understands `only`.
   std::vector<Lapse> lapses;  // Those new to this session. Each is sent once, and never amended.

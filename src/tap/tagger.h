@@ -74,6 +74,7 @@ class Tagger {
 
   // Added to `now`, gives the wall clock.
   void set_wall_offset(Nanos offset) { shared_.wall_offset = offset; }
+  Nanos wall_offset() const { return shared_.wall_offset; }
 
   const TaggerStats& stats() const { return shared_.stats; }
   size_t held() const { return held_; }

@@ -106,6 +106,7 @@ Result<PullAnswer> Tap::pull(const Pull& pull, Nanos now, Nanos arrived_through,
   earliest_time_ = std::max(earliest_time_, through + kMicrosecond);
   Result<PullAnswer> answer = pulls_.pull(pull, now, through, meanwhile);
   if (!answer) return answer;
+  answer->wall_offset = wall_offset();
   for (const NoiseReport& report : pull.noise) {
     if (Chain* chain = find(report.chain)) hear_noise(*chain, report.noise_us);
   }

@@ -89,6 +89,7 @@ class Tap {
 
   // Added to `now`, gives the wall clock. A tagger needs it for its manifests.
   virtual void set_wall_offset(Nanos /*offset*/) {}
+  virtual std::optional<Nanos> wall_offset() const { return std::nullopt; }
 
   void add_lapse(const Lapse& lapse) { logs_.lapses().add(lapse); }
 

@@ -25,6 +25,8 @@ class Assembler {
     return {read_, std::min(sent_.unread_from(), oldest_last()), wall_offset_, listed_, waiting_};
   }
 
+  void set_wall_offset(Nanos offset) { wall_offset_ = offset; }
+
   bool idle() const { return manifests_.empty() && !any_open() && loose_.empty(); }
   size_t open_blocks() const {
     return own_.size() + (pool_ ? 1 : 0) + (closing_ ? closing_->round.blocks.size() : 0);

@@ -302,6 +302,7 @@ void ChainVerifier::prefetch_for_advance(int depth) const {
 }
 
 bool ChainVerifier::must_rewind() const { return parts_->sums.differs(); }
+void ChainVerifier::set_wall_offset(Nanos offset) { parts_->assembler.set_wall_offset(offset); }
 void ChainVerifier::stop_being_eager() { parts_->options.eager = false; }
 const Mark& ChainVerifier::mark() const { return parts_->judge.mark(); }
 size_t ChainVerifier::open_blocks() const {

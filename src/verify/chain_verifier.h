@@ -50,6 +50,9 @@ class ChainVerifier {
   // An extra packet seen by this time may have come by an earlier path, so it proves no injection.
   void expect_old_packets(Nanos until);
 
+  // Dates what no manifest does, such as an idle chain's strays. It is as in Options.
+  void set_wall_offset(Nanos offset);
+
   // Every question needs an answer in the end, if only an empty one.
   std::vector<Question> take_questions();
   void answer(size_t point, tap::Evidence evidence);

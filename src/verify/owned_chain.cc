@@ -299,6 +299,7 @@ void OwnedChain::work() {
   if (!verifier_) return;
   for (size_t point = 0; point < points_.size(); ++point) feed_progress(point);
   verifier_->expect_old_packets(old_packets_until_);
+  if (const std::optional<Nanos> offset = points_[0].link->wall_offset()) verifier_->set_wall_offset(*offset);
   for (bool more = !clock_jumped_; more;) {
     std::vector<Verdict> verdicts = verifier_->advance(Outbox::kBatchBytes);
     more = bytes_at_most(verdicts) >= Outbox::kBatchBytes;

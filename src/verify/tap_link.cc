@@ -105,6 +105,7 @@ void TapLink::receive(const tap::Pull& pull, Nanos asked_at, Result<std::string>
     return;
   }
 
+  if (answer->wall_offset) wall_offset_ = *answer->wall_offset - clock_.offset();
   for (const tap::Lapse& lapse : answer->lapses) lapses_.add(lapse, clock_.offset());
   if (pull.sequence == 0) selective_ = answer->selective;
   const bool swept = !pull.questions_only && pull.only.empty();

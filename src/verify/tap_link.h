@@ -74,6 +74,9 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   const LapseHistory& lapses() const { return lapses_; }
   Nanos clock_error() const { return clock_error_; }  // Of the times that it has lately placed.
   Nanos last_heard() const { return last_heard_; }
+  std::optional<Nanos> wall_offset() const {
+    return wall_offset_;
+  }  // From the timeline to a tagger's wall clock.
 
  private:
   struct Asked {
@@ -113,6 +116,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   uint64_t boot_ = 0;
   TapClock clock_;
   Nanos clock_error_ = 0;
+  std::optional<Nanos> wall_offset_;
   LapseHistory lapses_;
   Nanos through_ = kLongAgo;
   Nanos last_heard_ = kLongAgo;

@@ -302,6 +302,18 @@ TEST(LostLogs, AStepOfTheVerifiersClockHidesNoStray) {
   EXPECT_EQ(counted, injected);
 }
 
+TEST(Freshness, AnIdleChainsStraysAreDatedByTheTaggersClock) {
+  Rig rig({.rate = 0});
+  rig.verifier().step_wall(-5 * kSecond);
+  rig.verifier().restart();
+  rig.run_traffic(5 * kSecond);
+  const Nanos injected = rig.tap(0).wall();
+  rig.inject(kCall, 1, 2);
+  expect_all_exact(rig.finish());
+  ASSERT_EQ(rig.verdicts().size(), 1);
+  EXPECT_LT(std::abs(rig.verdicts().front().last_time - injected), 10 * kMillisecond);
+}
+
 TEST(Freshness, AnIdleChainIsNotBehind) {
   Rig rig({.rate = 0});
   for (int second = 0; second < 60; ++second) {
