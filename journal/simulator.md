@@ -117,4 +117,5 @@ Seeds 500,001 to 520,000 had two failures. In both the verdicts were right.
 - **507741, packets with no verdict.** The audit names a flow whose first block was lost by its count and first time. A tagger that
   keeps a chain in order releases several connections in one microsecond, so it took another call. It now needs the last time too.
 - **515578, a missed injection.** The packet waited 3.6 s in a paused witness, and was counted in a stray of that later time. The
-  audit looked only 3 s from the injection. It now looks from then until a tap last passed the packet on, which is wider.
+  audit looked only 3 s from the injection. A stray that counts it may now be as late as a tap last passed the packet on. At first any finding could be, and in seed
+  606922 one injection then took the next one's finding.

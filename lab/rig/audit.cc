@@ -273,7 +273,7 @@ class Auditor {
     // time.
     const Nanos began =
         act.kind == Kind::kInject ? act.time : std::min(act.time, history_.packets[act.packet].departed);
-    return verdict.first_time - reach <= std::max(act.time, act.last_passed) &&
+    return verdict.first_time - reach <= act.time &&
            began - act.tagger_asleep <= audit_.left_chain[block] + reach;
   }
 
@@ -283,8 +283,11 @@ class Auditor {
     if ((act.logged_by == 0 && !act.delivered) || written_off(act.time)) return true;
     Block* counting = nullptr;
     for (size_t block = 0; block < blocks_.size(); ++block) {
-      if (!near(act, block)) continue;
       const Verdict& verdict = chain_.verdicts[block];
+      // A stray bears the time at which a tap passed it, which may have held it for long.
+      const bool held = verdict.flow == kStrayFlow && act.time <= verdict.first_time &&
+                        verdict.first_time <= act.last_passed;
+      if (!near(act, block) && !held) continue;
       if (verdict.outcome == Outcome::kUnverifiable && !verdict.intact) return true;
       if (counting == nullptr && blocks_[block].unnamed > 0) counting = &blocks_[block];
     }
