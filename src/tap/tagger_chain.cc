@@ -37,7 +37,8 @@ TaggedChain::TaggedChain(TaggerShared& shared, const pb::Chain& settings, LogId 
       shortest_round_(kShortestRound + log % kRoundSpread),
       bits_(settings.mac_bits() + 1),  // To plan for: between what a round's MAC and an own lane's need.
       own_lanes_(settings.own_lanes()),
-      noise_us_(shared.options.noise_us), noise_is_guess_(shared.options.noise_is_guess),
+      noise_us_(shared.options.noise_us),
+      noise_is_guess_(shared.options.noise_is_guess),
       flows_(shared, settings, log) {}
 
 void TaggedChain::release(Nanos now, std::vector<Ticket>& due) {
@@ -105,7 +106,9 @@ void TaggedChain::finish(Nanos now) {
   while (block_limit() != kForever) close_round(now - now % kMicrosecond, true);
 }
 
-timing::Planner TaggedChain::planner() const { return {max_delay_, shared_.options.tick, noise_us_, bits_, noise_is_guess_}; }
+timing::Planner TaggedChain::planner() const {
+  return {max_delay_, shared_.options.tick, noise_us_, bits_, noise_is_guess_};
+}
 
 void TaggedChain::begin_round(Nanos now, bool all_blocks) {
   rate_ = meter_.rate(std::max(now - std::min(round_first_, now), kShortestBurstRound));

@@ -62,7 +62,10 @@ class alignas(kCacheLine) TaggedChain {
   size_t tick(Nanos now);  // Does one step. Returns about how many flows it visited.
   void close_run();
   void finish(Nanos now);
-  void set_noise(uint32_t noise_us) { noise_us_ = noise_us; noise_is_guess_ = false; }
+  void set_noise(uint32_t noise_us) {
+    noise_us_ = noise_us;
+    noise_is_guess_ = false;
+  }
 
   bool prepare(Nanos now);
   bool steady(Nanos now) const;

@@ -117,7 +117,8 @@ Planner::Planner(Nanos max_delay, Nanos tick, uint32_t path_noise_us, int bits, 
       gentle_hold_(std::min(max_hold_, std::max(kGentleHold - tick, kGentleHold / 2))),
       noise_us_(std::max(kLeastNoiseUs,
                          std::hypot(std::min(path_noise_us, kMostNoiseUs), tick / 3.0 / kMicrosecond))),
-      bits_(bits), noise_is_guess_(noise_is_guess) {
+      bits_(bits),
+      noise_is_guess_(noise_is_guess) {
   const Nanos useful = std::min<Nanos>(max_hold_, kUsefulHold * noise_us_ * kMicrosecond);
   full_ = choose(useful);
   if (!noise_is_guess) gentle_ = choose(std::min(useful, gentle_hold_));

@@ -20,7 +20,8 @@ struct Rate {
 class Planner {
  public:
   // No hold is longer than `max_delay - tick`, where `tick` is how late the tagger may release a packet.
-  // Short holds fail on a path that is noisier than planned, so they are not chosen while the noise is a guess.
+  // Short holds fail on a path that is noisier than planned, so they are not chosen while the noise is a
+  // guess.
   Planner(Nanos max_delay, Nanos tick, uint32_t path_noise_us, int bits, bool noise_is_guess = false);
 
   Plan plan(const Rate& rate) const;

@@ -3,8 +3,8 @@
 #include <cstddef>
 #include <vector>
 
-// A verifier visits thousands of chains in turn, several times a second, so each one's state has left the cache
-// by its next visit. These ask for it a little ahead of its use. They change nothing but the speed.
+// A verifier visits thousands of chains in turn, several times a second, so each one's state has left the
+// cache by its next visit. These ask for it a little ahead of its use. They change nothing but the speed.
 namespace cw::verify {
 
 inline constexpr size_t kCacheLine = 64;
