@@ -73,7 +73,10 @@ The capture-file tests found that a run wholly lost, with no entry capture, left
   capture tests.
 - **An IPS's resets went uncounted** when no block was open, as they were kept in a counter that a replay forgot. They
   are now strays.
-- **Waits add up.** With 1% of packets tampered with on all hops, the median verdict takes 2 s. Not fixed.
+- **Waits add up.** With 1% of packets tampered with on all hops, the median verdict takes 2 s. At 12,000 packets/s with 0.1%, a chain's age was 1.0 s at
+  the median and 2.0 s at worst. Not fixed: an upper hop would need the evidence of every point below it to stop waiting.
+- **A quiet chain's verdict waited for a later packet** that the firewall had blocked, though that could not have confirmed its MAC. It no longer
+  does: at 2 packets/s with a tenth blocked, the p99 fell from 2.5 to 1.8 s.
 
 [simulator.md](simulator.md) and [fault-checks.md](fault-checks.md) have the many bugs in replays. Most came from one
 choice here: checkpoints that count packets, so that a replay which has lost one tap's log is out of step with the rest.

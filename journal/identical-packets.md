@@ -46,7 +46,8 @@ rest are a finding on the other copy.
 ## The audit
 
 It now accepts a drop's finding on an identical packet that left within 5 ms, if that finding is exact and nothing else befell that
-packet. The link delivers the same bytes either way. That is a looser check, and excused two of the first six misses.
+packet. The link delivers the same bytes either way. That is a looser check, and excused two of the first six misses. A review found that it also
+counted them as caught. They are now counted apart, as `drops_told_on_a_twin`: the last row's command then gave 32 wrong answers and 9 of these.
 
 ## Wrong guesses
 

@@ -43,6 +43,10 @@ that took a verifier from 16 to about 10 s of CPU for 16 s of that traffic.
 | A block's life: opening, closing, describing and freeing it | 40% under `connection` | Each DNS packet is a block, with a connection on the heap that is cold when it is read and freed. |
 | The rig's own ledger and event queue, which are charged to the verifier | about 12% on the mix | |
 
+Summing a run of plain traces without a branch took that step from 10% of the profile to 4%, which the runs cannot resolve. Passing a
+run up as a range was sketched and not built: a busy chain always leaves a few packets in each stream, so the buffers would still be
+copied, and the copies are only 8%.
+
 ## Idle chains
 
 `bench idle` runs real processes: five ledgers, a gateway, five taps and a verifier. In percent of a core, side by
