@@ -355,3 +355,23 @@ Two runs of `bench cluster --seconds 30 --servers 2` had no faults: seed 209 wit
 
 Not checked: faults at a fleet's full load; retention; a full disk; a stepped clock on a server; a destroyed server; that the
 replaced ledger caught up; the odds of 2^-32; and what the server that lost power had sent before, since its record went with it.
+
+### After the fix to strays' dates
+
+Made at `b524c7d`, again by a model that had written none of the code. Each run was made once.
+
+| Run | Blocks | Violations | Tamperings: done, misreported, excused |
+|---|---|---|---|
+| Twelve machines, with the same flags, seed and faults | 41,014 | 0 | 3,115, 0, 1 |
+| Seed 207 as above, with the verifiers' wall clocks 5 s slow | 791 | 0 | 184, 0, 8 |
+| `faults --seed 301 --seconds 170`: 59 faults, slowest recovery 3.4 s | 6,335 | 0 | 1,021, 1, 23 |
+| `faults --seed 302 --seconds 150 --overlap`: 189 faults, slowest recovery 6.2 s | 8,684 | 0 | 900, 4, 134 |
+
+The new machines' clocks were not compared, so seed 207 is the direct test of the fix. Their timely coverage was 92.1%, and the slowest verdict
+took 6.6 s. One server had 81%, and added **4.8 ms** at p99; the lab itself ran 4.6 ms late there. The five misreports were
+modifications told as drops. In seed 302 a warning about a ledger's corrupted store came on stdout, before the JSON.
+
+**The simulator's audit is looser than at `6809cc1` for an injection that a tap held.** With made-up histories and a hold of 10 s, it
+still fails with no verdict, with only a doubted block of another flow, with a stray after the release, and with one count for two
+injections. But any stray dated within the hold can excuse it, whatever its hop, and one `unverifiable` stray of 0 packets excused three.
+That was already so within 3 s. `faults` and `fleet` do not use this audit.
