@@ -118,7 +118,7 @@ Seeds 500,001 to 520,000 had two failures. In both the verdicts were right.
   keeps a chain in order releases several connections in one microsecond, so it took another call. It now needs the last time too.
 - **515578, a missed injection.** The packet waited 3.6 s in a paused witness, and was counted in a stray of that later time. The
   audit looked only 3 s from the injection. A stray that counts it may now be as late as a tap last passed the packet on. At first any finding could be, and in seed
-  606922 one injection then took the next one's finding.
+  606922 one injection then took the next one's finding. A review found that a stray of no packets could still excuse several, so it must now count each.
 
 Seeds 600,001 to 620,000 had that one and one other, which is **open**. In 613413 a chain's settings changed during a power cut of 12 s,
 and its strays read `tap_blind` at the tagger for 10 s after the power returned, longer than the check allows. No verdict was wrong. The

@@ -284,11 +284,12 @@ class Auditor {
     Block* counting = nullptr;
     for (size_t block = 0; block < blocks_.size(); ++block) {
       const Verdict& verdict = chain_.verdicts[block];
-      // A stray bears the time at which a tap passed it, which may have held it for long.
+      // A stray bears the time at which a tap passed it, which may have held it for long. It must then count
+      // it.
       const bool held = verdict.flow == kStrayFlow && act.time <= verdict.first_time &&
                         verdict.first_time <= act.last_passed;
       if (!near(act, block) && !held) continue;
-      if (verdict.outcome == Outcome::kUnverifiable && !verdict.intact) return true;
+      if (near(act, block) && verdict.outcome == Outcome::kUnverifiable && !verdict.intact) return true;
       if (counting == nullptr && blocks_[block].unnamed > 0) counting = &blocks_[block];
     }
     if (counting != nullptr) --counting->unnamed;
