@@ -374,4 +374,4 @@ modifications told as drops. In seed 302 a warning about a ledger's corrupted st
 **The simulator's audit is looser than at `6809cc1` for an injection that a tap held.** With made-up histories and a hold of 10 s, it
 still fails with no verdict, with only a doubted block of another flow, with a stray after the release, and with one count for two
 injections. But any stray dated within the hold can excuse it, whatever its hop, and one `unverifiable` stray of 0 packets excused three.
-That was already so within 3 s. `faults` and `fleet` do not use this audit.
+That was already so within 3 s. Beyond 3 s a stray must now count each one, and seeds 700,001 to 720,000 all pass so. `faults` and `fleet` do not use this audit.
