@@ -288,8 +288,9 @@ class Auditor {
       // it.
       const bool held = verdict.flow == kStrayFlow && act.time <= verdict.first_time &&
                         verdict.first_time <= act.last_passed;
-      if (!near(act, block) && !held) continue;
-      if (near(act, block) && verdict.outcome == Outcome::kUnverifiable && !verdict.intact) return true;
+      const bool nearby = near(act, block);
+      if (!nearby && !held) continue;
+      if (nearby && verdict.outcome == Outcome::kUnverifiable && !verdict.intact) return true;
       if (counting == nullptr && blocks_[block].unnamed > 0) counting = &blocks_[block];
     }
     if (counting != nullptr) --counting->unnamed;

@@ -314,18 +314,21 @@ TEST_F(Commands, NodeInUseIsNotRemovedOrGivenAnotherRole) {
   EXPECT_THAT(run(command).error(), HasSubstr("has the role tagger"));
 }
 
+void save_and_load(ClusterState& state, raft::MemoryStore& store, ClusterState& loaded) {
+  raft::Batch changes;
+  state.flush(changes);
+  ASSERT_TRUE(store.write(changes));
+  ASSERT_TRUE(loaded.load(store));
+}
+
 TEST_F(Commands, StateSurvivesSavingAndLoading) {
   Command rotate;
   rotate.mutable_rotate_key()->set_name("web");
   rotate = stamped(rotate);
   execute(state_, rotate);
-  raft::Batch changes;
-  state_.flush(changes);
   raft::MemoryStore store;
-  ASSERT_TRUE(store.write(changes));
-
   ClusterState loaded;
-  ASSERT_TRUE(loaded.load(store));
+  ASSERT_NO_FATAL_FAILURE(save_and_load(state_, store, loaded));
   execute(loaded, rotate);
   for (const auto& [name, record] : state_.nodes()) {
     EXPECT_EQ(news_for(loaded, record.spec(), 0).DebugString(),
@@ -354,12 +357,9 @@ TEST_F(Commands, ATapsStartIsSavedButTakesNoRevision) {
   EXPECT_TRUE(remembered_after_start(9));
   EXPECT_EQ(state_.revision(), revision);
 
-  raft::Batch changes;
-  state_.flush(changes);
   raft::MemoryStore store;
-  ASSERT_TRUE(store.write(changes));
   ClusterState loaded;
-  ASSERT_TRUE(loaded.load(store));
+  ASSERT_NO_FATAL_FAILURE(save_and_load(state_, store, loaded));
   EXPECT_EQ(loaded.node("t")->DebugString(), state_.node("t")->DebugString());
 }
 
