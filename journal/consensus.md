@@ -16,7 +16,9 @@ one of them (not our own runs). So the core is ours, and those four are the firs
 
 The starting design's rule was untested: a restarted replica asks enough others to meet every majority (three of the
 other four), adopts the highest term and the best log, and then counts again. We modelled it and its rivals in spin
-before writing the core (`lab/models/check.sh REPLICAS TERMS ENTRIES RESTARTS [RULE]`; all still run).
+before writing the core (`lab/models/check.sh REPLICAS CANDIDATES TERMS ENTRIES RESTARTS [RULE]`; all still run).
+The sizes in this table leave out CANDIDATES, which was every replica. Its winner had a hole, which [a roll call](#answers-from-different-times)
+has closed since.
 
 | Rule | Size | Result |
 |---|---|---|
@@ -58,6 +60,76 @@ a group that now rides them out. `ALL_BUT_ONE` above is the rule without either,
 
 The model's sizes are small, and it leaves out changes of members, snapshots, reads and unsynced writes. The one real
 bug was in the part that it leaves out.
+
+## Answers from different times
+
+An outside check lost an acknowledged write with one disk damaged at a time. Leader A is cut off, and C, D and E elect C,
+which commits Y. D returns with an old disk, acknowledges A's entry X, and recovers under C. Then E does, and then C. A now has
+five answers of five, and commits X in Y's place.
+
+Our argument had been "everyone includes a good disk from every past majority". That is true of one moment, and a tally is not
+one moment. We had bounded the five-replica model at two restarts, and this needs three; three replicas cannot show it, because
+there nobody recovers without the sleeper. We wrote the schedule as a test, and looked for the same flaw in each other decision.
+
+| Decision | With the old rule |
+|---|---|
+| Commit | Two entries at one index |
+| Read index | A deposed leader's round is confirmed |
+| Change of members | The deposed leader commits its own list |
+| Election | A candidate that lacks a committed entry collects five votes, one damaged disk at a time, and leads |
+| Snapshot | Decides nothing itself. It carries only what its sender has committed, so it spreads a wrong commit and makes none. |
+
+| Cure | Verdict |
+|---|---|
+| Let answers expire after some ticks | No. A paused leader counts no ticks, and safety would rest on timing. |
+| Drop "everyone" | No. Every power cut would need an operator. |
+| Count "everyone" only for a leader that everyone elected, with the same boots | Safe, but needs the roll for votes anyway, and two quick restarts of three would force an election. |
+| **A roll call:** hear each recovering boot, then have all of them answer something made later | Chosen. |
+
+Only the last was built. It adds no message. A candidate already polls before it stands,
+so a vote counts toward "everyone" only from the boot that answered the poll. A leader already makes a barrier for each new boot, so
+a recovering member counts only once it holds the latest barrier of all.
+
+### Why the rule is safe
+
+A disk is damaged from when it loses something until its replica is admitted, and it loses things only between boots. Call an answer
+*sound* if its giver's disk was not damaged.
+
+**Every quorum holds a majority of sound answers.** An admitted boot is undamaged, which covers the first kind. In the second, each
+recovering boot was heard before the roll call and answered after it, so it was running then. At most a minority was damaged at that
+moment, and the other boots stay undamaged for as long as they run.
+
+**Majorities of sound answers never conflict.** Two decisions conflict if they elect two leaders in one term, or if one commits an
+entry *e* in term T and the other elects a leader of a term U > T that lacks *e*. Suppose that some do, and take the pair whose times
+have the least sum. One voter gave a sound answer to both. If it lost nothing in between, Raft's own argument rules the pair out.
+Otherwise it was admitted in between; take its last admission, by a barrier *b* of term V. That barrier was made after the first
+answer, and committed before the second.
+
+- *The first answer was a vote in U.* If V >= U, the voter has no vote left in U and refuses term T, so there is no second answer. If
+  V < U, the candidate's log was fixed before *b* was made, so its election conflicts with the commit of *b*: an earlier pair.
+- *The first answer acknowledged e.* The second is a vote in U, so V < U. If V < T, the leader of T was elected before *b* was made:
+  an earlier pair. If V >= T, the leader of V holds *e* before *b*, or is again part of an earlier pair. So the voter holds *e* again,
+  and Raft's argument applies.
+
+A read's round is the first case, with an answer to the round in place of the acknowledgement. During a change of members each list
+has its own quorum, so the argument holds list by list, as long as the bound on damaged disks does for each list that some replica
+still decides by. [A removed disk that is reused](#a-removed-disk-that-is-reused) is about that condition.
+
+### What checks it
+
+The model now has the roll, both halves of the old rule as planted rules, and a limit on who may stand, which brings a third restart
+within reach.
+
+| Rule | Replicas, candidates, terms, entries, restarts | Result |
+|---|---|---|
+| Acknowledgements add up over time (`ACKS_ADD_UP`) | 5 2 2 1 3 | loses a write, after 3,682,008 states |
+| Votes add up over time (`VOTES_ADD_UP`) | 5 2 2 2 5 | loses a write, 11,101,380 |
+| **With the roll call** | 5 2 2 1 3 | holds in 16,190,939 |
+
+With no bound on restarts (5 2 2 1 0) the search did not end in 400 s.
+
+In the simulator one seed in four now has tours: a sleeping leader wakes for a moment beside each rolled-back disk in turn. With the
+old rule 14 of the suite's 400 seeds fail, and none with the new. The storm does not line up the election's variant; a script does.
 
 ## Bugs that the checks found
 

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Checks restart_rule.pml with spin, and prints "holds" or "violated" with the number of states.
-#   check.sh REPLICAS TERMS ENTRIES RESTARTS [PLANTED_RULE]
+#   check.sh REPLICAS CANDIDATES TERMS ENTRIES RESTARTS [PLANTED_RULE]
 set -euo pipefail
 
 model=$(realpath "$(dirname "$0")/restart_rule.pml")
@@ -8,7 +8,7 @@ folder=$(mktemp -d)
 trap 'rm -rf "$folder"' EXIT
 cd "$folder"
 
-spin -DN="$1" -DTERMS="$2" -DENTRIES="$3" -DRESTARTS="$4" ${5:+-D"$5"} -a "$model"
+spin -DN="$1" -DCANDIDATES="$2" -DTERMS="$3" -DENTRIES="$4" -DRESTARTS="$5" ${6:+-D"$6"} -a "$model"
 cc -O1 -w -DSAFETY -DNOREDUCE -DCOLLAPSE -DMEMLIM=16000 -o pan pan.c
 ./pan -n -m100000 -w24 > report
 

@@ -2,8 +2,10 @@
  * The restart rule of docs/replication.md, for the spin model checker. Run it with check.sh.
  *
  * A replica that restarts is recovering, and its disk may have lost any part of its log and term. A quorum
- * is a majority of replicas that are not recovering, or else every replica. A leader that meets a new boot
- * waits for one more entry (the barrier) to be committed and to reach that replica, and then admits it.
+ * is a majority of replicas that are not recovering, or else every replica, if the recovering ones among them
+ * were all running at one moment: when the candidate stood, or when the leader made its last entry. A leader
+ * that meets a new boot waits for one more entry (the barrier) to be committed and to reach that replica, and
+ * then admits it.
  *
  * Checked: no two leaders ever commit different entries at one index.
  *
@@ -18,7 +20,11 @@
  *   NO_BARRIER    it is admitted as soon as it has the leader's whole log
  *   ALL_BUT_ONE   recovering replicas need not be unanimous
  *   ASK_PEERS     it recovers by copying the best term and log from enough others to meet every majority
+ *   ACKS_ADD_UP   "every replica" may have acknowledged at any times
+ *   VOTES_ADD_UP  "every replica" may have voted at any times
  * POWER_CUT asserts that nothing is committed after every replica was recovering at once. It must fail too.
+ *
+ * Only the first CANDIDATES replicas stand for election. RESTARTS may be 0, for any number of them.
  */
 
 #define MAJORITY (N / 2 + 1)
@@ -29,10 +35,12 @@
 #define EACH(i) for (i : 0 .. N - 1)
 
 #ifdef ALL_BUT_ONE
-#define QUORUM(all, trusted) (COUNT(trusted) >= MAJORITY || COUNT(all) >= N - 1)
+#define QUORUM(all, trusted, together) (COUNT(trusted) >= MAJORITY || (COUNT(all) >= N - 1 && (together)))
 #else
-#define QUORUM(all, trusted) (COUNT(trusted) >= MAJORITY || (all) == EVERYONE)
+#define QUORUM(all, trusted, together) (COUNT(trusted) >= MAJORITY || ((all) == EVERYONE && (together)))
 #endif
+
+#define MAY_RESTART (RESTARTS == 0 || restarts < RESTARTS)
 
 /* An entry names its term and its author, so that two leaders of one term write different entries. */
 #define ENTRY(term, author) ((term) * 8 + (author))
@@ -49,7 +57,9 @@ typedef Replica {
   byte role; bit voted;
   byte heard;       /* who voted for it, or follows it */
   byte trusted;     /* those of them that were not recovering when they answered */
-  byte rebooted;    /* those of them that have restarted since: it cannot see this until they answer again */
+  byte rebooted;    /* those of them that have restarted since: it cannot see this until they answer again.
+                       For a candidate, all that have restarted since it stood. */
+  bit latecomer;    /* a recovering boot that it counts may have begun after it stood, or made its last entry */
   byte match[N]; byte barrier[N]; byte commit
 };
 
@@ -64,6 +74,7 @@ hidden byte k, m, holders, best;
 
 inline stand_down(i) {
   r[i].role = FOLLOWER; r[i].heard = 0; r[i].trusted = 0; r[i].rebooted = 0; r[i].commit = 0;
+  r[i].latecomer = 0;
   EACH(k) { r[i].match[k] = 0; r[i].barrier[k] = 0 }
 }
 
@@ -92,7 +103,11 @@ inline copy_log(to, from) {
 /* The leader `i` hears from `j`, which has its whole log. */
 inline acknowledge(i, j) {
   if
-  :: HAS(recovering, j) && (!HAS(r[i].heard, j) || HAS(r[i].rebooted, j)) -> r[i].barrier[j] = r[i].length + 1
+  :: HAS(recovering, j) && (!HAS(r[i].heard, j) || HAS(r[i].rebooted, j)) ->
+    r[i].barrier[j] = r[i].length + 1;
+#ifndef ACKS_ADD_UP
+    r[i].latecomer = 1
+#endif
   :: else
   fi;
   r[i].rebooted = r[i].rebooted & ~BIT(j);
@@ -103,11 +118,21 @@ inline acknowledge(i, j) {
 #endif
 }
 
+inline vote(i, j) {
+  learn_term(j, r[i].term);
+  r[j].voted = 1;
+  r[i].latecomer = r[i].latecomer || HAS(r[i].rebooted & recovering, j);
+  tally(i, j)
+}
+
 inline restart(i) {
-  restarts++;
+  restarts = (RESTARTS == 0 -> 0 : restarts + 1);
   stand_down(i);
   r[i].voted = 1;  /* it may have voted in this term */
   EACH(k) { r[k].rebooted = r[k].rebooted | (r[k].heard & (r[k].role == LEADER -> BIT(i) : 0)) };
+#ifndef VOTES_ADD_UP
+  EACH(k) { r[k].rebooted = r[k].rebooted | (r[k].role == CANDIDATE -> BIT(i) : 0) };
+#endif
 #ifndef PLAIN_RAFT
   recovering = recovering | BIT(i);
 #endif
@@ -126,23 +151,23 @@ inline find_holders(i) {
 
 /* What replica `i` can do alone. */
 #define ALONE(i) \
-  :: d_step { r[i].role != LEADER && r[i].term < TERMS -> \
+  :: d_step { i < CANDIDATES && r[i].role != LEADER && r[i].term < TERMS -> \
        r[i].term++; stand_down(i); r[i].role = CANDIDATE; r[i].voted = 1; tally(i, i) } \
-  :: d_step { r[i].role == CANDIDATE && QUORUM(r[i].heard, r[i].trusted) -> \
+  :: d_step { r[i].role == CANDIDATE && QUORUM(r[i].heard, r[i].trusted, !r[i].latecomer) -> \
        stand_down(i); r[i].role = LEADER; acknowledge(i, i) } \
   :: d_step { r[i].role == LEADER && r[i].length < ENTRIES -> \
-       r[i].log[r[i].length] = ENTRY(r[i].term, i); r[i].length++; acknowledge(i, i) } \
+       r[i].log[r[i].length] = ENTRY(r[i].term, i); r[i].length++; r[i].latecomer = 0; acknowledge(i, i) } \
   :: d_step { r[i].role == LEADER && r[i].length > r[i].commit && LAST_TERM(i) == r[i].term -> commit_log(i) } \
-  :: d_step { restarts < RESTARTS -> restart(i) } \
-  :: d_step { restarts < RESTARTS && COUNT(damaged | BIT(i)) < MAJORITY -> roll_back(i, 0) } \
-  :: d_step { restarts < RESTARTS && COUNT(damaged | BIT(i)) < MAJORITY && r[i].length > 1 -> \
+  :: d_step { MAY_RESTART -> restart(i) } \
+  :: d_step { MAY_RESTART && COUNT(damaged | BIT(i)) < MAJORITY -> roll_back(i, 0) } \
+  :: d_step { MAY_RESTART && COUNT(damaged | BIT(i)) < MAJORITY && r[i].length > 1 -> \
        roll_back(i, r[i].length - 1) } \
   ASK(i)
 
 inline commit_log(i) {
   find_holders(i);
   if
-  :: QUORUM(holders, holders & r[i].trusted) ->
+  :: QUORUM(holders, holders & r[i].trusted, !r[i].latecomer) ->
     r[i].commit = r[i].length;
     assert(!power_cut);
     for (k : 0 .. r[i].length - 1) {
@@ -198,8 +223,7 @@ inline replicate(i, j) {
 /* What replica `i` can do to replica `j`. */
 #define BETWEEN(i, j) \
   :: d_step { i != j && r[i].role == CANDIDATE && UP_TO_DATE(i, j) && \
-              (r[j].term < r[i].term || (r[j].term == r[i].term && !r[j].voted)) -> \
-       learn_term(j, r[i].term); r[j].voted = 1; tally(i, j) } \
+              (r[j].term < r[i].term || (r[j].term == r[i].term && !r[j].voted)) -> vote(i, j) } \
   :: d_step { i != j && r[i].role == LEADER && r[j].term <= r[i].term -> replicate(i, j) } \
   :: d_step { r[i].role == LEADER && HAS(recovering & r[i].heard & ~r[i].rebooted, j) && \
               r[i].barrier[j] > 0 && BARRIER_PASSED(i, j) -> admit(j); r[i].barrier[j] = 0 }

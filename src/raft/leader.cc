@@ -11,7 +11,7 @@ Leader::Leader(Core& core) : core_(core) {
 
 void Leader::tick(bool heartbeat) {
   for (auto& [address, peer] : peers_) peer.tick(heartbeat);
-  if (quorum(1, [](const Peer& peer) { return !peer.silent(); }) == 0) must_resign_ = true;
+  if (!quorum_in_reach()) must_resign_ = true;
   if (hand_over_ticks_ == 0) return;
   if (--hand_over_ticks_ == 0) {
     successor_.clear();
@@ -99,12 +99,26 @@ void Leader::match_peers_to_members() {
   }
 }
 
+// The roll call is the making of the latest barrier: a boot that was heard before it, and holds it, was
+// running then. Holding it also restates whatever that boot had answered earlier in this term.
 uint64_t Leader::quorum(uint64_t own, const std::function<uint64_t(const Peer&)>& value_of) const {
   return quorum_value(core_.log.members(), [&](const Address& address) {
-    if (address == core_.self) return Claim{own, core_.recovering};
+    if (address == core_.self) return Claim{.value = own, .recovering = core_.recovering, .on_roll = true};
     const Peer& peer = peers_.at(address);
-    return Claim{value_of(peer), peer.recovering()};
+    return Claim{.value = value_of(peer),
+                 .recovering = peer.recovering(),
+                 .on_roll = peer.has_barrier() && peer.durable() >= latest_barrier_};
   });
+}
+
+// This decides nothing, so it counts a member that is still copying the log.
+bool Leader::quorum_in_reach() const {
+  return quorum_value(core_.log.members(), [&](const Address& address) {
+           const bool own = address == core_.self;
+           return Claim{.value = own || !peers_.at(address).silent(),
+                        .recovering = own ? core_.recovering : peers_.at(address).recovering(),
+                        .on_roll = true};
+         }) > 0;
 }
 
 void Leader::advance_commit() {
@@ -122,7 +136,7 @@ void Leader::admit() {
   Index barrier = 0;
   for (auto& [address, peer] : peers_) {
     if (!peer.needs_barrier()) continue;
-    if (barrier == 0) barrier = append({});
+    if (barrier == 0) barrier = latest_barrier_ = append({});
     peer.set_barrier(barrier);
   }
 }

@@ -40,6 +40,7 @@ class Leader {
   Index append(pb::Entry entry);
   void match_peers_to_members();
   uint64_t quorum(uint64_t own, const std::function<uint64_t(const Peer&)>& value_of) const;
+  bool quorum_in_reach() const;
   void advance_commit();
   void admit();
   void advance_members();
@@ -51,6 +52,7 @@ class Leader {
   uint64_t serial_ = 0;
   std::map<Address, Peer> peers_;
   Index first_index_ = 0;
+  Index latest_barrier_ = 0;
   bool must_resign_ = false;
 
   uint64_t round_ = 0;

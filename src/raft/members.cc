@@ -20,7 +20,7 @@ uint64_t quorum_of_list(const List& voters, const std::function<Claim(const Addr
   for (const Address& voter : voters) {
     const Claim claim = claim_of(voter);
     trusted.push_back(claim.recovering ? 0 : claim.value);
-    unanimous = std::min(unanimous, claim.value);
+    unanimous = std::min(unanimous, claim.recovering && !claim.on_roll ? 0 : claim.value);
     blank += claim.blank;
   }
   // More disks are lost than the rule allows for, or the list is so old that its members have left.

@@ -13,13 +13,17 @@ struct Claim {
   uint64_t value = 0;
   bool recovering = true;
   bool blank = false;
+  // The boot that answered was running at the roll call: one moment, the same for all claims of a decision,
+  // after which it answered.
+  bool on_roll = false;
 };
 
 // The highest value that a quorum has reached. Every decision of a group goes through here.
 //
-// A quorum is a majority of the voters that are not recovering, or else all the voters. Any majority of the
-// past shares a member with the first kind that has forgotten nothing, and it does with the second kind too
-// while only a minority of disks is damaged. During a change of members, both lists must have a quorum.
+// A quorum is a majority of the voters that are not recovering, or else all the voters, with every recovering
+// one on the roll. Either way it holds a majority of answers from undamaged disks: only a minority was
+// damaged at the roll call, and a disk is damaged only between boots. Without a roll, each answer could come
+// from a disk that was damaged in its turn. During a change of members, both lists must have a quorum.
 uint64_t quorum_value(const pb::Members& members, const std::function<Claim(const Address&)>& claim_of);
 
 bool is_voter(const pb::Members& members, const Address& address);

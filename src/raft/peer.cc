@@ -117,7 +117,7 @@ void Peer::send_chunk() {
 }
 
 bool Peer::admissible() const {
-  return known_.recovering && known_.barrier != 0 && std::min(core_.commit, known_.durable) >= known_.barrier;
+  return known_.recovering && has_barrier() && std::min(core_.commit, known_.durable) >= known_.barrier;
 }
 
 bool Peer::caught_up() const {

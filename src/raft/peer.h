@@ -29,7 +29,8 @@ class Peer {
   MemberStatus status() const;
 
   // The entry that must be committed, and on this member's disk, before it may count. See Leader::admit.
-  bool needs_barrier() const { return known_.boot != 0 && known_.recovering && known_.barrier == 0; }
+  bool needs_barrier() const { return known_.boot != 0 && known_.recovering && !has_barrier(); }
+  bool has_barrier() const { return known_.barrier != 0; }
   void set_barrier(Index index) { known_.barrier = index; }
 
   // The log may be trimmed up to here without costing this member a snapshot, or it is too far behind to

@@ -88,6 +88,7 @@ void Replica::campaign() {
   may_vote_ = false;
   loyal_ticks_ = kLoyaltyTicks;
   wait_ticks(kElectionTicks);
+  roll_ = std::exchange(polled_, {});
   votes_ = ask_for_votes(false);
 }
 
@@ -167,7 +168,7 @@ Replica::Tally Replica::ask_for_votes(bool poll) {
     request.set_last_index(core_.log.last());
     request.set_last_term(core_.log.term_at(core_.log.last()));
   }
-  return {{core_.self, Claim{1, core_.recovering}}};
+  return {{core_.self, Claim{.value = 1, .recovering = core_.recovering, .on_roll = true}}};
 }
 
 void Replica::on_vote_request(const Address& from, const pb::Message& message) {
@@ -194,9 +195,15 @@ void Replica::on_vote_request(const Address& from, const pb::Message& message) {
 }
 
 void Replica::on_vote(const Address& from, const pb::Message& message) {
-  std::optional<Tally>& tally = message.vote().poll() ? poll_ : votes_;
+  const bool poll = message.vote().poll();
+  std::optional<Tally>& tally = poll ? poll_ : votes_;
   if (!tally || message.vote().candidate_boot() != core_.boot) return;
-  (*tally)[from] = Claim{1, message.recovering(), message.vote().blank()};
+  if (poll) polled_[from] = message.boot();
+  const auto called = roll_.find(from);
+  (*tally)[from] = Claim{.value = 1,
+                         .recovering = message.recovering(),
+                         .blank = message.vote().blank(),
+                         .on_roll = poll || (called != roll_.end() && called->second == message.boot())};
 }
 
 bool Replica::has_quorum(const std::optional<Tally>& tally) const {

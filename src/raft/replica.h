@@ -33,7 +33,7 @@ class Replica {
   void sync_started();
   void sync_finished();
 
-  // Stands for election now, without a poll.
+  // Stands for election now, without a poll. It may then need a majority that is not recovering.
   void campaign();
 
   Core& core() { return core_; }
@@ -44,6 +44,7 @@ class Replica {
 
  private:
   using Tally = std::map<Address, Claim>;
+  using Boots = std::map<Address, uint64_t>;
 
   void enter_term(Term term);
   Follower* follow(const Address& leader);
@@ -70,6 +71,10 @@ class Replica {
   // A candidate that polls again goes on counting its votes, which a slow disk can make very late.
   std::optional<Tally> poll_;
   std::optional<Tally> votes_;
+  // A candidate's roll call is the moment when it stands: a boot that answered a poll before then, and votes,
+  // was running then.
+  Boots polled_;
+  Boots roll_;
 };
 
 }  // namespace cw::raft

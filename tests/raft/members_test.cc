@@ -18,12 +18,12 @@ pb::Members make_members(std::string_view voters, std::string_view outgoing = ""
 }
 
 bool has_quorum(const pb::Members& members, std::string_view trusted, std::string_view recovering,
-                std::string_view blank = "") {
+                std::string_view blank = "", std::string_view off_roll = "") {
   return quorum_value(members, [&](const Address& address) {
            const auto in = [&](std::string_view list) {
              return list.find(address) != std::string_view::npos;
            };
-           return Claim{in(trusted) || in(recovering) || in(blank), !in(trusted), in(blank)};
+           return Claim{in(trusted) || in(recovering) || in(blank), !in(trusted), in(blank), !in(off_roll)};
          }) > 0;
 }
 
@@ -37,6 +37,11 @@ TEST(Quorum, OrElseEveryVoter) {
   EXPECT_TRUE(has_quorum(make_members("abcde"), "", "abcde"));
   EXPECT_TRUE(has_quorum(make_members("a"), "", "a"));
   EXPECT_FALSE(has_quorum(make_members("abcde"), "", "abcd"));
+}
+
+TEST(Quorum, OfEveryVoterNeedsTheRecoveringOnesOnTheRoll) {
+  EXPECT_FALSE(has_quorum(make_members("abcde"), "ab", "cde", "", "e"));
+  EXPECT_TRUE(has_quorum(make_members("abcde"), "ab", "cde", "", "ab"));
 }
 
 TEST(Quorum, HasAtMostAMinorityOfBlankVoters) {

@@ -9,8 +9,9 @@ namespace {
 
 using testing::StartsWith;
 
-const std::string kThreeReplicas = "3 2 2 3";
-const std::string kFiveReplicas = "5 2 1 1";
+const std::string kThreeReplicas = "3 3 2 2 3";
+const std::string kFiveReplicas = "5 5 2 1 1";
+const std::string kFiveWithThreeRestarts = "5 2 2 1 3";
 
 std::string check(const std::string& size, const std::string& planted = "") {
   const std::string command = "'" CW_SOURCE_DIR "/lab/models/check.sh' " + size + " " + planted + " 2>&1";
@@ -38,6 +39,14 @@ TEST(RestartModel, FailsWithEachWeakerRule) {
 
 TEST(RestartModel, FailsIfAReplicaRecoversByAskingItsPeers) {
   EXPECT_THAT(check(kFiveReplicas, "ASK_PEERS"), StartsWith("violated"));
+}
+
+TEST(RestartModel, HoldsWhenDisksAreDamagedInTurn) {
+  EXPECT_THAT(check(kFiveWithThreeRestarts), StartsWith("holds"));
+}
+
+TEST(RestartModel, FailsIfAcknowledgementsFromDifferentTimesAddUp) {
+  EXPECT_THAT(check(kFiveWithThreeRestarts, "ACKS_ADD_UP"), StartsWith("violated"));
 }
 
 }  // namespace

@@ -181,6 +181,112 @@ TEST(Schedule, TwoOldDisksOfFiveAndAPowerCutLoseNothing) {
   }
 }
 
+// A leads, and sleeps while C is elected and commits Y. Then one disk at a time is damaged, answers A, and
+// recovers under C.
+class OneDiskAtATime : public testing::TestWithParam<bool> {
+ protected:
+  OneDiskAtATime() {
+    for (const int i : {kA, kB, kC, kD, kE}) old_disks_.push_back(script_.disk(i).image());
+  }
+
+  void damage(int i) {
+    for (const int other : {kA, kB, kC, kD, kE}) ASSERT_FALSE(script_.core(other).recovering);
+    script_.restart_from(i, GetParam() && i != kA ? blank_disk() : old_disks_[i]);
+  }
+
+  // Long enough for the leader to ask an idle member to answer.
+  void meet(const std::set<int>& side) {
+    for (int beat = 0; beat <= kQuietTicks; ++beat) script_.talk(side);
+  }
+
+  Script script_{5};
+  std::vector<sim::Disk::Image> old_disks_;
+};
+
+TEST_P(OneDiskAtATime, AcknowledgementsFromDifferentTimesCommitNothingAndConfirmNoRead) {
+  script_.elect(kC, {kC, kD, kE});
+  script_.propose(kC, "Y");
+  script_.talk({kC, kD, kE});
+  ASSERT_TRUE(script_.committed("Y"));
+  script_.propose(kA, "X");
+  const uint64_t round = script_[kA].leader()->request_round();
+  script_.talk({kA, kB});
+
+  for (const int i : {kD, kE}) {
+    damage(i);
+    script_.talk({kA, i});
+    meet({kB, kC, kD, kE});
+  }
+  damage(kC);
+  script_.talk({kA, kC});
+  ASSERT_TRUE(script_.leads(kA));
+  EXPECT_FALSE(script_.committed("X"));
+  EXPECT_LT(script_[kA].leader()->confirmed_round(), round);
+
+  script_.wait({kA, kB, kC, kD, kE});
+  for (const int i : {kA, kB, kC, kD, kE}) EXPECT_FALSE(script_.core(i).recovering);
+  EXPECT_FALSE(script_.committed("X"));
+}
+
+TEST_P(OneDiskAtATime, AcknowledgementsFromDifferentTimesChangeNoMembers) {
+  script_.elect(kC, {kC, kD, kE});
+  script_.talk({kC, kD, kE});
+  script_[kA].leader()->change_members({"0", "1"});
+  script_.talk({kA, kB});
+  for (const int i : {kD, kE}) {
+    damage(i);
+    script_.talk({kA, i});
+    meet({kB, kC, kD, kE});
+  }
+  damage(kC);
+  script_.talk({kA, kC});
+  EXPECT_LT(script_.core(kA).commit, script_.core(kA).log.members_index());
+  EXPECT_EQ(script_[kA].status().voters.size(), 5);
+}
+
+TEST_P(OneDiskAtATime, VotesFromDifferentTimesElectNoOne) {
+  script_.propose(kA, "X");
+  script_.talk({kA, kB, kC, kD});
+  ASSERT_TRUE(script_.committed("X"));
+  script_[kE].campaign();
+  const Script::Letters requests = script_.step(kE);
+
+  for (const int i : {kB, kC, kD}) {
+    damage(i);
+    script_.deliver_to(i, requests);
+    script_.deliver_to(kE, script_.step(i));
+    script_.restart_from(i, old_disks_[i]);
+    meet({kA, kB, kC, kD});
+  }
+  damage(kA);
+  script_.deliver_to(kA, requests);
+  script_.deliver_to(kE, script_.step(kA));
+  script_.step(kE);
+  EXPECT_FALSE(script_.leads(kE));
+}
+
+// The poll finds every voter, but one has restarted by the time that it votes.
+TEST(Schedule, VotesOfOtherBootsThanWerePolledDoNotMakeEveryone) {
+  Script script(3);
+  for (const int i : {kA, kB, kC}) script.restart(i);
+  script.step(kA);
+  script.poll(kA);
+  const auto requests = script.talk({kA, kB, kC}, [](const Letter& letter) {
+    return !letter.message.has_vote_request() || letter.message.vote_request().poll();
+  });
+  ASSERT_EQ(requests.size(), 2);
+  script.restart(kC);
+  for (const Letter& request : requests) script.deliver(request);
+  script.talk({kA, kB, kC});
+  EXPECT_FALSE(script.leads(kA));
+
+  script.wait({kA, kB, kC});
+  for (const int i : {kA, kB, kC}) EXPECT_FALSE(script.core(i).recovering);
+}
+
+INSTANTIATE_TEST_SUITE_P(Schedule, OneDiskAtATime, testing::Bool(),
+                         [](const auto& blank) { return blank.param ? "Empty" : "Old"; });
+
 TEST(Schedule, AMajorityOfBlankDisksElectsNoOne) {
   Script script(3);
   script.restart(kA);

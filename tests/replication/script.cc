@@ -19,8 +19,9 @@ Script::Script(int size, Limits limits) : limits_(limits), replicas_(size) {
     disks_.push_back(std::make_unique<sim::Disk>(i));
     EXPECT_TRUE(seed_group(disk(i), 0, founders));
     restart(i);
+    step(i);
   }
-  replicas_[0]->campaign();
+  poll(kA);
   talk(everyone);
   for (const int i : everyone) EXPECT_FALSE(core(i).recovering);
 }
@@ -107,6 +108,13 @@ void Script::wait(const std::set<int>& side) {
       if (!leads(i)) replicas_[i]->tick(true);
     }
     talk(side);
+  }
+}
+
+void Script::poll(int i) {
+  const auto polls = [](const Outgoing& outgoing) { return outgoing.message.vote_request().poll(); };
+  for (int tick = 0; tick < kSilenceTicks && std::ranges::none_of(core(i).outbox, polls); ++tick) {
+    replicas_[i]->tick(false);
   }
 }
 

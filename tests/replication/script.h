@@ -44,6 +44,8 @@ class Script {
   Letters talk(const std::set<int>& side, const Filter& pass = {});
   // The same, for long enough to hold several elections.
   void wait(const std::set<int>& side);
+  // Lets time pass for one replica alone, until it asks the others whether they would elect it.
+  void poll(int i);
   // Stands `candidate` for election among `side`, but lets no append through.
   void elect(int candidate, const std::set<int>& side);
 

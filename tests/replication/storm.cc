@@ -14,7 +14,11 @@ constexpr Nanos kCalmLength = 6 * kSecond;  // Longer than any outage, late mess
 }  // namespace
 
 Storm::Storm(uint64_t seed, Planted planted)
-    : dice_(~seed), shape_(draw_shape(seed)), cluster_(shape_, seed), backups_(cluster_.size()) {
+    : dice_(~seed),
+      with_tours_(seed % 4 == 2),
+      shape_(draw_shape(seed)),
+      cluster_(shape_, seed),
+      backups_(cluster_.size()) {
   std::vector<int> founders(shape_.voters);
   std::iota(founders.begin(), founders.end(), 0);
   placements_.assign(shape_.groups, {founders, {founders.begin(), founders.end()}});
@@ -73,7 +77,7 @@ void Storm::use() {
 }
 
 void Storm::strike() {
-  if (!stormy_) return;
+  if (!stormy_ || (touring_ && dice_.chance(0.8))) return;
   ++report_.faults;
   const GroupId group = any_group();
   const int leader = cluster_.leader(group);
@@ -82,6 +86,7 @@ void Storm::strike() {
     const int node = any_node();
     backups_[node].push_back(cluster_.node(node).disk().image());
   }
+  if (with_tours_ && !touring_ && leader >= 0 && dice_.chance(0.3)) return begin_tour(leader);
   const uint64_t draw = dice_.below(100);
   if (draw < 30) return disturb_network();
   if (draw < 55) return disturb_process(victim);
@@ -180,6 +185,47 @@ void Storm::ambush(int leader) {
     cluster_.node(leader).resume();
     cluster_.world().after(outage(), [this] { cluster_.network().heal(); });
   });
+}
+
+// The same, spread over time: the sleeper wakes for a moment beside one rolled-back disk, which then recovers
+// among the others, and so on. Only one disk need be damaged at once for it to hear from all.
+void Storm::begin_tour(int sleeper) {
+  touring_ = true;
+  std::vector<Stop> stops;
+  for (int i = 0, first = any_node(); i < cluster_.size(); ++i) {
+    const int node = (first + i) % cluster_.size();
+    if (node == sleeper) continue;
+    stops.push_back({node, dice_.chance(0.2) ? sim::Disk::Image() : cluster_.node(node).disk().image()});
+  }
+  set_apart({sleeper});
+  cluster_.node(sleeper).pause();
+  cluster_.world().after(kSecond, [=, this] { continue_tour(sleeper, stops); });
+}
+
+void Storm::continue_tour(int sleeper, std::vector<Stop> stops) {
+  cluster_.node(sleeper).resume();
+  if (stops.empty() || !stormy_) {
+    touring_ = false;
+    return set_apart({});
+  }
+  const Stop stop = std::move(stops.back());
+  stops.pop_back();
+  if (roll_back(stop.node, stop.disk)) cluster_.node(stop.node).start();
+  set_apart({sleeper, stop.node});
+  cluster_.world().after(dice_.between(80, 160) * kMillisecond, [=, this] {
+    set_apart({sleeper});
+    cluster_.node(sleeper).pause();
+    cluster_.world().after(dice_.between(200, 900) * kMillisecond,
+                           [=, this] { continue_tour(sleeper, stops); });
+  });
+}
+
+// Unlike a partition, this outlasts the healing of other faults. Clients reach both sides.
+void Storm::set_apart(const std::vector<int>& nodes) {
+  cluster_.network().filter = [side = Cluster::addresses(nodes)](const sim::Packet& packet) {
+    const bool crosses = std::ranges::count(side, packet.from) != std::ranges::count(side, packet.to);
+    return crosses && packet.method == kDeliverMethod ? kForever : 0;
+  };
 }
 
 void Storm::cut_power() {

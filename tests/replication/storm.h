@@ -35,6 +35,11 @@ class Storm {
     int version = 0;
   };
 
+  struct Stop {
+    int node = 0;
+    sim::Disk::Image disk;
+  };
+
   static Shape draw_shape(uint64_t seed);
   void repeat(Nanos mean_gap, const std::function<void()>& step);
   void use();
@@ -45,6 +50,9 @@ class Storm {
   void damage_disk(int node);
   bool roll_back(int node, const sim::Disk::Image& image);
   void ambush(int leader);
+  void begin_tour(int sleeper);
+  void continue_tour(int sleeper, std::vector<Stop> stops);
+  void set_apart(const std::vector<int>& nodes);
   void cut_power();
   void move_group();
   void control(GroupId group);
@@ -60,6 +68,8 @@ class Storm {
   bool running(int node) { return cluster_.node(node).up() && !cluster_.node(node).paused(); }
 
   sim::Dice dice_;
+  bool with_tours_;  // For one seed in four, since other faults are rare during a tour.
+  bool touring_ = false;
   Shape shape_;
   Cluster cluster_;
   StormReport report_;
