@@ -34,6 +34,16 @@ enum class Reason : uint8_t {
   kSettingsChanged,
   kLateOrInjected,  // A stray that may be one of many packets already reported as dropped.
   kChainRemoved,    // The chain was removed, and its taps never gave their last logs.
+  kIdenticalCopies,  // A harmed copy may be one of this block's, or the copies could not be counted in time.
+  kFunctionSilent,   // The function in `where` let nothing out: it dropped everything, or was stalled.
+};
+
+// Another kind and hop that the evidence for a finding allows.
+struct Alternative {
+  Kind kind = Kind::kDrop;
+  std::string where;
+
+  bool operator==(const Alternative&) const = default;
 };
 
 struct Finding {
@@ -41,6 +51,7 @@ struct Finding {
   uint32_t packets = 0;
   std::string where;                     // A link ("tagger>firewall", "ids>exit") or a function ("ids").
   std::optional<Connection> connection;  // Absent in the finding that sums those past kMaxFindings.
+  std::vector<Alternative> others;
 
   bool operator==(const Finding&) const = default;
 };
@@ -65,6 +76,11 @@ struct Verdict {
   // stands for every block of the log, in any flow, that has no verdict of its own.
   bool open_ended = false;
 
+  // Tampered only: a finding may instead lie in one of so many blocks of the flow before or after this one.
+  uint32_t blocks_before = 0;
+  uint32_t blocks_after = 0;
+
+  std::string dropped_by;                // The function that made most of `policy_drops`.
   std::string where;                     // The tap that `reason` names, if any.
   std::optional<Connection> connection;  // Set on block 0 of a connection's own flow.
   std::vector<Finding> findings;
@@ -74,8 +90,11 @@ struct Verdict {
 
 // No less than the verdict takes in the ledger's pages, and about what it takes in memory.
 inline size_t bytes_at_most(const Verdict& verdict) {
-  size_t bytes = 160 + verdict.where.size();
-  for (const Finding& finding : verdict.findings) bytes += 80 + finding.where.size();
+  size_t bytes = 200 + verdict.where.size() + verdict.dropped_by.size();
+  for (const Finding& finding : verdict.findings) {
+    bytes += 100 + finding.where.size();
+    for (const Alternative& other : finding.others) bytes += 40 + other.where.size();
+  }
   return bytes;
 }
 

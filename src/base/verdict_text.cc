@@ -18,7 +18,7 @@ constexpr auto kOutcomes = std::to_array<std::string_view>({"clean", "tampered",
 constexpr auto kKinds = std::to_array<std::string_view>({"drop", "modify", "inject", "reroute"});
 constexpr auto kReasons = std::to_array<std::string_view>(
     {"none", "too_few_carriers", "timing_noise", "no_evidence", "tap_overflow", "tap_blind",
-     "tagger_restarted", "settings_changed", "late_or_injected", "chain_removed"});
+     "tagger_restarted", "settings_changed", "late_or_injected", "chain_removed", "identical_copies", "function_silent"});
 
 constexpr std::string_view kNotIp = "non-IP";
 constexpr size_t kLogDigits = 16;

@@ -22,12 +22,19 @@ enum class Health : uint8_t {
   kDead,  // A TTL of 0 or 1, or a wrong checksum.
 };
 
+// What a function may change in a packet and a live link may not: a keyed hash of the VXLAN header and of the
+// inner link header, above 8 bits of TTL. It is 0 in capture files, whose links may change these too.
+using Envelope = uint64_t;
+inline constexpr int kEnvelopeBytes = 6;
+inline constexpr Envelope kTtlMask = 0xff;
+
 // One packet at one point of a chain.
 struct Sighting {
   Digest digest = 0;
   Nanos time = 0;  // On the tap's own monotonic clock; never lower than the sighting before it.
   Tag tag = 0;
   Health health = Health::kHealthy;
+  Envelope envelope = 0;
 
   bool operator==(const Sighting&) const = default;
 };

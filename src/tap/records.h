@@ -19,6 +19,13 @@ inline constexpr Nanos kMaxBlockTime = 1500 * kMillisecond;
 using Sum = uint64_t;
 inline constexpr Sum kSumMask = (Sum{1} << 48) - 1;
 
+// A packet's part in its run's sum of envelopes. It is tied to the connection, so that a link cannot swap two
+// packets' envelopes, and says nothing of the contents.
+constexpr Sum envelope_term(Envelope envelope, Tag tag) {
+  const uint64_t mixed = envelope * (2 * uint64_t{tag} + 1) * 0x9e3779b97f4a7c15;
+  return (mixed ^ mixed >> 29) * 0xbf58476d1ce4e5b9 >> 16;
+}
+
 // The few bits of a run's last digest by which a verifier finds where the run ends.
 constexpr uint32_t marker_of(Digest digest) { return digest >> 32; }
 
@@ -82,10 +89,19 @@ struct Manifest {
 
 // A packet that entered a function which may drop, and had not left it when the run was closed.
 struct Absent {
+  // Why it may not be one that the function chose to drop.
+  enum class Doubt : uint8_t {
+    kNone,
+    kSilent,    // The function had let nothing out since, though several packets went in.
+    kOverflow,  // The witness lost packets on their way back while it waited for this one.
+  };
+
   uint32_t index = 0;  // Its place in the run.
   Digest digest = 0;
   Tag tag = 0;
   Health health = Health::kHealthy;
+  Doubt doubt = Doubt::kNone;
+  Envelope envelope = 0;
 
   bool operator==(const Absent&) const = default;
 };
@@ -103,6 +119,9 @@ struct Run {
   // are of; it is 0 if the pool is the only flow.
   Sum sum = 0;
 
+  Sum envelopes = 0;               // The sum of envelope_term(), under kSumMask. An exit's is 0.
+  std::optional<Envelope> header;  // Witness, kIn only: every packet's envelope less its TTL, if they agree.
+
   std::vector<Absent> absent;       // Witness, kIn only; by rising index.
   Manifest manifest;                // Tagger only.
   std::vector<Sighting> sightings;  // Exit only.
@@ -119,12 +138,13 @@ struct Detail {
   bool operator==(const Detail&) const = default;
 };
 
-// A time in which a tap itself lost or held packets, of any chain.
+// A time in which a tap itself lost, missed or held packets. `packets` is a proven upper bound.
 struct Lapse {
   enum class Kind : uint8_t {
     kOverflow,    // `packets` reached the socket of `side` in this time, and were never received.
     kSendFailed,  // `packets` logged on `side` in this time could not be sent on.
     kStall,       // Packets that were logged or waiting in this time were sent on as late as `to`.
+    kUnlogged,    // `packets` passed `side` in this time, and are in no run.
   };
 
   Kind kind = Kind::kOverflow;
@@ -132,6 +152,7 @@ struct Lapse {
   Nanos from = 0;
   Nanos to = 0;
   uint64_t packets = 0;
+  ChainId chain = 0;  // 0 if the tap cannot know whose packets they were.
 
   bool operator==(const Lapse&) const = default;
 };
