@@ -18,7 +18,8 @@ constexpr auto kOutcomes = std::to_array<std::string_view>({"clean", "tampered",
 constexpr auto kKinds = std::to_array<std::string_view>({"drop", "modify", "inject", "reroute"});
 constexpr auto kReasons = std::to_array<std::string_view>(
     {"none", "too_few_carriers", "timing_noise", "no_evidence", "tap_overflow", "tap_blind",
-     "tagger_restarted", "settings_changed", "late_or_injected", "chain_removed", "identical_copies", "function_silent"});
+     "tagger_restarted", "settings_changed", "late_or_injected", "chain_removed", "identical_copies",
+     "function_silent"});
 
 constexpr std::string_view kNotIp = "non-IP";
 constexpr size_t kLogDigits = 16;
@@ -79,9 +80,19 @@ void append(std::string& out, const Parts&... parts) {
   (append_part(out, parts), ...);
 }
 
+void append_others(std::string& out, const std::vector<Alternative>& others) {
+  out += R"(,"or":[)";
+  for (const Alternative& other : others) {
+    if (&other != others.data()) out += ',';
+    append(out, R"({"kind":")", name_of(other.kind), R"(","where":)", Quoted{other.where}, "}");
+  }
+  out += ']';
+}
+
 void append_outcome(std::string& out, const Verdict& verdict) {
-  append(out, R"(,"verdict":")", name_of(verdict.outcome), R"(","range":[)", verdict.block);
-  verdict.open_ended ? append(out, ",null]") : append(out, ",", verdict.block, "]");
+  append(out, R"(,"verdict":")", name_of(verdict.outcome), R"(","range":[)",
+         verdict.block - verdict.blocks_before);
+  verdict.open_ended ? append(out, ",null]") : append(out, ",", verdict.block + verdict.blocks_after, "]");
   if (verdict.outcome == Outcome::kUnverifiable) {
     append(out, R"(,"reason":")", name_of(verdict.reason),
            verdict.intact ? R"(","contents":"intact")" : R"(","contents":"unknown")");
@@ -111,6 +122,25 @@ std::optional<Connection> read_connection(const json& object) {
                     .family = src.family};
 }
 
+Kind kind_of(const json& object) { return or_throw(parse_name<Kind>(kKinds, text_at(object, "kind"))); }
+
+Finding read_finding(const json& object) {
+  Finding finding{kind_of(object), object.at("packets"), text_at(object, "where"), read_connection(object)};
+  for (const json& other : object.value("or", json::array())) {
+    finding.others.push_back({kind_of(other), text_at(other, "where")});
+  }
+  return finding;
+}
+
+void read_range(const json& range, Verdict& verdict) {
+  verdict.open_ended = range.at(1).is_null();
+  const uint64_t first = range.at(0);
+  const uint64_t last = verdict.open_ended ? verdict.block : range.at(1).get<uint64_t>();
+  if (first > verdict.block || last < verdict.block) throw std::invalid_argument("its range lacks its block");
+  verdict.blocks_before = verdict.block - first;
+  verdict.blocks_after = last - verdict.block;
+}
+
 Verdict read_verdict(const json& object) {
   const FlowName name = or_throw(parse_flow(text_at(object, "flow")));
   Verdict verdict{.log = name.log,
@@ -125,13 +155,11 @@ Verdict read_verdict(const json& object) {
                   .outcome = or_throw(parse_outcome(text_at(object, "verdict"))),
                   .reason = or_throw(parse_name<Reason>(kReasons, object.value("reason", "none"))),
                   .intact = object.value("contents", "") == "intact",
-                  .open_ended = object.at("range").at(1).is_null(),
+                  .dropped_by = object.value("dropped_by", ""),
                   .where = object.value("where", ""),
                   .connection = read_connection(object)};
-  for (const json& finding : object.at("findings")) {
-    verdict.findings.push_back({or_throw(parse_name<Kind>(kKinds, text_at(finding, "kind"))),
-                                finding.at("packets"), text_at(finding, "where"), read_connection(finding)});
-  }
+  read_range(object.at("range"), verdict);
+  for (const json& finding : object.at("findings")) verdict.findings.push_back(read_finding(finding));
   return verdict;
 }
 
@@ -142,7 +170,14 @@ std::string describe(const Verdict& verdict) {
     text = fmt::format(" {}{}{}, contents {}", name_of(verdict.reason), verdict.where.empty() ? "" : " at ",
                        verdict.where, verdict.intact ? "intact" : "unknown");
   }
-  if (verdict.policy_drops != 0) text += fmt::format(" [{} dropped by policy]", verdict.policy_drops);
+  if (verdict.blocks_before != 0 || verdict.blocks_after != 0) {
+    text += fmt::format(" [somewhere in blocks {} to {}]", verdict.block - verdict.blocks_before,
+                        verdict.block + verdict.blocks_after);
+  }
+  if (verdict.policy_drops != 0) {
+    text += fmt::format(" [{} dropped by policy{}{}]", verdict.policy_drops,
+                        verdict.dropped_by.empty() ? "" : " at ", verdict.dropped_by);
+  }
   if (verdict.policy_sends != 0) text += fmt::format(" [{} sent by policy]", verdict.policy_sends);
   if (verdict.connection) text += fmt::format(" [flow is {}]", format_connection(*verdict.connection));
   return text;
@@ -184,6 +219,7 @@ void append_json_members(std::string& out, const std::vector<Finding>& findings)
     append(out, R"({"kind":")", name_of(finding.kind), R"(","packets":)", finding.packets, R"(,"where":)",
            Quoted{finding.where});
     if (finding.connection) append_json_members(out, *finding.connection);
+    if (!finding.others.empty()) append_others(out, finding.others);
     out += '}';
   }
   out += ']';
@@ -195,8 +231,10 @@ void append_json(std::string& out, std::string_view chain, const Verdict& verdic
   append_outcome(out, verdict);
   if (verdict.connection) append_json_members(out, *verdict.connection);
   append(out, R"(,"first_time":")", Time{verdict.first_time}, R"(","last_time":")", Time{verdict.last_time},
-         R"(","policy_drops":)", verdict.policy_drops, R"(,"policy_sends":)", verdict.policy_sends,
-         R"(,"settings_version":)", verdict.settings_version, extra, "}");
+         R"(","policy_drops":)", verdict.policy_drops);
+  if (!verdict.dropped_by.empty()) append(out, R"(,"dropped_by":)", Quoted{verdict.dropped_by});
+  append(out, R"(,"policy_sends":)", verdict.policy_sends, R"(,"settings_version":)",
+         verdict.settings_version, extra, "}");
 }
 
 Result<Verdict> verdict_from_json(const json& object) {
@@ -211,8 +249,11 @@ std::string format_findings(const std::vector<Finding>& findings) {
   std::string text;
   const size_t shown = std::min(findings.size(), kFindingsOnALine);
   for (const Finding& finding : std::span(findings).first(shown)) {
-    text += fmt::format("{}{} {} at {} ({})", text.empty() ? "" : "; ", name_of(finding.kind),
-                        finding.packets, finding.where,
+    text += fmt::format("{}{} {} at {}", text.empty() ? "" : "; ", name_of(finding.kind), finding.packets,
+                        finding.where);
+    for (const Alternative& other : finding.others)
+      text += fmt::format(" or {} at {}", name_of(other.kind), other.where);
+    text += fmt::format(" ({})",
                         finding.connection ? format_connection(*finding.connection) : "other connections");
   }
   if (shown < findings.size()) text += fmt::format("; and {} more", findings.size() - shown);

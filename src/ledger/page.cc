@@ -3,8 +3,6 @@
 namespace cw::ledger {
 namespace {
 
-constexpr uint8_t kPageVersion = 1;
-
 // A verdict's first byte: its outcome, and which optional parts follow.
 constexpr uint8_t kOutcomeMask = 0x03;
 constexpr uint8_t kHasSource = 0x04;
@@ -12,7 +10,11 @@ constexpr uint8_t kHasPolicy = 0x08;
 constexpr uint8_t kHasReason = 0x10;
 constexpr uint8_t kHasConnection = 0x20;
 constexpr uint8_t kHasFindings = 0x40;
-constexpr uint8_t kUnusedFlags = 0x80;
+constexpr uint8_t kHasRareParts = 0x80;
+
+// The byte that says which rare parts follow.
+constexpr uint8_t kHasRange = 0x01;
+constexpr uint8_t kHasDropper = 0x02;
 
 // The byte that holds a reason holds these too.
 constexpr uint8_t kReasonMask = 0x1f;
@@ -22,12 +24,28 @@ constexpr uint8_t kHasWhere = 0x80;
 
 // And a finding's first byte, beside its kind.
 constexpr uint8_t kKindMask = 0x03;
+constexpr uint8_t kHasOthers = 0x40;
 constexpr uint8_t kNamesConnection = 0x80;
 
 // Differences wrap, so that every value survives.
 uint64_t to_microseconds(Nanos time) { return static_cast<uint64_t>(time / kMicrosecond); }
 Nanos to_nanos(uint64_t microseconds) { return static_cast<Nanos>(microseconds * kMicrosecond); }
 int64_t difference(uint64_t value, uint64_t base) { return static_cast<int64_t>(value - base); }
+
+uint8_t rare_parts_of(const Verdict& verdict, const PageContext& context) {
+  return (verdict.blocks_before != 0 || verdict.blocks_after != 0 ? kHasRange : 0) |
+         (verdict.policy_drops != 0 && verdict.dropped_by != context.dropped_by ? kHasDropper : 0);
+}
+
+void write_rare_parts(Writer& out, const Verdict& verdict, PageContext& context) {
+  const uint8_t parts = rare_parts_of(verdict, context);
+  out.fixed(parts, 1);
+  if ((parts & kHasRange) != 0) {
+    out.varint(verdict.blocks_before);
+    out.varint(verdict.blocks_after);
+  }
+  if ((parts & kHasDropper) != 0) out.text(context.dropped_by = verdict.dropped_by);
+}
 
 uint8_t flags_of(const Verdict& verdict, const PageContext& context) {
   auto flags = static_cast<uint8_t>(verdict.outcome);
@@ -38,6 +56,7 @@ uint8_t flags_of(const Verdict& verdict, const PageContext& context) {
   }
   if (verdict.connection) flags |= kHasConnection;
   if (!verdict.findings.empty()) flags |= kHasFindings;
+  if (rare_parts_of(verdict, context) != 0) flags |= kHasRareParts;
   return flags;
 }
 
@@ -56,13 +75,30 @@ void read_reason(Reader& in, uint8_t byte, Verdict& verdict) {
   if ((byte & kHasWhere) != 0) verdict.where = in.text();
 }
 
+void write_others(Writer& out, const std::vector<Alternative>& others) {
+  out.varint(others.size());
+  for (const Alternative& other : others) {
+    out.fixed(static_cast<uint8_t>(other.kind), 1);
+    out.text(other.where);
+  }
+}
+
+void read_others(Reader& in, std::vector<Alternative>& others) {
+  for (size_t left = in.count(); left > 0 && in.ok(); --left) {
+    others.push_back({static_cast<Kind>(in.fixed(1) & kKindMask), std::string(in.text())});
+  }
+}
+
 void write_findings(Writer& out, const std::vector<Finding>& findings) {
   out.varint(findings.size());
   for (const Finding& finding : findings) {
-    out.fixed(static_cast<uint8_t>(finding.kind) | (finding.connection ? kNamesConnection : 0), 1);
+    out.fixed(static_cast<uint8_t>(finding.kind) | (finding.connection ? kNamesConnection : 0) |
+                  (finding.others.empty() ? 0 : kHasOthers),
+              1);
     out.varint(finding.packets);
     out.text(finding.where);
     if (finding.connection) write(out, *finding.connection);
+    if (!finding.others.empty()) write_others(out, finding.others);
   }
 }
 
@@ -74,6 +110,7 @@ void read_findings(Reader& in, std::vector<Finding>& findings) {
     finding.packets = in.varint();
     finding.where = in.text();
     if ((byte & kNamesConnection) != 0) finding.connection = read_connection(in);
+    if ((byte & kHasOthers) != 0) read_others(in, finding.others);
   }
 }
 
@@ -85,12 +122,18 @@ std::string pack(const PageContext& context) {
   out.fixed(context.log, sizeof(LogId));
   for (const uint64_t number : {context.flow, context.block, context.first_time_us}) out.varint(number);
   out.varint(context.settings_version);
+  if (!context.dropped_by.empty()) out.text(context.dropped_by);
   return bytes;
 }
 
 PageContext unpack_context(std::string_view bytes) {
   Reader in(bytes);
-  return {in.fixed(sizeof(LogId)), in.varint(), in.varint(), in.varint(), static_cast<uint32_t>(in.varint())};
+  return {in.fixed(sizeof(LogId)),
+          in.varint(),
+          in.varint(),
+          in.varint(),
+          static_cast<uint32_t>(in.varint()),
+          std::string(in.done() ? "" : in.text())};
 }
 
 void PageWriter::add(const Verdict& verdict) {
@@ -108,6 +151,7 @@ void PageWriter::add(const Verdict& verdict) {
   out.varint(verdict.packets);
   out.zigzag(difference(first_time_us, context_.first_time_us));
   out.zigzag(difference(to_microseconds(verdict.last_time), first_time_us));
+  if ((flags & kHasRareParts) != 0) write_rare_parts(out, verdict, context_);
   if ((flags & kHasPolicy) != 0) {
     out.varint(verdict.policy_drops);
     out.varint(verdict.policy_sends);
@@ -115,17 +159,33 @@ void PageWriter::add(const Verdict& verdict) {
   if ((flags & kHasReason) != 0) write_reason(out, verdict);
   if ((flags & kHasConnection) != 0) write(out, *verdict.connection);
   if ((flags & kHasFindings) != 0) write_findings(out, verdict.findings);
-  context_ = {verdict.log, verdict.flow, verdict.block, first_time_us, verdict.settings_version};
+  context_ = {verdict.log,
+              verdict.flow,
+              verdict.block,
+              first_time_us,
+              verdict.settings_version,
+              std::move(context_.dropped_by)};
 }
 
-PageReader::PageReader(std::string_view page, const PageContext& context) : in_(page), context_(context) {
-  if (!page.empty() && in_.fixed(1) != kPageVersion) in_.fail();
+PageReader::PageReader(std::string_view page, PageContext context) : in_(page), context_(std::move(context)) {
+  if (!page.empty()) version_ = in_.fixed(1);
+  if (version_ == 0 || version_ > kPageVersion) in_.fail();
+}
+
+void PageReader::read_rare_parts(Verdict& verdict) {
+  const uint64_t parts = in_.fixed(1);
+  if (version_ == 1 || parts > (kHasRange | kHasDropper)) return in_.fail();
+  if ((parts & kHasRange) != 0) {
+    verdict.blocks_before = in_.varint();
+    verdict.blocks_after = in_.varint();
+  }
+  if ((parts & kHasDropper) != 0) context_.dropped_by = in_.text();
 }
 
 bool PageReader::next(Verdict& verdict) {
   if (in_.done()) return false;
   const uint64_t flags = in_.fixed(1);
-  if ((flags & kUnusedFlags) != 0 || (flags & kOutcomeMask) > static_cast<uint8_t>(Outcome::kUnverifiable)) {
+  if ((flags & kOutcomeMask) > static_cast<uint8_t>(Outcome::kUnverifiable)) {
     in_.fail();
     return false;
   }
@@ -141,8 +201,11 @@ bool PageReader::next(Verdict& verdict) {
   verdict.packets = in_.varint();
   verdict.first_time = to_nanos(context_.first_time_us += in_.zigzag());
   verdict.last_time = to_nanos(context_.first_time_us + in_.zigzag());
+  verdict.blocks_before = verdict.blocks_after = 0;
+  if ((flags & kHasRareParts) != 0) read_rare_parts(verdict);
   verdict.policy_drops = (flags & kHasPolicy) != 0 ? in_.varint() : 0;
   verdict.policy_sends = (flags & kHasPolicy) != 0 ? in_.varint() : 0;
+  verdict.dropped_by = verdict.policy_drops != 0 ? std::string_view(context_.dropped_by) : "";
   read_reason(in_, (flags & kHasReason) != 0 ? in_.fixed(1) : 0, verdict);
   verdict.connection.reset();
   if ((flags & kHasConnection) != 0) verdict.connection = read_connection(in_);

@@ -22,6 +22,15 @@ Verdict dropped() {
           .findings = {{Kind::kDrop, 2, "firewall>ids", kCall}}};
 }
 
+Verdict ambiguous() {
+  Verdict verdict = dropped();
+  verdict.blocks_before = 2;
+  verdict.blocks_after = 1;
+  verdict.dropped_by = "firewall";
+  verdict.findings[0].others = {{Kind::kReroute, "ids"}};
+  return verdict;
+}
+
 nlohmann::json as_json(const Verdict& verdict, std::string_view chain = "web") {
   std::string text;
   append_json(text, chain, verdict, R"(,"sequence":7)");
@@ -44,6 +53,19 @@ TEST(VerdictJson, OpenEndedRecordHasNoEndToItsRange) {
   EXPECT_EQ(object["contents"], "unknown");
 }
 
+TEST(VerdictJson, GivesWhatTheEvidenceLeavesOpen) {
+  const nlohmann::json object = as_json(ambiguous());
+  EXPECT_EQ(object["range"].dump(), "[39,42]");
+  EXPECT_EQ(object["findings"][0]["or"].dump(), R"([{"kind":"reroute","where":"ids"}])");
+  EXPECT_EQ(object["dropped_by"], "firewall");
+}
+
+TEST(VerdictJson, RangeThatLacksItsBlockIsAnError) {
+  nlohmann::json object = as_json(dropped());
+  object["range"] = {42, 43};
+  EXPECT_FALSE(verdict_from_json(object));
+}
+
 TEST(VerdictJson, NamesStayText) { EXPECT_EQ(as_json(dropped(), "a\"b\n")["chain"], "a\"b\n"); }
 
 TEST(VerdictJson, RoundTrips) {
@@ -51,7 +73,7 @@ TEST(VerdictJson, RoundTrips) {
   odd_findings.findings = {{Kind::kInject, 1, "ids", Connection{}},
                            {Kind::kModify, 9, "ids>exit", std::nullopt}};
   const Verdict blind{.reason = Reason::kTapBlind, .intact = true, .where = "ids", .connection = kCall};
-  for (const Verdict& verdict : {dropped(), odd_findings, blind})
+  for (const Verdict& verdict : {dropped(), ambiguous(), odd_findings, blind})
     EXPECT_EQ(*verdict_from_json(as_json(verdict)), verdict);
 }
 
@@ -71,6 +93,13 @@ TEST(VerdictLine, NamesTheHopAndConnection) {
   EXPECT_EQ(format_line("web", dropped(), false),
             "1970-01-01T00:00:02.000000Z web 0000000000c0ffee-2 block 41, 30 packets: tampered drop 2 at "
             "firewall>ids (UDP 192.0.2.7:16384 > 198.51.100.9:20000) [1 dropped by policy]");
+}
+
+TEST(VerdictLine, GivesWhatTheEvidenceLeavesOpen) {
+  EXPECT_EQ(format_line("web", ambiguous(), false),
+            "1970-01-01T00:00:02.000000Z web 0000000000c0ffee-2 block 41, 30 packets: tampered drop 2 at "
+            "firewall>ids or reroute at ids (UDP 192.0.2.7:16384 > 198.51.100.9:20000) "
+            "[somewhere in blocks 39 to 42] [1 dropped by policy at firewall]");
 }
 
 }  // namespace

@@ -13,6 +13,12 @@ std::vector<Verdict> one_of_each() {
   first.connection = Connection{.src = {0x20, 1}, .dest = {0x20, 2}, .proto = 6, .family = 6};
   first.policy_drops = 3;
   first.policy_sends = 1;
+  first.dropped_by = "firewall";
+  Verdict ranged = tampered(3, 7, Kind::kDrop);
+  ranged.blocks_before = 2;
+  ranged.blocks_after = 1;
+  ranged.findings[0].others = {{Kind::kModify, "ids"}, {Kind::kReroute, "ids>exit"}};
+  ranged.policy_drops = 1;
   Verdict summed = tampered(3, 4, Kind::kReroute);
   summed.findings.push_back({Kind::kInject, 900, "", std::nullopt});
   const Verdict extreme{.log = UINT64_MAX,
@@ -22,7 +28,7 @@ std::vector<Verdict> one_of_each() {
                         .first_time = kForever / 1000 * 1000,
                         .last_time = -kSecond,
                         .settings_version = UINT32_MAX};
-  return {first, closing, extreme, summed, clean(2, 1), Verdict{}};
+  return {first, closing, extreme, summed, first, ranged, clean(2, 1), Verdict{}};
 }
 
 TEST(Page, KeepsEveryField) { EXPECT_EQ(*decode_page(encode_page(one_of_each())), one_of_each()); }
@@ -34,8 +40,36 @@ TEST(Page, OfNoVerdictsIsEmpty) {
 
 TEST(Page, OfAnotherVersionIsRefused) {
   std::string page = encode_page(one_of_each());
-  page[0] = 2;
+  page[0] = kPageVersion + 1;
   EXPECT_FALSE(decode_page(page));
+}
+
+TEST(Page, OfVersion1IsRead) {
+  const std::string page{1, 0x08, 4, 6, 30, 2, 8, 5, 0};
+  const Verdict expected{.flow = 2,
+                         .block = 3,
+                         .packets = 30,
+                         .first_time = kMicrosecond,
+                         .last_time = 5 * kMicrosecond,
+                         .policy_drops = 5,
+                         .outcome = Outcome::kClean};
+  EXPECT_EQ(PageReader(page).version(), 1);
+  EXPECT_EQ(*decode_page(page), std::vector{expected});
+  EXPECT_EQ(encode_page({&expected, 1}).substr(1), page.substr(1));
+}
+
+TEST(Page, NamesAFunctionThatKeepsDroppingOnce) {
+  Verdict blocked = clean(2, 1);
+  blocked.policy_drops = 1;
+  blocked.dropped_by = "firewall";
+  PageContext context;
+  EXPECT_NE(encode_page({&blocked, 1}, context).find("firewall"), std::string::npos);
+  const std::string stored = pack(context);
+  const std::string next = encode_page({&blocked, 1}, context);
+  EXPECT_EQ(next.find("firewall"), std::string::npos);
+  Verdict read;
+  ASSERT_TRUE(PageReader(next, unpack_context(stored)).next(read));
+  EXPECT_EQ(read, blocked);
 }
 
 TEST(Page, CutShortYieldsNoVerdictThatWasNotWritten) {
