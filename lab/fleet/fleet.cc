@@ -198,11 +198,13 @@ bool Fleet::holds_its_chains(const control::ClusterState& state, const std::stri
   const Role::Role role = nodes_.at(node).spec.role();
   const auto& held = agent(node).directory().chains();
   const std::set<ChainId>& work = state.work(node).chains;
-  if (held.size() != (role == Role::GATEWAY ? state.chains().size() : work.size())) return false;
+  const bool holds_all = control::syncs_with_leader(role);
+  if (held.size() != (holds_all ? state.chains().size() : work.size())) return false;
   return std::ranges::all_of(held, [&](const auto& entry) {
     const auto& [id, copy] = entry;
     const pb::ChainRecord* record = state.chain(id);
-    if (record == nullptr || (role != Role::GATEWAY && !work.contains(id))) return false;
+    if (record == nullptr || (!holds_all && !work.contains(id))) return false;
+    if (role == Role::LEDGER) return copy.assignment() == record->assignment();
     return copy.chain().version() == record->chain().version() &&
            copy.chain().removed() == record->chain().removed() &&
            (control::is_tap(role) || copy.assignment() == record->assignment());

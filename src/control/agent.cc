@@ -35,6 +35,9 @@ void Agent::start(const std::string& cache) {
     auto saved = parse_message<pb::SyncUpdate>(cache);
     if (saved && saved->format() == kFormat) {
       for (pb::ChainRecord& record : *saved->mutable_chains()) record.mutable_chain()->set_remembered(true);
+      // Until caches held this, taps were not told when a chain changed verifiers.
+      if (!saved->has_certificate_time()) saved->clear_revision();
+      learn_trust(*saved);
       learn(*saved);
     } else {
       spdlog::warn("{}: the saved settings are unreadable, so they must come from the cluster", self_.name());
@@ -88,10 +91,11 @@ void Agent::on_answer(const Result<pb::SyncUpdate>& update, Nanos asked_at) {
   untried_.clear();
   answered_ = true;
   if (!update->more()) synced_at_ = asked_at;
+  const bool trust_changed = learn_trust(*update);
   learn(*update);
   // Only a tap's cache holds chains, so only their news is worth a write.
   const bool chains_changed = is_tap(self_.role()) && update->has_keep();
-  if (hooks_.save && (chains_changed || !update->groups().empty())) hooks_.save(cache());
+  if (hooks_.save && (chains_changed || trust_changed || !update->groups().empty())) hooks_.save(cache());
   sync();
 }
 
@@ -159,6 +163,12 @@ void Agent::learn(const pb::SyncUpdate& update) {
   if (changed && hooks_.on_update) hooks_.on_update();
 }
 
+bool Agent::learn_trust(const pb::SyncUpdate& update) {
+  const bool changed = directory_.trust().learn(update);
+  if (changed && hooks_.on_trust) hooks_.on_trust();
+  return changed;
+}
+
 void Agent::let_go(const pb::Chain& chain) {
   if (!hooks_.on_chain_gone) return;
   const bool receives = self_.role() == pb::NodeSpec::WITNESS || self_.role() == pb::NodeSpec::EXIT;
@@ -193,6 +203,7 @@ std::string Agent::cache() const {
   const auto control = directory_.groups().find(kControlGroup);
   if (control != directory_.groups().end()) *saved.add_groups() = control->second;
   saved.set_nodes(cluster_nodes_);
+  directory_.trust().tell(0, saved);
   saved.set_more(!is_tap(self_.role()));
   if (is_tap(self_.role())) {
     saved.set_revision(directory_.revision());

@@ -18,6 +18,7 @@ struct AgentHooks {
   // forwarding what is inside its function, or on its way.
   std::function<void(ChainId)> on_chain_gone;
   std::function<void(const pb::Group&)> on_group;
+  std::function<void()> on_trust;  // Someone was expelled or admitted, or the certificate clock has moved.
 
   // After the calls above, once for each batch of news.
   std::function<void()> on_update;
@@ -58,6 +59,7 @@ class Agent {
   std::string next_replica();
   void try_elsewhere(const std::string& leader);
   void learn(const pb::SyncUpdate& update);
+  bool learn_trust(const pb::SyncUpdate& update);
   void let_go(const pb::Chain& chain);
   void end_lingering(uint32_t vni);
   bool is_news(const pb::ChainRecord& record) const;

@@ -172,13 +172,16 @@ Status remove_chain(Edit edit, const pb::ChainName& name) {
 Status rotate_key(Edit edit, const pb::ChainName& name) {
   const auto found = find_chain(edit.state, name);
   if (!found) return found.error();
-  pb::ChainRecord record = **found;
+  give_new_key(edit, **found);
+  return {};
+}
+
+void give_new_key(Edit edit, pb::ChainRecord record) {
   pb::Chain& chain = *record.mutable_chain();
   chain.set_version(new_version(record));
   chain.set_key(new_key(edit, chain));
   if (record.has_next()) record.mutable_next()->set_version(new_version(record));
   put_with_history(edit, std::move(record), "key rotated");
-  return {};
 }
 
 Status insert_function(Edit edit, const pb::ControlCommand::InsertFunction& insertion) {

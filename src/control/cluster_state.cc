@@ -16,6 +16,7 @@ constexpr char kGroup = 'g';
 constexpr char kNode = 'n';
 constexpr char kSettings = 's';
 constexpr char kTenant = 't';
+constexpr char kExpulsion = 'x';  // Then 's' for a server or 'n' for a node, before the name.
 
 constexpr size_t kAnswersKept = 4096;
 
@@ -43,6 +44,7 @@ Status ClusterState::load(const raft::View& saved) {
   });
   if (!scanned) return scanned;
   if (!readable) return fail(Code::kIo, "the cluster's saved state is damaged, or of a later version");
+  trust_.set_time(settings_.certificate_time());
   for (const auto& [name, node] : nodes_) index(node);
   for (const pb::ChainRecord& record : chains_) index(record);
   return {};
@@ -69,6 +71,12 @@ bool ClusterState::load_record(std::string_view key, const std::string& value) {
       return settings_.ParseFromString(value);
     case kTenant:
       return tenants_[name].ParseFromString(value);
+    case kExpulsion: {
+      pb::Expulsion expulsion;
+      if (!expulsion.ParseFromString(value)) return false;
+      trust_.put(expulsion);
+      return true;
+    }
     default:
       return false;
   }
@@ -127,7 +135,13 @@ const ClusterState::Work& ClusterState::work(const std::string& node) const {
   return found == nullptr ? none : *found;
 }
 
+bool ClusterState::has_taps(HostId host) const {
+  const auto first = taps_by_host_.lower_bound({host, ""});
+  return first != taps_by_host_.end() && first->first == host;
+}
+
 void ClusterState::put(pb::ClusterSettings settings) {
+  trust_.set_time(settings.certificate_time());
   settings.set_revision(++revision_);
   unsaved_.put(key_of(kSettings), settings.SerializeAsString());
   settings_ = std::move(settings);
@@ -155,11 +169,17 @@ void ClusterState::put(pb::Group group) {
   groups_[id] = std::move(group);
 }
 
+void ClusterState::put(pb::Expulsion expulsion) {
+  expulsion.set_revision(++revision_);
+  unsaved_.put(key_of(kExpulsion, (expulsion.whole_server() ? 's' : 'n') + expulsion.name()),
+               expulsion.SerializeAsString());
+  trust_.put(expulsion);
+}
+
 void ClusterState::put(pb::ChainRecord record) {
   const ChainId id = record.chain().id();
   assert(id >= 1 && id <= chains_.size() + 1);
   record.set_revision(++revision_);
-  unsaved_.put(key_of(kChain, id), record.SerializeAsString());
 
   bool concerns_taps = true;
   if (id > chains_.size()) {
@@ -167,16 +187,32 @@ void ClusterState::put(pb::ChainRecord record) {
   } else {
     const pb::ChainRecord& old = chains_[id - 1];
     concerns_taps = old.changed_at() != record.changed_at() || old.leaving_size() != record.leaving_size() ||
-                    record.retired();
+                    record.retired() || old.verifier() != record.verifier();
+    if (concerns_taps) note_former_holders(old, record);
     touch(old, concerns_taps);
     unindex(old);
   }
+  unsaved_.put(key_of(kChain, id), record.SerializeAsString());
   touch(record, concerns_taps);
   index(record);
   chains_[id - 1] = std::move(record);
 }
 
+// Entries from before the certificate clock started may have been applied by a release that kept no such
+// list, and a replica that applies them again must reach the same state.
+void ClusterState::note_former_holders(const pb::ChainRecord& old, pb::ChainRecord& record) const {
+  if (trust_.time() == 0 || old.chain().key() != record.chain().key()) return record.clear_former_holders();
+  NodeNames former = involved_taps(old);
+  former.insert(old.former_holders().begin(), old.former_holders().end());
+  former.insert(old.verifier());
+  for (const std::string& tap : involved_taps(record)) former.erase(tap);
+  former.erase(record.verifier());
+  former.erase("");
+  record.mutable_former_holders()->Assign(former.begin(), former.end());
+}
+
 void ClusterState::erase_node(const std::string& name) {
+  taps_by_host_.erase({work(name).host, name});
   ++revision_;
   unsaved_.erase(key_of(kNode, name));
   work_.erase(name);
@@ -212,7 +248,9 @@ void ClusterState::index(const pb::NodeRecord& record) {
   Work& work = work_[node.name()];
   work.revision = revision_;
   work.capacity_pps = node.capacity_pps();
+  taps_by_host_.erase({work.host, node.name()});
   work.host = host_ids_.emplace(node.host(), host_ids_.size()).first->second;
+  if (is_tap(node.role())) taps_by_host_.emplace(work.host, node.name());
   if (node.role() == pb::NodeSpec::EXIT) {
     for (const ChainId id : work.chains) {
       if (chain(id)->chain().exit().node() == node.name()) placings_[id].host = work.host;

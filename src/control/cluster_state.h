@@ -9,6 +9,7 @@
 
 #include "base/verdict.h"
 #include "control/rollout.h"
+#include "control/trust.h"
 #include "raft/store.h"
 
 namespace cw::control {
@@ -43,6 +44,7 @@ class ClusterState {
   uint64_t revision() const { return revision_; }
   bool seeded() const { return settings_.replicas() != 0; }
   const pb::ClusterSettings& settings() const { return settings_; }
+  const Trust& trust() const { return trust_; }
   const std::map<std::string, pb::NodeRecord>& nodes() const { return nodes_; }
   const std::set<std::string>& verifiers() const { return verifiers_; }
   const std::set<std::string>& ledgers() const { return ledgers_; }
@@ -71,16 +73,18 @@ class ClusterState {
   const pb::ControlResult* answer_to(uint64_t command) const;
 
   const Work& work(const std::string& node) const;
+  bool has_taps(HostId host) const;
 
   void put(pb::ClusterSettings settings);
   void put(pb::NodeRecord node);
   void put(pb::TenantRecord tenant);
   void put(pb::Group group);
+  void put(pb::Expulsion expulsion);
   void put(pb::ChainRecord record);  // A new chain must have the next id.
   void erase_node(const std::string& name);
   void remember_answer(uint64_t command, const pb::ControlResult& result);
 
-  // Takes no revision. A replica of an earlier release passes over starts, and must keep the others' numbers.
+  // Takes no revision. Stored logs hold commands that name revisions, which were counted without starts.
   void note_start(const std::string& tap, uint64_t life);
 
   // The nodes whose Work has changed since the last call.
@@ -91,10 +95,12 @@ class ClusterState {
   void index(const pb::NodeRecord& record);
   void index(const pb::ChainRecord& record);
   void unindex(const pb::ChainRecord& record);
+  void note_former_holders(const pb::ChainRecord& old, pb::ChainRecord& record) const;
   void touch(const pb::ChainRecord& record, bool taps_too);
 
   uint64_t revision_ = 0;
   pb::ClusterSettings settings_;
+  Trust trust_;
   std::map<std::string, pb::NodeRecord> nodes_;
   std::map<std::string, pb::TenantRecord> tenants_;
   std::map<uint32_t, pb::Group> groups_;
@@ -107,6 +113,7 @@ class ClusterState {
   std::map<std::string, size_t> chain_counts_;
   std::unordered_map<std::string, Work> work_;
   std::unordered_map<std::string, HostId> host_ids_;
+  std::set<std::pair<HostId, std::string>> taps_by_host_;
   std::vector<Placing> placings_;
   std::set<std::string> verifiers_;
   std::set<std::string> ledgers_;

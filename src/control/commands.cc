@@ -5,7 +5,6 @@
 #include "base/key.h"
 #include "base/text.h"
 #include "control/edit.h"
-#include "control/groups.h"
 #include "control/protocol.h"
 #include "control/token.h"
 
@@ -108,22 +107,10 @@ Status set_draining(ClusterState& state, const std::string& name, bool draining)
   return {};
 }
 
-Status remove_node(ClusterState& state, const std::string& name) {
-  if (state.node(name) == nullptr) return fail(Code::kNotFound, "there is no node '{}'", name);
-  if (const size_t chains = state.work(name).chains.size(); chains > 0) {
-    return fail(Code::kConflict, "node '{}' still has {} chain(s); drain it first", name, chains);
-  }
-  for (const auto& [id, group] : state.groups()) {
-    if (!is_member(group, name)) continue;
-    return fail(Code::kConflict, "node '{}' still has a replica of group {}; drain it first", name, id);
-  }
-  for (const pb::ChainRecord& old : state.chains()) {
-    if (std::ranges::count(old.departed(), name) == 0) continue;
-    pb::ChainRecord record = old;
-    record.mutable_departed()->erase(std::ranges::find(record.departed(), name));
-    state.put(std::move(record));
-  }
-  state.erase_node(name);
+Status set_certificate_time(ClusterState& state, Nanos time) {
+  pb::ClusterSettings settings = state.settings();
+  settings.set_certificate_time(time);
+  state.put(std::move(settings));
   return {};
 }
 
@@ -213,6 +200,14 @@ Status dispatch(Edit edit) {
       return set_draining(edit.state, command.undrain_node(), false);
     case Command::kRemoveNode:
       return remove_node(edit.state, command.remove_node());
+    case Command::kExpelNode:
+      return expel_node(edit, command.expel_node());
+    case Command::kExpelServer:
+      return expel_server(edit, command.expel_server());
+    case Command::kAdmit:
+      return admit(edit.state, command.admit());
+    case Command::kSetCertificateTime:
+      return set_certificate_time(edit.state, command.set_certificate_time());
     case Command::kDecisions:
       return decide(edit, command.decisions());
     case Command::kStarts:

@@ -10,6 +10,7 @@
 #include "base/time.h"
 #include "base/verdict.h"
 #include "control.pb.h"
+#include "control/trust.h"
 
 namespace cw::control {
 
@@ -23,7 +24,8 @@ struct Principal {
 
 // One node's copy of the part of the cluster's state that concerns it. A tap holds its chains and a
 // verifier those assigned to it, with their keys. A gateway holds every tenant and every chain, removed
-// ones included, without keys. All but taps hold every group. Pointers last until the next apply().
+// ones included, without keys. A ledger node holds each chain's assignment. All but taps hold every group,
+// and all hold the Trust. Pointers last until the next apply().
 class Directory {
  public:
   // Returns the chains that no longer concern this node.
@@ -59,6 +61,8 @@ class Directory {
   // How long verdicts are kept. 0 means for good.
   Nanos retention() const { return settings_.retention(); }
 
+  const Trust& trust() const { return trust_; }
+  Trust& trust() { return trust_; }
   const std::map<ChainId, pb::ChainRecord>& chains() const { return chains_; }
   const std::map<uint32_t, pb::Group>& groups() const { return groups_; }
   const std::map<std::string, pb::TenantRecord>& tenants() const { return tenants_; }
@@ -70,6 +74,7 @@ class Directory {
   std::optional<uint64_t> whole_at_;
   ChainId known_through_ = 0;
   pb::ClusterSettings settings_;
+  Trust trust_;
   std::vector<std::string> draining_;
   std::map<ChainId, pb::ChainRecord> chains_;
   std::map<uint32_t, pb::Group> groups_;

@@ -26,7 +26,16 @@ void readdress_chain(Edit edit, ChainId id, const FindNode& find_node);
 void confirm_change(Edit edit, const pb::ControlCommand::Confirmed& confirmed);
 Status remove_chain(Edit edit, const pb::ChainName& name);
 Status rotate_key(Edit edit, const pb::ChainName& name);
+void give_new_key(Edit edit, pb::ChainRecord record);
 Status insert_function(Edit edit, const pb::ControlCommand::InsertFunction& insertion);
 Status remove_function(Edit edit, const pb::ControlCommand::RemoveFunction& removal);
+
+// expulsion.cc
+// Forgets a node that holds nothing.
+Status remove_node(ClusterState& state, const std::string& name);
+// These two refuse the certificates from now on, and replace every key that their holders may know.
+Status expel_node(Edit edit, const std::string& name);
+Status expel_server(Edit edit, const std::string& server);
+Status admit(ClusterState& state, const pb::Admission& admission);
 
 }  // namespace cw::control

@@ -19,6 +19,7 @@ LedgerRole::LedgerRole(Runtime& runtime, raft::Store& store, Options options)
       client_(runtime, groups_),
       host_(runtime, store, host_options(options)),
       controller_(runtime, host_, roster_),
+      certificate_clock_(runtime, host_, options.identity.issued(), options.identity.life()),
       agent_(runtime, options.self, options.ledgers, agent_hooks(options)) {
   sync_server_.emplace(runtime, host_, client_, roster_, options.self.rpc_address());
   serve_status(runtime, host_, roster_, options.self.name());
@@ -55,6 +56,7 @@ AgentHooks LedgerRole::agent_hooks(const Options& options) {
                 if (group.id() != kControlGroup) return;
                 groups_.set_members(kControlGroup, agent_.directory().group_addresses(kControlGroup));
               },
+          .on_trust = options.on_trust,
           .report = [this](pb::NodeReport& report) { report_replicas(host_, agent_.directory(), report); },
           .save = options.save};
 }
@@ -70,6 +72,7 @@ void LedgerRole::offer_a_vote() {
 
 void LedgerRole::tick() {
   raft::after_beats(runtime_, kBeatsPerTick, [this] { tick(); });
+  certificate_clock_.tick();
   keep_replicas(host_, agent_.directory(), agent_.self());
 }
 

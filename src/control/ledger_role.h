@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/agent.h"
+#include "control/certificate_clock.h"
 #include "control/client.h"
 #include "control/controller.h"
 #include "control/sync_server.h"
@@ -19,6 +20,8 @@ class LedgerRole {
     std::string cache;                          // As for Agent::start.
     std::function<void(std::string cache)> save;
     raft::Limits limits;
+    pb::Identity identity;           // This node's own.
+    std::function<void()> on_trust;  // As for Agent.
   };
 
   // `store` holds what found_groups() wrote, or nothing if the node is joining a running cluster.
@@ -40,6 +43,7 @@ class LedgerRole {
   std::optional<SyncServer> sync_server_;  // Absent while the host, which it needs, starts its replicas.
   raft::Host host_;
   Controller controller_;
+  CertificateClock certificate_clock_;
   Agent agent_;
 };
 

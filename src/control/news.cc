@@ -12,14 +12,25 @@ constexpr size_t kPageBytes = 512 << 10;
 // Chains by the revision at which they last changed for the node.
 using Changes = std::map<uint64_t, ChainId>;
 
-// When the chain last changed for a tap, or 0 if the tap is only to keep what it has.
-uint64_t changed_for_tap(const pb::ChainRecord& record, const std::string& tap) {
-  if (std::ranges::count(taps_of(record.chain()), tap, &pb::Tap::node) > 0)
-    return record.history().rbegin()->revision();
-  return joining_taps(record).contains(tap) ? record.changed_at() : 0;
+// If not, the tap is only to keep what it has.
+bool is_on_a_path(const pb::ChainRecord& record, const std::string& tap) {
+  return std::ranges::count(taps_of(record.chain()), tap, &pb::Tap::node) > 0 ||
+         joining_taps(record).contains(tap);
+}
+
+// What a ledger node needs in order to tell who may claim the chain.
+pb::ChainRecord assignment_of(const pb::ChainRecord& record) {
+  pb::ChainRecord brief;
+  brief.mutable_chain()->set_id(record.chain().id());
+  brief.set_group(record.group());
+  brief.set_verifier(record.verifier());
+  brief.set_assignment(record.assignment());
+  return brief;
 }
 
 pb::ChainRecord view_for(pb::ChainRecord record, const pb::NodeSpec& node, ChainId chains_at_restart) {
+  record.clear_former_holders();
+  if (node.role() == pb::NodeSpec::LEDGER) return assignment_of(record);
   if (node.role() == pb::NodeSpec::GATEWAY) {
     record.mutable_chain()->clear_key();
     return record;
@@ -59,8 +70,8 @@ void add_work(const ClusterState& state, const pb::NodeSpec& node, uint64_t sinc
   for (const ChainId id : work.chains) {
     keep.add_ids(id);
     const pb::ChainRecord& record = *state.chain(id);
-    const uint64_t changed = is_tap(node.role()) ? changed_for_tap(record, node.name()) : record.revision();
-    if (changed > since) changes[changed] = id;
+    if (record.revision() <= since) continue;
+    if (!is_tap(node.role()) || is_on_a_path(record, node.name())) changes[record.revision()] = id;
   }
   *update.mutable_keep() = std::move(keep);
   add_page(state, changes, since, node, update);
@@ -86,12 +97,13 @@ pb::SyncUpdate news_for(const ClusterState& state, const pb::NodeSpec& node, uin
   }
   if (since >= state.revision()) return update;
 
-  if (node.role() == pb::NodeSpec::GATEWAY) {
+  state.trust().tell(since, update);
+  if (syncs_with_leader(node.role())) {
     add_page(state, state.chains_by_revision(), since, node, update);
-    add_tenants(state, since, update);
-  } else if (node.role() != pb::NodeSpec::LEDGER) {
+  } else {
     add_work(state, node, since, update);
   }
+  if (node.role() == pb::NodeSpec::GATEWAY) add_tenants(state, since, update);
   for (const auto& [id, group] : state.groups()) {
     if (id != kControlGroup && is_tap(node.role())) break;
     if (group.revision() > since) *update.add_groups() = group;
@@ -103,7 +115,7 @@ pb::SyncUpdate news_for(const ClusterState& state, const pb::NodeSpec& node, uin
 
 bool is_empty(const pb::SyncUpdate& update) {
   return update.chains().empty() && !update.has_keep() && update.groups().empty() &&
-         update.tenants().empty() && !update.has_settings();
+         update.tenants().empty() && !update.has_settings() && update.expulsions().empty();
 }
 
 }  // namespace cw::control

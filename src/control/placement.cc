@@ -157,9 +157,9 @@ const Verifier* better_place(const VerifierPool& pool, const BalanceRules& rules
       (!at_home || evens_out(*home))) {
     return home;
   }
-  const Verifier* lightest = pool.least_loaded();
   const bool may_leave = !at_home || (shedding && owner.share() > rules.room);
-  return may_leave && lightest != nullptr && evens_out(*lightest) ? lightest : nullptr;
+  const Verifier* heir = may_leave ? pool.heir_of(chain, rules.room) : nullptr;
+  return heir != nullptr && evens_out(*heir) ? heir : nullptr;
 }
 
 }  // namespace
@@ -178,7 +178,7 @@ Moves plan_repairs(const ClusterState& state, const Roster& roster, Nanos now) {
     const Verifier* to = pool.home_of(id);
     const bool usable = to != nullptr && (to->open || state.unplaced().contains(id));
     if (!usable && arriving && state.unplaced().contains(id)) continue;
-    if (!usable || to->share(pool.cost(id)) > BalanceRules().room) to = pool.least_loaded();
+    if (!usable || to->share(pool.cost(id)) > BalanceRules().room) to = pool.heir_of(id, BalanceRules().room);
     if (to == nullptr) continue;
     pool.add_load(*to, pool.cost(id));
     moves.push_back(move_of(id, *to, groups.pick(id)));
@@ -209,7 +209,7 @@ Moves Balancer::rescue(const ClusterState& state, const Roster& roster, Verifier
       if (rescued_at_.contains(id) || !owner.work->chains.contains(id)) continue;
       if (!exit_heard_since_move(*state.chain(id), roster)) continue;
       pool.avoid(owner);
-      const Verifier* to = pool.least_loaded();
+      const Verifier* to = pool.heir_of(id, rules_.room);
       if (to == nullptr || moves.size() == kMaxBalancingMoves) break;
       pool.add_load(*to, pool.cost(id));
       moves.push_back(move_of(id, *to, state.placings()[id].group));

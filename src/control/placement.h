@@ -10,7 +10,7 @@ namespace cw::control {
 using Moves = std::vector<pb::ControlCommand::Move>;
 
 // Gives a verifier to each chain that has none, or whose verifier is dead or draining: the one on its exit's
-// host if that has room, else the least loaded. Cheap when there is nothing to do.
+// host if that has room, else the pool's heir. Cheap when there is nothing to do.
 Moves plan_repairs(const ClusterState& state, const Roster& roster, Nanos now);
 
 // As shares of a verifier's capacity. The gaps between them keep chains from flapping.

@@ -17,6 +17,9 @@ inline constexpr Method kStatus = 62;    // StatusRequest -> ClusterStatus
 inline constexpr Method kPresence = 63;  // StatusRequest -> TapPresence
 inline constexpr Method kRelay = 64;     // Heartbeats -> an empty message
 
+// Served by every ledger node.
+inline constexpr Method kRenew = 70;  // RenewalRequest -> Renewal
+
 inline bool is_tap(pb::NodeSpec::Role role) {
   return role == pb::NodeSpec::TAGGER || role == pb::NodeSpec::WITNESS || role == pb::NodeSpec::EXIT;
 }

@@ -14,7 +14,8 @@ constexpr Nanos kSmoothing = 2 * kSecond;
 
 void Roster::hear(const ClusterState& state, const pb::SyncRequest& request, Nanos now) {
   rates_.resize(state.chains().size() + 1);
-  note(request.node().name(), request.first(), request.revision(), request.report(), now).relay = nullptr;
+  note(state, request.node().name(), request.first(), request.revision(), request.report(), now).relay =
+      nullptr;
 }
 
 void Roster::hear(const ClusterState& state, const pb::Heartbeats& batch, Nanos now) {
@@ -22,11 +23,11 @@ void Roster::hear(const ClusterState& state, const pb::Heartbeats& batch, Nanos 
   Relay& relay = relays_[batch.relay()];
   if (std::exchange(relay.heard_at, now) < now - kRelayBreak) relay.resumed_at = now;
   for (const pb::Heartbeats::Beat& beat : batch.beats()) {
-    note(beat.node(), beat.first(), beat.revision(), beat.report(), now).relay = &relay;
+    note(state, beat.node(), beat.first(), beat.revision(), beat.report(), now).relay = &relay;
   }
 }
 
-Roster::Entry& Roster::note(const std::string& node, bool first, uint64_t revision,
+Roster::Entry& Roster::note(const ClusterState& state, const std::string& node, bool first, uint64_t revision,
                             const pb::NodeReport& report, Nanos now) {
   Entry& entry = entries_[node];
   if (entry.heard_at == kLongAgo) entry.first_heard_at = now;
@@ -40,7 +41,8 @@ Roster::Entry& Roster::note(const std::string& node, bool first, uint64_t revisi
   entry.unreached.assign(report.unreached().begin(), report.unreached().end());
   const size_t reporter = std::hash<std::string>()(node);
   for (const auto& load : report.loads()) {
-    if (load.chain() < rates_.size()) count(load, reporter, now);
+    const pb::ChainRecord* chain = state.chain(load.chain());
+    if (chain != nullptr && chain->verifier() == node) count(load, reporter, now);
   }
   return entry;
 }

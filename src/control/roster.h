@@ -59,7 +59,8 @@ class Roster {
   // Whether its latest heartbeat is not overdue, and it has had no break for `duration`.
   bool steady(const std::string& node, Nanos now, Nanos duration = 0) const;
 
-  // Smoothed over about two seconds, and carried over when the chain moves.
+  // Smoothed over about two seconds, and carried over when the chain moves. Only the chain's own verifier
+  // is believed.
   double pps(ChainId chain) const { return chain < rates_.size() ? rates_[chain].pps : 0; }
 
  private:
@@ -70,8 +71,8 @@ class Roster {
     double pps = 0;
   };
 
-  Entry& note(const std::string& node, bool first, uint64_t revision, const pb::NodeReport& report,
-              Nanos now);
+  Entry& note(const ClusterState& state, const std::string& node, bool first, uint64_t revision,
+              const pb::NodeReport& report, Nanos now);
   void count(const pb::NodeReport::ChainLoad& load, size_t reporter, Nanos now);
 
   std::unordered_map<std::string, Entry> entries_;

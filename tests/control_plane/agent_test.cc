@@ -15,7 +15,7 @@ TEST(Agent, LearnsOnlyWhatConcernsIt) {
   EXPECT_TRUE(tap.tenants().empty());
   EXPECT_EQ(tap.groups().size(), 1);
   EXPECT_EQ(fleet.agent("verifier-1").directory().group_addresses(1).size(), 5);
-  EXPECT_TRUE(fleet.agent("ledger-0").directory().chains().empty());
+  EXPECT_THAT(fleet.agent("ledger-0").directory().find_chain(1)->chain().key(), ::testing::IsEmpty());
 
   const control::Directory& gateway = fleet.agent("gateway-0").directory();
   ASSERT_EQ(gateway.chains().size(), 6);

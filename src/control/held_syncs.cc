@@ -1,0 +1,56 @@
+#include "control/held_syncs.h"
+
+#include "control/news.h"
+#include "control/protocol.h"
+
+namespace cw::control {
+
+void HeldSyncs::answer_or_hold(const pb::SyncRequest& request, SyncAnswer answer, Nanos now) {
+  const pb::NodeSpec& node = request.node();
+  pb::SyncUpdate update = update_for_(node, request.revision());
+  if (request.at_once() || update.redirected() || !is_empty(update)) return answer(std::move(update));
+
+  release(node.name(), true);
+  const Nanos deadline = now + sync_hold(node.role());
+  held_[node.name()] = {node, request.revision(), deadline, std::move(answer)};
+  by_deadline_.emplace(deadline, node.name());
+  if (syncs_with_leader(node.role())) watchers_.insert(node.name());
+}
+
+void HeldSyncs::review_watchers() {
+  for (const std::string& node : std::set(watchers_)) review(node);
+}
+
+void HeldSyncs::review_all() {
+  const std::vector<std::pair<Nanos, std::string>> all(by_deadline_.begin(), by_deadline_.end());
+  for (const auto& [deadline, node] : all) review(node);
+}
+
+void HeldSyncs::answer_overdue(Nanos now) {
+  while (!by_deadline_.empty() && by_deadline_.begin()->first <= now) {
+    release(std::string(by_deadline_.begin()->second), true);
+  }
+}
+
+void HeldSyncs::answer_a_tap(const pb::SyncUpdate& update) {
+  const auto is_of_tap = [this](const auto& entry) { return is_tap(held_.at(entry.second).node.role()); };
+  const auto tap = std::find_if(by_deadline_.rbegin(), by_deadline_.rend(), is_of_tap);
+  if (tap != by_deadline_.rend()) take(tap->second)(update);
+}
+
+void HeldSyncs::release(const std::string& node, bool even_without_news) {
+  const auto found = held_.find(node);
+  if (found == held_.end()) return;
+  pb::SyncUpdate update = update_for_(found->second.node, found->second.revision);
+  if (!even_without_news && !update.redirected() && is_empty(update)) return;
+  take(node)(std::move(update));
+}
+
+SyncAnswer HeldSyncs::take(const std::string& node) {
+  Held held = std::move(held_.extract(node).mapped());
+  by_deadline_.erase({held.deadline, held.node.name()});
+  watchers_.erase(held.node.name());
+  return std::move(held.answer);
+}
+
+}  // namespace cw::control

@@ -1,0 +1,46 @@
+#include "control/registrar.h"
+
+namespace cw::control {
+namespace {
+
+Result<pb::SyncUpdate> ask_again_after(const Result<pb::ControlResult>& result) {
+  if (!result) return result.error();
+  pb::SyncUpdate again;
+  again.set_redirected(true);
+  again.set_ask_again(true);
+  return again;
+}
+
+}  // namespace
+
+void Registrar::register_node(const pb::NodeSpec& node, SyncAnswer answer) {
+  pb::ControlCommand command;
+  *command.mutable_apply()->add_nodes() = node;
+  client_.submit(std::move(command), [answer = std::move(answer)](const Result<pb::ControlResult>& result) {
+    answer(ask_again_after(result));
+  });
+}
+
+void Registrar::note_start(const std::string& tap, uint64_t life, SyncAnswer answer) {
+  starting_[tap] = {life, std::move(answer)};
+  submit_starts();
+}
+
+// One command at a time, so that a whole fleet's start takes few.
+void Registrar::submit_starts() {
+  if (starting_.empty() || std::exchange(submitting_, true)) return;
+  pb::ControlCommand command;
+  for (const auto& [node, start] : starting_) {
+    pb::ControlCommand::Starts::Start& tap = *command.mutable_starts()->add_taps();
+    tap.set_node(node);
+    tap.set_life(start.life);
+  }
+  client_.submit(std::move(command),
+                 [this, noted = std::exchange(starting_, {})](const Result<pb::ControlResult>& result) {
+                   submitting_ = false;
+                   for (const auto& [node, start] : noted) start.answer(ask_again_after(result));
+                   submit_starts();
+                 });
+}
+
+}  // namespace cw::control

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+
+#include "control/client.h"
+
+namespace cw::control {
+
+using SyncAnswer = std::function<void(Result<pb::SyncUpdate>)>;
+
+// Writes to group 0 what a sync says of its node. Each answer sends the node back here, by when this replica
+// has most likely applied the command.
+class Registrar {
+ public:
+  explicit Registrar(Client& client) : client_(client) {}
+
+  // The node is new, or has new addresses.
+  void register_node(const pb::NodeSpec& node, SyncAnswer answer);
+
+  // A tagger or an exit has a new process.
+  void note_start(const std::string& tap, uint64_t life, SyncAnswer answer);
+
+ private:
+  struct Starting {
+    uint64_t life = 0;
+    SyncAnswer answer;
+  };
+
+  void submit_starts();
+
+  Client& client_;
+  std::map<std::string, Starting> starting_;  // By node, for the next command.
+  bool submitting_ = false;
+};
+
+}  // namespace cw::control

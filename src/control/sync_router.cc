@@ -1,0 +1,56 @@
+#include "control/sync_router.h"
+
+#include "control/groups.h"
+
+namespace cw::control {
+namespace {
+
+constexpr int kSentAwayInABeat = 2;
+
+// When a whole cluster starts, no replica is ready, and nodes that tried each in turn would connect to all.
+constexpr Nanos kStartingTime = kSecond;
+
+}  // namespace
+
+SyncRouter::SyncRouter(Runtime& runtime, raft::Host& host, HeartbeatRelay& relay, raft::Address self)
+    : runtime_(runtime), host_(host), relay_(relay), self_(std::move(self)), started_at_(runtime.now()) {}
+
+bool SyncRouter::serves(pb::NodeSpec::Role role) const {
+  return syncs_with_leader(role) ? host_.leads(kControlGroup) : relay_.in_touch();
+}
+
+// A replica that is to leave may never learn that it has.
+bool SyncRouter::is_leaving_for(const ClusterState& state, pb::NodeSpec::Role role) const {
+  const pb::Group& group = state.groups().at(kControlGroup);
+  return !syncs_with_leader(role) && !group.target().empty() &&
+         std::ranges::count(wanted_addresses(group), self_) == 0;
+}
+
+pb::SyncUpdate SyncRouter::redirect(pb::NodeSpec::Role role) const {
+  pb::SyncUpdate update;
+  update.set_redirected(true);
+  update.set_no_replica(!host_.status(kControlGroup));
+  if (syncs_with_leader(role)) {
+    update.set_leader(leader_);
+  } else if (runtime_.now() - started_at_ < kStartingTime) {
+    update.set_ask_again(true);
+  }
+  return update;
+}
+
+void SyncRouter::reroute(HeldSyncs& held) {
+  const auto status = host_.status(kControlGroup);
+  const raft::Address leader = status ? status->leader : "";
+  const bool leader_changed = std::exchange(leader_, leader) != leader;
+  const bool lost_touch = std::exchange(in_touch_, relay_.in_touch()) && !relay_.in_touch();
+  if (lost_touch) held.review_all();
+  if (leader_changed) held.review_watchers();
+
+  // A rush leaves the replicas uneven, and one that returns has no callers. Taps can move at no cost.
+  pb::SyncUpdate away;
+  away.set_redirected(true);
+  away.set_leader(relay_.emptier_than(held.size()));
+  for (int i = 0; i < kSentAwayInABeat && !away.leader().empty(); ++i) held.answer_a_tap(away);
+}
+
+}  // namespace cw::control

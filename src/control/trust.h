@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/result.h"
+#include "base/time.h"
+#include "control.pb.h"
+
+namespace cw::control {
+
+// Which of the authority's certificates still count. Group 0 decides it, and every node keeps a copy.
+//
+// Certificates age on a clock of their own, which group 0's leader moves (CertificateClock). No node judges
+// one by its wall clock, so a step of that clock refuses nobody, and nothing expires while the cluster is
+// down.
+class Trust {
+ public:
+  using Key = std::pair<bool, std::string>;  // Whether it is a whole server, and its name.
+
+  // The holder without its expelled nodes. Fails with kDenied if none is left, or the certificate has
+  // expired.
+  Result<pb::Identity> standing(pb::Identity holder) const;
+
+  // Whether the node may run with a certificate of that enrolment; by default, with any.
+  bool admits(const pb::NodeSpec& node, uint64_t enrolment = UINT64_MAX) const;
+
+  const std::map<Key, pb::Expulsion>& expulsions() const { return expulsions_; }
+  uint64_t expulsions_revision() const { return revision_; }
+  Nanos time() const { return time_; }  // 0 if unknown, and then nothing has expired.
+
+  void put(const pb::Expulsion& expulsion);
+  void set_time(Nanos time) { time_ = time; }
+
+  // Adds what has changed after revision `since`, and the time.
+  void tell(uint64_t since, pb::SyncUpdate& update) const;
+  // Returns whether any of it was news.
+  bool learn(const pb::SyncUpdate& update);
+
+ private:
+  bool refuses(const Key& key, uint64_t enrolment) const;
+
+  std::map<Key, pb::Expulsion> expulsions_;
+  uint64_t revision_ = 0;  // Of the latest.
+  Nanos time_ = 0;
+};
+
+}  // namespace cw::control
