@@ -13,6 +13,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   cw::cli::add_keygen(app);
   cw::cli::add_tag(app);
   cw::cli::add_verify(app);
+  cw::cli::add_chains(app);
   cw::cli::add_observe(app);
   cw::cli::add_incidents(app);
   cw::cli::add_flows(app);

@@ -35,6 +35,12 @@ class Commands(unittest.TestCase):
         self.assertEqual([verdict["sequence"] - last[0]["sequence"] for verdict in last], [0, 1])
         self.assertGreaterEqual(last[1]["sequence"], sequences[-1])
 
+    def test_chains_gives_the_id_that_picks_a_chain(self) -> None:
+        ids = {chain["name"]: str(chain["id"]) for chain in objects(run("chains", "--json").stdout)}
+        self.assertRegex(run("chains").stdout, rf"(?m)^{ids['dns']} .* dns +in use")
+        self.assertEqual(run("observe", "dns", "--chain-id", ids["dns"]).returncode, 0)
+        self.assertIn("no chain named 'dns' with", run("observe", "dns", "--chain-id", ids["calls"]).stderr)
+
     def test_filters_find_the_tampering(self) -> None:
         _, finding = tampered("dns", "modify")
         for flags in (["--verdict", "tampered"], ["--since", "1h", "--port", str(finding["src_port"])]):

@@ -5,6 +5,7 @@
 // The commands with which a tenant reads a live cluster.
 namespace cw::cli {
 
+void add_chains(CLI::App& app);
 void add_observe(CLI::App& app);
 void add_incidents(CLI::App& app);
 void add_flows(CLI::App& app);

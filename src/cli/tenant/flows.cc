@@ -44,6 +44,7 @@ void add_flows(CLI::App& app) {
   command.add_option("CHAIN", options->chain, "The chain; may be left out if there is only one");
   options->flags.add_addresses(command);
   command.add_flag("--json", options->json, "Print each flow as one line of JSON");
+  options->flags.add_chain_id(command);
   options->flags.add_tenant(command);
   options->gateway.add_to(command);
   on_run(command, [options] { return list_flows(*options); });

@@ -175,6 +175,7 @@ void add_incidents(CLI::App& app) {
            "Leave out drops while a chain loses less than this share, such as 0.001")
       ->type_name("RATE");
   command.add_flag("--json", options->json, "Print each incident as one line of JSON");
+  options->flags.add_chain_id(command);
   options->flags.add_tenant(command);
   options->gateway.add_to(command);
   on_run(command, [options] { return list_incidents(*options); });

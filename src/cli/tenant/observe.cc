@@ -172,6 +172,7 @@ void add_observe(CLI::App& app) {
   options->flags.add(command, "--flow", "Only this flow");
   options->flags.add_addresses(command);
   command.add_flag("--json", options->json, "Print each verdict as one line of JSON");
+  options->flags.add_chain_id(command);
   options->flags.add_tenant(command);
   options->gateway.add_to(command);
   on_run(command, [options] { return observe(*options); });

@@ -68,6 +68,11 @@ void QueryFlags::add_addresses(CLI::App& command) {
   add(command, "--proto", "Only connections of this protocol, such as UDP");
 }
 
+void QueryFlags::add_chain_id(CLI::App& command) {
+  add(command, "--chain-id", "An earlier chain of that name, by its id in `chainwitness chains`")
+      ->type_name("ID");
+}
+
 void QueryFlags::add_tenant(CLI::App& command) {
   add(command, "--tenant", "Whose chains to read, with the operator's token")->type_name("NAME");
 }
@@ -99,6 +104,7 @@ Result<Json> ApiReader::get(std::string_view path, const http::Fields& query) {
       if (!answer.contains("freshness"))
         return fail(Code::kInvalid, "the answer is not from a ChainWitness gateway");
       tell_expiry(answer);
+      tell_replacement(answer);
       answer[kReadAt] = read_at;
       return answer;
     }
@@ -135,6 +141,7 @@ Status ApiReader::follow(std::string_view path, http::Fields query,
       if (line.contains("status")) {
         const Nanos elapsed = place.at("elapsed_ms").get<Nanos>() * kMillisecond;
         tell_expiry(place);
+        tell_replacement(place);
         began = std::min(began, io::monotonic_now() - elapsed);
         notice.complete_at(complete_at(place, began + elapsed));
       }
@@ -183,6 +190,15 @@ void ApiReader::tell_expiry(const Json& answer) {
   const bool expired = answer.value("expired", false) || !answer.value("expired_chains", Json()).empty();
   if (expired && !std::exchange(told_expiry_, true)) {
     fmt::print(stderr, "note: older history has expired under the operator's retention time\n");
+  }
+}
+
+void ApiReader::tell_replacement(const Json& answer) {
+  const bool replaced = answer.contains("replaced_by") || !answer.value("replaced_chains", Json()).empty();
+  if (replaced && !std::exchange(told_replacement_, true)) {
+    fmt::print(stderr,
+               "note: this chain was removed, and a new one has its name; read that with no --cursor or "
+               "--chain-id\n");
   }
 }
 

@@ -11,6 +11,7 @@ class QueryFlags {
  public:
   CLI::Option* add(CLI::App& command, const std::string& flag, const std::string& help);
   void add_addresses(CLI::App& command);
+  void add_chain_id(CLI::App& command);
   void add_tenant(CLI::App& command);
 
   // Those that were given. Durations in `since` and `until` become times, so that every page means the same.
@@ -21,7 +22,7 @@ class QueryFlags {
 };
 
 // Reads the tenant API, through whichever gateway answers. It tells the user on stderr whenever what it reads
-// is behind or has expired.
+// is behind, has expired or is of a chain that has been replaced.
 class ApiReader {
  public:
   using Json = nlohmann::json;
@@ -49,9 +50,11 @@ class ApiReader {
   explicit ApiReader(std::unique_ptr<http::Client> client) : client_(std::move(client)) {}
 
   void tell_expiry(const Json& answer);
+  void tell_replacement(const Json& answer);
 
   std::unique_ptr<http::Client> client_;
   bool told_expiry_ = false;
+  bool told_replacement_ = false;
 };
 
 bool stdout_takes_colour();

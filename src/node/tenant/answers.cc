@@ -55,6 +55,13 @@ std::string freshness_text(Nanos complete_at, Nanos now) {
                      age == ledger::kUnknownAge ? "null" : std::to_string(age));
 }
 
+std::optional<ChainId> replacement_of(const control::Directory& directory, ChainId id) {
+  const pb::ChainRecord* record = directory.find_chain(id);
+  if (record == nullptr) return std::nullopt;
+  const pb::ChainRecord* newest = directory.find_chain(record->chain().tenant(), record->chain().name());
+  return newest == record ? std::nullopt : std::optional(newest->chain().id());
+}
+
 Result<std::vector<NumberedVerdict>> verdicts_of(const pb::VerdictSlice& slice) {
   const bool whole_range = slice.sequences().empty() && !slice.page().empty();
   const uint64_t count = whole_range ? slice.to() - slice.from() : slice.sequences_size();

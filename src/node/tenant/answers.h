@@ -23,6 +23,9 @@ inline Json freshness_json(Nanos complete_at, Nanos now) {
   return Json::parse(freshness_text(complete_at, now));
 }
 
+// The newest chain of this one's name, unless that is itself.
+std::optional<ChainId> replacement_of(const control::Directory& directory, ChainId id);
+
 struct NumberedVerdict {
   uint64_t sequence = 0;
   Verdict verdict;

@@ -54,7 +54,15 @@ Status TenantApi::handle(Endpoint endpoint, const http::Request& request,
 }
 
 // Another tenant's chain and a chain that does not exist get the same answer.
-Result<ChainRef> TenantApi::find_chain(const std::string& tenant, const std::string& name) const {
+Result<ChainRef> TenantApi::find_chain(const std::string& tenant, const std::string& name,
+                                       std::optional<ChainId> id, std::string_view cursor) const {
+  const auto of_cursor = parse_count(cursor.substr(0, cursor.find('.')), 1, UINT32_MAX);
+  const pb::ChainRecord* named = directory_.find_chain(id.value_or(of_cursor ? *of_cursor : 0));
+  if (named != nullptr && named->chain().name() == name &&
+      (tenant.empty() || named->chain().tenant() == tenant))
+    return ChainRef::of(*named);
+  if (id) return fail(Code::kNotFound, "there is no chain named '{}' with the id {}", name, *id);
+
   const pb::ChainRecord* found = directory_.find_chain(tenant, name);
   if (tenant.empty()) {
     for (const auto& [candidate, record] : directory_.tenants()) {
@@ -69,13 +77,18 @@ Result<ChainRef> TenantApi::find_chain(const std::string& tenant, const std::str
   return ChainRef::of(*found);
 }
 
-Result<ChainRef> TenantApi::placed_chain(const std::string& tenant, const std::string& name) const {
-  auto chain = find_chain(tenant, name);
+Result<ChainRef> TenantApi::placed_chain(Call& call) const {
+  const http::Fields& query = call.request.query;
+  const std::string& name = call.request.params.at("chain");
+  const auto cursor = query.find(query.contains("cursor") ? "cursor" : "before");
+  auto chain = find_chain(call.tenant, name, call.params.count("chain_id", 1, UINT32_MAX),
+                          cursor == query.end() ? "" : cursor->second);
   if (chain && chain->group == 0) return fail(Code::kUnavailable, "chain '{}' has no verifier yet", name);
   return chain;
 }
 
 Status TenantApi::list_chains(Call& call) {
+  const bool with_replaced = call.params.flag("replaced");
   uint64_t after = call.params.count("cursor", 0, UINT32_MAX).value_or(0);
   const uint64_t limit = call.params.count("limit", 1, kMaxListedChains).value_or(kMaxListedChains);
   const std::string part_of_name = call.params.text("name_contains").value_or("");
@@ -86,7 +99,7 @@ Status TenantApi::list_chains(Call& call) {
   for (const pb::ChainRecord* record : chains_of(directory_, call.tenant)) {
     const pb::Chain& chain = record->chain();
     if (chain.id() <= after || chain.name().find(part_of_name) == std::string::npos) continue;
-    if (directory_.find_chain(chain.tenant(), chain.name()) != record) continue;  // Its name was reused.
+    if (!with_replaced && replacement_of(directory_, chain.id())) continue;
     more = page.size() == limit;
     if (more) break;
     page.push_back(record);
@@ -105,10 +118,12 @@ Status TenantApi::list_incidents(Call& call) {
   FeedQuery query = FeedQuery::from(call.params);
   query.tenant = call.tenant;
   const auto name = call.params.text("chain");
+  const auto id = call.params.count("chain_id", 1, UINT32_MAX);
+  if (id && !name) return fail(Code::kInvalid, "chain_id needs the chain's name too");
   const bool follow = call.params.flag("follow");
   if (Status valid = call.params.status(); !valid) return valid;
   if (name) {
-    const auto chain = find_chain(call.tenant, *name);
+    const auto chain = find_chain(call.tenant, *name, id);
     if (!chain) return chain.error();
     query.chain = chain->id;
   }

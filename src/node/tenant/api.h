@@ -46,8 +46,12 @@ class TenantApi {
 
   Status handle(Endpoint endpoint, const http::Request& request,
                 const std::shared_ptr<http::Responder>& responder);
-  Result<tenant::ChainRef> find_chain(const std::string& tenant, const std::string& name) const;
-  Result<tenant::ChainRef> placed_chain(const std::string& tenant, const std::string& name) const;
+  // Of the chains that have had the name: the one with `id`, else the one that `cursor` is of, else the
+  // newest.
+  Result<tenant::ChainRef> find_chain(const std::string& tenant, const std::string& name,
+                                      std::optional<ChainId> id, std::string_view cursor = {}) const;
+  // The chain that the request's path and parameters name.
+  Result<tenant::ChainRef> placed_chain(Call& call) const;
   Status follow_chain(Call& call, const tenant::ChainRef& chain, const pb::VerdictQuery& query);
 
   Runtime& runtime_;

@@ -27,7 +27,7 @@ Json timing_json(const pb::ExplainAnswer& answer) {
 }  // namespace
 
 Status TenantApi::explain_timing(Call& call) {
-  const auto chain = placed_chain(call.tenant, call.request.params.at("chain"));
+  const auto chain = placed_chain(call);
   if (!chain) return chain.error();
   const auto sequence = parse_count(call.request.params.at("sequence"), 0, INT64_MAX);
   if (!sequence) return sequence.error();

@@ -39,13 +39,15 @@ pb::VerdictQuery range_query(Params& params, ChainId chain) {
   return query;
 }
 
-Json range_json(const ChainRef& chain, const VerdictRange& range, bool backward, Nanos now) {
-  Json json{{"cursor", format_cursor(chain.id, range.to)},
+Json range_json(const LedgerAccess& ledger, const ChainRef& chain, const VerdictRange& range, bool backward) {
+  Json json{{"chain_id", chain.id},
+            {"cursor", format_cursor(chain.id, range.to)},
             {"more", range.more && !backward},
             {"expired", range.expired}};
   if (!range.verdicts.empty()) json["start"] = format_cursor(chain.id, range.verdicts.front().sequence);
   if (backward && range.more) json["earlier"] = format_cursor(chain.id, range.from);
-  json["freshness"] = freshness_json(range.complete_at, now);
+  if (const auto newest = replacement_of(ledger.directory(), chain.id)) json["replaced_by"] = *newest;
+  json["freshness"] = freshness_json(range.complete_at, ledger.runtime().now());
   return json;
 }
 
@@ -56,10 +58,17 @@ Result<std::string> text_member(const nlohmann::json& object, const char* name) 
   return object[name].get<std::string>();
 }
 
+Result<std::optional<ChainId>> id_member(const nlohmann::json& object) {
+  if (!object.contains("chain_id") || object["chain_id"].is_null()) return std::optional<ChainId>();
+  const nlohmann::json& id = object["chain_id"];
+  if (id.is_number_unsigned() && id <= UINT32_MAX) return std::optional(id.get<ChainId>());
+  return fail(Code::kInvalid, R"(a chain's "chain_id" must be a whole number)");
+}
+
 }  // namespace
 
 Status TenantApi::list_flows(Call& call) {
-  const auto chain = placed_chain(call.tenant, call.request.params.at("chain"));
+  const auto chain = placed_chain(call);
   if (!chain) return chain.error();
   pb::FlowQuery query;
   query.set_chain(chain->id);
@@ -83,7 +92,7 @@ Status TenantApi::list_flows(Call& call) {
 }
 
 Status TenantApi::list_verdicts(Call& call) {
-  const auto chain = placed_chain(call.tenant, call.request.params.at("chain"));
+  const auto chain = placed_chain(call);
   if (!chain) return chain.error();
   pb::VerdictQuery query = range_query(call.params, chain->id);
   if (const auto flow = call.params.get("flow", parse_flow_name))
@@ -97,7 +106,7 @@ Status TenantApi::list_verdicts(Call& call) {
       ledger_, call.share(), chain->group, query,
       [this, chain = *chain, backward = query.backward(), responder = call.responder](const auto& range) {
         if (!range) return respond(*responder, range.error());
-        std::string body = dump(range_json(chain, *range, backward, runtime_.now()));
+        std::string body = dump(range_json(ledger_, chain, *range, backward));
         add_verdicts(body, "verdicts", chain, range->verdicts);
         responder->respond({.body = std::move(body)});
       });
@@ -105,7 +114,7 @@ Status TenantApi::list_verdicts(Call& call) {
 }
 
 Status TenantApi::look_up_connection(Call& call) {
-  const auto chain = placed_chain(call.tenant, call.request.params.at("chain"));
+  const auto chain = placed_chain(call);
   if (!chain) return chain.error();
   const pb::VerdictQuery query = range_query(call.params, chain->id);
   const Connection connection = call.params.connection();
@@ -115,7 +124,7 @@ Status TenantApi::look_up_connection(Call& call) {
       ledger_, call.share(), chain->group, connection, query,
       [this, chain = *chain, backward = query.backward(), responder = call.responder](const auto& record) {
         if (!record) return respond(*responder, record.error());
-        Json json = range_json(chain, record->verdicts, backward, runtime_.now());
+        Json json = range_json(ledger_, chain, record->verdicts, backward);
         json["pooled"] = record->pooled;
         if (record->pooled) json["note"] = kPooledNote;
         json["more_findings"] = record->findings.more;
@@ -164,7 +173,9 @@ Status TenantApi::follow_chains(Call& call) {
     for (const auto* member : {&name, &owner, &cursor}) {
       if (!*member) return member->error();
     }
-    const auto chain = find_chain(call.tenant.empty() ? *owner : call.tenant, *name);
+    const auto id = id_member(entry);
+    if (!id) return id.error();
+    const auto chain = find_chain(call.tenant.empty() ? *owner : call.tenant, *name, *id, *cursor);
     if (!chain) return chain.error();
     const auto next = cursor->empty() ? uint64_t{0} : parse_cursor(chain->id, *cursor);
     if (!next) return next.error();

@@ -123,14 +123,16 @@ Nanos VerdictStream::least_current(Nanos now) const {
 std::string VerdictStream::status(Nanos now) {
   std::vector<std::string> behind;
   std::vector<std::string> expired;
+  std::vector<std::string> replaced;
   for (Place& place : places) {
     if (ledger::is_behind(place.complete_at, now)) behind.push_back(dump(place.chain.name));
     if (std::exchange(place.expired, false)) expired.push_back(dump(place.chain.name));
+    if (replacement_of(directory(), place.chain.id)) replaced.push_back(dump(place.chain.name));
   }
   const std::string cursor =
       places.size() == 1 ? R"("cursor":")" + format_cursor(places[0].chain.id, places[0].next) + "\"," : "";
-  return fmt::format(R"({}"behind_chains":[{}],"expired_chains":[{}])", cursor, fmt::join(behind, ","),
-                     fmt::join(expired, ","));
+  return fmt::format(R"({}"behind_chains":[{}],"expired_chains":[{}],"replaced_chains":[{}])", cursor,
+                     fmt::join(behind, ","), fmt::join(expired, ","), fmt::join(replaced, ","));
 }
 
 void Followers::add(const std::shared_ptr<VerdictStream>& stream) {

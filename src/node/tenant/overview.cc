@@ -11,7 +11,8 @@ Json settings_json(const pb::Chain& chain) {
     functions.push_back(
         {{"name", function.name()}, {"may_drop", function.may_drop()}, {"may_send", function.may_send()}});
   }
-  return {{"name", chain.name()},
+  return {{"id", chain.id()},
+          {"name", chain.name()},
           {"tenant", chain.tenant()},
           {"functions", std::move(functions)},
           {"settings_version", chain.version()},

@@ -21,6 +21,8 @@ bool Stream::blocked() const {
          use_->spent > kTenantStreamBytesPerSecond / (kSecond / kTickEvery);
 }
 
+const control::Directory& Stream::directory() const { return streams_->directory_; }
+
 void Stream::begin() {
   if (std::exchange(begun_, true)) return;
   responder_->begin({.content_type = "application/x-ndjson", .headers = {{"cache-control", "no-store"}}});

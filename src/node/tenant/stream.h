@@ -47,6 +47,8 @@ class Stream : public std::enable_shared_from_this<Stream> {
   std::function<void()> on_written;
 
  protected:
+  const control::Directory& directory() const;
+
   // The moment up to which all has been written, on the gateway's clock.
   virtual Nanos complete_at() const = 0;
 
