@@ -3,7 +3,7 @@ include(GoogleTest)
 # These start real clusters. Each runs alone, since two that start together can choose the same free port.
 set(cluster_folders faults live node tenant)
 # These need only the lab's models.
-set(model_folders captures frames fuzz replication store verdicts)
+set(model_folders captures fuzz packet replication store verdicts)
 
 # Each folder that holds *_test.cc files is one program, <folder>_tests. A folder named after a
 # library links that library alone; any other links the lab or its models.
@@ -16,10 +16,10 @@ foreach(folder ${folders})
   target_include_directories(${folder}_tests PRIVATE ${CMAKE_SOURCE_DIR})
   target_compile_definitions(${folder}_tests PRIVATE CW_SOURCE_DIR="${CMAKE_SOURCE_DIR}"
                                                      CW_BINARY_DIR="${CMAKE_BINARY_DIR}")
-  if(TARGET cw_${folder})
-    target_link_libraries(${folder}_tests cw_${folder})
-  elseif(folder IN_LIST model_folders)
+  if(folder IN_LIST model_folders)
     target_link_libraries(${folder}_tests cw_models)
+  elseif(TARGET cw_${folder})
+    target_link_libraries(${folder}_tests cw_${folder})
   else()
     target_link_libraries(${folder}_tests cw_lab)
   endif()

@@ -4,6 +4,8 @@
 
 #include "base/text.h"
 #include "packet/checksum.h"
+#include "packet/layers.h"
+#include "packet/vxlan.h"
 
 namespace cw::lab {
 namespace {
@@ -71,12 +73,6 @@ void write_transport(const PacketSpec& spec, uint8_t* out) {
   }
 }
 
-// `field` lies within `covered`.
-void write_checksum(uint8_t* field, Bytes covered, uint64_t pseudo_header = 0) {
-  packet::store<uint16_t>(field, 0);
-  packet::store<uint16_t>(field, ~packet::fold(packet::sum_words(covered) + pseudo_header));
-}
-
 Frame build_fragment(const PacketSpec& spec, Bytes piece, size_t offset, bool more) {
   const bool ipv6 = spec.connection.family == 6;
   const size_t size = piece.size() + (ipv6 ? kFragmentHeaderSize : 0);
@@ -137,16 +133,45 @@ std::vector<Frame> build_fragments(const PacketSpec& spec, size_t piece) {
   return fragments;
 }
 
+Frame wrap(Bytes frame, Wrapping wrapping, uint32_t id, const Connection& ends) {
+  Frame header(packet::kVxlanSize);
+  Connection outer = ends;
+  outer.proto = packet::kUdp;
+  if (wrapping == Wrapping::kMpls || wrapping == Wrapping::kPppoe) {
+    const bool ipv6 = packet::load_be16(&frame[12]) == packet::kEtherIpv6;
+    const Bytes ip = frame.subspan(packet::kEthernetSize);
+    const bool mpls = wrapping == Wrapping::kMpls;
+    header.assign(frame.begin(), frame.begin() + 12);
+    header.resize(packet::kEthernetSize + (mpls ? 4 : 8));
+    store_be16(&header[12], mpls ? 0x8847 : packet::kEtherPppoe);
+    store_be32(&header[14], mpls ? id << 12 | 0x140 : 0x11 << 24 | id);
+    if (!mpls) store_be32(&header[18], (ip.size() + 2) << 16 | (ipv6 ? 0x57 : 0x21));
+    header.insert(header.end(), ip.begin(), ip.end());
+    return header;
+  }
+  if (wrapping == Wrapping::kErspan) {
+    outer.proto = packet::kGre;
+    header.resize(16);
+    store_be32(header.data(), 0x100088be);
+    store_be32(&header[8], 1 << 28 | id);
+  } else {
+    packet::write_vxlan(header.data(), id);
+    outer.dest_port = wrapping == Wrapping::kVxlan ? packet::kVxlanPort : packet::kGenevePort;
+    if (wrapping == Wrapping::kGeneve) store_be32(header.data(), 0x6558);
+  }
+  header.insert(header.end(), frame.begin(), frame.end());
+  return build_frame({.connection = outer, .payload = header});
+}
+
+void leave_checksum_to_offload(std::span<uint8_t> frame) {
+  const packet::Parsed parsed = packet::parse(frame);
+  packet::store(&frame[&parsed.body[parsed.checksum] - frame.data()],
+                packet::fold(packet::sum_pseudo_header(parsed)));
+}
+
 void fix_checksums(std::span<uint8_t> frame, packet::Link link) {
   const packet::Parsed parsed = packet::parse(frame, link);
-  uint8_t* ip = frame.data() + (parsed.body.data() - frame.data());
-  if (parsed.connection.family == 4) write_checksum(ip + 10, parsed.body.first(parsed.transport));
-  if (parsed.checksum == 0 || parsed.cut) return;
-
-  uint8_t* field = ip + parsed.checksum;
-  write_checksum(field, parsed.body.subspan(parsed.transport), packet::sum_pseudo_header(parsed));
-  const bool reads_as_absent = parsed.connection.proto == packet::kUdp && packet::load<uint16_t>(field) == 0;
-  if (reads_as_absent) store_be16(field, 0xffff);
+  packet::write_checksums(parsed, frame.data() + (parsed.body.data() - frame.data()));
 }
 
 }  // namespace cw::lab

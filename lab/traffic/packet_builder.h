@@ -36,6 +36,16 @@ Frame build_frame(const PacketSpec& spec);
 // The same packet as fragments of at most `piece` bytes of IP payload, a multiple of 8.
 std::vector<Frame> build_fragments(const PacketSpec& spec, size_t piece);
 
+enum class Wrapping : uint8_t { kMpls, kPppoe, kVxlan, kGeneve, kErspan };
+
+// The frame under a label, in a session or in a tunnel with this id. MPLS and PPPoE need IP without a VLAN
+// tag.
+Frame wrap(Bytes frame, Wrapping wrapping, uint32_t id = 42,
+           const Connection& ends = make_connection(0, "203.0.113.7", 40000, "203.0.113.8", 0));
+
+// Leaves in a TCP or UDP checksum only the pseudo-header's sum, as Linux does for a card to finish.
+void leave_checksum_to_offload(std::span<uint8_t> frame);
+
 // Makes the IP and transport checksums right again after an edit. Leaves other frames alone.
 void fix_checksums(std::span<uint8_t> frame, packet::Link link = packet::Link::kEthernet);
 

@@ -247,14 +247,18 @@ std::string format_proto(uint8_t proto) {
 }
 
 std::string format_connection(const Connection& connection) {
-  if (connection.family == 0) return "non-IP";
+  const auto [outer, inner] = connection.vlans;
+  const std::string vlans = outer == 0   ? ""
+                            : inner == 0 ? fmt::format(" vlan {}", outer)
+                                         : fmt::format(" vlan {}.{}", outer, inner);
+  if (connection.family == 0) return "non-IP" + vlans;
   const bool has_ports = connection.src_port != 0 || connection.dest_port != 0;
   const auto end = [&](const std::array<uint8_t, 16>& address, uint16_t port) {
     const std::string ip = format_ip({address, connection.family});
     return has_ports ? format_host_port({ip, port}) : ip;
   };
-  return fmt::format("{} {} > {}", format_proto(connection.proto), end(connection.src, connection.src_port),
-                     end(connection.dest, connection.dest_port));
+  return fmt::format("{} {} > {}{}", format_proto(connection.proto), end(connection.src, connection.src_port),
+                     end(connection.dest, connection.dest_port), vlans);
 }
 
 }  // namespace cw

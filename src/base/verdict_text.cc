@@ -112,14 +112,18 @@ std::string text_at(const json& object, const char* name) { return object.at(nam
 
 std::optional<Connection> read_connection(const json& object) {
   if (!object.contains("proto")) return std::nullopt;
-  if (text_at(object, "proto") == kNotIp) return Connection{};
+  Vlans vlans{};
+  const json ids = object.value("vlan", json::array());
+  for (size_t i = 0; i < ids.size(); ++i) vlans.at(i) = ids.at(i);
+  if (text_at(object, "proto") == kNotIp) return Connection{.vlans = vlans};
   const IpAddress src = or_throw(parse_ip(text_at(object, "src_ip")));
   return Connection{.src = src.bytes,
                     .dest = or_throw(parse_ip(text_at(object, "dest_ip"))).bytes,
                     .src_port = object.at("src_port"),
                     .dest_port = object.at("dest_port"),
                     .proto = or_throw(parse_proto(text_at(object, "proto"))),
-                    .family = src.family};
+                    .family = src.family,
+                    .vlans = vlans};
 }
 
 Kind kind_of(const json& object) { return or_throw(parse_name<Kind>(kKinds, text_at(object, "kind"))); }
@@ -206,6 +210,9 @@ std::string_view name_of(Reason reason) { return kReasons.at(static_cast<size_t>
 Result<Outcome> parse_outcome(std::string_view text) { return parse_name<Outcome>(kOutcomes, text); }
 
 void append_json_members(std::string& out, const Connection& connection) {
+  if (const auto [outer, inner] = connection.vlans; outer != 0)
+    inner == 0 ? append(out, R"(,"vlan":[)", outer, "]")
+               : append(out, R"(,"vlan":[)", outer, ",", inner, "]");
   if (connection.family == 0) return append(out, R"(,"proto":")", kNotIp, "\"");
   append(out, R"(,"src_ip":")", format_ip({connection.src, connection.family}), R"(","src_port":)",
          connection.src_port, R"(,"dest_ip":")", format_ip({connection.dest, connection.family}),

@@ -157,7 +157,7 @@ Status tag_frames(io::CaptureReader& input, const ManifestHeader& header, const 
     replay.run_until(now);
     offset = std::max(offset, frame.time - now);
     tagger.set_wall_offset(offset - offset % kMicrosecond);
-    replay.arrive(chain, digester.digest(frame.bytes, input.format().link()),
+    replay.arrive(chain, digester.digest(packet::parse(frame.bytes, input.format().link())),
                   {{frame.bytes.begin(), frame.bytes.end()}, frame.wire_size}, now);
   }
   tagger.close(chain, std::max(now, replay.drain()));

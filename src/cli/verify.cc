@@ -29,7 +29,8 @@ Result<Packets> open_packets(const std::string& path, const packet::Digester& di
     const Result<std::optional<io::CapturedFrame>> frame = reader->next();
     if (!frame) return frame.error();
     if (!*frame) return {};
-    return std::optional<verify::CapturedPacket>({digester.digest((*frame)->bytes, link), (*frame)->time});
+    return std::optional<verify::CapturedPacket>(
+        {digester.digest(packet::parse((*frame)->bytes, link)), (*frame)->time});
   });
 }
 

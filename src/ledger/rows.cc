@@ -9,7 +9,9 @@ RowKey operator/(RowKey key, uint64_t number) {
 
 RowKey operator/(RowKey key, const Connection& connection) {
   Writer out(key.bytes_);
-  write(out, connection);
+  Connection in_any_vlan = connection;  // A search gives addresses and ports alone.
+  in_any_vlan.vlans = {};
+  write(out, in_any_vlan);
   return key;
 }
 

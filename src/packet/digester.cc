@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "packet/checksum.h"
+#include "packet/layers.h"
 
 // The body is cut into chunks of 256 bytes. Each is compressed to one block by CLNH, an almost
 // XOR-universal hash of one carry-less multiplication for 16 bytes, and those blocks go through
@@ -134,13 +135,33 @@ Tag Digester::tag(const Connection& connection) const {
   return _mm_cvtsi128_si32(state);
 }
 
-[[gnu::flatten]] void Digester::digest(Bytes frame, Digested& result, Link link) const {
-  const Parsed packet = parse(frame, link);
+void Digester::describe(const Parsed& packet, Digested& result) const {
   const Hashed hashed = hash(packet);
   result.digest = hashed.digest;
   result.tag = tag(packet.connection);
   result.health = health_of(packet, hashed.word_sum);
   result.connection = packet.connection;
+  result.chatter = chatter_of(packet);
+}
+
+[[gnu::noinline]] void Digester::name_innermost(const Parsed& packet, Digested& result) const {
+  const Layers layers = layers_of(packet);
+  if (layers.size() == 1 || layers.back().connection.family == 0) return;
+  result.connection = layers.back().connection;
+  result.tag = tag(result.connection);
+}
+
+[[gnu::flatten]] void Digester::digest(Bytes frame, Digested& result, Link link) const {
+  const Parsed packet = parse(frame, link);
+  describe(packet, result);
+  if (may_wrap(packet)) [[unlikely]]
+    name_innermost(packet, result);
+}
+
+[[gnu::flatten]] Digested Digester::digest(const Parsed& packet) const {
+  Digested result;
+  describe(packet, result);
+  return result;
 }
 
 }  // namespace cw::packet

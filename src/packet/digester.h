@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/key.h"
+#include "packet/chatter.h"
 #include "packet/parser.h"
 #include "packet/prf.h"
 #include "packet/sighting.h"
@@ -12,7 +13,8 @@ struct Digested {
   Digest digest = 0;
   Tag tag = 0;
   Health health = Health::kHealthy;
-  Connection connection;
+  Connection connection;  // The innermost, where the frame wraps one packet in another.
+  Chatter chatter = Chatter::kNone;
 
   Sighting at(Nanos time) const { return {digest, time, tag, health}; }
 };
@@ -34,6 +36,10 @@ class alignas(64) Digester {
   }
   void digest(Bytes frame, Digested& result, Link link = Link::kEthernet) const;
 
+  // One layer of a frame, with that layer's own connection.
+  Digested digest(const Parsed& packet) const;
+
+  // It leaves out the VLAN, which a function may change.
   Tag tag(const Connection& connection) const;
 
  private:
@@ -45,6 +51,8 @@ class alignas(64) Digester {
   };
 
   Hashed hash(const Parsed& packet) const;
+  void describe(const Parsed& packet, Digested& result) const;
+  void name_innermost(const Parsed& packet, Digested& result) const;
 
   Prf prf_;
   __m128i initial_state_;

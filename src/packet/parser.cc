@@ -9,8 +9,6 @@
 namespace cw::packet {
 namespace {
 
-constexpr uint16_t kEtherArp = 0x0806;
-constexpr uint16_t kEtherLlc = 0x0004;  // What Linux calls an 802.3 frame, which has a length and no type.
 constexpr uint16_t kMaxEtherLength = 1500;
 constexpr size_t kMinEthernetBody = 46;  // Shorter ones get padded.
 
@@ -47,7 +45,16 @@ void strip_link(Parsed& out, Link link) {
   } else if (link != Link::kUnknown) {
     strip_untyped_header(out, link == Link::kLoopback ? 4 : 0);
   }
-  while (is_vlan(out.ether_type) && out.body.size() >= 4) strip_typed_header(out, 4, 2);
+}
+
+// A tag of VLAN 0 gives only a priority.
+void strip_vlans(Parsed& out) {
+  Vlans& vlans = out.connection.vlans;
+  while (is_vlan(out.ether_type) && out.body.size() >= 4) {
+    const uint16_t id = load_be16(out.body.data()) & 0xfff;
+    if (id != 0) vlans[vlans[0] == 0 ? 0 : 1] = id;
+    strip_typed_header(out, 4, 2);
+  }
 }
 
 // For a body that is not IP. Where it states no length, padding can only be told by its zeros.
@@ -60,7 +67,7 @@ void strip_padding(Parsed& out, Link link) {
   } else if (out.ether_type == kEtherArp && out.body.size() >= 8) {
     limit_body(out, 8 + 2 * (out.body[4] + out.body[5]));
   } else if (out.body.size() <= kMinEthernetBody) {
-    while (!out.body.empty() && out.body.back() == 0) out.body = out.body.first(out.body.size() - 1);
+    for (; !out.body.empty() && out.body.back() == 0; ++out.zeros) limit_body(out, out.body.size() - 1);
   }
 }
 
@@ -152,18 +159,29 @@ void parse_transport(Parsed& out) {
   }
 }
 
-}  // namespace
-
-[[gnu::flatten]] Parsed parse(Bytes frame, Link link) {
-  Parsed out;
-  out.body = frame;
-  strip_link(out, link);
+void parse_after_link(Parsed& out, Link link) {
+  strip_vlans(out);
   if ((out.ether_type == kEtherIpv4 && parse_ipv4(out)) ||
       (out.ether_type == kEtherIpv6 && parse_ipv6(out))) {
     parse_transport(out);
   } else {
     strip_padding(out, link);
   }
+}
+
+}  // namespace
+
+[[gnu::flatten]] Parsed parse(Bytes frame, Link link) {
+  Parsed out;
+  out.body = frame;
+  strip_link(out, link);
+  parse_after_link(out, link);
+  return out;
+}
+
+Parsed parse_body(Bytes body, uint16_t ether_type) {
+  Parsed out{.body = body, .ether_type = ether_type};
+  parse_after_link(out, Link::kEthernet);
   return out;
 }
 

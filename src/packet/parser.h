@@ -17,10 +17,19 @@ inline constexpr uint8_t kSctp = 132;
 inline constexpr uint16_t kEtherIpv4 = 0x0800;
 inline constexpr uint16_t kEtherIpv6 = 0x86dd;
 inline constexpr uint16_t kEtherVlan = 0x8100;
+inline constexpr uint16_t kEtherArp = 0x0806;
+inline constexpr uint16_t kEtherLlc = 0x0004;  // Linux's name for 802.3, which has a length and no type.
 
 inline constexpr size_t kEthernetSize = 14;
 inline constexpr size_t kIpv4Size = 20;  // Without options.
 inline constexpr size_t kIpv6Size = 40;
+inline constexpr size_t kUdpSize = 8;
+inline constexpr size_t kTcpSize = 20;  // Without options.
+
+inline constexpr size_t kTcpFlagsAt = 13;
+inline constexpr uint8_t kTcpFin = 0x01;
+inline constexpr uint8_t kTcpPsh = 0x08;
+inline constexpr uint8_t kTcpCwr = 0x80;
 
 // Where a frame's parts are. Offsets count from the start of `body`, and lie within it or at its end.
 struct Parsed {
@@ -34,6 +43,7 @@ struct Parsed {
   uint8_t ttl = 0;
   bool cut = false;  // The frame ends before the IP packet's stated length.
   bool fragment = false;
+  uint8_t zeros = 0;        // Taken for padding, and left off the end of a body that is not IP.
   uint32_t transport = 0;   // After the IP header and its extensions.
   uint32_t payload = 0;     // After the TCP or UDP header; else the same as `transport`.
   uint32_t checksum = 0;    // The TCP, UDP or ICMP checksum; 0 if none, or if it covers other fragments too.
@@ -42,5 +52,8 @@ struct Parsed {
 
 // Accepts any bytes, and reads none outside `frame`.
 Parsed parse(Bytes frame, Link link = Link::kEthernet);
+
+// The same for what follows a link header that gave this type.
+Parsed parse_body(Bytes body, uint16_t ether_type);
 
 }  // namespace cw::packet

@@ -11,9 +11,10 @@ Connection PackedPackets::connection(size_t index) const {
   const Entry& entry = entries_[index];
   Connection connection{
       .src_port = entry.src_port, .dest_port = entry.dest_port, .proto = entry.proto, .family = entry.family};
-  if (entry.family == 6) {
+  if (entry.wide) {
     connection.src = wide_[entry.src].src;
     connection.dest = wide_[entry.src].dest;
+    connection.vlans = wide_[entry.src].vlans;
   } else {
     std::memcpy(connection.src.data(), &entry.src, sizeof entry.src);
     std::memcpy(connection.dest.data(), &entry.dest, sizeof entry.dest);

@@ -9,7 +9,8 @@
 
 namespace cw::tap {
 
-// The packets of one run, at 32 bytes each and 32 more for IPv6. Their times must rise, and span under 4 s.
+// The packets of one run, at 32 bytes each and 36 more for IPv6 or a VLAN. Their times must rise, and span
+// under 4 s.
 class PackedPackets {
  public:
   void add(const Sighting& sighting, const Connection& connection, bool returned = false) {
@@ -26,9 +27,10 @@ class PackedPackets {
     entry.family = connection.family;
     entry.health = sighting.health;
     entry.returned = returned;
-    if (connection.family != 6) return;
+    entry.wide = connection.family == 6 || connection.vlans != Vlans{};
+    if (!entry.wide) return;
     entry.src = wide_.size();
-    wide_.push_back({connection.src, connection.dest});
+    wide_.push_back({connection.src, connection.dest, connection.vlans});
   }
   void clear();
 
@@ -54,20 +56,22 @@ class PackedPackets {
     Digest digest;
     Tag tag;
     uint32_t offset;  // From `first_`.
-    uint32_t src;     // For IPv6, the place of both addresses in `wide_`.
+    uint32_t src;     // If `wide`, the place of both addresses in `wide_`.
     uint32_t dest;
     uint16_t src_port;
     uint16_t dest_port;
     uint8_t proto;
     uint8_t family;
     Health health;
-    bool returned;
+    bool returned : 1;
+    bool wide : 1;
   };
   static_assert(sizeof(Entry) == 32);
 
   struct WideAddresses {
     std::array<uint8_t, 16> src;
     std::array<uint8_t, 16> dest;
+    Vlans vlans;
   };
 
   std::vector<Entry> entries_;

@@ -8,7 +8,7 @@
 #include "tap/pull.h"
 #include "tap/tagger_replay.h"
 #include "tap/tagger_settings.h"
-#include "tests/frames/frames.h"
+#include "tests/packet/frames.h"
 #include "verify/captures/driver.h"
 
 namespace cw::test {

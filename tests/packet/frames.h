@@ -22,6 +22,11 @@ inline Connection without_ports(Connection connection) {
   return connection;
 }
 
+inline Connection in_vlans(Connection connection, Vlans vlans) {
+  connection.vlans = vlans;
+  return connection;
+}
+
 inline Frame payload(size_t size) {
   Frame bytes(size);
   for (size_t i = 0; i < size; ++i) bytes[i] = 37 * i + 11;

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "packet/vxlan.h"
-#include "tests/frames/frames.h"
+#include "tests/packet/frames.h"
 
 namespace cw::test {
 namespace {
@@ -32,8 +32,9 @@ std::vector<Row> rows() {
       {"length left to offload", splice(udp, kIp + 2, 2, hex("0000")), v4(kUdp), 38},
       {"IPv4 options", splice(splice(udp, kIp + 20, 0, hex("01010101")), kIp, 4, hex("4600002a")), v4(kUdp),
        42},
-      {"VLAN", splice(udp, 12, 0, hex("81000007")), v4(kUdp), 38},
-      {"QinQ", splice(udp, 12, 0, hex("88a8000581000007")), v4(kUdp), 38},
+      {"VLAN", splice(udp, 12, 0, hex("8100e007")), in_vlans(v4(kUdp), {7}), 38},
+      {"priority tag", splice(udp, 12, 0, hex("8100e000")), v4(kUdp), 38},
+      {"QinQ", splice(udp, 12, 0, hex("88a8000581000007")), in_vlans(v4(kUdp), {5, 7}), 38},
       {"SLL", splice(udp, 0, 12, Frame(14)), v4(kUdp), 38, Link::kSll},
       {"SLL2", splice(udp, 0, 14, resized(hex("0800"), 20)), v4(kUdp), 38, Link::kSll2},
       {"raw IPv4", splice(udp, 0, 14, {}), v4(kUdp), 38, Link::kRawIp},

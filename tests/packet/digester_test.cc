@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "tests/frames/frames.h"
+#include "tests/packet/frames.h"
 
 namespace cw::test {
 namespace {

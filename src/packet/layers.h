@@ -1,0 +1,43 @@
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+#include <optional>
+
+#include "packet/parser.h"
+
+// Packets inside packets.
+namespace cw::packet {
+
+inline constexpr uint16_t kEtherPppoe = 0x8864;
+inline constexpr uint16_t kVxlanPort = 4789;
+inline constexpr uint16_t kLinuxVxlanPort = 8472;
+inline constexpr uint16_t kGenevePort = 6081;
+inline constexpr uint8_t kGre = 47;
+
+enum class Wrap : uint8_t {
+  kNone,
+  kLink,    // MPLS, PPPoE or a switch's tag, which each link may write anew.
+  kTunnel,  // VXLAN, Geneve or GRE.
+  kMirror,  // ERSPAN, in which a switch sends a copy to be captured.
+};
+
+// How a packet says that it wraps another, whether or not a sound one follows.
+Wrap wrap_of(const Parsed& packet);
+
+// A quick test that is false for most packets which wrap nothing, and for no other.
+inline bool may_wrap(const Parsed& packet) {
+  const Connection& connection = packet.connection;
+  const uint16_t port = connection.dest_port;
+  return connection.family == 0 || connection.proto == kGre || port == kVxlanPort || port == kGenevePort ||
+         port == kLinuxVxlanPort;
+}
+
+// The packet that `outer` wraps, whose body lies in the same frame. It has the VLAN tags of `outer` unless it
+// has its own, or is in a tunnel. Accepts any packet.
+std::optional<Parsed> look_inside(const Parsed& outer);
+
+// A packet and all that it wraps, outermost first. Anything deeper is the last one's payload.
+using Layers = boost::container::static_vector<Parsed, 6>;
+Layers layers_of(const Parsed& outermost);
+
+}  // namespace cw::packet

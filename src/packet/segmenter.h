@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "packet/layers.h"
+
+// Offloads show a tap or a capture frames that are not what the wire carries. These give the wire's.
+namespace cw::packet {
+
+// Cuts a merged (GSO or GRO) TCP or UDP frame into the packets that it stands for, as Linux does: IPv4 ids
+// count up, only the first segment keeps CWR, and only the last keeps FIN and PSH. It never allocates.
+class Segmenter {
+ public:
+  // Which packet of a tunnelled frame was merged. A train of VXLAN datagrams (UDP_SEGMENT, UDP_GRO) is
+  // kOutermost; a long segment that a VXLAN device wrapped is kInnermost. Without a tunnel they are the same.
+  enum class Layer : uint8_t { kOutermost, kInnermost };
+
+  // `segment_size` is the payload of each packet but the last: the kernel's gso_size. Nothing unless that
+  // layer is whole TCP or UDP, wrapped at most in UDP tunnels and link headers. `frame` must outlive it.
+  static std::optional<Segmenter> of(Bytes frame, size_t segment_size, Layer layer = Layer::kInnermost,
+                                     Link link = Link::kEthernet);
+
+  size_t count() const { return payload_.empty() ? 1 : (payload_.size() - 1) / segment_size_ + 1; }
+
+  // Writes packet `index` at the start of `out`, for which the frame's own size is enough, and returns it.
+  // Its checksums are right whatever the frame's were, but a tunnel without a UDP checksum gets none.
+  std::span<uint8_t> write(size_t index, std::span<uint8_t> out) const;
+
+ private:
+  Segmenter() = default;
+
+  Bytes headers_;  // From the start of the frame.
+  Bytes payload_;
+  size_t segment_size_ = 0;
+  Layers layers_;  // Down to the merged one.
+};
+
+// Fills in the checksums of a frame that the kernel says were left to an offload (CHECKSUM_PARTIAL), from the
+// innermost packet outwards. Use it on no other frame, since it also mends a checksum that is wrong.
+void finish_checksums(std::span<uint8_t> frame, Link link = Link::kEthernet);
+
+}  // namespace cw::packet
