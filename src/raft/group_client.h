@@ -3,22 +3,21 @@
 #include <map>
 #include <memory>
 
-#include "base/runtime.h"
-#include "raft/types.h"
+#include "base/alarm.h"
+#include "raft/replica_search.h"
+#include "raft/tuning.h"
 
 namespace cw::raft {
 
 struct CallOptions {
   // The call fails with kUnavailable after this long without a definite answer.
   Nanos timeout = 5 * kSecond;
-  // After this long with no word from the leader, ask the others whether it still leads. The call stays
-  // open meanwhile. A request that the server holds on purpose should add the time that it is held.
-  Nanos patience = 150 * kMillisecond;
 };
 
-// Calls the methods of Host::serve on whichever replica leads a group. It follows hints, notices a leader
-// that is silent, and retries, so a request may be handled more than once. One serves all of a process's
-// groups. It must last until the runtime has stopped.
+// Calls the methods of Host::serve on whichever replica leads a group. It follows hints and retries, so a
+// request may be handled more than once. While the leader fails or is silent, it asks one other member who
+// leads, and its calls stay open. One serves all of a process's groups. It must last until the runtime has
+// stopped.
 class GroupClient {
  public:
   explicit GroupClient(Runtime& runtime) : runtime_(runtime) {}
@@ -40,34 +39,40 @@ class GroupClient {
     std::string request;
     Runtime::Reply reply;
     Nanos deadline = 0;
-    Nanos patience = 0;
-    Nanos sent_at = 0;
-    Address sent_to;  // Empty while it waits to be sent again.
+    Nanos again_at = kLongAgo;  // Or sooner, to a new leader.
+    bool out = false;
     uint64_t attempt = 0;
+    Backoff backoff{2 * kTick, 400 * kMillisecond};
   };
   struct Route {
+    Route(GroupClient& client, GroupId group);
+
     Addresses given;    // By set_members.
     Addresses learned;  // From the replicas.
     Address leader;
     Term term = 0;
-    Nanos heard_at = kLongAgo;
-    Nanos next_search = kLongAgo;
-    int searches = 0;  // Since the leader last answered.
-    size_t next_member = 0;
+    Nanos owing_since = kForever;  // The leader has had a call to answer, and has answered none.
     bool doubted = false;  // A call to the leader has failed since the last review.
-    Nanos review_at = kForever;
     std::string last_failure;
     std::map<uint64_t, Call> calls;
+    Alarm review;
+
+    ReplicaSearch search;
+    Address informant;  // The member that is asked who leads.
+    Nanos informant_until = kLongAgo;
+    Nanos next_question = kLongAgo;
+    uint64_t questions = 0;
+    bool question_out = false;
   };
 
+  Route& route_of(GroupId group) { return routes_.try_emplace(group, *this, group).first->second; }
   void send(GroupId group, uint64_t id, Call& call);
   void on_reply(GroupId group, uint64_t id, uint64_t attempt, const Address& from, Result<std::string> reply);
   static void finish(Route& route, uint64_t id, Result<std::string> result);
-  void watch(GroupId group, Nanos delay);
   void review(GroupId group);
-  void search(GroupId group);
+  void ask_who_leads(GroupId group);
+  void choose_informant(Route& route);
   void follow_hint(GroupId group, const Address& from, const std::string& bytes);
-  Address next_member(Route& route);
 
   Runtime& runtime_;
   std::map<GroupId, Route> routes_;

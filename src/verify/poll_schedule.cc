@@ -8,7 +8,7 @@ constexpr size_t kFewChains = 8;
 
 }  // namespace
 
-PollSchedule::PollSchedule(Runtime& runtime, Round round) : runtime_(runtime), round_(std::move(round)) {
+PollSchedule::PollSchedule(Runtime& runtime, Round round) : runtime_(runtime), round_(std::move(round)), alarm_(runtime, [this] { run_round(); }) {
   arm();
 }
 
@@ -25,17 +25,11 @@ void PollSchedule::set_due(ChainId chain, Nanos time) {
 
 void PollSchedule::arm() {
   const Nanos wanted = due_.empty() ? kForever : due_.begin()->first + kSlack;
-  const Nanos time =
-      std::clamp(wanted, round_at_ + kLeastGap, std::max(round_at_ + kLeastGap, swept_at_ + kSweepEvery));
-  if (time >= armed_for_) return;
-  armed_for_ = time;
-  runtime_.after(std::max<Nanos>(time - runtime_.now(), 0), [this, timer = ++timers_] {
-    if (timer == timers_) run_round();
-  });
+  alarm_.ring_by(
+      std::clamp(wanted, round_at_ + kLeastGap, std::max(round_at_ + kLeastGap, swept_at_ + kSweepEvery)));
 }
 
 void PollSchedule::run_round() {
-  armed_for_ = kForever;
   round_at_ = runtime_.now();
   std::vector<ChainId> only;
   for (; !due_.empty() && due_.begin()->first <= round_at_; due_.erase(due_.begin()))

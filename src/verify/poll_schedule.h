@@ -5,7 +5,7 @@
 #include <set>
 #include <vector>
 
-#include "base/runtime.h"
+#include "base/alarm.h"
 #include "base/verdict.h"
 
 namespace cw::verify {
@@ -40,8 +40,7 @@ class PollSchedule {
   std::set<std::pair<Nanos, ChainId>> due_;
   Nanos round_at_ = kLongAgo;
   Nanos swept_at_ = kLongAgo;
-  Nanos armed_for_ = kForever;
-  uint64_t timers_ = 0;  // Only the last one counts.
+  Alarm alarm_;
 };
 
 }  // namespace cw::verify
