@@ -3,8 +3,6 @@
 namespace cw::ledger {
 namespace {
 
-constexpr Nanos kForgetAfter = 600 * kSecond;
-
 // What a chain said stays true. So the more chains there are, the longer one that is on time goes unasked.
 constexpr Nanos kUnaskedPerChain = 200 * kMicrosecond;
 constexpr Nanos kLongestUnasked = 500 * kMillisecond;
@@ -15,8 +13,7 @@ constexpr Nanos kDriftDivisor = 500;
 }  // namespace
 
 pb::FreshnessReply Freshness::take(const pb::FreshnessReport& report, uint64_t commands, Nanos now) {
-  Owner& owner = owners_[report.owner()];
-  owner.heard_at = now;
+  Owner& owner = owners_.use(report.owner(), now);
   const bool has_roster = report.has_roster() || report.roster_version() == owner.roster_version;
   const bool well_formed = report.roster().chains_size() == report.roster().epochs_size() &&
                            report.late_chains_size() == report.late_ages_size();
@@ -47,29 +44,35 @@ pb::FreshnessReply Freshness::take(const pb::FreshnessReport& report, uint64_t c
 }
 
 Nanos Freshness::complete_at(ChainId chain, uint64_t owner, uint64_t epoch) const {
-  const auto found = owners_.find(owner);
-  if (found == owners_.end()) return kLongAgo;
-  const Owner& said = found->second;
+  const Owner* found = owners_.find(owner);
+  if (found == nullptr) return kLongAgo;
+  const Owner& said = *found;
   const auto held = said.epochs.find(chain);
   if (held == said.epochs.end() || held->second != epoch) return kLongAgo;
   const auto late = said.late.find(chain);
   return late == said.late.end() ? said.complete_at : late->second;
 }
 
-void Freshness::forget_silent_owners(Nanos now) {
-  std::erase_if(owners_, [&](const auto& entry) { return now - entry.second.heard_at > kForgetAfter; });
-}
-
 void Reporter::hold(ChainId chain, uint64_t epoch, std::function<Nanos()> complete_at) {
   held_[chain] = {epoch, std::move(complete_at)};
+  late_.push_back(chain);
   ++roster_version_;
 }
 
-void Reporter::release(ChainId chain) { roster_version_ += held_.erase(chain); }
+void Reporter::release(ChainId chain) {
+  roster_version_ += held_.erase(chain);
+  std::erase(late_, chain);
+}
 
-bool Reporter::was_late(ChainId chain) const {
+bool Reporter::could_renew(ChainId chain, Nanos age, Nanos now) const {
   const auto found = held_.find(chain);
-  return found != held_.end() && found->second.late;
+  if (found == held_.end() || found->second.known > now - age) return false;
+  const Nanos complete_at = found->second.complete_at();
+  return complete_at > found->second.known && !is_behind(complete_at, now);
+}
+
+bool Reporter::could_renew_any(Nanos age, Nanos now) const {
+  return std::ranges::any_of(late_, [&](ChainId chain) { return could_renew(chain, age, now); });
 }
 
 // The leader read its clock before its reply arrived, so it has moved on at least this far.
@@ -91,12 +94,11 @@ pb::FreshnessReport Reporter::report(Nanos now) {
 
   const Nanos ask_again = std::min(kLongestUnasked, std::ssize(held_) * kUnaskedPerChain);
   Nanos oldest_on_time = now;
-  least_complete_ = now;
+  late_.clear();
   for (auto& [chain, held] : held_) {
     if (held.known < now - ask_again) held.known = held.complete_at();
     const Nanos complete_at = held.known;
-    least_complete_ = std::min(least_complete_, complete_at);
-    held.late = complete_at < now - kBehindAfter / 2;
+    if (complete_at < now - kBehindAfter / 2) late_.push_back(chain);
     if (complete_at >= now - kOnTime) {
       oldest_on_time = std::min(oldest_on_time, complete_at);
     } else {

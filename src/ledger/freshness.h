@@ -1,8 +1,8 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <map>
 
+#include "base/sessions.h"
 #include "ledger/protocol.h"
 
 // How far each chain's verdicts are complete. Verifiers say so to their groups' leaders, as moments on the
@@ -21,12 +21,14 @@ class Freshness {
   // kLongAgo unless the chain's present owner has vouched for it in its present epoch.
   Nanos complete_at(ChainId chain, uint64_t owner, uint64_t epoch) const;
 
-  void forget_silent_owners(Nanos now);
+  void forget_silent_owners(Nanos now) { owners_.forget_unused(now); }
 
  private:
+  static constexpr size_t kMostOwners = 100'000;
+  static constexpr Nanos kForgetAfter = 600 * kSecond;
+
   struct Owner {
     uint64_t serial = 0;
-    Nanos heard_at = 0;
     uint64_t roster_version = 0;
     boost::unordered_flat_map<ChainId, uint64_t> epochs;
     Nanos complete_at = kLongAgo;
@@ -34,7 +36,7 @@ class Freshness {
   };
 
   uint64_t clock_;
-  std::map<uint64_t, Owner> owners_;
+  Sessions<Owner> owners_{kMostOwners, kForgetAfter};
 };
 
 // A verifier's side, for one group.
@@ -52,13 +54,18 @@ class Reporter {
   // The group had applied this many commands when it acknowledged a write.
   void acknowledged(uint64_t commands) { commands_ = std::max(commands_, commands); }
 
-  // Whether the last report left the chain more than halfway to being behind.
-  bool was_late(ChainId chain) const;
-
   pb::FreshnessReport report(Nanos now);
 
-  // The earliest moment that the last report gave for any chain.
-  Nanos least_complete() const { return least_complete_; }
+  // Whether the last report left a chain more than halfway to being behind.
+  bool has_late_chains() const { return !late_.empty(); }
+
+  // Whether a report now would show this chain, or any, as current and newer than the last did, which left it
+  // at least this old by now. So a chain that stands still, or stays behind, prompts none.
+  bool could_renew(ChainId chain, Nanos age, Nanos now) const;
+  bool could_renew_any(Nanos age, Nanos now) const;
+
+  // What the leader asks for between two reports.
+  Nanos least_gap() const { return leader_.least_gap_ms() * kMillisecond; }
 
   // Returns whether the leader is new, and so could make no use of the report.
   bool take(const pb::FreshnessReply& reply, Nanos now);
@@ -68,14 +75,13 @@ class Reporter {
     uint64_t epoch = 0;
     std::function<Nanos()> complete_at;
     Nanos known = kLongAgo;  // What it last gave.
-    bool late = false;
   };
 
   Nanos leader_time(Nanos now) const;
 
   uint64_t owner_;
   boost::unordered_flat_map<ChainId, Held> held_;
-  Nanos least_complete_ = kLongAgo;
+  std::vector<ChainId> late_;
   uint64_t serial_ = 0;
   uint64_t commands_ = 0;
   uint64_t roster_version_ = 1;

@@ -5,9 +5,6 @@
 namespace cw::ledger {
 namespace {
 
-constexpr size_t kMostSessions = 1024;
-constexpr Nanos kSessionLife = 10 * kSecond;
-
 // A poll leaves out the chains with much news, so that they cannot hold up the rest. Their followers read for
 // themselves, within their tenant's share.
 constexpr uint64_t kPollVerdicts = 16'384;
@@ -25,7 +22,7 @@ bool is_late(Age age) { return age == kUnknownAge || age > kLateAge; }
 
 class AnswerWriter {
  public:
-  AnswerWriter(const Machine& machine, bool terse, Nanos now) : machine_(machine), terse_(terse) {
+  AnswerWriter(const Machine& machine, Nanos now) : machine_(machine) {
     answer_.set_now(now);
   }
 
@@ -62,14 +59,13 @@ class AnswerWriter {
     slice->clear_oldest_sequence();
     slice->clear_next_sequence();
     slice->clear_age();
-    if (terse_ && std::cmp_equal(slice->to() - slice->from(), slice->sequences_size()))
+    if (std::cmp_equal(slice->to() - slice->from(), slice->sequences_size()))
       slice->clear_sequences();
     *answer_.add_slices() = std::move(*slice);
     return {};
   }
 
   const Machine& machine_;
-  const bool terse_;
   pb::PollAnswer answer_;
   ChainId last_id_ = 0;
   uint64_t sent_ = 0;
@@ -87,41 +83,25 @@ Age Watch::age(const pb::PollAnswer& answer) const {
 }
 
 Result<pb::PollAnswer> PollSessions::answer(const Machine& machine, const pb::PollQuery& query, Nanos now) {
-  if (query.chains_size() != query.from_size()) return fail(Code::kInvalid, "malformed poll");
-  Session passing;
-  Session* session = query.session() == 0 ? &passing : admit(query, now);
-  if (session == nullptr) {
+  if (query.session() == 0 || query.chains_size() != query.from_size())
+    return fail(Code::kInvalid, "malformed poll");
+  // A repeated poll may have opened the session on two leaders, and only one's answer was taken. So each poll
+  // names the time of the answer that it follows, where a count would fit both.
+  std::map<ChainId, Watch>* chains = sessions_.take_turn(query.session(), query.previous(), now, now);
+  if (chains == nullptr) {
     pb::PollAnswer lost;
     lost.set_lost(true);
     return lost;
   }
-  for (const ChainId id : query.dropped()) session->chains.erase(id);
-  for (int i = 0; i < query.chains_size(); ++i) session->chains[query.chains(i)] = {query.from(i), kUnsaid};
+  for (const ChainId id : query.dropped()) chains->erase(id);
+  for (int i = 0; i < query.chains_size(); ++i) (*chains)[query.chains(i)] = {query.from(i), kUnsaid};
 
-  AnswerWriter writer(machine, query.session() != 0, now);
-  for (auto at = session->chains.lower_bound(query.first_chain()); at != session->chains.end(); ++at) {
+  AnswerWriter writer(machine, now);
+  for (auto at = chains->lower_bound(query.first_chain()); at != chains->end(); ++at) {
     if (query.end_chain() != 0 && at->first >= query.end_chain()) break;
     if (Status added = writer.add(at->first, at->second); !added) return added.error();
   }
   return writer.take();
-}
-
-// A repeated poll may have opened the session on two leaders, and only one's answer was taken. So each poll
-// names the answer that it follows, where a count would fit both.
-PollSessions::Session* PollSessions::admit(const pb::PollQuery& query, Nanos now) {
-  if (!sessions_.contains(query.session())) {
-    if (query.previous() != 0) return nullptr;
-    const auto used_at = [](const auto& entry) { return entry.second.used_at; };
-    if (sessions_.size() == kMostSessions) sessions_.erase(std::ranges::min_element(sessions_, {}, used_at));
-  }
-  Session& session = sessions_[query.session()];
-  if (query.previous() != session.used_at) return nullptr;
-  session.used_at = now;
-  return &session;
-}
-
-void PollSessions::forget_unused(Nanos now) {
-  std::erase_if(sessions_, [&](const auto& entry) { return now - entry.second.used_at > kSessionLife; });
 }
 
 }  // namespace cw::ledger

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/sessions.h"
 #include "ledger/protocol.h"
 
 // A gateway polls each group twenty times a second for thousands of chains, of which few have news. So both
@@ -29,17 +30,13 @@ struct Watch {
 class PollSessions {
  public:
   Result<pb::PollAnswer> answer(const Machine& machine, const pb::PollQuery& query, Nanos now);
-  void forget_unused(Nanos now);
+  void forget_unused(Nanos now) { sessions_.forget_unused(now); }
 
  private:
-  struct Session {
-    Nanos used_at = 0;
-    std::map<ChainId, Watch> chains;
-  };
+  static constexpr size_t kMostSessions = 1024;
+  static constexpr Nanos kSessionLife = 10 * kSecond;
 
-  Session* admit(const pb::PollQuery& query, Nanos now);
-
-  std::map<uint64_t, Session> sessions_;
+  Sessions<std::map<ChainId, Watch>> sessions_{kMostSessions, kSessionLife};
 };
 
 }  // namespace cw::ledger

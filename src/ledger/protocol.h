@@ -12,9 +12,6 @@ namespace cw::ledger {
 inline constexpr uint32_t kFormat = 2;
 inline constexpr uint32_t kRowFormat = 3;
 
-// A leader's own commands need nothing newer, so followers can be upgraded after it.
-inline constexpr uint32_t kTickFormat = 1;
-
 // Served by the leader of each verdict group, to a raft::GroupClient.
 inline constexpr Method kWrite = 40;          // LedgerCommand -> LedgerResult
 inline constexpr Method kReport = 41;         // FreshnessReport -> FreshnessReply

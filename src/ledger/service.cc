@@ -9,11 +9,6 @@ namespace {
 constexpr Nanos kTickEvery = kLongestTick / 2;
 constexpr Nanos kExpiryPause = 100 * kMillisecond;  // Between ticks, while more is due to expire.
 
-// Each batch of proposals costs every replica a sync and some messages. A quiet server's command is tiny, and
-// a group may serve hundreds, so those that come this soon after a batch wait for each other.
-constexpr Nanos kProposalGap = 12 * kMillisecond;
-constexpr size_t kWorthABatch = 64 << 10;
-
 Error no_verdicts(raft::GroupId group) {
   return fail(Code::kUnavailable, "no verdicts of group {} are here", group);
 }
@@ -27,18 +22,30 @@ template <typename Query, typename Answer>
 void Service::serve_read(Method method, Result<Answer> (*read)(const Machine&, const Query&, Nanos)) {
   raft::serve<Query, Answer>(host_, method, [this, read](raft::GroupId group, Query query, auto reply) {
     const bool confirm = needs_confirming(query);
-    auto answer = [this, read, group, query = std::move(query),
-                   reply = std::move(reply)](const Status& current) {
-      if (!current) return reply(current.error());
+    Runtime::Task answer = [this, read, group, query = std::move(query), reply] {
       const Machine* found = machine(group);
       reply(found == nullptr ? no_verdicts(group) : read(*found, query, runtime_.now()));
     };
-    confirm ? host_.read(group, std::move(answer)) : answer({});
+    if (!confirm) return answer();
+    host_.read(group, [this, answer = std::move(answer), reply](const Status& current) mutable {
+      if (!current) return reply(current.error());
+      if (std::is_same_v<Query, pb::PollQuery>) return answer();  // It serves every tenant, and is bounded.
+      if (reads_.empty()) runtime_.after(0, [this] { answer_a_read(); });
+      reads_.push_back(std::move(answer));
+    });
   });
 }
 
+// One round of heartbeats confirms many reads. Each then takes a turn of its own, so that the next heartbeat,
+// report or write waits for one read and not for all.
+void Service::answer_a_read() {
+  reads_.front()();
+  reads_.pop_front();
+  if (!reads_.empty()) runtime_.after(0, [this] { answer_a_read(); });
+}
+
 Service::Service(Runtime& runtime, raft::Host& host, std::function<Nanos()> retention)
-    : runtime_(runtime), host_(host), retention_(std::move(retention)) {
+    : runtime_(runtime), host_(host), retention_(std::move(retention)), admission_(runtime, std::bind_front(&raft::Host::propose, &host)), pressure_(runtime) {
   host_.serve(kWrite, [this](raft::GroupId group, std::string command, Runtime::Reply reply) {
     write(group, std::move(command), std::move(reply));
   });
@@ -64,21 +71,8 @@ void Service::write(raft::GroupId group, std::string command, Runtime::Reply rep
   if (parsed->format() == 0 || parsed->format() > kFormat || parsed->has_tick()) {
     return reply(fail(Code::kInvalid, "the ledger takes only claims and appends, up to format {}", kFormat));
   }
-  gathered_bytes_ += command.size();
-  gathered_.push_back({group, std::move(command), std::move(reply)});
-  const Nanos wait = proposed_at_ + kProposalGap - runtime_.now();
-  if (wait <= 0 || gathered_bytes_ >= kWorthABatch) return propose_gathered();
-  if (gathered_.size() > 1) return;
-  runtime_.after(wait, [this, last = proposed_at_] {
-    if (proposed_at_ == last) propose_gathered();
-  });
-}
-
-void Service::propose_gathered() {
-  proposed_at_ = runtime_.now();
-  gathered_bytes_ = 0;
-  for (Proposal& proposal : std::exchange(gathered_, {}))
-    host_.propose(proposal.group, std::move(proposal.command), std::move(proposal.reply));
+  if (parsed->has_bulk_of()) return admission_.add_bulk(parsed->bulk_of(), {group, std::move(command), std::move(reply)});
+  admission_.add({group, std::move(command), std::move(reply)});
 }
 
 Result<pb::FreshnessReply> Service::take_report(raft::GroupId group, const pb::FreshnessReport& report) {
@@ -86,7 +80,9 @@ Result<pb::FreshnessReply> Service::take_report(raft::GroupId group, const pb::F
   if (found == nullptr) return no_verdicts(group);
   std::optional<Freshness>& freshness = found->leadership().freshness;
   if (!freshness) freshness.emplace(runtime_.random() | 1);
-  return freshness->take(report, found->meta().commands(), runtime_.now());
+  pb::FreshnessReply reply = freshness->take(report, found->meta().commands(), runtime_.now());
+  reply.set_least_gap_ms(pressure_.report_gap() / kMillisecond);
+  return reply;
 }
 
 void Service::keep_ticking() {
@@ -104,7 +100,7 @@ void Service::tick(raft::GroupId group) {
   machine(group)->polls().forget_unused(now);
 
   pb::LedgerCommand command;
-  command.set_format(kTickFormat);
+  command.set_format(kFormat);
   command.mutable_tick()->set_elapsed(now - leadership.ticked_at.value_or(now));
   command.mutable_tick()->set_retention(retention_());
   leadership.ticked_at = now;

@@ -1,6 +1,8 @@
 #pragma once
 
+#include "ledger/admission.h"
 #include "ledger/machine.h"
+#include "ledger/pressure.h"
 #include "raft/host.h"
 
 namespace cw::ledger {
@@ -14,18 +16,12 @@ class Service {
   Service(Runtime& runtime, raft::Host& host, std::function<Nanos()> retention);
 
  private:
-  struct Proposal {
-    raft::GroupId group = 0;
-    std::string command;
-    Runtime::Reply reply;
-  };
-
   template <typename Query, typename Answer>
   void serve_read(Method method, Result<Answer> (*read)(const Machine&, const Query&, Nanos));
 
   Machine* machine(raft::GroupId group) const;
   void write(raft::GroupId group, std::string command, Runtime::Reply reply);
-  void propose_gathered();
+  void answer_a_read();
   Result<pb::FreshnessReply> take_report(raft::GroupId group, const pb::FreshnessReport& report);
   void keep_ticking();
   void tick(raft::GroupId group);
@@ -33,9 +29,9 @@ class Service {
   Runtime& runtime_;
   raft::Host& host_;
   std::function<Nanos()> retention_;
-  std::vector<Proposal> gathered_;
-  size_t gathered_bytes_ = 0;
-  Nanos proposed_at_ = kLongAgo;
+  Admission admission_;
+  Pressure pressure_;
+  std::deque<Runtime::Task> reads_;  // Confirmed, and waiting for their turn on the thread.
 };
 
 }  // namespace cw::ledger

@@ -9,14 +9,15 @@ namespace cw::ledger {
 namespace {
 
 constexpr Nanos kGather = 20 * kMillisecond;
+constexpr Nanos kRetrySpread = 250 * kMillisecond;  // A command fails only after seconds of waiting.
 
-// Reports are seldom, unless the last one is about to leave a chain behind.
+// Reports are seldom, unless one would keep a chain from reading as behind. A busy leader asks for fewer.
 constexpr Nanos kShortestReportGap = 100 * kMillisecond;
 constexpr Nanos kLongestReportGap = 300 * kMillisecond;
-constexpr Nanos kRenewAtAge = 1800 * kMillisecond;
+constexpr Nanos kRenewAtAge = 1750 * kMillisecond;
+constexpr Nanos kUrgentAge = kBehindAfter - kLongestReportGap - kShortestReportGap;
 
-constexpr Nanos kReportTimeout = 500 * kMillisecond;
-constexpr int kMaxCommandsOut = 4;
+constexpr Nanos kReportTimeout = kSecond;
 constexpr size_t kMaxWriteBytes = raft::kMaxCommandBytes - 1024;
 
 Result<pb::LedgerResult::Write> outcome_of(const pb::LedgerResult::Write& result) {
@@ -26,13 +27,18 @@ Result<pb::LedgerResult::Write> outcome_of(const pb::LedgerResult::Write& result
 
 }  // namespace
 
+Sink::Group::Group(Sink& sink, uint32_t id)
+    : reporter(sink.owner_),
+      send_alarm(sink.runtime_, [&sink, id] { sink.send_due(id); }),
+      report_alarm(sink.runtime_, [&sink, id] { sink.plan_report(id); }) {}
+
 Sink::Sink(Runtime& runtime, raft::GroupClient& groups, TenantOf tenant_of)
     : runtime_(runtime), client_(groups), tenant_of_(std::move(tenant_of)), owner_(runtime.random() | 1) {}
 
 void Sink::claim(ChainId chain, uint32_t group, uint64_t assignment, Completeness completeness,
                  std::function<void(Result<SavedChain>)> done) {
   release(chain);
-  groups_.try_emplace(group, Group{Reporter(owner_)});
+  groups_.try_emplace(group, *this, group);
   pb::LedgerCommand::Write write;
   write.mutable_claim()->set_chain(chain);
   write.mutable_claim()->set_assignment(assignment);
@@ -43,10 +49,10 @@ void Sink::claim(ChainId chain, uint32_t group, uint64_t assignment, Completenes
               return done(saved.error());
             }
             chains_.at(chain).saved = {.mark = saved->mark(), .checkpoint = saved->checkpoint()};
-            groups_.at(group).reporter.hold(chain, saved->epoch(), completeness);
-            if (!std::exchange(groups_.at(group).reporting, true)) {
-              runtime_.after(0, [this, group] { keep_reporting(group); });
-            }
+            Group& its = groups_.at(group);
+            its.reporter.hold(chain, saved->epoch(), completeness);
+            its.reporting = true;
+            its.report_alarm.ring_within(0);
             done(SavedChain{saved->epoch(), saved->next_sequence(), saved->mark(), saved->checkpoint()});
           });
 }
@@ -113,19 +119,17 @@ void Sink::enqueue(Chain& chain, pb::LedgerCommand::Write write, Answer answer) 
   gather(chain.group);
 }
 
+// A busy leader gets fewer and larger commands.
 void Sink::gather(uint32_t id) {
   Group& group = groups_.at(id);
-  if (group.queue.empty() || std::exchange(group.gathering, true)) return;
-  runtime_.after(kGather, [this, id, &group] {
-    group.gathering = false;
-    send_due(id);
-  });
+  if (!group.queue.empty()) group.send_alarm.ring_within(std::max(kGather, group.reporter.least_gap() / 4));
 }
 
 void Sink::send_due(uint32_t id) {
   Group& group = groups_.at(id);
   group.queue.erase_if([this](const auto& write) { return chain_awaiting(write) == nullptr; });
-  while (group.commands_out < kMaxCommandsOut && send(id)) ++group.commands_out;
+  while (send(id)) {
+  }
   group.backlog = !group.queue.empty();
 }
 
@@ -135,62 +139,68 @@ bool Sink::send(uint32_t id) {
   parcel->command.set_owner(owner_);
   client_.call(id, kWrite, pack_command(parcel->command),
                [this, id, parcel](const Result<std::string>& bytes) {
-                 on_result(id, *parcel, bytes ? parse_message<pb::LedgerResult>(*bytes) : bytes.error());
+                 on_result(id, parcel, bytes ? parse_message<pb::LedgerResult>(*bytes) : bytes.error());
                });
   return true;
 }
 
-void Sink::on_result(uint32_t id, WriteQueue::Parcel& parcel, const Result<pb::LedgerResult>& result) {
+void Sink::on_result(uint32_t id, const std::shared_ptr<WriteQueue::Parcel>& parcel, const Result<pb::LedgerResult>& result) {
   Group& group = groups_.at(id);
-  const pb::LedgerCommand& command = parcel.command;
-  --group.commands_out;
+  const pb::LedgerCommand& command = parcel->command;
   if (!result || result->writes_size() != command.writes_size()) {
     if (!result) spdlog::warn("verdicts wait for group {}: {}", id, result.error().message);
     ++stats_.retries;
-    group.queue.put_back(parcel);
-    return gather(id);
+    // Until then the parcel uses up its tenants' shares, which holds back their other writes too.
+    return runtime_.after(kGather + spread_over(runtime_, kRetrySpread), [this, id, &group, parcel] {
+      group.queue.put_back(*parcel);
+      send_due(id);
+    });
   }
-  group.queue.delivered(parcel);
+  group.queue.delivered(*parcel);
   group.reporter.acknowledged(result->commands());
-  bool caught_up = false;
   for (int i = 0; i < command.writes_size(); ++i) {
     Chain* chain = chain_awaiting(command.writes(i));
     if (chain == nullptr) continue;
-    caught_up = caught_up || group.reporter.was_late(chain_of(command.writes(i)));
     std::exchange(chain->answer, {})(outcome_of(result->writes(i)));
+    // A quiet chain's verdict is due close to the moment when readers would be told that they are behind.
+    group.report_due = group.report_due ||
+                       group.reporter.could_renew(chain_of(command.writes(i)), kUrgentAge, runtime_.now());
   }
-  // A quiet chain's verdict is due close to the moment when readers would be told that they are behind.
-  group.report_due |= caught_up;
-  if (caught_up) report(id);
+  if (group.report_due) plan_report(id);
   if (group.backlog) send_due(id);
   gather(id);
 }
 
-void Sink::keep_reporting(uint32_t id) {
+// Sends a report if one is due, and else sets the time to look again.
+void Sink::plan_report(uint32_t id) {
   Group& group = groups_.at(id);
+  if (group.report_out || !group.reporting) return;
+  const Reporter& reporter = group.reporter;
   const Nanos now = runtime_.now();
-  if (now < group.next_report)
-    return runtime_.after(group.next_report - now, [this, id] { keep_reporting(id); });
-  const bool was_sent = !group.report_out;
-  report(id);
-  group.reporting = !group.reporter.empty() || !was_sent;
-  const Nanos gap = std::max(group.next_report - now, kShortestReportGap);
-  if (group.reporting) runtime_.after(gap, [this, id] { keep_reporting(id); });
+  const Nanos allowed = group.reported_at + std::max(reporter.least_gap(), group.report_due ? 0 : kShortestReportGap);
+  if (now < allowed) {
+    const bool wanted = group.report_due || reporter.has_late_chains();
+    return group.report_alarm.ring_by(wanted ? allowed : std::max(allowed, group.reported_at + kLongestReportGap));
+  }
+  const Nanos routine = group.reported_at + kLongestReportGap;
+  if (now >= routine || group.report_due || reporter.could_renew_any(kRenewAtAge, now)) return report(id);
+  const Nanos look = reporter.has_late_chains() ? now + kShortestReportGap / 2 : kForever;
+  group.report_alarm.ring_by(std::min(routine, look));
 }
 
 void Sink::report(uint32_t id) {
   Group& group = groups_.at(id);
-  if (std::exchange(group.report_out, true)) return;
+  group.report_out = true;
   group.report_due = false;
-  raft::call<pb::FreshnessReply>(
-      client_, id, kReport, group.reporter.report(runtime_.now()),
-      [this, id, &group](const auto& reply) {
-        group.report_out = false;
-        if (reply && (group.reporter.take(*reply, runtime_.now()) || group.report_due)) report(id);
-      },
-      {.timeout = kReportTimeout});
-  group.next_report = std::clamp(group.reporter.least_complete() + kRenewAtAge,
-                                 runtime_.now() + kShortestReportGap, runtime_.now() + kLongestReportGap);
+  group.reported_at = runtime_.now();
+  group.reporting = !group.reporter.empty();
+  raft::call<pb::FreshnessReply>(client_, id, kReport, group.reporter.report(runtime_.now()),
+                                 [this, id, &group](const auto& reply) {
+                                   group.report_out = false;
+                                   group.report_due |= reply && group.reporter.take(*reply, runtime_.now());
+                                   plan_report(id);
+                                 },
+                                 {.timeout = kReportTimeout});
 }
 
 }  // namespace cw::ledger

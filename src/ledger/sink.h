@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/alarm.h"
 #include "base/verdict_sink.h"
 #include "ledger/freshness.h"
 #include "ledger/page.h"
@@ -53,15 +54,17 @@ class Sink final : public VerdictSink {
     Saved saved;
   };
   struct Group {
+    Group(Sink& sink, uint32_t id);
+
     Reporter reporter;
     WriteQueue queue;
-    Nanos next_report = kLongAgo;
-    int commands_out = 0;
-    bool gathering = false;
+    Alarm send_alarm;
+    Alarm report_alarm;
     bool backlog = false;  // Writes that have been gathered wait for a command to come back.
-    bool reporting = false;
+    Nanos reported_at = kLongAgo;
     bool report_out = false;
-    bool report_due = false;  // As soon as that one is answered.
+    bool report_due = false;  // As soon as the leader allows.
+    bool reporting = false;   // The leader has yet to hear that no chain is held.
   };
 
   Chain* chain_awaiting(const pb::LedgerCommand::Write& write);
@@ -69,8 +72,8 @@ class Sink final : public VerdictSink {
   void gather(uint32_t group);
   void send_due(uint32_t group);
   bool send(uint32_t group);
-  void on_result(uint32_t group, WriteQueue::Parcel& parcel, const Result<pb::LedgerResult>& result);
-  void keep_reporting(uint32_t group);
+  void on_result(uint32_t group, const std::shared_ptr<WriteQueue::Parcel>& parcel, const Result<pb::LedgerResult>& result);
+  void plan_report(uint32_t group);
   void report(uint32_t group);
 
   Runtime& runtime_;

@@ -9,11 +9,29 @@ constexpr size_t kCommandBytes = 512 << 10;  // A single larger write goes alone
 // Reads wait while a command is applied, and the answers to claims hold checkpoints.
 constexpr size_t kWritesPerCommand = 256;
 constexpr size_t kTenantBytesOut = 2 * kCommandBytes;
+constexpr size_t kBulkBytesOut = 16 * kCommandBytes;  // Shared commands queue behind these on the link.
+constexpr size_t kLightBytes = 8 << 10;               // Of a tenant, waiting and on their way.
+constexpr int kCommandsOut = 4;                       // Shared ones, and each tenant's own.
 
 }  // namespace
 
+bool WriteQueue::Lane::light() const { return bytes_waiting + bytes_out <= kLightBytes; }
+
+void WriteQueue::push(const std::string& tenant, Write write) {
+  Lane& lane = lanes_[tenant];
+  const size_t bytes = write.ByteSizeLong();
+  lane.bytes_waiting += bytes;
+  lane.writes.push_back({std::move(write), bytes});
+}
+
 void WriteQueue::erase_if(const std::function<bool(const Write&)>& unwanted) {
-  for (auto& [tenant, lane] : lanes_) std::erase_if(lane.writes, unwanted);
+  for (auto& entry : lanes_) {
+    std::erase_if(entry.second.writes, [&](const Waiting& waiting) {
+      if (!unwanted(waiting.write)) return false;
+      entry.second.bytes_waiting -= waiting.bytes;
+      return true;
+    });
+  }
   std::erase_if(lanes_,
                 [](const auto& lane) { return lane.second.writes.empty() && lane.second.bytes_out == 0; });
 }
@@ -22,39 +40,72 @@ bool WriteQueue::empty() const {
   return std::ranges::all_of(lanes_, [](const auto& lane) { return lane.second.writes.empty(); });
 }
 
-WriteQueue::Parcel WriteQueue::take() {
-  std::deque<decltype(lanes_)::iterator> turns;
-  for (auto lane = lanes_.upper_bound(served_last_); turns.size() < lanes_.size(); ++lane) {
+// Those that have writes waiting, in a circle that ends with `tenant`.
+std::vector<WriteQueue::Lanes::iterator> WriteQueue::lanes_after(const std::string& tenant) {
+  std::vector<Lanes::iterator> turns;
+  auto lane = lanes_.upper_bound(tenant);
+  for (size_t seen = 0; seen < lanes_.size(); ++seen, ++lane) {
     if (lane == lanes_.end()) lane = lanes_.begin();
-    turns.push_back(lane);
+    if (!lane->second.writes.empty()) turns.push_back(lane);
   }
-  Parcel parcel;
-  size_t total = 0;
-  for (; !turns.empty() && parcel.charges.size() < kWritesPerCommand; turns.pop_front()) {
-    auto& [tenant, lane] = *turns.front();
-    if (lane.writes.empty() || lane.bytes_out >= kTenantBytesOut) continue;
-    const size_t bytes = lane.writes.front().ByteSizeLong();
-    total += bytes;
-    if (total > kCommandBytes && !parcel.charges.empty()) break;
+  return turns;
+}
 
-    *parcel.command.add_writes() = std::move(lane.writes.front());
+// Moves the lane's writes to the parcel. Returns whether all of them fitted.
+bool WriteQueue::load(Parcel& parcel, Lanes::value_type& entry) {
+  auto& [tenant, lane] = entry;
+  for (; !lane.writes.empty(); lane.writes.pop_front()) {
+    const size_t bytes = lane.writes.front().bytes;
+    const bool full = parcel.charges.size() == kWritesPerCommand || parcel.bytes + bytes > kCommandBytes;
+    if (full && !parcel.charges.empty()) return false;
+    *parcel.command.add_writes() = std::move(lane.writes.front().write);
     parcel.charges.emplace_back(tenant, bytes);
-    lane.writes.pop_front();
+    parcel.bytes += bytes;
+    lane.bytes_waiting -= bytes;
     lane.bytes_out += bytes;
-    served_last_ = tenant;
-    turns.push_back(turns.front());
+    bytes_out_ += bytes;
+  }
+  return true;
+}
+
+WriteQueue::Parcel WriteQueue::take() {
+  Parcel parcel;
+  if (shared_commands_out_ < kCommandsOut) {
+    for (const Lanes::iterator lane : lanes_after(shared_last_)) {
+      if (!lane->second.light()) continue;
+      if (!load(parcel, *lane)) break;
+      shared_last_ = lane->first;
+    }
+    shared_commands_out_ += parcel.charges.empty() ? 0 : 1;
+  }
+  if (!parcel.charges.empty()) return parcel;
+
+  for (const Lanes::iterator entry : lanes_after(bulk_last_)) {
+    Lane& lane = entry->second;
+    if (lane.light() || lane.bulk_commands_out == kCommandsOut || lane.bytes_out >= kTenantBytesOut) continue;
+    if (bytes_out_ >= kBulkBytesOut) break;
+    load(parcel, *entry);
+    parcel.command.set_bulk_of(entry->first);
+    ++lane.bulk_commands_out;
+    bulk_last_ = entry->first;
+    break;
   }
   return parcel;
 }
 
 void WriteQueue::delivered(const Parcel& parcel) {
+  --(parcel.command.has_bulk_of() ? lanes_.at(parcel.command.bulk_of()).bulk_commands_out : shared_commands_out_);
   for (const auto& [tenant, bytes] : parcel.charges) lanes_.at(tenant).bytes_out -= bytes;
+  bytes_out_ -= parcel.bytes;
 }
 
 void WriteQueue::put_back(Parcel& parcel) {
   delivered(parcel);
   for (int i = parcel.command.writes_size() - 1; i >= 0; --i) {
-    lanes_.at(parcel.charges[i].first).writes.push_front(std::move(*parcel.command.mutable_writes(i)));
+    const auto& [tenant, bytes] = parcel.charges[i];
+    Lane& lane = lanes_.at(tenant);
+    lane.writes.push_front({std::move(*parcel.command.mutable_writes(i)), bytes});
+    lane.bytes_waiting += bytes;
   }
 }
 

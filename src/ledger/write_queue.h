@@ -8,22 +8,24 @@
 
 namespace cw::ledger {
 
-// The writes that wait for one group. Tenants take turns, and each may have only so much on its way, so a
-// write waits behind a bounded part of another tenant's flood, here and in the group's log.
+// The writes that wait for one group. Tenants that have little to write share commands. One that has much
+// gets commands of its own, marked as bulk, which a busy leader may hold back without delaying anyone else.
+// Each tenant may have only so much on its way.
 class WriteQueue {
  public:
   using Write = pb::LedgerCommand::Write;
 
   struct Parcel {
     pb::LedgerCommand command;
+    size_t bytes = 0;
     std::vector<std::pair<std::string, size_t>> charges;  // The tenant and the bytes of each write.
   };
 
-  void push(const std::string& tenant, Write write) { lanes_[tenant].writes.push_back(std::move(write)); }
+  void push(const std::string& tenant, Write write) ;
   void erase_if(const std::function<bool(const Write&)>& unwanted);
   bool empty() const;
 
-  // One command's worth, which is nothing if only tenants that have used their share are waiting.
+  // One command's worth, shared ones first. It is nothing if all that waits must wait for others to return.
   Parcel take();
 
   // Call one of these for each parcel.
@@ -31,13 +33,28 @@ class WriteQueue {
   void put_back(Parcel& parcel);
 
  private:
-  struct Lane {
-    std::deque<Write> writes;
-    size_t bytes_out = 0;
+  struct Waiting {
+    Write write;
+    size_t bytes = 0;
   };
+  struct Lane {
+    std::deque<Waiting> writes;
+    size_t bytes_waiting = 0;
+    size_t bytes_out = 0;
+    int bulk_commands_out = 0;
 
-  std::map<std::string, Lane> lanes_;  // By tenant.
-  std::string served_last_;
+    bool light() const;
+  };
+  using Lanes = std::map<std::string, Lane>;  // By tenant.
+
+  std::vector<Lanes::iterator> lanes_after(const std::string& tenant);
+  bool load(Parcel& parcel, Lanes::value_type& lane);
+
+  Lanes lanes_;
+  std::string shared_last_;  // The tenants that were served last.
+  std::string bulk_last_;
+  int shared_commands_out_ = 0;
+  size_t bytes_out_ = 0;
 };
 
 }  // namespace cw::ledger

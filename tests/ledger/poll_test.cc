@@ -82,14 +82,9 @@ TEST_F(Poll, IsLostIfItFollowsAnAnswerThatThisLeaderDidNotGiveLast) {
   EXPECT_TRUE(poll().lost());
 }
 
-TEST_F(Poll, WithoutASessionListsEveryChainInFull) {
+TEST_F(Poll, NeedsASession) {
   query_.clear_session();
-  for (int repeat = 0; repeat < 2; ++repeat) {
-    const pb::PollAnswer answer = *read_news(ledger_.machine(), query_, now_);
-    EXPECT_THAT(answer.next_sequences(), ElementsAre(1));
-    EXPECT_THAT(answer.ages(), ElementsAre(kUnknownAge));
-    EXPECT_THAT(answer.slices(0).sequences(), ElementsAre(0));
-  }
+  EXPECT_EQ(read_news(ledger_.machine(), query_, now_).error().code, Code::kInvalid);
 }
 
 }  // namespace

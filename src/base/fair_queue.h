@@ -1,0 +1,77 @@
+#pragma once
+
+#include <algorithm>
+#include <cassert>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <set>
+
+namespace cw {
+
+// Work that waits, by who asked for it. Whoever has had the least goes next, so under overload only the
+// heaviest wait. Time spent idle earns no credit, and a debt lasts until the others have had as much.
+template <typename Who, typename Item>
+class FairQueue {
+ public:
+  bool empty() const { return turns_.empty(); }
+
+  void push(const Who& who, Item item) {
+    Lane& lane = lanes_[who];
+    if (lane.items.empty()) {
+      lane.had = std::max(lane.had, level_);
+      turns_.emplace(lane.had, who);
+    }
+    lane.items.push_back(std::move(item));
+  }
+
+  // Needs a queue that is not empty. Charge for each item before taking the next.
+  std::pair<Who, Item> pop() {
+    assert(!empty());
+    const auto [had, who] = *turns_.begin();
+    level_ = had;
+    std::deque<Item>& items = lanes_.at(who).items;
+    Item item = std::move(items.front());
+    items.pop_front();
+    if (items.empty()) turns_.erase(turns_.begin());
+    return {who, std::move(item)};
+  }
+
+  // In any one unit, such as bytes or nanoseconds.
+  void charge(const Who& who, int64_t cost) {
+    Lane& lane = lanes_[who];
+    if (turns_.erase({lane.had, who}) > 0) turns_.emplace(lane.had + cost, who);
+    lane.had += cost;
+    if (lanes_.size() < tidy_at_) return;
+    // With nobody waiting there is nobody to owe.
+    std::erase_if(lanes_, [&](const auto& entry) {
+      return entry.second.items.empty() && (empty() || entry.second.had <= level_);
+    });
+    tidy_at_ = 2 * lanes_.size() + kFewLanes;
+  }
+
+  // Offers each lane's oldest items to `take`, which may move from them, until it returns false.
+  template <typename Take>
+  void shed(Take take) {
+    for (auto turn = turns_.begin(); turn != turns_.end();) {
+      std::deque<Item>& items = lanes_.at(turn->second).items;
+      while (!items.empty() && take(items.front())) items.pop_front();
+      turn = items.empty() ? turns_.erase(turn) : std::next(turn);
+    }
+  }
+
+ private:
+  static constexpr size_t kFewLanes = 256;
+
+  struct Lane {
+    std::deque<Item> items;
+    int64_t had = 0;
+  };
+
+  std::map<Who, Lane> lanes_;
+  std::set<std::pair<int64_t, Who>> turns_;  // The lanes that have items, by what they have had.
+  int64_t level_ = 0;                        // What the last one served had had.
+  size_t tidy_at_ = kFewLanes;
+};
+
+}  // namespace cw
