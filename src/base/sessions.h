@@ -19,7 +19,8 @@ class Sessions {
 
   // A session ends once it has been unused for `life`, or is the least lately used when one more than `most`
   // opens. `ending` runs first.
-  Sessions(size_t most, Nanos life, Ending ending = [](State&) {})
+  Sessions(
+      size_t most, Nanos life, Ending ending = [](State&) {})
       : most_(most), life_(life), ending_(std::move(ending)) {}
 
   // For requests that must come strictly in turn. A request names the `mark` that the last one left, or 0 to

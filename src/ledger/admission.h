@@ -9,9 +9,9 @@
 namespace cw::ledger {
 
 // Decides when a node's leaders propose the commands that they are sent. Whatever has been proposed stands in
-// one line, on the disks, the links and the thread, with heartbeats and everyone's verdicts behind it. So bulk
-// commands are let in only as fast as keeps that line short, and otherwise wait here, tenant by tenant. It
-// must last until the runtime has stopped.
+// one line, on the disks, the links and the thread, with heartbeats and everyone's verdicts behind it. So
+// bulk commands are let in only as fast as keeps that line short, and otherwise wait here, tenant by tenant.
+// It must last until the runtime has stopped.
 class Admission {
  public:
   struct Proposal {

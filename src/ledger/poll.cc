@@ -22,9 +22,7 @@ bool is_late(Age age) { return age == kUnknownAge || age > kLateAge; }
 
 class AnswerWriter {
  public:
-  AnswerWriter(const Machine& machine, Nanos now) : machine_(machine) {
-    answer_.set_now(now);
-  }
+  AnswerWriter(const Machine& machine, Nanos now) : machine_(machine) { answer_.set_now(now); }
 
   Status add(ChainId id, Watch& watch) {
     const ChainList& chain = machine_.chain(id);
@@ -59,8 +57,7 @@ class AnswerWriter {
     slice->clear_oldest_sequence();
     slice->clear_next_sequence();
     slice->clear_age();
-    if (std::cmp_equal(slice->to() - slice->from(), slice->sequences_size()))
-      slice->clear_sequences();
+    if (std::cmp_equal(slice->to() - slice->from(), slice->sequences_size())) slice->clear_sequences();
     *answer_.add_slices() = std::move(*slice);
     return {};
   }

@@ -45,7 +45,11 @@ void Service::answer_a_read() {
 }
 
 Service::Service(Runtime& runtime, raft::Host& host, std::function<Nanos()> retention)
-    : runtime_(runtime), host_(host), retention_(std::move(retention)), admission_(runtime, std::bind_front(&raft::Host::propose, &host)), pressure_(runtime) {
+    : runtime_(runtime),
+      host_(host),
+      retention_(std::move(retention)),
+      admission_(runtime, std::bind_front(&raft::Host::propose, &host)),
+      pressure_(runtime) {
   host_.serve(kWrite, [this](raft::GroupId group, std::string command, Runtime::Reply reply) {
     write(group, std::move(command), std::move(reply));
   });
@@ -71,7 +75,8 @@ void Service::write(raft::GroupId group, std::string command, Runtime::Reply rep
   if (parsed->format() == 0 || parsed->format() > kFormat || parsed->has_tick()) {
     return reply(fail(Code::kInvalid, "the ledger takes only claims and appends, up to format {}", kFormat));
   }
-  if (parsed->has_bulk_of()) return admission_.add_bulk(parsed->bulk_of(), {group, std::move(command), std::move(reply)});
+  if (parsed->has_bulk_of())
+    return admission_.add_bulk(parsed->bulk_of(), {group, std::move(command), std::move(reply)});
   admission_.add({group, std::move(command), std::move(reply)});
 }
 

@@ -144,7 +144,8 @@ bool Sink::send(uint32_t id) {
   return true;
 }
 
-void Sink::on_result(uint32_t id, const std::shared_ptr<WriteQueue::Parcel>& parcel, const Result<pb::LedgerResult>& result) {
+void Sink::on_result(uint32_t id, const std::shared_ptr<WriteQueue::Parcel>& parcel,
+                     const Result<pb::LedgerResult>& result) {
   Group& group = groups_.at(id);
   const pb::LedgerCommand& command = parcel->command;
   if (!result || result->writes_size() != command.writes_size()) {
@@ -177,10 +178,12 @@ void Sink::plan_report(uint32_t id) {
   if (group.report_out || !group.reporting) return;
   const Reporter& reporter = group.reporter;
   const Nanos now = runtime_.now();
-  const Nanos allowed = group.reported_at + std::max(reporter.least_gap(), group.report_due ? 0 : kShortestReportGap);
+  const Nanos allowed =
+      group.reported_at + std::max(reporter.least_gap(), group.report_due ? 0 : kShortestReportGap);
   if (now < allowed) {
     const bool wanted = group.report_due || reporter.has_late_chains();
-    return group.report_alarm.ring_by(wanted ? allowed : std::max(allowed, group.reported_at + kLongestReportGap));
+    return group.report_alarm.ring_by(wanted ? allowed
+                                             : std::max(allowed, group.reported_at + kLongestReportGap));
   }
   const Nanos routine = group.reported_at + kLongestReportGap;
   if (now >= routine || group.report_due || reporter.could_renew_any(kRenewAtAge, now)) return report(id);

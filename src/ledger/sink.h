@@ -72,7 +72,8 @@ class Sink final : public VerdictSink {
   void gather(uint32_t group);
   void send_due(uint32_t group);
   bool send(uint32_t group);
-  void on_result(uint32_t group, const std::shared_ptr<WriteQueue::Parcel>& parcel, const Result<pb::LedgerResult>& result);
+  void on_result(uint32_t group, const std::shared_ptr<WriteQueue::Parcel>& parcel,
+                 const Result<pb::LedgerResult>& result);
   void plan_report(uint32_t group);
   void report(uint32_t group);
 

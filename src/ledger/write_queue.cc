@@ -94,7 +94,8 @@ WriteQueue::Parcel WriteQueue::take() {
 }
 
 void WriteQueue::delivered(const Parcel& parcel) {
-  --(parcel.command.has_bulk_of() ? lanes_.at(parcel.command.bulk_of()).bulk_commands_out : shared_commands_out_);
+  --(parcel.command.has_bulk_of() ? lanes_.at(parcel.command.bulk_of()).bulk_commands_out
+                                  : shared_commands_out_);
   for (const auto& [tenant, bytes] : parcel.charges) lanes_.at(tenant).bytes_out -= bytes;
   bytes_out_ -= parcel.bytes;
 }

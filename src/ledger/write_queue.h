@@ -21,7 +21,7 @@ class WriteQueue {
     std::vector<std::pair<std::string, size_t>> charges;  // The tenant and the bytes of each write.
   };
 
-  void push(const std::string& tenant, Write write) ;
+  void push(const std::string& tenant, Write write);
   void erase_if(const std::function<bool(const Write&)>& unwanted);
   bool empty() const;
 

@@ -14,9 +14,8 @@ constexpr Nanos kReviewGap = 25 * kMillisecond;
 // No follower stands for election sooner, so until then they would only name the same leader.
 constexpr Nanos kLeaderPatience = (kElectionTicks + 2) * kTick;
 
-constexpr ReplicaSearch::Pace kPace{.patience = 300 * kMillisecond,
-                                    .least_pause = 60 * kMillisecond,
-                                    .longest_pause = 300 * kMillisecond};
+constexpr ReplicaSearch::Pace kPace{
+    .patience = 300 * kMillisecond, .least_pause = 60 * kMillisecond, .longest_pause = 300 * kMillisecond};
 constexpr Nanos kQuestionTimeout = 5 * kSecond;
 
 // An informant that outlasts an election without naming a leader that answers may itself be cut off.
@@ -44,7 +43,8 @@ void GroupClient::call(GroupId group, Method method, std::string request, Runtim
                                   .deadline = runtime_.now() + options.timeout};
   route.leader.empty() ? ask_who_leads(group) : send(group, id, call);
   // Most calls are answered long before the patience ends, and so need no review.
-  const Nanos due = route.leader.empty() ? kLongAgo : std::min(route.owing_since + kLeaderPatience, call.deadline);
+  const Nanos due =
+      route.leader.empty() ? kLongAgo : std::min(route.owing_since + kLeaderPatience, call.deadline);
   route.review.ring_by(std::max(due, runtime_.now() + kReviewGap));
 }
 

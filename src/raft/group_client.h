@@ -52,7 +52,7 @@ class GroupClient {
     Address leader;
     Term term = 0;
     Nanos owing_since = kForever;  // The leader has had a call to answer, and has answered none.
-    bool doubted = false;  // A call to the leader has failed since the last review.
+    bool doubted = false;          // A call to the leader has failed since the last review.
     std::string last_failure;
     std::map<uint64_t, Call> calls;
     Alarm review;

@@ -164,6 +164,10 @@ void ChainVerifier::progress(size_t point, Nanos through) {
   if (parts_->logs[point].started()) parts_->logs[point].progress(through);
 }
 
+void ChainVerifier::doubt(Nanos until) {
+  for (PointLog& log : parts_->logs) log.add_blind(kLongAgo, until);
+}
+
 void ChainVerifier::expect_old_packets(Nanos until) {
   if (!parts_->options.checkpoint.past_old_packets) parts_->old_packets_until = until;
 }

@@ -47,6 +47,9 @@ class ChainVerifier {
   // The point has nothing more up to this time on the timeline. kForever ends its input.
   void progress(size_t point, Nanos through);
 
+  // Moves Options::doubt_until on.
+  void doubt(Nanos until);
+
   // An extra packet seen by this time may have come by an earlier path, so it proves no injection.
   void expect_old_packets(Nanos until);
 

@@ -254,6 +254,11 @@ void OwnedChain::hurry() {
   for (const Point& point : points_) point.link->hurry(point.feed);
 }
 
+void OwnedChain::set_reading(bool reading) {
+  if (!verifier_) return;
+  for (Point& point : points_) reading ? point.link->unpause(point.feed) : point.link->pause(point.feed);
+}
+
 void OwnedChain::on_clock_jump() {
   stir();
   clock_jumped_ = true;
@@ -291,6 +296,7 @@ void OwnedChain::feed_progress(size_t index) {
     if (lapse.side == point.key.side || lapse.kind == tap::Lapse::Kind::kStall)
       verifier_->add(index, lapse, 0);
   });
+  if (point.link->doubt_until() > doubt_until_) verifier_->doubt(doubt_until_ = point.link->doubt_until());
   verifier_->progress(index, point.link->through(point.feed));
 }
 

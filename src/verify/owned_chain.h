@@ -63,6 +63,9 @@ class OwnedChain final : private TapLink::Reader {
 
   void work();
 
+  // While it is not reading, its taps' logs hold what comes.
+  void set_reading(bool reading);
+
   // Has the next poll of each of its taps fetch its news.
   void hurry();
 
@@ -76,6 +79,7 @@ class OwnedChain final : private TapLink::Reader {
   // Every block that left the chain before this has a saved verdict.
   Nanos complete_through() const;
 
+  const std::string& tenant() const override { return settings_.tenant(); }
   uint64_t assignment() const { return assignment_; }
   uint64_t packets() const { return packets_; }
   size_t open_blocks() const { return !resting_ && verifier_ ? verifier_->open_blocks() : 0; }

@@ -8,7 +8,8 @@ constexpr size_t kFewChains = 8;
 
 }  // namespace
 
-PollSchedule::PollSchedule(Runtime& runtime, Round round) : runtime_(runtime), round_(std::move(round)), alarm_(runtime, [this] { run_round(); }) {
+PollSchedule::PollSchedule(Runtime& runtime, Round round)
+    : runtime_(runtime), round_(std::move(round)), alarm_(runtime, [this] { run_round(); }) {
   arm();
 }
 

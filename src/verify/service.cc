@@ -29,6 +29,7 @@ void for_each_chain(const auto& chains, const auto& visit) {
 VerifierService::VerifierService(Runtime& runtime, VerdictSink& sink)
     : runtime_(runtime),
       schedule_(runtime, std::bind_front(&VerifierService::poll, this)),
+      turns_(runtime),
       host_{runtime,
             sink,
             explanations_,
@@ -45,11 +46,17 @@ VerifierService::VerifierService(Runtime& runtime, VerdictSink& sink)
 void VerifierService::assign(const pb::Chain& settings, uint32_t group, uint64_t assignment) {
   std::unique_ptr<OwnedChain>& chain = chains_[settings.id()];
   if (chain && chain->assignment() == assignment) return chain->set_settings(settings);
+  if (chain) turns_.forget(*chain);
   chain.reset();
   chain = std::make_unique<OwnedChain>(host_, settings, group, assignment);
 }
 
-void VerifierService::unassign(ChainId chain) { chains_.erase(chain); }
+void VerifierService::unassign(ChainId chain) {
+  const auto found = chains_.find(chain);
+  if (found == chains_.end()) return;
+  turns_.forget(*found->second);
+  chains_.erase(found);
+}
 
 std::shared_ptr<TapLink> VerifierService::link_to(const pb::Tap& tap, size_t point) {
   Link& entry = links_[tap.rpc_address()];
@@ -71,12 +78,13 @@ void VerifierService::work_after(const TapLink& link, bool swept) {
   for (const ChainId id : woken) {
     if (const auto chain = chains_.find(id); chain != chains_.end()) chains.push_back(chain->second.get());
   }
+  turns_.begin();
   for (size_t index = 0; index < chains.size(); ++index) {
     for (int depth = 0; depth < OwnedChain::kPrefetchDepths; ++depth) {
       const size_t ahead = index + OwnedChain::kPrefetchDepths - depth;
       if (ahead < chains.size()) chains[ahead]->prefetch(depth);
     }
-    chains[index]->work();
+    turns_.offer(*chains[index]);
   }
 }
 

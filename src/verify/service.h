@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "verify/owned_chain.h"
+#include "verify/work_turns.h"
 
 namespace cw::verify {
 
@@ -48,6 +49,7 @@ class VerifierService {
   Explanations explanations_;
   Counters counters_;
   PollSchedule schedule_;
+  WorkTurns<OwnedChain> turns_;
   OwnedChain::Host host_;
   std::map<std::string, Link> links_;                                        // By address.
   boost::unordered_flat_map<const TapLink*, std::vector<ChainId>> waiting_;  // For its sweep.

@@ -21,21 +21,28 @@ class TapClock {
     high_ = overlaps ? std::min(high, high_ + drift) : high;
     sampled_ = answered;
     known_ = true;
+    rough_samples_ = good() ? 0 : std::min(rough_samples_ + 1, kTries);
     return !jumped;
   }
 
   // Two taps whose clocks are both this good are within kClockError of each other.
   bool good() const { return known_ && 2 * error() <= kClockError; }
+
+  // It has not been good for many samples in a row, so the round trip is long and waiting will not help.
+  bool rough() const { return rough_samples_ == kTries; }
+
   Nanos offset() const { return low_ + error(); }
   Nanos error() const { return (high_ - low_) / 2; }
 
  private:
   static constexpr Nanos kDriftDivisor = 1000;  // Twice the 500 ppm by which NTP may slew each clock.
   static constexpr Nanos kSmallJump = 10 * kMillisecond;
+  static constexpr int kTries = 24;
 
   Nanos low_ = 0;
   Nanos high_ = 0;
   Nanos sampled_ = 0;
+  int rough_samples_ = 0;
   bool known_ = false;
 };
 

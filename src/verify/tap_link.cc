@@ -29,16 +29,27 @@ void TapLink::unsubscribe(const Feed& feed) {
   unsubscribed_.push_back(feed.next.key);
 }
 
+void TapLink::pause(Feed& feed) {
+  freeze(feed, Feed::State::kPaused);
+  unsubscribed_.push_back(feed.next.key);
+}
+
+void TapLink::unpause(Feed& feed) {
+  if (feed.state != Feed::State::kPaused) return;
+  feed.state = Feed::State::kUnsent;
+  unsent_.push_back(feed.next.key);
+}
+
 void TapLink::ask(const Feed& feed, tap::Question question) {
   question.key = feed.next.key;
-  questions_.push({feed.serial, question});
-  if (std::exchange(busy_, true)) return;
+  questions_.push(feed.reader->tenant(), {feed.serial, question});
+  if (runtime_.now() < retry_at_ || std::exchange(busy_, true)) return;
   runtime_.after(0, [self = shared_from_this()] { self->send(); });
 }
 
 void TapLink::poll() {
   poll_due_ = true;
-  if (!std::exchange(busy_, true)) send();
+  if (runtime_.now() >= retry_at_ && !std::exchange(busy_, true)) send();
 }
 
 TapLink::Feed* TapLink::find(tap::LogKey key) const {
@@ -54,15 +65,20 @@ void TapLink::send() {
                     Result<std::string> bytes) { self->receive(pull, asked_at, std::move(bytes)); });
 }
 
-// Until the tap's clock is known well enough to place its runs, a pull asks for nothing but the time.
+// Until the tap's clock is known as well as it can be, a pull asks for nothing but the time.
 tap::Pull TapLink::next_pull() {
   tap::Pull pull{.session = session_, .sequence = sequence_++, .questions_only = true};
-  if (!clock_.good() || pull.sequence == 0) return pull;
+  if (!knows_clock() || pull.sequence == 0) return pull;
 
+  while (being_asked_.size() < kMostQuestions && !questions_.empty()) {
+    const auto [tenant, asked] = questions_.pop();
+    questions_.charge(tenant, 1);
+    being_asked_.push_back(asked);
+  }
   size_t sums = 0;
-  for (const Asked& asked : questions_) {
+  for (const Asked& asked : being_asked_) {
     sums += asked.question.sums;
-    if (pull.questions.size() == kMostQuestions || sums > tap::kMaxSums) break;
+    if (sums > tap::kMaxSums) break;
     pull.questions.push_back(asked.question);
   }
   if (std::exchange(poll_due_, false)) choose_news(pull);
@@ -72,7 +88,7 @@ tap::Pull TapLink::next_pull() {
 void TapLink::choose_news(tap::Pull& pull) {
   pull.questions_only = false;
   being_hurried_ = std::exchange(hurried_, {});
-  if (!std::exchange(sweep_wanted_, false) && selective_ && unsent_.empty() && !being_hurried_.empty()) {
+  if (!std::exchange(sweep_wanted_, false) && unsent_.empty() && !being_hurried_.empty()) {
     std::ranges::transform(being_hurried_, std::back_inserter(pull.only), &tap::LogKey::chain);
     std::ranges::sort(pull.only);
     pull.only.erase(std::ranges::unique(pull.only).begin(), pull.only.end());
@@ -94,9 +110,11 @@ void TapLink::receive(const tap::Pull& pull, Nanos asked_at, Result<std::string>
   if (!answer || answer->evidence.size() != pull.questions.size() ||
       (pull.sequence > 0 && answer->boot != boot_)) {
     for (const tap::NoiseReport& report : pull.noise) noise_.try_emplace(report.chain, report.noise_us);
+    retry_at_ = runtime_.now() + backoff_.failed(runtime_);
     lose_session();
     return;
   }
+  if (pull.sequence > 0) backoff_.succeeded();
   last_heard_ = runtime_.now();
   if (std::exchange(boot_, answer->boot) != answer->boot) clock_ = {};
   if (!clock_.observe(asked_at, answer->now, last_heard_)) {
@@ -107,24 +125,24 @@ void TapLink::receive(const tap::Pull& pull, Nanos asked_at, Result<std::string>
 
   if (answer->wall_offset) wall_offset_ = *answer->wall_offset - clock_.offset();
   for (const tap::Lapse& lapse : answer->lapses) lapses_.add(lapse, clock_.offset());
-  if (pull.sequence == 0) selective_ = answer->selective;
   const bool swept = !pull.questions_only && pull.only.empty();
   if (!pull.questions_only) take_progress(*answer, swept);
-  for (tap::Evidence& evidence : answer->evidence) {
-    const Feed* feed = find(questions_.front().question.key);
-    if (feed != nullptr && feed->serial == questions_.front().feed_serial) {
-      feed->reader->on_evidence(feed->point, std::move(evidence));
+  for (size_t index = 0; index < pull.questions.size(); ++index) {
+    const Feed* feed = find(being_asked_[index].question.key);
+    if (feed != nullptr && feed->serial == being_asked_[index].feed_serial) {
+      feed->reader->on_evidence(feed->point, std::move(answer->evidence[index]));
     }
-    questions_.pop();
   }
+  being_asked_.erase(being_asked_.begin(), being_asked_.begin() + std::ssize(pull.questions));
   if (!pull.questions_only || !pull.questions.empty()) on_answer_(*this, swept);
 
-  busy_ = clock_.good() && (poll_due_ || !questions_.empty());
+  busy_ = poll_due_ || !questions_.empty() || !being_asked_.empty();
   if (busy_) send();
 }
 
 // News may start a feed afresh, which keeps how far it had come. So progress counts only after it.
 void TapLink::take_progress(tap::PullAnswer& answer, bool swept) {
+  if (clock_.rough()) doubt_until_ = runtime_.now() + 2 * clock_.error();
   take_news(answer.news);
   const Nanos through = answer.through + clock_.offset();
   if (swept) {
@@ -170,7 +188,7 @@ void TapLink::take_news(std::span<tap::News> all) {
 }
 
 void TapLink::take_news(Feed& feed, tap::News& news) {
-  if (feed.state == Feed::State::kUnsent) return;
+  if (feed.state == Feed::State::kUnsent || feed.state == Feed::State::kPaused) return;
   if (news.start) take_start(feed, *news.start);
   if (feed.state != Feed::State::kLive) return;
 
@@ -206,6 +224,7 @@ void TapLink::lose_session() {
   unsubscribed_.clear();
   unsent_.clear();
   for (const auto& [key, feed] : feeds_) {
+    if (feed->state == Feed::State::kPaused) continue;
     freeze(*feed, Feed::State::kUnsent);
     unsent_.push_back(feed->next.key);
   }

@@ -4,6 +4,8 @@
 #include <map>
 #include <memory>
 
+#include "base/backoff.h"
+#include "base/fair_queue.h"
 #include "tap/pull.h"
 #include "verify/lapse_history.h"
 #include "verify/tap_clock.h"
@@ -17,6 +19,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   class Reader {
    public:
     virtual ~Reader() = default;
+    virtual const std::string& tenant() const = 0;
     virtual void on_start(size_t point, const tap::LogStart& start, Nanos offset) = 0;
     virtual void on_runs(size_t point, std::vector<tap::Run> runs, Nanos offset) = 0;
     virtual void on_evidence(size_t point, tap::Evidence evidence) = 0;
@@ -33,7 +36,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
     uint32_t settings_version = 0;
     tap::Subscribe next;
 
-    enum class State : uint8_t { kUnsent, kSent, kLive };
+    enum class State : uint8_t { kUnsent, kSent, kLive, kPaused };
     State state = State::kUnsent;
     bool started = false;
     uint64_t serial = 0;           // Tells it from earlier feeds with its key.
@@ -48,6 +51,12 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
 
   void subscribe(Feed& feed);
   void unsubscribe(const Feed& feed);
+
+  // A paused feed brings no runs, and later goes on where it stopped, if the tap's log still reaches there.
+  void pause(Feed& feed);
+  void unpause(Feed& feed);
+
+  // Tenants take turns. One tenant's questions are answered in order.
   void ask(const Feed& feed, tap::Question question);
   void release(const tap::Release& release) { releases_[release.key] = release; }
   void report_noise(ChainId chain, uint32_t noise_us) { noise_[chain] = noise_us; }
@@ -57,7 +66,8 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   void sweep() { sweep_wanted_ = true; }
   bool wants_poll() const { return sweep_wanted_ || !hurried_.empty() || !unsent_.empty(); }
 
-  // Fetches that news now, or as soon as the pull in flight returns.
+  // Fetches that news now, or as soon as the pull in flight returns. It does nothing while the link backs
+  // off from a tap that has failed to answer.
   void poll();
 
   // How far a feed is complete, on the timeline.
@@ -73,6 +83,10 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
 
   const LapseHistory& lapses() const { return lapses_; }
   Nanos clock_error() const { return clock_error_; }  // Of the times that it has lately placed.
+
+  // Up to this time it may have placed runs with a clock that was not within kClockError.
+  Nanos doubt_until() const { return doubt_until_; }
+
   Nanos last_heard() const { return last_heard_; }
   std::optional<Nanos> wall_offset() const {
     return wall_offset_;
@@ -85,6 +99,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   };
 
   Feed* find(tap::LogKey key) const;
+  bool knows_clock() const { return clock_.good() || clock_.rough(); }
   void send();
   tap::Pull next_pull();
   void choose_news(tap::Pull& pull);
@@ -108,7 +123,8 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   std::vector<tap::LogKey> being_hurried_;  // By the pull in flight.
   std::map<tap::LogKey, tap::Release> releases_;
   std::map<ChainId, uint32_t> noise_;
-  Fifo<Asked> questions_;  // Until answered.
+  FairQueue<std::string, Asked> questions_;  // By tenant.
+  std::vector<Asked> being_asked_;           // Taken from there, and not yet answered.
 
   uint64_t session_ = 0;
   uint64_t sequence_ = 0;
@@ -120,10 +136,12 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   LapseHistory lapses_;
   Nanos through_ = kLongAgo;
   Nanos last_heard_ = kLongAgo;
+  Nanos doubt_until_ = kLongAgo;
+  Backoff backoff_{80 * kMillisecond, 1500 * kMillisecond};
+  Nanos retry_at_ = kLongAgo;
   bool busy_ = false;  // A pull is in flight, or about to be.
   bool poll_due_ = false;
   bool sweep_wanted_ = false;
-  bool selective_ = false;
 };
 
 }  // namespace cw::verify
