@@ -1,7 +1,7 @@
 include(GoogleTest)
 
 # These start real clusters. Each runs alone, since two that start together can choose the same free port.
-set(cluster_folders faults live node tenant)
+set(cluster_folders access faults live node tenant)
 # These need only the lab's models.
 set(model_folders captures fuzz packet replication store verdicts)
 

@@ -88,7 +88,7 @@ class StreamEnd {
 double cpu_microseconds() { return 1e6 * std::clock() / CLOCKS_PER_SEC; }
 
 template <typename End>
-nlohmann::json measure_connections(const io::TlsContext& tls, int64_t messages) {
+nlohmann::json measure_connections(io::TlsContext& tls, int64_t messages) {
   asio::io_context context(1);
   asio::ip::tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
   Rally rally;
@@ -143,7 +143,7 @@ Result<int> run_bench(int64_t messages) {
   if (!identity) return identity.error();
   Status status = io::write_file(credentials.authority, authority->certificate_pem());
   if (status) status = io::write_file(credentials.key, *identity);
-  const auto tls = status ? io::TlsContext::between_nodes(credentials) : status.error();
+  auto tls = status ? io::TlsContext::between_nodes(credentials) : status.error();
   if (!tls) return tls.error();
 
   nlohmann::json figures{{"channel", measure_connections<ChannelEnd>(*tls, messages)},

@@ -8,6 +8,7 @@
 #include "control/seed.h"
 #include "control/token.h"
 #include "lab/fleet/fleet.h"
+#include "node/access/pull_gate.h"
 #include "node/roles/gateway_node.h"
 #include "node/roles/verifier_node.h"
 #include "packet/vxlan.h"
@@ -29,7 +30,8 @@ struct TapProgram {
                      on_chain(record.chain());
                    },
                .on_chain_gone = [this](ChainId id) { tap.remove_chain(id); },
-               .save = membership.save}) {
+               .save = membership.save}),
+        gate(process, agent.directory()) {
     agent.start(membership.cache);
   }
 
@@ -40,6 +42,7 @@ struct TapProgram {
 
   lab::SimTap tap;
   control::Agent agent;
+  node::PullGate gate;
 };
 
 lab::SimPath::Settings draw_traffic(sim::Dice& dice, uint32_t index) {
@@ -62,6 +65,9 @@ Cluster::Cluster(uint64_t seed)
       replicas_(world_.dice().chance(0.5) ? 3 : 5),
       groups_(world_.add("operator:1")),
       client_(*world_.find("operator:1"), groups_) {
+  // It also moves chains by hand, as only a ledger node may.
+  sim::Process& front = *world_.find("operator:1");
+  front.certify(fleet::identity_of(fleet::node_spec(Role::LEDGER, 99, "operator"), front.wall()));
   sim::Dice& dice = world_.dice();
   if (dice.chance(0.5)) {
     limits_ = {.message_bytes = 4096,
@@ -92,6 +98,7 @@ Cluster::Node& Cluster::add_node(Role::Role role, int number) {
       nodes_.emplace_back(Node{fleet::node_spec(role, number, fmt::format("host-{}", nodes_.size()))});
   node.process =
       &world_.add_stopped(node.spec.rpc_address(), [this, &node](sim::Process&) { return boot(node); });
+  node.process->certify(fleet::identity_of(node.spec, node.process->wall()));
   node.process->set_drift(static_cast<double>(world_.dice().between(-100, 100)));
   return node;
 }

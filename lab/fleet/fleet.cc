@@ -7,6 +7,8 @@
 #include "control/seed.h"
 #include "control/spec_rules.h"
 #include "control/token.h"
+#include "io/authority.h"
+#include "node/access/identity.h"
 
 namespace cw::fleet {
 namespace {
@@ -43,6 +45,10 @@ pb::NodeSpec node_spec(pb::NodeSpec::Role role, int number, const std::string& h
   spec.set_rpc_address(spec.name() + ":7000");
   if (control::is_tap(role)) spec.set_packet_address(spec.name() + ":4789");
   return spec;
+}
+
+pb::Identity identity_of(const pb::NodeSpec& node, Nanos issued) {
+  return node::identity_for({&node, 1}, issued, io::kDefaultCertificateLife);
 }
 
 pb::ChainSpec chain_spec(int number, int server) {
@@ -94,6 +100,7 @@ sim::Process& Fleet::add_stopped(const pb::NodeSpec& spec) {
   node.process = &world_.add_stopped(spec.rpc_address(), [this, &node](sim::Process&) {
     return node.spec.role() == Role::LEDGER ? boot_ledger(node) : boot_agent(node);
   });
+  node.process->certify(identity_of(spec));
   return *node.process;
 }
 

@@ -24,6 +24,9 @@ struct Shape {
 pb::NodeSpec node_spec(pb::NodeSpec::Role role, int number, const std::string& host);
 
 // "chain-N" of tenant "acme", with a firewall, all on one server.
+// That of a server which runs only this node.
+pb::Identity identity_of(const pb::NodeSpec& node, Nanos issued = 0);
+
 pb::ChainSpec chain_spec(int number, int server);
 
 class Fleet {

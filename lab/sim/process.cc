@@ -46,6 +46,11 @@ void Process::call(const std::string& address, Method method, std::string reques
   });
   Process* server = world_.find(address);
   if (server == nullptr) return;
+  if (const Status allowed = check_callee(*server, method); !allowed) {
+    return after(0, [waiting, error = Error{Code::kUnavailable, allowed.error().message}] {
+      if (*waiting) std::exchange(*waiting, nullptr)(error);
+    });
+  }
 
   const Reply send_back = [this, server, method, waiting, life = life_](const Result<std::string>& answer) {
     const std::string_view bytes = answer ? *answer : answer.error().message;
@@ -58,23 +63,35 @@ void Process::call(const std::string& address, Method method, std::string reques
     }
   };
   for (const Nanos delay : world_.network().route({address_, address, method, false, request})) {
-    world_.after(delay, [server, method, request, send_back]() mutable {
-      server->receive(method, std::move(request), send_back);
+    world_.after(delay, [this, server, method, request, send_back]() mutable {
+      server->receive(*this, method, std::move(request), send_back);
     });
   }
 }
 
-void Process::receive(Method method, std::string request, const Reply& reply) {
+Status Process::check_callee(const Process& callee, Method method) const {
+  if (gate_ == nullptr) return {};
+  const Result<pb::Identity> standing = gate_->standing(callee.identity_);
+  return standing ? gate_->check_callee(*standing, callee.address_, method) : standing.error();
+}
+
+void Process::receive(const Process& caller, Method method, std::string request, const Reply& reply) {
   if (!powered_) return;
   if (!up_) return reply(fail(Code::kUnavailable, "{} refused the connection", address_));
-  run(life_, [this, method, request = std::move(request), reply]() mutable {
+  run(life_, [this, &caller, method, request = std::move(request), reply]() mutable {
     const auto handler = handlers_.find(method);
     if (handler == handlers_.end()) {
       return reply(fail(Code::kUnavailable, "{} does not serve method {}", address_, method));
     }
+    const auto handle = [&](std::string bytes, Reply answer) {
+      if (gate_ == nullptr) return handler->second(std::move(bytes), std::move(answer));
+      const Result<pb::Identity> standing = gate_->standing(caller.identity_);
+      if (!standing) return answer(standing.error());
+      gate_->pass(*standing, method, std::move(bytes), std::move(answer), handler->second);
+    };
     const Network::Watcher& watcher = world_.network().watchers[method];
-    if (!watcher) return handler->second(std::move(request), reply);
-    handler->second(request, [&watcher, request, reply](Result<std::string> answer) {
+    if (!watcher) return handle(std::move(request), reply);
+    handle(request, [&watcher, request, reply](Result<std::string> answer) {
       if (answer) watcher(request, *answer);
       reply(std::move(answer));
     });
@@ -106,6 +123,7 @@ void Process::kill() {
   up_ = paused_ = false;
   held_.clear();
   handlers_.clear();
+  gate_ = nullptr;
   worker_free_at_ = 0;
   disk_.crash();
 }

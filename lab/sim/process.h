@@ -4,7 +4,7 @@
 #include <map>
 #include <memory>
 
-#include "base/runtime.h"
+#include "base/gate.h"
 #include "lab/sim/disk.h"
 
 namespace cw::sim {
@@ -13,7 +13,7 @@ class World;
 
 // One simulated process, with its own clocks and disk. It is the Runtime of the program that it runs. Its
 // timers, calls and handlers die with each kill, and its disk lives on.
-class Process final : public Runtime {
+class Process final : public GatedRuntime {
  public:
   // Makes the program, at every start. What it returns is destroyed at the next kill.
   using Boot = std::function<std::shared_ptr<void>(Process&)>;
@@ -30,6 +30,12 @@ class Process final : public Runtime {
   void serve(Method method, Handler handler) override { handlers_[method] = std::move(handler); }
   // The work takes about as long as set_disk_time says, and takes effect at some moment in between.
   void offload(Task work, Task done) override;
+
+  // There are no connections here, so the gate judges each message as it arrives.
+  const pb::Identity& identity() const override { return identity_; }
+  void set_gate(Gate& gate) override { gate_ = &gate; }
+  void review_peers() override {}
+  void certify(pb::Identity identity) { identity_ = std::move(identity); }
 
   Nanos steady_wall() const { return now() + wall_offset_; }  // As if it had never stepped.
   const std::string& address() const { return address_; }
@@ -62,7 +68,8 @@ class Process final : public Runtime {
   // Runs `task` unless the process has died since `life`, or holds it while the process is paused.
   void run(uint64_t life, Task task);
   void schedule(Nanos world_delay, Task task);
-  void receive(Method method, std::string request, const Reply& reply);
+  Status check_callee(const Process& callee, Method method) const;
+  void receive(const Process& caller, Method method, std::string request, const Reply& reply);
 
   World& world_;
   std::string address_;
@@ -77,6 +84,8 @@ class Process final : public Runtime {
   uint64_t life_ = 0;  // Counts deaths.
   std::deque<Task> held_;
   std::map<Method, Handler> handlers_;
+  pb::Identity identity_;
+  Gate* gate_ = nullptr;
 
   // The monotonic clock read `clock_base_` at the world's time `world_base_`.
   Nanos clock_base_;

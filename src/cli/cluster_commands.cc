@@ -4,7 +4,10 @@
 #include "base/text.h"
 #include "cli/operator_client.h"
 #include "cli/operator_commands.h"
+#include "cli/up.h"
 #include "control/protocol.h"
+#include "node/certificates.h"
+#include "node/settings_file.h"
 
 namespace cw::cli {
 namespace {
@@ -66,9 +69,54 @@ void add_node(CLI::App& node) {
     return client.change("POST", node_path(*name) + "/undrain", fmt::format("{} may take work again", *name));
   });
 
-  CLI::App& remove = *node.add_subcommand("remove", "Forget a node that is stopped and holds nothing");
+  CLI::App& remove =
+      *node.add_subcommand("remove", "Forget a node that holds nothing, and refuse it from now on");
   on_operator_run(remove, [name = add_name(remove)](OperatorClient& client) {
     return client.change("DELETE", node_path(*name), fmt::format("removed node '{}'", *name));
+  });
+}
+
+Result<int> expel(OperatorClient& client, const std::string& server) {
+  const auto answer = client.ask<pb::ChangeAnswer>("POST", "servers/" + http::escape(server) + "/expel");
+  if (!answer) return answer.error();
+  client.print(*answer, fmt::format("expelled server '{}', and rotated the keys of {} chain(s)\n", server,
+                                    answer->changed()));
+  return 0;
+}
+
+Result<int> admit(OperatorClient& client, const std::string& server, const std::string& settings_file,
+                  const std::string& data_dir) {
+  const node::DataFolder data{data_dir.empty() ? node::kDefaultDataFolder : data_dir};
+  auto settings = node::read_settings(settings_file.empty() ? data.settings().string() : settings_file);
+  if (!settings) return settings.error();
+  if (!data_dir.empty()) settings->data = data;
+  Result<pb::Admission> admission;
+  const Status enrolled = as_owner_of(settings->data.root, [&]() -> Status {
+    admission = node::enrol_again(*settings, server);
+    return admission ? Status() : admission.error();
+  });
+  if (!enrolled) return enrolled.error();
+  return client.change(
+      "POST", "admit",
+      fmt::format("server '{}' may join again with its new certificate, and no older one", server),
+      &*admission);
+}
+
+void add_server(CLI::App& server) {
+  const auto name = std::make_shared<std::string>();
+  const auto settings = std::make_shared<std::string>();
+  CLI::App& out =
+      *server.add_subcommand("expel", "Refuse a server everywhere, and rotate the keys that it knew");
+  CLI::App& back =
+      *server.add_subcommand("admit", "Let an expelled server, and its removed nodes, back with a new key");
+  for (CLI::App* command : {&out, &back})
+    command->add_option("SERVER", *name, "Its `server` in the settings, or else its `host`")
+        ->required()
+        ->check(utf8());
+  back.add_option("settings", *settings, "The settings file. Default: the data folder's own");
+  on_operator_run(out, [name](OperatorClient& client) { return expel(client, *name); });
+  on_operator_run(back, [name, settings, &back](OperatorClient& client) {
+    return admit(client, *name, *settings, back.get_option("--data-dir")->as<std::string>());
   });
 }
 
@@ -103,6 +151,7 @@ void add_retention(CLI::App& command) {
 
 void add_cluster_commands(CLI::App& app) {
   add_node(*app.add_subcommand("node", "Drain, undrain and remove nodes")->require_subcommand(1));
+  add_server(*app.add_subcommand("server", "Expel servers, and admit them again")->require_subcommand(1));
   add_retention(*app.add_subcommand("retention", "Show or set how long verdicts are kept"));
 }
 

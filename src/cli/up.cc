@@ -44,20 +44,11 @@ Status write_default_settings(const node::DataFolder& data, uint16_t first_port)
   return usable;
 }
 
-// Root's files in a service's folder would lock the service out, so root does `work` as the folder's owner.
-Status as_owner_of(const fs::path& folder, const std::function<Status()>& work) {
-  struct stat owner{};
-  if (geteuid() != 0 || stat(folder.c_str(), &owner) != 0 || owner.st_uid == 0) return work();
-  const gid_t group = getegid();
-  const Error refused = fail(Code::kIo, "cannot act as the owner of {}", folder.string());
-  Status done = setegid(owner.st_gid) == 0 && seteuid(owner.st_uid) == 0 ? work() : refused;
-  return seteuid(0) == 0 && setegid(group) == 0 ? done : refused;
-}
-
 struct ClusterFlags {
   std::string settings;
   std::string data_dir;
   uint16_t first_port = 0;
+  bool new_authority = false;
   bool runs_nodes = false;  // They write as this user, and so set-up does too.
 
   Status write_to(const node::DataFolder& data, const std::function<Status()>& work) const {
@@ -99,7 +90,8 @@ struct ClusterFlags {
   Result<node::Settings> set_up() const {
     auto cluster = read();
     if (!cluster) return cluster;
-    const Status made = write_to(cluster->data, [&] { return node::set_up(*cluster); });
+    const Status made =
+        write_to(cluster->data, [&] { return node::set_up(*cluster, node::NewAuthority{new_authority}); });
     if (!made) return made.error();
     if (node::founding_changed(*cluster)) {
       fmt::print(
@@ -193,6 +185,15 @@ Result<int> up(ClusterFlags flags, const std::vector<std::string>& hosts) {
 
 }  // namespace
 
+Status as_owner_of(const fs::path& folder, const std::function<Status()>& work) {
+  struct stat owner{};
+  if (geteuid() != 0 || stat(folder.c_str(), &owner) != 0 || owner.st_uid == 0) return work();
+  const gid_t group = getegid();
+  const Error refused = fail(Code::kIo, "cannot act as the owner of {}", folder.string());
+  Status done = setegid(owner.st_gid) == 0 && seteuid(owner.st_uid) == 0 ? work() : refused;
+  return seteuid(0) == 0 && setegid(group) == 0 ? done : refused;
+}
+
 void add_up_and_init(CLI::App& app) {
   struct Flags {
     ClusterFlags cluster;
@@ -212,6 +213,8 @@ void add_up_and_init(CLI::App& app) {
   flags->cluster.add_to(init_command);
   init_command.add_option("--bundles", flags->bundles,
                           "Also write a data folder for each host into this folder");
+  init_command.add_flag("--new-authority", flags->cluster.new_authority,
+                        "Replace the certificate authority. Every machine then needs a new bundle");
   on_run(init_command, [flags] { return init(flags->cluster, flags->bundles); });
 }
 

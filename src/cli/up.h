@@ -14,4 +14,7 @@ using FunctionMaker = std::function<Result<std::unique_ptr<node::LinkedFunction>
 
 void add_run(CLI::App& app, FunctionMaker make_function = {});
 
+// Root's files in a service's folder would lock the service out, so root does `work` as the folder's owner.
+Status as_owner_of(const std::filesystem::path& folder, const std::function<Status()>& work);
+
 }  // namespace cw::cli

@@ -6,12 +6,24 @@
 #include <string>
 
 #include "base/result.h"
+#include "base/time.h"
+#include "control.pb.h"
 
 namespace cw::io {
 
+inline constexpr Nanos kDefaultCertificateLife = kSecond * 3600 * 24 * 7;
+
+// In PEM.
+struct KeyPair {
+  static KeyPair generate();
+
+  std::string private_key;
+  std::string public_key;
+};
+
 // A cluster's certificate authority. Its keys are ECDSA on P-256, which browsers accept too.
 //
-// Certificates are valid from 1970, so that a wrong clock cannot cut a node off, and for 20 years from now.
+// The dates of a certificate are for web clients. It is valid from 1970, and for its holder's life from now.
 class Authority {
  public:
   static Result<Authority> create();
@@ -20,8 +32,13 @@ class Authority {
   std::string certificate_pem() const;
   std::string key_pem() const;
 
-  // A new certificate and its key, in one PEM text, for the nodes that clients reach at `host` or on
-  // loopback.
+  // A certificate for the holder of that key, whom clients reach at its host or on loopback.
+  Result<std::string> certify(const pb::Identity& holder, const std::string& public_key_pem) const;
+
+  // The same with a new key, which follows it in one PEM text.
+  Result<std::string> issue(const pb::Identity& holder) const;
+
+  // For a host that runs no node, and so passes no gate.
   Result<std::string> issue(const std::string& host) const;
 
  private:

@@ -188,6 +188,10 @@ size_t Channel::write_some() {
   return written;
 }
 
+const X509* Channel::peer_certificate() const {
+  return tls_ ? SSL_get0_peer_certificate(tls_.get()) : nullptr;
+}
+
 void Channel::finish_sending() {
   error_code ignored;
   std::ignore = socket_.shutdown(Socket::shutdown_send, ignored);

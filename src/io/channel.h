@@ -41,6 +41,9 @@ class Channel : public std::enable_shared_from_this<Channel> {
   const boost::asio::ip::tcp::endpoint& peer() const { return peer_; }
 
  protected:
+  // From on_open() onward. Null if the peer showed none.
+  const X509* peer_certificate() const;
+
   virtual void on_open() {}
   virtual void on_bytes(std::string_view bytes) = 0;
 

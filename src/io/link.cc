@@ -1,6 +1,7 @@
 #include "io/link.h"
 
 #include "base/wire.h"
+#include "io/certificate.h"
 #include "io/clock.h"
 
 namespace cw::io {
@@ -47,9 +48,14 @@ void Link::send_frame(const Frame& frame) {
 }
 
 void Link::on_open() {
-  was_opened_ = true;
   heard();
-  for (const auto& [method, bytes] : std::exchange(unplaced_, {})) scope().method_bytes[method] += bytes;
+  certified_ = identity_in(peer_certificate());
+  std::vector<Method> waiting;
+  for (const auto& [method, bytes] : std::exchange(unplaced_, {})) {
+    scope().method_bytes[method] += bytes;
+    waiting.push_back(method);
+  }
+  owner_.on_open(*this, waiting);
 }
 
 void Link::on_bytes(std::string_view bytes) {

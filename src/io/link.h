@@ -23,6 +23,9 @@ class Link : public Channel {
  public:
   class Owner {
    public:
+    // The methods are those of the requests that wait to be sent. None has been, and none is if it loses the
+    // link.
+    virtual void on_open(Link& link, const std::vector<Method>& waiting) = 0;
     virtual void on_frame(Link& link, Frame frame) = 0;
     virtual void on_lost(Link& link, const std::string& why) = 0;
 
@@ -41,9 +44,10 @@ class Link : public Channel {
   using Channel::lose;
 
   const std::string& address() const { return address_; }
-  bool was_opened() const { return was_opened_; }
+  const pb::Identity& certified() const { return certified_; }  // The peer's, once it is open.
 
   size_t calls_pending = 0;
+  Result<pb::Identity> standing;  // The peer's, as the gate last gave it.
 
  private:
   void on_open() override;
@@ -61,6 +65,8 @@ class Link : public Channel {
   Traffic& traffic_;
   std::vector<std::pair<Method, size_t>> unplaced_;  // Sent before the peer's machine was known.
 
+  pb::Identity certified_;
+
   std::string header_;
   Frame arriving_;
   size_t body_bytes_ = 0;
@@ -68,7 +74,6 @@ class Link : public Channel {
   Nanos last_heard_;
   Nanos last_used_;
   Nanos pinged_at_ = kForever;
-  bool was_opened_ = false;
 };
 
 }  // namespace cw::io

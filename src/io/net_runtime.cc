@@ -1,5 +1,6 @@
 #include "io/net_runtime.h"
 
+#include <google/protobuf/util/message_differencer.h>
 #include <sodium.h>
 #include <spdlog/spdlog.h>
 
@@ -8,6 +9,7 @@
 #include <optional>
 #include <unordered_map>
 
+#include "io/certificate.h"
 #include "io/clock.h"
 #include "io/listener.h"
 #include "io/pending_calls.h"
@@ -36,10 +38,17 @@ Result<std::string> outcome_of(Frame frame) {
   return Error{static_cast<Code>(frame.body[0]), frame.body.substr(1)};
 }
 
+bool same(const Result<pb::Identity>& a, const Result<pb::Identity>& b) {
+  return a && b ? google::protobuf::util::MessageDifferencer::Equals(*a, *b) : !a && !b;
+}
+
 class TlsRuntime final : public NetRuntime, Link::Owner {
  public:
   TlsRuntime(EventLoop& loop, Options options, TlsContext tls)
-      : loop_(loop), options_(std::move(options)), tls_(std::move(tls)) {}
+      : loop_(loop),
+        options_(std::move(options)),
+        tls_(std::move(tls)),
+        identity_(identity_in(tls_.certificate())) {}
 
   ~TlsRuntime() override {
     finish_offloaded();
@@ -61,6 +70,28 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
   void after(Nanos delay, Task task) override { loop_.after(delay, std::move(task)); }
   void serve(Method method, Handler handler) override { handlers_[method] = std::move(handler); }
 
+  const pb::Identity& identity() const override { return identity_; }
+  void set_gate(Gate& gate) override { gate_ = &gate; }
+
+  // Later, since this may run within a link's own delivery of an answer.
+  void review_peers() override {
+    loop_.post([this] {
+      for (const auto& link : all_links()) {
+        if (!link->open() || same(link->standing, standing_of(*link))) continue;
+        link->lose("what its certificate counts for has changed");
+      }
+    });
+  }
+
+  Status reload_credentials() override {
+    auto tls = TlsContext::between_nodes(options_.credentials);
+    if (!tls) return tls.error();
+    tls_ = std::move(*tls);
+    identity_ = identity_in(tls_.certificate());
+    callees_.clear();
+    return {};
+  }
+
   uint64_t random() override {
     if (random_left_ == 0) {
       randombytes_buf(random_.data(), sizeof random_);
@@ -72,7 +103,7 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
   void call(const std::string& address, Method method, std::string request, Nanos timeout,
             Reply reply) override {
     const Result<Link*> link =
-        request.size() > kMaxMessageBytes ? too_large(request.size()) : link_to(address);
+        request.size() > kMaxMessageBytes ? too_large(request.size()) : link_to(address, method);
     if (!link) return loop_.post([reply = std::move(reply), error = link.error()] { reply(error); });
     const uint32_t number = calls_.add(**link, timeout, std::move(reply));
     (*link)->send_frame({Frame::Type::kRequest, method, number, std::move(request)});
@@ -80,7 +111,7 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
 
   void tell(const std::string& address, Method method, std::string request) override {
     const Result<Link*> link =
-        request.size() > kMaxMessageBytes ? too_large(request.size()) : link_to(address);
+        request.size() > kMaxMessageBytes ? too_large(request.size()) : link_to(address, method);
     if (link) (*link)->send_frame({Frame::Type::kRequest, method, Frame::kNoCall, std::move(request)});
   }
 
@@ -127,14 +158,36 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
     spdlog::warn("refused a connection: {}", why);
   }
 
-  Result<Link*> link_to(const std::string& address) {
+  Result<Link*> link_to(const std::string& address, Method method) {
     const auto known = callees_.find(address);
     if (known == callees_.end()) return dial(address);
     Link* link = known->second;
     if (link->queued() > kMaxQueuedBytes || link->calls_pending >= kMaxCallsPending) {
       return fail(Code::kUnavailable, "too much is waiting for {}", address);
     }
+    const Status allowed = link->open() ? check_callee(*link, method) : Status();
+    if (!allowed) return fail(Code::kUnavailable, "cannot call {}: {}", address, allowed.error().message);
     return link;
+  }
+
+  Result<pb::Identity> standing_of(const Link& link) const {
+    return gate_ == nullptr ? link.certified() : gate_->standing(link.certified());
+  }
+
+  Status check_callee(const Link& link, Method method) const {
+    if (!link.standing) return link.standing.error();
+    return gate_ == nullptr ? Status() : gate_->check_callee(*link.standing, link.address(), method);
+  }
+
+  // A caller without standing keeps its connection, so that each of its calls can be told why.
+  void on_open(Link& link, const std::vector<Method>& waiting) override {
+    link.standing = standing_of(link);
+    if (link.address().empty() && !link.standing)
+      refuse(fmt::format("{}: {}", link.peer().address().to_string(), link.standing.error().message));
+    for (const Method method : waiting) {
+      if (const Status allowed = check_callee(link, method); !allowed)
+        return link.lose(allowed.error().message);
+    }
   }
 
   Result<Link*> dial(const std::string& address) {
@@ -160,9 +213,11 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
       const auto caller = std::static_pointer_cast<Link>(weak.lock());
       if (caller) caller->send_frame(answer_frame(method, number, std::move(answer)));
     };
+    if (!link.standing) return reply(link.standing.error());
     const Handler& handler = handlers_[frame.method];
     if (!handler) return reply(fail(Code::kUnavailable, "this node does not serve method {}", frame.method));
-    handler(std::move(frame.body), std::move(reply));
+    if (gate_ == nullptr) return handler(std::move(frame.body), std::move(reply));
+    gate_->pass(*link.standing, frame.method, std::move(frame.body), std::move(reply), handler);
   }
 
   void on_lost(Link& link, const std::string& why) override {
@@ -172,17 +227,23 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
       if (why.starts_with("TLS")) refuse(fmt::format("{}: {}", link.peer().address().to_string(), why));
       return;
     }
-    callees_.erase(link.address());
+    const auto callee = callees_.find(link.address());
+    if (callee != callees_.end() && callee->second == &link) callees_.erase(callee);
     failed_at_[link.address()] = now();
     calls_.fail_all(link, fail(Code::kUnavailable, "cannot reach {}: {}", link.address(), why));
+  }
+
+  std::vector<std::shared_ptr<Link>> all_links() const {
+    std::vector<std::shared_ptr<Link>> links;
+    links.reserve(links_.size());
+    for (const auto& [key, link] : links_) links.push_back(link);
+    return links;
   }
 
   void check_links() {
     const Nanos time = now();
     std::erase_if(failed_at_, [&](const auto& entry) { return time - entry.second > kReconnectPause; });
-    std::vector<std::shared_ptr<Link>> links;
-    links.reserve(links_.size());
-    for (const auto& [key, link] : links_) links.push_back(link);
+    const std::vector<std::shared_ptr<Link>> links = all_links();
     for (const auto& link : links) link->check(time, options_);
     const bool connecting = !std::ranges::all_of(links, &Link::open);
     check_soon(
@@ -202,7 +263,9 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
 
   EventLoop& loop_;
   const Options options_;
-  const TlsContext tls_;
+  TlsContext tls_;
+  pb::Identity identity_;
+  Gate* gate_ = nullptr;
   Listener listener_{loop_.context()};
   PendingCalls calls_{loop_.context()};
   std::array<Handler, 256> handlers_;

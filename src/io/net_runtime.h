@@ -3,7 +3,7 @@
 #include <array>
 #include <memory>
 
-#include "base/runtime.h"
+#include "base/gate.h"
 #include "io/credentials.h"
 #include "io/event_loop.h"
 
@@ -21,15 +21,16 @@ struct Traffic {
   Scope local;   // To peers on this machine.
   Scope remote;  // To the rest.
   uint64_t connections = 0;
-  uint64_t refused = 0;  // Connections that failed the handshake or broke the protocol.
+  uint64_t refused = 0;  // Connections that failed the handshake or the gate, or broke the protocol.
 };
 
 // The real Runtime: calls over mutual TLS 1.3, with one connection to each peer that it calls.
 //
 // A call fails with kLimit if a message passes kMaxMessageBytes, and with kUnavailable if it times out,
-// the peer cannot be reached or does not serve the method, or too much is already queued for that peer.
+// the peer cannot be reached or does not serve the method, the gate does not let it be
+// called, or too much is already queued for that peer.
 // Use it on the loop's thread only, or before the loop runs. Other threads go through EventLoop::post.
-class NetRuntime : public Runtime {
+class NetRuntime : public GatedRuntime {
  public:
   struct Options {
     std::string listen;  // "host:port", where port 0 picks a free one. Empty if it only calls.
@@ -44,6 +45,9 @@ class NetRuntime : public Runtime {
 
   // Once the loop has stopped: waits for offloaded work, so that what it uses may be destroyed.
   virtual void finish_offloaded() = 0;
+
+  // Reads its certificate again. New calls go on new connections, and the old ones close once idle.
+  virtual Status reload_credentials() = 0;
 
   virtual uint16_t port() const = 0;
   virtual const Traffic& traffic() const = 0;

@@ -9,7 +9,7 @@ namespace cw::io {
 namespace {
 
 // The framing's name and version, as an ALPN list.
-constexpr std::string_view kProtocols = "\016chainwitness/1";
+constexpr std::string_view kProtocols = "\016chainwitness/2";
 
 const unsigned char* protocols() { return reinterpret_cast<const unsigned char*>(kProtocols.data()); }
 
@@ -22,6 +22,11 @@ int choose_protocol(SSL*, const unsigned char** chosen, unsigned char* chosen_si
 
 Error unusable(std::string_view what, const std::filesystem::path& path) {
   return fail(Code::kInvalid, "cannot use {} as {}: {}", path.string(), what, take_openssl_error());
+}
+
+std::filesystem::file_time_type time_of(const std::filesystem::path& path) {
+  std::error_code ignored;
+  return last_write_time(path, ignored);
 }
 
 }  // namespace
@@ -72,6 +77,7 @@ Result<TlsContext> TlsContext::between_nodes(const Credentials& credentials) {
   if (Status done = tls.trust(credentials.authority); !done) return done.error();
   SSL_CTX* context = tls.context_.get();
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
+  X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context), X509_V_FLAG_NO_CHECK_TIME);
   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
   // A machine's own settings may put P-384 first. That makes a handshake six times dearer, and with P-256
   // keys no stronger.
@@ -83,6 +89,8 @@ Result<TlsContext> TlsContext::between_nodes(const Credentials& credentials) {
 
 Result<TlsContext> TlsContext::for_web_server(const Credentials& credentials) {
   TlsContext tls;
+  tls.followed_ = credentials;
+  tls.written_at_ = time_of(credentials.certificate);
   if (Status done = tls.identify(credentials); !done) return done.error();
   return tls;
 }
@@ -98,7 +106,13 @@ Result<TlsContext> TlsContext::for_web_client(const std::filesystem::path& autho
   return tls;
 }
 
-TlsSession TlsContext::accept() const {
+const X509* TlsContext::certificate() const { return SSL_CTX_get0_certificate(context_.get()); }
+
+TlsSession TlsContext::accept() {
+  if (followed_ && time_of(followed_->certificate) != written_at_) {
+    // It fails while the key has yet to follow the certificate.
+    if (auto renewed = for_web_server(*followed_)) *this = std::move(*renewed);
+  }
   TlsSession session(SSL_new(context_.get()));
   SSL_set_accept_state(session.get());
   return session;

@@ -3,6 +3,7 @@
 #include <openssl/types.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/result.h"
@@ -20,15 +21,18 @@ using TlsSession = std::unique_ptr<SSL, SslFree>;
 class TlsContext {
  public:
   // TLS 1.3, in which both ends must hold a certificate from the cluster's authority and speak the same
-  // version of the framing.
+  // version of the framing. Dates are not checked: the Gate judges a certificate's age.
   static Result<TlsContext> between_nodes(const Credentials& credentials);
 
+  // It takes up a new certificate as soon as the file changes.
   static Result<TlsContext> for_web_server(const Credentials& credentials);
 
   // With an empty path, trusts the system's authorities.
   static Result<TlsContext> for_web_client(const std::filesystem::path& authority);
 
-  TlsSession accept() const;
+  TlsSession accept();
+
+  const X509* certificate() const;
 
   // If `host` is given, the server's certificate must name it.
   TlsSession connect(const std::string& host = {}) const;
@@ -40,6 +44,8 @@ class TlsContext {
   Status trust(const std::filesystem::path& authority);
 
   std::unique_ptr<SSL_CTX, SslFree> context_;
+  std::optional<Credentials> followed_;         // A web server's,
+  std::filesystem::file_time_type written_at_;  // and when its certificate was written.
 };
 
 // Takes the cause of this thread's last OpenSSL failure.

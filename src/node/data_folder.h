@@ -29,8 +29,10 @@ struct DataFolder {
   }
   Path log(const std::string& node) const { return root / "logs" / (node + ".log"); }
 
-  // A node's certificate, then its key.
+  // A node's copy of its server's certificate, then its key. The node renews both.
   Path identity(const std::string& node) const { return root / "identities" / (node + ".pem"); }
+  // A ledger node's copy of the authority's key, with which it signs renewals.
+  Path signing_key(const std::string& node) const { return root / "identities" / (node + ".signing-key"); }
   io::Credentials credentials(const std::string& node) const {
     return {authority(), identity(node), identity(node)};
   }

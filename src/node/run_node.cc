@@ -4,6 +4,8 @@
 
 #include "io/http_server.h"
 #include "io/rocks_store.h"
+#include "node/access/identity.h"
+#include "node/access/renewal.h"
 #include "node/cache_file.h"
 #include "node/monitor.h"
 #include "node/roles/gateway_node.h"
@@ -43,9 +45,11 @@ class Process {
     loop_.on_stop_signal([this] { loop_.stop(); });
     Status status = keep(lock_, io::lock_file(data_.lock(node_.name)));
     if (status) status = keep(runtime_, io::NetRuntime::open(loop_, link_options()));
+    if (status) status = check_certificate();
     if (status) status = start_service();
     if (status) status = start_monitor();
     if (!status) return status;
+    renewer_.emplace(*runtime_, service_->agent(), data_.identity(node_.name));
     spdlog::info("{} {} is running at {}", role_name(node_.role), node_.name, node_.address(node_.port));
     loop_.run();
     return outcome_;
@@ -59,6 +63,21 @@ class Process {
     io::NetRuntime::Options options{node_.listen_address(node_.port), credentials()};
     if (node_.is_tap()) options.silence_limit = kTapSilenceLimit;
     return options;
+  }
+
+  // The cluster would refuse it anyway. A tap still runs, since traffic comes first.
+  Status check_certificate() const {
+    const Status described = check_described(runtime_->identity(), node_.spec());
+    if (described) return {};
+    const Error error =
+        fail(Code::kDenied,
+             "{}. Describe the node in the settings and run `chainwitness init` "
+             "where the cluster was set up",
+             runtime_->identity().nodes().empty() ? "its certificate is of release 0.2.0 or earlier"
+                                                  : described.error().message);
+    if (!node_.is_tap()) return error;
+    spdlog::error("{}", error.message);
+    return {};
   }
 
   Status start_service() {
@@ -78,6 +97,7 @@ class Process {
   }
 
   Status start_ledger(Membership membership) {
+    if (Status serving = serve_renewals(*runtime_, data_, node_.name); !serving) return serving;
     if (Status opened = keep(store_, io::open_rocks_store(data_.store(node_.name))); !opened) return opened;
     service_ =
         std::make_unique<LedgerNode>(*runtime_, *store_, std::move(membership), [this](const Error& why) {
@@ -119,6 +139,7 @@ class Process {
   std::unique_ptr<io::NetRuntime> runtime_;
   std::optional<CacheFile> cache_;
   std::unique_ptr<Service> service_;
+  std::optional<Renewer> renewer_;
   http::Router monitor_routes_;
   std::unique_ptr<http::Server> api_server_;
   std::unique_ptr<http::Server> monitor_server_;

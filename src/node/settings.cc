@@ -17,6 +17,9 @@ constexpr std::array<std::string_view, 6> kRoleNames{"tagger",   "witness", "exi
 constexpr std::array kSpecRoles{pb::NodeSpec::TAGGER,   pb::NodeSpec::WITNESS, pb::NodeSpec::EXIT,
                                 pb::NodeSpec::VERIFIER, pb::NodeSpec::LEDGER,  pb::NodeSpec::GATEWAY};
 
+constexpr Nanos kShortestCertificateLife = 30 * kSecond;
+constexpr Nanos kLongestCertificateLife = kSecond * 3600 * 24 * 365;
+
 // A node's name becomes a file's name and a certificate's.
 bool is_node_name(std::string_view name) {
   const auto allowed = [](unsigned char c) { return std::isalnum(c) || c == '-' || c == '_' || c == '.'; };
@@ -108,6 +111,10 @@ const NodeSettings* Settings::find(std::string_view name) const {
 }
 
 Status Settings::check() const {
+  if (certificate_life < kShortestCertificateLife || certificate_life > kLongestCertificateLife) {
+    return fail(Code::kInvalid, "certificate_life must be from {} to {}",
+                format_duration(kShortestCertificateLife), format_duration(kLongestCertificateLife));
+  }
   std::set<std::string_view> names;
   std::map<std::string, std::string_view> port_owners;
   for (const NodeSettings& node : nodes) {

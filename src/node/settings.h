@@ -8,6 +8,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "control.pb.h"
+#include "io/authority.h"
 #include "node/data_folder.h"
 
 namespace cw::node {
@@ -69,6 +70,8 @@ struct Settings {
   uint32_t groups = 0;    // Raft groups for verdicts, besides group 0. 0 suits it to the ledger nodes.
   uint32_t replicas = 5;  // Of each group.
   Nanos retention = 0;    // 0 keeps verdicts for good.
+
+  Nanos certificate_life = io::kDefaultCertificateLife;
 
   // Where nodes first look for group 0. Empty: its first members, as set-up recorded them.
   std::vector<std::string> control;

@@ -98,6 +98,7 @@ Result<Settings> read_settings(const fs::path& path) {
   settings.groups = file->integer("groups", 1, control::kMaxVerdictGroups).value_or(settings.groups);
   settings.replicas = file->integer("replicas", 1, 7).value_or(settings.replicas);
   settings.retention = file->duration("retention").value_or(settings.retention);
+  settings.certificate_life = file->duration("certificate_life").value_or(settings.certificate_life);
   settings.control = file->texts("control");
   const int first_port = file->integer("first_port", 1, kMaxPort - 600).value_or(kDefaultFirstPort);
   for (io::TomlReader& table : file->tables("node")) read_nodes(table, first_port, folder, settings.nodes);

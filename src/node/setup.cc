@@ -14,6 +14,7 @@
 #include "io/clock.h"
 #include "io/files.h"
 #include "io/rocks_store.h"
+#include "node/certificates.h"
 #include "node/settings_file.h"
 
 namespace cw::node {
@@ -85,14 +86,6 @@ Result<pb::ControlCommand> plan_cluster(const Settings& settings, Files& files) 
   return control::seed_command(std::move(*seed), io::wall_now(), secret_number);
 }
 
-Machines by_host(const Settings& settings, const std::function<bool(const NodeSettings&)>& chosen) {
-  Machines machines;
-  for (const NodeSettings& node : settings.nodes) {
-    if (chosen(node)) machines[node.host].push_back(node);
-  }
-  return machines;
-}
-
 Status seed_disks(const Settings& settings, const pb::ControlCommand& seed) {
   for (const NodeSettings& node : settings.nodes) {
     if (node.role != Role::kLedger) continue;
@@ -127,31 +120,6 @@ Status found_cluster(const Settings& settings) {
   return status;
 }
 
-// The nodes of one host share a folder and a user, so they lose nothing by sharing a key.
-Status issue_certificates(const Settings& settings) {
-  const DataFolder& data = settings.data;
-  const Machines lacking =
-      by_host(settings, [&](const auto& node) { return !is_there(data.identity(node.name)); });
-  if (lacking.empty()) return {};
-  const auto certificate = io::read_file(data.authority());
-  const auto key = io::read_file(data.authority_key());
-  if (!certificate || !key) {
-    return fail(Code::kNotFound,
-                "{} has no certificate; make it with `chainwitness init` where the cluster was set up ({})",
-                lacking.begin()->second.front().name, (key ? certificate : key).error().message);
-  }
-  const auto authority = io::Authority::load(*certificate, *key);
-  if (!authority) return authority.error();
-  Files files;
-  for (const auto& [host, nodes] : lacking) {
-    const auto identity = authority->issue(host);
-    if (!identity) return identity.error();
-    for (const NodeSettings& node : nodes) files.emplace_back(data.identity(node.name), *identity);
-  }
-  const Status written = write_all(files);
-  return written ? sync_disk(data.root) : written;
-}
-
 std::string gateway_list(const Settings& settings) {
   std::vector<std::string> urls;
   for (const NodeSettings& node : settings.nodes) {
@@ -160,14 +128,20 @@ std::string gateway_list(const Settings& settings) {
   return lines(urls);
 }
 
-Status set_up_locked(const Settings& settings) {
+Status set_up_locked(const Settings& settings, NewAuthority new_authority) {
   const DataFolder& data = settings.data;
   const auto lock = io::lock_file(data.root / "setup.lock");
   if (!lock) return lock.error();
   Status status;
   if (is_there(data.unfinished()) || !is_there(data.authority())) status = found_cluster(settings);
+  if (status && new_authority == NewAuthority::kYes) {
+    if (!is_there(data.founding()))
+      return fail(Code::kInvalid, "{} is not where the cluster was set up", data.root.string());
+    status = replace_authority(settings);
+  }
   if (status) status = issue_certificates(settings);
   if (!is_there(data.authority_key())) return status;  // A bundle, whose settings lack the other machines.
+  if (status) status = sync_disk(data.root);
   return status ? io::write_file(data.gateways(), gateway_list(settings)) : status;
 }
 
@@ -181,6 +155,7 @@ void write_bundle(const DataFolder& from, const DataFolder& to, const std::vecto
   copy(from.gateways(), to.gateways());
   for (const NodeSettings& node : nodes) {
     copy(from.identity(node.name), to.identity(node.name));
+    if (node.role == Role::kLedger) copy(from.signing_key(node.name), to.signing_key(node.name));
     if (!is_there(from.store(node.name)) || is_there(from.lock(node.name))) continue;
     fs::create_directories(to.state(node.name));
     fs::copy(from.state(node.name), to.state(node.name), fs::copy_options::recursive);
@@ -198,9 +173,9 @@ Status catching_file_errors(const std::function<Status()>& work) {
 
 }  // namespace
 
-Status set_up(const Settings& settings) {
+Status set_up(const Settings& settings, NewAuthority new_authority) {
   if (Status sound = settings.check(); !sound) return sound;
-  return catching_file_errors([&] { return set_up_locked(settings); });
+  return catching_file_errors([&] { return set_up_locked(settings, new_authority); });
 }
 
 bool founding_changed(const Settings& settings) {
@@ -209,7 +184,8 @@ bool founding_changed(const Settings& settings) {
 }
 
 Status write_bundles(const Settings& settings, const fs::path& folder) {
-  const Machines machines = by_host(settings, [](const NodeSettings&) { return true; });
+  Machines machines;
+  for (const NodeSettings& node : settings.nodes) machines[node.host].push_back(node);
   return catching_file_errors([&]() -> Status {
     for (const auto& [host, nodes] : machines) {
       const DataFolder bundle{folder / host};

@@ -47,6 +47,8 @@ const std::vector<Call>& every_endpoint() {
       {"POST", "nodes/verifier-0/drain"},
       {"POST", "nodes/verifier-0/undrain"},
       {"DELETE", "nodes/exit-2"},
+      {"POST", "servers/server-2/expel"},
+      {"POST", "admit", R"({"server": "server-2", "enrolment": 1})"},
       {"PUT", "token", R"({"sha256": "AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA="})"},
   };
   return calls;
@@ -75,6 +77,7 @@ class OperatorApi : public ::testing::Test {
 
   Started fleet_{{}, 2};
   sim::Process& gateway_ = fleet_.world().add("gateway-1:7000", [](sim::Process& process) {
+    process.certify(identity_of(node_spec(pb::NodeSpec::GATEWAY, 1, "front")));
     return std::make_shared<node::GatewayNode>(
         process,
         node::Membership{.self = node_spec(pb::NodeSpec::GATEWAY, 1, "front"), .control = {"ledger-0:7000"}});
@@ -142,7 +145,9 @@ TEST_F(OperatorApi, BadRequestsNameTheirCause) {
       {{"DELETE", "tenants/acme"}, 409, "still has chains"},
       {{"PUT", "retention", R"({"retention": "0"})"}, 400, "forever"},
       {{"PUT", "token", "{}"}, 400, "hash is missing"},
-      {{"DELETE", "nodes/witness-2"}, 409, "stop it first"},
+      {{"DELETE", "nodes/witness-0"}, 409, "drain it first"},
+      {{"POST", "servers/none/expel"}, 404, "no node is on"},
+      {{"POST", "admit", R"({"server": "server-0"})"}, 404, "was expelled"},
       {{"POST", "nodes/none/drain"}, 404, "no node 'none'"},
   };
   for (const auto& [call, status, cause] : cases) {

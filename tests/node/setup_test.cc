@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "io/certificate.h"
 #include "io/files.h"
 #include "io/temp_folder.h"
 #include "node/settings_file.h"
@@ -82,6 +83,45 @@ TEST_F(SetupTest, ANodeAddedLaterGetsACertificateAndNoDisk) {
   EXPECT_FALSE(founding_changed(settings_));
   settings_.tenants.emplace_back("late");
   EXPECT_TRUE(founding_changed(settings_));
+}
+
+TEST_F(SetupTest, TheNodesOfAServerShareAnIdentityThatFollowsTheSettings) {
+  ASSERT_TRUE(set_up(settings_));
+  const std::string untouched = *io::read_file(data_.identity("ledger-b"));
+  const uint64_t enrolment = io::read_certificate(data_.identity("ledger-a"))->identity.enrolment();
+  settings_.nodes.push_back(make_node("exit-a", Role::kExit, "a", 8000));
+  ASSERT_TRUE(set_up(settings_));
+  EXPECT_EQ(*io::read_file(data_.identity("exit-a")), *io::read_file(data_.identity("ledger-a")));
+  const pb::Identity identity = io::read_certificate(data_.identity("exit-a"))->identity;
+  EXPECT_EQ(identity.server(), "a");
+  EXPECT_EQ(identity.nodes_size(), 2);
+  EXPECT_EQ(identity.enrolment(), enrolment);
+  EXPECT_EQ(*io::read_file(data_.identity("ledger-b")), untouched);
+}
+
+TEST_F(SetupTest, CertificatesThatNameNoNodeAreReplacedUnderTheSameAuthority) {
+  ASSERT_TRUE(set_up(settings_));
+  const std::string trusted = *io::read_file(data_.authority());
+  const auto authority = io::Authority::load(trusted, *io::read_file(data_.authority_key()));
+  ASSERT_TRUE(io::write_file(data_.identity("ledger-a"), *authority->issue("a")));
+  fs::remove(data_.signing_key("ledger-a"));
+  ASSERT_TRUE(set_up(settings_));
+  EXPECT_EQ(io::read_certificate(data_.identity("ledger-a"))->identity.nodes(0).name(), "ledger-a");
+  EXPECT_TRUE(exists(data_.signing_key("ledger-a")));
+  EXPECT_EQ(*io::read_file(data_.authority()), trusted);
+
+  ASSERT_TRUE(set_up(settings_, NewAuthority::kYes));
+  EXPECT_NE(*io::read_file(data_.authority()), trusted);
+  EXPECT_EQ(*io::read_file(data_.signing_key("ledger-a")), *io::read_file(data_.authority_key()));
+}
+
+TEST_F(SetupTest, AnEdgeServersBundleCanSignNothing) {
+  settings_.nodes.push_back(make_node("exit", Role::kExit, "edge", 8000));
+  ASSERT_TRUE(set_up(settings_) && write_bundles(settings_, folder_.path()));
+  const std::string key = *io::read_file(data_.authority_key());
+  for (const auto& file : fs::recursive_directory_iterator(folder_.path() / "edge"))
+    EXPECT_TRUE(file.is_directory() || *io::read_file(file.path()) != key) << file.path();
+  EXPECT_FALSE(set_up(*read_settings(DataFolder{folder_.path() / "edge"}.settings()), NewAuthority::kYes));
 }
 
 TEST_F(SetupTest, ABundleHoldsOneMachineAndGetsItsFirstDiskOnce) {

@@ -69,6 +69,8 @@ class Released(unittest.TestCase):
 
     def test_a_cluster_opens_whole_carries_on_and_opens_again(self) -> None:
         for cluster, answers in self.releases():
+            # The upgrade step for a cluster that has lost its authority's key, as the archives have.
+            cluster.run("init", "cluster.toml", "--new-authority")
             for _ in range(2):
                 with cluster.running():
                     cluster.wait_current("web")

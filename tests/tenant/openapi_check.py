@@ -121,6 +121,8 @@ class OpenApi(unittest.TestCase):
         self.call("post", node + "/drain", node=gateway)
         self.call("post", node + "/undrain", node=gateway)
         self.call("delete", node, status=404, node="nowhere")
+        self.call("post", OPERATOR + "/servers/{server}/expel", status=404, server="nowhere")
+        self.call("post", OPERATOR + "/admit", {"server": "nowhere"}, status=404)
         self.call(
             "put", OPERATOR + "/token", {"sha256": base64.b64encode(hashlib.sha256(b"new").digest()).decode()}
         )

@@ -209,9 +209,16 @@ void OperatorApi::add_cluster_routes(http::Router& router) {
              guarded([this](const Request& request, const Responder& responder) {
                show_status(request.params.at("node"), responder);
              }));
-  router.add("DELETE", route("nodes/{node}"),
-             guarded([this](const Request& request, const Responder& responder) {
-               remove_node(request.params.at("node"), responder);
+  router.add("DELETE", route("nodes/{node}"), changing([](const Request& request, Change& change) {
+               change.command.set_expel_node(request.params.at("node"));
+               return Status();
+             }));
+  router.add("POST", route("servers/{server}/expel"), changing([](const Request& request, Change& change) {
+               change.command.set_expel_server(request.params.at("server"));
+               return Status();
+             }));
+  router.add("POST", route("admit"), changing([](const Request& request, Change& change) {
+               return from_json(request.body, *change.command.mutable_admit());
              }));
   router.add("POST", route("nodes/{node}/drain"), changing([](const Request& request, Change& change) {
                change.command.set_drain_node(request.params.at("node"));
@@ -276,21 +283,6 @@ void OperatorApi::show_status(const std::string& node, Responder responder) {
   client_.status(node, [responder = std::move(responder)](const Result<pb::ClusterStatus>& status) {
     responder->respond(status ? response_for(*status) : response_for(status.error()));
   });
-}
-
-// A node that still ran would only register again.
-void OperatorApi::remove_node(const std::string& node, Responder responder) {
-  client_.status(
-      node, [this, node, responder = std::move(responder)](const Result<pb::ClusterStatus>& status) {
-        if (!status) return responder->respond(response_for(status.error()));
-        if (status->nodes_size() == 1 && status->nodes(0).up()) {
-          return responder->respond(response_for(fail(
-              Code::kConflict, "node '{}' is up, or was moments ago; drain it and stop it first", node)));
-        }
-        Change change;
-        change.command.set_remove_node(node);
-        submit(std::move(change), responder);
-      });
 }
 
 }  // namespace cw::node

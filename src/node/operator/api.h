@@ -34,7 +34,6 @@ class OperatorApi {
   void answer_when_known(pb::ControlResult result, Nanos deadline, pb::ChangeAnswer answer,
                          Responder responder);
   void show_status(const std::string& node, Responder responder);
-  void remove_node(const std::string& node, Responder responder);
 
   Runtime& runtime_;
   const control::Agent& agent_;

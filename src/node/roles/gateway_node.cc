@@ -2,10 +2,11 @@
 
 namespace cw::node {
 
-GatewayNode::GatewayNode(Runtime& runtime, Membership membership)
+GatewayNode::GatewayNode(GatedRuntime& runtime, Membership membership)
     : runtime_(runtime),
       agent_(runtime, std::move(membership.self), std::move(membership.control),
-             {.save = std::move(membership.save)}),
+             {.on_trust = reviewing_peers(runtime), .save = std::move(membership.save)}),
+      gate_(runtime, agent_.directory()),
       operator_api_(runtime, agent_),
       tenant_api_(runtime, agent_.directory(), [this] { return agent_.synced_at(); }) {
   tenant_api_.add_routes(router_);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "io/http.h"
+#include "node/access/node_gate.h"
 #include "node/operator/api.h"
 #include "node/roles/service.h"
 #include "node/tenant/api.h"
@@ -10,8 +11,9 @@ namespace cw::node {
 // The HTTP API. A server, or a simulated client, hands requests to its router.
 class GatewayNode final : public Service {
  public:
-  GatewayNode(Runtime& runtime, Membership membership);
+  GatewayNode(GatedRuntime& runtime, Membership membership);
 
+  const control::Agent& agent() const override { return agent_; }
   Status health() override { return check_contact(agent_, runtime_.now()); }
   void report(io::Metrics& metrics) override;
 
@@ -20,6 +22,7 @@ class GatewayNode final : public Service {
  private:
   Runtime& runtime_;
   control::Agent agent_;
+  NodeGate gate_;
   OperatorApi operator_api_;
   TenantApi tenant_api_;
   http::Router router_;

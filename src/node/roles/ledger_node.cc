@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "node/access/control_calls.h"
+#include "node/access/verdict_writes.h"
+
 namespace cw::node {
 namespace {
 
@@ -28,7 +31,7 @@ void report_replica(const raft::ReplicaStatus& replica, io::Metrics& metrics) {
 
 }  // namespace
 
-LedgerNode::LedgerNode(Runtime& runtime, raft::Store& store, Membership membership,
+LedgerNode::LedgerNode(GatedRuntime& runtime, raft::Store& store, Membership membership,
                        std::function<void(const Error&)> stopped, const raft::Limits& limits)
     : runtime_(runtime),
       role_(runtime, store,
@@ -38,8 +41,14 @@ LedgerNode::LedgerNode(Runtime& runtime, raft::Store& store, Membership membersh
              .stopped = std::move(stopped),
              .cache = std::move(membership.cache),
              .save = std::move(membership.save),
-             .limits = limits}),
-      service_(runtime, role_.host(), [this] { return retention(); }) {}
+             .limits = limits,
+             .identity = runtime.identity(),
+             .on_trust = reviewing_peers(runtime)}),
+      service_(runtime, role_.host(), [this] { return retention(); }),
+      gate_(runtime, agent().directory()) {
+  inspect_control_calls(gate_, host());
+  inspect_verdict_writes(gate_, host(), agent().directory());
+}
 
 // A stale setting could expire what the operator has since chosen to keep.
 Nanos LedgerNode::retention() const {

@@ -2,6 +2,7 @@
 
 #include "control/ledger_role.h"
 #include "ledger/service.h"
+#include "node/access/node_gate.h"
 #include "node/roles/service.h"
 
 namespace cw::node {
@@ -10,9 +11,10 @@ namespace cw::node {
 class LedgerNode final : public Service {
  public:
   // `stopped` runs if the store fails for good. The process should then exit.
-  LedgerNode(Runtime& runtime, raft::Store& store, Membership membership,
+  LedgerNode(GatedRuntime& runtime, raft::Store& store, Membership membership,
              std::function<void(const Error&)> stopped, const raft::Limits& limits = {});
 
+  const control::Agent& agent() const override { return role_.agent(); }
   Status health() override;
   void report(io::Metrics& metrics) override;
 
@@ -24,6 +26,7 @@ class LedgerNode final : public Service {
   Runtime& runtime_;
   control::LedgerRole role_;
   ledger::Service service_;
+  NodeGate gate_;
 };
 
 }  // namespace cw::node

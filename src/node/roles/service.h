@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/gate.h"
 #include "control/agent.h"
 #include "io/http.h"
 #include "io/metrics.h"
@@ -19,11 +20,18 @@ class Service {
  public:
   virtual ~Service() = default;
 
+  virtual const control::Agent& agent() const = 0;
+
   // Whether it can do its whole job now, and if not, why.
   virtual Status health() = 0;
 
   virtual void report(io::Metrics& metrics) = 0;
 };
+
+// For AgentHooks::on_trust.
+inline std::function<void()> reviewing_peers(GatedRuntime& runtime) {
+  return [&runtime] { runtime.review_peers(); };
+}
 
 // The answer to /healthz.
 http::Response health_response(const Status& health);

@@ -4,7 +4,7 @@
 
 namespace cw::node {
 
-Result<std::unique_ptr<Service>> TapNode::open(Runtime& runtime, const NodeSettings& node,
+Result<std::unique_ptr<Service>> TapNode::open(GatedRuntime& runtime, const NodeSettings& node,
                                                Membership membership, LinkedFunction* linked) {
   TapServerOptions options{.role = node.role == Role::kTagger ? tap::Role::kTagger : tap::Role::kExit,
                            .node = node.name,
@@ -20,13 +20,15 @@ Result<std::unique_ptr<Service>> TapNode::open(Runtime& runtime, const NodeSetti
   return {std::make_unique<TapNode>(runtime, std::move(*server), std::move(membership))};
 }
 
-TapNode::TapNode(Runtime& runtime, std::unique_ptr<TapServer> server, Membership membership)
+TapNode::TapNode(GatedRuntime& runtime, std::unique_ptr<TapServer> server, Membership membership)
     : runtime_(runtime),
       server_(std::move(server)),
       agent_(runtime, std::move(membership.self), std::move(membership.control),
              {.on_chain = [this](const pb::ChainRecord& record) { server_->set_chain(record.chain()); },
               .on_chain_gone = [this](ChainId id) { server_->remove_chain(id); },
-              .save = std::move(membership.save)}) {
+              .on_trust = reviewing_peers(runtime),
+              .save = std::move(membership.save)}),
+      gate_(runtime, agent_.directory()) {
   agent_.start(membership.cache);
 }
 

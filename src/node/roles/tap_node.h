@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/access/pull_gate.h"
 #include "node/roles/service.h"
 #include "node/settings.h"
 #include "node/tap_server.h"
@@ -10,11 +11,12 @@ namespace cw::node {
 class TapNode final : public Service {
  public:
   // `linked` is null unless a witness's function is in this process.
-  static Result<std::unique_ptr<Service>> open(Runtime& runtime, const NodeSettings& node,
+  static Result<std::unique_ptr<Service>> open(GatedRuntime& runtime, const NodeSettings& node,
                                                Membership membership, LinkedFunction* linked);
 
-  TapNode(Runtime& runtime, std::unique_ptr<TapServer> server, Membership membership);
+  TapNode(GatedRuntime& runtime, std::unique_ptr<TapServer> server, Membership membership);
 
+  const control::Agent& agent() const override { return agent_; }
   Status health() override { return check_contact(agent_, runtime_.now()); }
   void report(io::Metrics& metrics) override;
 
@@ -22,6 +24,7 @@ class TapNode final : public Service {
   Runtime& runtime_;
   const std::unique_ptr<TapServer> server_;
   control::Agent agent_;
+  PullGate gate_;
 };
 
 }  // namespace cw::node

@@ -14,20 +14,21 @@ Nanos old_packets_until(const pb::ChainRecord& record, Nanos now) {
 
 }  // namespace
 
-VerifierNode::VerifierNode(Runtime& runtime, Membership membership)
+VerifierNode::VerifierNode(GatedRuntime& runtime, Membership membership)
     : runtime_(runtime),
       groups_(runtime),
       sink_(runtime, groups_,
             [this](ChainId id) { return agent_.directory().find_chain(id)->chain().tenant(); }),
       verifier_(runtime, sink_),
       agent_(runtime, std::move(membership.self), std::move(membership.control),
-             hooks(std::move(membership.save))) {
+             hooks(std::move(membership.save))),
+      gate_(runtime, agent_.directory()) {
   // A cached assignment may be stale. That is safe, since the ledger refuses its claim.
   agent_.start(membership.cache);
 }
 
 control::AgentHooks VerifierNode::hooks(std::function<void(std::string)> save) {
-  control::AgentHooks hooks{.save = std::move(save)};
+  control::AgentHooks hooks{.on_trust = reviewing_peers(runtime_), .save = std::move(save)};
   hooks.on_chain = [this](const pb::ChainRecord& record) {
     verifier_.assign(record.chain(), record.group(), record.assignment());
     if (record.tagger_stopped()) verifier_.wind_up(record.chain().id());

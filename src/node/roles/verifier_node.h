@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ledger/sink.h"
+#include "node/access/node_gate.h"
 #include "node/roles/service.h"
 #include "verify/service.h"
 
@@ -9,8 +10,9 @@ namespace cw::node {
 // A verifier, which takes its chains from the controller and saves their verdicts in the ledger.
 class VerifierNode final : public Service {
  public:
-  VerifierNode(Runtime& runtime, Membership membership);
+  VerifierNode(GatedRuntime& runtime, Membership membership);
 
+  const control::Agent& agent() const override { return agent_; }
   Status health() override { return check_contact(agent_, runtime_.now()); }
   void report(io::Metrics& metrics) override;
 
@@ -18,11 +20,12 @@ class VerifierNode final : public Service {
   control::AgentHooks hooks(std::function<void(std::string)> save);
   void report_load(pb::NodeReport& report) const;
 
-  Runtime& runtime_;
+  GatedRuntime& runtime_;
   raft::GroupClient groups_;
   ledger::Sink sink_;
   verify::VerifierService verifier_;
   control::Agent agent_;
+  NodeGate gate_;
 };
 
 }  // namespace cw::node

@@ -1,0 +1,94 @@
+#include "node/access/control_calls.h"
+
+#include "control/machine.h"
+#include "control/protocol.h"
+#include "node/access/identity.h"
+#include "raft/framing.h"
+
+namespace cw::node {
+namespace {
+
+using control::ClusterState;
+
+// The gate hears of an expulsion through this node's agent, a moment after the replica has applied it and has
+// the new keys. So a sync is judged by the replica's own state, on its way in and again on its way out.
+Status check_admitted(const raft::Host& host, const pb::NodeSpec& node, uint64_t enrolment) {
+  const ClusterState* state = control::state_on(host);
+  if (state == nullptr || state->trust().admits(node, enrolment)) return {};
+  return fail(Code::kDenied, "node '{}' was removed, or its server expelled", node.name());
+}
+
+// Otherwise an edge server could keep its taps back, and pass for a spare, which may be given any chain.
+Status check_no_false_spare(const ClusterState* state, const pb::Identity& caller, const pb::NodeSpec& node) {
+  if (state == nullptr || node.role() != pb::NodeSpec::VERIFIER) return {};
+  const auto is_tap = [](const pb::Identity::Node& listed) { return control::is_tap(listed.role()); };
+  const auto is_known_tap = [&](const pb::Identity::Node& listed) {
+    const pb::NodeRecord* known = state->node(listed.name());
+    return is_tap(listed) && known != nullptr && known->spec().host() == caller.server();
+  };
+  const pb::NodeRecord* known = state->node(node.name());
+  if (known != nullptr && known->spec().host() == caller.server()) return {};
+  if (std::ranges::none_of(caller.nodes(), is_tap) || std::ranges::any_of(caller.nodes(), is_known_tap))
+    return {};
+  return fail(Code::kConflict, "verifier '{}' can join once a tap of its server has", node.name());
+}
+
+void inspect_sync(const raft::Host& host, const pb::Identity& caller, std::string request,
+                  Runtime::Reply reply, const Runtime::Handler& handler) {
+  auto sync = parse_message<pb::SyncRequest>(request);
+  Status allowed = sync ? check_described(caller, sync->node()) : sync.error();
+  if (allowed) allowed = check_admitted(host, sync->node(), caller.enrolment());
+  if (allowed) allowed = check_no_false_spare(control::state_on(host), caller, sync->node());
+  if (!allowed) return reply(allowed.error());
+  handler(std::move(request), [&host, node = std::move(*sync->mutable_node()), enrolment = caller.enrolment(),
+                               reply = std::move(reply)](Result<std::string> answer) {
+    const Status admitted = check_admitted(host, node, enrolment);
+    reply(admitted ? std::move(answer) : admitted.error());
+  });
+}
+
+bool is_operators(const pb::ControlCommand& command) {
+  return !command.has_seed() && !command.has_decisions() && !command.has_starts() &&
+         !command.has_set_certificate_time() && command.apply().nodes().empty();
+}
+
+void inspect_command(const pb::Identity& caller, std::string request, Runtime::Reply reply,
+                     const Runtime::Handler& handler) {
+  if (std::ranges::count(caller.nodes(), pb::NodeSpec::LEDGER, &pb::Identity::Node::role) == 0) {
+    std::string body = request;
+    const auto group = raft::framing::take_group(body);
+    const auto command = group ? parse_message<pb::ControlCommand>(body) : group.error();
+    if (!command) return reply(command.error());
+    if (!is_operators(*command))
+      return reply(fail(Code::kDenied, "only a ledger node may give that command"));
+  }
+  handler(std::move(request), std::move(reply));
+}
+
+// A node that the operator has moved to another server drops out of its old server's certificate.
+void inspect_renewal(const raft::Host& host, const pb::Identity& caller, const std::string& request,
+                     Runtime::Reply reply, const Runtime::Handler& handler) {
+  auto renewal = parse_message<pb::RenewalRequest>(request);
+  if (!renewal) return reply(renewal.error());
+  const ClusterState* state = control::state_on(host);
+  if (state == nullptr) return reply(fail(Code::kUnavailable, "this node does not hold the cluster's state"));
+  pb::Identity& holder = *renewal->mutable_holder() = caller;
+  holder.clear_nodes();
+  for (const pb::Identity::Node& node : caller.nodes()) {
+    const pb::NodeRecord* known = state->node(node.name());
+    if (known == nullptr || known->spec().host() == caller.server()) *holder.add_nodes() = node;
+  }
+  holder.set_issued(state->trust().time());
+  if (holder.issued() == 0) return reply(fail(Code::kUnavailable, "the certificate clock has not started"));
+  handler(renewal->SerializeAsString(), std::move(reply));
+}
+
+}  // namespace
+
+void inspect_control_calls(NodeGate& gate, const raft::Host& host) {
+  gate.inspect(control::kSync, std::bind_front(inspect_sync, std::cref(host)));
+  gate.inspect(control::kCommand, inspect_command);
+  gate.inspect(control::kRenew, std::bind_front(inspect_renewal, std::cref(host)));
+}
+
+}  // namespace cw::node

@@ -1,0 +1,52 @@
+#include "node/access/identity.h"
+
+#include "base/text.h"
+#include "control/limits.h"
+#include "control/spec_rules.h"
+
+namespace cw::node {
+namespace {
+
+uint32_t capacity(uint32_t pps) { return pps == 0 ? control::kDefaultCapacityPps : pps; }
+
+}  // namespace
+
+pb::Identity identity_for(std::span<const pb::NodeSpec> nodes, Nanos issued, Nanos life) {
+  pb::Identity identity;
+  identity.set_server(nodes.front().host());
+  if (const auto address = parse_host_port(nodes.front().rpc_address())) identity.set_host(address->host);
+  for (const pb::NodeSpec& node : nodes) {
+    pb::Identity::Node& listed = *identity.add_nodes();
+    listed.set_name(node.name());
+    listed.set_role(node.role());
+    listed.set_capacity_pps(node.capacity_pps());
+  }
+  identity.set_issued(issued);
+  identity.set_life(life);
+  return identity;
+}
+
+bool is_at(const pb::Identity& holder, const std::string& address) {
+  const auto parsed = parse_host_port(address);
+  return parsed && parsed->host == holder.host();
+}
+
+Status check_described(const pb::Identity& holder, const pb::NodeSpec& node) {
+  const pb::Identity::Node* listed = find_node(holder, node.name(), node.role());
+  if (listed == nullptr) {
+    return fail(Code::kDenied,
+                "server '{}' may not run a {} named '{}': its certificate lists none, or it was removed",
+                holder.server(), control::role_name(node.role()), node.name());
+  }
+  if (node.host() != holder.server() || !is_at(holder, node.rpc_address())) {
+    return fail(Code::kDenied, "the certificate of '{}' is for server '{}' at {}, not for '{}' at {}",
+                node.name(), holder.server(), holder.host(), node.host(), node.rpc_address());
+  }
+  if (capacity(node.capacity_pps()) > capacity(listed->capacity_pps())) {
+    return fail(Code::kDenied, "the certificate of '{}' allows a capacity_pps of {} at most", node.name(),
+                capacity(listed->capacity_pps()));
+  }
+  return {};
+}
+
+}  // namespace cw::node

@@ -1,0 +1,44 @@
+#include "node/access/node_gate.h"
+
+#include "node/access/identity.h"
+#include "node/access/rules.h"
+
+namespace cw::node {
+namespace {
+
+Error no_rule(Method method) { return fail(Code::kDenied, "no rule allows method {}", method); }
+
+}  // namespace
+
+NodeGate::NodeGate(GatedRuntime& runtime, const control::Directory& directory) : directory_(directory) {
+  runtime.set_gate(*this);
+}
+
+Result<pb::Identity> NodeGate::standing(const pb::Identity& certified) const {
+  return directory_.trust().standing(certified);
+}
+
+Status NodeGate::check_callee(const pb::Identity& callee, const std::string& address, Method method) const {
+  const Rule* rule = rule_for(method);
+  if (rule == nullptr) return no_rule(method);
+  if (rule->host == Rule::kDialled && !is_at(callee, address)) {
+    return fail(Code::kDenied, "its certificate is for {}", callee.host());
+  }
+  if ((roles_of(callee) & rule->callees) != 0) return {};
+  return fail(Code::kDenied, "server '{}' may not take a call to {}", callee.server(), rule->what);
+}
+
+void NodeGate::pass(const pb::Identity& caller, Method method, std::string request, Runtime::Reply reply,
+                    const Runtime::Handler& handler) {
+  const Rule* rule = rule_for(method);
+  if (rule == nullptr) return reply(no_rule(method));
+  if ((roles_of(caller) & rule->callers) == 0) {
+    return reply(fail(Code::kDenied, "server '{}' may not {}", caller.server(), rule->what));
+  }
+  if (rule->scope == Rule::kWhole) return handler(std::move(request), std::move(reply));
+  const auto inspector = inspectors_.find(method);
+  if (inspector == inspectors_.end()) return reply(no_rule(method));
+  inspector->second(caller, std::move(request), std::move(reply), handler);
+}
+
+}  // namespace cw::node

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "control/agent.h"
+#include "io/net_runtime.h"
+#include "node/data_folder.h"
+
+namespace cw::node {
+
+// Keeps one node's certificate young. Once an eighth of its life has passed, it makes a new key, has a ledger
+// node certify it, saves both and takes them into use. It must last until the runtime has stopped.
+class Renewer {
+ public:
+  Renewer(io::NetRuntime& runtime, const control::Agent& agent, std::filesystem::path file);
+
+ private:
+  void check();
+  bool is_due() const;
+  void save(const Result<pb::Renewal>& renewal, const std::string& private_key);
+  void finish(const Status& outcome);
+
+  io::NetRuntime& runtime_;
+  const control::Agent& agent_;
+  const std::filesystem::path file_;
+};
+
+// On a ledger node: signs the renewals that its gate lets by.
+Status serve_renewals(Runtime& runtime, const DataFolder& data, const std::string& node);
+
+}  // namespace cw::node
