@@ -151,11 +151,12 @@ void Digester::describe(const Parsed& packet, Digested& result) const {
   result.tag = tag(result.connection);
 }
 
-[[gnu::flatten]] void Digester::digest(Bytes frame, Digested& result, Link link) const {
+[[gnu::flatten]] Parsed Digester::digest(Bytes frame, Digested& result, Link link) const {
   const Parsed packet = parse(frame, link);
   describe(packet, result);
   if (may_wrap(packet)) [[unlikely]]
     name_innermost(packet, result);
+  return packet;
 }
 
 [[gnu::flatten]] Digested Digester::digest(const Parsed& packet) const {

@@ -15,8 +15,9 @@ struct Digested {
   Health health = Health::kHealthy;
   Connection connection;  // The innermost, where the frame wraps one packet in another.
   Chatter chatter = Chatter::kNone;
+  Envelope envelope = 0;  // Left for a live tap to fill.
 
-  Sighting at(Nanos time) const { return {digest, time, tag, health}; }
+  Sighting at(Nanos time) const { return {digest, time, tag, health, envelope}; }
 };
 
 // Digests the frames of one chain. It is 448 bytes of keys and never changes, so threads may share it.
@@ -34,7 +35,7 @@ class alignas(64) Digester {
     digest(frame, result, link);
     return result;
   }
-  void digest(Bytes frame, Digested& result, Link link = Link::kEthernet) const;
+  Parsed digest(Bytes frame, Digested& result, Link link = Link::kEthernet) const;
 
   // One layer of a frame, with that layer's own connection.
   Digested digest(const Parsed& packet) const;

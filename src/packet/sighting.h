@@ -22,10 +22,12 @@ enum class Health : uint8_t {
   kDead,  // A TTL of 0 or 1, or a wrong checksum.
 };
 
-// What a function may change in a packet and a live link may not: a keyed hash of the VXLAN header and of the
-// inner link header, above 8 bits of TTL. It is 0 in capture files, whose links may change these too.
+// What a function may change in a packet and a live link may not. From the top it has 40 keyed bits of the
+// headers around the IP packet (packet/enveloper.h), 8 of DSCP and ECN, and 8 of TTL. It is 0 in capture files,
+// whose links may change these too.
 using Envelope = uint64_t;
-inline constexpr int kEnvelopeBytes = 6;
+inline constexpr int kEnvelopeBytes = 7;
+inline constexpr Envelope kHeaderMask = 0xff'ffff'ffff'0000;
 inline constexpr Envelope kTtlMask = 0xff;
 
 // One packet at one point of a chain.

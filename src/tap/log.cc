@@ -15,8 +15,8 @@ void Log::begin_run(Nanos time) {
   touch();
 }
 
-void Log::mark_absent(const Sighting& sighting) {
-  open_.absent.push_back({open_.count - 1, sighting.digest, sighting.tag, sighting.health});
+void Log::mark_absent(const Sighting& sighting, Absent::Doubt doubt) {
+  open_.absent.push_back({open_.count - 1, sighting.digest, sighting.tag, sighting.health, doubt, sighting.envelope});
 }
 
 void Log::touch() { owner_.changed(key_); }
@@ -44,7 +44,7 @@ void Log::store(const PackedPackets& packets, Sum digests) {
   run.last = open_.last;
   run.sum = digests & kSumMask;
   run.packets = packets;  // A copy is sized to fit, and leaves the buffer for the next run.
-  run.summary = summarize();
+  run.summary = summarize(packets);
   open_ = {};
 
   detail_bytes_ += run.packets.bytes();
@@ -53,10 +53,12 @@ void Log::store(const PackedPackets& packets, Sum digests) {
 }
 
 // Leaves in the open run only what this role may show, and encodes that.
-std::string Log::summarize() {
+std::string Log::summarize(const PackedPackets& packets) {
   if (open_.unhealthy == open_.count) open_.unhealthy_sum = 0;
   open_.sum = owner_.role() == Role::kExit ? 0 : open_.sum & kSumMask;
+  if (owner_.role() != Role::kExit) open_.envelopes = packets.envelopes();
   if (owner_.role() == Role::kWitness) {
+    if (key_.side == Side::kIn) open_.header = packets.shared_header();
     open_.first = floor_to(open_.first, kMillisecond);
     open_.last = ceil_to(open_.last, kMillisecond);
   }

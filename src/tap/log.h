@@ -43,15 +43,15 @@ class alignas(kCacheLine) Log {
       ++open_.unhealthy;
       open_.unhealthy_sum += static_cast<uint32_t>(sighting.digest);
     }
-    open_packets_.add({sighting.digest, time, sighting.tag, sighting.health}, connection, returned);
+    open_packets_.add({sighting.digest, time, sighting.tag, sighting.health, sighting.envelope}, connection, returned);
   }
 
   // Fetch what add() will touch: first the one, and a little later the other.
-  void prefetch_state() const { prefetch<2 * kCacheLine>(this); }
+  void prefetch_state() const { prefetch<3 * kCacheLine>(this); }
   void prefetch_end() const { open_packets_.prefetch_end(); }
 
   // Witness: lists the packet just added as absent.
-  void mark_absent(const Sighting& sighting);
+  void mark_absent(const Sighting& sighting, Absent::Doubt doubt = Absent::Doubt::kNone);
 
   // Closes the open run, if there is one. A pull does this too.
   void close();
@@ -106,7 +106,7 @@ class alignas(kCacheLine) Log {
   const Stored& stored(uint64_t run) const { return runs_[run - first_run_]; }
   void begin_run(Nanos time);
   void store(const PackedPackets& packets, Sum digests);
-  std::string summarize();
+  std::string summarize(const PackedPackets& packets);
   void drop_details(Stored& run);
 
   // What add() touches comes first.

@@ -1,10 +1,13 @@
 #include "tap/packed_packets.h"
 
+#include <algorithm>
+
 namespace cw::tap {
 
 void PackedPackets::clear() {
   entries_.clear();
   wide_.clear();
+  earlier_uppers_.clear();
 }
 
 Connection PackedPackets::connection(size_t index) const {
@@ -20,6 +23,19 @@ Connection PackedPackets::connection(size_t index) const {
     std::memcpy(connection.dest.data(), &entry.dest, sizeof entry.dest);
   }
   return connection;
+}
+
+Sum PackedPackets::envelopes() const {
+  Sum sum = 0;
+  for (size_t i = 0; i < size(); ++i) sum += envelope_term(sighting(i).envelope, entries_[i].tag);
+  return sum & kSumMask;
+}
+
+std::optional<Envelope> PackedPackets::shared_header() const {
+  const Envelope header = last_upper_ & kHeaderMask;
+  const auto differs = [&](Envelope upper) { return (upper & kHeaderMask) != header; };
+  if (header == 0 || std::ranges::any_of(earlier_uppers_, differs)) return std::nullopt;
+  return header;
 }
 
 std::vector<Sighting> PackedPackets::sightings() const {

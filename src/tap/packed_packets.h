@@ -15,8 +15,13 @@ class PackedPackets {
  public:
   void add(const Sighting& sighting, const Connection& connection, bool returned = false) {
     if (entries_.empty()) first_ = sighting.time;
+    const Envelope upper = sighting.envelope & ~kTtlMask;
+    if (upper != last_upper_ && !entries_.empty()) [[unlikely]]
+      earlier_uppers_.push_back(last_upper_);
+    last_upper_ = upper;
     Entry& entry = entries_.emplace_back();
-    entry.digest = sighting.digest;
+    entry.digest_and_ttl = sighting.digest << 8 | (sighting.envelope & kTtlMask);
+    entry.upper = earlier_uppers_.size();
     entry.tag = sighting.tag;
     entry.offset = sighting.time - first_;
     std::memcpy(&entry.src, connection.src.data(), sizeof entry.src);
@@ -39,30 +44,36 @@ class PackedPackets {
 
   bool empty() const { return entries_.empty(); }
   size_t size() const { return entries_.size(); }
-  size_t bytes() const { return entries_.size() * sizeof(Entry) + wide_.size() * sizeof(WideAddresses); }
+  size_t bytes() const { return entries_.size() * sizeof(Entry) + wide_.size() * sizeof(WideAddresses) + earlier_uppers_.size() * sizeof(Envelope); }
   Nanos first_time() const { return first_; }
 
   Sighting sighting(size_t index) const {
     const Entry& entry = entries_[index];
-    return {entry.digest, first_ + entry.offset, entry.tag, entry.health};
+    const Envelope upper = entry.upper < earlier_uppers_.size() ? earlier_uppers_[entry.upper] : last_upper_;
+    return {entry.digest_and_ttl >> 8, first_ + entry.offset, entry.tag, entry.health,
+            upper | (entry.digest_and_ttl & kTtlMask)};
   }
   Connection connection(size_t index) const;
+
+  Sum envelopes() const;                          // As Run::envelopes.
+  std::optional<Envelope> shared_header() const;  // As Run::header.
 
   std::vector<Sighting> sightings() const;
   std::vector<Detail> details() const;
 
  private:
   struct Entry {
-    Digest digest;
+    uint64_t digest_and_ttl;
     Tag tag;
     uint32_t offset;  // From `first_`.
     uint32_t src;     // If `wide`, the place of both addresses in `wide_`.
     uint32_t dest;
     uint16_t src_port;
     uint16_t dest_port;
+    uint16_t upper;  // The place of the rest of its envelope in `earlier_uppers_`, or past the end.
     uint8_t proto;
-    uint8_t family;
-    Health health;
+    uint8_t family : 4;
+    Health health : 2;
     bool returned : 1;
     bool wide : 1;
   };
@@ -76,6 +87,8 @@ class PackedPackets {
 
   std::vector<Entry> entries_;
   Nanos first_ = 0;
+  Envelope last_upper_ = 0;  // An envelope less its TTL is kept only where it changes.
+  std::vector<Envelope> earlier_uppers_;
   std::vector<WideAddresses> wide_;
 };
 

@@ -113,7 +113,6 @@ struct PullAnswer {
   std::optional<Nanos> wall_offset;  // A tagger's. Added to `now`, gives its wall clock.
 
   bool more = false;          // The answer was full: pull again at once.
-  bool selective = false;     // Says, when a session opens, that the tap understands `only`.
   std::vector<Lapse> lapses;  // Those new to this session. Each is sent once, and never amended.
   std::vector<News> news;
   std::vector<Evidence> evidence;  // One for each question, in order.

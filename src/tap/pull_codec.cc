@@ -7,10 +7,10 @@
 namespace cw::tap {
 namespace {
 
-constexpr uint8_t kVersion = 1;
+constexpr uint8_t kVersion = 2;
 
 enum PullKind : uint8_t { kAllNews, kQuestionsOnly, kSomeNews };
-enum AnswerFlag : uint8_t { kMore = 1 << 0, kSelective = 1 << 1, kHasWall = 1 << 2 };
+enum AnswerFlag : uint8_t { kMore = 1 << 0, kHasWall = 1 << 1 };
 
 // News begins with one byte of these.
 enum NewsFlag : uint8_t {
@@ -20,8 +20,9 @@ enum NewsFlag : uint8_t {
   kHasStart = 1 << 3,
   kHasThrough = 1 << 4,
   kMirrored = 1 << 5,  // Each run is its like in the news before, less the absent packets.
+  kRewrapped = 1 << 6,  // Only with kMirrored: but for its sum of envelopes.
 };
-constexpr int kRunCountShift = 6;  // The last two bits count the runs, up to kManyRuns.
+constexpr int kRunCountShift = 6;  // Unless mirrored, the last two bits count the runs, up to kManyRuns.
 constexpr size_t kManyRuns = 3;
 
 template <typename T, typename WriteOne>
@@ -86,15 +87,17 @@ void write_lapse(Writer& out, const Lapse& lapse, Nanos now) {
   write_time(out, lapse.to, now);
   write_time(out, lapse.from, lapse.to);
   out.varint(lapse.packets);
+  out.varint(lapse.chain);
 }
 
 Lapse read_lapse(Reader& in, Nanos now) {
   const uint64_t cause = in.fixed(1);
   Lapse lapse{.kind = static_cast<Lapse::Kind>(cause >> 1), .side = static_cast<Side>(cause & 1)};
-  if (lapse.kind > Lapse::Kind::kStall) in.fail();
+  if (lapse.kind > Lapse::Kind::kUnlogged) in.fail();
   lapse.to = read_time(in, now);
   lapse.from = read_time(in, lapse.to);
   lapse.packets = in.varint();
+  lapse.chain = in.varint();
   return lapse;
 }
 
@@ -105,35 +108,44 @@ Run mirror(const Run& entered, uint8_t lags) {
   run.first = wrapping_add(entered.first, (lags >> 4) * kMillisecond);
   run.last = wrapping_add(entered.last, (lags & 15) * kMillisecond);
   run.sum = entered.sum;
+  run.envelopes = entered.envelopes;
   for (const Absent& absent : entered.absent) {
     --run.count;
     run.sum = (run.sum - absent.digest) & kSumMask;
+    run.envelopes = (run.envelopes - envelope_term(absent.envelope, absent.tag)) & kSumMask;
     if (absent.health != Health::kHealthy) --run.unhealthy;
   }
   return run;
 }
 
-// The lags by which each of `runs` mirrors its like in `before`; empty if one does not.
-std::string mirror_lags(const std::vector<Run>& before, const std::vector<Run>& runs) {
+struct Mirroring {
+  std::string lags;  // Empty if the runs do not mirror.
+  bool rewrapped = false;
+};
+
+// How each of `runs` mirrors its like in `before`.
+Mirroring find_mirroring(const std::vector<Run>& before, const std::vector<Run>& runs) {
   if (runs.size() != before.size()) return {};
-  std::string all;
+  Mirroring found;
   for (size_t i = 0; i < runs.size(); ++i) {
     const Nanos first_lag = (runs[i].first - before[i].first) / kMillisecond;
     const Nanos last_lag = (runs[i].last - before[i].last) / kMillisecond;
     const uint8_t lags = (first_lag & 15) << 4 | (last_lag & 15);
-    if (mirror(before[i], lags) != runs[i]) return {};
-    all.push_back(static_cast<char>(lags));
+    Run mirrored = mirror(before[i], lags);
+    found.rewrapped |= std::exchange(mirrored.envelopes, runs[i].envelopes) != runs[i].envelopes;
+    if (mirrored != runs[i]) return {};
+    found.lags.push_back(static_cast<char>(lags));
   }
-  return all;
+  return found;
 }
 
 void write_news(Writer& out, RunCodec& codec, const News& news, const News& before, Nanos now) {
-  const std::string lags = mirror_lags(before.runs, news.runs);
+  const auto [lags, rewrapped] = find_mirroring(before.runs, news.runs);
   const uint8_t flags =
       (news.key.side == Side::kOut ? kOutSide : 0) | (news.key.chain != before.key.chain ? kNewChain : 0) |
       (news.key.function != before.key.function ? kNewFunction : 0) | (news.start ? kHasStart : 0) |
-      (news.through ? kHasThrough : 0) | (lags.empty() ? 0 : kMirrored);
-  out.fixed(flags | std::min(news.runs.size(), kManyRuns) << kRunCountShift, 1);
+      (news.through ? kHasThrough : 0) | (lags.empty() ? 0 : kMirrored) | (rewrapped ? kRewrapped : 0);
+  out.fixed(flags | (lags.empty() ? std::min(news.runs.size(), kManyRuns) << kRunCountShift : 0), 1);
   if (flags & kNewChain) out.varint(news.key.chain - before.key.chain);
   if (flags & kNewFunction) out.fixed(news.key.function, 1);
   if (news.start) {
@@ -143,7 +155,11 @@ void write_news(Writer& out, RunCodec& codec, const News& news, const News& befo
     write_time(out, news.start->since, now);
   }
   if (news.through) write_time(out, *news.through, now);
-  if (flags & kMirrored) return out.raw(lags.data(), lags.size());
+  for (size_t i = 0; i < lags.size(); ++i) {
+    out.raw(&lags[i], 1);
+    if (rewrapped) out.fixed(news.runs[i].envelopes, kSumBytes);
+  }
+  if (flags & kMirrored) return;
   if (news.runs.size() >= kManyRuns) out.varint(news.runs.size());
   for (const Run& run : news.runs) codec.write(out, run);
 }
@@ -163,7 +179,10 @@ News read_news(Reader& in, RunCodec& codec, const News& before, Nanos now) {
   }
   if (flags & kHasThrough) news.through = read_time(in, now);
   if (flags & kMirrored) {
-    for (const Run& entered : before.runs) news.runs.push_back(mirror(entered, in.fixed(1)));
+    for (const Run& entered : before.runs) {
+      Run& run = news.runs.emplace_back(mirror(entered, in.fixed(1)));
+      if (flags & kRewrapped) run.envelopes = in.fixed(kSumBytes);
+    }
     return news;
   }
   size_t left = flags >> kRunCountShift;
@@ -234,7 +253,7 @@ std::string encode(const PullAnswer& answer) {
   out.zigzag(answer.now);
   write_time(out, answer.through, answer.now);
   out.fixed(
-      (answer.more ? kMore : 0) | (answer.selective ? kSelective : 0) | (answer.wall_offset ? kHasWall : 0),
+      (answer.more ? kMore : 0) | (answer.wall_offset ? kHasWall : 0),
       1);
   if (answer.wall_offset) out.zigzag(*answer.wall_offset);
   write_list(out, answer.lapses, [&](const Lapse& lapse) { write_lapse(out, lapse, answer.now); });
@@ -260,7 +279,6 @@ Result<PullAnswer> decode_pull_answer(std::string_view bytes) {
   answer.through = read_time(in, answer.now);
   const uint64_t flags = in.fixed(1);
   answer.more = (flags & kMore) != 0;
-  answer.selective = (flags & kSelective) != 0;
   if (flags & kHasWall) answer.wall_offset = in.zigzag();
   answer.lapses = read_list(in, [&] { return read_lapse(in, answer.now); });
   RunCodec codec(answer.now);

@@ -63,7 +63,6 @@ Result<PullAnswer> PullService::pull(const Pull& pull, Nanos now, Nanos through,
       log->release(std::min(end, log->oldest_run() + kRunsFreedAtOnce));
     }
   }
-  answer.selective = pull.questions_only && pull.sequence == 0;
   if (pull.questions_only) return answer;
 
   answer.through = through;

@@ -120,7 +120,7 @@ struct Run {
   Sum sum = 0;
 
   Sum envelopes = 0;               // The sum of envelope_term(), under kSumMask. An exit's is 0.
-  std::optional<Envelope> header;  // Witness, kIn only: every packet's envelope less its TTL, if they agree.
+  std::optional<Envelope> header;  // Witness, kIn only: the envelopes under kHeaderMask, if they agree.
 
   std::vector<Absent> absent;       // Witness, kIn only; by rising index.
   Manifest manifest;                // Tagger only.

@@ -1,7 +1,9 @@
 #include "tap/run_codec.h"
 
+#include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "tap/envelope_codec.h"
 #include "timing/marks.h"
 
 namespace cw::tap {
@@ -19,6 +21,8 @@ enum RunFlag : uint32_t {
   kHasUnhealthy = 1 << 7,
   kHasRecalled = 1 << 8,
   kUnfinished = 1 << 9,
+  kHasEnvelopeSum = 1 << 11,
+  kHasHeader = 1 << 12,
 };
 
 constexpr size_t kMarkerBytes = 3;
@@ -30,6 +34,7 @@ uint32_t flags_of(const Run& run) {
          flag(run.sum != 0, kHasSum) | flag(!run.absent.empty(), kHasAbsent) |
          flag(run.manifest.marker != 0, kHasMarker) | flag(!run.manifest.opened.empty(), kHasOpened) |
          flag(run.manifest.round.has_value(), kHasRound) | flag(!run.sightings.empty(), kHasSightings) |
+         flag(run.envelopes != 0, kHasEnvelopeSum) | flag(run.header.has_value(), kHasHeader) |
          flag(run.unhealthy != 0, kHasUnhealthy) | flag(!run.manifest.recalled.empty(), kHasRecalled) |
          flag(run.manifest.round && run.manifest.round->unfinished, kUnfinished);
 }
@@ -77,15 +82,30 @@ timing::Plan read_plan(Reader& in) {
   return plan;
 }
 
+// `envelope_of` finds the envelope in one of `packets`.
+template <typename Packets, typename EnvelopeOf>
+void write_envelopes_of(Writer& out, const Packets& packets, EnvelopeOf envelope_of) {
+  std::vector<Envelope> envelopes(packets.size());
+  std::ranges::transform(packets, envelopes.begin(), envelope_of);
+  write_envelopes(out, envelopes);
+}
+
+template <typename Packets, typename EnvelopeOf>
+void read_envelopes_of(Reader& in, Packets& packets, EnvelopeOf envelope_of) {
+  const std::vector<Envelope> envelopes = read_envelopes(in, packets.size());
+  for (size_t i = 0; i < packets.size(); ++i) std::invoke(envelope_of, packets[i]) = envelopes[i];
+}
+
 void write_absent(Writer& out, const std::vector<Absent>& absent) {
   out.varint(absent.size());
   uint64_t next = 0;
   for (const Absent& packet : absent) {
-    out.varint((packet.index - next) << 2 | static_cast<uint8_t>(packet.health));
+    out.varint((packet.index - next) << 4 | static_cast<uint8_t>(packet.doubt) << 2 | static_cast<uint8_t>(packet.health));
     out.fixed(packet.digest, kDigestBytes);
     out.fixed(packet.tag, kTagBytes);
     next = packet.index + 1;
   }
+  write_envelopes_of(out, absent, &Absent::envelope);
 }
 
 std::vector<Absent> read_absent(Reader& in, uint32_t run_count) {
@@ -93,13 +113,15 @@ std::vector<Absent> read_absent(Reader& in, uint32_t run_count) {
   uint64_t next = 0;
   for (Absent& packet : absent) {
     const uint64_t head = in.varint();
-    if (next + (head >> 2) >= run_count) in.fail();
-    packet.index = next + (head >> 2);
+    packet.index = next + (head >> 4);
+    packet.doubt = static_cast<Absent::Doubt>(head >> 2 & 3);
+    if (next + (head >> 4) >= run_count || packet.doubt > Absent::Doubt::kOverflow) in.fail();
     packet.health = read_health(in, head);
     packet.digest = in.fixed(kDigestBytes);
     packet.tag = in.fixed(kTagBytes);
     next = packet.index + 1;
   }
+  read_envelopes_of(in, absent, &Absent::envelope);
   return absent;
 }
 
@@ -164,6 +186,7 @@ void write_sightings(Writer& out, const Run& run) {
       out.raw(buffer.data(), std::exchange(at, buffer.data()) - buffer.data());
   }
   out.raw(buffer.data(), at - buffer.data());
+  write_envelopes_of(out, run.sightings, &Sighting::envelope);
 }
 
 void read_sightings(Reader& in, Run& run) {
@@ -183,6 +206,7 @@ void read_sightings(Reader& in, Run& run) {
     sighting.digest &= kDigestMask;
     std::memcpy(&sighting.tag, bytes.data() + kDigestBytes, kTagBytes);
   }
+  read_envelopes_of(in, run.sightings, &Sighting::envelope);
 }
 
 }  // namespace
@@ -199,6 +223,8 @@ void RunCodec::write(Writer& out, const Run& run) {
     if (run.unhealthy != run.count) out.fixed(run.unhealthy_sum, sizeof(run.unhealthy_sum));
   }
   if (flags & kHasSum) out.fixed(run.sum, kSumBytes);
+  if (flags & kHasEnvelopeSum) out.fixed(run.envelopes, kSumBytes);
+  if (flags & kHasHeader) write_header(out, *run.header);
   if (flags & kHasAbsent) write_absent(out, run.absent);
   if (flags & kHasMarker) out.fixed(run.manifest.marker, kMarkerBytes);
   if (flags & kHasOpened) write_opened(out, run.manifest.opened);
@@ -224,6 +250,8 @@ Run RunCodec::read(Reader& in) {
     if (run.unhealthy != run.count) run.unhealthy_sum = in.fixed(sizeof(run.unhealthy_sum));
   }
   if (flags & kHasSum) run.sum = in.fixed(kSumBytes);
+  if (flags & kHasEnvelopeSum) run.envelopes = in.fixed(kSumBytes);
+  if (flags & kHasHeader) run.header = read_header(in);
   if (flags & kHasAbsent) run.absent = read_absent(in, run.count);
   if (flags & kHasMarker) run.manifest.marker = in.fixed(kMarkerBytes);
   if (flags & kHasOpened) run.manifest.opened = read_opened(in);
@@ -283,6 +311,7 @@ void RunCodec::write(Writer& out, const std::vector<Detail>& details) const {
     out.fixed(sighting.tag, kTagBytes);
     cw::write(out, connection);
   }
+  write_envelopes_of(out, details, [](const Detail& detail) { return detail.sighting.envelope; });
 }
 
 std::vector<Detail> RunCodec::read_details(Reader& in) const {
@@ -309,6 +338,7 @@ std::vector<Detail> RunCodec::read_details(Reader& in) const {
       connection = read_connection(in);
     }
   }
+  read_envelopes_of(in, details, [](Detail& detail) -> Envelope& { return detail.sighting.envelope; });
   return details;
 }
 

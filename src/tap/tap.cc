@@ -100,6 +100,13 @@ std::span<Tap::Admitted> Tap::admit_group(std::span<const Arrival>& arrivals) {
   return std::span(group_).first(admitted);
 }
 
+void Tap::digest(Admitted& admitted) {
+  const Bytes datagram = admitted.arrival->datagram;
+  packet::Digested& result = admitted.packet;
+  const packet::Parsed parsed = admitted.chain->digester.digest(datagram.subspan(packet::kVxlanSize), result);
+  result.envelope = admitted.chain->enveloper.envelope(datagram, parsed, result.health);
+}
+
 Result<PullAnswer> Tap::pull(const Pull& pull, Nanos now, Nanos arrived_through, const Meanwhile& meanwhile) {
   // A tagger logs packets as they leave, so those that wait for it do not hold its log back.
   const Nanos through = floor_to(logs_.role() == Role::kTagger ? now : arrived_through, kMicrosecond);

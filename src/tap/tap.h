@@ -5,6 +5,7 @@
 #include "base/prefetch.h"
 #include "chain.pb.h"
 #include "packet/digester.h"
+#include "packet/enveloper.h"
 #include "packet/vxlan.h"
 #include "tap/pull_service.h"
 
@@ -104,13 +105,14 @@ class Tap {
   // Each role adds its own state. Destroying it ends the chain's logs.
   struct Chain {
     Chain(const pb::Chain& settings, const Key& key)
-        : id(settings.id()), vni(settings.vni()), version(settings.version()), digester(key) {}
+        : id(settings.id()), vni(settings.vni()), version(settings.version()), enveloper(key), digester(key) {}
     virtual ~Chain() = default;
 
     ChainId id;
     uint32_t vni;
     uint32_t version;
     Outlet::Route next = 0;
+    packet::Enveloper enveloper;
     packet::Digester digester;
   };
 
@@ -135,9 +137,7 @@ class Tap {
     while (!arrivals.empty()) {
       const std::span<Admitted> group = admit_group(arrivals);
       for (const Admitted& each : group) static_cast<RoleChain*>(each.chain)->prefetch_state(side);
-      for (Admitted& each : group) {
-        each.chain->digester.digest(each.arrival->datagram.subspan(packet::kVxlanSize), each.packet);
-      }
+      for (Admitted& each : group) digest(each);
       for (const Admitted& each : group) static_cast<RoleChain*>(each.chain)->prefetch_end(side);
       for (const Admitted& each : group)
         use(static_cast<RoleChain&>(*each.chain), *each.arrival, each.packet);
@@ -162,6 +162,7 @@ class Tap {
 
   // Takes up to kGroup from the front of `arrivals`, and returns those that have a chain, not yet digested.
   std::span<Admitted> admit_group(std::span<const Arrival>& arrivals);
+  void digest(Admitted& admitted);
   void stop_admitting(const Chain& chain);
 
   std::string node_;

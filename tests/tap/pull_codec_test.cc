@@ -13,7 +13,7 @@ class Maker {
   PullAnswer answer() {
     PullAnswer answer{.boot = random_(), .now = time(), .through = time(), .more = coin()};
     answer.lapses =
-        list([&] { return Lapse{Lapse::Kind(below(3)), Side(below(2)), time(), time(), number()}; });
+        list([&] { return Lapse{Lapse::Kind(below(4)), Side(below(2)), time(), time(), number(), word()}; });
     answer.news = list([&] {
       News news{.key = key(), .runs = list([&] { return run(); })};
       if (coin()) news.start = LogStart{random_(), word(), number(), coin() ? kLongAgo : time()};
@@ -68,7 +68,8 @@ class Maker {
             .slow_period_us = word()};
   }
   Closed closed(Tag tag) { return {tag, word(), time(), time()}; }
-  Sighting packet() { return {random_() & kDigestMask, time(), Tag(below(3)), Health(below(3))}; }
+  Envelope envelope() { return below(3) << 54 | below(2) << 8 | below(2); }
+  Sighting packet() { return {random_() & kDigestMask, time(), Tag(below(3)), Health(below(3)), envelope()}; }
   Connection connection() { return {.src = {uint8_t(below(2))}, .family = uint8_t(coin() ? 4 : 6)}; }
   Detail detail() { return {packet(), connection(), coin()}; }
 
@@ -95,10 +96,12 @@ class Maker {
             .unhealthy = uint32_t(1 + below(9))};
     run.unhealthy_sum = word();
     if (coin()) run.sum = random_() & kSumMask;
+    if (coin()) run.envelopes = random_() & kSumMask;
+    if (coin()) run.header = random_() & kHeaderMask;
     if (coin()) run.manifest = manifest();
     uint32_t index = 0;
     run.absent =
-        list([&] { return Absent{index += 1 + below(2), packet().digest, word(), Health(below(3))}; });
+        list([&] { return Absent{index += 1 + below(2), packet().digest, word(), Health(below(3)), Absent::Doubt(below(3)), envelope()}; });
     if (coin()) std::generate_n(std::back_inserter(run.sightings), run.count, [&] { return packet(); });
     return run;
   }
@@ -120,7 +123,6 @@ TEST(PullCodec, RoundTripsAPullOfSomeChainsAndRefusesThemOutOfOrder) {
   const Pull pull{.only = {3, 4, 70'000}};
   EXPECT_EQ(*decode_pull(encode(pull)), pull);
   EXPECT_FALSE(decode_pull(encode(Pull{.only = {4, 3}})));
-  EXPECT_TRUE(decode_pull_answer(encode(PullAnswer{.selective = true}))->selective);
 }
 
 TEST(PullCodec, RefusesEveryTruncationAndAnotherVersion) {

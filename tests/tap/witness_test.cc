@@ -133,6 +133,29 @@ TEST_F(WitnessTest, AMirroredReceiptCostsTwoBytes) {
   EXPECT_EQ(puller.last_size - encode(answer).size(), 2);
 }
 
+TEST_F(WitnessTest, ReceiptsSumTheEnvelopesThatARouterChanges) {
+  constexpr Envelope kBefore = 0x11'0000;
+  constexpr Envelope kAfter = 0x22'0000;
+  witness.enter({.digest = 1, .tag = 5, .envelope = kBefore | 0xb840}, {});
+  witness.enter({.digest = 2, .tag = 6, .envelope = kBefore | 0x0080}, {});
+  witness.leave({.digest = 2, .tag = 6, .envelope = kAfter | 0x007f}, {});
+  const PullAnswer answer = puller.pull(100 * kMillisecond);
+  const tap::Run& in = answer.news.at(0).runs.at(0);
+  EXPECT_EQ(in.header, kBefore);
+  EXPECT_EQ(in.envelopes, (envelope_term(kBefore | 0xb840, 5) + envelope_term(kBefore | 0x80, 6)) & kSumMask);
+  EXPECT_EQ(in.absent.at(0).envelope, kBefore | 0xb840);
+  EXPECT_EQ(answer.news.at(1).runs.at(0).envelopes, envelope_term(kAfter | 0x7f, 6));
+}
+
+TEST_F(StrictWitnessTest, ARunOfSeveralHeadersNamesNoneAndItsDetailsGiveEach) {
+  const std::vector<Envelope> envelopes{0x11'0040, 0x22'0040, 0x22'0041, 0x11'0040};
+  for (const Envelope envelope : envelopes) witness.enter({.envelope = envelope}, {});
+  EXPECT_EQ(puller.pull(kSecond).news.at(0).runs.at(0).header, std::nullopt);
+  const PullAnswer answer = puller.pull(kSecond, {.questions = {{kInKey, logs.find(kInKey)->id(), 0}}});
+  for (size_t i = 0; i < envelopes.size(); ++i)
+    EXPECT_EQ(answer.evidence.at(0).details.at(i).sighting.envelope, envelopes[i]);
+}
+
 TEST_F(WitnessTest, AFunctionThatKeepsEverythingCannotExhaustMemory) {
   for (Digest digest = 0; digest < Witness::kMaxWaiting + 5; ++digest) enter(digest, 1);
   pull(2);

@@ -1,0 +1,70 @@
+#include "packet/enveloper.h"
+
+#include <algorithm>
+
+#include "packet/checksum.h"
+#include "packet/vxlan.h"
+
+namespace cw::packet {
+namespace {
+
+constexpr size_t kUntaggedSize = kVxlanSize + 12;  // Up to the Ethernet type, which is in the digest.
+constexpr size_t kPaddedBody = 46;
+
+// Padding up to Ethernet's least size harms no IP packet, and would give each small size a header of its own.
+// Any other frame may need the zeros that the digest takes for padding.
+uint16_t trailer_of(Bytes datagram, const Parsed& packet) {
+  const size_t rest = datagram.data() + datagram.size() - packet.body.data();
+  return packet.connection.family != 0 && rest <= kPaddedBody ? 0 : rest - packet.body.size();
+}
+
+// A packet with a low TTL is dead already, so its health would not show a checksum that a link spoilt.
+uint64_t wrong_checksums(const Parsed& packet) {
+  const bool ip = packet.connection.family == 4 && fold(sum_words(packet.body.first(packet.transport))) != kRightSum;
+  const bool transport =
+      packet.checksum != 0 &&
+      fold(sum_words(packet.body.subspan(packet.transport)) + sum_pseudo_header(packet)) != kRightSum;
+  const bool absent = packet.checksum != 0 && load<uint16_t>(&packet.body[packet.checksum]) == 0;
+  return (ip ? 1 : 0) | (transport ? 2 : 0) | (transport && absent ? 4 : 0);
+}
+
+Envelope traffic_class_of(const Parsed& packet) {
+  if (packet.connection.family == 0) return 0;
+  return packet.connection.family == 4 ? packet.body[1] : load_be16(packet.body.data()) >> 4 & 0xff;
+}
+
+}  // namespace
+
+Enveloper::Enveloper(const Key& chain_key) : prf_(chain_key.derive("envelope cipher")) {
+  known_.fill({.keyed = hash({}, {})});
+}
+
+Envelope Enveloper::envelope(Bytes datagram, const Parsed& packet, Health health) {
+  // A frame too short for an Ethernet header is all in the digest.
+  const size_t link_end = packet.body.data() - datagram.data();
+  const bool whole = link_end > kUntaggedSize;
+  const uint64_t damage = health == Health::kDead ? wrong_checksums(packet) : 0;
+  const Header header{load<uint64_t>(datagram.data()), whole ? load<uint64_t>(&datagram[8]) : 0,
+                      (whole ? load<uint32_t>(&datagram[16]) : 0) |
+                          uint64_t{trailer_of(datagram, packet)} << 32 | damage << 48};
+  const Envelope clear = traffic_class_of(packet) << 8 | packet.ttl;
+  if (link_end > kUntaggedSize + 2) [[unlikely]]
+    return hash(header, datagram.subspan(kUntaggedSize, link_end - kUntaggedSize - 2)) | clear;
+
+  for (const Known& known : known_) {
+    if (((known.header[0] ^ header[0]) | (known.header[1] ^ header[1]) | (known.header[2] ^ header[2])) == 0)
+      return known.keyed | clear;
+  }
+  known_ = {Known{header, hash(header, {})}, known_[0]};
+  return known_[0].keyed | clear;
+}
+
+// CBC-MAC. The tags' length comes before them, so no input is another's prefix.
+Envelope Enveloper::hash(const Header& header, Bytes tags) const {
+  Prf::Block state = prf_(prf_(Prf::Block{header[0], header[1]}) ^ Prf::Block{header[2], tags.size()});
+  for (; !tags.empty(); tags = tags.subspan(sizeof(uint32_t)))
+    state = prf_(state ^ Prf::Block{load<uint32_t>(tags.data())});
+  return state.low & kHeaderMask;
+}
+
+}  // namespace cw::packet

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <array>
+
+#include "base/key.h"
+#include "packet/parser.h"
+#include "packet/prf.h"
+#include "packet/sighting.h"
+
+namespace cw::packet {
+
+// Gives the envelopes of one chain's VXLAN datagrams. For one thread, since it remembers the latest headers.
+//
+// The keyed bits are a pseudorandom function of what the digest leaves out and a receiver may reject: the VXLAN
+// header, the Ethernet addresses, the VLAN tags, the length of a trailer, and whether each checksum is right.
+class Enveloper {
+ public:
+  explicit Enveloper(const Key& chain_key);
+
+  // `packet` was parsed from the frame in `datagram`, and has this `health`.
+  Envelope envelope(Bytes datagram, const Parsed& packet, Health health);
+
+ private:
+  // All that is hashed of an untagged frame. The cipher takes the first two words, and then the third.
+  using Header = std::array<uint64_t, 3>;
+
+  struct Known {
+    Header header{};
+    Envelope keyed = 0;
+  };
+
+  Envelope hash(const Header& header, Bytes tags) const;
+
+  std::array<Known, 2> known_;  // Two directions, or a function's two sides, take turns.
+  Prf prf_;
+};
+
+}  // namespace cw::packet
