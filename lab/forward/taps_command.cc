@@ -58,7 +58,7 @@ Traffic offer_mix(const Options& options, io::UdpSocket& socket, const io::Endpo
       sender.add(entrance, datagram, offer.src);
     }
     sender.flush();
-    for (const auto& [bytes, time] : socket.receive()) {
+    for (const auto& [bytes, time, origin] : socket.receive()) {
       traffic.transit.add(time - sent_at[serial_of(bytes.subspan(packet::kVxlanSize)) % kRememberedSends]);
       ++traffic.received;
     }

@@ -121,7 +121,7 @@ void StationRunner::keep_last_link_until(Nanos time) {
 
 void StationRunner::note_losses(Stage stage) {
   Port& port = ports_[stage];
-  const uint64_t overflows = port.socket.pressure().dropped_messages;
+  const uint64_t overflows = port.socket.dropped_messages();
   const uint64_t failed_sends = port.sender.totals().failed;
   if (std::exchange(port.overflows, overflows) != overflows) station_->note_overflow(stage, lab_now());
   if (std::exchange(port.failed_sends, failed_sends) != failed_sends) station_->note_failed_send(lab_now());

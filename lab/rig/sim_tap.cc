@@ -12,8 +12,7 @@ SimTap::SimTap(sim::Process& process, tap::Role role, const std::string& node, S
       role_(role),
       send_(std::move(send)),
       socket_datagrams_(sizes.socket_datagrams),
-      tap_(tap::Tap::make({role, node, process.random(), sizes.log_bytes}, *this)),
-      overflow_checked_(process.now()) {
+      tap_(tap::Tap::make({role, node, process.random(), sizes.log_bytes}, *this)) {
   process.serve(tap::kPull, [this](const std::string& request, const Runtime::Reply& reply) {
     const Result<tap::Pull> pull = tap::decode_pull(request);
     if (!pull) return reply(pull.error());
@@ -21,7 +20,6 @@ SimTap::SimTap(sim::Process& process, tap::Role role, const std::string& node, S
     catch_up();
     handle(Side::kIn, {});
     pause_before_ = pause_before;
-    overflow_checked_ = process_.now();
     const Result<tap::PullAnswer> answer = tap_->pull(*pull, process_.now(), process_.now() - kMicrosecond);
     reply(answer ? Result<std::string>(tap::encode(*answer)) : answer.error());
   });
@@ -60,9 +58,17 @@ void SimTap::overflow(Side side) {
   tap_->add_lapse({Lapse::Kind::kOverflow, side, process_.now(), process_.now(), 1});
 }
 
+void SimTap::shed(Bytes datagram) { report_loss(Lapse::Kind::kOverflow, Side::kIn, datagram, process_.now()); }
+
+void SimTap::report_loss(Lapse::Kind kind, Side side, Bytes datagram, Nanos from) {
+  if (const std::optional<tap::Owner> owner = tap_->owner_of(datagram))
+    tap_->add_lapse({kind, side, from, process_.now(), 1, owner->chain});
+}
+
 void SimTap::handle(Side side, std::span<const tap::Arrival> arrivals) {
   const Nanos now = process_.now();
   tap_->set_wall_offset(process_.wall() - now);
+  turn_began_ = role_ == tap::Role::kTagger || arrivals.empty() ? now : arrivals.front().time;
   tap_->handle(side, arrivals, now);
   const Nanos deadline = std::max(tap_->next_deadline(), now + kMicrosecond);
   if (deadline >= timer_at_) return;
@@ -93,11 +99,12 @@ void SimTap::catch_up() {
     std::vector<tap::Arrival> arrivals;
     arrivals.reserve(taken.waiting.size());
     for (const Kept& kept : taken.waiting) arrivals.push_back({kept.datagram, kept.time});
+    if (taken.dropped > 0) {
+      tap_->add_lapse({Lapse::Kind::kOverflow, side, arrivals.back().time, process_.now(),
+                       taken.dropped * io::UdpSocket::kMaxSegments});
+    }
     handle(side, arrivals);
     if (role_ != tap::Role::kTagger) report_stall(side, arrivals.front().time);
-    if (taken.dropped == 0) continue;
-    tap_->add_lapse({Lapse::Kind::kOverflow, side, overflow_checked_, process_.now(),
-                     taken.dropped * io::UdpSocket::kMaxSegments});
   }
 }
 
@@ -114,7 +121,9 @@ SimTap::Route SimTap::route(Side side, const std::string& address) {
 void SimTap::send(Route route, uint64_t /*order*/, Bytes datagram) {
   const Nanos now = process_.now();
   if (now < pause_before_) process_.pause();
-  if (process_.paused()) {
+  if (refuses_ && refuses_({routes_[route].first, routes_[route].second, datagram, now})) {
+    report_loss(Lapse::Kind::kSendFailed, routes_[route].first, datagram, turn_began_);
+  } else if (process_.paused()) {
     unsent_.push_back({{datagram.begin(), datagram.end()}, now, route});
     catch_up_on_waking();
   } else {

@@ -38,6 +38,12 @@ class SimTap final : private tap::Outlet {
   // Reports exactly one datagram as lost, now.
   void overflow(tap::Side side);
 
+  // In place of receive(): sheds the datagram as in a flood. That lapse names its chain.
+  void shed(Bytes datagram);
+
+  // A send for which `refuses` says yes fails, as with no route or a full queue. That lapse names its chain too.
+  void fail_sends(std::function<bool(const Sent&)> refuses) { refuses_ = std::move(refuses); }
+
   // Pauses the process when it has next logged a packet and not yet sent it, if that is before `until`.
   void pause_in_a_turn(Nanos until) { pause_before_ = until; }
 
@@ -60,6 +66,7 @@ class SimTap final : private tap::Outlet {
 
   void catch_up();
   void catch_up_on_waking();
+  void report_loss(tap::Lapse::Kind kind, tap::Side side, Bytes datagram, Nanos from);
   void report_stall(tap::Side side, Nanos from);
   Socket& socket(tap::Side side) { return sockets_.at(static_cast<size_t>(side)); }
 
@@ -74,7 +81,8 @@ class SimTap final : private tap::Outlet {
   std::array<Socket, 2> sockets_;
   std::vector<Kept> unsent_;
   bool behind_ = false;  // Something is in a socket, or unsent.
-  Nanos overflow_checked_;
+  Nanos turn_began_ = 0;
+  std::function<bool(const Sent&)> refuses_;
   Nanos pause_before_ = kLongAgo;
 };
 

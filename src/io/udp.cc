@@ -1,7 +1,7 @@
 #include "io/udp.h"
 
 #include <arpa/inet.h>
-#include <linux/sock_diag.h>
+#include <linux/filter.h>
 #include <netdb.h>
 #include <netinet/udp.h>
 #include <poll.h>
@@ -12,7 +12,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cassert>
+#include <optional>
 #include <system_error>
 
 #include "base/text.h"
@@ -36,22 +38,40 @@ bool set_buffer(int fd, int forced_name, int name) {
          set_option(fd, SOL_SOCKET, name, kSocketBufferBytes);
 }
 
+// A classic BPF program that gives one answer to every packet.
+bool attach_constant(int fd, int name, uint32_t answer) {
+  sock_filter instruction = BPF_STMT(BPF_RET | BPF_K, answer);
+  const sock_fprog program{1, &instruction};
+  return setsockopt(fd, SOL_SOCKET, name, &program, sizeof program) == 0;
+}
+
+template <typename Value>
+Value value_of(const cmsghdr* item) {
+  Value value{};
+  std::memcpy(&value, CMSG_DATA(item), sizeof value);
+  return value;
+}
+
 struct Ancillary {
   Nanos wall_time = 0;
   size_t segment_size = 0;
+  std::optional<uint32_t> drops;  // The socket's count when the message came.
+  int interface = 0;
 };
 
 Ancillary read_ancillary(msghdr& message) {
   Ancillary found;
   for (cmsghdr* item = CMSG_FIRSTHDR(&message); item != nullptr; item = CMSG_NXTHDR(&message, item)) {
     if (item->cmsg_level == SOL_SOCKET && item->cmsg_type == SCM_TIMESTAMPNS) {
-      timespec time{};
-      std::memcpy(&time, CMSG_DATA(item), sizeof time);
-      found.wall_time = to_nanos(time);
+      found.wall_time = to_nanos(value_of<timespec>(item));
     } else if (item->cmsg_level == SOL_UDP && item->cmsg_type == UDP_GRO) {
-      int size = 0;
-      std::memcpy(&size, CMSG_DATA(item), sizeof size);
-      found.segment_size = size;
+      found.segment_size = value_of<int>(item);
+    } else if (item->cmsg_level == SOL_SOCKET && item->cmsg_type == SO_RXQ_OVFL) {
+      found.drops = value_of<uint32_t>(item);
+    } else if (item->cmsg_level == SOL_IP && item->cmsg_type == IP_PKTINFO) {
+      found.interface = value_of<in_pktinfo>(item).ipi_ifindex;
+    } else if (item->cmsg_level == SOL_IPV6 && item->cmsg_type == IPV6_PKTINFO) {
+      found.interface = value_of<in6_pktinfo>(item).ipi6_ifindex;
     }
   }
   return found;
@@ -102,6 +122,19 @@ Result<Endpoint> Endpoint::resolve(const std::string& host_port) {
   return endpoint;
 }
 
+Bytes Endpoint::host() const {
+  if (address.sin6_family == AF_INET6) return address.sin6_addr.s6_addr;
+  return {reinterpret_cast<const uint8_t*>(&address) + offsetof(sockaddr_in, sin_addr), sizeof(in_addr)};
+}
+
+bool Endpoint::same_host(const Endpoint& other) const {
+  const auto plain = [](const Endpoint& each) {
+    const bool mapped = each.address.sin6_family == AF_INET6 && IN6_IS_ADDR_V4MAPPED(&each.address.sin6_addr);
+    return mapped ? each.host().last(sizeof(in_addr)) : each.host();
+  };
+  return std::ranges::equal(plain(*this), plain(other));
+}
+
 std::string Endpoint::text() const {
   std::array<char, NI_MAXHOST> host{};
   getnameinfo(reinterpret_cast<const sockaddr*>(&address), size(), host.data(), host.size(), nullptr, 0,
@@ -111,7 +144,7 @@ std::string Endpoint::text() const {
 
 struct UdpSocket::Buffers {
   struct alignas(cmsghdr) Control {
-    uint8_t bytes[CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int))];
+    uint8_t bytes[CMSG_SPACE(sizeof(timespec)) + 2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in6_pktinfo))];
   };
 
   Buffers() {
@@ -127,33 +160,59 @@ struct UdpSocket::Buffers {
   mmsghdr messages[kBatchMessages]{};
   iovec vectors[kBatchMessages]{};
   Control controls[kBatchMessages]{};
+  Origin origins[kBatchMessages]{};
   alignas(64) uint8_t data[kBatchMessages][kMessageBytes];  // Not cleared, so unused pages cost nothing.
 };
 
 Result<UdpSocket> UdpSocket::open(const std::string& host_port) {
   const Result<Endpoint> wanted = Endpoint::resolve(host_port);
   if (!wanted) return wanted.error();
-  UdpSocket opened(socket(wanted->address.sin6_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
-                   *wanted);
+  UdpSocket opened(*wanted);
   const int fd = opened.fd();
-  auto* address = reinterpret_cast<sockaddr*>(&opened.local_.address);
-  socklen_t size = wanted->size();
-  const bool ready = fd >= 0 && set_option(fd, SOL_UDP, UDP_GRO, 1) &&
-                     set_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1) &&
-                     set_buffer(fd, SO_RCVBUFFORCE, SO_RCVBUF) && set_buffer(fd, SO_SNDBUFFORCE, SO_SNDBUF) &&
-                     bind(fd, address, size) == 0 && getsockname(fd, address, &size) == 0;
+  const int sending = opened.sending_fd();
+  const bool ipv6 = wanted->address.sin6_family == AF_INET6;
+  // With a filter, the kernel checks a datagram's checksum before it queues it. It may ask either socket whether to
+  // keep a card's datagrams together, so both say yes.
+  const bool ready = fd >= 0 && sending >= 0 && set_option(fd, SOL_UDP, UDP_GRO, 1) &&
+                     set_option(sending, SOL_UDP, UDP_GRO, 1) && set_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1) &&
+                     set_option(fd, SOL_SOCKET, SO_RXQ_OVFL, 1) && attach_constant(fd, SO_ATTACH_FILTER, UINT32_MAX) &&
+                     set_option(fd, SOL_UDP, UDP_NO_CHECK6_RX, 1) && set_buffer(fd, SO_RCVBUFFORCE, SO_RCVBUF) &&
+                     set_buffer(sending, SO_SNDBUFFORCE, SO_SNDBUF) && hear_send_errors(sending, ipv6, true) &&
+                     opened.bind_pair();
   if (!ready) {
     return fail(Code::kIo, "cannot listen on UDP {}: {}", host_port, std::system_category().message(errno));
   }
   return opened;
 }
 
-UdpSocket::UdpSocket(int fd, const Endpoint& local)
-    : fd_(fd),
+// The first socket shares its port only once it is bound, so a port that is in use is still refused.
+bool UdpSocket::bind_pair() {
+  auto* address = reinterpret_cast<sockaddr*>(&local_.address);
+  socklen_t size = local_.size();
+  return bind(fd(), address, size) == 0 && getsockname(fd(), address, &size) == 0 &&
+         set_option(fd(), SOL_SOCKET, SO_REUSEPORT, 1) && set_option(sending_fd(), SOL_SOCKET, SO_REUSEPORT, 1) &&
+         bind(sending_fd(), address, size) == 0 && attach_constant(fd(), SO_ATTACH_REUSEPORT_CBPF, 0);
+}
+
+Status UdpSocket::tell_origins() {
+  const bool ipv6 = local_.address.sin6_family == AF_INET6;
+  if (!(ipv6 ? set_option(fd(), SOL_IPV6, IPV6_RECVPKTINFO, 1) : set_option(fd(), SOL_IP, IP_PKTINFO, 1)))
+    return fail(Code::kIo, "cannot learn where datagrams come from: {}", std::system_category().message(errno));
+  for (size_t i = 0; i < kBatchMessages; ++i) {
+    buffers_->messages[i].msg_hdr.msg_name = &buffers_->origins[i].source.address;
+    buffers_->messages[i].msg_hdr.msg_namelen = local_.size();
+  }
+  return {};
+}
+
+UdpSocket::UdpSocket(const Endpoint& local)
+    : fd_(socket(local.address.sin6_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
+      sending_fd_(socket(local.address.sin6_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
       local_(local),
       buffers_(std::make_unique<Buffers>()),
       through_(monotonic_now()),
-      earlier_wall_offset_(read_both_clocks().wall_offset) {}
+      earlier_wall_offset_(read_both_clocks().wall_offset),
+      starved_through_(through_) {}
 
 UdpSocket::UdpSocket(UdpSocket&& other) noexcept = default;
 UdpSocket& UdpSocket::operator=(UdpSocket&& other) noexcept = default;
@@ -161,43 +220,58 @@ UdpSocket::~UdpSocket() = default;
 
 std::span<Datagram> UdpSocket::receive() {
   const Nanos before = monotonic_now();
+  drops_.look(fd());
   const int received = recvmmsg(fd(), buffers_->messages, kBatchMessages, MSG_DONTWAIT, nullptr);
   datagrams_.clear();
+  overflows_.clear();
   drained_ = received < 0 ? errno == EAGAIN : received < static_cast<int>(kBatchMessages);
   messages_ = std::max(received, 0);
   if (received > 0) split_messages(received);
-  if (drained_) through_ = std::max(through_, before - kMicrosecond);
+  if (!drained_) return datagrams_;
+  if (const uint64_t last = drops_.take_looked_at(); last > 0) note_overflow(monotonic_now(), last);
+  through_ = std::max(through_, before - kMicrosecond);
   return datagrams_;
+}
+
+// Each message brings the count of the drops before it, so these came after `through_`.
+void UdpSocket::note_overflow(Nanos until, uint64_t messages) {
+  if (messages > 0) overflows_.push_back({through_, until, messages});
+  dropped_messages_ += messages;
+}
+
+UdpSocket::Overflow UdpSocket::take_starved() {
+  const Overflow starved{std::exchange(starved_through_, through_), monotonic_now(), drops_.take_starved()};
+  dropped_messages_ += starved.messages;
+  return starved;
 }
 
 Bytes UdpSocket::memory() const { return {buffers_->data[0], sizeof buffers_->data}; }
 
 void UdpSocket::split_messages(size_t count) {
   const ClockPair clocks = read_both_clocks();
+  for (size_t i = 0; i < count; ++i) drops_.note_read(buffers_->messages[i].msg_len);
   for (size_t i = 0; i < count; ++i) {
     mmsghdr& message = buffers_->messages[i];
     const Ancillary ancillary = read_ancillary(message.msg_hdr);
     message.msg_hdr.msg_controllen = sizeof(Buffers::Control);
     const Nanos time =
         arrival_time(ancillary.wall_time, through_ + kMicrosecond, clocks, earlier_wall_offset_);
+    if (ancillary.drops) note_overflow(time, drops_.take_until(fd(), *ancillary.drops));
     through_ = time - kMicrosecond;
+    buffers_->origins[i].interface = ancillary.interface;
     std::span<uint8_t> rest(buffers_->data[i], message.msg_len);
     const size_t segment_size = ancillary.segment_size > 0 ? ancillary.segment_size : rest.size();
     do {
-      datagrams_.push_back({rest.first(std::min(segment_size, rest.size())), time});
+      datagrams_.push_back({rest.first(std::min(segment_size, rest.size())), time, &buffers_->origins[i]});
       rest = rest.subspan(datagrams_.back().bytes.size());
     } while (!rest.empty());
   }
   if (drained_) earlier_wall_offset_ = clocks.wall_offset;
 }
 
-UdpSocket::Pressure UdpSocket::pressure() {
-  std::array<uint32_t, SK_MEMINFO_VARS> info{};
-  socklen_t size = sizeof info;
-  if (getsockopt(fd(), SOL_SOCKET, SO_MEMINFO, info.data(), &size) == 0) {
-    drops_ += static_cast<uint32_t>(info[SK_MEMINFO_DROPS] - drops_);  // The kernel's count wraps.
-  }
-  return {drops_, info[SK_MEMINFO_RMEM_ALLOC] > info[SK_MEMINFO_RCVBUF] / 2};
+bool hear_send_errors(int fd, bool ipv6, bool heard) {
+  return set_option(fd, SOL_IP, IP_RECVERR, heard ? 1 : 0) &&
+         (!ipv6 || set_option(fd, SOL_IPV6, IPV6_RECVERR, heard ? 1 : 0));
 }
 
 uint32_t wait_readable(std::span<const int> fds, Nanos deadline) {

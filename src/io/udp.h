@@ -13,6 +13,7 @@
 #include "base/time.h"
 #include "base/wire.h"
 #include "io/clock.h"
+#include "io/udp_drops.h"
 
 namespace cw::io {
 
@@ -51,6 +52,8 @@ struct Endpoint {
 
   std::string text() const;
   uint16_t port() const { return ntohs(address.sin6_port); }
+  Bytes host() const;  // The address alone.
+  bool same_host(const Endpoint& other) const;  // An IPv4 address is the same as its IPv6 form.
   socklen_t size() const {
     return address.sin6_family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6);
   }
@@ -61,9 +64,16 @@ struct Endpoint {
   sockaddr_in6 address{};  // Holds a sockaddr_in if the family is AF_INET. Family 0 is nowhere.
 };
 
+// Where a datagram came from. The source can be forged, and the interface cannot.
+struct Origin {
+  Endpoint source;
+  int interface = 0;
+};
+
 struct Datagram {
   std::span<uint8_t> bytes;
   Nanos time = 0;  // When the kernel received it. Never lower than that of the one before.
+  const Origin* origin = nullptr;  // Filled only after UdpSocket::tell_origins().
 };
 
 // A non-blocking UDP socket that receives in batches. Send through it with a UdpSender.
@@ -82,6 +92,12 @@ class UdpSocket {
   int fd() const { return fd_.get(); }
   const Endpoint& local() const { return local_; }
 
+  // Has the same address, gets no datagrams, and fails a send if the outgoing queue is full. Linux tells that only
+  // to a socket that also hears of ICMP errors, and those would let anyone interrupt reading.
+  int sending_fd() const { return sending_fd_.get(); }
+
+  Status tell_origins();
+
   // What is waiting, as far as one system call takes it. Valid until the next call.
   std::span<Datagram> receive();
 
@@ -94,20 +110,35 @@ class UdpSocket {
   // microsecond or more. It moves with every receive(), even an empty one.
   Nanos through() const { return through_; }
 
-  struct Pressure {
-    // Since the socket was opened. A message is one datagram, or up to kMaxSegments that travelled together.
-    uint64_t dropped_messages = 0;
-    bool half_full = false;
+  // Messages that the socket may have had no room for. Each is one datagram, or up to kMaxSegments that travelled
+  // together. A datagram with a wrong checksum is among them only if the socket was full when it came.
+  struct Overflow {
+    Nanos from = 0;
+    Nanos to = 0;
+    uint64_t messages = 0;
   };
-  Pressure pressure();  // Costs a system call.
+
+  // Those that the last receive() came past. With the earlier ones, they are all up to through().
+  std::span<const Overflow> overflows() const { return overflows_; }
+
+  // The same since the last call, for messages dropped as the whole host was out of memory for sockets. It reads a
+  // file if the socket has discarded anything since.
+  Overflow take_starved();
+
+  uint64_t dropped_messages() const { return dropped_messages_; }  // In all overflows so far.
+  uint64_t discarded() const { return drops_.discarded(); }        // For a wrong checksum, mostly.
+  double fill() const { return drops_.fill(); }  // Before the last receive(), from 0 to about 1.
 
  private:
   struct Buffers;
 
-  UdpSocket(int fd, const Endpoint& local);
+  explicit UdpSocket(const Endpoint& local);
+  bool bind_pair();
   void split_messages(size_t count);
+  void note_overflow(Nanos until, uint64_t messages);
 
   Descriptor fd_;
+  Descriptor sending_fd_;
   Endpoint local_;
   std::unique_ptr<Buffers> buffers_;
   std::vector<Datagram> datagrams_;
@@ -115,8 +146,14 @@ class UdpSocket {
   bool drained_ = true;
   Nanos through_ = 0;
   Nanos earlier_wall_offset_ = 0;  // As it was when the socket was last emptied.
-  uint64_t drops_ = 0;
+  UdpDrops drops_;
+  std::vector<Overflow> overflows_;
+  uint64_t dropped_messages_ = 0;
+  Nanos starved_through_;
 };
+
+// Sets whether sends fail for a full outgoing queue, and for an ICMP error about an earlier datagram.
+bool hear_send_errors(int fd, bool ipv6, bool heard);
 
 // Blocks until one of `fds` can be read, or until `deadline`, which may be kForever. Returns a bit for
 // each that can. Call sharpen_timers() first, or the kernel may wake the thread 50 us late.

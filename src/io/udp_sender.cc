@@ -9,6 +9,9 @@ namespace {
 
 constexpr size_t kMaxMessages = 1024;  // The most that sendmmsg takes.
 
+// No ICMP error reads as one of these.
+bool is_lack_of_room(int error) { return error == ENOBUFS || error == EAGAIN || error == ENOMEM; }
+
 iovec vector_of(Bytes bytes) { return {const_cast<uint8_t*>(bytes.data()), bytes.size()}; }
 
 }  // namespace
@@ -75,8 +78,10 @@ void UdpSender::flush() {
   headers_.clear();
   for (size_t i = 0; i < count; ++i) headers_.push_back({.msg_hdr = messages_[i].header()});
   for (size_t next = 0; next < count;) {
-    const int sent = sendmmsg(fd_, &headers_[next], count - next, MSG_DONTWAIT);
-    if (sent <= 0) send_singly(messages_[next++]);
+    const auto send_rest = [&] { return sendmmsg(fd_, &headers_[next], count - next, MSG_DONTWAIT); };
+    int sent = send_rest();
+    if (sent <= 0 && !is_lack_of_room(errno)) sent = send_rest();  // See send_one().
+    if (sent <= 0) send_singly(messages_[next++], is_lack_of_room(errno));
     for (int i = 0; i < sent; ++i) totals_.sent += messages_[next++].datagrams;
     totals_.messages += std::max(sent, 0);
   }
@@ -90,18 +95,39 @@ void UdpSender::flush() {
   wide_destinations_.clear();
 }
 
-// The kernel refuses a group whose datagrams exceed the path's MTU, but will fragment each one.
-void UdpSender::send_singly(const Message& message) {
-  const auto* to = reinterpret_cast<const sockaddr*>(&message.to.address);
+// The kernel refuses a group whose datagrams exceed the path's MTU, but will fragment each one. What stops one of
+// them would stop the rest.
+void UdpSender::send_singly(const Message& message, bool hopeless) {
   Bytes rest = message.body.bytes();
   for (uint32_t i = 0; i < message.datagrams; ++i) {
     if (rest.empty()) rest = message.tail.bytes();
-    const size_t size = std::min<size_t>(message.segment_size, rest.size());
-    const bool sent = sendto(fd_, rest.data(), size, MSG_DONTWAIT, to, message.to.size()) >= 0;
-    ++(sent ? totals_.sent : totals_.failed);
-    totals_.messages += sent ? 1 : 0;
-    rest = rest.subspan(size);
+    const Bytes datagram = rest.first(std::min<size_t>(message.segment_size, rest.size()));
+    rest = rest.subspan(datagram.size());
+    hopeless = hopeless || !send_one(message.to, datagram);
+    if (hopeless) on_failed_(datagram);
+    ++(hopeless ? totals_.failed : totals_.sent);
+    totals_.messages += hopeless ? 0 : 1;
   }
+}
+
+// An ICMP error about an earlier datagram fails the next send, and a link can forge any number of those. So the last
+// try is deaf to them, and only what this host itself refuses has failed.
+bool UdpSender::send_one(const Endpoint& to, Bytes datagram) const {
+  const auto send = [&] {
+    const auto* address = reinterpret_cast<const sockaddr*>(&to.address);
+    return sendto(fd_, datagram.data(), datagram.size(), MSG_DONTWAIT, address, to.size()) >= 0;
+  };
+  for (int tries = 0; tries < 2; ++tries) {
+    if (send()) return true;
+    if (is_lack_of_room(errno)) return false;
+  }
+  hear_send_errors(fd_, ipv6_, false);
+  int pending = 0;
+  socklen_t size = sizeof pending;
+  getsockopt(fd_, SOL_SOCKET, SO_ERROR, &pending, &size);  // Which clears it.
+  const bool sent = send();
+  hear_send_errors(fd_, ipv6_, true);
+  return sent;
 }
 
 }  // namespace cw::io

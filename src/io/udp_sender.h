@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "io/size_grouper.h"
 #include "io/udp.h"
 
@@ -10,12 +12,13 @@ class UdpSender {
  public:
   struct Totals {
     uint64_t sent = 0;      // Datagrams.
-    uint64_t failed = 0;    // Datagrams that the kernel refused. They are not tried again.
+    uint64_t failed = 0;    // Datagrams that this host could not send, as for want of a route or of room in a queue.
     uint64_t messages = 0;  // What the sent ones were grouped into.
   };
 
-  // Sends from `socket`, which must stay open. It may be moved.
-  explicit UdpSender(const UdpSocket& socket) : fd_(socket.fd()) {}
+  // Sends from `socket`, which must stay open. It may be moved. `on_failed` hears of each datagram that fails.
+  explicit UdpSender(const UdpSocket& socket, std::function<void(Bytes)> on_failed = [](Bytes) {})
+      : fd_(socket.sending_fd()), ipv6_(socket.local().address.sin6_family == AF_INET6), on_failed_(std::move(on_failed)) {}
 
   // Copies the datagram. Those with the same `order` leave in the order given; others may be regrouped.
   // Flushes when it holds a great many.
@@ -80,9 +83,12 @@ class UdpSender {
   bool is_lent(Bytes datagram) const {
     return reinterpret_cast<uintptr_t>(datagram.data()) - lent_.start < lent_.size;
   }
-  void send_singly(const Message& message);
+  void send_singly(const Message& message, bool hopeless);
+  bool send_one(const Endpoint& to, Bytes datagram) const;
 
   int fd_;
+  bool ipv6_;
+  std::function<void(Bytes)> on_failed_;
   Loan lent_;
   SizeGrouper grouper_;
   std::vector<Message> messages_;  // One for each group, and spare ones that keep their buffers.

@@ -1,91 +1,136 @@
 #include "node/flood_guard.h"
 
 #include <algorithm>
+#include <map>
+#include <numeric>
 
 namespace cw::node {
 namespace {
 
-constexpr Nanos kSpell = 50 * kMillisecond;
-constexpr Nanos kLongestTurn = 25 * kMillisecond;  // After a longer one, the wait says nothing of the pace.
-constexpr Nanos kLeastGain = kSpell / 20;
-constexpr Nanos kLeastGainInAFlood = kSpell / 8;
+// Small packets fill a socket in tens of milliseconds, so the guard must act within a few. The kernel's figure
+// for the fill may be too high by a quarter.
+constexpr double kWatchedFill = 0.4;
+constexpr double kDangerousFill = 0.6;
+constexpr Nanos kSpell = 20 * kMillisecond;
+constexpr Nanos kSpellInDanger = 2 * kMillisecond;
 
-// The share of packets that is kept falls after a spell that never emptied the socket, and else rises.
+constexpr Nanos kLongestTurn = 25 * kMillisecond;  // After a longer one, the wait says nothing of the pace.
+
+// The part of a spell's length by which the wait must shorten.
+constexpr double kLeastGain = 1.0 / 20;
+constexpr double kLeastGainInAFlood = 1.0 / 8;
+
+// The share of packets that is kept falls after a spell that did not gain, and rises after one that emptied the
+// socket.
 constexpr double kFall = 0.8;
+constexpr double kFallInDanger = 0.5;
 constexpr double kRise = 1.1;
 constexpr double kLeastKept = 0.1;
 
-constexpr size_t kMostCounted = 1 << 16;  // VNIs in a spell, as a stranger may send any.
-
-uint32_t vni_of(const tap::Arrival& arrival) {
-  return packet::read_vxlan(arrival.datagram).value_or(UINT32_MAX);
+// The highest limit under which the demands add up to no more than `room`.
+double fair_limit(std::vector<double> demands, double room) {
+  std::ranges::sort(demands);
+  size_t left = demands.size();
+  for (const double demand : demands) {
+    if (demand * left > room) return room / left;
+    room -= demand;
+    --left;
+  }
+  return demands.empty() ? 0 : demands.back();
 }
 
 }  // namespace
 
-size_t FloodGuard::shed(std::vector<tap::Arrival>& arrivals, bool drained, Nanos now) {
+std::span<const tap::Lapse> FloodGuard::shed(std::vector<tap::Arrival>& arrivals, Queue queue, Nanos now) {
+  lapses_.clear();
   const Nanos wait = arrivals.empty() ? 0 : now - arrivals.front().time;
   const bool steady = now - std::exchange(last_batch_, now) <= kLongestTurn;
-  if (!steady || !(flooded_ || half_full_)) begin_spell(wait, now);
-  if (!flooded_ && !half_full_) return 0;
+  const bool watching = flooded() || queue.fill > kWatchedFill;
+  if (!steady || !watching) begin_spell(wait, now);
+  if (!watching) return lapses_;
 
-  caught_up_ |= drained;
-  for (const tap::Arrival& arrival : arrivals) {
-    if (counts_.size() < kMostCounted) ++counts_[vni_of(arrival)];
-  }
-  if (now - spell_began_ >= kSpell) {
-    end_spell(wait);
+  caught_up_ |= queue.drained;
+  count(arrivals);
+  if (now - spell_began_ >= (queue.fill > kDangerousFill ? kSpellInDanger : kSpell)) {
+    end_spell(wait, queue.fill, now);
     begin_spell(wait, now);
   }
-  return flooded_ ? thin(arrivals) : 0;
+  if (flooded()) thin(arrivals);
+  return lapses_;
 }
 
-size_t FloodGuard::thin(std::vector<tap::Arrival>& arrivals) {
-  return std::erase_if(arrivals, [this](const tap::Arrival& arrival) {
-    const auto found = thinned_.find(vni_of(arrival));
-    if (found == thinned_.end()) return false;
-    Share& share = found->second;
-    share.credit += share.kept;
-    if (share.credit < 1) return true;
-    --share.credit;
-    return false;
-  });
+// Neighbours in a flood are mostly of one chain, so only the first of them is looked up.
+void FloodGuard::count(const std::vector<tap::Arrival>& arrivals) {
+  chains_.clear();
+  std::optional<uint32_t> last_vni;
+  tap::Owner owner;
+  Demand* demand = nullptr;
+  for (const tap::Arrival& arrival : arrivals) {
+    if (const auto vni = packet::read_vxlan(arrival.datagram); std::exchange(last_vni, vni) != vni || demand == nullptr) {
+      owner = owner_of_(arrival.datagram).value_or(tap::Owner{});
+      demand = &demands_.try_emplace(owner.chain, Demand{owner.tenant}).first->second;
+    }
+    ++demand->packets;
+    chains_.push_back(owner.chain);
+  }
 }
 
-void FloodGuard::end_spell(Nanos wait) {
-  const bool gained = wait <= first_wait_ - (flooded_ ? kLeastGainInAFlood : kLeastGain);
+void FloodGuard::thin(std::vector<tap::Arrival>& arrivals) {
+  size_t kept = 0;
+  for (size_t i = 0; i < arrivals.size(); ++i) {
+    if (const auto found = thinned_.find(chains_[i]); found != thinned_.end()) {
+      Share& share = found->second;
+      share.credit += share.kept;
+      if (share.credit < 1) {
+        note_shed(chains_[i], arrivals[i].time);
+        continue;
+      }
+      --share.credit;
+    }
+    arrivals[kept++] = arrivals[i];
+  }
+  arrivals.resize(kept);
+}
+
+void FloodGuard::note_shed(ChainId chain, Nanos time) {
+  auto lapse = std::ranges::find(lapses_, chain, &tap::Lapse::chain);
+  if (lapse == lapses_.end()) lapse = lapses_.insert(lapse, {.from = time, .chain = chain});
+  lapse->to = time;
+  ++lapse->packets;
+}
+
+void FloodGuard::end_spell(Nanos wait, double fill, Nanos now) {
+  const double gain = static_cast<double>(first_wait_ - wait) / (now - spell_began_);
   if (caught_up_) {
     kept_ = std::min(kept_ * kRise, 1.0);
-  } else if (!gained) {
-    kept_ = std::max(kept_ * kFall, kLeastKept);
+  } else if (gain < (flooded() ? kLeastGainInAFlood : kLeastGain)) {
+    kept_ = std::max(kept_ * (fill > kDangerousFill ? kFallInDanger : kFall), kLeastKept);
   }
-  flooded_ = kept_ < 1;
-  if (flooded_) share_out();
+  if (flooded()) share_out();
 }
 
 void FloodGuard::begin_spell(Nanos wait, Nanos now) {
   spell_began_ = now;
   first_wait_ = wait;
   caught_up_ = false;
-  if (!counts_.empty()) counts_.clear();
+  if (!demands_.empty()) demands_.clear();
 }
 
-// Holds every chain to one rate, as high as keeps `kept_` of the spell's packets.
+// Holds every tenant to one rate, as high as keeps `kept_` of the spell's packets, and shares a tenant's among
+// its chains in the same way. Datagrams of no chain count as one more tenant, and are left for the tap to drop.
 void FloodGuard::share_out() {
-  std::vector<std::pair<uint32_t, uint32_t>> rising;
-  rising.reserve(counts_.size());
-  double room = 0;
-  for (const auto& [vni, count] : counts_) {
-    rising.emplace_back(count, vni);
-    room += kept_ * count;
-  }
-  std::ranges::sort(rising);
+  std::map<uint64_t, std::vector<double>> by_tenant;
+  for (const auto& [chain, demand] : demands_) by_tenant[demand.tenant].push_back(demand.packets);
+  std::vector<double> totals;
+  for (const auto& [tenant, chains] : by_tenant) totals.push_back(std::reduce(chains.begin(), chains.end()));
+  const double tenant_limit = fair_limit(totals, kept_ * std::reduce(totals.begin(), totals.end()));
+
+  std::map<uint64_t, double> chain_limits;
+  for (const auto& [tenant, chains] : by_tenant) chain_limits[tenant] = fair_limit(chains, tenant_limit);
   thinned_.clear();
-  size_t left = rising.size();
-  for (const auto& [count, vni] : rising) {
-    const double granted = std::min<double>(count, room / left--);
-    room -= granted;
-    if (granted < count) thinned_[vni] = {.kept = granted / count};
+  for (const auto& [chain, demand] : demands_) {
+    const double limit = chain_limits[demand.tenant];
+    if (chain != 0 && limit < demand.packets) thinned_[chain] = {.kept = limit / demand.packets};
   }
 }
 

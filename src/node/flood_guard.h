@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
 #include <vector>
 
 #include "tap/tap.h"
@@ -9,43 +10,59 @@ namespace cw::node {
 
 // A tap's chains share one socket, and when that is full the kernel drops the packets of all of them alike.
 // Reading a packet costs far less than passing it on. So in a flood a tap reads on and sheds the packets of
-// the chains that send most, which keeps the queue short for the rest.
+// the tenants that send most, and of their busiest chains, which keeps the queue short for the rest.
 //
-// It is a flood only if the socket is half full and the tap, working steadily, does not gain on it. A backlog
+// It is a flood if the socket is well filled and goes on filling while the tap works steadily. A backlog
 // that a stall left is worked off whole.
 class FloodGuard {
  public:
-  // Call it now and then while packets come.
-  void set_half_full(bool half_full) { half_full_ = half_full; }
+  using OwnerOf = std::function<std::optional<tap::Owner>(Bytes datagram)>;
 
-  // Removes from a batch the datagrams to shed, and returns how many. `drained` says that no more waited.
-  size_t shed(std::vector<tap::Arrival>& arrivals, bool drained, Nanos now);
+  // The socket that a batch was read from.
+  struct Queue {
+    double fill = 0;  // Before the read, from 0 to 1.
+    bool drained = true;
+  };
+
+  explicit FloodGuard(OwnerOf owner_of) : owner_of_(std::move(owner_of)) {}
+
+  // Removes from a batch the datagrams to shed, and returns a lapse for each chain that lost any. They last
+  // until the next call.
+  std::span<const tap::Lapse> shed(std::vector<tap::Arrival>& arrivals, Queue queue, Nanos now);
 
   // While this holds, the tap has no time to sleep.
-  bool flooded() const { return flooded_; }
+  bool flooded() const { return kept_ < 1; }
 
  private:
+  struct Demand {
+    uint64_t tenant = 0;
+    uint32_t packets = 0;
+  };
+
   struct Share {
     double kept = 1;
     double credit = 0;
   };
 
-  size_t thin(std::vector<tap::Arrival>& arrivals);
-  void end_spell(Nanos wait);
+  void count(const std::vector<tap::Arrival>& arrivals);
+  void thin(std::vector<tap::Arrival>& arrivals);
+  void note_shed(ChainId chain, Nanos time);
+  void end_spell(Nanos wait, double fill, Nanos now);
   void begin_spell(Nanos wait, Nanos now);
   void share_out();
 
-  bool half_full_ = false;
-  bool flooded_ = false;
+  OwnerOf owner_of_;
   Nanos last_batch_ = kLongAgo;
-  double kept_ = 1;                                     // Of all packets.
-  boost::unordered_flat_map<uint32_t, Share> thinned_;  // By VNI.
+  double kept_ = 1;  // Of all packets.
+  boost::unordered_flat_map<ChainId, Share> thinned_;
+  std::vector<ChainId> chains_;  // Of the batch's datagrams; 0 for those of none.
+  std::vector<tap::Lapse> lapses_;
 
   // Each spell's shares are set by the one before.
   Nanos spell_began_ = 0;
   Nanos first_wait_ = 0;
   bool caught_up_ = false;
-  boost::unordered_flat_map<uint32_t, uint32_t> counts_;
+  boost::unordered_flat_map<ChainId, Demand> demands_;
 };
 
 }  // namespace cw::node

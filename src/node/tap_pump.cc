@@ -1,13 +1,12 @@
 #include "node/tap_pump.h"
 
+#include <spdlog/spdlog.h>
+
 namespace cw::node {
 namespace {
 
 using tap::Lapse;
 using tap::Side;
-
-// An overflow is placed between two looks at the kernel's counter, so this is how well.
-constexpr Nanos kOverflowCheckEvery = 20 * kMillisecond;
 
 // A pull of a thousand active chains takes milliseconds, which would be jitter to every packet.
 constexpr Nanos kTurnDuringPullEvery = 150 * kMicrosecond;
@@ -25,10 +24,13 @@ TapPump::TapPump(const tap::TapOptions& options, std::vector<io::UdpSocket> sock
     : role_(options.role),
       sockets_(std::move(sockets)),
       tap_(tap::Tap::make(options, *this)),
+      guard_([this](Bytes datagram) { return tap_->owner_of(datagram); }),
       linked_(linked) {
   // A function gets its packets from the socket that it should answer to.
-  ports_.emplace_back(Side::kIn, sockets_.back());
-  ports_.emplace_back(Side::kOut, sockets_.front());
+  for (const Side side : {Side::kIn, Side::kOut}) {
+    ports_.emplace_back(side, io::UdpSender(side == Side::kIn ? sockets_.back() : sockets_.front(),
+                                            [this, side](Bytes datagram) { note_unsent(side, datagram); }));
+  }
   for (size_t i = 0; i < sockets_.size(); ++i) ports_[i].socket = &sockets_[i];
 }
 
@@ -74,8 +76,10 @@ TapPump::Turn TapPump::turn() {
 // Returns how many packets it handled.
 size_t TapPump::receive(Port& port) {
   arrivals_.clear();
-  for (const io::Datagram& datagram : port.socket->receive())
-    arrivals_.push_back({datagram.bytes, datagram.time});
+  for (const io::Datagram& datagram : port.socket->receive()) {
+    if (port.side == Side::kIn || !from_stranger(datagram)) arrivals_.push_back({datagram.bytes, datagram.time});
+  }
+  for (const io::UdpSocket::Overflow& overflow : port.socket->overflows()) report(port.side, overflow);
   in_trains_ = role_ != tap::Role::kTagger && arrivals_.size() >= kLeastTrain * port.socket->messages();
 
   const io::ClockPair clocks = io::read_both_clocks();
@@ -88,15 +92,28 @@ size_t TapPump::receive(Port& port) {
   }
   port.sender.lend(port.socket->memory());
   tap_->handle(port.side, arrivals_, clocks.monotonic);
-  if (clocks.monotonic - port.overflow_checked > kOverflowCheckEvery) check_overflow(port);
   return arrivals_.size();
 }
 
+// A datagram of no chain is left for the tap to count.
+bool TapPump::from_stranger(const io::Datagram& datagram) {
+  const std::optional<tap::Owner> owner = tap_->owner_of(datagram.bytes);
+  if (!owner) return false;
+  Way& way = ways_[owner->function];
+  if (way.link.admits(way.endpoint, *datagram.origin, datagram.time)) return false;
+  if (stats_.strangers++ == 0) {
+    spdlog::warn("the return port refuses packets from {}: their function is at {}, and must send from that address "
+                 "over the link that leads to it", datagram.origin->source.text(), way.endpoint.text());
+  }
+  return true;
+}
+
 void TapPump::shed_flood(Nanos now) {
-  const Nanos from = arrivals_.empty() ? now : arrivals_.front().time;
-  const size_t shed = guard_.shed(arrivals_, port(Side::kIn).socket->drained(), now);
-  stats_.shed += shed;
-  if (shed > 0) tap_->add_lapse({Lapse::Kind::kOverflow, Side::kIn, from, now, shed});
+  const io::UdpSocket& socket = *port(Side::kIn).socket;
+  for (const Lapse& lapse : guard_.shed(arrivals_, {socket.fill(), socket.drained()}, now)) {
+    stats_.shed += lapse.packets;
+    tap_->add_lapse(lapse);
+  }
 }
 
 // The function shares this thread, so when it is called late the delay is the tap's.
@@ -121,31 +138,30 @@ void TapPump::flush(Port& port) {
   const Nanos from = std::exchange(port.oldest, kForever);
   if (from == kForever) return;
   const Nanos now = io::monotonic_now();
-  if (const uint64_t failed = port.sender.totals().failed - port.send_failures; failed > 0) {
-    port.send_failures += failed;
-    tap_->add_lapse({Lapse::Kind::kSendFailed, port.side, from, now, failed});
-  }
+  for (const auto& [chain, count] : std::exchange(port.unsent, {}))
+    tap_->add_lapse({Lapse::Kind::kSendFailed, port.side, from, now, count, chain});
   if (now - from > kStallLimit) {
     ++stats_.stalls;
     tap_->add_lapse({Lapse::Kind::kStall, port.side, from, now});
   }
 }
 
-// The kernel counts a dropped batch of datagrams as one, so the lapse gives the most that it can have been.
-void TapPump::check_overflow(Port& port) {
-  const Nanos from = std::exchange(port.overflow_checked, io::monotonic_now());
-  const io::UdpSocket::Pressure pressure = port.socket->pressure();
-  if (port.side == Side::kIn) guard_.set_half_full(pressure.half_full);
-  const uint64_t messages = pressure.dropped_messages - port.overflows;
-  if (messages == 0) return;
-  port.overflows += messages;
-  tap_->add_lapse(
-      {Lapse::Kind::kOverflow, port.side, from, io::monotonic_now(), messages * io::UdpSocket::kMaxSegments});
+void TapPump::note_unsent(Side side, Bytes datagram) {
+  const std::optional<tap::Owner> owner = tap_->owner_of(datagram);
+  ++port(side).unsent[owner ? owner->chain : changing_];
+}
+
+// The kernel counts a dropped train of datagrams as one, so the lapse gives the most that it can have been.
+void TapPump::report(Side side, const io::UdpSocket::Overflow& overflow) {
+  if (overflow.messages == 0) return;
+  tap_->add_lapse({Lapse::Kind::kOverflow, side, overflow.from, overflow.to,
+                   overflow.messages * io::UdpSocket::kMaxSegments});
 }
 
 Status TapPump::set_chain(const pb::Chain& settings) {
   Port& in = port(Side::kIn);
   in.oldest = io::monotonic_now();
+  changing_ = settings.id();
   Status status = tap_->set_chain(settings, in.oldest);
   flush(in);
   return status;
@@ -154,26 +170,27 @@ Status TapPump::set_chain(const pb::Chain& settings) {
 void TapPump::remove_chain(ChainId id) {
   Port& in = port(Side::kIn);
   in.oldest = io::monotonic_now();
+  changing_ = id;
   tap_->remove_chain(id, in.oldest);
   flush(in);
 }
 
 Result<tap::PullAnswer> TapPump::pull(const tap::Pull& pull) {
   Nanos next_turn = 0;
-  const auto turn_and_own_up = [&] {
+  const auto turn_if_due = [&] {
     const Nanos start = io::monotonic_now();
     if (start < next_turn) return;
     turn();
-    for (Port& port : ports_) {
-      if (port.socket != nullptr) check_overflow(port);
-    }
     const Nanos end = io::monotonic_now();
     next_turn = end + std::clamp((end - start) / kTurnOverPull, kTurnDuringPullEvery, kMostPullAtOnce);
   };
-  turn_and_own_up();
+  turn_if_due();
+  for (Port& port : ports_) {
+    if (port.socket != nullptr) report(port.side, port.socket->take_starved());
+  }
   Nanos through = kForever;
   for (const io::UdpSocket& socket : sockets_) through = std::min(through, socket.through());
-  Result<tap::PullAnswer> answer = tap_->pull(pull, io::monotonic_now(), through, turn_and_own_up);
+  Result<tap::PullAnswer> answer = tap_->pull(pull, io::monotonic_now(), through, turn_if_due);
   if (answer) answer->now = io::monotonic_now();  // Times are coded shortest when none is later than this.
   return answer;
 }
@@ -183,8 +200,11 @@ PumpStats TapPump::stats() const {
   for (const Port& port : ports_) {
     stats.sent += port.sender.totals().sent;
     stats.sent_messages += port.sender.totals().messages;
-    stats.send_failures += port.send_failures;
-    stats.overflows += port.overflows;
+    stats.send_failures += port.sender.totals().failed;
+  }
+  for (const io::UdpSocket& socket : sockets_) {
+    stats.overflows += socket.dropped_messages();
+    stats.discarded += socket.discarded();
   }
   return stats;
 }

@@ -4,6 +4,7 @@
 
 #include "io/udp_sender.h"
 #include "node/flood_guard.h"
+#include "node/function_link.h"
 #include "node/linked_function.h"
 #include "tap/tap.h"
 
@@ -14,7 +15,9 @@ struct PumpStats {
   uint64_t sent_messages = 0;  // What the kernel was given; one may hold many datagrams.
   uint64_t send_failures = 0;
   uint64_t overflows = 0;  // Messages that a full socket dropped.
-  uint64_t shed = 0;       // Packets of the busiest chains, in a flood.
+  uint64_t discarded = 0;  // Datagrams that the kernel dropped for a wrong checksum.
+  uint64_t strangers = 0;  // Datagrams at the return port that were not from their chain's function.
+  uint64_t shed = 0;       // Packets of the busiest tenants, in a flood.
   uint64_t stalls = 0;     // Turns that sent a packet over kStallLimit late.
   uint64_t turns = 0;
 };
@@ -30,7 +33,8 @@ class TapPump : private tap::Outlet {
     bool drained = true;  // Nothing was left waiting, and the thread may sleep.
   };
 
-  // `sockets` has the one for kIn, and a witness's for kOut if it has one. `linked` may be null.
+  // `sockets` has the one for kIn, and a witness's for kOut if it has one, which must tell origins.
+  // `linked` may be null.
   TapPump(const tap::TapOptions& options, std::vector<io::UdpSocket> sockets, LinkedFunction* linked);
 
   // Takes in one batch and what has come back from functions, does what is due, and sends.
@@ -49,20 +53,19 @@ class TapPump : private tap::Outlet {
  private:
   // One side's socket, and what has been done on that side since it last sent.
   struct Port {
-    Port(tap::Side side, const io::UdpSocket& sends_from) : side(side), sender(sends_from) {}
+    Port(tap::Side side, io::UdpSender sender) : side(side), sender(std::move(sender)) {}
 
     tap::Side side;
     io::UdpSender sender;
     io::UdpSocket* socket = nullptr;
     Nanos oldest = kForever;  // The earliest time that was logged, or due.
-    Nanos overflow_checked = io::monotonic_now();
-    uint64_t overflows = 0;
-    uint64_t send_failures = 0;
+    std::map<ChainId, uint64_t> unsent;  // Datagrams, by chain.
   };
 
   struct Way {
     Port* port = nullptr;  // Null leads to the linked function.
     io::Endpoint endpoint;
+    FunctionLink link;  // If it leads to a function.
   };
 
   Route route(tap::Side side, const std::string& address) override;
@@ -70,10 +73,12 @@ class TapPump : private tap::Outlet {
   bool sends_trains() const override { return true; }
 
   size_t receive(Port& port);
+  bool from_stranger(const io::Datagram& datagram);
   void shed_flood(Nanos now);
   void run_linked();
   void flush(Port& port);
-  void check_overflow(Port& port);
+  void report(tap::Side side, const io::UdpSocket::Overflow& overflow);
+  void note_unsent(tap::Side side, Bytes datagram);
   Port& port(tap::Side side) { return ports_[static_cast<size_t>(side)]; }
 
   tap::Role role_;
@@ -85,6 +90,7 @@ class TapPump : private tap::Outlet {
   std::vector<Way> ways_;  // By route.
   std::vector<tap::Arrival> arrivals_;
   FloodGuard guard_;
+  ChainId changing_ = 0;  // Its settings are being changed, so its VNI may no longer name it.
 
   LinkedFunction* linked_;
   Nanos linked_deadline_ = kForever;

@@ -47,6 +47,9 @@ Result<std::unique_ptr<TapServer>> TapServer::open(Runtime& runtime, const TapSe
     if (!socket) return socket.error();
     sockets.push_back(std::move(*socket));
   }
+  if (sockets.size() > 1) {
+    if (const Status told = sockets.back().tell_origins(); !told) return told.error();
+  }
   io::Descriptor wake(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
   if (wake.get() < 0)
     return fail(Code::kIo, "cannot make an eventfd: {}", std::system_category().message(errno));

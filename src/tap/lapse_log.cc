@@ -1,60 +1,98 @@
 #include "tap/lapse_log.h"
 
 #include <algorithm>
+#include <cassert>
+#include <ranges>
 
 #include "tap/log.h"
 
 namespace cw::tap {
 namespace {
 
-// A lapse excuses what it spans, so two are joined only if that adds little.
 constexpr Nanos kJoinGap = kMillisecond;
-constexpr Nanos kJoinReach = 100 * kMillisecond;
+constexpr Nanos kJoinReach = 20 * kMillisecond;  // The most by which a lapse grows at either end.
 
 bool same_cause(const Lapse& a, const Lapse& b) { return a.kind == b.kind && a.side == b.side; }
 
-void widen(Lapse& lapse, const Lapse& other) {
+Lapse joined(Lapse lapse, const Lapse& other) {
   lapse.from = std::min(lapse.from, other.from);
   lapse.to = std::max(lapse.to, other.to);
   lapse.packets += other.packets;
+  return lapse;
+}
+
+Nanos length(const Lapse& lapse) { return lapse.to - lapse.from; }
+
+// Losses are joined only into a short lapse. Stalls count nothing, so those that touch say no more as one.
+bool lie_close(const Lapse& a, const Lapse& b) {
+  const Nanos both = length(joined(a, b));
+  if (both > length(a) + length(b) + kJoinGap) return false;
+  return a.kind == Lapse::Kind::kStall ? std::abs(a.from - b.from) <= kJoinReach : both <= kJoinReach;
 }
 
 }  // namespace
+
+void LapseLog::Position::follow(ChainId chain) {
+  ++chains_[chain].followers;
+  changes_ = 0;
+}
+
+void LapseLog::Position::unfollow(ChainId chain) {
+  const auto found = chains_.find(chain);
+  assert(found != chains_.end() && found->second.followers > 0);
+  if (--found->second.followers == 0 && found->second.read == 0) chains_.erase(found);
+}
 
 void LapseLog::add(Lapse lapse) {
   lapse.from = floor_to(lapse.from, kMicrosecond);
   lapse.to = ceil_to(lapse.to, kMicrosecond);
   if (lapse.kind == Lapse::Kind::kStall) last_stall_end_ = std::max(last_stall_end_, lapse.to);
+  if (lapse.kind == Lapse::Kind::kOverflow && lapse.side == Side::kOut)
+    last_return_loss_ = std::max(last_return_loss_, lapse.to);
 
-  for (uint64_t number = first_ + lapses_.size(); number > std::max(first_, unread_); --number) {
-    Lapse& earlier = lapses_[number - 1 - first_];
-    if (!same_cause(earlier, lapse)) continue;
-    if (lapse.from > earlier.to + kJoinGap || lapse.from > earlier.from + kJoinReach) break;
-    return widen(earlier, lapse);
-  }
-  lapses_.push_back(lapse);
-  if (lapses_.size() > kMaxLapses) fold_oldest();
+  List& list = lists_[lapse.chain];
+  if (list.join_to_recent(lapse)) return;
+  list.lapses.push_back({lapse, ++changes_});
+  if (list.lapses.size() <= kMaxLapses) return;
+  for (Nanos reach = kJoinReach; list.lapses.size() > kMaxLapses / 8 * 7; reach *= 2) list.join_older_half(reach);
 }
 
-void LapseLog::fold_oldest() {
-  const Lapse& oldest = lapses_.front();
-  const auto folded =
-      std::ranges::find_if(folded_, [&](const Lapse& wide) { return same_cause(wide, oldest); });
-  if (folded == folded_.end()) {
-    folded_.push_back(oldest);
-  } else {
-    widen(*folded, oldest);
+bool LapseLog::List::join_to_recent(const Lapse& lapse) {
+  for (Numbered& earlier : std::views::reverse(lapses)) {
+    if (earlier.number <= read) return false;
+    if (!same_cause(earlier.lapse, lapse)) continue;
+    if (!lie_close(earlier.lapse, lapse)) return false;
+    earlier.lapse = joined(earlier.lapse, lapse);
+    return true;
   }
-  lapses_.pop_front();
-  ++first_;
+  return false;
 }
 
-std::vector<Lapse> LapseLog::read(uint64_t& position) {
-  std::vector<Lapse> lapses;
-  if (position < first_) lapses = folded_;
-  lapses.insert(lapses.end(), lapses_.begin() + (std::max(position, first_) - first_), lapses_.end());
-  position = unread_ = first_ + lapses_.size();
-  return lapses;
+// The later of two takes in the earlier, so a reader that has had only the earlier misses nothing.
+void LapseLog::List::join_older_half(Nanos reach) {
+  std::map<std::pair<Lapse::Kind, Side>, Numbered*> latest;
+  for (Numbered& later : std::span(lapses).first(lapses.size() - kMaxLapses / 2)) {
+    Numbered* earlier = std::exchange(latest[{later.lapse.kind, later.lapse.side}], &later);
+    if (earlier == nullptr || (earlier->number <= read) != (later.number <= read)) continue;
+    const Lapse both = joined(earlier->lapse, later.lapse);
+    if (length(both) > reach) continue;
+    later.lapse = both;
+    earlier->number = 0;
+  }
+  std::erase_if(lapses, [](const Numbered& each) { return each.number == 0; });
+}
+
+std::vector<Lapse> LapseLog::read(Position& position) {
+  std::vector<Lapse> news;
+  if (std::exchange(position.changes_, changes_) == changes_) return news;
+  for (auto& [chain, list] : lists_) {
+    const auto reader = position.chains_.find(chain);
+    if (reader == position.chains_.end() || reader->second.followers == 0) continue;
+    const auto first = std::ranges::upper_bound(list.lapses, reader->second.read, {}, &Numbered::number);
+    std::ranges::transform(first, list.lapses.end(), std::back_inserter(news), &Numbered::lapse);
+    reader->second.read = list.read = list.lapses.back().number;
+  }
+  return news;
 }
 
 }  // namespace cw::tap

@@ -1,34 +1,66 @@
 #pragma once
 
-#include <deque>
+#include <map>
 #include <vector>
 
 #include "tap/records.h"
 
 namespace cw::tap {
 
-// A tap's lapses, numbered so that each reader gets each once. None is ever forgotten: past the bound,
-// the oldest are folded into one wide lapse of each kind and side.
+// A tap's lapses. Each reader gets each once: those that name no chain, and those of the chains that it reads.
+//
+// A lapse is an excuse, so two become one only if they have the same chain, kind and side, and lie close
+// together. None is forgotten while its chain lives: past a bound, the closest of the older half are joined.
 class LapseLog {
  public:
-  static constexpr size_t kMaxLapses = 4096;
+  static constexpr size_t kMaxLapses = 2048;  // Of each chain, and of none.
 
-  // May widen a recent lapse of the same kind and side that no reader has seen.
+  // What one reader has had.
+  class Position {
+   public:
+    void follow(ChainId chain);  // From the chain's first lapse, or from where unfollow() left it.
+    void unfollow(ChainId chain);  // As often as follow().
+
+   private:
+    friend class LapseLog;
+
+    struct Chain {
+      uint32_t followers = 0;
+      uint64_t read = 0;  // The last number that it has had.
+    };
+
+    std::map<ChainId, Chain> chains_{{0, {.followers = 1}}};
+    uint64_t changes_ = 0;  // The log's count at the last read, if no chain has been followed since.
+  };
+
+  // May widen a recent lapse that no reader has seen.
   void add(Lapse lapse);
+  void forget(ChainId chain) { lists_.erase(chain); }
 
-  // Returns the lapses from `position` on, and moves it to the end. A new reader starts at 0.
-  std::vector<Lapse> read(uint64_t& position);
+  // Returns what is new to this reader.
+  std::vector<Lapse> read(Position& position);
 
   Nanos last_stall_end() const { return last_stall_end_; }
+  Nanos last_return_loss() const { return last_return_loss_; }  // The end of the last overflow on kOut.
 
  private:
-  void fold_oldest();
+  struct Numbered {
+    Lapse lapse;
+    uint64_t number = 0;
+  };
 
-  std::deque<Lapse> lapses_;
-  std::vector<Lapse> folded_;
-  uint64_t first_ = 0;   // The number of lapses_.front().
-  uint64_t unread_ = 0;  // The first number that no reader has had.
+  struct List {
+    std::vector<Numbered> lapses;  // By rising number.
+    uint64_t read = 0;             // The last number that any reader has had.
+
+    bool join_to_recent(const Lapse& lapse);
+    void join_older_half(Nanos reach);
+  };
+
+  std::map<ChainId, List> lists_;
+  uint64_t changes_ = 0;
   Nanos last_stall_end_ = kLongAgo;
+  Nanos last_return_loss_ = kLongAgo;
 };
 
 }  // namespace cw::tap

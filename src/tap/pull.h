@@ -113,7 +113,9 @@ struct PullAnswer {
   std::optional<Nanos> wall_offset;  // A tagger's. Added to `now`, gives its wall clock.
 
   bool more = false;          // The answer was full: pull again at once.
-  std::vector<Lapse> lapses;  // Those new to this session. Each is sent once, and never amended.
+
+  // Those new to this session, of no chain or of one that it subscribes to. Each is sent once, and never amended.
+  std::vector<Lapse> lapses;
   std::vector<News> news;
   std::vector<Evidence> evidence;  // One for each question, in order.
 

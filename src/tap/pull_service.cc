@@ -117,7 +117,10 @@ void PullService::subscribe(Session& session, const Subscribe& subscription) {
             .log = subscription.log,
             .run = subscription.run,
             .dirty = cursor.dirty};
-  if (is_new) readers_[number_of(cursor.key)].push_back(&cursor);
+  if (is_new) {
+    readers_[number_of(cursor.key)].push_back(&cursor);
+    session.lapse_position.follow(cursor.key.chain);
+  }
   mark_dirty(cursor);
 }
 
@@ -127,6 +130,7 @@ void PullService::unsubscribe(Session& session, LogKey key) {
   if (found->second.dirty) std::erase(session.dirty, &found->second);
   forget(found->second);
   session.cursors.erase(found);
+  session.lapse_position.unfollow(key.chain);
 }
 
 void PullService::forget(const Cursor& cursor) {

@@ -48,7 +48,7 @@ class PullService {
   struct Session {
     uint64_t next_sequence = 0;
     Nanos last_used = 0;
-    uint64_t lapse_position = 0;
+    LapseLog::Position lapse_position;
     std::map<LogKey, Cursor> cursors;
     std::vector<Cursor*> dirty;
   };

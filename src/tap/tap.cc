@@ -49,7 +49,7 @@ Status Tap::set_chain(const pb::Chain& settings, Nanos now) {
   if (chain == nullptr || chain->version != settings.version()) {
     const Result<Key> key = Key::from_bytes(settings.key());
     if (!key) return fail(Code::kInvalid, "chain {}: {}", settings.name(), key.error().message);
-    remove_chain(settings.id(), now);
+    end_chain(settings.id(), now);
     chain = (chains_[settings.id()] = begin(settings, *key, *place, loggable(now))).get();
     // A removed chain's VNI may already have gone to another.
     if (!settings.removed() || !by_vni_.contains(chain->vni)) by_vni_[chain->vni] = chain;
@@ -60,6 +60,11 @@ Status Tap::set_chain(const pb::Chain& settings, Nanos now) {
 }
 
 void Tap::remove_chain(ChainId id, Nanos now) {
+  end_chain(id, now);
+  logs_.lapses().forget(id);
+}
+
+void Tap::end_chain(ChainId id, Nanos now) {
   Chain* chain = find(id);
   if (chain == nullptr) return;
   wind_down(*chain, loggable(now));
@@ -75,6 +80,13 @@ void Tap::stop_admitting(const Chain& chain) {
 Tap::Chain* Tap::find(ChainId id) {
   const auto found = chains_.find(id);
   return found == chains_.end() ? nullptr : found->second.get();
+}
+
+std::optional<Owner> Tap::owner_of(Bytes datagram) const {
+  const std::optional<uint32_t> vni = packet::read_vxlan(datagram);
+  const auto found = vni ? by_vni_.find(*vni) : by_vni_.end();
+  if (found == by_vni_.end()) return std::nullopt;
+  return Owner{found->second->id, found->second->tenant, found->second->function};
 }
 
 std::span<Tap::Admitted> Tap::admit_group(std::span<const Arrival>& arrivals) {

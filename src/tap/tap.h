@@ -68,6 +68,13 @@ struct TapStats {
   uint64_t sessions = 0;
 };
 
+// Whose a datagram is.
+struct Owner {
+  ChainId chain = 0;
+  uint64_t tenant = 0;         // A hash of the name.
+  Outlet::Route function = 0;  // Witness only.
+};
+
 // A tagger, witness or exit for all the chains of one node. It does no I/O and reads no clock, and
 // `now` never falls. Its driver must report its own losses and delays with add_lapse().
 class Tap {
@@ -92,6 +99,9 @@ class Tap {
   virtual void set_wall_offset(Nanos /*offset*/) {}
   virtual std::optional<Nanos> wall_offset() const { return std::nullopt; }
 
+  // Nothing for a datagram that handle() would drop.
+  std::optional<Owner> owner_of(Bytes datagram) const;
+
   void add_lapse(const Lapse& lapse) { logs_.lapses().add(lapse); }
 
   // `arrived_through`: all that arrived by then has been handled and sent, or is in a lapse. `meanwhile` may
@@ -105,13 +115,15 @@ class Tap {
   // Each role adds its own state. Destroying it ends the chain's logs.
   struct Chain {
     Chain(const pb::Chain& settings, const Key& key)
-        : id(settings.id()), vni(settings.vni()), version(settings.version()), enveloper(key), digester(key) {}
+        : id(settings.id()), vni(settings.vni()), version(settings.version()), tenant(std::hash<std::string>()(settings.tenant())), enveloper(key), digester(key) {}
     virtual ~Chain() = default;
 
     ChainId id;
     uint32_t vni;
     uint32_t version;
     Outlet::Route next = 0;
+    Outlet::Route function = 0;  // Witness only.
+    uint64_t tenant;
     packet::Enveloper enveloper;
     packet::Digester digester;
   };
@@ -163,6 +175,7 @@ class Tap {
   // Takes up to kGroup from the front of `arrivals`, and returns those that have a chain, not yet digested.
   std::span<Admitted> admit_group(std::span<const Arrival>& arrivals);
   void digest(Admitted& admitted);
+  void end_chain(ChainId id, Nanos now);
   void stop_admitting(const Chain& chain);
 
   std::string node_;

@@ -12,7 +12,6 @@ struct WitnessTap::WitnessChain : Chain {
   void prefetch_state(Side side) const { witness.prefetch_state(side); }
   void prefetch_end(Side side) const { witness.prefetch_end(side); }
 
-  Outlet::Route function = 0;
   Witness witness;
 };
 

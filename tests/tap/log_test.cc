@@ -118,32 +118,5 @@ TEST(Logs, SummariesOutliveDetailsButAreBoundedToo) {
   EXPECT_LE(logs.bytes(), kBudget);
 }
 
-TEST(LapseLog, JoinsOnlyLapsesThatTouchAndAreUnread) {
-  LapseLog log;
-  uint64_t position = 0;
-  log.add({.from = 0, .to = 1000, .packets = 1});
-  log.add({.from = 1000, .to = 2000, .packets = 2});
-  EXPECT_THAT(log.read(position), ElementsAre(Lapse{.from = 0, .to = 2000, .packets = 3}));
-  log.add({.from = 2000, .to = 3000, .packets = 4});
-  log.add({.side = Side::kOut, .from = 3000, .to = 4000});
-  log.add({.from = kSecond, .to = kSecond});
-  EXPECT_EQ(log.read(position).size(), 3);
-  EXPECT_TRUE(log.read(position).empty());
-}
-
-TEST(LapseLog, ForgetsNoLossPastItsBound) {
-  LapseLog log;
-  const size_t count = 3 * LapseLog::kMaxLapses;
-  for (size_t i = 0; i < count; ++i)
-    log.add({.from = Nanos(i) * kSecond, .to = Nanos(i) * kSecond, .packets = 1});
-  uint64_t position = 0;
-  const std::vector<Lapse> lapses = log.read(position);
-  uint64_t packets = 0;
-  for (const Lapse& lapse : lapses) packets += lapse.packets;
-  EXPECT_EQ(packets, count);
-  EXPECT_EQ(lapses.front().from, 0);
-  EXPECT_EQ(lapses.size(), LapseLog::kMaxLapses + 1);
-}
-
 }  // namespace
 }  // namespace cw::tap

@@ -122,6 +122,13 @@ TEST_F(PullServiceTest, TwoSessionsEachGetEveryRunAndLapseOnce) {
   EXPECT_TRUE(puller.pull(3000).lapses.empty());
 }
 
+TEST_F(PullServiceTest, ALapseOfOneChainIsToldOnlyToItsSubscribers) {
+  logs.lapses().add({.packets = 3, .chain = 1});
+  EXPECT_TRUE(puller.subscribe({{2}}).lapses.empty());
+  EXPECT_EQ(puller.subscribe({{1}}).lapses.size(), 1);
+  EXPECT_TRUE(puller.subscribe({{1}}).lapses.empty());
+}
+
 TEST_F(PullServiceTest, QuestionsAloneCloseNoRun) {
   fill(log, 1, 0);
   puller.subscribe({{1}}, kSecond);

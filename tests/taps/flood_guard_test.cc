@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <map>
 
 namespace cw::node {
 namespace {
@@ -10,9 +11,6 @@ namespace {
 // A tap that takes 0.2 us to read a packet and 1 us to pass it on, behind a socket that two chains share.
 class FloodGuardTest : public ::testing::Test {
  protected:
-  static constexpr size_t kSocketPackets = 200'000;
-  static constexpr size_t kBatchPackets = 2000;
-
   struct Chain {
     Chain(uint32_t vni, Nanos gap) : gap(gap) { packet::write_vxlan(datagram.data(), vni); }
 
@@ -28,19 +26,19 @@ class FloodGuardTest : public ::testing::Test {
     for (now += time; std::min(loud.next, quiet.next) <= now;) {
       Chain& chain = quiet.next <= loud.next ? quiet : loud;
       ++chain.lost;
-      if (socket.size() < kSocketPackets) socket.push_back({chain.datagram, chain.next});
+      if (socket.size() < socket_packets) socket.push_back({chain.datagram, chain.next});
       chain.next += chain.gap;
     }
   }
 
   void run_for(Nanos time) {
     for (const Nanos end = now + time; now < end;) {
-      guard.set_half_full(socket.size() > kSocketPackets / 2);
+      const double fill = static_cast<double>(socket.size()) / socket_packets;
       std::vector<tap::Arrival> batch(socket.begin(),
-                                      socket.begin() + std::min(kBatchPackets, socket.size()));
+                                      socket.begin() + std::min(batch_packets, socket.size()));
       socket.erase(socket.begin(), socket.begin() + batch.size());
       const Nanos reading = kMicrosecond + batch.size() * 200;
-      guard.shed(batch, socket.empty(), now);
+      for (const tap::Lapse& lapse : guard.shed(batch, {fill, socket.empty()}, now)) told[lapse.chain] += lapse.packets;
       for (const tap::Arrival& arrival : batch) {
         Chain& chain = arrival.datagram.data() == loud.datagram.data() ? loud : quiet;
         --chain.lost;
@@ -56,11 +54,19 @@ class FloodGuardTest : public ::testing::Test {
                                            [](const tap::Arrival& each) { return each.datagram.data(); });
   }
 
+  size_t socket_packets = 200'000;
+  size_t batch_packets = 2000;
+  uint32_t loud_chains = 1;  // The loud tenant's packets are of this many chains in turn, from 10 on.
+  uint32_t turn = 0;
+  std::map<ChainId, uint64_t> told;
   Nanos now = 0;
   Chain loud{1, 2 * kMicrosecond};
   Chain quiet{2, 20 * kMicrosecond};
   std::deque<tap::Arrival> socket;
-  FloodGuard guard;
+  FloodGuard guard{[this](Bytes datagram) {
+    const uint32_t vni = *packet::read_vxlan(datagram);
+    return tap::Owner{.chain = vni == 1 ? 10 + turn++ % loud_chains : vni, .tenant = vni};
+  }};
 };
 
 TEST_F(FloodGuardTest, AFloodCostsOnlyItsOwnChainPackets) {
@@ -72,7 +78,27 @@ TEST_F(FloodGuardTest, AFloodCostsOnlyItsOwnChainPackets) {
   EXPECT_EQ(lost(quiet), 0);
   EXPECT_LT(quiet.longest_wait, 20 * kMillisecond);
   EXPECT_GT(lost(loud), 0);
+  EXPECT_EQ(told, (std::map<ChainId, uint64_t>{{10, lost(loud)}}));
   EXPECT_GT(loud.passed, 600'000);
+}
+
+TEST_F(FloodGuardTest, ATenantGainsNothingByFloodingManyChains) {
+  loud_chains = 100;
+  loud.gap = 700;
+  quiet.gap = 4 * kMicrosecond;
+  run_for(kSecond);
+  EXPECT_EQ(lost(quiet), 0);
+  EXPECT_GT(told.size(), 50);
+}
+
+// As many small packets as a real socket holds.
+TEST_F(FloodGuardTest, ASuddenFloodIsShedBeforeTheSocketOverflows) {
+  socket_packets = 40'000;
+  batch_packets = 64;
+  run_for(kSecond / 10);
+  loud.gap = 400;
+  run_for(kSecond);
+  EXPECT_EQ(lost(quiet), 0);
 }
 
 TEST_F(FloodGuardTest, AChainThatSendsLessIsSparedThoughItIsBusyToo) {

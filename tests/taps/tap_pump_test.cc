@@ -195,7 +195,8 @@ TEST_F(TapPumpTest, AnOverflowIsALapseThoughNothingFollowsIt) {
   ASSERT_GT(lost, 0);
   ASSERT_EQ(lapses[Lapse::Kind::kOverflow].size(), 1);
   EXPECT_GE(lapses[Lapse::Kind::kOverflow][0].packets, lost);
-  EXPECT_LE(lapses[Lapse::Kind::kOverflow][0].from, before);
+  EXPECT_GT(lapses[Lapse::Kind::kOverflow][0].from, before);
+  EXPECT_EQ(pump->stats().overflows * burst.size(), lost);
 }
 
 TEST_F(TapPumpTest, AnOverflowDuringAPullIsInItsAnswer) {
@@ -232,11 +233,41 @@ TEST_F(TapPumpTest, AStallIsALapseInTheAnswerThatPassesIt) {
 TEST_F(TapPumpTest, AFailedSendIsALapse) {
   start(tap::Role::kWitness);
   pump->set_endpoint("next", {});
-  send({make_packet(1), make_packet(2)});
+  pb::Chain neighbour = chain;
+  neighbour.set_id(2);
+  neighbour.set_vni(kVni + 1);
+  ASSERT_TRUE(pump->set_chain(neighbour));
+  send({make_packet(1), make_packet(3, 20, 1, kVni + 1), make_packet(2)});
   catch_up();
   ASSERT_EQ(lapses[Lapse::Kind::kSendFailed].size(), 1);
   EXPECT_EQ(lapses[Lapse::Kind::kSendFailed][0].side, tap::Side::kOut);
   EXPECT_EQ(lapses[Lapse::Kind::kSendFailed][0].packets, 2);
+  EXPECT_EQ(lapses[Lapse::Kind::kSendFailed][0].chain, 1);
+}
+
+TEST_F(TapPumpTest, TheReturnPortTakesOnlyWhatTheFunctionSends) {
+  start(tap::Role::kWitness);
+  io::UdpSocket firewall = open_socket();
+  std::vector<io::UdpSocket> sockets;
+  for (int i = 0; i < 2; ++i) sockets.push_back(open_socket());
+  ASSERT_TRUE(sockets[1].tell_origins());
+  const io::Endpoint return_port = sockets[1].local();
+  pump.emplace(tap::TapOptions{tap::Role::kWitness, "tap", 1}, std::move(sockets), nullptr);
+  pump->set_endpoint("next", next.local());
+  pump->set_endpoint("firewall", firewall.local());
+  chain.mutable_functions(0)->set_address("firewall");
+  ASSERT_TRUE(pump->set_chain(chain));
+
+  io::UdpSocket stranger = std::move(*io::UdpSocket::open("127.0.9.1:0"));
+  uint16_t number = 0;
+  for (const io::UdpSocket* from : {&stranger, &firewall, &next, &firewall}) {
+    io::UdpSender line(*from);
+    line.add(return_port, make_packet(++number));
+    line.flush();
+  }
+  deliver(2);
+  EXPECT_THAT(delivered, testing::ElementsAre(make_packet(2), make_packet(4)));
+  EXPECT_EQ(pump->stats().strangers, 2);
 }
 
 TEST_F(TapPumpTest, ALinkedFunctionsDropIsListed) {

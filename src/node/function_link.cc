@@ -1,0 +1,35 @@
+#include "node/function_link.h"
+
+#include <algorithm>
+
+namespace cw::node {
+namespace {
+
+// A function that is started again may get a new interface, and its first packet there must pass. Forged
+// packets must not keep the witness busy with look-ups.
+constexpr Nanos kLookUpGap = 10 * kMillisecond;
+
+}  // namespace
+
+bool FunctionLink::admits(const io::Endpoint& function, const io::Origin& origin, Nanos now) {
+  if (function != function_) {
+    *this = {};
+    function_ = function;
+  }
+  if (!origin.source.same_host(function)) return false;
+  if (!leads_to_function(origin.interface) && now >= next_look_up_) {
+    route_ = io::find_route(function);
+    next_look_up_ = now + kLookUpGap;
+  }
+  if (!leads_to_function(origin.interface)) return false;
+  const bool own_port = origin.source.port() == function.port();
+  uses_own_port_ |= own_port;
+  return own_port || !uses_own_port_;
+}
+
+// The kernel takes no packet from outside that claims a loopback address, or any IPv4 address of this host.
+bool FunctionLink::leads_to_function(int interface) const {
+  return route_ && (route_->local || route_->interface == interface);
+}
+
+}  // namespace cw::node
