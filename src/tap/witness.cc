@@ -8,6 +8,7 @@ namespace {
 // How many packets in a row may be dropped before a match needs the index.
 constexpr uint64_t kLookAhead = 8;
 
+constexpr size_t kMaxEarly = 4096;
 constexpr size_t kLeastRoom = 4;
 constexpr size_t kKeptRoom = 256;
 
@@ -52,24 +53,60 @@ void Witness::prefetch_end(Side side) const {
 
 void Witness::enter(const Sighting& sighting, const Connection& connection) {
   if (!may_drop_) return in_.add(sighting, connection);
-  if (waiting_.size() == kMaxWaiting) log_oldest();
+  if (waiting_.size() == kMaxWaiting) log_oldest(sighting.time);
   // While a run is open or a packet waits, every reader already knows to look.
   if (waiting_.empty() && in_.open_count() == 0) in_.touch();
   if (waiting_.full()) waiting_.set_capacity(std::max(2 * waiting_.size(), kLeastRoom));
   waiting_.push_back(Waiting{.sighting = sighting, .connection = connection});
   prefetch_after(waiting_.back());
+  if (!early_.empty() && take_early(sighting)) mark_left(end_waiting() - 1, sighting.time);
+}
+
+bool Witness::take_early(const Sighting& entering) {
+  while (!early_.empty() && early_.front().time + kSidesApart < entering.time) early_.pop_front();
+  const auto found = std::ranges::find(early_, entering.digest, &Remembered::digest);
+  if (found == early_.end()) return false;
+  early_.rerase(found);
+  return true;
 }
 
 void Witness::leave(const Sighting& sighting, const Connection& connection) {
   if (!may_drop_) return out_.add(sighting, connection);
-  const std::optional<uint64_t> number = find_waiting(sighting.digest);
+  const std::optional<uint64_t> number = find_waiting(sighting.digest, sighting.time);
   if (number) mark_left(*number, sighting.time);
-  out_.add(sighting, connection, !number && take_absent(sighting.digest, sighting.time));
+  const bool returned = !number && take_absent(sighting.digest, sighting.time);
+  if (!number && !returned) {
+    if (early_.full()) early_.set_capacity(std::clamp(2 * early_.size(), kLeastRoom, kMaxEarly));
+    early_.push_back({sighting.digest, sighting.time});
+  }
+  out_.add(sighting, connection, returned);
   log_decided(sighting.time, /*by_silence=*/false);
 }
 
-// Of identical packets, prefers the first that has not been overtaken, then the latest that has.
-std::optional<uint64_t> Witness::find_waiting(Digest digest) {
+std::optional<uint64_t> Witness::find_waiting(Digest digest, Nanos time) {
+  const std::optional<uint64_t> first = find_first(digest);
+  if (!first || *first < expected_) return first;
+  const Nanos delay = time - waiting(*first).sighting.time;
+  if (!patience_.is_prompt(delay, time)) return choose_copy(*first, time);
+  patience_.saw_prompt(delay);
+  return first;
+}
+
+// From `first` on, the first copy that is not overdue, or else the last.
+uint64_t Witness::choose_copy(uint64_t first, Nanos time) {
+  const Sighting& packet = waiting(first).sighting;
+  uint64_t chosen = first;
+  for (uint64_t number = first + 1; number < end_waiting(); ++number) {
+    if (waiting(number).sighting.digest != packet.digest) continue;
+    if (!patience_.is_overdue(time - waiting(chosen).sighting.time, time)) return chosen;
+    chosen = number;
+  }
+  if (chosen == first) patience_.saw_without_copy(time - packet.time, time);
+  return chosen;
+}
+
+// Of identical packets, the first that has not been overtaken, or else the latest that has.
+std::optional<uint64_t> Witness::find_first(Digest digest) {
   const uint64_t near_end = std::min(expected_ + kLookAhead, end_waiting());
   for (uint64_t number = expected_; number < near_end; ++number) {
     if (waiting(number).sighting.digest == digest) return number;
@@ -96,6 +133,11 @@ void Witness::unindex(uint64_t number) {
 void Witness::mark_left(uint64_t number, Nanos time) {
   waiting(number).left = true;
   unindex(number);
+  if (number >= expected_) {
+    vanished_ = 0;
+  } else if (time - waiting(number).sighting.time > kOvertakenLimit) {
+    last_straggler_ = time;
+  }
   for (; expected_ < number; ++expected_) {
     waiting(expected_).overtaken_at = time;
     index(expected_);
@@ -113,7 +155,7 @@ bool Witness::take_absent(Digest digest, Nanos time) {
 
 void Witness::forget_absent(Nanos time) {
   while (!absent_order_.empty() &&
-         (absent_order_.size() > kMaxRemembered || absent_order_.front().entered + kAbsentMemory < time)) {
+         (absent_order_.size() > kMaxRemembered || absent_order_.front().time + kAbsentMemory < time)) {
     const auto oldest = absent_.find(absent_order_.front().digest);
     oldest->second.returned -= oldest->second.returned > 0;
     if (--oldest->second.remembered == 0) absent_.erase(oldest);
@@ -121,24 +163,38 @@ void Witness::forget_absent(Nanos time) {
   }
 }
 
-// Every packet that left up to `time` has been seen. Silence does not count while the tap itself stalled.
+// Every packet that left up to `time` has been seen. Silence does not count while the tap itself stalled,
+// nor does being overtaken while the function lets out other stragglers.
 void Witness::log_decided(Nanos time, bool by_silence) {
   while (!waiting_.empty()) {
     const Waiting& oldest = waiting_.front();
     const bool decided =
-        oldest.left || oldest.overtaken_at + kOvertakenLimit <= time ||
+        oldest.left || std::max(oldest.overtaken_at, last_straggler_) + kOvertakenLimit <= time ||
         (by_silence &&
          std::max(oldest.sighting.time, logs_.lapses().last_stall_end()) + kSilenceLimit <= time);
     if (!decided) return;
-    log_oldest();
+    log_oldest(time);
   }
 }
 
-void Witness::log_oldest() {
+// A function that works off a backlog too slowly is as good as silent: what it still holds was not blocked.
+Absent::Doubt Witness::doubt_about_oldest(Nanos time) {
+  const Waiting& oldest = waiting_.front();
+  const bool overtaken = oldest.overtaken_at != kForever;
+  if (!overtaken) ++vanished_;
+  if (logs_.lapses().last_return_loss() >= oldest.sighting.time) return Absent::Doubt::kOverflow;
+  if (overtaken) return time < last_straggler_ + kOvertakenLimit ? Absent::Doubt::kSilent : Absent::Doubt::kNone;
+  if (vanished_ >= kSilentPackets || waiting_.size() == kMaxWaiting) return Absent::Doubt::kSilent;
+  const uint64_t missing = kSilentPackets - vanished_;
+  const bool silent = missing < waiting_.size() && waiting_[missing].sighting.time + kOvertakenLimit <= time;
+  return silent ? Absent::Doubt::kSilent : Absent::Doubt::kNone;
+}
+
+void Witness::log_oldest(Nanos time) {
   const Waiting& oldest = waiting_.front();
   in_.add(oldest.sighting, oldest.connection);
   if (!oldest.left) {
-    in_.mark_absent(oldest.sighting);
+    in_.mark_absent(oldest.sighting, doubt_about_oldest(time));
     unindex(first_waiting_);
     ++absent_[oldest.sighting.digest].remembered;
     absent_order_.push_back({oldest.sighting.digest, oldest.sighting.time});

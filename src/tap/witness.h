@@ -6,6 +6,7 @@
 #include <set>
 
 #include "tap/logs.h"
+#include "tap/patience.h"
 
 namespace cw::tap {
 
@@ -14,11 +15,16 @@ namespace cw::tap {
 // If the function may drop, a packet joins the kIn log only once it is known whether it left. It is
 // absent when a later packet left kOvertakenLimit ago, or when it entered kSilenceLimit ago and nothing
 // later has left. If it leaves within kAbsentMemory after that, it is marked as returned.
+//
+// Of identical packets, the one that leaves is the first that is neither overtaken nor overdue. Whichever it
+// really was, those that entered less the absent always equal those that left less the returned.
 class Witness {
  public:
   static constexpr Nanos kOvertakenLimit = 50 * kMillisecond;
   static constexpr Nanos kSilenceLimit = 1200 * kMillisecond;
   static constexpr Nanos kAbsentMemory = 30 * kSecond;
+  static constexpr Nanos kSidesApart = kMillisecond;  // By which a packet may seem to leave before it enters.
+  static constexpr uint64_t kSilentPackets = 4;       // So many in a row that vanish are a silence.
   static constexpr size_t kMaxWaiting = 1 << 18;  // Past this, the oldest is taken as absent at once.
   static constexpr size_t kMaxRemembered = 1 << 18;
 
@@ -35,7 +41,7 @@ class Witness {
   Witness(const Witness&) = delete;
   Witness& operator=(const Witness&) = delete;
 
-  // Times never fall on either side. A packet must enter before it leaves.
+  // Times never fall on either side. A packet may be given to leave() before enter().
   void enter(const Sighting& sighting, const Connection& connection);
   void leave(const Sighting& sighting, const Connection& connection);
 
@@ -63,20 +69,24 @@ class Witness {
 
   struct Remembered {
     Digest digest = 0;
-    Nanos entered = 0;
+    Nanos time = 0;
   };
 
   Waiting& waiting(uint64_t number) { return waiting_[number - first_waiting_]; }
   uint64_t end_waiting() const { return first_waiting_ + waiting_.size(); }
 
-  std::optional<uint64_t> find_waiting(Digest digest);
+  std::optional<uint64_t> find_waiting(Digest digest, Nanos time);
+  std::optional<uint64_t> find_first(Digest digest);
+  uint64_t choose_copy(uint64_t first, Nanos time);
+  bool take_early(const Sighting& entering);
   void index(uint64_t number);
   void unindex(uint64_t number);
   void mark_left(uint64_t number, Nanos time);
   bool take_absent(Digest digest, Nanos time);
   void forget_absent(Nanos time);
   void log_decided(Nanos time, bool by_silence);
-  void log_oldest();
+  void log_oldest(Nanos time);
+  Absent::Doubt doubt_about_oldest(Nanos time);
   Nanos settle(Nanos through);
 
   Logs& logs_;
@@ -87,6 +97,9 @@ class Witness {
   boost::circular_buffer<Waiting> waiting_;  // Grows as it fills, and shrinks at pulls.
   uint64_t first_waiting_ = 0;
   uint64_t expected_ = 0;  // The first that nothing has overtaken; the likely next to leave.
+  Patience patience_;
+  Nanos last_straggler_ = kLongAgo;  // When a packet last left that was overtaken and long overdue.
+  uint64_t vanished_ = 0;            // Absent packets in a row that nothing overtook.
 
   // Packets that leave in order are matched without this. It holds every overtaken packet that has not
   // left, and those below `indexed_end_` that have not.
@@ -94,7 +107,8 @@ class Witness {
   uint64_t indexed_end_ = 0;
 
   boost::unordered_flat_map<Digest, Copies> absent_;
-  std::deque<Remembered> absent_order_;
+  std::deque<Remembered> absent_order_;  // With the times that they entered.
+  boost::circular_buffer<Remembered> early_;  // They have just left, and were not seen to enter.
 };
 
 }  // namespace cw::tap

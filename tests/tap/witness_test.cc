@@ -8,7 +8,9 @@
 namespace cw::tap {
 namespace {
 
+using ::testing::Each;
 using ::testing::ElementsAre;
+using Doubt = Absent::Doubt;
 
 constexpr LogKey kInKey{1, 2, Side::kIn};
 constexpr LogKey kOutKey{1, 2, Side::kOut};
@@ -42,6 +44,8 @@ class WitnessTest : public ::testing::Test {
     }
     for (const Absent& packet : run.absent) {
       absent.push_back(packet.digest);
+      doubts.push_back(packet.doubt);
+      absent_places.push_back(entered.size() - run.count + packet.index);
       EXPECT_EQ(entered[entered.size() - run.count + packet.index], packet.digest);
     }
   }
@@ -52,6 +56,8 @@ class WitnessTest : public ::testing::Test {
   Witness witness;
   std::map<LogKey, uint64_t> next_run;
   std::vector<Digest> entered, left, absent, returned;
+  std::vector<Absent::Doubt> doubts;
+  std::vector<size_t> absent_places;
   Nanos in_through = 0;
 };
 
@@ -160,6 +166,96 @@ TEST_F(WitnessTest, AFunctionThatKeepsEverythingCannotExhaustMemory) {
   for (Digest digest = 0; digest < Witness::kMaxWaiting + 5; ++digest) enter(digest, 1);
   pull(2);
   EXPECT_EQ(absent.size(), 5);
+}
+
+TEST_F(WitnessTest, TheBlockedCopiesOfAKeepaliveAreTheAbsentOnes) {
+  std::vector<size_t> blocked;
+  for (size_t copy = 0; copy < 1000; ++copy) {
+    enter(1, 10 * copy);
+    if (copy % 20 > 17) {
+      blocked.push_back(copy);
+    } else {
+      leave(1, 10 * copy + 1);
+    }
+    if (copy % 10 == 9) pull(10 * copy + 5);
+  }
+  pull(20'000);
+  EXPECT_EQ(absent_places, blocked);
+  EXPECT_THAT(doubts, Each(Doubt::kNone));
+  EXPECT_TRUE(returned.empty());
+}
+
+TEST_F(WitnessTest, ASlowFunctionWithManyCopiesInsideDropsNone) {
+  constexpr Nanos kDelay = 200;
+  const auto digest_at = [](Nanos ms) -> Digest { return ms % 2 == 0 ? ms + 2 : 1; };
+  for (Nanos ms = 0; ms < 5000 + kDelay; ++ms) {
+    if (ms < 5000) enter(digest_at(ms), ms);
+    if (ms >= kDelay) leave(digest_at(ms - kDelay), ms);
+    if (ms % 100 == 99) pull(ms);
+  }
+  pull(10'000);
+  EXPECT_EQ(entered.size(), 5000);
+  EXPECT_TRUE(absent.empty());
+}
+
+TEST_F(WitnessTest, CopiesThatAStalledFunctionLetsOutSlowlyAreNotAbsent) {
+  Nanos inside = 0;
+  for (Nanos ms = 0; ms < 4000; ++ms) {
+    if (ms % 10 == 0) enter(1, ms);
+    inside += ms % 10 == 0 ? 1 : 0;
+    const bool stalled = ms >= 1000 && ms < 1500;
+    if (!stalled && ms % 4 == 1 && inside > 0) {
+      leave(1, ms);
+      --inside;
+    }
+    if (ms % 100 == 99) pull(ms);
+  }
+  pull(10'000);
+  EXPECT_EQ(entered.size(), left.size());
+  EXPECT_TRUE(absent.empty());
+}
+
+TEST_F(WitnessTest, WhatAStoppedFunctionKeepsIsInDoubtAndBalancesWhenItReturns) {
+  for (Nanos ms = 0; ms < 4000; ms += 10) {
+    enter(ms % 30 == 0 ? 1 : ms, ms);
+    pull(ms + 5);
+  }
+  for (Nanos ms = 0; ms < 4000; ms += 10) leave(ms % 30 == 0 ? 1 : ms, 4000 + ms / 100);
+  pull(10'000);
+  EXPECT_GT(absent.size(), 200);
+  EXPECT_THAT(doubts, Each(Doubt::kSilent));
+  EXPECT_THAT(returned, ::testing::UnorderedElementsAreArray(absent));
+}
+
+TEST_F(WitnessTest, ThreeLastPacketsAreBlockedAndAFourthIsASilence) {
+  for (const Digest digest : {1, 2, 3}) enter(digest, 10);
+  pull(2000);
+  enter(4, 2010);
+  pull(4000);
+  enter(5, 4010);
+  leave(5, 4011);
+  enter(6, 4020);
+  pull(6000);
+  EXPECT_THAT(doubts, ElementsAre(Doubt::kNone, Doubt::kNone, Doubt::kNone, Doubt::kSilent, Doubt::kNone));
+}
+
+TEST_F(WitnessTest, AnOverflowOnTheWayBackCastsDoubtOnlyOnWhatWasInside) {
+  enter(1, 10);
+  logs.lapses().add({.side = Side::kOut, .from = 11 * kMillisecond, .to = 12 * kMillisecond, .packets = 1});
+  logs.lapses().add({.side = Side::kIn, .from = 21 * kMillisecond, .to = 22 * kMillisecond, .packets = 1});
+  enter(2, 20);
+  enter(3, 30);
+  leave(3, 31);
+  pull(100);
+  EXPECT_THAT(doubts, ElementsAre(Doubt::kOverflow, Doubt::kNone));
+}
+
+TEST_F(WitnessTest, TheSidesMayBeReadOutOfOrder) {
+  for (const Digest digest : {1, 3, 9}) leave(digest, 10 + digest);
+  for (const Digest digest : {1, 2, 3}) enter(digest, 9 + digest);
+  enter(9, 30);  // Too long after its like left.
+  pull(2000);
+  EXPECT_THAT(absent, ElementsAre(2, 9));
 }
 
 // Few distinct digests, so that most packets have an identical twin in flight.
