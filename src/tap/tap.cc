@@ -1,5 +1,7 @@
 #include "tap/tap.h"
 
+#include "packet/offload.h"
+#include "packet/segmenter.h"
 #include "tap/entry_tap.h"
 #include "tap/exit_tap.h"
 #include "tap/witness_tap.h"
@@ -106,17 +108,31 @@ std::span<Tap::Admitted> Tap::admit_group(std::span<const Arrival>& arrivals) {
       prefetch<sizeof(Chain) + kCacheLine>(found->second);  // With the start of the role's own part.
     }
     group_[admitted].chain = found->second;
-    group_[admitted++].arrival = &arrival;
+    group_[admitted++].arrival = arrival;
   }
   stats_.packets += admitted;
   return std::span(group_).first(admitted);
 }
 
-void Tap::digest(Admitted& admitted) {
-  const Bytes datagram = admitted.arrival->datagram;
+void Tap::digest(Admitted& admitted, Side side) {
+  Bytes& datagram = admitted.arrival.datagram;
   packet::Digested& result = admitted.packet;
-  const packet::Parsed parsed = admitted.chain->digester.digest(datagram.subspan(packet::kVxlanSize), result);
+  const auto read = [&] { return admitted.chain->digester.digest(datagram.subspan(packet::kVxlanSize), result); };
+  packet::Parsed parsed = read();
+  const bool from_sender = side == Side::kOut || logs_.role() == Role::kTagger;
+  if (from_sender && packet::awaits_offload(parsed, result.health)) [[unlikely]] {
+    datagram = finish_offload(datagram);
+    parsed = read();
+  }
   result.envelope = admitted.chain->enveloper.envelope(datagram, parsed, result.health);
+}
+
+Bytes Tap::finish_offload(Bytes datagram) {
+  if (finished_used_ == finished_.size()) finished_.emplace_back();
+  std::vector<uint8_t>& copy = finished_[finished_used_++];
+  copy.assign(datagram.begin(), datagram.end());
+  packet::finish_checksums(std::span(copy).subspan(packet::kVxlanSize));
+  return copy;
 }
 
 Result<PullAnswer> Tap::pull(const Pull& pull, Nanos now, Nanos arrived_through, const Meanwhile& meanwhile) {

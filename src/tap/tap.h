@@ -90,6 +90,9 @@ class Tap {
 
   // Logs and sends on what has arrived, which may be nothing, and does what is due. kOut is for what a
   // witness gets back from its function. Any bytes are safe.
+  //
+  // A virtual link never fills in the checksums that a sender left to its network card. Where packets come from
+  // such a sender, at a tagger and on kOut, the tap does that before it logs them. It changes nothing else.
   virtual void handle(Side side, std::span<const Arrival> arrivals, Nanos now) = 0;
 
   // When handle() must next be called, at the latest.
@@ -146,13 +149,14 @@ class Tap {
   // prefetch_end(side), as a Log does.
   template <typename RoleChain, typename Use>
   void for_each_packet(Side side, std::span<const Arrival> arrivals, Use use) {
+    finished_used_ = 0;
     while (!arrivals.empty()) {
       const std::span<Admitted> group = admit_group(arrivals);
       for (const Admitted& each : group) static_cast<RoleChain*>(each.chain)->prefetch_state(side);
-      for (Admitted& each : group) digest(each);
+      for (Admitted& each : group) digest(each, side);
       for (const Admitted& each : group) static_cast<RoleChain*>(each.chain)->prefetch_end(side);
       for (const Admitted& each : group)
-        use(static_cast<RoleChain&>(*each.chain), *each.arrival, each.packet);
+        use(static_cast<RoleChain&>(*each.chain), each.arrival, each.packet);
     }
   }
 
@@ -168,13 +172,14 @@ class Tap {
 
   struct Admitted {
     Chain* chain = nullptr;
-    const Arrival* arrival = nullptr;
+    Arrival arrival;
     packet::Digested packet;
   };
 
   // Takes up to kGroup from the front of `arrivals`, and returns those that have a chain, not yet digested.
   std::span<Admitted> admit_group(std::span<const Arrival>& arrivals);
-  void digest(Admitted& admitted);
+  void digest(Admitted& admitted, Side side);
+  Bytes finish_offload(Bytes datagram);
   void end_chain(ChainId id, Nanos now);
   void stop_admitting(const Chain& chain);
 
@@ -187,6 +192,8 @@ class Tap {
   Nanos earliest_time_ = kLongAgo;
   TapStats stats_;
   std::array<Admitted, kGroup> group_;
+  std::vector<std::vector<uint8_t>> finished_;  // Copies, which last until the next handle().
+  size_t finished_used_ = 0;
 };
 
 }  // namespace cw::tap

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "lab/traffic/packet_builder.h"
+#include "packet/checksum.h"
 #include "packet/vxlan.h"
 
 namespace cw::node {
@@ -182,6 +183,19 @@ TEST_P(EveryRole, CountsStrangersAndCarriesAnyFrame) {
   }
   EXPECT_EQ(pump->tap_stats().malformed, 3);
   EXPECT_EQ(pump->tap_stats().unknown_vni, 1);
+}
+
+TEST_P(EveryRole, FinishesOnlyAChecksumThatItsSenderLeftToAnOffload) {
+  start(GetParam());
+  Packet offloaded = make_packet(1);
+  const packet::Parsed parsed = packet::parse(Bytes(offloaded).subspan(packet::kVxlanSize));
+  const size_t field = parsed.body.data() - offloaded.data() + parsed.checksum;
+  packet::store(&offloaded[field], packet::fold(packet::sum_pseudo_header(parsed)));
+  Packet damaged = offloaded;
+  ++damaged[field];
+  send({offloaded, damaged});
+  deliver(2);
+  EXPECT_THAT(delivered, testing::ElementsAre(GetParam() == tap::Role::kExit ? offloaded : make_packet(1), damaged));
 }
 
 TEST_F(TapPumpTest, AnOverflowIsALapseThoughNothingFollowsIt) {
