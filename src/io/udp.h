@@ -126,8 +126,7 @@ class UdpSocket {
   Overflow take_starved();
 
   uint64_t dropped_messages() const { return dropped_messages_; }  // In all overflows so far.
-  uint64_t discarded() const { return drops_.discarded(); }        // For a wrong checksum, mostly.
-  double fill() const { return drops_.fill(); }  // Before the last receive(), from 0 to about 1.
+  const UdpDrops& drops() const { return drops_; }                 // As of the last receive().
 
  private:
   struct Buffers;

@@ -55,7 +55,8 @@ void UdpDrops::look(int fd) {
   const bool was_full = std::max(held_before, held_ + freed) + kLargestCharge > room;
   const uint64_t from = counted_;
   counted_ += static_cast<uint32_t>(info[SK_MEMINFO_DROPS] - counted_);  // The kernel's count wraps.
-  if (was_full && counted_ > from) while_full_.push_back({from, counted_});
+  overflowing_ = was_full && counted_ > from;
+  if (overflowing_) while_full_.push_back({from, counted_});
 }
 
 void UdpDrops::note_read(size_t bytes) { released_ += charge_of(bytes); }

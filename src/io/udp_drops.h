@@ -28,6 +28,7 @@ class UdpDrops {
   uint64_t take_starved();
 
   uint64_t discarded() const { return discarded_; }  // Taken, and not overflows.
+  bool overflowing() const { return overflowing_; }  // Between the last two looks.
   double fill() const { return fill_; }              // At the last look, from 0 to about 1.
 
  private:
@@ -46,6 +47,7 @@ class UdpDrops {
   size_t held_ = 0;               // Bytes, as the kernel charges them, at the last look.
   size_t released_ = 0;           // The most that reads have taken off since.
   double fill_ = 0;
+  bool overflowing_ = false;
 
   uint64_t discarded_ = 0;
   uint64_t examined_ = 0;  // Of those, by take_starved().

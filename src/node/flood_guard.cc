@@ -20,6 +20,9 @@ constexpr Nanos kLongestTurn = 25 * kMillisecond;  // After a longer one, the wa
 constexpr double kLeastGain = 1.0 / 20;
 constexpr double kLeastGainInAFlood = 1.0 / 8;
 
+// The wait also grows while the tap works through a burst that is over. So a flood must raise the fill by this too.
+constexpr double kLeastRise = 0.03;
+
 // The share of packets that is kept falls after a spell that did not gain, and rises after one that emptied the
 // socket.
 constexpr double kFall = 0.8;
@@ -45,10 +48,13 @@ std::span<const tap::Lapse> FloodGuard::shed(std::vector<tap::Arrival>& arrivals
   lapses_.clear();
   const Nanos wait = arrivals.empty() ? 0 : now - arrivals.front().time;
   const bool steady = now - std::exchange(last_batch_, now) <= kLongestTurn;
-  const bool watching = flooded() || queue.fill > kWatchedFill;
-  if (!steady || !watching) begin_spell(wait, now);
-  if (!watching) return lapses_;
-
+  const bool was_watching = std::exchange(watching_, flooded() || queue.fill > kWatchedFill);
+  if (!watching_) return lapses_;
+  overflowed_ |= queue.overflowing;
+  if (!steady || !was_watching) {
+    begin_spell(wait, now);
+    highest_fill_ = queue.fill;
+  }
   caught_up_ |= queue.drained;
   count(arrivals);
   if (now - spell_began_ >= (queue.fill > kDangerousFill ? kSpellInDanger : kSpell)) {
@@ -101,9 +107,11 @@ void FloodGuard::note_shed(ChainId chain, Nanos time) {
 
 void FloodGuard::end_spell(Nanos wait, double fill, Nanos now) {
   const double gain = static_cast<double>(first_wait_ - wait) / (now - spell_began_);
+  const bool rose = fill > highest_fill_ + kLeastRise;
+  if (rose) highest_fill_ = fill;
   if (caught_up_) {
     kept_ = std::min(kept_ * kRise, 1.0);
-  } else if (gain < (flooded() ? kLeastGainInAFlood : kLeastGain)) {
+  } else if (flooded() ? gain < kLeastGainInAFlood : gain < kLeastGain && (rose || overflowed_)) {
     kept_ = std::max(kept_ * (fill > kDangerousFill ? kFallInDanger : kFall), kLeastKept);
   }
   if (flooded()) share_out();
@@ -112,7 +120,7 @@ void FloodGuard::end_spell(Nanos wait, double fill, Nanos now) {
 void FloodGuard::begin_spell(Nanos wait, Nanos now) {
   spell_began_ = now;
   first_wait_ = wait;
-  caught_up_ = false;
+  caught_up_ = overflowed_ = false;
   if (!demands_.empty()) demands_.clear();
 }
 

@@ -13,7 +13,7 @@ namespace cw::node {
 // the tenants that send most, and of their busiest chains, which keeps the queue short for the rest.
 //
 // It is a flood if the socket is well filled and goes on filling while the tap works steadily. A backlog
-// that a stall left is worked off whole.
+// that a stall or a burst left is worked off whole.
 class FloodGuard {
  public:
   using OwnerOf = std::function<std::optional<tap::Owner>(Bytes datagram)>;
@@ -22,6 +22,7 @@ class FloodGuard {
   struct Queue {
     double fill = 0;  // Before the read, from 0 to 1.
     bool drained = true;
+    bool overflowing = false;  // Since the read before.
   };
 
   explicit FloodGuard(OwnerOf owner_of) : owner_of_(std::move(owner_of)) {}
@@ -53,6 +54,8 @@ class FloodGuard {
 
   OwnerOf owner_of_;
   Nanos last_batch_ = kLongAgo;
+  bool watching_ = false;
+  double highest_fill_ = 0;  // At the end of any spell since it began to watch.
   double kept_ = 1;  // Of all packets.
   boost::unordered_flat_map<ChainId, Share> thinned_;
   std::vector<ChainId> chains_;  // Of the batch's datagrams; 0 for those of none.
@@ -62,6 +65,7 @@ class FloodGuard {
   Nanos spell_began_ = 0;
   Nanos first_wait_ = 0;
   bool caught_up_ = false;
+  bool overflowed_ = false;
   boost::unordered_flat_map<ChainId, Demand> demands_;
 };
 

@@ -110,7 +110,7 @@ bool TapPump::from_stranger(const io::Datagram& datagram) {
 
 void TapPump::shed_flood(Nanos now) {
   const io::UdpSocket& socket = *port(Side::kIn).socket;
-  for (const Lapse& lapse : guard_.shed(arrivals_, {socket.fill(), socket.drained()}, now)) {
+  for (const Lapse& lapse : guard_.shed(arrivals_, {socket.drops().fill(), socket.drained(), socket.drops().overflowing()}, now)) {
     stats_.shed += lapse.packets;
     tap_->add_lapse(lapse);
   }
@@ -204,7 +204,7 @@ PumpStats TapPump::stats() const {
   }
   for (const io::UdpSocket& socket : sockets_) {
     stats.overflows += socket.dropped_messages();
-    stats.discarded += socket.discarded();
+    stats.discarded += socket.drops().discarded();
   }
   return stats;
 }

@@ -36,7 +36,7 @@ TEST(Log, KeepsEveryFieldOfEachFamily) {
   for (const Detail& packet : packets) log.add(packet.sighting, packet.connection, packet.returned);
   log.close();
   EXPECT_EQ(ask(log, 0).details, packets);
-  EXPECT_EQ(log.detail_bytes(), 6 * 32);
+  EXPECT_EQ(log.detail_bytes(), 4 * 32 + 2 * 36);
 }
 
 TEST(Log, TimesAreWholeMicrosecondsAndNeverFall) {

@@ -58,7 +58,7 @@ class WitnessTest : public ::testing::Test {
   std::vector<Digest> entered, left, absent, returned;
   std::vector<Absent::Doubt> doubts;
   std::vector<size_t> absent_places;
-  Nanos in_through = 0;
+  Nanos in_through = kLongAgo;
 };
 
 class StrictWitnessTest : public WitnessTest {

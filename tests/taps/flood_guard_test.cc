@@ -38,7 +38,7 @@ class FloodGuardTest : public ::testing::Test {
                                       socket.begin() + std::min(batch_packets, socket.size()));
       socket.erase(socket.begin(), socket.begin() + batch.size());
       const Nanos reading = kMicrosecond + batch.size() * 200;
-      for (const tap::Lapse& lapse : guard.shed(batch, {fill, socket.empty()}, now)) told[lapse.chain] += lapse.packets;
+      for (const tap::Lapse& lapse : guard.shed(batch, {fill, socket.empty(), fill == 1}, now)) told[lapse.chain] += lapse.packets;
       for (const tap::Arrival& arrival : batch) {
         Chain& chain = arrival.datagram.data() == loud.datagram.data() ? loud : quiet;
         --chain.lost;
@@ -112,6 +112,14 @@ TEST_F(FloodGuardTest, AChainThatSendsLessIsSparedThoughItIsBusyToo) {
 TEST_F(FloodGuardTest, TheBacklogOfAStallIsWorkedOffWhole) {
   run_for(kSecond / 10);
   let_pass(340 * kMillisecond);
+  run_for(kSecond);
+  EXPECT_EQ(lost(loud) + lost(quiet), 0);
+}
+
+TEST_F(FloodGuardTest, ABurstThatFitsIsWorkedOffWhole) {
+  loud.gap = 100;
+  let_pass(18 * kMillisecond);
+  loud.gap = kMillisecond;
   run_for(kSecond);
   EXPECT_EQ(lost(loud) + lost(quiet), 0);
 }

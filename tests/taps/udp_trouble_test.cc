@@ -55,7 +55,7 @@ TEST_F(UdpTrouble, AWrongChecksumIsNoOverflow) {
   EXPECT_EQ(drain(socket), 1000);
   EXPECT_TRUE(overflows.empty());
   EXPECT_EQ(socket.take_starved().messages, 0);
-  EXPECT_EQ(socket.discarded(), 1000);
+  EXPECT_EQ(socket.drops().discarded(), 1000);
 }
 
 TEST_F(UdpTrouble, AnOverflowIsCountedExactlyAndBeginsWhenTheSocketFilled) {
