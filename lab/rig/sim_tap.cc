@@ -58,7 +58,9 @@ void SimTap::overflow(Side side) {
   tap_->add_lapse({Lapse::Kind::kOverflow, side, process_.now(), process_.now(), 1});
 }
 
-void SimTap::shed(Bytes datagram) { report_loss(Lapse::Kind::kOverflow, Side::kIn, datagram, process_.now()); }
+void SimTap::shed(Bytes datagram) {
+  report_loss(Lapse::Kind::kOverflow, Side::kIn, datagram, process_.now());
+}
 
 void SimTap::report_loss(Lapse::Kind kind, Side side, Bytes datagram, Nanos from) {
   if (const std::optional<tap::Owner> owner = tap_->owner_of(datagram))

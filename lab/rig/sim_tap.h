@@ -41,7 +41,8 @@ class SimTap final : private tap::Outlet {
   // In place of receive(): sheds the datagram as in a flood. That lapse names its chain.
   void shed(Bytes datagram);
 
-  // A send for which `refuses` says yes fails, as with no route or a full queue. That lapse names its chain too.
+  // A send for which `refuses` says yes fails, as with no route or a full queue. That lapse names its chain
+  // too.
   void fail_sends(std::function<bool(const Sent&)> refuses) { refuses_ = std::move(refuses); }
 
   // Pauses the process when it has next logged a packet and not yet sent it, if that is before `until`.

@@ -14,12 +14,13 @@ std::optional<Route> find_route(const Endpoint& to) {
     rtmsg route;
     rtattr attribute;
     std::array<uint8_t, 16> destination;
-  } request{.header = {.nlmsg_len = static_cast<uint32_t>(NLMSG_LENGTH(sizeof(rtmsg)) + RTA_LENGTH(host.size())),
-                       .nlmsg_type = RTM_GETROUTE,
-                       .nlmsg_flags = NLM_F_REQUEST},
-            .route = {.rtm_family = static_cast<uint8_t>(to.address.sin6_family),
-                      .rtm_dst_len = static_cast<uint8_t>(8 * host.size())},
-            .attribute = {static_cast<uint16_t>(RTA_LENGTH(host.size())), RTA_DST}};
+  } request{
+      .header = {.nlmsg_len = static_cast<uint32_t>(NLMSG_LENGTH(sizeof(rtmsg)) + RTA_LENGTH(host.size())),
+                 .nlmsg_type = RTM_GETROUTE,
+                 .nlmsg_flags = NLM_F_REQUEST},
+      .route = {.rtm_family = static_cast<uint8_t>(to.address.sin6_family),
+                .rtm_dst_len = static_cast<uint8_t>(8 * host.size())},
+      .attribute = {static_cast<uint16_t>(RTA_LENGTH(host.size())), RTA_DST}};
   std::ranges::copy(host, request.destination.begin());
 
   struct {

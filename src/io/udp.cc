@@ -144,7 +144,8 @@ std::string Endpoint::text() const {
 
 struct UdpSocket::Buffers {
   struct alignas(cmsghdr) Control {
-    uint8_t bytes[CMSG_SPACE(sizeof(timespec)) + 2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in6_pktinfo))];
+    uint8_t
+        bytes[CMSG_SPACE(sizeof(timespec)) + 2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in6_pktinfo))];
   };
 
   Buffers() {
@@ -171,14 +172,15 @@ Result<UdpSocket> UdpSocket::open(const std::string& host_port) {
   const int fd = opened.fd();
   const int sending = opened.sending_fd();
   const bool ipv6 = wanted->address.sin6_family == AF_INET6;
-  // With a filter, the kernel checks a datagram's checksum before it queues it. It may ask either socket whether to
-  // keep a card's datagrams together, so both say yes.
-  const bool ready = fd >= 0 && sending >= 0 && set_option(fd, SOL_UDP, UDP_GRO, 1) &&
-                     set_option(sending, SOL_UDP, UDP_GRO, 1) && set_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1) &&
-                     set_option(fd, SOL_SOCKET, SO_RXQ_OVFL, 1) && attach_constant(fd, SO_ATTACH_FILTER, UINT32_MAX) &&
-                     set_option(fd, SOL_UDP, UDP_NO_CHECK6_RX, 1) && set_buffer(fd, SO_RCVBUFFORCE, SO_RCVBUF) &&
-                     set_buffer(sending, SO_SNDBUFFORCE, SO_SNDBUF) && hear_send_errors(sending, ipv6, true) &&
-                     opened.bind_pair();
+  // With a filter, the kernel checks a datagram's checksum before it queues it. It may ask either socket
+  // whether to keep a card's datagrams together, so both say yes.
+  const bool ready =
+      fd >= 0 && sending >= 0 && set_option(fd, SOL_UDP, UDP_GRO, 1) &&
+      set_option(sending, SOL_UDP, UDP_GRO, 1) && set_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1) &&
+      set_option(fd, SOL_SOCKET, SO_RXQ_OVFL, 1) && attach_constant(fd, SO_ATTACH_FILTER, UINT32_MAX) &&
+      set_option(fd, SOL_UDP, UDP_NO_CHECK6_RX, 1) && set_buffer(fd, SO_RCVBUFFORCE, SO_RCVBUF) &&
+      set_buffer(sending, SO_SNDBUFFORCE, SO_SNDBUF) && hear_send_errors(sending, ipv6, true) &&
+      opened.bind_pair();
   if (!ready) {
     return fail(Code::kIo, "cannot listen on UDP {}: {}", host_port, std::system_category().message(errno));
   }
@@ -190,14 +192,16 @@ bool UdpSocket::bind_pair() {
   auto* address = reinterpret_cast<sockaddr*>(&local_.address);
   socklen_t size = local_.size();
   return bind(fd(), address, size) == 0 && getsockname(fd(), address, &size) == 0 &&
-         set_option(fd(), SOL_SOCKET, SO_REUSEPORT, 1) && set_option(sending_fd(), SOL_SOCKET, SO_REUSEPORT, 1) &&
-         bind(sending_fd(), address, size) == 0 && attach_constant(fd(), SO_ATTACH_REUSEPORT_CBPF, 0);
+         set_option(fd(), SOL_SOCKET, SO_REUSEPORT, 1) &&
+         set_option(sending_fd(), SOL_SOCKET, SO_REUSEPORT, 1) && bind(sending_fd(), address, size) == 0 &&
+         attach_constant(fd(), SO_ATTACH_REUSEPORT_CBPF, 0);
 }
 
 Status UdpSocket::tell_origins() {
   const bool ipv6 = local_.address.sin6_family == AF_INET6;
   if (!(ipv6 ? set_option(fd(), SOL_IPV6, IPV6_RECVPKTINFO, 1) : set_option(fd(), SOL_IP, IP_PKTINFO, 1)))
-    return fail(Code::kIo, "cannot learn where datagrams come from: {}", std::system_category().message(errno));
+    return fail(Code::kIo, "cannot learn where datagrams come from: {}",
+                std::system_category().message(errno));
   for (size_t i = 0; i < kBatchMessages; ++i) {
     buffers_->messages[i].msg_hdr.msg_name = &buffers_->origins[i].source.address;
     buffers_->messages[i].msg_hdr.msg_namelen = local_.size();

@@ -52,7 +52,7 @@ struct Endpoint {
 
   std::string text() const;
   uint16_t port() const { return ntohs(address.sin6_port); }
-  Bytes host() const;  // The address alone.
+  Bytes host() const;                           // The address alone.
   bool same_host(const Endpoint& other) const;  // An IPv4 address is the same as its IPv6 form.
   socklen_t size() const {
     return address.sin6_family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6);
@@ -72,7 +72,7 @@ struct Origin {
 
 struct Datagram {
   std::span<uint8_t> bytes;
-  Nanos time = 0;  // When the kernel received it. Never lower than that of the one before.
+  Nanos time = 0;                  // When the kernel received it. Never lower than that of the one before.
   const Origin* origin = nullptr;  // Filled only after UdpSocket::tell_origins().
 };
 
@@ -92,8 +92,8 @@ class UdpSocket {
   int fd() const { return fd_.get(); }
   const Endpoint& local() const { return local_; }
 
-  // Has the same address, gets no datagrams, and fails a send if the outgoing queue is full. Linux tells that only
-  // to a socket that also hears of ICMP errors, and those would let anyone interrupt reading.
+  // Has the same address, gets no datagrams, and fails a send if the outgoing queue is full. Linux tells that
+  // only to a socket that also hears of ICMP errors, and those would let anyone interrupt reading.
   int sending_fd() const { return sending_fd_.get(); }
 
   Status tell_origins();
@@ -110,8 +110,9 @@ class UdpSocket {
   // microsecond or more. It moves with every receive(), even an empty one.
   Nanos through() const { return through_; }
 
-  // Messages that the socket may have had no room for. Each is one datagram, or up to kMaxSegments that travelled
-  // together. A datagram with a wrong checksum is among them only if the socket was full when it came.
+  // Messages that the socket may have had no room for. Each is one datagram, or up to kMaxSegments that
+  // travelled together. A datagram with a wrong checksum is among them only if the socket was full when it
+  // came.
   struct Overflow {
     Nanos from = 0;
     Nanos to = 0;
@@ -121,8 +122,8 @@ class UdpSocket {
   // Those that the last receive() came past. With the earlier ones, they are all up to through().
   std::span<const Overflow> overflows() const { return overflows_; }
 
-  // The same since the last call, for messages dropped as the whole host was out of memory for sockets. It reads a
-  // file if the socket has discarded anything since.
+  // The same since the last call, for messages dropped as the whole host was out of memory for sockets. It
+  // reads a file if the socket has discarded anything since.
   Overflow take_starved();
 
   uint64_t dropped_messages() const { return dropped_messages_; }  // In all overflows so far.

@@ -7,9 +7,9 @@
 namespace cw::io {
 
 // Tells a UDP socket's overflows from its other drops. Linux has one count for both, and raises it for every
-// datagram with a wrong checksum, which anyone can send. But a socket overflows only when it is full, and only
-// its reader makes it emptier. So a look before each read shows whether the drops since the last look can have
-// been overflows.
+// datagram with a wrong checksum, which anyone can send. But a socket overflows only when it is full, and
+// only its reader makes it emptier. So a look before each read shows whether the drops since the last look
+// can have been overflows.
 class UdpDrops {
  public:
   // Call it before each read. It costs a system call.
@@ -18,13 +18,13 @@ class UdpDrops {
   // Call it for each message read.
   void note_read(size_t bytes);
 
-  // Takes the drops up to this value of the kernel's count, which a message brings with it, and returns how many
-  // of them may have been overflows. Looks again if the count is past the last look.
+  // Takes the drops up to this value of the kernel's count, which a message brings with it, and returns how
+  // many of them may have been overflows. Looks again if the count is past the last look.
   uint64_t take_until(int fd, uint32_t count);
   uint64_t take_looked_at() { return take(counted_); }
 
-  // Returns how many of the other drops since the last call may have been for want of memory on the whole host.
-  // That is rare, and costly to find out.
+  // Returns how many of the other drops since the last call may have been for want of memory on the whole
+  // host. That is rare, and costly to find out.
   uint64_t take_starved();
 
   uint64_t discarded() const { return discarded_; }  // Taken, and not overflows.

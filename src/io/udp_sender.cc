@@ -95,8 +95,8 @@ void UdpSender::flush() {
   wide_destinations_.clear();
 }
 
-// The kernel refuses a group whose datagrams exceed the path's MTU, but will fragment each one. What stops one of
-// them would stop the rest.
+// The kernel refuses a group whose datagrams exceed the path's MTU, but will fragment each one. What stops
+// one of them would stop the rest.
 void UdpSender::send_singly(const Message& message, bool hopeless) {
   Bytes rest = message.body.bytes();
   for (uint32_t i = 0; i < message.datagrams; ++i) {
@@ -110,8 +110,8 @@ void UdpSender::send_singly(const Message& message, bool hopeless) {
   }
 }
 
-// An ICMP error about an earlier datagram fails the next send, and a link can forge any number of those. So the last
-// try is deaf to them, and only what this host itself refuses has failed.
+// An ICMP error about an earlier datagram fails the next send, and a link can forge any number of those. So
+// the last try is deaf to them, and only what this host itself refuses has failed.
 bool UdpSender::send_one(const Endpoint& to, Bytes datagram) const {
   const auto send = [&] {
     const auto* address = reinterpret_cast<const sockaddr*>(&to.address);

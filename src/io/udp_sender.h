@@ -11,14 +11,19 @@ namespace cw::io {
 class UdpSender {
  public:
   struct Totals {
-    uint64_t sent = 0;      // Datagrams.
-    uint64_t failed = 0;    // Datagrams that this host could not send, as for want of a route or of room in a queue.
+    uint64_t sent = 0;  // Datagrams.
+    uint64_t failed =
+        0;  // Datagrams that this host could not send, as for want of a route or of room in a queue.
     uint64_t messages = 0;  // What the sent ones were grouped into.
   };
 
-  // Sends from `socket`, which must stay open. It may be moved. `on_failed` hears of each datagram that fails.
-  explicit UdpSender(const UdpSocket& socket, std::function<void(Bytes)> on_failed = [](Bytes) {})
-      : fd_(socket.sending_fd()), ipv6_(socket.local().address.sin6_family == AF_INET6), on_failed_(std::move(on_failed)) {}
+  // Sends from `socket`, which must stay open. It may be moved. `on_failed` hears of each datagram that
+  // fails.
+  explicit UdpSender(
+      const UdpSocket& socket, std::function<void(Bytes)> on_failed = [](Bytes) {})
+      : fd_(socket.sending_fd()),
+        ipv6_(socket.local().address.sin6_family == AF_INET6),
+        on_failed_(std::move(on_failed)) {}
 
   // Copies the datagram. Those with the same `order` leave in the order given; others may be regrouped.
   // Flushes when it holds a great many.

@@ -7,8 +7,8 @@
 namespace cw::node {
 namespace {
 
-// Small packets fill a socket in tens of milliseconds, so the guard must act within a few. The kernel's figure
-// for the fill may be too high by a quarter.
+// Small packets fill a socket in tens of milliseconds, so the guard must act within a few. The kernel's
+// figure for the fill may be too high by a quarter.
 constexpr double kWatchedFill = 0.4;
 constexpr double kDangerousFill = 0.6;
 constexpr Nanos kSpell = 20 * kMillisecond;
@@ -20,11 +20,12 @@ constexpr Nanos kLongestTurn = 25 * kMillisecond;  // After a longer one, the wa
 constexpr double kLeastGain = 1.0 / 20;
 constexpr double kLeastGainInAFlood = 1.0 / 8;
 
-// The wait also grows while the tap works through a burst that is over. So a flood must raise the fill by this too.
+// The wait also grows while the tap works through a burst that is over. So a flood must raise the fill by
+// this too.
 constexpr double kLeastRise = 0.03;
 
-// The share of packets that is kept falls after a spell that did not gain, and rises after one that emptied the
-// socket.
+// The share of packets that is kept falls after a spell that did not gain, and rises after one that emptied
+// the socket.
 constexpr double kFall = 0.8;
 constexpr double kFallInDanger = 0.5;
 constexpr double kRise = 1.1;
@@ -72,7 +73,8 @@ void FloodGuard::count(const std::vector<tap::Arrival>& arrivals) {
   tap::Owner owner;
   Demand* demand = nullptr;
   for (const tap::Arrival& arrival : arrivals) {
-    if (const auto vni = packet::read_vxlan(arrival.datagram); std::exchange(last_vni, vni) != vni || demand == nullptr) {
+    if (const auto vni = packet::read_vxlan(arrival.datagram);
+        std::exchange(last_vni, vni) != vni || demand == nullptr) {
       owner = owner_of_(arrival.datagram).value_or(tap::Owner{});
       demand = &demands_.try_emplace(owner.chain, Demand{owner.tenant}).first->second;
     }
@@ -124,8 +126,9 @@ void FloodGuard::begin_spell(Nanos wait, Nanos now) {
   if (!demands_.empty()) demands_.clear();
 }
 
-// Holds every tenant to one rate, as high as keeps `kept_` of the spell's packets, and shares a tenant's among
-// its chains in the same way. Datagrams of no chain count as one more tenant, and are left for the tap to drop.
+// Holds every tenant to one rate, as high as keeps `kept_` of the spell's packets, and shares a tenant's
+// among its chains in the same way. Datagrams of no chain count as one more tenant, and are left for the tap
+// to drop.
 void FloodGuard::share_out() {
   std::map<uint64_t, std::vector<double>> by_tenant;
   for (const auto& [chain, demand] : demands_) by_tenant[demand.tenant].push_back(demand.packets);

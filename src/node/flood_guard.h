@@ -56,7 +56,7 @@ class FloodGuard {
   Nanos last_batch_ = kLongAgo;
   bool watching_ = false;
   double highest_fill_ = 0;  // At the end of any spell since it began to watch.
-  double kept_ = 1;  // Of all packets.
+  double kept_ = 1;          // Of all packets.
   boost::unordered_flat_map<ChainId, Share> thinned_;
   std::vector<ChainId> chains_;  // Of the batch's datagrams; 0 for those of none.
   std::vector<tap::Lapse> lapses_;

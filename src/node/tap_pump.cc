@@ -77,7 +77,8 @@ TapPump::Turn TapPump::turn() {
 size_t TapPump::receive(Port& port) {
   arrivals_.clear();
   for (const io::Datagram& datagram : port.socket->receive()) {
-    if (port.side == Side::kIn || !from_stranger(datagram)) arrivals_.push_back({datagram.bytes, datagram.time});
+    if (port.side == Side::kIn || !from_stranger(datagram))
+      arrivals_.push_back({datagram.bytes, datagram.time});
   }
   for (const io::UdpSocket::Overflow& overflow : port.socket->overflows()) report(port.side, overflow);
   in_trains_ = role_ != tap::Role::kTagger && arrivals_.size() >= kLeastTrain * port.socket->messages();
@@ -102,15 +103,18 @@ bool TapPump::from_stranger(const io::Datagram& datagram) {
   Way& way = ways_[owner->function];
   if (way.link.admits(way.endpoint, *datagram.origin, datagram.time)) return false;
   if (stats_.strangers++ == 0) {
-    spdlog::warn("the return port refuses packets from {}: their function is at {}, and must send from that address "
-                 "over the link that leads to it", datagram.origin->source.text(), way.endpoint.text());
+    spdlog::warn(
+        "the return port refuses packets from {}: their function is at {}, and must send from that address "
+        "over the link that leads to it",
+        datagram.origin->source.text(), way.endpoint.text());
   }
   return true;
 }
 
 void TapPump::shed_flood(Nanos now) {
   const io::UdpSocket& socket = *port(Side::kIn).socket;
-  for (const Lapse& lapse : guard_.shed(arrivals_, {socket.drops().fill(), socket.drained(), socket.drops().overflowing()}, now)) {
+  for (const Lapse& lapse :
+       guard_.shed(arrivals_, {socket.drops().fill(), socket.drained(), socket.drops().overflowing()}, now)) {
     stats_.shed += lapse.packets;
     tap_->add_lapse(lapse);
   }

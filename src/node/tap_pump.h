@@ -58,7 +58,7 @@ class TapPump : private tap::Outlet {
     tap::Side side;
     io::UdpSender sender;
     io::UdpSocket* socket = nullptr;
-    Nanos oldest = kForever;  // The earliest time that was logged, or due.
+    Nanos oldest = kForever;             // The earliest time that was logged, or due.
     std::map<ChainId, uint64_t> unsent;  // Datagrams, by chain.
   };
 

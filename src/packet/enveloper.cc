@@ -20,10 +20,10 @@ uint16_t trailer_of(Bytes datagram, const Parsed& packet) {
 
 // A packet with a low TTL is dead already, so its health would not show a checksum that a link spoilt.
 uint64_t wrong_checksums(const Parsed& packet) {
-  const bool ip = packet.connection.family == 4 && fold(sum_words(packet.body.first(packet.transport))) != kRightSum;
-  const bool transport =
-      packet.checksum != 0 &&
-      fold(sum_words(packet.body.subspan(packet.transport)) + sum_pseudo_header(packet)) != kRightSum;
+  const bool ip =
+      packet.connection.family == 4 && fold(sum_words(packet.body.first(packet.transport))) != kRightSum;
+  const bool transport = packet.checksum != 0 && fold(sum_words(packet.body.subspan(packet.transport)) +
+                                                      sum_pseudo_header(packet)) != kRightSum;
   const bool absent = packet.checksum != 0 && load<uint16_t>(&packet.body[packet.checksum]) == 0;
   return (ip ? 1 : 0) | (transport ? 2 : 0) | (transport && absent ? 4 : 0);
 }

@@ -11,8 +11,9 @@ namespace cw::packet {
 
 // Gives the envelopes of one chain's VXLAN datagrams. For one thread, since it remembers the latest headers.
 //
-// The keyed bits are a pseudorandom function of what the digest leaves out and a receiver may reject: the VXLAN
-// header, the Ethernet addresses, the VLAN tags, the length of a trailer, and whether each checksum is right.
+// The keyed bits are a pseudorandom function of what the digest leaves out and a receiver may reject: the
+// VXLAN header, the Ethernet addresses, the VLAN tags, the length of a trailer, and whether each checksum is
+// right.
 class Enveloper {
  public:
   explicit Enveloper(const Key& chain_key);

@@ -6,8 +6,9 @@
 
 namespace cw::packet {
 
-// Whether the sender left the innermost TCP or UDP checksum for a network card to finish. The field then holds the
-// sum of the pseudo-header alone. A socket is not told so, and one damaged packet in 65,535 looks the same.
+// Whether the sender left the innermost TCP or UDP checksum for a network card to finish. The field then
+// holds the sum of the pseudo-header alone. A socket is not told so, and one damaged packet in 65,535 looks
+// the same.
 inline bool awaits_offload(const Parsed& outermost, Health health) {
   if (health != Health::kDead && !may_wrap(outermost)) return false;
   const Parsed packet = layers_of(outermost).back();

@@ -23,8 +23,8 @@ enum class Health : uint8_t {
 };
 
 // What a function may change in a packet and a live link may not. From the top it has 40 keyed bits of the
-// headers around the IP packet (packet/enveloper.h), 8 of DSCP and ECN, and 8 of TTL. It is 0 in capture files,
-// whose links may change these too.
+// headers around the IP packet (packet/enveloper.h), 8 of DSCP and ECN, and 8 of TTL. It is 0 in capture
+// files, whose links may change these too.
 using Envelope = uint64_t;
 inline constexpr int kEnvelopeBytes = 7;
 inline constexpr Envelope kHeaderMask = 0xff'ffff'ffff'0000;

@@ -54,7 +54,8 @@ void LapseLog::add(Lapse lapse) {
   if (list.join_to_recent(lapse)) return;
   list.lapses.push_back({lapse, ++changes_});
   if (list.lapses.size() <= kMaxLapses) return;
-  for (Nanos reach = kJoinReach; list.lapses.size() > kMaxLapses / 8 * 7; reach *= 2) list.join_older_half(reach);
+  for (Nanos reach = kJoinReach; list.lapses.size() > kMaxLapses / 8 * 7; reach *= 2)
+    list.join_older_half(reach);
 }
 
 bool LapseLog::List::join_to_recent(const Lapse& lapse) {

@@ -7,7 +7,8 @@
 
 namespace cw::tap {
 
-// A tap's lapses. Each reader gets each once: those that name no chain, and those of the chains that it reads.
+// A tap's lapses. Each reader gets each once: those that name no chain, and those of the chains that it
+// reads.
 //
 // A lapse is an excuse, so two become one only if they have the same chain, kind and side, and lie close
 // together. None is forgotten while its chain lives: past a bound, the closest of the older half are joined.
@@ -18,7 +19,7 @@ class LapseLog {
   // What one reader has had.
   class Position {
    public:
-    void follow(ChainId chain);  // From the chain's first lapse, or from where unfollow() left it.
+    void follow(ChainId chain);    // From the chain's first lapse, or from where unfollow() left it.
     void unfollow(ChainId chain);  // As often as follow().
 
    private:

@@ -16,7 +16,8 @@ void Log::begin_run(Nanos time) {
 }
 
 void Log::mark_absent(const Sighting& sighting, Absent::Doubt doubt) {
-  open_.absent.push_back({open_.count - 1, sighting.digest, sighting.tag, sighting.health, doubt, sighting.envelope});
+  open_.absent.push_back(
+      {open_.count - 1, sighting.digest, sighting.tag, sighting.health, doubt, sighting.envelope});
 }
 
 void Log::touch() { owner_.changed(key_); }

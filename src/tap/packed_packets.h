@@ -44,7 +44,10 @@ class PackedPackets {
 
   bool empty() const { return entries_.empty(); }
   size_t size() const { return entries_.size(); }
-  size_t bytes() const { return entries_.size() * sizeof(Entry) + wide_.size() * sizeof(WideAddresses) + earlier_uppers_.size() * sizeof(Envelope); }
+  size_t bytes() const {
+    return entries_.size() * sizeof(Entry) + wide_.size() * sizeof(WideAddresses) +
+           earlier_uppers_.size() * sizeof(Envelope);
+  }
   Nanos first_time() const { return first_; }
 
   Sighting sighting(size_t index) const {

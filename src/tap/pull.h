@@ -112,9 +112,10 @@ struct PullAnswer {
 
   std::optional<Nanos> wall_offset;  // A tagger's. Added to `now`, gives its wall clock.
 
-  bool more = false;          // The answer was full: pull again at once.
+  bool more = false;  // The answer was full: pull again at once.
 
-  // Those new to this session, of no chain or of one that it subscribes to. Each is sent once, and never amended.
+  // Those new to this session, of no chain or of one that it subscribes to. Each is sent once, and never
+  // amended.
   std::vector<Lapse> lapses;
   std::vector<News> news;
   std::vector<Evidence> evidence;  // One for each question, in order.

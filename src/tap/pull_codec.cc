@@ -19,7 +19,7 @@ enum NewsFlag : uint8_t {
   kNewFunction = 1 << 2,
   kHasStart = 1 << 3,
   kHasThrough = 1 << 4,
-  kMirrored = 1 << 5,  // Each run is its like in the news before, less the absent packets.
+  kMirrored = 1 << 5,   // Each run is its like in the news before, less the absent packets.
   kRewrapped = 1 << 6,  // Only with kMirrored: but for its sum of envelopes.
 };
 constexpr int kRunCountShift = 6;  // Unless mirrored, the last two bits count the runs, up to kManyRuns.
@@ -252,9 +252,7 @@ std::string encode(const PullAnswer& answer) {
   out.fixed(answer.boot, sizeof(answer.boot));
   out.zigzag(answer.now);
   write_time(out, answer.through, answer.now);
-  out.fixed(
-      (answer.more ? kMore : 0) | (answer.wall_offset ? kHasWall : 0),
-      1);
+  out.fixed((answer.more ? kMore : 0) | (answer.wall_offset ? kHasWall : 0), 1);
   if (answer.wall_offset) out.zigzag(*answer.wall_offset);
   write_list(out, answer.lapses, [&](const Lapse& lapse) { write_lapse(out, lapse, answer.now); });
   const News none;

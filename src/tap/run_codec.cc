@@ -100,7 +100,8 @@ void write_absent(Writer& out, const std::vector<Absent>& absent) {
   out.varint(absent.size());
   uint64_t next = 0;
   for (const Absent& packet : absent) {
-    out.varint((packet.index - next) << 4 | static_cast<uint8_t>(packet.doubt) << 2 | static_cast<uint8_t>(packet.health));
+    out.varint((packet.index - next) << 4 | static_cast<uint8_t>(packet.doubt) << 2 |
+               static_cast<uint8_t>(packet.health));
     out.fixed(packet.digest, kDigestBytes);
     out.fixed(packet.tag, kTagBytes);
     next = packet.index + 1;

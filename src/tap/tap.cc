@@ -117,7 +117,9 @@ std::span<Tap::Admitted> Tap::admit_group(std::span<const Arrival>& arrivals) {
 void Tap::digest(Admitted& admitted, Side side) {
   Bytes& datagram = admitted.arrival.datagram;
   packet::Digested& result = admitted.packet;
-  const auto read = [&] { return admitted.chain->digester.digest(datagram.subspan(packet::kVxlanSize), result); };
+  const auto read = [&] {
+    return admitted.chain->digester.digest(datagram.subspan(packet::kVxlanSize), result);
+  };
   packet::Parsed parsed = read();
   const bool from_sender = side == Side::kOut || logs_.role() == Role::kTagger;
   if (from_sender && packet::awaits_offload(parsed, result.health)) [[unlikely]] {

@@ -91,8 +91,9 @@ class Tap {
   // Logs and sends on what has arrived, which may be nothing, and does what is due. kOut is for what a
   // witness gets back from its function. Any bytes are safe.
   //
-  // A virtual link never fills in the checksums that a sender left to its network card. Where packets come from
-  // such a sender, at a tagger and on kOut, the tap does that before it logs them. It changes nothing else.
+  // A virtual link never fills in the checksums that a sender left to its network card. Where packets come
+  // from such a sender, at a tagger and on kOut, the tap does that before it logs them. It changes nothing
+  // else.
   virtual void handle(Side side, std::span<const Arrival> arrivals, Nanos now) = 0;
 
   // When handle() must next be called, at the latest.
@@ -118,7 +119,12 @@ class Tap {
   // Each role adds its own state. Destroying it ends the chain's logs.
   struct Chain {
     Chain(const pb::Chain& settings, const Key& key)
-        : id(settings.id()), vni(settings.vni()), version(settings.version()), tenant(std::hash<std::string>()(settings.tenant())), enveloper(key), digester(key) {}
+        : id(settings.id()),
+          vni(settings.vni()),
+          version(settings.version()),
+          tenant(std::hash<std::string>()(settings.tenant())),
+          enveloper(key),
+          digester(key) {}
     virtual ~Chain() = default;
 
     ChainId id;
@@ -155,8 +161,7 @@ class Tap {
       for (const Admitted& each : group) static_cast<RoleChain*>(each.chain)->prefetch_state(side);
       for (Admitted& each : group) digest(each, side);
       for (const Admitted& each : group) static_cast<RoleChain*>(each.chain)->prefetch_end(side);
-      for (const Admitted& each : group)
-        use(static_cast<RoleChain&>(*each.chain), each.arrival, each.packet);
+      for (const Admitted& each : group) use(static_cast<RoleChain&>(*each.chain), each.arrival, each.packet);
     }
   }
 

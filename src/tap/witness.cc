@@ -183,7 +183,8 @@ Absent::Doubt Witness::doubt_about_oldest(Nanos time) {
   const bool overtaken = oldest.overtaken_at != kForever;
   if (!overtaken) ++vanished_;
   if (logs_.lapses().last_return_loss() >= oldest.sighting.time) return Absent::Doubt::kOverflow;
-  if (overtaken) return time < last_straggler_ + kOvertakenLimit ? Absent::Doubt::kSilent : Absent::Doubt::kNone;
+  if (overtaken)
+    return time < last_straggler_ + kOvertakenLimit ? Absent::Doubt::kSilent : Absent::Doubt::kNone;
   if (vanished_ >= kSilentPackets || waiting_.size() == kMaxWaiting) return Absent::Doubt::kSilent;
   const uint64_t missing = kSilentPackets - vanished_;
   const bool silent = missing < waiting_.size() && waiting_[missing].sighting.time + kOvertakenLimit <= time;

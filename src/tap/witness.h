@@ -25,7 +25,7 @@ class Witness {
   static constexpr Nanos kAbsentMemory = 30 * kSecond;
   static constexpr Nanos kSidesApart = kMillisecond;  // By which a packet may seem to leave before it enters.
   static constexpr uint64_t kSilentPackets = 4;       // So many in a row that vanish are a silence.
-  static constexpr size_t kMaxWaiting = 1 << 18;  // Past this, the oldest is taken as absent at once.
+  static constexpr size_t kMaxWaiting = 1 << 18;      // Past this, the oldest is taken as absent at once.
   static constexpr size_t kMaxRemembered = 1 << 18;
 
   struct Settings {
@@ -107,7 +107,7 @@ class Witness {
   uint64_t indexed_end_ = 0;
 
   boost::unordered_flat_map<Digest, Copies> absent_;
-  std::deque<Remembered> absent_order_;  // With the times that they entered.
+  std::deque<Remembered> absent_order_;       // With the times that they entered.
   boost::circular_buffer<Remembered> early_;  // They have just left, and were not seen to enter.
 };
 

@@ -46,7 +46,8 @@ TEST(LapseLog, AChainsLapsesGoOnceToEachOfItsReadersAndToNoOther) {
 TEST(LapseLog, PastItsBoundItForgetsNoLossAndWidensOnlyOldLapsesOfTheSameChain) {
   LapseLog log;
   const size_t count = 3 * LapseLog::kMaxLapses;
-  for (const Nanos time : {Nanos{0}, 10 * kSecond}) log.add({.from = time, .to = time, .packets = 1, .chain = 2});
+  for (const Nanos time : {Nanos{0}, 10 * kSecond})
+    log.add({.from = time, .to = time, .packets = 1, .chain = 2});
   for (size_t i = 0; i < count; ++i)
     log.add({.from = Nanos(i) * kSecond, .to = Nanos(i) * kSecond, .packets = 1, .chain = 1});
   LapseLog::Position position;

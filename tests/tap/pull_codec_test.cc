@@ -100,8 +100,10 @@ class Maker {
     if (coin()) run.header = random_() & kHeaderMask;
     if (coin()) run.manifest = manifest();
     uint32_t index = 0;
-    run.absent =
-        list([&] { return Absent{index += 1 + below(2), packet().digest, word(), Health(below(3)), Absent::Doubt(below(3)), envelope()}; });
+    run.absent = list([&] {
+      return Absent{index += 1 + below(2), packet().digest,         word(),
+                    Health(below(3)),      Absent::Doubt(below(3)), envelope()};
+    });
     if (coin()) std::generate_n(std::back_inserter(run.sightings), run.count, [&] { return packet(); });
     return run;
   }

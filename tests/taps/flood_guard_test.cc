@@ -38,7 +38,8 @@ class FloodGuardTest : public ::testing::Test {
                                       socket.begin() + std::min(batch_packets, socket.size()));
       socket.erase(socket.begin(), socket.begin() + batch.size());
       const Nanos reading = kMicrosecond + batch.size() * 200;
-      for (const tap::Lapse& lapse : guard.shed(batch, {fill, socket.empty(), fill == 1}, now)) told[lapse.chain] += lapse.packets;
+      for (const tap::Lapse& lapse : guard.shed(batch, {fill, socket.empty(), fill == 1}, now))
+        told[lapse.chain] += lapse.packets;
       for (const tap::Arrival& arrival : batch) {
         Chain& chain = arrival.datagram.data() == loud.datagram.data() ? loud : quiet;
         --chain.lost;

@@ -20,8 +20,10 @@ TEST(FunctionLink, AForgedSourceOnAnotherInterfaceIsRefusedAndANewLinkIsFollowed
   const io::OwnNetwork network;
   if (!network.entered()) GTEST_SKIP() << "making a network namespace needs root";
   const auto wire = [](int index) {
-    io::OwnNetwork::run(fmt::format("ip link add near index {} up type veth peer far && ip link set far up && "
-                                    "ip address add 192.0.2.1/24 dev near", index));
+    io::OwnNetwork::run(
+        fmt::format("ip link add near index {} up type veth peer far && ip link set far up && "
+                    "ip address add 192.0.2.1/24 dev near",
+                    index));
   };
   FunctionLink link;
   const io::Endpoint function = at("192.0.2.2:4790");

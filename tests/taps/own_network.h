@@ -10,7 +10,8 @@
 
 namespace cw::io {
 
-// Puts the calling thread, and the commands that it runs, in a new network namespace for as long as this lives.
+// Puts the calling thread, and the commands that it runs, in a new network namespace for as long as this
+// lives.
 class OwnNetwork {
  public:
   OwnNetwork() : entered_(unshare(CLONE_NEWNET) == 0) {

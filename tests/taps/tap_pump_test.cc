@@ -195,7 +195,8 @@ TEST_P(EveryRole, FinishesOnlyAChecksumThatItsSenderLeftToAnOffload) {
   ++damaged[field];
   send({offloaded, damaged});
   deliver(2);
-  EXPECT_THAT(delivered, testing::ElementsAre(GetParam() == tap::Role::kExit ? offloaded : make_packet(1), damaged));
+  EXPECT_THAT(delivered,
+              testing::ElementsAre(GetParam() == tap::Role::kExit ? offloaded : make_packet(1), damaged));
 }
 
 TEST_F(TapPumpTest, AnOverflowIsALapseThoughNothingFollowsIt) {

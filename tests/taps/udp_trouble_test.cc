@@ -17,7 +17,9 @@ class UdpTrouble : public ::testing::Test {
     if (!network.entered()) GTEST_SKIP() << "making a network namespace needs root";
   }
 
-  static UdpSocket open(const std::string& address = "127.0.0.1:0") { return std::move(*UdpSocket::open(address)); }
+  static UdpSocket open(const std::string& address = "127.0.0.1:0") {
+    return std::move(*UdpSocket::open(address));
+  }
 
   static void send_with_checksum(const Endpoint& to, uint16_t checksum, size_t size) {
     const Descriptor raw(socket(to.address.sin6_family, SOCK_RAW, IPPROTO_UDP));
@@ -27,7 +29,9 @@ class UdpTrouble : public ::testing::Test {
     packet::store_be16(&datagram[6], checksum);
     Endpoint host = to;
     host.address.sin6_port = 0;
-    ASSERT_GT(sendto(raw.get(), datagram.data(), size, 0, reinterpret_cast<sockaddr*>(&host.address), host.size()), 0);
+    ASSERT_GT(
+        sendto(raw.get(), datagram.data(), size, 0, reinterpret_cast<sockaddr*>(&host.address), host.size()),
+        0);
   }
 
   // Reads until the socket is empty, and returns how many datagrams it had.
@@ -121,8 +125,9 @@ TEST_F(UdpTrouble, OverIpv6TheChecksumMayBeLeftOut) {
 }
 
 TEST_F(UdpTrouble, ADatagramTellsItsOriginAndARouteItsInterface) {
-  OwnNetwork::run("ip link add near index 7 up type veth peer far && ip link set far up && "
-                  "ip address add 192.0.2.1/24 dev near && ip address add 2001:db8::1/64 dev near nodad");
+  OwnNetwork::run(
+      "ip link add near index 7 up type veth peer far && ip link set far up && "
+      "ip address add 192.0.2.1/24 dev near && ip address add 2001:db8::1/64 dev near nodad");
   for (const char* address : {"192.0.2.2:9", "[2001:db8::2]:9"}) {
     EXPECT_EQ(find_route(*Endpoint::resolve(address))->interface, 7);
     EXPECT_FALSE(find_route(*Endpoint::resolve(address))->local);

@@ -47,8 +47,10 @@ void TapNode::report(io::Metrics& metrics) {
     metrics.counter("chainwitness_tap_lost_total", "Packets that the tap itself lost.", count,
                     {{"cause", cause}});
   }
-  for (const auto& [cause, count] :
-       {std::pair{"unknown_vni", stats.tap.unknown_vni}, {"malformed", stats.tap.malformed}, {"bad_checksum", stats.pump.discarded}, {"not_from_function", stats.pump.strangers}}) {
+  for (const auto& [cause, count] : {std::pair{"unknown_vni", stats.tap.unknown_vni},
+                                     {"malformed", stats.tap.malformed},
+                                     {"bad_checksum", stats.pump.discarded},
+                                     {"not_from_function", stats.pump.strangers}}) {
     metrics.counter("chainwitness_tap_ignored_total", "Datagrams that belong to none of its chains.", count,
                     {{"cause", cause}});
   }
