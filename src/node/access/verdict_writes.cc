@@ -1,5 +1,6 @@
 #include "node/access/verdict_writes.h"
 
+#include "control/machine.h"
 #include "control/token.h"
 #include "ledger/command.h"
 #include "ledger/machine.h"
@@ -10,6 +11,10 @@ namespace cw::node {
 namespace {
 
 namespace framing = raft::framing;
+
+// A verifier may hear of its assignment before this node does, and after a refusal it waits for seconds.
+constexpr Nanos kCatchUpLimit = 500 * kMillisecond;
+constexpr Nanos kCatchUpStep = 20 * kMillisecond;
 
 // The ledger knows a verifier's life by a number that the verifier picks. Hashed with the certificate's
 // names, it is one that no other server can give.
@@ -23,25 +28,7 @@ uint64_t bound_to(const pb::Identity& caller, uint64_t owner) {
   return Reader(hash).fixed(sizeof owner) | 1;
 }
 
-struct Writing {
-  bool may(const pb::LedgerCommand::Write& write) const {
-    const pb::ChainHead& head = machine.chain(ledger::chain_of(write)).head();
-    // An epoch has one owner, so an append that passes here cannot land in another's.
-    if (!write.has_claim()) return head.owner() == owner && head.epoch() == write.append().epoch();
-    const uint64_t assignment = write.claim().assignment();
-    if (head.owner() == owner && head.assignment() == assignment) return true;
-    const pb::ChainRecord* record = directory.find_chain(write.claim().chain());
-    return record != nullptr && record->group() == group && record->assignment() == assignment &&
-           is_verifier_of(caller, *record);
-  }
-
-  const pb::Identity& caller;
-  uint64_t owner;
-  raft::GroupId group;
-  const ledger::Machine& machine;
-  const control::Directory& directory;
-};
-
+using Write = pb::LedgerCommand::Write;
 using Refusals = std::map<int, ChainId>;  // By the write's place in its command.
 
 Result<std::string> with_refusals(Result<std::string> answer, const Refusals& refusals) {
@@ -56,35 +43,75 @@ Result<std::string> with_refusals(Result<std::string> answer, const Refusals& re
   return framing::reply(result->SerializeAsString(), framing::Reply::kAnswer);
 }
 
-void inspect_write(const raft::Host& host, const control::Directory& directory, const pb::Identity& caller,
-                   std::string request, Runtime::Reply reply, const Runtime::Handler& handler) {
-  const auto group = framing::take_group(request);
-  if (!group) return reply(group.error());
-  const auto* machine =
-      host.leads(*group) ? dynamic_cast<const ledger::Machine*>(host.machine(*group)) : nullptr;
-  if (machine == nullptr) return handler(framing::request({}, *group), std::move(reply));  // For its hint.
-  auto sent = parse_message<pb::LedgerCommand>(request);
-  auto unpacked = ledger::parse_command(request);
-  if (!sent || !unpacked) return reply((sent ? unpacked : sent).error());
-
-  const Writing writing{caller, bound_to(caller, sent->owner()), *group, *machine, directory};
-  sent->set_owner(writing.owner);
-  Refusals refusals;
-  for (int place = 0; place < unpacked->writes_size(); ++place) {
-    if (!writing.may(unpacked->writes(place))) refusals[place] = ledger::chain_of(unpacked->writes(place));
+struct WriteInspector {
+  void operator()(const pb::Identity& caller, std::string request, Runtime::Reply reply,
+                  const Runtime::Handler& handler) const {
+    const auto group = framing::take_group(request);
+    if (!group) return reply(group.error());
+    inspect(caller, *group, request, std::move(reply), handler, runtime.now() + kCatchUpLimit);
   }
-  if (refusals.empty()) return handler(framing::request(sent->SerializeAsString(), *group), std::move(reply));
 
-  sent->clear_packed();
-  sent->clear_writes();
-  for (int place = 0; place < unpacked->writes_size(); ++place) {
-    if (!refusals.contains(place)) *sent->add_writes() = std::move(*unpacked->mutable_writes(place));
+  // From the agent or from this node's replica of group 0, whichever is ahead. May be null.
+  const pb::ChainRecord* assignment_of(ChainId chain) const {
+    const control::ClusterState* state = control::state_on(host);
+    const pb::ChainRecord* applied = state == nullptr ? nullptr : state->chain(chain);
+    const pb::ChainRecord* heard = directory.find_chain(chain);
+    return heard == nullptr || (applied != nullptr && applied->assignment() > heard->assignment()) ? applied : heard;
   }
-  handler(framing::request(sent->SerializeAsString(), *group),
-          [refusals = std::move(refusals), reply = std::move(reply)](Result<std::string> answer) {
-            reply(with_refusals(std::move(answer), refusals));
-          });
-}
+
+  bool is_unheard_of(const Write& write) const {
+    if (!write.has_claim()) return false;
+    const pb::ChainRecord* record = assignment_of(write.claim().chain());
+    return record == nullptr || record->assignment() < write.claim().assignment();
+  }
+
+  bool may(const pb::Identity& caller, raft::GroupId group, uint64_t owner, const pb::ChainHead& head,
+           const Write& write) const {
+    // An epoch has one owner, so an append that passes here cannot land in another's.
+    if (!write.has_claim()) return head.owner() == owner && head.epoch() == write.append().epoch();
+    const uint64_t assignment = write.claim().assignment();
+    if (head.owner() == owner && head.assignment() == assignment) return true;
+    const pb::ChainRecord* record = assignment_of(write.claim().chain());
+    return record != nullptr && record->group() == group && record->assignment() == assignment &&
+           is_verifier_of(caller, *record);
+  }
+
+  void inspect(const pb::Identity& caller, raft::GroupId group, const std::string& command, Runtime::Reply reply,
+               const Runtime::Handler& handler, Nanos deadline) const {
+    const auto* machine = host.leads(group) ? dynamic_cast<const ledger::Machine*>(host.machine(group)) : nullptr;
+    if (machine == nullptr) return handler(framing::request({}, group), std::move(reply));  // For its hint.
+    auto sent = parse_message<pb::LedgerCommand>(command);
+    auto unpacked = ledger::parse_command(command);
+    if (!sent || !unpacked) return reply((sent ? unpacked : sent).error());
+    if (runtime.now() < deadline &&
+        std::ranges::any_of(unpacked->writes(), [this](const Write& write) { return is_unheard_of(write); })) {
+      return runtime.after(kCatchUpStep, [=, this] { inspect(caller, group, command, reply, handler, deadline); });
+    }
+
+    sent->set_owner(bound_to(caller, sent->owner()));
+    Refusals refusals;
+    for (int place = 0; place < unpacked->writes_size(); ++place) {
+      const Write& write = unpacked->writes(place);
+      const ChainId chain = ledger::chain_of(write);
+      if (!may(caller, group, sent->owner(), machine->chain(chain).head(), write)) refusals[place] = chain;
+    }
+    if (refusals.empty()) return handler(framing::request(sent->SerializeAsString(), group), std::move(reply));
+
+    sent->clear_packed();
+    sent->clear_writes();
+    for (int place = 0; place < unpacked->writes_size(); ++place) {
+      if (!refusals.contains(place)) *sent->add_writes() = std::move(*unpacked->mutable_writes(place));
+    }
+    handler(framing::request(sent->SerializeAsString(), group),
+            [refusals = std::move(refusals), reply = std::move(reply)](Result<std::string> answer) {
+              reply(with_refusals(std::move(answer), refusals));
+            });
+  }
+
+  Runtime& runtime;
+  const raft::Host& host;
+  const control::Directory& directory;
+};
 
 // A report counts only for the chains whose last claim had its owner.
 void inspect_report(const pb::Identity& caller, std::string request, Runtime::Reply reply,
@@ -98,8 +125,8 @@ void inspect_report(const pb::Identity& caller, std::string request, Runtime::Re
 
 }  // namespace
 
-void inspect_verdict_writes(NodeGate& gate, const raft::Host& host, const control::Directory& directory) {
-  gate.inspect(ledger::kWrite, std::bind_front(inspect_write, std::cref(host), std::cref(directory)));
+void inspect_verdict_writes(NodeGate& gate, Runtime& runtime, const raft::Host& host, const control::Directory& directory) {
+  gate.inspect(ledger::kWrite, WriteInspector{runtime, host, directory});
   gate.inspect(ledger::kReport, inspect_report);
 }
 

@@ -47,7 +47,7 @@ LedgerNode::LedgerNode(GatedRuntime& runtime, raft::Store& store, Membership mem
       service_(runtime, role_.host(), [this] { return retention(); }),
       gate_(runtime, agent().directory()) {
   inspect_control_calls(gate_, host());
-  inspect_verdict_writes(gate_, host(), agent().directory());
+  inspect_verdict_writes(gate_, runtime, host(), agent().directory());
 }
 
 // A stale setting could expire what the operator has since chosen to keep.
