@@ -120,6 +120,36 @@ TEST_F(Access, OnlyAChainsVerifierWritesItsVerdicts) {
   EXPECT_THAT(refusals(write("verifier-1", {append, claim(2, assignment)})), ElementsAre(not_its, not_its));
 }
 
+TEST_F(Access, NoServerReportsFreshnessUnderAnothersOwner) {
+  ASSERT_NO_FATAL_FAILURE(start());
+  const auto roster_known_after = [&](const std::string& node, uint64_t serial) {
+    pb::FreshnessReport report;
+    report.set_owner(7);
+    report.set_serial(serial);
+    report.set_roster_version(serial);
+    report.mutable_roster();
+    const auto answer = Caller(settings_, node).call_leader(1, ledger::kReport, report.SerializeAsString());
+    return answer ? parse_message<pb::FreshnessReply>(*answer)->roster_version() : 0;
+  };
+  // Under one owner, the later serial would stand and the earlier be passed over.
+  EXPECT_EQ(roster_known_after("verifier-1", 9), 9);
+  EXPECT_EQ(roster_known_after("verifier-2", 5), 5);
+}
+
+TEST_F(Access, AnEdgeServerCannotPassForASpareByKeepingItsTapsBack) {
+  ASSERT_NO_FATAL_FAILURE(start());
+  for (const Role role : {Role::kExit, Role::kVerifier}) {
+    settings_.nodes.push_back(
+        make_node(fmt::format("{}-9", role_name(role)), role, "127.0.0.1", default_port(role, 100)));
+    settings_.nodes.back().server = "edge-9";
+  }
+  ASSERT_TRUE(set_up(settings_));
+  Caller edge(settings_, "verifier-9");
+  const auto joins = [&](const std::string& node) { return edge.sync(at("ledger-1"), at(node).spec()); };
+  EXPECT_THAT(joins("verifier-9").error().message, HasSubstr("once a tap of its server has"));
+  EXPECT_TRUE(soon([&] { return joins("exit-9") && joins("verifier-9"); }));
+}
+
 TEST_F(Access, OnlyAChainsVerifierReadsItsLogs) {
   ASSERT_NO_FATAL_FAILURE(start());
   Caller edge(settings_, "verifier-1");
@@ -160,6 +190,9 @@ TEST_F(Access, AnExpelledServerIsRefusedUntilItIsAdmittedWithANewKey) {
   EXPECT_THAT(of_ledger.call(at("ledger-1"), control::kRenew), IsDenied("expelled"));
   EXPECT_THAT(pull_again(), IsDenied("expelled"));
   EXPECT_TRUE(soon([&] { return chain(1).verifier() == "verifier-3" && !is_up("verifier-1"); }));
+  // The tagger's sync was waiting when the key changed.
+  const auto cached = parse_message<pb::SyncUpdate>(*io::read_file(settings_.data.cache("tagger-1")));
+  EXPECT_EQ(cached->chains(0).chain().version(), version);
 
   // The witness remembers it with the rest of the cluster down.
   for (const char* ledger : {"ledger-1", "ledger-2", "ledger-3"}) cluster_->kill(ledger);

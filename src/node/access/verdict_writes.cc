@@ -56,7 +56,8 @@ struct WriteInspector {
     const control::ClusterState* state = control::state_on(host);
     const pb::ChainRecord* applied = state == nullptr ? nullptr : state->chain(chain);
     const pb::ChainRecord* heard = directory.find_chain(chain);
-    return heard == nullptr || (applied != nullptr && applied->assignment() > heard->assignment()) ? applied : heard;
+    return heard == nullptr || (applied != nullptr && applied->assignment() > heard->assignment()) ? applied
+                                                                                                   : heard;
   }
 
   bool is_unheard_of(const Write& write) const {
@@ -76,16 +77,19 @@ struct WriteInspector {
            is_verifier_of(caller, *record);
   }
 
-  void inspect(const pb::Identity& caller, raft::GroupId group, const std::string& command, Runtime::Reply reply,
-               const Runtime::Handler& handler, Nanos deadline) const {
-    const auto* machine = host.leads(group) ? dynamic_cast<const ledger::Machine*>(host.machine(group)) : nullptr;
+  void inspect(const pb::Identity& caller, raft::GroupId group, const std::string& command,
+               Runtime::Reply reply, const Runtime::Handler& handler, Nanos deadline) const {
+    const auto* machine =
+        host.leads(group) ? dynamic_cast<const ledger::Machine*>(host.machine(group)) : nullptr;
     if (machine == nullptr) return handler(framing::request({}, group), std::move(reply));  // For its hint.
     auto sent = parse_message<pb::LedgerCommand>(command);
     auto unpacked = ledger::parse_command(command);
     if (!sent || !unpacked) return reply((sent ? unpacked : sent).error());
-    if (runtime.now() < deadline &&
-        std::ranges::any_of(unpacked->writes(), [this](const Write& write) { return is_unheard_of(write); })) {
-      return runtime.after(kCatchUpStep, [=, this] { inspect(caller, group, command, reply, handler, deadline); });
+    if (runtime.now() < deadline && std::ranges::any_of(unpacked->writes(), [this](const Write& write) {
+          return is_unheard_of(write);
+        })) {
+      return runtime.after(kCatchUpStep,
+                           [=, this] { inspect(caller, group, command, reply, handler, deadline); });
     }
 
     sent->set_owner(bound_to(caller, sent->owner()));
@@ -95,7 +99,8 @@ struct WriteInspector {
       const ChainId chain = ledger::chain_of(write);
       if (!may(caller, group, sent->owner(), machine->chain(chain).head(), write)) refusals[place] = chain;
     }
-    if (refusals.empty()) return handler(framing::request(sent->SerializeAsString(), group), std::move(reply));
+    if (refusals.empty())
+      return handler(framing::request(sent->SerializeAsString(), group), std::move(reply));
 
     sent->clear_packed();
     sent->clear_writes();
@@ -125,7 +130,8 @@ void inspect_report(const pb::Identity& caller, std::string request, Runtime::Re
 
 }  // namespace
 
-void inspect_verdict_writes(NodeGate& gate, Runtime& runtime, const raft::Host& host, const control::Directory& directory) {
+void inspect_verdict_writes(NodeGate& gate, Runtime& runtime, const raft::Host& host,
+                            const control::Directory& directory) {
   gate.inspect(ledger::kWrite, WriteInspector{runtime, host, directory});
   gate.inspect(ledger::kReport, inspect_report);
 }

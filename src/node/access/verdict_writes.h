@@ -10,6 +10,7 @@ namespace cw::node {
 //
 // The second rule needs nothing from group 0, so verdicts are saved while that is down. Each write is refused
 // by itself, so that a verifier which has yet to hear of one move can go on with its other chains.
-void inspect_verdict_writes(NodeGate& gate, Runtime& runtime, const raft::Host& host, const control::Directory& directory);
+void inspect_verdict_writes(NodeGate& gate, Runtime& runtime, const raft::Host& host,
+                            const control::Directory& directory);
 
 }  // namespace cw::node
