@@ -2,41 +2,63 @@
 
 #include "chain.pb.h"
 #include "timing/path_meter.h"
+#include "verify/in_flight.h"
 #include "verify/judge.h"
 #include "verify/tag_map.h"
+#include "verify/tally.h"
 
 namespace cw::verify {
 
+// A place in the tagger's log at which a replay can begin: after a round, or at the log's start.
+struct Cut {
+  RunId run;
+  Nanos reach = kLongAgo;       // Every packet before it had been seen for the last time by then.
+  Nanos next_first = kForever;  // No packet after it was sent before this.
+};
+
 // Deals the packets that the tagger sent into blocks, as its manifest says, and offers each to the lane
-// that it served. Closed rounds and strays go to the judge.
+// that it served. Closed rounds go to the judge.
 class Assembler {
  public:
-  Assembler(const pb::Chain& chain, TraceStream& sent, Stories& stories, Judge& judge, SumCheck& sums,
-            Nanos wall_offset);
+  struct Parts {
+    TraceStream& sent;
+    Evidence& evidence;
+    Notebook& notebook;
+    Copies& copies;
+    Tally& tally;
+    Judge& judge;
+    SumCheck& sums;
+  };
+
+  Assembler(const pb::Chain& chain, const Parts& parts, Nanos wall_offset);
 
   // The manifest, in order. A log begins at `since` on the timeline.
   void start(LogId log, RunId first, Nanos since);
-  void add(RunId id, tap::Run& run, Nanos offset);  // Takes the lists of its manifest.
+  void add(RunId id, tap::Run& run, Nanos offset, Nanos error);  // Takes the lists of its manifest.
 
   // `through` is how far the manifest is complete, on the timeline.
   void advance(Nanos through);
 
-  Progress progress() const {
-    return {read_, std::min(sent_.unread_from(), oldest_last()), wall_offset_, listed_, waiting_};
-  }
+  Progress progress() const { return {read_, wall_offset_, listed_, waiting_}; }
+
+  // On the timeline: every packet sent before this has been dealt, and every round that ended before it closed.
+  Nanos dealt() const;
+
+  // As Round::find(), among the blocks that the judge does not have yet.
+  std::optional<Home> find(std::optional<Tag> tag, Nanos exit_time);
 
   void set_wall_offset(Nanos offset) { wall_offset_ = offset; }
 
-  bool idle() const { return manifests_.empty() && !any_open() && loose_.empty(); }
+  bool idle() const { return manifests_.empty() && !pool_ && own_.empty() && !closing_; }
   size_t open_blocks() const {
     return own_.size() + (pool_ ? 1 : 0) + (closing_ ? closing_->round.blocks.size() : 0);
   }
 
-  // Where the oldest open block began, or else the next packet.
-  Place oldest_start() const;
-
-  // No open block's last packet precedes this time on the timeline.
+  // Times on the timeline that no open block's first packet precedes, and no open block's last.
+  Nanos oldest_start() const;
   Nanos oldest_last() const;
+
+  Fifo<Cut>& cuts() { return cuts_; }  // Oldest first. The reader drops those that it is done with.
 
   std::optional<uint32_t> take_noise_report() { return path_.take_report(); }
 
@@ -52,8 +74,11 @@ class Assembler {
     Nanos first = 0;
     Nanos last = 0;
     Nanos offset = 0;
+    Nanos error = 0;
     LogId new_log = 0;  // If set, this is no run but the start of a log.
     tap::Manifest manifest;
+
+    Nanos earliest(Nanos time) const { return time + offset - error; }
   };
 
   // What nearly every packet touches comes first.
@@ -62,71 +87,61 @@ class Assembler {
     Nanos last_seen = 0;
     uint32_t packets = 0;
     bool own_lane = false;
-    uint32_t policy_drops = 0;
-    uint32_t policy_sends = 0;
     std::shared_ptr<Carry> carry;
-    uint64_t flow = 0;
-    uint64_t number = 0;
-    Place start;
+    Home home;
+    Nanos start = kForever;
+    Nanos leaving_from = kForever;
     std::unique_ptr<Connection> connection;
-    std::unique_ptr<Notes> notes;
   };
 
   // The parts so far of a round that the tagger has not finished closing.
   struct Closing {
-    Case round;
+    Round round;
     timing::RoundMac mac;
     Nanos oldest_last = kForever;
   };
 
-  // Ghosts between two runs.
-  struct Loose {
-    Segment segment;
-    uint64_t start = 0;
-    std::vector<Trace> ghosts;
+  // The last packet that was delivered.
+  struct Delivery {
+    Nanos run_last;  // On the tagger's clock.
+    Nanos exit_time;
+    Nanos seen;
   };
 
   bool step();
   void begin_log(const Entry& entry);
-  void open(const Entry& entry);
-  void deal(const Entry& entry);
-  void note(const Trace& trace, Open& block);
+  void open(const Entry& entry, Nanos leaving_from);
+  void deal(const Entry& entry, std::span<const Trace> traces, Nanos leaving_from);
   void close_part(const Entry& entry);
   void end_round(const Entry& entry);
-  ClosedBlock close(Open&& block, const tap::Closed& closed) const;
-
-  Open* block_for(const Trace& ghost);
-  void deal_loose();
-  void deal_ghosts(const Segment& segment, uint64_t start, std::span<const Trace> ghosts);
-  bool any_open() const { return pool_ || !own_.empty() || closing_; }
-  uint64_t next_undealt() const { return loose_.empty() ? sent_.head() : loose_.front().start; }
+  ClosedBlock close(Open&& block, const tap::Closed& closed, Nanos leaving_until) const;
+  void add_cut(RunId run);
+  Open& block_of(Tag tag);
   void survey();
 
   timing::Keys keys_;
   uint32_t mac_bits_;
-  TraceStream& sent_;
-  Stories& stories_;
-  Judge& judge_;
-  SumCheck& sums_;
+  Parts parts_;
+  InFlight in_flight_;
   Nanos wall_offset_;  // From the timeline.
 
   Fifo<Entry> manifests_;
   LogId log_ = 0;
-  RunId last_run_;
   Nanos offset_ = 0;
   Nanos read_ = kLongAgo;
   Nanos listed_ = kLongAgo;
   uint64_t waiting_ = 0;  // Packets in `manifests_`.
   std::optional<Open> pool_;
+  uint64_t next_pool_block_ = Home::kUnnumbered;
   TagMap<Open> own_;
   std::optional<Closing> closing_;
   std::shared_ptr<Carry> shared_carry_;
-  std::vector<Loose> loose_;
-  Tag last_tag_ = 0;  // Of the last packet dealt.
+  std::optional<Delivery> delivery_;
+  Fifo<Cut> cuts_;
   timing::PathMeter path_;
 
   // No later than the truth for `own_`, and exact just after a survey.
-  std::optional<Place> own_start_;
+  Nanos own_start_ = kForever;
   Nanos own_last_ = kForever;
 };
 

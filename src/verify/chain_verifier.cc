@@ -2,116 +2,120 @@
 
 #include <ranges>
 
-#include "verify/assembler.h"
 #include "verify/hop.h"
-#include "verify/resumption.h"
+#include "verify/replay_point.h"
 
 namespace cw::verify {
 namespace {
 
-// How long after a lapse or blindness it may still explain something.
-constexpr Nanos kBlindnessLingers = kStallLimit + 2 * kSecond;
+// What a replay no longer needs is forgotten when its place moves, which is tried this often at the least.
+constexpr uint32_t kAdvancesBetweenMoves = 64;
 
-// The exit's runs need no matching, so each one's start is a sync.
-struct ExitSync {
-  uint64_t index;
-  RunId run;
-  Nanos time;
-};
+Checkpoint for_settings(Checkpoint saved, uint32_t version, size_t points) {
+  if (saved.settings_version == version && saved.cursors.size() == points) return saved;
+  return {.settings_version = version, .cursors = std::vector<Cursor>(points)};
+}
 
 }  // namespace
 
 struct ChainVerifier::Parts {
   Parts(const pb::Chain& chain, Options given)
       : options(std::move(given)),
-        layout(chain),
-        settings_version(chain.version()),
-        logs(layout.points()),
+        chain_id(chain.id()),
+        evidence(chain),
         streams(layout.points()),
-        sums(logs[0]),
-        judge(layout, settings_version, options.mark, options.began, options.eager, sums),
-        assembler(chain, streams[0], stories, judge, sums, options.wall_offset) {
-    Checkpoint& saved = options.checkpoint;
-    if (saved.settings_version != settings_version || saved.cursors.size() != layout.points()) {
-      saved = {.cursors = std::vector<Cursor>(layout.points())};
-    }
-    streams[0] = TraceStream(saved.trace);
+        notebook(layout.points()),
+        tally(evidence, notebook, copies, [this](Tag tag, Nanos time) { return find_block(tag, time); }, options.began),
+        judge(layout, {chain.version(), options.mark, options.began, options.eager}, notebook, copies, sums),
+        assembler(chain, {streams[0], evidence, notebook, copies, tally, judge, sums}, options.wall_offset),
+        replay(evidence, notebook, copies, tally,
+               for_settings(std::move(options.checkpoint), chain.version(), layout.points())) {
+    evidence.spare_error = options.spare_error;
     for (size_t point = 0; point < layout.exit(); ++point) {
-      hops.push_back(std::make_unique<Hop>(
-          HopEnds{static_cast<uint8_t>(point), layout.may_drop(point), layout.may_send(point), logs[point],
-                  logs[point + 1], streams[point + 1], streams[point], stories, old_packets_until}));
+      const HopEnds ends{static_cast<uint8_t>(point), logs[point], logs[point + 1], streams[point + 1], streams[point]};
+      hops.push_back(std::make_unique<Hop>(ends, evidence.hops[point]));
     }
   }
 
-  void add_exit_run(const tap::Run& run, Nanos offset) {
+  std::optional<Home> find_block(Tag tag, Nanos exit_time) {
+    for (const std::optional<Tag> flow : {std::optional(tag), std::optional<Tag>()}) {
+      std::optional<Home> home = judge.find(flow, exit_time);
+      if (!home) home = assembler.find(flow, exit_time);
+      if (home) return home->serial == Home::kNobody ? std::nullopt : home;
+    }
+    return std::nullopt;
+  }
+
+  void add_exit_run(const tap::Run& run, Nanos offset, Nanos error) {
     TraceStream& stream = streams.back();
-    const RunId id = logs.back().next_id();
-    exit_syncs.back().time = run.first + offset;
-    std::ranges::transform(run.sightings, stream.extend(run.sightings.size()), [](const Sighting& sighting) {
+    const PointLog::Past past = logs.back().count(run, offset, error);
+    if (run.sightings.empty()) return;
+    std::ranges::transform(run.sightings, stream.extend(run.sightings.size()), [&](const Sighting& sighting) {
       return Trace{.digest = sighting.digest,
                    .exit_time = sighting.time,
+                   .envelope = sighting.envelope,
+                   .health = sighting.health,
                    .tag = sighting.tag,
-                   .health = sighting.health};
+                   .seen_stamp = Trace::stamp(sighting.time + offset + error)};
     });
-    stream.close({.first = run.first + offset, .last = run.last + offset, .run = id});
-    logs.back().skip_run();
-    exit_syncs.push({stream.end(), logs.back().next_id(), run.last + offset});
+    stream.close({.first = past.first, .last = past.last, .run = past.id});
   }
 
   void begin() {
-    if (!resumption.exact()) judge.forget_saved_strays();
-    for (size_t point = 0; resumption.counts_hold() && point < streams.size(); ++point)
-      streams[point].skip(options.checkpoint.cursors[point].skip);
     // The record of the tagger's lost log ends where its new one begins, and an exit may have changed later.
     if (exit_renewed > tagger_start + kClockError) judge.note_exit_gap(tagger_start, exit_renewed);
     // The last verdict's time alone would not do, since the wall clock may have stepped back.
     if (exit_lost_until) judge.note_exit_gap(tagger_start, *exit_lost_until, true);
-
-    Nanos earliest = kForever;
-    Nanos latest = kLongAgo;
-    for (PointLog& log : logs) {
-      log.add_blind(kLongAgo, std::max(options.doubt_until, resumption.out_of_step_until()));
-      const Nanos time = std::min(log.cursor_time(), kForever / 2);
-      earliest = std::min(earliest, time);
-      latest = std::max(latest, time);
-    }
-    for (size_t point = 0; point < hops.size(); ++point)
-      hops[point]->begin(options.checkpoint.cursors[point].losses, earliest, latest);
-    judge.reported().restore(options.checkpoint.reported,
-                             std::ranges::max_element(logs, {}, &PointLog::through)->through());
+    for (PointLog& log : logs) log.trouble.add_blind(kLongAgo, options.doubt_until);
+    replay.begin(options.began);
     begun = true;
+  }
+
+  // One pass from the exit's packets to the notebook. Returns whether another would get further.
+  bool resolve() {
+    bool more = false;
+    streams.back().set_through(logs.back().through());
+    for (const std::unique_ptr<Hop>& hop : hops | std::views::reverse) more |= hop->advance();
+    assembler.advance(logs[0].through());
+    Nanos listed = assembler.dealt();
+    for (const std::unique_ptr<Hop>& hop : hops) listed = std::min(listed, hop->listed_through());
+    tally.advance(listed);
+    return more;
   }
 
   // The oldest run that the point's stream, or the hop that writes it, still holds.
   RunId oldest_run(size_t point) const {
-    if (!streams[point].empty()) return streams[point].front().run;
-    return point == layout.exit() ? logs[point].next_id() : hops[point]->settler().next_run();
+    return streams[point].empty() ? logs[point].cursor() : streams[point].front().run;
   }
 
-  Place oldest_start() const {
-    const Place open = assembler.oldest_start();
-    return std::min(open, judge.oldest_start().value_or(open));
+  // All that is earlier has been told.
+  Nanos undecided() const {
+    Nanos time = std::min({tally.resolved(), assembler.oldest_start(), judge.oldest_start()});
+    for (const TraceStream& stream : streams) time = std::min(time, stream.unread_from());
+    return time;
   }
 
   Options options;
-  Layout layout;
-  uint32_t settings_version;
-  std::vector<PointLog> logs;
+  ChainId chain_id;
+  Evidence evidence;
+  const Layout& layout = evidence.layout;
+  std::vector<PointLog>& logs = evidence.logs;
   std::vector<TraceStream> streams;
-  Stories stories;
-  Nanos old_packets_until = kLongAgo;
   std::vector<std::unique_ptr<Hop>> hops;
-  Fifo<ExitSync> exit_syncs;
-  SumCheck sums;
+  Notebook notebook;
+  Copies copies{evidence, notebook};
+  SumCheck sums{logs[0]};
+  Tally tally;
   Judge judge;
   Assembler assembler;
-  Resumption resumption;
+  ReplayPoint replay;
   Nanos tagger_start = kForever;
   Nanos tagger_overran = kLongAgo;
   Nanos exit_renewed = kLongAgo;         // When its log began, if that follows one which no checkpoint names.
   std::optional<Nanos> exit_lost_until;  // If its log does not resume at the checkpoint.
   uint32_t advances = 0;
   bool begun = false;
+  bool must_save = false;
 };
 
 ChainVerifier::ChainVerifier(const pb::Chain& chain, Options options)
@@ -122,54 +126,51 @@ ChainVerifier::~ChainVerifier() = default;
 void ChainVerifier::start(size_t point, const tap::LogStart& start, Nanos offset) {
   Parts& parts = *parts_;
   PointLog& log = parts.logs[point];
-  const Cursor& cursor = parts.options.checkpoint.cursors[point];
   const Nanos since = start.since <= kLongAgo ? kLongAgo : start.since + offset;
-  using enum Resumption::Start;
-  const Resumption::Start how =
-      log.started() ? kAfterGap : parts.resumption.take(cursor, start, since, offset);
-  log.start(start.log, start.run, how == kResumes ? std::nullopt : std::optional(since), offset);
+  const bool first = !log.started();
+  const bool is_new = first && parts.replay.saved().cursors[point].log == 0 && start.run == 0;
+  const bool resumes = first && parts.replay.resume(point, start, since, offset);
+  const bool after_gap = !is_new && !resumes;
+  if (!resumes) log.trouble.add_blind(log.through(), since);
+  if (first && after_gap) parts.judge.note_lost_log();
+  log.start(start.log, start.run, since, offset);
 
   if (point == 0) {
     parts.tagger_start = std::min(parts.tagger_start, since);
-    if (how == kAfterGap && start.run > 0) parts.tagger_overran = since;
+    if (after_gap && start.run > 0) parts.tagger_overran = since;
     parts.assembler.start(start.log, log.next_id(), since);
   } else if (point == parts.layout.exit()) {
     // Only the exit sees every injection, so what it missed must be said even if the chain seemed idle.
-    if (how == kAfterGap && log.next_id().life == 0) {
+    if (after_gap && first) {
       parts.exit_lost_until = since;
-    } else if (how == kAfterGap) {
+    } else if (after_gap) {
       parts.judge.note_exit_gap(log.through(), since);
     }
-    if (how == kNew && tap::follows_another(start.log)) parts.exit_renewed = since;
-    parts.exit_syncs.push({parts.streams[point].end(), log.next_id(), since});
+    if (is_new && tap::follows_another(start.log)) parts.exit_renewed = since;
   }
 }
 
-void ChainVerifier::add(size_t point, tap::Run&& run, Nanos offset) {
+void ChainVerifier::add(size_t point, tap::Run&& run, Nanos offset, Nanos error) {
   Parts& parts = *parts_;
-  if (point == parts.layout.exit()) return parts.add_exit_run(run, offset);
-  auto sum_state = PointLog::SumState::kKnown;
-  if (point == 0) {
-    parts.assembler.add(parts.logs[0].next_id(), run, offset);
-    sum_state = PointLog::SumState::kUnasked;
-  }
-  parts.logs[point].add(run, offset, sum_state);
+  if (point == parts.layout.exit()) return parts.add_exit_run(run, offset, error);
+  if (point == 0) parts.assembler.add(parts.logs[0].next_id(), run, offset, error);
+  parts.logs[point].add(run, offset, error, point == 0 ? PointLog::SumState::kUnasked : PointLog::SumState::kKnown);
 }
 
-void ChainVerifier::add(size_t point, const tap::Lapse& lapse, Nanos offset) {
-  parts_->logs[point].add(lapse, offset);
+void ChainVerifier::add(size_t point, tap::Lapse lapse, Nanos offset) {
+  if (lapse.chain != 0 && lapse.chain != parts_->chain_id) return;
+  lapse.from += offset;
+  lapse.to += offset;
+  parts_->logs[point].trouble.add(lapse);
 }
 
-void ChainVerifier::progress(size_t point, Nanos through) {
-  if (parts_->logs[point].started()) parts_->logs[point].progress(through);
-}
-
-void ChainVerifier::doubt(Nanos until) {
-  for (PointLog& log : parts_->logs) log.add_blind(kLongAgo, until);
+void ChainVerifier::progress(size_t point, Nanos through, Nanos error) {
+  if (!parts_->logs[point].started() || through <= kLongAgo) return;
+  parts_->logs[point].progress(through == kForever ? kForever : through - error);
 }
 
 void ChainVerifier::expect_old_packets(Nanos until) {
-  if (!parts_->options.checkpoint.past_old_packets) parts_->old_packets_until = until;
+  if (!parts_->replay.saved().past_old_packets) parts_->evidence.old_packets_until = until;
 }
 
 std::vector<ChainVerifier::Question> ChainVerifier::take_questions() {
@@ -191,69 +192,48 @@ std::vector<Verdict> ChainVerifier::advance(size_t most_bytes) {
   if (must_rewind() || !std::ranges::all_of(parts.logs, &PointLog::started)) return {};
   if (!parts.begun) parts.begin();
   if (parts.options.eager) parts.logs[0].ask_unasked_sums();
+  while (parts.resolve()) {
+  }
 
-  parts.streams.back().set_through(parts.logs.back().through());
-  for (const std::unique_ptr<Hop>& hop : parts.hops | std::views::reverse) hop->advance();
-  parts.assembler.advance(parts.logs[0].through());
-  std::vector<Verdict> verdicts = parts.judge.decide(parts.assembler.progress(), most_bytes);
+  std::vector<Verdict> verdicts;
+  Progress progress = parts.assembler.progress();
+  progress.resolved = parts.tally.resolved();
+  parts.judge.decide(progress, most_bytes, verdicts);
+  parts.must_save |= parts.notebook.take_news();
+  parts.must_save |= parts.replay.follow_new_logs(parts.judge.has_exit_gap());
 
-  const Nanos settled = parts.streams[0].through();
   for (size_t point = 0; point < parts.logs.size(); ++point) {
     if (parts.logs[point].has_details()) parts.logs[point].forget_details_before(parts.oldest_run(point));
-    if (settled > kLongAgo) parts.logs[point].forget_lapses_before(settled - kBlindnessLingers);
   }
-  parts.sums.forget_before(parts.oldest_start().run);
-  if (++parts.advances % 1024 == 0) checkpoint();  // Which forgets the syncs before it.
+  const Nanos undecided = parts.undecided();
+  parts.sums.forget_before(undecided);
+  if (++parts.advances % kAdvancesBetweenMoves == 0) parts.replay.advance(parts.assembler.cuts(), undecided);
   return verdicts;
 }
 
 uint64_t ChainVerifier::oldest_needed(size_t point) const {
-  const uint64_t held = parts_->oldest_run(point).number;
-  return point == 0 ? std::min(held, parts_->oldest_start().run.number) : held;
+  const RunId held = parts_->oldest_run(point);
+  return (point == 0 ? std::min(held, parts_->sums.oldest().value_or(held)) : held).number;
 }
+
+bool ChainVerifier::must_save_checkpoint() const { return parts_->must_save; }
 
 Checkpoint ChainVerifier::checkpoint() {
   Parts& parts = *parts_;
-  if (!parts.begun) return parts.options.checkpoint;
-  Checkpoint checkpoint{.settings_version = parts.settings_version};
-  Nanos earliest = kForever;
-  const auto add_cursor = [&](size_t point, RunId run, uint64_t skip, Nanos time) -> Cursor& {
-    earliest = std::min(earliest, time);
-    const PointLog& log = parts.logs[point];
-    // Its blindness explains what the hops above it lost, and their cuts may be much earlier than its own.
-    Cursor& cursor = checkpoint.cursors.emplace_back(Cursor{log.log_of(run), run.number, skip});
-    if (log.unsure_until() > kLongAgo && log.unsure_until() + 2 * kClockError > earliest)
-      cursor.unsure_until =
-          std::max<Nanos>(log.unsure_until() - log.offset(), 0) / kMillisecond * kMillisecond;
-    return cursor;
-  };
-
-  uint64_t wanted = parts.oldest_start().trace;
-  for (size_t point = 0; point < parts.hops.size(); ++point) {
-    Settler& settler = parts.hops[point]->settler();
-    const Settler::Sync& sync = settler.sync_before(wanted);
-    if (point == 0) {
-      checkpoint.trace = wanted = sync.above;
-      parts.sums.forget_before(sync.run);  // The tagger may be told to let those go.
-    }
-    add_cursor(point, sync.run, wanted - sync.above, sync.time).losses =
-        settler.losses().save(sync.above, sync.time);
-    wanted = sync.below;
-  }
-  Fifo<ExitSync>& syncs = parts.exit_syncs;
+  if (!parts.begun) return parts.replay.saved();
+  if (!must_rewind()) parts.replay.advance(parts.assembler.cuts(), parts.undecided());
+  parts.must_save = false;
+  Checkpoint checkpoint = parts.replay.checkpoint();
   // A replay must meet the exit's gap again until its record has been given.
-  while (syncs.size() > 1 && syncs[1].index <= wanted && !parts.judge.has_exit_gap()) syncs.pop();
-  add_cursor(parts.layout.exit(), syncs.front().run, wanted - syncs.front().index, syncs.front().time);
-  checkpoint.past_old_packets = earliest > parts.old_packets_until;
-  checkpoint.reported = parts.judge.reported().save(earliest - kBlindnessLingers);
+  if (parts.judge.has_exit_gap() && parts.exit_lost_until) checkpoint.cursors.back() = parts.replay.saved().cursors.back();
   return checkpoint;
 }
 
 Nanos ChainVerifier::complete_through() const {
   const Parts& parts = *parts_;
   if (!parts.begun || must_rewind()) return kLongAgo;
-  const Nanos through = std::min(
-      {parts.streams[0].unread_from(), parts.assembler.oldest_last(), parts.judge.oldest_undecided()});
+  Nanos through = std::min({parts.tally.resolved(), parts.assembler.oldest_last(), parts.judge.oldest_undecided()});
+  for (const TraceStream& stream : parts.streams) through = std::min(through, stream.unread_from());
   // A block whose runs were overrun is known only once it closes.
   const bool all_known = through > parts.tagger_overran + tap::kMaxBlockTime + kClockError;
   return all_known ? through : std::min(through, parts.tagger_overran - tap::kMaxBlockTime);
@@ -261,10 +241,9 @@ Nanos ChainVerifier::complete_through() const {
 
 bool ChainVerifier::idle() const {
   const Parts& parts = *parts_;
-  return parts.begun && parts.assembler.idle() && parts.judge.idle() &&
+  return parts.begun && parts.assembler.idle() && parts.judge.idle() && parts.tally.idle() &&
          std::ranges::all_of(parts.streams, &TraceStream::empty) &&
-         std::ranges::all_of(parts.logs, [](const PointLog& log) { return log.runs().empty(); }) &&
-         std::ranges::all_of(parts.hops, [](const auto& hop) { return hop->settler().empty(); });
+         std::ranges::all_of(parts.logs, [](const PointLog& log) { return log.runs().empty(); });
 }
 
 size_t ChainVerifier::backlog() const {
@@ -279,10 +258,7 @@ void ChainVerifier::prefetch_for_add(size_t point) const {
   const Parts& parts = *parts_;
   prefetch_object(&parts.logs[point]);
   if (point == 0) parts.assembler.prefetch();
-  if (point == parts.layout.exit()) {
-    prefetch_object(&parts.streams[point]);
-    parts.exit_syncs.prefetch(0);
-  }
+  if (point == parts.layout.exit()) prefetch_object(&parts.streams[point]);
 }
 
 void ChainVerifier::prefetch_for_advance(int depth) const {
@@ -293,12 +269,12 @@ void ChainVerifier::prefetch_for_advance(int depth) const {
     prefetch_items(parts.logs);
     prefetch_items(parts.streams);
     prefetch_items(parts.hops);
+    prefetch_items(parts.evidence.hops);
   } else if (depth == 2) {
     for (const std::unique_ptr<Hop>& hop : parts.hops) prefetch_object(hop.get());
   } else {
     for (const PointLog& log : parts.logs) log.runs().prefetch(2);
     for (const TraceStream& stream : parts.streams) stream.prefetch();
-    for (const std::unique_ptr<Hop>& hop : parts.hops) hop->settler().prefetch();
     parts.sums.prefetch();
     parts.judge.prefetch();
     parts.assembler.prefetch();

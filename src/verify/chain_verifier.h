@@ -12,8 +12,11 @@ namespace cw::verify {
 // Turns one chain's tap logs into verdicts. It does no I/O and reads no clock.
 //
 // Points are numbered along the chain: 0 is the tagger, 2i+1 and 2i+2 are the two sides of function i,
-// and the last is the exit. The caller puts all points on one timeline, good to kClockError: with each
-// input it gives the `offset` that, added to that tap's times, gives the timeline's.
+// and the last is the exit. The caller puts all points on one timeline: with each input it gives the `offset`
+// that, added to that tap's times, gives the timeline's, to within `error` or else half of kClockError.
+//
+// Hops rebuild each point's packets and list the differences. The Assembler deals the tagger's packets into
+// blocks, the Tally takes each difference to a note on its block, and the Judge gives the verdicts.
 class ChainVerifier {
  public:
   struct Options {
@@ -25,6 +28,10 @@ class ChainVerifier {
     Nanos began = kLongAgo;  // Now, on the timeline, if there may have been an earlier owner.
 
     Nanos doubt_until = kLongAgo;  // Before this the timeline is not to be trusted.
+
+    // How much of two points' errors is only for safety, on a timeline that the packets themselves set. It does
+    // not make copies overlap.
+    Nanos spare_error = 0;
 
     // What an earlier owner saved. The caller reads each log from its cursor.
     Mark mark;
@@ -41,14 +48,11 @@ class ChainVerifier {
 
   // Every point's input begins with a start. A `since` of kLongAgo says that it missed nothing.
   void start(size_t point, const tap::LogStart& start, Nanos offset);
-  void add(size_t point, tap::Run&& run, Nanos offset);
-  void add(size_t point, const tap::Lapse& lapse, Nanos offset);
+  void add(size_t point, tap::Run&& run, Nanos offset, Nanos error = kClockError / 2);
+  void add(size_t point, tap::Lapse lapse, Nanos offset);
 
   // The point has nothing more up to this time on the timeline. kForever ends its input.
-  void progress(size_t point, Nanos through);
-
-  // Moves Options::doubt_until on.
-  void doubt(Nanos until);
+  void progress(size_t point, Nanos through, Nanos error = kClockError / 2);
 
   // An extra packet seen by this time may have come by an earlier path, so it proves no injection.
   void expect_old_packets(Nanos until);
@@ -75,6 +79,7 @@ class ChainVerifier {
   // These describe the moment after the last advance().
   const Mark& mark() const;
   Checkpoint checkpoint();
+  bool must_save_checkpoint() const;  // With the mark. Otherwise an older one will do.
   Nanos complete_through() const;  // Every block that left the chain before this has its verdict.
   bool idle() const;               // Nothing is half done, so only new runs can bring a verdict.
   size_t backlog() const;          // Packets read and not yet dealt into blocks.

@@ -1,18 +1,16 @@
 #include "verify/checkpoint.h"
 
+#include <utility>
+
 #include "base/wire.h"
 
 namespace cw::verify {
 namespace {
 
-constexpr uint8_t kMarkFormat = 1;
-constexpr uint8_t kCheckpointFormat = 2;
+constexpr uint8_t kMarkFormat = 2;
+constexpr uint8_t kCheckpointFormat = 3;
 
-// A hop that lost more than fit is in doubt anyway, and may go on losing, so it saves few.
-constexpr size_t kMostSavedLosses = 16'384;
-constexpr size_t kSavedLossesInDoubt = 1024;
-
-enum CursorFlag : uint8_t { kUnsure = 1, kIncomplete = 2, kHasLosses = 4, kSameLog = 8, kFlagBits = 4 };
+enum CursorFlag : uint8_t { kUnsure = 1, kForgotten = 2, kHasLosses = 4, kSameLog = 8, kFlagBits = 4 };
 
 template <typename State>
 Result<State> decode(std::string_view bytes, std::string_view what, uint8_t newest,
@@ -30,6 +28,50 @@ Result<State> decode(std::string_view bytes, std::string_view what, uint8_t newe
   return state;
 }
 
+void write_time(Writer& out, Nanos time) { out.zigzag(time / kMillisecond); }
+Nanos read_time(Reader& in) { return static_cast<Nanos>(static_cast<uint64_t>(in.zigzag()) * kMillisecond); }
+
+// Of these formats only the cursors' places still mean anything.
+void read_vague(Reader& in, uint8_t format, Checkpoint& checkpoint) {
+  checkpoint.vague = true;
+  checkpoint.past_old_packets = format == 2 && in.fixed(1) != 0;
+  checkpoint.settings_version = in.varint();
+  in.varint();
+  checkpoint.cursors.resize(in.count());
+  LogId previous = 0;
+  for (Cursor& cursor : checkpoint.cursors) {
+    const uint64_t flags = in.varint();
+    previous = cursor.log = (flags & kSameLog) != 0 ? previous : in.fixed(8);
+    cursor.untold_run = cursor.run = in.varint();
+    if ((flags & kUnsure) != 0 && format == 2) in.varint();
+    for (size_t losses = (flags & kHasLosses) != 0 ? in.count() : 0; losses > 0; --losses) in.fixed(4);
+  }
+  while (in.ok() && !in.done()) in.fixed(4);
+}
+
+void read_checkpoint(Reader& in, uint8_t format, Checkpoint& checkpoint) {
+  if (format < 3) return read_vague(in, format, checkpoint);
+  checkpoint.past_old_packets = in.fixed(1) != 0;
+  checkpoint.settings_version = in.varint();
+  checkpoint.cursors.resize(in.count());
+  LogId previous = 0;
+  for (Cursor& cursor : checkpoint.cursors) {
+    const uint64_t flags = in.varint();
+    previous = cursor.log = (flags & kSameLog) != 0 ? previous : in.fixed(8);
+    cursor.run = in.varint();
+    cursor.untold_run = cursor.run + (flags >> kFlagBits);
+    if ((flags & kUnsure) != 0) cursor.unsure_until = read_time(in);
+    if ((flags & kForgotten) != 0) cursor.forgotten_at = read_time(in);
+    cursor.losses.resize((flags & kHasLosses) != 0 ? in.count() : 0);
+    uint64_t time = 0;
+    for (Cursor::Loss& loss : cursor.losses) {
+      loss.digest = in.fixed(kDigestBytes);
+      loss.sent_by = static_cast<Nanos>(time += read_time(in));
+    }
+  }
+  while (in.ok() && !in.done()) checkpoint.copies.push_back(in.fixed(kDigestBytes));
+}
+
 }  // namespace
 
 std::string encode(const Mark& mark) {
@@ -41,19 +83,18 @@ std::string encode(const Mark& mark) {
   out.varint(mark.next_block);
   out.varint(mark.next_pool_block);
   out.varint(mark.next_stray_block);
-  out.varint(mark.next_trace);
   out.varint(mark.last_time / kMillisecond);
   return bytes;
 }
 
 Result<Mark> decode_mark(std::string_view bytes) {
-  return decode<Mark>(bytes, "mark", kMarkFormat, [](Reader& in, uint8_t /*format*/, Mark& mark) {
+  return decode<Mark>(bytes, "mark", kMarkFormat, [](Reader& in, uint8_t format, Mark& mark) {
     mark.log = in.fixed(8);
     mark.settings_version = in.varint();
     mark.next_block = in.varint();
     mark.next_pool_block = in.varint();
     mark.next_stray_block = in.varint();
-    mark.next_trace = in.varint();
+    if (format == 1) in.varint();
     mark.last_time = static_cast<Nanos>(in.varint() * kMillisecond);
   });
 }
@@ -64,48 +105,29 @@ std::string encode(const Checkpoint& checkpoint) {
   out.fixed(kCheckpointFormat, 1);
   out.fixed(checkpoint.past_old_packets ? 1 : 0, 1);
   out.varint(checkpoint.settings_version);
-  out.varint(checkpoint.trace);
   out.varint(checkpoint.cursors.size());
   LogId previous = 0;
   for (const Cursor& cursor : checkpoint.cursors) {
-    const std::vector<uint32_t>& lost = cursor.losses.digests;
-    const size_t saved = lost.size() <= kMostSavedLosses ? lost.size() : kSavedLossesInDoubt;
-    out.varint(cursor.skip << kFlagBits | (cursor.unsure_until ? kUnsure : 0) |
-               (cursor.losses.incomplete || saved < lost.size() ? kIncomplete : 0) |
-               (saved > 0 ? kHasLosses : 0) | (cursor.log == previous ? kSameLog : 0));
-    if (cursor.log != previous) out.fixed(cursor.log, 8);
+    out.varint((cursor.untold_run - cursor.run) << kFlagBits | (cursor.unsure_until ? kUnsure : 0) |
+               (cursor.forgotten_at ? kForgotten : 0) | (cursor.losses.empty() ? 0 : kHasLosses) |
+               (cursor.log == previous ? kSameLog : 0));
+    if (std::exchange(previous, cursor.log) != cursor.log) out.fixed(cursor.log, 8);
     out.varint(cursor.run);
-    if (cursor.unsure_until) out.varint(*cursor.unsure_until / kMillisecond);
-    if (saved > 0) out.varint(saved);
-    for (size_t index = lost.size() - saved; index < lost.size(); ++index) out.fixed(lost[index], 4);
-    previous = cursor.log;
+    if (cursor.unsure_until) write_time(out, *cursor.unsure_until);
+    if (cursor.forgotten_at) write_time(out, *cursor.forgotten_at);
+    if (!cursor.losses.empty()) out.varint(cursor.losses.size());
+    Nanos time = 0;
+    for (const Cursor::Loss& loss : cursor.losses) {
+      out.fixed(loss.digest, kDigestBytes);
+      write_time(out, loss.sent_by - std::exchange(time, loss.sent_by));
+    }
   }
-  for (const uint32_t digest : checkpoint.reported) out.fixed(digest, 4);
+  for (const Digest digest : checkpoint.copies) out.fixed(digest, kDigestBytes);
   return bytes;
 }
 
 Result<Checkpoint> decode_checkpoint(std::string_view bytes) {
-  return decode<Checkpoint>(
-      bytes, "checkpoint", kCheckpointFormat, [](Reader& in, uint8_t format, Checkpoint& checkpoint) {
-        checkpoint.past_old_packets = format >= 2 && in.fixed(1) != 0;
-        checkpoint.settings_version = in.varint();
-        checkpoint.trace = in.varint();
-        checkpoint.cursors.resize(in.count());
-        LogId previous = 0;
-        for (Cursor& cursor : checkpoint.cursors) {
-          const uint64_t flags = in.varint();
-          cursor.skip = flags >> kFlagBits;
-
-          cursor.losses.incomplete = (flags & kIncomplete) != 0;
-          previous = cursor.log = (flags & kSameLog) != 0 ? previous : in.fixed(8);
-          cursor.run = in.varint();
-          if ((flags & kUnsure) != 0)
-            cursor.unsure_until = format >= 2 ? static_cast<Nanos>(in.varint() * kMillisecond) : 0;
-          cursor.losses.digests.resize((flags & kHasLosses) != 0 ? in.count() : 0);
-          for (uint32_t& digest : cursor.losses.digests) digest = in.fixed(4);
-        }
-        while (in.ok() && !in.done()) checkpoint.reported.push_back(in.fixed(4));
-      });
+  return decode<Checkpoint>(bytes, "checkpoint", kCheckpointFormat, read_checkpoint);
 }
 
 }  // namespace cw::verify

@@ -5,12 +5,12 @@
 
 #include "base/result.h"
 #include "base/verdict.h"
-#include "verify/recent_losses.h"
+#include "packet/sighting.h"
 
-// What a chain's next owner needs, as the ledger stores it. docs/verdicts.md has the formats.
+// What a chain's next owner needs, as the ledger stores it. docs/deciding.md has the formats.
 namespace cw::verify {
 
-// What has been decided. A replay reports nothing up to here.
+// What has been decided. A replay reports no block up to here.
 struct Mark {
   static constexpr uint64_t kAllBlocks = UINT64_MAX;  // As `next_block`: the chain's list is closed for good.
 
@@ -19,31 +19,41 @@ struct Mark {
   uint64_t next_block = 0;  // In the log's own numbering.
   uint64_t next_pool_block = 0;
   uint64_t next_stray_block = 0;
-  uint64_t next_trace = 0;  // Strays before this index of the tagger's stream have been reported.
-  Nanos last_time = 0;      // Wall clock, of the last packet decided; in whole milliseconds.
+  Nanos last_time = 0;  // Wall clock, of the last packet decided; in whole milliseconds.
 
   bool operator==(const Mark&) const = default;
 };
 
-// Where to read one point's log from.
+// Where to read one point's log from. Times are whole milliseconds on the tap's own clock.
 struct Cursor {
+  // A packet that the hop below the point had lost before this, and that may yet turn up.
+  struct Loss {
+    Digest digest = 0;
+    Nanos sent_by = 0;
+
+    bool operator==(const Loss&) const = default;
+  };
+
   LogId log = 0;
   uint64_t run = 0;
-  uint64_t skip = 0;  // Traces to rebuild and discard before the hop above takes up the stream.
-  // Set if the tap had lately been blind: until when, in whole milliseconds on its own clock.
-  std::optional<Nanos> unsure_until;
-  RecentLosses::Saved losses;
+  uint64_t untold_run = 0;            // An extra packet in a run before this is no stray: it is old, or told.
+  std::optional<Nanos> unsure_until;  // Set if the tap had lately been blind.
+  std::vector<Loss> losses;
+  std::optional<Nanos> forgotten_at;  // Set if there were more: when the last of those was sent.
 
   bool operator==(const Cursor&) const = default;
 };
 
-// A cut across all the logs, before every packet that has no verdict yet.
+// Where a replay begins. Each point is read from earlier than the one above it, so that no packet sent after
+// the tagger's cursor can be missed.
 struct Checkpoint {
   uint32_t settings_version = 0;
-  uint64_t trace = 0;              // The index of the tagger's stream at the cut.
-  std::vector<Cursor> cursors;     // By point; empty to read every log from its oldest run.
-  std::vector<uint32_t> reported;  // See ReportedGhosts.
-  bool past_old_packets = false;   // No packet of an earlier path can come after the cut.
+  std::vector<Cursor> cursors;    // By point; empty to read every log from its oldest run.
+  std::vector<Digest> copies;     // Those of which copies on both sides of the tagger's cursor form a group.
+  bool past_old_packets = false;  // No packet of an earlier path can come after the cursors.
+
+  // Read from format 1 or 2, which does not say which packets after the cursors are old.
+  bool vague = false;
 
   bool operator==(const Checkpoint&) const = default;
 };

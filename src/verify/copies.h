@@ -1,73 +1,109 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <span>
+#include <boost/unordered/unordered_flat_set.hpp>
 
-#include "verify/hop_ends.h"
+#include "verify/evidence.h"
+#include "verify/ruling.h"
 
 namespace cw::verify {
 
-// Gives the packets of one run their traces below. Senders repeat packets byte for byte, so where a copy is
-// missing or extra it must say which, and has only order and time to go by.
+class Notebook;
+
+// Identical packets that cannot be told apart: each entered the chain while one before it was still inside, or
+// was missing and still awaited. What befalls one of them may have befallen any.
+struct CopyGroup {
+  struct Block {
+    Home home;
+    Nanos first_sent;
+  };
+
+  Nanos first_sent = 0;
+  Nanos until = kLongAgo;      // Its packets had all been seen for the last time by then.
+  std::optional<Ref> awaited;  // The last missing one.
+  Nanos longest = 0;           // That any one was inside.
+  RunId last_run;
+  uint64_t packets = 0;
+  boost::container::small_vector<Block, 1> blocks;
+
+  // So many of its packets passed a tap that was in trouble, and each may stand for one that the tap missed.
+  uint64_t may_be_missing = 0;
+  uint64_t may_be_extra = 0;
+  bool resumed = false;  // It began before the replay, which so has some of its arrivals without their sends.
+
+  bool harmed = false;
+  bool endless = false;  // It went on for too long to be counted.
+
+  // Whether the blocks that it spans are of unknown contents.
+  bool spoils() const { return harmed || endless; }
+
+  // Lets a finding lie in any of its blocks of that flow, as far as the copies sent by that time.
+  void widen(Ruling& ruling, uint64_t flow, Nanos sent_by) const {
+    for (const Block& block : blocks) {
+      if (block.home.flow == flow && block.first_sent <= sent_by) ruling.widen(block.home.number);
+    }
+  }
+};
+
+// Finds the groups that matter: those that span a cut between blocks, and those of missing or exposed packets.
+// Any other copies share a block, so it makes no difference which is which.
 class Copies {
  public:
-  // The run is the first of `ends.up`. `matches` has its packets, and outlives this.
-  Copies(HopEnds& ends, std::vector<Match>& matches);
+  // A packet as it is dealt into its block.
+  struct Sent {
+    Digest digest;
+    Home home;
+    RunId run;
+    Nanos time;
+    Nanos last_seen;
+  };
 
-  bool contains(Digest digest) const { return by_digest_.contains(digest); }
+  // An extra copy that comes this soon after a group may be one of its own, pushed back by an earlier extra.
+  static constexpr Nanos kTrailing = 100 * kMillisecond;
 
-  // Offers a free trace, in order. Returns whether a packet took it, first come, first served.
-  bool offer(Digest digest, uint64_t place);
+  Copies(Evidence& evidence, Notebook& notebook) : evidence_(evidence), notebook_(notebook) {}
 
-  // Corrects those choices once all are offered. False if it needs more input, and must be called again.
-  bool tell_apart();
+  // Whether any packet sent from this time on can join a group, and whether one with this digest does.
+  bool watching(Nanos time) const { return time <= watching_until_ || !resumed_.empty(); }
+  bool joins(Digest digest, Nanos time) const;
+
+  // Adds the packet to that group, or else to a new one.
+  std::shared_ptr<CopyGroup> add(const Sent& sent);
+  void await(CopyGroup& group, Ref missing);
+
+  // The group that an extra packet with this digest, seen then, may be of.
+  CopyGroup* group_at(Digest digest, Nanos arrived, Nanos seen);
+
+  // No packet can join the group after this, nor be found to have harmed it.
+  Nanos end_of(const CopyGroup& group) const { return open_until(group) + kTrailing; }
+
+  // A replay may begin at this run. It needs the digests of the groups that span it.
+  void note_cut(RunId run) { last_cut_ = run; }
+  std::vector<Digest> spanning(RunId cut) const;
+  void resume(std::span<const Digest> digests);
+
+  void forget_before(Nanos time);
+  void forget_cuts_before(RunId run);
 
  private:
-  enum class Answer : uint8_t { kYes, kNo, kWait };
-  static constexpr uint32_t kNone = UINT32_MAX;
-
-  // The packets with one digest, linked by `next_copy_`.
-  struct Same {
-    uint32_t first;
-    uint32_t unfound;  // The first of them that has no place yet.
+  struct Span {
+    RunId from;
+    RunId to;
+    Digest digest;
   };
 
-  // The first packet of the later runs that no trace has claimed or passed over.
-  struct Unclaimed {
-    size_t run = 1;
-    size_t index = 0;
-    const std::vector<tap::Detail>* details = nullptr;
-  };
+  Nanos open_until(const CopyGroup& group) const;
+  void add_block(const std::shared_ptr<CopyGroup>& group, const Sent& sent);
 
-  struct Landmarks {
-    std::vector<uint64_t> places;
-    std::vector<int64_t> before;
-    Nanos least_delay = kForever;
-  };
-
-  void learn_delay();
-  std::optional<Nanos> sent_at(uint64_t place) const;
-  Nanos delay_of(uint64_t place, uint32_t index) const;
-  Nanos horizon_of(const Match& match) const {
-    return ends_.below.segment_of(match.place).last + kOvertakenLimit;
-  }
-
-  bool yield_to_later_copies();
-  bool yield_copies(std::span<Match* const> copies);
-  Answer belongs_to_later_copy(const Match& match);
-  Answer find_later_copy(uint64_t place, Nanos seen_by, Unclaimed& next);
-  uint64_t undelivered_copy_after(const Match& match) const;
-
-  Landmarks landmarks() const;
-  bool any_in_doubt(std::span<const uint32_t> sent, std::span<const uint64_t> arrived,
-                    Nanos least_delay) const;
-  void choose_among_copies();
-
-  HopEnds& ends_;
-  std::vector<Match>& matches_;
-  boost::unordered_flat_map<Digest, Same> by_digest_;
-  std::vector<uint32_t> next_copy_;
-  boost::unordered_flat_map<Digest, std::vector<uint64_t>> surplus_;  // Further copies below, by place.
+  Evidence& evidence_;
+  Notebook& notebook_;
+  boost::unordered_flat_map<Digest, boost::container::small_vector<std::shared_ptr<CopyGroup>, 1>> groups_;
+  Fifo<std::pair<Nanos, Digest>> reviews_;  // One for each group: when to see whether it can be forgotten.
+  Nanos watching_until_ = kLongAgo;
+  boost::unordered_flat_set<Digest> resumed_;  // Until their next copies come.
+  RunId last_cut_;
+  Fifo<Span> spans_;
 };
 
 }  // namespace cw::verify

@@ -18,9 +18,9 @@ class LapseHistory {
     recent_.push(lapse);
     if (recent_.size() <= kMost) return;
     const tap::Lapse& old = recent_.front();
-    if (const auto [merged, is_new] = merged_.try_emplace({old.kind, old.side}, old); !is_new) {
+    if (const auto [merged, is_new] = merged_.try_emplace({old.kind, old.side, old.chain}, old); !is_new) {
       merged->second = {old.kind, old.side, std::min(merged->second.from, old.from),
-                        std::max(merged->second.to, old.to), merged->second.packets + old.packets};
+                        std::max(merged->second.to, old.to), merged->second.packets + old.packets, old.chain};
     }
     recent_.pop();
     ++first_;
@@ -41,7 +41,7 @@ class LapseHistory {
 
   Fifo<tap::Lapse> recent_;
   uint64_t first_ = 0;
-  std::map<std::pair<tap::Lapse::Kind, tap::Side>, tap::Lapse> merged_;
+  std::map<std::tuple<tap::Lapse::Kind, tap::Side, ChainId>, tap::Lapse> merged_;
 };
 
 }  // namespace cw::verify

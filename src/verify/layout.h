@@ -3,10 +3,22 @@
 #include <string>
 #include <vector>
 
+#include "base/verdict.h"
 #include "chain.pb.h"
-#include "verify/story.h"
 
 namespace cw::verify {
+
+// A set of points of a chain, one bit each.
+using Points = uint32_t;
+
+// A kind of tampering, and where.
+struct Harm {
+  Kind kind;
+  uint8_t hop;
+  Points skipped = 0;  // For a reroute: the points that did not see the packet.
+
+  auto operator<=>(const Harm&) const = default;
+};
 
 // The points of a chain, and their names in verdicts.
 class Layout {
@@ -25,14 +37,15 @@ class Layout {
     return point == 0 ? "tagger" : point == exit() ? "exit" : functions_[(point - 1) / 2].name;
   }
 
-  std::string where(const Event& event) const {
-    if (event.kind != Kind::kReroute) {
-      const std::string from = tap_name(event.point);
-      return is_function(event.point) ? from : from + ">" + tap_name(event.point + 1);
-    }
+  std::string hop_name(size_t hop) const {
+    return is_function(hop) ? tap_name(hop) : tap_name(hop) + ">" + tap_name(hop + 1);
+  }
+
+  std::string where(const Harm& harm) const {
+    if (harm.kind != Kind::kReroute) return hop_name(harm.hop);
     std::string skipped;
     for (size_t in = 1; in < exit(); in += 2) {
-      if (((event.missed >> in) & 3) != 0) skipped += (skipped.empty() ? "" : ",") + tap_name(in);
+      if (((harm.skipped >> in) & 3) != 0) skipped += (skipped.empty() ? "" : ",") + tap_name(in);
     }
     return skipped;
   }

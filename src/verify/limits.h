@@ -1,27 +1,28 @@
 #pragma once
 
-#include <cstddef>
-#include <cstdint>
-
 #include "base/time.h"
 
 // The limits that decide when a missing packet is a dropped one. docs/verdicts.md states them.
 namespace cw::verify {
 
-// How far apart two taps' times may be on the shared timeline.
+// The most that two taps' times may be apart on the shared timeline. Each is within half of it.
 inline constexpr Nanos kClockError = 100 * kMillisecond;
 
 // A hop has dropped a packet once it has held it this long while a later one passed...
 inline constexpr Nanos kOvertakenLimit = 400 * kMillisecond;
-// ...or while this many others passed...
-inline constexpr size_t kPassedLimit = 32'768;
 // ...or this long in any case.
 inline constexpr Nanos kStallLimit = 3 * kSecond;
 
 // A dropped packet that turns up within this time is late. After it, it is injected.
 inline constexpr Nanos kLateLimit = 30 * kSecond;
 
-// Identical packets are told apart by time only when they are further apart than this.
-inline constexpr Nanos kRepeatTolerance = 5 * kMillisecond;
+// A block waits this long to see whether a packet that its witness listed as blocked turns up further on.
+inline constexpr Nanos kBlockedWait = 100 * kMillisecond;
+
+// Packets that pass a point this close together may be logged, or forwarded, in either order.
+inline constexpr Nanos kOrderTolerance = 5 * kMillisecond;
+
+// Identical packets that follow one another through the chain for longer than this cannot be counted in time.
+inline constexpr Nanos kLongestCopies = kSecond;
 
 }  // namespace cw::verify

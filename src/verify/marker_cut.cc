@@ -6,31 +6,27 @@ namespace {
 using Places = std::vector<uint64_t>;
 
 // The free traces that could be in this run or the next, up to the first that surely is not.
-std::optional<Places> candidates(const HopEnds& ends, bool with_ghosts) {
-  const PointLog::Entry& entry = ends.up.runs().front();
+std::optional<Places> candidates(const HopEnds& ends, uint64_t place) {
   const TraceStream& below = ends.below;
-  const Nanos horizon = ends.deadline(entry.last(), kStallLimit);
-  const size_t most = 8 * tap::kMaxRunPackets;
+  const Nanos horizon = ends.deadline(ends.run().last, kStallLimit);
   Places places;
-  for (uint64_t place = below.head(); place < below.end();) {
+  while (place < below.end()) {
     const Segment& segment = below.segment_of(place);
-    if (segment.first > horizon || places.size() > most) return places;
+    if (segment.first > horizon || places.size() > HopEnds::kReach) return places;
     for (; place < segment.end; ++place) {
-      const uint8_t unfit = with_ghosts ? Trace::kTaken : Trace::kTaken | Trace::kGhost;
-      if (HopEnds::can_follow(segment, entry.first()) && !below[place].is(unfit)) places.push_back(place);
+      if (!below[place].is(Trace::kTaken)) places.push_back(place);
     }
   }
   return below.through() > horizon ? std::optional(places) : std::nullopt;
 }
 
-bool ends_run(const HopEnds& ends, const Places& places, size_t count, const PointLog::Summary& run) {
+bool ends_run(const HopEnds& ends, const Places& places, size_t count, const PointLog::Entry& run) {
   return count <= places.size() && tap::marker_of(ends.below[places[count - 1]].digest) == run.marker;
 }
 
-// The run is not simply the next `count` packets. Keeps those that most likely are in it.
-void narrow(const HopEnds& ends, Places& places) {
+void narrow(const HopEnds& ends, Places& places, std::optional<Nanos> delay) {
   const Fifo<PointLog::Entry>& runs = ends.up.runs();
-  const PointLog::Summary& run = runs.front().run;
+  const PointLog::Entry& run = runs.front();
   const auto distance = [&](size_t count) {
     return std::max<size_t>(count, run.count) - std::min<size_t>(count, run.count);
   };
@@ -42,12 +38,12 @@ void narrow(const HopEnds& ends, Places& places) {
 
   if (marked == 0) {
     const auto too_late = [&](uint64_t place) {
-      const std::optional<Nanos> sent = ends.delay.sent_at(ends.below[place]);
-      return sent ? *sent > run.last + kMillisecond
-                  : ends.below.segment_of(place).first > runs.front().last();
+      const Trace& trace = ends.below[place];
+      return delay && trace.delivered() ? trace.last_seen(run.last) > run.last + *delay + kMillisecond
+                                        : ends.below.segment_of(place).first > run.last;
     };
     places.erase(std::ranges::find_if(places, too_late), places.end());
-  } else if (runs.size() > 1 && ends_run(ends, places, run.count + runs[1].run.count, runs[1].run)) {
+  } else if (runs.size() > 1 && ends_run(ends, places, run.count + runs[1].count, runs[1])) {
     // Nothing is missing or extra by the end of the next run, so the marker only changed places.
     if (marked > run.count) places[run.count - 1] = places[marked - 1];
     places.resize(run.count);
@@ -61,23 +57,10 @@ void narrow(const HopEnds& ends, Places& places) {
 
 }  // namespace
 
-std::optional<std::vector<Match>> cut_by_marker(const HopEnds& ends) {
-  const PointLog::Summary& run = ends.up.runs().front().run;
-  std::optional<Places> places = candidates(ends, true);
-  if (places && ends_run(ends, *places, run.count, run)) {
-    places->resize(run.count);  // The ghosts among them went around a function.
-  } else if (places = candidates(ends, false); places) {
-    narrow(ends, *places);
-  } else {
-    return std::nullopt;
-  }
-
-  std::vector<Match> matches;
-  for (const uint64_t place : *places) {
-    const Trace& trace = ends.below[place];
-    matches.push_back({{.digest = trace.digest, .tag = trace.tag, .health = Health::kWeak}, place});
-  }
-  return matches;
+std::optional<Places> cut_by_marker(const HopEnds& ends, uint64_t from, std::optional<Nanos> delay) {
+  std::optional<Places> places = candidates(ends, from);
+  if (places) narrow(ends, *places, delay);
+  return places;
 }
 
 }  // namespace cw::verify

@@ -4,8 +4,9 @@
 
 namespace cw::verify {
 
-// Guesses which traces are the tagger's next run when it has no evidence to give, from the manifest's
-// counts, markers and times. A wrong guess only spoils a MAC. Returns nothing if it needs more input.
-std::optional<std::vector<Match>> cut_by_marker(const HopEnds& ends);
+// The traces that most likely are a tagger's run, when it gives no evidence: no more than the run has. This
+// proves nothing, but lets the timing confirm the rounds after it. `delay` is the usual time from the tagger to
+// the exit. Returns nothing while it needs more traces.
+std::optional<std::vector<uint64_t>> cut_by_marker(const HopEnds& ends, uint64_t from, std::optional<Nanos> delay);
 
 }  // namespace cw::verify

@@ -2,36 +2,66 @@
 
 namespace cw::verify {
 
-void Notes::add(const Event& event, const std::optional<Connection>& connection) {
-  if (event.excuse != Reason::kNone) {
-    if (!excuse_) excuse_ = event;
-    return;
+void Notes::add(const Ruling& ruling, const std::optional<Connection>& connection) {
+  switch (ruling.type) {
+    case Ruling::Type::kPolicyDrop: ++policy_drops_[ruling.where]; return;
+    case Ruling::Type::kPolicySend: ++policy_sends_; return;
+    case Ruling::Type::kUnknown:
+      // The least of them, so that it does not depend on which came first.
+      excuse_ = std::min(excuse_.value_or(std::pair(ruling.reason, ruling.where)), {ruling.reason, ruling.where});
+      return;
+    case Ruling::Type::kFinding: break;
   }
-  Key key{event.kind, event.point, event.missed, connection};
-  if (packets_.size() >= kMaxFindings && !packets_.contains(key)) std::get<3>(key).reset();
-  ++packets_[key];
+  Key key{ruling.harms.front(), ruling.nameless ? std::nullopt : connection};
+  if (packets_.size() >= kMaxFindings && !packets_.contains(key)) std::get<1>(key).reset();
+  Count& count = packets_[key];
+  ++count.packets;
+  count.others.insert(ruling.harms.begin() + 1, ruling.harms.end());
+  first_block_ = std::min(first_block_, ruling.first_block.value_or(UINT64_MAX));
+  last_block_ = std::max(last_block_, ruling.last_block.value_or(0));
 }
 
 void Notes::doubt_tagger(bool reroutes_too) {
   const auto on_first_link = [&](const auto& finding) {
-    return (reroutes_too || std::get<0>(finding.first) != Kind::kReroute) && std::get<1>(finding.first) == 0;
+    const Harm& harm = std::get<0>(finding.first);
+    return harm.hop == 0 && (reroutes_too || harm.kind != Kind::kReroute);
   };
-  if (std::erase_if(packets_, on_first_link) > 0) add({.excuse = Reason::kNoEvidence}, std::nullopt);
+  if (std::erase_if(packets_, on_first_link) > 0) add(Ruling(), std::nullopt);
+}
+
+void Notes::count_policy(const Layout& layout, Verdict& verdict) const {
+  uint32_t most = 0;
+  for (const auto& [hop, packets] : policy_drops_) {
+    verdict.policy_drops += packets;
+    if (packets > std::exchange(most, std::max(most, packets))) verdict.dropped_by = layout.tap_name(hop);
+  }
+  verdict.policy_sends = policy_sends_;
 }
 
 bool Notes::decide(const Layout& layout, Verdict& verdict) const {
-  for (const auto& [key, packets] : packets_) {
-    const auto& [kind, point, missed, connection] = key;
-    verdict.findings.push_back(
-        {kind, packets, layout.where({.kind = kind, .point = point, .missed = missed}), connection});
+  for (const auto& [key, count] : packets_) {
+    const auto& [harm, connection] = key;
+    Finding& finding = verdict.findings.emplace_back(Finding{harm.kind, count.packets, layout.where(harm), connection});
+    for (const Harm& each : count.others) {
+      Alternative other{each.kind, layout.where(each)};
+      const bool told = other == Alternative{finding.kind, finding.where} || std::ranges::count(finding.others, other) > 0;
+      if (!told) finding.others.push_back(std::move(other));
+    }
   }
   if (has_findings()) {
     verdict.outcome = Outcome::kTampered;
+    if (verdict.flow == kStrayFlow) return true;
+    verdict.blocks_before = verdict.block - std::min(first_block_, verdict.block);
+    verdict.blocks_after = std::max(last_block_, verdict.block) - verdict.block;
   } else if (excuse_) {
+    const auto [reason, where] = *excuse_;
     verdict.outcome = Outcome::kUnverifiable;
-    verdict.reason = excuse_->excuse;
-    verdict.where =
-        excuse_->excuse == Reason::kLateOrInjected ? layout.where(*excuse_) : layout.tap_name(excuse_->point);
+    verdict.reason = reason;
+    if (reason == Reason::kLateOrInjected) {
+      verdict.where = layout.hop_name(where);
+    } else if (reason != Reason::kIdenticalCopies) {
+      verdict.where = layout.tap_name(where);
+    }
   }
   return has_findings() || excuse_;
 }

@@ -1,41 +1,56 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <map>
 #include <tuple>
 
-#include "verify/layout.h"
-#include "verify/reported_ghosts.h"
+#include "verify/differences.h"
+#include "verify/ruling.h"
 
 namespace cw::verify {
 
-// What the evidence has shown about the packets of one block.
+// What the evidence has shown about the packets of one block, or about some strays.
 class Notes {
  public:
-  void add(const Event& event, const std::optional<Connection>& connection);
-
-  void add_ghost(uint64_t digest) {
-    if (ghosts_.size() < ReportedGhosts::kMost) ghosts_.push_back(static_cast<uint32_t>(digest));
-  }
-  const std::vector<uint32_t>& ghosts() const { return ghosts_; }  // The extra packets among the findings.
+  void add(const Ruling& ruling, const std::optional<Connection>& connection);
 
   bool has_findings() const { return !packets_.empty(); }
   bool has_excuse() const { return excuse_.has_value(); }
+
+  // Whether it may lack findings. Copies that it shares with other blocks do not make it so.
+  bool hides_a_doubt() const { return excuse_ && excuse_->first != Reason::kIdenticalCopies; }
 
   // Drops the findings on the first link, for when the tagger's sums cannot be had: a run that was cut by its
   // marker alone may have changed packets with the next, and a guess may have taken an injected copy for a
   // rerouted packet.
   void doubt_tagger(bool reroutes_too);
 
-  // Sets the verdict's outcome if the notes decide it, and returns whether they do.
+  void count_policy(const Layout& layout, Verdict& verdict) const;
+
+  // Sets the verdict's outcome if the notes decide it, and returns whether they do. Call it with `block` set.
   bool decide(const Layout& layout, Verdict& verdict) const;
 
+  Nanos reach = kLongAgo;  // The notes are whole once all differences up to this time are.
+  uint32_t extras = 0;     // The packets that a stray record counts.
+  std::vector<std::shared_ptr<CopyGroup>> groups;  // Those that it shares with other blocks.
+
+  // For each point, the last run with an extra packet that only its time has put here.
+  boost::container::flat_map<uint8_t, RunId> placed_from;
+
  private:
-  using Key = std::tuple<Kind, uint8_t, Points, std::optional<Connection>>;
+  using Key = std::tuple<Harm, std::optional<Connection>>;
 
-  std::map<Key, uint32_t> packets_;
-  std::optional<Event> excuse_;
+  struct Count {
+    uint32_t packets = 0;
+    std::set<Harm> others;
+  };
 
-  std::vector<uint32_t> ghosts_;
+  std::map<Key, Count> packets_;
+  std::optional<std::pair<Reason, uint8_t>> excuse_;
+  uint64_t first_block_ = UINT64_MAX;
+  uint64_t last_block_ = 0;
+  boost::container::small_flat_map<uint8_t, uint32_t, 2> policy_drops_;  // By hop.
+  uint32_t policy_sends_ = 0;
 };
 
 }  // namespace cw::verify

@@ -2,6 +2,7 @@
 
 #include "base/verdict_sink.h"
 #include "verify/checkpoint.h"
+#include "verify/fifo.h"
 
 namespace cw::verify {
 

@@ -7,10 +7,12 @@
 namespace cw::verify {
 namespace {
 
-// Past any of these the verifier is set aside, and the taps' logs hold the backlog instead.
+// Past either of these the verifier is set aside, and the taps' logs hold the backlog instead.
 constexpr Nanos kPatience = 10 * kSecond;
-constexpr size_t kMostBacklog = 8'000'000;
 constexpr size_t kMostUnsavedBytes = 32 << 20;
+
+// Past this it reads no more from the exit until it has caught up. To begin again would meet the same backlog.
+constexpr size_t kMostBacklog = 4'000'000;
 
 // Tampering on the first link tends to go on, and a rewind for each block would be slow.
 constexpr Nanos kEagerFor = 30 * kSecond;
@@ -39,6 +41,11 @@ constexpr Nanos kClosingNotice = 2 * kSecond;
 
 constexpr Nanos kAllTapsSilent = 2 * kSecond;
 
+// A verifier allows for half of kClockError in the times of a tap's troubles.
+Nanos excess_error(const TapLink& link) {
+  return std::max<Nanos>(std::max(link.clock_error(), link.placing_error()) - kClockError / 2, 0);
+}
+
 void count(const Verdict& verdict, Counters& counters) {
   const auto add = [&](uint64_t& verdicts, uint64_t& packets) {
     ++verdicts;
@@ -49,13 +56,6 @@ void count(const Verdict& verdict, Counters& counters) {
   if (verdict.outcome == Outcome::kUnverifiable) add(counters.unverifiable, counters.unverifiable_packets);
   for (const Finding& found : verdict.findings)
     counters.found_packets.at(static_cast<size_t>(found.kind)) += found.packets;
-}
-
-// The checkpoint remembers such packets, so it must be saved with their verdicts.
-bool names_a_ghost(const Verdict& verdict) {
-  return std::ranges::any_of(verdict.findings, [](const Finding& finding) {
-    return finding.kind == Kind::kInject || finding.kind == Kind::kReroute;
-  });
 }
 
 }  // namespace
@@ -217,7 +217,7 @@ void OwnedChain::resume() {
 void OwnedChain::set_aside() {
   if (!verifier_) return;
   decided_ = decided_through();
-  resting_ = idle_ = awake_ = clock_jumped_ = false;
+  resting_ = idle_ = awake_ = clock_jumped_ = backed_up_ = false;
   checkpoint_ = verifier_->checkpoint();
   verifier_.reset();
   host_.schedule.set_due(settings_.id(), kForever);
@@ -227,16 +227,22 @@ void OwnedChain::set_aside() {
 void OwnedChain::on_start(size_t point, const tap::LogStart& start, Nanos offset) {
   stir();
   feed_progress(point);
-  verifier_->start(point, start, offset);
+  tap::LogStart placed = start;
+  if (start.since > kLongAgo) placed.since += excess_error(*points_[point].link);
+  verifier_->start(point, placed, offset);
   started_at_ = host_.runtime.now();
 }
 
 void OwnedChain::on_runs(size_t point, std::vector<tap::Run> runs, Nanos offset) {
   stir();
+  const Nanos now = host_.runtime.now();
+  const Nanos error = points_[point].link->placing_error();
   for (tap::Run& run : runs) {
     packets_ += run.sightings.size();
     host_.counters.packets += run.sightings.size();
-    verifier_->add(point, std::move(run), offset);
+    // The clocks may have drifted since an old run was written.
+    const Nanos drift = std::max<Nanos>(now - (run.first + offset), 0) / TapClock::kDriftDivisor;
+    verifier_->add(point, std::move(run), offset, error + drift);
   }
 }
 
@@ -255,8 +261,16 @@ void OwnedChain::hurry() {
 }
 
 void OwnedChain::set_reading(bool reading) {
+  reading_ = reading;
+  pause_feeds();
+}
+
+void OwnedChain::pause_feeds() {
   if (!verifier_) return;
-  for (Point& point : points_) reading ? point.link->unpause(point.feed) : point.link->pause(point.feed);
+  for (Point& point : points_) {
+    const bool reads = reading_ && !(backed_up_ && &point == &points_.back());
+    reads ? point.link->unpause(point.feed) : point.link->pause(point.feed);
+  }
 }
 
 void OwnedChain::on_clock_jump() {
@@ -292,12 +306,13 @@ void OwnedChain::stir() {
 
 void OwnedChain::feed_progress(size_t index) {
   Point& point = points_[index];
-  point.link->lapses().read(point.lapses_read, [&](const tap::Lapse& lapse) {
+  point.link->lapses().read(point.lapses_read, [&](tap::Lapse lapse) {
+    lapse.from -= excess_error(*point.link);
+    lapse.to += excess_error(*point.link);
     if (lapse.side == point.key.side || lapse.kind == tap::Lapse::Kind::kStall)
       verifier_->add(index, lapse, 0);
   });
-  if (point.link->doubt_until() > doubt_until_) verifier_->doubt(doubt_until_ = point.link->doubt_until());
-  verifier_->progress(index, point.link->through(point.feed));
+  verifier_->progress(index, point.link->through(point.feed), point.link->clock_error());
 }
 
 void OwnedChain::work() {
@@ -323,7 +338,11 @@ void OwnedChain::work() {
   }
   if (const auto noise_us = verifier_->take_noise_report())
     points_[0].link->report_noise(settings_.id(), *noise_us);
-  if (verifier_->backlog() > kMostBacklog || outbox_->unsaved_bytes() > kMostUnsavedBytes) return set_aside();
+  if (outbox_->unsaved_bytes() > kMostUnsavedBytes) return set_aside();
+  if ((verifier_->backlog() > kMostBacklog / (backed_up_ ? 2 : 1)) != backed_up_) {
+    backed_up_ = !backed_up_;
+    pause_feeds();
+  }
   idle_ = verifier_->idle();
   if (!idle_) stir();
   plan_poll();
@@ -352,7 +371,7 @@ void OwnedChain::emit(std::vector<Verdict> verdicts) {
   const bool new_log = verifier_->mark().log != mark_.log;
   mark_ = verifier_->mark();
   if (!verdicts.empty() || new_log) {
-    const bool must_save = new_log || std::ranges::any_of(verdicts, names_a_ghost);
+    const bool must_save = new_log || verifier_->must_save_checkpoint();
     Outbox::Item item{std::move(verdicts), mark_, std::nullopt, decided_};
     if (must_save || checkpoint_due()) {
       item.checkpoint = verifier_->checkpoint();
@@ -408,7 +427,8 @@ bool OwnedChain::stuck(Nanos now) {
   bool stuck = false;
   for (Point& point : points_) {
     const Nanos through = point.link->through(point.feed);
-    if (std::exchange(point.tended_through, through) != through) point.moved_at = now;
+    const bool paused = point.feed.state == TapLink::Feed::State::kPaused;
+    if (std::exchange(point.tended_through, through) != through || paused) point.moved_at = now;
     stuck |= now - point.moved_at > kPatience;
   }
   return stuck;

@@ -107,6 +107,7 @@ class OwnedChain final : private TapLink::Reader {
   void link_points();
   void resume();
   void set_aside();
+  void pause_feeds();
   bool can_rest() const;
   bool stuck(Nanos now);
   void stir();
@@ -143,6 +144,8 @@ class OwnedChain final : private TapLink::Reader {
   bool idle_ = false;
   bool awake_ = false;  // The exit's next sweep will bring a call of work().
   bool clock_jumped_ = false;
+  bool reading_ = true;
+  bool backed_up_ = false;
   Nanos doubt_until_ = kLongAgo;
   Nanos eager_until_ = kLongAgo;
   Nanos old_packets_until_ = kLongAgo;

@@ -1,34 +1,41 @@
 #include "verify/point_log.h"
 
-#include "verify/limits.h"
-
 namespace cw::verify {
 
-void PointLog::start(LogId log, uint64_t run, std::optional<Nanos> since, Nanos offset) {
+void PointLog::start(LogId log, uint64_t run, Nanos since, Nanos offset) {
   offset_ = offset;
-  if (since) add_blind(through_, *since);
-  next_ = {static_cast<uint32_t>(logs_.size()), run};
-  logs_.push_back(log);
+  next_ = {static_cast<uint32_t>(lives_.size()), run};
+  lives_.push_back({log, run, since});
 }
 
-void PointLog::add(tap::Run& run, Nanos offset, SumState sum_state) {
-  if (run.count > 0) {
-    runs_.push({{run.count, run.manifest.marker, run.first, run.last, run.unhealthy, run.unhealthy_sum,
-                 run.sum, std::move(run.absent)},
-                next_,
-                offset,
-                sum_state});
-  }
-  skip_run();
+PointLog::Past PointLog::count(const tap::Run& run, Nanos offset, Nanos error) {
+  const Past past{next_, run.first + offset - error, run.last + offset + error};
+  if (run.count > 0) past_.push(past);
+  offset_ = offset;
+  ++next_.number;
+  return past;
 }
 
-void PointLog::add(tap::Lapse lapse, Nanos offset) {
-  lapse.from += offset;
-  lapse.to += offset;
-  lapses_.push(lapse);
+void PointLog::add(tap::Run& run, Nanos offset, Nanos error, SumState sum_state) {
+  const Past past = count(run, offset, error);
+  if (run.count == 0) return;
+  runs_.push({past.id, past.first, past.last, past.last - 2 * error - kMillisecond, run.count, run.manifest.marker, run.unhealthy, run.unhealthy_sum,
+              run.sum, run.envelopes, run.header, std::move(run.absent), sum_state});
 }
 
-void PointLog::progress(Nanos through) { through_ = std::max(through_, through); }
+PointLog::Past PointLog::run_reaching(Nanos time) const {
+  const Past* run = std::ranges::find_if(past_, [&](const Past& each) { return each.last >= time; });
+  return run == past_.end() ? Past{next_, time, time} : *run;
+}
+
+RunId PointLog::run_after(Nanos time) const {
+  const Past* run = std::ranges::find_if(past_, [&](const Past& each) { return each.first > time; });
+  return run == past_.end() ? next_ : run->id;
+}
+
+void PointLog::forget_past_before(RunId id) {
+  past_.pop(std::ranges::lower_bound(past_, id, {}, &Past::id) - past_.begin());
+}
 
 const std::vector<tap::Detail>* PointLog::details(RunId id) {
   const auto [entry, is_new] = details_.try_emplace(id);
@@ -59,17 +66,17 @@ void PointLog::ask_unasked_sums() {
 void PointLog::answer(tap::Evidence evidence) {
   const tap::Question& question = evidence.question;
   if (question.sums == 0) {
-    for (uint32_t life = 0; life < logs_.size(); ++life) {
+    for (uint32_t life = 0; life < lives_.size(); ++life) {
       const auto entry = details_.find({life, question.run});
-      if (logs_[life] == question.log && entry != details_.end() && !entry->second) {
+      if (lives_[life].log == question.log && entry != details_.end() && !entry->second) {
         entry->second = std::move(evidence.details);
         return;
       }
     }
     return;
   }
-  for (uint32_t life = 0; life < logs_.size(); ++life) {
-    if (logs_[life] != question.log) continue;
+  for (uint32_t life = 0; life < lives_.size(); ++life) {
+    if (lives_[life].log != question.log) continue;
     const auto from = [&](uint64_t run) {
       return std::ranges::lower_bound(runs_, RunId{life, run}, {}, &Entry::id);
     };
@@ -77,40 +84,9 @@ void PointLog::answer(tap::Evidence evidence) {
       if (entry.sum_state != SumState::kAsked) continue;
       const uint64_t index = entry.id.number - question.run;
       entry.sum_state = index < evidence.sums.size() ? SumState::kKnown : SumState::kGone;
-      if (index < evidence.sums.size()) entry.run.sum = evidence.sums[index];
+      if (index < evidence.sums.size()) entry.sum = evidence.sums[index];
     }
   }
-}
-
-bool PointLog::lost_packets(tap::Lapse::Kind kind, Nanos from, Nanos to) const {
-  return std::ranges::any_of(lapses_, [&](const tap::Lapse& lapse) {
-    return lapse.kind == kind && lapse.from - kClockError <= to && from <= lapse.to + kClockError;
-  });
-}
-
-Nanos PointLog::deadline(Nanos time, Nanos limit) const {
-  Nanos deadline = time + limit;
-  for (const tap::Lapse& lapse : lapses_) {
-    if (lapse.kind == tap::Lapse::Kind::kStall && lapse.from <= deadline && lapse.to + kClockError >= time) {
-      deadline = std::max(deadline, lapse.to + limit);
-    }
-  }
-  return deadline;
-}
-
-Nanos PointLog::stalled_from(Nanos from, Nanos to) const {
-  Nanos earliest = kForever;
-  for (const tap::Lapse& lapse : lapses_) {
-    if (lapse.kind == tap::Lapse::Kind::kStall && lapse.to >= from && lapse.to <= to + kClockError)
-      earliest = std::min(earliest, lapse.from);
-  }
-  return earliest;
-}
-
-void PointLog::forget_lapses_before(Nanos time) {
-  while (!lapses_.empty() && lapses_.front().to < time) lapses_.pop();
-  blind_.forget_before(time);
-  guessed_.forget_before(time);
 }
 
 }  // namespace cw::verify

@@ -1,47 +1,48 @@
 #pragma once
 
-#include "verify/copies.h"
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "verify/hop_ends.h"
 
 namespace cw::verify {
 
-// Finds each packet of one run in the stream below, for a run that did not add up as a whole. It changes
-// nothing in the stream, and its result depends on the logs alone, not on when they were read.
+// Finds the packets of a run that was read in full among the traces below.
+//
+// It looks only where they should be, so that a missing packet does not take a later copy of itself. What it
+// leaves over on both sides is paired by the Tally, so a search that ends too soon costs only work.
 class RunMatcher {
  public:
-  // The run is the first of `ends.up`, and stays so. `details` outlives the matcher.
-  RunMatcher(HopEnds& ends, const std::vector<tap::Detail>& details);
+  static constexpr uint64_t kNowhere = UINT64_MAX;
 
-  // True once every packet is found or past its limit. Call again when there is more input.
+  // `details` outlives it. The search begins at the trace `from`.
+  RunMatcher(const HopEnds& ends, const std::vector<tap::Detail>& details, uint64_t from);
+
+  // Whether the search is over. If not, call it again when there are more traces.
   bool advance();
 
-  const std::vector<Match>& matches() const { return matches_; }
-
-  // The time by which the packets not found should have arrived.
-  Nanos due() const { return due_; }
+  const std::vector<uint64_t>& places() const { return places_; }  // For each packet.
 
  private:
-  enum class Answer : uint8_t { kYes, kNo, kWait };
+  static constexpr uint32_t kNone = UINT32_MAX;
 
-  const PointLog::Entry& entry() const { return ends_.up.runs().front(); }
+  bool too_late(Nanos arrived);
+  bool moved_on(Nanos seen) const;
+  bool take(const Trace& trace, Nanos seen);
 
-  bool search();
-  void scan(const Segment& segment);
-  Answer past_limit(Nanos time);
-  bool only_absent_unfound() const;
-  size_t overtakers_needed() const;
-  Answer find_overtaker();
-
-  HopEnds& ends_;
-  std::vector<Match> matches_;
-  Copies copies_;
+  const HopEnds& ends_;
+  const std::vector<tap::Detail>& details_;
+  DetailTimes times_;
+  std::vector<uint64_t> places_;
+  boost::unordered_flat_map<Digest, uint32_t> first_unfound_;
+  std::vector<uint32_t> next_copy_;  // Links the unfound packets of one digest.
   size_t unfound_;
-  size_t passed_ = 0;
-  uint64_t scanned_ = 0;
-  uint64_t overtaker_scanned_ = 0;
-  size_t tail_overtakers_ = 0;
-  std::optional<Nanos> tail_overtaken_;
-  Nanos due_ = 0;
-  bool searched_ = false;
+
+  uint64_t place_;
+  std::optional<Nanos> long_horizon_;  // Set once the search has passed the short one.
+  Nanos last_sent_ = kLongAgo;         // Of the last packet found.
+  Nanos delay_ = 0;
+  Nanos others_from_ = kForever;  // When the first packet of another run arrived after it.
+  size_t others_ = 0;             // Those since, that arrived after the run's end.
 };
 
 }  // namespace cw::verify

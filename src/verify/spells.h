@@ -1,44 +1,43 @@
 #pragma once
 
+#include <span>
+
 #include "verify/fifo.h"
 #include "verify/limits.h"
 
 namespace cw::verify {
 
-// Stretches of the timeline, which are known only to within kClockError.
+// Stretches of the timeline. They are kept apart and in order.
 class Spells {
  public:
-  void add(Nanos from, Nanos to) {
-    if (to <= kLongAgo) return;
-    end_ = std::max(end_, to);
-    if (!spells_.empty() && from <= spells_.back().to + kClockError && to >= spells_.back().from) {
-      spells_.back() = {std::min(from, spells_.back().from), std::max(to, spells_.back().to)};
-    } else {
-      spells_.push({from, to});
-      std::ranges::sort(spells_, {}, &Spell::to);
-    }
-  }
-
-  bool overlap(Nanos from, Nanos to) const {
-    return std::ranges::any_of(spells_, [&](const Spell& spell) {
-      return spell.from - kClockError <= to && from <= spell.to + kClockError;
-    });
-  }
-
-  Nanos end() const { return end_; }  // Of any, forgotten or not.
-
-  void forget_before(Nanos time) {
-    while (!spells_.empty() && spells_.front().to < time) spells_.pop();
-  }
-
- private:
   struct Spell {
     Nanos from;
     Nanos to;
   };
 
-  Fifo<Spell> spells_;  // Rising by `to`.
-  Nanos end_ = kLongAgo;
+  void add(Nanos from, Nanos to) {
+    if (to <= kLongAgo) return;
+    Spell spell{std::min(from, to), to};
+    const auto joined = overlapping(spell.from, spell.to);
+    if (!joined.empty()) spell = {std::min(spell.from, joined.front().from), std::max(to, joined.back().to)};
+    const auto place = spells_.begin() + (joined.data() - spells_.data());
+    spells_.insert(spells_.erase(place, place + std::ssize(joined)), spell);
+  }
+
+  std::span<const Spell> overlapping(Nanos from, Nanos to) const {
+    const auto first = std::ranges::lower_bound(spells_, from, {}, &Spell::to);
+    return {first, std::ranges::upper_bound(first, spells_.end(), to, {}, &Spell::from)};
+  }
+
+  bool overlap(Nanos from, Nanos to) const { return !empty() && !overlapping(from, to).empty(); }
+  bool empty() const { return spells_.empty(); }
+
+  void forget_before(Nanos time) {
+    spells_.erase(spells_.begin(), std::ranges::lower_bound(spells_, time, {}, &Spell::to));
+  }
+
+ private:
+  std::vector<Spell> spells_;
 };
 
 }  // namespace cw::verify

@@ -2,17 +2,17 @@
 
 namespace cw::verify {
 
-SumCheck::Result SumCheck::check(RunId first, RunId last) {
+SumCheck::Result SumCheck::check(Nanos from, Nanos to) {
   if (differs_) return Result::kPending;
-  if (unchecked_.empty() || unchecked_.front().run > last) {
-    return last_unavailable_ >= first ? Result::kUnavailable : Result::kAgree;
+  if (unchecked_.empty() || unchecked_.front().first > to) {
+    return unavailable_.overlap(from, to) ? Result::kUnavailable : Result::kAgree;
   }
   if (!asked_) {
-    const RunId from = unchecked_.front().run;
-    const RunId beyond{from.life, from.number + PointLog::kMostSums};
-    const RunId to = (std::ranges::lower_bound(unchecked_, beyond, {}, &Unchecked::run) - 1)->run;
-    asked_ = {from, to.number - from.number + 1};
-    tagger_.ask_sums(from, asked_->second);
+    const RunId first = unchecked_.front().run;
+    const RunId beyond{first.life, first.number + PointLog::kMostSums};
+    const RunId last = (std::ranges::lower_bound(unchecked_, beyond, {}, &Unchecked::run) - 1)->run;
+    asked_ = {first, last.number - first.number + 1};
+    tagger_.ask_sums(first, asked_->second);
   }
   return Result::kPending;
 }
@@ -34,13 +34,14 @@ void SumCheck::answer(const tap::Evidence& evidence) {
     if (given && !unchecked_.front().guessed) {
       differs_ = true;
     } else {
-      last_unavailable_ = unchecked_.front().run;
+      unavailable_.add(unchecked_.front().first, unchecked_.front().last);
     }
   }
 }
 
-void SumCheck::forget_before(RunId run) {
-  while (!unchecked_.empty() && unchecked_.front().run < run) unchecked_.pop();
+void SumCheck::forget_before(Nanos time) {
+  while (!unchecked_.empty() && unchecked_.front().last < time) unchecked_.pop();
+  if (!unavailable_.empty()) unavailable_.forget_before(time);
 }
 
 }  // namespace cw::verify

@@ -12,37 +12,36 @@ class SumCheck {
 
   explicit SumCheck(PointLog& tagger) : tagger_(tagger) {}
 
-  void add(RunId run, uint64_t sum, bool guessed) {
-    if (guessed) last_guessed_ = run;
-    unchecked_.push({run, sum & tap::kSumMask, guessed});
+  void add(const Segment& run, uint64_t sum) {
+    unchecked_.push({run.run, run.first, run.last, sum & tap::kSumMask, run.certainty == Certainty::kGuessed});
   }
 
-  // The state of every run from `first` to `last`. Asks if need be.
-  Result check(RunId first, RunId last);
+  // The state of every run of this time on the timeline. Asks if need be.
+  Result check(Nanos from, Nanos to);
 
   void answer(const tap::Evidence& evidence);
 
   // A run was not what the tagger sent, so the work since the checkpoint must be done again.
   bool differs() const { return differs_; }
 
-  void forget_before(RunId run);
+  void forget_before(Nanos time);
+  std::optional<RunId> oldest() const { return unchecked_.empty() ? std::nullopt : std::optional(unchecked_.front().run); }
 
   void prefetch() const { unchecked_.prefetch(2); }
-
-  bool guessed_since(RunId run) const { return last_guessed_ >= run; }
 
  private:
   struct Unchecked {
     RunId run;
+    Nanos first;
+    Nanos last;
     tap::Sum sum;
-    bool guessed;  // As in Segment.
+    bool guessed;
   };
 
   PointLog& tagger_;
   Fifo<Unchecked> unchecked_;
   std::optional<std::pair<RunId, uint32_t>> asked_;
-  std::optional<RunId> last_unavailable_;
-  std::optional<RunId> last_guessed_;
+  Spells unavailable_;
   bool differs_ = false;
 };
 

@@ -10,6 +10,8 @@ namespace cw::verify {
 // answer, so the bounds hold whatever the network does; delay only widens them.
 class TapClock {
  public:
+  static constexpr Nanos kDriftDivisor = 1000;  // Twice the 500 ppm by which NTP may slew each clock.
+
   // Returns false if the sample contradicts the earlier ones: a clock has stood still or jumped.
   bool observe(Nanos asked, Nanos theirs, Nanos answered) {
     const Nanos drift = known_ ? (answered - sampled_) / kDriftDivisor : 0;
@@ -35,7 +37,6 @@ class TapClock {
   Nanos error() const { return (high_ - low_) / 2; }
 
  private:
-  static constexpr Nanos kDriftDivisor = 1000;  // Twice the 500 ppm by which NTP may slew each clock.
   static constexpr Nanos kSmallJump = 10 * kMillisecond;
   static constexpr int kTries = 24;
 

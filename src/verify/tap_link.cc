@@ -142,7 +142,6 @@ void TapLink::receive(const tap::Pull& pull, Nanos asked_at, Result<std::string>
 
 // News may start a feed afresh, which keeps how far it had come. So progress counts only after it.
 void TapLink::take_progress(tap::PullAnswer& answer, bool swept) {
-  if (clock_.rough()) doubt_until_ = runtime_.now() + 2 * clock_.error();
   take_news(answer.news);
   const Nanos through = answer.through + clock_.offset();
   if (swept) {

@@ -83,10 +83,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
 
   const LapseHistory& lapses() const { return lapses_; }
   Nanos clock_error() const { return clock_error_; }  // Of the times that it has lately placed.
-
-  // Up to this time it may have placed runs with a clock that was not within kClockError.
-  Nanos doubt_until() const { return doubt_until_; }
-
+  Nanos placing_error() const { return clock_.error(); }  // Of those that it places now.
   Nanos last_heard() const { return last_heard_; }
   std::optional<Nanos> wall_offset() const {
     return wall_offset_;
@@ -136,7 +133,6 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   LapseHistory lapses_;
   Nanos through_ = kLongAgo;
   Nanos last_heard_ = kLongAgo;
-  Nanos doubt_until_ = kLongAgo;
   Backoff backoff_{80 * kMillisecond, 1500 * kMillisecond};
   Nanos retry_at_ = kLongAgo;
   bool busy_ = false;  // A pull is in flight, or about to be.

@@ -2,35 +2,47 @@
 
 #include <algorithm>
 #include <compare>
-#include <ranges>
+#include <cstdint>
 
 #include "packet/sighting.h"
 #include "verify/fifo.h"
-#include "verify/story.h"
 
+// Times on the timeline are bounds here, and in all the deciding: a `first` or `sent` is no later than the
+// truth, and a `last` or `seen` no earlier, whatever the error of the taps' clocks.
 namespace cw::verify {
 
-// A packet at some point of the chain, with what became of it downstream.
+// A packet at some point of the chain, with how far it got.
 struct Trace {
   enum Flag : uint8_t {
-    kGhost = 1,      // It was not at this point: it first appeared further down.
-    kTaken = 2,      // The hop upstream has matched it.
-    kBlocked = 4,    // A function dropped it, by policy.
-    kMade = 8,       // A function made it, by policy.
-    kRerouted = 16,  // A taken ghost that was led around this point.
+    kTaken = 1,    // The hop upstream has matched it.
+    kMissing = 2,  // It did not reach the exit. `exit_time` names its Missing record.
+    kNothing = 4,  // It stands for no packet, and only keeps a segment from being empty.
+
+    // It crossed a hop while a tap there was in trouble. So a later copy's arrival may have been taken for its
+    // own, or that of a copy which was not logged on leaving.
+    kMayBeLater = 8,
+    kMayBeUnlogged = 16,
+    kExposed = kMayBeLater | kMayBeUnlogged,
   };
-  static constexpr Nanos kNoExit = kLongAgo;
 
   Digest digest = 0;
-  Nanos exit_time = kNoExit;  // On the exit's own clock.
+  Nanos exit_time = 0;  // On the exit's own clock.
+  Envelope envelope : 8 * kEnvelopeBytes = 0;
+  Health health : 2 = Health::kHealthy;
+  uint8_t flags : 6 = 0;
   Tag tag = 0;
-  uint32_t story = 0;
-  uint32_t taker = 0;  // If taken: the low bits of the serial number of the packet that it matched.
-  Health health = Health::kHealthy;
-  uint8_t flags = 0;
+  uint32_t seen_stamp = 0;  // When it was seen for the last time, at any point.
 
   bool is(uint8_t any) const { return (flags & any) != 0; }
-  bool delivered() const { return exit_time != kNoExit; }
+  bool delivered() const { return !is(kMissing); }
+
+  static constexpr int kStampShift = 10;
+  static uint32_t stamp(Nanos time) { return static_cast<uint32_t>((time >> kStampShift) + 1); }
+
+  // `near` is any time within half an hour of it.
+  Nanos last_seen(Nanos near) const {
+    return ((near >> kStampShift) + 1 + static_cast<int32_t>(seen_stamp - stamp(near))) << kStampShift;
+  }
 };
 static_assert(sizeof(Trace) == 32);
 
@@ -42,51 +54,48 @@ struct RunId {
   auto operator<=>(const RunId&) const = default;
 };
 
-// The traces of one run, or some ghosts that came between two runs.
-struct Segment {
-  uint64_t end = 0;  // The index after its last trace.
-  Nanos first = 0;   // On the timeline.
-  Nanos last = 0;
-  RunId run;        // For ghosts, the run that follows.
-  Nanos floor = 0;  // Set by its stream: the earliest `first` of this segment and the later ones.
-  bool ghosts_only = false;
-  bool checked = true;   // False for a tagger's run that was cut by its marker alone.
-  bool guessed = false;  // And the tagger no longer had that run in full, so a replay would do no better.
+// How well a run is known to hold the packets that were found for it.
+enum class Certainty : uint8_t {
+  kProven,     // By its sum, or in full.
+  kUnchecked,  // A tagger's run that fitted its count and marker.
+  kGuessed,    // The same or less, and the tagger has no more to say, so a replay would do no better.
 };
 
-// The packets of one point in order, as the hop below it has rebuilt them for the hop above it.
+// The traces of one run.
+struct Segment {
+  uint64_t end = 0;  // The index after its last trace.
+  Nanos first = 0;
+  Nanos last = 0;
+  RunId run;
+  Certainty certainty = Certainty::kProven;
+
+  // One of its traces had passed this point by then.
+  Nanos seen(const Trace& trace) const { return std::min(last, trace.last_seen(last)); }
+};
+
+// The packets that passed one point, as the hop below it has rebuilt them for the hop above it.
 class TraceStream {
  public:
-  explicit TraceStream(uint64_t first_index = 0) : head_(first_index) {}
-
-  // A replay may have to begin earlier than its reader: the first traces are then discarded.
-  void skip(uint64_t traces) {
-    wanted_ = head_ + traces;
-    pop_to(std::min(wanted_, end()));
-  }
-
-  bool skipping() const { return head_ < wanted_; }
-  Nanos skipped_through() const { return skipped_through_; }
-
   uint64_t head() const { return head_; }
   uint64_t end() const { return head_ + traces_.size(); }
-  uint64_t next_wanted() const { return std::max(head_, wanted_); }
   bool empty() const { return traces_.empty(); }
 
   Trace& operator[](uint64_t index) { return traces_[index - head_]; }
   const Trace& operator[](uint64_t index) const { return traces_[index - head_]; }
 
+  const Fifo<Segment>& segments() const { return segments_; }
   const Segment& front() const { return segments_.front(); }
   const Segment& segment_of(uint64_t index) const {
     return *std::ranges::upper_bound(segments_, index, {}, &Segment::end);
   }
+  Nanos seen(uint64_t index) const { return segment_of(index).seen((*this)[index]); }
 
-  // No trace to come has a time before this.
+  // No trace to come passed the point before this.
   Nanos through() const { return through_; }
   void set_through(Nanos through) { through_ = through; }
 
-  // No trace that is unread, or to come, has a time before this.
-  Nanos unread_from() const { return empty() ? through_ : std::min(through_, front().floor); }
+  // Nor did any that is unread.
+  Nanos unread_from() const { return empty() ? through_ : std::min(through_, front().first); }
 
   void expect(size_t count) { traces_.expect(count); }
   void push(const Trace& trace) { traces_.push(trace); }
@@ -96,16 +105,7 @@ class TraceStream {
   // Ends a segment after the traces pushed so far.
   void close(Segment segment) {
     segment.end = end();
-    segment.floor = segment.first;
-    // A ghost that overtook a stall comes before packets that are older.
-    for (Segment& earlier : segments_ | std::views::reverse) {
-      if (earlier.floor <= segment.first) break;
-      earlier.floor = segment.first;
-    }
     segments_.push(segment);
-    if (!skipping()) return;
-    skipped_through_ = std::max(skipped_through_, segment.last);
-    pop_to(std::min(wanted_, end()));
   }
 
   void pop_to(uint64_t index) {
@@ -123,9 +123,7 @@ class TraceStream {
   Fifo<Trace> traces_;
   Fifo<Segment> segments_;
   uint64_t head_ = 0;
-  uint64_t wanted_ = 0;
   Nanos through_ = kLongAgo;
-  Nanos skipped_through_ = kLongAgo;
 };
 
 }  // namespace cw::verify

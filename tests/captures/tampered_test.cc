@@ -106,12 +106,22 @@ TEST_F(Tampered, ReplayOfAPacketThatItsSenderRepeatsLater) {
   EXPECT_THAT(verify(exit_).findings(), ElementsAre(Pair("inject at tagger>exit", 1)));
 }
 
-TEST_F(Tampered, TimeTellsWhichIdenticalPacketWasDropped) {
+TEST_F(Tampered, ADroppedIdenticalPacketIsToldOnceAndItsBlockIsInTheRange) {
   Trace input;
   for (int i = 0; i < 600; ++i) input.push_back(made_up(kStart + i * 20 * kMillisecond, 0));
   start_with(input);
   shift(exit_, 0, 37 * kSecond);
-  expect_drop_caught(exit_, 333, 334);
+  const std::string block = exit_[333].block;
+  exit_.erase(exit_.begin() + 333);
+  const Verified verified = verify(exit_);
+  EXPECT_THAT(verified.findings(), ElementsAre(Pair("drop at tagger>exit", 1)));
+  const uint64_t number = std::stoull(block.substr(block.find(',') + 1));
+  const Verdict& told = *std::ranges::find(verified.verdicts, Outcome::kTampered, &Verdict::outcome);
+  EXPECT_EQ(told.block - told.blocks_before, number);
+  for (const Verdict& verdict : verified.verdicts) {
+    const bool vouched = verdict.outcome == Outcome::kClean || verdict.intact;
+    EXPECT_EQ(vouched, verdict.flow != told.flow || verdict.block < number) << verdict.block;
+  }
 }
 
 TEST_F(Tampered, OneLoopOfALoopedCapture) {

@@ -7,32 +7,45 @@ namespace {
 
 TEST(Checkpoint, ComesBackAsItWasSaved) {
   const Checkpoint saved{.settings_version = 3,
-                         .trace = 70'000,
-                         .cursors = {{.log = 9, .run = 5, .unsure_until = 86'400 * kSecond},
-                                     {.log = 9, .run = 4, .skip = 17, .losses = {{1, 2}, true}}},
-                         .reported = {0xdeadbeef},
+                         .cursors = {{.log = 9, .run = 5, .untold_run = 5, .unsure_until = 86'400 * kSecond},
+                                     {.log = 9,
+                                      .run = 4,
+                                      .untold_run = 21,
+                                      .losses = {{kDigestMask, -3 * kSecond}, {2, kSecond}},
+                                      .forgotten_at = -4 * kSecond}},
+                         .copies = {0xdeadbeefdeadbe},
                          .past_old_packets = true};
   const Result<Checkpoint> read = decode_checkpoint(encode(saved));
   ASSERT_TRUE(read);
   EXPECT_EQ(*read, saved);
 }
 
-TEST(Checkpoint, FormatOneIsStillRead) {
-  const std::string bytes{1, 3, 100, 2, 0x01, 9, 0, 0, 0, 0, 0, 0, 0, 5, 0x28, 4, 7, 0, 0, 0};
-  const Checkpoint expected{
-      .settings_version = 3,
-      .trace = 100,
-      .cursors = {{.log = 9, .run = 5, .unsure_until = 0}, {.log = 9, .run = 4, .skip = 2}},
-      .reported = {7}};
-  const Result<Checkpoint> read = decode_checkpoint(bytes);
-  ASSERT_TRUE(read);
-  EXPECT_EQ(*read, expected);
+TEST(Checkpoint, EarlierFormatsStillGiveTheirCursors) {
+  const Checkpoint expected{.settings_version = 3,
+                            .cursors = {{.log = 9, .run = 5, .untold_run = 5}, {.log = 9, .run = 4, .untold_run = 4}},
+                            .vague = true};
+  const std::string first{1, 3, 100, 2, 0x01, 9, 0, 0, 0, 0, 0, 0, 0, 5, 0x28, 4, 7, 0, 0, 0};
+  const std::string second{2, 0, 3, 100, 2, 0x01, 9, 0, 0, 0, 0, 0, 0, 0, 5, 77, 0x2c, 4, 1, 6, 0, 0, 0, 7, 0, 0, 0};
+  for (const std::string& bytes : {first, second}) {
+    const Result<Checkpoint> read = decode_checkpoint(bytes);
+    ASSERT_TRUE(read);
+    EXPECT_EQ(*read, expected);
+  }
 }
 
 TEST(Checkpoint, ALaterFormatIsRefusedByName) {
-  const Result<Checkpoint> later = decode_checkpoint("\x03");
+  const Result<Checkpoint> later = decode_checkpoint("\x04");
   ASSERT_FALSE(later);
-  EXPECT_THAT(later.error().message, testing::HasSubstr("format 3"));
+  EXPECT_THAT(later.error().message, testing::HasSubstr("format 4"));
+}
+
+TEST(Mark, BothFormatsAreRead) {
+  const Mark expected{9, 3, 50, 20, 2, 7 * kMillisecond};
+  for (const std::string& bytes : {std::string{1, 9, 0, 0, 0, 0, 0, 0, 0, 3, 50, 20, 2, 99, 7}, encode(expected)}) {
+    const Result<Mark> read = decode_mark(bytes);
+    ASSERT_TRUE(read);
+    EXPECT_EQ(*read, expected);
+  }
 }
 
 }  // namespace

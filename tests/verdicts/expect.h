@@ -23,6 +23,12 @@ inline void expect_all_exact(const Audit& audit) {
   EXPECT_EQ(audit.all_acts().exact, audit.all_acts().done);
 }
 
+// A block that shares copies with a tampered one is rightly of unknown contents.
+inline Audit among_copies(Audit audit) {
+  std::erase_if(audit.unknown, [](const std::string& line) { return line.find("identical_copies") != std::string::npos; });
+  return audit;
+}
+
 inline constexpr Offer kCall{.src = 0xc6120001,
                              .dest = 0xc6120002,
                              .src_port = 16384,

@@ -89,7 +89,7 @@ TEST(Overload, AnAlteredPacketAmongATapsOwnLossesAccusesNoOtherBlock) {
   for (const Verdict& verdict : rig.verdicts()) {
     const bool injected = std::ranges::count(verdict.findings, Kind::kInject, &Finding::kind) > 0;
     ASSERT_TRUE(!injected || verdict.flow == kStrayFlow);
-    strays += injected;
+    strays += verdict.flow == kStrayFlow && !verdict.findings.empty();
   }
   EXPECT_GT(strays, 0);
 }

@@ -36,7 +36,7 @@ class Driver {
 Driver::Driver(const Recording& recording)
     : verifier_(
           recording.chain,
-          {.eager = true, .mark = {.log = recording.log, .settings_version = Stage::kSettingsVersion}}) {
+          {.eager = true, .spare_error = kClockError - Aligner::kTolerance, .mark = {.log = recording.log, .settings_version = Stage::kSettingsVersion}}) {
   tagger_ = std::make_unique<TaggerStage>(
       verifier_, recording.log, [this, &recording] { return read(recording.manifest); },
       recording.entry ? steady(recording.entry) : nullptr, announce_after(0));

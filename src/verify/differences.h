@@ -1,0 +1,172 @@
+#pragma once
+
+#include <memory>
+#include <set>
+
+#include "base/verdict.h"
+#include "tap/records.h"
+#include "verify/layout.h"
+#include "verify/trace_stream.h"
+
+// Where the logs at the two ends of a hop differ. A difference accuses nobody: the Tally pairs them up, and
+// Proof says what each proves.
+namespace cw::verify {
+
+struct CopyGroup;
+
+// The block or stray record that is told what befell a packet.
+struct Home {
+  static constexpr uint64_t kNobody = 0;  // As `serial`: an earlier owner has told it.
+  static constexpr uint64_t kUnnumbered = UINT64_MAX;
+
+  uint64_t serial = kNobody;
+  uint64_t flow = kStrayFlow;
+  uint64_t number = kUnnumbered;
+};
+
+// Names a Missing record.
+struct Ref {
+  uint64_t number : 56;
+  uint8_t hop : 7;
+  bool blocked : 1;
+};
+
+// Whether a packet that passed a hop's lower end can be one that passed its upper end, unharmed.
+inline bool same_packet(const auto& sent, const auto& arrived, bool across_link) {
+  return sent.digest == arrived.digest && (!across_link || sent.envelope == arrived.envelope) &&
+         !(sent.health == Health::kHealthy && arrived.health == Health::kDead);
+}
+
+// A packet that passed the upper end, and was not among the next at the lower.
+struct Missing {
+  enum class Fate : uint8_t {
+    kOpen,
+    kArrived,   // After all, and within the limits.
+    kLost,      // Nothing accounts for it.
+    kAltered,   // Another packet stands in its place.
+    kBypassed,  // It turned up at the lower end of the hop `rejoined`.
+  };
+
+  Digest digest = 0;
+  Envelope envelope = 0;
+  Tag tag = 0;
+  Health health = Health::kHealthy;
+  tap::Absent::Doubt doubt = tap::Absent::Doubt::kNone;
+  std::optional<Connection> connection;
+  RunId run;
+  Nanos sent = 0;
+  Nanos sent_by = 0;
+  uint64_t position = 0;  // How many packets crossed the hop ahead of it.
+  Nanos overtaken = kForever;
+
+  Fate fate = Fate::kOpen;
+  uint8_t rejoined = 0;
+  Points skipped = 0;  // Of the points in between, those whose lapses do not excuse it.
+  bool loose = false;    // The differences around it could be paired in another way.
+  bool replaced = false;  // It is lost, and would be kAltered if no tap could have lost it.
+  bool foreign = false;  // The tagger never sent it.
+  Nanos found_at = kLongAgo;  // Unless lost: when its other half was seen.
+  Nanos found_until = kLongAgo;  // And seen for the last time.
+
+  Nanos origin = kForever;  // When it was first seen, if that was further up under another record.
+  std::optional<Home> home;
+  std::optional<Ref> follower;  // Its other half went missing further down, and waits to hear its home.
+  std::shared_ptr<CopyGroup> group;
+};
+
+// A packet that passed the lower end, and was not among those that had passed the upper.
+struct Extra {
+  Digest digest = 0;
+  Envelope envelope = 0;
+  Tag tag = 0;
+  Health health = Health::kHealthy;
+  bool returned = false;                 // The witness had listed it as absent.
+  std::optional<Connection> connection;  // Unset if its run was not read in full.
+  Segment segment;
+  Nanos earliest_sent = 0;  // Had it passed the upper end sooner, it would be past a limit.
+  Nanos arrived = 0;
+  Nanos seen = 0;
+  Nanos last_seen = 0;             // At any point.
+  std::optional<Nanos> exit_time;  // Its own, or that of the packet before it.
+  uint64_t position = 0;
+  std::optional<Ref> follower;  // It went missing further down.
+
+  bool paired = false;
+  bool replaces = false;  // See Missing::replaced.
+  bool loose = false;
+};
+
+// A queue whose items keep their numbers.
+template <typename T>
+class Numbered {
+ public:
+  uint64_t begin() const { return first_; }
+  uint64_t end() const { return first_ + items_.size(); }
+  size_t size() const { return items_.size(); }
+  T& operator[](uint64_t number) { return items_[number - first_]; }
+  const T& operator[](uint64_t number) const { return items_[number - first_]; }
+  void push(T item) { items_.push(std::move(item)); }
+
+  void pop() {
+    items_.pop();
+    ++first_;
+  }
+
+ private:
+  Fifo<T> items_;
+  uint64_t first_ = 0;
+};
+
+// One hop's missing packets in the order sent. Each is open, then has its fate, is told, and is remembered
+// for a while: begin() <= told <= open <= end().
+class MissingList : public Numbered<Missing> {
+ public:
+  uint64_t told = 0;
+  uint64_t open = 0;              // None before it is open.
+  Nanos forgotten_at = kLongAgo;  // A lost one that was sent by then is no longer remembered.
+
+  // The first from `from` on that has this digest and `fits`. One that has turned up is never found again.
+  std::optional<uint64_t> find(Digest digest, uint64_t from, uint64_t to, const auto& fits) {
+    if (from == to) return std::nullopt;
+    for (indexed_ = std::max(indexed_, begin()); indexed_ < end(); ++indexed_)
+      index_.emplace((*this)[indexed_].digest, indexed_);
+    auto entry = index_.lower_bound({digest, from});
+    for (int tries = 0; tries < kMostTries && entry != index_.end() && *entry < std::pair(digest, to);
+         ++tries, ++entry) {
+      if (fits((*this)[entry->second])) return entry->second;
+    }
+    return std::nullopt;
+  }
+
+  void turned_up(uint64_t number) { index_.erase({(*this)[number].digest, number}); }
+
+  void forget_oldest() {
+    if (begin() < indexed_) turned_up(begin());
+    pop();
+  }
+
+ private:
+  static constexpr int kMostTries = 4096;
+
+  // Most are blocked packets that nothing ever asks for, so they are indexed only on demand.
+  std::set<std::pair<Digest, uint64_t>> index_;
+  uint64_t indexed_ = 0;
+};
+
+// One hop's extra packets in the order seen: begin() <= retried <= tried <= end().
+struct ExtraList : Numbered<Extra> {
+  uint64_t tried = 0;    // Against the missing packets that were sent before them.
+  uint64_t retried = 0;  // And against copies that were sent soon after.
+  std::set<std::tuple<Tag, uint64_t, uint64_t>> unpaired;  // Tag, position and number of those tried.
+};
+
+struct Differences {
+  MissingList missing;
+  MissingList blocked;  // Those that the witness listed as absent.
+  ExtraList extra;
+
+  MissingList& list(bool of_blocked) { return of_blocked ? blocked : missing; }
+  bool settled() const { return missing.told == missing.end() && blocked.told == blocked.end() && extra.size() == 0; }
+};
+
+}  // namespace cw::verify

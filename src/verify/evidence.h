@@ -1,0 +1,40 @@
+#pragma once
+
+#include "verify/differences.h"
+#include "verify/layout.h"
+#include "verify/limits.h"
+#include "verify/point_log.h"
+
+namespace cw::verify {
+
+// All that the deciding goes by: each point's log and troubles, and each hop's differences.
+struct Evidence {
+  explicit Evidence(const pb::Chain& chain) : layout(chain), logs(layout.points()), hops(layout.exit()) {}
+
+  // Null once it is forgotten.
+  Missing* find(Ref ref) {
+    MissingList& list = hops[ref.hop].list(ref.blocked);
+    return ref.number < list.begin() ? nullptr : &list[ref.number];
+  }
+
+  // A missing packet that arrives after this was held past a limit. It falls when the packet is overtaken.
+  Nanos limit(size_t hop, const Missing& missing, bool blocked) const {
+    const auto after = [&](Nanos time, Nanos limit) {
+      return std::max(logs[hop].trouble.deadline(time, limit), logs[hop + 1].trouble.deadline(time, limit));
+    };
+    if (blocked) return after(missing.sent_by, kBlockedWait);
+    // A blind tap would not have seen it being overtaken either.
+    const bool unwatched = logs[hop + 1].trouble.blind(missing.sent, missing.sent_by);
+    const Nanos overtaken = unwatched ? missing.sent_by : missing.overtaken;
+    const Nanos stalled = after(missing.sent_by, kStallLimit);
+    return overtaken == kForever ? stalled : std::min(stalled, after(overtaken, kOvertakenLimit));
+  }
+
+  Layout layout;
+  std::vector<PointLog> logs;
+  std::vector<Differences> hops;
+  Nanos spare_error = 0;  // See ChainVerifier::Options.
+  Nanos old_packets_until = kLongAgo;  // See ChainVerifier::expect_old_packets().
+};
+
+}  // namespace cw::verify

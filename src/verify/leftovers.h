@@ -1,0 +1,47 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "verify/hop_ends.h"
+
+namespace cw::verify {
+
+// Reads off the stream below a hop: it drops the traces that runs have taken, and lists the rest as extra.
+class Leftovers {
+ public:
+  Leftovers(const HopEnds& ends, ExtraList& extra) : ends_(ends), extra_(extra) {}
+
+  // Lists at most `room`, and lowers it.
+  bool list(size_t& room);
+
+  void pass_taken(uint64_t end);
+
+  // No run that is still to be matched has an earlier packet, and no extra one to come an earlier `seen`.
+  Nanos listed_through() const;
+
+  // A packet of a run that began at `sent` had crossed the hop by `arrived`.
+  void note_crossing(Nanos sent, Nanos arrived);
+
+  // A packet that left the upper end sooner would be past a limit if it arrived between these times.
+  Nanos earliest_sent(Nanos arrived, Nanos seen) const;
+
+ private:
+  struct Crossing {
+    Nanos sent;
+    Nanos arrived;
+  };
+
+  void list_head(const Segment& segment, const std::vector<tap::Detail>* details);
+
+  const HopEnds& ends_;
+  ExtraList& extra_;
+  uint64_t passed_ = 0;                  // The traces that were taken, of all that have been read.
+  std::optional<Trace> last_delivered_;  // Of those.
+  Fifo<Crossing> crossings_;
+
+  // The packets of the last run that had extra ones.
+  std::optional<RunId> indexed_run_;
+  boost::unordered_flat_map<Digest, uint32_t> detail_index_;
+};
+
+}  // namespace cw::verify

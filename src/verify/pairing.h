@@ -1,0 +1,40 @@
+#pragma once
+
+#include "verify/proof.h"
+
+namespace cw::verify {
+
+// Gives each missing packet its fate, by finding the extra packet that is its other half.
+//
+// It works strictly in the order of the logs' times, so the result does not depend on how they were read.
+class Pairing {
+ public:
+  Pairing(Evidence& evidence, Proof& proof) : evidence_(evidence), proof_(proof) {}
+
+  // Every difference before this time has been listed.
+  void advance(Nanos listed);
+
+  // The hop that had lost an extra packet, if it is one whose fate is already decided.
+  std::optional<uint8_t> claim_lost(uint8_t hop, const Extra& extra);
+
+  // Tells a missing packet's home to it, and to those that wait on it.
+  void set_home(Ref ref, const Home& home, bool foreign, Nanos origin);
+
+  // The homes that a packet's records have reached, and how late the record is. For the caller to empty.
+  std::vector<std::pair<Home, Nanos>> followed;
+
+ private:
+  enum class Step : uint8_t { kTry, kRetry, kDecide, kDecideBlocked };
+
+  Nanos time_of(uint8_t hop, Step step);
+  void take(uint8_t hop, Step step);
+  bool pair_same(uint8_t hop, Extra& extra, Nanos sent_by);
+  void decide(uint8_t hop, bool blocked);
+  std::optional<uint64_t> find_altered(uint8_t hop, const Missing& missing, Nanos limit);
+  void pair(Ref ref, Missing::Fate fate, uint8_t hop, Extra& extra);
+
+  Evidence& evidence_;
+  Proof& proof_;
+};
+
+}  // namespace cw::verify

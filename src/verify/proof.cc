@@ -1,0 +1,260 @@
+#include "verify/proof.h"
+
+#include <cassert>
+
+namespace cw::verify {
+namespace {
+
+using Budget = Trouble::Budget;
+using LapseKind = tap::Lapse::Kind;
+
+Ruling unknown(Reason reason, size_t where) { return {.reason = reason, .where = static_cast<uint8_t>(where)}; }
+
+Ruling finding(Harm harm) { return {.type = Ruling::Type::kFinding, .harms = {harm}}; }
+
+Harm harm(Kind kind, size_t hop) { return {kind, static_cast<uint8_t>(hop)}; }
+
+// The packet left the upper end of one hop, and was next seen at the lower end of another.
+Harm bypass(size_t left, size_t rejoined) {
+  return {Kind::kReroute, static_cast<uint8_t>(left), (Points{2} << rejoined) - (Points{2} << left)};
+}
+
+// Of the point's lapses of that time in which it passed packets on unlogged, the first with some budget left.
+Budget* unlogged_budget(Trouble& trouble, Nanos from, Nanos to, uint64_t Budget::* left) {
+  for (Budget& budget : trouble.budgets(from, to)) {
+    if (budget.kind == LapseKind::kUnlogged && budget.*left > 0) return &budget;
+  }
+  return nullptr;
+}
+
+// The finding may instead be about any packet that the budget has excused.
+void share_with_excused(Ruling& ruling, const Missing& missing, const Budget& budget) {
+  ruling.nameless |= budget.tags.size() > (budget.tags.contains(missing.tag) ? 1 : 0);
+  const auto first = budget.first_block_by_flow.find(missing.home->flow);
+  if (first != budget.first_block_by_flow.end()) ruling.widen(first->second);
+}
+
+// A missing packet may stand for any earlier copy of its group that passed a tap in trouble.
+bool stands_for_earlier(const Missing& missing) {
+  return missing.group && missing.group->packets > 1 && missing.group->may_be_missing > 0;
+}
+
+Nanos earliest_copy(const Missing& missing) {
+  return stands_for_earlier(missing) ? std::min(missing.sent, missing.group->first_sent) : missing.sent;
+}
+
+}  // namespace
+
+Ruling Proof::of_missing(uint8_t hop, const Missing& missing, bool blocked) {
+  assert(missing.home && missing.fate != Missing::Fate::kOpen && missing.fate != Missing::Fate::kArrived);
+  Ruling ruling;
+  if (missing.fate == Missing::Fate::kLost) {
+    ruling = of_lost(hop, missing, blocked);
+  } else if (missing.fate == Missing::Fate::kBypassed) {
+    ruling = of_bypass(hop, missing);
+  } else {
+    // The two were paired only because neither is in doubt.
+    ruling = finding(harm(Kind::kModify, hop));
+    if (missing.loose && !evidence_.layout.may_drop(hop)) ruling.harms.push_back(harm(Kind::kDrop, hop));
+    if (missing.loose && !evidence_.layout.may_send(hop)) ruling.harms.push_back(harm(Kind::kInject, hop));
+  }
+
+  if (ruling.type == Ruling::Type::kFinding && missing.group)
+    missing.group->widen(ruling, missing.home->flow, evidence_.limit(hop, missing, blocked));
+  return ruling;
+}
+
+Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
+  const size_t down = hop + 1;
+  const Nanos limit = evidence_.limit(hop, missing, blocked);
+  if (trouble(down).blind(missing.sent, limit)) return unknown(Reason::kTapBlind, down);
+  if (trouble(hop).guessed(missing.sent, missing.sent_by)) return unknown(Reason::kNoEvidence, hop);
+  if (missing.doubt == tap::Absent::Doubt::kOverflow) return unknown(Reason::kTapOverflow, down);
+
+  // The lapses that may have taken it: the lower end's on receiving, and the upper end's on sending.
+  boost::container::small_vector<std::pair<Budget*, size_t>, 8> lapses;
+  const Nanos from = evidence_.layout.may_drop(hop) ? missing.sent : earliest_copy(missing);
+  for (Budget& budget : trouble(down).budgets(from, limit)) {
+    if (budget.kind != LapseKind::kSendFailed) lapses.emplace_back(&budget, down);
+  }
+  for (Budget& budget : trouble(hop).budgets(from, limit)) {
+    if (budget.kind == LapseKind::kSendFailed) lapses.emplace_back(&budget, hop);
+  }
+
+  if (evidence_.layout.may_drop(hop)) {
+    // No count can say which of these the function dropped, and which the tap lost.
+    if (!lapses.empty()) return unknown(Reason::kTapOverflow, lapses.front().second);
+    if (missing.doubt == tap::Absent::Doubt::kSilent) return unknown(Reason::kFunctionSilent, hop);
+    return {.type = Ruling::Type::kPolicyDrop, .where = hop};
+  }
+
+  // Its altered form, if that is what stands in its place, is a finding of its own.
+  if (missing.replaced) return unknown(Reason::kTapOverflow, lapses.empty() ? down : lapses.front().second);
+
+  // Taking the budget that ends first never leaves a later packet without one that it could have had.
+  const auto end_if_unspent = [](const auto& each) { return each.first->missing > 0 ? each.first->to : kForever; };
+  if (const auto best = std::ranges::min_element(lapses, {}, end_if_unspent);
+      best != lapses.end() && best->first->missing > 0) {
+    Budget& budget = *best->first;
+    --budget.missing;
+    budget.first_block_by_flow.try_emplace(missing.home->flow, missing.home->number);
+    if (budget.tags.size() < 2) budget.tags.insert(missing.tag);
+    return unknown(Reason::kTapOverflow, best->second);
+  }
+  if (stands_for_earlier(missing) && (trouble(down).unbounded(from, limit) || trouble(hop).forgot(from))) {
+    --missing.group->may_be_missing;
+    return unknown(Reason::kIdenticalCopies, hop);
+  }
+
+  Ruling ruling = finding(harm(Kind::kDrop, hop));
+  for (const auto& [budget, point] : lapses) share_with_excused(ruling, missing, *budget);
+  if (missing.loose || trouble(down).missed(missing.sent, limit)) ruling.harms.push_back(harm(Kind::kModify, hop));
+  // It may have been led to a point that missed it.
+  for (size_t point = down + 1; point < evidence_.layout.points(); ++point) {
+    const Harm around = bypass(hop, point - 1);
+    const auto same_place = [&](const Harm& other) {
+      return other.kind == Kind::kReroute && evidence_.layout.where(other) == evidence_.layout.where(around);
+    };
+    if (trouble(point).missed(missing.sent, limit) && std::ranges::none_of(ruling.harms, same_place))
+      ruling.harms.push_back(around);
+  }
+  return ruling;
+}
+
+// A packet that passed a tap unlogged has the first claim on its budget, since it is known to have gone on.
+void Proof::spend_on_bypass(uint8_t hop, Missing& missing) {
+  missing.skipped = bypass(hop, missing.rejoined).skipped;
+  const Nanos from = std::min(earliest_copy(missing), missing.found_at);
+  for (size_t point = hop + 1; point <= missing.rejoined; ++point) {
+    const Nanos to = std::max(missing.sent_by, missing.found_at);
+    if (Budget* budget = unlogged_budget(trouble(point), from, to, &Budget::missing)) {
+      --budget->missing;
+      budget->extra -= budget->extra > 0;
+      missing.skipped &= ~(Points{1} << point);
+    }
+  }
+}
+
+Ruling Proof::of_bypass(uint8_t hop, const Missing& missing) {
+  if (missing.found_at <= evidence_.old_packets_until + kClockError) return unknown(Reason::kLateOrInjected, hop);
+  const Nanos from = std::min(earliest_copy(missing), missing.found_at);
+  const Nanos to = std::max(missing.sent_by, missing.found_at);
+  if (trouble(hop).guessed(missing.sent, to)) return unknown(Reason::kNoEvidence, hop);
+
+  // A tap that was blind may have had other settings, and sent it elsewhere by those.
+  for (size_t point = hop + 1; point <= missing.rejoined; ++point) {
+    if (trouble(point).blind(std::min(missing.sent, missing.found_at), to)) return unknown(Reason::kTapBlind, point);
+    if (stands_for_earlier(missing) && trouble(point).unbounded(from, to)) {
+      --missing.group->may_be_missing;
+      return unknown(Reason::kIdenticalCopies, hop);
+    }
+  }
+  if (missing.skipped == 0) return unknown(Reason::kTapOverflow, hop + 1);
+
+  Ruling ruling = finding({Kind::kReroute, hop, missing.skipped});
+  ruling.harms.push_back(bypass(hop, missing.rejoined));
+  // The packets that took a budget from it may be the harmed ones.
+  for (size_t point = hop + 1; point <= missing.rejoined; ++point) {
+    for (const Budget& budget : trouble(point).budgets(from, to)) {
+      if (budget.kind != LapseKind::kUnlogged || budget.tags.empty()) continue;
+      share_with_excused(ruling, missing, budget);
+      ruling.harms.push_back(harm(Kind::kDrop, point - 1));
+    }
+  }
+  if (missing.loose && !evidence_.layout.may_drop(hop)) ruling.harms.push_back(harm(Kind::kDrop, hop));
+  if (missing.loose) ruling.harms.push_back(harm(Kind::kInject, missing.rejoined));
+  return ruling;
+}
+
+// It may have waited in any tap that was stalled.
+Nanos Proof::earliest_sent(uint8_t hop, const Extra& extra) const {
+  Nanos sent = extra.earliest_sent;
+  for (size_t point = hop + 2; point-- > 0;) sent = trouble(point).stalled_from(sent, extra.seen);
+  return sent;
+}
+
+std::optional<Ruling> Proof::excuse_extra(uint8_t hop, const Extra& extra) {
+  const Nanos from = earliest_sent(hop, extra);
+  if (trouble(hop).blind(from, extra.seen)) return unknown(Reason::kTapBlind, hop);
+  if (trouble(hop).guessed(from, extra.seen)) return unknown(Reason::kNoEvidence, hop);
+  if (Budget* budget = unlogged_budget(trouble(hop), from, extra.seen, &Budget::extra)) {
+    --budget->extra;
+    return unknown(Reason::kTapOverflow, hop);
+  }
+  if (evidence_.layout.may_send(hop)) return Ruling{.type = Ruling::Type::kPolicySend, .where = hop};
+
+  // Only the run in full would say whether the witness had given this packet up.
+  if (!extra.connection && evidence_.layout.may_drop(hop)) return unknown(Reason::kNoEvidence, hop);
+  // A tagger with other settings may have sent it straight here.
+  if (trouble(0).blind(from, extra.seen)) return unknown(Reason::kTapBlind, 0);
+  if (extra.arrived <= evidence_.old_packets_until) return unknown(Reason::kLateOrInjected, hop);
+  return std::nullopt;
+}
+
+// An unlogged copy may have been taken for an earlier one of the group, and so have left this one over.
+bool Proof::spend_on_surplus(uint8_t hop, const Extra& extra, CopyGroup& group) {
+  if (group.may_be_extra == 0) return false;
+  const Nanos from = group.first_sent - kOvertakenLimit;
+  Budget* budget = unlogged_budget(trouble(hop), from, extra.seen, &Budget::extra);
+  if (budget == nullptr && !trouble(hop).unbounded(from, extra.seen)) return false;
+  if (budget != nullptr) --budget->extra;
+  --group.may_be_extra;
+  return true;
+}
+
+Ruling Proof::of_extra(uint8_t hop, const Extra& extra, std::optional<uint8_t> lost_at, CopyGroup* group) {
+  if (std::optional<Ruling> excuse = excuse_extra(hop, extra)) return std::move(*excuse);
+  if (group != nullptr && (group->resumed || spend_on_surplus(hop, extra, *group)))
+    return unknown(Reason::kIdenticalCopies, hop);
+
+  const Nanos from = earliest_sent(hop, extra);
+  const Harm injected = harm(Kind::kInject, hop);
+  Ruling ruling = finding(injected);
+  if (lost_at) {
+    for (size_t point = *lost_at + 1; point < hop; ++point) {
+      if (trouble(point).blind(from - kLateLimit, extra.seen)) return unknown(Reason::kTapBlind, point);
+    }
+    ruling.harms = {bypass(*lost_at, hop), injected};
+    ruling.of_no_block = true;
+  } else if (hop > 0 && trouble(0).guessed(from, extra.seen)) {
+    // The tagger cannot say whether it sent this packet.
+    ruling.harms.insert(ruling.harms.begin() + !trouble(0).guessed_short(from, extra.seen), bypass(0, hop));
+  } else {
+    // A point that missed it may be where it left the chain, or came in.
+    for (size_t point = hop; point-- > 0;) {
+      if (!trouble(point).passed_unlogged(from, extra.seen)) continue;
+      const Harm around = bypass(point, hop);
+      if (ruling.harms.size() == 1 || evidence_.layout.where(around) != evidence_.layout.where(ruling.harms.back()))
+        ruling.harms.push_back(around);
+    }
+  }
+
+  // It may be the altered form of a packet whose loss is excused, or one that was lost and is not remembered.
+  const bool was_losing = trouble(hop + 1).missed(extra.earliest_sent, extra.seen);
+  if (extra.loose || was_losing) ruling.harms.push_back(harm(Kind::kModify, hop));
+  const bool may_be_late = evidence_.hops[hop].missing.forgotten_at + kLateLimit >= extra.arrived;
+  if (may_be_late) ruling.harms.push_back(harm(Kind::kDrop, hop));
+  if (extra.replaces) ruling.harms.insert(ruling.harms.begin(), harm(Kind::kModify, hop));
+  ruling.of_no_block |= was_losing || may_be_late || extra.replaces;
+  return ruling;
+}
+
+bool Proof::in_doubt(uint8_t hop, const Missing& missing, bool blocked) const {
+  const Nanos limit = evidence_.limit(hop, missing, blocked);
+  if (trouble(hop + 1).blind(missing.sent, limit) || trouble(hop).guessed(missing.sent, missing.sent_by)) return true;
+  const auto may_have_it = [](bool on_sending) {
+    return [=](const Budget& budget) { return (budget.kind == LapseKind::kSendFailed) == on_sending && budget.missing > 0; };
+  };
+  return std::ranges::any_of(trouble(hop + 1).budgets(missing.sent, limit), may_have_it(false)) ||
+         std::ranges::any_of(trouble(hop).budgets(missing.sent, limit), may_have_it(true));
+}
+
+bool Proof::in_doubt(uint8_t hop, const Extra& extra) const {
+  const Nanos from = earliest_sent(hop, extra);
+  return extra.returned || trouble(hop).blind(from, extra.seen) || trouble(hop).guessed(from, extra.seen) ||
+         unlogged_budget(trouble(hop), from, extra.seen, &Budget::extra) != nullptr ||
+         trouble(0).blind(from, extra.seen) || extra.arrived <= evidence_.old_packets_until ||
+         (!extra.connection && evidence_.layout.may_drop(hop));
+}
+
+}  // namespace cw::verify

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "verify/copies.h"
+
+namespace cw::verify {
+
+// The one place where a difference becomes a finding. Its rules:
+//
+// 1. A finding needs every point concerned to have been watching.
+// 2. A blind point excuses whatever it may have missed. A lapse excuses as many packets as its budget, of its
+//    own time. Each packet that passed a point in such trouble may stand for one missed copy of itself.
+// 3. Where the logs allow other kinds, hops or blocks, the finding says so.
+//
+// Ask once for each difference, and for each hop in the order of time, since asking spends budgets.
+class Proof {
+ public:
+  explicit Proof(Evidence& evidence) : evidence_(evidence) {}
+
+  void spend_on_bypass(uint8_t hop, Missing& missing);  // As soon as that is its fate.
+
+  // The packet has its fate, other than kArrived, and its home.
+  Ruling of_missing(uint8_t hop, const Missing& missing, bool blocked);
+
+  // `lost_at` is the hop that had lost this packet, if a verdict has said so. `group` may be null.
+  Ruling of_extra(uint8_t hop, const Extra& extra, std::optional<uint8_t> lost_at, CopyGroup* group);
+
+  // Whether a tap's trouble may explain the packet. These spend nothing.
+  bool in_doubt(uint8_t hop, const Missing& missing, bool blocked) const;
+  bool in_doubt(uint8_t hop, const Extra& extra) const;
+
+ private:
+  Ruling of_lost(uint8_t hop, const Missing& missing, bool blocked);
+  Ruling of_bypass(uint8_t hop, const Missing& missing);
+  std::optional<Ruling> excuse_extra(uint8_t hop, const Extra& extra);
+  bool spend_on_surplus(uint8_t hop, const Extra& extra, CopyGroup& group);
+  Nanos earliest_sent(uint8_t hop, const Extra& extra) const;
+  Trouble& trouble(size_t point) const { return evidence_.logs[point].trouble; }
+
+  Evidence& evidence_;
+};
+
+}  // namespace cw::verify

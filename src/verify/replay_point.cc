@@ -1,0 +1,143 @@
+#include "verify/replay_point.h"
+
+#include "tap/log.h"
+
+namespace cw::verify {
+namespace {
+
+// No run may hold both a packet from before the cut and one that awaits its verdict.
+constexpr Nanos kMargin = tap::kMaxRunTime + 2 * kClockError;
+
+// A replay takes the copies that span its cut to be harmed, so their blocks must all be decided.
+constexpr Nanos kMarginForCopies = 2 * kLongestCopies;
+constexpr size_t kMostSpanning = 65'536;
+
+// How long after a lapse or blindness it may still explain something.
+constexpr Nanos kTroubleLingers = kStallLimit + 2 * kSecond;
+
+constexpr size_t kMostSavedLosses = 1024;
+
+Nanos on_own_clock(Nanos time, const PointLog& log) { return tap::ceil_to(time - log.offset(), kMillisecond); }
+
+}  // namespace
+
+bool ReplayPoint::resume(size_t point, const tap::LogStart& start, Nanos since, Nanos offset) {
+  const Cursor& cursor = saved_.cursors[point];
+  const bool same_log = cursor.log == start.log;
+  const bool resumes = same_log && cursor.run == start.run;
+  fresh_ |= !resumes;
+  if (same_log) notebook_.tell_before(point, {0, cursor.untold_run});
+  if (resumes && cursor.unsure_until) evidence_.logs[point].trouble.add_blind(kLongAgo, *cursor.unsure_until + offset);
+
+  if (point == evidence_.hops.size()) return resumes;
+  const auto on_timeline = [&](Nanos time) { return same_log ? time + offset : since; };
+  MissingList& list = evidence_.hops[point].missing;
+  for (const Cursor::Loss& loss : cursor.losses) {
+    list.push({.digest = loss.digest, .sent = kLongAgo, .sent_by = on_timeline(loss.sent_by), .overtaken = 0, .fate = Missing::Fate::kLost});
+  }
+  list.told = list.open = list.end();
+  if (cursor.forgotten_at) list.forgotten_at = on_timeline(*cursor.forgotten_at);
+  return resumes;
+}
+
+void ReplayPoint::begin(Nanos began) {
+  for (PointLog& log : evidence_.logs) {
+    if (saved_.vague) log.trouble.add_blind(kLongAgo, began);
+    cursors_.push_back({log.first_life(), kLongAgo, kLongAgo});
+  }
+  if (const PointLog& tagger = evidence_.logs[0]; tagger.log_of(tagger.first_life()) == saved_.cursors[0].log) {
+    spanning_ = saved_.copies;
+    copies_.resume(spanning_);
+  }
+}
+
+// A tap keeps one log, so a replay could not read from before its start anyway.
+bool ReplayPoint::follow_new_logs(bool keep_exit) {
+  bool moved = !keep_exit && std::exchange(fresh_, false);
+  for (size_t point = 0; point < cursors_.size() - (keep_exit ? 1 : 0); ++point) {
+    const PointLog& log = evidence_.logs[point];
+    if (cursors_[point].id >= log.life_began()) continue;
+    cursors_[point] = {log.life_began(), kLongAgo, kLongAgo};
+    if (point == 0) spanning_.clear();
+    moved = true;
+  }
+  return moved;
+}
+
+void ReplayPoint::advance(Fifo<Cut>& cuts, Nanos undecided) {
+  if (undecided <= kLongAgo || undecided >= kForever / 2) return;
+  for (size_t place = cuts.size(); place-- > 0 && cuts[place].run >= cursors_[0].id;) {
+    if (!move_to(cuts[place], undecided)) continue;
+    cuts.pop(place);
+    return;
+  }
+}
+
+bool ReplayPoint::move_to(const Cut& cut, Nanos undecided) {
+  if (cut.reach + kMargin >= undecided) return false;
+  // The extra packets before this are old too.
+  Nanos time = std::min(cut.next_first, undecided - kMargin - kOvertakenLimit);
+  const Nanos old_until = std::max(cut.reach, tally_.last_seen_of(std::max(cut.reach, time)));
+  std::vector<Digest> spanning = copies_.spanning(cut.run);
+  if (old_until + kMargin + (spanning.empty() ? 0 : kMarginForCopies) >= undecided) return false;
+
+  tally_.forget_spans_through(std::max(cut.reach, time));
+  if (cut.run > cursors_[0].id) spanning_ = std::move(spanning);
+  copies_.forget_cuts_before(cut.run);
+  cursors_[0] = {cut.run, time, time};
+  for (size_t point = 0; point < cursors_.size(); ++point) {
+    PointLog& log = evidence_.logs[point];
+    if (point > 0) {
+      const PointLog::Past run = log.run_reaching(time);
+      if (run.id >= cursors_[point].id) cursors_[point] = run;
+      time = std::min(time, run.first);
+      notebook_.tell_before(point, log.run_after(old_until));
+    }
+    log.forget_past_before(cursors_[point].id);
+  }
+  earliest_ = std::max(earliest_, time);
+  for (PointLog& log : evidence_.logs) log.trouble.forget_before(earliest_ - kTroubleLingers);
+  return true;
+}
+
+Checkpoint ReplayPoint::checkpoint() const {
+  Checkpoint checkpoint{.settings_version = saved_.settings_version,
+                        .copies = {spanning_.begin(), spanning_.begin() + std::min(spanning_.size(), kMostSpanning)},
+                        .past_old_packets = saved_.past_old_packets || earliest_ > evidence_.old_packets_until};
+  for (size_t point = 0; point < cursors_.size(); ++point) {
+    const PointLog& log = evidence_.logs[point];
+    const PointLog::Past& run = cursors_[point];
+    Cursor& cursor = checkpoint.cursors.emplace_back(Cursor{log.log_of(run.id), run.id.number, run.id.number});
+    if (const RunId untold = notebook_.untold_from(point); log.log_of(untold) == cursor.log)
+      cursor.untold_run = std::max(cursor.run, untold.number);
+
+    const Nanos begins = std::max(run.first, log.began_at(run.id));
+    std::optional<Nanos> unsure = log.trouble.unsure_until(earliest_ - kTroubleLingers, begins);
+    if (point == 0 && spanning_.size() > kMostSpanning) unsure = begins + kStallLimit;
+    if (unsure) cursor.unsure_until = on_own_clock(*unsure, log);
+    if (point < evidence_.hops.size()) save_losses(point, cursor);
+  }
+  return checkpoint;
+}
+
+// Those that a replay would not find again, even if they have turned up since.
+void ReplayPoint::save_losses(size_t hop, Cursor& cursor) const {
+  const MissingList& list = evidence_.hops[hop].missing;
+  const PointLog& log = evidence_.logs[hop];
+  Nanos forgotten_at = list.forgotten_at;
+  for (uint64_t number = list.end(); number-- > list.begin();) {
+    const Missing& missing = list[number];
+    if (missing.sent_by + kLateLimit < earliest_) break;
+    const bool lost = missing.fate == Missing::Fate::kLost || missing.fate == Missing::Fate::kOpen;
+    if (!lost || (missing.run >= cursors_[hop].id && missing.sent > kLongAgo)) continue;
+    if (cursor.losses.size() == kMostSavedLosses) {
+      forgotten_at = std::max(forgotten_at, missing.sent_by);
+      break;
+    }
+    cursor.losses.push_back({missing.digest, on_own_clock(missing.sent_by, log)});
+  }
+  std::ranges::reverse(cursor.losses);
+  if (forgotten_at > kLongAgo && forgotten_at + kLateLimit >= earliest_) cursor.forgotten_at = on_own_clock(forgotten_at, log);
+}
+
+}  // namespace cw::verify

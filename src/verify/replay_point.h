@@ -1,0 +1,50 @@
+#pragma once
+
+#include "verify/assembler.h"
+#include "verify/checkpoint.h"
+
+namespace cw::verify {
+
+// Keeps the place from which another verifier would take up the chain, and takes up an earlier one's.
+//
+// A replay needs no exact cut across the logs. It reads each point from a little earlier than the one above,
+// so the only differences that it invents are extra packets, all in runs that the checkpoint calls told. The
+// place moves only forward, and only to well before everything that still awaits a verdict.
+class ReplayPoint {
+ public:
+  ReplayPoint(Evidence& evidence, Notebook& notebook, Copies& copies, Tally& tally, Checkpoint saved)
+      : evidence_(evidence), notebook_(notebook), copies_(copies), tally_(tally), saved_(std::move(saved)) {}
+
+  const Checkpoint& saved() const { return saved_; }
+
+  // Takes up the saved cursor at a point's first start. Returns whether the log goes on from it.
+  bool resume(size_t point, const tap::LogStart& start, Nanos since, Nanos offset);
+
+  // Call it once all points have started.
+  void begin(Nanos began);
+
+  // Moves as far as it can. All that is earlier than `undecided` has been told.
+  void advance(Fifo<Cut>& cuts, Nanos undecided);
+
+  // Returns whether a point's cursor has gone to a new log. With `keep_exit` the exit's does not.
+  bool follow_new_logs(bool keep_exit);
+
+  Checkpoint checkpoint() const;
+
+ private:
+  bool move_to(const Cut& cut, Nanos undecided);
+  void save_losses(size_t hop, Cursor& cursor) const;
+
+  Evidence& evidence_;
+  Notebook& notebook_;
+  Copies& copies_;
+  Tally& tally_;
+  Checkpoint saved_;
+
+  std::vector<PointLog::Past> cursors_;
+  std::vector<Digest> spanning_;
+  Nanos earliest_ = kLongAgo;  // No packet after the cursors is earlier than this.
+  bool fresh_ = false;         // Some log did not go on from its saved cursor.
+};
+
+}  // namespace cw::verify

@@ -1,0 +1,142 @@
+#include "verify/tally.h"
+
+namespace cw::verify {
+namespace {
+
+constexpr size_t kMostRemembered = 65'536;  // Lost packets, for each hop.
+constexpr Nanos kSpansApart = 100 * kMillisecond;
+
+Nanos first_open(const MissingList& list) { return list.open < list.end() ? list[list.open].sent : kForever; }
+Nanos first_untold(const MissingList& list) { return list.told < list.end() ? list[list.told].sent : kForever; }
+
+}  // namespace
+
+// A packet's home comes from further up, so the hops are taken in the packets' direction.
+void Tally::advance(Nanos listed) {
+  pairing_.advance(listed);
+  resolved_ = listed;
+  for (uint8_t hop = 0; hop < evidence_.hops.size(); ++hop) {
+    const Differences& differences = evidence_.hops[hop];
+    tell_missing(hop, false, listed);
+    tell_missing(hop, true, listed);
+    tell_extras(hop);
+    resolved_ = std::min({resolved_, first_untold(differences.missing), first_untold(differences.blocked)});
+    if (const ExtraList& extra = differences.extra; extra.size() > 0)
+      resolved_ = std::min(resolved_, extra[extra.begin()].segment.first);
+  }
+  note_followers();
+  copies_.forget_before(resolved_);
+}
+
+void Tally::tell_missing(uint8_t hop, bool blocked, Nanos listed) {
+  MissingList& list = evidence_.hops[hop].list(blocked);
+  for (; list.told < list.open && list[list.told].home; ++list.told) {
+    Missing& missing = list[list.told];
+    if (missing.fate != Missing::Fate::kLost || missing.origin < missing.sent)
+      add_span(missing.origin, std::max(missing.sent_by, missing.found_until));
+    if (missing.fate != Missing::Fate::kArrived) {
+      const Ruling ruling = proof_.of_missing(hop, missing, blocked);
+      const bool policy = ruling.type == Ruling::Type::kPolicyDrop;
+      if (missing.group && !policy) missing.group->harmed = true;
+      if (!policy || !missing.foreign) note(*missing.home, ruling, missing.connection, missing.found_at);
+    }
+    missing.group.reset();
+  }
+
+  const Nanos expired = std::min(listed, resolved_) - (blocked ? 2 * kStallLimit : kLateLimit + 2 * kStallLimit);
+  while (list.begin() < list.told) {
+    const Missing& oldest = list[list.begin()];
+    if (oldest.sent_by >= expired) {
+      if (list.told - list.begin() <= kMostRemembered) break;
+      if (oldest.fate == Missing::Fate::kLost) list.forgotten_at = oldest.sent_by;
+    }
+    list.forget_oldest();
+  }
+}
+
+// An extra packet is left alone once nothing that it could be the altered form of is open.
+void Tally::tell_extras(uint8_t hop) {
+  Differences& differences = evidence_.hops[hop];
+  ExtraList& list = differences.extra;
+  const Nanos open_from = std::min(first_open(differences.missing), first_open(differences.blocked));
+  for (; list.begin() < list.tried; list.pop()) {
+    const Extra& extra = list[list.begin()];
+    if (extra.paired) {
+      list.retried = std::max(list.retried, list.begin() + 1);
+      continue;
+    }
+    if (list.begin() == list.retried || extra.seen >= open_from) break;
+    list.unpaired.erase({extra.tag, extra.position, list.begin()});
+    tell_extra(hop, extra);
+  }
+}
+
+void Tally::tell_extra(uint8_t hop, const Extra& extra) {
+  const uint8_t point = hop + 1;
+  add_span(extra.arrived, extra.last_seen);
+  const auto lead = [&](const Home& home) {
+    if (extra.follower) pairing_.set_home(*extra.follower, home, true, extra.arrived);
+  };
+
+  // Its block has told of it, so only what befalls it from here on is news.
+  const std::optional<uint8_t> lost = pairing_.claim_lost(hop, extra);
+  if (extra.returned || lost == hop)
+    return lead(extra.follower ? notebook_.stray_home(point, extra) : Home());
+
+  const std::optional<Home> block = extra.exit_time ? find_block_(extra.tag, *extra.exit_time) : std::nullopt;
+  CopyGroup* group = copies_.group_at(extra.digest, extra.arrived, extra.seen);
+  if (group != nullptr && !evidence_.layout.may_send(hop)) group->harmed = true;
+  if (!block && extra.segment.run < notebook_.untold_from(point)) return lead({});
+
+  Ruling ruling = proof_.of_extra(hop, extra, lost, group);
+  const bool excused = ruling.type == Ruling::Type::kUnknown;
+
+  // An excused one keeps its block from being clean, and is counted as a stray, where no finding hides it.
+  if (block && !ruling.of_no_block) {
+    if (group != nullptr && ruling.type == Ruling::Type::kFinding) group->widen(ruling, block->flow, extra.seen);
+    note(*block, ruling, extra.connection, extra.segment.last);
+    if (!excused) {
+      RunId& placed_from = notebook_.of(*block).placed_from[point];
+      placed_from = std::max(placed_from, extra.segment.run);
+      return lead(*block);
+    }
+  }
+  const Home strays = notebook_.stray_home(point, extra);
+  note(strays, ruling, extra.connection, kLongAgo);
+  if (strays.serial != Home::kNobody) ++notebook_.of(strays).extras;
+  lead(excused && extra.arrived < began_ ? Home() : strays);  // It may be a packet that has its verdict.
+}
+
+void Tally::note(const Home& home, const Ruling& ruling, const std::optional<Connection>& connection, Nanos reach) {
+  if (home.serial == Home::kNobody) return;
+  Notes& notes = notebook_.of(home);
+  notes.add(ruling, connection);
+  notes.reach = std::max(notes.reach, reach);
+}
+
+// A home must wait for a record that is later than its own packets.
+void Tally::note_followers() {
+  for (const auto& [home, time] : pairing_.followed) {
+    if (home.serial != Home::kNobody) notebook_.of(home).reach = std::max(notebook_.of(home).reach, time);
+  }
+  pairing_.followed.clear();
+}
+
+void Tally::add_span(Nanos from, Nanos until) {
+  if (spans_.empty() || from < spans_.back().from || from > spans_.back().from + kSpansApart) spans_.push_back({from, until});
+  spans_.back().until = std::max(spans_.back().until, until);
+}
+
+Nanos Tally::last_seen_of(Nanos time) const {
+  Nanos last = kLongAgo;
+  for (const Span& span : spans_) {
+    if (span.from <= time) last = std::max(last, span.until);
+  }
+  return last;
+}
+
+void Tally::forget_spans_through(Nanos time) {
+  std::erase_if(spans_, [&](const Span& span) { return span.from <= time; });
+}
+
+}  // namespace cw::verify

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+
+#include "verify/notebook.h"
+#include "verify/pairing.h"
+
+namespace cw::verify {
+
+// Takes each difference from its listing to a note on its block: pairs it, finds its home, and has it ruled on.
+class Tally {
+ public:
+  // The block of that connection, or else the pool's, that was leaving the chain at this time on the exit's
+  // clock. Nothing if there was none, or it has its verdict.
+  using FindBlock = std::function<std::optional<Home>(Tag, Nanos exit_time)>;
+
+  // What was seen before `began` may have been told by an earlier owner.
+  Tally(Evidence& evidence, Notebook& notebook, Copies& copies, FindBlock find_block, Nanos began)
+      : evidence_(evidence), notebook_(notebook), copies_(copies), find_block_(std::move(find_block)), began_(began) {}
+
+  // The tagger sent this missing packet, in this block.
+  void set_home(Ref ref, const Home& home) { pairing_.set_home(ref, home, false, kForever); }
+
+  // Every difference before this time has been listed, and every packet sent before it dealt.
+  void advance(Nanos listed);
+
+  // Every difference before this time is in the notebook.
+  Nanos resolved() const { return resolved_; }
+  bool idle() const { return std::ranges::all_of(evidence_.hops, &Differences::settled); }
+
+  // When the differences that began by this time were seen for the last time.
+  Nanos last_seen_of(Nanos time) const;
+  void forget_spans_through(Nanos time);
+
+ private:
+  struct Span {
+    Nanos from;
+    Nanos until;
+  };
+
+  void tell_missing(uint8_t hop, bool blocked, Nanos listed);
+  void tell_extras(uint8_t hop);
+  void tell_extra(uint8_t hop, const Extra& extra);
+  void note(const Home& home, const Ruling& ruling, const std::optional<Connection>& connection, Nanos reach);
+  void note_followers();
+  void add_span(Nanos from, Nanos until);
+
+  Evidence& evidence_;
+  Notebook& notebook_;
+  Copies& copies_;
+  FindBlock find_block_;
+  Nanos began_;
+  Proof proof_{evidence_};
+  Pairing pairing_{evidence_, proof_};
+  Nanos resolved_ = kLongAgo;
+  std::vector<Span> spans_;
+};
+
+}  // namespace cw::verify

@@ -1,0 +1,66 @@
+#include "verify/trouble.h"
+
+namespace cw::verify {
+namespace {
+
+constexpr Nanos kError = kClockError / 2;
+
+}  // namespace
+
+void Trouble::add(const tap::Lapse& lapse) {
+  const Nanos from = lapse.from - kError;
+  const Nanos to = lapse.to + kError;
+  if (lapse.kind == tap::Lapse::Kind::kStall) return stalls_.add(from, to);
+  if (lapse.packets == 0) return;
+  using enum tap::Lapse::Kind;
+  (lapse.kind == kOverflow ? overflows_ : lapse.kind == kUnlogged ? unlogged_ : send_failures_).add(from, to);
+  longest_ = std::max(longest_, to - from);
+  const uint64_t passed_on = lapse.kind == kUnlogged ? lapse.packets : 0;
+  budgets_.insert(std::ranges::upper_bound(budgets_, to, {}, &Budget::to),
+                  {lapse.kind, from, to, lapse.packets, passed_on});
+}
+
+void Trouble::add_blind(Nanos from, Nanos to) {
+  if (to > kLongAgo) blind_.add(from - kError, to + kError);
+}
+
+void Trouble::add_guess(Nanos from, Nanos to, bool short_of_some) {
+  guessed_.add(from, to);
+  if (short_of_some) guessed_short_.add(from, to);
+}
+
+Nanos Trouble::deadline(Nanos time, Nanos limit) const {
+  Nanos deadline = time + limit;
+  if (stalls_.empty()) return deadline;
+  for (const Spells::Spell& stall : stalls_.overlapping(time, kForever)) {
+    if (stall.from > deadline) break;
+    deadline = std::max(deadline, stall.to + limit);
+  }
+  return deadline;
+}
+
+Nanos Trouble::stalled_from(Nanos from, Nanos to) const {
+  const auto stalls = stalls_.overlapping(from, to);
+  return stalls.empty() ? from : std::min(from, stalls.front().from);
+}
+
+std::optional<Nanos> Trouble::unsure_until(Nanos from, Nanos to) const {
+  std::optional<Nanos> until;
+  if (const auto blind = blind_.overlapping(from, to); !blind.empty()) until = blind.back().to - kError;
+  if (const auto guessed = guessed_.overlapping(from, to); !guessed.empty())
+    until = std::max(until.value_or(kLongAgo), guessed.back().to);
+  return until;
+}
+
+void Trouble::forget_before(Nanos time) {
+  for (const Spells* spells : {&blind_, &overflows_, &unlogged_, &send_failures_}) {
+    for (const Spells::Spell& spell : spells->overlapping(kLongAgo, time))
+      forgotten_ = std::max(forgotten_, std::min(spell.to, time));
+  }
+  for (Spells* spells : {&blind_, &guessed_, &guessed_short_, &stalls_, &overflows_, &unlogged_, &send_failures_}) spells->forget_before(time);
+  budgets_.erase(budgets_.begin(), std::ranges::lower_bound(budgets_, time, {}, &Budget::to));
+  longest_ = 0;
+  for (const Budget& budget : budgets_) longest_ = std::max(longest_, budget.to - budget.from);
+}
+
+}  // namespace cw::verify

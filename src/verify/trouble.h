@@ -1,0 +1,80 @@
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
+#include <ranges>
+
+#include "tap/records.h"
+#include "verify/spells.h"
+
+namespace cw::verify {
+
+// The times in which one point cannot vouch for itself, and how many packets each of them may explain.
+class Trouble {
+ public:
+  // A lapse in which the tap lost or missed packets.
+  struct Budget {
+    tap::Lapse::Kind kind;
+    Nanos from;
+    Nanos to;
+    uint64_t missing;  // How many it may still excuse.
+    uint64_t extra;
+
+    // What it has excused, any of which may be the one that a later finding is really about.
+    boost::container::flat_map<uint64_t, uint64_t> first_block_by_flow;
+    boost::container::flat_set<Tag> tags;
+  };
+
+  // These take times that are good to half of kClockError.
+  void add(const tap::Lapse& lapse);
+  void add_blind(Nanos from, Nanos to);
+
+  // The tagger's packets were matched without evidence. If `short_of_some`, too few were found.
+  void add_guess(Nanos from, Nanos to, bool short_of_some);
+
+  bool blind(Nanos from, Nanos to) const { return blind_.overlap(from, to); }
+  bool guessed(Nanos from, Nanos to) const { return guessed_.overlap(from, to); }
+  bool guessed_short(Nanos from, Nanos to) const { return guessed_short_.overlap(from, to); }
+
+  // Whether a packet of that time may have reached the point and not be in its log; may have gone on from it
+  // without being so; or may be in its log and not have gone on.
+  bool missed(Nanos from, Nanos to) const { return passed_unlogged(from, to) || overflows_.overlap(from, to); }
+  bool passed_unlogged(Nanos from, Nanos to) const { return blind(from, to) || unlogged_.overlap(from, to); }
+  bool failed_to_send(Nanos from, Nanos to) const { return send_failures_.overlap(from, to); }
+
+  // Whether no budget bounds what it missed: it was blind, or its lapses of that time have been forgotten.
+  bool unbounded(Nanos from, Nanos to) const { return blind(from, to) || forgot(from); }
+  bool forgot(Nanos from) const { return from < forgotten_; }
+
+  // The budgets of that time, spent or not, those that end first coming first.
+  auto budgets(Nanos from, Nanos to) {
+    const auto first = std::ranges::lower_bound(budgets_, from, {}, &Budget::to);
+    const auto last = std::ranges::upper_bound(first, budgets_.end(), to + longest_, {}, &Budget::to);
+    return std::span(first, last) | std::views::filter([to](const Budget& each) { return each.from <= to; });
+  }
+
+  // When a wait that began at `time` ends, if the tap's own stalls do not count toward `limit`.
+  Nanos deadline(Nanos time, Nanos limit) const;
+
+  // The start of a stall that was going on in that time, if it is earlier than `from`.
+  Nanos stalled_from(Nanos from, Nanos to) const;
+
+  // The end of the last blindness or guess that began in this time or lasted into it.
+  std::optional<Nanos> unsure_until(Nanos from, Nanos to) const;
+
+  void forget_before(Nanos time);
+
+ private:
+  Spells blind_;
+  Spells guessed_;
+  Spells guessed_short_;
+  Spells stalls_;
+  Spells overflows_;
+  Spells unlogged_;
+  Spells send_failures_;
+  std::vector<Budget> budgets_;  // Rising by `to`.
+  Nanos longest_ = 0;
+  Nanos forgotten_ = kLongAgo;  // The end of the last blindness or lapse that is.
+};
+
+}  // namespace cw::verify
