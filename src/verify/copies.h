@@ -94,6 +94,7 @@ class Copies {
   };
 
   Nanos open_until(const CopyGroup& group) const;
+  Nanos surplus_until(const CopyGroup& group) const;
   void add_block(const std::shared_ptr<CopyGroup>& group, const Sent& sent);
 
   Evidence& evidence_;

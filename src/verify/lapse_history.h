@@ -12,7 +12,16 @@ namespace cw::verify {
 // tap's own would read as tampering.
 class LapseHistory {
  public:
+  // A new session is sent all the tap's lapses again, and they must not be budgets twice.
+  void begin_session() { known_through_ = heard_through_; }
+  void begin_boot() { known_through_ = heard_through_ = {}; }
+
   void add(tap::Lapse lapse, Nanos offset) {
+    const Cause cause{lapse.kind, lapse.side, lapse.chain};
+    if (const auto known = known_through_.find(cause); known != known_through_.end() && lapse.to <= known->second) return;
+    Nanos& heard = heard_through_.try_emplace(cause, lapse.to).first->second;
+    heard = std::max(heard, lapse.to);
+
     lapse.from += offset;
     lapse.to += offset;
     recent_.push(lapse);
@@ -38,10 +47,13 @@ class LapseHistory {
 
  private:
   static constexpr size_t kMost = 2048;
+  using Cause = std::tuple<tap::Lapse::Kind, tap::Side, ChainId>;
 
   Fifo<tap::Lapse> recent_;
   uint64_t first_ = 0;
-  std::map<std::tuple<tap::Lapse::Kind, tap::Side, ChainId>, tap::Lapse> merged_;
+  std::map<Cause, tap::Lapse> merged_;
+  std::map<Cause, Nanos> heard_through_;  // On the tap's clock.
+  std::map<Cause, Nanos> known_through_;  // The same, before this session.
 };
 
 }  // namespace cw::verify

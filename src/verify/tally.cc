@@ -34,6 +34,8 @@ void Tally::tell_missing(uint8_t hop, bool blocked, Nanos listed) {
     Missing& missing = list[list.told];
     if (missing.fate != Missing::Fate::kLost || missing.origin < missing.sent)
       add_span(missing.origin, std::max(missing.sent_by, missing.found_until));
+    // Copies may join its group until then, and a replay must know of them.
+    if (!blocked) add_span(missing.origin, evidence_.limit(hop, missing, false));
     if (missing.fate != Missing::Fate::kArrived) {
       const Ruling ruling = proof_.of_missing(hop, missing, blocked);
       const bool policy = ruling.type == Ruling::Type::kPolicyDrop;
@@ -85,7 +87,8 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
 
   const std::optional<Home> block = extra.exit_time ? find_block_(extra.tag, *extra.exit_time) : std::nullopt;
   CopyGroup* group = copies_.group_at(extra.digest, extra.arrived, extra.seen);
-  if (group != nullptr && !evidence_.layout.may_send(hop)) group->harmed = true;
+  const bool among_group = group != nullptr && extra.arrived <= copies_.end_of(*group);
+  if (among_group && !evidence_.layout.may_send(hop)) group->harmed = true;
   if (!block && extra.segment.run < notebook_.untold_from(point)) return lead({});
 
   Ruling ruling = proof_.of_extra(hop, extra, lost, group);
@@ -93,7 +96,7 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
 
   // An excused one keeps its block from being clean, and is counted as a stray, where no finding hides it.
   if (block && !ruling.of_no_block) {
-    if (group != nullptr && ruling.type == Ruling::Type::kFinding) group->widen(ruling, block->flow, extra.seen);
+    if (among_group && ruling.type == Ruling::Type::kFinding) group->widen(ruling, block->flow, extra.seen);
     note(*block, ruling, extra.connection, extra.segment.last);
     if (!excused) {
       RunId& placed_from = notebook_.of(*block).placed_from[point];

@@ -116,7 +116,10 @@ void TapLink::receive(const tap::Pull& pull, Nanos asked_at, Result<std::string>
   }
   if (pull.sequence > 0) backoff_.succeeded();
   last_heard_ = runtime_.now();
-  if (std::exchange(boot_, answer->boot) != answer->boot) clock_ = {};
+  if (std::exchange(boot_, answer->boot) != answer->boot) {
+    clock_ = {};
+    lapses_.begin_boot();
+  }
   if (!clock_.observe(asked_at, answer->now, last_heard_)) {
     lose_session();
     for (const auto& [key, feed] : feeds_) feed->reader->on_clock_jump();
@@ -217,6 +220,7 @@ void TapLink::freeze(Feed& feed, Feed::State state) {
 // The next poll opens a new session.
 void TapLink::lose_session() {
   session_ = runtime_.random();
+  lapses_.begin_session();
   sequence_ = 0;
   busy_ = false;
   hurried_.clear();
