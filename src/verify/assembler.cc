@@ -185,7 +185,10 @@ void Assembler::close_part(const Entry& entry) {
   const tap::Round& part = *entry.manifest.round;
   in_flight_.cut(entry.earliest(entry.last));
   if (!closing_) {
-    closing_ = {.round = {.log = log_, .start = entry.earliest(entry.first), .first_number = part.first_number, .last = kLongAgo}};
+    closing_ = {.round = {.log = log_,
+                          .start = entry.earliest(entry.first),
+                          .first_number = part.first_number,
+                          .last = kLongAgo}};
     closing_->round.blocks.reserve((part.unfinished ? own_.size() : part.blocks.size()) + 1);
   }
 
@@ -193,7 +196,8 @@ void Assembler::close_part(const Entry& entry) {
   Round& round = closing_->round;
   const Nanos since = delivery_ ? entry.last - delivery_->run_last + kOrderTolerance : 0;
   const Nanos leaving_until = delivery_ ? delivery_->exit_time + since : kLongAgo;
-  round.reach = std::max({round.reach, in_flight_.last_seen(), delivery_ ? delivery_->seen + since : kLongAgo});
+  round.reach =
+      std::max({round.reach, in_flight_.last_seen(), delivery_ ? delivery_->seen + since : kLongAgo});
   const auto add = [&](Open&& block, const tap::Closed& record) {
     if (block.carry) block.carry->end();
     round.start = std::min(round.start, block.start);
@@ -239,8 +243,8 @@ void Assembler::end_round(const Entry& entry) {
   if (shared_carry_) std::exchange(shared_carry_, nullptr)->end();
   if (round.blocks.empty()) return;
   if (!parts_.judge.saved(log_, round.first_number + round.blocks.size())) {
-    shared_carry_ = round.carry =
-        std::make_shared<Carry>(keys_, mac, part.plan, timing::round_bits(mac_bits_), path_.usual_delay(), true);
+    shared_carry_ = round.carry = std::make_shared<Carry>(
+        keys_, mac, part.plan, timing::round_bits(mac_bits_), path_.usual_delay(), true);
   }
   parts_.judge.open(std::move(round));
 }

@@ -41,7 +41,8 @@ class Assembler {
 
   Progress progress() const { return {read_, wall_offset_, listed_, waiting_}; }
 
-  // On the timeline: every packet sent before this has been dealt, and every round that ended before it closed.
+  // On the timeline: every packet sent before this has been dealt, and every round that ended before it
+  // closed.
   Nanos dealt() const;
 
   // As Round::find(), among the blocks that the judge does not have yet.

@@ -25,14 +25,17 @@ struct ChainVerifier::Parts {
         evidence(chain),
         streams(layout.points()),
         notebook(layout.points()),
-        tally(evidence, notebook, copies, [this](Tag tag, Nanos time) { return find_block(tag, time); }, options.began),
+        tally(
+            evidence, notebook, copies, [this](Tag tag, Nanos time) { return find_block(tag, time); },
+            options.began),
         judge(layout, {chain.version(), options.mark, options.began, options.eager}, notebook, copies, sums),
         assembler(chain, {streams[0], evidence, notebook, copies, tally, judge, sums}, options.wall_offset),
         replay(evidence, notebook, copies, tally,
                for_settings(std::move(options.checkpoint), chain.version(), layout.points())) {
     evidence.spare_error = options.spare_error;
     for (size_t point = 0; point < layout.exit(); ++point) {
-      const HopEnds ends{static_cast<uint8_t>(point), logs[point], logs[point + 1], streams[point + 1], streams[point]};
+      const HopEnds ends{static_cast<uint8_t>(point), logs[point], logs[point + 1], streams[point + 1],
+                         streams[point]};
       hops.push_back(std::make_unique<Hop>(ends, evidence.hops[point]));
     }
   }
@@ -154,7 +157,8 @@ void ChainVerifier::add(size_t point, tap::Run&& run, Nanos offset, Nanos error)
   Parts& parts = *parts_;
   if (point == parts.layout.exit()) return parts.add_exit_run(run, offset, error);
   if (point == 0) parts.assembler.add(parts.logs[0].next_id(), run, offset, error);
-  parts.logs[point].add(run, offset, error, point == 0 ? PointLog::SumState::kUnasked : PointLog::SumState::kKnown);
+  parts.logs[point].add(run, offset, error,
+                        point == 0 ? PointLog::SumState::kUnasked : PointLog::SumState::kKnown);
 }
 
 void ChainVerifier::add(size_t point, tap::Lapse lapse, Nanos offset) {
@@ -225,14 +229,16 @@ Checkpoint ChainVerifier::checkpoint() {
   parts.must_save = false;
   Checkpoint checkpoint = parts.replay.checkpoint();
   // A replay must meet the exit's gap again until its record has been given.
-  if (parts.judge.has_exit_gap() && parts.exit_lost_until) checkpoint.cursors.back() = parts.replay.saved().cursors.back();
+  if (parts.judge.has_exit_gap() && parts.exit_lost_until)
+    checkpoint.cursors.back() = parts.replay.saved().cursors.back();
   return checkpoint;
 }
 
 Nanos ChainVerifier::complete_through() const {
   const Parts& parts = *parts_;
   if (!parts.begun || must_rewind()) return kLongAgo;
-  Nanos through = std::min({parts.tally.resolved(), parts.assembler.oldest_last(), parts.judge.oldest_undecided()});
+  Nanos through =
+      std::min({parts.tally.resolved(), parts.assembler.oldest_last(), parts.judge.oldest_undecided()});
   for (const TraceStream& stream : parts.streams) through = std::min(through, stream.unread_from());
   // A block whose runs were overrun is known only once it closes.
   const bool all_known = through > parts.tagger_overran + tap::kMaxBlockTime + kClockError;

@@ -29,8 +29,8 @@ class ChainVerifier {
 
     Nanos doubt_until = kLongAgo;  // Before this the timeline is not to be trusted.
 
-    // How much of two points' errors is only for safety, on a timeline that the packets themselves set. It does
-    // not make copies overlap.
+    // How much of two points' errors is only for safety, on a timeline that the packets themselves set. It
+    // does not make copies overlap.
     Nanos spare_error = 0;
 
     // What an earlier owner saved. The caller reads each log from its cursor.
@@ -80,10 +80,10 @@ class ChainVerifier {
   const Mark& mark() const;
   Checkpoint checkpoint();
   bool must_save_checkpoint() const;  // With the mark. Otherwise an older one will do.
-  Nanos complete_through() const;  // Every block that left the chain before this has its verdict.
-  bool idle() const;               // Nothing is half done, so only new runs can bring a verdict.
-  size_t backlog() const;          // Packets read and not yet dealt into blocks.
-  size_t open_blocks() const;      // Those that await a verdict.
+  Nanos complete_through() const;     // Every block that left the chain before this has its verdict.
+  bool idle() const;                  // Nothing is half done, so only new runs can bring a verdict.
+  size_t backlog() const;             // Packets read and not yet dealt into blocks.
+  size_t open_blocks() const;         // Those that await a verdict.
 
   std::optional<uint32_t> take_noise_report();
   std::vector<Explanation> take_explanations();

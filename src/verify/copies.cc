@@ -21,7 +21,8 @@ Nanos Copies::open_until(const CopyGroup& group) const {
 Nanos Copies::surplus_until(const CopyGroup& group) const {
   Nanos until = end_of(group);
   if (!group.resumed && group.may_be_extra == 0) return until;
-  for (const PointLog& log : evidence_.logs) until = std::max(until, log.trouble.deadline(group.until, kStallLimit));
+  for (const PointLog& log : evidence_.logs)
+    until = std::max(until, log.trouble.deadline(group.until, kStallLimit));
   return until;
 }
 
@@ -35,7 +36,8 @@ std::shared_ptr<CopyGroup> Copies::add(const Sent& sent) {
   auto& groups = groups_[sent.digest];
   if (groups.empty() || sent.time > open_until(*groups.back())) {
     const bool resumed = !resumed_.empty() && resumed_.erase(sent.digest) > 0;
-    groups.push_back(std::make_shared<CopyGroup>(CopyGroup{.first_sent = sent.time, .resumed = resumed, .harmed = resumed}));
+    groups.push_back(std::make_shared<CopyGroup>(
+        CopyGroup{.first_sent = sent.time, .resumed = resumed, .harmed = resumed}));
     reviews_.push({sent.time, sent.digest});
   }
   const std::shared_ptr<CopyGroup> group = groups.back();

@@ -11,8 +11,8 @@ namespace cw::verify {
 
 class Notebook;
 
-// Identical packets that cannot be told apart: each entered the chain while one before it was still inside, or
-// was missing and still awaited. What befalls one of them may have befallen any.
+// Identical packets that cannot be told apart: each entered the chain while one before it was still inside,
+// or was missing and still awaited. What befalls one of them may have befallen any.
 struct CopyGroup {
   struct Block {
     Home home;
@@ -46,8 +46,8 @@ struct CopyGroup {
   }
 };
 
-// Finds the groups that matter: those that span a cut between blocks, and those of missing or exposed packets.
-// Any other copies share a block, so it makes no difference which is which.
+// Finds the groups that matter: those that span a cut between blocks, and those of missing or exposed
+// packets. Any other copies share a block, so it makes no difference which is which.
 class Copies {
  public:
   // A packet as it is dealt into its block.

@@ -61,11 +61,11 @@ struct Missing {
 
   Fate fate = Fate::kOpen;
   uint8_t rejoined = 0;
-  Points skipped = 0;  // Of the points in between, those whose lapses do not excuse it.
-  bool loose = false;    // The differences around it could be paired in another way.
-  bool replaced = false;  // It is lost, and would be kAltered if no tap could have lost it.
-  bool foreign = false;  // The tagger never sent it.
-  Nanos found_at = kLongAgo;  // Unless lost: when its other half was seen.
+  Points skipped = 0;            // Of the points in between, those whose lapses do not excuse it.
+  bool loose = false;            // The differences around it could be paired in another way.
+  bool replaced = false;         // It is lost, and would be kAltered if no tap could have lost it.
+  bool foreign = false;          // The tagger never sent it.
+  Nanos found_at = kLongAgo;     // Unless lost: when its other half was seen.
   Nanos found_until = kLongAgo;  // And seen for the last time.
 
   Nanos origin = kForever;  // When it was first seen, if that was further up under another record.
@@ -166,7 +166,9 @@ struct Differences {
   ExtraList extra;
 
   MissingList& list(bool of_blocked) { return of_blocked ? blocked : missing; }
-  bool settled() const { return missing.told == missing.end() && blocked.told == blocked.end() && extra.size() == 0; }
+  bool settled() const {
+    return missing.told == missing.end() && blocked.told == blocked.end() && extra.size() == 0;
+  }
 };
 
 }  // namespace cw::verify

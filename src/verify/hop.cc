@@ -42,7 +42,8 @@ bool Hop::match_run() {
   const PointLog::Entry& run = ends_.run();
   const TraceStream& below = ends_.below;
   first_free_ = std::max(first_free_, below.head());
-  while (first_free_ < below.end() && (below[first_free_].is(Trace::kTaken) || below.seen(first_free_) < run.first))
+  while (first_free_ < below.end() &&
+         (below[first_free_].is(Trace::kTaken) || below.seen(first_free_) < run.first))
     ++first_free_;
 
   // A count and a marker say too little once anything is left over.
@@ -110,7 +111,8 @@ void Hop::accept_guess(const Guess& guess) {
   if (guess.end > guess.begin) {
     if (below[guess.end - 1].delivered()) delay_ = below[guess.end - 1].last_seen(run.last) - run.last;
     const uint8_t flags = note_crossing(below.seen(guess.begin), below.seen(guess.end - 1));
-    for (uint64_t place = guess.begin; (flags != 0 || guess.rewrite.changes()) && place < guess.end; ++place) {
+    for (uint64_t place = guess.begin; (flags != 0 || guess.rewrite.changes()) && place < guess.end;
+         ++place) {
       below[place].envelope = guess.rewrite.undo(below[place].envelope);
       below[place].flags |= flags;
     }
@@ -119,7 +121,8 @@ void Hop::accept_guess(const Guess& guess) {
   // Those that follow will mostly pass too, with a few that this hop has lost.
   const uint64_t waiting = below.end() - guess.begin;
   if (ends_.above.empty()) ends_.above.expect(waiting + waiting / 32 + run.absent.size());
-  const bool at_once = guess.all_free && guess.begin == below.head() && overtaken_ == differences_.missing.end();
+  const bool at_once =
+      guess.all_free && guess.begin == below.head() && overtaken_ == differences_.missing.end();
   uint64_t place = guess.begin;
   const auto take_next = [&](size_t count) {
     if (at_once && count > 0) {
@@ -176,7 +179,8 @@ void Hop::accept_matches(const std::vector<tap::Detail>& details, const std::vec
   end_run(Certainty::kProven);
 }
 
-// A guess may leave some of the run's own packets over, and take those of any run up to the last that it took.
+// A guess may leave some of the run's own packets over, and take those of any run up to the last that it
+// took.
 void Hop::accept_cut(const std::vector<uint64_t>& places) {
   const PointLog::Entry& run = ends_.run();
   Nanos until = run.last;
@@ -209,12 +213,12 @@ void Hop::overtake(Nanos seen) {
 void Hop::lose(Missing missing, bool blocked) {
   MissingList& list = differences_.list(blocked);
   ends_.above.push(Trace{.digest = missing.digest,
-                    .exit_time = std::bit_cast<Nanos>(Ref{list.end(), ends_.point, blocked}),
-                    .envelope = missing.envelope,
-                    .health = missing.health,
-                    .flags = Trace::kMissing,
-                    .tag = missing.tag,
-                    .seen_stamp = Trace::stamp(missing.sent_by)});
+                         .exit_time = std::bit_cast<Nanos>(Ref{list.end(), ends_.point, blocked}),
+                         .envelope = missing.envelope,
+                         .health = missing.health,
+                         .flags = Trace::kMissing,
+                         .tag = missing.tag,
+                         .seen_stamp = Trace::stamp(missing.sent_by)});
   missing.run = ends_.run().id;
   missing.position = found_;
   list.push(std::move(missing));
@@ -225,7 +229,8 @@ uint8_t Hop::note_crossing(Nanos first_arrived, Nanos last_arrived) {
   const PointLog::Entry& run = ends_.run();
   const Trouble& up = ends_.up.trouble;
   leftovers_.note_crossing(run.first, first_arrived);
-  const bool later = ends_.down.trouble.missed(run.first, last_arrived) || up.failed_to_send(run.first, run.last);
+  const bool later =
+      ends_.down.trouble.missed(run.first, last_arrived) || up.failed_to_send(run.first, run.last);
   const bool unlogged = up.passed_unlogged(run.first - kOvertakenLimit, last_arrived);
   return (later ? Trace::kMayBeLater : 0) | (unlogged ? Trace::kMayBeUnlogged : 0);
 }

@@ -14,7 +14,8 @@ namespace cw::verify {
 // full from its tap, so evidence follows the differences and not the traffic.
 class Hop {
  public:
-  Hop(const HopEnds& ends, Differences& differences) : ends_(ends), differences_(differences), leftovers_(ends_, differences.extra) {}
+  Hop(const HopEnds& ends, Differences& differences)
+      : ends_(ends), differences_(differences), leftovers_(ends_, differences.extra) {}
   Hop(const Hop&) = delete;
   Hop& operator=(const Hop&) = delete;
 

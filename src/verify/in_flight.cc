@@ -34,8 +34,9 @@ class SendTimes {
 
 // By a run's times alone, a keepalive would often seem to follow its last copy too closely.
 bool InFlight::ready(const Segment& run, std::span<const Trace> traces) {
-  has_copies_ = copies_.watching(run.first) &&
-                std::ranges::any_of(traces, [&](const Trace& trace) { return copies_.joins(trace.digest, run.first); });
+  has_copies_ = copies_.watching(run.first) && std::ranges::any_of(traces, [&](const Trace& trace) {
+                  return copies_.joins(trace.digest, run.first);
+                });
   return !needs_times(run) || evidence_.logs[0].details(run.run) != nullptr;
 }
 
@@ -74,7 +75,8 @@ void InFlight::cut(Nanos time, std::span<const Tag> sorted_tags) {
 }
 
 void InFlight::join(const Trace& trace, Nanos sent, Nanos last_seen) {
-  const std::shared_ptr<CopyGroup> group = copies_.add({trace.digest, home_of_(trace.tag), last_run_, sent, last_seen - evidence_.spare_error});
+  const std::shared_ptr<CopyGroup> group =
+      copies_.add({trace.digest, home_of_(trace.tag), last_run_, sent, last_seen - evidence_.spare_error});
   group->may_be_missing += trace.is(Trace::kMayBeLater);
   group->may_be_extra += trace.is(Trace::kMayBeUnlogged);
   if (trace.delivered()) return;

@@ -35,7 +35,9 @@ class InFlight {
     Nanos last_seen;
   };
 
-  bool needs_times(const Segment& run) const { return has_copies_ && run.last - run.first > 2 * kOrderTolerance; }
+  bool needs_times(const Segment& run) const {
+    return has_copies_ && run.last - run.first > 2 * kOrderTolerance;
+  }
   void join(const Trace& trace, Nanos sent, Nanos last_seen);
 
   Evidence& evidence_;
@@ -45,7 +47,7 @@ class InFlight {
   RunId last_run_;
   Nanos last_seen_ = kLongAgo;
   Nanos last_delivered_ = kLongAgo;
-  bool has_copies_ = false;         // The run that is ready.
+  bool has_copies_ = false;  // The run that is ready.
 };
 
 }  // namespace cw::verify

@@ -52,7 +52,8 @@ std::optional<Home> Judge::find(std::optional<Tag> tag, Nanos exit_time) {
   for (Round& round : rounds_) {
     const std::optional<size_t> place = round.find(tag, exit_time);
     if (!place) continue;
-    const bool told = *place < round.decided || (!round.new_log && saved(round.log, round.first_number + *place + 1));
+    const bool told =
+        *place < round.decided || (!round.new_log && saved(round.log, round.first_number + *place + 1));
     return told ? Home() : round.blocks[*place].home;
   }
   return std::nullopt;
@@ -98,7 +99,8 @@ bool Judge::settled(Nanos reach, const Sitting& sitting) const {
 }
 
 // Returns how far a block's notes reach, once they are whole.
-std::optional<Nanos> Judge::settle_notes(const Round& round, const ClosedBlock& block, const Sitting& sitting) {
+std::optional<Nanos> Judge::settle_notes(const Round& round, const ClosedBlock& block,
+                                         const Sitting& sitting) {
   Notes* notes = notebook_.find(block.home.serial);
   if (notes == nullptr) return round.reach;
   Nanos reach = std::max(round.reach, notes->reach);
@@ -117,7 +119,8 @@ void Judge::tell_exit_gap(Sitting& sitting) {
   const Nanos wall_offset = sitting.progress.wall_offset;
   const Nanos until = whole(std::max(gap.until, options_.began) + wall_offset, kMicrosecond);
   const Nanos from = gap.from > kLongAgo ? whole(gap.from + wall_offset, kMicrosecond) : until;
-  Verdict record = stray(std::min({from, until, gap.since_verdict ? mark_.last_time : until}), until, Reason::kTapBlind);
+  Verdict record =
+      stray(std::min({from, until, gap.since_verdict ? mark_.last_time : until}), until, Reason::kTapBlind);
   record.where = layout_.tap_name(layout_.exit());
   tell(std::move(record), sitting);
 }
@@ -140,10 +143,11 @@ void Judge::tell_strays(Sitting& sitting) {
         verdict.reason = Reason::kTooFewCarriers;  // A function's own packets, which no MAC covers.
         verdict.intact = true;
       }
-      // Readers may have been told that the time since was complete: the first pass had no such doubt, or took
-      // the packet for one that was dropped until its block's MAC failed. The verdict then lasts until it was
-      // found.
-      const bool unknown = verdict.outcome == Outcome::kUnverifiable && !verdict.intact && verdict.reason != Reason::kTapOverflow;
+      // Readers may have been told that the time since was complete: the first pass had no such doubt, or
+      // took the packet for one that was dropped until its block's MAC failed. The verdict then lasts until
+      // it was found.
+      const bool unknown = verdict.outcome == Outcome::kUnverifiable && !verdict.intact &&
+                           verdict.reason != Reason::kTapOverflow;
       if (strays->last < options_.began && (unknown || options_.inexact))
         verdict.last_time = whole(options_.began + wall_offset, kMicrosecond);
       tell(std::move(verdict), sitting);
@@ -156,7 +160,8 @@ void Judge::tell_strays(Sitting& sitting) {
 bool Judge::change_log(Round& lost, Sitting& sitting) {
   for (; lost.decided < lost.blocks.size(); ++lost.decided) {
     const ClosedBlock& block = lost.blocks[lost.decided];
-    const std::optional<Nanos> reach = settled(lost.reach, sitting) ? settle_notes(lost, block, sitting) : std::nullopt;
+    const std::optional<Nanos> reach =
+        settled(lost.reach, sitting) ? settle_notes(lost, block, sitting) : std::nullopt;
     if (!reach) return false;
     if (Notes* notes = notebook_.find(block.home.serial); notes != nullptr && notes->has_findings()) {
       const SumCheck::Result sums = sums_.check(lost.start, *reach);
@@ -219,12 +224,13 @@ bool Judge::decide_round(Round& round, Sitting& sitting) {
 
 bool Judge::decide_block(const Round& round, ClosedBlock& block, Nanos reach, Sitting& sitting) {
   // No more carriers can come once the tagger's log has ended.
-  const Progress progress = std::ranges::any_of(rounds_, &Round::new_log) ? Progress{.read = kForever} : sitting.progress;
+  const Progress progress =
+      std::ranges::any_of(rounds_, &Round::new_log) ? Progress{.read = kForever} : sitting.progress;
   const Nanos deadline = block.closed.last + timing::kCarryLimit;
   // On a quiet chain a later packet may be held up, as by a firewall. If it cannot matter, nothing waits for
   // it.
-  const bool hopeless =
-      progress.listed > deadline && block.home.flow == kPoolFlow && !round.carry->within_reach(progress.waiting);
+  const bool hopeless = progress.listed > deadline && block.home.flow == kPoolFlow &&
+                        !round.carry->within_reach(progress.waiting);
   const Nanos read = hopeless ? progress.listed : progress.read;
   const bool matched =
       round.carry->matched_by(deadline) || (block.own_carry && block.own_carry->matched_by(deadline));
@@ -267,7 +273,8 @@ bool Judge::decide_block(const Round& round, ClosedBlock& block, Nanos reach, Si
   mark_.last_time = whole(verdict.last_time, kMillisecond);
   const auto [first, last] = std::pair(verdict.first_time, verdict.last_time);
   if (sitting.verdicts.empty())
-    sitting.verdicts.reserve(std::min(round.blocks.size() - round.decided, sitting.room / bytes_at_most(verdict) + 1));
+    sitting.verdicts.reserve(
+        std::min(round.blocks.size() - round.decided, sitting.room / bytes_at_most(verdict) + 1));
   tell(std::move(verdict), sitting);
 
   // A verdict has room for findings or for a doubt. If its block has both, a stray takes the other.
@@ -275,7 +282,8 @@ bool Judge::decide_block(const Round& round, ClosedBlock& block, Nanos reach, Si
     Verdict findings = stray(first, last, Reason::kNone);
     notes->decide(layout_, findings);
     tell(std::move(findings), sitting);
-  } else if (differs && notes->has_findings() && (notes->hides_a_doubt() || sums == SumCheck::Result::kUnavailable)) {
+  } else if (differs && notes->has_findings() &&
+             (notes->hides_a_doubt() || sums == SumCheck::Result::kUnavailable)) {
     tell(stray(first, last, Reason::kNoEvidence), sitting);
   }
   return true;

@@ -30,18 +30,26 @@ class Judge {
   struct Options {
     uint32_t settings_version;
     Mark mark;
-    Nanos began;  // On the timeline. What is older is a replay.
+    Nanos began;   // On the timeline. What is older is a replay.
     bool inexact;  // The replay may find strays that the first pass did not.
   };
 
-  Judge(const Layout& layout, const Options& options, Notebook& notebook, const Copies& copies, SumCheck& sums)
-      : layout_(layout), options_(options), mark_(options.mark), notebook_(notebook), copies_(copies), sums_(sums) {}
+  Judge(const Layout& layout, const Options& options, Notebook& notebook, const Copies& copies,
+        SumCheck& sums)
+      : layout_(layout),
+        options_(options),
+        mark_(options.mark),
+        notebook_(notebook),
+        copies_(copies),
+        sums_(sums) {}
 
   void open(Round round);
   void note_lost_log() { options_.inexact = true; }
 
   // Whether an earlier owner gave verdicts to all the blocks of a log before this number.
-  bool saved(LogId log, uint64_t end_number) const { return log == mark_.log && end_number <= mark_.next_block; }
+  bool saved(LogId log, uint64_t end_number) const {
+    return log == mark_.log && end_number <= mark_.next_block;
+  }
 
   // As Round::find(). A block that has its verdict is nobody's home.
   std::optional<Home> find(std::optional<Tag> tag, Nanos exit_time);

@@ -18,7 +18,9 @@ class LapseHistory {
 
   void add(tap::Lapse lapse, Nanos offset) {
     const Cause cause{lapse.kind, lapse.side, lapse.chain};
-    if (const auto known = known_through_.find(cause); known != known_through_.end() && lapse.to <= known->second) return;
+    if (const auto known = known_through_.find(cause);
+        known != known_through_.end() && lapse.to <= known->second)
+      return;
     Nanos& heard = heard_through_.try_emplace(cause, lapse.to).first->second;
     heard = std::max(heard, lapse.to);
 
@@ -28,8 +30,12 @@ class LapseHistory {
     if (recent_.size() <= kMost) return;
     const tap::Lapse& old = recent_.front();
     if (const auto [merged, is_new] = merged_.try_emplace({old.kind, old.side, old.chain}, old); !is_new) {
-      merged->second = {old.kind, old.side, std::min(merged->second.from, old.from),
-                        std::max(merged->second.to, old.to), merged->second.packets + old.packets, old.chain};
+      merged->second = {old.kind,
+                        old.side,
+                        std::min(merged->second.from, old.from),
+                        std::max(merged->second.to, old.to),
+                        merged->second.packets + old.packets,
+                        old.chain};
     }
     recent_.pop();
     ++first_;

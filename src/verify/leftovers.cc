@@ -20,7 +20,8 @@ Nanos Leftovers::listed_through() const {
   return through;
 }
 
-// A free trace is extra once every run that could hold it has been matched. Returns whether there is room left.
+// A free trace is extra once every run that could hold it has been matched. Returns whether there is room
+// left.
 bool Leftovers::list(size_t& room) {
   TraceStream& below = ends_.below;
   const Nanos matched = ends_.up.cursor_time();
@@ -31,14 +32,17 @@ bool Leftovers::list(size_t& room) {
     if (below.empty() || below.seen(end) >= matched) break;
 
     // Nothing is proved while the upper end is blind, so nothing need be asked.
-    const auto worth_asking = [&](const Segment& each) { return !ends_.up.trouble.blind(each.first, each.first); };
+    const auto worth_asking = [&](const Segment& each) {
+      return !ends_.up.trouble.blind(each.first, each.first);
+    };
     const Segment segment = below.front();
     const std::vector<tap::Detail>* details = nullptr;
     if (worth_asking(segment) || !ends_.up.trouble.blind(segment.last, segment.last)) {
       details = ends_.down.details(segment.run);
       if (details == nullptr) {
         uint64_t from = segment.end;
-        for (const Segment& next : below.segments() | std::views::drop(1) | std::views::take(HopEnds::kMostReadAhead)) {
+        for (const Segment& next :
+             below.segments() | std::views::drop(1) | std::views::take(HopEnds::kMostReadAhead)) {
           if (next.last >= matched) break;
           const bool has_extra = !std::all_of(&below[from], &below[next.end - 1] + 1,
                                               [](const Trace& trace) { return trace.is(Trace::kTaken); });
@@ -82,7 +86,8 @@ void Leftovers::list_head(const Segment& segment, const std::vector<tap::Detail>
       if ((*details)[index].returned && !(*details)[chosen].returned) chosen = index;
     }
   }
-  if (const auto found = detail_index_.find(trace.digest); details != nullptr && found != detail_index_.end()) {
+  if (const auto found = detail_index_.find(trace.digest);
+      details != nullptr && found != detail_index_.end()) {
     const tap::Detail& detail = (*details)[found->second];
     extra.connection = detail.connection;
     extra.returned = detail.returned;

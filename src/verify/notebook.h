@@ -60,7 +60,8 @@ class Notebook {
     return home;
   }
 
-  // Stray records are told in this order, and before any later block, so one run a point says which have been.
+  // Stray records are told in this order, and before any later block, so one run a point says which have
+  // been.
   const Strays* first_strays() const { return strays_.empty() ? nullptr : &strays_.begin()->second; }
   void close_first_strays(bool told) {
     const Strays& strays = *first_strays();

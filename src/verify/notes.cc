@@ -4,13 +4,19 @@ namespace cw::verify {
 
 void Notes::add(const Ruling& ruling, const std::optional<Connection>& connection) {
   switch (ruling.type) {
-    case Ruling::Type::kPolicyDrop: ++policy_drops_[ruling.where]; return;
-    case Ruling::Type::kPolicySend: ++policy_sends_; return;
+    case Ruling::Type::kPolicyDrop:
+      ++policy_drops_[ruling.where];
+      return;
+    case Ruling::Type::kPolicySend:
+      ++policy_sends_;
+      return;
     case Ruling::Type::kUnknown:
       // The least of them, so that it does not depend on which came first.
-      excuse_ = std::min(excuse_.value_or(std::pair(ruling.reason, ruling.where)), {ruling.reason, ruling.where});
+      excuse_ =
+          std::min(excuse_.value_or(std::pair(ruling.reason, ruling.where)), {ruling.reason, ruling.where});
       return;
-    case Ruling::Type::kFinding: break;
+    case Ruling::Type::kFinding:
+      break;
   }
   Key key{ruling.harms.front(), ruling.nameless ? std::nullopt : connection};
   if (packets_.size() >= kMaxFindings && !packets_.contains(key)) std::get<1>(key).reset();
@@ -41,10 +47,12 @@ void Notes::count_policy(const Layout& layout, Verdict& verdict) const {
 bool Notes::decide(const Layout& layout, Verdict& verdict) const {
   for (const auto& [key, count] : packets_) {
     const auto& [harm, connection] = key;
-    Finding& finding = verdict.findings.emplace_back(Finding{harm.kind, count.packets, layout.where(harm), connection});
+    Finding& finding =
+        verdict.findings.emplace_back(Finding{harm.kind, count.packets, layout.where(harm), connection});
     for (const Harm& each : count.others) {
       Alternative other{each.kind, layout.where(each)};
-      const bool told = other == Alternative{finding.kind, finding.where} || std::ranges::count(finding.others, other) > 0;
+      const bool told =
+          other == Alternative{finding.kind, finding.where} || std::ranges::count(finding.others, other) > 0;
       if (!told) finding.others.push_back(std::move(other));
     }
   }

@@ -11,7 +11,8 @@ namespace {
 constexpr Nanos kPatience = 10 * kSecond;
 constexpr size_t kMostUnsavedBytes = 32 << 20;
 
-// Past this it reads no more from the exit until it has caught up. To begin again would meet the same backlog.
+// Past this it reads no more from the exit until it has caught up. To begin again would meet the same
+// backlog.
 constexpr size_t kMostBacklog = 4'000'000;
 
 // Tampering on the first link tends to go on, and a rewind for each block would be slow.

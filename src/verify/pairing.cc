@@ -35,7 +35,8 @@ Nanos Pairing::time_of(uint8_t hop, Step step) {
   Differences& differences = evidence_.hops[hop];
   const ExtraList& extra = differences.extra;
   if (step == Step::kTry) return extra.tried < extra.end() ? extra[extra.tried].seen : kForever;
-  if (step == Step::kRetry) return extra.retried < extra.tried ? extra[extra.retried].seen + kOvertakenLimit : kForever;
+  if (step == Step::kRetry)
+    return extra.retried < extra.tried ? extra[extra.retried].seen + kOvertakenLimit : kForever;
 
   const bool blocked = step == Step::kDecideBlocked;
   MissingList& list = differences.list(blocked);
@@ -73,7 +74,8 @@ bool Pairing::pair_same(uint8_t hop, Extra& extra, Nanos sent_by) {
       });
       if (!number) continue;
       list[*number].loose = list[*number].sent > extra.seen;
-      pair({*number, left, blocked}, left == hop ? Missing::Fate::kArrived : Missing::Fate::kBypassed, hop, extra);
+      pair({*number, left, blocked}, left == hop ? Missing::Fate::kArrived : Missing::Fate::kBypassed, hop,
+           extra);
       return true;
     }
   }
@@ -97,8 +99,9 @@ void Pairing::decide(uint8_t hop, bool blocked) {
       return;
     }
     const bool next_missing_too = number + 1 < list.end() && list[number + 1].position == missing.position;
-    missing.loose = extra.digest != missing.digest &&
-                    (extra.position != missing.position || extra.arrived > missing.sent_by + kPrompt || next_missing_too);
+    missing.loose =
+        extra.digest != missing.digest &&
+        (extra.position != missing.position || extra.arrived > missing.sent_by + kPrompt || next_missing_too);
     return pair({number, hop, blocked}, Missing::Fate::kAltered, hop, extra);
   }
 
@@ -114,13 +117,15 @@ void Pairing::decide(uint8_t hop, bool blocked) {
 std::optional<uint64_t> Pairing::find_altered(uint8_t hop, const Missing& missing, Nanos limit) {
   ExtraList& extras = evidence_.hops[hop].extra;
   std::optional<std::pair<uint64_t, uint64_t>> best;
-  auto entry = extras.unpaired.lower_bound({missing.tag, missing.position - std::min(missing.position, kSlack), 0});
+  auto entry =
+      extras.unpaired.lower_bound({missing.tag, missing.position - std::min(missing.position, kSlack), 0});
   for (int tries = 0; tries < kMostTries && entry != extras.unpaired.end(); ++tries, ++entry) {
     const auto [tag, position, number] = *entry;
     if (tag != missing.tag || position > missing.position + kSlack) break;
     const Extra& extra = extras[number];
     if (extra.seen < missing.sent || extra.arrived > limit || proof_.in_doubt(hop, extra)) continue;
-    const std::pair rank(extra.digest == missing.digest ? 0 : 1 + distance(position, missing.position), number);
+    const std::pair rank(extra.digest == missing.digest ? 0 : 1 + distance(position, missing.position),
+                         number);
     best = std::min(best.value_or(rank), rank);
   }
   return best ? std::optional(best->second) : std::nullopt;
@@ -140,7 +145,8 @@ void Pairing::pair(Ref ref, Missing::Fate fate, uint8_t hop, Extra& extra) {
   if (fate == Missing::Fate::kBypassed) proof_.spend_on_bypass(ref.hop, missing);
   if (!missing.connection) missing.connection = extra.connection;
   missing.follower = extra.follower;
-  if (missing.home && missing.follower) set_home(*missing.follower, *missing.home, missing.foreign, missing.origin);
+  if (missing.home && missing.follower)
+    set_home(*missing.follower, *missing.home, missing.foreign, missing.origin);
 }
 
 void Pairing::set_home(Ref ref, const Home& home, bool foreign, Nanos origin) {

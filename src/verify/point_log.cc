@@ -19,8 +19,9 @@ PointLog::Past PointLog::count(const tap::Run& run, Nanos offset, Nanos error) {
 void PointLog::add(tap::Run& run, Nanos offset, Nanos error, SumState sum_state) {
   const Past past = count(run, offset, error);
   if (run.count == 0) return;
-  runs_.push({past.id, past.first, past.last, past.last - 2 * error - kMillisecond, run.count, run.manifest.marker, run.unhealthy, run.unhealthy_sum,
-              run.sum, run.envelopes, run.header, std::move(run.absent), sum_state});
+  runs_.push({past.id, past.first, past.last, past.last - 2 * error - kMillisecond, run.count,
+              run.manifest.marker, run.unhealthy, run.unhealthy_sum, run.sum, run.envelopes, run.header,
+              std::move(run.absent), sum_state});
 }
 
 PointLog::Past PointLog::run_reaching(Nanos time) const {

@@ -8,7 +8,9 @@ namespace {
 using Budget = Trouble::Budget;
 using LapseKind = tap::Lapse::Kind;
 
-Ruling unknown(Reason reason, size_t where) { return {.reason = reason, .where = static_cast<uint8_t>(where)}; }
+Ruling unknown(Reason reason, size_t where) {
+  return {.reason = reason, .where = static_cast<uint8_t>(where)};
+}
 
 Ruling finding(Harm harm) { return {.type = Ruling::Type::kFinding, .harms = {harm}}; }
 
@@ -92,7 +94,9 @@ Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
   if (missing.replaced) return unknown(Reason::kTapOverflow, lapses.empty() ? down : lapses.front().second);
 
   // Taking the budget that ends first never leaves a later packet without one that it could have had.
-  const auto end_if_unspent = [](const auto& each) { return each.first->missing > 0 ? each.first->to : kForever; };
+  const auto end_if_unspent = [](const auto& each) {
+    return each.first->missing > 0 ? each.first->to : kForever;
+  };
   if (const auto best = std::ranges::min_element(lapses, {}, end_if_unspent);
       best != lapses.end() && best->first->missing > 0) {
     Budget& budget = *best->first;
@@ -108,7 +112,8 @@ Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
 
   Ruling ruling = finding(harm(Kind::kDrop, hop));
   for (const auto& [budget, point] : lapses) share_with_excused(ruling, missing, *budget);
-  if (missing.loose || trouble(down).missed(missing.sent, limit)) ruling.harms.push_back(harm(Kind::kModify, hop));
+  if (missing.loose || trouble(down).missed(missing.sent, limit))
+    ruling.harms.push_back(harm(Kind::kModify, hop));
   // It may have been led to a point that missed it.
   for (size_t point = down + 1; point < evidence_.layout.points(); ++point) {
     const Harm around = bypass(hop, point - 1);
@@ -136,14 +141,16 @@ void Proof::spend_on_bypass(uint8_t hop, Missing& missing) {
 }
 
 Ruling Proof::of_bypass(uint8_t hop, const Missing& missing) {
-  if (missing.found_at <= evidence_.old_packets_until + kClockError) return unknown(Reason::kLateOrInjected, hop);
+  if (missing.found_at <= evidence_.old_packets_until + kClockError)
+    return unknown(Reason::kLateOrInjected, hop);
   const Nanos from = std::min(earliest_copy(missing), missing.found_at);
   const Nanos to = std::max(missing.sent_by, missing.found_at);
   if (trouble(hop).guessed(missing.sent, to)) return unknown(Reason::kNoEvidence, hop);
 
   // A tap that was blind may have had other settings, and sent it elsewhere by those.
   for (size_t point = hop + 1; point <= missing.rejoined; ++point) {
-    if (trouble(point).blind(std::min(missing.sent, missing.found_at), to)) return unknown(Reason::kTapBlind, point);
+    if (trouble(point).blind(std::min(missing.sent, missing.found_at), to))
+      return unknown(Reason::kTapBlind, point);
     if (stands_for_earlier(missing) && trouble(point).unbounded(from, to)) {
       --missing.group->may_be_missing;
       return unknown(Reason::kIdenticalCopies, hop);
@@ -224,7 +231,8 @@ Ruling Proof::of_extra(uint8_t hop, const Extra& extra, std::optional<uint8_t> l
     for (size_t point = hop; point-- > 0;) {
       if (!trouble(point).passed_unlogged(from, extra.seen)) continue;
       const Harm around = bypass(point, hop);
-      if (ruling.harms.size() == 1 || evidence_.layout.where(around) != evidence_.layout.where(ruling.harms.back()))
+      if (ruling.harms.size() == 1 ||
+          evidence_.layout.where(around) != evidence_.layout.where(ruling.harms.back()))
         ruling.harms.push_back(around);
     }
   }
@@ -241,9 +249,12 @@ Ruling Proof::of_extra(uint8_t hop, const Extra& extra, std::optional<uint8_t> l
 
 bool Proof::in_doubt(uint8_t hop, const Missing& missing, bool blocked) const {
   const Nanos limit = evidence_.limit(hop, missing, blocked);
-  if (trouble(hop + 1).blind(missing.sent, limit) || trouble(hop).guessed(missing.sent, missing.sent_by)) return true;
+  if (trouble(hop + 1).blind(missing.sent, limit) || trouble(hop).guessed(missing.sent, missing.sent_by))
+    return true;
   const auto may_have_it = [](bool on_sending) {
-    return [=](const Budget& budget) { return (budget.kind == LapseKind::kSendFailed) == on_sending && budget.missing > 0; };
+    return [=](const Budget& budget) {
+      return (budget.kind == LapseKind::kSendFailed) == on_sending && budget.missing > 0;
+    };
   };
   return std::ranges::any_of(trouble(hop + 1).budgets(missing.sent, limit), may_have_it(false)) ||
          std::ranges::any_of(trouble(hop).budgets(missing.sent, limit), may_have_it(true));

@@ -17,7 +17,9 @@ constexpr Nanos kTroubleLingers = kStallLimit + 2 * kSecond;
 
 constexpr size_t kMostSavedLosses = 1024;
 
-Nanos on_own_clock(Nanos time, const PointLog& log) { return tap::ceil_to(time - log.offset(), kMillisecond); }
+Nanos on_own_clock(Nanos time, const PointLog& log) {
+  return tap::ceil_to(time - log.offset(), kMillisecond);
+}
 
 }  // namespace
 
@@ -27,13 +29,18 @@ bool ReplayPoint::resume(size_t point, const tap::LogStart& start, Nanos since, 
   const bool resumes = same_log && cursor.run == start.run;
   fresh_ |= !resumes;
   if (same_log) notebook_.tell_before(point, {0, cursor.untold_run});
-  if (resumes && cursor.unsure_until) evidence_.logs[point].trouble.add_blind(kLongAgo, *cursor.unsure_until + offset);
+  if (resumes && cursor.unsure_until)
+    evidence_.logs[point].trouble.add_blind(kLongAgo, *cursor.unsure_until + offset);
 
   if (point == evidence_.hops.size()) return resumes;
   const auto on_timeline = [&](Nanos time) { return same_log ? time + offset : since; };
   MissingList& list = evidence_.hops[point].missing;
   for (const Cursor::Loss& loss : cursor.losses) {
-    list.push({.digest = loss.digest, .sent = kLongAgo, .sent_by = on_timeline(loss.sent_by), .overtaken = 0, .fate = Missing::Fate::kLost});
+    list.push({.digest = loss.digest,
+               .sent = kLongAgo,
+               .sent_by = on_timeline(loss.sent_by),
+               .overtaken = 0,
+               .fate = Missing::Fate::kLost});
   }
   list.told = list.open = list.end();
   if (cursor.forgotten_at) list.forgotten_at = on_timeline(*cursor.forgotten_at);
@@ -45,7 +52,8 @@ void ReplayPoint::begin(Nanos began) {
     if (saved_.vague) log.trouble.add_blind(kLongAgo, began);
     cursors_.push_back({log.first_life(), kLongAgo, kLongAgo});
   }
-  if (const PointLog& tagger = evidence_.logs[0]; tagger.log_of(tagger.first_life()) == saved_.cursors[0].log) {
+  if (const PointLog& tagger = evidence_.logs[0];
+      tagger.log_of(tagger.first_life()) == saved_.cursors[0].log) {
     spanning_ = saved_.copies;
     copies_.resume(spanning_);
   }
@@ -101,13 +109,15 @@ bool ReplayPoint::move_to(const Cut& cut, Nanos undecided) {
 }
 
 Checkpoint ReplayPoint::checkpoint() const {
-  Checkpoint checkpoint{.settings_version = saved_.settings_version,
-                        .copies = {spanning_.begin(), spanning_.begin() + std::min(spanning_.size(), kMostSpanning)},
-                        .past_old_packets = saved_.past_old_packets || earliest_ > evidence_.old_packets_until};
+  Checkpoint checkpoint{
+      .settings_version = saved_.settings_version,
+      .copies = {spanning_.begin(), spanning_.begin() + std::min(spanning_.size(), kMostSpanning)},
+      .past_old_packets = saved_.past_old_packets || earliest_ > evidence_.old_packets_until};
   for (size_t point = 0; point < cursors_.size(); ++point) {
     const PointLog& log = evidence_.logs[point];
     const PointLog::Past& run = cursors_[point];
-    Cursor& cursor = checkpoint.cursors.emplace_back(Cursor{log.log_of(run.id), run.id.number, run.id.number});
+    Cursor& cursor =
+        checkpoint.cursors.emplace_back(Cursor{log.log_of(run.id), run.id.number, run.id.number});
     if (const RunId untold = notebook_.untold_from(point); log.log_of(untold) == cursor.log)
       cursor.untold_run = std::max(cursor.run, untold.number);
 
@@ -137,7 +147,8 @@ void ReplayPoint::save_losses(size_t hop, Cursor& cursor) const {
     cursor.losses.push_back({missing.digest, on_own_clock(missing.sent_by, log)});
   }
   std::ranges::reverse(cursor.losses);
-  if (forgotten_at > kLongAgo && forgotten_at + kLateLimit >= earliest_) cursor.forgotten_at = on_own_clock(forgotten_at, log);
+  if (forgotten_at > kLongAgo && forgotten_at + kLateLimit >= earliest_)
+    cursor.forgotten_at = on_own_clock(forgotten_at, log);
 }
 
 }  // namespace cw::verify

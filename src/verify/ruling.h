@@ -7,7 +7,8 @@
 
 namespace cw::verify {
 
-// What one difference means for the block that it is told in. Unless shown otherwise, that is nothing certain.
+// What one difference means for the block that it is told in. Unless shown otherwise, that is nothing
+// certain.
 struct Ruling {
   enum class Type : uint8_t {
     kUnknown,     // `reason` and the point or hop `where` say why.
@@ -21,8 +22,8 @@ struct Ruling {
   uint8_t where = 0;
   boost::container::small_vector<Harm, 1> harms;
 
-  bool nameless = false;  // The packet may be another connection's.
-  bool of_no_block = false;  // An extra packet that may be another block's, late or altered.
+  bool nameless = false;                // The packet may be another connection's.
+  bool of_no_block = false;             // An extra packet that may be another block's, late or altered.
   std::optional<uint64_t> first_block;  // Of the same flow, in which the finding may lie instead.
   std::optional<uint64_t> last_block;
 

@@ -13,7 +13,8 @@ class SumCheck {
   explicit SumCheck(PointLog& tagger) : tagger_(tagger) {}
 
   void add(const Segment& run, uint64_t sum) {
-    unchecked_.push({run.run, run.first, run.last, sum & tap::kSumMask, run.certainty == Certainty::kGuessed});
+    unchecked_.push(
+        {run.run, run.first, run.last, sum & tap::kSumMask, run.certainty == Certainty::kGuessed});
   }
 
   // The state of every run of this time on the timeline. Asks if need be.
@@ -25,7 +26,9 @@ class SumCheck {
   bool differs() const { return differs_; }
 
   void forget_before(Nanos time);
-  std::optional<RunId> oldest() const { return unchecked_.empty() ? std::nullopt : std::optional(unchecked_.front().run); }
+  std::optional<RunId> oldest() const {
+    return unchecked_.empty() ? std::nullopt : std::optional(unchecked_.front().run);
+  }
 
   void prefetch() const { unchecked_.prefetch(2); }
 

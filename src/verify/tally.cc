@@ -7,7 +7,9 @@ constexpr size_t kMostRemembered = 65'536;  // Lost packets, for each hop.
 constexpr Nanos kSpansApart = 100 * kMillisecond;
 
 Nanos first_open(const MissingList& list) { return list.open < list.end() ? list[list.open].sent : kForever; }
-Nanos first_untold(const MissingList& list) { return list.told < list.end() ? list[list.told].sent : kForever; }
+Nanos first_untold(const MissingList& list) {
+  return list.told < list.end() ? list[list.told].sent : kForever;
+}
 
 }  // namespace
 
@@ -45,7 +47,8 @@ void Tally::tell_missing(uint8_t hop, bool blocked, Nanos listed) {
     missing.group.reset();
   }
 
-  const Nanos expired = std::min(listed, resolved_) - (blocked ? 2 * kStallLimit : kLateLimit + 2 * kStallLimit);
+  const Nanos expired =
+      std::min(listed, resolved_) - (blocked ? 2 * kStallLimit : kLateLimit + 2 * kStallLimit);
   while (list.begin() < list.told) {
     const Missing& oldest = list[list.begin()];
     if (oldest.sent_by >= expired) {
@@ -110,7 +113,8 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
   lead(excused && extra.arrived < began_ ? Home() : strays);  // It may be a packet that has its verdict.
 }
 
-void Tally::note(const Home& home, const Ruling& ruling, const std::optional<Connection>& connection, Nanos reach) {
+void Tally::note(const Home& home, const Ruling& ruling, const std::optional<Connection>& connection,
+                 Nanos reach) {
   if (home.serial == Home::kNobody) return;
   Notes& notes = notebook_.of(home);
   notes.add(ruling, connection);
@@ -126,7 +130,8 @@ void Tally::note_followers() {
 }
 
 void Tally::add_span(Nanos from, Nanos until) {
-  if (spans_.empty() || from < spans_.back().from || from > spans_.back().from + kSpansApart) spans_.push_back({from, until});
+  if (spans_.empty() || from < spans_.back().from || from > spans_.back().from + kSpansApart)
+    spans_.push_back({from, until});
   spans_.back().until = std::max(spans_.back().until, until);
 }
 

@@ -7,7 +7,8 @@
 
 namespace cw::verify {
 
-// Takes each difference from its listing to a note on its block: pairs it, finds its home, and has it ruled on.
+// Takes each difference from its listing to a note on its block: pairs it, finds its home, and has it ruled
+// on.
 class Tally {
  public:
   // The block of that connection, or else the pool's, that was leaving the chain at this time on the exit's
@@ -16,7 +17,11 @@ class Tally {
 
   // What was seen before `began` may have been told by an earlier owner.
   Tally(Evidence& evidence, Notebook& notebook, Copies& copies, FindBlock find_block, Nanos began)
-      : evidence_(evidence), notebook_(notebook), copies_(copies), find_block_(std::move(find_block)), began_(began) {}
+      : evidence_(evidence),
+        notebook_(notebook),
+        copies_(copies),
+        find_block_(std::move(find_block)),
+        began_(began) {}
 
   // The tagger sent this missing packet, in this block.
   void set_home(Ref ref, const Home& home) { pairing_.set_home(ref, home, false, kForever); }

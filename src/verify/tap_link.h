@@ -82,7 +82,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   Nanos through() const { return through_; }
 
   const LapseHistory& lapses() const { return lapses_; }
-  Nanos clock_error() const { return clock_error_; }  // Of the times that it has lately placed.
+  Nanos clock_error() const { return clock_error_; }      // Of the times that it has lately placed.
   Nanos placing_error() const { return clock_.error(); }  // Of those that it places now.
   Nanos last_heard() const { return last_heard_; }
   std::optional<Nanos> wall_offset() const {

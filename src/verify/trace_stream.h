@@ -18,8 +18,8 @@ struct Trace {
     kMissing = 2,  // It did not reach the exit. `exit_time` names its Missing record.
     kNothing = 4,  // It stands for no packet, and only keeps a segment from being empty.
 
-    // It crossed a hop while a tap there was in trouble. So a later copy's arrival may have been taken for its
-    // own, or that of a copy which was not logged on leaving.
+    // It crossed a hop while a tap there was in trouble. So a later copy's arrival may have been taken for
+    // its own, or that of a copy which was not logged on leaving.
     kMayBeLater = 8,
     kMayBeUnlogged = 16,
     kExposed = kMayBeLater | kMayBeUnlogged,

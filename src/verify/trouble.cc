@@ -57,7 +57,9 @@ void Trouble::forget_before(Nanos time) {
     for (const Spells::Spell& spell : spells->overlapping(kLongAgo, time))
       forgotten_ = std::max(forgotten_, std::min(spell.to, time));
   }
-  for (Spells* spells : {&blind_, &guessed_, &guessed_short_, &stalls_, &overflows_, &unlogged_, &send_failures_}) spells->forget_before(time);
+  for (Spells* spells :
+       {&blind_, &guessed_, &guessed_short_, &stalls_, &overflows_, &unlogged_, &send_failures_})
+    spells->forget_before(time);
   budgets_.erase(budgets_.begin(), std::ranges::lower_bound(budgets_, time, {}, &Budget::to));
   longest_ = 0;
   for (const Budget& budget : budgets_) longest_ = std::max(longest_, budget.to - budget.from);

@@ -38,7 +38,9 @@ class Trouble {
 
   // Whether a packet of that time may have reached the point and not be in its log; may have gone on from it
   // without being so; or may be in its log and not have gone on.
-  bool missed(Nanos from, Nanos to) const { return passed_unlogged(from, to) || overflows_.overlap(from, to); }
+  bool missed(Nanos from, Nanos to) const {
+    return passed_unlogged(from, to) || overflows_.overlap(from, to);
+  }
   bool passed_unlogged(Nanos from, Nanos to) const { return blind(from, to) || unlogged_.overlap(from, to); }
   bool failed_to_send(Nanos from, Nanos to) const { return send_failures_.overlap(from, to); }
 

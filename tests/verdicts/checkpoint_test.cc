@@ -21,11 +21,13 @@ TEST(Checkpoint, ComesBackAsItWasSaved) {
 }
 
 TEST(Checkpoint, EarlierFormatsStillGiveTheirCursors) {
-  const Checkpoint expected{.settings_version = 3,
-                            .cursors = {{.log = 9, .run = 5, .untold_run = 5}, {.log = 9, .run = 4, .untold_run = 4}},
-                            .vague = true};
+  const Checkpoint expected{
+      .settings_version = 3,
+      .cursors = {{.log = 9, .run = 5, .untold_run = 5}, {.log = 9, .run = 4, .untold_run = 4}},
+      .vague = true};
   const std::string first{1, 3, 100, 2, 0x01, 9, 0, 0, 0, 0, 0, 0, 0, 5, 0x28, 4, 7, 0, 0, 0};
-  const std::string second{2, 0, 3, 100, 2, 0x01, 9, 0, 0, 0, 0, 0, 0, 0, 5, 77, 0x2c, 4, 1, 6, 0, 0, 0, 7, 0, 0, 0};
+  const std::string second{2, 0,  3,    100, 2, 0x01, 9, 0, 0, 0, 0, 0, 0, 0,
+                           5, 77, 0x2c, 4,   1, 6,    0, 0, 0, 7, 0, 0, 0};
   for (const std::string& bytes : {first, second}) {
     const Result<Checkpoint> read = decode_checkpoint(bytes);
     ASSERT_TRUE(read);
@@ -41,7 +43,8 @@ TEST(Checkpoint, ALaterFormatIsRefusedByName) {
 
 TEST(Mark, BothFormatsAreRead) {
   const Mark expected{9, 3, 50, 20, 2, 7 * kMillisecond};
-  for (const std::string& bytes : {std::string{1, 9, 0, 0, 0, 0, 0, 0, 0, 3, 50, 20, 2, 99, 7}, encode(expected)}) {
+  for (const std::string& bytes :
+       {std::string{1, 9, 0, 0, 0, 0, 0, 0, 0, 3, 50, 20, 2, 99, 7}, encode(expected)}) {
     const Result<Mark> read = decode_mark(bytes);
     ASSERT_TRUE(read);
     EXPECT_EQ(*read, expected);

@@ -25,7 +25,8 @@ inline void expect_all_exact(const Audit& audit) {
 
 // A block that shares copies with a tampered one is rightly of unknown contents.
 inline Audit among_copies(Audit audit) {
-  std::erase_if(audit.unknown, [](const std::string& line) { return line.find("identical_copies") != std::string::npos; });
+  std::erase_if(audit.unknown,
+                [](const std::string& line) { return line.find("identical_copies") != std::string::npos; });
   return audit;
 }
 

@@ -28,7 +28,7 @@ TEST(Overload, ALossOnTheWayBackFromAFirewallAfterAStallIsNoPolicyDrop) {
   EXPECT_EQ(rig.verdicts().front().policy_drops, 0);
 }
 
-// Its own block shows it as blocked by then, and the one that is open need not have held it.
+// Its own block has its verdict by then, and the one that is open need not have held it.
 TEST(Overload, TheDropOfAPacketThatAFirewallLetGoLateIsAStray) {
   Rig rig({.rate = 0, .path = {.loss = 0}});
   rig.run_traffic(4 * kSecond);
@@ -39,7 +39,8 @@ TEST(Overload, TheDropOfAPacketThatAFirewallLetGoLateIsAStray) {
     rig.run_traffic(20 * kMillisecond);
   }
   rig.finish();
-  EXPECT_GT(rig.verdicts().front().policy_drops, 0);
+  EXPECT_EQ(rig.verdicts().front().reason, Reason::kFunctionSilent);
+  EXPECT_EQ(rig.verdicts().front().policy_drops, 0);
   std::vector<uint64_t> tampered_flows;
   for (const Verdict& verdict : rig.verdicts()) {
     if (verdict.outcome == Outcome::kTampered) tampered_flows.push_back(verdict.flow);

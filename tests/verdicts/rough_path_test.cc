@@ -79,7 +79,8 @@ TEST(IdenticalPackets, ADropIsToldOnceWithEveryBlockThatItMayBeIn) {
     uint32_t sent = 0;
     for (const Verdict& verdict : verdicts) {
       sent += verdict.packets;
-      const bool in_range = verdict.block + told.blocks_before >= told.block && verdict.block <= told.block + told.blocks_after;
+      const bool in_range =
+          verdict.block + told.blocks_before >= told.block && verdict.block <= told.block + told.blocks_after;
       EXPECT_EQ(in_range, sent > dropped);
       EXPECT_EQ(vouches(verdict), !in_range);
     }

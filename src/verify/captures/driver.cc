@@ -34,9 +34,10 @@ class Driver {
 
 // The mark says that no other log came before this one, whatever its id.
 Driver::Driver(const Recording& recording)
-    : verifier_(
-          recording.chain,
-          {.eager = true, .spare_error = kClockError - Aligner::kTolerance, .mark = {.log = recording.log, .settings_version = Stage::kSettingsVersion}}) {
+    : verifier_(recording.chain,
+                {.eager = true,
+                 .spare_error = kClockError - Aligner::kTolerance,
+                 .mark = {.log = recording.log, .settings_version = Stage::kSettingsVersion}}) {
   tagger_ = std::make_unique<TaggerStage>(
       verifier_, recording.log, [this, &recording] { return read(recording.manifest); },
       recording.entry ? steady(recording.entry) : nullptr, announce_after(0));
