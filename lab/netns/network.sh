@@ -29,9 +29,9 @@ wire() {
 tunnel() {
   inside "$1" sysctl -qw net.ipv4.ip_forward=1
   inside "$1" ip link add name chain address "$4" mtu 1450 type vxlan id 100 remote "$2" dstport "$3" nolearning
-  inside "$1" ethtool -K chain tx off gso off gro off >/dev/null
   inside "$1" ip link set chain up
   inside "$1" ip neighbour add 169.254.0.1 lladdr "$5" dev chain
+  inside "$1" nft -f "$here/any-address.nft"
 }
 
 up() {
@@ -59,10 +59,6 @@ up() {
   tunnel firewall 10.200.2.1 4790 "$firewall_mac" "$edge_mac"
   inside firewall ip route add default via 169.254.0.1 dev chain onlink
   inside firewall nft -f "$here/firewall.nft"
-
-  # The witness believes what reaches its return port, so only the firewall's link may.
-  inside taps nft 'table inet witness { chain input { type filter hook input priority filter;
-    udp dport 4790 iifname != "to-firewall" drop; }; }'
 }
 
 down() {

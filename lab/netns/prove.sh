@@ -57,7 +57,9 @@ expect() {
 }
 
 listening() { [[ -n $(inside server ss -Hlntu "sport = :$1") ]]; }
-entered() { inside edge cat /sys/class/net/chain/statistics/tx_packets; }
+metric() { inside taps curl -s "10.200.1.1:$1/metrics" | awk -v name="$2" '$1 == name { print $2 }'; }
+entered() { metric 7101 chainwitness_tap_packets_total; }
+refused() { metric 7201 'chainwitness_tap_ignored_total{cause="not_from_function"}'; }
 counted() { inside "$1" nft -j list counters | jq '[.nftables[].counter.packets // 0] | add'; }
 verdicts() { jq -cs "$1" verdicts.json; }
 packets() { verdicts "map(select($1).packets) | add // 0"; }
@@ -69,6 +71,8 @@ read_verdicts() {
 
 all_judged() { read_verdicts && (($(packets true) == $(entered))); }
 chain_is_current() { [[ $(inside taps "$chainwitness" observe office --data-dir data 2>&1) == *current:* ]]; }
+
+reaches() { (($("${@:2}") == $1)); }
 
 send_forbidden() {
   for ((i = 0; i < forbidden; ++i)); do
@@ -119,6 +123,19 @@ check_honest_chain() {
   expect "forbidden packets at the server" "$(counted server)" 0
 }
 
+# The edge sends to the witness's return port in the firewall's name.
+check_forged_return() {
+  inside edge ip address add 10.200.2.2/32 dev lo
+  inside edge ip route add 10.200.2.1 via 10.200.1.1
+  inside edge ip link add name forged up type vxlan id 100 local 10.200.2.2 remote 10.200.2.1 dstport 4790
+  inside edge ip neighbour add 169.254.0.1 lladdr 02:00:00:00:00:01 dev forged
+  inside edge ip route add "$server" via 169.254.0.1 dev forged onlink table 100
+  send_forbidden
+  await "the witness to refuse forged packets" reaches "$forbidden" refused
+  expect "forbidden packets at the server" "$(counted server)" 0
+  inside edge ip link delete forged
+}
+
 check_bypass() {
   inside taps nft -f "$here/bypass.nft"
   send_forbidden
@@ -130,9 +147,21 @@ check_bypass() {
   inside taps "$chainwitness" observe office --verdict tampered --data-dir data | cut -c 1-200
 }
 
+# The edge still addresses its frames to the firewall.
+check_removal() {
+  inside taps nft delete table ip bypass
+  inside taps "$chainwitness" chain remove-function office firewall --data-dir data
+  await "the witness to leave the chain" reaches 0 metric 7201 chainwitness_chains
+  send_forbidden
+  await "every packet at the server" reaches $((2 * forbidden)) counted server
+  echo "ok: packets pass once the firewall is removed"
+}
+
 seq -f 'host%g.example A' 1000 >queries
 start_everything
 run_clients
 check_honest_chain
+check_forged_return
 check_bypass
+check_removal
 echo "PASSED"

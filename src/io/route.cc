@@ -29,7 +29,7 @@ std::optional<Route> find_route(const Endpoint& to) {
     std::array<uint8_t, 1024> attributes;
   } answer{};
   const Descriptor link(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
-  if (send(link.get(), &request, request.header.nlmsg_len, 0) < 0 ||
+  if (link.get() < 0 || send(link.get(), &request, request.header.nlmsg_len, 0) < 0 ||
       recv(link.get(), &answer, sizeof answer, 0) < 0 || answer.header.nlmsg_type != RTM_NEWROUTE ||
       answer.header.nlmsg_len > sizeof answer) {
     return std::nullopt;

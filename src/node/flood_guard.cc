@@ -115,8 +115,9 @@ void FloodGuard::end_spell(Nanos wait, double fill, Nanos now) {
     kept_ = std::min(kept_ * kRise, 1.0);
   } else if (flooded() ? gain < kLeastGainInAFlood : gain < kLeastGain && (rose || overflowed_)) {
     kept_ = std::max(kept_ * (fill > kDangerousFill ? kFallInDanger : kFall), kLeastKept);
+    room_ = 0;
   }
-  if (flooded()) share_out();
+  if (flooded()) share_out(now - spell_began_);
 }
 
 void FloodGuard::begin_spell(Nanos wait, Nanos now) {
@@ -129,12 +130,14 @@ void FloodGuard::begin_spell(Nanos wait, Nanos now) {
 // Holds every tenant to one rate, as high as keeps `kept_` of the spell's packets, and shares a tenant's
 // among its chains in the same way. Datagrams of no chain count as one more tenant, and are left for the tap
 // to drop.
-void FloodGuard::share_out() {
+void FloodGuard::share_out(Nanos spell) {
   std::map<uint64_t, std::vector<double>> by_tenant;
   for (const auto& [chain, demand] : demands_) by_tenant[demand.tenant].push_back(demand.packets);
   std::vector<double> totals;
+  totals.reserve(by_tenant.size());
   for (const auto& [tenant, chains] : by_tenant) totals.push_back(std::reduce(chains.begin(), chains.end()));
-  const double tenant_limit = fair_limit(totals, kept_ * std::reduce(totals.begin(), totals.end()));
+  room_ = std::max(room_, kept_ * std::reduce(totals.begin(), totals.end()) / spell);
+  const double tenant_limit = fair_limit(totals, room_ * spell);
 
   std::map<uint64_t, double> chain_limits;
   for (const auto& [tenant, chains] : by_tenant) chain_limits[tenant] = fair_limit(chains, tenant_limit);

@@ -50,13 +50,14 @@ class FloodGuard {
   void note_shed(ChainId chain, Nanos time);
   void end_spell(Nanos wait, double fill, Nanos now);
   void begin_spell(Nanos wait, Nanos now);
-  void share_out();
+  void share_out(Nanos spell);
 
   OwnerOf owner_of_;
   Nanos last_batch_ = kLongAgo;
   bool watching_ = false;
   double highest_fill_ = 0;  // At the end of any spell since it began to watch.
-  double kept_ = 1;          // Of all packets.
+  double kept_ = 1;  // Of all packets.
+  double room_ = 0;  // Packets a nanosecond. It shrinks only while the tap loses ground.
   boost::unordered_flat_map<ChainId, Share> thinned_;
   std::vector<ChainId> chains_;  // Of the batch's datagrams; 0 for those of none.
   std::vector<tap::Lapse> lapses_;

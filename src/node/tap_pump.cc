@@ -85,6 +85,11 @@ size_t TapPump::receive(Port& port) {
 
   const io::ClockPair clocks = io::read_both_clocks();
   if (port.side == Side::kIn) shed_flood(clocks.monotonic);
+  if (role_ == tap::Role::kTagger || port.side == Side::kOut) {
+    unmerger_.cut(arrivals_);
+  } else if (sockets_.size() > 1) {
+    unmerger_.note(arrivals_);
+  }
   if (role_ == tap::Role::kTagger) {
     port.oldest = clocks.monotonic;  // Its packets join the chain only now.
     tap_->set_wall_offset(clocks.wall_offset);

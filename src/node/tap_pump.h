@@ -6,6 +6,7 @@
 #include "node/flood_guard.h"
 #include "node/function_link.h"
 #include "node/linked_function.h"
+#include "node/unmerger.h"
 #include "tap/tap.h"
 
 namespace cw::node {
@@ -90,6 +91,7 @@ class TapPump : private tap::Outlet {
   std::vector<Way> ways_;  // By route.
   std::vector<tap::Arrival> arrivals_;
   FloodGuard guard_;
+  Unmerger unmerger_;
   ChainId changing_ = 0;  // Its settings are being changed, so its VNI may no longer name it.
 
   LinkedFunction* linked_;

@@ -125,6 +125,14 @@ TEST_F(FloodGuardTest, ABurstThatFitsIsWorkedOffWhole) {
   EXPECT_EQ(lost(loud) + lost(quiet), 0);
 }
 
+TEST_F(FloodGuardTest, WhenAFloodStopsItsNeighbourIsNotShedInItsPlace) {
+  loud.gap = 700;
+  run_for(kSecond / 2);
+  loud.next = kForever;
+  run_for(kSecond);
+  EXPECT_EQ(lost(quiet), 0);
+}
+
 TEST_F(FloodGuardTest, NothingIsShedOnceTheFloodIsOver) {
   loud.gap = 700;
   run_for(kSecond / 2);

@@ -1,0 +1,73 @@
+#include "node/unmerger.h"
+
+#include <algorithm>
+
+#include "packet/offload.h"
+#include "packet/segmenter.h"
+
+namespace cw::node {
+namespace {
+
+using packet::kVxlanSize;
+
+constexpr size_t kLeastFullSegment = 256;  // As a datagram. Shorter ones are not worth parsing.
+constexpr size_t kEthernetMtu = 1500;
+constexpr size_t kSafeMtu = 1280;  // For segments of unknown size. TCP may be cut anywhere.
+
+std::optional<packet::Parsed> long_tcp_in(Bytes datagram) {
+  if (datagram.size() < kLeastFullSegment) return std::nullopt;
+  packet::Parsed parsed = packet::parse(datagram.subspan(kVxlanSize));
+  if (parsed.connection.proto != packet::kTcp || parsed.checksum == 0) return std::nullopt;
+  return parsed;
+}
+
+uint64_t ports_and_sequence(const packet::Parsed& tcp) { return packet::load<uint64_t>(&tcp.body[tcp.transport]); }
+
+}  // namespace
+
+void Unmerger::note(std::span<const tap::Arrival> arrivals) {
+  for (const tap::Arrival& arrival : arrivals) {
+    if (const auto tcp = long_tcp_in(arrival.datagram))
+      noted_.push_back({ports_and_sequence(*tcp), tcp->body.size() - tcp->payload});
+  }
+}
+
+size_t Unmerger::segment_size(Bytes datagram) const {
+  const std::optional<packet::Parsed> tcp = long_tcp_in(datagram);
+  if (!tcp || !packet::awaits_offload(*tcp)) return 0;
+  const auto first = std::find_if(noted_.rbegin(), noted_.rend(), [key = ports_and_sequence(*tcp)](const Segment& each) {
+    return each.ports_and_sequence == key;
+  });
+  if (first != noted_.rend()) return first->payload;
+  return tcp->body.size() > kEthernetMtu && tcp->payload < kSafeMtu / 2 ? kSafeMtu - tcp->payload : 0;
+}
+
+void Unmerger::cut(std::vector<tap::Arrival>& arrivals) {
+  segments_used_ = 0;
+  result_.clear();
+  for (const tap::Arrival& arrival : arrivals) {
+    if (const size_t size = segment_size(arrival.datagram); size > 0) {
+      append_segments(arrival, size);
+    } else {
+      result_.push_back(arrival);
+    }
+  }
+  arrivals.swap(result_);
+}
+
+void Unmerger::append_segments(const tap::Arrival& merged, size_t size) {
+  const Bytes frame = merged.datagram.subspan(kVxlanSize);
+  const auto segmenter = packet::Segmenter::of(frame, size, packet::Segmenter::Layer::kOutermost);
+  if (!segmenter) return result_.push_back(merged);
+  scratch_.resize(merged.datagram.size());
+  std::ranges::copy(merged.datagram.first(kVxlanSize), scratch_.begin());
+  for (size_t i = 0; i < segmenter->count(); ++i) {
+    const size_t length = kVxlanSize + segmenter->write(i, std::span(scratch_).subspan(kVxlanSize)).size();
+    if (segments_used_ == segments_.size()) segments_.emplace_back();
+    std::vector<uint8_t>& segment = segments_[segments_used_++];
+    segment.assign(scratch_.begin(), scratch_.begin() + length);
+    result_.push_back({segment, merged.time});
+  }
+}
+
+}  // namespace cw::node
