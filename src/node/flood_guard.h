@@ -56,8 +56,8 @@ class FloodGuard {
   Nanos last_batch_ = kLongAgo;
   bool watching_ = false;
   double highest_fill_ = 0;  // At the end of any spell since it began to watch.
-  double kept_ = 1;  // Of all packets.
-  double room_ = 0;  // Packets a nanosecond. It shrinks only while the tap loses ground.
+  double kept_ = 1;          // Of all packets.
+  double room_ = 0;          // Packets a nanosecond. It shrinks only while the tap loses ground.
   boost::unordered_flat_map<ChainId, Share> thinned_;
   std::vector<ChainId> chains_;  // Of the batch's datagrams; 0 for those of none.
   std::vector<tap::Lapse> lapses_;

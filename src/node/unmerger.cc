@@ -21,7 +21,9 @@ std::optional<packet::Parsed> long_tcp_in(Bytes datagram) {
   return parsed;
 }
 
-uint64_t ports_and_sequence(const packet::Parsed& tcp) { return packet::load<uint64_t>(&tcp.body[tcp.transport]); }
+uint64_t ports_and_sequence(const packet::Parsed& tcp) {
+  return packet::load<uint64_t>(&tcp.body[tcp.transport]);
+}
 
 }  // namespace
 
@@ -35,9 +37,9 @@ void Unmerger::note(std::span<const tap::Arrival> arrivals) {
 size_t Unmerger::segment_size(Bytes datagram) const {
   const std::optional<packet::Parsed> tcp = long_tcp_in(datagram);
   if (!tcp || !packet::awaits_offload(*tcp)) return 0;
-  const auto first = std::find_if(noted_.rbegin(), noted_.rend(), [key = ports_and_sequence(*tcp)](const Segment& each) {
-    return each.ports_and_sequence == key;
-  });
+  const auto first = std::find_if(
+      noted_.rbegin(), noted_.rend(),
+      [key = ports_and_sequence(*tcp)](const Segment& each) { return each.ports_and_sequence == key; });
   if (first != noted_.rend()) return first->payload;
   return tcp->body.size() > kEthernetMtu && tcp->payload < kSafeMtu / 2 ? kSafeMtu - tcp->payload : 0;
 }

@@ -12,11 +12,13 @@ using Datagram = std::vector<uint8_t>;
 
 Datagram make_tcp(size_t payload_size, bool offloaded) {
   const Datagram payload(payload_size, 'x');
-  Datagram datagram = lab::build_frame(
-      {.connection = lab::make_connection(packet::kTcp, "192.0.2.1", 9, "192.0.2.2", 80), .payload = payload});
+  Datagram datagram =
+      lab::build_frame({.connection = lab::make_connection(packet::kTcp, "192.0.2.1", 9, "192.0.2.2", 80),
+                        .payload = payload});
   const packet::Parsed parsed = packet::parse(datagram);
   if (offloaded)
-    packet::store(&datagram[packet::kEthernetSize + parsed.checksum], packet::fold(packet::sum_pseudo_header(parsed)));
+    packet::store(&datagram[packet::kEthernetSize + parsed.checksum],
+                  packet::fold(packet::sum_pseudo_header(parsed)));
   datagram.insert(datagram.begin(), packet::kVxlanSize, 0);
   packet::write_vxlan(datagram.data(), 100);
   return datagram;

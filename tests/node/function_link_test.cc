@@ -1,6 +1,6 @@
 #include "node/function_link.h"
 
-#include "tests/taps/own_network.h"
+#include "tests/io/own_network.h"
 
 namespace cw::node {
 namespace {

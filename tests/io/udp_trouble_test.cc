@@ -4,7 +4,7 @@
 #include "io/route.h"
 #include "io/udp_sender.h"
 #include "packet/bytes.h"
-#include "tests/taps/own_network.h"
+#include "tests/io/own_network.h"
 
 namespace cw::io {
 namespace {
