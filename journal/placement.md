@@ -158,6 +158,6 @@ servers; I did not look further for its cause.
 
 ## Random faults
 
-`Churn` in `tests/control_plane` kills, pauses and cuts off nodes on lossy links while the operator drains nodes and
+`Churn` in `tests/control` kills, pauses and cuts off nodes on lossy links while the operator drains nodes and
 changes chains. Afterwards every node must come into step, every group must be whole, and no key rotation may be lost or
 doubled. It passed 400 seeds (`CHAINWITNESS_SEEDS=400`), and found nothing that the scripted tests had not.

@@ -54,7 +54,7 @@ that leaves keeps its old settings, on disk too, until every other tap has confi
 the hop before was cut off for longer, or the witness restarted. Followers relay a tap's sync only while a chain
 awaits it, so the leader's steady load is unchanged.
 
-`tests/control_plane/rollout_test.cc` follows a packet through the taps' own settings after every simulated event, with
+`tests/control/rollout_test.cc` follows a packet through the taps' own settings after every simulated event, with
 taps cut off and restarted and the leader changing. An insertion takes under 200 ms there. On real processes
 at 1,000 packets/s, 6 insertions and 6 removals lost no packet. That run's load average was 127, and its changes cost 1.4
 to 3.0 s of coverage (medians), a new key included, so it says nothing of the steps' own cost. The run with paused ledger

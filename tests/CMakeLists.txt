@@ -4,6 +4,8 @@ include(GoogleTest)
 set(cluster_folders access faults live node tenant)
 # These need only the lab's models.
 set(model_folders captures fuzz packet replication store verdicts)
+# These are named after a library, and need the whole lab.
+set(lab_folders control)
 
 # Each folder that holds *_test.cc files is one program, <folder>_tests. A folder named after a
 # library links that library alone; any other links the lab or its models.
@@ -18,7 +20,7 @@ foreach(folder ${folders})
                                                      CW_BINARY_DIR="${CMAKE_BINARY_DIR}")
   if(folder IN_LIST model_folders)
     target_link_libraries(${folder}_tests cw_models)
-  elseif(TARGET cw_${folder})
+  elseif(TARGET cw_${folder} AND NOT folder IN_LIST lab_folders)
     target_link_libraries(${folder}_tests cw_${folder})
   else()
     target_link_libraries(${folder}_tests cw_lab)

@@ -33,6 +33,20 @@ struct AgentProgram {
   std::optional<control::Agent> agent;
   std::map<ChainId, double> packets;
   Nanos counted_at = 0;
+  std::map<std::pair<ChainId, std::string>, Nanos> silent_since;  // By chain and tap.
+
+  bool unreached(const pb::Chain& chain, const std::function<bool(const std::string&)>& answers, Nanos now) {
+    Nanos least = kForever;
+    Nanos most = 0;
+    for (const pb::Tap* tap : control::taps_of(chain)) {
+      const std::pair key(chain.id(), tap->node());
+      if (answers(tap->node())) silent_since.erase(key);
+      const Nanos silence = answers(tap->node()) ? 0 : now - silent_since.try_emplace(key, now).first->second;
+      least = std::min(least, silence);
+      most = std::max(most, silence);
+    }
+    return least >= 2 * kSecond || most >= 10 * kSecond;
+  }
 };
 
 }  // namespace
@@ -123,10 +137,14 @@ std::shared_ptr<void> Fleet::boot_agent(Node& node) {
   if (node.spec.role() == Role::VERIFIER) {
     hooks.report = [this, &node, &self = *program](pb::NodeReport& report) {
       const Nanos elapsed = world_.now() - std::exchange(self.counted_at, world_.now());
+      const auto answers = [&](const std::string& tap) {
+        const auto found = nodes_.find(tap);
+        return !node.cut_off && found != nodes_.end() && !found->second.cut_off && runs(tap);
+      };
       for (const auto& [id, record] : self.agent->directory().chains()) {
         pb::NodeReport::ChainLoad& load = *report.add_loads();
         if (record.tagger_stopped()) report.add_finished(id);
-        if (!node.reaches_taps || !runs(record.chain().exit().node())) report.add_unreached(id);
+        if (self.unreached(record.chain(), answers, world_.now())) report.add_unreached(id);
         load.set_chain(id);
         load.set_packets(static_cast<uint64_t>(self.packets[id] += pps_[id] * elapsed / kSecond));
       }

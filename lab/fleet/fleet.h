@@ -58,8 +58,10 @@ class Fleet {
   // What the chain's verifier will report.
   void set_pps(ChainId chain, double pps) { pps_[chain] = pps; }
 
-  // A verifier reports the chains whose exit is down as unreached. After this call it reports all of its own.
-  void cut_from_taps(const std::string& verifier) { nodes_.at(verifier).reaches_taps = false; }
+  // A verifier reports a chain as unreached, as a real one does, once all its taps have been out of reach for
+  // 2 s or one has for 10 s. A tap is so while it is down, and after either of these calls.
+  void cut_from_taps(const std::string& verifier) { nodes_.at(verifier).cut_off = true; }
+  void make_deaf(const std::string& tap) { nodes_.at(tap).cut_off = true; }
 
   // Each runs the world until the operator has an answer.
   Result<pb::ControlResult> submit(const pb::ControlCommand& command);
@@ -79,7 +81,7 @@ class Fleet {
     sim::Process* process = nullptr;
     std::string cache;
     int chain_events = 0;
-    bool reaches_taps = true;
+    bool cut_off = false;  // Taps and verifiers, from each other.
   };
 
   sim::Process& add_stopped(const pb::NodeSpec& spec);

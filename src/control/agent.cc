@@ -12,13 +12,14 @@ namespace {
 
 constexpr Nanos kAnswerMargin = 600 * kMillisecond;  // Beyond the hold, before a replica is given up.
 constexpr Nanos kAskAgainPause = 100 * kMillisecond;
-constexpr Nanos kRetryStep = 20 * kMillisecond;
+constexpr Nanos kLeastPause = 40 * kMillisecond;
 constexpr Nanos kRetryAfterRefusal = kSecond;
-constexpr int kFailuresBeforeAnyLedger = 8;
-constexpr int kFailuresBeforeStaying = 3;    // A majority of five.
-constexpr int kUnansweredBeforeWaiting = 2;  // As many as may be down.
+constexpr Nanos kSearchBeforeAnyLedger = 2 * kSecond;  // Longer than an election, since those may be gone.
+constexpr int kFailuresBeforeStaying = 3;              // A majority of five.
 constexpr Nanos kLongestStay = 10 * kSecond;
-constexpr Nanos kLongestPatience = 10 * kSecond;
+
+// A verifier stays with a slow replica for up to this much longer, so as not to leave for a short stall.
+constexpr Nanos kVerifiersLoyalty = 500 * kMillisecond;
 constexpr Nanos kCrowdTimeForEachNode = 250 * kMicrosecond;  // A handshake's cost, shared by the replicas.
 
 }  // namespace
@@ -28,7 +29,13 @@ Agent::Agent(Runtime& runtime, pb::NodeSpec self, std::vector<std::string> ledge
       self_(std::move(self)),
       ledgers_(std::move(ledgers)),
       hooks_(std::move(hooks)),
-      life_(is_end_of_chain(self_.role()) ? runtime.random() | 1 : 0) {}
+      life_(is_end_of_chain(self_.role()) ? runtime.random() | 1 : 0),
+      search_(runtime, {.patience = kAnswerMargin,
+                        .least_pause = kLeastPause,
+                        .longest_pause = sync_hold(self_.role()) / 2}) {
+  if (self_.role() != pb::NodeSpec::VERIFIER) return;
+  runtime_.serve(kProbe, [](const std::string&, const Runtime::Reply& reply) { reply(std::string()); });
+}
 
 void Agent::start(const std::string& cache) {
   if (!cache.empty()) {
@@ -43,7 +50,6 @@ void Agent::start(const std::string& cache) {
       spdlog::warn("{}: the saved settings are unreadable, so they must come from the cluster", self_.name());
     }
   }
-  failing_since_ = runtime_.now();
   try_elsewhere("");
 }
 
@@ -56,15 +62,13 @@ void Agent::sync() {
   request.set_first(!answered_);
   if (synced_at_ == kLongAgo) request.set_life(life_);
   if (hooks_.report) hooks_.report(*request.mutable_report());
-  const Nanos timeout = request.at_once() ? patience() : sync_hold(self_.role()) + kAnswerMargin;
-  call<pb::SyncUpdate>(runtime_, replica_, kSync, request, timeout,
+  call<pb::SyncUpdate>(runtime_, replica_, kSync, request, timeout(),
                        [this, asked_at = runtime_.now()](const Result<pb::SyncUpdate>& update) {
                          on_answer(update, asked_at);
                        });
 }
 
 void Agent::on_answer(const Result<pb::SyncUpdate>& update, Nanos asked_at) {
-  if (failures_ == 0) failing_since_ = runtime_.now();
   if (!update && update.error().code != Code::kUnavailable && update.error().code != Code::kIo) {
     if (std::exchange(refusal_, update.error().message) != update.error().message) {
       spdlog::error("{}: the cluster refuses this node: {}", self_.name(), refusal_);
@@ -72,10 +76,11 @@ void Agent::on_answer(const Result<pb::SyncUpdate>& update, Nanos asked_at) {
     return runtime_.after(kRetryAfterRefusal, [this] { try_elsewhere(""); });
   }
   if (!update) {
-    if (failures_ > 0 && runtime_.now() - asked_at >= kAnswerMargin) ++unanswered_;
-    return try_elsewhere("");
+    const Nanos waited = runtime_.now() - asked_at;
+    if (failures_ > 0 && waited >= kAnswerMargin) search_.timed_out();
+    return try_elsewhere("", failures_ == 0 && waited >= sync_hold(self_.role()) + kAnswerMargin);
   }
-  unanswered_ = 0;
+  search_.answered();
   if (update->ask_again()) {
     failures_ = 1;
     return runtime_.after(kAskAgainPause, [this] { sync(); });
@@ -88,7 +93,7 @@ void Agent::on_answer(const Result<pb::SyncUpdate>& update, Nanos asked_at) {
 
   failures_ = 0;
   refusal_.clear();
-  untried_.clear();
+  search_.found();
   answered_ = true;
   if (!update->more()) synced_at_ = asked_at;
   const bool trust_changed = learn_trust(*update);
@@ -103,42 +108,39 @@ void Agent::on_answer(const Result<pb::SyncUpdate>& update, Nanos asked_at) {
 // handshake, and those of a fleet would keep the replicas from their election.
 bool Agent::should_stay() const {
   if (syncs_with_leader(self_.role()) || failures_ + 1 < kFailuresBeforeStaying) return false;
-  const Nanos stay = std::clamp(arrived_at_ - failing_since_, 2 * sync_hold(self_.role()), kLongestStay);
+  const Nanos stay = std::clamp(arrived_at_ - search_.began_at(), 2 * sync_hold(self_.role()), kLongestStay);
   return runtime_.now() - arrived_at_ < stay;
 }
 
 // How long the replicas would take to greet every node. Taps spread their moves over this time, so that
 // verifiers, whose silence would cost them their chains, do not queue behind them.
-Nanos Agent::crowd_time() const { return is_tap(self_.role()) ? cluster_nodes_ * kCrowdTimeForEachNode : 0; }
+Nanos Agent::crowd_time() const { return cluster_nodes_ * kCrowdTimeForEachNode; }
 
-// A replica that is slow to answer a newcomer may have a queue of them. To leave would waste its handshake,
-// and join another queue, so once two have been too slow, each wait is twice the last.
-Nanos Agent::patience() const {
-  const int doublings = std::clamp(unanswered_ + 1 - kUnansweredBeforeWaiting, 0, 5);
-  return std::min(kLongestPatience, (kAnswerMargin << doublings) + crowd_time());
+// A node whose replica is slow waits for its turn to move with its call still open, and stays if the answer
+// comes. The controller waits for a crowd of silent verifiers about as long as the whole crowd time.
+Nanos Agent::timeout() {
+  const bool tap = is_tap(self_.role());
+  if (failures_ > 0) return search_.patience() + (tap ? crowd_time() : 0);
+  const Nanos due = sync_hold(self_.role()) + kAnswerMargin;
+  if (syncs_with_leader(self_.role())) return due;
+  const Nanos loyalty = tap ? crowd_time() : kVerifiersLoyalty + crowd_time() / 3;
+  return due + loyalty - spread_over(runtime_, loyalty / 2);
 }
 
-// Choosing at random spreads the nodes over the replicas. None is tried twice before all have been.
 std::string Agent::next_replica() {
-  if (untried_.empty()) {
-    untried_ = directory_.group_addresses(kControlGroup);
-    if (untried_.empty() || failures_ >= kFailuresBeforeAnyLedger) {
-      untried_.insert(untried_.end(), ledgers_.begin(), ledgers_.end());
-    }
-    std::erase(untried_, replica_);
-    if (untried_.empty()) return replica_;
+  raft::Addresses members = directory_.group_addresses(kControlGroup);
+  if (members.empty() || search_.began_at() < runtime_.now() - kSearchBeforeAnyLedger) {
+    members.insert(members.end(), ledgers_.begin(), ledgers_.end());
   }
-  std::string next = untried_[runtime_.random() % untried_.size()];
-  std::erase(untried_, next);
-  return next;
+  return search_.next(members, replica_);
 }
 
-void Agent::try_elsewhere(const std::string& leader) {
+void Agent::try_elsewhere(const std::string& leader, bool had_its_turn) {
   const std::string former = std::exchange(replica_, leader.empty() ? next_replica() : leader);
   if (former != replica_ && !syncs_with_leader(self_.role())) runtime_.hang_up(former);
   arrived_at_ = runtime_.now();
-  Nanos pause = std::min(failures_ * kRetryStep, sync_hold(self_.role()) / 2);
-  if (crowd_time() > 0) pause += static_cast<Nanos>(runtime_.random() % crowd_time());
+  Nanos pause = search_.pause();
+  if (is_tap(self_.role()) && !had_its_turn) pause += spread_over(runtime_, crowd_time());
   ++failures_;
   runtime_.after(leader.empty() ? pause : kMillisecond, [this] { sync(); });
 }

@@ -6,6 +6,7 @@
 
 #include "base/runtime.h"
 #include "control/directory.h"
+#include "raft/replica_search.h"
 
 namespace cw::control {
 
@@ -55,9 +56,9 @@ class Agent {
   void on_answer(const Result<pb::SyncUpdate>& update, Nanos asked_at);
   bool should_stay() const;
   Nanos crowd_time() const;
-  Nanos patience() const;
+  Nanos timeout();
   std::string next_replica();
-  void try_elsewhere(const std::string& leader);
+  void try_elsewhere(const std::string& leader, bool had_its_turn = false);
   void learn(const pb::SyncUpdate& update);
   bool learn_trust(const pb::SyncUpdate& update);
   void let_go(const pb::Chain& chain);
@@ -73,14 +74,12 @@ class Agent {
   Directory directory_;
   std::map<uint32_t, pb::Chain> lingering_;  // By VNI.
   std::string replica_;
-  std::vector<std::string> untried_;
+  raft::ReplicaSearch search_;
   std::string refusal_;  // The last one logged.
   Nanos synced_at_ = kLongAgo;
   bool answered_ = false;
   uint32_t cluster_nodes_ = 0;
-  int failures_ = 0;    // In a row.
-  int unanswered_ = 0;  // Those of them that used up all their time.
-  Nanos failing_since_ = 0;
+  int failures_ = 0;      // In a row.
   Nanos arrived_at_ = 0;  // At `replica_`.
 };
 

@@ -266,17 +266,15 @@ void ClusterState::index(const pb::ChainRecord& record) {
   const pb::Chain& chain = record.chain();
   by_revision_[record.revision()] = chain.id();
   placings_.resize(chains_.size() + 1);
-  placings_[chain.id()] = {work(chain.exit().node()).host, record.group(), chain.removed()};
+  placings_[chain.id()] = {work(chain.exit().node()).host, record.group(), chain.removed(),
+                           std::hash<std::string>()(chain.tagger().node() + '\n' + chain.exit().node())};
   if (record.retired()) return;
   by_name_[{chain.tenant(), chain.name()}] = chain.id();
   by_vni_[chain.vni()] = chain.id();
   ++chain_counts_[chain.tenant()];
   if (chain.removed()) closing_.insert(chain.id());
   for (const std::string& tap : involved_taps(record)) work_[tap].chains.insert(chain.id());
-  for (const std::string& tap : awaited_taps(record)) {
-    ++work_[tap].awaited_by;
-    awaiting_.insert(chain.id());
-  }
+  if (!awaited_taps(record).empty()) awaiting_.insert(chain.id());
   (record.verifier().empty() ? unplaced_ : work_[record.verifier()].chains).insert(chain.id());
 }
 
@@ -290,7 +288,6 @@ void ClusterState::unindex(const pb::ChainRecord& record) {
   closing_.erase(chain.id());
   awaiting_.erase(chain.id());
   for (const std::string& tap : involved_taps(record)) work_[tap].chains.erase(chain.id());
-  for (const std::string& tap : awaited_taps(record)) --work_[tap].awaited_by;
   (record.verifier().empty() ? unplaced_ : work_[record.verifier()].chains).erase(chain.id());
 }
 

@@ -20,6 +20,7 @@ class ClusterState {
  public:
   // Equal for equal host names, within one state.
   using HostId = uint32_t;
+  using PairId = uint64_t;  // The same for chains with the same tagger and exit.
 
   // What a tap or a verifier has to do.
   struct Work {
@@ -27,7 +28,6 @@ class ClusterState {
     uint64_t revision = 0;  // No later change concerns the node.
     HostId host = 0;        // These two repeat its spec, for speed.
     uint32_t capacity_pps = 0;
-    size_t awaited_by = 0;  // How many chains await its confirmation.
   };
 
   // What placement needs of a chain. It looks over every chain often, and records are slow to walk.
@@ -35,6 +35,7 @@ class ClusterState {
     HostId host = 0;  // Its exit's.
     uint32_t group = 0;
     bool removed = false;
+    PairId pair = 0;
   };
 
   // Reads what flush() wrote. The state must be new.

@@ -5,6 +5,7 @@
 
 #include "control/commands.h"
 #include "control/machine.h"
+#include "control/placement.h"
 #include "control/protocol.h"
 #include "control/replica_plan.h"
 #include "raft/beat.h"
@@ -14,7 +15,6 @@ namespace {
 
 constexpr Nanos kTick = 100 * kMillisecond;
 constexpr Nanos kStall = 500 * kMillisecond;  // After a longer gap between ticks, heartbeats may be unread.
-constexpr Nanos kBalancePeriod = 2 * kSecond;
 constexpr Nanos kReplicaPeriod = 500 * kMillisecond;
 
 // A removed chain stays on its taps and its verifier for this long, and until the verifier has finished.
@@ -36,7 +36,7 @@ void log_decisions(const ClusterState& state, const pb::ControlCommand::Decision
 }  // namespace
 
 Controller::Controller(Runtime& runtime, raft::Host& host, Roster& roster)
-    : runtime_(runtime), host_(host), roster_(roster) {
+    : runtime_(runtime), host_(host), roster_(roster), death_watch_(runtime, roster) {
   runtime_.after(kTick, [this] { tick(); });
 }
 
@@ -59,11 +59,9 @@ void Controller::tick() {
 }
 
 Controller::Decisions Controller::decide(const ClusterState& state, Nanos now) {
-  Moves moves = plan_repairs(state, roster_, now);
-  if (moves.empty() && now >= next_balance_) {
-    next_balance_ = now + kBalancePeriod;
-    moves = balancer_.plan(state, roster_, now);
-  }
+  const bool arriving = !state.unplaced().empty() && death_watch_.still_arriving(state, now);
+  Moves moves = plan_repairs(state, roster_, death_watch_.find_dead(state, now), arriving, now);
+  if (moves.empty()) moves = balancer_.plan(state, roster_, now);
   Decisions decisions;
   decisions.mutable_moves()->Assign(moves.begin(), moves.end());
   confirm_changes(state, now, decisions);

@@ -2,7 +2,8 @@
 
 #include <map>
 
-#include "control/placement.h"
+#include "control/balancer.h"
+#include "control/death_watch.h"
 #include "raft/host.h"
 
 namespace cw::control {
@@ -26,11 +27,11 @@ class Controller {
   Runtime& runtime_;
   raft::Host& host_;
   Roster& roster_;
+  DeathWatch death_watch_;
   Balancer balancer_;
   std::map<ChainId, Nanos> closing_since_;
   std::map<std::pair<ChainId, uint64_t>, Nanos> lingering_since_;  // By chain and change.
   Nanos led_at_ = kLongAgo;                                        // The last tick as leader.
-  Nanos next_balance_ = 0;
   Nanos next_replica_plan_ = 0;
   bool proposing_ = false;
 };

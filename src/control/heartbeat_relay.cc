@@ -32,18 +32,17 @@ void HeartbeatRelay::pass_on(const pb::SyncRequest& request) {
   *beat.mutable_report() = request.report();
 }
 
-bool HeartbeatRelay::in_touch() const {
-  return host_.leads(kControlGroup) || in_touch_at_ > runtime_.now() - kOutOfTouchLimit;
-}
+bool HeartbeatRelay::in_touch() const { return host_.leads(kControlGroup) || beats_in_touch_ > 0; }
 
 // An empty batch goes too, since it tells the leader that silence from this replica's verifiers is theirs.
 void HeartbeatRelay::send() {
   raft::after_beats(runtime_, 1, [this] { send(); });
+  if (beats_in_touch_ > 0) --beats_in_touch_;
   pb::Heartbeats batch = std::exchange(waiting_, {});
   const auto status = host_.status(kControlGroup);
   if (!status || status->leader.empty() || status->recovering) return;
   if (status->leader == self_) {
-    in_touch_at_ = runtime_.now() - kTimeToResign;
+    beats_in_touch_ = 1 + (kOutOfTouchLimit - kTimeToResign) / raft::kBeat;
     return;
   }
   batch.set_relay(self_);
@@ -51,8 +50,8 @@ void HeartbeatRelay::send() {
   call<pb::Heartbeats>(runtime_, status->leader, kRelay, batch, kTimeout,
                        [this](const Result<pb::Heartbeats>& answer) {
                          if (!answer) return;
-                         in_touch_at_ = runtime_.now();
-                         others_ = {{answer->relay(), {answer->callers(), in_touch_at_}}};
+                         beats_in_touch_ = kOutOfTouchLimit / raft::kBeat;
+                         others_ = {{answer->relay(), {answer->callers(), runtime_.now()}}};
                        });
 }
 

@@ -36,7 +36,8 @@ class HeartbeatRelay {
   Roster& roster_;
   const raft::Address self_;
   pb::Heartbeats waiting_;  // Emptied many times a second, whether or not there is a leader.
-  Nanos in_touch_at_ = kLongAgo;
+  // It counts beats and reads no clock, so that waking from a stall of its own sends no caller away.
+  int beats_in_touch_ = 0;
   size_t callers_ = 0;
   std::map<raft::Address, Load>
       others_;  // The leader hears of every relay, and a relay of the emptiest replica.

@@ -17,6 +17,9 @@ inline constexpr Method kStatus = 62;    // StatusRequest -> ClusterStatus
 inline constexpr Method kPresence = 63;  // StatusRequest -> TapPresence
 inline constexpr Method kRelay = 64;     // Heartbeats -> an empty message
 
+// Served by verifiers, to the controller.
+inline constexpr Method kProbe = 65;  // Both are empty.
+
 // Served by every ledger node.
 inline constexpr Method kRenew = 70;  // RenewalRequest -> Renewal
 

@@ -50,8 +50,7 @@ void SyncServer::on_sync(pb::SyncRequest request, SyncAnswer answer) {
     return registrar_.note_start(node.name(), request.life(), std::move(answer));
   }
   roster_.hear(*state, request, runtime_.now());
-  const bool guides_placement = node.role() == pb::NodeSpec::VERIFIER || node.role() == pb::NodeSpec::EXIT;
-  if (guides_placement || state->work(node.name()).awaited_by > 0) relay_.pass_on(request);
+  relay_.pass_on(request);
   if (!request.first() || !syncs_with_leader(node.role()))
     return held_.answer_or_hold(request, std::move(answer), runtime_.now());
 

@@ -1,7 +1,8 @@
 #include "control/verifier_pool.h"
 
 #include <algorithm>
-#include <cmath>
+#include <cassert>
+#include <ranges>
 
 #include "control/limits.h"
 
@@ -9,9 +10,15 @@ namespace cw::control {
 namespace {
 
 constexpr double kIdleCost = 20;
+constexpr double kQuietPps = 300;
 constexpr double kFewChains = 8;  // A spare may hold this many beyond twice its part.
 
-bool is_available(const VerifierPool::Verifier& verifier) { return verifier.open && !verifier.avoided; }
+// Verdict groups count from 1.
+constexpr uint32_t kSpares = 0;
+constexpr uint32_t kWithoutChains = UINT32_MAX;
+
+// Servers with neighbouring names tend to fail together, so they must not stand by for each other.
+uint64_t angle_of(const std::string& name) { return std::hash<std::string>()(name); }
 
 }  // namespace
 
@@ -20,46 +27,118 @@ VerifierPool::VerifierPool(const ClusterState& state, const Roster& roster, Nano
   for (const std::string& name : state.verifiers()) {
     const ClusterState::Work& work = state.work(name);
     const bool draining = state.draining().contains(name);
-    Verifier verifier{
+    const size_t index = verifiers_.size();
+    const Verifier& verifier = verifiers_.emplace_back(Verifier{
         .name = &name,
         .work = &work,
         .capacity = static_cast<double>(work.capacity_pps == 0 ? kDefaultCapacityPps : work.capacity_pps),
         .open = !draining && roster.steady(name, now),
-        .spare = !state.has_taps(work.host),
-        .chains = work.chains.size()};
-    for (const ChainId id : work.chains) verifier.load += cost(id);
-    if (verifier.open && verifier.spare) {
-      spares_by_share_.emplace(verifier.share(), verifiers_.size());
-      spare_capacity_ += verifier.capacity;
-      spare_chains_ += verifier.chains;
+        .spare = !state.has_taps(work.host)});
+    double load = 0;
+    for (const ChainId id : work.chains) {
+      load += cost(id);
+      if (!verifier.open) continue;
+      const Partner candidate{cost(id), index};
+      Partner& partner = partners_.try_emplace(state.placings()[id].pair, candidate).first->second;
+      if (candidate.cost < partner.cost) partner = candidate;
     }
+    count(verifier, load, std::ssize(work.chains));
+    if (verifier.open && verifier.spare) spare_capacity_ += verifier.capacity;
     if (verifier.open || (!draining && roster.silence(name, now) <= kSilenceLimit)) {
-      by_host_.emplace_back(work.host, verifiers_.size());
+      by_host_.emplace_back(work.host, index);
     }
-    verifiers_.push_back(verifier);
   }
   std::ranges::sort(by_host_);
+  seat_all();
+}
+
+void VerifierPool::seat_all() {
+  std::unordered_map<ClusterState::HostId, uint32_t> groups;
+  for (const ClusterState::Placing& placing : state_.placings()) {
+    if (!placing.removed && placing.group != kSpares) groups.try_emplace(placing.host, placing.group);
+  }
+  for (const Verifier& verifier : verifiers_) {
+    const auto group = groups.find(verifier.work->host);
+    const uint32_t circle = verifier.spare ? kSpares : group == groups.end() ? kWithoutChains : group->second;
+    seat_of_.push_back({circle, angle_of(*verifier.name), index_of(verifier)});
+    if (verifier.open) seats_.push_back(seat_of_.back());
+  }
+  std::ranges::sort(seats_);
 }
 
 double VerifierPool::cost(ChainId chain) const { return kIdleCost + roster_.pps(chain); }
 
-auto VerifierPool::verifiers_on(ClusterState::HostId host) const {
-  return std::ranges::equal_range(by_host_, host, {}, [](const auto& entry) { return entry.first; });
+const VerifierPool::Verifier& VerifierPool::find(const std::string& name) const {
+  const auto name_of = [](const Verifier& verifier) -> const std::string& { return *verifier.name; };
+  const auto found = std::ranges::lower_bound(verifiers_, name, {}, name_of);
+  assert(found != verifiers_.end() && *found->name == name);
+  return *found;
 }
 
-const VerifierPool::Verifier* VerifierPool::home_of(ChainId chain) const {
+std::vector<VerifierPool::Bundle> VerifierPool::bundles(std::vector<ChainId> chains) const {
+  const auto pair_of = [&](ChainId id) { return state_.placings()[id].pair; };
+  std::ranges::sort(chains, {}, [&](ChainId id) { return std::tuple(pair_of(id), -cost(id), id); });
+  std::vector<Bundle> bundles;
+  for (const ChainId id : chains) {
+    if (bundles.empty() || placing(bundles.back()).pair != pair_of(id)) bundles.emplace_back();
+    bundles.back().chains.push_back(id);
+    bundles.back().load += cost(id);
+  }
+  std::ranges::sort(bundles, {},
+                    [](const Bundle& bundle) { return std::pair(-bundle.load, bundle.chains[0]); });
+  return bundles;
+}
+
+std::vector<VerifierPool::Bundle> VerifierPool::parts(const Bundle& bundle) const {
+  std::vector<Bundle> parts;
+  auto next = bundle.chains.begin();
+  double rest = bundle.load;
+  for (; next + 1 != bundle.chains.end() && roster_.pps(next[1]) >= kQuietPps; ++next) {
+    parts.push_back({{*next}, cost(*next)});
+    rest -= cost(*next);
+  }
+  parts.push_back({{next, bundle.chains.end()}, rest});
+  return parts;
+}
+
+const VerifierPool::Verifier* VerifierPool::home_of(const Bundle& bundle) const {
   const Verifier* best = nullptr;
-  for (const auto& [host, index] : verifiers_on(state_.placings()[chain].host)) {
+  const auto host_of = [](const auto& entry) { return entry.first; };
+  for (const auto& [host, index] : std::ranges::equal_range(by_host_, placing(bundle).host, {}, host_of)) {
     if (best == nullptr || verifiers_[index].share() < best->share()) best = &verifiers_[index];
   }
   return best;
 }
 
-const VerifierPool::Verifier* VerifierPool::heir_of(ChainId chain, double room) const {
-  const Verifier* entitled = lightest_entitled(chain);
-  if (entitled != nullptr && entitled->share(cost(chain)) <= room) return entitled;
-  if (const Verifier* stranger = drawn(chain, room)) return stranger;
-  return entitled != nullptr ? entitled : drawn(chain, INFINITY);
+const VerifierPool::Verifier* VerifierPool::partner_of(const Bundle& bundle) const {
+  const auto found = partners_.find(placing(bundle).pair);
+  return found == partners_.end() ? nullptr : &verifiers_[found->second.verifier];
+}
+
+const VerifierPool::Verifier* VerifierPool::heir_of(const Verifier& owner, const Fits& fits) const {
+  return first_after(seat_of_[index_of(owner)],
+                     [&](const Verifier& heir) { return &heir != &owner && fits(heir); });
+}
+
+const VerifierPool::Verifier* VerifierPool::heir_of(const Bundle& bundle, const Fits& fits) const {
+  const std::string& exit = state_.chain(bundle.chains.front())->chain().exit().node();
+  return first_after({placing(bundle).group, angle_of(exit)}, fits);
+}
+
+const VerifierPool::Verifier* VerifierPool::first_after(const Seat& seat, const Fits& fits) const {
+  const auto go_round = [&](auto&& seats, const Seat& from) -> const Verifier* {
+    const size_t first = std::ranges::upper_bound(seats, from) - seats.begin();
+    for (size_t step = 0; step < seats.size(); ++step) {
+      const Verifier& verifier = verifiers_[seats[(first + step) % seats.size()].verifier];
+      if (verifier.available() && fits(verifier)) return &verifier;
+    }
+    return nullptr;
+  };
+  for (const uint32_t circle : {kSpares, seat.circle}) {
+    const auto seats = std::ranges::equal_range(seats_, circle, {}, &Seat::circle);
+    if (const Verifier* found = go_round(seats, {circle, seat.angle, seat.verifier})) return found;
+  }
+  return seats_.empty() ? nullptr : go_round(seats_, seats_[seat.angle % seats_.size()]);
 }
 
 const VerifierPool::Verifier* VerifierPool::lightest_spare() const {
@@ -70,31 +149,16 @@ const VerifierPool::Verifier* VerifierPool::lightest_spare() const {
   return nullptr;
 }
 
-const VerifierPool::Verifier* VerifierPool::lightest_entitled(ChainId chain) const {
-  const Verifier* best = lightest_spare();
-  for (const pb::Tap* tap : taps_of(state_.chain(chain)->chain())) {
-    for (const auto& [host, index] : verifiers_on(state_.work(tap->node()).host)) {
-      const Verifier& beside = verifiers_[index];
-      if (is_available(beside) && (best == nullptr || beside.share() < best->share())) best = &beside;
-    }
-  }
-  return best;
+void VerifierPool::shift(const Bundle& bundle, const Verifier* from, const Verifier& to) {
+  if (from != nullptr) count(*from, -bundle.load, -std::ssize(bundle.chains));
+  count(to, bundle.load, std::ssize(bundle.chains));
+  const Partner moved{cost(bundle.chains.back()), index_of(to)};
+  Partner& partner = partners_.try_emplace(placing(bundle).pair, moved).first->second;
+  if (moved.cost <= partner.cost) partner = moved;
 }
 
-// The order is fixed for each chain, so a chain that fails over again shows its key to no new server.
-const VerifierPool::Verifier* VerifierPool::drawn(ChainId chain, double room) const {
-  constexpr uint64_t kScatter = 0x9e3779b97f4a7c15;
-  const size_t first = (chain * kScatter) >> 32;
-  for (size_t step = 0; step < verifiers_.size(); ++step) {
-    const Verifier& verifier = verifiers_[(first + step) % verifiers_.size()];
-    if (!verifier.spare && is_available(verifier) && verifier.share(cost(chain)) <= room) return &verifier;
-  }
-  return nullptr;
-}
-
-void VerifierPool::add_load(const Verifier& verifier, double load) {
-  const size_t index = &verifier - verifiers_.data();
-  const int chains = load < 0 ? -1 : 1;
+void VerifierPool::count(const Verifier& verifier, double load, ptrdiff_t chains) {
+  const size_t index = index_of(verifier);
   spares_by_share_.erase({verifier.share(), index});
   verifiers_[index].load += load;
   verifiers_[index].chains += chains;
@@ -104,9 +168,18 @@ void VerifierPool::add_load(const Verifier& verifier, double load) {
 }
 
 void VerifierPool::avoid(const Verifier& verifier) {
-  const size_t index = &verifier - verifiers_.data();
-  spares_by_share_.erase({verifier.share(), index});
-  verifiers_[index].avoided = true;
+  spares_by_share_.erase({verifier.share(), index_of(verifier)});
+  verifiers_[index_of(verifier)].avoided = true;
+}
+
+void add_moves(Moves& moves, const VerifierPool::Bundle& bundle, const VerifierPool::Verifier& to,
+               uint32_t group) {
+  for (const ChainId id : bundle.chains) {
+    pb::ControlCommand::Move& move = moves.emplace_back();
+    move.set_chain(id);
+    move.set_verifier(*to.name);
+    move.set_group(group);
+  }
 }
 
 }  // namespace cw::control

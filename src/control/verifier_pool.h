@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <set>
 #include <vector>
 
@@ -8,7 +9,18 @@
 
 namespace cw::control {
 
+using Moves = std::vector<pb::ControlCommand::Move>;
+
+// As shares of a verifier's capacity. The gaps between them keep chains from flapping.
+inline constexpr double kRoom = 0.7;  // A verifier is given chains if that leaves it under this.
+inline constexpr double kFull = 0.9;  // Above this it sheds chains, its own host's too, down to kRoom.
+inline constexpr double kUneven =
+    0.1;  // Verifiers that may equally well hold a chain even out a greater gap.
+
 // The verifiers and their loads at one moment, for trying out moves. It must not outlive its arguments.
+//
+// A verifier gets its chains' keys, and a stolen one can claim any load. So heirs stand in a fixed order, in
+// which a claim can only decline a chain, and failing over again shows a key to no new server.
 class VerifierPool {
  public:
   struct Verifier {
@@ -16,52 +28,97 @@ class VerifierPool {
     const ClusterState::Work* work = nullptr;
     double capacity = 0;
     double load = 0;
+    size_t chains = 0;
     bool open = false;   // It is heard from, and not draining.
     bool spare = false;  // Its server has no taps, so the operator means it for any chain.
     bool avoided = false;
-    size_t chains = 0;
 
     double share(double extra = 0) const { return (load + extra) / capacity; }
+    bool available() const { return open && !avoided; }
   };
+
+  // Chains of one pair of tagger and exit that move together.
+  struct Bundle {
+    std::vector<ChainId> chains;  // Heaviest first, and never none.
+    double load = 0;
+  };
+
+  using Fits = std::function<bool(const Verifier&)>;
 
   VerifierPool(const ClusterState& state, const Roster& roster, Nanos now);
 
-  // In packets a second. An idle chain counts as a few, so that idle chains are spread too.
-  double cost(ChainId chain) const;
-
   const std::vector<Verifier>& verifiers() const { return verifiers_; }
+  const Verifier& find(const std::string& name) const;
 
-  // The least loaded verifier on the host of the chain's exit that is not draining or dead. May be null.
-  const Verifier* home_of(ChainId chain) const;
-  bool is_home(const Verifier& verifier, ChainId chain) const {
-    return verifier.work->host == state_.placings()[chain].host;
+  // One for each pair, heaviest first.
+  std::vector<Bundle> bundles(std::vector<ChainId> chains) const;
+
+  // For a bundle that is too much at once. A quiet chain's MAC needs a busier chain of its pair to carry it,
+  // so the last part has all the quiet ones and the slowest of the rest. Each other chain is a part by
+  // itself.
+  std::vector<Bundle> parts(const Bundle& bundle) const;
+
+  // The least loaded verifier on the host of the bundle's exit that is not draining or dead. May be null.
+  const Verifier* home_of(const Bundle& bundle) const;
+  bool is_home(const Verifier& verifier, const Bundle& bundle) const {
+    return verifier.work->host == placing(bundle).host;
   }
 
-  // Where the chain should go if not home: an open verifier that is not avoided, and if possible stays under
-  // the share `room`. May be null.
-  //
-  // The heir gets the chain's key, and a stolen verifier can claim any load. So loads choose only among the
-  // servers that have the key already, and the spares, none of which gets over twice its part of their
-  // chains. Failing those, the heir is drawn by lot, where a claim can only decline a chain.
-  const Verifier* heir_of(ChainId chain, double room) const;
+  // Of the open verifiers that hold chains of the bundle's pair, the one that has the lightest. May be null.
+  const Verifier* partner_of(const Bundle& bundle) const;
 
-  // Counts one chain more, or with a negative load one fewer.
-  void add_load(const Verifier& verifier, double load);
+  // The first of `owner`'s heirs that is available and fits, or null. The very first is its standby. Spares
+  // come first, then the verifiers whose own chains are in the same Raft group, then the rest. Each of these
+  // stands in a circle, in an order that names alone decide, so a verifier stands by for about one other.
+  const Verifier* heir_of(const Verifier& owner, const Fits& fits) const;
+
+  // The same for chains that have neither a verifier nor a home.
+  const Verifier* heir_of(const Bundle& bundle, const Fits& fits) const;
+
+  // The least loaded spare, of those available that hold less than twice their part of the spares' chains.
+  const Verifier* lightest_spare() const;
+
+  // Counts the bundle as moved. `from` is null if it is on no open verifier.
+  void shift(const Bundle& bundle, const Verifier* from, const Verifier& to);
   void avoid(const Verifier& verifier);
 
  private:
-  auto verifiers_on(ClusterState::HostId host) const;
-  const Verifier* lightest_spare() const;
-  const Verifier* lightest_entitled(ChainId chain) const;
-  const Verifier* drawn(ChainId chain, double room) const;
+  struct Seat {
+    uint32_t circle = 0;  // A group's id, or kSpares.
+    uint64_t angle = 0;
+    size_t verifier = 0;
+
+    auto operator<=>(const Seat&) const = default;
+  };
+  struct Partner {
+    double cost = 0;
+    size_t verifier = 0;
+  };
+
+  // In packets a second. An idle chain counts as a few, so that idle chains are spread too.
+  double cost(ChainId chain) const;
+  const ClusterState::Placing& placing(const Bundle& bundle) const {
+    return state_.placings()[bundle.chains.front()];
+  }
+  size_t index_of(const Verifier& verifier) const { return &verifier - verifiers_.data(); }
+  void count(const Verifier& verifier, double load, ptrdiff_t chains);
+  void seat_all();
+  const Verifier* first_after(const Seat& seat, const Fits& fits) const;
 
   const ClusterState& state_;
   const Roster& roster_;
   std::vector<Verifier> verifiers_;                               // By name.
   std::vector<std::pair<ClusterState::HostId, size_t>> by_host_;  // Sorted.
-  std::set<std::pair<double, size_t>> spares_by_share_;           // Open, and not avoided.
-  double spare_capacity_ = 0;                                     // These two are of the open spares.
+  std::vector<Seat> seat_of_;                                     // As `verifiers_`.
+  std::vector<Seat> seats_;                                       // Of the open ones, sorted.
+  std::unordered_map<ClusterState::PairId, Partner> partners_;
+  std::set<std::pair<double, size_t>> spares_by_share_;  // The available ones.
+  double spare_capacity_ = 0;                            // These two are of the open spares.
   size_t spare_chains_ = 0;
 };
+
+// Adds a move for each of the bundle's chains. Those that have a group keep it.
+void add_moves(Moves& moves, const VerifierPool::Bundle& bundle, const VerifierPool::Verifier& to,
+               uint32_t group = 0);
 
 }  // namespace cw::control

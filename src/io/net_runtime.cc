@@ -9,6 +9,7 @@
 #include <optional>
 #include <unordered_map>
 
+#include "base/alarm.h"
 #include "io/certificate.h"
 #include "io/clock.h"
 #include "io/listener.h"
@@ -142,7 +143,7 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
                                        static_cast<Link::Owner&>(*this), traffic_);
     links_.emplace(link.get(), link);
     traffic_.connections = links_.size();
-    check_soon(std::min(options_.connect_limit, options_.silence_limit) / 4);
+    check_.ring_within(std::min(options_.connect_limit, options_.silence_limit) / 4);
     return *link;
   }
 
@@ -246,19 +247,8 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
     const std::vector<std::shared_ptr<Link>> links = all_links();
     for (const auto& link : links) link->check(time, options_);
     const bool connecting = !std::ranges::all_of(links, &Link::open);
-    check_soon(
+    check_.ring_within(
         (connecting ? std::min(options_.connect_limit, options_.silence_limit) : options_.silence_limit) / 4);
-  }
-
-  void check_soon(Nanos delay) {
-    const Nanos time = now() + delay;
-    if (time >= check_at_) return;
-    check_at_ = time;
-    after(delay, [this, time] {
-      if (check_at_ != time) return;
-      check_at_ = kForever;
-      check_links();
-    });
   }
 
   EventLoop& loop_;
@@ -273,7 +263,7 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
   std::unordered_map<std::string, Link*> callees_;
   std::unordered_map<std::string, Nanos> failed_at_;
   Traffic traffic_;
-  Nanos check_at_ = kForever;
+  Alarm check_{*this, [this] { check_links(); }};
   Nanos refusal_logged_at_ = kLongAgo;
   std::array<uint64_t, 64> random_{};
   size_t random_left_ = 0;

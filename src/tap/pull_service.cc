@@ -25,7 +25,12 @@ Status check_limits(const Pull& pull) {
 
 }  // namespace
 
-PullService::PullService(Logs& logs, size_t answer_bytes) : logs_(logs), answer_bytes_(answer_bytes) {
+PullService::PullService(Logs& logs, size_t answer_bytes)
+    : logs_(logs),
+      answer_bytes_(answer_bytes),
+      sessions_(kMaxSessions, kSessionLife, [this](const Session& ended) {
+        for (const auto& [key, cursor] : ended.cursors) forget(cursor);
+      }) {
   logs_.listen([this](LogKey key) {
     const auto readers = readers_.find(number_of(key));
     if (readers == readers_.end()) return;
@@ -36,9 +41,12 @@ PullService::PullService(Logs& logs, size_t answer_bytes) : logs_(logs), answer_
 PullService::~PullService() { logs_.listen(nullptr); }
 
 Result<PullAnswer> PullService::pull(const Pull& pull, Nanos now, Nanos through, const Meanwhile& meanwhile) {
-  const Result<Session*> admitted = admit(pull, now);
-  if (!admitted) return admitted.error();
-  Session& session = **admitted;
+  if (const Status within = check_limits(pull); !within) return within.error();
+  Session* const admitted = sessions_.take_turn(pull.session, pull.sequence, pull.sequence + 1, now);
+  if (admitted == nullptr)
+    return fail(Code::kConflict, "pull {} is out of turn, or the tap does not know its session",
+                pull.sequence);
+  Session& session = *admitted;
 
   for (const LogKey& key : pull.unsubscribe) unsubscribe(session, key);
   for (const Subscribe& subscription : pull.subscribe) {
@@ -46,7 +54,7 @@ Result<PullAnswer> PullService::pull(const Pull& pull, Nanos now, Nanos through,
     subscribe(session, subscription);
   }
   if (session.cursors.size() > kMaxSubscriptions) {
-    close_session(pull.session);
+    sessions_.end(pull.session);
     return fail(Code::kLimit, "a session may subscribe to {} logs at most", kMaxSubscriptions);
   }
 
@@ -70,43 +78,6 @@ Result<PullAnswer> PullService::pull(const Pull& pull, Nanos now, Nanos through,
   // Last, since the news may show the gaps that the tap itself made meanwhile.
   answer.lapses = logs_.lapses().read(session.lapse_position);
   return answer;
-}
-
-Result<PullService::Session*> PullService::admit(const Pull& pull, Nanos now) {
-  if (const Status within = check_limits(pull); !within) return within.error();
-  expire_sessions(now);
-  auto found = sessions_.find(pull.session);
-  if (found == sessions_.end()) {
-    if (pull.sequence != 0) return fail(Code::kConflict, "the tap does not know this session");
-    if (sessions_.size() == kMaxSessions) {
-      const auto last_used = [](const auto& entry) { return entry.second.last_used; };
-      close_session(std::ranges::min_element(sessions_, {}, last_used)->first);
-    }
-    found = sessions_.try_emplace(pull.session).first;
-  }
-  Session& session = found->second;
-  if (pull.sequence != session.next_sequence) {
-    return fail(Code::kConflict, "pull {} is out of turn; the next is {}", pull.sequence,
-                session.next_sequence);
-  }
-  ++session.next_sequence;
-  session.last_used = now;
-  return &session;
-}
-
-void PullService::expire_sessions(Nanos now) {
-  if (now < next_expiry_) return;
-  next_expiry_ = now + kSecond;
-  std::vector<uint64_t> stale;
-  for (const auto& [id, session] : sessions_) {
-    if (now - session.last_used > kSessionLife) stale.push_back(id);
-  }
-  for (const uint64_t id : stale) close_session(id);
-}
-
-void PullService::close_session(uint64_t id) {
-  for (const auto& [key, cursor] : sessions_.at(id).cursors) forget(cursor);
-  sessions_.erase(id);
 }
 
 void PullService::subscribe(Session& session, const Subscribe& subscription) {

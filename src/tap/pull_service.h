@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <map>
 
+#include "base/sessions.h"
 #include "tap/logs.h"
 
 namespace cw::tap {
@@ -46,8 +47,6 @@ class PullService {
   };
 
   struct Session {
-    uint64_t next_sequence = 0;
-    Nanos last_used = 0;
     LapseLog::Position lapse_position;
     std::map<LogKey, Cursor> cursors;
     std::vector<Cursor*> dirty;
@@ -66,9 +65,6 @@ class PullService {
     size_t read_run();  // Returns roughly the bytes that it added.
   };
 
-  Result<Session*> admit(const Pull& pull, Nanos now);
-  void expire_sessions(Nanos now);
-  void close_session(uint64_t id);
   void subscribe(Session& session, const Subscribe& subscription);
   void unsubscribe(Session& session, LogKey key);
   void forget(const Cursor& cursor);
@@ -80,9 +76,8 @@ class PullService {
 
   Logs& logs_;
   size_t answer_bytes_;
-  std::map<uint64_t, Session> sessions_;
+  Sessions<Session> sessions_;
   boost::unordered_flat_map<uint64_t, boost::container::small_vector<Cursor*, 1>> readers_;  // By key.
-  Nanos next_expiry_ = kLongAgo;
 };
 
 }  // namespace cw::tap

@@ -37,6 +37,7 @@ constexpr auto kRules = std::to_array<Rule>({
     {control::kStatus,        "read the status",       kGateway,            kLedger},
     {control::kPresence,      "ask who is up",         kLedger,             kLedger},
     {control::kRelay,         "pass on heartbeats",    kLedger,             kLedger},
+    {control::kProbe,         "see if it is alive",    kLedger,             kVerifier},
     {control::kRenew,         "renew a certificate",   kAnyNode,            kLedger, Rule::kInspected, Rule::kAny},
 });
 // clang-format on

@@ -1,7 +1,7 @@
 #include "control/seed.h"
 #include "raft.pb.h"
 #include "raft/layout.h"
-#include "tests/control_plane/fixture.h"
+#include "tests/control/fixture.h"
 
 namespace cw::fleet {
 namespace {

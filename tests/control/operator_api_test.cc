@@ -3,7 +3,7 @@
 #include "node/chain_file.h"
 #include "node/operator/proto_json.h"
 #include "node/roles/gateway_node.h"
-#include "tests/control_plane/fixture.h"
+#include "tests/control/fixture.h"
 
 namespace cw::fleet {
 namespace {

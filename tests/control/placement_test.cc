@@ -1,4 +1,4 @@
-#include "tests/control_plane/fixture.h"
+#include "tests/control/fixture.h"
 
 namespace cw::fleet {
 namespace {
@@ -129,7 +129,15 @@ TEST(Placement, BriefSilenceOfManyVerifiersMovesNoChainButALongOneDoes) {
 // As when one replica of group 0 falls behind: a fifth of a large fleet, and so no majority.
 TEST(Placement, CrowdOfSilentVerifiersGetsTimeToComeBack) {
   constexpr int kCrowd = 400;
-  Started fleet({.servers = 1, .pooled_verifiers = 5 * kCrowd}, 5 * kCrowd);
+  constexpr int kServers = 45;  // Enough for each chain to have its own pair of tagger and exit.
+  Started fleet({.servers = kServers, .pooled_verifiers = 5 * kCrowd}, 0);
+  pb::ControlCommand command;
+  for (int i = 0; i < 5 * kCrowd; ++i) {
+    pb::ChainSpec& chain = *command.mutable_apply()->add_chains() = chain_spec(i, i % kServers);
+    chain.set_tagger(fmt::format("tagger-{}", i / kServers));
+  }
+  fleet.must(command);
+  fleet.world().run_for(3 * kSecond);
   const uint64_t before = fleet.assignments();
   const auto isolate_crowd = [&] {
     for (int i = 0; i < kCrowd; ++i) fleet.world().network().isolate(fmt::format("verifier-{}:7000", i));
@@ -216,7 +224,7 @@ TEST(Balance, ChainTooBigForAnyVerifierStaysPut) {
 }
 
 TEST(Balance, PoolEvensOutAndThenRestsThoughLoadsWobble) {
-  Started fleet({.pooled_verifiers = 2}, 40);
+  Started fleet({.servers = 40, .pooled_verifiers = 2}, 40);
   fleet.add(node_spec(pb::NodeSpec::VERIFIER, 2, "pool-2"));
   const auto run = [&](int seconds) {
     for (int i = 0; i < seconds; ++i) {

@@ -1,4 +1,4 @@
-#include "tests/control_plane/fixture.h"
+#include "tests/control/fixture.h"
 
 namespace cw::fleet {
 namespace {

@@ -1,6 +1,6 @@
 #include "control/protocol.h"
 #include "lab/fleet/connection_count.h"
-#include "tests/control_plane/fixture.h"
+#include "tests/control/fixture.h"
 
 namespace cw::fleet {
 namespace {

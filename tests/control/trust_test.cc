@@ -1,7 +1,7 @@
 #include "control/certificate_clock.h"
 #include "control/protocol.h"
 #include "io/authority.h"
-#include "tests/control_plane/fixture.h"
+#include "tests/control/fixture.h"
 
 namespace cw::fleet {
 namespace {

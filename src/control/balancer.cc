@@ -1,0 +1,161 @@
+#include "control/balancer.h"
+
+#include <algorithm>
+
+namespace cw::control {
+namespace {
+
+using Verifier = VerifierPool::Verifier;
+
+constexpr Nanos kReviewPeriod = 500 * kMillisecond;
+constexpr Nanos kBalancePeriod = 2 * kSecond;
+constexpr Nanos kSettle = 10 * kSecond;  // A verifier must have been up this long to be given more.
+constexpr Nanos kRest = 30 * kSecond;    // A chain that was moved stays put for this long.
+constexpr Nanos kLongestDoubt = 16 * 60 * kSecond;
+
+// For each kBalancePeriod.
+constexpr double kLeastBudget = 64;
+constexpr double kBudgetShare = 0.01;  // Of all chains.
+
+// Such a move lowers the greater of the two loads, and one toward home leaves room, so with steady loads the
+// moves come to an end.
+bool evens_out(const Verifier& from, const Verifier& to, double load) {
+  return from.share() - to.share() > kUneven && to.share(load) <= from.share() - kUneven / 2;
+}
+
+// A light one would cost a move and change little.
+bool relieves(const Verifier& owner, const VerifierPool::Bundle& bundle) {
+  return bundle.load / bundle.chains.size() >= owner.load / owner.chains / 2;
+}
+
+}  // namespace
+
+Moves Balancer::plan(const ClusterState& state, const Roster& roster, Nanos now) {
+  if (now < next_review_) return {};
+  next_review_ = now + kReviewPeriod;
+  std::erase_if(rescued_at_, [&](const auto& rescued) { return now - rescued.second >= kLongestDoubt; });
+  auto upheld = complaints_.review(state, roster, now);
+  // If the next verifier does no better, the taps are at fault after all. So a chain is tried on one other.
+  for (auto& [verifier, chains] : upheld)
+    std::erase_if(chains, [&](ChainId id) { return rescued_at_.contains(id); });
+  std::erase_if(upheld, [](const auto& entry) { return entry.second.empty(); });
+
+  const bool balancing = now >= next_balance_;
+  if (balancing) {
+    next_balance_ = now + kBalancePeriod;
+    const double allowance = std::max(kLeastBudget, kBudgetShare * state.chains_by_name().size());
+    budget_ = std::min(budget_ + allowance, allowance);
+    std::erase_if(moved_at_, [&](const auto& moved) { return now - moved.second >= kRest; });
+    std::erase_if(doubts_, [&](const auto& doubt) { return now - doubt.second.until >= kLongestDoubt; });
+  }
+  if (budget_ <= 0 || (!balancing && upheld.empty())) return {};
+
+  Round round{state, roster, now, VerifierPool(state, roster, now)};
+  bool all_up = true;
+  for (const Verifier& verifier : round.pool.verifiers()) {
+    const auto doubt = doubts_.find(*verifier.name);
+    if (upheld.contains(*verifier.name) || (doubt != doubts_.end() && now < doubt->second.until))
+      round.pool.avoid(verifier);
+    all_up = all_up && (verifier.open || state.draining().contains(*verifier.name));
+  }
+  for (const auto& [verifier, chains] : upheld) rescue(round, round.pool.find(verifier), chains);
+  if (!round.moves.empty() || !balancing) return std::move(round.moves);
+
+  for (const Verifier& owner : round.pool.verifiers()) {
+    if (!owner.open) continue;
+    // An heir is not evened out while the loss that it covers lasts, since that would only spread the keys.
+    const size_t moves_before = round.moves.size();
+    gather(round, owner, all_up);
+    if (round.moves.size() == moves_before && owner.share() > kFull) shed(round, owner);
+  }
+  return std::move(round.moves);
+}
+
+void Balancer::rescue(Round& round, const Verifier& owner, const std::vector<ChainId>& chains) {
+  std::set<ClusterState::PairId> pairs;
+  for (const ChainId id : chains) pairs.insert(round.state.placings()[id].pair);
+  bool moved = false;
+  for (const Bundle& bundle : round.pool.bundles({owner.work->chains.begin(), owner.work->chains.end()})) {
+    if (!pairs.contains(round.state.placings()[bundle.chains.front()].pair)) continue;
+    const Verifier* to =
+        round.pool.heir_of(owner, [&](const Verifier& heir) { return heir.share(bundle.load) <= kRoom; });
+    if (to == nullptr) to = round.pool.heir_of(owner, [](const Verifier&) { return true; });
+    if (!move(round, bundle, owner, to)) continue;
+    moved = true;
+    for (const ChainId id : bundle.chains) rescued_at_[id] = round.now;
+  }
+  if (!moved) return;
+  Doubt& doubt = doubts_[*owner.name];
+  if (round.now >= doubt.until) doubt.length = std::clamp(2 * doubt.length, kRest, kLongestDoubt);
+  doubt.until = round.now + doubt.length;
+}
+
+// A bundle whose taps are silent would be no better elsewhere.
+std::vector<VerifierPool::Bundle> Balancer::movable(const Round& round, const Verifier& owner) const {
+  const std::vector<ChainId>& unreached = round.roster.find(*owner.name)->unreached;
+  const auto rests = [&](ChainId id) { return moved_at_.contains(id); };
+  const auto stays = [&](ChainId id) {
+    return round.state.placings()[id].removed || std::ranges::binary_search(unreached, id);
+  };
+  std::vector<Bundle> bundles = round.pool.bundles({owner.work->chains.begin(), owner.work->chains.end()});
+  std::erase_if(bundles, [&](const Bundle& bundle) {
+    return std::ranges::any_of(bundle.chains, rests) || std::ranges::all_of(bundle.chains, stays);
+  });
+  return bundles;
+}
+
+void Balancer::gather(Round& round, const Verifier& owner, bool even_out) {
+  const VerifierPool& pool = round.pool;
+  for (const Bundle& bundle : movable(round, owner)) {
+    const auto takes = [&](const Verifier* to) {
+      return to != nullptr && to != &owner && to->available() && to->share(bundle.load) <= kRoom &&
+             round.roster.steady(*to->name, round.now, kSettle);
+    };
+    const bool at_home = pool.is_home(owner, bundle);
+    const Verifier* home = pool.home_of(bundle);
+    const Verifier* partner = pool.partner_of(bundle);
+    const Verifier* lightest = home == nullptr ? pool.lightest_spare() : at_home ? home : nullptr;
+    if (!at_home && takes(home)) {
+      move(round, bundle, owner, home);
+    } else if (takes(partner) && (!at_home || pool.is_home(*partner, bundle))) {
+      move(round, bundle, owner, partner);
+    } else if (even_out && partner == &owner && takes(lightest) && evens_out(owner, *lightest, bundle.load) &&
+               relieves(owner, bundle)) {
+      move(round, bundle, owner, lightest);
+    }
+  }
+}
+
+// A pair is split only if moving whole ones is not enough.
+void Balancer::shed(Round& round, const Verifier& owner) {
+  const auto try_to_move = [&](const Bundle& bundle) {
+    if (owner.share() <= kRoom || !relieves(owner, bundle)) return false;
+    const auto helps = [&](const Verifier& heir) {
+      return evens_out(owner, heir, bundle.load) && round.roster.steady(*heir.name, round.now, kSettle);
+    };
+    const Verifier* to = round.pool.heir_of(
+        owner, [&](const Verifier& heir) { return heir.share(bundle.load) <= kRoom && helps(heir); });
+    if (to == nullptr && bundle.chains.size() == 1) to = round.pool.heir_of(owner, helps);
+    return move(round, bundle, owner, to);
+  };
+  std::vector<Bundle> left = movable(round, owner);
+  std::erase_if(left, try_to_move);
+  for (const Bundle& bundle : left) {
+    const std::vector<Bundle> parts = round.pool.parts(bundle);
+    std::for_each(parts.begin(), parts.end() - 1, try_to_move);
+  }
+}
+
+bool Balancer::move(Round& round, const Bundle& bundle, const Verifier& from, const Verifier* to) {
+  if (to == nullptr || budget_ <= 0) return false;
+  budget_ -= bundle.chains.size();
+  round.pool.shift(bundle, &from, *to);
+  add_moves(round.moves, bundle, *to);
+  for (const ChainId id : bundle.chains) {
+    moved_at_[id] = round.now;
+    rescued_at_.erase(id);
+  }
+  return true;
+}
+
+}  // namespace cw::control

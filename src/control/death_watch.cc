@@ -1,0 +1,97 @@
+#include "control/death_watch.h"
+
+#include <algorithm>
+
+#include "control/protocol.h"
+
+namespace cw::control {
+namespace {
+
+// When many verifiers fall silent together, the controller's own links are the likelier fault.
+constexpr size_t kFewVerifiers = 3;
+constexpr Nanos kMassSilenceLimit = 4 * kSecond;
+
+// One slow replica silences hundreds. Moving their chains would cost the ledger nodes thousands of handshakes
+// and claims, and so silence more.
+constexpr Nanos kLimitForEachSuspect = 10 * kMillisecond;
+
+// When a large cluster starts, its verifiers take many seconds to get through the replicas' handshakes, which
+// also delay the heartbeats of those that have.
+constexpr Nanos kArrivalWindow = 2 * kSecond;
+constexpr Nanos kArrivalLimit = 60 * kSecond;
+
+constexpr Nanos kProbeAfter = 675 * kMillisecond;  // By then a stall of its relay would have shown.
+constexpr Nanos kProbeTimeout = 400 * kMillisecond;
+constexpr size_t kMostProbed = 128;  // Each costs a handshake, and a crowd gets time without them.
+
+// A verifier that answers is given time to find another replica, but it is of no use if it never does.
+constexpr Nanos kLimitIfItAnswers = 3 * kSecond;
+
+}  // namespace
+
+bool DeathWatch::still_arriving(const ClusterState& state, Nanos now) const {
+  const auto is_new = [&](const std::string& name) {
+    const Roster::Entry* entry = roster_.find(name);
+    return entry != nullptr && now - entry->first_heard_at < kArrivalWindow;
+  };
+  return static_cast<size_t>(std::ranges::count_if(state.verifiers(), is_new)) > kFewVerifiers;
+}
+
+Nanos DeathWatch::silence_limit(const ClusterState& state, Nanos now) const {
+  if (still_arriving(state, now)) return kArrivalLimit;
+  size_t overdue = 0;
+  Nanos crowd_limit = 0;
+  for (const std::string& name : state.verifiers()) {
+    // Heartbeats are spread over their period, so count those that are about to pass the limit too, and those
+    // that have only just come back.
+    if (roster_.steady(name, now, kSilenceLimit)) continue;
+    if (roster_.silence(name, now) <= kMassSilenceLimit) ++overdue;
+    if (!state.work(name).chains.empty()) crowd_limit += kLimitForEachSuspect;
+  }
+  const bool mass = overdue > std::max(kFewVerifiers, state.verifiers().size() / 3);
+  return std::clamp(crowd_limit, mass ? kMassSilenceLimit : kSilenceLimit, kArrivalLimit);
+}
+
+std::set<std::string> DeathWatch::find_dead(const ClusterState& state, Nanos now) {
+  std::map<std::string, Nanos> overdue;
+  for (const std::string& name : state.verifiers()) {
+    const Nanos silence = roster_.silence(name, now);
+    if (silence > kProbeAfter && !state.work(name).chains.empty()) overdue.emplace(name, silence);
+  }
+  std::erase_if(probes_, [&](const auto& probe) { return !overdue.contains(probe.first); });
+  if (overdue.empty()) return {};
+
+  const Nanos limit = silence_limit(state, now);
+  std::set<std::string> dead;
+  for (const auto& [name, silence] : overdue) {
+    const Probe& probe = probes_[name];
+    // One that this leader has never heard may just not have started yet.
+    const bool gone = probe.refused && limit == kSilenceLimit && roster_.find(name) != nullptr;
+    const bool answers = probe.answered_at >= now - 2 * kProbeTimeout;
+    if (gone || silence > std::max(limit, answers ? kLimitIfItAnswers : 0)) {
+      dead.insert(name);
+    } else if (overdue.size() <= kMostProbed && !probe.out && now >= probe.sent_at + kProbeTimeout) {
+      send_probe(state.node(name)->spec(), now);
+    }
+  }
+  return dead;
+}
+
+// A call fails well before its timeout only if the machine says that no process listens there.
+void DeathWatch::send_probe(const pb::NodeSpec& verifier, Nanos now) {
+  Probe& sent = probes_[verifier.name()];
+  sent.sent_at = now;
+  sent.out = true;
+  runtime_.call(verifier.rpc_address(), kProbe, {}, kProbeTimeout,
+                [this, name = verifier.name(), now](const Result<std::string>& answer) {
+                  const auto found = probes_.find(name);
+                  if (found == probes_.end() || found->second.sent_at != now) return;
+                  Probe& probe = found->second;
+                  const bool answered = answer || answer.error().code != Code::kUnavailable;
+                  probe.out = false;
+                  probe.refused = !answered && runtime_.now() - now < kProbeTimeout / 2;
+                  if (answered) probe.answered_at = runtime_.now();
+                });
+}
+
+}  // namespace cw::control

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "base/runtime.h"
+#include "control/roster.h"
+
+namespace cw::control {
+
+// Decides which verifiers are dead, by their silence and by calling those that are overdue. It must last
+// until the runtime has stopped.
+class DeathWatch {
+ public:
+  DeathWatch(Runtime& runtime, const Roster& roster) : runtime_(runtime), roster_(roster) {}
+
+  // Those that have chains. Call it several times a second, while this node leads.
+  std::set<std::string> find_dead(const ClusterState& state, Nanos now);
+
+  // Whether the cluster is starting, so that an absent verifier is most likely on its way.
+  bool still_arriving(const ClusterState& state, Nanos now) const;
+
+ private:
+  struct Probe {
+    Nanos sent_at = kLongAgo;
+    Nanos answered_at = kLongAgo;
+    bool out = false;
+    bool refused = false;  // The last one was.
+  };
+
+  Nanos silence_limit(const ClusterState& state, Nanos now) const;
+  void send_probe(const pb::NodeSpec& verifier, Nanos now);
+
+  Runtime& runtime_;
+  const Roster& roster_;
+  std::map<std::string, Probe> probes_;  // Of the verifiers that are overdue.
+};
+
+}  // namespace cw::control
