@@ -53,7 +53,7 @@ Result<Recorded> read_recorded(const std::string& path) {
     if (!frame) return frame.error();
     if (!*frame) break;
     packets.push_back(
-        {clock.read((*frame)->time), digester.digest((*frame)->bytes, reader->format().link())});
+        {clock.read((*frame)->time), digester.digest((*frame)->bytes, (*frame)->link)});
   }
   if (packets.empty()) return fail(Code::kInvalid, "{} holds no packets", path);
   const Nanos start = packets.front().time;

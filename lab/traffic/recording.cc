@@ -26,7 +26,6 @@ Result<std::shared_ptr<const Recording>> read_recording(const std::string& path,
                                                         Nanos longest_gap) {
   auto reader = io::CaptureReader::open(path);
   if (!reader) return reader.error();
-  const packet::Link link = reader->format().link();
   Recording recording;
   Nanos time = 0;
   size_t bytes = 0;
@@ -42,8 +41,8 @@ Result<std::shared_ptr<const Recording>> read_recording(const std::string& path,
     }
     bytes += frame.bytes.size();
     if (bytes > kMaxBytes) return fail(Code::kLimit, "{}: over 2 GiB to replay; use --seconds", path);
-    const packet::Parsed parsed = packet::parse(frame.bytes, link);
-    recording.packets.push_back({time, parsed.connection, as_ethernet(frame.bytes, parsed, link)});
+    const packet::Parsed parsed = packet::parse(frame.bytes, frame.link);
+    recording.packets.push_back({time, parsed.connection, as_ethernet(frame.bytes, parsed, frame.link)});
   }
   if (recording.packets.empty()) return fail(Code::kInvalid, "{} holds no packets", path);
   return std::make_shared<const Recording>(std::move(recording));

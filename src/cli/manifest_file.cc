@@ -52,6 +52,7 @@ Result<ManifestWriter> ManifestWriter::create(const std::string& path, const Man
   Writer out(record);
   out.fixed(header.log, sizeof header.log);
   out.text(settings.SerializeAsString());
+  out.fixed(static_cast<uint8_t>(header.identity), 1);
   writer.write_record(record);
   return writer;
 }
@@ -104,6 +105,8 @@ Status ManifestReader::read_header(const Key& key) {
   const std::string_view check = in.take(kKeyCheckSize);
   header_.log = in.fixed(sizeof header_.log);
   if (!header_.chain.ParseFromString(std::string(in.text())) || !in.ok()) return damaged();
+  header_.identity = in.done() ? verify::Identity::kOutermost : static_cast<verify::Identity>(in.fixed(1));
+  if (header_.identity > verify::Identity::kWrapped) return damaged();
   if (check != key_check(key)) return fail(Code::kDenied, "{} was made with another key", path_);
 
   // The file is not authenticated, so it must not be able to lower the bar for a clean block.

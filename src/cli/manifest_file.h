@@ -7,6 +7,7 @@
 #include "base/key.h"
 #include "chain.pb.h"
 #include "tap/run_codec.h"
+#include "verify/captures/identifier.h"
 
 // The file that `tag` writes for `verify`: a tagger's log, in the format of docs/timing.md. Its times are
 // those of a verify::SteadyClock that reads the input; each round's wall offset turns them into the tagged
@@ -16,6 +17,7 @@ namespace cw::cli {
 struct ManifestHeader {
   pb::Chain chain;  // The settings that it was tagged with. The key is never written.
   LogId log = 0;
+  verify::Identity identity = verify::Identity::kWrapped;
 };
 
 class ManifestWriter {

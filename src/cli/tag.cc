@@ -11,6 +11,7 @@
 #include "packet/bytes.h"
 #include "tap/tagger_replay.h"
 #include "tap/tagger_settings.h"
+#include "verify/captures/capture_set.h"
 #include "verify/captures/steady_clock.h"
 
 namespace cw::cli {
@@ -28,6 +29,7 @@ constexpr Nanos kMostJitter = 100 * kMillisecond;
 struct Frame {
   std::vector<uint8_t> bytes;
   uint32_t wire_size = 0;
+  int link_type = 0;
 };
 
 // The files that a run of `tag` writes.
@@ -54,7 +56,7 @@ class Outputs : public tap::RunSink {
     return status;
   }
 
-  void write(const Frame& frame, Nanos time) { capture_->write({time, frame.bytes, frame.wire_size}); }
+  void write(const Frame& frame, Nanos time) { capture_->write({.time = time, .bytes = frame.bytes, .wire_size = frame.wire_size, .link_type = frame.link_type}); }
 
   void append(ChainId /*chain*/, tap::Run run, const tap::PackedPackets& packets) override {
     run.sum = 0;  // It serves only the freshness of a live chain.
@@ -146,6 +148,7 @@ Status tag_frames(io::CaptureReader& input, const ManifestHeader& header, const 
   });
 
   const packet::Digester digester(key);
+  verify::Identifier identify(digester, header.identity);
   verify::SteadyClock clock;
   Nanos now = 0;
   for (;;) {
@@ -157,8 +160,8 @@ Status tag_frames(io::CaptureReader& input, const ManifestHeader& header, const 
     replay.run_until(now);
     offset = std::max(offset, frame.time - now);
     tagger.set_wall_offset(offset - offset % kMicrosecond);
-    replay.arrive(chain, digester.digest(packet::parse(frame.bytes, input.format().link())),
-                  {{frame.bytes.begin(), frame.bytes.end()}, frame.wire_size}, now);
+    replay.arrive(chain, identify(frame),
+                  {{frame.bytes.begin(), frame.bytes.end()}, frame.wire_size, frame.link_type}, now);
   }
   tagger.close(chain, std::max(now, replay.drain()));
   return outputs.finish();
@@ -166,7 +169,9 @@ Status tag_frames(io::CaptureReader& input, const ManifestHeader& header, const 
 
 }  // namespace
 
-Status tag(const TagOptions& options) {
+void print_warning(std::string_view warning) { fmt::print(stderr, "warning: {}\n", warning); }
+
+Status tag(const TagOptions& options, const Warn& warn) {
   if (const Status distinct = check_distinct(options); !distinct) return distinct;
   const Result<uint32_t> jitter_us = parse_microseconds("--jitter", options.jitter, 0, kMostJitter);
   if (!jitter_us) return jitter_us.error();
@@ -174,13 +179,19 @@ Status tag(const TagOptions& options) {
   if (!key) return key.error();
   const Result<ManifestHeader> header = make_header(options, *key);
   if (!header) return header.error();
-  Result<io::CaptureReader> input = io::CaptureReader::open(options.input);
+  const Result<io::CaptureFile> file = io::CaptureFile::open(options.input);
+  if (!file) return file.error();
+  const Result<io::CaptureFormat> format = file->format();
+  if (!format) return format.error();
+  Result<io::CaptureReader> input = file->read();
   if (!input) return input.error();
 
   Outputs outputs;
-  if (const Status created = outputs.create(options, input->format(), *header, *key); !created)
+  if (const Status created = outputs.create(options, *format, *header, *key); !created)
     return created;
-  return tag_frames(*input, *header, *key, *jitter_us, outputs);
+  const Status tagged = tag_frames(*input, *header, *key, *jitter_us, outputs);
+  if (tagged && input->gaps().cut_off) warn(verify::cut_off_warning(options.input, input->frames_read()));
+  return tagged;
 }
 
 void add_tag(CLI::App& app) {

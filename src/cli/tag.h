@@ -24,8 +24,11 @@ struct TagOptions {
   std::optional<LogId> log;
 };
 
+using Warn = std::function<void(std::string_view)>;
+void print_warning(std::string_view warning);
+
 // Tags a capture. After an error, no output file that it began is left.
-Status tag(const TagOptions& options);
+Status tag(const TagOptions& options, const Warn& warn = print_warning);
 
 void add_tag(CLI::App& app);
 

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <fstream>
 #include <span>
 
 #include "base/result.h"
-#include "tap/records.h"
+#include "verify/captures/block_map.h"
 
 namespace cw::cli {
 
@@ -22,13 +21,11 @@ class IndexWriter {
 
  private:
   IndexWriter() = default;
-  std::string row(uint64_t flow, uint64_t block) const;
 
   std::string path_;
   std::ofstream file_;
   LogId log_ = 0;
-  std::string pool_row_;
-  boost::unordered_flat_map<Tag, std::string> open_rows_;
+  verify::BlockMap blocks_;
 };
 
 }  // namespace cw::cli

@@ -11,27 +11,26 @@
 #include "cli/manifest_file.h"
 #include "io/capture.h"
 #include "io/key_file.h"
-#include "verify/captures/driver.h"
+#include "verify/captures/capture_set.h"
 
 namespace cw::cli {
 namespace {
 
 constexpr size_t kMaxFunctions = 15;
 
-using Packets = verify::Stream<verify::CapturedPacket>;
+// A pipe can be opened only once, though several options may name it.
+using Inputs = std::map<std::string, verify::CaptureInput>;
 
-Result<Packets> open_packets(const std::string& path, const packet::Digester& digester) {
-  Result<io::CaptureReader> opened = io::CaptureReader::open(path);
-  if (!opened) return opened.error();
-  const packet::Link link = opened->format().link();
-  const auto reader = std::make_shared<io::CaptureReader>(std::move(*opened));
-  return Packets([reader, link, &digester]() -> Result<std::optional<verify::CapturedPacket>> {
-    const Result<std::optional<io::CapturedFrame>> frame = reader->next();
-    if (!frame) return frame.error();
-    if (!*frame) return {};
-    return std::optional<verify::CapturedPacket>(
-        {digester.digest(packet::parse((*frame)->bytes, link)), (*frame)->time});
-  });
+Status add_input(const std::string& path, Inputs& inputs) {
+  if (inputs.contains(path)) return {};
+  const Result<io::CaptureFile> file = io::CaptureFile::open(path);
+  if (!file) return file.error();
+  inputs[path] = {path, [file = *file]() -> Result<std::unique_ptr<packet::FrameReader>> {
+                    Result<io::CaptureReader> reader = file.read();
+                    if (!reader) return reader.error();
+                    return {std::make_unique<io::CaptureReader>(std::move(*reader))};
+                  }};
+  return {};
 }
 
 pb::Function* find_function(pb::Chain& chain, std::string_view name) {
@@ -71,7 +70,7 @@ Status allow(std::string_view option, const std::vector<std::string>& names, voi
   return {};
 }
 
-Status open_captures(const VerifyOptions& options, const packet::Digester& digester,
+Status open_captures(const VerifyOptions& options, verify::CaptureSet& set,
                      verify::Recording& recording) {
   Result<std::vector<std::string>> paths = add_functions(options.functions, recording.chain);
   if (!paths) return paths.error();
@@ -80,16 +79,15 @@ Status open_captures(const VerifyOptions& options, const packet::Digester& diges
   if (!allowed) return allowed;
 
   paths->push_back(options.exit);
+  Inputs inputs;
+  std::vector<verify::CaptureInput> captures;
   for (const std::string& path : *paths) {
-    Result<Packets> packets = open_packets(path, digester);
-    if (!packets) return packets.error();
-    recording.captures.push_back({path, std::move(*packets)});
+    if (Status added = add_input(path, inputs); !added) return added;
+    captures.push_back(inputs[path]);
   }
-  if (options.entry.empty()) return {};
-  Result<Packets> entry = open_packets(options.entry, digester);
-  if (!entry) return entry.error();
-  recording.entry = std::move(*entry);
-  return {};
+  if (options.entry.empty()) return set.open(std::nullopt, captures, recording);
+  if (Status added = add_input(options.entry, inputs); !added) return added;
+  return set.open(inputs[options.entry], captures, recording);
 }
 
 Result<int> print_verdicts(const VerifyOptions& options) {
@@ -131,17 +129,18 @@ int VerifySummary::exit_code() const {
   return clean == 0 || unknown != 0 ? 3 : 0;
 }
 
-Result<VerifySummary> verify_files(const VerifyOptions& options, const VerdictHandler& handle) {
+Result<VerifySummary> verify_files(const VerifyOptions& options, const VerdictHandler& handle, const Warn& warn) {
   const Result<Key> key = io::read_key_file(options.key);
   if (!key) return key.error();
   Result<ManifestReader> manifest = ManifestReader::open(options.manifest, *key);
   if (!manifest) return manifest.error();
 
-  const packet::Digester digester(*key);
+  verify::CaptureSet set(*key, manifest->header().identity);
   verify::Recording recording{.chain = manifest->header().chain,
                               .log = manifest->header().log,
                               .manifest = [&] { return manifest->next(); }};
-  if (const Status opened = open_captures(options, digester, recording); !opened) return opened.error();
+  if (const Status opened = open_captures(options, set, recording); !opened) return opened.error();
+  for (const std::string& warning : set.warnings()) warn(warning);
 
   VerifySummary summary;
   const Status verified = verify::verify_recording(recording, [&](const Verdict& verdict) {

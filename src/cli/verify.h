@@ -7,6 +7,7 @@
 
 #include "base/result.h"
 #include "base/verdict.h"
+#include "cli/tag.h"
 
 namespace cw::cli {
 
@@ -35,7 +36,7 @@ struct VerifySummary {
 using VerdictHandler = std::function<void(std::string_view chain, const Verdict&)>;
 
 // Passes each verdict on as soon as it is final.
-Result<VerifySummary> verify_files(const VerifyOptions& options, const VerdictHandler& handle);
+Result<VerifySummary> verify_files(const VerifyOptions& options, const VerdictHandler& handle, const Warn& warn = print_warning);
 
 void add_verify(CLI::App& app);
 

@@ -6,6 +6,7 @@
 
 #include <cerrno>
 #include <cstring>
+#include <fstream>
 
 namespace cw::io {
 namespace {
@@ -21,28 +22,34 @@ std::unique_ptr<char[]> give_buffer(FILE* file) {
   return buffer;
 }
 
+struct Gzip {
+  gzFile file;
+  bool* cut_off;
+};
+
 ssize_t read_gzip(void* cookie, char* out, size_t size) {
-  auto* file = static_cast<gzFile>(cookie);
+  const auto [file, cut_off] = *static_cast<Gzip*>(cookie);
   const int count = gzread(file, out, size);
   if (count > 0) return count;
   int error = Z_OK;
   gzerror(file, &error);
-  if (error == Z_OK) return 0;
+  *cut_off |= error == Z_BUF_ERROR;
+  if (error == Z_OK || error == Z_BUF_ERROR) return 0;
   if (error != Z_ERRNO) errno = EBADMSG;
   return -1;
 }
 
 // zlib passes a file that is not gzip through unchanged.
-FILE* open_maybe_gzip(const std::string& path) {
+FILE* open_maybe_gzip(const std::string& path, bool& cut_off) {
   gzFile file = gzopen(path.c_str(), "rbe");
   if (file == nullptr) return nullptr;
   gzbuffer(file, kBufferSize / 4);
-  const auto close = [](void* cookie) { return gzclose(static_cast<gzFile>(cookie)); };
-  return fopencookie(file, "r", {.read = read_gzip, .close = close});
+  const auto close = [](void* cookie) { return gzclose(std::unique_ptr<Gzip>(static_cast<Gzip*>(cookie))->file); };
+  return fopencookie(new Gzip{file, &cut_off}, "r", {.read = read_gzip, .close = close});
 }
 
 std::string explain(std::string_view pcap_error) {
-  return std::string(pcap_error.ends_with(std::strerror(EBADMSG)) ? "its gzip data is truncated or corrupt"
+  return std::string(pcap_error.ends_with(std::strerror(EBADMSG)) ? "its gzip data is corrupt"
                                                                   : pcap_error);
 }
 
@@ -63,48 +70,116 @@ packet::Link CaptureFormat::link() const {
     case DLT_NULL:
     case DLT_LOOP:
       return packet::Link::kLoopback;
+    case DLT_NFLOG:
+      return packet::Link::kNflog;
+    case DLT_DSA_TAG_BRCM:
+    case DLT_DSA_TAG_DSA:
+    case DLT_DSA_TAG_BRCM_PREPEND:
+      return packet::Link::kShortDsa;
+    case DLT_DSA_TAG_EDSA:
+      return packet::Link::kLongDsa;
     default:
       return packet::Link::kUnknown;
   }
 }
 
-void ClosePcap::operator()(pcap* handle) const { pcap_close(handle); }
-void ClosePcap::operator()(pcap_dumper* dumper) const { pcap_dump_close(dumper); }
+void CloseCapture::operator()(pcap* handle) const { pcap_close(handle); }
+void CloseCapture::operator()(pcap_dumper* dumper) const { pcap_dump_close(dumper); }
+void CloseCapture::operator()(FILE* file) const { std::fclose(file); }
 
-Result<CaptureReader> CaptureReader::open(const std::string& path) {
-  FILE* file = open_maybe_gzip(path);
-  if (file == nullptr) return fail(Code::kIo, "cannot open {}: {}", path, std::strerror(errno));
+Result<CaptureReader> CaptureReader::open(const std::string& path, const std::string& name) {
   CaptureReader reader;
-  reader.path_ = path;
+  FILE* file = open_maybe_gzip(path, *reader.cut_off_);
+  if (file == nullptr) return fail(Code::kIo, "cannot open {}: {}", name, std::strerror(errno));
+  reader.name_ = name;
   reader.buffer_ = give_buffer(file);
-  std::array<char, PCAP_ERRBUF_SIZE> error{};
-  reader.handle_.reset(
-      pcap_fopen_offline_with_tstamp_precision(file, PCAP_TSTAMP_PRECISION_NANO, error.data()));
-  if (!reader.handle_) {
-    std::fclose(file);
-    return fail(Code::kInvalid, "{} is not a pcap or pcapng capture: {}", path, explain(error.data()));
+  if (const Status started = reader.start(file); !started) {
+    return fail(Code::kInvalid, "{} is not a pcap or pcapng capture: {}", name,
+                explain(started.error().message));
   }
-  reader.format_ = {pcap_datalink(reader.handle_.get()), pcap_snapshot(reader.handle_.get())};
   return reader;
 }
 
-Result<std::optional<CapturedFrame>> CaptureReader::next() {
+// Takes over the file.
+Status CaptureReader::start(FILE* file) {
+  if (std::ungetc(std::getc(file), file) == PcapngReader::kFirstByte) {
+    pcapng_file_.reset(file);
+    const Result<int> link_type = pcapng_.emplace(file).start();
+    if (!link_type) return link_type.error();
+    format_.link_type = *link_type;
+    return {};
+  }
+  std::array<char, PCAP_ERRBUF_SIZE> error{};
+  handle_.reset(pcap_fopen_offline_with_tstamp_precision(file, PCAP_TSTAMP_PRECISION_NANO, error.data()));
+  if (!handle_) {
+    std::fclose(file);
+    return Error{Code::kInvalid, error.data()};
+  }
+  format_ = {pcap_datalink(handle_.get()), pcap_snapshot(handle_.get())};
+  return {};
+}
+
+Result<std::optional<CapturedFrame>> CaptureReader::next_of_pcap() {
   pcap_pkthdr* header = nullptr;
   const uint8_t* bytes = nullptr;
-  const int outcome = pcap_next_ex(handle_.get(), &header, &bytes);
-  if (outcome == PCAP_ERROR_BREAK) return std::optional<CapturedFrame>();
-  ++frames_read_;
-  if (outcome != 1) {
-    return fail(Code::kInvalid, "{} is damaged at frame {}: {}", path_, frames_read_,
-                explain(pcap_geterr(handle_.get())));
+  if (const int outcome = pcap_next_ex(handle_.get(), &header, &bytes); outcome != 1) {
+    if (std::feof(pcap_file(handle_.get())) == 0) return Error{Code::kInvalid, pcap_geterr(handle_.get())};
+    *cut_off_ |= outcome != PCAP_ERROR_BREAK;
+    return std::optional<CapturedFrame>();
   }
   // libpcap reads pcap's unsigned seconds as signed.
   const int64_t seconds = header->ts.tv_sec + (header->ts.tv_sec < 0 ? kSecondsInPcap : 0);
-  if (seconds < 0 || seconds >= kSecondsInPcap || header->ts.tv_usec < 0) {
-    return fail(Code::kInvalid, "{}: the time of frame {} is not between 1970 and 2106", path_, frames_read_);
+  return std::optional(CapturedFrame{.time = header->ts.tv_usec < 0 ? -1 : seconds * kSecond + header->ts.tv_usec,
+                                     .bytes = {bytes, header->caplen},
+                                     .wire_size = header->len,
+                                     .link_type = format_.link_type});
+}
+
+Result<std::optional<CapturedFrame>> CaptureReader::next() {
+  Result<std::optional<CapturedFrame>> read = pcapng_ ? pcapng_->next() : next_of_pcap();
+  if (!read) {
+    return fail(Code::kInvalid, "{} is damaged at frame {}: {}", name_, frames_read_ + 1,
+                explain(read.error().message));
   }
-  return std::optional(
-      CapturedFrame{seconds * kSecond + header->ts.tv_usec, {bytes, header->caplen}, header->len});
+  if (!*read) return read;
+  CapturedFrame& frame = **read;
+  if (frames_read_++ == 0) format_.link_type = frame.link_type;
+  if (frame.time < 0 || frame.time >= kSecondsInPcap * kSecond)
+    return fail(Code::kInvalid, "{}: the time of frame {} is not between 1970 and 2106", name_, frames_read_);
+  frame.link = CaptureFormat{frame.link_type}.link();
+  format_.mixed |= frame.link_type != format_.link_type;
+  return read;
+}
+
+packet::CaptureGaps CaptureReader::gaps() const {
+  packet::CaptureGaps gaps = pcapng_ ? pcapng_->gaps() : packet::CaptureGaps();
+  gaps.cut_off |= *cut_off_;
+  return gaps;
+}
+
+Result<CaptureFile> CaptureFile::open(const std::string& path) {
+  CaptureFile file;
+  file.name_ = file.path_ = path;
+  std::error_code ignored;
+  if (!std::filesystem::is_fifo(path, ignored)) return file;
+  file.folder_ = std::make_shared<TempFolder>();
+  file.path_ = file.folder_->path() / "capture";
+  std::ifstream pipe(path, std::ios::binary);
+  std::ofstream copy(file.path_, std::ios::binary);
+  const auto end = std::copy(std::istreambuf_iterator(pipe), {}, std::ostreambuf_iterator(copy));
+  if (!pipe.is_open() || end.failed() || !copy.flush())
+    return fail(Code::kIo, "cannot keep {} in {}: {}", path, file.path_, std::strerror(errno));
+  return file;
+}
+
+Result<CaptureFormat> CaptureFile::format() const {
+  Result<CaptureReader> reader = read();
+  while (reader) {
+    const Result<std::optional<CapturedFrame>> frame = reader->next();
+    if (!frame) return frame.error();
+    if (!*frame || !reader->is_pcapng()) return reader->format();
+  }
+  return reader.error();
 }
 
 Result<CaptureWriter> CaptureWriter::create(const std::string& path, const CaptureFormat& format) {
@@ -113,7 +188,12 @@ Result<CaptureWriter> CaptureWriter::create(const std::string& path, const Captu
   CaptureWriter writer;
   writer.path_ = path;
   writer.buffer_ = give_buffer(file);
-  const std::unique_ptr<pcap, ClosePcap> handle(
+  if (format.mixed) {
+    writer.pcapng_file_.reset(file);
+    writer.pcapng_.emplace(file);
+    return writer;  // NOLINT(clang-analyzer-unix.Stream): the writer owns the file.
+  }
+  const std::unique_ptr<pcap, CloseCapture> handle(
       pcap_open_dead_with_tstamp_precision(format.link_type, format.snap_size, PCAP_TSTAMP_PRECISION_NANO));
   writer.dumper_.reset(pcap_dump_fopen(handle.get(), file));
   if (!writer.dumper_) {
@@ -124,6 +204,7 @@ Result<CaptureWriter> CaptureWriter::create(const std::string& path, const Captu
 }
 
 void CaptureWriter::write(const CapturedFrame& frame) {
+  if (pcapng_) return pcapng_->write(frame);
   const pcap_pkthdr header{.ts = {frame.time / kSecond, frame.time % kSecond},
                            .caplen = static_cast<uint32_t>(frame.bytes.size()),
                            .len = frame.wire_size};
@@ -131,7 +212,8 @@ void CaptureWriter::write(const CapturedFrame& frame) {
 }
 
 Status CaptureWriter::finish() {
-  if (pcap_dump_flush(dumper_.get()) == 0 && std::ferror(pcap_dump_file(dumper_.get())) == 0) return {};
+  FILE* file = pcapng_ ? pcapng_file_.get() : pcap_dump_file(dumper_.get());
+  if (std::fflush(file) == 0 && std::ferror(file) == 0) return {};
   return fail(Code::kIo, "cannot write {}: {}", path_, std::strerror(errno));
 }
 

@@ -4,9 +4,8 @@
 #include <optional>
 #include <string>
 
-#include "base/result.h"
-#include "base/time.h"
-#include "packet/parser.h"
+#include "io/pcapng.h"
+#include "io/temp_folder.h"
 
 struct pcap;
 struct pcap_dumper;
@@ -14,45 +13,68 @@ struct pcap_dumper;
 // Capture files, one frame at a time. Every error names its file.
 namespace cw::io {
 
-struct CapturedFrame {
-  Nanos time = 0;  // Since 1970 on the capture's own clock, which may step or run backwards. Before 2106.
-  Bytes bytes;
-  uint32_t wire_size = 0;  // More than bytes.size() if the capture cut the frame short.
-};
+using packet::CapturedFrame;
 
 struct CaptureFormat {
-  int link_type = 1;  // A DLT_ value of libpcap; 1 is Ethernet.
+  int link_type = 1;  // A DLT_ value of libpcap; 1 is Ethernet. In pcapng, that of the first interface.
   int snap_size = 262144;
+  bool mixed = false;  // Frames have several link types, which only pcapng can hold.
 
   packet::Link link() const;
 };
 
-struct ClosePcap {
+struct CloseCapture {
   void operator()(pcap* handle) const;
   void operator()(pcap_dumper* dumper) const;
+  void operator()(FILE* file) const;
 };
 
-// Reads pcap or pcapng, plain or gzip.
-class CaptureReader {
+// Reads pcap or pcapng, plain or gzip. A file that is cut off ends with its last whole frame.
+class CaptureReader : public packet::FrameReader {
  public:
-  static Result<CaptureReader> open(const std::string& path);
+  static Result<CaptureReader> open(const std::string& path) { return open(path, path); }
+  static Result<CaptureReader> open(const std::string& path, const std::string& name);
 
+  // Of the frames read so far, and before that of the file's first interface.
   const CaptureFormat& format() const { return format_; }
+  uint64_t frames_read() const { return frames_read_; }
+  bool is_pcapng() const { return pcapng_.has_value(); }
 
-  // Nothing at the end of the file. The frame's bytes last until the next call.
-  Result<std::optional<CapturedFrame>> next();
+  Result<std::optional<CapturedFrame>> next() override;
+  packet::CaptureGaps gaps() const override;
 
  private:
   CaptureReader() = default;
+  Status start(FILE* file);
+  Result<std::optional<CapturedFrame>> next_of_pcap();
 
-  std::string path_;
+  std::string name_;
   std::unique_ptr<char[]> buffer_;
-  std::unique_ptr<pcap, ClosePcap> handle_;
+  std::unique_ptr<bool> cut_off_ = std::make_unique<bool>();
+  std::unique_ptr<pcap, CloseCapture> handle_;
+  std::unique_ptr<FILE, CloseCapture> pcapng_file_;
+  std::optional<PcapngReader> pcapng_;
   CaptureFormat format_;
   uint64_t frames_read_ = 0;
 };
 
-// Writes nanosecond pcap.
+// A capture that can be read many times. One that comes through a pipe is kept in a temporary file.
+class CaptureFile {
+ public:
+  static Result<CaptureFile> open(const std::string& path);
+
+  Result<CaptureReader> read() const { return CaptureReader::open(path_, name_); }
+
+  // Of all its frames.
+  Result<CaptureFormat> format() const;
+
+ private:
+  std::string name_;
+  std::string path_;
+  std::shared_ptr<TempFolder> folder_;
+};
+
+// Writes nanosecond pcap, or pcapng if the format is mixed.
 class CaptureWriter {
  public:
   static Result<CaptureWriter> create(const std::string& path, const CaptureFormat& format);
@@ -67,7 +89,9 @@ class CaptureWriter {
 
   std::string path_;
   std::unique_ptr<char[]> buffer_;
-  std::unique_ptr<pcap_dumper, ClosePcap> dumper_;
+  std::unique_ptr<pcap_dumper, CloseCapture> dumper_;
+  std::unique_ptr<FILE, CloseCapture> pcapng_file_;
+  std::optional<PcapngWriter> pcapng_;
 };
 
 }  // namespace cw::io

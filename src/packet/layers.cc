@@ -126,6 +126,7 @@ std::optional<Parsed> look_inside(const Parsed& outer) {
   std::optional<Parsed> inner = wrap == Wrap::kLink ? inside_link(outer) : inside_tunnel(outer);
   if (!inner) return std::nullopt;
   if (wrap == Wrap::kLink) {
+    if (inner->link_source == nullptr) inner->link_source = outer.link_source;
     if (inner->connection.vlans == Vlans{}) inner->connection.vlans = outer.connection.vlans;
     return inner;
   }

@@ -9,7 +9,7 @@
 namespace cw::packet {
 namespace {
 
-constexpr uint16_t kMaxEtherLength = 1500;
+constexpr uint16_t kNflogPayload = 9;
 constexpr size_t kMinEthernetBody = 46;  // Shorter ones get padded.
 
 constexpr uint8_t kHopByHop = 0;
@@ -21,8 +21,9 @@ bool is_vlan(uint16_t ether_type) {
   return ether_type == kEtherVlan || ether_type == 0x88a8 || ether_type == 0x9100;
 }
 
-void strip_typed_header(Parsed& out, size_t size, size_t type_at) {
+void strip_typed_header(Parsed& out, size_t size, size_t type_at, size_t source_at = 0) {
   if (out.body.size() < size) return;
+  if (source_at != 0) out.link_source = &out.body[source_at];
   out.ether_type = load_be16(&out.body[type_at]);
   out.body = out.body.subspan(size);
 }
@@ -35,13 +36,26 @@ void strip_untyped_header(Parsed& out, size_t size) {
 
 void limit_body(Parsed& out, size_t size) { out.body = out.body.first(std::min(size, out.body.size())); }
 
+// Hooks of the bridge and netdev families give the packet's type. Those of IP may leave it 0.
+void strip_nflog(Parsed& out) {
+  const Bytes header = nflog_attribute(out.body, kNflogHeader);
+  out.body = nflog_attribute(out.body, kNflogPayload);
+  strip_untyped_header(out, 0);
+  if (header.size() >= 2 && load_be16(header.data()) != 0) out.ether_type = load_be16(header.data());
+}
+
 void strip_link(Parsed& out, Link link) {
   if (link == Link::kEthernet) [[likely]] {
-    strip_typed_header(out, kEthernetSize, 12);
+    strip_typed_header(out, kEthernetSize, 12, 6);
   } else if (link == Link::kSll) {
-    strip_typed_header(out, 16, 14);
+    strip_typed_header(out, 16, 14, 6);
   } else if (link == Link::kSll2) {
-    strip_typed_header(out, 20, 0);
+    strip_typed_header(out, 20, 0, 12);
+  } else if (link == Link::kShortDsa || link == Link::kLongDsa) {
+    const size_t tag = link == Link::kShortDsa ? 4 : 8;
+    strip_typed_header(out, kEthernetSize + tag, 12 + tag, 6);
+  } else if (link == Link::kNflog) {
+    strip_nflog(out);
   } else if (link != Link::kUnknown) {
     strip_untyped_header(out, link == Link::kLoopback ? 4 : 0);
   }
@@ -177,6 +191,28 @@ void parse_after_link(Parsed& out, Link link) {
   strip_link(out, link);
   parse_after_link(out, link);
   return out;
+}
+
+Fragment fragment_of(const Parsed& packet) {
+  if (packet.connection.family == 4) {
+    const uint16_t field = load_be16(&packet.body[6]);
+    return {load_be16(&packet.body[4]), 8U * (field & 0x1fff), (field & 0x2000) != 0, (field & 0x4000) != 0, (field & 0x8000) != 0};
+  }
+  if (!packet.fragment) return {};
+  const uint8_t* header = &packet.body[packet.transport - 8];
+  const uint16_t field = load_be16(header + 2);
+  return {load_be32(header + 4), field & 0xfff8U, (field & 1) != 0, false, (field & 6) != 0 || header[1] != 0};
+}
+
+// Lengths and types are in the byte order of the machine that logged, and libpcap turns them to this one's.
+Bytes nflog_attribute(Bytes frame, uint16_t type) {
+  for (size_t at = 4; at + 4 <= frame.size();) {
+    const size_t size = load<uint16_t>(&frame[at]);
+    if (size < 4) break;
+    if (load<uint16_t>(&frame[at + 2]) == type) return frame.subspan(at + 4, std::min(size, frame.size() - at) - 4);
+    at += (size + 3) / 4 * 4;
+  }
+  return {};
 }
 
 Parsed parse_body(Bytes body, uint16_t ether_type) {

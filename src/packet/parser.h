@@ -6,7 +6,18 @@
 namespace cw::packet {
 
 // What a frame begins with. VXLAN always carries Ethernet; the others come from capture files.
-enum class Link : uint8_t { kEthernet, kSll, kSll2, kRawIp, kLoopback, kUnknown };
+// Manifests of Identity::kOutermost took those after kUnknown for unknown.
+enum class Link : uint8_t {
+  kEthernet,
+  kSll,
+  kSll2,
+  kRawIp,
+  kLoopback,
+  kUnknown,
+  kNflog,
+  kShortDsa,  // Ethernet with a switch's untyped tag of 4 bytes,
+  kLongDsa,   // or of 8.
+};
 
 inline constexpr uint8_t kIcmp = 1;
 inline constexpr uint8_t kTcp = 6;
@@ -20,6 +31,9 @@ inline constexpr uint16_t kEtherVlan = 0x8100;
 inline constexpr uint16_t kEtherArp = 0x0806;
 inline constexpr uint16_t kEtherLlc = 0x0004;  // Linux's name for 802.3, which has a length and no type.
 
+inline constexpr uint16_t kMaxEtherLength = 1500;  // In the place of a type.
+
+inline constexpr size_t kLinkAddressSize = 6;
 inline constexpr size_t kEthernetSize = 14;
 inline constexpr size_t kIpv4Size = 20;  // Without options.
 inline constexpr size_t kIpv6Size = 40;
@@ -39,6 +53,7 @@ struct Parsed {
   // Its family is 0 if the frame is not IP or its IP header is malformed. The offsets are then 0.
   Connection connection;
 
+  const uint8_t* link_source = nullptr;  // The sender's Ethernet address, if the link header has it.
   uint16_t ether_type = 0;
   uint8_t ttl = 0;
   bool cut = false;  // The frame ends before the IP packet's stated length.
@@ -55,5 +70,21 @@ Parsed parse(Bytes frame, Link link = Link::kEthernet);
 
 // The same for what follows a link header that gave this type.
 Parsed parse_body(Bytes body, uint16_t ether_type);
+
+// What an IP header says of fragments. An IPv6 packet that is whole has all zeros.
+struct Fragment {
+  uint32_t id = 0;
+  uint32_t offset = 0;  // In bytes.
+  bool more = false;
+  bool forbidden = false;
+  bool reserved = false;
+};
+
+// Needs an IP packet.
+Fragment fragment_of(const Parsed& packet);
+
+// The value of an attribute in a frame of netfilter's log; empty if it has none.
+inline constexpr uint16_t kNflogHeader = 1;
+Bytes nflog_attribute(Bytes frame, uint16_t type);
 
 }  // namespace cw::packet

@@ -1,6 +1,8 @@
 #include <sys/wait.h>
 #include <zlib.h>
 
+#include <fstream>
+
 #include "io/files.h"
 #include "io/key_file.h"
 #include "tests/captures/fixture.h"
@@ -84,17 +86,49 @@ TEST_F(BadInput, ManifestCutShort) {
   expect_refused(path("manifest"));
 }
 
-TEST_F(BadInput, CaptureCutShortIsAnErrorAndNotADrop) {
-  fs::resize_file(write("cut", tagged_), fs::file_size(path("tagged")) - 5);
-  verify_options_.functions = {fmt::format("ids={},{}", path("tagged"), path("cut"))};
-  expect_refused(fmt::format("is damaged at frame {}", tagged_.size()));
+TEST_F(BadInput, WhatACutOffCaptureLacksIsUnknownAndNoDrop) {
+  Trace exit = tagged_;
+  exit.erase(exit.begin() + 100);
+  for (const std::string& file : {write("cut", exit), write_pcapng("cut-ng", exit), gzip(path("cut"))}) {
+    SCOPED_TRACE(file);
+    fs::resize_file(file, fs::file_size(file) / 8 * 4 + 1);
+    const Verified verified = verify_file(file);
+    EXPECT_THAT(verified.warnings, HasSubstr(file + " is cut off"));
+    EXPECT_THAT(verified.findings(), testing::ElementsAre(testing::Pair("drop at tagger>exit", 1)));
+    EXPECT_GT(verified.clean_share(tagged_), 0.2);
+    EXPECT_FALSE(verified.verdicts.back().intact);
+  }
+  verify_options_.functions = {fmt::format("ids={},{}", write("whole", exit), path("cut"))};
+  EXPECT_THAT(verify(exit).findings(), testing::ElementsAre(testing::Pair("drop at tagger>ids", 1)));
 }
 
-TEST_F(BadInput, GzipIsReadAndItsTruncationSeen) {
+TEST_F(BadInput, GzipIsReadAndItsCorruptionSeen) {
   verify_options_.entry = gzip(path("tagged"));
   EXPECT_EQ(verify(tagged_).exit_code, 0);
-  fs::resize_file(verify_options_.entry, fs::file_size(verify_options_.entry) - 4);
-  expect_refused("gzip data is truncated or corrupt");
+  std::string packed = *io::read_file(verify_options_.entry);
+  packed[packed.size() - 6] ^= 1;
+  std::ofstream(verify_options_.entry, std::ios::binary) << packed;
+  expect_refused("gzip data is corrupt");
+}
+
+TEST_F(BadInput, ADamagedPcapngIsNamedOrRead) {
+  const std::string whole = *io::read_file(write_pcapng("whole", {tagged_.begin(), tagged_.begin() + 3}));
+  size_t refused = 0;
+  for (size_t at = 0; at < whole.size(); ++at) {
+    std::string damaged = whole;
+    damaged[at] ^= 0xf1;
+    std::ofstream(path("damaged"), std::ios::binary) << damaged;
+    const Result<io::CaptureFormat> format = io::CaptureFile::open(path("damaged"))->format();
+    if (format) continue;
+    ++refused;
+    EXPECT_THAT(format.error().message, HasSubstr(path("damaged")));
+  }
+  EXPECT_GT(refused, 40);
+}
+
+TEST_F(BadInput, ACaptureMayComeThroughAPipe) {
+  const std::string line = fmt::format("cd '{}' && cat tagged | '" CW_BINARY_DIR "/chainwitness' verify /dev/stdin --key key --manifest manifest --entry /dev/stdin >out", path(""));
+  EXPECT_EQ(std::system(line.c_str()), 0);
 }
 
 TEST_F(BadInput, NotACapture) {

@@ -102,6 +102,32 @@ std::string CaptureTest::write(std::string_view name, const Trace& trace) const 
   return path(name);
 }
 
+std::string CaptureTest::write_pcapng(std::string_view name, const Trace& trace, const std::vector<uint16_t>& link_types, uint32_t lost) const {
+  std::ofstream file(path(name), std::ios::binary);
+  const auto block = [&](uint32_t type, const std::vector<uint64_t>& head, lab::Frame data = {}, const std::vector<uint64_t>& options = {}) {
+    data.resize((data.size() + 3) / 4 * 4);
+    const size_t size = 12 + 4 * (head.size() + options.size()) + data.size();
+    std::string bytes;
+    Writer out(bytes);
+    out.fixed(type | size << 32, 8);
+    for (const uint64_t word : head) out.fixed(word, 4);
+    bytes.append(data.begin(), data.end());
+    for (const uint64_t word : options) out.fixed(word, 4);
+    out.fixed(size, 4);
+    file << bytes;
+  };
+  block(0x0a0d0d0a, {0x1a2b3c4d, 1, UINT32_MAX, UINT32_MAX});
+  for (const uint64_t& link_type : std::vector<uint64_t>(link_types.begin(), link_types.end()))
+    block(1, {link_type, 65535 + link_type}, {}, {0x10009, 9, 0});
+  for (const Packet& packet : trace) {
+    const uint64_t time = packet.time;
+    block(6, {packet.interface, time >> 32, time, packet.bytes.size(), packet.bytes.size() + packet.bytes_cut},
+          packet.bytes, {0x80004, packet.lost_before, 0, 0});
+  }
+  block(5, {0, 0, 0}, {}, {0x80005, lost, 0, 0});
+  return path(name);
+}
+
 Trace CaptureTest::read(const std::string& file) {
   Result<io::CaptureReader> reader = io::CaptureReader::open(file);
   format_ = reader->format();
@@ -130,8 +156,12 @@ Trace CaptureTest::tag_file(const std::string& file) {
 }
 
 Verified CaptureTest::verify(const Trace& exit, const std::vector<FunctionTraces>& functions) const {
+  return verify_file(write("exit", exit), functions);
+}
+
+Verified CaptureTest::verify_file(const std::string& exit, const std::vector<FunctionTraces>& functions) const {
   cli::VerifyOptions options = verify_options_;
-  options.exit = write("exit", exit);
+  options.exit = exit;
   for (const auto& [name, in, out] : functions) {
     options.functions.push_back(
         fmt::format("{}={},{}", name, write(name + "-in", in), write(name + "-out", out)));
@@ -143,7 +173,7 @@ Verified CaptureTest::verify(const Trace& exit, const std::vector<FunctionTraces
     EXPECT_EQ(verdict.block, next_block[verdict.flow]++) << "flow " << verdict.flow;
     if (verdict.flow != kStrayFlow) block_sizes[block_of(verdict)] = verdict.packets;
     verified.verdicts.push_back(verdict);
-  });
+  }, [&](std::string_view warning) { verified.warnings += warning; });
   verified.exit_code = summary ? summary->exit_code() : 2;
   if (summary) {
     EXPECT_EQ(block_sizes, block_sizes_);

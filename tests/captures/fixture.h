@@ -18,6 +18,8 @@ struct Packet {
   lab::Frame bytes;
   uint32_t bytes_cut = 0;
   std::string block;  // Its row of the index, once it has been tagged.
+  uint32_t interface = 0;    // These are written only by write_pcapng().
+  uint32_t lost_before = 0;
 };
 
 using Trace = std::vector<Packet>;
@@ -47,6 +49,7 @@ struct FunctionTraces {
 struct Verified {
   int exit_code = 0;
   std::string error;
+  std::string warnings;
   std::vector<Verdict> verdicts;
 
   std::set<std::string> blocks(Outcome outcome) const;
@@ -65,6 +68,8 @@ class CaptureTest : public testing::Test {
 
   std::string path(std::string_view name) const { return folder_.path() / name; }
   std::string write(std::string_view name, const Trace& trace) const;
+  // With an interface of each link type. `lost` is the count in the last statistics.
+  std::string write_pcapng(std::string_view name, const Trace& trace, const std::vector<uint16_t>& link_types = {1}, uint32_t lost = 0) const;
   Trace read(const std::string& file);
 
   Trace tag_file(const std::string& file);
@@ -72,6 +77,8 @@ class CaptureTest : public testing::Test {
 
   // Also checks that no block is skipped, repeated or out of order in its flow.
   Verified verify(const Trace& exit, const std::vector<FunctionTraces>& functions = {}) const;
+
+  Verified verify_file(const std::string& exit, const std::vector<FunctionTraces>& functions = {}) const;
 
   // With one payload byte of exit[index] flipped, that packet's block and no other is `modify`.
   void expect_flip_caught(Trace exit, size_t index, const std::vector<FunctionTraces>& functions = {}) const;

@@ -62,8 +62,17 @@ TEST_F(Tag, NeverOverwritesItsInputOrItsKey) {
   }
 }
 
-TEST_F(Tag, LeavesNoOutputAfterAnError) {
+TEST_F(Tag, ACutOffLastRecordGetsAWarning) {
+  const size_t frames = read(tag_options_.input).size();
   std::filesystem::resize_file(tag_options_.input, std::filesystem::file_size(tag_options_.input) - 5);
+  std::string warnings;
+  ASSERT_TRUE(cli::tag(tag_options_, [&](std::string_view warning) { warnings += warning; }));
+  EXPECT_THAT(warnings, HasSubstr("is cut off"));
+  EXPECT_EQ(read(tag_options_.out).size(), frames - 1);
+}
+
+TEST_F(Tag, LeavesNoOutputAfterAnError) {
+  std::ofstream(tag_options_.input, std::ios::app) << std::string(100, '\x7f');
   EXPECT_THAT(error_of(tag_options_), HasSubstr(tag_options_.input));
   for (const std::string& file : {tag_options_.out, tag_options_.manifest, tag_options_.index}) {
     EXPECT_FALSE(std::filesystem::exists(file)) << file;

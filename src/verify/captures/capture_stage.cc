@@ -1,5 +1,6 @@
 #include "verify/captures/capture_stage.h"
 
+#include "verify/captures/steady_clock.h"
 #include "verify/limits.h"
 
 namespace cw::verify {
@@ -10,15 +11,17 @@ constexpr Nanos kSlack = Aligner::kTolerance + 2 * kMillisecond;
 
 constexpr Nanos kMaxBusyGap = 100 * kMillisecond;
 constexpr size_t kMaxHeldRuns = 1024;
+constexpr uint64_t kAnyNumber = uint64_t{1} << 48;
 
 }  // namespace
 
-CaptureStage::CaptureStage(ChainVerifier& verifier, size_t point, tap::Role role, std::string name,
+CaptureStage::CaptureStage(ChainVerifier& verifier, Doubts& doubts, size_t point, tap::Role role, const Capture& file,
                            PacketSource capture, std::function<Nanos()> extend, Announce announce)
-    : Stage(verifier, point, role, std::move(announce)),
-      name_(std::move(name)),
+    : Stage(verifier, doubts, point, role, std::move(announce)),
+      name_(file.name), cut_off_(file.gaps.cut_off),
       aligner_(std::move(capture), std::move(extend)) {
   verifier_.start(point_, log_.start_at(0), 0);
+  excuse_missed(SteadyClock::kLatest, file.gaps.lost);
 }
 
 void CaptureStage::add(Landmark landmark) {
@@ -39,6 +42,7 @@ Status CaptureStage::step() {
     return fail(Code::kInvalid, "{} and the captures before it share none of their first {} packets", name_,
                 Aligner::kMaxReach);
   }
+  if (cut_off_) excuse_missed(SteadyClock::kLatest, kAnyNumber);
   log_.close();
   hold_closed_run();
   while (!held_.empty()) send_oldest_run();
@@ -47,7 +51,10 @@ Status CaptureStage::step() {
 }
 
 void CaptureStage::log(const Aligner::Placed& placed) {
-  const auto& [digested, clock] = placed.packet;
+  const packet::Digested& digested = placed.packet.digested;
+  const Nanos clock = placed.packet.clock;
+  excuse_missed(placed.time, placed.packet.lost_before);
+  if (placed.packet.doubtful) doubts_.add(placed.packet, placed.time);
   if (last_) busy_time_ += std::min(clock - last_->packet.clock, kMaxBusyGap);
   const bool moved = std::abs(clock + offset_ - placed.time) > Aligner::kTolerance;
   if (moved) log_.close();
@@ -71,6 +78,12 @@ void CaptureStage::excuse_if_just_overtaken(const Aligner::Placed& placed) {
   if (!excuse_) excuse_ = {.kind = tap::Lapse::Kind::kStall, .from = due};
   excuse_->from = std::min(excuse_->from, due);
   excuse_->to = placed.time;
+}
+
+// From the last packet on, the capture may have missed this many, like a tap whose socket overflowed.
+void CaptureStage::excuse_missed(Nanos to, uint64_t packets) {
+  if (packets == 0) return;
+  verifier_.add(point_, {.kind = tap::Lapse::Kind::kOverflow, .from = last_ ? last_->time : 0, .to = to, .packets = packets}, 0);
 }
 
 void CaptureStage::hold_closed_run() {

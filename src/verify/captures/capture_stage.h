@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "verify/captures/driver.h"
 #include "verify/captures/stage.h"
 
 namespace cw::verify {
@@ -10,8 +11,8 @@ namespace cw::verify {
 // read; each run has an offset to the timeline, and a run ends where that offset must change.
 class CaptureStage : public Stage {
  public:
-  // `extend` is as for Aligner. `name` is for errors.
-  CaptureStage(ChainVerifier& verifier, size_t point, tap::Role role, std::string name, PacketSource capture,
+  // `extend` is as for Aligner. `capture` gives the packets of `file`, on a clock that never falls.
+  CaptureStage(ChainVerifier& verifier, Doubts& doubts, size_t point, tap::Role role, const Capture& file, PacketSource capture,
                std::function<Nanos()> extend, Announce announce);
 
   void add(Landmark landmark);
@@ -28,10 +29,12 @@ class CaptureStage : public Stage {
 
   void log(const Aligner::Placed& placed);
   void excuse_if_just_overtaken(const Aligner::Placed& placed);
+  void excuse_missed(Nanos to, uint64_t packets);
   void hold_closed_run();
   void send_oldest_run();
 
   std::string name_;
+  bool cut_off_;
   Aligner aligner_;
   std::optional<Aligner::Placed> last_;
   Nanos offset_ = 0;     // Of the open run.

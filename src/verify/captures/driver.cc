@@ -26,6 +26,7 @@ class Driver {
   void decide(const std::function<void(const Verdict&)>& emit);
 
   ChainVerifier verifier_;
+  Doubts doubts_;
   std::unique_ptr<TaggerStage> tagger_;
   std::vector<std::unique_ptr<CaptureStage>> captures_;
   std::vector<Stage*> stages_;  // By point.
@@ -39,14 +40,14 @@ Driver::Driver(const Recording& recording)
                  .spare_error = kClockError - Aligner::kTolerance,
                  .mark = {.log = recording.log, .settings_version = Stage::kSettingsVersion}}) {
   tagger_ = std::make_unique<TaggerStage>(
-      verifier_, recording.log, [this, &recording] { return read(recording.manifest); },
+      verifier_, doubts_, recording.log, [this, &recording] { return read(recording.manifest); },
       recording.entry ? steady(recording.entry) : nullptr, announce_after(0));
   stages_.push_back(tagger_.get());
   for (const Capture& capture : recording.captures) {
     const size_t point = stages_.size();
     const tap::Role role = point == recording.captures.size() ? tap::Role::kExit : tap::Role::kWitness;
     captures_.push_back(std::make_unique<CaptureStage>(
-        verifier_, point, role, capture.name, steady(capture.packets),
+        verifier_, doubts_, point, role, capture, steady(capture.packets),
         [this, point] { return extend(point); }, announce_after(point)));
     stages_.push_back(captures_.back().get());
   }
@@ -91,7 +92,10 @@ Nanos Driver::extend(size_t points) {
 void Driver::decide(const std::function<void(const Verdict&)>& emit) {
   std::vector<ChainVerifier::Question> questions;
   do {
-    for (const Verdict& verdict : verifier_.advance()) emit(verdict);
+    for (Verdict& verdict : verifier_.advance()) {
+doubts_.apply(verdict);
+emit(verdict);
+}
     questions = verifier_.take_questions();
     for (const auto& [point, question] : questions) stages_[point]->answer(question);
   } while (!questions.empty());

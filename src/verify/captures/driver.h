@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "chain.pb.h"
+#include "packet/captured_frame.h"
 #include "tap/records.h"
 #include "verify/captures/aligner.h"
 
@@ -18,6 +19,7 @@ using Stream = std::function<Result<std::optional<T>>()>;
 struct Capture {
   std::string name;  // For errors.
   Stream<CapturedPacket> packets;
+  packet::CaptureGaps gaps;
 };
 
 struct Recording {

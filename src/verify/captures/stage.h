@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "tap/logs.h"
-#include "verify/captures/aligner.h"
+#include "verify/captures/doubts.h"
 #include "verify/chain_verifier.h"
 
 namespace cw::verify {
@@ -37,8 +37,8 @@ class Stage {
 
  protected:
   // A file can wait where a live tap cannot, so this log evicts nothing.
-  Stage(ChainVerifier& verifier, size_t point, tap::Role role, Announce announce)
-      : verifier_(verifier),
+  Stage(ChainVerifier& verifier, Doubts& doubts, size_t point, tap::Role role, Announce announce)
+      : verifier_(verifier), doubts_(doubts),
         point_(point),
         announce_(std::move(announce)),
         logs_(role, point, SIZE_MAX),
@@ -50,6 +50,7 @@ class Stage {
   }
 
   ChainVerifier& verifier_;
+  Doubts& doubts_;
   size_t point_;
   Announce announce_;
   tap::Logs logs_;

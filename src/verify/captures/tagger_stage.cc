@@ -29,9 +29,9 @@ bool could_be_from_a_tagger(const tap::Run& run, Nanos earliest) {
 
 }  // namespace
 
-TaggerStage::TaggerStage(ChainVerifier& verifier, LogId log, RunSource manifest, PacketSource entry,
+TaggerStage::TaggerStage(ChainVerifier& verifier, Doubts& doubts, LogId log, RunSource manifest, PacketSource entry,
                          Announce announce)
-    : Stage(verifier, 0, tap::Role::kTagger, std::move(announce)),
+    : Stage(verifier, doubts, 0, tap::Role::kTagger, std::move(announce)),
       manifest_(std::move(manifest)),
       entry_(std::move(entry)) {
   verifier_.start(point_, {.log = log, .settings_version = kSettingsVersion, .since = kLongAgo}, 0);
@@ -47,11 +47,13 @@ Status TaggerStage::step() {
   if (!could_be_from_a_tagger(*run, covered_)) {
     return fail(Code::kInvalid, "the manifest is damaged: it has a run that no tagger could have written");
   }
+  doubts_.begin_run(run->manifest);
   if (entry_) {
     if (Status read = read_entry(*run); !read) return read;
   } else if (run->count != 0) {
     announce_({Landmark::marker_key(run->manifest.marker), run->last});
   }
+  doubts_.end_run(run->manifest);
   covered_ = run->last;
   verifier_.add(point_, std::move(*run), 0);
   verifier_.progress(point_, covered_ - 1);
@@ -71,6 +73,7 @@ Status TaggerStage::read_entry(const tap::Run& run) {
     const Nanos time = std::min(packet->clock + offset, run.last);
     log_.add(digested.at(time), digested.connection);
     announce_({digested.digest, time});
+    doubts_.sent(*packet);
   }
   if (run.count == 0) log_.append(run, {});  // Else the log would not number this run.
   log_.close();

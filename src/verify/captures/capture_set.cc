@@ -1,0 +1,155 @@
+#include "verify/captures/capture_set.h"
+
+#include "verify/captures/steady_clock.h"
+#include "verify/captures/time_order.h"
+
+namespace cw::verify {
+namespace {
+
+using Packets = Stream<CapturedPacket>;
+using SharedReader = std::shared_ptr<packet::FrameReader>;
+
+Status check_comparable(const std::string& name, const Survey& survey, const std::string& other_name, const Survey& other) {
+  if (survey.frames == 0 || other.frames == 0) return {};
+  if (!survey.unknown_link_types.empty() && survey.unknown_link_types != other.unknown_link_types) {
+    return fail(Code::kInvalid, "{} has link type {}, whose headers are not understood, and {} does not; capture both alike",
+                name, *survey.unknown_link_types.begin(), other_name);
+  }
+  const auto other_has = [&](size_t size) { return other.opaque_sizes.contains(size); };
+  if (survey.opaque >= std::min(Survey::kHabit, survey.frames / 2 + 1) && std::ranges::none_of(survey.opaque_sizes, other_has)) {
+    return fail(Code::kInvalid, "{} cuts frames before their innermost IP header ends, and {} does not cut them there; capture with a larger snap length",
+                name, other_name);
+  }
+  if (survey.has_tunnel_fragments_beyond(other)) {
+    return fail(Code::kInvalid, "{} holds fragments of a tunnel that {} does not have; capture on the tunnel's own device",
+                name, other_name);
+  }
+  return {};
+}
+
+Status check_comparable_with_reference(const std::string& name, const Survey& survey, const std::string& reference_name,
+                                       const Survey& reference) {
+  if (reference.depths.least_frames() > survey.depths.most_frames()) {
+    return fail(Code::kInvalid, "{} holds nearly every packet more often than {} does, as a capture on several interfaces would; tag a capture from one interface",
+                reference_name, name);
+  }
+  const Status ours = check_comparable(name, survey, reference_name, reference);
+  return ours ? check_comparable(reference_name, reference, name, survey) : ours;
+}
+
+}  // namespace
+
+std::string cut_off_warning(std::string_view name, uint64_t frames) {
+  return fmt::format("{} is cut off; it was read as far as frame {}", name, frames);
+}
+
+Result<const Survey*> CaptureSet::survey(const CaptureInput& input) {
+  if (const auto known = surveys_.find(input.name); known != surveys_.end()) return &known->second;
+  Result<Survey> made = Survey::of(input, digester_);
+  if (!made) return made.error();
+  if (made->gaps.cut_off) warnings_.push_back(cut_off_warning(input.name, made->frames));
+  if (made->lost != 0) warnings_.push_back(fmt::format("{} says that it missed {} frames", input.name, made->lost));
+  if (made->snapped != 0) {
+    warnings_.push_back(fmt::format("{} holds only the start of {} packets, so their blocks cannot be clean",
+                                    input.name, made->snapped));
+  }
+  return &surveys_.emplace(input.name, std::move(*made)).first->second;
+}
+
+Result<Packets> CaptureSet::as_they_are(const CaptureInput& input) {
+  Result<std::unique_ptr<packet::FrameReader>> opened = input.open();
+  if (!opened) return opened.error();
+  const bool any_snapped = surveys_.at(input.name).snapped != 0;
+  return Packets([this, any_snapped, reader = SharedReader(std::move(*opened)),
+                  identify = Identifier(digester_, identity_)]() mutable -> Result<std::optional<CapturedPacket>> {
+    const Result<std::optional<packet::CapturedFrame>> frame = reader->next();
+    if (!frame) return frame.error();
+    if (!*frame) return {};
+    return std::optional<CapturedPacket>({.digested = identify(**frame),
+                                          .clock = (*frame)->time,
+                                          .lost_before = (*frame)->lost_before,
+                                          .doubtful = any_snapped && Dissected(**frame, digester_).lacks_bytes()});
+  });
+}
+
+Result<FrameSource> CaptureSet::dissected(const CaptureInput& input, std::shared_ptr<Doubles> doubles) {
+  Result<std::unique_ptr<packet::FrameReader>> opened = input.open();
+  if (!opened) return opened.error();
+  return FrameSource([this, doubles = std::move(doubles), reader = SharedReader(std::move(*opened)),
+                      identify = Identifier(digester_, identity_), clock = SteadyClock()]() mutable {
+    std::optional<Dissected> frame;
+    for (uint64_t lost = 0; status_; lost = frame->lost_before) {
+      const Result<std::optional<packet::CapturedFrame>> read = reader->next();
+      if (!read) status_ = read.error();
+      if (!read || !*read) break;
+      frame.emplace(**read, digester_);
+      frame->clock = clock.read(frame->clock);
+      frame->lost_before += lost;
+      if (doubles && doubles->is_second_sighting(*frame)) continue;
+      frame->identity = identify(**read);
+      return frame;
+    }
+    return std::optional<Dissected>();
+  });
+}
+
+Result<Packets> CaptureSet::reconciled(const CaptureInput& input, const Survey& reference, Reconciler::Place place) {
+  const Survey& own = surveys_.at(input.name);
+  // Where the reference has second sightings too, they are packets of the manifest.
+  const bool may_fold = reference.depths.least_frames() == 1;
+  const bool unnamed = may_fold && own.cooked_v1 && own.depths.least_frames() > own.depths.usual();
+  if (unnamed) {
+    warnings_.push_back(fmt::format(
+        "{} holds each packet several times and does not say from which interface, so no block can be clean; "
+        "capture with -y LINUX_SLL2", input.name));
+  }
+  const bool folds = unnamed || (may_fold && own.depths.any_doubled());
+  Result<FrameSource> frames = dissected(input, folds ? std::make_shared<Doubles>(own.depths, unnamed) : nullptr);
+  if (!frames) return frames.error();
+  for (Reconciler& earlier : reconcilers_) place.earlier.push_back(&earlier);
+  Reconciler& reconciler = reconcilers_.emplace_back(std::move(place), std::move(*frames), own, reference, *originals_, digester_);
+  return Packets([this, unnamed, &reconciler]() -> Result<std::optional<CapturedPacket>> {
+    std::optional<CapturedPacket> packet = reconciler.next();
+    if (!status_) return status_.error();
+    if (packet) {
+      packet->doubtful |= unnamed;
+      packet->of_entry &= has_entry_;
+    }
+    return packet;
+  });
+}
+
+Status CaptureSet::open(const std::optional<CaptureInput>& entry, std::vector<CaptureInput> captures, Recording& recording) {
+  has_entry_ = entry.has_value();
+  const CaptureInput first = entry.value_or(captures.front());
+  const Result<const Survey*> reference = survey(first);
+  if (!reference) return reference.error();
+  size_t compared = (*reference)->shortest_snapped;
+  for (const CaptureInput& input : captures) {
+    const Result<const Survey*> own = survey(input);
+    if (!own) return own.error();
+    if (Status alike = check_comparable_with_reference(input.name, **own, first.name, **reference); !alike) return alike;
+    compared = std::min(compared, (*own)->shortest_snapped);
+  }
+
+  Result<FrameSource> originals = dissected(first, nullptr);
+  Result<Packets> packets = as_they_are(first);
+  if (!originals || !packets) return originals ? packets.error() : originals.error();
+  const size_t skipped = has_entry_ ? 0 : 1;
+  originals_.emplace(std::move(*originals), captures.size() - skipped, compared, digester_);
+  if (has_entry_) recording.entry = *packets;
+  for (size_t i = 0; i < captures.size(); ++i) {
+    const Survey& own = surveys_.at(captures[i].name);
+    if (i >= skipped) {
+      const Result<CaptureInput> ordered = in_true_order(captures[i], own, first, compared, digester_);
+      if (!ordered) return ordered.error();
+      packets = reconciled(*ordered, **reference,
+                           {.point = i + 1 - skipped, .after_function = i % 2 == 1, .is_exit = i + 1 == captures.size()});
+      if (!packets) return packets.error();
+    }
+    recording.captures.push_back({captures[i].name, std::move(*packets), own.gaps});
+  }
+  return {};
+}
+
+}  // namespace cw::verify

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+
+#include "verify/captures/driver.h"
+#include "verify/captures/reconciler.h"
+
+namespace cw::verify {
+
+// The capture files of one chain. It surveys them, and then gives each as packets that the verifier can compare.
+class CaptureSet {
+ public:
+  CaptureSet(const Key& key, Identity identity) : digester_(key), identity_(identity) {}
+  CaptureSet(const CaptureSet&) = delete;
+  CaptureSet& operator=(const CaptureSet&) = delete;
+
+  // Fills in the recording's entry and captures, which this must outlive. `captures` are as in Recording.
+  // Fails, naming the cause, if two of them were made in ways that cannot be compared.
+  Status open(const std::optional<CaptureInput>& entry, std::vector<CaptureInput> captures, Recording& recording);
+
+  // What the captures lack, in words for the user.
+  const std::vector<std::string>& warnings() const { return warnings_; }
+
+ private:
+  Result<const Survey*> survey(const CaptureInput& input);
+  Result<Stream<CapturedPacket>> as_they_are(const CaptureInput& input);
+  Result<FrameSource> dissected(const CaptureInput& input, std::shared_ptr<Doubles> doubles);
+  Result<Stream<CapturedPacket>> reconciled(const CaptureInput& input, const Survey& reference, Reconciler::Place place);
+
+  packet::Digester digester_;
+  Identity identity_;
+  std::map<std::string, Survey> surveys_;  // By name.
+  std::optional<Originals> originals_;
+  std::deque<Reconciler> reconcilers_;
+  bool has_entry_ = false;
+  Status status_;  // The first error in reading a FrameSource.
+  std::vector<std::string> warnings_;
+};
+
+std::string cut_off_warning(std::string_view name, uint64_t frames);
+
+}  // namespace cw::verify

@@ -1,0 +1,42 @@
+#include "verify/captures/identifier.h"
+
+#include <algorithm>
+
+namespace cw::verify {
+namespace {
+
+constexpr size_t kRemembered = 1 << 16;  // Connections, in each of two generations.
+
+}  // namespace
+
+// The same addresses and ports are another connection in another VLAN. It is told by the order in which the
+// VLANs appear and not by their ids, so that its tag is the same after a link has renumbered them.
+uint32_t Identifier::rank_of_vlans(const packet::Digested& packet) {
+  seen_vlans_ |= packet.connection.vlans != Vlans{};
+  if (!seen_vlans_) return 0;
+  if (recent_.size() == kRemembered) older_ = std::exchange(recent_, {});
+  const auto [entry, is_new] = recent_.try_emplace(packet.tag);
+  auto& known = entry->second;
+  if (const auto old = is_new ? older_.find(packet.tag) : older_.end(); old != older_.end()) known = old->second;
+  const size_t rank = std::ranges::find(known, packet.connection.vlans) - known.begin();
+  if (rank == known.size()) known.push_back(packet.connection.vlans);
+  return rank;
+}
+
+packet::Digested Identifier::operator()(const packet::CapturedFrame& frame) {
+  if (identity_ == Identity::kOutermost)
+    return digester_.digest(packet::parse(frame.bytes, std::min(frame.link, packet::Link::kUnknown)));
+
+  const packet::Layers layers = packet::layers_of(packet::parse(frame.bytes, frame.link));
+  const auto on_link = [](const packet::Parsed& layer) { return wrap_of(layer) == packet::Wrap::kLink; };
+  const auto covered = std::find_if_not(layers.begin(), layers.end() - 1, on_link);
+  packet::Digested packet = digester_.digest(*covered);
+  if (&*covered != &layers.back() && layers.back().connection.family != 0) {
+    packet.connection = layers.back().connection;
+    packet.tag = digester_.tag(packet.connection);
+  }
+  packet.tag += rank_of_vlans(packet);
+  return packet;
+}
+
+}  // namespace cw::verify

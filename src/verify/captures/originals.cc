@@ -1,0 +1,89 @@
+#include "verify/captures/originals.h"
+
+#include <algorithm>
+
+namespace cw::verify {
+namespace {
+
+constexpr size_t kMinSweepPeriod = 1024;
+
+size_t bytes_of(const Original& original) { return sizeof original + original.packet.bytes.size(); }
+
+}  // namespace
+
+Originals::Originals(FrameSource reference, size_t points, size_t compared, const packet::Digester& digester)
+    : reference_(std::move(reference)), compared_(compared), digester_(digester), needed_from_(points + 1, kLongAgo) {}
+
+bool Originals::read_through(uint64_t number) {
+  while (read_ < number && !ended_ && bytes_ < kMaxBytes) {
+    std::optional<Dissected> frame = reference_();
+    ended_ = !frame;
+    if (ended_) break;
+    read_time_ = frame->clock;
+    add({.packet = std::move(*frame), .time = read_time_, .number = ++read_});
+    for (const auto& listen : listeners_) listen(*all_.back());
+  }
+  return read_ >= number;
+}
+
+void Originals::add(Original original) {
+  bytes_ += bytes_of(original);
+  index(*all_.emplace_back(std::make_unique<Original>(std::move(original))));
+}
+
+// A frame that is not IP may be snapped anywhere, and its length may stand for its type.
+uint64_t Originals::key_of(const Dissected& frame) const {
+  if (compared_ == SIZE_MAX) return frame.digest;
+  return frame.inner.connection.family == 0 ? 0 : frame.digest_of_first(compared_, digester_);
+}
+
+void Originals::index(Original& original) {
+  Keys keys = more_keys_ ? more_keys_(original.packet) : Keys();
+  keys.push_back(key_of(original.packet));
+  for (const uint64_t key : keys) {
+    auto& list = by_key_[key];
+    list.insert(std::ranges::upper_bound(list, original.time, {}, &Original::time), &original);
+  }
+}
+
+void Originals::index_again() {
+  by_key_.clear();
+  for (const auto& original : all_) index(*original);
+}
+
+void Originals::index_by(std::function<Keys(const Dissected&)> keys_of) {
+  if (more_keys_) return;
+  more_keys_ = std::move(keys_of);
+  index_again();
+}
+
+std::span<Original* const> Originals::find(uint64_t key) const {
+  const auto found = by_key_.find(key);
+  if (found == by_key_.end()) return {};
+  return {found->second.data(), found->second.size()};
+}
+
+void Originals::forget(size_t point, Nanos before) {
+  needed_from_[point] = std::max(needed_from_[point], before);
+  if (calls_until_sweep_-- == 0) sweep();
+}
+
+void Originals::forget_now(size_t point, Nanos before) {
+  calls_until_sweep_ = 0;
+  forget(point, before);
+}
+
+void Originals::sweep() {
+  std::erase_if(all_, [&](const std::unique_ptr<Original>& original) {
+    for (size_t point = 1; point < needed_from_.size(); ++point) {
+      if (original->awaited_at(point) && original->time >= needed_from_[point]) return false;
+    }
+    bytes_ -= bytes_of(*original);
+    return true;
+  });
+  if (by_key_.bucket_count() > 16 * (all_.size() + kMinSweepPeriod)) by_key_ = {};
+  index_again();
+  calls_until_sweep_ = std::max(kMinSweepPeriod, all_.size());
+}
+
+}  // namespace cw::verify

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "verify/captures/dissection.h"
+
+namespace cw::verify {
+
+// Gives a capture's frames in order, with their identities and on a clock that never falls, then nothing.
+using FrameSource = std::function<std::optional<Dissected>()>;
+
+// A packet as the first capture that has it holds it.
+struct Original {
+  // What one point has seen of it in pieces.
+  struct Cover {
+    size_t point = 0;
+    std::vector<std::pair<uint32_t, uint32_t>> ranges;  // From and to; they do not overlap.
+    uint32_t size = 0;                                  // Their total.
+    uint32_t fragment_id = 0;
+    bool altered = false;
+    bool doubtful = false;
+    Health health = Health::kHealthy;
+  };
+
+  Dissected packet;
+  Nanos time = 0;       // On the reference's clock.
+  uint64_t number = 0;  // In the reference, from 1; or that of a packet near it.
+  size_t point = 0;     // Where it was first seen; 0 for the reference.
+  uint32_t taken = 0;   // A bit for each point that has seen it.
+  std::vector<Cover> covers;
+
+  bool awaited_at(size_t later) const { return point < later && (taken >> later & 1) == 0; }
+};
+
+// The packets that some capture has yet to show: the reference's, read as far as needed, and those that first
+// appeared further on. Pointers to them last until the next call of forget() or forget_now().
+class Originals {
+ public:
+  static constexpr size_t kMaxBytes = 256 << 20;
+
+  using Keys = boost::container::small_vector<uint64_t, 4>;
+
+  // Points are numbered from 1 to `points`. `compared` is how many bytes of a packet every capture holds.
+  Originals(FrameSource reference, size_t points, size_t compared, const packet::Digester& digester);
+
+  // `listen` hears of each of the reference's packets as it is read.
+  void on_read(std::function<void(const Original&)> listen) { listeners_.push_back(std::move(listen)); }
+
+  // Reads the reference through this packet. False if it ends before, or kMaxBytes are held.
+  bool read_through(uint64_t number);
+  uint64_t read() const { return read_; }
+  Nanos read_time() const { return read_time_; }
+  bool ended() const { return ended_; }
+
+  void add(Original original);
+
+  // Those that may be the same packet, by rising time.
+  std::span<Original* const> like(const Dissected& frame) const { return find(key_of(frame)); }
+
+  // From now on, each can also be found by the keys that `keys_of` gives it.
+  void index_by(std::function<Keys(const Dissected&)> keys_of);
+  std::span<Original* const> find(uint64_t key) const;
+
+  // The point needs none from before this time, or none at all if it is kForever.
+  void forget(size_t point, Nanos before);      // In time.
+  void forget_now(size_t point, Nanos before);
+
+ private:
+  uint64_t key_of(const Dissected& frame) const;
+  void index(Original& original);
+  void index_again();
+  void sweep();
+
+  FrameSource reference_;
+  size_t compared_;
+  const packet::Digester& digester_;
+  std::vector<std::function<void(const Original&)>> listeners_;
+  std::function<Keys(const Dissected&)> more_keys_;
+
+  std::vector<std::unique_ptr<Original>> all_;
+  boost::unordered_flat_map<uint64_t, boost::container::small_vector<Original*, 1>> by_key_;
+  std::vector<Nanos> needed_from_;  // By point.
+  size_t bytes_ = 0;
+  size_t calls_until_sweep_ = 0;
+  uint64_t read_ = 0;
+  Nanos read_time_ = kLongAgo;
+  bool ended_ = false;
+};
+
+}  // namespace cw::verify
