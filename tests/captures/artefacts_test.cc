@@ -3,6 +3,7 @@
 #include <pcap/dlt.h>
 
 #include "packet/bytes.h"
+#include "packet/chatter.h"
 #include "packet/segmenter.h"
 #include "tests/captures/fixture.h"
 #include "tests/packet/frames.h"
@@ -385,6 +386,12 @@ TEST_F(Captured, ALostPieceIsADropAndAnExtraOneAnInjection) {
   exit.erase(exit.begin() + kVictim);
   EXPECT_THAT(verify(exit).findings(), ElementsAre(Pair("drop at tagger>exit", 1)));
   exit.insert(exit.begin() + kVictim, 2, honest[kVictim]);
+  EXPECT_THAT(verify(exit).findings(), ElementsAre(Pair("inject at tagger>exit", 1)));
+}
+
+TEST_F(Captured, APieceSentAheadOfItsWholePacketIsAnInjection) {
+  Trace exit = tag_and_cross(bulk(v4(kTcp))());
+  exit.insert(exit.begin() + kVictim, split(100)({exit[kVictim]})[0]);
   EXPECT_THAT(verify(exit).findings(), ElementsAre(Pair("inject at tagger>exit", 1)));
 }
 

@@ -12,8 +12,6 @@ constexpr size_t kRemembered = 1 << 16;  // Connections, in each of two generati
 // The same addresses and ports are another connection in another VLAN. It is told by the order in which the
 // VLANs appear and not by their ids, so that its tag is the same after a link has renumbered them.
 uint32_t Identifier::rank_of_vlans(const packet::Digested& packet) {
-  seen_vlans_ |= packet.connection.vlans != Vlans{};
-  if (!seen_vlans_) return 0;
   if (recent_.size() == kRemembered) older_ = std::exchange(recent_, {});
   const auto [entry, is_new] = recent_.try_emplace(packet.tag);
   auto& known = entry->second;

@@ -31,7 +31,6 @@ class Identifier {
   Identity identity_;
   Seen recent_;
   Seen older_;
-  bool seen_vlans_ = false;
 };
 
 }  // namespace cw::verify

@@ -77,6 +77,8 @@ bool Reconciler::step() {
   lost_ += frame.lost_before;
 
   if (original != nullptr) {
+    // It has come whole, so the pieces of it that came before were extra.
+    if (std::ranges::count(original->covers, place_.point, &Original::Cover::point) != 0) pass_left_over(frame, 0);
     const bool doubtful = frame.lacks_bytes() || fit(frame, original->packet, true) == Fit::kDoubtful;
     take(frame, *original, {.doubtful = doubtful, .health = health_of(frame, original->packet)});
   } else if (!pieces.empty()) {
@@ -181,11 +183,12 @@ Reconciler::Fit Reconciler::fit(const Dissected& frame, const Dissected& origina
   return many_changed ? Fit::kDoubtful : Fit::kChanged;
 }
 
-// Of several copies: the one on time, else the first that has not been overtaken, else the last that has.
+// Of several copies: the one on time, in the same VLAN if there is one; else the first that has not been overtaken, else the last that has.
 Original* Reconciler::find(const Dissected& frame) const {
   const std::span<Original* const> like = originals_.like(frame);
+  bool any_vlan = true;
   const auto fits = [&](const Original* original) {
-    return original->awaited_at(place_.point) && same_packet(frame, original->packet) &&
+    return (any_vlan || original->packet.inner.connection.vlans == frame.inner.connection.vlans) && original->awaited_at(place_.point) && same_packet(frame, original->packet) &&
            fit(frame, original->packet, true) != Fit::kChanged;
   };
   const auto from = [&](Nanos time) { return std::ranges::lower_bound(like, time, {}, &Original::time); };
@@ -196,9 +199,10 @@ Original* Reconciler::find(const Dissected& frame) const {
   };
   if (like.size() < 2) return first_that_fits(like.begin(), like.end());
   Original* found = nullptr;
-  if (offset_) {
-    const Nanos due = frame.clock + *offset_;
-    found = first_that_fits(from(due - Aligner::kTolerance), from(due + Aligner::kTolerance));
+  const Nanos due = offset_ ? frame.clock + *offset_ : like.front()->time;
+  for (const bool any : {false, true}) {
+    any_vlan = any;
+    if (found == nullptr) found = first_that_fits(from(due - Aligner::kTolerance), from(due + Aligner::kTolerance));
   }
   const auto overtaken = from(reached_ - kOvertaken);
   if (found == nullptr) found = first_that_fits(overtaken, like.end());
@@ -235,9 +239,7 @@ void Reconciler::take_pieces(const Dissected& frame, const std::vector<Piece>& p
   most_merged_ = std::max(most_merged_, pieces.size());
   for (const Piece& piece : pieces) {
     if (piece.original == nullptr) {
-      packet::Digested left_over = frame.identity;
-      left_over.digest = other_than(frame.digest, &piece - pieces.data());
-      pass(left_over, false, false);
+      pass_left_over(frame, &piece - pieces.data());
       continue;
     }
     Original& original = *piece.original;
@@ -276,6 +278,12 @@ void Reconciler::take(const Dissected& frame, Original& original, const Original
   packet.health = seen.health;
   if (seen.altered) packet.digest = other_than(packet.digest, 0);
   pass(packet, seen.doubtful || first.lacks_bytes(), original.point == 0);
+}
+
+void Reconciler::pass_left_over(const Dissected& frame, size_t part) {
+  packet::Digested packet = frame.identity;
+  packet.digest = other_than(frame.digest, part + 1);
+  pass(packet, false, false);
 }
 
 bool Reconciler::stays_on_its_link(Chatter chatter) const {

@@ -55,6 +55,7 @@ class Reconciler {
 
   void take_pieces(const Dissected& frame, const std::vector<Piece>& pieces);
   void take(const Dissected& frame, Original& original, const Original::Cover& seen);
+  void pass_left_over(const Dissected& frame, size_t part);
   void pass_unknown(Dissected frame);
   bool stays_on_its_link(packet::Chatter chatter) const;
   void pass_unheard(uint64_t before);

@@ -199,7 +199,21 @@ std::optional<Piece> Recut::piece_at(const Stretch& frame, uint32_t done, Origin
   const size_t rest = skip ? checksum + 2 : 0;
   piece.altered = !agree(frame.data, 0, whole.data, 0, skip ? checksum : 0) ||
                   !agree(frame.data, done + rest, whole.data, from + rest, size - rest);
-  return piece;
+  // Without an id to go by, only a fragment's bytes tie it to a packet.
+  const bool named = !fragments || cover_of(original) != nullptr || (frame.packet->connection.family == 4 && piece.fragment_id != 0);
+  return piece.altered && !named ? std::nullopt : std::optional(piece);
+}
+
+// How far into the frame, past `done`, the next awaited segment starts; else the frame's size.
+uint32_t Recut::next_start(const Stretch& frame, uint32_t done) const {
+  uint32_t next = frame.size;
+  for (uint32_t at = done; at < next + kPage; at += kPage) {
+    for (const Original* original : originals_.find(frame.key(frame.start + at))) {
+      const std::optional<Stretch> whole = Stretch::as_segment(original->packet);
+      if (whole && original->awaited_at(point_) && whole->start - frame.start > done) next = std::min(next, whole->start - frame.start);
+    }
+  }
+  return next;
 }
 
 // A retransmission offers the same bytes twice. The one that is begun comes first, and then the oldest.
@@ -216,9 +230,14 @@ std::vector<Piece> Recut::tile(const Stretch& frame) const {
         if (piece && (!best || rank(*piece) < rank(*best))) best = piece;
       }
     }
-    if (!best) return {};
-    pieces.push_back(*best);
+    if (!best && frame.space != Space::kSegments) return {};
+    pieces.push_back(best ? *best : Piece{.to = next_start(frame, done) - done});
   }
+  // An offload may have merged a replayed or injected segment with honest ones.
+  const auto left_over = [](const Piece& piece) { return piece.original == nullptr; };
+  if (std::ranges::any_of(pieces, left_over) &&
+      (std::ranges::all_of(pieces, left_over) || std::ranges::any_of(pieces, &Piece::altered)))
+    return {};
   // One whole packet that differs is no recutting, and keeps its own digest.
   const bool one_for_one = pieces.size() == 1 && pieces[0].to - pieces[0].from == pieces[0].size;
   const bool lacked_length = one_for_one && (length_field(*frame.packet) == 0 || length_field(pieces[0].original->packet.inner) == 0);

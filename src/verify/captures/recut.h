@@ -7,7 +7,7 @@ namespace cw::verify {
 
 // Bytes of a frame that stand for bytes of an original.
 struct Piece {
-  Original* original = nullptr;  // Null for a datagram of a merged frame that no original has.
+  Original* original = nullptr;  // Null for a part of a merged frame that no original has.
   uint32_t from = 0;             // Within the original's `size` bytes.
   uint32_t to = 0;
   uint32_t size = 0;
@@ -36,6 +36,7 @@ class Recut {
   const Original::Cover* cover_of(const Original& original) const;
   bool unseen(const Piece& piece) const;
   std::optional<Piece> piece_at(const Stretch& frame, uint32_t done, Original& original, const Stretch& whole) const;
+  uint32_t next_start(const Stretch& frame, uint32_t done) const;
   std::vector<Piece> tile(const Stretch& frame) const;
   std::vector<Original*> datagrams(uint64_t key, Nanos since) const;
   std::vector<Piece> split_datagram(const Dissected& frame, Nanos since) const;

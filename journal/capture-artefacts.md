@@ -1,0 +1,57 @@
+# Captures of the same packets that differ
+
+## The problem
+
+`verify` digested each capture's frames alone and compared digests. Fifteen small cases of made-up traffic showed what
+that costs. An exit snapped at 64 bytes gave 200 `modify` of 200 packets, and VXLAN at one end gave 200 `drop` and 199
+`inject` for one real loss. GRO, a bond, ERSPAN and NFLOG hooks each read as mass tampering. Worst, when both captures were
+snapped alike, a changed byte past the snap length read `clean`. (These figures are from an outside check, not our runs.)
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Refuse unlike captures | Right, and useless: nearly all real pairs differ somehow. Kept for four cases that hold too little. |
+| One canonical digest: the innermost packet, cut to wire size | It changes every stored manifest's MACs. A capture does not say what size GRO merged, and no digest of a whole packet can be compared with half of one. It would also uncover a tenant's own tunnel headers. |
+| Teach the verifier each artefact | The live system has none of them, and the verifier holds digests, not bytes. |
+| **Match frames with the entry's bytes first** | Chosen. A frame that proves to be an entry packet takes that packet's digest, whatever version wrote the manifest. All else keeps its own digest, so the unchanged verifier finds it. |
+
+Only the last was built; the others fail on the cases by construction.
+
+The digest did change in one way, keyed on a byte in the manifest's header: new manifests leave out MPLS, PPPoE, switch
+tags and NFLOG's header, and name inner connections. That helps `verify` without `--entry`, which has nothing to match.
+
+## What keeps a leniency from hiding tampering
+
+Each artefact is also an attack. An unfinished checksum kills a packet, a second sighting is a replay, and wrapping
+one packet in VXLAN takes it past a firewall. Three rules answer this.
+
+1. **Habits.** A first pass surveys each file. An artefact is accepted only where the whole file shows it. Learning from the
+   first packets while streaming was rejected: tampering with the first packet would teach the wrong habit. The price is
+   that files are read more than once, and a pipe is kept in a temporary file.
+2. **Each byte once.** A merged or split frame must be tiled exactly by unseen bytes of originals. An original is passed on only
+   when whole. So a lost piece is a drop and a repeated one an injection.
+3. **Doubt.** What could not be compared makes its block `not_captured`. This is applied to finished verdicts, and only
+   ever takes `clean` or `intact` away.
+
+A capture's own loss count, and a cut-off end, go to the verifier as a tap's overflow, so that one budget rule serves both.
+
+## Smaller decisions
+
+- **Out of order, or a clock step?** The times alone cannot say. Both orders are scored by how many packets they leave
+  overtaken, against the entry, and the better one is used. A file with both faults gets only one mended.
+- **Chatter.** The manifest counts the entry's LLDP, so it is made up at later points. It gets the arrival time of the next
+  real packet, not one derived from the entry, or a MAC could be confirmed from timing that never crossed the chain.
+  Ignoring all ARP was rejected: on a bridged chain a dropped or forged ARP is real tampering. A lower TTL is the evidence of
+  a router.
+- **VLANs.** A tag that covered the VLAN id would break on every link or firewall that retags. Live, the tag leaves it out, and
+  only findings keep two VLANs apart. In files the tag has the VLAN's rank of appearance for those addresses and ports,
+  which survives renumbering.
+- **pcapng is read here,** since libpcap refuses mixed interfaces, and hides interface ids and loss counts.
+
+## What is left
+
+- A link that recuts TCP segments, or that wraps or doubles everything as a capture might, is not seen in files.
+- The IP ids, and PSH, of all but the first segment of a merged frame are gone, and are not compared.
+- Without `--entry`, merged, wrapped or doubled exits are `unknown`.
+- A mirror port that copies both directions onto one Ethernet interface looks exactly like a replay, and reads as one.
