@@ -34,7 +34,10 @@ one packet in VXLAN takes it past a firewall. Three rules answer this.
 3. **Doubt.** What could not be compared makes its block `not_captured`. This is applied to finished verdicts, and only
    ever takes `clean` or `intact` away.
 
-A capture's own loss count, and a cut-off end, go to the verifier as a tap's overflow, so that one budget rule serves both.
+A capture's own loss count goes to the verifier as a tap's lapse, and a cut-off end as a tap that is down, so the live rules
+serve. Treating the cut as an overflow was a wrong guess: 1,182 packets that a function's capture never reached read `reroute`.
+So was doubting every IP packet that is shorter than it says. A public DNS capture has 15 such packets in frames that it calls
+whole, and its coverage fell from 100% to 68%. Now the file's word counts, unless the frame is as long as the snap length.
 
 ## Smaller decisions
 
@@ -46,7 +49,7 @@ A capture's own loss count, and a cut-off end, go to the verifier as a tap's ove
   a router.
 - **VLANs.** A tag that covered the VLAN id would break on every link or firewall that retags. Live, the tag leaves it out, and
   only findings keep two VLANs apart. In files the tag has the VLAN's rank of appearance for those addresses and ports,
-  which survives renumbering.
+  which survives renumbering. The digest has it too: with the tag alone, equal packets in two VLANs were paired wrongly.
 - **pcapng is read here,** since libpcap refuses mixed interfaces, and hides interface ids and loss counts.
 
 ## What is left

@@ -52,8 +52,7 @@ Result<Recorded> read_recorded(const std::string& path) {
     const Result<std::optional<io::CapturedFrame>> frame = reader->next();
     if (!frame) return frame.error();
     if (!*frame) break;
-    packets.push_back(
-        {clock.read((*frame)->time), digester.digest((*frame)->bytes, (*frame)->link)});
+    packets.push_back({clock.read((*frame)->time), digester.digest((*frame)->bytes, (*frame)->link)});
   }
   if (packets.empty()) return fail(Code::kInvalid, "{} holds no packets", path);
   const Nanos start = packets.front().time;

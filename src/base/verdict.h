@@ -32,11 +32,11 @@ enum class Reason : uint8_t {
   kTapBlind,        // The tap named in `where` restarted, or its log overran.
   kTaggerRestarted,
   kSettingsChanged,
-  kLateOrInjected,  // A stray that may be one of many packets already reported as dropped.
-  kChainRemoved,    // The chain was removed, and its taps never gave their last logs.
+  kLateOrInjected,   // A stray that may be one of many packets already reported as dropped.
+  kChainRemoved,     // The chain was removed, and its taps never gave their last logs.
   kIdenticalCopies,  // A harmed copy may be one of this block's, or the copies could not be counted in time.
   kFunctionSilent,   // The function in `where` let nothing out: it dropped everything, or was stalled.
-  kNotCaptured,  // Capture files only: they could not show that all of some packet was unchanged.
+  kNotCaptured,      // Capture files only: they could not show that all of some packet was unchanged.
 };
 
 // Another kind and hop that the evidence for a finding allows.

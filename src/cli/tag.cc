@@ -56,7 +56,10 @@ class Outputs : public tap::RunSink {
     return status;
   }
 
-  void write(const Frame& frame, Nanos time) { capture_->write({.time = time, .bytes = frame.bytes, .wire_size = frame.wire_size, .link_type = frame.link_type}); }
+  void write(const Frame& frame, Nanos time) {
+    capture_->write(
+        {.time = time, .bytes = frame.bytes, .wire_size = frame.wire_size, .link_type = frame.link_type});
+  }
 
   void append(ChainId /*chain*/, tap::Run run, const tap::PackedPackets& packets) override {
     run.sum = 0;  // It serves only the freshness of a live chain.
@@ -187,8 +190,7 @@ Status tag(const TagOptions& options, const Warn& warn) {
   if (!input) return input.error();
 
   Outputs outputs;
-  if (const Status created = outputs.create(options, *format, *header, *key); !created)
-    return created;
+  if (const Status created = outputs.create(options, *format, *header, *key); !created) return created;
   const Status tagged = tag_frames(*input, *header, *key, *jitter_us, outputs);
   if (tagged && input->gaps().cut_off) warn(verify::cut_off_warning(options.input, input->frames_read()));
   return tagged;

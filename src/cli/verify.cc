@@ -70,8 +70,7 @@ Status allow(std::string_view option, const std::vector<std::string>& names, voi
   return {};
 }
 
-Status open_captures(const VerifyOptions& options, verify::CaptureSet& set,
-                     verify::Recording& recording) {
+Status open_captures(const VerifyOptions& options, verify::CaptureSet& set, verify::Recording& recording) {
   Result<std::vector<std::string>> paths = add_functions(options.functions, recording.chain);
   if (!paths) return paths.error();
   Status allowed = allow("--may-drop", options.may_drop, &pb::Function::set_may_drop, recording.chain);
@@ -129,7 +128,8 @@ int VerifySummary::exit_code() const {
   return clean == 0 || unknown != 0 ? 3 : 0;
 }
 
-Result<VerifySummary> verify_files(const VerifyOptions& options, const VerdictHandler& handle, const Warn& warn) {
+Result<VerifySummary> verify_files(const VerifyOptions& options, const VerdictHandler& handle,
+                                   const Warn& warn) {
   const Result<Key> key = io::read_key_file(options.key);
   if (!key) return key.error();
   Result<ManifestReader> manifest = ManifestReader::open(options.manifest, *key);

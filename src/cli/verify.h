@@ -36,7 +36,8 @@ struct VerifySummary {
 using VerdictHandler = std::function<void(std::string_view chain, const Verdict&)>;
 
 // Passes each verdict on as soon as it is final.
-Result<VerifySummary> verify_files(const VerifyOptions& options, const VerdictHandler& handle, const Warn& warn = print_warning);
+Result<VerifySummary> verify_files(const VerifyOptions& options, const VerdictHandler& handle,
+                                   const Warn& warn = print_warning);
 
 void add_verify(CLI::App& app);
 

@@ -44,13 +44,14 @@ FILE* open_maybe_gzip(const std::string& path, bool& cut_off) {
   gzFile file = gzopen(path.c_str(), "rbe");
   if (file == nullptr) return nullptr;
   gzbuffer(file, kBufferSize / 4);
-  const auto close = [](void* cookie) { return gzclose(std::unique_ptr<Gzip>(static_cast<Gzip*>(cookie))->file); };
+  const auto close = [](void* cookie) {
+    return gzclose(std::unique_ptr<Gzip>(static_cast<Gzip*>(cookie))->file);
+  };
   return fopencookie(new Gzip{file, &cut_off}, "r", {.read = read_gzip, .close = close});
 }
 
 std::string explain(std::string_view pcap_error) {
-  return std::string(pcap_error.ends_with(std::strerror(EBADMSG)) ? "its gzip data is corrupt"
-                                                                  : pcap_error);
+  return std::string(pcap_error.ends_with(std::strerror(EBADMSG)) ? "its gzip data is corrupt" : pcap_error);
 }
 
 }  // namespace
@@ -129,10 +130,12 @@ Result<std::optional<CapturedFrame>> CaptureReader::next_of_pcap() {
   }
   // libpcap reads pcap's unsigned seconds as signed.
   const int64_t seconds = header->ts.tv_sec + (header->ts.tv_sec < 0 ? kSecondsInPcap : 0);
-  return std::optional(CapturedFrame{.time = header->ts.tv_usec < 0 ? -1 : seconds * kSecond + header->ts.tv_usec,
-                                     .bytes = {bytes, header->caplen},
-                                     .wire_size = header->len,
-                                     .link_type = format_.link_type});
+  return std::optional(
+      CapturedFrame{.time = header->ts.tv_usec < 0 ? -1 : seconds * kSecond + header->ts.tv_usec,
+                    .bytes = {bytes, header->caplen},
+                    .wire_size = header->len,
+                    .fills_snap_length = std::cmp_equal(header->caplen, format_.snap_size),
+                    .link_type = format_.link_type});
 }
 
 Result<std::optional<CapturedFrame>> CaptureReader::next() {

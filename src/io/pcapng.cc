@@ -70,7 +70,8 @@ Result<bool> PcapngReader::read_block() {
     if (number(8, kWord) != kByteOrderMagic) return damaged("unknown file format");
   }
   const size_t size = number(kWord, kWord);
-  if (size < kLeastBlock || size > kMaxBlock || size % kWord != 0) return damaged("a block's length is wrong");
+  if (size < kLeastBlock || size > kMaxBlock || size % kWord != 0)
+    return damaged("a block's length is wrong");
   block_.resize(size);
   if (std::fread(block_.data() + kLeastBlock, 1, size - kLeastBlock, file_) != size - kLeastBlock)
     return ended(true);
@@ -96,7 +97,9 @@ Status PcapngReader::note_block() {
                            .offset_seconds = static_cast<int64_t>(option(16, kOffsetOption, 0))});
   } else if (Interface* counted = type_ == kStatisticsBlock ? interface(number(8, kWord)) : nullptr) {
     // Some writers put all ones for a count that they do not know.
-    const auto count = [&](uint16_t code) { return option(20, code, 0) < kMaxLost ? option(20, code, 0) : 0; };
+    const auto count = [&](uint16_t code) {
+      return option(20, code, 0) < kMaxLost ? option(20, code, 0) : 0;
+    };
     counted->lost = std::max(counted->lost, count(kInterfaceDropsOption) + count(kSystemDropsOption));
   }
   return {};
@@ -119,12 +122,15 @@ Result<packet::CapturedFrame> PcapngReader::frame() {
   if (from == nullptr) return damaged("it names no interface of the file");
   const size_t data = simple ? 12 : 28;
   const uint32_t wire_size = number(data - kWord, kWord);
-  const size_t size = !simple ? number(20, kWord) : from->snap_size == 0 ? wire_size : std::min(wire_size, from->snap_size);
+  const size_t size = !simple                ? number(20, kWord)
+                      : from->snap_size == 0 ? wire_size
+                                             : std::min(wire_size, from->snap_size);
   if (data + size > block_.size()) return damaged("it is longer than its block");
 
   packet::CapturedFrame frame{.time = last_time_,
                               .bytes = Bytes(block_).subspan(data, size),
                               .wire_size = wire_size,
+                              .fills_snap_length = size == from->snap_size,
                               .link_type = from->link_type,
                               .interface = static_cast<uint32_t>(from - interfaces_.data()) << 2};
   if (simple) return frame;

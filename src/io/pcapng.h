@@ -5,7 +5,8 @@
 
 #include "packet/captured_frame.h"
 
-// The pcapng format. libpcap refuses a file whose interfaces differ, and hides its interfaces and loss counts.
+// The pcapng format. libpcap refuses a file whose interfaces differ, and hides its interfaces and loss
+// counts.
 namespace cw::io {
 
 // Leaves each frame's `link` unset. Its errors do not name the file.

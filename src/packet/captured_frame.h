@@ -12,6 +12,7 @@ struct CapturedFrame {
   Nanos time = 0;  // Since 1970 on the capture's own clock, which may step or run backwards. Before 2106.
   Bytes bytes;
   uint32_t wire_size = 0;  // More than bytes.size() if the capture cut the frame short.
+  bool fills_snap_length = false;
   Link link = Link::kEthernet;
   int link_type = 1;         // A DLT_ value of libpcap; 1 is Ethernet.
   uint32_t interface = 0;    // Differs for each interface and direction that the file tells apart.

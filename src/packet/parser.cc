@@ -196,12 +196,14 @@ void parse_after_link(Parsed& out, Link link) {
 Fragment fragment_of(const Parsed& packet) {
   if (packet.connection.family == 4) {
     const uint16_t field = load_be16(&packet.body[6]);
-    return {load_be16(&packet.body[4]), 8U * (field & 0x1fff), (field & 0x2000) != 0, (field & 0x4000) != 0, (field & 0x8000) != 0};
+    return {load_be16(&packet.body[4]), 8U * (field & 0x1fff), (field & 0x2000) != 0, (field & 0x4000) != 0,
+            (field & 0x8000) != 0};
   }
   if (!packet.fragment) return {};
   const uint8_t* header = &packet.body[packet.transport - 8];
   const uint16_t field = load_be16(header + 2);
-  return {load_be32(header + 4), field & 0xfff8U, (field & 1) != 0, false, (field & 6) != 0 || header[1] != 0};
+  return {load_be32(header + 4), field & 0xfff8U, (field & 1) != 0, false,
+          (field & 6) != 0 || header[1] != 0};
 }
 
 // Lengths and types are in the byte order of the machine that logged, and libpcap turns them to this one's.
@@ -209,7 +211,8 @@ Bytes nflog_attribute(Bytes frame, uint16_t type) {
   for (size_t at = 4; at + 4 <= frame.size();) {
     const size_t size = load<uint16_t>(&frame[at]);
     if (size < 4) break;
-    if (load<uint16_t>(&frame[at + 2]) == type) return frame.subspan(at + 4, std::min(size, frame.size() - at) - 4);
+    if (load<uint16_t>(&frame[at + 2]) == type)
+      return frame.subspan(at + 4, std::min(size, frame.size() - at) - 4);
     at += (size + 3) / 4 * 4;
   }
   return {};

@@ -39,7 +39,9 @@ std::function<Trace()> bulk(Connection connection, size_t size = kMss) {
     for (uint32_t i = 0; i < 900; ++i) {
       const Frame data = numbered_bytes(i * size, size);
       trace.push_back({kStart + i / 3 * 20 * kMillisecond,
-                       lab::build_frame({.connection = connection, .payload = data, .ip_id = static_cast<uint16_t>(i),
+                       lab::build_frame({.connection = connection,
+                                         .payload = data,
+                                         .ip_id = static_cast<uint16_t>(i),
                                          .tcp_seq = static_cast<uint32_t>(0xfff80000 + i * size)})});
     }
     return trace;
@@ -103,10 +105,12 @@ Change merged(size_t most) {
       Frame* last = out.empty() ? nullptr : &out.back().bytes;
       const size_t held = last == nullptr ? 0 : last->size() - kIp - ours.payload;
       const auto number = [&](const Frame& frame) {
-        return ours.connection.proto == kTcp ? packet::load_be32(&frame[kIp + ours.transport + 4])
-                                             : static_cast<uint32_t>(packet::load_be16(&frame[kIp + 4]) * data.size());
+        return ours.connection.proto == kTcp
+                   ? packet::load_be32(&frame[kIp + ours.transport + 4])
+                   : static_cast<uint32_t>(packet::load_be16(&frame[kIp + 4]) * data.size());
       };
-      if (last == nullptr || held >= most * data.size() || static_cast<uint32_t>(number(*last) + held) != number(next.bytes)) {
+      if (last == nullptr || held >= most * data.size() ||
+          static_cast<uint32_t>(number(*last) + held) != number(next.bytes)) {
         out.push_back(next);
         continue;
       }
@@ -114,7 +118,8 @@ Change merged(size_t most) {
       const size_t size = last->size() - kIp;
       const bool ipv4 = ours.connection.family == 4;
       packet::store_be16(&(*last)[kIp + (ipv4 ? 2 : 4)], ipv4 ? size : size - packet::kIpv6Size);
-      if (ours.connection.proto == kUdp) packet::store_be16(&(*last)[kIp + ours.transport + 4], size - ours.transport);
+      if (ours.connection.proto == kUdp)
+        packet::store_be16(&(*last)[kIp + ours.transport + 4], size - ours.transport);
       lab::fix_checksums(*last);
       lab::leave_checksum_to_offload(*last);
     }
@@ -139,8 +144,10 @@ Change fragmented(size_t size) {
   return each_into([=](const Frame& frame) {
     const packet::Parsed whole = packet::parse(frame);
     const size_t id_at = whole.connection.family == 4 ? 4 : whole.payload;
-    std::vector<Frame> pieces = lab::build_fragments({.connection = whole.connection, .payload = whole.body.subspan(whole.payload),
-         .ip_id = packet::load_be16(&whole.body[id_at])}, size);
+    std::vector<Frame> pieces = lab::build_fragments({.connection = whole.connection,
+                                                      .payload = whole.body.subspan(whole.payload),
+                                                      .ip_id = packet::load_be16(&whole.body[id_at])},
+                                                     size);
     std::ranges::reverse(pieces);
     return pieces;
   });
@@ -158,7 +165,8 @@ Change logged(const std::vector<int>& hooks) {
   return each_into([=](const Frame& frame) {
     std::vector<Frame> records;
     for (const int hook : hooks) {
-      Frame& record = records.emplace_back(splice(frame, 0, kIp, hex(fmt::format("02000005080001000800{:02x}0000000900", hook))));
+      Frame& record = records.emplace_back(
+          splice(frame, 0, kIp, hex(fmt::format("02000005080001000800{:02x}0000000900", hook))));
       packet::store<uint16_t>(&record[12], record.size() - 12);
     }
     return records;
@@ -169,7 +177,8 @@ Change with_chatter(const Frame& chatter, uint8_t sender) {
   return [=](Trace trace) {
     Frame frame = chatter;
     frame[11] = frame.back() = sender;
-    for (Nanos time = sender * kMillisecond; time < 6 * kSecond; time += kSecond) trace.push_back({kStart + time, frame});
+    for (Nanos time = sender * kMillisecond; time < 6 * kSecond; time += kSecond)
+      trace.push_back({kStart + time, frame});
     sort_by_time(trace);
     return trace;
   };
@@ -178,7 +187,9 @@ Change with_chatter(const Frame& chatter, uint8_t sender) {
 Frame lldp() { return hex("0180c200000e02000000000188cc02070402000000000104020501"); }
 
 Trace without_chatter(Trace trace) {
-  std::erase_if(trace, [](const Packet& each) { return chatter_of(packet::parse(each.bytes)) != packet::Chatter::kNone; });
+  std::erase_if(trace, [](const Packet& each) {
+    return chatter_of(packet::parse(each.bytes)) != packet::Chatter::kNone;
+  });
   return trace;
 }
 
@@ -219,7 +230,8 @@ std::vector<Row> rows() {
   });
   const auto tcp = bulk(v4(kTcp));
   const auto udp = bulk(v4(kUdp));
-  const auto same = [](const Change& change, const std::function<Trace()>& traffic, const char* name, double least_clean = 0) {
+  const auto same = [](const Change& change, const std::function<Trace()>& traffic, const char* name,
+                       double least_clean = 0) {
     return Row{.name = name, .at_exit = change, .traffic = traffic, .least_clean = least_clean};
   };
   return {
@@ -233,14 +245,21 @@ std::vector<Row> rows() {
       {"AnotherTunnel", next_tunnel, wrapped(kVxlan), unwrap},
       {"Erspan", wrapped(kErspan)},
       {"Retagged", header(12, 0, "88a8000581000009"), header(12, 0, "81000007"), header(12, 4, "")},
-      {"SwitchTagAndTrailer", then(header(12, 0, "892600010002"), each([](const Frame& frame) { return resized(frame, frame.size() + 12, 0xee); }))},
+      {"SwitchTagAndTrailer", then(header(12, 0, "892600010002"), each([](const Frame& frame) {
+                                     return resized(frame, frame.size() + 12, 0xee);
+                                   }))},
       {.name = "DsaTag", .at_exit = header(12, 0, "dada000040080000"), .exit_link = DLT_DSA_TAG_EDSA},
       {.name = "RawIp", .at_exit = header(0, kIp, ""), .exit_link = DLT_RAW},
       {.name = "Bond", .at_exit = twice(sll2(2), sll2(5)), .exit_link = DLT_LINUX_SLL2},
-      {.name = "NflogAtTwoHooks", .at_exit = logged({2, 4}), .at_entry = logged({0}),
-       .undo_entry = header(0, 16, "0200000000020200000000010800"), .exit_link = DLT_NFLOG, .entry_link = DLT_NFLOG},
+      {.name = "NflogAtTwoHooks",
+       .at_exit = logged({2, 4}),
+       .at_entry = logged({0}),
+       .undo_entry = header(0, 16, "0200000000020200000000010800"),
+       .exit_link = DLT_NFLOG,
+       .entry_link = DLT_NFLOG},
       {"Lldp", with_chatter(lldp(), 3), with_chatter(lldp(), 1), without_chatter},
-      {"ArpAcrossARouter", then(each(routed), with_chatter(arp(), 3)), with_chatter(arp(), 1), without_chatter},
+      {"ArpAcrossARouter", then(each(routed), with_chatter(arp(), 3)), with_chatter(arp(), 1),
+       without_chatter},
       {"FilesJoined", joined},
       same(merged(3), tcp, "TcpMerged"),
       same(then(merged(2), wrapped(kVxlan)), bulk(v6(kTcp)), "TcpMergedOnIpv6InVxlan"),
@@ -253,8 +272,10 @@ std::vector<Row> rows() {
       {"TunnelInFragments", then(wrapped(kVxlan), fragmented(1200)), wrapped(kVxlan), unwrap, tcp},
       same(snapped(50), call_traffic, "SnappedAtTheExit", -1),
       same(then(merged(3), snapped(1300)), tcp, "MergedAndSnapped", -1),
-      {.name = "CookedBond", .at_exit = twice("00000001000602000000000100000800", "00000001000602000000000100000800"),
-       .exit_link = DLT_LINUX_SLL, .least_clean = -1},
+      {.name = "CookedBond",
+       .at_exit = twice("00000001000602000000000100000800", "00000001000602000000000100000800"),
+       .exit_link = DLT_LINUX_SLL,
+       .least_clean = -1},
   };
 }
 
@@ -324,6 +345,13 @@ TEST_F(Captured, BytesThatNoCaptureHoldsAreNeverVouchedFor) {
   EXPECT_FALSE(exact.blocks(Outcome::kClean).contains(exit[kVictim].block));
   verify_options_.entry.clear();
   EXPECT_FALSE(verify(exit).blocks(Outcome::kClean).contains(exit[kVictim].block));
+}
+
+TEST_F(Captured, ASnappedFileThatLostItsWireSizesIsKnownByItsSnapLength) {
+  format_.snap_size = 60;
+  EXPECT_EQ(verify(tag_and_cross(each([](const Frame& frame) { return resized(frame, 60); })(bulk(call())())))
+                .exit_code,
+            3);
 }
 
 TEST_F(Captured, AnySnapLengthAtEitherEnd) {
@@ -415,7 +443,9 @@ TEST_F(Captured, AReplayByAnotherInterfaceIsNoSecondSighting) {
 
 TEST_F(Captured, ChatterThatCrossesIsTraffic) {
   const Trace honest = tag_and_cross(with_chatter(lldp(), 1)(call_traffic()));
-  const size_t first = std::ranges::find(honest, lldp().size(), [](const Packet& each) { return each.bytes.size(); }) - honest.begin();
+  const size_t first =
+      std::ranges::find(honest, lldp().size(), [](const Packet& each) { return each.bytes.size(); }) -
+      honest.begin();
   expect_flip_caught(honest, first);
   Trace exit = honest;
   exit.erase(exit.begin() + first);
@@ -426,7 +456,8 @@ TEST_F(Captured, AFunctionsChatterIsNoInjectionUnlessItLeavesTheChain) {
   const Trace in = tag_and_cross();
   const Trace out = with_chatter(arp(), 3)(in);
   EXPECT_THAT(verify(in, {{"firewall", out, out}}).findings(), IsEmpty());
-  EXPECT_THAT(verify(out, {{"firewall", in, out}}).findings(), ElementsAre(Pair("inject at firewall>exit", 6)));
+  EXPECT_THAT(verify(out, {{"firewall", in, out}}).findings(),
+              ElementsAre(Pair("inject at firewall>exit", 6)));
 }
 
 TEST_F(Captured, AFunctionsOwnPacketsAreKnownInALaterSnappedCapture) {
@@ -448,14 +479,16 @@ TEST_F(Captured, ALossThatThePcapngCountsIsUnknown) {
 
   exit[kVictim].lost_before = 10;
   exit.erase(exit.begin() + 700);
-  EXPECT_THAT(verify_file(write_pcapng("exit", exit, {1}, 10)).findings(), ElementsAre(Pair("drop at tagger>exit", 1)));
+  EXPECT_THAT(verify_file(write_pcapng("exit", exit, {1}, 10)).findings(),
+              ElementsAre(Pair("drop at tagger>exit", 1)));
 }
 
 TEST_F(Captured, MixedLinkTypesAreTaggedAndVerified) {
   const Trace plain = call_traffic();
   Trace input = plain;
   for (Packet& packet : input) {
-    if (packet.bytes.size() < 100) packet = {.time = packet.time, .bytes = splice(packet.bytes, 0, kIp, {}), .interface = 1};
+    if (packet.bytes.size() < 100)
+      packet = {.time = packet.time, .bytes = splice(packet.bytes, 0, kIp, {}), .interface = 1};
   }
   Trace exit = tag_file(write_pcapng("input", input, {1, 101}));
   EXPECT_EQ(verify_file(path("tagged")).exit_code, 0);
@@ -481,14 +514,16 @@ TEST_F(Captured, FindingsNameTheInnerConnection) {
     Trace exit = tag_and_cross(wrapped(wrapping)(bulk(call(), 50)()));
     exit.erase(exit.begin() + kVictim);
     std::vector<Finding> findings;
-    for (const Verdict& verdict : verify(exit).verdicts) std::ranges::copy(verdict.findings, std::back_inserter(findings));
+    for (const Verdict& verdict : verify(exit).verdicts)
+      std::ranges::copy(verdict.findings, std::back_inserter(findings));
     EXPECT_THAT(findings, ElementsAre(testing::Field(&Finding::connection, call())));
   }
 }
 
 TEST_F(Captured, TwoVlansConnectionsStayApart) {
   Trace input = bulk(call(), 50)();
-  for (size_t i = 0; i < input.size(); ++i) input[i].bytes = splice(input[i].bytes, 12, 0, hex(i % 2 == 0 ? "81000007" : "81000008"));
+  for (size_t i = 0; i < input.size(); ++i)
+    input[i].bytes = splice(input[i].bytes, 12, 0, hex(i % 2 == 0 ? "81000007" : "81000008"));
   tag_options_.flows = "connection";
   Trace exit = tag_and_cross(input);
   EXPECT_NE(exit[300].block, exit[301].block);

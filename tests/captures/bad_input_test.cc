@@ -127,7 +127,10 @@ TEST_F(BadInput, ADamagedPcapngIsNamedOrRead) {
 }
 
 TEST_F(BadInput, ACaptureMayComeThroughAPipe) {
-  const std::string line = fmt::format("cd '{}' && cat tagged | '" CW_BINARY_DIR "/chainwitness' verify /dev/stdin --key key --manifest manifest --entry /dev/stdin >out", path(""));
+  const std::string line =
+      fmt::format("cd '{}' && cat tagged | '" CW_BINARY_DIR
+                  "/chainwitness' verify /dev/stdin --key key --manifest manifest --entry /dev/stdin >out",
+                  path(""));
   EXPECT_EQ(std::system(line.c_str()), 0);
 }
 

@@ -102,9 +102,11 @@ std::string CaptureTest::write(std::string_view name, const Trace& trace) const 
   return path(name);
 }
 
-std::string CaptureTest::write_pcapng(std::string_view name, const Trace& trace, const std::vector<uint16_t>& link_types, uint32_t lost) const {
+std::string CaptureTest::write_pcapng(std::string_view name, const Trace& trace,
+                                      const std::vector<uint16_t>& link_types, uint32_t lost) const {
   std::ofstream file(path(name), std::ios::binary);
-  const auto block = [&](uint32_t type, const std::vector<uint64_t>& head, lab::Frame data = {}, const std::vector<uint64_t>& options = {}) {
+  const auto block = [&](uint32_t type, const std::vector<uint64_t>& head, lab::Frame data = {},
+                         const std::vector<uint64_t>& options = {}) {
     data.resize((data.size() + 3) / 4 * 4);
     const size_t size = 12 + 4 * (head.size() + options.size()) + data.size();
     std::string bytes;
@@ -121,7 +123,8 @@ std::string CaptureTest::write_pcapng(std::string_view name, const Trace& trace,
     block(1, {link_type, 65535 + link_type}, {}, {0x10009, 9, 0});
   for (const Packet& packet : trace) {
     const uint64_t time = packet.time;
-    block(6, {packet.interface, time >> 32, time, packet.bytes.size(), packet.bytes.size() + packet.bytes_cut},
+    block(6,
+          {packet.interface, time >> 32, time, packet.bytes.size(), packet.bytes.size() + packet.bytes_cut},
           packet.bytes, {0x80004, packet.lost_before, 0, 0});
   }
   block(5, {0, 0, 0}, {}, {0x80005, lost, 0, 0});
@@ -159,7 +162,8 @@ Verified CaptureTest::verify(const Trace& exit, const std::vector<FunctionTraces
   return verify_file(write("exit", exit), functions);
 }
 
-Verified CaptureTest::verify_file(const std::string& exit, const std::vector<FunctionTraces>& functions) const {
+Verified CaptureTest::verify_file(const std::string& exit,
+                                  const std::vector<FunctionTraces>& functions) const {
   cli::VerifyOptions options = verify_options_;
   options.exit = exit;
   for (const auto& [name, in, out] : functions) {
@@ -169,11 +173,14 @@ Verified CaptureTest::verify_file(const std::string& exit, const std::vector<Fun
   Verified verified;
   std::map<uint64_t, uint64_t> next_block;
   std::map<std::string, uint32_t> block_sizes;
-  const auto summary = cli::verify_files(options, [&](std::string_view, const Verdict& verdict) {
-    EXPECT_EQ(verdict.block, next_block[verdict.flow]++) << "flow " << verdict.flow;
-    if (verdict.flow != kStrayFlow) block_sizes[block_of(verdict)] = verdict.packets;
-    verified.verdicts.push_back(verdict);
-  }, [&](std::string_view warning) { verified.warnings += warning; });
+  const auto summary = cli::verify_files(
+      options,
+      [&](std::string_view, const Verdict& verdict) {
+        EXPECT_EQ(verdict.block, next_block[verdict.flow]++) << "flow " << verdict.flow;
+        if (verdict.flow != kStrayFlow) block_sizes[block_of(verdict)] = verdict.packets;
+        verified.verdicts.push_back(verdict);
+      },
+      [&](std::string_view warning) { verified.warnings += warning; });
   verified.exit_code = summary ? summary->exit_code() : 2;
   if (summary) {
     EXPECT_EQ(block_sizes, block_sizes_);

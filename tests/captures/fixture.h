@@ -17,8 +17,8 @@ struct Packet {
   Nanos time = 0;
   lab::Frame bytes;
   uint32_t bytes_cut = 0;
-  std::string block;  // Its row of the index, once it has been tagged.
-  uint32_t interface = 0;    // These are written only by write_pcapng().
+  std::string block;       // Its row of the index, once it has been tagged.
+  uint32_t interface = 0;  // These are written only by write_pcapng().
   uint32_t lost_before = 0;
 };
 
@@ -69,7 +69,8 @@ class CaptureTest : public testing::Test {
   std::string path(std::string_view name) const { return folder_.path() / name; }
   std::string write(std::string_view name, const Trace& trace) const;
   // With an interface of each link type. `lost` is the count in the last statistics.
-  std::string write_pcapng(std::string_view name, const Trace& trace, const std::vector<uint16_t>& link_types = {1}, uint32_t lost = 0) const;
+  std::string write_pcapng(std::string_view name, const Trace& trace,
+                           const std::vector<uint16_t>& link_types = {1}, uint32_t lost = 0) const;
   Trace read(const std::string& file);
 
   Trace tag_file(const std::string& file);

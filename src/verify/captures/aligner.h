@@ -11,7 +11,7 @@ namespace cw::verify {
 
 struct CapturedPacket {
   packet::Digested digested;
-  Nanos clock = 0;  // The capture's own time.
+  Nanos clock = 0;           // The capture's own time.
   uint64_t lost_before = 0;  // The most packets that the capture says it missed since the last.
   bool doubtful = false;     // The captures cannot show that all of it is unchanged.
   bool of_entry = false;     // It stands for a packet of the entry capture.

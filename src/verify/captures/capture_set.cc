@@ -9,28 +9,36 @@ namespace {
 using Packets = Stream<CapturedPacket>;
 using SharedReader = std::shared_ptr<packet::FrameReader>;
 
-Status check_comparable(const std::string& name, const Survey& survey, const std::string& other_name, const Survey& other) {
+Status check_comparable(const std::string& name, const Survey& survey, const std::string& other_name,
+                        const Survey& other) {
   if (survey.frames == 0 || other.frames == 0) return {};
   if (!survey.unknown_link_types.empty() && survey.unknown_link_types != other.unknown_link_types) {
-    return fail(Code::kInvalid, "{} has link type {}, whose headers are not understood, and {} does not; capture both alike",
+    return fail(Code::kInvalid,
+                "{} has link type {}, whose headers are not understood, and {} does not; capture both alike",
                 name, *survey.unknown_link_types.begin(), other_name);
   }
   const auto other_has = [&](size_t size) { return other.opaque_sizes.contains(size); };
-  if (survey.opaque >= std::min(Survey::kHabit, survey.frames / 2 + 1) && std::ranges::none_of(survey.opaque_sizes, other_has)) {
-    return fail(Code::kInvalid, "{} cuts frames before their innermost IP header ends, and {} does not cut them there; capture with a larger snap length",
+  if (survey.opaque >= std::min(Survey::kHabit, survey.frames / 2 + 1) &&
+      std::ranges::none_of(survey.opaque_sizes, other_has)) {
+    return fail(Code::kInvalid,
+                "{} cuts frames before their innermost IP header ends, and {} does not cut them there; "
+                "capture with a larger snap length",
                 name, other_name);
   }
   if (survey.has_tunnel_fragments_beyond(other)) {
-    return fail(Code::kInvalid, "{} holds fragments of a tunnel that {} does not have; capture on the tunnel's own device",
+    return fail(Code::kInvalid,
+                "{} holds fragments of a tunnel that {} does not have; capture on the tunnel's own device",
                 name, other_name);
   }
   return {};
 }
 
-Status check_comparable_with_reference(const std::string& name, const Survey& survey, const std::string& reference_name,
-                                       const Survey& reference) {
+Status check_comparable_with_reference(const std::string& name, const Survey& survey,
+                                       const std::string& reference_name, const Survey& reference) {
   if (reference.depths.least_frames() > survey.depths.most_frames()) {
-    return fail(Code::kInvalid, "{} holds nearly every packet more often than {} does, as a capture on several interfaces would; tag a capture from one interface",
+    return fail(Code::kInvalid,
+                "{} holds nearly every packet more often than {} does, as a capture on several interfaces "
+                "would; tag a capture from one interface",
                 reference_name, name);
   }
   const Status ours = check_comparable(name, survey, reference_name, reference);
@@ -48,7 +56,8 @@ Result<const Survey*> CaptureSet::survey(const CaptureInput& input) {
   Result<Survey> made = Survey::of(input, digester_);
   if (!made) return made.error();
   if (made->gaps.cut_off) warnings_.push_back(cut_off_warning(input.name, made->frames));
-  if (made->lost != 0) warnings_.push_back(fmt::format("{} says that it missed {} frames", input.name, made->lost));
+  if (made->lost != 0)
+    warnings_.push_back(fmt::format("{} says that it missed {} frames", input.name, made->lost));
   if (made->snapped != 0) {
     warnings_.push_back(fmt::format("{} holds only the start of {} packets, so their blocks cannot be clean",
                                     input.name, made->snapped));
@@ -61,14 +70,15 @@ Result<Packets> CaptureSet::as_they_are(const CaptureInput& input) {
   if (!opened) return opened.error();
   const bool any_snapped = surveys_.at(input.name).snapped != 0;
   return Packets([this, any_snapped, reader = SharedReader(std::move(*opened)),
-                  identify = Identifier(digester_, identity_)]() mutable -> Result<std::optional<CapturedPacket>> {
+                  identify =
+                      Identifier(digester_, identity_)]() mutable -> Result<std::optional<CapturedPacket>> {
     const Result<std::optional<packet::CapturedFrame>> frame = reader->next();
     if (!frame) return frame.error();
     if (!*frame) return {};
     return std::optional<CapturedPacket>({.digested = identify(**frame),
                                           .clock = (*frame)->time,
                                           .lost_before = (*frame)->lost_before,
-                                          .doubtful = any_snapped && Dissected(**frame, digester_).lacks_bytes()});
+                                          .doubtful = any_snapped && Dissected(**frame, digester_).snapped});
   });
 }
 
@@ -93,7 +103,8 @@ Result<FrameSource> CaptureSet::dissected(const CaptureInput& input, std::shared
   });
 }
 
-Result<Packets> CaptureSet::reconciled(const CaptureInput& input, const Survey& reference, Reconciler::Place place) {
+Result<Packets> CaptureSet::reconciled(const CaptureInput& input, const Survey& reference,
+                                       Reconciler::Place place) {
   const Survey& own = surveys_.at(input.name);
   // Where the reference has second sightings too, they are packets of the manifest.
   const bool may_fold = reference.depths.least_frames() == 1;
@@ -101,13 +112,16 @@ Result<Packets> CaptureSet::reconciled(const CaptureInput& input, const Survey& 
   if (unnamed) {
     warnings_.push_back(fmt::format(
         "{} holds each packet several times and does not say from which interface, so no block can be clean; "
-        "capture with -y LINUX_SLL2", input.name));
+        "capture with -y LINUX_SLL2",
+        input.name));
   }
   const bool folds = unnamed || (may_fold && own.depths.any_doubled());
-  Result<FrameSource> frames = dissected(input, folds ? std::make_shared<Doubles>(own.depths, unnamed) : nullptr);
+  Result<FrameSource> frames =
+      dissected(input, folds ? std::make_shared<Doubles>(own.depths, unnamed) : nullptr);
   if (!frames) return frames.error();
   for (Reconciler& earlier : reconcilers_) place.earlier.push_back(&earlier);
-  Reconciler& reconciler = reconcilers_.emplace_back(std::move(place), std::move(*frames), own, reference, *originals_, digester_);
+  Reconciler& reconciler =
+      reconcilers_.emplace_back(std::move(place), std::move(*frames), own, reference, *originals_, digester_);
   return Packets([this, unnamed, &reconciler]() -> Result<std::optional<CapturedPacket>> {
     std::optional<CapturedPacket> packet = reconciler.next();
     if (!status_) return status_.error();
@@ -119,7 +133,8 @@ Result<Packets> CaptureSet::reconciled(const CaptureInput& input, const Survey& 
   });
 }
 
-Status CaptureSet::open(const std::optional<CaptureInput>& entry, std::vector<CaptureInput> captures, Recording& recording) {
+Status CaptureSet::open(const std::optional<CaptureInput>& entry, std::vector<CaptureInput> captures,
+                        Recording& recording) {
   has_entry_ = entry.has_value();
   const CaptureInput first = entry.value_or(captures.front());
   const Result<const Survey*> reference = survey(first);
@@ -128,7 +143,8 @@ Status CaptureSet::open(const std::optional<CaptureInput>& entry, std::vector<Ca
   for (const CaptureInput& input : captures) {
     const Result<const Survey*> own = survey(input);
     if (!own) return own.error();
-    if (Status alike = check_comparable_with_reference(input.name, **own, first.name, **reference); !alike) return alike;
+    if (Status alike = check_comparable_with_reference(input.name, **own, first.name, **reference); !alike)
+      return alike;
     compared = std::min(compared, (*own)->shortest_snapped);
   }
 
@@ -143,8 +159,9 @@ Status CaptureSet::open(const std::optional<CaptureInput>& entry, std::vector<Ca
     if (i >= skipped) {
       const Result<CaptureInput> ordered = in_true_order(captures[i], own, first, compared, digester_);
       if (!ordered) return ordered.error();
-      packets = reconciled(*ordered, **reference,
-                           {.point = i + 1 - skipped, .after_function = i % 2 == 1, .is_exit = i + 1 == captures.size()});
+      packets = reconciled(
+          *ordered, **reference,
+          {.point = i + 1 - skipped, .after_function = i % 2 == 1, .is_exit = i + 1 == captures.size()});
       if (!packets) return packets.error();
     }
     recording.captures.push_back({captures[i].name, std::move(*packets), own.gaps});

@@ -7,7 +7,8 @@
 
 namespace cw::verify {
 
-// The capture files of one chain. It surveys them, and then gives each as packets that the verifier can compare.
+// The capture files of one chain. It surveys them, and then gives each as packets that the verifier can
+// compare.
 class CaptureSet {
  public:
   CaptureSet(const Key& key, Identity identity) : digester_(key), identity_(identity) {}
@@ -16,7 +17,8 @@ class CaptureSet {
 
   // Fills in the recording's entry and captures, which this must outlive. `captures` are as in Recording.
   // Fails, naming the cause, if two of them were made in ways that cannot be compared.
-  Status open(const std::optional<CaptureInput>& entry, std::vector<CaptureInput> captures, Recording& recording);
+  Status open(const std::optional<CaptureInput>& entry, std::vector<CaptureInput> captures,
+              Recording& recording);
 
   // What the captures lack, in words for the user.
   const std::vector<std::string>& warnings() const { return warnings_; }
@@ -25,7 +27,8 @@ class CaptureSet {
   Result<const Survey*> survey(const CaptureInput& input);
   Result<Stream<CapturedPacket>> as_they_are(const CaptureInput& input);
   Result<FrameSource> dissected(const CaptureInput& input, std::shared_ptr<Doubles> doubles);
-  Result<Stream<CapturedPacket>> reconciled(const CaptureInput& input, const Survey& reference, Reconciler::Place place);
+  Result<Stream<CapturedPacket>> reconciled(const CaptureInput& input, const Survey& reference,
+                                            Reconciler::Place place);
 
   packet::Digester digester_;
   Identity identity_;

@@ -11,14 +11,15 @@ constexpr Nanos kSlack = Aligner::kTolerance + 2 * kMillisecond;
 
 constexpr Nanos kMaxBusyGap = 100 * kMillisecond;
 constexpr size_t kMaxHeldRuns = 1024;
-constexpr uint64_t kAnyNumber = uint64_t{1} << 48;
 
 }  // namespace
 
-CaptureStage::CaptureStage(ChainVerifier& verifier, Doubts& doubts, size_t point, tap::Role role, const Capture& file,
-                           PacketSource capture, std::function<Nanos()> extend, Announce announce)
+CaptureStage::CaptureStage(ChainVerifier& verifier, Doubts& doubts, size_t point, tap::Role role,
+                           const Capture& file, PacketSource capture, std::function<Nanos()> extend,
+                           Announce announce)
     : Stage(verifier, doubts, point, role, std::move(announce)),
-      name_(file.name), cut_off_(file.gaps.cut_off),
+      name_(file.name),
+      cut_off_(file.gaps.cut_off),
       aligner_(std::move(capture), std::move(extend)) {
   verifier_.start(point_, log_.start_at(0), 0);
   excuse_missed(SteadyClock::kLatest, file.gaps.lost);
@@ -42,10 +43,13 @@ Status CaptureStage::step() {
     return fail(Code::kInvalid, "{} and the captures before it share none of their first {} packets", name_,
                 Aligner::kMaxReach);
   }
-  if (cut_off_) excuse_missed(SteadyClock::kLatest, kAnyNumber);
   log_.close();
   hold_closed_run();
   while (!held_.empty()) send_oldest_run();
+  // What a file that was cut off would have held next is unknown, as when a tap is down.
+  if (cut_off_)
+    verifier_.start(
+        point_, {.log = ~log_.id(), .settings_version = kSettingsVersion, .since = SteadyClock::kLatest}, 0);
   end_input();
   return {};
 }
@@ -80,10 +84,13 @@ void CaptureStage::excuse_if_just_overtaken(const Aligner::Placed& placed) {
   excuse_->to = placed.time;
 }
 
-// From the last packet on, the capture may have missed this many, like a tap whose socket overflowed.
+// From the last packet on, the capture may have missed this many.
 void CaptureStage::excuse_missed(Nanos to, uint64_t packets) {
   if (packets == 0) return;
-  verifier_.add(point_, {.kind = tap::Lapse::Kind::kOverflow, .from = last_ ? last_->time : 0, .to = to, .packets = packets}, 0);
+  // A packet that a function's capture missed has gone on, and later captures hold it.
+  const auto kind =
+      logs_.role() == tap::Role::kExit ? tap::Lapse::Kind::kOverflow : tap::Lapse::Kind::kUnlogged;
+  verifier_.add(point_, {.kind = kind, .from = last_ ? last_->time : 0, .to = to, .packets = packets}, 0);
 }
 
 void CaptureStage::hold_closed_run() {

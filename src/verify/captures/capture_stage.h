@@ -12,8 +12,8 @@ namespace cw::verify {
 class CaptureStage : public Stage {
  public:
   // `extend` is as for Aligner. `capture` gives the packets of `file`, on a clock that never falls.
-  CaptureStage(ChainVerifier& verifier, Doubts& doubts, size_t point, tap::Role role, const Capture& file, PacketSource capture,
-               std::function<Nanos()> extend, Announce announce);
+  CaptureStage(ChainVerifier& verifier, Doubts& doubts, size_t point, tap::Role role, const Capture& file,
+               PacketSource capture, std::function<Nanos()> extend, Announce announce);
 
   void add(Landmark landmark);
 

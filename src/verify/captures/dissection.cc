@@ -29,7 +29,8 @@ uint64_t vantage_of(const packet::CapturedFrame& frame) {
   const Bytes bytes = frame.bytes;
   uint64_t place = 0;
   if (frame.link == Link::kSll && bytes.size() > 1) place = bytes[1] == kOutgoing ? 1 : 0;
-  if (frame.link == Link::kSll2 && bytes.size() > 10) place = hash_of(load<uint32_t>(&bytes[4]), bytes[10] == kOutgoing);
+  if (frame.link == Link::kSll2 && bytes.size() > 10)
+    place = hash_of(load<uint32_t>(&bytes[4]), bytes[10] == kOutgoing);
   if (frame.link == Link::kNflog) {
     const Bytes header = packet::nflog_attribute(bytes, packet::kNflogHeader);
     if (header.size() > 2) place = hash_of(load<uint16_t>(&bytes[2]), header[2]);  // The group and the hook.
@@ -52,7 +53,8 @@ bool is_unfinished(const Parsed& packet) {
 // Whether the capture's end falls inside the packet, and not in padding or a trailer.
 bool ends_inside(const Parsed& packet) {
   constexpr size_t kArpSize = 28;
-  if (packet.connection.family != 0) return packet.cut || load<uint16_t>(&packet.body[packet.connection.family == 4 ? 2 : 4]) == 0;
+  if (packet.connection.family != 0)
+    return packet.cut || load<uint16_t>(&packet.body[packet.connection.family == 4 ? 2 : 4]) == 0;
   return packet.ether_type != packet::kEtherLlc &&
          (packet.ether_type != packet::kEtherArp || packet.body.size() < kArpSize);
 }
@@ -69,8 +71,9 @@ Dissected::Dissected(const packet::CapturedFrame& frame, const packet::Digester&
     layers = packet::layers_of(packet::parse(without_check_sequence(bytes)));
   outer = inner = layers.back();
 
-  // Netfilter's log and a switch's mirror cut a packet before it is captured.
-  bool cut_by_copying = frame.link == Link::kNflog;
+  // Netfilter's log and a switch's mirror cut a packet before it is captured, and some tools lose its wire
+  // size.
+  bool cut_by_copying = frame.link == Link::kNflog || frame.fills_snap_length;
   for (auto layer = layers.begin(); layer + 1 != layers.end(); ++layer) {
     const Wrap wrap = wrap_of(*layer);
     if (wrap == Wrap::kLink) continue;
@@ -82,7 +85,8 @@ Dissected::Dissected(const packet::CapturedFrame& frame, const packet::Digester&
     const auto is_ip = [](const Parsed& each) { return each.connection.family != 0; };
     add_tunnel(*layer, *std::find_if(layer + 1, layers.end() - 1, is_ip), digester);
   }
-  snapped = (frame.wire_size > bytes.size() && (ends_inside(inner) || outer.cut)) || (cut_by_copying && inner.cut);
+  snapped =
+      (frame.wire_size > bytes.size() && (ends_inside(inner) || outer.cut)) || (cut_by_copying && inner.cut);
   const bool says_ip = inner.ether_type == packet::kEtherIpv4 || inner.ether_type == packet::kEtherIpv6;
   opaque = snapped && (wrap_of(inner) != Wrap::kNone || (says_ip && inner.connection.family == 0));
 
@@ -120,7 +124,9 @@ Digest Dissected::digest_of_first(size_t size, const packet::Digester& digester)
   if (inner.connection.family == 0) return hash_bytes(first);
   if (first.size() == inner.body.size() && !inner.cut) return digest;
   // Half a checksum would not be known for one, and so would be covered.
-  const size_t checksum = inner.transport + (inner.connection.proto == packet::kTcp ? 16 : inner.connection.proto == packet::kUdp ? 6 : 2);
+  const size_t checksum = inner.transport + (inner.connection.proto == packet::kTcp   ? 16
+                                             : inner.connection.proto == packet::kUdp ? 6
+                                                                                      : 2);
   const size_t kept = first.size() == checksum + 1 ? checksum : first.size();
   return digester.digest(packet::parse_body(first.first(kept), inner.ether_type)).digest;
 }

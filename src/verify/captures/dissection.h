@@ -31,8 +31,6 @@ struct Dissected {
   // The digest of the innermost packet's first `size` bytes.
   Digest digest_of_first(size_t size, const packet::Digester& digester) const;
 
-  bool lacks_bytes() const { return snapped || inner.cut; }
-
   std::vector<uint8_t> bytes;
   packet::Parsed outer;  // The outermost tunnel, or else the same as `inner`.
   packet::Parsed inner;
@@ -56,7 +54,8 @@ struct Dissected {
   uint64_t lost_before = 0;
 
  private:
-  void add_tunnel(const packet::Parsed& tunnel, const packet::Parsed& inside, const packet::Digester& digester);
+  void add_tunnel(const packet::Parsed& tunnel, const packet::Parsed& inside,
+                  const packet::Digester& digester);
 };
 
 }  // namespace cw::verify

@@ -49,7 +49,8 @@ uint32_t Depths::at(uint64_t vantage) const {
 }
 
 bool Depths::any_doubled() const {
-  return std::ranges::count_if(by_vantage_, [](const auto& entry) { return entry.second.quantile(0.5) > 1; }) > 1;
+  return std::ranges::count_if(by_vantage_,
+                               [](const auto& entry) { return entry.second.quantile(0.5) > 1; }) > 1;
 }
 
 bool Doubles::is_second_sighting(const Dissected& frame) {

@@ -34,7 +34,8 @@ void Doubts::add(Digest doubtful) {
   if (digests_.size() >= 2 * kept_digests_ + kLeastKept) {
     boost::unordered_flat_set<Digest> kept;
     for (const auto& [block, digests] : sent_) {
-      std::ranges::copy_if(digests, std::inserter(kept, kept.end()), [&](Digest digest) { return digests_.contains(digest); });
+      std::ranges::copy_if(digests, std::inserter(kept, kept.end()),
+                           [&](Digest digest) { return digests_.contains(digest); });
     }
     digests_ = std::move(kept);
     kept_digests_ = digests_.size();
@@ -57,7 +58,8 @@ void Doubts::apply(Verdict& verdict) {
   } else {
     doubtful = any_between(verdict.first_time, verdict.last_time);
   }
-  const bool vouched_for = verdict.outcome == Outcome::kClean || (verdict.outcome == Outcome::kUnverifiable && verdict.intact);
+  const bool vouched_for =
+      verdict.outcome == Outcome::kClean || (verdict.outcome == Outcome::kUnverifiable && verdict.intact);
   if (!doubtful || !vouched_for) return;
   verdict.outcome = Outcome::kUnverifiable;
   verdict.reason = Reason::kNotCaptured;

@@ -27,7 +27,8 @@ class Doubts {
   bool any_between(Nanos first, Nanos last) const;
 
   BlockMap blocks_;
-  boost::unordered_flat_map<BlockMap::Block, std::vector<Digest>> sent_;  // Of the blocks that await verdicts.
+  boost::unordered_flat_map<BlockMap::Block, std::vector<Digest>>
+      sent_;                                   // Of the blocks that await verdicts.
   boost::unordered_flat_set<Digest> digests_;  // The doubtful ones.
   size_t kept_digests_ = 0;
   std::set<Nanos> ticks_;  // When doubtful packets passed that the entry does not have.

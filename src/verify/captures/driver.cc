@@ -93,9 +93,9 @@ void Driver::decide(const std::function<void(const Verdict&)>& emit) {
   std::vector<ChainVerifier::Question> questions;
   do {
     for (Verdict& verdict : verifier_.advance()) {
-doubts_.apply(verdict);
-emit(verdict);
-}
+      doubts_.apply(verdict);
+      emit(verdict);
+    }
     questions = verifier_.take_questions();
     for (const auto& [point, question] : questions) stages_[point]->answer(question);
   } while (!questions.empty());

@@ -15,7 +15,8 @@ uint32_t Identifier::rank_of_vlans(const packet::Digested& packet) {
   if (recent_.size() == kRemembered) older_ = std::exchange(recent_, {});
   const auto [entry, is_new] = recent_.try_emplace(packet.tag);
   auto& known = entry->second;
-  if (const auto old = is_new ? older_.find(packet.tag) : older_.end(); old != older_.end()) known = old->second;
+  if (const auto old = is_new ? older_.find(packet.tag) : older_.end(); old != older_.end())
+    known = old->second;
   const size_t rank = std::ranges::find(known, packet.connection.vlans) - known.begin();
   if (rank == known.size()) known.push_back(packet.connection.vlans);
   return rank;
@@ -33,7 +34,9 @@ packet::Digested Identifier::operator()(const packet::CapturedFrame& frame) {
     packet.connection = layers.back().connection;
     packet.tag = digester_.tag(packet.connection);
   }
-  packet.tag += rank_of_vlans(packet);
+  const uint32_t rank = rank_of_vlans(packet);
+  packet.tag += rank;
+  packet.digest = packet.digest * (2 * rank + 1) & kDigestMask;  // Nor are its packets copies of the other's.
   return packet;
 }
 

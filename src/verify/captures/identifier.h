@@ -18,7 +18,8 @@ enum class Identity : uint8_t {
 // Gives the frames of one capture, in order, their digests and tags.
 class Identifier {
  public:
-  Identifier(const packet::Digester& digester, Identity identity) : digester_(digester), identity_(identity) {}
+  Identifier(const packet::Digester& digester, Identity identity)
+      : digester_(digester), identity_(identity) {}
 
   packet::Digested operator()(const packet::CapturedFrame& frame);
 

@@ -12,7 +12,10 @@ size_t bytes_of(const Original& original) { return sizeof original + original.pa
 }  // namespace
 
 Originals::Originals(FrameSource reference, size_t points, size_t compared, const packet::Digester& digester)
-    : reference_(std::move(reference)), compared_(compared), digester_(digester), needed_from_(points + 1, kLongAgo) {}
+    : reference_(std::move(reference)),
+      compared_(compared),
+      digester_(digester),
+      needed_from_(points + 1, kLongAgo) {}
 
 bool Originals::read_through(uint64_t number) {
   while (read_ < number && !ended_ && bytes_ < kMaxBytes) {

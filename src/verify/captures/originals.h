@@ -65,7 +65,7 @@ class Originals {
   std::span<Original* const> find(uint64_t key) const;
 
   // The point needs none from before this time, or none at all if it is kForever.
-  void forget(size_t point, Nanos before);      // In time.
+  void forget(size_t point, Nanos before);  // In time.
   void forget_now(size_t point, Nanos before);
 
  private:

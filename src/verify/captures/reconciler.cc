@@ -78,8 +78,9 @@ bool Reconciler::step() {
 
   if (original != nullptr) {
     // It has come whole, so the pieces of it that came before were extra.
-    if (std::ranges::count(original->covers, place_.point, &Original::Cover::point) != 0) pass_left_over(frame, 0);
-    const bool doubtful = frame.lacks_bytes() || fit(frame, original->packet, true) == Fit::kDoubtful;
+    if (std::ranges::count(original->covers, place_.point, &Original::Cover::point) != 0)
+      pass_left_over(frame, 0);
+    const bool doubtful = frame.snapped || fit(frame, original->packet, true) == Fit::kDoubtful;
     take(frame, *original, {.doubtful = doubtful, .health = health_of(frame, original->packet)});
   } else if (!pieces.empty()) {
     take_pieces(frame, pieces);
@@ -110,7 +111,8 @@ bool Reconciler::have_frame(size_t index) {
 void Reconciler::read_ahead(const Dissected& frame) {
   originals_.read_through(reached_number_ + kMinReach);
   while (offset_ && originals_.read_time() <= frame.clock + *offset_ + Aligner::kTolerance &&
-         originals_.read() < reached_number_ + kMaxByClock && originals_.read_through(originals_.read() + 1)) {
+         originals_.read() < reached_number_ + kMaxByClock &&
+         originals_.read_through(originals_.read() + 1)) {
   }
 }
 
@@ -135,7 +137,8 @@ size_t Reconciler::search() {
     if (reach < Aligner::kMaxReach && (more_originals || index == reach)) continue;
     // Nothing is in common within reach. The clock says whether the originals in hand are past.
     if (!offset_) offset_ = originals_.read_time() - waiting_.back().clock;
-    if (const Nanos now = waiting_.front().clock + *offset_; now > originals_.read_time() && !originals_.ended()) {
+    if (const Nanos now = waiting_.front().clock + *offset_;
+        now > originals_.read_time() && !originals_.ended()) {
       reached_ = originals_.read_time();
       reached_number_ = originals_.read();
       originals_.forget_now(place_.point, reached_);
@@ -150,17 +153,19 @@ bool Reconciler::same_packet(const Dissected& frame, const Dissected& original) 
   const size_t ours = frame.inner.body.size();
   const size_t theirs = original.inner.body.size();
   if (frame.inner.connection.family == 0) {
-    const auto type_of = [](const Dissected& each) { return std::max(each.inner.ether_type, packet::kMaxEtherLength); };
+    const auto type_of = [](const Dissected& each) {
+      return std::max(each.inner.ether_type, packet::kMaxEtherLength);
+    };
     if (type_of(frame) != type_of(original) || !(frame.snapped || original.snapped)) return false;
-  } else if (!(ours < theirs ? frame.snapped : original.lacks_bytes())) {
+  } else if (!(ours < theirs ? frame.snapped : original.snapped)) {
     return false;
   }
   const size_t both = std::min(ours, theirs);
   return frame.digest_of_first(both, digester_) == original.digest_of_first(both, digester_);
 }
 
-// A tunnel that both captures have is covered like the rest of the packet. One that ends or begins between them
-// is a link's own, provided that the whole capture bears this out.
+// A tunnel that both captures have is covered like the rest of the packet. One that ends or begins between
+// them is a link's own, provided that the whole capture bears this out.
 Reconciler::Fit Reconciler::fit(const Dissected& frame, const Dissected& original, bool whole) const {
   whole = whole && !frame.snapped && !original.snapped;
   bool one_end_moved = false;
@@ -179,16 +184,19 @@ Reconciler::Fit Reconciler::fit(const Dissected& frame, const Dissected& origina
   if (survey_.wrapped(original.wrapping) == 0 && reference_.wrapped(frame.wrapping) == 0)
     return habit || !one_end_moved ? Fit::kSame : Fit::kChanged;
   // Some packets kept this wrapping and some did not, which a link may have chosen.
-  const bool many_changed = survey_.wrapped(frame.wrapping) >= reference_.wrapped(frame.wrapping) + Survey::kHabit;
+  const bool many_changed =
+      survey_.wrapped(frame.wrapping) >= reference_.wrapped(frame.wrapping) + Survey::kHabit;
   return many_changed ? Fit::kDoubtful : Fit::kChanged;
 }
 
-// Of several copies: the one on time, in the same VLAN if there is one; else the first that has not been overtaken, else the last that has.
+// Of several copies: the one on time, in the same VLAN if there is one; else the first that has not been
+// overtaken, else the last that has.
 Original* Reconciler::find(const Dissected& frame) const {
   const std::span<Original* const> like = originals_.like(frame);
   bool any_vlan = true;
   const auto fits = [&](const Original* original) {
-    return (any_vlan || original->packet.inner.connection.vlans == frame.inner.connection.vlans) && original->awaited_at(place_.point) && same_packet(frame, original->packet) &&
+    return (any_vlan || original->packet.inner.connection.vlans == frame.inner.connection.vlans) &&
+           original->awaited_at(place_.point) && same_packet(frame, original->packet) &&
            fit(frame, original->packet, true) != Fit::kChanged;
   };
   const auto from = [&](Nanos time) { return std::ranges::lower_bound(like, time, {}, &Original::time); };
@@ -202,7 +210,8 @@ Original* Reconciler::find(const Dissected& frame) const {
   const Nanos due = offset_ ? frame.clock + *offset_ : like.front()->time;
   for (const bool any : {false, true}) {
     any_vlan = any;
-    if (found == nullptr) found = first_that_fits(from(due - Aligner::kTolerance), from(due + Aligner::kTolerance));
+    if (found == nullptr)
+      found = first_that_fits(from(due - Aligner::kTolerance), from(due + Aligner::kTolerance));
   }
   const auto overtaken = from(reached_ - kOvertaken);
   if (found == nullptr) found = first_that_fits(overtaken, like.end());
@@ -229,7 +238,8 @@ std::vector<Piece> Reconciler::pieces_of(const Dissected& frame) const {
 Health Reconciler::health_of(const Dissected& frame, const Dissected& original) const {
   const bool offloaded = frame.unfinished && (survey_.offloads(frame) || is_oversized(frame));
   const auto compared = [&](Health ours, Health theirs) {
-    return theirs == Health::kHealthy || original.identity.health != Health::kHealthy ? ours : Health::kHealthy;
+    return theirs == Health::kHealthy || original.identity.health != Health::kHealthy ? ours
+                                                                                      : Health::kHealthy;
   };
   return std::max(compared(offloaded ? Health::kWeak : frame.health, original.health),
                   compared(frame.tunnel_health, original.tunnel_health));
@@ -249,11 +259,13 @@ void Reconciler::take_pieces(const Dissected& frame, const std::vector<Piece>& p
     cover->ranges.emplace_back(piece.from, piece.to);
     cover->size += piece.to - piece.from;
     cover->altered |= piece.altered;
-    cover->doubtful |= piece.doubtful || frame.lacks_bytes();
+    cover->doubtful |= piece.doubtful || frame.snapped;
     // Merging keeps the first segment's checksum, or none.
     const bool merged = pieces.size() > 1 && frame.inner.ttl > 1 && !frame.inner.fragment;
     const Health health = health_of(frame, original.packet);
-    cover->health = std::max(cover->health, merged && (frame.unfinished || is_oversized(frame)) ? std::min(health, Health::kWeak) : health);
+    cover->health = std::max(cover->health, merged && (frame.unfinished || is_oversized(frame))
+                                                ? std::min(health, Health::kWeak)
+                                                : health);
     if (cover->size == piece.size) take(frame, original, *cover);
   }
 }
@@ -277,7 +289,7 @@ void Reconciler::take(const Dissected& frame, Original& original, const Original
   packet::Digested packet = first.identity;
   packet.health = seen.health;
   if (seen.altered) packet.digest = other_than(packet.digest, 0);
-  pass(packet, seen.doubtful || first.lacks_bytes(), original.point == 0);
+  pass(packet, seen.doubtful || first.snapped, original.point == 0);
 }
 
 void Reconciler::pass_left_over(const Dissected& frame, size_t part) {
@@ -292,16 +304,18 @@ bool Reconciler::stays_on_its_link(Chatter chatter) const {
 
 void Reconciler::pass_unknown(Dissected frame) {
   // A function's own chatter is no injection unless it leaves the chain.
-  if (frame.chatter != Chatter::kNone && !reference_.hears(frame) && (!place_.is_exit || stays_on_its_link(frame.chatter)))
+  if (frame.chatter != Chatter::kNone && !reference_.hears(frame) &&
+      (!place_.is_exit || stays_on_its_link(frame.chatter)))
     return;
   if (const auto alias = known_as_.find(frame.identity.tag); alias != known_as_.end()) {
     frame.identity.tag = alias->second.tag;
     frame.identity.connection = alias->second.connection;
   }
-  pass(frame.identity, frame.lacks_bytes(), false);
+  pass(frame.identity, frame.snapped, false);
   if (place_.is_exit) return;
   const Nanos time = std::max(reached_, frame.clock + offset_.value_or(0));
-  originals_.add({.packet = std::move(frame), .time = time, .number = reached_number_, .point = place_.point});
+  originals_.add(
+      {.packet = std::move(frame), .time = time, .number = reached_number_, .point = place_.point});
 }
 
 // The manifest counts the reference's chatter, so what was never meant to come this far is made up for.
@@ -309,7 +323,8 @@ void Reconciler::pass_unknown(Dissected frame) {
 void Reconciler::pass_unheard(uint64_t before) {
   for (; !unheard_.empty() && unheard_.front().number < before; unheard_.pop_front()) {
     const Unheard& unheard = unheard_.front();
-    if (stays_on_its_link(unheard.chatter)) pass(unheard.identity, unheard.chatter == Chatter::kOneSubnet && !routed_, true);
+    if (stays_on_its_link(unheard.chatter))
+      pass(unheard.identity, unheard.chatter == Chatter::kOneSubnet && !routed_, true);
   }
 }
 

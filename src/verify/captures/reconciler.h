@@ -25,8 +25,8 @@ class Reconciler {
     std::vector<Reconciler*> earlier;
   };
 
-  Reconciler(Place place, FrameSource frames, const Survey& survey, const Survey& reference, Originals& originals,
-             const packet::Digester& digester);
+  Reconciler(Place place, FrameSource frames, const Survey& survey, const Survey& reference,
+             Originals& originals, const packet::Digester& digester);
 
   std::optional<CapturedPacket> next();
 

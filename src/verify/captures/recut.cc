@@ -20,7 +20,9 @@ constexpr uint8_t kAtTheEnd = packet::kTcpFin | packet::kTcpPsh;
 
 enum class Space : uint8_t { kSegments, kFragments, kDatagrams, kMergedDatagrams };
 
-size_t length_field(const Parsed& packet) { return load_be16(&packet.body[packet.connection.family == 4 ? 2 : 4]); }
+size_t length_field(const Parsed& packet) {
+  return load_be16(&packet.body[packet.connection.family == 4 ? 2 : 4]);
+}
 
 size_t stated_size(const Parsed& packet) {
   if (!packet.cut) return packet.body.size();
@@ -35,12 +37,15 @@ bool agree(Bytes a, size_t a_from, Bytes b, size_t b_from, size_t size) {
   return std::memcmp(&a[a_from], &b[b_from], std::min({size, a.size() - a_from, b.size() - b_from})) == 0;
 }
 
-bool same_bytes(const Parsed& a, const Parsed& b, size_t from, size_t to) { return agree(a.body, from, b.body, from, to - from); }
+bool same_bytes(const Parsed& a, const Parsed& b, size_t from, size_t to) {
+  return agree(a.body, from, b.body, from, to - from);
+}
 
 // All but what hops change, lengths, and an IPv4 header's id and flags.
 bool same_ip_header(const Parsed& a, const Parsed& b) {
   if (a.connection.family != b.connection.family) return false;
-  if (a.connection.family == 4) return a.transport == b.transport && a.body[9] == b.body[9] && same_bytes(a, b, 12, a.transport);
+  if (a.connection.family == 4)
+    return a.transport == b.transport && a.body[9] == b.body[9] && same_bytes(a, b, 12, a.transport);
   return ((packet::load_be32(a.body.data()) ^ packet::load_be32(b.body.data())) & 0xfffff) == 0 &&
          same_bytes(a, b, 8, packet::kIpv6Size);
 }
@@ -50,7 +55,8 @@ bool fits_as_segment(const Parsed& a, const Parsed& b, int32_t a_after_b) {
   if (!same_ip_header(a, b) || a.transport != b.transport || a.payload != b.payload ||
       !same_bytes(a, b, a.transport, a.transport + 4))
     return false;
-  if (a.connection.family == 6) return a.body[6] == b.body[6] && same_bytes(a, b, packet::kIpv6Size, a.transport);
+  if (a.connection.family == 6)
+    return a.body[6] == b.body[6] && same_bytes(a, b, packet::kIpv6Size, a.transport);
   const uint16_t steps = load_be16(&a.body[4]) - load_be16(&b.body[4]);
   return same_bytes(a, b, 6, 8) && (a_after_b < 0 || steps == 0 || (a_after_b > 0 && a_after_b % steps == 0));
 }
@@ -100,8 +106,13 @@ std::optional<Recut::Stretch> Recut::Stretch::as_segment(const Dissected& frame)
   if (payload < packet.transport + packet::kTcpSize || payload >= stated_size(packet) ||
       (tcp[packet::kTcpFlagsAt] & kNeverCut) != 0)
     return std::nullopt;
-  return Stretch{&frame, &packet, Space::kSegments, frame.tag, packet::load_be32(&tcp[4]),
-                 static_cast<uint32_t>(stated_size(packet) - payload), packet.body.subspan(packet.payload)};
+  return Stretch{&frame,
+                 &packet,
+                 Space::kSegments,
+                 frame.tag,
+                 packet::load_be32(&tcp[4]),
+                 static_cast<uint32_t>(stated_size(packet) - payload),
+                 packet.body.subspan(packet.payload)};
 }
 
 std::optional<Recut::Stretch> Recut::Stretch::as_fragment(const Dissected& frame, const Parsed& packet) {
@@ -113,9 +124,13 @@ std::optional<Recut::Stretch> Recut::Stretch::as_fragment(const Dissected& frame
   if (ipv4 ? fragment.forbidden && !packet.fragment
            : packet.transport != plain_header || (!packet.fragment && stated_size(packet) <= kLeastIpv6Mtu))
     return std::nullopt;
-  return Stretch{&frame, &packet, Space::kFragments,
-                 hash_of(connection.src, connection.dest, connection.proto, ipv4 ? fragment.id : 0), fragment.offset,
-                 static_cast<uint32_t>(stated_size(packet) - packet.transport), packet.body.subspan(packet.transport)};
+  return Stretch{&frame,
+                 &packet,
+                 Space::kFragments,
+                 hash_of(connection.src, connection.dest, connection.proto, ipv4 ? fragment.id : 0),
+                 fragment.offset,
+                 static_cast<uint32_t>(stated_size(packet) - packet.transport),
+                 packet.body.subspan(packet.transport)};
 }
 
 boost::container::static_vector<Recut::Stretch, 3> Recut::Stretch::all_of(const Dissected& frame) {
@@ -140,9 +155,12 @@ bool Recut::Stretch::fits_segment(const Stretch& whole) const {
       !same_bytes(*packet, theirs, tcp + 18, stated_size(*packet) - size))
     return false;
   // The flags of an end are compared where both have that end, and must be clear at a cut.
-  const uint8_t ours = tcp_flags() & ~(starts_after < 0 ? packet::kTcpCwr : 0) & ~(ends_after > 0 ? kAtTheEnd : 0);
+  const uint8_t ours =
+      tcp_flags() & ~(starts_after < 0 ? packet::kTcpCwr : 0) & ~(ends_after > 0 ? kAtTheEnd : 0);
   const uint8_t original = whole.tcp_flags() & ~(starts_after > 0 ? packet::kTcpCwr : 0) &
-                           ~(ends_after < 0 ? kAtTheEnd : ends_after > 0 ? packet::kTcpPsh : 0);
+                           ~(ends_after < 0   ? kAtTheEnd
+                             : ends_after > 0 ? packet::kTcpPsh
+                                              : 0);
   return ours == original;
 }
 
@@ -151,9 +169,11 @@ bool Recut::Stretch::fits_fragment(const Stretch& whole) const {
   const packet::Fragment theirs = packet::fragment_of(*whole.packet);
   const uint32_t end = start + size;
   const uint32_t whole_end = whole.start + whole.size;
-  if (!same_ip_header(*packet, *whole.packet) || ours.reserved != theirs.reserved || length_field(*packet) == 0)
+  if (!same_ip_header(*packet, *whole.packet) || ours.reserved != theirs.reserved ||
+      length_field(*packet) == 0)
     return false;
-  if (!packet->fragment) return whole.packet->fragment && end >= whole_end && theirs.more == (end > whole_end);
+  if (!packet->fragment)
+    return whole.packet->fragment && end >= whole_end && theirs.more == (end > whole_end);
   if (whole.packet->fragment && ours.id != theirs.id) return false;
   return ours.forbidden == theirs.forbidden && start >= whole.start && end <= whole_end &&
          ours.more == (theirs.more || end < whole_end) && (!ours.more || size % 8 == 0);
@@ -161,6 +181,7 @@ bool Recut::Stretch::fits_fragment(const Stretch& whole) const {
 
 Originals::Keys Recut::keys_of(const Dissected& frame) {
   Originals::Keys keys;
+  if (frame.inner.cut && !frame.snapped) return keys;
   for (const Stretch& stretch : Stretch::all_of(frame)) {
     const uint32_t pages = (stretch.start % kPage + stretch.size - 1) / kPage + 1;
     for (uint32_t page = 0; page < pages; ++page) keys.push_back(stretch.key(stretch.start + page * kPage));
@@ -177,30 +198,36 @@ const Original::Cover* Recut::cover_of(const Original& original) const {
 
 bool Recut::unseen(const Piece& piece) const {
   const Original::Cover* cover = cover_of(*piece.original);
-  const auto overlaps = [&](const auto& range) { return range.first < piece.to && piece.from < range.second; };
-  return cover == nullptr || (cover->fragment_id == piece.fragment_id && std::ranges::none_of(cover->ranges, overlaps));
+  const auto overlaps = [&](const auto& range) {
+    return range.first < piece.to && piece.from < range.second;
+  };
+  return cover == nullptr ||
+         (cover->fragment_id == piece.fragment_id && std::ranges::none_of(cover->ranges, overlaps));
 }
 
 // The piece of `original` that follows the frame's first `done` bytes.
-std::optional<Piece> Recut::piece_at(const Stretch& frame, uint32_t done, Original& original, const Stretch& whole) const {
+std::optional<Piece> Recut::piece_at(const Stretch& frame, uint32_t done, Original& original,
+                                     const Stretch& whole) const {
   const uint32_t from = frame.start + done - whole.start;
   if (whole.space != frame.space || whole.name != frame.name || from >= whole.size) return std::nullopt;
   const bool fragments = frame.space == Space::kFragments;
   if (!(fragments ? frame.fits_fragment(whole) : frame.fits_segment(whole))) return std::nullopt;
   const uint32_t size = std::min(whole.size - from, frame.size - done);
-  Piece piece{&original, from, from + size, whole.size, fragments ? packet::fragment_of(*frame.packet).id : 0};
+  Piece piece{&original, from, from + size, whole.size,
+              fragments ? packet::fragment_of(*frame.packet).id : 0};
   if (!unseen(piece)) return std::nullopt;
 
   // A whole packet's checksum may be left to an offload, though its first fragment's never is.
   const Stretch& joined = frame.packet->fragment ? whole : frame;
   const size_t checksum = joined.packet->checksum - joined.packet->transport;
-  const bool skip = fragments && from == 0 && done == 0 && joined.packet->checksum != 0 && joined.frame->unfinished &&
-                    size >= checksum + 2;
+  const bool skip = fragments && from == 0 && done == 0 && joined.packet->checksum != 0 &&
+                    joined.frame->unfinished && size >= checksum + 2;
   const size_t rest = skip ? checksum + 2 : 0;
   piece.altered = !agree(frame.data, 0, whole.data, 0, skip ? checksum : 0) ||
                   !agree(frame.data, done + rest, whole.data, from + rest, size - rest);
   // Without an id to go by, only a fragment's bytes tie it to a packet.
-  const bool named = !fragments || cover_of(original) != nullptr || (frame.packet->connection.family == 4 && piece.fragment_id != 0);
+  const bool named = !fragments || cover_of(original) != nullptr ||
+                     (frame.packet->connection.family == 4 && piece.fragment_id != 0);
   return piece.altered && !named ? std::nullopt : std::optional(piece);
 }
 
@@ -210,7 +237,8 @@ uint32_t Recut::next_start(const Stretch& frame, uint32_t done) const {
   for (uint32_t at = done; at < next + kPage; at += kPage) {
     for (const Original* original : originals_.find(frame.key(frame.start + at))) {
       const std::optional<Stretch> whole = Stretch::as_segment(original->packet);
-      if (whole && original->awaited_at(point_) && whole->start - frame.start > done) next = std::min(next, whole->start - frame.start);
+      if (whole && original->awaited_at(point_) && whole->start - frame.start > done)
+        next = std::min(next, whole->start - frame.start);
     }
   }
   return next;
@@ -220,7 +248,9 @@ uint32_t Recut::next_start(const Stretch& frame, uint32_t done) const {
 std::vector<Piece> Recut::tile(const Stretch& frame) const {
   std::vector<Piece> pieces;
   for (uint32_t done = 0; done < frame.size; done += pieces.back().to - pieces.back().from) {
-    const auto rank = [&](const Piece& piece) { return std::pair(piece.altered, cover_of(*piece.original) == nullptr); };
+    const auto rank = [&](const Piece& piece) {
+      return std::pair(piece.altered, cover_of(*piece.original) == nullptr);
+    };
     std::optional<Piece> best;
     const std::span<Original* const> near = originals_.find(frame.key(frame.start + done));
     for (Original* original : near.first(std::min(near.size(), kMaxLooks))) {
@@ -240,7 +270,8 @@ std::vector<Piece> Recut::tile(const Stretch& frame) const {
     return {};
   // One whole packet that differs is no recutting, and keeps its own digest.
   const bool one_for_one = pieces.size() == 1 && pieces[0].to - pieces[0].from == pieces[0].size;
-  const bool lacked_length = one_for_one && (length_field(*frame.packet) == 0 || length_field(pieces[0].original->packet.inner) == 0);
+  const bool lacked_length = one_for_one && (length_field(*frame.packet) == 0 ||
+                                             length_field(pieces[0].original->packet.inner) == 0);
   if (one_for_one && (pieces[0].altered || !lacked_length)) return {};
   return pieces;
 }
@@ -249,7 +280,8 @@ std::vector<Original*> Recut::datagrams(uint64_t key, Nanos since) const {
   std::vector<Original*> awaited;
   const std::span<Original* const> all = originals_.find(key);
   auto next = std::ranges::lower_bound(all, since, {}, &Original::time);
-  for (size_t looks = 0; next != all.end() && looks < kMaxLooks && awaited.size() < kMaxDatagrams; ++next, ++looks) {
+  for (size_t looks = 0; next != all.end() && looks < kMaxLooks && awaited.size() < kMaxDatagrams;
+       ++next, ++looks) {
     if ((*next)->awaited_at(point_)) awaited.push_back(*next);
   }
   return awaited;
@@ -282,7 +314,8 @@ std::vector<Piece> Recut::merged_datagrams(const Dissected& frame, Nanos since) 
   std::vector<Original*> awaited = datagrams(hash_of(Space::kDatagrams, frame.tag), since);
   const auto is_at = [&](const Original* original, uint32_t from) {
     const Parsed& theirs = original->packet.inner;
-    return from + payload_size(theirs) <= total && fits_as_segment(merged, theirs, -static_cast<int32_t>(from)) &&
+    return from + payload_size(theirs) <= total &&
+           fits_as_segment(merged, theirs, -static_cast<int32_t>(from)) &&
            agree(merged.body, merged.payload + from, theirs.body, theirs.payload, payload_size(theirs));
   };
   // Either of the first two gives the size of all, so that one altered datagram spoils only itself.

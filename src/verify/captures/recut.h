@@ -2,7 +2,8 @@
 
 #include "verify/captures/originals.h"
 
-// The same bytes in other frames: TCP segments and UDP datagrams that an offload merged or split, and fragments.
+// The same bytes in other frames: TCP segments and UDP datagrams that an offload merged or split, and
+// fragments.
 namespace cw::verify {
 
 // Bytes of a frame that stand for bytes of an original.
@@ -25,8 +26,8 @@ class Recut {
   Recut(Originals& originals, size_t point, bool may_join_fragments)
       : originals_(originals), point_(point), may_join_fragments_(may_join_fragments) {}
 
-  // The pieces of which `frame` is made, in order, or none. Each is of bytes that this point has not seen, under
-  // headers that differ only as cutting makes them. Datagrams are sought from the time `since` on.
+  // The pieces of which `frame` is made, in order, or none. Each is of bytes that this point has not seen,
+  // under headers that differ only as cutting makes them. Datagrams are sought from the time `since` on.
   std::vector<Piece> pieces_of(const Dissected& frame, Nanos since) const;
 
  private:
@@ -35,7 +36,8 @@ class Recut {
   static Originals::Keys keys_of(const Dissected& frame);
   const Original::Cover* cover_of(const Original& original) const;
   bool unseen(const Piece& piece) const;
-  std::optional<Piece> piece_at(const Stretch& frame, uint32_t done, Original& original, const Stretch& whole) const;
+  std::optional<Piece> piece_at(const Stretch& frame, uint32_t done, Original& original,
+                                const Stretch& whole) const;
   uint32_t next_start(const Stretch& frame, uint32_t done) const;
   std::vector<Piece> tile(const Stretch& frame) const;
   std::vector<Original*> datagrams(uint64_t key, Nanos since) const;

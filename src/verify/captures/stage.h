@@ -38,7 +38,8 @@ class Stage {
  protected:
   // A file can wait where a live tap cannot, so this log evicts nothing.
   Stage(ChainVerifier& verifier, Doubts& doubts, size_t point, tap::Role role, Announce announce)
-      : verifier_(verifier), doubts_(doubts),
+      : verifier_(verifier),
+        doubts_(doubts),
         point_(point),
         announce_(std::move(announce)),
         logs_(role, point, SIZE_MAX),

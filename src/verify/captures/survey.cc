@@ -24,7 +24,9 @@ uint64_t link_sender_of(const Dissected& frame) {
   return hash_of(frame.sender, frame.vantage, frame.inner.connection.proto, frame.inner.connection.family);
 }
 
-uint64_t address_of(const Dissected& frame) { return hash_of(frame.inner.connection.src, frame.inner.connection.proto); }
+uint64_t address_of(const Dissected& frame) {
+  return hash_of(frame.inner.connection.src, frame.inner.connection.proto);
+}
 
 // A first fragment shows its ports, though the parser gives it none.
 bool begins_tunnel_packet(const packet::Parsed& packet) {
@@ -78,13 +80,13 @@ void Survey::note(const packet::CapturedFrame& captured, const Dissected& frame)
   lost += frame.lost_before;
   cooked_v1 |= captured.link == packet::Link::kSll;
   if (captured.link == packet::Link::kUnknown) unknown_link_types.insert(captured.link_type);
-  if (frame.lacks_bytes()) ++snapped;
+  if (frame.snapped) ++snapped;
   if (frame.snapped && frame.inner.connection.family != 0)
     shortest_snapped = std::min(shortest_snapped, frame.inner.body.size());
   if (frame.opaque) {
-++opaque;
-opaque_sizes.insert(frame.outer.body.size() + frame.outer.zeros);
-}
+    ++opaque;
+    opaque_sizes.insert(frame.outer.body.size() + frame.outer.zeros);
+  }
   if (uint64_t* count = slot(wrappings_, frame.wrapping)) ++*count;
   if (begins_tunnel_packet(frame.inner)) {
     const Connection& ends = frame.inner.connection;
@@ -92,7 +94,8 @@ opaque_sizes.insert(frame.outer.body.size() + frame.outer.zeros);
     if (uint64_t* count = slot(tunnel_fragments_, wrapping)) ++*count;
   }
   if (frame.inner.connection.family != 0 && !frame.inner.cut && !frame.inner.fragment) {
-    for (Checksums* sums : {slot(by_link_sender_, link_sender_of(frame)), slot(by_address_, address_of(frame))}) {
+    for (Checksums* sums :
+         {slot(by_link_sender_, link_sender_of(frame)), slot(by_address_, address_of(frame))}) {
       if (sums != nullptr) ++(frame.unfinished ? sums->unfinished : sums->finished);
     }
   }
@@ -125,12 +128,14 @@ bool Survey::hears(const Dissected& chatter) const {
 
 bool Survey::on_another_subnet_than(const Survey& other) const {
   const auto shared = [&](uint64_t heard) { return other.subnet_chatter_.contains(heard); };
-  return !subnet_chatter_.empty() && !other.subnet_chatter_.empty() && std::ranges::none_of(subnet_chatter_, shared);
+  return !subnet_chatter_.empty() && !other.subnet_chatter_.empty() &&
+         std::ranges::none_of(subnet_chatter_, shared);
 }
 
 bool Survey::has_tunnel_fragments_beyond(const Survey& other) const {
   return std::ranges::any_of(tunnel_fragments_, [&](const auto& entry) {
-    return entry.second >= kHabit && other.wrapped(entry.first) == 0 && !other.tunnel_fragments_.contains(entry.first);
+    return entry.second >= kHabit && other.wrapped(entry.first) == 0 &&
+           !other.tunnel_fragments_.contains(entry.first);
   });
 }
 

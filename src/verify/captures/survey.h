@@ -20,8 +20,8 @@ Result<packet::CaptureGaps> for_each_frame(const CaptureInput& input,
                                            const std::function<void(const packet::CapturedFrame&)>& visit);
 
 // How a capture was made, as a first reading of all of it shows. What a way of capturing does, it does to
-// packet after packet. So a difference is put down to it only where it is the file's habit, and one packet that
-// differs in the same way is still a finding.
+// packet after packet. So a difference is put down to it only where it is the file's habit, and one packet
+// that differs in the same way is still a finding.
 class Survey {
  public:
   // A difference in fewer frames than this is no habit.

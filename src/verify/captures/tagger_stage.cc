@@ -29,8 +29,8 @@ bool could_be_from_a_tagger(const tap::Run& run, Nanos earliest) {
 
 }  // namespace
 
-TaggerStage::TaggerStage(ChainVerifier& verifier, Doubts& doubts, LogId log, RunSource manifest, PacketSource entry,
-                         Announce announce)
+TaggerStage::TaggerStage(ChainVerifier& verifier, Doubts& doubts, LogId log, RunSource manifest,
+                         PacketSource entry, Announce announce)
     : Stage(verifier, doubts, 0, tap::Role::kTagger, std::move(announce)),
       manifest_(std::move(manifest)),
       entry_(std::move(entry)) {

@@ -12,7 +12,8 @@ using RunSource = std::function<std::optional<tap::Run>()>;
 class TaggerStage : public Stage {
  public:
   // `entry` may be empty. step() fails if it is not the capture that the manifest describes.
-  TaggerStage(ChainVerifier& verifier, Doubts& doubts, LogId log, RunSource manifest, PacketSource entry, Announce announce);
+  TaggerStage(ChainVerifier& verifier, Doubts& doubts, LogId log, RunSource manifest, PacketSource entry,
+              Announce announce);
 
   Status step() override;
 

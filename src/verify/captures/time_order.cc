@@ -28,7 +28,8 @@ class SortedReader : public packet::FrameReader {
       held_.emplace(frame.time, Held{frame, {frame.bytes.begin(), frame.bytes.end()}});
       held_bytes_ += sizeof(Held) + frame.bytes.size();
       if (held_bytes_ > kMaxHeldBytes) {
-        return fail(Code::kLimit, "{} is out of time order by more than 1 GiB; sort it with reordercap", name_);
+        return fail(Code::kLimit, "{} is out of time order by more than 1 GiB; sort it with reordercap",
+                    name_);
       }
     }
     if (held_.empty()) return std::optional<packet::CapturedFrame>();
@@ -72,8 +73,9 @@ size_t overtaken(const std::vector<Sample>& samples) {
 
 }  // namespace
 
-Result<CaptureInput> in_true_order(const CaptureInput& input, const Survey& survey, const CaptureInput& reference,
-                                   size_t compared, const packet::Digester& digester) {
+Result<CaptureInput> in_true_order(const CaptureInput& input, const Survey& survey,
+                                   const CaptureInput& reference, size_t compared,
+                                   const packet::Digester& digester) {
   if (survey.disorder <= kHarmless) return input;
   const uint64_t one_in = survey.frames / kMaxSamples + 1;
   const auto key_of = [&](const packet::CapturedFrame& frame) {
@@ -100,7 +102,8 @@ Result<CaptureInput> in_true_order(const CaptureInput& input, const Survey& surv
   const size_t as_written = overtaken(samples);
   std::ranges::stable_sort(samples, {}, &Sample::captured);
   if (overtaken(samples) >= as_written) return input;
-  return CaptureInput{input.name, [input, disorder = survey.disorder]() -> Result<std::unique_ptr<packet::FrameReader>> {
+  return CaptureInput{input.name,
+                      [input, disorder = survey.disorder]() -> Result<std::unique_ptr<packet::FrameReader>> {
                         Result<std::unique_ptr<packet::FrameReader>> file = input.open();
                         if (!file) return file;
                         return {std::make_unique<SortedReader>(std::move(*file), input.name, disorder)};

@@ -8,7 +8,8 @@ namespace cw::verify {
 
 // `input` as it is, or sorted by time if its packets are then in more nearly the order of `reference`.
 // Frames are compared by their first `compared` bytes. Reading it fails if sorting needs over 1 GiB.
-Result<CaptureInput> in_true_order(const CaptureInput& input, const Survey& survey, const CaptureInput& reference,
-                                   size_t compared, const packet::Digester& digester);
+Result<CaptureInput> in_true_order(const CaptureInput& input, const Survey& survey,
+                                   const CaptureInput& reference, size_t compared,
+                                   const packet::Digester& digester);
 
 }  // namespace cw::verify
