@@ -52,6 +52,21 @@ whole, and its coverage fell from 100% to 68%. Now the file's word counts, unles
   which survives renumbering. The digest has it too: with the tag alone, equal packets in two VLANs were paired wrongly.
 - **pcapng is read here,** since libpcap refuses mixed interfaces, and hides interface ids and loss counts.
 
+## Cost
+
+One run each on a busy machine, so these are rough. The input is 1,000,000 packets of the reference mix at 50,000 a second,
+with a manifest from 0.2.0. Times are CPU. Both columns use 0.2.0's deciding.
+
+| Exit capture | 0.2.0 | Matched first |
+|---|---|---|
+| Untouched | 0.6 s, 30 MB | 1.8 s, 34 MB |
+| 1% altered | 2.2 s, 44 MB | 4.6 s, 61 MB |
+| 600,000 packets missing in a row | 2.3 s, 246 MB | 5.2 s, 716 MB |
+| Two halves joined | 2.5 s, 333 MB; 7,286 blocks falsely tampered | 6.0 s, 553 MB; none |
+| Snapped at 64 bytes | stopped after 60 s of false findings | 2.7 s, 38 MB; none |
+
+Nothing has been tuned. The entry is read three times and the other captures twice, and each frame is copied.
+
 ## What is left
 
 - A link that recuts TCP segments, or that wraps or doubles everything as a capture might, is not seen in files.

@@ -483,6 +483,22 @@ TEST_F(Captured, ALossThatThePcapngCountsIsUnknown) {
               ElementsAre(Pair("drop at tagger>exit", 1)));
 }
 
+TEST_F(Captured, ALossCountExcusesNoMoreThanItsNumber) {
+  Trace exit = tag_and_cross();
+  exit.erase(exit.begin() + kVictim, exit.begin() + kVictim + 10);
+  EXPECT_THAT(verify_file(write_pcapng("exit", exit, {1}, 7)).findings(), ElementsAre(Pair("drop at tagger>exit", 3)));
+}
+
+TEST_F(Captured, WhatAFunctionsCaptureSaysItMissedIsNoReroute) {
+  const Trace exit = tag_and_cross();
+  Trace seen = exit;
+  seen.erase(seen.begin() + kVictim, seen.begin() + kVictim + 10);
+  verify_options_.functions = {fmt::format("ids={0},{0}", write_pcapng("ids", seen, {1}, 10))};
+  const Verified verified = verify(exit);
+  EXPECT_THAT(verified.findings(), IsEmpty());
+  EXPECT_FALSE(verified.blocks(Outcome::kClean).contains(exit[kVictim].block));
+}
+
 TEST_F(Captured, MixedLinkTypesAreTaggedAndVerified) {
   const Trace plain = call_traffic();
   Trace input = plain;

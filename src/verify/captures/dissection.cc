@@ -2,7 +2,7 @@
 
 #include <boost/crc.hpp>
 
-#include "packet/checksum.h"
+#include "packet/offload.h"
 
 namespace cw::verify {
 namespace {
@@ -46,7 +46,7 @@ bool is_unfinished(const Parsed& packet) {
   Parsed without_length = packet;
   without_length.transport = packet.body.size();
   const uint16_t field = load<uint16_t>(&packet.body[packet.checksum]);
-  return field == 0 || field == packet::fold(sum_pseudo_header(packet)) ||
+  return field == 0 || awaits_offload(packet, Health::kDead) ||
          field == packet::fold(sum_pseudo_header(without_length));
 }
 
