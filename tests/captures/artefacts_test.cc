@@ -486,7 +486,8 @@ TEST_F(Captured, ALossThatThePcapngCountsIsUnknown) {
 TEST_F(Captured, ALossCountExcusesNoMoreThanItsNumber) {
   Trace exit = tag_and_cross();
   exit.erase(exit.begin() + kVictim, exit.begin() + kVictim + 10);
-  EXPECT_THAT(verify_file(write_pcapng("exit", exit, {1}, 7)).findings(), ElementsAre(Pair("drop at tagger>exit", 3)));
+  EXPECT_THAT(verify_file(write_pcapng("exit", exit, {1}, 7)).findings(),
+              ElementsAre(Pair("drop at tagger>exit", 3)));
 }
 
 TEST_F(Captured, WhatAFunctionsCaptureSaysItMissedIsNoReroute) {
