@@ -79,3 +79,5 @@ would have fitted, since the wait grows while any burst is worked off. A flood m
 Live, the neighbour of a flood of about 4.7 million packets/s then lost 26 of 3,000 packets, against 226 in 0.2.0, though the socket never
 overflowed. The kept share was of each spell's packets, so when the flood paused, the neighbour was the busiest and was shed. Taking the share of the
 flood's highest rate instead made the guard slow to settle, and it shed busy neighbours. So the room now shrinks only while the tap loses ground.
+The neighbour then lost nothing in three floods of 3.2 to 4.0 million packets/s, in trains. At 5.8 million, on the way to this version, the tap could
+not read fast enough, and the neighbour lost 12%.

@@ -41,6 +41,8 @@ if(CMAKE_BUILD_TYPE STREQUAL "Fuzz")
   target_link_libraries(fuzzer cw_cli -fsanitize=fuzzer)
 endif()
 
+target_link_libraries(node_tests cw_lab)
+target_link_libraries(tap_tests cw_lab)
 add_dependencies(captures_tests chainwitness)
 add_dependencies(live_tests chainwitness-lab)
 
