@@ -126,9 +126,9 @@ size_t Reconciler::search() {
       const Original* original = find(frame);
       if (original == nullptr) {
         const std::vector<Piece> pieces = pieces_of(frame);
-        if (pieces.empty() || (original = pieces.back().original) == nullptr) continue;
+        if (!pieces.empty()) original = pieces.back().original;
       }
-      if (original->point != 0) continue;
+      if (original == nullptr || original->point != 0) continue;
       if (!offset_) offset_ = original->time - frame.clock;
       if (frame.chatter == Chatter::kNone) routed_ = frame.inner.ttl < original->packet.inner.ttl;
       originals_.read_through(original->number + reach);
