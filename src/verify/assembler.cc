@@ -54,13 +54,11 @@ bool Assembler::step() {
       if (sent.empty()) return false;
       const std::span<const Trace> traces(&sent[sent.head()], sent.front().end - sent.head());
       if (!in_flight_.ready(sent.front(), traces)) return false;
-      const auto first = std::ranges::find_if(traces, has_exit_time);
-      const Nanos leaving_from = first == traces.end() ? kForever : first->exit_time;
-      open(entry, leaving_from);
-      deal(entry, traces, leaving_from);
+      open(entry);
+      deal(entry, traces);
       sent.pop_to(sent.front().end);
     } else {
-      open(entry, kForever);
+      open(entry);
     }
     if (entry.manifest.round) close_part(entry);
   }
@@ -110,7 +108,7 @@ Assembler::Open& Assembler::block_of(Tag tag) {
   return own != nullptr ? *own : *pool_;
 }
 
-void Assembler::open(const Entry& entry, Nanos leaving_from) {
+void Assembler::open(const Entry& entry) {
   const Nanos start = entry.earliest(entry.first);
   if (pool_) {
     boost::container::small_vector<Tag, 8> promoted;
@@ -124,8 +122,7 @@ void Assembler::open(const Entry& entry, Nanos leaving_from) {
   for (const tap::Opened& opened : entry.manifest.opened) {
     Open& block = own_.put(opened.tag, {.last_seen = entry.first,
                                         .home = {parts_.notebook.new_serial(), opened.flow, opened.block},
-                                        .start = start,
-                                        .leaving_from = leaving_from});
+                                        .start = start});
     if (opened.connection) block.connection = std::make_unique<Connection>(*opened.connection);
     block.own_lane = opened.own_lane.has_value();
     if (ClosedBlock* previous =
@@ -142,7 +139,7 @@ void Assembler::open(const Entry& entry, Nanos leaving_from) {
   }
 }
 
-void Assembler::deal(const Entry& entry, std::span<const Trace> traces, Nanos leaving_from) {
+void Assembler::deal(const Entry& entry, std::span<const Trace> traces) {
   const Segment& segment = parts_.sent.front();
   for (Cut& cut : cuts_ | std::views::reverse) {
     if (cut.next_first != kForever) break;
@@ -152,8 +149,7 @@ void Assembler::deal(const Entry& entry, std::span<const Trace> traces, Nanos le
   if (!had_pool) {
     pool_ = {.last_seen = entry.first,
              .home = {parts_.notebook.new_serial(), kPoolFlow, next_pool_block_},
-             .start = segment.first,
-             .leaving_from = leaving_from};
+             .start = segment.first};
   }
   Carry* shared = shared_carry_ && !shared_carry_->over() ? shared_carry_.get() : nullptr;
   const bool guessed = segment.certainty == Certainty::kGuessed;
@@ -165,6 +161,7 @@ void Assembler::deal(const Entry& entry, std::span<const Trace> traces, Nanos le
       if (trace.is(Trace::kNothing)) continue;
       if (trace.is(Trace::kMissing)) parts_.tally.set_home(std::bit_cast<Ref>(trace.exit_time), block.home);
     }
+    if (trace.delivered()) block.leaving_from = std::min(block.leaving_from, trace.exit_time);
     sum += trace.digest;
     block.sum += trace.digest;
     if (!guessed) block.last_seen = entry.first;  // A guess may have put it in too late a run.
@@ -260,11 +257,10 @@ ClosedBlock Assembler::close(Open&& block, const tap::Closed& closed, Nanos leav
 }
 
 std::optional<Home> Assembler::find(std::optional<Tag> tag, Nanos exit_time) {
-  if (const auto place = closing_ ? closing_->round.find(tag, exit_time) : std::nullopt)
-    return closing_->round.blocks[*place].home;
   const Open* block = tag ? own_.find(*tag) : pool_ ? &*pool_ : nullptr;
-  if (block == nullptr || exit_time < block->leaving_from) return std::nullopt;
-  return block->home;
+  if (block != nullptr && exit_time >= block->leaving_from) return block->home;
+  const auto place = closing_ ? closing_->round.find(tag, exit_time) : std::nullopt;
+  return place ? std::optional(closing_->round.blocks[*place].home) : std::nullopt;
 }
 
 void Assembler::survey() {

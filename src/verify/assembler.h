@@ -86,12 +86,12 @@ class Assembler {
   struct Open {
     uint64_t sum = 0;
     Nanos last_seen = 0;
+    Nanos leaving_from = kForever;
     uint32_t packets = 0;
     bool own_lane = false;
     std::shared_ptr<Carry> carry;
     Home home;
     Nanos start = kForever;
-    Nanos leaving_from = kForever;
     std::unique_ptr<Connection> connection;
   };
 
@@ -111,8 +111,8 @@ class Assembler {
 
   bool step();
   void begin_log(const Entry& entry);
-  void open(const Entry& entry, Nanos leaving_from);
-  void deal(const Entry& entry, std::span<const Trace> traces, Nanos leaving_from);
+  void open(const Entry& entry);
+  void deal(const Entry& entry, std::span<const Trace> traces);
   void close_part(const Entry& entry);
   void end_round(const Entry& entry);
   ClosedBlock close(Open&& block, const tap::Closed& closed, Nanos leaving_until) const;

@@ -42,8 +42,8 @@ struct ChainVerifier::Parts {
 
   std::optional<Home> find_block(Tag tag, Nanos exit_time) {
     for (const std::optional<Tag> flow : {std::optional(tag), std::optional<Tag>()}) {
-      std::optional<Home> home = judge.find(flow, exit_time);
-      if (!home) home = assembler.find(flow, exit_time);
+      std::optional<Home> home = assembler.find(flow, exit_time);
+      if (!home) home = judge.find(flow, exit_time);
       if (home) return home->serial == Home::kNobody ? std::nullopt : home;
     }
     return std::nullopt;

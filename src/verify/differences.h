@@ -59,6 +59,10 @@ struct Missing {
   uint64_t position = 0;  // How many packets crossed the hop ahead of it.
   Nanos overtaken = kForever;
 
+  // The same two for a copy of it just before, whose place it may really have had. Otherwise its own.
+  Nanos copy_sent = 0;
+  uint64_t copy_position = 0;
+
   Fate fate = Fate::kOpen;
   uint8_t rejoined = 0;
   Points skipped = 0;            // Of the points in between, those whose lapses do not excuse it.

@@ -18,7 +18,9 @@ Missing missing_of(const auto& packet, Nanos sent, Nanos sent_by) {
           .tag = packet.tag,
           .health = packet.health,
           .sent = sent,
-          .sent_by = sent_by};
+          .sent_by = sent_by,
+          .copy_sent = kForever,
+          .copy_position = UINT64_MAX};
 }
 
 Missing blocked_of(const tap::Absent& absent, const PointLog::Entry& run) {
@@ -159,6 +161,16 @@ void Hop::accept_matches(const std::vector<tap::Detail>& details, const std::vec
                                       : note_crossing(ends_.below.seen(std::ranges::min(found)),
                                                       ends_.below.seen(std::ranges::max(found)));
 
+  // For each packet that was not found: when and where the first copy of it was, here or just before the run.
+  boost::unordered_flat_map<Digest, std::pair<Nanos, uint64_t>> found_copies;
+  for (size_t index = 0; index < details.size(); ++index) {
+    if (places[index] == RunMatcher::kNowhere) found_copies.try_emplace(details[index].sighting.digest, kForever, UINT64_MAX);
+  }
+  for (size_t back = 0; back < last_run_.count; ++back) {
+    if (const auto copy = found_copies.find(last_run_.digests[back]); copy != found_copies.end())
+      copy->second = {last_run_.first, found_ - std::min<uint64_t>(found_, back + 1)};
+  }
+
   auto absent = run.absent.begin();
   for (size_t index = 0; index < details.size(); ++index) {
     const tap::Detail& detail = details[index];
@@ -167,9 +179,13 @@ void Hop::accept_matches(const std::vector<tap::Detail>& details, const std::vec
     } else if (places[index] == RunMatcher::kNowhere) {
       Missing missing = missing_of(detail.sighting, times.earliest(detail), times.latest(detail));
       missing.connection = detail.connection;
+      if (const auto copy = found_copies.find(missing.digest); copy != found_copies.end())
+        std::tie(missing.copy_sent, missing.copy_position) = copy->second;
       lose(std::move(missing), false);
     } else {
       Trace& trace = ends_.below[places[index]];
+      if (const auto copy = found_copies.find(trace.digest); copy != found_copies.end())
+        copy->second = std::min(copy->second, {times.earliest(detail), found_});
       trace.envelope = detail.sighting.envelope;
       trace.health = detail.sighting.health;
       trace.flags |= flags;
@@ -221,6 +237,8 @@ void Hop::lose(Missing missing, bool blocked) {
                          .seen_stamp = Trace::stamp(missing.sent_by)});
   missing.run = ends_.run().id;
   missing.position = found_;
+  missing.copy_sent = std::clamp(missing.copy_sent, missing.sent - kOvertakenLimit, missing.sent);
+  missing.copy_position = std::min(missing.copy_position, found_);
   list.push(std::move(missing));
 }
 
@@ -237,7 +255,10 @@ uint8_t Hop::note_crossing(Nanos first_arrived, Nanos last_arrived) {
 
 void Hop::end_run(Certainty certainty) {
   const PointLog::Entry& run = ends_.run();
-  ends_.above.close({.first = run.first, .last = run.last, .run = run.id, .certainty = certainty});
+  TraceStream& above = ends_.above;
+  last_run_ = {.first = run.first, .count = std::min<size_t>(last_run_.digests.size(), above.end() - above.closed())};
+  for (size_t back = 0; back < last_run_.count; ++back) last_run_.digests[back] = above[above.end() - 1 - back].digest;
+  above.close({.first = run.first, .last = run.last, .run = run.id, .certainty = certainty});
   ends_.up.runs().pop();
 }
 

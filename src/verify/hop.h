@@ -50,6 +50,13 @@ class Hop {
   size_t read_ahead_ = 0;                // Grows while run after run has to be read in full.
   std::optional<Nanos> delay_;           // To the exit, of the last packet of a run.
 
+  // How the last run ended, last packet first.
+  struct {
+    Nanos first = 0;
+    size_t count = 0;
+    std::array<Digest, 4> digests{};
+  } last_run_;
+
   uint64_t found_ = 0;      // The packets of all runs so far that were found below.
   uint64_t overtaken_ = 0;  // The first missing packet that nothing has overtaken.
 };

@@ -49,7 +49,7 @@ void Judge::open(Round round) {
 }
 
 std::optional<Home> Judge::find(std::optional<Tag> tag, Nanos exit_time) {
-  for (Round& round : rounds_) {
+  for (Round& round : rounds_ | std::views::reverse) {
     const std::optional<size_t> place = round.find(tag, exit_time);
     if (!place) continue;
     const bool told =

@@ -7,6 +7,8 @@ namespace {
 constexpr uint64_t kSlack = 4;
 constexpr int kMostTries = 64;
 
+constexpr uint64_t kMostLoose = 4096;
+
 // An altered packet that came later than this may as well be an injection that followed a drop.
 constexpr Nanos kPrompt = 20 * kMillisecond;
 
@@ -106,8 +108,10 @@ void Pairing::decide(uint8_t hop, bool blocked) {
   }
 
   // Any extra packet of that time may yet be this one, moved or with other addresses.
-  for (uint64_t each = extras.tried; each-- > extras.begin() && extras[each].seen >= missing.sent;) {
-    if (extras[each].paired || extras[each].arrived > limit) continue;
+  const uint64_t oldest = std::max(extras.begin(), extras.tried - std::min<uint64_t>(extras.tried, kMostLoose));
+  for (uint64_t each = extras.tried; each-- > oldest && extras[each].seen >= missing.sent - kOvertakenLimit;) {
+    const bool could_be_it = extras[each].seen >= missing.sent || extras[each].tag == missing.tag;
+    if (extras[each].paired || extras[each].arrived > limit || !could_be_it) continue;
     missing.loose = true;
     if (std::exchange(extras[each].loose, true)) break;
   }
@@ -118,13 +122,13 @@ std::optional<uint64_t> Pairing::find_altered(uint8_t hop, const Missing& missin
   ExtraList& extras = evidence_.hops[hop].extra;
   std::optional<std::pair<uint64_t, uint64_t>> best;
   auto entry =
-      extras.unpaired.lower_bound({missing.tag, missing.position - std::min(missing.position, kSlack), 0});
+      extras.unpaired.lower_bound({missing.tag, missing.copy_position - std::min(missing.copy_position, kSlack), 0});
   for (int tries = 0; tries < kMostTries && entry != extras.unpaired.end(); ++tries, ++entry) {
     const auto [tag, position, number] = *entry;
     if (tag != missing.tag || position > missing.position + kSlack) break;
     const Extra& extra = extras[number];
-    if (extra.seen < missing.sent || extra.arrived > limit || proof_.in_doubt(hop, extra)) continue;
-    const std::pair rank(extra.digest == missing.digest ? 0 : 1 + distance(position, missing.position),
+    if (extra.seen < missing.copy_sent || extra.arrived > limit || proof_.in_doubt(hop, extra)) continue;
+    const std::pair rank(extra.digest == missing.digest ? 0 : 1 + distance(position, std::clamp(position, missing.copy_position, missing.position)),
                          number);
     best = std::min(best.value_or(rank), rank);
   }

@@ -70,7 +70,7 @@ void Tally::tell_extras(uint8_t hop) {
       list.retried = std::max(list.retried, list.begin() + 1);
       continue;
     }
-    if (list.begin() == list.retried || extra.seen >= open_from) break;
+    if (list.begin() == list.retried || extra.seen + kOvertakenLimit >= open_from) break;
     list.unpaired.erase({extra.tag, extra.position, list.begin()});
     tell_extra(hop, extra);
   }

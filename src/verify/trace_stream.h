@@ -78,6 +78,7 @@ class TraceStream {
  public:
   uint64_t head() const { return head_; }
   uint64_t end() const { return head_ + traces_.size(); }
+  uint64_t closed() const { return segments_.empty() ? head_ : segments_.back().end; }
   bool empty() const { return traces_.empty(); }
 
   Trace& operator[](uint64_t index) { return traces_[index - head_]; }
