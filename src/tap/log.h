@@ -43,8 +43,9 @@ class alignas(kCacheLine) Log {
       ++open_.unhealthy;
       open_.unhealthy_sum += static_cast<uint32_t>(sighting.digest);
     }
-    open_packets_.add({sighting.digest, time, sighting.tag, sighting.health, sighting.envelope}, connection,
-                      returned);
+    open_packets_.add({sighting.digest, time, sighting.tag, sighting.health, sighting.envelope}, connection);
+    if (returned) [[unlikely]]
+      open_.returned.push_back(sighting.digest);
   }
 
   // Fetch what add() will touch: first the one, and a little later the other.

@@ -48,7 +48,7 @@ std::vector<Sighting> PackedPackets::sightings() const {
 std::vector<Detail> PackedPackets::details() const {
   std::vector<Detail> details;
   details.reserve(size());
-  for (size_t i = 0; i < size(); ++i) details.push_back({sighting(i), connection(i), entries_[i].returned});
+  for (size_t i = 0; i < size(); ++i) details.push_back({sighting(i), connection(i)});
   return details;
 }
 

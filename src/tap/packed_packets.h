@@ -13,7 +13,7 @@ namespace cw::tap {
 // under 4 s.
 class PackedPackets {
  public:
-  void add(const Sighting& sighting, const Connection& connection, bool returned = false) {
+  void add(const Sighting& sighting, const Connection& connection) {
     if (entries_.empty()) first_ = sighting.time;
     const Envelope upper = sighting.envelope & ~kTtlMask;
     if (upper != last_upper_ && !entries_.empty()) [[unlikely]]
@@ -31,7 +31,6 @@ class PackedPackets {
     entry.proto = connection.proto;
     entry.family = connection.family;
     entry.health = sighting.health;
-    entry.returned = returned;
     entry.wide = connection.family == 6 || connection.vlans != Vlans{};
     if (!entry.wide) return;
     entry.src = wide_.size();
@@ -77,7 +76,6 @@ class PackedPackets {
     uint8_t proto;
     uint8_t family : 4;
     Health health : 2;
-    bool returned : 1;
     bool wide : 1;
   };
   static_assert(sizeof(Entry) == 32);

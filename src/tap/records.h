@@ -122,8 +122,10 @@ struct Run {
   Sum envelopes = 0;               // The sum of envelope_term(), under kSumMask. An exit's is 0.
   std::optional<Envelope> header;  // Witness, kIn only: the envelopes under kHeaderMask, if they agree.
 
-  std::vector<Absent> absent;       // Witness, kIn only; by rising index.
-  Manifest manifest;                // Tagger only.
+  std::vector<Absent> absent;  // Witness, kIn only; by rising index.
+  std::vector<Digest>
+      returned;       // Witness, kOut only: those that were listed as absent, and have left after all.
+  Manifest manifest;  // Tagger only.
   std::vector<Sighting> sightings;  // Exit only.
 
   bool operator==(const Run&) const = default;
@@ -133,7 +135,6 @@ struct Run {
 struct Detail {
   Sighting sighting;
   Connection connection;
-  bool returned = false;  // Witness, kOut only: it was listed as absent, and has left after all.
 
   bool operator==(const Detail&) const = default;
 };

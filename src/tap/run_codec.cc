@@ -23,6 +23,7 @@ enum RunFlag : uint32_t {
   kUnfinished = 1 << 9,
   kHasEnvelopeSum = 1 << 11,
   kHasHeader = 1 << 12,
+  kHasReturned = 1 << 13,
 };
 
 constexpr size_t kMarkerBytes = 3;
@@ -35,7 +36,8 @@ uint32_t flags_of(const Run& run) {
          flag(run.manifest.marker != 0, kHasMarker) | flag(!run.manifest.opened.empty(), kHasOpened) |
          flag(run.manifest.round.has_value(), kHasRound) | flag(!run.sightings.empty(), kHasSightings) |
          flag(run.envelopes != 0, kHasEnvelopeSum) | flag(run.header.has_value(), kHasHeader) |
-         flag(run.unhealthy != 0, kHasUnhealthy) | flag(!run.manifest.recalled.empty(), kHasRecalled) |
+         flag(!run.returned.empty(), kHasReturned) | flag(run.unhealthy != 0, kHasUnhealthy) |
+         flag(!run.manifest.recalled.empty(), kHasRecalled) |
          flag(run.manifest.round && run.manifest.round->unfinished, kUnfinished);
 }
 
@@ -227,6 +229,8 @@ void RunCodec::write(Writer& out, const Run& run) {
   if (flags & kHasEnvelopeSum) out.fixed(run.envelopes, kSumBytes);
   if (flags & kHasHeader) write_header(out, *run.header);
   if (flags & kHasAbsent) write_absent(out, run.absent);
+  if (flags & kHasReturned) out.varint(run.returned.size());
+  for (const Digest digest : run.returned) out.fixed(digest, kDigestBytes);
   if (flags & kHasMarker) out.fixed(run.manifest.marker, kMarkerBytes);
   if (flags & kHasOpened) write_opened(out, run.manifest.opened);
   if (flags & kHasRecalled) {
@@ -254,6 +258,8 @@ Run RunCodec::read(Reader& in) {
   if (flags & kHasEnvelopeSum) run.envelopes = in.fixed(kSumBytes);
   if (flags & kHasHeader) run.header = read_header(in);
   if (flags & kHasAbsent) run.absent = read_absent(in, run.count);
+  if (flags & kHasReturned) run.returned.resize(in.count());
+  for (Digest& digest : run.returned) digest = in.fixed(kDigestBytes);
   if (flags & kHasMarker) run.manifest.marker = in.fixed(kMarkerBytes);
   if (flags & kHasOpened) run.manifest.opened = read_opened(in);
   if (flags & kHasRecalled) {
@@ -302,10 +308,10 @@ void RunCodec::write(Writer& out, const std::vector<Detail>& details) const {
   out.varint(units_between(time, now_));
   boost::unordered_flat_map<Tag, size_t> last_seen;
   for (size_t i = 0; i < details.size(); ++i) {
-    const auto& [sighting, connection, returned] = details[i];
+    const auto& [sighting, connection] = details[i];
     const size_t earlier = std::exchange(last_seen.try_emplace(sighting.tag, i).first->second, i);
     const size_t back = details[earlier].connection == connection ? i - earlier : 0;
-    out.varint(back << 3 | (returned ? 4 : 0) | static_cast<uint8_t>(sighting.health));
+    out.varint(back << 2 | static_cast<uint8_t>(sighting.health));
     out.varint(units_between(std::exchange(time, sighting.time), sighting.time));
     out.fixed(sighting.digest, kDigestBytes);
     if (back > 0) continue;
@@ -322,13 +328,12 @@ std::vector<Detail> RunCodec::read_details(Reader& in) const {
   std::vector<Detail> details(count);
   Nanos time = units_before(now_, in.varint());
   for (size_t i = 0; i < count && in.ok(); ++i) {
-    auto& [sighting, connection, returned] = details[i];
+    auto& [sighting, connection] = details[i];
     const uint64_t head = in.varint();
     sighting.health = read_health(in, head);
-    returned = (head & 4) != 0;
     sighting.time = time = units_after(time, in.varint());
     sighting.digest = in.fixed(kDigestBytes);
-    const uint64_t back = head >> 3;
+    const uint64_t back = head >> 2;
     if (back > i) {
       in.fail();
     } else if (back > 0) {

@@ -122,7 +122,8 @@ void Assembler::open(const Entry& entry) {
   for (const tap::Opened& opened : entry.manifest.opened) {
     Open& block = own_.put(opened.tag, {.last_seen = entry.first,
                                         .home = {parts_.notebook.new_serial(), opened.flow, opened.block},
-                                        .start = start});
+                                        .start = start,
+                                        .began = entry.first});
     if (opened.connection) block.connection = std::make_unique<Connection>(*opened.connection);
     block.own_lane = opened.own_lane.has_value();
     if (ClosedBlock* previous =
@@ -199,6 +200,7 @@ void Assembler::close_part(const Entry& entry) {
     if (block.carry) block.carry->end();
     round.start = std::min(round.start, block.start);
     round.last = std::max(round.last, record.last);
+    round.open_from = std::min(round.open_from, record.first);
     round.whole &= block.home.flow != ClosedBlock::kUnknownFlow;
     closing_->oldest_last = std::min(closing_->oldest_last, record.last);
     closing_->mac.add(round.blocks.emplace_back(close(std::move(block), record, leaving_until)).mac);
@@ -235,6 +237,8 @@ void Assembler::end_round(const Entry& entry) {
   round.wall_offset = part.wall_offset;
   wall_offset_ = part.wall_offset - entry.offset;
   survey();
+  round.left_open_from = std::min(own_began_, round.last);
+  round.open_from = std::min(round.open_from, round.left_open_from);
   add_cut({entry.id.life, entry.id.number + 1});
 
   if (shared_carry_) std::exchange(shared_carry_, nullptr)->end();
@@ -264,9 +268,10 @@ std::optional<Home> Assembler::find(std::optional<Tag> tag, Nanos exit_time) {
 }
 
 void Assembler::survey() {
-  own_start_ = own_last_ = kForever;
+  own_start_ = own_began_ = own_last_ = kForever;
   own_.for_each([&](const Open& block) {
     own_start_ = std::min(own_start_, block.start);
+    own_began_ = std::min(own_began_, block.began);
     own_last_ = std::min(own_last_, block.last_seen);
   });
 }

@@ -92,6 +92,7 @@ class Assembler {
     std::shared_ptr<Carry> carry;
     Home home;
     Nanos start = kForever;
+    Nanos began = kForever;  // The same on the tagger's clock.
     std::unique_ptr<Connection> connection;
   };
 
@@ -143,6 +144,7 @@ class Assembler {
 
   // No later than the truth for `own_`, and exact just after a survey.
   Nanos own_start_ = kForever;
+  Nanos own_began_ = kForever;
   Nanos own_last_ = kForever;
 };
 

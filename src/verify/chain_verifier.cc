@@ -156,6 +156,10 @@ void ChainVerifier::start(size_t point, const tap::LogStart& start, Nanos offset
 void ChainVerifier::add(size_t point, tap::Run&& run, Nanos offset, Nanos error) {
   Parts& parts = *parts_;
   if (point == parts.layout.exit()) return parts.add_exit_run(run, offset, error);
+  for (const Digest digest : point > 0 ? std::span(run.returned) : std::span<Digest>()) {
+    parts.evidence.hops[point - 1].returned.remember(
+        {.digest = digest, .sent = run.first + offset - error, .sent_by = run.last + offset + error});
+  }
   if (point == 0) parts.assembler.add(parts.logs[0].next_id(), run, offset, error);
   parts.logs[point].add(run, offset, error,
                         point == 0 ? PointLog::SumState::kUnasked : PointLog::SumState::kKnown);

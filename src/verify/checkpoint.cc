@@ -10,6 +10,8 @@ namespace {
 constexpr uint8_t kMarkFormat = 2;
 constexpr uint8_t kCheckpointFormat = 3;
 
+constexpr Nanos kLongestOpen = 1600 * kMillisecond;
+
 enum CursorFlag : uint8_t { kUnsure = 1, kForgotten = 2, kHasLosses = 4, kSameLog = 8, kFlagBits = 4 };
 
 template <typename State>
@@ -96,6 +98,8 @@ Result<Mark> decode_mark(std::string_view bytes) {
     mark.next_stray_block = in.varint();
     if (format == 1) in.varint();
     mark.last_time = static_cast<Nanos>(in.varint() * kMillisecond);
+    // Format 1 has when the last block with a verdict ended, and a longer one may have begun before that.
+    if (format == 1 && mark.next_block > 0 && mark.last_time > kLongestOpen) mark.last_time -= kLongestOpen;
   });
 }
 

@@ -19,7 +19,7 @@ struct Mark {
   uint64_t next_block = 0;  // In the log's own numbering.
   uint64_t next_pool_block = 0;
   uint64_t next_stray_block = 0;
-  Nanos last_time = 0;  // Wall clock, of the last packet decided; in whole milliseconds.
+  Nanos last_time = 0;  // Wall clock, in whole milliseconds. No block that has no verdict began before it.
 
   bool operator==(const Mark&) const = default;
 };

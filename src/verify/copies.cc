@@ -41,6 +41,7 @@ std::shared_ptr<CopyGroup> Copies::add(const Sent& sent) {
     reviews_.push({sent.time, sent.digest});
   }
   const std::shared_ptr<CopyGroup> group = groups.back();
+  if (group->packets == 1) group->second_sent = sent.time;
   if (group->packets++ > 0 && group->last_run < last_cut_ && last_cut_ <= sent.run)
     spans_.push({group->last_run, sent.run, sent.digest});
   if (const Missing* missing = group->awaited ? evidence_.find(*group->awaited) : nullptr)

@@ -20,6 +20,7 @@ struct CopyGroup {
   };
 
   Nanos first_sent = 0;
+  Nanos second_sent = kForever;
   Nanos until = kLongAgo;      // Its packets had all been seen for the last time by then.
   std::optional<Ref> awaited;  // The last missing one.
   Nanos longest = 0;           // That any one was inside.
@@ -31,6 +32,21 @@ struct CopyGroup {
   uint64_t may_be_missing = 0;
   uint64_t may_be_extra = 0;
   bool resumed = false;  // It began before the replay, which so has some of its arrivals without their sends.
+
+  // When a copy first went missing at each hop, or was extra there.
+  struct Mishap {
+    uint8_t hop;
+    bool missing;
+    Nanos time;
+  };
+  boost::container::small_vector<Mishap, 1> mishaps;
+
+  void note(Mishap mishap) {
+    const auto same = [&](const Mishap& each) {
+      return each.hop == mishap.hop && each.missing == mishap.missing;
+    };
+    if (std::ranges::none_of(mishaps, same)) mishaps.push_back(mishap);
+  }
 
   bool harmed = false;
   bool endless = false;  // It went on for too long to be counted.

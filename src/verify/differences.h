@@ -64,13 +64,16 @@ struct Missing {
   uint64_t copy_position = 0;
 
   Fate fate = Fate::kOpen;
+  Nanos decided_at = 0;
   uint8_t rejoined = 0;
-  Points skipped = 0;            // Of the points in between, those whose lapses do not excuse it.
-  bool loose = false;            // The differences around it could be paired in another way.
-  bool replaced = false;         // It is lost, and would be kAltered if no tap could have lost it.
-  bool foreign = false;          // The tagger never sent it.
-  Nanos found_at = kLongAgo;     // Unless lost: when its other half was seen.
-  Nanos found_until = kLongAgo;  // And seen for the last time.
+  std::optional<uint64_t> rejoined_as;  // While it is open: an extra packet at that hop that may be it.
+  Points skipped = 0;                   // Of the points in between, those whose lapses do not excuse it.
+  bool loose = false;                   // The differences around it could be paired in another way.
+  bool replaced = false;                // It is lost, and would be kAltered if no tap could have lost it.
+  bool excused = false;                 // Once it is told: no finding has said so.
+  bool foreign = false;                 // The tagger never sent it.
+  Nanos found_at = kLongAgo;            // Unless lost: when its other half was seen.
+  Nanos found_until = kLongAgo;         // And seen for the last time.
 
   Nanos origin = kForever;  // When it was first seen, if that was further up under another record.
   std::optional<Home> home;
@@ -84,7 +87,6 @@ struct Extra {
   Envelope envelope = 0;
   Tag tag = 0;
   Health health = Health::kHealthy;
-  bool returned = false;                 // The witness had listed it as absent.
   std::optional<Connection> connection;  // Unset if its run was not read in full.
   Segment segment;
   Nanos earliest_sent = 0;  // Had it passed the upper end sooner, it would be past a limit.
@@ -96,7 +98,8 @@ struct Extra {
   std::optional<Ref> follower;  // It went missing further down.
 
   bool paired = false;
-  bool replaces = false;  // See Missing::replaced.
+  std::optional<Ref> maybe_rerouted;  // It is taken for this one, unless that arrives by the ordinary way.
+  bool replaces = false;              // See Missing::replaced.
   bool loose = false;
 };
 
@@ -142,6 +145,14 @@ class MissingList : public Numbered<Missing> {
     return std::nullopt;
   }
 
+  // Adds one that is lost, and needs no telling.
+  void remember(Missing missing) {
+    missing.fate = Missing::Fate::kLost;
+    missing.overtaken = 0;
+    push(std::move(missing));
+    told = open = end();
+  }
+
   void turned_up(uint64_t number) { index_.erase({(*this)[number].digest, number}); }
 
   void forget_oldest() {
@@ -166,7 +177,8 @@ struct ExtraList : Numbered<Extra> {
 
 struct Differences {
   MissingList missing;
-  MissingList blocked;  // Those that the witness listed as absent.
+  MissingList blocked;   // Those that the witness listed as absent.
+  MissingList returned;  // Those of them that it has let out after all, dated by when. None is ever open.
   ExtraList extra;
 
   MissingList& list(bool of_blocked) { return of_blocked ? blocked : missing; }

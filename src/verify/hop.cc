@@ -164,9 +164,10 @@ void Hop::accept_matches(const std::vector<tap::Detail>& details, const std::vec
   // For each packet that was not found: when and where the first copy of it was, here or just before the run.
   boost::unordered_flat_map<Digest, std::pair<Nanos, uint64_t>> found_copies;
   for (size_t index = 0; index < details.size(); ++index) {
-    if (places[index] == RunMatcher::kNowhere) found_copies.try_emplace(details[index].sighting.digest, kForever, UINT64_MAX);
+    if (places[index] == RunMatcher::kNowhere)
+      found_copies.try_emplace(details[index].sighting.digest, kForever, UINT64_MAX);
   }
-  for (size_t back = 0; back < last_run_.count; ++back) {
+  for (size_t back = 0; back < last_run_.count && last_run_.last + kOvertakenLimit >= run.first; ++back) {
     if (const auto copy = found_copies.find(last_run_.digests[back]); copy != found_copies.end())
       copy->second = {last_run_.first, found_ - std::min<uint64_t>(found_, back + 1)};
   }
@@ -256,8 +257,11 @@ uint8_t Hop::note_crossing(Nanos first_arrived, Nanos last_arrived) {
 void Hop::end_run(Certainty certainty) {
   const PointLog::Entry& run = ends_.run();
   TraceStream& above = ends_.above;
-  last_run_ = {.first = run.first, .count = std::min<size_t>(last_run_.digests.size(), above.end() - above.closed())};
-  for (size_t back = 0; back < last_run_.count; ++back) last_run_.digests[back] = above[above.end() - 1 - back].digest;
+  last_run_ = {.first = run.first,
+               .last = run.last,
+               .count = std::min<size_t>(last_run_.digests.size(), above.end() - above.closed())};
+  for (size_t back = 0; back < last_run_.count; ++back)
+    last_run_.digests[back] = above[above.end() - 1 - back].digest;
   above.close({.first = run.first, .last = run.last, .run = run.id, .certainty = certainty});
   ends_.up.runs().pop();
 }

@@ -53,6 +53,7 @@ class Hop {
   // How the last run ended, last packet first.
   struct {
     Nanos first = 0;
+    Nanos last = 0;
     size_t count = 0;
     std::array<Digest, 4> digests{};
   } last_run_;

@@ -82,6 +82,7 @@ void InFlight::join(const Trace& trace, Nanos sent, Nanos last_seen) {
   if (trace.delivered()) return;
   const auto ref = std::bit_cast<Ref>(trace.exit_time);
   if (Missing* missing = evidence_.find(ref)) missing->group = group;
+  group->note({ref.hop, true, sent});
   if (!ref.blocked) copies_.await(*group, ref);
 }
 

@@ -125,10 +125,16 @@ void Judge::tell_exit_gap(Sitting& sitting) {
   tell(std::move(record), sitting);
 }
 
+// They are told under the log of their time.
 void Judge::tell_strays(Sitting& sitting) {
+  if (notebook_.first_strays() == nullptr) return;
+  const Round* next_log = std::ranges::find_if(
+      rounds_, [&](const Round& round) { return round.new_log && round.log != mark_.log; });
+  const Nanos next_log_from =
+      next_log == rounds_.end() ? kForever : std::max(next_log->reach, next_log->last);
   while (const Notebook::Strays* strays = sitting.room > 0 ? notebook_.first_strays() : nullptr) {
     Notes& notes = *notebook_.find(strays->serial);
-    if (notes.reach >= sitting.progress.resolved) return;
+    if (notes.reach >= sitting.progress.resolved || strays->run_last > next_log_from) return;
     const bool has_news = notes.extras > 0 || notes.has_findings() || notes.has_excuse();
     if (has_news) {
       const SumCheck::Result sums = sums_.check(strays->first - kOvertakenLimit, notes.reach);
@@ -175,6 +181,7 @@ bool Judge::change_log(Round& lost, Sitting& sitting) {
     notebook_.close(block.home.serial);
   }
   if (mark_.log == lost.log) return true;
+  if (mark_.log != 0 && !settled(lost.last, sitting)) return false;
 
   if (mark_.log != 0 || tap::follows_another(lost.log)) {
     const bool changed = mark_.settings_version != options_.settings_version;
@@ -270,7 +277,9 @@ bool Judge::decide_block(const Round& round, ClosedBlock& block, Nanos reach, Si
 
   if (block.own_carry) block.own_carry->end();
   if (block.home.flow == kPoolFlow) mark_.next_pool_block = block.home.number + 1;
-  mark_.last_time = whole(verdict.last_time, kMillisecond);
+  const bool ends_round = round.decided + 1 == round.blocks.size();
+  mark_.last_time =
+      whole((ends_round ? round.left_open_from : round.open_from) + round.wall_offset, kMillisecond);
   const auto [first, last] = std::pair(verdict.first_time, verdict.last_time);
   if (sitting.verdicts.empty())
     sitting.verdicts.reserve(
@@ -299,14 +308,12 @@ Verdict Judge::stray(Nanos first, Nanos last, Reason reason) {
           .reason = reason};
 }
 
-// A block with no verdict may have begun a whole block's time before the last one with a verdict ended.
 Verdict Judge::closing_record(const Round& next, Reason reason) const {
   const Nanos until = whole(next.last + next.wall_offset, kMicrosecond);
-  const Nanos from = mark_.last_time - (mark_.next_block > 0 ? tap::kMaxBlockTime + kFresh : 0);
   return {.log = mark_.log,
           .flow = kPoolFlow,
           .block = mark_.next_pool_block,
-          .first_time = mark_.last_time == 0 ? until : std::clamp<Nanos>(from, 0, std::max<Nanos>(until, 0)),
+          .first_time = mark_.last_time == 0 ? until : std::min(mark_.last_time, until),
           .last_time = until,
           .settings_version = mark_.settings_version,
           .reason = reason,

@@ -80,17 +80,13 @@ void Leftovers::list_head(const Segment& segment, const std::vector<tap::Detail>
 
   if (details != nullptr && std::exchange(indexed_run_, segment.run) != segment.run) {
     detail_index_ = {};
-    // Of several copies, one that was let go late is the likeliest to be extra, and else the first.
-    for (uint32_t index = 0; index < details->size(); ++index) {
-      uint32_t& chosen = detail_index_.try_emplace((*details)[index].sighting.digest, index).first->second;
-      if ((*details)[index].returned && !(*details)[chosen].returned) chosen = index;
-    }
+    for (uint32_t index = 0; index < details->size(); ++index)
+      detail_index_.try_emplace((*details)[index].sighting.digest, index);
   }
   if (const auto found = detail_index_.find(trace.digest);
       details != nullptr && found != detail_index_.end()) {
     const tap::Detail& detail = (*details)[found->second];
     extra.connection = detail.connection;
-    extra.returned = detail.returned;
     extra.arrived = std::min(extra.seen, DetailTimes(*details, segment.first, segment.last).earliest(detail));
   }
   extra.earliest_sent = earliest_sent(extra.arrived, extra.seen);

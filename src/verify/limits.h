@@ -16,6 +16,9 @@ inline constexpr Nanos kStallLimit = 3 * kSecond;
 // A dropped packet that turns up within this time is late. After it, it is injected.
 inline constexpr Nanos kLateLimit = 30 * kSecond;
 
+// How long after a lapse or blindness it may still explain something.
+inline constexpr Nanos kTroubleLingers = kStallLimit + 2 * kSecond;
+
 // A block waits this long to see whether a packet that its witness listed as blocked turns up further on.
 inline constexpr Nanos kBlockedWait = 100 * kMillisecond;
 

@@ -29,6 +29,7 @@ void Pairing::advance(Nanos listed) {
     }
     const auto [time, step, hop] = next;
     if (time >= listed) return;
+    now_ = time;
     take(hop, step);
   }
 }
@@ -53,35 +54,82 @@ void Pairing::take(uint8_t hop, Step step) {
   if (step == Step::kTry) {
     const uint64_t number = list.tried++;
     Extra& extra = list[number];
-    if (!pair_same(hop, extra, extra.seen)) list.unpaired.emplace(extra.tag, extra.position, number);
+    if (CopyGroup* group = copies_.group_at(extra.digest, extra.arrived, extra.seen))
+      group->note({hop, false, now_});
+    if (!pair_here(hop, extra, extra.seen) && !hold_as_rerouted(hop, number, extra.seen))
+      list.unpaired.emplace(extra.tag, extra.position, number);
   } else if (step == Step::kRetry) {
     // An earlier run may have taken the wrong copy, and so have left this one over and a later one missing.
-    Extra& extra = list[list.retried++];
-    if (!extra.paired) pair_same(hop, extra, extra.seen + kOvertakenLimit);
+    const uint64_t number = list.retried++;
+    Extra& extra = list[number];
+    const Nanos sent_by = extra.seen + kOvertakenLimit;
+    if (extra.paired || (!extra.maybe_rerouted && pair_here(hop, extra, sent_by))) return;
+    if (extra.maybe_rerouted || hold_as_rerouted(hop, number, sent_by))
+      pair(*extra.maybe_rerouted, Missing::Fate::kBypassed, hop, extra);
   } else {
     decide(hop, step == Step::kDecideBlocked);
   }
 }
 
-// Looks for the same packet among the open ones sent by then: at this hop, and else at the nearest above.
-bool Pairing::pair_same(uint8_t hop, Extra& extra, Nanos sent_by) {
-  const uint8_t highest = evidence_.layout.may_send(hop) && !proof_.in_doubt(hop, extra) ? hop : 0;
-  for (uint8_t left = hop + 1; left-- > highest;) {
-    for (const bool blocked : {false, true}) {
-      MissingList& list = evidence_.hops[left].list(blocked);
-      const auto number = list.find(extra.digest, list.open, list.end(), [&](const Missing& missing) {
-        return missing.fate == Missing::Fate::kOpen && missing.sent <= (blocked ? extra.seen : sent_by) &&
-               extra.arrived <= evidence_.limit(left, missing, blocked) &&
-               (left < hop || same_packet(missing, extra, !Layout::is_function(hop)));
+// An open packet of the hop `left` with this one's digest, which was sent by then and `fits`.
+std::optional<Ref> Pairing::find_open(uint8_t left, const Extra& extra, Nanos sent_by, const auto& fits) {
+  for (const bool blocked : {false, true}) {
+    MissingList& list = evidence_.hops[left].list(blocked);
+    const auto number = list.find(extra.digest, list.open, list.end(), [&](const Missing& missing) {
+      return missing.fate == Missing::Fate::kOpen && missing.sent <= (blocked ? extra.seen : sent_by) &&
+             extra.arrived <= evidence_.limit(left, missing, blocked) && fits(missing, blocked);
+    });
+    if (number) return Ref{*number, left, blocked};
+  }
+  return std::nullopt;
+}
+
+// The same packet arrived after all: unharmed, or else with its envelope changed, or killed.
+bool Pairing::pair_here(uint8_t hop, Extra& extra, Nanos sent_by) {
+  const auto unharmed = [&](const Missing& missing, bool /*blocked*/) {
+    return same_packet(missing, extra, !Layout::is_function(hop));
+  };
+  if (const std::optional<Ref> ref = find_open(hop, extra, sent_by, unharmed)) {
+    if (ref->blocked) claim_returned(hop, extra);
+    pair(*ref, Missing::Fate::kArrived, hop, extra);
+    return true;
+  }
+  const auto proven = [&](const Missing& missing, bool blocked) {
+    return !proof_.in_doubt(hop, extra) || !proof_.in_doubt(hop, missing, blocked);
+  };
+  const bool may_change = evidence_.layout.may_drop(hop) && evidence_.layout.may_send(hop);
+  const std::optional<Ref> ref = may_change ? std::nullopt : find_open(hop, extra, sent_by, proven);
+  if (!ref) return false;
+  Missing& missing = *evidence_.find(*ref);
+  missing.loose =
+      missing.sent > extra.seen || proof_.in_doubt(hop, extra) || proof_.in_doubt(hop, missing, ref->blocked);
+  pair(*ref, Missing::Fate::kAltered, hop, extra);
+  return true;
+}
+
+// Looks for the same packet at the nearest hop above.
+bool Pairing::hold_as_rerouted(uint8_t hop, uint64_t number, Nanos sent_by) {
+  Extra& extra = evidence_.hops[hop].extra[number];
+  if (evidence_.layout.may_send(hop) && !proof_.in_doubt(hop, extra)) return false;
+  // Of several copies it is one that may have passed unlogged, or else one whose loss nothing else explains.
+  enum Choice : uint8_t { kUnlogged, kUnexplained, kAny };
+  for (const Choice choice : {kUnlogged, kUnexplained, kAny}) {
+    for (uint8_t left = hop; left-- > 0 && !extra.maybe_rerouted;) {
+      if (choice == kUnlogged && !proof_.may_be_unlogged(left + 1, extra)) break;
+      extra.maybe_rerouted = find_open(left, extra, sent_by, [&](const Missing& missing, bool blocked) {
+        return !missing.rejoined_as && (choice != kUnexplained || (!evidence_.layout.may_drop(left) &&
+                                                                   !proof_.in_doubt(left, missing, blocked)));
       });
-      if (!number) continue;
-      list[*number].loose = list[*number].sent > extra.seen;
-      pair({*number, left, blocked}, left == hop ? Missing::Fate::kArrived : Missing::Fate::kBypassed, hop,
-           extra);
-      return true;
     }
   }
-  return false;
+  if (!extra.maybe_rerouted) return false;
+  Missing& missing = *evidence_.find(*extra.maybe_rerouted);
+  missing.rejoined = hop;
+  missing.rejoined_as = number;
+  missing.found_at = extra.seen;
+  missing.loose = missing.sent > extra.seen;
+  proof_.spend_on_bypass(extra.maybe_rerouted->hop, missing);
+  return true;
 }
 
 void Pairing::decide(uint8_t hop, bool blocked) {
@@ -89,7 +137,12 @@ void Pairing::decide(uint8_t hop, bool blocked) {
   ExtraList& extras = evidence_.hops[hop].extra;
   const uint64_t number = list.open++;
   Missing& missing = list[number];
+  if (missing.rejoined_as) {
+    Extra& extra = evidence_.hops[missing.rejoined].extra[*missing.rejoined_as];
+    return pair({number, hop, blocked}, Missing::Fate::kBypassed, missing.rejoined, extra);
+  }
   missing.fate = Missing::Fate::kLost;
+  missing.decided_at = now_;
   if (extras.unpaired.empty() || (evidence_.layout.may_drop(hop) && evidence_.layout.may_send(hop))) return;
 
   const Nanos limit = evidence_.limit(hop, missing, blocked);
@@ -101,15 +154,16 @@ void Pairing::decide(uint8_t hop, bool blocked) {
       return;
     }
     const bool next_missing_too = number + 1 < list.end() && list[number + 1].position == missing.position;
-    missing.loose =
-        extra.digest != missing.digest &&
-        (extra.position != missing.position || extra.arrived > missing.sent_by + kPrompt || next_missing_too);
+    missing.loose = extra.position != missing.position || extra.arrived > missing.sent_by + kPrompt ||
+                    next_missing_too || missing.doubt != tap::Absent::Doubt::kNone;
     return pair({number, hop, blocked}, Missing::Fate::kAltered, hop, extra);
   }
 
   // Any extra packet of that time may yet be this one, moved or with other addresses.
-  const uint64_t oldest = std::max(extras.begin(), extras.tried - std::min<uint64_t>(extras.tried, kMostLoose));
-  for (uint64_t each = extras.tried; each-- > oldest && extras[each].seen >= missing.sent - kOvertakenLimit;) {
+  const uint64_t oldest =
+      std::max(extras.begin(), extras.tried - std::min<uint64_t>(extras.tried, kMostLoose));
+  for (uint64_t each = extras.tried;
+       each-- > oldest && extras[each].seen >= missing.sent - kOvertakenLimit;) {
     const bool could_be_it = extras[each].seen >= missing.sent || extras[each].tag == missing.tag;
     if (extras[each].paired || extras[each].arrived > limit || !could_be_it) continue;
     missing.loose = true;
@@ -121,14 +175,14 @@ void Pairing::decide(uint8_t hop, bool blocked) {
 std::optional<uint64_t> Pairing::find_altered(uint8_t hop, const Missing& missing, Nanos limit) {
   ExtraList& extras = evidence_.hops[hop].extra;
   std::optional<std::pair<uint64_t, uint64_t>> best;
-  auto entry =
-      extras.unpaired.lower_bound({missing.tag, missing.copy_position - std::min(missing.copy_position, kSlack), 0});
+  auto entry = extras.unpaired.lower_bound(
+      {missing.tag, missing.copy_position - std::min(missing.copy_position, kSlack), 0});
   for (int tries = 0; tries < kMostTries && entry != extras.unpaired.end(); ++tries, ++entry) {
     const auto [tag, position, number] = *entry;
     if (tag != missing.tag || position > missing.position + kSlack) break;
     const Extra& extra = extras[number];
     if (extra.seen < missing.copy_sent || extra.arrived > limit || proof_.in_doubt(hop, extra)) continue;
-    const std::pair rank(extra.digest == missing.digest ? 0 : 1 + distance(position, std::clamp(position, missing.copy_position, missing.position)),
+    const std::pair rank(distance(position, std::clamp(position, missing.copy_position, missing.position)),
                          number);
     best = std::min(best.value_or(rank), rank);
   }
@@ -139,14 +193,21 @@ void Pairing::pair(Ref ref, Missing::Fate fate, uint8_t hop, Extra& extra) {
   ExtraList& extras = evidence_.hops[hop].extra;
   extra.paired = true;
   extras.unpaired.erase({extra.tag, extra.position, extras.begin() + (&extra - &extras[extras.begin()])});
-  evidence_.hops[ref.hop].list(ref.blocked).turned_up(ref.number);
+  // An altered or rerouted packet may yet arrive by the ordinary way, and is then only late.
+  if (fate == Missing::Fate::kArrived) evidence_.hops[ref.hop].list(ref.blocked).turned_up(ref.number);
 
   Missing& missing = *evidence_.find(ref);
+  if (missing.rejoined_as && fate != Missing::Fate::kBypassed) {
+    ExtraList& others = evidence_.hops[missing.rejoined].extra;
+    Extra& other = others[*missing.rejoined_as];
+    other.maybe_rerouted.reset();
+    others.unpaired.emplace(other.tag, other.position, *missing.rejoined_as);
+  }
   missing.fate = fate;
   missing.rejoined = hop;
   missing.found_at = extra.seen;
   missing.found_until = extra.last_seen;
-  if (fate == Missing::Fate::kBypassed) proof_.spend_on_bypass(ref.hop, missing);
+  missing.decided_at = now_;
   if (!missing.connection) missing.connection = extra.connection;
   missing.follower = extra.follower;
   if (missing.home && missing.follower)
@@ -164,17 +225,31 @@ void Pairing::set_home(Ref ref, const Home& home, bool foreign, Nanos origin) {
   }
 }
 
-std::optional<uint8_t> Pairing::claim_lost(uint8_t hop, const Extra& extra) {
+bool Pairing::claim_returned(uint8_t hop, const Extra& extra) {
+  MissingList& list = evidence_.hops[hop].returned;
+  // Another copy may have been taken for it, and so on until one is left over.
+  const auto number = list.find(extra.digest, list.begin(), list.end(), [&](const Missing& returned) {
+    return returned.sent <= extra.seen + kOvertakenLimit && extra.arrived <= returned.sent_by + kStallLimit;
+  });
+  if (number) list.turned_up(*number);
+  return number.has_value();
+}
+
+std::optional<Proof::Lost> Pairing::claim_lost(uint8_t hop, const Extra& extra) {
+  if (claim_returned(hop, extra)) return Proof::Lost{hop, extra.arrived};
   for (uint8_t left = hop + 1; left-- > (evidence_.layout.may_send(hop) ? hop : 0);) {
     for (const bool blocked : {false, true}) {
       MissingList& list = evidence_.hops[left].list(blocked);
-      const auto number = list.find(extra.digest, list.begin(), list.open, [&](const Missing& missing) {
-        return missing.fate == Missing::Fate::kLost && missing.sent <= extra.seen &&
+      const auto number = list.find(extra.digest, list.begin(), list.end(), [&](const Missing& missing) {
+        const bool harmed_here = left == hop && missing.fate != Missing::Fate::kOpen && !missing.excused;
+        const bool lost =
+            left == hop && blocked ? false : harmed_here || missing.fate == Missing::Fate::kLost;
+        return lost && missing.sent <= extra.seen &&
                extra.arrived <= missing.sent_by + (blocked ? kStallLimit : kLateLimit);
       });
       if (!number) continue;
       list.turned_up(*number);
-      return left;
+      return Proof::Lost{left, list[*number].sent, list[*number].excused};
     }
   }
   return std::nullopt;

@@ -9,13 +9,14 @@ namespace cw::verify {
 // It works strictly in the order of the logs' times, so the result does not depend on how they were read.
 class Pairing {
  public:
-  Pairing(Evidence& evidence, Proof& proof) : evidence_(evidence), proof_(proof) {}
+  Pairing(Evidence& evidence, Copies& copies, Proof& proof)
+      : evidence_(evidence), copies_(copies), proof_(proof) {}
 
   // Every difference before this time has been listed.
   void advance(Nanos listed);
 
   // The hop that had lost an extra packet, if it is one whose fate is already decided.
-  std::optional<uint8_t> claim_lost(uint8_t hop, const Extra& extra);
+  std::optional<Proof::Lost> claim_lost(uint8_t hop, const Extra& extra);
 
   // Tells a missing packet's home to it, and to those that wait on it.
   void set_home(Ref ref, const Home& home, bool foreign, Nanos origin);
@@ -28,13 +29,18 @@ class Pairing {
 
   Nanos time_of(uint8_t hop, Step step);
   void take(uint8_t hop, Step step);
-  bool pair_same(uint8_t hop, Extra& extra, Nanos sent_by);
+  std::optional<Ref> find_open(uint8_t left, const Extra& extra, Nanos sent_by, const auto& fits);
+  bool pair_here(uint8_t hop, Extra& extra, Nanos sent_by);
+  bool hold_as_rerouted(uint8_t hop, uint64_t number, Nanos sent_by);
+  bool claim_returned(uint8_t hop, const Extra& extra);
   void decide(uint8_t hop, bool blocked);
   std::optional<uint64_t> find_altered(uint8_t hop, const Missing& missing, Nanos limit);
   void pair(Ref ref, Missing::Fate fate, uint8_t hop, Extra& extra);
 
   Evidence& evidence_;
+  Copies& copies_;
   Proof& proof_;
+  Nanos now_ = kLongAgo;  // Of the step being taken.
 };
 
 }  // namespace cw::verify

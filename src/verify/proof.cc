@@ -55,15 +55,34 @@ Ruling Proof::of_missing(uint8_t hop, const Missing& missing, bool blocked) {
   } else if (missing.fate == Missing::Fate::kBypassed) {
     ruling = of_bypass(hop, missing);
   } else {
-    // The two were paired only because neither is in doubt.
     ruling = finding(harm(Kind::kModify, hop));
     if (missing.loose && !evidence_.layout.may_drop(hop)) ruling.harms.push_back(harm(Kind::kDrop, hop));
     if (missing.loose && !evidence_.layout.may_send(hop)) ruling.harms.push_back(harm(Kind::kInject, hop));
   }
 
-  if (ruling.type == Ruling::Type::kFinding && missing.group)
+  if (ruling.type == Ruling::Type::kFinding && missing.group) {
     missing.group->widen(ruling, missing.home->flow, evidence_.limit(hop, missing, blocked));
+    add_readings(ruling, *missing.group, missing.decided_at);
+  }
   return ruling;
+}
+
+// Copies cannot be told apart, so where several went missing or were extra, the halves can be paired in any
+// way.
+void Proof::add_readings(Ruling& ruling, const CopyGroup& group, Nanos known_by) const {
+  if (group.second_sent > known_by) return;
+  auto known = group.mishaps |
+               std::views::filter([&](const CopyGroup::Mishap& each) { return each.time <= known_by; });
+  for (const CopyGroup::Mishap& gone : known) {
+    if (!gone.missing) continue;
+    if (!evidence_.layout.may_drop(gone.hop)) ruling.harms.push_back(harm(Kind::kDrop, gone.hop));
+    for (const CopyGroup::Mishap& come : known) {
+      if (come.missing || come.hop < gone.hop) continue;
+      ruling.harms.push_back(come.hop == gone.hop ? harm(Kind::kModify, gone.hop)
+                                                  : bypass(gone.hop, come.hop));
+      ruling.harms.push_back(harm(Kind::kInject, come.hop));
+    }
+  }
 }
 
 Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
@@ -168,8 +187,11 @@ Ruling Proof::of_bypass(uint8_t hop, const Missing& missing) {
       ruling.harms.push_back(harm(Kind::kDrop, point - 1));
     }
   }
-  if (missing.loose && !evidence_.layout.may_drop(hop)) ruling.harms.push_back(harm(Kind::kDrop, hop));
-  if (missing.loose) ruling.harms.push_back(harm(Kind::kInject, missing.rejoined));
+  // The two halves may be different copies.
+  if (missing.loose || missing.copy_position < missing.position) {
+    if (!evidence_.layout.may_drop(hop)) ruling.harms.push_back(harm(Kind::kDrop, hop));
+    ruling.harms.push_back(harm(Kind::kInject, missing.rejoined));
+  }
   return ruling;
 }
 
@@ -190,8 +212,6 @@ std::optional<Ruling> Proof::excuse_extra(uint8_t hop, const Extra& extra) {
   }
   if (evidence_.layout.may_send(hop)) return Ruling{.type = Ruling::Type::kPolicySend, .where = hop};
 
-  // Only the run in full would say whether the witness had given this packet up.
-  if (!extra.connection && evidence_.layout.may_drop(hop)) return unknown(Reason::kNoEvidence, hop);
   // A tagger with other settings may have sent it straight here.
   if (trouble(0).blind(from, extra.seen)) return unknown(Reason::kTapBlind, 0);
   if (extra.arrived <= evidence_.old_packets_until) return unknown(Reason::kLateOrInjected, hop);
@@ -209,7 +229,7 @@ bool Proof::spend_on_surplus(uint8_t hop, const Extra& extra, CopyGroup& group) 
   return true;
 }
 
-Ruling Proof::of_extra(uint8_t hop, const Extra& extra, std::optional<uint8_t> lost_at, CopyGroup* group) {
+Ruling Proof::of_extra(uint8_t hop, const Extra& extra, std::optional<Lost> lost, CopyGroup* group) {
   if (std::optional<Ruling> excuse = excuse_extra(hop, extra)) return std::move(*excuse);
   if (group != nullptr && (group->resumed || spend_on_surplus(hop, extra, *group)))
     return unknown(Reason::kIdenticalCopies, hop);
@@ -217,11 +237,25 @@ Ruling Proof::of_extra(uint8_t hop, const Extra& extra, std::optional<uint8_t> l
   const Nanos from = earliest_sent(hop, extra);
   const Harm injected = harm(Kind::kInject, hop);
   Ruling ruling = finding(injected);
-  if (lost_at) {
-    for (size_t point = *lost_at + 1; point < hop; ++point) {
-      if (trouble(point).blind(from - kLateLimit, extra.seen)) return unknown(Reason::kTapBlind, point);
+  if (lost && lost->hop == hop) {
+    // Its loss was excused. So either it was held past the limit, or this is a copy. The limit was a short
+    // one if the tap was blind.
+    const bool in_time =
+        extra.arrived <= trouble(hop + 1).deadline(lost->sent, kStallLimit) + tap::kMaxRunTime;
+    if (in_time && trouble(hop + 1).blind(lost->sent, extra.seen)) return unknown(Reason::kTapBlind, hop + 1);
+    if (trouble(hop).guessed(lost->sent, extra.seen)) return unknown(Reason::kNoEvidence, hop);
+    ruling.harms.push_back(harm(Kind::kDrop, hop));
+    ruling.of_no_block = true;
+  } else if (lost) {
+    // If it may have passed every point in between, it is only late.
+    const Nanos sent = std::max(lost->sent, from - kLateLimit);
+    bool all_missed = true;
+    for (size_t point = lost->hop + 1; point <= hop; ++point) {
+      if (trouble(point).blind(sent, extra.seen)) return unknown(Reason::kTapBlind, point);
+      all_missed &= trouble(point).passed_unlogged(sent, extra.seen);
     }
-    ruling.harms = {bypass(*lost_at, hop), injected};
+    if (all_missed) return unknown(Reason::kLateOrInjected, hop);
+    ruling.harms = {bypass(lost->hop, hop), injected};
     ruling.of_no_block = true;
   } else if (hop > 0 && trouble(0).guessed(from, extra.seen)) {
     // The tagger cannot say whether it sent this packet.
@@ -237,10 +271,13 @@ Ruling Proof::of_extra(uint8_t hop, const Extra& extra, std::optional<uint8_t> l
     }
   }
 
+  if (group != nullptr) add_readings(ruling, *group, extra.seen + kOvertakenLimit);
+
   // It may be the altered form of a packet whose loss is excused, or one that was lost and is not remembered.
   const bool was_losing = trouble(hop + 1).missed(extra.earliest_sent, extra.seen);
   if (extra.loose || was_losing) ruling.harms.push_back(harm(Kind::kModify, hop));
-  const bool may_be_late = evidence_.hops[hop].missing.forgotten_at + kLateLimit >= extra.arrived;
+  const bool may_be_late = evidence_.hops[hop].missing.forgotten_at + kLateLimit >= extra.arrived ||
+                           trouble(hop).passed_unlogged(extra.arrived - kTroubleLingers, extra.seen);
   if (may_be_late) ruling.harms.push_back(harm(Kind::kDrop, hop));
   if (extra.replaces) ruling.harms.insert(ruling.harms.begin(), harm(Kind::kModify, hop));
   ruling.of_no_block |= was_losing || may_be_late || extra.replaces;
@@ -262,10 +299,9 @@ bool Proof::in_doubt(uint8_t hop, const Missing& missing, bool blocked) const {
 
 bool Proof::in_doubt(uint8_t hop, const Extra& extra) const {
   const Nanos from = earliest_sent(hop, extra);
-  return extra.returned || trouble(hop).blind(from, extra.seen) || trouble(hop).guessed(from, extra.seen) ||
+  return trouble(hop).blind(from, extra.seen) || trouble(hop).guessed(from, extra.seen) ||
          unlogged_budget(trouble(hop), from, extra.seen, &Budget::extra) != nullptr ||
-         trouble(0).blind(from, extra.seen) || extra.arrived <= evidence_.old_packets_until ||
-         (!extra.connection && evidence_.layout.may_drop(hop));
+         trouble(0).blind(from, extra.seen) || extra.arrived <= evidence_.old_packets_until;
 }
 
 }  // namespace cw::verify

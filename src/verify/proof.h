@@ -14,6 +14,12 @@ namespace cw::verify {
 // Ask once for each difference, and for each hop in the order of time, since asking spends budgets.
 class Proof {
  public:
+  struct Lost {
+    uint8_t hop;
+    Nanos sent;
+    bool excused = false;
+  };
+
   explicit Proof(Evidence& evidence) : evidence_(evidence) {}
 
   void spend_on_bypass(uint8_t hop, Missing& missing);  // As soon as that is its fate.
@@ -21,14 +27,18 @@ class Proof {
   // The packet has its fate, other than kArrived, and its home.
   Ruling of_missing(uint8_t hop, const Missing& missing, bool blocked);
 
-  // `lost_at` is the hop that had lost this packet, if a verdict has said so. `group` may be null.
-  Ruling of_extra(uint8_t hop, const Extra& extra, std::optional<uint8_t> lost_at, CopyGroup* group);
+  // `lost` is set if this packet had been lost, and that has been ruled on. `group` may be null.
+  Ruling of_extra(uint8_t hop, const Extra& extra, std::optional<Lost> lost, CopyGroup* group);
 
   // Whether a tap's trouble may explain the packet. These spend nothing.
   bool in_doubt(uint8_t hop, const Missing& missing, bool blocked) const;
   bool in_doubt(uint8_t hop, const Extra& extra) const;
+  bool may_be_unlogged(size_t point, const Extra& extra) const {
+    return trouble(point).passed_unlogged(extra.earliest_sent, extra.seen);
+  }
 
  private:
+  void add_readings(Ruling& ruling, const CopyGroup& group, Nanos known_by) const;
   Ruling of_lost(uint8_t hop, const Missing& missing, bool blocked);
   Ruling of_bypass(uint8_t hop, const Missing& missing);
   std::optional<Ruling> excuse_extra(uint8_t hop, const Extra& extra);

@@ -12,9 +12,6 @@ constexpr Nanos kMargin = tap::kMaxRunTime + 2 * kClockError;
 constexpr Nanos kMarginForCopies = 2 * kLongestCopies;
 constexpr size_t kMostSpanning = 65'536;
 
-// How long after a lapse or blindness it may still explain something.
-constexpr Nanos kTroubleLingers = kStallLimit + 2 * kSecond;
-
 constexpr size_t kMostSavedLosses = 1024;
 
 Nanos on_own_clock(Nanos time, const PointLog& log) {
@@ -35,14 +32,8 @@ bool ReplayPoint::resume(size_t point, const tap::LogStart& start, Nanos since, 
   if (point == evidence_.hops.size()) return resumes;
   const auto on_timeline = [&](Nanos time) { return same_log ? time + offset : since; };
   MissingList& list = evidence_.hops[point].missing;
-  for (const Cursor::Loss& loss : cursor.losses) {
-    list.push({.digest = loss.digest,
-               .sent = kLongAgo,
-               .sent_by = on_timeline(loss.sent_by),
-               .overtaken = 0,
-               .fate = Missing::Fate::kLost});
-  }
-  list.told = list.open = list.end();
+  for (const Cursor::Loss& loss : cursor.losses)
+    list.remember({.digest = loss.digest, .sent = kLongAgo, .sent_by = on_timeline(loss.sent_by)});
   if (cursor.forgotten_at) list.forgotten_at = on_timeline(*cursor.forgotten_at);
   return resumes;
 }
@@ -138,7 +129,7 @@ void ReplayPoint::save_losses(size_t hop, Cursor& cursor) const {
   for (uint64_t number = list.end(); number-- > list.begin();) {
     const Missing& missing = list[number];
     if (missing.sent_by + kLateLimit < earliest_) break;
-    const bool lost = missing.fate == Missing::Fate::kLost || missing.fate == Missing::Fate::kOpen;
+    const bool lost = missing.fate != Missing::Fate::kArrived && !missing.excused;
     if (!lost || (missing.run >= cursors_[hop].id && missing.sent > kLongAgo)) continue;
     if (cursor.losses.size() == kMostSavedLosses) {
       forgotten_at = std::max(forgotten_at, missing.sent_by);

@@ -41,7 +41,12 @@ struct Round {
   Nanos offset = 0;       // From the times of its blocks to the timeline.
   Nanos wall_offset = 0;  // From the same to the wall clock.
   Nanos last = 0;         // Of its last packet; for a new log, when it began.
-  bool whole = true;      // False if any of its blocks has an unknown flow.
+  // On the tagger's clock: no block with no verdict begins before this while some of this round's have none,
+  // and then.
+  Nanos open_from = kForever;
+  Nanos left_open_from = kForever;
+
+  bool whole = true;  // False if any of its blocks has an unknown flow.
   std::vector<ClosedBlock> blocks;
   std::shared_ptr<Carry> carry;
   size_t decided = 0;

@@ -83,7 +83,8 @@ bool adds_up(const HopEnds& ends, Guess& guess, Sums sums) {
   for (const tap::Absent& absent : run.absent) sums.add(absent);
   const bool none_killed = !sums.has_dead || run.unhealthy == run.count ||
                            (run.unhealthy == sums.unhealthy && run.unhealthy_sum == sums.unhealthy_sum);
-  if (!none_killed) return false;
+  // One that was dead here and mended further on must be known as dead to the hop above.
+  if (!none_killed || run.unhealthy > sums.unhealthy) return false;
   if (run.sum_state == PointLog::SumState::kKnown) {
     if ((sums.digests & tap::kSumMask) != run.sum) return false;
   } else {

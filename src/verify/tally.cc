@@ -16,12 +16,15 @@ Nanos first_untold(const MissingList& list) {
 // A packet's home comes from further up, so the hops are taken in the packets' direction.
 void Tally::advance(Nanos listed) {
   pairing_.advance(listed);
-  resolved_ = listed;
+  const Nanos resolved_was = std::exchange(resolved_, listed);
   for (uint8_t hop = 0; hop < evidence_.hops.size(); ++hop) {
     const Differences& differences = evidence_.hops[hop];
-    tell_missing(hop, false, listed);
-    tell_missing(hop, true, listed);
+    tell_missing(hop, false, resolved_was);
+    tell_missing(hop, true, resolved_was);
     tell_extras(hop);
+    MissingList& returned = evidence_.hops[hop].returned;
+    while (returned.size() > 0 && returned[returned.begin()].sent_by + 2 * kStallLimit < resolved_was)
+      returned.forget_oldest();
     resolved_ = std::min({resolved_, first_untold(differences.missing), first_untold(differences.blocked)});
     if (const ExtraList& extra = differences.extra; extra.size() > 0)
       resolved_ = std::min(resolved_, extra[extra.begin()].segment.first);
@@ -30,7 +33,7 @@ void Tally::advance(Nanos listed) {
   copies_.forget_before(resolved_);
 }
 
-void Tally::tell_missing(uint8_t hop, bool blocked, Nanos listed) {
+void Tally::tell_missing(uint8_t hop, bool blocked, Nanos resolved) {
   MissingList& list = evidence_.hops[hop].list(blocked);
   for (; list.told < list.open && list[list.told].home; ++list.told) {
     Missing& missing = list[list.told];
@@ -41,19 +44,19 @@ void Tally::tell_missing(uint8_t hop, bool blocked, Nanos listed) {
     if (missing.fate != Missing::Fate::kArrived) {
       const Ruling ruling = proof_.of_missing(hop, missing, blocked);
       const bool policy = ruling.type == Ruling::Type::kPolicyDrop;
+      missing.excused = ruling.type == Ruling::Type::kUnknown;
       if (missing.group && !policy) missing.group->harmed = true;
       if (!policy || !missing.foreign) note(*missing.home, ruling, missing.connection, missing.found_at);
     }
     missing.group.reset();
   }
 
-  const Nanos expired =
-      std::min(listed, resolved_) - (blocked ? 2 * kStallLimit : kLateLimit + 2 * kStallLimit);
+  const Nanos expired = resolved - (blocked ? 2 * kStallLimit : kLateLimit + 2 * kStallLimit);
   while (list.begin() < list.told) {
     const Missing& oldest = list[list.begin()];
     if (oldest.sent_by >= expired) {
       if (list.told - list.begin() <= kMostRemembered) break;
-      if (oldest.fate == Missing::Fate::kLost) list.forgotten_at = oldest.sent_by;
+      if (oldest.fate != Missing::Fate::kArrived) list.forgotten_at = oldest.sent_by;
     }
     list.forget_oldest();
   }
@@ -84,14 +87,15 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
   };
 
   // Its block has told of it, so only what befalls it from here on is news.
-  const std::optional<uint8_t> lost = pairing_.claim_lost(hop, extra);
-  if (extra.returned || lost == hop)
+  const std::optional<Proof::Lost> lost = pairing_.claim_lost(hop, extra);
+  if (lost && lost->hop == hop && !lost->excused)
     return lead(extra.follower ? notebook_.stray_home(point, extra) : Home());
 
   const std::optional<Home> block = extra.exit_time ? find_block_(extra.tag, *extra.exit_time) : std::nullopt;
   CopyGroup* group = copies_.group_at(extra.digest, extra.arrived, extra.seen);
   const bool among_group = group != nullptr && extra.arrived <= copies_.end_of(*group);
   if (among_group && !evidence_.layout.may_send(hop)) group->harmed = true;
+  if (group != nullptr && group->resumed && !among_group && extra.arrived < began_) return lead({});
   if (!block && extra.segment.run < notebook_.untold_from(point)) return lead({});
 
   Ruling ruling = proof_.of_extra(hop, extra, lost, group);

@@ -43,7 +43,7 @@ class Tally {
     Nanos until;
   };
 
-  void tell_missing(uint8_t hop, bool blocked, Nanos listed);
+  void tell_missing(uint8_t hop, bool blocked, Nanos resolved);
   void tell_extras(uint8_t hop);
   void tell_extra(uint8_t hop, const Extra& extra);
   void note(const Home& home, const Ruling& ruling, const std::optional<Connection>& connection, Nanos reach);
@@ -56,7 +56,7 @@ class Tally {
   FindBlock find_block_;
   Nanos began_;
   Proof proof_{evidence_};
-  Pairing pairing_{evidence_, proof_};
+  Pairing pairing_{evidence_, copies_, proof_};
   Nanos resolved_ = kLongAgo;
   std::vector<Span> spans_;
 };

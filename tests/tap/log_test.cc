@@ -27,13 +27,13 @@ TEST(Log, KeepsEveryFieldOfEachFamily) {
   Connection six{.src_port = 65535, .proto = 6, .family = 6};
   six.src.fill(0xab);
   six.dest.fill(0xcd);
-  const std::vector<Detail> packets{{{kDigestMask, 1000, 0xffffffff, Health::kDead}, six, true},
+  const std::vector<Detail> packets{{{kDigestMask, 1000, 0xffffffff, Health::kDead}, six},
                                     {sighting(2, 2000), four},
                                     {sighting(3, 2000, Health::kWeak), {}},
                                     {sighting(4, 9000), six}};
   Logs logs(Role::kWitness, 1);
   Log& log = logs.begin({1}, 1, 0);
-  for (const Detail& packet : packets) log.add(packet.sighting, packet.connection, packet.returned);
+  for (const Detail& packet : packets) log.add(packet.sighting, packet.connection);
   log.close();
   EXPECT_EQ(ask(log, 0).details, packets);
   EXPECT_EQ(log.detail_bytes(), 4 * 32 + 2 * 36);

@@ -71,7 +71,7 @@ class Maker {
   Envelope envelope() { return below(3) << 54 | below(2) << 8 | below(2); }
   Sighting packet() { return {random_() & kDigestMask, time(), Tag(below(3)), Health(below(3)), envelope()}; }
   Connection connection() { return {.src = {uint8_t(below(2))}, .family = uint8_t(coin() ? 4 : 6)}; }
-  Detail detail() { return {packet(), connection(), coin()}; }
+  Detail detail() { return {packet(), connection()}; }
 
   Manifest manifest() {
     Manifest manifest{.marker = marker_of(packet().digest), .recalled = list([&] { return word(); })};

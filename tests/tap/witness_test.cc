@@ -39,9 +39,9 @@ class WitnessTest : public ::testing::Test {
     const Log& log = *logs.find(key);
     for (const Detail& packet : log.answer({key, log.id(), next_run[key]++}).details) {
       (key == kInKey ? entered : left).push_back(packet.sighting.digest);
-      if (packet.returned) returned.push_back(packet.sighting.digest);
       EXPECT_TRUE(key == kOutKey || packet.sighting.time > in_through);
     }
+    returned.insert(returned.end(), run.returned.begin(), run.returned.end());
     for (const Absent& packet : run.absent) {
       absent.push_back(packet.digest);
       doubts.push_back(packet.doubt);
