@@ -51,7 +51,7 @@ cw_library(io src/io cw_packet cw_raft OpenSSL::SSL rocksdb pcap ZLIB::ZLIB prom
            tomlplusplus::tomlplusplus)
 cw_library(node src/node cw_verify cw_ledger cw_control cw_io)
 cw_library(cli src/cli cw_node)
-set_source_files_properties(src/cli/commands.cc PROPERTIES COMPILE_DEFINITIONS CW_VERSION="${PROJECT_VERSION}")
+set_source_files_properties(src/base/version.cc PROPERTIES COMPILE_DEFINITIONS CW_VERSION="${PROJECT_VERSION}")
 cw_library(lab lab cw_cli)
 
 # The lab's models stand apart, so that a test which needs no more does not wait for the whole lab to build.

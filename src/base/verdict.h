@@ -37,6 +37,7 @@ enum class Reason : uint8_t {
   kIdenticalCopies,  // A harmed copy may be one of this block's, or the copies could not be counted in time.
   kFunctionSilent,   // The function in `where` let nothing out: it dropped everything, or was stalled.
   kNotCaptured,      // Capture files only: they could not show that all of some packet was unchanged.
+  kVerdictsLost,     // The ledger was restored, and has lost whatever verdicts it had for this time.
 };
 
 // Another kind and hop that the evidence for a finding allows.

@@ -3,6 +3,8 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "base/version.h"
+
 namespace cw::cli {
 
 constexpr int kErrorExit = 2;
@@ -41,7 +43,7 @@ static bool explain_missing_command(const CLI::App& app) {
 
 int run(CLI::App& app, int argc, char** argv) {
   app.require_subcommand(1);
-  app.set_version_flag("--version", app.get_name() + " " CW_VERSION);
+  app.set_version_flag("--version", fmt::format("{} {}", app.get_name(), version()));
   try {
     app.parse(argc, argv);
   } catch (const CLI::RuntimeError& exit) {

@@ -8,12 +8,14 @@ void add_chain_commands(CLI::App& app);
 void add_tenant_commands(CLI::App& app);   // Also rotate-operator-token.
 void add_cluster_commands(CLI::App& app);  // node and retention.
 void add_status(CLI::App& app);
+void add_recovery_commands(CLI::App& app);  // backup, restore and write-off.
 
 inline void add_operator_commands(CLI::App& app) {
   add_status(app);
   add_chain_commands(app);
   add_tenant_commands(app);
   add_cluster_commands(app);
+  add_recovery_commands(app);
 }
 
 }  // namespace cw::cli

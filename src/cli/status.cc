@@ -3,6 +3,7 @@
 #include "base/text.h"
 #include "cli/operator_client.h"
 #include "cli/operator_commands.h"
+#include "control/health.h"
 #include "control/spec_rules.h"
 #include "node/operator/listings.h"
 
@@ -12,7 +13,6 @@ namespace {
 using Rows = std::vector<std::vector<std::string>>;
 
 constexpr int kShortList = 60;  // Of more nodes than this, only those that need a look are shown.
-constexpr uint32_t kBehindMs = 2000;
 
 std::string format_ms(uint32_t milliseconds) { return format_duration(milliseconds * kMillisecond); }
 
@@ -23,7 +23,8 @@ std::string counted(uint64_t count, std::string_view noun) {
 std::string state_of(const pb::NodeStatus& node) {
   std::string state = "up";
   if (!node.up()) state = node.has_silent_ms() ? "DOWN for " + format_ms(node.silent_ms()) : "DOWN";
-  if (node.max_lag_ms() > kBehindMs) state += ", BEHIND";
+  if (node.max_lag_ms() > control::kBehindMs) state += ", BEHIND";
+  if (node.ahead()) state += ", AHEAD OF THE LEDGERS";
   if (node.disk_full()) state += ", DISK FULL";
   if (node.record().draining()) state += node.safe_to_stop() ? ", drained" : ", draining";
   return state;
@@ -47,7 +48,7 @@ std::string work_of(const pb::NodeStatus& node) {
 }
 
 std::string node_table(const pb::ClusterStatus& status, bool all) {
-  Rows rows{{"NODE", "ROLE", "HOST", "STATE", "WORK"}};
+  Rows rows{{"NODE", "ROLE", "HOST", "VERSION", "STATE", "WORK"}};
   size_t left_out = 0;
   for (const pb::NodeStatus& node : status.nodes()) {
     const pb::NodeSpec& spec = node.record().spec();
@@ -55,7 +56,8 @@ std::string node_table(const pb::ClusterStatus& status, bool all) {
       ++left_out;
       continue;
     }
-    rows.push_back({spec.name(), std::string(control::role_name(spec.role())), spec.host(), state_of(node),
+    rows.push_back({spec.name(), std::string(control::role_name(spec.role())), spec.host(),
+ node.version().empty() ? "?" : node.version(), state_of(node),
                     work_of(node)});
   }
   if (left_out == 0) return format_table(rows);
@@ -85,8 +87,17 @@ std::string summary(const pb::ClusterStatus& status) {
                   std::ranges::count_if(status.nodes(), &pb::NodeStatus::up), status.nodes_size(),
                   counted(status.tenants(), "tenant"), counted(status.chains(), "chain"), status.controller(),
                   node::format_retention(status.retention()));
-  if (status.unowned_chains() > 0)
-    text += fmt::format("NO VERIFIER is up for {}\n", counted(status.unowned_chains(), "chain"));
+  std::map<std::string, size_t> versions;
+  for (const pb::NodeStatus& node : status.nodes()) {
+    if (!node.version().empty()) ++versions[node.version()];
+  }
+  std::vector<std::string> counts;
+  for (const auto& [version, nodes] : versions) counts.push_back(fmt::format("{} on {}", version, counted(nodes, "node")));
+  text += fmt::format("version {}\n", fmt::join(counts, ", "));
+  if (status.restored_at() != 0) text += fmt::format("last restored at {}\n", format_time(status.restored_at()));
+  const std::string& health = status.health();
+  text += health == "stuck" ? "STUCK: verdicts are late or have stopped\n" : health == "degraded" ? "DEGRADED: verdicts are on time\n" : health + "\n";
+  for (const std::string& problem : status.problems()) text += fmt::format("  {}\n", problem);
   return text;
 }
 
@@ -96,12 +107,13 @@ void add_status(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("status", "Show the nodes, their lag and chains, and the replicas' health");
   const CLI::Option* all = command.add_flag("--all")->description("List every node of a large cluster");
-  on_operator_run(command, [all](OperatorClient& client) -> Result<int> {
+  const CLI::Option* check = command.add_flag("--check")->description("Exit 1 unless the cluster is healthy");
+  on_operator_run(command, [all, check](OperatorClient& client) -> Result<int> {
     const auto status = client.ask<pb::ClusterStatus>("GET", "status");
     if (!status) return status.error();
     client.print(*status, fmt::format("{}\n{}\n{}", summary(*status), node_table(*status, all->count() > 0),
                                       group_table(*status)));
-    return 0;
+    return *check && status->health() != "healthy" ? 1 : 0;
   });
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/version.h"
 #include "control/protocol.h"
 #include "control/rollout.h"
 
@@ -61,6 +62,7 @@ void Agent::sync() {
   request.set_at_once(failures_ > 0);
   request.set_first(!answered_);
   if (synced_at_ == kLongAgo) request.set_life(life_);
+  request.mutable_report()->set_version(std::string(version()));
   if (hooks_.report) hooks_.report(*request.mutable_report());
   call<pb::SyncUpdate>(runtime_, replica_, kSync, request, timeout(),
                        [this, asked_at = runtime_.now()](const Result<pb::SyncUpdate>& update) {

@@ -176,12 +176,12 @@ Status rotate_key(Edit edit, const pb::ChainName& name) {
   return {};
 }
 
-void give_new_key(Edit edit, pb::ChainRecord record) {
+void give_new_key(Edit edit, pb::ChainRecord record, std::string why) {
   pb::Chain& chain = *record.mutable_chain();
   chain.set_version(new_version(record));
   chain.set_key(new_key(edit, chain));
   if (record.has_next()) record.mutable_next()->set_version(new_version(record));
-  put_with_history(edit, std::move(record), "key rotated");
+  put_with_history(edit, std::move(record), std::move(why));
 }
 
 Status insert_function(Edit edit, const pb::ControlCommand::InsertFunction& insertion) {

@@ -242,6 +242,20 @@ void ClusterState::note_start(const std::string& tap, uint64_t life) {
   unsaved_.put(key_of(kNode, tap), node.SerializeAsString());
 }
 
+void ClusterState::set_pulse(uint64_t pulse) {
+  settings_.set_pulse(pulse);
+  unsaved_.put(key_of(kSettings), settings_.SerializeAsString());
+}
+
+void ClusterState::leap_to(uint64_t revision) {
+  assert(revision > revision_);
+  revision_ = revision;
+  for (const auto& [name, node] : nodes_) {
+    work_[name].revision = revision_;
+    touched_.insert(name);
+  }
+}
+
 void ClusterState::index(const pb::NodeRecord& record) {
   const pb::NodeSpec& node = record.spec();
   // What the node last heard is unknown after a load, or when it was removed and returns with an old cache.

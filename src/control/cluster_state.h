@@ -88,6 +88,11 @@ class ClusterState {
   // Takes no revision. Stored logs hold commands that name revisions, which were counted without starts.
   void note_start(const std::string& tap, uint64_t life);
 
+  // Takes no revision, since no node needs to hear of it.
+  void set_pulse(uint64_t pulse);
+  // The next revision follows this one, and every node is sent its work again.
+  void leap_to(uint64_t revision);
+
   // The nodes whose Work has changed since the last call.
   std::set<std::string> take_touched() { return std::exchange(touched_, {}); }
 

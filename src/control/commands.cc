@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "control/edit.h"
 #include "control/protocol.h"
+#include "control/recovery.h"
 #include "control/token.h"
 
 namespace cw::control {
@@ -210,6 +211,8 @@ Status dispatch(Edit edit) {
       return set_certificate_time(edit.state, command.set_certificate_time());
     case Command::kDecisions:
       return decide(edit, command.decisions());
+    case Command::kRecovery:
+      return recover(edit, command.recovery());
     case Command::kStarts:
       return note_starts(edit.state, command.starts());
     case Command::ACTION_NOT_SET:
@@ -230,9 +233,9 @@ void stamp(pb::ControlCommand& command, Nanos wall, const std::function<uint64_t
 }
 
 pb::ControlResult execute(ClusterState& state, const pb::ControlCommand& command) {
-  // Decisions, starts and registrations are too many to remember, and a repeat of one changes nothing.
+  // Decisions, starts, pulses and registrations are too many to remember, and a repeat of one does no harm.
   const bool may_repeat =
-      !command.has_decisions() && !command.has_starts() && command.apply().nodes().empty();
+      !command.has_decisions() && !command.has_starts() && !command.has_recovery() && command.apply().nodes().empty();
   if (const pb::ControlResult* first = may_repeat ? state.answer_to(command.id()) : nullptr) return *first;
 
   pb::ControlResult result;

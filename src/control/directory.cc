@@ -10,17 +10,25 @@ std::vector<pb::Chain> Directory::apply(const pb::SyncUpdate& update) {
   revision_ = update.revision();
   if (!update.more()) whole_at_ = revision_;
   draining_.assign(update.draining().begin(), update.draining().end());
+  if (update.has_settings() && update.settings().restored_at() != settings_.restored_at()) {
+    tenants_.clear();  // Those that the restore kept are in this update.
+    tenant_by_hash_.clear();
+  }
   if (update.has_settings()) settings_ = update.settings();
   for (const pb::Group& group : update.groups()) groups_[group.id()] = group;
   for (const pb::TenantRecord& tenant : update.tenants()) put_tenant(tenant);
   for (const pb::ChainRecord& record : update.chains()) {
     const pb::Chain& chain = record.chain();
+    if (record.lost()) {
+      lose_chain(chain.id());
+      continue;
+    }
     chains_[chain.id()] = record;
     ids_by_tenant_[chain.tenant()].insert(chain.id());
     ChainId& newest = newest_by_name_[{chain.tenant(), chain.name()}];
     newest = std::max(newest, chain.id());
   }
-  while (chains_.contains(known_through_ + 1)) ++known_through_;
+  while (find_chain(known_through_ + 1) != nullptr) ++known_through_;
 
   std::vector<pb::Chain> gone;
   if (!update.has_keep()) return gone;
@@ -37,6 +45,18 @@ std::vector<pb::Chain> Directory::apply(const pb::SyncUpdate& update) {
     known_through_ = std::min(known_through_, chain.id() - 1);
   }
   return gone;
+}
+
+void Directory::lose_chain(ChainId id) {
+  lost_[id].mutable_chain()->set_id(id);
+  const auto held = chains_.extract(id);
+  if (!held) return;
+  const pb::Chain& chain = held.mapped().chain();
+  ids_by_tenant_[chain.tenant()].erase(id);
+  newest_by_name_.erase({chain.tenant(), chain.name()});
+  for (const pb::ChainRecord* other : chains_of(chain.tenant())) {
+    if (other->chain().name() == chain.name()) newest_by_name_[{chain.tenant(), chain.name()}] = other->chain().id();
+  }
 }
 
 void Directory::put_tenant(const pb::TenantRecord& tenant) {
@@ -56,8 +76,9 @@ std::optional<Principal> Directory::authenticate(std::string_view token) const {
 }
 
 const pb::ChainRecord* Directory::find_chain(ChainId id) const {
-  const auto found = chains_.find(id);
-  return found == chains_.end() ? nullptr : &found->second;
+  if (const auto found = chains_.find(id); found != chains_.end()) return &found->second;
+  const auto lost = lost_.find(id);
+  return lost == lost_.end() ? nullptr : &lost->second;
 }
 
 const pb::ChainRecord* Directory::find_chain(const std::string& tenant, const std::string& name) const {

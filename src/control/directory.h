@@ -42,6 +42,12 @@ class Directory {
   // It has every chain whose id is this or less.
   ChainId chains_known_through() const { return known_through_; }
 
+  // The greatest id of a chain that it holds, or 0.
+  ChainId last_chain() const { return chains_.empty() ? 0 : chains_.rbegin()->first; }
+
+  // Empty until the cluster has made it.
+  const std::string& export_key() const { return settings_.export_key(); }
+
   std::optional<Principal> authenticate(std::string_view token) const;
 
   const pb::ChainRecord* find_chain(ChainId id) const;
@@ -69,6 +75,7 @@ class Directory {
 
  private:
   void put_tenant(const pb::TenantRecord& tenant);
+  void lose_chain(ChainId id);
 
   uint64_t revision_ = 0;
   std::optional<uint64_t> whole_at_;
@@ -77,6 +84,7 @@ class Directory {
   Trust trust_;
   std::vector<std::string> draining_;
   std::map<ChainId, pb::ChainRecord> chains_;
+  std::map<ChainId, pb::ChainRecord> lost_;  // In a restore. Only their ids find them, for readers that hold one.
   std::map<uint32_t, pb::Group> groups_;
   std::map<std::string, pb::TenantRecord> tenants_;
   std::map<std::string, std::string> tenant_by_hash_;

@@ -26,7 +26,7 @@ void readdress_chain(Edit edit, ChainId id, const FindNode& find_node);
 void confirm_change(Edit edit, const pb::ControlCommand::Confirmed& confirmed);
 Status remove_chain(Edit edit, const pb::ChainName& name);
 Status rotate_key(Edit edit, const pb::ChainName& name);
-void give_new_key(Edit edit, pb::ChainRecord record);
+void give_new_key(Edit edit, pb::ChainRecord record, std::string why = "key rotated");
 Status insert_function(Edit edit, const pb::ControlCommand::InsertFunction& insertion);
 Status remove_function(Edit edit, const pb::ControlCommand::RemoveFunction& removal);
 

@@ -5,6 +5,7 @@
 namespace cw::control {
 namespace {
 
+constexpr size_t kLongestVersion = 32;
 constexpr Nanos kOverdue = 750 * kMillisecond;
 constexpr Nanos kRelayBreak = 250 * kMillisecond;
 constexpr Nanos kLeastSample = 200 * kMillisecond;
@@ -35,6 +36,7 @@ Roster::Entry& Roster::note(const ClusterState& state, const std::string& node, 
   entry.heard_at = now;
   entry.revision = revision;
   entry.max_lag_ms = report.max_lag_ms();
+  entry.version = report.version().substr(0, kLongestVersion);
   entry.disk_full = report.disk_full();
   entry.replicas.assign(report.replicas().begin(), report.replicas().end());
   entry.finished.assign(report.finished().begin(), report.finished().end());

@@ -34,6 +34,7 @@ class Roster {
     uint64_t revision = 0;  // That the node knows.
     uint32_t max_lag_ms = 0;
     bool disk_full = false;
+    std::string version;
     const Relay* relay = nullptr;  // Null if it was heard directly.
     std::vector<pb::ReplicaReport> replicas;
     std::vector<ChainId> finished;  // These two are as in NodeReport, and sorted.

@@ -4,6 +4,7 @@
 
 #include "control/drain.h"
 #include "control/groups.h"
+#include "control/health.h"
 #include "control/machine.h"
 #include "control/protocol.h"
 #include "control/replica_plan.h"
@@ -15,22 +16,24 @@ constexpr Nanos kPresenceTimeout = 500 * kMillisecond;
 
 uint32_t in_milliseconds(Nanos duration) { return std::min<Nanos>(duration / kMillisecond, UINT32_MAX); }
 
-std::optional<Nanos> silence_of(const Roster& roster, const TapSilence& taps, const pb::NodeSpec& node,
+std::optional<LastWord> last_word(const Roster& roster, const TapWords& taps, const pb::NodeSpec& node,
                                 Nanos now) {
   if (const auto found = taps.find(node.name()); found != taps.end()) return found->second;
   const Roster::Entry* entry = roster.find(node.name());
-  return entry == nullptr ? std::nullopt : std::optional(now - entry->heard_at);
+  return entry == nullptr ? std::nullopt : std::optional(LastWord{now - entry->heard_at, entry->version, entry->revision});
 }
 
-pb::NodeStatus node_status(const ClusterState& state, const Roster& roster, const TapSilence& taps,
+pb::NodeStatus node_status(const ClusterState& state, const Roster& roster, const TapWords& taps,
                            const pb::NodeRecord& record, Nanos now) {
   const pb::NodeSpec& node = record.spec();
   pb::NodeStatus status;
   *status.mutable_record()->mutable_spec() = node;
   status.mutable_record()->set_draining(record.draining());
-  if (const auto silence = silence_of(roster, taps, node, now)) {
-    status.set_silent_ms(in_milliseconds(*silence));
-    status.set_up(*silence <= (is_tap(node.role()) ? sync_hold(node.role()) + kSecond : kSilenceLimit));
+  if (const auto word = last_word(roster, taps, node, now)) {
+    status.set_silent_ms(in_milliseconds(word->silence));
+    status.set_version(word->version);
+    status.set_ahead(word->revision > state.revision());
+    status.set_up(word->silence <= (is_tap(node.role()) ? sync_hold(node.role()) + kSecond : kSilenceLimit));
   }
   const std::set<ChainId>& chains = state.work(node.name()).chains;
   status.set_chains(chains.size());
@@ -89,6 +92,8 @@ pb::TapPresence presence(const ClusterState& state, const Roster& roster, const 
     const Roster::Entry* entry = roster.find(name);
     if (entry == nullptr) continue;
     taps.add_nodes(name);
+    taps.add_versions(entry->version);
+    taps.add_revisions(entry->revision);
     taps.add_silent_ms(in_milliseconds(now - entry->heard_at));
   }
   return taps;
@@ -96,17 +101,18 @@ pb::TapPresence presence(const ClusterState& state, const Roster& roster, const 
 
 // Taps talk to any replica, so the leader asks every replica. One that does not answer adds nothing.
 void gather_taps(Runtime& runtime, const pb::Group& group, const pb::StatusRequest& request,
-                 std::function<void(const TapSilence&)> done) {
+                 std::function<void(const TapWords&)> done) {
   struct Gathering {
     int waiting = 0;
-    TapSilence taps;
-    std::function<void(const TapSilence&)> done;
+    TapWords taps;
+    std::function<void(const TapWords&)> done;
   };
   const auto gathering = std::make_shared<Gathering>(Gathering{group.members_size(), {}, std::move(done)});
   const auto add = [gathering](const Result<pb::TapPresence>& heard) {
-    for (int i = 0; heard && i < std::min(heard->nodes_size(), heard->silent_ms_size()); ++i) {
-      Nanos& least = gathering->taps.emplace(heard->nodes(i), kForever).first->second;
-      least = std::min(least, heard->silent_ms(i) * kMillisecond);
+    for (int i = 0; heard && i < std::min({heard->nodes_size(), heard->silent_ms_size(), heard->versions_size(), heard->revisions_size()}); ++i) {
+      LastWord& latest = gathering->taps[heard->nodes(i)];
+      const Nanos silence = heard->silent_ms(i) * kMillisecond;
+      if (silence < latest.silence) latest = {silence, heard->versions(i), heard->revisions(i)};
     }
     if (--gathering->waiting == 0) gathering->done(gathering->taps);
   };
@@ -119,7 +125,7 @@ Error not_ready() { return fail(Code::kUnavailable, "this node does not hold the
 
 }  // namespace
 
-pb::ClusterStatus make_status(const ClusterState& state, const Roster& roster, const TapSilence& taps,
+pb::ClusterStatus make_status(const ClusterState& state, const Roster& roster, const TapWords& taps,
                               const std::string& node, Nanos now) {
   pb::ClusterStatus status;
   status.set_revision(state.revision());
@@ -138,6 +144,8 @@ pb::ClusterStatus make_status(const ClusterState& state, const Roster& roster, c
       unowned += state.work(verifier).chains.size();
   }
   status.set_unowned_chains(unowned);
+  status.set_restored_at(state.settings().restored_at());
+  if (node.empty()) judge_health(status);
   return status;
 }
 
@@ -154,7 +162,7 @@ void serve_status(Runtime& runtime, raft::Host& host, const Roster& roster, std:
                                           const auto& answer) {
         if (state_on(host) == nullptr) return answer(not_ready());
         const pb::Group& group = state_on(host)->groups().at(kControlGroup);
-        gather_taps(runtime, group, request, [&, request, answer](const TapSilence& taps) {
+        gather_taps(runtime, group, request, [&, request, answer](const TapWords& taps) {
           const ClusterState* state = state_on(host);
           if (state == nullptr || !host.leads(kControlGroup)) return answer(not_ready());
           if (!request.node().empty() && state->node(request.node()) == nullptr) {

@@ -6,11 +6,16 @@
 
 namespace cw::control {
 
-// How long ago any replica last heard from each tap.
-using TapSilence = std::map<std::string, Nanos>;
+// A node's latest word to any replica.
+struct LastWord {
+  Nanos silence = kForever;
+  std::string version;
+  uint64_t revision = 0;
+};
+using TapWords = std::map<std::string, LastWord>;
 
 // The status of `node`, or of every node if that is empty, as group 0's leader sees it.
-pb::ClusterStatus make_status(const ClusterState& state, const Roster& roster, const TapSilence& taps,
+pb::ClusterStatus make_status(const ClusterState& state, const Roster& roster, const TapWords& taps,
                               const std::string& node, Nanos now);
 
 // Serves kStatus and kPresence. The arguments must last as long as the runtime.

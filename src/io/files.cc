@@ -30,9 +30,9 @@ Error failure(std::string_view action, const fs::path& path) {
               std::generic_category().message(cause));
 }
 
-Status sync_folder(const fs::path& path) {
-  const File folder(std::fopen(path.c_str(), "re"));
-  if (!folder || fsync(fileno(folder.get())) != 0) return failure("sync", path);
+Status sync_path(const fs::path& path) {
+  const File file(std::fopen(path.empty() ? "." : path.c_str(), "re"));
+  if (!file || fsync(fileno(file.get())) != 0) return failure("sync", path);
   return {};
 }
 
@@ -72,6 +72,11 @@ Result<std::shared_ptr<void>> lock_file(const fs::path& path) {
   return fail(Code::kConflict, "another process is using {}", path.parent_path().string());
 }
 
+Status rename_synced(const fs::path& from, const fs::path& to) {
+  if (Status synced = sync_path(from); !synced) return synced;
+  return std::rename(from.c_str(), to.c_str()) == 0 ? sync_path(to.parent_path()) : failure("write", to);
+}
+
 Status make_folders(const fs::path& path) {
   std::error_code ignored;
   if (path.empty() || fs::is_directory(path, ignored)) return {};
@@ -89,7 +94,7 @@ Status write_file(const fs::path& path, std::string_view contents, Sync sync) {
                        std::fwrite(contents.data(), 1, contents.size(), file.get()) == contents.size() &&
                        std::fflush(file.get()) == 0 && (sync == Sync::kNo || fsync(descriptor) == 0);
   if (!written || std::rename(draft.c_str(), path.c_str()) != 0) return failure("write", path);
-  return sync == Sync::kYes ? sync_folder(path.has_parent_path() ? path.parent_path() : ".") : Status();
+  return sync == Sync::kYes ? sync_path(path.parent_path()) : Status();
 }
 
 }  // namespace cw::io

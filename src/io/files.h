@@ -24,6 +24,9 @@ enum class Sync : bool { kNo, kYes };
 // Replaces the file in one step, making its folders. Only the owner may read what it makes.
 Status write_file(const std::filesystem::path& path, std::string_view contents, Sync sync = Sync::kYes);
 
+// Renames a file or a folder once it is on disk, and waits until the new name is too.
+Status rename_synced(const std::filesystem::path& from, const std::filesystem::path& to);
+
 Status make_folders(const std::filesystem::path& path);
 
 // Holds the file's lock, making the file if need be, for as long as the value lives. kConflict if another

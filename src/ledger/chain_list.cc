@@ -152,6 +152,14 @@ void ChainList::close_window(Transaction& transaction) {
   indexer_ = FlowIndexer(id_, window_.first);
 }
 
+void ChainList::skip_to(uint64_t sequence, Transaction& transaction) {
+  if (has_open_verdicts()) close_window(transaction);
+  head_.set_skipped(head_.skipped() + sequence - next_sequence());
+  window_.end = sequence;
+  tail_zone_ = Zone::at(sequence);
+  close_window(transaction);
+}
+
 void ChainList::save_alone(raft::Batch& changes) {
   save(changes);
   for (uint64_t slot = 0; slot < kStepRows; ++slot) changes.erase(RowKey(Table::kStep, id_) / slot);

@@ -72,6 +72,9 @@ class ChainList {
   bool has_open_verdicts() const { return next_sequence() > window_.first; }
   void close_window(Transaction& transaction);
 
+  // Passes over the numbers before `sequence`. They make a closed window that holds nothing.
+  void skip_to(uint64_t sequence, Transaction& transaction);
+
   void save(raft::Batch& changes);
 
   // Also erases the step rows, which may hold copies of verdicts that have expired.

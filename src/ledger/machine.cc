@@ -4,6 +4,7 @@
 
 #include "ledger/command.h"
 #include "ledger/patch.h"
+#include "ledger/restore.h"
 
 namespace cw::ledger {
 namespace {
@@ -176,6 +177,7 @@ Status Machine::claim(uint64_t owner, const Write& write, Transaction& transacti
                 head.assignment());
   }
   if (owner != head.owner() || write.serial() != head.claim_serial()) {
+    if (follows_restore(head, assignment)) record_loss(chain, assignment, transaction);
     take_next_epoch(head, owner, write.serial(), assignment);
     chain.save(transaction.changes);
   }

@@ -113,7 +113,7 @@ void ReadPlan::find_findings_of(const Connection& connection) {
 }
 
 bool ReadPlan::may_match(const Zone& page) const {
-  if (!may_match_outcome_and_time(filter_, page)) return false;
+  if (page.holds == 0 || !may_match_outcome_and_time(filter_, page)) return false;
   switch (filter_.scope_case()) {
     case pb::VerdictFilter::SCOPE_NOT_SET:
       return true;

@@ -141,7 +141,8 @@ class Walk {
 
 Result<pb::VerdictSlice> read_verdicts(const Machine& machine, const pb::VerdictQuery& query, Nanos now) {
   const ChainList& chain = machine.chain(query.chain());
-  if (query.from() > chain.next_sequence()) {
+  // After a restore, a good cursor is past the end until a verifier has claimed the chain.
+  if (query.from() > chain.next_sequence() && machine.age(chain, now) != kUnknownAge) {
     return fail(Code::kInvalid, "the cursor is past the end of the chain's verdicts");
   }
   Rows rows(machine.state());

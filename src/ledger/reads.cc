@@ -71,7 +71,7 @@ Result<pb::SummaryList> read_summaries(const Machine& machine, const pb::Summary
   for (const ChainId id : query.chains()) {
     const ChainList& chain = machine.chain(id);
     pb::SummaryList::Summary& summary = *list.add_chains();
-    summary.set_verdicts(chain.next_sequence());
+    summary.set_verdicts(chain.next_sequence() - chain.head().skipped());
     *summary.mutable_total() = chain.head().total();
     *summary.mutable_recent() = recent_coverage(chain.head());
     summary.set_last_time(chain.head().last_time());

@@ -41,6 +41,9 @@ struct DataFolder {
   Path state(const std::string& node) const { return root / "state" / node; }
   Path store(const std::string& node) const { return state(node) / "store"; }
   Path cache(const std::string& node) const { return state(node) / "cache"; }
+  Path pulse(const std::string& node) const { return state(node) / "pulse"; }  // A gateway's.
+  // Addresses that the operator has written off, until a ledger node has read them.
+  Path write_offs(const std::string& node) const { return state(node) / "write-offs"; }
   Path lock(const std::string& node) const { return state(node) / "lock"; }  // Made by the node's first run.
 };
 

@@ -8,6 +8,7 @@
 #include "node/access/renewal.h"
 #include "node/cache_file.h"
 #include "node/monitor.h"
+#include "node/recovery/write_offs.h"
 #include "node/roles/gateway_node.h"
 #include "node/roles/ledger_node.h"
 #include "node/roles/tap_node.h"
@@ -104,10 +105,14 @@ class Process {
           outcome_ = why;
           loop_.stop();
         });
+    take_write_offs(*runtime_, static_cast<LedgerNode&>(*service_).host(), data_.write_offs(node_.name));
     return {};
   }
 
   Status start_gateway(Membership membership) {
+    pulse_.emplace(*runtime_, data_.pulse(node_.name));
+    membership.pulse = pulse_->load();
+    membership.save_pulse = [this](std::string pulse) { pulse_->save(std::move(pulse)); };
     auto gateway = std::make_unique<GatewayNode>(*runtime_, std::move(membership));
     const http::Router& router = gateway->router();
     service_ = std::move(gateway);
@@ -138,6 +143,7 @@ class Process {
   io::EventLoop loop_;
   std::unique_ptr<io::NetRuntime> runtime_;
   std::optional<CacheFile> cache_;
+  std::optional<CacheFile> pulse_;
   std::unique_ptr<Service> service_;
   std::optional<Renewer> renewer_;
   http::Router monitor_routes_;

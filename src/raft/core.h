@@ -1,5 +1,8 @@
 #pragma once
 
+#include <set>
+
+#include "raft/members.h"
 #include "raft/saved_state.h"
 
 namespace cw::raft {
@@ -24,6 +27,14 @@ struct Core {
   pb::Message& send(const Address& to) { return add(outbox, to); }
   pb::Message& send_after_sync(const Address& to) { return add(awaiting_sync, to); }
 
+  // quorum_value() of the present members. One that is written off answers as an empty disk that agrees to all.
+  uint64_t quorum(const std::function<Claim(const Address&)>& claim_of) const {
+    return quorum_value(log.members(), [&](const Address& voter) {
+      return written_off.contains(voter) ? Claim{.value = UINT64_MAX, .blank = true, .on_roll = true}
+                                         : claim_of(voter);
+    });
+  }
+
   const GroupId group;
   const Address self;
   const uint64_t boot;  // Never 0.
@@ -38,6 +49,7 @@ struct Core {
 
   // The disk may be an old one, and nothing here can tell. Only a leader ends this; see Leader::admit.
   bool recovering = true;
+  std::set<Address> written_off;  // See Host::write_off.
   Status failure;  // Of a read. Nothing may be sent after one.
 
   std::vector<Outgoing> outbox;

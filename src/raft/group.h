@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "raft/copies.h"
 #include "raft/replica.h"
 #include "raft/state_machine.h"
 
@@ -18,6 +19,7 @@ class Group {
 
   Replica& replica() { return replica_; }
   StateMachine& machine() { return *machine_; }
+  Copies& copies() { return copies_; }
   // Null unless this replica leads, and the machine has been told so.
   Leader* leader();
 
@@ -49,6 +51,7 @@ class Group {
   Runtime& runtime_;
   Replica replica_;
   std::unique_ptr<StateMachine> machine_;
+  Copies copies_;
   Term leading_term_ = 0;  // 0 while the machine has not been told that it leads.
   uint64_t installs_seen_ = 0;
   bool closed_ = false;

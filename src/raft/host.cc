@@ -11,6 +11,7 @@ Host::Host(Runtime& runtime, Store& store, HostOptions options)
     const auto group = framing::take_group(request);
     reply(group ? Result<std::string>(hint(*group)) : group.error());
   });
+  raft::serve<pb::ChunkRequest, pb::Chunk>(*this, kCopyMethod, std::bind_front(&Host::copy, this));
   driver_->start();
 }
 
@@ -21,6 +22,14 @@ Status Host::join(GroupId group, const Addresses& founders) { return driver_->jo
 Status Host::join_after(GroupId group, Milestone passed) { return driver_->join(group, {}, passed); }
 
 Status Host::leave(GroupId group) { return driver_->leave(group); }
+
+void Host::write_off(const Address& member) {
+  if (member == driver_->address()) return;
+  for (const GroupId group : groups()) {
+    driver_->find(group)->replica().core().written_off.insert(member);
+    driver_->wake(group);
+  }
+}
 
 void Host::propose(GroupId group, std::string command, Runtime::Reply done) {
   const auto led = led_group(group);
@@ -91,6 +100,20 @@ Status Host::health() const { return driver_->health(); }
 Result<Group*> Host::led_group(GroupId group) const {
   if (!leads(group)) return fail(Code::kUnavailable, "{} does not lead group {}", driver_->address(), group);
   return driver_->find(group);
+}
+
+// The read shows that the copy holds all that was acknowledged before it began.
+void Host::copy(GroupId group, const pb::ChunkRequest& request,
+                const std::function<void(Result<pb::Chunk>)>& answer) {
+  read(group, [=, this](const Status& current) {
+    const auto led = current ? led_group(group) : current.error();
+    if (!led) return answer(led.error());
+    Runtime& runtime = driver_->runtime();
+    runtime.after(Copies::kPatience + kSecond, [this, group, &runtime] {
+      if (Group* found = driver_->find(group)) found->copies().drop_idle(runtime.now());
+    });
+    answer((*led)->copies().read((*led)->replica().core(), request, runtime.now()));
+  });
 }
 
 std::string Host::hint(GroupId group) const {

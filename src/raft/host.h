@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/runtime.h"
+#include "raft.pb.h"
 #include "raft/seed.h"
 #include "raft/state_machine.h"
 #include "raft/status.h"
@@ -48,6 +49,10 @@ class Host {
   // Stops the replica and erases its data. Only for a replica that a settled leader does not list.
   Status leave(GroupId group);
 
+  // Takes the operator's word that a member's disk is lost. Until it is heard from, or this process ends, a
+  // quorum of all the voters needs only the others. It counts as one of the damaged minority meanwhile.
+  void write_off(const Address& member);
+
   // Gives the machine's result once a majority has the command on disk and this replica has applied it.
   // With kUnavailable (not the leader, deposed, or too much waiting) it may still take effect.
   void propose(GroupId group, std::string command, Runtime::Reply done);
@@ -78,6 +83,7 @@ class Host {
 
  private:
   Result<Group*> led_group(GroupId group) const;
+  void copy(GroupId group, const pb::ChunkRequest& request, const std::function<void(Result<pb::Chunk>)>& answer);
   std::string hint(GroupId group) const;
 
   std::unique_ptr<Driver> driver_;

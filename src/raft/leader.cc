@@ -102,7 +102,7 @@ void Leader::match_peers_to_members() {
 // The roll call is the making of the latest barrier: a boot that was heard before it, and holds it, was
 // running then. Holding it also restates whatever that boot had answered earlier in this term.
 uint64_t Leader::quorum(uint64_t own, const std::function<uint64_t(const Peer&)>& value_of) const {
-  return quorum_value(core_.log.members(), [&](const Address& address) {
+  return core_.quorum([&](const Address& address) {
     if (address == core_.self) return Claim{.value = own, .recovering = core_.recovering, .on_roll = true};
     const Peer& peer = peers_.at(address);
     return Claim{.value = value_of(peer),
@@ -113,7 +113,7 @@ uint64_t Leader::quorum(uint64_t own, const std::function<uint64_t(const Peer&)>
 
 // This decides nothing, so it counts a member that is still copying the log.
 bool Leader::quorum_in_reach() const {
-  return quorum_value(core_.log.members(), [&](const Address& address) {
+  return core_.quorum([&](const Address& address) {
            const bool own = address == core_.self;
            return Claim{.value = own || !peers_.at(address).silent(),
                         .recovering = own ? core_.recovering : peers_.at(address).recovering(),

@@ -26,6 +26,7 @@ void Replica::tick(bool heartbeat) {
 }
 
 void Replica::receive(const Address& from, pb::Message& message) {
+  core_.written_off.erase(from);
   if (message.term() < core_.log.term()) {
     if (message.has_append() || message.has_vote_request()) core_.send(from);
     return;
@@ -207,7 +208,7 @@ void Replica::on_vote(const Address& from, const pb::Message& message) {
 }
 
 bool Replica::has_quorum(const std::optional<Tally>& tally) const {
-  return tally && quorum_value(core_.log.members(), [&](const Address& voter) {
+  return tally && core_.quorum([&](const Address& voter) {
                     const auto vote = tally->find(voter);
                     return vote == tally->end() ? Claim{} : vote->second;
                   }) > 0;

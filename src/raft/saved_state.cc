@@ -36,13 +36,16 @@ void SavedState::fill_spare(const pb::Chunk& chunk) {
 }
 
 void SavedState::install_spare(const pb::Position& position, Log& log) {
-  applied_ = position.index();
   slot_ = !slot_;
   view_.set_prefix(layout::state_prefix(group_, slot_));
   ++installs_;
-  Batch batch = applied_record();
-  batch.append(erase_spare());
-  log.reset(position, std::move(batch));
+  restart_at(position, erase_spare(), log);
+}
+
+void SavedState::restart_at(const pb::Position& position, Batch changes, Log& log) {
+  applied_ = position.index();
+  changes.append(applied_record());
+  log.reset(position, std::move(changes));
 }
 
 Batch SavedState::applied_record() const {

@@ -27,6 +27,8 @@ class SavedState {
   void fill_spare(const pb::Chunk& chunk);
   // Makes the spare slot the state as of `position`, and restarts the log there.
   void install_spare(const pb::Position& position, Log& log);
+  // Calls the present state, with `changes`, that of `position`, and restarts the log there.
+  void restart_at(const pb::Position& position, Batch changes, Log& log);
   uint64_t installs() const { return installs_; }
 
  private:

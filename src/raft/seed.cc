@@ -5,6 +5,22 @@
 #include "raft/saved_state.h"
 
 namespace cw::raft {
+namespace {
+
+// Far less than the time between two restores, in the microseconds that a stamp counts.
+constexpr Index kSpread = 1 << 20;
+
+void begin_log(Log& log, Term term, const std::vector<std::string>& commands) {
+  for (const std::string& command : commands) {
+    pb::Entry entry;
+    entry.set_term(term);
+    entry.set_command(command);
+    log.put(log.last() + 1, std::move(entry));
+  }
+  log.set_term(term);
+}
+
+}  // namespace
 
 // The log begins after entry 1, so that a blank replica must take a snapshot, which names the members.
 Status write_seed(Store& store, GroupId group, const Addresses& founders,
@@ -23,13 +39,38 @@ Status write_seed(Store& store, GroupId group, const Addresses& founders,
   start.mutable_members()->mutable_voters()->Assign(voters->begin(), voters->end());
   Log log(store, group, {});
   SavedState(store, group).install_spare(start, log);
-  for (const std::string& command : commands) {
-    pb::Entry entry;
-    entry.set_term(start.term());
-    entry.set_command(command);
-    log.put(log.last() + 1, std::move(entry));
+  begin_log(log, start.term(), commands);
+  return store.failure();
+}
+
+Status write_copy(Store& store, GroupId group, const pb::Chunk& chunk) {
+  SavedState state(store, group);
+  if (chunk.number() == 0) state.clear_spare();
+  state.fill_spare(chunk);
+  return store.failure();
+}
+
+// Logs that begin alike must have the same state, so the term depends on how much the replica had applied.
+Status restart_group(Store& store, GroupId group, uint64_t stamp, const std::optional<pb::Position>& copied,
+                     const std::vector<std::string>& commands,
+                     const std::function<Status(const View& state, Batch& changes)>& mend) {
+  Log log(store, group, {});
+  SavedState state(store, group);
+  if (copied) {
+    state.install_spare(*copied, log);
+  } else if (Status loaded = log.load(); !loaded || !(loaded = state.load())) {
+    return loaded;
   }
-  log.set_term(start.term());
+  if (state.applied() <= 1) return {};  // It is blank or newly seeded, and has no history to leave.
+  if (std::max(log.term(), log.last()) >= stamp)
+    return fail(Code::kInvalid, "this machine's clock is earlier than the last restore; set it first");
+  pb::Position start = log.position_at(state.applied());
+  start.set_term(stamp + start.index() % kSpread);
+  start.set_index(start.term());
+  Batch changes = state.new_changes();
+  if (Status mended = mend(state.view(), changes); !mended) return mended;
+  state.restart_at(start, std::move(changes), log);
+  begin_log(log, start.term(), commands);
   return store.failure();
 }
 

@@ -29,5 +29,6 @@ inline constexpr size_t kMaxVoters = 7;
 
 inline constexpr Method kDeliverMethod = 20;     // Replica to replica.
 inline constexpr Method kFindLeaderMethod = 21;  // Client to replica.
+inline constexpr Method kCopyMethod = 22;        // Client to leader: ChunkRequest -> Chunk.
 
 }  // namespace cw::raft

@@ -33,6 +33,7 @@ class OperatorApi {
   void submit(Change change, Responder responder);
   void answer_when_known(pb::ControlResult result, Nanos deadline, pb::ChangeAnswer answer,
                          Responder responder);
+  void copy_piece(const http::Request& request, Responder responder);
   void show_status(const std::string& node, Responder responder);
 
   Runtime& runtime_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control/pulse.h"
 #include "io/http.h"
 #include "node/access/node_gate.h"
 #include "node/operator/api.h"
@@ -23,6 +24,7 @@ class GatewayNode final : public Service {
   Runtime& runtime_;
   control::Agent agent_;
   NodeGate gate_;
+  control::Pulse pulse_;
   OperatorApi operator_api_;
   TenantApi tenant_api_;
   http::Router router_;

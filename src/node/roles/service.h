@@ -13,6 +13,8 @@ struct Membership {
   std::vector<std::string> control;             // Where to look for group 0 at first.
   std::string cache;                            // What `save` last got. May be empty.
   std::function<void(std::string cache)> save;  // May be empty.
+  std::string pulse;                            // These two are the same, for a gateway's control::Pulse.
+  std::function<void(std::string pulse)> save_pulse;
 };
 
 // One role at work. It starts when it is made, and must last until its runtime has stopped.

@@ -59,7 +59,7 @@ std::optional<ChainId> replacement_of(const control::Directory& directory, Chain
   const pb::ChainRecord* record = directory.find_chain(id);
   if (record == nullptr) return std::nullopt;
   const pb::ChainRecord* newest = directory.find_chain(record->chain().tenant(), record->chain().name());
-  return newest == record ? std::nullopt : std::optional(newest->chain().id());
+  return newest == nullptr || newest == record ? std::nullopt : std::optional(newest->chain().id());
 }
 
 Result<std::vector<NumberedVerdict>> verdicts_of(const pb::VerdictSlice& slice) {

@@ -1,0 +1,136 @@
+#include <fmt/ranges.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <random>
+
+#include "base/text.h"
+#include "cli/commands.h"
+#include "cli/operator_client.h"
+#include "cli/operator_commands.h"
+#include "io/clock.h"
+#include "node/recovery/backup_file.h"
+#include "node/recovery/restore.h"
+#include "node/recovery/write_offs.h"
+#include "node/settings_file.h"
+
+namespace cw::cli {
+namespace {
+
+constexpr int kAttemptsAtAGroup = 3;
+
+// The settings of the nodes on this machine.
+struct MachineFlags {
+  std::string data_dir;
+  std::string settings;
+
+  void add_to(CLI::App& command) {
+    command.add_option("--settings", settings, "The settings file (the data folder's own)");
+    command.add_option("--data-dir", data_dir, "Where keys and data are kept (./chainwitness-data)")
+        ->envname("CHAINWITNESS_DATA");
+  }
+
+  Result<node::Settings> read() const {
+    const node::DataFolder data{data_dir.empty() ? node::kDefaultDataFolder : data_dir};
+    auto found = node::read_settings(settings.empty() ? data.settings().string() : settings);
+    if (found && !data_dir.empty()) found->data = data;
+    // The nodes could not read what another user wrote.
+    struct stat folder{};
+    if (found && stat(found->data.root.c_str(), &folder) == 0 && folder.st_uid != geteuid())
+      return fail(Code::kDenied, "run this as the user who owns {}", found->data.root.string());
+    return found;
+  }
+};
+
+// A new leader does not have the old one's copy, so the group then begins again.
+Status copy_group(OperatorClient& client, raft::GroupId group, node::BackupWriter& file) {
+  const uint32_t copy = std::random_device()();
+  int attempts = kAttemptsAtAGroup;
+  for (uint64_t piece = 0;;) {
+    const auto chunk = client.ask<raft::pb::Chunk>("GET", fmt::format("backup/{}/{}/{}", group, copy, piece));
+    if (!chunk && --attempts == 0) return chunk.error();
+    piece = chunk ? piece + 1 : 0;
+    if (!chunk) continue;
+    if (Status added = file.add(group, *chunk); !added || chunk->last()) return added;
+  }
+}
+
+// Group 0 is first, so that a chain which it calls finished has all its verdicts in the backup.
+Result<int> back_up(OperatorClient& client, const std::string& path) {
+  const auto status = client.ask<pb::ClusterStatus>("GET", "status");
+  if (!status) return status.error();
+  pb::BackupSummary summary;
+  const Nanos began = io::wall_now();
+  node::BackupWriter file;
+  if (Status opened = file.open(path, began); !opened) return opened.error();
+  for (const pb::GroupStatus& group : status->groups()) {
+    if (Status copied = copy_group(client, group.id(), file); !copied) return copied.error();
+  }
+  const auto size = file.finish();
+  if (!size) return size.error();
+  summary.set_bytes(*size);
+  summary.set_made_at(format_time(began));
+  client.print(summary, fmt::format("{} holds all that was saved before {} ({} bytes)\nIt holds the chains' keys too, so keep it secret.\n",
+                                    path, summary.made_at(), *size));
+  return 0;
+}
+
+Result<int> restore(const MachineFlags& machine, const std::optional<std::filesystem::path>& backup) {
+  const auto settings = machine.read();
+  if (!settings) return settings.error();
+  const auto restored = node::restore_ledgers(*settings, backup);
+  if (!restored) return restored.error();
+  fmt::print("restored {} {}\n", fmt::join(restored->nodes, ", "),
+             restored->backed_up_at ? "as of " + format_time(*restored->backed_up_at) : "from their own stores");
+  for (const std::filesystem::path& store : restored->set_aside) fmt::print("kept the former store as {}\n", store.string());
+  fmt::print("Do the same on every other machine with a ledger node, and then start them all.\n"
+             "Chains, tenants, tokens and expulsions are as they were then: repeat any later change.\n");
+  return 0;
+}
+
+Result<int> write_off(const MachineFlags& machine, const std::vector<std::string>& names) {
+  const auto settings = machine.read();
+  if (!settings) return settings.error();
+  raft::Addresses lost;
+  for (const std::string& name : names) {
+    const node::NodeSettings* node = settings->find(name);
+    if (node != nullptr ? node->role != node::Role::kLedger : !parse_host_port(name))
+      return fail(Code::kInvalid, "'{}' is no ledger node in this machine's settings; give its host:port", name);
+    lost.push_back(node != nullptr ? node->address(node->port) : name);
+  }
+  const auto told = node::leave_write_offs(*settings, lost);
+  if (!told) return told.error();
+  fmt::print("{} will go on without {}\nDo the same on every other machine with a ledger node.\n",
+             fmt::join(*told, ", "), fmt::join(lost, " and "));
+  return 0;
+}
+
+}  // namespace
+
+void add_recovery_commands(CLI::App& app) {
+  const auto path = std::make_shared<std::string>();
+  const auto machine = std::make_shared<MachineFlags>();
+
+  CLI::App& backup = *app.add_subcommand("backup", "Copy a running cluster's verdicts and state to one file");
+  backup.add_option("FILE", *path, "The file to create")->required();
+  on_operator_run(backup, [path](OperatorClient& client) { return back_up(client, *path); });
+
+  CLI::App& back = *app.add_subcommand("restore", "Put this machine's stopped ledger nodes back to a backup");
+  CLI::Option* file = back.add_option("FILE", *path, "The backup");
+  const CLI::Option* in_place = back.add_flag("--in-place")
+          ->description("Go on from the nodes' own stores instead, once those have been put back from copies")
+          ->excludes(file);
+  machine->add_to(back);
+  on_run(back, [=]() -> Result<int> {
+    if (!*file && !*in_place) return fail(Code::kInvalid, "name the backup's file, or give --in-place");
+    return restore(*machine, *file ? std::optional<std::filesystem::path>(*path) : std::nullopt);
+  });
+
+  CLI::App& off = *app.add_subcommand("write-off", "After a power cut, go on without a ledger node whose disk is lost");
+  const auto names = std::make_shared<std::vector<std::string>>();
+  off.add_option("NODE", *names, "Its name or host:port; two at most")->required()->expected(1, 2);
+  machine->add_to(off);
+  on_run(off, [=] { return write_off(*machine, *names); });
+}
+
+}  // namespace cw::cli

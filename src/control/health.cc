@@ -1,0 +1,61 @@
+#include "control/health.h"
+
+#include <fmt/ranges.h>
+
+#include <functional>
+#include <vector>
+
+namespace cw::control {
+namespace {
+
+constexpr size_t kMostNamed = 5;
+
+void add_problem(pb::ClusterStatus& status, std::string_view what, std::vector<std::string> names) {
+  if (names.empty()) return;
+  if (const size_t count = names.size(); count > kMostNamed) {
+    names.resize(kMostNamed);
+    names.push_back(fmt::format("and {} more", count - kMostNamed));
+  }
+  status.add_problems(fmt::format("{}: {}", what, fmt::join(names, ", ")));
+}
+
+void check_nodes(pb::ClusterStatus& status, std::string_view what,
+                 const std::function<bool(const pb::NodeStatus&)>& amiss) {
+  std::vector<std::string> names;
+  for (const pb::NodeStatus& node : status.nodes()) {
+    if (amiss(node)) names.push_back(node.record().spec().name());
+  }
+  add_problem(status, what, std::move(names));
+}
+
+void check_groups(pb::ClusterStatus& status, std::string_view what,
+                  const std::function<bool(const pb::GroupStatus&)>& amiss) {
+  std::vector<std::string> ids;
+  for (const pb::GroupStatus& group : status.groups()) {
+    if (amiss(group)) ids.push_back(std::to_string(group.id()));
+  }
+  add_problem(status, what, std::move(ids));
+}
+
+}  // namespace
+
+// A verifier's lag ends where its verdicts are saved, so it shows whatever holds them up. The other checks are for
+// chains that no verifier is working on, and for causes that the lag does not name.
+void judge_health(pb::ClusterStatus& status) {
+  check_nodes(status, "the ledgers have gone back in time, so stop them and run `chainwitness restore --in-place`; "
+              "these nodes know of later changes", &pb::NodeStatus::ahead);
+  check_groups(status, "groups with no leader", [](const auto& group) { return group.leader().empty(); });
+  if (status.unowned_chains() > 0)
+    status.add_problems(fmt::format("chains with no verifier that is up: {}", status.unowned_chains()));
+  check_nodes(status, "verifiers whose verdicts are over 2 s late",
+              [](const auto& node) { return node.chains() > 0 && node.max_lag_ms() > kBehindMs; });
+  const bool stuck = !status.problems().empty();
+
+  check_nodes(status, "nodes that are down", [](const auto& node) { return !node.up(); });
+  check_nodes(status, "nodes whose disks are full", &pb::NodeStatus::disk_full);
+  check_groups(status, "groups that are short of healthy replicas",
+               [](const auto& group) { return group.healthy() < group.wanted(); });
+  status.set_health(stuck ? "stuck" : status.problems().empty() ? "healthy" : "degraded");
+}
+
+}  // namespace cw::control

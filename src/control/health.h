@@ -1,0 +1,13 @@
+#pragma once
+
+#include "control.pb.h"
+
+namespace cw::control {
+
+// A verifier whose slowest chain trails by more is behind.
+inline constexpr uint32_t kBehindMs = 2000;
+
+// Fills in `health` and `problems` from the rest of a whole cluster's status.
+void judge_health(pb::ClusterStatus& status);
+
+}  // namespace cw::control

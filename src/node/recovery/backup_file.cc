@@ -1,0 +1,104 @@
+#include "node/recovery/backup_file.h"
+
+#include <cstring>
+
+#include "base/wire.h"
+#include "io/files.h"
+
+namespace cw::node {
+namespace {
+
+constexpr std::string_view kTitle = "ChainWitness backup ";
+constexpr std::string_view kVersion = "1\n";
+constexpr size_t kFrameHead = 8;
+constexpr size_t kLargestChunk = 64 << 20;
+constexpr size_t kSumBytes = 32;
+
+void add_to(crypto_generichash_state& sum, std::string_view bytes) {
+  crypto_generichash_update(&sum, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size());
+}
+
+std::string total_of(crypto_generichash_state sum) {
+  std::string total(kSumBytes, 0);
+  crypto_generichash_final(&sum, reinterpret_cast<unsigned char*>(total.data()), total.size());
+  return total;
+}
+
+}  // namespace
+
+Status BackupWriter::open(const std::filesystem::path& path, Nanos made_at) {
+  std::error_code ignored;
+  if (exists(path, ignored)) return fail(Code::kInvalid, "{} exists already", path.string());
+  path_ = path;
+  unfinished_ = std::filesystem::path(path) += ".unfinished";
+  if (Status made = io::write_file(unfinished_, ""); !made) return made;
+  out_.open(unfinished_, std::ios::binary);
+  crypto_generichash_init(&sum_, nullptr, 0, kSumBytes);
+  std::string head = fmt::format("{}{}", kTitle, kVersion);
+  Writer(head).fixed(made_at, sizeof made_at);
+  return write(head);
+}
+
+BackupWriter::~BackupWriter() {
+  std::error_code ignored;
+  std::filesystem::remove(unfinished_, ignored);
+}
+
+Status BackupWriter::add(raft::GroupId group, const raft::pb::Chunk& chunk) {
+  std::string frame;
+  Writer(frame).fixed(chunk.ByteSizeLong(), 4);
+  Writer(frame).fixed(group, 4);
+  chunk.AppendToString(&frame);
+  return write(frame);
+}
+
+Result<uint64_t> BackupWriter::finish() {
+  Status status = write(std::string(kFrameHead, 0));
+  if (status) status = write(total_of(sum_));
+  if (status) status = io::rename_synced(unfinished_, path_);
+  if (!status) return status.error();
+  return static_cast<uint64_t>(out_.tellp());
+}
+
+Status BackupWriter::write(std::string_view bytes) {
+  add_to(sum_, bytes);
+  if (out_.write(bytes.data(), std::ssize(bytes)).flush()) return {};
+  return fail(Code::kIo, "cannot write {}: {}", unfinished_.string(), std::strerror(errno));
+}
+
+Result<Nanos> read_backup(const std::filesystem::path& path, const ChunkVisitor& visit) {
+  std::ifstream in(path, std::ios::binary);
+  if (!in) return fail(Code::kNotFound, "cannot read {}: {}", path.string(), std::strerror(errno));
+  crypto_generichash_state sum;
+  crypto_generichash_init(&sum, nullptr, 0, kSumBytes);
+  const auto take = [&](size_t size) {
+    std::string bytes(size, 0);
+    in.read(bytes.data(), std::ssize(bytes));
+    add_to(sum, bytes);
+    return bytes;
+  };
+  const Error cut_off = fail(Code::kInvalid, "{} is cut off before its end", path.string());
+  const Error damaged = fail(Code::kInvalid, "{} is damaged", path.string());
+  if (take(kTitle.size()) != kTitle) return fail(Code::kInvalid, "{} is not a ChainWitness backup", path.string());
+  if (take(kVersion.size()) != kVersion)
+    return in ? fail(Code::kInvalid, "{} is a backup of a later release, or was copied as text", path.string()) : cut_off;
+  const auto made_at = static_cast<Nanos>(Reader(take(sizeof(Nanos))).fixed(sizeof(Nanos)));
+
+  while (in) {
+    const size_t size = Reader(take(4)).fixed(4);
+    const raft::GroupId group = Reader(take(4)).fixed(4);
+    if (size == 0) break;
+    if (size > kLargestChunk) return damaged;
+    const std::string bytes = take(size);
+    if (!in || !visit) continue;
+    const auto chunk = parse_message<raft::pb::Chunk>(bytes);
+    if (!chunk) return damaged;
+    if (Status used = visit(group, *chunk); !used) return used.error();
+  }
+  const std::string expected = total_of(sum);
+  const bool same = take(kSumBytes) == expected;
+  if (!in) return cut_off;
+  return same ? Result<Nanos>(made_at) : damaged;
+}
+
+}  // namespace cw::node

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <sodium.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "raft.pb.h"
+#include "raft/types.h"
+
+// A backup on disk. docs/backup.md has the format.
+namespace cw::node {
+
+class BackupWriter {
+ public:
+  // The file has another name until it is finished, and only its owner may read it.
+  Status open(const std::filesystem::path& path, Nanos made_at);
+  ~BackupWriter();
+
+  // A chunk numbered 0 begins its group again.
+  Status add(raft::GroupId group, const raft::pb::Chunk& chunk);
+  // Gives the file's size.
+  Result<uint64_t> finish();
+
+ private:
+  Status write(std::string_view bytes);
+
+  std::filesystem::path path_;
+  std::filesystem::path unfinished_;
+  std::ofstream out_;
+  crypto_generichash_state sum_{};
+};
+
+using ChunkVisitor = std::function<Status(raft::GroupId group, const raft::pb::Chunk& chunk)>;
+
+// Gives the time at which the backup was begun. Damage may be found only after `visit` has seen it, so read once
+// with no visitor first.
+Result<Nanos> read_backup(const std::filesystem::path& path, const ChunkVisitor& visit = {});
+
+}  // namespace cw::node

@@ -1,0 +1,48 @@
+#include "node/recovery/write_offs.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include "io/files.h"
+#include "raft/beat.h"
+
+namespace cw::node {
+namespace {
+
+constexpr int kBeatsBetweenLooks = kSecond / raft::kBeat;
+
+}  // namespace
+
+Result<std::vector<std::string>> leave_write_offs(const Settings& settings, const raft::Addresses& lost) {
+  std::vector<std::string> told;
+  for (const NodeSettings& node : settings.nodes) {
+    std::error_code ignored;
+    if (node.role != Role::kLedger || std::ranges::count(lost, node.address(node.port)) > 0 ||
+        !exists(settings.data.store(node.name), ignored))
+      continue;
+    const Status left = io::write_file(settings.data.write_offs(node.name), fmt::format("{}\n", fmt::join(lost, "\n")));
+    if (!left) return left.error();
+    told.push_back(node.name);
+  }
+  if (told.empty()) return fail(Code::kNotFound, "no other ledger node has its data in {}", settings.data.root.string());
+  return told;
+}
+
+void take_write_offs(Runtime& runtime, raft::Host& host, const std::filesystem::path& file) {
+  raft::after_beats(runtime, kBeatsBetweenLooks, [&runtime, &host, file] { take_write_offs(runtime, host, file); });
+  const auto lost = io::read_words(file);
+  if (!lost) {
+    if (lost.error().code != Code::kNotFound) spdlog::warn("{}", lost.error().message);
+    return;
+  }
+  std::error_code ignored;
+  std::filesystem::remove(file, ignored);
+  for (const raft::Address& member : *lost) {
+    const auto has_it = [&](raft::GroupId group) { return std::ranges::count(host.status(group)->voters, member) > 0; };
+    spdlog::warn("{} is written off; it is in {} of this node's groups", member,
+                 std::ranges::count_if(host.groups(), has_it));
+    host.write_off(member);
+  }
+}
+
+}  // namespace cw::node

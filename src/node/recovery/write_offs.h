@@ -1,0 +1,16 @@
+#pragma once
+
+#include "node/settings.h"
+#include "raft/host.h"
+
+// How the operator tells ledger nodes that a member's disk is lost (raft::Host::write_off). It goes by a file, since
+// the cluster can take no command at that time.
+namespace cw::node {
+
+// Leaves word for each ledger node that has its data on this machine, and gives their names.
+Result<std::vector<std::string>> leave_write_offs(const Settings& settings, const raft::Addresses& lost);
+
+// Looks for the file every second, and removes it once it is read.
+void take_write_offs(Runtime& runtime, raft::Host& host, const std::filesystem::path& file);
+
+}  // namespace cw::node
