@@ -30,6 +30,7 @@ class Exchange final : public http::Responder {
   int status = 0;
   Json body;
   std::vector<Json> lines;
+  std::string text;  // Of the lines, as it was written.
   std::function<void(const Json&)> on_line;
   bool ended = false;
   bool reading = true;  // If not, nothing counts as written.

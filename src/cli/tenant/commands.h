@@ -9,5 +9,6 @@ void add_chains(CLI::App& app);
 void add_observe(CLI::App& app);
 void add_incidents(CLI::App& app);
 void add_flows(CLI::App& app);
+void add_export_commands(CLI::App& app);  // export, signer and check-export.
 
 }  // namespace cw::cli

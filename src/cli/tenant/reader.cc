@@ -15,6 +15,7 @@ namespace {
 using Json = ApiReader::Json;
 
 constexpr const char* kReadAt = "read_at";  // Added to each page.
+constexpr Nanos kLongestSearch = 120 * kSecond;
 constexpr Nanos kRetryFor = 5 * kSecond;
 constexpr std::chrono::milliseconds kRetryPause(200);
 constexpr Nanos kLongestSilence = 1200 * kMillisecond;  // A gateway speaks at least twice a second.
@@ -159,6 +160,16 @@ Status ApiReader::follow(std::string_view path, http::Fields query,
     if (error.code != Code::kUnavailable) return error;
     notice.cut_off(error.message);
   }
+}
+
+Status ApiReader::download(std::string_view path, const http::Fields& query,
+                           const std::function<Status(std::string_view)>& on_line) {
+  Status used;
+  const auto response = client_->stream(target_of(path, query), kLongestSearch,
+                                        [&](std::string_view line) { return static_cast<bool>(used = on_line(line)); });
+  if (!used) return used;
+  if (!response) return response.error();
+  return response->status == 200 ? Status() : refusal_of(*response);
 }
 
 Result<std::string> ApiReader::chain_path(std::string& name, const http::Fields& query) {

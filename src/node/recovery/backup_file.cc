@@ -18,7 +18,8 @@ void add_to(crypto_generichash_state& sum, std::string_view bytes) {
   crypto_generichash_update(&sum, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size());
 }
 
-std::string total_of(crypto_generichash_state sum) {
+std::string total_of(const crypto_generichash_state& so_far) {
+  crypto_generichash_state sum = so_far;
   std::string total(kSumBytes, 0);
   crypto_generichash_final(&sum, reinterpret_cast<unsigned char*>(total.data()), total.size());
   return total;

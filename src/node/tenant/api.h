@@ -41,6 +41,8 @@ class TenantApi {
   Status list_verdicts(Call& call);
   Status look_up_connection(Call& call);
   Status explain_timing(Call& call);
+  Status export_verdicts(Call& call);
+  Status show_signer(Call& call);
   Status follow_chains(Call& call);
   Status list_incidents(Call& call);
 
