@@ -123,13 +123,15 @@ within reach.
 | Rule | Replicas, candidates, terms, entries, restarts | Result |
 |---|---|---|
 | Acknowledgements add up over time (`ACKS_ADD_UP`) | 5 2 2 1 3 | loses a write, after 3,682,008 states |
-| Votes add up over time (`VOTES_ADD_UP`) | 5 2 2 2 5 | loses a write, 11,101,380 |
+| Votes add up over time (`VOTES_ADD_UP`) | 5 2 2 1 4 | loses a write, 10,013,594 |
 | **With the roll call** | 5 2 2 1 3 | holds in 16,190,939 |
+| | 3 3 3 3 3 | holds in 26,140,791 |
 
 With no bound on restarts (5 2 2 1 0) the search did not end in 400 s.
 
 In the simulator one seed in four now has tours: a sleeping leader wakes for a moment beside each rolled-back disk in turn. With the
-old rule 14 of the suite's 400 seeds fail, and none with the new. The storm does not line up the election's variant; a script does.
+old rule 14 of the suite's 400 seeds fail, and none with the new; nor do seeds 1,000 to 8,999 (404,406 faults,
+3,030,851 acknowledged writes). The storm does not line up the election's variant; a script does.
 
 ## Bugs that the checks found
 

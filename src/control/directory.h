@@ -45,6 +45,8 @@ class Directory {
   // The greatest id of a chain that it holds, or 0.
   ChainId last_chain() const { return chains_.empty() ? 0 : chains_.rbegin()->first; }
 
+  Nanos restored_at() const { return settings_.restored_at(); }
+
   // Empty until the cluster has made it.
   const std::string& export_key() const { return settings_.export_key(); }
 

@@ -7,30 +7,41 @@ namespace {
 
 // Copies that are younger than this may pass for the present.
 constexpr Nanos kPulseEvery = 2 * kSecond;
-constexpr Nanos kRetry = 100 * kMillisecond;
+constexpr Nanos kLookEvery = 100 * kMillisecond;
+constexpr Nanos kOutOfTouch = kSecond;
 
 }  // namespace
 
-Pulse::Pulse(Runtime& runtime, const Directory& directory, const std::string& saved,
-             std::function<void(std::string)> save)
-    : runtime_(runtime), directory_(directory), save_(std::move(save)), groups_(runtime), client_(runtime, groups_) {
+Pulse::Pulse(Runtime& runtime, const Agent& agent, const std::string& saved, std::function<void(std::string)> save)
+    : runtime_(runtime), agent_(agent), save_(std::move(save)), groups_(runtime), client_(runtime, groups_) {
   if (!seen_.ParseFromString(saved)) seen_.Clear();
   seen_.clear_restored();
-  runtime_.after(0, [this] { beat(); });
+  wait();
+}
+
+void Pulse::wait() {
+  runtime_.after(kLookEvery, [this] { due() ? beat() : wait(); });
+}
+
+bool Pulse::due() const {
+  const Directory& directory = agent_.directory();
+  if (!directory.groups().contains(kControlGroup)) return false;
+  return runtime_.now() >= next_beat_ || agent_.synced_at() < runtime_.now() - kOutOfTouch ||
+         directory.restored_at() != restored_at_ || directory.last_chain() > seen_.last_chain();
 }
 
 void Pulse::beat() {
-  const std::vector<std::string> members = directory_.group_addresses(kControlGroup);
-  if (members.empty()) return runtime_.after(kRetry, [this] { beat(); });
-  groups_.set_members(kControlGroup, members);
-  seen_.set_revision(std::max(seen_.revision(), directory_.revision()));
-  seen_.set_last_chain(std::max(seen_.last_chain(), directory_.last_chain()));
+  const Directory& directory = agent_.directory();
+  groups_.set_members(kControlGroup, directory.group_addresses(kControlGroup));
+  seen_.set_revision(std::max(seen_.revision(), directory.revision()));
+  seen_.set_last_chain(std::max(seen_.last_chain(), directory.last_chain()));
+  restored_at_ = directory.restored_at();
   pb::ControlCommand command;
   *command.mutable_recovery() = seen_;
   client_.submit(std::move(command), [this](const Result<pb::ControlResult>& result) {
-    runtime_.after(result || result.error().code != Code::kUnavailable ? kPulseEvery : kRetry, [this] { beat(); });
-    if (!result) return;
-    seen_.set_pulse(result->pulse());
+    wait();
+    next_beat_ = result ? runtime_.now() + kPulseEvery : kLongAgo;
+    if (result) seen_.set_pulse(result->pulse());
     if (save_) save_(seen_.SerializeAsString());
   });
 }

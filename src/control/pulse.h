@@ -1,7 +1,7 @@
 #pragma once
 
+#include "control/agent.h"
 #include "control/client.h"
-#include "control/directory.h"
 
 namespace cw::control {
 
@@ -11,18 +11,22 @@ namespace cw::control {
 class Pulse {
  public:
   // `saved` is what `save` last got. Both may be empty.
-  Pulse(Runtime& runtime, const Directory& directory, const std::string& saved,
+  Pulse(Runtime& runtime, const Agent& agent, const std::string& saved,
         std::function<void(std::string)> save);
 
  private:
+  void wait();
+  bool due() const;
   void beat();
 
   Runtime& runtime_;
-  const Directory& directory_;
+  const Agent& agent_;
   const std::function<void(std::string)> save_;
   raft::GroupClient groups_;
   Client client_;
   pb::ControlCommand::Recovery seen_;
+  Nanos next_beat_ = kLongAgo;
+  Nanos restored_at_ = 0;  // As the directory had it at the last beat.
 };
 
 }  // namespace cw::control

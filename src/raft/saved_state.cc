@@ -44,8 +44,9 @@ void SavedState::install_spare(const pb::Position& position, Log& log) {
 
 void SavedState::restart_at(const pb::Position& position, Batch changes, Log& log) {
   applied_ = position.index();
-  changes.append(applied_record());
-  log.reset(position, std::move(changes));
+  Batch batch = applied_record();
+  batch.append(std::move(changes));
+  log.reset(position, std::move(batch));
 }
 
 Batch SavedState::applied_record() const {

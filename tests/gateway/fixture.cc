@@ -44,6 +44,7 @@ void Exchange::respond(http::Response response) {
 
 void Exchange::write(std::string piece, std::function<void()> written) {
   text += piece;
+  if (!written) written = [] {};
   if (ended) return;
   bytes += piece.size();
   EXPECT_TRUE(piece.ends_with('\n'));

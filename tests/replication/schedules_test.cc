@@ -287,6 +287,47 @@ TEST(Schedule, VotesOfOtherBootsThanWerePolledDoNotMakeEveryone) {
 INSTANTIATE_TEST_SUITE_P(Schedule, OneDiskAtATime, testing::Bool(),
                          [](const auto& blank) { return blank.param ? "Empty" : "Old"; });
 
+TEST(Schedule, AWrittenOffReplicaStandsInForAnEmptyDiskAndLosesNothing) {
+  Script script(5);
+  const auto old_disk = script.disk(kB).image();
+  const Index x = script.propose(kA, "X");
+  script.talk({kA, kB, kC});
+  script.restart_from(kB, old_disk);
+  for (const int i : {kC, kD, kE}) {
+    script.restart(i);
+    script.core(i).written_off.insert("0");
+  }
+  script.core(kB).written_off.insert("0");
+  script.wait({kB, kD, kE});
+  EXPECT_FALSE(script.leads(kB) || script.leads(kD) || script.leads(kE));
+
+  script.wait({kB, kC, kD, kE});
+  EXPECT_TRUE(script.leads(kC));
+  EXPECT_GT(script.core(kB).commit, x);
+  EXPECT_FALSE(script.core(kB).recovering);
+}
+
+// Each machine is restored by its own clock, and C is not restored at all.
+TEST(Schedule, TheLatestRestartOfAGroupReplacesEveryOtherState) {
+  Script script(3);
+  script.propose(kA, "X");
+  script.talk({kA, kB, kC});
+  for (const int i : {kA, kB}) {
+    const auto sign = [i](const View&, Batch& changes) {
+      changes.put("restored on", std::to_string(i));
+      return Status();
+    };
+    ASSERT_TRUE(restart_group(script.disk(i), 0, 1'000'000 + i, std::nullopt, {}, sign));
+    ASSERT_TRUE(script.disk(i).sync());
+  }
+  for (const int i : {kA, kB, kC}) script.restart(i);
+  script.wait({kA, kB, kC});
+  for (const int i : {kA, kB, kC}) {
+    EXPECT_EQ(*script.core(i).state.view().get("restored on"), "1");
+    EXPECT_FALSE(script.core(i).recovering);
+  }
+}
+
 TEST(Schedule, AMajorityOfBlankDisksElectsNoOne) {
   Script script(3);
   script.restart(kA);

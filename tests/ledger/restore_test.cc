@@ -1,0 +1,80 @@
+#include "ledger/restore.h"
+
+#include "base/restore_stamp.h"
+#include "ledger/reads.h"
+#include "tests/ledger/fixture.h"
+
+namespace cw::ledger::test {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr uint64_t kStamp = 1'800'000'000'000'000;
+
+// Three verdicts, the record of a restore, and two more.
+class Restored : public testing::Test, public Ledger {
+ protected:
+  Restored() {
+    append({clean(0, 0), clean(2, 0), tampered(2, 1)});
+    write(claim_command(2, kStamp));
+    append({clean(0, 7), clean(2, 7)});
+  }
+
+  std::vector<uint64_t> sequences(pb::VerdictQuery query = {}) {
+    query.set_chain(kChain);
+    query.set_limit(100);
+    const auto slice = read_verdicts(machine(), query, 0);
+    EXPECT_TRUE(slice) << slice.error().message;
+    return {slice->sequences().begin(), slice->sequences().end()};
+  }
+};
+
+TEST_F(Restored, ReadsCrossTheSkippedNumbersEitherWay) {
+  pb::VerdictQuery query;
+  EXPECT_THAT(sequences(query), ElementsAre(0, 1, 2, kStamp, kStamp + 1, kStamp + 2));
+  query.set_backward(true);
+  EXPECT_THAT(sequences(query), ElementsAre(0, 1, 2, kStamp, kStamp + 1, kStamp + 2));
+  query.set_to(50);
+  EXPECT_THAT(sequences(query), ElementsAre(0, 1, 2));
+}
+
+TEST_F(Restored, ACursorIntoTheLostSpanGoesOnAtItsRecord) {
+  pb::VerdictQuery query;
+  query.set_from(50);
+  EXPECT_THAT(sequences(query), ElementsAre(kStamp, kStamp + 1, kStamp + 2));
+  query.mutable_filter()->mutable_flow()->set_log(kLog);
+  query.mutable_filter()->mutable_flow()->set_flow(2);
+  EXPECT_THAT(sequences(query), ElementsAre(kStamp + 2));
+}
+
+TEST_F(Restored, ALaterMoveOrRestartRecordsNoSecondLoss) {
+  machine().reload();
+  const auto claimed = write(claim_command(3, kStamp + 1));
+  EXPECT_EQ(claimed.next_sequence(), kStamp + 3);
+  EXPECT_GT(claimed.epoch(), kStamp);
+  pb::SummaryQuery query;
+  query.add_chains(kChain);
+  EXPECT_EQ(read_summaries(machine(), query, 0)->chains(0).verdicts(), 6);
+}
+
+TEST_F(Restored, RetentionErasesAcrossTheSkippedNumbers) {
+  for (int i = 0; i < 6; ++i) tick(kLongestTick, kSecond);
+  EXPECT_THAT(sequences(), ElementsAre());
+  EXPECT_EQ(machine().chain(kChain).head().oldest_sequence(), kStamp + 3);
+}
+
+TEST(Disowning, RefusesEveryOwnerFromBeforeTheRestore) {
+  Ledger ledger;
+  ledger.append({clean(0, 0)});
+  const pb::LedgerCommand late = ledger.append_command({clean(0, 1)});
+  raft::Batch changes;
+  EXPECT_EQ(*disown_chains(ledger.store(), kStamp, changes), kChain);
+  ASSERT_TRUE(ledger.store().write(changes));
+  ledger.machine().reload();
+  EXPECT_NE(ledger.write(late).refusal(), "");
+  EXPECT_NE(ledger.write(ledger.claim_command(1, 40)).refusal(), "");
+  EXPECT_EQ(ledger.write(ledger.claim_command(1, kStamp)).next_sequence(), kStamp + 1);
+}
+
+}  // namespace
+}  // namespace cw::ledger::test
