@@ -36,7 +36,7 @@ class OpenApi(unittest.TestCase):
         self.called: set[tuple[str, str]] = set()
 
     def call(self, method: str, path: str, body: Any = None, status: int = 200, **values: Any) -> Any:
-        """`values` fill the path, and the rest are the query. A stream is read up to its first status."""
+        """`values` fill the path, and the rest are the query. A stream is read up to a status or seal."""
         operation = API["paths"][path][method]
         self.assertLessEqual(set(values), {resolve(part)["name"] for part in operation.get("parameters", [])})
         if body is not None:
@@ -53,7 +53,7 @@ class OpenApi(unittest.TestCase):
         ) as response:
             kind = response.headers["Content-Type"]
             answers = [json.loads(response.readline())]
-            while kind.endswith("ndjson") and "status" not in answers[-1]:
+            while kind.endswith("ndjson") and not {"status", "seal"} & set(answers[-1]):
                 answers.append(json.loads(response.readline()))
             self.assertEqual(response.status, status, f"{target}: {answers[0]}")
         content = resolve(operation["responses"].get(str(status), operation["responses"]["default"]))[
@@ -90,6 +90,8 @@ class OpenApi(unittest.TestCase):
         self.call(
             "get", CHAIN + "/verdicts/{sequence}/timing", chain="dns", sequence=explained[0]["sequence"]
         )
+        header = self.call("get", CHAIN + "/export", chain="calls", since="1h")["export"]
+        self.assertEqual(header["signer"], self.call("get", "/v1/signer")["signer"])
         self.call("post", "/v1/follow", {"chains": [{"name": "calls"}, {"name": "dns", "cursor": None}]})
         self.call("get", "/v1/incidents", follow="true")
 
@@ -114,6 +116,7 @@ class OpenApi(unittest.TestCase):
         self.call("delete", OPERATOR + "/tenants/{tenant}", tenant="new")
         self.call("put", OPERATOR + "/retention", {"retention": "30d"})
         self.call("get", OPERATOR + "/retention")
+        self.call("get", OPERATOR + "/backup/{group}/{copy}/{piece}", group=0, copy=7, piece=0)
         specs = [node["record"]["spec"] for node in self.call("get", OPERATOR + "/status")["nodes"]]
         gateway = [spec["name"] for spec in specs if spec["role"] == "GATEWAY"][-1]
         node = OPERATOR + "/nodes/{node}"
