@@ -4,9 +4,9 @@
 
 #include "base/time.h"
 
-// A restored cluster cannot know how far its counters had got. So each leaps to the restore's stamp: the time in
-// microseconds since 1970. None of them rises by a million a second, so no number is used twice, even if one
-// backup is restored again and again. Stamps stay under 2^53, and so are exact in any reader's JSON.
+// A restored cluster cannot know how far its counters had got. So each leaps to the restore's stamp: the time
+// in microseconds since 1970. None of them rises by a million a second, so no number is used twice, even if
+// one backup is restored again and again. Stamps stay under 2^53, and so are exact in any reader's JSON.
 namespace cw {
 
 inline uint64_t stamp_at(Nanos wall) { return wall / kMicrosecond; }

@@ -70,7 +70,8 @@ Result<int> back_up(OperatorClient& client, const std::string& path) {
   if (!size) return size.error();
   summary.set_bytes(*size);
   summary.set_made_at(format_time(began));
-  client.print(summary, fmt::format("{} holds all that was saved before {} ({} bytes)\nIt holds the chains' keys too, so keep it secret.\n",
+  client.print(summary, fmt::format("{} holds all that was saved before {} ({} bytes)\nIt holds the chains' "
+                                    "keys too, so keep it secret.\n",
                                     path, summary.made_at(), *size));
   return 0;
 }
@@ -80,11 +81,14 @@ Result<int> restore(const MachineFlags& machine, const std::optional<std::filesy
   if (!settings) return settings.error();
   const auto restored = node::restore_ledgers(*settings, backup);
   if (!restored) return restored.error();
-  fmt::print("restored {} {}\n", fmt::join(restored->nodes, ", "),
-             restored->backed_up_at ? "as of " + format_time(*restored->backed_up_at) : "from their own stores");
-  for (const std::filesystem::path& store : restored->set_aside) fmt::print("kept the former store as {}\n", store.string());
-  fmt::print("Do the same on every other machine with a ledger node, and then start them all.\n"
-             "Chains, tenants, tokens and expulsions are as they were then: repeat any later change.\n");
+  fmt::print(
+      "restored {} {}\n", fmt::join(restored->nodes, ", "),
+      restored->backed_up_at ? "as of " + format_time(*restored->backed_up_at) : "from their own stores");
+  for (const std::filesystem::path& store : restored->set_aside)
+    fmt::print("kept the former store as {}\n", store.string());
+  fmt::print(
+      "Do the same on every other machine with a ledger node, and then start them all.\n"
+      "Chains, tenants, tokens and expulsions are as they were then: repeat any later change.\n");
   return 0;
 }
 
@@ -95,7 +99,8 @@ Result<int> write_off(const MachineFlags& machine, const std::vector<std::string
   for (const std::string& name : names) {
     const node::NodeSettings* node = settings->find(name);
     if (node != nullptr ? node->role != node::Role::kLedger : !parse_host_port(name))
-      return fail(Code::kInvalid, "'{}' is no ledger node in this machine's settings; give its host:port", name);
+      return fail(Code::kInvalid, "'{}' is no ledger node in this machine's settings; give its host:port",
+                  name);
     lost.push_back(node != nullptr ? node->address(node->port) : name);
   }
   const auto told = node::leave_write_offs(*settings, lost);
@@ -117,7 +122,8 @@ void add_recovery_commands(CLI::App& app) {
 
   CLI::App& back = *app.add_subcommand("restore", "Put this machine's stopped ledger nodes back to a backup");
   CLI::Option* file = back.add_option("FILE", *path, "The backup");
-  const CLI::Option* in_place = back.add_flag("--in-place")
+  const CLI::Option* in_place =
+      back.add_flag("--in-place")
           ->description("Go on from the nodes' own stores instead, once those have been put back from copies")
           ->excludes(file);
   machine->add_to(back);
@@ -126,7 +132,8 @@ void add_recovery_commands(CLI::App& app) {
     return restore(*machine, *file ? std::optional<std::filesystem::path>(*path) : std::nullopt);
   });
 
-  CLI::App& off = *app.add_subcommand("write-off", "After a power cut, go on without a ledger node whose disk is lost");
+  CLI::App& off =
+      *app.add_subcommand("write-off", "After a power cut, go on without a ledger node whose disk is lost");
   const auto names = std::make_shared<std::vector<std::string>>();
   off.add_option("NODE", *names, "Its name or host:port; two at most")->required()->expected(1, 2);
   machine->add_to(off);

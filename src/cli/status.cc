@@ -57,8 +57,7 @@ std::string node_table(const pb::ClusterStatus& status, bool all) {
       continue;
     }
     rows.push_back({spec.name(), std::string(control::role_name(spec.role())), spec.host(),
- node.version().empty() ? "?" : node.version(), state_of(node),
-                    work_of(node)});
+                    node.version().empty() ? "?" : node.version(), state_of(node), work_of(node)});
   }
   if (left_out == 0) return format_table(rows);
   return (rows.size() > 1 ? format_table(rows) : "") +
@@ -92,11 +91,15 @@ std::string summary(const pb::ClusterStatus& status) {
     if (!node.version().empty()) ++versions[node.version()];
   }
   std::vector<std::string> counts;
-  for (const auto& [version, nodes] : versions) counts.push_back(fmt::format("{} on {}", version, counted(nodes, "node")));
+  for (const auto& [version, nodes] : versions)
+    counts.push_back(fmt::format("{} on {}", version, counted(nodes, "node")));
   text += fmt::format("version {}\n", fmt::join(counts, ", "));
-  if (status.restored_at() != 0) text += fmt::format("last restored at {}\n", format_time(status.restored_at()));
+  if (status.restored_at() != 0)
+    text += fmt::format("last restored at {}\n", format_time(status.restored_at()));
   const std::string& health = status.health();
-  text += health == "stuck" ? "STUCK: verdicts are late or have stopped\n" : health == "degraded" ? "DEGRADED: verdicts are on time\n" : health + "\n";
+  text += health == "stuck"      ? "STUCK: verdicts are late or have stopped\n"
+          : health == "degraded" ? "DEGRADED: verdicts are on time\n"
+                                 : health + "\n";
   for (const std::string& problem : status.problems()) text += fmt::format("  {}\n", problem);
   return text;
 }

@@ -234,8 +234,8 @@ void stamp(pb::ControlCommand& command, Nanos wall, const std::function<uint64_t
 
 pb::ControlResult execute(ClusterState& state, const pb::ControlCommand& command) {
   // Decisions, starts, pulses and registrations are too many to remember, and a repeat of one does no harm.
-  const bool may_repeat =
-      !command.has_decisions() && !command.has_starts() && !command.has_recovery() && command.apply().nodes().empty();
+  const bool may_repeat = !command.has_decisions() && !command.has_starts() && !command.has_recovery() &&
+                          command.apply().nodes().empty();
   if (const pb::ControlResult* first = may_repeat ? state.answer_to(command.id()) : nullptr) return *first;
 
   pb::ControlResult result;

@@ -55,7 +55,8 @@ void Directory::lose_chain(ChainId id) {
   ids_by_tenant_[chain.tenant()].erase(id);
   newest_by_name_.erase({chain.tenant(), chain.name()});
   for (const pb::ChainRecord* other : chains_of(chain.tenant())) {
-    if (other->chain().name() == chain.name()) newest_by_name_[{chain.tenant(), chain.name()}] = other->chain().id();
+    if (other->chain().name() == chain.name())
+      newest_by_name_[{chain.tenant(), chain.name()}] = other->chain().id();
   }
 }
 

@@ -86,7 +86,8 @@ class Directory {
   Trust trust_;
   std::vector<std::string> draining_;
   std::map<ChainId, pb::ChainRecord> chains_;
-  std::map<ChainId, pb::ChainRecord> lost_;  // In a restore. Only their ids find them, for readers that hold one.
+  std::map<ChainId, pb::ChainRecord>
+      lost_;  // In a restore. Only their ids find them, for readers that hold one.
   std::map<uint32_t, pb::Group> groups_;
   std::map<std::string, pb::TenantRecord> tenants_;
   std::map<std::string, std::string> tenant_by_hash_;

@@ -39,11 +39,13 @@ void check_groups(pb::ClusterStatus& status, std::string_view what,
 
 }  // namespace
 
-// A verifier's lag ends where its verdicts are saved, so it shows whatever holds them up. The other checks are for
-// chains that no verifier is working on, and for causes that the lag does not name.
+// A verifier's lag ends where its verdicts are saved, so it shows whatever holds them up. The other checks
+// are for chains that no verifier is working on, and for causes that the lag does not name.
 void judge_health(pb::ClusterStatus& status) {
-  check_nodes(status, "the ledgers have gone back in time, so stop them and run `chainwitness restore --in-place`; "
-              "these nodes know of later changes", &pb::NodeStatus::ahead);
+  check_nodes(status,
+              "the ledgers have gone back in time, so stop them and run `chainwitness restore --in-place`; "
+              "these nodes know of later changes",
+              &pb::NodeStatus::ahead);
   check_groups(status, "groups with no leader", [](const auto& group) { return group.leader().empty(); });
   if (status.unowned_chains() > 0)
     status.add_problems(fmt::format("chains with no verifier that is up: {}", status.unowned_chains()));

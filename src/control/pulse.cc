@@ -12,7 +12,8 @@ constexpr Nanos kOutOfTouch = kSecond;
 
 }  // namespace
 
-Pulse::Pulse(Runtime& runtime, const Agent& agent, const std::string& saved, std::function<void(std::string)> save)
+Pulse::Pulse(Runtime& runtime, const Agent& agent, const std::string& saved,
+             std::function<void(std::string)> save)
     : runtime_(runtime), agent_(agent), save_(std::move(save)), groups_(runtime), client_(runtime, groups_) {
   if (!seen_.ParseFromString(saved)) seen_.Clear();
   seen_.clear_restored();

@@ -5,9 +5,9 @@
 
 namespace cw::control {
 
-// A gateway's memory of how far the cluster has got. It shows that to group 0 every few seconds, and without pause
-// while the group is away, so that ledgers which were put back from old files find out (recovery.h). It must last
-// until the runtime has stopped.
+// A gateway's memory of how far the cluster has got. It shows that to group 0 every few seconds, and without
+// pause while the group is away, so that ledgers which were put back from old files find out (recovery.h). It
+// must last until the runtime has stopped.
 class Pulse {
  public:
   // `saved` is what `save` last got. Both may be empty.

@@ -18,7 +18,8 @@ void restore_chain(Edit edit, pb::ChainRecord record, uint64_t stamp) {
 // Settings and tenants come first, so that a gateway gets them in the first page of its news.
 void restore(Edit edit, const pb::ControlCommand::Recovery& seen) {
   ClusterState& state = edit.state;
-  const uint64_t highest = std::max({state.revision(), state.settings().pulse(), seen.revision(), seen.pulse()});
+  const uint64_t highest =
+      std::max({state.revision(), state.settings().pulse(), seen.revision(), seen.pulse()});
   const uint64_t stamp = std::max(stamp_at(edit.command.time()), highest + 4 * kLeastLeap);
   state.leap_to(stamp);
   pb::ClusterSettings settings = state.settings();

@@ -17,10 +17,11 @@ constexpr Nanos kPresenceTimeout = 500 * kMillisecond;
 uint32_t in_milliseconds(Nanos duration) { return std::min<Nanos>(duration / kMillisecond, UINT32_MAX); }
 
 std::optional<LastWord> last_word(const Roster& roster, const TapWords& taps, const pb::NodeSpec& node,
-                                Nanos now) {
+                                  Nanos now) {
   if (const auto found = taps.find(node.name()); found != taps.end()) return found->second;
   const Roster::Entry* entry = roster.find(node.name());
-  return entry == nullptr ? std::nullopt : std::optional(LastWord{now - entry->heard_at, entry->version, entry->revision});
+  return entry == nullptr ? std::nullopt
+                          : std::optional(LastWord{now - entry->heard_at, entry->version, entry->revision});
 }
 
 pb::NodeStatus node_status(const ClusterState& state, const Roster& roster, const TapWords& taps,
@@ -109,7 +110,9 @@ void gather_taps(Runtime& runtime, const pb::Group& group, const pb::StatusReque
   };
   const auto gathering = std::make_shared<Gathering>(Gathering{group.members_size(), {}, std::move(done)});
   const auto add = [gathering](const Result<pb::TapPresence>& heard) {
-    for (int i = 0; heard && i < std::min({heard->nodes_size(), heard->silent_ms_size(), heard->versions_size(), heard->revisions_size()}); ++i) {
+    for (int i = 0; heard && i < std::min({heard->nodes_size(), heard->silent_ms_size(),
+                                           heard->versions_size(), heard->revisions_size()});
+         ++i) {
       LastWord& latest = gathering->taps[heard->nodes(i)];
       const Nanos silence = heard->silent_ms(i) * kMillisecond;
       if (silence < latest.silence) latest = {silence, heard->versions(i), heard->revisions(i)};

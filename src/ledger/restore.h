@@ -11,8 +11,8 @@ bool follows_restore(const pb::ChainHead& head, uint64_t assignment);
 // Skips the chain's numbers up to `stamp`, and there appends the record of the span whose verdicts are lost.
 void record_loss(ChainList& chain, uint64_t stamp, Transaction& transaction);
 
-// For the rows of a group that is not running. Takes every chain from its owner, so that no verifier writes until
-// it has heard of the restore. Gives the greatest id of a chain.
+// For the rows of a group that is not running. Takes every chain from its owner, so that no verifier writes
+// until it has heard of the restore. Gives the greatest id of a chain.
 Result<ChainId> disown_chains(const raft::View& state, uint64_t stamp, raft::Batch& changes);
 
 }  // namespace cw::ledger

@@ -27,7 +27,8 @@ struct Core {
   pb::Message& send(const Address& to) { return add(outbox, to); }
   pb::Message& send_after_sync(const Address& to) { return add(awaiting_sync, to); }
 
-  // quorum_value() of the present members. One that is written off answers as an empty disk that agrees to all.
+  // quorum_value() of the present members. One that is written off answers as an empty disk that agrees to
+  // all.
   uint64_t quorum(const std::function<Claim(const Address&)>& claim_of) const {
     return quorum_value(log.members(), [&](const Address& voter) {
       return written_off.contains(voter) ? Claim{.value = UINT64_MAX, .blank = true, .on_roll = true}
@@ -50,7 +51,7 @@ struct Core {
   // The disk may be an old one, and nothing here can tell. Only a leader ends this; see Leader::admit.
   bool recovering = true;
   std::set<Address> written_off;  // See Host::write_off.
-  Status failure;  // Of a read. Nothing may be sent after one.
+  Status failure;                 // Of a read. Nothing may be sent after one.
 
   std::vector<Outgoing> outbox;
   std::vector<Outgoing> awaiting_sync;

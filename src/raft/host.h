@@ -83,7 +83,8 @@ class Host {
 
  private:
   Result<Group*> led_group(GroupId group) const;
-  void copy(GroupId group, const pb::ChunkRequest& request, const std::function<void(Result<pb::Chunk>)>& answer);
+  void copy(GroupId group, const pb::ChunkRequest& request,
+            const std::function<void(Result<pb::Chunk>)>& answer);
   std::string hint(GroupId group) const;
 
   std::unique_ptr<Driver> driver_;

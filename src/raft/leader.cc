@@ -114,11 +114,11 @@ uint64_t Leader::quorum(uint64_t own, const std::function<uint64_t(const Peer&)>
 // This decides nothing, so it counts a member that is still copying the log.
 bool Leader::quorum_in_reach() const {
   return core_.quorum([&](const Address& address) {
-           const bool own = address == core_.self;
-           return Claim{.value = own || !peers_.at(address).silent(),
-                        .recovering = own ? core_.recovering : peers_.at(address).recovering(),
-                        .on_roll = true};
-         }) > 0;
+    const bool own = address == core_.self;
+    return Claim{.value = own || !peers_.at(address).silent(),
+                 .recovering = own ? core_.recovering : peers_.at(address).recovering(),
+                 .on_roll = true};
+  }) > 0;
 }
 
 void Leader::advance_commit() {

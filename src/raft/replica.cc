@@ -209,9 +209,9 @@ void Replica::on_vote(const Address& from, const pb::Message& message) {
 
 bool Replica::has_quorum(const std::optional<Tally>& tally) const {
   return tally && core_.quorum([&](const Address& voter) {
-                    const auto vote = tally->find(voter);
-                    return vote == tally->end() ? Claim{} : vote->second;
-                  }) > 0;
+    const auto vote = tally->find(voter);
+    return vote == tally->end() ? Claim{} : vote->second;
+  }) > 0;
 }
 
 }  // namespace cw::raft

@@ -23,11 +23,11 @@ Status write_seed(Store& store, GroupId group, const Addresses& founders,
 // Puts a piece of a copy in the group's spare slot. The first piece empties the slot.
 Status write_copy(Store& store, GroupId group, const pb::Chunk& chunk);
 
-// Begins a group's history afresh, with `commands` as its first entries. The state is the copy that was taken at
-// `copied`, or without one all that the store has applied. `mend` may change it.
+// Begins a group's history afresh, with `commands` as its first entries. The state is the copy that was taken
+// at `copied`, or without one all that the store has applied. `mend` may change it.
 //
-// `stamp` must be greater than any term or index that the group has ever had. The replica's log then beats every
-// other that was not restarted later, and those replicas are sent its state as a snapshot.
+// `stamp` must be greater than any term or index that the group has ever had. The replica's log then beats
+// every other that was not restarted later, and those replicas are sent its state as a snapshot.
 Status restart_group(Store& store, GroupId group, uint64_t stamp, const std::optional<pb::Position>& copied,
                      const std::vector<std::string>& commands,
                      const std::function<Status(const View& state, Batch& changes)>& mend);

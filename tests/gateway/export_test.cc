@@ -99,7 +99,8 @@ TEST_F(Exports, AreRefusedWithTheCauseOfEachChange) {
   EXPECT_THAT(after([](Lines& l) { l.erase(l.begin() + 1); }), HasSubstr("removed before line 2"));
   EXPECT_THAT(after([](Lines& l) { l.erase(l.begin() + 3); }), HasSubstr("lacks verdict 2"));
   EXPECT_THAT(after([](Lines& l) { l.erase(l.begin() + 5); }), HasSubstr("lacks verdict 4"));
-  EXPECT_THAT(after([](Lines& l) { std::swap(l[2], l[4]); }), HasSubstr("reordered: line 5 belongs before line 3"));
+  EXPECT_THAT(after([](Lines& l) { std::swap(l[2], l[4]); }),
+              HasSubstr("reordered: line 5 belongs before line 3"));
   EXPECT_THAT(after([](Lines& l) { l[3] = l[2]; }), HasSubstr("line 4 is repeated"));
   EXPECT_THAT(after([](Lines& l) { l.resize(4); }), HasSubstr("cut off after line 4"));
   EXPECT_THAT(after([](Lines& l) { l.back().resize(30); }), HasSubstr("cut off in line 7"));

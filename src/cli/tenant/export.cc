@@ -45,20 +45,25 @@ void describe(const ExportSummary& summary) {
   const auto time = [&](const char* name, const char* otherwise) {
     return header.at(name).is_null() ? std::string(otherwise) : header.at(name).get<std::string>();
   };
-  fmt::print("chain {} (id {}) of tenant {}, from {} to {}\n{} verdicts: {} clean, {} tampered, {} unverifiable\nsigner {}\n",
-             header.at("chain").dump(), header.at("chain_id").dump(), header.at("tenant").dump(),
-             time("since", "its start"), time("until", time("complete_until", "now").c_str()), summary.verdicts,
-             summary.verdicts - summary.tampered - summary.unverifiable, summary.tampered, summary.unverifiable,
-             header.at("signer").get<std::string>());
+  fmt::print(
+      "chain {} (id {}) of tenant {}, from {} to {}\n{} verdicts: {} clean, {} tampered, {} "
+      "unverifiable\nsigner {}\n",
+      header.at("chain").dump(), header.at("chain_id").dump(), header.at("tenant").dump(),
+      time("since", "its start"), time("until", time("complete_until", "now").c_str()), summary.verdicts,
+      summary.verdicts - summary.tampered - summary.unverifiable, summary.tampered, summary.unverifiable,
+      header.at("signer").get<std::string>());
   const std::string complete = time("complete_until", "");
   if (complete.empty()) {
-    fmt::print("note: the chain was behind when this was made, so the period's last verdicts may be missing\n");
+    fmt::print(
+        "note: the chain was behind when this was made, so the period's last verdicts may be missing\n");
   } else if (complete < time("until", "")) {
     fmt::print("note: blocks that left the chain after {} may have had no verdict yet\n", complete);
   }
-  if (header.at("expired")) fmt::print("note: earlier verdicts had expired, and some may have been of this period\n");
+  if (header.at("expired"))
+    fmt::print("note: earlier verdicts had expired, and some may have been of this period\n");
   if (summary.lost_spans > 0)
-    fmt::print("note: the ledger was restored, and lost verdicts of this period; see the `verdicts_lost` records\n");
+    fmt::print(
+        "note: the ledger was restored, and lost verdicts of this period; see the `verdicts_lost` records\n");
 }
 
 Status download(Options& options, const std::string& path) {
@@ -79,7 +84,8 @@ Status download(Options& options, const std::string& path) {
 // The file appears only if it is whole.
 Result<int> make_export(Options& options) {
   std::error_code ignored;
-  if (std::filesystem::exists(options.file, ignored)) return fail(Code::kInvalid, "{} exists already", options.file);
+  if (std::filesystem::exists(options.file, ignored))
+    return fail(Code::kInvalid, "{} exists already", options.file);
   const std::string draft = options.file + ".unfinished";
   Status status = download(options, draft);
   const auto summary = status ? check_file(draft, std::nullopt) : status.error();
@@ -104,7 +110,9 @@ Result<int> show_signer(const Options& options) {
 Result<int> check(const Options& options) {
   auto key = Key::from_hex(options.signer);
   if (const auto text = io::read_file(options.signer); !key && text) key = Key::from_hex(*text);
-  if (!key) return fail(Code::kInvalid, "--signer takes the 64 hex digits that `chainwitness signer` prints, or a file of them");
+  if (!key)
+    return fail(Code::kInvalid,
+                "--signer takes the 64 hex digits that `chainwitness signer` prints, or a file of them");
   const auto summary = check_file(options.file, key->to_hex());
   if (!summary && summary.error().code != Code::kInvalid) return summary.error();
   if (!summary) {
@@ -134,9 +142,12 @@ void add_export_commands(CLI::App& app) {
   options->gateway.add_to(signer);
   on_run(signer, [options] { return show_signer(*options); });
 
-  CLI::App& verify = *app.add_subcommand("check-export", "Check an export, with no cluster. Exits 1 if it is refused");
+  CLI::App& verify =
+      *app.add_subcommand("check-export", "Check an export, with no cluster. Exits 1 if it is refused");
   verify.add_option("FILE", options->file, "The export")->required();
-  verify.add_option("--signer", options->signer, "The key that `chainwitness signer` printed, or a file of it")->required();
+  verify
+      .add_option("--signer", options->signer, "The key that `chainwitness signer` printed, or a file of it")
+      ->required();
   on_run(verify, [options] { return check(*options); });
 }
 

@@ -165,8 +165,9 @@ Status ApiReader::follow(std::string_view path, http::Fields query,
 Status ApiReader::download(std::string_view path, const http::Fields& query,
                            const std::function<Status(std::string_view)>& on_line) {
   Status used;
-  const auto response = client_->stream(target_of(path, query), kLongestSearch,
-                                        [&](std::string_view line) { return static_cast<bool>(used = on_line(line)); });
+  const auto response = client_->stream(target_of(path, query), kLongestSearch, [&](std::string_view line) {
+    return static_cast<bool>(used = on_line(line));
+  });
   if (!used) return used;
   if (!response) return response.error();
   return response->status == 200 ? Status() : refusal_of(*response);

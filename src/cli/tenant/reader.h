@@ -41,7 +41,8 @@ class ApiReader {
   Status follow(std::string_view path, http::Fields query, const std::function<Status(const Json&)>& on_line);
 
   // Hands over the lines of one answer, until it ends or `on_line` fails.
-  Status download(std::string_view path, const http::Fields& query, const std::function<Status(std::string_view)>& on_line);
+  Status download(std::string_view path, const http::Fields& query,
+                  const std::function<Status(std::string_view)>& on_line);
 
   // The path of the named chain, or of the only one if `name` is empty, which it then fills in.
   Result<std::string> chain_path(std::string& name, const http::Fields& query);

@@ -98,8 +98,9 @@ http::Handler OperatorApi::guarded(http::Handler handler) {
     const control::Directory& directory = agent_.directory();
     if (!directory.loaded() || agent_.synced_at() < runtime_.now() - kStaleAfter) {
       return responder->respond(http::error_response(
-          503, "this gateway cannot reach the cluster's controller; are most of group 0's ledger nodes up? "
-               "After a power cut all of them must be, unless one is written off with `chainwitness write-off`"));
+          503,
+          "this gateway cannot reach the cluster's controller; are most of group 0's ledger nodes up? "
+          "After a power cut all of them must be, unless one is written off with `chainwitness write-off`"));
     }
     const auto principal = directory.authenticate(request.bearer_token());
     if (!principal) return responder->respond(http::error_response(401, "the token is missing or unknown"));
@@ -207,7 +208,9 @@ void OperatorApi::add_cluster_routes(http::Router& router) {
                return {};
              }));
   router.add("GET", route("backup/{group}/{copy}/{piece}"),
-             guarded([this](const Request& request, const Responder& responder) { copy_piece(request, responder); }));
+             guarded([this](const Request& request, const Responder& responder) {
+               copy_piece(request, responder);
+             }));
   router.add("GET", route("status"),
              guarded([this](const Request&, const Responder& responder) { show_status("", responder); }));
   router.add("GET", route("nodes/{node}"),
@@ -285,7 +288,8 @@ void OperatorApi::answer_when_known(pb::ControlResult result, Nanos deadline, pb
 }
 
 void OperatorApi::copy_piece(const Request& request, Responder responder) {
-  const auto group = tenant::parse_count(request.params.at("group"), 0, agent_.directory().groups().size() - 1);
+  const auto group =
+      tenant::parse_count(request.params.at("group"), 0, agent_.directory().groups().size() - 1);
   const auto copy = tenant::parse_count(request.params.at("copy"), 0, UINT64_MAX);
   const auto piece = tenant::parse_count(request.params.at("piece"), 0, UINT64_MAX);
   for (const auto* number : {&group, &copy, &piece}) {
@@ -295,9 +299,10 @@ void OperatorApi::copy_piece(const Request& request, Responder responder) {
   asked.set_transfer(*copy);
   asked.set_number(*piece);
   groups_.set_members(*group, agent_.directory().group_addresses(*group));
-  raft::call<raft::pb::Chunk>(groups_, *group, raft::kCopyMethod, asked, [responder = std::move(responder)](const auto& chunk) {
-    responder->respond(chunk ? response_for(*chunk) : response_for(chunk.error()));
-  });
+  raft::call<raft::pb::Chunk>(
+      groups_, *group, raft::kCopyMethod, asked, [responder = std::move(responder)](const auto& chunk) {
+        responder->respond(chunk ? response_for(*chunk) : response_for(chunk.error()));
+      });
 }
 
 void OperatorApi::show_status(const std::string& node, Responder responder) {

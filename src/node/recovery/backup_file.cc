@@ -80,9 +80,12 @@ Result<Nanos> read_backup(const std::filesystem::path& path, const ChunkVisitor&
   };
   const Error cut_off = fail(Code::kInvalid, "{} is cut off before its end", path.string());
   const Error damaged = fail(Code::kInvalid, "{} is damaged", path.string());
-  if (take(kTitle.size()) != kTitle) return fail(Code::kInvalid, "{} is not a ChainWitness backup", path.string());
+  if (take(kTitle.size()) != kTitle)
+    return fail(Code::kInvalid, "{} is not a ChainWitness backup", path.string());
   if (take(kVersion.size()) != kVersion)
-    return in ? fail(Code::kInvalid, "{} is a backup of a later release, or was copied as text", path.string()) : cut_off;
+    return in ? fail(Code::kInvalid, "{} is a backup of a later release, or was copied as text",
+                     path.string())
+              : cut_off;
   const auto made_at = static_cast<Nanos>(Reader(take(sizeof(Nanos))).fixed(sizeof(Nanos)));
 
   while (in) {

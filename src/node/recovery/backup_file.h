@@ -33,8 +33,8 @@ class BackupWriter {
 
 using ChunkVisitor = std::function<Status(raft::GroupId group, const raft::pb::Chunk& chunk)>;
 
-// Gives the time at which the backup was begun. Damage may be found only after `visit` has seen it, so read once
-// with no visitor first.
+// Gives the time at which the backup was begun. Damage may be found only after `visit` has seen it, so read
+// once with no visitor first.
 Result<Nanos> read_backup(const std::filesystem::path& path, const ChunkVisitor& visit = {});
 
 }  // namespace cw::node

@@ -48,10 +48,12 @@ Result<std::vector<Ledger>> open_ledgers(const Settings& settings, bool in_place
     if (!lock) return lock.error();
     ledgers.push_back({&node, std::move(*lock)});
   }
-  if (ledgers.empty()) return fail(Code::kNotFound, "{} has no ledger node to restore", settings.data.root.string());
+  if (ledgers.empty())
+    return fail(Code::kNotFound, "{} has no ledger node to restore", settings.data.root.string());
   for (Ledger& ledger : ledgers) {
     fs::remove_all(staging_of(settings, ledger));
-    auto store = io::open_rocks_store(in_place ? settings.data.store(ledger.node->name) : staging_of(settings, ledger));
+    auto store = io::open_rocks_store(in_place ? settings.data.store(ledger.node->name)
+                                               : staging_of(settings, ledger));
     if (!store) return store.error();
     ledger.store = std::move(*store);
     const auto held = raft::layout::list_groups(*ledger.store);
@@ -76,7 +78,8 @@ Status load(const fs::path& backup, std::vector<Ledger>& ledgers) {
   });
   if (!read) return read.error();
   if (std::ranges::any_of(ledgers, [](const Ledger& ledger) { return !ledger.groups.empty(); })) return {};
-  return fail(Code::kInvalid, "no ledger node here has an address that the backup's had: {}", fmt::join(members, ", "));
+  return fail(Code::kInvalid, "no ledger node here has an address that the backup's had: {}",
+              fmt::join(members, ", "));
 }
 
 // `command` is stamped once for all the nodes, so that equal logs hold equal entries.
@@ -87,12 +90,13 @@ Status restart(Ledger& ledger, raft::GroupId group, pb::ControlCommand& command)
     return raft::restart_group(*ledger.store, group, stamp, copied, {command.SerializeAsString()},
                                [](const raft::View&, raft::Batch&) { return Status(); });
   }
-  return raft::restart_group(*ledger.store, group, stamp, copied, {}, [&](const raft::View& state, raft::Batch& changes) -> Status {
-    const auto last = ledger::disown_chains(state, stamp, changes);
-    if (!last) return last.error();
-    command.mutable_recovery()->set_last_chain(std::max(command.recovery().last_chain(), *last));
-    return {};
-  });
+  return raft::restart_group(
+      *ledger.store, group, stamp, copied, {}, [&](const raft::View& state, raft::Batch& changes) -> Status {
+        const auto last = ledger::disown_chains(state, stamp, changes);
+        if (!last) return last.error();
+        command.mutable_recovery()->set_last_chain(std::max(command.recovery().last_chain(), *last));
+        return {};
+      });
 }
 
 Status restart_all(std::vector<Ledger>& ledgers, Nanos now) {
@@ -120,7 +124,8 @@ Result<Restored> restore(const Settings& settings, const std::optional<fs::path>
     const auto made_at = read_backup(*backup);
     if (!made_at) return made_at.error();
     if (*made_at > now) {
-      return fail(Code::kInvalid, "the backup was made at {}, which by this machine's clock is yet to come; set it first",
+      return fail(Code::kInvalid,
+                  "the backup was made at {}, which by this machine's clock is yet to come; set it first",
                   format_time(*made_at));
     }
     restored.backed_up_at = *made_at;
@@ -134,7 +139,9 @@ Result<Restored> restore(const Settings& settings, const std::optional<fs::path>
     restored.nodes.push_back(ledger.node->name);
     if (!backup) continue;
     const fs::path store = settings.data.store(ledger.node->name);
-    if (exists(store)) fs::rename(store, restored.set_aside.emplace_back(fs::path(store) += fmt::format(".before-{}", stamp_at(now))));
+    if (exists(store))
+      fs::rename(store, restored.set_aside.emplace_back(fs::path(store) +=
+                                                        fmt::format(".before-{}", stamp_at(now))));
     if (Status moved = io::rename_synced(staging_of(settings, ledger), store); !moved) return moved.error();
   }
   return restored;

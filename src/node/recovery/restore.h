@@ -12,6 +12,7 @@ struct Restored {
 
 // Makes each ledger node in the settings begin afresh from the backup,
 // or with no backup from what its own store holds. They must be stopped. A bad backup changes nothing.
-Result<Restored> restore_ledgers(const Settings& settings, const std::optional<std::filesystem::path>& backup);
+Result<Restored> restore_ledgers(const Settings& settings,
+                                 const std::optional<std::filesystem::path>& backup);
 
 }  // namespace cw::node

@@ -20,16 +20,19 @@ Result<std::vector<std::string>> leave_write_offs(const Settings& settings, cons
     if (node.role != Role::kLedger || std::ranges::count(lost, node.address(node.port)) > 0 ||
         !exists(settings.data.store(node.name), ignored))
       continue;
-    const Status left = io::write_file(settings.data.write_offs(node.name), fmt::format("{}\n", fmt::join(lost, "\n")));
+    const Status left =
+        io::write_file(settings.data.write_offs(node.name), fmt::format("{}\n", fmt::join(lost, "\n")));
     if (!left) return left.error();
     told.push_back(node.name);
   }
-  if (told.empty()) return fail(Code::kNotFound, "no other ledger node has its data in {}", settings.data.root.string());
+  if (told.empty())
+    return fail(Code::kNotFound, "no other ledger node has its data in {}", settings.data.root.string());
   return told;
 }
 
 void take_write_offs(Runtime& runtime, raft::Host& host, const std::filesystem::path& file) {
-  raft::after_beats(runtime, kBeatsBetweenLooks, [&runtime, &host, file] { take_write_offs(runtime, host, file); });
+  raft::after_beats(runtime, kBeatsBetweenLooks,
+                    [&runtime, &host, file] { take_write_offs(runtime, host, file); });
   const auto lost = io::read_words(file);
   if (!lost) {
     if (lost.error().code != Code::kNotFound) spdlog::warn("{}", lost.error().message);
@@ -38,7 +41,9 @@ void take_write_offs(Runtime& runtime, raft::Host& host, const std::filesystem::
   std::error_code ignored;
   std::filesystem::remove(file, ignored);
   for (const raft::Address& member : *lost) {
-    const auto has_it = [&](raft::GroupId group) { return std::ranges::count(host.status(group)->voters, member) > 0; };
+    const auto has_it = [&](raft::GroupId group) {
+      return std::ranges::count(host.status(group)->voters, member) > 0;
+    };
     spdlog::warn("{} is written off; it is in {} of this node's groups", member,
                  std::ranges::count_if(host.groups(), has_it));
     host.write_off(member);

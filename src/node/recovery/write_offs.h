@@ -3,8 +3,8 @@
 #include "node/settings.h"
 #include "raft/host.h"
 
-// How the operator tells ledger nodes that a member's disk is lost (raft::Host::write_off). It goes by a file, since
-// the cluster can take no command at that time.
+// How the operator tells ledger nodes that a member's disk is lost (raft::Host::write_off). It goes by a
+// file, since the cluster can take no command at that time.
 namespace cw::node {
 
 // Leaves word for each ledger node that has its data on this machine, and gives their names.

@@ -20,8 +20,8 @@ Result<Key> export_secret(const control::Directory& directory) {
   return secret;
 }
 
-// Finds the period's last verdict and its first, and then sends every verdict between them, whatever its time.
-// It reads a page only once the client has taken the one before.
+// Finds the period's last verdict and its first, and then sends every verdict between them, whatever its
+// time. It reads a page only once the client has taken the one before.
 class Export : public std::enable_shared_from_this<Export> {
  public:
   struct Order {
@@ -33,7 +33,8 @@ class Export : public std::enable_shared_from_this<Export> {
     std::shared_ptr<http::Responder> responder;
   };
 
-  Export(LedgerAccess& ledger, Order order) : ledger_(ledger), order_(std::move(order)), writer_(order_.secret) {
+  Export(LedgerAccess& ledger, Order order)
+      : ledger_(ledger), order_(std::move(order)), writer_(order_.secret) {
     query_.set_chain(order_.chain.id);
     query_.set_limit(1);
     query_.set_backward(true);
@@ -110,7 +111,8 @@ class Export : public std::enable_shared_from_this<Export> {
 
   void write_and_go_on(std::string lines) {
     if (query_.from() < query_.to())
-      return order_.responder->write(std::move(lines), [self = shared_from_this()] { self->read(&Export::send); });
+      return order_.responder->write(std::move(lines),
+                                     [self = shared_from_this()] { self->read(&Export::send); });
     order_.responder->write(lines + writer_.seal(), {});
     order_.responder->end();
   }
@@ -147,7 +149,8 @@ Status TenantApi::export_verdicts(Call& call) {
     if (!directory_.authenticate(token)) return fail(Code::kDenied, "the token is no longer valid");
     return streams_.tokens_known();
   };
-  std::make_shared<Export>(ledger_, Export::Order{call.share(true), *chain, period, *secret, allowed, call.responder})
+  std::make_shared<Export>(ledger_,
+                           Export::Order{call.share(true), *chain, period, *secret, allowed, call.responder})
       ->start();
   return {};
 }

@@ -15,20 +15,26 @@ using nlohmann::json;
 constexpr std::string_view kLinkStart = R"(,"link":")";
 constexpr size_t kLinkBytes = 8;  // Enough to point at an edit. The signature covers the whole hash.
 
-const unsigned char* bytes_of(std::string_view text) { return reinterpret_cast<const unsigned char*>(text.data()); }
+const unsigned char* bytes_of(std::string_view text) {
+  return reinterpret_cast<const unsigned char*>(text.data());
+}
 
 std::string_view text_of(std::span<const unsigned char> bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
 struct KeyPair {
-  explicit KeyPair(const Key& secret) { crypto_sign_seed_keypair(open.data(), hidden.data(), secret.bytes.data()); }
+  explicit KeyPair(const Key& secret) {
+    crypto_sign_seed_keypair(open.data(), hidden.data(), secret.bytes.data());
+  }
 
   std::array<unsigned char, crypto_sign_PUBLICKEYBYTES> open{};
   std::array<unsigned char, crypto_sign_SECRETKEYBYTES> hidden{};
 };
 
-std::string seal_line(std::string_view signature) { return fmt::format(R"({{"seal":"{}"}})", format_hex(signature)); }
+std::string seal_line(std::string_view signature) {
+  return fmt::format(R"({{"seal":"{}"}})", format_hex(signature));
+}
 
 class Checker {
  public:
@@ -47,7 +53,8 @@ class Checker {
     }
     if (expected_ < summary_.header.at("end_sequence")) return missing(summary_.header.at("end_sequence"));
     if (!signed_by(named))
-      return fail(Code::kInvalid, "the seal is not its signer's: the seal was edited, or the lines were rewritten");
+      return fail(Code::kInvalid,
+                  "the seal is not its signer's: the seal was edited, or the lines were rewritten");
     if (advance()) return fail(Code::kInvalid, "line {} was added after the seal", number_);
     return summary_;
   }
@@ -75,8 +82,10 @@ class Checker {
     if (line_.starts_with("\xff\xfe") || line_.starts_with("\xfe\xff"))
       return fail(Code::kInvalid, "it was saved as UTF-16; save it as UTF-8");
     if (!object_.contains("export")) {
-      return fail(Code::kInvalid, "line {} is not an export's header: this is no export, or its header was removed, "
-                  "moved or reformatted", number_);
+      return fail(Code::kInvalid,
+                  "line {} is not an export's header: this is no export, or its header was removed, "
+                  "moved or reformatted",
+                  number_);
     }
     summary_.header = object_.at("export");
     if (summary_.header.at("format") != kExportFormat) return fail(Code::kInvalid, "it is of a later format");
@@ -110,7 +119,8 @@ class Checker {
     const uint64_t here = number_;
     while (advance()) {
       if (object_.contains("sequence") && object_["sequence"] == expected_)
-        return fail(Code::kInvalid, "its lines were reordered: line {} belongs before line {}", number_, here);
+        return fail(Code::kInvalid, "its lines were reordered: line {} belongs before line {}", number_,
+                    here);
     }
     return fail(Code::kInvalid, "lines were removed before line {}: it lacks verdict {}{}", here, expected_,
                 end - expected_ > 1 ? fmt::format(" to {}", end - 1) : "");
@@ -120,9 +130,10 @@ class Checker {
     const auto key = parse_hex(signer);
     const auto signature = parse_hex(object_.at("seal").get<std::string>());
     const std::string message = hash_.to_sign();
-    return key && key->size() == crypto_sign_PUBLICKEYBYTES && signature && signature->size() == crypto_sign_BYTES &&
-           line_ == seal_line(*signature) &&
-           crypto_sign_verify_detached(bytes_of(*signature), bytes_of(message), message.size(), bytes_of(*key)) == 0;
+    return key && key->size() == crypto_sign_PUBLICKEYBYTES && signature &&
+           signature->size() == crypto_sign_BYTES && line_ == seal_line(*signature) &&
+           crypto_sign_verify_detached(bytes_of(*signature), bytes_of(message), message.size(),
+                                       bytes_of(*key)) == 0;
   }
 
   const LineSource& next_;
@@ -147,7 +158,9 @@ std::string ExportHash::link(std::string_view object) {
   return fmt::format(R"({}{}"}})", kLinkStart, format_hex(text_of(state_).substr(0, kLinkBytes)));
 }
 
-std::string ExportHash::to_sign() const { return fmt::format("ChainWitness export {}", format_hex(text_of(state_))); }
+std::string ExportHash::to_sign() const {
+  return fmt::format("ChainWitness export {}", format_hex(text_of(state_)));
+}
 
 void ExportWriter::add(std::string_view object, std::string& out) {
   out += object.substr(0, object.size() - 1);
@@ -158,7 +171,8 @@ void ExportWriter::add(std::string_view object, std::string& out) {
 std::string ExportWriter::seal() const {
   std::array<unsigned char, crypto_sign_BYTES> signature{};
   const std::string message = hash_.to_sign();
-  crypto_sign_detached(signature.data(), nullptr, bytes_of(message), message.size(), KeyPair(secret_).hidden.data());
+  crypto_sign_detached(signature.data(), nullptr, bytes_of(message), message.size(),
+                       KeyPair(secret_).hidden.data());
   return seal_line(text_of(signature)) + '\n';
 }
 

@@ -6,8 +6,8 @@
 
 #include "base/key.h"
 
-// A signed export: a header, a stretch of one chain's list, and a seal, as one JSON object a line. docs/export.md
-// has the format.
+// A signed export: a header, a stretch of one chain's list, and a seal, as one JSON object a line.
+// docs/export.md has the format.
 namespace cw::node::tenant {
 
 inline constexpr int kExportFormat = 1;
@@ -50,8 +50,8 @@ struct ExportSummary {
 // Gives the next line without its line feed, or returns false at the end.
 using LineSource = std::function<bool(std::string& line)>;
 
-// Fails with the first fault, in words for a user. Line ends, a byte-order mark and blank lines do not count. With no
-// `signer`, it takes the header's word for who signed, and so shows only that the export is whole.
+// Fails with the first fault, in words for a user. Line ends, a byte-order mark and blank lines do not count.
+// With no `signer`, it takes the header's word for who signed, and so shows only that the export is whole.
 Result<ExportSummary> check_export(const LineSource& next, const std::optional<std::string>& signer);
 
 }  // namespace cw::node::tenant
