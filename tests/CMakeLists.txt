@@ -3,7 +3,7 @@ include(GoogleTest)
 # These start real clusters. Each runs alone, since two that start together can choose the same free port.
 set(cluster_folders access faults live node tenant)
 # These need only the lab's models.
-set(model_folders captures fuzz packet replication store verdicts)
+set(model_folders captures fuzz io packet raft verdicts)
 # These are named after a library, and need the whole lab.
 set(lab_folders control)
 
@@ -54,3 +54,7 @@ set_tests_properties(WitnessInNamespaces PROPERTIES SKIP_RETURN_CODE 77 RUN_SERI
 add_test(NAME ReleasedDataOpensWhole
          COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/released/check.py ${CMAKE_BINARY_DIR})
 set_tests_properties(ReleasedDataOpensWhole PROPERTIES RUN_SERIAL ON)
+
+add_test(NAME LedgersAreRestored
+         COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/node/recovery_check.py ${CMAKE_BINARY_DIR})
+set_tests_properties(LedgersAreRestored PROPERTIES RUN_SERIAL ON)

@@ -44,7 +44,8 @@ def packet(serial: int) -> bytes:
     ip = struct.pack("!BBHIBBH4B4B", 0x45, 0, 36, 0, 64, 17, 0, 198, 18, 0, 1, 198, 19, 0, 1)
     ip = ip[:10] + struct.pack("!H", ~(sum(struct.unpack("!10H", ip)) % 0xFFFF) & 0xFFFF) + ip[12:]
     ethernet = bytes.fromhex("020000000001 020000000002 0800")
-    return struct.pack("!II", 8 << 24, 100 << 8) + ethernet + ip + struct.pack("!4HQ", 1024, 53, 16, 0, serial)
+    udp = struct.pack("!4HQ", 1024, 53, 16, 0, serial)
+    return struct.pack("!II", 8 << 24, 100 << 8) + ethernet + ip + udp
 
 
 class Recovery(unittest.TestCase):
@@ -54,7 +55,8 @@ class Recovery(unittest.TestCase):
         self.environment = {"CHAINWITNESS_DATA": str(self.data)}
         self.ports = dict(zip(LEDGERS + OTHERS + ["egress"], free_ports(10)))
         nodes = (
-            f'[[node]]\nname = "{name}"\nrole = "{name[:-2]}"\nhost = "127.0.0.1"\nport = {self.ports[name]}\n'
+            f'[[node]]\nname = "{name}"\nrole = "{name[:-2]}"\n'
+            f'host = "127.0.0.1"\nport = {self.ports[name]}\n'
             for name in LEDGERS + OTHERS
         )
         self.data.mkdir()
@@ -78,8 +80,10 @@ class Recovery(unittest.TestCase):
                 out.sendto(packet(serial := serial + 1), ("127.0.0.1", self.ports["tagger-1"]))
 
     def attempt(self, *words: Any) -> "subprocess.CompletedProcess[str]":
-        command = [PROGRAM, *map(str, words)]
-        return subprocess.run(command, env=self.environment, capture_output=True, text=True, timeout=PATIENCE_S)
+        command = [str(PROGRAM), *map(str, words)]
+        return subprocess.run(
+            command, env=self.environment, capture_output=True, text=True, timeout=PATIENCE_S
+        )
 
     def run_ok(self, *words: Any) -> str:
         result = self.attempt(*words)
@@ -123,7 +127,7 @@ class Recovery(unittest.TestCase):
         return list(wait_for("new verdicts", look))
 
     def check_resumed(self, kept: list[Any], shown: list[Any]) -> list[Any]:
-        """`kept` were saved before the copy was made, and `shown` is all that a reader saw before the loss."""
+        """`kept` were saved before the copy was made, and a reader saw `shown` before the loss."""
         verdicts = self.wait_verdicts()
         self.wait_healthy()
         self.assertEqual(verdicts[: len(kept)], kept)
@@ -132,14 +136,15 @@ class Recovery(unittest.TestCase):
             self.assertEqual(by_sequence.get(verdict["sequence"], verdict), verdict)
             self.assertNotEqual(verdict["verdict"], "tampered")
 
-        lost = [verdict for verdict in shown[len(kept) :] if verdict not in verdicts and verdict["packets"] > 0]
+        lost = [verdict for verdict in shown if verdict not in verdicts and verdict["packets"] > 0]
         self.assertTrue(lost)
         resumed = self.objects("observe", "web", "--cursor", shown[-1]["cursor"])
         self.assertEqual(resumed[0]["reason"], "verdicts_lost")
         for verdict in lost:
             self.assertTrue(resumed[0]["first_time"] <= verdict["last_time"] <= resumed[0]["last_time"])
         self.assertFalse({v["flow"] for v in resumed if v["packets"] > 0} & {v["flow"] for v in shown})
-        self.assertIn("verdicts_lost", [incident.get("reason") for incident in self.objects("incidents", "--all")])
+        incidents = self.objects("incidents", "--all")
+        self.assertIn("verdicts_lost", [incident.get("reason") for incident in incidents])
         return verdicts
 
     def test_a_backup_restores_every_ledger_twice_while_the_rest_run_on(self) -> None:
@@ -163,19 +168,21 @@ class Recovery(unittest.TestCase):
             self.assertIn("unknown", self.attempt("chains", "--token-file", self.folder / "token").stderr)
         self.assertLess(ids[0], ids[1])
 
-        self.run_ok("export", "web", "--out", self.folder / "export")
-        self.assertIn("lost verdicts", self.run_ok("check-export", self.folder / "export", "--signer", signer))
-        self.assertEqual(self.attempt("check-export", self.folder / "export", "--signer", "0" * 64).returncode, 1)
+        export = self.folder / "export"
+        self.run_ok("export", "web", "--out", export)
+        self.assertIn("lost verdicts", self.run_ok("check-export", export, "--signer", signer))
+        self.assertEqual(self.attempt("check-export", export, "--signer", "0" * 64).returncode, 1)
 
         whole = backup.read_bytes()
-        for bad, cause in ((whole[:-40], "cut off"), (whole[:99] + bytes([whole[99] ^ 1]) + whole[100:], "damaged")):
+        flipped = whole[:99] + bytes([whole[99] ^ 1]) + whole[100:]
+        for bad, cause in ((whole[:-40], "cut off"), (flipped, "damaged")):
             backup.write_bytes(bad)
             self.assertIn(cause, self.attempt("restore", backup).stderr)
 
     def put_back_copies(self) -> tuple[list[Any], list[Any]]:
         kept = self.wait_verdicts()
         self.kill(*LEDGERS)
-        shutil.copytree(self.data / "state", self.folder / "copy", ignore=lambda _, names: set(names) & set(OTHERS))
+        shutil.copytree(self.data / "state", self.folder / "copy", ignore=shutil.ignore_patterns(*OTHERS))
         self.start(*LEDGERS)
         self.wait_verdicts()
         self.run_ok("chain", "rotate-key", "web")

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "raft/seed.h"
-#include "tests/replication/script.h"
+#include "tests/raft/script.h"
 
 namespace cw::raft::test {
 namespace {

@@ -1,4 +1,4 @@
-#include "tests/replication/script.h"
+#include "tests/raft/script.h"
 
 #include <gtest/gtest.h>
 

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "tests/replication/cluster.h"
+#include "tests/raft/cluster.h"
 
 namespace cw::raft::test {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "tests/replication/script.h"
+#include "tests/raft/script.h"
 
 namespace cw::raft::test {
 namespace {

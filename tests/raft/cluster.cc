@@ -1,4 +1,4 @@
-#include "tests/replication/cluster.h"
+#include "tests/raft/cluster.h"
 
 #include <spdlog/spdlog.h>
 

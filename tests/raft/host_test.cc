@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "tests/replication/cluster.h"
+#include "tests/raft/cluster.h"
 
 namespace cw::raft::test {
 namespace {

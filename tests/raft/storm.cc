@@ -1,4 +1,4 @@
-#include "tests/replication/storm.h"
+#include "tests/raft/storm.h"
 
 #include <algorithm>
 #include <numeric>

@@ -1,7 +1,7 @@
 // The suite runs seeds 0 to 399. CW_SEEDS=FIRST,COUNT runs others:
-//   CW_SEEDS=1000,5000 build/replication_tests --gtest_filter='*Storms*/0'
+//   CW_SEEDS=1000,5000 build/raft_tests --gtest_filter='*Storms*/0'
 
-#include "tests/replication/storm.h"
+#include "tests/raft/storm.h"
 
 #include <gmock/gmock.h>
 

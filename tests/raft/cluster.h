@@ -3,7 +3,7 @@
 #include "lab/sim/world.h"
 #include "raft/group_client.h"
 #include "raft/host.h"
-#include "tests/replication/list_machine.h"
+#include "tests/raft/list_machine.h"
 
 namespace cw::raft::test {
 

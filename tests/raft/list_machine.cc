@@ -1,4 +1,4 @@
-#include "tests/replication/list_machine.h"
+#include "tests/raft/list_machine.h"
 
 #include <algorithm>
 
