@@ -82,7 +82,8 @@ class Repairs {
         if (to == nullptr) to = least_full(owner);
         if (to == nullptr) return;
         give(part, *to);
-        if ((most_pps -= part.load) <= 0) return;
+        most_pps -= part.load;
+        if (most_pps <= 0) return;
       }
     }
   }

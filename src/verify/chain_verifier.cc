@@ -118,6 +118,7 @@ struct ChainVerifier::Parts {
   std::optional<Nanos> exit_lost_until;  // If its log does not resume at the checkpoint.
   uint32_t advances = 0;
   bool begun = false;
+  bool unfinished = false;
   bool must_save = false;
 };
 
@@ -195,13 +196,13 @@ void ChainVerifier::answer(size_t point, tap::Evidence evidence) {
   parts_->logs[point].answer(std::move(evidence));
 }
 
-std::vector<Verdict> ChainVerifier::advance(size_t most_bytes) {
+std::vector<Verdict> ChainVerifier::advance(size_t most_bytes, const std::function<bool()>& out_of_time) {
   Parts& parts = *parts_;
+  parts.unfinished = false;
   if (must_rewind() || !std::ranges::all_of(parts.logs, &PointLog::started)) return {};
   if (!parts.begun) parts.begin();
   if (parts.options.eager) parts.logs[0].ask_unasked_sums();
-  while (parts.resolve()) {
-  }
+  while (!parts.unfinished && parts.resolve()) parts.unfinished = out_of_time();
 
   std::vector<Verdict> verdicts;
   Progress progress = parts.assembler.progress();
@@ -291,6 +292,7 @@ void ChainVerifier::prefetch_for_advance(int depth) const {
   }
 }
 
+bool ChainVerifier::unfinished() const { return parts_->unfinished; }
 bool ChainVerifier::must_rewind() const { return parts_->sums.differs(); }
 void ChainVerifier::set_wall_offset(Nanos offset) { parts_->assembler.set_wall_offset(offset); }
 void ChainVerifier::stop_being_eager() { parts_->options.eager = false; }

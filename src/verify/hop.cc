@@ -8,6 +8,7 @@ namespace cw::verify {
 namespace {
 
 constexpr size_t kExtrasAtOnce = 65'536;
+constexpr size_t kRunsAtOnce = 64;
 
 // A stray copy of a repeated packet looks like an overtaker. It must not turn a whole stall into drops.
 constexpr size_t kMostOvertakers = 3;
@@ -33,10 +34,10 @@ Missing blocked_of(const tap::Absent& absent, const PointLog::Entry& run) {
 
 bool Hop::advance() {
   size_t room = kExtrasAtOnce;
-  while (leftovers_.list(room) && !ends_.up.runs().empty() && match_run()) {
-  }
+  size_t runs = 0;
+  while (leftovers_.list(room) && runs < kRunsAtOnce && !ends_.up.runs().empty() && match_run()) ++runs;
   ends_.above.set_through(ends_.up.cursor_time());
-  return room == 0;
+  return room == 0 || runs == kRunsAtOnce;
 }
 
 // Matches the first run of `up`, if the input so far is enough.

@@ -61,7 +61,9 @@ class OwnedChain final : private TapLink::Reader {
   // Its taps have been silent for so long that another verifier might do better.
   bool unreached() const;
 
+  // Stops after some milliseconds if there is much to do, and is then unfinished().
   void work();
+  bool unfinished() const { return verifier_ && verifier_->unfinished(); }
 
   // While it is not reading, its taps' logs hold what comes.
   void set_reading(bool reading);

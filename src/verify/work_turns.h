@@ -13,7 +13,7 @@ namespace cw::verify {
 // gives each tenant equal time, and is done a piece at a time, so heartbeats, pulls and writes go on in
 // between. A chain that has waited long stops reading, and its taps' logs hold the backlog.
 //
-// A Chain has work(), tenant() and set_reading(bool). This must last as long as its runtime.
+// A Chain has work(), unfinished(), tenant() and set_reading(bool). This must last as long as its runtime.
 template <typename Chain>
 class WorkTurns {
  public:
@@ -30,12 +30,9 @@ class WorkTurns {
     if (waiting_.contains(&chain)) return;
     if (clock_ < turn_ends_ && !dear_.contains(&chain)) {
       work(chain);
-      return;
+      if (!chain.unfinished()) return;
     }
-    waiting_.emplace(&chain, Waiting{clock_});
-    queue_.push(chain.tenant(), &chain);
-    turn_alarm_.ring_by(rest_until_);
-    hold_alarm_.ring_within(kLongestWait);
+    enqueue(chain);
   }
 
   // Call it before the chain is destroyed.
@@ -58,6 +55,13 @@ class WorkTurns {
     bool reading = true;
   };
 
+  void enqueue(Chain& chain) {
+    waiting_.emplace(&chain, Waiting{clock_});
+    queue_.push(chain.tenant(), &chain);
+    turn_alarm_.ring_by(rest_until_);
+    hold_alarm_.ring_within(kLongestWait);
+  }
+
   Nanos work(Chain& chain) {
     chain.work();
     const Nanos began = std::exchange(clock_, runtime_.now());
@@ -79,6 +83,7 @@ class WorkTurns {
       if (!entry->second.reading) chain->set_reading(true);
       waiting_.erase(entry);
       queue_.charge(tenant, work(*chain));
+      if (chain->unfinished()) enqueue(*chain);
     }
     if (!queue_.empty()) turn_alarm_.ring_by(rest_until_);
   }
