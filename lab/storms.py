@@ -2,7 +2,8 @@
 """Starts many servers on this machine, causes small faults, and prints how far each one spreads.
 
 Chains have the reference placement and a light load. Run it as root in a network namespace of its own, since
-it takes fixed ports and counts the namespace's connections. For example:
+it takes fixed ports and counts the namespace's connections. What it kills stays down, so
+name those faults last. For example:
 
     unshare -n sh -c 'ip link set lo up; lab/storms.py build/chainwitness stall ledger verifier server'
     unshare -n sh -c 'ip link set lo up; lab/storms.py build/chainwitness --servers 4 --chains 8 flood'
@@ -67,14 +68,16 @@ def send(chains: list[int], servers: int, rate: float, batch: int) -> None:
     for turn in range(1 << 60):
         time.sleep(max(0, start + turn * batch / rate / len(chains) - time.monotonic()))
         chain = chains[turn % len(chains)]
-        data = bytearray((struct.pack("!II", 8 << 24, chain + 1 << 8) + frame).ljust(PACKET_BYTES, b"\0") * batch)
+        vxlan = struct.pack("!II", 8 << 24, chain + 1 << 8)
+        data = bytearray((vxlan + frame).ljust(PACKET_BYTES, b"\0") * batch)
         serials = array.array("Q", range(first + turn * batch, first + (turn + 1) * batch))
         memoryview(data).cast("Q")[SERIAL_WORD::PACKET_BYTES // 8] = serials
         out.sendto(data, ("127.0.0.1", port_of(chain % servers, "tagger")))
 
 
 def connections_opened() -> int:
-    names, values = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if "Tcp:" in line]
+    lines = Path("/proc/net/snmp").read_text().splitlines()
+    names, values = [line.split() for line in lines if "Tcp:" in line]
     return int(values[names.index("ActiveOpens")])
 
 
@@ -123,7 +126,7 @@ class Cluster:
                 time.sleep(min(2.5, seconds))
                 opened += 1
                 before, owners = owners, self.owners()
-                moves.extend((before[chain], owners[chain]) for chain in first if before[chain] != owners[chain])
+                moves.extend((before[each], owners[each]) for each in first if before[each] != owners[each])
 
         threads = [threading.Thread(target=job) for job in (fault, poll_owners)]
         for thread in threads:
@@ -159,7 +162,8 @@ def cause(cluster: Cluster, fault: str) -> None:
     if fault in ("stall", "ledger"):
         for node in LEDGERS:
             length = 0.3 if fault == "stall" else 4
-            cluster.watch(f"{node} paused {length} s", 2.5 + length * 1.25, cluster.pause(node, length), everyone)
+            name = f"{node} paused {length} s"
+            cluster.watch(name, 2.5 + length * 1.25, cluster.pause(node, length), everyone)
     if fault == "verifier":
         cluster.watch("verifier killed", 7.5, cluster.kill(["verifier-3"]), everyone[3::cluster.servers])
     if fault == "server":
@@ -175,7 +179,7 @@ def cause(cluster: Cluster, fault: str) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("program", help="the path of chainwitness")
     parser.add_argument("faults", nargs="+", choices=["stall", "ledger", "verifier", "server", "flood"])
     parser.add_argument("--servers", type=int, default=60)
@@ -186,7 +190,8 @@ def main() -> None:
         sink.bind(("127.0.0.1", SINK_PORT))
         cluster = Cluster(options.program, Path(folder), options.servers, options.chains)
         chains = list(range(options.chains))
-        multiprocessing.Process(target=send, args=(chains, options.servers, options.rate, 1), daemon=True).start()
+        traffic = (chains, options.servers, options.rate, 1)
+        multiprocessing.Process(target=send, args=traffic, daemon=True).start()
         try:
             servers = [f"{role}-{server}" for server in range(options.servers) for role in ROLES]
             for node in [*LEDGERS, "gateway", *(node for node in servers if node != "verifier-1")]:

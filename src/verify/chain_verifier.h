@@ -68,7 +68,8 @@ class ChainVerifier {
   // Decides all that the input so far allows. Returns the new verdicts, in their final order.
   // If their bytes_at_most() reach `most_bytes`, there may be others waiting.
   // A long job asks `out_of_time` now and then. If that stops it, it is unfinished() until the next call.
-  std::vector<Verdict> advance(size_t most_bytes = SIZE_MAX, const std::function<bool()>& out_of_time = [] { return false; });
+  std::vector<Verdict> advance(
+      size_t most_bytes = SIZE_MAX, const std::function<bool()>& out_of_time = [] { return false; });
   bool unfinished() const;
 
   // The oldest run of a point that a question may still name.

@@ -324,7 +324,9 @@ void OwnedChain::work() {
   for (size_t point = 0; point < points_.size(); ++point) feed_progress(point);
   verifier_->expect_old_packets(old_packets_until_);
   if (const std::optional<Nanos> offset = points_[0].link->wall_offset()) verifier_->set_wall_offset(*offset);
-  const auto out_of_time = [this, end = host_.runtime.now() + kLongestWork] { return host_.runtime.now() >= end; };
+  const auto out_of_time = [this, end = host_.runtime.now() + kLongestWork] {
+    return host_.runtime.now() >= end;
+  };
   for (bool more = !clock_jumped_; more;) {
     std::vector<Verdict> verdicts = verifier_->advance(Outbox::kBatchBytes, out_of_time);
     more = bytes_at_most(verdicts) >= Outbox::kBatchBytes;
