@@ -58,8 +58,9 @@ Status restart_group(Store& store, GroupId group, uint64_t stamp, const std::opt
   SavedState state(store, group);
   if (copied) {
     state.install_spare(*copied, log);
-  } else if (Status loaded = log.load(); !loaded || !(loaded = state.load())) {
-    return loaded;
+  } else {
+    if (Status loaded = log.load(); !loaded) return loaded;
+    if (Status loaded = state.load(); !loaded) return loaded;
   }
   if (state.applied() <= 1) return {};  // It is blank or newly seeded, and has no history to leave.
   if (std::max(log.term(), log.last()) >= stamp)

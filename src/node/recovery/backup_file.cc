@@ -63,7 +63,7 @@ Result<uint64_t> BackupWriter::finish() {
 
 Status BackupWriter::write(std::string_view bytes) {
   add_to(sum_, bytes);
-  if (out_.write(bytes.data(), std::ssize(bytes)).flush()) return {};
+  if (out_ << bytes << std::flush) return {};
   return fail(Code::kIo, "cannot write {}: {}", unfinished_.string(), std::strerror(errno));
 }
 
