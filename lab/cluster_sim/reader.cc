@@ -3,8 +3,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/verdict_text.h"
+#include "base/text.h"
 #include "node/roles/gateway_node.h"
-#include "node/tenant/params.h"
 
 namespace cw::cluster_sim {
 namespace {
@@ -33,7 +33,7 @@ class Reader::Connection final : public http::Responder {
   void write(std::string piece, std::function<void()> written) override {
     if (closed()) return;
     piece.pop_back();
-    for (const std::string_view line : node::tenant::split(piece, '\n')) reader_.take(line);
+    for (const std::string_view line : split(piece, '\n')) reader_.take(line);
     if (written) gateway_.after(0, std::move(written));
   }
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/split.hpp>
 #include <charconv>
 #include <chrono>
 #include <cmath>
@@ -119,6 +120,12 @@ std::string_view trim(std::string_view text) {
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   take_prefix(text, text.find_first_not_of(kSpace));
   return text.substr(0, text.find_last_not_of(kSpace) + 1);
+}
+
+std::vector<std::string_view> split(std::string_view text, char separator) {
+  std::vector<std::string_view> parts;
+  boost::algorithm::split(parts, text, [&](char c) { return c == separator; });
+  return parts;
 }
 
 Result<std::string> parse_hex(std::string_view text) {

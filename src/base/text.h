@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/connection.h"
 #include "base/result.h"
@@ -14,6 +15,9 @@ namespace cw {
 
 // Drops a leading byte-order mark, and white space at both ends.
 std::string_view trim(std::string_view text);
+
+// Keeps empty parts, so there is always at least one.
+std::vector<std::string_view> split(std::string_view text, char separator);
 
 Result<std::string> parse_hex(std::string_view text);  // Its error does not quote the text.
 std::string format_hex(std::string_view raw);

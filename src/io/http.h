@@ -7,6 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/result.h"
+
 // HTTP as handlers see it. There is no I/O here, so tests and the simulator can call a Router directly.
 namespace cw::http {
 
@@ -54,6 +56,10 @@ class Responder {
   virtual void end() = 0;
 
   virtual bool closed() const = 0;
+
+  // Counts the connection and its unread answers against an account, such as a tenant, from now on. Fails
+  // with kLimit if the account has too many requests open.
+  virtual Status charge_to(const std::string& /*account*/) { return {}; }
 };
 
 using Handler = std::function<void(Request, std::shared_ptr<Responder>)>;

@@ -10,6 +10,9 @@ namespace {
 // Past the limit, this many more connections are taken in order to be told so. The rest are just closed.
 constexpr size_t kSpareConnections = 256;
 
+// A connection that has no account yet has this long to ask before it counts as idle.
+constexpr Nanos kFirstWordsWithin = kSecond;
+
 class ListeningServer final : public Server {
  public:
   ListeningServer(io::EventLoop& loop, const Options& options, const Router& router)
@@ -40,7 +43,20 @@ class ListeningServer final : public Server {
     return all;
   }
 
+  // The account with the most idle connections gives up its oldest, so leaking them hurts no other.
+  void close_an_idle_one() {
+    const Nanos now = io::monotonic_now();
+    const Account* most = nullptr;
+    for (const auto& [name, account] : state_->accounts) {
+      if (account.idle.empty() || (name.empty() && account.idle.front()->idle_for(now) < kFirstWordsWithin))
+        continue;
+      if (most == nullptr || account.idle.size() > most->idle.size()) most = &account;
+    }
+    if (most != nullptr) std::shared_ptr(state_->sessions.at(most->idle.front()))->lose("its place is needed");
+  }
+
   void accept(io::Channel::Socket socket) {
+    if (connections() >= state_->options.max_connections) close_an_idle_one();
     if (connections() >= state_->options.max_connections + kSpareConnections) return;
     auto session = std::make_shared<Session>(loop_, tls_ ? tls_->accept() : nullptr, state_);
     state_->sessions.emplace(session.get(), session);

@@ -18,9 +18,13 @@ class Server {
     size_t max_header_bytes = 16 << 10;  // Past it: 431.
     size_t max_body_bytes = 16 << 20;    // Past it: 413.
     size_t max_held_bytes = 256 << 20;   // The bodies of all requests still being read. Past it: 503.
-    size_t max_connections = 10'000;     // Past it: 503.
+    size_t max_connections = 10'000;     // Past it an idle one is closed, or failing that: 503.
     size_t max_queued_bytes = 8 << 20;   // Of one streamed response.
     Nanos io_timeout = 30 * kSecond;     // To read a request, or for the socket to take one write.
+
+    // For each account. Past either: 429.
+    size_t max_account_requests = 6'000;  // Open at once, with streams.
+    size_t max_account_bytes = 64 << 20;  // Of answers that wait to be read. Small ones are always sent.
   };
 
   // `router` must outlive the server.

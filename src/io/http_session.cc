@@ -13,6 +13,7 @@ namespace {
 namespace beast = boost::beast::http;
 
 constexpr Nanos kLinger = 2 * kSecond;  // For a client to read a refusal and hang up.
+constexpr size_t kSmallAnswerBytes = 16 << 10;
 
 // Stands for one request. It lets go of the session when its response ends, so it cannot touch the next.
 class SessionResponder final : public Responder {
@@ -32,6 +33,9 @@ class SessionResponder final : public Responder {
   void end() override {
     if (!closed()) std::exchange(session_, {})->finish();
   }
+  Status charge_to(const std::string& account) override {
+    return closed() ? Status() : session_->charge_to(account);
+  }
   bool closed() const override { return !session_ || session_->closed(); }
 
  private:
@@ -42,12 +46,41 @@ class SessionResponder final : public Responder {
 
 Session::Session(io::EventLoop& loop, io::TlsSession tls, std::shared_ptr<ServerState> server)
     : Channel(loop.context(), std::move(tls)), loop_(loop), server_(std::move(server)) {
+  join("");
   await_request();
 }
 
 void Session::enter(Phase phase) {
   phase_ = phase;
   last_progress_ = io::monotonic_now();
+  if (account_ == nullptr) return;
+  release_account();
+  if (phase == Phase::kReading) idle_place_ = account_->idle.insert(account_->idle.end(), this);
+}
+
+void Session::join(const std::string& account) {
+  account_ = &server_->accounts[account];
+  ++account_->connections;
+}
+
+// Gives back what the last phase held.
+void Session::release_account() {
+  if (idle_place_) account_->idle.erase(*std::exchange(idle_place_, {}));
+  account_->unread_bytes -= std::exchange(unread_bytes_, 0);
+}
+
+void Session::leave_account() {
+  if (account_ == nullptr) return;
+  release_account();
+  --std::exchange(account_, nullptr)->connections;
+}
+
+Status Session::charge_to(const std::string& account) {
+  leave_account();
+  join(account);
+  const size_t most = server_->options.max_account_requests;
+  if (account_->connections - account_->idle.size() <= most) return {};
+  return fail(Code::kLimit, "a client may have {} requests and streams open on one server", most);
 }
 
 void Session::await_request() {
@@ -139,9 +172,16 @@ void Session::send_head(const Response& response, std::string_view framing) {
 
 void Session::respond(const Response& response) {
   if (phase_ == Phase::kStreaming) return finish();
+  const size_t size = response.body.size();
+  const bool counted = size > kSmallAnswerBytes && !head_only_ && account_ != &server_->accounts[""];
+  if (const size_t most = server_->options.max_account_bytes; counted && account_->unread_bytes >= most) {
+    return respond(error_response(
+        429, fmt::format("{} bytes of this client's answers are waiting to be read; read them first", most)));
+  }
   send_head(response, fmt::format("Content-Length: {}", response.body.size()));
   if (!head_only_) send(response.body);
   enter(Phase::kSending);
+  if (counted) account_->unread_bytes += unread_bytes_ = size;
 }
 
 void Session::begin(const Response& head) {
@@ -195,6 +235,7 @@ void Session::check(Nanos now) {
 
 void Session::on_lost(const std::string&) {
   release_held();
+  leave_account();
   on_drained_.clear();
   server_->sessions.erase(this);
 }

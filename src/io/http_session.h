@@ -2,6 +2,7 @@
 
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
+#include <list>
 #include <optional>
 #include <unordered_map>
 
@@ -12,12 +13,20 @@ namespace cw::http {
 
 class Session;
 
+// What the connections of one client, such as a tenant, hold together.
+struct Account {
+  size_t connections = 0;
+  std::list<Session*> idle;  // Those that wait for a request, the longest first.
+  size_t unread_bytes = 0;
+};
+
 // What a server's sessions share. It lives as long as any of them.
 struct ServerState {
   Server::Options options;
   const Router& router;
   std::unordered_map<Session*, std::shared_ptr<Session>> sessions;
   size_t held_bytes = 0;
+  std::map<std::string, Account> accounts;  // Connections begin in "".
 };
 
 // One client's connection. It handles one request at a time.
@@ -30,6 +39,9 @@ class Session final : public io::Channel {
   void begin(const Response& head);
   void write(std::string_view piece, std::function<void()> written);
   void finish();
+  Status charge_to(const std::string& account);
+
+  Nanos idle_for(Nanos now) const { return now - last_progress_; }
 
   // Drops the client if it has been too slow to send or to read.
   void check(Nanos now);
@@ -50,6 +62,9 @@ class Session final : public io::Channel {
   void dispatch();
   void refuse(int status, std::string_view why);
   void release_held();
+  void join(const std::string& account);
+  void leave_account();
+  void release_account();
   void send_head(const Response& response, std::string_view framing);
   void notify_written();
 
@@ -59,6 +74,9 @@ class Session final : public io::Channel {
   std::string unparsed_;
   std::vector<std::function<void()>> on_drained_;
   size_t held_bytes_ = 0;
+  Account* account_ = nullptr;  // Until the connection is lost.
+  std::optional<std::list<Session*>::iterator> idle_place_;
+  size_t unread_bytes_ = 0;
   Nanos last_progress_ = 0;
   Phase phase_ = Phase::kReading;
   bool admitted_ = false;

@@ -38,7 +38,9 @@ void count_coverage(const Verdict& verdict, pb::ChainHead& head) {
   head.set_last_time(verdict.last_time);
 }
 
-pb::Coverage recent_coverage(const pb::ChainHead& head) {
+pb::Coverage recent_coverage(const pb::ChainHead& head, Nanos time) {
+  const Nanos idle_minutes = time / kMinute - head.minute_began() / kMinute;
+  if (idle_minutes > 0) return idle_minutes == 1 ? head.this_minute() : pb::Coverage();
   const pb::Coverage& before = head.minute_before();
   pb::Coverage sum = head.this_minute();
   sum.set_clean(sum.clean() + before.clean());

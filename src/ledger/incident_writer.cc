@@ -1,6 +1,7 @@
 #include "ledger/incident_writer.h"
 
 #include "ledger/coverage.h"
+#include "ledger/incidents.h"
 
 namespace cw::ledger {
 namespace {
@@ -42,6 +43,10 @@ void add_finding(const Finding& finding, pb::Incident& incident) {
 }  // namespace
 
 void IncidentWriter::add(const Verdict& verdict, uint64_t sequence) {
+  if (!head_.has_latest()) {
+    const Nanos unsorted = std::max(head_.last_time(), verdict.last_time);
+    head_.mutable_latest()->set_unsorted(head_.last_incident() > 0 ? unsorted : 0);
+  }
   if (verdict.outcome == Outcome::kClean) return;
   pb::Incident& incident = incident_for(verdict, sequence);
   if (incident.position() != kUnpublished) changes_.erase(incident_key(chain_, incident.position()));
@@ -115,7 +120,9 @@ void IncidentWriter::publish(pb::Incident& incident) {
   meta_.set_incidents(meta_.incidents() + 1);
   head_.set_last_incident(meta_.incidents());
   incident.set_position(meta_.incidents());
-  *incident.mutable_chain_recent() = recent_coverage(head_);
+  *incident.mutable_chain_recent() = recent_coverage(head_, head_.last_time());
+  note_latest(incident, *head_.mutable_latest());
+  incident.set_chain_latest(latest_of(head_.latest()));
   changes_.put(incident_key(chain_, incident.position()), incident.SerializeAsString());
 }
 

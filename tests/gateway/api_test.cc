@@ -62,7 +62,7 @@ TEST_F(Api, BadParametersAreRefusedByName) {
         "flow=7", "cursor=2.0", "cursor=1.9", "follow=yes", "verdikt=clean", "proto=%ff"}) {
     const auto answer = get(std::string("/v1/chains/web/verdicts?") + query);
     EXPECT_EQ(answer->status, 400) << query;
-    EXPECT_THAT(answer->body["error"].get<std::string>(), HasSubstr(tenant::split(query, '=')[0])) << query;
+    EXPECT_THAT(answer->body["error"].get<std::string>(), HasSubstr(split(query, '=')[0])) << query;
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/text.h"
 #include "raft/seed.h"
 
 namespace cw::node::test {
@@ -49,7 +50,7 @@ void Exchange::write(std::string piece, std::function<void()> written) {
   bytes += piece.size();
   EXPECT_TRUE(piece.ends_with('\n'));
   piece.pop_back();
-  for (const std::string_view line : tenant::split(piece, '\n')) {
+  for (const std::string_view line : split(piece, '\n')) {
     on_line ? on_line(Json::parse(line)) : lines.push_back(Json::parse(line));
   }
   unwritten_.push_back(std::move(written));

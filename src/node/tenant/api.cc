@@ -11,16 +11,18 @@ using namespace tenant;
 TenantApi::TenantApi(Runtime& runtime, const control::Directory& directory, std::function<Nanos()> synced_at)
     : runtime_(runtime),
       directory_(directory),
-      ledger_(runtime, directory),
+      work_(runtime),
+      ledger_(runtime, directory, work_),
       streams_(runtime, directory, synced_at),
       followers_(ledger_),
-      incidents_(ledger_, directory, std::move(synced_at)) {}
+      incidents_(ledger_, std::move(synced_at)),
+      incident_followers_(ledger_, incidents_) {}
 
 void TenantApi::add_routes(http::Router& router) {
   const auto add = [&](const char* method, std::string_view pattern, Endpoint endpoint) {
-    router.add(method, pattern, [this, endpoint](const http::Request& request, const auto& responder) {
-      if (const Status handled = handle(endpoint, request, responder); !handled)
-        respond(*responder, handled.error());
+    router.add(method, pattern, [this, endpoint](http::Request request, const auto& responder) {
+      if (const Status admitted = admit(endpoint, std::move(request), responder); !admitted)
+        respond(*responder, admitted.error());
     });
   };
   add("GET", "/v1/chains", &TenantApi::list_chains);
@@ -37,15 +39,35 @@ void TenantApi::add_routes(http::Router& router) {
 
 TenantApi::Stats TenantApi::stats() const { return {stats_.requests, stats_.denied, streams_.size()}; }
 
+Result<control::Principal> TenantApi::authenticate(const http::Request& request) {
+  if (Status known = streams_.tokens_known(); !known) return known.error();
+  if (auto principal = directory_.authenticate(request.bearer_token())) return std::move(*principal);
+  ++stats_.denied;
+  return fail(Code::kDenied, "the token is missing or unknown; send it as \"Authorization: Bearer TOKEN\"");
+}
+
+Status TenantApi::admit(Endpoint endpoint, http::Request request,
+                        const std::shared_ptr<http::Responder>& responder) {
+  ++stats_.requests;
+  const auto principal = authenticate(request);
+  if (!principal) return principal.error();
+  if (Status room = responder->charge_to("tenant " + principal->tenant); !room) return room;
+  if (work_.has_turn(principal->tenant)) return handle(endpoint, request, responder);
+  if (request.body.size() > kMaxWaitingBodyBytes)
+    return fail(Code::kLimit, "this tenant has used its share of the gateway for the moment; try again");
+  return work_.wait_turn(principal->tenant, [this, endpoint, request = std::move(request), responder] {
+    if (responder->closed()) return;
+    if (const Status handled = handle(endpoint, request, responder); !handled)
+      respond(*responder, handled.error());
+  });
+}
+
+// The token may have been withdrawn while the request waited.
 Status TenantApi::handle(Endpoint endpoint, const http::Request& request,
                          const std::shared_ptr<http::Responder>& responder) {
-  ++stats_.requests;
-  if (Status known = streams_.tokens_known(); !known) return known;
-  const auto principal = directory_.authenticate(request.bearer_token());
-  if (!principal) {
-    ++stats_.denied;
-    return fail(Code::kDenied, "the token is missing or unknown; send it as \"Authorization: Bearer TOKEN\"");
-  }
+  const auto principal = authenticate(request);
+  if (!principal) return principal.error();
+  work_.charge(principal->tenant, kWorkPerRequest + std::ssize(request.body) * kWorkPerBodyByte);
   Call call{request, responder, *principal, Params(request.query, runtime_.wall())};
   call.tenant = call.params.text("tenant").value_or(principal->tenant);
   const bool known = principal->is_operator
@@ -94,19 +116,24 @@ Status TenantApi::list_chains(Call& call) {
   uint64_t after = call.params.count("cursor", 0, UINT32_MAX).value_or(0);
   const uint64_t limit = call.params.count("limit", 1, kMaxListedChains).value_or(kMaxListedChains);
   const std::string part_of_name = call.params.text("name_contains").value_or("");
+  const auto name = call.params.text("name");
   if (Status valid = call.params.status(); !valid) return valid;
 
   std::vector<const pb::ChainRecord*> page;
   bool more = false;
-  for (const pb::ChainRecord* record : chains_of(directory_, call.tenant)) {
+  const std::vector<const pb::ChainRecord*> all = chains_of(directory_, call.tenant);
+  for (const pb::ChainRecord* record : all) {
     const pb::Chain& chain = record->chain();
     if (chain.id() <= after || chain.name().find(part_of_name) == std::string::npos) continue;
     if (!with_replaced && replacement_of(directory_, chain.id())) continue;
+    if (name && chain.name() != *name) continue;
     more = page.size() == limit;
     if (more) break;
     page.push_back(record);
     after = chain.id();
   }
+  work_.charge(call.principal.tenant,
+               std::ssize(all) * kWorkPerChainSearched + std::ssize(page) * kWorkPerChainListed);
   read_overview(ledger_, call.share(), page,
                 [after, more, responder = call.responder](Result<Json> overview) {
                   if (!overview) return respond(*responder, overview.error());
@@ -127,20 +154,30 @@ Status TenantApi::list_incidents(Call& call) {
   if (name) {
     const auto chain = find_chain(call.tenant, *name, id);
     if (!chain) return chain.error();
+    if (query.chain && *query.chain != chain->id)
+      return fail(Code::kInvalid, "that id is not of an incident of chain '{}'", *name);
     query.chain = chain->id;
   }
+  const size_t chains = chains_of(directory_, query).size();
+  work_.charge(call.principal.tenant, static_cast<Nanos>(chains) * kWorkPerChainSearched);
   if (follow) {
-    return streams_.admit(std::make_shared<IncidentStream>(call.share(true), call.token(), call.responder,
-                                                           incidents_, query,
-                                                           chains_of(directory_, call.tenant).size()));
+    if (query.before) return fail(Code::kInvalid, "a stream has no end, so it takes no 'before'");
+    const auto stream =
+        std::make_shared<IncidentStream>(call.share(true), call.token(), call.responder, query, chains);
+    if (Status admitted = streams_.admit(stream); !admitted) return admitted;
+    incident_followers_.add(stream);
+    return {};
   }
-  incidents_.read(call.share(), query, [this, responder = call.responder](Result<FeedPage> page) {
+  incidents_.read(call.share(), query, [this, responder = call.responder](const Result<FeedPage>& page) {
     if (!page) return respond(*responder, page.error());
-    respond(*responder, Json{{"incidents", std::move(page->incidents)},
-                             {"cursor", page->cursor.format()},
-                             {"more", page->more},
-                             {"expired", page->expired},
-                             {"freshness", freshness_json(page->complete_at, runtime_.now())}});
+    Json answer{{"incidents", Json::array()},
+                {"cursor", page->cursor.format()},
+                {"more", page->more},
+                {"expired", page->expired},
+                {"freshness", freshness_json(page->complete_at, runtime_.now())}};
+    for (const FeedItem& item : page->items) answer["incidents"].push_back(incidents_.json_of(item));
+    if (page->earlier) answer["earlier"] = page->earlier->format();
+    respond(*responder, answer);
   });
   return {};
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "node/tenant/followers.h"
-#include "node/tenant/incident_feed.h"
+#include "node/tenant/incident_followers.h"
 
 namespace cw::node {
 
@@ -46,8 +46,11 @@ class TenantApi {
   Status follow_chains(Call& call);
   Status list_incidents(Call& call);
 
+  Status admit(Endpoint endpoint, http::Request request, const std::shared_ptr<http::Responder>& responder);
   Status handle(Endpoint endpoint, const http::Request& request,
                 const std::shared_ptr<http::Responder>& responder);
+  Result<control::Principal> authenticate(const http::Request& request);
+
   // Of the chains that have had the name: the one with `id`, else the one that `cursor` is of, else the
   // newest.
   Result<tenant::ChainRef> find_chain(const std::string& tenant, const std::string& name,
@@ -58,10 +61,12 @@ class TenantApi {
 
   Runtime& runtime_;
   const control::Directory& directory_;
+  tenant::WorkShares work_;
   tenant::LedgerAccess ledger_;
   tenant::Streams streams_;
   tenant::Followers followers_;
   tenant::IncidentFeed incidents_;
+  tenant::IncidentFollowers incident_followers_;
   std::map<std::string, size_t> explanations_under_way_;  // By tenant.
   Stats stats_;
 };

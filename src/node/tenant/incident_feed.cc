@@ -1,39 +1,186 @@
 #include "node/tenant/incident_feed.h"
 
-#include <charconv>
-
 #include "node/tenant/incident_json.h"
 #include "node/tenant/limits.h"
 
 namespace cw::node::tenant {
 namespace {
 
-constexpr Nanos kFollowPause = 200 * kMillisecond;
+bool wanted(const pb::IncidentFilter& filter, const pb::SettingsChange& change) {
+  return !filter.has_first_sequence() &&
+         matches(filter, ledger::IncidentType::kSettingsChanged, change.time(), change.time());
+}
 
-Result<std::set<std::string_view>> parse_types(std::string_view text) {
-  std::set<std::string_view> types;
-  for (const std::string_view name : split(text, ',')) {
-    const auto* const type = std::ranges::find(kIncidentTypes, name);
-    if (type == kIncidentTypes.end()) {
-      return fail(Code::kInvalid, "'{}' is not one of {}", name, fmt::join(kIncidentTypes, ", "));
+// What one source has for a read.
+struct Offer {
+  std::deque<FeedItem> items;  // In the direction of the read.
+  bool more = false;           // Beyond the items.
+  uint64_t position = 0;       // Both as in pb::IncidentList.
+  uint64_t earlier = 0;
+};
+
+// One read of the feed, while its groups answer.
+class Gathering : public std::enable_shared_from_this<Gathering> {
+ public:
+  Gathering(LedgerAccess& ledger, Share share, FeedQuery query, Nanos synced_at, IncidentFeed::Done done)
+      : ledger_(ledger),
+        share_(std::move(share)),
+        query_(std::move(query)),
+        synced_at_(synced_at),
+        deadline_(ledger.runtime().now() + kLongestSearch),
+        done_(std::move(done)),
+        page_{.cursor = query_.cursor, .complete_at = synced_at} {}
+
+  void start() {
+    const control::Directory& directory = ledger_.directory();
+    const std::vector<const pb::ChainRecord*> chains = chains_of(directory, query_);
+    offer_settings(chains);
+    std::map<Source, pb::IncidentQuery> groups;
+    std::vector<ChainId> unplaced;  // As far as this gateway knows. Each may by now be in any group.
+    for (const pb::ChainRecord* record : chains) {
+      if (record->group() != 0) groups[record->group()].add_chains(record->chain().id());
+      if (record->group() == 0 && !record->retired()) unplaced.push_back(record->chain().id());
     }
-    types.insert(*type);
+    if (!unplaced.empty()) page_.complete_at = kLongAgo;
+
+    waiting_ = groups.size() + 1;
+    for (auto& [group, asked] : groups) {
+      asked.mutable_chains()->Add(unplaced.begin(), unplaced.end());
+      if (!query_.chain) asked.set_known_through(directory.chains_known_through());
+      asked.set_after(query_.cursor.at(group));
+      if (query_.before) asked.set_through(query_.before->at(group));
+      asked.set_newest(query_.newest);
+      asked.set_limit(query_.limit);
+      *asked.mutable_filter() = query_.filter;
+      offers_[group] = {.more = query_.newest, .earlier = query_.before ? asked.through() : INT64_MAX};
+      ask(group, std::make_shared<pb::IncidentQuery>(std::move(asked)), true);
+    }
+    ledger_.runtime().after(0, [self = shared_from_this()] { self->finish_one(); });
   }
-  return types;
-}
 
-Result<double> parse_rate(std::string_view text) {
-  double rate = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), rate);
-  if (error == std::errc() && end == text.end() && rate >= 0 && rate <= 1) return rate;
-  return fail(Code::kInvalid, "'{}' is not a number from 0 to 1", text);
-}
+ private:
+  void offer_settings(const std::vector<const pb::ChainRecord*>& chains) {
+    Offer& offer = offers_[kSettings];
+    offer.position = query_.reached.at(kSettings);
+    const uint64_t after = query_.cursor.at(kSettings);
+    const uint64_t through = query_.before ? query_.before->at(kSettings) : UINT64_MAX;
+    std::vector<std::tuple<uint64_t, ChainId, const pb::SettingsChange*>> found;  // No two share a revision.
+    for (const pb::ChainRecord* record : chains) {
+      for (const pb::SettingsChange& change : record->history()) {
+        if (change.revision() > ledger_.directory().whole_revision()) break;  // An earlier one may yet come.
+        offer.position = std::max(offer.position, change.revision());
+        if (change.revision() > after && change.revision() <= through && wanted(query_.filter, change))
+          found.emplace_back(change.revision(), record->chain().id(), &change);
+      }
+    }
+    // One past the limit is never taken, and so shows where to go on.
+    const auto end = found.begin() + std::min<ptrdiff_t>(std::ssize(found), query_.limit + 1);
+    std::ranges::partial_sort(found, end,
+                              [&](const auto& a, const auto& b) { return query_.newest ? b < a : a < b; });
+    for (const auto& [revision, chain, change] : std::span(found.begin(), end))
+      offer.items.push_back({kSettings, revision, chain, change->time(), *change});
+  }
 
-bool wants(const FeedQuery& query, std::string_view type, Nanos time) {
-  return time >= query.since && (query.types.empty() || query.types.contains(type));
-}
+  void ask(Source group, const std::shared_ptr<pb::IncidentQuery>& asked, bool first) {
+    ledger_.read<pb::IncidentList>(
+        share_, group, ledger::kReadIncidents, *asked,
+        [this, alive = shared_from_this(), group, asked, first](Result<pb::IncidentList> list, Nanos asked_at) {
+          if (!list) return give_up(list.error());
+          take(group, *asked, *list, first);
+          const bool again = list->more() && asked->limit() > 0 && ledger_.runtime().now() < deadline_;
+          if (query_.newest ? first : !again) note_freshness(*asked, *list, asked_at);
+          again ? ask(group, asked, false) : finish_one();
+        });
+  }
+
+  void give_up(const Error& error) {
+    page_.complete_at = kLongAgo;
+    page_.all_answered = false;
+    if (error.code != Code::kUnavailable) status_ = error;
+    finish_one();
+  }
+
+  // Also makes `asked` go on from the answer.
+  void take(Source group, pb::IncidentQuery& asked, pb::IncidentList& list, bool first) {
+    Offer& offer = offers_.at(group);
+    offer.more = list.more();
+    offer.earlier = list.earlier();
+    if (first || !query_.newest) offer.position = list.position();
+    if (!list.more()) offer.position = std::max(offer.position, query_.reached.at(group));
+    page_.expired |= list.expired();
+    asked.set_limit(asked.limit() - std::min<uint32_t>(asked.limit(), list.incidents_size()));
+    query_.newest ? asked.set_through(list.earlier()) : asked.set_after(list.position());
+    for (pb::Incident& incident : *list.mutable_incidents()) {
+      if (ledger_.directory().find_chain(incident.chain()) == nullptr) continue;
+      offer.items.push_back(
+          {group, incident.position(), incident.chain(), incident.last_time(), std::move(incident)});
+    }
+  }
+
+  void note_freshness(const pb::IncidentQuery& asked, const pb::IncidentList& list, Nanos asked_at) {
+    const Nanos at_best = list.held_back() ? kLongAgo : synced_at_;
+    for (int i = 0; i < std::min(asked.chains_size(), list.ages_size()); ++i) {
+      const Nanos at = std::min(at_best, ledger_.complete_at(asked.chains(i), list.ages(i), asked_at));
+      page_.complete_at = std::min(page_.complete_at, at);
+      if (share_.streams) page_.chain_complete_at[asked.chains(i)] = at;
+    }
+  }
+
+  void finish_one() {
+    if (--waiting_ > 0) return;
+    if (!status_) return done_(status_.error());
+    while (page_.items.size() < query_.limit && take_next()) {
+    }
+    std::ranges::sort(page_.items, {}, [](const FeedItem& item) {
+      return std::tuple(item.last_time, item.source, item.position);
+    });
+    for (const auto& [source, offer] : offers_) note_place(source, offer);
+    done_(std::move(page_));
+  }
+
+  // Each source gives up its items in order, so that one position says which were taken.
+  bool take_next() {
+    std::deque<FeedItem>* best = nullptr;
+    for (auto& [source, offer] : offers_) {
+      if (offer.items.empty()) continue;
+      if (best == nullptr || (offer.items.front().last_time > best->front().last_time) == query_.newest)
+        best = &offer.items;
+    }
+    if (best == nullptr) return false;
+    page_.items.push_back(std::move(best->front()));
+    best->pop_front();
+    return true;
+  }
+
+  void note_place(Source source, const Offer& offer) {
+    const bool left = !offer.items.empty();
+    page_.cursor.advance(source, left && !query_.newest ? offer.items.front().position - 1 : offer.position);
+    if (!left && !offer.more) return;
+    page_.more = !query_.newest;
+    if (!query_.newest) return;
+    if (!page_.earlier) page_.earlier.emplace();
+    page_.earlier->advance(source, left ? offer.items.front().position : offer.earlier);
+  }
+
+  LedgerAccess& ledger_;
+  const Share share_;
+  const FeedQuery query_;
+  const Nanos synced_at_;
+  const Nanos deadline_;
+  const IncidentFeed::Done done_;
+  std::map<Source, Offer> offers_;
+  size_t waiting_ = 0;
+  Status status_;
+  FeedPage page_;
+};
 
 }  // namespace
+
+bool FeedItem::matches(const pb::IncidentFilter& filter) const {
+  const auto* incident = std::get_if<pb::Incident>(&what);
+  return incident != nullptr ? ledger::matches(filter, *incident)
+                             : wanted(filter, std::get<pb::SettingsChange>(what));
+}
 
 std::vector<const pb::ChainRecord*> chains_of(const control::Directory& directory,
                                               const std::string& tenant) {
@@ -43,154 +190,20 @@ std::vector<const pb::ChainRecord*> chains_of(const control::Directory& director
   return all;
 }
 
-std::string FeedCursor::format() const {
-  std::string text = std::to_string(revision);
-  for (const auto& [group, position] : positions) {
-    if (position != 0) text += fmt::format("_{}-{}", group, position);
-  }
-  return text;
+std::vector<const pb::ChainRecord*> chains_of(const control::Directory& directory, const FeedQuery& query) {
+  if (!query.chain) return chains_of(directory, query.tenant);
+  const pb::ChainRecord* record = directory.find_chain(*query.chain);
+  if (record == nullptr || (!query.tenant.empty() && record->chain().tenant() != query.tenant)) return {};
+  return {record};
 }
-
-Result<FeedCursor> FeedCursor::parse(std::string_view text) {
-  const Error malformed = fail(Code::kInvalid, "'{}' is not a cursor of the incident feed", text);
-  const std::vector<std::string_view> parts = split(text, '_');
-  const auto revision = parse_count(parts[0], 0, INT64_MAX);
-  if (!revision) return malformed;
-  FeedCursor cursor{*revision};
-  for (const std::string_view part : std::span(parts).subspan(1)) {
-    const std::vector<std::string_view> pair = split(part, '-');
-    const auto group = parse_count(pair.front(), 1, UINT32_MAX);
-    const auto position = parse_count(pair.back(), 0, INT64_MAX);
-    if (pair.size() != 2 || !group || !position) return malformed;
-    cursor.positions[*group] = *position;
-  }
-  return cursor;
-}
-
-FeedQuery FeedQuery::from(Params& params) {
-  FeedQuery query;
-  query.cursor = params.get("cursor", FeedCursor::parse).value_or(FeedCursor());
-  query.limit = params.count("limit", 1, ledger::kMaxReadIncidents).value_or(kDefaultLimit);
-  query.last = params.count("last", 0, ledger::kMaxReadIncidents);
-  query.types = params.get("type", parse_types).value_or(query.types);
-  query.since = params.time("since").value_or(kLongAgo);
-  query.min_drop_rate = params.get("min_drop_rate", parse_rate).value_or(0);
-  return query;
-}
-
-// One read of the feed, while its groups answer.
-struct IncidentFeed::Gathering {
-  FeedQuery query;
-  Done done;
-  FeedPage page;
-  Status status;
-  std::multimap<Nanos, Json> found;
-  size_t waiting = 0;
-
-  void finish_one() {
-    if (--waiting > 0) return;
-    if (!status) return done(status.error());
-    const size_t surplus = found.size() - std::min<size_t>(found.size(), query.last.value_or(found.size()));
-    for (auto incident = std::next(found.begin(), surplus); incident != found.end(); ++incident) {
-      page.incidents.push_back(std::move(incident->second));
-    }
-    done(std::move(page));
-  }
-};
 
 void IncidentFeed::read(const Share& share, const FeedQuery& query, Done done) {
-  const auto gathering = std::make_shared<Gathering>(Gathering{query, std::move(done)});
-  gathering->page.cursor = query.cursor;
-  gathering->page.complete_at = synced_at_();
-  std::map<uint32_t, pb::IncidentQuery> groups;
-  std::vector<ChainId> unplaced;  // As far as this gateway knows. Each may by now be in any group.
-  for (const pb::ChainRecord* record : chains_of(directory_, query.tenant)) {
-    if (query.chain && record->chain().id() != *query.chain) continue;
-    add_settings_changes(*record, *gathering);
-    if (record->group() != 0) groups[record->group()].add_chains(record->chain().id());
-    if (record->group() == 0 && !record->retired()) unplaced.push_back(record->chain().id());
-  }
-  if (!unplaced.empty()) gathering->page.complete_at = kLongAgo;
-
-  const bool filtered = !query.types.empty() || query.min_drop_rate > 0;
-  gathering->waiting = groups.size() + 1;
-  for (auto& [group, asked] : groups) {
-    asked.mutable_chains()->Add(unplaced.begin(), unplaced.end());
-    if (!query.chain) asked.set_known_through(directory_.chains_known_through());
-    asked.set_after(gathering->page.cursor.positions[group]);
-    asked.set_newest(query.last.has_value());
-    asked.set_limit(query.last && filtered ? ledger::kMaxReadIncidents : query.last.value_or(query.limit));
-    ledger_.read<pb::IncidentList>(share, group, ledger::kReadIncidents, asked,
-                                   [this, gathering, group, asked](const auto& list, Nanos asked_at) {
-                                     if (list) {
-                                       add_group(group, asked, *list, asked_at, *gathering);
-                                     } else if (list.error().code == Code::kUnavailable) {
-                                       gathering->page.complete_at = kLongAgo;
-                                     } else {
-                                       gathering->status = list.error();
-                                     }
-                                     gathering->finish_one();
-                                   });
-  }
-  ledger_.runtime().after(0, [gathering] { gathering->finish_one(); });
+  std::make_shared<Gathering>(ledger_, share, query, synced_at_(), std::move(done))->start();
 }
 
-void IncidentFeed::add_settings_changes(const pb::ChainRecord& record, Gathering& gathering) const {
-  for (const pb::SettingsChange& change : record.history()) {
-    if (change.revision() <= gathering.query.cursor.revision) continue;
-    if (change.revision() > directory_.whole_revision()) return;  // An earlier one may be yet to come.
-    gathering.page.cursor.revision = std::max(gathering.page.cursor.revision, change.revision());
-    if (wants(gathering.query, "settings_changed", change.time())) {
-      gathering.found.emplace(change.time(), incident_json(record.chain(), change));
-    }
-  }
-}
-
-void IncidentFeed::add_group(uint32_t group, const pb::IncidentQuery& asked, const pb::IncidentList& list,
-                             Nanos asked_at, Gathering& gathering) const {
-  FeedPage& page = gathering.page;
-  page.cursor.positions[group] = list.position();
-  page.more |= list.more();
-  if (list.held_back()) page.complete_at = kLongAgo;
-  page.expired |= list.expired();
-  for (int i = 0; i < std::min(asked.chains_size(), list.ages_size()); ++i) {
-    page.complete_at =
-        std::min(page.complete_at, ledger_.complete_at(asked.chains(i), list.ages(i), asked_at));
-  }
-  for (const pb::Incident& incident : list.incidents()) {
-    const pb::ChainRecord* record = directory_.find_chain(incident.chain());
-    const std::string_view type = type_of(incident);
-    if (record == nullptr || !wants(gathering.query, type, incident.last_time())) continue;
-    if (type == "drop" && chain_drop_rate(incident) < gathering.query.min_drop_rate) continue;
-    gathering.found.emplace(incident.last_time(), incident_json(record->chain(), incident));
-  }
-}
-
-void IncidentStream::tick(Nanos now) {
-  Stream::tick(now);
-  if (reading_ || blocked() || now < next_read_) return;
-  reading_ = true;
-  next_read_ = now + kFollowPause;
-  feed_.read(share(), query_, [this, alive = shared_from_this()](const auto& page) { take(page); });
-}
-
-void IncidentStream::take(const Result<FeedPage>& page) {
-  reading_ = false;
-  if (!page && page.error().code == Code::kInvalid) return end(page.error());
-  begin();
-  if (!page) return;
-  std::string lines;
-  for (const Json& incident : page->incidents) lines += dump(incident) + '\n';
-  write(lines);
-  query_.cursor = page->cursor;
-  query_.last.reset();
-  query_.limit = ledger::kMaxReadIncidents;
-  expired_ |= page->expired;
-  if (!page->more) complete_at_ = std::max(complete_at_, page->complete_at);
-}
-
-std::string IncidentStream::status(Nanos /*now*/) {
-  return fmt::format(R"("cursor":"{}","expired":{})", query_.cursor.format(), std::exchange(expired_, false));
+Json IncidentFeed::json_of(const FeedItem& item) const {
+  const pb::Chain& chain = ledger_.directory().find_chain(item.chain)->chain();
+  return std::visit([&](const auto& what) { return incident_json(chain, what); }, item.what);
 }
 
 }  // namespace cw::node::tenant

@@ -1,42 +1,33 @@
 #pragma once
 
-#include <set>
+#include <variant>
 
-#include "node/tenant/params.h"
-#include "node/tenant/stream.h"
+#include "node/tenant/answers.h"
+#include "node/tenant/incident_query.h"
 
 namespace cw::node::tenant {
 
-// A place in a tenant's incidents: one in each verdict group's feed, and one in the history of settings.
-struct FeedCursor {
-  uint64_t revision = 0;
-  std::map<uint32_t, uint64_t> positions;
+struct FeedItem {
+  Source source = kSettings;
+  uint64_t position = 0;
+  ChainId chain = 0;
+  Nanos last_time = 0;
+  std::variant<pb::Incident, pb::SettingsChange> what;
 
-  std::string format() const;
-  static Result<FeedCursor> parse(std::string_view text);
-};
-
-struct FeedQuery {
-  std::string tenant;  // Empty: all, for the operator.
-  std::optional<ChainId> chain;
-  FeedCursor cursor;
-  uint32_t limit = 0;            // For each group.
-  std::optional<uint64_t> last;  // Only this many of the newest.
-  std::set<std::string_view> types;
-  Nanos since = kLongAgo;
-  double min_drop_rate = 0;
-
-  // Reads all but `tenant` and `chain`.
-  static FeedQuery from(Params& params);
+  bool matches(const pb::IncidentFilter& filter) const;
 };
 
 struct FeedPage {
-  std::vector<Json> incidents;  // By their last time.
+  std::vector<FeedItem> items;  // By their last time. No more than the query's limit.
   FeedCursor cursor;
-  bool more = false;
+  bool more = false;                  // After `cursor`.
+  std::optional<FeedCursor> earlier;  // In a read of the newest: older matches may lie before this.
   bool expired = false;
-  Nanos complete_at =
-      kForever;  // Of the least current source. A group that does not answer makes it unknown.
+  bool all_answered = true;
+
+  // Of the least current source, and of each chain whose group answered. Unknown is kLongAgo.
+  Nanos complete_at = kLongAgo;
+  std::unordered_map<ChainId, Nanos> chain_complete_at;
 };
 
 // Merges the incidents of the groups that hold a tenant's chains with the changes to their settings.
@@ -45,50 +36,23 @@ class IncidentFeed {
   using Done = std::function<void(Result<FeedPage>)>;
 
   // `synced_at` gives when the directory was last known to be current.
-  IncidentFeed(LedgerAccess& ledger, const control::Directory& directory, std::function<Nanos()> synced_at)
-      : ledger_(ledger), directory_(directory), synced_at_(std::move(synced_at)) {}
+  IncidentFeed(LedgerAccess& ledger, std::function<Nanos()> synced_at)
+      : ledger_(ledger), synced_at_(std::move(synced_at)) {}
 
+  // Searches for about a second at most. `done` runs later.
   void read(const Share& share, const FeedQuery& query, Done done);
 
+  Json json_of(const FeedItem& item) const;
+
  private:
-  struct Gathering;
-
-  void add_settings_changes(const pb::ChainRecord& record, Gathering& gathering) const;
-  void add_group(uint32_t group, const pb::IncidentQuery& asked, const pb::IncidentList& list, Nanos asked_at,
-                 Gathering& gathering) const;
-
   LedgerAccess& ledger_;
-  const control::Directory& directory_;
   std::function<Nanos()> synced_at_;
-};
-
-class IncidentStream final : public Stream {
- public:
-  IncidentStream(Share share, std::string token, std::shared_ptr<http::Responder> responder,
-                 IncidentFeed& feed, FeedQuery query, size_t chains)
-      : Stream(std::move(share), std::move(token), std::move(responder)),
-        feed_(feed),
-        query_(std::move(query)),
-        chains_(chains) {}
-
-  void tick(Nanos now) override;
-  size_t chains() const override { return chains_; }
-
- private:
-  Nanos complete_at() const override { return complete_at_; }
-  std::string status(Nanos now) override;
-  void take(const Result<FeedPage>& page);
-
-  IncidentFeed& feed_;
-  FeedQuery query_;
-  size_t chains_;
-  bool reading_ = false;
-  bool expired_ = false;
-  Nanos next_read_ = kLongAgo;
-  Nanos complete_at_ = kLongAgo;
 };
 
 // A tenant's chains, or everyone's if `tenant` is empty. Removed ones are included.
 std::vector<const pb::ChainRecord*> chains_of(const control::Directory& directory, const std::string& tenant);
+
+// Those that a query reads.
+std::vector<const pb::ChainRecord*> chains_of(const control::Directory& directory, const FeedQuery& query);
 
 }  // namespace cw::node::tenant

@@ -3,14 +3,13 @@
 #include "base/text.h"
 #include "base/verdict_text.h"
 #include "ledger/coverage.h"
-#include "node/tenant/params.h"
+#include "node/tenant/incident_query.h"
 
 namespace cw::node::tenant {
 namespace {
 
-double share(uint64_t part, uint64_t whole) {
-  return part == 0 ? 0 : static_cast<double>(part) / static_cast<double>(std::max(part, whole));
-}
+using ledger::chain_drop_rate;
+using ledger::share;
 
 bool is_drop(const pb::Incident::Finding& finding) {
   return static_cast<Kind>(finding.kind()) == Kind::kDrop;
@@ -74,22 +73,15 @@ void add_lost_coverage(Json& json, const pb::Incident& incident) {
 
 }  // namespace
 
-std::string_view type_of(const pb::Incident& incident) {
-  if (incident.type() == pb::Incident::COVERAGE_LOST) return "coverage_lost";
-  return !incident.findings().empty() && std::ranges::all_of(incident.findings(), is_drop) ? "drop"
-                                                                                           : "tampering";
-}
-
-double chain_drop_rate(const pb::Incident& incident) {
-  return share(incident.chain_recent().dropped(), ledger::packets_of(incident.chain_recent()));
-}
-
 Json incident_json(const pb::Chain& chain, const pb::Incident& incident) {
-  Json json{{"id", format_cursor(chain.id(), incident.first_sequence())},
-            {"type", type_of(incident)},
+  Json json{{"id", incident_id(incident)},
+            {"type", kIncidentTypes.at(static_cast<size_t>(ledger::type_of(incident)))},
+            {"tenant", chain.tenant()},
             {"chain", chain.name()},
             {"first_time", format_time(incident.first_time())},
             {"last_time", format_time(incident.last_time())},
+            {"start", format_cursor(chain.id(), incident.first_sequence())},
+            {"end", format_cursor(chain.id(), incident.last_sequence() + 1)},
             {"blocks", incident.blocks()},
             {"packets", incident.packets()}};
   incident.type() == pb::Incident::COVERAGE_LOST ? add_lost_coverage(json, incident)
@@ -100,6 +92,7 @@ Json incident_json(const pb::Chain& chain, const pb::Incident& incident) {
 Json incident_json(const pb::Chain& chain, const pb::SettingsChange& change) {
   return {{"id", fmt::format("{}.settings.{}", chain.id(), change.revision())},
           {"type", "settings_changed"},
+          {"tenant", chain.tenant()},
           {"chain", chain.name()},
           {"first_time", format_time(change.time())},
           {"last_time", format_time(change.time())},

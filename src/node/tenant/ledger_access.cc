@@ -41,6 +41,7 @@ void LedgerAccess::start_next(const LaneId& id) {
   ++lane.under_way;
   read.done = [this, id, &lane, done = std::move(read.done)](Result<std::string> answer, Nanos asked_at) {
     --lane.under_way;
+    if (answer && !id.first.streams) work_.charge(id.first.tenant, std::ssize(*answer) * kWorkPerLedgerByte);
     // The queue would otherwise take a timeout for each of its reads.
     if (!answer && answer.error().code == Code::kUnavailable) {
       for (Read& waiting : std::exchange(lane.waiting, {})) refuse(std::move(waiting), answer.error());

@@ -4,6 +4,7 @@
 
 #include "control/directory.h"
 #include "ledger/protocol.h"
+#include "node/tenant/work_shares.h"
 #include "raft/group_client.h"
 
 namespace cw::node::tenant {
@@ -35,8 +36,8 @@ class LedgerAccess {
   template <typename Answer>
   using Done = std::function<void(Result<Answer> answer, Nanos asked_at)>;
 
-  LedgerAccess(Runtime& runtime, const control::Directory& directory)
-      : runtime_(runtime), directory_(directory), groups_(runtime) {}
+  LedgerAccess(Runtime& runtime, const control::Directory& directory, WorkShares& work)
+      : runtime_(runtime), directory_(directory), work_(work), groups_(runtime) {}
 
   Runtime& runtime() const { return runtime_; }
   const control::Directory& directory() const { return directory_; }
@@ -84,6 +85,7 @@ class LedgerAccess {
 
   Runtime& runtime_;
   const control::Directory& directory_;
+  WorkShares& work_;
   raft::GroupClient groups_;
   std::map<uint32_t, uint64_t> group_revisions_;  // As `groups_` knows them.
   std::map<LaneId, Lane> lanes_;

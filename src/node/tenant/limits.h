@@ -13,6 +13,7 @@ namespace cw::node::tenant {
 inline constexpr Nanos kTokenTrust = 30 * kSecond;
 
 inline constexpr uint32_t kDefaultLimit = 100;
+inline constexpr Nanos kLongestSearch = kSecond;
 
 inline constexpr uint32_t kMaxListedChains = 1'000;
 inline constexpr size_t kMaxFollowBodyBytes = 4 << 20;
@@ -24,6 +25,20 @@ inline constexpr size_t kMaxFollowedChainsPerTenant = 50'000;  // Counted once f
 // A tenant's reads of one group. More wait in a queue of their own, and more than that are refused.
 inline constexpr size_t kReadsAtOnce = 3;
 inline constexpr size_t kReadsWaiting = 256;
+
+// A tenant's requests may keep the gateway's thread busy for one part in this many, and run ahead of that by
+// the credit. Later ones wait their turn, and more than that are refused.
+inline constexpr int kSharesOfThread = 3;
+inline constexpr Nanos kWorkOnCredit = 150 * kMillisecond;
+inline constexpr size_t kRequestsWaiting = 256;
+inline constexpr size_t kMaxWaitingBodyBytes = 64 << 10;
+
+// About what each takes of the thread.
+inline constexpr Nanos kWorkPerRequest = 10 * kMicrosecond;
+inline constexpr Nanos kWorkPerBodyByte = 20;
+inline constexpr Nanos kWorkPerChainSearched = 200;
+inline constexpr Nanos kWorkPerChainListed = 15 * kMicrosecond;
+inline constexpr Nanos kWorkPerLedgerByte = 50;
 
 // A stream gets no more while this much waits for its socket. While its tenant's streams are over their
 // limit, only those with nothing waiting get more.

@@ -19,6 +19,21 @@ Json settings_json(const pb::Chain& chain) {
           {"removed", chain.removed()}};
 }
 
+Json latest_json(const pb::LatestIncidents& latest) {
+  Json json = Json::object();
+  const auto add = [&](const char* sort, Nanos time) {
+    if (time != 0) json[sort] = format_time(time);
+  };
+  add("tampering", latest.tampering());
+  add("drop", latest.drop());
+  add("heavy_drop", latest.heavy_drop());
+  add("blackout", latest.blackout());
+  add("coverage_lost", latest.coverage_lost());
+  add("contents_unknown", latest.contents_unknown());
+  add("unsorted", latest.unsorted());
+  return json;
+}
+
 struct Overview {
   struct Row {
     Json json;
@@ -39,6 +54,7 @@ struct Overview {
       if (summary.last_time() != 0) row.json["last_time"] = format_time(summary.last_time());
       row.json["total"] = coverage_json(summary.total());
       row.json["recent"] = coverage_json(summary.recent());
+      row.json["latest"] = latest_json(summary.latest());
       row.complete_at = ledger.complete_at(asked.chains(i), summary.age(), asked_at);
     }
   }
@@ -70,7 +86,8 @@ void read_overview(LedgerAccess& ledger, const Share& share,
     groups[record->group()].add_chains(record->chain().id());
   }
   overview->waiting = groups.size() + 1;
-  for (const auto& [group, asked] : groups) {
+  for (auto& [group, asked] : groups) {
+    asked.set_wall(ledger.runtime().wall());
     ledger.read<pb::SummaryList>(share, group, ledger::kReadSummaries, asked,
                                  [overview, asked](const auto& list, Nanos asked_at) {
                                    if (list) overview->add(asked, *list, asked_at);

@@ -48,15 +48,6 @@ Result<uint64_t> parse_count(std::string_view text, uint64_t least, uint64_t mos
   return fail(Code::kInvalid, "'{}' is not a whole number from {} to {}", text, least, most);
 }
 
-std::vector<std::string_view> split(std::string_view text, char separator) {
-  std::vector<std::string_view> parts;
-  for (size_t end = 0; (end = text.find(separator)) != std::string_view::npos; text.remove_prefix(end + 1)) {
-    parts.push_back(text.substr(0, end));
-  }
-  parts.push_back(text);
-  return parts;
-}
-
 std::optional<std::string> Params::text(std::string_view name) {
   return get(name, [](std::string_view text) { return Result<std::string>(std::string(text)); });
 }

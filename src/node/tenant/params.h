@@ -13,7 +13,6 @@ std::string format_cursor(ChainId chain, uint64_t sequence);
 Result<uint64_t> parse_cursor(ChainId chain, std::string_view text);
 
 Result<uint64_t> parse_count(std::string_view text, uint64_t least, uint64_t most);
-std::vector<std::string_view> split(std::string_view text, char separator);
 
 // Reads a query string. A parameter that is absent or wrong reads as empty, so check status() last.
 class Params {

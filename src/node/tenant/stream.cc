@@ -1,5 +1,7 @@
 #include "node/tenant/stream.h"
 
+#include <ranges>
+
 #include "node/tenant/limits.h"
 
 namespace cw::node::tenant {
@@ -115,6 +117,7 @@ Status Streams::admit(const std::shared_ptr<Stream>& stream) {
     return fail(Code::kLimit, "a tenant's streams on one gateway may follow {} chains in all",
                 kMaxFollowedChainsPerTenant);
   }
+  if (streams_.size() >= kMaxStreams) make_room(use);
   if (streams_.size() >= kMaxStreams) {
     return fail(Code::kUnavailable, "this gateway has its limit of {} streams open; try another",
                 kMaxStreams);
@@ -128,6 +131,15 @@ Status Streams::admit(const std::shared_ptr<Stream>& stream) {
   stream->ticks_ = admitted_++ / kTurnsPerTick;
   streams_.push_back(stream);
   return {};
+}
+
+void Streams::make_room(const StreamUse& asking) {
+  const StreamUse& most =
+      std::ranges::max_element(use_, {}, [](const auto& entry) { return entry.second.streams; })->second;
+  if (most.streams <= asking.streams + 1) return;
+  const auto newest = std::ranges::find(streams_ | std::views::reverse, &most, &Stream::use_);
+  (*newest)->end(fail(Code::kUnavailable, "this gateway is full, and this tenant has the most streams; try another"));
+  drop_closed();
 }
 
 // Writing to a socket is most of what a stream costs. Between a few writes, the thread answers other

@@ -38,7 +38,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
   void end(const Error& error);
 
   // Writes a status line if one is due, or if the stream has fallen behind or caught up.
-  virtual void tick(Nanos now);
+  void tick(Nanos now);
 
   // How many chains it follows.
   virtual size_t chains() const = 0;
@@ -91,7 +91,7 @@ class Streams {
   // Fails with kUnavailable if the directory is too old to say whose tokens are good.
   Status tokens_known() const;
 
-  // Fails with kLimit.
+  // Fails with kLimit. When the gateway is full, a tenant with more streams gives one up.
   Status admit(const std::shared_ptr<Stream>& stream);
 
   size_t size() const { return streams_.size(); }
@@ -99,6 +99,7 @@ class Streams {
  private:
   friend class Stream;
 
+  void make_room(const StreamUse& asking);
   void flush_soon();
   void take_turn(uint64_t turn);
   void drop_closed();

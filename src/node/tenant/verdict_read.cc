@@ -5,7 +5,6 @@
 namespace cw::node::tenant {
 namespace {
 
-constexpr Nanos kLongestSearch = kSecond;
 constexpr size_t kMaxPageBytes = 256 << 10;  // Some ten times as much in JSON.
 
 class Search : public std::enable_shared_from_this<Search> {

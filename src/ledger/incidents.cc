@@ -1,0 +1,71 @@
+#include "ledger/incidents.h"
+
+#include "ledger/coverage.h"
+
+namespace cw::ledger {
+namespace {
+
+bool among(uint32_t types, IncidentType type) { return types == 0 || (types & bit_of(type)) != 0; }
+
+}  // namespace
+
+IncidentType type_of(const pb::Incident& incident) {
+  if (incident.type() == pb::Incident::COVERAGE_LOST) return IncidentType::kCoverageLost;
+  if (incident.type() == pb::Incident::BLACKOUT) return IncidentType::kBlackout;
+  const auto is_drop = [](const auto& finding) { return static_cast<Kind>(finding.kind()) == Kind::kDrop; };
+  const bool only_drops = !incident.findings().empty() && std::ranges::all_of(incident.findings(), is_drop);
+  return only_drops ? IncidentType::kDrop : IncidentType::kTampering;
+}
+
+double chain_drop_rate(const pb::Incident& incident) {
+  return share(incident.chain_recent().dropped(), packets_of(incident.chain_recent()));
+}
+
+bool matches(const pb::IncidentFilter& filter, IncidentType type, Nanos first_time, Nanos last_time) {
+  return among(filter.types(), type) && (!filter.has_since() || last_time >= filter.since()) &&
+         (!filter.has_until() || first_time <= filter.until());
+}
+
+bool matches(const pb::IncidentFilter& filter, const pb::Incident& incident) {
+  const IncidentType type = type_of(incident);
+  if (type == IncidentType::kDrop && chain_drop_rate(incident) < filter.min_drop_rate()) return false;
+  if (filter.has_first_sequence() &&
+      (incident.first_sequence() != filter.first_sequence() || incident.part() != filter.part())) {
+    return false;
+  }
+  return matches(filter, type, incident.first_time(), incident.last_time());
+}
+
+pb::LatestIncidents latest_incidents(const pb::ChainHead& head) {
+  pb::LatestIncidents latest = head.latest();
+  if (!head.has_latest() && head.last_incident() > 0) latest.set_unsorted(head.last_time());
+  return latest;
+}
+
+void note_latest(const pb::Incident& incident, pb::LatestIncidents& latest) {
+  const auto later = [&](Nanos known) { return std::max<Nanos>({known, incident.last_time(), 1}); };
+  switch (type_of(incident)) {
+    case IncidentType::kTampering:
+      return latest.set_tampering(later(latest.tampering()));
+    case IncidentType::kDrop:
+      if (chain_drop_rate(incident) >= kHeavyDropRate) latest.set_heavy_drop(later(latest.heavy_drop()));
+      return latest.set_drop(later(latest.drop()));
+    case IncidentType::kCoverageLost:
+      if (incident.contents_unknown()) latest.set_contents_unknown(later(latest.contents_unknown()));
+      return latest.set_coverage_lost(later(latest.coverage_lost()));
+    case IncidentType::kBlackout:
+      return latest.set_blackout(later(latest.blackout()));
+    case IncidentType::kSettingsChanged:
+      return;
+  }
+}
+
+Nanos latest_of(const pb::LatestIncidents& latest, uint32_t types) {
+  const auto of = [&](IncidentType type, Nanos time) { return among(types, type) && time != 0 ? time : kLongAgo; };
+  return std::max({latest.unsorted() != 0 ? latest.unsorted() : kLongAgo, of(IncidentType::kTampering, latest.tampering()),
+                   of(IncidentType::kDrop, latest.drop()),
+                   of(IncidentType::kCoverageLost, latest.coverage_lost()),
+                   of(IncidentType::kBlackout, latest.blackout())});
+}
+
+}  // namespace cw::ledger

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "ledger/protocol.h"
+
+// What an incident is to those who read it.
+namespace cw::ledger {
+
+// kDrop is tampering in which nothing else was found. The ledger holds no kSettingsChanged.
+enum class IncidentType : uint8_t { kTampering, kDrop, kCoverageLost, kSettingsChanged, kBlackout };
+
+// A chain that loses this share of its packets has more than a network's ordinary loss.
+inline constexpr double kHeavyDropRate = 0.001;
+
+inline uint32_t bit_of(IncidentType type) { return 1U << static_cast<unsigned>(type); }
+
+IncidentType type_of(const pb::Incident& incident);
+
+// The share of the chain's recent packets that were dropped, when the incident last grew.
+double chain_drop_rate(const pb::Incident& incident);
+
+bool matches(const pb::IncidentFilter& filter, const pb::Incident& incident);
+
+// The same for what has only a type and a time.
+bool matches(const pb::IncidentFilter& filter, IncidentType type, Nanos first_time, Nanos last_time);
+
+// Also for a head that was saved before such times were kept.
+pb::LatestIncidents latest_incidents(const pb::ChainHead& head);
+
+// Moves the times that the incident bears on.
+void note_latest(const pb::Incident& incident, pb::LatestIncidents& latest);
+
+// No incident of these types, given as bits or as 0 for all, ended later than this. It is kLongAgo if
+// there has been none.
+Nanos latest_of(const pb::LatestIncidents& latest, uint32_t types = 0);
+
+}  // namespace cw::ledger

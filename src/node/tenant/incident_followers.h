@@ -1,0 +1,60 @@
+#pragma once
+
+#include "node/tenant/incident_feed.h"
+#include "node/tenant/stream.h"
+
+namespace cw::node::tenant {
+
+class IncidentStream final : public Stream {
+ public:
+  IncidentStream(Share share, std::string token, std::shared_ptr<http::Responder> responder, FeedQuery query,
+                 size_t chains)
+      : Stream(std::move(share), std::move(token), std::move(responder)),
+        query_(std::move(query)),
+        chains_(chains) {}
+
+  size_t chains() const override { return chains_; }
+
+ private:
+  friend class IncidentFollowers;
+
+  Nanos complete_at() const override { return complete_at_; }
+  std::string status(Nanos now) override;
+
+  FeedQuery query_;  // Its cursor moves on as incidents are written.
+  const size_t chains_;
+  bool started_ = false;  // Its first read has been answered.
+  bool reading_ = false;  // For itself.
+  bool expired_ = false;
+  Nanos complete_at_ = kLongAgo;
+};
+
+// Feeds incident streams. One poll of a tenant's whole feed serves all its streams that keep up, whatever
+// their filters. A stream that is new or further back reads for itself.
+class IncidentFollowers {
+ public:
+  IncidentFollowers(LedgerAccess& ledger, IncidentFeed& feed) : ledger_(ledger), feed_(feed) {}
+
+  // Lets the stream go once it has closed.
+  void add(const std::shared_ptr<IncidentStream>& stream);
+
+ private:
+  struct Poll {
+    std::optional<FeedCursor> cursor;  // None until every group has said where its feed ends.
+    std::vector<std::shared_ptr<IncidentStream>> streams;
+  };
+  using Lines = std::vector<std::string>;  // For a page's items. Each is written when first wanted.
+
+  void poll(const std::string& tenant);
+  void deliver(Poll& poll, const FeedPage& page);
+  bool keeps_up(const IncidentStream& stream, const FeedCursor& cursor) const;
+  bool concerns(const IncidentStream& stream, Source source) const;
+  void catch_up(const std::shared_ptr<IncidentStream>& stream, const FeedCursor& reached);
+  void give(const FeedPage& page, Lines& lines, IncidentStream& stream) const;
+
+  LedgerAccess& ledger_;
+  IncidentFeed& feed_;
+  std::map<std::string, Poll> polls_;  // By the tenant whose chains they read. Each is running.
+};
+
+}  // namespace cw::node::tenant

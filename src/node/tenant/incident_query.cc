@@ -1,0 +1,109 @@
+#include "node/tenant/incident_query.h"
+
+#include <charconv>
+
+#include "base/text.h"
+#include "node/tenant/limits.h"
+
+namespace cw::node::tenant {
+namespace {
+
+Result<uint32_t> parse_types(std::string_view text) {
+  uint32_t types = 0;
+  for (const std::string_view name : split(text, ',')) {
+    const auto* const type = std::ranges::find(kIncidentTypes, name);
+    if (type == kIncidentTypes.end()) {
+      return fail(Code::kInvalid, "'{}' is not one of {}", name, fmt::join(kIncidentTypes, ", "));
+    }
+    types |= bit_of(static_cast<ledger::IncidentType>(type - kIncidentTypes.begin()));
+  }
+  return types;
+}
+
+Result<double> parse_rate(std::string_view text) {
+  double rate = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), rate);
+  if (error == std::errc() && end == text.end() && rate >= 0 && rate <= 1) return rate;
+  return fail(Code::kInvalid, "'{}' is not a number from 0 to 1", text);
+}
+
+// Fills the members that incident_id() reads.
+Result<pb::Incident> parse_id(std::string_view text) {
+  const std::vector<std::string_view> parts = split(text, '.');
+  const auto chain = parse_count(parts[0], 1, UINT32_MAX);
+  const auto sequence = parse_count(parts.size() > 1 ? parts[1] : "", 0, INT64_MAX);
+  const auto part = parse_count(parts.size() > 2 ? parts[2] : "0", 0, UINT32_MAX);
+  if (!chain || !sequence || !part || parts.size() > 3)
+    return fail(Code::kInvalid, "'{}' is not the id of an incident in a chain's traffic", text);
+  pb::Incident incident;
+  incident.set_chain(*chain);
+  incident.set_first_sequence(*sequence);
+  incident.set_part(*part);
+  return incident;
+}
+
+}  // namespace
+
+uint64_t FeedCursor::at(Source source) const {
+  const auto found = positions.find(source);
+  return found == positions.end() ? 0 : found->second;
+}
+
+void FeedCursor::advance(Source source, uint64_t position) {
+  if (position > at(source)) positions[source] = position;
+}
+
+std::string FeedCursor::format() const {
+  std::string text = std::to_string(at(kSettings));
+  for (const auto& [source, position] : positions) {
+    if (source != kSettings) text += fmt::format("_{}-{}", source, position);
+  }
+  return text;
+}
+
+Result<FeedCursor> FeedCursor::parse(std::string_view text) {
+  const Error malformed = fail(Code::kInvalid, "'{}' is not a cursor of the incident feed", text);
+  const std::vector<std::string_view> parts = split(text, '_');
+  const auto revision = parse_count(parts[0], 0, INT64_MAX);
+  if (!revision) return malformed;
+  FeedCursor cursor;
+  cursor.advance(kSettings, *revision);
+  for (const std::string_view part : std::span(parts).subspan(1)) {
+    const std::vector<std::string_view> pair = split(part, '-');
+    const auto group = parse_count(pair.front(), 1, UINT32_MAX);
+    const auto position = parse_count(pair.back(), 0, INT64_MAX);
+    if (pair.size() != 2 || !group || !position) return malformed;
+    cursor.advance(*group, *position);
+  }
+  return cursor;
+}
+
+std::string incident_id(const pb::Incident& incident) {
+  const std::string first = format_cursor(incident.chain(), incident.first_sequence());
+  return incident.part() == 0 ? first : fmt::format("{}.{}", first, incident.part());
+}
+
+FeedQuery FeedQuery::from(Params& params) {
+  FeedQuery query;
+  query.cursor = params.get("cursor", FeedCursor::parse).value_or(FeedCursor());
+  query.before = params.get("before", FeedCursor::parse);
+  const auto limit = params.count("limit", 1, ledger::kMaxReadIncidents);
+  const auto last = params.count("last", 0, ledger::kMaxReadIncidents);
+  query.limit = last.value_or(limit.value_or(kDefaultLimit));
+  query.newest = last.has_value();
+  if (query.before && !last) params.reject(fail(Code::kInvalid, "before goes with last"));
+
+  pb::IncidentFilter& filter = query.filter;
+  filter.set_types(params.get("type", parse_types).value_or(0));
+  if (const auto since = params.time("since")) filter.set_since(*since);
+  if (const auto until = params.time("until")) filter.set_until(*until);
+  filter.set_min_drop_rate(params.get("min_drop_rate", parse_rate).value_or(0));
+  if (const auto named = params.get("id", parse_id)) {
+    query.chain = named->chain();
+    filter.set_first_sequence(named->first_sequence());
+    filter.set_part(named->part());
+  }
+  return query;
+}
+
+}  // namespace cw::node::tenant
