@@ -14,44 +14,103 @@ export const session = {
   set token(value) {
     value === null ? sessionStorage.removeItem('token') : sessionStorage.setItem('token', value);
   },
+  // Runs when the gateway says that the token is wrong. No other failure casts doubt on it.
+  onRefused() {},
 };
 
+let clockOffset = 0;
+
+// The time on the gateway's clock, from which periods count back. The browser's may be wrong.
+export const now = () => Date.now() + clockOffset;
+
+/** @type {(path: string, query: Query, signal: AbortSignal) => Promise<Response>} */
 async function request(path, query, signal) {
-  const response = await fetch(`v1/${path}?${new URLSearchParams(query).toString().replaceAll('+', '%20')}`, {
-    headers: {Authorization: `Bearer ${session.token}`},
+  const {token} = session;
+  const given = Object.entries(query).flatMap(([name, value]) =>
+    value === undefined ? [] : [`${name}=${encodeURIComponent(value)}`],
+  );
+  const response = await fetch(`v1/${path}?${given.join('&')}`, {
+    headers: {Authorization: `Bearer ${token}`},
     cache: 'no-store',
     signal,
-  });
+  }).catch(() => Promise.reject(new Error('the gateway does not answer')));
   if (response.ok) return response;
-  throw Object.assign(new Error((await response.json()).error), {status: response.status});
+  if (response.status === 401 && token === session.token) session.onRefused();
+  const {error} = await response.json().catch(() => ({error: `the gateway answered ${response.status}`}));
+  throw new Error(error);
 }
 
-export const get = async (path, query = {}) =>
-  (await request(path, query, AbortSignal.timeout(REQUEST_MS))).json();
+/** Never gives an answer once `signal` has said stop.
+ * @type {(path: string, query: Query, signal: AbortSignal) => Promise<any>} */
+async function get(path, query, signal) {
+  const response = await request(path, query, AbortSignal.any([signal, AbortSignal.timeout(REQUEST_MS)]));
+  const answer = await response.json();
+  signal.throwIfAborted();
+  return answer;
+}
 
+/** @type {(query: Query, signal: AbortSignal) => Promise<ChainsAnswer>} */
+export async function getChains(query, signal) {
+  const answer = await get('chains', query, signal);
+  clockOffset = Date.parse(answer.time) - Date.now();
+  return answer;
+}
+
+/** @type {(query: Query, signal: AbortSignal) => Promise<IncidentsAnswer>} */
+export const getIncidents = (query, signal) => get('incidents', query, signal);
+
+/** @type {(chain: Chain, rest: string) => string} */
 const pathOf = (chain, rest) => `chains/${encodeURIComponent(chain.name)}/${rest}`;
 
-export const getOfChain = (chain, rest, query = {}) =>
-  get(pathOf(chain, rest), {tenant: chain.tenant, ...query});
+/** @type {(chain: Chain, what: 'verdicts' | 'connection', query: Query, signal: AbortSignal) => Promise<VerdictsAnswer>} */
+export const getVerdicts = (chain, what, query, signal) =>
+  get(pathOf(chain, what), {tenant: chain.tenant, ...query}, signal);
 
-async function* linesOf(response, onBytes) {
-  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+/** @type {(chain: Chain, verdict: Verdict, signal: AbortSignal) => Promise<Timing>} */
+export const getTiming = (chain, {sequence}, signal) =>
+  get(pathOf(chain, `verdicts/${sequence}/timing`), {tenant: chain.tenant}, signal);
+
+/** @type {(error: unknown) => string} */
+export const causeOf = (error) => (error instanceof Error ? error.message : String(error));
+
+/** @type {(milliseconds: number) => Promise<void>} */
+const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
+
+/** Does `work` again and again until `signal` says stop, less often if it is slow. `done` gets the cause of each
+ * failure, or null.
+ * @type {(signal: AbortSignal, pause: number, work: () => Promise<void>, done: (failure: string | null) => void) => Promise<void>} */
+export async function repeat(signal, pause, work, done) {
+  while (!signal.aborted) {
+    const began = performance.now();
+    const failure = await work().then(() => null, causeOf);
+    if (signal.aborted) return;
+    done(failure);
+    await sleep(failure ? RETRY_MS : Math.max(pause, Math.min(performance.now() - began, REQUEST_MS)));
+  }
+}
+
+/** @type {(response: Response, onBytes: () => void) => AsyncGenerator<any>} */
+async function* linesOf({body}, onBytes) {
+  if (!body) return;
+  const reader = body.pipeThrough(new TextDecoderStream()).getReader();
   let rest = '';
   for (let read = await reader.read(); !read.done; read = await reader.read()) {
     onBytes();
     const lines = (rest + read.value).split('\n');
-    rest = lines.pop();
+    rest = lines.pop() ?? '';
     for (const line of lines) yield JSON.parse(line);
   }
 }
 
-// Follows a chain until `signal` says stop, resuming after any failure. `onComplete` gets the moment, on
-// performance.now(), up to which all verdicts have been handed over.
+/** Follows a chain until `signal` says stop, resuming after any failure. `onComplete` gets the moment, on
+ * performance.now(), up to which all verdicts have been handed over.
+ * @type {(chain: Chain, last: number, signal: AbortSignal, onVerdict: (verdict: Verdict) => void, onComplete: (at: number) => void) => Promise<void>} */
 export async function follow(chain, last, signal, onVerdict, onComplete) {
+  /** @type {Query} */
   let place = {last};
   while (!signal.aborted) {
     const silence = new AbortController();
-    let timer;
+    let timer = 0;
     const heard = () => {
       clearTimeout(timer);
       timer = setTimeout(() => silence.abort(), LONGEST_SILENCE_MS);
@@ -65,24 +124,21 @@ export async function follow(chain, last, signal, onVerdict, onComplete) {
       );
       let began = Infinity;
       for await (const line of linesOf(response, heard)) {
-        if (line.error) break;
+        if (line.error || signal.aborted) break;
         place = {cursor: (line.status ?? line).cursor};
         if (!line.status) {
           onVerdict(line);
           continue;
         }
         // A status counts from when it was written, however long it then waited to be read.
-        const {
-          elapsed_ms: elapsed,
-          freshness: {age_ms: age},
-        } = line.status;
+        const {elapsed_ms: elapsed, freshness, replaced_chains: replaced} = line.status;
         began = Math.min(began, performance.now() - elapsed);
-        if (age !== null) onComplete(began + elapsed - age);
+        if (freshness.age_ms !== null && !replaced?.length) onComplete(began + elapsed - freshness.age_ms);
       }
     } catch {
       // With no statuses the chain soon shows as behind, which is what the reader needs to know.
     }
     clearTimeout(timer);
-    await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+    await sleep(RETRY_MS);
   }
 }

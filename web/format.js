@@ -1,28 +1,57 @@
-export const clock = (time) => new Date(time).toLocaleTimeString([], {hourCycle: 'h23'});
-export const day = (time) => new Date(time).toLocaleDateString([], {dateStyle: 'medium'});
+// Numbers, times and names as the page writes them.
 
-// A time of day alone would pass for today's.
-export const moment = (time) => (day(time) === day(Date.now()) ? clock(time) : `${day(time)} ${clock(time)}`);
+import {now} from './api.js';
 
-export const count = (number) => number.toLocaleString();
-export const shorten = (text, most) => (text.length > most ? `${text.slice(0, most - 1)}…` : text);
+/** @typedef {string | number} Time */
 
-// Rounds down, so that 100% means all.
-export const percent = (share) => (share === null ? '–' : `${Math.floor(share * 1000) / 10}%`);
+const DAY = new Intl.DateTimeFormat([], {dateStyle: 'medium'});
+const CLOCK = new Intl.DateTimeFormat([], {timeStyle: 'medium', hourCycle: 'h23'});
+const ZONED_CLOCK = new Intl.DateTimeFormat([], {timeStyle: 'long', hourCycle: 'h23'});
 
-export function connection({proto, src_ip, src_port, dest_ip, dest_port}) {
-  const end = (ip, port) => (ip.includes(':') ? `[${ip}]:${port}` : `${ip}:${port}`);
-  return src_ip === undefined ? proto : `${proto} ${end(src_ip, src_port)} → ${end(dest_ip, dest_port)}`;
+/** @type {(time: Time) => string} */
+export const clock = (time) => CLOCK.format(new Date(time));
+
+/** With its zone, and with its date unless that is today's.
+ * @type {(time: Time) => string} */
+export function moment(time) {
+  const [day, hour] = [DAY.format(new Date(time)), ZONED_CLOCK.format(new Date(time))];
+  return day === DAY.format(now()) ? hour : `${day} ${hour}`;
 }
 
+/** @type {(first: Time, last: Time) => string} */
+export const stretch = (first, last) =>
+  moment(first) === moment(last) ? moment(last) : `${moment(first)} to ${moment(last)}`;
+
+/** @type {(number: number) => string} */
+export const count = (number) => number.toLocaleString();
+
+/** @type {(number: number, noun: string) => string} */
+export const counted = (number, noun) => `${count(number)} ${noun}${number === 1 ? '' : 's'}`;
+
+/** Rounds down, so that 100% means all.
+ * @type {(share: number) => string} */
+export const percent = (share) => `${Math.floor(share * 1000) / 10}%`;
+
+/** For a share that may be tiny.
+ * @type {(share: number) => string} */
+export const rate = (share) => `${Number((share * 100).toPrecision(2))}%`;
+
+/** @type {(ip?: string, port?: number) => string} */
+const endpoint = (ip = '', port = 0) => (ip.includes(':') ? `[${ip}]:${port}` : `${ip}:${port}`);
+
+/** @type {(connection: Connection) => string | undefined} */
+export const connection = ({proto, src_ip, src_port, dest_ip, dest_port}) =>
+  src_ip === undefined ? proto : `${proto} ${endpoint(src_ip, src_port)} → ${endpoint(dest_ip, dest_port)}`;
+
+/** @type {(verdict: Verdict) => boolean} */
+export const isPool = ({flow}) => flow.endsWith('-0');
+
+/** @type {(verdict: Verdict) => boolean} */
+export const isOpenEnded = ({range}) => range[1] === null;
+
+/** @type {(verdict: Verdict) => string} */
 export function flowName(verdict) {
-  if (verdict.flow.endsWith('-0')) return 'Pooled connections';
-  if (verdict.flow.endsWith('-1')) return 'Strays, in no block';
+  if (isPool(verdict)) return isOpenEnded(verdict) ? 'Any connection' : 'Pooled connections';
+  if (verdict.flow.endsWith('-1')) return 'Packets outside any block';
   return connection(verdict) ?? verdict.flow;
 }
-
-export const finding = (found) =>
-  `${found.kind} of ${count(found.packets)} at ${found.where}: ${connection(found) ?? 'other connections'}`;
-
-export const reason = (verdict) =>
-  `${verdict.reason.replaceAll('_', ' ')}${verdict.where ? ` at ${verdict.where}` : ''}, contents ${verdict.contents}`;

@@ -1,30 +1,92 @@
 // The last half minute of verdicts, with a row for each of a few flows. Tampered flows get rows first.
 
-import {note, svg} from './dom.js';
-import {clock, flowName, moment, shorten} from './format.js';
+import {html, inUse, note, show} from './dom.js';
+import {clock, count, flowName, isPool, moment} from './format.js';
+import {linkToBlock} from './rows.js';
+import {TONES} from './words.js';
 
 const SPAN_MS = 30_000;
-const MARK_MS = 5_000;
-const ROWS = 8;
+const ROWS = 6;
 const MOST_FLOWS = 2_000;
 const MOST_BLOCKS = 400; // Of one flow.
-const [WIDTH, LABELS, ROW, AXIS] = [1100, 320, 20, 22];
 const URGENCY = {clean: 0, unverifiable: 1, tampered: 2};
 
+/** @typedef {{verdict: Verdict, from: number, to: number}} Block */
+
+/** The timeline is one stop for the Tab key. Arrows move within it.
+ * @type {(event: KeyboardEvent) => void} */
+function moveFocus(event) {
+  const block = /** @type {HTMLElement} */ (event.target);
+  const rows = [.../** @type {HTMLElement} */ (event.currentTarget).querySelectorAll('.blocks')];
+  /** @type {(step: number) => Element | undefined} */
+  const inRow = (step) =>
+    [...(rows[rows.findIndex((row) => row.contains(block)) + step]?.querySelectorAll('a') ?? [])].sort(
+      (a, b) => Math.abs(a.offsetLeft - block.offsetLeft) - Math.abs(b.offsetLeft - block.offsetLeft),
+    )[0];
+  const next = {
+    ArrowLeft: block.previousElementSibling,
+    ArrowRight: block.nextElementSibling,
+    ArrowUp: inRow(-1),
+    ArrowDown: inRow(1),
+  }[event.key];
+  if (!(next instanceof HTMLElement)) return;
+  event.preventDefault();
+  for (const other of rows.flatMap((row) => [...row.querySelectorAll('a')])) other.tabIndex = other === next ? 0 : -1;
+  next.focus();
+}
+
 export class Timeline {
+  /** @type {Map<string, Block[]>} */
   #flows = new Map();
   #end = 0;
+  #changed = false;
+  #element;
 
+  /** @param {HTMLElement} element */
+  constructor(element) {
+    this.#element = element;
+    element.onkeydown = moveFocus;
+  }
+
+  /** @param {Verdict} verdict */
   add(verdict) {
     const block = {verdict, from: Date.parse(verdict.first_time), to: Date.parse(verdict.last_time)};
     // A long way back means that the tagger's clock has stepped.
     this.#end = block.to < this.#end - SPAN_MS ? block.to : Math.max(this.#end, block.to);
-    if (!this.#flows.has(verdict.flow)) {
-      if (this.#flows.size >= MOST_FLOWS * (verdict.verdict === 'tampered' ? 2 : 1)) return;
-      this.#flows.set(verdict.flow, []);
-    }
-    const blocks = this.#flows.get(verdict.flow);
+    this.#changed = true;
+    const blocks = this.#flows.get(verdict.flow) ?? [];
+    if (blocks.length === 0 && this.#flows.size >= MOST_FLOWS * (verdict.verdict === 'tampered' ? 2 : 1)) return;
+    this.#flows.set(verdict.flow, blocks);
     if (blocks.push(block) > MOST_BLOCKS) blocks.shift();
+  }
+
+  // It stands still while the user is choosing a block.
+  get paused() {
+    return this.#element.querySelector('a') !== null && (inUse(this.#element) || !!document.querySelector('dialog[open]'));
+  }
+
+  /** Only a chain that is current is known to have no verdicts.
+   * @param {boolean} current */
+  draw(current) {
+    const rows = this.#rows();
+    if (rows.length === 0) {
+      const none = 'No verdicts. A chain that carries no packets has none.';
+      return show(this.#element, note(current ? none : 'Waiting for verdicts…'));
+    }
+    if (this.paused || !this.#changed) return;
+    this.#changed = false;
+    const others = this.#flows.size - rows.length;
+    const times = [SPAN_MS, SPAN_MS / 2].map((ago) => clock(this.#end - ago));
+    show(
+      this.#element,
+      html(
+        'div',
+        {class: 'tracks'},
+        rows.map((blocks, i) => this.#drawRow(blocks, i === 0)),
+        html('div', {class: 'axis'}, [...times, moment(this.#end)].map((time) => html('span', {}, time))),
+      ),
+      others > 0 && note(`And ${count(others)}${this.#flows.size >= MOST_FLOWS ? ' or more' : ''} other flows.`),
+    );
   }
 
   #rows() {
@@ -32,69 +94,31 @@ export class Timeline {
       const kept = blocks.filter(({to}) => to > this.#end - SPAN_MS && to <= this.#end);
       kept.length > 0 ? this.#flows.set(flow, kept) : this.#flows.delete(flow);
     }
-    const rank = ([flow, blocks]) =>
-      flow.endsWith('-0') ? Infinity : Math.max(...blocks.map(({verdict}) => URGENCY[verdict.verdict]));
-    return [...this.#flows]
-      .map((entry) => [rank(entry), entry[1]])
-      .sort(([a], [b]) => (a === b ? 0 : b - a))
+    /** @type {(blocks: Block[]) => number} */
+    const rank = (blocks) =>
+      isPool(blocks[0].verdict) ? 3 : Math.max(...blocks.map(({verdict}) => URGENCY[verdict.verdict]));
+    return [...this.#flows.values()]
+      .map((blocks) => ({blocks, rank: rank(blocks)}))
+      .sort((a, b) => b.rank - a.rank)
       .slice(0, ROWS)
-      .map(([, blocks]) => blocks);
+      .map(({blocks}) => blocks);
   }
 
-  draw(chosen, choose) {
-    const rows = this.#rows();
-    if (rows.length === 0) return [note('No verdicts yet. A chain that carries no packets has none.')];
-    const start = this.#end - SPAN_MS;
-    const x = (time) => LABELS + (Math.max(0, time - start) / SPAN_MS) * (WIDTH - LABELS - 26);
-    const bottom = rows.length * ROW;
-
-    const marks = [];
-    for (let time = Math.ceil(start / MARK_MS) * MARK_MS; time <= this.#end; time += MARK_MS) {
-      marks.push(
-        svg('line', {class: 'grid', x1: x(time), x2: x(time), y1: 0, y2: bottom + 4}),
-        svg('text', {x: x(time), y: bottom + AXIS - 4, 'text-anchor': 'middle'}, clock(time)),
-      );
-    }
-    const box =
-      (row) =>
-      ({verdict, from, to}) =>
-        svg('rect', {
-          class: `block ${verdict.verdict} ${verdict.sequence === chosen?.sequence ? 'chosen' : ''}`,
-          x: x(from),
-          y: row * ROW + 3,
-          width: Math.max(3, x(to) - x(from) - 1),
-          height: ROW - 6,
-          rx: 2,
-          onpointerdown: () => choose(verdict),
-        });
-    // Short blocks overlap, so the urgent ones go on top.
-    const byUrgency = (a, b) => URGENCY[a.verdict.verdict] - URGENCY[b.verdict.verdict];
-    const drawn = rows.map((blocks, row) =>
-      svg(
-        'g',
-        {},
-        svg('text', {x: 0, y: row * ROW + 14}, shorten(flowName(blocks[0].verdict), 50)),
-        blocks.toSorted(byUrgency).map(box(row)),
-      ),
+  /** @param {Block[]} blocks @param {boolean} takesFocus */
+  #drawRow(blocks, takesFocus) {
+    const name = flowName(blocks[blocks.length - 1].verdict);
+    /** @type {(time: number) => number} */
+    const x = (time) => Math.max(0, 100 - ((this.#end - time) / SPAN_MS) * 100);
+    const links = blocks.map(({verdict, from, to}, i) =>
+      html('a', {
+        class: TONES[verdict.verdict],
+        style: `right: ${(100 - x(to)).toFixed(2)}%; width: ${(x(to) - x(from)).toFixed(2)}%;`,
+        href: linkToBlock(verdict),
+        title: `${verdict.verdict}, ${moment(to)}, ${name}`,
+        tabindex: takesFocus && i === blocks.length - 1 ? 0 : -1,
+        'data-key': verdict.sequence,
+      }),
     );
-
-    const others = this.#flows.size - rows.length;
-    const footer =
-      others > 0 &&
-      svg(
-        'text',
-        {x: 0, y: bottom + AXIS - 4},
-        `and ${others}${this.#flows.size >= MOST_FLOWS ? ' or more' : ''} other flows`,
-      );
-    return [
-      svg(
-        'svg',
-        {viewBox: `0 0 ${WIDTH} ${bottom + AXIS}`, role: 'img', 'aria-label': 'Verdicts by flow and time'},
-        marks,
-        drawn,
-        footer,
-      ),
-      note(`The newest block ended ${moment(this.#end)}.`),
-    ];
+    return [html('span', {class: 'label', title: name}, name), html('div', {class: 'blocks'}, links)];
   }
 }

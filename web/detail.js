@@ -1,0 +1,148 @@
+// The panel that shows one incident or one block in full.
+
+import {causeOf, getIncidents, getTiming, getVerdicts} from './api.js';
+import {byId, html, note, pill, show} from './dom.js';
+import {connection, count, counted, flowName, isOpenEnded, moment, stretch} from './format.js';
+import {plotTiming} from './plots.js';
+import {go, linkHere} from './route.js';
+import {TYPES, verdictRow} from './rows.js';
+import {PAGE, verdictList} from './verdict_list.js';
+import {TONES, aboutIncident, aboutVerdict, adviceBox, finding, victim} from './words.js';
+
+const panel = /** @type {HTMLDialogElement} */ (byId('detail'));
+const close = () => go({incident: undefined, block: undefined}, true);
+byId('close-detail').addEventListener('click', close);
+panel.addEventListener('cancel', close);
+panel.addEventListener('click', ({target}) => target === panel && close());
+
+/** @type {(name: string, value: Child) => Child} */
+const fact = (name, value) => value && [html('dt', {}, name), html('dd', {}, value)];
+
+/** @type {(found: Finding) => Child} */
+const findingFact = (found) =>
+  fact('Found', [
+    finding(found),
+    html(
+      'a',
+      {class: 'detail', href: found.src_ip && linkHere({find: connection(found), incident: undefined, block: undefined})},
+      victim(found),
+    ),
+  ]);
+
+/** @type {(chain: Chain, cursor: string) => Child} */
+const formerChain = (chain, cursor) =>
+  !cursor.startsWith(`${chain.id}.`) && note('This is of an earlier chain that had the same name.', 'warn');
+
+/** @type {(chain: Chain, cursor: string, stop: AbortSignal) => Promise<Child>} */
+async function describeBlock(chain, cursor, stop) {
+  const {verdicts, expired} = await getVerdicts(chain, 'verdicts', {cursor, limit: 1}, stop);
+  const [verdict] = verdicts;
+  if (expired) throw new Error('retention has erased it');
+  if (!cursor.endsWith(`.${verdict?.sequence}`)) throw new Error('there is no such block');
+
+  const plots = html('div', {class: 'stack'}, note('Waiting for the gateway…'));
+  const former = formerChain(chain, cursor);
+  (former ? Promise.reject(new Error('the chain is gone')) : getTiming(chain, verdict, stop)).then(
+    (timing) => show(plots, plotTiming(timing, verdict)),
+    (error) => show(plots, note(`No plot: ${causeOf(error)}. The verdict stands without one.`)),
+  );
+  const [first, last] = verdict.range;
+  const dropper = verdict.dropped_by ? `, most or all by ${verdict.dropped_by}` : '';
+  return [
+    former,
+    adviceBox(aboutVerdict(verdict)),
+    html(
+      'dl',
+      {},
+      fact('Verdict', [pill(TONES[verdict.verdict], verdict.verdict), verdict.reason && html('code', {}, verdict.reason)]),
+      fact('When', stretch(verdict.first_time, verdict.last_time)),
+      fact('Traffic', flowName(verdict)),
+      isOpenEnded(verdict)
+        ? fact('Stands for', 'every block of that time with no verdict of its own')
+        : fact('Block', `number ${count(verdict.block)}, of ${counted(verdict.packets, 'packet')}`),
+      last !== null && last > first && fact('Range', `What was found may lie in any of blocks ${count(first)} to ${count(last)}.`),
+      verdict.policy_drops > 0 && fact('By policy', `${counted(verdict.policy_drops, 'packet')} dropped${dropper}`),
+      verdict.policy_sends > 0 && fact('By policy', `${counted(verdict.policy_sends, 'packet')} sent`),
+      verdict.findings.map(findingFact),
+    ),
+    html('details', {}, html('summary', {}, 'How the timing was checked'), plots),
+  ];
+}
+
+/** @type {(incident: Incident, verdict: Verdict) => boolean} */
+function isPartOf({type, reason, where, findings = []}, verdict) {
+  if (type === 'coverage_lost') return verdict.reason === reason && verdict.where === where;
+  if (type === 'blackout') return verdict.policy_drops > 0;
+  return verdict.findings.some(({kind}) => findings.some((found) => found.kind === kind));
+}
+
+/** @type {(chain: Chain, id: string, stop: AbortSignal) => Promise<Incident>} */
+async function findIncident({tenant}, id, stop) {
+  for (let before = /** @type {string | undefined} */ (undefined); ; ) {
+    const {incidents, earlier, freshness} = await getIncidents({tenant, id, last: 1, before}, stop);
+    if (incidents.length > 0) return incidents[0];
+    if (earlier === undefined) throw new Error('there is no such incident, or retention has erased it');
+    if (earlier === before && freshness.behind) throw new Error('the ledger does not answer');
+    before = earlier;
+  }
+}
+
+/** @type {(chain: Chain, id: string, stop: AbortSignal) => Promise<Child>} */
+async function describeIncident(chain, id, stop) {
+  const incident = await findIncident(chain, id, stop);
+  const {type, start, end, flow, blocks = 0, packets = 0, findings = []} = incident;
+  const verdict = {tampering: 'tampered', drop: 'tampered', coverage_lost: 'unverifiable'}[/** @type {'drop'} */ (type)];
+  const advice = aboutIncident(incident);
+  return [
+    formerChain(chain, id),
+    adviceBox(advice),
+    html(
+      'dl',
+      {},
+      fact('Kind', [pill(advice.tone, TYPES[type]), incident.reason && html('code', {}, incident.reason)]),
+      fact('When', stretch(incident.first_time, incident.last_time)),
+      incident.open_ended
+        ? fact('Extent', 'every block of that time with no verdict of its own')
+        : fact('Extent', `${counted(blocks, 'block')} of ${counted(packets, 'packet')} in all`),
+      findings.map(findingFact),
+    ),
+    html('h3', {}, 'Its blocks, oldest first'),
+    verdictList(
+      {
+        read: (cursor = start) => getVerdicts(chain, 'verdicts', {cursor, before: end, flow, verdict, limit: PAGE}, stop),
+        next: ({more, cursor}) => (more ? cursor : undefined),
+        rows: ({verdicts}) => verdicts.filter((each) => isPartOf(incident, each)).map((each) => verdictRow(each)),
+        none: 'None is left.',
+        more: 'Show later',
+      },
+      stop,
+    ),
+    note(`As of ${moment(Date.now())}. An incident that is still going on may grow.`),
+  ];
+}
+
+/** Shows the route's block or incident, if it has one, until `stop`.
+ * @type {(chain: Chain, at: Route, stop: AbortSignal) => Promise<void>} */
+export async function showDetail(chain, {block, incident}, stop) {
+  const body = byId('detail-body');
+  if (!block && !incident) return hideDetail();
+  byId('detail-title').textContent = `${block ? 'A block of' : 'An incident on'} ${chain.name}`;
+  body.replaceChildren(note('Waiting for the gateway…'));
+  if (panel.open) byId('close-detail').focus();
+  else panel.showModal();
+  const content = await (block ? describeBlock(chain, block, stop) : describeIncident(chain, incident ?? '', stop)).catch(
+    (error) => [
+      note(`Cannot show it: ${causeOf(error)}.`, 'warn'),
+      html('button', {onclick: () => showDetail(chain, {block, incident}, stop)}, 'Try again'),
+    ],
+  );
+  if (stop.aborted) return;
+  const back = block && incident && html('a', {href: linkHere({block: undefined})}, '← Back to the incident');
+  body.replaceChildren(html('div', {class: 'stack'}, back, content));
+}
+
+export function hideDetail() {
+  panel.close();
+  byId('detail-title').replaceChildren();
+  byId('detail-body').replaceChildren();
+}

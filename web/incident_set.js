@@ -1,0 +1,85 @@
+// The newest incidents that match a query, kept up to date, with older ones on request.
+
+import {getIncidents, repeat} from './api.js';
+
+const POLL_MS = 1000;
+const STALE_MS = 4000;
+
+export class IncidentSet {
+  /** @type {Map<string, Incident>} */
+  #known = new Map();
+  #cursor = '';
+  #heardAt = -Infinity;
+  #query;
+  #span;
+  #size;
+  #stop;
+
+  // Whether to keep all that it has, however many arrive.
+  pinned = false;
+  loaded = false;
+  expired = false;
+  behind = false;
+  /** @type {string | undefined} Set if older ones may exist. */
+  earlier;
+  /** @type {string | null} */
+  failure = null;
+
+  /**
+   * @param {Query} query
+   * @param {Span} span
+   * @param {number} size How many to read at a time.
+   * @param {AbortSignal} stop
+   * @param {() => void} onChange
+   */
+  constructor(query, span, size, stop, onChange) {
+    [this.#query, this.#span, this.#size, this.#stop] = [{...query, ...span.query}, span, size, stop];
+    repeat(
+      stop,
+      POLL_MS,
+      () => this.#refresh(),
+      (failure) => {
+        this.failure = failure;
+        onChange();
+      },
+    );
+  }
+
+  // Newest first.
+  get incidents() {
+    const from = this.#span.from();
+    return [...this.#known.values()]
+      .filter(({last_time}) => Date.parse(last_time) >= from)
+      .sort((a, b) => Date.parse(b.last_time) - Date.parse(a.last_time));
+  }
+
+  // Whether it lacks no recent incident.
+  get current() {
+    return !this.behind && performance.now() - this.#heardAt < STALE_MS;
+  }
+
+  async loadOlder() {
+    const answer = await getIncidents({...this.#query, last: this.#size, before: this.earlier}, this.#stop);
+    for (const incident of answer.incidents) {
+      if (!this.#known.has(incident.id)) this.#known.set(incident.id, incident);
+    }
+    this.earlier = answer.earlier;
+  }
+
+  // It reads on from its cursor. When that has brought too many, or a source was silent, it starts again.
+  async #refresh() {
+    const afresh = !this.loaded || (!this.pinned && (this.behind || this.#known.size > 2 * this.#size));
+    const place = afresh ? {last: this.#size} : {cursor: this.#cursor, limit: 1000};
+    const answer = await getIncidents({...this.#query, ...place}, this.#stop);
+    if (afresh && (!this.loaded || !answer.freshness.behind)) {
+      this.#known.clear();
+      this.earlier = answer.earlier;
+      this.expired = answer.expired;
+    }
+    for (const incident of answer.incidents) this.#known.set(incident.id, incident);
+    this.#cursor = answer.cursor;
+    this.behind = answer.freshness.behind || answer.more;
+    this.#heardAt = performance.now();
+    this.loaded = true;
+  }
+}

@@ -1,0 +1,162 @@
+// The view of all chains, with those that were tampered with first.
+
+import {BEHIND_MS, getChains, repeat} from './api.js';
+import {byId, field, html, mount, note, pill, show} from './dom.js';
+import {count, counted, moment, percent} from './format.js';
+import {FreshnessBadge} from './freshness.js';
+import {listIncidents} from './incident_list.js';
+import {Part, go, linkToChain, route, spanOf} from './route.js';
+
+const POLL_MS = 400;
+const PAGE = 20;
+
+/** @typedef {{name: string, tone: Tone, text: string, sort?: string}} Standing */
+/** @typedef {{chain: Chain, standing: Standing, time?: string}} Entry */
+
+/** The gravest first. Those with a `sort` hold if the chain's latest incident of that sort is in the period.
+ * @satisfies {Record<string, Standing>} */
+const STANDINGS = {
+  tampered: {sort: 'tampering', name: 'Tampered', tone: 'bad', text: 'Packets altered, injected or rerouted'},
+  blackout: {sort: 'blackout', name: 'Blackout', tone: 'bad', text: 'A function dropped everything'},
+  heavyLoss: {sort: 'heavy_drop', name: 'Heavy loss', tone: 'bad', text: 'Over 0.1% of packets dropped'},
+  slightLoss: {sort: 'drop', name: 'Slight loss', tone: 'warn', text: 'A few packets dropped'},
+  unchecked: {sort: 'contents_unknown', name: 'Gaps', tone: 'warn', text: 'Some packets could not be checked'},
+  unsorted: {sort: 'unsorted', name: 'Open to see', tone: 'warn', text: 'Has incidents from before an upgrade'},
+  behind: {name: 'Behind', tone: 'warn', text: 'Its newest verdicts are not in'},
+  intact: {sort: 'coverage_lost', name: 'No findings', tone: 'good', text: 'Not all confirmed by timing'},
+  clean: {name: 'No findings', tone: 'good', text: ''},
+  idle: {name: 'Idle', tone: 'plain', text: ''},
+};
+/** @type {Standing[]} */
+const ORDER = Object.values(STANDINGS);
+
+/** @type {(chain: Chain, from: number) => Entry} */
+function entryOf(chain, from) {
+  /** @type {(time?: string) => boolean} */
+  const within = (time = '') => Date.parse(time) >= from;
+  const standing =
+    ORDER.find((each) => (each === STANDINGS.behind ? chain.freshness.behind : within(chain.latest?.[each.sort ?? '']))) ??
+    (within(chain.last_time) ? STANDINGS.clean : STANDINGS.idle);
+  return {chain, standing, time: chain.latest?.[/** @type {Standing} */ (standing).sort ?? '']};
+}
+
+/** @type {(entry: Entry, severalTenants: boolean) => HTMLElement} */
+function chainRow({chain, standing, time}, severalTenants) {
+  const {behind} = chain.freshness;
+  const coverage = behind ? null : chain.recent?.coverage;
+  return html(
+    'a',
+    {class: 'row chain', href: linkToChain(chain.tenant, chain.name), 'data-key': chain.id},
+    html('span', {}, pill(standing.tone, standing.name)),
+    html(
+      'span',
+      {},
+      html('strong', {}, chain.name),
+      severalTenants && html('span', {class: 'muted'}, ` of ${chain.tenant}`),
+      chain.removed && html('span', {class: 'muted'}, ' (removed)'),
+      standing.text && html('span', {class: 'muted detail'}, standing.text, time && `, last at ${moment(time)}`),
+    ),
+    html('span', {class: 'muted'}, behind ? 'behind' : typeof coverage === 'number' && `${percent(coverage)} verified lately`),
+  );
+}
+
+/** @type {(entries: Entry[], span: Span, stale: boolean) => HTMLElement} */
+function answer(entries, span, stale) {
+  /** @type {(...standings: Standing[]) => number} */
+  const having = (...standings) => entries.filter(({standing}) => standings.includes(standing)).length;
+  const harmed = having(STANDINGS.tampered, STANDINGS.blackout, STANDINGS.heavyLoss);
+  const behind = stale || entries.some(({chain}) => chain.freshness.behind);
+  const doubtful = behind || having(STANDINGS.unchecked, STANDINGS.unsorted) > 0;
+  const all = counted(entries.length, 'chain');
+  let [tone, title] = ['good', `No tampering on your ${all} in ${span.words}`];
+  if (doubtful) [tone, title] = ['warn', `No tampering found in ${span.words}, but not all is known`];
+  if (having(STANDINGS.slightLoss) > 0) [tone, title] = ['warn', `Only slight loss was found in ${span.words}`];
+  if (harmed > 0) [tone, title] = ['bad', `${count(harmed)} of ${all} ${harmed === 1 ? 'was' : 'were'} harmed in ${span.words}`];
+  const groups = [...Map.groupBy(entries, ({standing}) => standing.name).values()];
+  return html(
+    'div',
+    {class: `advice ${tone}`},
+    html('h2', {}, title),
+    html(
+      'p',
+      {class: 'tally'},
+      groups.map((group) => html('span', {}, html('strong', {}, count(group.length)), ` ${group[0].standing.name.toLowerCase()}`)),
+    ),
+    harmed > 0 && html('p', {}, 'Open a chain to see where and when it happened, and what to do.'),
+    stale && note('The gateway has not answered lately, so more may have happened.', ''),
+  );
+}
+
+/** @type {(text: string) => string} */
+const plain = (text) => text.normalize('NFKC').toLowerCase();
+
+/** Runs until `stop`. Returns what to call when the route changes.
+ * @type {(stop: AbortSignal) => () => void} */
+export function openOverview(stop) {
+  mount('overview');
+  document.title = 'ChainWitness';
+  const badge = new FreshnessBadge(stop);
+  const incidents = new Part(stop);
+  /** @type {Chain[] | undefined} */
+  let chains;
+  let [wanted, readAt, readTook] = [PAGE, -Infinity, 0];
+
+  async function read() {
+    const all = [];
+    const began = performance.now();
+    let completeAt = Infinity;
+    for (let page = {more: true, cursor: '0'}; page.more; ) {
+      const askedAt = performance.now();
+      const answer = await getChains({cursor: page.cursor}, stop);
+      completeAt = Math.min(completeAt, askedAt - (answer.freshness.age_ms ?? Infinity));
+      all.push(...answer.chains);
+      page = answer;
+    }
+    [chains, badge.completeAt, readAt, readTook] = [all, completeAt, performance.now(), performance.now() - began];
+  }
+
+  function showMore() {
+    wanted += 5 * PAGE;
+    draw();
+    byId('chains').querySelectorAll('a')[wanted - 5 * PAGE]?.focus();
+  }
+
+  function draw() {
+    if (!chains) return;
+    const span = spanOf({period: route().period});
+    const from = span.from();
+    const entries = chains.map((chain) => entryOf(chain, from));
+    entries.sort((a, b) => ORDER.indexOf(a.standing) - ORDER.indexOf(b.standing) || a.chain.id - b.chain.id);
+    const stale = performance.now() - readAt > BEHIND_MS + 2 * readTook;
+    show(byId('answer'), entries.length > 0 ? answer(entries, span, stale) : note('You have no chains yet.'));
+
+    const severalTenants = entries.some(({chain}) => chain.tenant !== entries[0].chain.tenant);
+    const words = plain(field('chain-filter').value).split(/\s+/);
+    const listed = entries.filter(({chain: {name, tenant}}) => {
+      const text = plain(severalTenants ? `${name} ${tenant}` : name);
+      return words.every((word) => text.includes(word));
+    });
+    show(
+      byId('chains'),
+      listed.slice(0, wanted).map((entry) => chainRow(entry, severalTenants)),
+      listed.length === 0 && entries.length > 0 && note('No chain has that in its name.'),
+      listed.length > wanted &&
+        html('div', {class: 'more'}, note(`${count(wanted)} of ${count(listed.length)} are shown.`), html('button', {onclick: showMore}, 'Show more')),
+    );
+  }
+
+  repeat(stop, POLL_MS, read, (failure) => {
+    if (failure && !chains) show(byId('answer'), note(`Cannot read your chains: ${failure}. Trying again…`, 'warn'));
+    draw();
+  });
+  const timer = setInterval(draw, BEHIND_MS);
+  stop.addEventListener('abort', () => clearInterval(timer));
+  field('chain-filter').addEventListener('input', () => go({filter: field('chain-filter').value || undefined}, true));
+
+  return () => {
+    const {period, type = 'serious', filter = ''} = route();
+    if (document.activeElement !== field('chain-filter')) field('chain-filter').value = filter;
+    incidents.keep([period, type], (signal) => listIncidents({}, type, spanOf({period}), signal));
+    draw();
+  };
+}

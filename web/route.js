@@ -1,0 +1,78 @@
+// The address after its '#' says what is shown, so that each view has a link and survives a reload.
+
+import {now} from './api.js';
+import {moment} from './format.js';
+
+const [MINUTE, HOUR, DAY] = [60e3, 3600e3, 86400e3];
+
+/** @type {Record<string, {length: number, words: string}>} */
+export const PERIODS = {
+  '5m': {length: 5 * MINUTE, words: 'the last 5 minutes'},
+  '1h': {length: HOUR, words: 'the last hour'},
+  '24h': {length: DAY, words: 'the last 24 hours'},
+  '7d': {length: 7 * DAY, words: 'the last 7 days'},
+  '30d': {length: 30 * DAY, words: 'the last 30 days'},
+  all: {length: Infinity, words: 'all saved history'},
+};
+
+/** @type {() => Route} */
+export const route = () => Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+
+/** @type {(to: Route) => string} */
+export const link = (to) =>
+  `#${new URLSearchParams(Object.entries(to).filter(([, value]) => value !== undefined))}`;
+
+/** A link to this view, with some changes.
+ * @type {(changes: Route) => string} */
+export const linkHere = (changes) => link({...route(), ...changes});
+
+/** @type {(tenant: string, chain: string, rest?: Route) => string} */
+export const linkToChain = (tenant, chain, rest = {}) => link({tenant, chain, period: route().period, ...rest});
+
+/** Typing and closing replace the history's entry, so that Back does not retrace them.
+ * @type {(changes: Route, replace?: boolean) => void} */
+export function go(changes, replace = false) {
+  replace ? location.replace(linkHere(changes)) : location.assign(linkHere(changes));
+}
+
+/** @type {(at: Route) => string} */
+export const periodOf = ({period = ''}) => (Object.hasOwn(PERIODS, period) ? period : '1h');
+
+/** @type {(at: Route) => Span} */
+export function spanOf(at) {
+  const [from, to] = [Date.parse(at.from ?? ''), Date.parse(at.to ?? '')];
+  if (from >= 0 || to >= 0) {
+    /** @type {(time: number) => string | undefined} */
+    const exact = (time) => (time >= 0 ? new Date(time).toISOString() : undefined);
+    return {
+      query: {since: exact(from), until: exact(to)},
+      words: `the time${from >= 0 ? ` from ${moment(from)}` : ''}${to >= 0 ? ` to ${moment(to)}` : ''}`,
+      from: () => (from >= 0 ? from : -Infinity),
+      to: () => (to >= 0 ? to : Infinity),
+    };
+  }
+  const {length, words} = PERIODS[periodOf(at)];
+  const since = length === Infinity ? undefined : periodOf(at);
+  return {query: {since}, words, from: () => now() - length, to: () => Infinity};
+}
+
+// Runs a part of a view, and starts it afresh whenever what it depends on changes.
+export class Part {
+  #key = '';
+  #stop = new AbortController();
+  #outer;
+
+  /** @param {AbortSignal} outer */
+  constructor(outer) {
+    this.#outer = outer;
+  }
+
+  /** @type {(inputs: unknown[], start: (signal: AbortSignal) => void) => void} */
+  keep = (inputs, start) => {
+    if (JSON.stringify(inputs) === this.#key) return;
+    this.#key = JSON.stringify(inputs);
+    this.#stop.abort();
+    this.#stop = new AbortController();
+    start(AbortSignal.any([this.#outer, this.#stop.signal]));
+  };
+}

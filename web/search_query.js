@@ -1,0 +1,52 @@
+// Reads what a user types to find a connection, such as "udp 192.0.2.7:16384 > 198.51.100.9:53".
+
+const PROTOCOLS = /^(tcp|udp|icmp|ipv6-icmp|igmp|gre|esp|ah|sctp)$/i;
+
+/** One spelling for each IPv6 address.
+ * @type {(ip: string) => string} */
+const canonical = (ip) =>
+  ip.includes(':') && URL.canParse(`http://[${ip}]`) ? new URL(`http://[${ip}]`).hostname.slice(1, -1) : ip;
+
+/** @type {(word: string) => {ip?: string, port?: number}} */
+function readEndpoint(word) {
+  const ipv6 = /^\[(?<ip>[\da-f:.]+)\](:(?<port>\d+))?$/i.exec(word) ?? /^(?<ip>[\da-f.]*(:[\da-f.]*){2,})$/i.exec(word);
+  const parts = ipv6 ?? /^(?<ip>\d+(\.\d+){3})(:(?<port>\d+))?$/.exec(word) ?? /^:?(?<port>\d+)$/.exec(word);
+  if (!parts?.groups) throw new Error(`“${word}” is not an address, a port or a protocol`);
+  const {ip, port} = parts.groups;
+  return {ip: ip && canonical(ip), port: port === undefined ? undefined : Number(port)};
+}
+
+/** Gives the API's parameters. One endpoint may be at either end; of two, the first is the source.
+ * @type {(text: string) => Query} */
+export function parseSearch(text) {
+  const words = text.split(/(?:\s|,|-?>|→|\bport\b|\bfrom\b|\bto\b)+/i).filter(Boolean);
+  const protocols = words.filter((word) => PROTOCOLS.test(word));
+  /** @type {{ip?: string, port?: number}[]} */
+  const ends = [];
+  for (const end of words.filter((word) => !PROTOCOLS.test(word)).map(readEndpoint)) {
+    const last = ends.at(-1);
+    if (last && !end.ip && last.port === undefined) last.port = end.port;
+    else ends.push(end);
+  }
+  if (ends.length > 2 || protocols.length > 1) throw new Error('give at most two addresses and one protocol');
+  const [a = {}, b] = ends;
+  const named = b ? {src_ip: a.ip, src_port: a.port, dest_ip: b.ip, dest_port: b.port} : a;
+  const all = Object.entries({...named, proto: protocols[0]?.toUpperCase()});
+  return Object.fromEntries(all.filter(([, value]) => value !== undefined));
+}
+
+/** The same test as the gateway's.
+ * @type {(query: Query, connection: Connection) => boolean} */
+export function matches(query, {src_ip = '', dest_ip = '', src_port, dest_port, proto}) {
+  /** @type {Record<string, unknown[]>} */
+  const values = {
+    src_ip: [canonical(src_ip)],
+    dest_ip: [canonical(dest_ip)],
+    ip: [canonical(src_ip), canonical(dest_ip)],
+    src_port: [src_port],
+    dest_port: [dest_port],
+    port: [src_port, dest_port],
+    proto: [proto?.toUpperCase()],
+  };
+  return Object.entries(query).every(([name, value]) => values[name].includes(value));
+}

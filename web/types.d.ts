@@ -1,0 +1,98 @@
+// The API's answers, as far as the page reads them. docs/openapi.json describes them in full.
+
+type Query = Record<string, string | number | boolean | undefined>;
+type Outcome = 'clean' | 'tampered' | 'unverifiable';
+type Kind = 'drop' | 'modify' | 'inject' | 'reroute';
+type Tone = 'good' | 'bad' | 'warn' | 'plain';
+
+interface Freshness { behind: boolean; age_ms: number | null }
+interface Coverage { packets: number; tampered: number; unverifiable: number; coverage: number | null }
+interface Connection { proto?: string; src_ip?: string; src_port?: number; dest_ip?: string; dest_port?: number }
+
+interface Finding extends Connection {
+  kind: Kind;
+  packets: number;
+  where: string;
+  or?: {kind: Kind; where: string}[];
+}
+
+interface Chain {
+  id: number;
+  name: string;
+  tenant: string;
+  functions: {name: string; may_drop: boolean; may_send: boolean; allow?: string[]}[];
+  removed: boolean;
+  freshness: Freshness;
+  // These are absent if the ledger did not answer.
+  last_time?: string;
+  total?: Coverage;
+  recent?: Coverage;
+  latest?: Record<string, string | undefined>;
+}
+
+interface Verdict extends Connection {
+  flow: string;
+  block: number;
+  sequence: number;
+  cursor: string;
+  packets: number;
+  first_time: string;
+  last_time: string;
+  verdict: Outcome;
+  range: [number, number | null];
+  findings: Finding[];
+  policy_drops: number;
+  policy_sends: number;
+  dropped_by?: string;
+  reason?: string;
+  where?: string;
+  contents?: 'intact' | 'unknown';
+}
+
+interface Incident {
+  id: string;
+  type: 'tampering' | 'drop' | 'blackout' | 'coverage_lost' | 'settings_changed';
+  tenant: string;
+  chain: string;
+  first_time: string;
+  last_time: string;
+  summary: string;
+  start?: string;
+  end?: string;
+  flow?: string;
+  blocks?: number;
+  packets?: number;
+  findings?: Finding[];
+  chain_drop_rate?: number;
+  reason?: string;
+  where?: string;
+  contents?: 'intact' | 'unknown';
+  open_ended?: boolean;
+  change?: string;
+}
+
+interface Answer { cursor: string; more: boolean; earlier?: string; expired: boolean; freshness: Freshness }
+interface ChainsAnswer extends Answer { chains: Chain[]; time: string }
+interface IncidentsAnswer extends Answer { incidents: Incident[] }
+interface VerdictsAnswer extends Answer { verdicts: Verdict[]; pooled?: boolean }
+
+interface Timing {
+  period_us: number;
+  needed_bits: number;
+  carriers: {gap_us: number; error_us: number; bits: number}[];
+}
+
+// The page's own.
+
+// What the address holds after its '#'.
+type Route = Partial<Record<
+  'chain' | 'tenant' | 'period' | 'from' | 'to' | 'filter' | 'type' | 'find' | 'verdict' | 'incident' | 'block',
+  string>>;
+
+// A stretch of time: as the API takes it, in words, and in milliseconds on the gateway's clock.
+interface Span { query: Query; words: string; from: () => number; to: () => number }
+
+// What to tell a tenant about something that happened.
+interface Advice { tone: Tone; title: string; meaning: string; action: string }
+
+type Child = Node | string | false | null | undefined | Child[];

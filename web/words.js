@@ -1,0 +1,200 @@
+// What findings and reasons mean to a tenant, and what to do about them. docs/verdicts.md has the exact rules.
+
+import {html} from './dom.js';
+import {connection, counted, rate} from './format.js';
+
+// A chain that loses this share of its packets has more than a network's ordinary loss.
+export const HEAVY_DROP_RATE = 0.001;
+
+/** @type {Record<Kind, string>} */
+export const DONE = {drop: 'dropped', modify: 'altered', inject: 'injected', reroute: 'rerouted'};
+
+/** @type {Record<Outcome, Tone>} */
+export const TONES = {clean: 'good', tampered: 'bad', unverifiable: 'warn'};
+
+/** @type {(name: string) => string} */
+const stop = (name) => (name === 'tagger' ? 'the entry' : name === 'exit' ? 'the exit' : name);
+
+/** @type {(found: {kind: Kind, where: string}) => string} */
+export function deed({kind, where}) {
+  if (kind === 'reroute') return `sent around ${where.replaceAll(',', ' and ')}`;
+  const ends = where.split('>').map(stop);
+  return `${DONE[kind]} ${ends.length === 2 ? `between ${ends.join(' and ')}` : `inside ${where}`}`;
+}
+
+/** @type {(found: Finding) => string} */
+export const finding = (found) =>
+  `${counted(found.packets, 'packet')} ${deed(found)}` +
+  (found.or?.length ? `, or perhaps ${found.or.map(deed).join(', or ')}` : '');
+
+/** @type {(found: Finding) => string} */
+export const victim = (found) => connection(found) ?? 'several connections';
+
+/** Sums findings of one kind and place, whatever their connection.
+ * @type {(findings: Finding[]) => Finding[]} */
+export const summed = (findings) =>
+  [...Map.groupBy(findings, (found) => JSON.stringify([found.kind, found.where, found.or])).values()].map(
+    (same) => ({...same[0], packets: same.reduce((sum, {packets}) => sum + packets, 0)}),
+  );
+
+const REPORT = 'Send this page’s link to your provider, and ask for the cause.';
+
+/** @type {Record<Kind, [string, string]>} */
+const KINDS = {
+  modify: [
+    'What arrived was not what you sent, and the chain’s settings allow no such change there.',
+    `Treat that data as untrusted, unless TLS or the like protects it. ${REPORT} If a function is meant to rewrite packets, ask for that permission to be set.`,
+  ],
+  inject: [
+    'Packets that you never sent, or extra copies of yours, appeared inside the chain.',
+    `Look in the receiver’s logs for requests or resets that you did not send. ${REPORT}`,
+  ],
+  reroute: [
+    'These packets skipped a function, which therefore neither inspected nor blocked them.',
+    `Assume that they went through unfiltered, and check the hosts that received them. ${REPORT}`,
+  ],
+  drop: [
+    'These packets went in there and never came out, and no function’s policy explains it. ChainWitness proves the loss, but not its motive.',
+    `Expect slow or broken connections at that time. ${REPORT}`,
+  ],
+};
+
+/** The sum of the gravest kind, at its worst place.
+ * @type {(findings: Finding[]) => Finding} */
+export function gravest(findings) {
+  const order = Object.keys(KINDS);
+  return summed(findings).sort((a, b) => order.indexOf(a.kind) - order.indexOf(b.kind) || b.packets - a.packets)[0];
+}
+
+/** `dropRate` is the chain's, where it is known.
+ * @type {(findings: Finding[], dropRate?: number) => Advice} */
+export function aboutFindings(findings, dropRate) {
+  const worst = gravest(findings);
+  const [meaning, action] = KINDS[worst.kind];
+  /** @type {Advice} */
+  const advice = {tone: 'bad', title: finding(worst), meaning, action};
+  if (worst.kind !== 'drop' || dropRate === undefined) return advice;
+  advice.meaning += ` The chain was losing ${dropRate < HEAVY_DROP_RATE ? 'no more than' : 'up to'} ${rate(dropRate)} of its packets.`;
+  if (dropRate >= HEAVY_DROP_RATE) return advice;
+  return {
+    ...advice,
+    tone: 'warn',
+    action: 'Nothing, as a rule: any network loses a few packets. Report it if it keeps hitting one connection.',
+  };
+}
+
+const IF_REPEATED = 'Nothing, if it is brief and rare. If it keeps happening, send this page’s link to your provider.';
+
+/** Each has a title, what happened and what to do.
+ * @type {Record<string, [string, string, string] | undefined>} */
+const REASONS = {
+  too_few_carriers: [
+    'Too quiet to confirm',
+    'The proof travels in the timing of the packets that follow, and too few followed.',
+    'Nothing. This is normal on a quiet chain and just before a pause. Steady traffic of 25 packets a second is enough.',
+  ],
+  timing_noise: [
+    'Timing was disturbed',
+    'Enough packets followed to carry the proof, but something in the chain blurred their timing: congestion, a stall or deliberate jamming.',
+    'Nothing, if it is brief. If it lasts, ask your provider what delays this chain, and whether to raise its max_delay.',
+  ],
+  no_evidence: ['Evidence was missing', 'The records needed to check these packets could no longer be had.', IF_REPEATED],
+  tap_overflow: [
+    'A checkpoint was overloaded',
+    'ChainWitness’s own checkpoint lost packets, so their absence accuses no one.',
+    IF_REPEATED,
+  ],
+  tap_blind: [
+    'A checkpoint was not recording',
+    'ChainWitness’s own checkpoint had just started, or had run out of room for its records.',
+    IF_REPEATED,
+  ],
+  tagger_restarted: [
+    'The entry restarted',
+    'The checkpoint at the chain’s entry restarted, and lost its record of the last packets.',
+    IF_REPEATED,
+  ],
+  settings_changed: [
+    'Settings changed',
+    'Packets that were under way when the chain’s settings changed could not be checked.',
+    'Nothing, if you expected the change.',
+  ],
+  late_or_injected: [
+    'Late or injected packets',
+    'Extra packets arrived. They may be late ones of yours, or forged.',
+    IF_REPEATED,
+  ],
+  chain_removed: [
+    'The chain was removed',
+    'Its checkpoints never handed in their last records.',
+    'Nothing, if you expected the removal.',
+  ],
+  identical_copies: [
+    'Identical packets',
+    'These packets have exact twins in other blocks, and the evidence cannot say which copy was which.',
+    'Look for a tampered block at the same time: its finding may belong here.',
+  ],
+  function_silent: [
+    'A function let nothing out',
+    'It dropped everything, or was stalled.',
+    'If you did not mean to block this traffic, check the function’s rules and health.',
+  ],
+  verdicts_lost: [
+    'Verdicts were lost',
+    'The provider restored its records from a backup, which lacks this time.',
+    'Ask your provider about the outage. Copies that you saved earlier still hold.',
+  ],
+};
+
+/** @type {(about: Verdict | Incident) => Advice} */
+export function aboutReason({reason = '', where, contents}) {
+  const [title, cause, action] = REASONS[reason] ?? [reason.replaceAll('_', ' '), '', IF_REPEATED];
+  const intact = contents === 'intact';
+  const checked = intact
+    ? 'The checkpoints’ records were still compared, and show no difference.'
+    : 'Nothing shows tampering, but it cannot be ruled out.';
+  return {
+    tone: intact && reason === 'too_few_carriers' ? 'plain' : 'warn',
+    title: where ? `${title} (at ${stop(where)})` : title,
+    meaning: `${cause} ${checked}`,
+    action,
+  };
+}
+
+/** @type {(verdict: Verdict) => Advice} */
+export function aboutVerdict(verdict) {
+  if (verdict.verdict === 'tampered') return aboutFindings(verdict.findings);
+  if (verdict.verdict === 'unverifiable') return aboutReason(verdict);
+  return {
+    tone: 'good',
+    title: 'Untouched',
+    meaning: 'Every function saw these packets, and a proof carried in the timing of later packets shows that they left the chain as they came, but for what its settings allow.',
+    action: 'Nothing.',
+  };
+}
+
+/** @type {(incident: Incident) => Advice} */
+export function aboutIncident(incident) {
+  if (incident.findings?.length) return aboutFindings(incident.findings, incident.chain_drop_rate);
+  if (incident.type === 'coverage_lost') return aboutReason(incident);
+  if (incident.type === 'blackout') {
+    return {
+      tone: 'bad',
+      title: `${incident.where} dropped everything`,
+      meaning: `It may drop packets, so this is not tampering. But it had been passing traffic, and then passed none of ${counted(incident.packets ?? 0, 'packet')}.`,
+      action: `If you did not mean to block it all, check the rules and the health of ${incident.where}.`,
+    };
+  }
+  return {tone: 'plain', title: `Settings: ${incident.change}`, meaning: '', action: ''};
+}
+
+/** @type {(advice: Advice, detail?: Child) => HTMLElement} */
+export const adviceBox = ({tone, title, meaning, action}, detail) =>
+  html(
+    'div',
+    {class: `advice ${tone}`},
+    html('h2', {}, title),
+    detail,
+    meaning && html('p', {}, meaning),
+    action && html('p', {}, html('strong', {}, 'What to do: '), action),
+  );
