@@ -14,6 +14,7 @@ export const session = {
   set token(value) {
     value === null ? sessionStorage.removeItem('token') : sessionStorage.setItem('token', value);
   },
+  readsAll: false, // Whether the token is the operator's.
   // Runs when the gateway says that the token is wrong. No other failure casts doubt on it.
   onRefused() {},
 };
@@ -53,6 +54,7 @@ async function get(path, query, signal) {
 export async function getChains(query, signal) {
   const answer = await get('chains', query, signal);
   clockOffset = Date.parse(answer.time) - Date.now();
+  session.readsAll = answer.all_tenants;
   return answer;
 }
 
@@ -64,11 +66,11 @@ const pathOf = (chain, rest) => `chains/${encodeURIComponent(chain.name)}/${rest
 
 /** @type {(chain: Chain, what: 'verdicts' | 'connection', query: Query, signal: AbortSignal) => Promise<VerdictsAnswer>} */
 export const getVerdicts = (chain, what, query, signal) =>
-  get(pathOf(chain, what), {tenant: chain.tenant, ...query}, signal);
+  get(pathOf(chain, what), {chain_id: chain.id, ...query}, signal);
 
 /** @type {(chain: Chain, verdict: Verdict, signal: AbortSignal) => Promise<Timing>} */
 export const getTiming = (chain, {sequence}, signal) =>
-  get(pathOf(chain, `verdicts/${sequence}/timing`), {tenant: chain.tenant}, signal);
+  get(pathOf(chain, `verdicts/${sequence}/timing`), {chain_id: chain.id}, signal);
 
 /** @type {(error: unknown) => string} */
 export const causeOf = (error) => (error instanceof Error ? error.message : String(error));
@@ -119,7 +121,7 @@ export async function follow(chain, last, signal, onVerdict, onComplete) {
       heard();
       const response = await request(
         pathOf(chain, 'verdicts'),
-        {tenant: chain.tenant, follow: true, ...place},
+        {chain_id: chain.id, follow: true, ...place},
         AbortSignal.any([signal, silence.signal]),
       );
       let began = Infinity;
@@ -131,9 +133,9 @@ export async function follow(chain, last, signal, onVerdict, onComplete) {
           continue;
         }
         // A status counts from when it was written, however long it then waited to be read.
-        const {elapsed_ms: elapsed, freshness, replaced_chains: replaced} = line.status;
+        const {elapsed_ms: elapsed, freshness} = line.status;
         began = Math.min(began, performance.now() - elapsed);
-        if (freshness.age_ms !== null && !replaced?.length) onComplete(began + elapsed - freshness.age_ms);
+        if (freshness.age_ms !== null) onComplete(began + elapsed - freshness.age_ms);
       }
     } catch {
       // With no statuses the chain soon shows as behind, which is what the reader needs to know.

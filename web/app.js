@@ -29,9 +29,9 @@ function render() {
   byId('controls').hidden = !signedIn;
   byId('set-times').hidden = !(at.chain && (at.from || at.to));
   field('period').value = byId('set-times').hidden ? periodOf(at) : '';
-  view.keep([signedIn, at.tenant, at.chain], (stop) => {
+  view.keep([signedIn, at.chain, at.id], (stop) => {
     if (!signedIn) update = openSignIn();
-    else update = at.chain === undefined ? openOverview(stop) : openChain(at.tenant, at.chain, stop);
+    else update = at.chain === undefined ? openOverview(stop) : openChain(at.chain, at.id, stop);
     scrollTo(0, 0);
     if (signedIn) byId('view').focus({preventScroll: true});
   });

@@ -1,11 +1,11 @@
 // The view of one chain.
 
-import {follow, getChains, repeat} from './api.js';
+import {follow, getChains, repeat, session} from './api.js';
 import {hideDetail, showDetail} from './detail.js';
 import {byId, field, html, mount, note, show} from './dom.js';
 import {FreshnessBadge} from './freshness.js';
 import {listIncidents} from './incident_list.js';
-import {Part, go, link, route, spanOf} from './route.js';
+import {Part, go, link, linkToChain, route, spanOf} from './route.js';
 import {search} from './search.js';
 import {summarize} from './summary.js';
 import {Timeline} from './timeline.js';
@@ -25,12 +25,13 @@ function localTime(time = '') {
 /** @type {(id: string) => string | undefined} */
 const timeIn = (id) => (field(id).value ? new Date(field(id).value).toISOString() : undefined);
 
-/** @type {(chain: Chain, stop: AbortSignal) => void} */
-function followVerdicts(chain, stop) {
+/** @type {(latest: () => Chain, stop: AbortSignal) => void} */
+function followVerdicts(latest, stop) {
   const badge = new FreshnessBadge(stop);
   const timeline = new Timeline(byId('timeline'));
-  follow(chain, FIRST_VERDICTS, stop, (verdict) => timeline.add(verdict), (at) => (badge.completeAt = at));
+  follow(latest(), FIRST_VERDICTS, stop, (verdict) => timeline.add(verdict), (at) => (badge.completeAt = at));
   const draw = () => {
+    badge.removed = latest().removed;
     timeline.draw(badge.current);
     show(byId('timeline-state'), timeline.paused && 'Paused while you choose');
   };
@@ -39,9 +40,9 @@ function followVerdicts(chain, stop) {
   draw();
 }
 
-/** Runs until `stop`. Returns what to call when the route changes.
- * @type {(tenant: string | undefined, name: string, stop: AbortSignal) => () => void} */
-export function openChain(tenant, name, stop) {
+/** Runs until `stop`. Without an id it is of the newest chain of that name. Returns what to call when the route changes.
+ * @type {(name: string, id: string | undefined, stop: AbortSignal) => () => void} */
+export function openChain(name, id, stop) {
   mount('chain-view');
   document.title = `${name} · ChainWitness`;
   byId('chain-name').textContent = name;
@@ -51,9 +52,10 @@ export function openChain(tenant, name, stop) {
   const [stream, summary, incidents, found, detail] = Array.from({length: 5}, () => new Part(stop));
   /** @type {Chain | undefined} */
   let chain;
-  let [searches, replaced, matching] = [0, false, -1];
+  /** @type {Chain[] | undefined} */
+  let namesakes;
+  let searches = 0;
 
-  // Every part depends on the chain's id, since its name may pass to another chain.
   function update() {
     const at = route();
     byId('back').setAttribute('href', link({period: at.period}));
@@ -61,38 +63,44 @@ export function openChain(tenant, name, stop) {
     if (!chain) return;
     const known = chain;
     const span = spanOf(at);
-    const time = [known.id, span.query];
-    stream.keep([known.id], (signal) => followVerdicts(known, signal));
-    summary.keep(time, (signal) => {
+    const time = span.query;
+    stream.keep([], (signal) => followVerdicts(() => chain ?? known, signal));
+    summary.keep([time], (signal) => {
       [field('from').value, field('to').value] = [localTime(at.from), localTime(at.to)];
       summarize(() => chain ?? known, span, signal);
     });
     incidents.keep([time, at.type], (signal) =>
-      listIncidents({tenant: known.tenant, chain: name}, at.type ?? 'all', span, signal),
+      listIncidents({chain: name, chain_id: known.id}, at.type ?? 'all', span, signal),
     );
     found.keep([time, at.find, at.verdict, searches], (signal) => {
       [field('find').value, field('verdict').value] = [at.find ?? '', at.verdict ?? ''];
       search(known, at, span, signal);
       if (at.find !== undefined && !at.block && !at.incident) setTimeout(() => byId('search')?.scrollIntoView({block: 'start'}));
     });
-    detail.keep([known.id, at.block, at.incident], (signal) => showDetail(known, at, signal));
+    detail.keep([at.block, at.incident], (signal) => showDetail(known, at, signal));
   }
 
+  // The view stays with one chain, even when its name passes to another.
   async function read() {
-    const {chains} = await getChains({tenant, name}, stop);
-    matching = chains.length;
-    replaced ||= chain !== undefined && matching === 1 && chains[0].id !== chain.id;
-    if (matching === 1) chain = chains[0];
+    ({chains: namesakes} = await getChains({name, replaced: true}, stop));
+    const wanted = Number(chain?.id ?? id ?? namesakes.at(-1)?.id);
+    chain = namesakes.find((each) => each.id === wanted) ?? chain;
   }
 
   repeat(stop, POLL_MS, read, (failure) => {
+    const heir = namesakes?.findLast((each) => chain && each.tenant === chain.tenant && each.id > chain.id);
+    show(byId('chain-name'), name, session.readsAll && chain && html('span', {class: 'muted'}, ` of ${chain.tenant}`));
     show(
       byId('chain-notice'),
       failure && note(`Cannot read this chain: ${failure}. Trying again…`, 'warn'),
-      matching === 0 && note('You have no chain of this name.', 'warn'),
-      matching > 1 && note('Several tenants have a chain of this name. Choose it from the list.', 'warn'),
-      chain?.removed && html('p', {class: 'advice plain'}, 'This chain has been removed. Its verdicts are kept.'),
-      replaced && html('p', {class: 'advice plain'}, 'The chain was removed while you watched, and a new one took its name. This is the new one.'),
+      namesakes && !chain && note('You have no such chain.', 'warn'),
+      chain?.removed &&
+        html(
+          'div',
+          {class: 'advice warn'},
+          html('h2', {}, 'This chain has been removed'),
+          html('p', {}, 'What follows is its history. ', heir && html('a', {href: linkToChain(name, heir.id)}, 'Open the new chain of this name.')),
+        ),
     );
     update();
   });

@@ -1,6 +1,6 @@
 // The panel that shows one incident or one block in full.
 
-import {causeOf, getIncidents, getTiming, getVerdicts} from './api.js';
+import {causeOf, getIncidents, getTiming, getVerdicts, now} from './api.js';
 import {byId, html, note, pill, show} from './dom.js';
 import {connection, count, counted, flowName, isOpenEnded, moment, stretch} from './format.js';
 import {plotTiming} from './plots.js';
@@ -29,10 +29,6 @@ const findingFact = (found) =>
     ),
   ]);
 
-/** @type {(chain: Chain, cursor: string) => Child} */
-const formerChain = (chain, cursor) =>
-  !cursor.startsWith(`${chain.id}.`) && note('This is of an earlier chain that had the same name.', 'warn');
-
 /** @type {(chain: Chain, cursor: string, stop: AbortSignal) => Promise<Child>} */
 async function describeBlock(chain, cursor, stop) {
   const {verdicts, expired} = await getVerdicts(chain, 'verdicts', {cursor, limit: 1}, stop);
@@ -41,15 +37,13 @@ async function describeBlock(chain, cursor, stop) {
   if (!cursor.endsWith(`.${verdict?.sequence}`)) throw new Error('there is no such block');
 
   const plots = html('div', {class: 'stack'}, note('Waiting for the gateway…'));
-  const former = formerChain(chain, cursor);
-  (former ? Promise.reject(new Error('the chain is gone')) : getTiming(chain, verdict, stop)).then(
+  getTiming(chain, verdict, stop).then(
     (timing) => show(plots, plotTiming(timing, verdict)),
     (error) => show(plots, note(`No plot: ${causeOf(error)}. The verdict stands without one.`)),
   );
   const [first, last] = verdict.range;
   const dropper = verdict.dropped_by ? `, most or all by ${verdict.dropped_by}` : '';
   return [
-    former,
     adviceBox(aboutVerdict(verdict)),
     html(
       'dl',
@@ -72,14 +66,14 @@ async function describeBlock(chain, cursor, stop) {
 /** @type {(incident: Incident, verdict: Verdict) => boolean} */
 function isPartOf({type, reason, where, findings = []}, verdict) {
   if (type === 'coverage_lost') return verdict.reason === reason && verdict.where === where;
-  if (type === 'blackout') return verdict.policy_drops > 0;
+  if (type === 'blackout') return verdict.packets > 0;
   return verdict.findings.some(({kind}) => findings.some((found) => found.kind === kind));
 }
 
 /** @type {(chain: Chain, id: string, stop: AbortSignal) => Promise<Incident>} */
-async function findIncident({tenant}, id, stop) {
+async function findIncident(chain, id, stop) {
   for (let before = /** @type {string | undefined} */ (undefined); ; ) {
-    const {incidents, earlier, freshness} = await getIncidents({tenant, id, last: 1, before}, stop);
+    const {incidents, earlier, freshness} = await getIncidents({chain: chain.name, chain_id: chain.id, id, last: 1, before}, stop);
     if (incidents.length > 0) return incidents[0];
     if (earlier === undefined) throw new Error('there is no such incident, or retention has erased it');
     if (earlier === before && freshness.behind) throw new Error('the ledger does not answer');
@@ -94,7 +88,6 @@ async function describeIncident(chain, id, stop) {
   const verdict = {tampering: 'tampered', drop: 'tampered', coverage_lost: 'unverifiable'}[/** @type {'drop'} */ (type)];
   const advice = aboutIncident(incident);
   return [
-    formerChain(chain, id),
     adviceBox(advice),
     html(
       'dl',
@@ -117,7 +110,7 @@ async function describeIncident(chain, id, stop) {
       },
       stop,
     ),
-    note(`As of ${moment(Date.now())}. An incident that is still going on may grow.`),
+    note(`As of ${moment(now())}. An incident that is still going on may grow.`),
   ];
 }
 

@@ -33,7 +33,10 @@ export class IncidentSet {
    * @param {() => void} onChange
    */
   constructor(query, span, size, stop, onChange) {
-    [this.#query, this.#span, this.#size, this.#stop] = [{...query, ...span.query}, span, size, stop];
+    this.#query = {...query, ...span.query};
+    this.#span = span;
+    this.#size = size;
+    this.#stop = stop;
     repeat(
       stop,
       POLL_MS,

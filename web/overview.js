@@ -1,6 +1,6 @@
 // The view of all chains, with those that were tampered with first.
 
-import {BEHIND_MS, getChains, repeat} from './api.js';
+import {BEHIND_MS, getChains, repeat, session} from './api.js';
 import {byId, field, html, mount, note, pill, show} from './dom.js';
 import {count, counted, moment, percent} from './format.js';
 import {FreshnessBadge} from './freshness.js';
@@ -40,19 +40,19 @@ function entryOf(chain, from) {
   return {chain, standing, time: chain.latest?.[/** @type {Standing} */ (standing).sort ?? '']};
 }
 
-/** @type {(entry: Entry, severalTenants: boolean) => HTMLElement} */
-function chainRow({chain, standing, time}, severalTenants) {
+/** @type {(entry: Entry) => HTMLElement} */
+function chainRow({chain, standing, time}) {
   const {behind} = chain.freshness;
   const coverage = behind ? null : chain.recent?.coverage;
   return html(
     'a',
-    {class: 'row chain', href: linkToChain(chain.tenant, chain.name), 'data-key': chain.id},
+    {class: 'row chain', href: linkToChain(chain.name, chain.id), 'data-key': chain.id},
     html('span', {}, pill(standing.tone, standing.name)),
     html(
       'span',
       {},
       html('strong', {}, chain.name),
-      severalTenants && html('span', {class: 'muted'}, ` of ${chain.tenant}`),
+      session.readsAll && html('span', {class: 'muted'}, ` of ${chain.tenant}`),
       chain.removed && html('span', {class: 'muted'}, ' (removed)'),
       standing.text && html('span', {class: 'muted detail'}, standing.text, time && `, last at ${moment(time)}`),
     ),
@@ -107,7 +107,7 @@ export function openOverview(stop) {
     let completeAt = Infinity;
     for (let page = {more: true, cursor: '0'}; page.more; ) {
       const askedAt = performance.now();
-      const answer = await getChains({cursor: page.cursor}, stop);
+      const answer = await getChains({cursor: page.cursor, replaced: true}, stop);
       completeAt = Math.min(completeAt, askedAt - (answer.freshness.age_ms ?? Infinity));
       all.push(...answer.chains);
       page = answer;
@@ -125,20 +125,21 @@ export function openOverview(stop) {
     if (!chains) return;
     const span = spanOf({period: route().period});
     const from = span.from();
-    const entries = chains.map((chain) => entryOf(chain, from));
+    const entries = chains
+      .map((chain) => entryOf(chain, from))
+      .filter(({chain, standing}) => !chain.removed || standing !== STANDINGS.idle);
     entries.sort((a, b) => ORDER.indexOf(a.standing) - ORDER.indexOf(b.standing) || a.chain.id - b.chain.id);
     const stale = performance.now() - readAt > BEHIND_MS + 2 * readTook;
     show(byId('answer'), entries.length > 0 ? answer(entries, span, stale) : note('You have no chains yet.'));
 
-    const severalTenants = entries.some(({chain}) => chain.tenant !== entries[0].chain.tenant);
     const words = plain(field('chain-filter').value).split(/\s+/);
     const listed = entries.filter(({chain: {name, tenant}}) => {
-      const text = plain(severalTenants ? `${name} ${tenant}` : name);
+      const text = plain(session.readsAll ? `${name} ${tenant}` : name);
       return words.every((word) => text.includes(word));
     });
     show(
       byId('chains'),
-      listed.slice(0, wanted).map((entry) => chainRow(entry, severalTenants)),
+      listed.slice(0, wanted).map(chainRow),
       listed.length === 0 && entries.length > 0 && note('No chain has that in its name.'),
       listed.length > wanted &&
         html('div', {class: 'more'}, note(`${count(wanted)} of ${count(listed.length)} are shown.`), html('button', {onclick: showMore}, 'Show more')),

@@ -26,8 +26,9 @@ export const link = (to) =>
  * @type {(changes: Route) => string} */
 export const linkHere = (changes) => link({...route(), ...changes});
 
-/** @type {(tenant: string, chain: string, rest?: Route) => string} */
-export const linkToChain = (tenant, chain, rest = {}) => link({tenant, chain, period: route().period, ...rest});
+/** The id tells apart the chains that have had one name.
+ * @type {(chain: string, id: number, rest?: Route) => string} */
+export const linkToChain = (chain, id, rest = {}) => link({chain, id: String(id), period: route().period, ...rest});
 
 /** Typing and closing replace the history's entry, so that Back does not retrace them.
  * @type {(changes: Route, replace?: boolean) => void} */

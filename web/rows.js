@@ -34,15 +34,15 @@ const row = (href, time, badge, title, detail) =>
 
 /** @type {(incident: Incident) => HTMLElement} */
 export function incidentRow(incident) {
-  const {id, type, tenant, chain, findings, packets} = incident;
+  const {id, type, chain, chain_id, findings, packets} = incident;
   const {tone, title} = aboutIncident(incident);
   const onChain = route().chain !== undefined;
   const target = type === 'settings_changed' ? {type} : {incident: id};
   const line = row(
-    onChain ? linkHere({...target, block: undefined}) : linkToChain(tenant, chain, target),
+    onChain ? linkHere({...target, block: undefined}) : linkToChain(chain, chain_id, target),
     incident.last_time,
     pill(tone, TYPES[type]),
-    [!onChain && html('strong', {}, `${chain}: `), findings ? someOf(summed(findings).map(finding), '; ') : title],
+    [!onChain && html('strong', {}, `${chain}${incident.tenant ? ` of ${incident.tenant}` : ''}: `), findings ? someOf(summed(findings).map(finding), '; ') : title],
     findings ? someOf(findings.map(victim), ', ') : packets ? counted(packets, 'packet') : '',
   );
   line.dataset.key = id;

@@ -57,9 +57,9 @@ function lately({recent, last_time, freshness}) {
 /** Runs until `stop`. `latest` gives the chain as last read.
  * @type {(latest: () => Chain, span: Span, stop: AbortSignal) => void} */
 export function summarize(latest, span, stop) {
-  const {tenant, name} = latest();
+  const {id, name} = latest();
   const sets = ['tampering', 'blackout', 'drop', 'coverage_lost'].map(
-    (type) => new IncidentSet({tenant, chain: name, type}, span, MOST_OF_A_TYPE, stop, drawSoon),
+    (type) => new IncidentSet({chain: name, chain_id: id, type}, span, MOST_OF_A_TYPE, stop, drawSoon),
   );
   let drawn = false;
   function drawSoon() {

@@ -52,8 +52,9 @@ interface Verdict extends Connection {
 interface Incident {
   id: string;
   type: 'tampering' | 'drop' | 'blackout' | 'coverage_lost' | 'settings_changed';
-  tenant: string;
+  tenant?: string;
   chain: string;
+  chain_id: number;
   first_time: string;
   last_time: string;
   summary: string;
@@ -72,7 +73,7 @@ interface Incident {
 }
 
 interface Answer { cursor: string; more: boolean; earlier?: string; expired: boolean; freshness: Freshness }
-interface ChainsAnswer extends Answer { chains: Chain[]; time: string }
+interface ChainsAnswer extends Answer { chains: Chain[]; time: string; all_tenants: boolean }
 interface IncidentsAnswer extends Answer { incidents: Incident[] }
 interface VerdictsAnswer extends Answer { verdicts: Verdict[]; pooled?: boolean }
 
@@ -86,7 +87,7 @@ interface Timing {
 
 // What the address holds after its '#'.
 type Route = Partial<Record<
-  'chain' | 'tenant' | 'period' | 'from' | 'to' | 'filter' | 'type' | 'find' | 'verdict' | 'incident' | 'block',
+  'chain' | 'id' | 'period' | 'from' | 'to' | 'filter' | 'type' | 'find' | 'verdict' | 'incident' | 'block',
   string>>;
 
 // A stretch of time: as the API takes it, in words, and in milliseconds on the gateway's clock.

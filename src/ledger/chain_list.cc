@@ -105,8 +105,8 @@ bool ChainList::catch_up(std::span<const std::string> rows) {
 
 // Given no rows, it indexes nothing.
 void ChainList::fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& changes, Rows* rows) {
-  IncidentWriter incidents(id_, head_, meta, changes);
   PageReader reader(step.page, unpack_context(head_.context()));
+  IncidentWriter incidents(id_, head_, meta, changes, reader.version());
   for (Verdict verdict; reader.next(verdict);) {
     if (rows != nullptr) indexer_.add(verdict, next_sequence(), *rows, changes);
     count_coverage(verdict, head_);

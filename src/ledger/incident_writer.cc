@@ -1,5 +1,7 @@
 #include "ledger/incident_writer.h"
 
+#include <set>
+
 #include "ledger/coverage.h"
 #include "ledger/incidents.h"
 
@@ -21,13 +23,32 @@ bool concerns(const pb::Incident& incident, const Verdict& verdict) {
   return incident.reason() == static_cast<uint32_t>(verdict.reason) && incident.where() == verdict.where;
 }
 
+// What a tap's new log leaves in every chain's list, with traffic or without.
+bool is_empty_gap(const Verdict& verdict) {
+  return verdict.packets == 0 && (verdict.reason == Reason::kTaggerRestarted ||
+                                  verdict.reason == Reason::kSettingsChanged || verdict.reason == Reason::kTapBlind);
+}
+
+bool is_same(const pb::Incident::Finding& known, const auto& finding) {
+  return known.kind() == static_cast<uint32_t>(finding.kind) && known.where() == finding.where;
+}
+
+// A sum may be of any kind and place that one of its findings may be.
+void add_others(const Finding& finding, pb::Incident::Finding& sum) {
+  for (const Alternative& other : finding.others) {
+    if (std::ranges::any_of(sum.others(), [&](const auto& known) { return is_same(known, other); })) continue;
+    pb::Incident::Finding& added = *sum.add_others();
+    added.set_kind(static_cast<uint32_t>(other.kind));
+    added.set_where(other.where);
+  }
+}
+
 // Past the limit, findings are summed by kind and place alone.
 void add_finding(const Finding& finding, pb::Incident& incident) {
   auto& all = *incident.mutable_findings();
   const auto find = [&](const std::string& connection) {
     return std::ranges::find_if(all, [&](const pb::Incident::Finding& known) {
-      return known.kind() == static_cast<uint32_t>(finding.kind) && known.connection() == connection &&
-             known.where() == finding.where;
+      return is_same(known, finding) && known.connection() == connection;
     });
   };
   std::string connection = finding.connection ? pack(*finding.connection) : "";
@@ -38,62 +59,119 @@ void add_finding(const Finding& finding, pb::Incident& incident) {
   sum.set_where(finding.where);
   sum.set_connection(connection);
   sum.set_packets(sum.packets() + finding.packets);
+  add_others(finding, sum);
 }
 
 }  // namespace
 
+IncidentWriter::IncidentWriter(ChainId chain, pb::ChainHead& head, pb::LedgerMeta& meta, raft::Batch& changes,
+                               uint8_t page_version)
+    : chain_(chain),
+      head_(head),
+      meta_(meta),
+      changes_(changes),
+      first_rules_(page_version == 1),
+      any_withheld_(std::ranges::any_of(head.open_incidents(), &pb::Incident::withheld)) {}
+
 void IncidentWriter::add(const Verdict& verdict, uint64_t sequence) {
-  if (!head_.has_latest()) {
-    const Nanos unsorted = std::max(head_.last_time(), verdict.last_time);
-    head_.mutable_latest()->set_unsorted(head_.last_incident() > 0 ? unsorted : 0);
-  }
-  if (verdict.outcome == Outcome::kClean) return;
-  pb::Incident& incident = incident_for(verdict, sequence);
-  if (incident.position() != kUnpublished) changes_.erase(incident_key(chain_, incident.position()));
-  incident.set_position(kUnpublished);
-  incident.set_last_sequence(sequence);
-  incident.set_last_block(verdict.block);
-  incident.set_first_time(std::min(incident.first_time(), verdict.first_time));
-  incident.set_last_time(std::max(incident.last_time(), verdict.last_time));
-  incident.set_blocks(incident.blocks() + 1);
-  incident.set_packets(incident.packets() + verdict.packets);
-  if (verdict.outcome == Outcome::kUnverifiable && !verdict.intact) incident.set_contents_unknown(true);
-  if (verdict.open_ended) incident.set_open_ended(true);
-  for (const Finding& finding : verdict.findings) add_finding(finding, incident);
+  if (!head_.has_latest()) begin_keeping_times(verdict);
+  if (verdict.packets > 0) note_packets(verdict);
+  parts_ = 0;
+  if (verdict.outcome == Outcome::kTampered) add_tampered(verdict, sequence);
+  if (verdict.outcome == Outcome::kUnverifiable) add_unverifiable(verdict, sequence);
+  if (verdict.packets > 0 && !first_rules_) watch_for_blackout(verdict, sequence);
 }
 
-pb::Incident& IncidentWriter::incident_for(const Verdict& verdict, uint64_t sequence) {
+void IncidentWriter::begin_keeping_times(const Verdict& first) {
+  const Nanos unsorted = std::max(head_.last_time(), first.last_time);
+  head_.mutable_latest()->set_unsorted(head_.last_incident() > 0 ? unsorted : 0);
+  if (packets_of(head_.total()) > 0) head_.set_last_packet_time(head_.last_time());
+}
+
+// A gap that seemed to be in an idle time is told after all if packets follow it closely.
+void IncidentWriter::note_packets(const Verdict& verdict) {
+  head_.set_last_packet_time(verdict.last_time);
+  if (!std::exchange(any_withheld_, false)) return;
+  for (int i = head_.open_incidents_size() - 1; i >= 0; --i) {
+    pb::Incident& incident = *head_.mutable_open_incidents(i);
+    if (verdict.first_time <= incident.last_time() + kIncidentGap) incident.set_withheld(false);
+    if (incident.withheld()) close(i);
+  }
+}
+
+// Each kind of finding has its own incident, so that a bypass cannot hide in a long run of losses.
+void IncidentWriter::add_tampered(const Verdict& verdict, uint64_t sequence) {
+  const auto kind_of = [&](const Finding& finding) {
+    return first_rules_ ? std::nullopt : std::optional(finding.kind);
+  };
+  std::set<std::optional<Kind>> kinds;
+  for (const Finding& finding : verdict.findings) kinds.insert(kind_of(finding));
+  if (kinds.empty()) kinds.emplace();
+  for (const std::optional<Kind> kind : kinds) {
+    pb::Incident& incident = incident_for(verdict, sequence, kind);
+    grow(incident, verdict, sequence);
+    for (const Finding& finding : verdict.findings) {
+      if (kind_of(finding) == kind) add_finding(finding, incident);
+    }
+  }
+}
+
+void IncidentWriter::add_unverifiable(const Verdict& verdict, uint64_t sequence) {
+  pb::Incident& incident = incident_for(verdict, sequence, {});
+  const bool idle = head_.last_packet_time() == 0 || head_.last_packet_time() < verdict.last_time - kIncidentGap;
+  incident.set_withheld((incident.blocks() == 0 || incident.withheld()) && idle && is_empty_gap(verdict) &&
+                        !first_rules_);
+  any_withheld_ |= incident.withheld();
+  grow(incident, verdict, sequence);
+  if (!verdict.intact) incident.set_contents_unknown(true);
+  if (verdict.open_ended) incident.set_open_ended(true);
+}
+
+// A blackout begins only on a chain that was lately passing packets, and ends with the next that passes.
+void IncidentWriter::watch_for_blackout(const Verdict& verdict, uint64_t sequence) {
+  const bool silent = verdict.reason == Reason::kFunctionSilent;
+  const bool blocked = silent || verdict.policy_drops >= verdict.packets;
+  if (head_.has_blackout() && (!blocked || !is_near(head_.blackout(), verdict.last_time))) {
+    publish(*head_.mutable_blackout());
+    head_.clear_blackout();
+  }
+  if (!blocked) return head_.set_last_passed_time(verdict.last_time);
+  if (!head_.has_blackout()) {
+    if (head_.last_passed_time() == 0 || head_.last_passed_time() < verdict.first_time - kIncidentGap) return;
+    begin(*head_.mutable_blackout(), pb::Incident::BLACKOUT, verdict, sequence);
+    head_.mutable_blackout()->set_where(silent ? verdict.where : verdict.dropped_by);
+  }
+  pb::Incident& incident = *head_.mutable_blackout();
+  grow(incident, verdict, sequence);
+  incident.set_withheld(incident.packets() < kLeastBlackoutPackets ||
+                        incident.last_time() - incident.first_time() < kShortestBlackout);
+}
+
+pb::Incident& IncidentWriter::incident_for(const Verdict& verdict, uint64_t sequence, std::optional<Kind> kind) {
   auto type =
       verdict.outcome == Outcome::kTampered ? pb::Incident::FLOW_TAMPERED : pb::Incident::COVERAGE_LOST;
-  if (pb::Incident* open = find_open(type, verdict)) return *open;
+  if (pb::Incident* open = find_open(type, verdict, kind)) return *open;
 
   // The pool and the strays always have room, so that a flood of flows cannot blur them.
   if (type == pb::Incident::FLOW_TAMPERED && verdict.flow >= kFirstOwnFlow &&
       head_.open_incidents_size() >= kMaxOpenFlowIncidents) {
     type = pb::Incident::MANY_FLOWS_TAMPERED;
-    if (pb::Incident* open = find_open(type, verdict)) return *open;
+    if (pb::Incident* open = find_open(type, verdict, kind)) return *open;
   }
   if (head_.open_incidents_size() >= 2 * kMaxOpenFlowIncidents) close(0);
 
   pb::Incident& incident = *head_.add_open_incidents();
-  incident.set_type(type);
-  incident.set_chain(chain_);
-  incident.set_first_sequence(sequence);
-  incident.set_log(verdict.log);
-  incident.set_flow(verdict.flow);
-  incident.set_first_block(verdict.block);
-  incident.set_first_time(verdict.first_time);
-  incident.set_last_time(verdict.last_time);
-  incident.set_reason(static_cast<uint32_t>(verdict.reason));
-  incident.set_where(verdict.where);
+  begin(incident, type, verdict, sequence);
+  if (kind) incident.set_kind(static_cast<uint32_t>(*kind));
   return incident;
 }
 
 // Closes the incident that the verdict concerns if the verdict does not continue it.
-pb::Incident* IncidentWriter::find_open(pb::Incident::Type type, const Verdict& verdict) {
+pb::Incident* IncidentWriter::find_open(pb::Incident::Type type, const Verdict& verdict, std::optional<Kind> kind) {
   for (int i = 0; i < head_.open_incidents_size(); ++i) {
     pb::Incident& incident = *head_.mutable_open_incidents(i);
-    if (incident.type() != type || !concerns(incident, verdict)) continue;
+    const auto its_kind = incident.has_kind() ? std::optional(static_cast<Kind>(incident.kind())) : std::nullopt;
+    if (incident.type() != type || its_kind != kind || !concerns(incident, verdict)) continue;
     const bool consecutive =
         type != pb::Incident::FLOW_TAMPERED || verdict.block == incident.last_block() + 1;
     if (consecutive && is_near(incident, verdict.last_time)) return &incident;
@@ -103,10 +181,38 @@ pb::Incident* IncidentWriter::find_open(pb::Incident::Type type, const Verdict& 
   return nullptr;
 }
 
+void IncidentWriter::begin(pb::Incident& incident, pb::Incident::Type type, const Verdict& verdict,
+                           uint64_t sequence) {
+  incident.set_type(type);
+  incident.set_chain(chain_);
+  incident.set_first_sequence(sequence);
+  incident.set_part(parts_++);
+  incident.set_log(verdict.log);
+  incident.set_flow(verdict.flow);
+  incident.set_first_block(verdict.block);
+  incident.set_first_time(verdict.first_time);
+  incident.set_last_time(verdict.last_time);
+  incident.set_reason(static_cast<uint32_t>(verdict.reason));
+  incident.set_where(verdict.where);
+}
+
+void IncidentWriter::grow(pb::Incident& incident, const Verdict& verdict, uint64_t sequence) {
+  if (incident.position() != kUnpublished) changes_.erase(incident_key(chain_, incident.position()));
+  incident.set_position(kUnpublished);
+  incident.set_last_sequence(sequence);
+  incident.set_last_block(verdict.block);
+  incident.set_first_time(std::min(incident.first_time(), verdict.first_time));
+  incident.set_last_time(std::max(incident.last_time(), verdict.last_time));
+  incident.set_blocks(incident.blocks() + 1);
+  incident.set_packets(incident.packets() + verdict.packets);
+}
+
 void IncidentWriter::finish() {
   for (pb::Incident& incident : *head_.mutable_open_incidents()) publish(incident);
+  if (head_.has_blackout()) publish(*head_.mutable_blackout());
   for (int i = head_.open_incidents_size() - 1; i >= 0; --i) {
-    if (!is_near(head_.open_incidents(i), head_.last_time())) close(i);
+    const pb::Incident& incident = head_.open_incidents(i);
+    if (!incident.withheld() && !is_near(incident, head_.last_time())) close(i);
   }
 }
 
@@ -116,7 +222,7 @@ void IncidentWriter::close(int index) {
 }
 
 void IncidentWriter::publish(pb::Incident& incident) {
-  if (incident.position() != kUnpublished) return;
+  if (incident.position() != kUnpublished || incident.withheld()) return;
   meta_.set_incidents(meta_.incidents() + 1);
   head_.set_last_incident(meta_.incidents());
   incident.set_position(meta_.incidents());

@@ -8,8 +8,13 @@ namespace cw::ledger {
 inline constexpr int kMaxOpenFlowIncidents = 32;  // For each chain.
 inline constexpr int kMaxIncidentFindings = 8;    // That name a connection.
 
-// A verdict this long after an incident's last one begins a new incident.
+// A verdict this long after an incident's last one begins a new incident. A chain is idle when it has had no
+// packets for as long.
 inline constexpr Nanos kIncidentGap = 30 * kSecond;
+
+// A function that lets nothing through is an incident once it has dropped this much, for this long.
+inline constexpr uint64_t kLeastBlackoutPackets = 20;
+inline constexpr Nanos kShortestBlackout = 2 * kSecond;
 
 inline RowKey incident_key(ChainId chain, uint64_t position) {
   return RowKey(Table::kIncident, chain) / position;
@@ -18,17 +23,28 @@ inline RowKey incident_key(ChainId chain, uint64_t position) {
 // Folds one append's verdicts into the chain's incidents. The open ones live in the head. An incident has one
 // row, which moves to the end of the group's feed whenever it grows, so a reader that resumes misses nothing
 // and a reader that starts late sees each incident once.
+//
+// A stored append must give the same positions whenever it is applied again. So verdicts from a page of
+// version 1 make incidents as they did then: one for all kinds of finding, and one for every restart.
 class IncidentWriter {
  public:
-  IncidentWriter(ChainId chain, pb::ChainHead& head, pb::LedgerMeta& meta, raft::Batch& changes)
-      : chain_(chain), head_(head), meta_(meta), changes_(changes) {}
+  IncidentWriter(ChainId chain, pb::ChainHead& head, pb::LedgerMeta& meta, raft::Batch& changes,
+                 uint8_t page_version);
 
   void add(const Verdict& verdict, uint64_t sequence);
   void finish();
 
  private:
-  pb::Incident& incident_for(const Verdict& verdict, uint64_t sequence);
-  pb::Incident* find_open(pb::Incident::Type type, const Verdict& verdict);
+  void begin_keeping_times(const Verdict& first);
+  void note_packets(const Verdict& verdict);
+  void add_tampered(const Verdict& verdict, uint64_t sequence);
+  void add_unverifiable(const Verdict& verdict, uint64_t sequence);
+  void watch_for_blackout(const Verdict& verdict, uint64_t sequence);
+
+  pb::Incident& incident_for(const Verdict& verdict, uint64_t sequence, std::optional<Kind> kind);
+  pb::Incident* find_open(pb::Incident::Type type, const Verdict& verdict, std::optional<Kind> kind);
+  void begin(pb::Incident& incident, pb::Incident::Type type, const Verdict& verdict, uint64_t sequence);
+  void grow(pb::Incident& incident, const Verdict& verdict, uint64_t sequence);
   void close(int index);
   void publish(pb::Incident& incident);
 
@@ -36,6 +52,9 @@ class IncidentWriter {
   pb::ChainHead& head_;
   pb::LedgerMeta& meta_;
   raft::Batch& changes_;
+  const bool first_rules_;
+  bool any_withheld_;
+  uint32_t parts_ = 0;  // Incidents that have begun with the present verdict.
 };
 
 }  // namespace cw::ledger

@@ -68,7 +68,8 @@ class IncidentPrinter {
     const Json incident = std::exchange(seen.unshown, {});
     seen.type = text_at(incident, "type");
     seen.shown_at = now_;
-    fmt::print("{} {} {}: {}\n", text_at(incident, "last_time"), text_at(incident, "chain"), seen.type,
+    const std::string owner = incident.contains("tenant") ? text_at(incident, "tenant") + "/" : "";
+    fmt::print("{} {}{} {}: {}\n", text_at(incident, "last_time"), owner, text_at(incident, "chain"), seen.type,
                text_at(incident, "summary"));
   }
 
@@ -169,7 +170,7 @@ void add_incidents(CLI::App& app) {
       ->excludes(cursor);
   options->flags.add(command, "--chain", "Only this chain")->type_name("NAME");
   options->flags.add(command, "--type",
-                     "Only these, with commas: tampering, drop, coverage_lost, settings_changed");
+                     "Only these, with commas: tampering, drop, blackout, coverage_lost, settings_changed");
   options->flags
       .add(command, "--min-drop-rate",
            "Leave out drops while a chain loses less than this share, such as 0.001")

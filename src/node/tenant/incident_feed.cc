@@ -201,9 +201,11 @@ void IncidentFeed::read(const Share& share, const FeedQuery& query, Done done) {
   std::make_shared<Gathering>(ledger_, share, query, synced_at_(), std::move(done))->start();
 }
 
-Json IncidentFeed::json_of(const FeedItem& item) const {
+Json IncidentFeed::json_of(const FeedItem& item, const Share& reader) const {
   const pb::Chain& chain = ledger_.directory().find_chain(item.chain)->chain();
-  return std::visit([&](const auto& what) { return incident_json(chain, what); }, item.what);
+  Json json = std::visit([&](const auto& what) { return incident_json(chain, what); }, item.what);
+  if (reader.is_operator()) json["tenant"] = chain.tenant();
+  return json;
 }
 
 }  // namespace cw::node::tenant

@@ -42,7 +42,8 @@ class IncidentFeed {
   // Searches for about a second at most. `done` runs later.
   void read(const Share& share, const FeedQuery& query, Done done);
 
-  Json json_of(const FeedItem& item) const;
+  // The operator is also told whose chain it is.
+  Json json_of(const FeedItem& item, const Share& reader) const;
 
  private:
   LedgerAccess& ledger_;

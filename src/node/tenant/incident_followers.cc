@@ -84,8 +84,9 @@ void IncidentFollowers::give(const FeedPage& page, Lines& lines, IncidentStream&
         !item.matches(query.filter)) {
       continue;
     }
-    if (lines[i].empty()) lines[i] = dump(feed_.json_of(item)) + '\n';
-    stream.write(lines[i]);
+    std::string& line = lines[i][stream.share().is_operator() ? 1 : 0];
+    if (line.empty()) line = dump(feed_.json_of(item, stream.share())) + '\n';
+    stream.write(line);
   }
   for (const auto& [source, position] : page.cursor.positions) {
     if (concerns(stream, source)) query.cursor.advance(source, position);

@@ -43,7 +43,8 @@ class IncidentFollowers {
     std::optional<FeedCursor> cursor;  // None until every group has said where its feed ends.
     std::vector<std::shared_ptr<IncidentStream>> streams;
   };
-  using Lines = std::vector<std::string>;  // For a page's items. Each is written when first wanted.
+  // For a page's items, as a tenant and as the operator get them. Each is written when first wanted.
+  using Lines = std::vector<std::array<std::string, 2>>;
 
   void poll(const std::string& tenant);
   void deliver(Poll& poll, const FeedPage& page);

@@ -22,6 +22,8 @@ std::string summarize_tampering(const pb::Incident& incident) {
     findings.push_back({static_cast<Kind>(finding.kind()), packets, finding.where()});
     if (!finding.connection().empty())
       findings.back().connection = ledger::unpack_connection(finding.connection());
+    for (const pb::Incident::Finding& other : finding.others())
+      findings.back().others.push_back({static_cast<Kind>(other.kind()), other.where()});
   }
   const std::string flow = format_flow({incident.log(), incident.flow()});
   std::string blocks = fmt::format("blocks {}-{} of {}", incident.first_block(), incident.last_block(), flow);
@@ -48,6 +50,8 @@ void add_tampering(Json& json, const pb::Incident& incident) {
                         {"where", finding.where()}});
     if (!finding.connection().empty())
       add_connection(findings.back(), ledger::unpack_connection(finding.connection()));
+    for (const pb::Incident::Finding& other : finding.others())
+      findings.back()["or"].push_back({{"kind", name_of(static_cast<Kind>(other.kind()))}, {"where", other.where()}});
     if (is_drop(finding)) dropped += finding.packets();
   }
   json["dropped"] = dropped;
@@ -71,12 +75,17 @@ void add_lost_coverage(Json& json, const pb::Incident& incident) {
   json["chain_coverage"] = coverage_json(incident.chain_recent())["coverage"];
 }
 
+void add_blackout(Json& json, const pb::Incident& incident) {
+  json["summary"] = fmt::format("{} was passing traffic, then let none of {} packets through in {}", incident.where(),
+                                incident.packets(), format_duration((incident.last_time() - incident.first_time()) / kSecond * kSecond));
+  json["where"] = incident.where();
+}
+
 }  // namespace
 
 Json incident_json(const pb::Chain& chain, const pb::Incident& incident) {
   Json json{{"id", incident_id(incident)},
             {"type", kIncidentTypes.at(static_cast<size_t>(ledger::type_of(incident)))},
-            {"tenant", chain.tenant()},
             {"chain", chain.name()},
             {"chain_id", chain.id()},
             {"first_time", format_time(incident.first_time())},
@@ -85,15 +94,19 @@ Json incident_json(const pb::Chain& chain, const pb::Incident& incident) {
             {"end", format_cursor(chain.id(), incident.last_sequence() + 1)},
             {"blocks", incident.blocks()},
             {"packets", incident.packets()}};
-  incident.type() == pb::Incident::COVERAGE_LOST ? add_lost_coverage(json, incident)
-                                                 : add_tampering(json, incident);
+  if (incident.type() == pb::Incident::COVERAGE_LOST) {
+    add_lost_coverage(json, incident);
+  } else if (incident.type() == pb::Incident::BLACKOUT) {
+    add_blackout(json, incident);
+  } else {
+    add_tampering(json, incident);
+  }
   return json;
 }
 
 Json incident_json(const pb::Chain& chain, const pb::SettingsChange& change) {
   return {{"id", fmt::format("{}.settings.{}", chain.id(), change.revision())},
           {"type", "settings_changed"},
-          {"tenant", chain.tenant()},
           {"chain", chain.name()},
           {"chain_id", chain.id()},
           {"first_time", format_time(change.time())},

@@ -25,6 +25,7 @@ struct Share {
   std::string tenant;
   bool streams = false;
 
+  bool is_operator() const { return tenant.empty(); }
   auto operator<=>(const Share&) const = default;
 };
 
