@@ -40,6 +40,10 @@ class HttpTest : public testing::Test {
       out->begin({.body = "first\n"});
       followers_.push_back(out);
     });
+    router_.add("GET", "/for/{account}/{bytes}", [](Request request, const auto& out) {
+      if (Status room = out->charge_to(request.params["account"]); !room) return out->respond({.status = 429});
+      out->respond({.body = std::string(std::stoi(request.params["bytes"]), 'x')});
+    });
     router_.add("GET", "/forget", [](const Request&, const auto&) {});
     options.listen = "127.0.0.1:0";
     server_ = std::move(*Server::open(loop_, options, router_));
@@ -155,10 +159,40 @@ TEST_F(HttpTest, StatesItsLimits) {
 
 TEST_F(HttpTest, RefusesConnectionsPastTheLimit) {
   start({.max_connections = 1});
-  const auto first = client();
-  ASSERT_EQ(first->request("POST", "/echo/x")->status, 200);
+  const auto busy = send_raw("GET /follow HTTP/1.1\r\n\r\n");
+  ASSERT_TRUE(thread_->eventually([&] { return followers_.size() == 1; }));
   EXPECT_THAT(client()->request("POST", "/echo/x")->body, HasSubstr("limit of 1 connections"));
-  EXPECT_EQ(first->request("POST", "/echo/x")->status, 200);
+  EXPECT_FALSE(thread_->run([&] { return followers_[0]->closed(); }));
+}
+
+TEST_F(HttpTest, IdleConnectionsMakeWayForOthers) {
+  start({.max_connections = 4});
+  std::vector<std::unique_ptr<Client>> leaked;
+  for (const char* account : {"b", "a", "a", "a", "a", "a", "a", "b"}) {
+    leaked.push_back(client());
+    EXPECT_EQ(leaked.back()->request("GET", fmt::format("/for/{}/1", account))->status, 200);
+  }
+  EXPECT_EQ(thread_->run([&] { return server_->connections(); }), 4);
+}
+
+TEST_F(HttpTest, UnreadAnswersHoldBackOnlyTheirOwnAccountsLargeOnes) {
+  start({.max_account_bytes = 1 << 20});
+  auto unread = send_raw("GET /for/a/60000000 HTTP/1.1\r\n\r\n");
+  unread.wait(asio::socket_base::wait_read);
+  EXPECT_EQ(client()->request("GET", "/for/a/100000")->status, 429);
+  EXPECT_EQ(client()->request("GET", "/for/a/100")->status, 200);
+  EXPECT_EQ(client()->request("GET", "/for/b/100000")->status, 200);
+  unread.close();
+  ASSERT_TRUE(thread_->eventually([&] { return server_->connections() == 0; }));
+  EXPECT_EQ(client()->request("GET", "/for/a/100000")->status, 200);
+}
+
+TEST_F(HttpTest, AnAccountHasOnlySoManyRequestsOpen) {
+  start({.max_account_requests = 1});
+  auto unread = send_raw("GET /for/a/60000000 HTTP/1.1\r\n\r\n");
+  unread.wait(asio::socket_base::wait_read);
+  EXPECT_EQ(client()->request("GET", "/for/a/1")->status, 429);
+  EXPECT_EQ(client()->request("GET", "/for/b/1")->status, 200);
 }
 
 TEST_F(HttpTest, DropsAClientThatNeverFinishesItsRequest) {

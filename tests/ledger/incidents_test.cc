@@ -1,8 +1,24 @@
 #include "ledger/incident_writer.h"
+#include "ledger/incidents.h"
 #include "tests/ledger/fixture.h"
 
 namespace cw::ledger::test {
 namespace {
+
+Verdict gap(uint64_t second, Reason reason = Reason::kTaggerRestarted) {
+  Verdict verdict = unverifiable(kPoolFlow, second, reason);
+  verdict.packets = 0;
+  verdict.intact = false;
+  verdict.open_ended = reason == Reason::kTaggerRestarted;
+  return verdict;
+}
+
+Verdict blocked(uint64_t block) {
+  Verdict verdict = clean(kPoolFlow, block);
+  verdict.policy_drops = verdict.packets;
+  verdict.dropped_by = "firewall";
+  return verdict;
+}
 
 class Incidents : public testing::Test, public Ledger {
  protected:
@@ -19,16 +35,114 @@ class Incidents : public testing::Test, public Ledger {
 
 TEST_F(Incidents, ConsecutiveTamperedBlocksAreOne) {
   append({clean(2, 40), tampered(2, 41)});
-  append({tampered(2, 42), clean(3, 42), tampered(2, 43, Kind::kModify)});
+  append({tampered(2, 42), clean(3, 42), tampered(2, 43)});
   const pb::IncidentList list = read();
   ASSERT_EQ(list.incidents_size(), 1);
   const pb::Incident& incident = list.incidents(0);
   EXPECT_EQ(incident.first_block(), 41);
   EXPECT_EQ(incident.last_block(), 43);
   EXPECT_EQ(incident.packets(), 75);
-  ASSERT_EQ(incident.findings_size(), 2);
-  EXPECT_EQ(incident.findings(0).packets(), 4);
-  EXPECT_EQ(incident.chain_recent().dropped(), 4);
+  ASSERT_EQ(incident.findings_size(), 1);
+  EXPECT_EQ(incident.findings(0).packets(), 6);
+  EXPECT_EQ(incident.chain_recent().dropped(), 6);
+}
+
+TEST_F(Incidents, ABypassAmongDropsHasItsOwn) {
+  Verdict both = tampered(0, 1);
+  both.findings.push_back({Kind::kReroute, 1, "ids", connection_of(9), {{Kind::kInject, "ids>exit"}}});
+  append({both, tampered(0, 2), tampered(0, 3, Kind::kReroute)});
+  std::vector<std::tuple<IncidentType, uint64_t, uint64_t, uint32_t, int>> found;
+  for (const pb::IncidentList list = read(); const pb::Incident& each : list.incidents()) {
+    found.emplace_back(type_of(each), each.first_block(), each.last_block(), each.part(), each.findings(0).others_size());
+  }
+  EXPECT_THAT(found, testing::UnorderedElementsAre(std::tuple(IncidentType::kDrop, 1, 2, 0, 0),
+                                                   std::tuple(IncidentType::kTampering, 1, 1, 1, 1),
+                                                   std::tuple(IncidentType::kTampering, 3, 3, 0, 0)));
+}
+
+TEST_F(Incidents, AStoredPageOfVersionOneMakesTheIncidentsThatItAlwaysDid) {
+  pb::ChainHead head;
+  pb::LedgerMeta meta;
+  raft::Batch changes;
+  IncidentWriter writer(kChain, head, meta, changes, 1);
+  for (const Verdict& verdict : {tampered(2, 1), tampered(2, 2, Kind::kReroute), gap(100)}) writer.add(verdict, 0);
+  writer.finish();
+  EXPECT_EQ(meta.incidents(), 2);
+}
+
+TEST_F(Incidents, ARestartRaisesOneOnlyWhereThereIsTraffic) {
+  append({gap(5)}, kChain + 1);
+  append({clean(2, 0), gap(100), gap(200, Reason::kTapBlind)});
+  append({clean(2, 300)});
+  EXPECT_EQ(read().incidents_size(), 0);
+  append({gap(302)});
+  EXPECT_EQ(read().incidents_size(), 1);
+  append({gap(900)});  // The tagger was dead for long, and traffic is back at once.
+  append({clean(2, 901)});
+  EXPECT_EQ(read().incidents_size(), 2);
+}
+
+TEST_F(Incidents, AnExcusedBlockRaisesOneEvenOnAnIdleChain) {
+  for (const Reason reason : {Reason::kTapOverflow, Reason::kTapBlind}) {
+    Verdict excused = unverifiable(0, reason == Reason::kTapBlind ? 500 : 100, reason);
+    excused.intact = false;
+    excused.where = "exit";
+    append({excused});
+    const pb::Incident incident = read(0, 1, true).incidents(0);
+    EXPECT_EQ(incident.reason(), static_cast<uint32_t>(reason));
+    EXPECT_EQ(machine().chain(kChain).head().latest().contents_unknown(), excused.last_time);
+  }
+}
+
+TEST_F(Incidents, AFunctionThatSuddenlyDropsEverythingIsNamed) {
+  append({blocked(0), blocked(1), blocked(2), blocked(3)});  // It never passed anything.
+  append({clean(0, 4), blocked(5), clean(0, 6), blocked(7), blocked(8)});
+  EXPECT_EQ(read().incidents_size(), 0);
+  append({blocked(9)});
+  append({blocked(10), clean(0, 11), blocked(12)});
+  const pb::IncidentList list = read();
+  ASSERT_EQ(list.incidents_size(), 1);
+  EXPECT_EQ(type_of(list.incidents(0)), IncidentType::kBlackout);
+  EXPECT_EQ(list.incidents(0).where(), "firewall");
+  EXPECT_EQ(list.incidents(0).packets(), 100);
+}
+
+TEST_F(Incidents, AFilteredReadGoesOnPastAnyNumberOfOthers) {
+  append({tampered(2, 0, Kind::kModify)}, kChain + 1);
+  append({tampered(2, 0, Kind::kModify)});
+  std::vector<Verdict> drops;
+  for (uint64_t block = 0; block < 5000; ++block) drops.push_back(tampered(3, 2 * block));
+  append(drops);
+  pb::IncidentQuery query;
+  query.add_chains(kChain);
+  query.add_chains(kChain + 1);
+  query.set_newest(true);
+  query.set_limit(5);
+  query.mutable_filter()->set_types(bit_of(IncidentType::kTampering));
+  std::vector<ChainId> chains;
+  int reads = 0;
+  for (bool more = true; more; ++reads) {
+    const pb::IncidentList list = *read_incidents(machine(), query, 0);
+    for (const pb::Incident& incident : list.incidents()) chains.push_back(incident.chain());
+    query.set_through(list.earlier());
+    more = list.more();
+  }
+  EXPECT_THAT(chains, testing::ElementsAre(kChain, kChain + 1));
+  EXPECT_EQ(reads, 3);
+
+  query.clear_through();
+  query.mutable_filter()->set_since(kStart + 60 * kSecond);
+  EXPECT_FALSE(read_incidents(machine(), query, 0)->more());
+}
+
+TEST_F(Incidents, AnIdleChainHasNoRecentPackets) {
+  append({clean(2, 0)});
+  pb::SummaryQuery query;
+  query.add_chains(kChain);
+  for (const auto& [seconds, packets] : {std::pair(1, 25), {61, 25}, {121, 0}}) {
+    query.set_wall(kStart + seconds * kSecond);
+    EXPECT_EQ(read_summaries(machine(), query, 0)->chains(0).recent().clean(), packets) << seconds;
+  }
 }
 
 TEST_F(Incidents, ACleanBlockEndsOne) {

@@ -22,7 +22,8 @@ void write_script(Plan& plan) {
   calls.script = {{4 * kSecond, {Attack::kDrop, 1}}, {7 * kSecond, {Attack::kInject, 3}}};
   Route& dns = plan.chains[1].route;
   dns.shares = {.dns = 1, .rtp = 0, .tcp = 0};
-  dns.script = {{3 * kSecond, {Attack::kModify, 2}}, {5 * kSecond, {Attack::kReroute, 1}}};
+  dns.script.assign(5, {3 * kSecond, {Attack::kModify, 2}});
+  dns.script.push_back({5 * kSecond, {Attack::kReroute, 1}});
 }
 
 // Debian's Python has the packages that `make test` installs.

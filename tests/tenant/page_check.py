@@ -9,9 +9,9 @@ from typing import Any
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
-from selenium.webdriver.support.select import Select
+from selenium.webdriver.common.keys import Keys
 
-from cluster import CONNECTION, ODD_NAME, OPERATOR_TOKEN, TOKEN, URLS, paused, send, tampered, wait_for
+from cluster import ODD_NAME, OPERATOR_TOKEN, TENANT, TOKEN, URLS, get, paused, send, tampered, wait_for
 
 FLAGS = [
     "--headless",
@@ -25,6 +25,35 @@ FLAGS = [
     "--window-size=1440,1330",
     "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
 ]
+
+# Gives the least contrast of any visible text against its ground, by WCAG 2's formula.
+LEAST_CONTRAST = """
+const light = (colour) => colour.match(/[\\d.]+/g).slice(0, 3).map((c) => c / 255)
+  .map((c) => (c <= 0.04045 ? c / 12.92 : ((c + 0.055) / 1.055) ** 2.4))
+  .reduce((sum, c, i) => sum + c * [0.2126, 0.7152, 0.0722][i], 0.05);
+const ground = (e) => {
+  const colour = getComputedStyle(e).backgroundColor;
+  return colour === 'rgba(0, 0, 0, 0)' ? ground(e.parentElement) : colour;
+};
+return [...document.querySelectorAll('body *')]
+  .filter((e) => e.checkVisibility() && [...e.childNodes].some((n) => n.nodeValue?.trim()))
+  .map((e) => [light(getComputedStyle(e).color) / light(ground(e)), e.textContent])
+  .map(([ratio, text]) => [Math.max(ratio, 1 / ratio), text])
+  .sort((a, b) => a[0] - b[0])[0];"""
+
+
+def operate(method: str, path: str, body: Any = None) -> Any:
+    """Returns the answer, or None if it is refused."""
+    with send(method, f"/v1/operator/{path}", body, OPERATOR_TOKEN) as answer:
+        return json.load(answer) if answer.status == 200 else None
+
+
+def spec_of(name: str) -> Any:
+    return next(chain["spec"] for chain in operate("GET", "chains")["chains"] if chain["spec"]["name"] == name)
+
+
+def typed(finding: Any) -> str:
+    return "{proto} {src_ip}:{src_port} > {dest_ip}:{dest_port}".format(**finding).lower()
 
 
 class Page(unittest.TestCase):
@@ -51,123 +80,252 @@ class Page(unittest.TestCase):
         wait_for(f"'{text}' in {selector}", lambda: any(text in found for found in self.texts(selector)))
 
     def press(self, selector: str, text: str = "") -> None:
-        wait_for(
-            f"'{text}' in {selector}",
-            lambda: self.browser.execute_script(
-                """
-            const all = [...document.querySelectorAll(arguments[0])];
-            const found = all.findLast((e) => e.textContent.includes(arguments[1]));
-            for (const type of ['pointerdown', 'click']) found?.dispatchEvent(new PointerEvent(type));
-            return found !== undefined;""",
-                selector,
-                text,
-            ),
+        script = """
+            const found = [...document.querySelectorAll(arguments[0])].find((e) => e.textContent.includes(arguments[1]));
+            found?.click();
+            return found !== undefined;"""
+        wait_for(f"'{text}' in {selector}", lambda: self.browser.execute_script(script, selector, text))
+
+    def enter(self, name: str, text: str) -> None:
+        self.see(f"#{name}")
+        field = self.browser.find_element(By.ID, name)
+        wait_for(name, field.is_displayed)
+        field.send_keys(Keys.CONTROL, "a")
+        field.send_keys(Keys.BACKSPACE, text, Keys.ENTER)
+
+    def choose(self, name: str, value: str) -> None:
+        self.press(f"#{name} option[value='{value}']")
+        self.browser.execute_script(
+            "arguments[0].value = arguments[1]; arguments[0].dispatchEvent(new Event('change'))",
+            self.browser.find_element(By.ID, name),
+            value,
         )
 
-    def submit(self, form: str, fields: dict[str, Any]) -> None:
-        for name, value in fields.items():
-            field = self.browser.find_element(By.CSS_SELECTOR, f"{form} [name={name}]")
-            field.clear()
-            field.send_keys(str(value))
-        self.browser.find_element(By.CSS_SELECTOR, f"{form} button").click()
+    def key(self, key: str) -> None:
+        self.browser.switch_to.active_element.send_keys(key)
+
+    def focused(self, selector: str) -> bool:
+        return bool(self.browser.execute_script("return document.activeElement.matches(arguments[0])", selector))
+
+    def visit(self, address: str) -> None:
+        self.browser.get(f"{URLS[0]}/#{address}")
 
     def picture(self, name: str) -> None:
+        """Also checks that all can be read, in both schemes, without scrolling sideways."""
+        for scheme in ("dark", "light"):
+            features = [{"name": "prefers-color-scheme", "value": scheme}]
+            self.browser.execute_cdp_cmd("Emulation.setEmulatedMedia", {"features": features})
+            ratio, text = self.browser.execute_script(LEAST_CONTRAST)
+            self.assertGreaterEqual(ratio, 4.5, f"{name}, {scheme}: {text}")
+        self.assertTrue(self.browser.execute_script("return document.body.scrollWidth <= screen.width"), name)
         if folder := os.environ.get("SCREENSHOTS"):
+            print(f"{name}: least contrast {ratio:.1f}")
             self.browser.save_screenshot(f"{folder}/{name}.png")
 
+    def resize(self, width: int, height: int) -> None:
+        size = {"width": width, "height": height, "screenWidth": width, "screenHeight": height}
+        self.browser.execute_cdp_cmd(
+            "Emulation.setDeviceMetricsOverride", size | {"deviceScaleFactor": 1, "mobile": False}
+        )
+
     def check_sign_in(self) -> None:
-        self.submit("#sign-in", {"token": "wrong"})
+        self.resize(1440, 1330)
+        self.enter("token", "wrong é")
         self.see("#sign-in-error", "not valid")
         self.picture("sign-in")
-        self.submit("#sign-in", {"token": TOKEN})
-        self.see("#chain-name", "calls")
+        self.enter("token", TOKEN)
         self.see("#freshness", "Current")
 
-    def check_tampering(self) -> None:
-        self.see('#path .tampered[data-place="firewall>ids"]', "drop: 1")
-        self.see('#path .tampered[data-place="dpi>exit"]', "inject: 1")
-        self.assertEqual(len(self.texts("#path .tampered")), 2)
-        self.see("#timeline .block.tampered")
-        self.press("#incidents button", "drop 1")
-        self.see("#block", "drop of 1 at firewall>ids")
-        self.picture("tampered-block")
+    def check_tampered_chains_come_first_of_300(self) -> None:
+        more = [spec_of(ODD_NAME) | {"name": f"Spare {i}", "vni": 9000 + i} for i in range(297)]
+        self.assertTrue(operate("POST", "apply", {"chains": more}))
+        self.see("#answer h2", "2 of 300 chains were harmed in the last hour")
+        self.assertEqual(self.texts("#chains strong")[:2], ["calls", "dns"])
+        self.picture("overview")
+        self.enter("chain-filter", "  150 SPARE ")
+        wait_for("one chain", lambda: self.texts("#chains strong") == ["Spare 150"])
+        self.press("#chains a")
+        self.see("#answer h2", "No packets in the last hour")
+        self.browser.refresh()
+        self.see("#chain-name", "Spare 150")
+        self.see("#lately", "no packets")
+        self.assertEqual(self.texts("#path .bad"), [])
 
-    def check_incident_filter(self) -> None:
-        """The mark for the injection stays, though its incident is no longer listed."""
-        choice: Any = Select
-        choice(self.browser.find_element(By.ID, "incident-type")).select_by_value("settings_changed")
-        wait_for("one incident", lambda: self.texts("#incidents .pill") == ["settings changed"])
-        self.see('#path .tampered[data-place="dpi>exit"]', "inject: 1")
-        choice(self.browser.find_element(By.ID, "incident-type")).select_by_value("")
+    def check_incidents_are_paged(self) -> None:
+        self.visit("type=settings_changed")
+        self.see("#incidents .more", "the newest 20 incidents")
+        self.press("#incidents button", "Show older")
+        self.see("#incidents .more", "the newest 40 incidents")
+        self.assertEqual(len(set(self.texts("#incidents strong"))), 40)
 
-    def check_old_times_have_their_date(self) -> None:
-        self.browser.execute_script("window.now = Date.now; Date.now = () => window.now() + 86400e3")
-        wait_for("dates", lambda: all(len(time) > len("23:59:59") for time in self.texts("#incidents time")))
-        self.picture("tomorrow")
-        self.browser.execute_script("Date.now = window.now")
+    def check_where_when_and_what_to_do(self) -> None:
+        self.visit("chain=calls")
+        self.see('#path .bad[data-place="firewall>ids"]', "1 dropped")
+        self.see('#path .bad[data-place="dpi>exit"]', "1 injected")
+        self.assertEqual(len(self.texts("#path .bad")), 2)
+        self.see("#path-period", "in the last hour")
+        self.see("#answer .advice", "What to do")
+        self.assertRegex(self.texts("#incidents time")[0], r"\d\d:\d\d:\d\d [A-Z]")
+        self.picture("chain")
+        self.choose("incident-type", "settings_changed")
+        wait_for("one incident", lambda: self.texts("#incidents .pill") == ["Settings"])
+        self.see('#path .bad[data-place="dpi>exit"]', "1 injected")
+        self.visit("chain=calls&from=2020-01-01T00:00:00Z&to=2020-01-02T00:00:00Z")
+        self.see("#incidents", "None in the time from Jan")
+        wait_for("no marks", lambda: self.texts("#path .bad") == [])
+        self.visit("chain=dns")
+        self.see('#path .stop.bad[data-place="ids"]', "1 rerouted")
 
-    def check_search_and_plots(self) -> None:
-        _, finding = tampered("calls", "drop")
-        self.submit("#search", {"src_ip": "not an address"})
-        self.see("#found .error", "src_ip")
-        self.submit("#search", {name: finding[name] for name in CONNECTION})
-        self.see("#found button", "drop of 1 at firewall>ids")
+    def check_links_to_an_incident_and_a_block(self) -> None:
+        self.visit("chain=calls&type=drop")
+        self.press("#incidents a", "1 packet dropped between firewall and ids")
+        self.browser.refresh()
+        self.press("#detail a.row", "1 packet dropped")
+        self.browser.refresh()
+        self.see("#detail-title", "A block of calls")
+        self.see("#detail dl", "1 packet dropped between firewall and ids")
+        self.picture("block")
+        self.key(Keys.ESCAPE)
+        wait_for("no panel", lambda: "block=" not in self.browser.current_url)
 
+    def check_the_keyboard_reaches_blocks(self) -> None:
         def plotted() -> bool:
-            if self.texts("#block .plot .curve") and "tampered" not in self.texts("#block .pill"):
-                return True
-            self.press("#timeline g:first-of-type .block:not(.tampered)")
-            return False
+            self.visit("chain=dns")
+            self.see("#timeline a")
+            self.browser.execute_script("document.querySelector('#range button').focus()")
+            self.key(Keys.TAB)
+            self.assertTrue(self.focused("#timeline a"))
+            self.key(Keys.ARROW_LEFT)
+            chosen = self.browser.switch_to.active_element
+            sequence = chosen.get_attribute("data-key")
+            later = int(sequence) + 5
+            wait_for("newer verdicts", lambda: get("/v1/chains?name=dns")["chains"][0]["verdicts"] > later)
+            self.assertEqual(self.browser.switch_to.active_element, chosen)
+            self.key(Keys.ENTER)
+            self.see("#detail details")
+            self.assertTrue(self.browser.current_url.endswith(f".{sequence}"))
+            wait_for("the timing", lambda: "Waiting" not in self.texts("#detail details")[0])
+            found = bool(self.texts("#detail .curve"))
+            self.key(Keys.ESCAPE)
+            wait_for("the focus back", lambda: self.focused("#timeline a"))
+            self.browser.execute_script("document.activeElement.blur()")
+            return found
 
         wait_for("a block's plots", plotted)
-        self.see("#block", "a match needs")
-        self.picture("chain")
 
-    def check_other_chains(self) -> None:
-        self.press("#chains button", "dns")
-        self.see('#path .stop.tampered[data-place="ids"]', "reroute: 1")
-        self.browser.set_window_size(500, 1500)
-        self.picture("narrow")
-        self.browser.set_window_size(1440, 1330)
-        self.press("#chains button", ODD_NAME)
-        self.see("#chain-name", ODD_NAME)
+    def check_search(self) -> None:
+        harmed, others = "[data-outcomes=tampered]", "[data-outcomes^=clean]"
+        self.visit("chain=calls")
+        self.enter("find", "not an address")
+        self.see("#found .warn", "“not” is not an address")
+        _, finding = tampered("calls", "drop")
+        self.enter("find", "{src_ip}:{src_port}".format(**finding))
+        self.see(f"{harmed} a", "1 packet dropped")
+
+        # However many newer blocks there are, the tampered one shows, and the list says that it is cut.
+        self.enter("find", "")
+        self.see(f"{harmed} a", "1 packet dropped")
+        self.see(f"{others} .more", "10 blocks so far")
+        self.press(f"{others} button", "Show older")
+        wait_for("another page", lambda: len(self.texts(f"{others} a")) > 10)
+
+        altered = get("/v1/chains/dns/verdicts?verdict=tampered")["verdicts"]
+        finding = max((verdict["findings"] for verdict in altered), key=len)[2]
+        self.visit("chain=dns")
+        self.enter("find", typed(finding))
+        self.browser.refresh()
+        self.see(f"{harmed} p", "That is all: 1 block")
+        self.assertRegex(self.texts(f"{harmed} .detail")[0], r"^UDP {src_ip}:{src_port} → \S+, block".format(**finding))
+        self.enter("find", typed(finding | {"src_ip": "203.0.113.9"}))
+        self.see(harmed, "No finding names it")
+        self.see(f"{others} .pooled", "cannot say whether it crossed this chain")
+        self.assertEqual([text for text in self.texts("#found a") if "→" in text], [])
+        self.picture("search")
+
+    def check_a_phone(self) -> None:
+        self.resize(390, 844)
+        self.visit("")
+        self.see("#incidents a")
+        self.picture("phone-overview")
+        self.press("#chains a", "calls")
+        self.see("#path .bad")
+        self.picture("phone-chain")
+        self.press("#incidents a", "injected")
+        self.see("#detail h2", "injected")
+        place = self.browser.execute_script("return document.querySelector('#detail h2').getBoundingClientRect()")
+        self.assertTrue(0 <= place["top"] < 400 and 0 <= place["left"] < place["right"] <= 390)
+        self.picture("phone-incident")
+        self.resize(1440, 1330)
+
+    def check_names_stay_text(self) -> None:
+        self.visit("")
+        self.enter("chain-filter", "onerror")
+        self.press("#chains a", ODD_NAME)
         self.see("#freshness", "Current")
-        self.see("#incidents *")
-        self.assertEqual(self.texts("#app img"), [])
-        self.browser.find_element(By.ID, "chain-filter").send_keys("dn")
-        wait_for("one chain", lambda: self.texts("#chains strong") == ["dns"])
-        self.browser.find_element(By.ID, "chain-filter").clear()
-        wait_for("all chains", lambda: len(self.texts("#chains strong")) == 3)
+        self.see("#timeline", "No verdicts")
+        self.assertEqual(self.texts("#chain-name"), [ODD_NAME])
+        self.assertEqual(self.texts("main img"), [])
 
-    def check_behind(self) -> None:
+    def check_silence_is_not_told_as_nothing(self) -> None:
+        self.visit("chain=calls&type=settings_changed")
+        self.see("#incidents a")
         with paused(0):
+            self.choose("incident-type", "drop")
             self.see("#freshness", "Behind")
-            wait_for("every chain behind", lambda: len(self.texts("#chains .behind")) == 3)
+            self.see("#incidents", "the gateway")
+            self.assertNotIn("None", self.texts("#incidents")[0])
+            self.visit("chain=dns")
+            self.see("#chain-notice", "the gateway")
+            self.assertNotRegex(self.texts("main")[0], "No verdicts|None|No tampering|Current")
             self.picture("behind")
         self.see("#freshness", "Current")
 
-    def check_too_many_chains_to_list(self) -> None:
-        self.assertFalse(self.browser.find_element(By.ID, "tampered-chains").is_displayed())
-        with send("GET", "/v1/operator/chains", token=OPERATOR_TOKEN) as answer:
-            spec = next(c["spec"] for c in json.load(answer)["chains"] if c["spec"]["name"] == ODD_NAME)
-        more = [spec | {"name": f"spare-{i}", "vni": 9000 + i} for i in range(200)]
-        with send("POST", "/v1/operator/apply", {"chains": more}, OPERATOR_TOKEN) as answer:
-            self.assertEqual(answer.status, 200)
-        self.see("#chains-note", "There are more")
-        self.see("#tampered-chains button", "dns")
-        self.picture("many-chains")
-        self.press("#tampered-chains button", "dns")
-        wait_for("one chain", lambda: self.texts("#chains strong") == ["dns"])
+    def check_an_outage_keeps_the_token(self) -> None:
+        self.browser.execute_cdp_cmd("Network.enable", {})
+        self.browser.execute_cdp_cmd("Network.setBlockedURLs", {"urls": ["*/v1/*"]})
+        self.browser.refresh()
+        self.see("#chain-notice", "Trying again")
+        self.browser.execute_cdp_cmd("Network.setBlockedURLs", {"urls": []})
+        self.see("#freshness", "Current")
+
+    def check_a_removed_chain_is_not_current(self) -> None:
+        spec = spec_of("dns")
+        self.assertTrue(operate("DELETE", f"chains/dns?tenant={TENANT}"))
+        wait_for("the name to be free", lambda: operate("POST", "apply", {"chains": [spec]}))
+        self.see("#chain-notice a", "Open the new chain")
+        self.see("#freshness", "Removed")
+        self.see("#path .bad")
+        self.picture("removed")
+        self.press("#chain-notice a")
+        self.see("#freshness", "Current")
+        self.assertEqual(self.texts("#chain-notice .advice"), [])
+
+    def check_signing_out_leaves_nothing(self) -> None:
+        self.enter("find", "203.0.113.9")
+        self.see("#found section")
+        self.press("#sign-out")
+        self.see("#sign-in")
+        self.assertNotRegex(self.browser.page_source + self.browser.current_url, r"203\.0\.113\.9|dns")
+        self.enter("token", OPERATOR_TOKEN)
+        self.see("#incidents strong", f"of {TENANT}")
+        self.press("#chains a", "calls")
+        self.see("#path .bad")
+        self.assertEqual(self.browser.find_element(By.ID, "find").get_attribute("value"), "")
 
     def test_a_tenants_visit(self) -> None:
         self.check_sign_in()
-        self.check_tampering()
-        self.check_search_and_plots()
-        self.check_old_times_have_their_date()
-        self.check_incident_filter()
-        self.check_other_chains()
-        self.check_behind()
-        self.check_too_many_chains_to_list()
+        self.check_tampered_chains_come_first_of_300()
+        self.check_incidents_are_paged()
+        self.check_where_when_and_what_to_do()
+        self.check_links_to_an_incident_and_a_block()
+        self.check_the_keyboard_reaches_blocks()
+        self.check_search()
+        self.check_a_phone()
+        self.check_names_stay_text()
+        self.check_silence_is_not_told_as_nothing()
+        self.check_an_outage_keeps_the_token()
+        self.check_a_removed_chain_is_not_current()
+        self.check_signing_out_leaves_nothing()
         loaded = self.browser.execute_script(
             "return performance.getEntriesByType('resource').map((e) => e.name)"
         )
