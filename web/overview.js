@@ -16,14 +16,14 @@ const PAGE = 20;
 /** The gravest first. Those with a `sort` hold if the chain's latest incident of that sort is in the period.
  * @satisfies {Record<string, Standing>} */
 const STANDINGS = {
-  tampered: {sort: 'tampering', name: 'Tampered', tone: 'bad', text: 'Packets altered, injected or rerouted'},
-  blackout: {sort: 'blackout', name: 'Blackout', tone: 'bad', text: 'A function dropped everything'},
-  heavyLoss: {sort: 'heavy_drop', name: 'Heavy loss', tone: 'bad', text: 'Over 0.1% of packets dropped'},
+  tampered: {sort: 'tampering', name: 'Tampered', tone: 'bad', text: 'Altered, injected or rerouted'},
+  blackout: {sort: 'blackout', name: 'Blackout', tone: 'bad', text: 'A function dropped all'},
+  heavyLoss: {sort: 'heavy_drop', name: 'Heavy loss', tone: 'bad', text: 'Over 0.1% dropped'},
   slightLoss: {sort: 'drop', name: 'Slight loss', tone: 'warn', text: 'A few packets dropped'},
   unchecked: {sort: 'contents_unknown', name: 'Gaps', tone: 'warn', text: 'Some packets could not be checked'},
   unsorted: {sort: 'unsorted', name: 'Open to see', tone: 'warn', text: 'Has incidents from before an upgrade'},
   behind: {name: 'Behind', tone: 'warn', text: 'Its newest verdicts are not in'},
-  intact: {sort: 'coverage_lost', name: 'No findings', tone: 'good', text: 'Not all confirmed by timing'},
+  intact: {sort: 'coverage_lost', name: 'No findings', tone: 'good', text: 'Partly unconfirmed'},
   clean: {name: 'No findings', tone: 'good', text: ''},
   idle: {name: 'Idle', tone: 'plain', text: ''},
 };
@@ -54,9 +54,9 @@ function chainRow({chain, standing, time}) {
       html('strong', {}, chain.name),
       session.readsAll && html('span', {class: 'muted'}, ` of ${chain.tenant}`),
       chain.removed && html('span', {class: 'muted'}, ' (removed)'),
-      standing.text && html('span', {class: 'muted detail'}, standing.text, time && `, last at ${moment(time)}`),
+      standing.text && html('span', {class: 'muted detail'}, standing.text, time && ` · ${moment(time)}`),
     ),
-    html('span', {class: 'muted'}, behind ? 'behind' : typeof coverage === 'number' && `${percent(coverage)} verified lately`),
+    html('span', {class: 'muted'}, behind ? 'behind' : typeof coverage === 'number' && `${percent(coverage)} confirmed`),
   );
 }
 

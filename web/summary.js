@@ -11,6 +11,10 @@ import {aboutFindings, aboutIncident, adviceBox, deed, gravest} from './words.js
 // Each type is read apart, so that a flood of one cannot hide another.
 const MOST_OF_A_TYPE = 1000;
 const REDRAW_MS = 1000;
+const BRIEF_MS = 5000;
+
+/** @type {(incident: Incident) => boolean} */
+const isLasting = ({first_time, last_time}) => Date.parse(last_time) - Date.parse(first_time) > BRIEF_MS;
 
 /** @type {(incident: Incident, span: Span) => HTMLElement} */
 const newest = ({id, last_time}, span) =>
@@ -36,7 +40,7 @@ function noHarm({last_time = ''}, span, unverified) {
   if (unverified.length === 0 && !(Date.parse(last_time) >= span.from())) {
     return adviceBox({tone: 'plain', title: `No packets in ${span.words}`, meaning: '', action: ''});
   }
-  const quiet = unverified.length > 0 && ' Some blocks had too few packets after them to be confirmed by timing as well.';
+  const quiet = unverified.length > 0 && ' In quiet or noisy moments only the checkpoints’ records show this; timing did not confirm it.';
   return adviceBox({
     tone: 'good',
     title: `No tampering in ${span.words}`,
@@ -49,7 +53,7 @@ function noHarm({last_time = ''}, span, unverified) {
 function lately({recent, last_time, freshness}) {
   if (!recent || freshness.behind) return '';
   if (recent.coverage !== null) {
-    return `${percent(recent.coverage)} of ${counted(recent.packets, 'packet')} were verified in the last two minutes.`;
+    return `${percent(recent.coverage)} of ${counted(recent.packets, 'packet')} were confirmed in the last two minutes.`;
   }
   return last_time ? `Idle. Its last verdict is of ${moment(last_time)}.` : 'It has carried no packets.';
 }
@@ -72,11 +76,13 @@ export function summarize(latest, span, stop) {
     const [tampering, blackouts, drops, unverified] = sets.map(({incidents}) => incidents);
     const [fewTampering, fewBlackouts, fewDrops, fewUnverified] = sets.map(({earlier}) => earlier !== undefined);
     const doubt = unverified.find(({contents}) => contents === 'unknown') ??
-      unverified.find((incident) => aboutIncident(incident).tone === 'warn');
+      unverified.find((incident) => aboutIncident(incident).tone === 'warn' && isLasting(incident));
     const current = sets.every((set) => set.current);
     const cutShort = fewTampering || fewBlackouts || fewDrops;
     const found = [
-      tampering.length > 0 && harm(tampering, span, fewTampering),
+      ...[...Map.groupBy(tampering, ({findings = []}) => gravest(findings).kind)]
+        .sort(([a], [b]) => a.localeCompare(b))
+        .map(([, ofAKind]) => harm(ofAKind, span, fewTampering)),
       blackouts.length > 0 && adviceBox(aboutIncident(blackouts[0]), newest(blackouts[0], span)),
       drops.length > 0 && harm(drops, span, fewDrops),
       doubt && adviceBox(aboutIncident(doubt), newest(doubt, span)),
