@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 #include <fmt/compile.h>
+#include <google/protobuf/util/time_util.h>
 
 #include <algorithm>
 #include <boost/algorithm/hex.hpp>
@@ -61,57 +62,6 @@ std::string_view take_prefix(std::string_view& text, size_t size) {
   return prefix;
 }
 
-bool take_one_of(std::string_view& text, std::string_view characters) {
-  if (text.empty() || std::ranges::find(characters, text.front()) == characters.end()) return false;
-  text.remove_prefix(1);
-  return true;
-}
-
-std::optional<unsigned> take_digits(std::string_view& text, size_t digits, unsigned most) {
-  const auto value = text.size() < digits ? std::nullopt : to_number<unsigned>(take_prefix(text, digits));
-  return value <= most ? value : std::nullopt;
-}
-
-// The parts of an RFC 3339 time.
-
-std::optional<Nanos> take_date(std::string_view& text) {
-  const auto year = take_digits(text, 4, 2261);
-  const auto month = take_one_of(text, "-") ? take_digits(text, 2, 12) : std::nullopt;
-  const auto day = take_one_of(text, "-") ? take_digits(text, 2, 31) : std::nullopt;
-  if (!year || !month || !day || *year < 1970) return std::nullopt;
-  const auto date =
-      std::chrono::year(static_cast<int>(*year)) / std::chrono::month(*month) / std::chrono::day(*day);
-  if (!date.ok()) return std::nullopt;
-  return std::chrono::sys_days(date).time_since_epoch().count() * kDay;
-}
-
-std::optional<Nanos> take_hour_and_minute(std::string_view& text) {
-  const auto hour = take_digits(text, 2, 23);
-  const auto minute = take_one_of(text, ":") ? take_digits(text, 2, 59) : std::nullopt;
-  if (!hour || !minute) return std::nullopt;
-  return *hour * kHour + *minute * kMinute;
-}
-
-std::optional<Nanos> take_time_of_day(std::string_view& text) {
-  const auto minute = take_hour_and_minute(text);
-  const auto second = take_one_of(text, ":") ? take_digits(text, 2, 60) : std::nullopt;
-  if (!minute || !second) return std::nullopt;
-  Nanos time = *minute + *second * kSecond;
-  if (!take_one_of(text, ".")) return time;
-  const auto is_digit = [](char c) { return c >= '0' && c <= '9'; };
-  const std::string_view digits = take_prefix(text, std::ranges::find_if_not(text, is_digit) - text.begin());
-  Nanos place = kSecond;
-  for (const char digit : digits) time += (digit - '0') * (place /= 10);
-  return digits.empty() ? std::nullopt : std::optional(time);
-}
-
-std::optional<Nanos> take_offset(std::string_view& text) {
-  if (take_one_of(text, "Zz")) return 0;
-  const Nanos sign = text.starts_with('-') ? -1 : 1;
-  const auto offset = take_one_of(text, "+-") ? take_hour_and_minute(text) : std::nullopt;
-  return offset ? std::optional(sign * *offset) : std::nullopt;
-}
-
 }  // namespace
 
 std::string_view trim(std::string_view text) {
@@ -164,11 +114,19 @@ std::string format_duration(Nanos duration) {
 }
 
 Result<Nanos> parse_time(std::string_view text) {
-  std::string_view rest = text;
-  const auto day = take_date(rest);
-  const auto clock = day && take_one_of(rest, "Tt ") ? take_time_of_day(rest) : std::nullopt;
-  const auto offset = clock ? take_offset(rest) : std::nullopt;
-  if (offset && rest.empty()) return *day + *clock - *offset;
+  using google::protobuf::util::TimeUtil;
+  constexpr size_t kDateSize = 10;
+  constexpr int64_t kYear2262 = 9'214'646'400;
+
+  // RFC 3339 allows small letters and a space, which the library does not.
+  std::string strict(text);
+  if (strict.size() > kDateSize && (strict[kDateSize] == ' ' || strict[kDateSize] == 't')) strict[kDateSize] = 'T';
+  if (strict.ends_with('z')) strict.back() = 'Z';
+  google::protobuf::Timestamp time;
+  if (strict.find('T') == kDateSize && strict.find('\0') == std::string::npos && TimeUtil::FromString(strict, &time) &&
+      time.seconds() >= 0 && time.seconds() < kYear2262) {
+    return TimeUtil::TimestampToNanoseconds(time);
+  }
   return fail(Code::kInvalid, "'{}' is not a time such as 2027-01-05T11:37:39Z", text);
 }
 
