@@ -2,8 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/verdict_text.h"
 #include "base/text.h"
+#include "base/verdict_text.h"
 #include "node/roles/gateway_node.h"
 
 namespace cw::cluster_sim {

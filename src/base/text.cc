@@ -120,11 +120,12 @@ Result<Nanos> parse_time(std::string_view text) {
 
   // RFC 3339 allows small letters and a space, which the library does not.
   std::string strict(text);
-  if (strict.size() > kDateSize && (strict[kDateSize] == ' ' || strict[kDateSize] == 't')) strict[kDateSize] = 'T';
+  if (strict.size() > kDateSize && (strict[kDateSize] == ' ' || strict[kDateSize] == 't'))
+    strict[kDateSize] = 'T';
   if (strict.ends_with('z')) strict.back() = 'Z';
   google::protobuf::Timestamp time;
-  if (strict.find('T') == kDateSize && strict.find('\0') == std::string::npos && TimeUtil::FromString(strict, &time) &&
-      time.seconds() >= 0 && time.seconds() < kYear2262) {
+  if (strict.find('T') == kDateSize && strict.find('\0') == std::string::npos &&
+      TimeUtil::FromString(strict, &time) && time.seconds() >= 0 && time.seconds() < kYear2262) {
     return TimeUtil::TimestampToNanoseconds(time);
   }
   return fail(Code::kInvalid, "'{}' is not a time such as 2027-01-05T11:37:39Z", text);

@@ -52,7 +52,8 @@ class ListeningServer final : public Server {
         continue;
       if (most == nullptr || account.idle.size() > most->idle.size()) most = &account;
     }
-    if (most != nullptr) std::shared_ptr(state_->sessions.at(most->idle.front()))->lose("its place is needed");
+    if (most != nullptr)
+      std::shared_ptr(state_->sessions.at(most->idle.front()))->lose("its place is needed");
   }
 
   void accept(io::Channel::Socket socket) {

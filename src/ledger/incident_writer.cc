@@ -25,8 +25,9 @@ bool concerns(const pb::Incident& incident, const Verdict& verdict) {
 
 // What a tap's new log leaves in every chain's list, with traffic or without.
 bool is_empty_gap(const Verdict& verdict) {
-  return verdict.packets == 0 && (verdict.reason == Reason::kTaggerRestarted ||
-                                  verdict.reason == Reason::kSettingsChanged || verdict.reason == Reason::kTapBlind);
+  return verdict.packets == 0 &&
+         (verdict.reason == Reason::kTaggerRestarted || verdict.reason == Reason::kSettingsChanged ||
+          verdict.reason == Reason::kTapBlind);
 }
 
 bool is_same(const pb::Incident::Finding& known, const auto& finding) {
@@ -118,7 +119,8 @@ void IncidentWriter::add_tampered(const Verdict& verdict, uint64_t sequence) {
 
 void IncidentWriter::add_unverifiable(const Verdict& verdict, uint64_t sequence) {
   pb::Incident& incident = incident_for(verdict, sequence, {});
-  const bool idle = head_.last_packet_time() == 0 || head_.last_packet_time() < verdict.last_time - kIncidentGap;
+  const bool idle =
+      head_.last_packet_time() == 0 || head_.last_packet_time() < verdict.last_time - kIncidentGap;
   incident.set_withheld((incident.blocks() == 0 || incident.withheld()) && idle && is_empty_gap(verdict) &&
                         !first_rules_);
   any_withheld_ |= incident.withheld();
@@ -147,7 +149,8 @@ void IncidentWriter::watch_for_blackout(const Verdict& verdict, uint64_t sequenc
                         incident.last_time() - incident.first_time() < kShortestBlackout);
 }
 
-pb::Incident& IncidentWriter::incident_for(const Verdict& verdict, uint64_t sequence, std::optional<Kind> kind) {
+pb::Incident& IncidentWriter::incident_for(const Verdict& verdict, uint64_t sequence,
+                                           std::optional<Kind> kind) {
   auto type =
       verdict.outcome == Outcome::kTampered ? pb::Incident::FLOW_TAMPERED : pb::Incident::COVERAGE_LOST;
   if (pb::Incident* open = find_open(type, verdict, kind)) return *open;
@@ -167,10 +170,12 @@ pb::Incident& IncidentWriter::incident_for(const Verdict& verdict, uint64_t sequ
 }
 
 // Closes the incident that the verdict concerns if the verdict does not continue it.
-pb::Incident* IncidentWriter::find_open(pb::Incident::Type type, const Verdict& verdict, std::optional<Kind> kind) {
+pb::Incident* IncidentWriter::find_open(pb::Incident::Type type, const Verdict& verdict,
+                                        std::optional<Kind> kind) {
   for (int i = 0; i < head_.open_incidents_size(); ++i) {
     pb::Incident& incident = *head_.mutable_open_incidents(i);
-    const auto its_kind = incident.has_kind() ? std::optional(static_cast<Kind>(incident.kind())) : std::nullopt;
+    const auto its_kind =
+        incident.has_kind() ? std::optional(static_cast<Kind>(incident.kind())) : std::nullopt;
     if (incident.type() != type || its_kind != kind || !concerns(incident, verdict)) continue;
     const bool consecutive =
         type != pb::Incident::FLOW_TAMPERED || verdict.block == incident.last_block() + 1;

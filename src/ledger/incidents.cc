@@ -61,9 +61,11 @@ void note_latest(const pb::Incident& incident, pb::LatestIncidents& latest) {
 }
 
 Nanos latest_of(const pb::LatestIncidents& latest, uint32_t types) {
-  const auto of = [&](IncidentType type, Nanos time) { return among(types, type) && time != 0 ? time : kLongAgo; };
-  return std::max({latest.unsorted() != 0 ? latest.unsorted() : kLongAgo, of(IncidentType::kTampering, latest.tampering()),
-                   of(IncidentType::kDrop, latest.drop()),
+  const auto of = [&](IncidentType type, Nanos time) {
+    return among(types, type) && time != 0 ? time : kLongAgo;
+  };
+  return std::max({latest.unsorted() != 0 ? latest.unsorted() : kLongAgo,
+                   of(IncidentType::kTampering, latest.tampering()), of(IncidentType::kDrop, latest.drop()),
                    of(IncidentType::kCoverageLost, latest.coverage_lost()),
                    of(IncidentType::kBlackout, latest.blackout())});
 }

@@ -41,7 +41,8 @@ class HttpTest : public testing::Test {
       followers_.push_back(out);
     });
     router_.add("GET", "/for/{account}/{bytes}", [](Request request, const auto& out) {
-      if (Status room = out->charge_to(request.params["account"]); !room) return out->respond({.status = 429});
+      if (Status room = out->charge_to(request.params["account"]); !room)
+        return out->respond({.status = 429});
       out->respond({.body = std::string(std::stoi(request.params["bytes"]), 'x')});
     });
     router_.add("GET", "/forget", [](const Request&, const auto&) {});

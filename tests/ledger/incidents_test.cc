@@ -1,5 +1,6 @@
-#include "ledger/incident_writer.h"
 #include "ledger/incidents.h"
+
+#include "ledger/incident_writer.h"
 #include "tests/ledger/fixture.h"
 
 namespace cw::ledger::test {
@@ -53,7 +54,8 @@ TEST_F(Incidents, ABypassAmongDropsHasItsOwn) {
   append({both, tampered(0, 2), tampered(0, 3, Kind::kReroute)});
   std::vector<std::tuple<IncidentType, uint64_t, uint64_t, uint32_t, int>> found;
   for (const pb::IncidentList list = read(); const pb::Incident& each : list.incidents()) {
-    found.emplace_back(type_of(each), each.first_block(), each.last_block(), each.part(), each.findings(0).others_size());
+    found.emplace_back(type_of(each), each.first_block(), each.last_block(), each.part(),
+                       each.findings(0).others_size());
   }
   EXPECT_THAT(found, testing::UnorderedElementsAre(std::tuple(IncidentType::kDrop, 1, 2, 0, 0),
                                                    std::tuple(IncidentType::kTampering, 1, 1, 1, 1),
@@ -65,7 +67,8 @@ TEST_F(Incidents, AStoredPageOfVersionOneMakesTheIncidentsThatItAlwaysDid) {
   pb::LedgerMeta meta;
   raft::Batch changes;
   IncidentWriter writer(kChain, head, meta, changes, 1);
-  for (const Verdict& verdict : {tampered(2, 1), tampered(2, 2, Kind::kReroute), gap(100)}) writer.add(verdict, 0);
+  for (const Verdict& verdict : {tampered(2, 1), tampered(2, 2, Kind::kReroute), gap(100)})
+    writer.add(verdict, 0);
   writer.finish();
   EXPECT_EQ(meta.incidents(), 2);
 }

@@ -69,8 +69,8 @@ class IncidentPrinter {
     seen.type = text_at(incident, "type");
     seen.shown_at = now_;
     const std::string owner = incident.contains("tenant") ? text_at(incident, "tenant") + "/" : "";
-    fmt::print("{} {}{} {}: {}\n", text_at(incident, "last_time"), owner, text_at(incident, "chain"), seen.type,
-               text_at(incident, "summary"));
+    fmt::print("{} {}{} {}: {}\n", text_at(incident, "last_time"), owner, text_at(incident, "chain"),
+               seen.type, text_at(incident, "summary"));
   }
 
   bool json_;

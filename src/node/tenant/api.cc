@@ -134,12 +134,13 @@ Status TenantApi::list_chains(Call& call) {
   }
   work_.charge(call.principal.tenant,
                std::ssize(all) * kWorkPerChainSearched + std::ssize(page) * kWorkPerChainListed);
-  read_overview(ledger_, call.share(), page,
-                [after, more, all_tenants = call.tenant.empty(), responder = call.responder](Result<Json> overview) {
-                  if (!overview) return respond(*responder, overview.error());
-                  overview->update({{"cursor", std::to_string(after)}, {"more", more}, {"all_tenants", all_tenants}});
-                  respond(*responder, *overview);
-                });
+  read_overview(
+      ledger_, call.share(), page,
+      [after, more, all_tenants = call.tenant.empty(), responder = call.responder](Result<Json> overview) {
+        if (!overview) return respond(*responder, overview.error());
+        overview->update({{"cursor", std::to_string(after)}, {"more", more}, {"all_tenants", all_tenants}});
+        respond(*responder, *overview);
+      });
   return {};
 }
 
@@ -168,17 +169,19 @@ Status TenantApi::list_incidents(Call& call) {
     incident_followers_.add(stream);
     return {};
   }
-  incidents_.read(call.share(), query, [this, share = call.share(), responder = call.responder](const Result<FeedPage>& page) {
-    if (!page) return respond(*responder, page.error());
-    Json answer{{"incidents", Json::array()},
-                {"cursor", page->cursor.format()},
-                {"more", page->more},
-                {"expired", page->expired},
-                {"freshness", freshness_json(page->complete_at, runtime_.now())}};
-    for (const FeedItem& item : page->items) answer["incidents"].push_back(incidents_.json_of(item, share));
-    if (page->earlier) answer["earlier"] = page->earlier->format();
-    respond(*responder, answer);
-  });
+  incidents_.read(call.share(), query,
+                  [this, share = call.share(), responder = call.responder](const Result<FeedPage>& page) {
+                    if (!page) return respond(*responder, page.error());
+                    Json answer{{"incidents", Json::array()},
+                                {"cursor", page->cursor.format()},
+                                {"more", page->more},
+                                {"expired", page->expired},
+                                {"freshness", freshness_json(page->complete_at, runtime_.now())}};
+                    for (const FeedItem& item : page->items)
+                      answer["incidents"].push_back(incidents_.json_of(item, share));
+                    if (page->earlier) answer["earlier"] = page->earlier->format();
+                    respond(*responder, answer);
+                  });
   return {};
 }
 

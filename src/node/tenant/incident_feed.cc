@@ -82,15 +82,17 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   }
 
   void ask(Source group, const std::shared_ptr<pb::IncidentQuery>& asked, bool first) {
-    ledger_.read<pb::IncidentList>(
-        share_, group, ledger::kReadIncidents, *asked,
-        [this, alive = shared_from_this(), group, asked, first](Result<pb::IncidentList> list, Nanos asked_at) {
-          if (!list) return give_up(list.error());
-          take(group, *asked, *list, first);
-          const bool again = list->more() && asked->limit() > 0 && ledger_.runtime().now() < deadline_;
-          if (query_.newest ? first : !again) note_freshness(*asked, *list, asked_at);
-          again ? ask(group, asked, false) : finish_one();
-        });
+    ledger_.read<pb::IncidentList>(share_, group, ledger::kReadIncidents, *asked,
+                                   [this, alive = shared_from_this(), group, asked, first](
+                                       Result<pb::IncidentList> list, Nanos asked_at) {
+                                     if (!list) return give_up(list.error());
+                                     take(group, *asked, *list, first);
+                                     const bool again = list->more() && asked->limit() > 0 &&
+                                                        ledger_.runtime().now() < deadline_;
+                                     if (query_.newest ? first : !again)
+                                       note_freshness(*asked, *list, asked_at);
+                                     again ? ask(group, asked, false) : finish_one();
+                                   });
   }
 
   void give_up(const Error& error) {

@@ -31,7 +31,8 @@ void IncidentFollowers::poll(const std::string& tenant) {
     if (page && (poll.cursor || page->all_answered)) poll.cursor = page->cursor;
     if (!page && page.error().code == Code::kInvalid) poll.cursor.reset();  // The ledger was restored.
     for (const auto& stream : poll.streams) {
-      if (!poll.cursor || !keeps_up(*stream, *poll.cursor)) catch_up(stream, poll.cursor.value_or(FeedCursor()));
+      if (!poll.cursor || !keeps_up(*stream, *poll.cursor))
+        catch_up(stream, poll.cursor.value_or(FeedCursor()));
     }
     ledger_.runtime().after(page && page->more ? kPollPause / 10 : kPollPause,
                             [this, tenant] { this->poll(tenant); });
@@ -54,8 +55,8 @@ bool IncidentFollowers::concerns(const IncidentStream& stream, Source source) co
 
 bool IncidentFollowers::keeps_up(const IncidentStream& stream, const FeedCursor& cursor) const {
   return stream.started_ && !stream.reading_ && std::ranges::all_of(cursor.positions, [&](const auto& place) {
-    return stream.query_.cursor.at(place.first) >= place.second || !concerns(stream, place.first);
-  });
+           return stream.query_.cursor.at(place.first) >= place.second || !concerns(stream, place.first);
+         });
 }
 
 void IncidentFollowers::catch_up(const std::shared_ptr<IncidentStream>& stream, const FeedCursor& reached) {

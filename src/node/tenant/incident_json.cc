@@ -51,7 +51,8 @@ void add_tampering(Json& json, const pb::Incident& incident) {
     if (!finding.connection().empty())
       add_connection(findings.back(), ledger::unpack_connection(finding.connection()));
     for (const pb::Incident::Finding& other : finding.others())
-      findings.back()["or"].push_back({{"kind", name_of(static_cast<Kind>(other.kind()))}, {"where", other.where()}});
+      findings.back()["or"].push_back(
+          {{"kind", name_of(static_cast<Kind>(other.kind()))}, {"where", other.where()}});
     if (is_drop(finding)) dropped += finding.packets();
   }
   json["dropped"] = dropped;
@@ -76,8 +77,10 @@ void add_lost_coverage(Json& json, const pb::Incident& incident) {
 }
 
 void add_blackout(Json& json, const pb::Incident& incident) {
-  json["summary"] = fmt::format("{} was passing traffic, then let none of {} packets through in {}", incident.where(),
-                                incident.packets(), format_duration((incident.last_time() - incident.first_time()) / kSecond * kSecond));
+  json["summary"] =
+      fmt::format("{} was passing traffic, then let none of {} packets through in {}", incident.where(),
+                  incident.packets(),
+                  format_duration((incident.last_time() - incident.first_time()) / kSecond * kSecond));
   json["where"] = incident.where();
 }
 

@@ -70,7 +70,9 @@ struct Overview {
       row.json["freshness"] = freshness_json(row.complete_at, now);
       chains.push_back(std::move(row.json));
     }
-    done(Json{{"chains", std::move(chains)}, {"time", format_time(ledger.runtime().wall())}, {"freshness", freshness_json(least_complete, now)}});
+    done(Json{{"chains", std::move(chains)},
+              {"time", format_time(ledger.runtime().wall())},
+              {"freshness", freshness_json(least_complete, now)}});
   }
 };
 

@@ -138,7 +138,8 @@ void Streams::make_room(const StreamUse& asking) {
       std::ranges::max_element(use_, {}, [](const auto& entry) { return entry.second.streams; })->second;
   if (most.streams <= asking.streams + 1) return;
   const auto newest = std::ranges::find(streams_ | std::views::reverse, &most, &Stream::use_);
-  (*newest)->end(fail(Code::kUnavailable, "this gateway is full, and this tenant has the most streams; try another"));
+  (*newest)->end(
+      fail(Code::kUnavailable, "this gateway is full, and this tenant has the most streams; try another"));
   drop_closed();
 }
 

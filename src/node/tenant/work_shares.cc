@@ -18,7 +18,8 @@ bool WorkShares::has_turn(const std::string& tenant) const {
 Status WorkShares::wait_turn(const std::string& tenant, std::function<void()> begin) {
   Account& account = accounts_[tenant];
   if (account.waiting.size() == kRequestsWaiting) {
-    return fail(Code::kLimit, "this tenant has used its share of the gateway, and {} of its requests are waiting",
+    return fail(Code::kLimit,
+                "this tenant has used its share of the gateway, and {} of its requests are waiting",
                 kRequestsWaiting);
   }
   account.waiting.push_back(std::move(begin));
