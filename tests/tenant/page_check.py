@@ -49,7 +49,8 @@ def operate(method: str, path: str, body: Any = None) -> Any:
 
 
 def spec_of(name: str) -> Any:
-    return next(chain["spec"] for chain in operate("GET", "chains")["chains"] if chain["spec"]["name"] == name)
+    specs = [chain["spec"] for chain in operate("GET", "chains")["chains"]]
+    return next(spec for spec in specs if spec["name"] == name)
 
 
 def typed(finding: Any) -> str:
@@ -81,7 +82,8 @@ class Page(unittest.TestCase):
 
     def press(self, selector: str, text: str = "") -> None:
         script = """
-            const found = [...document.querySelectorAll(arguments[0])].find((e) => e.textContent.includes(arguments[1]));
+            const all = [...document.querySelectorAll(arguments[0])];
+            const found = all.find((e) => e.textContent.includes(arguments[1]));
             found?.click();
             return found !== undefined;"""
         wait_for(f"'{text}' in {selector}", lambda: self.browser.execute_script(script, selector, text))
@@ -105,7 +107,8 @@ class Page(unittest.TestCase):
         self.browser.switch_to.active_element.send_keys(key)
 
     def focused(self, selector: str) -> bool:
-        return bool(self.browser.execute_script("return document.activeElement.matches(arguments[0])", selector))
+        script = "return document.activeElement.matches(arguments[0])"
+        return bool(self.browser.execute_script(script, selector))
 
     def visit(self, address: str) -> None:
         self.browser.get(f"{URLS[0]}/#{address}")
@@ -235,7 +238,8 @@ class Page(unittest.TestCase):
         self.enter("find", typed(finding))
         self.browser.refresh()
         self.see(f"{harmed} p", "That is all: 1 block")
-        self.assertRegex(self.texts(f"{harmed} .detail")[0], r"^UDP {src_ip}:{src_port} → \S+, block".format(**finding))
+        alone = r"^UDP {src_ip}:{src_port} → \S+, block".format(**finding)
+        self.assertRegex(self.texts(f"{harmed} .detail")[0], alone)
         self.enter("find", typed(finding | {"src_ip": "203.0.113.9"}))
         self.see(harmed, "No finding names it")
         self.see(f"{others} .pooled", "cannot say whether it crossed this chain")
@@ -252,7 +256,9 @@ class Page(unittest.TestCase):
         self.picture("phone-chain")
         self.press("#incidents a", "injected")
         self.see("#detail h2", "injected")
-        place = self.browser.execute_script("return document.querySelector('#detail h2').getBoundingClientRect()")
+        place = self.browser.execute_script(
+            "return document.querySelector('#detail h2').getBoundingClientRect()"
+        )
         self.assertTrue(0 <= place["top"] < 400 and 0 <= place["left"] < place["right"] <= 390)
         self.picture("phone-incident")
         self.resize(1440, 1330)
