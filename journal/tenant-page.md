@@ -53,3 +53,12 @@ and must not read a real clock.
 A fixed cap on each tenant's connections must pass its 5,000 streams, so two tenants could still fill a gateway. Taking from
 whoever holds most needs no such number. Unread answers are refused when they are ready, not when they are asked for: hundreds
 can be asked for before the first is ready.
+
+One run of each, on a shared machine with a load of 90 on 32 cores. The figures for 0.2.0 were reported with the faults, and
+were not measured again.
+
+| One tenant | 0.2.0 | Now |
+|---|---|---|
+| Polls the incidents of 20,000 chains from 16 threads | A neighbour's reads take 8 s | Its slowest took 1.0 s, and its slowest verdict 0.6 s |
+| Leaves 600 full pages unread | 2.3 GB | 109 MB |
+| Leaks 10,000 connections | A neighbour gets 503 | It gets 200 |

@@ -71,10 +71,11 @@ export class IncidentSet {
 
   // It reads on from its cursor. When that has brought too many, or a source was silent, it starts again.
   async #refresh() {
-    const afresh = !this.loaded || (!this.pinned && (this.behind || this.#known.size > 2 * this.#size));
+    const crowded = this.#known.size > 2 * this.#size;
+    const afresh = !this.loaded || (!this.pinned && (this.behind || crowded));
     const place = afresh ? {last: this.#size} : {cursor: this.#cursor, limit: 1000};
     const answer = await getIncidents({...this.#query, ...place}, this.#stop);
-    if (afresh && (!this.loaded || !answer.freshness.behind)) {
+    if (afresh && (!this.loaded || crowded || !answer.freshness.behind)) {
       this.#known.clear();
       this.earlier = answer.earlier;
       this.expired = answer.expired;

@@ -10,7 +10,7 @@ import {PAGE, verdictList} from './verdict_list.js';
 const CONNECTION_PARTS = 5;
 const POOLED =
   'It had no flow of its own then. Short connections share a pool, which keeps no list of them, so ChainWitness ' +
-  'cannot say whether it crossed this chain at all. If it did, it was in the pool’s blocks, and they may or may not hold it:';
+  'cannot say whether it crossed this chain at all. These are the pool’s blocks, which may not hold it.';
 const PARTIAL =
   'Only connections with a flow of their own show here. Short ones share a pool, and are named only if they were tampered with.';
 

@@ -185,7 +185,7 @@ export function aboutIncident(incident) {
       action: `If you did not mean to block it all, check the rules and the health of ${incident.where}.`,
     };
   }
-  return {tone: 'plain', title: `Settings: ${incident.change}`, meaning: '', action: ''};
+  return {tone: 'plain', title: incident.change ?? incident.summary, meaning: '', action: ''};
 }
 
 /** @type {(advice: Advice, detail?: Child) => HTMLElement} */
