@@ -24,7 +24,7 @@ const findingFact = (found) =>
     finding(found),
     html(
       'a',
-      {class: 'detail', href: found.src_ip && linkHere({find: connection(found), incident: undefined, block: undefined})},
+      {class: 'detail', href: found.src_ip && linkHere({find: connection({...found, vlan: undefined}), incident: undefined, block: undefined})},
       victim(found),
     ),
   ]);

@@ -40,8 +40,10 @@ export const rate = (share) => `${Number((share * 100).toPrecision(2))}%`;
 const endpoint = (ip = '', port = 0) => (ip.includes(':') ? `[${ip}]:${port}` : `${ip}:${port}`);
 
 /** @type {(connection: Connection) => string | undefined} */
-export const connection = ({proto, src_ip, src_port, dest_ip, dest_port}) =>
-  src_ip === undefined ? proto : `${proto} ${endpoint(src_ip, src_port)} → ${endpoint(dest_ip, dest_port)}`;
+export const connection = ({proto, src_ip, src_port, dest_ip, dest_port, vlan}) =>
+  src_ip === undefined
+    ? proto
+    : `${proto} ${endpoint(src_ip, src_port)} → ${endpoint(dest_ip, dest_port)}${vlan ? ` on VLAN ${vlan.join('.')}` : ''}`;
 
 /** @type {(verdict: Verdict) => boolean} */
 export const isPool = ({flow}) => flow.endsWith('-0');

@@ -7,7 +7,7 @@ type Tone = 'good' | 'bad' | 'warn' | 'plain';
 
 interface Freshness { behind: boolean; age_ms: number | null }
 interface Coverage { packets: number; tampered: number; unverifiable: number; coverage: number | null }
-interface Connection { proto?: string; src_ip?: string; src_port?: number; dest_ip?: string; dest_port?: number }
+interface Connection { proto?: string; src_ip?: string; src_port?: number; dest_ip?: string; dest_port?: number; vlan?: number[] }
 
 interface Finding extends Connection {
   kind: Kind;

@@ -3,65 +3,32 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string/predicate.hpp>
-#include <charconv>
+#include <boost/url.hpp>
 #include <nlohmann/json.hpp>
 #include <optional>
 
-#include "base/result.h"
+#include "base/text.h"
 
 namespace cw::http {
 namespace {
 
-std::vector<std::string> split(std::string_view text, char separator) {
-  std::vector<std::string> pieces(1);
-  for (const char c : text) c == separator ? void(pieces.emplace_back()) : pieces.back().push_back(c);
-  return pieces;
-}
-
-Status unescape(std::string& text) {
-  std::string plain;
-  for (size_t i = 0; i < text.size(); ++i) {
-    auto byte = static_cast<uint8_t>(text[i]);
-    if (byte == '%') {
-      const char* digits = text.data() + i + 1;
-      if (i + 3 > text.size() || std::from_chars(digits, digits + 2, byte, 16).ptr != digits + 2) {
-        return fail(Code::kInvalid, "the address has a malformed % escape");
-      }
-      i += 2;
-    }
-    plain.push_back(static_cast<char>(byte));
-  }
-  text = std::move(plain);
-  return {};
-}
-
-Status parse_query(std::string query, Fields& fields) {
-  std::ranges::replace(query, '+', ' ');
-  for (const std::string& field : split(query, '&')) {
-    if (field.empty()) continue;
-    const size_t equals = field.find('=');
-    std::string name = field.substr(0, equals);
-    std::string value = equals == std::string::npos ? "" : field.substr(equals + 1);
-    for (std::string* text : {&name, &value}) {
-      if (Status decoded = unescape(*text); !decoded) return decoded;
-    }
-    if (!fields.emplace(name, value).second) return fail(Code::kInvalid, "\"{}\" is given twice", name);
-  }
-  return {};
-}
+namespace urls = boost::urls;
 
 // Fills the request's query, and returns its path's segments.
 Result<std::vector<std::string>> parse_target(Request& request) {
-  const size_t mark = request.target.find('?');
-  if (mark != std::string::npos) {
-    if (Status parsed = parse_query(request.target.substr(mark + 1), request.query); !parsed) {
-      return parsed.error();
-    }
+  const auto url = urls::parse_origin_form(request.target);
+  if (!url)
+    return fail(Code::kInvalid, "the address has a malformed % escape, or a character that needs one");
+  urls::encoding_opts form;
+  form.space_as_plus = true;
+  for (const auto field : url->encoded_params()) {
+    const std::string name = field.key.decode(form);
+    if (!name.empty() && !request.query.emplace(name, field.value.decode(form)).second)
+      return fail(Code::kInvalid, "\"{}\" is given twice", name);
   }
-  std::vector<std::string> segments = split(std::string_view(request.target).substr(0, mark), '/');
-  for (std::string& segment : segments) {
-    if (Status decoded = unescape(segment); !decoded) return decoded.error();
-  }
+  std::vector<std::string> segments;
+  for (const std::string_view segment : split({url->encoded_path().data(), url->encoded_path().size()}, '/'))
+    segments.push_back(urls::pct_string_view(segment.data(), segment.size()).decode());
   return segments;
 }
 
@@ -94,7 +61,8 @@ Response error_response(int status, std::string_view message) {
 }
 
 void Router::add(std::string method, std::string_view pattern, Handler handler) {
-  routes_.push_back({std::move(method), split(pattern, '/'), std::move(handler)});
+  const std::vector<std::string_view> segments = split(pattern, '/');
+  routes_.push_back({std::move(method), {segments.begin(), segments.end()}, std::move(handler)});
 }
 
 void Router::dispatch(Request request, std::shared_ptr<Responder> responder) const {
@@ -117,13 +85,6 @@ void Router::dispatch(Request request, std::shared_ptr<Responder> responder) con
   responder->respond(std::move(refusal));
 }
 
-std::string escape(std::string_view text) {
-  std::string escaped;
-  for (const unsigned char c : text) {
-    const bool plain = std::isalnum(c) || c == '-' || c == '.' || c == '_' || c == '~';
-    escaped += plain ? std::string(1, c) : fmt::format("%{:02X}", c);
-  }
-  return escaped;
-}
+std::string escape(std::string_view text) { return urls::encode(text, urls::unreserved_chars); }
 
 }  // namespace cw::http

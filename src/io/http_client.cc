@@ -1,65 +1,36 @@
 #include "io/http_client.h"
 
-#include <boost/algorithm/string/case_conv.hpp>
-#include <boost/beast/http/parser.hpp>
-#include <boost/beast/http/string_body.hpp>
-#include <optional>
+#include <curl/curl.h>
 
-#include "io/channel.h"
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/url/parse.hpp>
+
+#include "base/text.h"
 #include "io/clock.h"
+#include "io/files.h"
+#include "io/host.h"
 
 namespace cw::http {
 namespace {
 
-namespace beast = boost::beast::http;
-using Parser = beast::response_parser<beast::string_body>;
-
 constexpr size_t kMaxBodyBytes = 1 << 30;  // Or of one streamed line.
 constexpr Nanos kConnectLimit = 2 * kSecond;
-constexpr Nanos kReuseLimit = 10 * kSecond;  // Well before a server closes an idle connection.
+constexpr long kReuseSeconds = 10;  // Well before a server closes an idle connection.
 
-struct Origin {
-  std::string url;
-  HostPort address;
-  bool secure = false;
-};
+template <typename Handle, auto kFree>
+using Owned = std::unique_ptr<Handle, decltype([](Handle* handle) { kFree(handle); })>;
 
-Result<Origin> parse_origin(const std::string& url) {
-  const bool secure = url.starts_with("https://");
-  std::string rest = secure ? url.substr(8) : url.starts_with("http://") ? url.substr(7) : "";
-  if (rest.ends_with('/')) rest.pop_back();
-  if (rest.ends_with(']') || rest.find(':') == std::string::npos) rest += secure ? ":443" : ":80";
-  const auto address = parse_host_port(rest);
-  if (!address) return fail(Code::kInvalid, "\"{}\" is not of the form https://host:port", url);
-  return Origin{url, *address, secure};
-}
-
-class Connection final : public io::Channel {
- public:
-  using Channel::Channel;
-
-  std::string received;
-  std::string why_lost;
-  Nanos last_progress = io::monotonic_now();
-
- private:
-  void on_bytes(std::string_view bytes) override {
-    received.append(bytes);
-    last_progress = io::monotonic_now();
+// Gives the URL without its closing slash.
+Result<std::string> check_origin(const std::string& text, bool has_token) {
+  const auto url = boost::urls::parse_absolute_uri(text);
+  if (!url || (url->scheme() != "https" && url->scheme() != "http") || url->encoded_host().empty() ||
+      url->has_userinfo() || url->has_query() || url->encoded_path().size() > 1 ||
+      (url->has_port() && url->port_number() == 0)) {
+    return fail(Code::kInvalid, "\"{}\" is not of the form https://host:port", text);
   }
-  void on_written(size_t, bool) override { last_progress = io::monotonic_now(); }
-  void on_lost(const std::string& why) override { why_lost = why; }
-};
-
-Response to_response(Parser& parser) {
-  auto& message = parser.get();
-  Response response{static_cast<int>(message.result_int()), std::string(message[beast::field::content_type]),
-                    std::move(message.body())};
-  for (const auto& field : message) {
-    response.headers.emplace(boost::algorithm::to_lower_copy(std::string(field.name_string())),
-                             field.value());
-  }
-  return response;
+  if (url->scheme() == "http" && has_token && !io::is_loopback(url->host_address()))
+    return fail(Code::kInvalid, "{} would get the token in the clear; use https://", text);
+  return text.substr(0, text.size() - url->encoded_path().size());
 }
 
 // Hands over the whole lines in `text`, and leaves the rest. Returns whether to go on.
@@ -73,10 +44,42 @@ bool take_lines(std::string& text, const Client::LineHandler& on_line) {
   return go_on;
 }
 
-class BlockingClient final : public Client {
+// What has come of one request so far.
+struct Transfer {
+  CURL* easy = nullptr;
+  const Client::LineHandler& on_line;
+  Response response;
+  bool stopped = false;  // By `on_line`.
+  Nanos last_progress = io::monotonic_now();
+
+  static size_t take_bytes(char* bytes, size_t /*always one*/, size_t size, Transfer* self) {
+    long status = 0;
+    curl_easy_getinfo(self->easy, CURLINFO_RESPONSE_CODE, &status);
+    std::string& body = self->response.body.append(bytes, size);
+    self->stopped = self->on_line && status == 200 && !take_lines(body, self->on_line);
+    self->last_progress = io::monotonic_now();
+    return self->stopped || body.size() > kMaxBodyBytes ? 0 : size;
+  }
+
+  void take_head() {
+    long status = 0;
+    curl_easy_getinfo(easy, CURLINFO_RESPONSE_CODE, &status);
+    response.status = static_cast<int>(status);
+    for (curl_header* field = nullptr;
+         (field = curl_easy_nextheader(easy, CURLH_HEADER, -1, field)) != nullptr;)
+      response.headers.emplace(boost::algorithm::to_lower_copy(std::string(field->name)), field->value);
+    response.content_type = response.headers["content-type"];
+  }
+};
+
+class CurlClient final : public Client {
  public:
-  BlockingClient(Options options, std::vector<Origin> origins, std::optional<io::TlsContext> tls)
-      : options_(std::move(options)), origins_(std::move(origins)), tls_(std::move(tls)) {}
+  explicit CurlClient(Options options) : options_(std::move(options)) {
+    std::vector<std::string> headers{"Content-Type: application/json", "Expect:"};
+    if (!options_.token.empty()) headers.push_back("Authorization: Bearer " + options_.token);
+    for (const std::string& header : headers)
+      headers_.reset(curl_slist_append(headers_.release(), header.c_str()));
+  }
 
   Result<Response> request(std::string_view method, std::string_view target, std::string body) override {
     return exchange(method, target, body, options_.timeout, {});
@@ -88,88 +91,85 @@ class BlockingClient final : public Client {
   }
 
  private:
-  Result<Response> exchange(std::string_view method, std::string_view target, std::string_view body,
+  Result<Response> exchange(std::string_view method, std::string_view target, const std::string& body,
                             Nanos silence, const LineHandler& on_line) {
-    if (Status connected = connect(std::min(silence, kConnectLimit)); !connected) return connected.error();
-    const Origin& origin = origins_[current_];
-    std::string head = fmt::format("{} {} HTTP/1.1\r\nHost: {}\r\nContent-Length: {}\r\n", method, target,
-                                   format_host_port(origin.address), body.size());
-    if (!body.empty()) head += "Content-Type: application/json\r\n";
-    if (!options_.token.empty()) head += fmt::format("Authorization: Bearer {}\r\n", options_.token);
-    connection_->send(head + "\r\n");
-    connection_->send(body);
-    connection_->last_progress = io::monotonic_now();
-    auto response = receive(silence, on_line);
-    if (!response || response->status == 503) move_on();
-    if (!response) return fail(Code::kUnavailable, "{}: {}", origin.url, response.error().message);
-    return response;
-  }
-
-  Status connect(Nanos limit) {
-    context_.restart();
-    context_.poll();  // Notices a connection that the server has closed.
-    if (connection_ && connection_->open() &&
-        io::monotonic_now() - connection_->last_progress < kReuseLimit) {
-      return {};
-    }
     std::vector<std::string> causes;
-    for (; causes.size() < origins_.size(); move_on()) {
-      const Origin& origin = origins_[current_];
-      if (connection_) connection_->close();
-      connection_ = std::make_shared<Connection>(
-          context_, origin.secure ? tls_->connect(origin.address.host) : nullptr);
-      connection_->connect(origin.address);
-      Status waited;
-      while (waited && !connection_->open()) waited = wait(limit);
-      if (waited) return {};
-      causes.push_back(fmt::format("{}: {}", origin.url, waited.error().message));
+    while (causes.size() < options_.urls.size()) {
+      const std::string& url = options_.urls[current_];
+      const Owned<CURL, curl_easy_cleanup> easy(curl_easy_init());
+      Transfer transfer{easy.get(), on_line};
+      prepare(transfer, std::string(method), url + std::string(target), body,
+              std::min(silence, kConnectLimit));
+      const Status done = perform(transfer, silence);
+      transfer.take_head();
+      if (!done || transfer.response.status == 503) current_ = (current_ + 1) % options_.urls.size();
+      if (done) return std::move(transfer.response);
+      long sent = 0;
+      curl_easy_getinfo(easy.get(), CURLINFO_REQUEST_SIZE, &sent);
+      if (sent > 0) return fail(Code::kUnavailable, "{}: {}", url, done.error().message);
+      causes.push_back(fmt::format("{}: {}", url, done.error().message));
     }
     return fail(Code::kUnavailable, "cannot reach {}", fmt::join(causes, "; nor "));
   }
 
-  void move_on() {
-    connection_->close();
-    current_ = (current_ + 1) % origins_.size();
+  void prepare(Transfer& transfer, const std::string& method, const std::string& url, const std::string& body,
+               Nanos connect_limit) {
+    const auto set = [&](CURLoption option, auto value) { curl_easy_setopt(transfer.easy, option, value); };
+    set(CURLOPT_URL, url.c_str());
+    set(CURLOPT_CUSTOMREQUEST, method.c_str());
+    set(CURLOPT_HTTPHEADER, headers_.get());
+    set(CURLOPT_PATH_AS_IS, 1L);  // A chain may be named "..".
+    set(CURLOPT_PROXY, "");       // A proxy named in the environment must not get the token.
+    set(CURLOPT_NOSIGNAL, 1L);
+    set(CURLOPT_CONNECTTIMEOUT_MS, connect_limit / kMillisecond);
+    set(CURLOPT_MAXAGE_CONN, kReuseSeconds);
+    set(CURLOPT_BUFFERSIZE, 256L << 10);
+    set(CURLOPT_ERRORBUFFER, cause_.data());
+    set(CURLOPT_WRITEFUNCTION, &Transfer::take_bytes);
+    set(CURLOPT_WRITEDATA, &transfer);
+    if (method != "GET") {
+      set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body.size()));
+      set(CURLOPT_POSTFIELDS, body.data());
+    }
+    if (!options_.authority.empty()) {
+      set(CURLOPT_CAINFO, options_.authority.c_str());
+      set(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
+    }
   }
 
-  // Waits until something has happened on the connection.
-  Status wait(Nanos silence) {
-    if (connection_->closed()) return fail(Code::kUnavailable, "{}", connection_->why_lost);
-    context_.restart();
-    const Nanos left = connection_->last_progress + silence - io::monotonic_now();
-    // Bytes may have come while the caller was busy, so look before giving up.
-    const size_t events = left > 0 ? context_.run_one_for(std::chrono::nanoseconds(left)) : context_.poll();
-    if (left <= 0 && events == 0) {
-      return fail(Code::kUnavailable, "nothing came for {} ms", silence / kMillisecond);
+  // The library's own limit on silence counts whole seconds, which is too coarse for a reader's freshness.
+  Status perform(Transfer& transfer, Nanos silence) {
+    curl_multi_add_handle(multi_.get(), transfer.easy);
+    curl_off_t uploaded = 0;
+    int running = 0;
+    while (curl_multi_perform(multi_.get(), &running) == CURLM_OK && running > 0) {
+      const curl_off_t before = uploaded;
+      curl_easy_getinfo(transfer.easy, CURLINFO_SIZE_UPLOAD_T, &uploaded);
+      if (uploaded != before) transfer.last_progress = io::monotonic_now();
+      const Nanos left = transfer.last_progress + silence - io::monotonic_now();
+      if (left <= 0) break;
+      curl_multi_poll(multi_.get(), nullptr, 0, static_cast<int>(std::min(left, kSecond) / kMillisecond) + 1,
+                      nullptr);
     }
-    return {};
-  }
-
-  Result<Response> receive(Nanos silence, const LineHandler& on_line) {
-    Parser parser;
-    parser.body_limit(boost::none);
-    std::string& received = connection_->received;
-    while (!parser.is_done()) {
-      boost::system::error_code error = beast::error::need_more;
-      if (!received.empty()) received.erase(0, parser.put(boost::asio::buffer(received), error));
-      if (error == beast::error::need_more) {
-        if (Status waited = wait(silence); !waited) return waited.error();
-        continue;
-      }
-      if (error) return fail(Code::kInvalid, "malformed response: {}", error.message());
-      std::string& body = parser.get().body();
-      if (body.size() > kMaxBodyBytes) return fail(Code::kLimit, "the response is too large");
-      if (on_line && parser.get().result_int() == 200 && !take_lines(body, on_line)) break;
+    const CURLMsg* end = curl_multi_info_read(multi_.get(), &running);
+    Status status;
+    if (end == nullptr) {
+      status = fail(Code::kUnavailable, "nothing came for {} ms", silence / kMillisecond);
+    } else if (end->data.result != CURLE_OK && !transfer.stopped) {
+      long os_error = 0;
+      curl_easy_getinfo(transfer.easy, CURLINFO_OS_ERRNO, &os_error);
+      status =
+          fail(Code::kUnavailable, "{}",
+               os_error != 0 ? std::system_category().message(static_cast<int>(os_error)) : cause_.data());
     }
-    if (!parser.is_done() || !parser.keep_alive()) connection_->close();
-    return to_response(parser);
+    curl_multi_remove_handle(multi_.get(), transfer.easy);
+    return status;
   }
 
   const Options options_;
-  const std::vector<Origin> origins_;
-  const std::optional<io::TlsContext> tls_;
-  boost::asio::io_context context_{1};
-  std::shared_ptr<Connection> connection_;
+  Owned<curl_slist, curl_slist_free_all> headers_;
+  const Owned<CURLM, curl_multi_cleanup> multi_{curl_multi_init()};  // It keeps the connections.
+  std::array<char, CURL_ERROR_SIZE> cause_{};
   size_t current_ = 0;
 };
 
@@ -180,22 +180,15 @@ Result<std::unique_ptr<Client>> Client::open(Options options) {
   if (!std::ranges::all_of(options.token, [](unsigned char c) { return std::isgraph(c); })) {
     return fail(Code::kInvalid, "the token has a space or another character that no token has");
   }
-  std::vector<Origin> origins;
-  for (const std::string& url : options.urls) {
-    auto origin = parse_origin(url);
+  for (std::string& url : options.urls) {
+    auto origin = check_origin(url, !options.token.empty());
     if (!origin) return origin.error();
-    if (!origin->secure && !options.token.empty() && !io::is_loopback(origin->address.host)) {
-      return fail(Code::kInvalid, "{} would get the token in the clear; use https://", url);
-    }
-    origins.push_back(std::move(*origin));
+    url = std::move(*origin);
+    if (!url.starts_with("https") || options.authority.empty()) continue;
+    if (const auto readable = io::read_file(options.authority); !readable) return readable.error();
   }
-  std::optional<io::TlsContext> tls;
-  if (std::ranges::any_of(origins, &Origin::secure)) {
-    auto made = io::TlsContext::for_web_client(options.authority);
-    if (!made) return made.error();
-    tls.emplace(std::move(*made));
-  }
-  return {std::make_unique<BlockingClient>(std::move(options), std::move(origins), std::move(tls))};
+  [[maybe_unused]] static const CURLcode started = curl_global_init(CURL_GLOBAL_DEFAULT);
+  return {std::make_unique<CurlClient>(std::move(options))};
 }
 
 }  // namespace cw::http

@@ -103,7 +103,7 @@ TEST_F(HttpTest, SpeaksHttpsToClientsThatTrustIt) {
   EXPECT_TRUE(client(gateway.authority)->request("POST", "/echo/n", large)->body == "n||secret|" + large);
   const io::TestCluster other;
   EXPECT_THAT(client(other.credentials("other").authority)->request("GET", "/").error().message,
-              HasSubstr("certificate verify failed"));
+              HasSubstr("certificate"));
 }
 
 TEST_F(HttpTest, ANodeRefusesAClientWithoutACertificate) {
