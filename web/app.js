@@ -52,6 +52,8 @@ byId('sign-out').addEventListener('click', () => {
 });
 
 field('period').append(...Object.entries(PERIODS).map(([value, {words}]) => html('option', {value}, words)));
-field('period').addEventListener('change', () => go({period: field('period').value, from: undefined, to: undefined}));
+field('period').addEventListener('change', () =>
+  go({period: field('period').value, from: undefined, to: undefined}),
+);
 addEventListener('hashchange', render);
 render();

@@ -29,7 +29,13 @@ const timeIn = (id) => (field(id).value ? new Date(field(id).value).toISOString(
 function followVerdicts(latest, stop) {
   const badge = new FreshnessBadge(stop);
   const timeline = new Timeline(byId('timeline'));
-  follow(latest(), FIRST_VERDICTS, stop, (verdict) => timeline.add(verdict), (at) => (badge.completeAt = at));
+  follow(
+    latest(),
+    FIRST_VERDICTS,
+    stop,
+    (verdict) => timeline.add(verdict),
+    (at) => (badge.completeAt = at),
+  );
   const draw = () => {
     badge.removed = latest().removed;
     timeline.draw(badge.current);
@@ -75,7 +81,8 @@ export function openChain(name, id, stop) {
     found.keep([time, at.find, at.verdict, searches], (signal) => {
       [field('find').value, field('verdict').value] = [at.find ?? '', at.verdict ?? ''];
       search(known, at, span, signal);
-      if (at.find !== undefined && !at.block && !at.incident) setTimeout(() => byId('search')?.scrollIntoView({block: 'start'}));
+      if (at.find !== undefined && !at.block && !at.incident)
+        setTimeout(() => byId('search')?.scrollIntoView({block: 'start'}));
     });
     detail.keep([at.block, at.incident], (signal) => showDetail(known, at, signal));
   }
@@ -89,7 +96,11 @@ export function openChain(name, id, stop) {
 
   repeat(stop, POLL_MS, read, (failure) => {
     const heir = namesakes?.findLast((each) => chain && each.tenant === chain.tenant && each.id > chain.id);
-    show(byId('chain-name'), name, session.readsAll && chain && html('span', {class: 'muted'}, ` of ${chain.tenant}`));
+    show(
+      byId('chain-name'),
+      name,
+      session.readsAll && chain && html('span', {class: 'muted'}, ` of ${chain.tenant}`),
+    );
     show(
       byId('chain-notice'),
       failure && note(`Cannot read this chain: ${failure}. Trying again…`, 'warn'),
@@ -99,7 +110,12 @@ export function openChain(name, id, stop) {
           'div',
           {class: 'advice warn'},
           html('h2', {}, 'This chain has been removed'),
-          html('p', {}, 'What follows is its history. ', heir && html('a', {href: linkToChain(name, heir.id)}, 'Open the new chain of this name.')),
+          html(
+            'p',
+            {},
+            'What follows is its history. ',
+            heir && html('a', {href: linkToChain(name, heir.id)}, 'Open the new chain of this name.'),
+          ),
         ),
     );
     update();

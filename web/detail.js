@@ -24,7 +24,12 @@ const findingFact = (found) =>
     finding(found),
     html(
       'a',
-      {class: 'detail', href: found.src_ip && linkHere({find: connection({...found, vlan: undefined}), incident: undefined, block: undefined})},
+      {
+        class: 'detail',
+        href:
+          found.src_ip &&
+          linkHere({find: connection({...found, vlan: undefined}), incident: undefined, block: undefined}),
+      },
       victim(found),
     ),
   ]);
@@ -48,14 +53,20 @@ async function describeBlock(chain, cursor, stop) {
     html(
       'dl',
       {},
-      fact('Verdict', [pill(TONES[verdict.verdict], verdict.verdict), verdict.reason && html('code', {}, verdict.reason)]),
+      fact('Verdict', [
+        pill(TONES[verdict.verdict], verdict.verdict),
+        verdict.reason && html('code', {}, verdict.reason),
+      ]),
       fact('When', stretch(verdict.first_time, verdict.last_time)),
       fact('Traffic', flowName(verdict)),
       isOpenEnded(verdict)
         ? fact('Stands for', 'every block of that time with no verdict of its own')
         : fact('Block', `number ${count(verdict.block)}, of ${counted(verdict.packets, 'packet')}`),
-      last !== null && last > first && fact('Range', `What was found may lie in any of blocks ${count(first)} to ${count(last)}.`),
-      verdict.policy_drops > 0 && fact('By policy', `${counted(verdict.policy_drops, 'packet')} dropped${dropper}`),
+      last !== null &&
+        last > first &&
+        fact('Range', `What was found may lie in any of blocks ${count(first)} to ${count(last)}.`),
+      verdict.policy_drops > 0 &&
+        fact('By policy', `${counted(verdict.policy_drops, 'packet')} dropped${dropper}`),
       verdict.policy_sends > 0 && fact('By policy', `${counted(verdict.policy_sends, 'packet')} sent`),
       verdict.findings.map(findingFact),
     ),
@@ -73,7 +84,10 @@ function isPartOf({type, reason, where, findings = []}, verdict) {
 /** @type {(chain: Chain, id: string, stop: AbortSignal) => Promise<Incident>} */
 async function findIncident(chain, id, stop) {
   for (let before = /** @type {string | undefined} */ (undefined); ; ) {
-    const {incidents, earlier, freshness} = await getIncidents({chain: chain.name, chain_id: chain.id, id, last: 1, before}, stop);
+    const {incidents, earlier, freshness} = await getIncidents(
+      {chain: chain.name, chain_id: chain.id, id, last: 1, before},
+      stop,
+    );
     if (incidents.length > 0) return incidents[0];
     if (earlier === undefined) throw new Error('there is no such incident, or retention has erased it');
     if (earlier === before && freshness.behind) throw new Error('the ledger does not answer');
@@ -85,7 +99,9 @@ async function findIncident(chain, id, stop) {
 async function describeIncident(chain, id, stop) {
   const incident = await findIncident(chain, id, stop);
   const {type, start, end, flow, blocks = 0, packets = 0, findings = []} = incident;
-  const verdict = {tampering: 'tampered', drop: 'tampered', coverage_lost: 'unverifiable'}[/** @type {'drop'} */ (type)];
+  const verdict = {tampering: 'tampered', drop: 'tampered', coverage_lost: 'unverifiable'}[
+    /** @type {'drop'} */ (type)
+  ];
   const advice = aboutIncident(incident);
   return [
     adviceBox(advice),
@@ -102,9 +118,11 @@ async function describeIncident(chain, id, stop) {
     html('h3', {}, 'Its blocks, oldest first'),
     verdictList(
       {
-        read: (cursor = start) => getVerdicts(chain, 'verdicts', {cursor, before: end, flow, verdict, limit: PAGE}, stop),
+        read: (cursor = start) =>
+          getVerdicts(chain, 'verdicts', {cursor, before: end, flow, verdict, limit: PAGE}, stop),
         next: ({more, cursor}) => (more ? cursor : undefined),
-        rows: ({verdicts}) => verdicts.filter((each) => isPartOf(incident, each)).map((each) => verdictRow(each)),
+        rows: ({verdicts}) =>
+          verdicts.filter((each) => isPartOf(incident, each)).map((each) => verdictRow(each)),
         none: 'None is left.',
         more: 'Show later',
       },
@@ -123,12 +141,12 @@ export async function showDetail(chain, {block, incident}, stop) {
   body.replaceChildren(note('Waiting for the gateway…'));
   if (panel.open) byId('close-detail').focus();
   else panel.showModal();
-  const content = await (block ? describeBlock(chain, block, stop) : describeIncident(chain, incident ?? '', stop)).catch(
-    (error) => [
-      note(`Cannot show it: ${causeOf(error)}.`, 'warn'),
-      html('button', {onclick: () => showDetail(chain, {block, incident}, stop)}, 'Try again'),
-    ],
-  );
+  const content = await (
+    block ? describeBlock(chain, block, stop) : describeIncident(chain, incident ?? '', stop)
+  ).catch((error) => [
+    note(`Cannot show it: ${causeOf(error)}.`, 'warn'),
+    html('button', {onclick: () => showDetail(chain, {block, incident}, stop)}, 'Try again'),
+  ]);
   if (stop.aborted) return;
   const back = block && incident && html('a', {href: linkHere({block: undefined})}, '← Back to the incident');
   body.replaceChildren(html('div', {class: 'stack'}, back, content));

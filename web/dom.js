@@ -50,7 +50,8 @@ export const pill = (tone, text) => html('span', {class: `pill ${tone}`}, text);
 /** Whether the user is pointing at or working in it, so that its rows had better not move.
  * @type {(element: Element) => boolean} */
 export const inUse = (element) =>
-  element.matches(':has(:focus-visible)') || (matchMedia('(hover: hover)').matches && element.matches(':hover'));
+  element.matches(':has(:focus-visible)') ||
+  (matchMedia('(hover: hover)').matches && element.matches(':hover'));
 
 /** @type {(node: Node) => string} */
 const keyOf = (node) => `${node.nodeName} ${node instanceof Element ? node.getAttribute('data-key') : ''}`;
@@ -63,7 +64,8 @@ function update(old, next) {
     return;
   }
   for (const name of old.getAttributeNames()) if (!next.hasAttribute(name)) old.removeAttribute(name);
-  for (const {name, value} of next.attributes) if (old.getAttribute(name) !== value) setAttribute(old, name, value);
+  for (const {name, value} of next.attributes)
+    if (old.getAttribute(name) !== value) setAttribute(old, name, value);
   updateChildren(old, [...next.childNodes]);
 }
 
@@ -107,7 +109,8 @@ export function show(parent, ...children) {
   if (deferred) return void deferred.set(parent, children);
   const focused = document.activeElement;
   updateChildren(parent, nodesOf(children));
-  if (focused instanceof HTMLElement && focused !== document.activeElement) focused.focus({preventScroll: true});
+  if (focused instanceof HTMLElement && focused !== document.activeElement)
+    focused.focus({preventScroll: true});
 }
 
 /** Puts a fresh copy of a template in the page, so that nothing is left of what was there.

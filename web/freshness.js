@@ -41,7 +41,11 @@ export class FreshnessBadge {
     const connecting = age === Infinity && performance.now() - this.#openedAt < CONNECTING_MS;
     const behind =
       age === Infinity ? 'verdicts may be missing' : `complete only up to ${Math.round(age / 1000)} s ago`;
-    const [tone, text] = this.current ? (this.removed ? ['plain', 'Removed'] : ['good', 'Current']) : ['warn', `Behind: ${behind}`];
+    const [tone, text] = this.current
+      ? this.removed
+        ? ['plain', 'Removed']
+        : ['good', 'Current']
+      : ['warn', `Behind: ${behind}`];
     this.#badge.className = `pill ${connecting ? 'plain' : tone}`;
     this.#badge.textContent = connecting ? 'Connecting…' : text;
     this.#timer = setTimeout(() => this.#draw(), this.current ? BEHIND_MS - age + 1 : REDRAW_MS);

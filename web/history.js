@@ -29,14 +29,25 @@ function drawTrack({name, tone, incidents, cutShort}, starts, length) {
 export function drawHistory(tracks, span) {
   const all = tracks.flatMap(({incidents}) => incidents);
   const to = Math.min(span.to(), now());
-  const from = span.from() > -Infinity ? span.from() : Math.min(to, ...all.map(({first_time}) => Date.parse(first_time)));
+  const from =
+    span.from() > -Infinity
+      ? span.from()
+      : Math.min(to, ...all.map(({first_time}) => Date.parse(first_time)));
   const length = Math.max(1, Math.ceil((to - from) / SLICES / LEAST_SLICE_MS)) * LEAST_SLICE_MS;
   const first = Math.floor(from / length) * length;
-  const starts = Array.from({length: Math.max(1, Math.ceil((to - first) / length))}, (_, i) => first + i * length);
+  const starts = Array.from(
+    {length: Math.max(1, Math.ceil((to - first) / length))},
+    (_, i) => first + i * length,
+  );
   return html(
     'div',
     {class: 'tracks'},
     tracks.map((track) => drawTrack(track, starts, length)),
-    html('div', {class: 'axis'}, html('span', {}, moment(first)), html('span', {}, span.to() > now() ? 'now' : moment(to))),
+    html(
+      'div',
+      {class: 'axis'},
+      html('span', {}, moment(first)),
+      html('span', {}, span.to() > now() ? 'now' : moment(to)),
+    ),
   );
 }

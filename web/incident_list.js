@@ -65,7 +65,10 @@ export function listIncidents(scope, type, span, stop) {
       list,
       trouble && note(`Cannot read incidents: ${trouble}.`, 'warn'),
       !trouble && !set.loaded && note('Waiting for the gateway…'),
-      !trouble && set.loaded && !set.current && note('This list is behind, so incidents may be missing.', 'warn'),
+      !trouble &&
+        set.loaded &&
+        !set.current &&
+        note('This list is behind, so incidents may be missing.', 'warn'),
       shown.map(incidentRow),
       whole && shown.length === 0 && note(`None in ${span.words}.`),
       whole && shown.length > 0 && unseen.length === 0 && note(`That is all in ${span.words}.`),

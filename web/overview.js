@@ -20,8 +20,18 @@ const STANDINGS = {
   blackout: {sort: 'blackout', name: 'Blackout', tone: 'bad', text: 'A function dropped all'},
   heavyLoss: {sort: 'heavy_drop', name: 'Heavy loss', tone: 'bad', text: 'Over 0.1% dropped'},
   slightLoss: {sort: 'drop', name: 'Slight loss', tone: 'warn', text: 'A few packets dropped'},
-  unchecked: {sort: 'contents_unknown', name: 'Gaps', tone: 'warn', text: 'Some packets could not be checked'},
-  unsorted: {sort: 'unsorted', name: 'Open to see', tone: 'warn', text: 'Has incidents from before an upgrade'},
+  unchecked: {
+    sort: 'contents_unknown',
+    name: 'Gaps',
+    tone: 'warn',
+    text: 'Some packets could not be checked',
+  },
+  unsorted: {
+    sort: 'unsorted',
+    name: 'Open to see',
+    tone: 'warn',
+    text: 'Has incidents from before an upgrade',
+  },
   behind: {name: 'Behind', tone: 'warn', text: 'Its newest verdicts are not in'},
   intact: {sort: 'coverage_lost', name: 'No findings', tone: 'good', text: 'Partly unconfirmed'},
   clean: {name: 'No findings', tone: 'good', text: ''},
@@ -35,8 +45,9 @@ function entryOf(chain, from) {
   /** @type {(time?: string) => boolean} */
   const within = (time = '') => Date.parse(time) >= from;
   const standing =
-    ORDER.find((each) => (each === STANDINGS.behind ? chain.freshness.behind : within(chain.latest?.[each.sort ?? '']))) ??
-    (within(chain.last_time) ? STANDINGS.clean : STANDINGS.idle);
+    ORDER.find((each) =>
+      each === STANDINGS.behind ? chain.freshness.behind : within(chain.latest?.[each.sort ?? '']),
+    ) ?? (within(chain.last_time) ? STANDINGS.clean : STANDINGS.idle);
   return {chain, standing, time: chain.latest?.[/** @type {Standing} */ (standing).sort ?? '']};
 }
 
@@ -56,7 +67,11 @@ function chainRow({chain, standing, time}) {
       chain.removed && html('span', {class: 'muted'}, ' (removed)'),
       standing.text && html('span', {class: 'muted detail'}, standing.text, time && ` · ${moment(time)}`),
     ),
-    html('span', {class: 'muted'}, behind ? 'behind' : typeof coverage === 'number' && `${percent(coverage)} confirmed`),
+    html(
+      'span',
+      {class: 'muted'},
+      behind ? 'behind' : typeof coverage === 'number' && `${percent(coverage)} confirmed`,
+    ),
   );
 }
 
@@ -70,8 +85,13 @@ function answer(entries, span, stale) {
   const all = counted(entries.length, 'chain');
   let [tone, title] = ['good', `No tampering on your ${all} in ${span.words}`];
   if (doubtful) [tone, title] = ['warn', `No tampering found in ${span.words}, but not all is known`];
-  if (having(STANDINGS.slightLoss) > 0) [tone, title] = ['warn', `Only slight loss was found in ${span.words}`];
-  if (harmed > 0) [tone, title] = ['bad', `${count(harmed)} of ${all} ${harmed === 1 ? 'was' : 'were'} harmed in ${span.words}`];
+  if (having(STANDINGS.slightLoss) > 0)
+    [tone, title] = ['warn', `Only slight loss was found in ${span.words}`];
+  if (harmed > 0)
+    [tone, title] = [
+      'bad',
+      `${count(harmed)} of ${all} ${harmed === 1 ? 'was' : 'were'} harmed in ${span.words}`,
+    ];
   const groups = [...Map.groupBy(entries, ({standing}) => standing.name).values()];
   return html(
     'div',
@@ -80,7 +100,9 @@ function answer(entries, span, stale) {
     html(
       'p',
       {class: 'tally'},
-      groups.map((group) => html('span', {}, html('strong', {}, count(group.length)), ` ${group[0].standing.name.toLowerCase()}`)),
+      groups.map((group) =>
+        html('span', {}, html('strong', {}, count(group.length)), ` ${group[0].standing.name.toLowerCase()}`),
+      ),
     ),
     harmed > 0 && html('p', {}, 'Open a chain to see where and when it happened, and what to do.'),
     stale && note('The gateway has not answered lately, so more may have happened.', ''),
@@ -112,7 +134,12 @@ export function openOverview(stop) {
       all.push(...answer.chains);
       page = answer;
     }
-    [chains, badge.completeAt, readAt, readTook] = [all, completeAt, performance.now(), performance.now() - began];
+    [chains, badge.completeAt, readAt, readTook] = [
+      all,
+      completeAt,
+      performance.now(),
+      performance.now() - began,
+    ];
   }
 
   function showMore() {
@@ -142,17 +169,25 @@ export function openOverview(stop) {
       listed.slice(0, wanted).map(chainRow),
       listed.length === 0 && entries.length > 0 && note('No chain has that in its name.'),
       listed.length > wanted &&
-        html('div', {class: 'more'}, note(`${count(wanted)} of ${count(listed.length)} are shown.`), html('button', {onclick: showMore}, 'Show more')),
+        html(
+          'div',
+          {class: 'more'},
+          note(`${count(wanted)} of ${count(listed.length)} are shown.`),
+          html('button', {onclick: showMore}, 'Show more'),
+        ),
     );
   }
 
   repeat(stop, POLL_MS, read, (failure) => {
-    if (failure && !chains) show(byId('answer'), note(`Cannot read your chains: ${failure}. Trying again…`, 'warn'));
+    if (failure && !chains)
+      show(byId('answer'), note(`Cannot read your chains: ${failure}. Trying again…`, 'warn'));
     draw();
   });
   const timer = setInterval(draw, BEHIND_MS);
   stop.addEventListener('abort', () => clearInterval(timer));
-  field('chain-filter').addEventListener('input', () => go({filter: field('chain-filter').value || undefined}, true));
+  field('chain-filter').addEventListener('input', () =>
+    go({filter: field('chain-filter').value || undefined}, true),
+  );
 
   return () => {
     const {period, type = 'serious', filter = ''} = route();

@@ -12,7 +12,8 @@ function allowance({may_drop, may_send, allow = []}) {
 
 /** A reroute may name several functions, and a name may hold a comma.
  * @type {(found: Finding, place: string) => boolean} */
-const isAt = ({kind, where}, place) => (kind === 'reroute' ? `,${where},`.includes(`,${place},`) : where === place);
+const isAt = ({kind, where}, place) =>
+  kind === 'reroute' ? `,${where},`.includes(`,${place},`) : where === place;
 
 /** `atLeast` says that there may be more incidents than these.
  * @type {(chain: Chain, incidents: Incident[], atLeast: boolean) => Child} */
@@ -30,23 +31,39 @@ export function drawPath(chain, incidents, atLeast) {
     const here = findings.filter((found) => isAt(found, place));
     for (const found of here) unplaced.delete(found);
     const marks = here.map(
-      ({kind, packets, or}) => `${count(packets)}${atLeast ? '+' : ''} ${or?.length ? 'probably ' : ''}${DONE[kind]}`,
+      ({kind, packets, or}) =>
+        `${count(packets)}${atLeast ? '+' : ''} ${or?.length ? 'probably ' : ''}${DONE[kind]}`,
     );
-    if (incidents.some(({type, where}) => type === 'blackout' && where === place)) marks.push('dropped everything');
+    if (incidents.some(({type, where}) => type === 'blackout' && where === place))
+      marks.push('dropped everything');
     return html(
       'li',
       {class: `${style} ${marks.length > 0 ? 'bad' : ''}`, 'data-place': place},
       shape,
-      html('div', {class: 'marks'}, marks.map((mark) => html('div', {}, mark))),
+      html(
+        'div',
+        {class: 'marks'},
+        marks.map((mark) => html('div', {}, mark)),
+      ),
     );
   }
 
   const parts = stops.map(({name, title, role}, i) => [
-    i > 0 && part('link', `${stops[i - 1].name}>${name}`, html('div', {class: 'arrow', role: 'img', 'aria-label': 'link'})),
-    part('stop', name, html('div', {class: 'box'}, html('strong', {}, title), html('span', {class: 'muted'}, role))),
+    i > 0 &&
+      part(
+        'link',
+        `${stops[i - 1].name}>${name}`,
+        html('div', {class: 'arrow', role: 'img', 'aria-label': 'link'}),
+      ),
+    part(
+      'stop',
+      name,
+      html('div', {class: 'box'}, html('strong', {}, title), html('span', {class: 'muted'}, role)),
+    ),
   ]);
   return [
     html('ol', {class: 'path'}, parts),
-    unplaced.size > 0 && html('p', {class: 'bad'}, `On an earlier path: ${[...unplaced].map(finding).join('; ')}.`),
+    unplaced.size > 0 &&
+      html('p', {class: 'bad'}, `On an earlier path: ${[...unplaced].map(finding).join('; ')}.`),
   ];
 }

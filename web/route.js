@@ -28,7 +28,8 @@ export const linkHere = (changes) => link({...route(), ...changes});
 
 /** The id tells apart the chains that have had one name.
  * @type {(chain: string, id: number, rest?: Route) => string} */
-export const linkToChain = (chain, id, rest = {}) => link({chain, id: String(id), period: route().period, ...rest});
+export const linkToChain = (chain, id, rest = {}) =>
+  link({chain, id: String(id), period: route().period, ...rest});
 
 /** Typing and closing replace the history's entry, so that Back does not retrace them.
  * @type {(changes: Route, replace?: boolean) => void} */

@@ -42,7 +42,10 @@ export function incidentRow(incident) {
     onChain ? linkHere({...target, block: undefined}) : linkToChain(chain, chain_id, target),
     incident.last_time,
     pill(tone, TYPES[type]),
-    [!onChain && html('strong', {}, `${chain}${incident.tenant ? ` of ${incident.tenant}` : ''}: `), findings ? someOf(summed(findings).map(finding), '; ') : title],
+    [
+      !onChain && html('strong', {}, `${chain}${incident.tenant ? ` of ${incident.tenant}` : ''}: `),
+      findings ? someOf(summed(findings).map(finding), '; ') : title,
+    ],
     findings ? someOf(findings.map(victim), ', ') : packets ? counted(packets, 'packet') : '',
   );
   line.dataset.key = id;

@@ -41,7 +41,9 @@ function section(chain, wanted, outcomes, span, stop) {
     stop,
   );
   const title = outcomes.includes(',') ? 'Other' : outcomes[0].toUpperCase() + outcomes.slice(1);
-  return [html('section', {'data-outcomes': outcomes}, html('h3', {}, `${title} blocks in ${span.words}`), list)];
+  return [
+    html('section', {'data-outcomes': outcomes}, html('h3', {}, `${title} blocks in ${span.words}`), list),
+  ];
 }
 
 /** @type {(chain: Chain, at: Route, span: Span, stop: AbortSignal) => void} */

@@ -9,7 +9,8 @@ const canonical = (ip) =>
 
 /** @type {(word: string) => {ip?: string, port?: number}} */
 function readEndpoint(word) {
-  const ipv6 = /^\[(?<ip>[\da-f:.]+)\](:(?<port>\d+))?$/i.exec(word) ?? /^(?<ip>[\da-f.]*(:[\da-f.]*){2,})$/i.exec(word);
+  const ipv6 =
+    /^\[(?<ip>[\da-f:.]+)\](:(?<port>\d+))?$/i.exec(word) ?? /^(?<ip>[\da-f.]*(:[\da-f.]*){2,})$/i.exec(word);
   const parts = ipv6 ?? /^(?<ip>\d+(\.\d+){3})(:(?<port>\d+))?$/.exec(word) ?? /^:?(?<port>\d+)$/.exec(word);
   if (!parts?.groups) throw new Error(`“${word}” is not an address, a port or a protocol`);
   const {ip, port} = parts.groups;

@@ -40,7 +40,9 @@ function noHarm({last_time = ''}, span, unverified) {
   if (unverified.length === 0 && !(Date.parse(last_time) >= span.from())) {
     return adviceBox({tone: 'plain', title: `No packets in ${span.words}`, meaning: '', action: ''});
   }
-  const quiet = unverified.length > 0 && ' In quiet or noisy moments only the checkpoints’ records show this; timing did not confirm it.';
+  const quiet =
+    unverified.length > 0 &&
+    ' In quiet or noisy moments only the checkpoints’ records show this; timing did not confirm it.';
   return adviceBox({
     tone: 'good',
     title: `No tampering in ${span.words}`,
@@ -74,8 +76,11 @@ export function summarize(latest, span, stop) {
     const chain = latest();
     drawn = sets.every(({loaded}) => loaded);
     const [tampering, blackouts, drops, unverified] = sets.map(({incidents}) => incidents);
-    const [fewTampering, fewBlackouts, fewDrops, fewUnverified] = sets.map(({earlier}) => earlier !== undefined);
-    const doubt = unverified.find(({contents}) => contents === 'unknown') ??
+    const [fewTampering, fewBlackouts, fewDrops, fewUnverified] = sets.map(
+      ({earlier}) => earlier !== undefined,
+    );
+    const doubt =
+      unverified.find(({contents}) => contents === 'unknown') ??
       unverified.find((incident) => aboutIncident(incident).tone === 'warn' && isLasting(incident));
     const current = sets.every((set) => set.current);
     const cutShort = fewTampering || fewBlackouts || fewDrops;
@@ -92,18 +97,38 @@ export function summarize(latest, span, stop) {
       byId('answer'),
       found,
       found.length === 0 && known && noHarm(chain, span, unverified),
-      found.length === 0 && current && !known && note('Nothing was found in the newest incidents. Choose a shorter time for a full answer.'),
-      !current && note(drawn ? 'This answer is behind, so more may have happened.' : 'Waiting for the gateway…', drawn ? 'warn' : 'muted'),
+      found.length === 0 &&
+        current &&
+        !known &&
+        note('Nothing was found in the newest incidents. Choose a shorter time for a full answer.'),
+      !current &&
+        note(
+          drawn ? 'This answer is behind, so more may have happened.' : 'Waiting for the gateway…',
+          drawn ? 'warn' : 'muted',
+        ),
       sets.some(({expired}) => expired) && note('The oldest records have been erased by retention.'),
     );
     show(byId('lately'), lately(chain));
     show(byId('path'), drawPath(chain, [...tampering, ...blackouts, ...drops], cutShort));
     const partly = cutShort ? ', from its newest incidents only' : '';
-    show(byId('path-period'), drawn ? `Packets harmed in ${span.words}${partly}` : 'Waiting for the gateway…');
+    show(
+      byId('path-period'),
+      drawn ? `Packets harmed in ${span.words}${partly}` : 'Waiting for the gateway…',
+    );
     /** @type {import('./history.js').Track[]} */
     const tracks = [
-      {name: 'Altered, injected, rerouted', tone: 'bad', incidents: tampering, cutShort: fewTampering || !drawn},
-      {name: 'Lost or blacked out', tone: 'bad', incidents: [...drops, ...blackouts], cutShort: fewDrops || fewBlackouts || !drawn},
+      {
+        name: 'Altered, injected, rerouted',
+        tone: 'bad',
+        incidents: tampering,
+        cutShort: fewTampering || !drawn,
+      },
+      {
+        name: 'Lost or blacked out',
+        tone: 'bad',
+        incidents: [...drops, ...blackouts],
+        cutShort: fewDrops || fewBlackouts || !drawn,
+      },
       {name: 'Not verified', tone: 'warn', incidents: unverified, cutShort: fewUnverified || !drawn},
     ];
     show(byId('history'), drawHistory(tracks, span));

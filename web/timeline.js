@@ -31,7 +31,8 @@ function moveFocus(event) {
   }[event.key];
   if (!(next instanceof HTMLElement)) return;
   event.preventDefault();
-  for (const other of rows.flatMap((row) => [...row.querySelectorAll('a')])) other.tabIndex = other === next ? 0 : -1;
+  for (const other of rows.flatMap((row) => [...row.querySelectorAll('a')]))
+    other.tabIndex = other === next ? 0 : -1;
   next.focus();
 }
 
@@ -55,14 +56,18 @@ export class Timeline {
     this.#end = block.to < this.#end - SPAN_MS ? block.to : Math.max(this.#end, block.to);
     this.#changed = true;
     const blocks = this.#flows.get(verdict.flow) ?? [];
-    if (blocks.length === 0 && this.#flows.size >= MOST_FLOWS * (verdict.verdict === 'tampered' ? 2 : 1)) return;
+    if (blocks.length === 0 && this.#flows.size >= MOST_FLOWS * (verdict.verdict === 'tampered' ? 2 : 1))
+      return;
     this.#flows.set(verdict.flow, blocks);
     if (blocks.push(block) > MOST_BLOCKS) blocks.shift();
   }
 
   // It stands still while the user is choosing a block.
   get paused() {
-    return this.#element.querySelector('a') !== null && (inUse(this.#element) || !!document.querySelector('dialog[open]'));
+    return (
+      this.#element.querySelector('a') !== null &&
+      (inUse(this.#element) || !!document.querySelector('dialog[open]'))
+    );
   }
 
   /** Only a chain that is current is known to have no verdicts.
@@ -83,9 +88,14 @@ export class Timeline {
         'div',
         {class: 'tracks'},
         rows.map((blocks, i) => this.#drawRow(blocks, i === 0)),
-        html('div', {class: 'axis'}, [...times, moment(this.#end)].map((time) => html('span', {}, time))),
+        html(
+          'div',
+          {class: 'axis'},
+          [...times, moment(this.#end)].map((time) => html('span', {}, time)),
+        ),
       ),
-      others > 0 && note(`And ${count(others)}${this.#flows.size >= MOST_FLOWS ? ' or more' : ''} other flows.`),
+      others > 0 &&
+        note(`And ${count(others)}${this.#flows.size >= MOST_FLOWS ? ' or more' : ''} other flows.`),
     );
   }
 

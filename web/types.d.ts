@@ -5,9 +5,24 @@ type Outcome = 'clean' | 'tampered' | 'unverifiable';
 type Kind = 'drop' | 'modify' | 'inject' | 'reroute';
 type Tone = 'good' | 'bad' | 'warn' | 'plain';
 
-interface Freshness { behind: boolean; age_ms: number | null }
-interface Coverage { packets: number; tampered: number; unverifiable: number; coverage: number | null }
-interface Connection { proto?: string; src_ip?: string; src_port?: number; dest_ip?: string; dest_port?: number; vlan?: number[] }
+interface Freshness {
+  behind: boolean;
+  age_ms: number | null;
+}
+interface Coverage {
+  packets: number;
+  tampered: number;
+  unverifiable: number;
+  coverage: number | null;
+}
+interface Connection {
+  proto?: string;
+  src_ip?: string;
+  src_port?: number;
+  dest_ip?: string;
+  dest_port?: number;
+  vlan?: number[];
+}
 
 interface Finding extends Connection {
   kind: Kind;
@@ -72,10 +87,25 @@ interface Incident {
   change?: string;
 }
 
-interface Answer { cursor: string; more: boolean; earlier?: string; expired: boolean; freshness: Freshness }
-interface ChainsAnswer extends Answer { chains: Chain[]; time: string; all_tenants: boolean }
-interface IncidentsAnswer extends Answer { incidents: Incident[] }
-interface VerdictsAnswer extends Answer { verdicts: Verdict[]; pooled?: boolean }
+interface Answer {
+  cursor: string;
+  more: boolean;
+  earlier?: string;
+  expired: boolean;
+  freshness: Freshness;
+}
+interface ChainsAnswer extends Answer {
+  chains: Chain[];
+  time: string;
+  all_tenants: boolean;
+}
+interface IncidentsAnswer extends Answer {
+  incidents: Incident[];
+}
+interface VerdictsAnswer extends Answer {
+  verdicts: Verdict[];
+  pooled?: boolean;
+}
 
 interface Timing {
   period_us: number;
@@ -86,14 +116,27 @@ interface Timing {
 // The page's own.
 
 // What the address holds after its '#'.
-type Route = Partial<Record<
-  'chain' | 'id' | 'period' | 'from' | 'to' | 'filter' | 'type' | 'find' | 'verdict' | 'incident' | 'block',
-  string>>;
+type Route = Partial<
+  Record<
+    'chain' | 'id' | 'period' | 'from' | 'to' | 'filter' | 'type' | 'find' | 'verdict' | 'incident' | 'block',
+    string
+  >
+>;
 
 // A stretch of time: as the API takes it, in words, and in milliseconds on the gateway's clock.
-interface Span { query: Query; words: string; from: () => number; to: () => number }
+interface Span {
+  query: Query;
+  words: string;
+  from: () => number;
+  to: () => number;
+}
 
 // What to tell a tenant about something that happened.
-interface Advice { tone: Tone; title: string; meaning: string; action: string }
+interface Advice {
+  tone: Tone;
+  title: string;
+  meaning: string;
+  action: string;
+}
 
 type Child = Node | string | false | null | undefined | Child[];

@@ -63,7 +63,9 @@ const KINDS = {
  * @type {(findings: Finding[]) => Finding} */
 export function gravest(findings) {
   const order = Object.keys(KINDS);
-  return summed(findings).sort((a, b) => order.indexOf(a.kind) - order.indexOf(b.kind) || b.packets - a.packets)[0];
+  return summed(findings).sort(
+    (a, b) => order.indexOf(a.kind) - order.indexOf(b.kind) || b.packets - a.packets,
+  )[0];
 }
 
 /** `dropRate` is the chain's, where it is known.
@@ -79,11 +81,13 @@ export function aboutFindings(findings, dropRate) {
   return {
     ...advice,
     tone: 'warn',
-    action: 'Nothing, as a rule: any network loses a few packets. Report it if it keeps hitting one connection.',
+    action:
+      'Nothing, as a rule: any network loses a few packets. Report it if it keeps hitting one connection.',
   };
 }
 
-const IF_REPEATED = 'Nothing, if it is brief and rare. If it keeps happening, send this page’s link to your provider.';
+const IF_REPEATED =
+  'Nothing, if it is brief and rare. If it keeps happening, send this page’s link to your provider.';
 
 /** Each has a title, what happened and what to do.
  * @type {Record<string, [string, string, string] | undefined>} */
@@ -98,7 +102,11 @@ const REASONS = {
     'Enough packets followed to carry the proof, but something in the chain blurred their timing: congestion, a stall or deliberate jamming.',
     'Nothing, if it is brief. If it lasts, ask your provider what delays this chain, and whether to raise its max_delay.',
   ],
-  no_evidence: ['Evidence was missing', 'The records needed to check these packets could no longer be had.', IF_REPEATED],
+  no_evidence: [
+    'Evidence was missing',
+    'The records needed to check these packets could no longer be had.',
+    IF_REPEATED,
+  ],
   tap_overflow: [
     'A checkpoint was overloaded',
     'ChainWitness’s own checkpoint lost packets, so their absence accuses no one.',
@@ -168,7 +176,8 @@ export function aboutVerdict(verdict) {
   return {
     tone: 'good',
     title: 'Untouched',
-    meaning: 'Every function saw these packets, and a proof carried in the timing of later packets shows that they left the chain as they came, but for what its settings allow.',
+    meaning:
+      'Every function saw these packets, and a proof carried in the timing of later packets shows that they left the chain as they came, but for what its settings allow.',
     action: 'Nothing.',
   };
 }
