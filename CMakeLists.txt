@@ -47,8 +47,8 @@ cw_library(verify src/verify cw_tap)
 cw_library(raft src/raft cw_base)
 cw_library(ledger src/ledger cw_raft)
 cw_library(control src/control cw_raft)
-cw_library(io src/io cw_packet cw_raft OpenSSL::SSL rocksdb pcap ZLIB::ZLIB prometheus-cpp-core
-           tomlplusplus::tomlplusplus)
+cw_library(io src/io cw_packet cw_raft OpenSSL::SSL boost_url curl rocksdb pcap ZLIB::ZLIB
+           prometheus-cpp-core tomlplusplus::tomlplusplus)
 cw_library(node src/node cw_verify cw_ledger cw_control cw_io)
 cw_library(cli src/cli cw_node)
 set_source_files_properties(src/base/version.cc PROPERTIES COMPILE_DEFINITIONS CW_VERSION="${PROJECT_VERSION}")
