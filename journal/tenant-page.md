@@ -14,7 +14,7 @@ The page of 0.2.0 was driven in Chromium against a local cluster with 300 chains
 | Remove the open chain and pause the verifiers | "Current" |
 | Sign in as another tenant | The first one's addresses, still in the form |
 
-Killing the tagger raised 305 incidents and killing the exit 296, though seven chains had traffic.
+Killing the tagger raised 305 incidents and killing the exit 296, though seven chains had traffic. Each now raises seven.
 
 Most had one cause: an empty or cut list was drawn like a whole one. So now each list is in one of four states (waiting,
 failed, behind or cut, whole), and only a whole one may say "none". Each view is a fresh copy of a template with its own

@@ -70,7 +70,7 @@ function chainRow({chain, standing, time}) {
     html(
       'span',
       {class: 'muted'},
-      behind ? 'behind' : typeof coverage === 'number' && `${percent(coverage)} confirmed`,
+      behind ? 'behind' : typeof coverage === 'number' && `${percent(coverage)} checked in full`,
     ),
   );
 }

@@ -55,7 +55,7 @@ function noHarm({last_time = ''}, span, unverified) {
 function lately({recent, last_time, freshness}) {
   if (!recent || freshness.behind) return '';
   if (recent.coverage !== null) {
-    return `${percent(recent.coverage)} of ${counted(recent.packets, 'packet')} were confirmed in the last two minutes.`;
+    return `${percent(recent.coverage)} of ${counted(recent.packets, 'packet')} were checked in full in the last two minutes.`;
   }
   return last_time ? `Idle. Its last verdict is of ${moment(last_time)}.` : 'It has carried no packets.';
 }

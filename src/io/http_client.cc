@@ -118,8 +118,8 @@ class CurlClient final : public Client {
     set(CURLOPT_URL, url.c_str());
     set(CURLOPT_CUSTOMREQUEST, method.c_str());
     set(CURLOPT_HTTPHEADER, headers_.get());
-    set(CURLOPT_PATH_AS_IS, 1L);  // A chain may be named "..".
-    set(CURLOPT_PROXY, "");       // A proxy named in the environment must not get the token.
+    set(CURLOPT_PATH_AS_IS, 1L);       // A chain may be named "..".
+    set(CURLOPT_PROXY, "");            // A proxy named in the environment must not get the token.
     set(CURLOPT_SSL_ENABLE_ALPN, 0L);  // Servers speak only HTTP/1.1.
     set(CURLOPT_NOSIGNAL, 1L);
     set(CURLOPT_CONNECTTIMEOUT_MS, connect_limit / kMillisecond);
