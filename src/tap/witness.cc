@@ -96,10 +96,11 @@ std::optional<uint64_t> Witness::find_waiting(Digest digest, Nanos time) {
 uint64_t Witness::choose_copy(uint64_t first, Nanos time) {
   const Sighting& packet = waiting(first).sighting;
   uint64_t chosen = first;
-  for (uint64_t number = first + 1; number < end_waiting(); ++number) {
-    if (waiting(number).sighting.digest != packet.digest) continue;
+  index_the_rest();
+  for (auto copy = index_.upper_bound({packet.digest, first});
+       copy != index_.end() && copy->first == packet.digest; ++copy) {
     if (!patience_.is_overdue(time - waiting(chosen).sighting.time, time)) return chosen;
-    chosen = number;
+    chosen = copy->second;
   }
   if (chosen == first) patience_.saw_without_copy(time - packet.time, time);
   return chosen;
@@ -111,13 +112,16 @@ std::optional<uint64_t> Witness::find_first(Digest digest) {
   for (uint64_t number = expected_; number < near_end; ++number) {
     if (waiting(number).sighting.digest == digest) return number;
   }
-  for (indexed_end_ = std::max(indexed_end_, expected_); indexed_end_ < end_waiting(); ++indexed_end_) {
-    index(indexed_end_);
-  }
+  index_the_rest();
   const auto found = index_.lower_bound({digest, expected_});
   if (found != index_.end() && found->first == digest) return found->second;
   if (found != index_.begin() && std::prev(found)->first == digest) return std::prev(found)->second;
   return std::nullopt;
+}
+
+void Witness::index_the_rest() {
+  for (indexed_end_ = std::max(indexed_end_, expected_); indexed_end_ < end_waiting(); ++indexed_end_)
+    index(indexed_end_);
 }
 
 void Witness::index(uint64_t number) {

@@ -79,6 +79,7 @@ class Witness {
   std::optional<uint64_t> find_first(Digest digest);
   uint64_t choose_copy(uint64_t first, Nanos time);
   bool take_early(const Sighting& entering);
+  void index_the_rest();
   void index(uint64_t number);
   void unindex(uint64_t number);
   void mark_left(uint64_t number, Nanos time);
