@@ -30,18 +30,14 @@ void Trouble::add_guess(Nanos from, Nanos to, bool short_of_some) {
 }
 
 Nanos Trouble::deadline(Nanos time, Nanos limit) const {
-  Nanos deadline = time + limit;
-  if (stalls_.empty()) return deadline;
-  for (const Spells::Spell& stall : stalls_.overlapping(time, kForever)) {
-    if (stall.from > deadline) break;
-    deadline = std::max(deadline, stall.to + limit);
-  }
-  return deadline;
+  if (stalls_.empty()) return time + limit;
+  const Nanos sent = std::max(time, stalls_.end_of_those_begun_by(time));
+  return std::max(sent, stalls_.end_of_those_begun_by(sent + limit)) + limit;
 }
 
 Nanos Trouble::stalled_from(Nanos from, Nanos to) const {
-  const auto stalls = stalls_.overlapping(from, to);
-  return stalls.empty() ? from : std::min(from, stalls.front().from);
+  const Nanos start = stalls_.start_of_those_lasting_to(from);
+  return start <= to ? std::min(from, start) : from;
 }
 
 std::optional<Nanos> Trouble::unsure_until(Nanos from, Nanos to) const {
@@ -57,9 +53,9 @@ void Trouble::forget_before(Nanos time) {
     for (const Spells::Spell& spell : spells->overlapping(kLongAgo, time))
       forgotten_ = std::max(forgotten_, std::min(spell.to, time));
   }
-  for (Spells* spells :
-       {&blind_, &guessed_, &guessed_short_, &stalls_, &overflows_, &unlogged_, &send_failures_})
+  for (Spells* spells : {&blind_, &guessed_, &guessed_short_, &overflows_, &unlogged_, &send_failures_})
     spells->forget_before(time);
+  stalls_.forget_before(time);
   budgets_.erase(budgets_.begin(), std::ranges::lower_bound(budgets_, time, {}, &Budget::to));
   longest_ = 0;
   for (const Budget& budget : budgets_) longest_ = std::max(longest_, budget.to - budget.from);

@@ -6,6 +6,7 @@
 
 #include "tap/records.h"
 #include "verify/spells.h"
+#include "verify/stalls.h"
 
 namespace cw::verify {
 
@@ -55,7 +56,9 @@ class Trouble {
     return std::span(first, last) | std::views::filter([to](const Budget& each) { return each.from <= to; });
   }
 
-  // When a wait that began at `time` ends, if the tap's own stalls do not count toward `limit`.
+  // When the wait for a packet that was logged at `time` ends. It begins once the tap has sent the packet,
+  // and begins anew after a stall that interrupts it. It does so only once, so stall after stall holds
+  // nothing up.
   Nanos deadline(Nanos time, Nanos limit) const;
 
   // The start of a stall that was going on in that time, if it is earlier than `from`.
@@ -70,7 +73,7 @@ class Trouble {
   Spells blind_;
   Spells guessed_;
   Spells guessed_short_;
-  Spells stalls_;
+  Stalls stalls_;
   Spells overflows_;
   Spells unlogged_;
   Spells send_failures_;

@@ -1,0 +1,135 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "lab/rig/sim_chain.h"
+#include "lab/rig/sim_tap.h"
+#include "lab/sim/world.h"
+#include "lab/traffic/frame.h"
+#include "packet/vxlan.h"
+
+namespace cw::lab {
+
+// Real taps and a real verifier around a firewall, an IDS and a DPI, where the test plays each link and
+// function. Hops are numbered as the verifier does: 0 is the first link, 1 the firewall, and 6 the last link.
+class PlayedChain {
+ public:
+  static constexpr size_t kFirewall = 1;
+  static constexpr size_t kLastLink = 6;
+  static constexpr size_t kExit = 4;  // As a tap's place.
+  static constexpr Nanos kHopTime = 50 * kMicrosecond;
+
+  using Datagram = std::vector<uint8_t>;
+  using Counts = std::map<std::string, uint64_t>;
+
+  explicit PlayedChain(uint64_t seed = 1) : world(seed), chain_(sim_chain(1, path_, pb::FLOWS_AUTO, seed)) {
+    for (size_t place = 0; place <= kExit; ++place) add_tap(place);
+    chain_.set_added_at(tap(0).steady_wall());
+    ledger_.now = [this] { return tap(0).steady_wall(); };
+    verifier = &world.add("verifier:1", [this](sim::Process& process) {
+      auto program = std::make_shared<SimVerifier>(process, ledger_);
+      program->service.assign(chain_, 1, 1);
+      return program;
+    });
+    world.run_for(6 * kSecond);  // Until the taps' start excuses nothing.
+  }
+
+  // Those with the same port and serial are identical.
+  static Datagram packet(uint32_t serial, uint16_t port = 20000) {
+    const Offer offer{.src = 0xc6120001, .dest = 0xc6120002, .src_port = 9, .dest_port = port, .size = 90};
+    Datagram datagram(packet::kVxlanSize + offer.size);
+    packet::write_vxlan(datagram.data(), 1);
+    write_frame(offer, serial, datagram.data() + packet::kVxlanSize);
+    return datagram;
+  }
+
+  static uint32_t serial(const Datagram& datagram) { return serial_of(datagram); }
+
+  void send(const Datagram& datagram) { arrive(0, datagram); }
+
+  // Sends make(0), make(1) and so on, evenly.
+  void send(const std::function<Datagram(uint32_t)>& make, Nanos gap, Nanos time) {
+    for (uint32_t nth = 0; nth < time / gap; ++nth) {
+      send(make(nth));
+      world.run_for(gap);
+    }
+  }
+
+  // Has a datagram come out of a hop.
+  void deliver(size_t hop, Datagram datagram, Nanos delay = kHopTime) {
+    world.after(delay, [=, this, datagram = std::move(datagram)] { arrive(hop + 1, datagram); });
+  }
+
+  // Does `task` again and again until `time` has passed.
+  void every(Nanos gap, Nanos time, const std::function<void()>& task) {
+    if (time < gap) return;
+    world.after(gap, [=, this] {
+      task();
+      every(gap, time - gap, task);
+    });
+  }
+
+  sim::Process& tap(size_t place) { return *taps_[place]; }
+  const MemoryLedger::Chain& saved() { return ledger_.chains[1]; }
+
+  // How far the verifier says that the saved verdicts trail the present.
+  Nanos lag() { return saved().completeness ? verifier->now() - saved().completeness() : kForever; }
+
+  // Lets every verdict come, and counts the packets of each kind and place, such as "drop dpi>exit".
+  Counts findings() {
+    world.run_for(20 * kSecond);
+    constexpr std::array kKinds{"drop ", "modify ", "inject ", "reroute "};
+    Counts counts;
+    for (const Verdict& verdict : saved().verdicts) {
+      for (const Finding& finding : verdict.findings)
+        counts[kKinds[static_cast<size_t>(finding.kind)] + finding.where] += finding.packets;
+    }
+    return counts;
+  }
+
+  // Is given each datagram that enters a hop, and returns whether it has dealt with it.
+  std::function<bool(size_t hop, const Datagram&)> play = [](size_t, const Datagram&) { return false; };
+
+  bool passive = false;  // Packets pass a tap that is down.
+
+ private:
+  MemoryLedger ledger_;
+
+ public:
+  sim::World world;
+  sim::Process* verifier = nullptr;
+
+ private:
+  void add_tap(size_t place) {
+    taps_.push_back(&world.add(sim_tap_address(place), [=, this](sim::Process& process) {
+      auto program = std::make_shared<SimTap>(
+          process, sim_tap_role(place, path_), sim_tap_name(place), [=, this](const SimTap::Sent& sent) {
+            const size_t point = place == 0 ? 0 : 2 * place - (sent.side == tap::Side::kIn ? 1 : 0);
+            leave(point, {sent.datagram.begin(), sent.datagram.end()});
+          });
+      pb::Chain settings = chain_;
+      settings.set_remembered(verifier != nullptr);
+      program->set_chain(settings);
+      return program;
+    }));
+  }
+
+  void arrive(size_t point, const Datagram& datagram) {
+    const tap::Side side = point > 0 && point % 2 == 0 ? tap::Side::kOut : tap::Side::kIn;
+    if (SimTap* program = tap((point + 1) / 2).program<SimTap>()) {
+      if (program->has_room(side)) program->receive(side, datagram);
+    } else if (passive) {
+      leave(point, datagram);
+    }
+  }
+
+  void leave(size_t point, const Datagram& datagram) {
+    if (point <= kLastLink && !play(point, datagram)) deliver(point, datagram);
+  }
+
+  PathSettings path_ = reference_path();
+  pb::Chain chain_;
+  std::vector<sim::Process*> taps_;
+};
+
+}  // namespace cw::lab
