@@ -95,17 +95,6 @@ Result<TlsContext> TlsContext::for_web_server(const Credentials& credentials) {
   return tls;
 }
 
-Result<TlsContext> TlsContext::for_web_client(const std::filesystem::path& authority) {
-  TlsContext tls;
-  if (authority.empty()) {
-    SSL_CTX_set_verify(tls.context_.get(), SSL_VERIFY_PEER, nullptr);
-    SSL_CTX_set_default_verify_paths(tls.context_.get());
-  } else if (Status done = tls.trust(authority); !done) {
-    return done.error();
-  }
-  return tls;
-}
-
 const X509* TlsContext::certificate() const { return SSL_CTX_get0_certificate(context_.get()); }
 
 TlsSession TlsContext::accept() {
@@ -118,13 +107,9 @@ TlsSession TlsContext::accept() {
   return session;
 }
 
-TlsSession TlsContext::connect(const std::string& host) const {
+TlsSession TlsContext::connect() const {
   TlsSession session(SSL_new(context_.get()));
   SSL_set_connect_state(session.get());
-  if (!host.empty()) {
-    SSL_set1_host(session.get(), host.c_str());
-    SSL_set_tlsext_host_name(session.get(), host.c_str());
-  }
   return session;
 }
 

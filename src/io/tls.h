@@ -27,15 +27,11 @@ class TlsContext {
   // It takes up a new certificate as soon as the file changes.
   static Result<TlsContext> for_web_server(const Credentials& credentials);
 
-  // With an empty path, trusts the system's authorities.
-  static Result<TlsContext> for_web_client(const std::filesystem::path& authority);
-
   TlsSession accept();
 
   const X509* certificate() const;
 
-  // If `host` is given, the server's certificate must name it.
-  TlsSession connect(const std::string& host = {}) const;
+  TlsSession connect() const;
 
  private:
   TlsContext();
