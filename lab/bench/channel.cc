@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "cli/commands.h"
+#include "lab/channel/duel.h"
 #include "lab/channel/rivals.h"
 #include "lab/rig/rig.h"
 #include "tap/tagger_settings.h"
@@ -41,6 +42,10 @@ struct Options {
   std::string flows = "auto";
   double rate = kCallRate;
   size_t connections = 1;
+  double flood = 0;
+  Nanos flood_every = 0;
+  bool model_only = false;
+  std::optional<channel::Contender> duel;
   bool timing_alone = false;
   channel::Scenario scenario;
 
@@ -72,7 +77,9 @@ Status resolve(Options& options) {
 
 Figures simulate_chain(const Options& options, uint64_t chain) {
   const uint64_t seed = scramble(options.seed, chain);
-  const auto run = [&](const channel::Traffic& traffic, double rate, Nanos duration) {
+  const auto run = [&](channel::Traffic traffic, double rate, Nanos duration) {
+    if (options.flood > 0) traffic = channel::with_flood(traffic, options.flood, options.flood_every, seed);
+    if (options.duel) return channel::duel(*options.duel, options.scenario, traffic, rate, duration, seed);
     return channel::simulate(options.scenario, traffic, rate, duration, seed);
   };
   if (options.recorded) {
@@ -85,9 +92,11 @@ Figures simulate_chain(const Options& options, uint64_t chain) {
     return run(channel::mixed_traffic(rate, seed), rate, kFleetTime);
   }
   const double rate = options.rate;
-  const Nanos duration = std::clamp<Nanos>(kPacketsPerChain / rate * kSecond, kShortestChain, kLongestChain);
+  const Nanos duration =
+      std::clamp<Nanos>(kPacketsPerChain / (rate + options.flood) * kSecond, kShortestChain, kLongestChain);
   if (options.traffic == "queries") return run(channel::query_traffic(rate, seed), rate, duration);
-  if (options.traffic == "mix") return run(channel::mixed_traffic(rate, seed), rate, duration);
+  if (const auto mix = named_mixes().find(options.traffic); mix != named_mixes().end())
+    return run(channel::mixed_traffic(rate, seed, mix->second), rate, duration);
   return run(channel::steady_traffic(rate, options.connections, seed), rate, duration);
 }
 
@@ -150,13 +159,13 @@ Report describe(const Totals& totals) {
       {"delayed_share", Figures::share(all.held, all.sent)},
       {"added_delay_p99_us", std::min(micros(all.added_delay, 0.99), all.longest_delay / kMicrosecond)},
       {"added_delay_max_us", all.longest_delay / kMicrosecond},
-      {"confirmed_p50_ms", micros(all.confirmed_after_last, 0.5) / 1000},
-      {"confirmed_p99_ms", micros(all.confirmed_after_last, 0.99) / 1000},
-      {"confirmed_from_first_p99_ms", micros(all.confirmed_after_first, 0.99) / 1000},
-      {"mean_carriers_to_match", Figures::share(all.carriers_to_match, all.macs_matched)},
+      {"added_delay_p50_us", micros(all.added_delay, 0.5)},
+      {"verdict_delay_p50_ms", micros(all.verdict_delay, 0.5) / 1000},
+      {"verdict_delay_50pps_p99_ms", micros(all.call_verdict_delay, 0.99) / 1000},
       {"rounds", all.rounds},
-      {"own_lanes", all.own_lanes},
-      {"recalled_lanes", all.recalled_lanes},
+      {"spells_per_s", Figures::share(all.spells, all.chain_ms) * 1000},
+      {"reports_per_s", Figures::share(all.reports, all.chain_ms) * 1000},
+      {"urgent_reports_per_s", Figures::share(all.urgent_reports, all.chain_ms) * 1000},
       {"manifest_bytes_per_packet", Figures::share(all.manifest_bytes, all.sent)},
   };
 }
@@ -168,9 +177,6 @@ void describe_rivals(const Options& options, Report& report) {
   report["naive_false_flag_share"] = failures(channel::Rival::kNaive, kCallRate);
   if (!options.rivals) return;
   report["bch_false_flag_share"] = failures(channel::Rival::kBch, kCallRate);
-  report["soft_failure_share"] = failures(channel::Rival::kSoft, options.rate);
-  report["pulled_failure_share"] = failures(channel::Rival::kPulled, options.rate);
-  report["stamping_failure_share"] = failures(channel::Rival::kStamping, options.rate);
 }
 
 // The simulation is told the truth about every packet, so it could hardly call honest traffic tampered. This
@@ -197,8 +203,8 @@ Result<int> run(Options& options) {
   if (const Status resolved = resolve(options); !resolved) return resolved.error();
   const Totals totals = simulate_chains(options);
   Report report = describe(totals);
-  describe_rivals(options, report);
-  const uint64_t wrong = check_real_verifier(options, report);
+  if (!options.model_only) describe_rivals(options, report);
+  const uint64_t wrong = options.model_only ? 0 : check_real_verifier(options, report);
   if (options.json) {
     fmt::print("{}\n", report.dump());
   } else {
@@ -227,7 +233,6 @@ void add_scenario(CLI::App& command, Options& options) {
   channel::Scenario& scenario = options.scenario;
   const CLI::Range share(0.0, 0.999);
   command.add_option("--flows", options.flows, "auto, connection or chain");
-  command.add_option("--own-lanes", scenario.own_lanes, "The most flows that carry a MAC of their own");
   add_duration(command, "--max-delay", scenario.max_delay, "The longest hold");
   add_duration(command, "--jitter", scenario.path.jitter, "The links' jitter over the whole chain");
   add_duration(command, "--stall-every", scenario.path.stall_every, "The mean time between stalls");
@@ -244,8 +249,17 @@ void add_scenario(CLI::App& command, Options& options) {
   command.add_option("--loss", scenario.path.loss, "The share of packets that links lose")->check(share);
   command.add_option("--reorder", scenario.path.reorder, "The share of packets reordered")->check(share);
   command.add_option("--firewall-drops", scenario.path.firewall_drops, "The share blocked")->check(share);
+  command.add_option("--functions", scenario.path.functions, "On the path")->check(CLI::Range(3, 15));
+  add_duration(command, "--spread", scenario.path.spread, "How far apart the connections' paths are");
+  command.add_option("--paths", scenario.path.paths, "How many those are")->check(CLI::Range(2, 1000));
+  add_duration(command, "--packet-time", scenario.path.packet_time, "A bottleneck's time for each packet");
+  add_duration(command, "--queue", scenario.path.queue, "Its longest queue");
+  command.add_option("--others", scenario.path.others, "The share of it that other traffic takes")
+      ->check(share);
+  command.add_flag("--restamp", scenario.strip_timing, "Undo the holds, so that nothing should be clean");
   command.add_option("--alter", scenario.altered, "The share of packets altered")->check(share);
-  command.add_option("--planned-noise-us", scenario.planned_noise_us, "Plan for this, and measure nothing");
+  command.add_option("--planned-noise-us", scenario.planned_noise_us,
+                     "Plan for this, and hear no reports, as `tag` does");
   command.add_flag("--timing-alone", options.timing_alone, "Use no receipts and no evidence");
 }
 
@@ -265,7 +279,14 @@ void add_bench_channel(CLI::App& bench) {
   command.add_flag("--json", options->json, "Print one JSON object");
   command.add_flag("--rivals", options->rivals, "Also try the other codes, on one steady flow");
   command.add_option("--traffic", options->traffic, "fleet is the mix at the reference rates")
-      ->check(CLI::IsMember({"steady", "queries", "mix", "fleet"}));
+      ->check(CLI::IsMember({"steady", "queries", "mix", "tunnel", "paced", "bulk", "fleet"}));
+  command.add_option("--flood", options->flood, "Queries a second on top, which the firewall blocks")
+      ->check(CLI::Range(0.0, 1e6));
+  add_duration(command, "--flood-every", options->flood_every,
+               "The flood is off and on for this long in turn");
+  const std::map<std::string, channel::Contender> codes = {{"spells", channel::Contender::kSpells}, {"digests", channel::Contender::kDigestMarks}};
+  command.add_option("--duel", options->duel, "Run this code under the plain driver that compares the two")->transform(CLI::CheckedTransformer(codes));
+  command.add_flag("--model-only", options->model_only, "Leave out the hard codes and the real verifier");
   command.add_option("--capture", options->capture, "A capture file, in place of made-up traffic");
   command.add_option("--rate", options->rate, "Packets a second on each chain")->check(CLI::Range(1.0, 1e6));
   command.add_option("--connections", options->connections, "Of steady traffic")->check(CLI::PositiveNumber);

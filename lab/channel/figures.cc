@@ -9,12 +9,12 @@ void Figures::operator+=(const Figures& other) {
   }
   for (uint64_t Figures::* number :
        {&Figures::false_clean, &Figures::false_tampered, &Figures::sent, &Figures::held, &Figures::rounds,
-        &Figures::own_lanes, &Figures::recalled_lanes, &Figures::manifest_bytes, &Figures::macs_matched,
-        &Figures::carriers_to_match}) {
+        &Figures::spells, &Figures::manifest_bytes, &Figures::reports, &Figures::urgent_reports,
+        &Figures::chain_ms}) {
     this->*number += other.*number;
   }
   for (Histogram Figures::* histogram :
-       {&Figures::added_delay, &Figures::confirmed_after_last, &Figures::confirmed_after_first}) {
+       {&Figures::added_delay, &Figures::verdict_delay, &Figures::call_verdict_delay}) {
     std::vector<uint64_t>& ours = (this->*histogram).buckets;
     const std::vector<uint64_t>& theirs = (other.*histogram).buckets;
     ours.resize(std::max(ours.size(), theirs.size()));

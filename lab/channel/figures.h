@@ -21,16 +21,18 @@ struct Figures {
   Nanos duration = 0;  // Of one chain's counted blocks. It is not added up.
   uint64_t sent = 0;
   uint64_t held = 0;
+  uint64_t spells = 0;
   uint64_t rounds = 0;
-  uint64_t own_lanes = 0;
-  uint64_t recalled_lanes = 0;
   uint64_t manifest_bytes = 0;
-  uint64_t macs_matched = 0;
-  uint64_t carriers_to_match = 0;
+  uint64_t reports = 0;
+  uint64_t urgent_reports = 0;
+  uint64_t chain_ms = 0;  // For which traffic was sent.
   Nanos longest_delay = 0;
   Histogram added_delay;
-  Histogram confirmed_after_last;  // From a clean block's last packet to the carrier that confirmed it.
-  Histogram confirmed_after_first;
+
+  // From a block's last packet to the poll at which it was decided.
+  Histogram verdict_delay;
+  Histogram call_verdict_delay;  // Of the flows of 50 packets a second or more.
 
   void operator+=(const Figures& other);
 

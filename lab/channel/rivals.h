@@ -6,11 +6,8 @@
 namespace cw::lab::channel {
 
 enum class Rival : uint8_t {
-  kNaive,     // One hard bit in each of 32 gaps. Any wrong bit flags the block.
-  kBch,       // 59 gaps of a shortened BCH(63,36) code, which corrects any 5 wrong bits.
-  kSoft,      // The product's decoder, on the carriers that its planner asks for.
-  kPulled,    // The same decoder, on carriers that are each moved a fixed share of the way to their phase.
-  kStamping,  // As kSoft, but the three witnesses stamp a MAC too, each on its own quarter of the packets.
+  kNaive,  // One hard bit in each of 32 gaps. Any wrong bit flags the block.
+  kBch,    // 59 gaps of a shortened BCH(63,36) code, which corrects any 5 wrong bits.
 };
 
 // Sends `macs` MACs, one after another, on a flow of `rate` packets a second. Returns the share that were not

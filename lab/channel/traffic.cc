@@ -1,7 +1,6 @@
 #include "lab/channel/traffic.h"
 
 #include "io/capture.h"
-#include "lab/traffic/mix.h"
 #include "packet/bytes.h"
 #include "verify/captures/steady_clock.h"
 
@@ -32,13 +31,25 @@ Traffic query_traffic(double rate, uint64_t seed) {
   };
 }
 
-Traffic mixed_traffic(double rate, uint64_t seed) {
-  return [mix = Mix(rate, seed), random = Random(seed)]() mutable -> std::optional<Arrival> {
+Traffic mixed_traffic(double rate, uint64_t seed, const Shares& shares) {
+  return [mix = Mix(rate, seed, shares), random = Random(seed)]() mutable -> std::optional<Arrival> {
     if (mix.next_time() == kForever) return std::nullopt;
     const Offer offer = mix.next();
     const uint64_t connection =
         scramble(uint64_t{offer.src} << 32 | offer.dest, uint64_t{offer.src_port} << 16 | offer.dest_port);
     return Arrival{offer.time, made_up_packet(connection, random.bits())};
+  };
+}
+
+Traffic with_flood(Traffic traffic, double rate, Nanos every, uint64_t seed) {
+  Traffic flood = query_traffic(rate, scramble(seed, 5));
+  std::optional<Arrival> next = traffic();
+  return [=, next_of_flood = flood()]() mutable {
+    while (every > 0 && next_of_flood->time / every % 2 == 0) next_of_flood = flood();
+    if (!next || next->time <= next_of_flood->time) return std::exchange(next, traffic());
+    next_of_flood->blocked = true;
+    next_of_flood->packet.tag = ~next_of_flood->packet.tag;
+    return std::exchange(next_of_flood, flood());
   };
 }
 

@@ -8,14 +8,13 @@ RecordedTap::RecordedTap(tap::Role role, const std::string& node, uint64_t seed)
 }
 
 // Each chain is pulled as it is added, so that the tape lists the logs in the order that they began.
-Status RecordedTap::add_chain(const pb::Chain& chain, bool keep_details, Nanos jitter) {
+Status RecordedTap::add_chain(const pb::Chain& chain, bool keep_details) {
   if (Status set = tap_->set_chain(chain, 0); !set) return set;
   if (keep_details) detailed_.insert(chain.id());
   const uint8_t function = tap::find_place(chain, tape_.role, node_).value_or(tap::Place{}).function;
   next_pull_.subscribe.push_back({{chain.id(), function, tap::Side::kIn}});
   if (tape_.role == tap::Role::kWitness)
     next_pull_.subscribe.push_back({{chain.id(), function, tap::Side::kOut}});
-  next_pull_.noise.push_back({chain.id(), static_cast<uint32_t>(jitter / kMicrosecond)});
 
   const Result<tap::PullAnswer> answer = exchange(0);
   if (!answer) return answer.error();

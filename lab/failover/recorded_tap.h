@@ -37,8 +37,7 @@ class RecordedTap final : private tap::Outlet {
  public:
   RecordedTap(tap::Role role, const std::string& node, uint64_t seed);
 
-  // A tagger is told the path's `jitter`, as a verifier would tell it.
-  Status add_chain(const pb::Chain& chain, bool keep_details, Nanos jitter);
+  Status add_chain(const pb::Chain& chain, bool keep_details);
 
   // Returns what the tap sends on.
   Datagrams handle(tap::Side side, const Datagrams& datagrams, Nanos arrived, Nanos now);

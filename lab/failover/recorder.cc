@@ -34,8 +34,7 @@ class Recorder {
       add_tap(settings.exit());
     }
     for (RecordedTap& tap : taps_) {
-      if (Status added = tap.add_chain(settings, chain.tampered, PathConditions{}.jitter); !added)
-        return added;
+      if (Status added = tap.add_chain(settings, chain.tampered); !added) return added;
     }
     flows_.add(settings.vni(), chain.flows, traffic_.flow_rate, traffic_.uneven);
     chains_.resize(std::max<size_t>(chains_.size(), settings.vni() + 1));

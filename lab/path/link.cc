@@ -48,7 +48,15 @@ Nanos Link::after_stall(Nanos time) {
   return time >= stall_end_ - settings_.stall_for ? stall_end_ : time;
 }
 
-Nanos Link::arrival(Nanos now) {
+Nanos Link::after_bottleneck(Nanos time) {
+  const Nanos elapsed = std::max<Nanos>(time - entered_, 0);
+  entered_ += elapsed;
+  const Nanos drained = std::llround(static_cast<double>(elapsed) * (1 - settings_.others));
+  backlog_ = std::min(std::max<Nanos>(backlog_ - drained, 0) + settings_.packet_time, settings_.queue);
+  return entered_ + backlog_;
+}
+
+Nanos Link::arrival(Nanos now, uint64_t connection) {
   if (now >= jitter_until_) {
     jitter_ = draw_jitter();
     jitter_until_ = now + 4 * settings_.jitter;
@@ -59,8 +67,11 @@ Nanos Link::arrival(Nanos now) {
   }
   if (settings_.jam > 0) time += static_cast<Nanos>(random_.below(settings_.jam));
   if (settings_.stall_every > 0) time = after_stall(time);
+  if (settings_.packet_time > 0) time = after_bottleneck(time);
   last_arrival_ = std::max(last_arrival_, time);
-  return last_arrival_ + (random_.chance(settings_.reorder) ? settings_.reorder_by : 0);
+  const auto path = static_cast<Nanos>(scramble(connection) % settings_.paths);
+  return last_arrival_ + settings_.spread * path / std::max(settings_.paths - 1, 1U) +
+         (random_.chance(settings_.reorder) ? settings_.reorder_by : 0);
 }
 
 }  // namespace cw::lab

@@ -34,12 +34,23 @@ struct LinkSettings {
   Nanos stall_for = 0;
   Nanos jam = 0;  // Each packet is held up to this long at random, to wipe out the timing.
 
+  // Each connection takes one of `paths` ways, whose delays are evenly spread over this.
+  Nanos spread = 0;
+  uint32_t paths = 4;
+
+  // A bottleneck, if `packet_time` is set: each packet takes that long to send, and senders keep its queue no
+  // longer than `queue`. Other traffic takes `others` of its time, and keeps the queue full too.
+  Nanos packet_time = 0;
+  Nanos queue = 0;
+  double others = 0;
+
   // In a station: each packet is held until this long after its source sent it, which undoes the tagger's
   // holds.
   Nanos restamp = 0;
 };
 
-// The timing and losses of one link. It keeps packets in order, but for those that it reorders.
+// The timing and losses of one link. It keeps packets in order, but for those that it reorders or sends
+// by different paths.
 //
 // A jitter draw lasts for four standard deviations. A fresh draw for every packet, with order kept, would
 // give a busy link the highest of many draws, which hardly varies.
@@ -48,19 +59,22 @@ class Link {
   Link(LinkSettings settings, uint64_t seed);
 
   // When a packet that enters at `now` arrives. Call it in the order that packets enter.
-  Nanos arrival(Nanos now);
+  Nanos arrival(Nanos now, uint64_t connection = 0);
 
   // Whether to lose the next packet.
   bool loses() { return random_.chance(settings_.loss); }
 
  private:
   Nanos draw_jitter();
+  Nanos after_bottleneck(Nanos time);
   Nanos after_stall(Nanos time);
 
   LinkSettings settings_;
   Random random_;
   Nanos jitter_ = 0;
   Nanos jitter_until_ = kLongAgo;
+  Nanos entered_ = 0;  // The bottleneck's last packet.
+  Nanos backlog_ = 0;  // Its wait there.
   Nanos stall_end_ = kLongAgo;
   Nanos last_arrival_ = kLongAgo;
 };

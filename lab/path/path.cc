@@ -15,6 +15,9 @@ PathSettings reference_path(const PathConditions& conditions) {
                      .drop_share = conditions.ips_drops,
                      .resets = conditions.ips_drops > 0},
                     {.name = "dpi", .load = conditions.load}};
+  while (path.functions.size() < conditions.functions)
+    path.functions.push_back(
+        {.name = fmt::format("function{}", path.functions.size() + 1), .load = conditions.load});
   for (FunctionSettings& function : path.functions) function.own_load = conditions.own_load;
   const size_t links = path.functions.size() + 1;
   path.links.assign(links,
@@ -29,6 +32,12 @@ PathSettings reference_path(const PathConditions& conditions) {
   rough.stall_every = conditions.stall_every;
   rough.stall_for = conditions.stall_for;
   rough.jam = conditions.jam;
+  LinkSettings& last = path.links.back();
+  last.spread = conditions.spread;
+  last.paths = conditions.paths;
+  last.packet_time = conditions.packet_time;
+  last.queue = conditions.queue;
+  last.others = conditions.others;
   return path;
 }
 
@@ -41,17 +50,18 @@ Path::Path(PathSettings settings, double own_rate, uint64_t seed) : settings_(st
   }
 }
 
-const Passage& Path::cross(Nanos departure) {
+const Passage& Path::cross(Nanos departure, uint64_t connection, bool blocked) {
   const uint64_t packet = packets_++;
   passage_.times.clear();
   Nanos time = departure;
   for (size_t& hop = passage_.hop = 0;; ++hop) {
     passage_.end = Passage::End::kLost;
     if (links_[hop].loses()) return passage_;
-    passage_.times.push_back(time = links_[hop].arrival(time));
+    passage_.times.push_back(time = links_[hop].arrival(time, connection));
 
     passage_.end = hop == functions_.size() ? Passage::End::kDelivered : Passage::End::kBlocked;
-    if (hop == functions_.size() || policy_blocks(settings_.functions[hop], hop, packet)) return passage_;
+    if (hop == functions_.size() || blocked || policy_blocks(settings_.functions[hop], hop, packet))
+      return passage_;
     passage_.times.push_back(time = functions_[hop].serve(time));
   }
 }

@@ -30,6 +30,12 @@ struct PathConditions {
   Nanos stall_for = 0;
   Nanos jam = 0;
   Nanos restamp = 0;
+  Nanos spread = 0;  // These five are the last link's.
+  uint32_t paths = LinkSettings().paths;
+  Nanos packet_time = 0;
+  Nanos queue = 0;
+  double others = 0;
+  uint32_t functions = 3;  // Any more follow the DPI.
   double firewall_drops = 0.01;
   double ips_drops = 0;  // If set, the IDS drops this share and sends resets.
 };
@@ -54,8 +60,9 @@ class Path {
  public:
   Path(PathSettings settings, double own_rate, uint64_t seed);
 
-  // Call it in the order that packets leave the tagger. The answer lasts until the next call.
-  const Passage& cross(Nanos departure);
+  // Call it in the order that packets leave the tagger. The first function is sure to stop one that is
+  // `blocked`. The answer lasts until the next call.
+  const Passage& cross(Nanos departure, uint64_t connection = 0, bool blocked = false);
 
  private:
   PathSettings settings_;

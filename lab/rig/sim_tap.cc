@@ -120,16 +120,17 @@ SimTap::Route SimTap::route(Side side, const std::string& address) {
   return routes_.size() - 1;
 }
 
-void SimTap::send(Route route, uint64_t /*order*/, Bytes datagram) {
-  const Nanos now = process_.now();
-  if (now < pause_before_) process_.pause();
-  if (refuses_ && refuses_({routes_[route].first, routes_[route].second, datagram, now})) {
-    report_loss(Lapse::Kind::kSendFailed, routes_[route].first, datagram, turn_began_);
+void SimTap::send(Route route, uint64_t /*order*/, Bytes datagram) { send_dated(route, datagram, process_.now()); }
+
+void SimTap::send_dated(Route route, Bytes datagram, Nanos logged) {
+  if (process_.now() < pause_before_) process_.pause();
+  if (refuses_ && refuses_({routes_[route].first, routes_[route].second, datagram, logged})) {
+    report_loss(Lapse::Kind::kSendFailed, routes_[route].first, datagram, std::min(turn_began_, logged));
   } else if (process_.paused()) {
-    unsent_.push_back({{datagram.begin(), datagram.end()}, now, route});
+    unsent_.push_back({{datagram.begin(), datagram.end()}, logged, route});
     catch_up_on_waking();
   } else {
-    send_({routes_[route].first, routes_[route].second, datagram, now});
+    send_({routes_[route].first, routes_[route].second, datagram, logged});
   }
 }
 

@@ -64,6 +64,7 @@ class SimTap final : private tap::Outlet {
 
   Route route(tap::Side side, const std::string& address) override;
   void send(Route route, uint64_t order, Bytes datagram) override;
+  void send_dated(Route route, Bytes datagram, Nanos logged) override;
 
   void catch_up();
   void catch_up_on_waking();

@@ -31,6 +31,11 @@ constexpr double kLeastTransfer = 4;
 constexpr double kMaxTransfer = 10'000;
 constexpr double kTransferShape = 1.2;
 
+constexpr double kShortestSpell = 30 * kMillisecond;
+constexpr double kSpellShape = 1.4;
+constexpr double kLongestSpell = 5 * kSecond;
+constexpr Nanos kBulkRoundTrip = 20 * kMillisecond;
+
 double mean_transfer() {
   const double cut_tail = std::pow(kLeastTransfer / kMaxTransfer, kTransferShape - 1);
   return kLeastTransfer * (kTransferShape - cut_tail) / (kTransferShape - 1);
@@ -56,6 +61,15 @@ Connection Offer::connection() const {
   std::memcpy(connection.src.data(), &src_bytes, sizeof src_bytes);
   std::memcpy(connection.dest.data(), &dest_bytes, sizeof dest_bytes);
   return connection;
+}
+
+const std::map<std::string, Shares>& named_mixes() {
+  static const std::map<std::string, Shares> mixes = {
+      {"mix", {}},
+      {"tunnel", {.dns = 0, .rtp = 0, .tcp = 0, .tunnel = 1}},
+      {"paced", {.dns = 0, .rtp = 0, .tcp = 0, .paced = 1}},
+      {"bulk", {.dns = 0, .rtp = 0, .tcp = 0.2, .bulk = 0.8}}};
+  return mixes;
 }
 
 std::vector<double> chain_rates(size_t chains, double total, uint64_t seed, double cap) {
@@ -92,6 +106,41 @@ Mix::Mix(double rate, uint64_t seed, Shares shares) : random_(seed), connections
     const bool silent = random_.chance(kMeanSilence / (talk + kMeanSilence));
     open(Application::kRtp, silent ? random_.exponential(kMeanSilence) : random_.between(0, kRtpGap), true);
   }
+
+  open_endless(Pattern::kTunnel, rate * shares.tunnel);
+  open_endless(Pattern::kPaced, rate * shares.paced);
+  open_endless(Pattern::kBulk, rate * shares.bulk);
+}
+
+void Mix::open_endless(Pattern pattern, double rate) {
+  if (rate < 1e-3) return;
+  open(pattern == Pattern::kTunnel ? Application::kRtp : Application::kTcp, 0, true);
+  Sender& sender = senders_.back();
+  sender.offer.size = kSegmentSize;
+  sender.left = UINT32_MAX;
+  sender.pattern = pattern;
+  sender.gap = std::llround(kSecond / rate);
+  sender.burst_left = sender.window =
+      pattern == Pattern::kPaced ? 2 : at_least_one(rate * kBulkRoundTrip / kSecond);
+}
+
+void Mix::step_endless(Sender& sender) {
+  Nanos& time = sender.offer.time;
+  if (sender.pattern == Pattern::kTunnel) {
+    const auto spell = [&] {
+      return static_cast<Nanos>(std::min(random_.pareto(kShortestSpell, kSpellShape), kLongestSpell));
+    };
+    time += static_cast<Nanos>(random_.exponential(static_cast<double>(sender.gap) / 2));
+    if (time < sender.on_until) return;
+    time += spell();
+    sender.on_until = time + spell();
+    return;
+  }
+  const Nanos segment_gap = std::min(kSegmentGap, sender.gap);
+  time += segment_gap;
+  if (--sender.burst_left > 0) return;
+  sender.burst_left = sender.window;
+  time += sender.window * (sender.gap - segment_gap);
 }
 
 void Mix::open_next(Application application, Nanos after) {
@@ -137,6 +186,7 @@ void Mix::plan_transfer(Sender& transfer) {
 }
 
 void Mix::step(Sender& sender) {
+  if (sender.pattern != Pattern::kReference) return step_endless(sender);
   const bool call = sender.offer.application == Application::kRtp;
   sender.offer.time += call ? kRtpGap : kSegmentGap;
   if (--sender.burst_left > 0) return;

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <queue>
+#include <string>
 #include <vector>
 
 #include "base/connection.h"
@@ -31,7 +33,13 @@ struct Shares {
   double dns = 0.35;
   double rtp = 0.35;
   double tcp = 0.30;
+  double tunnel = 0;
+  double paced = 0;
+  double bulk = 0;
 };
+
+// "mix" is the reference; the others are "tunnel", "paced" and "bulk", which is among short transfers.
+const std::map<std::string, Shares>& named_mixes();
 
 inline constexpr double kReferenceChainRate = 625;
 inline constexpr double kMaxChainRate = 500'000;
@@ -45,6 +53,10 @@ std::vector<double> chain_rates(size_t chains, double total, uint64_t seed, doub
 //   RTP  calls of 50 packets a second, which start, fall silent now and then, and end;
 //   TCP  transfers of heavy-tailed length, in bursts that double each round trip. Two in three carry
 //        full segments and the rest only acknowledgements.
+// And outside the reference mix, on one connection each:
+//   tunnel  packets at random times, in heavy-tailed spells that are on for half of the time;
+//   paced   a transfer that never ends, in evenly spaced pairs of segments;
+//   bulk    another, in one burst for each round trip of 20 ms.
 class Mix {
  public:
   Mix(double rate, uint64_t seed, Shares shares = {});
@@ -56,6 +68,8 @@ class Mix {
   Offer next();
 
  private:
+  enum class Pattern : uint8_t { kReference, kTunnel, kPaced, kBulk };
+
   struct Sender {
     Offer offer;              // Its next packet.
     uint32_t left = 0;        // Packets, that one included.
@@ -63,10 +77,15 @@ class Mix {
     uint32_t window = 0;
     Nanos round_trip = 0;
     bool begun = false;  // Its first packet begins the wait for the application's next connection.
+    Pattern pattern = Pattern::kReference;
+    Nanos gap = 0;       // Of the other patterns: the mean time between packets.
+    Nanos on_until = 0;  // Of a tunnel.
   };
 
   void open(Application application, Nanos time, bool begun);
   void open_next(Application application, Nanos after);
+  void open_endless(Pattern pattern, double rate);
+  void step_endless(Sender& sender);
   void plan_call(Sender& call);
   void plan_transfer(Sender& transfer);
   void step(Sender& sender);

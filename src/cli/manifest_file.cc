@@ -9,8 +9,9 @@ namespace cw::cli {
 namespace {
 
 constexpr std::string_view kMagic = "CWMANIF";
-constexpr uint8_t kVersion = 3;
-constexpr uint8_t kFirstVersion = 1;  // All have the same records, but see the last fields of timing::Plan.
+constexpr uint8_t kVersion = 4;
+constexpr uint8_t kFirstVersion = 1;
+constexpr uint8_t kLastLegacyVersion = 3;
 constexpr size_t kKeyCheckSize = 8;
 
 // A record is its length, a CRC-32 of its bytes, and the bytes. An empty one ends the file.
@@ -26,11 +27,11 @@ uint32_t checksum(std::string_view record) {
 }
 
 void note_version(tap::Manifest& manifest, uint8_t version) {
-  const auto note = [&](timing::Plan& plan) {
+  const auto note = [&](timing::legacy::Plan& plan) {
     plan.pulled = version < 2;
     plan.overtaken = version < 3;
   };
-  if (manifest.round) note(manifest.round->plan);
+  if (manifest.round && manifest.round->legacy_plan) note(*manifest.round->legacy_plan);
   for (tap::Opened& opened : manifest.opened) {
     if (opened.own_lane) note(*opened.own_lane);
   }
@@ -98,6 +99,8 @@ Status ManifestReader::read_header(const Key& key) {
     return fail(Code::kInvalid, "{} is a manifest of version {}; this program reads up to version {}", path_,
                 version_, kVersion);
   }
+
+  codec_ = tap::RunCodec(0, version_ <= kLastLegacyVersion);
 
   const Result<std::string> record = read_record();
   if (!record) return record.error();

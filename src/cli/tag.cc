@@ -17,9 +17,6 @@
 namespace cw::cli {
 namespace {
 
-// `verify` may have no evidence, and then only a MAC of its own clears a block whose neighbour was altered.
-constexpr uint32_t kOwnLanes = 1024;
-
 namespace fs = std::filesystem;
 
 constexpr Nanos kLeastMaxDelay = 100 * kMicrosecond;
@@ -112,7 +109,6 @@ Result<ManifestHeader> make_header(const TagOptions& options, const Key& key) {
                         .log = options.log.value_or(packet::load<LogId>(Key::generate().bytes.data()) | 1)};
   header.chain.set_name("capture");
   header.chain.set_flows(*policy);
-  header.chain.set_own_lanes(kOwnLanes);
   header.chain.set_max_delay_us(*max_delay_us);
   return header;
 }

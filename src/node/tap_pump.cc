@@ -55,6 +55,12 @@ void TapPump::send(Route route, uint64_t order, Bytes datagram) {
   entered_.push_back(datagram);
 }
 
+void TapPump::send_dated(Route route, Bytes datagram, Nanos logged) {
+  Port& in = port(Side::kIn);
+  in.oldest = std::min(in.oldest, logged);
+  send(route, /*order=*/route, datagram);
+}
+
 TapPump::Turn TapPump::turn() {
   ++stats_.turns;
   Port& in = port(Side::kIn);
@@ -91,7 +97,7 @@ size_t TapPump::receive(Port& port) {
     unmerger_.note(arrivals_);
   }
   if (role_ == tap::Role::kTagger) {
-    port.oldest = clocks.monotonic;  // Its packets join the chain only now.
+    port.oldest = clocks.monotonic;  // Until send_dated() says otherwise.
     tap_->set_wall_offset(clocks.wall_offset);
   } else if (!arrivals_.empty()) {
     port.oldest = arrivals_.front().time;

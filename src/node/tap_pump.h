@@ -71,6 +71,7 @@ class TapPump : private tap::Outlet {
 
   Route route(tap::Side side, const std::string& address) override;
   void send(Route route, uint64_t order, Bytes datagram) override;
+  void send_dated(Route route, Bytes datagram, Nanos logged) override;
   bool sends_trains() const override { return true; }
 
   size_t receive(Port& port);

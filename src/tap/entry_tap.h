@@ -21,11 +21,11 @@ class EntryTap : public Tap, private RunSink {
   struct EntryChain;
 
   struct Held {
-    EntryChain* chain = nullptr;  // Null once it is due.
+    EntryChain* chain = nullptr;
     packet::Digested packet;
+    Nanos came = 0;
     bool pinned = false;
-    Bytes datagram;  // The arrival's, and after that turn the copy's.
-    std::vector<uint8_t> copy;
+    std::vector<uint8_t> datagram;
   };
 
   struct Leaving {
@@ -33,32 +33,31 @@ class EntryTap : public Tap, private RunSink {
     Outlet::Route route = 0;
     Bytes datagram;
     packet::Digested packet;
+    Nanos came = 0;
   };
 
   std::unique_ptr<Chain> begin(const pb::Chain& settings, const Key& key, const Place& place,
                                Nanos now) override;
   bool wind_down(Chain& chain, Nanos now) override;
-  void hear_noise(Chain& chain, uint32_t noise_us) override;
+  void hear(Chain& chain, const timing::Report& report, Nanos now) override;
 
   void run_began(ChainId chain) override;
   void append(ChainId chain, Run run, const PackedPackets& packets) override;
 
   void measure_tick(Nanos lateness);
-  void take(EntryChain& chain, const packet::Digested& packet, Bytes datagram, Nanos now);
-  void add_to_batch(EntryChain& chain, const packet::Digested& packet, Bytes datagram, bool pinned);
-  void keep_held();
-  void add_due();
+  void take(EntryChain& chain, const packet::Digested& packet, const Arrival& arrival, Nanos now);
+  void add_to_batch(EntryChain& chain, const packet::Digested& packet, Bytes datagram, Nanos came,
+                    bool pinned);
+  void add_due(Nanos now);
   void send_batch(Nanos now);
 
   Tagger tagger_;
   Nanos planned_tick_;
   Nanos tick_;  // As measured.
-  Nanos last_handled_ = 0;
   bool regroups_;
   std::vector<Held> held_;  // By ticket.
   std::vector<Ticket> free_tickets_;
   std::vector<Ticket> due_;
-  std::vector<Ticket> borrowing_;      // Given out in this turn.
   std::vector<Ticket> spent_tickets_;  // Their bytes are in the batch.
   std::vector<Leaving> batch_;
   BatchPlanner planner_;

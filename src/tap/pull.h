@@ -47,11 +47,11 @@ struct Question {
   bool operator==(const Question&) const = default;
 };
 
-struct NoiseReport {
+struct TimingReport {
   ChainId chain = 0;
-  uint32_t noise_us = 0;
+  timing::Report report;
 
-  bool operator==(const NoiseReport&) const = default;
+  bool operator==(const TimingReport&) const = default;
 };
 
 struct Pull {
@@ -62,7 +62,7 @@ struct Pull {
   std::vector<Subscribe> subscribe;
   std::vector<Release> release;
   std::vector<Question> questions;
-  std::vector<NoiseReport> noise;
+  std::vector<TimingReport> reports;
 
   // Sorted. If there are any, the pull closes and brings only their runs, and `through` speaks only for them.
   std::vector<ChainId> only;
@@ -106,7 +106,7 @@ struct PullAnswer {
   uint64_t boot = 0;  // Random for each start of the tap; names its clock.
   Nanos now = 0;
 
-  // Every packet that reached this tap (for a tagger: left it) up to this time is in a run sent in this
+  // Every packet that reached this tap (for a tagger: was read) up to this time is in a run sent in this
   // session, or is counted in a lapse sent in this session. No later run has an earlier packet.
   Nanos through = 0;
 

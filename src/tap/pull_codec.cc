@@ -71,6 +71,30 @@ Position read_position(Reader& in) {
   return position;
 }
 
+void write_report(Writer& out, const TimingReport& timing) {
+  const timing::Report& report = timing.report;
+  out.varint(timing.chain);
+  out.varint(report.round);
+  out.varint(uint64_t{report.read_bits} << 2 | (report.final ? 2 : 0) | (report.confirmed ? 1 : 0));
+  out.varint(report.sent_bits);
+  out.varint(report.delivered);
+  out.varint(report.noise_us);
+}
+
+TimingReport read_report(Reader& in) {
+  TimingReport timing{.chain = static_cast<ChainId>(in.varint())};
+  timing::Report& report = timing.report;
+  report.round = in.varint();
+  const uint64_t head = in.varint();
+  report.read_bits = head >> 2;
+  report.final = (head & 2) != 0;
+  report.confirmed = (head & 1) != 0;
+  report.sent_bits = in.varint();
+  report.delivered = in.varint();
+  report.noise_us = in.varint();
+  return timing;
+}
+
 void write_question(Writer& out, const Question& question) {
   write_position(out, question);
   out.varint(question.sums);
@@ -212,10 +236,7 @@ std::string encode(const Pull& pull) {
   write_list(out, pull.subscribe, [&](const Subscribe& position) { write_position(out, position); });
   write_list(out, pull.release, [&](const Release& position) { write_position(out, position); });
   write_list(out, pull.questions, [&](const Question& question) { write_question(out, question); });
-  write_list(out, pull.noise, [&](const NoiseReport& report) {
-    out.varint(report.chain);
-    out.varint(report.noise_us);
-  });
+  write_list(out, pull.reports, [&](const TimingReport& report) { write_report(out, report); });
   ChainId last = 0;
   if (kind == kSomeNews)
     write_list(out, pull.only, [&](ChainId id) { out.varint(id - std::exchange(last, id)); });
@@ -234,8 +255,7 @@ Result<Pull> decode_pull(std::string_view bytes) {
   pull.subscribe = read_list(in, [&] { return read_position<Subscribe>(in); });
   pull.release = read_list(in, [&] { return read_position<Release>(in); });
   pull.questions = read_list(in, [&] { return read_question(in); });
-  pull.noise = read_list(
-      in, [&] { return NoiseReport{static_cast<ChainId>(in.varint()), static_cast<uint32_t>(in.varint())}; });
+  pull.reports = read_list(in, [&] { return read_report(in); });
   ChainId last = 0;
   if (kind == kSomeNews) pull.only = read_list(in, [&] { return last += in.varint(); });
   if (kind > kSomeNews || (kind == kSomeNews && pull.only.empty()) || !std::ranges::is_sorted(pull.only))

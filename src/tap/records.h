@@ -6,9 +6,11 @@
 #include "base/connection.h"
 #include "base/verdict.h"
 #include "packet/sighting.h"
-#include "timing/plan.h"
+#include "timing/legacy/plan.h"
+#include "timing/spells.h"
 
-// What the taps' logs hold. All times are on the tap's monotonic clock, in whole microseconds.
+// What the taps' logs hold. All times are on the tap's monotonic clock, in whole microseconds. A
+// tagger's are from before it held the packets, which leave up to `max_delay` later.
 namespace cw::tap {
 
 inline constexpr uint32_t kMaxRunPackets = 512;
@@ -44,8 +46,8 @@ struct Opened {
   uint64_t block = 0;
   std::optional<Connection> connection;  // On block 0 only.
 
-  // If set, this block's packets carry the MAC of the flow's previous block, and not the round's.
-  std::optional<timing::Plan> own_lane;
+  // Only in manifests 1 to 3: this block's packets carry the MAC of the flow's last block, not the round's.
+  std::optional<timing::legacy::Plan> own_lane;
 
   bool operator==(const Opened&) const = default;
 };
@@ -61,7 +63,7 @@ struct Closed {
 };
 
 // The blocks that close together at the end of a run. One MAC covers them all, the pool's first, and
-// the packets of the shared lane carry it from the next run until the next round ends.
+// the chain's packets carry it from the next run until the next round ends.
 //
 // A round of many blocks closes in parts, at the ends of several runs. All but the last are `unfinished`, and
 // have only `first_number` and `blocks`. No flow is in two parts.
@@ -70,9 +72,9 @@ struct Round {
   uint64_t pool_block = 0;     // The number of `pool` in its flow; of the next one if there is none.
   std::optional<Closed> pool;  // Set whenever the pool has had a packet since the last round.
   std::vector<Closed> blocks;
-  timing::Plan plan;
   Nanos wall_offset = 0;  // Added to a time, gives the wall clock.
   bool unfinished = false;
+  std::optional<timing::legacy::Plan> legacy_plan;  // In manifests 1 to 3, and only there.
 
   bool operator==(const Round&) const = default;
 };
@@ -81,8 +83,9 @@ struct Round {
 struct Manifest {
   uint32_t marker = 0;
   std::vector<Opened> opened;
-  std::vector<Tag> recalled;  // Own lanes whose packets serve the shared lane from this run on.
+  std::optional<timing::Arrivals> arrivals;  // Set while the last round's MAC is being sent.
   std::optional<Round> round;
+  std::vector<Tag> recalled;  // Only in manifests 1 to 3: own lanes that end before this run.
 
   bool operator==(const Manifest&) const = default;
 };

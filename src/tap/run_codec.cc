@@ -4,7 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "tap/envelope_codec.h"
-#include "timing/marks.h"
+#include "timing/legacy/marks.h"
 
 namespace cw::tap {
 namespace {
@@ -21,6 +21,7 @@ enum RunFlag : uint32_t {
   kHasUnhealthy = 1 << 7,
   kHasRecalled = 1 << 8,
   kUnfinished = 1 << 9,
+  kHasArrivals = 1 << 10,
   kHasEnvelopeSum = 1 << 11,
   kHasHeader = 1 << 12,
   kHasReturned = 1 << 13,
@@ -37,7 +38,7 @@ uint32_t flags_of(const Run& run) {
          flag(run.manifest.round.has_value(), kHasRound) | flag(!run.sightings.empty(), kHasSightings) |
          flag(run.envelopes != 0, kHasEnvelopeSum) | flag(run.header.has_value(), kHasHeader) |
          flag(!run.returned.empty(), kHasReturned) | flag(run.unhealthy != 0, kHasUnhealthy) |
-         flag(!run.manifest.recalled.empty(), kHasRecalled) |
+         flag(run.manifest.arrivals.has_value(), kHasArrivals) |
          flag(run.manifest.round && run.manifest.round->unfinished, kUnfinished);
 }
 
@@ -58,25 +59,51 @@ Health read_health(Reader& in, uint64_t bits) {
   return Health::kHealthy;
 }
 
-void write_plan(Writer& out, const timing::Plan& plan) {
-  const bool has_fallback = plan.patience_ms != 0 || plan.slow_period_us != 0;
-  out.varint(plan.period_us);
-  out.varint(plan.noise_us);
-  out.varint(plan.carriers);
-  out.varint(plan.mark_bits << 9 | plan.thinning << 1 | (has_fallback ? 1 : 0));
-  if (!has_fallback) return;
-  out.varint(plan.patience_ms);
-  out.varint(plan.slow_period_us);
+// A cell is one byte if it is near the last and has few packets.
+constexpr uint32_t kManyPackets = 4;
+
+void write_arrivals(Writer& out, const timing::Arrivals& arrivals) {
+  const timing::Plan& plan = arrivals.plan;
+  out.fixed(plan.levels << 4 | plan.cell_shift, 1);
+  out.fixed(plan.hold_cells, 1);
+  out.varint(plan.marks);
+  for (const auto& [step, packets] : arrivals.cells) {
+    out.varint(uint64_t{step} * kManyPackets + std::min(packets, kManyPackets) - 1);
+    if (packets >= kManyPackets) out.varint(packets - kManyPackets);
+  }
 }
 
-timing::Plan read_plan(Reader& in) {
-  timing::Plan plan;
+timing::Arrivals read_arrivals(Reader& in, uint32_t run_count) {
+  timing::Arrivals arrivals;
+  timing::Plan& plan = arrivals.plan;
+  const uint64_t head = in.fixed(1);
+  plan.cell_shift = head & 15;
+  plan.levels = head >> 4;
+  plan.hold_cells = in.fixed(1);
+  plan.marks = in.varint();
+  if (plan.cell_shift > timing::Plan::kMostCellShift || plan.hold_cells > timing::Plan::kMostHoldCells ||
+      plan.levels == 0 || plan.levels > plan.hold_cells || plan.marks == 0)
+    in.fail();
+  arrivals.cells.reserve(std::min<size_t>(run_count, in.left()));
+  for (uint32_t left = run_count; left > 0 && in.ok();) {
+    const uint64_t cell = in.varint();
+    uint64_t packets = cell % kManyPackets + 1;
+    if (packets == kManyPackets) packets += std::min<uint64_t>(in.varint(), kMaxRunPackets);
+    if (packets > left || cell / kManyPackets > kMaxRunTime / kMicrosecond) in.fail();
+    arrivals.cells.push_back({static_cast<uint32_t>(cell / kManyPackets), static_cast<uint32_t>(packets)});
+    left -= packets;
+  }
+  return arrivals;
+}
+
+timing::legacy::Plan read_legacy_plan(Reader& in) {
+  timing::legacy::Plan plan;
   plan.period_us = in.varint();
   plan.noise_us = in.varint();
   plan.carriers = in.varint();
   const uint64_t head = in.varint();
   plan.thinning = head >> 1;
-  plan.mark_bits = head >> 9 & timing::kMostMarkBits;
+  plan.mark_bits = head >> 9 & timing::legacy::kMostMarkBits;
   if (head & 1) {
     plan.patience_ms = in.varint();
     plan.slow_period_us = in.varint();
@@ -134,9 +161,8 @@ void write_opened(Writer& out, const std::vector<Opened>& blocks) {
   for (const Opened& opened : blocks) {
     out.fixed(opened.tag, kTagBytes);
     out.zigzag(static_cast<int64_t>(opened.flow - std::exchange(flow, opened.flow)));
-    out.varint(opened.block << 2 | (opened.connection ? 2 : 0) | (opened.own_lane ? 1 : 0));
+    out.varint(opened.block << 2 | (opened.connection ? 2 : 0));
     if (opened.connection) write(out, *opened.connection);
-    if (opened.own_lane) write_plan(out, *opened.own_lane);
   }
 }
 
@@ -152,7 +178,7 @@ std::vector<Opened> read_opened(Reader& in) {
     const uint64_t head = in.varint();
     opened.block = head >> 2;
     if (head & 2) opened.connection = read_connection(in);
-    if (head & 1) opened.own_lane = read_plan(in);
+    if (head & 1) opened.own_lane = read_legacy_plan(in);
   }
   return blocks;
 }
@@ -233,10 +259,7 @@ void RunCodec::write(Writer& out, const Run& run) {
   for (const Digest digest : run.returned) out.fixed(digest, kDigestBytes);
   if (flags & kHasMarker) out.fixed(run.manifest.marker, kMarkerBytes);
   if (flags & kHasOpened) write_opened(out, run.manifest.opened);
-  if (flags & kHasRecalled) {
-    out.varint(run.manifest.recalled.size());
-    for (const Tag tag : run.manifest.recalled) out.fixed(tag, kTagBytes);
-  }
+  if (flags & kHasArrivals) write_arrivals(out, *run.manifest.arrivals);
   if (flags & kHasRound) write(out, *run.manifest.round, run.last);
   if (flags & kHasSightings) write_sightings(out, run);
 }
@@ -262,6 +285,7 @@ Run RunCodec::read(Reader& in) {
   for (Digest& digest : run.returned) digest = in.fixed(kDigestBytes);
   if (flags & kHasMarker) run.manifest.marker = in.fixed(kMarkerBytes);
   if (flags & kHasOpened) run.manifest.opened = read_opened(in);
+  if (flags & kHasArrivals) run.manifest.arrivals = read_arrivals(in, run.count);
   if (flags & kHasRecalled) {
     run.manifest.recalled.resize(in.count());
     for (Tag& tag : run.manifest.recalled) tag = in.fixed(kTagBytes);
@@ -271,6 +295,9 @@ Run RunCodec::read(Reader& in) {
     run.manifest.round->unfinished = (flags & kUnfinished) != 0;
   }
   if (flags & kHasSightings) read_sightings(in, run);
+  const auto has_lane = [](const Opened& opened) { return opened.own_lane.has_value(); };
+  if (!legacy_ && ((flags & kHasRecalled) != 0 || std::ranges::any_of(run.manifest.opened, has_lane)))
+    in.fail();
   return run;
 }
 
@@ -283,7 +310,6 @@ void RunCodec::write(Writer& out, const Round& round, Nanos run_last) {
     out.fixed(block.tag, kTagBytes);
     write_closed(out, block, run_last);
   }
-  write_plan(out, round.plan);
   out.zigzag(wrapping_sub(round.wall_offset, std::exchange(wall_offset_, round.wall_offset)));
 }
 
@@ -295,7 +321,7 @@ Round RunCodec::read_round(Reader& in, Nanos run_last) {
   if (head & 1) round.pool = read_closed(in, 0, run_last);
   round.blocks.resize(in.count());
   for (Closed& block : round.blocks) block = read_closed(in, in.fixed(kTagBytes), run_last);
-  round.plan = read_plan(in);
+  if (legacy_) round.legacy_plan = read_legacy_plan(in);
   round.wall_offset = wall_offset_ = wrapping_add(wall_offset_, in.zigzag());
   return round;
 }

@@ -14,7 +14,8 @@ inline constexpr size_t kSumBytes = 6;
 // Nothing is lost, provided that the runs keep the rules of records.h. A malformed run fails the Reader.
 class RunCodec {
  public:
-  explicit RunCodec(Nanos now) : now_(now) {}
+  // With `legacy` it reads the runs of manifests 1 to 3, which it cannot write.
+  explicit RunCodec(Nanos now, bool legacy = false) : now_(now), legacy_(legacy) {}
 
   void write(Writer& out, const Run& run);
   Run read(Reader& in);
@@ -27,6 +28,7 @@ class RunCodec {
   Round read_round(Reader& in, Nanos run_last);
 
   Nanos now_;
+  bool legacy_;
   Nanos wall_offset_ = 0;
 };
 

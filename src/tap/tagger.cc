@@ -43,6 +43,7 @@ void Tagger::release_queue(TaggedChain& chain, Nanos now, std::vector<Ticket>& d
   const size_t before = due.size();
   chain.release(now, due);
   held_ -= due.size() - before;
+  ++shared_.stats.spells;
 }
 
 void Tagger::release(Nanos now, std::vector<Ticket>& due) {

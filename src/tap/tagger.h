@@ -15,7 +15,8 @@ namespace cw::tap {
 // their runs to a sink. It does no I/O, reads no clock and keeps no packet's bytes. `now` never falls.
 //
 // A chain's packets leave in the order that they came: a held one holds back all that follow it. So the MACs
-// are in the times alone, and packets that get new times no longer carry them.
+// are in the times alone, and packets that get new times no longer carry them. The log has only the times at
+// which they came, and has a packet only once it has left.
 //
 // On every tick, and by next_deadline() at the latest, its driver does this:
 //   1. release(), which gives the held packets that are due.
@@ -24,6 +25,9 @@ namespace cw::tap {
 //      but not among the packets between the same two addresses, and no packet of its chain may cross one
 //      that is pinned.
 //   4. tick().
+//
+// Steps 1 and 2 only run a timing::Gate on each chain's schedule(). A driver whose gates are elsewhere, as in
+// the kernel, leaves them out, and gives those gates each new schedule.
 class Tagger {
  public:
   // `sink` must outlive the tagger, and must not call back into it.
@@ -38,10 +42,10 @@ class Tagger {
   // Closes the chain's open blocks in a last round, and forgets the chain.
   void close(TaggedChain& chain, Nanos now);
 
-  // A packet that is not held may leave now. Otherwise release() gives back `ticket`, within max_delay.
-  Admission admit(TaggedChain& chain, const packet::Digested& packet, Ticket ticket, Nanos now) {
-    const Admission admission =
-        chain.admit(packet, ticket, now, !overloaded_ && held_ < shared_.options.max_held);
+  // A packet that is not held may leave now. Otherwise release() gives back `ticket`, within max_delay of the
+  // time at which it came.
+  Admission admit(TaggedChain& chain, Ticket ticket, Nanos came, Nanos now) {
+    const Admission admission = chain.admit(ticket, came, now, held_ < shared_.options.max_held);
     if (admission.held) count_held(chain);
     return admission;
   }
@@ -49,9 +53,9 @@ class Tagger {
   // Appends the packets that are due to `due`, in the order that they must leave. Each chain's lie together.
   void release(Nanos now, std::vector<Ticket>& due);
 
-  // Logs a packet as leaving.
-  void depart(TaggedChain& chain, const packet::Digested& packet, Nanos now) {
-    if (chain.depart(packet, now)) schedule(chain);
+  // Logs a packet that has left, at the time that admit() was given.
+  void depart(TaggedChain& chain, const packet::Digested& packet, Nanos came, Nanos now) {
+    if (chain.depart(packet, came, now)) schedule(chain);
   }
 
   // Closes rounds that are due, for some tens of microseconds. If more is left, next_deadline() has passed.
@@ -63,11 +67,7 @@ class Tagger {
   // Ends the chain's open run, if it has one, as before answering a pull. Not between admit() and depart().
   void close_run(TaggedChain& chain) { chain.close_run(); }
 
-  // While set, no new carrier is held. Blocks are still cut and logged.
-  void set_overloaded(bool overloaded) { overloaded_ = overloaded; }
-
-  // The verifier's latest report. It counts from the chain's next round.
-  void set_noise(TaggedChain& chain, uint32_t noise_us) { chain.set_noise(noise_us); }
+  void hear(TaggedChain& chain, const timing::Report& report, Nanos now) { chain.hear(report, now); }
 
   // Changes TaggerOptions::tick. MACs that are already being carried keep the holds planned for the old one.
   void set_tick(Nanos tick) { shared_.options.tick = tick; }
@@ -104,7 +104,6 @@ class Tagger {
   std::set<std::pair<Nanos, ChainId>> timers_;
   std::vector<Queue> queues_;  // A heap, earliest first.
   size_t held_ = 0;
-  bool overloaded_ = false;
 };
 
 }  // namespace cw::tap

@@ -10,14 +10,20 @@ namespace {
 constexpr Nanos kShortestRound = 480 * kMillisecond;
 constexpr Nanos kRoundSpread = 40 * kMillisecond;  // So that chains which start together close apart.
 
-// On a chain that has paused lately, any burst may be the last for a while, and what its last round holds
-// cannot be confirmed. Rounds are then as short as their MACs allow.
-constexpr Nanos kSteadyFor = 2 * kSecond;
+constexpr Nanos kSteadyFor = 2 * kSecond;  // With no pause.
+
+// On a chain that has fallen silent lately, any burst may be the last for a while, and what its last round
+// holds cannot be confirmed. Rounds are then as short as their MACs allow.
+constexpr Nanos kSilence = 300 * kMillisecond;
+constexpr Nanos kFitfulFor = 10 * kSecond;
 constexpr Nanos kShortestBurstRound = 50 * kMillisecond;
 
 // A round ends with a packet if it can, since a MAC's time runs from the last packet that it covers. A chain
 // that stays quiet for this long gets an empty run, which leaves time for its verdicts.
 constexpr Nanos kQuietLimit = kSecond;
+
+// A round that is ready waits this long for the rest of a burst, so that copies sent together share a block.
+constexpr Nanos kTrailing = 300 * kMicrosecond;
 
 // A block stays open over the end of a round only if it could wait this many times the next round's length.
 constexpr double kRoundMargin = 1.3;
@@ -31,14 +37,11 @@ constexpr Nanos kPartTime = 400 * kMicrosecond;
 }  // namespace
 
 TaggedChain::TaggedChain(TaggerShared& shared, const pb::Chain& settings, LogId log)
-    : shared_(shared),
+    : sender_(settings.max_delay_us() * kMicrosecond, timing::round_bits(settings.mac_bits()),
+              shared.options.noise_us, shared.options.reports),
+      shared_(shared),
       id_(settings.id()),
-      max_delay_(settings.max_delay_us() * kMicrosecond),
       shortest_round_(kShortestRound + log % kRoundSpread),
-      bits_(settings.mac_bits() + 1),  // To plan for: between what a round's MAC and an own lane's need.
-      own_lanes_(settings.own_lanes()),
-      noise_us_(shared.options.noise_us),
-      noise_is_guess_(shared.options.noise_is_guess),
       flows_(shared, settings, log) {}
 
 void TaggedChain::release(Nanos now, std::vector<Ticket>& due) {
@@ -47,7 +50,9 @@ void TaggedChain::release(Nanos now, std::vector<Ticket>& due) {
   queue_.erase(queue_.begin(), end);
 }
 
-bool TaggedChain::steady(Nanos now) const { return now <= last_ + kPause && resumed_ < now - kSteadyFor; }
+Nanos TaggedChain::shortest_round(Nanos time) const {
+  return woke_ < time - kFitfulFor ? shortest_round_ : kShortestBurstRound;
+}
 
 Nanos TaggedChain::block_limit() const {
   const Nanos oldest = std::min(round_first_, flows_.oldest_kept());
@@ -58,43 +63,52 @@ Nanos TaggedChain::closing_time() const {
   return static_cast<Nanos>(flows_.size() / kFlowsPerPart) * kPartTime;
 }
 
-Nanos TaggedChain::deadline() const {
+Nanos TaggedChain::log_deadline() const {
   if (idle_) return kForever;
-  if (flows_.closing()) return round_ready_;
+  if (flows_.closing()) return floor_;
   const Nanos limit = block_limit();
   if (limit == kForever) return last_ + kFlowExpiry;
-  return std::min({round_ready_, limit - closing_time(), last_ + kQuietLimit});
+  return std::min({round_end_, limit - closing_time(), last_ + kQuietLimit});
 }
 
-// Makes a run ready for a packet that leaves now.
-bool TaggedChain::prepare(Nanos now) {
-  while (now >= block_limit()) close_round(now, false);  // Only if tick() has fallen far behind.
-  if (!run_.empty() && now >= run_.first_time() + kMaxRunTime) close_run();
+// The log's time stands still at a held packet, so that no block's end depends on a hold.
+Nanos TaggedChain::deadline() const {
+  const Nanos due = log_deadline();
+  return oldest_held() < due ? std::max(due, queue_.front().until) : due;
+}
+
+// Makes a run ready for a packet that came at `time`.
+bool TaggedChain::prepare(Nanos time, Nanos now) {
+  while (time >= block_limit()) close_round(std::max(floor_, block_limit()), now, false);
+  const bool ended = time >= round_end_;
+  if (ended) close_part(round_end_, now, false);
+  if (!run_.empty() && (time >= run_.first_time() + kMaxRunTime || sender_.changes_plan(time))) close_run();
   if (run_.empty()) shared_.sink.run_began(id_);
 
-  bool nearer = round_first_ == kForever;
-  round_first_ = std::min(round_first_, now);
-  if (!std::exchange(idle_, false) && now > last_ + kPause) resumed_ = now;
-  Nanos next_look = round_first_ + (resumed_ < now - kSteadyFor ? shortest_round_ : kShortestBurstRound);
+  bool nearer = ended || round_first_ == kForever;
+  round_first_ = std::min(round_first_, time);
+  if (time > last_ + kPause && last_ != kLongAgo) resumed_ = time;
+  if (time > last_ + kSilence && last_ != kLongAgo) woke_ = time;
+  idle_ = false;
+  const Nanos next_look = round_first_ + shortest_round(time);
   const Nanos latest = block_limit() - closing_time();  // It moves as flows are added.
-  if (round_ready_ == kForever && (now >= latest || (now >= next_look && lanes_.shared_done(now)))) {
-    round_ready_ = now;  // tick() closes it, once the whole batch admitted under the old MAC has left.
+  const bool undecided = !flows_.closing() && round_end_ == kForever;
+  if (undecided && (time >= latest || (time >= next_look && sender_.done(time)))) {
+    round_end_ = std::min(time + kTrailing, block_limit());
     nearer = true;
   }
-  if (round_ready_ != kForever) next_look = kForever;
-  const Nanos run_first = run_.empty() ? now : run_.first_time();
-  quick_until_ = std::min({next_look, run_first + kMaxRunTime, block_limit()});
+  const Nanos run_first = run_.empty() ? time : run_.first_time();
+  quick_until_ = std::min({undecided ? next_look : round_end_, run_first + kMaxRunTime, block_limit()});
   return nearer;
 }
 
 size_t TaggedChain::tick(Nanos now) {
-  now -= now % kMicrosecond;
-  if (now < deadline()) return 0;
+  const Nanos time = std::max(std::min(now - now % kMicrosecond, oldest_held()), floor_);
+  if (time < log_deadline()) return 0;
   const size_t visited = std::min(flows_.size(), kFlowsPerPart);
   if (block_limit() != kForever) {
-    close_part(now, false);
+    close_part(time, now, false);
   } else if (flows_.forget_part()) {
-    lanes_ = {};
     run_ = {};
     queue_.shrink_to_fit();
     idle_ = true;
@@ -103,50 +117,45 @@ size_t TaggedChain::tick(Nanos now) {
 }
 
 void TaggedChain::finish(Nanos now) {
-  while (block_limit() != kForever) close_round(now - now % kMicrosecond, true);
+  while (block_limit() != kForever) close_round(std::max(now - now % kMicrosecond, floor_), now, true);
 }
 
-timing::Planner TaggedChain::planner() const {
-  return {max_delay_, shared_.options.tick, noise_us_, bits_, noise_is_guess_};
-}
-
-void TaggedChain::begin_round(Nanos now, bool all_blocks) {
-  rate_ = meter_.rate(std::max(now - std::min(round_first_, now), kShortestBurstRound));
-  rate_.steady = steady(now);
-  const Nanos next_round = std::max(shortest_round_, lanes_.time_to_carry(planner(), rate_));
-  const Nanos wait = static_cast<Nanos>(kRoundMargin * next_round) + 2 * closing_time();
-  const bool keep_none = all_blocks || rate_.spaced < kLongBlockRate;
-  flows_.begin_round(keep_none ? kForever : now + wait - kMaxBlockTime);
+void TaggedChain::begin_round(Nanos time, bool all_blocks) {
+  const Nanos lasted = time - std::min(round_first_, time);
+  traffic_ = meter_.traffic(std::max(lasted, kShortestBurstRound), flows_.pooled_packets());
+  traffic_.steady = time <= last_ + kPause && resumed_ < time - kSteadyFor;
+  traffic_.fitful = shortest_round(time) == kShortestBurstRound;
+  const Nanos wait =
+      static_cast<Nanos>(kRoundMargin * std::max(shortest_round_, lasted)) + 2 * closing_time();
+  const bool keep_none = all_blocks || traffic_.spaced < kLongBlockRate;
+  flows_.begin_round(keep_none ? kForever : time + wait - kMaxBlockTime);
 }
 
 // Closes the next part of the round that is closing, or else the first of a new one.
-void TaggedChain::close_part(Nanos now, bool all_blocks) {
-  Run run = take_run(now);
-  if (!flows_.closing()) begin_round(now, all_blocks);
-  if (std::optional<Flows::Closing> closing = flows_.close_part(now, lanes_)) {
-    if (!closing->round.unfinished) carry(*closing, now);
-    run.manifest.round = std::move(closing->round);
+void TaggedChain::close_part(Nanos time, Nanos now, bool all_blocks) {
+  Run run = take_run(time);
+  if (!flows_.closing()) begin_round(time, all_blocks);
+  if (std::optional<Flows::Closing> closing = flows_.close_part(time)) {
+    Round& round = run.manifest.round.emplace(std::move(closing->round));
+    if (!round.unfinished) {
+      sender_.begin(closing->mac, round.first_number, traffic_, last_, shared_.options.tick, now);
+      round.wall_offset = shared_.wall_offset;
+      ++shared_.stats.rounds;
+    }
   }
-  round_ready_ = flows_.closing() ? now : kForever;
   if (!flows_.closing()) {
     round_first_ = kForever;
     meter_.restart();  // What came between the parts is no part of the next round.
   }
+  floor_ = time;
+  round_end_ = kForever;
   quick_until_ = kLongAgo;
   if (run.count > 0 || run.manifest.round) write(std::move(run));
 }
 
-void TaggedChain::carry(Flows::Closing& closing, Nanos now) {
-  const timing::Planner planner = this->planner();
-  shared_.stats.own_lanes += lanes_.grant(planner, rate_, closing.steady, own_lanes_);
-  closing.round.plan = lanes_.carry(planner, rate_, closing.mac, last_, now);
-  closing.round.wall_offset = shared_.wall_offset;
-  ++shared_.stats.rounds;
-}
-
-void TaggedChain::close_round(Nanos now, bool all_blocks) {
+void TaggedChain::close_round(Nanos time, Nanos now, bool all_blocks) {
   do {
-    close_part(now, all_blocks);
+    close_part(time, now, all_blocks);
   } while (flows_.closing());
 }
 
@@ -154,8 +163,8 @@ void TaggedChain::close_run() {
   if (!run_.empty()) write(take_run(last_));
 }
 
-Run TaggedChain::take_run(Nanos now) {
-  Run run{.count = static_cast<uint32_t>(run_.size()), .first = now, .last = now};
+Run TaggedChain::take_run(Nanos time) {
+  Run run{.count = static_cast<uint32_t>(run_.size()), .first = time, .last = time};
   if (run_.empty()) return run;
   run.first = run_.first_time();
   run.last = last_;
@@ -169,24 +178,17 @@ Run TaggedChain::take_run(Nanos now) {
   }
   if (run.unhealthy == run.count) run.unhealthy_sum = 0;
   run.manifest.marker = marker_of(run_.sighting(run_.size() - 1).digest);
-  run.manifest.opened = flows_.account(run_, lanes_);
+  run.manifest.opened = flows_.account(run_);
+  run.manifest.arrivals = sender_.take_arrivals();
   if (flows_.size() == 0 || run.count == 1) run.sum = 0;  // The marker tells as much.
   return run;
 }
 
 void TaggedChain::write(Run run) {
-  run.manifest.recalled = std::exchange(recalled_, {});
   shared_.stats.packets += run.count;
   shared_.sink.append(id_, std::move(run), run_);
   run_.clear();
   quick_until_ = kLongAgo;
-}
-
-void TaggedChain::recall_lanes() {
-  close_run();
-  const std::vector<Tag> recalled = lanes_.recall();
-  recalled_.insert(recalled_.end(), recalled.begin(), recalled.end());
-  shared_.stats.recalled_lanes += recalled.size();
 }
 
 }  // namespace cw::tap

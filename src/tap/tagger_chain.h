@@ -4,6 +4,7 @@
 #include "packet/digester.h"
 #include "tap/tagger_flows.h"
 #include "tap/tagger_meter.h"
+#include "timing/sender.h"
 
 namespace cw::tap {
 
@@ -13,7 +14,7 @@ using Ticket = uint64_t;
 // What becomes of a packet that has just arrived.
 struct Admission {
   bool held = false;
-  bool pinned = false;  // As in timing::Modulator::Slot.
+  bool pinned = false;  // Its time may be read, so it must keep its place among its chain's packets.
 };
 
 // One chain inside a Tagger: its queue, runs and rounds. Only the Tagger drives it.
@@ -24,8 +25,17 @@ class alignas(kCacheLine) TaggedChain {
   ChainId id() const { return id_; }
   bool holds_packets() const { return !queue_.empty(); }
 
+  // When the first packet that it holds came; kForever if there is none. The log is complete up to then.
+  Nanos oldest_held() const { return queue_.empty() ? kForever : queue_.front().came; }
+
+  // The time that the log has for its last packet.
+  Nanos last_logged() const { return last_; }
+
+  // What the chain's gate must follow. Any call to the Tagger about the chain, or tick(), may change it.
+  const timing::Schedule& schedule() const { return sender_.schedule(); }
+
   // Fetch what a packet will touch: first the one, and a little later the other.
-  void prefetch_state() const { prefetch<4 * kCacheLine>(this); }
+  void prefetch_state() const { prefetch<5 * kCacheLine>(this); }
   void prefetch_end() const { run_.prefetch_end(); }
 
  private:
@@ -33,27 +43,31 @@ class alignas(kCacheLine) TaggedChain {
 
   struct Waiting {
     Nanos until;
+    Nanos came;
     Ticket ticket;
   };
 
-  Admission admit(const packet::Digested& packet, Ticket ticket, Nanos now, bool may_hold) {
-    meter_.add(now);
-    if (lanes_.starving(now)) recall_lanes();
-    const Nanos ahead = queue_.empty() ? kLongAgo : queue_.back().until;
-    const auto [until, pinned] = lanes_.schedule(packet.tag, {packet.digest, now, ahead, may_hold});
-    if (until != kLongAgo) queue_.push_back({until, ticket});
-    return {until != kLongAgo, pinned};
+  Admission admit(Ticket ticket, Nanos came, Nanos now, bool may_hold) {
+    const int64_t time = std::max(came / kMicrosecond, gate_.last);
+    const timing::Plan& plan = schedule().plan;
+    const bool pinned = schedule().covers(time) && (!is_wide(plan) || plan.cell_start(time) > gate_.last);
+    const int64_t leaves = may_hold ? gate_.pass(schedule(), time) : gate_.pass({}, time);
+    const bool held = leaves > std::max(time, now / kMicrosecond) || !queue_.empty();
+    if (held) queue_.push_back({leaves * kMicrosecond, time * kMicrosecond, ticket});
+    return {held, pinned};
   }
 
   // Takes the packets that are due by `now` off the queue.
   void release(Nanos now, std::vector<Ticket>& due);
 
   // Returns true if deadline() may have come nearer.
-  bool depart(const packet::Digested& packet, Nanos now) {
-    now -= now % kMicrosecond;
-    const bool nearer = (now >= quick_until_ || now > last_ + kPause) && prepare(now);
-    run_.add(packet.at(now), packet.connection);
-    last_ = now;
+  bool depart(const packet::Digested& packet, Nanos came, Nanos now) {
+    came = std::max(came - came % kMicrosecond, floor_);
+    const bool nearer = (came >= quick_until_ || came > last_ + kPause || sender_.changes_plan(came)) && prepare(came, now);
+    run_.add(packet.at(came), packet.connection);
+    floor_ = last_ = came;
+    meter_.add(came);
+    sender_.follow(came, now);
     if (run_.size() == kMaxRunPackets) close_run();
     return nearer;
   }
@@ -62,46 +76,39 @@ class alignas(kCacheLine) TaggedChain {
   size_t tick(Nanos now);  // Does one step. Returns about how many flows it visited.
   void close_run();
   void finish(Nanos now);
-  void set_noise(uint32_t noise_us) {
-    noise_us_ = noise_us;
-    noise_is_guess_ = false;
-  }
+  void hear(const timing::Report& report, Nanos now) { sender_.hear(report, now); }
 
-  bool prepare(Nanos now);
-  bool steady(Nanos now) const;
+  // From here on `time` is the log's, which follows the packets' arrivals, and `now` is the clock's.
+  bool prepare(Nanos time, Nanos now);
+  Nanos log_deadline() const;
   Nanos block_limit() const;
   Nanos closing_time() const;
-  timing::Planner planner() const;
-  void begin_round(Nanos now, bool all_blocks);
-  void close_part(Nanos now, bool all_blocks);
-  void carry(Flows::Closing& closing, Nanos now);
-  void close_round(Nanos now, bool all_blocks);
-  Run take_run(Nanos now);
+  Nanos shortest_round(Nanos time) const;
+  void begin_round(Nanos time, bool all_blocks);
+  void close_part(Nanos time, Nanos now, bool all_blocks);
+  void close_round(Nanos time, Nanos now, bool all_blocks);
+  Run take_run(Nanos time);
   void write(Run run);
-  void recall_lanes();
 
   // Until then a packet may join the open run with no further thought.
   Nanos quick_until_ = kLongAgo;
   Nanos last_ = kLongAgo;
+  Nanos floor_ = kLongAgo;       // No later packet is logged before it.
+  timing::Gate gate_;
   PackedPackets run_;
   Meter meter_;
-  std::vector<Waiting> queue_;  // As they arrived, which is also by `until`.
-  Lanes lanes_;
+  std::vector<Waiting> queue_;  // As they came, which is also by `until`.
+  timing::Sender sender_;
 
   TaggerShared& shared_;
   ChainId id_;
-  Nanos max_delay_;
   Nanos shortest_round_;
-  int bits_;
-  uint32_t own_lanes_;
-  uint32_t noise_us_;
-  bool noise_is_guess_;
   Nanos resumed_ = kLongAgo;      // When its last pause ended.
+  Nanos woke_ = kLongAgo;         // The same for a silence.
   Nanos round_first_ = kForever;  // The first packet since the last round.
-  Nanos round_ready_ = kForever;  // When the round, or its next part, was found ready to close.
+  Nanos round_end_ = kForever;  // Set once the round is ready to close.
   bool idle_ = true;              // It has no flows and holds no memory.
-  std::vector<Tag> recalled_;     // For the next run's manifest.
-  timing::Rate rate_;             // Of the round that is closing.
+  timing::Traffic traffic_;       // Of the round that is closing.
   Flows flows_;
 };
 

@@ -2,16 +2,11 @@
 
 #include <algorithm>
 
-#include "tap/tagger_meter.h"
-
 namespace cw::tap {
 namespace {
 
 // A block has stopped if it has had no packet for this long. Closing it at once leaves its MAC the most time.
 constexpr Nanos kStoppedAfter = 100 * kMillisecond;
-
-// A flow is steady if its block lasted this long without a pause, and has not stopped.
-constexpr Nanos kSteadyFor = 400 * kMillisecond;
 
 // Under the auto policy a trickle goes back to the pool, since a verdict for a packet or two costs too much.
 constexpr uint32_t kThinPackets = 4;
@@ -22,16 +17,10 @@ constexpr size_t kLead = 48;  // Packets whose flows are being fetched.
 }  // namespace
 
 Flows::Flows(TaggerShared& shared, const pb::Chain& settings, LogId log)
-    : shared_(shared),
-      policy_(settings.flows()),
-      most_steady_(size_t{settings.own_lanes()} * 2),
-      log_(log),
-      keys_(settings) {}
+    : shared_(shared), policy_(settings.flows()), log_(log), keys_(settings) {}
 
 void Flows::Block::add(const Sighting& packet) {
   if (packets == 0) first = packet.time;
-  spaced += packets == 0 || packet.time >> Meter::kSpacingShift != last >> Meter::kSpacingShift;
-  paused |= static_cast<int>(packets > 0) & static_cast<int>(packet.time > last + kPause);  // No branch.
   last = packet.time;
   sum += packet.digest;
   ++packets;
@@ -54,16 +43,11 @@ Flows::Flow* Flows::find_or_admit(Tag tag) {
   return admit(tag);
 }
 
-Opened Flows::open_block(Flow& flow, const PackedPackets& run, size_t index, Lanes& lanes) {
+Opened Flows::open_block(Flow& flow, const PackedPackets& run, size_t index) {
   const Sighting packet = run.sighting(index);
   Opened opened{.tag = packet.tag, .flow = flow.number, .block = flow.block.number};
   if (opened.block == 0) opened.connection = run.connection(index);
   if (sweep_) sweep_->oldest_kept = std::min(sweep_->oldest_kept, packet.time);
-  if (Lanes::Own* lane = lanes.find(opened.tag)) {
-    lane->opened = true;
-    opened.own_lane = lane->modulator.plan();
-    flow.block.own_lane = true;
-  }
   return opened;
 }
 
@@ -79,7 +63,7 @@ std::array<Flows::Flow*, kMaxRunPackets> Flows::find_most(const PackedPackets& r
   return found;
 }
 
-[[gnu::flatten]] std::vector<Opened> Flows::account(const PackedPackets& run, Lanes& lanes) {
+[[gnu::flatten]] std::vector<Opened> Flows::account(const PackedPackets& run) {
   std::vector<Opened> opened;
   if (policy_ == pb::FLOWS_CHAIN) {
     for (size_t i = 0; i < run.size(); ++i) pool_.add(run.sighting(i));
@@ -96,7 +80,7 @@ std::array<Flows::Flow*, kMaxRunPackets> Flows::find_most(const PackedPackets& r
     Flow* flow = known[i];
     if (flow == nullptr) flow = on_probation ? flows_.find(sighting.tag) : find_or_admit(sighting.tag);
     if (flow != nullptr) {
-      if (flow->block.packets == 0) opened.push_back(open_block(*flow, run, i, lanes));
+      if (flow->block.packets == 0) opened.push_back(open_block(*flow, run, i));
       flow->block.add(sighting);
       continue;
     }
@@ -111,33 +95,16 @@ std::array<Flows::Flow*, kMaxRunPackets> Flows::find_most(const PackedPackets& r
   return opened;
 }
 
-timing::Mac Flows::close_block(uint64_t flow, Block& block, Tag tag, Closed& record) {
+void Flows::close_block(uint64_t flow, Block& block, Tag tag, Closed& record) {
   record = {tag, block.packets, block.first, block.last};
-  const timing::Mac mac = timing::block_mac(keys_, log_, flow, block.number, block.packets, block.sum);
+  sweep_->mac.add(timing::block_mac(keys_, log_, flow, block.number, block.packets, block.sum));
   const bool thin = block.packets < kThinPackets;
   block = {.last = block.last,
            .number = block.number + 1,
            .thin_blocks = static_cast<uint8_t>(thin ? block.thin_blocks + 1 : 0)};
-  sweep_->mac.add(mac);
-  return mac;
 }
 
-void Flows::close_own_block(Tag tag, Flow& flow, Nanos now, Lanes& lanes, Closing& closing) {
-  const Block block = flow.block;
-  if (block.own_lane) lanes.end(tag);
-  const timing::Mac own = close_block(flow.number, flow.block, tag, closing.round.blocks.emplace_back());
-  if (closing.round.unfinished) return;  // Its next block may open before lanes are granted.
-
-  const Nanos lasted = block.last - block.first;
-  const bool steady = lasted >= kSteadyFor && !block.paused && now - block.last <= kStoppedAfter;
-  if (!steady || closing.steady.size() >= most_steady_) return;
-  const double seconds = static_cast<double>(lasted) / kSecond;
-  timing::Rate rate{.packets = (block.packets - 1) / seconds, .spaced = (block.spaced - 1) / seconds};
-  rate.crowded = std::min(rate.spaced, rate.packets - rate.spaced);  // At most.
-  closing.steady.push_back({tag, own, rate, block.last});
-}
-
-void Flows::visit(size_t place, Nanos now, Lanes& lanes, Closing& closing) {
+void Flows::visit(size_t place, Nanos now, Round& round) {
   Flow& flow = flows_.value_at(place);
   const Block& block = flow.block;
   if (block.packets == 0) {
@@ -145,7 +112,7 @@ void Flows::visit(size_t place, Nanos now, Lanes& lanes, Closing& closing) {
   } else if (block.first >= sweep_->keep_from && now - block.last <= kStoppedAfter) {
     sweep_->oldest_kept = std::min(sweep_->oldest_kept, block.first);
   } else {
-    close_own_block(flows_.tag_at(place), flow, now, lanes, closing);
+    close_block(flow.number, flow.block, flows_.tag_at(place), round.blocks.emplace_back());
     if (policy_ == pb::FLOWS_AUTO && block.thin_blocks >= kMostThinBlocks) remove(place);
   }
 }
@@ -154,12 +121,11 @@ void Flows::begin_round(Nanos keep_from) {
   sweep_ = {.keep_from = keep_from, .unvisited = flows_.size(), .first_number = next_number_};
 }
 
-std::optional<Flows::Closing> Flows::close_part(Nanos now, Lanes& lanes) {
-  // The last part is a whole one, of the oldest flows, since only its flows can get own lanes.
+std::optional<Flows::Closing> Flows::close_part(Nanos now) {
   const size_t left = (std::max<size_t>(sweep_->unvisited, 1) - 1) / kFlowsPerPart * kFlowsPerPart;
   Closing closing{.round = {.first_number = next_number_, .unfinished = left > 0}};
   Round& round = closing.round;
-  while (sweep_->unvisited > left) visit(--sweep_->unvisited, now, lanes, closing);
+  while (sweep_->unvisited > left) visit(--sweep_->unvisited, now, round);
   if (!round.unfinished) {
     round.pool_block = pool_.number;
     if (pool_.packets > 0) close_block(kPoolFlow, pool_, 0, round.pool.emplace());

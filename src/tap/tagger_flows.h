@@ -4,9 +4,9 @@
 
 #include "chain.pb.h"
 #include "tap/tag_table.h"
-#include "tap/tagger_lanes.h"
 #include "tap/tagger_probation.h"
 #include "tap/tagger_shared.h"
+#include "timing/mac.h"
 
 namespace cw::tap {
 
@@ -28,9 +28,8 @@ class Flows {
  public:
   // What closing one part of a round gives.
   struct Closing {
-    Round round;      // Without its plan or wall offset.
-    timing::Mac mac;  // Only the last part has this and the next.
-    std::vector<SteadyBlock> steady;
+    Round round;      // Without its wall offset.
+    timing::Mac mac;  // Only the last part has it.
   };
 
   Flows(TaggerShared& shared, const pb::Chain& settings, LogId log);
@@ -42,13 +41,13 @@ class Flows {
   void prefetch_bucket(Tag tag) { flows_.prefetch_bucket(tag); }
 
   // Adds a run's packets to their blocks. Returns the blocks that open in it.
-  std::vector<Opened> account(const PackedPackets& run, Lanes& lanes);
+  std::vector<Opened> account(const PackedPackets& run);
 
   // Begins to close a round: the pool's block, and every other that has stopped or began before `keep_from`.
   void begin_round(Nanos keep_from);
 
   // Closes the next part; closing() turns false after the last. Nothing if there is nothing to tell.
-  std::optional<Closing> close_part(Nanos now, Lanes& lanes);
+  std::optional<Closing> close_part(Nanos now);
   bool closing() const { return sweep_.has_value(); }
 
   // No block that the last round left open began before this; kForever if it left none.
@@ -57,6 +56,7 @@ class Flows {
   // Forgets one part's worth of flows. Returns true once all memory is freed. No block may be open.
   bool forget_part();
 
+  uint32_t pooled_packets() const { return pool_.packets; }
   size_t size() const { return flows_.size(); }
 
  private:
@@ -66,10 +66,7 @@ class Flows {
     Nanos last = 0;        // Stays when the block closes.
     uint64_t number = 0;   // Of the open block, or else of the next.
     uint32_t packets = 0;  // 0 if it is not open.
-    uint16_t spaced = 0;   // As in timing::Rate.
     uint8_t thin_blocks = 0;
-    bool own_lane : 1 = false;
-    bool paused : 1 = false;
 
     void add(const Sighting& packet);
   };
@@ -93,14 +90,12 @@ class Flows {
   Flow* admit(Tag tag);
   void remove(size_t place);
   std::array<Flow*, kMaxRunPackets> find_most(const PackedPackets& run);
-  Opened open_block(Flow& flow, const PackedPackets& run, size_t index, Lanes& lanes);
-  timing::Mac close_block(uint64_t flow, Block& block, Tag tag, Closed& record);
-  void close_own_block(Tag tag, Flow& flow, Nanos now, Lanes& lanes, Closing& closing);
-  void visit(size_t place, Nanos now, Lanes& lanes, Closing& closing);
+  Opened open_block(Flow& flow, const PackedPackets& run, size_t index);
+  void close_block(uint64_t flow, Block& block, Tag tag, Closed& record);
+  void visit(size_t place, Nanos now, Round& round);
 
   TaggerShared& shared_;
   pb::FlowPolicy policy_;
-  size_t most_steady_;
   LogId log_;
   Block pool_;
   TagTable<Flow> flows_;

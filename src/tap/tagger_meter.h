@@ -1,36 +1,32 @@
 #pragma once
 
-#include "timing/planner.h"
+#include "timing/effort.h"
 
 namespace cw::tap {
 
-// Measures one chain's traffic over a round, as it arrives.
+// Measures one chain's traffic over a round.
 class Meter {
  public:
   void add(Nanos time) {
     const Nanos moment = time >> kSpacingShift;
-    in_moment_ = (in_moment_ + 1) * static_cast<uint32_t>(moment == moment_);  // No branch.
+    spaced_ += moment != moment_ ? 1 : 0;
     moment_ = moment;
-    spaced_ += in_moment_ == 0;
-    crowded_ += in_moment_ == 1;
     ++packets_;
   }
 
-  // The rate since restart(), which was `elapsed` ago.
-  timing::Rate rate(Nanos elapsed) const {
+  // The traffic since restart(), which was `elapsed` ago, if the pool had so many of the packets.
+  timing::Traffic traffic(Nanos elapsed, uint32_t pooled) const {
     const double seconds = static_cast<double>(elapsed) / kSecond;
-    return {packets_ / seconds, spaced_ / seconds, crowded_ / seconds};
+    return {packets_ / seconds, spaced_ / seconds, pooled / std::max<double>(packets_, 1)};
   }
-  void restart() { packets_ = spaced_ = crowded_ = 0; }
-
-  static constexpr int kSpacingShift = 20;  // About a millisecond.
+  void restart() { packets_ = spaced_ = 0; }
 
  private:
+  static constexpr int kSpacingShift = 20;  // About a millisecond.
+
   Nanos moment_ = kLongAgo;
-  uint32_t in_moment_ = 0;  // Packets, after its first.
   uint32_t packets_ = 0;
   uint32_t spaced_ = 0;
-  uint32_t crowded_ = 0;
 };
 
 }  // namespace cw::tap

@@ -24,13 +24,13 @@ class TaggerReplay {
       free_.push_back(waiting_.size());
       waiting_.emplace_back();
     }
-    if (tagger_.admit(chain, packet, free_.back(), now).held) {
-      waiting_[free_.back()] = {&chain, packet, std::move(payload)};
+    if (tagger_.admit(chain, free_.back(), now, now).held) {
+      waiting_[free_.back()] = {&chain, packet, now, std::move(payload)};
       free_.pop_back();
       return;
     }
     leave_(payload, packet, now);
-    tagger_.depart(chain, packet, now);
+    tagger_.depart(chain, packet, now, now);
     tagger_.tick(now);
   }
 
@@ -50,6 +50,7 @@ class TaggerReplay {
   struct Waiting {
     TaggedChain* chain = nullptr;
     packet::Digested packet;
+    Nanos came = 0;
     Payload payload{};
   };
 
@@ -65,7 +66,7 @@ class TaggerReplay {
     for (const Ticket ticket : due_) {
       Waiting& held = waiting_[ticket];
       leave_(held.payload, held.packet, now);
-      tagger_.depart(*held.chain, held.packet, now);
+      tagger_.depart(*held.chain, held.packet, held.came, now);
       free_.push_back(ticket);
     }
     tagger_.tick(now);

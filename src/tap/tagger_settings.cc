@@ -1,6 +1,6 @@
 #include "tap/tagger_settings.h"
 
-#include "timing/plan.h"
+#include "timing/mac.h"
 
 namespace cw::tap {
 
@@ -11,7 +11,6 @@ pb::Chain default_chain(ChainId id, const Key& key) {
   chain.set_key(key.to_bytes());
   chain.set_max_delay_us(3000);
   chain.set_mac_bits(timing::kLeastMacBits);
-  chain.set_own_lanes(32);
   return chain;
 }
 

@@ -26,22 +26,23 @@ struct TaggerOptions {
 
   // Planned for until the verifier reports.
   uint32_t noise_us = noise_with_functions(200);
-  bool noise_is_guess = false;
+
+  // Whether a verifier reports how the MACs fare. If not, they are sent to get through what may come.
+  bool reports = false;
 
   // Over all chains. Past it, new connections stay in their chain's pool, under every policy.
   size_t max_flows = 1 << 21;
 
-  // Past it no new carrier is held. A packet behind a held one of its chain still waits.
+  // Past it no new spell begins. A packet behind a held one of its chain still waits.
   size_t max_held = 1 << 14;
 };
 
 struct TaggerStats {
-  uint64_t packets = 0;       // In closed runs.
-  uint64_t held_packets = 0;  // Carriers, and those that waited behind one.
+  uint64_t packets = 0;  // In closed runs.
+  uint64_t held_packets = 0;
+  uint64_t spells = 0;  // Times that a chain's held packets were let go, each of which costs a wake-up.
   uint64_t rounds = 0;
   uint64_t blocks = 0;
-  uint64_t own_lanes = 0;  // Granted so far.
-  uint64_t recalled_lanes = 0;
   uint64_t flows = 0;  // Connections that have a flow of their own now.
 };
 

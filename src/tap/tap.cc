@@ -138,15 +138,14 @@ Bytes Tap::finish_offload(Bytes datagram) {
 }
 
 Result<PullAnswer> Tap::pull(const Pull& pull, Nanos now, Nanos arrived_through, const Meanwhile& meanwhile) {
-  // A tagger logs packets as they leave, so those that wait for it do not hold its log back.
+  // A tagger dates a packet no earlier than this, so those that wait for it do not hold its log back.
   const Nanos through = floor_to(logs_.role() == Role::kTagger ? now : arrived_through, kMicrosecond);
   earliest_time_ = std::max(earliest_time_, through + kMicrosecond);
-  Result<PullAnswer> answer = pulls_.pull(pull, now, through, meanwhile);
-  if (!answer) return answer;
-  answer->wall_offset = wall_offset();
-  for (const NoiseReport& report : pull.noise) {
-    if (Chain* chain = find(report.chain)) hear_noise(*chain, report.noise_us);
+  for (const auto& [id, report] : pull.reports) {
+    if (Chain* chain = find(id)) hear(*chain, report, now);
   }
+  Result<PullAnswer> answer = pulls_.pull(pull, now, through, meanwhile);
+  if (answer) answer->wall_offset = wall_offset();
   return answer;
 }
 

@@ -31,6 +31,9 @@ class Outlet {
   // Datagrams with the same `order` must leave in the order given.
   virtual void send(Route route, uint64_t order, Bytes datagram) = 0;
 
+  // A tagger's datagrams leave in the order given. Its log has this one at `logged`, which may be earlier.
+  virtual void send_dated(Route route, Bytes datagram, Nanos /*logged*/) { send(route, route, datagram); }
+
   // Whether datagrams cost less in trains (packet/train.h). A tagger then reorders its batches to make them.
   virtual bool sends_trains() const { return false; }
 };
@@ -146,7 +149,7 @@ class Tap {
   // Returns whether it still takes packets. May be called again.
   virtual bool wind_down(Chain& /*chain*/, Nanos /*now*/) { return true; }
 
-  virtual void hear_noise(Chain& /*chain*/, uint32_t /*noise_us*/) {}
+  virtual void hear(Chain& /*chain*/, const timing::Report& /*report*/, Nanos /*now*/) {}
 
   // Counts the datagrams, and calls `use(chain, arrival, digested)` for each that has a chain, in order.
   //

@@ -1,7 +1,5 @@
 #include "timing/mac.h"
 
-#include <sodium.h>
-
 namespace cw::timing {
 namespace {
 
@@ -28,14 +26,6 @@ Mac RoundMac::finish(const Keys& keys) const {
   using Block = packet::Prf::Block;
   const packet::Prf& prf = keys.round();
   return as_mac(prf(prf(Block{sum_[0], sum_[1]}) ^ Block{blocks_, 0}));
-}
-
-uint32_t symbol(const Mac& mac, Digest digest, uint32_t occurrence) {
-  const std::array<uint64_t, 2> input = {digest, occurrence};
-  uint64_t hash = 0;
-  crypto_shorthash(reinterpret_cast<uint8_t*>(&hash), reinterpret_cast<const uint8_t*>(input.data()),
-                   sizeof input, reinterpret_cast<const uint8_t*>(mac.words.data()));
-  return hash;
 }
 
 }  // namespace cw::timing

@@ -12,6 +12,17 @@
 // logged.
 namespace cw::timing {
 
+// The default and the least for a chain. An altered block is clean with odds of at most 2^-bits.
+inline constexpr uint32_t kLeastMacBits = 32;
+
+// The evidence that confirms a round's MAC. It has 7/8 of those odds, and the rest is for digests or sums
+// that agree by chance.
+constexpr double round_bits(uint32_t mac_bits) { return mac_bits + 0.1927; }  // Over log2(8/7).
+
+// Packets carry a MAC only if they reach the tagger this soon after the last packet that it covers. It is a
+// little longer than a block, so that a slow chain's next round does not outlast it.
+inline constexpr Nanos kCarryLimit = 1650 * kMillisecond;
+
 // One chain's MAC keys, bound to its id and its key.
 class Keys {
  public:
@@ -31,7 +42,7 @@ struct Mac {
   bool operator==(const Mac&) const = default;
 };
 
-// The MAC of one block, as its own lane carries it. `digest_sum` is the whole sum, modulo 2^64.
+// The MAC of one block. `digest_sum` is the whole sum, modulo 2^64.
 Mac block_mac(const Keys& keys, LogId log, uint64_t flow, uint64_t block, uint32_t packets,
               uint64_t digest_sum);
 
@@ -49,8 +60,5 @@ class RoundMac {
   std::array<uint64_t, 2> sum_{};
   uint64_t blocks_ = 0;
 };
-
-// The phase that a carrier should have, in 2^-32ths of the period: a SipHash-2-4 keyed by the MAC.
-uint32_t symbol(const Mac& mac, Digest digest, uint32_t occurrence);
 
 }  // namespace cw::timing

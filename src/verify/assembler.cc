@@ -14,8 +14,7 @@ bool has_exit_time(const Trace& trace) { return !trace.is(Trace::kMissing | Trac
 }  // namespace
 
 Assembler::Assembler(const pb::Chain& chain, const Parts& parts, Nanos wall_offset)
-    : keys_(chain),
-      mac_bits_(chain.mac_bits()),
+    : macs_(chain),
       parts_(parts),
       in_flight_(parts.evidence, parts.copies, [this](Tag tag) { return block_of(tag).home; }),
       wall_offset_(wall_offset) {}
@@ -59,6 +58,7 @@ bool Assembler::step() {
       sent.pop_to(sent.front().end);
     } else {
       open(entry);
+      macs_.read(entry.manifest, 0, entry.first, entry.last, {});
     }
     if (entry.manifest.round) close_part(entry);
   }
@@ -90,9 +90,8 @@ void Assembler::begin_log(const Entry& entry) {
   next_pool_block_ = entry.id.number == 0 ? 0 : Home::kUnnumbered;
   own_.clear();
   survey();
-  shared_carry_.reset();
   delivery_.reset();
-  path_ = {};
+  macs_.begin_log(entry.new_log);
   log_ = entry.new_log;
   read_ = kLongAgo;
   add_cut(entry.id);
@@ -125,18 +124,8 @@ void Assembler::open(const Entry& entry) {
                                         .start = start,
                                         .began = entry.first});
     if (opened.connection) block.connection = std::make_unique<Connection>(*opened.connection);
-    block.own_lane = opened.own_lane.has_value();
-    if (ClosedBlock* previous =
-            block.own_lane ? parts_.judge.unconfirmed(opened.flow, opened.block - 1) : nullptr) {
-      previous->own_carry = block.carry =
-          std::make_shared<Carry>(keys_, previous->mac, *opened.own_lane, timing::own_lane_bits(mac_bits_),
-                                  path_.usual_delay(), false);
-    }
     own_start_ = std::min(own_start_, start);
     own_last_ = std::min(own_last_, entry.first);
-  }
-  for (const Tag tag : entry.manifest.recalled) {
-    if (Open* block = own_.find(tag)) block->own_lane = false;
   }
 }
 
@@ -152,7 +141,7 @@ void Assembler::deal(const Entry& entry, std::span<const Trace> traces) {
              .home = {parts_.notebook.new_serial(), kPoolFlow, next_pool_block_},
              .start = segment.first};
   }
-  Carry* shared = shared_carry_ && !shared_carry_->over() ? shared_carry_.get() : nullptr;
+  macs_.read(entry.manifest, entry.count, entry.first, entry.last, traces);
   const bool guessed = segment.certainty == Certainty::kGuessed;
 
   uint64_t sum = 0;
@@ -167,11 +156,9 @@ void Assembler::deal(const Entry& entry, std::span<const Trace> traces) {
     block.sum += trace.digest;
     if (!guessed) block.last_seen = entry.first;  // A guess may have put it in too late a run.
     ++block.packets;
-    if (Carry* lane = block.own_lane ? block.carry.get() : shared) lane->offer(trace, entry.first);
   }
   in_flight_.add(segment, traces, entry.earliest(entry.last));
 
-  if (has_exit_time(traces.back())) path_.observe(entry.last, traces.back().exit_time);
   const auto backwards = traces | std::views::reverse;
   if (const auto last = std::ranges::find_if(backwards, has_exit_time); last != backwards.end())
     delivery_ = {entry.last, last->exit_time, last->last_seen(segment.last)};
@@ -197,13 +184,12 @@ void Assembler::close_part(const Entry& entry) {
   round.reach =
       std::max({round.reach, in_flight_.last_seen(), delivery_ ? delivery_->seen + since : kLongAgo});
   const auto add = [&](Open&& block, const tap::Closed& record) {
-    if (block.carry) block.carry->end();
     round.start = std::min(round.start, block.start);
     round.last = std::max(round.last, record.last);
     round.open_from = std::min(round.open_from, record.first);
     round.whole &= block.home.flow != ClosedBlock::kUnknownFlow;
     closing_->oldest_last = std::min(closing_->oldest_last, record.last);
-    closing_->mac.add(round.blocks.emplace_back(close(std::move(block), record, leaving_until)).mac);
+    round.blocks.push_back(close(std::move(block), record, leaving_until));
   };
 
   for (size_t i = 0; i < part.blocks.size(); ++i) {
@@ -223,14 +209,13 @@ void Assembler::close_part(const Entry& entry) {
   } else if (pool.packets > 0) {
     // Packets in a pool that the tagger does not know of must still spoil the MAC.
     round.unlisted = pool.home.serial;
-    closing_->mac.add(close(std::move(pool), {}, leaving_until).mac);
+    close(std::move(pool), {}, leaving_until);
   }
   end_round(entry);
 }
 
 void Assembler::end_round(const Entry& entry) {
   const tap::Round& part = *entry.manifest.round;
-  const timing::Mac mac = closing_->mac.finish(keys_);
   Round round = std::move(closing_->round);
   closing_.reset();
   round.offset = entry.offset;
@@ -241,22 +226,18 @@ void Assembler::end_round(const Entry& entry) {
   round.open_from = std::min(round.open_from, round.left_open_from);
   add_cut({entry.id.life, entry.id.number + 1});
 
-  if (shared_carry_) std::exchange(shared_carry_, nullptr)->end();
+  std::shared_ptr<Carry> carry = macs_.end_round(part);
   if (round.blocks.empty()) return;
-  if (!parts_.judge.saved(log_, round.first_number + round.blocks.size())) {
-    shared_carry_ = round.carry = std::make_shared<Carry>(
-        keys_, mac, part.plan, timing::round_bits(mac_bits_), path_.usual_delay(), true);
-  }
+  if (!parts_.judge.saved(log_, round.first_number + round.blocks.size())) round.carry = std::move(carry);
   parts_.judge.open(std::move(round));
 }
 
-ClosedBlock Assembler::close(Open&& block, const tap::Closed& closed, Nanos leaving_until) const {
+ClosedBlock Assembler::close(Open&& block, const tap::Closed& closed, Nanos leaving_until) {
+  macs_.add_block(block.home.flow, block.home.number, block.packets, block.sum);
   return {block.home,
           closed,
           {block.leaving_from, leaving_until},
-          timing::block_mac(keys_, log_, block.home.flow, block.home.number, block.packets, block.sum),
           std::move(block.connection),
-          nullptr,
           block.packets != closed.packets};
 }
 

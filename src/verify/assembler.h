@@ -1,9 +1,9 @@
 #pragma once
 
 #include "chain.pb.h"
-#include "timing/path_meter.h"
 #include "verify/in_flight.h"
 #include "verify/judge.h"
+#include "verify/mac_reader.h"
 #include "verify/tag_map.h"
 #include "verify/tally.h"
 
@@ -16,8 +16,8 @@ struct Cut {
   Nanos next_first = kForever;  // No packet after it was sent before this.
 };
 
-// Deals the packets that the tagger sent into blocks, as its manifest says, and offers each to the lane
-// that it served. Closed rounds go to the judge.
+// Deals the packets that the tagger sent into blocks, as its manifest says, and has their timing read.
+// Closed rounds go to the judge.
 class Assembler {
  public:
   struct Parts {
@@ -61,11 +61,11 @@ class Assembler {
 
   Fifo<Cut>& cuts() { return cuts_; }  // Oldest first. The reader drops those that it is done with.
 
-  std::optional<uint32_t> take_noise_report() { return path_.take_report(); }
+  Feedback take_feedback() { return macs_.take_feedback(); }
 
   void prefetch() const {
     manifests_.prefetch(2);
-    prefetch_object(shared_carry_.get());
+    macs_.prefetch();
   }
 
  private:
@@ -88,8 +88,6 @@ class Assembler {
     Nanos last_seen = 0;
     Nanos leaving_from = kForever;
     uint32_t packets = 0;
-    bool own_lane = false;
-    std::shared_ptr<Carry> carry;
     Home home;
     Nanos start = kForever;
     Nanos began = kForever;  // The same on the tagger's clock.
@@ -99,7 +97,6 @@ class Assembler {
   // The parts so far of a round that the tagger has not finished closing.
   struct Closing {
     Round round;
-    timing::RoundMac mac;
     Nanos oldest_last = kForever;
   };
 
@@ -116,13 +113,12 @@ class Assembler {
   void deal(const Entry& entry, std::span<const Trace> traces);
   void close_part(const Entry& entry);
   void end_round(const Entry& entry);
-  ClosedBlock close(Open&& block, const tap::Closed& closed, Nanos leaving_until) const;
+  ClosedBlock close(Open&& block, const tap::Closed& closed, Nanos leaving_until);
   void add_cut(RunId run);
   Open& block_of(Tag tag);
   void survey();
 
-  timing::Keys keys_;
-  uint32_t mac_bits_;
+  MacReader macs_;
   Parts parts_;
   InFlight in_flight_;
   Nanos wall_offset_;  // From the timeline.
@@ -137,10 +133,8 @@ class Assembler {
   uint64_t next_pool_block_ = Home::kUnnumbered;
   TagMap<Open> own_;
   std::optional<Closing> closing_;
-  std::shared_ptr<Carry> shared_carry_;
   std::optional<Delivery> delivery_;
   Fifo<Cut> cuts_;
-  timing::PathMeter path_;
 
   // No later than the truth for `own_`, and exact just after a survey.
   Nanos own_start_ = kForever;

@@ -300,7 +300,7 @@ const Mark& ChainVerifier::mark() const { return parts_->judge.mark(); }
 size_t ChainVerifier::open_blocks() const {
   return parts_->assembler.open_blocks() + parts_->judge.undecided();
 }
-std::optional<uint32_t> ChainVerifier::take_noise_report() { return parts_->assembler.take_noise_report(); }
+Feedback ChainVerifier::take_feedback() { return parts_->assembler.take_feedback(); }
 std::vector<Explanation> ChainVerifier::take_explanations() { return parts_->judge.take_explanations(); }
 
 }  // namespace cw::verify

@@ -7,6 +7,7 @@
 #include "chain.pb.h"
 #include "tap/pull.h"
 #include "verify/judge.h"
+#include "verify/mac_reader.h"
 
 namespace cw::verify {
 
@@ -89,7 +90,7 @@ class ChainVerifier {
   size_t backlog() const;             // Packets read and not yet dealt into blocks.
   size_t open_blocks() const;         // Those that await a verdict.
 
-  std::optional<uint32_t> take_noise_report();
+  Feedback take_feedback();
   std::vector<Explanation> take_explanations();
 
   // Call these a while before add() and advance(). Each depth reads what the one before asked for.

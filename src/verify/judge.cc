@@ -13,13 +13,6 @@ constexpr Nanos kDoubtAfter = 1000 * kMillisecond;
 
 Nanos whole(Nanos time, Nanos unit) { return time / unit * unit; }
 
-// An own lane can begin until the next round ends, which is what ends this round's carry.
-bool has_tries_left(const Round& round, const ClosedBlock& block) {
-  if (!round.carry->over()) return true;
-  if (block.own_carry) return !block.own_carry->over();
-  return block.home.flow != kPoolFlow && !round.carry->ended();
-}
-
 // Blocks are large, so only their keys are sorted.
 void put_in_order(Round& round) {
   if (round.blocks.size() < 2) return;
@@ -57,17 +50,6 @@ std::optional<Home> Judge::find(std::optional<Tag> tag, Nanos exit_time) {
     return told ? Home() : round.blocks[*place].home;
   }
   return std::nullopt;
-}
-
-ClosedBlock* Judge::unconfirmed(uint64_t flow, uint64_t number) {
-  for (Round& round : rounds_ | std::views::reverse) {
-    if (round.new_log) break;
-    if (!round.carry || round.carry->matched_by(kForever - 1)) continue;
-    for (ClosedBlock& block : round.blocks | std::views::drop(round.decided)) {
-      if (block.home.flow == flow && block.home.number == number) return &block;
-    }
-  }
-  return nullptr;
 }
 
 void Judge::note_exit_gap(Nanos from, Nanos until, bool since_verdict) {
@@ -236,22 +218,21 @@ bool Judge::decide_block(const Round& round, ClosedBlock& block, Nanos reach, Si
   const Nanos deadline = block.closed.last + timing::kCarryLimit;
   // On a quiet chain a later packet may be held up, as by a firewall. If it cannot matter, nothing waits for
   // it.
-  const bool hopeless = progress.listed > deadline && block.home.flow == kPoolFlow &&
-                        !round.carry->within_reach(progress.waiting);
+  const bool hopeless = progress.listed > deadline && !round.carry->within_reach(progress.waiting);
   const Nanos read = hopeless ? progress.listed : progress.read;
-  const bool matched =
-      round.carry->matched_by(deadline) || (block.own_carry && block.own_carry->matched_by(deadline));
+  const bool matched = round.carry->confirms(block.home.flow, deadline);
+  const bool over = !round.carry->may_confirm(block.home.flow);
 
   Notes* notes = notebook_.find(block.home.serial);
   const bool differs = notes != nullptr && (notes->has_findings() || notes->has_excuse());
   SumCheck::Result sums = SumCheck::Result::kAgree;
-  if (differs || (!matched && (round.carry->over() || read > block.closed.last + kDoubtAfter))) {
+  if (differs || (!matched && (over || read > block.closed.last + kDoubtAfter))) {
     sums = sums_.check(round.start, differs ? reach : round.last + round.offset);
     if (sums == SumCheck::Result::kPending) return false;
   }
   // Once a running tagger has lost its sums, only the MAC shows that the packets found are this block's.
   const bool unproven = live() && !matched && sums == SumCheck::Result::kUnavailable;
-  if ((!differs || unproven) && !matched && read <= deadline && has_tries_left(round, block)) return false;
+  if ((!differs || unproven) && !matched && read <= deadline && !over) return false;
   if (differs && sums == SumCheck::Result::kUnavailable) notes->doubt_tagger(unproven);
   const bool unplaced = unproven && differs && notes->has_findings();
 
@@ -275,7 +256,6 @@ bool Judge::decide_block(const Round& round, ClosedBlock& block, Nanos reach, Si
     verdict.intact = true;
   }
 
-  if (block.own_carry) block.own_carry->end();
   if (block.home.flow == kPoolFlow) mark_.next_pool_block = block.home.number + 1;
   const bool ends_round = round.decided + 1 == round.blocks.size();
   mark_.last_time =

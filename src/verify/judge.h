@@ -54,9 +54,6 @@ class Judge {
   // As Round::find(). A block that has its verdict is nobody's home.
   std::optional<Home> find(std::optional<Tag> tag, Nanos exit_time);
 
-  // The latest block of a flow, if it still needs its MAC confirmed.
-  ClosedBlock* unconfirmed(uint64_t flow, uint64_t number);
-
   // Appends verdicts until they have used up `room`, by bytes_at_most().
   void decide(const Progress& progress, size_t& room, std::vector<Verdict>& verdicts);
 

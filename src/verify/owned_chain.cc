@@ -342,8 +342,8 @@ void OwnedChain::work() {
     points_[point].link->ask(points_[point].feed, question);
     ++host_.counters.questions;
   }
-  if (const auto noise_us = verifier_->take_noise_report())
-    points_[0].link->report_noise(settings_.id(), *noise_us);
+  const Feedback feedback = verifier_->take_feedback();
+  points_[0].link->report(settings_.id(), feedback.reports, feedback.urgent);
   if (outbox_->unsaved_bytes() > kMostUnsavedBytes) return set_aside();
   if ((verifier_->backlog() > kMostBacklog / (backed_up_ ? 2 : 1)) != backed_up_) {
     backed_up_ = !backed_up_;

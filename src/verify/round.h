@@ -23,9 +23,7 @@ struct ClosedBlock {
   Home home{.flow = kUnknownFlow};
   tap::Closed closed;
   ExitSpan leaving;
-  timing::Mac mac;
   std::unique_ptr<Connection> connection;
-  std::shared_ptr<Carry> own_carry;
   bool miscounted = false;  // The packets that were found for it are not as many as the tagger says.
 };
 

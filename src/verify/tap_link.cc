@@ -43,6 +43,15 @@ void TapLink::unpause(Feed& feed) {
 void TapLink::ask(const Feed& feed, tap::Question question) {
   question.key = feed.next.key;
   questions_.push(feed.reader->tenant(), {feed.serial, question});
+  send_soon();
+}
+
+void TapLink::report(ChainId chain, std::span<const timing::Report> reports, bool urgent) {
+  for (const timing::Report& report : reports) reports_.push_back({chain, report});
+  if (urgent) send_soon();
+}
+
+void TapLink::send_soon() {
   if (runtime_.now() < retry_at_ || std::exchange(busy_, true)) return;
   runtime_.after(0, [self = shared_from_this()] { self->send(); });
 }
@@ -75,6 +84,7 @@ tap::Pull TapLink::next_pull() {
     questions_.charge(tenant, 1);
     being_asked_.push_back(asked);
   }
+  pull.reports = std::exchange(reports_, {});
   size_t sums = 0;
   for (const Asked& asked : being_asked_) {
     sums += asked.question.sums;
@@ -102,14 +112,12 @@ void TapLink::choose_news(tap::Pull& pull) {
     pull.subscribe.push_back(feed->next);
   }
   for (const auto& [key, release] : std::exchange(releases_, {})) pull.release.push_back(release);
-  for (const auto& [chain, noise_us] : std::exchange(noise_, {})) pull.noise.push_back({chain, noise_us});
 }
 
 void TapLink::receive(const tap::Pull& pull, Nanos asked_at, Result<std::string> bytes) {
   Result<tap::PullAnswer> answer = bytes ? tap::decode_pull_answer(*bytes) : bytes.error();
   if (!answer || answer->evidence.size() != pull.questions.size() ||
       (pull.sequence > 0 && answer->boot != boot_)) {
-    for (const tap::NoiseReport& report : pull.noise) noise_.try_emplace(report.chain, report.noise_us);
     retry_at_ = runtime_.now() + backoff_.failed(runtime_);
     lose_session();
     return;

@@ -59,7 +59,9 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   // Tenants take turns. One tenant's questions are answered in order.
   void ask(const Feed& feed, tap::Question question);
   void release(const tap::Release& release) { releases_[release.key] = release; }
-  void report_noise(ChainId chain, uint32_t noise_us) { noise_[chain] = noise_us; }
+
+  // They go with the next pull, which is now if they are `urgent`. If it fails they are lost.
+  void report(ChainId chain, std::span<const timing::Report> reports, bool urgent);
 
   // Has the next poll() fetch this feed's news, or every feed's.
   void hurry(const Feed& feed) { hurried_.push_back(feed.next.key); }
@@ -97,6 +99,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
 
   Feed* find(tap::LogKey key) const;
   bool knows_clock() const { return clock_.good() || clock_.rough(); }
+  void send_soon();
   void send();
   tap::Pull next_pull();
   void choose_news(tap::Pull& pull);
@@ -119,7 +122,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   std::vector<tap::LogKey> hurried_;
   std::vector<tap::LogKey> being_hurried_;  // By the pull in flight.
   std::map<tap::LogKey, tap::Release> releases_;
-  std::map<ChainId, uint32_t> noise_;
+  std::vector<tap::TimingReport> reports_;
   FairQueue<std::string, Asked> questions_;  // By tenant.
   std::vector<Asked> being_asked_;           // Taken from there, and not yet answered.
 

@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "lab/channel/rivals.h"
+#include "tap/tagger_shared.h"
 
 namespace cw::lab::channel {
 namespace {
@@ -22,7 +23,7 @@ Figures mix(const Scenario& scenario, double rate = 1000, Nanos duration = 60 * 
 TEST(Channel, ACallIsCleanWithinASecond) {
   const Figures figures = call({}, 2000 * kSecond);
   EXPECT_GE(figures.clean_share(), 0.999);
-  EXPECT_LE(figures.confirmed_after_last.quantile(0.99), 700 * kMillisecond);
+  EXPECT_LE(figures.call_verdict_delay.quantile(0.99), 800 * kMillisecond);
   EXPECT_LE(figures.longest_delay, 3 * kMillisecond);
 }
 
@@ -67,31 +68,68 @@ TEST(Channel, TimingAloneSeparatesUntouchedFromAltered) {
   EXPECT_GE(figures.clean_share(), 0.99);
 }
 
-TEST(Channel, OwnLanesSaveCallsFromAnAlteredNeighbour) {
-  const auto clean_share = [](uint32_t own_lanes) {
-    const Scenario scenario{
-        .own_lanes = own_lanes, .path = {.firewall_drops = 0}, .altered = 0.008, .evidence = false};
-    const Figures figures = simulate(scenario, steady_traffic(350, 7, kSeed), 350, 60 * kSecond, kSeed);
-    EXPECT_EQ(figures.false_clean, 0);
-    return figures.clean_share();
-  };
-  EXPECT_LT(clean_share(0), 0.4);
-  EXPECT_GT(clean_share(32), 4.0 / 7);  // The queue has time for four lanes.
+TEST(Channel, FewOfABusyChainsPacketsAreHeld) {
+  const Figures figures = mix({}, 5000);
+  EXPECT_GE(figures.coverage(), 0.99);
+  EXPECT_LT(figures.held, figures.sent / 20);
+  EXPECT_LE(figures.call_verdict_delay.quantile(0.99), kSecond);
+}
+
+// Each holds with a verifier's reports, and without them as for `tag`.
+class HardTraffic : public ::testing::TestWithParam<bool> {
+ protected:
+  static double coverage(const PathConditions& path, const Traffic& traffic, double rate,
+                         Nanos duration = 30 * kSecond) {
+    Scenario scenario{.path = path};
+    if (!GetParam()) scenario.planned_noise_us = tap::noise_with_functions(path.jitter / kMicrosecond);
+    return simulate(scenario, traffic, rate, duration, kSeed).coverage();
+  }
+
+  static double coverage(const PathConditions& path, const std::string& mix, double rate) {
+    return coverage(path, mixed_traffic(rate, kSeed, named_mixes().at(mix)), rate);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Channel, HardTraffic, ::testing::Bool());
+
+TEST_P(HardTraffic, AFloodThatIsMostlyBlocked) {
+  EXPECT_GE(coverage({.firewall_drops = 0.9}, query_traffic(20'000, kSeed), 20'000), 0.99);
+  EXPECT_GE(coverage({.firewall_drops = 0.7}, "mix", 20'000), 0.99);
+}
+
+TEST_P(HardTraffic, AFloodThatIsBlockedEntirelyAndMayBeSudden) {
+  for (const Nanos every : {Nanos{0}, 5 * kSecond})
+    EXPECT_GE(coverage({}, with_flood(steady_traffic(50, 1, kSeed), 20'000, every, kSeed), 50), 0.99)
+        << every;
+}
+
+TEST_P(HardTraffic, ATunnelThroughFiveBusyFunctions) {
+  const PathConditions path{
+      .jitter = 600 * kMicrosecond, .stall_every = kSecond, .stall_for = 20 * kMillisecond, .functions = 5};
+  EXPECT_GE(coverage(path, "tunnel", 3000), 0.9);
+}
+
+TEST_P(HardTraffic, PacedAndBulkTransfersWithReordering) {
+  EXPECT_GE(coverage({.reorder = 0.001}, "paced", 8500), 0.99);
+  EXPECT_GE(coverage({.reorder = 0.001}, "bulk", 10'000), 0.99);
+}
+
+TEST_P(HardTraffic, ConnectionsOnPathsThreeMillisecondsApart) {
+  EXPECT_GE(coverage({.spread = 3 * kMillisecond}, "mix", 1000), 0.95);
+  EXPECT_GE(coverage({.spread = 3 * kMillisecond, .paths = 64}, "mix", 20'000), 0.95);
+}
+
+TEST_P(HardTraffic, AFullLinkWhoseQueueIsShortOrShared) {
+  constexpr Nanos kPacketTime = 120 * kMicrosecond;
+  EXPECT_GE(coverage({.packet_time = kPacketTime, .queue = 2500 * kMicrosecond}, "paced", 8500), 0.95);
+  EXPECT_GE(coverage({.packet_time = kPacketTime, .queue = 30 * kMillisecond, .others = 0.1}, "paced", 8500),
+            0.95);
 }
 
 TEST(Rivals, RankAsTheJournalSays) {
   const auto failures = [](Rival rival) { return failure_share(rival, {}, 50, 3000, kSeed); };
   EXPECT_GT(failures(Rival::kNaive), 0.2);
   EXPECT_LT(failures(Rival::kBch), 0.02);
-  EXPECT_LT(failures(Rival::kSoft), failures(Rival::kBch));
-  EXPECT_GT(failures(Rival::kStamping), 0.5);
-}
-
-TEST(Rivals, NearestPhaseBeatsPullingThroughNoise) {
-  const Scenario noisy{.path = {.jitter = 600 * kMicrosecond}};
-  EXPECT_LT(failure_share(Rival::kPulled, {}, 50, 1000, kSeed), 0.01);
-  EXPECT_LT(2 * failure_share(Rival::kSoft, noisy, 50, 1000, kSeed),
-            failure_share(Rival::kPulled, noisy, 50, 1000, kSeed));
+  EXPECT_GT(failures(Rival::kBch), 1 - call({}).clean_share());
 }
 
 TEST(Rivals, BchCodewordsAreElevenBitsApart) {

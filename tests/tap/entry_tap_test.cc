@@ -3,8 +3,6 @@
 #include "lab/forward/stand_ins.h"
 #include "lab/traffic/packet_builder.h"
 #include "packet/vxlan.h"
-#include "tap/tagger_shared.h"
-#include "timing/shape.h"
 
 namespace cw::tap {
 namespace {
@@ -13,8 +11,13 @@ class CountingOutlet : public Outlet {
  public:
   Route route(Side /*side*/, const std::string& /*address*/) override { return 0; }
   void send(Route /*route*/, uint64_t /*order*/, Bytes /*datagram*/) override { ++sent; }
+  void send_dated(Route /*route*/, Bytes /*datagram*/, Nanos time) override {
+    ++sent;
+    logged.push_back(time);
+  }
 
   uint64_t sent = 0;
+  std::vector<Nanos> logged;
 };
 
 // A tagger that gets one packet in each of its turns.
@@ -37,19 +40,8 @@ class EntryTapTest : public ::testing::Test {
     for (const Nanos end = now + time; now < end;) turn(length, waited);
   }
 
-  void report_usual_noise() {
-    EXPECT_TRUE(
-        tap->pull({.session = UINT32_MAX, .noise = {{chain.id(), noise_with_functions(200)}}}, now, now));
-  }
-
-  timing::Plan last_plan() {
-    const Result<PullAnswer> answer =
-        tap->pull({.session = offered, .subscribe = {{{chain.id()}}}}, now, now);
-    timing::Plan plan;
-    for (const tap::Run& run : answer->news.at(0).runs) {
-      if (run.manifest.round) plan = run.manifest.round->plan;
-    }
-    return plan;
+  News pull_all() {
+    return tap->pull({.session = ++sessions, .subscribe = {{{chain.id()}}}}, now, now)->news.at(0);
   }
 
   CountingOutlet outlet;
@@ -57,40 +49,48 @@ class EntryTapTest : public ::testing::Test {
   pb::Chain chain = lab::bench_chain(1, 7, 1);
   Nanos now = kSecond;
   uint64_t offered = 0;
+  uint64_t sessions = 0;
 };
 
-TEST_F(EntryTapTest, HoldsLongUntilItHearsOfThePathsNoise) {
-  turn_for(2 * kSecond, 100 * kMicrosecond);
-  EXPECT_GT(last_plan().period_us, 2000);
-  report_usual_noise();
-  turn_for(2 * kSecond, 100 * kMicrosecond);
-  EXPECT_LT(last_plan().period_us, 1000);
+TEST_F(EntryTapTest, StopsHoldingWhenItHearsThatTheMacIsConfirmed) {
+  turn_for(700 * kMillisecond, 100 * kMicrosecond);
+  ASSERT_TRUE(tap->pull({.reports = {{chain.id(), {.confirmed = true, .final = true}}}}, now, now));
+  turn_for(3 * kMillisecond, 100 * kMicrosecond);
+  const uint64_t delayed = tap->stats().delayed;
+  EXPECT_GT(delayed, 0);
+  turn_for(200 * kMillisecond, 100 * kMicrosecond);
+  EXPECT_EQ(tap->stats().delayed, delayed);
 }
 
-TEST_F(EntryTapTest, PlansForItsOwnLatenessWhenTurnsAreSlow) {
-  report_usual_noise();
-  turn_for(2 * kSecond, 100 * kMicrosecond);
-  const uint32_t prompt = last_plan().noise_us;
-  turn_for(4 * kSecond, 700 * kMicrosecond);
-  EXPECT_GT(last_plan().noise_us, prompt * 5 / 4);
-}
-
-// So much lateness makes the path rough, and a rough path's plan states only the noise of its calm spells.
-TEST_F(EntryTapTest, LeavesRoomForVerySlowTurnsAndSendsMoreCarriers) {
+TEST_F(EntryTapTest, LeavesRoomForSlowTurns) {
   constexpr Nanos kSlowTurn = 900 * kMicrosecond;
-  turn_for(2 * kSecond, 100 * kMicrosecond);
-  const timing::Plan prompt = last_plan();
-  turn_for(4 * kSecond, kSlowTurn);
-  const timing::Plan slow = last_plan();
-  const Nanos hold = timing::Shape(slow.period_us, slow.noise_us).longest_hold();
-  EXPECT_LE(hold + kSlowTurn * 3 / 4, chain.max_delay_us() * kMicrosecond);
-  EXPECT_GT(slow.carriers, prompt.carriers * 5 / 4);
+  turn_for(10 * kSecond, kSlowTurn);
+  int spells = 0;
+  int late = 0;
+  while (spells < 500) {
+    outlet.logged.clear();
+    turn(kSlowTurn);
+    if (outlet.logged.size() < 2) continue;
+    ++spells;
+    late += now - outlet.logged.front() > chain.max_delay_us() * kMicrosecond ? 1 : 0;
+  }
+  EXPECT_LT(late, spells / 5);
+}
+
+// If the tagger died now, a packet that it had logged would seem to have been dropped.
+TEST_F(EntryTapTest, ItsLogStopsBeforeAHeldPacket) {
+  while (outlet.sent == offered) turn(100 * kMicrosecond);
+  const News news = pull_all();
+  uint64_t logged = 0;
+  for (const tap::Run& run : news.runs) logged += run.count;
+  EXPECT_EQ(logged, outlet.sent);
+  EXPECT_LT(news.through.value_or(kForever), now);
 }
 
 TEST_F(EntryTapTest, DelaysNothingWhilePacketsQueueForIt) {
   turn_for(2 * kSecond, kMillisecond, 5 * kMillisecond);
-  EXPECT_EQ(tap->stats().delayed, 0);
   EXPECT_EQ(outlet.sent, offered);
+  EXPECT_EQ(tap->stats().delayed, 0);
   turn_for(2 * kSecond, kMillisecond);
   EXPECT_GT(tap->stats().delayed, 0);
 }

@@ -35,7 +35,9 @@ class Maker {
             list(position),
             list(position),
             list([&] { return question(); }),
-            list([&] { return NoiseReport{word(), word()}; })};
+            list([&] {
+              return TimingReport{word(), {number(), coin(), coin(), word(), word(), word(), word()}};
+            })};
   }
 
   std::string damaged(std::string bytes) {
@@ -58,14 +60,12 @@ class Maker {
   Nanos time() { return Nanos(number() % (1ULL << 40)) * (coin() ? kMillisecond : kMicrosecond); }
   LogKey key() { return {word(), uint8_t(below(3)), Side(below(2))}; }
   Question question() { return {key(), random_(), number(), word()}; }
-  timing::Plan plan() {
-    return {.period_us = word(),
-            .noise_us = word(),
-            .carriers = word(),
-            .thinning = uint8_t(word()),
-            .mark_bits = static_cast<uint8_t>(word() % 8),
-            .patience_ms = word(),
-            .slow_period_us = word()};
+  timing::Arrivals arrivals(uint32_t packets) {
+    timing::Arrivals arrivals{
+        {uint8_t(below(13)), uint8_t(7 + below(57)), uint8_t(1 + below(7)), uint16_t(1 + below(9999))}};
+    for (; packets > 0; packets -= arrivals.cells.back().packets)
+      arrivals.cells.push_back({word() % 250'000, uint32_t(1 + below(std::min(packets, 9U)))});
+    return arrivals;
   }
   Closed closed(Tag tag) { return {tag, word(), time(), time()}; }
   Envelope envelope() { return below(3) << 54 | below(2) << 8 | below(2); }
@@ -74,16 +74,14 @@ class Maker {
   Detail detail() { return {packet(), connection()}; }
 
   Manifest manifest() {
-    Manifest manifest{.marker = marker_of(packet().digest), .recalled = list([&] { return word(); })};
+    Manifest manifest{.marker = marker_of(packet().digest)};
     manifest.opened = list([&] {
       Opened opened{word(), number(), number()};
       if (coin()) opened.connection = connection();
-      if (coin()) opened.own_lane = plan();
       return opened;
     });
     if (coin()) return manifest;
-    manifest.round =
-        Round{number(), number(), {}, list([&] { return closed(word()); }), plan(), Nanos(random_())};
+    manifest.round = Round{number(), number(), {}, list([&] { return closed(word()); }), Nanos(random_())};
     if (coin()) manifest.round->pool = closed(0);
     manifest.round->unfinished = coin();
     return manifest;
@@ -99,6 +97,7 @@ class Maker {
     if (coin()) run.envelopes = random_() & kSumMask;
     if (coin()) run.header = random_() & kHeaderMask;
     if (coin()) run.manifest = manifest();
+    if (coin()) run.manifest.arrivals = arrivals(run.count);
     uint32_t index = 0;
     run.absent = list([&] {
       return Absent{index += 1 + below(2), packet().digest,         word(),

@@ -100,9 +100,10 @@ TEST(Regrouping, NoPacketCrossesACarrier) {
   }
 }
 
+// Here no verifier reports, so each MAC is sent for as long as it may be.
 TEST(Regrouping, CarriersLeaveTheMessagesLarge) {
   const Regrouping run(lab::chain_rates(480, 300'000, 1), 4 * kSecond);
-  EXPECT_GT(run.packets, 17 * run.messages);
+  EXPECT_GT(run.packets, 10 * run.messages);
 }
 
 }  // namespace

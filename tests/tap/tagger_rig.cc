@@ -47,8 +47,7 @@ void TaggerRig::finish(Nanos now) {
 void TaggerRig::open(const Opened& opened) {
   EXPECT_GE(opened.flow, kFirstOwnFlow);
   EXPECT_EQ(opened.connection.has_value(), opened.block == 0);
-  EXPECT_FALSE(opened.own_lane && opened.block == 0);
-  const Block block{.flow = opened.flow, .number = opened.block, .own_lane = opened.own_lane.has_value()};
+  const Block block{.flow = opened.flow, .number = opened.block};
   EXPECT_TRUE(open_.emplace(opened.tag, block).second);
 }
 
@@ -68,12 +67,21 @@ void TaggerRig::append(ChainId /*id*/, Run run, const PackedPackets& packets) {
   EXPECT_LE(run.count, kMaxRunPackets);
   EXPECT_LT(run.last - run.first, kMaxRunTime);
   EXPECT_GE(run.first, runs.empty() ? 0 : runs.back().last);
-  for (const Tag tag : run.manifest.recalled) EXPECT_TRUE(open_.at(tag).own_lane);
+  if (const std::optional<timing::Arrivals>& arrivals = run.manifest.arrivals) {
+    size_t index = 0;
+    int64_t start = arrivals->plan.cell_start(run.first / kMicrosecond);
+    for (const auto& [step, count] : arrivals->cells) {
+      start += step * arrivals->plan.cell();
+      for (const size_t end = index + count; index < end; ++index)
+        ASSERT_EQ(arrivals->plan.cell_start(packets.sighting(index).time / kMicrosecond), start);
+    }
+    EXPECT_EQ(index, run.count);
+  }
   for (const Opened& opened : run.manifest.opened) open(opened);
 
   for (const Detail& packet : packets.details()) {
     const Departure& departure = departures.at(logged_++);
-    ASSERT_EQ(packet.sighting, departure.packet.at(departure.left - departure.left % kMicrosecond));
+    ASSERT_EQ(packet.sighting, departure.packet.at(departure.arrived - departure.arrived % kMicrosecond));
     const auto own = open_.find(packet.sighting.tag);
     Block& block = own == open_.end() ? pool_ : own->second;
     if (block.packets++ == 0) block.first = packet.sighting.time;

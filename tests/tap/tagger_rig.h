@@ -20,7 +20,6 @@ class TaggerRig : RunSink {
     Nanos first = 0;
     Nanos last = 0;
     Nanos closed = 0;
-    bool own_lane = false;
   };
 
   struct Departure {

@@ -122,7 +122,7 @@ TEST(Tagger, ATrickleGoesBackToThePool) {
 }
 
 TEST(Tagger, SteadyBlocksAreLongAndAStoppedOneClosesAtTheNextRound) {
-  for (const auto& [query_gap, own_lane] : {std::pair(kMillisecond, false), {4 * kMillisecond, true}}) {
+  for (const Nanos query_gap : {2500 * kMicrosecond, 4 * kMillisecond}) {
     SCOPED_TRACE(query_gap);
     TaggerRig rig;
     send_call_and_queries(rig, query_gap, 0, 6 * kSecond);
@@ -131,58 +131,18 @@ TEST(Tagger, SteadyBlocksAreLongAndAStoppedOneClosesAtTheNextRound) {
     ASSERT_GE(rig.blocks.size(), 5);
     for (size_t i = 1; i + 1 < rig.blocks.size(); ++i) {
       EXPECT_GT(rig.blocks[i].last - rig.blocks[i].first, 900 * kMillisecond);
-      EXPECT_EQ(rig.blocks[i].own_lane, own_lane);
     }
     EXPECT_GE(rig.blocks.back().last, 6 * kSecond - kCallGap);
     EXPECT_LT(rig.blocks.back().closed, 6700 * kMillisecond);
   }
 }
 
-TEST(Tagger, OwnLanesAreLimitedAndLeaveTheSharedLaneEnough) {
-  const auto lanes_among = [](uint32_t calls) {
-    TaggerRig rig;
-    rig.send_steadily(1, calls, kCallGap / calls, 0, 6 * kSecond);
-    return std::ranges::count_if(rig.blocks, [](const auto& block) {
-      return block.own_lane && block.first < 4 * kSecond && block.last >= 4 * kSecond;
-    });
-  };
-  EXPECT_EQ(lanes_among(2), 0);
-  EXPECT_EQ(lanes_among(5), 2);
-  EXPECT_EQ(lanes_among(7), 4);
-  EXPECT_EQ(lanes_among(100), 0);  // Their long holds would delay the whole of a fast chain.
-}
-
-TEST(Tagger, OwnLanesAreRecalledWhenTheSharedLaneStarves) {
-  uint64_t recalled = 0;
-  for (Nanos stop = 3 * kSecond; stop < 4 * kSecond; stop += 100 * kMillisecond) {
-    TaggerRig rig;
-    send_call_and_queries(rig, 5 * kMillisecond, 0, stop);
-    EXPECT_EQ(rig.tagger.stats().recalled_lanes, 0);
-    rig.send_steadily(1, 1, kCallGap, stop, stop + 2 * kSecond);
-    recalled += rig.tagger.stats().recalled_lanes;
-    rig.finish(stop + 2 * kSecond);
-  }
-  EXPECT_GT(recalled, 0);
-}
-
-TEST(Tagger, OverloadStopsTheDelaysAndNothingElse) {
-  TaggerRig rig;
-  rig.tagger.set_overloaded(true);
+TEST(Tagger, AFullQueueStopsTheDelaysAndNothingElse) {
+  TaggerRig rig(pb::FLOWS_AUTO, {.tick = 0, .max_held = 0});
   rig.send_steadily(1, 3, kMillisecond, 0, 4 * kSecond);
+  rig.finish(4 * kSecond);
   EXPECT_EQ(rig.tagger.stats().held_packets, 0);
   EXPECT_GT(rig.blocks.size(), 2);
-  rig.tagger.set_overloaded(false);
-  rig.send_steadily(1, 3, kMillisecond, 4 * kSecond, 6 * kSecond);
-  EXPECT_GT(rig.tagger.stats().held_packets, 0);
-  rig.finish(6 * kSecond);
-}
-
-TEST(Tagger, PlansForTheReportedNoise) {
-  TaggerRig rig;
-  rig.tagger.set_noise(rig.chain, 400);
-  rig.send_steadily(1, 1, kCallGap, 0, kSecond);
-  rig.finish(kSecond);
-  EXPECT_EQ(rig.runs.back().manifest.round->plan.noise_us, 400);
 }
 
 TEST(Tagger, ReleasingOneChainKeepsItsOrderAndLeavesTheOthersHeld) {
@@ -192,16 +152,28 @@ TEST(Tagger, ReleasingOneChainKeepsItsOrderAndLeavesTheOthersHeld) {
   Tagger tagger(sink, {});
   const std::array chains = {&tagger.open(default_chain(1, Key{}), 1),
                              &tagger.open(default_chain(2, Key{}), 2)};
-  for (TaggedChain* chain : chains) tagger.depart(*chain, {}, 0);
-  tagger.tick(kSecond);
-  for (Ticket ticket = 0, digest = 0; ticket < 6; ++digest) {  // Some carriers leave at once.
-    ASSERT_LT(digest, 20);
-    ticket += tagger.admit(*chains[ticket % 2], {.digest = digest}, ticket, kSecond).held ? 1 : 0;
+  for (TaggedChain* chain : chains) tagger.depart(*chain, {}, 0, 0);
+  Nanos now = kSecond;
+  tagger.tick(now);
+  for (Ticket ticket = 0; ticket < 6; now += ticket < 2 ? 64 * kMicrosecond : 0) {  // Until both are closed.
+    ASSERT_LT(now, 1200 * kMillisecond);
+    ticket += tagger.admit(*chains[ticket % 2], ticket, now, now).held ? 1 : 0;
   }
   std::vector<Ticket> due;
   tagger.release_chain(*chains[1], due);
-  tagger.release(kSecond + kMaxDelay, due);
+  tagger.release(now + kMaxDelay, due);
   EXPECT_EQ(due, std::vector<Ticket>({1, 3, 5, 0, 2, 4}));
+}
+
+timing::Report random_report(const TaggerRig& rig, std::mt19937_64& dice) {
+  const auto number = [&] { return static_cast<uint32_t>(dice() >> (32 + dice() % 32)); };
+  return {rig.blocks.size() - dice() % 3,
+          dice() % 2 == 0,
+          dice() % 2 == 0,
+          number(),
+          number(),
+          number(),
+          number()};
 }
 
 // Traffic that swings between silence, trickles and bursts, on a few connections and their fragments.
@@ -211,12 +183,11 @@ void send_random_traffic(TaggerRig& rig, uint64_t seed) {
   for (int spell = 0; spell < 12; ++spell) {
     const Nanos mean_gap = Nanos{1} << (12 + dice() % 19);
     const uint32_t connections = 1 + dice() % 12;
-    if (dice() % 4 == 0) rig.tagger.set_noise(rig.chain, dice() % 1000);
-    rig.tagger.set_overloaded(dice() % 8 == 0);
     for (uint64_t left = dice() % (mean_gap > 30 * kMillisecond ? 20 : 1500); left > 0; --left) {
       const uint32_t pick = dice() % connections;
       rig.send(pick / 4 * 1000 + pick % 4, now += dice() % (2 * mean_gap));
       if (dice() % 100 == 0) rig.tagger.close_run(rig.chain);
+      if (dice() % 100 == 0) rig.tagger.hear(rig.chain, random_report(rig, dice), now);
     }
     if (dice() % 8 == 0) now += dice() % (2 * kFlowExpiry);
   }
@@ -226,7 +197,7 @@ void send_random_traffic(TaggerRig& rig, uint64_t seed) {
 TEST(Tagger, RandomTrafficKeepsItsOrderAndItsDelayLimit) {
   for (uint64_t seed = 0; seed < 150 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
-    TaggerRig rig(static_cast<pb::FlowPolicy>(seed % 3));
+    TaggerRig rig(static_cast<pb::FlowPolicy>(seed % 3), {.tick = 0, .reports = seed % 2 == 0});
     send_random_traffic(rig, seed);
 
     for (const auto& [serial, arrived, left, packet] : rig.departures) {
@@ -237,10 +208,10 @@ TEST(Tagger, RandomTrafficKeepsItsOrderAndItsDelayLimit) {
   }
 }
 
-TEST(Tagger, ABusyChainHoldsFewOfItsPackets) {
-  TaggerRig rig;
-  rig.send_steadily(1, 200, 10 * kMicrosecond, 0, 4 * kSecond);
-  rig.finish(4 * kSecond);
+TEST(Tagger, ABusyChainHoldsFewOfItsPacketsThoughItsVerifierIsGone) {
+  TaggerRig rig(pb::FLOWS_AUTO, {.tick = 0, .reports = true});
+  rig.send_steadily(1, 200, 10 * kMicrosecond, 0, 8 * kSecond);
+  rig.finish(8 * kSecond);
   EXPECT_GT(rig.tagger.stats().held_packets, 0);
   EXPECT_LT(rig.tagger.stats().held_packets, rig.departures.size() / 8);
 }

@@ -1,161 +1,75 @@
-// The threshold is lowered until false matches can be counted. They must stay under Ville's bound.
-
+// The bound on false matches, tried at thresholds that are low enough to count them.
 #include <gtest/gtest.h>
 
-#include "tests/timing/lane.h"
+#include "tests/timing/link.h"
 
 namespace cw::timing {
 namespace {
 
-constexpr int kTrials = 20'000;
-constexpr size_t kCarriers = 50;
+constexpr int kTrials = 3000;
 
-// What reaches the exit, given what the tagger sent for the true block.
-using Tampering = std::function<std::vector<Sent>(std::vector<Sent> sent, Dice& dice)>;
+struct Case {
+  Plan plan;
+  double rate;
+  size_t packets;
+  int one_in;  // Of the packets, gets through.
+};
+constexpr std::array<Case, 3> kCases = {
+    {{kSlowPlan, 50, 40, 1}, {kFastPlan, 2000, 200, 1}, {kFloodPlan, 20'000, 600, 20}}};
 
-// Each trial's verifier expects the MAC of an altered block, or with `replayed` of the same block again.
-void expect_bounded(const Tampering& tamper, bool replayed = false) {
-  const Plan plan = plan_of(kCarriers);
-  for (const int bits : {2, 5, 8}) {
-    Dice dice(bits);
-    int matched = 0;
-    for (uint64_t block = 0; block < kTrials; ++block) {
-      const uint64_t sum = dice();
-      const Mac sent_mac = block_mac(test_keys(), 1, 2, block, 30, sum);
-      const Mac expected = block_mac(test_keys(), 1, 2, block + replayed, 30, sum + !replayed);
-      Decoder decoder(test_keys(), expected, plan, bits);
-      if (block % 2 == 0) decoder.expect_delay(0);
-      for (const Sent& packet : tamper(modulate(sent_mac, plan, arrivals(kCarriers, dice)), dice)) {
-        decoder.offer(packet.digest, packet.tag, packet.time);
+// `forge` is given packets that carry a MAC, and returns the MAC to read them with.
+void expect_bound(const std::function<Mac(const Mac&, std::vector<Passed>&, Dice&)>& forge) {
+  Dice dice(1);
+  for (const auto& [plan, rate, count, one_in] : kCases) {
+    for (const int bits : {1, 4}) {
+      int matches = 0;
+      for (int trial = 0; trial < kTrials; ++trial) {
+        const Mac mac = random_mac(dice);
+        std::vector<Passed> packets = send(mac, plan, rate, count, dice);
+        const Mac tried = forge(mac, packets, dice);
+        for (Passed& packet : packets) {
+          if (dice() % one_in != 0) packet.exit.reset();
+        }
+        matches += packets_to_confirm(tried, plan, packets, bits) > 0 ? 1 : 0;
       }
-      matched += decoder.matched();
+      EXPECT_LE(matches, kTrials >> bits) << rate << " packets/s, " << bits << " bits";
+      EXPECT_GT(matches, 0);  // Or the trial shows nothing.
     }
-    const double bound = std::ldexp(kTrials, -bits);
-    fmt::print("{} bits: {} false matches in {} trials; the bound is {:.0f}\n", bits, matched, kTrials,
-               bound);
-    EXPECT_LE(matched, bound);
-    EXPECT_GT(matched, 0) << "too few to count";
   }
 }
 
-TEST(Forgery, TheTrueBlocksTiming) {
-  expect_bounded([](std::vector<Sent> sent, Dice&) { return sent; });
+TEST(Forgery, TheTrueTimingOnAnAlteredBlock) {
+  expect_bound([](const Mac&, std::vector<Passed>&, Dice& dice) { return random_mac(dice); });
 }
 
-TEST(Forgery, AReplayedBlock) {
-  expect_bounded([](std::vector<Sent> sent, Dice&) { return sent; }, true);
-}
-
-TEST(Forgery, RandomTiming) {
-  expect_bounded([](std::vector<Sent> sent, Dice& dice) {
-    for (Sent& packet : sent) packet.time += dice() % kMaxDelay;
-    return sent;
+TEST(Forgery, TheTrueMacWithTheHoldsUndone) {
+  expect_bound([](const Mac& mac, std::vector<Passed>& packets, Dice&) {
+    for (Passed& packet : packets) *packet.exit -= packet.left - packet.came;
+    return mac;
   });
 }
 
-// Without occurrence numbers, every copy would score as well as the first.
-TEST(Forgery, OneCarrierCopiedAtTheSamePhase) {
-  expect_bounded([](std::vector<Sent> sent, Dice&) {
-    const Nanos period = plan_of(kCarriers).period_us * kMicrosecond;
-    for (size_t i = 1; i < sent.size(); ++i)
-      sent[i] = {sent[0].digest, static_cast<Tag>(i), sent[i - 1].time + period};
-    return sent;
+// One lucky cell would be worth a whole MAC if it could be listed again and again.
+TEST(Forgery, AManifestThatRepeatsItsCells) {
+  expect_bound([](const Mac&, std::vector<Passed>& packets, Dice& dice) {
+    for (size_t i = 0; i < packets.size(); ++i) packets[i] = packets[i % (packets.size() / 5)];
+    return random_mac(dice);
   });
 }
 
-TEST(Forgery, TimingMadeWithAnotherKey) {
-  expect_bounded([](std::vector<Sent> sent, Dice& dice) {
-    return modulate(random_mac(dice), plan_of(kCarriers), std::move(sent));
-  });
-}
-
-// This forger even sees the decoder's score, and repeats the packet and phase that last raised it.
-TEST(Forgery, TimingChosenFromTheScoreSoFar) {
-  constexpr int kLowBits = 5;
-  const Plan plan = plan_of(kCarriers);
-  Dice dice(1);
-  int matched = 0;
-  for (int trial = 0; trial < kTrials; ++trial) {
-    Decoder decoder(test_keys(), random_mac(dice), plan, kLowBits);
-    Sent packet = arrivals(1, dice).front();
-    while (!decoder.matched() && !decoder.spent()) {
-      const double before = decoder.bits();
-      decoder.offer(packet.digest, packet.tag, packet.time);
-      packet.time += decoder.period();
-      if (decoder.bits() < before)
-        packet = {dice() & kDigestMask, 7, packet.time + decoder.period() - decoder.last_error()};
-    }
-    matched += decoder.matched();
-  }
-  fmt::print("{} false matches in {} trials; the bound is {}\n", matched, kTrials, kTrials >> kLowBits);
-  EXPECT_LE(matched, kTrials >> kLowBits);
-  EXPECT_GT(matched, 0);
-}
-
-// Under a plan of marks, it repeats the packet that last raised the score, after a wide gap. Half of its
-// tries go on into the fallback.
-TEST(Forgery, GapsChosenFromTheScoreSoFar) {
-  constexpr int kLowBits = 5;
-  constexpr Nanos kHold = kMillisecond;
-  Plan plan = plan_of(kCarriers);
-  plan.slow_period_us = std::exchange(plan.period_us, kHold / kMicrosecond);
-  Dice dice(1);
-  int matched = 0;
-  for (int trial = 0; trial < kTrials; ++trial) {
-    plan.mark_bits = 1 + trial % kMostMarkBits;
-    plan.patience_ms = trial % 2 == 0 ? 30 : 1000;
-    Decoder decoder(test_keys(), random_mac(dice), plan, kLowBits);
-    Sent packet = arrivals(1, dice).front();
-    for (int sent = 0; sent < 200 && !decoder.matched(); ++sent) {
-      const double before = decoder.bits();
-      const bool paid = decoder.offer(packet.digest, packet.tag, packet.time) && decoder.bits() > before;
-      if (!paid) packet.digest = dice() & kDigestMask;
-      packet.time += paid || dice() % 2 == 0 ? kHold : kMicrosecond;
-    }
-    matched += decoder.matched();
-  }
-  fmt::print("{} false matches in {} trials; the bound is {}\n", matched, kTrials, kTrials >> kLowBits);
-  EXPECT_LE(matched, kTrials >> kLowBits);
-  EXPECT_GT(matched, 0);
-}
-
-TEST(Forgery, StartingAfreshOnARoughPlanGivesNoExtraTries) {
-  constexpr int kLowBits = 4;
-  constexpr int kLongTrials = kTrials / 4;
-  Dice dice(1);
-  int matched = 0;
-  for (int trial = 0; trial < kLongTrials; ++trial) {
-    Decoder decoder(test_keys(), random_mac(dice), plan_of(400), kLowBits);
-    for (const Sent& packet : arrivals(700, dice)) decoder.offer(packet.digest, packet.tag, packet.time);
-    matched += decoder.matched();
-  }
-  fmt::print("{} false matches in {} trials; the bound is {}\n", matched, kLongTrials,
-             kLongTrials >> kLowBits);
-  EXPECT_LE(matched, kLongTrials >> kLowBits);
-  EXPECT_GT(matched, 0);
-}
-
-TEST(Forgery, ADigestNeverGetsAnOccurrenceNumberTwice) {
-  Candidates candidates(plan_of(kCarriers));
-  int64_t last = -1;
-  for (int copy = 0; copy < 1000; ++copy) {
-    if (const std::optional<uint32_t> occurrence = candidates.count(42)) {
-      ASSERT_GT(*occurrence, std::exchange(last, *occurrence));
-    }
-  }
-  EXPECT_GT(last, 200);
-}
-
+// Whatever the exit times, the wealth averages 1 over MACs.
 TEST(Forgery, EveryBetIsFair) {
-  constexpr uint32_t kSteps = 1024;
-  for (int step = 0; step < 80; ++step) {
-    const Density& density = Density::nearest(0.01 * std::pow(1.06, step));
-    for (size_t offset = 0; offset < kOffsets; ++offset) {
-      double mean = 0;
-      for (uint32_t i = 0; i < kSteps; ++i) mean += density.at(i << 22)[offset] / kSteps;
-      ASSERT_NEAR(mean, 1, 1e-6);
-    }
+  constexpr int kMacs = 200'000;
+  Dice dice(1);
+  std::vector<Passed> packets = send(random_mac(dice), kFloodPlan, 3000, 9, dice, 500);
+  for (const size_t lost : {1, 2, 4, 5, 6}) packets[lost].exit.reset();
+  double total = 0;
+  for (int i = 0; i < kMacs; ++i) {
+    Reader reader(random_mac(dice), 100, {});
+    read(reader, kFloodPlan, packets);
+    total += std::exp2(reader.bits());
   }
+  EXPECT_NEAR(total / kMacs, 15.0 / 16, 0.03);  // The rest is still in reserve.
 }
 
 }  // namespace

@@ -1,11 +1,20 @@
+#include "timing/mac.h"
+
 #include <gtest/gtest.h>
 
 #include <set>
 
-#include "tests/timing/lane.h"
-
 namespace cw::timing {
 namespace {
+
+pb::Chain test_chain(ChainId id = 1, char key = 'k') {
+  pb::Chain chain;
+  chain.set_id(id);
+  chain.set_key(std::string(Key::kSize, key));
+  return chain;
+}
+
+Keys test_keys() { return Keys(test_chain()); }
 
 Mac round_of(std::initializer_list<Mac> blocks) {
   RoundMac round;
@@ -40,14 +49,6 @@ TEST(RoundMac, BindsItsBlocksInAnyOrder) {
   EXPECT_NE(round_of({a, b}), round_of({a}));
   EXPECT_NE(round_of({a, b, b}), round_of({a}));
   EXPECT_NE(round_of({a}), a);
-}
-
-TEST(Symbol, DependsOnMacDigestAndOccurrence) {
-  const uint32_t first = symbol({{1, 2}}, 3, 0);
-  EXPECT_NE(first, symbol({{1, 9}}, 3, 0));
-  EXPECT_NE(first, symbol({{9, 2}}, 3, 0));
-  EXPECT_NE(first, symbol({{1, 2}}, 9, 0));
-  EXPECT_NE(first, symbol({{1, 2}}, 3, 1));
 }
 
 }  // namespace

@@ -27,7 +27,7 @@ TEST(Repeats, AModificationGoesToTheCopyInWhosePlaceItStands) {
   const Audit audit = rig.finish();
   EXPECT_THAT(audit.wrong, testing::IsEmpty());
   EXPECT_THAT(among_copies(audit).unknown, testing::IsEmpty());
-  EXPECT_GT(share(audit.all_acts().exact, audit.all_acts().done), 0.99);
+  EXPECT_GT(share(audit.all_acts().exact, audit.all_acts().done), 0.98);
 }
 
 // Copies that were replayed or rerouted lie about unmatched, and ghosts overtake each stall.

@@ -41,8 +41,12 @@ TEST_P(RoughPath, TamperingIsCaughtThroughAllOfThem) {
 }
 
 TEST_P(RoughPath, TheRightCopyOfARepeatIsBlamed) {
-  expect_all_caught(among_copies(
-      run({.tamper = {.attacks = {Attack::kDrop, Attack::kModify}, .packets = 0.005}, .repeats = 0.2})));
+  const Audit audit = among_copies(
+      run({.tamper = {.attacks = {Attack::kDrop, Attack::kModify}, .packets = 0.005}, .repeats = 0.2}));
+  EXPECT_THAT(audit.wrong, testing::IsEmpty());
+  EXPECT_THAT(audit.unknown, testing::IsEmpty());
+  // Where the copies lie in two blocks, the finding may be told on the other.
+  EXPECT_GT(share(audit.all_acts().tampered, audit.all_acts().done), 0.99);
 }
 
 TEST_P(RoughPath, AnIpsMayDropAndReset) {

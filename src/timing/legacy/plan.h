@@ -2,21 +2,8 @@
 
 #include <cstdint>
 
-#include "base/time.h"
-
-namespace cw::timing {
-
-// The default and the least for a chain. An altered block is clean with odds of at most 2^-bits.
-inline constexpr uint32_t kLeastMacBits = 32;
-
-// Those odds are shared out: 7/8 to the round's MAC, 1/16 to an own lane's, and 1/16 to digests or sums that
-// agree by chance. These give the evidence that confirms each MAC.
-constexpr double round_bits(uint32_t mac_bits) { return mac_bits + 0.1927; }  // Over log2(8/7).
-constexpr double own_lane_bits(uint32_t mac_bits) { return mac_bits + 4.0; }
-
-// Carriers count only if they leave the tagger this soon after the last packet that their MAC covers. It is
-// a little longer than a block, so that a slow chain's next round does not outlast it.
-inline constexpr Nanos kCarryLimit = 1650 * kMillisecond;
+// The timing code of manifests 1 to 3, as docs/old-manifests.md gives it. Only `verify` meets it.
+namespace cw::timing::legacy {
 
 // How one MAC is carried. The tagger chooses it and the manifest records it.
 struct Plan {
@@ -43,4 +30,7 @@ struct Plan {
   bool operator==(const Plan&) const = default;
 };
 
-}  // namespace cw::timing
+// The evidence that confirms a MAC on an own lane, which has 1/16 of a block's odds of a false match.
+constexpr double own_lane_bits(uint32_t mac_bits) { return mac_bits + 4.0; }
+
+}  // namespace cw::timing::legacy

@@ -8,7 +8,7 @@
 
 // How a busy lane carries a MAC. The MAC marks one candidate in 2^bits, and the tagger holds each of those
 // for the same time, which opens a gap ahead of it. So the evidence is in which packets follow the gaps.
-namespace cw::timing {
+namespace cw::timing::legacy {
 
 // More would leave too few marks among the candidates that have occurrence numbers.
 inline constexpr int kMostMarkBits = 7;
@@ -34,4 +34,4 @@ class MarkBets {
   std::array<uint16_t, kKinds> others_{};
 };
 
-}  // namespace cw::timing
+}  // namespace cw::timing::legacy

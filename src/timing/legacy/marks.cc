@@ -1,9 +1,9 @@
-#include "timing/marks.h"
+#include "timing/legacy/marks.h"
 
 #include <algorithm>
 #include <numeric>
 
-namespace cw::timing {
+namespace cw::timing::legacy {
 namespace {
 
 // Where each kind of wide gap but the first begins, in quarters of the hold.
@@ -36,4 +36,4 @@ float MarkBets::settle(Nanos gap, Nanos hold, int bits, bool mark) {
   return (mark ? ratio : 1) / (odds * ratio + 1 - odds);
 }
 
-}  // namespace cw::timing
+}  // namespace cw::timing::legacy

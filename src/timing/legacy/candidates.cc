@@ -1,9 +1,9 @@
-#include "timing/candidates.h"
+#include "timing/legacy/candidates.h"
 
 #include <algorithm>
 #include <cmath>
 
-namespace cw::timing {
+namespace cw::timing::legacy {
 namespace {
 
 // Whoever watches the timing learns that a carrier's thinning bits are 0. They are the digest's top ones,
@@ -56,4 +56,4 @@ float Candidates::independence(Tag tag, Nanos time) {
   return std::clamp((gap - follower) / (independent - follower), 0.0F, 1.0F);
 }
 
-}  // namespace cw::timing
+}  // namespace cw::timing::legacy

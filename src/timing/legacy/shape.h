@@ -4,7 +4,7 @@
 
 #include "base/time.h"
 
-namespace cw::timing {
+namespace cw::timing::legacy {
 
 // What follows from a period and the noise planned for.
 //
@@ -17,15 +17,6 @@ class Shape {
   // For reading a Plan that is `pulled`.
   static Shape pulled(uint32_t period_us, uint32_t noise_us);
 
-  // The best period that holds no carrier longer than `hold_us`.
-  static uint32_t period_for(uint32_t hold_us, uint32_t noise_us);
-
-  // The time from `earliest` to `latest` that is nearest to the phase `symbol`.
-  Nanos nearest(uint32_t symbol, Nanos earliest, Nanos latest) const;
-
-  // Whether `time` misses the phase by no more than about the noise.
-  bool is_near(Nanos time, uint32_t symbol) const;
-
   // How far `time` is past the phase `symbol`, in 2^-32ths of the period.
   uint32_t residue(Nanos time, uint32_t symbol) const;
 
@@ -33,7 +24,6 @@ class Shape {
   float spread() const { return spread_; }
   Nanos shortfall() const { return shortfall_; }  // How early a carrier is, on average.
   Nanos period() const { return period_; }
-  Nanos longest_hold() const { return longest_hold_; }
 
  private:
   Nanos period_;
@@ -42,4 +32,4 @@ class Shape {
   float spread_;
 };
 
-}  // namespace cw::timing
+}  // namespace cw::timing::legacy

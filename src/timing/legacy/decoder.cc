@@ -1,9 +1,11 @@
-#include "timing/decoder.h"
+#include "timing/legacy/decoder.h"
+
+#include <sodium.h>
 
 #include <algorithm>
 #include <cmath>
 
-namespace cw::timing {
+namespace cw::timing::legacy {
 namespace {
 
 // Shares of the wealth that move before each bet. Moving wealth keeps the bets fair.
@@ -30,6 +32,15 @@ constexpr std::array<float, 3> kPriorFit = {28, 3, 1};
 constexpr float kSpareShare = 3;
 constexpr float kSpareCarriers = 16;
 
+// The phase that a carrier should have, in 2^-32ths of the period: a SipHash-2-4 keyed by the MAC.
+uint32_t symbol(const Mac& mac, Digest digest, uint32_t occurrence) {
+  const std::array<uint64_t, 2> input = {digest, occurrence};
+  uint64_t hash = 0;
+  crypto_shorthash(reinterpret_cast<uint8_t*>(&hash), reinterpret_cast<const uint8_t*>(input.data()),
+                   sizeof input, reinterpret_cast<const uint8_t*>(mac.words.data()));
+  return hash;
+}
+
 // Four partial sums, which the compiler turns into vector instructions.
 template <typename Term>
 float sum_over_offsets(Term term) {
@@ -42,7 +53,7 @@ float sum_over_offsets(Term term) {
 
 }  // namespace
 
-Decoder::Decoder(const Keys& /*keys*/, const Mac& mac, const Plan& plan, double bits)
+Decoder::Decoder(const Mac& mac, const Plan& plan, double bits)
     : mac_(mac),
       candidates_(plan),
       shape_(plan.period_us, plan.noise_us),
@@ -175,4 +186,4 @@ Nanos Decoder::last_error() const {
   return (error * shape_.period()) >> 32;
 }
 
-}  // namespace cw::timing
+}  // namespace cw::timing::legacy

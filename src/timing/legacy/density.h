@@ -4,7 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 
-namespace cw::timing {
+namespace cw::timing::legacy {
 
 // The path's delay is unknown, so a carrier is scored at this many offsets round the period.
 inline constexpr size_t kOffsets = 32;
@@ -21,10 +21,8 @@ class Density {
     return &rows_[step % kFine][kOffsets - step / kFine];
   }
 
-  // The mean and the standard deviation of the bits that a carrier adds, on a path somewhat worse than this
-  // curve.
+  // The mean bits that a carrier adds, on a path somewhat worse than this curve.
   float mean_bits() const { return mean_bits_; }
-  float bits_deviation() const { return bits_deviation_; }
 
  private:
   static constexpr int kStepBits = 8;
@@ -35,7 +33,6 @@ class Density {
 
   std::array<std::array<float, 2 * kOffsets>, kFine> rows_{};  // Each twice over, so any rotation is a slice.
   float mean_bits_ = 0;
-  float bits_deviation_ = 0;
 };
 
-}  // namespace cw::timing
+}  // namespace cw::timing::legacy

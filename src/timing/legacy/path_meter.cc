@@ -1,28 +1,21 @@
-#include "timing/path_meter.h"
+#include "timing/legacy/path_meter.h"
 
 #include <algorithm>
 #include <cmath>
 
-namespace cw::timing {
+namespace cw::timing::legacy {
 namespace {
 
 // Packets closer together meet the same queues, so their delays differ too little.
 constexpr Nanos kLeastSpacing = 4 * kMillisecond;
 
-constexpr double kMeanStepInDeviations = 1.12;  // For normal noise, clipped as below.
-constexpr double kClip = 3;                     // In mean steps.
+constexpr double kClip = 3;  // In mean steps.
 constexpr double kLeastStep = 5 * kMicrosecond;
 
 // The mean is over about this long, within these numbers of samples.
 constexpr double kMemory = 2 * kSecond;
 constexpr double kFewestSamples = 64;
 constexpr double kMostSamples = 256;
-
-// A path that is far rougher than a tagger first plans for is reported sooner, though less exactly.
-constexpr uint64_t kSamplesToReport = 24;
-constexpr uint64_t kSamplesToWarn = 6;
-constexpr double kAlarmingStep = 400 * kMicrosecond;
-constexpr double kWorthReporting = 0.05;
 
 constexpr uint64_t kDelaySamples = 8;
 constexpr int kStraysToJump = 3;
@@ -59,11 +52,4 @@ void PathMeter::follow_delay(Nanos delay) {
   }
 }
 
-std::optional<uint32_t> PathMeter::take_report() {
-  if (samples_ < (mean_step_ > kAlarmingStep ? kSamplesToWarn : kSamplesToReport)) return std::nullopt;
-  if (std::abs(mean_step_ - reported_step_) <= kWorthReporting * reported_step_) return std::nullopt;
-  reported_step_ = mean_step_;
-  return std::min<double>(mean_step_ / kMeanStepInDeviations / kMicrosecond, UINT32_MAX);
-}
-
-}  // namespace cw::timing
+}  // namespace cw::timing::legacy

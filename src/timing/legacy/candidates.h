@@ -4,9 +4,9 @@
 #include <optional>
 
 #include "packet/sighting.h"
-#include "timing/plan.h"
+#include "timing/legacy/plan.h"
 
-namespace cw::timing {
+namespace cw::timing::legacy {
 
 // Which packets of a lane may carry, as the tagger and the verifier both work it out, each on its own clock.
 class Candidates {
@@ -49,4 +49,4 @@ class Candidates {
   std::array<uint32_t, kRecent> recent_us_{};  // Wraps.
 };
 
-}  // namespace cw::timing
+}  // namespace cw::timing::legacy

@@ -5,7 +5,7 @@
 
 #include "base/time.h"
 
-namespace cw::timing {
+namespace cw::timing::legacy {
 
 // Measures a path from the packets whose time at the tagger the verifier knows: the ends of runs.
 class PathMeter {
@@ -15,13 +15,6 @@ class PathMeter {
 
   // The usual `exit_time - sent` of late, for Decoder::expect_delay().
   std::optional<Nanos> usual_delay() const { return samples_ > 0 ? std::optional(usual_) : std::nullopt; }
-
-  // The delay's standard deviation in microseconds, if it has moved since it was last taken. It comes from
-  // the steps between samples, clipped, so neither the clocks' drift nor a few stalls move it.
-  std::optional<uint32_t> take_report();
-
-  // The tagger has forgotten the last report.
-  void report_again() { reported_step_ = 0; }
 
  private:
   void observe_step(Nanos step, Nanos elapsed);
@@ -33,7 +26,6 @@ class PathMeter {
   Nanos usual_ = 0;
   int strays_ = 0;  // Samples in a row that were far from `usual_`.
   double mean_step_ = 250 * kMicrosecond;
-  double reported_step_ = 0;
 };
 
-}  // namespace cw::timing
+}  // namespace cw::timing::legacy

@@ -1,11 +1,11 @@
-#include "timing/density.h"
+#include "timing/legacy/density.h"
 
 #include <algorithm>
 #include <cmath>
 #include <numeric>
 #include <vector>
 
-namespace cw::timing {
+namespace cw::timing::legacy {
 namespace {
 
 // Narrower curves would fall between the offsets.
@@ -41,15 +41,12 @@ Density::Density(double spread) {
 
   const std::vector<double> path = wrapped_normal(spread * kNoiseMargin, kSteps);
   double mean = 0;
-  double square = 0;
   for (size_t step = 0; step < kSteps; ++step) {
     const double odds = std::lerp(path[step], 1.0, kSpoiltShare) / kSteps;
     const double bits = std::log2(std::lerp(curve[step], 1.0, 2 * kSpoiltShare));
     mean += odds * bits;
-    square += odds * bits * bits;
   }
   mean_bits_ = mean;
-  bits_deviation_ = std::sqrt(std::max(0.0, square - mean * mean));
 }
 
 const Density& Density::nearest(float spread) {
@@ -64,4 +61,4 @@ const Density& Density::nearest(float spread) {
   return curves[std::lround(std::clamp(place, 0.0, kCurves - 1.0))];
 }
 
-}  // namespace cw::timing
+}  // namespace cw::timing::legacy

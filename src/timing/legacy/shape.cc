@@ -1,9 +1,9 @@
-#include "timing/shape.h"
+#include "timing/legacy/shape.h"
 
 #include <algorithm>
 #include <cmath>
 
-namespace cw::timing {
+namespace cw::timing::legacy {
 namespace {
 
 constexpr uint32_t kMaxPeriodUs = 2'000'000;  // Keeps residue() within 64 bits, whatever a manifest says.
@@ -34,26 +34,10 @@ Shape Shape::pulled(uint32_t period_us, uint32_t noise_us) {
   return shape;
 }
 
-uint32_t Shape::period_for(uint32_t hold_us, uint32_t noise_us) {
-  return std::max(hold_us, 1U) + guard_us(noise_us);
-}
-
 uint32_t Shape::residue(Nanos time, uint32_t symbol) const {
   const Nanos remainder = time % period_;
   const uint64_t phase = remainder < 0 ? remainder + period_ : remainder;
   return static_cast<uint32_t>((phase << 32) / period_) - symbol;
 }
 
-bool Shape::is_near(Nanos time, uint32_t symbol) const {
-  const Nanos miss = static_cast<int32_t>(residue(time, symbol)) * period_ >> 32;
-  return std::abs(miss) <= (period_ - longest_hold_) / 4;
-}
-
-Nanos Shape::nearest(uint32_t symbol, Nanos earliest, Nanos latest) const {
-  const uint32_t to_go = -residue(earliest, symbol);
-  const Nanos phase = earliest + (to_go * period_ >> 32);
-  if (phase <= latest) return phase;
-  return phase - latest < earliest - (phase - period_) ? latest : earliest;
-}
-
-}  // namespace cw::timing
+}  // namespace cw::timing::legacy

@@ -3,13 +3,13 @@
 #include <array>
 #include <optional>
 
-#include "timing/candidates.h"
-#include "timing/density.h"
+#include "timing/legacy/candidates.h"
+#include "timing/legacy/density.h"
+#include "timing/legacy/marks.h"
+#include "timing/legacy/shape.h"
 #include "timing/mac.h"
-#include "timing/marks.h"
-#include "timing/shape.h"
 
-namespace cw::timing {
+namespace cw::timing::legacy {
 
 // Tests whether a lane's timing carries one given MAC. It keeps no reference to its arguments.
 //
@@ -20,7 +20,7 @@ namespace cw::timing {
 // inequality it reaches 2^bits with odds of at most 2^-bits, whoever controls the timing.
 class Decoder {
  public:
-  Decoder(const Keys& keys, const Mac& mac, const Plan& plan, double bits);
+  Decoder(const Mac& mac, const Plan& plan, double bits);
 
   // A guess at the path's delay, as from PathMeter, before the first offer. A good one saves about two
   // carriers and a wrong one costs as many. The bound holds either way.
@@ -91,4 +91,4 @@ class Decoder {
   bool spent_;
 };
 
-}  // namespace cw::timing
+}  // namespace cw::timing::legacy

@@ -1,0 +1,150 @@
+#include "timing/effort.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+namespace cw::timing {
+namespace {
+
+// Spaced packets a second. Slower chains need fewer spells with long ones, which can have several lengths.
+constexpr double kFastRate = 400;
+
+constexpr int64_t kGentleHold = 1000;
+constexpr double kGentleInNoises = 4;
+constexpr int64_t kUsualHold = 3000;  // A longer one is used only where the noise calls for it.
+constexpr double kLongestInNoises = 24;
+constexpr int kMostLevels = 7;
+constexpr double kLevelInNoises = 3;  // How far apart the lengths of spells are.
+
+// Costs, as multiples of the bits that confirm a MAC.
+constexpr double kCheap = 1.6;
+constexpr double kDear = 2.5;
+constexpr double kMostCost = 40;
+constexpr double kHopelessCost = 30;
+
+constexpr int kFirstCheapNeeded = 2;
+constexpr int kMostCheapNeeded = 128;
+constexpr int kCostMemory = 8;
+
+// A budget is the mean cost with this margin, and so many of its mean deviations.
+constexpr double kMargin = 1.3;
+constexpr double kDeviations = 4;
+constexpr double kMostJump = 4;  // One MAC counts as at most this many times the mean.
+
+// With no cost measured, it is this many times what the noise calls for. Spare bits are cheap on a busy
+// chain, and dear where they may outlast a burst.
+constexpr double kFitfulSpare = 2;
+constexpr double kSteadySpare = 3;
+constexpr double kMostSpare = 4.5;
+constexpr double kRatePerSpare = 500;
+
+// The time in which a budget should be sent.
+constexpr double kUsualSeconds = 0.3;
+constexpr double kBurstSeconds = 0.03;
+
+constexpr double kFewestMarks = 16;
+constexpr double kMostMarks = 5000;
+
+// Past about one mark in each hold, the spells of dense traffic hide each other. A short burst has room for
+// more, since it begins with the gate open.
+constexpr double kMarksPerHold = 1.1;
+constexpr double kMarksPerHoldInBursts = 6;
+
+// From these packets a second, cells are 128, 256 and 512 us long.
+constexpr std::array<double, 3> kCellRates = {1000, 8000, 30'000};
+constexpr int kNarrowShift = 7;
+
+double sent_bits_a_second(const Plan& plan, double marks, double packets) {
+  const double odds = std::min(marks / packets, plan.levels / (plan.levels + 1.0));
+  return -packets * (odds * std::log2(odds / plan.levels) + (1 - odds) * std::log2(1 - odds));
+}
+
+}  // namespace
+
+Effort::Effort(Nanos max_delay, double bits, uint32_t noise_us, bool reports)
+    : max_delay_(max_delay),
+      bits_(bits),
+      noise_us_(noise_us),
+      reports_(reports),
+      cheap_needed_(kFirstCheapNeeded) {}
+
+int64_t Effort::longest_hold(const Traffic& traffic, Nanos tick) const {
+  const int64_t room = std::max(max_delay_ - tick, max_delay_ / 4) / kMicrosecond;
+  const auto noises = [&](double count) { return static_cast<int64_t>(count * noise_us_); };
+  if (gentle_ && traffic.steady && traffic.spaced >= kFastRate)
+    return std::min(room, std::max(kGentleHold, noises(kGentleInNoises)));
+  return std::min(room, std::max(kUsualHold, noises(kLongestInNoises)));
+}
+
+Plan Effort::plan(const Traffic& traffic, Nanos tick, int haste) const {
+  const int64_t hold = longest_hold(haste > 1 ? Traffic() : traffic, tick);
+  int shift = kNarrowShift - 1;
+  for (const double rate : kCellRates) shift += traffic.packets >= rate ? 1 : 0;
+  if (!reports_ || haste > 1 || mean_cost_ > 2 * kDear * bits_) shift = std::min(shift, kNarrowShift);
+  while (shift > 0 && (hold >> shift) < 3) --shift;
+  while (shift < Plan::kMostCellShift && (hold >> shift) > Plan::kMostHoldCells) ++shift;
+
+  Plan plan{.cell_shift = static_cast<uint8_t>(shift),
+            .hold_cells = static_cast<uint8_t>(std::min<int64_t>(hold >> shift, Plan::kMostHoldCells))};
+  const bool sparse = (traffic.fitful ? traffic.dense() : traffic.spaced >= kFastRate) && haste < kMostHaste;
+  const double noise = std::max(noise_us_, 100U);
+  const double lengths = sparse ? 1 : hold / (kLevelInNoises * noise) + 0.3;
+  plan.levels = std::clamp<int>(lengths, 1, std::min<int>(kMostLevels, plan.hold_cells));
+
+  const double per_hold =
+      (traffic.dense() ? kMarksPerHold : kMarksPerHoldInBursts) * (plan.levels > 1 ? 1 : 0.7);
+  const double most = std::min(per_hold * 1e6 / plan.hold(plan.levels), kMostMarks);
+  const double wanted = budget(traffic) / (traffic.fitful ? kBurstSeconds : kUsualSeconds);
+  double marks = kFewestMarks;
+  while (marks < most && sent_bits_a_second(plan, marks, std::max(traffic.spaced, 1.0)) < wanted)
+    marks *= 1.2;
+  plan.marks = std::clamp(marks * (1 << haste), 1.0, most);
+  return plan;
+}
+
+double Effort::budget(const Traffic& traffic) const {
+  if (measured_ > 0) return kMargin * mean_cost_ + kDeviations * cost_deviation_;
+  // The share of the sent bits that normal noise lets through.
+  const double clearance = static_cast<double>(max_delay_ / kMicrosecond) / std::max(noise_us_, 1U);
+  const double yield = std::clamp(1 - std::exp(-clearance * clearance / 16), 0.1, 1.0);
+  double spare = traffic.fitful && !traffic.dense() ? kFitfulSpare : kSteadySpare;
+  if (!reports_ && !traffic.fitful) spare = std::clamp(traffic.packets / kRatePerSpare, spare, kMostSpare);
+  return spare * bits_ / yield;
+}
+
+bool Effort::is_dear() const { return mean_cost_ > kDear * bits_; }
+
+double Effort::cost_of(const Report& report) const {
+  if (report.confirmed) return std::min<double>(report.sent_bits, kMostCost * bits_);
+  return std::min(report.sent_bits / std::max<double>(report.read_bits, 1), kMostCost) * bits_;
+}
+
+bool Effort::learn(const Report& report) {
+  if (!report.confirmed && report.sent_bits < bits_) return false;  // It had no chance.
+  const double cost = cost_of(report);
+  failures_ =
+      !report.confirmed && cost >= kHopelessCost * bits_ ? std::min(failures_ + 1, kFailuresToGiveUp) : 0;
+  cheap_ = cost <= kCheap * bits_ ? std::min(cheap_ + 1, kMostCheapNeeded) : 0;
+
+  if (measured_ == 0) cost_deviation_ = cost / 3;
+  measured_ = std::min(measured_ + 1, kCostMemory);
+  // One mishap is not taken for the rule, and a flood that has ended is soon forgotten.
+  const double counted = measured_ == 1 ? cost : std::min(cost, kMostJump * mean_cost_);
+  const double memory = counted < mean_cost_ / 2 ? 2 : measured_;
+  if (measured_ > 1) cost_deviation_ += (std::abs(counted - mean_cost_) - cost_deviation_) / memory;
+  mean_cost_ += (counted - mean_cost_) / (measured_ == 1 ? 1 : memory);
+  cost_deviation_ = std::min(cost_deviation_, mean_cost_ / 2);
+
+  if (gentle_ && is_dear()) {
+    gentle_ = false;
+    cheap_needed_ = std::min(4 * cheap_needed_, kMostCheapNeeded);
+    return true;
+  }
+  if (gentle_ || cheap_ < cheap_needed_) return false;
+  gentle_ = true;
+  cost_deviation_ = mean_cost_ / 2;
+  return true;
+}
+
+}  // namespace cw::timing

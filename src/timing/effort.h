@@ -1,0 +1,69 @@
+#pragma once
+
+#include "timing/spells.h"
+
+namespace cw::timing {
+
+// A chain's traffic over its last round, as it reached the tagger.
+struct Traffic {
+  double packets = 0;   // A second.
+  double spaced = 0;    // Counting one in each millisecond, since a burst shares one spell.
+  double pooled = 0;    // The share that belongs to no sustained connection.
+  bool steady = true;   // It had no pause, so it can be expected to go on.
+  bool fitful = false;  // It fell silent lately, so any burst may be the last for a while.
+
+  // Most milliseconds have a packet.
+  bool dense() const { return spaced >= 800; }
+};
+
+// Chooses how hard to try on one chain's path, and learns from how its MACs fared.
+//
+// It follows their cost: the bits that had to be sent for each to be confirmed. That rises with noise, with
+// packets that a function blocks, and with queues that close the gaps, so no cause needs to be told apart.
+class Effort {
+ public:
+  // `noise_us` is planned for until a report gives it. Without `reports`, none will ever come.
+  Effort(Nanos max_delay, double bits, uint32_t noise_us, bool reports);
+
+  // No hold is longer than `max_delay - tick`, where `tick` is how late the tagger may release a packet.
+  // The plan should send budget() in time, and each step of `haste` doubles its marks.
+  Plan plan(const Traffic& traffic, Nanos tick, int haste) const;
+  static constexpr int kMostHaste = 5;
+
+  // The sent bits after which a MAC has almost surely got through.
+  double budget(const Traffic& traffic) const;
+
+  // What a MAC will have cost, at the pace that it has had.
+  double cost_of(const Report& report) const;
+
+  // Takes a MAC's final report. Returns whether the holds have changed, so that the budget is a guess.
+  bool learn(const Report& report);
+  void set_noise(uint32_t noise_us) { noise_us_ = noise_us; }
+
+  // MACs have lately cost so much that the budget is a poor guide.
+  bool is_dear() const;
+
+  // The last few MACs hardly got through at all.
+  bool hopeless() const { return failures_ >= kFailuresToGiveUp; }
+
+  double bits() const { return bits_; }
+
+ private:
+  static constexpr int kFailuresToGiveUp = 3;
+
+  int64_t longest_hold(const Traffic& traffic, Nanos tick) const;
+
+  Nanos max_delay_;
+  double bits_;
+  uint32_t noise_us_;
+  bool reports_;
+  bool gentle_ = false;  // A fast chain's holds are short.
+  int cheap_ = 0;        // MACs in a row that cost little.
+  int cheap_needed_;     // Before holds are made short.
+  int failures_ = 0;
+  int measured_ = 0;
+  double mean_cost_ = 0;
+  double cost_deviation_ = 0;
+};
+
+}  // namespace cw::timing

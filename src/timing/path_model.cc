@@ -1,0 +1,210 @@
+#include "timing/path_model.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <numbers>
+#include <numeric>
+
+namespace cw::timing {
+namespace {
+
+constexpr size_t kScales = PathModel::kScales;
+using Row = std::array<float, kScales>;
+
+constexpr double kNarrowest = 20;
+constexpr double kScaleStep = 1.75;
+constexpr double kQueuedSpread = 0.35;  // Of the logarithm of the gap behind the packet before.
+
+// A stall or a step of a clock may put a packet anywhere.
+constexpr float kLeastDensity = 1e-9F;
+
+// The pauses at which each context but the first begins.
+constexpr std::array<int64_t, 5> kPauseStarts = {1, 300, 700, 1600, 4000};
+
+constexpr float kTrustMemory = 200;  // Packets of one context.
+constexpr float kPriorPackets = 4;
+
+// The histogram forgets with each packet, and with time, since the clocks drift.
+constexpr float kRecentMemory = 128;
+constexpr float kRecentTime = 2e6;
+constexpr std::array<float, 5> kBlur = {0.054F, 0.244F, 0.404F, 0.244F, 0.054F};
+
+constexpr uint32_t kUsualMemory = 12;
+constexpr uint32_t kDeviationMemory = 96;
+constexpr uint32_t kSamplesToReport = 16;
+constexpr float kFirstDeviation = 200;
+constexpr float kClip = 3.5F;  // In mean deviations.
+constexpr int64_t kFar = 8000;
+constexpr int kStraysToJump = 4;
+
+double scale_of(size_t scale) { return kNarrowest * std::pow(kScaleStep, scale); }
+
+double bell(double distance, double spread) {
+  const double density = std::exp(-distance * distance / (2 * spread * spread)) * std::numbers::inv_sqrtpi /
+                         (std::numbers::sqrt2 * spread);
+  return density < 1e-15 ? 0 : density;  // Keeps products clear of slow subnormal numbers.
+}
+
+// A curve at every scale, by distance in steps of a sixteenth of an octave.
+class Curves {
+ public:
+  template <typename Curve>
+  explicit Curves(Curve curve) {
+    for (uint32_t row = 0; row + 1 < rows_.size(); ++row) {
+      const double distance = std::bit_cast<float>(kFirst + (row << kShift) + (1U << kShift) / 2) - kBase;
+      for (size_t scale = 0; scale < kScales; ++scale) rows_[row][scale] = curve(distance, scale_of(scale));
+    }
+  }
+
+  const Row& at(int64_t distance) const {
+    const auto bits = std::bit_cast<uint32_t>(static_cast<float>(std::abs(distance)) + kBase);
+    return rows_[std::min<size_t>((bits - kFirst) >> kShift, rows_.size() - 1)];
+  }
+
+ private:
+  static constexpr float kBase = 32;
+  static constexpr uint32_t kFirst = std::bit_cast<uint32_t>(kBase);
+  static constexpr int kShift = 19;
+
+  std::array<Row, 11 * 16 + 1> rows_{};
+};
+
+const Curves kBells(bell);
+const Curves kGaps([](double gap, double scale) {
+  return scale == kNarrowest ? 2 * bell(gap, scale) : bell(std::log(2 * gap / scale), kQueuedSpread) / gap;
+});
+
+// Spreads `weight` over the scales, mostly near `likeliest`.
+void spread(float* counts, double weight, double likeliest, double octaves) {
+  Row shares;
+  for (size_t scale = 0; scale < kScales; ++scale)
+    shares[scale] = bell(std::log2(scale_of(scale) / likeliest), octaves) + 0.02;
+  const float total = std::reduce(shares.begin(), shares.end());
+  for (size_t scale = 0; scale < kScales; ++scale) counts[scale] = weight * shares[scale] / total;
+}
+
+}  // namespace
+
+// Packets that leave close together meet the same queues. After a pause, the usual delay is the best guess.
+const std::array<PathModel::Trust, 2 * PathModel::kPauses>& PathModel::priors() {
+  static const auto priors = [] {
+    struct Prior {
+      double usual, last, step, queued;
+    };
+    constexpr std::array<Prior, kPauses> kByPause = {{{0.1, 0.3, 100, 0.5},
+                                                      {0.2, 0.4, 120, 0.25},
+                                                      {0.35, 0.35, 220, 0.1},
+                                                      {0.5, 0.25, 300, 0.05},
+                                                      {0.6, 0.15, 300, 0.03},
+                                                      {0.75, 0.08, 300, 0.005}}};
+    std::array<Trust, 2 * kPauses> made{};
+    for (size_t context = 0; context < made.size(); ++context) {
+      const Prior& prior = kByPause[context % kPauses];
+      Terms& counts = made[context].counts;
+      spread(&counts[kUsual * kScales], prior.usual, 240, 0.5);
+      spread(&counts[kLast * kScales], prior.last, prior.step, 0.8);
+      spread(&counts[kConnection * kScales], context < kPauses ? 0 : 0.1, 300, 0.8);
+      spread(&counts[kQueued * kScales], prior.queued, 40, 2);
+      counts[kRecent] = 0.12F;
+      const float total = std::reduce(counts.begin(), counts.end());
+      for (float& count : counts) count *= kPriorPackets / total;
+      made[context].total = kPriorPackets;
+    }
+    return made;
+  }();
+  return priors;
+}
+
+PathModel::PathModel() : trust_(priors()), deviation_(kFirstDeviation) {}
+
+size_t PathModel::context(int64_t left, const Exit& exit) const {
+  const bool known = connections_[exit.tag % connections_.size()].tag == exit.tag;
+  return (known ? kPauses : 0) +
+         std::ranges::count_if(kPauseStarts, [&](int64_t start) { return left - last_left_ >= start; });
+}
+
+float PathModel::recent_density(int64_t delay) const {
+  constexpr int64_t kBin = 1 << kBinShift;
+  if (std::abs(delay - usual_) >= kFar) return 0;
+  const uint64_t bin = delay >> kBinShift;
+  const float along = static_cast<float>(delay & (kBin - 1)) / kBin;
+  return (recent_[bin % kBins] * (1 - along) + recent_[(bin + 1) % kBins] * along) / (recent_total_ * kBin);
+}
+
+// Gives each term's part of the density, and returns their sum.
+float PathModel::weigh(int64_t left, const Exit& exit, Terms& terms) const {
+  const int64_t delay = exit.time - left;
+  const auto since_connection =
+      static_cast<int32_t>(static_cast<uint32_t>(delay) - connections_[exit.tag % connections_.size()].delay);
+  const int64_t gap = exit.time - exit.ahead;
+  const std::array<const Row*, kCentredGuesses> rows = {
+      &kBells.at(delay - usual_), &kBells.at(delay - last_delay_), &kBells.at(since_connection),
+      &kGaps.at(gap < 0 ? INT32_MAX : gap)};
+  const Trust& trust = trust_[context(left, exit)];
+  const float scale = 1 / trust.total;
+  Row sums{};
+  for (size_t guess = 0; guess < kCentredGuesses; ++guess) {
+    for (size_t i = 0; i < kScales; ++i)
+      sums[i] += terms[guess * kScales + i] = trust.counts[guess * kScales + i] * (*rows[guess])[i] * scale;
+  }
+  terms[kRecent] = trust.counts[kRecent] * recent_density(delay) * scale;
+  return std::reduce(sums.begin(), sums.end(), terms[kRecent]) + kLeastDensity;
+}
+
+float PathModel::likelihood(int64_t left, const Exit& exit) const {
+  Terms terms;
+  return samples_ == 0 ? 1 : weigh(left, exit, terms);
+}
+
+void PathModel::learn(int64_t left, const Exit& exit) {
+  const int64_t delay = exit.time - left;
+  if (samples_ > 0) {
+    constexpr float kFade = 1 / kTrustMemory;
+    Terms terms;
+    const float density = weigh(left, exit, terms);
+    const float scale = 1 / density;
+    const size_t at = context(left, exit);
+    Trust& trust = trust_[at];
+    const Trust& prior = priors()[at];
+    for (size_t i = 0; i < terms.size(); ++i)
+      trust.counts[i] += (prior.counts[i] - trust.counts[i]) * kFade + terms[i] * scale;
+    trust.total += (prior.total - trust.total) * kFade + (density - kLeastDensity) * scale;
+  }
+  follow(delay);
+  remember(delay, left - last_left_);
+  connections_[exit.tag % connections_.size()] = {exit.tag, static_cast<uint32_t>(delay)};
+  last_left_ = left;
+  last_delay_ = delay;
+}
+
+void PathModel::remember(int64_t delay, int64_t pause) {
+  const float kept = 1 - std::clamp(static_cast<float>(pause) / kRecentTime, 1 / kRecentMemory, 0.5F);
+  constexpr float kDust = 1e-9F;  // Keeps empty bins clear of subnormal numbers.
+  for (float& bin : recent_) bin = bin * kept + kDust;
+  recent_total_ = recent_total_ * kept + 1;
+  const uint64_t first = ((delay + (1 << kBinShift) / 2) >> kBinShift) - kBlur.size() / 2;
+  for (size_t i = 0; i < kBlur.size(); ++i) recent_[(first + i) % kBins] += kBlur[i];
+}
+
+void PathModel::follow(int64_t delay) {
+  strays_ = std::abs(delay - usual_) >= kFar ? strays_ + 1 : 0;
+  if (samples_ == 0 || strays_ >= kStraysToJump) usual_ = delay;
+  samples_ = std::min(samples_ + 1, kDeviationMemory);
+  const float limit = kClip * deviation_;
+  const float miss = std::clamp(static_cast<float>(delay - usual_), -limit, limit);
+  usual_ += std::lround(miss / static_cast<float>(std::min(samples_, kUsualMemory)));
+  deviation_ += (std::max<float>(std::abs(miss), kNarrowest) - deviation_) / static_cast<float>(samples_ + 4);
+}
+
+std::optional<int64_t> PathModel::usual_delay() const {
+  return samples_ > 0 ? std::optional(usual_) : std::nullopt;
+}
+
+std::optional<uint32_t> PathModel::noise_us() const {
+  constexpr float kDeviationsInMean = 1.2F;  // For normal noise, less the error of `usual_`.
+  if (samples_ < kSamplesToReport) return std::nullopt;
+  return static_cast<uint32_t>(std::min(kDeviationsInMean * deviation_, 1e6F));
+}
+
+}  // namespace cw::timing

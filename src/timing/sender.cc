@@ -1,0 +1,213 @@
+#include "timing/sender.h"
+
+#include <algorithm>
+#include <cassert>
+#include <cmath>
+#include <utility>
+
+namespace cw::timing {
+namespace {
+
+// A MAC that has not been sent by then gets more marks, and again at each of the shorter steps.
+constexpr Nanos kHastenAfter = 300 * kMillisecond;
+constexpr Nanos kHastenEvery = 100 * kMillisecond;
+
+constexpr int kStarvedToRest = 4;
+
+// A starved chain has woken if it gets this many within this time each.
+constexpr uint32_t kPacketsToWake = 4;
+constexpr Nanos kWakingGap = 60 * kMillisecond;
+
+constexpr Nanos kVerifierGone = 2 * kSecond;  // After this long with no report, none is waited for.
+
+constexpr double kSurge = 3;  // Times the usual rate.
+constexpr double kLeastFlood = 500;
+constexpr double kFloodPooled = 0.8;
+constexpr double kUsualGrowth = 1.05;  // In a round, with no reports.
+constexpr uint32_t kSurgeMs = 16;      // In a row with packets. It is then no burst.
+
+// With no reports, a MAC gets this long in a flood: enough if 50 packets a second get through.
+constexpr Nanos kFloodTime = 900 * kMillisecond;
+
+// A MAC on a hopeless path is sent in earnest if it shows this many bits, within this time.
+constexpr uint32_t kBitsOfHope = 5;
+constexpr Nanos kHopeTime = 900 * kMillisecond;
+
+// What is left of a MAC that is behind is sent this many times as fast as a budget is.
+constexpr double kCatchUp = 4;
+
+}  // namespace
+
+Sender::Sender(Nanos max_delay, double bits, uint32_t noise_us, bool reports)
+    : effort_(max_delay, bits, noise_us, reports), reports_(reports) {}
+
+void Sender::begin(const Mac& mac, uint64_t round, const Traffic& traffic, Nanos last, Nanos tick,
+                   Nanos now) {
+  assert(arrivals_.cells.empty());
+  starved_ = stage_ != Stage::kSent && spaced_ < kFewestPackets ? std::min(starved_ + 1, kStarvedToRest) : 0;
+  if (heard_ == kForever) heard_ = now;
+  if (usual_rate_ == 0) usual_rate_ = traffic.packets;
+  if (!reports_)
+    usual_rate_ = std::min(usual_rate_ * kUsualGrowth, std::max(traffic.packets, usual_rate_ / kUsualGrowth));
+
+  schedule_ = {.key0 = mac.words[0], .key1 = mac.words[1], .until = (last + kCarryLimit) / kMicrosecond};
+  plan_ = {};
+  changes_.clear();
+  spells_ = Spells(mac);
+  previous_rate_ = std::exchange(first_rate_, traffic.packets);
+  traffic_ = traffic;
+  tick_ = tick;
+  round_ = round;
+  began_ = now;
+  spaced_ = unbroken_ = in_unbroken_ = 0;
+  wary_ = (doubtful_ && !traffic.fitful) || effort_.is_dear() || may_be_flooded();
+  const bool probed = std::exchange(probing_, false);
+  stage_ = Stage::kResting;
+  if (starved_ == kStarvedToRest || blocked_ || (effort_.hopeless() && probed)) return;
+
+  probing_ = effort_.hopeless();
+  budget_ = probing_ ? 2 * effort_.bits() : effort_.budget(traffic);
+  send(first_haste(), now);
+}
+
+// With no reports to tell, a burst after a silence is taken for a transfer, and a steady stream of short
+// connections for a flood.
+bool Sender::may_be_flooded() const {
+  if (traffic_.packets <= kLeastFlood) return false;
+  const bool lasting = traffic_.steady || (traffic_.dense() && (reports_ || !traffic_.fitful));
+  return (lasting && traffic_.packets > kSurge * usual_rate_) ||
+         (!reports_ && traffic_.steady && traffic_.pooled > kFloodPooled);
+}
+
+// If a flood is blocked, only the usual packets carry the MAC. Where those are few, no time can be lost.
+int Sender::first_haste() const {
+  return may_be_flooded() && !probing_ && (!reports_ || usual_rate_ < kLeastFlood) ? Effort::kMostHaste : 0;
+}
+
+void Sender::send(int haste, Nanos now) {
+  stage_ = Stage::kSending;
+  haste_ = haste;
+  hasten_at_ =
+      haste == Effort::kMostHaste || probing_ ? kForever : now + (haste == 0 ? kHastenAfter : kHastenEvery);
+  set_plan(effort_.plan(traffic_, tick_, haste), now);
+}
+
+void Sender::stop(Stage stage, Nanos now) {
+  stage_ = stage;
+  set_plan({}, now);
+}
+
+void Sender::set_plan(const Plan& plan, Nanos now) {
+  if (plan == schedule_.plan) return;
+  schedule_.plan = plan;
+  schedule_.from = now / kMicrosecond + 1;
+  if (!changes_.empty() && changes_.back().from == schedule_.until) changes_.pop_back();
+  if (schedule_.from >= schedule_.until) return changes_.push_back({schedule_.until, {}});
+  changes_.push_back({schedule_.from, plan});
+  if (plan.marks != 0) changes_.push_back({schedule_.until, {}});
+}
+
+void Sender::follow_closely(Nanos time, Nanos now) {
+  const int64_t time_us = time / kMicrosecond;
+  for (; changes_plan(time); changes_.erase(changes_.begin())) plan_ = changes_[0].plan;
+  if (plan_.marks != 0) log_cell(time_us);
+  if (const int64_t passed = (time_us >> 10) - (last_ >> 10); passed > 0 && time_us < schedule_.until) {
+    ++spaced_;
+    if (passed > 1) unbroken_ = in_unbroken_ = 0;
+    if (++unbroken_ == kSurgeMs && stage_ == Stage::kSending) meet_surge(now);
+  }
+  ++in_unbroken_;
+  if (stage_ != Stage::kSent) steer(time, now);
+}
+
+// A flood that begins now may be blocked, and then most of the bits that are sent are lost with it.
+void Sender::meet_surge(Nanos now) {
+  const double rate = in_unbroken_ * 1000.0 / kSurgeMs;
+  if (traffic_.dense() && rate <= kSurge * traffic_.packets) return;
+  traffic_.packets = rate;
+  traffic_.spaced = 1000;
+  if (!probing_) budget_ = std::max(budget_, effort_.budget(traffic_));
+  wary_ |= may_be_flooded();
+  send(std::max(haste_, first_haste()), now);
+}
+
+void Sender::log_cell(int64_t time) {
+  const int64_t start = plan_.cell_start(time);
+  if (start > last_) spells_.draw(plan_, start, last_);
+  if (arrivals_.cells.empty()) {
+    arrivals_.plan = plan_;
+    arrivals_.cells.push_back({0, 1});
+  } else if (start > last_) {
+    arrivals_.cells.push_back(
+        {static_cast<uint32_t>((start - plan_.cell_start(last_)) >> plan_.cell_shift), 1});
+  } else {
+    ++arrivals_.cells.back().packets;
+  }
+}
+
+void Sender::steer(Nanos time, Nanos now) {
+  if (stage_ == Stage::kResting) {
+    const bool woken = spaced_ >= kPacketsToWake && time - began_ <= spaced_ * kWakingGap;
+    if (!woken || starved_ < kStarvedToRest || blocked_ || effort_.hopeless()) return;
+    budget_ = effort_.budget(traffic_);
+    return send(Effort::kMostHaste, now);
+  }
+
+  if (spells_.sent_bits() < budget_) {
+    if (time >= hasten_at_) send(haste_ + 1, now);
+  } else if (probing_) {
+    stop(Stage::kResting, now);
+  } else if (!must_go_on(time)) {
+    stop(Stage::kSent, now);
+  }
+}
+
+bool Sender::must_go_on(Nanos time) const {
+  if (!reports_) return may_be_flooded() && time < began_ + kFloodTime;
+  return wary_ && time < heard_ + kVerifierGone;
+}
+
+std::optional<Arrivals> Sender::take_arrivals() {
+  if (arrivals_.cells.empty()) return std::nullopt;
+  return std::exchange(arrivals_, {});
+}
+
+void Sender::hear(const Report& report, Nanos now) {
+  heard_ = now;
+  if (report.noise_us != 0) effort_.set_noise(report.noise_us);
+  if (report.delivered >= kFewestPackets) blocked_ = false;
+  if (report.final && report.round >= next_final_ && report.round <= round_) {
+    next_final_ = report.round + 1;
+    const bool had_chance = report.confirmed || report.sent_bits >= effort_.bits();
+    if (had_chance && report.delivered < kFewestPackets && !report.confirmed) {
+      blocked_ = report.sent_bits >= 4 * effort_.bits();
+    } else if (had_chance) {
+      doubtful_ = effort_.learn(report) || !report.confirmed;
+    }
+    const double rate = report.round == round_ ? first_rate_ : std::min(first_rate_, previous_rate_);
+    if (report.confirmed) usual_rate_ = std::max(rate, usual_rate_ / 2);
+  }
+  if (report.round == round_ && now / kMicrosecond < schedule_.until) hear_of_current(report, now);
+}
+
+void Sender::hear_of_current(const Report& report, Nanos now) {
+  if (report.final) return stop(Stage::kSent, now);
+  if (blocked_) return stop(Stage::kResting, now);
+  if (effort_.hopeless() && report.read_bits < kBitsOfHope) return;
+  const bool behind = report.sent_bits >= effort_.bits() && effort_.cost_of(report) > budget_;
+  const bool passable = stage_ == Stage::kResting && report.delivered >= kFewestPackets;
+  if (!behind && !passable && !probing_) return;
+  probing_ = false;
+  wary_ = true;
+  const double left = effort_.cost_of(report) - report.sent_bits;
+  const int haste =
+      passable ? Effort::kMostHaste : static_cast<int>(std::ceil(std::log2(1 + kCatchUp * left / budget_)));
+  send(std::clamp(haste, std::max(haste_, 1), Effort::kMostHaste), now);
+}
+
+bool Sender::done(Nanos time) const {
+  const bool given_up = stage_ == Stage::kResting && (blocked_ || effort_.hopeless()) && time >= began_ + kHopeTime;
+  return stage_ == Stage::kSent || given_up || time / kMicrosecond >= schedule_.until;
+}
+
+}  // namespace cw::timing

@@ -1,0 +1,106 @@
+#include "verify/spell_carry.h"
+
+namespace cw::verify {
+namespace {
+
+// A packet after a long pause, with the most lengths of spell. Those of a burst may give more, but seldom.
+constexpr double kMostBitsEach = 5;
+
+// What a tagger sends at first is about twice the bits needed, so a MAC that costs more is in trouble.
+constexpr double kDearCost = 3;
+
+constexpr int64_t kUsualJitterUs = 1500;
+
+bool is_real(const Trace& trace) { return !trace.is(Trace::kNothing); }
+
+}  // namespace
+
+SpellCarry::SpellCarry(const timing::Mac& mac, double bits, uint64_t round, const timing::PathModel& path)
+    : Carry(bits),
+      reader_(std::make_unique<timing::Reader>(mac, bits, path)),
+      report_{.round = round},
+      needed_bits_(bits) {}
+
+void SpellCarry::read(const TimedRun& run) {
+  if (report_.final) return;
+  for (auto trace = run.traces.begin();
+       trace != run.traces.end() && report_.delivered < timing::Report::kMostDelivered; ++trace)
+    report_.delivered += is_real(*trace) && trace->delivered() ? 1 : 0;
+  paused_ = run.arrivals == nullptr;
+  if (paused_) return;
+
+  read_cells(run);
+  report_.final = report_.confirmed = reader_->confirmed();
+  report_.sent_bits = std::lround(reader_->sent_bits());
+  report_.read_bits = std::max(reader_->bits(), 0.0);
+  report_.noise_us = reader_->path().noise_us().value_or(0);
+}
+
+void SpellCarry::read_cells(const TimedRun& run) {
+  const timing::Plan& plan = run.arrivals->plan;
+  int64_t missing =
+      run.traces.size() < run.count ? run.count - std::ranges::count_if(run.traces, is_real) : 0;
+  int64_t start = plan.cell_start(run.first / kMicrosecond);
+  int64_t last = run.before / kMicrosecond;
+  auto trace = run.traces.begin();
+  for (const timing::Arrivals::Cell& cell : run.arrivals->cells) {
+    start += int64_t{cell.step} << plan.cell_shift;
+    reader_->arrive(plan, start, last);
+    for (uint32_t place = 0; place < cell.packets; ++place) {
+      trace = std::find_if(trace, run.traces.end(), is_real);
+      if (trace == run.traces.end()) return;
+      if (missing > 0 && is_later_packet(*trace, plan, start)) {
+        --missing;
+        continue;
+      }
+      if (trace->delivered()) {
+        const bool in_place = !is_wide(plan) || (place == 0 && start > last);
+        if (in_place && reader_->awaits_delivery()) {
+          deliver(*trace, plan, start);
+          if (reader_->confirmed()) return;
+        }
+        last_exit_ = trace->exit_time;
+      }
+      ++trace;
+    }
+    last = std::max(last, start);
+  }
+}
+
+bool SpellCarry::is_later_packet(const Trace& trace, const timing::Plan& plan, int64_t start) const {
+  const std::optional<int64_t> usual = reader_->path().usual_delay();
+  return usual && trace.delivered() &&
+         trace.exit_time / kMicrosecond - *usual > start + plan.hold(plan.levels) + kUsualJitterUs;
+}
+
+void SpellCarry::deliver(const Trace& trace, const timing::Plan& plan, int64_t start) {
+  const bool held = reader_->deliver({trace.exit_time / kMicrosecond, last_exit_ / kMicrosecond, trace.tag});
+  if (reader_->confirmed()) confirmed_at_ = start * kMicrosecond;
+  if (held || reader_->confirmed()) {
+    record(trace.exit_time, reader_->last_error() * kMicrosecond, plan.hold(plan.levels) * kMicrosecond,
+           reader_->bits());
+  }
+}
+
+void SpellCarry::finish(timing::PathModel& path) {
+  if (reader_ && report_.read_bits > 0) path = reader_->path();
+  reader_.reset();
+  report_.final = true;
+}
+
+// A tagger that holds nothing needs to hear that packets get through.
+bool SpellCarry::worth_reporting() const {
+  return report_.confirmed || report_.sent_bits >= needed_bits_ ||
+         (report_.sent_bits == 0 && report_.delivered >= timing::kFewestPackets);
+}
+
+bool SpellCarry::falls_short() const {
+  return !report_.final && report_.sent_bits >= needed_bits_ &&
+         (paused_ || report_.sent_bits > kDearCost * std::max<double>(report_.read_bits, needed_bits_ / 2));
+}
+
+bool SpellCarry::within_reach(uint64_t packets) const {
+  return report_.read_bits + 1 + kMostBitsEach * static_cast<double>(packets) >= needed_bits_;
+}
+
+}  // namespace cw::verify

@@ -1,0 +1,143 @@
+#include "timing/sender.h"
+
+#include <gtest/gtest.h>
+
+namespace cw::timing {
+namespace {
+
+constexpr Nanos kTick = 100 * kMicrosecond;
+
+// A sender on evenly spaced packets.
+class SenderTest : public ::testing::Test {
+ protected:
+  void begin(double rate) {
+    sender.take_arrivals();
+    gap = static_cast<Nanos>(kSecond / rate);
+    ++round;
+    sender.begin({{round, 7}}, round, {.packets = rate, .spaced = std::min(rate, 1000.0)}, now, kTick, now);
+  }
+
+  // Returns how many packets were held.
+  int run(Nanos time) {
+    int held = 0;
+    for (const Nanos end = now + time; now < end;) {
+      now += gap;
+      held += gate.pass(sender.schedule(), now / kMicrosecond) > now / kMicrosecond ? 1 : 0;
+      if (sender.changes_plan(now)) sender.take_arrivals();
+      sender.follow(now, now);
+    }
+    return held;
+  }
+
+  void tell(Report report) {
+    report.round = round;
+    sender.hear(report, now);
+  }
+  void confirm() {
+    tell({.confirmed = true, .final = true, .sent_bits = 36, .read_bits = 33, .delivered = 100});
+  }
+
+  void confirm_many(double rate) {
+    for (int i = 0; i < 12; ++i) {
+      begin(rate);
+      run(480 * kMillisecond);
+      confirm();
+    }
+  }
+
+  int64_t longest_hold() const { return sender.schedule().plan.hold(sender.schedule().plan.levels); }
+
+  Sender sender{3 * kMillisecond, 32.2, 218, true};
+  Gate gate;
+  Nanos now = kSecond;
+  Nanos gap = 0;
+  uint64_t round = 0;
+};
+
+TEST_F(SenderTest, HoldsLongAndGoesOnUntilItsFirstMacIsConfirmed) {
+  begin(5000);
+  EXPECT_GT(longest_hold(), 2700);
+  EXPECT_LE(longest_hold(), 2900);
+  run(kSecond);
+  EXPECT_FALSE(sender.done(now));
+  confirm();
+  EXPECT_TRUE(sender.done(now));
+  run(3 * kMillisecond);
+  EXPECT_EQ(run(kSecond), 0);
+}
+
+TEST_F(SenderTest, OnAGoodPathItHoldsBrieflyAndStopsUnasked) {
+  confirm_many(5000);
+  begin(5000);
+  EXPECT_LE(longest_hold(), 1000);
+  EXPECT_LT(run(600 * kMillisecond), 100);
+  EXPECT_TRUE(sender.done(now));
+}
+
+TEST_F(SenderTest, TriesHarderWhenItHearsThatItStoppedTooSoon) {
+  confirm_many(5000);
+  begin(5000);
+  run(600 * kMillisecond);
+  tell({.sent_bits = 70, .read_bits = 6, .delivered = 30});
+  EXPECT_FALSE(sender.done(now));
+  EXPECT_GT(longest_hold(), 2700);
+  EXPECT_GT(run(200 * kMillisecond), 300);
+}
+
+TEST_F(SenderTest, WaitsForWordWhenAFloodBegins) {
+  confirm_many(100);
+  begin(100);
+  gap = 50 * kMicrosecond;
+  run(kSecond);
+  EXPECT_FALSE(sender.done(now));
+  EXPECT_NEAR(sender.schedule().plan.marks, 400, 100);
+}
+
+TEST_F(SenderTest, WaitsForNoVerifierThatHasGone) {
+  for (int i = 0; i < 3; ++i) {
+    begin(5000);
+    run(kSecond);
+  }
+  begin(5000);
+  EXPECT_LT(run(kSecond), 500);
+  EXPECT_TRUE(sender.done(now));
+}
+
+TEST_F(SenderTest, HoldsNothingWhileNothingGetsThrough) {
+  begin(5000);
+  run(1500 * kMillisecond);
+  tell({.final = true, .sent_bits = 900});
+  begin(5000);
+  run(3 * kMillisecond);
+  EXPECT_EQ(run(500 * kMillisecond), 0);
+  tell({.delivered = 20});
+  EXPECT_GT(run(200 * kMillisecond), 0);
+}
+
+TEST_F(SenderTest, OnlyProbesAPathThatWipesTheTiming) {
+  int held = 0;
+  for (int i = 0; i < 10; ++i) {
+    begin(5000);
+    const int in_round = run(1500 * kMillisecond);
+    held += i >= 4 ? in_round : 0;
+    if (in_round > 20) tell({.final = true, .sent_bits = 70, .delivered = 100});
+  }
+  EXPECT_GT(held, 0);
+  EXPECT_LT(held, 6 * 7500 / 20);
+  confirm_many(5000);
+  begin(5000);
+  EXPECT_GT(run(kSecond), 0);
+  EXPECT_TRUE(sender.done(now));
+}
+
+TEST_F(SenderTest, HoldsNothingOnAChainTooSlowForAMacUntilItWakes) {
+  for (int i = 0; i < 6; ++i) {
+    begin(4);
+    EXPECT_EQ(run(1500 * kMillisecond) == 0, i >= 4) << i;
+  }
+  begin(50);
+  EXPECT_GT(run(300 * kMillisecond), 4);
+}
+
+}  // namespace
+}  // namespace cw::timing
