@@ -284,8 +284,10 @@ void add_bench_channel(CLI::App& bench) {
       ->check(CLI::Range(0.0, 1e6));
   add_duration(command, "--flood-every", options->flood_every,
                "The flood is off and on for this long in turn");
-  const std::map<std::string, channel::Contender> codes = {{"spells", channel::Contender::kSpells}, {"digests", channel::Contender::kDigestMarks}};
-  command.add_option("--duel", options->duel, "Run this code under the plain driver that compares the two")->transform(CLI::CheckedTransformer(codes));
+  const std::map<std::string, channel::Contender> codes = {{"spells", channel::Contender::kSpells},
+                                                           {"digests", channel::Contender::kDigestMarks}};
+  command.add_option("--duel", options->duel, "Run this code under the plain driver that compares the two")
+      ->transform(CLI::CheckedTransformer(codes));
   command.add_flag("--model-only", options->model_only, "Leave out the hard codes and the real verifier");
   command.add_option("--capture", options->capture, "A capture file, in place of made-up traffic");
   command.add_option("--rate", options->rate, "Packets a second on each chain")->check(CLI::Range(1.0, 1e6));

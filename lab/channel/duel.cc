@@ -25,14 +25,16 @@ uint64_t varint_bytes(uint64_t number) { return 1 + (std::bit_width(number | 1) 
 class SpellEnds {
  public:
   SpellEnds(const timing::Mac& mac, const PathModel& path, double /*rate*/)
-      : schedule_{.key0 = mac.words[0], .key1 = mac.words[1], .until = INT64_MAX}, reader_(mac, kBits, path) {}
+      : schedule_{.key0 = mac.words[0], .key1 = mac.words[1], .until = INT64_MAX},
+        reader_(mac, kBits, path) {}
 
   // Returns when the packet may leave, and adds to the bytes that the manifest needs.
   int64_t hold(const Plan& plan, Digest /*digest*/, int64_t now, int64_t last, uint64_t& bytes) {
     schedule_.plan = plan;
     const int64_t start = plan.cell_start(now);
     in_cell_ = start > last ? 1 : in_cell_ + 1;
-    bytes += in_cell_ == 1 ? varint_bytes((start - plan.cell_start(last)) >> plan.cell_shift << 2) : in_cell_ == 4;
+    bytes +=
+        in_cell_ == 1 ? varint_bytes((start - plan.cell_start(last)) >> plan.cell_shift << 2) : in_cell_ == 4;
     reader_.arrive(plan, start, last);
     gate_.last = last;
     return gate_.pass(schedule_, now);
@@ -73,7 +75,8 @@ class DigestEnds {
     const uint32_t levels = schedule_.plan.levels;
     const double share = odds_ * 0x1p-32;
     double mean = (1 - share) * path_.likelihood(unheld_, exit);
-    for (uint32_t level = 1; level <= levels; ++level) mean += share / levels * path_.likelihood(left_at(level), exit);
+    for (uint32_t level = 1; level <= levels; ++level)
+      mean += share / levels * path_.likelihood(left_at(level), exit);
     wealth_.bet(path_.likelihood(opens_, exit) / mean, came_);
     path_.learn(opens_, exit);
   }
@@ -145,10 +148,11 @@ class Duel {
     Nanos leaves = std::max(now, left_);
     if (sending) {
       // The word that a MAC is confirmed may be on its way.
-      const int haste = std::clamp<Nanos>((now - began_ - kWordTakes) / kHastenEvery * 2, 0, timing::Effort::kMostHaste);
+      const int haste =
+          std::clamp<Nanos>((now - began_ - kWordTakes) / kHastenEvery * 2, 0, timing::Effort::kMostHaste);
       if (haste != std::exchange(haste_, haste)) plan_ = effort_.plan(traffic_, scenario_.tick, haste);
-      const int64_t opens = ends_->hold(plan_, arrival.packet.digest, now / kMicrosecond, last_ / kMicrosecond,
-                                        figures_.manifest_bytes);
+      const int64_t opens = ends_->hold(plan_, arrival.packet.digest, now / kMicrosecond,
+                                        last_ / kMicrosecond, figures_.manifest_bytes);
       leaves = std::max(leaves, opens * kMicrosecond);
     }
     ++figures_.sent;
@@ -195,7 +199,7 @@ class Duel {
 Figures duel(Contender code, const Scenario& scenario, const Traffic& traffic, double rate, Nanos duration,
              uint64_t seed) {
   return code == Contender::kSpells ? Duel<SpellEnds>(scenario, rate, seed).run(traffic, duration)
-                               : Duel<DigestEnds>(scenario, rate, seed).run(traffic, duration);
+                                    : Duel<DigestEnds>(scenario, rate, seed).run(traffic, duration);
 }
 
 }  // namespace cw::lab::channel

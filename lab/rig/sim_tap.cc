@@ -120,7 +120,9 @@ SimTap::Route SimTap::route(Side side, const std::string& address) {
   return routes_.size() - 1;
 }
 
-void SimTap::send(Route route, uint64_t /*order*/, Bytes datagram) { send_dated(route, datagram, process_.now()); }
+void SimTap::send(Route route, uint64_t /*order*/, Bytes datagram) {
+  send_dated(route, datagram, process_.now());
+}
 
 void SimTap::send_dated(Route route, Bytes datagram, Nanos logged) {
   if (process_.now() < pause_before_) process_.pause();

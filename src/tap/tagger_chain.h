@@ -63,7 +63,8 @@ class alignas(kCacheLine) TaggedChain {
   // Returns true if deadline() may have come nearer.
   bool depart(const packet::Digested& packet, Nanos came, Nanos now) {
     came = std::max(came - came % kMicrosecond, floor_);
-    const bool nearer = (came >= quick_until_ || came > last_ + kPause || sender_.changes_plan(came)) && prepare(came, now);
+    const bool nearer =
+        (came >= quick_until_ || came > last_ + kPause || sender_.changes_plan(came)) && prepare(came, now);
     run_.add(packet.at(came), packet.connection);
     floor_ = last_ = came;
     meter_.add(came);
@@ -93,7 +94,7 @@ class alignas(kCacheLine) TaggedChain {
   // Until then a packet may join the open run with no further thought.
   Nanos quick_until_ = kLongAgo;
   Nanos last_ = kLongAgo;
-  Nanos floor_ = kLongAgo;       // No later packet is logged before it.
+  Nanos floor_ = kLongAgo;  // No later packet is logged before it.
   timing::Gate gate_;
   PackedPackets run_;
   Meter meter_;
@@ -106,7 +107,7 @@ class alignas(kCacheLine) TaggedChain {
   Nanos resumed_ = kLongAgo;      // When its last pause ended.
   Nanos woke_ = kLongAgo;         // The same for a silence.
   Nanos round_first_ = kForever;  // The first packet since the last round.
-  Nanos round_end_ = kForever;  // Set once the round is ready to close.
+  Nanos round_end_ = kForever;    // Set once the round is ready to close.
   bool idle_ = true;              // It has no flows and holds no memory.
   timing::Traffic traffic_;       // Of the round that is closing.
   Flows flows_;

@@ -206,7 +206,8 @@ void Sender::hear_of_current(const Report& report, Nanos now) {
 }
 
 bool Sender::done(Nanos time) const {
-  const bool given_up = stage_ == Stage::kResting && (blocked_ || effort_.hopeless()) && time >= began_ + kHopeTime;
+  const bool given_up =
+      stage_ == Stage::kResting && (blocked_ || effort_.hopeless()) && time >= began_ + kHopeTime;
   return stage_ == Stage::kSent || given_up || time / kMicrosecond >= schedule_.until;
 }
 

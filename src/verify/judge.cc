@@ -74,10 +74,18 @@ void Judge::tell(Verdict verdict, Sitting& sitting) {
   ++verdicts_given_;
 }
 
-// Whether every difference up to that time is in the notebook, and told if it is a stray.
+// Later strays belong to the tagger's next log, and wait for it.
+Nanos Judge::next_log_from() const {
+  const Round* next_log = std::ranges::find_if(
+      rounds_, [&](const Round& round) { return round.new_log && round.log != mark_.log; });
+  return next_log == rounds_.end() ? kForever : std::max(next_log->reach, next_log->last);
+}
+
+// Whether every difference up to that time is in the notebook, and told if it is a stray of this log.
 bool Judge::settled(Nanos reach, const Sitting& sitting) const {
   const Notebook::Strays* strays = notebook_.first_strays();
-  return reach < sitting.progress.resolved && (strays == nullptr || reach < strays->run_last);
+  return reach < sitting.progress.resolved &&
+         (strays == nullptr || std::min(reach, next_log_from()) < strays->run_last);
 }
 
 // Returns how far a block's notes reach, once they are whole.
@@ -110,10 +118,7 @@ void Judge::tell_exit_gap(Sitting& sitting) {
 // They are told under the log of their time.
 void Judge::tell_strays(Sitting& sitting) {
   if (notebook_.first_strays() == nullptr) return;
-  const Round* next_log = std::ranges::find_if(
-      rounds_, [&](const Round& round) { return round.new_log && round.log != mark_.log; });
-  const Nanos next_log_from =
-      next_log == rounds_.end() ? kForever : std::max(next_log->reach, next_log->last);
+  const Nanos next_log_from = this->next_log_from();
   while (const Notebook::Strays* strays = sitting.room > 0 ? notebook_.first_strays() : nullptr) {
     Notes& notes = *notebook_.find(strays->serial);
     if (notes.reach >= sitting.progress.resolved || strays->run_last > next_log_from) return;

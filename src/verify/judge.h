@@ -89,6 +89,7 @@ class Judge {
   };
 
   bool live() const { return options_.began > kLongAgo; }  // Capture files may never have had the sums.
+  Nanos next_log_from() const;
   bool settled(Nanos reach, const Sitting& sitting) const;
   std::optional<Nanos> settle_notes(const Round& round, const ClosedBlock& block, const Sitting& sitting);
   void tell(Verdict verdict, Sitting& sitting);
