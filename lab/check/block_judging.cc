@@ -14,15 +14,12 @@ constexpr Nanos kInjectionReach = 5 * kSecond;
 // How far a packet's return may be from the times of the stray verdict that tells what then befell it.
 constexpr Nanos kReturnReach = 500 * kMillisecond;
 
+constexpr size_t kFindingsKept = 4;  // Of a verdict, to show in an example.
+
 constexpr Nanos kOpenBlockReach = 1500 * kMillisecond;
 
 // The longest that a packet which the first link never saw may have waited for the tagger.
 constexpr Nanos kUnseenReach = 30 * kSecond;
-
-bool may_be_reported(const Departure* packet) {
-  return packet->fate != Fate::kDelivered && packet->fate != Fate::kBlocked &&
-         packet->fate != Fate::kLostByTap;
-}
 
 bool names(const Finding& finding, const Connection& connection) {
   return !finding.connection || *finding.connection == connection;
@@ -43,13 +40,7 @@ bool dates(const Verdict& verdict, const LongHold& hold) {
 }
 
 bool tampered_after(const Departure& packet, const LongHold& hold) {
-  return (packet.fate == Fate::kDropped || kind_of(packet.fate) != Kind::kDrop) && packet.hop > hold.hop;
-}
-
-// A reroute is placed at the function that was passed by; all else on a link.
-bool placed_right(const Finding& finding, const PathSettings& path, size_t hop) {
-  if (!finding.connection && finding.where.empty()) return true;
-  return finding.where == (finding.kind == Kind::kReroute ? path.functions[hop].name : path.link_name(hop));
+  return must_be_reported(packet.fate) && packet.hop > hold.hop;
 }
 
 }  // namespace
@@ -75,9 +66,11 @@ ChainChecker::Bounds ChainChecker::gather(const Reading& reading) {
     const bool sure = holds_all || (packet->surely_in(verdict.first_time, verdict.last_time) &&
                                     !(pool && packet->maybe_owned));
     bounds.least_packets += sure;
-    bounds.least_blocked += sure && packet->fate == Fate::kBlocked;
+    // Which of several copies a function blocked cannot be known.
+    bounds.least_blocked += sure && packet->fate == Fate::kBlocked && !packet->has_copies;
     bounds.most_blocked += packet->fate == Fate::kBlocked || packet->fate == Fate::kUnsure ||
-                           packet->fate == Fate::kModifiedThenUnsure || packet->returned;
+                           packet->fate == Fate::kModifiedThenUnsure || packet->returned ||
+                           packet->has_copies;
     if (pool) continue;
     packet->maybe_owned = true;
     packet->owned = sure;
@@ -121,58 +114,46 @@ uint32_t ChainChecker::explain(const Verdict& verdict, const Finding& finding,
     marks.reported = true;
     ++explained;
   };
-  if (finding.kind == Kind::kInject) {
-    std::vector<Injected*> fitting;
-    for (Injected& injection : injected_) {
-      if (within_reach(injection, verdict) && names(finding, injection.connection) &&
-          placed_right(finding, path_, injection.hop)) {
-        fitting.push_back(&injection);
-      }
-    }
-    // The nearest first, since the rest may be other blocks' to report.
-    std::ranges::stable_sort(
-        fitting, {}, [&](const Injected* injection) { return distance_from(verdict, injection->time); });
-    for (Injected* injection : fitting) claim(injection->marks);
-    return explained;
-  }
   const uint64_t connection = finding.connection ? ids_.of(*finding.connection) : 0;
   for (Departure* packet : suspects) {
-    if ((connection != 0 && packet->connection != connection) || kind_of(packet->fate) != finding.kind)
-      continue;
-    const bool anywhere = packet->fate == Fate::kLost || packet->fate == Fate::kUnsure;
-    if (anywhere || placed_right(finding, path_, packet->hop)) claim(packet->marks);
+    if ((connection == 0 || packet->connection == connection) && describes(finding, *packet, path_))
+      claim(packet->marks);
   }
-  if (finding.kind == Kind::kDrop && placed_right(finding, path_, 0)) {
+  if (explained == finding.packets) return explained;
+
+  std::vector<Injected*> fitting;
+  for (Injected& injection : injected_) {
+    if (within_reach(injection, verdict) && names(finding, injection.connection) &&
+        describes(finding, Kind::kInject, injection.hop, path_))
+      fitting.push_back(&injection);
+  }
+  // The nearest first, since the rest may be other blocks' to report.
+  std::ranges::stable_sort(
+      fitting, {}, [&](const Injected* injection) { return distance_from(verdict, injection->time); });
+  for (Injected* injection : fitting) claim(injection->marks);
+  if (describes(finding, Kind::kDrop, 0, path_)) {
     explained += std::min<uint64_t>(finding.packets - explained, unseen_near(unseen_lost_, verdict));
   }
   return explained;
 }
 
-// A tap first saw it so when it left the tagger, or when the lab let it go from a hold on the way there.
-Nanos ChainChecker::seen_misplaced(const PacketTruth& packet) const {
-  const size_t link = packet.hop + (packet.fate == Fate::kRerouted);
-  Nanos seen = packet.departed;
-  for (const LongHold& hold : long_holds_of(packet.serial)) {
-    if (size_t{hold.hop} + hold.in_function <= link) seen = hold.until;
-  }
-  return seen;
-}
-
-// An altered packet is one that the tagger never sent, and a rerouted one may be found too late for its
-// block. A stray verdict that names either is true. Its own block must still be tampered, or of unknown
-// contents.
-uint32_t ChainChecker::explain_as_stray(const Verdict& strays, const Finding& finding) {
-  if (strays.flow != kStrayFlow) return 0;
+// A drop and an injection on one link, in one connection, leave the same evidence as a modification.
+uint32_t ChainChecker::explain_as_pairs(const Verdict& verdict, const Finding& finding,
+                                        const std::vector<Departure*>& suspects, uint32_t most) {
   uint32_t explained = 0;
-  std::erase_if(misplaced_, [&](const PacketTruth& packet) {
-    const Kind kind = packet.fate == Fate::kModified ? Kind::kInject : Kind::kReroute;
-    const bool named = explained < finding.packets && finding.kind == kind &&
-                       distance_from(strays, seen_misplaced(packet)) < kInjectionReach &&
-                       (!finding.connection || ids_.of(*finding.connection) == packet.connection) &&
-                       placed_right(finding, path_, packet.hop);
-    explained += named;
-    return named;
-  });
+  for (Departure* packet : suspects) {
+    if (explained == most) break;
+    if (packet->marks.reported || packet->fate != Fate::kDropped ||
+        !describes(finding, Kind::kModify, packet->hop, path_))
+      continue;
+    const auto beside = std::ranges::find_if(injected_, [&](const Injected& injection) {
+      return !injection.marks.reported && injection.hop == packet->hop && within_reach(injection, verdict) &&
+             names(finding, injection.connection) && ids_.of(injection.connection) == packet->connection;
+    });
+    if (beside == injected_.end()) continue;
+    packet->marks.reported = beside->marks.reported = true;
+    ++explained;
+  }
   return explained;
 }
 
@@ -193,7 +174,7 @@ uint32_t ChainChecker::explain_as_returned(const Verdict& strays, const Finding&
         (finding.connection && ids_.of(*finding.connection) != packet.connection))
       continue;
     if (tampered_after(packet, returned.hold) && !packet.marks.reported &&
-        kind_of(packet.fate) == finding.kind && placed_right(finding, path_, packet.hop)) {
+        describes(finding, packet, path_)) {
       packet.marks.reported = true;
       ++explained;
     } else if (finding.kind == Kind::kDrop && !returned.called_late && held_again(returned, finding.where)) {
@@ -227,7 +208,7 @@ bool ChainChecker::check_findings(const Reading& reading) {
   // A block that was open when its tagger died leaves its findings as a stray, dated by its last run.
   if (verdict.flow == kStrayFlow && verdict.packets == 0)
     departures_.find(verdict.first_time - kOpenBlockReach, verdict.last_time + kOpenBlockReach, suspects);
-  std::erase_if(suspects, std::not_fn(may_be_reported));
+  std::erase_if(suspects, [](const Departure* packet) { return !may_be_reported(packet->fate); });
 
   // A stray takes the nearest, since the rest may be for blocks that are judged after it.
   if (verdict.flow == kStrayFlow)
@@ -241,35 +222,51 @@ bool ChainChecker::check_findings(const Reading& reading) {
   std::ranges::stable_partition(findings,
                                 [](const Finding& finding) { return finding.connection.has_value(); });
 
+  // What each finding states is matched before what any only lists.
   uint64_t explained = 0;
-  uint64_t unexplained = 0;
-  for (const Finding& finding : findings) {
-    uint32_t packets = explain(verdict, finding, suspects);
-    packets += explain_as_returned(verdict, finding, finding.packets - packets);
-    if (packets == 0) packets = explain_as_stray(verdict, finding);
-    explained += packets;
-    unexplained += finding.packets - packets;
-    if (packets == finding.packets) continue;
-    tally_.misreport(fmt::format("{}: only {} of this happened by {}: {}", chain_, packets,
-                                 format_time(verdict.last_time), format_findings({finding})));
-  }
-  if (explained > 0 && unexplained == 0) return true;
+  const auto settle_each = [&](const auto& packets_explained) {
+    for (Finding& finding : findings) {
+      const uint32_t packets = packets_explained(finding);
+      explained += packets;
+      finding.packets -= packets;
+    }
+  };
+  settle_each([&](Finding stated) {
+    stated.others.clear();
+    return explain(verdict, stated, suspects);
+  });
+  settle_each([&](const Finding& finding) { return explain_as_returned(verdict, finding, finding.packets); });
+  settle_each(
+      [&](const Finding& finding) { return explain_as_pairs(verdict, finding, suspects, finding.packets); });
+  settle_each([&](const Finding& finding) {
+    return finding.others.empty() ? 0 : explain(verdict, finding, suspects);
+  });
+  if (findings.empty()) violation("false_tampered", verdict, "it has no finding");
+  std::erase_if(findings, [](const Finding& finding) { return finding.packets == 0; });
+  if (findings.empty()) return explained > 0;
 
-  // The findings are off. The verdict is still right if something unreported was done to the block.
-  bool touched = explained > 0 || std::ranges::any_of(suspects, [](const Departure* packet) {
-                   return !packet->marks.reported;
-                 });
-  touched |= touches_returned(verdict);
+  // The rest may tell of other blocks' packets.
+  const bool was_touched = touched(verdict, suspects) || explained > 0;
+  Verdict told = verdict;
+  told.findings.resize(std::min(told.findings.size(), kFindingsKept));
+  for (const Finding& finding : findings) {
+    loose_ends_.add({told, finding, finding.connection ? ids_.of(*finding.connection) : 0, was_touched});
+  }
+  return was_touched || verdict.blocks_before + verdict.blocks_after > 0;
+}
+
+// Whether something that no finding has described was done to the block.
+bool ChainChecker::touched(const Verdict& verdict, const std::vector<Departure*>& suspects) {
+  bool any = std::ranges::any_of(suspects, [](const Departure* packet) { return !packet->marks.reported; });
+  any |= touches_returned(verdict);
   for (Injected& injection : injected_) {
     const auto names_it = [&](const Finding& finding) { return names(finding, injection.connection); };
     if (injection.marks.reported || !within_reach(injection, verdict) ||
         std::ranges::none_of(verdict.findings, names_it))
       continue;
-    touched = injection.marks.tampered = true;
+    any = injection.marks.tampered = true;
   }
-  if (touched) tally_.stray_findings += unexplained;
-  if (!touched) violation("false_tampered", verdict, "nothing was done to it");
-  return touched;
+  return any;
 }
 
 void ChainChecker::mark(const Reading& reading, bool right) {

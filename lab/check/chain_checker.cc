@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "base/verdict_text.h"
+#include "lab/check/findings.h"
 
 namespace cw::lab {
 namespace {
@@ -17,6 +18,7 @@ constexpr Nanos kFastGap = 20 * kMillisecond;
 constexpr Nanos kLongestBlock = 1500 * kMillisecond;
 constexpr Nanos kReaderLag = kSecond;  // Allowed for the lab's own delay in reading a status.
 constexpr Nanos kPoolPatience = 20 * kSecond;
+constexpr Nanos kExcuseReach = 5 * kSecond;
 constexpr Nanos kHorizon = 60 * kSecond;
 constexpr double kCoveredChain = 0.95;
 constexpr double kBusyChainRate = 50;
@@ -35,7 +37,8 @@ ChainChecker::ChainChecker(std::string chain, const PathSettings& path, Measured
       measured_(measured),
       tally_(tally),
       ids_(std::move(ids)),
-      departures_(ids_.flow_mask()) {}
+      departures_(ids_.flow_mask()),
+      loose_ends_(path, ids_.flow_mask()) {}
 
 void ChainChecker::violation(const std::string& name, const Verdict& verdict, const std::string& why) {
   tally_.violation(name, fmt::format("{}: {}", why, format_line(chain_, verdict, false)));
@@ -49,8 +52,18 @@ void ChainChecker::note_return(uint32_t serial) {
   }
 }
 
+void ChainChecker::note_trouble(const PacketTruth& packet) {
+  const Nanos time = std::max(packet.sent, packet.departed);
+  if (packet.fate == Fate::kLostByTap && strained_ != nullptr) strained_->add(time, time);
+  if (packet.fate == Fate::kLost || packet.fate == Fate::kUnsure || packet.fate == Fate::kModifiedThenUnsure)
+    lab_troubles_.add(time, time);
+}
+
 void ChainChecker::add(const Truth& truth) {
-  for (const LongHold& hold : truth.long_holds) long_holds_.emplace(hold.serial, hold);
+  for (const LongHold& hold : truth.long_holds) {
+    long_holds_.emplace(hold.serial, hold);
+    lab_troubles_.add(hold.until, hold.until);
+  }
   for (const PacketTruth& packet : truth.packets) {
     const bool measured = measured_.has(packet.sent);
     if (measured) tally_.added_delay.add(packet.departed - packet.sent);
@@ -59,15 +72,16 @@ void ChainChecker::add(const Truth& truth) {
     if (!departures_.add(packet, measured)) {
       tally_.violation("connection_reordered", fmt::format("{}, packet {}", chain_, packet.serial));
     }
+    note_trouble(packet);
     if (!long_holds_.empty()) note_return(packet.serial);
   }
   for (const PacketTruth& packet : truth.unseen) {
+    note_trouble(packet);
     unseen_.push_back(packet.sent);
     if (packet.fate == Fate::kLost) unseen_lost_.push_back(packet.sent);
     ++(packet.fate == Fate::kLost ? tally_.lost_by_lab : tally_.lost_by_taps);
     totals_.offered += measured_.has(packet.sent);
   }
-  misplaced_.insert(misplaced_.end(), truth.misplaced.begin(), truth.misplaced.end());
   for (const Injection& injection : truth.injections) injected_.push_back({injection});
   tally_.violation("bytes_changed", chain_, truth.changed);
   tally_.violation("packet_invented", chain_, truth.invented);
@@ -83,11 +97,18 @@ void ChainChecker::add(Verdict verdict, Nanos read) {
   if (!connection) return violation("block_order", verdict, connection.error().message);
   totals_.policy_sends_shown += verdict.policy_sends;
   totals_.contents_known &= verdict.outcome != Outcome::kUnverifiable || verdict.intact;
+  if (is_unknown(verdict)) {
+    const Nanos from = std::max(verdict.first_time, verdict.last_time - kHorizon);
+    unknown_.add(from, verdict.last_time);
+    if (pleads_blindness(verdict)) blind_.add(from, verdict.last_time);
+  }
   if (verdict.open_ended) {
     if (verdict.outcome != Outcome::kUnverifiable) violation("false_clean", verdict, "it is open-ended");
-    open_ends_.push_back({newest_told_ - kLongestBlock - kTimely, read});
+    open_ends_.push_back({verdict.first_time - kClockSlack, verdict.last_time + kClockSlack});
     return;
   }
+  if (!loose_ends_.add(verdict, *connection))
+    violation("false_clean", verdict, "a block in a finding's range is vouched for");
   if (verdict.flow != kStrayFlow) {
     totals_.in_verdicts += verdict.packets;
     newest_told_ = std::max(newest_told_, verdict.last_time);
@@ -193,14 +214,15 @@ void ChainChecker::advance(Nanos now) {
     unsettled = std::min(unsettled, oldest.packet->latest);
     break;
   }
-  retire(std::max(now - kHorizon, unsettled - kLongestBlock - 2 * kClockSlack));
+  const Nanos settled = std::max(now - kHorizon, unsettled - kLongestBlock - 2 * kClockSlack);
+  retire(settled);
+  settle(settled);
 
   for (; !injected_.empty(); injected_.pop_front()) {
     const Injected& oldest = injected_.front();
     if (oldest.time > std::max(now - kHorizon, told_through - 5 * kTimely)) break;
     if (oldest.delivered) account(oldest);
   }
-  while (!misplaced_.empty() && misplaced_.front().departed < now - kHorizon) misplaced_.pop_front();
   std::erase_if(long_holds_, [&](const auto& hold) { return hold.second.until < now - kHorizon; });
   for (std::deque<Nanos>* unseen : {&unseen_, &unseen_lost_}) {
     while (!unseen->empty() && unseen->front() < now - kHorizon) unseen->pop_front();
@@ -218,7 +240,7 @@ void ChainChecker::retire(const Departure& packet) {
   bool timely = marks.judged && !marks.untimely;
   if (!marks.judged) {
     ++totals_.without_verdict;
-    if (open_ended(packet.latest, packet.latest)) {
+    if (open_ended(packet.earliest, packet.latest)) {
       tally_.outcomes["open_ended"] += packet.measured;
     } else if (packet.latest + kLongestBlock + kTimely + kReaderLag < last_current_) {
       tally_.violation("block_skipped", fmt::format("{}: none holds the packet that left at {}", chain_,
@@ -227,12 +249,12 @@ void ChainChecker::retire(const Departure& packet) {
       ++tally_.unjudged;
     }
   }
-  if (packet.fate == Fate::kDropped || kind_of(packet.fate) != Kind::kDrop) {
-    account(kind_of(packet.fate), packet.latest, marks, path_.link_name(packet.hop));
+  if (may_be_reported(packet.fate)) marks.reported ? account(packet) : loose_ends_.add(packet);
+  if (must_be_reported(packet.fate)) {
     timely &= marks.tampered;
   } else if (packet.fate == Fate::kLost || packet.fate == Fate::kLostByTap) {
     ++(packet.fate == Fate::kLost ? tally_.lost_by_lab : tally_.lost_by_taps);
-    if (marks.judged && !marks.unknown && !marks.tampered && !open_ended(packet.latest, packet.latest)) {
+    if (marks.judged && !marks.unknown && !marks.tampered && !open_ended(packet.earliest, packet.latest)) {
       tally_.violation("false_clean", fmt::format("{}: the packet that left at {} vanished after link {}",
                                                   chain_, format_time(packet.latest), packet.hop));
       timely = false;
@@ -243,6 +265,33 @@ void ChainChecker::retire(const Departure& packet) {
   const Departures::Ended ended = departures_.remove_oldest(timely);
   tally_.connections += ended >= Departures::Ended::kTimely;
   tally_.timely_connections += ended == Departures::Ended::kTimely;
+}
+
+void ChainChecker::settle(Nanos before) {
+  const auto take = [this](const auto& loose_end) { account(loose_end); };
+  loose_ends_.settle(before, take, take);
+}
+
+void ChainChecker::account(const Departure& packet) {
+  if (must_be_reported(packet.fate))
+    account(kind_of(packet.fate), packet.latest, packet.marks, path_.link_name(packet.hop));
+}
+
+// Where the lab lost sight of packets, it cannot tell what else befell them.
+void ChainChecker::account(const LooseEnds::Claim& claim) {
+  const Verdict& verdict = claim.verdict;
+  const std::string finding = format_findings({claim.finding});
+  if (!claim.touched) return violation("false_tampered", verdict, "nothing was done to it");
+  if (!lab_troubles_.any_near(verdict.last_time, kExcuseReach))
+    return violation("wrong_finding", verdict, "this did not happen: " + finding);
+  tally_.stray_findings += claim.finding.packets;
+  tally_.misreport(
+      fmt::format("{}: this did not happen by {}: {}", chain_, format_time(verdict.last_time), finding));
+}
+
+bool ChainChecker::excusable(Nanos time) const {
+  return blind_.any_near(time, kExcuseReach) || lab_troubles_.any_near(time, kExcuseReach) ||
+         (strained_ != nullptr ? *strained_ : unknown_).any_near(time, kExcuseReach);
 }
 
 void ChainChecker::account(Injected injection) {
@@ -257,8 +306,11 @@ void ChainChecker::account(Kind kind, Nanos time, const Departure::Marks& marks,
   ++tally_.tamperings[name];
   if (marks.reported) {
     ++tally_.reported[name];
-  } else if (marks.unknown || !marks.judged || open_ended(time, time)) {
+  } else if (!marks.judged || open_ended(time, time) || (marks.unknown && excusable(time))) {
     ++tally_.excused[name];
+  } else if ((marks.unknown || marks.tampered) && !excusable(time)) {
+    tally_.violation("finding_missed", fmt::format("{}: nothing excuses the {} on {} at {}", chain_, name,
+                                                   place, format_time(time)));
   } else if (marks.tampered) {
     ++tally_.misreported[name];
     tally_.misreport(
@@ -290,6 +342,7 @@ void ChainChecker::finish(Nanos now) {
   judge_readings(kForever);
   returned_.clear();
   retire(kForever);
+  settle(kForever);
   for (const Injected& injection : std::exchange(injected_, {})) {
     if (injection.delivered) account(injection);
   }

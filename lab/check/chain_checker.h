@@ -7,7 +7,8 @@
 
 #include "base/verdict.h"
 #include "lab/check/block_order.h"
-#include "lab/check/departures.h"
+#include "lab/check/loose_ends.h"
+#include "lab/check/seconds.h"
 #include "lab/check/tally.h"
 #include "lab/path/path.h"
 
@@ -27,8 +28,8 @@ struct MeasuredTime {
 // with the product, does no I/O, and keeps a few seconds of packets (at most a minute's).
 //
 // A verdict gives its block's count and times, not its packets. So each block is held to the packets that
-// are surely in it and those that may be, each tampered packet must be reported by one of the blocks that
-// may hold it, and the chain's counts must add up exactly.
+// are surely in it and those that may be, each tampered packet must be reported once, by a block that
+// may hold it or stand in for that one, and the chain's counts must add up exactly.
 //
 // Times are on the wall clock of the tagger's machine. Truth and verdicts may come in either order.
 class ChainChecker {
@@ -37,6 +38,11 @@ class ChainChecker {
   // number its connections by `ids`.
   ChainChecker(std::string chain, const PathSettings& path, MeasuredTime measured, Tally& tally,
                ConnectionIds ids = {});
+
+  // Without this, any block of unknown contents excuses what was done near it. With it, a tap's lapse does so
+  // only in these seconds, to which the checker adds those in which a tap lost a packet. It must outlive
+  // this.
+  void doubt_lapses(Seconds& strained) { strained_ = &strained; }
 
   void add(const Truth& truth);
   void add(Verdict verdict, Nanos read);
@@ -94,8 +100,9 @@ class ChainChecker {
   bool check_counts(const Reading& reading, const Bounds& bounds);
   bool check_findings(const Reading& reading);
   uint32_t explain(const Verdict& verdict, const Finding& finding, const std::vector<Departure*>& suspects);
-  uint32_t explain_as_stray(const Verdict& strays, const Finding& finding);
-  Nanos seen_misplaced(const PacketTruth& packet) const;
+  uint32_t explain_as_pairs(const Verdict& verdict, const Finding& finding,
+                            const std::vector<Departure*>& suspects, uint32_t most);
+  bool touched(const Verdict& verdict, const std::vector<Departure*>& suspects);
   uint32_t explain_as_returned(const Verdict& strays, const Finding& finding, uint32_t most);
   bool held_again(const Returned& returned, const std::string& where) const;
   bool touches_returned(const Verdict& strays);
@@ -105,6 +112,11 @@ class ChainChecker {
   bool open_ended(Nanos first, Nanos last) const;
   void retire(Nanos before);
   void retire(const Departure& packet);
+  void note_trouble(const PacketTruth& packet);
+  bool excusable(Nanos time) const;
+  void settle(Nanos before);
+  void account(const Departure& packet);
+  void account(const LooseEnds::Claim& claim);
   void account(Injected injection);
   void account(Kind kind, Nanos time, const Departure::Marks& marks, const std::string& place);
   void check_totals();
@@ -119,12 +131,17 @@ class ChainChecker {
   BlockOrder order_;
   Departures departures_;
   std::deque<Injected> injected_;
-  std::deque<PacketTruth> misplaced_;  // Each may be reported once as a stray.
-  std::deque<Nanos> unseen_;           // When each packet was sent that was never seen to leave the tagger.
-  std::deque<Nanos> unseen_lost_;      // Those of them that the lab may have lost.
+  std::deque<Nanos> unseen_;       // When each packet was sent that was never seen to leave the tagger.
+  std::deque<Nanos> unseen_lost_;  // Those of them that the lab may have lost.
   std::multimap<uint32_t, LongHold> long_holds_;  // By serial.
   std::deque<Returned> returned_;                 // In the order of `departures_`, which keeps their packets.
   Nanos truth_through_ = kLongAgo;
+  LooseEnds loose_ends_;
+
+  Seconds lab_troubles_;  // It lost sight of a packet, or held one for long.
+  Seconds blind_;         // A verdict says that evidence was lost.
+  Seconds unknown_;       // A verdict is of unknown contents, for whatever reason.
+  Seconds* strained_ = nullptr;
 
   std::deque<Reading> readings_;  // Waiting for their truth.
   std::deque<Reading> pooled_;    // Waiting for the connections' blocks that overlap them.
@@ -135,9 +152,7 @@ class ChainChecker {
   Nanos newest_told_ = 0;
   Nanos newest_judged_first_ = 0;
 
-  // The times that open-ended records may stand for. An untold block cannot be much older than the newest
-  // that was told, and what came before is held to its own verdicts.
-  std::vector<MeasuredTime> open_ends_;
+  std::vector<MeasuredTime> open_ends_;  // The times that open-ended records stand for.
 
   struct {
     uint64_t departed = 0;

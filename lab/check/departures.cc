@@ -14,7 +14,8 @@ bool Departures::add(const PacketTruth& packet, bool measured) {
                    .connection = packet.connection,
                    .fate = packet.fate,
                    .hop = packet.hop,
-                   .measured = measured});
+                   .measured = measured,
+                   .has_copies = packet.has_copies});
 
   const auto [entry, fresh] =
       threads_.try_emplace(packet.connection & flow_mask_, Thread{place, place, packet.serial});

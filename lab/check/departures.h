@@ -23,6 +23,7 @@ struct Departure {
   uint8_t hop = 0;
 
   bool measured : 1 = false;
+  bool has_copies : 1 = false;
   bool owned : 1 = false;  // Surely in a block of its connection's own flow.
   bool maybe_owned : 1 = false;
   bool returned : 1 = false;  // A function that may drop let it go so late that it may count as blocked.

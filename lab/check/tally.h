@@ -41,10 +41,10 @@ struct Tally {
   uint64_t blocks = 0;
   Counts tamperings;   // By kind. Packets that links lose are drops.
   Counts reported;     // Those found with the right kind, hop and connection.
-  Counts misreported;  // Those in a tampered block whose findings do not describe them.
+  Counts misreported;  // Those that a tap's or the lab's trouble hid, in a block that has other findings.
   Counts excused;      // Those in a block whose contents are unknown, or which has no verdict yet.
   uint64_t stray_findings =
-      0;  // Packets named by findings that describe nothing, in blocks truly tampered with.
+      0;  // Packets of findings that describe nothing, where the lab lost sight of packets.
   uint64_t lost_by_taps = 0;
   uint64_t lost_by_lab = 0;
   uint64_t unjudged = 0;     // Packets still without a verdict, of which readers were warned.

@@ -35,6 +35,11 @@ enum class Fate : uint8_t {
   kUnsure,     // Perhaps past the exit, inside a function that may drop, or only late: anything may be right.
 };
 
+constexpr bool must_be_reported(Fate fate) { return fate >= Fate::kDropped && fate <= Fate::kRerouted; }
+constexpr bool may_be_reported(Fate fate) {
+  return must_be_reported(fate) || fate == Fate::kLost || fate == Fate::kUnsure;
+}
+
 // The kind of finding that would describe it.
 constexpr Kind kind_of(Fate fate) {
   if (fate == Fate::kModified || fate == Fate::kModifiedThenUnsure) return Kind::kModify;
@@ -47,8 +52,9 @@ struct PacketTruth {
   uint64_t connection = 0;
   uint32_t serial = 0;  // Its place in the order of sending.
   Fate fate = Fate::kDelivered;
-  uint8_t hop = 0;
-  uint16_t transit_us = 0;  // From the first link to the sink, cut to fit; 0 if it did not get there.
+  uint8_t hop : 7 = 0;
+  bool has_copies : 1 = false;  // Its sender sends it more than once.
+  uint16_t transit_us = 0;      // From the first link to the sink, cut to fit; 0 if it did not get there.
 };
 
 // A packet or a copy that the lab put on a link.
@@ -69,9 +75,8 @@ struct LongHold {
 
 // The news of one chain since the last batch.
 struct Truth {
-  std::vector<PacketTruth> packets;    // In the order that they left the tagger.
-  std::vector<PacketTruth> unseen;     // Sent, but never seen to leave it; kLost or kLostByTap.
-  std::vector<PacketTruth> misplaced;  // Those altered or rerouted, whatever became of them later.
+  std::vector<PacketTruth> packets;  // In the order that they left the tagger.
+  std::vector<PacketTruth> unseen;   // Sent, but never seen to leave it; kLost or kLostByTap.
   std::vector<Injection> injections;
   std::vector<LongHold> long_holds;  // Each packet's are in order, and told no later than the packet.
   uint64_t policy_sends = 0;

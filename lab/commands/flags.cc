@@ -39,11 +39,9 @@ void add_tamper_flags(CLI::App& command, TamperSettings& tamper) {
              "Share of connections whose every packet is");
   add_number(command, "--strays", tamper.strays, 0, 1e4,
              "Packets a second that each server injects on random chains");
-  static const std::map<std::string, Attack> kAttacks = {{"drop", Attack::kDrop},
-                                                         {"modify", Attack::kModify},
-                                                         {"inject", Attack::kInject},
-                                                         {"reroute", Attack::kReroute},
-                                                         {"replay", Attack::kReplay}};
+  static const std::map<std::string, Attack> kAttacks = {
+      {"drop", Attack::kDrop},       {"modify", Attack::kModify}, {"inject", Attack::kInject},
+      {"reroute", Attack::kReroute}, {"replay", Attack::kReplay}, {"envelope", Attack::kEnvelope}};
   const auto choose = [&tamper](const std::vector<std::string>& names) {
     tamper.attacks.clear();
     for (const std::string& name : names) tamper.attacks.push_back(kAttacks.at(name));
@@ -116,6 +114,8 @@ void add_path_flags(CLI::App& command, Workload& workload) {
   add_number(command, "--ips-drops", path.ips_drops, 0, 1,
              "Share that the IDS blocks and answers with a reset");
   add_tamper_flags(command, workload.tamper);
+  add_number(command, "--repeats", workload.repeats, 0, 1,
+             "Share of packets that their senders repeat, as retries, keepalives and streams");
   add_duration(command, "--tick", workload.tick, "Links and functions move packets this often");
   add_duration(command, "--source-tick", workload.source_tick, "Sources send this often");
 }

@@ -28,12 +28,17 @@ Status FaultCluster::found() {
     node.host = Relay::kFront;
   }
   settings_.tenants.emplace_back(Probe::kTenant);
+  settings_.tenants.emplace_back(Provoker::kTenant);
   for (const ChainPlan& chain : plan_.chains) settings_.chains.push_back(plan_.spec(chain));
   for (size_t server = 0; server < plan_.servers.size(); ++server) {
     auto probe = Probe::open(plan_, server);
     if (!probe) return probe.error();
     settings_.chains.push_back((*probe)->spec());
+    auto provoker = Provoker::open(plan_, server, (*probe)->spec());
+    if (!provoker) return provoker.error();
+    settings_.chains.push_back((*provoker)->spec());
     probes_.push_back(std::move(*probe));
+    provokers_.push_back(std::move(*provoker));
   }
   return node::set_up(settings_);
 }

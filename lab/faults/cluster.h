@@ -2,13 +2,14 @@
 
 #include "cli/operator_client.h"
 #include "lab/faults/probe.h"
+#include "lab/faults/provoker.h"
 #include "lab/faults/relay.h"
 #include "node/supervisor.h"
 
 namespace cw::lab {
 
-// A plan's cluster on this machine, with a relay between its nodes and a probe through each server, and what
-// an operator can see of it and do to it. Every method may be called from any thread.
+// A plan's cluster on this machine, with a relay between its nodes and a probe and a provoker for each
+// server, and what an operator can see of it and do to it. Every method may be called from any thread.
 class FaultCluster {
  public:
   using Nodes = Relay::Nodes;
@@ -28,6 +29,7 @@ class FaultCluster {
   node::Supervisor& supervisor() const { return *supervisor_; }
   Relay& relay() const { return *relay_; }
   const std::vector<std::unique_ptr<Probe>>& probes() const { return probes_; }
+  const std::vector<std::unique_ptr<Provoker>>& provokers() const { return provokers_; }
 
   Nodes all() const;
   Nodes all(node::Role role) const;
@@ -56,6 +58,7 @@ class FaultCluster {
   Plan plan_;
   node::Settings settings_;
   std::vector<std::unique_ptr<Probe>> probes_;
+  std::vector<std::unique_ptr<Provoker>> provokers_;
   std::unique_ptr<node::Supervisor> supervisor_;
   std::unique_ptr<Relay> relay_;
 };

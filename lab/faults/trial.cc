@@ -10,6 +10,7 @@ namespace {
 
 constexpr Nanos kLeadIn = 2 * kSecond;
 constexpr Nanos kLeadOut = 2 * kSecond;
+constexpr Nanos kBriefEvery = 100 * kMillisecond;
 
 // After a recovery, so that the fault's last late verdicts are charged to it.
 constexpr double kSettleSeconds = 0.5;
@@ -44,6 +45,8 @@ class Trial {
  private:
   void hear(const std::string& chain, const Heard& heard);
   void hear_probe(const std::string& chain, const Heard& heard);
+  void brief_checkers(const std::stop_token& stop);
+  void start_provokers();
   void play(Deck deck, uint64_t seed, Nanos until);
   bool stage(const FaultKind& kind, uint64_t seed, bool alone);
 
@@ -57,6 +60,8 @@ class Trial {
   std::mutex mutex_;  // Guards the next two.
   TrialResult result_;
   Tally tally_;
+  std::atomic<int> straining_ = 0;  // The faults in hand that may make a tap overflow.
+  Seconds strained_;
   std::optional<Follower> probe_follower_;
   Experiment experiment_{std::bind_front(&Trial::hear, this)};
 };
@@ -108,11 +113,31 @@ Status Trial::start_readers() {
   return experiment_.wait_current(lab_now() + Scene::kPatience);
 }
 
+void Trial::brief_checkers(const std::stop_token& stop) {
+  for (; !stop.stop_requested(); sleep_until(lab_now() + kBriefEvery)) {
+    experiment_.follow_keys();
+    if (straining_ > 0) strained_.add(lab_now(), lab_now());
+  }
+}
+
+// They would set off alerts.
+void Trial::start_provokers() {
+  if (options_.alerts) return;
+  for (const auto& provoker : cluster_.provokers()) provoker->start();
+  if (!cluster_.provokers().front()->spoils_checksums())
+    fmt::print(
+        stderr,
+        "note: no wrong checksums are sent, since that needs root or `unshare --map-root-user --net`\n");
+}
+
 // Returns whether the cluster recovered.
 bool Trial::stage(const FaultKind& kind, uint64_t seed, bool alone) {
   Scene scene(cluster_, *readers_, timeline_, seed);
   const Nanos start = lab_now();
+  const bool strains = kind.lane == Lane::kTaps || kind.lane == Lane::kAll;
+  straining_ += strains;
   kind.stage(scene);
+  straining_ -= strains;
   const Nanos ended = lab_now();
   if (alone || kind.lane == Lane::kLedgers) wait_until_ledgers_whole(scene);
   if (alone) scene.wait_until("recovery", [&] { return timeline_.recovered_since(ended); });
@@ -142,7 +167,10 @@ void Trial::play(Deck deck, uint64_t seed, Nanos until) {
 Result<TrialResult> Trial::run(const std::vector<Deck>& decks) {
   const Schedule schedule{
       .start = lab_now(), .length = options_.length, .lead_in = kLeadIn, .lead_out = kLeadOut};
+  experiment_.doubt_lapses(strained_);
   experiment_.start(schedule);
+  const std::jthread briefer(std::bind_front(&Trial::brief_checkers, this));
+  start_provokers();
   for (const auto& probe : cluster_.probes())
     probe->start(std::bind_front(&Timeline::delivered, &timeline_, probe->spec().name()));
   sleep_until(schedule.measured().from);
@@ -161,6 +189,7 @@ Result<TrialResult> Trial::run(const std::vector<Deck>& decks) {
   last.wait_until("the end", [&, ended = lab_now()] { return timeline_.recovered_since(ended); });
   result_.summary = experiment_.finish(lab_now() - schedule.stop() + 20 * kSecond);
   for (const auto& probe : cluster_.probes()) probe->stop();
+  for (const auto& provoker : cluster_.provokers()) provoker->stop();
   probe_follower_.reset();
 
   // The last re-read is of what the disks hold.

@@ -8,11 +8,13 @@ namespace cw::lab {
 struct TrialOptions {
   // Light enough for two cores. One ledger node is spare, so that replicas move.
   Shape shape{.servers_per_host = 2, .ledgers = 6, .gateways = 2, .groups = 2};
-  Workload workload{.chains = 10,
-                    .rate = 3000,
-                    .tamper = {.packets = 0.001, .last_packets = 0.001, .strays = 1},
-                    .tick = kMillisecond,
-                    .source_tick = kMillisecond};
+  Workload workload{
+      .chains = 10,
+      .rate = 3000,
+      .tamper = {.attacks = every_attack(), .packets = 0.001, .last_packets = 0.001, .strays = 1},
+      .repeats = 0.005,
+      .tick = kMillisecond,
+      .source_tick = kMillisecond};
   Nanos length = 20 * kSecond;     // No fault begins later.
   std::vector<std::string> kinds;  // Empty for all.
   bool overlap = false;            // Each lane runs its faults at the same time as the others.

@@ -44,6 +44,19 @@ Result<Experiment::Reader> reader_for(const Plan& plan, size_t server) {
   return reader;
 }
 
+// By VNI. Only a tap's saved settings show them.
+std::map<uint32_t, Key> read_keys(const std::filesystem::path& tagger_cache) {
+  const Result<std::string> cache = io::read_file(tagger_cache);
+  pb::SyncUpdate saved;
+  std::map<uint32_t, Key> keys;
+  if (!cache || !saved.ParseFromString(*cache)) return keys;
+  for (const pb::ChainRecord& record : saved.chains()) {
+    if (const Result<Key> key = Key::from_bytes(record.chain().key()))
+      keys.emplace(record.chain().vni(), *key);
+  }
+  return keys;
+}
+
 }  // namespace
 
 Status Experiment::add_host(const Plan& plan, const std::string& host, const ClientFilter& filter) {
@@ -90,20 +103,25 @@ Status Experiment::wait_current(Nanos deadline) {
   return {};
 }
 
-// Only a tap's saved settings show the chains' keys.
 void Experiment::learn_tags(Part& part) {
-  const Result<std::string> cache = io::read_file(part.tagger_cache);
-  pb::SyncUpdate saved;
-  if (!cache || !saved.ParseFromString(*cache)) return;
-  std::map<uint32_t, Result<Key>> keys;
-  for (const pb::ChainRecord& record : saved.chains())
-    keys.emplace(record.chain().vni(), Key::from_bytes(record.chain().key()));
+  const std::map<uint32_t, Key> keys = read_keys(part.tagger_cache);
   for (Route& route : part.settings.routes) {
-    const auto key = keys.find(route.vni);
-    if (!route.home || key == keys.end() || !key->second) continue;
-    route.connection_ids = ConnectionIds(*key->second);
+    if (!route.home || !keys.contains(route.vni)) continue;
+    part.ids[route.vni] = route.connection_ids = ConnectionIds(keys.at(route.vni));
     part.referee->set_connection_ids(route.vni, route.connection_ids);
   }
+}
+
+void Experiment::follow_keys() const {
+  for (const Part& part : parts_) {
+    for (const auto& [vni, key] : read_keys(part.tagger_cache)) {
+      if (part.ids.contains(vni)) part.ids.at(vni).follow(key);
+    }
+  }
+}
+
+void Experiment::doubt_lapses(Seconds& strained) {
+  for (const Part& part : parts_) part.referee->doubt_lapses(strained);
 }
 
 void Experiment::start(const Schedule& schedule) {

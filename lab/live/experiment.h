@@ -45,8 +45,14 @@ class Experiment {
   // Waits until every reader is told that it is current. The error names one that is not.
   Status wait_current(Nanos deadline);
 
+  // Before start(). See ChainChecker::doubt_lapses().
+  void doubt_lapses(Seconds& strained);
+
   // Returns at once.
   void start(const Schedule& schedule);
+
+  // After start(), from one thread. Call it often if the chains' keys may change.
+  void follow_keys() const;
 
   // Waits for the sources to stop, then up to `patience` for the last verdicts. Leaves the costs unset.
   Summary finish(Nanos patience = 20 * kSecond);
@@ -56,7 +62,8 @@ class Experiment {
     StationSettings settings;
     std::unique_ptr<Referee> referee;
     std::unique_ptr<StationRunner> runner;
-    std::filesystem::path tagger_cache;  // Empty if the cluster is not the lab's own.
+    std::filesystem::path tagger_cache;     // Empty if the cluster is not the lab's own.
+    std::map<uint32_t, ConnectionIds> ids;  // By VNI.
   };
 
   static void learn_tags(Part& part);

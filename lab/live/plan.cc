@@ -243,7 +243,10 @@ std::optional<size_t> Plan::player(const ChainPlan& chain, Stage stage) const {
 }
 
 Result<StationSettings> Plan::station(size_t server) const {
-  StationSettings station{.path = path, .tamper = workload.tamper, .seed = scramble(~workload.seed, server)};
+  StationSettings station{.path = path,
+                          .tamper = workload.tamper,
+                          .seed = scramble(~workload.seed, server),
+                          .repeats = workload.repeats};
   std::map<std::string, io::Endpoint> known;
   for (const ChainPlan& chain : chains) {
     if (std::ranges::count(chain.servers, server) == 0) continue;

@@ -45,6 +45,7 @@ struct Workload {
   Nanos spread_max_delay = 0;  // If not 0, the spread chains have this instead.
   PathConditions conditions;
   TamperSettings tamper;
+  double repeats = 0;  // The share of packets that their senders repeat; see Repeater.
   uint64_t seed = 1;
 
   // A station moves packets at most once a tick, and its sources send at most once a source tick.

@@ -14,8 +14,10 @@ void Referee::add_chain(uint32_t vni, std::string name, bool spread) {
 
 void Referee::start(Nanos start, MeasuredTime measured) {
   start_ = start;
-  for (auto& [vni, chain] : chains_)
+  for (auto& [vni, chain] : chains_) {
     chain.checker.emplace(chain.name, path_, measured, tallies_[chain.spread], chain.ids);
+    if (strained_ != nullptr) chain.checker->doubt_lapses(*strained_);
+  }
   thread_ = std::jthread([this](const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), "referee");
     for (; !stop.stop_requested(); sleep_until(lab_now() + kReadMailEvery)) read_mail();

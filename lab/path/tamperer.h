@@ -7,8 +7,14 @@
 
 namespace cw::lab {
 
-// A replay sends a copy of a packet; an inject, a new packet on its connection.
-enum class Attack : uint8_t { kDrop, kModify, kInject, kReroute, kReplay };
+// A replay sends a copy of a packet; an inject, a new packet on its connection. A change to its envelope
+// leaves its contents alone, and is a modification all the same.
+enum class Attack : uint8_t { kDrop, kModify, kInject, kReroute, kReplay, kEnvelope };
+
+inline std::vector<Attack> every_attack() {
+  return {Attack::kDrop,    Attack::kModify, Attack::kInject,
+          Attack::kReroute, Attack::kReplay, Attack::kEnvelope};
+}
 
 struct Tamper {
   Attack attack = Attack::kDrop;

@@ -16,11 +16,12 @@ void conclude(Flight& flight, Fate fate, size_t hop) {
 
 }  // namespace
 
-void Recorder::sent(Bytes frame, uint64_t connection, bool last, Nanos now) {
+Flight& Recorder::sent(Bytes frame, uint64_t connection, bool last, Nanos now) {
   Flight& flight = flights_.add(connection, fingerprint(frame), last, now);
-  if (stamped_) return;
+  if (stamped_) return flight;
   const std::scoped_lock lock(mutex_);
   fingerprints_.emplace(flight.fingerprint, &flight);
+  return flight;
 }
 
 Flight* Recorder::by_fingerprint(Stage stage, uint32_t print) {
@@ -32,7 +33,7 @@ Flight* Recorder::by_fingerprint(Stage stage, uint32_t print) {
 }
 
 Flight* Recorder::follow(Stage stage, Bytes frame, Nanos time) {
-  Flight* flight = stamped_ ? flights_.find(serial_of(frame)) : by_fingerprint(stage, fingerprint(frame));
+  Flight* flight = stamped_ ? flights_.find(own_serial_of(frame)) : by_fingerprint(stage, fingerprint(frame));
   if (flight == nullptr || flight->ended.get()) return nullptr;
   const Stage before = flight->stage.get();  // NOLINT(bugprone-signed-char-misuse): it is a number.
   if (before >= stage || (before == kAtSource && stage > 0)) return nullptr;
@@ -66,7 +67,7 @@ void Recorder::note_delivery(Bytes frame, Flight* flight, Nanos time) {
   if (flight == nullptr || flight->tamper || changed) {
     const std::scoped_lock lock(mutex_);
     news_.changed += changed;
-    for (Extra& extra : extras_) extra.copies -= stamped_ && extra.serial == serial_of(frame);
+    for (Extra& extra : extras_) extra.copies -= stamped_ && extra.serial == own_serial_of(frame);
   }
   if (flight == nullptr) return;
   flight->truth.transit_us = std::clamp<Nanos>((time - flight->truth.departed) / kMicrosecond, 1, UINT16_MAX);
@@ -76,13 +77,6 @@ void Recorder::note_delivery(Bytes frame, Flight* flight, Nanos time) {
 void Recorder::injected(const Injection& injection, uint32_t serial, int copies) {
   const std::scoped_lock lock(mutex_);
   extras_.push_back({injection, serial, copies});
-}
-
-void Recorder::misplaced(Flight& flight, Fate fate, size_t hop) {
-  flight.truth.fate = fate;
-  flight.truth.hop = hop;
-  const std::scoped_lock lock(mutex_);
-  news_.misplaced.push_back(flight.truth);
 }
 
 void Recorder::held_long(uint32_t serial, Stage stage, Nanos until) {

@@ -23,7 +23,7 @@ class Recorder {
   Recorder(bool stamped, Stage sink) : stamped_(stamped), sink_(sink) {}
 
   uint32_t next_serial() const { return flights_.next_serial(); }
-  void sent(Bytes frame, uint64_t connection, bool last, Nanos now);
+  Flight& sent(Bytes frame, uint64_t connection, bool last, Nanos now);
 
   // Null if the frame is not one of the source's, has been here before or has ended, as all do at the sink.
   // Valid until it ends.
@@ -33,7 +33,6 @@ class Recorder {
 
   // The packet with this serial counts as delivered once the sink has seen it `copies` times.
   void injected(const Injection& injection, uint32_t serial, int copies);
-  void misplaced(Flight& flight, Fate fate, size_t hop);  // It was altered or rerouted.
   void held_long(uint32_t serial, Stage stage, Nanos until);
   void policy_sent();
 

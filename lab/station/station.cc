@@ -38,6 +38,7 @@ Station::Station(StationSettings settings, Outlet& outlet)
       posts_(sink_ + 1),
       random_(settings_.seed),
       strays_(settings_.tamper, settings_.path.functions.size(), scramble(settings_.seed, 1)),
+      repeater_(settings_.repeats, scramble(settings_.seed, 2)),
       tamperer_(settings_.tamper, settings_.path.functions.size(), random_.bits()),
       overflows_(sink_ + 2) {
   std::vector<double> rates(sink_);
@@ -87,6 +88,7 @@ void Station::send_next(Chain& chain, Nanos now, bool shed) {
   Bytes datagram;
   uint64_t connection = 0;
   bool last = false;
+  const size_t copies_due = copies_.size();
   if (chain.route.recording) {
     const Recording::Packet& packet = chain.route.recording->packets[chain.replayed++];
     scratch_.resize(packet::kVxlanSize);
@@ -101,9 +103,26 @@ void Station::send_next(Chain& chain, Nanos now, bool shed) {
     datagram = make_datagram(chain, offer, chain.recorder.next_serial(), scratch_);
     connection = chain.route.connection_ids.of(offer.connection());
     last = offer.last;
+    for (const Nanos delay : repeater_.copies_of(offer)) {
+      if (now + delay < settings_.stop)
+        copies_.emplace(now + delay, Copy{&chain, offer, chain.recorder.next_serial()});
+    }
   }
-  chain.recorder.sent(datagram.subspan(packet::kVxlanSize), connection, last, now);
+  chain.recorder.sent(datagram.subspan(packet::kVxlanSize), connection, last, now).truth.has_copies =
+      copies_.size() > copies_due;
   outlet_.send(sink_, *(*chain.next)[sink_], datagram, chain.route.recording ? 0 : connection);
+}
+
+void Station::send_copies(Nanos now) {
+  for (; !copies_.empty() && copies_.begin()->first <= now; copies_.erase(copies_.begin())) {
+    const auto& [chain, offer, serial] = copies_.begin()->second;
+    const Bytes datagram = make_datagram(*chain, offer, serial, scratch_);
+    number_copy(std::span(scratch_).subspan(packet::kVxlanSize), chain->recorder.next_serial());
+    const uint64_t connection = chain->route.connection_ids.of(offer.connection());
+    chain->recorder.sent(datagram.subspan(packet::kVxlanSize), connection, false, now).truth.has_copies =
+        true;
+    outlet_.send(sink_, *(*chain->next)[sink_], datagram, connection);
+  }
 }
 
 void Station::generate(Nanos now) {
@@ -115,6 +134,7 @@ void Station::generate(Nanos now) {
     send_next(*chain, now, shed);
     sources_.emplace(next_packet_time(*chain), chain);
   }
+  send_copies(now);
   send_strays(now);
 }
 
@@ -142,7 +162,7 @@ void Station::release(Stage stage, Nanos now) {
         held.chain->recorder.held_long(held.serial, stage, now);
       }
     } else if (now - due > post.long_hold && held.chain->route.home && !held.chain->route.recording) {
-      held.chain->recorder.held_long(serial_of(datagram), stage, now);
+      held.chain->recorder.held_long(own_serial_of(datagram.subspan(packet::kVxlanSize)), stage, now);
     }
     if (stage == sink_ - 1) lateness_.add(now - due);
     outlet_.send(stage, *held.next, datagram, reinterpret_cast<uintptr_t>(held.next));
@@ -152,7 +172,8 @@ void Station::release(Stage stage, Nanos now) {
 
 Nanos Station::next_due(Stage stage) const {
   if (stage != sink_) return posts_[stage].has_detours.get() ? 0 : posts_[stage].line.next_due();
-  return std::min(next_stray_, sources_.empty() ? kForever : sources_.top().first);
+  return std::min({next_stray_, sources_.empty() ? kForever : sources_.top().first,
+                   copies_.empty() ? kForever : copies_.begin()->first});
 }
 
 void Station::note_overflow(Stage stage, Nanos now) {
@@ -164,7 +185,7 @@ void Station::note_failed_send(Nanos now) { note_overflow(sink_ + 1, now); }
 
 // Other machines play a spread chain's functions, so only the whole trip shows that one may have held it.
 void Station::note_remote_hold(Chain& chain, Bytes datagram, Nanos time) {
-  Flight* flight = chain.recorder.flights().find(serial_of(datagram));
+  Flight* flight = chain.recorder.flights().find(own_serial_of(datagram.subspan(packet::kVxlanSize)));
   if (flight != nullptr) flight->held |= time - flight->seen.get() > kLongHoldIfMayDrop;
 }
 

@@ -12,6 +12,7 @@
 #include "lab/station/recorder.h"
 #include "lab/traffic/mix.h"
 #include "lab/traffic/recording.h"
+#include "lab/traffic/repeater.h"
 #include "packet/vxlan.h"
 
 namespace cw::lab {
@@ -41,6 +42,7 @@ struct StationSettings {
   uint64_t seed = 0;
   Nanos start = 0;  // The sources send from here to `stop`.
   Nanos stop = kForever;
+  double repeats = 0;  // The share of made-up packets that a Repeater takes up.
 };
 
 // Plays all the sources, links, functions and sinks of one server, which its chains share. It does no I/O.
@@ -122,6 +124,12 @@ class Station {
     std::vector<uint8_t> datagram;
   };
 
+  struct Copy {
+    Chain* chain;
+    Offer offer;
+    uint32_t serial;  // The original's.
+  };
+
   // What one stage's thread works on.
   struct alignas(64) Post {
     std::optional<Link> link;
@@ -140,6 +148,7 @@ class Station {
 
   Nanos next_packet_time(const Chain& chain) const;
   void send_next(Chain& chain, Nanos now, bool shed);
+  void send_copies(Nanos now);
   void send_strays(Nanos now);
 
   void admit(Chain& chain, Stage stage, std::span<uint8_t> datagram, Nanos time);
@@ -177,6 +186,8 @@ class Station {
   alignas(64) Random random_;
   Tamperer strays_;
   std::priority_queue<Due, std::vector<Due>, Later> sources_;
+  Repeater repeater_;
+  std::multimap<Nanos, Copy> copies_;  // By when they are due.
   std::vector<uint8_t> scratch_;
   Nanos next_stray_ = kForever;
   size_t truths_taken_ = 0;

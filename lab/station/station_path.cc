@@ -77,6 +77,9 @@ void Station::plan_tampering(Chain& chain, Flight& flight) {
   const bool drop = plan->attack == Attack::kDrop;
   const bool reroute = plan->attack == Attack::kReroute;
   if (chain.route.spread && reroute) return;
+
+  // A copy that appears from elsewhere may make up for another that is lost, which the checker cannot follow.
+  if (flight.truth.has_copies && (reroute || plan->attack == Attack::kReplay)) return;
   if (chain.route.spread) plan->hop = 0;
   if (chain.route.recording && !drop && !reroute) return;
   for (size_t function = 0; function < settings_.path.functions.size(); ++function) {
@@ -95,11 +98,14 @@ bool Station::tamper(Chain& chain, Flight& flight, std::span<uint8_t> datagram, 
       flight.end(Fate::kDropped, link);
       return false;
     case Attack::kModify:
-      alter_frame(datagram.subspan(packet::kVxlanSize));
-      chain.recorder.misplaced(flight, Fate::kModified, link);
+    case Attack::kEnvelope:
+      flight.tamper->attack == Attack::kModify
+          ? alter_frame(datagram.subspan(packet::kVxlanSize))
+          : alter_envelope(datagram, scramble(flight.truth.serial, link));
+      flight.truth.fate = Fate::kModified;
+      flight.truth.hop = link;
       return true;  // It is followed on, in case the lab loses it too.
     case Attack::kReroute:
-      chain.recorder.misplaced(flight, Fate::kRerouted, link);
       flight.end(Fate::kRerouted, link);
       divert(chain, link + 1, datagram, time);
       return false;
@@ -173,7 +179,7 @@ void Station::enter_function(Chain& chain, size_t function, Bytes datagram, Flig
   const Nanos due = posts_[stage].function->serve(time);
   const bool stamped = !chain.route.recording;
   const uint32_t serial = flight != nullptr ? flight->truth.serial
-                          : stamped         ? serial_of(frame_of(datagram))
+                          : stamped         ? own_serial_of(frame_of(datagram))
                                             : kExtraSerial;
   if (!blocks(chain, function, serial)) return hold(chain, stage, datagram, flight, due);
 

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
 
+#include "packet/vxlan.h"
+
 namespace cw::lab {
 namespace {
 
@@ -18,6 +20,8 @@ constexpr size_t kIp = 14;
 constexpr size_t kTransport = kIp + 20;
 constexpr size_t kStampSize = 8;  // A mark and the serial. In a bare ACK they are TCP's two timestamps.
 constexpr uint32_t kMark = 0x43574c42;
+constexpr size_t kSource = 6;
+constexpr uint8_t kCopysSource = 6;  // Its first byte.
 constexpr std::array<uint8_t, kIp> kEthernet = {2, 0, 0, 0, 0, 2, 2, 0, 0, 0, 0, 1, 8, 0};
 
 uint32_t add_words(const uint8_t* data, size_t size) {
@@ -80,7 +84,17 @@ void write_frame(const Offer& offer, uint32_t serial, uint8_t* out) {
   store_big_u16(transport + (tcp ? 16 : 6), sum == 0 && !tcp ? 0xffff : sum);
 }
 
+void number_copy(std::span<uint8_t> frame, uint32_t serial) {
+  frame[kSource] = kCopysSource;
+  store_big_u32(&frame[kSource + 2], serial);
+}
+
 uint32_t serial_of(Bytes frame) { return load_big_u32(frame.last(4).data()); }
+
+uint32_t own_serial_of(Bytes frame) {
+  return frame.size() > kIp && frame[kSource] == kCopysSource ? load_big_u32(&frame[kSource + 2])
+                                                              : serial_of(frame);
+}
 
 Offer offer_of(Bytes frame) {
   const uint16_t dest_port = load_big_u16(&frame[kTransport + 2]);
@@ -96,6 +110,19 @@ Offer offer_of(Bytes frame) {
 void alter_frame(std::span<uint8_t> frame) {
   const auto mark = frame.last(kStampSize).begin();
   std::swap_ranges(mark, mark + 2, mark + 2);
+}
+
+void alter_envelope(std::span<uint8_t> datagram, uint64_t choice) {
+  uint8_t* frame = &datagram[packet::kVxlanSize];
+  if (choice % 3 == 0) {
+    datagram[packet::kVxlanSize - 1] ^= 1;
+  } else if (choice % 3 == 1) {
+    frame[kSource - 1] ^= 0x40;
+  } else {
+    frame[kIp + 8] -= 1 + choice / 3 % 50;
+    store_big_u16(frame + kIp + 10, 0);
+    store_big_u16(frame + kIp + 10, checksum(add_words(frame + kIp, 20)));
+  }
 }
 
 uint32_t fingerprint(Bytes frame) {

@@ -81,6 +81,7 @@ class CheckerTest : public testing::Test {
   Tally check(Nanos delay = 300 * kMillisecond, bool behind = false) {
     Tally tally;
     ChainChecker checker("web", path_, {}, tally, ids_);
+    if (strained_) checker.doubt_lapses(*strained_);
     truth_.through = kForever;
     checker.add(truth_);
     auto next = verdicts_.begin();
@@ -99,6 +100,7 @@ class CheckerTest : public testing::Test {
 
   PathSettings path_ = reference_path();
   ConnectionIds ids_;
+  std::optional<Seconds> strained_;
   Truth truth_;
   std::vector<Verdict> verdicts_;
   ptrdiff_t late_from_ = kPackets;  // From this verdict on, they are read 4 s later still.
@@ -160,16 +162,15 @@ TEST_F(CheckerTest, AnAlteredPacketThatTheLabThenLostMayCountAsBlockedButIsNever
   EXPECT_EQ(tally.reported, (Counts{{"modify", 1}}));
 }
 
-TEST_F(CheckerTest, AllowsAnAlteredPacketToBeReportedOnceAsAStrayButInNoOtherBlock) {
+TEST_F(CheckerTest, AllowsAnAlteredPacketToBeReportedOnceAsAStrayButNotLaterInItsFlow) {
   befall(250, Fate::kModified, 2);
   verdict_of(250).outcome = Outcome::kUnverifiable;
-  truth_.misplaced = {truth_.packets[250]};
   Verdict stray = verdicts_.back();
   stray.flow = kStrayFlow;
   stray.block = 0;
   stray.first_time = stray.last_time = verdict_of(250).last_time;
   stray.outcome = Outcome::kTampered;
-  stray.findings = {{Kind::kInject, 1, "ids>dpi", connection_of(250)}};
+  stray.findings = {{Kind::kInject, 1, "ids>dpi", connection_of(250), {{Kind::kModify, "ids>dpi"}}}};
   verdicts_.insert(verdicts_.begin() + place_of(3001), stray);
   EXPECT_THAT(check(300 * kMillisecond, true).examples, IsEmpty());
 
@@ -248,8 +249,8 @@ TEST_F(CheckerTest, GivesAFindingToTheInjectionInItsOwnBlock) {
   accuse(1250, Kind::kInject, "dpi>exit");
 
   const Tally tally = check();
-  EXPECT_THAT(tally.examples, IsEmpty());
-  EXPECT_THAT(tally.misreports, Contains(testing::EndsWith(format_time(truth_.injections[0].time))));
+  EXPECT_EQ(tally.violations, (Counts{{"finding_missed", 1}, {"wrong_finding", 1}}));
+  EXPECT_THAT(tally.examples, Contains(testing::EndsWith(format_time(truth_.injections[0].time))));
 }
 
 TEST_F(CheckerTest, CatchesAFalseTampered) {
@@ -276,14 +277,63 @@ TEST_F(CheckerTest, CatchesADropChargedToTheNextBlock) {
   EXPECT_EQ(check().violations, (Counts{{"false_clean", 1}, {"false_tampered", 1}}));
 }
 
-TEST_F(CheckerTest, CountsAWrongKindHopOrConnection) {
+TEST_F(CheckerTest, CatchesAWrongKindHopOrConnection) {
   for (const uint32_t packet : {101, 201, 301}) befall(packet, Fate::kDropped, 2);
   accuse(101, Kind::kModify, "ids>dpi");
   accuse(201, Kind::kDrop, "dpi>exit");
   accuse(303, Kind::kDrop, "ids>dpi");
-  const Tally tally = check();
-  EXPECT_EQ(tally.misreported, (Counts{{"drop", 3}}));
-  EXPECT_EQ(tally.stray_findings, 3);
+  EXPECT_EQ(check().violations, (Counts{{"finding_missed", 3}, {"wrong_finding", 3}}));
+
+  for (const uint32_t packet : {101, 201}) verdict_of(packet).findings[0].others = {{Kind::kDrop, "ids>dpi"}};
+  EXPECT_EQ(check().violations, (Counts{{"finding_missed", 1}, {"wrong_finding", 1}}));
+}
+
+TEST_F(CheckerTest, LetsNoListedKindTakeThePacketThatAnotherFindingStates) {
+  befall(210, Fate::kModified, 2);
+  befall(250, Fate::kDropped, 2);
+  accuse(250, Kind::kDrop, "ids>dpi");
+  verdict_of(250).findings[0].others = {{Kind::kModify, "ids>dpi"}};
+  accuse(210, Kind::kModify, "ids>dpi");
+  EXPECT_THAT(check().examples, IsEmpty());
+}
+
+TEST_F(CheckerTest, TakesADropAndAnInjectionOnOneLinkForAModification) {
+  befall(250, Fate::kDropped, 3);
+  inject_near(250);
+  accuse(250, Kind::kModify, "dpi>exit");
+  EXPECT_THAT(check().examples, IsEmpty());
+}
+
+TEST_F(CheckerTest, TakesAFindingInAnUntouchedBlockOnlyIfItsRangeHoldsTheTrueOne) {
+  befall(150, Fate::kDropped, 2);
+  verdict_of(150).outcome = Outcome::kUnverifiable;
+  verdict_of(150).reason = Reason::kIdenticalCopies;
+  accuse(250, Kind::kDrop, "ids>dpi");
+  EXPECT_THAT(check().violations, Contains(Key("false_tampered")));
+
+  verdict_of(250).blocks_before = 1;
+  EXPECT_THAT(check().examples, IsEmpty());
+  EXPECT_EQ(check().reported, (Counts{{"drop", 1}}));
+
+  accuse(150, Kind::kDrop, "ids>dpi");
+  EXPECT_EQ(check().violations, (Counts{{"false_tampered", 1}})) << "told twice";
+}
+
+TEST_F(CheckerTest, CatchesACleanBlockInAFindingsRange) {
+  befall(250, Fate::kDropped, 2);
+  accuse(250, Kind::kDrop, "ids>dpi");
+  verdict_of(250).blocks_before = verdict_of(250).blocks_after = 1;
+  EXPECT_EQ(check().violations, (Counts{{"false_clean", 2}}));
+}
+
+TEST_F(CheckerTest, LetsALapseExcuseADropOnlyWhenATapWasUnderStrain) {
+  befall(250, Fate::kDropped, 2);
+  verdict_of(250).outcome = Outcome::kUnverifiable;
+  verdict_of(250).reason = Reason::kTapOverflow;
+  strained_.emplace();
+  EXPECT_EQ(check().violations, (Counts{{"finding_missed", 1}}));
+  befall(252, Fate::kLostByTap, 2);
+  EXPECT_THAT(check().examples, IsEmpty());
 }
 
 TEST_F(CheckerTest, CatchesASkippedBlock) {
@@ -389,6 +439,36 @@ TEST_F(CheckerTest, TakesAnOpenEndedRecordForTheRestOfALog) {
   const Tally tally = check();
   EXPECT_THAT(tally.examples, IsEmpty());
   EXPECT_EQ(tally.timely, 3900);
+
+  verdicts_.back().first_time = kStart + 3910 * kGap;
+  EXPECT_EQ(check().violations, (Counts{{"block_skipped", 10}}));
+}
+
+TEST(ConnectionIds, ShareAFlowOnlyIfTheirTagsCollideUnderTheNewestKey) {
+  const std::array keys{cw::Key{}.derive("first"), cw::Key{}.derive("second")};
+  const auto colliding = [](const cw::Key& key) {
+    const packet::Digester digester(key);
+    std::unordered_map<Tag, Connection> seen;
+    for (uint32_t number = 0;; ++number) {
+      const Connection connection{.src_port = static_cast<uint16_t>(number),
+                                  .dest_port = static_cast<uint16_t>(number >> 16),
+                                  .proto = 17,
+                                  .family = 4};
+      const auto [entry, fresh] = seen.emplace(digester.tag(connection), connection);
+      if (!fresh) return std::pair(entry->second, connection);
+    }
+  };
+  const ConnectionIds ids(keys[0]);
+  const auto share = [&](const std::pair<Connection, Connection>& two) {
+    return ((ids.of(two.first) ^ ids.of(two.second)) & ids.flow_mask()) == 0;
+  };
+  const uint64_t bystander = ids.of(connection_of(0));
+  EXPECT_TRUE(share(colliding(keys[0])));
+  EXPECT_FALSE(share(colliding(keys[1])));
+  ids.follow(keys[1]);
+  EXPECT_FALSE(share(colliding(keys[0])));
+  EXPECT_TRUE(share(colliding(keys[1])));
+  EXPECT_EQ(ids.of(connection_of(0)), bystander);
 }
 
 TEST(Tally, KeepsEachSecondsSlowestVerdictAndAddsUpTheRest) {

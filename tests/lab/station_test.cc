@@ -114,7 +114,6 @@ TEST(Station, FollowsAnAlteredPacketIntoItsOwnOverflowAtTheFirewall) {
               packet.serial % 100 == 0);
   }
   EXPECT_GT(count(truth, Fate::kModifiedThenUnsure), 0);
-  EXPECT_EQ(truth.misplaced.size(), count(truth, Fate::kModified) + count(truth, Fate::kModifiedThenUnsure));
 }
 
 TEST(Station, OwnsUpToPacketsThatItHeldThroughAStall) {
