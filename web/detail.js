@@ -68,6 +68,7 @@ async function describeBlock(chain, cursor, stop) {
       verdict.policy_drops > 0 &&
         fact('By policy', `${counted(verdict.policy_drops, 'packet')} dropped${dropper}`),
       verdict.policy_sends > 0 && fact('By policy', `${counted(verdict.policy_sends, 'packet')} sent`),
+      !!verdict.policy_changes && fact('By policy', `${counted(verdict.policy_changes, 'packet')} changed`),
       verdict.findings.map(findingFact),
     ),
     html('details', {}, html('summary', {}, 'How the timing was checked'), plots),

@@ -29,6 +29,7 @@ interface Finding extends Connection {
   packets: number;
   where: string;
   or?: {kind: Kind; where: string}[];
+  explained_by?: string[];
 }
 
 interface Chain {
@@ -58,6 +59,7 @@ interface Verdict extends Connection {
   findings: Finding[];
   policy_drops: number;
   policy_sends: number;
+  policy_changes?: number;
   dropped_by?: string;
   reason?: string;
   where?: string;

@@ -25,7 +25,8 @@ export function deed({kind, where}) {
 /** @type {(found: Finding) => string} */
 export const finding = (found) =>
   `${counted(found.packets, 'packet')} ${deed(found)}` +
-  (found.or?.length ? `, or perhaps ${found.or.map(deed).join(', or ')}` : '');
+  (found.or?.length ? `, or perhaps ${found.or.map(deed).join(', or ')}` : '') +
+  (found.explained_by ? `, which allowing ${found.explained_by.join(' and ')} would explain` : '');
 
 /** @type {(found: Finding) => string} */
 export const victim = (found) => connection(found) ?? 'several connections';

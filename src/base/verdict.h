@@ -54,6 +54,7 @@ struct Finding {
   std::string where;                     // A link ("tagger>firewall", "ids>exit") or a function ("ids").
   std::optional<Connection> connection;  // Absent in the finding that sums those past kMaxFindings.
   std::vector<Alternative> others;
+  uint8_t explained_by = 0;  // The Permissions that would have allowed it, if the function lacks them.
 
   bool operator==(const Finding&) const = default;
 };
@@ -70,6 +71,7 @@ struct Verdict {
   uint32_t settings_version = 0;
   uint32_t policy_drops = 0;
   uint32_t policy_sends = 0;
+  uint32_t policy_changes = 0;  // Packets that a function changed as it is allowed to.
   Outcome outcome = Outcome::kUnverifiable;
   Reason reason = Reason::kNone;
   bool intact = false;  // Unverifiable only: the evidence showed no difference.

@@ -6,6 +6,7 @@
 #include <charconv>
 #include <nlohmann/json.hpp>
 
+#include "base/permissions.h"
 #include "base/text.h"
 
 namespace cw {
@@ -133,6 +134,8 @@ Finding read_finding(const json& object) {
   for (const json& other : object.value("or", json::array())) {
     finding.others.push_back({kind_of(other), text_at(other, "where")});
   }
+  for (const json& name : object.value("explained_by", json::array()))
+    finding.explained_by |= or_throw(parse_permission(name.get<std::string>()));
   return finding;
 }
 
@@ -156,6 +159,7 @@ Verdict read_verdict(const json& object) {
                   .settings_version = object.at("settings_version"),
                   .policy_drops = object.at("policy_drops"),
                   .policy_sends = object.at("policy_sends"),
+                  .policy_changes = object.value("policy_changes", 0U),
                   .outcome = or_throw(parse_outcome(text_at(object, "verdict"))),
                   .reason = or_throw(parse_name<Reason>(kReasons, object.value("reason", "none"))),
                   .intact = object.value("contents", "") == "intact",
@@ -183,6 +187,7 @@ std::string describe(const Verdict& verdict) {
                         verdict.dropped_by.empty() ? "" : " at ", verdict.dropped_by);
   }
   if (verdict.policy_sends != 0) text += fmt::format(" [{} sent by policy]", verdict.policy_sends);
+  if (verdict.policy_changes != 0) text += fmt::format(" [{} changed by policy]", verdict.policy_changes);
   if (verdict.connection) text += fmt::format(" [flow is {}]", format_connection(*verdict.connection));
   return text;
 }
@@ -227,6 +232,8 @@ void append_json_members(std::string& out, const std::vector<Finding>& findings)
            Quoted{finding.where});
     if (finding.connection) append_json_members(out, *finding.connection);
     if (!finding.others.empty()) append_others(out, finding.others);
+    if (finding.explained_by != 0)
+      append(out, R"(,"explained_by":)", json(permission_names(finding.explained_by)).dump());
     out += '}';
   }
   out += ']';
@@ -240,6 +247,7 @@ void append_json(std::string& out, std::string_view chain, const Verdict& verdic
   append(out, R"(,"first_time":")", Time{verdict.first_time}, R"(","last_time":")", Time{verdict.last_time},
          R"(","policy_drops":)", verdict.policy_drops);
   if (!verdict.dropped_by.empty()) append(out, R"(,"dropped_by":)", Quoted{verdict.dropped_by});
+  if (verdict.policy_changes != 0) append(out, R"(,"policy_changes":)", verdict.policy_changes);
   append(out, R"(,"policy_sends":)", verdict.policy_sends, R"(,"settings_version":)",
          verdict.settings_version, extra, "}");
 }
@@ -262,6 +270,9 @@ std::string format_findings(const std::vector<Finding>& findings) {
       text += fmt::format(" or {} at {}", name_of(other.kind), other.where);
     text += fmt::format(" ({})",
                         finding.connection ? format_connection(*finding.connection) : "other connections");
+    if (finding.explained_by != 0)
+      text +=
+          fmt::format(" [allow {} would explain it]", fmt::join(permission_names(finding.explained_by), ","));
   }
   if (shown < findings.size()) text += fmt::format("; and {} more", findings.size() - shown);
   return text;

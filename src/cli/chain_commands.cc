@@ -1,5 +1,6 @@
 #include <fmt/ranges.h>
 
+#include "base/permissions.h"
 #include "base/text.h"
 #include "cli/operator_client.h"
 #include "cli/operator_commands.h"
@@ -32,6 +33,7 @@ struct NewChain {
   std::vector<std::string> functions;
   std::vector<std::string> may_drop;
   std::vector<std::string> may_send;
+  std::vector<std::string> allow;
   std::string flows = "auto";
   std::optional<std::string> max_delay;
   std::optional<uint32_t> mac_bits;
@@ -56,6 +58,15 @@ Status add_functions(const NewChain& flags, pb::ChainSpec& spec) {
       if (std::ranges::count(spec.functions(), name, &pb::FunctionSpec::name) > 0) continue;
       return fail(Code::kInvalid, "no --function is named '{}'", name);
     }
+  }
+  for (const std::string& text : flags.allow) {
+    const Result<Grant> grant = parse_grant(text);
+    if (!grant) return grant.error();
+    const auto function =
+        std::ranges::find(*spec.mutable_functions(), grant->function, &pb::FunctionSpec::name);
+    if (function == spec.mutable_functions()->end())
+      return fail(Code::kInvalid, "no --function is named '{}'", grant->function);
+    function->mutable_allow()->Add(grant->allow.begin(), grant->allow.end());
   }
   return {};
 }
@@ -94,6 +105,8 @@ void add_add(CLI::App& command) {
   command.add_option("--may-drop", flags->may_drop, "A function that may drop packets")
       ->allow_extra_args(false);
   command.add_option("--may-send", flags->may_send, "A function that may send packets of its own")
+      ->allow_extra_args(false);
+  command.add_option("--allow", flags->allow, "NAME=WHAT[,WHAT]: a function may do nat, normalize or reject")
       ->allow_extra_args(false);
   command.add_option("--flows", flags->flows, "auto (the default), connection or chain");
   command.add_option("--max-delay", flags->max_delay, "The longest that a packet is held; default 3ms");
@@ -183,11 +196,26 @@ void add_insert_function(CLI::App& command) {
       .add_option("--address", *function->mutable_address(),
                   "HOST:PORT where it receives VXLAN, unless it links the witness")
       ->check(utf8());
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--instance",
+          [function](const auto& all) { function->mutable_instances()->Add(all.begin(), all.end()); },
+          "HOST:PORT of another instance of it")
+      ->allow_extra_args(false)
+      ->check(utf8());
   command.add_option("--before", *before, "The function that is to follow it; by default it comes last");
   command.add_flag_callback(
       "--may-drop", [function] { function->set_may_drop(true); }, "It may drop packets");
   command.add_flag_callback(
       "--may-send", [function] { function->set_may_send(true); }, "It may send packets of its own");
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--allow",
+          [function](const auto& names) { function->mutable_allow()->Add(names.begin(), names.end()); },
+          "WHAT[,WHAT]: it may do nat, normalize or reject")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->check(utf8());
   on_operator_run(command, [=](OperatorClient& client) {
     return client.change("POST", chain->path("/functions") + "&before=" + http::escape(*before),
                          fmt::format("inserted function '{}'", function->name()), function.get());

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/permissions.h"
 #include "base/text.h"
 #include "control/limits.h"
 #include "control/spec_rules.h"
@@ -65,7 +66,11 @@ void describe_functions(const pb::Chain& before, const pb::Chain& after, std::ve
     };
     right("drop", old->may_drop(), function.may_drop());
     right("send", old->may_send(), function.may_send());
-    if (old->address() != function.address() ||
+    for (const Permissions one : {kNat, kNormalize, kReject}) {
+      right(one == kNat ? "translate addresses" : permission_names(one).front(),
+            (permissions_of(*old) & one) != 0, (permissions_of(function) & one) != 0);
+    }
+    if (old->address() != function.address() || !std::ranges::equal(old->instances(), function.instances()) ||
         old->witness().SerializeAsString() != function.witness().SerializeAsString()) {
       changes.push_back(fmt::format("function '{}' moved", function.name()));
     }
@@ -93,6 +98,10 @@ Result<pb::Chain> resolve(const pb::ChainSpec& spec, const FindNode& find_node) 
     function.set_address(wanted.address());
     function.set_may_drop(wanted.may_drop());
     function.set_may_send(wanted.may_send());
+    *function.mutable_allow() = wanted.allow();
+    *function.mutable_instances() = wanted.instances();
+    const std::vector<std::string> allowed = permission_names(permissions_of(function));
+    function.mutable_allow()->Assign(allowed.begin(), allowed.end());
     if (found)
       found = resolve_tap(wanted.witness(), pb::NodeSpec::WITNESS, find_node, *function.mutable_witness());
     send_via(wanted.via(), *function.mutable_witness());
@@ -124,6 +133,8 @@ pb::ChainSpec spec_of(const pb::Chain& chain) {
     added.set_address(function.address());
     added.set_may_drop(function.may_drop());
     added.set_may_send(function.may_send());
+    *added.mutable_allow() = function.allow();
+    *added.mutable_instances() = function.instances();
   }
   return spec;
 }

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "base/permissions.h"
 #include "base/text.h"
 #include "control/limits.h"
 #include "control/protocol.h"
@@ -42,6 +43,19 @@ Status check_function(const pb::FunctionSpec& function) {
   if (name == "tagger" || name == "exit" || name.find('>') != std::string::npos) {
     return fail(Code::kInvalid, "a function's name may not be 'tagger' or 'exit', or contain '>': '{}'",
                 name);
+  }
+  for (const std::string& permission : function.allow()) {
+    if (const Result<Permissions> known = parse_permission(permission); !known)
+      return fail(Code::kInvalid, "function '{}': {}", name, known.error().message);
+  }
+  if (function.instances_size() > kMaxInstances)
+    return fail(Code::kLimit, "function '{}' has over {} instances", name, kMaxInstances);
+  for (const std::string& instance : function.instances()) {
+    if (instance.empty() || function.address().empty())
+      return fail(Code::kInvalid, "function '{}' has instances, so it and each of them needs an address",
+                  name);
+    Status checked = check_optional_address(fmt::format("an instance of function '{}'", name), instance);
+    if (!checked) return checked;
   }
   return first_failure(
       {check_name("witness", function.witness()),

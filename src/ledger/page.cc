@@ -1,5 +1,7 @@
 #include "ledger/page.h"
 
+#include "base/permissions.h"
+
 namespace cw::ledger {
 namespace {
 
@@ -15,6 +17,7 @@ constexpr uint8_t kHasRareParts = 0x80;
 // The byte that says which rare parts follow.
 constexpr uint8_t kHasRange = 0x01;
 constexpr uint8_t kHasDropper = 0x02;
+constexpr uint8_t kHasChanges = 0x04;
 
 // The byte that holds a reason holds these too.
 constexpr uint8_t kReasonMask = 0x1f;
@@ -24,6 +27,7 @@ constexpr uint8_t kHasWhere = 0x80;
 
 // And a finding's first byte, beside its kind.
 constexpr uint8_t kKindMask = 0x03;
+constexpr int kExplainedShift = 2;
 constexpr uint8_t kHasOthers = 0x40;
 constexpr uint8_t kNamesConnection = 0x80;
 
@@ -34,6 +38,7 @@ int64_t difference(uint64_t value, uint64_t base) { return static_cast<int64_t>(
 
 uint8_t rare_parts_of(const Verdict& verdict, const PageContext& context) {
   return (verdict.blocks_before != 0 || verdict.blocks_after != 0 ? kHasRange : 0) |
+         (verdict.policy_changes != 0 ? kHasChanges : 0) |
          (verdict.policy_drops != 0 && verdict.dropped_by != context.dropped_by ? kHasDropper : 0);
 }
 
@@ -45,6 +50,7 @@ void write_rare_parts(Writer& out, const Verdict& verdict, PageContext& context)
     out.varint(verdict.blocks_after);
   }
   if ((parts & kHasDropper) != 0) out.text(context.dropped_by = verdict.dropped_by);
+  if ((parts & kHasChanges) != 0) out.varint(verdict.policy_changes);
 }
 
 uint8_t flags_of(const Verdict& verdict, const PageContext& context) {
@@ -92,8 +98,8 @@ void read_others(Reader& in, std::vector<Alternative>& others) {
 void write_findings(Writer& out, const std::vector<Finding>& findings) {
   out.varint(findings.size());
   for (const Finding& finding : findings) {
-    out.fixed(static_cast<uint8_t>(finding.kind) | (finding.connection ? kNamesConnection : 0) |
-                  (finding.others.empty() ? 0 : kHasOthers),
+    out.fixed(static_cast<uint8_t>(finding.kind) | finding.explained_by << kExplainedShift |
+                  (finding.connection ? kNamesConnection : 0) | (finding.others.empty() ? 0 : kHasOthers),
               1);
     out.varint(finding.packets);
     out.text(finding.where);
@@ -107,6 +113,7 @@ void read_findings(Reader& in, std::vector<Finding>& findings) {
     Finding& finding = findings.emplace_back();
     const uint64_t byte = in.fixed(1);
     finding.kind = static_cast<Kind>(byte & kKindMask);
+    finding.explained_by = byte >> kExplainedShift & kAllPermissions;
     finding.packets = in.varint();
     finding.where = in.text();
     if ((byte & kNamesConnection) != 0) finding.connection = read_connection(in);
@@ -174,12 +181,13 @@ PageReader::PageReader(std::string_view page, PageContext context) : in_(page), 
 
 void PageReader::read_rare_parts(Verdict& verdict) {
   const uint64_t parts = in_.fixed(1);
-  if (version_ == 1 || parts > (kHasRange | kHasDropper)) return in_.fail();
+  if (version_ == 1 || parts > (kHasRange | kHasDropper | kHasChanges)) return in_.fail();
   if ((parts & kHasRange) != 0) {
     verdict.blocks_before = in_.varint();
     verdict.blocks_after = in_.varint();
   }
   if ((parts & kHasDropper) != 0) context_.dropped_by = in_.text();
+  if ((parts & kHasChanges) != 0) verdict.policy_changes = in_.varint();
 }
 
 bool PageReader::next(Verdict& verdict) {
@@ -201,7 +209,7 @@ bool PageReader::next(Verdict& verdict) {
   verdict.packets = in_.varint();
   verdict.first_time = to_nanos(context_.first_time_us += in_.zigzag());
   verdict.last_time = to_nanos(context_.first_time_us + in_.zigzag());
-  verdict.blocks_before = verdict.blocks_after = 0;
+  verdict.blocks_before = verdict.blocks_after = verdict.policy_changes = 0;
   if ((flags & kHasRareParts) != 0) read_rare_parts(verdict);
   verdict.policy_drops = (flags & kHasPolicy) != 0 ? in_.varint() : 0;
   verdict.policy_sends = (flags & kHasPolicy) != 0 ? in_.varint() : 0;

@@ -18,6 +18,8 @@ pb::FunctionSpec read_function(io::TomlReader& table) {
   function.set_via(table.text("via").value_or(""));
   function.set_may_drop(table.flag("may_drop").value_or(false));
   function.set_may_send(table.flag("may_send").value_or(false));
+  for (std::string& name : table.texts("allow")) function.add_allow(std::move(name));
+  for (std::string& address : table.texts("instances")) function.add_instances(std::move(address));
   return function;
 }
 
@@ -49,10 +51,16 @@ pb::ChainSpec read_chain(io::TomlReader& table) {
 }
 
 // A JSON string is also a TOML string.
+std::string quote(const nlohmann::json& value) {
+  return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
 void write_text(std::string& out, std::string_view key, std::string_view value) {
-  if (value.empty()) return;
-  out += fmt::format("{} = {}\n", key,
-                     nlohmann::json(value).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+  if (!value.empty()) out += fmt::format("{} = {}\n", key, quote(value));
+}
+
+void write_texts(std::string& out, std::string_view key, const auto& values) {
+  if (!values.empty()) out += fmt::format("{} = {}\n", key, quote(std::vector(values.begin(), values.end())));
 }
 
 void write_chain(std::string& out, const pb::ChainSpec& chain) {
@@ -77,6 +85,8 @@ void write_chain(std::string& out, const pb::ChainSpec& chain) {
     write_text(out, "via", function.via());
     if (function.may_drop()) out += "may_drop = true\n";
     if (function.may_send()) out += "may_send = true\n";
+    write_texts(out, "allow", function.allow());
+    write_texts(out, "instances", function.instances());
   }
 }
 

@@ -111,13 +111,15 @@ size_t TapPump::receive(Port& port) {
 bool TapPump::from_stranger(const io::Datagram& datagram) {
   const std::optional<tap::Owner> owner = tap_->owner_of(datagram.bytes);
   if (!owner) return false;
-  Way& way = ways_[owner->function];
-  if (way.link.admits(way.endpoint, *datagram.origin, datagram.time)) return false;
+  for (const Route instance : owner->instances) {
+    Way& way = ways_[instance];
+    if (way.link.admits(way.endpoint, *datagram.origin, datagram.time)) return false;
+  }
   if (stats_.strangers++ == 0) {
     spdlog::warn(
         "the return port refuses packets from {}: their function is at {}, and must send from that address "
         "over the link that leads to it",
-        datagram.origin->source.text(), way.endpoint.text());
+        datagram.origin->source.text(), ways_[owner->instances.front()].endpoint.text());
   }
   return true;
 }

@@ -83,7 +83,7 @@ TapServer::~TapServer() {
 
 void TapServer::set_chain(const pb::Chain& settings) {
   if (const std::optional<tap::Place> place = tap::find_place(settings, role_, node_)) {
-    learn_address(place->function_address);
+    for (const std::string& address : place->instances) learn_address(address);
     learn_address(place->next_address);
   }
   post([this, settings](TapPump& pump) {

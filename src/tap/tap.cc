@@ -24,7 +24,9 @@ std::optional<Place> find_place(const pb::Chain& chain, Role role, const std::st
   for (int i = 0; role == Role::kWitness && i < chain.functions_size(); ++i) {
     const pb::Function& function = chain.functions(i);
     if (function.witness().node() != node) continue;
-    return Place{static_cast<uint8_t>(i), function.address(), entrance(chain, i + 1)};
+    Place place{static_cast<uint8_t>(i), {function.address()}, entrance(chain, i + 1)};
+    place.instances.insert(place.instances.end(), function.instances().begin(), function.instances().end());
+    return place;
   }
   return std::nullopt;
 }
@@ -88,7 +90,8 @@ std::optional<Owner> Tap::owner_of(Bytes datagram) const {
   const std::optional<uint32_t> vni = packet::read_vxlan(datagram);
   const auto found = vni ? by_vni_.find(*vni) : by_vni_.end();
   if (found == by_vni_.end()) return std::nullopt;
-  return Owner{found->second->id, found->second->tenant, found->second->function};
+  const Chain& chain = *found->second;
+  return Owner{chain.id, chain.tenant, {chain.instances.data(), chain.instances.size()}};
 }
 
 std::span<Tap::Admitted> Tap::admit_group(std::span<const Arrival>& arrivals) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <span>
 
 #include "base/prefetch.h"
@@ -40,8 +41,8 @@ class Outlet {
 
 // One node's part in one chain.
 struct Place {
-  uint8_t function = 0;          // Witness only, as is the address.
-  std::string function_address;  // Empty if the function links the witness.
+  uint8_t function = 0;                // Witness only, as are the instances.
+  std::vector<std::string> instances;  // The function's addresses. One is empty if it links the witness.
   std::string next_address;
 };
 
@@ -74,8 +75,8 @@ struct TapStats {
 // Whose a datagram is.
 struct Owner {
   ChainId chain = 0;
-  uint64_t tenant = 0;         // A hash of the name.
-  Outlet::Route function = 0;  // Witness only.
+  uint64_t tenant = 0;                       // A hash of the name.
+  std::span<const Outlet::Route> instances;  // Witness only. It lasts until the chain's settings change.
 };
 
 // A tagger, witness or exit for all the chains of one node. It does no I/O and reads no clock, and
@@ -134,7 +135,7 @@ class Tap {
     uint32_t vni;
     uint32_t version;
     Outlet::Route next = 0;
-    Outlet::Route function = 0;  // Witness only.
+    boost::container::small_vector<Outlet::Route, 1> instances;  // Witness only.
     uint64_t tenant;
     packet::Enveloper enveloper;
     packet::Digester digester;

@@ -12,13 +12,22 @@ struct WitnessTap::WitnessChain : Chain {
   void prefetch_state(Side side) const { witness.prefetch_state(side); }
   void prefetch_end(Side side) const { witness.prefetch_end(side); }
 
+  // Both directions between two hosts take one instance, and so do their fragments, which have no ports.
+  Outlet::Route instance_for(const Connection& connection) const {
+    if (instances.size() == 1) return instances.front();
+    const auto [low, high] = std::minmax(connection.src, connection.dest);
+    return instances[digester.tag({.src = low, .dest = high, .family = connection.family}) %
+                     instances.size()];
+  }
+
   Witness witness;
 };
 
 std::unique_ptr<Tap::Chain> WitnessTap::begin(const pb::Chain& settings, const Key& key, const Place& place,
                                               Nanos now) {
   auto chain = std::make_unique<WitnessChain>(settings, key, place.function, logs(), now);
-  chain->function = outlet().route(Side::kIn, place.function_address);
+  for (const std::string& address : place.instances)
+    chain->instances.push_back(outlet().route(Side::kIn, address));
   return chain;
 }
 
@@ -30,7 +39,8 @@ void WitnessTap::handle(Side side, std::span<const Arrival> arrivals, Nanos /*no
         } else {
           chain.witness.leave(packet.at(loggable(arrival.time)), packet.connection);
         }
-        outlet().send(side == Side::kIn ? chain.function : chain.next, chain.id, arrival.datagram);
+        outlet().send(side == Side::kIn ? chain.instance_for(packet.connection) : chain.next, chain.id,
+                      arrival.datagram);
       });
 }
 

@@ -1,5 +1,6 @@
 #include "node/tenant/overview.h"
 
+#include "base/permissions.h"
 #include "base/text.h"
 
 namespace cw::node::tenant {
@@ -8,8 +9,10 @@ namespace {
 Json settings_json(const pb::Chain& chain) {
   Json functions = Json::array();
   for (const pb::Function& function : chain.functions()) {
-    functions.push_back(
-        {{"name", function.name()}, {"may_drop", function.may_drop()}, {"may_send", function.may_send()}});
+    functions.push_back({{"name", function.name()},
+                         {"may_drop", function.may_drop()},
+                         {"may_send", function.may_send()},
+                         {"allow", permission_names(permissions_of(function))}});
   }
   return {{"id", chain.id()},
           {"name", chain.name()},
