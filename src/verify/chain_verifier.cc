@@ -36,7 +36,7 @@ struct ChainVerifier::Parts {
     for (size_t point = 0; point < layout.exit(); ++point) {
       const HopEnds ends{static_cast<uint8_t>(point), logs[point], logs[point + 1], streams[point + 1],
                          streams[point]};
-      hops.push_back(std::make_unique<Hop>(ends, evidence.hops[point]));
+      hops.push_back(std::make_unique<Hop>(ends, evidence));
     }
   }
 

@@ -1,6 +1,7 @@
 #include "verify/hop.h"
 
 #include <bit>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "verify/marker_cut.h"
 
@@ -46,8 +47,10 @@ bool Hop::match_run() {
   const TraceStream& below = ends_.below;
   first_free_ = std::max(first_free_, below.head());
   while (first_free_ < below.end() &&
-         (below[first_free_].is(Trace::kTaken) || below.seen(first_free_) < run.first))
+         (below[first_free_].is(Trace::kSpokenFor) || below.seen(first_free_) < run.first))
     ++first_free_;
+
+  arrears_.expire(matcher_ ? kLongAgo : run.first);
 
   // A count and a marker say too little once anything is left over.
   const bool orderly = first_free_ == below.head() && after_taken_ <= first_free_;
@@ -70,10 +73,26 @@ bool Hop::match_run() {
 // What the runs before left over is either this run's, early, or extra.
 Fit Hop::fit(Guess& guess) {
   guess.begin = first_free_;
-  const Fit with_leftovers = guess_run(ends_, guess);
-  if (with_leftovers != Fit::kDiffers || after_taken_ <= first_free_) return with_leftovers;
-  guess.begin = after_taken_;
-  return guess_run(ends_, guess);
+  Fit fit = guess_run(ends_, guess);
+  if (fit == Fit::kDiffers && after_taken_ > first_free_) {
+    guess.begin = after_taken_;
+    fit = guess_run(ends_, guess);
+  }
+  return fit == Fit::kWhole && takes_anothers_copy(guess) ? Fit::kDiffers : fit;
+}
+
+// A sum cannot say whether a copy is this run's, if one is owed or has been passed over.
+bool Hop::takes_anothers_copy(const Guess& guess) const {
+  if (arrears_.empty() && guess.begin == first_free_) return false;
+  const TraceStream& below = ends_.below;
+  boost::unordered_flat_set<Digest> passed_over;
+  for (uint64_t place = std::max(first_free_, guess.begin - std::min(guess.begin, HopEnds::kReach)); place < guess.begin; ++place) {
+    if (!below[place].is(Trace::kSpokenFor)) passed_over.insert(below[place].digest);
+  }
+  for (uint64_t place = guess.begin; place < guess.end; ++place) {
+    if (arrears_.has(below[place].digest) || (!passed_over.empty() && passed_over.contains(below[place].digest))) return true;
+  }
+  return false;
 }
 
 bool Hop::match_in_full() {
@@ -84,7 +103,8 @@ bool Hop::match_in_full() {
   if (details->size() != ends_.run().count) return match_without_details();
 
   const uint64_t nearby = after_taken_ - std::min<uint64_t>(after_taken_, HopEnds::kReach);
-  if (!matcher_) matcher_ = std::make_unique<RunMatcher>(ends_, *details, std::max(first_free_, nearby));
+  if (!matcher_) matcher_ = std::make_unique<RunMatcher>(ends_, arrears_, *details, std::max(first_free_, nearby),
+ RunMatcher::Before{last_run_.count > 0 ? std::optional(last_run_.digests[0]) : std::nullopt, last_run_.last, after_taken_});
   if (!matcher_->advance()) return false;
   accept_matches(*details, std::exchange(matcher_, nullptr)->places());
   return true;
@@ -135,7 +155,7 @@ void Hop::accept_guess(const Guess& guess) {
       return;
     }
     for (; count > 0; ++place) {
-      if (below[place].is(Trace::kTaken)) continue;
+      if (below[place].is(Trace::kSpokenFor)) continue;
       take(place);
       --count;
     }
@@ -242,6 +262,7 @@ void Hop::lose(Missing missing, bool blocked) {
   missing.copy_sent = std::clamp(missing.copy_sent, missing.sent - kOvertakenLimit, missing.sent);
   missing.copy_position = std::min(missing.copy_position, found_);
   list.push(std::move(missing));
+  if (!blocked) arrears_.add();
 }
 
 // Some of the run arrived between these times. Returns the flags that say how they were exposed to trouble.

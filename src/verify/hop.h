@@ -14,8 +14,8 @@ namespace cw::verify {
 // full from its tap, so evidence follows the differences and not the traffic.
 class Hop {
  public:
-  Hop(const HopEnds& ends, Differences& differences)
-      : ends_(ends), differences_(differences), leftovers_(ends_, differences.extra) {}
+  Hop(const HopEnds& ends, Evidence& evidence)
+      : ends_(ends), differences_(evidence.hops[ends.point]), leftovers_(ends_, differences_.extra), arrears_(evidence, ends.point) {}
   Hop(const Hop&) = delete;
   Hop& operator=(const Hop&) = delete;
 
@@ -29,6 +29,7 @@ class Hop {
  private:
   bool match_run();
   Fit fit(Guess& guess);
+  bool takes_anothers_copy(const Guess& guess) const;
   bool match_in_full();
   bool match_without_details();
   void accept_guess(const Guess& guess);
@@ -43,6 +44,7 @@ class Hop {
   HopEnds ends_;
   Differences& differences_;
   Leftovers leftovers_;
+  Arrears arrears_;
 
   std::unique_ptr<RunMatcher> matcher_;  // For the first run of `up`, while it waits.
   uint64_t first_free_ = 0;              // No trace before it can be in that run.

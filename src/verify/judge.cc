@@ -294,7 +294,8 @@ Verdict Judge::stray(Nanos first, Nanos last, Reason reason) {
 }
 
 Verdict Judge::closing_record(const Round& next, Reason reason) const {
-  const Nanos until = whole(next.last + next.wall_offset, kMicrosecond);
+  // The old log's last packets may have been held, and left after the new one began.
+  const Nanos until = whole(next.last + next.wall_offset + kClockError / 2, kMicrosecond);
   return {.log = mark_.log,
           .flow = kPoolFlow,
           .block = mark_.next_pool_block,

@@ -14,7 +14,7 @@ std::optional<Places> candidates(const HopEnds& ends, uint64_t place) {
     const Segment& segment = below.segment_of(place);
     if (segment.first > horizon || places.size() > HopEnds::kReach) return places;
     for (; place < segment.end; ++place) {
-      if (!below[place].is(Trace::kTaken)) places.push_back(place);
+      if (!below[place].is(Trace::kSpokenFor)) places.push_back(place);
     }
   }
   return below.through() > horizon ? std::optional(places) : std::nullopt;

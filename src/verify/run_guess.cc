@@ -34,7 +34,7 @@ bool gather_plain(std::span<const Trace> traces, Sums& sums) {
   for (const Trace& trace : traces) {
     digests += trace.digest;
     tags += trace.tag;
-    unusual |= (trace.flags & Trace::kTaken) | static_cast<unsigned>(trace.health);
+    unusual |= (trace.flags & Trace::kSpokenFor) | static_cast<unsigned>(trace.health);
   }
   static_assert(Health{} == Health::kHealthy);
   if (unusual == 0) sums = {digests, tags};
@@ -49,8 +49,8 @@ size_t gather(const HopEnds& ends, Guess& guess, Sums& sums) {
   if (guess.end <= ends.below.end() && gather_plain(traces_of(ends, guess), sums)) return 0;
   for (guess.end = guess.begin; lacking > 0 && guess.end < ends.below.end(); ++guess.end) {
     const Trace& trace = ends.below[guess.end];
-    guess.all_free &= !trace.is(Trace::kTaken);
-    if (trace.is(Trace::kTaken)) continue;
+    guess.all_free &= !trace.is(Trace::kSpokenFor);
+    if (trace.is(Trace::kSpokenFor)) continue;
     sums.add(trace);
     sums.has_dead |= trace.health == Health::kDead;
     --lacking;
@@ -65,7 +65,7 @@ bool envelopes_add_up(const HopEnds& ends, Guess& guess) {
   const auto fits = [&](const auto& undo) {
     tap::Sum sum = 0;
     for (const Trace& trace : traces_of(ends, guess))
-      sum += trace.is(Trace::kTaken) ? 0 : tap::envelope_term(undo(trace.envelope), trace.tag);
+      sum += trace.is(Trace::kSpokenFor) ? 0 : tap::envelope_term(undo(trace.envelope), trace.tag);
     return ((sum - wanted) & tap::kSumMask) == 0;
   };
   guess.rewrite = {};

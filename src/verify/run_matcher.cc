@@ -2,8 +2,8 @@
 
 namespace cw::verify {
 
-RunMatcher::RunMatcher(const HopEnds& ends, const std::vector<tap::Detail>& details, uint64_t from)
-    : ends_(ends),
+RunMatcher::RunMatcher(const HopEnds& ends, Arrears& arrears, const std::vector<tap::Detail>& details, uint64_t from, const Before& before)
+    : ends_(ends), arrears_(arrears), before_(before),
       details_(details),
       times_(details, ends.run().first, ends.run().last),
       places_(details.size(), kNowhere),
@@ -23,13 +23,13 @@ RunMatcher::RunMatcher(const HopEnds& ends, const std::vector<tap::Detail>& deta
 }
 
 bool RunMatcher::advance() {
-  const TraceStream& below = ends_.below;
+  TraceStream& below = ends_.below;
   for (place_ = std::max(place_, below.head()); unfound_ > 0 && place_ < below.end();) {
     const Segment& segment = below.segment_of(place_);
     if (too_late(segment.first)) return true;
     for (; unfound_ > 0 && place_ < segment.end; ++place_) {
-      const Trace& trace = below[place_];
-      if (trace.is(Trace::kTaken)) continue;
+      Trace& trace = below[place_];
+      if (trace.is(Trace::kSpokenFor)) continue;
       const Nanos seen = segment.seen(trace);
       // Only a delivered packet's time is close enough to go by.
       if (trace.delivered() && moved_on(seen)) return true;
@@ -55,9 +55,9 @@ bool RunMatcher::moved_on(Nanos seen) const {
 }
 
 // Of several copies, it is the first that nothing has overtaken, or else the oldest.
-bool RunMatcher::take(const Trace& trace, Nanos seen) {
+uint32_t* RunMatcher::choose_copy(const Trace& trace, Nanos seen) {
   const auto copies = first_unfound_.find(trace.digest);
-  if (copies == first_unfound_.end()) return false;
+  if (copies == first_unfound_.end()) return nullptr;
   uint32_t* chosen = nullptr;
   for (uint32_t* link = &copies->second; *link != kNone; link = &next_copy_[*link]) {
     const tap::Detail& copy = details_[*link];
@@ -66,6 +66,29 @@ bool RunMatcher::take(const Trace& trace, Nanos seen) {
     const bool overtaken = copy.sighting.time + kOrderTolerance < last_sent_;
     if (chosen == nullptr || !overtaken) chosen = link;
     if (!overtaken) break;
+  }
+  return chosen;
+}
+
+// Whether the hop is seen to be short of copies as this one comes: the other packet that was sent just before it
+// has already arrived, or nothing at all was sent for a long time.
+bool RunMatcher::is_due(uint32_t index) const {
+  const Sighting& copy = details_[index].sighting;
+  for (uint32_t earlier = index; earlier-- > 0;) {
+    const Sighting& other = details_[earlier].sighting;
+    if (other.digest != copy.digest) return places_[earlier] != kNowhere;
+    if (other.time + kOrderTolerance < copy.time) return false;
+  }
+  if (before_.digest != copy.digest) return place_ >= before_.after_taken;
+  return before_.sent + kOvertakenLimit < times_.earliest(details_[index]);
+}
+
+bool RunMatcher::take(Trace& trace, Nanos seen) {
+  uint32_t* chosen = choose_copy(trace, seen);
+  if (arrears_.find(trace, seen) != nullptr && (chosen == nullptr || !is_due(*chosen))) {
+    arrears_.settle_oldest(trace.digest);
+    trace.flags |= Trace::kOwed;
+    return true;
   }
   if (chosen == nullptr) return false;
 

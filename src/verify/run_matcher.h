@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "verify/arrears.h"
 #include "verify/hop_ends.h"
 
 namespace cw::verify {
@@ -14,8 +15,15 @@ class RunMatcher {
  public:
   static constexpr uint64_t kNowhere = UINT64_MAX;
 
+  // How the run before ended.
+  struct Before {
+    std::optional<Digest> digest;
+    Nanos sent;
+    uint64_t after_taken;
+  };
+
   // `details` outlives it. The search begins at the trace `from`.
-  RunMatcher(const HopEnds& ends, const std::vector<tap::Detail>& details, uint64_t from);
+  RunMatcher(const HopEnds& ends, Arrears& arrears, const std::vector<tap::Detail>& details, uint64_t from, const Before& before);
 
   // Whether the search is over. If not, call it again when there are more traces.
   bool advance();
@@ -27,9 +35,13 @@ class RunMatcher {
 
   bool too_late(Nanos arrived);
   bool moved_on(Nanos seen) const;
-  bool take(const Trace& trace, Nanos seen);
+  bool take(Trace& trace, Nanos seen);
+  uint32_t* choose_copy(const Trace& trace, Nanos seen);
+  bool is_due(uint32_t index) const;
 
   const HopEnds& ends_;
+  Arrears& arrears_;
+  Before before_;
   const std::vector<tap::Detail>& details_;
   DetailTimes times_;
   std::vector<uint64_t> places_;

@@ -23,6 +23,9 @@ struct Trace {
     kMayBeLater = 8,
     kMayBeUnlogged = 16,
     kExposed = kMayBeLater | kMayBeUnlogged,
+
+    kOwed = 32,  // It is kept for a missing packet of the hop upstream, and no run may take it.
+    kSpokenFor = kTaken | kOwed,
   };
 
   Digest digest = 0;
