@@ -48,6 +48,8 @@ struct CopyGroup {
     if (std::ranges::none_of(mishaps, same)) mishaps.push_back(mishap);
   }
 
+  bool near_cut = false;  // It begins so soon after the replay does that it may have taken an old arrival.
+
   bool harmed = false;
   bool endless = false;  // It went on for too long to be counted.
 

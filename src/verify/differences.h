@@ -64,6 +64,7 @@ struct Missing {
   uint64_t copy_position = 0;
 
   Fate fate = Fate::kOpen;
+  Nanos put_off_until = kLongAgo;
   Nanos decided_at = 0;
   uint8_t rejoined = 0;
   std::optional<uint64_t> rejoined_as;  // While it is open: an extra packet at that hop that may be it.
@@ -98,6 +99,7 @@ struct Extra {
   std::optional<Ref> follower;  // It went missing further down.
 
   bool paired = false;
+  bool returned = false;  // Its witness had given it up.
   std::optional<Ref> maybe_rerouted;  // It is taken for this one, unless that arrives by the ordinary way.
   bool replaces = false;              // See Missing::replaced.
   bool loose = false;
@@ -178,7 +180,7 @@ struct ExtraList : Numbered<Extra> {
 struct Differences {
   MissingList missing;
   MissingList blocked;   // Those that the witness listed as absent.
-  MissingList returned;  // Those of them that it has let out after all, dated by when. None is ever open.
+  MissingList returned;  // Extra packets that are expected: chiefly those of them let out after all.
   ExtraList extra;
 
   MissingList& list(bool of_blocked) { return of_blocked ? blocked : missing; }

@@ -106,7 +106,7 @@ bool Hop::match_in_full() {
   if (!matcher_) matcher_ = std::make_unique<RunMatcher>(ends_, arrears_, *details, std::max(first_free_, nearby),
  RunMatcher::Before{last_run_.count > 0 ? std::optional(last_run_.digests[0]) : std::nullopt, last_run_.last, after_taken_});
   if (!matcher_->advance()) return false;
-  accept_matches(*details, std::exchange(matcher_, nullptr)->places());
+  accept_matches(*details, *std::exchange(matcher_, nullptr));
   return true;
 }
 
@@ -174,7 +174,8 @@ void Hop::accept_guess(const Guess& guess) {
                                       : Certainty::kGuessed);
 }
 
-void Hop::accept_matches(const std::vector<tap::Detail>& details, const std::vector<uint64_t>& places) {
+void Hop::accept_matches(const std::vector<tap::Detail>& details, RunMatcher& matcher) {
+  const std::vector<uint64_t>& places = matcher.places();
   const PointLog::Entry& run = ends_.run();
   const DetailTimes times(details, run.first, run.last);
   auto found = places | std::views::filter([](uint64_t place) { return place != RunMatcher::kNowhere; });
@@ -183,14 +184,14 @@ void Hop::accept_matches(const std::vector<tap::Detail>& details, const std::vec
                                                       ends_.below.seen(std::ranges::max(found)));
 
   // For each packet that was not found: when and where the first copy of it was, here or just before the run.
-  boost::unordered_flat_map<Digest, std::pair<Nanos, uint64_t>> found_copies;
+  RunMatcher::Copies found_copies = matcher.take_copies_before();
   for (size_t index = 0; index < details.size(); ++index) {
     if (places[index] == RunMatcher::kNowhere)
       found_copies.try_emplace(details[index].sighting.digest, kForever, UINT64_MAX);
   }
   for (size_t back = 0; back < last_run_.count && last_run_.last + kOvertakenLimit >= run.first; ++back) {
     if (const auto copy = found_copies.find(last_run_.digests[back]); copy != found_copies.end())
-      copy->second = {last_run_.first, found_ - std::min<uint64_t>(found_, back + 1)};
+      copy->second = std::min(copy->second, {last_run_.first, found_ - std::min<uint64_t>(found_, back + 1)});
   }
 
   auto absent = run.absent.begin();
@@ -261,8 +262,9 @@ void Hop::lose(Missing missing, bool blocked) {
   missing.position = found_;
   missing.copy_sent = std::clamp(missing.copy_sent, missing.sent - kOvertakenLimit, missing.sent);
   missing.copy_position = std::min(missing.copy_position, found_);
+  const bool owed = !blocked && !ends_.down.trouble.blind(missing.sent, missing.sent_by);
   list.push(std::move(missing));
-  if (!blocked) arrears_.add();
+  if (owed) arrears_.add();
 }
 
 // Some of the run arrived between these times. Returns the flags that say how they were exposed to trouble.

@@ -33,7 +33,7 @@ class Hop {
   bool match_in_full();
   bool match_without_details();
   void accept_guess(const Guess& guess);
-  void accept_matches(const std::vector<tap::Detail>& details, const std::vector<uint64_t>& places);
+  void accept_matches(const std::vector<tap::Detail>& details, RunMatcher& matcher);
   void accept_cut(const std::vector<uint64_t>& places);
   void take(uint64_t place);
   void lose(Missing missing, bool blocked);

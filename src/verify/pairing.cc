@@ -12,6 +12,8 @@ constexpr uint64_t kMostLoose = 4096;
 // An altered packet that came later than this may as well be an injection that followed a drop.
 constexpr Nanos kPrompt = 20 * kMillisecond;
 
+Nanos retry_time(const Extra& extra) { return extra.seen + kOvertakenLimit; }
+
 uint64_t distance(uint64_t a, uint64_t b) { return std::max(a, b) - std::min(a, b); }
 
 }  // namespace
@@ -39,36 +41,49 @@ Nanos Pairing::time_of(uint8_t hop, Step step) {
   const ExtraList& extra = differences.extra;
   if (step == Step::kTry) return extra.tried < extra.end() ? extra[extra.tried].seen : kForever;
   if (step == Step::kRetry)
-    return extra.retried < extra.tried ? extra[extra.retried].seen + kOvertakenLimit : kForever;
+    return extra.retried < extra.tried ? retry_time(extra[extra.retried]) : kForever;
 
   const bool blocked = step == Step::kDecideBlocked;
   MissingList& list = differences.list(blocked);
   while (list.open < list.end() && list[list.open].fate != Missing::Fate::kOpen) ++list.open;
   if (list.open == list.end()) return kForever;
   // A packet that arrived just in time may be known only by the end of its run.
-  return evidence_.limit(hop, list[list.open], blocked) + (blocked ? 0 : tap::kMaxRunTime);
+  const Missing& missing = list[list.open];
+  return std::max(missing.put_off_until, evidence_.limit(hop, missing, blocked) + (blocked ? 0 : tap::kMaxRunTime));
 }
 
+// Whatever clears an extra packet is tried before anything that accuses.
 void Pairing::take(uint8_t hop, Step step) {
   ExtraList& list = evidence_.hops[hop].extra;
   if (step == Step::kTry) {
     const uint64_t number = list.tried++;
     Extra& extra = list[number];
-    if (CopyGroup* group = copies_.group_at(extra.digest, extra.arrived, extra.seen))
-      group->note({hop, false, now_});
-    if (!pair_here(hop, extra, extra.seen) && !hold_as_rerouted(hop, number, extra.seen))
-      list.unpaired.emplace(extra.tag, extra.position, number);
+    if (CopyGroup* group = copies_.group_at(extra.digest, extra.arrived, extra.seen)) group->note({hop, false, now_});
+    if (pair_here(hop, extra, extra.seen)) return;
+    if (!hold_as_rerouted(hop, number, extra.seen)) list.unpaired.emplace(extra.tag, extra.position, number);
   } else if (step == Step::kRetry) {
     // An earlier run may have taken the wrong copy, and so have left this one over and a later one missing.
     const uint64_t number = list.retried++;
     Extra& extra = list[number];
-    const Nanos sent_by = extra.seen + kOvertakenLimit;
-    if (extra.paired || (!extra.maybe_rerouted && pair_here(hop, extra, sent_by))) return;
-    if (extra.maybe_rerouted || hold_as_rerouted(hop, number, sent_by))
+    if (extra.paired || pair_here(hop, extra, retry_time(extra))) return;
+    extra.returned = claim_returned(hop, extra);
+    if (extra.returned || may_be_from_before_replay(extra)) return release(hop, number);
+    if (extra.maybe_rerouted || hold_as_rerouted(hop, number, retry_time(extra)))
       pair(*extra.maybe_rerouted, Missing::Fate::kBypassed, hop, extra);
   } else {
     decide(hop, step == Step::kDecideBlocked);
   }
+}
+
+// The extra packet is no longer free to be any missing one's other half.
+void Pairing::release(uint8_t hop, uint64_t number) {
+  ExtraList& list = evidence_.hops[hop].extra;
+  Extra& extra = list[number];
+  list.unpaired.erase({extra.tag, extra.position, number});
+  if (!extra.maybe_rerouted) return;
+  Missing& missing = *evidence_.find(*std::exchange(extra.maybe_rerouted, std::nullopt));
+  missing.rejoined_as.reset();
+  missing.found_at = kLongAgo;
 }
 
 // An open packet of the hop `left` with this one's digest, which was sent by then and `fits`.
@@ -90,7 +105,10 @@ bool Pairing::pair_here(uint8_t hop, Extra& extra, Nanos sent_by) {
     return same_packet(missing, extra, !Layout::is_function(hop));
   };
   if (const std::optional<Ref> ref = find_open(hop, extra, sent_by, unharmed)) {
-    if (ref->blocked) claim_returned(hop, extra);
+    Missing& missing = *evidence_.find(*ref);
+    ref->blocked ? static_cast<void>(claim_returned(hop, extra)) : pass_on_surplus(hop, extra, missing);
+    // If a tap lost it after all, it has taken the arrival of a later copy.
+    if (missing.group && proof_.in_doubt(hop, missing, ref->blocked)) ++missing.group->may_be_missing;
     pair(*ref, Missing::Fate::kArrived, hop, extra);
     return true;
   }
@@ -105,6 +123,24 @@ bool Pairing::pair_here(uint8_t hop, Extra& extra, Nanos sent_by) {
       missing.sent > extra.seen || proof_.in_doubt(hop, extra) || proof_.in_doubt(hop, missing, ref->blocked);
   pair(*ref, Missing::Fate::kAltered, hop, extra);
   return true;
+}
+
+bool Pairing::may_be_from_before_replay(const Extra& extra) const {
+  const CopyGroup* group = copies_.group_at(extra.digest, extra.arrived, extra.seen);
+  return group != nullptr && (group->resumed || (group->near_cut && extra.arrived <= copies_.end_of(*group)));
+}
+
+// If this copy needed no send to account for it, then the missing one's own arrival will need none.
+void Pairing::pass_on_surplus(uint8_t hop, const Extra& extra, const Missing& missing) {
+  const bool has_copies = missing.sent > extra.seen || missing.copy_position < missing.position ||
+                          (missing.group && missing.group->second_sent <= now_);
+  if (!has_copies) return;
+  const CopyGroup* group = copies_.group_at(extra.digest, extra.arrived, extra.seen);
+  if (extra.segment.run < evidence_.logs[hop + 1].untold_at_start || may_be_from_before_replay(extra) ||
+      (group != nullptr && group->may_be_extra > 0) || proof_.in_doubt(hop, extra) || claim_returned(hop, extra)) {
+    const Nanos time = std::max(extra.seen, missing.sent_by);
+    evidence_.hops[hop].returned.remember({.digest = extra.digest, .sent = extra.arrived, .sent_by = time});
+  }
 }
 
 // Looks for the same packet at the nearest hop above.
@@ -135,18 +171,24 @@ bool Pairing::hold_as_rerouted(uint8_t hop, uint64_t number, Nanos sent_by) {
 void Pairing::decide(uint8_t hop, bool blocked) {
   MissingList& list = evidence_.hops[hop].list(blocked);
   ExtraList& extras = evidence_.hops[hop].extra;
-  const uint64_t number = list.open++;
+  const uint64_t number = list.open;
   Missing& missing = list[number];
-  if (missing.rejoined_as) {
-    Extra& extra = evidence_.hops[missing.rejoined].extra[*missing.rejoined_as];
-    return pair({number, hop, blocked}, Missing::Fate::kBypassed, missing.rejoined, extra);
+  const Nanos limit = evidence_.limit(hop, missing, blocked);
+  const bool may_change = evidence_.layout.may_drop(hop) && evidence_.layout.may_send(hop);
+  const auto altered = extras.unpaired.empty() || may_change ? std::nullopt : find_altered(hop, missing, limit);
+
+  // Its other half must first have had its own chances.
+  const ExtraList& others = evidence_.hops[missing.rejoined_as ? missing.rejoined : hop].extra;
+  if (const auto other = missing.rejoined_as ? missing.rejoined_as : altered; other && *other >= others.retried) {
+    missing.put_off_until = std::max({retry_time(others[*other]), retry_time(others[others.retried]), now_}) + 1;
+    return;
   }
+
+  ++list.open;
   missing.fate = Missing::Fate::kLost;
   missing.decided_at = now_;
-  if (extras.unpaired.empty() || (evidence_.layout.may_drop(hop) && evidence_.layout.may_send(hop))) return;
-
-  const Nanos limit = evidence_.limit(hop, missing, blocked);
-  if (const auto altered = find_altered(hop, missing, limit)) {
+  if (extras.unpaired.empty() || may_change) return;
+  if (altered) {
     Extra& extra = extras[*altered];
     if (proof_.in_doubt(hop, missing, blocked)) {
       missing.replaced = extra.replaces = true;
@@ -165,7 +207,7 @@ void Pairing::decide(uint8_t hop, bool blocked) {
   for (uint64_t each = extras.tried;
        each-- > oldest && extras[each].seen >= missing.sent - kOvertakenLimit;) {
     const bool could_be_it = extras[each].seen >= missing.sent || extras[each].tag == missing.tag;
-    if (extras[each].paired || extras[each].arrived > limit || !could_be_it) continue;
+    if (extras[each].paired || extras[each].returned || extras[each].arrived > limit || !could_be_it) continue;
     missing.loose = true;
     if (std::exchange(extras[each].loose, true)) break;
   }
@@ -192,16 +234,16 @@ std::optional<uint64_t> Pairing::find_altered(uint8_t hop, const Missing& missin
 void Pairing::pair(Ref ref, Missing::Fate fate, uint8_t hop, Extra& extra) {
   ExtraList& extras = evidence_.hops[hop].extra;
   extra.paired = true;
-  extras.unpaired.erase({extra.tag, extra.position, extras.begin() + (&extra - &extras[extras.begin()])});
+  release(hop, extras.begin() + (&extra - &extras[extras.begin()]));
   // An altered or rerouted packet may yet arrive by the ordinary way, and is then only late.
   if (fate == Missing::Fate::kArrived) evidence_.hops[ref.hop].list(ref.blocked).turned_up(ref.number);
 
   Missing& missing = *evidence_.find(ref);
-  if (missing.rejoined_as && fate != Missing::Fate::kBypassed) {
+  if (missing.rejoined_as) {
     ExtraList& others = evidence_.hops[missing.rejoined].extra;
     Extra& other = others[*missing.rejoined_as];
     other.maybe_rerouted.reset();
-    others.unpaired.emplace(other.tag, other.position, *missing.rejoined_as);
+    others.unpaired.emplace(other.tag, other.position, *std::exchange(missing.rejoined_as, std::nullopt));
   }
   missing.fate = fate;
   missing.rejoined = hop;
@@ -236,7 +278,7 @@ bool Pairing::claim_returned(uint8_t hop, const Extra& extra) {
 }
 
 std::optional<Proof::Lost> Pairing::claim_lost(uint8_t hop, const Extra& extra) {
-  if (claim_returned(hop, extra)) return Proof::Lost{hop, extra.arrived};
+  if (extra.returned) return Proof::Lost{hop, extra.arrived};
   for (uint8_t left = hop + 1; left-- > (evidence_.layout.may_send(hop) ? hop : 0);) {
     for (const bool blocked : {false, true}) {
       MissingList& list = evidence_.hops[left].list(blocked);

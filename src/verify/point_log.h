@@ -85,6 +85,7 @@ class PointLog {
   void answer(tap::Evidence evidence);
 
   Trouble trouble;
+  RunId untold_at_start;  // In a replay, the runs before it have packets that it does not see sent.
 
  private:
   struct Life {

@@ -231,7 +231,7 @@ bool Proof::spend_on_surplus(uint8_t hop, const Extra& extra, CopyGroup& group) 
 
 Ruling Proof::of_extra(uint8_t hop, const Extra& extra, std::optional<Lost> lost, CopyGroup* group) {
   if (std::optional<Ruling> excuse = excuse_extra(hop, extra)) return std::move(*excuse);
-  if (group != nullptr && (group->resumed || spend_on_surplus(hop, extra, *group)))
+  if (group != nullptr && (group->resumed || (group->near_cut && extra.arrived <= group->until + Copies::kTrailing) || spend_on_surplus(hop, extra, *group)))
     return unknown(Reason::kIdenticalCopies, hop);
 
   const Nanos from = earliest_sent(hop, extra);

@@ -25,7 +25,7 @@ bool ReplayPoint::resume(size_t point, const tap::LogStart& start, Nanos since, 
   const bool same_log = cursor.log == start.log;
   const bool resumes = same_log && cursor.run == start.run;
   fresh_ |= !resumes;
-  if (same_log) notebook_.tell_before(point, {0, cursor.untold_run});
+  if (same_log) notebook_.tell_before(point, evidence_.logs[point].untold_at_start = {0, cursor.untold_run});
   if (resumes && cursor.unsure_until)
     evidence_.logs[point].trouble.add_blind(kLongAgo, *cursor.unsure_until + offset);
 
@@ -76,7 +76,8 @@ bool ReplayPoint::move_to(const Cut& cut, Nanos undecided) {
   if (cut.reach + kMargin >= undecided) return false;
   // The extra packets before this are old too.
   Nanos time = std::min(cut.next_first, undecided - kMargin - kOvertakenLimit);
-  const Nanos old_until = std::max(cut.reach, tally_.last_seen_of(std::max(cut.reach, time)));
+  // A replay knows the clocks less well, so to it later packets seem to be of the same time.
+  const Nanos old_until = std::max(cut.reach + kClockError, tally_.last_seen_of(std::max(cut.reach, time)));
   std::vector<Digest> spanning = copies_.spanning(cut.run);
   if (old_until + kMargin + (spanning.empty() ? 0 : kMarginForCopies) >= undecided) return false;
 
@@ -90,8 +91,8 @@ bool ReplayPoint::move_to(const Cut& cut, Nanos undecided) {
       const PointLog::Past run = log.run_reaching(time);
       if (run.id >= cursors_[point].id) cursors_[point] = run;
       time = std::min(time, run.first);
-      notebook_.tell_before(point, log.run_after(old_until));
     }
+    notebook_.tell_before(point, log.run_after(old_until));
     log.forget_past_before(cursors_[point].id);
   }
   earliest_ = std::max(earliest_, time);

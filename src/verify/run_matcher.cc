@@ -85,7 +85,8 @@ bool RunMatcher::is_due(uint32_t index) const {
 
 bool RunMatcher::take(Trace& trace, Nanos seen) {
   uint32_t* chosen = choose_copy(trace, seen);
-  if (arrears_.find(trace, seen) != nullptr && (chosen == nullptr || !is_due(*chosen))) {
+  if (const Missing* owed = arrears_.find(trace, seen); owed != nullptr && (chosen == nullptr || !is_due(*chosen))) {
+    if (chosen != nullptr) copies_before_.try_emplace(trace.digest, owed->copy_sent, owed->copy_position);
     arrears_.settle_oldest(trace.digest);
     trace.flags |= Trace::kOwed;
     return true;

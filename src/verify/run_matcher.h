@@ -28,6 +28,10 @@ class RunMatcher {
   // Whether the search is over. If not, call it again when there are more traces.
   bool advance();
 
+  // For packets that gave an arrival up to an owed copy: when that was sent, and its position.
+  using Copies = boost::unordered_flat_map<Digest, std::pair<Nanos, uint64_t>>;
+  Copies take_copies_before() { return std::move(copies_before_); }
+
   const std::vector<uint64_t>& places() const { return places_; }  // For each packet.
 
  private:
@@ -48,6 +52,7 @@ class RunMatcher {
   boost::unordered_flat_map<Digest, uint32_t> first_unfound_;
   std::vector<uint32_t> next_copy_;  // Links the unfound packets of one digest.
   size_t unfound_;
+  Copies copies_before_;
 
   uint64_t place_;
   std::optional<Nanos> long_horizon_;  // Set once the search has passed the short one.

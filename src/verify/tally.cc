@@ -96,6 +96,7 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
   const bool among_group = group != nullptr && extra.arrived <= copies_.end_of(*group);
   if (among_group && !evidence_.layout.may_send(hop)) group->harmed = true;
   if (group != nullptr && group->resumed && !among_group && extra.arrived < began_) return lead({});
+  if (among_group && group->near_cut && !block) return lead({});
   if (!block && extra.segment.run < notebook_.untold_from(point)) return lead({});
 
   Ruling ruling = proof_.of_extra(hop, extra, lost, group);
