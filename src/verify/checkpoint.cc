@@ -44,7 +44,7 @@ void read_vague(Reader& in, uint8_t format, Checkpoint& checkpoint) {
   for (Cursor& cursor : checkpoint.cursors) {
     const uint64_t flags = in.varint();
     previous = cursor.log = (flags & kSameLog) != 0 ? previous : in.fixed(8);
-    cursor.untold_run = cursor.run = in.varint();
+    cursor.untold_run = cursor.new_run = cursor.run = in.varint();
     if ((flags & kUnsure) != 0 && format == 2) in.varint();
     for (size_t losses = (flags & kHasLosses) != 0 ? in.count() : 0; losses > 0; --losses) in.fixed(4);
   }
@@ -61,7 +61,8 @@ void read_checkpoint(Reader& in, uint8_t format, Checkpoint& checkpoint) {
     const uint64_t flags = in.varint();
     previous = cursor.log = (flags & kSameLog) != 0 ? previous : in.fixed(8);
     cursor.run = in.varint();
-    cursor.untold_run = cursor.run + (flags >> kFlagBits);
+    cursor.new_run = cursor.run + (flags >> kFlagBits);
+    cursor.untold_run = cursor.new_run + in.varint();
     if ((flags & kUnsure) != 0) cursor.unsure_until = read_time(in);
     if ((flags & kForgotten) != 0) cursor.forgotten_at = read_time(in);
     cursor.losses.resize((flags & kHasLosses) != 0 ? in.count() : 0);
@@ -112,11 +113,12 @@ std::string encode(const Checkpoint& checkpoint) {
   out.varint(checkpoint.cursors.size());
   LogId previous = 0;
   for (const Cursor& cursor : checkpoint.cursors) {
-    out.varint((cursor.untold_run - cursor.run) << kFlagBits | (cursor.unsure_until ? kUnsure : 0) |
+    out.varint((cursor.new_run - cursor.run) << kFlagBits | (cursor.unsure_until ? kUnsure : 0) |
                (cursor.forgotten_at ? kForgotten : 0) | (cursor.losses.empty() ? 0 : kHasLosses) |
                (cursor.log == previous ? kSameLog : 0));
     if (std::exchange(previous, cursor.log) != cursor.log) out.fixed(cursor.log, 8);
     out.varint(cursor.run);
+    out.varint(cursor.untold_run - cursor.new_run);
     if (cursor.unsure_until) write_time(out, *cursor.unsure_until);
     if (cursor.forgotten_at) write_time(out, *cursor.forgotten_at);
     if (!cursor.losses.empty()) out.varint(cursor.losses.size());

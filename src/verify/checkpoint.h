@@ -36,6 +36,7 @@ struct Cursor {
 
   LogId log = 0;
   uint64_t run = 0;
+  uint64_t new_run = 0;  // The runs before it may have packets that the point above logged before its cursor.
   uint64_t untold_run = 0;            // An extra packet in a run before this is no stray: it is old, or told.
   std::optional<Nanos> unsure_until;  // Set if the tap had lately been blind.
   std::vector<Loss> losses;

@@ -16,16 +16,6 @@ Nanos Copies::open_until(const CopyGroup& group) const {
   return std::max(group.until, evidence_.limit(group.awaited->hop, *missing, false));
 }
 
-// If a copy that was never logged took the place of one of the group's, the last of them is left over, and
-// may come as late as any packet.
-Nanos Copies::surplus_until(const CopyGroup& group) const {
-  Nanos until = end_of(group);
-  if (!group.resumed && group.may_be_extra == 0) return until;
-  for (const PointLog& log : evidence_.logs)
-    until = std::max(until, log.trouble.deadline(group.until, kStallLimit));
-  return until;
-}
-
 bool Copies::joins(Digest digest, Nanos time) const {
   const auto found = groups_.find(digest);
   if (found != groups_.end() && time <= open_until(*found->second.back())) return true;
@@ -74,7 +64,7 @@ CopyGroup* Copies::group_at(Digest digest, Nanos arrived, Nanos seen) {
   const auto found = groups_.find(digest);
   if (found == groups_.end()) return nullptr;
   for (const std::shared_ptr<CopyGroup>& group : found->second | std::views::reverse) {
-    if (group->first_sent <= seen && arrived <= surplus_until(*group)) return group.get();
+    if (group->first_sent <= seen && arrived <= end_of(*group)) return group.get();
   }
   return nullptr;
 }
@@ -94,7 +84,7 @@ void Copies::forget_before(Nanos time) {
     const Digest digest = reviews_.front().second;
     reviews_.pop();
     auto& groups = groups_.at(digest);
-    if (const Nanos end = surplus_until(*groups.front()); end >= time) {
+    if (const Nanos end = end_of(*groups.front()); end >= time) {
       reviews_.push({std::min(end, time + kOvertakenLimit), digest});
     } else if (groups.size() > 1) {
       groups.erase(groups.begin());

@@ -28,11 +28,6 @@ struct CopyGroup {
   uint64_t packets = 0;
   boost::container::small_vector<Block, 1> blocks;
 
-  // So many of its packets passed a tap that was in trouble, and each may stand for one that the tap missed.
-  uint64_t may_be_missing = 0;
-  uint64_t may_be_extra = 0;
-  bool resumed = false;  // It began before the replay, which so has some of its arrivals without their sends.
-
   // When a copy first went missing at each hop, or was extra there.
   struct Mishap {
     uint8_t hop;
@@ -48,8 +43,7 @@ struct CopyGroup {
     if (std::ranges::none_of(mishaps, same)) mishaps.push_back(mishap);
   }
 
-  bool near_cut = false;  // It begins so soon after the replay does that it may have taken an old arrival.
-
+  bool resumed = false;  // It began before the replay, and is taken to be harmed.
   bool harmed = false;
   bool endless = false;  // It went on for too long to be counted.
 
@@ -64,8 +58,7 @@ struct CopyGroup {
   }
 };
 
-// Finds the groups that matter: those that span a cut between blocks, and those of missing or exposed
-// packets. Any other copies share a block, so it makes no difference which is which.
+// Finds the groups that matter: those that span a cut between blocks, and those of missing packets. Any other copies share a block, so it makes no difference which is which.
 class Copies {
  public:
   // A packet as it is dealt into its block.
@@ -112,7 +105,6 @@ class Copies {
   };
 
   Nanos open_until(const CopyGroup& group) const;
-  Nanos surplus_until(const CopyGroup& group) const;
   void add_block(const std::shared_ptr<CopyGroup>& group, const Sent& sent);
 
   Evidence& evidence_;

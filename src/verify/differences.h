@@ -5,6 +5,7 @@
 
 #include "base/verdict.h"
 #include "tap/records.h"
+#include "verify/exposure.h"
 #include "verify/layout.h"
 #include "verify/trace_stream.h"
 
@@ -63,6 +64,8 @@ struct Missing {
   Nanos copy_sent = 0;
   uint64_t copy_position = 0;
 
+  bool follows_exposed = false;  // It closely follows a copy of itself that is in the hop's Exposure.
+
   Fate fate = Fate::kOpen;
   Nanos put_off_until = kLongAgo;
   Nanos decided_at = 0;
@@ -99,7 +102,8 @@ struct Extra {
   std::optional<Ref> follower;  // It went missing further down.
 
   bool paired = false;
-  bool returned = false;  // Its witness had given it up.
+  bool expected = false;  // Its witness had given it up, or it stands for a packet from before the replay.
+  bool surplus = false;  // It may stand for a copy whose sending was not logged.
   std::optional<Ref> maybe_rerouted;  // It is taken for this one, unless that arrives by the ordinary way.
   bool replaces = false;              // See Missing::replaced.
   bool loose = false;
@@ -174,14 +178,16 @@ class MissingList : public Numbered<Missing> {
 struct ExtraList : Numbered<Extra> {
   uint64_t tried = 0;    // Against the missing packets that were sent before them.
   uint64_t retried = 0;  // And against copies that were sent soon after.
+  std::set<std::pair<Digest, uint64_t>> waiting;  // Those tried, and neither paired nor retried.
   std::set<std::tuple<Tag, uint64_t, uint64_t>> unpaired;  // Tag, position and number of those tried.
 };
 
 struct Differences {
   MissingList missing;
   MissingList blocked;   // Those that the witness listed as absent.
-  MissingList returned;  // Extra packets that are expected: chiefly those of them let out after all.
+  MissingList returned;  // Those of them that it has let out after all, dated by when. None is open.
   ExtraList extra;
+  Exposure exposure;
 
   MissingList& list(bool of_blocked) { return of_blocked ? blocked : missing; }
   bool settled() const {

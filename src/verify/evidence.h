@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "verify/differences.h"
 #include "verify/layout.h"
 #include "verify/limits.h"
@@ -33,6 +35,7 @@ struct Evidence {
   Layout layout;
   std::vector<PointLog> logs;
   std::vector<Differences> hops;
+  boost::unordered_flat_set<Digest> old_copies;  // As in the Checkpoint that a replay began from.
   Nanos spare_error = 0;               // See ChainVerifier::Options.
   Nanos old_packets_until = kLongAgo;  // See ChainVerifier::expect_old_packets().
 };

@@ -133,11 +133,12 @@ void Hop::accept_guess(const Guess& guess) {
   const PointLog::Entry& run = ends_.run();
   if (guess.end > guess.begin) {
     if (below[guess.end - 1].delivered()) delay_ = below[guess.end - 1].last_seen(run.last) - run.last;
-    const uint8_t flags = note_crossing(below.seen(guess.begin), below.seen(guess.end - 1));
-    for (uint64_t place = guess.begin; (flags != 0 || guess.rewrite.changes()) && place < guess.end;
-         ++place) {
-      below[place].envelope = guess.rewrite.undo(below[place].envelope);
-      below[place].flags |= flags;
+    note_crossing(guess.begin, guess.end - 1);
+    for (uint64_t place = guess.begin; guess.rewrite.changes() && place < guess.end; ++place) {
+      if (!below[place].is(Trace::kSpokenFor)) below[place].envelope = guess.rewrite.undo(below[place].envelope);
+    }
+    for (uint64_t place = guess.begin; (exposed_.any() || differences_.exposure.watching(run.first)) && place < guess.end; ++place) {
+      if (!below[place].is(Trace::kSpokenFor)) expose(place);
     }
   }
 
@@ -179,9 +180,7 @@ void Hop::accept_matches(const std::vector<tap::Detail>& details, RunMatcher& ma
   const PointLog::Entry& run = ends_.run();
   const DetailTimes times(details, run.first, run.last);
   auto found = places | std::views::filter([](uint64_t place) { return place != RunMatcher::kNowhere; });
-  const uint8_t flags = found.empty() ? 0
-                                      : note_crossing(ends_.below.seen(std::ranges::min(found)),
-                                                      ends_.below.seen(std::ranges::max(found)));
+  if (!found.empty()) note_crossing(std::ranges::min(found), std::ranges::max(found));
 
   // For each packet that was not found: when and where the first copy of it was, here or just before the run.
   RunMatcher::Copies found_copies = matcher.take_copies_before();
@@ -211,7 +210,9 @@ void Hop::accept_matches(const std::vector<tap::Detail>& details, RunMatcher& ma
         copy->second = std::min(copy->second, {times.earliest(detail), found_});
       trace.envelope = detail.sighting.envelope;
       trace.health = detail.sighting.health;
-      trace.flags |= flags;
+      // If it is an earlier copy's arrival, its time must still not precede this packet's.
+      if (trace.last_seen(run.last) < times.latest(detail)) trace.seen_stamp = Trace::stamp(times.latest(detail));
+      expose(places[index]);
       take(places[index]);
     }
   }
@@ -262,20 +263,42 @@ void Hop::lose(Missing missing, bool blocked) {
   missing.position = found_;
   missing.copy_sent = std::clamp(missing.copy_sent, missing.sent - kOvertakenLimit, missing.sent);
   missing.copy_position = std::min(missing.copy_position, found_);
+  if (!blocked) {
+    Exposure& exposure = differences_.exposure;
+    Exposure::Entry* entry = exposure.find(missing.digest, missing.sent);
+    missing.follows_exposed = entry != nullptr;
+    const Nanos limit = ends_.deadline(missing.sent_by, kStallLimit);
+    const bool in_doubt = ends_.down.trouble.missed(missing.sent, missing.sent_by + kOvertakenLimit) ||
+                          ends_.up.trouble.failed_to_send(missing.sent, missing.sent_by);
+    if (in_doubt) entry = &exposure.expose(missing.digest, missing.sent);
+    if (entry != nullptr) exposure.extend(*entry, missing.sent_by, limit);
+  }
   const bool owed = !blocked && !ends_.down.trouble.blind(missing.sent, missing.sent_by);
   list.push(std::move(missing));
   if (owed) arrears_.add();
 }
 
-// Some of the run arrived between these times. Returns the flags that say how they were exposed to trouble.
-uint8_t Hop::note_crossing(Nanos first_arrived, Nanos last_arrived) {
+// Some of the run was found between these two traces.
+void Hop::note_crossing(uint64_t first_place, uint64_t last_place) {
   const PointLog::Entry& run = ends_.run();
   const Trouble& up = ends_.up.trouble;
-  leftovers_.note_crossing(run.first, first_arrived);
-  const bool later =
-      ends_.down.trouble.missed(run.first, last_arrived) || up.failed_to_send(run.first, run.last);
-  const bool unlogged = up.passed_unlogged(run.first - kOvertakenLimit, last_arrived);
-  return (later ? Trace::kMayBeLater : 0) | (unlogged ? Trace::kMayBeUnlogged : 0);
+  const Nanos arrived = ends_.below.seen(last_place);
+  leftovers_.note_crossing(run.first, ends_.below.seen(first_place));
+  exposed_ = {.missing = ends_.down.trouble.missed(run.first, arrived) || up.failed_to_send(run.first, run.last),
+              .extra = up.passed_unlogged(run.first - kOvertakenLimit, arrived),
+              .old = ends_.below.segment_of(first_place).run < ends_.down.first_new_run};
+}
+
+void Hop::expose(uint64_t place) {
+  const PointLog::Entry& run = ends_.run();
+  Exposure& exposure = differences_.exposure;
+  const Digest digest = ends_.below[place].digest;
+  Exposure::Entry* entry = exposed_.any() ? &exposure.expose(digest, run.first) : exposure.find(digest, run.first);
+  if (entry == nullptr) return;
+  entry->missing += exposed_.missing;
+  entry->extra += exposed_.extra;
+  entry->old += exposed_.old;
+  exposure.extend(*entry, run.last, ends_.below.seen(place));
 }
 
 void Hop::end_run(Certainty certainty) {

@@ -15,7 +15,7 @@ namespace cw::verify {
 class Hop {
  public:
   Hop(const HopEnds& ends, Evidence& evidence)
-      : ends_(ends), differences_(evidence.hops[ends.point]), leftovers_(ends_, differences_.extra), arrears_(evidence, ends.point) {}
+      : ends_(ends), differences_(evidence.hops[ends.point]), leftovers_(ends_, differences_), arrears_(evidence, ends.point) {}
   Hop(const Hop&) = delete;
   Hop& operator=(const Hop&) = delete;
 
@@ -38,7 +38,8 @@ class Hop {
   void take(uint64_t place);
   void lose(Missing missing, bool blocked);
   void overtake(Nanos seen);
-  uint8_t note_crossing(Nanos first_arrived, Nanos last_arrived);
+  void note_crossing(uint64_t first_place, uint64_t last_place);
+  void expose(uint64_t place);
   void end_run(Certainty certainty);
 
   HopEnds ends_;
@@ -59,6 +60,14 @@ class Hop {
     size_t count = 0;
     std::array<Digest, 4> digests{};
   } last_run_;
+
+  // How that run's packets are exposed to trouble. See Exposure::Entry.
+  struct {
+    bool missing = false;
+    bool extra = false;
+    bool old = false;
+    bool any() const { return missing || extra || old; }
+  } exposed_;
 
   uint64_t found_ = 0;      // The packets of all runs so far that were found below.
   uint64_t overtaken_ = 0;  // The first missing packet that nothing has overtaken.

@@ -43,7 +43,6 @@ bool InFlight::ready(const Segment& run, std::span<const Trace> traces) {
 void InFlight::add(const Segment& run, std::span<const Trace> traces, Nanos ended) {
   while (!inside_.empty() && inside_.front().last_seen < run.first) inside_.pop();
   last_run_ = run.run;
-  const bool near_cut = run.run < evidence_.logs[0].untold_at_start;  // It may have taken old arrivals.
   SendTimes times(run, needs_times(run) ? evidence_.logs[0].details(run.run) : nullptr, copies_);
   for (const Trace& trace : traces) {
     Nanos last_seen = trace.last_seen(run.last);
@@ -54,10 +53,10 @@ void InFlight::add(const Segment& run, std::span<const Trace> traces, Nanos ende
     }
     last_seen_ = std::max(last_seen_, last_seen);
     if (trace.delivered()) last_delivered_ = last_seen;
-    if (has_copies_ || trace.flags != 0 || near_cut) [[unlikely]] {
+    if (has_copies_ || trace.flags != 0) [[unlikely]] {
       const bool awaited = trace.is(Trace::kMissing) && !std::bit_cast<Ref>(trace.exit_time).blocked;
       const Nanos sent = times.next(trace.digest);
-      if (awaited || near_cut || trace.is(Trace::kExposed) || (has_copies_ && copies_.joins(trace.digest, sent))) {
+      if (awaited || (has_copies_ && copies_.joins(trace.digest, sent))) {
         has_copies_ = true;  // Its own may follow in this run.
         join(trace, sent, last_seen);
         continue;
@@ -78,9 +77,6 @@ void InFlight::cut(Nanos time, std::span<const Tag> sorted_tags) {
 void InFlight::join(const Trace& trace, Nanos sent, Nanos last_seen) {
   const std::shared_ptr<CopyGroup> group =
       copies_.add({trace.digest, home_of_(trace.tag), last_run_, sent, last_seen - evidence_.spare_error});
-  group->near_cut |= last_run_ < evidence_.logs[0].untold_at_start;
-  group->may_be_missing += trace.is(Trace::kMayBeLater);
-  group->may_be_extra += trace.is(Trace::kMayBeUnlogged);
   if (trace.delivered()) return;
   const auto ref = std::bit_cast<Ref>(trace.exit_time);
   if (Missing* missing = evidence_.find(ref)) missing->group = group;

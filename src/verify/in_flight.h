@@ -8,7 +8,7 @@
 namespace cw::verify {
 
 // Shows Copies the tagger's packets that it needs to see: those still inside the chain when their block ends,
-// those that are missing or exposed, and every later copy of these.
+// those that are missing, and every later copy of these.
 class InFlight {
  public:
   using HomeOf = std::function<Home(Tag)>;  // The open block of a connection's packets.

@@ -90,7 +90,12 @@ void Leftovers::list_head(const Segment& segment, const std::vector<tap::Detail>
     extra.arrived = std::min(extra.seen, DetailTimes(*details, segment.first, segment.last).earliest(detail));
   }
   extra.earliest_sent = earliest_sent(extra.arrived, extra.seen);
-  extra_.push(extra);
+  Exposure& exposure = differences_.exposure;
+  const bool in_doubt = segment.run < ends_.down.first_new_run || ends_.up.trouble.passed_unlogged(extra.earliest_sent, extra.seen);
+  Exposure::Entry* entry = in_doubt ? &exposure.expose(extra.digest, extra.arrived) : exposure.find(extra.digest, extra.earliest_sent);
+  // It may yet be paired with a copy that is sent later.
+  if (entry != nullptr) exposure.extend(*entry, kLongAgo, extra.seen + kOvertakenLimit);
+  differences_.extra.push(extra);
 }
 
 // Every trace from the head of `below` to `end` has been taken.

@@ -9,7 +9,7 @@ namespace cw::verify {
 // Reads off the stream below a hop: it drops the traces that runs have taken, and lists the rest as extra.
 class Leftovers {
  public:
-  Leftovers(const HopEnds& ends, ExtraList& extra) : ends_(ends), extra_(extra) {}
+  Leftovers(const HopEnds& ends, Differences& differences) : ends_(ends), differences_(differences) {}
 
   // Lists at most `room`, and lowers it.
   bool list(size_t& room);
@@ -34,7 +34,7 @@ class Leftovers {
   void list_head(const Segment& segment, const std::vector<tap::Detail>* details);
 
   const HopEnds& ends_;
-  ExtraList& extra_;
+  Differences& differences_;
   uint64_t passed_ = 0;                  // The traces that were taken, of all that have been read.
   std::optional<Trace> last_delivered_;  // Of those.
   Fifo<Crossing> crossings_;

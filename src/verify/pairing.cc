@@ -59,15 +59,22 @@ void Pairing::take(uint8_t hop, Step step) {
     const uint64_t number = list.tried++;
     Extra& extra = list[number];
     if (CopyGroup* group = copies_.group_at(extra.digest, extra.arrived, extra.seen)) group->note({hop, false, now_});
+    // Copies are paired oldest first, so that one which came too early is not left behind.
+    const auto older = list.waiting.lower_bound({extra.digest, 0});
+    if (older != list.waiting.end() && older->first == extra.digest) pair_here(hop, list[older->second], extra.seen);
     if (pair_here(hop, extra, extra.seen)) return;
+    list.waiting.emplace(extra.digest, number);
     if (!hold_as_rerouted(hop, number, extra.seen)) list.unpaired.emplace(extra.tag, extra.position, number);
   } else if (step == Step::kRetry) {
     // An earlier run may have taken the wrong copy, and so have left this one over and a later one missing.
     const uint64_t number = list.retried++;
     Extra& extra = list[number];
+    list.waiting.erase({extra.digest, number});
     if (extra.paired || pair_here(hop, extra, retry_time(extra))) return;
-    extra.returned = claim_returned(hop, extra);
-    if (extra.returned || may_be_from_before_replay(extra)) return release(hop, number);
+    const bool in_doubt = proof_.in_doubt(hop, extra) || extra.segment.run < evidence_.logs[hop + 1].first_new_run;
+    extra.expected = claim_returned(hop, extra) || (!in_doubt && proof_.spend_on_old(hop, extra));
+    extra.surplus = !extra.expected && !in_doubt && proof_.spend_on_surplus(hop, extra);
+    if (extra.expected || extra.surplus) return release(hop, number);
     if (extra.maybe_rerouted || hold_as_rerouted(hop, number, retry_time(extra)))
       pair(*extra.maybe_rerouted, Missing::Fate::kBypassed, hop, extra);
   } else {
@@ -80,6 +87,7 @@ void Pairing::release(uint8_t hop, uint64_t number) {
   ExtraList& list = evidence_.hops[hop].extra;
   Extra& extra = list[number];
   list.unpaired.erase({extra.tag, extra.position, number});
+  list.waiting.erase({extra.digest, number});
   if (!extra.maybe_rerouted) return;
   Missing& missing = *evidence_.find(*std::exchange(extra.maybe_rerouted, std::nullopt));
   missing.rejoined_as.reset();
@@ -105,10 +113,8 @@ bool Pairing::pair_here(uint8_t hop, Extra& extra, Nanos sent_by) {
     return same_packet(missing, extra, !Layout::is_function(hop));
   };
   if (const std::optional<Ref> ref = find_open(hop, extra, sent_by, unharmed)) {
-    Missing& missing = *evidence_.find(*ref);
-    ref->blocked ? static_cast<void>(claim_returned(hop, extra)) : pass_on_surplus(hop, extra, missing);
-    // If a tap lost it after all, it has taken the arrival of a later copy.
-    if (missing.group && proof_.in_doubt(hop, missing, ref->blocked)) ++missing.group->may_be_missing;
+    if (ref->blocked) claim_returned(hop, extra);
+    proof_.note_arrival(hop, *evidence_.find(*ref), extra, ref->blocked);
     pair(*ref, Missing::Fate::kArrived, hop, extra);
     return true;
   }
@@ -123,24 +129,6 @@ bool Pairing::pair_here(uint8_t hop, Extra& extra, Nanos sent_by) {
       missing.sent > extra.seen || proof_.in_doubt(hop, extra) || proof_.in_doubt(hop, missing, ref->blocked);
   pair(*ref, Missing::Fate::kAltered, hop, extra);
   return true;
-}
-
-bool Pairing::may_be_from_before_replay(const Extra& extra) const {
-  const CopyGroup* group = copies_.group_at(extra.digest, extra.arrived, extra.seen);
-  return group != nullptr && (group->resumed || (group->near_cut && extra.arrived <= copies_.end_of(*group)));
-}
-
-// If this copy needed no send to account for it, then the missing one's own arrival will need none.
-void Pairing::pass_on_surplus(uint8_t hop, const Extra& extra, const Missing& missing) {
-  const bool has_copies = missing.sent > extra.seen || missing.copy_position < missing.position ||
-                          (missing.group && missing.group->second_sent <= now_);
-  if (!has_copies) return;
-  const CopyGroup* group = copies_.group_at(extra.digest, extra.arrived, extra.seen);
-  if (extra.segment.run < evidence_.logs[hop + 1].untold_at_start || may_be_from_before_replay(extra) ||
-      (group != nullptr && group->may_be_extra > 0) || proof_.in_doubt(hop, extra) || claim_returned(hop, extra)) {
-    const Nanos time = std::max(extra.seen, missing.sent_by);
-    evidence_.hops[hop].returned.remember({.digest = extra.digest, .sent = extra.arrived, .sent_by = time});
-  }
 }
 
 // Looks for the same packet at the nearest hop above.
@@ -207,7 +195,7 @@ void Pairing::decide(uint8_t hop, bool blocked) {
   for (uint64_t each = extras.tried;
        each-- > oldest && extras[each].seen >= missing.sent - kOvertakenLimit;) {
     const bool could_be_it = extras[each].seen >= missing.sent || extras[each].tag == missing.tag;
-    if (extras[each].paired || extras[each].returned || extras[each].arrived > limit || !could_be_it) continue;
+    if (extras[each].paired || extras[each].expected || extras[each].arrived > limit || !could_be_it) continue;
     missing.loose = true;
     if (std::exchange(extras[each].loose, true)) break;
   }
@@ -273,12 +261,16 @@ bool Pairing::claim_returned(uint8_t hop, const Extra& extra) {
   const auto number = list.find(extra.digest, list.begin(), list.end(), [&](const Missing& returned) {
     return returned.sent <= extra.seen + kOvertakenLimit && extra.arrived <= returned.sent_by + kStallLimit;
   });
-  if (number) list.turned_up(*number);
-  return number.has_value();
+  if (!number) return false;
+  list.turned_up(*number);
+  MissingList& blocked = evidence_.hops[hop].blocked;
+  const auto lost = [](const Missing& missing) { return missing.fate == Missing::Fate::kLost; };
+  if (const auto given_up = blocked.find(extra.digest, blocked.begin(), blocked.open, lost)) blocked.turned_up(*given_up);
+  return true;
 }
 
 std::optional<Proof::Lost> Pairing::claim_lost(uint8_t hop, const Extra& extra) {
-  if (extra.returned) return Proof::Lost{hop, extra.arrived};
+  if (extra.expected) return Proof::Lost{hop, extra.arrived};
   for (uint8_t left = hop + 1; left-- > (evidence_.layout.may_send(hop) ? hop : 0);) {
     for (const bool blocked : {false, true}) {
       MissingList& list = evidence_.hops[left].list(blocked);

@@ -85,7 +85,7 @@ class PointLog {
   void answer(tap::Evidence evidence);
 
   Trouble trouble;
-  RunId untold_at_start;  // In a replay, the runs before it have packets that it does not see sent.
+  RunId first_new_run;  // In a replay, the runs before it have packets that it does not see sent.
 
  private:
   struct Life {

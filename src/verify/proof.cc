@@ -36,16 +36,45 @@ void share_with_excused(Ruling& ruling, const Missing& missing, const Budget& bu
   if (first != budget.first_block_by_flow.end()) ruling.widen(first->second);
 }
 
-// A missing packet may stand for any earlier copy of its group that passed a tap in trouble.
-bool stands_for_earlier(const Missing& missing) {
-  return missing.group && missing.group->packets > 1 && missing.group->may_be_missing > 0;
-}
-
-Nanos earliest_copy(const Missing& missing) {
-  return stands_for_earlier(missing) ? std::min(missing.sent, missing.group->first_sent) : missing.sent;
-}
-
 }  // namespace
+
+// The earlier copies that a missing packet may stand for, if any.
+Exposure::Entry* Proof::exposed_copies(uint8_t hop, const Missing& missing) const {
+  Exposure::Entry* entry = missing.follows_exposed ? evidence_.hops[hop].exposure.find(missing.digest, kLongAgo) : nullptr;
+  return entry != nullptr && entry->missing > 0 ? entry : nullptr;
+}
+
+Nanos Proof::earliest_copy(uint8_t hop, const Missing& missing) const {
+  const Exposure::Entry* entry = exposed_copies(hop, missing);
+  return entry != nullptr ? std::min(missing.sent, entry->since) : missing.sent;
+}
+
+// The same for an extra packet, which would be the own arrival of the last of them.
+Exposure::Entry* Proof::exposed_copies(uint8_t hop, const Extra& extra) const {
+  Exposure::Entry* entry = evidence_.hops[hop].exposure.find(extra.digest, kLongAgo);
+  const bool in_time = entry != nullptr && entry->since <= extra.seen && earliest_sent(hop, extra) <= entry->last_sent;
+  return in_time && entry->extra + entry->old > 0 ? entry : nullptr;
+}
+
+// Whichever of the two a tap's trouble may account for leaves its excuse to the copies that follow.
+void Proof::note_arrival(uint8_t hop, const Missing& missing, const Extra& extra, bool blocked) {
+  Exposure& exposure = evidence_.hops[hop].exposure;
+  Exposure::Entry* entry = exposure.find(missing.digest, kLongAgo);
+  if (entry == nullptr) return;
+  entry->missing += in_doubt(hop, missing, blocked);
+  entry->extra += in_doubt(hop, extra);
+  entry->old += extra.segment.run < evidence_.logs[hop + 1].first_new_run;
+  exposure.extend(*entry, missing.sent_by, kLongAgo);
+}
+
+bool Proof::spend_on_old(uint8_t hop, const Extra& extra) {
+  Exposure::Entry* entry = exposed_copies(hop, extra);
+  if (entry == nullptr || entry->old == 0) return false;
+  // Much later, it is a replay of one that had no copies.
+  if (extra.arrived > entry->until + Copies::kTrailing && !evidence_.old_copies.contains(extra.digest)) return false;
+  --entry->old;
+  return true;
+}
 
 Ruling Proof::of_missing(uint8_t hop, const Missing& missing, bool blocked) {
   assert(missing.home && missing.fate != Missing::Fate::kOpen && missing.fate != Missing::Fate::kArrived);
@@ -94,7 +123,7 @@ Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
 
   // The lapses that may have taken it: the lower end's on receiving, and the upper end's on sending.
   boost::container::small_vector<std::pair<Budget*, size_t>, 8> lapses;
-  const Nanos from = evidence_.layout.may_drop(hop) ? missing.sent : earliest_copy(missing);
+  const Nanos from = evidence_.layout.may_drop(hop) ? missing.sent : earliest_copy(hop, missing);
   for (Budget& budget : trouble(down).budgets(from, limit)) {
     if (budget.kind != LapseKind::kSendFailed) lapses.emplace_back(&budget, down);
   }
@@ -124,8 +153,8 @@ Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
     if (budget.tags.size() < 2) budget.tags.insert(missing.tag);
     return unknown(Reason::kTapOverflow, best->second);
   }
-  if (stands_for_earlier(missing) && (trouble(down).unbounded(from, limit) || trouble(hop).forgot(from))) {
-    --missing.group->may_be_missing;
+  if (Exposure::Entry* copies = exposed_copies(hop, missing); copies != nullptr && (trouble(down).unbounded(from, limit) || trouble(hop).forgot(from))) {
+    --copies->missing;
     return unknown(Reason::kIdenticalCopies, hop);
   }
 
@@ -148,7 +177,7 @@ Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
 // A packet that passed a tap unlogged has the first claim on its budget, since it is known to have gone on.
 void Proof::spend_on_bypass(uint8_t hop, Missing& missing) {
   missing.skipped = bypass(hop, missing.rejoined).skipped;
-  const Nanos from = std::min(earliest_copy(missing), missing.found_at);
+  const Nanos from = std::min(earliest_copy(hop, missing), missing.found_at);
   for (size_t point = hop + 1; point <= missing.rejoined; ++point) {
     const Nanos to = std::max(missing.sent_by, missing.found_at);
     if (Budget* budget = unlogged_budget(trouble(point), from, to, &Budget::missing)) {
@@ -162,7 +191,7 @@ void Proof::spend_on_bypass(uint8_t hop, Missing& missing) {
 Ruling Proof::of_bypass(uint8_t hop, const Missing& missing) {
   if (missing.found_at <= evidence_.old_packets_until + kClockError)
     return unknown(Reason::kLateOrInjected, hop);
-  const Nanos from = std::min(earliest_copy(missing), missing.found_at);
+  const Nanos from = std::min(earliest_copy(hop, missing), missing.found_at);
   const Nanos to = std::max(missing.sent_by, missing.found_at);
   if (trouble(hop).guessed(missing.sent, to)) return unknown(Reason::kNoEvidence, hop);
 
@@ -170,8 +199,8 @@ Ruling Proof::of_bypass(uint8_t hop, const Missing& missing) {
   for (size_t point = hop + 1; point <= missing.rejoined; ++point) {
     if (trouble(point).blind(std::min(missing.sent, missing.found_at), to))
       return unknown(Reason::kTapBlind, point);
-    if (stands_for_earlier(missing) && trouble(point).unbounded(from, to)) {
-      --missing.group->may_be_missing;
+    if (Exposure::Entry* copies = exposed_copies(hop, missing); copies != nullptr && trouble(point).unbounded(from, to)) {
+      --copies->missing;
       return unknown(Reason::kIdenticalCopies, hop);
     }
   }
@@ -218,21 +247,21 @@ std::optional<Ruling> Proof::excuse_extra(uint8_t hop, const Extra& extra) {
   return std::nullopt;
 }
 
-// An unlogged copy may have been taken for an earlier one of the group, and so have left this one over.
-bool Proof::spend_on_surplus(uint8_t hop, const Extra& extra, CopyGroup& group) {
-  if (group.may_be_extra == 0) return false;
-  const Nanos from = group.first_sent - kOvertakenLimit;
+// An unlogged copy may have been taken for an earlier one, and so have left this one over.
+bool Proof::spend_on_surplus(uint8_t hop, const Extra& extra) {
+  Exposure::Entry* copies = exposed_copies(hop, extra);
+  if (copies == nullptr || copies->extra == 0) return false;
+  const Nanos from = copies->since - kOvertakenLimit;
   Budget* budget = unlogged_budget(trouble(hop), from, extra.seen, &Budget::extra);
   if (budget == nullptr && !trouble(hop).unbounded(from, extra.seen)) return false;
   if (budget != nullptr) --budget->extra;
-  --group.may_be_extra;
+  --copies->extra;
   return true;
 }
 
 Ruling Proof::of_extra(uint8_t hop, const Extra& extra, std::optional<Lost> lost, CopyGroup* group) {
   if (std::optional<Ruling> excuse = excuse_extra(hop, extra)) return std::move(*excuse);
-  if (group != nullptr && (group->resumed || (group->near_cut && extra.arrived <= group->until + Copies::kTrailing) || spend_on_surplus(hop, extra, *group)))
-    return unknown(Reason::kIdenticalCopies, hop);
+  if (extra.surplus) return unknown(Reason::kIdenticalCopies, hop);
 
   const Nanos from = earliest_sent(hop, extra);
   const Harm injected = harm(Kind::kInject, hop);

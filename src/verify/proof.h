@@ -24,6 +24,14 @@ class Proof {
 
   void spend_on_bypass(uint8_t hop, Missing& missing);  // As soon as that is its fate.
 
+  // The extra packet is taken for the missing one, late.
+  void note_arrival(uint8_t hop, const Missing& missing, const Extra& extra, bool blocked);
+
+  // Whether an extra packet is left over because an earlier copy took an arrival from before the replay, or one
+  // whose sending was not logged.
+  bool spend_on_old(uint8_t hop, const Extra& extra);
+  bool spend_on_surplus(uint8_t hop, const Extra& extra);
+
   // The packet has its fate, other than kArrived, and its home.
   Ruling of_missing(uint8_t hop, const Missing& missing, bool blocked);
 
@@ -42,7 +50,9 @@ class Proof {
   Ruling of_lost(uint8_t hop, const Missing& missing, bool blocked);
   Ruling of_bypass(uint8_t hop, const Missing& missing);
   std::optional<Ruling> excuse_extra(uint8_t hop, const Extra& extra);
-  bool spend_on_surplus(uint8_t hop, const Extra& extra, CopyGroup& group);
+  Exposure::Entry* exposed_copies(uint8_t hop, const Missing& missing) const;
+  Exposure::Entry* exposed_copies(uint8_t hop, const Extra& extra) const;
+  Nanos earliest_copy(uint8_t hop, const Missing& missing) const;
   Nanos earliest_sent(uint8_t hop, const Extra& extra) const;
   Trouble& trouble(size_t point) const { return evidence_.logs[point].trouble; }
 

@@ -25,7 +25,10 @@ bool ReplayPoint::resume(size_t point, const tap::LogStart& start, Nanos since, 
   const bool same_log = cursor.log == start.log;
   const bool resumes = same_log && cursor.run == start.run;
   fresh_ |= !resumes;
-  if (same_log) notebook_.tell_before(point, evidence_.logs[point].untold_at_start = {0, cursor.untold_run});
+  if (same_log) {
+    notebook_.tell_before(point, {0, cursor.untold_run});
+    evidence_.logs[point].first_new_run = {0, cursor.new_run};
+  }
   if (resumes && cursor.unsure_until)
     evidence_.logs[point].trouble.add_blind(kLongAgo, *cursor.unsure_until + offset);
 
@@ -41,12 +44,14 @@ bool ReplayPoint::resume(size_t point, const tap::LogStart& start, Nanos since, 
 void ReplayPoint::begin(Nanos began) {
   for (PointLog& log : evidence_.logs) {
     if (saved_.vague) log.trouble.add_blind(kLongAgo, began);
+    new_runs_.push_back(log.first_new_run);
     cursors_.push_back({log.first_life(), kLongAgo, kLongAgo});
   }
   if (const PointLog& tagger = evidence_.logs[0];
       tagger.log_of(tagger.first_life()) == saved_.cursors[0].log) {
     spanning_ = saved_.copies;
     copies_.resume(spanning_);
+    evidence_.old_copies.insert(spanning_.begin(), spanning_.end());
   }
 }
 
@@ -92,7 +97,8 @@ bool ReplayPoint::move_to(const Cut& cut, Nanos undecided) {
       if (run.id >= cursors_[point].id) cursors_[point] = run;
       time = std::min(time, run.first);
     }
-    notebook_.tell_before(point, log.run_after(old_until));
+    if (point > 0) new_runs_[point] = std::max(new_runs_[point], log.run_after(old_until));
+    notebook_.tell_before(point, new_runs_[point]);
     log.forget_past_before(cursors_[point].id);
   }
   earliest_ = std::max(earliest_, time);
@@ -108,10 +114,11 @@ Checkpoint ReplayPoint::checkpoint() const {
   for (size_t point = 0; point < cursors_.size(); ++point) {
     const PointLog& log = evidence_.logs[point];
     const PointLog::Past& run = cursors_[point];
-    Cursor& cursor =
-        checkpoint.cursors.emplace_back(Cursor{log.log_of(run.id), run.id.number, run.id.number});
-    if (const RunId untold = notebook_.untold_from(point); log.log_of(untold) == cursor.log)
-      cursor.untold_run = std::max(cursor.run, untold.number);
+    const auto from_cursor = [&](RunId id) {
+      return log.log_of(id) == log.log_of(run.id) ? std::max(run.id.number, id.number) : run.id.number;
+    };
+    Cursor& cursor = checkpoint.cursors.emplace_back(Cursor{log.log_of(run.id), run.id.number, from_cursor(new_runs_[point])});
+    cursor.untold_run = std::max(cursor.new_run, from_cursor(notebook_.untold_from(point)));
 
     const Nanos begins = std::max(run.first, log.began_at(run.id));
     std::optional<Nanos> unsure = log.trouble.unsure_until(earliest_ - kTroubleLingers, begins);

@@ -42,6 +42,7 @@ class ReplayPoint {
   Checkpoint saved_;
 
   std::vector<PointLog::Past> cursors_;
+  std::vector<RunId> new_runs_;
   std::vector<Digest> spanning_;
   Nanos earliest_ = kLongAgo;  // No packet after the cursors is earlier than this.
   bool fresh_ = false;         // Some log did not go on from its saved cursor.

@@ -22,6 +22,7 @@ void Tally::advance(Nanos listed) {
     tell_missing(hop, false, resolved_was);
     tell_missing(hop, true, resolved_was);
     tell_extras(hop);
+    evidence_.hops[hop].exposure.forget_before(resolved_was);
     MissingList& returned = evidence_.hops[hop].returned;
     while (returned.size() > 0 && returned[returned.begin()].sent_by + 2 * kStallLimit < resolved_was)
       returned.forget_oldest();
@@ -93,10 +94,7 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
 
   const std::optional<Home> block = extra.exit_time ? find_block_(extra.tag, *extra.exit_time) : std::nullopt;
   CopyGroup* group = copies_.group_at(extra.digest, extra.arrived, extra.seen);
-  const bool among_group = group != nullptr && extra.arrived <= copies_.end_of(*group);
-  if (among_group && !evidence_.layout.may_send(hop)) group->harmed = true;
-  if (group != nullptr && group->resumed && !among_group && extra.arrived < began_) return lead({});
-  if (among_group && group->near_cut && !block) return lead({});
+  if (group != nullptr && !evidence_.layout.may_send(hop)) group->harmed = true;
   if (!block && extra.segment.run < notebook_.untold_from(point)) return lead({});
 
   Ruling ruling = proof_.of_extra(hop, extra, lost, group);
@@ -104,7 +102,7 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
 
   // An excused one keeps its block from being clean, and is counted as a stray, where no finding hides it.
   if (block && !ruling.of_no_block) {
-    if (among_group && ruling.type == Ruling::Type::kFinding) group->widen(ruling, block->flow, extra.seen);
+    if (group != nullptr && ruling.type == Ruling::Type::kFinding) group->widen(ruling, block->flow, extra.seen);
     note(*block, ruling, extra.connection, extra.segment.last);
     if (!excused) {
       RunId& placed_from = notebook_.of(*block).placed_from[point];

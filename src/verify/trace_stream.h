@@ -18,13 +18,7 @@ struct Trace {
     kMissing = 2,  // It did not reach the exit. `exit_time` names its Missing record.
     kNothing = 4,  // It stands for no packet, and only keeps a segment from being empty.
 
-    // It crossed a hop while a tap there was in trouble. So a later copy's arrival may have been taken for
-    // its own, or that of a copy which was not logged on leaving.
-    kMayBeLater = 8,
-    kMayBeUnlogged = 16,
-    kExposed = kMayBeLater | kMayBeUnlogged,
-
-    kOwed = 32,  // It is kept for a missing packet of the hop upstream, and no run may take it.
+    kOwed = 8,  // It is kept for a missing packet of the hop upstream, and no run may take it.
     kSpokenFor = kTaken | kOwed,
   };
 

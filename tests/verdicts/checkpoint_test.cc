@@ -7,10 +7,10 @@ namespace {
 
 TEST(Checkpoint, ComesBackAsItWasSaved) {
   const Checkpoint saved{.settings_version = 3,
-                         .cursors = {{.log = 9, .run = 5, .untold_run = 5, .unsure_until = 86'400 * kSecond},
+                         .cursors = {{.log = 9, .run = 5, .new_run = 5, .untold_run = 5, .unsure_until = 86'400 * kSecond},
                                      {.log = 9,
                                       .run = 4,
-                                      .untold_run = 21,
+                                      .new_run = 7, .untold_run = 21,
                                       .losses = {{kDigestMask, -3 * kSecond}, {2, kSecond}},
                                       .forgotten_at = -4 * kSecond}},
                          .copies = {0xdeadbeefdeadbe},
@@ -23,7 +23,7 @@ TEST(Checkpoint, ComesBackAsItWasSaved) {
 TEST(Checkpoint, EarlierFormatsStillGiveTheirCursors) {
   const Checkpoint expected{
       .settings_version = 3,
-      .cursors = {{.log = 9, .run = 5, .untold_run = 5}, {.log = 9, .run = 4, .untold_run = 4}},
+      .cursors = {{.log = 9, .run = 5, .new_run = 5, .untold_run = 5}, {.log = 9, .run = 4, .new_run = 4, .untold_run = 4}},
       .vague = true};
   const std::string first{1, 3, 100, 2, 0x01, 9, 0, 0, 0, 0, 0, 0, 0, 5, 0x28, 4, 7, 0, 0, 0};
   const std::string second{2, 0,  3,    100, 2, 0x01, 9, 0, 0, 0, 0, 0, 0, 0,

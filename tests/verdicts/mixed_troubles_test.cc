@@ -145,14 +145,14 @@ void expect_exact_findings(Troubles troubles) {
 TEST(MixedTroubles, NoFalseAlarm) { expect_exact_findings({}); }
 TEST(MixedTroubles, NoFalseAlarmWithRestarts) { expect_exact_findings({.restarts = true}); }
 TEST(MixedTroubles, NoFalseAlarmWithPauses) { expect_exact_findings({.pauses = true}); }
-TEST(MixedTroubles, DISABLED_NoFalseAlarmWithCopies) { expect_exact_findings({.copies = true}); }
-TEST(MixedTroubles, DISABLED_NoFalseAlarmWithCopiesAndRestarts) {
+TEST(MixedTroubles, NoFalseAlarmWithCopies) { expect_exact_findings({.copies = true}); }
+TEST(MixedTroubles, NoFalseAlarmWithCopiesAndRestarts) {
   expect_exact_findings({.copies = true, .restarts = true});
 }
-TEST(MixedTroubles, DISABLED_NoFalseAlarmWithCopiesAndPauses) {
+TEST(MixedTroubles, NoFalseAlarmWithCopiesAndPauses) {
   expect_exact_findings({.copies = true, .pauses = true});
 }
-TEST(MixedTroubles, DISABLED_EachActIsToldOnce) { expect_exact_findings({.tampering = true}); }
+TEST(MixedTroubles, EachActIsToldOnce) { expect_exact_findings({.tampering = true}); }
 
 }  // namespace
 }  // namespace cw::lab
