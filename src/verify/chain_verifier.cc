@@ -61,7 +61,7 @@ struct ChainVerifier::Parts {
                    .tag = sighting.tag,
                    .seen_stamp = Trace::stamp(sighting.time + offset + error)};
     });
-    stream.close({.first = past.first, .last = past.last, .run = past.id});
+    stream.close({.first = past.first, .last = past.last, .run = past.id, .timed = true});
   }
 
   void begin() {

@@ -96,6 +96,7 @@ struct Extra {
   Nanos earliest_sent = 0;  // Had it passed the upper end sooner, it would be past a limit.
   Nanos arrived = 0;
   Nanos seen = 0;
+  Nanos seen_by = 0;  // As Segment::seen_by().
   Nanos last_seen = 0;             // At any point.
   std::optional<Nanos> exit_time;  // Its own, or that of the packet before it.
   uint64_t position = 0;

@@ -47,7 +47,7 @@ bool Hop::match_run() {
   const TraceStream& below = ends_.below;
   first_free_ = std::max(first_free_, below.head());
   while (first_free_ < below.end() &&
-         (below[first_free_].is(Trace::kSpokenFor) || below.seen(first_free_) < run.first))
+         (below[first_free_].is(Trace::kSpokenFor) || below.seen_by(first_free_) < run.first))
     ++first_free_;
 
   arrears_.expire(matcher_ ? kLongAgo : run.first);

@@ -29,7 +29,7 @@ bool Leftovers::list(size_t& room) {
     uint64_t end = below.head();
     while (end < below.end() && below[end].is(Trace::kTaken)) ++end;
     pass_taken(end);
-    if (below.empty() || below.seen(end) >= matched) break;
+    if (below.empty() || below.seen_by(end) >= matched) break;
 
     // Nothing is proved while the upper end is blind, so nothing need be asked.
     const auto worth_asking = [&](const Segment& each) {
@@ -67,7 +67,7 @@ void Leftovers::list_head(const Segment& segment, const std::vector<tap::Detail>
               .health = trace.health,
               .segment = segment,
               .arrived = segment.first,
-              .seen = segment.seen(trace),
+              .seen = segment.seen(trace), .seen_by = segment.seen_by(trace),
               .last_seen = trace.last_seen(segment.last),
               .position = passed_};
   if (trace.delivered()) {

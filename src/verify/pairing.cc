@@ -61,8 +61,8 @@ void Pairing::take(uint8_t hop, Step step) {
     if (CopyGroup* group = copies_.group_at(extra.digest, extra.arrived, extra.seen)) group->note({hop, false, now_});
     // Copies are paired oldest first, so that one which came too early is not left behind.
     const auto older = list.waiting.lower_bound({extra.digest, 0});
-    if (older != list.waiting.end() && older->first == extra.digest) pair_here(hop, list[older->second], extra.seen);
-    if (pair_here(hop, extra, extra.seen)) return;
+    if (older != list.waiting.end() && older->first == extra.digest) pair_here(hop, list[older->second], extra.seen_by);
+    if (pair_here(hop, extra, extra.seen_by)) return;
     list.waiting.emplace(extra.digest, number);
     if (!hold_as_rerouted(hop, number, extra.seen)) list.unpaired.emplace(extra.tag, extra.position, number);
   } else if (step == Step::kRetry) {
@@ -99,7 +99,7 @@ std::optional<Ref> Pairing::find_open(uint8_t left, const Extra& extra, Nanos se
   for (const bool blocked : {false, true}) {
     MissingList& list = evidence_.hops[left].list(blocked);
     const auto number = list.find(extra.digest, list.open, list.end(), [&](const Missing& missing) {
-      return missing.fate == Missing::Fate::kOpen && missing.sent <= (blocked ? extra.seen : sent_by) &&
+      return missing.fate == Missing::Fate::kOpen && missing.sent <= (blocked ? extra.seen_by : sent_by) &&
              extra.arrived <= evidence_.limit(left, missing, blocked) && fits(missing, blocked);
     });
     if (number) return Ref{*number, left, blocked};

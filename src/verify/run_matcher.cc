@@ -33,7 +33,7 @@ bool RunMatcher::advance() {
       const Nanos seen = segment.seen(trace);
       // Only a delivered packet's time is close enough to go by.
       if (trace.delivered() && moved_on(seen)) return true;
-      if (take(trace, seen)) continue;
+      if (take(trace, seen, segment.seen_by(trace))) continue;
       if (trace.delivered()) others_from_ = std::min(others_from_, seen);
       others_ += seen > ends_.run().last;
       if (others_ > (long_horizon_ ? HopEnds::kWorthWaitingFor : HopEnds::kReach)) return true;
@@ -83,9 +83,10 @@ bool RunMatcher::is_due(uint32_t index) const {
   return before_.sent + kOvertakenLimit < times_.earliest(details_[index]);
 }
 
-bool RunMatcher::take(Trace& trace, Nanos seen) {
+bool RunMatcher::take(Trace& trace, Nanos seen, Nanos seen_by) {
   uint32_t* chosen = choose_copy(trace, seen);
-  if (const Missing* owed = arrears_.find(trace, seen); owed != nullptr && (chosen == nullptr || !is_due(*chosen))) {
+  if (chosen == nullptr && seen_by > seen) chosen = choose_copy(trace, seen_by);
+  if (const Missing* owed = arrears_.find(trace, seen_by); owed != nullptr && (chosen == nullptr || !is_due(*chosen))) {
     if (chosen != nullptr) copies_before_.try_emplace(trace.digest, owed->copy_sent, owed->copy_position);
     arrears_.settle_oldest(trace.digest);
     trace.flags |= Trace::kOwed;

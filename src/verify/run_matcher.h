@@ -39,7 +39,7 @@ class RunMatcher {
 
   bool too_late(Nanos arrived);
   bool moved_on(Nanos seen) const;
-  bool take(Trace& trace, Nanos seen);
+  bool take(Trace& trace, Nanos seen, Nanos seen_by);
   uint32_t* choose_copy(const Trace& trace, Nanos seen);
   bool is_due(uint32_t index) const;
 

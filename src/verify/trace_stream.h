@@ -65,9 +65,13 @@ struct Segment {
   Nanos last = 0;
   RunId run;
   Certainty certainty = Certainty::kProven;
+  bool timed = false;  // Its traces bear this point's own times, as the exit's do.
 
-  // One of its traces had passed this point by then.
+  // One of its traces had passed this point by then, unless it was taken for another copy further down.
   Nanos seen(const Trace& trace) const { return std::min(last, trace.last_seen(last)); }
+
+  // And by then for sure. Only this may rule out that it is a packet sent later.
+  Nanos seen_by(const Trace& trace) const { return timed ? seen(trace) : last; }
 };
 
 // The packets that passed one point, as the hop below it has rebuilt them for the hop above it.
@@ -87,6 +91,8 @@ class TraceStream {
     return *std::ranges::upper_bound(segments_, index, {}, &Segment::end);
   }
   Nanos seen(uint64_t index) const { return segment_of(index).seen((*this)[index]); }
+
+  Nanos seen_by(uint64_t index) const { return segment_of(index).seen_by((*this)[index]); }
 
   // No trace to come passed the point before this.
   Nanos through() const { return through_; }
