@@ -19,6 +19,20 @@ struct Evidence {
     return ref.number < list.begin() ? nullptr : &list[ref.number];
   }
 
+  // Whether the packet's copies are out of step at any hop. See Accounts.
+  bool tangled(Digest digest) {
+    return any_entry(digest, [](const Exposure::Entry& entry) { return entry.tangled(); });
+  }
+  bool had_old_copies(Digest digest) {
+    return any_entry(digest, [](const Exposure::Entry& entry) { return entry.began_before_replay; });
+  }
+  bool any_entry(Digest digest, const auto& test) {
+    return std::ranges::any_of(hops, [&](Differences& hop) {
+      const Exposure::Entry* entry = hop.exposure.find_recent(digest, kLongAgo);
+      return entry != nullptr && test(*entry);
+    });
+  }
+
   // A missing packet that arrives after this was held past a limit. It falls when the packet is overtaken.
   Nanos limit(size_t hop, const Missing& missing, bool blocked) const {
     const auto after = [&](Nanos time, Nanos limit) {

@@ -7,7 +7,8 @@
 
 namespace cw::verify {
 
-// The packets that crossed one hop while a tap there was in trouble, for as long as copies of them follow closely.
+// The packets that were lately missing or extra at one hop, or crossed it while a tap there was in trouble, and
+// the copies that have followed them.
 //
 // A copy that the lower tap missed may have been matched with a later copy's arrival, and that copy with the
 // next, until one is missing long after the trouble. An arrival whose sending was not logged leaves one extra in
@@ -15,45 +16,61 @@ namespace cw::verify {
 class Exposure {
  public:
   struct Entry {
+    Nanos opened = kForever;
+    Nanos stirred = kLongAgo;  // When a copy was last missing, extra or exposed.
+    uint32_t copies = 0;
+    bool was_missing = false;
+    bool was_extra = false;
+    bool began_before_replay = false;
+
+    // The rest is about trouble, and unset without any.
     Nanos since = kForever;
     Nanos last_sent = kLongAgo;
     Nanos until = kLongAgo;  // A copy sent by then follows closely.
     uint32_t missing = 0;
     uint32_t extra = 0;
     uint32_t old = 0;  // Extra ones that stand for arrivals from before a replay began.
+
+    bool exposed() const { return since != kForever; }
+
+    void follow(Nanos sent, Nanos seen) {
+      last_sent = std::max(last_sent, sent);
+      until = std::max(until, seen);
+    }
+
+    // Its copies are many and out of step, so that no one of them proves anything.
+    bool tangled() const { return copies >= kManyCopies && (exposed() || (was_missing && was_extra)); }
   };
 
-  bool watching(Nanos sent) const { return sent <= until_; }  // Whether find() may find any.
+  static constexpr uint32_t kManyCopies = 8;
+  static constexpr Nanos kMemory = kStallLimit + kSecond;
 
-  // The entry that a copy sent from this time on continues, if any.
-  Entry* find(Digest digest, Nanos sent) {
-    const auto found = watching(sent) ? entries_.find(digest) : entries_.end();
-    return found == entries_.end() || found->second.until < sent ? nullptr : &found->second;
+  bool watching(Nanos time) const { return time <= stirred_ + kMemory; }  // Whether find_recent() may find any.
+
+  Entry* find_recent(Digest digest, Nanos time) {
+    const auto found = watching(time) ? entries_.find(digest) : entries_.end();
+    return found == entries_.end() || found->second.stirred + kMemory < time ? nullptr : &found->second;
   }
 
-  Entry& expose(Digest digest, Nanos time) {
+  // `until` is `time`, or later if a tap was stalled.
+  Entry& stir(Digest digest, Nanos time, Nanos until) {
     Entry& entry = entries_[digest];
-    entry.since = std::min(entry.since, time);
-    extend(entry, time, time);
+    entry.opened = std::min(entry.opened, time);
+    entry.stirred = std::max(entry.stirred, until);
+    stirred_ = std::max(stirred_, until);
     return entry;
-  }
-
-  void extend(Entry& entry, Nanos sent, Nanos until) {
-    entry.last_sent = std::max(entry.last_sent, sent);
-    entry.until = std::max(entry.until, until);
-    until_ = std::max(until_, until);
   }
 
   void forget_before(Nanos time) {
     if (entries_.empty() || time < next_sweep_) return;
-    next_sweep_ = time + kOvertakenLimit;
-    erase_if(entries_, [&](const auto& each) { return each.second.until + kTroubleLingers < time; });
+    next_sweep_ = std::min(time, kForever / 2) + kSecond;
+    erase_if(entries_, [&](const auto& each) { return each.second.stirred + kMemory < time; });
     if (entries_.empty()) entries_ = {};
   }
 
  private:
   boost::unordered_flat_map<Digest, Entry> entries_;
-  Nanos until_ = kLongAgo;
+  Nanos stirred_ = kLongAgo;
   Nanos next_sweep_ = kLongAgo;
 };
 

@@ -264,14 +264,15 @@ void Hop::lose(Missing missing, bool blocked) {
   missing.copy_sent = std::clamp(missing.copy_sent, missing.sent - kOvertakenLimit, missing.sent);
   missing.copy_position = std::min(missing.copy_position, found_);
   if (!blocked) {
-    Exposure& exposure = differences_.exposure;
-    Exposure::Entry* entry = exposure.find(missing.digest, missing.sent);
-    missing.follows_exposed = entry != nullptr;
     const Nanos limit = ends_.deadline(missing.sent_by, kStallLimit);
+    Exposure::Entry& entry = differences_.exposure.stir(missing.digest, missing.sent, limit - kStallLimit);
+    ++entry.copies;
+    entry.was_missing = true;
+    missing.follows_exposed = missing.sent <= entry.until;
     const bool in_doubt = ends_.down.trouble.missed(missing.sent, missing.sent_by + kOvertakenLimit) ||
                           ends_.up.trouble.failed_to_send(missing.sent, missing.sent_by);
-    if (in_doubt) entry = &exposure.expose(missing.digest, missing.sent);
-    if (entry != nullptr) exposure.extend(*entry, missing.sent_by, limit);
+    if (in_doubt) entry.since = std::min(entry.since, missing.sent);
+    if (in_doubt || missing.follows_exposed) entry.follow(missing.sent_by, limit);
   }
   const bool owed = !blocked && !ends_.down.trouble.blind(missing.sent, missing.sent_by);
   list.push(std::move(missing));
@@ -293,12 +294,18 @@ void Hop::expose(uint64_t place) {
   const PointLog::Entry& run = ends_.run();
   Exposure& exposure = differences_.exposure;
   const Digest digest = ends_.below[place].digest;
-  Exposure::Entry* entry = exposed_.any() ? &exposure.expose(digest, run.first) : exposure.find(digest, run.first);
+  const Nanos seen = ends_.below.seen(place);
+  Exposure::Entry* entry = exposed_.any() ? &exposure.stir(digest, run.first, seen) : exposure.find_recent(digest, run.first);
   if (entry == nullptr) return;
+  ++entry->copies;
+  if (exposed_.any()) entry->since = std::min(entry->since, run.first);
   entry->missing += exposed_.missing;
   entry->extra += exposed_.extra;
   entry->old += exposed_.old;
-  exposure.extend(*entry, run.last, ends_.below.seen(place));
+  entry->began_before_replay |= exposed_.old;
+  if (exposed_.any() || run.first <= entry->until) entry->follow(run.last, seen);
+  // The copies are out of step for as long as one is still crossing when the next is sent.
+  if (entry->exposed() && entry->until == seen) exposure.stir(digest, run.first, seen - Exposure::kMemory + kSecond);
 }
 
 void Hop::end_run(Certainty certainty) {

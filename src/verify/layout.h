@@ -20,6 +20,11 @@ struct Harm {
   auto operator<=>(const Harm&) const = default;
 };
 
+// The packet left the upper end of one hop, and was next seen at the lower end of another.
+constexpr Harm bypass(size_t left, size_t rejoined) {
+  return {Kind::kReroute, static_cast<uint8_t>(left), (Points{2} << rejoined) - (Points{2} << left)};
+}
+
 // The points of a chain, and their names in verdicts.
 class Layout {
  public:

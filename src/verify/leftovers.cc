@@ -90,11 +90,14 @@ void Leftovers::list_head(const Segment& segment, const std::vector<tap::Detail>
     extra.arrived = std::min(extra.seen, DetailTimes(*details, segment.first, segment.last).earliest(detail));
   }
   extra.earliest_sent = earliest_sent(extra.arrived, extra.seen);
-  Exposure& exposure = differences_.exposure;
+  Exposure::Entry& entry = differences_.exposure.stir(extra.digest, extra.arrived, extra.seen);
+  ++entry.copies;
+  entry.was_extra = true;
+  entry.began_before_replay |= segment.run < ends_.down.first_new_run;
   const bool in_doubt = segment.run < ends_.down.first_new_run || ends_.up.trouble.passed_unlogged(extra.earliest_sent, extra.seen);
-  Exposure::Entry* entry = in_doubt ? &exposure.expose(extra.digest, extra.arrived) : exposure.find(extra.digest, extra.earliest_sent);
+  if (in_doubt) entry.since = std::min(entry.since, extra.arrived);
   // It may yet be paired with a copy that is sent later.
-  if (entry != nullptr) exposure.extend(*entry, kLongAgo, extra.seen + kOvertakenLimit);
+  if (in_doubt || extra.earliest_sent <= entry.until) entry.follow(kLongAgo, extra.seen + kOvertakenLimit);
   differences_.extra.push(extra);
 }
 

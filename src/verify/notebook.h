@@ -60,19 +60,27 @@ class Notebook {
     return home;
   }
 
+  // A stray record for findings that belong to no run.
+  Home dated_stray_home(Nanos first, Nanos last) {
+    const Home home{++last_serial_};
+    strays_.try_emplace({last, kNoPoint, RunId{0, home.serial}}, Strays{home.serial, kNoPoint, {}, last, first, last});
+    of(home).reach = last;
+    return home;
+  }
+
   // Stray records are told in this order, and before any later block, so one run a point says which have
   // been.
   const Strays* first_strays() const { return strays_.empty() ? nullptr : &strays_.begin()->second; }
   void close_first_strays(bool told) {
     const Strays& strays = *first_strays();
-    if (told) of({strays.serial}).placed_from[strays.point] = strays.run;
+    if (told && strays.point != kNoPoint) of({strays.serial}).placed_from[strays.point] = strays.run;
     close(strays.serial);
     strays_.erase(strays_.begin());
   }
 
   Nanos oldest_stray() const {
     Nanos oldest = kForever;
-    for (const auto& [key, strays] : strays_) oldest = std::min(oldest, strays.first);
+    for (const auto& [key, strays] : strays_) oldest = std::min(oldest, strays.point == kNoPoint ? strays.last : strays.first);
     return oldest;
   }
 
@@ -84,6 +92,8 @@ class Notebook {
   bool take_news() { return std::exchange(has_news_, false); }
 
  private:
+  static constexpr uint8_t kNoPoint = UINT8_MAX;
+
   uint64_t last_serial_ = Home::kNobody;
   boost::unordered_flat_map<uint64_t, std::unique_ptr<Notes>> notes_;
   std::map<std::tuple<Nanos, uint8_t, RunId>, Strays> strays_;

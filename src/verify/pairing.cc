@@ -74,7 +74,7 @@ void Pairing::take(uint8_t hop, Step step) {
     const bool in_doubt = proof_.in_doubt(hop, extra) || extra.segment.run < evidence_.logs[hop + 1].first_new_run;
     extra.expected = claim_returned(hop, extra) || (!in_doubt && proof_.spend_on_old(hop, extra));
     extra.surplus = !extra.expected && !in_doubt && proof_.spend_on_surplus(hop, extra);
-    if (extra.expected || extra.surplus) return release(hop, number);
+    if (extra.expected || extra.surplus || evidence_.tangled(extra.digest)) return release(hop, number);
     if (extra.maybe_rerouted || hold_as_rerouted(hop, number, retry_time(extra)))
       pair(*extra.maybe_rerouted, Missing::Fate::kBypassed, hop, extra);
   } else {
@@ -134,7 +134,7 @@ bool Pairing::pair_here(uint8_t hop, Extra& extra, Nanos sent_by) {
 // Looks for the same packet at the nearest hop above.
 bool Pairing::hold_as_rerouted(uint8_t hop, uint64_t number, Nanos sent_by) {
   Extra& extra = evidence_.hops[hop].extra[number];
-  if (evidence_.layout.may_send(hop) && !proof_.in_doubt(hop, extra)) return false;
+  if ((evidence_.layout.may_send(hop) && !proof_.in_doubt(hop, extra)) || evidence_.tangled(extra.digest)) return false;
   // Of several copies it is one that may have passed unlogged, or else one whose loss nothing else explains.
   enum Choice : uint8_t { kUnlogged, kUnexplained, kAny };
   for (const Choice choice : {kUnlogged, kUnexplained, kAny}) {

@@ -16,11 +16,6 @@ Ruling finding(Harm harm) { return {.type = Ruling::Type::kFinding, .harms = {ha
 
 Harm harm(Kind kind, size_t hop) { return {kind, static_cast<uint8_t>(hop)}; }
 
-// The packet left the upper end of one hop, and was next seen at the lower end of another.
-Harm bypass(size_t left, size_t rejoined) {
-  return {Kind::kReroute, static_cast<uint8_t>(left), (Points{2} << rejoined) - (Points{2} << left)};
-}
-
 // Of the point's lapses of that time in which it passed packets on unlogged, the first with some budget left.
 Budget* unlogged_budget(Trouble& trouble, Nanos from, Nanos to, uint64_t Budget::* left) {
   for (Budget& budget : trouble.budgets(from, to)) {
@@ -40,7 +35,7 @@ void share_with_excused(Ruling& ruling, const Missing& missing, const Budget& bu
 
 // The earlier copies that a missing packet may stand for, if any.
 Exposure::Entry* Proof::exposed_copies(uint8_t hop, const Missing& missing) const {
-  Exposure::Entry* entry = missing.follows_exposed ? evidence_.hops[hop].exposure.find(missing.digest, kLongAgo) : nullptr;
+  Exposure::Entry* entry = missing.follows_exposed ? evidence_.hops[hop].exposure.find_recent(missing.digest, kLongAgo) : nullptr;
   return entry != nullptr && entry->missing > 0 ? entry : nullptr;
 }
 
@@ -51,7 +46,7 @@ Nanos Proof::earliest_copy(uint8_t hop, const Missing& missing) const {
 
 // The same for an extra packet, which would be the own arrival of the last of them.
 Exposure::Entry* Proof::exposed_copies(uint8_t hop, const Extra& extra) const {
-  Exposure::Entry* entry = evidence_.hops[hop].exposure.find(extra.digest, kLongAgo);
+  Exposure::Entry* entry = evidence_.hops[hop].exposure.find_recent(extra.digest, kLongAgo);
   const bool in_time = entry != nullptr && entry->since <= extra.seen && earliest_sent(hop, extra) <= entry->last_sent;
   return in_time && entry->extra + entry->old > 0 ? entry : nullptr;
 }
@@ -59,12 +54,12 @@ Exposure::Entry* Proof::exposed_copies(uint8_t hop, const Extra& extra) const {
 // Whichever of the two a tap's trouble may account for leaves its excuse to the copies that follow.
 void Proof::note_arrival(uint8_t hop, const Missing& missing, const Extra& extra, bool blocked) {
   Exposure& exposure = evidence_.hops[hop].exposure;
-  Exposure::Entry* entry = exposure.find(missing.digest, kLongAgo);
-  if (entry == nullptr) return;
+  Exposure::Entry* entry = exposure.find_recent(missing.digest, kLongAgo);
+  if (entry == nullptr || !entry->exposed()) return;
   entry->missing += in_doubt(hop, missing, blocked);
   entry->extra += in_doubt(hop, extra);
   entry->old += extra.segment.run < evidence_.logs[hop + 1].first_new_run;
-  exposure.extend(*entry, missing.sent_by, kLongAgo);
+  entry->follow(missing.sent_by, kLongAgo);
 }
 
 bool Proof::spend_on_old(uint8_t hop, const Extra& extra) {
@@ -273,6 +268,7 @@ Ruling Proof::of_extra(uint8_t hop, const Extra& extra, std::optional<Lost> lost
         extra.arrived <= trouble(hop + 1).deadline(lost->sent, kStallLimit) + tap::kMaxRunTime;
     if (in_time && trouble(hop + 1).blind(lost->sent, extra.seen)) return unknown(Reason::kTapBlind, hop + 1);
     if (trouble(hop).guessed(lost->sent, extra.seen)) return unknown(Reason::kNoEvidence, hop);
+    if (evidence_.layout.may_drop(hop)) return unknown(Reason::kLateOrInjected, hop);
     ruling.harms.push_back(harm(Kind::kDrop, hop));
     ruling.of_no_block = true;
   } else if (lost) {

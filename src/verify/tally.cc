@@ -30,6 +30,10 @@ void Tally::advance(Nanos listed) {
     if (const ExtraList& extra = differences.extra; extra.size() > 0)
       resolved_ = std::min(resolved_, extra[extra.begin()].segment.first);
   }
+  for (const Accounts::Statement& statement : accounts_.settle(resolved_)) {
+    const Home home = notebook_.dated_stray_home(statement.from, statement.to);
+    for (const Ruling& finding : statement.findings) note(home, finding, statement.connection, kLongAgo);
+  }
   note_followers();
   copies_.forget_before(resolved_);
 }
@@ -43,7 +47,12 @@ void Tally::tell_missing(uint8_t hop, bool blocked, Nanos resolved) {
     // Copies may join its group until then, and a replay must know of them.
     if (!blocked) add_span(missing.origin, evidence_.limit(hop, missing, false));
     if (missing.fate != Missing::Fate::kArrived) {
-      const Ruling ruling = proof_.of_missing(hop, missing, blocked);
+      Ruling ruling = proof_.of_missing(hop, missing, blocked);
+      if (ruling.type == Ruling::Type::kFinding && missing.fate == Missing::Fate::kLost && evidence_.tangled(missing.digest)) {
+        accounts_.add(missing.digest, hop, true, missing.sent_by, missing.connection);
+        list.turned_up(list.told);
+        ruling = {.reason = Reason::kIdenticalCopies};
+      }
       const bool policy = ruling.type == Ruling::Type::kPolicyDrop;
       missing.excused = ruling.type == Ruling::Type::kUnknown;
       if (missing.group && !policy) missing.group->harmed = true;
@@ -98,6 +107,10 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
   if (!block && extra.segment.run < notebook_.untold_from(point)) return lead({});
 
   Ruling ruling = proof_.of_extra(hop, extra, lost, group);
+  if (ruling.type == Ruling::Type::kFinding && evidence_.tangled(extra.digest)) {
+    accounts_.add(extra.digest, hop, false, extra.seen, extra.connection);
+    ruling = {.reason = Reason::kIdenticalCopies};
+  }
   const bool excused = ruling.type == Ruling::Type::kUnknown;
 
   // An excused one keeps its block from being clean, and is counted as a stray, where no finding hides it.

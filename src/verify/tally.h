@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "verify/accounts.h"
 #include "verify/notebook.h"
 #include "verify/pairing.h"
 
@@ -31,7 +32,7 @@ class Tally {
 
   // Every difference before this time is in the notebook.
   Nanos resolved() const { return resolved_; }
-  bool idle() const { return std::ranges::all_of(evidence_.hops, &Differences::settled); }
+  bool idle() const { return accounts_.empty() && std::ranges::all_of(evidence_.hops, &Differences::settled); }
 
   // When the differences that began by this time were seen for the last time.
   Nanos last_seen_of(Nanos time) const;
@@ -56,6 +57,7 @@ class Tally {
   FindBlock find_block_;
   Nanos began_;
   Proof proof_{evidence_};
+  Accounts accounts_{evidence_, began_};
   Pairing pairing_{evidence_, copies_, proof_};
   Nanos resolved_ = kLongAgo;
   std::vector<Span> spans_;

@@ -1,0 +1,79 @@
+#include "verify/accounts.h"
+
+namespace cw::verify {
+
+void Accounts::add(Digest digest, uint8_t hop, bool missing, Nanos time, const std::optional<Connection>& connection) {
+  Account& account = accounts_.try_emplace(digest, Account{time, time, time}).first->second;
+  account.last = std::max(account.last, time);
+  if (connection) account.connection = connection;
+  account.by_hop[hop].now += missing ? -1 : 1;
+  next_due_ = std::min(next_due_, account.due());
+
+  // What a tap missed may have put any number of copies out of step, for as long as they stay so.
+  const Exposure::Entry* entry = evidence_.hops[hop].exposure.find_recent(digest, kLongAgo);
+  const Nanos from = std::min(time, entry != nullptr ? entry->opened : time) - kTerm;
+  const std::optional<uint64_t> missed = excusable(from, time);
+  const bool may_be_told = time < began_ || evidence_.had_old_copies(digest);
+  account.slack = !missed || may_be_told ? UINT32_MAX : std::max(account.slack, *missed);
+}
+
+// How many packets the taps' lapses of that time allow for. Nothing if one was blind.
+std::optional<uint64_t> Accounts::excusable(Nanos from, Nanos to) const {
+  uint64_t packets = 0;
+  for (PointLog& log : evidence_.logs) {
+    if (log.trouble.unbounded(from + kTerm, to) || log.trouble.guessed(from, to)) return std::nullopt;
+    if (log.trouble.blind(from + kTerm - kOvertakenLimit, to)) return std::nullopt;
+    for (const Trouble::Budget& budget : log.trouble.budgets(from, to)) packets += budget.missing + budget.extra;
+  }
+  return packets;
+}
+
+std::vector<Accounts::Statement> Accounts::settle(Nanos resolved) {
+  std::vector<Statement> statements;
+  if (resolved <= next_due_) return statements;
+  next_due_ = kForever;
+  for (auto entry = accounts_.begin(); entry != accounts_.end();) {
+    Account& account = entry->second;
+    const bool due = account.due() < resolved;
+    const bool closing = due && account.due() == account.last + kTerm;
+    if (due) {
+      Statement statement = draw_up(account, closing);
+      if (!statement.findings.empty()) statements.push_back(std::move(statement));
+    }
+    if (!closing) next_due_ = std::min(next_due_, account.due());
+    entry = closing ? accounts_.erase(entry) : std::next(entry);
+  }
+  return statements;
+}
+
+Accounts::Statement Accounts::draw_up(Account& account, bool closing) const {
+  Statement statement{account.opened, account.due(), account.connection};
+  account.term_began = account.due() - kTerm;
+  std::vector<uint8_t> missing_at;
+  for (auto& [hop, balance] : account.by_hop) {
+    const int64_t held = closing ? balance.now : balance.held;
+    const bool missing = balance.now < 0;
+    const uint64_t lasting = missing == (held < 0) ? std::min(std::abs(held), std::abs(balance.now)) : 0;
+    for (uint64_t left = lasting; left > account.slack; --left) {
+      balance.now += missing ? 1 : -1;
+      const Harm injected{Kind::kInject, hop};
+      if (missing) {
+        missing_at.push_back(hop);
+      } else if (missing_at.empty()) {
+        statement.findings.push_back({.type = Ruling::Type::kFinding, .harms = {injected}});
+        for (uint8_t above = 0; above < hop; ++above) {
+          if (evidence_.layout.may_drop(above)) statement.findings.back().harms.push_back(bypass(above, hop));
+        }
+      } else {
+        const Harm dropped{Kind::kDrop, missing_at.back()};
+        missing_at.pop_back();
+        statement.findings.push_back({.type = Ruling::Type::kFinding, .harms = {bypass(dropped.hop, hop), dropped, injected}});
+      }
+    }
+    balance.held = balance.now;
+  }
+  for (const uint8_t hop : missing_at) statement.findings.push_back({.type = Ruling::Type::kFinding, .harms = {{Kind::kDrop, hop}}});
+  return statement;
+}
+
+}  // namespace cw::verify
