@@ -2,7 +2,8 @@
 
 namespace cw::verify {
 
-void Accounts::add(Digest digest, uint8_t hop, bool missing, Nanos time, const std::optional<Connection>& connection) {
+void Accounts::add(Digest digest, uint8_t hop, bool missing, Nanos time,
+                   const std::optional<Connection>& connection) {
   Account& account = accounts_.try_emplace(digest, Account{time, time, time}).first->second;
   account.last = std::max(account.last, time);
   if (connection) account.connection = connection;
@@ -23,7 +24,8 @@ std::optional<uint64_t> Accounts::excusable(Nanos from, Nanos to) const {
   for (PointLog& log : evidence_.logs) {
     if (log.trouble.unbounded(from + kTerm, to) || log.trouble.guessed(from, to)) return std::nullopt;
     if (log.trouble.blind(from + kTerm - kOvertakenLimit, to)) return std::nullopt;
-    for (const Trouble::Budget& budget : log.trouble.budgets(from, to)) packets += budget.missing + budget.extra;
+    for (const Trouble::Budget& budget : log.trouble.budgets(from, to))
+      packets += budget.missing + budget.extra;
   }
   return packets;
 }
@@ -35,9 +37,16 @@ std::vector<Accounts::Statement> Accounts::settle(Nanos resolved) {
   for (auto entry = accounts_.begin(); entry != accounts_.end();) {
     Account& account = entry->second;
     const bool due = account.due() < resolved;
-    const bool closing = due && account.due() == account.last + kTerm;
+    bool closing = due && account.due() == account.last + kTerm;
     if (due) {
-      Statement statement = draw_up(account, closing);
+      Statement statement = draw_up(entry->first, account, closing);
+      const auto settled = [&](const auto& each) {
+        return static_cast<uint64_t>(std::abs(each.second.now)) <= account.slack;
+      };
+      if (closing && !std::ranges::all_of(account.by_hop, settled)) {
+        closing = false;
+        account.last += kTerm;
+      }
       if (!statement.findings.empty()) statements.push_back(std::move(statement));
     }
     if (!closing) next_due_ = std::min(next_due_, account.due());
@@ -46,7 +55,22 @@ std::vector<Accounts::Statement> Accounts::settle(Nanos resolved) {
   return statements;
 }
 
-Accounts::Statement Accounts::draw_up(Account& account, bool closing) const {
+// The copies that are missing at the hop, or else extra, and may yet be added.
+uint64_t Accounts::still_open(Digest digest, uint8_t hop, bool missing) const {
+  Differences& differences = evidence_.hops[hop];
+  const auto& waiting = differences.extra.waiting;
+  if (!missing)
+    return std::distance(waiting.lower_bound({digest, 0}), waiting.upper_bound({digest, UINT64_MAX}));
+  uint64_t open = 0;
+  differences.missing.find(digest, differences.missing.open, differences.missing.end(),
+                           [&](const Missing& each) {
+                             open += each.fate == Missing::Fate::kOpen;
+                             return false;
+                           });
+  return open;
+}
+
+Accounts::Statement Accounts::draw_up(Digest digest, Account& account, bool closing) const {
   Statement statement{account.opened, account.due(), account.connection};
   account.term_began = account.due() - kTerm;
   std::vector<uint8_t> missing_at;
@@ -54,7 +78,8 @@ Accounts::Statement Accounts::draw_up(Account& account, bool closing) const {
     const int64_t held = closing ? balance.now : balance.held;
     const bool missing = balance.now < 0;
     const uint64_t lasting = missing == (held < 0) ? std::min(std::abs(held), std::abs(balance.now)) : 0;
-    for (uint64_t left = lasting; left > account.slack; --left) {
+    const uint64_t in_doubt = account.slack + still_open(digest, hop, !missing);
+    for (uint64_t left = lasting; left > in_doubt; --left) {
       balance.now += missing ? 1 : -1;
       const Harm injected{Kind::kInject, hop};
       if (missing) {
@@ -67,12 +92,14 @@ Accounts::Statement Accounts::draw_up(Account& account, bool closing) const {
       } else {
         const Harm dropped{Kind::kDrop, missing_at.back()};
         missing_at.pop_back();
-        statement.findings.push_back({.type = Ruling::Type::kFinding, .harms = {bypass(dropped.hop, hop), dropped, injected}});
+        statement.findings.push_back(
+            {.type = Ruling::Type::kFinding, .harms = {bypass(dropped.hop, hop), dropped, injected}});
       }
     }
     balance.held = balance.now;
   }
-  for (const uint8_t hop : missing_at) statement.findings.push_back({.type = Ruling::Type::kFinding, .harms = {{Kind::kDrop, hop}}});
+  for (const uint8_t hop : missing_at)
+    statement.findings.push_back({.type = Ruling::Type::kFinding, .harms = {{Kind::kDrop, hop}}});
   return statement;
 }
 

@@ -9,8 +9,9 @@ namespace cw::verify {
 
 // Net counts for streams of identical packets whose copies have got out of step.
 //
-// One such copy that is missing proves nothing, since its arrival may have been taken for another's, and surface
-// as an extra one later. So their blocks are of unknown contents, and only a balance that lasts is a finding.
+// One such copy that is missing proves nothing, since its arrival may have been taken for another's, and
+// surface as an extra one later. So their blocks are of unknown contents, and only a balance that lasts is a
+// finding.
 class Accounts {
  public:
   // How long a balance must last.
@@ -52,7 +53,8 @@ class Accounts {
   };
 
   std::optional<uint64_t> excusable(Nanos from, Nanos to) const;
-  Statement draw_up(Account& account, bool closing) const;
+  Statement draw_up(Digest digest, Account& account, bool closing) const;
+  uint64_t still_open(Digest digest, uint8_t hop, bool missing) const;
 
   Evidence& evidence_;
   Nanos began_;

@@ -28,7 +28,8 @@ class Arrears {
     const auto found = owed_.find(trace.digest);
     if (found == owed_.end()) return nullptr;
     const Missing& missing = evidence_.hops[hop_].missing[found->second.front()];
-    return missing.sent <= seen && same_packet(missing, trace, !Layout::is_function(hop_)) ? &missing : nullptr;
+    return missing.sent <= seen && same_packet(missing, trace, !Layout::is_function(hop_)) ? &missing
+                                                                                           : nullptr;
   }
 
   void settle_oldest(Digest digest) {
@@ -41,7 +42,8 @@ class Arrears {
   void expire(Nanos time) {
     const MissingList& list = evidence_.hops[hop_].missing;
     if (oldest_ < list.begin()) forget_before(list.begin());
-    for (; !owed_.empty() && oldest_ < list.end() && evidence_.limit(hop_, list[oldest_], false) < time; ++oldest_) {
+    for (; !owed_.empty() && oldest_ < list.end() && evidence_.limit(hop_, list[oldest_], false) < time;
+         ++oldest_) {
       const auto found = owed_.find(list[oldest_].digest);
       if (found != owed_.end() && found->second.front() == oldest_) settle_oldest(found->first);
     }
@@ -52,7 +54,8 @@ class Arrears {
   static constexpr size_t kKeptRoom = 64;
 
   void forget_before(uint64_t number) {
-    for (auto& [digest, numbers] : owed_) numbers.erase(numbers.begin(), std::ranges::lower_bound(numbers, number));
+    for (auto& [digest, numbers] : owed_)
+      numbers.erase(numbers.begin(), std::ranges::lower_bound(numbers, number));
     erase_if(owed_, [](const auto& each) { return each.second.empty(); });
     oldest_ = number;
   }

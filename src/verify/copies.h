@@ -58,7 +58,8 @@ struct CopyGroup {
   }
 };
 
-// Finds the groups that matter: those that span a cut between blocks, and those of missing packets. Any other copies share a block, so it makes no difference which is which.
+// Finds the groups that matter: those that span a cut between blocks, and those of missing packets. Any other
+// copies share a block, so it makes no difference which is which.
 class Copies {
  public:
   // A packet as it is dealt into its block.

@@ -96,7 +96,7 @@ struct Extra {
   Nanos earliest_sent = 0;  // Had it passed the upper end sooner, it would be past a limit.
   Nanos arrived = 0;
   Nanos seen = 0;
-  Nanos seen_by = 0;  // As Segment::seen_by().
+  Nanos seen_by = 0;               // As Segment::seen_by().
   Nanos last_seen = 0;             // At any point.
   std::optional<Nanos> exit_time;  // Its own, or that of the packet before it.
   uint64_t position = 0;
@@ -104,7 +104,7 @@ struct Extra {
 
   bool paired = false;
   bool expected = false;  // Its witness had given it up, or it stands for a packet from before the replay.
-  bool surplus = false;  // It may stand for a copy whose sending was not logged.
+  bool surplus = false;   // It may stand for a copy whose sending was not logged.
   std::optional<Ref> maybe_rerouted;  // It is taken for this one, unless that arrives by the ordinary way.
   bool replaces = false;              // See Missing::replaced.
   bool loose = false;
@@ -177,8 +177,8 @@ class MissingList : public Numbered<Missing> {
 
 // One hop's extra packets in the order seen: begin() <= retried <= tried <= end().
 struct ExtraList : Numbered<Extra> {
-  uint64_t tried = 0;    // Against the missing packets that were sent before them.
-  uint64_t retried = 0;  // And against copies that were sent soon after.
+  uint64_t tried = 0;                             // Against the missing packets that were sent before them.
+  uint64_t retried = 0;                           // And against copies that were sent soon after.
   std::set<std::pair<Digest, uint64_t>> waiting;  // Those tried, and neither paired nor retried.
   std::set<std::tuple<Tag, uint64_t, uint64_t>> unpaired;  // Tag, position and number of those tried.
 };

@@ -50,8 +50,8 @@ struct Evidence {
   std::vector<PointLog> logs;
   std::vector<Differences> hops;
   boost::unordered_flat_set<Digest> old_copies;  // As in the Checkpoint that a replay began from.
-  Nanos spare_error = 0;               // See ChainVerifier::Options.
-  Nanos old_packets_until = kLongAgo;  // See ChainVerifier::expect_old_packets().
+  Nanos spare_error = 0;                         // See ChainVerifier::Options.
+  Nanos old_packets_until = kLongAgo;            // See ChainVerifier::expect_old_packets().
 };
 
 }  // namespace cw::verify

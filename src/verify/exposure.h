@@ -7,12 +7,12 @@
 
 namespace cw::verify {
 
-// The packets that were lately missing or extra at one hop, or crossed it while a tap there was in trouble, and
-// the copies that have followed them.
+// The packets that were lately missing or extra at one hop, or crossed it while a tap there was in trouble,
+// and the copies that have followed them.
 //
 // A copy that the lower tap missed may have been matched with a later copy's arrival, and that copy with the
-// next, until one is missing long after the trouble. An arrival whose sending was not logged leaves one extra in
-// the same way. This keeps count of how many of each a packet's copies may still come to.
+// next, until one is missing long after the trouble. An arrival whose sending was not logged leaves one extra
+// in the same way. This keeps count of how many of each a packet's copies may still come to.
 class Exposure {
  public:
   struct Entry {
@@ -45,7 +45,9 @@ class Exposure {
   static constexpr uint32_t kManyCopies = 8;
   static constexpr Nanos kMemory = kStallLimit + kSecond;
 
-  bool watching(Nanos time) const { return time <= stirred_ + kMemory; }  // Whether find_recent() may find any.
+  bool watching(Nanos time) const {
+    return time <= stirred_ + kMemory;
+  }  // Whether find_recent() may find any.
 
   Entry* find_recent(Digest digest, Nanos time) {
     const auto found = watching(time) ? entries_.find(digest) : entries_.end();

@@ -86,11 +86,14 @@ bool Hop::takes_anothers_copy(const Guess& guess) const {
   if (arrears_.empty() && guess.begin == first_free_) return false;
   const TraceStream& below = ends_.below;
   boost::unordered_flat_set<Digest> passed_over;
-  for (uint64_t place = std::max(first_free_, guess.begin - std::min(guess.begin, HopEnds::kReach)); place < guess.begin; ++place) {
+  for (uint64_t place = std::max(first_free_, guess.begin - std::min(guess.begin, HopEnds::kReach));
+       place < guess.begin; ++place) {
     if (!below[place].is(Trace::kSpokenFor)) passed_over.insert(below[place].digest);
   }
   for (uint64_t place = guess.begin; place < guess.end; ++place) {
-    if (arrears_.has(below[place].digest) || (!passed_over.empty() && passed_over.contains(below[place].digest))) return true;
+    if (arrears_.has(below[place].digest) ||
+        (!passed_over.empty() && passed_over.contains(below[place].digest)))
+      return true;
   }
   return false;
 }
@@ -103,8 +106,10 @@ bool Hop::match_in_full() {
   if (details->size() != ends_.run().count) return match_without_details();
 
   const uint64_t nearby = after_taken_ - std::min<uint64_t>(after_taken_, HopEnds::kReach);
-  if (!matcher_) matcher_ = std::make_unique<RunMatcher>(ends_, arrears_, *details, std::max(first_free_, nearby),
- RunMatcher::Before{last_run_.count > 0 ? std::optional(last_run_.digests[0]) : std::nullopt, last_run_.last, after_taken_});
+  if (!matcher_)
+    matcher_ =
+        std::make_unique<RunMatcher>(ends_, arrears_, *details, std::max(first_free_, nearby),
+                                     RunMatcher::Before{last_run_.digest, last_run_.last, after_taken_});
   if (!matcher_->advance()) return false;
   accept_matches(*details, *std::exchange(matcher_, nullptr));
   return true;
@@ -135,9 +140,11 @@ void Hop::accept_guess(const Guess& guess) {
     if (below[guess.end - 1].delivered()) delay_ = below[guess.end - 1].last_seen(run.last) - run.last;
     note_crossing(guess.begin, guess.end - 1);
     for (uint64_t place = guess.begin; guess.rewrite.changes() && place < guess.end; ++place) {
-      if (!below[place].is(Trace::kSpokenFor)) below[place].envelope = guess.rewrite.undo(below[place].envelope);
+      if (!below[place].is(Trace::kSpokenFor))
+        below[place].envelope = guess.rewrite.undo(below[place].envelope);
     }
-    for (uint64_t place = guess.begin; (exposed_.any() || differences_.exposure.watching(run.first)) && place < guess.end; ++place) {
+    for (uint64_t place = guess.begin;
+         (exposed_.any() || differences_.exposure.watching(run.first)) && place < guess.end; ++place) {
       if (!below[place].is(Trace::kSpokenFor)) expose(place);
     }
   }
@@ -188,10 +195,12 @@ void Hop::accept_matches(const std::vector<tap::Detail>& details, RunMatcher& ma
     if (places[index] == RunMatcher::kNowhere)
       found_copies.try_emplace(details[index].sighting.digest, kForever, UINT64_MAX);
   }
-  for (size_t back = 0; back < last_run_.count && last_run_.last + kOvertakenLimit >= run.first; ++back) {
-    if (const auto copy = found_copies.find(last_run_.digests[back]); copy != found_copies.end())
-      copy->second = std::min(copy->second, {last_run_.first, found_ - std::min<uint64_t>(found_, back + 1)});
+  for (const Found& earlier :
+       std::span(last_found_).first(last_run_.last + kOvertakenLimit >= run.first ? last_found_.size() : 0)) {
+    if (const auto copy = found_copies.find(earlier.digest); copy != found_copies.end())
+      copy->second = std::min(copy->second, {earlier.sent, earlier.position});
   }
+  std::vector<Found> found_here;
 
   auto absent = run.absent.begin();
   for (size_t index = 0; index < details.size(); ++index) {
@@ -211,12 +220,15 @@ void Hop::accept_matches(const std::vector<tap::Detail>& details, RunMatcher& ma
       trace.envelope = detail.sighting.envelope;
       trace.health = detail.sighting.health;
       // If it is an earlier copy's arrival, its time must still not precede this packet's.
-      if (trace.last_seen(run.last) < times.latest(detail)) trace.seen_stamp = Trace::stamp(times.latest(detail));
+      if (trace.last_seen(run.last) < times.latest(detail))
+        trace.seen_stamp = Trace::stamp(times.latest(detail));
       expose(places[index]);
+      found_here.push_back({trace.digest, times.earliest(detail), found_});
       take(places[index]);
     }
   }
   end_run(Certainty::kProven);
+  last_found_ = std::move(found_here);
 }
 
 // A guess may leave some of the run's own packets over, and take those of any run up to the last that it
@@ -285,9 +297,10 @@ void Hop::note_crossing(uint64_t first_place, uint64_t last_place) {
   const Trouble& up = ends_.up.trouble;
   const Nanos arrived = ends_.below.seen(last_place);
   leftovers_.note_crossing(run.first, ends_.below.seen(first_place));
-  exposed_ = {.missing = ends_.down.trouble.missed(run.first, arrived) || up.failed_to_send(run.first, run.last),
-              .extra = up.passed_unlogged(run.first - kOvertakenLimit, arrived),
-              .old = ends_.below.segment_of(first_place).run < ends_.down.first_new_run};
+  exposed_ = {
+      .missing = ends_.down.trouble.missed(run.first, arrived) || up.failed_to_send(run.first, run.last),
+      .extra = up.passed_unlogged(run.first - kOvertakenLimit, arrived),
+      .old = ends_.below.segment_of(first_place).run < ends_.down.first_new_run};
 }
 
 void Hop::expose(uint64_t place) {
@@ -295,7 +308,8 @@ void Hop::expose(uint64_t place) {
   Exposure& exposure = differences_.exposure;
   const Digest digest = ends_.below[place].digest;
   const Nanos seen = ends_.below.seen(place);
-  Exposure::Entry* entry = exposed_.any() ? &exposure.stir(digest, run.first, seen) : exposure.find_recent(digest, run.first);
+  Exposure::Entry* entry =
+      exposed_.any() ? &exposure.stir(digest, run.first, seen) : exposure.find_recent(digest, run.first);
   if (entry == nullptr) return;
   ++entry->copies;
   if (exposed_.any()) entry->since = std::min(entry->since, run.first);
@@ -305,17 +319,19 @@ void Hop::expose(uint64_t place) {
   entry->began_before_replay |= exposed_.old;
   if (exposed_.any() || run.first <= entry->until) entry->follow(run.last, seen);
   // The copies are out of step for as long as one is still crossing when the next is sent.
-  if (entry->exposed() && entry->until == seen) exposure.stir(digest, run.first, seen - Exposure::kMemory + kSecond);
+  if (entry->exposed() && entry->until == seen)
+    exposure.stir(digest, run.first, seen - Exposure::kMemory + kSecond);
 }
 
 void Hop::end_run(Certainty certainty) {
   const PointLog::Entry& run = ends_.run();
   TraceStream& above = ends_.above;
-  last_run_ = {.first = run.first,
-               .last = run.last,
-               .count = std::min<size_t>(last_run_.digests.size(), above.end() - above.closed())};
-  for (size_t back = 0; back < last_run_.count; ++back)
-    last_run_.digests[back] = above[above.end() - 1 - back].digest;
+  last_run_ = {run.last, std::nullopt};
+  last_found_.clear();
+  if (above.end() > above.closed()) {
+    last_run_.digest = above[above.end() - 1].digest;
+    last_found_.push_back({*last_run_.digest, run.first, found_ - std::min<uint64_t>(found_, 1)});
+  }
   above.close({.first = run.first, .last = run.last, .run = run.id, .certainty = certainty});
   ends_.up.runs().pop();
 }

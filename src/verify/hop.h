@@ -15,7 +15,10 @@ namespace cw::verify {
 class Hop {
  public:
   Hop(const HopEnds& ends, Evidence& evidence)
-      : ends_(ends), differences_(evidence.hops[ends.point]), leftovers_(ends_, differences_), arrears_(evidence, ends.point) {}
+      : ends_(ends),
+        differences_(evidence.hops[ends.point]),
+        leftovers_(ends_, differences_),
+        arrears_(evidence, ends.point) {}
   Hop(const Hop&) = delete;
   Hop& operator=(const Hop&) = delete;
 
@@ -53,13 +56,19 @@ class Hop {
   size_t read_ahead_ = 0;                // Grows while run after run has to be read in full.
   std::optional<Nanos> delay_;           // To the exit, of the last packet of a run.
 
-  // How the last run ended, last packet first.
+  // How the last run ended.
   struct {
-    Nanos first = 0;
-    Nanos last = 0;
-    size_t count = 0;
-    std::array<Digest, 4> digests{};
+    Nanos last = kLongAgo;
+    std::optional<Digest> digest;
   } last_run_;
+
+  // Its packets that may have taken a later copy's arrival: all if it was read in full, and else the last.
+  struct Found {
+    Digest digest;
+    Nanos sent;
+    uint64_t position;
+  };
+  std::vector<Found> last_found_;
 
   // How that run's packets are exposed to trouble. See Exposure::Entry.
   struct {

@@ -67,7 +67,8 @@ void Leftovers::list_head(const Segment& segment, const std::vector<tap::Detail>
               .health = trace.health,
               .segment = segment,
               .arrived = segment.first,
-              .seen = segment.seen(trace), .seen_by = segment.seen_by(trace),
+              .seen = segment.seen(trace),
+              .seen_by = segment.seen_by(trace),
               .last_seen = trace.last_seen(segment.last),
               .position = passed_};
   if (trace.delivered()) {
@@ -94,7 +95,8 @@ void Leftovers::list_head(const Segment& segment, const std::vector<tap::Detail>
   ++entry.copies;
   entry.was_extra = true;
   entry.began_before_replay |= segment.run < ends_.down.first_new_run;
-  const bool in_doubt = segment.run < ends_.down.first_new_run || ends_.up.trouble.passed_unlogged(extra.earliest_sent, extra.seen);
+  const bool in_doubt = segment.run < ends_.down.first_new_run ||
+                        ends_.up.trouble.passed_unlogged(extra.earliest_sent, extra.seen);
   if (in_doubt) entry.since = std::min(entry.since, extra.arrived);
   // It may yet be paired with a copy that is sent later.
   if (in_doubt || extra.earliest_sent <= entry.until) entry.follow(kLongAgo, extra.seen + kOvertakenLimit);

@@ -63,7 +63,8 @@ class Notebook {
   // A stray record for findings that belong to no run.
   Home dated_stray_home(Nanos first, Nanos last) {
     const Home home{++last_serial_};
-    strays_.try_emplace({last, kNoPoint, RunId{0, home.serial}}, Strays{home.serial, kNoPoint, {}, last, first, last});
+    strays_.try_emplace({last, kNoPoint, RunId{0, home.serial}},
+                        Strays{home.serial, kNoPoint, {}, last, first, last});
     of(home).reach = last;
     return home;
   }
@@ -80,7 +81,8 @@ class Notebook {
 
   Nanos oldest_stray() const {
     Nanos oldest = kForever;
-    for (const auto& [key, strays] : strays_) oldest = std::min(oldest, strays.point == kNoPoint ? strays.last : strays.first);
+    for (const auto& [key, strays] : strays_)
+      oldest = std::min(oldest, strays.point == kNoPoint ? strays.last : strays.first);
     return oldest;
   }
 

@@ -40,8 +40,7 @@ Nanos Pairing::time_of(uint8_t hop, Step step) {
   Differences& differences = evidence_.hops[hop];
   const ExtraList& extra = differences.extra;
   if (step == Step::kTry) return extra.tried < extra.end() ? extra[extra.tried].seen : kForever;
-  if (step == Step::kRetry)
-    return extra.retried < extra.tried ? retry_time(extra[extra.retried]) : kForever;
+  if (step == Step::kRetry) return extra.retried < extra.tried ? retry_time(extra[extra.retried]) : kForever;
 
   const bool blocked = step == Step::kDecideBlocked;
   MissingList& list = differences.list(blocked);
@@ -49,7 +48,8 @@ Nanos Pairing::time_of(uint8_t hop, Step step) {
   if (list.open == list.end()) return kForever;
   // A packet that arrived just in time may be known only by the end of its run.
   const Missing& missing = list[list.open];
-  return std::max(missing.put_off_until, evidence_.limit(hop, missing, blocked) + (blocked ? 0 : tap::kMaxRunTime));
+  return std::max(missing.put_off_until,
+                  evidence_.limit(hop, missing, blocked) + (blocked ? 0 : tap::kMaxRunTime));
 }
 
 // Whatever clears an extra packet is tried before anything that accuses.
@@ -58,10 +58,12 @@ void Pairing::take(uint8_t hop, Step step) {
   if (step == Step::kTry) {
     const uint64_t number = list.tried++;
     Extra& extra = list[number];
-    if (CopyGroup* group = copies_.group_at(extra.digest, extra.arrived, extra.seen)) group->note({hop, false, now_});
+    if (CopyGroup* group = copies_.group_at(extra.digest, extra.arrived, extra.seen))
+      group->note({hop, false, now_});
     // Copies are paired oldest first, so that one which came too early is not left behind.
     const auto older = list.waiting.lower_bound({extra.digest, 0});
-    if (older != list.waiting.end() && older->first == extra.digest) pair_here(hop, list[older->second], extra.seen_by);
+    if (older != list.waiting.end() && older->first == extra.digest)
+      pair_here(hop, list[older->second], extra.seen_by);
     if (pair_here(hop, extra, extra.seen_by)) return;
     list.waiting.emplace(extra.digest, number);
     if (!hold_as_rerouted(hop, number, extra.seen)) list.unpaired.emplace(extra.tag, extra.position, number);
@@ -71,7 +73,8 @@ void Pairing::take(uint8_t hop, Step step) {
     Extra& extra = list[number];
     list.waiting.erase({extra.digest, number});
     if (extra.paired || pair_here(hop, extra, retry_time(extra))) return;
-    const bool in_doubt = proof_.in_doubt(hop, extra) || extra.segment.run < evidence_.logs[hop + 1].first_new_run;
+    const bool in_doubt =
+        proof_.in_doubt(hop, extra) || extra.segment.run < evidence_.logs[hop + 1].first_new_run;
     extra.expected = claim_returned(hop, extra) || (!in_doubt && proof_.spend_on_old(hop, extra));
     extra.surplus = !extra.expected && !in_doubt && proof_.spend_on_surplus(hop, extra);
     if (extra.expected || extra.surplus || evidence_.tangled(extra.digest)) return release(hop, number);
@@ -134,7 +137,8 @@ bool Pairing::pair_here(uint8_t hop, Extra& extra, Nanos sent_by) {
 // Looks for the same packet at the nearest hop above.
 bool Pairing::hold_as_rerouted(uint8_t hop, uint64_t number, Nanos sent_by) {
   Extra& extra = evidence_.hops[hop].extra[number];
-  if ((evidence_.layout.may_send(hop) && !proof_.in_doubt(hop, extra)) || evidence_.tangled(extra.digest)) return false;
+  if ((evidence_.layout.may_send(hop) && !proof_.in_doubt(hop, extra)) || evidence_.tangled(extra.digest))
+    return false;
   // Of several copies it is one that may have passed unlogged, or else one whose loss nothing else explains.
   enum Choice : uint8_t { kUnlogged, kUnexplained, kAny };
   for (const Choice choice : {kUnlogged, kUnexplained, kAny}) {
@@ -163,12 +167,15 @@ void Pairing::decide(uint8_t hop, bool blocked) {
   Missing& missing = list[number];
   const Nanos limit = evidence_.limit(hop, missing, blocked);
   const bool may_change = evidence_.layout.may_drop(hop) && evidence_.layout.may_send(hop);
-  const auto altered = extras.unpaired.empty() || may_change ? std::nullopt : find_altered(hop, missing, limit);
+  const auto altered =
+      extras.unpaired.empty() || may_change ? std::nullopt : find_altered(hop, missing, limit);
 
   // Its other half must first have had its own chances.
   const ExtraList& others = evidence_.hops[missing.rejoined_as ? missing.rejoined : hop].extra;
-  if (const auto other = missing.rejoined_as ? missing.rejoined_as : altered; other && *other >= others.retried) {
-    missing.put_off_until = std::max({retry_time(others[*other]), retry_time(others[others.retried]), now_}) + 1;
+  if (const auto other = missing.rejoined_as ? missing.rejoined_as : altered;
+      other && *other >= others.retried) {
+    missing.put_off_until =
+        std::max({retry_time(others[*other]), retry_time(others[others.retried]), now_}) + 1;
     return;
   }
 
@@ -195,7 +202,8 @@ void Pairing::decide(uint8_t hop, bool blocked) {
   for (uint64_t each = extras.tried;
        each-- > oldest && extras[each].seen >= missing.sent - kOvertakenLimit;) {
     const bool could_be_it = extras[each].seen >= missing.sent || extras[each].tag == missing.tag;
-    if (extras[each].paired || extras[each].expected || extras[each].arrived > limit || !could_be_it) continue;
+    if (extras[each].paired || extras[each].expected || extras[each].arrived > limit || !could_be_it)
+      continue;
     missing.loose = true;
     if (std::exchange(extras[each].loose, true)) break;
   }
@@ -265,7 +273,8 @@ bool Pairing::claim_returned(uint8_t hop, const Extra& extra) {
   list.turned_up(*number);
   MissingList& blocked = evidence_.hops[hop].blocked;
   const auto lost = [](const Missing& missing) { return missing.fate == Missing::Fate::kLost; };
-  if (const auto given_up = blocked.find(extra.digest, blocked.begin(), blocked.open, lost)) blocked.turned_up(*given_up);
+  if (const auto given_up = blocked.find(extra.digest, blocked.begin(), blocked.open, lost))
+    blocked.turned_up(*given_up);
   return true;
 }
 

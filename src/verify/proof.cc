@@ -35,7 +35,8 @@ void share_with_excused(Ruling& ruling, const Missing& missing, const Budget& bu
 
 // The earlier copies that a missing packet may stand for, if any.
 Exposure::Entry* Proof::exposed_copies(uint8_t hop, const Missing& missing) const {
-  Exposure::Entry* entry = missing.follows_exposed ? evidence_.hops[hop].exposure.find_recent(missing.digest, kLongAgo) : nullptr;
+  Exposure::Entry* entry =
+      missing.follows_exposed ? evidence_.hops[hop].exposure.find_recent(missing.digest, kLongAgo) : nullptr;
   return entry != nullptr && entry->missing > 0 ? entry : nullptr;
 }
 
@@ -47,7 +48,8 @@ Nanos Proof::earliest_copy(uint8_t hop, const Missing& missing) const {
 // The same for an extra packet, which would be the own arrival of the last of them.
 Exposure::Entry* Proof::exposed_copies(uint8_t hop, const Extra& extra) const {
   Exposure::Entry* entry = evidence_.hops[hop].exposure.find_recent(extra.digest, kLongAgo);
-  const bool in_time = entry != nullptr && entry->since <= extra.seen && earliest_sent(hop, extra) <= entry->last_sent;
+  const bool in_time =
+      entry != nullptr && entry->since <= extra.seen && earliest_sent(hop, extra) <= entry->last_sent;
   return in_time && entry->extra + entry->old > 0 ? entry : nullptr;
 }
 
@@ -66,7 +68,8 @@ bool Proof::spend_on_old(uint8_t hop, const Extra& extra) {
   Exposure::Entry* entry = exposed_copies(hop, extra);
   if (entry == nullptr || entry->old == 0) return false;
   // Much later, it is a replay of one that had no copies.
-  if (extra.arrived > entry->until + Copies::kTrailing && !evidence_.old_copies.contains(extra.digest)) return false;
+  if (extra.arrived > entry->until + Copies::kTrailing && !evidence_.old_copies.contains(extra.digest))
+    return false;
   --entry->old;
   return true;
 }
@@ -148,7 +151,8 @@ Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
     if (budget.tags.size() < 2) budget.tags.insert(missing.tag);
     return unknown(Reason::kTapOverflow, best->second);
   }
-  if (Exposure::Entry* copies = exposed_copies(hop, missing); copies != nullptr && (trouble(down).unbounded(from, limit) || trouble(hop).forgot(from))) {
+  if (Exposure::Entry* copies = exposed_copies(hop, missing);
+      copies != nullptr && (trouble(down).unbounded(from, limit) || trouble(hop).forgot(from))) {
     --copies->missing;
     return unknown(Reason::kIdenticalCopies, hop);
   }
@@ -194,7 +198,8 @@ Ruling Proof::of_bypass(uint8_t hop, const Missing& missing) {
   for (size_t point = hop + 1; point <= missing.rejoined; ++point) {
     if (trouble(point).blind(std::min(missing.sent, missing.found_at), to))
       return unknown(Reason::kTapBlind, point);
-    if (Exposure::Entry* copies = exposed_copies(hop, missing); copies != nullptr && trouble(point).unbounded(from, to)) {
+    if (Exposure::Entry* copies = exposed_copies(hop, missing);
+        copies != nullptr && trouble(point).unbounded(from, to)) {
       --copies->missing;
       return unknown(Reason::kIdenticalCopies, hop);
     }

@@ -27,8 +27,8 @@ class Proof {
   // The extra packet is taken for the missing one, late.
   void note_arrival(uint8_t hop, const Missing& missing, const Extra& extra, bool blocked);
 
-  // Whether an extra packet is left over because an earlier copy took an arrival from before the replay, or one
-  // whose sending was not logged.
+  // Whether an extra packet is left over because an earlier copy took an arrival from before the replay, or
+  // one whose sending was not logged.
   bool spend_on_old(uint8_t hop, const Extra& extra);
   bool spend_on_surplus(uint8_t hop, const Extra& extra);
 

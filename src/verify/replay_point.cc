@@ -117,7 +117,8 @@ Checkpoint ReplayPoint::checkpoint() const {
     const auto from_cursor = [&](RunId id) {
       return log.log_of(id) == log.log_of(run.id) ? std::max(run.id.number, id.number) : run.id.number;
     };
-    Cursor& cursor = checkpoint.cursors.emplace_back(Cursor{log.log_of(run.id), run.id.number, from_cursor(new_runs_[point])});
+    Cursor& cursor = checkpoint.cursors.emplace_back(
+        Cursor{log.log_of(run.id), run.id.number, from_cursor(new_runs_[point])});
     cursor.untold_run = std::max(cursor.new_run, from_cursor(notebook_.untold_from(point)));
 
     const Nanos begins = std::max(run.first, log.began_at(run.id));

@@ -2,8 +2,11 @@
 
 namespace cw::verify {
 
-RunMatcher::RunMatcher(const HopEnds& ends, Arrears& arrears, const std::vector<tap::Detail>& details, uint64_t from, const Before& before)
-    : ends_(ends), arrears_(arrears), before_(before),
+RunMatcher::RunMatcher(const HopEnds& ends, Arrears& arrears, const std::vector<tap::Detail>& details,
+                       uint64_t from, const Before& before)
+    : ends_(ends),
+      arrears_(arrears),
+      before_(before),
       details_(details),
       times_(details, ends.run().first, ends.run().last),
       places_(details.size(), kNowhere),
@@ -70,8 +73,8 @@ uint32_t* RunMatcher::choose_copy(const Trace& trace, Nanos seen) {
   return chosen;
 }
 
-// Whether the hop is seen to be short of copies as this one comes: the other packet that was sent just before it
-// has already arrived, or nothing at all was sent for a long time.
+// Whether the hop is seen to be short of copies as this one comes: the other packet that was sent just before
+// it has already arrived, or nothing at all was sent for a long time.
 bool RunMatcher::is_due(uint32_t index) const {
   const Sighting& copy = details_[index].sighting;
   for (uint32_t earlier = index; earlier-- > 0;) {
@@ -86,7 +89,8 @@ bool RunMatcher::is_due(uint32_t index) const {
 bool RunMatcher::take(Trace& trace, Nanos seen, Nanos seen_by) {
   uint32_t* chosen = choose_copy(trace, seen);
   if (chosen == nullptr && seen_by > seen) chosen = choose_copy(trace, seen_by);
-  if (const Missing* owed = arrears_.find(trace, seen_by); owed != nullptr && (chosen == nullptr || !is_due(*chosen))) {
+  if (const Missing* owed = arrears_.find(trace, seen_by);
+      owed != nullptr && (chosen == nullptr || !is_due(*chosen))) {
     if (chosen != nullptr) copies_before_.try_emplace(trace.digest, owed->copy_sent, owed->copy_position);
     arrears_.settle_oldest(trace.digest);
     trace.flags |= Trace::kOwed;

@@ -23,7 +23,8 @@ class RunMatcher {
   };
 
   // `details` outlives it. The search begins at the trace `from`.
-  RunMatcher(const HopEnds& ends, Arrears& arrears, const std::vector<tap::Detail>& details, uint64_t from, const Before& before);
+  RunMatcher(const HopEnds& ends, Arrears& arrears, const std::vector<tap::Detail>& details, uint64_t from,
+             const Before& before);
 
   // Whether the search is over. If not, call it again when there are more traces.
   bool advance();

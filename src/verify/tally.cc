@@ -48,7 +48,8 @@ void Tally::tell_missing(uint8_t hop, bool blocked, Nanos resolved) {
     if (!blocked) add_span(missing.origin, evidence_.limit(hop, missing, false));
     if (missing.fate != Missing::Fate::kArrived) {
       Ruling ruling = proof_.of_missing(hop, missing, blocked);
-      if (ruling.type == Ruling::Type::kFinding && missing.fate == Missing::Fate::kLost && evidence_.tangled(missing.digest)) {
+      if (ruling.type == Ruling::Type::kFinding && missing.fate == Missing::Fate::kLost &&
+          evidence_.tangled(missing.digest)) {
         accounts_.add(missing.digest, hop, true, missing.sent_by, missing.connection);
         list.turned_up(list.told);
         ruling = {.reason = Reason::kIdenticalCopies};
@@ -115,7 +116,8 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
 
   // An excused one keeps its block from being clean, and is counted as a stray, where no finding hides it.
   if (block && !ruling.of_no_block) {
-    if (group != nullptr && ruling.type == Ruling::Type::kFinding) group->widen(ruling, block->flow, extra.seen);
+    if (group != nullptr && ruling.type == Ruling::Type::kFinding)
+      group->widen(ruling, block->flow, extra.seen);
     note(*block, ruling, extra.connection, extra.segment.last);
     if (!excused) {
       RunId& placed_from = notebook_.of(*block).placed_from[point];

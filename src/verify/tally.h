@@ -32,7 +32,9 @@ class Tally {
 
   // Every difference before this time is in the notebook.
   Nanos resolved() const { return resolved_; }
-  bool idle() const { return accounts_.empty() && std::ranges::all_of(evidence_.hops, &Differences::settled); }
+  bool idle() const {
+    return accounts_.empty() && std::ranges::all_of(evidence_.hops, &Differences::settled);
+  }
 
   // When the differences that began by this time were seen for the last time.
   Nanos last_seen_of(Nanos time) const;

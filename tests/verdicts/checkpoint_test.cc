@@ -6,25 +6,27 @@ namespace cw::verify {
 namespace {
 
 TEST(Checkpoint, ComesBackAsItWasSaved) {
-  const Checkpoint saved{.settings_version = 3,
-                         .cursors = {{.log = 9, .run = 5, .new_run = 5, .untold_run = 5, .unsure_until = 86'400 * kSecond},
-                                     {.log = 9,
-                                      .run = 4,
-                                      .new_run = 7, .untold_run = 21,
-                                      .losses = {{kDigestMask, -3 * kSecond}, {2, kSecond}},
-                                      .forgotten_at = -4 * kSecond}},
-                         .copies = {0xdeadbeefdeadbe},
-                         .past_old_packets = true};
+  const Checkpoint saved{
+      .settings_version = 3,
+      .cursors = {{.log = 9, .run = 5, .new_run = 5, .untold_run = 5, .unsure_until = 86'400 * kSecond},
+                  {.log = 9,
+                   .run = 4,
+                   .new_run = 7,
+                   .untold_run = 21,
+                   .losses = {{kDigestMask, -3 * kSecond}, {2, kSecond}},
+                   .forgotten_at = -4 * kSecond}},
+      .copies = {0xdeadbeefdeadbe},
+      .past_old_packets = true};
   const Result<Checkpoint> read = decode_checkpoint(encode(saved));
   ASSERT_TRUE(read);
   EXPECT_EQ(*read, saved);
 }
 
 TEST(Checkpoint, EarlierFormatsStillGiveTheirCursors) {
-  const Checkpoint expected{
-      .settings_version = 3,
-      .cursors = {{.log = 9, .run = 5, .new_run = 5, .untold_run = 5}, {.log = 9, .run = 4, .new_run = 4, .untold_run = 4}},
-      .vague = true};
+  const Checkpoint expected{.settings_version = 3,
+                            .cursors = {{.log = 9, .run = 5, .new_run = 5, .untold_run = 5},
+                                        {.log = 9, .run = 4, .new_run = 4, .untold_run = 4}},
+                            .vague = true};
   const std::string first{1, 3, 100, 2, 0x01, 9, 0, 0, 0, 0, 0, 0, 0, 5, 0x28, 4, 7, 0, 0, 0};
   const std::string second{2, 0,  3,    100, 2, 0x01, 9, 0, 0, 0, 0, 0, 0, 0,
                            5, 77, 0x2c, 4,   1, 6,    0, 0, 0, 7, 0, 0, 0};
