@@ -18,7 +18,7 @@ constexpr size_t kMaxDatagrams = 128;
 constexpr uint8_t kNeverCut = 0x26;  // SYN, RST and URG.
 constexpr uint8_t kAtTheEnd = packet::kTcpFin | packet::kTcpPsh;
 
-enum class Space : uint8_t { kSegments, kFragments, kDatagrams, kMergedDatagrams };
+enum class Space : uint8_t { kSegments, kFragments, kJoinable, kDatagrams, kMergedDatagrams };
 
 size_t length_field(const Parsed& packet) {
   return load_be16(&packet.body[packet.connection.family == 4 ? 2 : 4]);
@@ -83,6 +83,12 @@ struct Recut::Stretch {
   static std::optional<Stretch> as_fragment(const Dissected& frame, const Parsed& packet);
 
   uint64_t key(uint32_t position) const { return hash_of(space, name, position / kPage); }
+
+  // Fragments have this key too, since nothing else can be part of a whole packet. Whole packets may all have
+  // one id.
+  uint64_t joinable_key(uint32_t position) const { return hash_of(Space::kJoinable, name, position / kPage); }
+  bool is_whole_packet() const { return space == Space::kFragments && !packet->fragment; }
+
   uint8_t tcp_flags() const { return packet->body[packet->transport + packet::kTcpFlagsAt]; }
 
   // Whether this, a later frame, can have come from `whole` by cutting and joining.
@@ -184,7 +190,11 @@ Originals::Keys Recut::keys_of(const Dissected& frame) {
   if (frame.inner.cut && !frame.snapped) return keys;
   for (const Stretch& stretch : Stretch::all_of(frame)) {
     const uint32_t pages = (stretch.start % kPage + stretch.size - 1) / kPage + 1;
-    for (uint32_t page = 0; page < pages; ++page) keys.push_back(stretch.key(stretch.start + page * kPage));
+    for (uint32_t page = 0; page < pages; ++page) {
+      const uint32_t position = stretch.start + page * kPage;
+      keys.push_back(stretch.key(position));
+      if (stretch.space == Space::kFragments && stretch.packet->fragment) keys.push_back(stretch.joinable_key(position));
+    }
   }
   if (is_datagram(frame)) keys.push_back(hash_of(Space::kDatagrams, frame.tag));
   if (is_datagram(frame) && looks_merged(frame)) keys.push_back(hash_of(Space::kMergedDatagrams, frame.tag));
@@ -252,7 +262,9 @@ std::vector<Piece> Recut::tile(const Stretch& frame) const {
       return std::pair(piece.altered, cover_of(*piece.original) == nullptr);
     };
     std::optional<Piece> best;
-    const std::span<Original* const> near = originals_.find(frame.key(frame.start + done));
+    const uint32_t position = frame.start + done;
+    const std::span<Original* const> near =
+        originals_.find(frame.is_whole_packet() ? frame.joinable_key(position) : frame.key(position));
     for (Original* original : near.first(std::min(near.size(), kMaxLooks))) {
       if (!original->awaited_at(point_)) continue;
       for (const Stretch& whole : Stretch::all_of(original->packet)) {
@@ -342,7 +354,7 @@ std::vector<Piece> Recut::pieces_of(const Dissected& frame, Nanos since) const {
   if (frame.inner.cut && !frame.snapped) return {};
   originals_.index_by(keys_of);
   for (const Stretch& stretch : Stretch::all_of(frame)) {
-    if (stretch.space == Space::kFragments && !stretch.packet->fragment && !may_join_fragments_) continue;
+    if (stretch.is_whole_packet() && !may_join_fragments_) continue;
     if (std::vector<Piece> pieces = tile(stretch); !pieces.empty()) return pieces;
   }
   if (!is_datagram(frame)) return {};
