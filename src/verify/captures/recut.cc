@@ -193,7 +193,8 @@ Originals::Keys Recut::keys_of(const Dissected& frame) {
     for (uint32_t page = 0; page < pages; ++page) {
       const uint32_t position = stretch.start + page * kPage;
       keys.push_back(stretch.key(position));
-      if (stretch.space == Space::kFragments && stretch.packet->fragment) keys.push_back(stretch.joinable_key(position));
+      if (stretch.space == Space::kFragments && stretch.packet->fragment)
+        keys.push_back(stretch.joinable_key(position));
     }
   }
   if (is_datagram(frame)) keys.push_back(hash_of(Space::kDatagrams, frame.tag));
