@@ -172,7 +172,7 @@ PullService::Reading PullService::begin_reading(Cursor& cursor, const PullAnswer
       cursor.log == log->id() && cursor.run >= log->oldest_run() && cursor.run <= log->open_run();
   if (!in_log) {
     cursor.log = log->id();
-    cursor.run = log->oldest_run();
+    cursor.run = cursor.run == Subscribe::kNextRun ? log->open_run() : log->oldest_run();
   }
   if (!in_log || !cursor.started) reading.news.start = log->start_at(cursor.run);
   cursor.started = true;

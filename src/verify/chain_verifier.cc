@@ -28,7 +28,7 @@ struct ChainVerifier::Parts {
         tally(
             evidence, notebook, copies, [this](Tag tag, Nanos time) { return find_block(tag, time); },
             options.began),
-        judge(layout, {chain.version(), options.mark, options.began, options.eager}, notebook, copies, sums),
+        judge(layout, {chain.version(), options.mark, options.began, std::min(options.began, options.called_complete)}, notebook, copies, sums),
         assembler(chain, {streams[0], evidence, notebook, copies, tally, judge, sums}, options.wall_offset),
         replay(evidence, notebook, copies, tally,
                for_settings(std::move(options.checkpoint), chain.version(), layout.points())) {
@@ -136,7 +136,6 @@ void ChainVerifier::start(size_t point, const tap::LogStart& start, Nanos offset
   const bool resumes = first && parts.replay.resume(point, start, since, offset);
   const bool after_gap = !is_new && !resumes;
   if (!resumes) log.trouble.add_blind(log.through(), since);
-  if (first && after_gap) parts.judge.note_lost_log();
   log.start(start.log, start.run, since, offset);
 
   if (point == 0) {

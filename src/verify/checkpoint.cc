@@ -21,12 +21,12 @@ Result<State> decode(std::string_view bytes, std::string_view what, uint8_t newe
   if (bytes.empty()) return state;
   Reader in(bytes);
   const auto format = static_cast<uint8_t>(in.fixed(1));
-  if (format == 0 || format > newest) {
-    return fail(Code::kInvalid, "the saved {} has format {}, and this release reads up to {}", what, format,
+  if (format > newest) {
+    return fail(Code::kLimit, "the saved {} has format {}, and this release reads up to {}", what, format,
                 newest);
   }
   read(in, format, state);
-  if (!in.ok() || !in.done()) return fail(Code::kInvalid, "the saved {} is malformed", what);
+  if (format == 0 || !in.ok() || !in.done()) return fail(Code::kInvalid, "the saved {} is malformed", what);
   return state;
 }
 

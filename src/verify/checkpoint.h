@@ -13,6 +13,7 @@ namespace cw::verify {
 // What has been decided. A replay reports no block up to here.
 struct Mark {
   static constexpr uint64_t kAllBlocks = UINT64_MAX;  // As `next_block`: the chain's list is closed for good.
+  static constexpr uint64_t kSpareBlocks = uint64_t{1} << 52;  // No tagger numbers a block this high.
 
   LogId log = 0;  // The tagger's; 0 until one is seen.
   uint32_t settings_version = 0;
@@ -20,6 +21,10 @@ struct Mark {
   uint64_t next_pool_block = 0;
   uint64_t next_stray_block = 0;
   Nanos last_time = 0;  // Wall clock, in whole milliseconds. No block that has no verdict began before it.
+
+  // It takes the place of one that was lost, and no pool block has had a verdict since. So the pool's real numbers
+  // are unknown, and its records take spare ones.
+  bool stands_in() const { return next_pool_block >= kSpareBlocks; }
 
   bool operator==(const Mark&) const = default;
 };
@@ -62,7 +67,7 @@ struct Checkpoint {
 std::string encode(const Mark& mark);
 std::string encode(const Checkpoint& checkpoint);
 
-// Empty bytes give the state of a new chain.
+// Empty bytes give the state of a new chain. A later release's format fails with kLimit, and damage with kInvalid.
 Result<Mark> decode_mark(std::string_view bytes);
 Result<Checkpoint> decode_checkpoint(std::string_view bytes);
 

@@ -136,13 +136,9 @@ void Judge::tell_strays(Sitting& sitting) {
         verdict.reason = Reason::kTooFewCarriers;  // A function's own packets, which no MAC covers.
         verdict.intact = true;
       }
-      // Readers may have been told that the time since was complete: the first pass had no such doubt, or
-      // took the packet for one that was dropped until its block's MAC failed. The verdict then lasts until
-      // it was found.
-      const bool unknown = verdict.outcome == Outcome::kUnverifiable && !verdict.intact &&
-                           verdict.reason != Reason::kTapOverflow;
-      if (strays->last < options_.began && (unknown || options_.inexact))
-        verdict.last_time = whole(options_.began + wall_offset, kMicrosecond);
+      // The first pass may have had no such doubt, or have put the packet in a block that ended later.
+      if (strays->last < options_.called_complete)
+        verdict.last_time = whole(options_.called_complete + wall_offset, kMicrosecond);
       tell(std::move(verdict), sitting);
     }
     notebook_.close_first_strays(has_news);
@@ -168,6 +164,13 @@ bool Judge::change_log(Round& lost, Sitting& sitting) {
     notebook_.close(block.home.serial);
   }
   if (mark_.log == lost.log) return true;
+  if (mark_.log == 0 && mark_.stands_in()) {
+    mark_.log = lost.log;
+    mark_.settings_version = options_.settings_version;
+    tell(closing_record(lost, Reason::kNoEvidence), sitting);
+    ++mark_.next_pool_block;
+    return true;
+  }
   if (mark_.log != 0 && !settled(lost.last, sitting)) return false;
 
   if (mark_.log != 0 || tap::follows_another(lost.log)) {
@@ -202,7 +205,7 @@ bool Judge::decide_round(Round& round, Sitting& sitting) {
     if (!saved(round.log, round.first_number + round.decided + 1)) {
       // An open-ended record stands for a block whose flow is unknown, and for one whose number it took.
       const bool stood_for = block.home.flow == ClosedBlock::kUnknownFlow ||
-                             (block.home.flow == kPoolFlow && block.home.number < mark_.next_pool_block);
+                             (block.home.flow == kPoolFlow && block.home.number < mark_.next_pool_block && !mark_.stands_in());
       if (!stood_for && !decide_block(round, block, *reach, sitting)) return false;
       ++mark_.next_block;
     }

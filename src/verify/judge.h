@@ -31,7 +31,7 @@ class Judge {
     uint32_t settings_version;
     Mark mark;
     Nanos began;   // On the timeline. What is older is a replay.
-    bool inexact;  // The replay may find strays that the first pass did not.
+    Nanos called_complete;  // As in ChainVerifier::Options.
   };
 
   Judge(const Layout& layout, const Options& options, Notebook& notebook, const Copies& copies,
@@ -44,7 +44,6 @@ class Judge {
         sums_(sums) {}
 
   void open(Round round);
-  void note_lost_log() { options_.inexact = true; }
 
   // Whether an earlier owner gave verdicts to all the blocks of a log before this number.
   bool saved(LogId log, uint64_t end_number) const {

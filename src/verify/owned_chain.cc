@@ -33,7 +33,12 @@ constexpr Nanos kUnsettledAge = 1200 * kMillisecond;
 // A chain this far behind waits for a tap or a core, and more polls would only add to the load.
 constexpr Nanos kHopelessAge = 2500 * kMillisecond;
 
-constexpr Nanos kLongestWork = 20 * kMillisecond;  // Then heartbeats and other tenants get a turn.
+constexpr Nanos kLongestStep = 20 * kMillisecond;  // Then other tenants get a turn.
+
+// Some parts of a step cannot be cut short, and take seconds after a great loss. They come only after a burst of
+// so many packets, counted at every point, or after a step that ran out of time.
+constexpr uint64_t kHeavyPackets = 1'000'000;
+constexpr Nanos kHeavyFor = kTroubleLingers;
 
 constexpr Nanos kClaimRetry = 2 * kSecond;
 
@@ -47,6 +52,11 @@ constexpr Nanos kAllTapsSilent = 2 * kSecond;
 // A verifier allows for half of kClockError in the times of a tap's troubles.
 Nanos excess_error(const TapLink& link) {
   return std::max<Nanos>(std::max(link.clock_error(), link.placing_error()) - kClockError / 2, 0);
+}
+
+std::vector<Verdict> advance(ChainVerifier& verifier, const Runtime& clock) {
+  const Nanos end = clock.now() + kLongestStep;
+  return verifier.advance(Outbox::kBatchBytes, [&] { return clock.now() >= end; });
 }
 
 void count(const Verdict& verdict, Counters& counters) {
@@ -112,15 +122,24 @@ void OwnedChain::claim() {
 void OwnedChain::take_saved(const SavedChain& saved) {
   const Result<Mark> mark = decode_mark(saved.mark);
   const Result<Checkpoint> checkpoint = decode_checkpoint(saved.checkpoint);
-  if (!mark || !checkpoint) {
-    spdlog::error("chain {} cannot be verified: {}", settings_.id(),
-                  (mark ? checkpoint.error() : mark.error()).message);
-    return;
+  for (const Error* error : {mark ? nullptr : &mark.error(), checkpoint ? nullptr : &checkpoint.error()}) {
+    if (error == nullptr) continue;
+    const bool newer = error->code == Code::kLimit;
+    spdlog::error("chain {} {}: {}", settings_.id(),
+                  newer ? "cannot be verified" : "goes on from the present", error->message);
+    if (newer) return;
   }
-  mark_ = *mark;
-  if (mark_ == Mark())
-    mark_ = {.settings_version = 1, .last_time = settings_.added_at() / kMillisecond * kMillisecond};
-  checkpoint_ = *checkpoint;
+  const Mark first{.settings_version = 1, .last_time = settings_.added_at() / kMillisecond * kMillisecond};
+  mark_ = mark && *mark != Mark() ? *mark : first;
+  if (!mark) {
+    // No earlier record can have had these numbers, since there were not so many.
+    mark_.next_pool_block = Mark::kSpareBlocks + saved.next_sequence;
+    mark_.next_stray_block = saved.next_sequence;
+  }
+  skip_ = !mark || !checkpoint;
+  checkpoint_ = skip_ ? Checkpoint() : *checkpoint;
+  catch_up_ = {};
+  claimed_at_ = host_.runtime.now();
   patient_since_ = host_.runtime.now();
   outbox_.emplace(host_.sink, settings_.id(), saved,
                   Outbox::Hooks{.saved = [this](const Checkpoint& stored) { release_logs(stored); },
@@ -201,17 +220,19 @@ void OwnedChain::resume() {
     point.feed = {this, index, settings_.version(), {point.key}};
     if (has_cut)
       point.feed.next = {point.key, checkpoint_.cursors[index].log, checkpoint_.cursors[index].run};
+    if (skip_) point.feed.next.run = tap::Subscribe::kNextRun;
     point.lapses_read = 0;
     point.moved_at = now;
     point.link->subscribe(point.feed);
   }
-  verifier_ = std::make_unique<ChainVerifier>(
+  verifier_ = std::make_shared<ChainVerifier>(
       settings_, ChainVerifier::Options{.eager = now < eager_until_,
                                         .wall_offset = host_.runtime.wall() - now,
                                         .began = now,
+                                        .called_complete = std::max(claimed_at_, decided_),
                                         .doubt_until = doubt_until_,
                                         .mark = mark_,
-                                        .checkpoint = std::move(checkpoint_)});
+                                        .checkpoint = checkpoint_});
   first_sequence_ = outbox_->next_sequence();
   ++host_.counters.replays;
   host_.schedule.set_due(settings_.id(), kLongAgo);
@@ -221,10 +242,17 @@ void OwnedChain::set_aside() {
   if (!verifier_) return;
   decided_ = decided_through();
   resting_ = idle_ = awake_ = clock_jumped_ = backed_up_ = false;
-  checkpoint_ = verifier_->checkpoint();
+  if (!away()) checkpoint_ = verifier_->checkpoint();
+  if (std::exchange(heavy_, nullptr)) host_.side_thread.discard(std::move(verifier_));
   verifier_.reset();
+  unworked_packets_ = 0;
   host_.schedule.set_due(settings_.id(), kForever);
   for (const Point& point : points_) point.link->unsubscribe(point.feed);
+}
+
+void OwnedChain::give(auto input) {
+  if (!heavy_) return input(*verifier_);
+  heavy_->inputs.emplace_back(std::move(input));
 }
 
 void OwnedChain::on_start(size_t point, const tap::LogStart& start, Nanos offset) {
@@ -232,7 +260,7 @@ void OwnedChain::on_start(size_t point, const tap::LogStart& start, Nanos offset
   feed_progress(point);
   tap::LogStart placed = start;
   if (start.since > kLongAgo) placed.since += excess_error(*points_[point].link);
-  verifier_->start(point, placed, offset);
+  give([=](ChainVerifier& verifier) { verifier.start(point, placed, offset); });
   started_at_ = host_.runtime.now();
 }
 
@@ -240,17 +268,25 @@ void OwnedChain::on_runs(size_t point, std::vector<tap::Run> runs, Nanos offset)
   stir();
   const Nanos now = host_.runtime.now();
   const Nanos error = points_[point].link->placing_error();
-  for (tap::Run& run : runs) {
+  for (const tap::Run& run : runs) {
     packets_ += run.sightings.size();
     host_.counters.packets += run.sightings.size();
-    // The clocks may have drifted since an old run was written.
-    const Nanos drift = std::max<Nanos>(now - (run.first + offset), 0) / TapClock::kDriftDivisor;
-    verifier_->add(point, std::move(run), offset, error + drift);
+    unworked_packets_ += run.count;
+    if (heavy_) heavy_->waiting += run.sightings.size();
   }
+  give([=, runs = std::move(runs)](ChainVerifier& verifier) mutable {
+    for (tap::Run& run : runs) {
+      // The clocks may have drifted since an old run was written.
+      const Nanos drift = std::max<Nanos>(now - (run.first + offset), 0) / TapClock::kDriftDivisor;
+      verifier.add(point, std::move(run), offset, error + drift);
+    }
+  });
 }
 
 void OwnedChain::on_evidence(size_t point, tap::Evidence evidence) {
-  verifier_->answer(point, std::move(evidence));
+  give([point, evidence = std::move(evidence)](ChainVerifier& verifier) mutable {
+    verifier.answer(point, std::move(evidence));
+  });
   host_.wake_now(settings_.id());
 }
 
@@ -286,7 +322,7 @@ void OwnedChain::expect_runs(size_t point) const {
   prefetch_object(&packets_);
   prefetch_object(&awake_);
   if (point == 0) prefetch_items(points_);
-  verifier_->prefetch_for_add(point);
+  if (!heavy_) verifier_->prefetch_for_add(point);
 }
 
 void OwnedChain::prefetch(int depth) const {
@@ -295,7 +331,7 @@ void OwnedChain::prefetch(int depth) const {
   } else if (depth == 1) {
     prefetch_items(points_);
     prefetch_object(verifier_.get());
-  } else if (verifier_) {
+  } else if (verifier_ && !heavy_) {
     verifier_->prefetch_for_advance(depth - 2);
   }
 }
@@ -313,30 +349,65 @@ void OwnedChain::feed_progress(size_t index) {
     lapse.from -= excess_error(*point.link);
     lapse.to += excess_error(*point.link);
     if (lapse.side == point.key.side || lapse.kind == tap::Lapse::Kind::kStall)
-      verifier_->add(index, lapse, 0);
+      give([=](ChainVerifier& verifier) { verifier.add(index, lapse, 0); });
   });
-  verifier_->progress(index, point.link->through(point.feed), point.link->clock_error());
+  give([index, through = point.link->through(point.feed), error = point.link->clock_error()](
+           ChainVerifier& verifier) { verifier.progress(index, through, error); });
 }
 
 void OwnedChain::work() {
   resting_ = awake_ = false;
   if (!verifier_) return;
+  if (std::exchange(unworked_packets_, 0) >= kHeavyPackets) make_heavy();
   for (size_t point = 0; point < points_.size(); ++point) feed_progress(point);
-  verifier_->expect_old_packets(old_packets_until_);
-  if (const std::optional<Nanos> offset = points_[0].link->wall_offset()) verifier_->set_wall_offset(*offset);
-  const auto out_of_time = [this, end = host_.runtime.now() + kLongestWork] {
-    return host_.runtime.now() >= end;
-  };
-  for (bool more = !clock_jumped_; more;) {
-    std::vector<Verdict> verdicts = verifier_->advance(Outbox::kBatchBytes, out_of_time);
-    more = bytes_at_most(verdicts) >= Outbox::kBatchBytes;
-    emit(std::move(verdicts));
-  }
-  if (clock_jumped_ || verifier_->must_rewind()) {
-    eager_until_ = host_.runtime.now() + kEagerFor;
-    set_aside();
-    return resume();
-  }
+  give([until = old_packets_until_, offset = points_[0].link->wall_offset(),
+        eager = host_.runtime.now() < eager_until_](ChainVerifier& verifier) {
+    verifier.expect_old_packets(until);
+    if (offset) verifier.set_wall_offset(*offset);
+    if (!eager) verifier.stop_being_eager();
+  });
+  if (clock_jumped_) return rewind();
+  if (heavy_) return step_aside();
+  end_step(advance(*verifier_, host_.runtime));
+}
+
+void OwnedChain::make_heavy() {
+  if (!heavy_) heavy_ = std::make_shared<Heavy>();
+  heavy_->until = host_.runtime.now() + kHeavyFor;
+}
+
+void OwnedChain::step_aside() {
+  watch_memory(heavy_->backlog + heavy_->waiting);
+  if (std::exchange(heavy_->away, true)) return;
+  heavy_->backlog += std::exchange(heavy_->waiting, 0);
+  const auto verdicts = std::make_shared<std::vector<Verdict>>();
+  host_.side_thread.run(
+      tenant(),
+      [verifier = verifier_, inputs = std::exchange(heavy_->inputs, {}), verdicts,
+       &runtime = host_.runtime]() mutable {
+        for (const Input& input : std::exchange(inputs, {})) input(*verifier);
+        *verdicts = advance(*verifier, runtime);
+        verifier.reset();
+      },
+      [this, wanted = std::weak_ptr(heavy_), verdicts] {
+        if (wanted.expired()) return;
+        if (clock_jumped_) return rewind();  // From before this step, whose verdicts are dropped.
+        heavy_->away = false;
+        heavy_->backlog = verifier_->backlog();
+        end_step(std::move(*verdicts));
+      });
+}
+
+void OwnedChain::rewind() {
+  eager_until_ = host_.runtime.now() + kEagerFor;
+  set_aside();
+  resume();
+}
+
+void OwnedChain::end_step(std::vector<Verdict> verdicts) {
+  const bool unfinished = verifier_->unfinished() || bytes_at_most(verdicts) >= Outbox::kBatchBytes;
+  emit(std::move(verdicts));
+  if (verifier_->must_rewind()) return rewind();
 
   for (const auto& [point, question] : verifier_->take_questions()) {
     points_[point].link->ask(points_[point].feed, question);
@@ -345,13 +416,24 @@ void OwnedChain::work() {
   const Feedback feedback = verifier_->take_feedback();
   points_[0].link->report(settings_.id(), feedback.reports, feedback.urgent);
   if (outbox_->unsaved_bytes() > kMostUnsavedBytes) return set_aside();
-  if ((verifier_->backlog() > kMostBacklog / (backed_up_ ? 2 : 1)) != backed_up_) {
-    backed_up_ = !backed_up_;
-    pause_feeds();
+  watch_memory(verifier_->backlog() + (heavy_ ? heavy_->waiting : 0));
+
+  if (unfinished) make_heavy();
+  const bool more = unfinished || (heavy_ && !heavy_->inputs.empty());
+  if (heavy_ && host_.runtime.now() >= heavy_->until) {
+    for (const Input& input : heavy_->inputs) input(*verifier_);
+    heavy_.reset();
   }
-  idle_ = verifier_->idle();
+  idle_ = !more && !heavy_ && verifier_->idle();
   if (!idle_) stir();
   plan_poll();
+  if (more && heavy_) step_aside();
+}
+
+void OwnedChain::watch_memory(size_t backlog) {
+  if ((backlog > kMostBacklog / (backed_up_ ? 2 : 1)) == backed_up_) return;
+  backed_up_ = !backed_up_;
+  pause_feeds();
 }
 
 // Sweeps serve a chain well until its oldest block has waited as long for its MAC as it may.
@@ -376,11 +458,12 @@ void OwnedChain::emit(std::vector<Verdict> verdicts) {
   }
   const bool new_log = verifier_->mark().log != mark_.log;
   mark_ = verifier_->mark();
+  skip_ &= verdicts.empty();  // The first of them tells of the gap, and has a checkpoint from after it.
   if (!verdicts.empty() || new_log) {
     const bool must_save = new_log || verifier_->must_save_checkpoint();
     Outbox::Item item{std::move(verdicts), mark_, std::nullopt, decided_};
     if (must_save || checkpoint_due()) {
-      item.checkpoint = verifier_->checkpoint();
+      item.checkpoint = checkpoint_ = verifier_->checkpoint();
       checkpoint_at_ = host_.runtime.now();
       checkpoint_packets_ = packets_;
       checkpoint_sequence_ = outbox_->next_sequence();
@@ -413,14 +496,25 @@ void OwnedChain::tend() {
   if (claim_again_at_) {
     if (now >= *claim_again_at_) claim();
   } else if (verifier_) {
-    if (now >= eager_until_) verifier_->stop_being_eager();
-
+    watch_backlog(now);
     if (!idle_ && stuck(now)) set_aside();
     resting_ = now >= eager_until_ && can_rest();
   } else if (outbox_ && outbox_->empty()) {
     const auto answers = [&](const Point& point) { return point.link->last_heard() > now - kSecond; };
     if (std::ranges::all_of(points_, answers)) resume();
   }
+}
+
+void OwnedChain::watch_backlog(Nanos now) {
+  const auto gives = [&](const Point& point) {
+    return point.feed.started && point.link->last_heard() > now - kAllTapsSilent;
+  };
+  if (!catch_up_.hopeless(now, decided_through(), std::ranges::all_of(points_, gives))) return;
+  spdlog::warn("chain {} cannot catch up, so its backlog is left unverifiable", settings_.id());
+  ++host_.counters.backlogs_skipped;
+  set_aside();
+  skip_ = true;
+  resume();
 }
 
 bool OwnedChain::can_rest() const {

@@ -2,10 +2,12 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "verify/catch_up.h"
 #include "verify/chain_verifier.h"
 #include "verify/explanations.h"
 #include "verify/outbox.h"
 #include "verify/poll_schedule.h"
+#include "verify/side_thread.h"
 #include "verify/tap_link.h"
 
 namespace cw::verify {
@@ -21,13 +23,15 @@ struct Counters {
   std::array<uint64_t, 4> found_packets{};  // Those that findings name, by Kind.
   uint64_t questions = 0;
   uint64_t replays = 0;
+  uint64_t backlogs_skipped = 0;
 };
 
 // A chain that this verifier has been given: claims it, feeds its taps' logs to a ChainVerifier, and sends
 // the verdicts to the ledger.
 //
 // Whatever goes wrong, the remedy is the same. It sets its verifier aside, keeping only a checkpoint, and
-// replays from there once its taps and the ledger answer. That also bounds its memory.
+// replays from there once its taps and the ledger answer. That also bounds its memory. If the checkpoint is
+// unreadable, or the chain is far behind and gains nothing, it skips to the present as if the logs had overrun.
 class OwnedChain final : private TapLink::Reader {
  public:
   // What the chains of one verifier share.
@@ -40,6 +44,7 @@ class OwnedChain final : private TapLink::Reader {
     std::function<void(ChainId, const TapLink*)> wake_after_sweep;  // Asks for work() after that link's next.
     std::function<void(ChainId)> wake_now;                          // After the answer that is being read.
     PollSchedule& schedule;
+    SideThread& side_thread;
   };
 
   OwnedChain(Host& host, const pb::Chain& settings, uint32_t group, uint64_t assignment);
@@ -61,9 +66,8 @@ class OwnedChain final : private TapLink::Reader {
   // Its taps have been silent for so long that another verifier might do better.
   bool unreached() const;
 
-  // Stops after some milliseconds if there is much to do, and is then unfinished().
+  // Takes some milliseconds at most. A chain with more to do is heavy for a while, and decides on the side thread.
   void work();
-  bool unfinished() const { return verifier_ && verifier_->unfinished(); }
 
   // While it is not reading, its taps' logs hold what comes.
   void set_reading(bool reading);
@@ -84,7 +88,7 @@ class OwnedChain final : private TapLink::Reader {
   const std::string& tenant() const override { return settings_.tenant(); }
   uint64_t assignment() const { return assignment_; }
   uint64_t packets() const { return packets_; }
-  size_t open_blocks() const { return !resting_ && verifier_ ? verifier_->open_blocks() : 0; }
+  size_t open_blocks() const { return !resting_ && verifier_ && !away() ? verifier_->open_blocks() : 0; }
 
  private:
   struct Point {
@@ -94,6 +98,17 @@ class OwnedChain final : private TapLink::Reader {
     uint64_t lapses_read = 0;
     Nanos tended_through = kLongAgo;
     Nanos moved_at = 0;
+  };
+
+  using Input = std::function<void(ChainVerifier&)>;
+
+  // The side thread has the verifier during a step, so its input waits here for the next.
+  struct Heavy {
+    Nanos until = 0;
+    std::vector<Input> inputs;
+    size_t backlog = 0;  // As ChainVerifier::backlog(), when the verifier was last seen.
+    size_t waiting = 0;  // The exit's packets among the inputs.
+    bool away = false;
   };
 
   void on_start(size_t point, const tap::LogStart& start, Nanos offset) override;
@@ -108,6 +123,7 @@ class OwnedChain final : private TapLink::Reader {
   void take_saved(const SavedChain& saved);
   void link_points();
   void resume();
+  void watch_backlog(Nanos now);
   void set_aside();
   void pause_feeds();
   bool can_rest() const;
@@ -117,7 +133,14 @@ class OwnedChain final : private TapLink::Reader {
   void watch_removal(Nanos now);
   void close_list(Nanos now);
   bool closed() const { return mark_.next_block == Mark::kAllBlocks; }
+  void give(auto input);
   void feed_progress(size_t point);
+  void make_heavy();
+  bool away() const { return heavy_ && heavy_->away; }
+  void step_aside();
+  void end_step(std::vector<Verdict> verdicts);
+  void rewind();
+  void watch_memory(size_t backlog);
   void emit(std::vector<Verdict> verdicts);
   bool checkpoint_due() const;
   void release_logs(const Checkpoint& saved);
@@ -137,11 +160,16 @@ class OwnedChain final : private TapLink::Reader {
 
   std::optional<Outbox> outbox_;  // Set once the chain is claimed.
   std::optional<Nanos> claim_again_at_;
-  std::unique_ptr<ChainVerifier> verifier_;
+  std::shared_ptr<ChainVerifier> verifier_;
+  std::shared_ptr<Heavy> heavy_;
+  uint64_t unworked_packets_ = 0;  // Read from all points since the last work().
   uint64_t first_sequence_ = 0;  // Of its verdicts.
   Mark mark_;
-  Checkpoint checkpoint_;  // While there is no verifier.
+  Checkpoint checkpoint_;  // One from which a replay can go on to `mark_`.
 
+  bool skip_ = false;  // The taps' logs are to be read from the present.
+  CatchUp catch_up_;
+  Nanos claimed_at_ = 0;
   Nanos decided_ = kLongAgo;  // Unless idle: see decided_through().
   bool idle_ = false;
   bool awake_ = false;  // The exit's next sweep will bring a call of work().

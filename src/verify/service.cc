@@ -30,6 +30,7 @@ VerifierService::VerifierService(Runtime& runtime, VerdictSink& sink)
     : runtime_(runtime),
       schedule_(runtime, std::bind_front(&VerifierService::poll, this)),
       turns_(runtime),
+      side_thread_(runtime),
       host_{runtime,
             sink,
             explanations_,
@@ -37,7 +38,8 @@ VerifierService::VerifierService(Runtime& runtime, VerdictSink& sink)
             [this](const pb::Tap& tap, size_t point) { return link_to(tap, point); },
             [this](ChainId chain, const TapLink* when) { waiting_[when].push_back(chain); },
             [this](ChainId chain) { woken_.push_back(chain); },
-            schedule_} {
+            schedule_,
+            side_thread_} {
   serve<pb::ExplainRequest, pb::ExplainAnswer>(
       runtime, kExplain,
       [this](const pb::ExplainRequest& request, const auto& reply) { reply(explanations_.find(request)); });

@@ -50,6 +50,7 @@ class VerifierService {
   Counters counters_;
   PollSchedule schedule_;
   WorkTurns<OwnedChain> turns_;
+  SideThread side_thread_;
   OwnedChain::Host host_;
   std::map<std::string, Link> links_;                                        // By address.
   boost::unordered_flat_map<const TapLink*, std::vector<ChainId>> waiting_;  // For its sweep.

@@ -13,7 +13,7 @@ namespace cw::verify {
 // gives each tenant equal time, and is done a piece at a time, so heartbeats, pulls and writes go on in
 // between. A chain that has waited long stops reading, and its taps' logs hold the backlog.
 //
-// A Chain has work(), unfinished(), tenant() and set_reading(bool). This must last as long as its runtime.
+// A Chain has work(), tenant() and set_reading(bool). This must last as long as its runtime.
 template <typename Chain>
 class WorkTurns {
  public:
@@ -30,9 +30,9 @@ class WorkTurns {
     if (waiting_.contains(&chain)) return;
     if (clock_ < turn_ends_ && !dear_.contains(&chain)) {
       work(chain);
-      if (!chain.unfinished()) return;
+    } else {
+      enqueue(chain);
     }
-    enqueue(chain);
   }
 
   // Call it before the chain is destroyed.
@@ -83,7 +83,6 @@ class WorkTurns {
       if (!entry->second.reading) chain->set_reading(true);
       waiting_.erase(entry);
       queue_.charge(tenant, work(*chain));
-      if (chain->unfinished()) enqueue(*chain);
     }
     if (!queue_.empty()) turn_alarm_.ring_by(rest_until_);
   }

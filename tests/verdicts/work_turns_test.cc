@@ -34,14 +34,12 @@ struct Chain {
   Thread& thread;
   std::string owner;
   Nanos cost = 0;
-  Nanos job = 0;
   bool reading = true;
   Nanos spent = 0;
   Nanos worked_at = 0;
   Nanos longest_gap = 0;
 
   const std::string& tenant() const { return owner; }
-  bool unfinished() const { return spent < job; }
   void set_reading(bool on) { reading = on; }
   void work() {
     EXPECT_TRUE(reading);
@@ -94,15 +92,6 @@ TEST_F(Turns, HeavyTenantsGetEqualTimeHoweverManyChainsTheyHave) {
   for (const Chain& chain : chains_) spent[chain.owner] += chain.spent;
   EXPECT_NEAR(spent["few"], 10 * kSecond, kSecond / 2);
   EXPECT_NEAR(spent["many"], 10 * kSecond, kSecond / 2);
-}
-
-TEST_F(Turns, ALongJobIsFinishedBetweenOthersWork) {
-  const Chain& light = add("light", kMillisecond / 10);
-  Chain long_job{thread_, "acme", 20 * kMillisecond, 3 * kSecond};
-  turns_.offer(long_job);
-  thread_.run_for(3100 * kMillisecond);
-  EXPECT_EQ(long_job.spent, 3 * kSecond);
-  EXPECT_LT(light.longest_gap, 150 * kMillisecond);
 }
 
 TEST_F(Turns, AForgottenChainIsLeftAlone) {
