@@ -28,7 +28,8 @@ struct LogKey {
 // the oldest run that it has. The first news after a subscription always has a LogStart. A tap that
 // does not know the chain yet keeps the subscription, and sends the news when it does.
 struct Subscribe {
-  static constexpr uint64_t kNextRun = UINT64_MAX;  // As `run`: passes over all that the tap has logged so far.
+  static constexpr uint64_t kNextRun =
+      UINT64_MAX;  // As `run`: passes over all that the tap has logged so far.
 
   LogKey key;
   LogId log = 0;

@@ -28,7 +28,10 @@ struct ChainVerifier::Parts {
         tally(
             evidence, notebook, copies, [this](Tag tag, Nanos time) { return find_block(tag, time); },
             options.began),
-        judge(layout, {chain.version(), options.mark, options.began, std::min(options.began, options.called_complete)}, notebook, copies, sums),
+        judge(
+            layout,
+            {chain.version(), options.mark, options.began, std::min(options.began, options.called_complete)},
+            notebook, copies, sums),
         assembler(chain, {streams[0], evidence, notebook, copies, tally, judge, sums}, options.wall_offset),
         replay(evidence, notebook, copies, tally,
                for_settings(std::move(options.checkpoint), chain.version(), layout.points())) {

@@ -29,8 +29,8 @@ class ChainVerifier {
 
     Nanos began = kLongAgo;  // Now, on the timeline, if there may have been an earlier owner.
 
-    // Readers may have been told that the chain is complete up to this, or to `began` if that is earlier. A stray
-    // verdict from before then is made to last until then.
+    // Readers may have been told that the chain is complete up to this, or to `began` if that is earlier. A
+    // stray verdict from before then is made to last until then.
     Nanos called_complete = kForever;
 
     Nanos doubt_until = kLongAgo;  // Before this the timeline is not to be trusted.

@@ -22,8 +22,8 @@ struct Mark {
   uint64_t next_stray_block = 0;
   Nanos last_time = 0;  // Wall clock, in whole milliseconds. No block that has no verdict began before it.
 
-  // It takes the place of one that was lost, and no pool block has had a verdict since. So the pool's real numbers
-  // are unknown, and its records take spare ones.
+  // It takes the place of one that was lost, and no pool block has had a verdict since. So the pool's real
+  // numbers are unknown, and its records take spare ones.
   bool stands_in() const { return next_pool_block >= kSpareBlocks; }
 
   bool operator==(const Mark&) const = default;
@@ -67,7 +67,8 @@ struct Checkpoint {
 std::string encode(const Mark& mark);
 std::string encode(const Checkpoint& checkpoint);
 
-// Empty bytes give the state of a new chain. A later release's format fails with kLimit, and damage with kInvalid.
+// Empty bytes give the state of a new chain. A later release's format fails with kLimit, and damage with
+// kInvalid.
 Result<Mark> decode_mark(std::string_view bytes);
 Result<Checkpoint> decode_checkpoint(std::string_view bytes);
 

@@ -204,8 +204,9 @@ bool Judge::decide_round(Round& round, Sitting& sitting) {
     if (sitting.room == 0 || !reach) return false;
     if (!saved(round.log, round.first_number + round.decided + 1)) {
       // An open-ended record stands for a block whose flow is unknown, and for one whose number it took.
-      const bool stood_for = block.home.flow == ClosedBlock::kUnknownFlow ||
-                             (block.home.flow == kPoolFlow && block.home.number < mark_.next_pool_block && !mark_.stands_in());
+      const bool stood_for =
+          block.home.flow == ClosedBlock::kUnknownFlow ||
+          (block.home.flow == kPoolFlow && block.home.number < mark_.next_pool_block && !mark_.stands_in());
       if (!stood_for && !decide_block(round, block, *reach, sitting)) return false;
       ++mark_.next_block;
     }

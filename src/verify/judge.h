@@ -30,7 +30,7 @@ class Judge {
   struct Options {
     uint32_t settings_version;
     Mark mark;
-    Nanos began;   // On the timeline. What is older is a replay.
+    Nanos began;            // On the timeline. What is older is a replay.
     Nanos called_complete;  // As in ChainVerifier::Options.
   };
 

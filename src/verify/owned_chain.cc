@@ -35,8 +35,8 @@ constexpr Nanos kHopelessAge = 2500 * kMillisecond;
 
 constexpr Nanos kLongestStep = 20 * kMillisecond;  // Then other tenants get a turn.
 
-// Some parts of a step cannot be cut short, and take seconds after a great loss. They come only after a burst of
-// so many packets, counted at every point, or after a step that ran out of time.
+// Some parts of a step cannot be cut short, and take seconds after a great loss. They come only after a burst
+// of so many packets, counted at every point, or after a step that ran out of time.
 constexpr uint64_t kHeavyPackets = 1'000'000;
 constexpr Nanos kHeavyFor = kTroubleLingers;
 
@@ -360,11 +360,9 @@ void OwnedChain::work() {
   if (!verifier_) return;
   if (std::exchange(unworked_packets_, 0) >= kHeavyPackets) make_heavy();
   for (size_t point = 0; point < points_.size(); ++point) feed_progress(point);
-  give([until = old_packets_until_, offset = points_[0].link->wall_offset(),
-        eager = host_.runtime.now() < eager_until_](ChainVerifier& verifier) {
+  give([until = old_packets_until_, offset = points_[0].link->wall_offset()](ChainVerifier& verifier) {
     verifier.expect_old_packets(until);
     if (offset) verifier.set_wall_offset(*offset);
-    if (!eager) verifier.stop_being_eager();
   });
   if (clock_jumped_) return rewind();
   if (heavy_) return step_aside();
@@ -380,21 +378,28 @@ void OwnedChain::step_aside() {
   watch_memory(heavy_->backlog + heavy_->waiting);
   if (std::exchange(heavy_->away, true)) return;
   heavy_->backlog += std::exchange(heavy_->waiting, 0);
-  const auto verdicts = std::make_shared<std::vector<Verdict>>();
+  struct Step {
+    std::vector<Verdict> verdicts;
+    Nanos took = 0;
+  };
+  const auto step = std::make_shared<Step>();
   host_.side_thread.run(
       tenant(),
-      [verifier = verifier_, inputs = std::exchange(heavy_->inputs, {}), verdicts,
+      [verifier = verifier_, inputs = std::exchange(heavy_->inputs, {}), step,
        &runtime = host_.runtime]() mutable {
+        const Nanos began = runtime.now();
         for (const Input& input : std::exchange(inputs, {})) input(*verifier);
-        *verdicts = advance(*verifier, runtime);
+        step->verdicts = advance(*verifier, runtime);
+        step->took = runtime.now() - began;
         verifier.reset();
       },
-      [this, wanted = std::weak_ptr(heavy_), verdicts] {
+      [this, wanted = std::weak_ptr(heavy_), step] {
         if (wanted.expired()) return;
         if (clock_jumped_) return rewind();  // From before this step, whose verdicts are dropped.
         heavy_->away = false;
         heavy_->backlog = verifier_->backlog();
-        end_step(std::move(*verdicts));
+        if (step->took >= kLongestStep) make_heavy();
+        end_step(std::move(step->verdicts));
       });
 }
 
@@ -496,6 +501,7 @@ void OwnedChain::tend() {
   if (claim_again_at_) {
     if (now >= *claim_again_at_) claim();
   } else if (verifier_) {
+    if (now >= eager_until_) give([](ChainVerifier& verifier) { verifier.stop_being_eager(); });
     watch_backlog(now);
     if (!idle_ && stuck(now)) set_aside();
     resting_ = now >= eager_until_ && can_rest();
@@ -509,7 +515,9 @@ void OwnedChain::watch_backlog(Nanos now) {
   const auto gives = [&](const Point& point) {
     return point.feed.started && point.link->last_heard() > now - kAllTapsSilent;
   };
-  if (!catch_up_.hopeless(now, decided_through(), std::ranges::all_of(points_, gives))) return;
+  // Waits for packets that may yet come can also keep a chain far behind, and those end in verdicts.
+  const bool overworked = (heavy_ || backed_up_ || !reading_) && std::ranges::all_of(points_, gives);
+  if (!catch_up_.hopeless(now, decided_through(), overworked)) return;
   spdlog::warn("chain {} cannot catch up, so its backlog is left unverifiable", settings_.id());
   ++host_.counters.backlogs_skipped;
   set_aside();

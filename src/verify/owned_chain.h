@@ -31,7 +31,8 @@ struct Counters {
 //
 // Whatever goes wrong, the remedy is the same. It sets its verifier aside, keeping only a checkpoint, and
 // replays from there once its taps and the ledger answer. That also bounds its memory. If the checkpoint is
-// unreadable, or the chain is far behind and gains nothing, it skips to the present as if the logs had overrun.
+// unreadable, or the chain is far behind and gains nothing, it skips to the present as if the logs had
+// overrun.
 class OwnedChain final : private TapLink::Reader {
  public:
   // What the chains of one verifier share.
@@ -66,7 +67,8 @@ class OwnedChain final : private TapLink::Reader {
   // Its taps have been silent for so long that another verifier might do better.
   bool unreached() const;
 
-  // Takes some milliseconds at most. A chain with more to do is heavy for a while, and decides on the side thread.
+  // Takes some milliseconds at most. A chain with more to do is heavy for a while, and decides on the side
+  // thread.
   void work();
 
   // While it is not reading, its taps' logs hold what comes.
@@ -163,7 +165,7 @@ class OwnedChain final : private TapLink::Reader {
   std::shared_ptr<ChainVerifier> verifier_;
   std::shared_ptr<Heavy> heavy_;
   uint64_t unworked_packets_ = 0;  // Read from all points since the last work().
-  uint64_t first_sequence_ = 0;  // Of its verdicts.
+  uint64_t first_sequence_ = 0;    // Of its verdicts.
   Mark mark_;
   Checkpoint checkpoint_;  // One from which a replay can go on to `mark_`.
 

@@ -76,8 +76,8 @@ void VerifierNode::report(io::Metrics& metrics) {
   }
   metrics.counter("chainwitness_evidence_questions_total", "Questions put to taps.", stats.questions);
   metrics.counter("chainwitness_replays_total", "Times that a chain's logs were read again.", stats.replays);
-  metrics.counter("chainwitness_backlogs_skipped_total", "Times that a chain could not catch up, and left a gap.",
-                  stats.backlogs_skipped);
+  metrics.counter("chainwitness_backlogs_skipped_total",
+                  "Times that a chain could not catch up, and left a gap.", stats.backlogs_skipped);
 
   const ledger::Sink::Stats saving = sink_.stats();
   metrics.counter("chainwitness_verdicts_saved_total", "Verdicts that the ledger has acknowledged.",
