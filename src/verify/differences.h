@@ -75,6 +75,7 @@ struct Missing {
   bool loose = false;                   // The differences around it could be paired in another way.
   bool replaced = false;                // It is lost, and would be kAltered if no tap could have lost it.
   bool excused = false;                 // Once it is told: no finding has said so.
+  bool seen_below = false;              // It is lost, and an extra packet further down has been taken for it.
   bool foreign = false;                 // The tagger never sent it.
   Nanos found_at = kLongAgo;            // Unless lost: when its other half was seen.
   Nanos found_until = kLongAgo;         // And seen for the last time.
@@ -160,6 +161,13 @@ class MissingList : public Numbered<Missing> {
     told = open = end();
   }
 
+  // A finding may be about any of the excused ones sent since then, so it is no news if they turn up.
+  void count_as_told(Nanos since) {
+    for (uint64_t number = told; number-- > std::max(begin(), counted_) && (*this)[number].sent >= since;)
+      (*this)[number].excused = false;
+    counted_ = told;
+  }
+
   void turned_up(uint64_t number) { index_.erase({(*this)[number].digest, number}); }
 
   void forget_oldest() {
@@ -173,6 +181,7 @@ class MissingList : public Numbered<Missing> {
   // Most are blocked packets that nothing ever asks for, so they are indexed only on demand.
   std::set<std::pair<Digest, uint64_t>> index_;
   uint64_t indexed_ = 0;
+  uint64_t counted_ = 0;
 };
 
 // One hop's extra packets in the order seen: begin() <= retried <= tried <= end().

@@ -33,11 +33,17 @@ struct Evidence {
     });
   }
 
+  // When a wait at this hop ends, given its taps' stalls.
+  Nanos deadline(size_t hop, Nanos time, Nanos limit) const {
+    return std::max(logs[hop].trouble.deadline(time, limit), logs[hop + 1].trouble.deadline(time, limit));
+  }
+
+  // A copy sent by then may be the missing half of this extra packet, if an earlier copy took its arrival.
+  Nanos retry_time(size_t hop, const Extra& extra) const { return deadline(hop, extra.seen, kOvertakenLimit); }
+
   // A missing packet that arrives after this was held past a limit. It falls when the packet is overtaken.
   Nanos limit(size_t hop, const Missing& missing, bool blocked) const {
-    const auto after = [&](Nanos time, Nanos limit) {
-      return std::max(logs[hop].trouble.deadline(time, limit), logs[hop + 1].trouble.deadline(time, limit));
-    };
+    const auto after = [&](Nanos time, Nanos limit) { return deadline(hop, time, limit); };
     if (blocked) return after(missing.sent_by, kBlockedWait);
     // A blind tap would not have seen it being overtaken either.
     const bool unwatched = logs[hop + 1].trouble.blind(missing.sent, missing.sent_by);

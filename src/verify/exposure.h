@@ -19,9 +19,13 @@ class Exposure {
     Nanos opened = kForever;
     Nanos stirred = kLongAgo;  // When a copy was last missing, extra or exposed.
     uint32_t copies = 0;
+    uint32_t mended = 0;  // Dead copies that were matched with a live arrival.
     bool was_missing = false;
     bool was_extra = false;
     bool began_before_replay = false;
+
+    // When and where a copy was sent that arrived only after a stall, and so may have taken a later one's arrival.
+    std::optional<std::pair<Nanos, uint64_t>> stalled;
 
     // The rest is about trouble, and unset without any.
     Nanos since = kForever;

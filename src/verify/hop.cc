@@ -218,7 +218,13 @@ void Hop::accept_matches(const std::vector<tap::Detail>& details, RunMatcher& ma
       if (const auto copy = found_copies.find(trace.digest); copy != found_copies.end())
         copy->second = std::min(copy->second, {times.earliest(detail), found_});
       trace.envelope = detail.sighting.envelope;
+      if (detail.sighting.health == Health::kDead && trace.health != Health::kDead)
+        ++differences_.exposure.stir(trace.digest, run.first, run.last).mended;
       trace.health = detail.sighting.health;
+      if (const Nanos seen = ends_.below.seen(places[index]); seen > run.last + 2 * kOvertakenLimit) {
+        auto& stalled = differences_.exposure.stir(trace.digest, run.first, seen).stalled;
+        if (!stalled) stalled = {times.earliest(detail), found_};
+      }
       // If it is an earlier copy's arrival, its time must still not precede this packet's.
       if (trace.last_seen(run.last) < times.latest(detail))
         trace.seen_stamp = Trace::stamp(times.latest(detail));
@@ -280,6 +286,7 @@ void Hop::lose(Missing missing, bool blocked) {
     Exposure::Entry& entry = differences_.exposure.stir(missing.digest, missing.sent, limit - kStallLimit);
     ++entry.copies;
     entry.was_missing = true;
+    if (entry.stalled) std::tie(missing.copy_sent, missing.copy_position) = *std::exchange(entry.stalled, std::nullopt);
     missing.follows_exposed = missing.sent <= entry.until;
     const bool in_doubt = ends_.down.trouble.missed(missing.sent, missing.sent_by + kOvertakenLimit) ||
                           ends_.up.trouble.failed_to_send(missing.sent, missing.sent_by);

@@ -12,8 +12,6 @@ constexpr uint64_t kMostLoose = 4096;
 // An altered packet that came later than this may as well be an injection that followed a drop.
 constexpr Nanos kPrompt = 20 * kMillisecond;
 
-Nanos retry_time(const Extra& extra) { return extra.seen + kOvertakenLimit; }
-
 uint64_t distance(uint64_t a, uint64_t b) { return std::max(a, b) - std::min(a, b); }
 
 }  // namespace
@@ -40,7 +38,7 @@ Nanos Pairing::time_of(uint8_t hop, Step step) {
   Differences& differences = evidence_.hops[hop];
   const ExtraList& extra = differences.extra;
   if (step == Step::kTry) return extra.tried < extra.end() ? extra[extra.tried].seen : kForever;
-  if (step == Step::kRetry) return extra.retried < extra.tried ? retry_time(extra[extra.retried]) : kForever;
+  if (step == Step::kRetry) return extra.retried < extra.tried ? evidence_.retry_time(hop, extra[extra.retried]) : kForever;
 
   const bool blocked = step == Step::kDecideBlocked;
   MissingList& list = differences.list(blocked);
@@ -72,13 +70,14 @@ void Pairing::take(uint8_t hop, Step step) {
     const uint64_t number = list.retried++;
     Extra& extra = list[number];
     list.waiting.erase({extra.digest, number});
-    if (extra.paired || pair_here(hop, extra, retry_time(extra))) return;
+    const Nanos sent_by = evidence_.retry_time(hop, extra);
+    if (extra.paired || pair_here(hop, extra, sent_by)) return;
     const bool in_doubt =
         proof_.in_doubt(hop, extra) || extra.segment.run < evidence_.logs[hop + 1].first_new_run;
     extra.expected = claim_returned(hop, extra) || (!in_doubt && proof_.spend_on_old(hop, extra));
     extra.surplus = !extra.expected && !in_doubt && proof_.spend_on_surplus(hop, extra);
     if (extra.expected || extra.surplus || evidence_.tangled(extra.digest)) return release(hop, number);
-    if (extra.maybe_rerouted || hold_as_rerouted(hop, number, retry_time(extra)))
+    if (extra.maybe_rerouted || hold_as_rerouted(hop, number, sent_by))
       pair(*extra.maybe_rerouted, Missing::Fate::kBypassed, hop, extra);
   } else {
     decide(hop, step == Step::kDecideBlocked);
@@ -112,10 +111,17 @@ std::optional<Ref> Pairing::find_open(uint8_t left, const Extra& extra, Nanos se
 
 // The same packet arrived after all: unharmed, or else with its envelope changed, or killed.
 bool Pairing::pair_here(uint8_t hop, Extra& extra, Nanos sent_by) {
+  // If a dead copy took a live one's arrival, its own is left for that one.
+  Exposure::Entry* copies = evidence_.hops[hop].exposure.find_recent(extra.digest, kLongAgo);
+  const bool swapped = extra.health == Health::kDead && copies != nullptr && copies->mended > 0;
+  const Sighting arrived{.digest = extra.digest,
+                         .health = swapped ? Health::kHealthy : extra.health,
+                         .envelope = extra.envelope};
   const auto unharmed = [&](const Missing& missing, bool /*blocked*/) {
-    return same_packet(missing, extra, !Layout::is_function(hop));
+    return same_packet(missing, arrived, !Layout::is_function(hop));
   };
   if (const std::optional<Ref> ref = find_open(hop, extra, sent_by, unharmed)) {
+    if (swapped) --copies->mended;
     if (ref->blocked) claim_returned(hop, extra);
     proof_.note_arrival(hop, *evidence_.find(*ref), extra, ref->blocked);
     pair(*ref, Missing::Fate::kArrived, hop, extra);
@@ -125,7 +131,11 @@ bool Pairing::pair_here(uint8_t hop, Extra& extra, Nanos sent_by) {
     return !proof_.in_doubt(hop, extra) || !proof_.in_doubt(hop, missing, blocked);
   };
   const bool may_change = evidence_.layout.may_drop(hop) && evidence_.layout.may_send(hop);
-  const std::optional<Ref> ref = may_change ? std::nullopt : find_open(hop, extra, sent_by, proven);
+  if (may_change) return false;
+  std::optional<Ref> ref = find_open(hop, extra, sent_by, [&](const Missing& missing, bool blocked) {
+    return !proof_.in_doubt(hop, missing, blocked);
+  });
+  if (!ref) ref = find_open(hop, extra, sent_by, proven);
   if (!ref) return false;
   Missing& missing = *evidence_.find(*ref);
   missing.loose =
@@ -141,12 +151,15 @@ bool Pairing::hold_as_rerouted(uint8_t hop, uint64_t number, Nanos sent_by) {
     return false;
   // Of several copies it is one that may have passed unlogged, or else one whose loss nothing else explains.
   enum Choice : uint8_t { kUnlogged, kUnexplained, kAny };
+  const bool may_be_late = find_lost(hop, hop, extra).has_value();
   for (const Choice choice : {kUnlogged, kUnexplained, kAny}) {
     for (uint8_t left = hop; left-- > 0 && !extra.maybe_rerouted;) {
       if (choice == kUnlogged && !proof_.may_be_unlogged(left + 1, extra)) break;
       extra.maybe_rerouted = find_open(left, extra, sent_by, [&](const Missing& missing, bool blocked) {
-        return !missing.rejoined_as && (choice != kUnexplained || (!evidence_.layout.may_drop(left) &&
-                                                                   !proof_.in_doubt(left, missing, blocked)));
+        if (missing.rejoined_as) return false;
+        if (choice == kUnlogged) return extra.arrived <= missing.sent_by + kOvertakenLimit;
+        if (choice == kAny && !may_be_late) return true;
+        return !evidence_.layout.may_drop(left) && !proof_.in_doubt(left, missing, blocked);
       });
     }
   }
@@ -155,7 +168,7 @@ bool Pairing::hold_as_rerouted(uint8_t hop, uint64_t number, Nanos sent_by) {
   missing.rejoined = hop;
   missing.rejoined_as = number;
   missing.found_at = extra.seen;
-  missing.loose = missing.sent > extra.seen;
+  missing.loose = missing.sent > extra.seen || may_be_late;
   proof_.spend_on_bypass(extra.maybe_rerouted->hop, missing);
   return true;
 }
@@ -171,11 +184,12 @@ void Pairing::decide(uint8_t hop, bool blocked) {
       extras.unpaired.empty() || may_change ? std::nullopt : find_altered(hop, missing, limit);
 
   // Its other half must first have had its own chances.
-  const ExtraList& others = evidence_.hops[missing.rejoined_as ? missing.rejoined : hop].extra;
+  const uint8_t there = missing.rejoined_as ? missing.rejoined : hop;
+  const ExtraList& others = evidence_.hops[there].extra;
   if (const auto other = missing.rejoined_as ? missing.rejoined_as : altered;
       other && *other >= others.retried) {
     missing.put_off_until =
-        std::max({retry_time(others[*other]), retry_time(others[others.retried]), now_}) + 1;
+        std::max({evidence_.retry_time(there, others[*other]), evidence_.retry_time(there, others[others.retried]), now_}) + 1;
     return;
   }
 
@@ -186,6 +200,13 @@ void Pairing::decide(uint8_t hop, bool blocked) {
   if (altered) {
     Extra& extra = extras[*altered];
     if (proof_.in_doubt(hop, missing, blocked)) {
+      // It is left for a packet in the same place that no tap can have lost.
+      for (uint64_t next = list.open; next < std::min(list.end(), list.open + kSlack); ++next) {
+        const Missing& other = list[next];
+        if (other.fate == Missing::Fate::kOpen && other.tag == missing.tag && other.sent <= extra.seen &&
+            other.position == missing.position && !proof_.in_doubt(hop, other, blocked))
+          return;
+      }
       missing.replaced = extra.replaces = true;
       extras.unpaired.erase({extra.tag, extra.position, *altered});
       return;
@@ -250,6 +271,8 @@ void Pairing::pair(Ref ref, Missing::Fate fate, uint8_t hop, Extra& extra) {
   missing.follower = extra.follower;
   if (missing.home && missing.follower)
     set_home(*missing.follower, *missing.home, missing.foreign, missing.origin);
+  for (std::optional<Ref> next = missing.follower; next; next = evidence_.find(*next)->follower)
+    evidence_.find(*next)->group = missing.group;
 }
 
 void Pairing::set_home(Ref ref, const Home& home, bool foreign, Nanos origin) {
@@ -278,22 +301,34 @@ bool Pairing::claim_returned(uint8_t hop, const Extra& extra) {
   return true;
 }
 
+// A packet that the hop `left` lost, and that this extra one of `hop` may be. One that was told comes first.
+std::optional<Ref> Pairing::find_lost(uint8_t left, uint8_t hop, const Extra& extra) {
+  for (const auto& pass : {std::pair(false, false), {false, true}, {true, true}}) {
+    const bool blocked = pass.first;
+    const bool excused = pass.second;
+    if (left == hop && blocked) break;
+    MissingList& list = evidence_.hops[left].list(blocked);
+    const auto number = list.find(extra.digest, list.begin(), list.end(), [&](const Missing& missing) {
+      const bool harmed_here = left == hop && missing.fate != Missing::Fate::kOpen && !missing.excused;
+      return (harmed_here || missing.fate == Missing::Fate::kLost) && (excused || !missing.excused) &&
+             (left == hop || !missing.seen_below) && missing.sent <= extra.seen &&
+             extra.arrived <= missing.sent_by + (blocked ? kStallLimit : kLateLimit);
+    });
+    if (number) return Ref{*number, left, blocked};
+  }
+  return std::nullopt;
+}
+
 std::optional<Proof::Lost> Pairing::claim_lost(uint8_t hop, const Extra& extra) {
   if (extra.expected) return Proof::Lost{hop, extra.arrived};
   for (uint8_t left = hop + 1; left-- > (evidence_.layout.may_send(hop) ? hop : 0);) {
-    for (const bool blocked : {false, true}) {
-      MissingList& list = evidence_.hops[left].list(blocked);
-      const auto number = list.find(extra.digest, list.begin(), list.end(), [&](const Missing& missing) {
-        const bool harmed_here = left == hop && missing.fate != Missing::Fate::kOpen && !missing.excused;
-        const bool lost =
-            left == hop && blocked ? false : harmed_here || missing.fate == Missing::Fate::kLost;
-        return lost && missing.sent <= extra.seen &&
-               extra.arrived <= missing.sent_by + (blocked ? kStallLimit : kLateLimit);
-      });
-      if (!number) continue;
-      list.turned_up(*number);
-      return Proof::Lost{left, list[*number].sent, list[*number].excused};
-    }
+    const std::optional<Ref> ref = find_lost(left, hop, extra);
+    if (!ref) continue;
+    // One that is seen further down may be a copy, so its own hop may still deliver it.
+    Missing& missing = *evidence_.find(*ref);
+    missing.seen_below = true;
+    if (left == hop) evidence_.hops[left].missing.turned_up(ref->number);
+    return Proof::Lost{left, missing.sent, missing.excused};
   }
   return std::nullopt;
 }

@@ -33,6 +33,7 @@ class Pairing {
   bool pair_here(uint8_t hop, Extra& extra, Nanos sent_by);
   bool hold_as_rerouted(uint8_t hop, uint64_t number, Nanos sent_by);
   void release(uint8_t hop, uint64_t number);
+  std::optional<Ref> find_lost(uint8_t left, uint8_t hop, const Extra& extra);
   bool claim_returned(uint8_t hop, const Extra& extra);
   void decide(uint8_t hop, bool blocked);
   std::optional<uint64_t> find_altered(uint8_t hop, const Missing& missing, Nanos limit);

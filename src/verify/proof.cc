@@ -80,7 +80,7 @@ Ruling Proof::of_missing(uint8_t hop, const Missing& missing, bool blocked) {
   if (missing.fate == Missing::Fate::kLost) {
     ruling = of_lost(hop, missing, blocked);
   } else if (missing.fate == Missing::Fate::kBypassed) {
-    ruling = of_bypass(hop, missing);
+    ruling = of_bypass(hop, missing, blocked);
   } else {
     ruling = finding(harm(Kind::kModify, hop));
     if (missing.loose && !evidence_.layout.may_drop(hop)) ruling.harms.push_back(harm(Kind::kDrop, hop));
@@ -158,7 +158,10 @@ Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
   }
 
   Ruling ruling = finding(harm(Kind::kDrop, hop));
-  for (const auto& [budget, point] : lapses) share_with_excused(ruling, missing, *budget);
+  for (const auto& [budget, point] : lapses) {
+    share_with_excused(ruling, missing, *budget);
+    ruling.covers_excused_from = std::min(ruling.covers_excused_from.value_or(kForever), budget->from - kStallLimit);
+  }
   if (missing.loose || trouble(down).missed(missing.sent, limit))
     ruling.harms.push_back(harm(Kind::kModify, hop));
   // It may have been led to a point that missed it.
@@ -177,17 +180,26 @@ Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
 void Proof::spend_on_bypass(uint8_t hop, Missing& missing) {
   missing.skipped = bypass(hop, missing.rejoined).skipped;
   const Nanos from = std::min(earliest_copy(hop, missing), missing.found_at);
+  const Nanos to = std::max(missing.sent_by, missing.found_at);
+  boost::container::small_vector<Budget*, 4> budgets;
+  bool excused = true;
   for (size_t point = hop + 1; point <= missing.rejoined; ++point) {
-    const Nanos to = std::max(missing.sent_by, missing.found_at);
     if (Budget* budget = unlogged_budget(trouble(point), from, to, &Budget::missing)) {
-      --budget->missing;
-      budget->extra -= budget->extra > 0;
+      budgets.push_back(budget);
       missing.skipped &= ~(Points{1} << point);
+    } else {
+      excused &= trouble(point).blind(from, to);
     }
+  }
+  // One that is a finding anyway leaves them to the packets that the tap may really have missed.
+  if (!excused) return;
+  for (Budget* budget : budgets) {
+    --budget->missing;
+    budget->extra -= budget->extra > 0;
   }
 }
 
-Ruling Proof::of_bypass(uint8_t hop, const Missing& missing) {
+Ruling Proof::of_bypass(uint8_t hop, const Missing& missing, bool blocked) {
   if (missing.found_at <= evidence_.old_packets_until + kClockError)
     return unknown(Reason::kLateOrInjected, hop);
   const Nanos from = std::min(earliest_copy(hop, missing), missing.found_at);
@@ -217,10 +229,12 @@ Ruling Proof::of_bypass(uint8_t hop, const Missing& missing) {
     }
   }
   // The two halves may be different copies.
-  if (missing.loose || missing.copy_position < missing.position) {
-    if (!evidence_.layout.may_drop(hop)) ruling.harms.push_back(harm(Kind::kDrop, hop));
+  const bool loose = missing.loose || missing.copy_position < missing.position;
+  if (loose && !evidence_.layout.may_drop(hop)) ruling.harms.push_back(harm(Kind::kDrop, hop));
+  // Or the packet itself was lost by a tap, or is still on its way.
+  const bool awaited = !blocked && missing.overtaken > missing.decided_at;
+  if (loose || awaited || in_doubt(hop, missing, blocked))
     ruling.harms.push_back(harm(Kind::kInject, missing.rejoined));
-  }
   return ruling;
 }
 

@@ -48,7 +48,7 @@ class Proof {
  private:
   void add_readings(Ruling& ruling, const CopyGroup& group, Nanos known_by) const;
   Ruling of_lost(uint8_t hop, const Missing& missing, bool blocked);
-  Ruling of_bypass(uint8_t hop, const Missing& missing);
+  Ruling of_bypass(uint8_t hop, const Missing& missing, bool blocked);
   std::optional<Ruling> excuse_extra(uint8_t hop, const Extra& extra);
   Exposure::Entry* exposed_copies(uint8_t hop, const Missing& missing) const;
   Exposure::Entry* exposed_copies(uint8_t hop, const Extra& extra) const;

@@ -56,6 +56,7 @@ void Tally::tell_missing(uint8_t hop, bool blocked, Nanos resolved) {
       }
       const bool policy = ruling.type == Ruling::Type::kPolicyDrop;
       missing.excused = ruling.type == Ruling::Type::kUnknown;
+      if (ruling.covers_excused_from) list.count_as_told(*ruling.covers_excused_from);
       if (missing.group && !policy) missing.group->harmed = true;
       if (!policy || !missing.foreign) note(*missing.home, ruling, missing.connection, missing.found_at);
     }
@@ -84,7 +85,7 @@ void Tally::tell_extras(uint8_t hop) {
       list.retried = std::max(list.retried, list.begin() + 1);
       continue;
     }
-    if (list.begin() == list.retried || extra.seen + kOvertakenLimit >= open_from) break;
+    if (list.begin() == list.retried || evidence_.retry_time(hop, extra) >= open_from) break;
     list.unpaired.erase({extra.tag, extra.position, list.begin()});
     tell_extra(hop, extra);
   }
@@ -116,7 +117,7 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
 
   // An excused one keeps its block from being clean, and is counted as a stray, where no finding hides it.
   if (block && !ruling.of_no_block) {
-    if (group != nullptr && ruling.type == Ruling::Type::kFinding)
+    if (group != nullptr && group->blocks.size() > 1 && ruling.type == Ruling::Type::kFinding)
       group->widen(ruling, block->flow, extra.seen);
     note(*block, ruling, extra.connection, extra.segment.last);
     if (!excused) {
@@ -128,7 +129,8 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
   const Home strays = notebook_.stray_home(point, extra);
   note(strays, ruling, extra.connection, kLongAgo);
   if (strays.serial != Home::kNobody) ++notebook_.of(strays).extras;
-  lead(excused && extra.arrived < began_ ? Home() : strays);  // It may be a packet that has its verdict.
+  // Unless a lapse accounts for it, it may be a packet that has its verdict.
+  lead(excused && ruling.reason != Reason::kTapOverflow && extra.arrived < began_ ? Home() : strays);
 }
 
 void Tally::note(const Home& home, const Ruling& ruling, const std::optional<Connection>& connection,
