@@ -236,15 +236,15 @@ ClosedBlock Assembler::close(Open&& block, const tap::Closed& closed, Nanos leav
   macs_.add_block(block.home.flow, block.home.number, block.packets, block.sum);
   return {block.home,
           closed,
-          {block.leaving_from, leaving_until},
+          {block.leaving_from, leaving_until, block.start},
           std::move(block.connection),
           block.packets != closed.packets};
 }
 
-std::optional<Home> Assembler::find(std::optional<Tag> tag, Nanos exit_time) {
+std::optional<Home> Assembler::find(std::optional<Tag> tag, Passing packet) {
   const Open* block = tag ? own_.find(*tag) : pool_ ? &*pool_ : nullptr;
-  if (block != nullptr && exit_time >= block->leaving_from) return block->home;
-  const auto place = closing_ ? closing_->round.find(tag, exit_time) : std::nullopt;
+  if (block != nullptr && ExitSpan{block->leaving_from, kForever, block->start}.has(packet)) return block->home;
+  const auto place = closing_ ? closing_->round.find(tag, packet) : std::nullopt;
   return place ? std::optional(closing_->round.blocks[*place].home) : std::nullopt;
 }
 

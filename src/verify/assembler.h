@@ -46,7 +46,7 @@ class Assembler {
   Nanos dealt() const;
 
   // As Round::find(), among the blocks that the judge does not have yet.
-  std::optional<Home> find(std::optional<Tag> tag, Nanos exit_time);
+  std::optional<Home> find(std::optional<Tag> tag, Passing packet);
 
   void set_wall_offset(Nanos offset) { wall_offset_ = offset; }
 

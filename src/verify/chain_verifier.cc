@@ -26,7 +26,7 @@ struct ChainVerifier::Parts {
         streams(layout.points()),
         notebook(layout.points()),
         tally(
-            evidence, notebook, copies, [this](Tag tag, Nanos time) { return find_block(tag, time); },
+            evidence, notebook, copies, [this](Tag tag, Passing packet) { return find_block(tag, packet); },
             options.began),
         judge(
             layout,
@@ -43,10 +43,10 @@ struct ChainVerifier::Parts {
     }
   }
 
-  std::optional<Home> find_block(Tag tag, Nanos exit_time) {
+  std::optional<Home> find_block(Tag tag, Passing packet) {
     for (const std::optional<Tag> flow : {std::optional(tag), std::optional<Tag>()}) {
-      std::optional<Home> home = assembler.find(flow, exit_time);
-      if (!home) home = judge.find(flow, exit_time);
+      std::optional<Home> home = assembler.find(flow, packet);
+      if (!home) home = judge.find(flow, packet);
       if (home) return home->serial == Home::kNobody ? std::nullopt : home;
     }
     return std::nullopt;

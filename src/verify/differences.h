@@ -25,6 +25,12 @@ struct Home {
   uint64_t number = kUnnumbered;
 };
 
+// The times by which an extra packet is placed in a block.
+struct Passing {
+  Nanos seen;       // At its own point, on the timeline.
+  Nanos exit_time;  // On the exit's clock.
+};
+
 // Names a Missing record.
 struct Ref {
   uint64_t number : 56;

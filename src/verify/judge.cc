@@ -41,9 +41,9 @@ void Judge::open(Round round) {
   rounds_.push(std::move(round));
 }
 
-std::optional<Home> Judge::find(std::optional<Tag> tag, Nanos exit_time) {
+std::optional<Home> Judge::find(std::optional<Tag> tag, Passing packet) {
   for (Round& round : rounds_ | std::views::reverse) {
-    const std::optional<size_t> place = round.find(tag, exit_time);
+    const std::optional<size_t> place = round.find(tag, packet);
     if (!place) continue;
     const bool told =
         *place < round.decided || (!round.new_log && saved(round.log, round.first_number + *place + 1));

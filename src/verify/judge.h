@@ -51,7 +51,7 @@ class Judge {
   }
 
   // As Round::find(). A block that has its verdict is nobody's home.
-  std::optional<Home> find(std::optional<Tag> tag, Nanos exit_time);
+  std::optional<Home> find(std::optional<Tag> tag, Passing packet);
 
   // Appends verdicts until they have used up `room`, by bytes_at_most().
   void decide(const Progress& progress, size_t& room, std::vector<Verdict>& verdicts);

@@ -12,8 +12,13 @@ namespace cw::verify {
 struct ExitSpan {
   Nanos from = kForever;
   Nanos until = kForever;
+  Nanos began = kForever;  // On the timeline.
 
-  bool has(Nanos time) const { return from <= time && time <= until; }
+  // After a stall many blocks leave at once. Those that began after the packet was seen do not count, since
+  // whether they are known yet depends on how the logs were read.
+  bool has(Passing packet) const {
+    return from <= packet.exit_time && packet.exit_time <= until && began <= packet.seen;
+  }
 };
 
 // A block whose packets have all been dealt.
@@ -51,14 +56,14 @@ struct Round {
   uint64_t unlisted = Home::kNobody;  // The serial of a pool that a guess gave packets, and the tagger none.
 
   // The place in `blocks` of that connection's block, or with no tag the pool's, if it was leaving then.
-  std::optional<size_t> find(std::optional<Tag> tag, Nanos exit_time) {
+  std::optional<size_t> find(std::optional<Tag> tag, Passing packet) {
     const auto key = [](std::optional<Tag> each) { return each ? uint64_t{*each} : UINT64_MAX; };
     for (; indexed < blocks.size(); ++indexed) {
       const ClosedBlock& block = blocks[indexed];
       index[key(block.home.flow == kPoolFlow ? std::nullopt : std::optional(block.closed.tag))] = indexed;
     }
     const auto found = index.find(key(tag));
-    if (found == index.end() || !blocks[found->second].leaving.has(exit_time)) return std::nullopt;
+    if (found == index.end() || !blocks[found->second].leaving.has(packet)) return std::nullopt;
     return found->second;
   }
 

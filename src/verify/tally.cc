@@ -103,7 +103,7 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
   if (lost && lost->hop == hop && !lost->excused)
     return lead(extra.follower ? notebook_.stray_home(point, extra) : Home());
 
-  const std::optional<Home> block = extra.exit_time ? find_block_(extra.tag, *extra.exit_time) : std::nullopt;
+  const std::optional<Home> block = extra.exit_time ? find_block_(extra.tag, {extra.seen, *extra.exit_time}) : std::nullopt;
   CopyGroup* group = copies_.group_at(extra.digest, extra.arrived, extra.seen);
   if (group != nullptr && !evidence_.layout.may_send(hop)) group->harmed = true;
   if (!block && extra.segment.run < notebook_.untold_from(point)) return lead({});

@@ -12,9 +12,9 @@ namespace cw::verify {
 // on.
 class Tally {
  public:
-  // The block of that connection, or else the pool's, that was leaving the chain at this time on the exit's
-  // clock. Nothing if there was none, or it has its verdict.
-  using FindBlock = std::function<std::optional<Home>(Tag, Nanos exit_time)>;
+  // The block of that connection, or else the pool's, that was leaving the chain with this packet.
+  // Nothing if there was none, or it has its verdict.
+  using FindBlock = std::function<std::optional<Home>(Tag, Passing)>;
 
   // What was seen before `began` may have been told by an earlier owner.
   Tally(Evidence& evidence, Notebook& notebook, Copies& copies, FindBlock find_block, Nanos began)

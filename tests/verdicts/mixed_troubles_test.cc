@@ -13,6 +13,7 @@ struct Troubles {
   bool copies = false;     // A tenth of the packets are one of three.
   bool restarts = false;   // Of taps, which are passive in half of the seeds.
   bool pauses = false;
+  bool slow_injections = false;  // The only tampering, at rates that overflow no paused tap.
 };
 
 class Story {
@@ -112,7 +113,7 @@ class Story {
   Troubles troubles_;
   Random random_;
   PlayedChain chain_;
-  const Nanos gap_ = pick({200, 1000, 20'000, 300'000}) * kMicrosecond;
+  const Nanos gap_ = troubles_.slow_injections ? pick({20, 300}) * kMillisecond : pick({200, 1000, 20'000, 300'000}) * kMicrosecond;
   const int64_t connections_ = pick({1, 5, 200});
   const Nanos jitter_ = pick({1, 300, 3000, 30'000}) * kMicrosecond;
   const size_t jittery_hop_ = pick({0, 1, 2, 3, 6, kEveryHop});
@@ -121,8 +122,8 @@ class Story {
   const Nanos failover_ = pick({0, 700, 4000}) * kMillisecond;
   const int64_t blocked_percent_ = pick({0, 1, 20});
   const int64_t harm_every_ = 6 * std::max<int64_t>(3, pick({30, 1000, 4000}) * kMillisecond / gap_);
-  const Kind kind_ = std::array{Kind::kDrop, Kind::kInject, Kind::kInject, Kind::kReroute}[below(4)];
-  const bool replays_ = random_.chance(0.5);
+  const Kind kind_ = troubles_.slow_injections ? Kind::kInject : std::array{Kind::kDrop, Kind::kInject, Kind::kInject, Kind::kReroute}[below(4)];
+  const bool replays_ = random_.chance(0.5) && !troubles_.slow_injections;
   std::array<Nanos, kHops.size()> drained_{};
   std::set<uint32_t> harmed_;
   uint32_t next_forged_ = kFirstForged;
@@ -133,9 +134,9 @@ uint64_t from_environment(const char* name, uint64_t usual) {
   return text == nullptr ? usual : std::stoull(text);
 }
 
-void expect_exact_findings(Troubles troubles) {
+void expect_exact_findings(Troubles troubles, uint64_t seeds = 30) {
   const uint64_t first = from_environment("CW_FIRST_SEED", 1);
-  for (uint64_t seed = first; seed < first + from_environment("CW_SEEDS", 30); ++seed) {
+  for (uint64_t seed = first; seed < first + from_environment("CW_SEEDS", seeds); ++seed) {
     Story story(seed, troubles);
     const PlayedChain::Counts found = story.run();
     EXPECT_EQ(found, story.done) << "seed " << seed << ": " << story.describe();
@@ -153,6 +154,11 @@ TEST(MixedTroubles, NoFalseAlarmWithCopiesAndPauses) {
   expect_exact_findings({.copies = true, .pauses = true});
 }
 TEST(MixedTroubles, EachActIsToldOnce) { expect_exact_findings({.tampering = true}); }
+
+// After a pause many blocks leave the chain at once, and a replay must put each injection in the same one.
+TEST(MixedTroubles, EachInjectionIsToldOnceWithPauses) {
+  expect_exact_findings({.tampering = true, .pauses = true, .slow_injections = true}, 300);
+}
 
 }  // namespace
 }  // namespace cw::lab
