@@ -202,7 +202,8 @@ void Assembler::close_part(const Entry& entry) {
 
   Open pool = pool_ ? std::move(*pool_) : Open{.home = {.flow = kPoolFlow}};
   pool_.reset();
-  pool.home.number = part.pool_block;
+  if (std::exchange(pool.home.number, part.pool_block) == Home::kUnnumbered)
+    parts_.copies.renumber(pool.home);
   next_pool_block_ = part.pool_block + (part.pool ? 1 : 0);
   if (part.pool) {
     add(std::move(pool), *part.pool);
@@ -243,7 +244,8 @@ ClosedBlock Assembler::close(Open&& block, const tap::Closed& closed, Nanos leav
 
 std::optional<Home> Assembler::find(std::optional<Tag> tag, Passing packet) {
   const Open* block = tag ? own_.find(*tag) : pool_ ? &*pool_ : nullptr;
-  if (block != nullptr && ExitSpan{block->leaving_from, kForever, block->start}.has(packet)) return block->home;
+  if (block != nullptr && ExitSpan{block->leaving_from, kForever, block->start}.has(packet))
+    return block->home;
   const auto place = closing_ ? closing_->round.find(tag, packet) : std::nullopt;
   return place ? std::optional(closing_->round.blocks[*place].home) : std::nullopt;
 }

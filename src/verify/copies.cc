@@ -60,6 +60,16 @@ void Copies::await(CopyGroup& group, Ref missing) {
   watching_until_ = std::max(watching_until_, open_until(group));
 }
 
+void Copies::renumber(const Home& home) {
+  for (auto& [digest, groups] : groups_) {
+    for (const std::shared_ptr<CopyGroup>& group : groups) {
+      for (CopyGroup::Block& block : group->blocks) {
+        if (block.home.serial == home.serial) block.home = home;
+      }
+    }
+  }
+}
+
 CopyGroup* Copies::group_at(Digest digest, Nanos arrived, Nanos seen) {
   const auto found = groups_.find(digest);
   if (found == groups_.end()) return nullptr;

@@ -84,6 +84,9 @@ class Copies {
   std::shared_ptr<CopyGroup> add(const Sent& sent);
   void await(CopyGroup& group, Ref missing);
 
+  // A replay learns the number of its first pool block only as that closes.
+  void renumber(const Home& home);
+
   // The group that an extra packet with this digest, seen then, may be of.
   CopyGroup* group_at(Digest digest, Nanos arrived, Nanos seen);
 

@@ -78,12 +78,15 @@ struct Missing {
   uint8_t rejoined = 0;
   std::optional<uint64_t> rejoined_as;  // While it is open: an extra packet at that hop that may be it.
   Points skipped = 0;                   // Of the points in between, those whose lapses do not excuse it.
+  Points paid = 0;                      // And those whose budgets it has spent.
   bool loose = false;                   // The differences around it could be paired in another way.
   bool replaced = false;                // It is lost, and would be kAltered if no tap could have lost it.
   bool excused = false;                 // Once it is told: no finding has said so.
   bool seen_below = false;              // It is lost, and an extra packet further down has been taken for it.
   bool foreign = false;                 // The tagger never sent it.
   Nanos found_at = kLongAgo;            // Unless lost: when its other half was seen.
+  RunId found_in;                       // In which run of that point,
+  Nanos found_run_last = kLongAgo;      // which ended then.
   Nanos found_until = kLongAgo;         // And seen for the last time.
 
   Nanos origin = kForever;  // When it was first seen, if that was further up under another record.

@@ -39,7 +39,9 @@ struct Evidence {
   }
 
   // A copy sent by then may be the missing half of this extra packet, if an earlier copy took its arrival.
-  Nanos retry_time(size_t hop, const Extra& extra) const { return deadline(hop, extra.seen, kOvertakenLimit); }
+  Nanos retry_time(size_t hop, const Extra& extra) const {
+    return deadline(hop, extra.seen, kOvertakenLimit);
+  }
 
   // A missing packet that arrives after this was held past a limit. It falls when the packet is overtaken.
   Nanos limit(size_t hop, const Missing& missing, bool blocked) const {

@@ -24,7 +24,8 @@ class Exposure {
     bool was_extra = false;
     bool began_before_replay = false;
 
-    // When and where a copy was sent that arrived only after a stall, and so may have taken a later one's arrival.
+    // When and where a copy was sent that arrived only after a stall, and so may have taken a later one's
+    // arrival.
     std::optional<std::pair<Nanos, uint64_t>> stalled;
 
     // The rest is about trouble, and unset without any.

@@ -286,7 +286,8 @@ void Hop::lose(Missing missing, bool blocked) {
     Exposure::Entry& entry = differences_.exposure.stir(missing.digest, missing.sent, limit - kStallLimit);
     ++entry.copies;
     entry.was_missing = true;
-    if (entry.stalled) std::tie(missing.copy_sent, missing.copy_position) = *std::exchange(entry.stalled, std::nullopt);
+    if (entry.stalled)
+      std::tie(missing.copy_sent, missing.copy_position) = *std::exchange(entry.stalled, std::nullopt);
     missing.follows_exposed = missing.sent <= entry.until;
     const bool in_doubt = ends_.down.trouble.missed(missing.sent, missing.sent_by + kOvertakenLimit) ||
                           ends_.up.trouble.failed_to_send(missing.sent, missing.sent_by);

@@ -38,7 +38,8 @@ Nanos Pairing::time_of(uint8_t hop, Step step) {
   Differences& differences = evidence_.hops[hop];
   const ExtraList& extra = differences.extra;
   if (step == Step::kTry) return extra.tried < extra.end() ? extra[extra.tried].seen : kForever;
-  if (step == Step::kRetry) return extra.retried < extra.tried ? evidence_.retry_time(hop, extra[extra.retried]) : kForever;
+  if (step == Step::kRetry)
+    return extra.retried < extra.tried ? evidence_.retry_time(hop, extra[extra.retried]) : kForever;
 
   const bool blocked = step == Step::kDecideBlocked;
   MissingList& list = differences.list(blocked);
@@ -159,6 +160,7 @@ bool Pairing::hold_as_rerouted(uint8_t hop, uint64_t number, Nanos sent_by) {
         if (missing.rejoined_as) return false;
         if (choice == kUnlogged) return extra.arrived <= missing.sent_by + kOvertakenLimit;
         if (choice == kAny && !may_be_late) return true;
+        if (may_be_late && find_altered(left, missing, extra.seen)) return false;
         return !evidence_.layout.may_drop(left) && !proof_.in_doubt(left, missing, blocked);
       });
     }
@@ -188,8 +190,9 @@ void Pairing::decide(uint8_t hop, bool blocked) {
   const ExtraList& others = evidence_.hops[there].extra;
   if (const auto other = missing.rejoined_as ? missing.rejoined_as : altered;
       other && *other >= others.retried) {
-    missing.put_off_until =
-        std::max({evidence_.retry_time(there, others[*other]), evidence_.retry_time(there, others[others.retried]), now_}) + 1;
+    missing.put_off_until = std::max({evidence_.retry_time(there, others[*other]),
+                                      evidence_.retry_time(there, others[others.retried]), now_}) +
+                            1;
     return;
   }
 
@@ -200,6 +203,7 @@ void Pairing::decide(uint8_t hop, bool blocked) {
   if (altered) {
     Extra& extra = extras[*altered];
     if (proof_.in_doubt(hop, missing, blocked)) {
+      if (extra.arrived > evidence_.deadline(hop, missing.sent_by, kOvertakenLimit)) return;
       // It is left for a packet in the same place that no tap can have lost.
       for (uint64_t next = list.open; next < std::min(list.end(), list.open + kSlack); ++next) {
         const Missing& other = list[next];
@@ -265,6 +269,8 @@ void Pairing::pair(Ref ref, Missing::Fate fate, uint8_t hop, Extra& extra) {
   missing.fate = fate;
   missing.rejoined = hop;
   missing.found_at = extra.seen;
+  missing.found_in = extra.segment.run;
+  missing.found_run_last = extra.segment.last;
   missing.found_until = extra.last_seen;
   missing.decided_at = now_;
   if (!missing.connection) missing.connection = extra.connection;

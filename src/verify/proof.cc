@@ -160,7 +160,8 @@ Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
   Ruling ruling = finding(harm(Kind::kDrop, hop));
   for (const auto& [budget, point] : lapses) {
     share_with_excused(ruling, missing, *budget);
-    ruling.covers_excused_from = std::min(ruling.covers_excused_from.value_or(kForever), budget->from - kStallLimit);
+    ruling.covers_excused_from =
+        std::min(ruling.covers_excused_from.value_or(kForever), budget->from - kStallLimit);
   }
   if (missing.loose || trouble(down).missed(missing.sent, limit))
     ruling.harms.push_back(harm(Kind::kModify, hop));
@@ -178,12 +179,13 @@ Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
 
 // A packet that passed a tap unlogged has the first claim on its budget, since it is known to have gone on.
 void Proof::spend_on_bypass(uint8_t hop, Missing& missing) {
-  missing.skipped = bypass(hop, missing.rejoined).skipped;
+  missing.skipped = bypass(hop, missing.rejoined).skipped & ~missing.paid;
   const Nanos from = std::min(earliest_copy(hop, missing), missing.found_at);
   const Nanos to = std::max(missing.sent_by, missing.found_at);
   boost::container::small_vector<Budget*, 4> budgets;
   bool excused = true;
   for (size_t point = hop + 1; point <= missing.rejoined; ++point) {
+    if ((missing.paid >> point & 1) != 0) continue;
     if (Budget* budget = unlogged_budget(trouble(point), from, to, &Budget::missing)) {
       budgets.push_back(budget);
       missing.skipped &= ~(Points{1} << point);
@@ -193,6 +195,7 @@ void Proof::spend_on_bypass(uint8_t hop, Missing& missing) {
   }
   // One that is a finding anyway leaves them to the packets that the tap may really have missed.
   if (!excused) return;
+  missing.paid |= bypass(hop, missing.rejoined).skipped & ~missing.skipped;
   for (Budget* budget : budgets) {
     --budget->missing;
     budget->extra -= budget->extra > 0;
@@ -233,7 +236,7 @@ Ruling Proof::of_bypass(uint8_t hop, const Missing& missing, bool blocked) {
   if (loose && !evidence_.layout.may_drop(hop)) ruling.harms.push_back(harm(Kind::kDrop, hop));
   // Or the packet itself was lost by a tap, or is still on its way.
   const bool awaited = !blocked && missing.overtaken > missing.decided_at;
-  if (loose || awaited || in_doubt(hop, missing, blocked))
+  if (loose || awaited || missing.doubt != tap::Absent::Doubt::kNone || in_doubt(hop, missing, blocked))
     ruling.harms.push_back(harm(Kind::kInject, missing.rejoined));
   return ruling;
 }
@@ -301,6 +304,10 @@ Ruling Proof::of_extra(uint8_t hop, const Extra& extra, std::optional<Lost> lost
     if (all_missed) return unknown(Reason::kLateOrInjected, hop);
     ruling.harms = {bypass(lost->hop, hop), injected};
     ruling.of_no_block = true;
+  } else if (evidence_.layout.may_drop(hop) &&
+             trouble(hop + 1).blind(extra.arrived - kTroubleLingers, extra.seen)) {
+    // The witness has forgotten what the function was holding.
+    return unknown(Reason::kTapBlind, hop + 1);
   } else if (hop > 0 && trouble(0).guessed(from, extra.seen)) {
     // The tagger cannot say whether it sent this packet.
     ruling.harms.insert(ruling.harms.begin() + !trouble(0).guessed_short(from, extra.seen), bypass(0, hop));

@@ -59,6 +59,9 @@ void Tally::tell_missing(uint8_t hop, bool blocked, Nanos resolved) {
       if (ruling.covers_excused_from) list.count_as_told(*ruling.covers_excused_from);
       if (missing.group && !policy) missing.group->harmed = true;
       if (!policy || !missing.foreign) note(*missing.home, ruling, missing.connection, missing.found_at);
+      // A replay may pair copies in another way, and must not tell the other half again.
+      if (ruling.type == Ruling::Type::kFinding && missing.fate != Missing::Fate::kLost)
+        place(*missing.home, missing.rejoined + 1, missing.found_in, missing.found_run_last);
     }
     missing.group.reset();
   }
@@ -103,7 +106,8 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
   if (lost && lost->hop == hop && !lost->excused)
     return lead(extra.follower ? notebook_.stray_home(point, extra) : Home());
 
-  const std::optional<Home> block = extra.exit_time ? find_block_(extra.tag, {extra.seen, *extra.exit_time}) : std::nullopt;
+  const std::optional<Home> block =
+      extra.exit_time ? find_block_(extra.tag, {extra.seen, *extra.exit_time}) : std::nullopt;
   CopyGroup* group = copies_.group_at(extra.digest, extra.arrived, extra.seen);
   if (group != nullptr && !evidence_.layout.may_send(hop)) group->harmed = true;
   if (!block && extra.segment.run < notebook_.untold_from(point)) return lead({});
@@ -121,8 +125,7 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
       group->widen(ruling, block->flow, extra.seen);
     note(*block, ruling, extra.connection, extra.segment.last);
     if (!excused) {
-      RunId& placed_from = notebook_.of(*block).placed_from[point];
-      placed_from = std::max(placed_from, extra.segment.run);
+      place(*block, point, extra.segment.run, extra.segment.last);
       return lead(*block);
     }
   }
@@ -139,6 +142,14 @@ void Tally::note(const Home& home, const Ruling& ruling, const std::optional<Con
   Notes& notes = notebook_.of(home);
   notes.add(ruling, connection);
   notes.reach = std::max(notes.reach, reach);
+}
+
+// Once the home has its verdict, the strays of that run count as told. So it waits for them.
+void Tally::place(const Home& home, uint8_t point, RunId run, Nanos run_last) {
+  if (home.serial == Home::kNobody) return;
+  Notes& notes = notebook_.of(home);
+  notes.placed_from[point] = std::max(notes.placed_from[point], run);
+  notes.reach = std::max(notes.reach, run_last);
 }
 
 // A home must wait for a record that is later than its own packets.

@@ -50,6 +50,7 @@ class Tally {
   void tell_extras(uint8_t hop);
   void tell_extra(uint8_t hop, const Extra& extra);
   void note(const Home& home, const Ruling& ruling, const std::optional<Connection>& connection, Nanos reach);
+  void place(const Home& home, uint8_t point, RunId run, Nanos run_last);
   void note_followers();
   void add_span(Nanos from, Nanos until);
 

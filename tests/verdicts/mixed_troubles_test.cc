@@ -113,7 +113,8 @@ class Story {
   Troubles troubles_;
   Random random_;
   PlayedChain chain_;
-  const Nanos gap_ = troubles_.slow_injections ? pick({20, 300}) * kMillisecond : pick({200, 1000, 20'000, 300'000}) * kMicrosecond;
+  const Nanos gap_ = troubles_.slow_injections ? pick({20, 300}) * kMillisecond
+                                               : pick({200, 1000, 20'000, 300'000}) * kMicrosecond;
   const int64_t connections_ = pick({1, 5, 200});
   const Nanos jitter_ = pick({1, 300, 3000, 30'000}) * kMicrosecond;
   const size_t jittery_hop_ = pick({0, 1, 2, 3, 6, kEveryHop});
@@ -122,7 +123,9 @@ class Story {
   const Nanos failover_ = pick({0, 700, 4000}) * kMillisecond;
   const int64_t blocked_percent_ = pick({0, 1, 20});
   const int64_t harm_every_ = 6 * std::max<int64_t>(3, pick({30, 1000, 4000}) * kMillisecond / gap_);
-  const Kind kind_ = troubles_.slow_injections ? Kind::kInject : std::array{Kind::kDrop, Kind::kInject, Kind::kInject, Kind::kReroute}[below(4)];
+  const Kind kind_ = troubles_.slow_injections
+                         ? Kind::kInject
+                         : std::array{Kind::kDrop, Kind::kInject, Kind::kInject, Kind::kReroute}[below(4)];
   const bool replays_ = random_.chance(0.5) && !troubles_.slow_injections;
   std::array<Nanos, kHops.size()> drained_{};
   std::set<uint32_t> harmed_;
