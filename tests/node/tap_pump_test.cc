@@ -264,7 +264,8 @@ TEST_F(TapPumpTest, TheReturnPortTakesOnlyWhatTheFunctionSends) {
   start(tap::Role::kWitness);
   io::UdpSocket firewall = open_socket();
   std::vector<io::UdpSocket> sockets;
-  for (int i = 0; i < 2; ++i) sockets.push_back(open_socket());
+  sockets.push_back(open_socket());
+  sockets.push_back(open_socket());
   ASSERT_TRUE(sockets[1].tell_origins());
   const io::Endpoint return_port = sockets[1].local();
   pump.emplace(tap::TapOptions{tap::Role::kWitness, "tap", 1}, std::move(sockets), nullptr);
