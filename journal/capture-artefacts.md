@@ -5,7 +5,7 @@
 `verify` digested each capture's frames alone and compared digests. Fifteen small cases of made-up traffic showed what
 that costs. An exit snapped at 64 bytes gave 200 `modify` of 200 packets, and VXLAN at one end gave 200 `drop` and 199
 `inject` for one real loss. GRO, a bond, ERSPAN and NFLOG hooks each read as mass tampering. Worst, when both captures were
-snapped alike, a changed byte past the snap length read `clean`. (These figures are from an outside check, not our runs.)
+snapped alike, a changed byte past the snap length read `clean`. (These figures came with the faults' reports, and are not our runs.)
 
 ## Options
 

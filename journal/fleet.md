@@ -41,7 +41,7 @@ packets/s, **98.69% covered in time against a target of 99%**, and 0 wrong. The 
 | 3% or more | 26 | **90.98%** |
 
 - **The miss is on a tenth of the machines.** Servers were 37% busy on average. The five worst covered 76 to 84%, with 9 to 13% of their
-  CPU stolen. Halvorsen's own servers might not suffer so, but that is a guess; the figure is 98.69%.
+  CPU stolen. A provider's own servers might not suffer so, but that is a guess; the figure is 98.69%.
 - **The kills hardly show.** The verifier's chains moved after 1.2 s. The kills made about 80 and 290 more verdicts late, beside 46 in a usual second.
 - **The cap on chains was too cautious.** The 25 servers that had a chain of 175,000 packets/s and little else covered 99.997%, and were no busier
   than the others. I had taken the cap from the runs below, whose servers carry hundreds of slower chains too. Chains of 500,000 remain untried on these machines.

@@ -5,7 +5,7 @@ with the host, so only neighbouring runs compare. Byte counts held to a few perc
 
 ## The problem
 
-Most of Halvorsen's 6,000 servers carry a few hundred packets a second, and most chains under a hundred. Their cost followed
+Most of a fleet's 6,000 servers carry a few hundred packets a second, and most chains under a hundred. Their cost followed
 the clock and not the traffic: five pulls and a report ten times a second, and a ping a second from every tap. A profile of 20
 such servers had no hot function. It was wake-ups, by division some 25 to 100 us each. On a busy server the same clock cut a receipt for every
 active chain ten times a second, and each of its tiny appends was sent five times with some 65 bytes of wrapping.

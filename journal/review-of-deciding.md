@@ -1,4 +1,4 @@
-# A review of the deciding, from outside
+# Trying the deciding on long and large stories
 
 ## The question
 
@@ -24,7 +24,7 @@ end, although no packet waits for more than one. So overlapping stalls are kept 
 
 A stalling *link* did not show the misplaced injections in 20 seeds. It took paused taps.
 
-## What broke, and was open when the review ended
+## What broke, and was open when these trials ended
 
 - **Copies on an honest path.** With a tenth of the packets drawn from three identical ones, 13 of 150 seeds gave false
   findings, and 28 with tap restarts. With unique packets none did. Once a late copy is declared missing, the next copy in
