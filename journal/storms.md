@@ -77,20 +77,47 @@ A group's client asked every replica who led after 150 ms, though no follower st
 
 ## Overload
 
-**The ledger.** Whatever is proposed stands in one line, so fairness must come before the log. The leader does not know tenants,
-and one command mixed them. Verifiers now send a heavy tenant's writes apart and name it. The leader admits those through a window
-that follows commit delay, tenant by tenant. It believes the name, so a stolen verifier can spend another tenant's turns.
+**The ledger.** Whatever is proposed stands in one line, so fairness must come before the log. One command
+mixed tenants. Verifiers now send a heavy tenant's writes apart. The leader admits those through a window
+that follows commit delay, tenant by tenant. At first it believed a name that the verifier gave; it now goes by the chain of the largest
+write. A stolen verifier can still leave the flag off, or spend the turns of a tenant whose chain it has.
 
 **The verifier.** A fair queue of work was not enough, and I had thought it would be. When an exit is paused at 500,000
 packets/s, over a million packets go missing at once, and one call of `work()` took seconds. The verifier missed its heartbeats,
-was taken for dead, and the chain then did the same to each heir. So a hop now stops after 64 runs, and a job goes back in the
-queue after 20 ms. A heartbeat from another thread would have stopped the moves, but left the neighbours waiting.
+was taken for dead, and the chain then did the same to each heir. These are runs of
+`lab/storms.py PROGRAM --servers 4 --chains 8 flood`, at load averages of 20 to 80:
 
-**That is still not enough on a starved machine.** In `lab/storms.py PROGRAM --servers 4 --chains 8 flood`, 0.2.0 moved 9
-chains, its neighbour's reader got 4.6 s old, and the flooded chain had not recovered after 20 s. Of two runs now, one moved none
-and recovered, but the neighbour still reached 3.2 s. In the other, where the profiler saw the verifier on a core a fifth of the
-time, it was again taken for dead. The profile points at `Copies`, which then holds a group for each of over a million packets,
-and whose table cannot grow or be freed in slices. Bound that, and give the heartbeat a thread as well.
+| Design | Chains moved | The neighbour's reader, at its oldest | The flooded chain, 12 to 17 s after the pause |
+|---|---|---|---|
+| 0.2.0 | 9 | 4.6 s | had not recovered |
+| Slices: a hop stops after 64 runs, and a job after 20 ms | 0 and 10 | 3.2 and 3.1 s | recovered; 18 s behind |
+| **Slices, and a side thread for heavy chains** (three runs) | 0 | 1.9 s, as with no fault | current twice; 4.9 s behind once |
+
+Slices alone fail because some steps cannot be cut: a table of a million copies grows and is freed at once, and all the packets
+that a stall held up fall due together. A heartbeat on its own thread would have stopped the moves, but left the neighbours
+waiting. The deciding does no I/O, so it is the part that moves. A chain is heavy after a burst of a million packets, counted at
+all points, or a step that ran out of time. Its input then waits in a list while the side thread has it. I did not go by time
+alone, since on a busy machine any light chain is sometimes held up for 20 ms, and would then queue behind the flood.
+Heavy chains of different tenants still wait for each other's longest steps.
+
+**A backlog that never shrinks.** Ten seconds at 5 million packets/s on four cores left a chain 50 s behind 40 s later, and still
+losing ground. It now skips to the present, by the same path as when its logs overrun, and was current at the check 20 s after the
+flood in two runs of two. The hard part is when to give up, since that throws evidence away:
+
+- Not at a fixed lag. After a long outage of the ledger every chain is far behind, and will catch up.
+- Not whenever a chain that is far behind gains nothing. That was my first rule, and a test of stall after stall lost 61% of its
+  drops by it: waits for late packets had kept the chain over 10 s behind with nothing to do.
+- So time counts only while the chain is heavy, or has stopped reading for lack of time or memory.
+
+**Unreadable saved state** takes the same skip. With no mark, nobody knows which names are used. Blocks that close from now on cannot
+have been told, and there are fewer strays than verdicts. That leaves the gap's own record, which takes a number that no tagger gives.
+A thief can still save a well-formed mark that is false, or one that claims a later format.
+
+**What a replay may date.** A live run showed a stray dated 0.2 s before a time that readers had been told was complete. The first
+owner may put an extra packet in an open block, and go on vouching up to that block's last packet. A replay has other doubts, and
+makes it a stray. Only some kinds of replayed stray were stretched to the present, and 22 of 177 simulated histories with crashes
+had such a date. A new owner cannot know what the last one said, so every stray from before its claim now lasts until the claim.
+Holding completeness back at each placed packet would instead have made a tampered chain read as behind.
 
 **A long round trip** leaves a tap's clock uncertain by more than the 100 ms that the proofs allow. After 24 tries the link reads
 anyway, and the chain treats every log as blind. At 150 ms and 500 packets/s, 44% of blocks stayed clean; the rest had a packet

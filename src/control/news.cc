@@ -18,10 +18,11 @@ bool is_on_a_path(const pb::ChainRecord& record, const std::string& tap) {
          joining_taps(record).contains(tap);
 }
 
-// What a ledger node needs in order to tell who may claim the chain.
+// What a ledger node needs in order to tell who may claim the chain, and whose turns its writes take.
 pb::ChainRecord assignment_of(const pb::ChainRecord& record) {
   pb::ChainRecord brief;
   brief.mutable_chain()->set_id(record.chain().id());
+  brief.mutable_chain()->set_tenant(record.chain().tenant());
   brief.set_group(record.group());
   brief.set_verifier(record.verifier());
   brief.set_assignment(record.assignment());

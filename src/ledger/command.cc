@@ -35,7 +35,7 @@ std::string pack_command(const pb::LedgerCommand& command) {
   pb::LedgerCommand packed;
   packed.set_format(kFormat);
   packed.set_owner(command.owner());
-  if (command.has_bulk_of()) packed.set_bulk_of(command.bulk_of());
+  packed.set_bulk(command.bulk());
   Writer out(*packed.mutable_packed());
   uint64_t serial = 0;
   for (const Write& write : command.writes()) {

@@ -44,10 +44,11 @@ void Service::answer_a_read() {
   if (!reads_.empty()) runtime_.after(0, [this] { answer_a_read(); });
 }
 
-Service::Service(Runtime& runtime, raft::Host& host, std::function<Nanos()> retention)
+Service::Service(Runtime& runtime, raft::Host& host, std::function<Nanos()> retention, TenantOf tenant_of)
     : runtime_(runtime),
       host_(host),
       retention_(std::move(retention)),
+      tenant_of_(std::move(tenant_of)),
       admission_(runtime, std::bind_front(&raft::Host::propose, &host)),
       pressure_(runtime) {
   host_.serve(kWrite, [this](raft::GroupId group, std::string command, Runtime::Reply reply) {
@@ -75,9 +76,13 @@ void Service::write(raft::GroupId group, std::string command, Runtime::Reply rep
   if (parsed->format() == 0 || parsed->format() > kFormat || parsed->has_tick()) {
     return reply(fail(Code::kInvalid, "the ledger takes only claims and appends, up to format {}", kFormat));
   }
-  if (parsed->has_bulk_of())
-    return admission_.add_bulk(parsed->bulk_of(), {group, std::move(command), std::move(reply)});
-  admission_.add({group, std::move(command), std::move(reply)});
+  Admission::Proposal proposal{group, std::move(command), std::move(reply)};
+  if (!parsed->bulk() || parsed->writes().empty()) return admission_.add(std::move(proposal));
+
+  // The largest write pays, so that a small one to another tenant's chain cannot carry the rest.
+  const auto largest =
+      std::ranges::max_element(parsed->writes(), {}, &pb::LedgerCommand::Write::ByteSizeLong);
+  admission_.add_bulk(tenant_of_(chain_of(*largest)), std::move(proposal));
 }
 
 Result<pb::FreshnessReply> Service::take_report(raft::GroupId group, const pb::FreshnessReport& report) {

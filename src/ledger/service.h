@@ -12,8 +12,10 @@ namespace cw::ledger {
 // stopped.
 class Service {
  public:
+  using TenantOf = std::function<std::string(ChainId)>;  // Empty if the chain is unknown.
+
   // `retention` gives the operator's setting. It must give 0, which expires nothing, when it is unsure.
-  Service(Runtime& runtime, raft::Host& host, std::function<Nanos()> retention);
+  Service(Runtime& runtime, raft::Host& host, std::function<Nanos()> retention, TenantOf tenant_of);
 
  private:
   template <typename Query, typename Answer>
@@ -29,6 +31,7 @@ class Service {
   Runtime& runtime_;
   raft::Host& host_;
   std::function<Nanos()> retention_;
+  TenantOf tenant_of_;
   Admission admission_;
   Pressure pressure_;
   std::deque<Runtime::Task> reads_;  // Confirmed, and waiting for their turn on the thread.

@@ -85,7 +85,7 @@ WriteQueue::Parcel WriteQueue::take() {
     if (lane.light() || lane.bulk_commands_out == kCommandsOut || lane.bytes_out >= kTenantBytesOut) continue;
     if (bytes_out_ >= kBulkBytesOut) break;
     load(parcel, *entry);
-    parcel.command.set_bulk_of(entry->first);
+    parcel.command.set_bulk(true);
     ++lane.bulk_commands_out;
     bulk_last_ = entry->first;
     break;
@@ -94,8 +94,8 @@ WriteQueue::Parcel WriteQueue::take() {
 }
 
 void WriteQueue::delivered(const Parcel& parcel) {
-  --(parcel.command.has_bulk_of() ? lanes_.at(parcel.command.bulk_of()).bulk_commands_out
-                                  : shared_commands_out_);
+  --(parcel.command.bulk() ? lanes_.at(parcel.charges.front().first).bulk_commands_out
+                           : shared_commands_out_);
   for (const auto& [tenant, bytes] : parcel.charges) lanes_.at(tenant).bytes_out -= bytes;
   bytes_out_ -= parcel.bytes;
 }

@@ -11,10 +11,11 @@ class Writer {
   Writer(Cluster& cluster, ChainId chain, const std::string& tenant, size_t bytes, Nanos pause)
       : process_(cluster.world.add(fmt::format("writer:{}", chain))),
         client_(process_),
-        sink_(process_, client_, [tenant](ChainId) { return tenant; }),
+        sink_(process_, client_),  // Only the ledger knows the tenant.
         chain_(chain),
         bytes_(bytes),
         pause_(pause) {
+    cluster.tenant_at_ledger[chain] = tenant;
     client_.set_members(1, cluster.directory.directory().group_addresses(1));
     sink_.claim(
         chain, 1, 1, [this] { return process_.now() - lag; }, [this](const Result<SavedChain>&) { write(); });

@@ -69,12 +69,14 @@ std::vector<Json> Exchange::lines_with(const char* member) const {
   return found;
 }
 
-Cluster::Replica::Replica(sim::Process& process, const Nanos& retention)
+Cluster::Replica::Replica(sim::Process& process, Cluster& cluster)
     : host(process, process.disk(),
            {.address = process.address(),
             .make_machine = make_machine,
             .stopped = [&process](const Error&) { process.exit(); }}),
-      service(process, host, [&retention] { return retention; }) {}
+      service(
+          process, host, [&cluster] { return cluster.retention; },
+          [&cluster](ChainId chain) { return cluster.tenant_at_ledger[chain]; }) {}
 
 Cluster::Cluster(uint64_t seed) : world(seed) {
   spdlog::set_level(spdlog::level::err);
@@ -82,7 +84,7 @@ Cluster::Cluster(uint64_t seed) : world(seed) {
   for (int i = 0; i < kReplicas; ++i) members[i] = fmt::format("ledger:{}", i);
   for (const std::string& address : members) {
     sim::Process& process = world.add_stopped(
-        address, [this](sim::Process& self) { return std::make_shared<Replica>(self, retention); });
+        address, [this](sim::Process& self) { return std::make_shared<Replica>(self, *this); });
     for (const uint32_t group : {1, 2}) EXPECT_TRUE(raft::seed_group(process.disk(), group, members));
     process.start();
   }

@@ -53,7 +53,7 @@ class Cluster {
   static constexpr ChainId kOtherWeb = 4;
 
   struct Replica {
-    Replica(sim::Process& process, const Nanos& retention);
+    Replica(sim::Process& process, Cluster& cluster);
     raft::Host host;
     ledger::Service service;
   };
@@ -77,6 +77,7 @@ class Cluster {
                                  uint64_t through = 0, const std::string& body = "");
 
   lab::DirectoryBuilder directory;
+  std::map<ChainId, std::string> tenant_at_ledger;
   Nanos retention = 0;
   std::map<ChainId, std::function<Nanos(Nanos now)>> complete_at;  // For chains that trail the present.
   std::optional<Nanos> cut_off_at;  // When the gateways last heard from the controller, if not just now.

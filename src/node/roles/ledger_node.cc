@@ -44,7 +44,12 @@ LedgerNode::LedgerNode(GatedRuntime& runtime, raft::Store& store, Membership mem
              .limits = limits,
              .identity = runtime.identity(),
              .on_trust = reviewing_peers(runtime)}),
-      service_(runtime, role_.host(), [this] { return retention(); }),
+      service_(
+          runtime, role_.host(), [this] { return retention(); },
+          [this](ChainId chain) {
+            const pb::ChainRecord* record = agent().directory().find_chain(chain);
+            return record == nullptr ? std::string() : record->chain().tenant();
+          }),
       gate_(runtime, agent().directory()) {
   inspect_control_calls(gate_, host());
   inspect_verdict_writes(gate_, runtime, host(), agent().directory());
