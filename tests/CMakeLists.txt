@@ -49,7 +49,8 @@ add_dependencies(live_tests chainwitness-lab)
 add_test(NAME AlertRules COMMAND promtool test rules ${CMAKE_CURRENT_SOURCE_DIR}/alerts_test.yml)
 
 add_test(NAME WitnessInNamespaces COMMAND ${CMAKE_SOURCE_DIR}/lab/netns/prove.sh $<TARGET_FILE:chainwitness>)
-set_tests_properties(WitnessInNamespaces PROPERTIES SKIP_RETURN_CODE 77 RUN_SERIAL ON)
+add_test(NAME RealFunctionsInNamespaces COMMAND ${CMAKE_SOURCE_DIR}/lab/netns/real.sh $<TARGET_FILE:chainwitness>)
+set_tests_properties(WitnessInNamespaces RealFunctionsInNamespaces PROPERTIES SKIP_RETURN_CODE 77 RUN_SERIAL ON)
 
 add_test(NAME ReleasedDataOpensWhole
          COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/released/check.py ${CMAKE_BINARY_DIR})

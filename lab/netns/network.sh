@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Builds or removes the network of docs/witness-guide.md, as namespaces named PREFIX-*. Needs root.
-# Usage: lab/netns/network.sh up|down [PREFIX]
+# Usage: lab/netns/network.sh up|real|down [PREFIX]. `real` adds the functions of real.sh.
 #
 #   client ---+                                          +--- firewall
 #             +--- edge ==== VXLAN ==== taps ==== VXLAN =+
@@ -10,6 +10,7 @@ set -euo pipefail
 here=$(dirname "$(realpath "$0")")
 prefix=${2:-cw}
 names=(client server edge taps firewall)
+more_names=(ips bridge bridge2)
 edge_mac=02:00:00:00:00:01
 firewall_mac=02:00:00:00:00:02
 
@@ -34,14 +35,18 @@ tunnel() {
   inside "$1" nft -f "$here/any-address.nft"
 }
 
-up() {
-  for name in "${names[@]}"; do
+add() {
+  for name in "$@"; do
     ip netns add "$prefix-$name"
-    # A function that speaks for itself, with redirects or IPv6 discovery, is injecting packets.
+    # A function whose redirects or IPv6 discovery leave the chain is injecting packets.
     inside "$name" sysctl -qwe net.ipv4.conf.{all,default}.{send_redirects,rp_filter}=0 \
       net.ipv6.conf.default.disable_ipv6=1
     inside "$name" ip link set lo up
   done
+}
+
+up() {
+  add "${names[@]}"
   wire client 192.0.2.2/24 edge 192.0.2.1/24 1450
   wire server 198.51.100.2/24 edge 198.51.100.1/24 1450
   wire taps 10.200.1.1/24 edge 10.200.1.2/24 1500
@@ -61,17 +66,54 @@ up() {
   inside firewall nft -f "$here/firewall.nft"
 }
 
+# bridge NAMESPACE LINK: it takes packets on one VXLAN device, and returns them from another.
+bridge() {
+  wire taps "10.200.$2.1/24" "$1" "10.200.$2.2/24" 1500
+  inside "$1" ip route add default via "10.200.$2.1"
+  inside "$1" ip link add name both up type bridge mcast_snooping 0
+  inside "$1" ip link add name inward mtu 1450 master both up type vxlan id 100 dstport 4791 nolearning
+  inside "$1" ip link add name chain mtu 1450 master both up type vxlan id 100 remote 10.200.4.1 dstport 4793 nolearning
+}
+
+real() {
+  add "${more_names[@]}"
+  for host in {10..29}; do inside server ip address add "198.51.100.$host/24" dev to-edge; done
+
+  # Every router answers every probe, and takes its own answers when they come around the chain.
+  for name in edge firewall ips; do
+    inside "$name" sysctl -qw net.ipv4.icmp_ratelimit=0 net.ipv4.conf.all.accept_local=1
+  done
+
+  # The firewall hides the client behind an address of its own, and cuts fragments shorter than they came.
+  inside firewall nft delete table inet firewall
+  inside firewall nft -f "$here/real-firewall.nft"
+  inside firewall ip address add 203.0.113.1/32 dev chain
+  inside firewall ip route replace default via 169.254.0.1 dev chain onlink mtu 1300
+  inside firewall ip route add 169.254.9.9 dev chain
+  inside edge ip route add 203.0.113.1 via 169.254.0.1 dev chain onlink
+
+  wire taps 10.200.3.1/24 ips 10.200.3.2/24 1500
+  tunnel ips 10.200.3.1 4792 02:00:00:00:00:03 "$edge_mac"
+  inside ips ip route add default via 169.254.0.1 dev chain onlink
+  bridge bridge 4
+  bridge bridge2 5
+}
+
 down() {
-  for name in "${names[@]}"; do
+  for name in "${names[@]}" "${more_names[@]}"; do
     if [[ -e /run/netns/$prefix-$name ]]; then ip netns delete "$prefix-$name"; fi
   done
 }
 
 case ${1:-} in
   up) up ;;
+  real)
+    up
+    real
+    ;;
   down) down ;;
   *)
-    echo "usage: $0 up|down [PREFIX]" >&2
+    echo "usage: $0 up|real|down [PREFIX]" >&2
     exit 2
     ;;
 esac

@@ -7,6 +7,14 @@
 
 namespace cw::lab {
 
+// What a function on the rig's path rewrites.
+enum class Translation : uint8_t {
+  kNone,
+  kAddress,     // The source address, with the permission `nat`.
+  kEverything,  // The source port and the IP id too, with `normalize` as well.
+  kForbidden,   // The source address, without permission.
+};
+
 struct FunctionSettings {
   std::string name;
   double load = 0.8;                  // Below 1. Other tenants' work makes up what our packets do not.
@@ -14,6 +22,7 @@ struct FunctionSettings {
   double own_load = 0.25;  // The most of `load` that our packets make. Service speeds up to keep it so.
   double drop_share = 0;   // The packets that its policy blocks.
   bool resets = false;     // It answers each blocked packet with a reset, as an IPS does.
+  Translation translation = Translation::kNone;
 };
 
 // A firewall, IDS or DPI: one first-come, first-served queue with exponential service times, which our

@@ -19,6 +19,7 @@ PathSettings reference_path(const PathConditions& conditions) {
     path.functions.push_back(
         {.name = fmt::format("function{}", path.functions.size() + 1), .load = conditions.load});
   for (FunctionSettings& function : path.functions) function.own_load = conditions.own_load;
+  path.functions[0].translation = conditions.translation;
   const size_t links = path.functions.size() + 1;
   path.links.assign(links,
                     {.delay = 20 * kMicrosecond,

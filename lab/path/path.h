@@ -37,7 +37,8 @@ struct PathConditions {
   double others = 0;
   uint32_t functions = 3;  // Any more follow the DPI.
   double firewall_drops = 0.01;
-  double ips_drops = 0;  // If set, the IDS drops this share and sends resets.
+  double ips_drops = 0;                          // If set, the IDS drops this share and sends resets.
+  Translation translation = Translation::kNone;  // By the firewall.
 };
 
 // A firewall, an IDS and a DPI. The trace, stalls and jamming are on the link before the DPI.

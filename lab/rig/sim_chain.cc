@@ -30,6 +30,9 @@ pb::Chain sim_chain(ChainId id, const PathSettings& path, pb::FlowPolicy flows, 
     added.set_address(function.name + ":1");
     added.set_may_drop(function.drop_share > 0);
     added.set_may_send(function.resets);
+    if (function.translation == Translation::kAddress || function.translation == Translation::kEverything)
+      added.add_allow("nat");
+    if (function.translation == Translation::kEverything) added.add_allow("normalize");
     name(*added.mutable_witness());
   }
   name(*chain.mutable_exit());

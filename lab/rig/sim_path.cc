@@ -3,9 +3,27 @@
 #include "lab/check/truth.h"
 #include "lab/rig/sim_chain.h"
 #include "lab/traffic/frame.h"
+#include "lab/traffic/rewrite.h"
 #include "packet/vxlan.h"
 
 namespace cw::lab {
+namespace {
+
+// No two connections become one.
+void translate(Translation translation, std::vector<uint8_t>& datagram) {
+  if (translation == Translation::kNone) return;
+  const std::span<uint8_t> frame = std::span(datagram).subspan(packet::kVxlanSize);
+  Connection ends = packet::parse(frame).connection;
+  if (translation == Translation::kEverything) {
+    ends.src_port ^= scramble(packet::load_be32(ends.src.data()), ends.dest_port);
+    packet::store_be16(&frame[kIpAt + 4], fingerprint(datagram));
+  }
+  ends.src[0] += 5;
+  set_ends(&frame[kIpAt], ends);
+  fix_checksums(frame);
+}
+
+}  // namespace
 
 SimPath::SimPath(sim::World& world, const Settings& settings, uint32_t vni)
     : world_(world),
@@ -141,6 +159,7 @@ void SimPath::enter_function(size_t function, Flight flight) {
     flight = make_flight(reset, ++serial_);
     flight.honest = false;
   }
+  translate(layout_.functions[function].translation, flight.datagram);
   deliver(at, function + 1, tap::Side::kOut, std::move(flight));
 }
 

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <regex>
 
+#include "base/permissions.h"
 #include "base/verdict_text.h"
 #include "cli/commands.h"
 #include "cli/manifest_file.h"
@@ -76,6 +77,14 @@ Status open_captures(const VerifyOptions& options, verify::CaptureSet& set, veri
   Status allowed = allow("--may-drop", options.may_drop, &pb::Function::set_may_drop, recording.chain);
   if (allowed) allowed = allow("--may-send", options.may_send, &pb::Function::set_may_send, recording.chain);
   if (!allowed) return allowed;
+  for (const std::string& text : options.allow) {
+    const Result<Grant> grant = parse_grant(text);
+    if (!grant) return grant.error();
+    pb::Function* function = find_function(recording.chain, grant->function);
+    if (function == nullptr)
+      return fail(Code::kInvalid, "--allow {}: no --function has that name", grant->function);
+    function->mutable_allow()->Add(grant->allow.begin(), grant->allow.end());
+  }
 
   paths->push_back(options.exit);
   Inputs inputs;
@@ -167,6 +176,7 @@ void add_verify(CLI::App& app) {
            "Captures on both sides of a function; in chain order");
   add_list("--may-drop", options->may_drop, "NAME", "A function whose drops are policy");
   add_list("--may-send", options->may_send, "NAME", "A function whose own packets are policy");
+  add_list("--allow", options->allow, "NAME=WHAT[,WHAT]", "What a function may do: nat, normalize or reject");
   command.add_flag("--json", options->json, "One JSON object a line");
   command.footer(
       "Exits 1 on tampering, 2 on an error, 3 if no block is clean or some contents are unknown, else 0.");

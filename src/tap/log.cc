@@ -60,6 +60,7 @@ std::string Log::summarize(const PackedPackets& packets) {
   if (owner_.role() != Role::kExit) open_.envelopes = packets.envelopes();
   if (owner_.role() == Role::kWitness) {
     if (key_.side == Side::kIn) open_.header = packets.shared_header();
+    if (!open_.ties.empty()) open_.ties.rank(packets.digests());
     open_.first = floor_to(open_.first, kMillisecond);
     open_.last = ceil_to(open_.last, kMillisecond);
   }

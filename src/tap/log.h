@@ -32,7 +32,7 @@ class alignas(kCacheLine) Log {
 
   // Adds a packet to the open run, after closing that run if it is full or kMaxRunTime old. The time
   // is cut to whole microseconds, and raised to the last packet's if it is lower.
-  void add(const Sighting& sighting, const Connection& connection, bool returned = false) {
+  void add(const Sighting& sighting, const Connection& connection) {
     const Nanos time = std::max(floor_to(sighting.time, kMicrosecond), last_time_);
     if (open_.count % kMaxRunPackets == 0 || time - open_.first > kMaxRunTime) [[unlikely]]
       begin_run(time);
@@ -44,8 +44,6 @@ class alignas(kCacheLine) Log {
       open_.unhealthy_sum += static_cast<uint32_t>(sighting.digest);
     }
     open_packets_.add({sighting.digest, time, sighting.tag, sighting.health, sighting.envelope}, connection);
-    if (returned) [[unlikely]]
-      open_.returned.push_back(sighting.digest);
   }
 
   // Fetch what add() will touch: first the one, and a little later the other.
@@ -54,6 +52,10 @@ class alignas(kCacheLine) Log {
 
   // Witness: lists the packet just added as absent.
   void mark_absent(const Sighting& sighting, Absent::Doubt doubt = Absent::Doubt::kNone);
+
+  // Witness: the packet just added is one that was listed as absent, or has this tie.
+  void mark_returned(Digest entered) { open_.returned.push_back(entered); }
+  void tie(const Edit& edit) { open_.ties.add(open_.count - 1, edit); }
 
   // Closes the open run, if there is one. A pull does this too.
   void close();

@@ -38,6 +38,12 @@ std::optional<Envelope> PackedPackets::shared_header() const {
   return header;
 }
 
+std::vector<Digest> PackedPackets::digests() const {
+  std::vector<Digest> digests(size());
+  for (size_t i = 0; i < size(); ++i) digests[i] = sighting(i).digest;
+  return digests;
+}
+
 std::vector<Sighting> PackedPackets::sightings() const {
   std::vector<Sighting> sightings;
   sightings.reserve(size());

@@ -60,6 +60,7 @@ class PackedPackets {
   Sum envelopes() const;                          // As Run::envelopes.
   std::optional<Envelope> shared_header() const;  // As Run::header.
 
+  std::vector<Digest> digests() const;
   std::vector<Sighting> sightings() const;
   std::vector<Detail> details() const;
 

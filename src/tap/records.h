@@ -6,6 +6,7 @@
 #include "base/connection.h"
 #include "base/verdict.h"
 #include "packet/sighting.h"
+#include "tap/ties.h"
 #include "timing/legacy/plan.h"
 #include "timing/spells.h"
 
@@ -128,6 +129,7 @@ struct Run {
   std::vector<Absent> absent;  // Witness, kIn only; by rising index.
   std::vector<Digest>
       returned;       // Witness, kOut only: those that were listed as absent, and have left after all.
+  Ties ties;          // Witness, kOut only.
   Manifest manifest;  // Tagger only.
   std::vector<Sighting> sightings;  // Exit only.
 

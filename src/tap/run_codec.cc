@@ -25,6 +25,7 @@ enum RunFlag : uint32_t {
   kHasEnvelopeSum = 1 << 11,
   kHasHeader = 1 << 12,
   kHasReturned = 1 << 13,
+  kHasTies = 1 << 14,
 };
 
 constexpr size_t kMarkerBytes = 3;
@@ -33,12 +34,12 @@ constexpr size_t kTagBytes = sizeof(Tag);
 uint32_t flags_of(const Run& run) {
   const auto flag = [](bool set, RunFlag bit) { return set ? bit : 0U; };
   return flag(run.first % kMillisecond == 0 && run.last % kMillisecond == 0, kWholeMillis) |
-         flag(run.sum != 0, kHasSum) | flag(!run.absent.empty(), kHasAbsent) |
-         flag(run.manifest.marker != 0, kHasMarker) | flag(!run.manifest.opened.empty(), kHasOpened) |
-         flag(run.manifest.round.has_value(), kHasRound) | flag(!run.sightings.empty(), kHasSightings) |
-         flag(run.envelopes != 0, kHasEnvelopeSum) | flag(run.header.has_value(), kHasHeader) |
-         flag(!run.returned.empty(), kHasReturned) | flag(run.unhealthy != 0, kHasUnhealthy) |
-         flag(run.manifest.arrivals.has_value(), kHasArrivals) |
+         flag(run.sum != 0, kHasSum) | flag(!run.ties.empty(), kHasTies) |
+         flag(!run.absent.empty(), kHasAbsent) | flag(run.manifest.marker != 0, kHasMarker) |
+         flag(!run.manifest.opened.empty(), kHasOpened) | flag(run.manifest.round.has_value(), kHasRound) |
+         flag(!run.sightings.empty(), kHasSightings) | flag(run.envelopes != 0, kHasEnvelopeSum) |
+         flag(run.header.has_value(), kHasHeader) | flag(!run.returned.empty(), kHasReturned) |
+         flag(run.unhealthy != 0, kHasUnhealthy) | flag(run.manifest.arrivals.has_value(), kHasArrivals) |
          flag(run.manifest.round && run.manifest.round->unfinished, kUnfinished);
 }
 
@@ -257,6 +258,7 @@ void RunCodec::write(Writer& out, const Run& run) {
   if (flags & kHasAbsent) write_absent(out, run.absent);
   if (flags & kHasReturned) out.varint(run.returned.size());
   for (const Digest digest : run.returned) out.fixed(digest, kDigestBytes);
+  if (flags & kHasTies) run.ties.write(out);
   if (flags & kHasMarker) out.fixed(run.manifest.marker, kMarkerBytes);
   if (flags & kHasOpened) write_opened(out, run.manifest.opened);
   if (flags & kHasArrivals) write_arrivals(out, *run.manifest.arrivals);
@@ -283,6 +285,7 @@ Run RunCodec::read(Reader& in) {
   if (flags & kHasAbsent) run.absent = read_absent(in, run.count);
   if (flags & kHasReturned) run.returned.resize(in.count());
   for (Digest& digest : run.returned) digest = in.fixed(kDigestBytes);
+  if (flags & kHasTies) run.ties = Ties::read(in, run.count);
   if (flags & kHasMarker) run.manifest.marker = in.fixed(kMarkerBytes);
   if (flags & kHasOpened) run.manifest.opened = read_opened(in);
   if (flags & kHasArrivals) run.manifest.arrivals = read_arrivals(in, run.count);

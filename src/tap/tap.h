@@ -7,6 +7,7 @@
 #include "chain.pb.h"
 #include "packet/digester.h"
 #include "packet/enveloper.h"
+#include "packet/field_code.h"
 #include "packet/vxlan.h"
 #include "tap/pull_service.h"
 
@@ -50,6 +51,9 @@ std::optional<Place> find_place(const pb::Chain& chain, Role role, const std::st
 
 // Whether a log that begins with these settings may not be the chain's first at its point.
 inline bool had_a_log(const pb::Chain& settings) { return settings.version() > 1 || settings.remembered(); }
+
+// Whether all the chain's taps give packets the digests and tags of a packet::FieldCode.
+bool rewrites_fields(const pb::Chain& settings);
 
 struct TapOptions {
   Role role = Role::kExit;
@@ -127,6 +131,7 @@ class Tap {
           vni(settings.vni()),
           version(settings.version()),
           tenant(std::hash<std::string>()(settings.tenant())),
+          field_code(rewrites_fields(settings) ? std::make_unique<packet::FieldCode>(key) : nullptr),
           enveloper(key),
           digester(key) {}
     virtual ~Chain() = default;
@@ -137,6 +142,7 @@ class Tap {
     Outlet::Route next = 0;
     boost::container::small_vector<Outlet::Route, 1> instances;  // Witness only.
     uint64_t tenant;
+    std::unique_ptr<packet::FieldCode> field_code;
     packet::Enveloper enveloper;
     packet::Digester digester;
   };

@@ -25,7 +25,9 @@ Witness::Witness(Logs& logs, const Settings& settings, Nanos since)
     : logs_(logs),
       in_(logs.begin({settings.chain, settings.function, Side::kIn}, settings.version, since)),
       out_(logs.begin({settings.chain, settings.function, Side::kOut}, settings.version, since)),
-      may_drop_(settings.may_drop) {
+      may_drop_(settings.may_drop),
+      settings_(settings) {
+  if (settings.allowed != 0) ties_ = std::make_unique<WitnessTies>(settings.key, settings.allowed);
   if (may_drop_) in_.on_pull([this](Nanos through) { return settle(through); });
 }
 
@@ -51,8 +53,18 @@ void Witness::prefetch_end(Side side) const {
     prefetch<2 * kCacheLine>(&waiting_[expected_ - first_waiting_]);
 }
 
-void Witness::enter(const Sighting& sighting, const Connection& connection) {
-  if (!may_drop_) return in_.add(sighting, connection);
+void Witness::enter(Bytes frame, const packet::Digested& packet, Nanos time) {
+  const Sighting sighting = packet.at(time);
+  const Connection& connection = packet.connection;
+  if (ties_) [[unlikely]] {
+    ties_->enter(frame, packet, time);
+    if (settings_.allowed == 0 && time > suspected_until_) ties_.reset();
+  }
+  if (!may_drop_) {
+    ++inside_;
+    inside_sum_ += packet.digest;
+    return in_.add(sighting, connection);
+  }
   if (waiting_.size() == kMaxWaiting) log_oldest(sighting.time);
   // While a run is open or a packet waits, every reader already knows to look.
   if (waiting_.empty() && in_.open_count() == 0) in_.touch();
@@ -63,24 +75,58 @@ void Witness::enter(const Sighting& sighting, const Connection& connection) {
 }
 
 bool Witness::take_early(const Sighting& entering) {
-  while (!early_.empty() && early_.front().time + kSidesApart < entering.time) early_.pop_front();
+  while (!early_.empty() && early_.front().time + kSidesApart < entering.time) {
+    early_.pop_front();
+    suspect(entering.time);
+  }
   const auto found = std::ranges::find(early_, entering.digest, &Remembered::digest);
   if (found == early_.end()) return false;
   early_.rerase(found);
   return true;
 }
 
-void Witness::leave(const Sighting& sighting, const Connection& connection) {
-  if (!may_drop_) return out_.add(sighting, connection);
-  const std::optional<uint64_t> number = find_waiting(sighting.digest, sighting.time);
-  if (number) mark_left(*number, sighting.time);
-  const bool returned = !number && take_absent(sighting.digest, sighting.time);
-  if (!number && !returned) {
-    if (early_.full()) early_.set_capacity(std::clamp(2 * early_.size(), kLeastRoom, kMaxEarly));
-    early_.push_back({sighting.digest, sighting.time});
+void Witness::leave(Bytes frame, const packet::Digested& packet, Nanos time) {
+  out_.add(packet.at(time), packet.connection);
+  const bool chatter = packet.chatter != packet::Chatter::kNone;
+  if (ties_) [[unlikely]] {
+    const WitnessTies::Tied tied = ties_->leave(frame, packet, time);
+    for (const Digest digest : tied.entered) tick_off(digest, time);
+    for (const Edit& edit : tied.edits) {
+      out_.tie(edit);
+      // The packet that it entered as will seem lost.
+      if (edit.kind == packet::TieKind::kForgotten)
+        logs_.lapses().add({Lapse::Kind::kOverflow, Side::kOut, time, time, 1, settings_.chain});
+    }
+    if (chatter && tied.edits.empty()) out_.tie({packet::TieKind::kChatter});
+  } else {
+    tick_off(packet.digest, time);
+    if (chatter) [[unlikely]]
+      out_.tie({packet::TieKind::kChatter});
   }
-  out_.add(sighting, connection, returned);
-  log_decided(sighting.time, /*by_silence=*/false);
+  if (may_drop_) log_decided(time, /*by_silence=*/false);
+}
+
+void Witness::tick_off(Digest entered, Nanos time) {
+  if (!may_drop_) {
+    inside_sum_ -= entered;
+    if (--inside_ <= 0 && inside_sum_ != 0) [[unlikely]] {
+      inside_ = inside_sum_ = 0;
+      suspect(time);
+    }
+  } else if (const std::optional<uint64_t> number = find_waiting(entered, time)) {
+    mark_left(*number, time);
+  } else if (take_absent(entered, time)) {
+    out_.mark_returned(entered);
+  } else {
+    if (early_.full()) early_.set_capacity(std::clamp(2 * early_.size(), kLeastRoom, kMaxEarly));
+    early_.push_back({entered, time});
+  }
+}
+
+void Witness::suspect(Nanos time) {
+  if (settings_.may_send) return;
+  suspected_until_ = time + kSuspicion;
+  if (!ties_) ties_ = std::make_unique<WitnessTies>(settings_.key, settings_.allowed);
 }
 
 std::optional<uint64_t> Witness::find_waiting(Digest digest, Nanos time) {

@@ -7,6 +7,7 @@
 
 #include "tap/logs.h"
 #include "tap/patience.h"
+#include "tap/witness_ties.h"
 
 namespace cw::tap {
 
@@ -18,14 +19,18 @@ namespace cw::tap {
 //
 // Of identical packets, the one that leaves is the first that is neither overtaken nor overdue. Whichever it
 // really was, those that entered less the absent always equal those that left less the returned.
+//
+// If the function has permissions, each packet that leaves is tied to those that entered. If it has none,
+// that is done only for kSuspicion after it has let out something new, to say which permission it lacks.
 class Witness {
  public:
   static constexpr Nanos kOvertakenLimit = 50 * kMillisecond;
   static constexpr Nanos kSilenceLimit = 1200 * kMillisecond;
   static constexpr Nanos kAbsentMemory = 30 * kSecond;
   static constexpr Nanos kSidesApart = kMillisecond;  // By which a packet may seem to leave before it enters.
-  static constexpr uint64_t kSilentPackets = 4;       // So many in a row that vanish are a silence.
-  static constexpr size_t kMaxWaiting = 1 << 18;      // Past this, the oldest is taken as absent at once.
+  static constexpr Nanos kSuspicion = 60 * kSecond;
+  static constexpr uint64_t kSilentPackets = 4;   // So many in a row that vanish are a silence.
+  static constexpr size_t kMaxWaiting = 1 << 18;  // Past this, the oldest is taken as absent at once.
   static constexpr size_t kMaxRemembered = 1 << 18;
 
   struct Settings {
@@ -33,6 +38,9 @@ class Witness {
     uint32_t version = 0;
     uint8_t function = 0;
     bool may_drop = false;
+    bool may_send = false;
+    Permissions allowed = 0;
+    Key key;  // The chain's.
   };
 
   // Begins the two logs, and ends them when it is destroyed. `logs` must outlive it.
@@ -41,9 +49,10 @@ class Witness {
   Witness(const Witness&) = delete;
   Witness& operator=(const Witness&) = delete;
 
-  // Times never fall on either side. A packet may be given to leave() before enter().
-  void enter(const Sighting& sighting, const Connection& connection);
-  void leave(const Sighting& sighting, const Connection& connection);
+  // Times never fall on either side. A packet may be given to leave() before enter(), unless the
+  // function has permissions. `frame` is the Ethernet frame, and need not last.
+  void enter(Bytes frame, const packet::Digested& packet, Nanos time);
+  void leave(Bytes frame, const packet::Digested& packet, Nanos time);
 
   // As for a Log, before a packet enters or leaves.
   void prefetch_state(Side side) const;
@@ -75,6 +84,8 @@ class Witness {
   Waiting& waiting(uint64_t number) { return waiting_[number - first_waiting_]; }
   uint64_t end_waiting() const { return first_waiting_ + waiting_.size(); }
 
+  void tick_off(Digest entered, Nanos time);
+  void suspect(Nanos time);
   std::optional<uint64_t> find_waiting(Digest digest, Nanos time);
   std::optional<uint64_t> find_first(Digest digest);
   uint64_t choose_copy(uint64_t first, Nanos time);
@@ -94,6 +105,11 @@ class Witness {
   Log& in_;
   Log& out_;
   bool may_drop_;
+  std::unique_ptr<WitnessTies> ties_;
+
+  // Unless it may drop: the count and the sum of the digests that entered, less those that left.
+  int64_t inside_ = 0;
+  uint64_t inside_sum_ = 0;
 
   boost::circular_buffer<Waiting> waiting_;  // Grows as it fills, and shrinks at pulls.
   uint64_t first_waiting_ = 0;
@@ -110,6 +126,9 @@ class Witness {
   boost::unordered_flat_map<Digest, Copies> absent_;
   std::deque<Remembered> absent_order_;       // With the times that they entered.
   boost::circular_buffer<Remembered> early_;  // They have just left, and were not seen to enter.
+
+  Settings settings_;
+  Nanos suspected_until_ = kLongAgo;
 };
 
 }  // namespace cw::tap

@@ -7,7 +7,10 @@ namespace cw::tap {
 struct WitnessTap::WitnessChain : Chain {
   WitnessChain(const pb::Chain& settings, const Key& key, uint8_t place, Logs& logs, Nanos now)
       : Chain(settings, key),
-        witness(logs, {id, version, place, settings.functions(place).may_drop()}, now) {}
+        witness(logs,
+                {id, version, place, settings.functions(place).may_drop(),
+                 settings.functions(place).may_send(), permissions_of(settings.functions(place)), key},
+                now) {}
 
   void prefetch_state(Side side) const { witness.prefetch_state(side); }
   void prefetch_end(Side side) const { witness.prefetch_end(side); }
@@ -34,10 +37,11 @@ std::unique_ptr<Tap::Chain> WitnessTap::begin(const pb::Chain& settings, const K
 void WitnessTap::handle(Side side, std::span<const Arrival> arrivals, Nanos /*now*/) {
   for_each_packet<WitnessChain>(
       side, arrivals, [&](WitnessChain& chain, const Arrival& arrival, const auto& packet) {
+        const Bytes frame = arrival.datagram.subspan(packet::kVxlanSize);
         if (side == Side::kIn) {
-          chain.witness.enter(packet.at(loggable(arrival.time)), packet.connection);
+          chain.witness.enter(frame, packet, loggable(arrival.time));
         } else {
-          chain.witness.leave(packet.at(loggable(arrival.time)), packet.connection);
+          chain.witness.leave(frame, packet, loggable(arrival.time));
         }
         outlet().send(side == Side::kIn ? chain.instance_for(packet.connection) : chain.next, chain.id,
                       arrival.datagram);

@@ -150,6 +150,8 @@ void Assembler::deal(const Entry& entry, std::span<const Trace> traces) {
     if (trace.flags != 0) [[unlikely]] {
       if (trace.is(Trace::kNothing)) continue;
       if (trace.is(Trace::kMissing)) parts_.tally.set_home(std::bit_cast<Ref>(trace.exit_time), block.home);
+      if (trace.is(Trace::kChanged))
+        parts_.notebook.of(block.home).add({.type = Ruling::Type::kPolicyChange}, std::nullopt);
     }
     if (trace.delivered()) block.leaving_from = std::min(block.leaving_from, trace.exit_time);
     sum += trace.digest;

@@ -22,6 +22,7 @@ struct ChainVerifier::Parts {
   Parts(const pb::Chain& chain, Options given)
       : options(std::move(given)),
         chain_id(chain.id()),
+        key(*Key::from_bytes(chain.key())),
         evidence(chain),
         streams(layout.points()),
         notebook(layout.points()),
@@ -103,6 +104,7 @@ struct ChainVerifier::Parts {
 
   Options options;
   ChainId chain_id;
+  Key key;
   Evidence evidence;
   const Layout& layout = evidence.layout;
   std::vector<PointLog>& logs = evidence.logs;
@@ -165,6 +167,11 @@ void ChainVerifier::add(size_t point, tap::Run&& run, Nanos offset, Nanos error)
     parts.evidence.hops[point - 1].returned.remember(
         {.digest = digest, .sent = run.first + offset - error, .sent_by = run.last + offset + error});
   }
+  if (!run.ties.empty() && point > 0) {
+    PointLog& log = parts.logs[point];
+    if (!log.untier) log.untier = std::make_unique<Untier>(parts.key);
+    log.untier->add(log.next_id(), std::move(run.ties));
+  }
   if (point == 0) parts.assembler.add(parts.logs[0].next_id(), run, offset, error);
   parts.logs[point].add(run, offset, error,
                         point == 0 ? PointLog::SumState::kUnasked : PointLog::SumState::kKnown);
@@ -220,6 +227,9 @@ std::vector<Verdict> ChainVerifier::advance(size_t most_bytes, const std::functi
   }
   const Nanos undecided = parts.undecided();
   parts.sums.forget_before(undecided);
+  for (const PointLog& log : parts.logs) {
+    if (log.untier && undecided > kLongAgo) log.untier->forget_before(undecided - kStallLimit);
+  }
   if (++parts.advances % kAdvancesBetweenMoves == 0) parts.replay.advance(parts.assembler.cuts(), undecided);
   return verdicts;
 }

@@ -89,6 +89,9 @@ struct Missing {
   Nanos found_run_last = kLongAgo;      // which ended then.
   Nanos found_until = kLongAgo;         // And seen for the last time.
 
+  Permissions lacks = 0;  // As in the Extra that it is paired with.
+  bool chatter = false;   // It is a function's own, and was never meant to reach the exit.
+
   Nanos origin = kForever;  // When it was first seen, if that was further up under another record.
   std::optional<Home> home;
   std::optional<Ref> follower;  // Its other half went missing further down, and waits to hear its home.
@@ -111,6 +114,14 @@ struct Extra {
   std::optional<Nanos> exit_time;  // Its own, or that of the packet before it.
   uint64_t position = 0;
   std::optional<Ref> follower;  // It went missing further down.
+
+  // What the witness said of it, if the hop is a function.
+  packet::TieKind tie = packet::TieKind::kUnknown;
+  Permissions lacks = 0;
+
+  bool permitted() const { return tie == packet::TieKind::kAnswer || tie == packet::TieKind::kPiece; }
+  bool chatter() const { return tie == packet::TieKind::kChatter; }
+  bool may_be_altered() const { return !chatter() && tie != packet::TieKind::kForgotten; }
 
   bool paired = false;
   bool expected = false;  // Its witness had given it up, or it stands for a packet from before the replay.

@@ -54,6 +54,13 @@ struct Evidence {
     return overtaken == kForever ? stalled : std::min(stalled, after(overtaken, kOvertakenLimit));
   }
 
+  // Undoes the translations above a hop, for a packet that passed them between these times.
+  void name_as_sent(size_t hop, Nanos from, Nanos to, Tag& tag, std::optional<Connection>& connection) const {
+    for (size_t point = hop; point > 0; --point) {
+      if (logs[point].untier) logs[point].untier->rename(from, to, tag, connection);
+    }
+  }
+
   Layout layout;
   std::vector<PointLog> logs;
   std::vector<Differences> hops;

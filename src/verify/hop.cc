@@ -221,6 +221,7 @@ void Hop::accept_matches(const std::vector<tap::Detail>& details, RunMatcher& ma
       if (detail.sighting.health == Health::kDead && trace.health != Health::kDead)
         ++differences_.exposure.stir(trace.digest, run.first, run.last).mended;
       trace.health = detail.sighting.health;
+      trace.tag = detail.sighting.tag;
       if (const Nanos seen = ends_.below.seen(places[index]); seen > run.last + 2 * kOvertakenLimit) {
         auto& stalled = differences_.exposure.stir(trace.digest, run.first, seen).stalled;
         if (!stalled) stalled = {times.earliest(detail), found_};
@@ -340,7 +341,9 @@ void Hop::end_run(Certainty certainty) {
     last_run_.digest = above[above.end() - 1].digest;
     last_found_.push_back({*last_run_.digest, run.first, found_ - std::min<uint64_t>(found_, 1)});
   }
-  above.close({.first = run.first, .last = run.last, .run = run.id, .certainty = certainty});
+  const Segment segment{.first = run.first, .last = run.last, .run = run.id, .certainty = certainty};
+  if (ends_.up.untier) ends_.up.untier->untie(segment, run.count, above);
+  above.close(segment);
   ends_.up.runs().pop();
 }
 

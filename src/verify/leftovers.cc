@@ -37,7 +37,8 @@ bool Leftovers::list(size_t& room) {
     };
     const Segment segment = below.front();
     const std::vector<tap::Detail>* details = nullptr;
-    if (worth_asking(segment) || !ends_.up.trouble.blind(segment.last, segment.last)) {
+    if (!below[end].is(Trace::kNothing) &&
+        (worth_asking(segment) || !ends_.up.trouble.blind(segment.last, segment.last))) {
       details = ends_.down.details(segment.run);
       if (details == nullptr) {
         uint64_t from = segment.end;
@@ -45,7 +46,7 @@ bool Leftovers::list(size_t& room) {
              below.segments() | std::views::drop(1) | std::views::take(HopEnds::kMostReadAhead)) {
           if (next.last >= matched) break;
           const bool has_extra = !std::all_of(&below[from], &below[next.end - 1] + 1,
-                                              [](const Trace& trace) { return trace.is(Trace::kTaken); });
+                                              [](const Trace& trace) { return trace.is(Trace::kSpokenFor); });
           if (has_extra && worth_asking(next)) ends_.down.details(next.run);
           from = next.end;
         }
@@ -89,6 +90,15 @@ void Leftovers::list_head(const Segment& segment, const std::vector<tap::Detail>
     const tap::Detail& detail = (*details)[found->second];
     extra.connection = detail.connection;
     extra.arrived = std::min(extra.seen, DetailTimes(*details, segment.first, segment.last).earliest(detail));
+  }
+  if (const auto edit =
+          ends_.down.untier ? ends_.down.untier->remark(segment.run, trace.digest) : std::nullopt) {
+    extra.tie = edit->kind;
+    extra.lacks = edit->lacks;
+    // Of identical packets, only some may be permitted.
+    if (extra.permitted() != trace.is(Trace::kNothing))
+      extra.tie = extra.permitted() ? packet::TieKind::kUnknown : packet::TieKind::kAnswer;
+    if (extra.connection) extra.connection = packet::edited(*extra.connection, edit->difference);
   }
   extra.earliest_sent = earliest_sent(extra.arrived, extra.seen);
   Exposure::Entry& entry = differences_.exposure.stir(extra.digest, extra.arrived, extra.seen);

@@ -10,6 +10,9 @@ void Notes::add(const Ruling& ruling, const std::optional<Connection>& connectio
     case Ruling::Type::kPolicySend:
       ++policy_sends_;
       return;
+    case Ruling::Type::kPolicyChange:
+      ++policy_changes_;
+      return;
     case Ruling::Type::kUnknown:
       // The least of them, so that it does not depend on which came first.
       excuse_ =
@@ -22,6 +25,7 @@ void Notes::add(const Ruling& ruling, const std::optional<Connection>& connectio
   if (packets_.size() >= kMaxFindings && !packets_.contains(key)) std::get<1>(key).reset();
   Count& count = packets_[key];
   ++count.packets;
+  count.lacks |= ruling.lacks;
   count.others.insert(ruling.harms.begin() + 1, ruling.harms.end());
   first_block_ = std::min(first_block_, ruling.first_block.value_or(UINT64_MAX));
   last_block_ = std::max(last_block_, ruling.last_block.value_or(0));
@@ -42,6 +46,7 @@ void Notes::count_policy(const Layout& layout, Verdict& verdict) const {
     if (packets > std::exchange(most, std::max(most, packets))) verdict.dropped_by = layout.tap_name(hop);
   }
   verdict.policy_sends = policy_sends_;
+  verdict.policy_changes = policy_changes_;
 }
 
 bool Notes::decide(const Layout& layout, Verdict& verdict) const {
@@ -49,6 +54,7 @@ bool Notes::decide(const Layout& layout, Verdict& verdict) const {
     const auto& [harm, connection] = key;
     Finding& finding =
         verdict.findings.emplace_back(Finding{harm.kind, count.packets, layout.where(harm), connection});
+    finding.explained_by = count.lacks;
     for (const Harm& each : count.others) {
       Alternative other{each.kind, layout.where(each)};
       const bool told =

@@ -43,6 +43,7 @@ class Notes {
   struct Count {
     uint32_t packets = 0;
     std::set<Harm> others;
+    Permissions lacks = 0;
   };
 
   std::map<Key, Count> packets_;
@@ -51,6 +52,7 @@ class Notes {
   uint64_t last_block_ = 0;
   boost::container::small_flat_map<uint8_t, uint32_t, 2> policy_drops_;  // By hop.
   uint32_t policy_sends_ = 0;
+  uint32_t policy_changes_ = 0;
 };
 
 }  // namespace cw::verify

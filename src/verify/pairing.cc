@@ -57,6 +57,7 @@ void Pairing::take(uint8_t hop, Step step) {
   if (step == Step::kTry) {
     const uint64_t number = list.tried++;
     Extra& extra = list[number];
+    if (extra.permitted()) return;
     if (CopyGroup* group = copies_.group_at(extra.digest, extra.arrived, extra.seen))
       group->note({hop, false, now_});
     // Copies are paired oldest first, so that one which came too early is not left behind.
@@ -65,14 +66,15 @@ void Pairing::take(uint8_t hop, Step step) {
       pair_here(hop, list[older->second], extra.seen_by);
     if (pair_here(hop, extra, extra.seen_by)) return;
     list.waiting.emplace(extra.digest, number);
-    if (!hold_as_rerouted(hop, number, extra.seen)) list.unpaired.emplace(extra.tag, extra.position, number);
+    if (!hold_as_rerouted(hop, number, extra.seen) && extra.may_be_altered())
+      list.unpaired.emplace(extra.tag, extra.position, number);
   } else if (step == Step::kRetry) {
     // An earlier run may have taken the wrong copy, and so have left this one over and a later one missing.
     const uint64_t number = list.retried++;
     Extra& extra = list[number];
     list.waiting.erase({extra.digest, number});
     const Nanos sent_by = evidence_.retry_time(hop, extra);
-    if (extra.paired || pair_here(hop, extra, sent_by)) return;
+    if (extra.paired || extra.permitted() || pair_here(hop, extra, sent_by)) return;
     const bool in_doubt =
         proof_.in_doubt(hop, extra) || extra.segment.run < evidence_.logs[hop + 1].first_new_run;
     extra.expected = claim_returned(hop, extra) || (!in_doubt && proof_.spend_on_old(hop, extra));
@@ -274,6 +276,7 @@ void Pairing::pair(Ref ref, Missing::Fate fate, uint8_t hop, Extra& extra) {
   missing.found_until = extra.last_seen;
   missing.decided_at = now_;
   if (!missing.connection) missing.connection = extra.connection;
+  missing.lacks = extra.lacks;
   missing.follower = extra.follower;
   if (missing.home && missing.follower)
     set_home(*missing.follower, *missing.home, missing.foreign, missing.origin);

@@ -5,6 +5,7 @@
 #include "tap/pull.h"
 #include "verify/trace_stream.h"
 #include "verify/trouble.h"
+#include "verify/untier.h"
 
 namespace cw::verify {
 
@@ -85,7 +86,8 @@ class PointLog {
   void answer(tap::Evidence evidence);
 
   Trouble trouble;
-  RunId first_new_run;  // In a replay, the runs before it have packets that it does not see sent.
+  RunId first_new_run;             // In a replay, the runs before it have packets that it does not see sent.
+  std::unique_ptr<Untier> untier;  // From a witness's first run with ties on.
 
  private:
   struct Life {

@@ -83,6 +83,7 @@ Ruling Proof::of_missing(uint8_t hop, const Missing& missing, bool blocked) {
     ruling = of_bypass(hop, missing, blocked);
   } else {
     ruling = finding(harm(Kind::kModify, hop));
+    ruling.lacks = missing.lacks;
     if (missing.loose && !evidence_.layout.may_drop(hop)) ruling.harms.push_back(harm(Kind::kDrop, hop));
     if (missing.loose && !evidence_.layout.may_send(hop)) ruling.harms.push_back(harm(Kind::kInject, hop));
   }
@@ -277,12 +278,15 @@ bool Proof::spend_on_surplus(uint8_t hop, const Extra& extra) {
 }
 
 Ruling Proof::of_extra(uint8_t hop, const Extra& extra, std::optional<Lost> lost, CopyGroup* group) {
+  if (extra.tie == packet::TieKind::kAnswer) return {.type = Ruling::Type::kPolicySend, .where = hop};
+  if (extra.tie == packet::TieKind::kForgotten) return unknown(Reason::kTapOverflow, hop);
   if (std::optional<Ruling> excuse = excuse_extra(hop, extra)) return std::move(*excuse);
   if (extra.surplus) return unknown(Reason::kIdenticalCopies, hop);
 
   const Nanos from = earliest_sent(hop, extra);
   const Harm injected = harm(Kind::kInject, hop);
   Ruling ruling = finding(injected);
+  ruling.lacks = extra.lacks;
   if (lost && lost->hop == hop) {
     // Its loss was excused. So either it was held past the limit, or this is a copy. The limit was a short
     // one if the tap was blind.

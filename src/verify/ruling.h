@@ -15,6 +15,7 @@ struct Ruling {
     kFinding,     // `harms` has the likeliest reading first.
     kPolicyDrop,  // By the function at the hop `where`.
     kPolicySend,
+    kPolicyChange,
   };
 
   Type type = Type::kUnknown;
@@ -22,6 +23,7 @@ struct Ruling {
   uint8_t where = 0;
   boost::container::small_vector<Harm, 1> harms;
 
+  Permissions lacks = 0;                // With these, the function would have been allowed to.
   bool nameless = false;                // The packet may be another connection's.
   bool of_no_block = false;             // An extra packet that may be another block's, late or altered.
   std::optional<uint64_t> first_block;  // Of the same flow, in which the finding may lie instead.

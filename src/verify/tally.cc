@@ -46,7 +46,8 @@ void Tally::tell_missing(uint8_t hop, bool blocked, Nanos resolved) {
       add_span(missing.origin, std::max(missing.sent_by, missing.found_until));
     // Copies may join its group until then, and a replay must know of them.
     if (!blocked) add_span(missing.origin, evidence_.limit(hop, missing, false));
-    if (missing.fate != Missing::Fate::kArrived) {
+    if (missing.fate != Missing::Fate::kArrived &&
+        !(missing.chatter && missing.fate == Missing::Fate::kLost)) {
       Ruling ruling = proof_.of_missing(hop, missing, blocked);
       if (ruling.type == Ruling::Type::kFinding && missing.fate == Missing::Fate::kLost &&
           evidence_.tangled(missing.digest)) {
@@ -58,7 +59,12 @@ void Tally::tell_missing(uint8_t hop, bool blocked, Nanos resolved) {
       missing.excused = ruling.type == Ruling::Type::kUnknown;
       if (ruling.covers_excused_from) list.count_as_told(*ruling.covers_excused_from);
       if (missing.group && !policy) missing.group->harmed = true;
-      if (!policy || !missing.foreign) note(*missing.home, ruling, missing.connection, missing.found_at);
+      Tag tag = missing.tag;
+      std::optional<Connection> connection = missing.connection;
+      if (ruling.type == Ruling::Type::kFinding)
+        evidence_.name_as_sent(hop, std::min(missing.origin, missing.sent) - kStallLimit, missing.sent_by,
+                               tag, connection);
+      if (!policy || !missing.foreign) note(*missing.home, ruling, connection, missing.found_at);
       // A replay may pair copies in another way, and must not tell the other half again.
       if (ruling.type == Ruling::Type::kFinding && missing.fate != Missing::Fate::kLost)
         place(*missing.home, missing.rejoined + 1, missing.found_in, missing.found_run_last);
@@ -106,15 +112,27 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
   if (lost && lost->hop == hop && !lost->excused)
     return lead(extra.follower ? notebook_.stray_home(point, extra) : Home());
 
+  // A replay has the ties of this long before.
+  Tag tag = extra.tag;
+  std::optional<Connection> connection = extra.connection;
+  evidence_.name_as_sent(hop, extra.arrived - kOvertakenLimit, extra.seen, tag, connection);
   const std::optional<Home> block =
-      extra.exit_time ? find_block_(extra.tag, {extra.seen, *extra.exit_time}) : std::nullopt;
+      extra.exit_time ? find_block_(tag, {extra.seen, *extra.exit_time}) : std::nullopt;
+
+  // Neither is news unless harm befalls it further on.
+  const bool stayed_inside = extra.chatter() && extra.follower;
+  if (Missing* absorbed = stayed_inside ? evidence_.find(*extra.follower) : nullptr) absorbed->chatter = true;
+  if (stayed_inside || extra.tie == packet::TieKind::kPiece) {
+    if (!extra.follower) return;
+    return lead(block && !stayed_inside ? *block : notebook_.stray_home(point, extra));
+  }
   CopyGroup* group = copies_.group_at(extra.digest, extra.arrived, extra.seen);
   if (group != nullptr && !evidence_.layout.may_send(hop)) group->harmed = true;
   if (!block && extra.segment.run < notebook_.untold_from(point)) return lead({});
 
   Ruling ruling = proof_.of_extra(hop, extra, lost, group);
   if (ruling.type == Ruling::Type::kFinding && evidence_.tangled(extra.digest)) {
-    accounts_.add(extra.digest, hop, false, extra.seen, extra.connection);
+    accounts_.add(extra.digest, hop, false, extra.seen, connection);
     ruling = {.reason = Reason::kIdenticalCopies};
   }
   const bool excused = ruling.type == Ruling::Type::kUnknown;
@@ -123,14 +141,14 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
   if (block && !ruling.of_no_block) {
     if (group != nullptr && group->blocks.size() > 1 && ruling.type == Ruling::Type::kFinding)
       group->widen(ruling, block->flow, extra.seen);
-    note(*block, ruling, extra.connection, extra.segment.last);
+    note(*block, ruling, connection, extra.segment.last);
     if (!excused) {
       place(*block, point, extra.segment.run, extra.segment.last);
       return lead(*block);
     }
   }
   const Home strays = notebook_.stray_home(point, extra);
-  note(strays, ruling, extra.connection, kLongAgo);
+  note(strays, ruling, connection, kLongAgo);
   if (strays.serial != Home::kNobody) ++notebook_.of(strays).extras;
   // Unless a lapse accounts for it, it may be a packet that has its verdict.
   lead(excused && ruling.reason != Reason::kTapOverflow && extra.arrived < began_ ? Home() : strays);

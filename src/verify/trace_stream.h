@@ -16,10 +16,15 @@ struct Trace {
   enum Flag : uint8_t {
     kTaken = 1,    // The hop upstream has matched it.
     kMissing = 2,  // It did not reach the exit. `exit_time` names its Missing record.
-    kNothing = 4,  // It stands for no packet, and only keeps a segment from being empty.
+
+    // It stands for no packet of the hop upstream. It is one that a function was allowed to make, or only
+    // keeps a segment from being empty.
+    kNothing = 4,
 
     kOwed = 8,  // It is kept for a missing packet of the hop upstream, and no run may take it.
-    kSpokenFor = kTaken | kOwed,
+    kSpokenFor = kTaken | kOwed | kNothing,
+
+    kChanged = 16,  // A function further on changed it as allowed.
   };
 
   Digest digest = 0;

@@ -180,6 +180,9 @@ TEST_F(Commands, EverySettingMakesANewVersionAndKeepsTheKey) {
       {[](Spec& s) { s.mutable_functions(0)->set_via("relay:2"); }, "function 'firewall' moved"},
       {[](Spec& s) { s.mutable_functions(0)->set_may_drop(true); }, "function 'firewall' may now drop"},
       {[](Spec& s) { s.mutable_functions(0)->set_may_send(true); }, "function 'firewall' may now send"},
+      {[](Spec& s) { s.mutable_functions(0)->add_allow("reject"); }, "function 'firewall' may now reject"},
+      {[](Spec& s) { s.mutable_functions(0)->set_address("c:2"); }, "function 'firewall' moved"},
+      {[](Spec& s) { s.mutable_functions(0)->add_instances("c:1"); }, "function 'firewall' moved"},
   };
   const std::string key = web().key();
   for (const auto& [change, what] : cases) {

@@ -204,6 +204,8 @@ TEST(ChainFile, ReadsWhatItWrote) {
   chain.set_max_delay_us(1234);
   chain.set_own_lanes(0);
   chain.mutable_functions(0)->set_may_drop(true);
+  chain.mutable_functions(0)->add_allow("nat");
+  chain.mutable_functions(0)->add_instances("c:1");
   EXPECT_EQ(read(node::write_specs(specs))->DebugString(), specs.DebugString());
 }
 

@@ -13,11 +13,13 @@ std::vector<Verdict> one_of_each() {
   first.connection = Connection{.src = {0x20, 1}, .dest = {0x20, 2}, .proto = 6, .family = 6};
   first.policy_drops = 3;
   first.policy_sends = 1;
+  first.policy_changes = 40;
   first.dropped_by = "firewall";
   Verdict ranged = tampered(3, 7, Kind::kDrop);
   ranged.blocks_before = 2;
   ranged.blocks_after = 1;
   ranged.findings[0].others = {{Kind::kModify, "ids"}, {Kind::kReroute, "ids>exit"}};
+  ranged.findings[0].explained_by = 5;
   ranged.policy_drops = 1;
   Verdict summed = tampered(3, 4, Kind::kReroute);
   summed.findings.push_back({Kind::kInject, 900, "", std::nullopt});

@@ -21,8 +21,8 @@ class WitnessTest : public ::testing::Test {
     puller.subscribe({kInKey, kOutKey});
   }
 
-  void enter(Digest digest, Nanos ms) { witness.enter(sighting(digest, ms * kMillisecond), {}); }
-  void leave(Digest digest, Nanos ms) { witness.leave(sighting(digest, ms * kMillisecond), {}); }
+  void enter(Digest digest, Nanos ms) { witness.enter({}, {.digest = digest}, ms * kMillisecond); }
+  void leave(Digest digest, Nanos ms) { witness.leave({}, {.digest = digest}, ms * kMillisecond); }
 
   // Gathers what the logs say, and checks that no packet turns up at a time already called complete.
   void pull(Nanos ms) {
@@ -142,9 +142,9 @@ TEST_F(WitnessTest, AMirroredReceiptCostsTwoBytes) {
 TEST_F(WitnessTest, ReceiptsSumTheEnvelopesThatARouterChanges) {
   constexpr Envelope kBefore = 0x11'0000;
   constexpr Envelope kAfter = 0x22'0000;
-  witness.enter({.digest = 1, .tag = 5, .envelope = kBefore | 0xb840}, {});
-  witness.enter({.digest = 2, .tag = 6, .envelope = kBefore | 0x0080}, {});
-  witness.leave({.digest = 2, .tag = 6, .envelope = kAfter | 0x007f}, {});
+  witness.enter({}, {.digest = 1, .tag = 5, .envelope = kBefore | 0xb840}, 0);
+  witness.enter({}, {.digest = 2, .tag = 6, .envelope = kBefore | 0x0080}, 0);
+  witness.leave({}, {.digest = 2, .tag = 6, .envelope = kAfter | 0x007f}, 0);
   const PullAnswer answer = puller.pull(100 * kMillisecond);
   const tap::Run& in = answer.news.at(0).runs.at(0);
   EXPECT_EQ(in.header, kBefore);
@@ -155,7 +155,7 @@ TEST_F(WitnessTest, ReceiptsSumTheEnvelopesThatARouterChanges) {
 
 TEST_F(StrictWitnessTest, ARunOfSeveralHeadersNamesNoneAndItsDetailsGiveEach) {
   const std::vector<Envelope> envelopes{0x11'0040, 0x22'0040, 0x22'0041, 0x11'0040};
-  for (const Envelope envelope : envelopes) witness.enter({.envelope = envelope}, {});
+  for (const Envelope envelope : envelopes) witness.enter({}, {.envelope = envelope}, 0);
   EXPECT_EQ(puller.pull(kSecond).news.at(0).runs.at(0).header, std::nullopt);
   const PullAnswer answer = puller.pull(kSecond, {.questions = {{kInKey, logs.find(kInKey)->id(), 0}}});
   for (size_t i = 0; i < envelopes.size(); ++i)

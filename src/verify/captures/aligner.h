@@ -4,7 +4,9 @@
 #include <functional>
 #include <optional>
 
+#include "base/permissions.h"
 #include "packet/digester.h"
+#include "packet/tie.h"
 #include "verify/captures/landmarks.h"
 
 namespace cw::verify {
@@ -15,6 +17,10 @@ struct CapturedPacket {
   uint64_t lost_before = 0;  // The most packets that the capture says it missed since the last.
   bool doubtful = false;     // The captures cannot show that all of it is unchanged.
   bool of_entry = false;     // It stands for a packet of the entry capture.
+
+  // What a witness would have said of it, just after a function.
+  packet::TieKind tie = packet::TieKind::kSame;
+  Permissions lacks = 0;
 };
 
 // Gives a capture's packets in order, then nothing.

@@ -161,7 +161,10 @@ Status CaptureSet::open(const std::optional<CaptureInput>& entry, std::vector<Ca
       if (!ordered) return ordered.error();
       packets = reconciled(
           *ordered, **reference,
-          {.point = i + 1 - skipped, .after_function = i % 2 == 1, .is_exit = i + 1 == captures.size()});
+          {.point = i + 1 - skipped,
+           .after_function = i % 2 == 1,
+           .is_exit = i + 1 == captures.size(),
+           .allowed = i % 2 == 1 ? permissions_of(recording.chain.functions(i / 2)) : Permissions{0}});
       if (!packets) return packets.error();
     }
     recording.captures.push_back({captures[i].name, std::move(*packets), own.gaps});

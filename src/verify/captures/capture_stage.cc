@@ -63,6 +63,7 @@ void CaptureStage::log(const Aligner::Placed& placed) {
   const bool moved = std::abs(clock + offset_ - placed.time) > Aligner::kTolerance;
   if (moved) log_.close();
   log_.add(digested.at(clock), digested.connection);
+  if (placed.packet.tie != packet::TieKind::kSame) log_.tie({placed.packet.tie, placed.packet.lacks});
   hold_closed_run();
   if (moved) offset_ = placed.time - clock;
   last_ = placed;

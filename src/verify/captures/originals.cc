@@ -31,7 +31,12 @@ bool Originals::read_through(uint64_t number) {
 
 void Originals::add(Original original) {
   bytes_ += bytes_of(original);
-  index(*all_.emplace_back(std::make_unique<Original>(std::move(original))));
+  original.serial = added_++;
+  index(*all_.emplace_back(std::make_shared<Original>(std::move(original))));
+}
+
+std::span<const std::shared_ptr<Original>> Originals::since(uint64_t serial) const {
+  return {std::ranges::lower_bound(all_, serial, {}, &Original::serial), all_.end()};
 }
 
 // A frame that is not IP may be snapped anywhere, and its length may stand for its type.
@@ -77,9 +82,10 @@ void Originals::forget_now(size_t point, Nanos before) {
 }
 
 void Originals::sweep() {
-  std::erase_if(all_, [&](const std::unique_ptr<Original>& original) {
+  std::erase_if(all_, [&](const std::shared_ptr<Original>& original) {
     for (size_t point = 1; point < needed_from_.size(); ++point) {
-      if (original->awaited_at(point) && original->time >= needed_from_[point]) return false;
+      if ((original->awaited_at(point) || original->succeeded) && original->time >= needed_from_[point])
+        return false;
     }
     bytes_ -= bytes_of(*original);
     return true;

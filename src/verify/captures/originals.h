@@ -31,6 +31,12 @@ struct Original {
   size_t point = 0;     // Where it was first seen; 0 for the reference.
   uint32_t taken = 0;   // A bit for each point that has seen it.
   std::vector<Cover> covers;
+  uint64_t serial = 0;  // Counts all, in the order added.
+
+  // A packet that a function was allowed to change goes on as a new Original, with the old one's identity.
+  bool succeeded = false;
+  bool of_reference = point == 0;        // It is one of the reference's packets, or has succeeded one.
+  std::vector<packet::Digested> merged;  // Others that it stands for too.
 
   bool awaited_at(size_t later) const { return point < later && (taken >> later & 1) == 0; }
 };
@@ -60,6 +66,9 @@ class Originals {
   // Those that may be the same packet, by rising time.
   std::span<Original* const> like(const Dissected& frame) const { return find(key_of(frame)); }
 
+  // Those from this serial on. Hold one to keep it from being freed.
+  std::span<const std::shared_ptr<Original>> since(uint64_t serial) const;
+
   // From now on, each can also be found by the keys that `keys_of` gives it.
   void index_by(std::function<Keys(const Dissected&)> keys_of);
   std::span<Original* const> find(uint64_t key) const;
@@ -80,7 +89,8 @@ class Originals {
   std::vector<std::function<void(const Original&)>> listeners_;
   std::function<Keys(const Dissected&)> more_keys_;
 
-  std::vector<std::unique_ptr<Original>> all_;
+  std::vector<std::shared_ptr<Original>> all_;
+  uint64_t added_ = 0;
   boost::unordered_flat_map<uint64_t, boost::container::small_vector<Original*, 1>> by_key_;
   std::vector<Nanos> needed_from_;  // By point.
   size_t bytes_ = 0;

@@ -28,7 +28,12 @@ Reconciler::Reconciler(Place place, FrameSource frames, const Survey& survey, co
       originals_(originals),
       digester_(digester),
       recut_(originals, place_.point, !place_.after_function),
-      other_subnet_(survey.on_another_subnet_than(reference)) {
+      other_subnet_(survey.on_another_subnet_than(reference)),
+      interior_({.allowed = place_.allowed,
+                 .segments_free = true,
+                 .is_gone = [this](const packet::Interior::Packet& packet) {
+                   return !static_cast<const Original*>(packet.owner.get())->awaited_at(place_.point);
+                 }}) {
   originals_.on_read([this](const Original& original) {
     const Dissected& packet = original.packet;
     if (packet.chatter != Chatter::kNone && !survey_.hears(packet))
@@ -58,10 +63,13 @@ bool Reconciler::step() {
     return false;
   }
   read_ahead(waiting_.front());
-  Original* original = find(waiting_.front());
+  packet::Interior::Tie tied;
+  if (place_.allowed != 0) tied = tie_in_reach(waiting_.front());
+  const bool is_tied = tied.kind != packet::TieKind::kUnknown && tied.kind != packet::TieKind::kForgotten;
+  Original* original = is_tied ? nullptr : find(waiting_.front());
   std::vector<Piece> pieces;
-  if (original == nullptr) pieces = pieces_of(waiting_.front());
-  if (original == nullptr && pieces.empty()) {
+  if (!is_tied && original == nullptr) pieces = pieces_of(waiting_.front());
+  if (place_.allowed == 0 && original == nullptr && pieces.empty()) {
     if (searched_ == 0) searched_ = search();
     // It may be a packet that an earlier capture was the first to hold.
     for (Reconciler* earlier : place_.earlier)
@@ -84,8 +92,13 @@ bool Reconciler::step() {
     take(frame, *original, {.doubtful = doubtful, .health = health_of(frame, original->packet)});
   } else if (!pieces.empty()) {
     take_pieces(frame, pieces);
-  } else {
-    pass_unknown(std::move(frame));
+  } else if (!is_tied || !take_tied(frame, tied)) {
+    // Only to say what the function would need.
+    if (place_.after_function && place_.allowed == 0) {
+      tied = tie(frame);
+      if (tied.lacks == 0) tied = {};
+    }
+    pass_unknown(std::move(frame), std::move(tied));
   }
   originals_.forget(place_.point, reached_ - kKeptBehind);
   return true;
@@ -108,8 +121,23 @@ bool Reconciler::have_frame(size_t index) {
   return index < waiting_.size();
 }
 
+bool Reconciler::read_through(uint64_t number) {
+  await_changes(number, kLongAgo);
+  return originals_.read_through(number);
+}
+
+// What a function changes must be known before a later point looks for it.
+void Reconciler::await_changes(uint64_t number, Nanos time) {
+  for (Reconciler* earlier : place_.earlier) {
+    while (earlier->place_.allowed != 0 && (earlier->reached_number_ < number || earlier->reached_ < time) &&
+           earlier->ready_.size() < Aligner::kMaxReach && earlier->step()) {
+    }
+  }
+}
+
 void Reconciler::read_ahead(const Dissected& frame) {
-  originals_.read_through(reached_number_ + kMinReach);
+  read_through(reached_number_ + kMinReach);
+  if (offset_) await_changes(0, frame.clock + *offset_ + Aligner::kTolerance);
   while (offset_ && originals_.read_time() <= frame.clock + *offset_ + Aligner::kTolerance &&
          originals_.read() < reached_number_ + kMaxByClock &&
          originals_.read_through(originals_.read() + 1)) {
@@ -119,7 +147,7 @@ void Reconciler::read_ahead(const Dissected& frame) {
 // Reads further on both sides until a frame matches, and returns how many come before it.
 size_t Reconciler::search() {
   for (uint64_t reach = kMinReach;; reach *= 4) {
-    const bool more_originals = originals_.read_through(reached_number_ + reach);
+    const bool more_originals = read_through(reached_number_ + reach);
     size_t index = 0;
     for (; index < reach && have_frame(index); ++index) {
       const Dissected& frame = waiting_[index];
@@ -128,10 +156,10 @@ size_t Reconciler::search() {
         const std::vector<Piece> pieces = pieces_of(frame);
         if (!pieces.empty()) original = pieces.back().original;
       }
-      if (original == nullptr || original->point != 0) continue;
+      if (original == nullptr || !original->of_reference) continue;
       if (!offset_) offset_ = original->time - frame.clock;
       if (frame.chatter == Chatter::kNone) routed_ = frame.inner.ttl < original->packet.inner.ttl;
-      originals_.read_through(original->number + reach);
+      read_through(original->number + reach);
       return index;
     }
     if (reach < Aligner::kMaxReach && (more_originals || index == reach)) continue;
@@ -274,7 +302,7 @@ void Reconciler::take(const Dissected& frame, Original& original, const Original
   original.taken |= uint32_t{1} << place_.point;
   const Dissected& first = original.packet;
   if (frame.chatter == Chatter::kNone) routed_ = frame.inner.ttl < first.inner.ttl;
-  if (original.point == 0) {
+  if (original.of_reference) {
     offset_ = original.time - frame.clock;
     recent_.push_back({original.time, original.number});
     const auto [time, number] = std::ranges::min(recent_);
@@ -282,14 +310,19 @@ void Reconciler::take(const Dissected& frame, Original& original, const Original
     reached_number_ = std::max(reached_number_, number);
     pass_unheard(original.number);
   }
-  if (frame.identity.tag != first.identity.tag && frame.tag == first.tag) {
+  if (frame.identity.tag != first.identity.tag && (frame.tag == first.tag || place_.allowed != 0)) {
     if (known_as_.size() == kMaxAliases) known_as_.clear();
     known_as_[frame.identity.tag] = first.identity;
   }
   packet::Digested packet = first.identity;
   packet.health = seen.health;
   if (seen.altered) packet.digest = other_than(packet.digest, 0);
-  pass(packet, seen.doubtful || first.snapped, original.point == 0);
+  pass(packet, seen.doubtful || first.snapped, original.of_reference);
+  for (packet::Digested other : original.merged) {
+    other.health = seen.health;
+    if (seen.altered) other.digest = other_than(other.digest, 0);
+    pass(other, seen.doubtful || first.snapped, original.of_reference);
+  }
 }
 
 void Reconciler::pass_left_over(const Dissected& frame, size_t part) {
@@ -302,16 +335,20 @@ bool Reconciler::stays_on_its_link(Chatter chatter) const {
   return chatter == Chatter::kOneLink || (chatter == Chatter::kOneSubnet && (routed_ || other_subnet_));
 }
 
-void Reconciler::pass_unknown(Dissected frame) {
+void Reconciler::pass_unknown(Dissected frame, packet::Interior::Tie tie) {
   // A function's own chatter is no injection unless it leaves the chain.
   if (frame.chatter != Chatter::kNone && !reference_.hears(frame) &&
       (!place_.is_exit || stays_on_its_link(frame.chatter)))
     return;
-  if (const auto alias = known_as_.find(frame.identity.tag); alias != known_as_.end()) {
-    frame.identity.tag = alias->second.tag;
-    frame.identity.connection = alias->second.connection;
-  }
+  name_as_sent(frame, tie);
+  // A link that undoes a function's change has changed the packet too.
+  if (std::ranges::any_of(originals_.like(frame), &Original::succeeded))
+    frame.identity.digest = other_than(frame.identity.digest, 0);
   pass(frame.identity, frame.snapped, false);
+  if (tie.kind != packet::TieKind::kUnknown || tie.lacks != 0) {
+    ready_.back().tie = tie.kind;
+    ready_.back().lacks = tie.lacks;
+  }
   if (place_.is_exit) return;
   const Nanos time = std::max(reached_, frame.clock + offset_.value_or(0));
   originals_.add(

@@ -3,6 +3,7 @@
 #include <boost/circular_buffer.hpp>
 #include <deque>
 
+#include "packet/interior.h"
 #include "verify/captures/aligner.h"
 #include "verify/captures/recut.h"
 #include "verify/captures/survey.h"
@@ -22,6 +23,7 @@ class Reconciler {
     size_t point = 0;  // As Originals numbers it.
     bool after_function = false;
     bool is_exit = false;
+    Permissions allowed = 0;  // To that function.
     std::vector<Reconciler*> earlier;
   };
 
@@ -47,6 +49,15 @@ class Reconciler {
   size_t search();
   void run_until(Nanos time);
 
+  bool read_through(uint64_t number);
+  void await_changes(uint64_t number, Nanos time);
+
+  // These are in reconciler_ties.cc.
+  packet::Interior::Tie tie(const Dissected& frame);
+  packet::Interior::Tie tie_in_reach(const Dissected& frame);
+  bool take_tied(Dissected& frame, const packet::Interior::Tie& tie);
+  void name_as_sent(Dissected& frame, const packet::Interior::Tie& tie);
+
   Original* find(const Dissected& frame) const;
   bool same_packet(const Dissected& frame, const Dissected& original) const;
   Fit fit(const Dissected& frame, const Dissected& original, bool whole) const;
@@ -56,7 +67,7 @@ class Reconciler {
   void take_pieces(const Dissected& frame, const std::vector<Piece>& pieces);
   void take(const Dissected& frame, Original& original, const Original::Cover& seen);
   void pass_left_over(const Dissected& frame, size_t part);
-  void pass_unknown(Dissected frame);
+  void pass_unknown(Dissected frame, packet::Interior::Tie tie);
   bool stays_on_its_link(packet::Chatter chatter) const;
   void pass_unheard(uint64_t before);
   void pass(const packet::Digested& packet, bool doubtful, bool of_reference);
@@ -69,6 +80,9 @@ class Reconciler {
   const packet::Digester& digester_;
   Recut recut_;
   bool other_subnet_;
+
+  packet::Interior interior_;  // Of the function before this point, if there is one.
+  uint64_t entered_ = 0;       // The serial of the next Original to enter it.
 
   std::deque<Dissected> waiting_;
   size_t waiting_bytes_ = 0;

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstdint>
+
+namespace cw::packet {
+
+// What a packet that left a function has to do with those that entered it.
+enum class TieKind : uint8_t {
+  kUnknown,  // Nothing that the function is allowed.
+  kSame,
+  kChanged,    // It is one that entered, changed as allowed, or the last piece of one or more.
+  kPiece,      // It is a part of one that has yet to leave whole.
+  kAnswer,     // It rejects one.
+  kRefused,    // It is one that the function has rejected, and lets through all the same.
+  kForgotten,  // It may be one that the function held for so long that its bytes were given up.
+  kChatter,    // It is meant for the function's neighbours (packet/chatter.h).
+};
+
+}  // namespace cw::packet

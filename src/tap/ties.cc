@@ -1,0 +1,110 @@
+#include "tap/ties.h"
+
+#include <algorithm>
+#include <numeric>
+#include <ranges>
+
+namespace cw::tap {
+namespace {
+
+constexpr size_t kMostCompared = 128;
+constexpr int kLacksShift = 3;
+constexpr int kRestBits = 2;
+
+// A bit for each value that is not 0.
+uint64_t present(const auto& values) {
+  uint64_t bits = 0;
+  for (size_t i = 0; i < values.size(); ++i) bits |= uint64_t{values[i] != 0} << i;
+  return bits;
+}
+
+void write_present(Writer& out, const auto& values) {
+  for (const int64_t value : values) {
+    if (value != 0) out.zigzag(value);
+  }
+}
+
+void read_present(Reader& in, uint64_t bits, auto&& values) {
+  for (size_t i = 0; i < values.size(); ++i) {
+    const int64_t value = (bits >> i & 1) != 0 ? in.zigzag() : 0;
+    if (value < -int64_t{UINT32_MAX} || value > UINT32_MAX) in.fail();
+    values[i] = value;
+  }
+}
+
+}  // namespace
+
+void Ties::add(uint32_t packet, Edit edit) {
+  Tie& tie = ties_.emplace_back(Tie{.packet = packet});
+  for (size_t i = 0; i < kOwn; ++i) tie.own[i] = std::exchange(edit.difference[kShared + i], 0);
+  const auto last = shared_.begin() + std::min(shared_.size(), kMostCompared);
+  const auto found = std::find(shared_.begin(), last, edit);
+  tie.shared = found != last ? found - shared_.begin() : shared_.size();
+  if (found == last) shared_.push_back(edit);
+}
+
+std::vector<uint32_t> Ties::by_rank(std::span<const Digest> digests) {
+  std::vector<uint32_t> places(digests.size());
+  std::iota(places.begin(), places.end(), 0);
+  std::ranges::sort(places, {}, [&](uint32_t place) { return std::pair(digests[place], place); });
+  return places;
+}
+
+void Ties::rank(std::span<const Digest> digests) {
+  std::vector<uint32_t> ranks(digests.size());
+  for (uint32_t rank = 0; const uint32_t place : by_rank(digests)) ranks[place] = rank++;
+  for (Tie& tie : ties_) tie.packet = ranks[tie.packet];
+  std::ranges::stable_sort(ties_, {}, &Tie::packet);
+}
+
+Edit Ties::edit(size_t tie) const {
+  Edit edit = shared_[ties_[tie].shared];
+  std::ranges::copy(ties_[tie].own, edit.difference.begin() + kShared);
+  return edit;
+}
+
+void Ties::write(Writer& out) const {
+  out.varint(shared_.size());
+  for (const Edit& edit : shared_) {
+    out.fixed(static_cast<uint8_t>(edit.kind) | edit.lacks << kLacksShift, 1);
+    out.varint(present(edit.difference) << kRestBits | present(std::array{edit.rest.digest, edit.rest.tag}));
+    if (edit.rest.digest != 0) out.fixed(edit.rest.digest, kDigestBytes);
+    if (edit.rest.tag != 0) out.fixed(edit.rest.tag, sizeof(Tag));
+    write_present(out, edit.difference);
+  }
+  out.varint(ties_.size());
+  uint32_t last = 0;
+  for (const Tie& tie : ties_) {
+    const uint32_t step = tie.packet - std::exchange(last, tie.packet);
+    out.varint((uint64_t{tie.shared} << 1 | (step != 1 ? 1 : 0)) << kOwn | present(tie.own));
+    if (step != 1) out.varint(step);
+    write_present(out, tie.own);
+  }
+}
+
+Ties Ties::read(Reader& in, uint32_t run_count) {
+  Ties ties;
+  for (size_t left = in.count(); left > 0 && in.ok(); --left) {
+    Edit& edit = ties.shared_.emplace_back();
+    const uint8_t byte = in.fixed(1);
+    edit.kind = static_cast<packet::TieKind>(byte & ((1 << kLacksShift) - 1));
+    edit.lacks = byte >> kLacksShift;
+    if (edit.kind > packet::TieKind::kChatter || edit.lacks > kAllPermissions) in.fail();
+    const uint64_t bits = in.varint();
+    if ((bits & 1) != 0) edit.rest.digest = in.fixed(kDigestBytes);
+    if ((bits & 2) != 0) edit.rest.tag = in.fixed(sizeof(Tag));
+    read_present(in, bits >> kRestBits, std::span(edit.difference).first(kShared));
+  }
+  uint64_t packet = 0;
+  for (size_t left = in.count(); left > 0 && in.ok(); --left) {
+    const uint64_t head = in.varint();
+    packet += (head >> kOwn & 1) != 0 ? std::min<uint64_t>(in.varint(), run_count) : 1;
+    const uint64_t shared = head >> (kOwn + 1);
+    if (packet >= run_count || shared >= ties.shared_.size()) in.fail();
+    Tie& tie = ties.ties_.emplace_back(Tie{static_cast<uint32_t>(packet), static_cast<uint32_t>(shared)});
+    read_present(in, head, tie.own);
+  }
+  return in.ok() ? ties : Ties();
+}
+
+}  // namespace cw::tap

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <span>
+
+#include "base/permissions.h"
+#include "packet/field_code.h"
+#include "packet/tie.h"
+
+namespace cw::tap {
+
+// What leads from a packet that left a function to one that entered it.
+struct Edit {
+  packet::TieKind kind = packet::TieKind::kUnknown;
+  Permissions lacks = 0;
+  packet::Fields difference{};  // Entered less left. Unless kChanged, it moves the tag and not the digest.
+  packet::FieldCode::Shift rest;
+
+  bool operator==(const Edit&) const = default;
+};
+
+// The edits of one run of a witness's kOut log. A packet has none if it left as it entered, and several if
+// it holds the ends of several that entered.
+//
+// A link may reorder a run's packets unnoticed, so each is named by its rank: its place by rising digest.
+class Ties {
+ public:
+  // While the run is open, packets are named by their place in it. rank() then renames them.
+  void add(uint32_t packet, Edit edit);
+  void rank(std::span<const Digest> digests);
+
+  // The places of packets by rank.
+  static std::vector<uint32_t> by_rank(std::span<const Digest> digests);
+
+  bool empty() const { return ties_.empty(); }
+  size_t size() const { return ties_.size(); }
+  uint32_t packet(size_t tie) const { return ties_[tie].packet; }  // They never fall.
+  Edit edit(size_t tie) const;
+
+  void write(Writer& out) const;
+  static Ties read(Reader& in, uint32_t run_count);
+
+  bool operator==(const Ties&) const = default;
+
+ private:
+  // The ports and the IP id often differ for each packet, where the other fields are shared by many.
+  static constexpr size_t kShared = packet::kSrcPort;
+  static constexpr size_t kOwn = std::tuple_size_v<packet::Fields> - kShared;
+
+  struct Tie {
+    uint32_t packet = 0;
+    uint32_t shared = 0;
+    std::array<int32_t, kOwn> own{};
+
+    bool operator==(const Tie&) const = default;
+  };
+
+  std::vector<Edit> shared_;
+  std::vector<Tie> ties_;
+};
+
+}  // namespace cw::tap

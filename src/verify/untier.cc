@@ -1,0 +1,81 @@
+#include "verify/untier.h"
+
+#include <ranges>
+
+namespace cw::verify {
+
+using packet::FieldCode;
+using packet::TieKind;
+
+void Untier::untie(const Segment& run, size_t count, TraceStream& stream) {
+  while (!waiting_.empty() && waiting_.front().first < run.run) waiting_.pop_front();
+  if (waiting_.empty() || waiting_.front().first != run.run) return;
+  Untied& untied = untied_.emplace_back(Untied{run, std::move(waiting_.front().second)});
+  waiting_.pop_front();
+
+  const uint64_t first = stream.end() - count;
+  const std::vector<Trace> left(&stream[first], &stream[first] + count);
+  std::vector<Digest> digests(count);
+  std::ranges::transform(left, digests.begin(), &Trace::digest);
+  const std::vector<uint32_t> places = tap::Ties::by_rank(digests);
+
+  std::vector<std::pair<uint32_t, Trace>> merged;  // With the place of the packet that holds each.
+  for (uint32_t tie = 0; tie < untied.ties.size(); ++tie) {
+    const tap::Edit edit = untied.ties.edit(tie);
+    const FieldCode::Shift shift = code_.shift_of(edit.difference, edit.rest);
+    const uint32_t place = places[untied.ties.packet(tie)];
+    Trace trace = left[place];
+    trace.tag = FieldCode::shifted_tag(trace.tag, shift.tag);
+    if (edit.kind == TieKind::kChanged) {
+      trace.digest = FieldCode::shifted_digest(trace.digest, shift.digest);
+      trace.flags |= Trace::kChanged;
+    } else {
+      if (edit.kind == TieKind::kRefused) trace.digest = FieldCode::shifted_digest(trace.digest, 1);
+      if (edit.kind == TieKind::kAnswer || edit.kind == TieKind::kPiece) trace.flags |= Trace::kNothing;
+      untied.remarks.emplace_back(trace.digest, tie);
+    }
+    if (trace.tag != left[place].tag) untied.renamed.push_back({left[place].tag, trace.tag, tie});
+    if (tie > 0 && untied.ties.packet(tie) == untied.ties.packet(tie - 1)) {
+      merged.emplace_back(place, trace);
+    } else {
+      stream[first + place] = trace;
+    }
+  }
+  std::ranges::sort(untied.remarks);
+
+  // Each goes just after the packet that holds it, which keeps the order of the times.
+  std::ranges::stable_sort(merged, {}, &std::pair<uint32_t, Trace>::first);
+  stream.extend(merged.size());
+  for (size_t place = count; !merged.empty() && place-- > 0;) {
+    for (; !merged.empty() && merged.back().first == place; merged.pop_back())
+      stream[first + place + merged.size()] = merged.back().second;
+    stream[first + place + merged.size()] = stream[first + place];
+  }
+}
+
+std::optional<tap::Edit> Untier::remark(RunId run, Digest digest) const {
+  const auto untied =
+      std::ranges::lower_bound(untied_, run, {}, [](const Untied& each) { return each.run.run; });
+  if (untied == untied_.end() || untied->run.run != run) return std::nullopt;
+  const auto found = std::ranges::lower_bound(untied->remarks, std::pair(digest, uint32_t{0}));
+  if (found == untied->remarks.end() || found->first != digest) return std::nullopt;
+  return untied->ties.edit(found->second);
+}
+
+void Untier::rename(Nanos from, Nanos to, Tag& tag, std::optional<Connection>& connection) const {
+  auto untied = std::ranges::upper_bound(untied_, to, {}, [](const Untied& each) { return each.run.first; });
+  while (untied != untied_.begin() && (--untied)->run.last >= from) {
+    if (!std::exchange(untied->sorted, true)) std::ranges::stable_sort(untied->renamed, {}, &Renamed::left);
+    const auto found = std::ranges::lower_bound(untied->renamed, tag, {}, &Renamed::left);
+    if (found == untied->renamed.end() || found->left != tag) continue;
+    tag = found->entered;
+    if (connection) connection = packet::edited(*connection, untied->ties.edit(found->tie).difference);
+    return;
+  }
+}
+
+void Untier::forget_before(Nanos time) {
+  while (!untied_.empty() && untied_.front().run.last < time) untied_.pop_front();
+}
+
+}  // namespace cw::verify
