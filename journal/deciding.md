@@ -1,5 +1,7 @@
 # How the verifier decides
 
+This is the design of 0.2.0. [deciding-by-rules.md](deciding-by-rules.md) says what replaced much of it, and why.
+
 ## The problem
 
 The verifier gets every packet from the exit, but only counts and sums from the witnesses, and not even sums from the

@@ -1,5 +1,7 @@
 # Identical packets
 
+This is the design of 0.2.0. [deciding-by-rules.md](deciding-by-rules.md) says what replaced much of it, and why.
+
 ## The problem
 
 Senders repeat packets byte for byte, and packets carry no number of ours. When one copy is dropped, altered or rerouted,

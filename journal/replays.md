@@ -1,5 +1,7 @@
 # Replays that tell the truth
 
+This is the design of 0.2.0. [deciding-by-rules.md](deciding-by-rules.md) says what replaced much of it, and why.
+
 ## The problem
 
 A verifier holds nothing that cannot be rebuilt: a new owner reads a checkpoint and replays the taps' logs. That is simple

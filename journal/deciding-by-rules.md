@@ -1,0 +1,62 @@
+# Deciding by rules
+
+This replaces the deciding of [deciding.md](deciding.md), [identical-packets.md](identical-packets.md) and [replays.md](replays.md). Their
+backward rebuilding of the chain stays. Their ways of choosing a copy, excusing a loss and cutting a checkpoint are gone.
+
+## The problem
+
+Checks from outside (not our runs) showed that 0.2.0 let a link with no key hide drops, alterations and a bypass, and that one keepalive
+a second gave false `clean` and false `tampered` blocks. Each earlier wrong answer had been mended where it showed, so a hop both
+matched packets and accused, in many places, and its default was `drop`. In [replays.md](replays.md) the failing seeds stay at four or
+five in 20,000 through six batches of fixes. That flat tail was the sign that the structure was at fault.
+
+## Options
+
+| Question | Option | Outcome |
+|---|---|---|
+| Where to accuse | In each hop, as it matches | 0.2.0. A hop cannot see that the next point was blind, or that the packet turned up below. |
+| | **Hops list differences; one pass pairs them in the order of time; one class rules** | Chosen. |
+| | Fetch every packet from every tap, and count multisets | The plainest. Not built: about 60 bytes a packet against a budget of 2. The test's reference works this way. |
+| Which copy was harmed | Guess by order and time | 0.2.0: 41 wrong in 125,527 tamperings. |
+| | Number the copies at each tap | One drop renumbers every later copy. |
+| | **Group the copies, and tell one finding with a range** | Chosen. Only groups that span a cut or have a missing packet are kept, so unique traffic pays little. |
+| Dense copies under reordering | Pair missing and extra copies within a window | Built. The fuzz of [review-of-deciding.md](review-of-deciding.md) had false alarms in 13 to 20 of 150 seeds. |
+| | And keep a late packet's arrival from later copies (`Arrears`) | Built and kept. Still 41 of 300 over the fuzz's three modes. |
+| | **And tell only a net balance that lasts 4 s (`Accounts`)** | 0 of 840. The price: such a finding is late, is a stray, and its blocks are unknown. |
+| Where a replay starts | An exact cut, counted in packets | 0.2.0. Exact or blind everywhere, and a flood left no place to cut. |
+| | **Overlap: each point is read from earlier than the one above** | Chosen. It invents only extra packets, in runs known to be told. It needed checkpoint format 3. |
+
+Any window leaks in a dense stream. One late copy shifts every later match by one, so the missing and the extra record can end up any
+distance apart. Only a count over the whole stream is sound.
+
+## What the exhaustive test found
+
+The reference was written from the promises, without sight of this code ([checker.md](checker.md)). Once all 112,000 single events
+passed, 166 of about 43,000 sampled pairs and triples still broke a rule. The fixes went in by batches, so gains are by batch.
+
+| Batch | Causes | Breaks left |
+|---|---|---|
+| 1 | A late packet took a lapse's budget, so the packet that the tap lost was told, and then the late one too. A dead copy changed places with a live one. A bypass spent a budget though it was a finding anyway. A range took in a block that had not waited for its group. A packet that crossed a blind tap lost its group. | 63 |
+| 2 | During a stall an old copy took a later one's arrival, and its altered form was told before the later one went missing. | 38 |
+| 3 | A replay did not know its first pool block's number, and left it out of ranges. A budget was spent twice on one packet. Three changes to the reference, below. | 14 |
+| 4 | A bypass after a delay at an earlier hop left its block `intact`. A function that may send hid modifications behind a lapse. "Overtaken for 400 ms" was measured from the sending, not the overtaking. | 13 |
+
+Batch 4 came from a sample ten times as large, where it took 345 breaks in 540,000 histories to about 230. So the tail is thinner, and has not ended.
+
+The reference was loosened in four places, by the author of the code. A packet that one hop both alters and delays is missing there once,
+not twice. A packet that an earlier hop delayed has nothing behind it to overtake it. A block lasts until its round ends. A stray may be
+unknown because a tap lost the stray itself. It gained one rule: no finding where nobody tampered.
+
+Some breaks that are left cannot be mended. If a firewall blocks one of two copies, a link lets it round, and the other is 100 ms late,
+the logs are those of an honest block and a later injection. The reference knows what happened, not what could be known.
+
+## Wrong guesses
+
+- That rules would make the code smaller. `src/verify` grew from 5,642 to about 8,800 lines, with the new MAC reading and the flood
+  handling. Four classes deal with copies alone.
+- That a 12 ms allowance for capture clocks could be used on both sides of a comparison. It made false findings.
+- That a trace's own time could rule a copy out. After a wrong match it is another copy's time. Only the point's own run times are sound.
+- That a blind start costs nothing. Taken strictly it hid every injection in a new chain's first 3 s. We made that mistake twice: the
+  strict reading of "overtaken" in batch 4 failed 28 tests until it was kept to taps that have restarted.
+- That an excuse could be widened a little to be safe. Five seconds after a witness's restart in place of 3.5 at once broke "an excuse
+  covers its own time" in other histories. A test that checks both directions leaves no room for that.
