@@ -250,7 +250,7 @@ void add_scenario(CLI::App& command, Options& options) {
   command.add_option("--reorder", scenario.path.reorder, "The share of packets reordered")->check(share);
   command.add_option("--firewall-drops", scenario.path.firewall_drops, "The share blocked")->check(share);
   command.add_option("--functions", scenario.path.functions, "On the path")->check(CLI::Range(3, 15));
-  add_duration(command, "--spread", scenario.path.spread, "How far apart the connections' paths are");
+  add_duration(command, "--path-spread", scenario.path.spread, "How far apart the connections' paths are");
   command.add_option("--paths", scenario.path.paths, "How many those are")->check(CLI::Range(2, 1000));
   add_duration(command, "--packet-time", scenario.path.packet_time, "A bottleneck's time for each packet");
   add_duration(command, "--queue", scenario.path.queue, "Its longest queue");

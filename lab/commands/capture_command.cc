@@ -14,12 +14,13 @@ struct CaptureOptions {
   double rate = kReferenceChainRate;
   uint32_t packets = 10'000;
   uint64_t seed = 1;
+  std::string traffic = "mix";
 };
 
 Result<int> write_capture(const CaptureOptions& options) {
   Result<io::CaptureWriter> writer = io::CaptureWriter::create(options.out, {});
   if (!writer) return writer.error();
-  Mix mix(options.rate, options.seed);
+  Mix mix(options.rate, options.seed, named_mixes().at(options.traffic));
   std::vector<uint8_t> frame;
   for (uint32_t serial = 0; serial < options.packets; ++serial) {
     const Offer offer = mix.next();
@@ -40,6 +41,7 @@ void add_capture(CLI::App& app) {
   command.add_option("--rate", options->rate, "Packets a second")
       ->check(CLI::Range(1.0, 1e7))
       ->capture_default_str();
+  command.add_option("--traffic", options->traffic)->check(CLI::IsMember(named_mixes()))->capture_default_str();
   command.add_option("--packets", options->packets)->capture_default_str();
   command.add_option("--seed", options->seed)->capture_default_str();
   cli::on_run(command, [options] { return write_capture(*options); });

@@ -105,6 +105,11 @@ void add_path_flags(CLI::App& command, Workload& workload) {
   add_number(command, "--reorder", path.reorder, 0, 1, "Share of packets that the links let others pass");
   CLI::Option* stall = add_duration(command, "--stall", path.stall_for, "How long a link stalls");
   stall->needs(add_duration(command, "--stall-every", path.stall_every, "Mean time between stalls"));
+  add_number(command, "--functions", path.functions, 3, 8, "On each chain");
+  add_duration(command, "--path-spread", path.spread, "How far apart the four paths are that connections take");
+  add_duration(command, "--packet-time", path.packet_time, "The last link's time for each packet");
+  add_duration(command, "--queue", path.queue, "Its longest queue");
+  add_number(command, "--others", path.others, 0, 0.99, "The share of it that other traffic takes");
   add_duration(command, "--jam", path.jam,
                "A link holds each packet up to this long, to wipe out the timing");
   add_duration(command, "--restamp", path.restamp,
@@ -130,6 +135,7 @@ void add_chain_flags(CLI::App& command, Workload& workload) {
 
 void add_load_flags(CLI::App& command, Workload& workload) {
   add_number(command, "--rate", workload.rate, 0, 1e9, "Packets a second, in all");
+  add_choice(command, "--traffic", workload.shares, named_mixes(), "What each chain carries");
   add_number(command, "--chains", workload.chains, 0, 1e6, "0 gives one for each 625 packets a second");
   add_number(command, "--max-chain-rate", workload.max_chain_rate, 1, 1e7, "Of the busiest chains");
   add_number(command, "--station-threads", workload.station_threads, 0, 8,

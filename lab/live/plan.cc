@@ -109,7 +109,7 @@ void place_chains(Plan& plan) {
     const auto vni = static_cast<uint32_t>(plan.chains.size() + 1);
     plan.chains.push_back(
         {.name = vni <= workload.names.size() ? workload.names[vni - 1] : fmt::format("chain-{}", vni),
-         .route = {.vni = vni, .rate = rate, .seed = scramble(workload.seed, vni)},
+         .route = {.vni = vni, .rate = rate, .seed = scramble(workload.seed, vni), .shares = workload.shares},
          .servers = std::vector(taps_of(plan), turns[turn])});
   }
 }

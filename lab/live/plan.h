@@ -43,6 +43,7 @@ struct Workload {
   pb::FlowPolicy flows = pb::FLOWS_AUTO;
   Nanos max_delay = 0;         // 0 leaves the product's default.
   Nanos spread_max_delay = 0;  // If not 0, the spread chains have this instead.
+  Shares shares;
   PathConditions conditions;
   TamperSettings tamper;
   double repeats = 0;  // The share of packets that their senders repeat; see Repeater.

@@ -36,9 +36,11 @@ struct Shares {
   double tunnel = 0;
   double paced = 0;
   double bulk = 0;
+
+  bool operator==(const Shares&) const = default;
 };
 
-// "mix" is the reference; the others are "tunnel", "paced" and "bulk", which is among short transfers.
+// "mix" is the reference; the others are "dns", "tunnel", "paced" and "bulk", which is among short transfers.
 const std::map<std::string, Shares>& named_mixes();
 
 inline constexpr double kReferenceChainRate = 625;

@@ -99,6 +99,12 @@ bool SpellCarry::falls_short() const {
          (paused_ || report_.sent_bits > kDearCost * std::max<double>(report_.read_bits, needed_bits_ / 2));
 }
 
+// If packets were plenty and none was held, the tagger had given up on the path's noise.
+bool SpellCarry::had_carriers() const {
+  return report_.sent_bits > 0 ? report_.sent_bits >= needed_bits_ * 5 / 4
+                               : report_.delivered >= 3 * timing::kFewestPackets;
+}
+
 bool SpellCarry::within_reach(uint64_t packets) const {
   return report_.read_bits + 1 + kMostBitsEach * static_cast<double>(packets) >= needed_bits_;
 }

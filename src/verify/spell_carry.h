@@ -40,7 +40,7 @@ class SpellCarry : public Carry {
   bool confirms(uint64_t /*flow*/, Nanos by) const override { return confirmed_at_ <= by; }
   bool may_confirm(uint64_t /*flow*/) const override { return !report_.final; }
   bool within_reach(uint64_t packets) const override;
-  bool had_carriers() const override { return report_.sent_bits >= needed_bits_ * 5 / 4; }
+  bool had_carriers() const override;
   void end() override { report_.final = true; }
 
  private:
