@@ -21,7 +21,6 @@ constexpr double kLevelInNoises = 3;  // How far apart the lengths of spells are
 constexpr double kCheap = 1.6;
 constexpr double kDear = 2.5;
 constexpr double kMostCost = 40;
-constexpr double kHopelessCost = 30;
 
 constexpr int kFirstCheapNeeded = 2;
 constexpr int kMostCheapNeeded = 128;
@@ -50,6 +49,7 @@ constexpr double kMostMarks = 5000;
 // more, since it begins with the gate open.
 constexpr double kMarksPerHold = 1.1;
 constexpr double kMarksPerHoldInBursts = 6;
+constexpr double kOneLength = 0.7;  // Of those, where every spell is of the longest.
 
 // From these packets a second, cells are 128, 256 and 512 us long.
 constexpr std::array<double, 3> kCellRates = {1000, 8000, 30'000};
@@ -70,7 +70,8 @@ Effort::Effort(Nanos max_delay, double bits, uint32_t noise_us, bool reports)
       cheap_needed_(kFirstCheapNeeded) {}
 
 int64_t Effort::longest_hold(const Traffic& traffic, Nanos tick) const {
-  const int64_t room = std::max(max_delay_ - tick, max_delay_ / 4) / kMicrosecond;
+  // A tagger that is later still has stalled, and shorter holds would only lose the MAC too.
+  const int64_t room = (max_delay_ - std::min(tick, max_delay_ / 3)) / kMicrosecond;
   const auto noises = [&](double count) { return static_cast<int64_t>(count * noise_us_); };
   if (gentle_ && traffic.steady && traffic.spaced >= kFastRate)
     return std::min(room, std::max(kGentleHold, noises(kGentleInNoises)));
@@ -87,13 +88,13 @@ Plan Effort::plan(const Traffic& traffic, Nanos tick, int haste) const {
 
   Plan plan{.cell_shift = static_cast<uint8_t>(shift),
             .hold_cells = static_cast<uint8_t>(std::min<int64_t>(hold >> shift, Plan::kMostHoldCells))};
-  const bool sparse = (traffic.fitful ? traffic.dense() : traffic.spaced >= kFastRate) && haste < kMostHaste;
+  const bool bursts = traffic.fitful ? !traffic.dense() : traffic.spaced < kFastRate;
+  const bool sparse = !bursts && haste < kMostHaste;
   const double noise = std::max(noise_us_, 100U);
   const double lengths = sparse ? 1 : hold / (kLevelInNoises * noise) + 0.3;
   plan.levels = std::clamp<int>(lengths, 1, std::min<int>(kMostLevels, plan.hold_cells));
 
-  const double per_hold =
-      (traffic.dense() ? kMarksPerHold : kMarksPerHoldInBursts) * (plan.levels > 1 ? 1 : 0.7);
+  const double per_hold = (bursts ? kMarksPerHoldInBursts : kMarksPerHold) * (plan.levels > 1 ? 1 : kOneLength);
   const double most = std::min(per_hold * 1e6 / plan.hold(plan.levels), kMostMarks);
   const double wanted = budget(traffic) / (traffic.fitful ? kBurstSeconds : kUsualSeconds);
   double marks = kFewestMarks;
@@ -123,8 +124,7 @@ double Effort::cost_of(const Report& report) const {
 bool Effort::learn(const Report& report) {
   if (!report.confirmed && report.sent_bits < bits_) return false;  // It had no chance.
   const double cost = cost_of(report);
-  failures_ =
-      !report.confirmed && cost >= kHopelessCost * bits_ ? std::min(failures_ + 1, kFailuresToGiveUp) : 0;
+  failures_ = report.read_bits < kBitsOfHope ? std::min(failures_ + 1, kFailuresToGiveUp) : 0;
   cheap_ = cost <= kCheap * bits_ ? std::min(cheap_ + 1, kMostCheapNeeded) : 0;
 
   if (measured_ == 0) cost_deviation_ = cost / 3;

@@ -25,7 +25,7 @@ class Effort {
   // `noise_us` is planned for until a report gives it. Without `reports`, none will ever come.
   Effort(Nanos max_delay, double bits, uint32_t noise_us, bool reports);
 
-  // No hold is longer than `max_delay - tick`, where `tick` is how late the tagger may release a packet.
+  // Holds leave room for `tick`, which is how late the tagger may release a packet.
   // The plan should send budget() in time, and each step of `haste` doubles its marks.
   Plan plan(const Traffic& traffic, Nanos tick, int haste) const;
   static constexpr int kMostHaste = 5;
@@ -43,7 +43,8 @@ class Effort {
   // MACs have lately cost so much that the budget is a poor guide.
   bool is_dear() const;
 
-  // The last few MACs hardly got through at all.
+  // The last few MACs all showed fewer bits than this.
+  static constexpr uint32_t kBitsOfHope = 4;
   bool hopeless() const { return failures_ >= kFailuresToGiveUp; }
 
   double bits() const { return bits_; }

@@ -29,8 +29,10 @@ constexpr uint32_t kSurgeMs = 16;      // In a row with packets. It is then no b
 // With no reports, a MAC gets this long in a flood: enough if 50 packets a second get through.
 constexpr Nanos kFloodTime = 900 * kMillisecond;
 
-// A MAC on a hopeless path is sent in earnest if it shows this many bits, within this time.
-constexpr uint32_t kBitsOfHope = 5;
+// On a hopeless path one MAC in so many is tried, with this many times its bits. A report has this long to show
+// that the path is better.
+constexpr int kProbeEvery = 4;
+constexpr double kProbeCost = 8;
 constexpr Nanos kHopeTime = 900 * kMillisecond;
 
 // What is left of a MAC that is behind is sent this many times as fast as a budget is.
@@ -61,12 +63,13 @@ void Sender::begin(const Mac& mac, uint64_t round, const Traffic& traffic, Nanos
   began_ = now;
   spaced_ = unbroken_ = in_unbroken_ = 0;
   wary_ = (doubtful_ && !traffic.fitful) || effort_.is_dear() || may_be_flooded();
-  const bool probed = std::exchange(probing_, false);
+  probing_ = false;
+  since_probe_ = effort_.hopeless() ? (since_probe_ + 1) % kProbeEvery : kProbeEvery - 1;
   stage_ = Stage::kResting;
-  if (starved_ == kStarvedToRest || blocked_ || (effort_.hopeless() && probed)) return;
+  if (starved_ == kStarvedToRest || blocked_ || (effort_.hopeless() && since_probe_ != 0)) return;
 
   probing_ = effort_.hopeless();
-  budget_ = probing_ ? 2 * effort_.bits() : effort_.budget(traffic);
+  budget_ = probing_ ? kProbeCost * effort_.bits() : effort_.budget(traffic);
   send(first_haste(), now);
 }
 
@@ -81,14 +84,15 @@ bool Sender::may_be_flooded() const {
 
 // If a flood is blocked, only the usual packets carry the MAC. Where those are few, no time can be lost.
 int Sender::first_haste() const {
-  return may_be_flooded() && !probing_ && (!reports_ || usual_rate_ < kLeastFlood) ? Effort::kMostHaste : 0;
+  const bool at_once = probing_ || (may_be_flooded() && (!reports_ || usual_rate_ < kLeastFlood));
+  return at_once ? Effort::kMostHaste : 0;
 }
 
 void Sender::send(int haste, Nanos now) {
   stage_ = Stage::kSending;
   haste_ = haste;
   hasten_at_ =
-      haste == Effort::kMostHaste || probing_ ? kForever : now + (haste == 0 ? kHastenAfter : kHastenEvery);
+      haste == Effort::kMostHaste ? kForever : now + (haste == 0 ? kHastenAfter : kHastenEvery);
   set_plan(effort_.plan(traffic_, tick_, haste), now);
 }
 
@@ -193,7 +197,7 @@ void Sender::hear(const Report& report, Nanos now) {
 void Sender::hear_of_current(const Report& report, Nanos now) {
   if (report.final) return stop(Stage::kSent, now);
   if (blocked_) return stop(Stage::kResting, now);
-  if (effort_.hopeless() && report.read_bits < kBitsOfHope) return;
+  if (effort_.hopeless() && report.read_bits < Effort::kBitsOfHope) return;
   const bool behind = report.sent_bits >= effort_.bits() && effort_.cost_of(report) > budget_;
   const bool passable = stage_ == Stage::kResting && report.delivered >= kFewestPackets;
   if (!behind && !passable && !probing_) return;

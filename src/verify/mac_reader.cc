@@ -14,6 +14,7 @@ void MacReader::begin_log(LogId log) {
   last_ = kLongAgo;
   mac_ = {};
   path_.reset();
+  last_showed_ = false;
   legacy_.reset();
   feedback_ = {};
 }
@@ -48,7 +49,11 @@ std::shared_ptr<Carry> MacReader::end_round(const tap::Round& round) {
 
 void MacReader::finish() {
   if (!carry_) return;
-  carry_->finish(*path_);
+  // One MAC that showed nothing may have been the wrong one, and so have taught nonsense. If the one before
+  // showed nothing either, it is likelier that the path is not as it was thought to be.
+  const bool showed = carry_->report().read_bits > 0;
+  if (!std::exchange(last_showed_, showed) || showed) *path_ = carry_->path();
+  carry_->finish();
   note_report();
   carry_.reset();
 }

@@ -53,6 +53,7 @@ class MacReader {
   std::unique_ptr<LegacyLanes> legacy_;      // Null unless the manifest is an old one.
   Feedback feedback_;
   timing::Report reported_;
+  bool last_showed_ = false;
   bool warned_ = false;  // Of this MAC, urgently.
 };
 

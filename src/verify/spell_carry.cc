@@ -82,8 +82,7 @@ void SpellCarry::deliver(const Trace& trace, const timing::Plan& plan, int64_t s
   }
 }
 
-void SpellCarry::finish(timing::PathModel& path) {
-  if (reader_ && report_.read_bits > 0) path = reader_->path();
+void SpellCarry::finish() {
   reader_.reset();
   report_.final = true;
 }

@@ -28,8 +28,9 @@ class SpellCarry : public Carry {
 
   void read(const TimedRun& run);
 
-  // Reads no more. Teaches `path` what it learned, unless it may have had the wrong MAC.
-  void finish(timing::PathModel& path);
+  // What it has learned of the path. After finish() it reads no more, and has forgotten that.
+  const timing::PathModel& path() const { return reader_->path(); }
+  void finish();
 
   const timing::Report& report() const { return report_; }
   bool worth_reporting() const;

@@ -130,6 +130,14 @@ TEST_F(SenderTest, OnlyProbesAPathThatWipesTheTiming) {
   EXPECT_TRUE(sender.done(now));
 }
 
+TEST_F(SenderTest, NeverGivesUpOnAPathThatIsOnlyVeryDear) {
+  for (int i = 0; i < 8; ++i) {
+    begin(20'000);
+    EXPECT_GT(run(1500 * kMillisecond), 1000) << i;
+    tell({.final = true, .sent_bits = 1500, .read_bits = 20, .delivered = 60});
+  }
+}
+
 TEST_F(SenderTest, HoldsNothingOnAChainTooSlowForAMacUntilItWakes) {
   for (int i = 0; i < 6; ++i) {
     begin(4);
