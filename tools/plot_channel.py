@@ -41,10 +41,10 @@ def bench(lab: str, *options: str) -> Report:
 def measure(lab: str, *setting: str) -> dict[str, float]:
     """The coverage of each curve at one point."""
     call = bench(lab, "--chains", "32", "--rivals", *setting)
-    fleet = bench(lab, "--chains", "100", "--traffic", "fleet", *setting)
+    fleet = bench(lab, "--chains", "100", "--traffic", "fleet", "--model-only", *setting)
     return {
-        "reference mix, soft": fleet["coverage"],
-        "one call, soft": call["clean_packet_share"],
+        "reference mix, closed spells": fleet["coverage"],
+        "one call, closed spells": call["clean_packet_share"],
         "one call, BCH(59,32)": 1 - call["bch_false_flag_share"],
         "one call, one bit a gap": 1 - call["naive_false_flag_share"],
     }

@@ -113,7 +113,7 @@ void add_add(CLI::App& command) {
   command.add_option("--mac-bits", flags->mac_bits,
                      "An altered block passes with odds of 2^-this; default 32");
   command.add_option("--own-lanes", flags->own_lanes,
-                     "The most flows that carry a MAC of their own; default 32");
+                     "Has no effect");
   on_operator_run(command, [flags](OperatorClient& client) -> Result<int> {
     const auto chain = spec_from(*flags);
     if (!chain) return chain.error();

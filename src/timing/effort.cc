@@ -31,6 +31,10 @@ constexpr double kMargin = 1.3;
 constexpr double kDeviations = 4;
 constexpr double kMostJump = 4;  // One MAC counts as at most this many times the mean.
 
+// A slow chain's round ends as soon as its budget is sent, so no report can save its MAC.
+constexpr double kSlowRate = 80;
+constexpr double kSlowSpare = 2.5;
+
 // With no cost measured, it is this many times what the noise calls for. Spare bits are cheap on a busy
 // chain, and dear where they may outlast a burst.
 constexpr double kFitfulSpare = 2;
@@ -105,7 +109,10 @@ Plan Effort::plan(const Traffic& traffic, Nanos tick, int haste) const {
 }
 
 double Effort::budget(const Traffic& traffic) const {
-  if (measured_ > 0) return kMargin * mean_cost_ + kDeviations * cost_deviation_;
+  if (measured_ > 0) {
+    const bool slow = traffic.steady && traffic.spaced < kSlowRate;
+    return std::max(kMargin * mean_cost_ + kDeviations * cost_deviation_, slow ? kSlowSpare * bits_ : 0);
+  }
   // The share of the sent bits that normal noise lets through.
   const double clearance = static_cast<double>(max_delay_ / kMicrosecond) / std::max(noise_us_, 1U);
   const double yield = std::clamp(1 - std::exp(-clearance * clearance / 16), 0.1, 1.0);
