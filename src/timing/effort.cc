@@ -114,7 +114,7 @@ double Effort::budget(const Traffic& traffic) const {
     return std::max(kMargin * mean_cost_ + kDeviations * cost_deviation_, slow ? kSlowSpare * bits_ : 0);
   }
   // The share of the sent bits that normal noise lets through.
-  const double clearance = static_cast<double>(max_delay_ / kMicrosecond) / std::max(noise_us_, 1U);
+  const double clearance = static_cast<double>(max_delay_) / kMicrosecond / std::max(noise_us_, 1U);
   const double yield = std::clamp(1 - std::exp(-clearance * clearance / 16), 0.1, 1.0);
   double spare = traffic.fitful && !traffic.dense() ? kFitfulSpare : kSteadySpare;
   if (!reports_ && !traffic.fitful) spare = std::clamp(traffic.packets / kRatePerSpare, spare, kMostSpare);
@@ -131,7 +131,8 @@ double Effort::cost_of(const Report& report) const {
 bool Effort::learn(const Report& report) {
   if (!report.confirmed && report.sent_bits < bits_) return false;  // It had no chance.
   const double cost = cost_of(report);
-  failures_ = report.read_bits < kBitsOfHope ? std::min(failures_ + 1, kFailuresToGiveUp) : 0;
+  const int weight = report.read_bits < kBitsOfHope ? 2 : 1;
+  failures_ = 2 * report.read_bits < bits_ ? std::min(failures_ + weight, kFailuresToGiveUp) : 0;
   cheap_ = cost <= kCheap * bits_ ? std::min(cheap_ + 1, kMostCheapNeeded) : 0;
 
   if (measured_ == 0) cost_deviation_ = cost / 3;

@@ -43,14 +43,14 @@ class Effort {
   // MACs have lately cost so much that the budget is a poor guide.
   bool is_dear() const;
 
-  // The last few MACs all showed fewer bits than this.
+  // The last three MACs showed fewer bits than this, or the last six under half of those needed.
   static constexpr uint32_t kBitsOfHope = 4;
   bool hopeless() const { return failures_ >= kFailuresToGiveUp; }
 
   double bits() const { return bits_; }
 
  private:
-  static constexpr int kFailuresToGiveUp = 3;
+  static constexpr int kFailuresToGiveUp = 6;
 
   int64_t longest_hold(const Traffic& traffic, Nanos tick) const;
 
