@@ -41,7 +41,9 @@ void add_capture(CLI::App& app) {
   command.add_option("--rate", options->rate, "Packets a second")
       ->check(CLI::Range(1.0, 1e7))
       ->capture_default_str();
-  command.add_option("--traffic", options->traffic)->check(CLI::IsMember(named_mixes()))->capture_default_str();
+  command.add_option("--traffic", options->traffic)
+      ->check(CLI::IsMember(named_mixes()))
+      ->capture_default_str();
   command.add_option("--packets", options->packets)->capture_default_str();
   command.add_option("--seed", options->seed)->capture_default_str();
   cli::on_run(command, [options] { return write_capture(*options); });

@@ -106,7 +106,8 @@ void add_path_flags(CLI::App& command, Workload& workload) {
   CLI::Option* stall = add_duration(command, "--stall", path.stall_for, "How long a link stalls");
   stall->needs(add_duration(command, "--stall-every", path.stall_every, "Mean time between stalls"));
   add_number(command, "--functions", path.functions, 3, 8, "On each chain");
-  add_duration(command, "--path-spread", path.spread, "How far apart the four paths are that connections take");
+  add_duration(command, "--path-spread", path.spread,
+               "How far apart the four paths are that connections take");
   add_duration(command, "--packet-time", path.packet_time, "The last link's time for each packet");
   add_duration(command, "--queue", path.queue, "Its longest queue");
   add_number(command, "--others", path.others, 0, 0.99, "The share of it that other traffic takes");

@@ -171,7 +171,8 @@ void Station::enter_link(Chain& chain, size_t link, std::span<uint8_t> datagram,
   } else if (!chain.route.home && !chain.route.spread && link_at(link).loses()) {
     return;
   }
-  hold(chain, link_stage(link), datagram, flight, link_at(link).arrival(time, flight != nullptr ? flight->truth.connection : 0));
+  hold(chain, link_stage(link), datagram, flight,
+       link_at(link).arrival(time, flight != nullptr ? flight->truth.connection : 0));
 }
 
 void Station::enter_function(Chain& chain, size_t function, Bytes datagram, Flight* flight, Nanos time) {

@@ -65,7 +65,8 @@ Connection Offer::connection() const {
 
 const std::map<std::string, Shares>& named_mixes() {
   static const std::map<std::string, Shares> mixes = {
-      {"mix", {}}, {"dns", {.dns = 1, .rtp = 0, .tcp = 0}},
+      {"mix", {}},
+      {"dns", {.dns = 1, .rtp = 0, .tcp = 0}},
       {"tunnel", {.dns = 0, .rtp = 0, .tcp = 0, .tunnel = 1}},
       {"paced", {.dns = 0, .rtp = 0, .tcp = 0, .paced = 1}},
       {"bulk", {.dns = 0, .rtp = 0, .tcp = 0.2, .bulk = 0.8}}};

@@ -112,8 +112,7 @@ void add_add(CLI::App& command) {
   command.add_option("--max-delay", flags->max_delay, "The longest that a packet is held; default 3ms");
   command.add_option("--mac-bits", flags->mac_bits,
                      "An altered block passes with odds of 2^-this; default 32");
-  command.add_option("--own-lanes", flags->own_lanes,
-                     "Has no effect");
+  command.add_option("--own-lanes", flags->own_lanes, "Has no effect");
   on_operator_run(command, [flags](OperatorClient& client) -> Result<int> {
     const auto chain = spec_from(*flags);
     if (!chain) return chain.error();

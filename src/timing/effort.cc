@@ -98,7 +98,8 @@ Plan Effort::plan(const Traffic& traffic, Nanos tick, int haste) const {
   const double lengths = sparse ? 1 : hold / (kLevelInNoises * noise) + 0.3;
   plan.levels = std::clamp<int>(lengths, 1, std::min<int>(kMostLevels, plan.hold_cells));
 
-  const double per_hold = (bursts ? kMarksPerHoldInBursts : kMarksPerHold) * (plan.levels > 1 ? 1 : kOneLength);
+  const double per_hold =
+      (bursts ? kMarksPerHoldInBursts : kMarksPerHold) * (plan.levels > 1 ? 1 : kOneLength);
   const double most = std::min(per_hold * 1e6 / plan.hold(plan.levels), kMostMarks);
   const double wanted = budget(traffic) / (traffic.fitful ? kBurstSeconds : kUsualSeconds);
   double marks = kFewestMarks;

@@ -29,8 +29,8 @@ constexpr uint32_t kSurgeMs = 16;      // In a row with packets. It is then no b
 // With no reports, a MAC gets this long in a flood: enough if 50 packets a second get through.
 constexpr Nanos kFloodTime = 900 * kMillisecond;
 
-// On a hopeless path one MAC in so many is tried, with this many times its bits. A report has this long to show
-// that the path is better.
+// On a hopeless path one MAC in so many is tried, with this many times its bits. A report has this long to
+// show that the path is better.
 constexpr int kProbeEvery = 4;
 constexpr double kProbeCost = 8;
 constexpr Nanos kHopeTime = 900 * kMillisecond;
@@ -91,8 +91,7 @@ int Sender::first_haste() const {
 void Sender::send(int haste, Nanos now) {
   stage_ = Stage::kSending;
   haste_ = haste;
-  hasten_at_ =
-      haste == Effort::kMostHaste ? kForever : now + (haste == 0 ? kHastenAfter : kHastenEvery);
+  hasten_at_ = haste == Effort::kMostHaste ? kForever : now + (haste == 0 ? kHastenAfter : kHastenEvery);
   set_plan(effort_.plan(traffic_, tick_, haste), now);
 }
 

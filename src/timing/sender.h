@@ -90,7 +90,7 @@ class Sender {
   uint64_t next_final_ = 0;   // Earlier rounds' final reports have been counted.
   bool doubtful_ = true;      // The budget is a guess.
   bool blocked_ = false;      // Next to nothing reaches the exit.
-  int since_probe_ = 0;  // MACs, while the path is hopeless.
+  int since_probe_ = 0;       // MACs, while the path is hopeless.
   int starved_ = 0;           // MACs in a row that had too few packets.
   double usual_rate_ = 0;     // Packets a second. Far more may be a flood that will be blocked.
   double first_rate_ = 0;     // That this MAC began with.

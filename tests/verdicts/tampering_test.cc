@@ -96,8 +96,9 @@ TEST(Verdicts, JammedTimingMakesNothingCleanAndHidesNothing) {
   EXPECT_EQ(audit.clean_blocks, 0);
 }
 
+// Through a jam of 30 ms this many packets nearly carry a MAC, so the tagger would try until the limit.
 TEST(Verdicts, ABlockWithNoTryLeftDoesNotWaitForTheCarryLimit) {
-  Rig rig({.rate = 2000, .path = {.jam = 30 * kMillisecond}});
+  Rig rig({.rate = 2000, .path = {.jam = 200 * kMillisecond}});
   rig.run_traffic(20 * kSecond);
   const Audit audit = rig.finish();
   expect_all_exact(audit);
