@@ -127,6 +127,7 @@ struct Extra {
   bool expected = false;  // Its witness had given it up, or it stands for a packet from before the replay.
   bool surplus = false;   // It may stand for a copy whose sending was not logged.
   std::optional<Ref> maybe_rerouted;  // It is taken for this one, unless that arrives by the ordinary way.
+  Points paid = 0;  // See Missing::paid.
   bool replaces = false;              // See Missing::replaced.
   bool loose = false;
 };
@@ -183,8 +184,8 @@ class MissingList : public Numbered<Missing> {
 
   // A finding may be about any of the excused ones sent since then, so it is no news if they turn up.
   void count_as_told(Nanos since) {
-    for (uint64_t number = told; number-- > std::max(begin(), counted_) && (*this)[number].sent >= since;)
-      (*this)[number].excused = false;
+    for (uint64_t end = told; end > std::max(begin(), counted_) && (*this)[end - 1].sent >= since; --end)
+      (*this)[end - 1].excused = false;
     counted_ = told;
   }
 

@@ -129,8 +129,8 @@ void Leftovers::pass_taken(uint64_t end) {
 Nanos Leftovers::earliest_sent(Nanos arrived, Nanos seen) const {
   Nanos sent = arrived - kStallLimit;
   for (const Crossing& crossing : crossings_) {
-    if (crossing.arrived > seen) break;
-    sent = std::max(sent, crossing.sent - kOvertakenLimit);
+    if (crossing.arrived + kOvertakenLimit > seen) break;
+    sent = std::max(sent, crossing.sent - kClockError);
   }
   return sent;
 }
@@ -139,7 +139,7 @@ void Leftovers::note_crossing(Nanos sent, Nanos arrived) {
   if (!crossings_.empty() && sent < crossings_.back().sent + kCrossingsApart) return;
   crossings_.push({sent, arrived});
   const Nanos oldest = std::min(ends_.below.unread_from(), sent);
-  while (crossings_.size() > 1 && crossings_[1].arrived <= oldest) crossings_.pop();
+  while (crossings_.size() > 1 && crossings_[1].arrived + kOvertakenLimit <= oldest) crossings_.pop();
 }
 
 }  // namespace cw::verify

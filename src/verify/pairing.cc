@@ -18,7 +18,7 @@ uint64_t distance(uint64_t a, uint64_t b) { return std::max(a, b) - std::min(a, 
 
 void Pairing::advance(Nanos listed) {
   boost::container::small_vector<uint8_t, 8> busy;
-  for (uint8_t hop = 0; hop < evidence_.hops.size(); ++hop) {
+  for (uint8_t hop = 0; hop < static_cast<uint8_t>(evidence_.hops.size()); ++hop) {
     if (!evidence_.hops[hop].settled()) busy.push_back(hop);
   }
   while (true) {
@@ -138,7 +138,8 @@ bool Pairing::pair_here(uint8_t hop, Extra& extra, Nanos sent_by) {
   std::optional<Ref> ref = find_open(hop, extra, sent_by, [&](const Missing& missing, bool blocked) {
     return !proof_.in_doubt(hop, missing, blocked);
   });
-  if (!ref) ref = find_open(hop, extra, sent_by, proven);
+  // One that a tap may have lost is the last resort.
+  if (!ref && sent_by > extra.seen_by && !extra.maybe_rerouted) ref = find_open(hop, extra, sent_by, proven);
   if (!ref) return false;
   Missing& missing = *evidence_.find(*ref);
   missing.loose =
@@ -173,7 +174,9 @@ bool Pairing::hold_as_rerouted(uint8_t hop, uint64_t number, Nanos sent_by) {
   missing.rejoined_as = number;
   missing.found_at = extra.seen;
   missing.loose = missing.sent > extra.seen || may_be_late;
+  missing.paid |= extra.paid;
   proof_.spend_on_bypass(extra.maybe_rerouted->hop, missing);
+  extra.paid = missing.paid;
   return true;
 }
 
@@ -205,6 +208,8 @@ void Pairing::decide(uint8_t hop, bool blocked) {
   if (altered) {
     Extra& extra = extras[*altered];
     if (proof_.in_doubt(hop, missing, blocked)) {
+      // Its altered form must be a finding of its own.
+      if (evidence_.layout.may_send(hop)) return;
       if (extra.arrived > evidence_.deadline(hop, missing.sent_by, kOvertakenLimit)) return;
       // It is left for a packet in the same place that no tap can have lost.
       for (uint64_t next = list.open; next < std::min(list.end(), list.open + kSlack); ++next) {
@@ -226,8 +231,8 @@ void Pairing::decide(uint8_t hop, bool blocked) {
   // Any extra packet of that time may yet be this one, moved or with other addresses.
   const uint64_t oldest =
       std::max(extras.begin(), extras.tried - std::min<uint64_t>(extras.tried, kMostLoose));
-  for (uint64_t each = extras.tried;
-       each-- > oldest && extras[each].seen >= missing.sent - kOvertakenLimit;) {
+  for (const uint64_t each : std::views::iota(oldest, extras.tried) | std::views::reverse) {
+    if (extras[each].seen < missing.sent - kOvertakenLimit) break;
     const bool could_be_it = extras[each].seen >= missing.sent || extras[each].tag == missing.tag;
     if (extras[each].paired || extras[each].expected || extras[each].arrived > limit || !could_be_it)
       continue;
@@ -262,13 +267,15 @@ void Pairing::pair(Ref ref, Missing::Fate fate, uint8_t hop, Extra& extra) {
   if (fate == Missing::Fate::kArrived) evidence_.hops[ref.hop].list(ref.blocked).turned_up(ref.number);
 
   Missing& missing = *evidence_.find(ref);
-  if (missing.rejoined_as) {
-    ExtraList& others = evidence_.hops[missing.rejoined].extra;
-    Extra& other = others[*missing.rejoined_as];
-    other.maybe_rerouted.reset();
-    others.unpaired.emplace(other.tag, other.position, *std::exchange(missing.rejoined_as, std::nullopt));
-  }
   missing.fate = fate;
+  // The extra packet that was taken for it may have left the chain at a hop in between.
+  if (const auto number = std::exchange(missing.rejoined_as, std::nullopt)) {
+    ExtraList& others = evidence_.hops[missing.rejoined].extra;
+    Extra& other = others[*number];
+    other.maybe_rerouted.reset();
+    if (!hold_as_rerouted(missing.rejoined, *number, other.seen))
+      others.unpaired.emplace(other.tag, other.position, *number);
+  }
   missing.rejoined = hop;
   missing.found_at = extra.seen;
   missing.found_in = extra.segment.run;
@@ -299,7 +306,7 @@ bool Pairing::claim_returned(uint8_t hop, const Extra& extra) {
   MissingList& list = evidence_.hops[hop].returned;
   // Another copy may have been taken for it, and so on until one is left over.
   const auto number = list.find(extra.digest, list.begin(), list.end(), [&](const Missing& returned) {
-    return returned.sent <= extra.seen + kOvertakenLimit && extra.arrived <= returned.sent_by + kStallLimit;
+    return returned.sent <= evidence_.retry_time(hop, extra) && extra.arrived <= returned.sent_by + kStallLimit;
   });
   if (!number) return false;
   list.turned_up(*number);
@@ -315,13 +322,15 @@ std::optional<Ref> Pairing::find_lost(uint8_t left, uint8_t hop, const Extra& ex
   for (const auto& pass : {std::pair(false, false), {false, true}, {true, true}}) {
     const bool blocked = pass.first;
     const bool excused = pass.second;
-    if (left == hop && blocked) break;
     MissingList& list = evidence_.hops[left].list(blocked);
     const auto number = list.find(extra.digest, list.begin(), list.end(), [&](const Missing& missing) {
+      // What a function lets out late is in `returned`, unless its witness was in trouble.
+      const bool forgotten = left == hop && blocked && evidence_.logs[hop + 1].trouble.blind(missing.sent, extra.seen);
+      if (left == hop && blocked && !missing.excused && !forgotten) return false;
       const bool harmed_here = left == hop && missing.fate != Missing::Fate::kOpen && !missing.excused;
       return (harmed_here || missing.fate == Missing::Fate::kLost) && (excused || !missing.excused) &&
              (left == hop || !missing.seen_below) && missing.sent <= extra.seen &&
-             extra.arrived <= missing.sent_by + (blocked ? kStallLimit : kLateLimit);
+             extra.arrived <= missing.sent_by + (blocked && !forgotten ? kStallLimit : kLateLimit);
     });
     if (number) return Ref{*number, left, blocked};
   }
@@ -336,8 +345,8 @@ std::optional<Proof::Lost> Pairing::claim_lost(uint8_t hop, const Extra& extra) 
     // One that is seen further down may be a copy, so its own hop may still deliver it.
     Missing& missing = *evidence_.find(*ref);
     missing.seen_below = true;
-    if (left == hop) evidence_.hops[left].missing.turned_up(ref->number);
-    return Proof::Lost{left, missing.sent, missing.excused};
+    if (left == hop) evidence_.hops[left].list(ref->blocked).turned_up(ref->number);
+    return Proof::Lost{left, missing.sent, missing.excused || ref->blocked};
   }
   return std::nullopt;
 }

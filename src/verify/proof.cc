@@ -137,6 +137,8 @@ Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
     return {.type = Ruling::Type::kPolicyDrop, .where = hop};
   }
 
+  if ((missing.paid >> down & 1) != 0) return unknown(Reason::kTapOverflow, down);
+
   // Its altered form, if that is what stands in its place, is a finding of its own.
   if (missing.replaced) return unknown(Reason::kTapOverflow, lapses.empty() ? down : lapses.front().second);
 
@@ -253,6 +255,7 @@ std::optional<Ruling> Proof::excuse_extra(uint8_t hop, const Extra& extra) {
   const Nanos from = earliest_sent(hop, extra);
   if (trouble(hop).blind(from, extra.seen)) return unknown(Reason::kTapBlind, hop);
   if (trouble(hop).guessed(from, extra.seen)) return unknown(Reason::kNoEvidence, hop);
+  if ((extra.paid >> hop & 1) != 0) return unknown(Reason::kTapOverflow, hop);
   if (Budget* budget = unlogged_budget(trouble(hop), from, extra.seen, &Budget::extra)) {
     --budget->extra;
     return unknown(Reason::kTapOverflow, hop);
@@ -302,15 +305,18 @@ Ruling Proof::of_extra(uint8_t hop, const Extra& extra, std::optional<Lost> lost
     const Nanos sent = std::max(lost->sent, from - kLateLimit);
     bool all_missed = true;
     for (size_t point = lost->hop + 1; point <= hop; ++point) {
-      if (trouble(point).blind(sent, extra.seen)) return unknown(Reason::kTapBlind, point);
+      if (trouble(point).blind(std::max(sent, from), extra.seen)) return unknown(Reason::kTapBlind, point);
       all_missed &= trouble(point).passed_unlogged(sent, extra.seen);
     }
     if (all_missed) return unknown(Reason::kLateOrInjected, hop);
     ruling.harms = {bypass(lost->hop, hop), injected};
     ruling.of_no_block = true;
   } else if (evidence_.layout.may_drop(hop) &&
-             trouble(hop + 1).blind(extra.arrived - kTroubleLingers, extra.seen)) {
+             trouble(hop + 1).blind(extra.arrived - kStallLimit - tap::kMaxRunTime, extra.seen)) {
     // The witness has forgotten what the function was holding.
+    return unknown(Reason::kTapBlind, hop + 1);
+  } else if (const PointLog& up = evidence_.logs[hop]; from < up.began_at(up.first_life()) && trouble(hop + 1).blind(from, up.began_at(up.first_life()))) {
+    // Its loss may have been excused before the replay.
     return unknown(Reason::kTapBlind, hop + 1);
   } else if (hop > 0 && trouble(0).guessed(from, extra.seen)) {
     // The tagger cannot say whether it sent this packet.
@@ -335,6 +341,7 @@ Ruling Proof::of_extra(uint8_t hop, const Extra& extra, std::optional<Lost> lost
                            trouble(hop).passed_unlogged(extra.arrived - kTroubleLingers, extra.seen);
   if (may_be_late) ruling.harms.push_back(harm(Kind::kDrop, hop));
   if (extra.replaces) ruling.harms.insert(ruling.harms.begin(), harm(Kind::kModify, hop));
+  ruling.nameless = !trouble(hop).budgets(from, extra.seen).empty() && trouble(hop).passed_unlogged(from, extra.seen);
   ruling.of_no_block |= was_losing || may_be_late || extra.replaces;
   return ruling;
 }
