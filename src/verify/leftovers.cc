@@ -129,8 +129,10 @@ void Leftovers::pass_taken(uint64_t end) {
 Nanos Leftovers::earliest_sent(Nanos arrived, Nanos seen) const {
   Nanos sent = arrived - kStallLimit;
   for (const Crossing& crossing : crossings_) {
-    if (crossing.arrived + kOvertakenLimit > seen) break;
-    sent = std::max(sent, crossing.sent - kClockError);
+    // A packet from before a restart has its full limit after being overtaken. A new chain has none such.
+    const Nanos grace = ends_.up.restarted() ? kOvertakenLimit : 0;
+    if (crossing.arrived + grace > seen) break;
+    sent = std::max(sent, crossing.sent - std::max(kOvertakenLimit - grace, kClockError));
   }
   return sent;
 }

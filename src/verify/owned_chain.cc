@@ -360,9 +360,11 @@ void OwnedChain::work() {
   if (!verifier_) return;
   if (std::exchange(unworked_packets_, 0) >= kHeavyPackets) make_heavy();
   for (size_t point = 0; point < points_.size(); ++point) feed_progress(point);
-  give([until = old_packets_until_, offset = points_[0].link->wall_offset()](ChainVerifier& verifier) {
+  give([until = old_packets_until_, offset = points_[0].link->wall_offset(),
+        eager = host_.runtime.now() < eager_until_](ChainVerifier& verifier) {
     verifier.expect_old_packets(until);
     if (offset) verifier.set_wall_offset(*offset);
+    if (!eager) verifier.stop_being_eager();
   });
   if (clock_jumped_) return rewind();
   if (heavy_) return step_aside();
@@ -501,7 +503,6 @@ void OwnedChain::tend() {
   if (claim_again_at_) {
     if (now >= *claim_again_at_) claim();
   } else if (verifier_) {
-    if (now >= eager_until_) give([](ChainVerifier& verifier) { verifier.stop_being_eager(); });
     watch_backlog(now);
     if (!idle_ && stuck(now)) set_aside();
     resting_ = now >= eager_until_ && can_rest();

@@ -280,6 +280,17 @@ bool Proof::spend_on_surplus(uint8_t hop, const Extra& extra) {
   return true;
 }
 
+// After the lower tap's restart, a packet may be late with no record that it is awaited: the witness has forgotten what its function holds, and a replay what was excused before it.
+bool Proof::may_be_forgotten(uint8_t hop, const Extra& extra) const {
+  const PointLog& up = evidence_.logs[hop];
+  const PointLog& down = evidence_.logs[hop + 1];
+  if (!down.restarted()) return false;
+  if (evidence_.layout.may_drop(hop)) return down.trouble.blind(extra.arrived - kStallLimit - tap::kMaxRunTime, extra.seen);
+  const Nanos from = earliest_sent(hop, extra);
+  const Nanos read_from = up.began_at(up.first_life());
+  return from < read_from && down.trouble.blind(from, read_from);
+}
+
 Ruling Proof::of_extra(uint8_t hop, const Extra& extra, std::optional<Lost> lost, CopyGroup* group) {
   if (extra.tie == packet::TieKind::kAnswer) return {.type = Ruling::Type::kPolicySend, .where = hop};
   if (extra.tie == packet::TieKind::kForgotten) return unknown(Reason::kTapOverflow, hop);
@@ -311,12 +322,7 @@ Ruling Proof::of_extra(uint8_t hop, const Extra& extra, std::optional<Lost> lost
     if (all_missed) return unknown(Reason::kLateOrInjected, hop);
     ruling.harms = {bypass(lost->hop, hop), injected};
     ruling.of_no_block = true;
-  } else if (evidence_.layout.may_drop(hop) &&
-             trouble(hop + 1).blind(extra.arrived - kStallLimit - tap::kMaxRunTime, extra.seen)) {
-    // The witness has forgotten what the function was holding.
-    return unknown(Reason::kTapBlind, hop + 1);
-  } else if (const PointLog& up = evidence_.logs[hop]; from < up.began_at(up.first_life()) && trouble(hop + 1).blind(from, up.began_at(up.first_life()))) {
-    // Its loss may have been excused before the replay.
+  } else if (may_be_forgotten(hop, extra)) {
     return unknown(Reason::kTapBlind, hop + 1);
   } else if (hop > 0 && trouble(0).guessed(from, extra.seen)) {
     // The tagger cannot say whether it sent this packet.

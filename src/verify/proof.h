@@ -52,6 +52,7 @@ class Proof {
   std::optional<Ruling> excuse_extra(uint8_t hop, const Extra& extra);
   Exposure::Entry* exposed_copies(uint8_t hop, const Missing& missing) const;
   Exposure::Entry* exposed_copies(uint8_t hop, const Extra& extra) const;
+  bool may_be_forgotten(uint8_t hop, const Extra& extra) const;
   Nanos earliest_copy(uint8_t hop, const Missing& missing) const;
   Nanos earliest_sent(uint8_t hop, const Extra& extra) const;
   Trouble& trouble(size_t point) const { return evidence_.logs[point].trouble; }

@@ -12,6 +12,16 @@ TEST(Overload, ABacklogOnAFastChainIsNoDrop) {
   expect_all_caught(rig.finish());
 }
 
+TEST(Overload, AFirewallThatQueuesForSecondsAltersNothing) {
+  Rig rig({.rate = 200});
+  for (uint32_t serial = 0; serial < 200'000; ++serial) {
+    rig.send(kCall, serial);
+    if (serial % 20 == 0) rig.run_traffic(100 * kMicrosecond);
+  }
+  rig.run_traffic(20 * kSecond);
+  EXPECT_THAT(rig.finish().wrong, testing::IsEmpty());
+}
+
 // The witness lets the packet in two seconds after it arrived, and loses it as it comes back.
 TEST(Overload, ALossOnTheWayBackFromAFirewallAfterAStallIsNoPolicyDrop) {
   Rig rig({.rate = 0, .path = {.loss = 0}});
