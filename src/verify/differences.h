@@ -127,7 +127,7 @@ struct Extra {
   bool expected = false;  // Its witness had given it up, or it stands for a packet from before the replay.
   bool surplus = false;   // It may stand for a copy whose sending was not logged.
   std::optional<Ref> maybe_rerouted;  // It is taken for this one, unless that arrives by the ordinary way.
-  Points paid = 0;  // See Missing::paid.
+  Points paid = 0;                    // See Missing::paid.
   bool replaces = false;              // See Missing::replaced.
   bool loose = false;
 };

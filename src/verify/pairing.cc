@@ -306,7 +306,8 @@ bool Pairing::claim_returned(uint8_t hop, const Extra& extra) {
   MissingList& list = evidence_.hops[hop].returned;
   // Another copy may have been taken for it, and so on until one is left over.
   const auto number = list.find(extra.digest, list.begin(), list.end(), [&](const Missing& returned) {
-    return returned.sent <= evidence_.retry_time(hop, extra) && extra.arrived <= returned.sent_by + kStallLimit;
+    return returned.sent <= evidence_.retry_time(hop, extra) &&
+           extra.arrived <= returned.sent_by + kStallLimit;
   });
   if (!number) return false;
   list.turned_up(*number);
@@ -325,7 +326,8 @@ std::optional<Ref> Pairing::find_lost(uint8_t left, uint8_t hop, const Extra& ex
     MissingList& list = evidence_.hops[left].list(blocked);
     const auto number = list.find(extra.digest, list.begin(), list.end(), [&](const Missing& missing) {
       // What a function lets out late is in `returned`, unless its witness was in trouble.
-      const bool forgotten = left == hop && blocked && evidence_.logs[hop + 1].trouble.blind(missing.sent, extra.seen);
+      const bool forgotten =
+          left == hop && blocked && evidence_.logs[hop + 1].trouble.blind(missing.sent, extra.seen);
       if (left == hop && blocked && !missing.excused && !forgotten) return false;
       const bool harmed_here = left == hop && missing.fate != Missing::Fate::kOpen && !missing.excused;
       return (harmed_here || missing.fate == Missing::Fate::kLost) && (excused || !missing.excused) &&

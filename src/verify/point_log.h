@@ -58,7 +58,8 @@ class PointLog {
   RunId first_life() const { return {0, lives_.front().run}; }
   RunId life_began() const { return {next_.life, lives_.back().run}; }
 
-  // Whether the tap is known to have had an earlier log of the chain, and so packets that are unaccounted for.
+  // Whether the tap is known to have had an earlier log of the chain, and so packets that are unaccounted
+  // for.
   bool restarted() const { return lives_.size() > 1 || tap::follows_another(log_of(next_)); }
 
   RunId next_id() const { return next_; }

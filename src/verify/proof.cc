@@ -280,12 +280,14 @@ bool Proof::spend_on_surplus(uint8_t hop, const Extra& extra) {
   return true;
 }
 
-// After the lower tap's restart, a packet may be late with no record that it is awaited: the witness has forgotten what its function holds, and a replay what was excused before it.
+// After the lower tap's restart, a packet may be late with no record that it is awaited: the witness has
+// forgotten what its function holds, and a replay what was excused before it.
 bool Proof::may_be_forgotten(uint8_t hop, const Extra& extra) const {
   const PointLog& up = evidence_.logs[hop];
   const PointLog& down = evidence_.logs[hop + 1];
   if (!down.restarted()) return false;
-  if (evidence_.layout.may_drop(hop)) return down.trouble.blind(extra.arrived - kStallLimit - tap::kMaxRunTime, extra.seen);
+  if (evidence_.layout.may_drop(hop))
+    return down.trouble.blind(extra.arrived - kStallLimit - tap::kMaxRunTime, extra.seen);
   const Nanos from = earliest_sent(hop, extra);
   const Nanos read_from = up.began_at(up.first_life());
   return from < read_from && down.trouble.blind(from, read_from);
@@ -347,7 +349,8 @@ Ruling Proof::of_extra(uint8_t hop, const Extra& extra, std::optional<Lost> lost
                            trouble(hop).passed_unlogged(extra.arrived - kTroubleLingers, extra.seen);
   if (may_be_late) ruling.harms.push_back(harm(Kind::kDrop, hop));
   if (extra.replaces) ruling.harms.insert(ruling.harms.begin(), harm(Kind::kModify, hop));
-  ruling.nameless = !trouble(hop).budgets(from, extra.seen).empty() && trouble(hop).passed_unlogged(from, extra.seen);
+  ruling.nameless =
+      !trouble(hop).budgets(from, extra.seen).empty() && trouble(hop).passed_unlogged(from, extra.seen);
   ruling.of_no_block |= was_losing || may_be_late || extra.replaces;
   return ruling;
 }

@@ -1,0 +1,175 @@
+// Holds ChainVerifier to a plain reference, on every small history.
+//
+// By default, histories of two and three events are sampled, and so are those played again with the verifier
+// replaced at each moment. CW_HISTORIES=N takes N times as many, and from
+// 200 on takes every pair. CW_HISTORY=<name> plays one history, by the name that a failure gives.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+#include <sstream>
+
+#include "base/verdict_text.h"
+#include "lab/traffic/random.h"
+#include "tests/verify/known_faults.h"
+#include "tests/verify/playback.h"
+#include "tests/verify/reference.h"
+
+namespace cw::verify::histories {
+namespace {
+
+constexpr size_t kCuts = 3;
+constexpr Nanos kAsksWithin = 2 * kSecond;
+constexpr size_t kExamples = 5;  // Of each broken rule.
+
+size_t effort() {
+  const char* text = std::getenv("CW_HISTORIES");
+  return text != nullptr ? std::stoul(text) : 1;
+}
+
+std::string lines_of(const std::vector<Verdict>& verdicts) {
+  std::string text;
+  for (const Verdict& verdict : verdicts) text += "    " + format_line("", verdict, false).substr(14) + "\n";
+  return text;
+}
+
+// With no MACs, the reason for an intact block says nothing. Flows' verdicts may interleave in any way.
+std::vector<Verdict> essence(std::vector<Verdict> verdicts) {
+  for (Verdict& verdict : verdicts) {
+    if (verdict.intact) verdict.reason = Reason::kTooFewCarriers;
+  }
+  std::ranges::stable_sort(verdicts, {},
+                           [](const Verdict& verdict) { return std::pair(verdict.log, verdict.flow); });
+  return verdicts;
+}
+
+// The histories of one script and layout. A history's name is script.layout.cut.event.event...
+class Family {
+ public:
+  Family(size_t script, size_t layout)
+      : script_(script),
+        layout_(layout),
+        events_(all_events(all_scripts().at(script), all_layouts().at(layout))) {}
+
+  size_t events() const { return events_.size(); }
+
+  // Does nothing if the events cannot be in one history.
+  void check(size_t cut, const std::vector<size_t>& picks, bool replacing) const {
+    History history{&all_scripts()[script_], all_layouts()[layout_], static_cast<Cut>(cut)};
+    for (const size_t pick : picks) history.events.push_back(events_.at(pick));
+    if (std::ranges::count_if(history.events, is_trouble, &Event::deed) > 1) return;
+    ++played;
+    const std::optional<Objection> objection = try_history(history, replacing);
+    if (!objection) return;
+    const std::string name = fmt::format("{}.{}.{}.{}", script_, layout_, cut, fmt::join(picks, "."));
+    const bool known = std::getenv("CW_HISTORY") == nullptr && std::ranges::count(kKnownFaults, name) > 0;
+    if (broken[objection->rule]++ >= kExamples || known) return;
+    ADD_FAILURE() << fmt::format("{}\n  CW_HISTORY={}\n  {}\n  {}", objection->rule, name, describe(history),
+                                 objection->detail);
+  }
+
+  static inline size_t played = 0;
+  static inline std::map<std::string, size_t> broken;
+
+ private:
+  static std::optional<Objection> try_history(const History& history, bool replacing) {
+    const Course course = run_course(history);
+    const TapLogs logs = write_logs(history, course);
+    const Playback steady = play(history, course, logs);
+    if (const auto objection = object_to(steady.verdicts, history, course, logs))
+      return Objection{objection->rule, objection->detail + "\n" + lines_of(steady.verdicts)};
+    if (!replacing) return std::nullopt;
+    for (size_t nth = 0; nth < 2 * steady.moments.size(); ++nth) {
+      const Nanos moment = steady.moments[nth / 2];
+      const std::vector<Verdict> verdicts = play(history, course, logs, {moment, nth % 2 == 1}).verdicts;
+      if (essence(verdicts) == essence(steady.verdicts)) continue;
+
+      // A new verifier cannot read what a tap has lost since the old one read it, and may not ask at once.
+      const bool may_differ = course.blindness && moment + kAsksWithin >= course.blindness->from;
+      const auto objection = may_differ ? object_to(verdicts, history, course, logs, true)
+                                        : Objection{"the verdicts are the same"};
+      if (!objection) continue;
+      return Objection{"after a replacement, " + objection->rule,
+                       fmt::format("at {} ms, from the {} checkpoint {}\n{}  instead of\n{}",
+                                   moment / kMillisecond, nth % 2 == 1 ? "oldest" : "newest",
+                                   objection->detail, lines_of(verdicts), lines_of(steady.verdicts))};
+    }
+    return std::nullopt;
+  }
+
+  size_t script_;
+  size_t layout_;
+  std::vector<Event> events_;
+};
+
+class Histories : public testing::TestWithParam<size_t> {
+ protected:
+  void SetUp() override {
+    Family::played = 0;
+    Family::broken.clear();
+  }
+
+  void TearDown() override {
+    fmt::print("{}: {} histories\n", all_scripts()[GetParam()].name, Family::played);
+    for (const auto& [rule, count] : Family::broken) fmt::print("  {} break: {}\n", count, rule);
+  }
+
+  static void for_each_family(const auto& use) {
+    for (size_t layout = 0; layout < all_layouts().size(); ++layout) use(Family(GetParam(), layout));
+  }
+};
+
+TEST_P(Histories, OfAtMostOneEvent) {
+  constexpr double kReplacedShare = 0.05;
+  lab::Random random(GetParam());
+  for_each_family([&](const Family& family) {
+    for (size_t cut = 0; cut < kCuts; ++cut) {
+      family.check(cut, {}, true);
+      for (size_t event = 0; event < family.events(); ++event)
+        family.check(cut, {event}, random.chance(kReplacedShare * static_cast<double>(effort())));
+    }
+  });
+}
+
+TEST_P(Histories, OfTwoEvents) {
+  constexpr size_t kOneIn = 200;
+  constexpr double kReplacedShare = 0.02;
+  lab::Random random(GetParam());
+  const double share = static_cast<double>(effort()) / kOneIn;
+  for_each_family([&](const Family& family) {
+    for (size_t first = 0; first < family.events(); ++first) {
+      for (size_t second = first; second < family.events(); ++second) {
+        if (random.chance(share))
+          family.check(random.below(kCuts), {first, second}, random.chance(kReplacedShare));
+      }
+    }
+  });
+}
+
+TEST_P(Histories, OfThreeEvents) {
+  lab::Random random(GetParam());
+  for_each_family([&](const Family& family) {
+    for (size_t left = 200 * effort(); left > 0; --left) {
+      std::vector<size_t> picks(3);
+      for (size_t& pick : picks) pick = random.below(family.events());
+      std::ranges::sort(picks);
+      family.check(random.below(kCuts), picks, false);
+    }
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, Histories, testing::Range<size_t>(0, all_scripts().size()));
+
+TEST(OneHistory, OnRequest) {
+  const char* name = std::getenv("CW_HISTORY");
+  if (name == nullptr) GTEST_SKIP() << "CW_HISTORY is not set";
+  std::vector<size_t> numbers;
+  std::istringstream parts(name);
+  for (std::string part; std::getline(parts, part, '.');) numbers.push_back(std::stoul(part));
+  ASSERT_GE(numbers.size(), 3);
+  Family(numbers[0], numbers[1]).check(numbers[2], {numbers.begin() + 3, numbers.end()}, true);
+}
+
+}  // namespace
+}  // namespace cw::verify::histories
