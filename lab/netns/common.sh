@@ -98,5 +98,9 @@ report_coverage() {
   clean=$(packets '.verdict == "clean"')
   echo "$clean of $(entered) packets are in clean blocks; the rest:" \
     "$(verdicts 'map(select(.reason)) | group_by(.reason) | map({(.[0].reason): map(.packets) | add}) | add')"
+  # A block needs the packets after it, so those just before the clients fell silent cannot be clean.
+  echo "of those that 2 s of busy traffic followed: $(verdicts 'def at: .last_time | sub("\\..*"; "Z") | fromdate;
+    (map(select(.packets > 100) | at) | max) as $end_ | map(select(at < $end_ - 2))
+    | "\(map(select(.verdict == "clean").packets) | add) of \(map(.packets) | add)"')"
   ((clean > 0)) || die "no block is clean"
 }

@@ -21,25 +21,23 @@ std::optional<packet::Parsed> long_tcp_in(Bytes datagram) {
   return parsed;
 }
 
-uint64_t ports_and_sequence(const packet::Parsed& tcp) {
-  return packet::load<uint64_t>(&tcp.body[tcp.transport]);
-}
+// Its sequence and acknowledgement numbers, which a NAT leaves as they are.
+uint64_t numbers(const packet::Parsed& tcp) { return packet::load<uint64_t>(&tcp.body[tcp.transport + 4]); }
 
 }  // namespace
 
 void Unmerger::note(std::span<const tap::Arrival> arrivals) {
   for (const tap::Arrival& arrival : arrivals) {
     if (const auto tcp = long_tcp_in(arrival.datagram))
-      noted_.push_back({ports_and_sequence(*tcp), tcp->body.size() - tcp->payload});
+      noted_.push_back({numbers(*tcp), tcp->body.size() - tcp->payload});
   }
 }
 
 size_t Unmerger::segment_size(Bytes datagram) const {
   const std::optional<packet::Parsed> tcp = long_tcp_in(datagram);
   if (!tcp || !packet::awaits_offload(*tcp)) return 0;
-  const auto first = std::find_if(
-      noted_.rbegin(), noted_.rend(),
-      [key = ports_and_sequence(*tcp)](const Segment& each) { return each.ports_and_sequence == key; });
+  const auto first = std::find_if(noted_.rbegin(), noted_.rend(),
+                                  [key = numbers(*tcp)](const Segment& each) { return each.numbers == key; });
   if (first != noted_.rend()) return first->payload;
   return tcp->body.size() > kEthernetMtu && tcp->payload < kSafeMtu / 2 ? kSafeMtu - tcp->payload : 0;
 }

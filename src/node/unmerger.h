@@ -21,7 +21,7 @@ class Unmerger {
 
  private:
   struct Segment {
-    uint64_t ports_and_sequence = 0;
+    uint64_t numbers = 0;
     size_t payload = 0;
   };
 

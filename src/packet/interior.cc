@@ -214,7 +214,7 @@ std::optional<Interior::Tie> Interior::tie_answer(const Shape& left) {
       if ((settings_.allowed & kReject) == 0) return Tie{.lacks = kReject};
       packet->answers |= answer;
       next_ = std::max(next_, packet->number + 1);
-      return Tie{.kind = TieKind::kAnswer};
+      return Tie{.kind = TieKind::kAnswer, .rejected = packet};
     }
   }
   return std::nullopt;

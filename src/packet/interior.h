@@ -49,6 +49,7 @@ class Interior {
     Permissions lacks = 0;                                     // With these, it would not be kUnknown.
     boost::container::small_vector<const Packet*, 1> entered;  // Those that have now left whole.
     const Digested* like = nullptr;  // Without any: a packet of the connection that it seems to be of.
+    const Packet* rejected = nullptr;
   };
 
   explicit Interior(Settings settings) : settings_(std::move(settings)) {}

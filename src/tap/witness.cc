@@ -91,6 +91,7 @@ void Witness::leave(Bytes frame, const packet::Digested& packet, Nanos time) {
   if (ties_) [[unlikely]] {
     const WitnessTies::Tied tied = ties_->leave(frame, packet, time);
     for (const Digest digest : tied.entered) tick_off(digest, time);
+    if (tied.rejected && may_drop_) mark_rejected(*tied.rejected, time);
     for (const Edit& edit : tied.edits) {
       out_.tie(edit);
       // The packet that it entered as will seem lost.
@@ -121,6 +122,14 @@ void Witness::tick_off(Digest entered, Nanos time) {
     if (early_.full()) early_.set_capacity(std::clamp(2 * early_.size(), kLeastRoom, kMaxEarly));
     early_.push_back({entered, time});
   }
+}
+
+// The answer overtakes the packet, and shows that the function is not silent.
+void Witness::mark_rejected(Digest entered, Nanos time) {
+  const std::optional<uint64_t> number = find_first(entered);
+  if (!number || *number < expected_) return;
+  vanished_ = 0;
+  waiting(*number).overtaken_at = time;
 }
 
 void Witness::suspect(Nanos time) {

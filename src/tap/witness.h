@@ -85,6 +85,7 @@ class Witness {
   uint64_t end_waiting() const { return first_waiting_ + waiting_.size(); }
 
   void tick_off(Digest entered, Nanos time);
+  void mark_rejected(Digest entered, Nanos time);
   void suspect(Nanos time);
   std::optional<uint64_t> find_waiting(Digest digest, Nanos time);
   std::optional<uint64_t> find_first(Digest digest);

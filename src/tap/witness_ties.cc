@@ -19,6 +19,7 @@ WitnessTies::Tied WitnessTies::leave(Bytes frame, const packet::Digested& packet
   const packet::Parsed parsed = packet::parse(frame);
   const packet::Interior::Tie tie = interior_.leave(parsed, packet.digest, time);
   Tied tied;
+  if (tie.rejected != nullptr) tied.rejected = tie.rejected->digest;
   for (const packet::Interior::Packet* entered : tie.entered) tied.entered.push_back(entered->digest);
   if (tied.entered.empty() && (tie.kind == TieKind::kUnknown || tie.kind == TieKind::kForgotten))
     tied.entered = {packet.digest};

@@ -13,6 +13,7 @@ class WitnessTies {
   struct Tied {
     boost::container::small_vector<Digest, 1> entered;  // What has now left, for the witness to tick off.
     boost::container::small_vector<Edit, 1> edits;
+    std::optional<Digest> rejected;
   };
 
   WitnessTies(const Key& chain_key, Permissions allowed)

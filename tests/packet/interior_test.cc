@@ -137,6 +137,20 @@ TEST(Permissions, EachAllowsOnlyItsOwnChanges) {
   }
 }
 
+TEST(Permissions, AllowNoByteButTheirOwnAndThoseOfAnyRouter) {
+  const Frame in = with_mss(segment(kInner, 0, 20), 1460);
+  const Frame translated = with_ends(in, kOuter);
+  std::vector<size_t> allowed;
+  for (size_t at = 0; at < in.size() - kIpAt; ++at) {
+    const Frame out = lab::rewritten(translated, [&](Frame& bytes) { bytes[kIpAt + at] ^= 0x10; });
+    if (Function(kAllPermissions).pass(in, out).kind != kUnknown) allowed.push_back(at);
+  }
+  // DSCP, the id, the TTL, the checksum and the addresses. The ports, the two numbers, the checksum and the
+  // option.
+  EXPECT_THAT(allowed, testing::ElementsAre(1, 4, 5, 8, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22,
+                                            23, 24, 25, 26, 27, 28, 29, 30, 31, 36, 37, 40, 41, 42, 43));
+}
+
 TEST(Permissions, HoldForAWholeConnectionInBothDirections) {
   Function function(kNat | kNormalize);
   EXPECT_EQ(function.pass(segment(kInner, 0, 10), segment(kOuter, 0, 10, 5)).kind, kChanged);
