@@ -57,8 +57,9 @@ No work has gone into the CPU time. A packet is copied, parsed again and hashed 
 an ordered index and two tables.
 
 With real clients through nftables, an NFQUEUE program and a bridge (`lab/netns/real.sh`, about 49,000 packets), the masquerading
-firewall's witness sent 1.4 to 2.0 bytes a packet and the others 0.2 to 0.4. No run had a false finding. Runs by themselves had 97.4 to
-99.8% of packets in clean blocks, and all the rest were `too_few_carriers`, as the clients fell silent. Three runs at once on the loaded
+firewall's witness sent 1.4 to 2.4 bytes a packet and the others 0.2 to 0.4. No run had a false finding. Runs by themselves had 97.4 to
+99.8% of packets in clean blocks, and all the rest were `too_few_carriers`, as the clients fell silent. Leaving out the last 2 s, one had 30,401 of 30,407.
+Three runs at once on the loaded
 machine had 56, 92 and 98%; the first two lost to timing noise.
 
 ## Choices in the rule
@@ -76,7 +77,8 @@ machine had 56, 92 and 98%; the first two lost to timing noise.
 - **An altered packet is still renamed.** Otherwise a changed byte behind a NAT would be a policy drop and an injection on a connection that
   the tenant never sent.
 - **Forgetting is not evidence.** The copies are bounded, and a short hash outlives each, so a packet that the function held for long is of
-  unknown contents and not an injection.
+  unknown contents and not an injection. The first version looked for that hash last. After a 6 s stall a forgotten bare ACK then took a later
+  one's place, taught the wrong offset, and the rest of its connection read as injected.
 - **Hints cost nothing until needed.** A witness of a function without permissions keeps a count and a sum of what is inside. Only when
   those show something new does it keep copies, for a minute.
 - **Chatter** is marked by the witness and is silent only if it is lost before the exit. If a link alters it, that is told.

@@ -22,7 +22,7 @@ clean_up() {
   rm -rf "$work"
 }
 trap clean_up EXIT
-cd "$work"
+cd "$work" || exit
 
 inside() { ip netns exec "$prefix-$1" "${@:2}"; }
 
@@ -99,6 +99,7 @@ report_coverage() {
   echo "$clean of $(entered) packets are in clean blocks; the rest:" \
     "$(verdicts 'map(select(.reason)) | group_by(.reason) | map({(.[0].reason): map(.packets) | add}) | add')"
   # A block needs the packets after it, so those just before the clients fell silent cannot be clean.
+  # shellcheck disable=SC2016
   echo "of those that 2 s of busy traffic followed: $(verdicts 'def at: .last_time | sub("\\..*"; "Z") | fromdate;
     (map(select(.packets > 100) | at) | max) as $end_ | map(select(at < $end_ - 2))
     | "\(map(select(.verdict == "clean").packets) | add) of \(map(.packets) | add)"')"

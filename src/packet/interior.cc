@@ -10,7 +10,6 @@ namespace {
 using Fit = Translations::Fit;
 
 constexpr size_t kMostCandidates = 256;
-constexpr size_t kHashedBytes = 128;
 
 uint64_t hash_bytes(Bytes bytes) {
   return std::hash<std::string_view>()({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
@@ -19,15 +18,8 @@ uint64_t hash_bytes(Bytes bytes) {
 // Of what no permission lets change.
 uint64_t loose_key(const Shape& shape) {
   size_t key = hash_bytes({shape.rest.data(), shape.rest.size()}) + shape.size;
-  boost::hash_combine(key, hash_bytes(shape.data.first(std::min(kHashedBytes, shape.data.size()))));
+  boost::hash_combine(key, hash_bytes(shape.data));
   return key + shape.flags;
-}
-
-// Bare ACKs and SYNs look alike but for their numbers, and most functions leave those alone.
-uint64_t tight_key(const Shape& shape, uint64_t loose) {
-  size_t key = loose;
-  boost::hash_combine(key, shape.seq != 0 ? shape.seq : shape.id);
-  return key;
 }
 
 // How much of what may change has not.
@@ -67,12 +59,23 @@ Interior::Tie Interior::leave(const Parsed& packet, Digest digest, Nanos time) {
   std::optional<Tie> other = tie_answer(left);
   if (!other) other = tie_pieces(packet, left, time, true);
   if (other && (!tie || other->kind != TieKind::kUnknown)) return *other;
-  if (!tie && take_trace(left, time)) return {.kind = TieKind::kForgotten};
-  if (!tie && (settings_.allowed & kNormalize) != 0) tie = tie_pieces(packet, left, time, false);
+  const bool may_be_renumbered = (settings_.allowed & kNormalize) != 0;
+  if (untraced_ + kMemory > time || take_trace(left, true) || (may_be_renumbered && take_trace(left, false)))
+    return {.kind = TieKind::kForgotten};
+  if (!tie && may_be_renumbered) tie = tie_pieces(packet, left, time, false);
   return tie.value_or(Tie{.like = find_like(left, time)});
 }
 
-boost::container::static_vector<uint64_t, 3> Interior::keys_of(const Inside& packet) {
+// Bare ACKs and SYNs look alike but for their numbers and options, and most functions leave those alone.
+uint64_t Interior::tight_key(const Shape& shape, uint64_t loose) const {
+  size_t key = loose;
+  boost::hash_combine(key, uint64_t{shape.seq} << 32 | shape.ack);
+  if ((shape.flags & kTcpSyn) == 0) boost::hash_combine(key, hash_bytes(shape.options));
+  if (shape.ends.proto != kTcp || (settings_.allowed & kNormalize) == 0) boost::hash_combine(key, shape.id);
+  return key;
+}
+
+boost::container::static_vector<uint64_t, 3> Interior::keys_of(const Inside& packet) const {
   const uint64_t connection = hash_connection(packet.shape.ends);
   if (packet.parsed.fragment) return {connection, fragments_key(packet.shape.ends)};
   const uint64_t loose = loose_key(packet.shape);
@@ -121,21 +124,30 @@ void Interior::forget(Nanos time) {
     if (!oldest.left && oldest.time + kMemory >= time && bytes_ <= settings_.most_bytes) break;
     bytes_ -= bytes_of(oldest);
     if (!oldest.left) unindex(oldest);
-    if (settings_.allowed != 0 && is_inside(oldest))
-      untaken_traces_.insert(traces_.emplace_back(loose_key(oldest.shape), oldest.time));
+    if (settings_.allowed == 0 || !is_inside(oldest)) continue;
+    const uint64_t loose = loose_key(oldest.shape);
+    untaken_traces_.insert(traces_.emplace_back(Trace{loose, tight_key(oldest.shape, loose), oldest.time}));
   }
-  while (!traces_.empty() && (traces_.size() > kMostTraces || traces_.front().second + kTraceMemory < time)) {
+  while (!traces_.empty() && (traces_.size() > kMostTraces || traces_.front().time + kTraceMemory < time)) {
     if (const auto found = untaken_traces_.find(traces_.front()); found != untaken_traces_.end())
       untaken_traces_.erase(found);
-    untraced_ = traces_.front().second;
+    untraced_ = traces_.front().time;
     traces_.pop_front();
   }
 }
 
-bool Interior::take_trace(const Shape& left, Nanos time) {
-  const uint64_t key = loose_key(left);
-  const auto found = untaken_traces_.lower_bound({key, kLongAgo});
-  if (found == untaken_traces_.end() || found->first != key) return untraced_ + kMemory > time;
+std::multiset<Interior::Trace>::iterator Interior::find_trace(const Shape& left, bool exact) {
+  if (untaken_traces_.empty()) return untaken_traces_.end();
+  const uint64_t loose = loose_key(left);
+  const uint64_t tight = exact ? tight_key(left, loose) : 0;
+  const auto found = untaken_traces_.lower_bound({loose, tight, kLongAgo});
+  const bool fits = found != untaken_traces_.end() && found->loose_key == loose && (!exact || found->tight_key == tight);
+  return fits ? found : untaken_traces_.end();
+}
+
+bool Interior::take_trace(const Shape& left, bool exact) {
+  const auto found = find_trace(left, exact);
+  if (found == untaken_traces_.end()) return false;
   untaken_traces_.erase(found);
   return true;
 }
@@ -180,9 +192,10 @@ std::optional<Interior::Tie> Interior::tie_whole(const Shape& left, Digest diges
     }
     return false;
   };
+  const auto renumbered = [&] { return tight_key(best->packet->shape, 0) != tight_key(left, 0); };
   if (!consider(around_next(0, 1))) {
     const uint64_t loose = loose_key(left);
-    if (!consider(find(tight_key(left, loose))) && !(best && best->allowed && left.seq != 0)) {
+    if (!consider(find(tight_key(left, loose))) && !(best && best->allowed && !renumbered())) {
       const Translations::Source* source =
           inside_.empty() ? nullptr : translations_.source_of(left.ends, inside_.front().time);
       if (source != nullptr) consider(find(hash_connection(source->ends)));
@@ -190,6 +203,11 @@ std::optional<Interior::Tie> Interior::tie_whole(const Shape& left, Digest diges
     }
   }
   if (!best) return std::nullopt;
+  // A lookalike must not take the place of a packet that has been forgotten.
+  if (best->needs != 0 && left.ends.proto == kTcp && !untaken_traces_.empty() && renumbered()) {
+    if (find_trace(left, true) != untaken_traces_.end()) return std::nullopt;
+    rivalled |= best->fit == Fit::kNew && find_trace(left, false) != untaken_traces_.end();
+  }
   if (best->allowed)
     return take_whole(*best->packet, left, best->needs, !rivalled && best->fit != Fit::kBreaks);
   const Permissions lacks = best->fit == Fit::kBreaks ? 0 : best->needs & ~settings_.allowed;

@@ -77,6 +77,15 @@ class Interior {
     std::optional<std::pair<Connection, uint32_t>> leaves_as;  // Its datagram's hosts and id.
   };
 
+  // What is left of a packet that has been forgotten.
+  struct Trace {
+    uint64_t loose_key;
+    uint64_t tight_key;
+    Nanos time;
+
+    auto operator<=>(const Trace&) const = default;
+  };
+
   // The bytes of one entered packet that a piece holds.
   struct Share {
     Inside* packet;
@@ -87,7 +96,8 @@ class Interior {
   using Shares = boost::container::small_vector<Share, 2>;
   using Candidates = boost::container::small_vector<Inside*, 16>;
 
-  static boost::container::static_vector<uint64_t, 3> keys_of(const Inside& packet);
+  uint64_t tight_key(const Shape& shape, uint64_t loose) const;
+  boost::container::static_vector<uint64_t, 3> keys_of(const Inside& packet) const;
   bool is_inside(const Inside& packet) const;
   Candidates find(uint64_t key);
   Candidates around_next(size_t before, size_t after);
@@ -97,7 +107,8 @@ class Interior {
   std::optional<Tie> tie_whole(const Shape& left, Digest digest);
   Tie take_whole(Inside& packet, const Shape& left, Permissions needs, bool learn);
   std::optional<Tie> tie_answer(const Shape& left);
-  bool take_trace(const Shape& left, Nanos time);
+  std::multiset<Trace>::iterator find_trace(const Shape& left, bool exact);
+  bool take_trace(const Shape& left, bool exact);
   const Digested* find_like(const Shape& left, Nanos time);
 
   // These are in interior_pieces.cc.
@@ -122,8 +133,8 @@ class Interior {
   std::set<std::pair<uint64_t, uint64_t>> index_;
   uint64_t indexed_end_ = 0;
 
-  std::deque<std::pair<uint64_t, Nanos>> traces_;  // In the order that they entered.
-  std::multiset<std::pair<uint64_t, Nanos>> untaken_traces_;
+  std::deque<Trace> traces_;  // In the order that they entered.
+  std::multiset<Trace> untaken_traces_;
   Nanos untraced_ = kLongAgo;  // When the latest packet entered of which nothing is left.
 };
 

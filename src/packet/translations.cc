@@ -9,6 +9,7 @@ uint64_t hash_connection(const Connection& connection) {
 
 Translations::Fit Translations::fit(const Shape& entered, const Shape& left, Nanos time,
                                     uint32_t moved) const {
+  if (entered.quoted.has_value() != left.quoted.has_value()) return Fit::kBreaks;
   if (entered.quoted) return fit_error(entered, left, time);
   const bool acks = (entered.flags & kTcpAck) != 0;
   const bool opens = (entered.flags & kTcpSyn) != 0;

@@ -64,7 +64,8 @@ std::optional<tap::Edit> Untier::remark(RunId run, Digest digest) const {
 
 void Untier::rename(Nanos from, Nanos to, Tag& tag, std::optional<Connection>& connection) const {
   auto untied = std::ranges::upper_bound(untied_, to, {}, [](const Untied& each) { return each.run.first; });
-  while (untied != untied_.begin() && (--untied)->run.last >= from) {
+  while (untied != untied_.begin() && std::prev(untied)->run.last >= from) {
+    --untied;
     if (!std::exchange(untied->sorted, true)) std::ranges::stable_sort(untied->renamed, {}, &Renamed::left);
     const auto found = std::ranges::lower_bound(untied->renamed, tag, {}, &Renamed::left);
     if (found == untied->renamed.end() || found->left != tag) continue;

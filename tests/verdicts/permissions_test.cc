@@ -74,6 +74,18 @@ TEST_P(Translating, AWitnessThatLosesItsTiesAccusesNobody) {
   EXPECT_THAT(audit.unknown, testing::Not(testing::IsEmpty()));
 }
 
+TEST_P(Translating, AStalledNatIsNotAccusedEvenOnceItsPacketsAreForgotten) {
+  Rig rig(settings());
+  for (const Nanos stall : {2 * kSecond, 6 * kSecond}) {
+    rig.run_traffic(4 * kSecond);
+    rig.stall_firewall(stall);
+    rig.run_traffic(stall);
+  }
+  rig.run_traffic(4 * kSecond);
+  rig.finish();
+  EXPECT_THAT(findings(rig), testing::IsEmpty());
+}
+
 INSTANTIATE_TEST_SUITE_P(Kinds, Translating,
                          testing::Combine(testing::Values(Translation::kAddress, Translation::kEverything),
                                           testing::Values(300, 5000)));
