@@ -129,8 +129,8 @@ Connection reversed(Connection connection) {
 }
 
 std::optional<Permissions> needed_for(const Shape& entered, const Shape& left) {
-  if (entered.size != left.size || entered.flags != left.flags || entered.rest != left.rest || entered.quoted.has_value() != left.quoted.has_value() ||
-      !std::ranges::equal(entered.data, left.data)) {
+  if (entered.size != left.size || entered.flags != left.flags || entered.rest != left.rest ||
+      entered.quoted.has_value() != left.quoted.has_value() || !std::ranges::equal(entered.data, left.data)) {
     return std::nullopt;
   }
   const bool translated = entered.ends != left.ends || entered.quoted != left.quoted;

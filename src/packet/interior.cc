@@ -141,7 +141,8 @@ std::multiset<Interior::Trace>::iterator Interior::find_trace(const Shape& left,
   const uint64_t loose = loose_key(left);
   const uint64_t tight = exact ? tight_key(left, loose) : 0;
   const auto found = untaken_traces_.lower_bound({loose, tight, kLongAgo});
-  const bool fits = found != untaken_traces_.end() && found->loose_key == loose && (!exact || found->tight_key == tight);
+  const bool fits =
+      found != untaken_traces_.end() && found->loose_key == loose && (!exact || found->tight_key == tight);
   return fits ? found : untaken_traces_.end();
 }
 

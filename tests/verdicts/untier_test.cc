@@ -51,7 +51,8 @@ class Untying : public testing::Test {
   // What the function's hop is given to match, from the packets in `left_`.
   std::vector<Identity> untied() {
     TraceStream stream;
-    for (const packet::Digested& packet : left_) stream.push(Trace{.digest = packet.digest, .tag = packet.tag});
+    for (const packet::Digested& packet : left_)
+      stream.push(Trace{.digest = packet.digest, .tag = packet.tag});
     Untier untier(Key{});
     untier.add({}, run(tap::Side::kOut).ties);
     untier.untie({}, left_.size(), stream);
