@@ -153,7 +153,7 @@ const tap::Question kQuestion{kKey, 9, 100, 0};
 
 std::vector<std::string> pull_seeds() {
   return {
-      tap::encode(tap::Pull{1, 2, false, {kKey}, {{kKey, 9, 3}}, {{kKey, 9, 2}}, {kQuestion}, {{7, 200}}})};
+      tap::encode(tap::Pull{1, 2, false, {kKey}, {{kKey, 9, 3}}, {{kKey, 9, 2}}, {kQuestion}, {{7, {200}}}})};
 }
 
 std::vector<std::string> answer_seeds() {

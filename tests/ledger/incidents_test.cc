@@ -113,8 +113,8 @@ TEST_F(Incidents, AFunctionThatSuddenlyDropsEverythingIsNamed) {
 TEST_F(Incidents, AFilteredReadGoesOnPastAnyNumberOfOthers) {
   append({tampered(2, 0, Kind::kModify)}, kChain + 1);
   append({tampered(2, 0, Kind::kModify)});
-  std::vector<Verdict> drops;
-  for (uint64_t block = 0; block < 5000; ++block) drops.push_back(tampered(3, 2 * block));
+  std::vector<Verdict> drops(5000);
+  for (uint64_t block = 0; block < drops.size(); ++block) drops[block] = tampered(3, 2 * block);
   append(drops);
   pb::IncidentQuery query;
   query.add_chains(kChain);
