@@ -91,6 +91,7 @@ std::string summary(const pb::ClusterStatus& status) {
     if (!node.version().empty()) ++versions[node.version()];
   }
   std::vector<std::string> counts;
+  counts.reserve(versions.size());
   for (const auto& [version, nodes] : versions)
     counts.push_back(fmt::format("{} on {}", version, counted(nodes, "node")));
   text += fmt::format("version {}\n", fmt::join(counts, ", "));

@@ -15,7 +15,11 @@ const Key kSigning = *Key::from_bytes(std::string(Key::kSize, 's'));
 
 std::string fault_of(const Lines& lines, const Key& secret = kSigning) {
   size_t at = 0;
-  const auto next = [&](std::string& line) { return at < lines.size() && (line = lines[at++], true); };
+  const auto next = [&](std::string& line) {
+    if (at == lines.size()) return false;
+    line = lines[at++];
+    return true;
+  };
   const auto summary = tenant::check_export(next, tenant::signer_of(secret));
   return summary ? "none" : summary.error().message;
 }

@@ -114,6 +114,7 @@ TEST_F(Feed, CostlyRequestsWaitTheirTenantsTurnAndNoOthers) {
 TEST_F(Feed, AFullGatewayTakesAStreamFromTheTenantWithMost) {
   directory.set_tenant("late", "late");
   std::vector<std::shared_ptr<Exchange>> streams;
+  streams.reserve(tenant::kMaxStreams);
   for (size_t i = 0; i < tenant::kMaxStreams; ++i) {
     streams.push_back(send("/v1/chains/web/verdicts?follow=true&verdict=clean",
                            i < tenant::kMaxStreamsPerTenant ? "zeta" : "acme"));
