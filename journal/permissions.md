@@ -37,7 +37,7 @@ order of the *next* point. Ranks by digest are the same for both ends, and need 
 ## Measured
 
 One witness, both sides, on 200,000 packets of the reference mix, pulled every 200 ms. The bytes are those of its whole answers, before TLS.
-The machine's load was about 70 on 32 cores, so the times are rough.
+The machine's load was about 70 on 32 cores, so the times are rough. They are from when the witness hashed only 128 bytes of each payload.
 
 | The function | Bytes a packet at 625/s | At 50,000/s | CPU a packet at 50,000/s |
 |---|---|---|---|
@@ -58,7 +58,7 @@ an ordered index and two tables.
 
 With real clients through nftables, an NFQUEUE program and a bridge (`lab/netns/real.sh`, about 49,000 packets), the masquerading
 firewall's witness sent 1.4 to 2.4 bytes a packet and the others 0.2 to 0.4. No run had a false finding. Runs by themselves had 97.4 to
-99.8% of packets in clean blocks, and all the rest were `too_few_carriers`, as the clients fell silent. Leaving out the last 2 s, one had 30,401 of 30,407.
+99.8% of packets in clean blocks, and nearly all the rest were `too_few_carriers`, as the clients fell silent. Leaving out the last 2 s, one had 30,401 of 30,407.
 Three runs at once on the loaded
 machine had 56, 92 and 98%; the first two lost to timing noise.
 
