@@ -118,3 +118,22 @@ planner is not the cause: the share is the same without it. A link with a standi
 from the order of packets, which no longer shows the holds.
 
 What remains is to leave the UDP sockets, which loopback cannot show fairly, or to have fewer hops, as linked witnesses do.
+
+## The runs for 0.2.0
+
+These were recorded at commit `5fc787e`, on a 32-core AMD EPYC cloud VM that ran nothing else. Its host has other tenants.
+
+`bench cluster --seconds 10`, seeds 600 to 602 and 620 to 622, alternating with the `baseline` tag. No run gave a wrong verdict. The
+lab's own share of each function's load is 25%. The taps' and the lab's packet threads run at a raised priority. During the
+first two seeds the VM waited long for its host.
+
+| Load | Build | Timely coverage, % | Thousands of covered packets/s a core |
+|---|---|---|---|
+| `--flows chain --rate 320000 --servers 4` | baseline | 97.6, 75.6, 30.3, 97.6, 85.7, 96.0 | 37, 29, 14, 35, 32, 35 |
+| | 0.2.0 | 95.6, 98.1, 99.7, 99.6, 99.6, 99.7 | 53, 55, 55, 54, 55, 55 |
+| `--rate 900000 --servers 3` (the default on 32 cores) | 0.2.0 | 34.7, 76.9, 99.3, 98.8, 98.1, 99.4 | 38, 84, 115, 107, 108, 114 |
+| `--rate 1200000 --servers 3 --witness library` | 0.2.0 | 85.3, 95.4, 99.6 | 112, 126, 134 |
+| `--rate 2010000 --servers 4 --witness library` | 0.2.0 | 18.4, 40.5, 77.6 | 24, 58, 117 |
+
+At the same load the gain over the baseline's better runs is 1.5 times, against a target of 2. At the default it is 3 times, but the
+rest of that comes from busier taps, which the baseline's lab could not feed. **The default held 99% in only two runs of six.**
