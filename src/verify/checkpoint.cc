@@ -70,6 +70,7 @@ void read_checkpoint(Reader& in, uint8_t format, Checkpoint& checkpoint) {
     for (Cursor::Loss& loss : cursor.losses) {
       loss.digest = in.fixed(kDigestBytes);
       loss.sent_by = static_cast<Nanos>(time += read_time(in));
+      loss.seen_below = in.fixed(1) != 0;
     }
   }
   while (in.ok() && !in.done()) checkpoint.copies.push_back(in.fixed(kDigestBytes));
@@ -126,6 +127,7 @@ std::string encode(const Checkpoint& checkpoint) {
     for (const Cursor::Loss& loss : cursor.losses) {
       out.fixed(loss.digest, kDigestBytes);
       write_time(out, loss.sent_by - std::exchange(time, loss.sent_by));
+      out.fixed(loss.seen_below ? 1 : 0, 1);
     }
   }
   for (const Digest digest : checkpoint.copies) out.fixed(digest, kDigestBytes);

@@ -35,6 +35,7 @@ struct Cursor {
   struct Loss {
     Digest digest = 0;
     Nanos sent_by = 0;
+    bool seen_below = false;  // It was altered or rerouted, so only its own hop can still deliver it.
 
     bool operator==(const Loss&) const = default;
   };

@@ -224,7 +224,8 @@ void Pairing::decide(uint8_t hop, bool blocked) {
     }
     const bool next_missing_too = number + 1 < list.end() && list[number + 1].position == missing.position;
     missing.loose = extra.position != missing.position || extra.arrived > missing.sent_by + kPrompt ||
-                    next_missing_too || missing.doubt != tap::Absent::Doubt::kNone;
+                    next_missing_too || proof_.in_doubt(hop, extra) ||
+                    missing.doubt != tap::Absent::Doubt::kNone;
     return pair({number, hop, blocked}, Missing::Fate::kAltered, hop, extra);
   }
 
@@ -251,7 +252,13 @@ std::optional<uint64_t> Pairing::find_altered(uint8_t hop, const Missing& missin
     const auto [tag, position, number] = *entry;
     if (tag != missing.tag || position > missing.position + kSlack) break;
     const Extra& extra = extras[number];
-    if (extra.seen < missing.copy_sent || extra.arrived > limit || proof_.in_doubt(hop, extra)) continue;
+    if (extra.seen < missing.copy_sent || extra.arrived > limit) continue;
+    // A tagger's unlogged packet cannot be told from an altered one, but the missing one is a finding either
+    // way.
+    const bool either_way = hop == 0 && position == missing.position &&
+                            !proof_.in_doubt(hop, missing, false) &&
+                            !evidence_.logs[0].trouble.unbounded(extra.earliest_sent, extra.seen);
+    if (proof_.in_doubt(hop, extra) && !either_way) continue;
     const std::pair rank(distance(position, std::clamp(position, missing.copy_position, missing.position)),
                          number);
     best = std::min(best.value_or(rank), rank);

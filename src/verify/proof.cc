@@ -24,6 +24,15 @@ Budget* unlogged_budget(Trouble& trouble, Nanos from, Nanos to, uint64_t Budget:
   return nullptr;
 }
 
+void note_excused(Budget& budget, const Missing& missing) {
+  if (budget.tags.size() < 2) budget.tags.insert(missing.tag);
+  if (!missing.home) return;
+  Ruling copies;
+  copies.widen(missing.home->number);
+  if (missing.group) missing.group->widen(copies, missing.home->flow, missing.sent_by);
+  if (copies.first_block) budget.first_block_by_flow.try_emplace(missing.home->flow, *copies.first_block);
+}
+
 // The finding may instead be about any packet that the budget has excused.
 void share_with_excused(Ruling& ruling, const Missing& missing, const Budget& budget) {
   ruling.nameless |= budget.tags.size() > (budget.tags.contains(missing.tag) ? 1 : 0);
@@ -150,8 +159,7 @@ Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
       best != lapses.end() && best->first->missing > 0) {
     Budget& budget = *best->first;
     --budget.missing;
-    budget.first_block_by_flow.try_emplace(missing.home->flow, missing.home->number);
-    if (budget.tags.size() < 2) budget.tags.insert(missing.tag);
+    note_excused(budget, missing);
     return unknown(Reason::kTapOverflow, best->second);
   }
   if (Exposure::Entry* copies = exposed_copies(hop, missing);
@@ -202,6 +210,7 @@ void Proof::spend_on_bypass(uint8_t hop, Missing& missing) {
   for (Budget* budget : budgets) {
     --budget->missing;
     budget->extra -= budget->extra > 0;
+    note_excused(*budget, missing);
   }
 }
 

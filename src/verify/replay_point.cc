@@ -36,7 +36,10 @@ bool ReplayPoint::resume(size_t point, const tap::LogStart& start, Nanos since, 
   const auto on_timeline = [&](Nanos time) { return same_log ? time + offset : since; };
   MissingList& list = evidence_.hops[point].missing;
   for (const Cursor::Loss& loss : cursor.losses)
-    list.remember({.digest = loss.digest, .sent = kLongAgo, .sent_by = on_timeline(loss.sent_by)});
+    list.remember({.digest = loss.digest,
+                   .sent = kLongAgo,
+                   .sent_by = on_timeline(loss.sent_by),
+                   .seen_below = loss.seen_below});
   if (cursor.forgotten_at) list.forgotten_at = on_timeline(*cursor.forgotten_at);
   return resumes;
 }
@@ -144,7 +147,8 @@ void ReplayPoint::save_losses(size_t hop, Cursor& cursor) const {
       forgotten_at = std::max(forgotten_at, missing.sent_by);
       break;
     }
-    cursor.losses.push_back({missing.digest, on_own_clock(missing.sent_by, log)});
+    cursor.losses.push_back({missing.digest, on_own_clock(missing.sent_by, log),
+                             missing.seen_below || missing.fate != Missing::Fate::kLost});
   }
   std::ranges::reverse(cursor.losses);
   if (forgotten_at > kLongAgo && forgotten_at + kLateLimit >= earliest_)
