@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "verify/shed_claims.h"
+
 namespace cw::verify {
 namespace {
 
@@ -149,7 +151,7 @@ void Assembler::deal(const Entry& entry, std::span<const Trace> traces) {
     Open& block = block_of(trace.tag);
     if (trace.flags != 0) [[unlikely]] {
       if (trace.is(Trace::kNothing)) continue;
-      if (trace.is(Trace::kMissing)) parts_.tally.set_home(std::bit_cast<Ref>(trace.exit_time), block.home);
+      if (trace.is(Trace::kMissing)) note_missing(std::bit_cast<Ref>(trace.exit_time), trace.last_seen(segment.last), block);
       if (trace.is(Trace::kChanged))
         parts_.notebook.of(block.home).add({.type = Ruling::Type::kPolicyChange}, std::nullopt);
     }
@@ -159,13 +161,43 @@ void Assembler::deal(const Entry& entry, std::span<const Trace> traces) {
     if (!guessed) block.last_seen = entry.first;  // A guess may have put it in too late a run.
     ++block.packets;
   }
-  in_flight_.add(segment, traces, entry.earliest(entry.last));
+  in_flight_.add(segment, traces, std::max(entry.earliest(entry.last), spread_flood(segment, traces)));
 
   const auto backwards = traces | std::views::reverse;
   if (const auto last = std::ranges::find_if(backwards, has_exit_time); last != backwards.end())
     delivery_ = {entry.last, last->exit_time, last->last_seen(segment.last)};
   if (!had_pool && pool_->packets == 0) pool_.reset();
   if (segment.certainty != Certainty::kProven) parts_.sums.add(segment, sum);
+}
+
+void Assembler::note_missing(Ref ref, Nanos sent, Open& block) {
+  if (ref.number == Ref::kNoRecord) return note_flood(ref.hop, sent, block);
+  parts_.tally.set_home(ref, block.home);
+  if (!parts_.evidence.find(ref)->shed) return;
+  std::erase_if(last_shed_, [&](Ref earlier) { return earlier.hop == ref.hop; });
+  last_shed_.push_back(ref);
+}
+
+void Assembler::note_flood(uint8_t hop, Nanos time, Open& block) {
+  if (!std::exchange(block.flooded, true))
+    parts_.notebook.of(block.home).add(shed_ruling(parts_.evidence, hop, time), std::nullopt);
+}
+
+// Shed packets are in no CopyGroup, so any packet that is sent while they are awaited may be a copy of one, and
+// the one that was really lost. Returns a time before which that is sure to be so.
+Nanos Assembler::spread_flood(const Segment& run, std::span<const Trace> traces) {
+  const auto awaited_until = [&](Ref ref) {
+    const Missing* record = parts_.evidence.find(ref);
+    return record != nullptr ? parts_.evidence.limit(ref.hop, *record, false) : kLongAgo;
+  };
+  std::erase_if(last_shed_, [&](Ref ref) { return awaited_until(ref) < run.first; });
+  if (last_shed_.empty()) return kLongAgo;
+  const Ref ref = last_shed_.back();
+  const Nanos sent = parts_.evidence.find(ref)->sent;
+  for (const Trace& trace : traces) {
+    if (!trace.is(Trace::kNothing)) note_flood(ref.hop, sent, block_of(trace.tag));
+  }
+  return sent + kOvertakenLimit;
 }
 
 void Assembler::close_part(const Entry& entry) {

@@ -88,6 +88,7 @@ class Assembler {
     Nanos last_seen = 0;
     Nanos leaving_from = kForever;
     uint32_t packets = 0;
+    bool flooded = false;
     Home home;
     Nanos start = kForever;
     Nanos began = kForever;  // The same on the tagger's clock.
@@ -111,6 +112,9 @@ class Assembler {
   void begin_log(const Entry& entry);
   void open(const Entry& entry);
   void deal(const Entry& entry, std::span<const Trace> traces);
+  void note_missing(Ref ref, Nanos sent, Open& block);
+  void note_flood(uint8_t hop, Nanos time, Open& block);
+  Nanos spread_flood(const Segment& run, std::span<const Trace> traces);
   void close_part(const Entry& entry);
   void end_round(const Entry& entry);
   ClosedBlock close(Open&& block, const tap::Closed& closed, Nanos leaving_until);
@@ -135,6 +139,7 @@ class Assembler {
   std::optional<Closing> closing_;
   std::optional<Delivery> delivery_;
   Fifo<Cut> cuts_;
+  std::vector<Ref> last_shed_;  // Of each hop, the last shed record, while its packets are awaited.
 
   // No later than the truth for `own_`, and exact just after a survey.
   Nanos own_start_ = kForever;

@@ -17,12 +17,32 @@ Nanos Copies::open_until(const CopyGroup& group) const {
 }
 
 bool Copies::joins(Digest digest, Nanos time) const {
+  if (const auto lone = time <= lone_until_ ? lone_.find(digest) : lone_.end(); lone != lone_.end())
+    return time <= lone->second.last_seen;
   const auto found = groups_.find(digest);
   if (found != groups_.end() && time <= open_until(*found->second.back())) return true;
   return !resumed_.empty() && resumed_.contains(digest);
 }
 
+void Copies::add_delivered(const Sent& sent) {
+  if (groups_.contains(sent.digest) || resumed_.contains(sent.digest) || !lone_.try_emplace(sent.digest, sent).second) {
+    add(sent);
+    return;
+  }
+  lone_until_ = std::max(lone_until_, sent.last_seen);
+  watching_until_ = std::max(watching_until_, lone_until_);
+}
+
+void Copies::give_group(Digest digest) {
+  const auto lone = lone_.find(digest);
+  if (lone == lone_.end()) return;
+  const Sent sent = lone->second;
+  lone_.erase(lone);
+  add(sent);
+}
+
 std::shared_ptr<CopyGroup> Copies::add(const Sent& sent) {
+  give_group(sent.digest);
   auto& groups = groups_[sent.digest];
   if (groups.empty() || sent.time > open_until(*groups.back())) {
     const bool resumed = !resumed_.empty() && resumed_.erase(sent.digest) > 0;
@@ -61,6 +81,9 @@ void Copies::await(CopyGroup& group, Ref missing) {
 }
 
 void Copies::renumber(const Home& home) {
+  for (auto& [digest, sent] : lone_) {
+    if (sent.home.serial == home.serial) sent.home = home;
+  }
   for (auto& [digest, groups] : groups_) {
     for (const std::shared_ptr<CopyGroup>& group : groups) {
       for (CopyGroup::Block& block : group->blocks) {
@@ -71,6 +94,7 @@ void Copies::renumber(const Home& home) {
 }
 
 CopyGroup* Copies::group_at(Digest digest, Nanos arrived, Nanos seen) {
+  give_group(digest);
   const auto found = groups_.find(digest);
   if (found == groups_.end()) return nullptr;
   for (const std::shared_ptr<CopyGroup>& group : found->second | std::views::reverse) {
@@ -102,7 +126,12 @@ void Copies::forget_before(Nanos time) {
       groups_.erase(digest);
     }
   }
-  if (groups_.empty()) watching_until_ = kLongAgo;
+  if (!lone_.empty() && (lone_until_ + kTrailing < time || time >= next_sweep_)) {
+    next_sweep_ = std::min(time, kForever / 2) + kSecond;
+    erase_if(lone_, [&](const auto& each) { return each.second.last_seen + kTrailing < time; });
+    if (lone_.empty()) lone_ = {};
+  }
+  if (groups_.empty() && lone_.empty()) watching_until_ = kLongAgo;
 }
 
 void Copies::forget_cuts_before(RunId run) {

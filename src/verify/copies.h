@@ -82,6 +82,10 @@ class Copies {
 
   // Adds the packet to that group, or else to a new one.
   std::shared_ptr<CopyGroup> add(const Sent& sent);
+
+  // The same for a packet that was delivered. It gets no group until a copy of it comes, and few have one.
+  void add_delivered(const Sent& sent);
+
   void await(CopyGroup& group, Ref missing);
 
   // A replay learns the number of its first pool block only as that closes.
@@ -109,12 +113,16 @@ class Copies {
   };
 
   Nanos open_until(const CopyGroup& group) const;
+  void give_group(Digest digest);
   void add_block(const std::shared_ptr<CopyGroup>& group, const Sent& sent);
 
   Evidence& evidence_;
   Notebook& notebook_;
   boost::unordered_flat_map<Digest, boost::container::small_vector<std::shared_ptr<CopyGroup>, 1>> groups_;
   Fifo<std::pair<Nanos, Digest>> reviews_;  // One for each group: when to see whether it can be forgotten.
+  boost::unordered_flat_map<Digest, Sent> lone_;  // Each stands for a group of one, and its digest has no other.
+  Nanos lone_until_ = kLongAgo;
+  Nanos next_sweep_ = kLongAgo;
   Nanos watching_until_ = kLongAgo;
   boost::unordered_flat_set<Digest> resumed_;  // Until their next copies come.
   RunId last_cut_;

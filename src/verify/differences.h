@@ -7,6 +7,7 @@
 #include "tap/records.h"
 #include "verify/exposure.h"
 #include "verify/layout.h"
+#include "verify/shed.h"
 #include "verify/trace_stream.h"
 
 // Where the logs at the two ends of a hop differ. A difference accuses nobody: the Tally pairs them up, and
@@ -33,6 +34,8 @@ struct Passing {
 
 // Names a Missing record.
 struct Ref {
+  static constexpr uint64_t kNoRecord = (uint64_t{1} << 56) - 1;  // A packet in the hop's Shed has none.
+
   uint64_t number : 56;
   uint8_t hop : 7;
   bool blocked : 1;
@@ -69,6 +72,11 @@ struct Missing {
   // The same two for a copy of it just before, whose place it may really have had. Otherwise its own.
   Nanos copy_sent = 0;
   uint64_t copy_position = 0;
+
+  // It stands for a batch in the hop's Shed, and has no digest. It has the last packet's tag, connection,
+  // position and home, and as `copy_position` the first one's.
+  bool shed = false;
+  std::optional<uint8_t> shed_at;  // Its other half is in the Shed of that hop.
 
   bool follows_exposed = false;  // It closely follows a copy of itself that is in the hop's Exposure.
 
@@ -114,6 +122,8 @@ struct Extra {
   std::optional<Nanos> exit_time;  // Its own, or that of the packet before it.
   uint64_t position = 0;
   std::optional<Ref> follower;  // It went missing further down.
+  std::optional<uint8_t> shed_at;  // Or else it is in the Shed of that hop.
+  std::optional<std::pair<uint8_t, Nanos>> was_shed;  // It is taken for one of that hop's Shed, sent then.
 
   // What the witness said of it, if the hop is a function.
   packet::TieKind tie = packet::TieKind::kUnknown;
@@ -219,6 +229,7 @@ struct Differences {
   MissingList returned;  // Those of them that it has let out after all, dated by when. None is open.
   ExtraList extra;
   Exposure exposure;
+  Shed shed;
 
   MissingList& list(bool of_blocked) { return of_blocked ? blocked : missing; }
   bool settled() const {

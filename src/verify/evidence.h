@@ -13,10 +13,10 @@ namespace cw::verify {
 struct Evidence {
   explicit Evidence(const pb::Chain& chain) : layout(chain), logs(layout.points()), hops(layout.exit()) {}
 
-  // Null once it is forgotten.
+  // Null once it is forgotten, and for Ref::kNoRecord.
   Missing* find(Ref ref) {
     MissingList& list = hops[ref.hop].list(ref.blocked);
-    return ref.number < list.begin() ? nullptr : &list[ref.number];
+    return ref.number < list.begin() || ref.number == Ref::kNoRecord ? nullptr : &list[ref.number];
   }
 
   // Whether the packet's copies are out of step at any hop. See Accounts.

@@ -14,6 +14,17 @@ constexpr size_t kRunsAtOnce = 64;
 // A stray copy of a repeated packet looks like an overtaker. It must not turn a whole stall into drops.
 constexpr size_t kMostOvertakers = 3;
 
+// A run is part of a flood only if it has so many packets, so close together. It needs to lose so many for
+// them to be shed.
+constexpr uint32_t kDenseCount = tap::kMaxRunPackets / 2;
+constexpr Nanos kDenseGap = 10 * kMicrosecond;
+constexpr Nanos kDenseLingers = 50 * kMillisecond;
+constexpr size_t kFewestShed = 32;
+
+bool is_packed(const PointLog::Entry& run) {
+  return run.count >= kDenseCount && run.lasted_until - run.first <= run.count * kDenseGap;
+}
+
 Missing missing_of(const auto& packet, Nanos sent, Nanos sent_by) {
   return {.digest = packet.digest,
           .envelope = packet.envelope,
@@ -98,6 +109,17 @@ bool Hop::takes_anothers_copy(const Guess& guess) const {
   return false;
 }
 
+// A pull cuts a run short, so one that closely follows a full one counts too.
+bool Hop::is_dense() const {
+  return !may_drop_ && (is_packed(ends_.run()) || ends_.run().first <= dense_until_);
+}
+
+// Whether the run is dense, and a tap was losing packets while it crossed.
+bool Hop::is_flooded(Nanos crossed_by) const {
+  const PointLog::Entry& run = ends_.run();
+  return is_dense() && (ends_.down.trouble.only_lost(run.first, crossed_by) || ends_.up.trouble.failed_to_send(run.first, run.last));
+}
+
 bool Hop::match_in_full() {
   const std::vector<tap::Detail>* details = ends_.up.details(ends_.run().id);
   for (size_t ahead = 1; ahead < std::min(read_ahead_, ends_.up.runs().size()); ++ahead)
@@ -111,6 +133,8 @@ bool Hop::match_in_full() {
         std::make_unique<RunMatcher>(ends_, arrears_, *details, std::max(first_free_, nearby),
                                      RunMatcher::Before{last_run_.digest, last_run_.last, after_taken_});
   if (!matcher_->advance()) return false;
+  // Whether it is part of a flood must not depend on how many lapses have been read.
+  if (is_dense() && ends_.down.through() <= matcher_->searched_until() + kClockError) return false;
   accept_matches(*details, *std::exchange(matcher_, nullptr));
   return true;
 }
@@ -138,6 +162,7 @@ void Hop::accept_guess(const Guess& guess) {
   const PointLog::Entry& run = ends_.run();
   if (guess.end > guess.begin) {
     if (below[guess.end - 1].delivered()) delay_ = below[guess.end - 1].last_seen(run.last) - run.last;
+    flood_.now = is_flooded(below.seen(guess.end - 1));
     note_crossing(guess.begin, guess.end - 1);
     for (uint64_t place = guess.begin; guess.rewrite.changes() && place < guess.end; ++place) {
       if (!below[place].is(Trace::kSpokenFor))
@@ -187,14 +212,23 @@ void Hop::accept_matches(const std::vector<tap::Detail>& details, RunMatcher& ma
   const PointLog::Entry& run = ends_.run();
   const DetailTimes times(details, run.first, run.last);
   auto found = places | std::views::filter([](uint64_t place) { return place != RunMatcher::kNowhere; });
+  flood_.now = is_flooded(matcher.searched_until());
   if (!found.empty()) note_crossing(std::ranges::min(found), std::ranges::max(found));
 
   // For each packet that was not found: when and where the first copy of it was, here or just before the run.
   RunMatcher::Copies found_copies = matcher.take_copies_before();
-  for (size_t index = 0; index < details.size(); ++index) {
+  const size_t unfound = std::ranges::count(places, RunMatcher::kNowhere);
+  const bool sheds = flood_.now && unfound >= kFewestShed;
+  Shed::Batch batch{.sent = run.first, .sent_by = run.last};
+  if (sheds) {
+    batch.packets.reserve(unfound);
+    for (const Digest digest : matcher.repeated()) differences_.exposure.stir(digest, run.first, run.last);
+  }
+  for (size_t index = 0; !sheds && index < details.size(); ++index) {
     if (places[index] == RunMatcher::kNowhere)
       found_copies.try_emplace(details[index].sighting.digest, kForever, UINT64_MAX);
   }
+  const uint64_t first_position = found_;
   for (const Found& earlier :
        std::span(last_found_).first(last_run_.last + kOvertakenLimit >= run.first ? last_found_.size() : 0)) {
     if (const auto copy = found_copies.find(earlier.digest); copy != found_copies.end())
@@ -207,6 +241,9 @@ void Hop::accept_matches(const std::vector<tap::Detail>& details, RunMatcher& ma
     const tap::Detail& detail = details[index];
     if (absent != run.absent.end() && absent->index == index) {
       lose(blocked_of(*absent++, run), true);
+    } else if (places[index] == RunMatcher::kNowhere && sheds) {
+      shed(detail, times, batch);
+      if (batch.packets.size() == unfound) list_shed(std::exchange(batch, {}), detail, first_position);
     } else if (places[index] == RunMatcher::kNowhere) {
       Missing missing = missing_of(detail.sighting, times.earliest(detail), times.latest(detail));
       missing.connection = detail.connection;
@@ -269,35 +306,72 @@ void Hop::overtake(Nanos seen) {
     missing[overtaken_].overtaken = seen;
 }
 
-void Hop::lose(Missing missing, bool blocked) {
-  MissingList& list = differences_.list(blocked);
+void Hop::shed(const tap::Detail& detail, const DetailTimes& times, Shed::Batch& batch) {
+  const Sighting& packet = detail.sighting;
+  Missing missing = missing_of(packet, times.earliest(detail), times.latest(detail));
+  push_trace(missing, {Ref::kNoRecord, ends_.point, false});
+  if (differences_.exposure.find_recent(packet.digest, missing.sent) != nullptr) stir(missing);
+  batch.packets.push_back(Shed::Packet{.digest = packet.digest, .health = packet.health, .envelope = Shed::fold(packet.envelope), .tag = packet.tag});
+}
+
+// The trace of the batch's last packet has just been pushed, and will bring the record its home.
+void Hop::list_shed(Shed::Batch batch, const tap::Detail& last, uint64_t first_position) {
+  MissingList& list = differences_.missing;
+  batch.record = list.end();
+  ends_.above[ends_.above.end() - 1].exit_time = std::bit_cast<Nanos>(Ref{batch.record, ends_.point, false});
+  list.push({.digest = ~kDigestMask,
+             .tag = last.sighting.tag,
+             .connection = last.connection,
+             .run = ends_.run().id,
+             .sent = batch.sent,
+             .sent_by = batch.sent_by,
+             .position = found_,
+             .copy_sent = batch.sent,
+             .copy_position = first_position,
+             .shed = true});
+  differences_.shed.add(std::move(batch));
+}
+
+void Hop::push_trace(const Missing& missing, Ref ref) {
   ends_.above.push(Trace{.digest = missing.digest,
-                         .exit_time = std::bit_cast<Nanos>(Ref{list.end(), ends_.point, blocked}),
+                         .exit_time = std::bit_cast<Nanos>(ref),
                          .envelope = missing.envelope,
                          .health = missing.health,
                          .flags = Trace::kMissing,
                          .tag = missing.tag,
                          .seen_stamp = Trace::stamp(missing.sent_by)});
+}
+
+void Hop::lose(Missing missing, bool blocked) {
+  MissingList& list = differences_.list(blocked);
+  push_trace(missing, {list.end(), ends_.point, blocked});
   missing.run = ends_.run().id;
   missing.position = found_;
   missing.copy_sent = std::clamp(missing.copy_sent, missing.sent - kOvertakenLimit, missing.sent);
   missing.copy_position = std::min(missing.copy_position, found_);
-  if (!blocked) {
+  if (!blocked) stir(missing);
+  const bool owed = !blocked && !ends_.down.trouble.blind(missing.sent, missing.sent_by);
+  list.push(std::move(missing));
+  if (owed) arrears_.add();
+}
+
+void Hop::stir(Missing& missing) {
     const Nanos limit = ends_.deadline(missing.sent_by, kStallLimit);
     Exposure::Entry& entry = differences_.exposure.stir(missing.digest, missing.sent, limit - kStallLimit);
     ++entry.copies;
     entry.was_missing = true;
     if (entry.stalled)
       std::tie(missing.copy_sent, missing.copy_position) = *std::exchange(entry.stalled, std::nullopt);
+    if (missing.sent <= flood_.until) {
+      entry.since = std::min(entry.since, flood_.since);
+      entry.follow(missing.sent_by, limit);
+      ++entry.missing;
+    }
     missing.follows_exposed = missing.sent <= entry.until;
     const bool in_doubt = ends_.down.trouble.missed(missing.sent, missing.sent_by + kOvertakenLimit) ||
                           ends_.up.trouble.failed_to_send(missing.sent, missing.sent_by);
     if (in_doubt) entry.since = std::min(entry.since, missing.sent);
     if (in_doubt || missing.follows_exposed) entry.follow(missing.sent_by, limit);
-  }
-  const bool owed = !blocked && !ends_.down.trouble.blind(missing.sent, missing.sent_by);
-  list.push(std::move(missing));
-  if (owed) arrears_.add();
 }
 
 // Some of the run was found between these two traces.
@@ -306,8 +380,12 @@ void Hop::note_crossing(uint64_t first_place, uint64_t last_place) {
   const Trouble& up = ends_.up.trouble;
   const Nanos arrived = ends_.below.seen(last_place);
   leftovers_.note_crossing(run.first, ends_.below.seen(first_place));
+  if (flood_.now) {
+    if (run.first > flood_.until + kOvertakenLimit) flood_.since = run.first;
+    flood_.until = std::max(flood_.until, arrived);
+  }
   exposed_ = {
-      .missing = ends_.down.trouble.missed(run.first, arrived) || up.failed_to_send(run.first, run.last),
+      .missing = run.first <= flood_.until || ends_.down.trouble.missed(run.first, arrived) || up.failed_to_send(run.first, run.last),
       .extra = up.passed_unlogged(run.first - kOvertakenLimit, arrived),
       .old = ends_.below.segment_of(first_place).run < ends_.down.first_new_run};
 }
@@ -317,11 +395,13 @@ void Hop::expose(uint64_t place) {
   Exposure& exposure = differences_.exposure;
   const Digest digest = ends_.below[place].digest;
   const Nanos seen = ends_.below.seen(place);
+  const bool opens = exposed_.extra || exposed_.old || (exposed_.missing && !flood_.now);
   Exposure::Entry* entry =
-      exposed_.any() ? &exposure.stir(digest, run.first, seen) : exposure.find_recent(digest, run.first);
+      opens ? &exposure.stir(digest, run.first, seen) : exposure.find_recent(digest, run.first);
   if (entry == nullptr) return;
   ++entry->copies;
   if (exposed_.any()) entry->since = std::min(entry->since, run.first);
+  if (run.first <= flood_.until) entry->since = std::min(entry->since, flood_.since);
   entry->missing += exposed_.missing;
   entry->extra += exposed_.extra;
   entry->old += exposed_.old;
@@ -337,6 +417,7 @@ void Hop::end_run(Certainty certainty) {
   TraceStream& above = ends_.above;
   last_run_ = {run.last, std::nullopt};
   last_found_.clear();
+  if (is_packed(run)) dense_until_ = run.lasted_until + kDenseLingers;
   if (above.end() > above.closed()) {
     last_run_.digest = above[above.end() - 1].digest;
     last_found_.push_back({*last_run_.digest, run.first, found_ - std::min<uint64_t>(found_, 1)});

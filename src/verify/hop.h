@@ -18,7 +18,7 @@ class Hop {
       : ends_(ends),
         differences_(evidence.hops[ends.point]),
         leftovers_(ends_, differences_),
-        arrears_(evidence, ends.point) {}
+        arrears_(evidence, ends.point), may_drop_(evidence.layout.may_drop(ends.point)) {}
   Hop(const Hop&) = delete;
   Hop& operator=(const Hop&) = delete;
 
@@ -39,7 +39,13 @@ class Hop {
   void accept_matches(const std::vector<tap::Detail>& details, RunMatcher& matcher);
   void accept_cut(const std::vector<uint64_t>& places);
   void take(uint64_t place);
+  bool is_dense() const;
+  bool is_flooded(Nanos crossed_by) const;
+  void shed(const tap::Detail& detail, const DetailTimes& times, Shed::Batch& batch);
+  void list_shed(Shed::Batch batch, const tap::Detail& last, uint64_t first_position);
+  void push_trace(const Missing& missing, Ref ref);
   void lose(Missing missing, bool blocked);
+  void stir(Missing& missing);
   void overtake(Nanos seen);
   void note_crossing(uint64_t first_place, uint64_t last_place);
   void expose(uint64_t place);
@@ -49,6 +55,7 @@ class Hop {
   Differences& differences_;
   Leftovers leftovers_;
   Arrears arrears_;
+  bool may_drop_;
 
   std::unique_ptr<RunMatcher> matcher_;  // For the first run of `up`, while it waits.
   uint64_t first_free_ = 0;              // No trace before it can be in that run.
@@ -77,6 +84,15 @@ class Hop {
     bool old = false;
     bool any() const { return missing || extra || old; }
   } exposed_;
+
+  // In a flood no packet is exposed unless it is known to have copies. Copies that get out of step in it take
+  // the arrivals of later ones, so every packet that is sent by `until` and is not in it is exposed instead.
+  struct {
+    bool now = false;
+    Nanos since = kForever;
+    Nanos until = kLongAgo;
+  } flood_;
+  Nanos dense_until_ = kLongAgo;
 
   uint64_t found_ = 0;      // The packets of all runs so far that were found below.
   uint64_t overtaken_ = 0;  // The first missing packet that nothing has overtaken.

@@ -54,7 +54,8 @@ void InFlight::add(const Segment& run, std::span<const Trace> traces, Nanos ende
     last_seen_ = std::max(last_seen_, last_seen);
     if (trace.delivered()) last_delivered_ = last_seen;
     if (has_copies_ || trace.flags != 0) [[unlikely]] {
-      const bool awaited = trace.is(Trace::kMissing) && !std::bit_cast<Ref>(trace.exit_time).blocked;
+      const auto ref = std::bit_cast<Ref>(trace.exit_time);
+      const bool awaited = trace.is(Trace::kMissing) && !ref.blocked && ref.number != Ref::kNoRecord;
       const Nanos sent = times.next(trace.digest);
       if (awaited || (has_copies_ && copies_.joins(trace.digest, sent))) {
         has_copies_ = true;  // Its own may follow in this run.
@@ -75,13 +76,15 @@ void InFlight::cut(Nanos time, std::span<const Tag> sorted_tags) {
 }
 
 void InFlight::join(const Trace& trace, Nanos sent, Nanos last_seen) {
-  const std::shared_ptr<CopyGroup> group =
-      copies_.add({trace.digest, home_of_(trace.tag), last_run_, sent, last_seen - evidence_.spare_error});
-  if (trace.delivered()) return;
+  const Copies::Sent packet{trace.digest, home_of_(trace.tag), last_run_, sent, last_seen - evidence_.spare_error};
+  if (trace.delivered()) return copies_.add_delivered(packet);
+  const std::shared_ptr<CopyGroup> group = copies_.add(packet);
   const auto ref = std::bit_cast<Ref>(trace.exit_time);
   if (Missing* missing = evidence_.find(ref)) missing->group = group;
   group->note({ref.hop, true, sent});
-  if (!ref.blocked) copies_.await(*group, ref);
+  if (ref.number == Ref::kNoRecord) {
+    group->harmed = true;
+  } else if (!ref.blocked) copies_.await(*group, ref);
 }
 
 }  // namespace cw::verify

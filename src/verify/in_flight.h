@@ -19,7 +19,7 @@ class InFlight {
   // Whether add() has all that it needs. If not, the tagger has been asked when it sent some copies.
   bool ready(const Segment& run, std::span<const Trace> traces);
 
-  // No cut will come before `ended`, when the run's last packet had not yet been sent.
+  // No cut that matters will come before `ended`.
   void add(const Segment& run, std::span<const Trace> traces, Nanos ended);
 
   // From this time on, some connections' packets go to other blocks. With no tags, any may.

@@ -75,7 +75,12 @@ void Leftovers::list_head(const Segment& segment, const std::vector<tap::Detail>
   if (trace.delivered()) {
     extra.exit_time = trace.exit_time;
   } else {
-    extra.follower = std::bit_cast<Ref>(trace.exit_time);
+    const auto ref = std::bit_cast<Ref>(trace.exit_time);
+    if (ref.number == Ref::kNoRecord) {
+      extra.shed_at = uint8_t{ref.hop};
+    } else {
+      extra.follower = ref;
+    }
     if (last_delivered_ && last_delivered_->last_seen(segment.last) >= segment.first)
       extra.exit_time = last_delivered_->exit_time;
   }

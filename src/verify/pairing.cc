@@ -1,5 +1,7 @@
 #include "verify/pairing.h"
 
+#include "verify/shed_claims.h"
+
 namespace cw::verify {
 namespace {
 
@@ -65,16 +67,21 @@ void Pairing::take(uint8_t hop, Step step) {
     if (older != list.waiting.end() && older->first == extra.digest)
       pair_here(hop, list[older->second], extra.seen_by);
     if (pair_here(hop, extra, extra.seen_by)) return;
+    extra.expected = claim_shed_arrival(evidence_, hop, extra);
+    if (extra.expected) return;
+    if (extra.chatter() && (extra.follower || extra.shed_at)) claim_shed_chatter(evidence_, hop, extra);
     list.waiting.emplace(extra.digest, number);
-    if (!hold_as_rerouted(hop, number, extra.seen) && extra.may_be_altered())
-      list.unpaired.emplace(extra.tag, extra.position, number);
+    if (hold_as_rerouted(hop, number, extra.seen) || claim_shed_stray(evidence_, hop, extra)) return;
+    if (!extra.may_be_altered()) return;
+    extra.replaces = !evidence_.hops[hop].shed.empty() && !proof_.in_doubt(hop, extra) && claim_shed_place(evidence_, hop, extra, kSlack);
+    if (!extra.replaces) list.unpaired.emplace(extra.tag, extra.position, number);
   } else if (step == Step::kRetry) {
     // An earlier run may have taken the wrong copy, and so have left this one over and a later one missing.
     const uint64_t number = list.retried++;
     Extra& extra = list[number];
     list.waiting.erase({extra.digest, number});
     const Nanos sent_by = evidence_.retry_time(hop, extra);
-    if (extra.paired || extra.permitted() || pair_here(hop, extra, sent_by)) return;
+    if (extra.paired || extra.expected || extra.permitted() || pair_here(hop, extra, sent_by)) return;
     const bool in_doubt =
         proof_.in_doubt(hop, extra) || extra.segment.run < evidence_.logs[hop + 1].first_new_run;
     extra.expected = claim_returned(hop, extra) || (!in_doubt && proof_.spend_on_old(hop, extra));
@@ -188,7 +195,7 @@ void Pairing::decide(uint8_t hop, bool blocked) {
   const Nanos limit = evidence_.limit(hop, missing, blocked);
   const bool may_change = evidence_.layout.may_drop(hop) && evidence_.layout.may_send(hop);
   const auto altered =
-      extras.unpaired.empty() || may_change ? std::nullopt : find_altered(hop, missing, limit);
+      extras.unpaired.empty() || may_change || missing.shed ? std::nullopt : find_altered(hop, missing, limit);
 
   // Its other half must first have had its own chances.
   const uint8_t there = missing.rejoined_as ? missing.rejoined : hop;
@@ -292,6 +299,7 @@ void Pairing::pair(Ref ref, Missing::Fate fate, uint8_t hop, Extra& extra) {
   if (!missing.connection) missing.connection = extra.connection;
   missing.lacks = extra.lacks;
   missing.follower = extra.follower;
+  missing.shed_at = extra.shed_at;
   if (missing.home && missing.follower)
     set_home(*missing.follower, *missing.home, missing.foreign, missing.origin);
   for (std::optional<Ref> next = missing.follower; next; next = evidence_.find(*next)->follower)
@@ -348,6 +356,7 @@ std::optional<Ref> Pairing::find_lost(uint8_t left, uint8_t hop, const Extra& ex
 
 std::optional<Proof::Lost> Pairing::claim_lost(uint8_t hop, const Extra& extra) {
   if (extra.expected) return Proof::Lost{hop, extra.arrived};
+  if (extra.was_shed) return Proof::Lost{extra.was_shed->first, extra.was_shed->second, true};
   for (uint8_t left = hop + 1; left-- > (evidence_.layout.may_send(hop) ? hop : 0);) {
     const std::optional<Ref> ref = find_lost(left, hop, extra);
     if (!ref) continue;

@@ -122,6 +122,37 @@ void Proof::add_readings(Ruling& ruling, const CopyGroup& group, Nanos known_by)
   }
 }
 
+// The lower end's on receiving, and the upper end's on sending.
+Proof::Lapses Proof::lapses_that_lose(uint8_t hop, Nanos from, Nanos to) const {
+  Lapses lapses;
+  for (Budget& budget : trouble(hop + 1).budgets(from, to)) {
+    if (budget.kind != LapseKind::kSendFailed) lapses.emplace_back(&budget, hop + 1);
+  }
+  for (Budget& budget : trouble(hop).budgets(from, to)) {
+    if (budget.kind == LapseKind::kSendFailed) lapses.emplace_back(&budget, hop);
+  }
+  return lapses;
+}
+
+std::vector<Shed::Packet> Proof::spend_on_shed(uint8_t hop, const Missing& record, const Shed::Batch& batch) {
+  const Nanos limit = evidence_.limit(hop, record, false);
+  if (trouble(hop + 1).blind(record.sent, limit) || trouble(hop).guessed(record.sent, record.sent_by)) return {};
+
+  auto lost = batch.packets |
+              std::views::filter([](const Shed::Packet& packet) { return !packet.spared; });
+  auto next = lost.begin();
+  Lapses lapses = lapses_that_lose(hop, record.sent, limit);
+  std::ranges::stable_sort(lapses, {}, [](const auto& each) { return each.first->to; });
+  for (Budget* budget : lapses | std::views::keys) {
+    if (next == lost.end() || budget->missing == 0) continue;
+    budget->first_block_by_flow.try_emplace(record.home->flow, record.home->number);
+    for (; next != lost.end() && budget->missing > 0; ++next, --budget->missing) {
+      if (budget->tags.size() < 2) budget->tags.insert(next->tag);
+    }
+  }
+  return {next, lost.end()};
+}
+
 Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
   const size_t down = hop + 1;
   const Nanos limit = evidence_.limit(hop, missing, blocked);
@@ -129,15 +160,8 @@ Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
   if (trouble(hop).guessed(missing.sent, missing.sent_by)) return unknown(Reason::kNoEvidence, hop);
   if (missing.doubt == tap::Absent::Doubt::kOverflow) return unknown(Reason::kTapOverflow, down);
 
-  // The lapses that may have taken it: the lower end's on receiving, and the upper end's on sending.
-  boost::container::small_vector<std::pair<Budget*, size_t>, 8> lapses;
   const Nanos from = evidence_.layout.may_drop(hop) ? missing.sent : earliest_copy(hop, missing);
-  for (Budget& budget : trouble(down).budgets(from, limit)) {
-    if (budget.kind != LapseKind::kSendFailed) lapses.emplace_back(&budget, down);
-  }
-  for (Budget& budget : trouble(hop).budgets(from, limit)) {
-    if (budget.kind == LapseKind::kSendFailed) lapses.emplace_back(&budget, hop);
-  }
+  const Lapses lapses = lapses_that_lose(hop, from, limit);
 
   if (evidence_.layout.may_drop(hop)) {
     // No count can say which of these the function dropped, and which the tap lost.

@@ -35,6 +35,10 @@ class Proof {
   // The packet has its fate, other than kArrived, and its home.
   Ruling of_missing(uint8_t hop, const Missing& missing, bool blocked);
 
+  // Charges the lost packets of a shed record to the lapses of its time. Returns those that are left over,
+  // each of which needs of_missing().
+  std::vector<Shed::Packet> spend_on_shed(uint8_t hop, const Missing& record, const Shed::Batch& batch);
+
   // `lost` is set if this packet had been lost, and that has been ruled on. `group` may be null.
   Ruling of_extra(uint8_t hop, const Extra& extra, std::optional<Lost> lost, CopyGroup* group);
 
@@ -46,6 +50,9 @@ class Proof {
   }
 
  private:
+  using Lapses = boost::container::small_vector<std::pair<Trouble::Budget*, size_t>, 8>;  // With their points.
+
+  Lapses lapses_that_lose(uint8_t hop, Nanos from, Nanos to) const;
   void add_readings(Ruling& ruling, const CopyGroup& group, Nanos known_by) const;
   Ruling of_lost(uint8_t hop, const Missing& missing, bool blocked);
   Ruling of_bypass(uint8_t hop, const Missing& missing, bool blocked);

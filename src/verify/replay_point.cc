@@ -141,7 +141,7 @@ void ReplayPoint::save_losses(size_t hop, Cursor& cursor) const {
   for (uint64_t number = list.end(); number-- > list.begin();) {
     const Missing& missing = list[number];
     if (missing.sent_by + kLateLimit < earliest_) break;
-    const bool lost = missing.fate != Missing::Fate::kArrived && !missing.excused;
+    const bool lost = missing.fate != Missing::Fate::kArrived && !missing.excused && !missing.shed;
     if (!lost || (missing.run >= cursors_[hop].id && missing.sent > kLongAgo)) continue;
     if (cursor.losses.size() == kMostSavedLosses) {
       forgotten_at = std::max(forgotten_at, missing.sent_by);

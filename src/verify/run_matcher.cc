@@ -20,12 +20,15 @@ RunMatcher::RunMatcher(const HopEnds& ends, Arrears& arrears, const std::vector<
       ++absent;
     } else {
       uint32_t& first = first_unfound_.try_emplace(details[index].sighting.digest, kNone).first->second;
+      if (first != kNone) repeated_.push_back(details[index].sighting.digest);
       next_copy_[index] = std::exchange(first, index);
     }
   }
 }
 
-bool RunMatcher::advance() {
+bool RunMatcher::advance() { return over_ = over_ || search(); }
+
+bool RunMatcher::search() {
   TraceStream& below = ends_.below;
   for (place_ = std::max(place_, below.head()); unfound_ > 0 && place_ < below.end();) {
     const Segment& segment = below.segment_of(place_);
@@ -36,6 +39,7 @@ bool RunMatcher::advance() {
       const Nanos seen = segment.seen(trace);
       // Only a delivered packet's time is close enough to go by.
       if (trace.delivered() && moved_on(seen)) return true;
+      searched_until_ = std::max(searched_until_, seen);
       if (take(trace, seen, segment.seen_by(trace))) continue;
       if (trace.delivered()) others_from_ = std::min(others_from_, seen);
       others_ += seen > ends_.run().last;

@@ -29,15 +29,20 @@ class RunMatcher {
   // Whether the search is over. If not, call it again when there are more traces.
   bool advance();
 
+  // Once it is: no packet that it looked at arrived later, and none of the run was sent later.
+  Nanos searched_until() const { return searched_until_; }
+
   // For packets that gave an arrival up to an owed copy: when that was sent, and its position.
   using Copies = boost::unordered_flat_map<Digest, std::pair<Nanos, uint64_t>>;
   Copies take_copies_before() { return std::move(copies_before_); }
 
   const std::vector<uint64_t>& places() const { return places_; }  // For each packet.
+  const std::vector<Digest>& repeated() const { return repeated_; }  // Once for each copy but the last.
 
  private:
   static constexpr uint32_t kNone = UINT32_MAX;
 
+  bool search();
   bool too_late(Nanos arrived);
   bool moved_on(Nanos seen) const;
   bool take(Trace& trace, Nanos seen, Nanos seen_by);
@@ -52,10 +57,13 @@ class RunMatcher {
   std::vector<uint64_t> places_;
   boost::unordered_flat_map<Digest, uint32_t> first_unfound_;
   std::vector<uint32_t> next_copy_;  // Links the unfound packets of one digest.
+  std::vector<Digest> repeated_;
   size_t unfound_;
   Copies copies_before_;
 
   uint64_t place_;
+  bool over_ = false;
+  Nanos searched_until_ = ends_.run().last;
   std::optional<Nanos> long_horizon_;  // Set once the search has passed the short one.
   Nanos last_sent_ = kLongAgo;         // Of the last packet found.
   Nanos delay_ = 0;

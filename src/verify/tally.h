@@ -33,7 +33,7 @@ class Tally {
   // Every difference before this time is in the notebook.
   Nanos resolved() const { return resolved_; }
   bool idle() const {
-    return accounts_.empty() && std::ranges::all_of(evidence_.hops, &Differences::settled);
+    return accounts_.empty() && std::ranges::all_of(evidence_.hops, [](const Differences& hop) { return hop.settled() && hop.shed.empty(); });
   }
 
   // When the differences that began by this time were seen for the last time.
@@ -47,6 +47,8 @@ class Tally {
   };
 
   void tell_missing(uint8_t hop, bool blocked, Nanos resolved);
+  Ruling rule_on(uint8_t hop, const Missing& missing, bool blocked);
+  void tell_shed(uint8_t hop, Missing& record);
   void tell_extras(uint8_t hop);
   void tell_extra(uint8_t hop, const Extra& extra);
   void note(const Home& home, const Ruling& ruling, const std::optional<Connection>& connection, Nanos reach);

@@ -45,6 +45,9 @@ class Trouble {
   bool passed_unlogged(Nanos from, Nanos to) const { return blind(from, to) || unlogged_.overlap(from, to); }
   bool failed_to_send(Nanos from, Nanos to) const { return send_failures_.overlap(from, to); }
 
+  // Whether it may have lost packets of that time, and has not said that it passed any on.
+  bool only_lost(Nanos from, Nanos to) const { return missed(from, to) && !unlogged_.overlap(from, to); }
+
   // Whether no budget bounds what it missed: it was blind, or its lapses of that time have been forgotten.
   bool unbounded(Nanos from, Nanos to) const { return blind(from, to) || forgot(from); }
   bool forgot(Nanos from) const { return from < forgotten_; }

@@ -1,0 +1,41 @@
+// What the verifier's indexes of packets cost, counted in bytes and in steps.
+#include <gtest/gtest.h>
+
+#include "lab/bench/heap.h"
+#include "verify/notebook.h"
+#include "verify/copies.h"
+
+namespace cw::verify {
+namespace {
+
+class LonePackets : public testing::Test {
+ protected:
+  static Copies::Sent sent(Digest digest, uint64_t block, Nanos time) {
+    return {digest, {.serial = block}, {}, time, time + 100 * kMillisecond};
+  }
+
+  Evidence evidence{pb::Chain()};
+  Notebook notebook{2};
+  Copies copies{evidence, notebook};
+};
+
+TEST_F(LonePackets, HaveNoGroups) {
+  constexpr uint64_t kPackets = 100'000;
+  const size_t before = lab::heap_bytes();
+  for (Digest digest = 0; digest < kPackets; ++digest) copies.add_delivered(sent(digest, 1, 0));
+  EXPECT_LT((lab::heap_bytes() - before) / kPackets, 150);
+  copies.forget_before(kSecond);
+  EXPECT_LT(lab::heap_bytes(), before + kPackets);
+}
+
+TEST_F(LonePackets, ShareOneWithTheirFirstCopies) {
+  copies.add_delivered(sent(7, 1, 0));
+  EXPECT_TRUE(copies.joins(7, 100 * kMillisecond));
+  EXPECT_FALSE(copies.joins(7, 101 * kMillisecond));
+  copies.add_delivered(sent(7, 2, 50 * kMillisecond));
+  ASSERT_NE(notebook.find(1), nullptr);
+  EXPECT_EQ(notebook.find(1)->groups.at(0), notebook.find(2)->groups.at(0));
+}
+
+}  // namespace
+}  // namespace cw::verify
