@@ -151,7 +151,8 @@ void Assembler::deal(const Entry& entry, std::span<const Trace> traces) {
     Open& block = block_of(trace.tag);
     if (trace.flags != 0) [[unlikely]] {
       if (trace.is(Trace::kNothing)) continue;
-      if (trace.is(Trace::kMissing)) note_missing(std::bit_cast<Ref>(trace.exit_time), trace.last_seen(segment.last), block);
+      if (trace.is(Trace::kMissing))
+        note_missing(std::bit_cast<Ref>(trace.exit_time), trace.last_seen(segment.last), block);
       if (trace.is(Trace::kChanged))
         parts_.notebook.of(block.home).add({.type = Ruling::Type::kPolicyChange}, std::nullopt);
     }
@@ -183,8 +184,8 @@ void Assembler::note_flood(uint8_t hop, Nanos time, Open& block) {
     parts_.notebook.of(block.home).add(shed_ruling(parts_.evidence, hop, time), std::nullopt);
 }
 
-// Shed packets are in no CopyGroup, so any packet that is sent while they are awaited may be a copy of one, and
-// the one that was really lost. Returns a time before which that is sure to be so.
+// Shed packets are in no CopyGroup, so any packet that is sent while they are awaited may be a copy of one,
+// and the one that was really lost. Returns a time before which that is sure to be so.
 Nanos Assembler::spread_flood(const Segment& run, std::span<const Trace> traces) {
   const auto awaited_until = [&](Ref ref) {
     const Missing* record = parts_.evidence.find(ref);

@@ -25,7 +25,8 @@ bool Copies::joins(Digest digest, Nanos time) const {
 }
 
 void Copies::add_delivered(const Sent& sent) {
-  if (groups_.contains(sent.digest) || resumed_.contains(sent.digest) || !lone_.try_emplace(sent.digest, sent).second) {
+  if (groups_.contains(sent.digest) || resumed_.contains(sent.digest) ||
+      !lone_.try_emplace(sent.digest, sent).second) {
     add(sent);
     return;
   }

@@ -120,7 +120,8 @@ class Copies {
   Notebook& notebook_;
   boost::unordered_flat_map<Digest, boost::container::small_vector<std::shared_ptr<CopyGroup>, 1>> groups_;
   Fifo<std::pair<Nanos, Digest>> reviews_;  // One for each group: when to see whether it can be forgotten.
-  boost::unordered_flat_map<Digest, Sent> lone_;  // Each stands for a group of one, and its digest has no other.
+  boost::unordered_flat_map<Digest, Sent>
+      lone_;  // Each stands for a group of one, and its digest has no other.
   Nanos lone_until_ = kLongAgo;
   Nanos next_sweep_ = kLongAgo;
   Nanos watching_until_ = kLongAgo;

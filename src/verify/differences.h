@@ -90,7 +90,6 @@ struct Missing {
   bool loose = false;                   // The differences around it could be paired in another way.
   bool replaced = false;                // It is lost, and would be kAltered if no tap could have lost it.
   bool excused = false;                 // Once it is told: no finding has said so.
-  bool seen_below = false;              // It is lost, and an extra packet further down has been taken for it.
   bool foreign = false;                 // The tagger never sent it.
   Nanos found_at = kLongAgo;            // Unless lost: when its other half was seen.
   RunId found_in;                       // In which run of that point,
@@ -121,8 +120,8 @@ struct Extra {
   Nanos last_seen = 0;             // At any point.
   std::optional<Nanos> exit_time;  // Its own, or that of the packet before it.
   uint64_t position = 0;
-  std::optional<Ref> follower;  // It went missing further down.
-  std::optional<uint8_t> shed_at;  // Or else it is in the Shed of that hop.
+  std::optional<Ref> follower;                        // It went missing further down.
+  std::optional<uint8_t> shed_at;                     // Or else it is in the Shed of that hop.
   std::optional<std::pair<uint8_t, Nanos>> was_shed;  // It is taken for one of that hop's Shed, sent then.
 
   // What the witness said of it, if the hop is a function.
@@ -171,18 +170,32 @@ class MissingList : public Numbered<Missing> {
   uint64_t open = 0;              // None before it is open.
   Nanos forgotten_at = kLongAgo;  // A lost one that was sent by then is no longer remembered.
 
+  // What a search need not look at. Either keeps it short among thousands of copies.
+  struct Bounds {
+    Nanos sent_by;
+    bool free_only;  // Not those that are set aside.
+  };
+
   // The first from `from` on that has this digest and `fits`. One that has turned up is never found again.
-  std::optional<uint64_t> find(Digest digest, uint64_t from, uint64_t to, const auto& fits) {
+  std::optional<uint64_t> find(Digest digest, uint64_t from, uint64_t to, const auto& fits,
+                               Bounds bounds = {kForever, false}) {
     if (from == to) return std::nullopt;
     for (indexed_ = std::max(indexed_, begin()); indexed_ < end(); ++indexed_)
       index_.emplace((*this)[indexed_].digest, indexed_);
-    auto entry = index_.lower_bound({digest, from});
-    for (int tries = 0; tries < kMostTries && entry != index_.end() && *entry < std::pair(digest, to);
-         ++tries, ++entry) {
-      if (fits((*this)[entry->second])) return entry->second;
+    auto free = index_.lower_bound({digest, from});
+    auto aside = bounds.free_only ? aside_.end() : aside_.lower_bound({digest, from});
+    for (int tries = 0; tries < kMostTries && (free != index_.end() || aside != aside_.end()); ++tries) {
+      const bool is_free = aside == aside_.end() || (free != index_.end() && *free < *aside);
+      const auto entry = *(is_free ? free : aside)++;
+      if (entry >= std::pair(digest, to) || (*this)[entry.second].sent > bounds.sent_by) break;
+      if (fits((*this)[entry.second])) return entry.second;
     }
     return std::nullopt;
   }
+
+  // An extra packet further down has been taken for one that was found, or no longer is.
+  void set_aside(uint64_t number) { aside_.insert(index_.extract(key(number))); }
+  void put_back(uint64_t number) { index_.insert(aside_.extract(key(number))); }
 
   // Adds one that is lost, and needs no telling.
   void remember(Missing missing) {
@@ -199,7 +212,10 @@ class MissingList : public Numbered<Missing> {
     counted_ = told;
   }
 
-  void turned_up(uint64_t number) { index_.erase({(*this)[number].digest, number}); }
+  void turned_up(uint64_t number) {
+    index_.erase(key(number));
+    aside_.erase(key(number));
+  }
 
   void forget_oldest() {
     if (begin() < indexed_) turned_up(begin());
@@ -209,8 +225,11 @@ class MissingList : public Numbered<Missing> {
  private:
   static constexpr int kMostTries = 4096;
 
+  std::pair<Digest, uint64_t> key(uint64_t number) const { return {(*this)[number].digest, number}; }
+
   // Most are blocked packets that nothing ever asks for, so they are indexed only on demand.
   std::set<std::pair<Digest, uint64_t>> index_;
+  std::set<std::pair<Digest, uint64_t>> aside_;
   uint64_t indexed_ = 0;
   uint64_t counted_ = 0;
 };

@@ -13,9 +13,11 @@ namespace cw::verify {
 struct Evidence {
   explicit Evidence(const pb::Chain& chain) : layout(chain), logs(layout.points()), hops(layout.exit()) {}
 
+  MissingList& list_of(Ref ref) { return hops[ref.hop].list(ref.blocked); }
+
   // Null once it is forgotten, and for Ref::kNoRecord.
   Missing* find(Ref ref) {
-    MissingList& list = hops[ref.hop].list(ref.blocked);
+    MissingList& list = list_of(ref);
     return ref.number < list.begin() || ref.number == Ref::kNoRecord ? nullptr : &list[ref.number];
   }
 

@@ -117,7 +117,8 @@ bool Hop::is_dense() const {
 // Whether the run is dense, and a tap was losing packets while it crossed.
 bool Hop::is_flooded(Nanos crossed_by) const {
   const PointLog::Entry& run = ends_.run();
-  return is_dense() && (ends_.down.trouble.only_lost(run.first, crossed_by) || ends_.up.trouble.failed_to_send(run.first, run.last));
+  return is_dense() && (ends_.down.trouble.only_lost(run.first, crossed_by) ||
+                        ends_.up.trouble.failed_to_send(run.first, run.last));
 }
 
 bool Hop::match_in_full() {
@@ -311,7 +312,10 @@ void Hop::shed(const tap::Detail& detail, const DetailTimes& times, Shed::Batch&
   Missing missing = missing_of(packet, times.earliest(detail), times.latest(detail));
   push_trace(missing, {Ref::kNoRecord, ends_.point, false});
   if (differences_.exposure.find_recent(packet.digest, missing.sent) != nullptr) stir(missing);
-  batch.packets.push_back(Shed::Packet{.digest = packet.digest, .health = packet.health, .envelope = Shed::fold(packet.envelope), .tag = packet.tag});
+  batch.packets.push_back(Shed::Packet{.digest = packet.digest,
+                                       .health = packet.health,
+                                       .envelope = Shed::fold(packet.envelope),
+                                       .tag = packet.tag});
 }
 
 // The trace of the batch's last packet has just been pushed, and will bring the record its home.
@@ -356,22 +360,22 @@ void Hop::lose(Missing missing, bool blocked) {
 }
 
 void Hop::stir(Missing& missing) {
-    const Nanos limit = ends_.deadline(missing.sent_by, kStallLimit);
-    Exposure::Entry& entry = differences_.exposure.stir(missing.digest, missing.sent, limit - kStallLimit);
-    ++entry.copies;
-    entry.was_missing = true;
-    if (entry.stalled)
-      std::tie(missing.copy_sent, missing.copy_position) = *std::exchange(entry.stalled, std::nullopt);
-    if (missing.sent <= flood_.until) {
-      entry.since = std::min(entry.since, flood_.since);
-      entry.follow(missing.sent_by, limit);
-      ++entry.missing;
-    }
-    missing.follows_exposed = missing.sent <= entry.until;
-    const bool in_doubt = ends_.down.trouble.missed(missing.sent, missing.sent_by + kOvertakenLimit) ||
-                          ends_.up.trouble.failed_to_send(missing.sent, missing.sent_by);
-    if (in_doubt) entry.since = std::min(entry.since, missing.sent);
-    if (in_doubt || missing.follows_exposed) entry.follow(missing.sent_by, limit);
+  const Nanos limit = ends_.deadline(missing.sent_by, kStallLimit);
+  Exposure::Entry& entry = differences_.exposure.stir(missing.digest, missing.sent, limit - kStallLimit);
+  ++entry.copies;
+  entry.was_missing = true;
+  if (entry.stalled)
+    std::tie(missing.copy_sent, missing.copy_position) = *std::exchange(entry.stalled, std::nullopt);
+  if (missing.sent <= flood_.until) {
+    entry.since = std::min(entry.since, flood_.since);
+    entry.follow(missing.sent_by, limit);
+    ++entry.missing;
+  }
+  missing.follows_exposed = missing.sent <= entry.until;
+  const bool in_doubt = ends_.down.trouble.missed(missing.sent, missing.sent_by + kOvertakenLimit) ||
+                        ends_.up.trouble.failed_to_send(missing.sent, missing.sent_by);
+  if (in_doubt) entry.since = std::min(entry.since, missing.sent);
+  if (in_doubt || missing.follows_exposed) entry.follow(missing.sent_by, limit);
 }
 
 // Some of the run was found between these two traces.
@@ -384,10 +388,10 @@ void Hop::note_crossing(uint64_t first_place, uint64_t last_place) {
     if (run.first > flood_.until + kOvertakenLimit) flood_.since = run.first;
     flood_.until = std::max(flood_.until, arrived);
   }
-  exposed_ = {
-      .missing = run.first <= flood_.until || ends_.down.trouble.missed(run.first, arrived) || up.failed_to_send(run.first, run.last),
-      .extra = up.passed_unlogged(run.first - kOvertakenLimit, arrived),
-      .old = ends_.below.segment_of(first_place).run < ends_.down.first_new_run};
+  exposed_ = {.missing = run.first <= flood_.until || ends_.down.trouble.missed(run.first, arrived) ||
+                         up.failed_to_send(run.first, run.last),
+              .extra = up.passed_unlogged(run.first - kOvertakenLimit, arrived),
+              .old = ends_.below.segment_of(first_place).run < ends_.down.first_new_run};
 }
 
 void Hop::expose(uint64_t place) {

@@ -18,7 +18,8 @@ class Hop {
       : ends_(ends),
         differences_(evidence.hops[ends.point]),
         leftovers_(ends_, differences_),
-        arrears_(evidence, ends.point), may_drop_(evidence.layout.may_drop(ends.point)) {}
+        arrears_(evidence, ends.point),
+        may_drop_(evidence.layout.may_drop(ends.point)) {}
   Hop(const Hop&) = delete;
   Hop& operator=(const Hop&) = delete;
 

@@ -76,7 +76,8 @@ void InFlight::cut(Nanos time, std::span<const Tag> sorted_tags) {
 }
 
 void InFlight::join(const Trace& trace, Nanos sent, Nanos last_seen) {
-  const Copies::Sent packet{trace.digest, home_of_(trace.tag), last_run_, sent, last_seen - evidence_.spare_error};
+  const Copies::Sent packet{trace.digest, home_of_(trace.tag), last_run_, sent,
+                            last_seen - evidence_.spare_error};
   if (trace.delivered()) return copies_.add_delivered(packet);
   const std::shared_ptr<CopyGroup> group = copies_.add(packet);
   const auto ref = std::bit_cast<Ref>(trace.exit_time);
@@ -84,7 +85,8 @@ void InFlight::join(const Trace& trace, Nanos sent, Nanos last_seen) {
   group->note({ref.hop, true, sent});
   if (ref.number == Ref::kNoRecord) {
     group->harmed = true;
-  } else if (!ref.blocked) copies_.await(*group, ref);
+  } else if (!ref.blocked)
+    copies_.await(*group, ref);
 }
 
 }  // namespace cw::verify

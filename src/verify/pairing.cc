@@ -73,7 +73,8 @@ void Pairing::take(uint8_t hop, Step step) {
     list.waiting.emplace(extra.digest, number);
     if (hold_as_rerouted(hop, number, extra.seen) || claim_shed_stray(evidence_, hop, extra)) return;
     if (!extra.may_be_altered()) return;
-    extra.replaces = !evidence_.hops[hop].shed.empty() && !proof_.in_doubt(hop, extra) && claim_shed_place(evidence_, hop, extra, kSlack);
+    extra.replaces = !evidence_.hops[hop].shed.empty() && !proof_.in_doubt(hop, extra) &&
+                     claim_shed_place(evidence_, hop, extra, kSlack);
     if (!extra.replaces) list.unpaired.emplace(extra.tag, extra.position, number);
   } else if (step == Step::kRetry) {
     // An earlier run may have taken the wrong copy, and so have left this one over and a later one missing.
@@ -101,19 +102,25 @@ void Pairing::release(uint8_t hop, uint64_t number) {
   list.unpaired.erase({extra.tag, extra.position, number});
   list.waiting.erase({extra.digest, number});
   if (!extra.maybe_rerouted) return;
-  Missing& missing = *evidence_.find(*std::exchange(extra.maybe_rerouted, std::nullopt));
+  const Ref ref = *std::exchange(extra.maybe_rerouted, std::nullopt);
+  evidence_.list_of(ref).put_back(ref.number);
+  Missing& missing = *evidence_.find(ref);
   missing.rejoined_as.reset();
   missing.found_at = kLongAgo;
 }
 
 // An open packet of the hop `left` with this one's digest, which was sent by then and `fits`.
-std::optional<Ref> Pairing::find_open(uint8_t left, const Extra& extra, Nanos sent_by, const auto& fits) {
+std::optional<Ref> Pairing::find_open(uint8_t left, const Extra& extra, Nanos sent_by, const auto& fits,
+                                      bool free_only) {
   for (const bool blocked : {false, true}) {
     MissingList& list = evidence_.hops[left].list(blocked);
-    const auto number = list.find(extra.digest, list.open, list.end(), [&](const Missing& missing) {
-      return missing.fate == Missing::Fate::kOpen && missing.sent <= (blocked ? extra.seen_by : sent_by) &&
-             extra.arrived <= evidence_.limit(left, missing, blocked) && fits(missing, blocked);
-    });
+    const auto number = list.find(extra.digest, list.open, list.end(),
+                                  [&](const Missing& missing) {
+                                    return missing.fate == Missing::Fate::kOpen &&
+                                           extra.arrived <= evidence_.limit(left, missing, blocked) &&
+                                           fits(missing, blocked);
+                                  },
+                                  {blocked ? extra.seen_by : sent_by, free_only});
     if (number) return Ref{*number, left, blocked};
   }
   return std::nullopt;
@@ -166,19 +173,22 @@ bool Pairing::hold_as_rerouted(uint8_t hop, uint64_t number, Nanos sent_by) {
   for (const Choice choice : {kUnlogged, kUnexplained, kAny}) {
     for (uint8_t left = hop; left-- > 0 && !extra.maybe_rerouted;) {
       if (choice == kUnlogged && !proof_.may_be_unlogged(left + 1, extra)) break;
-      extra.maybe_rerouted = find_open(left, extra, sent_by, [&](const Missing& missing, bool blocked) {
-        if (missing.rejoined_as) return false;
+      const bool any = choice == kAny && !may_be_late;
+      if (choice != kUnlogged && !any && evidence_.layout.may_drop(left)) continue;
+      const auto fits = [&](const Missing& missing, bool blocked) {
         if (choice == kUnlogged) return extra.arrived <= missing.sent_by + kOvertakenLimit;
-        if (choice == kAny && !may_be_late) return true;
+        if (any) return true;
         if (may_be_late && find_altered(left, missing, extra.seen)) return false;
-        return !evidence_.layout.may_drop(left) && !proof_.in_doubt(left, missing, blocked);
-      });
+        return !proof_.in_doubt(left, missing, blocked);
+      };
+      extra.maybe_rerouted = find_open(left, extra, sent_by, fits, true);
     }
   }
   if (!extra.maybe_rerouted) return false;
   Missing& missing = *evidence_.find(*extra.maybe_rerouted);
   missing.rejoined = hop;
   missing.rejoined_as = number;
+  evidence_.list_of(*extra.maybe_rerouted).set_aside(extra.maybe_rerouted->number);
   missing.found_at = extra.seen;
   missing.loose = missing.sent > extra.seen || may_be_late;
   missing.paid |= extra.paid;
@@ -194,8 +204,9 @@ void Pairing::decide(uint8_t hop, bool blocked) {
   Missing& missing = list[number];
   const Nanos limit = evidence_.limit(hop, missing, blocked);
   const bool may_change = evidence_.layout.may_drop(hop) && evidence_.layout.may_send(hop);
-  const auto altered =
-      extras.unpaired.empty() || may_change || missing.shed ? std::nullopt : find_altered(hop, missing, limit);
+  const auto altered = extras.unpaired.empty() || may_change || missing.shed
+                           ? std::nullopt
+                           : find_altered(hop, missing, limit);
 
   // Its other half must first have had its own chances.
   const uint8_t there = missing.rejoined_as ? missing.rejoined : hop;
@@ -278,7 +289,8 @@ void Pairing::pair(Ref ref, Missing::Fate fate, uint8_t hop, Extra& extra) {
   extra.paired = true;
   release(hop, extras.begin() + (&extra - &extras[extras.begin()]));
   // An altered or rerouted packet may yet arrive by the ordinary way, and is then only late.
-  if (fate == Missing::Fate::kArrived) evidence_.hops[ref.hop].list(ref.blocked).turned_up(ref.number);
+  if (fate == Missing::Fate::kArrived) evidence_.list_of(ref).turned_up(ref.number);
+  if (fate == Missing::Fate::kBypassed) evidence_.list_of(ref).set_aside(ref.number);
 
   Missing& missing = *evidence_.find(ref);
   missing.fate = fate;
@@ -339,16 +351,18 @@ std::optional<Ref> Pairing::find_lost(uint8_t left, uint8_t hop, const Extra& ex
     const bool blocked = pass.first;
     const bool excused = pass.second;
     MissingList& list = evidence_.hops[left].list(blocked);
-    const auto number = list.find(extra.digest, list.begin(), list.end(), [&](const Missing& missing) {
-      // What a function lets out late is in `returned`, unless its witness was in trouble.
-      const bool forgotten =
-          left == hop && blocked && evidence_.logs[hop + 1].trouble.blind(missing.sent, extra.seen);
-      if (left == hop && blocked && !missing.excused && !forgotten) return false;
-      const bool harmed_here = left == hop && missing.fate != Missing::Fate::kOpen && !missing.excused;
-      return (harmed_here || missing.fate == Missing::Fate::kLost) && (excused || !missing.excused) &&
-             (left == hop || !missing.seen_below) && missing.sent <= extra.seen &&
-             extra.arrived <= missing.sent_by + (blocked && !forgotten ? kStallLimit : kLateLimit);
-    });
+    const auto number = list.find(
+        extra.digest, list.begin(), list.end(),
+        [&](const Missing& missing) {
+          // What a function lets out late is in `returned`, unless its witness was in trouble.
+          const bool forgotten =
+              left == hop && blocked && evidence_.logs[hop + 1].trouble.blind(missing.sent, extra.seen);
+          if (left == hop && blocked && !missing.excused && !forgotten) return false;
+          const bool harmed_here = left == hop && missing.fate != Missing::Fate::kOpen && !missing.excused;
+          return (harmed_here || missing.fate == Missing::Fate::kLost) && (excused || !missing.excused) &&
+                 extra.arrived <= missing.sent_by + (blocked && !forgotten ? kStallLimit : kLateLimit);
+        },
+        {extra.seen, left != hop});
     if (number) return Ref{*number, left, blocked};
   }
   return std::nullopt;
@@ -361,9 +375,9 @@ std::optional<Proof::Lost> Pairing::claim_lost(uint8_t hop, const Extra& extra) 
     const std::optional<Ref> ref = find_lost(left, hop, extra);
     if (!ref) continue;
     // One that is seen further down may be a copy, so its own hop may still deliver it.
-    Missing& missing = *evidence_.find(*ref);
-    missing.seen_below = true;
-    if (left == hop) evidence_.hops[left].list(ref->blocked).turned_up(ref->number);
+    const Missing& missing = *evidence_.find(*ref);
+    MissingList& list = evidence_.list_of(*ref);
+    left == hop ? list.turned_up(ref->number) : list.set_aside(ref->number);
     return Proof::Lost{left, missing.sent, missing.excused || ref->blocked};
   }
   return std::nullopt;

@@ -29,7 +29,8 @@ class Pairing {
 
   Nanos time_of(uint8_t hop, Step step);
   void take(uint8_t hop, Step step);
-  std::optional<Ref> find_open(uint8_t left, const Extra& extra, Nanos sent_by, const auto& fits);
+  std::optional<Ref> find_open(uint8_t left, const Extra& extra, Nanos sent_by, const auto& fits,
+                               bool free_only = false);
   bool pair_here(uint8_t hop, Extra& extra, Nanos sent_by);
   bool hold_as_rerouted(uint8_t hop, uint64_t number, Nanos sent_by);
   void release(uint8_t hop, uint64_t number);

@@ -136,10 +136,10 @@ Proof::Lapses Proof::lapses_that_lose(uint8_t hop, Nanos from, Nanos to) const {
 
 std::vector<Shed::Packet> Proof::spend_on_shed(uint8_t hop, const Missing& record, const Shed::Batch& batch) {
   const Nanos limit = evidence_.limit(hop, record, false);
-  if (trouble(hop + 1).blind(record.sent, limit) || trouble(hop).guessed(record.sent, record.sent_by)) return {};
+  if (trouble(hop + 1).blind(record.sent, limit) || trouble(hop).guessed(record.sent, record.sent_by))
+    return {};
 
-  auto lost = batch.packets |
-              std::views::filter([](const Shed::Packet& packet) { return !packet.spared; });
+  auto lost = batch.packets | std::views::filter([](const Shed::Packet& packet) { return !packet.spared; });
   auto next = lost.begin();
   Lapses lapses = lapses_that_lose(hop, record.sent, limit);
   std::ranges::stable_sort(lapses, {}, [](const auto& each) { return each.first->to; });

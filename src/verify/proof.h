@@ -50,7 +50,8 @@ class Proof {
   }
 
  private:
-  using Lapses = boost::container::small_vector<std::pair<Trouble::Budget*, size_t>, 8>;  // With their points.
+  using Lapses =
+      boost::container::small_vector<std::pair<Trouble::Budget*, size_t>, 8>;  // With their points.
 
   Lapses lapses_that_lose(uint8_t hop, Nanos from, Nanos to) const;
   void add_readings(Ruling& ruling, const CopyGroup& group, Nanos known_by) const;

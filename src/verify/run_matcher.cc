@@ -19,7 +19,7 @@ RunMatcher::RunMatcher(const HopEnds& ends, Arrears& arrears, const std::vector<
     if (absent != ends.run().absent.rend() && absent->index == index) {
       ++absent;
     } else {
-      uint32_t& first = first_unfound_.try_emplace(details[index].sighting.digest, kNone).first->second;
+      uint32_t& first = first_unfound_.try_emplace(key(details[index].sighting), kNone).first->second;
       if (first != kNone) repeated_.push_back(details[index].sighting.digest);
       next_copy_[index] = std::exchange(first, index);
     }
@@ -63,7 +63,7 @@ bool RunMatcher::moved_on(Nanos seen) const {
 
 // Of several copies, it is the first that nothing has overtaken, or else the oldest.
 uint32_t* RunMatcher::choose_copy(const Trace& trace, Nanos seen) {
-  const auto copies = first_unfound_.find(trace.digest);
+  const auto copies = first_unfound_.find(key(trace));
   if (copies == first_unfound_.end()) return nullptr;
   uint32_t* chosen = nullptr;
   for (uint32_t* link = &copies->second; *link != kNone; link = &next_copy_[*link]) {

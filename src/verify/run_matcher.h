@@ -36,11 +36,16 @@ class RunMatcher {
   using Copies = boost::unordered_flat_map<Digest, std::pair<Nanos, uint64_t>>;
   Copies take_copies_before() { return std::move(copies_before_); }
 
-  const std::vector<uint64_t>& places() const { return places_; }  // For each packet.
+  const std::vector<uint64_t>& places() const { return places_; }    // For each packet.
   const std::vector<Digest>& repeated() const { return repeated_; }  // Once for each copy but the last.
 
  private:
   static constexpr uint32_t kNone = UINT32_MAX;
+
+  // On a link only copies with the same envelope can be taken for each other, so only they are linked.
+  uint64_t key(const auto& packet) const {
+    return packet.digest + (ends_.is_link() ? tap::envelope_term(packet.envelope, 0) : 0);
+  }
 
   bool search();
   bool too_late(Nanos arrived);
@@ -55,8 +60,8 @@ class RunMatcher {
   const std::vector<tap::Detail>& details_;
   DetailTimes times_;
   std::vector<uint64_t> places_;
-  boost::unordered_flat_map<Digest, uint32_t> first_unfound_;
-  std::vector<uint32_t> next_copy_;  // Links the unfound packets of one digest.
+  boost::unordered_flat_map<uint64_t, uint32_t> first_unfound_;  // By key().
+  std::vector<uint32_t> next_copy_;                              // Links the unfound packets of one key.
   std::vector<Digest> repeated_;
   size_t unfound_;
   Copies copies_before_;

@@ -22,7 +22,7 @@ class Shed {
     bool arrived : 1 = false;
     bool seen_below : 1 = false;
     bool spared : 1 = false;  // It was claimed while its record was open, so it is not lost.
-    uint32_t envelope = 0;  // See fold().
+    uint32_t envelope = 0;    // See fold().
     Tag tag = 0;
   };
   static_assert(sizeof(Packet) == 16);

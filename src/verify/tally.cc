@@ -28,8 +28,9 @@ void Tally::advance(Nanos listed) {
     MissingList& returned = evidence_.hops[hop].returned;
     while (returned.size() > 0 && returned[returned.begin()].sent_by + 2 * kStallLimit < resolved_was)
       returned.forget_oldest();
-    for (Shed& shed = evidence_.hops[hop].shed; !shed.empty() && shed.oldest().record < differences.missing.told &&
-         shed.oldest().kept_until() < resolved_was;)
+    for (Shed& shed = evidence_.hops[hop].shed; !shed.empty() &&
+                                                shed.oldest().record < differences.missing.told &&
+                                                shed.oldest().kept_until() < resolved_was;)
       shed.forget_oldest();
     resolved_ = std::min({resolved_, first_untold(differences.missing), first_untold(differences.blocked)});
     if (const ExtraList& extra = differences.extra; extra.size() > 0)
@@ -52,10 +53,12 @@ void Tally::tell_missing(uint8_t hop, bool blocked, Nanos resolved) {
     // Copies may join its group until then, and a replay must know of them.
     if (!blocked) add_span(missing.origin, evidence_.limit(hop, missing, false));
     if (missing.shed_at)
-      note(*missing.home, shed_ruling(evidence_, *missing.shed_at, missing.found_until), std::nullopt, missing.found_at);
+      note(*missing.home, shed_ruling(evidence_, *missing.shed_at, missing.found_until), std::nullopt,
+           missing.found_at);
     if (missing.shed) {
       tell_shed(hop, missing);
-    } else if (missing.fate != Missing::Fate::kArrived && !(missing.chatter && missing.fate == Missing::Fate::kLost)) {
+    } else if (missing.fate != Missing::Fate::kArrived &&
+               !(missing.chatter && missing.fate == Missing::Fate::kLost)) {
       const Ruling ruling = rule_on(hop, missing, blocked);
       const bool policy = ruling.type == Ruling::Type::kPolicyDrop;
       missing.excused = ruling.type == Ruling::Type::kUnknown;
@@ -79,7 +82,8 @@ void Tally::tell_missing(uint8_t hop, bool blocked, Nanos resolved) {
     const Missing& oldest = list[list.begin()];
     if (oldest.sent_by >= expired) {
       if (list.told - list.begin() <= kMostRemembered) break;
-      if (oldest.fate != Missing::Fate::kArrived) list.forgotten_at = std::max(list.forgotten_at, oldest.sent_by);
+      if (oldest.fate != Missing::Fate::kArrived)
+        list.forgotten_at = std::max(list.forgotten_at, oldest.sent_by);
     }
     list.forget_oldest();
   }
@@ -87,7 +91,8 @@ void Tally::tell_missing(uint8_t hop, bool blocked, Nanos resolved) {
 
 Ruling Tally::rule_on(uint8_t hop, const Missing& missing, bool blocked) {
   Ruling ruling = proof_.of_missing(hop, missing, blocked);
-  if (ruling.type != Ruling::Type::kFinding || missing.fate != Missing::Fate::kLost || !evidence_.tangled(missing.digest))
+  if (ruling.type != Ruling::Type::kFinding || missing.fate != Missing::Fate::kLost ||
+      !evidence_.tangled(missing.digest))
     return ruling;
   accounts_.add(missing.digest, hop, true, missing.sent_by, missing.connection);
   MissingList& list = evidence_.hops[hop].list(blocked);
@@ -106,7 +111,8 @@ void Tally::tell_shed(uint8_t hop, Missing& record) {
   Missing each = record;
   each.group.reset();
   each.follows_exposed = true;
-  for (const Shed::Packet& packet : proof_.spend_on_shed(hop, record, differences.shed.of_record(differences.missing.told))) {
+  for (const Shed::Packet& packet :
+       proof_.spend_on_shed(hop, record, differences.shed.of_record(differences.missing.told))) {
     each.digest = packet.digest;
     each.tag = packet.tag;
     each.connection = packet.tag == record.tag ? record.connection : std::nullopt;
@@ -152,7 +158,8 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
 
   // Neither is news unless harm befalls it further on.
   const bool stayed_inside = extra.chatter() && (extra.follower || extra.shed_at);
-  if (Missing* absorbed = stayed_inside && extra.follower ? evidence_.find(*extra.follower) : nullptr) absorbed->chatter = true;
+  if (Missing* absorbed = stayed_inside && extra.follower ? evidence_.find(*extra.follower) : nullptr)
+    absorbed->chatter = true;
   if (stayed_inside || extra.tie == packet::TieKind::kPiece) {
     if (!extra.follower) return;
     return lead(block && !stayed_inside ? *block : notebook_.stray_home(point, extra));

@@ -2,8 +2,8 @@
 #include <gtest/gtest.h>
 
 #include "lab/bench/heap.h"
-#include "verify/notebook.h"
 #include "verify/copies.h"
+#include "verify/notebook.h"
 
 namespace cw::verify {
 namespace {
@@ -35,6 +35,38 @@ TEST_F(LonePackets, ShareOneWithTheirFirstCopies) {
   copies.add_delivered(sent(7, 2, 50 * kMillisecond));
   ASSERT_NE(notebook.find(1), nullptr);
   EXPECT_EQ(notebook.find(1)->groups.at(0), notebook.find(2)->groups.at(0));
+}
+
+// Of 3,000 copies, sent 1 ms apart, those that a search looks at.
+class MissingCopies : public testing::Test {
+ protected:
+  MissingCopies() {
+    for (Nanos nth = 0; nth < 3000; ++nth) list.push({.digest = 7, .sent = nth * kMillisecond});
+  }
+
+  std::vector<Nanos> looked_at(MissingList::Bounds bounds) {
+    std::vector<Nanos> seen;
+    const auto note = [&](const Missing& each) {
+      seen.push_back(each.sent / kMillisecond);
+      return false;
+    };
+    list.find(7, list.begin(), list.end(), note, bounds);
+    return seen;
+  }
+
+  MissingList list;
+};
+
+TEST_F(MissingCopies, ASearchEndsAtTheFirstThatWasSentTooLate) {
+  EXPECT_EQ(looked_at({2 * kMillisecond, false}), (std::vector<Nanos>{0, 1, 2}));
+}
+
+TEST_F(MissingCopies, ASearchForAFreeOnePassesNoOther) {
+  ASSERT_EQ(looked_at({kForever, true}).size(), 3000);
+  for (uint64_t number = 0; number < 2999; ++number) list.set_aside(number);
+  list.put_back(1);
+  EXPECT_EQ(looked_at({kForever, true}), (std::vector<Nanos>{1, 2999}));
+  EXPECT_EQ(looked_at({2 * kMillisecond, false}), (std::vector<Nanos>{0, 1, 2}));
 }
 
 }  // namespace

@@ -52,7 +52,9 @@ class Shedding : public testing::Test {
     return count;
   }
 
-  static bool is_chosen(uint32_t nth) { return nth < kTime / kGap && nth % 16'000 == 8'300; }  // Nine, amid shed ones.
+  static bool is_chosen(uint32_t nth) {
+    return nth < kTime / kGap && nth % 16'000 == 8'300;
+  }  // Nine, amid shed ones.
 
   PlayedChain chain;
   std::function<bool(uint32_t nth, const Datagram&)> tamper = [](uint32_t, const Datagram&) { return false; };
@@ -65,7 +67,9 @@ class Shedding : public testing::Test {
 TEST_F(Shedding, ItsBlocksAreUnknownAndLaterOnesClean) {
   flood(chain, numbered);
   EXPECT_THAT(chain.findings(), IsEmpty());
-  EXPECT_GE(packets([](const Verdict& each) { return each.reason == Reason::kTapOverflow && each.where == "ids"; }), kTime / kGap);
+  EXPECT_GE(
+      packets([](const Verdict& each) { return each.reason == Reason::kTapOverflow && each.where == "ids"; }),
+      kTime / kGap);
   EXPECT_GT(packets([](const Verdict& each) { return each.outcome == Outcome::kClean; }), 1000);
 }
 
