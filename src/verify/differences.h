@@ -90,6 +90,7 @@ struct Missing {
   bool loose = false;                   // The differences around it could be paired in another way.
   bool replaced = false;                // It is lost, and would be kAltered if no tap could have lost it.
   bool excused = false;                 // Once it is told: no finding has said so.
+  bool seen_below = false;              // It is lost, and an extra packet further down has been taken for it.
   bool foreign = false;                 // The tagger never sent it.
   Nanos found_at = kLongAgo;            // Unless lost: when its other half was seen.
   RunId found_in;                       // In which run of that point,
@@ -181,7 +182,7 @@ class MissingList : public Numbered<Missing> {
                                Bounds bounds = {kForever, false}) {
     if (from == to) return std::nullopt;
     for (indexed_ = std::max(indexed_, begin()); indexed_ < end(); ++indexed_)
-      index_.emplace((*this)[indexed_].digest, indexed_);
+      ((*this)[indexed_].seen_below ? aside_ : index_).insert(key(indexed_));
     auto free = index_.lower_bound({digest, from});
     auto aside = bounds.free_only ? aside_.end() : aside_.lower_bound({digest, from});
     for (int tries = 0; tries < kMostTries && (free != index_.end() || aside != aside_.end()); ++tries) {

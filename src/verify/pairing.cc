@@ -375,7 +375,8 @@ std::optional<Proof::Lost> Pairing::claim_lost(uint8_t hop, const Extra& extra) 
     const std::optional<Ref> ref = find_lost(left, hop, extra);
     if (!ref) continue;
     // One that is seen further down may be a copy, so its own hop may still deliver it.
-    const Missing& missing = *evidence_.find(*ref);
+    Missing& missing = *evidence_.find(*ref);
+    missing.seen_below = true;
     MissingList& list = evidence_.list_of(*ref);
     left == hop ? list.turned_up(ref->number) : list.set_aside(ref->number);
     return Proof::Lost{left, missing.sent, missing.excused || ref->blocked};
