@@ -72,6 +72,8 @@ shed. The other chains' packets wait several milliseconds meanwhile, so they kee
 may read `timing_noise`. Shares are by chain, so a tenant with many chains gets many. A flood of single datagrams costs
 nearly as much to read as to pass on, and can still fill the socket.
 
+[floods-in-the-verifier.md](floods-in-the-verifier.md) has what a flood costs the verifier.
+
 ## An overloaded tagger
 
 At 400,000 packets/s, a busy loop took half of the tagger's core. It had been holding 44% of packets. In the next second it
