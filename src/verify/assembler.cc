@@ -160,6 +160,7 @@ void Assembler::deal(const Entry& entry, std::span<const Trace> traces) {
     sum += trace.digest;
     block.sum += trace.digest;
     if (!guessed) block.last_seen = entry.first;  // A guess may have put it in too late a run.
+    block.guessed |= guessed;
     ++block.packets;
   }
   in_flight_.add(segment, traces, std::max(entry.earliest(entry.last), spread_flood(segment, traces)));
@@ -274,6 +275,7 @@ ClosedBlock Assembler::close(Open&& block, const tap::Closed& closed, Nanos leav
           closed,
           {block.leaving_from, leaving_until, block.start},
           std::move(block.connection),
+          block.guessed,
           block.packets != closed.packets};
 }
 

@@ -89,6 +89,7 @@ class Assembler {
     Nanos leaving_from = kForever;
     uint32_t packets = 0;
     bool flooded = false;
+    bool guessed = false;
     Home home;
     Nanos start = kForever;
     Nanos began = kForever;  // The same on the tagger's clock.

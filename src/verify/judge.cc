@@ -256,6 +256,8 @@ bool Judge::decide_block(const Round& round, ClosedBlock& block, Nanos reach, Si
   if (notes != nullptr) notes->count_policy(layout_, verdict);
   if (differs && !unplaced) {
     notes->decide(layout_, verdict);
+  } else if (block.guessed && live()) {
+    verdict.reason = Reason::kNoEvidence;  // Neither the MAC nor the sums cover the envelopes.
   } else if (matched) {
     verdict.outcome = Outcome::kClean;
   } else if (sums == SumCheck::Result::kUnavailable || block.miscounted) {

@@ -29,6 +29,7 @@ struct ClosedBlock {
   tap::Closed closed;
   ExitSpan leaving;
   std::unique_ptr<Connection> connection;
+  bool guessed = false;     // Some of its packets were matched to the tagger's runs without evidence.
   bool miscounted = false;  // The packets that were found for it are not as many as the tagger says.
 };
 

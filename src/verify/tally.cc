@@ -74,6 +74,11 @@ void Tally::tell_missing(uint8_t hop, bool blocked, Nanos resolved) {
       if (ruling.type == Ruling::Type::kFinding && missing.fate != Missing::Fate::kLost)
         place(*missing.home, missing.rejoined + 1, missing.found_in, missing.found_run_last);
     }
+    // Its group stays open though it has arrived, and a copy that joins may yet bring a finding.
+    if (missing.group && missing.fate == Missing::Fate::kArrived && missing.home->serial != Home::kNobody) {
+      Nanos& reach = notebook_.of(*missing.home).reach;
+      reach = std::max(reach, blocked ? kLongAgo : evidence_.limit(hop, missing, false));
+    }
     missing.group.reset();
   }
 

@@ -268,7 +268,7 @@ bool Duties::left_together(std::span<const Flight> block, const Difference& extr
   for (const Flight& packet : block) left = std::max(left, course_.last_moved[packet.id]);
   // A block lasts until its round ends, so until the other packets of that round have left too.
   const auto end = std::ranges::lower_bound(history_.script->round_ends, packets_[block.back().id].time);
-  for (size_t other = 0; other < packets_.size(); ++other) {
+  for (size_t other = 0; other < packets_.size() && end != history_.script->round_ends.end(); ++other) {
     if (packets_[other].time <= *end)
       left = std::max(left, course_.last_moved[other] - kSlack + kHopTime * 8);
   }

@@ -64,7 +64,7 @@ class Family {
     if (!objection) return;
     const std::string name = fmt::format("{}.{}.{}.{}", script_, layout_, cut, fmt::join(picks, "."));
     const bool known = std::getenv("CW_HISTORY") == nullptr && std::ranges::count(kKnownFaults, name) > 0;
-    if (broken[objection->rule]++ >= kExamples || known) return;
+    if (known || broken[objection->rule]++ >= kExamples) return;
     ADD_FAILURE() << fmt::format("{}\n  CW_HISTORY={}\n  {}\n  {}", objection->rule, name, describe(history),
                                  objection->detail);
   }
