@@ -13,7 +13,7 @@ uint32_t Spells::draw(const Plan& plan, int64_t start, int64_t last) {
 
   // A spell that would hardly outlast the one before it cannot be seen, and nor can its absence.
   const int64_t end = start + plan.hold(level == 0 ? plan.levels : level);
-  if (2 * (end - opens_) >= plan.hold(1)) {
+  if (end - opens_ >= (plan.hold(1) + 1) / 2) {
     const float share = static_cast<float>(odds) * 0x1p-32F;
     sent_bits_ -= std::log2(level == 0 ? 1 - share : share / static_cast<float>(plan.levels));
   }
