@@ -19,7 +19,7 @@ Nanos first_untold(const MissingList& list) {
 void Tally::advance(Nanos listed) {
   pairing_.advance(listed);
   const Nanos resolved_was = std::exchange(resolved_, listed);
-  for (uint8_t hop = 0; hop < evidence_.hops.size(); ++hop) {
+  for (uint8_t hop = 0; hop < static_cast<uint8_t>(evidence_.hops.size()); ++hop) {
     const Differences& differences = evidence_.hops[hop];
     tell_missing(hop, false, resolved_was);
     tell_missing(hop, true, resolved_was);
