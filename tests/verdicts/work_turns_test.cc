@@ -90,8 +90,8 @@ TEST_F(Turns, HeavyTenantsGetEqualTimeHoweverManyChainsTheyHave) {
   thread_.run_for(20 * kSecond);
   std::map<std::string, Nanos> spent;
   for (const Chain& chain : chains_) spent[chain.owner] += chain.spent;
-  EXPECT_NEAR(spent["few"], 10 * kSecond, kSecond / 2);
-  EXPECT_NEAR(spent["many"], 10 * kSecond, kSecond / 2);
+  EXPECT_NEAR(spent["few"], 10 * kSecond, 500 * kMillisecond);
+  EXPECT_NEAR(spent["many"], 10 * kSecond, 500 * kMillisecond);
 }
 
 TEST_F(Turns, AForgottenChainIsLeftAlone) {
