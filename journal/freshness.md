@@ -59,6 +59,13 @@ it, its list is final and is shown as current. At first the controller retired i
 verifier had done, so lost last blocks looked like a whole list. Retiring now needs the verifier's word; see
 [settings-changes](settings-changes.md#removing-a-chain).
 
+`faults --seed 9102 --overlap` showed a chain as current 0.8 s before the open-ended record for its last 11 s. The verifier
+dated that pending record like a block, by its end, which is when the new log began. But it stands for blocks that ended at
+any time since the mark. So until it is given, the chain is complete only up to the mark's time; the same holds just after an
+overrun. An owner never takes back what it has already vouched for, so an idle chain does not fall back to its old mark. On
+the rig the worst age during a key change stayed 0.24 s for an idle chain, and rose from 0.53 s to 0.78 s at 200 packets a
+second. A new owner cannot know that the old log was empty, and says behind until the record is saved.
+
 ## How old the directory may be
 
 A gateway that is cut off cannot learn that a token was withdrawn. Refusing tenants after 5 s, as it does the operator,

@@ -259,9 +259,11 @@ Nanos ChainVerifier::complete_through() const {
   Nanos through =
       std::min({parts.tally.resolved(), parts.assembler.oldest_last(), parts.judge.oldest_undecided()});
   for (const TraceStream& stream : parts.streams) through = std::min(through, stream.unread_from());
-  // A block whose runs were overrun is known only once it closes.
+  // A block whose runs were overrun is known only once it closes, and so is the loss of any since the mark.
   const bool all_known = through > parts.tagger_overran + tap::kMaxBlockTime + kClockError;
-  return all_known ? through : std::min(through, parts.tagger_overran - tap::kMaxBlockTime);
+  if (all_known) return through;
+  const Nanos marked = mark().last_time - parts.assembler.progress().wall_offset;
+  return std::min({through, parts.tagger_overran - tap::kMaxBlockTime, marked});
 }
 
 bool ChainVerifier::idle() const {

@@ -329,6 +329,9 @@ Nanos Judge::oldest_undecided() const {
   Nanos oldest = std::min(notebook_.oldest_stray(), exit_gap_ ? exit_gap_->until : kForever);
   for (const Round& round : rounds_) {
     if (round.new_log) oldest = std::min({oldest, round.start, round.last + round.offset});
+    // The old log's closing record will stand for blocks that may have ended at any time since the mark.
+    if (round.new_log && round.log != mark_.log)
+      oldest = std::min(oldest, mark_.last_time - round.wall_offset);
     if (round.decided == round.blocks.size()) continue;
     const Nanos later_blocks = round.decided + 1 < round.blocks.size() ? round.last - kFresh : kForever;
     oldest = std::min(oldest, std::min(round.blocks[round.decided].closed.last, later_blocks) + round.offset);

@@ -322,6 +322,57 @@ TEST(Freshness, AnIdleChainIsNotBehind) {
   }
 }
 
+enum class Loss { kNewKey, kTaggerRestart, kOverrun };
+
+class LostBlocks : public testing::TestWithParam<Loss> {};
+
+TEST_P(LostBlocks, KeepTheChainBehindUntilTheirRecordIsSaved) {
+  Rig rig({.rate = 2000, .flows = pb::FLOWS_CHAIN});
+  if (GetParam() == Loss::kOverrun) {
+    rig.log_bytes = 30'000;
+    rig.tap(0).restart();
+  }
+  rig.run_traffic(8 * kSecond);
+  rig.verifier().kill();
+  const Nanos unread_from = rig.tap(0).wall();
+  rig.run_traffic(11 * kSecond);
+  if (GetParam() == Loss::kNewKey) rig.change_key(kMillisecond);
+  if (GetParam() == Loss::kTaggerRestart) rig.tap(0).restart();
+  rig.run_traffic(100 * kMillisecond);
+  const size_t shown = rig.verdicts().size();
+  rig.verifier().start();
+
+  const auto recorded = [&] {
+    return std::ranges::any_of(std::span(rig.verdicts()).subspan(shown), &Verdict::open_ended);
+  };
+  for (int step = 0; step < 5000 && !recorded(); ++step) {
+    ASSERT_GE(rig.lag(), rig.tap(0).wall() - unread_from);
+    rig.run_traffic(kMillisecond);
+  }
+  EXPECT_TRUE(recorded());
+  rig.run_traffic(5 * kSecond);
+  EXPECT_LT(rig.lag(), 2 * kSecond);
+}
+
+INSTANTIATE_TEST_SUITE_P(Freshness, LostBlocks,
+                         testing::Values(Loss::kNewKey, Loss::kTaggerRestart, Loss::kOverrun));
+
+TEST(Freshness, ANewKeyPutsNeitherAnIdleNorABusyChainBehind) {
+  for (const double rate : {0, 200}) {
+    Rig rig({.rate = rate});
+    rig.run_traffic(30 * kSecond);
+    rig.change_key(10 * kMillisecond);
+    Nanos most = 0;
+    for (int step = 0; step < 500; ++step) {
+      rig.run_traffic(10 * kMillisecond);
+      most = std::max(most, rig.lag());
+    }
+    EXPECT_LT(most, kSecond) << rate;
+    EXPECT_THAT(rig.verdicts(),
+                testing::Contains(testing::Field(&Verdict::reason, Reason::kSettingsChanged)));
+  }
+}
+
 // A call ends. Forged packets of it then stand in for others that are dropped, so that every run has its
 // count.
 TEST(Freshness, IsNotOverstatedByAFlowThatAForgerKeepsAlive) {
