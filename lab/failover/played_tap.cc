@@ -59,7 +59,7 @@ void PlayedTap::play(const Tape::Frame& frame) {
       if (details.empty()) {
         for (const Sighting& sighting : sightings) packets.add(sighting, {});
       }
-      logs_.find(news.key)->append(std::move(run), packets, sums.empty() ? 0 : sums.front());
+      logs_.find(news.key)->restore(run, packets, sums.empty() ? 0 : sums.front());
     }
   }
 }

@@ -23,38 +23,48 @@ void Log::mark_absent(const Sighting& sighting, Absent::Doubt doubt) {
 void Log::touch() { owner_.changed(key_); }
 
 void Log::close() {
-  if (open_.count > 0) store(open_packets_, open_.sum);
+  if (open_.count > 0) close_with(open_packets_, open_.sum);
   open_packets_.clear();
 }
 
 void Log::append(Run run, const PackedPackets& packets) {
   Sum digests = 0;
   for (size_t i = 0; i < packets.size(); ++i) digests += packets.sighting(i).digest;
-  append(std::move(run), packets, digests);
-}
-
-void Log::append(Run run, const PackedPackets& packets, Sum digests) {
   open_ = std::move(run);
-  store(packets, digests);
+  close_with(packets, digests);
   touch();
 }
 
-void Log::store(const PackedPackets& packets, Sum digests) {
-  Stored& run = runs_.emplace_back();
-  run.first = open_.first;
-  run.last = open_.last;
-  run.sum = digests & kSumMask;
-  run.packets = packets;  // A copy is sized to fit, and leaves the buffer for the next run.
-  run.summary = summarize(packets);
-  open_ = {};
-
-  detail_bytes_ += run.packets.bytes();
-  summary_bytes_ += run.summary_bytes();
-  owner_.grew(run.packets.bytes(), run.summary_bytes());
+void Log::restore(const Run& run, const PackedPackets& packets, Sum digests) {
+  store(run, run.first, run.last, packets, digests);
+  touch();
 }
 
-// Leaves in the open run only what this role may show, and encodes that.
-std::string Log::summarize(const PackedPackets& packets) {
+void Log::close_with(const PackedPackets& packets, Sum digests) {
+  const Nanos first = open_.first;
+  const Nanos last = open_.last;
+  summarize(packets);
+  store(open_, first, last, packets, digests);
+  open_ = {};
+}
+
+void Log::store(const Run& run, Nanos first, Nanos last, const PackedPackets& packets, Sum digests) {
+  Stored& kept = runs_.emplace_back();
+  kept.first = first;
+  kept.last = last;
+  kept.sum = digests & kSumMask;
+  kept.packets = packets;  // A copy is sized to fit, and leaves the buffer for the next run.
+  Writer out(kept.summary);
+  RunCodec(run.first).write(out, run);
+  kept.summary.shrink_to_fit();
+
+  detail_bytes_ += kept.packets.bytes();
+  summary_bytes_ += kept.summary_bytes();
+  owner_.grew(kept.packets.bytes(), kept.summary_bytes());
+}
+
+// Leaves in the open run only what this role may show.
+void Log::summarize(const PackedPackets& packets) {
   if (open_.unhealthy == open_.count) open_.unhealthy_sum = 0;
   open_.sum = owner_.role() == Role::kExit ? 0 : open_.sum & kSumMask;
   if (owner_.role() != Role::kExit) open_.envelopes = packets.envelopes();
@@ -64,11 +74,6 @@ std::string Log::summarize(const PackedPackets& packets) {
     open_.first = floor_to(open_.first, kMillisecond);
     open_.last = ceil_to(open_.last, kMillisecond);
   }
-  std::string summary;
-  Writer out(summary);
-  RunCodec(open_.first).write(out, open_);
-  summary.shrink_to_fit();
-  return summary;
 }
 
 Nanos Log::seal(Nanos through) {

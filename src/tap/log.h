@@ -62,7 +62,9 @@ class alignas(kCacheLine) Log {
 
   // Tagger: adds a whole run, in place of add() and close().
   void append(Run run, const PackedPackets& packets);
-  void append(Run run, const PackedPackets& packets, Sum digests);  // Which may be more than those packets'.
+
+  // Adds a run exactly as another log of this role gave it out, with whatever is left of its details.
+  void restore(const Run& run, const PackedPackets& packets, Sum digests);
 
   uint64_t open_run() const { return first_run_ + runs_.size(); }  // The number of the open or next run.
   uint32_t open_count() const { return open_.count; }
@@ -109,8 +111,9 @@ class alignas(kCacheLine) Log {
 
   const Stored& stored(uint64_t run) const { return runs_[run - first_run_]; }
   void begin_run(Nanos time);
-  void store(const PackedPackets& packets, Sum digests);
-  std::string summarize(const PackedPackets& packets);
+  void close_with(const PackedPackets& packets, Sum digests);
+  void summarize(const PackedPackets& packets);
+  void store(const Run& run, Nanos first, Nanos last, const PackedPackets& packets, Sum digests);
   void drop_details(Stored& run);
 
   // What add() touches comes first.

@@ -79,6 +79,20 @@ TEST(Log, ATaggersSumsComeOnlyOnRequest) {
   EXPECT_TRUE(ask(log, 0, 3).sums.empty());
 }
 
+TEST(Log, RestoresARunWithoutItsDetails) {
+  Logs recorded(Role::kWitness, 1);
+  Log& source = recorded.begin({1}, 1, 0);
+  source.add({.digest = 5, .time = kSecond + kMicrosecond, .tag = 3, .envelope = 64}, {});
+  source.close();
+  const tap::Run run = source.read(0);
+  ASSERT_NE(run.envelopes, 0);
+
+  Logs played(Role::kWitness, 1);
+  Log& log = played.begin({1}, 1, 0);
+  log.restore(run, {}, 5);
+  EXPECT_EQ(log.read(0), run);
+}
+
 TEST(Log, ReleaseFreesRunsAndMovesSince) {
   Logs logs(Role::kExit, 1);
   Log& log = logs.begin({1}, 1, 0);
