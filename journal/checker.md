@@ -1,103 +1,65 @@
-# The lab's checker and path
+# Checking the sharper promises
 
 ## The problem
 
-Every figure rests on one question: was this verdict right? The checker has to answer it from what a tenant reads,
-with none of the product's logic, at millions of packets a second, for minutes, in bounded memory. But a verdict
-does not list its packets. It gives a count and the first and last departure times, on the tagger's clock, which the
-lab never sees for any one packet.
+0.2.0 passed every check that it had, and a link with no key could still hide its work. The checks had been fitted to
+the verifier. The audit let a drop's finding go to a twin 5 ms away, let any unknown block excuse anything near it, gave
+open-ended records 2 s of slack, and only counted a wrong kind or hop. No default run repeated a packet, changed an
+envelope or provoked a lapse.
 
-## Which packets are in a block
+The checks here were written from the promises and the verifier's stated rules, without reading its deciding code.
 
-| Option | Why not, or why |
-|---|---|
-| Ask the tagger for an index, as `tag --index` does | The product would be supplying the truth. |
-| Count off: the next n packets are the block | Not built. A connection can leave the pool in the middle of a burst, so the start of its block is ambiguous, and one packet's shift moves every later boundary. With 1% of packets blocked by policy, each shift risks a false alarm. |
-| Times, with a fixed tolerance | Not built. On a loaded machine the tagger is preempted for tens of milliseconds; a tolerance that wide holds a whole block of a busy chain. |
-| **Bound each packet's time from both sides** | Built. A packet cannot have left before it, or any packet ahead of it, was sent, nor after the first link's kernel stamped it. The bounds widen by themselves when the machine stalls. |
+## Small histories
 
-So a block has packets that are surely in it and packets that may be. Its counts must lie between the two; if the
-possible ones number exactly its count, all are sure. Tampering is checked from the other end: each tampered packet
-must be described by a finding of some block that may hold it. The blur at a boundary therefore hides no false
-clean, unless the neighbour is itself tampered or unknown; and a count that is off by one is caught by the chain's
-total, which must be exact. `tests/lab/checker_test.cc` plants each fault.
+`tests/verify` plays a few packets through `ChainVerifier` alone, on runs that it builds itself. There are seven scripts
+of three or four packets, twelve layouts of functions, three ways to cut runs, and 30 things that can befall a packet at
+each hop or point. That makes 112,000 histories of at most one event, and about 6.8 million pairs. One takes 30 to 100 us.
 
-What it cannot see: a packet moved between two neighbouring blocks within the blur, with both counts changed to
-match.
+    build/verify_tests                      # every single event; 1 pair in 200; 9,000 triples
+    CW_HISTORIES=200 build/verify_tests     # every pair
+    CW_HISTORY=0.3.0.45.384 build/verify_tests --gtest_filter='OneHistory*'
 
-Two connections with the same 32-bit tag rightly share a flow. At first the checker excused any surplus in a
-connection's block on a chain of over 100,000 packets, if the block held one of the connection's own. Then one run showed
-a clean one-packet block, on a transfer's flow, that no packet fitted. We doubted a shared tag, since transfers are only
-3% of flows. But they are short and the tagger remembers each for 15 s, so they are many of the flows that are over, which
-is the case that the excuse missed. The lab now reads the chains' keys from its tagger's saved settings and numbers
-connections by their real tags, so the excuse is gone and the rule is exact (`shared_tags` counts the packets). That run
-was not reproduced, so this remains the likely cause and not a proven one.
+| A reference could | For | Against |
+|---|---|---|
+| Work out the one right verdict | Simple to compare | It is a second verifier. It would copy the first one's free choices, such as which candidate tells a finding. |
+| Group histories by their evidence, and demand what holds for a whole group | Needs no rules | The space must hold every history that leaves that evidence, and times make it endless. |
+| Know the truth, and say what is allowed and what is required (built) | Short, and leaves free what is free | Each tolerance is stated by hand, and may be too wide. |
 
-## Whose loss is it
+The reference breaks each event into packets missing or extra at a hop. A finding must be a true statement about
+differences that no other finding uses, and what no budget covers must be told. A block must be vouched for unless a rule
+gives a cause, so a verifier that calls everything unknown fails too.
 
-An overflow of the lab's own socket is a real drop inside the chain, and calling it tampering is right. An overflow
-of a tap's socket must not read so. The station notes the stage at which each packet was last seen, and when each of
-its sockets' drop counters rose. A packet that vanished is the lab's loss only if the next socket overflowed within
-2 s; otherwise a `drop` finding for it is a `false_tampered`. Across machines the network may lose packets too, and
-there any verdict is allowed.
+It was calibrated on 0.2.0 first, where the objections that were read were that release's faults. The one exception
+was a stray of no packets, which says that a tampered block had an excused loss too. On the first rewrite of the
+verifier it found 465 failing single events of four kinds. Pairs showed the worst fault: any lapse with a packet to
+spare hid a changed envelope altogether.
 
-## Keeping the path honest
+Limits: one trouble of a tap in a history; no block spans two rounds; where a missing and an extra copy may cancel,
+nothing is required of either; and a second harm to a packet may be told, but need not be.
 
-Figures are from a shared 32-core AMD EPYC VM that was also compiling, with load averages of 12 to 80. They show
-direction, no more.
+## The audit
 
-**Jitter on a busy link.** A fresh draw for each packet, with order kept, gives each packet the highest of the recent
-draws, which hardly varies. That would have flattered every busy chain. A draw now lasts four standard deviations,
-and a test holds a link at 200,000 packets/s to within 8% of its jitter.
+Each packet of a finding needs an act of its own, found by bipartite matching. Two first guesses were wrong, and both
+called right verdicts wrong where tampering is dense:
 
-**The station's own ticks.** At first one thread moved all eight stages every 100 us. At 10,000 packets/s the path
-measured 384 us of jitter, where the links and queues give about 220. At 50,000 the thread was saturated, 76% of it
-in system calls, and its loop time became the jitter: several milliseconds, with coverage from 48% to 96% between
-runs. Three changes followed:
+- Matching against the `or` list at once gave "modify or drop" to the drop, when it stood for a drop and an injection.
+  Stated pairs now come first, then halves of acts that together look like one, then the list.
+- Matching at full reach let an injection take the finding of a neighbour 2 s away. The reach now widens in steps.
 
-- A packet's lateness at one stage comes off its next delay, so only the last link needs a fine tick. In the
-  station's test, 1 ms ticks leave the jitter within 10% of what 100 us ticks give. (That test first expected 220 us and
-  measured 350: the guess had left out the queueing of the mix's own bursts.) Live, a capture at 379 packets/s
-  then measured 256 us, taps included.
-- Threads share out the stages, with one lock around the logic and the system calls outside it. `--station-threads 1
-  --tick 100us` runs the first arrangement.
-- Runs report `path_jitter_us` and `lab_late_p99_us`, so that an overloaded lab is not mistaken for a weak product.
+A rerouted packet that takes over 400 ms to reappear may be told as dropped too, since it was held past the limit.
 
-**Own share of the load.** The requirements leave open how much of a queue's 80% is the chain's own. We first took up
-to 75%. The mix's TCP bursts then queued for milliseconds, and coverage at 80,000 packets/s fell to 43%. A station's
-queue is shared by all of a server's chains, not one, so the default became 25%. That choice was made after seeing
-the figure and it makes the path easier, so `--own-load 0.75` stays, and every result states which it used.
+The simulated path knows each lapse's spare packets. It does not know exactly when a verifier was blind, since a replay
+may reach back any distance. So a plea of blindness is accepted until 3.6 s after the last restart or new log.
 
-**Taking the truth.** Handing over 6,000 chains' truth at once, under the lock, came with 8 ms of jitter and no
-coverage at all. It is now done 64 chains at a time, and the same run measured 1.1 ms.
+Passive taps are modelled in the path, which forwards each packet itself and gives the tap a copy, one time in twenty up
+to 0.5 ms late.
 
-## Cost
+## The live checker
 
-One thread with no sockets, one chain at 500,000 packets/s, on the same loaded machine:
+It knows blocks only by their times, so a finding that its own block does not explain waits 30 s for a packet that its
+own block did not report. Pairing at once would let one block take a packet that a later verdict names.
 
-| Part | Cost a packet |
-|---|---|
-| The mix | 94 ns |
-| The station's logic: source, seven stages, truth | 1.95 us, a fifth of it copying |
-| The checker | 0.38 us |
+Copies are numbered in the Ethernet source address, so that the station can follow each. The cost is that their
+envelopes differ, which real copies' do not.
 
-While one lock guarded the station's logic, a server could be offered about 145,000 packets/s. The stages now run side
-by side; [the data plane's entry](data-plane.md#a-lab-that-can-keep-a-tap-busy) has the figures.
-
-## What it found
-
-- With 1% of packets tampered with, or an IPS sending resets, verdicts on a chain of 2,500 packets/s lagged by 3 to
-  4 s, and coverage fell to 40-58%. None of those verdicts was late without the reader being told.
-- With an IPS, 1 to 4 of about 100 resets appeared in no verdict's `policy_sends`, in two runs of three.
-- In a tap's first second, an injection reads `tap_blind`, a modification reads as a drop, and a reroute is not
-  named. That was all but two of the misreports listed in three runs with about 8,000 tamperings; those two were a drop and an
-  injection on one connection and link, read as one modification.
-- One run under heavy tampering counted six injections on quiet chains as never reported. It kept no log of its
-  verdicts, which is why `--verdict-log` exists; the same symptom later proved to be the checker's ([overload.md](overload.md#causes)).
-
-## A looser excuse that was taken back
-
-For a time a connection's block could be excused as a shared tag with none of its own packets in it, on chains of over
-10,000 packets. A review found that this compared no tags and had no cap. Real tags have replaced it.
-
-[overload.md](overload.md) has the checker's and the lab's mistakes under overload.
+In 64 s of `faults --overlap`, the kernel counted 8,430 wrong checksums, and each tap about ten failed sends a second.

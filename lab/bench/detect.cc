@@ -18,6 +18,7 @@ struct Options {
   unsigned threads = std::thread::hardware_concurrency();
   std::string trace;
   std::string only;
+  std::optional<uint64_t> chain;
 };
 
 constexpr double kAnyRate = -1;  // From 10 to 20,000 packets a second.
@@ -27,7 +28,7 @@ struct Scenario {
   Rig::Settings settings;
 };
 
-// It runs only when named, since it finds the known wrong answers of docs/failures.md.
+// Each chain of this scenario has conditions of its own.
 constexpr const char* kRepeatsUnderStress = "repeats_under_stress";
 
 void draw_conditions(Rig::Settings& settings) {
@@ -53,7 +54,7 @@ std::vector<Scenario> scenarios(const std::shared_ptr<const Trace>& trace) {
                              .reorder = 0.01,
                              .stall_every = 10 * kSecond,
                              .stall_for = kSecond};
-  const TamperSettings single{.packets = 0.003};
+  const TamperSettings single{.attacks = every_attack(), .packets = 0.003};
   std::vector<Scenario> all;
   const auto add = [&](const char* name, const TamperSettings& tamper,
                        double rate = kAnyRate) -> Rig::Settings& {
@@ -75,6 +76,14 @@ std::vector<Scenario> scenarios(const std::shared_ptr<const Trace>& trace) {
   add("timing_jammed", single).path.jam = 10 * kMillisecond;
   add("rough_path", single).path = rough;
   add("repeats", {.attacks = {Attack::kDrop, Attack::kModify}, .packets = single.packets}).repeats = 0.1;
+  add("repeat_patterns", single).repeat_patterns = 0.01;
+  add("identical_streams", {.attacks = {Attack::kDrop, Attack::kEnvelope}, .packets = single.packets}, 100)
+      .repeat_patterns = 0.5;
+  add("envelopes", {.attacks = {Attack::kEnvelope}, .packets = single.packets});
+  add("provoked_lapses", single).mishaps = {.failed_sends = 1e-4, .provoked = 1};
+  Rig::Settings& passive = add("passive_taps", single);
+  passive.passive = true;
+  passive.mishaps = {.unlogged = 1e-4, .provoked = 0.1};
   add("ips", single).path.ips_drops = 0.01;
   add(kRepeatsUnderStress, single).repeats = 0.5;
   if (trace) add("trace", single).path.trace = trace;
@@ -96,13 +105,22 @@ struct Score {
   }
 };
 
+void list(Rig& rig) {
+  for (const std::string& line : list_acts(rig.history())) fmt::print("{}\n", line);
+  for (const Verdict& verdict : rig.verdicts()) {
+    fmt::print("{}\n", format_line("", verdict, false));
+    for (const Finding& finding : verdict.findings) fmt::print("  {}\n", format_findings({finding}));
+  }
+}
+
 Score run(const Scenario& scenario, const Options& options) {
   Score score;
   std::mutex mutex;
   const auto work = [&] {
-    for (std::unique_lock lock(mutex); !score.enough(options.trials);) {
+    for (std::unique_lock lock(mutex); options.chain ? score.chains == 0 : !score.enough(options.trials);) {
       Rig::Settings settings = scenario.settings;
-      settings.seed = scramble(options.seed, ++score.chains) >> 32;
+      settings.seed = options.chain.value_or(scramble(options.seed, score.chains + 1) >> 32);
+      ++score.chains;
       lock.unlock();
       if (settings.rate == kAnyRate) settings.rate = std::pow(10, Random(settings.seed).between(1, 4.3));
       if (scenario.name == kRepeatsUnderStress) draw_conditions(settings);
@@ -110,6 +128,8 @@ Score run(const Scenario& scenario, const Options& options) {
       Rig rig(settings);
       rig.run_traffic(static_cast<Nanos>(std::clamp(30'000 / (settings.rate + 1), 4.0, 120.0) * kSecond));
       const Audit audit = rig.finish();
+
+      if (options.chain) list(rig);
 
       lock.lock();
       score.blocks += audit.blocks;
@@ -134,13 +154,16 @@ Result<int> run_all(const Options& options) {
   Audit::Acts all;
   uint64_t wrong = 0;
   for (const Scenario& scenario : scenarios(*trace)) {
-    if (options.only.empty() ? scenario.name == kRepeatsUnderStress : scenario.name != options.only) continue;
+    if (!options.only.empty() && scenario.name != options.only) continue;
     const Score score = run(scenario, options);
     nlohmann::ordered_json row = {{"blocks", score.blocks}, {"wrong", score.wrong.size()}};
     for (size_t kind = 0; kind < score.acts.size(); ++kind) {
       const Audit::Acts& acts = score.acts[kind];
-      row[std::string(name_of(static_cast<Kind>(kind)))] = {
-          {"done", acts.done}, {"tampered", acts.tampered}, {"exact", acts.exact}};
+      row[std::string(name_of(static_cast<Kind>(kind)))] = {{"done", acts.done},
+                                                            {"tampered", acts.tampered},
+                                                            {"exact", acts.exact},
+                                                            {"excused", acts.unknown},
+                                                            {"cancelled", acts.cancelled}};
       all += acts;
     }
     for (size_t nth = 0; nth < std::min<size_t>(score.wrong.size(), 5); ++nth)
@@ -152,7 +175,8 @@ Result<int> run_all(const Options& options) {
   report.update({{"tamperings", all.done},
                  {"tampered", all.tampered},
                  {"exact", all.exact},
-                 {"drops_told_on_a_twin", all.on_twin},
+                 {"excused", all.unknown},
+                 {"cancelled", all.cancelled},
                  {"wrong_verdicts", wrong}});
   fmt::print("{}\n", report.dump());
   return wrong == 0 ? 0 : 1;
@@ -170,6 +194,10 @@ void add_bench_detect(CLI::App& bench) {
   command.add_option("--threads", options->threads)->check(CLI::Range(1, 1024));
   command.add_option("--jitter-trace", options->trace, "Adds a scenario with this file's delays");
   command.add_option("--only", options->only, "Run one scenario");
+  command
+      .add_option("--chain", options->chain,
+                  "Run only the chain with this seed, and list its tamperings and verdicts")
+      ->needs("--only");
   cli::on_run(command, [options] { return run_all(*options); });
 }
 

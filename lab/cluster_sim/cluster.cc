@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <ranges>
+
 #include "control/groups.h"
 #include "control/machine.h"
 #include "control/protocol.h"
@@ -54,7 +56,13 @@ lab::SimPath::Settings draw_traffic(sim::Dice& dice, uint32_t index) {
   settings.path.reorder = dice.chance(0.3) ? 0.01 : 0;
   settings.path.firewall_drops = dice.chance(0.3) ? 0.1 : 0.01;
   // Where nothing is touched, no false verdict can hide behind a true one.
-  if (dice.chance(0.6)) settings.tamper = {.packets = 0.5 / std::max(settings.rate, 5.0), .strays = 0.2};
+  if (dice.chance(0.6))
+    settings.tamper = {
+        .attacks = lab::every_attack(), .packets = 0.5 / std::max(settings.rate, 5.0), .strays = 0.2};
+  settings.repeat_patterns = dice.chance(0.7) ? 1 / std::max(settings.rate, 5.0) : 0;
+  settings.mishaps = {.failed_sends = dice.chance(0.2) ? 0.002 : 0,
+                      .unlogged = dice.chance(0.3) ? 0.002 : 0,
+                      .provoked = dice.chance(0.5) ? 0.5 : 0};
   return settings;
 }
 
@@ -112,7 +120,12 @@ void Cluster::add_chain(uint32_t index) {
     std::erase(settings.tamper.attacks, lab::Attack::kReroute);
     settings.tamper.strays = 0;
   }
+  settings.passive = !may_lose_a_function && dice.chance(0.5);
   Chain& chain = chains_.emplace_back(world_, settings, index + 1);
+  for (Chain& earlier : std::views::take(chains_, index)) {
+    earlier.path.add_neighbour(chain.path);
+    chain.path.add_neighbour(earlier.path);
+  }
   chain.may_lose_a_function = may_lose_a_function;
   const auto use = [&](Role::Role role, uint64_t number) {
     const std::vector<Node*> taps = nodes_in(role);
@@ -181,6 +194,7 @@ std::shared_ptr<void> Cluster::boot_tap(Node& node, const node::Membership& memb
     chains_[packet::read_vxlan(sent.datagram).value() - 1].path.on_sent(process, sent);
   };
   const auto on_chain = [this, &node](const pb::Chain& chain) {
+    chains_[chain.id() - 1].path.note_new_log();
     if (node.spec.role() == Role::TAGGER) chains_[chain.id() - 1].path.set_key(chain.key());
   };
   const auto program = std::make_shared<TapProgram>(process, membership, send, tap_sizes_, on_chain);
@@ -209,8 +223,9 @@ std::vector<std::string> Cluster::describe() const {
       fmt::format("{} replicas; taps' sockets hold {} datagrams and their logs {} bytes", replicas_,
                   tap_sizes_.socket_datagrams, tap_sizes_.log_bytes)};
   for (const Chain& chain : chains_)
-    lines.push_back(
-        fmt::format("{} packets/s on {}", chain.path.settings().rate, chain.spec.ShortDebugString()));
+    lines.push_back(fmt::format("{} packets/s, {} taps, on {}", chain.path.settings().rate,
+                                chain.path.settings().passive ? "passive" : "inline",
+                                chain.spec.ShortDebugString()));
   return lines;
 }
 
@@ -232,7 +247,7 @@ std::vector<std::string> Cluster::describe_replicas() {
 
 void Cluster::send_traffic(Nanos time) {
   for (Chain& chain : chains_) {
-    chain.path.begin_traffic();
+    chain.path.begin_traffic(world_.now() + time);
     offer_until(chain, world_.now() + time);
   }
 }

@@ -43,6 +43,7 @@ void Nemesis::rage(Nanos time) {
   }
   world_.network().heal();
   world_.network().weather = {};
+  for (Cluster::Chain& chain : cluster_.chains()) chain.path.set_mishaps({});
   for (const Node& node : cluster_.nodes()) node.process->start();  // Some stop when their disk fails.
   note("end", "");
 }

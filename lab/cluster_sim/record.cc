@@ -2,6 +2,7 @@
 
 #include "base/text.h"
 #include "base/verdict_text.h"
+#include "lab/check/findings.h"
 
 namespace cw::cluster_sim {
 namespace {
@@ -25,8 +26,8 @@ void Record::show(uint64_t seen, uint64_t sequence, const Verdict& verdict) {
 
 void Record::vouch(uint64_t seen, Nanos age) { claims_.push_back({seen, now() - age}); }
 
-// An open-ended record's two times say nothing if the clock stepped between them. It then stands for what
-// came after the verdicts before it.
+// An open-ended record's two times say nothing if the clock stepped between them. It then stands for every
+// block that may have been open beside the verdicts before it.
 lab::MemoryLedger::Chain Record::without_wall_steps() const {
   lab::MemoryLedger::Chain steady = shown_;
   const auto steps_in = [&](Nanos time) { return tap::floor_to(time - now() + kWallStep / 2, kWallStep); };
@@ -36,7 +37,8 @@ lab::MemoryLedger::Chain Record::without_wall_steps() const {
     stepped |= steps_in(verdict.first_time) != 0 || steps_in(verdict.last_time) != 0;
     verdict.first_time -= steps_in(verdict.first_time);
     verdict.last_time -= steps_in(verdict.last_time);
-    if (verdict.open_ended && stepped) verdict.first_time = std::min(decided, verdict.last_time);
+    if (verdict.open_ended && stepped)
+      verdict.first_time = std::min(decided - tap::kMaxBlockTime, verdict.last_time);
     if (!verdict.open_ended && verdict.flow != kStrayFlow) decided = std::max(decided, verdict.last_time);
   }
   return steady;
@@ -44,10 +46,13 @@ lab::MemoryLedger::Chain Record::without_wall_steps() const {
 
 void Record::check(const Calm& calm) {
   const lab::MemoryLedger::Chain steady = without_wall_steps();
-  const lab::Audit audit = lab::audit(chain_.path.history(), steady);
+  lab::History history = chain_.path.history();
+  // A tap that has left the path may hold packets that no log shows, for as long as it does not answer.
+  if (chain_.may_lose_a_function) history.last_blindness = std::max(history.last_blindness, calm.from);
+  const lab::Audit audit = lab::audit(history, steady);
   for (const std::string& wrong : audit.wrong) report_.violate("{}: {}", name(), wrong);
   check_claims(audit.left_chain);
-  check_calm(steady.verdicts, calm);
+  check_calm(steady.verdicts, audit, calm);
 
   report_.counts["packets"] += audit.packets;
   report_.counts["tamperings"] += audit.all_acts().done;
@@ -61,10 +66,8 @@ void Record::check(const Calm& calm) {
 }
 
 void Record::list() const {
-  for (const lab::History::Act& act : chain_.path.history().acts) {
-    report_.verdicts.push_back(fmt::format("{} {} truth: {} at {} ({})", format_time(act.time), name(),
-                                           name_of(act.kind), act.where, format_connection(act.connection)));
-  }
+  for (const std::string& act : lab::list_acts(chain_.path.history()))
+    report_.verdicts.push_back(act + " on " + name());
   for (const Verdict& verdict : without_wall_steps().verdicts) {
     report_.verdicts.push_back(
         fmt::format("{} {}", format_time(verdict.first_time), format_line(name(), verdict, false)));
@@ -89,9 +92,10 @@ void Record::check_claims(const std::vector<Nanos>& left_chain) {
 }
 
 // A cluster that called everything unverifiable would pass every other check.
-void Record::check_calm(const std::vector<Verdict>& verdicts, const Calm& calm) {
-  for (const Verdict& verdict : verdicts) {
-    const bool unknown = verdict.outcome == Outcome::kUnverifiable && !verdict.intact;
+void Record::check_calm(const std::vector<Verdict>& verdicts, const lab::Audit& audit, const Calm& calm) {
+  for (size_t sequence = 0; sequence < verdicts.size(); ++sequence) {
+    const Verdict& verdict = verdicts[sequence];
+    const bool unknown = lab::is_unknown(verdict) && !audit.justified[sequence];
     const bool overrun = verdict.reason == Reason::kTapBlind || verdict.reason == Reason::kNoEvidence;
     const bool by_old_path =
         verdict.reason == Reason::kLateOrInjected && verdict.first_time <= calm.old_path_until;

@@ -41,7 +41,7 @@ class Record {
 
   lab::MemoryLedger::Chain without_wall_steps() const;
   void check_claims(const std::vector<Nanos>& left_chain);
-  void check_calm(const std::vector<Verdict>& verdicts, const Calm& calm);
+  void check_calm(const std::vector<Verdict>& verdicts, const lab::Audit& audit, const Calm& calm);
 
   const Cluster::Chain& chain_;
   Report& report_;

@@ -5,53 +5,22 @@
 #include <vector>
 
 #include "lab/check/histogram.h"
+#include "lab/rig/history.h"
 #include "lab/rig/memory_ledger.h"
-#include "packet/sighting.h"
 
 namespace cw::lab {
-
-// Exactly what happened in a simulated chain. Times are on the tagger's wall clock.
-struct History {
-  struct Packet {
-    Connection connection;
-    Tag tag = 0;          // Connections whose tags collide share a flow.
-    uint32_t serial = 0;  // A connection's packets with one serial are identical.
-    Nanos departed = kForever;
-    Nanos last_seen = 0;  // When it last reached a tap.
-    bool blocked = false;
-    bool lost_by_tap = false;
-  };
-
-  struct Act {
-    Kind kind = Kind::kDrop;
-    std::string where;
-    Connection connection;
-    Nanos time = 0;
-    size_t packet = 0;        // Unused for an injection.
-    Nanos tagger_asleep = 0;  // For how long. Its blocks stay open meanwhile.
-    // For an injection: a bit for each tap that passed it on and never restarted after, and whether the
-    // exit passed it on.
-    uint32_t logged_by = 0;
-    bool delivered = false;
-    Nanos last_passed = 0;  // When a tap last passed it on.
-  };
-
-  std::vector<Packet> packets;
-  std::vector<Act> acts;
-  uint64_t policy_sends = 0;
-};
 
 struct Audit {
   struct Acts {
     uint64_t done = 0;
-    uint64_t tampered = 0;  // Its block's verdict says so.
-    uint64_t exact = 0;     // And a finding has its kind, hop and connection.
-    uint64_t unknown = 0;   // Its block's contents are unknown.
-    uint64_t on_twin = 0;   // The finding went to an identical packet's block. It is in none of those three.
+    uint64_t tampered = 0;   // A finding tells of it.
+    uint64_t exact = 0;      // And gives its own kind and hop first.
+    uint64_t unknown = 0;    // A tap's trouble excuses it.
+    uint64_t cancelled = 0;  // An identical packet was added or lost, and made up for it.
 
     void operator+=(const Acts& more) {
       *this = {done + more.done, tampered + more.tampered, exact + more.exact, unknown + more.unknown,
-               on_twin + more.on_twin};
+               cancelled + more.cancelled};
     }
   };
 
@@ -62,13 +31,20 @@ struct Audit {
   int64_t policy_sends_not_shown = 0;
 
   Histogram delay;
-  std::array<Acts, 4> acts;          // By Kind.
-  std::vector<std::string> unknown;  // The blocks whose contents are.
+  std::array<Acts, 4> acts;  // By Kind.
+
+  // The verdicts of unknown contents, but for those that the traffic itself justifies: harmed copies, a fast
+  // identical stream, or a row of blocked packets.
+  std::vector<std::string> unknown;
+  std::vector<bool> justified;  // For each verdict: whether it is one of those others.
   std::vector<std::string> wrong;
   std::vector<Nanos> left_chain;  // For each verdict: when the last packet of its block did.
 
   Acts all_acts() const;
 };
+
+// A line for each act, which begins with its time.
+std::vector<std::string> list_acts(const History& history);
 
 // Unlike the live checker, it knows each packet's exact departure time, and so its block.
 Audit audit(const History& history, const MemoryLedger::Chain& chain);

@@ -56,7 +56,10 @@ void Rig::change_key(Nanos spread) {
   chain_.set_key(sim_chain(1, path_.layout(), chain_.flows(), random.bits()).key());
   const auto soon = [&] { return static_cast<Nanos>(random.below(spread)); };
   for (size_t place = 0; place < path_.places(); ++place) {
-    tap(place).after(soon(), [=, this] { tap(place).program<SimTap>()->set_chain(chain_); });
+    tap(place).after(soon(), [=, this] {
+      tap(place).program<SimTap>()->set_chain(chain_);
+      path_.note_new_log();
+    });
   }
   verifier_->after(soon(), [this] { verifier_->program<SimVerifier>()->service.assign(chain_, 1, 1); });
 }

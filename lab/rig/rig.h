@@ -35,6 +35,7 @@ class Rig {
   sim::Process& tap(size_t place) { return path_.tap(place); }  // The tagger, each witness, the exit.
   sim::Process& verifier() { return *verifier_; }
   verify::VerifierStats verifier_stats() const;
+  History history() const { return path_.history(); }
   MemoryLedger& ledger() { return ledger_; }
   const std::vector<Verdict>& verdicts() { return ledger_.chains[chain_.id()].verdicts; }
 

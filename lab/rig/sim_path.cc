@@ -1,3 +1,4 @@
+// A simulated chain's traffic, links and functions. sim_path_taps.cc has what befalls packets at its taps.
 #include "lab/rig/sim_path.h"
 
 #include "lab/check/truth.h"
@@ -25,6 +26,8 @@ void translate(Translation translation, std::vector<uint8_t>& datagram) {
 
 }  // namespace
 
+constexpr Nanos kMayBeOvertaken = 300 * kMillisecond;  // The limit of 400 ms, less what clocks may be off by.
+
 SimPath::SimPath(sim::World& world, const Settings& settings, uint32_t vni)
     : world_(world),
       settings_(settings),
@@ -33,7 +36,9 @@ SimPath::SimPath(sim::World& world, const Settings& settings, uint32_t vni)
       digester_(*Key::from_bytes(sim_chain(vni, layout_, settings.flows, settings.seed).key())),
       random_(scramble(settings.seed, 1)),
       mix_(settings.rate, scramble(settings.seed, 2), settings.shares),
-      tamperer_(settings.tamper, layout_.functions.size(), scramble(settings.seed, 3)) {
+      tamperer_(settings.tamper, layout_.functions.size(), scramble(settings.seed, 3)),
+      repeater_(settings.repeat_patterns, scramble(settings.seed, 4)),
+      mishaps_(scramble(settings.seed, 5)) {
   for (const LinkSettings& link : layout_.links) links_.emplace_back(link, random_.bits());
   for (const FunctionSettings& function : layout_.functions)
     functions_.emplace_back(function, settings.rate, random_.bits());
@@ -43,14 +48,8 @@ void SimPath::add_tap(sim::Process& process, const std::string& packet_address) 
   taps_.push_back({&process, packet_address});
 }
 
-void SimPath::on_start(const sim::Process& process) {
-  const auto place = std::ranges::find(taps_, &process, &Place::process);
-  if (place == taps_.end()) return;
-  place->inside.clear();
-  for (History::Act& act : history_.acts) act.logged_by &= ~(1U << (place - taps_.begin()));
-}
-
-void SimPath::begin_traffic() {
+void SimPath::begin_traffic(Nanos end) {
+  traffic_end_ = end;
   mix_start_ = world_.now();
   next_stray_ = mix_start_ + static_cast<Nanos>(std::min(tamperer_.stray_gap(), 1e6) * kSecond);
 }
@@ -61,10 +60,16 @@ void SimPath::offer() {
   const uint32_t serial = ++serial_;
   const uint64_t connection = connection_id(offer.connection());
   send(offer, serial, tamperer_.choose(connection, offer.last));
-  if (random_.chance(settings_.repeats)) {
-    const auto gap = static_cast<Nanos>(std::pow(10, random_.between(4, 9)));
-    world_.after(gap, [=, this] { send(offer, serial, tamperer_.choose(connection, false)); });
-  }
+  if (random_.chance(settings_.repeats))
+    send_again(offer, serial, static_cast<Nanos>(std::pow(10, random_.between(4, 9))));
+  for (const Nanos delay : repeater_.copies_of(offer)) send_again(offer, serial, delay);
+}
+
+void SimPath::send_again(const Offer& offer, uint32_t serial, Nanos after) {
+  if (world_.now() + after >= traffic_end_) return;
+  world_.after(after, [=, this] {
+    send(offer, serial, tamperer_.choose(connection_id(offer.connection()), false), true);
+  });
 }
 
 SimPath::Flight SimPath::make_flight(const Offer& offer, uint32_t serial) const {
@@ -74,14 +79,19 @@ SimPath::Flight SimPath::make_flight(const Offer& offer, uint32_t serial) const 
   return flight;
 }
 
-void SimPath::send(const Offer& offer, uint32_t serial, std::optional<Tamper> tamper) {
-  if (!tap(0).up()) return;
+void SimPath::send(const Offer& offer, uint32_t serial, std::optional<Tamper> tamper, bool repeat) {
+  const bool bypasses = !tap(0).up();
+  if (bypasses && !settings_.passive) return;
+  if (bypasses) tamper.reset();
   Flight flight = make_flight(offer, serial);
   flight.packet = history_.packets.size();
   flight.tamper = tamper;
+  flight.repeat = repeat;
   flight.honest = !tamper;
   const Tag tag = digester_.digest(Bytes(flight.datagram).subspan(packet::kVxlanSize)).tag;
   history_.packets.push_back({offer.connection(), tag, serial});
+  history_.packets.back().unlogged = bypasses;
+  if (bypasses) return enter_link({0, 1}, std::move(flight));
   enter_tap(0, tap::Side::kIn, std::move(flight));
 }
 
@@ -102,55 +112,52 @@ void SimPath::inject(const Offer& offer, uint32_t serial, size_t from) {
   enter_link({from, from + 1}, std::move(stray));
 }
 
-void SimPath::on_sent(const sim::Process& process, const SimTap::Sent& sent) {
-  const size_t place = std::ranges::find(taps_, &process, &Place::process) - taps_.begin();
-  auto& inside = taps_[place].inside;
-  Flight flight =
-      std::move(inside.extract(inside.lower_bound({sent.side, fingerprint(sent.datagram)})).mapped());
-  if (flight.packet != Flight::kForeign) {
-    history_.packets[flight.packet].lost_by_tap = false;
-    if (place == 0) history_.packets[flight.packet].departed = now() - (process.now() - sent.logged);
-  }
+void SimPath::leave_tap(size_t place, tap::Side side, size_t next_place, Flight flight) {
+  if (flight.packet != Flight::kForeign) history_.packets[flight.packet].lost_by_tap = false;
   if (flight.injection) {
-    history_.acts[*flight.injection].logged_by |= 1U << place;
     history_.acts[*flight.injection].last_passed = now();
     history_.acts[*flight.injection].delivered = place == places() - 1;
   }
   if (place == places() - 1) return;
-  if (place > 0 && sent.side == tap::Side::kIn) return enter_function(place - 1, std::move(flight));
-  const size_t to = std::ranges::find(taps_, sent.address, &Place::packet_address) - taps_.begin();
-  enter_link({place, to}, std::move(flight));
+  if (place > 0 && side == tap::Side::kIn) return enter_function(place - 1, std::move(flight));
+  enter_link({place, next_place}, std::move(flight));
 }
 
 void SimPath::enter_link(Leg leg, Flight flight) {
   Link& link = links_[leg.to - 1];
   const Nanos at = link.arrival(world_.now());
   if (flight.honest && link.loses()) return record(Kind::kDrop, leg, flight);
-  if (!flight.tamper || flight.tamper->hop != leg.to - 1)
-    return deliver(at, leg.to, tap::Side::kIn, std::move(flight));
+  if (flight.tamper && flight.tamper->hop == leg.to - 1) return tamper(leg, at, std::move(flight));
+  deliver(at, leg.to, tap::Side::kIn, std::move(flight));
+}
 
+void SimPath::tamper(Leg leg, Nanos at, Flight flight) {
+  if (mishaps_.chance(settings_.mishaps.provoked)) provoke(leg);
   const Attack attack = std::exchange(flight.tamper, std::nullopt)->attack;
   if (attack == Attack::kDrop) return record(Kind::kDrop, leg, flight);
   if (attack == Attack::kReroute) {
     record(Kind::kReroute, leg, flight);
+    flight.reroute = history_.acts.size() - 1;
     return world_.after(at - world_.now(), [=, this] { enter_link({leg.to, leg.to + 1}, flight); });
   }
-  if (attack == Attack::kModify) {
+  if (attack == Attack::kModify || attack == Attack::kEnvelope) {
     record(Kind::kModify, leg, flight);
-    alter_frame(flight.datagram);
+    attack == Attack::kModify ? alter_frame(flight.datagram)
+                              : alter_envelope(flight.datagram, mishaps_.bits());
     return deliver(at, leg.to, tap::Side::kIn, std::move(flight));
   }
   Flight extra = attack == Attack::kReplay ? flight : make_flight(flight.offer, ++serial_);
-  extra.packet = Flight::kForeign;
   extra.honest = false;
   record_injection(leg, extra);
   deliver(at, leg.to, tap::Side::kIn, std::move(flight));
-  deliver(link.arrival(world_.now()), leg.to, tap::Side::kIn, std::move(extra));
+  deliver(links_[leg.to - 1].arrival(world_.now()), leg.to, tap::Side::kIn, std::move(extra));
 }
 
 void SimPath::enter_function(size_t function, Flight flight) {
   const Nanos at = functions_[function].serve(std::max(world_.now(), function == 0 ? firewall_wakes_ : 0));
-  if (flight.honest && policy_blocks(layout_.functions[function], function, fingerprint(flight.datagram))) {
+  // A function may block one copy and pass the next, as a rate limit does.
+  const uint64_t lot = fingerprint(flight.datagram) + (flight.repeat ? flight.packet << 32 : 0);
+  if (flight.honest && policy_blocks(layout_.functions[function], function, lot)) {
     history_.packets[flight.packet].blocked = true;
     if (!layout_.functions[function].resets) return;
     ++history_.policy_sends;
@@ -169,23 +176,19 @@ void SimPath::deliver(Nanos at, size_t place, tap::Side side, Flight flight) {
   });
 }
 
-// A packet counts as lost by the tap until it comes out.
-void SimPath::enter_tap(size_t place, tap::Side side, Flight flight) {
-  if (flight.packet != Flight::kForeign) {
-    history_.packets[flight.packet].lost_by_tap = true;
-    history_.packets[flight.packet].last_seen = now();
-  }
-  SimTap* program = tap(place).program<SimTap>();
-  if (program == nullptr || !program->has_room(side)) return;
-  if (place > 0 && flight.honest && random_.chance(overflow_)) return program->overflow(side);
-  const std::vector<uint8_t> datagram = flight.datagram;
-  taps_[place].inside.emplace(std::pair(side, fingerprint(datagram)), std::move(flight));
-  program->receive(side, datagram);
+void SimPath::note_reappearance(Flight& flight) {
+  History::Act drop = history_.acts[*std::exchange(flight.reroute, std::nullopt)];
+  if (now() - drop.time < kMayBeOvertaken) return;
+  drop.kind = Kind::kDrop;
+  drop.where = layout_.link_name(drop.from);
+  drop.optional = true;
+  history_.acts.push_back(drop);
 }
 
 void SimPath::record_injection(Leg leg, Flight& flight) {
   flight.injection = history_.acts.size();
   record(Kind::kInject, leg, flight);
+  flight.packet = Flight::kForeign;
 }
 
 void SimPath::record(Kind kind, Leg leg, const Flight& flight) {
@@ -193,7 +196,8 @@ void SimPath::record(Kind kind, Leg leg, const Flight& flight) {
     return place == 0 ? "tagger" : place == places() - 1 ? "exit" : layout_.functions[place - 1].name;
   };
   history_.acts.push_back({kind, kind == Kind::kReroute ? name(leg.to) : name(leg.from) + ">" + name(leg.to),
-                           flight.offer.connection(), now(), flight.packet, tap(0).paused_for()});
+                           flight.offer.connection(), now(), flight.packet, tap(0).paused_for(), leg.from,
+                           leg.to + (kind == Kind::kReroute)});
 }
 
 }  // namespace cw::lab

@@ -7,7 +7,7 @@
 #include "lab/rig/audit.h"
 #include "lab/rig/sim_tap.h"
 #include "lab/sim/world.h"
-#include "lab/traffic/mix.h"
+#include "lab/traffic/repeater.h"
 
 namespace cw::lab {
 
@@ -15,6 +15,16 @@ namespace cw::lab {
 // befell each packet. Chains may share taps.
 class SimPath {
  public:
+  // The taps' own troubles, as shares of the packets at each.
+  struct Mishaps {
+    double failed_sends = 0;
+    double unlogged = 0;  // At passive taps, whose rings are full.
+
+    // The share of tamperings that the link tries to cover, with junk for the next tap to shed, and with a
+    // neighbour's packets that are shed or cannot be sent on.
+    double provoked = 0;
+  };
+
   struct Settings {
     uint64_t seed = 1;
     double rate = 1000;
@@ -23,6 +33,12 @@ class SimPath {
     PathConditions path;
     TamperSettings tamper;
     double repeats = 0;  // The share of packets that their sender sends again, identically, within a second.
+    double repeat_patterns = 0;  // The share that a Repeater takes up.
+
+    // Witnesses and the exit only watch, in an order that may differ slightly, and packets pass any tap that
+    // is down. The chain must keep its functions.
+    bool passive = false;
+    Mishaps mishaps;
     Nanos start_up = kSecond;  // From the taps' start to the first packet.
   };
 
@@ -35,14 +51,15 @@ class SimPath {
   void on_sent(const sim::Process& process, const SimTap::Sent& sent);
 
   // The mix and the strays count from now. Call offer() at each next_offer(), which is on the world's clock.
-  void begin_traffic();
+  // No repeat is sent after `end`.
+  void begin_traffic(Nanos end = kForever);
   Nanos next_offer() const {
     return std::min(std::min(mix_.next_time(), kForever / 2) + mix_start_, next_stray_);
   }
   void offer();
 
   // Sends one packet now. Those with the same offer and serial are identical.
-  void send(const Offer& offer, uint32_t serial, std::optional<Tamper> tamper = {});
+  void send(const Offer& offer, uint32_t serial, std::optional<Tamper> tamper = {}, bool repeat = false);
 
   // The first function keeps what it gets in this time until its end. The history does not show it.
   void stall_firewall(Nanos time) { firewall_wakes_ = world_.now() + time; }
@@ -53,6 +70,14 @@ class SimPath {
   // Call it when the tagger takes a key other than the rig's first, since the key decides whose tags collide.
   void set_key(const std::string& key) { digester_ = packet::Digester(*Key::from_bytes(key)); }
 
+  // Call it when any tap takes the chain's settings, since it then begins a new log.
+  void note_new_log() { history_.last_blindness = now(); }
+
+  // The taps' sockets are shared with this chain, so each one's overflows excuse the other's losses.
+  void add_neighbour(SimPath& neighbour) { neighbours_.push_back(&neighbour); }
+
+  void set_mishaps(const Mishaps& mishaps) { settings_.mishaps = mishaps; }
+
   // The share of packets that each tap after the tagger loses, and counts.
   void set_overflow(double share) { overflow_ = share; }
 
@@ -62,18 +87,20 @@ class SimPath {
   sim::Process& tap(size_t place) const { return *taps_[place].process; }
   Random& random() { return random_; }
 
-  const History& history() const { return history_; }
+  History history() const;
   Nanos now() const { return tap(0).steady_wall(); }  // The history's clock.
 
  private:
   struct Flight {
-    static constexpr size_t kForeign = SIZE_MAX;
+    static constexpr size_t kForeign = History::kNoPacket;
 
     std::vector<uint8_t> datagram;
     Offer offer;
     size_t packet = kForeign;
     std::optional<size_t> injection;  // Its act.
+    std::optional<size_t> reroute;    // The same, until it reaches a tap.
     std::optional<Tamper> tamper;
+    bool repeat = false;
     bool honest = true;  // Only packets that nothing else befalls are lost or blocked.
   };
 
@@ -81,6 +108,7 @@ class SimPath {
     sim::Process* process;
     std::string packet_address;
     std::multimap<std::pair<tap::Side, uint32_t>, Flight> inside;  // By fingerprint, oldest first.
+    size_t unread = 0;                                             // In a paused passive tap's ring.
   };
 
   // From one place to a later one: the next, unless a function has been taken out.
@@ -89,10 +117,21 @@ class SimPath {
     size_t to;
   };
 
+  bool passive(size_t place) const { return settings_.passive && place > 0; }
+
+  void send_again(const Offer& offer, uint32_t serial, Nanos after);
+  void leave_tap(size_t place, tap::Side side, size_t next_place, Flight flight);
   void enter_link(Leg leg, Flight flight);
+  void tamper(Leg leg, Nanos at, Flight flight);
   void enter_function(size_t function, Flight flight);
   void deliver(Nanos at, size_t place, tap::Side side, Flight flight);
   void enter_tap(size_t place, tap::Side side, Flight flight);
+  void watch(size_t place, tap::Side side, const Flight& flight);
+  void note_reappearance(Flight& flight);
+  void note_logged(size_t place, const Flight& flight);
+  void add_lapse(size_t place, tap::Lapse lapse, bool allowed);
+  void note_full_socket(sim::Process& process, uint64_t packets);
+  void provoke(Leg leg);
   void record(Kind kind, Leg leg, const Flight& flight);
   void record_injection(Leg leg, Flight& flight);
   Flight make_flight(const Offer& offer, uint32_t serial) const;
@@ -106,6 +145,9 @@ class SimPath {
   Random random_;
   Mix mix_;
   Tamperer tamperer_;
+  Repeater repeater_;
+  Random mishaps_;
+  std::vector<SimPath*> neighbours_;
   std::vector<Link> links_;
   std::vector<Function> functions_;
   std::vector<Place> taps_;
@@ -115,6 +157,7 @@ class SimPath {
   History history_;
   uint32_t serial_ = 0;
   Nanos mix_start_ = 0;
+  Nanos traffic_end_ = kForever;
   Nanos next_stray_ = 0;
 };
 

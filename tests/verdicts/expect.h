@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "lab/check/findings.h"
 #include "lab/rig/rig.h"
 
 namespace cw::lab {
@@ -21,13 +22,6 @@ inline void expect_all_caught(const Audit& audit) {
 inline void expect_all_exact(const Audit& audit) {
   expect_all_caught(audit);
   EXPECT_EQ(audit.all_acts().exact, audit.all_acts().done);
-}
-
-// A block that shares copies with a tampered one is rightly of unknown contents.
-inline Audit among_copies(Audit audit) {
-  std::erase_if(audit.unknown,
-                [](const std::string& line) { return line.find("identical_copies") != std::string::npos; });
-  return audit;
 }
 
 inline constexpr Offer kCall{.src = 0xc6120001,

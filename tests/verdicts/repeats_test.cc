@@ -13,7 +13,7 @@ TEST(Repeats, ADropIsNotBlamedOnARepeatInTheNextBlock) {
                nth == first ? std::optional(Tamper{Attack::kDrop, 2}) : std::nullopt);
       rig.world().run_for(kMillisecond);
     }
-    expect_all_exact(among_copies(rig.finish()));
+    expect_all_exact(rig.finish());
   }
 }
 
@@ -23,11 +23,7 @@ TEST(Repeats, AModificationGoesToTheCopyInWhosePlaceItStands) {
            .tamper = {.attacks = {Attack::kModify}, .packets = 0.01},
            .repeats = 1});
   rig.run_traffic(8000 * kSecond);
-  // The finding may be told on the other copy, whose block is then in its range.
-  const Audit audit = rig.finish();
-  EXPECT_THAT(audit.wrong, testing::IsEmpty());
-  EXPECT_THAT(among_copies(audit).unknown, testing::IsEmpty());
-  EXPECT_GT(share(audit.all_acts().exact, audit.all_acts().done), 0.98);
+  expect_all_caught(rig.finish());
 }
 
 // Copies that were replayed or rerouted lie about unmatched, and ghosts overtake each stall.
@@ -53,7 +49,7 @@ TEST(Repeats, ARerouteIsNotBlamedOnARepeatInTheNextBlock) {
              hit ? std::optional(Tamper{Attack::kReroute, 1}) : std::nullopt);
     rig.world().run_for(kMillisecond);
   }
-  expect_all_exact(among_copies(rig.finish()));
+  expect_all_exact(rig.finish());
 }
 
 // If it took the other copy, the packets would change places, and its checkpoint would cut a run elsewhere.

@@ -41,12 +41,8 @@ TEST_P(RoughPath, TamperingIsCaughtThroughAllOfThem) {
 }
 
 TEST_P(RoughPath, TheRightCopyOfARepeatIsBlamed) {
-  const Audit audit = among_copies(
+  expect_all_caught(
       run({.tamper = {.attacks = {Attack::kDrop, Attack::kModify}, .packets = 0.005}, .repeats = 0.2}));
-  EXPECT_THAT(audit.wrong, testing::IsEmpty());
-  EXPECT_THAT(audit.unknown, testing::IsEmpty());
-  // Where the copies lie in two blocks, the finding may be told on the other.
-  EXPECT_GT(share(audit.all_acts().tampered, audit.all_acts().done), 0.99);
 }
 
 TEST_P(RoughPath, AnIpsMayDropAndReset) {
@@ -64,11 +60,9 @@ std::vector<Verdict> identical_call(const PathConditions& path, uint32_t dropped
     rig.send(kCall, 1, nth == dropped ? std::optional(Tamper{Attack::kDrop, hop}) : std::nullopt);
     rig.world().run_for(20 * kMillisecond);
   }
-  rig.finish();
+  expect_all_exact(rig.finish());
   return rig.verdicts();
 }
-
-bool vouches(const Verdict& verdict) { return verdict.outcome == Outcome::kClean || verdict.intact; }
 
 // A link that from then on delays every packet by 20 ms delivers the same, until the stream ends.
 TEST(IdenticalPackets, ADropIsToldOnceWithEveryBlockThatItMayBeIn) {
@@ -83,10 +77,8 @@ TEST(IdenticalPackets, ADropIsToldOnceWithEveryBlockThatItMayBeIn) {
     uint32_t sent = 0;
     for (const Verdict& verdict : verdicts) {
       sent += verdict.packets;
-      const bool in_range =
-          verdict.block + told.blocks_before >= told.block && verdict.block <= told.block + told.blocks_after;
-      EXPECT_EQ(in_range, sent > dropped);
-      EXPECT_EQ(vouches(verdict), !in_range);
+      EXPECT_EQ(in_range(told, verdict), sent > dropped);
+      EXPECT_EQ(vouches(verdict), !in_range(told, verdict));
     }
   }
 }
@@ -99,7 +91,7 @@ std::vector<Verdict> call_with_a_pair(uint32_t altered) {
              nth == altered ? std::optional(Tamper{Attack::kModify, 0}) : std::nullopt);
     rig.world().run_for(kMillisecond);
   }
-  rig.finish();
+  expect_all_exact(rig.finish());
   return rig.verdicts();
 }
 

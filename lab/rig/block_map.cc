@@ -1,0 +1,143 @@
+#include "lab/rig/block_map.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numeric>
+#include <ranges>
+#include <set>
+
+#include "base/text.h"
+#include "base/verdict_text.h"
+
+namespace cw::lab {
+namespace {
+
+constexpr Nanos kRounding = 2 * kMicrosecond;
+
+}  // namespace
+
+BlockMap::BlockMap(const History& history, const std::vector<Verdict>& verdicts,
+                   std::vector<std::string>& wrong)
+    : history_(history),
+      verdicts_(verdicts),
+      wrong_(wrong),
+      block_of_(history.packets.size(), kNoBlock),
+      packets_(verdicts.size()) {
+  for (const Verdict& verdict : verdicts) left_chain_.push_back(verdict.last_time);
+  index_flows();
+  deal_packets();
+}
+
+void BlockMap::index_flows() {
+  std::map<std::pair<LogId, uint64_t>, std::tuple<uint64_t, std::optional<Connection>, size_t>> flows;
+  for (size_t block = 0; block < verdicts_.size(); ++block) {
+    const Verdict& verdict = verdicts_[block];
+    auto& [next, connection, previous] = flows[{verdict.log, verdict.flow}];
+    // Only an open-ended record of the same log, since the flow's last verdict, stands for missing blocks.
+    const bool may_skip =
+        verdict.flow != kStrayFlow && std::ranges::any_of(open_ended_, [&, since = previous](size_t record) {
+          return record >= since && verdicts_[record].log == verdict.log;
+        });
+    if (may_skip ? verdict.block < next : verdict.block != next)
+      wrong_.push_back("out of order: " + format_line("", verdict, false));
+    next = verdict.block + 1;
+    previous = block;
+    if (verdict.connection) connection = verdict.connection;
+    if (!connection && may_skip && verdict.flow >= kFirstOwnFlow) connection = connection_of(verdict);
+    if (verdict.open_ended) {
+      open_ended_.push_back(block);
+    } else if (verdict.flow != kStrayFlow) {
+      (connection ? own_[*connection] : pooled_).push_back(block);
+    }
+  }
+}
+
+// For a flow whose first block, which names it, was lost with a log.
+std::optional<Connection> BlockMap::connection_of(const Verdict& verdict) const {
+  std::map<Connection, std::vector<Nanos>> departures;
+  for (const History::Packet& packet : history_.packets) {
+    if (packet.departed >= verdict.first_time - kRounding && packet.departed <= verdict.last_time + kRounding)
+      departures[packet.connection].push_back(packet.departed);
+  }
+  for (const auto& [connection, times] : departures) {
+    if (times.size() == verdict.packets && times.front() <= verdict.first_time + kRounding &&
+        times.back() >= verdict.last_time - kRounding)
+      return connection;
+  }
+  return std::nullopt;
+}
+
+// Packets are dealt last first, so where two blocks share a microsecond the later one is filled first.
+size_t BlockMap::find(const std::vector<size_t>& blocks, Nanos time) const {
+  const auto first = [&](size_t block) { return verdicts_[block].first_time - kRounding; };
+  for (auto block = std::ranges::upper_bound(blocks, time, {}, first); block != blocks.begin();) {
+    const Verdict& verdict = verdicts_[*--block];
+    if (verdict.last_time + kRounding < time) break;
+    if (packets_[*block].size() < verdict.packets) return *block;
+  }
+  return kNoBlock;
+}
+
+size_t BlockMap::find_own(const History::Packet& packet) const {
+  for (auto [same, end] = tags_.equal_range(packet.tag); same != end; ++same) {
+    const auto own = own_.find(same->second);
+    const size_t block = own != own_.end() ? find(own->second, packet.departed) : kNoBlock;
+    if (block != kNoBlock) return block;
+  }
+  return kNoBlock;
+}
+
+bool BlockMap::written_off(Nanos time) const {
+  return std::ranges::any_of(open_ended_, [&](size_t block) {
+    return verdicts_[block].first_time - kRounding <= time && time <= verdicts_[block].last_time + kRounding;
+  });
+}
+
+std::string BlockMap::nearest_record(Nanos time) const {
+  if (open_ended_.empty()) return "";
+  const auto distance = [&](size_t block) {
+    return std::max(verdicts_[block].first_time - time, time - verdicts_[block].last_time);
+  };
+  const Verdict& nearest = verdicts_[std::ranges::min(open_ended_, {}, distance)];
+  return fmt::format("; the nearest open-ended record is from {} to {}", format_time(nearest.first_time),
+                     format_time(nearest.last_time));
+}
+
+void BlockMap::deal_packets() {
+  std::set<std::pair<Tag, Connection>> tags;
+  for (const History::Packet& packet : history_.packets) tags.emplace(packet.tag, packet.connection);
+  tags_.insert(tags.begin(), tags.end());
+
+  std::vector<size_t> order(history_.packets.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](size_t packet) { return history_.packets[packet].departed; });
+  for (const size_t index : order | std::views::reverse) {
+    const History::Packet& packet = history_.packets[index];
+    if (packet.departed == kForever) continue;
+    size_t block = find_own(packet);
+    if (block == kNoBlock && written_off(packet.departed)) continue;
+    if (block == kNoBlock) block = find(pooled_, packet.departed);
+    if (block == kNoBlock) {
+      wrong_.push_back(fmt::format("packet {} has no verdict, {} {}{}", index, format_time(packet.departed),
+                                   format_connection(packet.connection), nearest_record(packet.departed)));
+      continue;
+    }
+    block_of_[index] = block;
+    packets_[block].push_back(index);
+    left_chain_[block] = std::max(left_chain_[block], packet.last_seen);
+  }
+}
+
+bool BlockMap::near(const History::Act& act, size_t block, Nanos reach) const {
+  const Verdict& verdict = verdicts_[block];
+  // A packet may wait in a paused tap for any time before it is touched, and its verdict bears its own time.
+  const Nanos began =
+      act.packet == History::kNoPacket ? act.time : std::min(act.time, history_.packets[act.packet].departed);
+  // A stray bears the time at which a tap passed it, which may have held it for long.
+  const Nanos passed = act.kind == Kind::kInject ? act.last_passed : history_.packets[act.packet].last_seen;
+  const Nanos ended = verdict.flow == kStrayFlow ? std::max(act.time + reach, passed) : act.time + reach;
+  return verdict.first_time <= ended && began - act.tagger_asleep <= left_chain_[block] + reach;
+}
+
+}  // namespace cw::lab

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "lab/rig/history.h"
+
+namespace cw::lab {
+
+// How long a verifier may wait for a packet: 3 s, with the half second that whole runs add and 100 ms for
+// clocks.
+inline constexpr Nanos kVerifierSlack = 600 * kMillisecond;
+inline constexpr Nanos kLongestWait = 3 * kSecond + kVerifierSlack;
+
+// Identical packets that follow each other so closely that a verifier may take one for another.
+struct CopyGroup {
+  uint32_t packets = 0;  // That the tagger was given.
+  uint32_t missing = 0;  // How often one failed to reach the next point, for any reason.
+  uint32_t extra = 0;    // How often one appeared from elsewhere.
+  bool blocked = false;
+  bool harmed = false;      // By an act, or by a tap.
+  bool stream = false;      // For about a second, there was always one in the chain.
+  bool may_cancel = false;  // One that went missing and another that appeared may make up for each other.
+};
+
+class CopyGroups {
+ public:
+  explicit CopyGroups(const History& history);
+
+  const CopyGroup& of(size_t packet) const { return groups_[group_of_[packet]]; }
+
+ private:
+  std::vector<CopyGroup> groups_;
+  std::vector<size_t> group_of_;
+};
+
+}  // namespace cw::lab

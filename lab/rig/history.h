@@ -1,0 +1,63 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/verdict.h"
+#include "packet/sighting.h"
+
+namespace cw::lab {
+
+// Exactly what happened in a simulated chain. Times are on the tagger's wall clock. Places count the taps
+// from the tagger, which is 0.
+struct History {
+  struct Packet {
+    Connection connection;
+    Tag tag = 0;          // Connections whose tags collide share a flow.
+    uint32_t serial = 0;  // A connection's packets with one serial are identical.
+    Nanos departed = kForever;
+    Nanos last_seen = 0;  // When it last reached a tap.
+    uint8_t last_place = 0;
+    bool blocked = false;
+    bool lost_by_tap = false;
+    bool unlogged = false;  // It passed a tap that did not log it.
+  };
+
+  static constexpr size_t kNoPacket = SIZE_MAX;
+
+  struct Act {
+    Kind kind = Kind::kDrop;
+    std::string where;
+    Connection connection;
+    Nanos time = 0;
+    size_t packet = 0;        // For an injection, the one that it is a copy of, or kNoPacket.
+    Nanos tagger_asleep = 0;  // For how long. Its blocks stay open meanwhile.
+    size_t from = 0;          // The places between which it was done.
+    size_t to = 0;
+    // For an injection: a bit for each tap that logged it and never restarted after, and whether the
+    // exit passed it on.
+    uint32_t logged_by = 0;
+    bool delivered = false;
+    Nanos last_passed = 0;  // When a tap last passed it on.
+    bool optional = false;  // A rerouted packet took so long to reappear that it may be told as dropped too.
+  };
+
+  // What a tap's lapse allows for, beyond the chain's untouched packets that it truly lost.
+  struct Allowance {
+    size_t place = 0;
+    Nanos from = 0;
+    Nanos to = 0;
+    uint64_t packets = 0;
+    bool unlogged = false;  // Such packets may also appear from nowhere.
+  };
+
+  std::vector<Packet> packets;
+  std::vector<Act> acts;
+  std::vector<Allowance> allowances;
+  uint64_t policy_sends = 0;
+
+  // No tap was blind after this. Nothing bounds how far back it was, since a verifier may have to read again.
+  Nanos last_blindness = kLongAgo;
+};
+
+}  // namespace cw::lab

@@ -1,0 +1,128 @@
+// What befalls a simulated chain's packets at its taps, and what the taps' lapses allow for.
+#include "io/udp.h"
+#include "lab/rig/sim_path.h"
+#include "lab/traffic/frame.h"
+
+namespace cw::lab {
+namespace {
+
+using tap::Lapse;
+using tap::Side;
+
+constexpr size_t kRingPackets = 200;
+constexpr double kLoggedLateShare = 0.05;
+constexpr Nanos kMostLoggedLate = 500 * kMicrosecond;
+constexpr ChainId kNeighbour = 1000;  // Added to a chain's id, gives one that is never simulated.
+constexpr uint64_t kFloodPackets = 10'000;
+
+}  // namespace
+
+History SimPath::history() const {
+  History history = history_;
+  for (const Place& place : taps_) {
+    SimTap* program = place.process->program<SimTap>();
+    if (program == nullptr || program->tap().stats().evictions > 0) history.last_blindness = kForever / 2;
+  }
+  return history;
+}
+
+void SimPath::on_start(const sim::Process& process) {
+  const auto place = std::ranges::find(taps_, &process, &Place::process);
+  if (place == taps_.end()) return;
+  place->inside.clear();
+  note_new_log();
+  for (History::Act& act : history_.acts) act.logged_by &= ~(1U << (place - taps_.begin()));
+}
+
+// A packet counts as lost by the tap until it comes out.
+void SimPath::enter_tap(size_t place, Side side, Flight flight) {
+  if (flight.packet != Flight::kForeign) {
+    history_.packets[flight.packet].lost_by_tap = true;
+    history_.packets[flight.packet].last_seen = now();
+    history_.packets[flight.packet].last_place = place;
+  }
+  if (flight.reroute) note_reappearance(flight);
+  if (passive(place)) {
+    watch(place, side, flight);
+    return leave_tap(place, side, place + 1, std::move(flight));
+  }
+  SimTap* program = tap(place).program<SimTap>();
+  if (program == nullptr) return;
+  if (!program->has_room(side)) {
+    // The kernel counts a batch as one, and cannot say whose it was.
+    note_full_socket(tap(place), io::UdpSocket::kMaxSegments - flight.honest);
+    for (SimPath* neighbour : neighbours_)
+      neighbour->note_full_socket(tap(place), io::UdpSocket::kMaxSegments);
+    return;
+  }
+  if (place > 0 && flight.honest && random_.chance(overflow_)) return program->overflow(side);
+  const std::vector<uint8_t> datagram = flight.datagram;
+  taps_[place].inside.emplace(std::pair(side, fingerprint(datagram)), std::move(flight));
+  program->receive(side, datagram);
+}
+
+void SimPath::on_sent(const sim::Process& process, const SimTap::Sent& sent) {
+  const size_t place = std::ranges::find(taps_, &process, &Place::process) - taps_.begin();
+  if (passive(place)) return;
+  auto& inside = taps_[place].inside;
+  Flight flight =
+      std::move(inside.extract(inside.lower_bound({sent.side, fingerprint(sent.datagram)})).mapped());
+  if (place == 0) history_.packets[flight.packet].departed = now() - (process.now() - sent.logged);
+  note_logged(place, flight);
+  if (flight.honest && place < places() - 1 && mishaps_.chance(settings_.mishaps.failed_sends)) {
+    return add_lapse(place, {Lapse::Kind::kSendFailed, sent.side, sent.logged, process.now(), 1, vni_},
+                     false);
+  }
+  const size_t next = std::ranges::find(taps_, sent.address, &Place::packet_address) - taps_.begin();
+  leave_tap(place, sent.side, next, std::move(flight));
+}
+
+void SimPath::watch(size_t place, Side side, const Flight& flight) {
+  const auto log = [=, this] {
+    sim::Process& process = tap(place);
+    size_t& unread = taps_[place].unread;
+    unread = process.paused() ? unread + 1 : 0;
+    if (process.up() && unread <= kRingPackets && !mishaps_.chance(settings_.mishaps.unlogged)) {
+      note_logged(place, flight);
+      return process.program<SimTap>()->receive(side, flight.datagram);
+    }
+    if (flight.packet != Flight::kForeign) history_.packets[flight.packet].unlogged = true;
+    add_lapse(place, {Lapse::Kind::kUnlogged, side, process.now(), process.now(), 1, vni_}, true);
+  };
+  mishaps_.chance(kLoggedLateShare) ? world_.after(static_cast<Nanos>(mishaps_.below(kMostLoggedLate)), log)
+                                    : log();
+}
+
+void SimPath::note_logged(size_t place, const Flight& flight) {
+  if (flight.injection) history_.acts[*flight.injection].logged_by |= 1U << place;
+}
+
+void SimPath::add_lapse(size_t place, Lapse lapse, bool allowed) {
+  if (!tap(place).up()) return;
+  tap(place).program<SimTap>()->tap().add_lapse(lapse);
+  if (allowed)
+    history_.allowances.push_back({place, now(), now(), lapse.packets, lapse.kind == Lapse::Kind::kUnlogged});
+}
+
+// The lapse lasts for as long as the tap sleeps.
+void SimPath::note_full_socket(sim::Process& process, uint64_t packets) {
+  const size_t place = std::ranges::find(taps_, &process, &Place::process) - taps_.begin();
+  if (place == places()) return;
+  const size_t index = history_.allowances.size();
+  history_.allowances.push_back({place, now() - process.paused_for(), kForever, packets});
+  process.after(0, [=, this] { history_.allowances[index].to = now(); });
+}
+
+// Only the junk that bears the chain's own VNI buys an excuse, and only for as many packets.
+void SimPath::provoke(Leg leg) {
+  const auto lapse = [&](size_t place, Lapse::Kind kind, uint64_t packets, ChainId chain) {
+    const Side side = place == leg.from && place > 0 ? Side::kOut : Side::kIn;
+    add_lapse(place, {kind, side, tap(place).now(), tap(place).now(), packets, chain}, chain == vni_);
+  };
+  lapse(leg.from, Lapse::Kind::kSendFailed, kFloodPackets, vni_ + kNeighbour);
+  lapse(leg.to, passive(leg.to) ? Lapse::Kind::kUnlogged : Lapse::Kind::kOverflow, kFloodPackets,
+        vni_ + kNeighbour);
+  if (mishaps_.chance(0.3)) lapse(leg.to, Lapse::Kind::kOverflow, 1, vni_);
+}
+
+}  // namespace cw::lab
