@@ -173,8 +173,20 @@ class Auditor {
     }
   }
 
+  // A stray has no packets of the tagger's, so it is one of a harmed group's that passed at its time.
+  bool harmed_copy_near(size_t stray) const {
+    return std::ranges::any_of(std::views::iota(size_t{0}, history_.packets.size()), [&](size_t packet) {
+      const Nanos seen = history_.packets[packet].last_seen;
+      const CopyGroup& group = copies_.of(packet);
+      return group.harmed && group.packets > 1 && seen + kVerifierSlack >= verdicts_[stray].first_time &&
+             seen - kVerifierSlack <= verdicts_[stray].last_time;
+    });
+  }
+
   bool justified(size_t block) const {
     const Reason reason = verdicts_[block].reason;
+    if (verdicts_[block].flow == kStrayFlow)
+      return reason == Reason::kIdenticalCopies && harmed_copy_near(block);
     return any_packet(block, [&](const History::Packet& packet, const CopyGroup& group) {
       if (reason == Reason::kFunctionSilent) return group.blocked;
       const bool has_copies = group.packets > 1 || group.extra > 0;

@@ -57,7 +57,9 @@ void SimPath::enter_tap(size_t place, Side side, Flight flight) {
   }
   if (place > 0 && flight.honest && random_.chance(overflow_)) return program->overflow(side);
   const std::vector<uint8_t> datagram = flight.datagram;
-  taps_[place].inside.emplace(std::pair(side, fingerprint(datagram)), std::move(flight));
+  // A tap discards the packets of a chain that it has yet to learn of. No later copy may be taken for those.
+  if (program->tap().owner_of(datagram))
+    taps_[place].inside.emplace(std::pair(side, fingerprint(datagram)), std::move(flight));
   program->receive(side, datagram);
 }
 
