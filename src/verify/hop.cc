@@ -250,7 +250,7 @@ void Hop::accept_matches(const std::vector<tap::Detail>& details, RunMatcher& ma
       missing.connection = detail.connection;
       if (const auto copy = found_copies.find(missing.digest); copy != found_copies.end())
         std::tie(missing.copy_sent, missing.copy_position) = copy->second;
-      lose(std::move(missing), false);
+      lose(std::move(missing), false, matcher.replaced(index));
     } else {
       Trace& trace = ends_.below[places[index]];
       if (const auto copy = found_copies.find(trace.digest); copy != found_copies.end())
@@ -346,7 +346,7 @@ void Hop::push_trace(const Missing& missing, Ref ref) {
                          .seen_stamp = Trace::stamp(missing.sent_by)});
 }
 
-void Hop::lose(Missing missing, bool blocked) {
+void Hop::lose(Missing missing, bool blocked, bool replaced) {
   MissingList& list = differences_.list(blocked);
   push_trace(missing, {list.end(), ends_.point, blocked});
   missing.run = ends_.run().id;
@@ -354,7 +354,7 @@ void Hop::lose(Missing missing, bool blocked) {
   missing.copy_sent = std::clamp(missing.copy_sent, missing.sent - kOvertakenLimit, missing.sent);
   missing.copy_position = std::min(missing.copy_position, found_);
   if (!blocked) stir(missing);
-  const bool owed = !blocked && !ends_.down.trouble.blind(missing.sent, missing.sent_by);
+  const bool owed = !blocked && !replaced && !ends_.down.trouble.blind(missing.sent, missing.sent_by);
   list.push(std::move(missing));
   if (owed) arrears_.add();
 }

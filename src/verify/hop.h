@@ -45,7 +45,7 @@ class Hop {
   void shed(const tap::Detail& detail, const DetailTimes& times, Shed::Batch& batch);
   void list_shed(Shed::Batch batch, const tap::Detail& last, uint64_t first_position);
   void push_trace(const Missing& missing, Ref ref);
-  void lose(Missing missing, bool blocked);
+  void lose(Missing missing, bool blocked, bool replaced = false);
   void stir(Missing& missing);
   void overtake(Nanos seen);
   void note_crossing(uint64_t first_place, uint64_t last_place);

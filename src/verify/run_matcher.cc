@@ -40,7 +40,12 @@ bool RunMatcher::search() {
       // Only a delivered packet's time is close enough to go by.
       if (trace.delivered() && moved_on(seen)) return true;
       searched_until_ = std::max(searched_until_, seen);
+      if (!replaced_.empty() && !knows_next_run(seen)) return false;
       if (take(trace, seen, segment.seen_by(trace))) continue;
+      if (ends_.is_link()) {
+        if (!knows_next_run(seen)) return false;
+        note_stranger(trace, segment);
+      }
       if (trace.delivered()) others_from_ = std::min(others_from_, seen);
       others_ += seen > ends_.run().last;
       if (others_ > (long_horizon_ ? HopEnds::kWorthWaitingFor : HopEnds::kReach)) return true;
@@ -61,6 +66,21 @@ bool RunMatcher::moved_on(Nanos seen) const {
          seen - kOrderTolerance > details_.back().sighting.time + delay_;
 }
 
+// A trace that no run can hold, where a packet of its connection is due, is probably that one altered. If that
+// then took a later copy's arrival, each copy would take the next one's, and a distant one would be missing.
+void RunMatcher::note_stranger(const Trace& trace, const Segment& segment) {
+  const Nanos seen = segment.seen(trace);
+  if (next_run_began(seen) || segment.run < ends_.down.first_new_run || ends_.up.trouble.passed_unlogged(seen - kOvertakenLimit, seen))
+    return;
+  for (uint32_t index = next_; index < std::min<size_t>(next_ + kMostMoved, details_.size()); ++index) {
+    if (ends_.deadline(times_.earliest(details_[index]), 0) > seen) return;  // It is not due yet.
+    if (details_[index].sighting.tag != trace.tag) continue;
+    replaced_.emplace(index, seen);
+    next_ = index + 1;
+    return;
+  }
+}
+
 // Of several copies, it is the first that nothing has overtaken, or else the oldest.
 uint32_t* RunMatcher::choose_copy(const Trace& trace, Nanos seen) {
   const auto copies = first_unfound_.find(key(trace));
@@ -70,7 +90,9 @@ uint32_t* RunMatcher::choose_copy(const Trace& trace, Nanos seen) {
     const tap::Detail& copy = details_[*link];
     if (times_.earliest(copy) > seen) break;
     if (!same_packet(copy.sighting, trace, ends_.is_link())) continue;
-    const bool overtaken = copy.sighting.time + kOrderTolerance < last_sent_;
+    const auto stranger = replaced_.find(*link);
+    if (stranger != replaced_.end() && seen > stranger->second + kOrderTolerance && next_run_began(seen)) continue;
+    const bool overtaken = stranger != replaced_.end() || copy.sighting.time + kOrderTolerance < last_sent_;
     if (chosen == nullptr || !overtaken) chosen = link;
     if (!overtaken) break;
   }
@@ -105,6 +127,7 @@ bool RunMatcher::take(Trace& trace, Nanos seen, Nanos seen_by) {
   const uint32_t index = std::exchange(*chosen, next_copy_[*chosen]);
   places_[index] = place_;
   --unfound_;
+  next_ = std::max(next_, index + 1);
   last_sent_ = details_[index].sighting.time;
   delay_ = seen - last_sent_;
   others_from_ = kForever;

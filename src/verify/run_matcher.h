@@ -39,8 +39,12 @@ class RunMatcher {
   const std::vector<uint64_t>& places() const { return places_; }    // For each packet.
   const std::vector<Digest>& repeated() const { return repeated_; }  // Once for each copy but the last.
 
+  // Whether a packet that was not found has a strange one of its connection in its place.
+  bool replaced(uint32_t index) const { return replaced_.contains(index); }
+
  private:
   static constexpr uint32_t kNone = UINT32_MAX;
+  static constexpr uint32_t kMostMoved = 4;  // Places, by an altered packet.
 
   // On a link only copies with the same envelope can be taken for each other, so only they are linked.
   uint64_t key(const auto& packet) const {
@@ -53,6 +57,9 @@ class RunMatcher {
   bool take(Trace& trace, Nanos seen, Nanos seen_by);
   uint32_t* choose_copy(const Trace& trace, Nanos seen);
   bool is_due(uint32_t index) const;
+  bool knows_next_run(Nanos time) const { return ends_.up.runs().size() > 1 || ends_.up.through() > time; }
+  bool next_run_began(Nanos time) const { return ends_.up.runs().size() > 1 && ends_.up.runs()[1].first <= time; }
+  void note_stranger(const Trace& trace, const Segment& segment);
 
   const HopEnds& ends_;
   Arrears& arrears_;
@@ -65,6 +72,8 @@ class RunMatcher {
   std::vector<Digest> repeated_;
   size_t unfound_;
   Copies copies_before_;
+  boost::unordered_flat_map<uint32_t, Nanos> replaced_;  // When the strange packet was seen.
+  uint32_t next_ = 0;                                    // The packet after the last one found or replaced.
 
   uint64_t place_;
   bool over_ = false;
