@@ -54,11 +54,13 @@ bool Assembler::step() {
     if (entry.count > 0) {
       if (sent.empty()) return false;
       const std::span<const Trace> traces(&sent[sent.head()], sent.front().end - sent.head());
+      note_promotions(entry);  // First, since the run's copies may belong to the groups that this begins.
       if (!in_flight_.ready(sent.front(), traces)) return false;
       open(entry);
       deal(entry, traces);
       sent.pop_to(sent.front().end);
     } else {
+      note_promotions(entry);
       open(entry);
       macs_.read(entry.manifest, 0, entry.first, entry.last, {});
     }
@@ -109,17 +111,19 @@ Assembler::Open& Assembler::block_of(Tag tag) {
   return own != nullptr ? *own : *pool_;
 }
 
+// A connection that leaves the pool may have copies in both blocks. A second call changes nothing.
+void Assembler::note_promotions(const Entry& entry) {
+  if (!pool_) return;
+  boost::container::small_vector<Tag, 8> promoted;
+  for (const tap::Opened& opened : entry.manifest.opened) {
+    if (opened.block == 0) promoted.push_back(opened.tag);
+  }
+  std::ranges::sort(promoted);
+  if (!promoted.empty()) in_flight_.cut(entry.earliest(entry.first), {promoted.data(), promoted.size()});
+}
+
 void Assembler::open(const Entry& entry) {
   const Nanos start = entry.earliest(entry.first);
-  if (pool_) {
-    boost::container::small_vector<Tag, 8> promoted;
-    for (const tap::Opened& opened : entry.manifest.opened) {
-      if (opened.block == 0) promoted.push_back(opened.tag);
-    }
-    std::ranges::sort(promoted);
-    if (!promoted.empty()) in_flight_.cut(start, {promoted.data(), promoted.size()});
-  }
-
   for (const tap::Opened& opened : entry.manifest.opened) {
     Open& block = own_.put(opened.tag, {.last_seen = entry.first,
                                         .home = {parts_.notebook.new_serial(), opened.flow, opened.block},

@@ -111,6 +111,7 @@ class Assembler {
 
   bool step();
   void begin_log(const Entry& entry);
+  void note_promotions(const Entry& entry);
   void open(const Entry& entry);
   void deal(const Entry& entry, std::span<const Trace> traces);
   void note_missing(Ref ref, Nanos sent, Open& block);
