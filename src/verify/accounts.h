@@ -39,6 +39,7 @@ class Accounts {
   struct Balance {
     int64_t now = 0;   // Extra less missing.
     int64_t held = 0;  // What it was a term ago.
+    uint64_t slack = 0;  // What the lapses at the hop's ends may explain.
   };
 
   struct Account {
@@ -47,12 +48,13 @@ class Accounts {
     Nanos last = 0;
     std::optional<Connection> connection;
     std::map<uint8_t, Balance> by_hop;
-    uint64_t slack = 0;  // Of each balance, what the taps' troubles may explain.
+    bool waived = false;  // A tap was blind, or an earlier owner may have told it.
 
     Nanos due() const { return std::min(last + kTerm, term_began + 2 * kTerm); }
   };
 
-  std::optional<uint64_t> excusable(Nanos from, Nanos to) const;
+  bool unbounded(Nanos from, Nanos to) const;
+  uint64_t excusable(uint8_t hop, Nanos from, Nanos to) const;
   Statement draw_up(Digest digest, Account& account, bool closing) const;
   uint64_t still_open(Digest digest, uint8_t hop, bool missing) const;
 

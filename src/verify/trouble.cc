@@ -17,7 +17,7 @@ void Trouble::add(const tap::Lapse& lapse) {
   longest_ = std::max(longest_, to - from);
   const uint64_t passed_on = lapse.kind == kUnlogged ? lapse.packets : 0;
   budgets_.insert(std::ranges::upper_bound(budgets_, to, {}, &Budget::to),
-                  {lapse.kind, from, to, lapse.packets, passed_on});
+                  {lapse.kind, from, to, lapse.packets, passed_on, lapse.packets});
 }
 
 void Trouble::add_blind(Nanos from, Nanos to) {

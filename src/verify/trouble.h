@@ -20,6 +20,7 @@ class Trouble {
     Nanos to;
     uint64_t missing;  // How many it may still excuse.
     uint64_t extra;
+    uint64_t packets;  // How many it could at first.
 
     // What it has excused, any of which may be the one that a later finding is really about.
     boost::container::flat_map<uint64_t, uint64_t> first_block_by_flow;
