@@ -7,6 +7,7 @@ namespace {
 
 // How many places an altered packet may have moved, and how many that stand there are tried.
 constexpr uint64_t kSlack = 4;
+constexpr uint64_t kSlackInABurst = 256;  // If it came promptly, and none is nearer.
 constexpr int kMostTries = 64;
 
 constexpr uint64_t kMostLoose = 4096;
@@ -262,13 +263,18 @@ void Pairing::decide(uint8_t hop, bool blocked) {
 
 // A packet of the same connection that stands where this one should.
 std::optional<uint64_t> Pairing::find_altered(uint8_t hop, const Missing& missing, Nanos limit) {
+  if (const auto near = find_altered(hop, missing, kSlack, limit)) return near;
+  return find_altered(hop, missing, kSlackInABurst, std::min(limit, missing.sent_by + kPrompt));
+}
+
+std::optional<uint64_t> Pairing::find_altered(uint8_t hop, const Missing& missing, uint64_t slack, Nanos limit) {
   ExtraList& extras = evidence_.hops[hop].extra;
   std::optional<std::pair<uint64_t, uint64_t>> best;
   auto entry = extras.unpaired.lower_bound(
-      {missing.tag, missing.copy_position - std::min(missing.copy_position, kSlack), 0});
+      {missing.tag, missing.copy_position - std::min(missing.copy_position, slack), 0});
   for (int tries = 0; tries < kMostTries && entry != extras.unpaired.end(); ++tries, ++entry) {
     const auto [tag, position, number] = *entry;
-    if (tag != missing.tag || position > missing.position + kSlack) break;
+    if (tag != missing.tag || position > missing.position + slack) break;
     const Extra& extra = extras[number];
     if (extra.seen < missing.copy_sent || extra.arrived > limit) continue;
     // A tagger's unlogged packet cannot be told from an altered one, but the missing one is a finding either

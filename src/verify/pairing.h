@@ -38,6 +38,7 @@ class Pairing {
   bool claim_returned(uint8_t hop, const Extra& extra);
   void decide(uint8_t hop, bool blocked);
   std::optional<uint64_t> find_altered(uint8_t hop, const Missing& missing, Nanos limit);
+  std::optional<uint64_t> find_altered(uint8_t hop, const Missing& missing, uint64_t slack, Nanos limit);
   void pair(Ref ref, Missing::Fate fate, uint8_t hop, Extra& extra);
 
   Evidence& evidence_;

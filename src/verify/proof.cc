@@ -161,7 +161,11 @@ Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
   if (missing.doubt == tap::Absent::Doubt::kOverflow) return unknown(Reason::kTapOverflow, down);
 
   const Nanos from = evidence_.layout.may_drop(hop) ? missing.sent : earliest_copy(hop, missing);
-  const Lapses lapses = lapses_that_lose(hop, from, limit);
+  Lapses lapses = lapses_that_lose(hop, from, limit);
+  const auto failed_later = [&](const auto& each) {
+    return each.second == hop && each.first->from > sent_on_by(hop, missing);
+  };
+  lapses.erase(std::ranges::remove_if(lapses, failed_later).begin(), lapses.end());
 
   if (evidence_.layout.may_drop(hop)) {
     // No count can say which of these the function dropped, and which the tap lost.
@@ -174,6 +178,9 @@ Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
 
   // Its altered form, if that is what stands in its place, is a finding of its own.
   if (missing.replaced) return unknown(Reason::kTapOverflow, lapses.empty() ? down : lapses.front().second);
+
+  // It was taken for a packet that passed unlogged, and has spent a budget as one.
+  if ((missing.paid >> down & 1) != 0) return unknown(Reason::kTapOverflow, down);
 
   // Taking the budget that ends first never leaves a later packet without one that it could have had.
   const auto end_if_unspent = [](const auto& each) {
@@ -373,6 +380,12 @@ Ruling Proof::of_extra(uint8_t hop, const Extra& extra, std::optional<Lost> lost
     }
   }
 
+  // It may have come in above the points that were passing packets unlogged, whatever their budgets went to.
+  for (size_t point = hop; point > 0 && trouble(point).passed_unlogged(from, extra.seen); --point) {
+    if (!evidence_.layout.may_send(point - 1)) ruling.harms.push_back(harm(Kind::kInject, point - 1));
+    ruling.harms.push_back(harm(Kind::kModify, point - 1));
+  }
+
   if (group != nullptr) add_readings(ruling, *group, extra.seen + kOvertakenLimit);
 
   // It may be the altered form of a packet whose loss is excused, or one that was lost and is not remembered.
@@ -398,7 +411,7 @@ bool Proof::in_doubt(uint8_t hop, const Missing& missing, bool blocked) const {
     };
   };
   return std::ranges::any_of(trouble(hop + 1).budgets(missing.sent, limit), may_have_it(false)) ||
-         std::ranges::any_of(trouble(hop).budgets(missing.sent, limit), may_have_it(true));
+         std::ranges::any_of(trouble(hop).budgets(missing.sent, sent_on_by(hop, missing)), may_have_it(true));
 }
 
 bool Proof::in_doubt(uint8_t hop, const Extra& extra) const {
