@@ -175,7 +175,10 @@ class Auditor {
     if (verdict.outcome == Outcome::kClean && whole && !policy_drops_fit(block))
       wrong("wrong policy drops", block);
     for (auto [other, end] = ranged_.equal_range({verdict.log, verdict.flow}); other != end; ++other) {
-      if (in_range(verdicts_[other->second], verdict)) wrong("vouched for, but in a finding's range", block);
+      // A block in between may hold no copy. If it holds the harmed one, weigh() objects.
+      const Verdict& told = verdicts_[other->second];
+      if (verdict.block == told.block - told.blocks_before || verdict.block == told.block + told.blocks_after)
+        wrong("vouched for, but first or last in a finding's range", block);
     }
   }
 
