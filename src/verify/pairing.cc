@@ -231,10 +231,12 @@ void Pairing::decide(uint8_t hop, bool blocked) {
       if (evidence_.layout.may_send(hop)) return;
       if (extra.arrived > evidence_.deadline(hop, missing.sent_by, kOvertakenLimit)) return;
       // It is left for a packet in the same place that no tap can have lost.
-      for (uint64_t next = list.open; next < std::min(list.end(), list.open + kSlack); ++next) {
+      for (uint64_t next = list.open; next < std::min(list.end(), list.open + kMostLoose); ++next) {
         const Missing& other = list[next];
-        if (other.fate == Missing::Fate::kOpen && other.tag == missing.tag && other.sent <= extra.seen &&
-            other.position == missing.position && !proof_.in_doubt(hop, other, blocked))
+        if (other.sent > extra.seen) break;
+        const bool as_near = distance(other.position, extra.position) <= distance(missing.position, extra.position);
+        if (other.fate == Missing::Fate::kOpen && other.tag == missing.tag && as_near &&
+            !proof_.in_doubt(hop, other, blocked))
           return;
       }
       missing.replaced = extra.replaces = true;
