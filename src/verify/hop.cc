@@ -256,6 +256,7 @@ void Hop::accept_matches(const std::vector<tap::Detail>& details, RunMatcher& ma
       if (const auto copy = found_copies.find(trace.digest); copy != found_copies.end())
         copy->second = std::min(copy->second, {times.earliest(detail), found_});
       trace.envelope = detail.sighting.envelope;
+      trace.tag = detail.sighting.tag;  // A witness may have likened it to another connection's packet.
       if (detail.sighting.health == Health::kDead && trace.health != Health::kDead)
         ++differences_.exposure.stir(trace.digest, run.first, run.last).mended;
       trace.health = detail.sighting.health;

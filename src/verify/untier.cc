@@ -34,7 +34,8 @@ void Untier::untie(const Segment& run, size_t count, TraceStream& stream) {
       if (edit.kind == TieKind::kAnswer || edit.kind == TieKind::kPiece) trace.flags |= Trace::kNothing;
       untied.remarks.emplace_back(trace.digest, tie);
     }
-    if (trace.tag != left[place].tag) untied.renamed.push_back({left[place].tag, trace.tag, tie});
+    // A mere likeness may be chance, and must not rename the connection's other packets.
+    if (edit.kind == TieKind::kChanged && trace.tag != left[place].tag) untied.renamed.push_back({left[place].tag, trace.tag, tie});
     if (tie > 0 && untied.ties.packet(tie) == untied.ties.packet(tie - 1)) {
       merged.emplace_back(place, trace);
     } else {
