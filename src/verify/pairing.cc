@@ -115,13 +115,15 @@ std::optional<Ref> Pairing::find_open(uint8_t left, const Extra& extra, Nanos se
                                       bool free_only) {
   for (const bool blocked : {false, true}) {
     MissingList& list = evidence_.hops[left].list(blocked);
+    // Among many copies, a witness may list a later one as blocked than the one that was.
+    const Nanos latest = !blocked ? sent_by : std::max(extra.seen_by, evidence_.tangled(extra.digest) ? sent_by : kLongAgo);
     const auto number = list.find(extra.digest, list.open, list.end(),
                                   [&](const Missing& missing) {
                                     return missing.fate == Missing::Fate::kOpen &&
                                            extra.arrived <= evidence_.limit(left, missing, blocked) &&
                                            fits(missing, blocked);
                                   },
-                                  {blocked ? extra.seen_by : sent_by, free_only});
+                                  {latest, free_only});
     if (number) return Ref{*number, left, blocked};
   }
   return std::nullopt;
