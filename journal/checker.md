@@ -63,3 +63,31 @@ Copies are numbered in the Ethernet source address, so that the station can foll
 envelopes differ, which real copies' do not.
 
 In 64 s of `faults --overlap`, the kernel counted 8,430 wrong checksums, and each tap about ten failed sends a second.
+
+## What the audit found in the verifier
+
+Of 1,500 seeds of `simulate`, 74 failed once the rig's own fault was mended. Each was traced by printing every packet's
+sightings beside the verifier's missing and extra records.
+
+| Seen | Cause | Change |
+|---|---|---|
+| An altered copy told as a drop and an injection (the commonest: 74 seeds fell to 39) | The missing copy took the next copy's arrival, and that one the next's, so the loss surfaced too far away to pair | A strange packet of the same connection, in its place, keeps it from later arrivals |
+| A dropped copy's pool block was clean | The first run after a promotion was searched for copies before the promotion had begun their group | The promotion comes first |
+| An honest packet told as dropped | A failed send's budget went to a packet logged up to 3 s before it | It covers only its own time, and a stall's |
+| A dropped copy never told | Any tap's lapse within 4 s, or any new owner, waived a stream's balance | Only the hop's own lapses do, and only an owner that had time to tell it |
+| A finding named another connection | A passive witness logged a packet leaving before entering, and likened it to another connection's | Only an allowed change renames |
+
+Wrong guesses:
+
+- The worst-looking case, a clean block whose copy the exit had lost, was the rig's. A tap discarded a copy before it
+  knew the chain, and the rig gave each later copy the identity of the one before.
+- Matching copies by promptness alone would stop every such roll. It was not built: on an honest path a step in delay
+  would then leave copies missing at its start and extra at its end. So a rerouted copy, which leaves nothing in its
+  place, can still roll.
+- Narrowing a failed send to the logged time called packets dropped that a paused witness sent late.
+- Counting only what is left of a lapse's budget for a stream accused honest paths. Each packet takes the budget that
+  ends first, so in a long row of small lapses those that are ruled on last find theirs spent.
+
+The audit gave way in three places. A stray may be of unknown contents beside a harmed group of copies, as their blocks
+may. An injection that no tap logged need not be counted, if a lapse allows for it and is told. A range may pass over a
+clean block, though not begin or end in one.
