@@ -109,7 +109,8 @@ class Auditor {
     const auto tells_of_lapse = [&](size_t block) {
       return verdicts_[block].reason == Reason::kTapOverflow && blocks_.near(act, block, kLongestWait);
     };
-    if (injected && act.logged_by == 0 && std::ranges::any_of(all_blocks(), tells_of_lapse) && spend_allowance(act))
+    if (injected && act.logged_by == 0 && std::ranges::any_of(all_blocks(), tells_of_lapse) &&
+        spend_allowance(act))
       return true;
     const Nanos began = injected ? act.time : history_.packets[act.packet].departed;
     const auto pleads = [&](size_t block) {

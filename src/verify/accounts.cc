@@ -17,7 +17,8 @@ void Accounts::add(Digest digest, uint8_t hop, bool missing, Nanos time,
   const bool may_be_told = time + kTerm < began_ + kClockError || evidence_.had_old_copies(digest);
   account.waived |= may_be_told || unbounded(from, time);
   if (entry != nullptr && entry->exposed())
-    balance.slack = std::max(balance.slack, excusable(hop, entry->since - kOvertakenLimit, time + kOvertakenLimit));
+    balance.slack =
+        std::max(balance.slack, excusable(hop, entry->since - kOvertakenLimit, time + kOvertakenLimit));
 }
 
 // Whether a tap may have missed any number of packets in that time.
@@ -97,7 +98,9 @@ Accounts::Statement Accounts::draw_up(Digest digest, Account& account, bool clos
       } else if (missing_at.empty()) {
         statement.findings.push_back({.type = Ruling::Type::kFinding, .harms = {injected}});
         for (uint8_t above = 0; above < hop; ++above) {
-          if (evidence_.layout.may_drop(above) || evidence_.logs[above + 1].trouble.missed(account.opened - kTerm, account.last)) statement.findings.back().harms.push_back(bypass(above, hop));
+          if (evidence_.layout.may_drop(above) ||
+              evidence_.logs[above + 1].trouble.missed(account.opened - kTerm, account.last))
+            statement.findings.back().harms.push_back(bypass(above, hop));
         }
       } else {
         const Harm dropped{Kind::kDrop, missing_at.back()};

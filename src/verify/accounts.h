@@ -37,8 +37,8 @@ class Accounts {
 
  private:
   struct Balance {
-    int64_t now = 0;   // Extra less missing.
-    int64_t held = 0;  // What it was a term ago.
+    int64_t now = 0;     // Extra less missing.
+    int64_t held = 0;    // What it was a term ago.
     uint64_t slack = 0;  // What the lapses at the hop's ends may explain.
   };
 

@@ -373,8 +373,9 @@ void Hop::stir(Missing& missing) {
     ++entry.missing;
   }
   missing.follows_exposed = missing.sent <= entry.until;
-  const bool in_doubt = ends_.down.trouble.missed(missing.sent, ends_.deadline(missing.sent_by, kOvertakenLimit)) ||
-                        ends_.up.trouble.failed_to_send(missing.sent, missing.sent_by);
+  const bool in_doubt =
+      ends_.down.trouble.missed(missing.sent, ends_.deadline(missing.sent_by, kOvertakenLimit)) ||
+      ends_.up.trouble.failed_to_send(missing.sent, missing.sent_by);
   if (in_doubt) entry.since = std::min(entry.since, missing.sent);
   if (in_doubt || missing.follows_exposed) entry.follow(missing.sent_by, limit);
 }

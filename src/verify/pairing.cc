@@ -116,7 +116,8 @@ std::optional<Ref> Pairing::find_open(uint8_t left, const Extra& extra, Nanos se
   for (const bool blocked : {false, true}) {
     MissingList& list = evidence_.hops[left].list(blocked);
     // Among many copies, a witness may list a later one as blocked than the one that was.
-    const Nanos latest = !blocked ? sent_by : std::max(extra.seen_by, evidence_.tangled(extra.digest) ? sent_by : kLongAgo);
+    const Nanos latest =
+        !blocked ? sent_by : std::max(extra.seen_by, evidence_.tangled(extra.digest) ? sent_by : kLongAgo);
     const auto number = list.find(extra.digest, list.open, list.end(),
                                   [&](const Missing& missing) {
                                     return missing.fate == Missing::Fate::kOpen &&
@@ -236,7 +237,8 @@ void Pairing::decide(uint8_t hop, bool blocked) {
       for (uint64_t next = list.open; next < std::min(list.end(), list.open + kMostLoose); ++next) {
         const Missing& other = list[next];
         if (other.sent > extra.seen) break;
-        const bool as_near = distance(other.position, extra.position) <= distance(missing.position, extra.position);
+        const bool as_near =
+            distance(other.position, extra.position) <= distance(missing.position, extra.position);
         if (other.fate == Missing::Fate::kOpen && other.tag == missing.tag && as_near &&
             !proof_.in_doubt(hop, other, blocked))
           return;
@@ -271,7 +273,8 @@ std::optional<uint64_t> Pairing::find_altered(uint8_t hop, const Missing& missin
   return find_altered(hop, missing, kSlackInABurst, std::min(limit, missing.sent_by + kPrompt));
 }
 
-std::optional<uint64_t> Pairing::find_altered(uint8_t hop, const Missing& missing, uint64_t slack, Nanos limit) {
+std::optional<uint64_t> Pairing::find_altered(uint8_t hop, const Missing& missing, uint64_t slack,
+                                              Nanos limit) {
   ExtraList& extras = evidence_.hops[hop].extra;
   std::optional<std::pair<uint64_t, uint64_t>> best;
   auto entry = extras.unpaired.lower_bound(

@@ -64,7 +64,9 @@ class Proof {
   Nanos earliest_copy(uint8_t hop, const Missing& missing) const;
   Nanos earliest_sent(uint8_t hop, const Extra& extra) const;
   // A tap sends a packet as soon as it has logged it, unless it is stalled.
-  Nanos sent_on_by(uint8_t hop, const Missing& missing) const { return trouble(hop).deadline(missing.sent_by, 0); }
+  Nanos sent_on_by(uint8_t hop, const Missing& missing) const {
+    return trouble(hop).deadline(missing.sent_by, 0);
+  }
   Trouble& trouble(size_t point) const { return evidence_.logs[point].trouble; }
 
   Evidence& evidence_;

@@ -66,11 +66,13 @@ bool RunMatcher::moved_on(Nanos seen) const {
          seen - kOrderTolerance > details_.back().sighting.time + delay_;
 }
 
-// A trace that no run can hold, where a packet of its connection is due, is probably that one altered. If that
-// then took a later copy's arrival, each copy would take the next one's, and a distant one would be missing.
+// A trace that no run can hold, where a packet of its connection is due, is probably that one altered. If
+// that then took a later copy's arrival, each copy would take the next one's, and a distant one would be
+// missing.
 void RunMatcher::note_stranger(const Trace& trace, const Segment& segment) {
   const Nanos seen = segment.seen(trace);
-  if (next_run_began(seen) || segment.run < ends_.down.first_new_run || ends_.up.trouble.passed_unlogged(seen - kOvertakenLimit, seen))
+  if (next_run_began(seen) || segment.run < ends_.down.first_new_run ||
+      ends_.up.trouble.passed_unlogged(seen - kOvertakenLimit, seen))
     return;
   for (uint32_t index = next_; index < std::min<size_t>(next_ + kMostMoved, details_.size()); ++index) {
     if (ends_.deadline(times_.earliest(details_[index]), 0) > seen) return;  // It is not due yet.
@@ -91,7 +93,8 @@ uint32_t* RunMatcher::choose_copy(const Trace& trace, Nanos seen) {
     if (times_.earliest(copy) > seen) break;
     if (!same_packet(copy.sighting, trace, ends_.is_link())) continue;
     const auto stranger = replaced_.find(*link);
-    if (stranger != replaced_.end() && seen > stranger->second + kOrderTolerance && next_run_began(seen)) continue;
+    if (stranger != replaced_.end() && seen > stranger->second + kOrderTolerance && next_run_began(seen))
+      continue;
     const bool overtaken = stranger != replaced_.end() || copy.sighting.time + kOrderTolerance < last_sent_;
     if (chosen == nullptr || !overtaken) chosen = link;
     if (!overtaken) break;

@@ -58,7 +58,9 @@ class RunMatcher {
   uint32_t* choose_copy(const Trace& trace, Nanos seen);
   bool is_due(uint32_t index) const;
   bool knows_next_run(Nanos time) const { return ends_.up.runs().size() > 1 || ends_.up.through() > time; }
-  bool next_run_began(Nanos time) const { return ends_.up.runs().size() > 1 && ends_.up.runs()[1].first <= time; }
+  bool next_run_began(Nanos time) const {
+    return ends_.up.runs().size() > 1 && ends_.up.runs()[1].first <= time;
+  }
   void note_stranger(const Trace& trace, const Segment& segment);
 
   const HopEnds& ends_;

@@ -35,7 +35,8 @@ void Untier::untie(const Segment& run, size_t count, TraceStream& stream) {
       untied.remarks.emplace_back(trace.digest, tie);
     }
     // A mere likeness may be chance, and must not rename the connection's other packets.
-    if (edit.kind == TieKind::kChanged && trace.tag != left[place].tag) untied.renamed.push_back({left[place].tag, trace.tag, tie});
+    if (edit.kind == TieKind::kChanged && trace.tag != left[place].tag)
+      untied.renamed.push_back({left[place].tag, trace.tag, tie});
     if (tie > 0 && untied.ties.packet(tie) == untied.ties.packet(tie - 1)) {
       merged.emplace_back(place, trace);
     } else {

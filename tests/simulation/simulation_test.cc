@@ -43,7 +43,8 @@ TEST_P(Simulations, KeepEveryPromise) {
 INSTANTIATE_TEST_SUITE_P(Seeds, Simulations, testing::Range<uint64_t>(0, kShards));
 
 TEST_F(Simulations, DISABLED_KeepEveryPromiseOnTheKnownFaults) {
-  for (const uint64_t seed : kKnownFaults) EXPECT_THAT(simulate(seed).violations, IsEmpty()) << "seed " << seed;
+  for (const uint64_t seed : kKnownFaults)
+    EXPECT_THAT(simulate(seed).violations, IsEmpty()) << "seed " << seed;
 }
 
 TEST_F(Simulations, RepeatExactlyFromTheirSeeds) {
