@@ -91,3 +91,6 @@ Wrong guesses:
 The audit gave way in three places. A stray may be of unknown contents beside a harmed group of copies, as their blocks
 may. An injection that no tap logged need not be counted, if a lapse allows for it and is told. A range may pass over a
 clean block, though not begin or end in one.
+
+After these changes, 37 of 2,000 fresh seeds (from 100,001) still failed, and 5 of the 17 scenarios of `bench detect`.
+The seeds that had been traced failed less often, 7 of the first 600, so only fresh ones give the rate.
