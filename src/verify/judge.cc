@@ -254,13 +254,13 @@ bool Judge::decide_block(const Round& round, ClosedBlock& block, Nanos reach, Si
                   .settings_version = options_.settings_version,
                   .connection = block.connection ? std::optional(*block.connection) : std::nullopt};
   if (notes != nullptr) notes->count_policy(layout_, verdict);
+  // Neither the MAC nor the sums cover the envelopes.
+  const bool envelopes_unchecked = block.guessed && live();
   if (differs && !unplaced) {
     notes->decide(layout_, verdict);
-  } else if (block.guessed && live()) {
-    verdict.reason = Reason::kNoEvidence;  // Neither the MAC nor the sums cover the envelopes.
-  } else if (matched) {
+  } else if (matched && !envelopes_unchecked) {
     verdict.outcome = Outcome::kClean;
-  } else if (sums == SumCheck::Result::kUnavailable || block.miscounted) {
+  } else if (envelopes_unchecked || sums == SumCheck::Result::kUnavailable || block.miscounted) {
     verdict.reason = Reason::kNoEvidence;
   } else {
     verdict.reason = round.carry->had_carriers() ? Reason::kTimingNoise : Reason::kTooFewCarriers;
