@@ -375,3 +375,45 @@ modifications told as drops. In seed 302 a warning about a ledger's corrupted st
 still fails with no verdict, with only a doubted block of another flow, with a stray after the release, and with one count for two
 injections. But any stray dated within the hold can excuse it, whatever its hop, and one `unverifiable` stray of 0 packets excused three.
 That was already so within 3 s. Beyond 3 s a stray must now count each one, and seeds 700,001 to 720,000 all pass so. `faults` and `fleet` do not use this audit.
+
+## The closing check of 0.3.0
+
+Made by a model that had written none of the code. Each run was made once.
+
+| Commit | Run | Faults | Blocks | Violations |
+|---|---|---|---|---|
+| `936b953` | Twelve machines, seed 9111 | 13 | 127,278 | **2** `false_clean`: ranges |
+| | `--seed 9101 --seconds 200` | 63 | 5,945 | 0 |
+| | `--seed 9102 --seconds 150 --overlap` | 181 | 5,894 | **2**: an envelope, and a late record |
+| | Aimed, seed 9103, `--attacks envelope` | 36 | 2,456 | **1** `false_clean`: an envelope |
+| | Aimed, seed 9104, `--attacks modify` | 38 | 2,442 | 0 |
+| `4721efc` | `--seed 9121 --seconds 150 --overlap` | 171 | 39,738 | **1** `block_order`: the checker's |
+| | `--seed 9122 --seconds 150 --rate 20000 --chains 40` | 37 | 29,559 | 0 |
+| | `--seed 9123 --seconds 120 --jam 200ms --tamper-connections 0.001`; none clean | 39 | 4,362 | 0 |
+| `2fafdc6` | Twelve machines, seed 9211 | 13 | 126,025 | **1** `false_clean`: a range |
+| | Aimed for 90 s, seed 9131, `--attacks envelope` | 64 | 4,551 | 0 |
+| | `--seed 9132 --seconds 120 --overlap` | 150 | 31,188 | **1** `false_clean`: a range |
+| | `--seed 9201 --seconds 200` | 66 | 47,374 | **1** `wrong_finding` |
+| | `--seed 9202 --seconds 150 --overlap` | 185 | 6,222 | **1** `wrong_finding` |
+| | `--seed 9203 --seconds 120 --rate 20000 --chains 40` | 39 | 26,179 | 0 |
+
+The rows with flags are `faults`, on a shared 32-core machine with load averages of 25 to 92. "Aimed" is `--seconds 50 --overlap --tamper 0.002
+--only tagger_kill,tagger_crash,exit_pause,verifier_pause`. The twelve machines had twice the cores of the earlier ones, and
+`--rate 60000 --max-chain-rate 8000 --chains 100 --repeats 0.005`. Their faults were as before, but no clock was stepped. A server was also
+paused, and another cut off from the control machines. The destroyed ledger came back empty, and two others then lost power.
+
+| Violation | What was seen | At `2fafdc6` |
+|---|---|---|
+| An envelope | It was changed on the first link, the tagger died before its evidence was read, and the block was clean. | Fixed |
+| A late record | A reader was told that it was current up to 1.6 s before the open-ended record of a lost log came. The checker does not look for this. A script found 11 in 333 records. | Fixed: none in 273 |
+| Ranges | Three began in a clean block, each `modify or drop` on the first link. In seed 9211 a block inside one was intact. Each harmed packet was reported. | Open |
+| `block_order` | A flow went on after a verifier's skip and its record, as documented. The checker allows nothing after such a record. | Open |
+| Seed 9202 | A modification at a block's end was told there, and as `drop or reroute` in the next block, in a replay after the exit died. | Open |
+| Seed 9201 | An `inject` at `firewall>ids` fitted nothing that the lab did. That witness crashed 1.6 s later. | Not traced: the lab's record is not kept |
+
+On the twelve machines at `2fafdc6`, all 7,176 tamperings were reported. Timely coverage was 86.3%, and the slowest verdict took 9.6 s. Chains
+on one machine had **3.7 ms** added at p99, against a `max_delay` of 3, while the lab itself ran 3.6 ms late. A separate reader in Python read 139,062
+verdicts again at the end. None had changed, filters agreed with the lists, and every tampered or excused block was in an incident. Every group ended with five healthy replicas.
+
+Not checked: faults at a fleet's full load; stepped clocks; a full disk; retention; a destroyed server; what a stolen certificate can ask for; the odds of 2^-32;
+and what the server that lost power had sent before.
