@@ -382,7 +382,7 @@ Made by a model that had written none of the code. Each run was made once.
 
 | Commit | Run | Faults | Blocks | Violations |
 |---|---|---|---|---|
-| `936b953` | Twelve machines, seed 9111 | 13 | 127,278 | **2** `false_clean`: ranges |
+| `936b953` | Twelve machines, seed 9111 | 12 | 127,278 | **2** `false_clean`: ranges |
 | | `--seed 9101 --seconds 200` | 63 | 5,945 | 0 |
 | | `--seed 9102 --seconds 150 --overlap` | 181 | 5,894 | **2**: an envelope, and a late record |
 | | Aimed, seed 9103, `--attacks envelope` | 36 | 2,456 | **1** `false_clean`: an envelope |
@@ -390,7 +390,7 @@ Made by a model that had written none of the code. Each run was made once.
 | `4721efc` | `--seed 9121 --seconds 150 --overlap` | 171 | 39,738 | **1** `block_order`: the checker's |
 | | `--seed 9122 --seconds 150 --rate 20000 --chains 40` | 37 | 29,559 | 0 |
 | | `--seed 9123 --seconds 120 --jam 200ms --tamper-connections 0.001`; none clean | 39 | 4,362 | 0 |
-| `2fafdc6` | Twelve machines, seed 9211 | 13 | 126,025 | **1** `false_clean`: a range |
+| `2fafdc6` | Twelve machines, seed 9211 | 12 | 126,025 | **1** `false_clean`: a range |
 | | Aimed for 90 s, seed 9131, `--attacks envelope` | 64 | 4,551 | 0 |
 | | `--seed 9132 --seconds 120 --overlap` | 150 | 31,188 | **1** `false_clean`: a range |
 | | `--seed 9201 --seconds 200` | 66 | 47,374 | **1** `wrong_finding` |
