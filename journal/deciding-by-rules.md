@@ -50,6 +50,18 @@ unknown because a tap lost the stray itself. It gained one rule: no finding wher
 Some breaks that are left cannot be mended. If a firewall blocks one of two copies, a link lets it round, and the other is 100 ms late,
 the logs are those of an honest block and a later injection. The reference knows what happened, not what could be known.
 
+## What the live checks found
+
+| Seen | Cause | Change |
+|---|---|---|
+| A changed envelope in a `clean` block | The tagger died before it was asked. The run was cut by its marker, the MAC matched, and no MAC covers envelopes. | A guessed run spoils its blocks. |
+| A range took in a `clean` block | A late packet's group stays open after it arrives, but its block did not wait. | It waits. A second cause is open: see docs/failures.md. |
+
+Our first tests for both passed without their fixes. They needed a faster chain, and a slow last link, to open the window.
+
+With the sharper audit, 303 of 20,000 fresh seeds fail. Most involve copies whose matching has rolled: one takes the next one's arrival, and so on.
+Each mend so far has followed a roll further. Not tried: match a digest's copies at a hop only once its stream has paused or been counted, so that nothing rolls.
+
 ## Wrong guesses
 
 - That rules would make the code smaller. `src/verify` grew from 5,642 to about 8,800 lines, with the new MAC reading and the flood
