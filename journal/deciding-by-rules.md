@@ -62,6 +62,58 @@ Our first tests for both passed without their fixes. They needed a faster chain,
 With the sharper audit, 303 of 20,000 fresh seeds fail. Most involve copies whose matching has rolled: one takes the next one's arrival, and so on.
 Each mend so far has followed a roll further. Not tried: match a digest's copies at a hop only once its stream has paused or been counted, so that nothing rolls.
 
+## What it cost
+
+Release 0.2.0 (`7102f34`) and the new code ran in turn, with the same seeds, on 32-core AMD EPYC VMs that ran nothing else.
+[performance.md](../docs/performance.md) has the commands. The new code also has the new timing and taps' logs, and the cost was not split
+among them. Each commit ran its own lab. Its default traffic and path are the same: for one seed the offered rates agree within 0.01%, short of overload. Its
+checker is stricter now, so the counts of wrong verdicts are not quite alike. The lab does not print the share of packets held.
+
+| Median (range) | 0.2.0 | `dcf6037` |
+|---|---|---|
+| **Busy servers**, six runs: thousands of covered packets/s a core | 115 (111 to 118) | 96 (91 to 98) |
+| Cores of taggers; witnesses; exits; verifiers | 1.35; 4.75; 0.90; 0.33 | 1.52; 5.79; 1.05; 0.51 |
+| Timely coverage, % | 99.3 (98.9 to 99.5) | 99.6 (95.9 to 99.7) |
+| Chains of 50 packets/s or more that reach 95%, % | 86 (78 to 90) | 97 (21 to 99) |
+| Added delay, ms: median; p99 | 0.91; 3.3 (3.3 to 3.4) | 0.75; 3.3 (3.3 to 5.4) |
+| Verdict delay, s: median; p99 | 0.48; 1.80 | 0.61; 1.80 |
+| Bytes a packet, besides the exit's feed | 2.5 | 3.2 |
+| **Typical servers**, three runs: covered packets/s a core | 9,290 (8,830 to 9,420) | 8,610 (8,270 to 8,780) |
+| Timely coverage, % | 99.6 (96.7 to 99.7) | 99.7 (99.3 to 99.7) |
+| Added delay, ms: median; p99 | 0.17; 3.0 | 0.12; 2.9 |
+| Verdict delay, s: median; p99 | 0.42; 1.76 | 0.48; 1.76 |
+| Wrong verdicts, in those nine runs | 0 | 0 |
+| **Overload** at 1.6 million packets/s, three runs: timely coverage, % | 56 (37 to 57) | 5.9 (3.8 to 7.9) |
+| Millions of packets in `tap_overflow` blocks, of 16 | 1.6 (0.5 to 1.6) | 13 (12 to 13) |
+| Wrong verdicts | 0 | 1 |
+
+An earlier comparison had a VM whose host took much more from it, and unevenly, so its `bench cluster` rows compare poorly.
+
+| Seeds 7310, 7311, 7312 | 0.2.0 | `dcdede7` |
+|---|---|---|
+| Busy servers: CPU-seconds that the host took | 0, 50, 5 | 19, 46, 81 |
+| Thousands of covered packets/s a core | 111, 88, 108 | 25, 83, 76 |
+| Timely coverage, % | 99.2, 81.3, 97.9 | 41.1, 95.0, 86.7 |
+| Wrong verdicts | 0, 0, 0 | 2, 0, 0 |
+| Typical servers: CPU-seconds that the host took | 15, 58, 5 | 21, 71, 195 |
+| Covered packets/s a core | 7,780, 9,560, 8,830 | 6,950, 9,130, 9,450 |
+| Timely coverage, %; no verdict was wrong | 99.2, 99.0, 99.7 | 99.4, 99.7, 99.2 |
+| `bench core`: tagger, million packets/s a core | 7.0, 6.2, 6.5 | 1.8, 4.9, 5.0 |
+| Verifier | 3.2, 3.5, 3.6 | 1.1, 2.3, 2.4 |
+| Verifier's bytes a flow | 955, 1,076, 971 | 539, 664, 624 |
+| Thousands of flows that those are shared among | 289, 251, 276 | 481, 422, 440 |
+| `bench forward`, short of CPU: thousand packets/s | 697, 749, 732 | 356, 349, 341 |
+| On a full link: % of a plain chain's rate | 99.3, 99.3, 99.3 | 99.2, 99.5, 99.2 |
+| Packets in clean blocks there, % | 29, 28, 28 | 99, 99, 99 |
+
+So a busy server needs a fifth more CPU and a typical one 7% more, for slightly better coverage. Two thirds of a busy server's increase
+is in the witnesses, and only a ninth in the verifier. The smaller memory for each flow is no real gain, since the total is about the same.
+
+Two results matter more than those, and neither is mended. Overload now loses nearly everything, and two of the four runs that overflowed gave
+wrong verdicts. The one that was kept told `drop 1 at tagger>firewall or modify`, of other connections, in a block of 1,025 packets. Whether the
+verifier or the lab's checker is at fault is not known. And `bench forward` runs at half its old rate. A separate profile at `f5322c5` put
+`Exposure::stir` and `Hop::expose` on top, on honest traffic with no copies, so start there.
+
 ## Wrong guesses
 
 - That rules would make the code smaller. `src/verify` grew from 5,642 to about 8,800 lines, with the new MAC reading and the flood
