@@ -227,8 +227,13 @@ TEST_F(TapPumpTest, AnOverflowDuringAPullIsInItsAnswer) {
     const std::vector<Packet> burst(40, make_packet(1, 1400));
     for (int i = 0; i < 1000; ++i) send(burst);
   };
-  const tap::PullAnswer answer = pull();
+  tap::PullAnswer answer = pull();
   ASSERT_GE(turns, 2);
+  // A slow build needs several pulls to read as far as the overflow. The one that does must tell it.
+  for (int pulls = 1; pump->stats().overflows == 0; ++pulls) {
+    ASSERT_LT(pulls, 10'000);
+    answer = pull();
+  }
   EXPECT_THAT(answer.lapses, testing::Contains(testing::Field(&Lapse::kind, Lapse::Kind::kOverflow)));
 }
 
