@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "packet/sighting.h"
 #include "verify/limits.h"
@@ -68,15 +69,22 @@ class Exposure {
     return entry;
   }
 
+  // Whether the packet has copies here, one of which the lower tap may have missed.
+  void note_rolling(Digest digest) { rolling_.insert(digest); }
+  bool any_rolling() const { return !rolling_.empty(); }
+  bool rolling(Digest digest) const { return rolling_.contains(digest); }
+
   void forget_before(Nanos time) {
     if (entries_.empty() || time < next_sweep_) return;
     next_sweep_ = std::min(time, kForever / 2) + kSecond;
     erase_if(entries_, [&](const auto& each) { return each.second.stirred + kMemory < time; });
+    erase_if(rolling_, [&](Digest digest) { return !entries_.contains(digest); });
     if (entries_.empty()) entries_ = {};
   }
 
  private:
   boost::unordered_flat_map<Digest, Entry> entries_;
+  boost::unordered_flat_set<Digest> rolling_;
   Nanos stirred_ = kLongAgo;
   Nanos next_sweep_ = kLongAgo;
 };

@@ -409,6 +409,7 @@ void Hop::expose(uint64_t place) {
   if (exposed_.any()) entry->since = std::min(entry->since, run.first);
   if (run.first <= flood_.until) entry->since = std::min(entry->since, flood_.since);
   entry->missing += exposed_.missing;
+  if (entry->missing > 0 && entry->copies > 1) exposure.note_rolling(digest);
   entry->extra += exposed_.extra;
   entry->old += exposed_.old;
   entry->began_before_replay |= exposed_.old;

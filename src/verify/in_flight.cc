@@ -44,8 +44,13 @@ void InFlight::add(const Segment& run, std::span<const Trace> traces, Nanos ende
   while (!inside_.empty() && inside_.front().last_seen < run.first) inside_.pop();
   last_run_ = run.run;
   SendTimes times(run, needs_times(run) ? evidence_.logs[0].details(run.run) : nullptr, copies_);
+  const bool any_rolling =
+      std::ranges::any_of(evidence_.hops, [](const Differences& hop) { return hop.exposure.any_rolling(); });
   for (const Trace& trace : traces) {
     Nanos last_seen = trace.last_seen(run.last);
+    // A copy that a tap missed may have been given the next one's sighting there, so it waits for that one.
+    if (any_rolling && rolls(trace.digest, run)) [[unlikely]]
+      last_seen = std::max(last_seen, run.last + Copies::kTrailing);
     if (trace.flags != 0) [[unlikely]] {
       if (trace.is(Trace::kNothing)) continue;
       // A witness may have listed the wrong copy as blocked, if both were in its function at once.
@@ -65,6 +70,14 @@ void InFlight::add(const Segment& run, std::span<const Trace> traces, Nanos ende
     }
     if (last_seen >= ended) inside_.push({trace, last_seen});
   }
+}
+
+bool InFlight::rolls(Digest digest, const Segment& run) const {
+  return std::ranges::any_of(evidence_.hops, [&](Differences& hop) {
+    const Exposure::Entry* entry =
+        hop.exposure.rolling(digest) ? hop.exposure.find_recent(digest, kLongAgo) : nullptr;
+    return entry != nullptr && entry->since <= run.last + kClockError && run.first <= entry->last_sent;
+  });
 }
 
 void InFlight::cut(Nanos time, std::span<const Tag> sorted_tags) {

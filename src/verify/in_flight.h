@@ -38,6 +38,7 @@ class InFlight {
   bool needs_times(const Segment& run) const {
     return has_copies_ && run.last - run.first > 2 * kOrderTolerance;
   }
+  bool rolls(Digest digest, const Segment& run) const;
   void join(const Trace& trace, Nanos sent, Nanos last_seen);
 
   Evidence& evidence_;

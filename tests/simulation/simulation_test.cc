@@ -16,7 +16,6 @@ constexpr auto kKnownFaults = std::to_array<uint64_t>({
     62,   // A dropped copy's block is unknown, but a change of owner loses the finding.
     85,   // Several acts on one fast stream of copies are told with the wrong kind.
     114,  // A rerouted copy is told as an injection and a later drop.
-    141,  // A passive exit did not log one of a fast stream of copies, and its block is clean.
     171,  // One of two drops in a connection with a fast stream of copies is not told.
 });
 
