@@ -59,7 +59,9 @@ the logs are those of an honest block and a later injection. The reference knows
 
 Our first tests for both passed without their fixes. They needed a faster chain, and a slow last link, to open the window.
 
-With the sharper audit, 303 of 20,000 fresh seeds fail. Most involve copies whose matching has rolled: one takes the next one's arrival, and so on.
+With the sharper audit, 303 of 20,000 fresh seeds failed. Keeping a copy that a tap may have missed in its group for 100 ms more cleared seeds 109
+and 141, but not the kind: 331 of the next 20,000 fail, four of them in that way. Those that were traced mostly involve copies whose matching has
+rolled: one takes the next one's arrival, and so on.
 Each mend so far has followed a roll further. Not tried: match a digest's copies at a hop only once its stream has paused or been counted, so that nothing rolls.
 
 ## What it cost
