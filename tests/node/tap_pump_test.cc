@@ -230,11 +230,15 @@ TEST_F(TapPumpTest, AnOverflowDuringAPullIsInItsAnswer) {
   tap::PullAnswer answer = pull();
   ASSERT_GE(turns, 2);
   // A slow build needs several pulls to read as far as the overflow. The one that does must tell it.
+  Nanos vouched_through = kLongAgo;
   for (int pulls = 1; pump->stats().overflows == 0; ++pulls) {
     ASSERT_LT(pulls, 10'000);
+    vouched_through = answer.through;
     answer = pull();
   }
-  EXPECT_THAT(answer.lapses, testing::Contains(testing::Field(&Lapse::kind, Lapse::Kind::kOverflow)));
+  const auto lapse = std::ranges::find(answer.lapses, Lapse::Kind::kOverflow, &Lapse::kind);
+  ASSERT_NE(lapse, answer.lapses.end());
+  EXPECT_LE(vouched_through, lapse->from);
 }
 
 TEST_F(TapPumpTest, AStallIsALapseInTheAnswerThatPassesIt) {
