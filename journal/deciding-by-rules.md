@@ -118,7 +118,7 @@ verifier or the lab's checker is at fault is not known. And `bench forward` runs
 
 ## Wrong guesses
 
-- That rules would make the code smaller. `src/verify` grew from 5,642 to about 8,800 lines, with the new MAC reading and the flood
+- That rules would make the code smaller. `src/verify` grew from 5,642 to about 9,600 lines, with the new MAC reading and the flood
   handling. Four classes deal with copies alone.
 - That a 12 ms allowance for capture clocks could be used on both sides of a comparison. It made false findings.
 - That a trace's own time could rule a copy out. After a wrong match it is another copy's time. Only the point's own run times are sound.
