@@ -47,13 +47,12 @@ struct Evidence {
 
   // A missing packet that arrives after this was held past a limit. It falls when the packet is overtaken.
   Nanos limit(size_t hop, const Missing& missing, bool blocked) const {
-    const auto after = [&](Nanos time, Nanos limit) { return deadline(hop, time, limit); };
-    if (blocked) return after(missing.sent_by, kBlockedWait);
+    if (blocked) return deadline(hop, missing.sent_by, kBlockedWait);
     // A blind tap would not have seen it being overtaken either.
     const bool unwatched = logs[hop + 1].trouble.blind(missing.sent, missing.sent_by);
     const Nanos overtaken = unwatched ? missing.sent_by : missing.overtaken;
-    const Nanos stalled = after(missing.sent_by, kStallLimit);
-    return overtaken == kForever ? stalled : std::min(stalled, after(overtaken, kOvertakenLimit));
+    const Nanos stalled = deadline(hop, missing.sent_by, kStallLimit);
+    return overtaken == kForever ? stalled : std::min(stalled, deadline(hop, overtaken, kOvertakenLimit));
   }
 
   // Undoes the translations above a hop, for a packet that passed them between these times.

@@ -37,6 +37,7 @@ class Layout {
   static bool is_function(size_t hop) { return hop % 2 == 1; }
   bool may_drop(size_t hop) const { return is_function(hop) && functions_[hop / 2].may_drop; }
   bool may_send(size_t hop) const { return is_function(hop) && functions_[hop / 2].may_send; }
+  bool may_change(size_t hop) const { return may_drop(hop) && may_send(hop); }
 
   std::string tap_name(size_t point) const {
     return point == 0 ? "tagger" : point == exit() ? "exit" : functions_[(point - 1) / 2].name;

@@ -151,8 +151,7 @@ bool Pairing::pair_here(uint8_t hop, Extra& extra, Nanos sent_by) {
   const auto proven = [&](const Missing& missing, bool blocked) {
     return !proof_.in_doubt(hop, extra) || !proof_.in_doubt(hop, missing, blocked);
   };
-  const bool may_change = evidence_.layout.may_drop(hop) && evidence_.layout.may_send(hop);
-  if (may_change) return false;
+  if (evidence_.layout.may_change(hop)) return false;
   std::optional<Ref> ref = find_open(hop, extra, sent_by, [&](const Missing& missing, bool blocked) {
     return !proof_.in_doubt(hop, missing, blocked);
   });
@@ -207,7 +206,7 @@ void Pairing::decide(uint8_t hop, bool blocked) {
   const uint64_t number = list.open;
   Missing& missing = list[number];
   const Nanos limit = evidence_.limit(hop, missing, blocked);
-  const bool may_change = evidence_.layout.may_drop(hop) && evidence_.layout.may_send(hop);
+  const bool may_change = evidence_.layout.may_change(hop);
   const auto altered = extras.unpaired.empty() || may_change || missing.shed
                            ? std::nullopt
                            : find_altered(hop, missing, limit);

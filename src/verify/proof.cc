@@ -174,13 +174,11 @@ Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
     return {.type = Ruling::Type::kPolicyDrop, .where = hop};
   }
 
+  // It was taken for a packet that passed unlogged, and has spent a budget as one.
   if ((missing.paid >> down & 1) != 0) return unknown(Reason::kTapOverflow, down);
 
   // Its altered form, if that is what stands in its place, is a finding of its own.
   if (missing.replaced) return unknown(Reason::kTapOverflow, lapses.empty() ? down : lapses.front().second);
-
-  // It was taken for a packet that passed unlogged, and has spent a budget as one.
-  if ((missing.paid >> down & 1) != 0) return unknown(Reason::kTapOverflow, down);
 
   // Taking the budget that ends first never leaves a later packet without one that it could have had.
   const auto end_if_unspent = [](const auto& each) {
