@@ -199,6 +199,17 @@ class OneDiskAtATime : public testing::TestWithParam<bool> {
     for (int beat = 0; beat <= kQuietTicks; ++beat) script_.talk(side);
   }
 
+  // D, E and C are damaged in turn, and each then talks to A.
+  void let_a_hear_each_damaged_disk() {
+    for (const int i : {kD, kE}) {
+      damage(i);
+      script_.talk({kA, i});
+      meet({kB, kC, kD, kE});
+    }
+    damage(kC);
+    script_.talk({kA, kC});
+  }
+
   Script script_{5};
   std::vector<sim::Disk::Image> old_disks_;
 };
@@ -212,13 +223,7 @@ TEST_P(OneDiskAtATime, AcknowledgementsFromDifferentTimesCommitNothingAndConfirm
   const uint64_t round = script_[kA].leader()->request_round();
   script_.talk({kA, kB});
 
-  for (const int i : {kD, kE}) {
-    damage(i);
-    script_.talk({kA, i});
-    meet({kB, kC, kD, kE});
-  }
-  damage(kC);
-  script_.talk({kA, kC});
+  let_a_hear_each_damaged_disk();
   ASSERT_TRUE(script_.leads(kA));
   EXPECT_FALSE(script_.committed("X"));
   EXPECT_LT(script_[kA].leader()->confirmed_round(), round);
@@ -233,13 +238,7 @@ TEST_P(OneDiskAtATime, AcknowledgementsFromDifferentTimesChangeNoMembers) {
   script_.talk({kC, kD, kE});
   script_[kA].leader()->change_members({"0", "1"});
   script_.talk({kA, kB});
-  for (const int i : {kD, kE}) {
-    damage(i);
-    script_.talk({kA, i});
-    meet({kB, kC, kD, kE});
-  }
-  damage(kC);
-  script_.talk({kA, kC});
+  let_a_hear_each_damaged_disk();
   EXPECT_LT(script_.core(kA).commit, script_.core(kA).log.members_index());
   EXPECT_EQ(script_[kA].status().voters.size(), 5);
 }
