@@ -1,7 +1,9 @@
 #include "io/udp.h"
 
 #include <arpa/inet.h>
+#include <linux/errqueue.h>
 #include <linux/filter.h>
+#include <linux/net_tstamp.h>
 #include <netdb.h>
 #include <netinet/udp.h>
 #include <poll.h>
@@ -25,6 +27,10 @@ namespace {
 constexpr size_t kBatchMessages = 64;
 constexpr size_t kMessageBytes = 65536 + 192;  // The odd part spreads the buffers over the cache's sets.
 constexpr int kSocketBufferBytes = 16 << 20;
+
+// Linux begins to stamp some time after the host's first socket asks. Until then this leaves a datagram
+// without a stamp. SO_TIMESTAMPNS would give it the time of reading, and so hide all that waits behind it.
+constexpr int kArrivalStamps = SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_SOFTWARE;
 
 Nanos to_nanos(const timespec& time) { return time.tv_sec * kSecond + time.tv_nsec; }
 
@@ -53,7 +59,7 @@ Value value_of(const cmsghdr* item) {
 }
 
 struct Ancillary {
-  Nanos wall_time = 0;
+  Nanos wall_time = 0;  // Zero if it has no stamp, which makes it as early as it can have been.
   size_t segment_size = 0;
   std::optional<uint32_t> drops;  // The socket's count when the message came.
   int interface = 0;
@@ -62,8 +68,8 @@ struct Ancillary {
 Ancillary read_ancillary(msghdr& message) {
   Ancillary found;
   for (cmsghdr* item = CMSG_FIRSTHDR(&message); item != nullptr; item = CMSG_NXTHDR(&message, item)) {
-    if (item->cmsg_level == SOL_SOCKET && item->cmsg_type == SCM_TIMESTAMPNS) {
-      found.wall_time = to_nanos(value_of<timespec>(item));
+    if (item->cmsg_level == SOL_SOCKET && item->cmsg_type == SCM_TIMESTAMPING) {
+      found.wall_time = to_nanos(value_of<scm_timestamping>(item).ts[0]);
     } else if (item->cmsg_level == SOL_UDP && item->cmsg_type == UDP_GRO) {
       found.segment_size = value_of<int>(item);
     } else if (item->cmsg_level == SOL_SOCKET && item->cmsg_type == SO_RXQ_OVFL) {
@@ -144,8 +150,8 @@ std::string Endpoint::text() const {
 
 struct UdpSocket::Buffers {
   struct alignas(cmsghdr) Control {
-    uint8_t
-        bytes[CMSG_SPACE(sizeof(timespec)) + 2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in6_pktinfo))];
+    uint8_t bytes[CMSG_SPACE(sizeof(scm_timestamping)) + 2 * CMSG_SPACE(sizeof(int)) +
+                  CMSG_SPACE(sizeof(in6_pktinfo))];
   };
 
   Buffers() {
@@ -176,7 +182,8 @@ Result<UdpSocket> UdpSocket::open(const std::string& host_port) {
   // whether to keep a card's datagrams together, so both say yes.
   const bool ready =
       fd >= 0 && sending >= 0 && set_option(fd, SOL_UDP, UDP_GRO, 1) &&
-      set_option(sending, SOL_UDP, UDP_GRO, 1) && set_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1) &&
+      set_option(sending, SOL_UDP, UDP_GRO, 1) &&
+      set_option(fd, SOL_SOCKET, SO_TIMESTAMPING, kArrivalStamps) &&
       set_option(fd, SOL_SOCKET, SO_RXQ_OVFL, 1) && attach_constant(fd, SO_ATTACH_FILTER, UINT32_MAX) &&
       set_option(fd, SOL_UDP, UDP_NO_CHECK6_RX, 1) && set_buffer(fd, SO_RCVBUFFORCE, SO_RCVBUF) &&
       set_buffer(sending, SO_SNDBUFFORCE, SO_SNDBUF) && hear_send_errors(sending, ipv6, true) &&

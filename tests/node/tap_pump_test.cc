@@ -53,9 +53,22 @@ class DropsOddSizes : public LinkedFunction {
 // One tap between two of the test's own sockets. The test turns the pump, so it decides when the tap stalls.
 class TapPumpTest : public ::testing::Test {
  protected:
-  void start(tap::Role role) {
+  // The kernel begins to stamp arrivals a while after the host's first socket has asked for it.
+  void SetUp() override {
+    for (const Nanos limit = io::monotonic_now() + 20 * kSecond;;) {
+      const Nanos before = io::monotonic_now();
+      ASSERT_LT(before, limit);
+      sender.add(next.local(), Packet(1));
+      sender.flush();
+      std::span<io::Datagram> got;
+      while (got.empty()) got = next.receive();
+      if (got[0].time > before) return;
+    }
+  }
+
+  void start(tap::Role role, io::UdpSocket socket = open_socket()) {
     std::vector<io::UdpSocket> sockets;
-    sockets.push_back(open_socket());
+    sockets.push_back(std::move(socket));
     tap_address = sockets[0].local();
     pump.emplace(tap::TapOptions{role, "tap", 1}, std::move(sockets), &function);
     pump->set_endpoint("next", next.local());
@@ -214,6 +227,20 @@ TEST_F(TapPumpTest, AnOverflowIsALapseThoughNothingFollowsIt) {
   EXPECT_EQ(pump->stats().overflows * burst.size(), lost);
 }
 
+TEST_F(TapPumpTest, AnOverflowIsNotPassedThoughTheKernelStampedNothing) {
+  io::UdpSocket socket = open_socket();
+  const int none = 0;
+  ASSERT_EQ(setsockopt(socket.fd(), SOL_SOCKET, SO_TIMESTAMPING, &none, sizeof none), 0);
+  start(tap::Role::kExit, std::move(socket));
+  const std::vector<Packet> burst(40, make_packet(1, 1400));
+  for (int i = 0; i < 1000; ++i) send(burst);
+  const Nanos sent = io::monotonic_now();
+  catch_up();
+  ASSERT_EQ(lapses[Lapse::Kind::kOverflow].size(), 1);
+  EXPECT_LT(lapses[Lapse::Kind::kOverflow][0].from, sent);
+  EXPECT_EQ(pump->tap_stats().packets + pump->stats().overflows * burst.size(), 1000 * burst.size());
+}
+
 TEST_F(TapPumpTest, AnOverflowDuringAPullIsInItsAnswer) {
   start(tap::Role::kWitness);
   send({make_packet(1)});
@@ -243,7 +270,6 @@ TEST_F(TapPumpTest, AnOverflowDuringAPullIsInItsAnswer) {
 
 TEST_F(TapPumpTest, AStallIsALapseInTheAnswerThatPassesIt) {
   start(tap::Role::kExit);
-  std::this_thread::sleep_for(std::chrono::milliseconds(100));  // The kernel starts stamping a little late.
   send({make_packet(1)});
   const Nanos sent = io::monotonic_now();
   std::this_thread::sleep_for(std::chrono::milliseconds(150));
