@@ -32,7 +32,7 @@ test: configure promtool
 	ctest --test-dir build -j $(TEST_JOBS) --output-on-failure --timeout 600
 
 # The tests of the product's libraries, under AddressSanitizer and UndefinedBehaviorSanitizer.
-UNITS := $(filter $(notdir $(wildcard src/*)) captures fuzz verdicts,$(notdir $(wildcard tests/*)))
+UNITS := $(filter-out cli,$(filter $(notdir $(wildcard src/*)),$(notdir $(wildcard tests/*)))) captures fuzz verdicts
 sanitize: promtool
 	@tools/install-packages test
 	cmake --preset sanitize

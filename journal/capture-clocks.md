@@ -31,7 +31,7 @@ search widens fourfold on both sides, up to 2^20 packets, so memory follows the 
 
 ## What the checks found
 
-`tests/captures/random_test.cc` sends random traffic with repeats and silences through two functions, with stalls of up
+`tests/verify/captures/random_test.cc` sends random traffic with repeats and silences through two functions, with stalls of up
 to 5 s, 1% reordering, and a different drifting, stepping clock on each of six captures. Half the chains have one
 tampered packet. The findings must be exactly that one.
 

@@ -196,7 +196,7 @@ again; [a later one](#the-closing-check) was granted.
 
 ### Three wrong verdicts that `faults` never showed
 
-Each accused an untouched block, and each now has a test in `tests/verdicts/overload_test.cc` that fails without its fix.
+Each accused an untouched block, and each now has a test in `tests/verify/verdicts/overload_test.cc` that fails without its fix.
 
 | Symptom | Found by | Cause |
 |---|---|---|

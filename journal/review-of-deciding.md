@@ -4,7 +4,7 @@
 
 The exhaustive test covers histories of a few packets. What can a link, a function or a neighbour do with many packets, or
 over a long time? Each suspicion came from reading `src/verify` and `src/tap`. It was then played on
-`tests/verdicts/played_chain.h`: real taps and a real verifier, with the test as every link and function.
+`tests/verify/verdicts/played_chain.h`: real taps and a real verifier, with the test as every link and function.
 `mixed_troubles_test.cc` draws such stories from seeds. All CPU times are from a loaded machine, and include the taps and
 the simulation. Four calm seconds at 50,000 packets/s cost 0.4 s.
 
@@ -51,7 +51,7 @@ A stalling *link* did not show the misplaced injections in 20 seeds. It took pau
 - Dropping, duplicating or rerouting every packet: exact counts. A dead link costs about 1 KB for each packet of the last few seconds.
 - Unique packets with taps killed in quick succession, inline or passive, and with failovers: no false finding in 150 seeds.
 - Injections into an idle chain for 200 s, then a failover: each told once.
-- The address and undefined-behaviour sanitizers reported nothing, in three quarters of `tests/verdicts` and 180 mixed stories. The rest
+- The address and undefined-behaviour sanitizers reported nothing, in three quarters of `tests/verify/verdicts` and 180 mixed stories. The rest
   ran out of time.
 
 Not tried: overruns of a tap's log, clock errors beyond the simulated network's, and rates above 100,000 packets/s in the rig.

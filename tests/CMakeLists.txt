@@ -1,19 +1,21 @@
 include(GoogleTest)
 
 # These start real clusters. Each runs alone, since two that start together can choose the same free port.
-set(cluster_folders access faults live node tenant)
+set(cluster_folders access cli faults live node)
 # These need only the lab's models.
 set(model_folders captures fuzz io packet raft verdicts)
 # These are named after a library, and need the whole lab.
-set(lab_folders control)
+set(lab_folders cli control)
 
-# Each folder that holds *_test.cc files is one program, <folder>_tests. A folder named after a
-# library links that library alone; any other links the lab or its models.
-file(GLOB test_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*_test.cc)
-list(TRANSFORM test_files REPLACE "/.*" "" OUTPUT_VARIABLE folders)
-list(REMOVE_DUPLICATES folders)
-foreach(folder ${folders})
-  file(GLOB sources CONFIGURE_DEPENDS ${folder}/*.cc)
+# The folders mirror src/, and lab/ mirrors the lab. Each that holds *_test.cc files is one program, named after the
+# last part of its path: node/access is access_tests. A folder named after a library links that library alone; any
+# other links the lab or its models.
+file(GLOB_RECURSE test_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *_test.cc)
+list(TRANSFORM test_files REPLACE "/[^/]*$" "" OUTPUT_VARIABLE paths)
+list(REMOVE_DUPLICATES paths)
+foreach(path ${paths})
+  cmake_path(GET path FILENAME folder)
+  file(GLOB sources CONFIGURE_DEPENDS ${path}/*.cc)
   add_executable(${folder}_tests ${sources})
   target_include_directories(${folder}_tests PRIVATE ${CMAKE_SOURCE_DIR})
   target_compile_definitions(${folder}_tests PRIVATE CW_SOURCE_DIR="${CMAKE_SOURCE_DIR}"

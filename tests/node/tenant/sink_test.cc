@@ -1,0 +1,81 @@
+#include "tests/node/tenant/fixture.h"
+
+namespace cw::node::test {
+namespace {
+
+class Sink : public testing::Test, public Cluster {
+ protected:
+  Status append(VerdictBatch batch) {
+    std::optional<Status> answer;
+    sink().append(std::move(batch), [&](Status status) { answer = std::move(status); });
+    EXPECT_TRUE(world.run_until([&] { return answer.has_value(); }, 60 * kSecond));
+    return *answer;
+  }
+};
+
+TEST_F(Sink, SendsOneMessageForAllTheChainsOfAGroup) {
+  for (const ChainId chain : {kWeb, kSecret, kOtherWeb}) claim(chain);
+  int messages = 0;
+  int saved = 0;
+  world.network().filter = [&](const sim::Packet& packet) {
+    messages += packet.method == ledger::kWrite && !packet.is_reply ? 1 : 0;
+    return Nanos{0};
+  };
+  for (const ChainId chain : {kWeb, kSecret, kOtherWeb}) {
+    sink().append({chain, 1, 0, {clean(0, 0)}}, [&](const Status& status) { saved += status ? 1 : 0; });
+    world.run_for(5 * kMillisecond);
+  }
+  world.run_for(kSecond);
+  EXPECT_EQ(saved, 3);
+  EXPECT_EQ(messages, 1);
+}
+
+TEST_F(Sink, WaitsOutALongOutageAndAcknowledgesNothingMeanwhile) {
+  claim(kWeb);
+  for (int i = 0; i < 3; ++i) replica(i).pause();
+  bool saved = false;
+  sink().append({kWeb, 1, 0, {clean(0, 0)}},
+                [&](const Status& status) { saved = static_cast<bool>(status); });
+  EXPECT_FALSE(world.run_until([&] { return saved; }, 30 * kSecond));
+  for (int i = 0; i < 3; ++i) replica(i).resume();
+  EXPECT_TRUE(world.run_until([&] { return saved; }, 10 * kSecond));
+  EXPECT_EQ(get("/v1/chains/web/verdicts")->body["verdicts"].size(), 1);
+}
+
+TEST_F(Sink, FailsAnOldEpochAnUnclaimedChainAndABatchThatIsTooLarge) {
+  claim(kWeb);
+  claim(kSecret);
+  EXPECT_EQ(append({kWeb, 0, 0}).error().code, Code::kConflict);
+  EXPECT_EQ(append({kVoice, 1, 0}).error().code, Code::kConflict);
+  EXPECT_EQ(append({kSecret, 1, 0, {}, std::string(raft::kMaxCommandBytes, 'm')}).error().code, Code::kLimit);
+  EXPECT_TRUE(append({kSecret, 1, 0}));
+}
+
+TEST_F(Sink, ReleaseDropsTheCallbackAndTheVouching) {
+  claim(kWeb);
+  sink().append({kWeb, 1, 0, {clean(0, 0)}}, [](const Status&) { ADD_FAILURE(); });
+  world.run_for(21 * kMillisecond);
+  sink().release(kWeb);
+  world.run_for(kSecond);
+  EXPECT_EQ(get("/v1/chains/web/verdicts")->body["freshness"]["age_ms"], nullptr);
+}
+
+TEST_F(Sink, OneTenantsFloodDoesNotDelayAnothersVerdicts) {
+  constexpr ChainId kFlooding = 40;
+  for (ChainId id = 5; id < 5 + kFlooding; ++id) {
+    directory.add_chain(id, "zeta", std::to_string(id), group_of(id));
+    claim(id);
+  }
+  claim(kWeb);
+  ChainId saved = 0;
+  for (ChainId id = 5; id < 5 + kFlooding; ++id) {
+    sink().append({id, 1, 0, {}, std::string(400'000, 'm')}, [&](const Status&) { ++saved; });
+  }
+  world.run_for(21 * kMillisecond);
+  EXPECT_TRUE(append({kWeb, 1, 0, {clean(0, 0)}}));
+  EXPECT_LE(saved, 8);
+  EXPECT_TRUE(world.run_until([&] { return saved == kFlooding; }, 10 * kSecond));
+}
+
+}  // namespace
+}  // namespace cw::node::test

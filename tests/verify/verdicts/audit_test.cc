@@ -1,0 +1,141 @@
+// The audit must pass right verdicts, and catch each wrong one planted among them.
+#include "tests/verify/verdicts/expect.h"
+
+namespace cw::lab {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// Two identical packets, 5 ms apart and each in a block of its own. The first is dropped.
+class DroppedTwin : public testing::Test {
+ protected:
+  static constexpr Nanos kStart = 100 * kSecond;
+  static constexpr Nanos kLater = kStart + 5 * kMillisecond;
+  static constexpr const char* kLink = "firewall>ids";
+
+  std::vector<std::string> wrong() const {
+    return audit(history_, {.verdicts = verdicts_, .saved_at = std::vector(verdicts_.size(), kLater)}).wrong;
+  }
+
+  static void set(Verdict& verdict, Outcome outcome, Reason reason = Reason::kNone) {
+    verdict = {.block = verdict.block,
+               .packets = 1,
+               .first_time = verdict.first_time,
+               .last_time = verdict.last_time,
+               .outcome = outcome,
+               .reason = reason};
+  }
+
+  void excuse_both(Reason reason) {
+    for (Verdict& verdict : verdicts_) set(verdict, Outcome::kUnverifiable, reason);
+  }
+
+  Finding& finding() { return verdicts_[1].findings[0]; }
+
+  History history_{
+      .packets = {{.connection = kCall.connection(), .serial = 1, .departed = kStart, .last_seen = kStart},
+                  {.connection = kCall.connection(), .serial = 1, .departed = kLater, .last_seen = kLater}},
+      .acts = {{.where = kLink, .connection = kCall.connection(), .time = kStart, .from = 1, .to = 2}}};
+  std::vector<Verdict> verdicts_{
+      {.packets = 1, .first_time = kStart, .last_time = kStart, .reason = Reason::kIdenticalCopies},
+      {.block = 1,
+       .packets = 1,
+       .first_time = kLater,
+       .last_time = kLater,
+       .outcome = Outcome::kTampered,
+       .blocks_before = 1,
+       .findings = {{Kind::kDrop, 1, kLink, kCall.connection()}}}};
+};
+
+TEST_F(DroppedTwin, MayBeToldInTheOtherBlockWithARange) { EXPECT_THAT(wrong(), IsEmpty()); }
+
+TEST_F(DroppedTwin, MayNotBeToldThereWithout) {
+  verdicts_[1].blocks_before = 0;
+  EXPECT_THAT(wrong(), Contains(HasSubstr("false finding")));
+}
+
+TEST_F(DroppedTwin, KeepsItsOwnBlockFromBeingCleanOrIntact) {
+  verdicts_[0].intact = true;
+  EXPECT_THAT(wrong(), Contains(HasSubstr("copies missed:")));
+  set(verdicts_[0], Outcome::kClean);
+  EXPECT_THAT(wrong(), Contains(HasSubstr("copies missed:")));
+}
+
+TEST_F(DroppedTwin, KeepsEveryBlockInItsRangeFromBeingClean) {
+  history_.acts[0].packet = 1;
+  set(verdicts_[0], Outcome::kClean);
+  EXPECT_THAT(wrong(), ElementsAre(HasSubstr("in a finding's range")));
+}
+
+TEST_F(DroppedTwin, IsToldOnce) {
+  set(verdicts_[0], Outcome::kTampered);
+  verdicts_[0].findings = verdicts_[1].findings;
+  EXPECT_THAT(wrong(), ElementsAre(HasSubstr("false finding")));
+}
+
+TEST_F(DroppedTwin, NeedsItsKindAndHopStatedOrListed) {
+  finding().where = "ids>dpi";
+  EXPECT_THAT(wrong(), Contains(HasSubstr("false finding")));
+  finding().others = {{Kind::kModify, kLink}};
+  EXPECT_THAT(wrong(), Contains(HasSubstr("false finding")));
+  finding().others.push_back({Kind::kDrop, kLink});
+  EXPECT_THAT(wrong(), IsEmpty());
+}
+
+TEST_F(DroppedTwin, NeedsItsOwnConnectionNamed) {
+  ++finding().connection->src_port;
+  EXPECT_THAT(wrong(), Contains(HasSubstr("false finding")));
+}
+
+TEST_F(DroppedTwin, IsNotExcusedByHavingACopy) {
+  excuse_both(Reason::kIdenticalCopies);
+  EXPECT_THAT(wrong(), ElementsAre(HasSubstr("missed with no excuse")));
+}
+
+TEST_F(DroppedTwin, IsExcusedOnlyByALapseOfThatPlaceAndTimeThatHasPacketsLeft) {
+  excuse_both(Reason::kTapOverflow);
+  history_.allowances = {{3, kStart, kStart, 1}, {2, kStart - 5 * kSecond, kStart - 4 * kSecond, 1}};
+  EXPECT_THAT(wrong(), ElementsAre(HasSubstr("missed with no excuse")));
+  history_.allowances.push_back({2, kStart, kStart, 1});
+  EXPECT_THAT(wrong(), IsEmpty());
+  history_.acts.push_back(history_.acts[0]);
+  history_.acts[1].packet = 1;
+  EXPECT_THAT(wrong(), ElementsAre(HasSubstr("missed with no excuse")));
+}
+
+TEST_F(DroppedTwin, IsExcusedByBlindnessOnlyIfATapWasBlind) {
+  excuse_both(Reason::kTapBlind);
+  EXPECT_THAT(wrong(), ElementsAre(HasSubstr("missed with no excuse")));
+  history_.last_blindness = kLater;
+  EXPECT_THAT(wrong(), IsEmpty());
+}
+
+TEST_F(DroppedTwin, MayBeCancelledByAReplay) {
+  for (Verdict& verdict : verdicts_) set(verdict, Outcome::kClean);
+  history_.acts.push_back({.kind = Kind::kInject,
+                           .where = kLink,
+                           .connection = kCall.connection(),
+                           .time = kLater,
+                           .packet = 1,
+                           .delivered = true});
+  EXPECT_THAT(wrong(), IsEmpty());
+}
+
+TEST_F(DroppedTwin, IfNotDroppedAfterAllLeavesNoBlockUnknown) {
+  history_.acts.clear();
+  set(verdicts_[1], Outcome::kClean);
+  EXPECT_THAT(wrong(), ElementsAre(HasSubstr("no copy was harmed")));
+}
+
+TEST_F(DroppedTwin, IsWrittenOffOnlyByARecordThatCoversItsTime) {
+  verdicts_ = {{.first_time = kStart, .last_time = kLater, .open_ended = true}};
+  EXPECT_THAT(wrong(), IsEmpty());
+  verdicts_[0].first_time += 10 * kMicrosecond;
+  EXPECT_THAT(wrong(), ElementsAre(HasSubstr("packet 0 has no verdict")));
+}
+
+}  // namespace
+}  // namespace cw::lab

@@ -1,0 +1,223 @@
+#include "base/verdict_text.h"
+#include "tests/verify/verdicts/expect.h"
+
+namespace cw::lab {
+namespace {
+
+constexpr Nanos kLook = 20 * kMillisecond;
+constexpr Nanos kBehind = 2 * kSecond;
+
+// Runs traffic, and holds each new verdict against the time up to which the list had been called complete.
+class Reader {
+ public:
+  explicit Reader(Rig& rig) : rig_(rig) {}
+
+  void run_traffic(Nanos time) {
+    for (; time > 0; time -= kLook) {
+      rig_.run_traffic(std::min(time, kLook));
+      look();
+    }
+  }
+
+  void look() {
+    for (; shown_ < rig_.verdicts().size(); ++shown_) {
+      const Verdict& verdict = rig_.verdicts()[shown_];
+      if (verdict.open_ended) continue;
+      EXPECT_GE(verdict.last_time, complete_ - kMillisecond) << format_line("", verdict, false);
+    }
+    if (rig_.verifier().up()) complete_ = std::max(complete_, rig_.ledger().now() - rig_.lag());
+  }
+
+ private:
+  Rig& rig_;
+  size_t shown_ = 0;
+  Nanos complete_ = kLongAgo;
+};
+
+class Completeness : public testing::TestWithParam<std::tuple<double, int>> {};
+
+// A replay has doubts that the first pass had not, and so makes strays of packets that had a block.
+TEST_P(Completeness, NothingIsDatedBeforeATimeThatWasCalledComplete) {
+  const auto [rate, seed] = GetParam();
+  Rig rig({.seed = static_cast<uint64_t>(seed), .rate = rate, .tamper = {.packets = 0.002, .strays = 3}});
+  Reader reader(rig);
+  for (int crash = 0; crash < 16; ++crash) {
+    reader.run_traffic(rig.world().dice().between(kLook, 4 * kSecond));
+    sim::Process& victim = crash % 2 == 0 ? rig.tap(rig.world().dice().below(5)) : rig.verifier();
+    victim.kill();
+    reader.run_traffic(rig.world().dice().between(0, kSecond));
+    victim.start();
+  }
+  reader.run_traffic(5 * kSecond);
+  EXPECT_GT(rig.verdicts().size(), 20);
+}
+
+INSTANTIATE_TEST_SUITE_P(, Completeness,
+                         testing::Combine(testing::Values(5, 50, 200), testing::Range(1, 31)));
+
+void expect_no_name_twice(const std::vector<Verdict>& verdicts) {
+  std::set<std::tuple<LogId, uint64_t, uint64_t>> names;
+  for (const Verdict& verdict : verdicts)
+    EXPECT_TRUE(names.emplace(verdict.log, verdict.flow, verdict.block).second)
+        << format_line("", verdict, false);
+}
+
+bool has_record_over(const std::vector<Verdict>& verdicts, Nanos from, Nanos until) {
+  return std::ranges::any_of(verdicts, [&](const Verdict& verdict) {
+    return verdict.open_ended && verdict.outcome == Outcome::kUnverifiable && verdict.first_time <= from &&
+           verdict.last_time >= until;
+  });
+}
+
+// The verifier reads a flood's 160,000 packets at once, and so takes them to the side thread. The simulator
+// gives each step there the time of a disk's write.
+class Flood : public testing::Test {
+ protected:
+  void flood(Nanos step_time) {
+    reader_.run_traffic(500 * kMillisecond);
+    rig_.verifier().set_disk_time(step_time);
+    rig_.verifier().pause();
+    reader_.run_traffic(4 * kSecond);
+    rig_.verifier().resume();
+  }
+
+  void trickle(Nanos time) {
+    for (; time > 0; time -= kLook) {
+      rig_.send(kCall, serial_++);
+      rig_.world().run_for(kLook);
+      reader_.look();
+    }
+  }
+
+  Rig rig_{{.rate = 40'000, .tamper = {.packets = 0.0002}}};
+  Reader reader_{rig_};
+  uint32_t serial_ = 0;
+};
+
+TEST_F(Flood, ThatIsNeverWorkedOffGetsARecordAndIsLeftBehind) {
+  const Nanos began = rig_.ledger().now();
+  flood(100 * kSecond);
+  trickle(12 * kSecond);
+  EXPECT_GT(rig_.lag(), 15 * kSecond);
+  trickle(8 * kSecond);
+  EXPECT_LT(rig_.lag(), kBehind);
+  EXPECT_EQ(rig_.verifier_stats().backlogs_skipped, 1);
+  EXPECT_TRUE(has_record_over(rig_.verdicts(), began + kSecond, began + 15 * kSecond));
+  trickle(140 * kSecond);  // The step that was given up ends.
+  EXPECT_THAT(rig_.finish().wrong, testing::IsEmpty());
+  expect_no_name_twice(rig_.verdicts());
+}
+
+TEST_F(Flood, IsJudgedInFullOnASlowSideThread) {
+  flood(200 * kMillisecond);
+  reader_.run_traffic(kSecond);
+  trickle(12 * kSecond);
+  EXPECT_LT(rig_.lag(), kBehind);
+  expect_all_caught(rig_.finish());
+}
+
+TEST_F(Flood, IsJudgedInFullThoughTheVerifierDiesInAStep) {
+  flood(200 * kMillisecond);
+  trickle(1200 * kMillisecond);
+  rig_.verifier().kill();
+  rig_.verifier().start();
+  trickle(12 * kSecond);
+  EXPECT_LT(rig_.lag(), kBehind);
+  expect_all_caught(rig_.finish());
+}
+
+TEST(Backlog, OfALongOutageIsNotGivenUp) {
+  Rig rig({.rate = 200, .tamper = {.packets = 0.002}});
+  rig.run_traffic(3 * kSecond);
+  rig.world().network().isolate(rig.tap(2).address());
+  rig.run_traffic(40 * kSecond);
+  rig.world().network().heal();
+  rig.ledger().down = true;
+  rig.run_traffic(40 * kSecond);
+  rig.ledger().down = false;
+  expect_all_caught(rig.finish());
+  EXPECT_EQ(rig.verifier_stats().backlogs_skipped, 0);
+}
+
+TEST(CatchUp, GoesOnOnlyWhileTheChainGains) {
+  for (const auto& [pace, hopeless] : {std::pair{0.0, true}, {0.9, true}, {1.0, true}, {1.1, false}}) {
+    verify::CatchUp catch_up;
+    bool gave_up = false;
+    for (Nanos now = 0; now < 15 * kSecond; now += 400 * kMillisecond)
+      gave_up |= catch_up.hopeless(now, static_cast<Nanos>(now * pace) - 60 * kSecond, true);
+    EXPECT_EQ(gave_up, hopeless) << pace;
+  }
+}
+
+class UnreadableState : public testing::TestWithParam<std::tuple<std::string SavedChain::*, int>> {};
+
+TEST_P(UnreadableState, CostsOneGapAndNoName) {
+  const auto [part, seed] = GetParam();
+  Rig rig({.seed = static_cast<uint64_t>(seed), .rate = 500, .tamper = {.packets = 0.002, .strays = 1}});
+  Reader reader(rig);
+  for (int damage = 0; damage < 3; ++damage) {
+    reader.run_traffic(4 * kSecond);
+    rig.verifier().kill();
+    const Nanos killed_at = rig.ledger().now();
+    (rig.ledger().chains.begin()->second.saved.*part).resize(3);
+    reader.run_traffic(2 * kSecond);
+    // The second owner falls at any point of the repair.
+    rig.verifier().start();
+    reader.run_traffic(rig.world().dice().between(0, kSecond));
+    rig.verifier().kill();
+    rig.verifier().start();
+    reader.run_traffic(6 * kSecond);
+    EXPECT_LT(rig.lag(), kBehind);
+    EXPECT_TRUE(has_record_over(rig.verdicts(), killed_at, killed_at + 2 * kSecond));
+  }
+  const size_t repaired = rig.verdicts().size();
+  reader.run_traffic(3 * kSecond);
+  EXPECT_THAT(std::span(rig.verdicts()).subspan(repaired),
+              testing::Contains(testing::Field(&Verdict::outcome, Outcome::kClean)));
+  // Without a mark the numbers of records leap, so as to be new.
+  Audit audit = rig.finish();
+  if (part == &SavedChain::mark)
+    std::erase_if(audit.wrong, [](const std::string& line) { return line.starts_with("out of order"); });
+  EXPECT_THAT(audit.wrong, testing::IsEmpty());
+  expect_no_name_twice(rig.verdicts());
+}
+
+INSTANTIATE_TEST_SUITE_P(, UnreadableState,
+                         testing::Combine(testing::Values(&SavedChain::mark, &SavedChain::checkpoint),
+                                          testing::Range(1, 7)));
+
+TEST(NewerState, IsLeftAsItIs) {
+  Rig rig({});
+  rig.run_traffic(3 * kSecond);
+  rig.verifier().kill();
+  SavedChain& saved = rig.ledger().chains.begin()->second.saved;
+  saved.mark[0] = 99;
+  const SavedChain before = saved;
+  rig.verifier().start();
+  rig.run_traffic(5 * kSecond);
+  EXPECT_EQ(saved.mark, before.mark);
+  EXPECT_EQ(saved.next_sequence, before.next_sequence);
+}
+
+class TapRestart : public testing::TestWithParam<std::tuple<double, int>> {};
+
+TEST_P(TapRestart, ReadersAreSoonCurrentAgain) {
+  const auto [rate, place] = GetParam();
+  Rig rig({.rate = rate});
+  rig.run_traffic(5 * kSecond);
+  rig.tap(place).kill();
+  rig.run_traffic(2600 * kMillisecond);
+  rig.tap(place).start();
+  Nanos behind_for = 0;
+  for (Nanos time = kLook; time < 6 * kSecond; time += kLook) {
+    rig.run_traffic(kLook);
+    if (rig.lag() > kBehind) behind_for = time;
+  }
+  EXPECT_LT(behind_for, kSecond);
+  EXPECT_THAT(rig.finish().wrong, testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(, TapRestart, testing::Combine(testing::Values(2, 200, 2000), testing::Range(0, 5)));
+
+}  // namespace
+}  // namespace cw::lab

@@ -1,0 +1,108 @@
+#include "base/verdict_text.h"
+#include "tests/verify/verdicts/expect.h"
+
+namespace cw::lab {
+namespace {
+
+uint64_t total(Rig& rig, uint32_t Verdict::* count) {
+  uint64_t sum = 0;
+  for (const Verdict& verdict : rig.verdicts()) sum += verdict.*count;
+  return sum;
+}
+
+std::map<std::string, uint32_t> findings(Rig& rig) {
+  std::map<std::string, uint32_t> all;
+  for (const Verdict& verdict : rig.verdicts()) {
+    for (const Finding& found : verdict.findings) {
+      all[format_findings({{found.kind, 0, found.where, found.connection}})] += found.packets;
+    }
+  }
+  return all;
+}
+
+class Translating : public testing::TestWithParam<std::tuple<Translation, double>> {
+ protected:
+  static Rig::Settings settings(TamperSettings tamper = {}) {
+    const auto [translation, rate] = GetParam();
+    // Which packet a link loses would depend on the tagger's timing, and that on the verifier's reports.
+    return {.rate = rate, .path = {.loss = 0, .reorder = 0.01, .translation = translation}, .tamper = tamper};
+  }
+};
+
+TEST_P(Translating, AnHonestChainIsCleanAndCounted) {
+  Rig rig(settings());
+  rig.run_traffic(12 * kSecond);
+  const Audit audit = rig.finish();
+  expect_all_exact(audit);
+  EXPECT_GT(share(audit.timely, audit.packets), 0.85);
+  EXPECT_GE(total(rig, &Verdict::policy_changes) + total(rig, &Verdict::policy_drops) + audit.all_acts().done,
+            audit.packets);
+}
+
+TEST_P(Translating, TamperingIsFoundExactlyWithOrWithoutTheVerifiersCrashes) {
+  const auto run = [](bool crashes) {
+    Rig rig(settings({.packets = 0.002, .strays = 0.5}));
+    for (int turn = 0; turn < 8; ++turn) {
+      rig.run_traffic(kSecond + turn * 170 * kMillisecond);
+      if (crashes) rig.verifier().kill();
+      rig.run_traffic(turn * 90 * kMillisecond);
+      if (crashes) rig.verifier().start();
+    }
+    const Audit audit = rig.finish();
+    expect_all_exact(audit);
+    EXPECT_GT(audit.all_acts().done, 5);
+    // The order of the forged packets decides the others' bytes, and so which of them the firewall blocks.
+    return std::tuple(findings(rig),
+                      total(rig, &Verdict::policy_changes) + total(rig, &Verdict::policy_drops));
+  };
+  const auto [found, counted] = run(true);
+  EXPECT_THAT(run(false), testing::FieldsAre(testing::ContainerEq(found), counted));
+}
+
+TEST_P(Translating, AWitnessThatLosesItsTiesAccusesNobody) {
+  Rig rig(settings());
+  for (int turn = 0; turn < 3; ++turn) {
+    rig.run_traffic(3 * kSecond);
+    rig.stall_firewall(150 * kMillisecond);
+    rig.run_traffic(100 * kMillisecond);
+    rig.tap(1).kill();
+    rig.tap(1).start();
+  }
+  rig.run_traffic(3 * kSecond);
+  const Audit audit = rig.finish();
+  EXPECT_THAT(audit.wrong, testing::IsEmpty());
+  EXPECT_THAT(audit.unknown, testing::Not(testing::IsEmpty()));
+}
+
+TEST_P(Translating, AStalledNatIsNotAccusedEvenOnceItsPacketsAreForgotten) {
+  Rig rig(settings());
+  for (const Nanos stall : {2 * kSecond, 6 * kSecond}) {
+    rig.run_traffic(4 * kSecond);
+    rig.stall_firewall(stall);
+    rig.run_traffic(stall);
+  }
+  rig.run_traffic(4 * kSecond);
+  rig.finish();
+  EXPECT_THAT(findings(rig), testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, Translating,
+                         testing::Combine(testing::Values(Translation::kAddress, Translation::kEverything),
+                                          testing::Values(300, 5000)));
+
+TEST(Translation, WithoutPermissionIsModifyAndSaysWhichItLacks) {
+  Rig rig({.path = {.translation = Translation::kForbidden}, .start_up = 4 * kSecond});
+  rig.run_traffic(8 * kSecond);
+  rig.finish();
+  uint64_t explained = 0;
+  for (const Verdict& verdict : rig.verdicts()) {
+    EXPECT_NE(verdict.outcome, Outcome::kClean);
+    for (const Finding& found : verdict.findings) {
+      if (found.explained_by == kNat && found.kind == Kind::kModify) explained += found.packets;
+    }
+  }
+  EXPECT_GT(share(explained, total(rig, &Verdict::packets)), 0.9);
+}
+
+}  // namespace
+}  // namespace cw::lab

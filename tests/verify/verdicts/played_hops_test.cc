@@ -1,0 +1,123 @@
+// What a link or a function can do with a packet that it has kept, and with a tap's own trouble.
+#include "tests/verify/verdicts/played_chain.h"
+
+namespace cw::lab {
+namespace {
+
+using testing::ElementsAre;
+using testing::Pair;
+using Datagram = PlayedChain::Datagram;
+
+Datagram numbered(uint32_t nth) { return PlayedChain::packet(nth, 1000 + nth % 50); }
+
+// Stalls the two taps of the last link for 120 ms in each `gap`. Returns the worst lag.
+Nanos lag_under_stalls(PlayedChain& chain, Nanos gap) {
+  constexpr Nanos kTime = 40 * kSecond;
+  Nanos worst = 0;
+  chain.every(gap, kTime, [&] {
+    worst = std::max(worst, chain.lag());
+    for (const size_t place : {PlayedChain::kExit - 1, PlayedChain::kExit}) {
+      chain.tap(place).pause();
+      chain.world.after(120 * kMillisecond, [&, place] { chain.tap(place).resume(); });
+    }
+  });
+  chain.send(numbered, kMillisecond, kTime);
+  return worst;
+}
+
+TEST(PlayedHops, StallAfterStallDoesNotPutOffADrop) {
+  PlayedChain chain;
+  chain.play = [](size_t hop, const Datagram& datagram) {
+    return hop == PlayedChain::kLastLink && PlayedChain::serial(datagram) == 500;
+  };
+  EXPECT_LT(lag_under_stalls(chain, 450 * kMillisecond), 3 * kSecond);
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop dpi>exit", 1)));
+}
+
+TEST(PlayedHops, StallAfterStallDoesNotHideADeadLink) {
+  PlayedChain chain;
+  chain.play = [](size_t hop, const Datagram&) { return hop == PlayedChain::kLastLink; };
+  EXPECT_LT(lag_under_stalls(chain, 2 * kSecond), 15 * kSecond);
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop dpi>exit", 40'000)));
+}
+
+// The last link is slow, so the tagger may die after the MAC is out and before it is asked.
+TEST(PlayedHops, AChangedEnvelopeIsNeverCleanForWantOfTheTaggersEvidence) {
+  for (Nanos lives = 200 * kMillisecond; lives < 2 * kSecond; lives += 100 * kMillisecond) {
+    PlayedChain chain;
+    chain.play = [&](size_t hop, Datagram datagram) {
+      const uint32_t serial = PlayedChain::serial(datagram);
+      if (hop == PlayedChain::kLastLink) chain.deliver(hop, datagram, 1500 * kMillisecond);
+      if (hop > 0 || serial != 2000) return hop == PlayedChain::kLastLink;
+      datagram[packet::kVxlanSize + 7] ^= 1;
+      chain.deliver(hop, std::move(datagram));
+      chain.world.after(lives, [&] { chain.tap(0).restart(); });
+      return true;
+    };
+    const Nanos sent = chain.tap(0).wall() + 2 * kSecond;
+    chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, kMillisecond, 5 * kSecond);
+    chain.findings();
+    for (const Verdict& verdict : chain.saved().verdicts) {
+      if (verdict.flow == kStrayFlow || sent < verdict.first_time || sent > verdict.last_time) continue;
+      EXPECT_TRUE(verdict.outcome != Outcome::kClean && !verdict.intact) << lives;
+    }
+  }
+}
+
+TEST(PlayedHops, ALatePacketsBlockWaitsForCopiesThatMayYetJoinIt) {
+  size_t ranges = 0;
+  for (uint32_t late = 10'000; late < 15'000; late += 250) {
+    PlayedChain chain;
+    uint32_t copies = 0;
+    chain.play = [&](size_t hop, const Datagram& datagram) {
+      if (hop != 0 || PlayedChain::serial(datagram) != late) return false;
+      if (++copies == 1) chain.deliver(hop, datagram, 30 * kMillisecond);
+      return true;
+    };
+    chain.send([&](uint32_t nth) { return PlayedChain::packet(nth == late + 1950 ? late : nth); },
+               200 * kMicrosecond, 4 * kSecond);
+    EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop tagger>firewall", 1)));
+    const std::vector<Verdict>& verdicts = chain.saved().verdicts;
+    const Verdict& told = *std::ranges::find(verdicts, Outcome::kTampered, &Verdict::outcome);
+    ranges += told.blocks_before > 0;
+    for (const Verdict& other : verdicts) {
+      if (other.flow != told.flow || other.block > told.block ||
+          other.block + told.blocks_before < told.block)
+        continue;
+      EXPECT_TRUE(other.outcome != Outcome::kClean && !other.intact) << late;
+    }
+  }
+  EXPECT_GT(ranges, 0);
+}
+
+TEST(PlayedHops, AFirewallMayLetAHeldPacketOutOnlyOnce) {
+  PlayedChain chain;
+  chain.play = [&](size_t hop, const Datagram& datagram) {
+    if (hop != PlayedChain::kFirewall || PlayedChain::serial(datagram) != 500) return false;
+    for (int copy = 0; copy < 100; ++copy) chain.deliver(hop, datagram, 500 * kMillisecond);
+    return true;
+  };
+  chain.send(numbered, kMillisecond, 4 * kSecond);
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("inject firewall", 99)));
+}
+
+TEST(PlayedHops, WhatPassedABlindExitCannotBeReplayedUnseen) {
+  PlayedChain chain;
+  chain.passive = true;
+  sim::Process& exit = chain.tap(PlayedChain::kExit);
+  uint64_t replayed = 0;
+  chain.play = [&](size_t hop, const Datagram& datagram) {
+    if (hop != PlayedChain::kLastLink || exit.up()) return false;
+    chain.deliver(hop, datagram, 15 * kSecond);
+    ++replayed;
+    return false;
+  };
+  chain.world.after(2 * kSecond, [&] { exit.kill(); });
+  chain.world.after(3 * kSecond, [&] { exit.start(); });
+  chain.send(numbered, kMillisecond, 25 * kSecond);
+  EXPECT_GT(replayed, 900);
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("inject dpi>exit", replayed)));
+}
+
+}  // namespace
+}  // namespace cw::lab

@@ -1,0 +1,134 @@
+#include "tests/verify/verdicts/expect.h"
+
+namespace cw::lab {
+namespace {
+
+TEST(TapLink, BacksOffFromADeadTapAndFindsItAgain) {
+  Rig rig({.rate = 3000});
+  rig.run_traffic(2 * kSecond);
+  rig.tap(2).kill();
+  rig.run_traffic(5 * kSecond);
+  int attempts = 0;
+  rig.world().network().filter = [&](const sim::Packet& packet) {
+    attempts += packet.to == rig.tap(2).address() ? 1 : 0;
+    return Nanos{0};
+  };
+  rig.run_traffic(20 * kSecond);
+  EXPECT_LE(attempts, 20);
+  rig.tap(2).start();
+  attempts = 0;
+  rig.run_traffic(1750 * kMillisecond);
+  EXPECT_GT(attempts, 0);
+  EXPECT_THAT(rig.finish().wrong, testing::IsEmpty());
+}
+
+// Only a packet that is missing, even by policy, needs the clocks to be close.
+TEST(TapLink, KeepsUpOverALongRoundTrip) {
+  Rig rig({.rate = 500, .path = {.firewall_drops = 0}});
+  rig.world().network().weather.delay = 75 * kMillisecond;
+  rig.verifier().restart();
+  rig.run_traffic(25 * kSecond);
+  EXPECT_LT(rig.lag(), 2 * kSecond);
+  const Audit audit = rig.finish();
+  EXPECT_THAT(audit.wrong, testing::IsEmpty());
+  EXPECT_GT(share(audit.clean_blocks, audit.blocks), 0.9);
+}
+
+// The delays are all in one direction, which puts two clocks as far apart as they can be.
+TEST(TapLink, ARoughClockGivesNoWrongVerdict) {
+  for (const Nanos delay : {150 * kMillisecond, 600 * kMillisecond}) {
+    Rig rig({.rate = 500, .tamper = {.packets = 0.001}});
+    rig.world().network().filter = [&](const sim::Packet& packet) {
+      return packet.to == rig.tap(1).address() || packet.from == rig.tap(2).address() ? delay : 0;
+    };
+    rig.verifier().restart();
+    rig.run_traffic(25 * kSecond);
+    EXPECT_LT(rig.lag(), 10 * kSecond);
+    EXPECT_THAT(rig.finish().wrong, testing::IsEmpty());
+  }
+}
+
+TEST(TapLink, ASlowSpellAtItsStartCostsNoProof) {
+  Rig rig({.rate = 1000, .tamper = {.packets = 0.002}});
+  rig.run_traffic(2 * kSecond);
+  rig.world().network().weather.delay = 70 * kMillisecond;
+  rig.verifier().restart();
+  rig.run_traffic(2 * kSecond);
+  rig.world().network().weather = {};
+  rig.run_traffic(2 * kSecond);
+  expect_all_caught(rig.finish());
+}
+
+// Counts the packets of one log.
+class Counter final : public verify::TapLink::Reader {
+ public:
+  explicit Counter(std::string tenant) : tenant_(std::move(tenant)) {}
+
+  const std::string& tenant() const override { return tenant_; }
+  void on_start(size_t, const tap::LogStart&, Nanos) override { ++starts; }
+  void on_runs(size_t, std::vector<tap::Run> runs, Nanos) override {
+    for (const tap::Run& run : runs) packets += run.count;
+  }
+  void on_evidence(size_t, tap::Evidence) override { ++answers; }
+  void on_hurried(size_t) override {}
+  void on_clock_jump() override {}
+  void on_held() override {}
+  void expect_runs(size_t) const override {}
+
+  verify::TapLink::Feed feed{.reader = this, .settings_version = 1, .next = {.key = {.chain = 1}}};
+  int starts = 0;
+  int answers = 0;
+  uint64_t packets = 0;
+
+ private:
+  std::string tenant_;
+};
+
+class LinkAlone : public testing::Test {
+ protected:
+  LinkAlone() { rig_.verifier().kill(); }
+
+  std::shared_ptr<verify::TapLink> link(const std::string& name) {
+    return std::make_shared<verify::TapLink>(rig_.world().add(name), rig_.tap(4).address(),
+                                             [](auto&, bool) {});
+  }
+
+  Rig rig_{{.rate = 3000}};
+};
+
+TEST_F(LinkAlone, APausedFeedGoesOnWhereItStopped) {
+  Counter paused("acme");
+  Counter steady("acme");
+  const auto one = link("one:1");
+  const auto other = link("other:1");
+  one->subscribe(paused.feed);
+  other->subscribe(steady.feed);
+  for (int round = 0; round < 60; ++round) {
+    for (const auto& each : {one, other}) each->poll();
+    if (round % 20 == 5) one->pause(paused.feed);  // With a pull in flight.
+    if (round % 20 == 15) {
+      EXPECT_LT(paused.packets + 1000, steady.packets);
+      EXPECT_LT(one->through(paused.feed), one->through() - 800 * kMillisecond);
+      one->unpause(paused.feed);
+    }
+    round < 58 ? rig_.run_traffic(100 * kMillisecond) : rig_.world().run_for(kSecond);
+  }
+  EXPECT_EQ(paused.packets, steady.packets);
+  EXPECT_EQ(paused.starts, 1);
+}
+
+TEST_F(LinkAlone, ATenantsQuestionDoesNotWaitBehindAnothersThousands) {
+  Counter flood("zeta");
+  Counter neighbour("acme");
+  neighbour.feed.next.key.chain = 2;
+  const auto shared = link("one:1");
+  for (Counter* reader : {&flood, &neighbour}) shared->subscribe(reader->feed);
+  for (uint64_t run = 0; run < 5000; ++run) shared->ask(flood.feed, {.run = run});
+  shared->ask(neighbour.feed, {});
+  ASSERT_TRUE(rig_.world().run_until([&] { return neighbour.answers == 1; }, kSecond));
+  EXPECT_LT(flood.answers, 256);
+  EXPECT_TRUE(rig_.world().run_until([&] { return flood.answers == 5000; }, kSecond));
+}
+
+}  // namespace
+}  // namespace cw::lab
