@@ -72,12 +72,12 @@ void Tagger::schedule(TaggedChain& chain) {
   timers_.emplace(timer, chain.id());
 }
 
-void Tagger::tick(Nanos now) {
-  for (size_t work = 0; work < kFlowsPerPart && !timers_.empty() && timers_.begin()->first <= now;) {
+void Tagger::tick(Nanos through, Nanos now) {
+  for (size_t work = 0; work < kFlowsPerPart && !timers_.empty() && timers_.begin()->first <= through;) {
     Entry& entry = chains_.at(timers_.begin()->second);
     timers_.erase(timers_.begin());
     entry.timer = kForever;
-    work += kStepWork + entry.chain->tick(now);
+    work += kStepWork + entry.chain->tick(through, now);
     schedule(*entry.chain);
   }
 }

@@ -27,7 +27,8 @@ namespace cw::tap {
 //   4. tick().
 //
 // Steps 1 and 2 only run a timing::Gate on each chain's schedule(). A driver whose gates are elsewhere, as in
-// the kernel, leaves them out, and gives those gates each new schedule.
+// the kernel, leaves them out, and has each new schedule published to those gates. It may do steps 3 and 4
+// well after the packets have left.
 class Tagger {
  public:
   // `sink` must outlive the tagger, and must not call back into it.
@@ -59,7 +60,9 @@ class Tagger {
   }
 
   // Closes rounds that are due, for some tens of microseconds. If more is left, next_deadline() has passed.
-  void tick(Nanos now);
+  // Every packet that came by `through` has been admitted, or has departed.
+  void tick(Nanos through, Nanos now);
+  void tick(Nanos now) { tick(now, now); }
 
   // When release() or tick() next has work; kForever if neither ever will.
   Nanos next_deadline() const;

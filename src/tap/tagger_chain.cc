@@ -102,8 +102,8 @@ bool TaggedChain::prepare(Nanos time, Nanos now) {
   return nearer;
 }
 
-size_t TaggedChain::tick(Nanos now) {
-  const Nanos time = std::max(std::min(now - now % kMicrosecond, oldest_held()), floor_);
+size_t TaggedChain::tick(Nanos through, Nanos now) {
+  const Nanos time = std::max(std::min(through - through % kMicrosecond, oldest_held()), floor_);
   if (time < log_deadline()) return 0;
   const size_t visited = std::min(flows_.size(), kFlowsPerPart);
   if (block_limit() != kForever) {

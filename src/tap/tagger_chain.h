@@ -33,6 +33,7 @@ class alignas(kCacheLine) TaggedChain {
 
   // What the chain's gate must follow. Any call to the Tagger about the chain, or tick(), may change it.
   const timing::Schedule& schedule() const { return sender_.schedule(); }
+  void publish_schedules_to(timing::Sender::Publish publish) { sender_.publish_to(std::move(publish)); }
 
   // Fetch what a packet will touch: first the one, and a little later the other.
   void prefetch_state() const { prefetch<5 * kCacheLine>(this); }
@@ -74,7 +75,7 @@ class alignas(kCacheLine) TaggedChain {
   }
 
   Nanos deadline() const;
-  size_t tick(Nanos now);  // Does one step. Returns about how many flows it visited.
+  size_t tick(Nanos through, Nanos now);  // Does one step. Returns about how many flows it visited.
   void close_run();
   void finish(Nanos now);
   void hear(const timing::Report& report, Nanos now) { sender_.hear(report, now); }

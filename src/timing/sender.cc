@@ -53,6 +53,7 @@ void Sender::begin(const Mac& mac, uint64_t round, const Traffic& traffic, Nanos
     usual_rate_ = std::min(usual_rate_ * kUsualGrowth, std::max(traffic.packets, usual_rate_ / kUsualGrowth));
 
   schedule_ = {.key0 = mac.words[0], .key1 = mac.words[1], .until = (last + kCarryLimit) / kMicrosecond};
+  if (publish_) publish_(schedule_);
   plan_ = {};
   changes_.clear();
   spells_ = Spells(mac);
@@ -104,6 +105,7 @@ void Sender::set_plan(const Plan& plan, Nanos now) {
   if (plan == schedule_.plan) return;
   schedule_.plan = plan;
   schedule_.from = now / kMicrosecond + 1;
+  if (publish_) publish_(schedule_);
   if (!changes_.empty() && changes_.back().from == schedule_.until) changes_.pop_back();
   if (schedule_.from >= schedule_.until) return changes_.push_back({schedule_.until, {}});
   changes_.push_back({schedule_.from, plan});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -11,12 +12,18 @@ namespace cw::timing {
 // gate to see when a MAC has been sent.
 //
 // Each call has `now`, from which a new schedule may count. No packet that came later has passed the gate.
+// The packets that it follows may be well behind that. If a gate gets a schedule late, the MAC only loses
+// bits.
 class Sender {
  public:
   // The arguments are Effort's.
   Sender(Nanos max_delay, double bits, uint32_t noise_us, bool reports);
 
   const Schedule& schedule() const { return schedule_; }
+
+  // Tells a gate that cannot read schedule() of each change, at once.
+  using Publish = std::function<void(const Schedule&)>;
+  void publish_to(Publish publish) { publish_ = std::move(publish); }
 
   // Begins on the MAC of a round whose last packet came at `last`, in place of the one before.
   void begin(const Mac& mac, uint64_t round, const Traffic& traffic, Nanos last, Nanos tick, Nanos now);
@@ -71,6 +78,7 @@ class Sender {
   Arrivals arrivals_;
   Spells spells_{{}};
 
+  Publish publish_;
   Effort effort_;
   bool reports_;
   Traffic traffic_;
