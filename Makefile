@@ -7,6 +7,9 @@ JOBS ?= $(shell awk -v cores="$$(nproc)" \
 # Some tests use real sockets and time limits, so they are left most of the cores.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
+# Checkouts in different folders share what they have compiled.
+export CCACHE_BASEDIR := $(CURDIR)
+
 .PHONY: all demo test sanitize fuzz lint format package test-package drill configure promtool clean
 .NOTPARALLEL:
 

@@ -1,6 +1,16 @@
 include(GoogleTest)
 
-# These start real clusters. Each runs alone, since two that start together can choose the same free port.
+# Two clusters that start together can choose the same free port. So each test has its own network namespace, or, for a
+# user who may not make one, each cluster runs alone. Clusters take longest, so they start first.
+execute_process(COMMAND unshare --net true RESULT_VARIABLE no_namespaces ERROR_QUIET)
+set(cluster_properties COST 100 PROCESSORS 2)
+if(no_namespaces)
+  list(APPEND cluster_properties RUN_SERIAL ON)
+else()
+  set(launcher ${CMAKE_CURRENT_SOURCE_DIR}/in_own_network.sh)
+endif()
+
+# These start real clusters.
 set(cluster_folders access cli faults live node)
 # These need only the lab's models.
 set(model_folders captures fuzz io packet raft verdicts)
@@ -28,13 +38,13 @@ foreach(path ${paths})
     target_link_libraries(${folder}_tests cw_lab)
   endif()
   target_link_libraries(${folder}_tests GTest::gmock_main)
-  set(alone OFF)
+  set_target_properties(${folder}_tests PROPERTIES CROSSCOMPILING_EMULATOR "${launcher}")
+  set(properties LABELS ${folder})
   if(folder IN_LIST cluster_folders)
-    set(alone ON)
+    list(APPEND properties ${cluster_properties})
     add_dependencies(${folder}_tests chainwitness)
   endif()
-  gtest_discover_tests(${folder}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120
-                       PROPERTIES LABELS ${folder} RUN_SERIAL ${alone})
+  gtest_discover_tests(${folder}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120 PROPERTIES ${properties})
 endforeach()
 
 if(CMAKE_BUILD_TYPE STREQUAL "Fuzz")
@@ -50,14 +60,15 @@ add_dependencies(live_tests chainwitness-lab)
 
 add_test(NAME AlertRules COMMAND promtool test rules ${CMAKE_CURRENT_SOURCE_DIR}/alerts_test.yml)
 
-add_test(NAME WitnessInNamespaces COMMAND ${CMAKE_SOURCE_DIR}/lab/netns/prove.sh $<TARGET_FILE:chainwitness>)
-add_test(NAME RealFunctionsInNamespaces COMMAND ${CMAKE_SOURCE_DIR}/lab/netns/real.sh $<TARGET_FILE:chainwitness>)
-set_tests_properties(WitnessInNamespaces RealFunctionsInNamespaces PROPERTIES SKIP_RETURN_CODE 77 RUN_SERIAL ON)
+# A script that starts a cluster. It ends with 77 if it cannot run here.
+function(cluster_script name)
+  add_test(NAME ${name} COMMAND ${launcher} ${ARGN})
+  set_tests_properties(${name} PROPERTIES ${cluster_properties} COST 200 LABELS scripts SKIP_RETURN_CODE 77)
+endfunction()
 
-add_test(NAME ReleasedDataOpensWhole
-         COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/released/check.py ${CMAKE_BINARY_DIR})
-set_tests_properties(ReleasedDataOpensWhole PROPERTIES RUN_SERIAL ON)
-
-add_test(NAME LedgersAreRestored
-         COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/node/recovery_check.py ${CMAKE_BINARY_DIR})
-set_tests_properties(LedgersAreRestored PROPERTIES RUN_SERIAL ON)
+cluster_script(WitnessInNamespaces ${CMAKE_SOURCE_DIR}/lab/netns/prove.sh $<TARGET_FILE:chainwitness>)
+cluster_script(RealFunctionsInNamespaces ${CMAKE_SOURCE_DIR}/lab/netns/real.sh $<TARGET_FILE:chainwitness>)
+cluster_script(ReleasedDataOpensWhole
+               /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/released/check.py ${CMAKE_BINARY_DIR})
+cluster_script(LedgersAreRestored
+               /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/node/recovery_check.py ${CMAKE_BINARY_DIR})
