@@ -1,7 +1,8 @@
 #include "base/permissions.h"
 
 #include <algorithm>
-#include <ranges>
+
+#include "base/text.h"
 
 namespace cw {
 namespace {
@@ -38,8 +39,8 @@ Result<Grant> parse_grant(std::string_view text) {
   if (equals == std::string_view::npos || equals + 1 == text.size())
     return fail(Code::kInvalid, "--allow '{}' is not NAME=WHAT[,WHAT], such as firewall=nat,reject", text);
   Grant grant{.function = std::string(text.substr(0, equals))};
-  for (const auto part : text.substr(equals + 1) | std::views::split(',')) {
-    const std::string& name = grant.allow.emplace_back(part.begin(), part.end());
+  for (const std::string_view part : split(text.substr(equals + 1), ',')) {
+    const std::string& name = grant.allow.emplace_back(part);
     if (const Result<Permissions> known = parse_permission(name); !known) return known.error();
   }
   return grant;

@@ -49,11 +49,87 @@ TEST(Forgery, TheTrueMacWithTheHoldsUndone) {
   });
 }
 
+TEST(Forgery, RandomTiming) {
+  expect_bound([](const Mac& mac, std::vector<Passed>& packets, Dice& dice) {
+    for (Passed& packet : packets) *packet.exit += packet.came - packet.left + dice() % 3000;
+    return mac;
+  });
+}
+
 // One lucky cell would be worth a whole MAC if it could be listed again and again.
 TEST(Forgery, AManifestThatRepeatsItsCells) {
   expect_bound([](const Mac&, std::vector<Passed>& packets, Dice& dice) {
     for (size_t i = 0; i < packets.size(); ++i) packets[i] = packets[i % (packets.size() / 5)];
     return random_mac(dice);
+  });
+}
+
+// A forger who writes both the manifest and the exit times, a packet at a time. After each it is shown the
+// score and the true gate, so it knows every symbol that has been bet on.
+struct Forger {
+  Plan plan;
+  int64_t last = 0;  // The manifest's time for the packet before.
+  int64_t came = 1'000'000;
+  int64_t leaves = came;  // When it makes the packet seem to have left the tagger.
+  bool paid = false;      // The last packet raised the score.
+  int64_t opens = 0;      // When the true gate opens, by the packets so far.
+};
+
+void expect_bound_though_adaptive(const std::function<void(Forger&, Dice&)>& choose_next) {
+  constexpr int kPackets = 200;
+  constexpr int64_t kDelay = 700'000'000;
+  Dice dice(1);
+  for (const Case& each : kCases) {
+    for (const int bits : {1, 5}) {
+      int matches = 0;
+      for (int trial = 0; trial < kTrials; ++trial) {
+        const Mac mac = random_mac(dice);
+        Reader reader(mac, bits, {});
+        Gate gate;
+        gate.last = 0;
+        Forger forger{each.plan};
+        for (int sent = 0; sent < kPackets && !reader.confirmed(); ++sent) {
+          const double before = reader.bits();
+          reader.arrive(forger.plan, forger.plan.cell_start(forger.came), forger.last);
+          reader.deliver({forger.leaves + kDelay, forger.last + kDelay, 7});
+          forger.opens = gate.pass(schedule_of(mac, forger.plan), forger.came);
+          forger.paid = reader.bits() > before;
+          choose_next(forger, dice);
+        }
+        matches += reader.confirmed() ? 1 : 0;
+      }
+      EXPECT_LE(matches, kTrials >> bits) << each.rate << " packets/s, " << bits << " bits";
+      EXPECT_GT(matches, 0);
+    }
+  }
+}
+
+// Moves on by `gap`, and guesses that the next cell holds its packet for this level's spell, or not at all.
+void guess(Forger& forger, int64_t gap, uint32_t level) {
+  forger.last = std::exchange(forger.came, forger.came + gap);
+  const int64_t spell_ends = forger.plan.cell_start(forger.came) + forger.plan.hold(level);
+  forger.leaves = std::max({forger.came, forger.opens, spell_ends});
+}
+
+TEST(Forgery, ACellThatPaidIsShownAgain) {
+  expect_bound_though_adaptive([](Forger& forger, Dice& dice) {
+    if (!forger.paid || dice() % 8 == 0) guess(forger, 5000, dice() % (forger.plan.levels + 1));
+  });
+}
+
+// The time at which a spell that it has seen will end is no secret, so it must earn nothing.
+TEST(Forgery, PacketsAreSentIntoASpellThatHasBeenSeen) {
+  expect_bound_though_adaptive([](Forger& forger, Dice& dice) {
+    const bool closed = forger.opens > forger.came + forger.plan.cell();
+    guess(forger, closed ? forger.plan.cell() : 5000, closed ? 0 : dice() % (forger.plan.levels + 1));
+  });
+}
+
+// The gap sets the odds of a mark. The long ones also call up all of the reserve.
+TEST(Forgery, GapsAndPlansAreChosenFromTheScoreSoFar) {
+  expect_bound_though_adaptive([](Forger& forger, Dice& dice) {
+    if (!forger.paid) forger.plan = kCases[dice() % kCases.size()].plan;
+    guess(forger, forger.paid ? 200 : 200 << dice() % 10, dice() % (forger.plan.levels + 1));
   });
 }
 
