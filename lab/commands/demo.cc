@@ -76,7 +76,7 @@ Result<int> run_demo(const Workload& workload, const std::string& data_dir) {
   }
 
   Experiment experiment([&](const std::string& chain, const Heard& heard) { narrator.hear(chain, heard); });
-  if (Status added = experiment.add_host(plan, (*testbed)->host()); !added) return added.error();
+  if (Status added = experiment.add_host(plan, (*testbed)->network()); !added) return added.error();
   if (Status current = experiment.wait_current(lab_now() + 60 * kSecond); !current) return current.error();
   const Schedule schedule{.start = lab_now(),
                           .length = kFirstAct + static_cast<Nanos>(kActs.size() - 2) * kBetweenActs};

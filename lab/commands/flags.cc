@@ -1,6 +1,8 @@
 #include "lab/commands/flags.h"
 
 #include "base/text.h"
+#include "lab/live/cost_meter.h"
+#include "lab/live/namespace.h"
 
 namespace cw::lab {
 namespace {
@@ -123,7 +125,7 @@ void add_path_flags(CLI::App& command, Workload& workload) {
   add_number(command, "--repeats", workload.repeats, 0, 1,
              "Share of packets that their senders repeat, as retries, keepalives and streams");
   add_duration(command, "--tick", workload.tick, "Links and functions move packets this often");
-  add_duration(command, "--source-tick", workload.source_tick, "Sources send this often");
+  add_duration(command, "--source-tick", workload.source_tick, "Sources that send in trains do so this often");
 }
 
 void add_chain_flags(CLI::App& command, Workload& workload) {
@@ -140,7 +142,9 @@ void add_load_flags(CLI::App& command, Workload& workload) {
   add_number(command, "--chains", workload.chains, 0, 1e6, "0 gives one for each 625 packets a second");
   add_number(command, "--max-chain-rate", workload.max_chain_rate, 1, 1e7, "Of the busiest chains");
   add_number(command, "--station-threads", workload.station_threads, 0, 8,
-             "The lab's threads for each server; 0 suits them to its rate");
+             "The lab's threads for each server; 0 suits them to the rates");
+  add_number(command, "--trains-from", workload.trains_from, 0, 1e9,
+             "A tap that sees fewer packets a second gets them one at a time");
 }
 
 void add_shape_flags(CLI::App& command, Shape& shape) {
@@ -155,6 +159,25 @@ void add_shape_flags(CLI::App& command, Shape& shape) {
   add_number(command, "--gateways", shape.gateways, 1, 1e3, "Gateway nodes");
   add_choice(command, "--witness", shape.linked_witnesses, {{"process", false}, {"library", true}},
              "Witnesses stand around the functions, or are linked into them");
+  add_choice(command, "--placement", shape.placement,
+             {{"reference", Placement::kReference}, {"together", Placement::kTogether}},
+             "A chain's functions are on other servers than its tagger and exit, or on the same");
+}
+
+void add_attach_flag(CLI::App& command, std::optional<Attach>& attach) {
+  add_choice<std::optional<Attach>>(command, "--attach", attach,
+                                    {{attach_name(Attach::kKernel), Attach::kKernel}, {attach_name(Attach::kInline), Attach::kInline}},
+                                    "Taps watch devices, or forward; kernel where it is permitted");
+}
+
+Status choose_attach(std::optional<Attach> asked, Shape& shape) {
+  const bool permitted = time_kernel_programs().get() >= 0 && Namespace::make();
+  if (asked == Attach::kKernel && !permitted) {
+    return fail(Code::kDenied,
+                "--attach kernel needs root, to make network namespaces and load kernel programs, and iproute2");
+  }
+  shape.attach = asked.value_or(Attach::kInline);
+  return {};
 }
 
 }  // namespace cw::lab

@@ -15,4 +15,9 @@ void add_chain_flags(CLI::App& command, Workload& workload);  // The chains' set
 void add_load_flags(CLI::App& command, Workload& workload);   // How many chains, and how busy.
 void add_shape_flags(CLI::App& command, Shape& shape);
 
+void add_attach_flag(CLI::App& command, std::optional<Attach>& attach);
+
+// Sets the shape's attachment to the one asked for, or else to the kernel's where this process may use it.
+Status choose_attach(std::optional<Attach> asked, Shape& shape);
+
 }  // namespace cw::lab

@@ -28,7 +28,8 @@ struct Fleet {
   std::string pattern;
   size_t count = 0;
   Shape shape{.hosts = {}, .first_port = 7000};
-  Workload workload{.chains = 0, .rate = 0, .tamper = {.packets = 1e-5, .strays = 0.2}};
+  Workload workload{.chains = 0, .rate = 0, .tamper = {.packets = 1e-5, .strays = 0.2}, .trains_from = kReferenceTrainsFrom};
+  std::optional<Attach> attach;
   Schedule schedule{.length = 300 * kSecond, .lead_in = 5 * kSecond};
   size_t big_hosts = 0;
   size_t big_share = 8;
@@ -60,7 +61,7 @@ void add_plan_flags(CLI::App& command, Fleet& fleet) {
   add_duration(command, "--lead-in", fleet.schedule.lead_in, "Traffic before the measured time");
   command.add_option("--control-hosts", fleet.shape.control_hosts,
                      "The first hosts, which run only ledgers, gateways and pooled verifiers");
-  command.add_option("--spread", fleet.workload.spread_chains, "Chains with each hop on another host");
+  command.add_option("--spread", fleet.workload.spread_chains, "Chains with each function on another host");
   add_duration(command, "--spread-max-delay", fleet.workload.spread_max_delay,
                "Their max_delay, if not the other chains'");
   add_duration(command, "--kill-verifier", fleet.kills.verifier_at,
@@ -84,6 +85,7 @@ void add_plan_flags(CLI::App& command, Fleet& fleet) {
       .add_flag("--agents-only", fleet.agents_only,
                 "Servers send no packets, and only talk to the controller")
       ->needs("--control-hosts");
+  add_attach_flag(command, fleet.attach);
   add_load_flags(command, fleet.workload);
   add_shape_flags(command, fleet.shape);
   add_chain_flags(command, fleet.workload);
@@ -108,6 +110,8 @@ Result<std::vector<std::string>> list_hosts(const Fleet& fleet) {
 }
 
 Result<Plan> plan_of(Fleet& fleet) {
+  if (fleet.agents_only) fleet.attach = Attach::kInline;  // They have no taps.
+  if (Status chosen = choose_attach(fleet.attach, fleet.shape); !chosen) return chosen.error();
   if (fleet.workload.chains == 0)
     fleet.workload.chains = std::max(1.0, fleet.workload.rate / kReferenceChainRate);
   fleet.shape.servers_per_host = std::max<size_t>(1, fleet.shape.servers_per_host);
@@ -123,8 +127,8 @@ void describe(const Plan& plan) {
   std::map<std::string, double> rates;
   for (const ChainPlan& chain : plan.chains) rates[plan.servers[chain.servers[0]].host] += chain.route.rate;
   const auto busiest = std::ranges::max_element(rates, {}, [](const auto& entry) { return entry.second; });
-  fmt::print("{} hosts, {} servers, {} nodes, {} chains\n", plan.shape.hosts.size(), plan.servers.size(),
-             plan.settings.nodes.size(), plan.chains.size());
+  fmt::print("{} hosts, {} servers, {} nodes, {} chains; attach {}\n", plan.shape.hosts.size(), plan.servers.size(),
+             plan.settings.nodes.size(), plan.chains.size(), attach_name(plan.shape.attach));
   fmt::print("busiest host: {}, with {:.0f} packets a second\n", busiest->first, busiest->second);
   const auto [fullest, rate] = plan.busiest_server();
   fmt::print("busiest server: {} of {}, with {:.0f} packets a second\n", fullest->name, fullest->host, rate);
@@ -156,6 +160,7 @@ Result<int> init(Fleet& fleet, const CLI::App& command) {
     if (option->count() == 0 || shared.get_option_no_throw(option->get_name()) == nullptr) continue;
     flags.push_back(fmt::format("{}={}", option->get_name(), fmt::join(option->results(), ",")));
   }
+  if (!fleet.attach) flags.push_back(fmt::format("--attach={}", attach_name(plan->shape.attach)));
   const nlohmann::json description = {{"format", 1}, {"hosts", *hosts}, {"flags", flags}};
   if (Status saved = io::write_file(fs::path(fleet.data_dir) / kDescription, description.dump(1)); !saved)
     return saved.error();
@@ -210,11 +215,11 @@ Result<Summary> check_host(const Fleet& fleet, Testbed& testbed, Nanos end) {
     if (*log) (*log)(chain, heard);
     if (*second) (*second)->hear(chain, heard);
   });
-  if (Status added = experiment.add_host(testbed.plan(), testbed.host()); !added) return added.error();
+  if (Status added = experiment.add_host(testbed.plan(), testbed.network()); !added) return added.error();
   Summary summary{.hosts = 1};
   if (Schedule schedule = fleet.schedule; start_traffic(experiment, schedule, testbed.host())) {
     const PlannedKills kills(testbed, fleet.kills, fleet.schedule.measured().from);
-    const Costs costs = testbed.measure(schedule.measured());
+    const Costs costs = testbed.measure(schedule.measured(), &experiment);
     summary = experiment.finish(fleet.patience);
     summary.costs = costs;
   }

@@ -13,8 +13,10 @@ struct LocalRun {
 
   void add_to(CLI::App& command);
 
-  // Prints `figures` and then the run's own. Returns the exit code.
-  Result<int> run(Testbed& testbed, const Schedule& schedule, nlohmann::ordered_json figures) const;
+  // Prints `figures` and then the run's own, held against an untapped run if there was one. Returns the exit
+  // code.
+  Result<int> run(Testbed& testbed, const Schedule& schedule, nlohmann::ordered_json figures,
+                  const std::optional<Summary>& untapped = {}) const;
 };
 
 }  // namespace cw::lab

@@ -45,7 +45,7 @@ struct OneChain {
       const auto endpoint = address.empty() ? io::Endpoint() : io::Endpoint::resolve(address);
       if (!endpoint) return endpoint.error();
       route.stages[route.next.size()] = !address.empty();
-      route.next.push_back(*endpoint);
+      route.next.push_back({*endpoint});
     }
     if (!capture.empty()) {
       const auto recording = read_recording(capture, length, kLongestGap);
@@ -57,29 +57,27 @@ struct OneChain {
   }
 
   // Runs the station with no checker.
-  Result<int> play(StationSettings settings, const StationRunner::Options& options) const {
-    const auto runner = StationRunner::open(options, settings.path.functions.size());
-    if (!runner) return runner.error();
+  Result<int> play(StationSettings settings, std::vector<io::UdpSocket> sockets) const {
+    StationRunner runner({workload.tick, workload.source_tick});
+    runner.add(std::move(sockets));
     const Stage counted = tagger.empty() ? 0 : sink_stage(settings.path.functions.size());
     const auto& recording = settings.routes[0].recording;
     settings.start = lab_now();
     const Nanos stop = settings.stop = settings.start + (recording ? recording->duration() + 1 : length);
-    (*runner)->start(std::move(settings), [](uint32_t, const Truth&) {});
+    runner.start({std::move(settings)}, [](size_t, uint32_t, const Truth&) {});
     sleep_until(stop + kSecond / 5);
-    (*runner)->stop();
-    fmt::print("{} {} packets\n", tagger.empty() ? "carried" : "sent", (*runner)->totals(counted).sent);
+    runner.stop();
+    fmt::print("{} {} packets\n", tagger.empty() ? "carried" : "sent", runner.totals(0, counted).sent);
     return 0;
   }
 
-  Result<int> check(StationSettings settings, const StationRunner::Options& options) const {
+  Result<int> check(StationSettings settings, std::vector<io::UdpSocket> sockets) const {
     auto client = gateways.connect();
     if (!client) return client.error();
 
     Experiment experiment;
-    if (Status added =
-            experiment.add_station(std::move(settings), options, {std::move(*client), {{chain, vni}}});
-        !added)
-      return added.error();
+    experiment.add_lone_station(std::move(settings), std::move(sockets), {workload.tick, workload.source_tick},
+                                {std::move(*client), {{chain, vni}}});
     if (Status current = experiment.wait_current(lab_now() + 10 * kSecond); !current) return current.error();
     experiment.start({.start = lab_now(), .length = length});
     const Summary summary = experiment.finish();
@@ -96,8 +94,13 @@ struct OneChain {
       return fail(Code::kInvalid, "--listen needs {} ports in a row", taps.size() + 1);
     if (tagger.empty() && workload.tamper.any())
       return fail(Code::kInvalid, "the lab tampers only with its own traffic; give --tagger");
-    const StationRunner::Options options{first->host, first->port, workload.tick, workload.source_tick};
-    return chain.empty() ? play(std::move(*settings), options) : check(std::move(*settings), options);
+    auto sockets = open_stages(settings->path.functions.size(), [&](Stage stage) {
+      const uint16_t port = first->port == 0 ? 0 : first->port + stage;
+      return io::UdpSocket::open(format_host_port({first->host, port}));
+    });
+    if (!sockets) return sockets.error();
+    return chain.empty() ? play(std::move(*settings), std::move(*sockets))
+                         : check(std::move(*settings), std::move(*sockets));
   }
 };
 

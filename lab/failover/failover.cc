@@ -64,7 +64,8 @@ Status Failover::found() {
                  .pooled_verifiers = settings_.verifiers + settings_.spares,
                  .ledgers = settings_.ledgers,
                  .gateways = settings_.gateways,
-                 .replicas = static_cast<uint32_t>(settings_.ledgers)},
+                 .replicas = static_cast<uint32_t>(settings_.ledgers),
+.placement = Placement::kTogether},
                 {.rates = chain_rates_for(settings_), .flows = pb::FLOWS_CONNECTION}, folder_.path());
   if (!plan) return plan.error();
   plan_ = std::move(*plan);

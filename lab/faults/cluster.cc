@@ -45,6 +45,9 @@ Status FaultCluster::found() {
 
 Result<std::unique_ptr<FaultCluster>> FaultCluster::start(Plan plan) {
   std::unique_ptr<FaultCluster> cluster(new FaultCluster(std::move(plan)));
+  auto network = Network::lay(cluster->plan_, cluster->plan_.shape.hosts[0]);
+  if (!network) return network.error();
+  cluster->network_ = std::move(*network);
   if (Status made = cluster->found(); !made) return made.error();
   auto supervisor = node::Supervisor::start(cluster->settings_, {});
   if (!supervisor) return supervisor.error();

@@ -4,6 +4,7 @@
 #include "lab/faults/probe.h"
 #include "lab/faults/provoker.h"
 #include "lab/faults/relay.h"
+#include "lab/live/network.h"
 #include "node/supervisor.h"
 
 namespace cw::lab {
@@ -25,6 +26,7 @@ class FaultCluster {
   static Result<std::unique_ptr<FaultCluster>> start(Plan plan);
 
   const Plan& plan() const { return plan_; }
+  const Network& network() const { return *network_; }
   const node::Settings& settings() const { return settings_; }  // As the nodes have them.
   node::Supervisor& supervisor() const { return *supervisor_; }
   Relay& relay() const { return *relay_; }
@@ -57,6 +59,7 @@ class FaultCluster {
 
   Plan plan_;
   node::Settings settings_;
+  std::unique_ptr<Network> network_;
   std::vector<std::unique_ptr<Probe>> probes_;
   std::vector<std::unique_ptr<Provoker>> provokers_;
   std::unique_ptr<node::Supervisor> supervisor_;

@@ -104,7 +104,7 @@ Status Trial::start_readers() {
   auto client = open_gateways(plan, plan.settings.data.tenant_token(Probe::kTenant), 0);
   if (!client) return client.error();
   probe_follower_.emplace(std::move(*client), probes.chains, std::bind_front(&Trial::hear_probe, this));
-  if (Status added = experiment_.add_host(plan, plan.shape.hosts[0], options_.filter); !added) return added;
+  if (Status added = experiment_.add_host(plan, cluster_.network(), options_.filter); !added) return added;
   if (options_.alerts) {
     auto alerts = AlertWatch::start(cluster_.settings());
     if (!alerts) return alerts.error();

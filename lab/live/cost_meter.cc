@@ -1,9 +1,15 @@
 #include "lab/live/cost_meter.h"
 
+#include <linux/bpf.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include <ctime>
+#include <fstream>
 #include <sstream>
 
 #include "base/text.h"
+#include "io/clock.h"
 #include "io/http_client.h"
 
 namespace cw::lab {
@@ -17,12 +23,37 @@ std::optional<double> cpu_seconds_of(pid_t pid) {
   return static_cast<double>(used.tv_sec) + static_cast<double>(used.tv_nsec) / kSecond;
 }
 
+// The kernel measures idle time exactly, but only samples the rest.
+double machine_cpu_seconds() {
+  std::string name;
+  std::array<double, 5> ticks{};  // User, nice, system, idle, and idle while waiting for a disk.
+  std::ifstream stat("/proc/stat");
+  stat >> name;
+  for (double& count : ticks) stat >> count;
+  return static_cast<double>(io::monotonic_now()) / kSecond * sysconf(_SC_NPROCESSORS_ONLN) -
+         (ticks[3] + ticks[4]) / sysconf(_SC_CLK_TCK);
+}
+
+std::vector<std::filesystem::path> open_files_of(pid_t pid) {
+  std::vector<std::filesystem::path> files;
+  std::error_code error;
+  for (std::filesystem::directory_iterator file(fmt::format("/proc/{}/fd", pid), error), end;
+       !error && file != end; file.increment(error))
+    files.push_back(file->path());
+  return files;
+}
+
 std::string label(const std::string& line, const std::string& name) {
   const size_t start = line.find(name + "=\"") + name.size() + 2;
   return line.substr(start, line.find('"', start) - start);
 }
 
 }  // namespace
+
+io::Descriptor time_kernel_programs() {
+  bpf_attr request{.enable_stats = {BPF_STATS_RUN_TIME}};
+  return io::Descriptor(syscall(SYS_bpf, BPF_ENABLE_STATS, &request, sizeof request.enable_stats));
+}
 
 std::map<std::string, double> read_metrics(const node::NodeSettings& node) {
   const std::string host = node.listen == "0.0.0.0" ? "127.0.0.1" : node.listen;
@@ -49,6 +80,12 @@ CostMeter::NodeUse& CostMeter::use_of(const node::NodeSettings& node) {
   return nodes_.try_emplace(node.name, NodeUse{std::string(role_name(node.role))}).first->second;
 }
 
+void CostMeter::sample_machine() {
+  costs_.machine_cpu_seconds += rise(0, "machine", machine_cpu_seconds());
+  costs_.lab_cpu_seconds += rise(0, "lab", cpu_seconds_of(0).value_or(0));
+  costs_.station_cpu_seconds += rise(0, "stations", station_cpu_());
+}
+
 void CostMeter::sample_cpu(const node::NodeSettings& node, pid_t pid) {
   const auto used = pid != 0 ? cpu_seconds_of(pid) : std::nullopt;
   if (!used) return;
@@ -57,7 +94,19 @@ void CostMeter::sample_cpu(const node::NodeSettings& node, pid_t pid) {
   use_of(node).cpu_seconds += seconds;
 }
 
-void CostMeter::sample_bytes(const node::NodeSettings& node, pid_t pid) {
+void CostMeter::sample_programs(const node::NodeSettings& node, pid_t pid) {
+  if (!node.is_tap()) return;
+  for (const std::filesystem::path& file : open_files_of(pid)) {
+    if (std::error_code error; read_symlink(file, error) != "anon_inode:bpf-prog") continue;
+    std::map<std::string, std::string> info;
+    std::ifstream lines(fmt::format("/proc/{}/fdinfo/{}", pid, file.filename().string()));
+    for (std::string name; lines >> name;) lines >> info[name];
+    costs_.cpu_seconds[fmt::format("{}_programs", role_name(node.role))] +=
+        rise(pid, "program " + info["prog_id:"], std::strtod(info["run_time_ns:"].c_str(), nullptr)) / kSecond;
+  }
+}
+
+void CostMeter::sample_counters(const node::NodeSettings& node, pid_t pid) {
   if (pid == 0) return;
   for (const auto& [name, value] : read_metrics(node)) {
     if (name.starts_with("chainwitness_sent_bytes_total")) {
@@ -67,27 +116,22 @@ void CostMeter::sample_bytes(const node::NodeSettings& node, pid_t pid) {
     if (name.starts_with("chainwitness_wire_bytes_total"))
       costs_.wire_bytes[label(name, "scope")] += rise(pid, name, value);
     if (name.starts_with("chainwitness_tap_feed_bytes_total")) costs_.feed_bytes += rise(pid, name, value);
+    if (name == "chainwitness_tap_delayed_total") costs_.held_packets += rise(pid, name, value);
     if (name == R"(chainwitness_replica_leading{group="0"})") use_of(node).role = "controller";
   }
 }
 
 void CostMeter::sample_files(const node::NodeSettings& node, pid_t pid) {
-  std::error_code error;
-  uint64_t files = 0;
-  for (std::filesystem::directory_iterator file(fmt::format("/proc/{}/fd", pid), error), end;
-       !error && file != end; file.increment(error))
-    ++files;
-  use_of(node).most_files = std::max(use_of(node).most_files, files);
+  use_of(node).most_files = std::max<uint64_t>(use_of(node).most_files, open_files_of(pid).size());
 }
 
 void CostMeter::begin() {
-  costs_ = {.lab_cpu_seconds = -cpu_seconds_of(0).value_or(0)};
+  costs_ = {};
   for (auto& [name, use] : nodes_) use.cpu_seconds = 0;
 }
 
 Costs CostMeter::end() const {
   Costs costs = costs_;
-  costs.lab_cpu_seconds += cpu_seconds_of(0).value_or(0);
   for (const auto& [name, use] : nodes_) {
     costs.most_cpu_seconds[use.role] = std::max(costs.most_cpu_seconds[use.role], use.cpu_seconds);
     costs.most_files[use.role] = std::max(costs.most_files[use.role], use.most_files);

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include "io/udp.h"
 #include "lab/live/summary.h"
 #include "node/settings.h"
 
@@ -10,13 +11,21 @@ namespace cw::lab {
 // By name and labels, as the node writes them. Empty if it does not answer.
 std::map<std::string, double> read_metrics(const node::NodeSettings& node);
 
+// While the descriptor is open, the kernel times every run of every program. It is -1 without the privilege.
+io::Descriptor time_kernel_programs();
+
 // Adds up what nodes use, from the kernel's accounts and from their metrics. A process that dies is charged
 // up to the last sample, so sample often.
 class CostMeter {
  public:
+  // `station_cpu` tells the seconds that the stations' threads have used.
+  explicit CostMeter(std::function<double()> station_cpu = [] { return 0.0; }) : station_cpu_(std::move(station_cpu)) {}
+
   // What is sampled before begin() only sets the baseline.
+  void sample_machine();
   void sample_cpu(const node::NodeSettings& node, pid_t pid);
-  void sample_bytes(const node::NodeSettings& node, pid_t pid);
+  void sample_programs(const node::NodeSettings& node, pid_t pid);  // Those that it has in the kernel.
+  void sample_counters(const node::NodeSettings& node, pid_t pid);
   void sample_files(const node::NodeSettings& node, pid_t pid);
   void begin();
   Costs end() const;
@@ -32,6 +41,7 @@ class CostMeter {
   double rise(pid_t pid, const std::string& counter, double value);
   NodeUse& use_of(const node::NodeSettings& node);
 
+  std::function<double()> station_cpu_;
   std::map<std::pair<pid_t, std::string>, double> counters_;
   std::map<std::string, NodeUse> nodes_;
   Costs costs_;

@@ -13,22 +13,6 @@ constexpr Nanos kPollEvery = 50 * kMillisecond;
 // Strays have no packets to show that their verdicts are missing, so they are given this long.
 constexpr Nanos kLeastWait = 2500 * kMillisecond;
 
-// As many as the station's rate calls for; within half of the machine, unless it is very busy.
-size_t threads_for(const Plan& plan, const StationSettings& station, const std::string& host) {
-  constexpr double kRatePerThread = 12'000;
-  constexpr double kRateForSourceThread = 200'000;  // Messages, which cost most, level off before this.
-  constexpr double kRateForStageThreads = 350'000;  // A thread with two stages is then too slow to catch up.
-  constexpr size_t kStageThreads = 8;
-  if (plan.workload.station_threads > 0) return plan.workload.station_threads;
-  double rate = 0;
-  for (const Route& route : station.routes) rate += route.rate;
-  const size_t cores = usable_cores() / plan.shape.servers_on(host);
-  if (rate >= kRateForStageThreads && cores >= kStageThreads) return kStageThreads;
-  const size_t room = std::max<size_t>(1, cores / 2);
-  return std::min({room, rate < kRateForSourceThread ? size_t{4} : size_t{5},
-                   static_cast<size_t>(rate / kRatePerThread) + 1});
-}
-
 Result<Experiment::Reader> reader_for(const Plan& plan, size_t server) {
   const node::DataFolder& data = plan.settings.data;
   const Result<std::string> token = io::read_trimmed(data.tenant_token(plan.servers[server].tenant));
@@ -59,27 +43,43 @@ std::map<uint32_t, Key> read_keys(const std::filesystem::path& tagger_cache) {
 
 }  // namespace
 
-Status Experiment::add_host(const Plan& plan, const std::string& host, const ClientFilter& filter) {
+Summary lab_summary(const StationRunner& runner) {
+  Summary summary;
+  for (size_t number = 0; number < runner.stations(); ++number) {
+    summary.add({.shed = runner.station(number).shed(),
+                 .lateness = runner.station(number).lateness(),
+                 .link_packets = runner.totals(number, 0).sent,
+                 .link_messages = runner.totals(number, 0).messages});
+  }
+  return summary;
+}
+
+Status Experiment::add_host(const Plan& plan, const Network& network, const ClientFilter& filter) {
+  runner_.emplace(plan.runner_options(network.host()));
   for (size_t index = 0; index < plan.servers.size(); ++index) {
     const ServerPlan& server = plan.servers[index];
-    if (server.host != host) continue;
+    if (server.host != network.host()) continue;
     auto settings = plan.station(index);
     if (!settings) return settings.error();
+    auto sockets = network.open_station(index);
+    if (!sockets) return sockets.error();
     auto reader = reader_for(plan, index);
     if (!reader) return reader.error();
     if (filter) reader->client = filter(std::move(reader->client));
-    const StationRunner::Options options{server.listen, server.station_port, plan.workload.tick,
-                                         plan.workload.source_tick, threads_for(plan, *settings, host)};
-    if (Status added = add_station(std::move(*settings), options, std::move(*reader)); !added) return added;
+    add_station(std::move(*settings), std::move(*sockets), std::move(*reader));
     parts_.back().tagger_cache = plan.settings.data.cache(plan.settings.nodes[server.taps.front()].name);
   }
   return {};
 }
 
-Status Experiment::add_station(StationSettings settings, const StationRunner::Options& options,
-                               Reader reader) {
-  auto runner = StationRunner::open(options, settings.path.functions.size());
-  if (!runner) return runner.error();
+void Experiment::add_lone_station(StationSettings settings, std::vector<io::UdpSocket> sockets,
+                                  const StationRunner::Options& options, Reader reader) {
+  runner_.emplace(options);
+  add_station(std::move(settings), std::move(sockets), std::move(reader));
+}
+
+void Experiment::add_station(StationSettings settings, std::vector<io::UdpSocket> sockets, Reader reader) {
+  runner_->add(std::move(sockets));
   auto referee = std::make_unique<Referee>(settings.path);
   for (const auto& [chain, vni] : reader.chains) {
     referee->add_chain(vni, chain, std::ranges::find(settings.routes, vni, &Route::vni)->spread);
@@ -90,8 +90,7 @@ Status Experiment::add_station(StationSettings settings, const StationRunner::Op
   };
   if (!reader.chains.empty())
     followers_.emplace_back(std::move(reader.client), std::move(reader.chains), on_heard);
-  parts_.push_back({std::move(settings), std::move(referee), std::move(*runner)});
-  return {};
+  parts_.push_back({std::move(settings), std::move(referee)});
 }
 
 Status Experiment::wait_current(Nanos deadline) {
@@ -126,15 +125,17 @@ void Experiment::doubt_lapses(Seconds& strained) {
 
 void Experiment::start(const Schedule& schedule) {
   schedule_ = schedule;
+  std::vector<StationSettings> stations;
   for (Part& part : parts_) {
     learn_tags(part);
     part.settings.start = schedule.start;
     part.settings.stop = schedule.stop();
     part.referee->start(schedule.start, schedule.measured());
-    part.runner->start(std::move(part.settings), [referee = part.referee.get()](uint32_t vni, Truth truth) {
-      referee->post(vni, std::move(truth));
-    });
+    stations.push_back(std::move(part.settings));
   }
+  runner_->start(std::move(stations), [this](size_t station, uint32_t vni, Truth truth) {
+    parts_[station].referee->post(vni, std::move(truth));
+  });
 }
 
 void Experiment::stop_readers() {
@@ -149,18 +150,14 @@ Summary Experiment::finish(Nanos patience) {
   while (lab_now() < stop + patience && !std::ranges::all_of(parts_, complete))
     sleep_until(lab_now() + kPollEvery);
 
-  for (Part& part : parts_) part.runner->stop();
+  runner_->stop();
   stop_readers();
   Summary summary{.hosts = 1, .host_seconds = static_cast<double>(schedule_.length) / kSecond};
   for (Part& part : parts_) {
     part.referee->finish();
-    summary.add({.local = part.referee->tally(false),
-                 .spread = part.referee->tally(true),
-                 .shed = part.runner->station().shed(),
-                 .lateness = part.runner->station().lateness(),
-                 .link_packets = part.runner->totals(0).sent,
-                 .link_messages = part.runner->totals(0).messages});
+    summary.add({.local = part.referee->tally(false), .spread = part.referee->tally(true)});
   }
+  summary.add(lab_summary(*runner_));
   return summary;
 }
 

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "lab/live/plan.h"
+#include "lab/live/network.h"
 #include "lab/live/referee.h"
 #include "lab/live/station_runner.h"
 #include "lab/live/summary.h"
@@ -19,6 +19,12 @@ struct Schedule {
   MeasuredTime measured() const { return {start + lead_in, start + lead_in + length}; }
   Nanos stop() const { return measured().to + lead_out; }
 };
+
+// Time enough to start the stations.
+inline constexpr Nanos kStartIn = 200 * kMillisecond;
+
+// How well a runner that has stopped kept up.
+Summary lab_summary(const StationRunner& runner);
 
 // One host's stations, readers and checkers, against a cluster that someone else runs. The cluster's nodes
 // may fail meanwhile.
@@ -38,9 +44,10 @@ class Experiment {
   explicit Experiment(Listener listener = {}) : listener_(std::move(listener)) {}
   ~Experiment() { stop_readers(); }
 
-  // These bind the sockets and start the readers.
-  Status add_host(const Plan& plan, const std::string& host, const ClientFilter& filter = {});
-  Status add_station(StationSettings settings, const StationRunner::Options& options, Reader reader);
+  // Call one of these, once. They start the readers.
+  Status add_host(const Plan& plan, const Network& network, const ClientFilter& filter = {});
+  void add_lone_station(StationSettings settings, std::vector<io::UdpSocket> sockets,
+                        const StationRunner::Options& options, Reader reader);
 
   // Waits until every reader is told that it is current. The error names one that is not.
   Status wait_current(Nanos deadline);
@@ -54,6 +61,8 @@ class Experiment {
   // After start(), from one thread. Call it often if the chains' keys may change.
   void follow_keys() const;
 
+  double station_cpu_seconds() { return runner_->cpu_seconds(); }  // Between start() and finish().
+
   // Waits for the sources to stop, then up to `patience` for the last verdicts. Leaves the costs unset.
   Summary finish(Nanos patience = 20 * kSecond);
 
@@ -61,17 +70,18 @@ class Experiment {
   struct Part {
     StationSettings settings;
     std::unique_ptr<Referee> referee;
-    std::unique_ptr<StationRunner> runner;
     std::filesystem::path tagger_cache;     // Empty if the cluster is not the lab's own.
     std::map<uint32_t, ConnectionIds> ids;  // By VNI.
   };
 
+  void add_station(StationSettings settings, std::vector<io::UdpSocket> sockets, Reader reader);
   static void learn_tags(Part& part);
   void stop_readers();
 
   Listener listener_;
   Schedule schedule_;
   std::deque<Part> parts_;
+  std::optional<StationRunner> runner_;
   std::deque<Follower> followers_;
 };
 

@@ -45,8 +45,9 @@ Status certify_host(const Plan& plan, const std::string& host) {
   node::Settings settings{.data = plan.settings.data};
 
   // The gateways stay, since set-up lists them for the command-line clients.
+  const std::string address = plan.node_address(host);
   for (const node::NodeSettings& node : plan.settings.nodes) {
-    if (node.host == host || node.role == node::Role::kGateway) settings.nodes.push_back(node);
+    if (node.host == address || node.role == node::Role::kGateway) settings.nodes.push_back(node);
   }
   return node::set_up(settings);
 }

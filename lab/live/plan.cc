@@ -1,21 +1,19 @@
 #include "lab/live/plan.h"
 
 #include <algorithm>
-#include <queue>
-#include <ranges>
 
 #include "base/text.h"
 #include "io/free_ports.h"
+#include "lab/live/placement.h"
+#include "lab/live/wires.h"
 
 namespace cw::lab {
 namespace {
 
 using node::Role;
 
-constexpr double kLeastSpreadRate = 50;
 constexpr int kLastPort = 65'535;
 
-size_t taps_of(const Plan& plan) { return plan.path.functions.size() + 2; }
 int stages_of(const Plan& plan) { return sink_stage(plan.path.functions.size()) + 1; }
 
 // Hands out each host's ports, and lists the nodes.
@@ -63,7 +61,7 @@ class Builder {
   size_t add_node(std::string name, Role role, size_t host, std::string server) {
     std::vector<node::NodeSettings>& nodes = plan_.settings.nodes;
     nodes.push_back(
-        make_node(std::move(name), role, plan_.shape.hosts[host], take_ports(host, node::kPortsPerNode)));
+        make_node(std::move(name), role, plan_.node_address(host), take_ports(host, node::kPortsPerNode)));
     nodes.back().server = std::move(server);
     return nodes.size() - 1;
   }
@@ -72,78 +70,17 @@ class Builder {
   std::vector<int> next_ports_;
 };
 
-// The first server of every host, then the second of each, and so on.
-std::vector<size_t> across_hosts(const Plan& plan) {
-  std::map<std::string_view, size_t> seen;
-  std::multimap<size_t, size_t> by_place;
-  for (size_t server = 0; server < plan.servers.size(); ++server)
-    by_place.emplace(seen[plan.servers[server].host]++, server);
-  const auto servers = std::views::values(by_place);
-  return {servers.begin(), servers.end()};
-}
-
-// Gives each chain, busiest first, to the server that is then least loaded for its weight. Every chain counts
-// for something, so that idle ones are spread too.
-void place_chains(Plan& plan) {
-  constexpr double kChainWeight = 20;
-  const Workload& workload = plan.workload;
-  const std::vector<double> rates =
-      workload.rates.empty()
-          ? chain_rates(workload.chains, workload.rate, workload.seed, workload.max_chain_rate)
-          : workload.rates;
-  const std::vector<size_t> turns = across_hosts(plan);
-  using Load = std::pair<double, size_t>;  // The second is a place in `turns`.
-  std::map<double, std::priority_queue<Load, std::vector<Load>, std::greater<>>> by_weight;
-  for (size_t turn = 0; turn < plan.servers.size(); ++turn) {
-    const auto weight = plan.shape.weights.find(plan.servers[turns[turn]].host);
-    by_weight[weight == plan.shape.weights.end() ? 1 : weight->second].emplace(0, turn);
-  }
-  for (const double rate : rates) {
-    const auto share_with_it = [rate](const auto& alike) {
-      return (alike.second.top().first + rate + kChainWeight) / alike.first;
-    };
-    auto& loads = std::ranges::min_element(by_weight, {}, share_with_it)->second;
-    const auto [load, turn] = loads.top();
-    loads.pop();
-    loads.emplace(load + rate + kChainWeight, turn);
-    const auto vni = static_cast<uint32_t>(plan.chains.size() + 1);
-    plan.chains.push_back(
-        {.name = vni <= workload.names.size() ? workload.names[vni - 1] : fmt::format("chain-{}", vni),
-         .route = {.vni = vni, .rate = rate, .seed = scramble(workload.seed, vni), .shares = workload.shares},
-         .servers = std::vector(taps_of(plan), turns[turn])});
-  }
-}
-
-// The server at the same place on the next host, or as near to it as that host's count allows.
-size_t on_next_host(const Plan& plan, size_t server) {
-  const std::string& host = plan.servers[server].host;
-  const size_t first = std::ranges::find(plan.servers, host, &ServerPlan::host) - plan.servers.begin();
-  const size_t next = (first + plan.shape.servers_on(host)) % plan.servers.size();
-  return next + (server - first) % plan.shape.servers_on(plan.servers[next].host);
-}
-
-// Spreads the slowest chains that are still fast enough to be covered; slower ones if those run out.
-void spread_chains(Plan& plan) {
-  const auto fast = [](const ChainPlan& chain) { return chain.route.rate >= kLeastSpreadRate; };
-  const size_t count = plan.workload.spread_chains;
-  const size_t end = std::max<size_t>(count, std::ranges::count_if(plan.chains, fast));
-  for (ChainPlan& chain : std::span(plan.chains).subspan(end - count, count)) {
-    chain.route.spread = true;
-    for (size_t tap = 1; tap < chain.servers.size(); ++tap) {
-      chain.servers[tap] = on_next_host(plan, chain.servers[tap - 1]);
-    }
-  }
-}
+// The tap that sees what a stage sends.
+size_t tap_after(const Plan& plan, Stage stage) { return stage == stages_of(plan) - 1 ? 0 : hop_of(stage) + 1; }
 
 const node::NodeSettings& tap_node(const Plan& plan, const ChainPlan& chain, size_t tap) {
   return plan.settings.nodes[plan.servers[chain.servers[tap]].taps[tap]];
 }
 
+// Empty if the stage is a linked function.
 std::string stage_address(const Plan& plan, const ChainPlan& chain, Stage stage) {
   const std::optional<size_t> player = plan.player(chain, stage);
-  if (!player) return "";
-  const ServerPlan& server = plan.servers[*player];
-  return format_host_port({server.host, static_cast<uint16_t>(server.station_port + stage)});
+  return player ? format_host_port(plan.stage_address(*player, stage)) : "";
 }
 
 pb::ChainSpec spec_of(const Plan& plan, const ChainPlan& chain) {
@@ -174,7 +111,9 @@ pb::ChainSpec spec_of(const Plan& plan, const ChainPlan& chain) {
 
 std::string next_address(const Plan& plan, const ChainPlan& chain, Stage stage) {
   const bool source = stage == stages_of(plan) - 1;
-  const node::NodeSettings& tap = tap_node(plan, chain, source ? 0 : hop_of(stage) + 1);
+  if (plan.shape.attach == Attach::kKernel || plan.shape.untapped)
+    return stage_address(plan, chain, source ? 0 : stage + 1);
+  const node::NodeSettings& tap = tap_node(plan, chain, tap_after(plan, stage));
   return tap.address(source || is_link(stage) ? tap.packet_port : tap.return_port);
 }
 
@@ -187,9 +126,11 @@ Status check(const Plan& plan) {
   if (workload.spread_chains > (workload.rates.empty() ? workload.chains : workload.rates.size())) {
     return fail(Code::kInvalid, "there are more spread chains than chains");
   }
-  if (workload.spread_chains > 0 && shape.hosts.size() - shape.control_hosts < taps_of(plan)) {
-    return fail(Code::kInvalid, "a spread chain needs {} hosts that run servers", taps_of(plan));
+  if (workload.spread_chains > 0 && shape.hosts.size() - shape.control_hosts < plan.taps() - 1) {
+    return fail(Code::kInvalid, "a spread chain needs {} hosts that run servers", plan.taps() - 1);
   }
+  if (shape.linked_witnesses && shape.attach == Attach::kKernel)
+    return fail(Code::kInvalid, "a linked witness is inline, so it cannot be attached in the kernel");
   if (workload.conditions.ips_drops > 0 && (workload.spread_chains > 0 || shape.linked_witnesses)) {
     return fail(Code::kInvalid, "the IPS needs its witness as a process, and no spread chains");
   }
@@ -200,7 +141,7 @@ Status add_nodes(Plan& plan) {
   Shape& shape = plan.shape;
   if (shape.first_port == 0) {
     const size_t nodes = shape.ledgers + shape.gateways + shape.pooled_verifiers +
-                         shape.servers_per_host * (taps_of(plan) + 1);
+                         shape.servers_per_host * (plan.taps() + 1);
     const auto port =
         io::find_free_ports(nodes * node::kPortsPerNode + shape.servers_per_host * stages_of(plan));
     if (!port) return port.error();
@@ -211,7 +152,9 @@ Status add_nodes(Plan& plan) {
   for (size_t host = shape.control_hosts; host < shape.hosts.size(); ++host) {
     for (size_t i = 0; i < shape.servers_on(shape.hosts[host]); ++i) builder.add_server(host);
   }
-  if (builder.last_port() > kLastPort)
+  if (plan.servers.size() > Wire::kMostServers)
+    return fail(Code::kInvalid, "the lab has addresses for {} servers", Wire::kMostServers);
+  if (std::max<size_t>(builder.last_port(), shape.first_port + shape.hosts.size()) > kLastPort)
     return fail(Code::kInvalid, "the nodes' ports would pass {}", kLastPort);
   return plan.settings.check();
 }
@@ -229,10 +172,23 @@ std::vector<std::string> Plan::gateway_urls() const {
 }
 
 std::pair<const ServerPlan*, double> Plan::busiest_server() const {
-  std::vector<double> rates(servers.size());
-  for (const ChainPlan& chain : chains) rates[chain.servers.back()] += chain.route.rate;
-  const auto busiest = std::ranges::max_element(rates);
-  return {&servers[busiest - rates.begin()], *busiest};
+  const auto busiest = std::ranges::max_element(servers, {}, [](const auto& server) { return server.rates.back(); });
+  return {&*busiest, busiest->rates.back()};
+}
+
+std::string Plan::node_address(size_t host) const {
+  return shape.has_overlay() ? overlay_address(host) : shape.hosts[host];
+}
+
+HostPort Plan::stage_address(size_t server, Stage stage) const {
+  if (shape.attach == Attach::kInline)
+    return {servers[server].host, static_cast<uint16_t>(servers[server].station_port + stage)};
+  const Wire wire = Wire::of(server, stage, path.functions.size());
+  return {is_link(stage) ? wire.switch_address() : wire.far_address(), kWirePort};
+}
+
+StationRunner::Options Plan::runner_options(const std::string& host) const {
+  return {workload.tick, workload.source_tick, workload.station_threads * shape.servers_on(host)};
 }
 
 // A link is played beside the tap that sends on it, and a function beside its witness.
@@ -258,7 +214,9 @@ Result<StationSettings> Plan::station(size_t server) const {
       const std::string address = next_address(*this, chain, stage);
       const auto endpoint = known.contains(address) ? known[address] : io::Endpoint::resolve(address);
       if (!endpoint) return endpoint.error();
-      route.next[stage] = known[address] = *endpoint;
+      const size_t tap = tap_after(*this, stage);
+      route.next[stage] = {known[address] = *endpoint,
+                           servers[chain.servers[tap]].rates[tap] < workload.trains_from};
       route.stages.set(stage);
     }
   }
@@ -272,8 +230,6 @@ Result<Plan> make_plan(Shape shape, Workload workload, const std::filesystem::pa
   if (Status sound = check(plan); !sound) return sound.error();
   if (Status added = add_nodes(plan); !added) return added.error();
   place_chains(plan);
-  spread_chains(plan);
-
   return plan;
 }
 

@@ -3,11 +3,28 @@
 #include <string>
 #include <vector>
 
+#include "base/text.h"
 #include "chain.pb.h"
-#include "lab/station/station.h"
+#include "lab/live/station_runner.h"
 #include "node/settings.h"
 
 namespace cw::lab {
+
+enum class Attach : uint8_t {
+  kInline,  // Taps take packets on sockets, and send them on.
+  kKernel,  // Taps watch the devices of the lab's own network; see network.h.
+};
+
+constexpr const char* attach_name(Attach attach) { return attach == Attach::kKernel ? "kernel" : "inline"; }
+
+// A chain's tagger and exit are always on its home server.
+enum class Placement : uint8_t {
+  kReference,  // Each function is on another server of the machine, drawn at random, as far as there are any.
+  kTogether,   // The functions are at home too.
+};
+
+// Taps that see fewer packets a second are those of quiet and typical servers, which get them one at a time.
+inline constexpr double kReferenceTrainsFrom = 50'000;
 
 // The machines, and what runs on them.
 struct Shape {
@@ -26,6 +43,12 @@ struct Shape {
 
   bool linked_witnesses = false;  // Each function is a process that links its witness.
   uint16_t first_port = 0;        // 0 picks ports that are free on this machine now.
+  Attach attach = Attach::kInline;
+  Placement placement = Placement::kReference;
+  bool untapped = false;  // The stages send straight to each other.
+
+  bool has_overlay() const { return attach == Attach::kKernel && hosts.size() > 1; }
+  size_t place_of(const std::string& host) const { return std::ranges::find(hosts, host) - hosts.begin(); }
 
   size_t servers_on(const std::string& host) const {
     return servers.contains(host) ? servers.at(host) : servers_per_host;
@@ -39,7 +62,7 @@ struct Workload {
   double max_chain_rate = kMaxChainRate;
   std::vector<double> rates;       // If set, there is one chain for each, in place of the three above.
   std::vector<std::string> names;  // Of the first chains. The rest are numbered.
-  size_t spread_chains = 0;        // Chains of low rate with each hop on another host.
+  size_t spread_chains = 0;        // Chains of low rate with each function on another host.
   pb::FlowPolicy flows = pb::FLOWS_AUTO;
   Nanos max_delay = 0;         // 0 leaves the product's default.
   Nanos spread_max_delay = 0;  // If not 0, the spread chains have this instead.
@@ -49,10 +72,11 @@ struct Workload {
   double repeats = 0;  // The share of packets that their senders repeat; see Repeater.
   uint64_t seed = 1;
 
-  // A station moves packets at most once a tick, and its sources send at most once a source tick.
+  // A station moves packets at most once a tick. Sources that send in trains do so once a source tick.
   Nanos tick = 400 * kMicrosecond;
   Nanos source_tick = 400 * kMicrosecond;
-  size_t station_threads = 0;  // 0 suits them to each station's rate.
+  size_t station_threads = 0;  // For each server. 0 suits them to the rates.
+  double trains_from = 0;      // A tap that sees fewer packets a second gets them one at a time.
 };
 
 struct ServerPlan {
@@ -60,8 +84,9 @@ struct ServerPlan {
   std::string tenant;  // Owns the chains whose home this is.
   std::string host;
   std::string listen;
-  uint16_t station_port = 0;  // Stage s listens on this port plus s.
+  uint16_t station_port = 0;  // With inline taps, stage s listens on this port plus s.
   std::vector<size_t> taps;   // Places in Settings::nodes: the tagger, the witnesses, the exit.
+  std::vector<double> rates;  // Of each of those, in packets a second.
 };
 
 struct ChainPlan {
@@ -79,8 +104,17 @@ struct Plan {
   std::vector<ServerPlan> servers;
   std::vector<ChainPlan> chains;
 
+  size_t taps() const { return path.functions.size() + 2; }  // Of a chain, or of a server.
+
   pb::ChainSpec spec(const ChainPlan& chain) const;
   std::vector<std::string> gateway_urls() const;
+
+  // The `host` in the settings of that host's nodes.
+  std::string node_address(size_t host) const;
+  std::string node_address(const std::string& host) const { return node_address(shape.place_of(host)); }
+
+  HostPort stage_address(size_t server, Stage stage) const;
+  StationRunner::Options runner_options(const std::string& host) const;
 
   // With the packets a second that leave by its exit.
   std::pair<const ServerPlan*, double> busiest_server() const;

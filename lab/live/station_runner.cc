@@ -1,11 +1,12 @@
 #include "lab/live/station_runner.h"
 
 #include <sched.h>
+#include <sys/epoll.h>
 
 #include <algorithm>
 
-#include "base/text.h"
 #include "io/clock.h"
+#include "lab/live/shifts.h"
 
 namespace cw::lab {
 namespace {
@@ -18,11 +19,13 @@ constexpr int kMaxReceivesInARow = 8;
 constexpr int kStagePriority = 5;
 constexpr int kLastLinkPriority = 10;
 
-// Taking the truth holds up the packets, so it is done a few chains at a time, and more often on a station
-// that is busy enough for several threads.
-constexpr size_t kChainsInAChore = 64;
-constexpr Nanos kChoresEvery = 100 * kMillisecond;
-constexpr Nanos kBusyChoresEvery = 20 * kMillisecond;
+// Taking the truth holds up the packets, so it is done a few chains at a time, and more often on a busy station.
+constexpr size_t kChainsInATruth = 64;
+constexpr Nanos kTruthEvery = 100 * kMillisecond;
+constexpr double kBusyRate = 12'000;
+
+// It is also the longest that a packet which another thread has diverted may go unnoticed.
+constexpr Nanos kChoresEvery = 10 * kMillisecond;
 
 Nanos wall_offset() {
   static const Nanos offset = io::read_both_clocks().wall_offset;
@@ -43,125 +46,199 @@ size_t usable_cores() {
   return CPU_COUNT(&cores);
 }
 
-Result<std::unique_ptr<StationRunner>> StationRunner::open(const Options& options, size_t functions) {
-  std::unique_ptr<StationRunner> runner(new StationRunner(options));
+Result<std::vector<io::UdpSocket>> open_stages(size_t functions,
+                                               const std::function<Result<io::UdpSocket>(Stage)>& open) {
+  std::vector<io::UdpSocket> sockets;
   for (Stage stage = 0; stage <= sink_stage(functions); ++stage) {
-    const uint16_t port = options.first_port == 0 ? 0 : options.first_port + stage;
-    auto socket = io::UdpSocket::open(format_host_port({options.listen, port}));
+    auto socket = open(stage);
     if (!socket) return socket.error();
-    io::UdpSender sender(*socket);
-    runner->ports_.push_back({std::move(*socket), std::move(sender)});
+    sockets.push_back(std::move(*socket));
   }
-  return runner;
+  return sockets;
 }
 
-void StationRunner::start(StationSettings settings, TruthHandler on_truth) {
-  // A fixed delay gives each link the room to make up for the ticks before it.
-  for (LinkSettings& link : settings.path.links) link.delay += 3 * options_.tick;
-  station_ = std::make_unique<Station>(std::move(settings), static_cast<Outlet&>(*this));
-  on_truth_ = std::move(on_truth);
+void StationRunner::Site::send(Stage from, const NextHop& to, Bytes datagram, uint64_t order) {
+  Port& port = ports[from];
+  if (!to.singly) return port.trains.add(to.endpoint, datagram, order);
+  port.singles.lend_all();
+  port.singles.add(to.endpoint, datagram);
+  port.singles.flush();
+}
 
-  // Shares count back from the last link, so that the busy source is on another thread, with the least share.
-  std::vector<std::vector<Stage>> shares(std::clamp<size_t>(options_.threads, 1, ports_.size()));
-  Stage stage = last_link();
-  for (size_t i = 0; i < shares.size(); ++i) {
-    const size_t count = (ports_.size() + shares.size() - 1 - i) / shares.size();
-    for (; shares[i].size() < count; --stage) shares[i].push_back(stage == kAtSource ? sink() : stage);
+io::UdpSender::Totals StationRunner::Port::totals() const {
+  return {trains.totals().sent + singles.totals().sent, trains.totals().failed + singles.totals().failed,
+          trains.totals().messages + singles.totals().messages};
+}
+
+void StationRunner::Port::receive() {
+  for (int i = 0; i < kMaxReceivesInARow; ++i) {
+    site.station->receive(stage, socket.receive(), wall_offset());
+    if (socket.drained()) break;
+    if (stage != site.sink()) release();  // A backlog then passes through the same memory.
   }
-  for (const std::vector<Stage>& stages : shares) {
-    threads_.emplace_back([this, stages](const std::stop_token& stop) { run(stages, stop); });
+}
+
+void StationRunner::Port::release() {
+  const Nanos now = lab_now();
+  if (next_due() > now) return;
+  next_release = now + release_every;
+  if (stage == site.sink()) {
+    site.station->generate(now);
+  } else {
+    trains.lend_all();
+    site.station->release(stage, now);
   }
+  trains.flush();
+}
+
+void StationRunner::Port::note_losses() {
+  if (std::exchange(overflows, socket.dropped_messages()) != socket.dropped_messages())
+    site.station->note_overflow(stage, lab_now());
+  if (std::exchange(failed_sends, totals().failed) != totals().failed)
+    site.station->note_failed_send(lab_now());
+}
+
+// One thread's ports. It reads them at most once a tick.
+class StationRunner::Shift {
+ public:
+  Shift(StationRunner& runner, const ShiftPlan& plan) : runner_(runner), duty_(plan.duty) {
+    for (const auto& [station, stage] : plan.stages) {
+      Port& port = runner.sites_[station].ports[stage];
+      epoll_event event{.events = EPOLLIN, .data = {.u64 = ports_.size()}};
+      epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, port.socket.fd(), &event);
+      ports_.push_back(&port);
+      if (port.punctual) punctual_.push_back(&port);
+    }
+    events_.resize(ports_.size());
+  }
+
+  void run(const std::stop_token& stop) {
+    pthread_setname_np(pthread_self(), "station");
+    io::sharpen_timers();
+    io::raise_priority(duty_ == Duty::kLastLinks ? kLastLinkPriority : kStagePriority);
+    while (!stop.stop_requested()) {
+      const std::span<epoll_event> readable = wait(std::min(next_chores_, next_due(ports_)));
+      const Nanos woke = lab_now();
+      auto event = readable.begin();
+      for (size_t i = 0; i < ports_.size(); ++i) {
+        const bool received = event != readable.end() && event->data.u64 == i;
+        if (received) ports_[(event++)->data.u64]->receive();
+        if (!ports_[i]->punctual && (received || ports_[i]->next_due() <= woke)) ports_[i]->release();
+        if (received) keep_time_until(0);
+      }
+      do_chores(woke);
+      keep_time_until(woke + runner_.options_.tick);
+      sleep_until(woke + runner_.options_.tick);
+    }
+    for (Port* port : ports_) port->note_losses();
+  }
+
+ private:
+  static Nanos next_due(std::span<Port* const> ports) {
+    Nanos due = kForever;
+    for (const Port* port : ports) due = std::min(due, port->next_due());
+    return due;
+  }
+
+  // Returns the ports that can be read, in order.
+  std::span<epoll_event> wait(Nanos deadline) {
+    const Nanos left = std::max<Nanos>(deadline - lab_now(), 0);
+    const timespec timeout{left / kSecond, left % kSecond};
+    const int count = epoll_pwait2(epoll_.get(), events_.data(), events_.size(), &timeout, nullptr);
+    const std::span readable = std::span(events_).first(std::max(count, 0));
+    std::ranges::sort(readable, {}, [](const epoll_event& event) -> uint64_t { return event.data.u64; });
+    return readable;
+  }
+
+  void keep_time_until(Nanos time) {
+    do {
+      const Nanos due = std::max(next_due(punctual_), next_fine_tick_);
+      if (due > std::max(time, lab_now())) return;
+      sleep_until(due);
+      next_fine_tick_ = lab_now() + kFineTick;
+      for (Port* port : punctual_) port->release();
+    } while (lab_now() < time);
+  }
+
+  void do_chores(Nanos now) {
+    if (now < next_chores_) return;
+    next_chores_ = now + kChoresEvery;
+    for (Port* port : ports_) {
+      port->note_losses();
+      if (duty_ != Duty::kSources) continue;
+      Site& site = port->site;
+      if (now >= site.next_truth) {
+        site.next_truth = now + site.truth_every;
+        site.station->take_truth(lab_now(), kChainsInATruth, std::bind_front(runner_.on_truth_, site.number));
+        keep_time_until(0);
+      }
+      if (site.truth_every < kChoresEvery) next_chores_ = std::min(next_chores_, site.next_truth);
+    }
+  }
+
+  StationRunner& runner_;
+  Duty duty_;
+  io::Descriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
+  std::vector<Port*> ports_;
+  std::vector<Port*> punctual_;
+  std::vector<epoll_event> events_;
+  Nanos next_fine_tick_ = 0;
+  Nanos next_chores_ = 0;
+};
+
+void StationRunner::add(std::vector<io::UdpSocket> sockets) {
+  Site& site = sites_.emplace_back();
+  site.number = sites_.size() - 1;
+  for (io::UdpSocket& socket : sockets) site.ports.emplace_back(site, site.ports.size(), std::move(socket));
+}
+
+void StationRunner::start(std::vector<StationSettings> settings, TruthHandler on_truth) {
+  assert(settings.size() == sites_.size());
+  on_truth_ = std::move(on_truth);
+  const std::vector<ShiftPlan> shifts = plan_shifts(settings, options_.threads, usable_cores());
+  for (Site& site : sites_) {
+    StationSettings& own = settings[site.number];
+    Port& source = site.ports[site.sink()];
+    double rate = 0;
+    for (const Route& route : own.routes) {
+      rate += route.home ? route.rate : 0;
+      source.punctual |= route.home && route.next[site.sink()].singly;
+    }
+    if (!source.punctual) source.release_every = options_.source_tick - options_.tick / 2;
+
+    // The exit's kernel stamps each packet as it comes, so the last link must keep fine time. A fixed delay
+    // gives each link the room to make up for the ticks before it.
+    site.ports[site.sink() - 1].punctual = true;
+    for (LinkSettings& link : own.path.links) link.delay += 3 * options_.tick;
+
+    site.station = std::make_unique<Station>(std::move(own), site);
+    const auto turns = static_cast<Nanos>(site.station->home_chains() / kChainsInATruth + 1);
+    site.truth_every = std::min(kTruthEvery / turns, rate >= kBusyRate ? 2 * kChoresEvery : kForever);
+  }
+  for (Site& site : sites_) {
+    for (const Site& home : sites_) site.station->follow_chains_of(*home.station);
+  }
+  for (const ShiftPlan& shift : shifts)
+    threads_.emplace_back([this, shift](const std::stop_token& stop) { Shift(*this, shift).run(stop); });
+}
+
+double StationRunner::cpu_seconds() {
+  double seconds = 0;
+  for (std::jthread& thread : threads_) {
+    clockid_t clock = 0;
+    timespec used{};
+    if (pthread_getcpuclockid(thread.native_handle(), &clock) == 0) clock_gettime(clock, &used);
+    seconds += static_cast<double>(used.tv_sec) + static_cast<double>(used.tv_nsec) / kSecond;
+  }
+  return seconds;
 }
 
 void StationRunner::stop() {
+  for (std::jthread& thread : threads_) thread.request_stop();
   threads_.clear();
-  station_->take_truth(kForever, station_->home_chains(), on_truth_);
-}
-
-void StationRunner::send(Stage from, const io::Endpoint& to, Bytes datagram, uint64_t order) {
-  ports_[from].sender.add(to, datagram, order);
-}
-
-void StationRunner::receive(Stage stage) {
-  io::UdpSocket& socket = ports_[stage].socket;
-  const Nanos offset = wall_offset();
-  for (int i = 0; i < kMaxReceivesInARow; ++i) {
-    station_->receive(stage, socket.receive(), offset);
-    if (socket.drained()) break;
-    if (stage != sink()) release(stage);  // A backlog then passes through the same memory.
+  for (const Site& site : sites_) {
+    site.station->take_truth(kForever, site.station->home_chains(), std::bind_front(on_truth_, site.number));
   }
-}
-
-void StationRunner::release(Stage stage) {
-  if (stage == sink()) {
-    station_->generate(lab_now());
-  } else {
-    ports_[stage].sender.lend_all();
-    station_->release(stage, lab_now());
-  }
-  ports_[stage].sender.flush();
-}
-
-Nanos StationRunner::next_due(std::span<const Stage> stages) {
-  Nanos due = kForever;
-  for (const Stage stage : stages) due = std::min(due, station_->next_due(stage));
-  return due;
-}
-
-// The exit's kernel stamps each packet as it comes, so only the last link has to keep fine time.
-void StationRunner::keep_last_link_until(Nanos time) {
-  do {
-    const Nanos due = std::max(next_due(std::array{last_link()}), next_fine_tick_);
-    if (due > std::max(time, lab_now())) return;
-    sleep_until(due);
-    next_fine_tick_ = lab_now() + kFineTick;
-    release(last_link());
-  } while (lab_now() < time);
-}
-
-void StationRunner::note_losses(Stage stage) {
-  Port& port = ports_[stage];
-  const uint64_t overflows = port.socket.dropped_messages();
-  const uint64_t failed_sends = port.sender.totals().failed;
-  if (std::exchange(port.overflows, overflows) != overflows) station_->note_overflow(stage, lab_now());
-  if (std::exchange(port.failed_sends, failed_sends) != failed_sends) station_->note_failed_send(lab_now());
-}
-
-void StationRunner::take_truth() { station_->take_truth(lab_now(), kChainsInAChore, on_truth_); }
-
-void StationRunner::run(const std::vector<Stage>& stages, const std::stop_token& stop) {
-  pthread_setname_np(pthread_self(), "station");
-  io::sharpen_timers();
-  std::vector<int> fds(stages.size());
-  std::ranges::transform(stages, fds.begin(), [&](Stage stage) { return ports_[stage].socket.fd(); });
-  const bool has_last_link = stages.front() == last_link();
-  const bool has_source = stages.back() == sink();
-  io::raise_priority(has_last_link ? kLastLinkPriority : kStagePriority);
-  const auto chores = static_cast<Nanos>(has_source ? station_->home_chains() / kChainsInAChore + 1 : 1);
-  const Nanos chores_every =
-      std::min(kChoresEvery / chores, options_.threads > 1 ? kBusyChoresEvery : kForever);
-
-  for (Nanos next_chores = 0, next_source = 0; !stop.stop_requested();) {
-    const uint32_t readable = io::wait_readable(fds, std::min(next_chores, next_due(stages)) - wall_offset());
-    const Nanos woke = lab_now();
-    for (size_t i = 0; i < stages.size(); ++i) {
-      if ((readable >> i & 1) != 0) receive(stages[i]);
-      if (stages[i] < last_link()) release(stages[i]);
-      if (has_last_link) keep_last_link_until(0);
-    }
-    if (has_source && woke >= next_source) {
-      next_source = woke + options_.source_tick - options_.tick / 2;
-      release(sink());
-    }
-    if (woke >= next_chores) {
-      next_chores = woke + chores_every;
-      for (const Stage stage : stages) note_losses(stage);
-      if (has_source) take_truth();
-    }
-    if (has_last_link) keep_last_link_until(woke + options_.tick);
-    sleep_until(woke + options_.tick);
-  }
-  for (const Stage stage : stages) note_losses(stage);
 }
 
 }  // namespace cw::lab

@@ -13,61 +13,85 @@ void sleep_until(Nanos lab_time);
 
 size_t usable_cores();
 
-// Puts a station on UDP sockets. Its threads share out the stages, and do not wait for each other.
-class StationRunner final : private Station::Outlet {
+// A socket for each stage of a station.
+Result<std::vector<io::UdpSocket>> open_stages(size_t functions,
+                                               const std::function<Result<io::UdpSocket>(Stage)>& open);
+
+// Puts one machine's stations on UDP sockets. Its threads share out their stages, and do not wait for each
+// other.
+class StationRunner {
  public:
   struct Options {
-    std::string listen;
-    uint16_t first_port = 0;  // Stage s listens on this port plus s. 0 picks any.
     Nanos tick = 0;
-    Nanos source_tick = 0;
-    size_t threads = 1;  // At most one for each stage is used.
+    Nanos source_tick = 0;  // Of sources that send in trains. The rest send each packet when it is due.
+    size_t threads = 0;     // 0 suits them to the stations' rates. At least three are used.
   };
 
-  // Runs on one of the station's threads.
-  using TruthHandler = std::function<void(uint32_t vni, Truth)>;
+  // Runs on one of the threads. Stations are numbered as they were added.
+  using TruthHandler = std::function<void(size_t station, uint32_t vni, Truth)>;
 
-  static Result<std::unique_ptr<StationRunner>> open(const Options& options, size_t functions);
+  explicit StationRunner(Options options) : options_(options) {}
 
-  // Times in `settings` are lab_now()'s.
-  void start(StationSettings settings, TruthHandler on_truth);
+  // Adds a station, with a socket for each stage. The source sends from the sink's.
+  void add(std::vector<io::UdpSocket> sockets);
+
+  // Takes each station's settings, whose times are lab_now()'s.
+  void start(std::vector<StationSettings> settings, TruthHandler on_truth);
+
+  // What the threads have used so far, in user and kernel mode. Call it between start() and stop().
+  double cpu_seconds();
 
   // Hands over the last of the truth. What is still in flight counts as lost.
   void stop();
 
   // These may be read after stop().
-  const Station& station() const { return *station_; }
-  const io::UdpSender::Totals& totals(Stage stage) const { return ports_[stage].sender.totals(); }
+  size_t stations() const { return sites_.size(); }
+  const Station& station(size_t number) const { return *sites_[number].station; }
+  io::UdpSender::Totals totals(size_t station, Stage stage) const {
+    return sites_[station].ports[stage].totals();
+  }
 
  private:
-  // Each belongs to one thread. The source sends from the sink's.
+  struct Site;
+
+  // One stage of one station. It belongs to one thread.
   struct alignas(64) Port {
+    Port(Site& site, Stage stage, io::UdpSocket socket) : site(site), stage(stage), socket(std::move(socket)) {}
+
+    io::UdpSender::Totals totals() const;
+    Nanos next_due() const { return std::max(site.station->next_due(stage), next_release); }
+    void receive();
+    void release();
+    void note_losses();
+
+    Site& site;
+    Stage stage;
     io::UdpSocket socket;
-    io::UdpSender sender;
+    io::UdpSender trains{socket};
+    io::UdpSender singles{socket};
+    bool punctual = false;  // It also sends between ticks.
+    Nanos release_every = 0;
+    Nanos next_release = 0;
     uint64_t overflows = 0;
     uint64_t failed_sends = 0;
   };
 
-  explicit StationRunner(Options options) : options_(std::move(options)) {}
+  struct Site final : Station::Outlet {
+    void send(Stage from, const NextHop& to, Bytes datagram, uint64_t order) override;
+    Stage sink() const { return std::ssize(ports) - 1; }
 
-  Stage sink() const { return std::ssize(ports_) - 1; }
-  Stage last_link() const { return sink() - 1; }
+    size_t number = 0;
+    std::deque<Port> ports;  // By stage.
+    std::unique_ptr<Station> station;
+    Nanos truth_every = 0;
+    Nanos next_truth = 0;
+  };
 
-  void send(Stage from, const io::Endpoint& to, Bytes datagram, uint64_t order) override;
-
-  void run(const std::vector<Stage>& stages, const std::stop_token& stop);
-  Nanos next_due(std::span<const Stage> stages);
-  void receive(Stage stage);
-  void release(Stage stage);
-  void keep_last_link_until(Nanos time);
-  void note_losses(Stage stage);
-  void take_truth();
+  class Shift;
 
   Options options_;
-  std::vector<Port> ports_;  // By stage.
-  Nanos next_fine_tick_ = 0;
+  std::deque<Site> sites_;
   TruthHandler on_truth_;
-  std::unique_ptr<Station> station_;
   std::vector<std::jthread> threads_;
 };
 

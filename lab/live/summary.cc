@@ -98,11 +98,27 @@ Figures cost_figures(const Costs& costs, const Tally& tally, double seconds) {
           {"cores_by_role", cores},
           {"busiest_node_cores", busiest},
           {"most_open_files", costs.most_files},
-          {"lab_cores", rounded(ratio(costs.lab_cpu_seconds, seconds), 3)},
+          {"held_share", share(costs.held_packets, tally.offered)},
           {"feed_bytes_per_packet", rounded(ratio(feed, tally.offered), 3)},
           {"other_bytes_per_packet", rounded(ratio(other, tally.offered), 3)},
           {"remote_bytes_per_packet", rounded(ratio(remote, tally.offered), 3)},
           {"bytes_per_packet_by_sender", by_sender}};
+}
+
+Figures lab_figures(const Summary& summary) {
+  const auto cores = [&](double used) { return rounded(ratio(used * summary.hosts, summary.host_seconds), 3); };
+  return {{"station_cores", cores(summary.costs.station_cpu_seconds)},
+          {"lab_cores", cores(summary.costs.lab_cpu_seconds)},
+          {"machine_cores", cores(summary.costs.machine_cpu_seconds)},
+          {"packets_per_message", rounded(ratio(summary.link_packets, summary.link_messages), 2)},
+          {"lab_late_p50_us", summary.lateness.quantile(0.5) / kMicrosecond},
+          {"lab_late_p99_us", summary.lateness.quantile(0.99) / kMicrosecond},
+          {"shed_by_lab", summary.shed}};
+}
+
+// All that the machine used, but for the lab's readers and checkers.
+double unchecked_cpu_seconds(const Costs& costs) {
+  return costs.machine_cpu_seconds - costs.lab_cpu_seconds + costs.station_cpu_seconds;
 }
 
 }  // namespace
@@ -124,10 +140,7 @@ Figures figures_of(const Summary& summary) {
   figures.update(coverage_figures(all, seconds));
   figures.update(tampering_figures(all));
   if (!summary.costs.cpu_seconds.empty()) figures.update(cost_figures(summary.costs, all, seconds));
-  figures["packets_per_message"] = rounded(ratio(summary.link_packets, summary.link_messages), 2);
-  figures["lab_late_p50_us"] = summary.lateness.quantile(0.5) / kMicrosecond;
-  figures["lab_late_p99_us"] = summary.lateness.quantile(0.99) / kMicrosecond;
-  figures["shed_by_lab"] = summary.shed;
+  figures.update(lab_figures(summary));
   if (!summary.agents.empty()) figures["agents"] = summary.agents;
   if (summary.spread.offered > 0) {
     figures["one_machine_chains"] = coverage_figures(summary.local, seconds);
@@ -135,6 +148,23 @@ Figures figures_of(const Summary& summary) {
   }
   if (summary.severed.offered > 0) figures["severed_chains"] = coverage_figures(summary.severed, seconds);
   return figures;
+}
+
+Figures untapped_figures(const Summary& untapped) {
+  const Figures all = figures_of(untapped);
+  Figures figures;
+  for (const char* name : {"offered_pps", "added_delay_p50_us", "added_delay_p99_us", "path_delay_p50_us",
+                           "path_delay_p99_us", "path_jitter_us", "lost_by_lab"})
+    figures[name] = all.at(name);
+  figures.update(lab_figures(untapped));
+  return figures;
+}
+
+Figures figures_against(const Summary& summary, const Summary& untapped) {
+  const double added = unchecked_cpu_seconds(summary.costs) - unchecked_cpu_seconds(untapped.costs);
+  return {{"untapped", untapped_figures(untapped)},
+          {"added_machine_cores", rounded(ratio(added, summary.host_seconds), 3)},
+          {"covered_pps_per_added_core", std::llround(ratio(summary.all().timely, added))}};
 }
 
 Figures timeline_of(const Tally& tally) {

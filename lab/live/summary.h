@@ -4,15 +4,20 @@
 
 namespace cw::lab {
 
-// What ChainWitness's processes used.
+// What ChainWitness's processes and kernel programs used.
 struct Costs {
-  std::map<std::string, double> cpu_seconds;       // By role; user and kernel.
+  std::map<std::string, double> cpu_seconds;       // By role, in user and kernel mode, or by "role_programs".
   std::map<std::string, double> sent_bytes;        // By "role/kind", before TLS.
   std::map<std::string, double> wire_bytes;        // By "local" or "remote", with TLS.
   double feed_bytes = 0;                           // The exits' sightings, which are among both.
   std::map<std::string, double> most_cpu_seconds;  // Of one node, by role.
   Counts most_files;                               // Open at once in one node, connections included.
-  double lab_cpu_seconds = 0;                      // The lab's own, which no figure for the product includes.
+  double held_packets = 0;                         // By taggers.
+
+  // No figure for the product includes these. Each holds the one before.
+  double station_cpu_seconds = 0;  // The lab's threads that move packets, with any kernel program that they set off.
+  double lab_cpu_seconds = 0;
+  double machine_cpu_seconds = 0;
 };
 
 // The outcome of an experiment on one host or many. Summaries merge with add_up().
@@ -40,12 +45,18 @@ struct Summary {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Costs, cpu_seconds, sent_bytes, wire_bytes, feed_bytes, most_cpu_seconds,
-                                   most_files, lab_cpu_seconds)
+                                   most_files, held_packets, station_cpu_seconds, lab_cpu_seconds, machine_cpu_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, hosts, host_seconds, local, spread, severed, shed, lateness,
                                    link_packets, link_messages, costs, agents)
 
 // The figures of docs/lab.md.
 nlohmann::ordered_json figures_of(const Summary& summary);
+
+// Those of a run without ChainWitness.
+nlohmann::ordered_json untapped_figures(const Summary& untapped);
+
+// What ChainWitness added to that run.
+nlohmann::ordered_json figures_against(const Summary& summary, const Summary& untapped);
 
 // The figures for each second of the measured time.
 nlohmann::ordered_json timeline_of(const Tally& tally);

@@ -69,10 +69,13 @@ bool Testbed::is_linked(const node::NodeSettings& node) const {
 }
 
 Status Testbed::start_nodes() {
+  auto network = Network::lay(plan_, host_);
+  if (!network) return network.error();
+  network_ = std::move(*network);
   if (Status written = plan_.shape.linked_witnesses ? write_linked_queues(plan_, host_) : Status(); !written)
     return written;
   std::ranges::copy_if(plan_.settings.nodes, std::back_inserter(nodes_),
-                       [&](const auto& node) { return node.host == host_; });
+                       [address = plan_.node_address(host_)](const auto& node) { return node.host == address; });
   for (const bool linked : {false, true}) {
     node::Settings part{.data = plan_.settings.data, .control = plan_.settings.control};
     std::ranges::copy_if(nodes_, std::back_inserter(part.nodes),
@@ -91,31 +94,38 @@ node::Supervisor& Testbed::supervisor(const std::string& node) {
                                                                                 : *product_;
 }
 
-Costs Testbed::measure(MeasuredTime time) {
-  CostMeter meter;
+Costs Testbed::measure(MeasuredTime time, Experiment* experiment) {
+  const io::Descriptor timing = plan_.shape.attach == Attach::kKernel ? time_kernel_programs() : io::Descriptor(-1);
+  CostMeter meter([experiment] { return experiment != nullptr ? experiment->station_cpu_seconds() : 0; });
   const auto sample = [&](auto what) {
     for (const node::NodeSettings& node : nodes_) (meter.*what)(node, supervisor(node.name).pid(node.name));
   };
+  const auto sample_all = [&] {
+    meter.sample_machine();
+    sample(&CostMeter::sample_cpu);
+    sample(&CostMeter::sample_programs);
+    sample(&CostMeter::sample_counters);
+  };
   sleep_until(time.from);
-  sample(&CostMeter::sample_cpu);
-  sample(&CostMeter::sample_bytes);
+  sample_all();
   meter.begin();
-  for (Nanos next = time.from; next < time.to;) {
-    sleep_until(next = std::min(time.to, next + kSampleEvery));
+  for (Nanos next = time.from + kSampleEvery; next < time.to; next += kSampleEvery) {
+    sleep_until(next);
     sample(&CostMeter::sample_cpu);
     if ((next - time.from) % kCountFilesEvery == 0) sample(&CostMeter::sample_files);
   }
-  sample(&CostMeter::sample_bytes);
+  sleep_until(time.to);
+  sample_all();
   return meter.end();
 }
 
 Result<Summary> Testbed::run(Schedule schedule, const Experiment::Listener& listener) {
   Experiment experiment(listener);
-  if (Status added = experiment.add_host(plan_, host_); !added) return added.error();
+  if (Status added = experiment.add_host(plan_, *network_); !added) return added.error();
   if (Status current = experiment.wait_current(lab_now() + kStartLimit); !current) return current.error();
-  schedule.start = lab_now() + 200 * kMillisecond;
+  schedule.start = lab_now() + kStartIn;
   experiment.start(schedule);
-  const Costs costs = measure(schedule.measured());
+  const Costs costs = measure(schedule.measured(), &experiment);
   Summary summary = experiment.finish();
   summary.costs = costs;
   return summary;

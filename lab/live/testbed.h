@@ -6,7 +6,8 @@
 
 namespace cw::lab {
 
-// One host's nodes of a plan, running as processes.
+// One host's nodes of a plan, running as processes. The thread that starts it is in its network until it
+// destroys it.
 class Testbed {
  public:
   // A whole cluster on this machine. Its data goes in `data_dir`, which must be new; if that is empty,
@@ -20,6 +21,7 @@ class Testbed {
   // Routes may be edited until an experiment takes them.
   Plan& plan() { return plan_; }
   const std::string& host() const { return host_; }
+  const Network& network() const { return *network_; }
 
   const std::vector<node::NodeSettings>& nodes() const { return nodes_; }
 
@@ -27,7 +29,7 @@ class Testbed {
   node::Supervisor& supervisor(const std::string& node);
 
   // What this host's nodes use between two of lab_now()'s times. Blocks until the second.
-  Costs measure(MeasuredTime time);
+  Costs measure(MeasuredTime time, Experiment* experiment = nullptr);
 
   // Runs the plan's traffic as soon as the readers are current, and checks it. The schedule's start is
   // ignored.
@@ -42,6 +44,7 @@ class Testbed {
   Plan plan_;
   std::string host_;
   std::optional<io::TempFolder> temporary_;
+  std::unique_ptr<Network> network_;
   std::vector<node::NodeSettings> nodes_;
   std::unique_ptr<node::Supervisor> product_;
   std::unique_ptr<node::Supervisor> linked_functions_;

@@ -24,11 +24,6 @@ void note(std::deque<Nanos>& notes, Nanos now) {
   notes.push_back(now);
 }
 
-bool noted_soon_after(const std::deque<Nanos>& notes, Nanos time) {
-  const auto next = std::ranges::lower_bound(notes, time);
-  return next != notes.end() && *next < time + kOverflowReach;
-}
-
 }  // namespace
 
 Station::Station(StationSettings settings, Outlet& outlet)
@@ -44,12 +39,12 @@ Station::Station(StationSettings settings, Outlet& outlet)
   std::vector<double> rates(sink_);
   for (Route& route : settings_.routes) {
     for (Stage stage = 0; stage < sink_; ++stage) rates[stage] += route.stages[stage] ? route.rate : 0;
-    Chain& chain = chains_.emplace_back(std::move(route), sink_);
+    Chain& chain = chains_.emplace_back(std::move(route), *this);
     by_vni_[chain.route.vni] = &chain;
     Way way;
-    for (const io::Endpoint& next : chain.route.next) {
-      const auto known = std::ranges::find(endpoints_, next);
-      way.push_back(known != endpoints_.end() ? &*known : &endpoints_.emplace_back(next));
+    for (const NextHop& next : chain.route.next) {
+      const auto known = std::ranges::find(next_hops_, next);
+      way.push_back(known != next_hops_.end() ? &*known : &next_hops_.emplace_back(next));
     }
     chain.next = &*ways_.insert(std::move(way)).first;
     if (chain.route.home) home_chains_.push_back(&chain);
@@ -65,6 +60,18 @@ Station::Station(StationSettings settings, Outlet& outlet)
     }
   }
   if (!home_chains_.empty()) next_stray_ = after_seconds(settings_.start, strays_.stray_gap());
+  follow_chains_of(*this);
+}
+
+void Station::follow_chains_of(Station& home) {
+  for (Chain* followed : home.home_chains_) {
+    const auto here = by_vni_.find(followed->route.vni);
+    if (here == by_vni_.end()) continue;
+    here->second->home = followed;
+    for (Stage stage = 0; stage <= sink_; ++stage) {
+      if (here->second->route.stages[stage]) followed->players[stage] = here->second;
+    }
+  }
 }
 
 Nanos Station::next_packet_time(const Chain& chain) const {
@@ -159,10 +166,10 @@ void Station::release(Stage stage, Nanos now) {
       flight->overdue.set(std::min<Nanos>(now - due, UINT32_MAX));
       if (now - flight->seen.get() > post.long_hold) {
         flight->held = true;
-        held.chain->recorder.held_long(held.serial, stage, now);
+        held.chain->home->recorder.held_long(held.serial, stage, now);
       }
-    } else if (now - due > post.long_hold && held.chain->route.home && !held.chain->route.recording) {
-      held.chain->recorder.held_long(own_serial_of(datagram.subspan(packet::kVxlanSize)), stage, now);
+    } else if (now - due > post.long_hold && held.chain->home != nullptr && !held.chain->route.recording) {
+      held.chain->home->recorder.held_long(own_serial_of(datagram.subspan(packet::kVxlanSize)), stage, now);
     }
     if (stage == sink_ - 1) lateness_.add(now - due);
     outlet_.send(stage, *held.next, datagram, reinterpret_cast<uintptr_t>(held.next));
@@ -189,14 +196,22 @@ void Station::note_remote_hold(Chain& chain, Bytes datagram, Nanos time) {
   if (flight != nullptr) flight->held |= time - flight->seen.get() > kLongHoldIfMayDrop;
 }
 
-Fate Station::inquest(const Chain& chain, const Flight& flight) const {
+bool Station::lost_soon_after(size_t note, Nanos time) const {
   const std::scoped_lock lock(mutex_);
-  Stage next = flight.stage.get() + 1;
-  while (!chain.route.stages[next]) ++next;
-  const bool overflowed = noted_soon_after(overflows_[next], flight.seen.get());
-  if (flight.stage.get() == kAtSource) return overflowed ? Fate::kLost : Fate::kLostByTap;
-  if (chain.route.spread || flight.held || noted_soon_after(overflows_.back(), flight.seen.get()))
-    return Fate::kUnsure;
+  const auto next = std::ranges::lower_bound(overflows_[note], time);
+  return next != overflows_[note].end() && *next < time + kOverflowReach;
+}
+
+Fate Station::inquest(const Chain& chain, const Flight& flight) const {
+  const Stage last = flight.stage.get();  // NOLINT(bugprone-signed-char-misuse): it is a number.
+  Stage next = last + 1;
+  while (next < sink_ && !chain.followed(next)) ++next;
+  const auto lost_at = [&](Stage stage, size_t note) {
+    return chain.followed(stage) && chain.players[stage]->station.lost_soon_after(note, flight.seen.get());
+  };
+  const bool overflowed = lost_at(next, next);
+  if (last == kAtSource) return overflowed ? Fate::kLost : Fate::kLostByTap;
+  if (chain.route.spread || flight.held || lost_at(last, sink_ + 1)) return Fate::kUnsure;
   if (!overflowed) return Fate::kLostByTap;
   const bool unnoticed =
       next == sink_ || (!is_link(next) && settings_.path.functions[hop_of(next)].drop_share > 0);

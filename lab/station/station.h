@@ -17,17 +17,25 @@
 
 namespace cw::lab {
 
+// Where a stage sends.
+struct NextHop {
+  io::Endpoint endpoint;
+  bool singly = false;  // The tap there gets its packets one at a time, and never in trains.
+
+  bool operator==(const NextHop&) const = default;
+};
+
 // A chain's traffic, and the part of its path that one station plays.
 struct Route {
   uint32_t vni = 0;
   double rate = 0;
   uint64_t seed = 0;
 
-  // A chain's home has its source, its first link, its sink and its truth. Only there is it tampered with.
+  // A chain's home has its source, its first link, its sink and its truth.
   bool home = true;
   Stages stages;
-  bool spread = false;             // Part of the path is on other machines.
-  std::vector<io::Endpoint> next;  // Where each stage sends. The sink's is the tagger, for the source.
+  bool spread = false;        // Part of the path is on other machines.
+  std::vector<NextHop> next;  // By stage. The sink's is the tagger, for the source.
 
   std::shared_ptr<const Recording> recording;  // If set, it is sent in place of the mix.
   Shares shares;
@@ -57,10 +65,14 @@ class Station {
   class Outlet {
    public:
     virtual ~Outlet() = default;
-    virtual void send(Stage from, const io::Endpoint& to, Bytes datagram, uint64_t order) = 0;
+    virtual void send(Stage from, const NextHop& to, Bytes datagram, uint64_t order) = 0;
   };
 
   Station(StationSettings settings, Outlet& outlet);
+
+  // Lets this station follow, and tamper with, the packets of chains whose home is `home`. Without it, their
+  // truth knows nothing of the stages here. Call it before either station runs.
+  void follow_chains_of(Station& home);
 
   // A datagram reached a stage's socket at `time`. It may be altered.
   void receive(Stage stage, std::span<uint8_t> datagram, Nanos time);
@@ -72,8 +84,8 @@ class Station {
   void note_overflow(Stage stage, Nanos now);
   void note_failed_send(Nanos now);
 
-  // Each sends what is due. The packets must leave after it returns. Those of release() stay where they lie
-  // until the station is next called for that stage.
+  // Each sends what is due. The packets of release() stay where they lie until the station is next called for
+  // that stage.
   void release(Stage stage, Nanos now);
   void generate(Nanos now);
   Nanos next_due(Stage stage) const;  // The sink's is the sources'.
@@ -90,19 +102,28 @@ class Station {
   const Histogram& lateness() const { return lateness_; }
 
  private:
-  using Way = std::vector<const io::Endpoint*>;  // Where each stage sends.
+  using Way = std::vector<const NextHop*>;  // Where each stage sends.
 
   // What every stage reads comes first.
   struct alignas(64) Chain {
-    Chain(Route from, Stage sink)
+    Chain(Route from, Station& station)
         : route(std::move(from)),
-          recorder(!route.recording, sink),
+          station(station),
+          recorder(!route.recording, station.sink_),
           mix(route.home && !route.recording ? route.rate : 0, route.seed, route.shares) {}
 
     bool takes(Stage stage, Bytes datagram) const;
 
+    // Whether any station follows the packets at that stage. The chain must have a `home`.
+    bool followed(Stage stage) const { return home->players[stage] != nullptr; }
+
     const Way* next = nullptr;
+    Chain* home = nullptr;  // The chain as its home has it, if this station follows its packets.
     Route route;
+    Station& station;
+
+    // The rest is used only at home.
+    std::array<Chain*, Stages().size()> players{};  // The chain as the station of each stage has it.
     size_t scripted = 0;
     Nanos restamped = 0;  // When its last packet leaves a link that restamps.
     Recorder recorder;
@@ -112,7 +133,7 @@ class Station {
 
   struct Held {
     Chain* chain;
-    const io::Endpoint* next;
+    const NextHop* next;
     Flight* flight;  // May be null, and may have gone to another packet if this one was given up on.
     uint32_t serial;
   };
@@ -157,14 +178,15 @@ class Station {
   void hold(Chain& chain, Stage stage, Bytes datagram, Flight* flight, Nanos due);
   void plan_tampering(Chain& chain, Flight& flight);
   bool tamper(Chain& chain, Flight& flight, std::span<uint8_t> datagram, size_t link);
-  void divert(Chain& chain, size_t link, Bytes datagram, Nanos time);
+  static void divert(Chain& chain, size_t link, Bytes datagram, Nanos time);
   void take_detours(Stage stage);
-  void inject(Chain& chain, size_t link, const Offer& offer, Nanos time);
+  static void inject(Chain& chain, size_t link, const Offer& offer, Nanos time);
   bool ends_ahead(const Chain& chain, Flight& flight, size_t link) const;
   bool blocks(const Chain& chain, size_t function, uint32_t serial) const;
   static Bytes make_datagram(const Chain& chain, const Offer& offer, uint32_t serial,
                              std::vector<uint8_t>& buffer);
   static void note_remote_hold(Chain& chain, Bytes datagram, Nanos time);
+  bool lost_soon_after(size_t note, Nanos time) const;
   Fate inquest(const Chain& chain, const Flight& flight) const;
 
   using Due = std::pair<Nanos, Chain*>;
@@ -176,7 +198,7 @@ class Station {
   Outlet& outlet_;
   Stage sink_;
   std::deque<Chain> chains_;
-  std::deque<io::Endpoint> endpoints_;  // Each once, so that chains which go the same way share an order.
+  std::deque<NextHop> next_hops_;  // Each once, so that chains which go the same way share an order.
   std::set<Way> ways_;                  // Each once, so that it stays in the cache.
   std::vector<Chain*> home_chains_;
   boost::unordered_flat_map<uint32_t, Chain*, packet::VniHash> by_vni_;
@@ -196,7 +218,7 @@ class Station {
   alignas(64) Tamperer tamperer_;   // The first link's.
   alignas(64) Histogram lateness_;  // The last link's.
 
-  std::atomic<uint32_t> extras_ = 0;
+  std::atomic<uint32_t> extras_ = 0;          // Numbers what is made on its home chains, at any station.
   mutable std::mutex mutex_;                  // For what is rare: detours and overflows.
   std::vector<std::deque<Nanos>> overflows_;  // By stage; then the failed sends.
 };

@@ -36,11 +36,13 @@ void Station::receive(Stage stage, std::span<const io::Datagram> datagrams, Nano
     const auto known = by_vni_.find(packet::read_vxlan(datagram.bytes).value_or(0));
     if (chains.emplace_back(known != by_vni_.end() ? known->second : nullptr) == nullptr) continue;
     prefetch<2 * kCacheLine>(chains.back());
-    prefetch<2 * kCacheLine>(&chains.back()->recorder);
+  }
+  for (const Chain* chain : chains) {
+    if (chain != nullptr && chain->home != nullptr) prefetch<2 * kCacheLine>(&chain->home->recorder);
   }
   for (size_t i = 0; i < chains.size(); ++i) {
     if (chains[i] != nullptr && !chains[i]->takes(stage, datagrams[i].bytes)) chains[i] = nullptr;
-    if (chains[i] != nullptr) chains[i]->recorder.flights().prefetch(serial_of(datagrams[i].bytes));
+    if (chains[i] != nullptr && chains[i]->home != nullptr) chains[i]->home->recorder.flights().prefetch(serial_of(datagrams[i].bytes));
   }
   for (size_t i = 0; i < chains.size(); ++i) {
     if (chains[i] != nullptr) admit(*chains[i], stage, datagrams[i].bytes, datagrams[i].time + offset);
@@ -53,7 +55,7 @@ void Station::receive(Stage stage, std::span<uint8_t> datagram, Nanos time) {
 
 void Station::admit(Chain& chain, Stage stage, std::span<uint8_t> datagram, Nanos time) {
   if (stage == sink_ && chain.route.spread) note_remote_hold(chain, datagram, time);
-  Flight* flight = chain.route.home ? chain.recorder.reached(stage, frame_of(datagram), time) : nullptr;
+  Flight* flight = chain.home != nullptr ? chain.home->recorder.reached(stage, frame_of(datagram), time) : nullptr;
   if (stage == 0 && flight != nullptr) plan_tampering(chain, *flight);
   if (flight != nullptr) time -= flight->overdue.get();
   if (is_link(stage)) {
@@ -113,7 +115,7 @@ bool Station::tamper(Chain& chain, Flight& flight, std::span<uint8_t> datagram, 
       inject(chain, link, offer_of(frame_of(datagram)), time);
       return true;
     case Attack::kReplay:
-      chain.recorder.injected(
+      chain.home->recorder.injected(
           {flight.seen.get(), offer_of(frame_of(datagram)).connection(), static_cast<uint8_t>(link)},
           flight.truth.serial, 2);
       hold(chain, link_stage(link), datagram, nullptr, link_at(link).arrival(time) + kReplayAfter);
@@ -123,16 +125,17 @@ bool Station::tamper(Chain& chain, Flight& flight, std::span<uint8_t> datagram, 
 }
 
 void Station::inject(Chain& chain, size_t link, const Offer& offer, Nanos time) {
-  const uint32_t serial = kExtraSerial | extras_++;
-  chain.recorder.injected({time, offer.connection(), static_cast<uint8_t>(link)}, serial, 1);
+  const uint32_t serial = kExtraSerial | chain.home->station.extras_++;
+  chain.home->recorder.injected({time, offer.connection(), static_cast<uint8_t>(link)}, serial, 1);
   std::vector<uint8_t> buffer;
   divert(chain, link, make_datagram(chain, offer, serial, buffer), time);
 }
 
 void Station::divert(Chain& chain, size_t link, Bytes datagram, Nanos time) {
-  Post& post = posts_[link_stage(link)];
-  const std::scoped_lock lock(mutex_);
-  post.detours.push_back({&chain, time, {datagram.begin(), datagram.end()}});
+  Chain& there = *chain.home->players[link_stage(link)];
+  Post& post = there.station.posts_[link_stage(link)];
+  const std::scoped_lock lock(there.station.mutex_);
+  post.detours.push_back({&there, time, {datagram.begin(), datagram.end()}});
   post.has_detours.set(true);
 }
 
@@ -149,12 +152,12 @@ void Station::take_detours(Stage stage) {
 // Another process may play the functions ahead, but their policies are known.
 bool Station::ends_ahead(const Chain& chain, Flight& flight, size_t link) const {
   for (size_t next = link;
-       next < settings_.path.functions.size() && !chain.route.stages[function_stage(next)]; ++next) {
+       next < settings_.path.functions.size() && !chain.followed(function_stage(next)); ++next) {
     if (blocks(chain, next, flight.truth.serial)) {
       flight.end(chain.route.spread ? Fate::kUnsure : Fate::kBlocked, next);
       return true;
     }
-    if (chain.route.stages[link_stage(next + 1)]) break;
+    if (chain.followed(link_stage(next + 1))) break;
   }
   return false;
 }
@@ -168,7 +171,7 @@ void Station::enter_link(Chain& chain, size_t link, std::span<uint8_t> datagram,
       return hold(chain, link_stage(link), datagram, flight, chain.restamped);
     }
     if (ends_ahead(chain, *flight, link)) flight = nullptr;
-  } else if (!chain.route.home && !chain.route.spread && link_at(link).loses()) {
+  } else if (chain.home == nullptr && !chain.route.spread && link_at(link).loses()) {
     return;
   }
   hold(chain, link_stage(link), datagram, flight,
@@ -185,11 +188,11 @@ void Station::enter_function(Chain& chain, size_t function, Bytes datagram, Flig
   if (!blocks(chain, function, serial)) return hold(chain, stage, datagram, flight, due);
 
   if (flight != nullptr) flight->end(flight->held ? Fate::kUnsure : Fate::kBlocked, function);
-  if (settings_.path.functions[function].resets && stamped && chain.route.home) {
-    chain.recorder.policy_sent();
+  if (settings_.path.functions[function].resets && stamped && chain.home != nullptr) {
+    chain.home->recorder.policy_sent();
     const Offer reset = reset_for(offer_of(frame_of(datagram)));
     std::vector<uint8_t> buffer;
-    hold(chain, stage, make_datagram(chain, reset, kExtraSerial | extras_++, buffer), nullptr, due);
+    hold(chain, stage, make_datagram(chain, reset, kExtraSerial | chain.home->station.extras_++, buffer), nullptr, due);
   }
 }
 

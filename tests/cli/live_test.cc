@@ -57,7 +57,7 @@ void run_check(const std::string& script) {
   setenv("CHECK_PROGRAM", CW_BINARY_DIR "/chainwitness", 1);
 
   Experiment experiment;
-  Status ready = experiment.add_host(plan, (*testbed)->host());
+  Status ready = experiment.add_host(plan, (*testbed)->network());
   if (ready) ready = experiment.wait_current(lab_now() + 60 * kSecond);
   ASSERT_TRUE(ready) << ready.error().message;
   experiment.start({.start = lab_now(), .length = 600 * kSecond});

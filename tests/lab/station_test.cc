@@ -24,12 +24,12 @@ class Loop final : public Station::Outlet {
   std::pair<Nanos, Nanos> stall;  // The station does not run between these times.
   Nanos tick = kFineTick;         // Of every stage but the last link.
 
-  void send(Stage from, const io::Endpoint& /*to*/, Bytes datagram, uint64_t /*order*/) override {
+  void send(Stage from, const NextHop& /*to*/, Bytes datagram, uint64_t /*order*/) override {
     queue_.emplace_back(from == kSink ? 0 : from + 1, std::vector(datagram.begin(), datagram.end()));
   }
 
   Truth run(const PathConditions& conditions, const TamperSettings& tamper) {
-    const Route route{.vni = 7, .rate = 10'000, .stages = 0xff, .next = std::vector<io::Endpoint>(kSink + 1)};
+    const Route route{.vni = 7, .rate = 10'000, .stages = 0xff, .next = std::vector<NextHop>(kSink + 1)};
     PathSettings path = reference_path(conditions);
     for (LinkSettings& link : path.links) link.delay += 3 * tick;
     Station station({path, tamper, {route}, 1, 0, 2 * kSecond}, *this);
@@ -148,7 +148,7 @@ TEST(Station, DatesAnInjectionThatItHeldThroughAStallByItsRelease) {
 // Its first link is here, and the rest of its way takes as long as this test says.
 TEST(Station, DoubtsOnlyASpreadChainsPacketsWhoseTripPassedTheWitnessLimit) {
   struct Sent final : Station::Outlet {
-    void send(Stage from, const io::Endpoint&, Bytes datagram, uint64_t) override {
+    void send(Stage from, const NextHop&, Bytes datagram, uint64_t) override {
       if (from == kSink) datagrams.emplace_back(datagram.begin(), datagram.end());
     }
     std::vector<std::vector<uint8_t>> datagrams;
@@ -156,7 +156,7 @@ TEST(Station, DoubtsOnlyASpreadChainsPacketsWhoseTripPassedTheWitnessLimit) {
   for (const Nanos trip : {kSecond, 1300 * kMillisecond}) {
     Sent sent;
     Route route{
-        .vni = 7, .rate = 10'000, .stages = 1 | 1 << kSink, .next = std::vector<io::Endpoint>(kSink + 1)};
+        .vni = 7, .rate = 10'000, .stages = 1 | 1 << kSink, .next = std::vector<NextHop>(kSink + 1)};
     route.spread = true;
     Station station({reference_path({.loss = 0, .firewall_drops = 0}), {}, {route}, 1, 0, kSecond}, sent);
     constexpr Nanos kLeft = 50 * kMillisecond;

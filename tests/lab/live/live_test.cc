@@ -79,7 +79,7 @@ TEST(Live, CarriesACaptureUnchanged) {
   EXPECT_GT(tally.offered, 500);
 }
 
-TEST(Plan, PutsEachHopOfASpreadChainOnAnotherHost) {
+TEST(Plan, PutsEachFunctionOfASpreadChainOnAnotherHost) {
   Shape shape{.hosts = {}, .servers_per_host = 3, .control_hosts = 5, .first_port = 7000};
   for (int i = 0; i < 20; ++i) shape.hosts.push_back(fmt::format("host{}.example", i));
   const auto plan = make_plan(shape, {.chains = 2000, .rate = 1e6, .spread_chains = 200}, "data");
@@ -90,7 +90,7 @@ TEST(Plan, PutsEachHopOfASpreadChainOnAnotherHost) {
     for (const size_t server : chain.servers) hosts.insert(plan->servers[server].host);
     ++chains_by_hosts[hosts.size()];
   }
-  EXPECT_EQ(chains_by_hosts, (std::map<size_t, size_t>{{1, 1800}, {5, 200}}));
+  EXPECT_EQ(chains_by_hosts, (std::map<size_t, size_t>{{1, 1800}, {4, 200}}));
 }
 
 TEST(Plan, GivesOnlySpreadChainsTheirOwnMaxDelay) {
@@ -120,7 +120,7 @@ TEST(Plan, SpreadsChainsOverHostsWithUnequalNumbersOfServers) {
   for (const ChainPlan& chain : plan->chains) {
     std::set<std::string> hosts;
     for (const size_t server : chain.servers) hosts.insert(plan->servers[server].host);
-    EXPECT_EQ(hosts.size(), 5) << chain.name;
+    EXPECT_EQ(hosts.size(), 4) << chain.name;
     homes.insert(chain.servers[0]);
   }
   EXPECT_EQ(homes.size(), 15);
@@ -128,7 +128,7 @@ TEST(Plan, SpreadsChainsOverHostsWithUnequalNumbersOfServers) {
 
 TEST(Plan, RefusesToSpreadOverTooFewHosts) {
   EXPECT_EQ(make_plan({}, {.spread_chains = 1}, "data").error().message,
-            "a spread chain needs 5 hosts that run servers");
+            "a spread chain needs 4 hosts that run servers");
 }
 
 }  // namespace

@@ -1,0 +1,129 @@
+#include "lab/live/network.h"
+
+#include "base/text.h"
+#include "lab/live/wires.h"
+
+namespace cw::lab {
+namespace {
+
+// Room for a capture's jumbo frames.
+constexpr int kWireMtu = 65'000;
+
+// Both ends of every wire have it, so they need no ARP.
+constexpr const char* kWireMac = "02:00:00:00:00:01";
+
+constexpr int kOverlayHeaders = 50;
+constexpr int kTcpHeaders = 40;
+
+std::string overlay_mac(size_t host) {
+  return fmt::format("02:01:00:{:02x}:{:02x}:{:02x}", host >> 16 & 255, host >> 8 & 255, host & 255);
+}
+
+// Each host has its own, so that a fleet can be rehearsed on one machine.
+uint16_t overlay_port(const Shape& shape, size_t host) { return shape.first_port + host; }
+
+// How the machine's own network reaches another host.
+struct Underlay {
+  std::string address;
+  int mtu = 0;
+};
+
+Result<Underlay> find_underlay(const std::string& host) {
+  const auto endpoint = io::Endpoint::resolve(format_host_port({host, kWirePort}));
+  if (!endpoint) return endpoint.error();
+  const io::Descriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  Underlay underlay{parse_host_port(endpoint->text())->host};
+  socklen_t size = sizeof underlay.mtu;
+  if (connect(probe.get(), reinterpret_cast<const sockaddr*>(&endpoint->address), endpoint->size()) != 0 ||
+      getsockopt(probe.get(), SOL_IP, IP_MTU, &underlay.mtu, &size) != 0) {
+    return fail(Code::kUnavailable, "cannot reach {} over IPv4: {}", host,
+                std::generic_category().message(errno));
+  }
+  return underlay;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Network>> Network::lay(const Plan& plan, const std::string& host) {
+  std::unique_ptr<Network> network(new Network(plan, host));
+  if (plan.shape.attach == Attach::kInline) return network;
+  for (std::optional<Namespace>* made : {&network->switch_, &network->far_ends_}) {
+    auto fresh = Namespace::make();
+    if (!fresh) return fresh.error();
+    *made = std::move(*fresh);
+  }
+  if (Status made = network->make_wires(); !made) return made.error();
+  if (Status joined = plan.shape.has_overlay() ? network->join_other_hosts() : Status(); !joined)
+    return joined.error();
+  network->in_switch_.emplace(*network->switch_);
+  return network;
+}
+
+Status Network::make_wires() const {
+  std::string near;
+  std::string far;
+  for (size_t server = 0; server < plan_.servers.size(); ++server) {
+    if (plan_.servers[server].host != host_) continue;
+    for (Wire wire{server}; wire.number <= plan_.path.functions.size(); ++wire.number) {
+      const std::string end = fmt::format("name {} address {} mtu {}", wire.device(), kWireMac, kWireMtu);
+      constexpr const char* kRaise = "address add {1}/31 dev {0}\nlink set {0} arp off up\n";
+      near += fmt::format("link add {0} type veth peer {0} netns {1}\n", end, far_ends_->path());
+      near += fmt::format(kRaise, wire.device(), wire.switch_address());
+      far += fmt::format(kRaise, wire.device(), wire.far_address());
+    }
+  }
+  for (const auto& [side, commands] : {std::pair(&*switch_, &near), std::pair(&*far_ends_, &far)}) {
+    const Namespace::Visit visit(*side);
+    if (Status done = run_batch("ip", *commands); !done) return done;
+  }
+  return {};
+}
+
+// A VXLAN device keeps its socket in the namespace from which it was made. It fragments what the machine's
+// network cannot carry whole, which TCP avoids.
+Status Network::join_other_hosts() const {
+  const Shape& shape = plan_.shape;
+  const size_t own = shape.place_of(host_);
+  std::string routes = fmt::format("address add {}/32 dev overlay\nlink set overlay up\n", overlay_address(own));
+  std::string tunnels;
+  for (size_t host = 0; host < shape.hosts.size(); ++host) {
+    if (host == own) continue;
+    const Result<Underlay> underlay = find_underlay(shape.hosts[host]);
+    if (!underlay) return underlay.error();
+    routes += fmt::format("neighbour add {} lladdr {} dev overlay\n", overlay_address(host), overlay_mac(host));
+    routes += fmt::format("route add {} dev overlay advmss {}\n", overlay_address(host),
+                          std::min(underlay->mtu, kWireMtu) - kOverlayHeaders - kTcpHeaders);
+    tunnels += fmt::format("fdb add {} dev overlay dst {} port {}\n", overlay_mac(host), underlay->address,
+                           overlay_port(shape, host));
+  }
+  for (size_t server = 0; server < plan_.servers.size(); ++server) {
+    const std::string& host = plan_.servers[server].host;
+    if (host == host_) continue;
+    routes += fmt::format("route add {} via {} dev overlay\n", Wire{server}.servers_subnet(),
+                          plan_.node_address(host));
+  }
+  Status done = run_batch(
+      "ip", fmt::format("link add name overlay address {} mtu {} netns {} type vxlan id 1 dstport {} nolearning\n",
+                        overlay_mac(own), kWireMtu, switch_->path(), overlay_port(shape, own)));
+  const Namespace::Visit visit(*switch_);
+  if (done) done = run_batch("ip", routes);
+  return done ? run_batch("bridge", tunnels) : done;
+}
+
+Result<io::UdpSocket> Network::open(size_t server, Stage stage, bool any_port) const {
+  HostPort address = plan_.stage_address(server, stage);
+  if (any_port) address.port = 0;
+  std::optional<Namespace::Visit> visit;
+  if (switch_) {
+    visit.emplace(is_link(stage) ? *switch_ : *far_ends_);
+  } else {
+    address.host = plan_.servers[server].listen;
+  }
+  return io::UdpSocket::open(format_host_port(address));
+}
+
+Result<std::vector<io::UdpSocket>> Network::open_station(size_t server) const {
+  return open_stages(plan_.path.functions.size(), [&](Stage stage) { return open(server, stage); });
+}
+
+}  // namespace cw::lab

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "lab/live/namespace.h"
+#include "lab/live/plan.h"
+
+namespace cw::lab {
+
+// What carries the packets of one host's part of a plan. For inline taps that is the machine's own network.
+//
+// For taps in the kernel it is two new namespaces, joined by the wires of wires.h. One is the switch, which has
+// the nodes and the links; the other has the sources, functions and sinks. The switches of a fleet are joined by
+// a VXLAN device, whose socket is all that the machine's own network sees of them.
+class Network {
+ public:
+  // The calling thread is in the switch until it destroys the network. `plan` must outlive it.
+  static Result<std::unique_ptr<Network>> lay(const Plan& plan, const std::string& host);
+
+  const std::string& host() const { return host_; }
+
+  // A socket where a stage of one of this host's servers listens, or beside it if `any_port`.
+  Result<io::UdpSocket> open(size_t server, Stage stage, bool any_port = false) const;
+  Result<std::vector<io::UdpSocket>> open_station(size_t server) const;  // By stage.
+
+ private:
+  Network(const Plan& plan, std::string host) : plan_(plan), host_(std::move(host)) {}
+
+  Status make_wires() const;
+  Status join_other_hosts() const;
+
+  const Plan& plan_;
+  std::string host_;
+  std::optional<Namespace> switch_;
+  std::optional<Namespace> far_ends_;
+  std::optional<Namespace::Visit> in_switch_;
+};
+
+}  // namespace cw::lab
