@@ -7,7 +7,7 @@ namespace cw::lab {
 namespace {
 
 // Rough costs in seconds. A stage with few packets a tick sends them singly, whatever it may do.
-constexpr double kMessageCost = 6e-6;
+constexpr double kMessageCost = 10e-6;
 constexpr double kPacketCost = 0.5e-6;
 constexpr double kSourcePacketCost = 1e-6;
 constexpr double kMostTrainsPerSecond = 25'000;
