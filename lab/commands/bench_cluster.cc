@@ -19,7 +19,10 @@ double default_rate() {
 
 struct BenchCluster {
   Shape shape{.servers_per_host = 0};
-  Workload workload{.chains = 0, .rate = default_rate(), .tamper = {.packets = 1e-5, .strays = 0.2}, .trains_from = kReferenceTrainsFrom};
+  Workload workload{.chains = 0,
+                    .rate = default_rate(),
+                    .tamper = {.packets = 1e-5, .strays = 0.2},
+                    .trains_from = kReferenceTrainsFrom};
   Schedule schedule{.length = 20 * kSecond};
   LocalRun local;
   std::optional<Attach> attach;
@@ -32,7 +35,8 @@ struct BenchCluster {
       shape.servers_per_host = std::max<size_t>(1, usable_cores() / kCoresPerServer);
     if (workload.chains == 0) workload.chains = std::max(1.0, workload.rate / kReferenceChainRate);
     fmt::print(stderr, "{} packets a second on {} chains and {} servers, attached {}\n", workload.rate,
-               workload.chains, shape.servers_per_host, shape.attach == Attach::kKernel ? "in the kernel" : "inline");
+               workload.chains, shape.servers_per_host,
+               shape.attach == Attach::kKernel ? "in the kernel" : "inline");
     std::optional<Summary> untapped;
     if (only_untapped || against_untapped) {
       auto summary = run_untapped(shape, workload, schedule);

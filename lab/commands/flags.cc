@@ -125,7 +125,8 @@ void add_path_flags(CLI::App& command, Workload& workload) {
   add_number(command, "--repeats", workload.repeats, 0, 1,
              "Share of packets that their senders repeat, as retries, keepalives and streams");
   add_duration(command, "--tick", workload.tick, "Links and functions move packets this often");
-  add_duration(command, "--source-tick", workload.source_tick, "Sources that send in trains do so this often");
+  add_duration(command, "--source-tick", workload.source_tick,
+               "Sources that send in trains do so this often");
 }
 
 void add_chain_flags(CLI::App& command, Workload& workload) {
@@ -165,16 +166,18 @@ void add_shape_flags(CLI::App& command, Shape& shape) {
 }
 
 void add_attach_flag(CLI::App& command, std::optional<Attach>& attach) {
-  add_choice<std::optional<Attach>>(command, "--attach", attach,
-                                    {{attach_name(Attach::kKernel), Attach::kKernel}, {attach_name(Attach::kInline), Attach::kInline}},
-                                    "Taps watch devices, or forward; kernel where it is permitted");
+  add_choice<std::optional<Attach>>(
+      command, "--attach", attach,
+      {{attach_name(Attach::kKernel), Attach::kKernel}, {attach_name(Attach::kInline), Attach::kInline}},
+      "Taps watch devices, or forward; kernel where it is permitted");
 }
 
 Status choose_attach(std::optional<Attach> asked, Shape& shape) {
   const bool permitted = time_kernel_programs().get() >= 0 && Namespace::make();
   if (asked == Attach::kKernel && !permitted) {
-    return fail(Code::kDenied,
-                "--attach kernel needs root, to make network namespaces and load kernel programs, and iproute2");
+    return fail(
+        Code::kDenied,
+        "--attach kernel needs root, to make network namespaces and load kernel programs, and iproute2");
   }
   shape.attach = asked.value_or(Attach::kInline);
   return {};

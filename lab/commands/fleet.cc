@@ -28,7 +28,10 @@ struct Fleet {
   std::string pattern;
   size_t count = 0;
   Shape shape{.hosts = {}, .first_port = 7000};
-  Workload workload{.chains = 0, .rate = 0, .tamper = {.packets = 1e-5, .strays = 0.2}, .trains_from = kReferenceTrainsFrom};
+  Workload workload{.chains = 0,
+                    .rate = 0,
+                    .tamper = {.packets = 1e-5, .strays = 0.2},
+                    .trains_from = kReferenceTrainsFrom};
   std::optional<Attach> attach;
   Schedule schedule{.length = 300 * kSecond, .lead_in = 5 * kSecond};
   size_t big_hosts = 0;
@@ -127,8 +130,9 @@ void describe(const Plan& plan) {
   std::map<std::string, double> rates;
   for (const ChainPlan& chain : plan.chains) rates[plan.servers[chain.servers[0]].host] += chain.route.rate;
   const auto busiest = std::ranges::max_element(rates, {}, [](const auto& entry) { return entry.second; });
-  fmt::print("{} hosts, {} servers, {} nodes, {} chains; attach {}\n", plan.shape.hosts.size(), plan.servers.size(),
-             plan.settings.nodes.size(), plan.chains.size(), attach_name(plan.shape.attach));
+  fmt::print("{} hosts, {} servers, {} nodes, {} chains; attach {}\n", plan.shape.hosts.size(),
+             plan.servers.size(), plan.settings.nodes.size(), plan.chains.size(),
+             attach_name(plan.shape.attach));
   fmt::print("busiest host: {}, with {:.0f} packets a second\n", busiest->first, busiest->second);
   const auto [fullest, rate] = plan.busiest_server();
   fmt::print("busiest server: {} of {}, with {:.0f} packets a second\n", fullest->name, fullest->host, rate);

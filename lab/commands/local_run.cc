@@ -10,7 +10,8 @@ void LocalRun::add_to(CLI::App& command) {
   command.add_option("--verdict-log", verdict_log, "Write all that the readers read to this file");
 }
 
-Result<int> LocalRun::run(Testbed& testbed, const Schedule& schedule, nlohmann::ordered_json figures, const std::optional<Summary>& untapped) const {
+Result<int> LocalRun::run(Testbed& testbed, const Schedule& schedule, nlohmann::ordered_json figures,
+                          const std::optional<Summary>& untapped) const {
   const auto listener = open_verdict_log(verdict_log);
   if (!listener) return listener.error();
   const Result<Summary> summary = testbed.run(schedule, *listener);

@@ -76,8 +76,8 @@ struct OneChain {
     if (!client) return client.error();
 
     Experiment experiment;
-    experiment.add_lone_station(std::move(settings), std::move(sockets), {workload.tick, workload.source_tick},
-                                {std::move(*client), {{chain, vni}}});
+    experiment.add_lone_station(std::move(settings), std::move(sockets),
+                                {workload.tick, workload.source_tick}, {std::move(*client), {{chain, vni}}});
     if (Status current = experiment.wait_current(lab_now() + 10 * kSecond); !current) return current.error();
     experiment.start({.start = lab_now(), .length = length});
     const Summary summary = experiment.finish();

@@ -65,7 +65,7 @@ Status Failover::found() {
                  .ledgers = settings_.ledgers,
                  .gateways = settings_.gateways,
                  .replicas = static_cast<uint32_t>(settings_.ledgers),
-.placement = Placement::kTogether},
+                 .placement = Placement::kTogether},
                 {.rates = chain_rates_for(settings_), .flows = pb::FLOWS_CONNECTION}, folder_.path());
   if (!plan) return plan.error();
   plan_ = std::move(*plan);

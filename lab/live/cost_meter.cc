@@ -102,7 +102,8 @@ void CostMeter::sample_programs(const node::NodeSettings& node, pid_t pid) {
     std::ifstream lines(fmt::format("/proc/{}/fdinfo/{}", pid, file.filename().string()));
     for (std::string name; lines >> name;) lines >> info[name];
     costs_.cpu_seconds[fmt::format("{}_programs", role_name(node.role))] +=
-        rise(pid, "program " + info["prog_id:"], std::strtod(info["run_time_ns:"].c_str(), nullptr)) / kSecond;
+        rise(pid, "program " + info["prog_id:"], std::strtod(info["run_time_ns:"].c_str(), nullptr)) /
+        kSecond;
   }
 }
 

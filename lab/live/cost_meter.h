@@ -19,7 +19,8 @@ io::Descriptor time_kernel_programs();
 class CostMeter {
  public:
   // `station_cpu` tells the seconds that the stations' threads have used.
-  explicit CostMeter(std::function<double()> station_cpu = [] { return 0.0; }) : station_cpu_(std::move(station_cpu)) {}
+  explicit CostMeter(std::function<double()> station_cpu = [] { return 0.0; })
+      : station_cpu_(std::move(station_cpu)) {}
 
   // What is sampled before begin() only sets the baseline.
   void sample_machine();

@@ -26,7 +26,8 @@ Result<io::Descriptor> enter_new_namespace() {
     if (!(std::ofstream(fmt::format("/proc/sys/net/ipv4/{}", name)) << value << std::flush))
       return fail(Code::kIo, "cannot set {} in a new network namespace", name);
   }
-  std::ofstream("/proc/sys/net/ipv6/conf/default/disable_ipv6") << 1;  // A kernel without IPv6 has no such file.
+  std::ofstream("/proc/sys/net/ipv6/conf/default/disable_ipv6")
+      << 1;  // A kernel without IPv6 has no such file.
   if (Status up = run_batch("ip", "link set lo up\n"); !up) return up.error();
   return threads_namespace();
 }
@@ -50,7 +51,8 @@ std::string Namespace::path() const { return fmt::format("/proc/{}/fd/{}", getpi
 
 Status run_batch(const std::string& program, const std::string& commands) {
   const io::TempFolder folder;
-  if (Status written = io::write_file(folder.path() / "in", commands, io::Sync::kNo); !written) return written;
+  if (Status written = io::write_file(folder.path() / "in", commands, io::Sync::kNo); !written)
+    return written;
   const std::string line = fmt::format("PATH=$PATH:/usr/sbin {0} -batch - <'{1}/in' >'{1}/out' 2>&1", program,
                                        folder.path().string());
   if (std::system(line.c_str()) == 0) return {};  // NOLINT(cert-env33-c, concurrency-mt-unsafe)

@@ -9,8 +9,8 @@ namespace cw::lab {
 // A network namespace with no name, so it goes, with its devices, when the last process that uses it does.
 class Namespace {
  public:
-  // Keeps the calling thread in a namespace for as long as it lives. The sockets, threads and processes that the
-  // thread makes meanwhile stay there.
+  // Keeps the calling thread in a namespace for as long as it lives. The sockets, threads and processes that
+  // the thread makes meanwhile stay there.
   class Visit {
    public:
     explicit Visit(const Namespace& visited);

@@ -84,13 +84,15 @@ Status Network::make_wires() const {
 Status Network::join_other_hosts() const {
   const Shape& shape = plan_.shape;
   const size_t own = shape.place_of(host_);
-  std::string routes = fmt::format("address add {}/32 dev overlay\nlink set overlay up\n", overlay_address(own));
+  std::string routes =
+      fmt::format("address add {}/32 dev overlay\nlink set overlay up\n", overlay_address(own));
   std::string tunnels;
   for (size_t host = 0; host < shape.hosts.size(); ++host) {
     if (host == own) continue;
     const Result<Underlay> underlay = find_underlay(shape.hosts[host]);
     if (!underlay) return underlay.error();
-    routes += fmt::format("neighbour add {} lladdr {} dev overlay\n", overlay_address(host), overlay_mac(host));
+    routes +=
+        fmt::format("neighbour add {} lladdr {} dev overlay\n", overlay_address(host), overlay_mac(host));
     routes += fmt::format("route add {} dev overlay advmss {}\n", overlay_address(host),
                           std::min(underlay->mtu, kWireMtu) - kOverlayHeaders - kTcpHeaders);
     tunnels += fmt::format("fdb add {} dev overlay dst {} port {}\n", overlay_mac(host), underlay->address,
@@ -103,8 +105,9 @@ Status Network::join_other_hosts() const {
                           plan_.node_address(host));
   }
   Status done = run_batch(
-      "ip", fmt::format("link add name overlay address {} mtu {} netns {} type vxlan id 1 dstport {} nolearning\n",
-                        overlay_mac(own), kWireMtu, switch_->path(), overlay_port(shape, own)));
+      "ip",
+      fmt::format("link add name overlay address {} mtu {} netns {} type vxlan id 1 dstport {} nolearning\n",
+                  overlay_mac(own), kWireMtu, switch_->path(), overlay_port(shape, own)));
   const Namespace::Visit visit(*switch_);
   if (done) done = run_batch("ip", routes);
   return done ? run_batch("bridge", tunnels) : done;

@@ -90,7 +90,8 @@ void place_functions(Plan& plan) {
       for (const size_t other : draw_others(host, firsts.size() - 1, functions, random))
         *function++ = firsts[other] + random.below(servers_on(other));
     } else if (plan.shape.placement == Placement::kReference) {
-      for (const size_t other : draw_others(chain.servers[0] - firsts[host], servers_on(host), functions, random))
+      for (const size_t other :
+           draw_others(chain.servers[0] - firsts[host], servers_on(host), functions, random))
         *function++ = firsts[host] + other;
     }
   }
@@ -104,7 +105,8 @@ void place_chains(Plan& plan) {
   place_functions(plan);
   for (ServerPlan& server : plan.servers) server.rates.assign(plan.taps(), 0);
   for (const ChainPlan& chain : plan.chains) {
-    for (size_t tap = 0; tap < plan.taps(); ++tap) plan.servers[chain.servers[tap]].rates[tap] += chain.route.rate;
+    for (size_t tap = 0; tap < plan.taps(); ++tap)
+      plan.servers[chain.servers[tap]].rates[tap] += chain.route.rate;
   }
 }
 

@@ -71,7 +71,9 @@ class Builder {
 };
 
 // The tap that sees what a stage sends.
-size_t tap_after(const Plan& plan, Stage stage) { return stage == stages_of(plan) - 1 ? 0 : hop_of(stage) + 1; }
+size_t tap_after(const Plan& plan, Stage stage) {
+  return stage == stages_of(plan) - 1 ? 0 : hop_of(stage) + 1;
+}
 
 const node::NodeSettings& tap_node(const Plan& plan, const ChainPlan& chain, size_t tap) {
   return plan.settings.nodes[plan.servers[chain.servers[tap]].taps[tap]];
@@ -140,8 +142,8 @@ Status check(const Plan& plan) {
 Status add_nodes(Plan& plan) {
   Shape& shape = plan.shape;
   if (shape.first_port == 0) {
-    const size_t nodes = shape.ledgers + shape.gateways + shape.pooled_verifiers +
-                         shape.servers_per_host * (plan.taps() + 1);
+    const size_t nodes =
+        shape.ledgers + shape.gateways + shape.pooled_verifiers + shape.servers_per_host * (plan.taps() + 1);
     const auto port =
         io::find_free_ports(nodes * node::kPortsPerNode + shape.servers_per_host * stages_of(plan));
     if (!port) return port.error();
@@ -172,7 +174,8 @@ std::vector<std::string> Plan::gateway_urls() const {
 }
 
 std::pair<const ServerPlan*, double> Plan::busiest_server() const {
-  const auto busiest = std::ranges::max_element(servers, {}, [](const auto& server) { return server.rates.back(); });
+  const auto busiest =
+      std::ranges::max_element(servers, {}, [](const auto& server) { return server.rates.back(); });
   return {&*busiest, busiest->rates.back()};
 }
 

@@ -19,7 +19,8 @@ constexpr int kMaxReceivesInARow = 8;
 constexpr int kStagePriority = 5;
 constexpr int kLastLinkPriority = 10;
 
-// Taking the truth holds up the packets, so it is done a few chains at a time, and more often on a busy station.
+// Taking the truth holds up the packets, so it is done a few chains at a time, and more often on a busy
+// station.
 constexpr size_t kChainsInATruth = 64;
 constexpr Nanos kTruthEvery = 100 * kMillisecond;
 constexpr double kBusyRate = 12'000;

@@ -56,7 +56,8 @@ class StationRunner {
 
   // One stage of one station. It belongs to one thread.
   struct alignas(64) Port {
-    Port(Site& site, Stage stage, io::UdpSocket socket) : site(site), stage(stage), socket(std::move(socket)) {}
+    Port(Site& site, Stage stage, io::UdpSocket socket)
+        : site(site), stage(stage), socket(std::move(socket)) {}
 
     io::UdpSender::Totals totals() const;
     Nanos next_due() const { return std::max(site.station->next_due(stage), next_release); }

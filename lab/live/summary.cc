@@ -106,7 +106,9 @@ Figures cost_figures(const Costs& costs, const Tally& tally, double seconds) {
 }
 
 Figures lab_figures(const Summary& summary) {
-  const auto cores = [&](double used) { return rounded(ratio(used * summary.hosts, summary.host_seconds), 3); };
+  const auto cores = [&](double used) {
+    return rounded(ratio(used * summary.hosts, summary.host_seconds), 3);
+  };
   return {{"station_cores", cores(summary.costs.station_cpu_seconds)},
           {"lab_cores", cores(summary.costs.lab_cpu_seconds)},
           {"machine_cores", cores(summary.costs.machine_cpu_seconds)},

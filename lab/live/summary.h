@@ -15,7 +15,8 @@ struct Costs {
   double held_packets = 0;                         // By taggers.
 
   // No figure for the product includes these. Each holds the one before.
-  double station_cpu_seconds = 0;  // The lab's threads that move packets, with any kernel program that they set off.
+  double station_cpu_seconds =
+      0;  // The lab's threads that move packets, with any kernel program that they set off.
   double lab_cpu_seconds = 0;
   double machine_cpu_seconds = 0;
 };
@@ -45,7 +46,8 @@ struct Summary {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Costs, cpu_seconds, sent_bytes, wire_bytes, feed_bytes, most_cpu_seconds,
-                                   most_files, held_packets, station_cpu_seconds, lab_cpu_seconds, machine_cpu_seconds)
+                                   most_files, held_packets, station_cpu_seconds, lab_cpu_seconds,
+                                   machine_cpu_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, hosts, host_seconds, local, spread, severed, shed, lateness,
                                    link_packets, link_messages, costs, agents)
 

@@ -74,8 +74,9 @@ Status Testbed::start_nodes() {
   network_ = std::move(*network);
   if (Status written = plan_.shape.linked_witnesses ? write_linked_queues(plan_, host_) : Status(); !written)
     return written;
-  std::ranges::copy_if(plan_.settings.nodes, std::back_inserter(nodes_),
-                       [address = plan_.node_address(host_)](const auto& node) { return node.host == address; });
+  std::ranges::copy_if(
+      plan_.settings.nodes, std::back_inserter(nodes_),
+      [address = plan_.node_address(host_)](const auto& node) { return node.host == address; });
   for (const bool linked : {false, true}) {
     node::Settings part{.data = plan_.settings.data, .control = plan_.settings.control};
     std::ranges::copy_if(nodes_, std::back_inserter(part.nodes),
@@ -95,7 +96,8 @@ node::Supervisor& Testbed::supervisor(const std::string& node) {
 }
 
 Costs Testbed::measure(MeasuredTime time, Experiment* experiment) {
-  const io::Descriptor timing = plan_.shape.attach == Attach::kKernel ? time_kernel_programs() : io::Descriptor(-1);
+  const io::Descriptor timing =
+      plan_.shape.attach == Attach::kKernel ? time_kernel_programs() : io::Descriptor(-1);
   CostMeter meter([experiment] { return experiment != nullptr ? experiment->station_cpu_seconds() : 0; });
   const auto sample = [&](auto what) {
     for (const node::NodeSettings& node : nodes_) (meter.*what)(node, supervisor(node.name).pid(node.name));

@@ -4,8 +4,8 @@
 
 namespace cw::lab {
 
-// Carries a local cluster's traffic over the same network and stations, with no ChainWitness at all. The summary
-// has the delays, the losses and the lab's costs.
+// Carries a local cluster's traffic over the same network and stations, with no ChainWitness at all. The
+// summary has the delays, the losses and the lab's costs.
 Result<Summary> run_untapped(Shape shape, const Workload& workload, Schedule schedule);
 
 }  // namespace cw::lab

@@ -42,7 +42,8 @@ void Station::receive(Stage stage, std::span<const io::Datagram> datagrams, Nano
   }
   for (size_t i = 0; i < chains.size(); ++i) {
     if (chains[i] != nullptr && !chains[i]->takes(stage, datagrams[i].bytes)) chains[i] = nullptr;
-    if (chains[i] != nullptr && chains[i]->home != nullptr) chains[i]->home->recorder.flights().prefetch(serial_of(datagrams[i].bytes));
+    if (chains[i] != nullptr && chains[i]->home != nullptr)
+      chains[i]->home->recorder.flights().prefetch(serial_of(datagrams[i].bytes));
   }
   for (size_t i = 0; i < chains.size(); ++i) {
     if (chains[i] != nullptr) admit(*chains[i], stage, datagrams[i].bytes, datagrams[i].time + offset);
@@ -55,7 +56,8 @@ void Station::receive(Stage stage, std::span<uint8_t> datagram, Nanos time) {
 
 void Station::admit(Chain& chain, Stage stage, std::span<uint8_t> datagram, Nanos time) {
   if (stage == sink_ && chain.route.spread) note_remote_hold(chain, datagram, time);
-  Flight* flight = chain.home != nullptr ? chain.home->recorder.reached(stage, frame_of(datagram), time) : nullptr;
+  Flight* flight =
+      chain.home != nullptr ? chain.home->recorder.reached(stage, frame_of(datagram), time) : nullptr;
   if (stage == 0 && flight != nullptr) plan_tampering(chain, *flight);
   if (flight != nullptr) time -= flight->overdue.get();
   if (is_link(stage)) {
@@ -151,8 +153,8 @@ void Station::take_detours(Stage stage) {
 
 // Another process may play the functions ahead, but their policies are known.
 bool Station::ends_ahead(const Chain& chain, Flight& flight, size_t link) const {
-  for (size_t next = link;
-       next < settings_.path.functions.size() && !chain.followed(function_stage(next)); ++next) {
+  for (size_t next = link; next < settings_.path.functions.size() && !chain.followed(function_stage(next));
+       ++next) {
     if (blocks(chain, next, flight.truth.serial)) {
       flight.end(chain.route.spread ? Fate::kUnsure : Fate::kBlocked, next);
       return true;
@@ -192,7 +194,8 @@ void Station::enter_function(Chain& chain, size_t function, Bytes datagram, Flig
     chain.home->recorder.policy_sent();
     const Offer reset = reset_for(offer_of(frame_of(datagram)));
     std::vector<uint8_t> buffer;
-    hold(chain, stage, make_datagram(chain, reset, kExtraSerial | chain.home->station.extras_++, buffer), nullptr, due);
+    hold(chain, stage, make_datagram(chain, reset, kExtraSerial | chain.home->station.extras_++, buffer),
+         nullptr, due);
   }
 }
 

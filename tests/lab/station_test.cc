@@ -24,26 +24,34 @@ class Loop final : public Station::Outlet {
   std::pair<Nanos, Nanos> stall;  // The station does not run between these times.
   Nanos tick = kFineTick;         // Of every stage but the last link.
 
+  Stages away;  // Another station plays these stages.
+
   void send(Stage from, const NextHop& /*to*/, Bytes datagram, uint64_t /*order*/) override {
     queue_.emplace_back(from == kSink ? 0 : from + 1, std::vector(datagram.begin(), datagram.end()));
   }
 
   Truth run(const PathConditions& conditions, const TamperSettings& tamper) {
-    const Route route{.vni = 7, .rate = 10'000, .stages = 0xff, .next = std::vector<NextHop>(kSink + 1)};
+    const Route route{.vni = 7, .rate = 10'000, .stages = ~away, .next = std::vector<NextHop>(kSink + 1)};
+    Route visit = route;
+    visit.home = false;
+    visit.stages = away;
     PathSettings path = reference_path(conditions);
     for (LinkSettings& link : path.links) link.delay += 3 * tick;
     Station station({path, tamper, {route}, 1, 0, 2 * kSecond}, *this);
+    Station other({path, tamper, {visit}, 2, 0, 2 * kSecond}, *this);
+    other.follow_chains_of(station);
+    const auto player = [&](Stage stage) -> Station& { return away[stage] ? other : station; };
     for (Nanos now = 0; now < 3 * kSecond; now += kFineTick) {
       if (now > stall.first && now < stall.second) continue;
       station.generate(now);
       for (Stage stage = 0; stage < kSink; ++stage) {
-        if (now % tick == 0 || stage == kSink - 1) station.release(stage, now);
+        if (now % tick == 0 || stage == kSink - 1) player(stage).release(stage, now);
       }
       for (auto& [stage, datagram] : std::exchange(queue_, {})) {
         const bool arrives = tap(stage, datagram);
         arrivals[stage] += arrives;
-        if (arrives) station.receive(stage, datagram, now);
-        if (!arrives && overflows) station.note_overflow(stage, now);
+        if (arrives) player(stage).receive(stage, datagram, now);
+        if (!arrives && overflows) player(stage).note_overflow(stage, now);
       }
     }
     Truth truth;
@@ -65,8 +73,13 @@ auto lose_every_hundredth_at(Stage stage) {
   };
 }
 
-TEST(Station, AccountsForEveryPacketThatReachesTheSink) {
+// The parameter tells the stages that a second station plays.
+class Stations : public testing::TestWithParam<Stages> {};
+INSTANTIATE_TEST_SUITE_P(OneOrTwo, Stations, testing::Values(Stages(), Stages(0b0011'0010)));
+
+TEST_P(Stations, AccountForEveryPacketThatReachesTheSink) {
   Loop loop;
+  loop.away = GetParam();
   const Truth truth =
       loop.run({.loss = 0.01, .reorder = 0.01, .ips_drops = 0.01}, {.packets = 0.05, .strays = 20});
   EXPECT_EQ(truth.packets.size(), loop.arrivals[0]);
@@ -92,9 +105,10 @@ TEST(Station, SendsOnlyRightChecksums) {
             truth.packets.size() - count(truth, Fate::kBlocked) - count(truth, Fate::kDropped));
 }
 
-TEST(Station, TellsItsOwnOverflowFromATapsLoss) {
+TEST_P(Stations, TellTheirOwnOverflowFromATapsLoss) {
   for (const bool overflows : {false, true}) {
     Loop loop;
+    loop.away = GetParam();
     loop.tap = lose_every_hundredth_at(link_stage(2));
     loop.overflows = overflows;
     const Truth truth = loop.run({}, {});
@@ -155,8 +169,7 @@ TEST(Station, DoubtsOnlyASpreadChainsPacketsWhoseTripPassedTheWitnessLimit) {
   };
   for (const Nanos trip : {kSecond, 1300 * kMillisecond}) {
     Sent sent;
-    Route route{
-        .vni = 7, .rate = 10'000, .stages = 1 | 1 << kSink, .next = std::vector<NextHop>(kSink + 1)};
+    Route route{.vni = 7, .rate = 10'000, .stages = 1 | 1 << kSink, .next = std::vector<NextHop>(kSink + 1)};
     route.spread = true;
     Station station({reference_path({.loss = 0, .firewall_drops = 0}), {}, {route}, 1, 0, kSecond}, sent);
     constexpr Nanos kLeft = 50 * kMillisecond;

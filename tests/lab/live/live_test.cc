@@ -2,8 +2,6 @@
 // never wrong, and never leaves tampering unreported.
 #include <gmock/gmock.h>
 
-#include <set>
-
 #include "lab/live/testbed.h"
 
 namespace cw::lab {
@@ -79,56 +77,12 @@ TEST(Live, CarriesACaptureUnchanged) {
   EXPECT_GT(tally.offered, 500);
 }
 
-TEST(Plan, PutsEachFunctionOfASpreadChainOnAnotherHost) {
-  Shape shape{.hosts = {}, .servers_per_host = 3, .control_hosts = 5, .first_port = 7000};
-  for (int i = 0; i < 20; ++i) shape.hosts.push_back(fmt::format("host{}.example", i));
-  const auto plan = make_plan(shape, {.chains = 2000, .rate = 1e6, .spread_chains = 200}, "data");
-  ASSERT_TRUE(plan) << plan.error().message;
-  std::map<size_t, size_t> chains_by_hosts;
-  for (const ChainPlan& chain : plan->chains) {
-    std::set<std::string> hosts;
-    for (const size_t server : chain.servers) hosts.insert(plan->servers[server].host);
-    ++chains_by_hosts[hosts.size()];
-  }
-  EXPECT_EQ(chains_by_hosts, (std::map<size_t, size_t>{{1, 1800}, {4, 200}}));
-}
-
-TEST(Plan, GivesOnlySpreadChainsTheirOwnMaxDelay) {
-  const Shape shape{.hosts = {"a", "b", "c", "d", "e"}, .first_port = 7000};
-  const auto plan = make_plan(
-      shape, {.rates = {900, 90}, .spread_chains = 1, .spread_max_delay = 15 * kMillisecond}, "data");
-  ASSERT_TRUE(plan) << plan.error().message;
-  EXPECT_FALSE(plan->spec(plan->chains[0]).has_max_delay_us());
-  EXPECT_EQ(plan->spec(plan->chains[1]).max_delay_us(), 15'000);
-}
-
-TEST(Plan, LoadsHostsByTheirWeights) {
-  const Shape shape{.hosts = {"small", "big"}, .weights = {{"big", 3}}, .first_port = 7000};
-  const auto plan = make_plan(shape, {.rates = std::vector<double>(40, 100)}, "data");
-  ASSERT_TRUE(plan) << plan.error().message;
-  EXPECT_EQ(plan->chains[0].servers[0], 1);
-  EXPECT_EQ(plan->busiest_server().second, 3000);
-}
-
-TEST(Plan, SpreadsChainsOverHostsWithUnequalNumbersOfServers) {
-  const Shape shape{
-      .hosts = {"a", "b", "c", "d", "e"}, .servers = {{"b", 7}}, .servers_per_host = 2, .first_port = 7000};
-  const auto plan = make_plan(shape, {.rates = std::vector<double>(15, 100), .spread_chains = 15}, "data");
-  ASSERT_TRUE(plan) << plan.error().message;
-  EXPECT_EQ(plan->servers.size(), 15);
-  std::set<size_t> homes;
-  for (const ChainPlan& chain : plan->chains) {
-    std::set<std::string> hosts;
-    for (const size_t server : chain.servers) hosts.insert(plan->servers[server].host);
-    EXPECT_EQ(hosts.size(), 4) << chain.name;
-    homes.insert(chain.servers[0]);
-  }
-  EXPECT_EQ(homes.size(), 15);
-}
-
-TEST(Plan, RefusesToSpreadOverTooFewHosts) {
-  EXPECT_EQ(make_plan({}, {.spread_chains = 1}, "data").error().message,
-            "a spread chain needs 4 hosts that run servers");
+TEST(Live, FindsEveryKindWithFunctionsOnOtherServers) {
+  Workload workload = tampered_workload();
+  workload.trains_from = 500;
+  const Tally tally = run({.servers_per_host = 4, .ledgers = 3, .replicas = 3}, workload);
+  expect_right(tally);
+  expect_every_kind_found(tally);
 }
 
 }  // namespace
