@@ -71,12 +71,16 @@ std::optional<Connection> BlockMap::connection_of(const Verdict& verdict) const 
 // Packets are dealt last first, so where two blocks share a microsecond the later one is filled first.
 size_t BlockMap::find(const std::vector<size_t>& blocks, Nanos time) const {
   const auto first = [&](size_t block) { return verdicts_[block].first_time - kRounding; };
+  size_t found = kNoBlock;
   for (auto block = std::ranges::upper_bound(blocks, time, {}, first); block != blocks.begin();) {
     const Verdict& verdict = verdicts_[*--block];
     if (verdict.last_time + kRounding < time) break;
-    if (packets_[*block].size() < verdict.packets) return *block;
+    if (packets_[*block].size() >= verdict.packets) continue;
+    found = *block;
+    // One whose last packets are written off is never filled, and must not take the last of the block before.
+    if (time >= verdict.first_time || !written_off(verdict.last_time)) break;
   }
-  return kNoBlock;
+  return found;
 }
 
 size_t BlockMap::find_own(const History::Packet& packet) const {

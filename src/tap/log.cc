@@ -49,7 +49,11 @@ void Log::close_with(const PackedPackets& packets, Sum digests) {
 }
 
 void Log::store(const Run& run, Nanos first, Nanos last, const PackedPackets& packets, Sum digests) {
+  const std::optional<Round>& round = run.manifest.round;
+  const uint64_t blocks = round ? round->first_number + round->blocks.size() + round->pool.has_value()
+                                : start_at(open_run()).blocks;
   Stored& kept = runs_.emplace_back();
+  kept.blocks = blocks;
   kept.first = first;
   kept.last = last;
   kept.sum = digests & kSumMask;
@@ -85,7 +89,9 @@ Nanos Log::seal(Nanos through) {
 LogStart Log::start_at(uint64_t run) const {
   LogStart start = start_;
   start.run = run;
-  if (run > first_run_) start.since = std::max(start.since, stored(run - 1).last);
+  if (run == first_run_) return start;
+  start.since = std::max(start.since, stored(run - 1).last);
+  start.blocks = stored(run - 1).blocks;
   return start;
 }
 
@@ -124,6 +130,7 @@ void Log::evict_run() {
   summary_bytes_ -= run.summary_bytes();
   owner_.shrank(0, run.summary_bytes());
   start_.since = std::max(start_.since, run.last);
+  start_.blocks = run.blocks;
   runs_.pop_front();
   first_detailed_ = std::max(first_detailed_, ++first_run_);
 }

@@ -103,6 +103,7 @@ class alignas(kCacheLine) Log {
     Nanos first = 0;  // Exact, where the summary's may be rounded.
     Nanos last = 0;
     Sum sum = 0;
+    uint64_t blocks = 0;  // Closed by its end.
     std::string summary;
     PackedPackets packets;
 
@@ -123,7 +124,7 @@ class alignas(kCacheLine) Log {
 
   Logs& owner_;
   LogKey key_;
-  LogStart start_;  // Its `since` is that of `first_run_`.
+  LogStart start_;  // Its `since` and `blocks` are those of `first_run_`.
   Settle settle_;
 
   std::deque<Stored> runs_;

@@ -177,6 +177,7 @@ void write_news(Writer& out, RunCodec& codec, const News& news, const News& befo
     out.varint(news.start->settings_version);
     out.varint(news.start->run);
     write_time(out, news.start->since, now);
+    out.varint(news.start->blocks);
   }
   if (news.through) write_time(out, *news.through, now);
   for (size_t i = 0; i < lags.size(); ++i) {
@@ -200,6 +201,7 @@ News read_news(Reader& in, RunCodec& codec, const News& before, Nanos now) {
     start.settings_version = in.varint();
     start.run = in.varint();
     start.since = read_time(in, now);
+    start.blocks = in.varint();
   }
   if (flags & kHasThrough) news.through = read_time(in, now);
   if (flags & kMirrored) {

@@ -21,13 +21,15 @@ Assembler::Assembler(const pb::Chain& chain, const Parts& parts, Nanos wall_offs
       in_flight_(parts.evidence, parts.copies, [this](Tag tag) { return block_of(tag).home; }),
       wall_offset_(wall_offset) {}
 
-void Assembler::start(LogId log, RunId first, Nanos since) {
-  manifests_.push({.id = first, .first = since, .new_log = log});
+void Assembler::start(LogId log, RunId first, Nanos since, uint64_t blocks) {
+  manifests_.push({.id = first, .first = since, .new_log = log, .blocks_before = blocks});
+  if (first.number > 0 && parts_.evidence.logs[0].trouble.blind(since - tap::kMaxBlockTime, since))
+    unknown_until_ = since + tap::kMaxBlockTime + kClockError;
 }
 
 void Assembler::add(RunId id, tap::Run& run, Nanos offset, Nanos error) {
   waiting_ += run.count;
-  manifests_.push({id, run.count, run.first, run.last, offset, error, 0, std::move(run.manifest)});
+  manifests_.push({id, run.count, run.first, run.last, offset, error, 0, 0, std::move(run.manifest)});
 }
 
 void Assembler::advance(Nanos through) {
@@ -53,6 +55,7 @@ bool Assembler::step() {
     read_ = entry.first;
     if (entry.count > 0) {
       if (sent.empty()) return false;
+      read_from_ = std::min(read_from_, entry.first);
       const std::span<const Trace> traces(&sent[sent.head()], sent.front().end - sent.head());
       note_promotions(entry);  // First, since the run's copies may belong to the groups that this begins.
       if (!in_flight_.ready(sent.front(), traces)) return false;
@@ -83,6 +86,8 @@ void Assembler::begin_log(const Entry& entry) {
   for (ClosedBlock& block : lost.blocks) block.closed.last += offset_;
   lost.new_log = true;
   lost.log = entry.new_log;
+  lost.first_number = entry.blocks_before;
+  lost.whole = entry.id.number == 0;
   lost.reach = in_flight_.last_seen();
   lost.offset = 0;
   lost.wall_offset = wall_offset_;
@@ -92,6 +97,7 @@ void Assembler::begin_log(const Entry& entry) {
   closing_.reset();
   pool_.reset();
   next_pool_block_ = entry.id.number == 0 ? 0 : Home::kUnnumbered;
+  read_from_ = entry.id.number == 0 ? kLongAgo : kForever;
   own_.clear();
   survey();
   delivery_.reset();
@@ -246,6 +252,7 @@ void Assembler::close_part(const Entry& entry) {
     parts_.copies.renumber(pool.home);
   next_pool_block_ = part.pool_block + (part.pool ? 1 : 0);
   if (part.pool) {
+    if (part.pool->first < read_from_) pool.home.flow = ClosedBlock::kUnknownFlow;
     add(std::move(pool), *part.pool);
   } else if (pool.packets > 0) {
     // Packets in a pool that the tagger does not know of must still spoil the MAC.
@@ -263,7 +270,8 @@ void Assembler::end_round(const Entry& entry) {
   round.wall_offset = part.wall_offset;
   wall_offset_ = part.wall_offset - entry.offset;
   survey();
-  round.left_open_from = std::min(own_began_, round.last);
+  const bool all_known = round.last + round.offset > unknown_until_;
+  round.left_open_from = std::min(own_began_, round.last - (all_known ? 0 : tap::kMaxBlockTime));
   round.open_from = std::min(round.open_from, round.left_open_from);
   add_cut({entry.id.life, entry.id.number + 1});
 

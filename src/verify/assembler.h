@@ -32,14 +32,14 @@ class Assembler {
 
   Assembler(const pb::Chain& chain, const Parts& parts, Nanos wall_offset);
 
-  // The manifest, in order. A log begins at `since` on the timeline.
-  void start(LogId log, RunId first, Nanos since);
+  // The manifest, in order. A log is read from `since` on the timeline, after so many of its blocks.
+  void start(LogId log, RunId first, Nanos since, uint64_t blocks);
   void add(RunId id, tap::Run& run, Nanos offset, Nanos error);  // Takes the lists of its manifest.
 
   // `through` is how far the manifest is complete, on the timeline.
   void advance(Nanos through);
 
-  Progress progress() const { return {read_, wall_offset_, listed_, waiting_}; }
+  Progress progress() const { return {read_, wall_offset_, wall_error_, listed_, waiting_}; }
 
   // On the timeline: every packet sent before this has been dealt, and every round that ended before it
   // closed.
@@ -48,7 +48,13 @@ class Assembler {
   // As Round::find(), among the blocks that the judge does not have yet.
   std::optional<Home> find(std::optional<Tag> tag, Passing packet);
 
-  void set_wall_offset(Nanos offset) { wall_offset_ = offset; }
+  void set_wall_offset(Nanos offset, Nanos error) {
+    wall_offset_ = offset;
+    wall_error_ = error;
+  }
+
+  // On the timeline: until then a block may be open that began in a part of the log that was not read.
+  Nanos unknown_until() const { return unknown_until_; }
 
   bool idle() const { return manifests_.empty() && !pool_ && own_.empty() && !closing_; }
   size_t open_blocks() const {
@@ -76,7 +82,8 @@ class Assembler {
     Nanos last = 0;
     Nanos offset = 0;
     Nanos error = 0;
-    LogId new_log = 0;  // If set, this is no run but the start of a log.
+    LogId new_log = 0;  // If set, this is no run but the start of a log, after `blocks_before`.
+    uint64_t blocks_before = 0;
     tap::Manifest manifest;
 
     Nanos earliest(Nanos time) const { return time + offset - error; }
@@ -128,6 +135,8 @@ class Assembler {
   Parts parts_;
   InFlight in_flight_;
   Nanos wall_offset_;  // From the timeline.
+  Nanos wall_error_ = 0;
+  Nanos unknown_until_ = kLongAgo;
 
   Fifo<Entry> manifests_;
   LogId log_ = 0;
@@ -137,6 +146,7 @@ class Assembler {
   uint64_t waiting_ = 0;  // Packets in `manifests_`.
   std::optional<Open> pool_;
   uint64_t next_pool_block_ = Home::kUnnumbered;
+  Nanos read_from_ = kLongAgo;  // On the tagger's clock: this log's first packet that was read.
   TagMap<Open> own_;
   std::optional<Closing> closing_;
   std::optional<Delivery> delivery_;

@@ -118,7 +118,6 @@ struct ChainVerifier::Parts {
   Assembler assembler;
   ReplayPoint replay;
   Nanos tagger_start = kForever;
-  Nanos tagger_overran = kLongAgo;
   Nanos exit_renewed = kLongAgo;         // When its log began, if that follows one which no checkpoint names.
   std::optional<Nanos> exit_lost_until;  // If its log does not resume at the checkpoint.
   uint32_t advances = 0;
@@ -145,8 +144,7 @@ void ChainVerifier::start(size_t point, const tap::LogStart& start, Nanos offset
 
   if (point == 0) {
     parts.tagger_start = std::min(parts.tagger_start, since);
-    if (after_gap && start.run > 0) parts.tagger_overran = since;
-    parts.assembler.start(start.log, log.next_id(), since);
+    parts.assembler.start(start.log, log.next_id(), since, start.blocks);
   } else if (point == parts.layout.exit()) {
     // Only the exit sees every injection, so what it missed must be said even if the chain seemed idle.
     if (after_gap && first) {
@@ -259,16 +257,15 @@ Nanos ChainVerifier::complete_through() const {
   Nanos through =
       std::min({parts.tally.resolved(), parts.assembler.oldest_last(), parts.judge.oldest_undecided()});
   for (const TraceStream& stream : parts.streams) through = std::min(through, stream.unread_from());
-  // A block whose runs were overrun is known only once it closes, and so is the loss of any since the mark.
-  const bool all_known = through > parts.tagger_overran + tap::kMaxBlockTime + kClockError;
-  if (all_known) return through;
-  const Nanos marked = mark().last_time - parts.assembler.progress().wall_offset;
-  return std::min({through, parts.tagger_overran - tap::kMaxBlockTime, marked});
+  // A block whose first runs were overrun is known only once it closes.
+  if (through > parts.assembler.unknown_until()) return through;
+  return std::min(through, mark().last_time - parts.assembler.progress().wall_offset);
 }
 
 bool ChainVerifier::idle() const {
   const Parts& parts = *parts_;
   return parts.begun && parts.assembler.idle() && parts.judge.idle() && parts.tally.idle() &&
+         parts.logs[0].through() > parts.assembler.unknown_until() &&
          std::ranges::all_of(parts.streams, &TraceStream::empty) &&
          std::ranges::all_of(parts.logs, [](const PointLog& log) { return log.runs().empty(); });
 }
@@ -310,7 +307,7 @@ void ChainVerifier::prefetch_for_advance(int depth) const {
 
 bool ChainVerifier::unfinished() const { return parts_->unfinished; }
 bool ChainVerifier::must_rewind() const { return parts_->sums.differs(); }
-void ChainVerifier::set_wall_offset(Nanos offset) { parts_->assembler.set_wall_offset(offset); }
+void ChainVerifier::set_wall_offset(Nanos offset, Nanos error) { parts_->assembler.set_wall_offset(offset, error); }
 void ChainVerifier::stop_being_eager() { parts_->options.eager = false; }
 const Mark& ChainVerifier::mark() const { return parts_->judge.mark(); }
 size_t ChainVerifier::open_blocks() const {

@@ -63,8 +63,8 @@ class ChainVerifier {
   // An extra packet seen by this time may have come by an earlier path, so it proves no injection.
   void expect_old_packets(Nanos until);
 
-  // Dates what no manifest does, such as an idle chain's strays. It is as in Options.
-  void set_wall_offset(Nanos offset);
+  // Dates what no manifest does, such as an idle chain's strays. It is as in Options, to within `error`.
+  void set_wall_offset(Nanos offset, Nanos error);
 
   // Every question needs an answer in the end, if only an empty one.
   std::vector<Question> take_questions();

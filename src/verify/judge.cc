@@ -1,5 +1,6 @@
 #include "verify/judge.h"
 
+#include <cassert>
 #include <ranges>
 
 namespace cw::verify {
@@ -128,8 +129,9 @@ void Judge::tell_strays(Sitting& sitting) {
       if (sums == SumCheck::Result::kPending) return;
       if (sums == SumCheck::Result::kUnavailable) notes.doubt_tagger(live());
 
-      const Nanos wall_offset = sitting.progress.wall_offset;
-      Verdict verdict = stray(strays->first + wall_offset, strays->last + wall_offset, Reason::kNone);
+      const Nanos least_offset = sitting.progress.wall_offset - sitting.progress.wall_error;
+      const Nanos most_offset = sitting.progress.wall_offset + sitting.progress.wall_error;
+      Verdict verdict = stray(strays->first + least_offset, strays->last + most_offset, Reason::kNone);
       verdict.packets = notes.extras;
       notes.count_policy(layout_, verdict);
       if (!notes.decide(layout_, verdict)) {
@@ -138,7 +140,7 @@ void Judge::tell_strays(Sitting& sitting) {
       }
       // The first pass may have had no such doubt, or have put the packet in a block that ended later.
       if (strays->last < options_.called_complete)
-        verdict.last_time = whole(options_.called_complete + wall_offset, kMicrosecond);
+        verdict.last_time = whole(options_.called_complete + most_offset, kMicrosecond);
       tell(std::move(verdict), sitting);
     }
     notebook_.close_first_strays(has_news);
@@ -163,35 +165,59 @@ bool Judge::change_log(Round& lost, Sitting& sitting) {
     }
     notebook_.close(block.home.serial);
   }
-  if (mark_.log == lost.log) return true;
-  if (mark_.log == 0 && mark_.stands_in()) {
-    mark_.log = lost.log;
-    mark_.settings_version = options_.settings_version;
-    tell(closing_record(lost, Reason::kNoEvidence), sitting);
-    ++mark_.next_pool_block;
-    return true;
+  if (mark_.log != lost.log) {
+    if (mark_.log != 0 && !settled(lost.last, sitting)) return false;
+    close_log(lost, sitting);
   }
-  if (mark_.log != 0 && !settled(lost.last, sitting)) return false;
-
-  if (mark_.log != 0 || tap::follows_another(lost.log)) {
-    const bool changed = mark_.settings_version != options_.settings_version;
-    tell(closing_record(lost, changed ? Reason::kSettingsChanged : Reason::kTaggerRestarted), sitting);
+  // No later round need come to show that these are gone.
+  if (lost.first_number > mark_.next_block) {
+    tell_lost_blocks(lost, Reason::kTapBlind, sitting);
+    mark_.next_block = lost.first_number;
   }
-  mark_ = {.log = lost.log,
-           .settings_version = options_.settings_version,
-           .last_time = whole(lost.last + lost.wall_offset, kMillisecond)};
   return true;
 }
 
-// Some of the log was overrun, so a record must stand for blocks that cannot be named.
+void Judge::close_log(const Round& next, Sitting& sitting) {
+  if (mark_.log == 0 && mark_.stands_in()) {
+    mark_.log = next.log;
+    mark_.settings_version = options_.settings_version;
+    mark_.next_block = next.first_number;
+    return tell_lost_blocks(next, Reason::kNoEvidence, sitting);
+  }
+  if (mark_.log != 0 || tap::follows_another(next.log)) {
+    const bool changed = mark_.settings_version != options_.settings_version;
+    tell_lost_blocks(next, changed ? Reason::kSettingsChanged : Reason::kTaggerRestarted, sitting);
+  }
+  // If the new log's start is gone too, nothing says when its first blocks began.
+  mark_ = {.log = next.log,
+           .settings_version = options_.settings_version,
+           .last_time = next.whole ? whole(next.last + next.wall_offset, kMillisecond) : mark_.last_time};
+}
+
+// The record takes the pool's next number. If the tagger has yet to use that, later verdicts number on from it.
+void Judge::tell_lost_blocks(const Round& next, Reason reason, Sitting& sitting) {
+  // The old log's last packets may have been held, and left after the new one began.
+  const Nanos until = whole(next.last + next.wall_offset + kClockError / 2, kMicrosecond);
+  const Nanos from = std::min(next.last, next.open_from) + next.wall_offset;
+  tell({.log = mark_.log,
+        .flow = kPoolFlow,
+        .block = mark_.next_pool_block++,
+        .first_time = mark_.last_time == 0 ? until : std::min(mark_.last_time, whole(from, kMicrosecond)),
+        .last_time = until,
+        .settings_version = mark_.settings_version,
+        .reason = reason,
+        .open_ended = true,
+        .where = reason == Reason::kSettingsChanged ? "" : layout_.tap_name(0)},
+       sitting);
+}
+
+// Some of the log was overrun, so a record must stand for the blocks that began there.
 void Judge::skip_lost_blocks(Round& round, Sitting& sitting) {
-  if (round.whole && round.first_number <= mark_.next_block) return;
-  tell(closing_record(round, Reason::kTapBlind), sitting);
-  ++mark_.next_pool_block;
+  assert(round.first_number <= mark_.next_block);
+  if (std::exchange(round.whole, true)) return;
+  tell_lost_blocks(round, Reason::kTapBlind, sitting);
   // An earlier owner may have given some of its verdicts, in an order that needs the blocks' flows.
-  const bool begun = round.first_number < mark_.next_block;
-  mark_.next_block = round.first_number + (begun ? round.blocks.size() : 0);
-  round.whole = true;
+  if (round.first_number < mark_.next_block) mark_.next_block = round.first_number + round.blocks.size();
 }
 
 bool Judge::decide_round(Round& round, Sitting& sitting) {
@@ -203,10 +229,7 @@ bool Judge::decide_round(Round& round, Sitting& sitting) {
     const std::optional<Nanos> reach = settle_notes(round, block, sitting);
     if (sitting.room == 0 || !reach) return false;
     if (!saved(round.log, round.first_number + round.decided + 1)) {
-      // An open-ended record stands for a block whose flow is unknown, and for one whose number it took.
-      const bool stood_for =
-          block.home.flow == ClosedBlock::kUnknownFlow ||
-          (block.home.flow == kPoolFlow && block.home.number < mark_.next_pool_block && !mark_.stands_in());
+      const bool stood_for = block.home.flow == ClosedBlock::kUnknownFlow;
       if (!stood_for && !decide_block(round, block, *reach, sitting)) return false;
       ++mark_.next_block;
     }
@@ -243,7 +266,8 @@ bool Judge::decide_block(const Round& round, ClosedBlock& block, Nanos reach, Si
   const bool unproven = live() && !matched && sums == SumCheck::Result::kUnavailable;
   if ((!differs || unproven) && !matched && read <= deadline && !over) return false;
   if (differs && sums == SumCheck::Result::kUnavailable) notes->doubt_tagger(unproven);
-  const bool unplaced = unproven && differs && notes->has_findings();
+  // After a gap, a pool is dealt the packets of flows whose blocks opened in it.
+  const bool unplaced = (unproven || (live() && block.miscounted)) && differs && notes->has_findings();
 
   Verdict verdict{.log = round.log,
                   .flow = block.home.flow,
@@ -267,7 +291,10 @@ bool Judge::decide_block(const Round& round, ClosedBlock& block, Nanos reach, Si
     verdict.intact = true;
   }
 
-  if (block.home.flow == kPoolFlow) mark_.next_pool_block = block.home.number + 1;
+  if (block.home.flow == kPoolFlow) {
+    if (!mark_.stands_in()) verdict.block = std::max(verdict.block, mark_.next_pool_block);
+    mark_.next_pool_block = verdict.block + 1;
+  }
   const bool ends_round = round.decided + 1 == round.blocks.size();
   mark_.last_time =
       whole((ends_round ? round.left_open_from : round.open_from) + round.wall_offset, kMillisecond);
@@ -299,20 +326,6 @@ Verdict Judge::stray(Nanos first, Nanos last, Reason reason) {
           .reason = reason};
 }
 
-Verdict Judge::closing_record(const Round& next, Reason reason) const {
-  // The old log's last packets may have been held, and left after the new one began.
-  const Nanos until = whole(next.last + next.wall_offset + kClockError / 2, kMicrosecond);
-  return {.log = mark_.log,
-          .flow = kPoolFlow,
-          .block = mark_.next_pool_block,
-          .first_time = mark_.last_time == 0 ? until : std::min(mark_.last_time, until),
-          .last_time = until,
-          .settings_version = mark_.settings_version,
-          .reason = reason,
-          .open_ended = true,
-          .where = reason == Reason::kSettingsChanged ? "" : layout_.tap_name(0)};
-}
-
 size_t Judge::undecided() const {
   size_t blocks = 0;
   for (const Round& round : rounds_) blocks += round.blocks.size() - round.decided;
@@ -329,9 +342,11 @@ Nanos Judge::oldest_undecided() const {
   Nanos oldest = std::min(notebook_.oldest_stray(), exit_gap_ ? exit_gap_->until : kForever);
   for (const Round& round : rounds_) {
     if (round.new_log) oldest = std::min({oldest, round.start, round.last + round.offset});
-    // The old log's closing record will stand for blocks that may have ended at any time since the mark.
-    if (round.new_log && round.log != mark_.log)
-      oldest = std::min(oldest, mark_.last_time - round.wall_offset);
+    // An open-ended record will stand for blocks that may have ended at any time since the mark.
+    const bool skips = round.new_log ? round.first_number > mark_.next_block
+                                     : !round.whole && !saved(round.log, round.first_number + round.blocks.size());
+    if (skips || (round.new_log && round.log != mark_.log))
+      oldest = std::min(oldest, mark_.last_time - round.wall_offset + round.offset);
     if (round.decided == round.blocks.size()) continue;
     const Nanos later_blocks = round.decided + 1 < round.blocks.size() ? round.last - kFresh : kForever;
     oldest = std::min(oldest, std::min(round.blocks[round.decided].closed.last, later_blocks) + round.offset);

@@ -19,6 +19,7 @@ struct Explanation {
 struct Progress {
   Nanos read = kLongAgo;      // On the tagger's clock: every carrier before this has been offered.
   Nanos wall_offset = 0;      // From the timeline.
+  Nanos wall_error = 0;       // The most by which that may be wrong.
   Nanos listed = kLongAgo;    // On the tagger's clock: the manifest is complete up to this.
   uint64_t waiting = 0;       // Packets that it lists, and that have not been dealt.
   Nanos resolved = kLongAgo;  // As Tally::resolved().
@@ -96,10 +97,11 @@ class Judge {
   void tell_strays(Sitting& sitting);
   bool change_log(Round& lost, Sitting& sitting);
   bool decide_round(Round& round, Sitting& sitting);
+  void close_log(const Round& next, Sitting& sitting);
+  void tell_lost_blocks(const Round& next, Reason reason, Sitting& sitting);
   void skip_lost_blocks(Round& round, Sitting& sitting);
   bool decide_block(const Round& round, ClosedBlock& block, Nanos reach, Sitting& sitting);
   Verdict stray(Nanos first, Nanos last, Reason reason);
-  Verdict closing_record(const Round& next, Reason reason) const;
 
   const Layout& layout_;
   Options options_;

@@ -361,9 +361,10 @@ void OwnedChain::work() {
   if (std::exchange(unworked_packets_, 0) >= kHeavyPackets) make_heavy();
   for (size_t point = 0; point < points_.size(); ++point) feed_progress(point);
   give([until = old_packets_until_, offset = points_[0].link->wall_offset(),
+        error = std::max(points_[0].link->clock_error(), points_[0].link->placing_error()),
         eager = host_.runtime.now() < eager_until_](ChainVerifier& verifier) {
     verifier.expect_old_packets(until);
-    if (offset) verifier.set_wall_offset(*offset);
+    if (offset) verifier.set_wall_offset(*offset, error);
     if (!eager) verifier.stop_being_eager();
   });
   if (clock_jumped_) return rewind();

@@ -23,7 +23,8 @@ struct ExitSpan {
 
 // A block whose packets have all been dealt.
 struct ClosedBlock {
-  static constexpr uint64_t kUnknownFlow = UINT64_MAX;  // It began before the log was read from.
+  // It began before the log was read from. An open-ended record stands for it, even if it is the pool's.
+  static constexpr uint64_t kUnknownFlow = UINT64_MAX;
 
   Home home{.flow = kUnknownFlow};
   tap::Closed closed;
@@ -41,7 +42,7 @@ struct Round {
   LogId log = 0;
   Nanos start = kForever;  // On the timeline: before its first packet.
   Nanos reach = kLongAgo;  // On the timeline: no later difference can be about it, unless its notes say so.
-  uint64_t first_number = 0;
+  uint64_t first_number = 0;  // For a new log, how many of its blocks closed before it was read from.
   Nanos offset = 0;       // From the times of its blocks to the timeline.
   Nanos wall_offset = 0;  // From the same to the wall clock.
   Nanos last = 0;         // Of its last packet; for a new log, when it began.
@@ -50,7 +51,7 @@ struct Round {
   Nanos open_from = kForever;
   Nanos left_open_from = kForever;
 
-  bool whole = true;  // False if any of its blocks has an unknown flow.
+  bool whole = true;  // False if any of its blocks has an unknown flow, or a new log is read from its middle.
   std::vector<ClosedBlock> blocks;
   std::shared_ptr<Carry> carry;
   size_t decided = 0;

@@ -1,0 +1,101 @@
+// What readers are told when part of the tagger's log is never read.
+#include "base/verdict_text.h"
+#include "tests/verify/verdicts/expect.h"
+
+namespace cw::lab {
+namespace {
+
+constexpr Offer kQuery{.src = 0xc6120001, .dest = 0xc6120002, .src_port = 5353, .dest_port = 53, .size = 90};
+
+class Gap : public testing::Test {
+ protected:
+  Gap() { rig_.run_traffic(4 * kSecond); }
+
+  void call(Nanos time, Nanos gap = 20 * kMillisecond) {
+    for (; time > 0; time -= gap) {
+      rig_.send(kCall, serial_++);
+      rig_.run_traffic(gap);
+    }
+  }
+
+  // An owner that cannot read the checkpoint goes on from the present.
+  void start_from_the_present() {
+    rig_.ledger().chains.begin()->second.saved.checkpoint.resize(3);
+    rig_.verifier().start();
+  }
+
+  Rig rig_{{.rate = 0, .path = {.loss = 0, .firewall_drops = 0}}};
+  uint32_t serial_ = 0;
+};
+
+TEST_F(Gap, IsToldBeforeTheChainIsCurrentThoughNoPacketFollows) {
+  call(3 * kSecond);
+  rig_.verifier().kill();
+  call(3 * kSecond);
+  rig_.run_traffic(5 * kSecond);
+  start_from_the_present();
+  while (rig_.lag() > 2 * kSecond) rig_.run_traffic(kMillisecond);
+  EXPECT_THAT(rig_.verdicts(), testing::Contains(testing::Field(&Verdict::open_ended, true)));
+  EXPECT_THAT(rig_.finish().wrong, testing::IsEmpty());
+}
+
+// The call has a flow of its own, so the pool loses no block.
+TEST_F(Gap, ItsRecordCostsNoLaterBlockItsVerdict) {
+  call(5 * kSecond);
+  rig_.verifier().kill();
+  call(3 * kSecond);
+  start_from_the_present();
+  call(5 * kSecond);
+  for (int query = 0; query < 3; ++query) {
+    rig_.send(kQuery, serial_++);
+    call(2 * kSecond);
+    rig_.verifier().restart();
+  }
+  EXPECT_THAT(rig_.finish().wrong, testing::IsEmpty());
+}
+
+// On a chain this fast, the call's block stays open while rounds end.
+TEST(LongBlock, ThatBeganInAGapIsCoveredByARecordAndAccusesNoPool) {
+  for (uint64_t seed = 1; seed <= 24; ++seed) {
+    Rig rig({.seed = seed, .rate = 600, .path = {.loss = 0}, .tamper = {.packets = 0.004}});
+    rig.run_traffic(5 * kSecond);
+    rig.verifier().kill();
+    rig.run_traffic(rig.world().dice().between(kSecond, 3 * kSecond));
+    rig.ledger().chains.begin()->second.saved.checkpoint.resize(3);
+    rig.verifier().start();
+    rig.run_traffic(rig.world().dice().between(500 * kMillisecond, 2 * kSecond));
+    if (seed % 2 == 0) rig.tap(0).restart();
+    rig.run_traffic(2 * kSecond);
+    EXPECT_THAT(rig.finish().wrong, testing::IsEmpty()) << "seed " << seed;
+  }
+}
+
+TEST(FirstLog, ThatIsOverrunBeforeAnyoneReadsItIsCoveredFromItsStart) {
+  Rig rig({.rate = 2000, .flows = pb::FLOWS_CHAIN, .start_up = 0});
+  rig.verifier().kill();
+  rig.run_traffic(5 * kSecond);
+  rig.ledger().chains[1].saved.checkpoint = "\3";
+  rig.verifier().start();
+  rig.run_traffic(3 * kSecond);
+  EXPECT_THAT(rig.finish().wrong, testing::IsEmpty());
+}
+
+// Slow pulls place the tagger's clock only roughly, and an idle chain's strays are dated by it.
+TEST(Strays, TheirTimesHoldTheTrueOneHoweverRoughlyTheClockIsKnown) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    Rig rig({.seed = seed, .rate = 0});
+    rig.run_traffic(4 * kSecond);
+    rig.world().network().weather = {.jitter = 80 * kMillisecond};
+    rig.verifier().restart();
+    rig.run_traffic(3 * kSecond);
+    const Nanos injected = rig.tap(0).wall();
+    rig.inject(kCall, 1, 2);
+    rig.finish();
+    ASSERT_EQ(rig.verdicts().size(), 1);
+    EXPECT_LE(rig.verdicts().front().first_time, injected + kMillisecond) << "seed " << seed;
+    EXPECT_GE(rig.verdicts().front().last_time, injected) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace cw::lab
