@@ -79,7 +79,7 @@ struct LogStart {
   LogId log = 0;
   uint32_t settings_version = 0;
   uint64_t run = 0;
-  Nanos since = 0;  // Every packet of the chain that the tap handled after this is in `run` or later.
+  Nanos since = 0;      // Every packet of the chain that the tap handled after this is in `run` or later.
   uint64_t blocks = 0;  // How many a tagger closed in the runs before.
 
   bool operator==(const LogStart&) const = default;

@@ -307,7 +307,9 @@ void ChainVerifier::prefetch_for_advance(int depth) const {
 
 bool ChainVerifier::unfinished() const { return parts_->unfinished; }
 bool ChainVerifier::must_rewind() const { return parts_->sums.differs(); }
-void ChainVerifier::set_wall_offset(Nanos offset, Nanos error) { parts_->assembler.set_wall_offset(offset, error); }
+void ChainVerifier::set_wall_offset(Nanos offset, Nanos error) {
+  parts_->assembler.set_wall_offset(offset, error);
+}
 void ChainVerifier::stop_being_eager() { parts_->options.eager = false; }
 const Mark& ChainVerifier::mark() const { return parts_->judge.mark(); }
 size_t ChainVerifier::open_blocks() const {

@@ -194,7 +194,8 @@ void Judge::close_log(const Round& next, Sitting& sitting) {
            .last_time = next.whole ? whole(next.last + next.wall_offset, kMillisecond) : mark_.last_time};
 }
 
-// The record takes the pool's next number. If the tagger has yet to use that, later verdicts number on from it.
+// The record takes the pool's next number. If the tagger has yet to use that, later verdicts number on from
+// it.
 void Judge::tell_lost_blocks(const Round& next, Reason reason, Sitting& sitting) {
   // The old log's last packets may have been held, and left after the new one began.
   const Nanos until = whole(next.last + next.wall_offset + kClockError / 2, kMicrosecond);
@@ -343,8 +344,9 @@ Nanos Judge::oldest_undecided() const {
   for (const Round& round : rounds_) {
     if (round.new_log) oldest = std::min({oldest, round.start, round.last + round.offset});
     // An open-ended record will stand for blocks that may have ended at any time since the mark.
-    const bool skips = round.new_log ? round.first_number > mark_.next_block
-                                     : !round.whole && !saved(round.log, round.first_number + round.blocks.size());
+    const bool skips = round.new_log
+                           ? round.first_number > mark_.next_block
+                           : !round.whole && !saved(round.log, round.first_number + round.blocks.size());
     if (skips || (round.new_log && round.log != mark_.log))
       oldest = std::min(oldest, mark_.last_time - round.wall_offset + round.offset);
     if (round.decided == round.blocks.size()) continue;

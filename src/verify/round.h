@@ -43,9 +43,9 @@ struct Round {
   Nanos start = kForever;  // On the timeline: before its first packet.
   Nanos reach = kLongAgo;  // On the timeline: no later difference can be about it, unless its notes say so.
   uint64_t first_number = 0;  // For a new log, how many of its blocks closed before it was read from.
-  Nanos offset = 0;       // From the times of its blocks to the timeline.
-  Nanos wall_offset = 0;  // From the same to the wall clock.
-  Nanos last = 0;         // Of its last packet; for a new log, when it began.
+  Nanos offset = 0;           // From the times of its blocks to the timeline.
+  Nanos wall_offset = 0;      // From the same to the wall clock.
+  Nanos last = 0;             // Of its last packet; for a new log, when it began.
   // On the tagger's clock: no block with no verdict begins before this while some of this round's have none,
   // and then.
   Nanos open_from = kForever;
