@@ -30,7 +30,7 @@ add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -Wno-r
 # One library a folder. A folder's headers are visible only to the libraries that link it.
 function(cw_library name folder)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${folder}/*.cc ${folder}/*.h)
-  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  list(FILTER sources EXCLUDE REGEX "/main\\.cc$|\\.bpf\\.cc$")
   add_library(cw_${name} STATIC ${sources})
   set_target_properties(cw_${name} PROPERTIES LINKER_LANGUAGE CXX)
   file(MAKE_DIRECTORY ${CMAKE_BINARY_DIR}/include/${name})
@@ -49,7 +49,8 @@ cw_library(ledger src/ledger cw_raft)
 cw_library(control src/control cw_raft)
 cw_library(io src/io cw_packet cw_raft OpenSSL::SSL boost_url curl rocksdb pcap ZLIB::ZLIB
            prometheus-cpp-core tomlplusplus::tomlplusplus)
-cw_library(node src/node cw_verify cw_ledger cw_control cw_io)
+cw_library(kernel src/kernel cw_tap cw_io bpf)
+cw_library(node src/node cw_verify cw_ledger cw_control cw_io cw_kernel)
 cw_library(cli src/cli cw_node)
 set_source_files_properties(src/base/version.cc PROPERTIES COMPILE_DEFINITIONS CW_VERSION="${PROJECT_VERSION}")
 cw_library(lab lab cw_cli)
@@ -71,6 +72,7 @@ add_executable(chainwitness-lab lab/main.cc)
 target_link_libraries(chainwitness-lab cw_lab)
 
 add_subdirectory(packaging)
+add_subdirectory(src/kernel/programs)
 add_subdirectory(web)
 
 enable_testing()

@@ -13,7 +13,7 @@ endif()
 # These start real clusters.
 set(cluster_folders access cli faults live node)
 # These need only the lab's models.
-set(model_folders captures fuzz io packet raft verdicts)
+set(model_folders captures fuzz io kernel packet raft verdicts)
 # These are named after a library, and need the whole lab.
 set(lab_folders cli control)
 

@@ -27,6 +27,15 @@ std::shared_ptr<ChainChoice> add_choice(CLI::App& command) {
   return choice;
 }
 
+// An option that may be given many times. Each adds to `list`, which must outlive the command.
+CLI::Option* add_list_option(CLI::App& command, const std::string& name,
+                             google::protobuf::RepeatedPtrField<std::string>* list, const std::string& help) {
+  const auto add = [list](const std::vector<std::string>& all) { list->Add(all.begin(), all.end()); };
+  return command.add_option_function<std::vector<std::string>>(name, add, help)
+      ->allow_extra_args(false)
+      ->check(utf8());
+}
+
 struct NewChain {
   pb::ChainSpec spec;
   uint32_t vni = 0;
@@ -34,11 +43,35 @@ struct NewChain {
   std::vector<std::string> may_drop;
   std::vector<std::string> may_send;
   std::vector<std::string> allow;
+  std::vector<std::string> enters;
+  std::vector<std::string> leaves;
   std::string flows = "auto";
   std::optional<std::string> max_delay;
   std::optional<uint32_t> mac_bits;
   std::optional<uint32_t> own_lanes;
 };
+
+Result<pb::FunctionSpec*> function_named(pb::ChainSpec& spec, std::string_view name) {
+  const auto function = std::ranges::find(*spec.mutable_functions(), name, &pb::FunctionSpec::name);
+  if (function == spec.mutable_functions()->end())
+    return fail(Code::kInvalid, "no --function is named '{}'", name);
+  return &*function;
+}
+
+Status add_points(const NewChain& flags, pb::ChainSpec& spec) {
+  for (const auto* texts : {&flags.enters, &flags.leaves}) {
+    for (const std::string& text : *texts) {
+      const size_t equals = text.rfind('=');
+      if (equals == std::string::npos)
+        return fail(Code::kInvalid, "--enters and --leaves take NAME=POINT, not '{}'", text);
+      const Result<pb::FunctionSpec*> function = function_named(spec, text.substr(0, equals));
+      if (!function) return function.error();
+      *(texts == &flags.enters ? (*function)->add_enters() : (*function)->add_leaves()) =
+          text.substr(equals + 1);
+    }
+  }
+  return {};
+}
 
 Status add_functions(const NewChain& flags, pb::ChainSpec& spec) {
   for (const std::string& text : flags.functions) {
@@ -55,20 +88,17 @@ Status add_functions(const NewChain& flags, pb::ChainSpec& spec) {
   }
   for (const auto* names : {&flags.may_drop, &flags.may_send}) {
     for (const std::string& name : *names) {
-      if (std::ranges::count(spec.functions(), name, &pb::FunctionSpec::name) > 0) continue;
-      return fail(Code::kInvalid, "no --function is named '{}'", name);
+      if (const auto function = function_named(spec, name); !function) return function.error();
     }
   }
   for (const std::string& text : flags.allow) {
     const Result<Grant> grant = parse_grant(text);
     if (!grant) return grant.error();
-    const auto function =
-        std::ranges::find(*spec.mutable_functions(), grant->function, &pb::FunctionSpec::name);
-    if (function == spec.mutable_functions()->end())
-      return fail(Code::kInvalid, "no --function is named '{}'", grant->function);
-    function->mutable_allow()->Add(grant->allow.begin(), grant->allow.end());
+    const Result<pb::FunctionSpec*> function = function_named(spec, grant->function);
+    if (!function) return function.error();
+    (*function)->mutable_allow()->Add(grant->allow.begin(), grant->allow.end());
   }
-  return {};
+  return add_points(flags, spec);
 }
 
 Result<pb::ChainSpec> spec_from(const NewChain& flags) {
@@ -97,7 +127,15 @@ void add_add(CLI::App& command) {
   command.add_option("--tagger", *spec.mutable_tagger(), "The node at its entry")->required()->check(utf8());
   command.add_option("--exit", *spec.mutable_exit(), "The node at its exit")->required()->check(utf8());
   command.add_option("--egress", *spec.mutable_egress_address(), "HOST:PORT to which the exit sends")
-      ->required()
+      ->check(utf8());
+  add_list_option(command, "--tagger-at", spec.mutable_tagger_at(),
+                  "A point such as eth0:rx:4789, which puts the tagger in the kernel");
+  add_list_option(command, "--exit-at", spec.mutable_exit_at(), "The same for the exit");
+  command.add_option("--enters", flags->enters, "NAME=POINT where packets enter a function, as fw=fw0:tx")
+      ->allow_extra_args(false)
+      ->check(utf8());
+  command.add_option("--leaves", flags->leaves, "NAME=POINT where they leave it")
+      ->allow_extra_args(false)
       ->check(utf8());
   command.add_option("--function", flags->functions, "NAME=WITNESS,HOST:PORT for each function, in order")
       ->allow_extra_args(false)
@@ -195,26 +233,18 @@ void add_insert_function(CLI::App& command) {
       .add_option("--address", *function->mutable_address(),
                   "HOST:PORT where it receives VXLAN, unless it links the witness")
       ->check(utf8());
-  command
-      .add_option_function<std::vector<std::string>>(
-          "--instance",
-          [function](const auto& all) { function->mutable_instances()->Add(all.begin(), all.end()); },
-          "HOST:PORT of another instance of it")
-      ->allow_extra_args(false)
-      ->check(utf8());
+  add_list_option(command, "--instance", function->mutable_instances(), "HOST:PORT of another instance of it");
+  add_list_option(command, "--enters", function->mutable_enters(),
+                  "A point such as fw0:tx where packets enter it, which puts its witness in the kernel");
+  add_list_option(command, "--leaves", function->mutable_leaves(), "A point where they leave it");
   command.add_option("--before", *before, "The function that is to follow it; by default it comes last");
   command.add_flag_callback(
       "--may-drop", [function] { function->set_may_drop(true); }, "It may drop packets");
   command.add_flag_callback(
       "--may-send", [function] { function->set_may_send(true); }, "It may send packets of its own");
-  command
-      .add_option_function<std::vector<std::string>>(
-          "--allow",
-          [function](const auto& names) { function->mutable_allow()->Add(names.begin(), names.end()); },
-          "WHAT[,WHAT]: it may do nat, normalize or reject")
-      ->delimiter(',')
-      ->allow_extra_args(false)
-      ->check(utf8());
+  add_list_option(command, "--allow", function->mutable_allow(),
+                  "WHAT[,WHAT]: it may do nat, normalize or reject")
+      ->delimiter(',');
   on_operator_run(command, [=](OperatorClient& client) {
     return client.change("POST", chain->path("/functions") + "&before=" + http::escape(*before),
                          fmt::format("inserted function '{}'", function->name()), function.get());

@@ -105,9 +105,13 @@ Result<pb::Chain> resolve(const pb::ChainSpec& spec, const FindNode& find_node) 
     if (found)
       found = resolve_tap(wanted.witness(), pb::NodeSpec::WITNESS, find_node, *function.mutable_witness());
     send_via(wanted.via(), *function.mutable_witness());
+    *function.mutable_witness()->mutable_points() = wanted.enters();
+    *function.mutable_witness()->mutable_return_points() = wanted.leaves();
   }
   if (found) found = resolve_tap(spec.exit(), pb::NodeSpec::EXIT, find_node, *chain.mutable_exit());
   send_via(spec.exit_via(), *chain.mutable_exit());
+  *chain.mutable_tagger()->mutable_points() = spec.tagger_at();
+  *chain.mutable_exit()->mutable_points() = spec.exit_at();
   if (!found) return about_chain(spec, found.error());
   return chain;
 }
@@ -120,6 +124,8 @@ pb::ChainSpec spec_of(const pb::Chain& chain) {
   spec.set_tagger(chain.tagger().node());
   spec.set_exit(chain.exit().node());
   spec.set_exit_via(via_of(chain.exit()));
+  *spec.mutable_tagger_at() = chain.tagger().points();
+  *spec.mutable_exit_at() = chain.exit().points();
   spec.set_egress_address(chain.egress_address());
   spec.set_flows(chain.flows());
   spec.set_max_delay_us(chain.max_delay_us());
@@ -135,6 +141,8 @@ pb::ChainSpec spec_of(const pb::Chain& chain) {
     added.set_may_send(function.may_send());
     *added.mutable_allow() = function.allow();
     *added.mutable_instances() = function.instances();
+    *added.mutable_enters() = function.witness().points();
+    *added.mutable_leaves() = function.witness().return_points();
   }
   return spec;
 }

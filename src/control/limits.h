@@ -14,6 +14,7 @@ inline constexpr size_t kMaxChainsEver = 1'000'000;  // A removed chain keeps a 
 inline constexpr size_t kMaxChainsPerTenant = 50'000;
 inline constexpr int kMaxFunctions = 8;
 inline constexpr int kMaxInstances = 63;  // Of one function, beside its first.
+inline constexpr int kMaxPoints = 128;  // Of one tap, on one side.
 inline constexpr int kMaxHistory = 64;    // Settings changes kept for a chain.
 inline constexpr uint32_t kMaxVerdictGroups = 1024;
 inline constexpr uint32_t kMaxVni = (1 << 24) - 1;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/permissions.h"
+#include "base/point.h"
 #include "base/text.h"
 #include "control/limits.h"
 #include "control/protocol.h"
@@ -36,6 +37,55 @@ Status first_failure(std::initializer_list<Status> checks) {
   return failed == checks.end() ? Status() : *failed;
 }
 
+using Texts = google::protobuf::RepeatedPtrField<std::string>;
+
+// A packet must not be at two of one tap's points at once. `seen` has the tap's others.
+Status check_points(std::string_view what, const Texts& texts, std::set<Point>& seen) {
+  if (texts.size() > kMaxPoints) return fail(Code::kLimit, "{} has over {} points", what, kMaxPoints);
+  for (const std::string& text : texts) {
+    const Result<Point> point = parse_point(text);
+    if (!point) return fail(Code::kInvalid, "{}: {}", what, point.error().message);
+    const auto other = std::ranges::find_if(seen, [&](const Point& each) { return overlap(each, *point); });
+    if (other != seen.end())
+      return fail(Code::kInvalid, "{}: \"{}\" has the packets of \"{}\"", what, text, format_point(*other));
+    seen.insert(*point);
+  }
+  return {};
+}
+
+Status check_points(std::string_view what, const Texts& texts) {
+  std::set<Point> seen;
+  return check_points(what, texts, seen);
+}
+
+Status check_witness_points(const pb::FunctionSpec& function) {
+  const std::string& name = function.name();
+  if (function.enters().empty() != function.leaves().empty())
+    return fail(Code::kInvalid, "function '{}' needs both enters and leaves, or neither", name);
+  if (!function.enters().empty() && !function.instances().empty()) {
+    return fail(Code::kInvalid,
+                "function '{}' is watched from the kernel, so list each instance's interface in enters and "
+                "leaves, and give no instances",
+                name);
+  }
+  std::set<Point> seen;
+  return first_failure({check_points(fmt::format("enters of function '{}'", name), function.enters(), seen),
+                        check_points(fmt::format("leaves of function '{}'", name), function.leaves(), seen)});
+}
+
+// An inline tap sends each packet on, so it must be told where. One in the kernel needs no address.
+Status check_ways(const pb::ChainSpec& chain) {
+  bool after_inline = chain.tagger_at().empty();
+  for (const pb::FunctionSpec& function : chain.functions()) {
+    if (after_inline && !function.enters().empty() && function.address().empty() && function.via().empty())
+      return fail(Code::kInvalid, "function '{}' needs an address, since the tap before it is inline",
+                  function.name());
+    after_inline = function.enters().empty();
+  }
+  const bool sent_to = chain.exit_at().empty() || (after_inline && chain.exit_via().empty());
+  return (sent_to ? check_address : check_optional_address)("egress", chain.egress_address());
+}
+
 // A finding names its hop by function names, as in "tagger>firewall", and must not be ambiguous.
 Status check_function(const pb::FunctionSpec& function) {
   const std::string& name = function.name();
@@ -58,7 +108,7 @@ Status check_function(const pb::FunctionSpec& function) {
     if (!checked) return checked;
   }
   return first_failure(
-      {check_name("witness", function.witness()),
+      {check_name("witness", function.witness()), check_witness_points(function),
        check_optional_address(fmt::format("the address of function '{}'", name), function.address()),
        check_optional_address(fmt::format("the via of function '{}'", name), function.via())});
 }
@@ -162,7 +212,9 @@ Status check_chain(const pb::ChainSpec& chain) {
       check_bounds("vni", true, chain.vni(), {.least = 1, .most = kMaxVni}),
       check_name("tagger", chain.tagger()),
       check_name("exit", chain.exit()),
-      check_address("egress", chain.egress_address()),
+      check_points("tagger_at", chain.tagger_at()),
+      check_points("exit_at", chain.exit_at()),
+      check_ways(chain),
       check_optional_address("exit_via", chain.exit_via()),
       pb::FlowPolicy_IsValid(chain.flows()) ? Status() : fail(Code::kInvalid, "its flow policy is unknown"),
       check_max_delay(chain),

@@ -20,6 +20,8 @@ pb::FunctionSpec read_function(io::TomlReader& table) {
   function.set_may_send(table.flag("may_send").value_or(false));
   for (std::string& name : table.texts("allow")) function.add_allow(std::move(name));
   for (std::string& address : table.texts("instances")) function.add_instances(std::move(address));
+  for (std::string& point : table.texts("enters")) function.add_enters(std::move(point));
+  for (std::string& point : table.texts("leaves")) function.add_leaves(std::move(point));
   return function;
 }
 
@@ -43,7 +45,10 @@ pb::ChainSpec read_chain(io::TomlReader& table) {
   chain.set_tagger(table.required_text("tagger"));
   chain.set_exit(table.required_text("exit"));
   chain.set_exit_via(table.text("exit_via").value_or(""));
-  chain.set_egress_address(table.required_text("egress"));
+  for (std::string& point : table.texts("tagger_at")) chain.add_tagger_at(std::move(point));
+  for (std::string& point : table.texts("exit_at")) chain.add_exit_at(std::move(point));
+  chain.set_egress_address(chain.exit_at().empty() ? table.required_text("egress")
+                                                   : table.text("egress").value_or(""));
   read_tuning(table, chain);
   for (io::TomlReader& function : table.tables("function")) *chain.add_functions() = read_function(function);
   if (const Status checked = control::check_chain(chain); !checked) table.reject("", checked.error().message);
@@ -69,7 +74,9 @@ void write_chain(std::string& out, const pb::ChainSpec& chain) {
   write_text(out, "name", chain.name());
   out += fmt::format("vni = {}\n", chain.vni());
   write_text(out, "tagger", chain.tagger());
+  write_texts(out, "tagger_at", chain.tagger_at());
   write_text(out, "exit", chain.exit());
+  write_texts(out, "exit_at", chain.exit_at());
   write_text(out, "exit_via", chain.exit_via());
   write_text(out, "egress", chain.egress_address());
   write_text(out, "flows", control::policy_name(chain.flows()));
@@ -87,6 +94,8 @@ void write_chain(std::string& out, const pb::ChainSpec& chain) {
     if (function.may_send()) out += "may_send = true\n";
     write_texts(out, "allow", function.allow());
     write_texts(out, "instances", function.instances());
+    write_texts(out, "enters", function.enters());
+    write_texts(out, "leaves", function.leaves());
   }
 }
 

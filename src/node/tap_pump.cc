@@ -18,12 +18,17 @@ constexpr Nanos kMostPullAtOnce = 2 * kMillisecond;
 // Regrouping messages of this many datagrams would save few of them, and would mean copying the rest.
 constexpr size_t kLeastTrain = 4;
 
+// A full ring takes about this long. If it takes longer, the answer is complete up to an earlier time.
+constexpr Nanos kLongestCatchUp = 50 * kMillisecond;
+
 }  // namespace
 
-TapPump::TapPump(const tap::TapOptions& options, std::vector<io::UdpSocket> sockets, LinkedFunction* linked)
+TapPump::TapPump(const tap::TapOptions& options, std::vector<io::UdpSocket> sockets, LinkedFunction* linked,
+ std::unique_ptr<kernel::Watcher> watcher)
     : role_(options.role),
       sockets_(std::move(sockets)),
       tap_(tap::Tap::make(options, *this)),
+      watcher_(std::move(watcher)),
       guard_([this](Bytes datagram) { return tap_->owner_of(datagram); }),
       linked_(linked) {
   // A function gets its packets from the socket that it should answer to.
@@ -76,7 +81,21 @@ TapPump::Turn TapPump::turn() {
     if (linked_ != nullptr) run_linked();
     flush(out);
   } while (out.socket != nullptr && !out.socket->drained() && returned < entered);
-  return {entered + returned, !guard_.flooded() && std::ranges::all_of(sockets_, &io::UdpSocket::drained)};
+  const bool ring_drained = watcher_ == nullptr || watcher_->drain(*this);
+  return {entered + returned, ring_drained && !guard_.flooded() && std::ranges::all_of(sockets_, &io::UdpSocket::drained)};
+}
+
+void TapPump::take(Side side, std::span<const tap::Arrival> arrivals) {
+  tap_->watch(side, arrivals, arrivals.back().time);
+}
+
+// Inline chains have their turns meanwhile.
+void TapPump::catch_up_with_ring() {
+  const Nanos start = io::monotonic_now();
+  while (watcher_ != nullptr && watcher_->through() < start - kMicrosecond &&
+         io::monotonic_now() < start + kLongestCatchUp) {
+    turn();
+  }
 }
 
 // Returns how many packets it handled.
@@ -175,7 +194,10 @@ void TapPump::report(Side side, const io::UdpSocket::Overflow& overflow) {
                    overflow.messages * io::UdpSocket::kMaxSegments});
 }
 
+// What has passed belongs in the old log, and a new one begins only once the chain's points are watched.
 Status TapPump::set_chain(const pb::Chain& settings) {
+  catch_up_with_ring();
+  if (watcher_ != nullptr) watcher_->set_chain(settings);
   Port& in = port(Side::kIn);
   in.oldest = io::monotonic_now();
   changing_ = settings.id();
@@ -185,6 +207,7 @@ Status TapPump::set_chain(const pb::Chain& settings) {
 }
 
 void TapPump::remove_chain(ChainId id) {
+  if (watcher_ != nullptr) watcher_->remove_chain(id);
   Port& in = port(Side::kIn);
   in.oldest = io::monotonic_now();
   changing_ = id;
@@ -201,11 +224,15 @@ Result<tap::PullAnswer> TapPump::pull(const tap::Pull& pull) {
     const Nanos end = io::monotonic_now();
     next_turn = end + std::clamp((end - start) / kTurnOverPull, kTurnDuringPullEvery, kMostPullAtOnce);
   };
+  if (watcher_ != nullptr && watcher_->through() != kForever) {
+    catch_up_with_ring();
+    next_turn = io::monotonic_now() + kTurnDuringPullEvery;
+  }
   turn_if_due();
   for (Port& port : ports_) {
     if (port.socket != nullptr) report(port.side, port.socket->take_starved());
   }
-  Nanos through = kForever;
+  Nanos through = watcher_ != nullptr ? watcher_->through() : kForever;
   for (const io::UdpSocket& socket : sockets_) through = std::min(through, socket.through());
   Result<tap::PullAnswer> answer = tap_->pull(pull, io::monotonic_now(), through, turn_if_due);
   if (answer) answer->now = io::monotonic_now();  // Times are coded shortest when none is later than this.
@@ -214,6 +241,7 @@ Result<tap::PullAnswer> TapPump::pull(const tap::Pull& pull) {
 
 PumpStats TapPump::stats() const {
   PumpStats stats = stats_;
+  if (watcher_ != nullptr) stats.kernel = watcher_->stats();
   for (const Port& port : ports_) {
     stats.sent += port.sender.totals().sent;
     stats.sent_messages += port.sender.totals().messages;

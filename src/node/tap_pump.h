@@ -3,6 +3,7 @@
 #include <map>
 
 #include "io/udp_sender.h"
+#include "kernel/watcher.h"
 #include "node/flood_guard.h"
 #include "node/function_link.h"
 #include "node/linked_function.h"
@@ -21,22 +22,24 @@ struct PumpStats {
   uint64_t shed = 0;       // Packets of the busiest tenants, in a flood.
   uint64_t stalls = 0;     // Turns that sent a packet over kStallLimit late.
   uint64_t turns = 0;
+  kernel::WatcherStats kernel;
 };
 
-// Moves datagrams between a tap and its sockets, and records a lapse for each of its own losses and
-// stalls before a pull can pass it. For one thread.
-class TapPump : private tap::Outlet {
+// Moves datagrams between a tap and its sockets, and gives it those that the kernel has watched. It records a
+// lapse for each of its own losses and stalls before a pull can pass it. For one thread.
+class TapPump : private tap::Outlet, private kernel::Sink {
  public:
   static constexpr Nanos kStallLimit = 100 * kMillisecond;
 
   struct Turn {
-    size_t packets = 0;
+    size_t packets = 0;  // From the sockets.
     bool drained = true;  // Nothing was left waiting, and the thread may sleep.
   };
 
   // `sockets` has the one for kIn, and a witness's for kOut if it has one, which must tell origins.
-  // `linked` may be null.
-  TapPump(const tap::TapOptions& options, std::vector<io::UdpSocket> sockets, LinkedFunction* linked);
+  // `linked` may be null, and so may `watcher` if no chain puts this tap in the kernel.
+  TapPump(const tap::TapOptions& options, std::vector<io::UdpSocket> sockets, LinkedFunction* linked,
+          std::unique_ptr<kernel::Watcher> watcher = nullptr);
 
   // Takes in one batch and what has come back from functions, does what is due, and sends.
   Turn turn();
@@ -74,6 +77,10 @@ class TapPump : private tap::Outlet {
   void send_dated(Route route, Bytes datagram, Nanos logged) override;
   bool sends_trains() const override { return true; }
 
+  void take(tap::Side side, std::span<const tap::Arrival> arrivals) override;
+  void add_lapse(const tap::Lapse& lapse) override { tap_->add_lapse(lapse); }
+
+  void catch_up_with_ring();
   size_t receive(Port& port);
   bool from_stranger(const io::Datagram& datagram);
   void shed_flood(Nanos now);
@@ -87,6 +94,7 @@ class TapPump : private tap::Outlet {
   std::vector<io::UdpSocket> sockets_;
   std::vector<Port> ports_;
   std::unique_ptr<tap::Tap> tap_;
+  std::unique_ptr<kernel::Watcher> watcher_;
   std::map<std::string, io::Endpoint> endpoints_;
   std::map<std::pair<std::string, tap::Side>, Route> routes_;
   std::vector<Way> ways_;  // By route.

@@ -53,11 +53,15 @@ Result<std::unique_ptr<TapServer>> TapServer::open(Runtime& runtime, const TapSe
   io::Descriptor wake(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
   if (wake.get() < 0)
     return fail(Code::kIo, "cannot make an eventfd: {}", std::system_category().message(errno));
-  return std::unique_ptr<TapServer>(new TapServer(runtime, options, std::move(sockets), std::move(wake)));
+  auto watcher =
+      kernel::Watcher::open({.role = options.role, .node = options.node, .ring_bytes = options.ring_bytes});
+  if (!watcher) return watcher.error();
+  return std::unique_ptr<TapServer>(
+      new TapServer(runtime, options, std::move(sockets), std::move(*watcher), std::move(wake)));
 }
 
 TapServer::TapServer(Runtime& runtime, const TapServerOptions& options, std::vector<io::UdpSocket> sockets,
-                     io::Descriptor wake)
+std::unique_ptr<kernel::Watcher> watcher, io::Descriptor wake)
     : runtime_(runtime),
       role_(options.role),
       node_(options.node),
@@ -65,11 +69,12 @@ TapServer::TapServer(Runtime& runtime, const TapServerOptions& options, std::vec
       wake_(std::move(wake)) {
   for (const io::UdpSocket& socket : sockets) {
     endpoints_.push_back(socket.local());
-    socket_fds_.push_back(socket.fd());
+    fds_.push_back(socket.fd());
   }
+  fds_.push_back(watcher->fd());
   pump_ = std::make_unique<TapPump>(
       tap::TapOptions{role_, node_, runtime.random(), options.log_bytes, pacer_.tick()}, std::move(sockets),
-      options.linked);
+      options.linked, std::move(watcher));
   thread_ = std::thread([this] { forward(); });
   runtime.serve(tap::kPull, [this](const std::string& request, const Runtime::Reply& reply) {
     reply(serve_pull(request));
@@ -82,7 +87,7 @@ TapServer::~TapServer() {
 }
 
 void TapServer::set_chain(const pb::Chain& settings) {
-  if (const std::optional<tap::Place> place = tap::find_place(settings, role_, node_)) {
+  if (const auto place = tap::find_place(settings, role_, node_); place && place->points[0].empty()) {
     for (const std::string& address : place->instances) learn_address(address);
     learn_address(place->next_address);
   }
@@ -187,7 +192,7 @@ void TapServer::forward() {
     if (!turn.drained || stopping_) continue;
     const Nanos deadline = asleep_until_ = pump_->next_deadline();
     if (!pacer_.ticking()) lock.unlock();
-    pacer_.wait(turn.packets, deadline, socket_fds_, wake_.get());
+    pacer_.wait(turn.packets, deadline, fds_, wake_.get());
     if (!lock) lock.lock();
   }
 }

@@ -18,6 +18,7 @@ struct TapServerOptions {
   std::string return_listen;         // Witness only: for VXLAN back from functions. Unused with `linked`.
   LinkedFunction* linked = nullptr;  // Witness only. Must outlive the server.
   size_t log_bytes = tap::kDefaultLogBytes;
+  size_t ring_bytes = kernel::WatcherOptions().ring_bytes;
   Nanos tick = 0;  // How long packets gather on a busy tap. 0 suits it to the load.
 };
 
@@ -29,7 +30,7 @@ struct TapServerStats {
   uint64_t other_bytes = 0;  // and all else, with the pulls themselves.
 };
 
-// A live tagger, witness or exit. One thread owns the sockets and the logs, and forwards whatever happens
+// A live tagger, witness or exit. One thread owns the sockets, the ring and the logs, and forwards whatever happens
 // to the rest of the cluster. The runtime's thread hands it pulls, and does their encoding.
 //
 // Call it on the runtime's thread. A runtime has one tap at most, and must stop before the tap goes.
@@ -50,7 +51,7 @@ class TapServer {
   using Job = std::function<void(TapPump&)>;
 
   TapServer(Runtime& runtime, const TapServerOptions& options, std::vector<io::UdpSocket> sockets,
-            io::Descriptor wake);
+            std::unique_ptr<kernel::Watcher> watcher, io::Descriptor wake);
 
   Result<std::string> serve_pull(const std::string& request);
   void learn_address(const std::string& address);
@@ -66,7 +67,7 @@ class TapServer {
   const tap::Role role_;
   const std::string node_;
   std::vector<io::Endpoint> endpoints_;
-  std::vector<int> socket_fds_;
+  std::vector<int> fds_;  // The sockets' and the watcher's.
   std::set<std::string> known_addresses_;
   TapServerStats served_;
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "packet/offload.h"
-#include "packet/segmenter.h"
 
 namespace cw::node {
 namespace {
@@ -43,31 +42,14 @@ size_t Unmerger::segment_size(Bytes datagram) const {
 }
 
 void Unmerger::cut(std::vector<tap::Arrival>& arrivals) {
-  segments_used_ = 0;
+  cutter_.clear();
   result_.clear();
   for (const tap::Arrival& arrival : arrivals) {
-    if (const size_t size = segment_size(arrival.datagram); size > 0) {
-      append_segments(arrival, size);
-    } else {
+    const size_t size = segment_size(arrival.datagram);
+    if (size == 0 || !cutter_.cut(arrival, size, packet::Segmenter::Layer::kOutermost, result_))
       result_.push_back(arrival);
-    }
   }
   arrivals.swap(result_);
-}
-
-void Unmerger::append_segments(const tap::Arrival& merged, size_t size) {
-  const Bytes frame = merged.datagram.subspan(kVxlanSize);
-  const auto segmenter = packet::Segmenter::of(frame, size, packet::Segmenter::Layer::kOutermost);
-  if (!segmenter) return result_.push_back(merged);
-  scratch_.resize(merged.datagram.size());
-  std::ranges::copy(merged.datagram.first(kVxlanSize), scratch_.begin());
-  for (size_t i = 0; i < segmenter->count(); ++i) {
-    const size_t length = kVxlanSize + segmenter->write(i, std::span(scratch_).subspan(kVxlanSize)).size();
-    if (segments_used_ == segments_.size()) segments_.emplace_back();
-    std::vector<uint8_t>& segment = segments_[segments_used_++];
-    segment.assign(scratch_.begin(), scratch_.begin() + length);
-    result_.push_back({segment, merged.time});
-  }
 }
 
 }  // namespace cw::node

@@ -3,7 +3,7 @@
 #include <boost/circular_buffer.hpp>
 #include <vector>
 
-#include "tap/tap.h"
+#include "tap/cutter.h"
 
 namespace cw::node {
 
@@ -26,13 +26,10 @@ class Unmerger {
   };
 
   size_t segment_size(Bytes datagram) const;  // 0 if it is not merged.
-  void append_segments(const tap::Arrival& merged, size_t size);
 
   boost::circular_buffer<Segment> noted_{16384};
   std::vector<tap::Arrival> result_;
-  std::vector<std::vector<uint8_t>> segments_;
-  size_t segments_used_ = 0;
-  std::vector<uint8_t> scratch_;
+  tap::Cutter cutter_;
 };
 
 }  // namespace cw::node

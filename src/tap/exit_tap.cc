@@ -23,7 +23,7 @@ void ExitTap::handle(Side side, std::span<const Arrival> arrivals, Nanos /*now*/
   for_each_packet<ExitChain>(side, arrivals,
                              [&](ExitChain& chain, const Arrival& arrival, const auto& packet) {
                                chain.log.add(packet.at(loggable(arrival.time)), packet.connection);
-                               outlet().send(chain.next, chain.id, arrival.datagram);
+                               send(chain, chain.next, arrival.datagram);
                              });
 }
 

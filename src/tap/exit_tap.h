@@ -4,7 +4,7 @@
 
 namespace cw::tap {
 
-// Logs each packet with its time of arrival, and sends it out of the chain at once.
+// Logs each packet with its time of arrival, and if it is inline sends it out of the chain at once.
 class ExitTap : public Tap {
  public:
   ExitTap(const TapOptions& options, Outlet& outlet) : Tap(options, outlet) {}

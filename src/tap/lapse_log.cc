@@ -23,10 +23,11 @@ Lapse joined(Lapse lapse, const Lapse& other) {
 
 Nanos length(const Lapse& lapse) { return lapse.to - lapse.from; }
 
-// Losses are joined only into a short lapse. Stalls count nothing, so those that touch say no more as one.
+// Losses are joined only into a short lapse. The others count nothing, so those that touch say no more as one.
 bool lie_close(const Lapse& a, const Lapse& b) {
   const Nanos both = length(joined(a, b));
   if (both > length(a) + length(b) + kJoinGap) return false;
+  if (a.kind == Lapse::Kind::kUnwatched) return true;
   return a.kind == Lapse::Kind::kStall ? std::abs(a.from - b.from) <= kJoinReach : both <= kJoinReach;
 }
 
@@ -47,15 +48,26 @@ void LapseLog::add(Lapse lapse) {
   lapse.from = floor_to(lapse.from, kMicrosecond);
   lapse.to = ceil_to(lapse.to, kMicrosecond);
   if (lapse.kind == Lapse::Kind::kStall) last_stall_end_ = std::max(last_stall_end_, lapse.to);
-  if (lapse.kind == Lapse::Kind::kOverflow && lapse.side == Side::kOut)
-    last_return_loss_ = std::max(last_return_loss_, lapse.to);
 
   List& list = lists_[lapse.chain];
+  if (lapse.kind != Lapse::Kind::kStall && lapse.kind != Lapse::Kind::kSendFailed) {
+    Nanos& last = list.last_missed[static_cast<size_t>(lapse.side)];
+    last = std::max(last, lapse.to);
+  }
   if (list.join_to_recent(lapse)) return;
   list.lapses.push_back({lapse, ++changes_});
   if (list.lapses.size() <= kMaxLapses) return;
   for (Nanos reach = kJoinReach; list.lapses.size() > kMaxLapses / 8 * 7; reach *= 2)
     list.join_older_half(reach);
+}
+
+Nanos LapseLog::last_missed(ChainId chain, Side side) const {
+  Nanos last = kLongAgo;
+  for (const ChainId named : {ChainId{0}, chain}) {
+    if (const auto list = lists_.find(named); list != lists_.end())
+      last = std::max(last, list->second.last_missed[static_cast<size_t>(side)]);
+  }
+  return last;
 }
 
 bool LapseLog::List::join_to_recent(const Lapse& lapse) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <vector>
 
@@ -42,7 +43,9 @@ class LapseLog {
   std::vector<Lapse> read(Position& position);
 
   Nanos last_stall_end() const { return last_stall_end_; }
-  Nanos last_return_loss() const { return last_return_loss_; }  // The end of the last overflow on kOut.
+
+  // The end of the last lapse in which packets of the chain may have reached that side and not been logged.
+  Nanos last_missed(ChainId chain, Side side) const;
 
  private:
   struct Numbered {
@@ -53,6 +56,7 @@ class LapseLog {
   struct List {
     std::vector<Numbered> lapses;  // By rising number.
     uint64_t read = 0;             // The last number that any reader has had.
+    std::array<Nanos, 2> last_missed{kLongAgo, kLongAgo};  // By side.
 
     bool join_to_recent(const Lapse& lapse);
     void join_older_half(Nanos reach);
@@ -61,7 +65,6 @@ class LapseLog {
   std::map<ChainId, List> lists_;
   uint64_t changes_ = 0;
   Nanos last_stall_end_ = kLongAgo;
-  Nanos last_return_loss_ = kLongAgo;
 };
 
 }  // namespace cw::tap

@@ -9,22 +9,48 @@
 namespace cw::tap {
 namespace {
 
-// Where the hop before function `index` sends; past the last function, to the exit.
+// Where the hop before function `index` sends; past the last function, to the exit. A tap in the kernel is
+// passed on the way to what it watches.
 const std::string& entrance(const pb::Chain& chain, int index) {
-  return (index < chain.functions_size() ? chain.functions(index).witness() : chain.exit()).packet_address();
+  const bool to_exit = index == chain.functions_size();
+  const pb::Tap& tap = to_exit ? chain.exit() : chain.functions(index).witness();
+  if (!in_kernel(tap) || tap.indirect()) return tap.packet_address();
+  return to_exit ? chain.egress_address() : chain.functions(index).address();
+}
+
+// The cluster has checked them.
+std::array<std::vector<Point>, 2> points_of(const pb::Tap& tap) {
+  std::array<std::vector<Point>, 2> points;
+  for (const std::string& text : tap.points()) points[0].push_back(*parse_point(text));
+  for (const std::string& text : tap.return_points()) points[1].push_back(*parse_point(text));
+  return points;
+}
+
+bool has_plain_point(const pb::Tap& tap) {
+  return std::ranges::any_of(points_of(tap), [](const std::vector<Point>& side) {
+    return std::ranges::count(side, 0, &Point::port) > 0;
+  });
+}
+
+// Whatever its TTL, which a function may lower, so that all taps agree.
+bool is_of_chatter_kind(packet::Parsed packet) {
+  return std::ranges::any_of(std::array<uint8_t, 2>{1, 255}, [&](uint8_t ttl) {
+    packet.ttl = ttl;
+    return packet::chatter_of(packet) != packet::Chatter::kNone;
+  });
 }
 
 }  // namespace
 
 std::optional<Place> find_place(const pb::Chain& chain, Role role, const std::string& node) {
   if (role == Role::kTagger && chain.tagger().node() == node)
-    return Place{.next_address = entrance(chain, 0)};
+    return Place{.next_address = entrance(chain, 0), .points = points_of(chain.tagger())};
   if (role == Role::kExit && chain.exit().node() == node)
-    return Place{.next_address = chain.egress_address()};
+    return Place{.next_address = chain.egress_address(), .points = points_of(chain.exit())};
   for (int i = 0; role == Role::kWitness && i < chain.functions_size(); ++i) {
     const pb::Function& function = chain.functions(i);
     if (function.witness().node() != node) continue;
-    Place place{static_cast<uint8_t>(i), {function.address()}, entrance(chain, i + 1)};
+    Place place{static_cast<uint8_t>(i), {function.address()}, entrance(chain, i + 1), points_of(function.witness())};
     place.instances.insert(place.instances.end(), function.instances().begin(), function.instances().end());
     return place;
   }
@@ -35,6 +61,11 @@ bool rewrites_fields(const pb::Chain& settings) {
   return std::ranges::any_of(settings.functions(), [](const pb::Function& function) {
     return (permissions_of(function) & (kNat | kNormalize)) != 0;
   });
+}
+
+bool skips_chatter(const pb::Chain& settings) {
+  return has_plain_point(settings.tagger()) || has_plain_point(settings.exit()) ||
+         std::ranges::any_of(settings.functions(), has_plain_point, &pb::Function::witness);
 }
 
 std::unique_ptr<Tap> Tap::make(const TapOptions& options, Outlet& outlet) {
@@ -61,6 +92,7 @@ Status Tap::set_chain(const pb::Chain& settings, Nanos now) {
     if (!key) return fail(Code::kInvalid, "chain {}: {}", settings.name(), key.error().message);
     end_chain(settings.id(), now);
     chain = (chains_[settings.id()] = begin(settings, *key, *place, loggable(now))).get();
+    chain->in_kernel = !place->points[0].empty();
     // A removed chain's VNI may already have gone to another.
     if (!settings.removed() || !by_vni_.contains(chain->vni)) by_vni_[chain->vni] = chain;
   }
@@ -92,10 +124,16 @@ Tap::Chain* Tap::find(ChainId id) {
   return found == chains_.end() ? nullptr : found->second.get();
 }
 
+void Tap::watch(Side side, std::span<const Arrival> arrivals, Nanos now) {
+  watching_ = true;
+  handle(side, arrivals, now);
+  watching_ = false;
+}
+
 std::optional<Owner> Tap::owner_of(Bytes datagram) const {
   const std::optional<uint32_t> vni = packet::read_vxlan(datagram);
   const auto found = vni ? by_vni_.find(*vni) : by_vni_.end();
-  if (found == by_vni_.end()) return std::nullopt;
+  if (found == by_vni_.end() || found->second->in_kernel) return std::nullopt;
   const Chain& chain = *found->second;
   return Owner{chain.id, chain.tenant, {chain.instances.data(), chain.instances.size()}};
 }
@@ -108,7 +146,7 @@ std::span<Tap::Admitted> Tap::admit_group(std::span<const Arrival>& arrivals) {
   for (const Arrival& arrival : taken) {
     const std::optional<uint32_t> vni = packet::read_vxlan(arrival.datagram);
     const auto found = vni ? by_vni_.find(*vni) : by_vni_.end();
-    if (found == by_vni_.end()) {
+    if (found == by_vni_.end() || found->second->in_kernel != watching_) {
       ++(vni ? stats_.unknown_vni : stats_.malformed);
       continue;
     }
@@ -130,14 +168,23 @@ void Tap::digest(Admitted& admitted, Side side) {
     return admitted.chain->digester.digest(datagram.subspan(packet::kVxlanSize), result);
   };
   packet::Parsed parsed = read();
-  const bool from_sender = side == Side::kOut || logs_.role() == Role::kTagger;
+  const bool from_sender = !watching_ && (side == Side::kOut || logs_.role() == Role::kTagger);
   if (from_sender && packet::awaits_offload(parsed, result.health)) [[unlikely]] {
     datagram = finish_offload(datagram);
     parsed = read();
   }
+  admitted.skipped = admitted.chain->skips_chatter && is_of_chatter_kind(parsed);
   if (admitted.chain->field_code) [[unlikely]]
     admitted.chain->field_code->restate(admitted.chain->digester, parsed, result);
   result.envelope = admitted.chain->enveloper.envelope(datagram, parsed, result.health);
+}
+
+void Tap::send_unlogged(Side side, const Admitted& admitted) {
+  const Chain& chain = *admitted.chain;
+  --stats_.packets;
+  stats_.bytes -= admitted.arrival.datagram.size();
+  const bool to_function = side == Side::kIn && !chain.instances.empty();
+  send(chain, to_function ? chain.instances.front() : chain.next, admitted.arrival.datagram);
 }
 
 Bytes Tap::finish_offload(Bytes datagram) {

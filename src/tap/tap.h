@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <span>
 
+#include "base/point.h"
 #include "base/prefetch.h"
 #include "chain.pb.h"
 #include "packet/digester.h"
@@ -45,6 +46,7 @@ struct Place {
   uint8_t function = 0;                // Witness only, as are the instances.
   std::vector<std::string> instances;  // The function's addresses. One is empty if it links the witness.
   std::string next_address;
+  std::array<std::vector<Point>, 2> points;  // By side. With any, the tap is in the kernel.
 };
 
 std::optional<Place> find_place(const pb::Chain& chain, Role role, const std::string& node);
@@ -54,6 +56,10 @@ inline bool had_a_log(const pb::Chain& settings) { return settings.version() > 1
 
 // Whether all the chain's taps give packets the digests and tags of a packet::FieldCode.
 bool rewrites_fields(const pb::Chain& settings);
+
+// Whether all the chain's taps leave neighbours' chatter out of their logs. They do if one has a plain point:
+// ARP and the like are then the links' own, and begin and end anywhere.
+bool skips_chatter(const pb::Chain& settings);
 
 struct TapOptions {
   Role role = Role::kExit;
@@ -104,6 +110,10 @@ class Tap {
   // else.
   virtual void handle(Side side, std::span<const Arrival> arrivals, Nanos now) = 0;
 
+  // The same for the chains at which this tap is in the kernel, whose datagrams handle() drops. These are
+  // copies of what has passed, as a wire would carry it, and are logged and not sent.
+  void watch(Side side, std::span<const Arrival> arrivals, Nanos now);
+
   // When handle() must next be called, at the latest.
   virtual Nanos next_deadline() const { return kForever; }
 
@@ -130,6 +140,7 @@ class Tap {
         : id(settings.id()),
           vni(settings.vni()),
           version(settings.version()),
+          skips_chatter(tap::skips_chatter(settings)),
           tenant(std::hash<std::string>()(settings.tenant())),
           field_code(rewrites_fields(settings) ? std::make_unique<packet::FieldCode>(key) : nullptr),
           enveloper(key),
@@ -139,6 +150,8 @@ class Tap {
     ChainId id;
     uint32_t vni;
     uint32_t version;
+    bool skips_chatter;
+    bool in_kernel = false;
     Outlet::Route next = 0;
     boost::container::small_vector<Outlet::Route, 1> instances;  // Witness only.
     uint64_t tenant;
@@ -171,8 +184,19 @@ class Tap {
       for (const Admitted& each : group) static_cast<RoleChain*>(each.chain)->prefetch_state(side);
       for (Admitted& each : group) digest(each, side);
       for (const Admitted& each : group) static_cast<RoleChain*>(each.chain)->prefetch_end(side);
-      for (const Admitted& each : group) use(static_cast<RoleChain&>(*each.chain), each.arrival, each.packet);
+      for (const Admitted& each : group) {
+        if (each.skipped) [[unlikely]] {
+          send_unlogged(side, each);
+        } else {
+          use(static_cast<RoleChain&>(*each.chain), each.arrival, each.packet);
+        }
+      }
     }
+  }
+
+  // Unless the datagram has only been watched.
+  void send(const Chain& chain, Outlet::Route route, Bytes datagram) {
+    if (!chain.in_kernel) outlet_.send(route, chain.id, datagram);
   }
 
   // The time to log: later than any that a pull has called complete.
@@ -189,11 +213,13 @@ class Tap {
     Chain* chain = nullptr;
     Arrival arrival;
     packet::Digested packet;
+    bool skipped = false;
   };
 
   // Takes up to kGroup from the front of `arrivals`, and returns those that have a chain, not yet digested.
   std::span<Admitted> admit_group(std::span<const Arrival>& arrivals);
   void digest(Admitted& admitted, Side side);
+  void send_unlogged(Side side, const Admitted& admitted);
   Bytes finish_offload(Bytes datagram);
   void end_chain(ChainId id, Nanos now);
   void stop_admitting(const Chain& chain);
@@ -204,6 +230,7 @@ class Tap {
   PullService pulls_;
   boost::unordered_flat_map<ChainId, std::unique_ptr<Chain>> chains_;
   boost::unordered_flat_map<uint32_t, Chain*, packet::VniHash> by_vni_;
+  bool watching_ = false;
   Nanos earliest_time_ = kLongAgo;
   TapStats stats_;
   std::array<Admitted, kGroup> group_;

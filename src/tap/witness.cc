@@ -132,8 +132,10 @@ void Witness::mark_rejected(Digest entered, Nanos time) {
   waiting(*number).overtaken_at = time;
 }
 
+// What the witness missed on its way in is nothing new, and ties would only add to its overload.
 void Witness::suspect(Nanos time) {
-  if (settings_.may_send) return;
+  if (settings_.may_send || logs_.lapses().last_missed(settings_.chain, Side::kIn) + kSilenceLimit > time)
+    return;
   suspected_until_ = time + kSuspicion;
   if (!ties_) ties_ = std::make_unique<WitnessTies>(settings_.key, settings_.allowed);
 }
@@ -241,7 +243,7 @@ Absent::Doubt Witness::doubt_about_oldest(Nanos time) {
   const Waiting& oldest = waiting_.front();
   const bool overtaken = oldest.overtaken_at != kForever;
   if (!overtaken) ++vanished_;
-  if (logs_.lapses().last_return_loss() >= oldest.sighting.time) return Absent::Doubt::kOverflow;
+  if (logs_.lapses().last_missed(settings_.chain, Side::kOut) >= oldest.sighting.time) return Absent::Doubt::kOverflow;
   if (overtaken)
     return time < last_straggler_ + kOvertakenLimit ? Absent::Doubt::kSilent : Absent::Doubt::kNone;
   if (vanished_ >= kSilentPackets || waiting_.size() == kMaxWaiting) return Absent::Doubt::kSilent;

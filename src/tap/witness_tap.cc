@@ -43,7 +43,7 @@ void WitnessTap::handle(Side side, std::span<const Arrival> arrivals, Nanos /*no
         } else {
           chain.witness.leave(frame, packet, loggable(arrival.time));
         }
-        outlet().send(side == Side::kIn ? chain.instance_for(packet.connection) : chain.next, chain.id,
+        send(chain, side == Side::kIn ? chain.instance_for(packet.connection) : chain.next,
                       arrival.datagram);
       });
 }

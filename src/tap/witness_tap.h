@@ -4,7 +4,8 @@
 
 namespace cw::tap {
 
-// Logs each packet on its way to a chain's function and again on its way back, and sends it on at once.
+// Logs each packet on its way to a chain's function and again on its way back. If it is inline, it sends
+// each on at once.
 class WitnessTap : public Tap {
  public:
   WitnessTap(const TapOptions& options, Outlet& outlet) : Tap(options, outlet) {}

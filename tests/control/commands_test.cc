@@ -183,6 +183,14 @@ TEST_F(Commands, EverySettingMakesANewVersionAndKeepsTheKey) {
       {[](Spec& s) { s.mutable_functions(0)->add_allow("reject"); }, "function 'firewall' may now reject"},
       {[](Spec& s) { s.mutable_functions(0)->set_address("c:2"); }, "function 'firewall' moved"},
       {[](Spec& s) { s.mutable_functions(0)->add_instances("c:1"); }, "function 'firewall' moved"},
+      {[](Spec& s) { s.add_exit_at("eth0:rx:4789"); }, "exit moved"},
+      {[](Spec& s) { s.add_tagger_at("t0:rx"); }, "tagger moved"},
+      {[](Spec& s) {
+         s.mutable_functions(0)->clear_instances();
+         s.mutable_functions(0)->add_enters("fw0:tx");
+         s.mutable_functions(0)->add_leaves("fw0:rx");
+       },
+       "function 'firewall' moved"},
   };
   const std::string key = web().key();
   for (const auto& [change, what] : cases) {

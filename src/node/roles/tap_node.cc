@@ -32,8 +32,15 @@ TapNode::TapNode(GatedRuntime& runtime, std::unique_ptr<TapServer> server, Membe
   agent_.start(membership.cache);
 }
 
+Status TapNode::health() {
+  const kernel::WatcherStats kernel = server_->stats().pump.kernel;
+  if (kernel.unwatched > 0) return Error{Code::kUnavailable, kernel.trouble};
+  return check_contact(agent_, runtime_.now());
+}
+
 void TapNode::report(io::Metrics& metrics) {
   const TapServerStats stats = server_->stats();
+  const kernel::WatcherStats& kernel = stats.pump.kernel;
   metrics.gauge("chainwitness_chains", "The chains that this node serves.", stats.tap.chains);
   metrics.counter("chainwitness_tap_packets_total", "Packets taken in; a witness counts both sides.",
                   stats.tap.packets);
@@ -49,11 +56,16 @@ void TapNode::report(io::Metrics& metrics) {
   }
   for (const auto& [cause, count] : {std::pair{"unknown_vni", stats.tap.unknown_vni},
                                      {"malformed", stats.tap.malformed},
-                                     {"bad_checksum", stats.pump.discarded},
+                                     {"bad_checksum", stats.pump.discarded + kernel.ring.damaged},
                                      {"not_from_function", stats.pump.strangers}}) {
     metrics.counter("chainwitness_tap_ignored_total", "Datagrams that belong to none of its chains.", count,
                     {{"cause", cause}});
   }
+  metrics.gauge("chainwitness_tap_kernel_chains", "The chains at which it is in the kernel.", kernel.chains);
+  metrics.gauge("chainwitness_tap_unwatched", "Sides of those chains that it cannot watch now.",
+                kernel.unwatched);
+  metrics.counter("chainwitness_tap_unlogged_total", "Packets that passed it in the kernel and are in no log.",
+                  kernel.ring.unlogged);
   metrics.counter("chainwitness_tap_stalls_total", "Times that it sent packets on very late.",
                   stats.pump.stalls);
   metrics.gauge("chainwitness_tap_log_bytes", "The memory that its logs hold.", stats.tap.log_bytes);

@@ -17,7 +17,7 @@ class TapNode final : public Service {
   TapNode(GatedRuntime& runtime, std::unique_ptr<TapServer> server, Membership membership);
 
   const control::Agent& agent() const override { return agent_; }
-  Status health() override { return check_contact(agent_, runtime_.now()); }
+  Status health() override;
   void report(io::Metrics& metrics) override;
 
  private:

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "kernel/programs/layout.h"
+#include "tap/cutter.h"
+
+namespace cw::kernel {
+
+// Turns what an interface had into the VXLAN datagrams that a wire would carry, so that taps agree whatever
+// their offloads. It cuts trains and merged frames, fills in checksums, and puts VLAN tags back.
+class Frames {
+ public:
+  enum class Outcome : uint8_t {
+    kRead,
+    kDamaged,     // Its outer headers are wrong, so whoever receives it will discard it.
+    kUnreadable,  // It stands for packets that cannot be worked out.
+  };
+
+  // Appends the record's datagrams, if they can be read. Its bytes follow it in memory, and may be
+  // any. The datagrams last as long as it does, and until clear().
+  Outcome read(const Record& record, Nanos time, std::vector<tap::Arrival>& out);
+  void clear() { cutter_.clear(); }
+
+ private:
+  Outcome read_tunnel(const Record& record, Bytes frame, Nanos time, std::vector<tap::Arrival>& out);
+  Outcome read_datagram(const tap::Arrival& arrival, size_t segment_size, bool unfinished,
+                        std::vector<tap::Arrival>& out);
+  Bytes with_vlan_tag(const Record& record, Bytes datagram);
+  Bytes finished(Bytes datagram);
+
+  tap::Cutter cutter_;
+};
+
+}  // namespace cw::kernel

@@ -1,0 +1,62 @@
+#include "kernel/program.h"
+
+#include <bpf/libbpf.h>
+#include <spdlog/spdlog.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <array>
+#include <system_error>
+
+#include "base/text.h"
+#include "kernel/objects.h"
+
+namespace cw::kernel {
+namespace {
+
+// Its warnings include failures that are expected, such as asking for a filter that is not there.
+int log_line(libbpf_print_level level, const char* format, va_list arguments) {
+  if (level == LIBBPF_DEBUG) return 0;
+  std::array<char, 4096> line{};
+  vsnprintf(line.data(), line.size(), format, arguments);
+  spdlog::debug("{}", trim(line.data()));
+  return 0;
+}
+
+}  // namespace
+
+Result<Program> Program::load(std::string_view name, size_t ring_bytes) {
+  libbpf_set_print(log_line);
+  const Bytes bytes = object_named(name);
+  Program program;
+  program.object_.reset(bpf_object__open_mem(bytes.data(), bytes.size(), nullptr), bpf_object__close);
+  bpf_object* object = program.object_.get();
+  if (object != nullptr &&
+      bpf_map__set_max_entries(bpf_object__find_map_by_name(object, "ring"), ring_bytes) == 0 &&
+      bpf_object__load(object) == 0) {
+    return program;
+  }
+  if (errno == EPERM)
+    return fail(Code::kDenied, "a tap in the kernel needs CAP_BPF, CAP_PERFMON and CAP_NET_ADMIN");
+  return fail(Code::kIo, "cannot load the kernel program '{}': {}", name,
+              std::system_category().message(errno));
+}
+
+int Program::function(const char* name) const {
+  return bpf_program__fd(bpf_object__find_program_by_name(object_.get(), name));
+}
+
+int Program::map(const char* name) const { return bpf_object__find_map_fd_by_name(object_.get(), name); }
+
+std::shared_ptr<void> map_memory(int map, size_t bytes, size_t offset, bool writable) {
+  void* start = mmap(nullptr, bytes, PROT_READ | (writable ? PROT_WRITE : 0), MAP_SHARED, map, offset);
+  if (start == MAP_FAILED) return nullptr;
+  return {start, [bytes](void* mapped) { munmap(mapped, bytes); }};
+}
+
+Status permitted() {
+  const Result<Program> program = Program::load("watch", getpagesize());
+  return program ? Status() : program.error();
+}
+
+}  // namespace cw::kernel

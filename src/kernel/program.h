@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "base/result.h"
+
+struct bpf_object;
+
+namespace cw::kernel {
+
+// One of the objects in programs/, loaded into the kernel. What is attached to an interface stays there, with
+// its maps, after this has gone.
+class Program {
+ public:
+  // `ring_bytes` is a power of two, and a page at least. kDenied if the process lacks the privilege.
+  static Result<Program> load(std::string_view name, size_t ring_bytes);
+
+  // The descriptors of what the object names so. They last as long as this does.
+  int function(const char* name) const;
+  int map(const char* name) const;
+
+ private:
+  std::shared_ptr<bpf_object> object_;
+};
+
+// Part of a map, in this process's memory. Null, with errno set, on failure.
+std::shared_ptr<void> map_memory(int map, size_t bytes, size_t offset = 0, bool writable = true);
+
+// Whether this process may load and attach programs.
+Status permitted();
+
+}  // namespace cw::kernel

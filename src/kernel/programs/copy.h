@@ -1,0 +1,121 @@
+#pragma once
+
+#include "match.h"
+
+// Fills the ring that kernel::Reader drains.
+
+struct SlotsMap {
+  CW_MAP_NUMBER(type, BPF_MAP_TYPE_ARRAY);
+  CW_MAP_NUMBER(map_flags, BPF_F_MMAPABLE);
+  CW_MAP_NUMBER(max_entries, cw::kernel::kMaxSlots);
+  CW_MAP_NUMBER(key_size, sizeof(__u32));
+  CW_MAP_NUMBER(value_size, sizeof(cw::kernel::SlotCounts));
+};
+
+struct SharedMap {
+  CW_MAP_NUMBER(type, BPF_MAP_TYPE_ARRAY);
+  CW_MAP_NUMBER(map_flags, BPF_F_MMAPABLE);
+  CW_MAP_NUMBER(max_entries, 1);
+  CW_MAP_NUMBER(key_size, sizeof(__u32));
+  CW_MAP_NUMBER(value_size, sizeof(cw::kernel::Shared));
+};
+
+// The loader gives it its size.
+struct RingMap {
+  CW_MAP_NUMBER(type, BPF_MAP_TYPE_RINGBUF);
+};
+
+SlotsMap slots CW_SECTION(".maps");
+SharedMap shared CW_SECTION(".maps");
+RingMap ring CW_SECTION(".maps");
+
+namespace cw::kernel {
+
+// No field tells a program the state of a frame's checksum. These helpers act in some states only, and the
+// one step that takes effect is undone.
+CW_INLINE __u8 checksum_flags(__sk_buff* frame) {
+  const auto level = [frame](long action) { return call(BPF_FUNC_csum_level, frame, action); };
+  if (level(BPF_CSUM_LEVEL_QUERY) >= 0) return Record::kChecked;
+  if (call(BPF_FUNC_csum_update, frame, 0) >= 0) return 0;
+  level(BPF_CSUM_LEVEL_INC);
+  if (level(BPF_CSUM_LEVEL_QUERY) < 0) return Record::kUnfinished;
+  level(BPF_CSUM_LEVEL_DEC);
+  return 0;
+}
+
+// A frame from a virtual machine may not have been counted yet.
+CW_INLINE __u32 wire_packets(__sk_buff* frame, const Match& match) {
+  const __u32 step = frame->gso_size;
+  if (step == 0) return 1;
+  const bool counted = match.form != Record::kDatagrams && frame->gso_segs != 0;
+  return counted ? frame->gso_segs : (match.size + step - 1) / step;
+}
+
+// In the ring's second half, a slot may take only as much as it leaves free. So a flood of one chain costs
+// the others no record.
+CW_INLINE bool has_share(SlotCounts& counts, const Shared& state, __u64 used, __u64 room) {
+  if (used < state.ring_bytes / 2) {
+    if (counts.crowding != 0) counts.crowding = 0;
+    return true;
+  }
+  if (counts.crowding + used >= state.ring_bytes) return false;
+  counts.crowding += room;
+  return true;
+}
+
+// Calls `use` with the first of the sizes that is enough, since the kernel reserves only constant ones.
+template <__u64... kRooms, typename Use>
+CW_INLINE void with_room(__u64 size, Use use) {
+  (void)((size <= kRooms && (use.template operator()<kRooms>(), true)) || ...);
+}
+
+// Puts the match into the ring and returns true, or counts its packets as lost. In the first case,
+// `note_for(time)` gives the record's note before the reader can see it.
+template <typename NoteFor>
+CW_INLINE bool copy(__sk_buff* frame, const Match& match, NoteFor note_for) {
+  const __u32 slot = match.point->slot;
+  SlotCounts* counts = look_up<SlotCounts>(&slots, slot);
+  Shared* state = look_up<Shared>(&shared, __u32{0});
+  if (counts == nullptr || state == nullptr) return false;
+
+  const __u32 packets = wire_packets(frame, match);
+  const __u64 used = call<__u64>(BPF_FUNC_ringbuf_query, &ring, BPF_RB_AVAIL_DATA);
+  __u64 size = match.size;
+  pin(size);
+  Record* record = nullptr;
+  bool whole = false;
+  if (size > 0 && !match.fragment) {
+    with_room<136, 264, 648, 1544, 4040, 9224, 16328, 32712, kLongestFrame>(
+        size, [&]<__u64 kRoom>() __attribute__((always_inline)) {
+          if (!has_share(*counts, *state, used, sizeof(Record) + kRoom)) return;
+          record = call<Record*>(BPF_FUNC_ringbuf_reserve, &ring, sizeof(Record) + kRoom, 0);
+          if (record == nullptr) return;
+          record->time = call<__u64>(BPF_FUNC_ktime_get_ns);
+          whole = call(BPF_FUNC_skb_load_bytes, frame, match.at, record + 1, size) == 0;
+        });
+  }
+  if (record == nullptr || !whole) {
+    if (record != nullptr) call(BPF_FUNC_ringbuf_discard, record, BPF_RB_NO_WAKEUP);
+    __sync_fetch_and_add(&counts->lost, packets);
+    __sync_fetch_and_add(&state->lost, packets);
+    return false;
+  }
+
+  record->lost = counts->lost;
+  record->slot = slot;
+  record->size = size;
+  record->segment_size = frame->gso_size;
+  record->packets = packets < 0xffff ? packets : 0xffff;
+  record->vlan_type = frame->vlan_present != 0 ? frame->vlan_proto : 0;
+  record->vlan_tag = frame->vlan_tci;
+  record->flags = checksum_flags(frame);
+  record->note = note_for(record->time);
+  record->form = match.form;
+  __builtin_memcpy(record->vxlan, match.point->vxlan, sizeof record->vxlan);
+  const bool wakes = used > state->wake_bytes && state->asleep != 0;
+  if (wakes) state->asleep = 0;
+  call(BPF_FUNC_ringbuf_submit, record, wakes ? BPF_RB_FORCE_WAKEUP : BPF_RB_NO_WAKEUP);
+  return true;
+}
+
+}  // namespace cw::kernel

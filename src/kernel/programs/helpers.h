@@ -1,0 +1,36 @@
+#pragma once
+
+#include <linux/bpf.h>
+#include <linux/pkt_cls.h>
+
+// What a kernel program needs of libbpf's helper header, which is not valid C++.
+
+#define CW_SECTION(name) __attribute__((section(name), used))
+#define CW_INLINE inline __attribute__((always_inline))
+
+// A property of a map, as libbpf reads it from the map's type.
+#define CW_MAP_NUMBER(name, value) int(*name)[value]  // NOLINT(bugprone-macro-parentheses)
+
+namespace cw::kernel {
+
+template <typename Result = long, typename... Arguments>
+CW_INLINE Result call(bpf_func_id helper, Arguments... arguments) {
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): a helper's address is its number.
+  return reinterpret_cast<Result (*)(Arguments...)>(static_cast<long>(helper))(arguments...);
+}
+
+template <typename Value, typename Key>
+CW_INLINE Value* look_up(void* map, const Key& key) {
+  return call<Value*>(BPF_FUNC_map_lookup_elem, map, &key);
+}
+
+// False if the frame ends before that.
+template <typename Value>
+CW_INLINE bool load(__sk_buff* frame, __u32 at, Value& value) {
+  return call(BPF_FUNC_skb_load_bytes, frame, at, &value, sizeof value) == 0;
+}
+
+// Keeps the compiler from checking one copy of a value and using another, which the kernel would refuse.
+CW_INLINE void pin(__u64& value) { asm volatile("" : "+r"(value)); }
+
+}  // namespace cw::kernel

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <linux/types.h>
+
+// What the kernel programs and their process agree on. Both compilers read this, so it has plain data only.
+namespace cw::kernel {
+
+inline constexpr __u32 kMaxSlots = 1 << 15;  // A slot is one side of one chain.
+inline constexpr __u32 kMaxKeys = 1 << 16;
+inline constexpr __u32 kLongestFrame = (1 << 16) + 128;  // Longer ones count as lost.
+
+// Which packets. `port` and `vni` are 0 for every frame of the interface.
+struct PointKey {
+  __u32 interface = 0;
+  __u32 vni = 0;
+  __u16 port = 0;
+  __u16 sent = 0;  // 1 for tx.
+};
+
+// Whose they are.
+struct PointValue {
+  __u32 slot = 0;
+  __u8 vxlan[8] = {};  // The chain's header.
+};
+
+// The counts of a slot are never reset.
+struct SlotCounts {
+  __u64 lost = 0;      // Wire packets that passed and are in no record.
+  __u64 crowding = 0;  // The bytes that it has put into the ring since that was last under half full.
+};
+
+struct Shared {
+  __u64 lost = 0;        // Of all slots. It rises after the slot's count does.
+  __u64 wake_bytes = 0;  // With more than this in the ring, a program clears `asleep` and wakes the reader.
+  __u64 asleep = 0;
+  __u64 ring_bytes = 0;
+};
+
+// The start of a record in the ring. Its bytes follow, as the interface had them.
+struct Record {
+  enum Form : __u8 {
+    kPlain,      // A chain's own Ethernet frame.
+    kTunnel,     // A frame that carries one VXLAN datagram.
+    kDatagrams,  // VXLAN datagrams out of a train, with nothing around them.
+  };
+
+  enum Flags : __u8 {
+    kUnfinished = 1,  // A checksum is left to a network card.
+    kChecked = 2,     // A card has found the outermost transport checksum right.
+  };
+
+  __u64 time;  // CLOCK_MONOTONIC, read after the record had its place in the ring.
+  __u64 lost;  // The slot's count, read after that.
+  __u32 slot;
+  __u32 size;
+  __u16 segment_size;  // Not 0 if the frame stands for several packets,
+  __u16 packets;       // which are at most this many.
+  __be16 vlan_type;    // Not 0 if the frame has a tag that is kept outside it.
+  __u16 vlan_tag;
+  __u8 flags;
+  Form form;
+  __u16 unused;
+  __u32 note;     // The program's own.
+  __u8 vxlan[8];  // Makes a datagram of a plain frame.
+};
+
+}  // namespace cw::kernel

@@ -1,0 +1,112 @@
+#include "kernel/reader.h"
+
+#include <cassert>
+
+#include "io/clock.h"
+
+namespace cw::kernel {
+namespace {
+
+// A program may still be counting in a slot that has just been closed, so one is not used again at once.
+constexpr size_t kRestingSlots = 64;
+
+__u64 current(const __u64& count) { return __atomic_load_n(&count, __ATOMIC_ACQUIRE); }
+
+}  // namespace
+
+Reader::Reader(Ring ring, Shared& shared, const SlotCounts* counts)
+    : ring_(std::move(ring)),
+      shared_(shared),
+      counts_(counts),
+      through_(io::monotonic_now()),
+      counted_at_(through_) {}
+
+std::optional<uint32_t> Reader::open_slot() {
+  if (closed_.size() <= kRestingSlots && slots_.size() < kMaxSlots) {
+    closed_.push_front(slots_.size());
+    slots_.emplace_back();
+  }
+  if (closed_.empty()) return std::nullopt;
+  const uint32_t slot = closed_.front();
+  closed_.pop_front();
+  slots_[slot] = {.lost = current(counts_[slot].lost)};
+  return slot;
+}
+
+void Reader::describe_slot(uint32_t slot, const tap::Lapse& lapse) { slots_[slot].lapse = lapse; }
+
+void Reader::close_slot(uint32_t slot) {
+  slots_[slot].lapse.chain = 0;
+  closed_.push_back(slot);
+}
+
+bool Reader::drain(Sink& sink) {
+  const bool marked_now = !mark_;
+  if (marked_now) mark_ = Mark{io::monotonic_now(), ring_.end()};
+  for (taken_ = 0; taken_ + batch_.size() < kBatch; ring_.pop()) {
+    const std::optional<Bytes> bytes = ring_.front(mark_->end);
+    if (!bytes) break;
+    const Record& record = *reinterpret_cast<const Record*>(bytes->data());
+    assert(sizeof record + record.size <= bytes->size());
+    if (record.note != 0 && !sink.may_take(record.note)) break;
+    read(record, sink);
+  }
+  flush(sink);
+  frames_.clear();
+  ring_.release();
+  if (ring_.position() < mark_->end) return false;
+
+  tell_losses(sink);
+  through_ = std::exchange(mark_, std::nullopt)->time - kMicrosecond;
+  __atomic_store_n(&shared_.asleep, 1, __ATOMIC_RELEASE);
+  return marked_now;
+}
+
+void Reader::read(const Record& record, Sink& sink) {
+  Slot& slot = slots_[record.slot];
+  if (slot.lapse.chain == 0) return;
+  const auto stamp = static_cast<Nanos>(record.time);
+  last_time_ = std::max(last_time_, stamp);
+  tell_count(slot, record.lost, last_time_, sink);
+  slot.whole_at = std::max(slot.whole_at, stamp);
+  if (slot.lapse.side != batch_side_) flush(sink);
+  batch_side_ = slot.lapse.side;
+  const Frames::Outcome outcome = frames_.read(record, last_time_, batch_);
+  if (outcome == Frames::Outcome::kDamaged) ++stats_.damaged;
+  if (outcome == Frames::Outcome::kUnreadable) tell_loss(slot, stamp, last_time_, record.packets, sink);
+  taken_ += outcome != Frames::Outcome::kRead;
+}
+
+// Those after a slot's last record. A packet is counted before it passes on.
+void Reader::tell_losses(Sink& sink) {
+  const Nanos start = io::monotonic_now();
+  if (const uint64_t lost = current(shared_.lost); std::exchange(lost_, lost) != lost) {
+    for (size_t index = 0; index < slots_.size(); ++index) {
+      const uint64_t count = current(counts_[index].lost);
+      if (count > slots_[index].lost) tell_count(slots_[index], count, io::monotonic_now(), sink);
+    }
+  }
+  counted_at_ = start;
+}
+
+void Reader::tell_count(Slot& slot, uint64_t lost, Nanos time, Sink& sink) {
+  if (lost <= slot.lost) return;
+  const uint64_t packets = lost - std::exchange(slot.lost, lost);
+  const Nanos from = std::max(slot.whole_at, counted_at_);
+  if (slot.lapse.chain != 0) tell_loss(slot, std::min(from, time), time, packets, sink);
+}
+
+void Reader::tell_loss(const Slot& slot, Nanos from, Nanos to, uint64_t packets, Sink& sink) {
+  flush(sink);
+  stats_.unlogged += packets;
+  sink.add_lapse({slot.lapse.kind, slot.lapse.side, from, to, packets, slot.lapse.chain});
+}
+
+void Reader::flush(Sink& sink) {
+  if (batch_.empty()) return;
+  sink.take(batch_side_, batch_);
+  taken_ += batch_.size();
+  batch_.clear();
+}
+
+}  // namespace cw::kernel

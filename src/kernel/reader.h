@@ -1,0 +1,88 @@
+#pragma once
+
+#include <deque>
+
+#include "kernel/frames.h"
+#include "kernel/ring.h"
+
+namespace cw::kernel {
+
+// Where a tap's driver gets what the kernel saw.
+class Sink {
+ public:
+  virtual ~Sink() = default;
+
+  // In the order in which they passed, on both sides together. Their times never fall.
+  virtual void take(tap::Side side, std::span<const tap::Arrival> arrivals) = 0;
+
+  // Comes before any later packet of its chain and side.
+  virtual void add_lapse(const tap::Lapse& lapse) = 0;
+
+  // False leaves the record with this note, and all behind it, for a later drain. Not asked if the note is 0.
+  virtual bool may_take(uint32_t /*note*/) { return true; }
+};
+
+// Drains a ring. Every packet that a program has matched becomes an arrival, or is counted in a lapse.
+class Reader {
+ public:
+  static constexpr size_t kBatch = 256;  // Datagrams. A merged frame may take it further.
+
+  struct Stats {
+    uint64_t unlogged = 0;  // Packets.
+    uint64_t damaged = 0;
+  };
+
+  // The maps must outlive it. `counts` has kMaxSlots.
+  Reader(Ring ring, Shared& shared, const SlotCounts* counts);
+
+  // A slot's losses are told as `lapse`, with their time and count filled in. Nothing if none is free.
+  std::optional<uint32_t> open_slot();
+  void describe_slot(uint32_t slot, const tap::Lapse& lapse);
+  void close_slot(uint32_t slot);
+
+  // Gives `sink` a batch. Returns whether through() has come up to the start of this call.
+  bool drain(Sink& sink);
+
+  // The sink has had every packet that passed up to this time, or its lapse.
+  Nanos through() const { return through_; }
+
+  const Stats& stats() const { return stats_; }
+
+ private:
+  struct Slot {
+    tap::Lapse lapse;  // Of chain 0 while it is closed.
+    uint64_t lost = 0;          // What has been told of its count.
+    Nanos whole_at = kLongAgo;  // The count was no higher at this time.
+  };
+
+  // A record is stamped after it has its place, so all with a stamp before `time` lie before `end`.
+  struct Mark {
+    Nanos time = 0;
+    uint64_t end = 0;
+  };
+
+  void read(const Record& record, Sink& sink);
+  void tell_losses(Sink& sink);
+  void tell_count(Slot& slot, uint64_t lost, Nanos time, Sink& sink);
+  void tell_loss(const Slot& slot, Nanos from, Nanos to, uint64_t packets, Sink& sink);
+  void flush(Sink& sink);
+
+  Ring ring_;
+  Shared& shared_;
+  const SlotCounts* counts_;
+  std::vector<Slot> slots_;
+  std::deque<uint32_t> closed_;
+  std::optional<Mark> mark_;  // Until the ring has been read that far.
+  Nanos through_;
+  Nanos counted_at_;  // All losses before this time have been told,
+  uint64_t lost_ = 0;  // and the shared count was this.
+  Nanos last_time_ = kLongAgo;
+
+  Frames frames_;
+  std::vector<tap::Arrival> batch_;
+  tap::Side batch_side_ = tap::Side::kIn;
+  size_t taken_ = 0;  // In this drain.
+  Stats stats_;
+};
+
+}  // namespace cw::kernel

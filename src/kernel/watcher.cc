@@ -1,0 +1,272 @@
+#include "kernel/watcher.h"
+
+#include <bpf/bpf.h>
+#include <spdlog/spdlog.h>
+#include <sys/epoll.h>
+
+#include <system_error>
+
+namespace cw::kernel {
+namespace {
+
+using tap::Lapse;
+using tap::Side;
+
+// A typical server's pulls empty the ring before it holds this much, so its packets wake no thread.
+constexpr size_t kWakeBytes = 1 << 20;
+
+// The kernel tells of a change just after making it.
+constexpr Nanos kNewsLag = 10 * kMillisecond;
+
+// On one interface, a witness sees what the tagger has let go.
+uint16_t priority_of(tap::Role role) {
+  return role == tap::Role::kTagger ? 1 : role == tap::Role::kWitness ? 2 : 3;
+}
+
+Error failed_to(std::string_view what) {
+  return fail(Code::kIo, "cannot {}: {}", what, std::system_category().message(errno));
+}
+
+// A ring that is not empty can always be read, so only its wake-ups count.
+bool listen_to(int events, int fd) {
+  epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.fd = fd}};
+  return epoll_ctl(events, EPOLL_CTL_ADD, fd, &event) == 0;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Watcher>> Watcher::open(WatcherOptions options) {
+  io::Descriptor events(epoll_create1(EPOLL_CLOEXEC));
+  if (events.get() < 0) return failed_to("make an epoll descriptor");
+  return std::unique_ptr<Watcher>(new Watcher(std::move(options), std::move(events)));
+}
+
+Watcher::Watcher(WatcherOptions options, io::Descriptor events)
+    : options_(std::move(options)), events_(std::move(events)) {}
+
+Status Watcher::load() {
+  const Result<Program> program = Program::load(options_.program, options_.ring_bytes);
+  if (!program) return program.error();
+  Result<Ring> ring = Ring::map(program->map("ring"), options_.ring_bytes);
+  if (!ring) return ring.error();
+  const std::shared_ptr<void> shared = map_memory(program->map("shared"), sizeof(Shared));
+  const std::shared_ptr<void> counts = map_memory(program->map("slots"), kMaxSlots * sizeof(SlotCounts));
+  if (!shared || !counts) return failed_to("map the kernel program's counts");
+  heard_at_ = io::monotonic_now();
+  auto hooks = Hooks::open(*program, options_.node, priority_of(options_.role));
+  if (!hooks) return hooks.error();
+  if (!listen_to(fd(), program->map("ring")) || !listen_to(fd(), (*hooks)->fd()))
+    return failed_to("wait for the kernel program");
+
+  Shared& state = *static_cast<Shared*>(shared.get());
+  state = {.wake_bytes = std::min(kWakeBytes, options_.ring_bytes / 8),
+           .asleep = 1,
+           .ring_bytes = options_.ring_bytes};
+  loaded_.emplace(*program, shared, counts,
+                  Reader(std::move(*ring), state, static_cast<const SlotCounts*>(counts.get())),
+                  std::move(*hooks));
+  return {};
+}
+
+Result<uint32_t> Watcher::open_slot() {
+  if (const Status ready = loaded_ ? Status() : load(); !ready) return ready.error();
+  if (const std::optional<uint32_t> slot = loaded_->reader.open_slot()) return *slot;
+  return fail(Code::kLimit, "a node watches at most {} sides of chains", kMaxSlots);
+}
+
+void Watcher::set_chain(const pb::Chain& settings) {
+  const std::optional<tap::Place> place = tap::find_place(settings, options_.role, options_.node);
+  if (!place) return remove_chain(settings.id());
+  // A packet that a function may cut, join or answer accounts for any number on its other side.
+  const bool reshapes =
+      options_.role == tap::Role::kWitness && permissions_of(settings.functions(place->function)) != 0;
+  for (const Side side : {Side::kIn, Side::kOut}) {
+    set_side({settings.id(), side}, settings, place->points[static_cast<size_t>(side)],
+             reshapes ? Lapse::Kind::kUnwatched : Lapse::Kind::kUnlogged);
+  }
+}
+
+void Watcher::remove_chain(ChainId id) {
+  for (const Side side : {Side::kIn, Side::kOut}) remove_side({id, side});
+}
+
+void Watcher::set_side(SideId id, const pb::Chain& settings, std::span<const Point> points,
+                       Lapse::Kind loss) {
+  if (points.empty()) return remove_side(id);
+  const Nanos now = io::monotonic_now();
+  const auto [entry, is_new] = sides_.try_emplace(id);
+  WatchedSide& side = entry->second;
+  side.name = settings.name();
+  side.vni = settings.vni();
+  side.removed = settings.removed();
+  if (is_new || !side.slot) side.slot = open_slot();
+  if (!side.slot) return note_unwatched(id, now, side.slot.error());
+  loaded_->reader.describe_slot(*side.slot, {.kind = loss, .side = id.second, .chain = id.first});
+
+  const std::vector<Spot> old = std::exchange(side.spots, {});
+  for (const Point& point : points) {
+    side.spots.push_back({{point.interface, point.direction}, point.port, point.port == 0 ? 0 : side.vni});
+    if (std::ranges::count(old, side.spots.back()) == 0) claim(side.spots.back(), id);
+  }
+  for (const Spot& spot : old) {
+    if (std::ranges::count(side.spots, spot) == 0) give_up(spot, id);
+  }
+  for (const Spot& spot : side.spots) settle_around(spot, now);
+}
+
+void Watcher::remove_side(SideId id) {
+  const auto found = sides_.find(id);
+  if (found == sides_.end()) return;
+  for (const Spot& spot : found->second.spots) give_up(spot, id);
+  if (found->second.slot) loaded_->reader.close_slot(*found->second.slot);
+  sides_.erase(found);
+  unwatched_.erase(id);
+}
+
+void Watcher::claim(const Spot& spot, SideId id) {
+  claims_[spot].sides.push_back(id);
+  loaded_->hooks->add(spot.hook);
+}
+
+void Watcher::give_up(const Spot& spot, SideId id) {
+  std::erase(claims_.at(spot).sides, id);
+  settle_around(spot, io::monotonic_now());
+  if (claims_.at(spot).sides.empty()) claims_.erase(spot);
+  loaded_->hooks->remove(spot.hook);
+}
+
+std::vector<Watcher::Spot> Watcher::spots_on(const Hooks::Hook& hook) const {
+  std::vector<Spot> spots;
+  for (auto each = claims_.lower_bound({hook}); each != claims_.end() && each->first.hook == hook; ++each)
+    spots.push_back(each->first);
+  return spots;
+}
+
+// The spot itself is one.
+std::vector<Watcher::Spot> Watcher::overlapping(const Spot& spot) const {
+  if (spot.port == 0) return spots_on(spot.hook);
+  if (const Spot plain{spot.hook}; claims_.contains(plain)) return {plain, spot};
+  return {spot};
+}
+
+void Watcher::settle_around(const Spot& spot, Nanos since) {
+  for (const Spot& each : overlapping(spot)) settle(each, since);
+}
+
+// A removed chain gives way. Nothing tells the packets of two others apart, so neither is watched.
+Result<Watcher::SideId> Watcher::choose_holder(const Spot& spot) const {
+  if (const Result<int>& interface = loaded_->hooks->attached(spot.hook); !interface)
+    return interface.error();
+  std::vector<SideId> rivals;
+  for (const Spot& each : overlapping(spot))
+    std::ranges::copy(claims_.at(each).sides, std::back_inserter(rivals));
+  const auto is_removed = [this](SideId id) { return sides_.at(id).removed; };
+  if (!std::ranges::all_of(rivals, is_removed)) std::erase_if(rivals, is_removed);
+  if (rivals.size() == 1 && std::ranges::count(claims_.at(spot).sides, rivals.front()) > 0)
+    return rivals.front();
+  return fail(Code::kConflict, "another chain has {} too",
+              format_point({spot.hook.interface, spot.hook.direction, spot.port}));
+}
+
+// Brings the program's map into line with the claims. Those that fail have been unwatched from `since`.
+void Watcher::settle(const Spot& spot, Nanos since) {
+  const int map = loaded_->program.map("points");
+  Claims& claims = claims_.at(spot);
+  claims.holder = choose_holder(spot);
+  const std::optional<PointKey> old = std::exchange(claims.key, std::nullopt);
+  if (claims.holder) {
+    const WatchedSide& holder = sides_.at(*claims.holder);
+    const PointKey key{static_cast<__u32>(*loaded_->hooks->attached(spot.hook)), spot.vni, spot.port,
+                       spot.hook.direction == Point::Direction::kTx};
+    PointValue value{.slot = *holder.slot};
+    packet::write_vxlan(value.vxlan, holder.vni);
+    if (bpf_map_update_elem(map, &key, &value, BPF_ANY) == 0) {
+      claims.key = key;
+    } else {
+      claims.holder = failed_to("add a point to the kernel program");
+    }
+  }
+  if (old && !claims.key) bpf_map_delete_elem(map, &*old);
+  for (const SideId& id : claims.sides) {
+    if (!claims.holder) note_unwatched(id, since, claims.holder.error());
+    if (claims.holder && *claims.holder != id) unwatched_.try_emplace(id, since);
+  }
+}
+
+Status Watcher::check(SideId id) const {
+  const WatchedSide& side = sides_.at(id);
+  if (!side.slot) return side.slot.error();
+  for (const Spot& spot : side.spots) {
+    const Result<SideId>& holder = claims_.at(spot).holder;
+    if (!holder) return holder.error();
+    if (*holder != id) return fail(Code::kConflict, "it is removed, and another has its point");
+  }
+  return {};
+}
+
+void Watcher::note_unwatched(SideId id, Nanos since, const Error& why) {
+  if (unwatched_.try_emplace(id, since).second)
+    spdlog::warn("chain {} is not watched: {}", sides_.at(id).name, why.message);
+}
+
+// All the old keys go first, since an interface may have taken the name of another.
+void Watcher::hear_changes() {
+  const Nanos since = std::exchange(heard_at_, io::monotonic_now()) - kNewsLag;
+  std::array<epoll_event, 2> events{};
+  epoll_wait(fd(), events.data(), events.size(), 0);
+  const auto is_news = [this](const epoll_event& event) {
+    return event.events != 0 && event.data.fd == loaded_->hooks->fd();
+  };
+  if (std::ranges::none_of(events, is_news)) return;
+
+  std::vector<Spot> spots;
+  for (const Hooks::Hook& hook : loaded_->hooks->mend()) {
+    for (const Spot& spot : spots_on(hook)) {
+      if (const auto key = std::exchange(claims_.at(spot).key, std::nullopt))
+        bpf_map_delete_elem(loaded_->program.map("points"), &*key);
+      spots.push_back(spot);
+    }
+  }
+  for (const Spot& spot : spots) {
+    settle(spot, since);
+    for (const SideId& id : claims_.at(spot).sides)
+      note_unwatched(id, since, fail(Code::kIo, "its program was off {} for a moment", spot.hook.interface));
+  }
+}
+
+void Watcher::tell_unwatched(Sink& sink) {
+  for (auto each = unwatched_.begin(); each != unwatched_.end();) {
+    const auto [chain, side] = each->first;
+    const Nanos now = io::monotonic_now();
+    sink.add_lapse({Lapse::Kind::kUnwatched, side, std::exchange(each->second, now), now, 0, chain});
+    each = check(each->first) ? unwatched_.erase(each) : std::next(each);
+  }
+}
+
+bool Watcher::drain(Sink& sink) {
+  if (loaded_) {
+    hear_changes();
+  } else if (!sides_.empty()) {
+    heard_at_ = io::monotonic_now();
+  }
+  tell_unwatched(sink);
+  return !loaded_ || loaded_->reader.drain(sink);
+}
+
+Nanos Watcher::through() const {
+  if (sides_.empty()) return kForever;
+  return loaded_ ? std::min(heard_at_, loaded_->reader.through()) : heard_at_;
+}
+
+WatcherStats Watcher::stats() const {
+  WatcherStats stats{.ring = loaded_ ? loaded_->reader.stats() : Reader::Stats()};
+  stats.chains = std::ranges::count(sides_, Side::kIn, [](const auto& each) { return each.first.second; });
+  for (const auto& [id, since] : unwatched_) {
+    const Status watched = check(id);
+    if (watched || sides_.at(id).removed || stats.unwatched++ > 0) continue;
+    stats.trouble = fmt::format("chain {} is not watched: {}", sides_.at(id).name, watched.error().message);
+  }
+  return stats;
+}
+
+}  // namespace cw::kernel

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <map>
+
+#include "kernel/hooks.h"
+#include "kernel/reader.h"
+
+namespace cw::kernel {
+
+struct WatcherOptions {
+  tap::Role role = tap::Role::kExit;
+  std::string node;
+  std::string program = "watch";  // It includes programs/copy.h, and has on_rx and on_tx.
+  size_t ring_bytes = 32 << 20;
+};
+
+struct WatcherStats {
+  Reader::Stats ring;
+  uint64_t chains = 0;
+  uint64_t unwatched = 0;  // Sides of chains, now.
+  std::string trouble;     // Why one of those is.
+};
+
+// Watches one node's chains at their points, from the kernel. Whatever keeps it from seeing a chain's packets
+// becomes a lapse, for as long as it lasts. It loads nothing until a chain has points. For one thread.
+class Watcher {
+ public:
+  static Result<std::unique_ptr<Watcher>> open(WatcherOptions options);
+
+  // Watches the chain from now on, if these settings give the node points. There is no gap at those that it
+  // keeps. Drain the ring first, since what is left there of a side that loses all its points is not told.
+  void set_chain(const pb::Chain& settings);
+  void remove_chain(ChainId id);
+
+  // As for a Reader. Call it when fd() can be read, and before through() is needed.
+  bool drain(Sink& sink);
+  Nanos through() const;  // kForever while it watches no chain.
+
+  // Can be read when the ring is filling or an interface has changed, and not for each packet.
+  int fd() const { return events_.get(); }
+
+  WatcherStats stats() const;
+
+ private:
+  using SideId = std::pair<ChainId, tap::Side>;
+
+  // The packets that one key of the program's map stands for.
+  struct Spot {
+    Hooks::Hook hook;
+    uint16_t port = 0;
+    uint32_t vni = 0;
+
+    auto operator<=>(const Spot&) const = default;
+  };
+
+  struct Claims {
+    std::vector<SideId> sides;
+    Result<SideId> holder;
+    std::optional<PointKey> key;  // As it is in the map.
+  };
+
+  struct WatchedSide {
+    std::string name;  // The chain's.
+    uint32_t vni = 0;
+    bool removed = false;
+    Result<uint32_t> slot;
+    std::vector<Spot> spots;  // None unless it has a slot.
+  };
+
+  struct Loaded {
+    Program program;
+    std::shared_ptr<void> shared;
+    std::shared_ptr<void> counts;
+    Reader reader;
+    std::unique_ptr<Hooks> hooks;
+  };
+
+  Watcher(WatcherOptions options, io::Descriptor events);
+
+  Status load();
+  Result<uint32_t> open_slot();
+  void set_side(SideId id, const pb::Chain& settings, std::span<const Point> points, tap::Lapse::Kind loss);
+  void remove_side(SideId id);
+  void claim(const Spot& spot, SideId id);
+  void give_up(const Spot& spot, SideId id);
+  std::vector<Spot> spots_on(const Hooks::Hook& hook) const;
+  std::vector<Spot> overlapping(const Spot& spot) const;
+  void settle_around(const Spot& spot, Nanos since);
+  void settle(const Spot& spot, Nanos since);
+  Result<SideId> choose_holder(const Spot& spot) const;
+  Status check(SideId id) const;
+  void note_unwatched(SideId id, Nanos since, const Error& why);
+  void hear_changes();
+  void tell_unwatched(Sink& sink);
+
+  WatcherOptions options_;
+  io::Descriptor events_;
+  std::optional<Loaded> loaded_;
+  std::map<SideId, WatchedSide> sides_;
+  std::map<Spot, Claims> claims_;
+  std::map<SideId, Nanos> unwatched_;  // Since when that is still to be told.
+  Nanos heard_at_ = kLongAgo;          // It knows of all changes to interfaces before this.
+};
+
+}  // namespace cw::kernel

@@ -1,0 +1,188 @@
+#include "kernel/reader.h"
+
+#include <gmock/gmock.h>
+#include <linux/bpf.h>
+
+#include "io/clock.h"
+#include "tests/kernel/recording_sink.h"
+
+namespace cw::kernel {
+namespace {
+
+using tap::Lapse;
+using tap::Side;
+using testing::ElementsAre;
+
+constexpr size_t kRingBytes = 1 << 17;
+constexpr uint32_t kVni = 5;
+
+// The test plays the kernel's part, in ordinary memory.
+class ReaderTest : public testing::Test {
+ protected:
+  uint32_t open(ChainId chain, Side side) {
+    const uint32_t slot = *reader.open_slot();
+    reader.describe_slot(slot, {.kind = Lapse::Kind::kUnlogged, .side = side, .chain = chain});
+    return slot;
+  }
+
+  // Returns its position.
+  uint64_t put(uint32_t slot, const Packet& frame, Record record = {}, uint32_t state = 0) {
+    record.time = record.time != 0 ? record.time : io::monotonic_now();
+    record.lost = counts[slot].lost;
+    record.slot = slot;
+    record.size = frame.size();
+    packet::write_vxlan(record.vxlan, kVni);
+    const uint64_t start = producer;
+    write(start + BPF_RINGBUF_HDR_SZ, &record, sizeof record);
+    write(start + BPF_RINGBUF_HDR_SZ + sizeof record, frame.data(), frame.size());
+    const uint32_t header = (sizeof record + frame.size()) | state;
+    write(start, &header, sizeof header);
+    producer += BPF_RINGBUF_HDR_SZ + (sizeof record + frame.size() + 7) / 8 * 8;
+    return start;
+  }
+
+  void commit(uint64_t position) {
+    const auto header = packet::load<uint32_t>(&data[position % kRingBytes]) & ~BPF_RINGBUF_BUSY_BIT;
+    write(position, &header, sizeof header);
+  }
+
+  void lose(uint32_t slot, uint64_t packets) {
+    counts[slot].lost += packets;
+    shared.lost += packets;
+  }
+
+  void write(uint64_t position, const void* from, size_t size) {
+    for (size_t i = 0; i < size; ++i) {
+      const size_t at = (position + i) % kRingBytes;
+      data[at] = data[at + kRingBytes] = static_cast<const uint8_t*>(from)[i];
+    }
+  }
+
+  uint64_t consumer = 0;
+  uint64_t producer = 0;
+  std::vector<uint8_t> data = std::vector<uint8_t>(2 * kRingBytes);
+  Shared shared;
+  std::vector<SlotCounts> counts{kMaxSlots};
+  Reader reader{Ring({&consumer, &producer, data.data(), kRingBytes}), shared, counts.data()};
+  RecordingSink sink;
+  uint32_t in = open(1, Side::kIn);
+  uint32_t out = open(1, Side::kOut);
+};
+
+TEST_F(ReaderTest, KeepsTheOrderOfBothSidesAroundTheRingsEnd) {
+  std::vector<Packet> sent;
+  for (uint16_t number = 0; producer < 3 * kRingBytes; ++number) {
+    const Packet frame = numbered_frame(number, number % 1400);
+    put(in, frame);
+    put(out, frame);
+    sent.push_back(in_vxlan(frame, kVni));
+    ASSERT_TRUE(reader.drain(sink));
+    ASSERT_TRUE(sink.story.ends_with("io"));
+    ASSERT_EQ(consumer, producer);
+  }
+  EXPECT_THAT(sink.got, ElementsAre(sent, sent));
+}
+
+TEST_F(ReaderTest, IsNotCompleteUpToARecordThatIsStillInTheRing) {
+  const Nanos first = io::monotonic_now();
+  for (size_t i = 0; i < 2 * Reader::kBatch + 1; ++i) put(in, numbered_frame(i));
+  const Nanos last = io::monotonic_now();
+  for (int batch = 0; batch < 2; ++batch) {
+    EXPECT_FALSE(reader.drain(sink));
+    EXPECT_LE(reader.through(), first);
+  }
+  while (!reader.drain(sink)) {
+  }
+  EXPECT_EQ(sink.times.size(), 2 * Reader::kBatch + 1);
+  EXPECT_GE(reader.through(), last - kMicrosecond);
+}
+
+TEST_F(ReaderTest, WaitsForARecordThatIsBeingWritten) {
+  const Nanos start = io::monotonic_now();
+  const uint64_t unfinished = put(in, numbered_frame(1), {}, BPF_RINGBUF_BUSY_BIT);
+  put(out, numbered_frame(2));
+  EXPECT_FALSE(reader.drain(sink));
+  EXPECT_EQ(sink.story, "");
+  EXPECT_LE(reader.through(), start);
+  commit(unfinished);
+  reader.drain(sink);
+  EXPECT_EQ(sink.story, "io");
+}
+
+TEST_F(ReaderTest, PassesOverADiscardedRecord) {
+  put(in, numbered_frame(1), {}, BPF_RINGBUF_DISCARD_BIT);
+  put(out, numbered_frame(2));
+  EXPECT_TRUE(reader.drain(sink));
+  EXPECT_EQ(sink.story, "o");
+}
+
+TEST_F(ReaderTest, TimesNeverFall) {
+  put(in, numbered_frame(1), {.time = 2000});
+  put(in, numbered_frame(2), {.time = 1000});
+  reader.drain(sink);
+  EXPECT_THAT(sink.times, ElementsAre(2000, 2000));
+}
+
+TEST_F(ReaderTest, TellsALossOnceBetweenThePacketsAroundIt) {
+  put(in, numbered_frame(1));
+  lose(in, 3);
+  put(out, numbered_frame(1));
+  put(in, numbered_frame(5));
+  reader.drain(sink);
+  reader.drain(sink);
+  EXPECT_EQ(sink.story, "ioLi");
+  EXPECT_THAT(sink.lapses, ElementsAre(Lapse{Lapse::Kind::kUnlogged, Side::kIn, sink.times[0], sink.times[2], 3, 1}));
+}
+
+TEST_F(ReaderTest, TellsALossThatNoPacketFollowsBeforeItsTimeIsComplete) {
+  const uint32_t other = open(2, Side::kOut);
+  const Nanos before = io::monotonic_now();
+  reader.drain(sink);
+  lose(other, 7);
+  const Nanos after = io::monotonic_now();
+  reader.drain(sink);
+  ASSERT_EQ(sink.lapses.size(), 1);
+  EXPECT_EQ(sink.unlogged(2), 7);
+  EXPECT_EQ(sink.lapses[0].side, Side::kOut);
+  EXPECT_THAT(sink.lapses[0].from, testing::AllOf(testing::Ge(before), testing::Le(after)));
+  EXPECT_GE(sink.lapses[0].to, after);
+}
+
+TEST_F(ReaderTest, ASlotsNextChainGetsNoneOfItsLosses) {
+  for (ChainId chain = 2; chain < 200; ++chain) {
+    const uint32_t slot = open(chain, Side::kIn);
+    reader.drain(sink);
+    reader.close_slot(slot);
+    lose(slot, 1);
+    put(slot, numbered_frame(1));
+    ASSERT_LT(slot, 100);
+  }
+  EXPECT_EQ(sink.story, "");
+}
+
+TEST_F(ReaderTest, CountsAMergedFrameThatCannotBeCut) {
+  Packet frame = numbered_frame(1, 3000);
+  frame[packet::kEthernetSize + 9] = packet::kSctp;
+  put(in, frame, {.segment_size = 1000, .packets = 3});
+  reader.drain(sink);
+  EXPECT_EQ(sink.story, "L");
+  EXPECT_EQ(sink.unlogged(1), 3);
+}
+
+TEST_F(ReaderTest, ADatagramThatItsReceiverWillDiscardIsNotLoggedAndExcusesNothing) {
+  const Packet sound = lab::wrap(numbered_frame(1), lab::Wrapping::kVxlan, kVni);
+  for (const size_t spoilt : {packet::kEthernetSize + 10, packet::kEthernetSize + packet::kIpv4Size + 5,
+                              packet::kEthernetSize + packet::kIpv4Size + 7}) {
+    Packet frame = sound;
+    frame[spoilt] ^= 1;
+    put(in, frame, {.form = Record::kTunnel});
+  }
+  put(in, sound, {.form = Record::kTunnel});
+  reader.drain(sink);
+  EXPECT_THAT(sink.got[0], ElementsAre(in_vxlan(numbered_frame(1), kVni)));
+  EXPECT_EQ(sink.story, "i");
+  EXPECT_EQ(reader.stats().damaged, 3);
+}
+
+}  // namespace
+}  // namespace cw::kernel

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "kernel/reader.h"
+#include "lab/traffic/packet_builder.h"
+
+namespace cw::kernel {
+
+using Packet = std::vector<uint8_t>;
+
+inline Packet in_vxlan(Packet frame, uint32_t vni) {
+  frame.insert(frame.begin(), packet::kVxlanSize, 0);
+  packet::write_vxlan(frame.data(), vni);
+  return frame;
+}
+
+inline Packet numbered_frame(uint16_t number, size_t payload = 20) {
+  return lab::build_frame({.connection = lab::make_connection(packet::kUdp, "192.0.2.1", 9, "192.0.2.2", 53),
+                           .payload = Packet(payload, 'x'),
+                           .ip_id = number});
+}
+
+// `size` bytes of one TCP stream, from `offset` on.
+inline Packet stream_frame(size_t offset, size_t size, uint16_t ip_id) {
+  Packet payload(size);
+  for (size_t i = 0; i < size; ++i) payload[i] = (offset + i) % 251;
+  return lab::build_frame({.connection = lab::make_connection(packet::kTcp, "192.0.2.1", 9, "192.0.2.2", 80),
+                           .payload = payload,
+                           .ip_id = ip_id,
+                           .tcp_seq = static_cast<uint32_t>(offset)});
+}
+
+struct RecordingSink : Sink {
+  void take(tap::Side side, std::span<const tap::Arrival> arrivals) override {
+    for (const tap::Arrival& arrival : arrivals) {
+      got[static_cast<size_t>(side)].emplace_back(arrival.datagram.begin(), arrival.datagram.end());
+      times.push_back(arrival.time);
+      story += side == tap::Side::kIn ? 'i' : 'o';
+    }
+  }
+
+  void add_lapse(const tap::Lapse& lapse) override {
+    lapses.push_back(lapse);
+    story += 'L';
+  }
+
+  uint64_t unlogged(ChainId chain) const {
+    uint64_t packets = 0;
+    for (const tap::Lapse& lapse : lapses) packets += lapse.chain == chain ? lapse.packets : 0;
+    return packets;
+  }
+
+  std::array<std::vector<Packet>, 2> got;  // By side.
+  std::vector<Nanos> times;
+  std::vector<tap::Lapse> lapses;
+  std::string story;  // A letter for each packet or lapse.
+};
+
+}  // namespace cw::kernel
