@@ -1,10 +1,12 @@
 # shellcheck shell=bash
-# What prove.sh and real.sh share. It makes a folder to work in, and cleans up at the end.
+# What the scripts beside it share. It makes a folder to work in, and cleans up at the end.
 
 here=$(dirname "$(realpath "$0")")
 chainwitness=$(realpath "${1:-$here/../../build/chainwitness}")
 prefix=cw$$
+client=192.0.2.2
 server=198.51.100.2
+rejected=20 # Of each kind.
 
 if ! unshare --net --mount true 2>/dev/null; then
   echo "SKIPPED: making network namespaces needs root"
@@ -16,7 +18,10 @@ started=()
 clean_up() {
   local status=$?
   if ((status != 0)); then tail -n 15 "$work"/*.{log,json} >&2 || true; fi
-  if ((${#started[@]} > 0)); then kill "${started[@]}" 2>/dev/null || true; fi
+  if ((${#started[@]} > 0)); then
+    kill "${started[@]}" 2>/dev/null || true
+    kill -CONT "${started[@]}" 2>/dev/null || true
+  fi
   wait
   "$here/network.sh" down "$prefix"
   rm -rf "$work"
@@ -57,6 +62,8 @@ metric() { inside taps curl -s "10.200.1.1:$1/metrics" | awk -v name="$2" '$1 ==
 entered() { metric 7101 chainwitness_tap_packets_total; }
 verdicts() { jq -cs "$1" verdicts.json; }
 packets() { verdicts "map(select($1).packets) | add // 0"; }
+send() { inside client bash -c "echo $2 >/dev/udp/$server/$1"; }
+sum() { verdicts "map(.$1 // 0) | add"; }
 
 read_verdicts() {
   inside taps "$chainwitness" observe office --all --json --data-dir data \
@@ -65,6 +72,14 @@ read_verdicts() {
 
 all_judged() { read_verdicts && (($(packets '.flow | endswith("-1") | not') == $(entered))); }
 chain_is_current() { [[ $(inside taps "$chainwitness" observe office --data-dir data 2>&1) == *current:* ]]; }
+
+# found PORT: what was found about the client's packets to that port.
+found() {
+  verdicts "[.[].findings[]? | select(.dest_port == $1 and .src_ip == \"$client\")
+             | [.kind, .where, .explained_by[]?] | join(\" \")] | unique | join(\", \")" | tr -d '"'
+}
+
+has_found() { read_verdicts && [[ -n $(found "$1") ]]; }
 
 start_services() {
   start taps "$chainwitness" up cluster.toml
@@ -76,9 +91,31 @@ start_services() {
   await "the cluster" chain_is_current
 }
 
+start_ips_and_services() {
+  cc -O2 -o queue "$here/queue.c" -lnetfilter_queue -lnfnetlink
+  start ips ./queue
+  inside ips iptables -A FORWARD -j NFQUEUE --queue-num 0
+  head -c 100000 /dev/urandom >page
+  start server python3 -c 'import http.server as h, socketserver as s
+s.ThreadingTCPServer(("", 80), h.SimpleHTTPRequestHandler).serve_forever()'
+  start_services
+  await "the server's port 80" listening 80
+}
+
+fetch_and_be_refused() {
+  for ((i = 0; i < rejected; ++i)); do
+    inside client curl -sf --noproxy '*' -o fetched "http://$server/page"
+    cmp page fetched
+    if inside client curl -s --noproxy '*' --max-time 5 "http://$server:23"; then return 1; fi
+    send 2323 "refused $i"
+    send 6090 "ATTACK $i"
+    inside client ping -nq -c 1 -s 4000 "198.51.100.$((10 + i))" >/dev/null
+  done
+}
+
 # run_clients COMMAND: that runs beside them.
 run_clients() {
-  local client clients=()
+  local each clients=()
   seq -f 'host%g.example A' 1000 >queries
   inside client dnsperf -s "$server" -d queries -l 9 -Q 500 -c 20 >client-dnsperf.log 2>&1 &
   clients+=($!)
@@ -89,7 +126,7 @@ run_clients() {
   inside client iperf3 --client "$server" --time 8 --bitrate 20M --bidir >client-iperf3.log 2>&1 &
   clients+=($!)
   "$1"
-  for client in "${clients[@]}"; do wait "$client" || die "a client failed"; done
+  for each in "${clients[@]}"; do wait "$each" || die "a client failed"; done
   grep -h -E 'Queries (completed|lost)|Successful call|receiver' client-*.log
 }
 

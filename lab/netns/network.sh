@@ -1,6 +1,14 @@
 #!/usr/bin/env bash
 # Builds or removes the network of docs/witness-guide.md, as namespaces named PREFIX-*. Needs root.
-# Usage: lab/netns/network.sh up|real|down [PREFIX]. `real` adds the functions of real.sh.
+# Usage: lab/netns/network.sh watched|up|real|down [PREFIX].
+#
+# `watched` is for taps in the kernel. Its functions are routers on one bridge, and each sends to the next:
+#
+#   client ---+               +--- firewall
+#             +--- edge --- taps --- ips
+#   server ---+               +--- router1, router2
+#
+# `up` is for inline taps, and `real` adds the functions of real.sh to it:
 #
 #   client ---+                                          +--- firewall
 #             +--- edge ==== VXLAN ==== taps ==== VXLAN =+
@@ -11,6 +19,7 @@ here=$(dirname "$(realpath "$0")")
 prefix=${2:-cw}
 names=(client server edge taps firewall)
 more_names=(ips bridge bridge2)
+routers=(router1 router2)
 edge_mac=02:00:00:00:00:01
 firewall_mac=02:00:00:00:00:02
 
@@ -45,20 +54,60 @@ add() {
   done
 }
 
-up() {
+# The edge steers both directions into the chain, by table 100, and routes what comes out of it as usual.
+tenant() {
   add "${names[@]}"
   wire client 192.0.2.2/24 edge 192.0.2.1/24 1450
   wire server 198.51.100.2/24 edge 198.51.100.1/24 1450
-  wire taps 10.200.1.1/24 edge 10.200.1.2/24 1500
-  wire taps 10.200.2.1/24 firewall 10.200.2.2/24 1500
   inside client ip route add default via 192.0.2.1
   inside server ip route add default via 198.51.100.1
-
-  # The edge steers both directions into the chain, and routes what comes out of it as usual.
-  tunnel edge 10.200.1.1 4789 "$edge_mac" "$firewall_mac"
-  inside edge ip route add default via 169.254.0.1 dev chain onlink table 100
+  for host in {10..29}; do inside server ip address add "198.51.100.$host/24" dev to-edge; done
   inside edge ip rule add iif to-client table 100
   inside edge ip rule add iif to-server table 100
+}
+
+# plug NAMESPACE HOST NEXT...: it becomes 10.200.1.HOST on the bridge, and spreads its packets over those.
+plug() {
+  local next ways=()
+  ip link add name "to-$1" netns "$prefix-taps" type veth peer name to-taps netns "$prefix-$1" \
+    address "02:00:00:00:01:0$2"
+  inside taps ip link set "to-$1" master switch up
+  inside taps bridge fdb replace "02:00:00:00:01:0$2" dev "to-$1" master static # Or it would flood, and so reroute.
+  inside "$1" sysctl -qw net.ipv4.ip_forward=1 net.ipv4.fib_multipath_hash_policy=1
+  inside "$1" ip address add "10.200.1.$2/24" dev to-taps
+  inside "$1" ip link set to-taps up
+  for next in "${@:3}"; do ways+=(nexthop via "10.200.1.$next"); done
+  if (($# > 2)); then inside "$1" ip route add default "${ways[@]}"; fi
+}
+
+watched() {
+  tenant
+  add ips "${routers[@]}"
+  inside taps sysctl -qwe net.bridge.bridge-nf-call-iptables=0
+  inside taps ip link add name switch address 02:00:00:00:01:01 up type bridge mcast_snooping 0
+  inside taps ip address add 10.200.1.1/24 dev switch
+  plug edge 2
+  plug firewall 3 4
+  plug ips 4 5 6
+  plug router1 5 2
+  plug router2 6 2
+
+  tunnel edge 10.200.1.1 4789 "$edge_mac" 02:00:00:00:01:03
+  inside edge ip route add default via 169.254.0.1 dev chain onlink table 100
+  inside taps ip link add name tagged master switch up type vxlan id 100 dstport 4799 nolearning
+
+  inside firewall nft -f "$here/real-firewall.nft"
+  inside firewall sysctl -qw net.ipv4.icmp_ratelimit=0
+  inside firewall ip address add 203.0.113.1/32 dev lo
+  inside edge ip route add 203.0.113.1 via 169.254.0.1 dev chain onlink
+}
+
+up() {
+  tenant
+  wire taps 10.200.1.1/24 edge 10.200.1.2/24 1500
+  wire taps 10.200.2.1/24 firewall 10.200.2.2/24 1500
+  tunnel edge 10.200.1.1 4789 "$edge_mac" "$firewall_mac"
+  inside edge ip route add default via 169.254.0.1 dev chain onlink table 100
 
   # The firewall routes all that it lets through back to its witness.
   tunnel firewall 10.200.2.1 4790 "$firewall_mac" "$edge_mac"
@@ -77,7 +126,6 @@ bridge() {
 
 real() {
   add "${more_names[@]}"
-  for host in {10..29}; do inside server ip address add "198.51.100.$host/24" dev to-edge; done
 
   # Every router answers every probe, and takes its own answers when they come around the chain.
   for name in edge firewall ips; do
@@ -100,12 +148,14 @@ real() {
 }
 
 down() {
-  for name in "${names[@]}" "${more_names[@]}"; do
+  for name in "${names[@]}" "${more_names[@]}" "${routers[@]}"; do
     if [[ -e /run/netns/$prefix-$name ]]; then ip netns delete "$prefix-$name"; fi
   done
 }
 
 case ${1:-} in
+  watched) watched ;;
+  replug) plug router2 6 2 ;;
   up) up ;;
   real)
     up
@@ -113,7 +163,7 @@ case ${1:-} in
     ;;
   down) down ;;
   *)
-    echo "usage: $0 up|real|down [PREFIX]" >&2
+    echo "usage: $0 watched|up|real|down [PREFIX]" >&2
     exit 2
     ;;
 esac

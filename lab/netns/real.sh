@@ -6,36 +6,17 @@ set -euo pipefail
 # shellcheck source=lab/netns/common.sh
 source "$(dirname "$(realpath "$0")")/common.sh"
 
-client=192.0.2.2
-rejected=20
-
-send() { inside client bash -c "echo $2 >/dev/udp/$server/$1"; }
-sum() { verdicts "map(.$1 // 0) | add"; }
 forwarded() { inside "$1" cat /sys/class/net/chain/statistics/tx_packets; }
 witness_bytes() { inside taps curl -s "10.200.1.1:$1/metrics" | awk '/^chainwitness_sent_bytes_total.*pull/ { n += $2 } END { print n }'; }
 
 start_everything() {
   "$here/network.sh" real "$prefix"
   cat "$here/cluster.toml" "$here/real-functions.toml" >cluster.toml
-  cc -O2 -o queue "$here/queue.c" -lnetfilter_queue -lnfnetlink
-  start ips ./queue
-  inside ips iptables -A FORWARD -j NFQUEUE --queue-num 0
-  head -c 100000 /dev/urandom >page
-  start server python3 -c 'import http.server as h, socketserver as s
-s.ThreadingTCPServer(("", 80), h.SimpleHTTPRequestHandler).serve_forever()'
-  start_services
-  await "the server's port 80" listening 80
+  start_ips_and_services
 }
 
 other_clients() {
-  for ((i = 0; i < rejected; ++i)); do
-    inside client curl -sf --noproxy '*' -o fetched "http://$server/page"
-    cmp page fetched
-    if inside client curl -s --noproxy '*' --max-time 5 "http://$server:23"; then return 1; fi
-    send 2323 "refused $i"
-    send 6090 "ATTACK $i"
-    inside client ping -nq -c 1 -s 4000 "198.51.100.$((10 + i))" >/dev/null
-  done
+  fetch_and_be_refused
   inside client traceroute -n -q 1 -N 1 "$server" | tee traceroute.log
   inside firewall ping -nq -c 1 -W 1 169.254.9.9 >/dev/null || true # It asks its neighbours by ARP.
 }
@@ -53,12 +34,6 @@ check_honest_chain() {
   (($(sum policy_changes) > $(entered) * 9 / 10)) || die "too few packets are counted as translated"
   (($(sum policy_drops) >= 3 * rejected && $(sum policy_sends) >= rejected)) || die "rejections are not counted"
   (($(forwarded bridge) > 0 && $(forwarded bridge2) > 0)) || die "one instance of the bridge got nothing"
-}
-
-# found PORT: what was found about the client's packets to that port.
-found() {
-  verdicts "[.[].findings[]? | select(.dest_port == $1 and .src_ip == \"$client\")
-             | [.kind, .where, .explained_by[]?] | join(\" \")] | unique | join(\", \")" | tr -d '"'
 }
 
 check_tampering() {
@@ -87,8 +62,6 @@ check_tampering() {
   expect "the IP id, in the IPS" "$(found 6097)" "modify ips normalize"
   expect "a forged packet" "$(found 6098)" "inject firewall>ips"
 }
-
-has_found() { read_verdicts && [[ -n $(found "$1") ]]; }
 
 start_everything
 run_clients other_clients

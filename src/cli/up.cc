@@ -138,9 +138,10 @@ void print_next_steps(const node::Settings& settings) {
   if (!settings.chains.empty()) {
     const pb::ChainSpec& chain = settings.chains.front();
     fmt::print("  Tenant's token:    {}\n", data.tenant_token(chain.tenant()).string());
-    if (const node::NodeSettings* tagger = settings.find(chain.tagger())) {
-      fmt::print("  Chain {} takes VXLAN with VNI {} at {}, and sends it on to {}.\n", chain.name(),
-                 chain.vni(), tagger->spec().packet_address(), chain.egress_address());
+    if (const node::NodeSettings* tagger = settings.find(chain.tagger()); tagger && chain.tagger_at().empty()) {
+      fmt::print("  Chain {} takes VXLAN with VNI {} at {}{}.\n", chain.name(), chain.vni(),
+                 tagger->spec().packet_address(),
+                 chain.exit_at().empty() ? ", and sends it on to " + chain.egress_address() : "");
       commands += fmt::format("  {}-lab send --tagger {} --vni {} --rate 500 --seconds 10\n", program,
                               tagger->spec().packet_address(), chain.vni());
     }

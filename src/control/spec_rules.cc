@@ -214,13 +214,13 @@ Status check_chain(const pb::ChainSpec& chain) {
       check_name("exit", chain.exit()),
       check_points("tagger_at", chain.tagger_at()),
       check_points("exit_at", chain.exit_at()),
-      check_ways(chain),
       check_optional_address("exit_via", chain.exit_via()),
       pb::FlowPolicy_IsValid(chain.flows()) ? Status() : fail(Code::kInvalid, "its flow policy is unknown"),
       check_max_delay(chain),
       check_bounds("mac_bits", chain.has_mac_bits(), chain.mac_bits(), kMacBits),
       check_bounds("own_lanes", chain.has_own_lanes(), chain.own_lanes(), kOwnLanes),
       check_functions(chain),
+      check_ways(chain),
   });
   return checked ? checked : about_chain(chain, checked.error());
 }

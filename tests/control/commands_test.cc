@@ -139,6 +139,26 @@ TEST_F(Commands, RefuseABadChainByNamingTheCauseAndChangeNothing) {
          for (int i = 0; i < kMaxFunctions; ++i) s.add_functions();
        },
        "at most 8 functions"},
+      {[](Spec& s) { s.add_exit_at("eth0"); }, "exit_at: \"eth0\" is not an interface and a direction"},
+      {[](Spec& s) { s.add_exit_at("eth0:rx:0"); }, "is not an interface and a direction"},
+      {[](Spec& s) { s.add_tagger_at("a-very-long-name:rx"); }, "at most 15 bytes"},
+      {[](Spec& s) { s.mutable_functions(0)->add_enters("fw0:tx"); }, "needs both enters and leaves"},
+      {[](Spec& s) {
+         s.mutable_functions(0)->add_enters("fw0:tx");
+         s.mutable_functions(0)->add_leaves("fw0:tx:4789");
+       },
+       "\"fw0:tx:4789\" has the packets of \"fw0:tx\""},
+      {[](Spec& s) {
+         s.mutable_functions(0)->add_enters("fw0:tx");
+         s.mutable_functions(0)->add_leaves("fw0:rx");
+         s.mutable_functions(0)->clear_address();
+       },
+       "needs an address, since the tap before it is inline"},
+      {[](Spec& s) {
+         s.add_exit_at("eth0:rx:4789");
+         s.clear_egress_address();
+       },
+       "egress is missing"},
   };
   const uint64_t revision = state_.revision();
   for (const auto& [spoil, cause] : cases) {

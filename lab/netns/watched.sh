@@ -1,0 +1,146 @@
+#!/usr/bin/env bash
+# Proves taps in the kernel on real functions, with real clients and default offloads: an nftables firewall with NAT,
+# a program on netfilter's queue, and two routers behind ECMP. Then it troubles the taps, and then it tampers.
+# Usage: lab/netns/watched.sh [CHAINWITNESS]. Exits 77 without the privilege.
+set -euo pipefail
+# shellcheck source=lab/netns/common.sh
+source "$(dirname "$(realpath "$0")")/common.sh"
+
+declare -A metrics_port=([witness-1]=7201 [witness-2]=7204 [witness-3]=7207 [exit]=7301)
+taps=("${!metrics_port[@]}")
+
+forwarded() { inside "$1" cat /sys/class/net/to-taps/statistics/tx_packets; }
+healthy() { inside taps curl -sf "10.200.1.1:${metrics_port[$1]}/healthz"; }
+unhealthy() { ! healthy "$1"; }
+pid_of() { pgrep --parent "$supervisor" --full "run $1 "; }
+signal() { for tap in "${@:2}"; do kill "-$1" "$(pid_of "$tap")"; done; }
+pings() { inside client ping -nq -c "$1" -i 0.002 -W 20 "$server" | sed -n 's/.* \([0-9]*\) received.*/\1/p'; }
+now() { date --utc +%FT%T.%6NZ; }
+since() { echo "(.last_time // \"\") >= \"$1\""; }
+findings() { verdicts '[.[].findings[]?]'; }
+
+start_everything() {
+  "$here/network.sh" watched "$prefix"
+  cp "$here/watched.toml" cluster.toml
+  start_ips_and_services
+  supervisor=${started[2]}
+  await "the taps to load their programs" watches_or_may_not
+  if grep -q CAP_BPF await.log; then
+    echo "SKIPPED: $(cat await.log)"
+    exit 77
+  fi
+  for tap in "${taps[@]}"; do await "$tap" healthy "$tap"; done
+  await "a clean block" is_clean_after "$(now)"
+}
+
+watches_or_may_not() { inside taps curl -s "10.200.1.1:${metrics_port[exit]}/healthz" | grep -E '^ok|CAP_BPF'; }
+
+# It sends traffic until that has been judged to have crossed the chain unharmed.
+is_clean_after() {
+  pings 200 && read_verdicts && (($(packets ".first_time >= \"$1\" and (.verdict == \"clean\" or .contents == \"intact\")") > 0))
+}
+
+check_honest_chain() {
+  local start
+  start=$(now)
+  run_clients fetch_and_be_refused
+  await "a verdict on every packet" all_judged
+  report_coverage
+  expect "findings" "$(findings)" '[]'
+  expect "packets of unknown contents" "$(packets ".first_time >= \"$start\" and .contents == \"unknown\"")" 0
+  (($(sum policy_drops) >= 3 * rejected && $(sum policy_sends) >= rejected)) || die "rejections are not counted"
+  (($(forwarded router1) > 100 && $(forwarded router2) > 100)) || die "one router got next to nothing"
+}
+
+# check_trouble NAME REASONS COMMAND: the packets that it sends all pass, and no block of them is clean or intact.
+# The command sets `from` and `to` around them.
+check_trouble() {
+  "${@:3}"
+  for tap in "${taps[@]}"; do await "$tap" healthy "$tap"; done
+  await "a clean block after $1" is_clean_after "$(now)"
+  await "a verdict on every packet" all_judged
+  expect "findings after $1" "$(findings)" '[]'
+  expect "verdicts during $1" \
+    "$(verdicts "map(select(.first_time <= \"$to\" and .last_time >= \"$from\" and .packets > 0) | .reason) | unique")" "$2"
+}
+
+send_through() {
+  from=$(now)
+  expect "pings answered" "$(pings 300)" 300
+  to=$(now)
+}
+
+# The supervisor is stopped, so that the taps stay dead.
+kill_taps() {
+  kill -STOP "$supervisor"
+  signal KILL "$@"
+  send_through
+  kill -CONT "$supervisor"
+}
+
+overflow() {
+  signal STOP "$1"
+  inside client iperf3 --client "$server" --bytes 64M --bitrate 400M >client-overflow.log
+  send_through
+  signal CONT "$1"
+  await "$1 to count what it missed" has_missed "$1"
+}
+
+has_missed() { (($(metric "${metrics_port[$1]}" chainwitness_tap_unlogged_total) >= 600)); }
+
+# The witness is paused, so it learns of the new interface only after packets have crossed it.
+replug() {
+  inside ips ip route replace default via 10.200.1.5
+  inside taps ip link delete to-router2
+  await "the witness to miss the interface" unhealthy witness-3
+  signal STOP witness-3
+  "$here/network.sh" replug "$prefix"
+  inside ips ip route replace default via 10.200.1.6
+  send_through
+  signal CONT witness-3
+}
+
+# The ring keeps what passes, with its true times, so a pause costs nothing but time.
+check_pause() {
+  signal STOP "${taps[@]}"
+  send_through
+  signal CONT "${taps[@]}"
+  await "a verdict on every packet" all_judged
+  expect "findings after a pause" "$(findings)" '[]'
+  expect "packets of unknown contents" "$(packets ".last_time >= \"$from\" and .contents == \"unknown\"")" 0
+}
+
+check_tampering() {
+  inside taps nft -f "$here/watched-tamper.nft"
+  inside router2 nft 'table ip tamper { chain forward { type filter hook forward priority 1;
+    udp dport 6094 drop; udp dport 6095 @th,64,8 set 0x21; }; }'
+  for port in 6091 6092 6093 6094 6095; do
+    send $port "hello $port"
+    await "the verdict on port $port" has_found $port
+  done
+  inside taps ip route add 198.51.100.10 via 10.200.1.2
+  inside taps ip address add "$client" dev lo
+  inside taps ip route replace 198.51.100.10 via 10.200.1.2 src "$client"
+  await "the forged packet's verdict" forge
+  inside taps "$chainwitness" observe office --verdict tampered --data-dir data | cut -c 1-330
+  expect "a drop" "$(found 6091)" "drop firewall>ips"
+  expect "a payload byte" "$(found 6092)" "modify firewall>ips"
+  expect "a way around" "$(found 6093)" "reroute router"
+  expect "a drop in a router" "$(found 6094)" "drop router"
+  expect "a payload byte, in a router" "$(found 6095)" "modify router"
+  expect "a forged packet" "$(found 6098)" "inject router>exit"
+}
+
+forge() { inside taps bash -c 'echo forged >/dev/udp/198.51.100.10/6098' && has_found 6098; }
+
+start_everything
+check_honest_chain
+check_pause
+check_trouble "a witness's death" '["tap_blind"]' kill_taps witness-2
+check_trouble "the death of all" '["tap_blind"]' kill_taps "${taps[@]}"
+check_trouble "a witness's overflow" '["tap_overflow"]' overflow witness-3
+check_trouble "the firewall's witness's overflow" '["tap_blind"]' overflow witness-1
+check_trouble "the exit's overflow" '["tap_overflow"]' overflow exit
+check_trouble "a new interface" '["tap_blind"]' replug
+check_tampering
+echo "PASSED"
