@@ -233,7 +233,8 @@ void add_insert_function(CLI::App& command) {
       .add_option("--address", *function->mutable_address(),
                   "HOST:PORT where it receives VXLAN, unless it links the witness")
       ->check(utf8());
-  add_list_option(command, "--instance", function->mutable_instances(), "HOST:PORT of another instance of it");
+  add_list_option(command, "--instance", function->mutable_instances(),
+                  "HOST:PORT of another instance of it");
   add_list_option(command, "--enters", function->mutable_enters(),
                   "A point such as fw0:tx where packets enter it, which puts its witness in the kernel");
   add_list_option(command, "--leaves", function->mutable_leaves(), "A point where they leave it");

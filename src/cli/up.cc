@@ -138,7 +138,8 @@ void print_next_steps(const node::Settings& settings) {
   if (!settings.chains.empty()) {
     const pb::ChainSpec& chain = settings.chains.front();
     fmt::print("  Tenant's token:    {}\n", data.tenant_token(chain.tenant()).string());
-    if (const node::NodeSettings* tagger = settings.find(chain.tagger()); tagger && chain.tagger_at().empty()) {
+    if (const node::NodeSettings* tagger = settings.find(chain.tagger());
+        tagger && chain.tagger_at().empty()) {
       fmt::print("  Chain {} takes VXLAN with VNI {} at {}{}.\n", chain.name(), chain.vni(),
                  tagger->spec().packet_address(),
                  chain.exit_at().empty() ? ", and sends it on to " + chain.egress_address() : "");

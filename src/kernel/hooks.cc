@@ -47,7 +47,8 @@ Result<std::unique_ptr<Hooks>> Hooks::open(const Program& program, std::string_v
   const uint32_t handle = crc32(0, reinterpret_cast<const Bytef*>(owner.data()), owner.size()) | 1;
   std::unique_ptr<Hooks> hooks(new Hooks(program, handle, priority, std::move(changes)));
   for (const struct if_nameindex* each = all.get(); each->if_index != 0; ++each) {
-    for (const Direction direction : {Direction::kRx, Direction::kTx}) hooks->detach(each->if_index, direction);
+    for (const Direction direction : {Direction::kRx, Direction::kTx})
+      hooks->detach(each->if_index, direction);
   }
   return hooks;
 }

@@ -50,7 +50,7 @@ class Reader {
 
  private:
   struct Slot {
-    tap::Lapse lapse;  // Of chain 0 while it is closed.
+    tap::Lapse lapse;           // Of chain 0 while it is closed.
     uint64_t lost = 0;          // What has been told of its count.
     Nanos whole_at = kLongAgo;  // The count was no higher at this time.
   };
@@ -74,7 +74,7 @@ class Reader {
   std::deque<uint32_t> closed_;
   std::optional<Mark> mark_;  // Until the ring has been read that far.
   Nanos through_;
-  Nanos counted_at_;  // All losses before this time have been told,
+  Nanos counted_at_;   // All losses before this time have been told,
   uint64_t lost_ = 0;  // and the shared count was this.
   Nanos last_time_ = kLongAgo;
 

@@ -24,7 +24,7 @@ constexpr Nanos kLongestCatchUp = 50 * kMillisecond;
 }  // namespace
 
 TapPump::TapPump(const tap::TapOptions& options, std::vector<io::UdpSocket> sockets, LinkedFunction* linked,
- std::unique_ptr<kernel::Watcher> watcher)
+                 std::unique_ptr<kernel::Watcher> watcher)
     : role_(options.role),
       sockets_(std::move(sockets)),
       tap_(tap::Tap::make(options, *this)),
@@ -82,7 +82,8 @@ TapPump::Turn TapPump::turn() {
     flush(out);
   } while (out.socket != nullptr && !out.socket->drained() && returned < entered);
   const bool ring_drained = watcher_ == nullptr || watcher_->drain(*this);
-  return {entered + returned, ring_drained && !guard_.flooded() && std::ranges::all_of(sockets_, &io::UdpSocket::drained)};
+  return {entered + returned,
+          ring_drained && !guard_.flooded() && std::ranges::all_of(sockets_, &io::UdpSocket::drained)};
 }
 
 void TapPump::take(Side side, std::span<const tap::Arrival> arrivals) {

@@ -32,7 +32,7 @@ class TapPump : private tap::Outlet, private kernel::Sink {
   static constexpr Nanos kStallLimit = 100 * kMillisecond;
 
   struct Turn {
-    size_t packets = 0;  // From the sockets.
+    size_t packets = 0;   // From the sockets.
     bool drained = true;  // Nothing was left waiting, and the thread may sleep.
   };
 

@@ -61,7 +61,7 @@ Result<std::unique_ptr<TapServer>> TapServer::open(Runtime& runtime, const TapSe
 }
 
 TapServer::TapServer(Runtime& runtime, const TapServerOptions& options, std::vector<io::UdpSocket> sockets,
-std::unique_ptr<kernel::Watcher> watcher, io::Descriptor wake)
+                     std::unique_ptr<kernel::Watcher> watcher, io::Descriptor wake)
     : runtime_(runtime),
       role_(options.role),
       node_(options.node),

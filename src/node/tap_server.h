@@ -30,8 +30,8 @@ struct TapServerStats {
   uint64_t other_bytes = 0;  // and all else, with the pulls themselves.
 };
 
-// A live tagger, witness or exit. One thread owns the sockets, the ring and the logs, and forwards whatever happens
-// to the rest of the cluster. The runtime's thread hands it pulls, and does their encoding.
+// A live tagger, witness or exit. One thread owns the sockets, the ring and the logs, and forwards whatever
+// happens to the rest of the cluster. The runtime's thread hands it pulls, and does their encoding.
 //
 // Call it on the runtime's thread. A runtime has one tap at most, and must stop before the tap goes.
 class TapServer {

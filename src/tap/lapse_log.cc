@@ -23,11 +23,11 @@ Lapse joined(Lapse lapse, const Lapse& other) {
 
 Nanos length(const Lapse& lapse) { return lapse.to - lapse.from; }
 
-// Losses are joined only into a short lapse. The others count nothing, so those that touch say no more as one.
+// Losses are joined only into a short lapse. The others count nothing, so those that touch say no more as
+// one.
 bool lie_close(const Lapse& a, const Lapse& b) {
   const Nanos both = length(joined(a, b));
   if (both > length(a) + length(b) + kJoinGap) return false;
-  if (a.kind == Lapse::Kind::kUnwatched) return true;
   return a.kind == Lapse::Kind::kStall ? std::abs(a.from - b.from) <= kJoinReach : both <= kJoinReach;
 }
 

@@ -8,6 +8,9 @@
 
 namespace cw::tap {
 
+// As the count of a lapse of unlogged packets: there is no bound.
+inline constexpr uint64_t kAnyNumber = uint64_t{1} << 40;
+
 // A tap's lapses. Each reader gets each once: those that name no chain, and those of the chains that it
 // reads.
 //
@@ -54,8 +57,8 @@ class LapseLog {
   };
 
   struct List {
-    std::vector<Numbered> lapses;  // By rising number.
-    uint64_t read = 0;             // The last number that any reader has had.
+    std::vector<Numbered> lapses;                          // By rising number.
+    uint64_t read = 0;                                     // The last number that any reader has had.
     std::array<Nanos, 2> last_missed{kLongAgo, kLongAgo};  // By side.
 
     bool join_to_recent(const Lapse& lapse);

@@ -50,7 +50,8 @@ std::optional<Place> find_place(const pb::Chain& chain, Role role, const std::st
   for (int i = 0; role == Role::kWitness && i < chain.functions_size(); ++i) {
     const pb::Function& function = chain.functions(i);
     if (function.witness().node() != node) continue;
-    Place place{static_cast<uint8_t>(i), {function.address()}, entrance(chain, i + 1), points_of(function.witness())};
+    Place place{
+        static_cast<uint8_t>(i), {function.address()}, entrance(chain, i + 1), points_of(function.witness())};
     place.instances.insert(place.instances.end(), function.instances().begin(), function.instances().end());
     return place;
   }

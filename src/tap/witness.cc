@@ -243,7 +243,8 @@ Absent::Doubt Witness::doubt_about_oldest(Nanos time) {
   const Waiting& oldest = waiting_.front();
   const bool overtaken = oldest.overtaken_at != kForever;
   if (!overtaken) ++vanished_;
-  if (logs_.lapses().last_missed(settings_.chain, Side::kOut) >= oldest.sighting.time) return Absent::Doubt::kOverflow;
+  if (logs_.lapses().last_missed(settings_.chain, Side::kOut) >= oldest.sighting.time)
+    return Absent::Doubt::kOverflow;
   if (overtaken)
     return time < last_straggler_ + kOvertakenLimit ? Absent::Doubt::kSilent : Absent::Doubt::kNone;
   if (vanished_ >= kSilentPackets || waiting_.size() == kMaxWaiting) return Absent::Doubt::kSilent;

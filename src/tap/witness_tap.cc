@@ -43,8 +43,7 @@ void WitnessTap::handle(Side side, std::span<const Arrival> arrivals, Nanos /*no
         } else {
           chain.witness.leave(frame, packet, loggable(arrival.time));
         }
-        send(chain, side == Side::kIn ? chain.instance_for(packet.connection) : chain.next,
-                      arrival.datagram);
+        send(chain, side == Side::kIn ? chain.instance_for(packet.connection) : chain.next, arrival.datagram);
       });
 }
 

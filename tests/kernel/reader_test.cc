@@ -131,7 +131,8 @@ TEST_F(ReaderTest, TellsALossOnceBetweenThePacketsAroundIt) {
   reader.drain(sink);
   reader.drain(sink);
   EXPECT_EQ(sink.story, "ioLi");
-  EXPECT_THAT(sink.lapses, ElementsAre(Lapse{Lapse::Kind::kUnlogged, Side::kIn, sink.times[0], sink.times[2], 3, 1}));
+  EXPECT_THAT(sink.lapses,
+              ElementsAre(Lapse{Lapse::Kind::kUnlogged, Side::kIn, sink.times[0], sink.times[2], 3, 1}));
 }
 
 TEST_F(ReaderTest, TellsALossThatNoPacketFollowsBeforeItsTimeIsComplete) {

@@ -53,7 +53,8 @@ Packet unfinished(Packet frame) {
 
 Packet udp_frame(const Packet& payload, uint16_t port = 4789) {
   return lab::build_frame(
-      {.connection = lab::make_connection(packet::kUdp, "192.0.2.8", 9, "192.0.2.9", port), .payload = payload});
+      {.connection = lab::make_connection(packet::kUdp, "192.0.2.8", 9, "192.0.2.9", port),
+       .payload = payload});
 }
 
 // A witness's Watcher, with a veth pair from `a` to `b` in the function's place.
@@ -70,8 +71,10 @@ class WatcherTest : public testing::Test {
   }
 
   static void add_pair(const std::string& a = "a", const std::string& b = "b") {
-    OwnNetwork::run(fmt::format("ip link add name {0} type veth peer name {1} && ip link set dev {1} up && "
-                                "ip link set dev {0} up", a, b));
+    OwnNetwork::run(
+        fmt::format("ip link add name {0} type veth peer name {1} && ip link set dev {1} up && "
+                    "ip link set dev {0} up",
+                    a, b));
   }
 
   void start(size_t ring_bytes = 1 << 22) {
@@ -131,7 +134,7 @@ class WatcherTest : public testing::Test {
 
   bool unwatched(ChainId chain, Side side, Nanos from, Nanos to) const {
     for (const Lapse& lapse : sink.lapses) {
-      if (lapse.kind == Lapse::Kind::kUnwatched && lapse.chain == chain && lapse.side == side &&
+      if (lapse.packets == tap::kAnyNumber && lapse.chain == chain && lapse.side == side &&
           lapse.from <= from) {
         from = std::max(from, lapse.to);
       }
@@ -188,7 +191,8 @@ TEST_F(WatcherTest, ThePortAndTheVniPickTheChain) {
   send(numbered_frame(4));
   send(udp_frame(one));
   send(lab::build_frame(
-      {.connection = lab::make_connection(packet::kUdp, "2001:db8::1", 9, "2001:db8::2", 4789), .payload = two}));
+      {.connection = lab::make_connection(packet::kUdp, "2001:db8::1", 9, "2001:db8::2", 4789),
+       .payload = two}));
   expect_on_both_sides({one, two});
 }
 

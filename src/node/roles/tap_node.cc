@@ -64,8 +64,8 @@ void TapNode::report(io::Metrics& metrics) {
   metrics.gauge("chainwitness_tap_kernel_chains", "The chains at which it is in the kernel.", kernel.chains);
   metrics.gauge("chainwitness_tap_unwatched", "Sides of those chains that it cannot watch now.",
                 kernel.unwatched);
-  metrics.counter("chainwitness_tap_unlogged_total", "Packets that passed it in the kernel and are in no log.",
-                  kernel.ring.unlogged);
+  metrics.counter("chainwitness_tap_unlogged_total",
+                  "Packets that passed it in the kernel and are in no log.", kernel.ring.unlogged);
   metrics.counter("chainwitness_tap_stalls_total", "Times that it sent packets on very late.",
                   stats.pump.stalls);
   metrics.gauge("chainwitness_tap_log_bytes", "The memory that its logs hold.", stats.tap.log_bytes);
