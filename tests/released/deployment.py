@@ -27,6 +27,10 @@ def wait_for(what: str, look: Callable[[], Any]) -> None:
         time.sleep(0.2)
 
 
+def ports_are_free() -> bool:
+    return not subprocess.run(["ss", "-Hlntu", "src", HOST], check=True, stdout=subprocess.PIPE).stdout
+
+
 class Deployment:
     def __init__(self, programs: Path, folder: Path) -> None:
         self.programs = programs.resolve()
@@ -74,4 +78,4 @@ class Deployment:
                     yield
                 finally:
                     up.kill()
-            time.sleep(1)  # For the nodes, which die with `up`, to free their ports.
+            wait_for("the nodes, which die with `up`, to free their ports", ports_are_free)
