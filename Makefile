@@ -4,8 +4,8 @@
 JOBS ?= $(shell awk -v cores="$$(nproc)" \
   '/^MemAvailable/ { fit = int($$2 / 1500000); print (fit < 1 ? 1 : fit < cores ? fit : cores) }' /proc/meminfo)
 
-# Some tests use real sockets and time limits, so they are left most of the cores.
-TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+# Some tests use real sockets and time limits, so they are left half of the cores.
+TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
 
 # Checkouts in different folders share what they have compiled.
 export CCACHE_BASEDIR := $(CURDIR)
@@ -34,14 +34,15 @@ test: configure promtool
 	cmake --build build -j $(JOBS)
 	ctest --test-dir build -j $(TEST_JOBS) --output-on-failure --timeout 600
 
-# The tests of the product's libraries, under AddressSanitizer and UndefinedBehaviorSanitizer.
+# The tests of the product's libraries, under AddressSanitizer and UndefinedBehaviorSanitizer. The spin model
+# runs none of their code.
 UNITS := $(filter-out cli,$(filter $(notdir $(wildcard src/*)),$(notdir $(wildcard tests/*)))) captures fuzz verdicts
 sanitize: promtool
 	@tools/install-packages test
 	cmake --preset sanitize
 	cmake --build build-sanitize -j $(JOBS) --target chainwitness $(UNITS:%=%_tests)
 	ctest --test-dir build-sanitize -j $(JOBS) --output-on-failure --timeout 600 \
-	  -L "^($$(echo $(UNITS) | tr ' ' '|'))$$"
+	  -L "^($$(echo $(UNITS) | tr ' ' '|'))$$" -E '^RestartModel\.'
 
 fuzz:
 	@tools/install-packages build

@@ -12,6 +12,8 @@ endif()
 
 # These start real clusters.
 set(cluster_folders access cli faults live node)
+# These have simulations that take a minute, so they start early too.
+set(slow_folders control raft verdicts)
 # These need only the lab's models.
 set(model_folders captures fuzz io kernel packet raft verdicts)
 # These are named after a library, and need the whole lab.
@@ -43,6 +45,8 @@ foreach(path ${paths})
   if(folder IN_LIST cluster_folders)
     list(APPEND properties ${cluster_properties})
     add_dependencies(${folder}_tests chainwitness)
+  elseif(folder IN_LIST slow_folders)
+    list(APPEND properties COST 50)
   endif()
   gtest_discover_tests(${folder}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120 PROPERTIES ${properties})
 endforeach()
