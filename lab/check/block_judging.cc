@@ -8,9 +8,6 @@
 namespace cw::lab {
 namespace {
 
-// How far an injection may be from the times of the block that reports it.
-constexpr Nanos kInjectionReach = 5 * kSecond;
-
 // How far a packet's return may be from the times of the stray verdict that tells what then befell it.
 constexpr Nanos kReturnReach = 500 * kMillisecond;
 
@@ -21,15 +18,6 @@ constexpr Nanos kOpenBlockReach = 1500 * kMillisecond;
 // The longest that a packet which the first link never saw may have waited for the tagger.
 constexpr Nanos kUnseenReach = 30 * kSecond;
 
-bool names(const Finding& finding, const Connection& connection) {
-  return !finding.connection || *finding.connection == connection;
-}
-
-bool within_reach(const Injection& injection, const Verdict& verdict) {
-  return injection.time > verdict.first_time - kInjectionReach &&
-         injection.time < verdict.last_time + kInjectionReach;
-}
-
 Nanos distance_from(const Verdict& verdict, Nanos time) {
   return std::max({verdict.first_time - time, time - verdict.last_time, Nanos{0}});
 }
@@ -39,8 +27,23 @@ bool dates(const Verdict& verdict, const LongHold& hold) {
   return verdict.flow == kStrayFlow && distance_from(verdict, hold.until) < kReturnReach;
 }
 
+// It fits any packet around it, and must not take another verdict's. So it waits among the loose ends.
+bool is_vague(const Verdict& verdict, const Finding& finding) {
+  return verdict.flow == kStrayFlow && !finding.connection;
+}
+
 bool tampered_after(const Departure& packet, const LongHold& hold) {
   return must_be_reported(packet.fate) && packet.hop > hold.hop;
+}
+
+// A flow whose first block was lost names no connection. It is one with a packet at each of the block's times.
+void keep_those_that_span(const Verdict& verdict, std::vector<Departure*>& packets) {
+  std::map<uint64_t, std::pair<bool, bool>> ends;
+  for (const Departure* packet : packets) {
+    ends[packet->connection].first |= packet->may_be_in(verdict.first_time, verdict.first_time);
+    ends[packet->connection].second |= packet->may_be_in(verdict.last_time, verdict.last_time);
+  }
+  std::erase_if(packets, [&](const Departure* packet) { return ends[packet->connection] != std::pair(true, true); });
 }
 
 }  // namespace
@@ -54,7 +57,9 @@ ChainChecker::Bounds ChainChecker::gather(const Reading& reading) {
   const Verdict& verdict = reading.verdict;
   const bool pool = verdict.flow == kPoolFlow;
   members_.clear();
-  if (pool) departures_.find(verdict.first_time, verdict.last_time, members_);
+  const bool nameless = verdict.flow >= kFirstOwnFlow && reading.connection == 0;
+  if (pool || nameless) departures_.find(verdict.first_time, verdict.last_time, members_);
+  if (nameless) keep_those_that_span(verdict, members_);
   if (reading.connection != 0)
     departures_.find(reading.connection, verdict.first_time, verdict.last_time, members_);
   std::erase_if(members_, [](const Departure* packet) { return packet->owned; });
@@ -64,7 +69,7 @@ ChainChecker::Bounds ChainChecker::gather(const Reading& reading) {
   const bool holds_all = bounds.most_packets == verdict.packets;
   for (Departure* packet : members_) {
     const bool sure = holds_all || (packet->surely_in(verdict.first_time, verdict.last_time) &&
-                                    !(pool && packet->maybe_owned));
+                                    !nameless && !(pool && packet->maybe_owned));
     bounds.least_packets += sure;
     // Which of several copies a function blocked cannot be known.
     bounds.least_blocked += sure && packet->fate == Fate::kBlocked && !packet->has_copies;
@@ -74,7 +79,7 @@ ChainChecker::Bounds ChainChecker::gather(const Reading& reading) {
     if (pool) continue;
     packet->maybe_owned = true;
     packet->owned = sure;
-    tally_.shared_tags += sure && packet->connection != reading.connection;
+    tally_.shared_tags += sure && !nameless && packet->connection != reading.connection;
     if (sure) packet->marks = {.reported = packet->marks.reported};
   }
   return bounds;
@@ -105,36 +110,40 @@ bool ChainChecker::check_counts(const Reading& reading, const Bounds& bounds) {
   return true;
 }
 
-// Marks the events that a finding describes, and returns how many of its packets that explains.
+// Marks the packets that a finding describes, and returns how many of its own that explains.
 uint32_t ChainChecker::explain(const Verdict& verdict, const Finding& finding,
                                const std::vector<Departure*>& suspects) {
-  uint32_t explained = 0;
-  const auto claim = [&](Departure::Marks& marks) {
-    if (marks.reported || explained == finding.packets) return;
-    marks.reported = true;
-    ++explained;
-  };
   const uint64_t connection = finding.connection ? ids_.of(*finding.connection) : 0;
+  uint32_t explained = 0;
   for (Departure* packet : suspects) {
-    if ((connection == 0 || packet->connection == connection) && describes(finding, *packet, path_))
-      claim(packet->marks);
+    if (is_vague(verdict, finding) || explained == finding.packets) break;
+    if (packet->marks.reported || (connection != 0 && packet->connection != connection) ||
+        !describes(finding, *packet, path_))
+      continue;
+    packet->marks.reported = true;
+    ++explained;
   }
-  if (explained == finding.packets) return explained;
+  if (describes(finding, Kind::kDrop, 0, path_)) {
+    explained += std::min<uint64_t>(finding.packets - explained, unseen_near(unseen_lost_, verdict));
+  }
+  return explained;
+}
 
+// An injection is in no block, so only a finding that can be about nothing else takes one at once.
+uint32_t ChainChecker::explain_as_injected(const Verdict& verdict, const Finding& finding) {
+  if (!finding.connection || !finding.others.empty()) return 0;
   std::vector<Injected*> fitting;
   for (Injected& injection : injected_) {
-    if (within_reach(injection, verdict) && names(finding, injection.connection) &&
+    if (!injection.marks.reported && within_reach(injection, verdict) && names(finding, injection.connection) &&
         describes(finding, Kind::kInject, injection.hop, path_))
       fitting.push_back(&injection);
   }
   // The nearest first, since the rest may be other blocks' to report.
   std::ranges::stable_sort(
       fitting, {}, [&](const Injected* injection) { return distance_from(verdict, injection->time); });
-  for (Injected* injection : fitting) claim(injection->marks);
-  if (describes(finding, Kind::kDrop, 0, path_)) {
-    explained += std::min<uint64_t>(finding.packets - explained, unseen_near(unseen_lost_, verdict));
-  }
-  return explained;
+  fitting.resize(std::min<size_t>(fitting.size(), finding.packets));
+  for (Injected* injection : fitting) injection->marks.reported = true;
+  return fitting.size();
 }
 
 // A drop and an injection on one link, in one connection, leave the same evidence as a modification.
@@ -235,6 +244,7 @@ bool ChainChecker::check_findings(const Reading& reading) {
     stated.others.clear();
     return explain(verdict, stated, suspects);
   });
+  settle_each([&](const Finding& finding) { return explain_as_injected(verdict, finding); });
   settle_each([&](const Finding& finding) { return explain_as_returned(verdict, finding, finding.packets); });
   settle_each(
       [&](const Finding& finding) { return explain_as_pairs(verdict, finding, suspects, finding.packets); });
@@ -250,7 +260,8 @@ bool ChainChecker::check_findings(const Reading& reading) {
   Verdict told = verdict;
   told.findings.resize(std::min(told.findings.size(), kFindingsKept));
   for (const Finding& finding : findings) {
-    loose_ends_.add({told, finding, finding.connection ? ids_.of(*finding.connection) : 0, was_touched});
+    loose_ends_.add({told, finding, finding.connection ? ids_.of(*finding.connection) : 0,
+                     was_touched && !is_vague(verdict, finding)});
   }
   return was_touched || verdict.blocks_before + verdict.blocks_after > 0;
 }

@@ -23,9 +23,16 @@ Result<uint64_t> BlockOrder::add(const Verdict& verdict, const ConnectionIds& id
   Flow& flow = find(verdict);
   const uint64_t expected = std::exchange(flow.next_block, verdict.block + 1);
   if (verdict.connection) flow.connection = ids.of(*verdict.connection);
-  if (std::exchange(flow.ended, verdict.open_ended)) return fail(Code::kInvalid, "its flow had been closed");
-  if (verdict.block != expected) return fail(Code::kInvalid, "block {} was due", expected);
-  if (verdict.flow >= kFirstOwnFlow && flow.connection == 0 && !verdict.open_ended) {
+  const bool is_gap = verdict.open_ended && verdict.reason == Reason::kTapBlind;
+  uint32_t& gaps = gaps_[verdict.log];
+  const bool may_skip = std::exchange(flow.gaps, gaps) < gaps && verdict.flow != kStrayFlow;
+  gaps += is_gap;
+  if (std::exchange(flow.ended, verdict.open_ended && !is_gap))
+    return fail(Code::kInvalid, "its flow had been closed");
+  if (may_skip ? verdict.block < expected : verdict.block != expected)
+    return fail(Code::kInvalid, "block {} was due", expected);
+  flow.nameless |= expected == 0 && verdict.block > 0;
+  if (verdict.flow >= kFirstOwnFlow && flow.connection == 0 && !flow.nameless && !verdict.open_ended) {
     return fail(Code::kInvalid, "its flow names no connection");
   }
   return flow.connection;

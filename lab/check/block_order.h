@@ -8,16 +8,20 @@
 
 namespace cw::lab {
 
-// Checks that each of a chain's flows is read in block order, with no block skipped or repeated.
+// Checks that each of a chain's flows is read in block order, with no block repeated, and none skipped but
+// after a record of a gap in its log.
 class BlockOrder {
  public:
-  // Returns the connection_id() of the verdict's flow, or 0 if it is not one connection's.
+  // Returns the connection_id() of the verdict's flow, or 0 if it is not one connection's or a gap took the
+  // block that named it.
   Result<uint64_t> add(const Verdict& verdict, const ConnectionIds& ids = {});
 
  private:
   struct Flow {
     uint64_t next_block = 0;
     uint64_t connection = 0;
+    uint32_t gaps = 0;  // Of its log, before its last verdict.
+    bool nameless = false;
     bool ended = false;
   };
   using Flows = boost::unordered_flat_map<std::pair<LogId, uint64_t>, Flow>;
@@ -28,6 +32,7 @@ class BlockOrder {
   Flows shared_;
   Flows recent_;
   Flows older_;
+  boost::unordered_flat_map<LogId, uint32_t> gaps_;
   Nanos recent_since_ = kLongAgo;
 };
 

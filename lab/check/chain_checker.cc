@@ -108,7 +108,7 @@ void ChainChecker::add(Verdict verdict, Nanos read) {
     return;
   }
   if (!loose_ends_.add(verdict, *connection))
-    violation("false_clean", verdict, "a block in a finding's range is vouched for");
+    violation("false_clean", verdict, "a block at an end of a finding's range is vouched for");
   if (verdict.flow != kStrayFlow) {
     totals_.in_verdicts += verdict.packets;
     newest_told_ = std::max(newest_told_, verdict.last_time);
@@ -221,7 +221,7 @@ void ChainChecker::advance(Nanos now) {
   for (; !injected_.empty(); injected_.pop_front()) {
     const Injected& oldest = injected_.front();
     if (oldest.time > std::max(now - kHorizon, told_through - 5 * kTimely)) break;
-    if (oldest.delivered) account(oldest);
+    account(oldest);
   }
   std::erase_if(long_holds_, [&](const auto& hold) { return hold.second.until < now - kHorizon; });
   for (std::deque<Nanos>* unseen : {&unseen_, &unseen_lost_}) {
@@ -295,6 +295,8 @@ bool ChainChecker::excusable(Nanos time) const {
 }
 
 void ChainChecker::account(Injected injection) {
+  if (!injection.marks.reported) injection.marks.reported = loose_ends_.pair(injection);
+  if (!injection.delivered) return;
   injection.marks.judged = injection.time + kLongestBlock + kTimely + kReaderLag < last_current_;
   account(Kind::kInject, injection.time, injection.marks,
           fmt::format("{} ({})", path_.link_name(injection.hop), format_connection(injection.connection)));
@@ -342,10 +344,8 @@ void ChainChecker::finish(Nanos now) {
   judge_readings(kForever);
   returned_.clear();
   retire(kForever);
+  for (const Injected& injection : std::exchange(injected_, {})) account(injection);
   settle(kForever);
-  for (const Injected& injection : std::exchange(injected_, {})) {
-    if (injection.delivered) account(injection);
-  }
   check_totals();
 
   tally_.offered += totals_.offered;

@@ -64,7 +64,7 @@ class ChainChecker {
   struct Reading {
     Verdict verdict;
     Nanos read = 0;
-    uint64_t connection = 0;  // 0 on the pool and on strays.
+    uint64_t connection = 0;  // As BlockOrder gives it.
     Nanos next_try = 0;
   };
 
@@ -100,6 +100,7 @@ class ChainChecker {
   bool check_counts(const Reading& reading, const Bounds& bounds);
   bool check_findings(const Reading& reading);
   uint32_t explain(const Verdict& verdict, const Finding& finding, const std::vector<Departure*>& suspects);
+  uint32_t explain_as_injected(const Verdict& verdict, const Finding& finding);
   uint32_t explain_as_pairs(const Verdict& verdict, const Finding& finding,
                             const std::vector<Departure*>& suspects, uint32_t most);
   bool touched(const Verdict& verdict, const std::vector<Departure*>& suspects);

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <variant>
 
 #include "lab/check/departures.h"
 #include "lab/path/path.h"
@@ -15,9 +16,17 @@ bool describes(const Finding& finding, Kind kind, size_t hop, const PathSettings
 // The same for what befell a packet. The lab does not know where it lost one.
 bool describes(const Finding& finding, const Departure& packet, const PathSettings& path);
 
+// How far an injection may be from the times of the block that reports it.
+bool within_reach(const Injection& injection, const Verdict& verdict);
+
+inline bool names(const Finding& finding, const Connection& connection) {
+  return !finding.connection || *finding.connection == connection;
+}
+
 // Pairs findings that their own blocks do not explain with harmed packets that their own blocks do not
 // report. A pair is right if the packet's block is not vouched for, and is in the finding's range or in
-// another flow.
+// another flow. A finding that allows several readings may fit several events, so pairs are rearranged until
+// no more can be made.
 class LooseEnds {
  public:
   struct Claim {
@@ -29,12 +38,15 @@ class LooseEnds {
 
   LooseEnds(const PathSettings& path, uint64_t flow_mask) : path_(path), flow_mask_(flow_mask) {}
 
-  // Takes every verdict in order, with its flow's connection. Returns false if it is vouched for and in a
-  // finding's range, or has such a block in its own.
+  // Takes every verdict in order, with its flow's connection. Returns false if it is vouched for and ends a
+  // finding's range, or such a block begins its own. A block in between need not be a candidate.
   bool add(const Verdict& verdict, uint64_t connection);
 
-  void add(Claim claim) { claims_.push_back(std::move(claim)); }
+  void add(Claim claim);
   void add(const Departure& unreported) { packets_.push_back(unreported); }
+
+  // Returns whether a claim tells of it. Call it once every verdict within its reach has been judged.
+  bool pair(const Injection& unreported) { return pair(Event(unreported)); }
 
   // All that concerns packets before this time has been added. Hands over each packet, marked as reported if
   // a claim tells of it, and later each claim that is still unexplained.
@@ -47,15 +59,26 @@ class LooseEnds {
     uint64_t connection = 0;
   };
 
+  using Event = std::variant<Departure, Injection>;
+
+  struct Paired : Claim {
+    std::vector<Event> events;
+    uint64_t searched = 0;  // In that round of searches.
+  };
+
   bool may_lie_in(const Departure& packet, const Verdict& told) const;
-  void pair(Departure& packet);
+  bool fits(const Departure& packet, Claim& claim) const;
+  bool fits(const Injection& injection, Claim& claim) const;
+  bool pair(const Event& event);
+  bool find_room(const Event& event);
 
   const PathSettings& path_;
   uint64_t flow_mask_;
   std::deque<Doubted> doubted_;  // The blocks that are not vouched for.
   std::deque<Verdict> ranged_;   // Those whose ranges reach past them.
-  std::deque<Claim> claims_;
+  std::deque<Paired> claims_;
   std::deque<Departure> packets_;
+  uint64_t round_ = 1;  // A claim that had no room has none until the pairs change.
 };
 
 }  // namespace cw::lab

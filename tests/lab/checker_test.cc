@@ -326,6 +326,69 @@ TEST_F(CheckerTest, CatchesACleanBlockInAFindingsRange) {
   EXPECT_EQ(check().violations, (Counts{{"false_clean", 2}}));
 }
 
+TEST_F(CheckerTest, AllowsACleanBlockInsideARangeUnlessItHoldsTheHarmedPacket) {
+  verdict_of(150).outcome = verdict_of(550).outcome = Outcome::kUnverifiable;
+  accuse(350, Kind::kDrop, "ids>dpi");
+  verdict_of(350).blocks_before = verdict_of(350).blocks_after = 2;
+  befall(150, Fate::kDropped, 2);
+  EXPECT_THAT(check().examples, IsEmpty());
+
+  befall(150, Fate::kDelivered);
+  befall(250, Fate::kDropped, 2);
+  EXPECT_THAT(check().violations, Contains(Key("false_clean")));
+}
+
+// A witness's restart leaves such strays. The pool's verdict is judged later, as it waits for the call's.
+TEST_F(CheckerTest, LetsNoVagueFindingTakeAnInjectionThatALaterVerdictNames) {
+  befall(351, Fate::kModified, 3);
+  verdict_of(351).outcome = Outcome::kUnverifiable;
+  Verdict stray = verdict_of(351);
+  stray.flow = kStrayFlow;
+  stray.block = 0;
+  stray.outcome = Outcome::kTampered;
+  stray.findings = {{Kind::kModify, 1, "dpi>exit", std::nullopt, {{Kind::kInject, "dpi>exit"}}}};
+  inject_near(551);
+  accuse(551, Kind::kInject, "dpi>exit");
+  verdicts_.insert(verdicts_.begin() + place_of(401), stray);
+  EXPECT_THAT(check().examples, IsEmpty());
+  EXPECT_EQ(check().reported, (Counts{{"inject", 1}, {"modify", 1}}));
+
+  befall(351, Fate::kDelivered);
+  EXPECT_THAT(check().violations, Contains(Key("wrong_finding"))) << "told twice";
+}
+
+TEST_F(CheckerTest, MovesAnEventOnToMakeRoomForOneThatFitsOnlyItsFinding) {
+  befall(150, Fate::kModified, 3);
+  verdict_of(150).outcome = Outcome::kUnverifiable;
+  inject_near(250);
+  Verdict stray = verdict_of(250);
+  stray.flow = kStrayFlow;
+  stray.block = 0;
+  stray.outcome = Outcome::kTampered;
+  stray.findings = {{Kind::kInject, 1, "dpi>exit", connection_of(0), {{Kind::kModify, "dpi>exit"}}},
+                    {Kind::kInject, 1, "dpi>exit", connection_of(0), {{Kind::kDrop, "dpi>exit"}}}};
+  verdicts_.insert(verdicts_.begin() + place_of(401), stray);
+  EXPECT_THAT(check().examples, IsEmpty());
+}
+
+TEST_F(CheckerTest, LetsFlowsGoOnAfterTheRecordOfAGapButSkipNothingMore) {
+  const Verdict record{.log = 1,
+                       .first_time = kStart,
+                       .last_time = kStart + 299 * kGap,
+                       .reason = Reason::kTapBlind,
+                       .open_ended = true};
+  befall(550, Fate::kDropped, 2);
+  accuse(550, Kind::kDrop, "ids>dpi");
+  verdicts_.erase(verdicts_.begin(), verdicts_.begin() + place_of(301));
+  verdicts_.insert(verdicts_.begin(), record);
+  const Tally tally = check();
+  EXPECT_THAT(tally.examples, IsEmpty());
+  EXPECT_EQ(tally.timely, kPackets - 300);
+
+  verdicts_.erase(verdicts_.begin() + 20);
+  EXPECT_THAT(check().violations, Contains(Key("block_order")));
+}
+
 TEST_F(CheckerTest, LetsALapseExcuseADropOnlyWhenATapWasUnderStrain) {
   befall(250, Fate::kDropped, 2);
   verdict_of(250).outcome = Outcome::kUnverifiable;
