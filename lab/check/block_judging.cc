@@ -36,14 +36,16 @@ bool tampered_after(const Departure& packet, const LongHold& hold) {
   return must_be_reported(packet.fate) && packet.hop > hold.hop;
 }
 
-// A flow whose first block was lost names no connection. It is one with a packet at each of the block's times.
+// A flow whose first block was lost names no connection. It is one with a packet at each of the block's
+// times.
 void keep_those_that_span(const Verdict& verdict, std::vector<Departure*>& packets) {
   std::map<uint64_t, std::pair<bool, bool>> ends;
   for (const Departure* packet : packets) {
     ends[packet->connection].first |= packet->may_be_in(verdict.first_time, verdict.first_time);
     ends[packet->connection].second |= packet->may_be_in(verdict.last_time, verdict.last_time);
   }
-  std::erase_if(packets, [&](const Departure* packet) { return ends[packet->connection] != std::pair(true, true); });
+  std::erase_if(packets,
+                [&](const Departure* packet) { return ends[packet->connection] != std::pair(true, true); });
 }
 
 }  // namespace
@@ -68,8 +70,8 @@ ChainChecker::Bounds ChainChecker::gather(const Reading& reading) {
   Bounds bounds{.most_packets = members_.size() + unseen, .most_blocked = unseen};
   const bool holds_all = bounds.most_packets == verdict.packets;
   for (Departure* packet : members_) {
-    const bool sure = holds_all || (packet->surely_in(verdict.first_time, verdict.last_time) &&
-                                    !nameless && !(pool && packet->maybe_owned));
+    const bool sure = holds_all || (packet->surely_in(verdict.first_time, verdict.last_time) && !nameless &&
+                                    !(pool && packet->maybe_owned));
     bounds.least_packets += sure;
     // Which of several copies a function blocked cannot be known.
     bounds.least_blocked += sure && packet->fate == Fate::kBlocked && !packet->has_copies;
@@ -134,8 +136,8 @@ uint32_t ChainChecker::explain_as_injected(const Verdict& verdict, const Finding
   if (!finding.connection || !finding.others.empty()) return 0;
   std::vector<Injected*> fitting;
   for (Injected& injection : injected_) {
-    if (!injection.marks.reported && within_reach(injection, verdict) && names(finding, injection.connection) &&
-        describes(finding, Kind::kInject, injection.hop, path_))
+    if (!injection.marks.reported && within_reach(injection, verdict) &&
+        names(finding, injection.connection) && describes(finding, Kind::kInject, injection.hop, path_))
       fitting.push_back(&injection);
   }
   // The nearest first, since the rest may be other blocks' to report.

@@ -38,7 +38,8 @@ bool LooseEnds::add(const Verdict& verdict, uint64_t connection) {
   };
   if (vouches(verdict)) return std::ranges::none_of(ranged_, ends_here);
   const auto is_first = [&](const Doubted& earlier) {
-    return same_flow(earlier.verdict, verdict) && earlier.verdict.block + verdict.blocks_before == verdict.block;
+    return same_flow(earlier.verdict, verdict) &&
+           earlier.verdict.block + verdict.blocks_before == verdict.block;
   };
   const bool first_doubted = verdict.blocks_before == 0 || std::ranges::any_of(doubted_, is_first);
   doubted_.push_back({verdict, connection});
@@ -98,7 +99,8 @@ bool LooseEnds::find_room(const Event& event) {
     full.push_back(&claim);
   }
   for (Paired* claim : full) {
-    const auto moved = std::ranges::find_if(claim->events, [&](const Event& each) { return find_room(each); });
+    const auto moved =
+        std::ranges::find_if(claim->events, [&](const Event& each) { return find_room(each); });
     if (moved == claim->events.end()) continue;
     *moved = event;
     return true;

@@ -135,6 +135,7 @@ void Assembler::open(const Entry& entry) {
                                         .home = {parts_.notebook.new_serial(), opened.flow, opened.block},
                                         .start = start,
                                         .began = entry.first});
+    if (opened.block == 0 && pool_) parts_.sums.note_cut(in_flight_.last_seen());
     if (opened.connection) block.connection = std::make_unique<Connection>(*opened.connection);
     own_start_ = std::min(own_start_, start);
     own_last_ = std::min(own_last_, entry.first);
@@ -222,6 +223,8 @@ void Assembler::close_part(const Entry& entry) {
                           .last = kLongAgo}};
     closing_->round.blocks.reserve((part.unfinished ? own_.size() : part.blocks.size()) + 1);
   }
+
+  parts_.sums.note_cut(in_flight_.last_seen());
 
   // Its blocks were leaving the chain until a packet sent at their end would have.
   Round& round = closing_->round;

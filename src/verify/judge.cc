@@ -263,6 +263,9 @@ bool Judge::decide_block(const Round& round, ClosedBlock& block, Nanos reach, Si
     sums = sums_.check(round.start, differs ? reach : round.last + round.offset);
     if (sums == SumCheck::Result::kPending) return false;
   }
+  SumCheck::Result copies = SumCheck::Result::kAgree;
+  if (live() && sums_.may_hide_a_copy(round.start, reach)) copies = sums_.check(round.start, reach);
+  if (copies == SumCheck::Result::kPending) return false;
   // Once a running tagger has lost its sums, only the MAC shows that the packets found are this block's.
   const bool unproven = live() && !matched && sums == SumCheck::Result::kUnavailable;
   if ((!differs || unproven) && !matched && read <= deadline && !over) return false;
@@ -279,13 +282,13 @@ bool Judge::decide_block(const Round& round, ClosedBlock& block, Nanos reach, Si
                   .settings_version = options_.settings_version,
                   .connection = block.connection ? std::optional(*block.connection) : std::nullopt};
   if (notes != nullptr) notes->count_policy(layout_, verdict);
-  // Neither the MAC nor the sums cover the envelopes.
-  const bool envelopes_unchecked = block.guessed && live();
+  // Neither the MAC nor the sums cover the envelopes, and the MAC covers no later copy.
+  const bool unchecked = (block.guessed && live()) || copies == SumCheck::Result::kUnavailable;
   if (differs && !unplaced) {
     notes->decide(layout_, verdict);
-  } else if (matched && !envelopes_unchecked) {
+  } else if (matched && !unchecked) {
     verdict.outcome = Outcome::kClean;
-  } else if (envelopes_unchecked || sums == SumCheck::Result::kUnavailable || block.miscounted) {
+  } else if (unchecked || sums == SumCheck::Result::kUnavailable || block.miscounted) {
     verdict.reason = Reason::kNoEvidence;
   } else {
     verdict.reason = round.carry->had_carriers() ? Reason::kTimingNoise : Reason::kTooFewCarriers;

@@ -41,6 +41,7 @@ void SumCheck::answer(const tap::Evidence& evidence) {
 
 void SumCheck::forget_before(Nanos time) {
   while (!unchecked_.empty() && unchecked_.front().last < time) unchecked_.pop();
+  if (!crowded_.empty()) crowded_.forget_before(time);
   if (!unavailable_.empty()) unavailable_.forget_before(time);
 }
 

@@ -15,7 +15,16 @@ class SumCheck {
   void add(const Segment& run, uint64_t sum) {
     unchecked_.push(
         {run.run, run.first, run.last, sum & tap::kSumMask, run.certainty == Certainty::kGuessed});
+    if (run.first <= inside_until_) crowded_.add(run.first, run.first);
   }
+
+  // From the next run on, some packets go to new blocks. Those of the old ones were inside the chain until
+  // then.
+  void note_cut(Nanos inside_until) { inside_until_ = inside_until; }
+
+  // Whether an unchecked run of this time may hold a harmed copy of an earlier block's packet. No MAC would
+  // show that before the earlier block is judged.
+  bool may_hide_a_copy(Nanos from, Nanos to) const { return crowded_.overlap(from, to); }
 
   // The state of every run of this time on the timeline. Asks if need be.
   Result check(Nanos from, Nanos to);
@@ -45,6 +54,8 @@ class SumCheck {
   Fifo<Unchecked> unchecked_;
   std::optional<std::pair<RunId, uint32_t>> asked_;
   Spells unavailable_;
+  Spells crowded_;
+  Nanos inside_until_ = kLongAgo;
   bool differs_ = false;
 };
 

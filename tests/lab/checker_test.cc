@@ -354,7 +354,7 @@ TEST_F(CheckerTest, LetsNoVagueFindingTakeAnInjectionThatALaterVerdictNames) {
   EXPECT_EQ(check().reported, (Counts{{"inject", 1}, {"modify", 1}}));
 
   befall(351, Fate::kDelivered);
-  EXPECT_THAT(check().violations, Contains(Key("wrong_finding"))) << "told twice";
+  EXPECT_THAT(check().violations, Contains(Key("false_tampered"))) << "told twice";
 }
 
 TEST_F(CheckerTest, MovesAnEventOnToMakeRoomForOneThatFitsOnlyItsFinding) {

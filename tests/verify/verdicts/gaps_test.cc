@@ -54,21 +54,48 @@ TEST_F(Gap, ItsRecordCostsNoLaterBlockItsVerdict) {
   EXPECT_THAT(rig_.finish().wrong, testing::IsEmpty());
 }
 
-// On a chain this fast, the call's block stays open while rounds end.
-TEST(LongBlock, ThatBeganInAGapIsCoveredByARecordAndAccusesNoPool) {
-  for (uint64_t seed = 1; seed <= 24; ++seed) {
-    Rig rig({.seed = seed, .rate = 600, .path = {.loss = 0}, .tamper = {.packets = 0.004}});
-    rig.run_traffic(5 * kSecond);
-    rig.verifier().kill();
-    rig.run_traffic(rig.world().dice().between(kSecond, 3 * kSecond));
-    rig.ledger().chains.begin()->second.saved.checkpoint.resize(3);
-    rig.verifier().start();
-    rig.run_traffic(rig.world().dice().between(500 * kMillisecond, 2 * kSecond));
-    if (seed % 2 == 0) rig.tap(0).restart();
-    rig.run_traffic(2 * kSecond);
-    EXPECT_THAT(rig.finish().wrong, testing::IsEmpty()) << "seed " << seed;
+// After a silence rounds are short, and a fast call's block stays open while several end.
+class LongBlock : public Gap, public testing::WithParamInterface<int> {
+ protected:
+  void call_and_query(Nanos time, std::optional<Tamper> tamper = {}) {
+    for (; time > 0; time -= 20 * kMillisecond) {
+      Offer query = kQuery;
+      query.src_port += serial_;
+      rig_.send(query, serial_++);
+      rig_.send(kCall, serial_++, std::exchange(tamper, std::nullopt));
+      call(20 * kMillisecond, kMillisecond);
+    }
   }
+
+  void begin_in_a_gap() {
+    call_and_query(kSecond);
+    rig_.run_traffic(400 * kMillisecond);
+    call_and_query(2 * kSecond);
+    rig_.verifier().kill();
+    call_and_query(kSecond + GetParam() * 140 * kMillisecond);
+    start_from_the_present();
+  }
+};
+
+TEST_P(LongBlock, ThatBeganInAGapIsCoveredByARecord) {
+  begin_in_a_gap();
+  call_and_query(700 * kMillisecond);
+  if (GetParam() % 2 == 0) rig_.tap(0).restart();
+  call_and_query(2 * kSecond);
+  EXPECT_THAT(rig_.finish().wrong, testing::IsEmpty());
 }
+
+TEST_P(LongBlock, ThatBeganInAGapLeavesNoFindingInThePool) {
+  begin_in_a_gap();
+  call_and_query(600 * kMillisecond);
+  call_and_query(2 * kSecond, Tamper{Attack::kDrop, 2});
+  rig_.finish();
+  const auto told = std::ranges::find(rig_.verdicts(), Outcome::kTampered, &Verdict::outcome);
+  ASSERT_NE(told, rig_.verdicts().end());
+  EXPECT_NE(told->flow, kPoolFlow) << format_line("", *told, false);
+}
+
+INSTANTIATE_TEST_SUITE_P(Phases, LongBlock, testing::Range(0, 8));
 
 TEST(FirstLog, ThatIsOverrunBeforeAnyoneReadsItIsCoveredFromItsStart) {
   Rig rig({.rate = 2000, .flows = pb::FLOWS_CHAIN, .start_up = 0});

@@ -155,6 +155,7 @@ TEST_P(UnreadableState, CostsOneGapAndNoName) {
   const auto [part, seed] = GetParam();
   Rig rig({.seed = static_cast<uint64_t>(seed), .rate = 500, .tamper = {.packets = 0.002, .strays = 1}});
   Reader reader(rig);
+  Nanos skipped_at = 0;
   for (int damage = 0; damage < 3; ++damage) {
     reader.run_traffic(4 * kSecond);
     rig.verifier().kill();
@@ -166,6 +167,7 @@ TEST_P(UnreadableState, CostsOneGapAndNoName) {
     reader.run_traffic(rig.world().dice().between(0, kSecond));
     rig.verifier().kill();
     rig.verifier().start();
+    skipped_at = rig.ledger().now();
     reader.run_traffic(6 * kSecond);
     EXPECT_LT(rig.lag(), kBehind);
     EXPECT_TRUE(has_record_over(rig.verdicts(), killed_at, killed_at + 2 * kSecond));
@@ -174,8 +176,11 @@ TEST_P(UnreadableState, CostsOneGapAndNoName) {
   reader.run_traffic(3 * kSecond);
   EXPECT_THAT(std::span(rig.verdicts()).subspan(repaired),
               testing::Contains(testing::Field(&Verdict::outcome, Outcome::kClean)));
+  rig.finish();
+  History history = rig.history();
+  history.last_blindness = skipped_at;  // To the verifier, a skip is every tap's blindness.
+  Audit audit = lab::audit(history, rig.ledger().chains.begin()->second);
   // Without a mark the numbers of records leap, so as to be new.
-  Audit audit = rig.finish();
   if (part == &SavedChain::mark)
     std::erase_if(audit.wrong, [](const std::string& line) { return line.starts_with("out of order"); });
   EXPECT_THAT(audit.wrong, testing::IsEmpty());
