@@ -99,8 +99,7 @@ void Reader::tell_count(Slot& slot, uint64_t lost, Nanos time, Sink& sink) {
 void Reader::tell_loss(const Slot& slot, Nanos from, Nanos to, uint64_t packets, Sink& sink) {
   flush(sink);
   stats_.unlogged += packets;
-  sink.add_lapse(
-      {slot.lapse.kind, slot.lapse.side, from, to, packets + slot.lapse.packets, slot.lapse.chain});
+  sink.add_lapse({slot.lapse.kind, slot.lapse.side, from, to, packets, slot.lapse.chain});
 }
 
 void Reader::flush(Sink& sink) {

@@ -82,7 +82,7 @@ void Watcher::set_chain(const pb::Chain& settings) {
       options_.role == tap::Role::kWitness && permissions_of(settings.functions(place->function)) != 0;
   for (const Side side : {Side::kIn, Side::kOut}) {
     set_side({settings.id(), side}, settings, place->points[static_cast<size_t>(side)],
-             reshapes ? tap::kAnyNumber : 0);
+             reshapes ? Lapse::Kind::kUnwatched : Lapse::Kind::kUnlogged);
   }
 }
 
@@ -91,7 +91,7 @@ void Watcher::remove_chain(ChainId id) {
 }
 
 void Watcher::set_side(SideId id, const pb::Chain& settings, std::span<const Point> points,
-                       uint64_t least_loss) {
+                       Lapse::Kind loss) {
   if (points.empty()) return remove_side(id);
   const Nanos now = io::monotonic_now();
   const auto [entry, is_new] = sides_.try_emplace(id);
@@ -101,9 +101,7 @@ void Watcher::set_side(SideId id, const pb::Chain& settings, std::span<const Poi
   side.removed = settings.removed();
   if (is_new || !side.slot) side.slot = open_slot();
   if (!side.slot) return note_unwatched(id, now, side.slot.error());
-  loaded_->reader.describe_slot(
-      *side.slot,
-      {.kind = Lapse::Kind::kUnlogged, .side = id.second, .packets = least_loss, .chain = id.first});
+  loaded_->reader.describe_slot(*side.slot, {.kind = loss, .side = id.second, .chain = id.first});
 
   const std::vector<Spot> old = std::exchange(side.spots, {});
   for (const Point& point : points) {
@@ -240,8 +238,7 @@ void Watcher::tell_unwatched(Sink& sink) {
   for (auto each = unwatched_.begin(); each != unwatched_.end();) {
     const auto [chain, side] = each->first;
     const Nanos now = io::monotonic_now();
-    sink.add_lapse(
-        {Lapse::Kind::kUnlogged, side, std::exchange(each->second, now), now, tap::kAnyNumber, chain});
+    sink.add_lapse({Lapse::Kind::kUnwatched, side, std::exchange(each->second, now), now, 0, chain});
     each = check(each->first) ? unwatched_.erase(each) : std::next(each);
   }
 }

@@ -79,7 +79,7 @@ class Watcher {
 
   Status load();
   Result<uint32_t> open_slot();
-  void set_side(SideId id, const pb::Chain& settings, std::span<const Point> points, uint64_t least_loss);
+  void set_side(SideId id, const pb::Chain& settings, std::span<const Point> points, tap::Lapse::Kind loss);
   void remove_side(SideId id);
   void claim(const Spot& spot, SideId id);
   void give_up(const Spot& spot, SideId id);

@@ -28,6 +28,7 @@ Nanos length(const Lapse& lapse) { return lapse.to - lapse.from; }
 bool lie_close(const Lapse& a, const Lapse& b) {
   const Nanos both = length(joined(a, b));
   if (both > length(a) + length(b) + kJoinGap) return false;
+  if (a.kind == Lapse::Kind::kUnwatched) return true;
   return a.kind == Lapse::Kind::kStall ? std::abs(a.from - b.from) <= kJoinReach : both <= kJoinReach;
 }
 

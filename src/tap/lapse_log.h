@@ -8,9 +8,6 @@
 
 namespace cw::tap {
 
-// As the count of a lapse of unlogged packets: there is no bound.
-inline constexpr uint64_t kAnyNumber = uint64_t{1} << 40;
-
 // A tap's lapses. Each reader gets each once: those that name no chain, and those of the chains that it
 // reads.
 //

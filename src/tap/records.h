@@ -151,6 +151,7 @@ struct Lapse {
     kSendFailed,  // `packets` logged on `side` in this time could not be sent on.
     kStall,       // Packets that were logged or waiting in this time were sent on as late as `to`.
     kUnlogged,    // `packets` passed `side` in this time, and are in no run.
+    kUnwatched,   // Any number of packets may have done so, whatever `packets` says.
   };
 
   Kind kind = Kind::kOverflow;

@@ -1,7 +1,5 @@
 #include "verify/trouble.h"
 
-#include "tap/lapse_log.h"
-
 namespace cw::verify {
 namespace {
 
@@ -13,7 +11,7 @@ void Trouble::add(const tap::Lapse& lapse) {
   const Nanos from = lapse.from - kError;
   const Nanos to = lapse.to + kError;
   if (lapse.kind == tap::Lapse::Kind::kStall) return stalls_.add(from, to);
-  if (lapse.packets >= tap::kAnyNumber) return add_blind(lapse.from, lapse.to);
+  if (lapse.kind == tap::Lapse::Kind::kUnwatched) return add_blind(lapse.from, lapse.to);
   if (lapse.packets == 0) return;
   using enum tap::Lapse::Kind;
   (lapse.kind == kOverflow ? overflows_ : lapse.kind == kUnlogged ? unlogged_ : send_failures_).add(from, to);

@@ -134,7 +134,7 @@ class WatcherTest : public testing::Test {
 
   bool unwatched(ChainId chain, Side side, Nanos from, Nanos to) const {
     for (const Lapse& lapse : sink.lapses) {
-      if (lapse.packets == tap::kAnyNumber && lapse.chain == chain && lapse.side == side &&
+      if (lapse.kind == Lapse::Kind::kUnwatched && lapse.chain == chain && lapse.side == side &&
           lapse.from <= from) {
         from = std::max(from, lapse.to);
       }
@@ -333,7 +333,8 @@ TEST_F(WatcherTest, IsBlindForAsLongAsItsProgramWasOff) {
   for (const char* change :
        {"tc qdisc delete dev a clsact", "tc filter delete dev a egress",
         "ip link delete dev a && ip link add name a type veth peer name b && ip link set dev a up",
-        "ip link set dev a down && ip link set dev a name c && ip link add name a up type bridge"}) {
+        "ip link set dev a down && ip link set dev a name c && ip link add name a up type veth peer name "
+        "e"}) {
     drain();
     const Nanos before = io::monotonic_now();
     OwnNetwork::run(change);
