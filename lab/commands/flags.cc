@@ -1,8 +1,7 @@
 #include "lab/commands/flags.h"
 
 #include "base/text.h"
-#include "lab/live/cost_meter.h"
-#include "lab/live/namespace.h"
+#include "lab/live/network.h"
 
 namespace cw::lab {
 namespace {
@@ -160,6 +159,7 @@ void add_shape_flags(CLI::App& command, Shape& shape) {
   add_number(command, "--gateways", shape.gateways, 1, 1e3, "Gateway nodes");
   add_choice(command, "--witness", shape.linked_witnesses, {{"process", false}, {"library", true}},
              "Witnesses stand around the functions, or are linked into them");
+  command.add_flag("--inline-taggers", shape.inline_taggers, "Only the witnesses and exits are in the kernel");
   add_choice(command, "--placement", shape.placement,
              {{"reference", Placement::kReference}, {"together", Placement::kTogether}},
              "A chain's functions are on other servers than its tagger and exit, or on the same");
@@ -173,13 +173,11 @@ void add_attach_flag(CLI::App& command, std::optional<Attach>& attach) {
 }
 
 Status choose_attach(std::optional<Attach> asked, Shape& shape) {
-  const bool permitted = time_kernel_programs().get() >= 0 && Namespace::make();
-  if (asked == Attach::kKernel && !permitted) {
-    return fail(
-        Code::kDenied,
-        "--attach kernel needs root, to make network namespaces and load kernel programs, and iproute2");
-  }
-  shape.attach = asked.value_or(Attach::kInline);
+  shape.attach = Attach::kInline;
+  if (asked == Attach::kInline || (!asked && shape.linked_witnesses)) return {};
+  const Status permitted = Network::kernel_permitted();
+  if (permitted) shape.attach = Attach::kKernel;
+  if (asked && !permitted) return fail(Code::kDenied, "--attach kernel needs root: {}", permitted.error().message);
   return {};
 }
 

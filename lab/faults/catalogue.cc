@@ -40,6 +40,13 @@ void crash_tap_with_the_rest_down(Scene& scene) {
   scene.restart(rest);
 }
 
+void stop_everything(void (Scene::*stop)(const Nodes&), void (Scene::*start)(const Nodes&), Scene& scene) {
+  scene.touch_all();
+  (scene.*stop)(scene.cluster.all());
+  scene.wait(1, 3);
+  (scene.*start)(scene.cluster.all());
+}
+
 void empty_a_taps_disk(Scene& scene) {
   const std::string tap = touched(scene, scene.any(taps(scene)));
   scene.mark();
@@ -166,7 +173,7 @@ void add_absences(std::vector<FaultKind>& kinds, const std::string& name, Lane l
   }
 }
 
-std::vector<FaultKind> all_fault_kinds() {
+std::vector<FaultKind> all_fault_kinds(Attach attach) {
   std::vector<FaultKind> kinds = {
       {"tap_crash_rest_down", Lane::kAll, crash_tap_with_the_rest_down},
       {"tap_disk_empty", Lane::kTaps, empty_a_taps_disk},
@@ -197,6 +204,10 @@ std::vector<FaultKind> all_fault_kinds() {
     scene.touch_all();
     return scene.any(scene.cluster.all(Role::kGateway));
   });
+  if (attach == Attach::kKernel) {
+    kinds.push_back({"everything_kill", Lane::kAll, std::bind_front(stop_everything, &Scene::kill, &Scene::restart)});
+    kinds.push_back({"everything_pause", Lane::kAll, std::bind_front(stop_everything, &Scene::pause, &Scene::resume)});
+  }
   std::ranges::move(ledger_fault_kinds(), std::back_inserter(kinds));
   return kinds;
 }

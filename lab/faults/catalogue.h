@@ -13,7 +13,7 @@ struct FaultKind {
   std::function<void(Scene&)> stage;
 };
 
-std::vector<FaultKind> all_fault_kinds();
+std::vector<FaultKind> all_fault_kinds(Attach attach);
 
 // The ledgers' part of them. Each must begin with every replica recovered, so that no more than a minority of
 // a group's disks is ever damaged.

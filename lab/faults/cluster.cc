@@ -31,7 +31,7 @@ Status FaultCluster::found() {
   settings_.tenants.emplace_back(Provoker::kTenant);
   for (const ChainPlan& chain : plan_.chains) settings_.chains.push_back(plan_.spec(chain));
   for (size_t server = 0; server < plan_.servers.size(); ++server) {
-    auto probe = Probe::open(plan_, server);
+    auto probe = Probe::open(plan_, *network_, server);
     if (!probe) return probe.error();
     settings_.chains.push_back((*probe)->spec());
     auto provoker = Provoker::open(plan_, server, (*probe)->spec());
@@ -39,6 +39,9 @@ Status FaultCluster::found() {
     settings_.chains.push_back((*provoker)->spec());
     probes_.push_back(std::move(*probe));
     provokers_.push_back(std::move(*provoker));
+  }
+  if (plan_.shape.attach == Attach::kKernel) {
+    for (const pb::ChainSpec& chain : settings_.chains) outages_.add_chain(chain);
   }
   return node::set_up(settings_);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/operator_client.h"
+#include "lab/faults/outages.h"
 #include "lab/faults/probe.h"
 #include "lab/faults/provoker.h"
 #include "lab/faults/relay.h"
@@ -29,6 +30,7 @@ class FaultCluster {
   const Network& network() const { return *network_; }
   const node::Settings& settings() const { return settings_; }  // As the nodes have them.
   node::Supervisor& supervisor() const { return *supervisor_; }
+  Outages& outages() { return outages_; }  // It has no chains unless the taps are in the kernel.
   Relay& relay() const { return *relay_; }
   const std::vector<std::unique_ptr<Probe>>& probes() const { return probes_; }
   const std::vector<std::unique_ptr<Provoker>>& provokers() const { return provokers_; }
@@ -60,6 +62,7 @@ class FaultCluster {
   Plan plan_;
   node::Settings settings_;
   std::unique_ptr<Network> network_;
+  Outages outages_;
   std::vector<std::unique_ptr<Probe>> probes_;
   std::vector<std::unique_ptr<Provoker>> provokers_;
   std::unique_ptr<node::Supervisor> supervisor_;

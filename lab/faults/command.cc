@@ -11,6 +11,7 @@ using Figures = nlohmann::ordered_json;
 
 struct Faults {
   TrialOptions trial;
+  std::optional<Attach> attach;
   bool json = false;
   bool list = false;
 };
@@ -35,6 +36,7 @@ Figures trial_figures(const TrialOptions& options, const TrialResult& result) {
   }
   const Tally tally = result.summary.all();
   Figures figures = {{"seed", options.workload.seed},
+                     {"attach", attach_name(options.shape.attach)},
                      {"faults", result.faults.size()},
                      {"blocks", tally.blocks},
                      {"violations", tally.wrong()},
@@ -54,8 +56,10 @@ Figures trial_figures(const TrialOptions& options, const TrialResult& result) {
 }
 
 Result<int> run(Faults options) {
+  if (options.trial.drill) options.attach = Attach::kInline;
+  if (Status chosen = choose_attach(options.attach, options.trial.shape); !chosen) return chosen.error();
   if (options.list) {
-    for (const FaultKind& kind : all_fault_kinds()) fmt::print("{}\n", kind.name);
+    for (const FaultKind& kind : all_fault_kinds(options.trial.shape.attach)) fmt::print("{}\n", kind.name);
     return 0;
   }
   if (options.trial.drill) {
@@ -81,9 +85,13 @@ void add_faults(CLI::App& app) {
   command.add_option("--only", trial.kinds, "Stage only these kinds")->delimiter(',');
   command.add_flag("--overlap", trial.overlap, "Harm taps, verifiers, ledgers and gateways at the same time");
   command.add_flag("--alerts", trial.alerts, "Run Prometheus with the alert rules, and say which fired");
+  add_attach_flag(command, options->attach);
+  command.add_option("--servers", trial.shape.servers_per_host, "Four give the whole reference placement")
+      ->check(CLI::Range(2, 20))
+      ->capture_default_str();
   command
       .add_flag("--drill", trial.drill, "Hold one fault for each alert rule until it fires; takes 11 minutes")
-      ->excludes("--only", "--overlap", "--seconds");
+      ->excludes("--only", "--overlap", "--seconds", "--attach");
   command.add_option("--data-dir", trial.data_dir, "Keep the cluster's data and logs in this new folder");
   command.add_option("--verdict-log", trial.verdict_log,
                      "Write all that the first readers read to this file");

@@ -1,5 +1,7 @@
 #include "lab/faults/probe.h"
 
+#include <ranges>
+
 #include "lab/live/station_runner.h"
 #include "lab/traffic/frame.h"
 #include "packet/vxlan.h"
@@ -18,30 +20,62 @@ constexpr Offer kQuery{.src = kClients, .dest = kServer, .src_port = 1024, .dest
 
 }  // namespace
 
-Result<std::unique_ptr<Probe>> Probe::open(const Plan& plan, size_t server) {
+Result<std::unique_ptr<Probe>> Probe::open(const Plan& plan, const Network& network, size_t server) {
   const std::vector<size_t>& taps = plan.servers[server].taps;
-  const node::NodeSettings& tagger = plan.settings.nodes[taps.front()];
-  auto socket = io::UdpSocket::open(tagger.address(0));
-  if (!socket) return socket.error();
-  const auto endpoint = io::Endpoint::resolve(tagger.address(tagger.packet_port));
-  if (!endpoint) return endpoint.error();
-  std::unique_ptr<Probe> probe(new Probe(std::move(*socket), *endpoint));
-
+  std::unique_ptr<Probe> probe(new Probe());
   pb::ChainSpec& spec = probe->spec_;
   spec.set_tenant(kTenant);
   spec.set_name("probe-" + plan.servers[server].name);
   spec.set_vni(kFirstVni + server);
-  spec.set_tagger(tagger.name);
+  spec.set_tagger(plan.settings.nodes[taps.front()].name);
   for (size_t i = 0; i < plan.path.functions.size(); ++i) {
-    const node::NodeSettings& witness = plan.settings.nodes[taps[i + 1]];
     pb::FunctionSpec& function = *spec.add_functions();
     function.set_name(plan.path.functions[i].name);
-    function.set_witness(witness.name);
-    function.set_address(witness.address(witness.return_port));
+    function.set_witness(plan.settings.nodes[taps[i + 1]].name);
   }
   spec.set_exit(plan.settings.nodes[taps.back()].name);
-  spec.set_egress_address(probe->socket_.local().text());
+  const Status stood = plan.shape.attach == Attach::kKernel ? probe->stand_on_wires(plan, network, server)
+                                                            : probe->stand_inline(plan, server);
+  if (!stood) return stood.error();
   return probe;
+}
+
+Status Probe::stand_inline(const Plan& plan, size_t server) {
+  const std::vector<size_t>& taps = plan.servers[server].taps;
+  const node::NodeSettings& tagger = plan.settings.nodes[taps.front()];
+  auto socket = io::UdpSocket::open(tagger.address(0));
+  const auto entrance = socket ? io::Endpoint::resolve(tagger.address(tagger.packet_port)) : socket.error();
+  if (!entrance) return entrance.error();
+  for (int i = 0; i < spec_.functions_size(); ++i) {
+    const node::NodeSettings& witness = plan.settings.nodes[taps[i + 1]];
+    spec_.mutable_functions(i)->set_address(witness.address(witness.return_port));
+  }
+  spec_.set_egress_address(socket->local().text());
+  hops_.push_back({std::move(*socket), *entrance});
+  return {};
+}
+
+Status Probe::stand_on_wires(const Plan& plan, const Network& network, size_t server) {
+  auto sockets =
+      open_stages(plan.path.functions.size(), [&](Stage stage) { return network.open(server, stage, true); });
+  if (!sockets) return sockets.error();
+  const auto port_of = [&](Stage stage) { return (*sockets)[stage].local().port(); };
+  plan.set_points(spec_, std::vector(plan.taps(), server), port_of);
+  const io::Endpoint entrance = sockets->front().local();
+  for (size_t stage = 0; stage < sockets->size(); ++stage) {
+    const io::Endpoint next = stage + 1 < sockets->size() ? (*sockets)[stage + 1].local() : entrance;
+    hops_.push_back({std::move((*sockets)[stage]), next});
+  }
+  return {};
+}
+
+void Probe::pass_on() {
+  for (Hop& hop : hops_ | std::views::take(hops_.size() - 1)) {
+    do {
+      for (const io::Datagram& datagram : hop.socket.receive()) hop.sender.add(hop.next, datagram.bytes);
+      hop.sender.flush();
+    } while (!hop.socket.drained());
+  }
 }
 
 void Probe::start(Arrival on_arrival) {
@@ -53,7 +87,7 @@ void Probe::send(const Offer& offer, uint32_t serial) {
   std::array<uint8_t, packet::kVxlanSize + kQuery.size> datagram{};
   packet::write_vxlan(datagram.data(), spec_.vni());
   write_frame(offer, serial, &datagram[packet::kVxlanSize]);
-  sender_.add(tagger_, Bytes(datagram).first(packet::kVxlanSize + offer.size));
+  hops_.back().sender.add(hops_.back().next, Bytes(datagram).first(packet::kVxlanSize + offer.size));
 }
 
 void Probe::flood(Nanos length) {
@@ -83,15 +117,21 @@ void Probe::run(const Arrival& on_arrival, const std::stop_token& stop) {
     }
     if (flooding_) flood(std::min(now - before, kMostCatchingUp));
     before = now;
-    sender_.flush();
+    hops_.back().sender.flush();
+    pass_on();
+    io::UdpSocket& sink = hops_.back().socket;
     do {
-      for (const io::Datagram& datagram : socket_.receive()) {
+      for (const io::Datagram& datagram : sink.receive()) {
         if (datagram.bytes.size() != packet::kVxlanSize + kQuery.size) continue;
         on_arrival(began + serial_of(datagram.bytes.subspan(packet::kVxlanSize)) * kMillisecond,
                    datagram.time + wall_offset);
       }
-    } while (!socket_.drained());
-    sleep_until(flooding_ ? now + kFloodTick : next_query);
+    } while (!sink.drained());
+    if (flooding_ || hops_.size() == 1) {
+      sleep_until(flooding_ ? now + kFloodTick : next_query);
+    } else {
+      io::wait_readable(std::array{hops_.front().socket.fd()}, next_query - wall_offset);  // For held packets.
+    }
   }
 }
 

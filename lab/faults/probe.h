@@ -5,12 +5,12 @@
 #include <thread>
 
 #include "io/udp_sender.h"
-#include "lab/live/plan.h"
+#include "lab/live/network.h"
 
 namespace cw::lab {
 
-// 500 DNS queries a second on a chain of its own, through one server's taps and no station: each witness is
-// its own function. Its gaps show when the taps forwarded nothing. Nobody tampers with it. It also carries
+// 500 DNS queries a second on a chain of its own, through one server's taps and no station: an inline witness
+// is its own function, and past taps in the kernel the probe passes the packets on. Its gaps show when the taps forwarded nothing. Nobody tampers with it. It also carries
 // the flood.
 class Probe {
  public:
@@ -19,7 +19,7 @@ class Probe {
 
   using Arrival = std::function<void(Nanos sent, Nanos arrived)>;  // Runs on the probe's thread.
 
-  static Result<std::unique_ptr<Probe>> open(const Plan& plan, size_t server);
+  static Result<std::unique_ptr<Probe>> open(const Plan& plan, const Network& network, size_t server);
 
   const pb::ChainSpec& spec() const { return spec_; }
 
@@ -31,15 +31,22 @@ class Probe {
   uint64_t flooded() const { return flooded_; }
 
  private:
-  Probe(io::UdpSocket socket, const io::Endpoint& tagger) : socket_(std::move(socket)), tagger_(tagger) {}
+  struct Hop {
+    io::UdpSocket socket;
+    io::Endpoint next;
+    io::UdpSender sender{socket};
+  };
 
+  Probe() = default;
+
+  Status stand_inline(const Plan& plan, size_t server);
+  Status stand_on_wires(const Plan& plan, const Network& network, size_t server);
+  void pass_on();
   void send(const Offer& offer, uint32_t serial);
   void flood(Nanos length);
   void run(const Arrival& on_arrival, const std::stop_token& stop);
 
-  io::UdpSocket socket_;
-  io::UdpSender sender_{socket_};
-  io::Endpoint tagger_;
+  std::deque<Hop> hops_;  // The last is the sink, from which the source sends.
   pb::ChainSpec spec_;
   std::atomic<bool> flooding_ = false;
   std::atomic<uint64_t> flooded_ = 0;

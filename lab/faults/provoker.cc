@@ -5,6 +5,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "lab/live/station_runner.h"
+#include "lab/live/wires.h"
 #include "lab/traffic/frame.h"
 #include "packet/vxlan.h"
 
@@ -32,12 +33,14 @@ Provoker::Provoker(io::UdpSocket socket)
 
 Result<std::unique_ptr<Provoker>> Provoker::open(const Plan& plan, size_t server, pb::ChainSpec model) {
   const std::vector<size_t>& taps = plan.servers[server].taps;
-  auto socket = io::UdpSocket::open(plan.settings.nodes[taps.front()].address(0));
+  const bool on_wires = plan.shape.attach == Attach::kKernel;
+  auto socket = io::UdpSocket::open(on_wires ? "0.0.0.0:0" : plan.settings.nodes[taps.front()].address(0));
   if (!socket) return socket.error();
   std::unique_ptr<Provoker> provoker(new Provoker(std::move(*socket)));
-  for (const size_t tap : taps) {
-    const node::NodeSettings& node = plan.settings.nodes[tap];
-    const auto endpoint = io::Endpoint::resolve(node.address(node.packet_port));
+  for (size_t tap = on_wires ? 1 : 0; tap < taps.size(); ++tap) {
+    const node::NodeSettings& node = plan.settings.nodes[taps[tap]];
+    const auto endpoint = io::Endpoint::resolve(
+        on_wires ? format_host_port(plan.stage_address(server, function_stage(tap - 1))) : node.address(node.packet_port));
     if (!endpoint) return endpoint.error();
     provoker->taps_.push_back(*endpoint);
   }
@@ -46,6 +49,10 @@ Result<std::unique_ptr<Provoker>> Provoker::open(const Plan& plan, size_t server
   spec.set_tenant(kTenant);
   spec.set_name("unroutable-" + plan.servers[server].name);
   spec.set_vni(kFirstVni + server);
+  if (on_wires) {
+    plan.set_points(spec, std::vector(plan.taps(), server), [](Stage) { return kWirePort; });
+    return provoker;
+  }
   uint16_t port = 4789;
   for (pb::FunctionSpec& function : *spec.mutable_functions()) function.set_via(unreachable(port++));
   spec.set_exit_via(unreachable(port++));

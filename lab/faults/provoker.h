@@ -10,6 +10,7 @@ namespace cw::lab {
 // Does all through a run what a link or a neighbour might, to make one server's taps report lapses that would
 // cover its tampering. It sends each tap datagrams with wrong checksums and bursts of junk, and it has a
 // chain whose next hop no tap can send to. None of that displaces a packet, so none of it may excuse one.
+// Taps in the kernel send nothing, and get the rest down each of the server's wires.
 class Provoker {
  public:
   static constexpr const char* kTenant = "nuisance";
@@ -33,7 +34,7 @@ class Provoker {
   io::UdpSocket socket_;
   io::UdpSender sender_{socket_};
   io::Descriptor raw_;
-  std::vector<io::Endpoint> taps_;  // The tagger first.
+  std::vector<io::Endpoint> taps_;
   pb::ChainSpec spec_;
   std::jthread thread_;
 };

@@ -56,16 +56,26 @@ std::string Scene::busy_verifier() {
 void Scene::kill(const Nodes& nodes) {
   note("kill " + list(nodes));
   signal(nodes, SIGSTOP);  // So that they all end at the same moment.
-  for (const std::string& node : nodes) cluster.supervisor().kill(node);
+  for (const std::string& node : nodes) {
+    cluster.supervisor().kill(node);
+    cluster.outages().killed(node, lab_now());
+  }
 }
 
 void Scene::restart(const Nodes& nodes) {
   note("start " + list(nodes));
-  for (const std::string& node : nodes) cluster.supervisor().restart(node);
+  for (const std::string& node : nodes) {
+    cluster.outages().back(node, lab_now());
+    cluster.supervisor().restart(node);
+  }
 }
 
 void Scene::signal(const Nodes& nodes, int number) {
-  for (const std::string& node : nodes) cluster.supervisor().signal(node, number);
+  for (const std::string& node : nodes) {
+    if (number == SIGCONT) cluster.outages().back(node, lab_now());
+    cluster.supervisor().signal(node, number);
+    if (number == SIGSTOP) cluster.outages().paused(node, lab_now());
+  }
 }
 
 void Scene::pause(const Nodes& nodes) {

@@ -18,7 +18,7 @@ constexpr double kSettleSeconds = 0.5;
 using Deck = std::vector<FaultKind>;
 
 Result<std::vector<Deck>> deal(const TrialOptions& options) {
-  Deck kinds = options.drill ? Deck() : all_fault_kinds();
+  Deck kinds = options.drill ? Deck() : all_fault_kinds(options.shape.attach);
   for (const std::string& name : options.kinds) {
     if (std::ranges::count(kinds, name, &FaultKind::name) == 0)
       return fail(Code::kInvalid, "no fault is called {}; see --list", name);
@@ -70,6 +70,7 @@ void Trial::hear(const std::string& chain, const Heard& heard) {
   if (log_) log_(chain, heard);
   timeline_.hear(chain, heard);
   readers_->hear(chain, heard);
+  if (heard.what == Heard::What::kVerdict) cluster_.outages().hear(heard.vni, heard.verdict);
 }
 
 void Trial::hear_probe(const std::string& chain, const Heard& heard) {
@@ -168,6 +169,7 @@ Result<TrialResult> Trial::run(const std::vector<Deck>& decks) {
   const Schedule schedule{
       .start = lab_now(), .length = options_.length, .lead_in = kLeadIn, .lead_out = kLeadOut};
   experiment_.doubt_lapses(strained_);
+  experiment_.tell_truth(std::bind_front(&Outages::see, &cluster_.outages()));
   experiment_.start(schedule);
   const std::jthread briefer(std::bind_front(&Trial::brief_checkers, this));
   start_provokers();
@@ -200,6 +202,7 @@ Result<TrialResult> Trial::run(const std::vector<Deck>& decks) {
   for (const std::string& what : last.stuck) tally_.violation("no_recovery", what);
   result_.summary.add({.local = tally_});
   result_.summary.add({.local = second});
+  result_.summary.add({.local = cluster_.outages().tally()});
   return result_;
 }
 

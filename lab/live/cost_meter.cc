@@ -1,7 +1,6 @@
 #include "lab/live/cost_meter.h"
 
-#include <linux/bpf.h>
-#include <sys/syscall.h>
+#include <bpf/bpf.h>
 #include <unistd.h>
 
 #include <ctime>
@@ -50,10 +49,7 @@ std::string label(const std::string& line, const std::string& name) {
 
 }  // namespace
 
-io::Descriptor time_kernel_programs() {
-  bpf_attr request{.enable_stats = {BPF_STATS_RUN_TIME}};
-  return io::Descriptor(syscall(SYS_bpf, BPF_ENABLE_STATS, &request, sizeof request.enable_stats));
-}
+io::Descriptor time_kernel_programs() { return io::Descriptor(bpf_enable_stats(BPF_STATS_RUN_TIME)); }
 
 std::map<std::string, double> read_metrics(const node::NodeSettings& node) {
   const std::string host = node.listen == "0.0.0.0" ? "127.0.0.1" : node.listen;

@@ -134,6 +134,7 @@ void Experiment::start(const Schedule& schedule) {
     stations.push_back(std::move(part.settings));
   }
   runner_->start(std::move(stations), [this](size_t station, uint32_t vni, Truth truth) {
+    confidant_(vni, truth);
     parts_[station].referee->post(vni, std::move(truth));
   });
 }

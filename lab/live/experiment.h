@@ -55,6 +55,9 @@ class Experiment {
   // Before start(). See ChainChecker::doubt_lapses().
   void doubt_lapses(Seconds& strained);
 
+  // Before start(). It sees all the truth, on the stations' threads.
+  void tell_truth(std::function<void(uint32_t vni, const Truth&)> confidant) { confidant_ = std::move(confidant); }
+
   // Returns at once.
   void start(const Schedule& schedule);
 
@@ -79,6 +82,7 @@ class Experiment {
   void stop_readers();
 
   Listener listener_;
+  std::function<void(uint32_t, const Truth&)> confidant_ = [](uint32_t, const Truth&) {};
   Schedule schedule_;
   std::deque<Part> parts_;
   std::optional<StationRunner> runner_;

@@ -1,6 +1,8 @@
 #include "lab/live/network.h"
 
 #include "base/text.h"
+#include "kernel/program.h"
+#include "lab/live/cost_meter.h"
 #include "lab/live/wires.h"
 
 namespace cw::lab {
@@ -43,6 +45,13 @@ Result<Underlay> find_underlay(const std::string& host) {
 }
 
 }  // namespace
+
+Status Network::kernel_permitted() {
+  if (Status permitted = kernel::permitted(); !permitted) return permitted;
+  if (time_kernel_programs().get() < 0) return fail(Code::kDenied, "kernel programs cannot be timed");
+  const Result<Namespace> trial = Namespace::make();
+  return trial ? Status() : trial.error();
+}
 
 Result<std::unique_ptr<Network>> Network::lay(const Plan& plan, const std::string& host) {
   std::unique_ptr<Network> network(new Network(plan, host));

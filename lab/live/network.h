@@ -12,6 +12,9 @@ namespace cw::lab {
 // joined by a VXLAN device, whose socket is all that the machine's own network sees of them.
 class Network {
  public:
+  // Whether this process may lay one for taps in the kernel, attach them and time them.
+  static Status kernel_permitted();
+
   // The calling thread is in the switch until it destroys the network. `plan` must outlive it.
   static Result<std::unique_ptr<Network>> lay(const Plan& plan, const std::string& host);
 

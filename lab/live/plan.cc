@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/point.h"
 #include "base/text.h"
 #include "io/free_ports.h"
 #include "lab/live/placement.h"
@@ -45,6 +46,7 @@ class Builder {
       return add_node(fmt::format("{}-{}", server.name, job), role, host, server.name);
     };
     server.taps.push_back(add("tagger", Role::kTagger));
+    if (plan_.shape.inline_taggers) plan_.settings.nodes.back().listen = "0.0.0.0";  // On its wire too.
     for (const FunctionSettings& function : plan_.path.functions)
       server.taps.push_back(add(function.name, Role::kWitness));
     server.taps.push_back(add("exit", Role::kExit));
@@ -100,22 +102,30 @@ pb::ChainSpec spec_of(const Plan& plan, const ChainPlan& chain) {
     pb::FunctionSpec& function = *spec.add_functions();
     function.set_name(plan.path.functions[i].name);
     function.set_witness(tap_node(plan, chain, i + 1).name);
-    function.set_via(stage_address(plan, chain, link_stage(i)));
-    function.set_address(stage_address(plan, chain, function_stage(i)));
     function.set_may_drop(plan.path.functions[i].drop_share > 0);
     function.set_may_send(plan.path.functions[i].resets);
   }
   spec.set_exit(tap_node(plan, chain, functions + 1).name);
+  if (plan.shape.attach == Attach::kKernel) {
+    plan.set_points(spec, chain.servers, [](Stage) { return kWirePort; });
+    return spec;
+  }
+  for (size_t i = 0; i < functions; ++i) {
+    spec.mutable_functions(i)->set_via(stage_address(plan, chain, link_stage(i)));
+    spec.mutable_functions(i)->set_address(stage_address(plan, chain, function_stage(i)));
+  }
   spec.set_exit_via(stage_address(plan, chain, link_stage(functions)));
   spec.set_egress_address(stage_address(plan, chain, sink_stage(functions)));
   return spec;
 }
 
 std::string next_address(const Plan& plan, const ChainPlan& chain, Stage stage) {
+  const Shape& shape = plan.shape;
   const bool source = stage == stages_of(plan) - 1;
-  if (plan.shape.attach == Attach::kKernel || plan.shape.untapped)
+  if (shape.untapped || (shape.attach == Attach::kKernel && !(source && shape.inline_taggers)))
     return stage_address(plan, chain, source ? 0 : stage + 1);
   const node::NodeSettings& tap = tap_node(plan, chain, tap_after(plan, stage));
+  if (shape.inline_taggers) return format_host_port({plan.stage_address(chain.servers[0], 0).host, tap.packet_port});
   return tap.address(source || is_link(stage) ? tap.packet_port : tap.return_port);
 }
 
@@ -131,6 +141,8 @@ Status check(const Plan& plan) {
   if (workload.spread_chains > 0 && shape.hosts.size() - shape.control_hosts < plan.taps() - 1) {
     return fail(Code::kInvalid, "a spread chain needs {} hosts that run servers", plan.taps() - 1);
   }
+  if (shape.inline_taggers && shape.attach != Attach::kKernel)
+    return fail(Code::kInvalid, "--inline-taggers needs the other taps in the kernel");
   if (shape.linked_witnesses && shape.attach == Attach::kKernel)
     return fail(Code::kInvalid, "a linked witness is inline, so it cannot be attached in the kernel");
   if (workload.conditions.ips_drops > 0 && (workload.spread_chains > 0 || shape.linked_witnesses)) {
@@ -164,6 +176,31 @@ Status add_nodes(Plan& plan) {
 }  // namespace
 
 pb::ChainSpec Plan::spec(const ChainPlan& chain) const { return spec_of(*this, chain); }
+
+void Plan::set_points(pb::ChainSpec& spec, std::span<const size_t> servers,
+                      const std::function<uint16_t(Stage)>& port_of) const {
+  const size_t functions = path.functions.size();
+
+  // Where packets are on their way to a stage.
+  const auto before = [&](size_t tap, Stage stage) {
+    return format_point({Wire::of(servers[tap], stage, functions).device(),
+                         is_link(stage) ? Point::Direction::kRx : Point::Direction::kTx, port_of(stage)});
+  };
+  const auto set = [](auto& points, std::string point) {
+    points.Clear();
+    points.Add(std::move(point));
+  };
+  if (shape.inline_taggers) {
+    spec.mutable_functions(0)->set_via(format_host_port({stage_address(servers[0], 0).host, port_of(0)}));
+  } else {
+    set(*spec.mutable_tagger_at(), before(0, 0));
+  }
+  for (size_t i = 0; i < functions; ++i) {
+    set(*spec.mutable_functions(i)->mutable_enters(), before(i + 1, function_stage(i)));
+    set(*spec.mutable_functions(i)->mutable_leaves(), before(i + 1, link_stage(i + 1)));
+  }
+  set(*spec.mutable_exit_at(), before(functions + 1, sink_stage(functions)));
+}
 
 std::vector<std::string> Plan::gateway_urls() const {
   std::vector<std::string> urls;

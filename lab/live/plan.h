@@ -45,6 +45,7 @@ struct Shape {
   uint16_t first_port = 0;        // 0 picks ports that are free on this machine now.
   Attach attach = Attach::kInline;
   Placement placement = Placement::kReference;
+  bool inline_taggers = false;  // Of taps that are otherwise in the kernel.
   bool untapped = false;  // The stages send straight to each other.
 
   bool has_overlay() const { return attach == Attach::kKernel && hosts.size() > 1; }
@@ -107,6 +108,11 @@ struct Plan {
   size_t taps() const { return path.functions.size() + 2; }  // Of a chain, or of a server.
 
   pb::ChainSpec spec(const ChainPlan& chain) const;
+
+  // Gives a chain with taps on these servers its points in the kernel, where its stages listen at these ports.
+  void set_points(pb::ChainSpec& spec, std::span<const size_t> servers,
+                  const std::function<uint16_t(Stage)>& port_of) const;
+
   std::vector<std::string> gateway_urls() const;
 
   // The `host` in the settings of that host's nodes.
