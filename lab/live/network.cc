@@ -89,7 +89,7 @@ Status Network::make_wires() const {
 }
 
 // A VXLAN device keeps its socket in the namespace from which it was made. It fragments what the machine's
-// network cannot carry whole, which TCP avoids.
+// network cannot carry whole, which TCP avoids. The locked MTU keeps senders from doing so in sight of the taps.
 Status Network::join_other_hosts() const {
   const Shape& shape = plan_.shape;
   const size_t own = shape.place_of(host_);
@@ -110,8 +110,8 @@ Status Network::join_other_hosts() const {
   for (size_t server = 0; server < plan_.servers.size(); ++server) {
     const std::string& host = plan_.servers[server].host;
     if (host == host_) continue;
-    routes += fmt::format("route add {} via {} dev overlay\n", Wire{server}.servers_subnet(),
-                          plan_.node_address(host));
+    routes += fmt::format("route add {} via {} dev overlay mtu lock {}\n", Wire{server}.servers_subnet(),
+                          plan_.node_address(host), kWireMtu);
   }
   Status done = run_batch(
       "ip",
