@@ -1,5 +1,7 @@
 #include "lab/live/network.h"
 
+#include <net/if.h>
+
 #include "base/text.h"
 #include "kernel/program.h"
 #include "lab/live/cost_meter.h"
@@ -80,6 +82,7 @@ Status Network::make_wires() const {
       near += fmt::format(kRaise, wire.device(), wire.switch_address());
       far += fmt::format(kRaise, wire.device(), wire.far_address());
     }
+    near += fmt::format("address add {0}/32 dev {1}\n", Wire{server}.servers_address(), Wire{server}.device());
   }
   for (const auto& [side, commands] : {std::pair(&*switch_, &near), std::pair(&*far_ends_, &far)}) {
     const Namespace::Visit visit(*side);
@@ -125,13 +128,17 @@ Status Network::join_other_hosts() const {
 Result<io::UdpSocket> Network::open(size_t server, Stage stage, bool any_port) const {
   HostPort address = plan_.stage_address(server, stage);
   if (any_port) address.port = 0;
-  std::optional<Namespace::Visit> visit;
-  if (switch_) {
-    visit.emplace(is_link(stage) ? *switch_ : *far_ends_);
-  } else {
-    address.host = plan_.servers[server].listen;
-  }
-  return io::UdpSocket::open(format_host_port(address));
+  if (!switch_) return io::UdpSocket::open(format_host_port({plan_.servers[server].listen, address.port}));
+  const Namespace::Visit visit(is_link(stage) ? *switch_ : *far_ends_);
+  auto socket = io::UdpSocket::open(format_host_port(address));
+  if (!socket || is_link(stage)) return socket;
+
+  // Whatever it sends goes up its own wire.
+  const Wire wire = Wire::of(server, stage, plan_.path.functions.size());
+  const uint32_t device = htonl(if_nametoindex(wire.device().c_str()));
+  if (setsockopt(socket->sending_fd(), SOL_IP, IP_UNICAST_IF, &device, sizeof device) != 0)
+    return fail(Code::kIo, "cannot send on {}: {}", wire.device(), std::generic_category().message(errno));
+  return socket;
 }
 
 Result<std::vector<io::UdpSocket>> Network::open_station(size_t server) const {

@@ -223,6 +223,7 @@ std::string Plan::node_address(size_t host) const {
 HostPort Plan::stage_address(size_t server, Stage stage) const {
   if (shape.attach == Attach::kInline)
     return {servers[server].host, static_cast<uint16_t>(servers[server].station_port + stage)};
+  if (stage == stages_of(*this) - 2) return {Wire{server}.servers_address(), kWirePort};
   const Wire wire = Wire::of(server, stage, path.functions.size());
   return {is_link(stage) ? wire.switch_address() : wire.far_address(), kWirePort};
 }
@@ -231,9 +232,10 @@ StationRunner::Options Plan::runner_options(const std::string& host) const {
   return {workload.tick, workload.source_tick, workload.station_threads * shape.servers_on(host)};
 }
 
-// A link is played beside the tap that sends on it, and a function beside its witness.
+// A function is played beside its witness, and a link beside the tap that sends on it. But the last link is beside
+// the exit, since it must keep fine time, and can then send all its packets one way, in few messages.
 std::optional<size_t> Plan::player(const ChainPlan& chain, Stage stage) const {
-  if (stage == stages_of(*this) - 1) return chain.servers[0];
+  if (stage >= stages_of(*this) - 2) return chain.servers[0];
   if (is_link(stage)) return chain.servers[hop_of(stage)];
   return shape.linked_witnesses ? std::nullopt : std::optional(chain.servers[hop_of(stage) + 1]);
 }

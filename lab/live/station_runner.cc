@@ -102,7 +102,8 @@ void StationRunner::Port::note_losses() {
 // One thread's ports. It reads them at most once a tick.
 class StationRunner::Shift {
  public:
-  Shift(StationRunner& runner, const ShiftPlan& plan) : runner_(runner), duty_(plan.duty) {
+  Shift(StationRunner& runner, const ShiftPlan& plan) : runner_(runner), duty_(plan.duty), tick_(runner.options_.tick) {
+    if (duty_ == Duty::kSources) tick_ = std::min(tick_, runner.options_.source_tick);
     for (const auto& [station, stage] : plan.stages) {
       Port& port = runner.sites_[station].ports[stage];
       epoll_event event{.events = EPOLLIN, .data = {.u64 = ports_.size()}};
@@ -128,8 +129,8 @@ class StationRunner::Shift {
         if (received) keep_time_until(0);
       }
       do_chores(woke);
-      keep_time_until(woke + runner_.options_.tick);
-      sleep_until(woke + runner_.options_.tick);
+      keep_time_until(woke + tick_);
+      sleep_until(woke + tick_);
     }
     for (Port* port : ports_) port->note_losses();
   }
@@ -179,6 +180,7 @@ class StationRunner::Shift {
 
   StationRunner& runner_;
   Duty duty_;
+  Nanos tick_;
   io::Descriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
   std::vector<Port*> ports_;
   std::vector<Port*> punctual_;
@@ -205,7 +207,7 @@ void StationRunner::start(std::vector<StationSettings> settings, TruthHandler on
       rate += route.home ? route.rate : 0;
       source.punctual |= route.home && route.next[site.sink()].singly;
     }
-    if (!source.punctual) source.release_every = options_.source_tick - options_.tick / 2;
+    if (!source.punctual) source.release_every = options_.source_tick - std::min(options_.tick, options_.source_tick) / 2;
 
     // The exit's kernel stamps each packet as it comes, so the last link must keep fine time. A fixed delay
     // gives each link the room to make up for the ticks before it.

@@ -17,6 +17,7 @@ std::string dotted(uint32_t address) {
 std::string Wire::device() const { return fmt::format("s{}-{}", server + 1, number); }
 std::string Wire::switch_address() const { return dotted(kWires + 32 * server + 2 * number + 2); }
 std::string Wire::far_address() const { return dotted(kWires + 32 * server + 2 * number + 3); }
+std::string Wire::servers_address() const { return dotted(kWires + 32 * server + 1); }
 std::string Wire::servers_subnet() const { return dotted(kWires + 32 * server) + "/27"; }
 
 std::string overlay_address(size_t host) { return dotted(kOverlay + 1 + host); }

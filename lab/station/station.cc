@@ -172,7 +172,7 @@ void Station::release(Stage stage, Nanos now) {
       held.chain->home->recorder.held_long(own_serial_of(datagram.subspan(packet::kVxlanSize)), stage, now);
     }
     if (stage == sink_ - 1) lateness_.add(now - due);
-    outlet_.send(stage, *held.next, datagram, reinterpret_cast<uintptr_t>(held.next));
+    outlet_.send(stage, *held.next, datagram, reinterpret_cast<uintptr_t>(held.chain));
   };
   post.line.release(now, send, [](const Held& held) { prefetch_to_write(held.flight); });
 }
@@ -190,7 +190,7 @@ void Station::note_overflow(Stage stage, Nanos now) {
 
 void Station::note_failed_send(Nanos now) { note_overflow(sink_ + 1, now); }
 
-// Other machines play a spread chain's functions, so only the whole trip shows that one may have held it.
+// Other machines play a spread chain's functions, so only the trip past them shows that one may have held it.
 void Station::note_remote_hold(Chain& chain, Bytes datagram, Nanos time) {
   Flight* flight = chain.recorder.flights().find(own_serial_of(datagram.subspan(packet::kVxlanSize)));
   if (flight != nullptr) flight->held |= time - flight->seen.get() > kLongHoldIfMayDrop;

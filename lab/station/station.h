@@ -198,7 +198,7 @@ class Station {
   Outlet& outlet_;
   Stage sink_;
   std::deque<Chain> chains_;
-  std::deque<NextHop> next_hops_;  // Each once, so that chains which go the same way share an order.
+  std::deque<NextHop> next_hops_;  // Each once.
   std::set<Way> ways_;             // Each once, so that it stays in the cache.
   std::vector<Chain*> home_chains_;
   boost::unordered_flat_map<uint32_t, Chain*, packet::VniHash> by_vni_;

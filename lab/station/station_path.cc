@@ -55,7 +55,7 @@ void Station::receive(Stage stage, std::span<uint8_t> datagram, Nanos time) {
 }
 
 void Station::admit(Chain& chain, Stage stage, std::span<uint8_t> datagram, Nanos time) {
-  if (stage == sink_ && chain.route.spread) note_remote_hold(chain, datagram, time);
+  if (stage > 0 && chain.route.spread && chain.route.home) note_remote_hold(chain, datagram, time);
   Flight* flight =
       chain.home != nullptr ? chain.home->recorder.reached(stage, frame_of(datagram), time) : nullptr;
   if (stage == 0 && flight != nullptr) plan_tampering(chain, *flight);
