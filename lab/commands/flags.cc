@@ -174,7 +174,7 @@ void add_attach_flag(CLI::App& command, std::optional<Attach>& attach) {
 
 Status choose_attach(std::optional<Attach> asked, Shape& shape) {
   shape.attach = Attach::kInline;
-  if (asked == Attach::kInline || (!asked && shape.linked_witnesses)) return {};
+  if (asked != Attach::kKernel) return {};
   const Status permitted = Network::kernel_permitted();
   if (permitted) shape.attach = Attach::kKernel;
   if (asked && !permitted) return fail(Code::kDenied, "--attach kernel needs root: {}", permitted.error().message);
