@@ -5,6 +5,8 @@
 namespace cw::lab {
 namespace {
 
+constexpr Nanos kCountEvery = 100 * kMillisecond;
+
 void count(const Truth& truth, MeasuredTime measured, Tally& tally) {
   for (const std::vector<PacketTruth>* packets : {&truth.packets, &truth.unseen}) {
     for (const PacketTruth& packet : *packets) {
@@ -27,7 +29,7 @@ Result<Summary> run_untapped(Shape shape, const Workload& workload, Schedule sch
   const auto network = Network::lay(*plan, shape.hosts.at(0));
   if (!network) return network.error();
 
-  std::vector<Truth> truths;
+  std::vector<std::pair<uint32_t, Truth>> truths;
   std::mutex mutex;
   StationRunner runner(plan->runner_options((*network)->host()));
   std::vector<StationSettings> stations;
@@ -46,18 +48,23 @@ Result<Summary> run_untapped(Shape shape, const Workload& workload, Schedule sch
 
   // The stations' threads only pass the truth on, as they do to a checker.
   Summary summary{.hosts = 1, .host_seconds = static_cast<double>(schedule.length) / kSecond};
+  std::map<uint32_t, Nanos> told_through;
+  for (const ChainPlan& chain : plan->chains) told_through[chain.route.vni] = kLongAgo;
   const auto count_until = [&](Nanos time) {
     do {
-      sleep_until(std::min(time, lab_now() + 100 * kMillisecond));
+      sleep_until(std::min(time, lab_now() + kCountEvery));
       std::unique_lock lock(mutex);
-      const std::vector<Truth> taken = std::exchange(truths, {});
+      const auto taken = std::exchange(truths, {});
       lock.unlock();
-      for (const Truth& truth : taken) count(truth, schedule.measured(), summary.local);
+      for (const auto& [vni, truth] : taken) {
+        count(truth, schedule.measured(), summary.local);
+        told_through[vni] = truth.through;
+      }
     } while (lab_now() < time);
   };
-  runner.start(std::move(stations), [&](size_t, uint32_t, Truth truth) {
+  runner.start(std::move(stations), [&](size_t, uint32_t vni, Truth truth) {
     const std::scoped_lock lock(mutex);
-    truths.push_back(std::move(truth));
+    truths.emplace_back(vni, std::move(truth));
   });
   CostMeter meter(std::bind_front(&StationRunner::cpu_seconds, &runner));
   count_until(schedule.measured().from);
@@ -66,7 +73,8 @@ Result<Summary> run_untapped(Shape shape, const Workload& workload, Schedule sch
   count_until(schedule.measured().to);
   meter.sample_machine();
   summary.costs = meter.end();
-  count_until(schedule.stop() + kSecond / 2);
+  while (std::ranges::any_of(told_through, [&](const auto& chain) { return chain.second < schedule.stop(); }))
+    count_until(lab_now() + kCountEvery);
   runner.stop();
   count_until(0);
   summary.add(lab_summary(runner));

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "lab/live/testbed.h"
+#include "lab/live/untapped.h"
 
 namespace cw::lab {
 namespace {
@@ -83,6 +84,22 @@ TEST(Live, FindsEveryKindWithFunctionsOnOtherServers) {
   const Tally tally = run({.servers_per_host = 4, .ledgers = 3, .replicas = 3}, workload);
   expect_right(tally);
   expect_every_kind_found(tally);
+}
+
+class OnWires : public testing::Test {
+  void SetUp() override {
+    if (const Status permitted = Network::kernel_permitted(); !permitted) GTEST_SKIP() << permitted.error().message;
+  }
+};
+
+const Shape kWired{.servers_per_host = 4, .ledgers = 3, .replicas = 3, .attach = Attach::kKernel};
+
+TEST_F(OnWires, AnUntappedRunLosesNothing) {
+  const Result<Summary> summary = run_untapped(kWired, {.rates = {800, 200}, .trains_from = 500},
+                                               {.length = kSecond, .lead_in = 0, .lead_out = 0});
+  ASSERT_TRUE(summary) << summary.error().message;
+  EXPECT_GT(summary->local.path_delay.count(), 0);
+  EXPECT_EQ(summary->local.lost_by_lab, 0);
 }
 
 }  // namespace
