@@ -159,7 +159,8 @@ void add_shape_flags(CLI::App& command, Shape& shape) {
   add_number(command, "--gateways", shape.gateways, 1, 1e3, "Gateway nodes");
   add_choice(command, "--witness", shape.linked_witnesses, {{"process", false}, {"library", true}},
              "Witnesses stand around the functions, or are linked into them");
-  command.add_flag("--inline-taggers", shape.inline_taggers, "Only the witnesses and exits are in the kernel");
+  command.add_flag("--inline-taggers", shape.inline_taggers,
+                   "Only the witnesses and exits are in the kernel");
   add_choice(command, "--placement", shape.placement,
              {{"reference", Placement::kReference}, {"together", Placement::kTogether}},
              "A chain's functions are on other servers than its tagger and exit, or on the same");
@@ -177,7 +178,8 @@ Status choose_attach(std::optional<Attach> asked, Shape& shape) {
   if (asked != Attach::kKernel) return {};
   const Status permitted = Network::kernel_permitted();
   if (permitted) shape.attach = Attach::kKernel;
-  if (asked && !permitted) return fail(Code::kDenied, "--attach kernel needs root: {}", permitted.error().message);
+  if (asked && !permitted)
+    return fail(Code::kDenied, "--attach kernel needs root: {}", permitted.error().message);
   return {};
 }
 

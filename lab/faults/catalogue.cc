@@ -205,8 +205,10 @@ std::vector<FaultKind> all_fault_kinds(Attach attach) {
     return scene.any(scene.cluster.all(Role::kGateway));
   });
   if (attach == Attach::kKernel) {
-    kinds.push_back({"everything_kill", Lane::kAll, std::bind_front(stop_everything, &Scene::kill, &Scene::restart)});
-    kinds.push_back({"everything_pause", Lane::kAll, std::bind_front(stop_everything, &Scene::pause, &Scene::resume)});
+    kinds.push_back(
+        {"everything_kill", Lane::kAll, std::bind_front(stop_everything, &Scene::kill, &Scene::restart)});
+    kinds.push_back(
+        {"everything_pause", Lane::kAll, std::bind_front(stop_everything, &Scene::pause, &Scene::resume)});
   }
   std::ranges::move(ledger_fault_kinds(), std::back_inserter(kinds));
   return kinds;

@@ -35,12 +35,9 @@ Figures trial_figures(const TrialOptions& options, const TrialResult& result) {
     recovery = std::max(recovery, fault.impact.recovery);
   }
   const Tally tally = result.summary.all();
-  Figures figures = {{"seed", options.workload.seed},
-                     {"attach", attach_name(options.shape.attach)},
-                     {"faults", result.faults.size()},
-                     {"blocks", tally.blocks},
-                     {"violations", tally.wrong()},
-                     {"recovery_max_ms", recovery / kMillisecond},
+  Figures figures = {{"seed", options.workload.seed},         {"attach", attach_name(options.shape.attach)},
+                     {"faults", result.faults.size()},        {"blocks", tally.blocks},
+                     {"violations", tally.wrong()},           {"recovery_max_ms", recovery / kMillisecond},
                      {"violations_by_name", tally.violations}};
   const Figures all = figures_of(result.summary);
   for (const char* name : {"examples", "unjudged_packets", "checked", "kinds", "misreports",

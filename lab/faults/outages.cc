@@ -44,10 +44,12 @@ void Outages::see(uint32_t vni, const Truth& truth) {
 
 void Outages::check(const Chain& chain, const PacketTruth& packet) {
   const auto violation = [&](const char* name, const char* what) {
-    tally_.violation(name, fmt::format("{}: the packet sent at {} {}", chain.name, format_time(packet.sent), what));
+    tally_.violation(name,
+                     fmt::format("{}: the packet sent at {} {}", chain.name, format_time(packet.sent), what));
   };
   const auto during = [&](const Spell& spell) { return packet.sent > spell.from && packet.sent < spell.to; };
-  if (std::ranges::any_of(chain.taps, [&](const auto& tap) { return std::ranges::any_of(spells_[tap], during); }))
+  if (std::ranges::any_of(chain.taps,
+                          [&](const auto& tap) { return std::ranges::any_of(spells_[tap], during); }))
     ++tally_.checked["packets_past_stopped_taps"];
 
   bool may_be_held = false;

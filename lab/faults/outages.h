@@ -2,21 +2,22 @@
 
 #include <mutex>
 
-#include "control.pb.h"
 #include "base/verdict.h"
+#include "control.pb.h"
 #include "lab/check/tally.h"
 #include "lab/check/truth.h"
 
 namespace cw::lab {
 
-// Checks that packets flow past taps in the kernel whatever befalls their processes, and that nothing is clean
-// which a dead tap let pass. It reads no clock, and may be called from any thread.
+// Checks that packets flow past taps in the kernel whatever befalls their processes, and that nothing is
+// clean which a dead tap let pass. It reads no clock, and may be called from any thread.
 class Outages {
  public:
   // A tagger may have lost its CPU this long before it was stopped.
   static constexpr Nanos kStallBefore = kSecond;
 
-  // How long after that its kernel program may go on diverting: `max_delay`, and the time that a signal takes.
+  // How long after that its kernel program may go on diverting: `max_delay`, and the time that a signal
+  // takes.
   static constexpr Nanos kDivertingAfter = 100 * kMillisecond;
 
   // A packet takes less than this to pass every tap, unless it waits for one.

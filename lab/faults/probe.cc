@@ -130,7 +130,8 @@ void Probe::run(const Arrival& on_arrival, const std::stop_token& stop) {
     if (flooding_ || hops_.size() == 1) {
       sleep_until(flooding_ ? now + kFloodTick : next_query);
     } else {
-      io::wait_readable(std::array{hops_.front().socket.fd()}, next_query - wall_offset);  // For held packets.
+      io::wait_readable(std::array{hops_.front().socket.fd()},
+                        next_query - wall_offset);  // For held packets.
     }
   }
 }

@@ -10,8 +10,8 @@
 namespace cw::lab {
 
 // 500 DNS queries a second on a chain of its own, through one server's taps and no station: an inline witness
-// is its own function, and past taps in the kernel the probe passes the packets on. Its gaps show when the taps forwarded nothing. Nobody tampers with it. It also carries
-// the flood.
+// is its own function, and past taps in the kernel the probe passes the packets on. Its gaps show when the
+// taps forwarded nothing. Nobody tampers with it. It also carries the flood.
 class Probe {
  public:
   static constexpr const char* kTenant = "neighbour";

@@ -11,7 +11,8 @@ namespace cw::lab {
 // By name and labels, as the node writes them. Empty if it does not answer.
 std::map<std::string, double> read_metrics(const node::NodeSettings& node);
 
-// While the descriptor is open, the kernel times every run of every program. It is negative without the privilege.
+// While the descriptor is open, the kernel times every run of every program. It is negative without the
+// privilege.
 io::Descriptor time_kernel_programs();
 
 // Adds up what nodes use, from the kernel's accounts and from their metrics. A process that dies is charged

@@ -56,7 +56,9 @@ class Experiment {
   void doubt_lapses(Seconds& strained);
 
   // Before start(). It sees all the truth, on the stations' threads.
-  void tell_truth(std::function<void(uint32_t vni, const Truth&)> confidant) { confidant_ = std::move(confidant); }
+  void tell_truth(std::function<void(uint32_t vni, const Truth&)> confidant) {
+    confidant_ = std::move(confidant);
+  }
 
   // Returns at once.
   void start(const Schedule& schedule);

@@ -82,7 +82,8 @@ Status Network::make_wires() const {
       near += fmt::format(kRaise, wire.device(), wire.switch_address());
       far += fmt::format(kRaise, wire.device(), wire.far_address());
     }
-    near += fmt::format("address add {0}/32 dev {1}\n", Wire{server}.servers_address(), Wire{server}.device());
+    near +=
+        fmt::format("address add {0}/32 dev {1}\n", Wire{server}.servers_address(), Wire{server}.device());
   }
   for (const auto& [side, commands] : {std::pair(&*switch_, &near), std::pair(&*far_ends_, &far)}) {
     const Namespace::Visit visit(*side);
@@ -92,7 +93,8 @@ Status Network::make_wires() const {
 }
 
 // A VXLAN device keeps its socket in the namespace from which it was made. It fragments what the machine's
-// network cannot carry whole, which TCP avoids. The locked MTU keeps senders from doing so in sight of the taps.
+// network cannot carry whole, which TCP avoids. The locked MTU keeps senders from doing so in sight of the
+// taps.
 Status Network::join_other_hosts() const {
   const Shape& shape = plan_.shape;
   const size_t own = shape.place_of(host_);

@@ -125,7 +125,8 @@ std::string next_address(const Plan& plan, const ChainPlan& chain, Stage stage) 
   if (shape.untapped || (shape.attach == Attach::kKernel && !(source && shape.inline_taggers)))
     return stage_address(plan, chain, source ? 0 : stage + 1);
   const node::NodeSettings& tap = tap_node(plan, chain, tap_after(plan, stage));
-  if (shape.inline_taggers) return format_host_port({plan.stage_address(chain.servers[0], 0).host, tap.packet_port});
+  if (shape.inline_taggers)
+    return format_host_port({plan.stage_address(chain.servers[0], 0).host, tap.packet_port});
   return tap.address(source || is_link(stage) ? tap.packet_port : tap.return_port);
 }
 
@@ -232,8 +233,8 @@ StationRunner::Options Plan::runner_options(const std::string& host) const {
   return {workload.tick, workload.source_tick, workload.station_threads * shape.servers_on(host)};
 }
 
-// A function is played beside its witness, and a link beside the tap that sends on it. But the last link is beside
-// the exit, since it must keep fine time, and can then send all its packets one way, in few messages.
+// A function is played beside its witness, and a link beside the tap that sends on it. But the last link is
+// beside the exit, since it must keep fine time, and can then send all its packets one way, in few messages.
 std::optional<size_t> Plan::player(const ChainPlan& chain, Stage stage) const {
   if (stage >= stages_of(*this) - 2) return chain.servers[0];
   if (is_link(stage)) return chain.servers[hop_of(stage)];

@@ -46,7 +46,7 @@ struct Shape {
   Attach attach = Attach::kInline;
   Placement placement = Placement::kReference;
   bool inline_taggers = false;  // Of taps that are otherwise in the kernel.
-  bool untapped = false;  // The stages send straight to each other.
+  bool untapped = false;        // The stages send straight to each other.
 
   bool has_overlay() const { return attach == Attach::kKernel && hosts.size() > 1; }
   size_t place_of(const std::string& host) const { return std::ranges::find(hosts, host) - hosts.begin(); }
@@ -109,7 +109,8 @@ struct Plan {
 
   pb::ChainSpec spec(const ChainPlan& chain) const;
 
-  // Gives a chain with taps on these servers its points in the kernel, where its stages listen at these ports.
+  // Gives a chain with taps on these servers its points in the kernel, where its stages listen at these
+  // ports.
   void set_points(pb::ChainSpec& spec, std::span<const size_t> servers,
                   const std::function<uint16_t(Stage)>& port_of) const;
 

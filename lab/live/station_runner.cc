@@ -102,7 +102,8 @@ void StationRunner::Port::note_losses() {
 // One thread's ports. It reads them at most once a tick.
 class StationRunner::Shift {
  public:
-  Shift(StationRunner& runner, const ShiftPlan& plan) : runner_(runner), duty_(plan.duty), tick_(runner.options_.tick) {
+  Shift(StationRunner& runner, const ShiftPlan& plan)
+      : runner_(runner), duty_(plan.duty), tick_(runner.options_.tick) {
     if (duty_ == Duty::kSources) tick_ = std::min(tick_, runner.options_.source_tick);
     for (const auto& [station, stage] : plan.stages) {
       Port& port = runner.sites_[station].ports[stage];
@@ -207,7 +208,8 @@ void StationRunner::start(std::vector<StationSettings> settings, TruthHandler on
       rate += route.home ? route.rate : 0;
       source.punctual |= route.home && route.next[site.sink()].singly;
     }
-    if (!source.punctual) source.release_every = options_.source_tick - std::min(options_.tick, options_.source_tick) / 2;
+    if (!source.punctual)
+      source.release_every = options_.source_tick - std::min(options_.tick, options_.source_tick) / 2;
 
     // The exit's kernel stamps each packet as it comes, so the last link must keep fine time. A fixed delay
     // gives each link the room to make up for the ticks before it.

@@ -6,6 +6,7 @@ namespace cw::lab {
 namespace {
 
 constexpr Nanos kCountEvery = 100 * kMillisecond;
+constexpr Nanos kLastPacket = kSecond / 4;  // A source sheds what it would send later than this.
 
 void count(const Truth& truth, MeasuredTime measured, Tally& tally) {
   for (const std::vector<PacketTruth>* packets : {&truth.packets, &truth.unseen}) {
@@ -73,7 +74,8 @@ Result<Summary> run_untapped(Shape shape, const Workload& workload, Schedule sch
   count_until(schedule.measured().to);
   meter.sample_machine();
   summary.costs = meter.end();
-  while (std::ranges::any_of(told_through, [&](const auto& chain) { return chain.second < schedule.stop(); }))
+  while (std::ranges::any_of(told_through,
+                             [&](const auto& chain) { return chain.second < schedule.stop() + kLastPacket; }))
     count_until(lab_now() + kCountEvery);
   runner.stop();
   count_until(0);

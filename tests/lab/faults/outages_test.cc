@@ -31,7 +31,9 @@ class OutagesTest : public testing::Test {
     outages_.see(kVni, {.packets = {{.sent = sent, .departed = departed, .fate = fate}}});
   }
 
-  void lose_in_tagger(Nanos sent) { outages_.see(kVni, {.unseen = {{.sent = sent, .fate = Fate::kLostByTap}}}); }
+  void lose_in_tagger(Nanos sent) {
+    outages_.see(kVni, {.unseen = {{.sent = sent, .fate = Fate::kLostByTap}}});
+  }
 
   void hear(Outcome outcome, Nanos first, Nanos last) {
     Verdict verdict;

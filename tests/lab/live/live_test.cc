@@ -88,7 +88,8 @@ TEST(Live, FindsEveryKindWithFunctionsOnOtherServers) {
 
 class OnWires : public testing::Test {
   void SetUp() override {
-    if (const Status permitted = Network::kernel_permitted(); !permitted) GTEST_SKIP() << permitted.error().message;
+    if (const Status permitted = Network::kernel_permitted(); !permitted)
+      GTEST_SKIP() << permitted.error().message;
   }
 };
 
