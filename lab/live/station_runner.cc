@@ -41,12 +41,6 @@ void sleep_until(Nanos lab_time) {
   std::this_thread::sleep_for(std::chrono::nanoseconds(lab_time - lab_now()));
 }
 
-size_t usable_cores() {
-  cpu_set_t cores;
-  sched_getaffinity(0, sizeof cores, &cores);
-  return CPU_COUNT(&cores);
-}
-
 Result<std::vector<io::UdpSocket>> open_stages(size_t functions,
                                                const std::function<Result<io::UdpSocket>(Stage)>& open) {
   std::vector<io::UdpSocket> sockets;

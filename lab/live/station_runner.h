@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "io/host.h"
 #include "io/udp_sender.h"
 #include "lab/station/station.h"
 
@@ -11,7 +12,7 @@ namespace cw::lab {
 Nanos lab_now();
 void sleep_until(Nanos lab_time);
 
-size_t usable_cores();
+using io::usable_cores;
 
 // A socket for each stage of a station.
 Result<std::vector<io::UdpSocket>> open_stages(size_t functions,

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <optional>
 #include <set>
 
 namespace cw {
@@ -28,13 +29,20 @@ class FairQueue {
   // Needs a queue that is not empty. Charge for each item before taking the next.
   std::pair<Who, Item> pop() {
     assert(!empty());
-    const auto [had, who] = *turns_.begin();
-    level_ = had;
+    return *pop_first([](const Who&) { return true; });
+  }
+
+  // The same among those that `may` go, if any of them waits.
+  std::optional<std::pair<Who, Item>> pop_first(const auto& may) {
+    const auto turn = std::ranges::find_if(turns_, may, &std::pair<int64_t, Who>::second);
+    if (turn == turns_.end()) return std::nullopt;
+    const auto [had, who] = *turn;
+    level_ = std::max(level_, had);
     std::deque<Item>& items = lanes_.at(who).items;
     Item item = std::move(items.front());
     items.pop_front();
-    if (items.empty()) turns_.erase(turns_.begin());
-    return {who, std::move(item)};
+    if (items.empty()) turns_.erase(turn);
+    return std::pair(who, std::move(item));
   }
 
   // In any one unit, such as bytes or nanoseconds.

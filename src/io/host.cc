@@ -1,5 +1,8 @@
 #include "io/host.h"
 
+#include <sched.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <boost/asio/ip/address.hpp>
 
@@ -19,5 +22,13 @@ bool is_ip_address(const std::string& host) {
   boost::asio::ip::make_address(host, error);
   return !error;
 }
+
+size_t usable_cores() {
+  cpu_set_t cores;
+  sched_getaffinity(0, sizeof cores, &cores);
+  return CPU_COUNT(&cores);
+}
+
+size_t physical_memory() { return static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE)); }
 
 }  // namespace cw::io

@@ -4,8 +4,6 @@
 #include <sodium.h>
 #include <spdlog/spdlog.h>
 
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
 #include <optional>
 #include <unordered_map>
 
@@ -14,6 +12,7 @@
 #include "io/clock.h"
 #include "io/listener.h"
 #include "io/pending_calls.h"
+#include "io/thread_pool.h"
 
 namespace cw::io {
 namespace {
@@ -125,16 +124,12 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
   }
 
   void offload(Task work, Task done) override {
-    if (!worker_) worker_.emplace(1);
-    boost::asio::post(*worker_, [this, work = std::move(work), done = std::move(done)]() mutable {
-      work();
-      // Both go back, so that what they captured is released on the loop's thread.
-      loop_.post([work = std::move(work), done = std::move(done)] { done(); });
-    });
+    if (!worker_) worker_.emplace(loop_, 1);
+    worker_->run(std::move(work), std::move(done));
   }
 
   void finish_offloaded() override {
-    if (worker_) worker_->join();
+    if (worker_) worker_->finish();
   }
 
  private:
@@ -267,7 +262,7 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
   Nanos refusal_logged_at_ = kLongAgo;
   std::array<uint64_t, 64> random_{};
   size_t random_left_ = 0;
-  std::optional<boost::asio::thread_pool> worker_;
+  std::optional<ThreadPool> worker_;
 };
 
 }  // namespace

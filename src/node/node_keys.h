@@ -38,8 +38,10 @@ inline constexpr std::array<NodeKey<uint16_t>, 4> kPortKeys{{
     {"return_port", &NodeSettings::return_port, "UDP: a witness's VXLAN from its functions (port + 1)"},
 }};
 
-inline constexpr std::array<NodeKey<uint32_t>, 1> kCountKeys{{
+inline constexpr std::array<NodeKey<uint32_t>, 2> kCountKeys{{
     {"capacity_pps", &NodeSettings::capacity_pps, "The packets a second that a verifier may be given"},
+    {"memory_mib", &NodeSettings::memory_mib,
+     "What a verifier shares between tenants (half of the machine's)"},
 }};
 
 template <typename Visitor>

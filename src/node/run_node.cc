@@ -2,8 +2,10 @@
 
 #include <sys/resource.h>
 
+#include "io/host.h"
 #include "io/http_server.h"
 #include "io/rocks_store.h"
+#include "io/thread_pool.h"
 #include "node/access/identity.h"
 #include "node/access/renewal.h"
 #include "node/cache_file.h"
@@ -18,6 +20,7 @@ namespace cw::node {
 namespace {
 
 constexpr Nanos kTapSilenceLimit = 10 * kSecond;
+constexpr size_t kMostSideThreads = 8;  // More would wait for the thread that reads the taps.
 
 // Moves a result's value into `target`.
 template <typename Target, typename Value>
@@ -93,8 +96,18 @@ class Process {
     }
     if (node_.role == Role::kLedger) return start_ledger(std::move(membership));
     if (node_.role == Role::kGateway) return start_gateway(std::move(membership));
-    service_ = std::make_unique<VerifierNode>(*runtime_, std::move(membership));
+    start_verifier(std::move(membership));
     return {};
+  }
+
+  // Even one core gets two side threads, so that one tenant's long step holds up no other's.
+  void start_verifier(Membership membership) {
+    const size_t threads = std::clamp<size_t>(io::usable_cores(), 2, kMostSideThreads);
+    side_threads_.emplace(loop_, threads);
+    service_ = std::make_unique<VerifierNode>(
+        *runtime_, std::move(membership),
+        verify::SideThreads::Pool{threads, std::bind_front(&io::ThreadPool::run, &*side_threads_)},
+        node_.memory_mib == 0 ? io::physical_memory() / 2 : size_t{node_.memory_mib} << 20);
   }
 
   Status start_ledger(Membership membership) {
@@ -145,6 +158,7 @@ class Process {
   std::optional<CacheFile> cache_;
   std::optional<CacheFile> pulse_;
   std::unique_ptr<Service> service_;
+  std::optional<io::ThreadPool> side_threads_;
   std::optional<Renewer> renewer_;
   http::Router monitor_routes_;
   std::unique_ptr<http::Server> api_server_;

@@ -278,6 +278,16 @@ size_t ChainVerifier::backlog() const {
   return packets;
 }
 
+// The records take a third. The rest is their indexes, and the queues' room to grow.
+size_t ChainVerifier::bytes_held() const {
+  size_t bytes = backlog() * sizeof(Trace) + open_blocks() * sizeof(ClosedBlock);
+  for (const Differences& hop : parts_->evidence.hops) {
+    bytes += (hop.missing.size() + hop.blocked.size()) * sizeof(Missing) + hop.extra.size() * sizeof(Extra) +
+             hop.shed.size() * sizeof(Shed::Packet);
+  }
+  return 3 * bytes;
+}
+
 void ChainVerifier::prefetch_for_add(size_t point) const {
   const Parts& parts = *parts_;
   prefetch_object(&parts.logs[point]);

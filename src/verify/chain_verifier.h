@@ -92,6 +92,7 @@ class ChainVerifier {
   Nanos complete_through() const;     // Every block that left the chain before this has its verdict.
   bool idle() const;                  // Nothing is half done, so only new runs can bring a verdict.
   size_t backlog() const;             // Packets read and not yet dealt into blocks.
+  size_t bytes_held() const;          // Roughly, in what grows with the traffic.
   size_t open_blocks() const;         // Those that await a verdict.
 
   Feedback take_feedback();

@@ -11,6 +11,10 @@ namespace {
 constexpr Nanos kPatience = 10 * kSecond;
 constexpr size_t kMostUnsavedBytes = 32 << 20;
 
+// A chain that is catching up decides faster than the ledger saves. Past this it waits, for so long at most.
+constexpr size_t kEnoughUnsavedBytes = kMostUnsavedBytes - 2 * Outbox::kBatchBytes;
+constexpr Nanos kLongestWaitToSave = 2 * kSecond;
+
 // Past this it reads no more from the exit until it has caught up. To begin again would meet the same
 // backlog.
 constexpr size_t kMostBacklog = 4'000'000;
@@ -33,11 +37,16 @@ constexpr Nanos kUnsettledAge = 1200 * kMillisecond;
 // A chain this far behind waits for a tap or a core, and more polls would only add to the load.
 constexpr Nanos kHopelessAge = 2500 * kMillisecond;
 
-constexpr Nanos kLongestStep = 20 * kMillisecond;  // Then other tenants get a turn.
+// Then other tenants get a turn. A quiet chain's verdict has about 150 ms to spare, and several trips through
+// the runtime's thread to make in them.
+constexpr Nanos kLongestStep = 5 * kMillisecond;
+constexpr Nanos kLongestSideStep = 50 * kMillisecond;
 
 // Some parts of a step cannot be cut short, and take seconds after a great loss. They come only after a burst
-// of so many packets, counted at every point, or after a step that ran out of time.
-constexpr uint64_t kHeavyPackets = 1'000'000;
+// of so many packets, counted at every point, or with so much in memory, or after a step that ran out of
+// time.
+constexpr uint64_t kHeavyPackets = 32'000;
+constexpr size_t kHeavyBytes = 4 << 20;
 constexpr Nanos kHeavyFor = kTroubleLingers;
 
 constexpr Nanos kClaimRetry = 2 * kSecond;
@@ -54,8 +63,8 @@ Nanos excess_error(const TapLink& link) {
   return std::max<Nanos>(std::max(link.clock_error(), link.placing_error()) - kClockError / 2, 0);
 }
 
-std::vector<Verdict> advance(ChainVerifier& verifier, const Runtime& clock) {
-  const Nanos end = clock.now() + kLongestStep;
+std::vector<Verdict> advance(ChainVerifier& verifier, const Runtime& clock, Nanos longest) {
+  const Nanos end = clock.now() + longest;
   return verifier.advance(Outbox::kBatchBytes, [&] { return clock.now() >= end; });
 }
 
@@ -243,7 +252,10 @@ void OwnedChain::set_aside() {
   decided_ = decided_through();
   resting_ = idle_ = awake_ = clock_jumped_ = backed_up_ = false;
   if (!away()) checkpoint_ = verifier_->checkpoint();
-  if (std::exchange(heavy_, nullptr)) host_.side_thread.discard(std::move(verifier_));
+  if (std::exchange(heavy_, nullptr)) {
+    host_.side_threads.discard(std::move(verifier_));
+    host_.memory.set(tenant(), settings_.id(), 0);
+  }
   verifier_.reset();
   unworked_packets_ = 0;
   host_.schedule.set_due(settings_.id(), kForever);
@@ -369,7 +381,7 @@ void OwnedChain::work() {
   });
   if (clock_jumped_) return rewind();
   if (heavy_) return step_aside();
-  end_step(advance(*verifier_, host_.runtime));
+  end_step(advance(*verifier_, host_.runtime, kLongestStep));
 }
 
 void OwnedChain::make_heavy() {
@@ -379,20 +391,26 @@ void OwnedChain::make_heavy() {
 
 void OwnedChain::step_aside() {
   watch_memory(heavy_->backlog + heavy_->waiting);
-  if (std::exchange(heavy_->away, true)) return;
+  if (heavy_->away) return;
+  if (outbox_->unsaved_bytes() > kEnoughUnsavedBytes) {
+    heavy_->saving_since = std::min(heavy_->saving_since, host_.runtime.now());
+    return host_.runtime.now() < heavy_->saving_since + kLongestWaitToSave ? stir() : set_aside();
+  }
+  heavy_->saving_since = kForever;
+  heavy_->away = true;
   heavy_->backlog += std::exchange(heavy_->waiting, 0);
   struct Step {
     std::vector<Verdict> verdicts;
     Nanos took = 0;
   };
   const auto step = std::make_shared<Step>();
-  host_.side_thread.run(
+  host_.side_threads.run(
       tenant(),
       [verifier = verifier_, inputs = std::exchange(heavy_->inputs, {}), step,
        &runtime = host_.runtime]() mutable {
         const Nanos began = runtime.now();
         for (const Input& input : std::exchange(inputs, {})) input(*verifier);
-        step->verdicts = advance(*verifier, runtime);
+        step->verdicts = advance(*verifier, runtime, kLongestSideStep);
         step->took = runtime.now() - began;
         verifier.reset();
       },
@@ -426,11 +444,18 @@ void OwnedChain::end_step(std::vector<Verdict> verdicts) {
   if (outbox_->unsaved_bytes() > kMostUnsavedBytes) return set_aside();
   watch_memory(verifier_->backlog() + (heavy_ ? heavy_->waiting : 0));
 
-  if (unfinished) make_heavy();
+  const size_t bytes = verifier_->bytes_held();
+  if (unfinished || bytes >= kHeavyBytes) make_heavy();
   const bool more = unfinished || (heavy_ && !heavy_->inputs.empty());
   if (heavy_ && host_.runtime.now() >= heavy_->until) {
     for (const Input& input : heavy_->inputs) input(*verifier_);
     heavy_.reset();
+    host_.memory.set(tenant(), settings_.id(), 0);
+  } else if (heavy_) {
+    host_.memory.set(tenant(), settings_.id(), bytes);
+    // What piles up while a tap is away can be read again when it is back.
+    if (host_.memory.must_give_up(tenant(), settings_.id()))
+      return all_taps_give() ? skip_backlog("has more than its tenant's share of memory") : set_aside();
   }
   idle_ = !more && !heavy_ && verifier_->idle();
   if (!idle_) stir();
@@ -513,14 +538,20 @@ void OwnedChain::tend() {
   }
 }
 
+bool OwnedChain::all_taps_give() const {
+  return std::ranges::all_of(points_, [since = host_.runtime.now() - kAllTapsSilent](const Point& point) {
+    return point.feed.started && point.link->last_heard() > since;
+  });
+}
+
 void OwnedChain::watch_backlog(Nanos now) {
-  const auto gives = [&](const Point& point) {
-    return point.feed.started && point.link->last_heard() > now - kAllTapsSilent;
-  };
   // Waits for packets that may yet come can also keep a chain far behind, and those end in verdicts.
-  const bool overworked = (heavy_ || backed_up_ || !reading_) && std::ranges::all_of(points_, gives);
-  if (!catch_up_.hopeless(now, decided_through(), overworked)) return;
-  spdlog::warn("chain {} cannot catch up, so its backlog is left unverifiable", settings_.id());
+  const bool overworked = (away() || backed_up_ || !reading_) && all_taps_give();
+  if (catch_up_.hopeless(now, decided_through(), overworked)) skip_backlog("cannot catch up");
+}
+
+void OwnedChain::skip_backlog(std::string_view why) {
+  spdlog::warn("chain {} {}, so its backlog is left unverifiable", settings_.id(), why);
   ++host_.counters.backlogs_skipped;
   set_aside();
   skip_ = true;

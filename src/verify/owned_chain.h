@@ -5,9 +5,10 @@
 #include "verify/catch_up.h"
 #include "verify/chain_verifier.h"
 #include "verify/explanations.h"
+#include "verify/memory_shares.h"
 #include "verify/outbox.h"
 #include "verify/poll_schedule.h"
-#include "verify/side_thread.h"
+#include "verify/side_threads.h"
 #include "verify/tap_link.h"
 
 namespace cw::verify {
@@ -45,7 +46,8 @@ class OwnedChain final : private TapLink::Reader {
     std::function<void(ChainId, const TapLink*)> wake_after_sweep;  // Asks for work() after that link's next.
     std::function<void(ChainId)> wake_now;                          // After the answer that is being read.
     PollSchedule& schedule;
-    SideThread& side_thread;
+    SideThreads& side_threads;
+    MemoryShares& memory;
   };
 
   OwnedChain(Host& host, const pb::Chain& settings, uint32_t group, uint64_t assignment);
@@ -67,7 +69,7 @@ class OwnedChain final : private TapLink::Reader {
   // Its taps have been silent for so long that another verifier might do better.
   bool unreached() const;
 
-  // Takes some milliseconds at most. A chain with more to do is heavy for a while, and decides on the side
+  // Takes some milliseconds at most. A chain with more to do is heavy for a while, and decides on a side
   // thread.
   void work();
 
@@ -104,13 +106,14 @@ class OwnedChain final : private TapLink::Reader {
 
   using Input = std::function<void(ChainVerifier&)>;
 
-  // The side thread has the verifier during a step, so its input waits here for the next.
+  // A side thread has the verifier during a step, so its input waits here for the next.
   struct Heavy {
     Nanos until = 0;
     std::vector<Input> inputs;
     size_t backlog = 0;  // As ChainVerifier::backlog(), when the verifier was last seen.
     size_t waiting = 0;  // The exit's packets among the inputs.
     bool away = false;
+    Nanos saving_since = kForever;  // Its next step waits for the ledger to take the verdicts that it has.
   };
 
   void on_start(size_t point, const tap::LogStart& start, Nanos offset) override;
@@ -125,7 +128,9 @@ class OwnedChain final : private TapLink::Reader {
   void take_saved(const SavedChain& saved);
   void link_points();
   void resume();
+  bool all_taps_give() const;
   void watch_backlog(Nanos now);
+  void skip_backlog(std::string_view why);
   void set_aside();
   void pause_feeds();
   bool can_rest() const;

@@ -26,11 +26,11 @@ void for_each_chain(const auto& chains, const auto& visit) {
 
 }  // namespace
 
-VerifierService::VerifierService(Runtime& runtime, VerdictSink& sink)
+VerifierService::VerifierService(Runtime& runtime, VerdictSink& sink, SideThreads::Pool threads)
     : runtime_(runtime),
       schedule_(runtime, std::bind_front(&VerifierService::poll, this)),
       turns_(runtime),
-      side_thread_(runtime),
+      side_threads_(runtime, std::move(threads)),
       host_{runtime,
             sink,
             explanations_,
@@ -39,7 +39,8 @@ VerifierService::VerifierService(Runtime& runtime, VerdictSink& sink)
             [this](ChainId chain, const TapLink* when) { waiting_[when].push_back(chain); },
             [this](ChainId chain) { woken_.push_back(chain); },
             schedule_,
-            side_thread_} {
+            side_threads_,
+            memory_} {
   serve<pb::ExplainRequest, pb::ExplainAnswer>(
       runtime, kExplain,
       [this](const pb::ExplainRequest& request, const auto& reply) { reply(explanations_.find(request)); });

@@ -24,7 +24,10 @@ struct VerifierStats : Counters {
 // It must live as long as its runtime, and `sink` longer than it.
 class VerifierService {
  public:
-  VerifierService(Runtime& runtime, VerdictSink& sink);
+  VerifierService(Runtime& runtime, VerdictSink& sink, SideThreads::Pool threads = {});
+
+  // What its tenants share. Until this is called there is no limit.
+  void limit_memory(size_t bytes) { memory_.set_budget(bytes); }
 
   // May be repeated, with the same or newer settings.
   void assign(const pb::Chain& settings, uint32_t group, uint64_t assignment);
@@ -50,7 +53,8 @@ class VerifierService {
   Counters counters_;
   PollSchedule schedule_;
   WorkTurns<OwnedChain> turns_;
-  SideThread side_thread_;
+  SideThreads side_threads_;
+  MemoryShares memory_;
   OwnedChain::Host host_;
   std::map<std::string, Link> links_;                                        // By address.
   boost::unordered_flat_map<const TapLink*, std::vector<ChainId>> waiting_;  // For its sweep.

@@ -8,7 +8,10 @@ namespace {
 constexpr Nanos kPullTimeout = 2 * kSecond;
 constexpr Nanos kErrorFades =
     kMillisecond / 4;  // With each answer, as times placed by a rougher clock get their verdicts.
-constexpr size_t kMostQuestions = 256;  // In a pull, so that the tap's answer stays a few megabytes.
+// In a pull, so that the tap's answer stays a few megabytes. Every tenant's news waits for it, so one tenant
+// gets only a few runs in full.
+constexpr size_t kMostQuestions = 256;
+constexpr size_t kMostRunsForATenant = 24;
 
 }  // namespace
 
@@ -79,9 +82,14 @@ tap::Pull TapLink::next_pull() {
   tap::Pull pull{.session = session_, .sequence = sequence_++, .questions_only = true};
   if (!knows_clock() || pull.sequence == 0) return pull;
 
-  while (being_asked_.size() < kMostQuestions && !questions_.empty()) {
-    const auto [tenant, asked] = questions_.pop();
+  std::map<std::string, size_t> runs;
+  const auto may_ask = [&](const std::string& tenant) { return runs[tenant] < kMostRunsForATenant; };
+  while (being_asked_.size() < kMostQuestions) {
+    const auto next = questions_.pop_first(may_ask);
+    if (!next) break;
+    const auto& [tenant, asked] = *next;
     questions_.charge(tenant, 1);
+    runs[tenant] += asked.question.sums == 0 ? 1 : 0;
     being_asked_.push_back(asked);
   }
   pull.reports = std::exchange(reports_, {});

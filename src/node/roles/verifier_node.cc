@@ -14,15 +14,17 @@ Nanos old_packets_until(const pb::ChainRecord& record, Nanos now) {
 
 }  // namespace
 
-VerifierNode::VerifierNode(GatedRuntime& runtime, Membership membership)
+VerifierNode::VerifierNode(GatedRuntime& runtime, Membership membership, verify::SideThreads::Pool threads,
+                           size_t memory_bytes)
     : runtime_(runtime),
       groups_(runtime),
       sink_(runtime, groups_,
             [this](ChainId id) { return agent_.directory().find_chain(id)->chain().tenant(); }),
-      verifier_(runtime, sink_),
+      verifier_(runtime, sink_, std::move(threads)),
       agent_(runtime, std::move(membership.self), std::move(membership.control),
              hooks(std::move(membership.save))),
       gate_(runtime, agent_.directory()) {
+  verifier_.limit_memory(memory_bytes);
   // A cached assignment may be stale. That is safe, since the ledger refuses its claim.
   agent_.start(membership.cache);
 }

@@ -10,7 +10,8 @@ namespace cw::node {
 // A verifier, which takes its chains from the controller and saves their verdicts in the ledger.
 class VerifierNode final : public Service {
  public:
-  VerifierNode(GatedRuntime& runtime, Membership membership);
+  VerifierNode(GatedRuntime& runtime, Membership membership, verify::SideThreads::Pool threads = {},
+               size_t memory_bytes = SIZE_MAX);
 
   const control::Agent& agent() const override { return agent_; }
   Status health() override { return check_contact(agent_, runtime_.now()); }

@@ -108,6 +108,34 @@ TEST_F(Flood, ThatIsNeverWorkedOffGetsARecordAndIsLeftBehind) {
   expect_no_name_twice(rig_.verdicts());
 }
 
+TEST(Backlog, ThatOutgrowsItsTenantsMemoryGetsARecord) {
+  Rig rig({.rate = 40'000, .tamper = {.attacks = {Attack::kDrop}, .packets = 0.3}});
+  rig.run_traffic(500 * kMillisecond);
+  rig.verifier().program<SimVerifier>()->service.limit_memory(32 << 20);
+  rig.run_traffic(3 * kSecond);
+  EXPECT_THAT(rig.finish().wrong, testing::IsEmpty());
+  EXPECT_GE(rig.verifier_stats().backlogs_skipped, 1);
+  EXPECT_TRUE(std::ranges::any_of(rig.verdicts(), &Verdict::open_ended));
+  EXPECT_LT(rig.lag(), kBehind);
+  expect_no_name_twice(rig.verdicts());
+}
+
+// Its batches are decided far faster than they are saved.
+TEST(Backlog, OfManyVerdictsIsSavedWithoutAnotherReplay) {
+  Rig rig({.rate = 40'000, .flows = pb::FLOWS_CONNECTION});
+  rig.run_traffic(kSecond);
+  rig.verifier().pause();
+  rig.run_traffic(14 * kSecond);
+  rig.verifier().resume();
+  const uint64_t replays = rig.verifier_stats().replays;
+  rig.ledger().down = true;
+  rig.world().run_for(1500 * kMillisecond);
+  rig.ledger().down = false;
+  EXPECT_THAT(rig.finish().wrong, testing::IsEmpty());
+  EXPECT_GT(rig.verdicts().size(), 200'000);
+  EXPECT_EQ(rig.verifier_stats().replays, replays);
+}
+
 TEST_F(Flood, IsJudgedInFullOnASlowSideThread) {
   flood(200 * kMillisecond);
   reader_.run_traffic(kSecond);

@@ -1,4 +1,4 @@
-#include "verify/side_thread.h"
+#include "verify/side_threads.h"
 
 #include <gtest/gtest.h>
 
@@ -32,7 +32,7 @@ class SideThreadTest : public testing::Test {
 
   sim::World world_{1};
   sim::Process& process_ = world_.add("verifier", {});
-  SideThread side_{process_};
+  SideThreads side_{process_, {}};
 };
 
 TEST_F(SideThreadTest, ALongJobIsFinishedBetweenOthersWork) {
@@ -59,6 +59,24 @@ TEST_F(SideThreadTest, TenantsGetEqualTimeHoweverManyJobsTheyHave) {
   start(one);
   world_.run_for(kSteps * kStep);
   EXPECT_NEAR(one.steps_left, kSteps / 2.0, kSteps / 20.0);
+}
+
+TEST(SideThreads, AFloodsEndlessStepsLeaveThreadsForOthers) {
+  sim::World world(1);
+  std::vector<Runtime::Task> ends;
+  SideThreads side(world.add("verifier", {}), {4, [&](const Runtime::Task& work, Runtime::Task done) {
+                                                 work();
+                                                 ends.push_back(std::move(done));
+                                               }});
+  std::string begun;
+  for (const char tenant : std::string("aaaabcd"))
+    side.run({tenant}, [&begun, tenant] { begun += tenant; }, [] {});
+  EXPECT_EQ(begun, "aabc");
+  world.run_for(kSecond);
+  std::exchange(ends[0], {})();
+  EXPECT_EQ(begun, "aabcd");
+  std::exchange(ends[2], {})();
+  EXPECT_EQ(begun, "aabcda");
 }
 
 }  // namespace
