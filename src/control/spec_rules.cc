@@ -58,6 +58,15 @@ Status check_points(std::string_view what, const Texts& texts) {
   return check_points(what, texts, seen);
 }
 
+// Linux would not take a held packet back there: it comes from the host's own address.
+Status check_tagger_points(const Texts& texts) {
+  const auto loopback =
+      std::ranges::find_if(texts, [](const std::string& text) { return text.starts_with("lo:"); });
+  if (loopback != texts.end())
+    return fail(Code::kInvalid, "tagger_at: \"{}\": a tagger cannot hold packets on the loopback", *loopback);
+  return check_points("tagger_at", texts);
+}
+
 Status check_witness_points(const pb::FunctionSpec& function) {
   const std::string& name = function.name();
   if (function.enters().empty() != function.leaves().empty())
@@ -212,7 +221,7 @@ Status check_chain(const pb::ChainSpec& chain) {
       check_bounds("vni", true, chain.vni(), {.least = 1, .most = kMaxVni}),
       check_name("tagger", chain.tagger()),
       check_name("exit", chain.exit()),
-      check_points("tagger_at", chain.tagger_at()),
+      check_tagger_points(chain.tagger_at()),
       check_points("exit_at", chain.exit_at()),
       check_optional_address("exit_via", chain.exit_via()),
       pb::FlowPolicy_IsValid(chain.flows()) ? Status() : fail(Code::kInvalid, "its flow policy is unknown"),

@@ -43,21 +43,26 @@ void Reader::close_slot(uint32_t slot) {
 bool Reader::drain(Sink& sink) {
   const bool marked_now = !mark_;
   if (marked_now) mark_ = Mark{io::monotonic_now(), ring_.end()};
+  Nanos left_from = kForever;
   for (taken_ = 0; taken_ + batch_.size() < kBatch; ring_.pop()) {
     const std::optional<Bytes> bytes = ring_.front(mark_->end);
     if (!bytes) break;
     const Record& record = *reinterpret_cast<const Record*>(bytes->data());
     assert(sizeof record + record.size <= bytes->size());
-    if (record.note != 0 && !sink.may_take(record.note)) break;
+    if (record.note != 0 && !sink.may_take(record.note)) {
+      left_from = record.time;
+      break;
+    }
     read(record, sink);
   }
   flush(sink);
   frames_.clear();
   ring_.release();
-  if (ring_.position() < mark_->end) return false;
+  if (ring_.position() < mark_->end && left_from == kForever) return false;
 
   tell_losses(sink);
-  through_ = std::exchange(mark_, std::nullopt)->time - kMicrosecond;
+  through_ = std::max(through_, std::min(std::exchange(mark_, std::nullopt)->time, left_from) - kMicrosecond);
+  if (left_from != kForever) return true;
   __atomic_store_n(&shared_.asleep, 1, __ATOMIC_RELEASE);
   return marked_now;
 }

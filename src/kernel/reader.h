@@ -40,7 +40,8 @@ class Reader {
   void describe_slot(uint32_t slot, const tap::Lapse& lapse);
   void close_slot(uint32_t slot);
 
-  // Gives `sink` a batch. Returns whether through() has come up to the start of this call.
+  // Gives `sink` a batch. Returns whether through() has come up to the start of this call, or to a record
+  // that the sink has left. A ring in which it has left one wakes nobody.
   bool drain(Sink& sink);
 
   // The sink has had every packet that passed up to this time, or its lapse.

@@ -45,8 +45,11 @@ Watcher::Watcher(WatcherOptions options, io::Descriptor events)
     : options_(std::move(options)), events_(std::move(events)) {}
 
 Status Watcher::load() {
-  const Result<Program> program = Program::load(options_.program, options_.ring_bytes);
+  const bool holds = options_.role == tap::Role::kTagger;
+  const Result<Program> program = Program::load(holds ? "gate" : "watch", options_.ring_bytes);
   if (!program) return program.error();
+  Result<std::unique_ptr<Gates>> gates = holds ? Gates::open(*program) : std::unique_ptr<Gates>();
+  if (!gates) return gates.error();
   Result<Ring> ring = Ring::map(program->map("ring"), options_.ring_bytes);
   if (!ring) return ring.error();
   const std::shared_ptr<void> shared = map_memory(program->map("shared"), sizeof(Shared));
@@ -64,7 +67,7 @@ Status Watcher::load() {
            .ring_bytes = options_.ring_bytes};
   loaded_.emplace(*program, shared, counts,
                   Reader(std::move(*ring), state, static_cast<const SlotCounts*>(counts.get())),
-                  std::move(*hooks));
+                  std::move(*hooks), std::move(*gates));
   return {};
 }
 
@@ -102,6 +105,7 @@ void Watcher::set_side(SideId id, const pb::Chain& settings, std::span<const Poi
   if (is_new || !side.slot) side.slot = open_slot();
   if (!side.slot) return note_unwatched(id, now, side.slot.error());
   loaded_->reader.describe_slot(*side.slot, {.kind = loss, .side = id.second, .chain = id.first});
+  if (gates() != nullptr) gates()->set_chain(id.first, *side.slot, settings.max_delay_us());
 
   const std::vector<Spot> old = std::exchange(side.spots, {});
   for (const Point& point : points) {
@@ -119,6 +123,7 @@ void Watcher::remove_side(SideId id) {
   if (found == sides_.end()) return;
   for (const Spot& spot : found->second.spots) give_up(spot, id);
   if (found->second.slot) loaded_->reader.close_slot(*found->second.slot);
+  if (gates() != nullptr) gates()->remove_chain(id.first);
   sides_.erase(found);
   unwatched_.erase(id);
 }
@@ -260,6 +265,7 @@ Nanos Watcher::through() const {
 
 WatcherStats Watcher::stats() const {
   WatcherStats stats{.ring = loaded_ ? loaded_->reader.stats() : Reader::Stats()};
+  if (gates() != nullptr) stats.holder = gates()->stats();
   stats.chains = std::ranges::count(sides_, Side::kIn, [](const auto& each) { return each.first.second; });
   for (const auto& [id, since] : unwatched_) {
     const Status watched = check(id);

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "kernel/gates.h"
 #include "kernel/hooks.h"
 #include "kernel/reader.h"
 
@@ -10,12 +11,12 @@ namespace cw::kernel {
 struct WatcherOptions {
   tap::Role role = tap::Role::kExit;
   std::string node;
-  std::string program = "watch";  // It includes programs/copy.h, and has on_rx and on_tx.
   size_t ring_bytes = 32 << 20;
 };
 
 struct WatcherStats {
   Reader::Stats ring;
+  Holder::Stats holder;  // Tagger only.
   uint64_t chains = 0;
   uint64_t unwatched = 0;  // Sides of chains, now.
   std::string trouble;     // Why one of those is.
@@ -38,6 +39,9 @@ class Watcher {
 
   // Can be read when the ring is filling or an interface has changed, and not for each packet.
   int fd() const { return events_.get(); }
+
+  // A tagger's, once its program is loaded; otherwise null.
+  Gates* gates() const { return loaded_ ? loaded_->gates.get() : nullptr; }
 
   WatcherStats stats() const;
 
@@ -73,6 +77,7 @@ class Watcher {
     std::shared_ptr<void> counts;
     Reader reader;
     std::unique_ptr<Hooks> hooks;
+    std::unique_ptr<Gates> gates;  // They go first, since what they hold comes back through the hooks.
   };
 
   Watcher(WatcherOptions options, io::Descriptor events);

@@ -81,13 +81,35 @@ TapPump::Turn TapPump::turn() {
     if (linked_ != nullptr) run_linked();
     flush(out);
   } while (out.socket != nullptr && !out.socket->drained() && returned < entered);
-  const bool ring_drained = watcher_ == nullptr || watcher_->drain(*this);
+  const bool ring_drained = watcher_ == nullptr || drain_ring();
   return {entered + returned,
           ring_drained && !guard_.flooded() && std::ranges::all_of(sockets_, &io::UdpSocket::drained)};
 }
 
+bool TapPump::drain_ring() {
+  at_held_frame_ = false;
+  const bool drained = watcher_->drain(*this);
+  if (kernel::Gates* gates = watcher_->gates()) {
+    const kernel::Holder::News news = gates->take_news();
+    for (const kernel::Holder::Mishap& mishap : news.mishaps) tap_->add_lapse(mishap.lapse);
+    for (const Nanos lateness : news.lateness) tap_->note_lateness(lateness);
+  }
+  tap_->watched_through(watcher_->through(), io::monotonic_now());
+  return drained;
+}
+
 void TapPump::take(Side side, std::span<const tap::Arrival> arrivals) {
-  tap_->watch(side, arrivals, arrivals.back().time);
+  tap_->watch(side, arrivals, io::monotonic_now());
+}
+
+// If the tagger died now, a packet that it had logged would seem to have been dropped.
+bool TapPump::may_take(uint32_t note) {
+  at_held_frame_ = !watcher_->gates()->is_settled(note);
+  return !at_held_frame_;
+}
+
+void TapPump::set_schedule(ChainId chain, const timing::Schedule& schedule) {
+  if (kernel::Gates* gates = watcher_->gates()) gates->set_schedule(chain, schedule);
 }
 
 // Inline chains have their turns meanwhile.
@@ -96,6 +118,7 @@ void TapPump::catch_up_with_ring() {
   while (watcher_ != nullptr && watcher_->through() < start - kMicrosecond &&
          io::monotonic_now() < start + kLongestCatchUp) {
     turn();
+    if (at_held_frame_) return;
   }
 }
 
@@ -240,9 +263,17 @@ Result<tap::PullAnswer> TapPump::pull(const tap::Pull& pull) {
   return answer;
 }
 
+tap::TapStats TapPump::tap_stats() const {
+  tap::TapStats stats = tap_->stats();
+  if (watcher_ != nullptr && watcher_->gates() != nullptr) stats.delayed += watcher_->gates()->stats().held;
+  return stats;
+}
+
 PumpStats TapPump::stats() const {
   PumpStats stats = stats_;
   if (watcher_ != nullptr) stats.kernel = watcher_->stats();
+  stats.send_failures += stats.kernel.holder.lost;
+  stats.stalls += stats.kernel.holder.stalls;
   for (const Port& port : ports_) {
     stats.sent += port.sender.totals().sent;
     stats.sent_messages += port.sender.totals().messages;

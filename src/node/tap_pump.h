@@ -29,7 +29,7 @@ struct PumpStats {
 // lapse for each of its own losses and stalls before a pull can pass it. For one thread.
 class TapPump : private tap::Outlet, private kernel::Sink {
  public:
-  static constexpr Nanos kStallLimit = 100 * kMillisecond;
+  static constexpr Nanos kStallLimit = tap::kLeastStall;
 
   struct Turn {
     size_t packets = 0;   // From the sockets.
@@ -51,7 +51,7 @@ class TapPump : private tap::Outlet, private kernel::Sink {
   void remove_chain(ChainId id);
   Result<tap::PullAnswer> pull(const tap::Pull& pull);
 
-  tap::TapStats tap_stats() const { return tap_->stats(); }
+  tap::TapStats tap_stats() const;
   PumpStats stats() const;
 
  private:
@@ -76,10 +76,13 @@ class TapPump : private tap::Outlet, private kernel::Sink {
   void send(Route route, uint64_t order, Bytes datagram) override;
   void send_dated(Route route, Bytes datagram, Nanos logged) override;
   bool sends_trains() const override { return true; }
+  void set_schedule(ChainId chain, const timing::Schedule& schedule) override;
 
   void take(tap::Side side, std::span<const tap::Arrival> arrivals) override;
   void add_lapse(const tap::Lapse& lapse) override { tap_->add_lapse(lapse); }
+  bool may_take(uint32_t note) override;
 
+  bool drain_ring();
   void catch_up_with_ring();
   size_t receive(Port& port);
   bool from_stranger(const io::Datagram& datagram);
@@ -108,7 +111,8 @@ class TapPump : private tap::Outlet, private kernel::Sink {
   std::vector<Bytes> entered_;
   std::vector<Bytes> leaving_;
 
-  bool in_trains_ = false;  // The batch in hand came in messages that are worth sending on as they are.
+  bool at_held_frame_ = false;  // The ring's last drain stopped there.
+  bool in_trains_ = false;      // The batch in hand came in messages that are worth sending on as they are.
   PumpStats stats_;
 };
 

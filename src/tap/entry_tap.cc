@@ -14,6 +14,9 @@ constexpr Nanos kStall = 10 * kMillisecond;
 
 constexpr size_t kPrefetchLead = 16;  // Packets.
 
+// A gate in the kernel gets a new MAC, or stops on one that has been sent, up to this much late.
+constexpr Nanos kLookEvery = 20 * kMillisecond;
+
 constexpr Nanos kTickSteps = 128;
 constexpr Nanos kPromptPerLate = 9;  // Turns that are within the measured tick, for each that is not.
 
@@ -31,12 +34,14 @@ uint64_t order_of(ChainId chain, const Connection& connection) {
 }  // namespace
 
 struct EntryTap::EntryChain : Chain {
-  EntryChain(const pb::Chain& settings, const Key& key, Logs& logs, Nanos now)
+  EntryChain(const pb::Chain& settings, const Key& key, Logs& logs, Tagger& tagger, Nanos now)
       : Chain(settings, key),
         logs(logs),
         log(logs.begin({.chain = id}, version, now, had_a_log(settings))),
         oldest_age(settings.max_delay_us() * kMicrosecond + kLongestWait),
-        since(now) {}
+        since(now),
+        tagger(tagger),
+        tagged(&tagger.open(settings, log.id())) {}
   ~EntryChain() override { logs.end(log.key()); }
 
   void prefetch_state(Side /*side*/) const { tagged->prefetch_state(); }
@@ -46,40 +51,53 @@ struct EntryTap::EntryChain : Chain {
   Log& log;
   Nanos oldest_age;
   Nanos since;
-  TaggedChain* tagged = nullptr;  // Null once it has wound down.
+  Tagger& tagger;
+  TaggedChain* tagged;  // Null once it has wound down.
 };
 
 EntryTap::EntryTap(const TapOptions& options, Outlet& outlet)
     : Tap(options, outlet),
       tagger_(*this, {.tick = options.tick, .reports = true}),
-      planned_tick_(options.tick),
-      tick_(options.tick),
+      tick_{options.tick},
+      kernel_tagger_(*this, {.reports = true}),
+      kernel_tick_{TaggerOptions().tick},
       regroups_(outlet.sends_trains()) {}
 
-std::unique_ptr<Tap::Chain> EntryTap::begin(const pb::Chain& settings, const Key& key, const Place& /*place*/,
+std::unique_ptr<Tap::Chain> EntryTap::begin(const pb::Chain& settings, const Key& key, const Place& place,
                                             Nanos now) {
-  auto chain = std::make_unique<EntryChain>(settings, key, logs(), now);
-  chain->tagged = &tagger_.open(settings, chain->log.id());
+  const bool in_kernel = !place.points[0].empty();
+  auto chain = std::make_unique<EntryChain>(settings, key, logs(), in_kernel ? kernel_tagger_ : tagger_, now);
+  if (in_kernel) {
+    chain->tagged->publish_schedules_to(
+        [this, id = chain->id](const timing::Schedule& schedule) { outlet().set_schedule(id, schedule); });
+  }
   chain->log.on_pull([this, chain = chain.get()](Nanos /*through*/) {
     if (chain->tagged == nullptr) return kForever;
-    tagger_.close_run(*chain->tagged);
+    chain->tagger.close_run(*chain->tagged);
     return chain->tagged->holds_packets() ? chain->tagged->oldest_held() - kMicrosecond : kForever;
   });
   return chain;
 }
 
 bool EntryTap::wind_down(Chain& chain, Nanos now) {
-  TaggedChain*& tagged = static_cast<EntryChain&>(chain).tagged;
-  if (tagged == nullptr) return false;
-  tagger_.release_chain(*tagged, due_);
+  auto& entry = static_cast<EntryChain&>(chain);
+  if (entry.tagged == nullptr) return false;
+  entry.tagger.release_chain(*entry.tagged, due_);
   add_due(now);
   send_batch(now);
-  tagger_.close(*std::exchange(tagged, nullptr), now);
+  entry.tagger.close(*std::exchange(entry.tagged, nullptr), now);
+  if (chain.in_kernel) outlet().set_schedule(chain.id, {});
   return false;
 }
 
 void EntryTap::hear(Chain& chain, const timing::Report& report, Nanos now) {
-  if (TaggedChain* tagged = static_cast<EntryChain&>(chain).tagged) tagger_.hear(*tagged, report, now);
+  auto& entry = static_cast<EntryChain&>(chain);
+  if (entry.tagged != nullptr) entry.tagger.hear(*entry.tagged, report, now);
+}
+
+// An inline packet is dated no earlier than this, so those that wait in the socket do not hold the logs back.
+Nanos EntryTap::complete_through(Nanos now, Nanos /*arrived_through*/) const {
+  return std::min(now, watched_through_);
 }
 
 void EntryTap::run_began(ChainId chain) { logs().find({.chain = chain})->touch(); }
@@ -90,9 +108,10 @@ void EntryTap::append(ChainId chain, Run run, const PackedPackets& packets) {
 
 void EntryTap::handle(Side side, std::span<const Arrival> arrivals, Nanos now) {
   now = loggable(now);
+  if (watching()) return log_watched(side, arrivals, now);
   const Nanos deadline = tagger_.next_deadline();
   tagger_.release(now, due_);
-  if (!due_.empty()) measure_tick(now - deadline);
+  if (!due_.empty()) tagger_.set_tick(tick_.measure(now - deadline));
   add_due(now);
   for_each_packet<EntryChain>(side, arrivals,
                               [&](EntryChain& chain, const Arrival& arrival, const auto& packet) {
@@ -102,12 +121,32 @@ void EntryTap::handle(Side side, std::span<const Arrival> arrivals, Nanos now) {
   tagger_.tick(now);
 }
 
-// Under load, turns outlast the tick and packets leave later than planned, so holds must be
-// shorter. This follows a high quantile, which one stall hardly moves.
-void EntryTap::measure_tick(Nanos lateness) {
-  const Nanos step = std::max<Nanos>(tick_ / kTickSteps, 1);
-  tick_ = std::max(planned_tick_, lateness > tick_ ? tick_ + kPromptPerLate * step : tick_ - step);
-  tagger_.set_tick(tick_);
+void EntryTap::log_watched(Side side, std::span<const Arrival> arrivals, Nanos now) {
+  for_each_packet<EntryChain>(
+      side, arrivals, [&](EntryChain& chain, const Arrival& arrival, const auto& packet) {
+        kernel_tagger_.depart(*chain.tagged, packet, loggable(std::max(arrival.time, chain.since)), now);
+      });
+}
+
+void EntryTap::watched_through(Nanos through, Nanos now) {
+  watched_through_ = through;
+  kernel_tagger_.tick(std::min(through, now), now);
+  const Nanos deadline = kernel_tagger_.next_deadline();
+  next_look_ = deadline == kForever ? kForever : deadline <= through ? now : now + kLookEvery;
+}
+
+Nanos EntryTap::next_deadline() const { return std::min(tagger_.next_deadline(), next_look_); }
+
+void EntryTap::set_wall_offset(Nanos offset) {
+  tagger_.set_wall_offset(offset);
+  kernel_tagger_.set_wall_offset(offset);
+}
+
+// Under load, packets leave later than planned, so holds must be shorter.
+Nanos EntryTap::Tick::measure(Nanos lateness) {
+  const Nanos step = std::max<Nanos>(measured / kTickSteps, 1);
+  measured = std::max(planned, lateness > measured ? measured + kPromptPerLate * step : measured - step);
+  return measured;
 }
 
 void EntryTap::take(EntryChain& chain, const packet::Digested& packet, const Arrival& arrival, Nanos now) {
@@ -169,7 +208,7 @@ void EntryTap::send_batch(Nanos now) {
 TapStats EntryTap::stats() const {
   TapStats stats = Tap::stats();
   stats.delayed = tagger_.stats().held_packets;
-  stats.blocks = tagger_.stats().blocks;
+  stats.blocks = tagger_.stats().blocks + kernel_tagger_.stats().blocks;
   return stats;
 }
 

@@ -6,19 +6,30 @@
 
 namespace cw::tap {
 
-// Drives a Tagger: keeps the bytes of the packets that it delays, and logs each in the order sent.
+// Drives two Taggers. For inline chains it keeps the bytes of the packets that are delayed, and logs each in
+// the order sent. For those whose gates are in the kernel it logs what has left, some milliseconds later.
 class EntryTap : public Tap, private RunSink {
  public:
   EntryTap(const TapOptions& options, Outlet& outlet);
 
   void handle(Side side, std::span<const Arrival> arrivals, Nanos now) override;
-  Nanos next_deadline() const override { return tagger_.next_deadline(); }
-  void set_wall_offset(Nanos offset) override { tagger_.set_wall_offset(offset); }
+  void watched_through(Nanos through, Nanos now) override;
+  void note_lateness(Nanos lateness) override { kernel_tagger_.set_tick(kernel_tick_.measure(lateness)); }
+  Nanos next_deadline() const override;
+  void set_wall_offset(Nanos offset) override;
   std::optional<Nanos> wall_offset() const override { return tagger_.wall_offset(); }
   TapStats stats() const override;
 
  private:
   struct EntryChain;
+
+  // How late held packets leave. It follows a high quantile, which one stall hardly moves.
+  struct Tick {
+    Nanos planned = 0;
+    Nanos measured = planned;
+
+    Nanos measure(Nanos lateness);
+  };
 
   struct Held {
     EntryChain* chain = nullptr;
@@ -40,11 +51,12 @@ class EntryTap : public Tap, private RunSink {
                                Nanos now) override;
   bool wind_down(Chain& chain, Nanos now) override;
   void hear(Chain& chain, const timing::Report& report, Nanos now) override;
+  Nanos complete_through(Nanos now, Nanos arrived_through) const override;
 
   void run_began(ChainId chain) override;
   void append(ChainId chain, Run run, const PackedPackets& packets) override;
 
-  void measure_tick(Nanos lateness);
+  void log_watched(Side side, std::span<const Arrival> arrivals, Nanos now);
   void take(EntryChain& chain, const packet::Digested& packet, const Arrival& arrival, Nanos now);
   void add_to_batch(EntryChain& chain, const packet::Digested& packet, Bytes datagram, Nanos came,
                     bool pinned);
@@ -52,8 +64,11 @@ class EntryTap : public Tap, private RunSink {
   void send_batch(Nanos now);
 
   Tagger tagger_;
-  Nanos planned_tick_;
-  Nanos tick_;  // As measured.
+  Tick tick_;
+  Tagger kernel_tagger_;
+  Tick kernel_tick_;
+  Nanos watched_through_ = kForever;
+  Nanos next_look_ = kForever;  // At the kernel's packets.
   bool regroups_;
   std::vector<Held> held_;  // By ticket.
   std::vector<Ticket> free_tickets_;

@@ -8,6 +8,9 @@
 
 namespace cw::tap {
 
+// A tap that sends a packet on later than this has stalled.
+inline constexpr Nanos kLeastStall = 100 * kMillisecond;
+
 // A tap's lapses. Each reader gets each once: those that name no chain, and those of the chains that it
 // reads.
 //

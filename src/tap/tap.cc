@@ -9,6 +9,8 @@
 namespace cw::tap {
 namespace {
 
+constexpr Nanos kLongerThanRemoval = 24 * 3600 * kSecond;
+
 // Where the hop before function `index` sends; past the last function, to the exit. A tap in the kernel is
 // passed on the way to what it watches.
 const std::string& entrance(const pb::Chain& chain, int index) {
@@ -98,7 +100,13 @@ Status Tap::set_chain(const pb::Chain& settings, Nanos now) {
     if (!settings.removed() || !by_vni_.contains(chain->vni)) by_vni_[chain->vni] = chain;
   }
   chain->next = outlet_.route(logs_.role() == Role::kWitness ? Side::kOut : Side::kIn, place->next_address);
-  if (settings.removed() && !wind_down(*chain, loggable(now))) stop_admitting(*chain);
+  if (!settings.removed() || wind_down(*chain, loggable(now))) return {};
+  stop_admitting(*chain);
+  // While it waits for its last verdicts, its packets still pass the kernel. Some are in the ring already.
+  if (chain->in_kernel) {
+    add_lapse({Lapse::Kind::kUnwatched, Side::kIn, std::min(now, complete_through(now, now)),
+               now + kLongerThanRemoval, 0, chain->id});
+  }
   return {};
 }
 
@@ -197,8 +205,7 @@ Bytes Tap::finish_offload(Bytes datagram) {
 }
 
 Result<PullAnswer> Tap::pull(const Pull& pull, Nanos now, Nanos arrived_through, const Meanwhile& meanwhile) {
-  // A tagger dates a packet no earlier than this, so those that wait for it do not hold its log back.
-  const Nanos through = floor_to(logs_.role() == Role::kTagger ? now : arrived_through, kMicrosecond);
+  const Nanos through = floor_to(complete_through(now, arrived_through), kMicrosecond);
   earliest_time_ = std::max(earliest_time_, through + kMicrosecond);
   for (const auto& [id, report] : pull.reports) {
     if (Chain* chain = find(id)) hear(*chain, report, now);

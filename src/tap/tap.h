@@ -39,6 +39,9 @@ class Outlet {
 
   // Whether datagrams cost less in trains (packet/train.h). A tagger then reorders its batches to make them.
   virtual bool sends_trains() const { return false; }
+
+  // A tagger in the kernel gives each chain's gate its schedules through this.
+  virtual void set_schedule(ChainId /*chain*/, const timing::Schedule& /*schedule*/) {}
 };
 
 // One node's part in one chain.
@@ -114,6 +117,13 @@ class Tap {
   // copies of what has passed, as a wire would carry it, and are logged and not sent.
   void watch(Side side, std::span<const Arrival> arrivals, Nanos now);
 
+  // Tagger only. It has watched all that came by `through`, which is kForever if it has no such chain. A
+  // packet that its gate holds must not be watched until it has left, and then has the time at which it came.
+  virtual void watched_through(Nanos /*through*/, Nanos /*now*/) {}
+
+  // Tagger only: how long after its end a spell of a gate in the kernel was ended.
+  virtual void note_lateness(Nanos /*lateness*/) {}
+
   // When handle() must next be called, at the latest.
   virtual Nanos next_deadline() const { return kForever; }
 
@@ -170,6 +180,11 @@ class Tap {
   virtual bool wind_down(Chain& /*chain*/, Nanos /*now*/) { return true; }
 
   virtual void hear(Chain& /*chain*/, const timing::Report& /*report*/, Nanos /*now*/) {}
+
+  // The time up to which a pull may call the logs complete.
+  virtual Nanos complete_through(Nanos /*now*/, Nanos arrived_through) const { return arrived_through; }
+
+  bool watching() const { return watching_; }  // handle() has been called by watch().
 
   // Counts the datagrams, and calls `use(chain, arrival, digested)` for each that has a chain, in order.
   //

@@ -1,12 +1,12 @@
 #pragma once
 
-#include <cstdint>
+#include <stdint.h>  // NOLINT(modernize-deprecated-headers): a kernel program has no C++ library.
 
 // The whole of the timing code that stands in a packet's way. docs/timing.md describes it.
 //
 // Time on the tagger's clock is cut into cells. The first packet of a cell draws a symbol from the MAC and
 // the cell's start. Most symbols do nothing; a mark closes the gate for a spell, and every packet waits until
-// the gate opens. Nothing here reads a packet, allocates or calls a library, so that a kernel program can
+// the gate opens. Nothing here reads a packet, allocates or calls a library, so that the kernel program can
 // include it. All times are in microseconds.
 namespace cw::timing {
 

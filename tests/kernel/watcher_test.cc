@@ -79,7 +79,7 @@ class WatcherTest : public testing::Test {
 
   void start(size_t ring_bytes = 1 << 22) {
     watcher.reset();
-    watcher = std::move(*Watcher::open({tap::Role::kWitness, "w", "watch", ring_bytes}));
+    watcher = std::move(*Watcher::open({tap::Role::kWitness, "w", ring_bytes}));
   }
 
   // Its VNI is its id.

@@ -2,7 +2,7 @@
 find_program(BPF_COMPILER clang++-19 REQUIRED)
 file(STRINGS compile_flags.txt flags)
 file(GLOB sources CONFIGURE_DEPENDS *.bpf.cc)
-file(GLOB headers CONFIGURE_DEPENDS *.h)
+file(GLOB headers CONFIGURE_DEPENDS *.h ../../timing/gate.h)
 foreach(source ${sources})
   cmake_path(GET source STEM name)
   set(object ${CMAKE_CURRENT_BINARY_DIR}/${name}.bpf.o)

@@ -70,7 +70,7 @@ CW_INLINE void with_room(__u64 size, Use use) {
 }
 
 // Puts the match into the ring and returns true, or counts its packets as lost. In the first case,
-// `note_for(time)` gives the record's note before the reader can see it.
+// `note_for(time)` gives the record's note before the reader can see it, and may put that time back a little.
 template <typename NoteFor>
 CW_INLINE bool copy(__sk_buff* frame, const Match& match, NoteFor note_for) {
   const __u32 slot = match.point->slot;

@@ -30,6 +30,11 @@ CW_INLINE bool load(__sk_buff* frame, __u32 at, Value& value) {
   return call(BPF_FUNC_skb_load_bytes, frame, at, &value, sizeof value) == 0;
 }
 
+template <typename Value>
+CW_INLINE bool store(__sk_buff* frame, __u32 at, const Value& value) {
+  return call(BPF_FUNC_skb_store_bytes, frame, at, &value, sizeof value, 0) == 0;
+}
+
 // Keeps the compiler from checking one copy of a value and using another, which the kernel would refuse.
 CW_INLINE void pin(__u64& value) { asm volatile("" : "+r"(value)); }
 

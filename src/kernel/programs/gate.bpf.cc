@@ -1,0 +1,215 @@
+// A tagger's program. It logs every frame as watch.bpf.cc does. One that comes in a spell, or behind a held
+// one, goes to the hold device, and the process sends it back when it is due. docs/timing.md has the design.
+#include "copy.h"
+
+// libbpf cannot link a call to an inline function.
+#pragma clang attribute push(__attribute__((always_inline)), apply_to = function)
+#include "gate_layout.h"
+#pragma clang attribute pop
+
+using namespace cw::kernel;
+
+struct GatesMap {
+  CW_MAP_NUMBER(type, BPF_MAP_TYPE_ARRAY);
+  CW_MAP_NUMBER(map_flags, BPF_F_MMAPABLE);
+  CW_MAP_NUMBER(max_entries, kMaxSlots);
+  CW_MAP_NUMBER(key_size, sizeof(__u32));
+  CW_MAP_NUMBER(value_size, sizeof(SlotGate));
+};
+
+struct TicketsMap {
+  CW_MAP_NUMBER(type, BPF_MAP_TYPE_ARRAY);
+  CW_MAP_NUMBER(map_flags, BPF_F_MMAPABLE);
+  CW_MAP_NUMBER(max_entries, kMaxHeld);
+  CW_MAP_NUMBER(key_size, sizeof(__u32));
+  CW_MAP_NUMBER(value_size, sizeof(Ticket));
+};
+
+struct HoldMap {
+  CW_MAP_NUMBER(type, BPF_MAP_TYPE_ARRAY);
+  CW_MAP_NUMBER(map_flags, BPF_F_MMAPABLE);
+  CW_MAP_NUMBER(max_entries, 1);
+  CW_MAP_NUMBER(key_size, sizeof(__u32));
+  CW_MAP_NUMBER(value_size, sizeof(HoldState));
+};
+
+struct BellMap {
+  CW_MAP_NUMBER(type, BPF_MAP_TYPE_RINGBUF);
+  CW_MAP_NUMBER(max_entries, kBellBytes);
+};
+
+GatesMap gates CW_SECTION(".maps");
+TicketsMap tickets CW_SECTION(".maps");
+HoldMap hold CW_SECTION(".maps");
+BellMap bell CW_SECTION(".maps");
+
+// One frame's way through the program. The first pass over its matches decides, and the second acts.
+struct Passage {
+  Walk walk;
+  __u64 time = 0;  // In nanoseconds, for the log,
+  __s64 now = 0;   // and the same for the gates.
+  __s64 due = 0;
+  __u32 closing = 0;
+
+  __u32 packets = 0;
+  __u32 matched = 0;
+  __u32 waits = 0;
+
+  __u32 held = 0;
+  __u32 filled = 0;
+  __u64 first = 0;
+  __s64 soonest = kNever;
+};
+
+template <typename Value>
+static CW_INLINE Value current(const Value& value) {
+  return *static_cast<const volatile Value*>(&value);
+}
+
+static CW_INLINE SlotGate* gate_of(const Match& match) {
+  return match.point != nullptr ? look_up<SlotGate>(&gates, match.point->slot) : nullptr;
+}
+
+static CW_INLINE Ticket* ticket_at(__u64 number) {
+  return look_up<Ticket>(&tickets, static_cast<__u32>(number % kMaxHeld));
+}
+
+// Nothing waits for a process that is `max_delay` behind with any frame.
+static CW_INLINE void decide(Passage& passage, const Match& match) {
+  if (match.size != 0) passage.packets += wire_packets(passage.walk.frame, match);
+  SlotGate* gate = gate_of(match);
+  if (gate == nullptr) return;
+  if (passage.matched == 0) {
+    passage.time = call<__u64>(BPF_FUNC_ktime_get_ns);
+    passage.now = passage.time / 1000;
+    passage.matched = 1;
+  }
+  const cw::timing::Schedule schedule = current(gate->current) != 0 ? gate->schedules[1] : gate->schedules[0];
+  const __s64 last = gate->gate.last;
+  const __s64 now = passage.now > last ? passage.now : last;
+  const bool closed = gate->gate.pass(schedule, now) > now && passage.closing == 0;
+  if ((closed || current(gate->held) != 0) && now - gate->max_delay <= passage.due) passage.waits = 1;
+}
+
+static CW_INLINE void fill_ticket(Passage& passage, const Match& match, SlotGate* gate) {
+  __sk_buff* frame = passage.walk.frame;
+  Ticket* ticket = ticket_at(passage.first + passage.filled++);
+  if (ticket == nullptr) return;
+  const __s64 opens = gate != nullptr ? gate->gate.opens : 0;
+  ticket->came = passage.now;
+  ticket->leaves = opens > passage.now ? opens : passage.now;
+  ticket->slot = gate != nullptr ? match.point->slot : kNoSlot;
+  ticket->datagrams = match.form == Record::kDatagrams ? wire_packets(frame, match) : 0;
+  ticket->interface = frame->ifindex;
+  ticket->mark = frame->mark;
+  ticket->priority = frame->priority;
+  ticket->tc_index = frame->tc_index;
+  load(frame, TicketLabel::kAt, ticket->source);
+  ticket->sent = passage.walk.key.sent;
+  ticket->returned = ticket->refused = 0;
+  if (ticket->leaves < passage.soonest) passage.soonest = ticket->leaves;
+  if (gate != nullptr) __sync_fetch_and_add(&gate->held, 1);
+}
+
+static CW_INLINE void act(Passage& passage, const Match& match) {
+  if (match.size == 0) return;
+  SlotGate* gate = gate_of(match);
+  if (passage.held != 0) {
+    fill_ticket(passage, match, gate);
+  } else if (gate != nullptr && current(gate->held) != 0) {
+    gate->overtaken = passage.now;
+  }
+  if (match.point == nullptr) return;
+  copy(passage.walk.frame, match, [&passage](__u64& time) {
+    time = passage.time;
+    return passage.held != 0 ? note_of(passage.first) : 0;
+  });
+}
+
+// The kernel wants a name for each parameter.
+static long decide_datagram([[maybe_unused]] __u32 index, Passage* passage) {
+  decide(*passage, next_match(passage->walk));
+  return has_ended(passage->walk) ? 1 : 0;
+}
+
+static long act_on_datagram([[maybe_unused]] __u32 index, Passage* passage) {
+  act(*passage, next_match(passage->walk));
+  return has_ended(passage->walk) ? 1 : 0;
+}
+
+static CW_INLINE void take_tickets(Passage& passage, HoldState& state) {
+  if (__sync_fetch_and_add(&state.out, passage.packets) + passage.packets > kMaxHeld) {
+    __sync_fetch_and_sub(&state.out, passage.packets);
+    return;
+  }
+  passage.first = __sync_fetch_and_add(&state.next, passage.packets);
+  passage.held = 1;
+}
+
+// A copy goes to the device, so that the frame itself can pass if the device has gone with its process.
+static CW_INLINE int divert(__sk_buff* frame, const Passage& passage, HoldState& state) {
+  Ticket* ticket = ticket_at(passage.first);
+  if (ticket == nullptr) return TC_ACT_UNSPEC;
+  const TicketLabel label{.place = static_cast<__u16>(passage.first % kMaxHeld)};
+  const bool diverted =
+      store(frame, TicketLabel::kAt, label) && call(BPF_FUNC_clone_redirect, frame, state.device, 0) == 0;
+  if (!diverted) store(frame, TicketLabel::kAt, ticket->source);
+
+  ticket->taken = passage.packets;
+  ticket->filled = passage.filled;
+  ticket->diverted = diverted;
+  __atomic_exchange_n(&ticket->issued, passage.first + 1, __ATOMIC_SEQ_CST);
+  if (passage.soonest < current(state.due)) {
+    state.due = passage.soonest;
+    call(BPF_FUNC_ringbuf_output, &bell, &label, sizeof label, BPF_RB_FORCE_WAKEUP);
+  }
+  return diverted ? TC_ACT_STOLEN : TC_ACT_UNSPEC;
+}
+
+// The last place at which a frame that has been overtaken can be stopped.
+static CW_INLINE int take_back(__sk_buff* frame) {
+  Ticket* ticket = ticket_at(frame->tc_index);
+  if (ticket == nullptr) return TC_ACT_UNSPEC;
+  frame->mark = ticket->mark;
+  frame->priority = ticket->priority;
+  frame->tc_index = ticket->tc_index;
+  const SlotGate* gate = look_up<SlotGate>(&gates, ticket->slot);
+  const bool overtaken = gate != nullptr && gate->overtaken >= ticket->came;
+  if (overtaken) __sync_fetch_and_add(&ticket->refused, 1);
+  __sync_fetch_and_add(&ticket->returned, 1);
+  return overtaken ? TC_ACT_SHOT : TC_ACT_UNSPEC;
+}
+
+static CW_INLINE int tag(__sk_buff* frame, bool sent) {
+  HoldState* state = look_up<HoldState>(&hold, __u32{0});
+  if (state == nullptr) return TC_ACT_UNSPEC;
+  if (frame->mark == state->mark) return take_back(frame);
+
+  Passage passage{.walk = {}, .due = state->due, .closing = state->closing};
+  const Match whole = begin_walk(frame, sent, passage.walk);
+  const Walk start = passage.walk;
+  decide(passage, whole);
+  if (start.step != 0) call(BPF_FUNC_loop, kMostInTrain, decide_datagram, &passage, 0);
+  if (passage.matched == 0) return TC_ACT_UNSPEC;
+
+  if (passage.waits != 0) take_tickets(passage, *state);
+  passage.walk = start;
+  act(passage, whole);
+  if (start.step != 0) call(BPF_FUNC_loop, kMostInTrain, act_on_datagram, &passage, 0);
+  return passage.held != 0 ? divert(frame, passage, *state) : TC_ACT_UNSPEC;
+}
+
+extern "C" CW_SECTION("tc") int on_rx(__sk_buff* frame) { return tag(frame, false); }
+extern "C" CW_SECTION("tc") int on_tx(__sk_buff* frame) { return tag(frame, true); }
+
+// On the hold device: sends what the process writes there to where it was taken from.
+extern "C" CW_SECTION("tc") int on_release(__sk_buff* frame) {
+  const HoldState* state = look_up<HoldState>(&hold, __u32{0});
+  TicketLabel label;
+  if (state == nullptr || !load(frame, TicketLabel::kAt, label)) return TC_ACT_SHOT;
+  const Ticket* ticket = ticket_at(label.place);
+  if (ticket == nullptr || !store(frame, TicketLabel::kAt, ticket->source)) return TC_ACT_SHOT;
+  frame->mark = state->mark;
+  frame->tc_index = label.place;
+  return call(BPF_FUNC_redirect, ticket->interface, ticket->sent != 0 ? 0 : BPF_F_INGRESS);
+}

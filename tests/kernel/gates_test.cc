@@ -1,0 +1,359 @@
+#include <gmock/gmock.h>
+#include <linux/if_packet.h>
+#include <net/if.h>
+#include <spdlog/spdlog.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "kernel/watcher.h"
+#include "tests/io/own_network.h"
+#include "tests/kernel/recording_sink.h"
+
+namespace cw::kernel {
+namespace {
+
+using io::OwnNetwork;
+using testing::ElementsAreArray;
+using testing::IsEmpty;
+using Numbers = std::vector<uint32_t>;
+
+constexpr uint16_t kUdpAt = packet::kEthernetSize + packet::kIpv4Size;
+constexpr size_t kDatagramSize = 100;
+
+// No machine is so slow that a gate gives up on its process in this time.
+constexpr uint32_t kPatient = 100'000'000;
+
+// A spell of 3 ms begins in about one millisecond in ten.
+constexpr timing::Schedule kSpells{
+    1, 2, 0, INT64_MAX, {.cell_shift = 10, .hold_cells = 3, .levels = 1, .marks = 100}};
+
+// Nearly every cell begins a spell, so nearly every packet waits.
+constexpr timing::Schedule kShut{
+    3, 4, 0, INT64_MAX, {.cell_shift = 8, .hold_cells = 63, .levels = 63, .marks = 60000}};
+
+struct SettledSink : RecordingSink {
+  bool may_take(uint32_t note) override { return gates->is_settled(note); }
+
+  Gates* gates = nullptr;
+};
+
+// A veth pair from `a` to `b`, a tagger's Watcher on it, and a socket behind it. Datagrams are numbered.
+class GatesTest : public testing::TestWithParam<const char*> {
+ protected:
+  void SetUp() override {
+    spdlog::set_level(spdlog::level::err);
+    if (!network.entered()) GTEST_SKIP() << "making a network namespace needs root";
+    if (const Status may = permitted(); !may && may.error().code == Code::kDenied)
+      GTEST_SKIP() << may.error().message;
+    if (access("/dev/net/tun", W_OK) != 0) GTEST_SKIP() << "it needs /dev/net/tun";
+    OwnNetwork::run(
+        "sysctl -qwe net.ipv6.conf.default.disable_ipv6=1 && ip link add name a type veth peer name b && "
+        "ip link set dev b address 02:00:00:00:00:09 up && ip link set dev a up && "
+        "ip address add 192.0.2.9/24 dev b");
+    socket.emplace(std::move(*io::UdpSocket::open("192.0.2.9:4789")));
+    const int on = 1;
+    setsockopt(raw.get(), SOL_PACKET, PACKET_VNET_HDR, &on, sizeof on);
+    sched_getaffinity(0, sizeof all_cpus, &all_cpus);
+  }
+
+  void TearDown() override {
+    if (child > 0) end_child();
+    if (socket) sched_setaffinity(0, sizeof all_cpus, &all_cpus);
+  }
+
+  void start(uint32_t max_delay_us, const std::map<ChainId, timing::Schedule>& chains) {
+    watcher = std::move(*Watcher::open({tap::Role::kTagger, "t", 1 << 24}));
+    for (const auto& [id, schedule] : chains) {
+      pb::Chain settings;
+      settings.set_id(id);
+      settings.set_vni(id);
+      settings.set_max_delay_us(max_delay_us);
+      settings.mutable_tagger()->set_node("t");
+      settings.mutable_tagger()->add_points(GetParam());
+      watcher->set_chain(settings);
+      ASSERT_EQ(watcher->stats().trouble, "");
+      watcher->gates()->set_schedule(id, schedule);
+    }
+    sink.gates = watcher->gates();
+  }
+
+  // A tagger in a process of its own. ask_child() gives the packets that it has lost since it was last asked.
+  void start_child(uint32_t max_delay_us) {
+    std::array<int, 2> ends{};
+    ASSERT_EQ(socketpair(AF_UNIX, SOCK_SEQPACKET, 0, ends.data()), 0);
+    line = io::Descriptor(ends[0]);
+    const io::Descriptor far(ends[1]);
+    child = fork();
+    if (child == 0) {
+      line = io::Descriptor(-1);
+      start(max_delay_us, {{1, kShut}});
+      for (uint64_t lost = 0; !HasFailure() && ::read(far.get(), &lost, 1) > 0;) {
+        lost = 0;
+        for (const Holder::Mishap& mishap : watcher->gates()->take_news().mishaps)
+          lost += mishap.lapse.kind == tap::Lapse::Kind::kSendFailed ? mishap.lapse.packets : 0;
+        if (::write(far.get(), &lost, sizeof lost) < 0) break;
+      }
+      _exit(1);
+    }
+  }
+
+  uint64_t ask_child() const {
+    uint64_t lost = 0;
+    EXPECT_EQ(::write(line.get(), "?", 1), 1);
+    EXPECT_EQ(::read(line.get(), &lost, sizeof lost), sizeof lost);
+    return lost;
+  }
+
+  void pause_child() const {
+    kill(child, SIGSTOP);
+    waitpid(child, nullptr, WUNTRACED);
+  }
+
+  void end_child() {
+    kill(child, SIGKILL);
+    waitpid(std::exchange(child, 0), nullptr, 0);
+  }
+
+  static Packet datagram(ChainId chain, uint32_t number) {
+    Packet made =
+        in_vxlan(numbered_frame(0, kDatagramSize - packet::kVxlanSize - kUdpAt - packet::kUdpSize), chain);
+    packet::store(&made[kDatagramSize - sizeof number], number);
+    return made;
+  }
+
+  // Several chains make a train.
+  void send(const std::vector<ChainId>& chains = {1}) {
+    if (sent == 0) {  // The kernel keeps the order only of what is sent from one CPU.
+      cpu_set_t one{};
+      CPU_SET(sched_getcpu(), &one);
+      sched_setaffinity(0, sizeof one, &one);
+    }
+    Packet payload;
+    for (const ChainId chain : chains) {
+      offered[chain].push_back(sent);
+      std::ranges::copy(datagram(chain, sent++), std::back_inserter(payload));
+    }
+    Packet frame =
+        lab::build_frame({.connection = lab::make_connection(packet::kUdp, "192.0.2.8", 9, "192.0.2.9", 4789),
+                          .payload = payload});
+    std::ranges::copy(Packet{2, 0, 0, 0, 0, 9}, frame.begin());
+    HeldFrame::Offloads offloads;
+    if (chains.size() > 1) {
+      lab::leave_checksum_to_offload(frame);
+      offloads = {1, HeldFrame::Offloads::kUdpTrain, kUdpAt + packet::kUdpSize, kDatagramSize, kUdpAt, 6};
+    }
+    frame.insert(frame.begin(), sizeof offloads, 0);
+    packet::store(frame.data(), offloads);
+    const sockaddr_ll to{.sll_family = AF_PACKET,
+                         .sll_protocol = htons(packet::kEtherIpv4),
+                         .sll_ifindex = static_cast<int>(if_nametoindex("a"))};
+    ASSERT_GT(
+        sendto(raw.get(), frame.data(), frame.size(), 0, reinterpret_cast<const sockaddr*>(&to), sizeof to),
+        0);
+    receive();
+  }
+
+  void receive() {
+    do {
+      for (const io::Datagram& got : socket->receive()) {
+        ASSERT_EQ(got.bytes.size(), kDatagramSize);
+        const ChainId chain = *packet::read_vxlan(got.bytes);
+        const auto number = packet::load<uint32_t>(&got.bytes[kDatagramSize - sizeof(uint32_t)]);
+        ASSERT_THAT(got.bytes, ElementsAreArray(datagram(chain, number)));
+        delivered[chain].push_back(number);
+        read_at[number] = io::monotonic_now();
+      }
+    } while (!socket->drained());
+  }
+
+  void send_slowly(size_t count, const std::vector<ChainId>& chains = {1}) {
+    for (size_t i = 0; i < count; ++i) {
+      send(chains);
+      std::this_thread::sleep_for(std::chrono::microseconds(200));
+    }
+  }
+
+  void wait_until(const std::function<bool()>& done) {
+    const Nanos limit = io::monotonic_now() + 60 * kSecond;
+    for (receive(); !done(); receive()) {
+      ASSERT_LT(io::monotonic_now(), limit);
+      std::this_thread::sleep_for(std::chrono::microseconds(200));
+    }
+  }
+
+  void expect_all_in_order() {
+    wait_until([&] { return read_at.size() == sent; });
+    EXPECT_EQ(delivered, offered);
+  }
+
+  void expect_all_from(uint32_t first) {
+    wait_until([&] { return read_at.contains(sent - 1); });
+    EXPECT_EQ(std::distance(read_at.lower_bound(first), read_at.end()), sent - first);
+    EXPECT_TRUE(std::ranges::is_sorted(delivered[1]));
+  }
+
+  bool watches_tunnel() const { return std::string_view(GetParam()).ends_with("4789"); }
+
+  OwnNetwork network;
+  io::Descriptor raw{::socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0)};
+  std::optional<io::UdpSocket> socket;
+  cpu_set_t all_cpus{};
+  std::unique_ptr<Watcher> watcher;
+  SettledSink sink;
+  pid_t child = 0;
+  io::Descriptor line{-1};
+
+  uint32_t sent = 0;
+  std::map<ChainId, Numbers> offered;
+  std::map<ChainId, Numbers> delivered;
+  std::map<uint32_t, Nanos> read_at;
+};
+
+INSTANTIATE_TEST_SUITE_P(Points, GatesTest, testing::Values("b:rx:4789", "a:tx:4789", "b:rx", "a:tx"));
+
+TEST_P(GatesTest, HoldsNothingWithoutASchedule) {
+  start(kPatient, {{1, {}}});
+  send_slowly(100);
+  expect_all_in_order();
+  EXPECT_EQ(watcher->stats().holder.held, 0);
+  EXPECT_EQ(watcher->stats().holder.wakes, 0);
+}
+
+TEST_P(GatesTest, HoldsNothingOnceItsScheduleHasEnded) {
+  timing::Schedule ended = kShut;
+  ended.until = io::monotonic_now() / kMicrosecond;
+  start(kPatient, {{1, ended}});
+  send_slowly(100);
+  expect_all_in_order();
+  EXPECT_EQ(watcher->stats().holder.held, 0);
+}
+
+// The verifier works the spells out from the log's times in the same way.
+TEST_P(GatesTest, NoPacketLeavesBeforeTheTimeThatItsLogGives) {
+  start(kPatient, {{1, kSpells}});
+  send_slowly(1000);
+  expect_all_in_order();
+  wait_until([&] { return watcher->drain(sink) && sink.times.size() == sent; });
+
+  timing::Gate gate;
+  uint64_t in_spells = 0;
+  for (uint32_t number = 0; number < sent; ++number) {
+    const int64_t came = sink.times[number] / kMicrosecond;
+    const int64_t leaves = gate.pass(kSpells, came);
+    in_spells += leaves > came ? 1 : 0;
+    ASSERT_GE(read_at[number], leaves * kMicrosecond) << number;
+    ASSERT_LE(leaves - came, kSpells.plan.hold(1));
+  }
+  EXPECT_GT(in_spells, 0);
+  EXPECT_GE(watcher->stats().holder.held, in_spells);
+  EXPECT_EQ(watcher->stats().holder.lost, 0);
+}
+
+TEST_P(GatesTest, TheLogStopsBeforeAHeldPacket) {
+  start(kPatient, {{1, kShut}});
+  std::vector<std::pair<Nanos, Nanos>>
+      drains;  // When each packet was logged, and how far the log was complete.
+  Nanos through = kLongAgo;
+  const auto drain = [&] {
+    watcher->drain(sink);
+    drains.resize(sink.times.size(), {io::monotonic_now(), through});
+    through = watcher->through();
+    return drains.size() == sent;
+  };
+  for (int i = 0; i < 100; ++i) {
+    send_slowly(1);
+    drain();
+  }
+  wait_until(drain);
+
+  timing::Gate gate;
+  for (uint32_t number = 0; number < sent; ++number) {
+    EXPECT_GE(drains[number].first / kMicrosecond, gate.pass(kShut, sink.times[number] / kMicrosecond));
+    EXPECT_LT(drains[number].second, sink.times[number]);
+  }
+}
+
+TEST_P(GatesTest, EachChainOfMixedTrainsKeepsItsOrder) {
+  if (!watches_tunnel()) GTEST_SKIP() << "a plain point has one chain";
+  timing::Schedule other = kSpells;
+  other.key0 = 7;
+  start(kPatient, {{1, kSpells}, {2, other}, {3, {}}});
+  for (int i = 0; i < 100; ++i) {
+    send_slowly(2, {1, 2, 2, 3, 1, 1, 3});
+    send_slowly(1, {3, 2});
+    send_slowly(1, {1, 1, 1});
+    send({2});
+  }
+  expect_all_in_order();
+  EXPECT_GT(watcher->stats().holder.held, 0);
+  wait_until([&] { return watcher->drain(sink) && sink.times.size() == sent; });
+}
+
+TEST_P(GatesTest, StoppingLosesNothing) {
+  start(kPatient, {{1, kShut}});
+  send_slowly(20);
+  watcher.reset();
+  send_slowly(10);
+  expect_all_in_order();
+}
+
+TEST_P(GatesTest, AKillLosesOnlyWhatWasHeld) {
+  start_child(kPatient);
+  ask_child();
+  pause_child();
+  send_slowly(20);
+  end_child();
+  EXPECT_LT(read_at.size(), sent);
+
+  const uint32_t first_to_pass = sent;
+  send_slowly(200);
+  expect_all_from(first_to_pass);
+  start(kPatient, {{1, kShut}});
+  send_slowly(100);
+  expect_all_from(first_to_pass);
+  EXPECT_GT(watcher->stats().holder.held, 0);
+}
+
+TEST_P(GatesTest, APauseShorterThanMaxDelayLosesNothing) {
+  start_child(kPatient);
+  ask_child();
+  pause_child();
+  send_slowly(100);
+  kill(child, SIGCONT);
+  expect_all_in_order();
+  EXPECT_EQ(ask_child(), 0);
+}
+
+TEST_P(GatesTest, InALongPauseAllPassesAndWhatWasOvertakenIsToldAsLost) {
+  constexpr uint32_t kMaxDelayUs = 17'000;
+  start_child(kMaxDelayUs);
+  ask_child();
+  pause_child();
+  send_slowly(20);
+  std::this_thread::sleep_for(std::chrono::microseconds(2 * kMaxDelayUs));
+  const uint32_t first_to_pass = sent;
+  send_slowly(200);
+  expect_all_from(first_to_pass);
+  const size_t held = sent - read_at.size();
+
+  kill(child, SIGCONT);
+  uint64_t lost = 0;
+  wait_until([&] { return (lost += ask_child()) >= held; });
+  EXPECT_EQ(lost, held);
+  EXPECT_GT(held, 0);
+  EXPECT_EQ(read_at.size(), sent - held);
+}
+
+TEST_P(GatesTest, AllPassesIfTheHoldDeviceIsTakenDown) {
+  start(kPatient, {{1, kShut}});
+  OwnNetwork::run("ip link set dev cwhold0 down");
+  send_slowly(100);
+  expect_all_in_order();
+  EXPECT_EQ(watcher->stats().holder.held, 0);
+  wait_until([&] { return watcher->drain(sink) && sink.times.size() == sent; });
+  EXPECT_THAT(watcher->gates()->take_news().mishaps, IsEmpty());
+}
+
+}  // namespace
+}  // namespace cw::kernel
