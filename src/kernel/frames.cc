@@ -41,8 +41,7 @@ bool is_sound(const Parsed& outer, const Record& record) {
 Frames::Outcome Frames::read(const Record& record, Nanos time, std::vector<tap::Arrival>& out) {
   const Bytes whole(reinterpret_cast<const uint8_t*>(&record), sizeof record + record.size);
   if (record.form == Record::kPlain) {
-    return read_datagram({with_vlan_tag(record, whole.subspan(offsetof(Record, vxlan))), time},
-                         record.segment_size, (record.flags & Record::kUnfinished) != 0, out);
+    return read_datagram(record, {with_vlan_tag(record, whole.subspan(offsetof(Record, vxlan))), time}, (record.flags & Record::kUnfinished) != 0, out);
   }
   Bytes bytes = whole.subspan(sizeof record);
   if (record.form == Record::kTunnel) return read_tunnel(record, bytes, time, out);
@@ -59,22 +58,29 @@ Frames::Outcome Frames::read_tunnel(const Record& record, Bytes frame, Nanos tim
   if (!is_sound(outer, record)) return record.segment_size == 0 ? Outcome::kDamaged : Outcome::kUnreadable;
   // A card finishes one checksum. If that is the tunnel's, the frame inside is as it will stay.
   const bool unfinished = (record.flags & Record::kUnfinished) != 0 && !packet::awaits_offload(outer);
-  return read_datagram({outer.body.subspan(outer.transport + packet::kUdpSize), time}, record.segment_size,
+  return read_datagram(record, {outer.body.subspan(outer.transport + packet::kUdpSize), time},
                        unfinished, out);
 }
 
-Frames::Outcome Frames::read_datagram(const tap::Arrival& arrival, size_t segment_size, bool unfinished,
+Frames::Outcome Frames::read_datagram(const Record& record, const tap::Arrival& arrival, bool unfinished,
                                       std::vector<tap::Arrival>& out) {
-  if (segment_size == 0) {
+  const Bytes frame = arrival.datagram.subspan(kVxlanSize);
+  if (record.segment_size == 0) {
+    if (IpIds::may_tell(frame)) [[unlikely]]
+      ip_ids_.note(record.slot, packet::parse(frame));
     out.push_back({unfinished ? finished(arrival.datagram) : arrival.datagram, arrival.time});
     return Outcome::kRead;
   }
   using Layer = packet::Segmenter::Layer;
-  const Bytes frame = arrival.datagram.subspan(kVxlanSize);
-  const bool innermost = fills(packet::layers_of(packet::parse(frame)).back(), frame);
-  return cutter_.cut(arrival, segment_size, innermost ? Layer::kInnermost : Layer::kOutermost, out)
-             ? Outcome::kRead
-             : Outcome::kUnreadable;
+  const Parsed innermost = packet::layers_of(packet::parse(frame)).back();
+  const bool is_train = !fills(innermost, frame);
+  const IpIds::Pattern ids = is_train ? IpIds::Pattern::kRising : ip_ids_.note(record.slot, innermost);
+  auto segmenter =
+      packet::Segmenter::of(frame, record.segment_size, is_train ? Layer::kOutermost : Layer::kInnermost);
+  if (!segmenter || ids == IpIds::Pattern::kUnknown) return Outcome::kUnreadable;
+  if (ids == IpIds::Pattern::kFixed) segmenter->keep_ip_id();
+  cutter_.cut(arrival, *segmenter, out);
+  return Outcome::kRead;
 }
 
 Bytes Frames::with_vlan_tag(const Record& record, Bytes datagram) {

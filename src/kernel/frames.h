@@ -1,5 +1,6 @@
 #pragma once
 
+#include "kernel/ip_ids.h"
 #include "kernel/programs/layout.h"
 #include "tap/cutter.h"
 
@@ -22,12 +23,13 @@ class Frames {
 
  private:
   Outcome read_tunnel(const Record& record, Bytes frame, Nanos time, std::vector<tap::Arrival>& out);
-  Outcome read_datagram(const tap::Arrival& arrival, size_t segment_size, bool unfinished,
+  Outcome read_datagram(const Record& record, const tap::Arrival& arrival, bool unfinished,
                         std::vector<tap::Arrival>& out);
   Bytes with_vlan_tag(const Record& record, Bytes datagram);
   Bytes finished(Bytes datagram);
 
   tap::Cutter cutter_;
+  IpIds ip_ids_;
 };
 
 }  // namespace cw::kernel

@@ -44,7 +44,7 @@ Result<std::unique_ptr<Hooks>> Hooks::open(const Program& program, std::string_v
                                                                               if_freenameindex);
   if (!all) return fail(Code::kIo, "cannot list the interfaces: {}", cause(errno));
 
-  const uint32_t handle = crc32(0, reinterpret_cast<const Bytef*>(owner.data()), owner.size()) | 1;
+  const uint32_t handle = crc32(0, reinterpret_cast<const Bytef*>(owner.data()), owner.size()) << 2 | 2;
   std::unique_ptr<Hooks> hooks(new Hooks(program, handle, priority, std::move(changes)));
   for (const struct if_nameindex* each = all.get(); each->if_index != 0; ++each) {
     for (const Direction direction : {Direction::kRx, Direction::kTx})
@@ -58,7 +58,7 @@ Hooks::Hooks(Program program, uint32_t handle, uint16_t priority, io::Descriptor
 
 Hooks::~Hooks() {
   for (const auto& [hook, state] : hooks_) {
-    if (state.interface) detach(*state.interface, hook.direction);
+    detach(state.index, hook.direction);
   }
 }
 
@@ -70,7 +70,7 @@ void Hooks::add(const Hook& hook) {
 void Hooks::remove(const Hook& hook) {
   State& state = hooks_.at(hook);
   if (--state.users > 0) return;
-  if (state.interface) detach(*state.interface, hook.direction);
+  detach(state.index, hook.direction);
   hooks_.erase(hook);
 }
 
@@ -82,7 +82,7 @@ std::vector<Hooks::Hook> Hooks::mend() {
   std::vector<Hook> off;
   for (auto& [hook, state] : hooks_) {
     if (is_attached(hook, state)) continue;
-    if (state.interface) detach(*state.interface, hook.direction);
+    detach(std::exchange(state.index, 0), hook.direction);
     off.push_back(hook);
   }
   for (const Hook& hook : off) attach(hook, hooks_.at(hook));
@@ -105,27 +105,42 @@ void Hooks::attach(const Hook& hook, State& state) const {
   state.interface = find_interface(hook.interface);
   if (!state.interface) return;
   bpf_tc_hook place = tc_hook(*state.interface, hook.direction);
-  Filter filter(handle_, priority_);
+  Filter filter(handle_of(hook.direction), priority_);
   filter.prog_fd = program_.function(hook.direction == Direction::kRx ? "on_rx" : "on_tx");
   filter.flags = BPF_TC_F_REPLACE;
   int error = bpf_tc_hook_create(&place);
   if (error == 0 || error == -EEXIST) error = bpf_tc_attach(&place, &filter);
+  if (error != 0) {
+    state.interface = fail(Code::kIo, "cannot attach to {}: {}", hook.interface, cause(-error));
+    return;
+  }
+  state.index = *state.interface;
   state.program = filter.prog_id;
-  if (error != 0) state.interface = fail(Code::kIo, "cannot attach to {}: {}", hook.interface, cause(-error));
+
+  // That qdisc takes any filter for its one hook. This one matches nothing, and stays: to remove it would be
+  // news, and so cause another try.
+  if (hook.direction == Direction::kTx && has_filter(state.index, Direction::kRx, hook.direction, state.program)) {
+    state.interface = fail(Code::kConflict, "interface {} has the ingress qdisc; replace it with clsact",
+                           hook.interface);
+  }
 }
 
 bool Hooks::is_attached(const Hook& hook, const State& state) const {
   const Result<int> interface = find_interface(hook.interface);
-  if (!interface || !state.interface || *interface != *state.interface) return false;
-  const bpf_tc_hook place = tc_hook(*interface, hook.direction);
-  Filter filter(handle_, priority_);
-  return bpf_tc_query(&place, &filter) == 0 && filter.prog_id == state.program;
+  return interface && *interface == state.index &&
+         has_filter(state.index, hook.direction, hook.direction, state.program);
 }
 
-// It fails only if the filter is not there.
+bool Hooks::has_filter(int interface, Direction at, Direction of, uint32_t program) const {
+  const bpf_tc_hook place = tc_hook(interface, at);
+  Filter filter(handle_of(of), priority_);
+  return bpf_tc_query(&place, &filter) == 0 && filter.prog_id == program;
+}
+
+// It fails only if the interface or the filter is not there.
 void Hooks::detach(int interface, Direction direction) const {
   const bpf_tc_hook place = tc_hook(interface, direction);
-  const Filter filter(handle_, priority_);
+  const Filter filter(handle_of(direction), priority_);
   bpf_tc_detach(&place, &filter);
 }
 

@@ -41,8 +41,9 @@ class Hooks {
  private:
   struct State {
     size_t users = 0;
-    Result<int> interface = 0;
+    int index = 0;         // Of the interface that has the filter, if any.
     uint32_t program = 0;  // The kernel's id for it.
+    Result<int> interface = 0;
   };
 
   Hooks(Program program, uint32_t handle, uint16_t priority, io::Descriptor changes);
@@ -50,6 +51,8 @@ class Hooks {
   Result<int> find_interface(const std::string& name) const;
   void attach(const Hook& hook, State& state) const;
   bool is_attached(const Hook& hook, const State& state) const;
+  bool has_filter(int interface, Point::Direction at, Point::Direction of, uint32_t program) const;
+  uint32_t handle_of(Point::Direction direction) const { return handle_ | static_cast<uint32_t>(direction); }
   void detach(int interface, Point::Direction direction) const;
 
   Program program_;

@@ -46,8 +46,10 @@ void Unmerger::cut(std::vector<tap::Arrival>& arrivals) {
   result_.clear();
   for (const tap::Arrival& arrival : arrivals) {
     const size_t size = segment_size(arrival.datagram);
-    if (size == 0 || !cutter_.cut(arrival, size, packet::Segmenter::Layer::kOutermost, result_))
-      result_.push_back(arrival);
+    const auto segmenter = size == 0 ? std::nullopt
+                                     : packet::Segmenter::of(arrival.datagram.subspan(kVxlanSize), size,
+                                                             packet::Segmenter::Layer::kOutermost);
+    segmenter ? cutter_.cut(arrival, *segmenter, result_) : result_.push_back(arrival);
   }
   arrivals.swap(result_);
 }

@@ -82,7 +82,8 @@ std::span<uint8_t> Segmenter::write(size_t index, std::span<uint8_t> out) const 
   }
   for (const Parsed& layer : layers_ | std::views::reverse) {
     const std::span<uint8_t> place = place_of(layer);
-    rewrite(layer, place.data(), place.size(), index, &layer != &layers_.back());
+    const bool is_tunnel = &layer != &layers_.back();
+    rewrite(layer, place.data(), place.size(), keeps_ip_id_ && !is_tunnel ? 0 : index, is_tunnel);
   }
   return out;
 }

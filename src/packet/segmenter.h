@@ -21,6 +21,9 @@ class Segmenter {
   static std::optional<Segmenter> of(Bytes frame, size_t segment_size, Layer layer = Layer::kInnermost,
                                      Link link = Link::kEthernet);
 
+  // The merged packets all had one IPv4 id. A tunnel's still count up.
+  void keep_ip_id() { keeps_ip_id_ = true; }
+
   size_t count() const { return payload_.empty() ? 1 : (payload_.size() - 1) / segment_size_ + 1; }
 
   // Writes packet `index` at the start of `out`, for which the frame's own size is enough, and returns it.
@@ -33,6 +36,7 @@ class Segmenter {
   Bytes headers_;  // From the start of the frame.
   Bytes payload_;
   size_t segment_size_ = 0;
+  bool keeps_ip_id_ = false;
   Layers layers_;  // Down to the merged one.
 };
 

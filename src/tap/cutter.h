@@ -10,10 +10,8 @@ namespace cw::tap {
 // Holds the datagrams that a tap's driver makes out of those that it got. They last until clear().
 class Cutter {
  public:
-  // Appends the segments of the merged frame in a VXLAN datagram, as packet::Segmenter cuts them. False if
-  // that frame cannot be cut.
-  bool cut(const Arrival& merged, size_t segment_size, packet::Segmenter::Layer layer,
-           std::vector<Arrival>& out);
+  // Appends the segments of a VXLAN datagram, whose merged frame is the segmenter's.
+  void cut(const Arrival& merged, const packet::Segmenter& segmenter, std::vector<Arrival>& out);
 
   // An empty buffer to fill.
   std::vector<uint8_t>& make();

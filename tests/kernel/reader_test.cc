@@ -170,6 +170,26 @@ TEST_F(ReaderTest, CountsAMergedFrameThatCannotBeCut) {
   EXPECT_EQ(sink.unlogged(1), 3);
 }
 
+TEST_F(ReaderTest, TellsFromAConnectionsLastIdWhetherAMergedFramesIdsRise) {
+  const auto ids_of = [&](uint32_t slot, size_t offset, uint16_t id) {
+    put(slot, unfragmentable(stream_frame(offset, 2000, id)), {.segment_size = 1000, .packets = 2});
+    sink = {};
+    reader.drain(sink);
+    std::vector<uint16_t> ids;
+    for (const Packet& datagram : sink.got[slot == out])
+      ids.push_back(packet::load_be16(&datagram[packet::kVxlanSize + packet::kEthernetSize + 4]));
+    return ids;
+  };
+  EXPECT_THAT(ids_of(in, 0, 65534), ElementsAre(65534, 65535));
+  EXPECT_THAT(ids_of(in, 2000, 0), ElementsAre(0, 1));
+  EXPECT_THAT(ids_of(in, 2000, 0), ElementsAre(0, 1));
+
+  EXPECT_THAT(ids_of(out, 0, 0), ElementsAre());
+  EXPECT_EQ(sink.unlogged(1), 2);
+  EXPECT_THAT(ids_of(out, 2000, 0), ElementsAre(0, 0));
+  EXPECT_THAT(ids_of(out, 2000, 0), ElementsAre(0, 0));
+}
+
 TEST_F(ReaderTest, ADatagramThatItsReceiverWillDiscardIsNotLoggedAndExcusesNothing) {
   const Packet sound = lab::wrap(numbered_frame(1), lab::Wrapping::kVxlan, kVni);
   for (const size_t spoilt : {packet::kEthernetSize + 10, packet::kEthernetSize + packet::kIpv4Size + 5,

@@ -29,6 +29,12 @@ inline Packet stream_frame(size_t offset, size_t size, uint16_t ip_id) {
                            .tcp_seq = static_cast<uint32_t>(offset)});
 }
 
+inline Packet unfragmentable(Packet frame) {
+  frame[packet::kEthernetSize + 6] |= 0x40;
+  lab::fix_checksums(frame);
+  return frame;
+}
+
 struct RecordingSink : Sink {
   void take(tap::Side side, std::span<const tap::Arrival> arrivals) override {
     for (const tap::Arrival& arrival : arrivals) {

@@ -63,8 +63,9 @@ class WatcherTest : public testing::Test {
   void SetUp() override {
     spdlog::set_level(spdlog::level::err);
     if (!network.entered()) GTEST_SKIP() << "making a network namespace needs root";
-    if (const Status may = permitted(); !may && may.error().code == Code::kDenied)
-      GTEST_SKIP() << may.error().message;
+    const Status may = permitted();
+    if (!may && may.error().code == Code::kDenied) GTEST_SKIP() << may.error().message;
+    ASSERT_TRUE(may) << may.error().message;
     OwnNetwork::run("sysctl -qwe net.ipv6.conf.default.disable_ipv6=1");
     add_pair();
     start();
@@ -242,6 +243,22 @@ TEST_F(WatcherTest, CutsWhatTheReceiverMerged) {
   expect_on_both_sides(wire);
 }
 
+// The receiver merges what comes within a tenth of a second.
+TEST_F(WatcherTest, CutsMergedSegmentsThatAllHadOneId) {
+  OwnNetwork::run("ethtool -K a tso off >/dev/null && ethtool -K b gro on");
+  OwnNetwork::run("unshare --mount sh -c 'mount -t sysfs none /sys && cd /sys/class/net/b && "
+                  "echo 100000000 >gro_flush_timeout'");
+  watcher->set_chain(chain(1));
+  std::vector<Packet> wire;
+  for (size_t at = 0; at < 20; ++at) {
+    const Packet frame = unfragmentable(stream_frame(at == 0 ? 0 : (at - 1) * 1000, at == 0 ? 0 : 1000, 0));
+    send(frame);
+    wire.push_back(in_vxlan(frame, 1));
+    if (at == 0) expect_on_both_sides(wire);
+  }
+  expect_on_both_sides(wire);
+}
+
 TEST_F(WatcherTest, FindsEachChainsDatagramsInATrain) {
   watch_tunnel(1);
   watch_tunnel(2);
@@ -346,6 +363,21 @@ TEST_F(WatcherTest, IsBlindForAsLongAsItsProgramWasOff) {
     drain();
     EXPECT_EQ(sink.story, "") << change;
   }
+}
+
+TEST_F(WatcherTest, AnIngressQdiscCannotShowWhatIsSent) {
+  OwnNetwork::run("tc qdisc add dev a ingress");
+  watcher->set_chain(chain(1, {"a:tx"}, {"a:rx"}));
+  drain();
+  EXPECT_THAT(watcher->stats().trouble, HasSubstr("replace it with clsact"));
+  send(numbered_frame(1), {}, "b");
+  drain_until([&] { return !sink.times.empty(); });
+  EXPECT_THAT(sink.got, testing::ElementsAre(IsEmpty(), testing::SizeIs(1)));
+
+  OwnNetwork::run("tc qdisc delete dev a ingress");
+  drain();
+  EXPECT_EQ(watcher->stats().unwatched, 0);
+  expect_filters(1);
 }
 
 TEST_F(WatcherTest, TwoChainsAtOnePointAreBlindUntilOneIsRemoved) {

@@ -80,18 +80,16 @@ CW_INLINE bool copy(__sk_buff* frame, const Match& match, NoteFor note_for) {
 
   const __u32 packets = wire_packets(frame, match);
   const __u64 used = call<__u64>(BPF_FUNC_ringbuf_query, &ring, BPF_RB_AVAIL_DATA);
-  __u64 size = match.size;
-  pin(size);
   Record* record = nullptr;
   bool whole = false;
-  if (size > 0 && !match.fragment) {
+  if (!match.fragment) {
     with_room<136, 264, 648, 1544, 4040, 9224, 16328, 32712, kLongestFrame>(
-        size, [&]<__u64 kRoom>() __attribute__((always_inline)) {
+        match.size, [&]<__u64 kRoom>() __attribute__((always_inline)) {
           if (!has_share(*counts, *state, used, sizeof(Record) + kRoom)) return;
           record = call<Record*>(BPF_FUNC_ringbuf_reserve, &ring, sizeof(Record) + kRoom, 0);
           if (record == nullptr) return;
           record->time = call<__u64>(BPF_FUNC_ktime_get_ns);
-          whole = call(BPF_FUNC_skb_load_bytes, frame, match.at, record + 1, size) == 0;
+          whole = load_at_most<kRoom>(frame, match.at, record + 1, match.size);
         });
   }
   if (record == nullptr || !whole) {
@@ -103,7 +101,7 @@ CW_INLINE bool copy(__sk_buff* frame, const Match& match, NoteFor note_for) {
 
   record->lost = counts->lost;
   record->slot = slot;
-  record->size = size;
+  record->size = match.size;
   record->segment_size = frame->gso_size;
   record->packets = packets < 0xffff ? packets : 0xffff;
   record->vlan_type = frame->vlan_present != 0 ? frame->vlan_proto : 0;
