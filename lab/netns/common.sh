@@ -57,6 +57,7 @@ expect() {
   echo "ok: $1: $2"
 }
 
+now() { date --utc +%FT%T.%6NZ; }
 listening() { [[ -n $(inside server ss -Hlntu "sport = :$1") ]]; }
 metric() { inside taps curl -s "10.200.1.1:$1/metrics" | awk -v name="$2" '$1 == name { print $2 }'; }
 entered() { metric 7101 chainwitness_tap_packets_total; }
@@ -81,24 +82,40 @@ found() {
 
 has_found() { read_verdicts && [[ -n $(found "$1") ]]; }
 
-start_services() {
+start_cluster() {
   start taps "$chainwitness" up cluster.toml
+  # shellcheck disable=SC2034
+  supervisor=$!
+  await "the cluster" chain_is_current
+}
+
+# Ends the script if the taps may not load their programs.
+await_kernel_taps() {
+  await "the exit to load its program" watches_or_may_not
+  if grep -q CAP_BPF await.log; then
+    echo "SKIPPED: $(cat await.log)"
+    exit 77
+  fi
+}
+
+watches_or_may_not() { inside taps curl -s 10.200.1.1:7301/healthz | grep -E '^ok|CAP_BPF'; }
+
+start_servers() {
   start server dnsmasq --keep-in-foreground --conf-file=/dev/null --pid-file= --no-resolv --no-hosts \
     --address=/example/203.0.113.1
   start server sipp -sn uas -i "$server" -mi "$server" -rtp_echo -nostdin
   start server iperf3 --server
   for port in 53 5060 5201; do await "the server's port $port" listening "$port"; done
-  await "the cluster" chain_is_current
 }
 
-start_ips_and_services() {
+start_ips_and_servers() {
   cc -O2 -o queue "$here/queue.c" -lnetfilter_queue -lnfnetlink
   start ips ./queue
   inside ips iptables -A FORWARD -j NFQUEUE --queue-num 0
   head -c 100000 /dev/urandom >page
   start server python3 -c 'import http.server as h, socketserver as s
 s.ThreadingTCPServer(("", 80), h.SimpleHTTPRequestHandler).serve_forever()'
-  start_services
+  start_servers
   await "the server's port 80" listening 80
 }
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds or removes the network of docs/witness-guide.md, as namespaces named PREFIX-*. Needs root.
+# Builds or removes a network of docs/witness-guide.md or inline-taps.md, as namespaces named PREFIX-*. Needs root.
 # Usage: lab/netns/network.sh watched|up|real|down [PREFIX].
 #
 # `watched` is for taps in the kernel. Its functions are routers on one bridge, and each sends to the next:
@@ -92,14 +92,12 @@ watched() {
   plug router1 5 2
   plug router2 6 2
 
-  tunnel edge 10.200.1.1 4789 "$edge_mac" 02:00:00:00:01:03
-  inside edge ip route add default via 169.254.0.1 dev chain onlink table 100
-  inside taps ip link add name tagged master switch up type vxlan id 100 dstport 4799 nolearning
+  inside edge ip route add default via 10.200.1.3 table 100
 
   inside firewall nft -f "$here/real-firewall.nft"
   inside firewall sysctl -qw net.ipv4.icmp_ratelimit=0
   inside firewall ip address add 203.0.113.1/32 dev lo
-  inside edge ip route add 203.0.113.1 via 169.254.0.1 dev chain onlink
+  inside edge ip route add 203.0.113.1 via 10.200.1.3
 }
 
 up() {
@@ -155,7 +153,7 @@ down() {
 
 case ${1:-} in
   watched) watched ;;
-  replug) plug router2 6 2 ;;
+  replug) plug router2 6 2 ;; # For watched.sh, which has deleted its link.
   up) up ;;
   real)
     up

@@ -21,7 +21,8 @@ send_forbidden() {
 start_everything() {
   "$here/network.sh" up "$prefix"
   cp "$here/cluster.toml" .
-  start_services
+  start_servers
+  start_cluster
   # The server counts what should never reach it, and does not answer.
   inside server nft "table ip watch { counter leaked {}; chain input { type filter hook input priority 0;
     udp dport $blocked_port counter name leaked drop; }; }"

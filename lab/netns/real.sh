@@ -12,7 +12,8 @@ witness_bytes() { inside taps curl -s "10.200.1.1:$1/metrics" | awk '/^chainwitn
 start_everything() {
   "$here/network.sh" real "$prefix"
   cat "$here/cluster.toml" "$here/real-functions.toml" >cluster.toml
-  start_ips_and_services
+  start_ips_and_servers
+  start_cluster
 }
 
 other_clients() {

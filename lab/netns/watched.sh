@@ -15,25 +15,17 @@ unhealthy() { ! healthy "$1"; }
 pid_of() { pgrep --parent "$supervisor" --full "run $1 "; }
 signal() { for tap in "${@:2}"; do kill "-$1" "$(pid_of "$tap")"; done; }
 pings() { inside client ping -nq -c "$1" -i 0.002 -W 20 "$server" | sed -n 's/.* \([0-9]*\) received.*/\1/p'; }
-now() { date --utc +%FT%T.%6NZ; }
-since() { echo "(.last_time // \"\") >= \"$1\""; }
 findings() { verdicts '[.[].findings[]?]'; }
 
 start_everything() {
   "$here/network.sh" watched "$prefix"
   cp "$here/watched.toml" cluster.toml
-  start_ips_and_services
-  supervisor=${started[2]}
-  await "the taps to load their programs" watches_or_may_not
-  if grep -q CAP_BPF await.log; then
-    echo "SKIPPED: $(cat await.log)"
-    exit 77
-  fi
+  start_ips_and_servers
+  start_cluster
+  await_kernel_taps
   for tap in "${taps[@]}"; do await "$tap" healthy "$tap"; done
   await "a clean block" is_clean_after "$(now)"
 }
-
-watches_or_may_not() { inside taps curl -s "10.200.1.1:${metrics_port[exit]}/healthz" | grep -E '^ok|CAP_BPF'; }
 
 # It sends traffic until that has been judged to have crossed the chain unharmed.
 is_clean_after() {

@@ -270,7 +270,7 @@ WatcherStats Watcher::stats() const {
   for (const auto& [id, since] : unwatched_) {
     const Status watched = check(id);
     if (watched || sides_.at(id).removed || stats.unwatched++ > 0) continue;
-    stats.trouble = fmt::format("chain {} is not watched: {}", sides_.at(id).name, watched.error().message);
+    stats.trouble = "a chain is not watched: " + watched.error().message;
   }
   return stats;
 }

@@ -19,7 +19,7 @@ struct WatcherStats {
   Holder::Stats holder;  // Tagger only.
   uint64_t chains = 0;
   uint64_t unwatched = 0;  // Sides of chains, now.
-  std::string trouble;     // Why one of those is.
+  std::string trouble;     // Why one of those is. It names no chain.
 };
 
 // Watches one node's chains at their points, from the kernel. Whatever keeps it from seeing a chain's packets

@@ -329,7 +329,7 @@ TEST_F(WatcherTest, IsBlindWhileAnInterfaceIsMissing) {
   const Nanos start = io::monotonic_now();
   drain();
   EXPECT_TRUE(unwatched(1, Side::kIn, start, watcher->through()));
-  EXPECT_EQ(watcher->stats().trouble, "chain 1 is not watched: there is no interface c");
+  EXPECT_EQ(watcher->stats().trouble, "a chain is not watched: there is no interface c");
 
   add_pair("c", "d");
   EXPECT_TRUE(awake(60'000));
