@@ -1,0 +1,23 @@
+#pragma once
+
+#include "kernel/program.h"
+#include "tests/io/own_network.h"
+
+namespace cw::kernel {
+
+// For tests that attach programs, in a network namespace of their own. A derived SetUp() must return if
+// IsSkipped().
+class InOwnNetwork : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (!network.entered()) GTEST_SKIP() << "making a network namespace needs root";
+    const Status may = permitted();
+    if (!may && may.error().code == Code::kDenied) GTEST_SKIP() << may.error().message;
+    ASSERT_TRUE(may) << may.error().message;
+    io::OwnNetwork::run("sysctl -qwe net.ipv6.conf.default.disable_ipv6=1");
+  }
+
+  io::OwnNetwork network;
+};
+
+}  // namespace cw::kernel
