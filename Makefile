@@ -10,7 +10,7 @@ TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
 # Checkouts in different folders share what they have compiled.
 export CCACHE_BASEDIR := $(CURDIR)
 
-.PHONY: all demo test sanitize fuzz lint format package test-package drill configure promtool clean
+.PHONY: all demo test sanitize fuzz lint format package test-package test-kernel drill configure promtool clean
 .NOTPARALLEL:
 
 all: configure
@@ -68,6 +68,13 @@ package: all
 test-package: package
 	@tools/install-packages machine
 	tests/package/boot.sh "$$(ls -t build/chainwitness_*.deb | head -n 1)" build-machine
+
+# Runs the kernel programs' tests on Debian 12's own kernel, in an emulated machine.
+test-kernel: configure
+	@tools/install-packages test
+	@tools/install-packages machine
+	cmake --build build -j $(JOBS) --target kernel_tests
+	tests/kernel/on_debian_kernel.sh build-machine/bare build/kernel_tests
 
 # Shows every alert rule firing, and clearing, in a real Prometheus.
 drill: all promtool

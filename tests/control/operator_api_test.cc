@@ -207,6 +207,16 @@ TEST(ChainFile, ReadsWhatItWrote) {
   chain.mutable_functions(0)->add_allow("nat");
   chain.mutable_functions(0)->add_instances("c:1");
   EXPECT_EQ(read(node::write_specs(specs))->DebugString(), specs.DebugString());
+
+  chain.mutable_functions(0)->clear_instances();
+  for (pb::FunctionSpec& function : *chain.mutable_functions()) {
+    function.add_enters("fw0:tx");
+    function.add_leaves("fw0:rx");
+  }
+  chain.add_tagger_at("eth1:rx:4789");
+  chain.add_exit_at("eth1:tx:4789");
+  chain.clear_egress_address();
+  EXPECT_EQ(read(node::write_specs(specs))->DebugString(), specs.DebugString());
 }
 
 TEST(ChainFile, FaultsNameTheirLine) {
