@@ -41,7 +41,8 @@ bool is_sound(const Parsed& outer, const Record& record) {
 Frames::Outcome Frames::read(const Record& record, Nanos time, std::vector<tap::Arrival>& out) {
   const Bytes whole(reinterpret_cast<const uint8_t*>(&record), sizeof record + record.size);
   if (record.form == Record::kPlain) {
-    return read_datagram(record, {with_vlan_tag(record, whole.subspan(offsetof(Record, vxlan))), time}, (record.flags & Record::kUnfinished) != 0, out);
+    return read_datagram(record, {with_vlan_tag(record, whole.subspan(offsetof(Record, vxlan))), time},
+                         (record.flags & Record::kUnfinished) != 0, out);
   }
   Bytes bytes = whole.subspan(sizeof record);
   if (record.form == Record::kTunnel) return read_tunnel(record, bytes, time, out);
@@ -58,8 +59,8 @@ Frames::Outcome Frames::read_tunnel(const Record& record, Bytes frame, Nanos tim
   if (!is_sound(outer, record)) return record.segment_size == 0 ? Outcome::kDamaged : Outcome::kUnreadable;
   // A card finishes one checksum. If that is the tunnel's, the frame inside is as it will stay.
   const bool unfinished = (record.flags & Record::kUnfinished) != 0 && !packet::awaits_offload(outer);
-  return read_datagram(record, {outer.body.subspan(outer.transport + packet::kUdpSize), time},
-                       unfinished, out);
+  return read_datagram(record, {outer.body.subspan(outer.transport + packet::kUdpSize), time}, unfinished,
+                       out);
 }
 
 Frames::Outcome Frames::read_datagram(const Record& record, const tap::Arrival& arrival, bool unfinished,

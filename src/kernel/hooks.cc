@@ -119,9 +119,10 @@ void Hooks::attach(const Hook& hook, State& state) const {
 
   // That qdisc takes any filter for its one hook. This one matches nothing, and stays: to remove it would be
   // news, and so cause another try.
-  if (hook.direction == Direction::kTx && has_filter(state.index, Direction::kRx, hook.direction, state.program)) {
-    state.interface = fail(Code::kConflict, "interface {} has the ingress qdisc; replace it with clsact",
-                           hook.interface);
+  if (hook.direction == Direction::kTx &&
+      has_filter(state.index, Direction::kRx, hook.direction, state.program)) {
+    state.interface =
+        fail(Code::kConflict, "interface {} has the ingress qdisc; replace it with clsact", hook.interface);
   }
 }
 

@@ -6,9 +6,9 @@
 
 namespace cw::kernel {
 
-// Linux merges TCP segments whose IPv4 ids count up, and also those that may not be fragmented and all have one
-// id, as a translator from IPv6 sends them. A program is not told which it did. This works it out from the
-// connection's last id.
+// Linux merges TCP segments whose IPv4 ids count up, and also those that may not be fragmented and all have
+// one id, as a translator from IPv6 sends them. A program is not told which it did. This works it out from
+// the connection's last id.
 class IpIds {
  public:
   enum class Pattern : uint8_t { kRising, kFixed, kUnknown };

@@ -11,7 +11,7 @@
 
 #include "base/text.h"
 #include "packet/checksum.h"
-#include "tests/io/own_network.h"
+#include "tests/kernel/privilege.h"
 #include "tests/kernel/recording_sink.h"
 
 namespace cw::kernel {
@@ -58,15 +58,12 @@ Packet udp_frame(const Packet& payload, uint16_t port = 4789) {
 }
 
 // A witness's Watcher, with a veth pair from `a` to `b` in the function's place.
-class WatcherTest : public testing::Test {
+class WatcherTest : public InOwnNetwork {
  protected:
   void SetUp() override {
     spdlog::set_level(spdlog::level::err);
-    if (!network.entered()) GTEST_SKIP() << "making a network namespace needs root";
-    const Status may = permitted();
-    if (!may && may.error().code == Code::kDenied) GTEST_SKIP() << may.error().message;
-    ASSERT_TRUE(may) << may.error().message;
-    OwnNetwork::run("sysctl -qwe net.ipv6.conf.default.disable_ipv6=1");
+    InOwnNetwork::SetUp();
+    if (IsSkipped() || HasFailure()) return;
     add_pair();
     start();
   }
@@ -152,7 +149,6 @@ class WatcherTest : public testing::Test {
     OwnNetwork::run(fmt::format("test $(tc filter show dev a egress | grep -c on_tx) = {}", count));
   }
 
-  OwnNetwork network;
   io::Descriptor raw{socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0)};
   std::unique_ptr<Watcher> watcher;
   RecordingSink sink;
@@ -246,8 +242,9 @@ TEST_F(WatcherTest, CutsWhatTheReceiverMerged) {
 // The receiver merges what comes within a tenth of a second.
 TEST_F(WatcherTest, CutsMergedSegmentsThatAllHadOneId) {
   OwnNetwork::run("ethtool -K a tso off >/dev/null && ethtool -K b gro on");
-  OwnNetwork::run("unshare --mount sh -c 'mount -t sysfs none /sys && cd /sys/class/net/b && "
-                  "echo 100000000 >gro_flush_timeout'");
+  OwnNetwork::run(
+      "unshare --mount sh -c 'mount -t sysfs none /sys && cd /sys/class/net/b && "
+      "echo 100000000 >gro_flush_timeout'");
   watcher->set_chain(chain(1));
   std::vector<Packet> wire;
   for (size_t at = 0; at < 20; ++at) {

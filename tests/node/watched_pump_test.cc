@@ -95,7 +95,8 @@ TEST_F(WatchedPumpTest, ALogThatIsCalledCompleteHasAllThatWaitedInTheRing) {
 TEST_F(WatchedPumpTest, ItsSocketTakesNothingForSuchAChain) {
   start();
   send(kInline, kernel::numbered_frame(1));
-  for (const Nanos limit = io::monotonic_now() + 60 * kSecond; pump->tap_stats().unknown_vni == 0; pump->turn())
+  for (const Nanos limit = io::monotonic_now() + 60 * kSecond; pump->tap_stats().unknown_vni == 0;
+       pump->turn())
     ASSERT_LT(io::monotonic_now(), limit);
   pull_until_complete();
   EXPECT_THAT(logged, testing::ElementsAre(0, 0));

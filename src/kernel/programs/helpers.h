@@ -39,7 +39,8 @@ CW_INLINE bool store(__sk_buff* frame, __u32 at, const Value& value) {
 CW_INLINE void pin(__u64& value) { asm volatile("" : "+r"(value)); }
 
 // False unless `size` is from 1 to `kRoom`, and the frame has that much. Linux 6.1 learns nothing from a test
-// that a size is not 0, and forgets bounds that are kept on the stack, so this is one test at the last moment.
+// that a size is not 0, and forgets bounds that are kept on the stack, so this is one test at the last
+// moment.
 template <__u64 kRoom>
 CW_INLINE bool load_at_most(__sk_buff* frame, __u32 at, void* to, __u64 size) {
   __u64 last = size - 1;
