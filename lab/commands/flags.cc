@@ -175,7 +175,7 @@ void add_attach_flag(CLI::App& command, std::optional<Attach>& attach) {
 
 Status choose_attach(std::optional<Attach> asked, Shape& shape) {
   shape.attach = Attach::kInline;
-  if (asked != Attach::kKernel) return {};
+  if (asked == Attach::kInline || (!asked && shape.linked_witnesses)) return {};
   const Status permitted = Network::kernel_permitted();
   if (permitted) shape.attach = Attach::kKernel;
   if (asked && !permitted)

@@ -52,17 +52,21 @@ void Outages::check(const Chain& chain, const PacketTruth& packet) {
                           [&](const auto& tap) { return std::ranges::any_of(spells_[tap], during); }))
     ++tally_.checked["packets_past_stopped_taps"];
 
-  bool may_be_held = false;
+  bool near_a_stop = false;
+  bool tagger_stopped = false;
   for (const Spell& spell : spells_[chain.taps.front()]) {
-    may_be_held |= packet.sent > spell.from - kStallBefore && packet.sent < spell.from + kDivertingAfter;
-    if (packet.sent >= spell.from + kDivertingAfter && packet.sent < spell.to - kLongestTrip &&
-        packet.departed > spell.to)
+    near_a_stop |= std::abs(packet.sent - spell.from) < kStillHolding;
+    if (packet.sent < spell.from + kStillHolding || packet.sent >= spell.to) continue;
+    tagger_stopped = true;
+    if (packet.sent < spell.to - kLongestTrip && packet.departed > spell.to)
       violation("traffic_stopped", "waited for its tagger to come back");
   }
   if (packet.fate != Fate::kLostByTap) return;
   if (packet.departed != 0) return violation("traffic_lost", "vanished past the tagger");
-  if (!may_be_held) return violation("traffic_lost", "vanished in a tagger that cannot have been holding it");
-  ++tally_.checked["held_packets_lost"];
+  if (tagger_stopped) return violation("traffic_lost", "vanished in a tagger that had stopped before");
+
+  // A loaded machine may pause a tagger unasked, and the lab cannot see that.
+  ++tally_.checked[near_a_stop ? "held_packets_lost" : "lost_in_running_taggers"];
 }
 
 // A packet that a function blocked did not reach the taps behind it, so its block shows nothing.

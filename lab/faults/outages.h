@@ -13,12 +13,9 @@ namespace cw::lab {
 // clean which a dead tap let pass. It reads no clock, and may be called from any thread.
 class Outages {
  public:
-  // A tagger may have lost its CPU this long before it was stopped.
-  static constexpr Nanos kStallBefore = kSecond;
-
-  // How long after that its kernel program may go on diverting: `max_delay`, and the time that a signal
+  // How long a stopped tagger's kernel program may go on diverting: `max_delay`, and the time that a signal
   // takes.
-  static constexpr Nanos kDivertingAfter = 100 * kMillisecond;
+  static constexpr Nanos kStillHolding = 100 * kMillisecond;
 
   // A packet takes less than this to pass every tap, unless it waits for one.
   static constexpr Nanos kLongestTrip = 500 * kMillisecond;

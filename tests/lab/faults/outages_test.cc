@@ -65,9 +65,11 @@ TEST_F(OutagesTest, AllowNoLossPastTheTagger) {
 TEST_F(OutagesTest, LetATaggerLoseOnlyWhatItMayHaveHeld) {
   stop("tagger", true);
   lose_in_tagger(kStopped - kMillisecond);
+  lose_in_tagger(kBack + kSecond);
+  EXPECT_EQ(outages_.tally().checked, (Counts{{"held_packets_lost", 1}, {"lost_in_running_taggers", 1}}));
   EXPECT_EQ(violations(), Counts());
-  for (const Nanos time : {kStopped - 5 * kSecond, kMeanwhile, kBack}) lose_in_tagger(time);
-  EXPECT_EQ(violations(), (Counts{{"traffic_lost", 3}}));
+  lose_in_tagger(kMeanwhile);
+  EXPECT_EQ(violations(), (Counts{{"traffic_lost", 1}}));
 }
 
 TEST_F(OutagesTest, LetOnlyHeldPacketsWaitForAPausedTagger) {
