@@ -173,13 +173,17 @@ void add_attach_flag(CLI::App& command, std::optional<Attach>& attach) {
       "Taps watch devices, or forward; kernel where it is permitted");
 }
 
-Status choose_attach(std::optional<Attach> asked, Shape& shape) {
-  shape.attach = Attach::kInline;
-  if (asked == Attach::kInline || (!asked && shape.linked_witnesses)) return {};
+Result<Attach> choose_attach(std::optional<Attach> asked) {
+  if (asked == Attach::kInline) return Attach::kInline;
   const Status permitted = Network::kernel_permitted();
-  if (permitted) shape.attach = Attach::kKernel;
-  if (asked && !permitted)
-    return fail(Code::kDenied, "--attach kernel needs root: {}", permitted.error().message);
+  if (asked && !permitted) return fail(Code::kDenied, "--attach kernel needs root: {}", permitted.error().message);
+  return permitted ? Attach::kKernel : Attach::kInline;
+}
+
+Status choose_attach(std::optional<Attach> asked, Shape& shape) {
+  const Result<Attach> attach = choose_attach(!asked && shape.linked_witnesses ? Attach::kInline : asked);
+  if (!attach) return attach.error();
+  shape.attach = *attach;
   return {};
 }
 

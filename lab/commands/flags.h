@@ -17,7 +17,8 @@ void add_shape_flags(CLI::App& command, Shape& shape);
 
 void add_attach_flag(CLI::App& command, std::optional<Attach>& attach);
 
-// Sets the shape's attachment to the one asked for, or else to the kernel's where this process may use it.
+// The attachment that was asked for, or else the kernel's where this process and the shape may use it.
+Result<Attach> choose_attach(std::optional<Attach> asked);
 Status choose_attach(std::optional<Attach> asked, Shape& shape);
 
 }  // namespace cw::lab

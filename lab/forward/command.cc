@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "lab/commands/flags.h"
 #include "lab/forward/trial.h"
 
 namespace cw::lab {
@@ -16,6 +17,7 @@ struct Options {
   size_t batch = TrialSettings().batch;
   double link_mbit = 100;
   std::string only;
+  Attach attach = Attach::kInline;
   bool json = false;
 };
 
@@ -26,8 +28,9 @@ struct Contender {
 };
 
 std::vector<Contender> contenders_for(const Options& options) {
+  const bool kernel = options.attach == Attach::kKernel;
   const std::array chains{std::pair{"plain", &make_plain_chain},
-                          std::pair{"chainwitness", &make_witnessed_chain},
+                          std::pair{"chainwitness", kernel ? &make_watched_chain : &make_witnessed_chain},
                           std::pair{"trailer", &make_trailer_chain}};
   const auto duration = static_cast<Nanos>(options.seconds * kSecond / (2 * chains.size() * kRounds));
   std::vector<Contender> contenders;
@@ -35,7 +38,7 @@ std::vector<Contender> contenders_for(const Options& options) {
     for (const auto& [name, make] : chains) {
       contenders.push_back(
           {std::string(link_bound ? "link_" : "") + name,
-           {make, options.seed, duration, options.batch, link_bound ? options.link_mbit * 1e6 : 0}});
+           {make, options.seed, duration, options.batch, link_bound ? options.link_mbit * 1e6 : 0, kernel}});
     }
   }
   std::erase_if(contenders,
@@ -57,6 +60,7 @@ void report(const Options& options, std::vector<Contender>& contenders) {
     fields[name + "_pps"] = std::llround(median.packets_per_second);
     if (name.ends_with("chainwitness")) fields[name + "_clean_share"] = vouched;
   }
+  fields["attach"] = attach_name(options.attach);
   fields["batch"] = options.batch;
   fields["link_mbit"] = options.link_mbit;
   if (options.json) fmt::print("{}\n", fields.dump());
@@ -98,7 +102,14 @@ void add_bench_forward(CLI::App& bench) {
       ->check(CLI::IsMember(
           {"plain", "chainwitness", "trailer", "link_plain", "link_chainwitness", "link_trailer"}));
   command.add_flag("--json", options->json, "End with one JSON object");
-  cli::on_run(command, [options]() -> Result<int> { return run(*options); });
+  const auto asked = std::make_shared<std::optional<Attach>>();
+  add_attach_flag(command, *asked);
+  cli::on_run(command, [options, asked]() -> Result<int> {
+    const Result<Attach> attach = choose_attach(*asked);
+    if (!attach) return attach.error();
+    options->attach = *attach;
+    return run(*options);
+  });
 }
 
 }  // namespace cw::lab

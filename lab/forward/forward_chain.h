@@ -4,13 +4,13 @@
 #include <memory>
 
 #include "io/udp.h"
-#include "lab/forward/stand_ins.h"
+#include "lab/forward/links.h"
 
 namespace cw::lab {
 
 inline constexpr uint32_t kForwardVni = 100;
 
-// An entry, three functions that pass everything, and an exit, each with its own loopback socket. One
+// An entry, three functions that pass everything, and an exit, each with its own socket. One
 // thread turns them all, so that its CPU time is the cost of the whole chain.
 class ForwardChain {
  public:
@@ -24,6 +24,9 @@ class ForwardChain {
   // What has had to cross the last link beside the packets so far, with its own headers.
   virtual uint64_t side_bytes() const { return 0; }
 
+  // What threads of its own have used so far.
+  virtual Nanos side_cpu() const { return 0; }
+
   // For how long a trickle of packets must follow the last timed one, for the chain to vouch for it.
   virtual Nanos tail() const { return 0; }
 
@@ -34,6 +37,7 @@ class ForwardChain {
 
 struct ForwardWiring {
   uint64_t seed = 0;
+  const ForwardLinks& links;
   io::Endpoint egress;
 
   // Given where the exit listens, returns where the last function must send to reach it.
@@ -51,5 +55,8 @@ MadeChain make_trailer_chain(const ForwardWiring& wiring);
 
 // A tagger, functions that link their witnesses, an exit, and the verifier that pulls them all.
 MadeChain make_witnessed_chain(const ForwardWiring& wiring);
+
+// The plain chain, with all its hops, watched by those taps from the kernel. Its links must be veths.
+MadeChain make_watched_chain(const ForwardWiring& wiring);
 
 }  // namespace cw::lab

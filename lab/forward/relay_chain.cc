@@ -54,7 +54,7 @@ class RelayChain : public ForwardChain {
     auto chain = std::make_unique<RelayChain>();
     std::vector<Relay>& relays = chain->relays_;
     for (size_t i = 0; i < kForwardFunctions + 2; ++i) {
-      Result<io::UdpSocket> socket = io::UdpSocket::open(kAnyLoopbackPort);
+      Result<io::UdpSocket> socket = wiring.links.open(i);
       if (!socket) return socket.error();
       relays.emplace_back(std::move(*socket));
     }

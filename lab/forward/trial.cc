@@ -22,10 +22,10 @@ class Trial {
   Result<TrialResult> run() {
     if (Status warm = turn_for(settings_.duration / 10); !warm) return warm.error();
     const uint64_t received = probe_.received();
-    const Nanos cpu = chain_cpu_;
+    const Nanos cpu = chain_cpu_ + chain_.side_cpu();
     const Nanos start = io::monotonic_now();
     if (Status ran = turn_for(settings_.duration); !ran) return ran.error();
-    const Nanos spent = link_ != nullptr ? io::monotonic_now() - start : chain_cpu_ - cpu;
+    const Nanos spent = link_ != nullptr ? io::monotonic_now() - start : chain_cpu_ + chain_.side_cpu() - cpu;
     const double rate = static_cast<double>(probe_.received() - received) * kSecond / spent;
 
     if (Status drained = drain(); !drained) return drained.error();
@@ -86,18 +86,20 @@ class Trial {
 }  // namespace
 
 Result<TrialResult> run_trial(const TrialSettings& settings) {
-  Result<io::UdpSocket> probe_socket = io::UdpSocket::open(kAnyLoopbackPort);
+  const auto links = ForwardLinks::lay(settings.veths, settings.link_bits_per_second > 0);
+  if (!links) return links.error();
+  Result<io::UdpSocket> probe_socket = (*links)->open(ForwardLinks::kProbe);
   if (!probe_socket) return probe_socket.error();
   Probe probe(std::move(*probe_socket), settings.seed);
 
   std::optional<SlowLink> link;
   if (settings.link_bits_per_second > 0) {
-    Result<io::UdpSocket> link_socket = io::UdpSocket::open(kAnyLoopbackPort);
+    Result<io::UdpSocket> link_socket = (*links)->open_slow_link();
     if (!link_socket) return link_socket.error();
     link.emplace(std::move(*link_socket), settings.link_bits_per_second);
   }
   const auto last_link = [&](const io::Endpoint& exit) { return link ? link->lead_to(exit) : exit; };
-  const MadeChain chain = settings.make_chain({settings.seed, probe.local(), last_link});
+  const MadeChain chain = settings.make_chain({settings.seed, **links, probe.local(), last_link});
   if (!chain) return chain.error();
   return Trial(settings, probe, **chain, link ? &*link : nullptr).run();
 }

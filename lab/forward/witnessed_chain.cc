@@ -22,31 +22,42 @@ class WitnessedChain : public ForwardChain {
         verifier_(runtime_, tally_),
         settings_(bench_chain(1, kForwardVni, seed)) {}
 
-  Status build(const ForwardWiring& wiring) {
-    Status made = add_tap(tap::Role::kTagger, *settings_.mutable_tagger());
-    for (pb::Function& function : *settings_.mutable_functions()) {
-      if (made) made = add_tap(tap::Role::kWitness, *function.mutable_witness());
-    }
-    if (made) made = add_tap(tap::Role::kExit, *settings_.mutable_exit());
-    if (!made) return made;
-
+  Status build_inline(const ForwardWiring& wiring) {
+    if (Status added = add_taps(wiring); !added) return added;
     endpoints_["exit"] = wiring.last_link(endpoints_["exit"]);
     endpoints_["egress"] = wiring.egress;
     settings_.set_egress_address("egress");
-    for (node::TapPump& pump : pumps_) {
-      for (const auto& [name, endpoint] : endpoints_) pump.set_endpoint(name, endpoint);
-      if (Status set = pump.set_chain(settings_); !set) return set;
-    }
-    verifier_.assign(settings_, 1, 1);
-    return {};
+    return start();
   }
 
-  io::Endpoint entrance() const override { return endpoints_.at("tagger"); }
+  Status build_watching(const ForwardWiring& wiring) {
+    MadeChain plain = make_plain_chain(wiring);
+    if (!plain) return plain.error();
+    watched_ = std::move(*plain);
+    settings_.mutable_tagger()->add_points(ForwardLinks::point_after(0));
+    for (size_t hop = 1; pb::Function& function : *settings_.mutable_functions()) {
+      function.mutable_witness()->add_points(wiring.links.point_before(hop));
+      function.mutable_witness()->add_return_points(ForwardLinks::point_after(hop++));
+    }
+    settings_.mutable_exit()->add_points(wiring.links.point_before(ForwardLinks::kExit));
+    if (Status added = add_taps(wiring); !added) return added;
+    return start();
+  }
+
+  io::Endpoint entrance() const override { return watched_ ? watched_->entrance() : endpoints_.at("tagger"); }
+  Nanos side_cpu() const override { return cpu_time(CLOCK_PROCESS_CPUTIME_ID) - cpu_time(); }
   Nanos tail() const override { return kSecond; }
   uint64_t side_bytes() const override { return side_bytes_; }
 
+  // A tap in the kernel has its turn when a server's would: for a filling ring, a deadline or a pull.
   void turn() override {
-    for (node::TapPump& pump : pumps_) pump.turn();
+    if (watched_) watched_->turn();
+    const uint32_t woken = watched_ ? io::wait_readable(rings_, 0) : UINT32_MAX;
+    for (size_t i = 0; i < pumps_.size(); ++i) {
+      if ((woken >> i & 1) == 0 && pumps_[i].next_deadline() > io::monotonic_now()) continue;
+      while (!pumps_[i].turn().drained && watched_) {
+      }
+    }
     runtime_.turn();
   }
 
@@ -61,17 +72,39 @@ class WitnessedChain : public ForwardChain {
   }
 
  private:
-  Status add_tap(tap::Role role, pb::Tap& tap) {
-    Result<io::UdpSocket> socket = io::UdpSocket::open(kAnyLoopbackPort);
+  Status add_taps(const ForwardWiring& wiring) {
+    Status made = add_tap(tap::Role::kTagger, *settings_.mutable_tagger(), wiring);
+    for (pb::Function& function : *settings_.mutable_functions()) {
+      if (made) made = add_tap(tap::Role::kWitness, *function.mutable_witness(), wiring);
+    }
+    return made ? add_tap(tap::Role::kExit, *settings_.mutable_exit(), wiring) : made;
+  }
+
+  Status start() {
+    for (node::TapPump& pump : pumps_) {
+      for (const auto& [name, endpoint] : endpoints_) pump.set_endpoint(name, endpoint);
+      if (Status set = pump.set_chain(settings_); !set) return set;
+      if (const std::string trouble = pump.stats().kernel.trouble; !trouble.empty()) return Error{Code::kIo, trouble};
+    }
+    verifier_.assign(settings_, 1, 1);
+    return {};
+  }
+
+  // A tap in the kernel has a socket too, which gets nothing.
+  Status add_tap(tap::Role role, pb::Tap& tap, const ForwardWiring& wiring) {
+    Result<io::UdpSocket> socket = watched_ ? io::UdpSocket::open(kAnyLoopbackPort) : wiring.links.open(pumps_.size());
     if (!socket) return socket.error();
     const std::string& name = tap.node();
+    auto watcher = watched_ ? kernel::Watcher::open({.role = role, .node = name}) : std::unique_ptr<kernel::Watcher>();
+    if (!watcher) return watcher.error();
+    if (*watcher) rings_.push_back((*watcher)->fd());
     tap.set_packet_address(name);
     endpoints_[name] = socket->local();
     std::vector<io::UdpSocket> sockets;
     sockets.push_back(std::move(*socket));
     node::TapPump& pump =
         pumps_.emplace_back(tap::TapOptions{role, name, runtime_.random()}, std::move(sockets),
-                            role == tap::Role::kWitness ? &function_ : nullptr);
+                            role == tap::Role::kWitness && !watched_ ? &function_ : nullptr, std::move(*watcher));
     runtime_.serve_as(name);
     runtime_.serve(tap::kPull, [this, &pump, role](const std::string& request, const Runtime::Reply& reply) {
       reply(serve_pull(pump, role, request));
@@ -92,6 +125,8 @@ class WitnessedChain : public ForwardChain {
   }
 
   PassEverything function_;
+  std::unique_ptr<ForwardChain> watched_;  // Null if the taps forward.
+  std::vector<int> rings_;
   std::deque<node::TapPump> pumps_;
   InlineRuntime runtime_;
   CountingSink tally_;
@@ -101,12 +136,15 @@ class WitnessedChain : public ForwardChain {
   uint64_t side_bytes_ = 0;
 };
 
-}  // namespace
-
-MadeChain make_witnessed_chain(const ForwardWiring& wiring) {
+MadeChain make(const ForwardWiring& wiring, Status (WitnessedChain::*build)(const ForwardWiring&)) {
   auto chain = std::make_unique<WitnessedChain>(wiring.seed);
-  if (const Status built = chain->build(wiring); !built) return built.error();
+  if (const Status built = (*chain.*build)(wiring); !built) return built.error();
   return std::unique_ptr<ForwardChain>(std::move(chain));
 }
+
+}  // namespace
+
+MadeChain make_witnessed_chain(const ForwardWiring& wiring) { return make(wiring, &WitnessedChain::build_inline); }
+MadeChain make_watched_chain(const ForwardWiring& wiring) { return make(wiring, &WitnessedChain::build_watching); }
 
 }  // namespace cw::lab

@@ -10,12 +10,6 @@
 namespace cw::lab {
 namespace {
 
-// Room for a capture's jumbo frames.
-constexpr int kWireMtu = 65'000;
-
-// Both ends of every wire have it, so they need no ARP.
-constexpr const char* kWireMac = "02:00:00:00:00:01";
-
 constexpr int kOverlayHeaders = 50;
 constexpr int kTcpHeaders = 40;
 
@@ -58,38 +52,26 @@ Status Network::kernel_permitted() {
 Result<std::unique_ptr<Network>> Network::lay(const Plan& plan, const std::string& host) {
   std::unique_ptr<Network> network(new Network(plan, host));
   if (plan.shape.attach == Attach::kInline) return network;
-  for (std::optional<Namespace>* made : {&network->switch_, &network->far_ends_}) {
-    auto fresh = Namespace::make();
-    if (!fresh) return fresh.error();
-    *made = std::move(*fresh);
-  }
   if (Status made = network->make_wires(); !made) return made.error();
   if (Status joined = plan.shape.has_overlay() ? network->join_other_hosts() : Status(); !joined)
     return joined.error();
-  network->in_switch_.emplace(*network->switch_);
+  network->in_switch_.emplace(network->wires_->near);
   return network;
 }
 
-Status Network::make_wires() const {
-  std::string near;
-  std::string far;
+Status Network::make_wires() {
+  std::vector<Veth> veths;
+  std::string addresses;
   for (size_t server = 0; server < plan_.servers.size(); ++server) {
     if (plan_.servers[server].host != host_) continue;
-    for (Wire wire{server}; wire.number <= plan_.path.functions.size(); ++wire.number) {
-      const std::string end = fmt::format("name {} address {} mtu {}", wire.device(), kWireMac, kWireMtu);
-      constexpr const char* kRaise = "address add {1}/31 dev {0}\nlink set {0} arp off up\n";
-      near += fmt::format("link add {0} type veth peer {0} netns {1}\n", end, far_ends_->path());
-      near += fmt::format(kRaise, wire.device(), wire.switch_address());
-      far += fmt::format(kRaise, wire.device(), wire.far_address());
-    }
-    near +=
-        fmt::format("address add {0}/32 dev {1}\n", Wire{server}.servers_address(), Wire{server}.device());
+    for (Wire wire{server}; wire.number <= plan_.path.functions.size(); ++wire.number)
+      veths.push_back({wire.device(), wire.switch_address(), wire.far_address()});
+    addresses += fmt::format("address add {}/32 dev {}\n", Wire{server}.servers_address(), Wire{server}.device());
   }
-  for (const auto& [side, commands] : {std::pair(&*switch_, &near), std::pair(&*far_ends_, &far)}) {
-    const Namespace::Visit visit(*side);
-    if (Status done = run_batch("ip", *commands); !done) return done;
-  }
-  return {};
+  Result<Veths> laid = Veths::lay(veths);
+  if (!laid) return laid.error();
+  const Namespace::Visit visit(wires_.emplace(std::move(*laid)).near);
+  return run_batch("ip", addresses);
 }
 
 // A VXLAN device keeps its socket in the namespace from which it was made. It fragments what the machine's
@@ -108,7 +90,7 @@ Status Network::join_other_hosts() const {
     routes +=
         fmt::format("neighbour add {} lladdr {} dev overlay\n", overlay_address(host), overlay_mac(host));
     routes += fmt::format("route add {} dev overlay advmss {}\n", overlay_address(host),
-                          std::min(underlay->mtu, kWireMtu) - kOverlayHeaders - kTcpHeaders);
+                          std::min(underlay->mtu, kVethMtu) - kOverlayHeaders - kTcpHeaders);
     tunnels += fmt::format("fdb add {} dev overlay dst {} port {}\n", overlay_mac(host), underlay->address,
                            overlay_port(shape, host));
   }
@@ -116,13 +98,13 @@ Status Network::join_other_hosts() const {
     const std::string& host = plan_.servers[server].host;
     if (host == host_) continue;
     routes += fmt::format("route add {} via {} dev overlay mtu lock {}\n", Wire{server}.servers_subnet(),
-                          plan_.node_address(host), kWireMtu);
+                          plan_.node_address(host), kVethMtu);
   }
   Status done = run_batch(
       "ip",
       fmt::format("link add name overlay address {} mtu {} netns {} type vxlan id 1 dstport {} nolearning\n",
-                  overlay_mac(own), kWireMtu, switch_->path(), overlay_port(shape, own)));
-  const Namespace::Visit visit(*switch_);
+                  overlay_mac(own), kVethMtu, wires_->near.path(), overlay_port(shape, own)));
+  const Namespace::Visit visit(wires_->near);
   if (done) done = run_batch("ip", routes);
   return done ? run_batch("bridge", tunnels) : done;
 }
@@ -130,8 +112,8 @@ Status Network::join_other_hosts() const {
 Result<io::UdpSocket> Network::open(size_t server, Stage stage, bool any_port) const {
   HostPort address = plan_.stage_address(server, stage);
   if (any_port) address.port = 0;
-  if (!switch_) return io::UdpSocket::open(format_host_port({plan_.servers[server].listen, address.port}));
-  const Namespace::Visit visit(is_link(stage) ? *switch_ : *far_ends_);
+  if (!wires_) return io::UdpSocket::open(format_host_port({plan_.servers[server].listen, address.port}));
+  const Namespace::Visit visit(is_link(stage) ? wires_->near : wires_->far);
   auto socket = io::UdpSocket::open(format_host_port(address));
   if (!socket || is_link(stage)) return socket;
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "lab/live/namespace.h"
 #include "lab/live/plan.h"
+#include "lab/live/veths.h"
 
 namespace cw::lab {
 
@@ -27,13 +27,12 @@ class Network {
  private:
   Network(const Plan& plan, std::string host) : plan_(plan), host_(std::move(host)) {}
 
-  Status make_wires() const;
+  Status make_wires();
   Status join_other_hosts() const;
 
   const Plan& plan_;
   std::string host_;
-  std::optional<Namespace> switch_;
-  std::optional<Namespace> far_ends_;
+  std::optional<Veths> wires_;  // The switch is the near side.
   std::optional<Namespace::Visit> in_switch_;
 };
 
