@@ -52,21 +52,22 @@ void Outages::check(const Chain& chain, const PacketTruth& packet) {
                           [&](const auto& tap) { return std::ranges::any_of(spells_[tap], during); }))
     ++tally_.checked["packets_past_stopped_taps"];
 
-  bool near_a_stop = false;
-  bool tagger_stopped = false;
-  for (const Spell& spell : spells_[chain.taps.front()]) {
-    near_a_stop |= std::abs(packet.sent - spell.from) < kStillHolding;
-    if (packet.sent < spell.from + kStillHolding || packet.sent >= spell.to) continue;
-    tagger_stopped = true;
-    if (packet.sent < spell.to - kLongestTrip && packet.departed > spell.to)
-      violation("traffic_stopped", "waited for its tagger to come back");
+  const bool lost = packet.fate == Fate::kLostByTap;
+  if (lost && packet.departed != 0) return violation("traffic_lost", "vanished past the tagger");
+  for (Spell& spell : spells_[chain.taps.front()]) {
+    if (packet.sent < spell.from - kOneHold || packet.sent >= spell.to) continue;
+    if (!lost && (packet.sent > spell.to - kLongestTrip || packet.departed < spell.to)) return;
+    if (packet.sent < spell.from + kOneHold) return void(++tally_.checked["held_at_a_stop"]);
+    if (!spell.late_hold) spell.late_hold = packet.sent;
+    if (packet.sent < spell.dead_from &&
+        std::abs(packet.sent - *spell.late_hold) < kOneHold)
+      return void(++tally_.checked["held_after_a_stop"]);
+    return lost ? violation("traffic_lost", "vanished in a tagger that had stopped before")
+                : violation("traffic_stopped", "waited for its tagger to come back");
   }
-  if (packet.fate != Fate::kLostByTap) return;
-  if (packet.departed != 0) return violation("traffic_lost", "vanished past the tagger");
-  if (tagger_stopped) return violation("traffic_lost", "vanished in a tagger that had stopped before");
 
   // A loaded machine may pause a tagger unasked, and the lab cannot see that.
-  ++tally_.checked[near_a_stop ? "held_packets_lost" : "lost_in_running_taggers"];
+  if (lost) ++tally_.checked["lost_in_running_taggers"];
 }
 
 // A packet that a function blocked did not reach the taps behind it, so its block shows nothing.

@@ -3,6 +3,7 @@
 #include "lab/forward/tap_line.h"
 #include "lab/forward/trailer.h"
 #include "lab/forward/trial.h"
+#include "lab/live/network.h"
 #include "lab/traffic/packet_builder.h"
 #include "packet/vxlan.h"
 
@@ -35,6 +36,13 @@ TEST(ForwardTrial, EveryChainDeliversEveryPacket) {
       EXPECT_GT(result->packets, 0);
     }
   }
+}
+
+TEST(ForwardTrial, TapsInTheKernelAccountForEveryPacket) {
+  if (const Status permitted = Network::kernel_permitted(); !permitted) GTEST_SKIP() << permitted.error().message;
+  const Result<TrialResult> result = run_trial({.make_chain = make_watched_chain, .duration = 100 * kMillisecond, .veths = true});
+  ASSERT_TRUE(result) << result.error().message;
+  EXPECT_GT(result->packets, 0);
 }
 
 // One hop, which does `harm` to each batch.

@@ -66,18 +66,21 @@ TEST_F(OutagesTest, LetATaggerLoseOnlyWhatItMayHaveHeld) {
   stop("tagger", true);
   lose_in_tagger(kStopped - kMillisecond);
   lose_in_tagger(kBack + kSecond);
-  EXPECT_EQ(outages_.tally().checked, (Counts{{"held_packets_lost", 1}, {"lost_in_running_taggers", 1}}));
+  EXPECT_EQ(outages_.tally().checked, (Counts{{"held_at_a_stop", 1}, {"lost_in_running_taggers", 1}}));
   EXPECT_EQ(violations(), Counts());
   lose_in_tagger(kMeanwhile);
   EXPECT_EQ(violations(), (Counts{{"traffic_lost", 1}}));
 }
 
-TEST_F(OutagesTest, LetOnlyHeldPacketsWaitForAPausedTagger) {
+TEST_F(OutagesTest, LetAPausedTaggerKeepOnlyOneHoldsPackets) {
   stop("tagger", false);
-  pass(kStopped - kMillisecond, kBack + 1);
-  EXPECT_EQ(violations(), Counts());
   pass(kMeanwhile, kBack + 1);
-  EXPECT_EQ(violations(), (Counts{{"traffic_stopped", 1}}));
+  lose_in_tagger(kMeanwhile + kMillisecond);
+  EXPECT_EQ(outages_.tally().checked.at("held_after_a_stop"), 2);
+  EXPECT_EQ(violations(), Counts());
+  pass(kMeanwhile + 200 * kMillisecond, kBack + 1);
+  lose_in_tagger(kMeanwhile + 200 * kMillisecond);
+  EXPECT_EQ(violations(), (Counts{{"traffic_lost", 1}, {"traffic_stopped", 1}}));
 }
 
 TEST_F(OutagesTest, AllowNothingCleanThatADeadTapLetPass) {

@@ -45,6 +45,15 @@ TEST(Trial, APacketLedAroundAPausedWitnessIsNoInjection) {
   expect_right(run(options));
 }
 
+TEST(Trial, TrafficOutlivesEveryProcessWithTapsInTheKernel) {
+  if (const Status permitted = Network::kernel_permitted(); !permitted) GTEST_SKIP() << permitted.error().message;
+  TrialOptions options = light_run({"everything_kill", "everything_pause"}, 7 * kSecond);
+  options.shape.attach = Attach::kKernel;
+  const TrialResult result = run(options);
+  expect_right(result);
+  EXPECT_THAT(result.summary.all().checked, Contains(Key("packets_past_stopped_taps")));
+}
+
 TEST(Trial, RefusesAnUnknownKind) {
   EXPECT_EQ(run_trial({.kinds = {"meteor"}}).error().message, "no fault is called meteor; see --list");
 }

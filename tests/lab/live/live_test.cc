@@ -78,14 +78,6 @@ TEST(Live, CarriesACaptureUnchanged) {
   EXPECT_GT(tally.offered, 500);
 }
 
-TEST(Live, FindsEveryKindWithFunctionsOnOtherServers) {
-  Workload workload = tampered_workload();
-  workload.trains_from = 500;
-  const Tally tally = run({.servers_per_host = 4, .ledgers = 3, .replicas = 3}, workload);
-  expect_right(tally);
-  expect_every_kind_found(tally);
-}
-
 class OnWires : public testing::Test {
   void SetUp() override {
     if (const Status permitted = Network::kernel_permitted(); !permitted)
@@ -94,6 +86,14 @@ class OnWires : public testing::Test {
 };
 
 const Shape kWired{.servers_per_host = 4, .ledgers = 3, .replicas = 3, .attach = Attach::kKernel};
+
+TEST_F(OnWires, FindsEveryKindWithFunctionsOnOtherServers) {
+  Workload workload = tampered_workload();
+  workload.trains_from = 500;
+  const Tally tally = run(kWired, workload);
+  expect_right(tally);
+  expect_every_kind_found(tally);
+}
 
 TEST_F(OnWires, AnUntappedRunLosesNothing) {
   const Result<Summary> summary = run_untapped(kWired, {.rates = {800, 200}, .trains_from = 500},
