@@ -176,7 +176,8 @@ void add_attach_flag(CLI::App& command, std::optional<Attach>& attach) {
 Result<Attach> choose_attach(std::optional<Attach> asked) {
   if (asked == Attach::kInline) return Attach::kInline;
   const Status permitted = Network::kernel_permitted();
-  if (asked && !permitted) return fail(Code::kDenied, "--attach kernel needs root: {}", permitted.error().message);
+  if (asked && !permitted)
+    return fail(Code::kDenied, "--attach kernel needs root: {}", permitted.error().message);
   return permitted ? Attach::kKernel : Attach::kInline;
 }
 

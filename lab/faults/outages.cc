@@ -59,8 +59,7 @@ void Outages::check(const Chain& chain, const PacketTruth& packet) {
     if (!lost && (packet.sent > spell.to - kLongestTrip || packet.departed < spell.to)) return;
     if (packet.sent < spell.from + kOneHold) return void(++tally_.checked["held_at_a_stop"]);
     if (!spell.late_hold) spell.late_hold = packet.sent;
-    if (packet.sent < spell.dead_from &&
-        std::abs(packet.sent - *spell.late_hold) < kOneHold)
+    if (packet.sent < spell.dead_from && std::abs(packet.sent - *spell.late_hold) < kOneHold)
       return void(++tally_.checked["held_after_a_stop"]);
     return lost ? violation("traffic_lost", "vanished in a tagger that had stopped before")
                 : violation("traffic_stopped", "waited for its tagger to come back");

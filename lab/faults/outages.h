@@ -13,9 +13,9 @@ namespace cw::lab {
 // clean which a dead tap let pass. It reads no clock, and may be called from any thread.
 class Outages {
  public:
-  // A kernel program knows that its tagger has stopped only once a held packet is overdue. So each stop may cost
-  // one hold's packets, whenever that hold comes. They are sent within this time: `max_delay`, with room for
-  // a slow signal or source.
+  // A kernel program knows that its tagger has stopped only once a held packet is overdue. So each stop may
+  // cost one hold's packets, whenever that hold comes. They are sent within this time: `max_delay`, with room
+  // for a slow signal or source.
   static constexpr Nanos kOneHold = 100 * kMillisecond;
 
   // A packet takes less than this to pass every tap, unless it waits for one.

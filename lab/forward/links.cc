@@ -43,7 +43,8 @@ Result<io::UdpSocket> ForwardLinks::open(size_t hop) const {
 Result<io::UdpSocket> ForwardLinks::open_slow_link() const { return open(kExit, kPort); }
 
 std::string ForwardLinks::point_after(size_t hop) {
-  return format_point({link_to(hop + 1).device, is_near(hop) ? Point::Direction::kTx : Point::Direction::kRx, kPort});
+  return format_point(
+      {link_to(hop + 1).device, is_near(hop) ? Point::Direction::kTx : Point::Direction::kRx, kPort});
 }
 
 std::string ForwardLinks::point_before(size_t hop) const {

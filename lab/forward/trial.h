@@ -10,7 +10,7 @@ struct TrialSettings {
   Nanos duration = kSecond;
   size_t batch = 256;               // Packets offered in each turn of the chain.
   double link_bits_per_second = 0;  // 0 makes the trial CPU-bound.
-  bool veths = false;  // Or loopback.
+  bool veths = false;               // Or loopback.
 };
 
 struct TrialResult {

@@ -35,7 +35,7 @@ class WitnessedChain : public ForwardChain {
     if (!plain) return plain.error();
     watched_ = std::move(*plain);
     settings_.mutable_tagger()->add_points(ForwardLinks::point_after(0));
-    for (size_t hop = 1; pb::Function& function : *settings_.mutable_functions()) {
+    for (size_t hop = 1; pb::Function & function : *settings_.mutable_functions()) {
       function.mutable_witness()->add_points(wiring.links.point_before(hop));
       function.mutable_witness()->add_return_points(ForwardLinks::point_after(hop++));
     }
@@ -84,7 +84,8 @@ class WitnessedChain : public ForwardChain {
     for (node::TapPump& pump : pumps_) {
       for (const auto& [name, endpoint] : endpoints_) pump.set_endpoint(name, endpoint);
       if (Status set = pump.set_chain(settings_); !set) return set;
-      if (const std::string trouble = pump.stats().kernel.trouble; !trouble.empty()) return Error{Code::kIo, trouble};
+      if (const std::string trouble = pump.stats().kernel.trouble; !trouble.empty())
+        return Error{Code::kIo, trouble};
     }
     verifier_.assign(settings_, 1, 1);
     return {};
@@ -92,19 +93,21 @@ class WitnessedChain : public ForwardChain {
 
   // A tap in the kernel has a socket too, which gets nothing.
   Status add_tap(tap::Role role, pb::Tap& tap, const ForwardWiring& wiring) {
-    Result<io::UdpSocket> socket = watched_ ? io::UdpSocket::open(kAnyLoopbackPort) : wiring.links.open(pumps_.size());
+    Result<io::UdpSocket> socket =
+        watched_ ? io::UdpSocket::open(kAnyLoopbackPort) : wiring.links.open(pumps_.size());
     if (!socket) return socket.error();
     const std::string& name = tap.node();
-    auto watcher = watched_ ? kernel::Watcher::open({.role = role, .node = name}) : std::unique_ptr<kernel::Watcher>();
+    auto watcher =
+        watched_ ? kernel::Watcher::open({.role = role, .node = name}) : std::unique_ptr<kernel::Watcher>();
     if (!watcher) return watcher.error();
     if (*watcher) rings_.push_back((*watcher)->fd());
     tap.set_packet_address(name);
     endpoints_[name] = socket->local();
     std::vector<io::UdpSocket> sockets;
     sockets.push_back(std::move(*socket));
-    node::TapPump& pump =
-        pumps_.emplace_back(tap::TapOptions{role, name, runtime_.random()}, std::move(sockets),
-                            role == tap::Role::kWitness && !watched_ ? &function_ : nullptr, std::move(*watcher));
+    node::TapPump& pump = pumps_.emplace_back(
+        tap::TapOptions{role, name, runtime_.random()}, std::move(sockets),
+        role == tap::Role::kWitness && !watched_ ? &function_ : nullptr, std::move(*watcher));
     runtime_.serve_as(name);
     runtime_.serve(tap::kPull, [this, &pump, role](const std::string& request, const Runtime::Reply& reply) {
       reply(serve_pull(pump, role, request));
@@ -144,7 +147,11 @@ MadeChain make(const ForwardWiring& wiring, Status (WitnessedChain::*build)(cons
 
 }  // namespace
 
-MadeChain make_witnessed_chain(const ForwardWiring& wiring) { return make(wiring, &WitnessedChain::build_inline); }
-MadeChain make_watched_chain(const ForwardWiring& wiring) { return make(wiring, &WitnessedChain::build_watching); }
+MadeChain make_witnessed_chain(const ForwardWiring& wiring) {
+  return make(wiring, &WitnessedChain::build_inline);
+}
+MadeChain make_watched_chain(const ForwardWiring& wiring) {
+  return make(wiring, &WitnessedChain::build_watching);
+}
 
 }  // namespace cw::lab

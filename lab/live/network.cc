@@ -66,7 +66,8 @@ Status Network::make_wires() {
     if (plan_.servers[server].host != host_) continue;
     for (Wire wire{server}; wire.number <= plan_.path.functions.size(); ++wire.number)
       veths.push_back({wire.device(), wire.switch_address(), wire.far_address()});
-    addresses += fmt::format("address add {}/32 dev {}\n", Wire{server}.servers_address(), Wire{server}.device());
+    addresses +=
+        fmt::format("address add {}/32 dev {}\n", Wire{server}.servers_address(), Wire{server}.device());
   }
   Result<Veths> laid = Veths::lay(veths);
   if (!laid) return laid.error();

@@ -39,8 +39,10 @@ TEST(ForwardTrial, EveryChainDeliversEveryPacket) {
 }
 
 TEST(ForwardTrial, TapsInTheKernelAccountForEveryPacket) {
-  if (const Status permitted = Network::kernel_permitted(); !permitted) GTEST_SKIP() << permitted.error().message;
-  const Result<TrialResult> result = run_trial({.make_chain = make_watched_chain, .duration = 100 * kMillisecond, .veths = true});
+  if (const Status permitted = Network::kernel_permitted(); !permitted)
+    GTEST_SKIP() << permitted.error().message;
+  const Result<TrialResult> result =
+      run_trial({.make_chain = make_watched_chain, .duration = 100 * kMillisecond, .veths = true});
   ASSERT_TRUE(result) << result.error().message;
   EXPECT_GT(result->packets, 0);
 }
