@@ -1,35 +1,44 @@
 #include "node/flood_guard.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <numeric>
 
 namespace cw::node {
 namespace {
 
-// Small packets fill a socket in tens of milliseconds, so the guard must act within a few. The kernel's
-// figure for the fill may be too high by a quarter.
+// The kernel's figure for the fill may be too high by a quarter.
 constexpr double kWatchedFill = 0.4;
-constexpr double kDangerousFill = 0.6;
-constexpr Nanos kSpell = 20 * kMillisecond;
-constexpr Nanos kSpellInDanger = 2 * kMillisecond;
+constexpr double kDangerousFill = 0.8;
+
+// Below that, a backlog is a flood only if it would fill the socket this soon.
+constexpr Nanos kHorizon = 100 * kMillisecond;
+
+// Small packets fill a socket in tens of milliseconds, and the guard must then act within a few. But the
+// shorter a spell, the more a wait for the CPU looks like a flood. So a spell is a part of the time left.
+constexpr double kSpellsToOverflow = 6;
+constexpr Nanos kShortestSpell = kMillisecond;
+constexpr Nanos kLongestSpell = 50 * kMillisecond;
 
 constexpr Nanos kLongestTurn = 25 * kMillisecond;  // After a longer one, the wait says nothing of the pace.
+constexpr Nanos kShortWait = 5 * kMillisecond;     // Nothing is shed that has waited less.
 
-// The part of a spell's length by which the wait must shorten.
+// The part of a spell's length by which the wait should shorten.
 constexpr double kLeastGain = 1.0 / 20;
-constexpr double kLeastGainInAFlood = 1.0 / 8;
+constexpr double kGainInAFlood = 1.0 / 8;
 
 // The wait also grows while the tap works through a burst that is over. So a flood must raise the fill by
 // this too.
 constexpr double kLeastRise = 0.03;
 
-// The share of packets that is kept falls after a spell that did not gain, and rises after one that emptied
-// the socket.
-constexpr double kFall = 0.8;
-constexpr double kFallInDanger = 0.5;
-constexpr double kRise = 1.1;
+// For each whole socket of backlog that a tap falls short by, the share that it keeps falls by e to this power.
+constexpr double kSteepness = 5;
+constexpr double kRise = 1.05;  // After a spell in which the tap caught up.
 constexpr double kLeastKept = 0.1;
+
+// For how long packets could go on coming, if none were read.
+double time_left(Nanos wait, double fill) { return fill > 0 ? wait * (1 - fill) / fill : kLongestSpell; }
 
 // The highest limit under which the demands add up to no more than `room`.
 double fair_limit(std::vector<double> demands, double room) {
@@ -52,17 +61,21 @@ std::span<const tap::Lapse> FloodGuard::shed(std::vector<tap::Arrival>& arrivals
   const bool was_watching = std::exchange(watching_, flooded() || queue.fill > kWatchedFill);
   if (!watching_) return lapses_;
   overflowed_ |= queue.overflowing;
-  if (!steady || !was_watching) {
+  if ((!steady && !flooded()) || !was_watching) {
     begin_spell(wait, now);
     highest_fill_ = queue.fill;
   }
-  caught_up_ |= queue.drained;
-  count(arrivals);
-  if (now - spell_began_ >= (queue.fill > kDangerousFill ? kSpellInDanger : kSpell)) {
+  const bool behind = !queue.drained && (wait > kShortWait || queue.fill > kWatchedFill);
+  caught_up_ |= !behind;
+  const double spell = time_left(wait, queue.fill) / kSpellsToOverflow;
+  if (now - spell_began_ >= std::clamp<double>(spell, kShortestSpell, kLongestSpell)) {
     end_spell(wait, queue.fill, now);
     begin_spell(wait, now);
   }
-  if (flooded()) thin(arrivals);
+  count(arrivals);
+  read_ += arrivals.size();
+  if (flooded() && behind) thin(arrivals);
+  passed_ += arrivals.size();
   return lapses_;
 }
 
@@ -111,11 +124,14 @@ void FloodGuard::end_spell(Nanos wait, double fill, Nanos now) {
   const double gain = static_cast<double>(first_wait_ - wait) / (now - spell_began_);
   const bool rose = fill > highest_fill_ + kLeastRise;
   if (rose) highest_fill_ = fill;
+  const bool in_danger = fill > kDangerousFill || -gain * kHorizon > time_left(wait, fill);
   if (caught_up_) {
-    kept_ = std::min(kept_ * kRise, 1.0);
-  } else if (flooded() ? gain < kLeastGainInAFlood : gain < kLeastGain && (rose || overflowed_)) {
-    kept_ = std::max(kept_ * (fill > kDangerousFill ? kFallInDanger : kFall), kLeastKept);
-    room_ = 0;
+    kept_ = std::min(std::max(kept_, (passed_ + 1.0) / (read_ + 1)) * kRise, 1.0);
+  } else if (flooded() || (in_danger && gain < kLeastGain && (rose || overflowed_))) {
+    // The steps add up to the ground that was lost, however the waits for the CPU fall among the spells.
+    const double lost = (kGainInAFlood - gain) * (now - spell_began_) / (wait + time_left(wait, fill));
+    kept_ = std::clamp(kept_ * std::exp(-kSteepness * lost), kLeastKept, 1.0);
+    if (lost > 0) room_ = 0;
   }
   if (flooded()) share_out(now - spell_began_);
 }
@@ -124,6 +140,7 @@ void FloodGuard::begin_spell(Nanos wait, Nanos now) {
   spell_began_ = now;
   first_wait_ = wait;
   caught_up_ = overflowed_ = false;
+  read_ = passed_ = 0;
   if (!demands_.empty()) demands_.clear();
 }
 

@@ -12,8 +12,8 @@ namespace cw::node {
 // Reading a packet costs far less than passing it on. So in a flood a tap reads on and sheds the packets of
 // the tenants that send most, and of their busiest chains, which keeps the queue short for the rest.
 //
-// It is a flood if the socket is well filled and goes on filling while the tap works steadily. A backlog
-// that a stall or a burst left is worked off whole.
+// It is a flood if the socket is about to overflow though the tap works steadily. A backlog that a stall or a
+// burst left is worked off whole, and nothing is shed while the tap keeps up. journal/overload.md says why.
 class FloodGuard {
  public:
   using OwnerOf = std::function<std::optional<tap::Owner>(Bytes datagram)>;
@@ -31,7 +31,6 @@ class FloodGuard {
   // until the next call.
   std::span<const tap::Lapse> shed(std::vector<tap::Arrival>& arrivals, Queue queue, Nanos now);
 
-  // While this holds, the tap has no time to sleep.
   bool flooded() const { return kept_ < 1; }
 
  private:
@@ -65,6 +64,8 @@ class FloodGuard {
   // Each spell's shares are set by the one before.
   Nanos spell_began_ = 0;
   Nanos first_wait_ = 0;
+  size_t read_ = 0;
+  size_t passed_ = 0;
   bool caught_up_ = false;
   bool overflowed_ = false;
   boost::unordered_flat_map<ChainId, Demand> demands_;
