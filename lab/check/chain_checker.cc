@@ -216,7 +216,7 @@ void ChainChecker::advance(Nanos now) {
   }
   const Nanos settled = std::max(now - kHorizon, unsettled - kLongestBlock - 2 * kClockSlack);
   retire(settled);
-  settle(settled);
+  settle(injected_.empty() ? settled : std::min(settled, injected_.front().time));  // It may need a claim.
 
   for (; !injected_.empty(); injected_.pop_front()) {
     const Injected& oldest = injected_.front();

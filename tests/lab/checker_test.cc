@@ -85,7 +85,7 @@ class CheckerTest : public testing::Test {
     truth_.through = kForever;
     checker.add(truth_);
     auto next = verdicts_.begin();
-    const Nanos end = kStart + kPackets * kGap + 20 * kSecond;
+    const Nanos end = std::max(kStart + kPackets * kGap, verdicts_.back().last_time) + 20 * kSecond;
     for (Nanos now = kStart; now < end; now += 100 * kMillisecond) {
       const auto due = [&] {
         return next->last_time + delay + (next - verdicts_.begin() >= late_from_ ? 4 * kSecond : 0);
@@ -369,6 +369,17 @@ TEST_F(CheckerTest, MovesAnEventOnToMakeRoomForOneThatFitsOnlyItsFinding) {
                     {Kind::kInject, 1, "dpi>exit", connection_of(0), {{Kind::kDrop, "dpi>exit"}}}};
   verdicts_.insert(verdicts_.begin() + place_of(401), stray);
   EXPECT_THAT(check().examples, IsEmpty());
+}
+
+TEST_F(CheckerTest, KeepsAVagueFindingUntilItsInjectionIsSettled) {
+  inject_near(250);
+  accuse(250, Kind::kInject, "dpi>exit");
+  verdict_of(250).findings[0].others = {{Kind::kDrop, "dpi>exit"}};
+  const Nanos later = kStart + 50 * kSecond;
+  truth_.packets.push_back({later, later, connection_id(connection_of(kPackets + 1)), kPackets});
+  verdicts_.push_back(
+      {.log = 1, .block = 40, .packets = 1, .first_time = later, .last_time = later, .outcome = Outcome::kClean});
+  EXPECT_THAT(check(300 * kMillisecond, true).examples, IsEmpty());
 }
 
 TEST_F(CheckerTest, LetsFlowsGoOnAfterTheRecordOfAGapButSkipNothingMore) {
