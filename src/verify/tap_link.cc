@@ -225,6 +225,7 @@ void TapLink::take_start(Feed& feed, const tap::LogStart& start) {
   feed.next.run = start.run;
   feed.started = true;
   feed.state = Feed::State::kLive;
+  feed.held_in_sweep = sweeps_;  // The last sweep spoke of none of the runs that follow.
 }
 
 void TapLink::freeze(Feed& feed, Feed::State state) {

@@ -68,6 +68,7 @@ class Counter final : public verify::TapLink::Reader {
   void on_start(size_t, const tap::LogStart&, Nanos) override { ++starts; }
   void on_runs(size_t, std::vector<tap::Run> runs, Nanos) override {
     for (const tap::Run& run : runs) packets += run.count;
+    hear_runs();
   }
   void on_evidence(size_t, tap::Evidence) override { ++answers; }
   void on_hurried(size_t) override {}
@@ -76,6 +77,7 @@ class Counter final : public verify::TapLink::Reader {
   void expect_runs(size_t) const override {}
 
   verify::TapLink::Feed feed{.reader = this, .settings_version = 1, .next = {.key = {.chain = 1}}};
+  std::function<void()> hear_runs = [] {};
   int starts = 0;
   int answers = 0;
   uint64_t packets = 0;
@@ -115,6 +117,31 @@ TEST_F(LinkAlone, APausedFeedGoesOnWhereItStopped) {
   }
   EXPECT_EQ(paused.packets, steady.packets);
   EXPECT_EQ(paused.starts, 1);
+}
+
+// An idle chain takes its feeds' progress for its own until it hears of a run.
+TEST_F(LinkAlone, AFeedThatGoesOnIsNoFurtherUntilItsRunsAreRead) {
+  Counter reader("acme");
+  const auto one = link("one:1");
+  const auto poll_for_a_second = [&] {
+    for (int round = 0; round < 10; ++round) {
+      one->sweep();
+      one->poll();
+      rig_.run_traffic(100 * kMillisecond);
+    }
+  };
+  one->subscribe(reader.feed);
+  poll_for_a_second();
+  one->pause(reader.feed);
+  const Nanos paused_at = one->through(reader.feed);
+  poll_for_a_second();
+
+  std::vector<Nanos> claimed;
+  reader.hear_runs = [&] { claimed.push_back(one->through(reader.feed)); };
+  one->unpause(reader.feed);
+  poll_for_a_second();
+  ASSERT_FALSE(claimed.empty());
+  EXPECT_EQ(claimed.front(), paused_at);
 }
 
 TEST_F(LinkAlone, ATenantsQuestionDoesNotWaitBehindAnothersThousands) {
