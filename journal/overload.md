@@ -72,6 +72,32 @@ shed. The other chains' packets wait several milliseconds meanwhile, so they kee
 may read `timing_noise`. Shares are by chain, so a tenant with many chains gets many. A flood of single datagrams costs
 nearly as much to read as to pass on, and can still fill the socket.
 
+### The guard made overload collapse
+
+At 1.6 million packets/s coverage had fallen from 56% to 5.9%, with 13 of 16 million packets in `tap_overflow` blocks. We first blamed the taps'
+logs, and then the evidence that the verifier asks for. Neither was it. On four starved cores, at 200,000 and 280,000 packets/s, the taps lost 703,000 and
+988,000 packets with the guard, and 50,000 and none with it switched off. Those are single runs at a load average of 70.
+
+The guard had been made quick for floods of small packets. Above 60% full it halved its share after any 2 ms without gain, and on a busy
+machine that is any wait for the CPU. It then took half a second to rise from a tenth. All that time it shed with an empty socket, and did not sleep. So it
+ran at nine times the usual weight against the next tap, and sent that one smaller messages.
+
+| Change | Why |
+|---|---|
+| It begins only if the socket is about to overflow | A socket of large packets holds a third of a second, which rides out most waits. |
+| Nothing is shed while the tap is within 5 ms, and the tap sleeps as usual | What is lost is then the excess, whatever the share. |
+| The share follows the sum of the ground lost, and rises when ground is gained | A first version took a step from each spell's own pace. Short spells mostly fall while the tap runs, so it shed too little and the socket overflowed. |
+
+`tests/node/flood_guard_overload_test.cc` models a tap that gets its core 4 ms at a time. It leaves out the spinning and the cost of a message, so it flatters
+the old guard. These are 10 s at each load in turn.
+
+| Load | Lost, %: before | After | Packets of chains that lost any in the same half second, %: before | After |
+|---|---|---|---|---|
+| 1.05 | 11.5 | 1.2 | 31 | 4.5 |
+| 1.1 | 21 | 10 | 51 | 26 |
+| 1.2 | 35 | 20 | 72 | 45 |
+| 1.5 | 62 | 44 | 94 | 79 |
+
 [floods-in-the-verifier.md](floods-in-the-verifier.md) has what a flood costs the verifier.
 
 ## An overloaded tagger

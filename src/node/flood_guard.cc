@@ -13,7 +13,7 @@ constexpr double kWatchedFill = 0.4;
 constexpr double kDangerousFill = 0.8;
 
 // Below that, a backlog is a flood only if it would fill the socket this soon.
-constexpr Nanos kHorizon = 100 * kMillisecond;
+constexpr Nanos kHorizon = 200 * kMillisecond;
 
 // Small packets fill a socket in tens of milliseconds, and the guard must then act within a few. But the
 // shorter a spell, the more a wait for the CPU looks like a flood. So a spell is a part of the time left.
@@ -32,7 +32,8 @@ constexpr double kGainInAFlood = 1.0 / 8;
 // this too.
 constexpr double kLeastRise = 0.03;
 
-// For each whole socket of backlog that a tap falls short by, the share that it keeps falls by e to this power.
+// For each whole socket of backlog that a tap falls short by, the share that it keeps falls by e to this
+// power.
 constexpr double kSteepness = 5;
 constexpr double kRise = 1.05;  // After a spell in which the tap caught up.
 constexpr double kLeastKept = 0.1;

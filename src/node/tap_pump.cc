@@ -82,8 +82,7 @@ TapPump::Turn TapPump::turn() {
     flush(out);
   } while (out.socket != nullptr && !out.socket->drained() && returned < entered);
   const bool ring_drained = watcher_ == nullptr || drain_ring();
-  return {entered + returned,
-          ring_drained && std::ranges::all_of(sockets_, &io::UdpSocket::drained)};
+  return {entered + returned, ring_drained && std::ranges::all_of(sockets_, &io::UdpSocket::drained)};
 }
 
 bool TapPump::drain_ring() {

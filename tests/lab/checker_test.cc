@@ -377,8 +377,12 @@ TEST_F(CheckerTest, KeepsAVagueFindingUntilItsInjectionIsSettled) {
   verdict_of(250).findings[0].others = {{Kind::kDrop, "dpi>exit"}};
   const Nanos later = kStart + 50 * kSecond;
   truth_.packets.push_back({later, later, connection_id(connection_of(kPackets + 1)), kPackets});
-  verdicts_.push_back(
-      {.log = 1, .block = 40, .packets = 1, .first_time = later, .last_time = later, .outcome = Outcome::kClean});
+  verdicts_.push_back({.log = 1,
+                       .block = 40,
+                       .packets = 1,
+                       .first_time = later,
+                       .last_time = later,
+                       .outcome = Outcome::kClean});
   EXPECT_THAT(check(300 * kMillisecond, true).examples, IsEmpty());
 }
 

@@ -22,8 +22,8 @@ class BusyMachine : public ::testing::Test {
   static constexpr Nanos kBlockTime = 500 * kMillisecond;
 
   struct Outcome {
-    double lost = 0;     // Shares of all packets.
-    double spoilt = 0;   // Those of a chain that lost any in the same half second.
+    double lost = 0;    // Shares of all packets.
+    double spoilt = 0;  // Those of a chain that lost any in the same half second.
     bool overflowed = false;
   };
 
@@ -83,7 +83,8 @@ class BusyMachine : public ::testing::Test {
   bool overflowed_ = false;
   Nanos now_ = 0;
   Nanos next_ = 0;
-  FloodGuard guard_{[](Bytes datagram) { return tap::Owner{.chain = *packet::read_vxlan(datagram), .tenant = 1}; }};
+  FloodGuard guard_{
+      [](Bytes datagram) { return tap::Owner{.chain = *packet::read_vxlan(datagram), .tenant = 1}; }};
 };
 
 class Loads : public BusyMachine, public ::testing::WithParamInterface<double> {};
