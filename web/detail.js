@@ -42,10 +42,14 @@ async function describeBlock(chain, cursor, stop) {
   if (!cursor.endsWith(`.${verdict?.sequence}`)) throw new Error('there is no such block');
 
   const plots = html('div', {class: 'stack'}, note('Waiting for the gateway…'));
-  getTiming(chain, verdict, stop).then(
-    (timing) => show(plots, plotTiming(timing, verdict)),
-    (error) => show(plots, note(`No plot: ${causeOf(error)}. The verdict stands without one.`)),
-  );
+  if (verdict.carried_by_neighbour) {
+    show(plots, note('No plot: the timing is that of another chain’s packets.'));
+  } else {
+    getTiming(chain, verdict, stop).then(
+      (timing) => show(plots, plotTiming(timing, verdict)),
+      (error) => show(plots, note(`No plot: ${causeOf(error)}. The verdict stands without one.`)),
+    );
+  }
   const [first, last] = verdict.range;
   const dropper = verdict.dropped_by ? `, most or all by ${verdict.dropped_by}` : '';
   return [
@@ -69,6 +73,8 @@ async function describeBlock(chain, cursor, stop) {
         fact('By policy', `${counted(verdict.policy_drops, 'packet')} dropped${dropper}`),
       verdict.policy_sends > 0 && fact('By policy', `${counted(verdict.policy_sends, 'packet')} sent`),
       !!verdict.policy_changes && fact('By policy', `${counted(verdict.policy_changes, 'packet')} changed`),
+      !!verdict.carried_by_neighbour &&
+        fact('Carried by', 'another chain with the same entry and exit, since this one had too few packets'),
       verdict.findings.map(findingFact),
     ),
     html('details', {}, html('summary', {}, 'How the timing was checked'), plots),

@@ -60,6 +60,7 @@ interface Verdict extends Connection {
   policy_drops: number;
   policy_sends: number;
   policy_changes?: number;
+  carried_by_neighbour?: true;
   dropped_by?: string;
   reason?: string;
   where?: string;

@@ -80,6 +80,9 @@ struct Verdict {
   // stands for every block of the log, in any flow, that has no verdict of its own.
   bool open_ended = false;
 
+  // Clean, or intact for want of timing: its MAC was in the timing of another chain's packets.
+  bool carried_by_neighbour = false;
+
   // Tampered only: a finding may instead lie in one of so many blocks of the flow before or after this one.
   uint32_t blocks_before = 0;
   uint32_t blocks_after = 0;

@@ -163,6 +163,7 @@ Verdict read_verdict(const json& object) {
                   .outcome = or_throw(parse_outcome(text_at(object, "verdict"))),
                   .reason = or_throw(parse_name<Reason>(kReasons, object.value("reason", "none"))),
                   .intact = object.value("contents", "") == "intact",
+                  .carried_by_neighbour = object.value("carried_by_neighbour", false),
                   .dropped_by = object.value("dropped_by", ""),
                   .where = object.value("where", ""),
                   .connection = read_connection(object)};
@@ -188,6 +189,7 @@ std::string describe(const Verdict& verdict) {
   }
   if (verdict.policy_sends != 0) text += fmt::format(" [{} sent by policy]", verdict.policy_sends);
   if (verdict.policy_changes != 0) text += fmt::format(" [{} changed by policy]", verdict.policy_changes);
+  if (verdict.carried_by_neighbour) text += " [another chain carried its MAC]";
   if (verdict.connection) text += fmt::format(" [flow is {}]", format_connection(*verdict.connection));
   return text;
 }
@@ -243,6 +245,7 @@ void append_json(std::string& out, std::string_view chain, const Verdict& verdic
   append(out, R"({"chain":)", Quoted{chain}, R"(,"flow":")", FlowName{verdict.log, verdict.flow},
          R"(","block":)", verdict.block, R"(,"packets":)", verdict.packets);
   append_outcome(out, verdict);
+  if (verdict.carried_by_neighbour) out += R"(,"carried_by_neighbour":true)";
   if (verdict.connection) append_json_members(out, *verdict.connection);
   append(out, R"(,"first_time":")", Time{verdict.first_time}, R"(","last_time":")", Time{verdict.last_time},
          R"(","policy_drops":)", verdict.policy_drops);

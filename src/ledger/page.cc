@@ -18,6 +18,7 @@ constexpr uint8_t kHasRareParts = 0x80;
 constexpr uint8_t kHasRange = 0x01;
 constexpr uint8_t kHasDropper = 0x02;
 constexpr uint8_t kHasChanges = 0x04;
+constexpr uint8_t kCarriedByNeighbour = 0x08;  // Nothing follows for it.
 
 // The byte that holds a reason holds these too.
 constexpr uint8_t kReasonMask = 0x1f;
@@ -39,6 +40,7 @@ int64_t difference(uint64_t value, uint64_t base) { return static_cast<int64_t>(
 uint8_t rare_parts_of(const Verdict& verdict, const PageContext& context) {
   return (verdict.blocks_before != 0 || verdict.blocks_after != 0 ? kHasRange : 0) |
          (verdict.policy_changes != 0 ? kHasChanges : 0) |
+         (verdict.carried_by_neighbour ? kCarriedByNeighbour : 0) |
          (verdict.policy_drops != 0 && verdict.dropped_by != context.dropped_by ? kHasDropper : 0);
 }
 
@@ -181,7 +183,8 @@ PageReader::PageReader(std::string_view page, PageContext context) : in_(page), 
 
 void PageReader::read_rare_parts(Verdict& verdict) {
   const uint64_t parts = in_.fixed(1);
-  if (version_ == 1 || parts > (kHasRange | kHasDropper | kHasChanges)) return in_.fail();
+  if (version_ == 1 || parts > (kHasRange | kHasDropper | kHasChanges | kCarriedByNeighbour)) return in_.fail();
+  verdict.carried_by_neighbour = (parts & kCarriedByNeighbour) != 0;
   if ((parts & kHasRange) != 0) {
     verdict.blocks_before = in_.varint();
     verdict.blocks_after = in_.varint();
@@ -210,6 +213,7 @@ bool PageReader::next(Verdict& verdict) {
   verdict.first_time = to_nanos(context_.first_time_us += in_.zigzag());
   verdict.last_time = to_nanos(context_.first_time_us + in_.zigzag());
   verdict.blocks_before = verdict.blocks_after = verdict.policy_changes = 0;
+  verdict.carried_by_neighbour = false;
   if ((flags & kHasRareParts) != 0) read_rare_parts(verdict);
   verdict.policy_drops = (flags & kHasPolicy) != 0 ? in_.varint() : 0;
   verdict.policy_sends = (flags & kHasPolicy) != 0 ? in_.varint() : 0;

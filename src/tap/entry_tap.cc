@@ -73,6 +73,7 @@ std::unique_ptr<Tap::Chain> EntryTap::begin(const pb::Chain& settings, const Key
   }
   chain->log.on_pull([this, chain = chain.get()](Nanos /*through*/) {
     if (chain->tagged == nullptr) return kForever;
+    chain->tagged->set_reader(chain->log.reader());
     chain->tagger.close_run(*chain->tagged);
     return chain->tagged->holds_packets() ? chain->tagged->oldest_held() - kMicrosecond : kForever;
   });

@@ -60,6 +60,9 @@ void Log::store(const Run& run, Nanos first, Nanos last, const PackedPackets& pa
   kept.packets = packets;  // A copy is sized to fit, and leaves the buffer for the next run.
   Writer out(kept.summary);
   RunCodec(run.first).write(out, run);
+  if (run.manifest.round) {
+    for (const Sum share : run.manifest.round->shares) out.fixed(share, kSumBytes);
+  }
   kept.summary.shrink_to_fit();
 
   detail_bytes_ += kept.packets.bytes();
@@ -104,10 +107,20 @@ Run Log::read(uint64_t run) const {
   return result;
 }
 
+std::vector<Sum> Log::shares(const Stored& run) {
+  Reader in(run.summary);
+  RunCodec(run.first).read(in);
+  std::vector<Sum> shares(in.left() / kSumBytes);
+  for (Sum& share : shares) share = in.fixed(kSumBytes);
+  return shares;
+}
+
 Evidence Log::answer(const Question& question) const {
   Evidence evidence{.question = question};
   if (question.log != id() || question.run < first_run_ || question.run >= open_run()) return evidence;
-  if (question.sums == 0) {
+  if (question.shares) {
+    evidence.sums = shares(stored(question.run));
+  } else if (question.sums == 0) {
     evidence.details = stored(question.run).packets.details();
   } else if (question.sums <= open_run() - question.run) {
     for (uint32_t i = 0; i < question.sums; ++i) evidence.sums.push_back(stored(question.run + i).sum);

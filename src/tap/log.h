@@ -82,6 +82,10 @@ class alignas(kCacheLine) Log {
   LogId id() const { return start_.log; }
   uint64_t oldest_run() const { return first_run_; }
 
+  // The session that last pulled it; 0 if none has.
+  uint64_t reader() const { return reader_; }
+  void set_reader(uint64_t session) { reader_ = session; }
+
   // Settles the log and closes its run. Returns what `settle` does, or kForever.
   Nanos seal(Nanos through);
 
@@ -104,13 +108,14 @@ class alignas(kCacheLine) Log {
     Nanos last = 0;
     Sum sum = 0;
     uint64_t blocks = 0;  // Closed by its end.
-    std::string summary;
+    std::string summary;  // A host's shares follow the run.
     PackedPackets packets;
 
     size_t summary_bytes() const { return sizeof(Stored) + summary.size(); }
   };
 
   const Stored& stored(uint64_t run) const { return runs_[run - first_run_]; }
+  static std::vector<Sum> shares(const Stored& run);
   void begin_run(Nanos time);
   void close_with(const PackedPackets& packets, Sum digests);
   void summarize(const PackedPackets& packets);
@@ -126,6 +131,7 @@ class alignas(kCacheLine) Log {
   LogKey key_;
   LogStart start_;  // Its `since` and `blocks` are those of `first_run_`.
   Settle settle_;
+  uint64_t reader_ = 0;
 
   std::deque<Stored> runs_;
   uint64_t first_run_ = 0;

@@ -97,12 +97,14 @@ TimingReport read_report(Reader& in) {
 
 void write_question(Writer& out, const Question& question) {
   write_position(out, question);
-  out.varint(question.sums);
+  out.varint(uint64_t{question.sums} << 1 | (question.shares ? 1 : 0));
 }
 
 Question read_question(Reader& in) {
   auto question = read_position<Question>(in);
-  question.sums = in.varint();
+  const uint64_t what = in.varint();
+  question.sums = what >> 1;
+  question.shares = (what & 1) != 0;
   return question;
 }
 

@@ -47,6 +47,7 @@ Result<PullAnswer> PullService::pull(const Pull& pull, Nanos now, Nanos through,
     return fail(Code::kConflict, "pull {} is out of turn, or the tap does not know its session",
                 pull.sequence);
   Session& session = *admitted;
+  session.id = pull.session;
 
   for (const LogKey& key : pull.unsubscribe) unsubscribe(session, key);
   for (const Subscribe& subscription : pull.subscribe) {
@@ -160,7 +161,10 @@ void PullService::gather_news(const std::vector<Cursor*>& dirty, PullAnswer& ans
 PullService::Reading PullService::begin_reading(Cursor& cursor, const PullAnswer& answer) {
   Log* log = logs_.find(cursor.key);
   Reading reading{.cursor = &cursor, .log = log, .news = {.key = cursor.key}};
-  if (log != nullptr) reading.before_held = log->seal(answer.through);
+  if (log != nullptr) {
+    log->set_reader(cursor.session->id);
+    reading.before_held = log->seal(answer.through);
+  }
   cursor.dirty = false;
   if (log == nullptr) {
     // A reader that had the log must not take the chain for an idle one.

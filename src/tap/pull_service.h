@@ -47,6 +47,7 @@ class PullService {
   };
 
   struct Session {
+    uint64_t id = 0;
     LapseLog::Position lapse_position;
     std::map<LogKey, Cursor> cursors;
     std::vector<Cursor*> dirty;

@@ -63,6 +63,9 @@ struct Closed {
   bool operator==(const Closed&) const = default;
 };
 
+// Names a round that waits to be folded into another chain's, and says nothing of whose it is.
+using Seat = uint32_t;
+
 // The blocks that close together at the end of a run. One MAC covers them all, the pool's first, and
 // the chain's packets carry it from the next run until the next round ends.
 //
@@ -76,6 +79,13 @@ struct Round {
   Nanos wall_offset = 0;  // Added to a time, gives the wall clock.
   bool unfinished = false;
   std::optional<timing::legacy::Plan> legacy_plan;  // In manifests 1 to 3, and only there.
+
+  // If set, the chain is a guest: a host's packets carry this MAC, and its own go on with the one before.
+  std::optional<Seat> seat;
+
+  // If there are any, the chain is a host: its packets carry the fold of this MAC and these guests'.
+  std::vector<Seat> guests;
+  std::vector<Sum> shares;  // Its own and each guest's. A log keeps them back for a question.
 
   bool operator==(const Round&) const = default;
 };

@@ -26,6 +26,8 @@ enum RunFlag : uint32_t {
   kHasHeader = 1 << 12,
   kHasReturned = 1 << 13,
   kHasTies = 1 << 14,
+  kHasSeat = 1 << 15,
+  kHasGuests = 1 << 16,
 };
 
 constexpr size_t kMarkerBytes = 3;
@@ -40,7 +42,9 @@ uint32_t flags_of(const Run& run) {
          flag(!run.sightings.empty(), kHasSightings) | flag(run.envelopes != 0, kHasEnvelopeSum) |
          flag(run.header.has_value(), kHasHeader) | flag(!run.returned.empty(), kHasReturned) |
          flag(run.unhealthy != 0, kHasUnhealthy) | flag(run.manifest.arrivals.has_value(), kHasArrivals) |
-         flag(run.manifest.round && run.manifest.round->unfinished, kUnfinished);
+         flag(run.manifest.round && run.manifest.round->unfinished, kUnfinished) |
+         flag(run.manifest.round && run.manifest.round->seat, kHasSeat) |
+         flag(run.manifest.round && !run.manifest.round->guests.empty(), kHasGuests);
 }
 
 // A time as a count of units before or after another. The wrong way round it is still exact, only long.
@@ -198,6 +202,19 @@ Closed read_closed(Reader& in, Tag tag, Nanos run_last) {
   return closed;
 }
 
+void write_guests(Writer& out, const std::vector<Seat>& guests) {
+  out.varint(guests.size());
+  Seat last = 0;
+  for (const Seat seat : guests) out.varint(seat - std::exchange(last, seat));
+}
+
+std::vector<Seat> read_guests(Reader& in) {
+  std::vector<Seat> guests(in.count());
+  Seat last = 0;
+  for (Seat& seat : guests) seat = last += in.varint();
+  return guests;
+}
+
 // The hot path of the exit's feed, so it fills a buffer and appends that once.
 void write_sightings(Writer& out, const Run& run) {
   constexpr size_t kMostBytes = 10 + sizeof(Digest) + kTagBytes;
@@ -263,6 +280,8 @@ void RunCodec::write(Writer& out, const Run& run) {
   if (flags & kHasOpened) write_opened(out, run.manifest.opened);
   if (flags & kHasArrivals) write_arrivals(out, *run.manifest.arrivals);
   if (flags & kHasRound) write(out, *run.manifest.round, run.last);
+  if (flags & kHasSeat) out.fixed(*run.manifest.round->seat, sizeof(Seat));
+  if (flags & kHasGuests) write_guests(out, run.manifest.round->guests);
   if (flags & kHasSightings) write_sightings(out, run);
 }
 
@@ -296,6 +315,8 @@ Run RunCodec::read(Reader& in) {
   if (flags & kHasRound) {
     run.manifest.round = read_round(in, run.last);
     run.manifest.round->unfinished = (flags & kUnfinished) != 0;
+    if (flags & kHasSeat) run.manifest.round->seat = in.fixed(sizeof(Seat));
+    if (flags & kHasGuests) run.manifest.round->guests = read_guests(in);
   }
   if (flags & kHasSightings) read_sightings(in, run);
   const auto has_lane = [](const Opened& opened) { return opened.own_lane.has_value(); };

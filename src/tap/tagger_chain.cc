@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <numeric>
 
 namespace cw::tap {
 namespace {
@@ -19,7 +20,8 @@ constexpr Nanos kFitfulFor = 10 * kSecond;
 constexpr Nanos kShortestBurstRound = 50 * kMillisecond;
 
 // A round ends with a packet if it can, since a MAC's time runs from the last packet that it covers. A chain
-// that stays quiet for this long gets an empty run, which leaves time for its verdicts.
+// that stays quiet for this long gets an empty run, which leaves time for its verdicts. One whose MAC a
+// neighbour can carry waits only for kSilence.
 constexpr Nanos kQuietLimit = kSecond;
 
 // A round that is ready waits this long for the rest of a burst, so that copies sent together share a block.
@@ -42,7 +44,8 @@ TaggedChain::TaggedChain(TaggerShared& shared, const pb::Chain& settings, LogId 
       shared_(shared),
       id_(settings.id()),
       shortest_round_(kShortestRound + log % kRoundSpread),
-      flows_(shared, settings, log) {}
+      flows_(shared, settings, log),
+      neighbour_(shared.neighbourhoods, settings, log) {}
 
 void TaggedChain::release(Nanos now, std::vector<Ticket>& due) {
   const auto end = std::ranges::upper_bound(queue_, now, {}, &Waiting::until);
@@ -50,8 +53,15 @@ void TaggedChain::release(Nanos now, std::vector<Ticket>& due) {
   queue_.erase(queue_.begin(), end);
 }
 
+void TaggedChain::hear(const timing::Report& report, Nanos now) {
+  sender_.hear(report, now);
+  neighbour_.hear(report, now);
+}
+
+bool TaggedChain::is_fitful(Nanos time) const { return woke_ >= time - kFitfulFor; }
+
 Nanos TaggedChain::shortest_round(Nanos time) const {
-  return woke_ < time - kFitfulFor ? shortest_round_ : kShortestBurstRound;
+  return is_fitful(time) ? kShortestBurstRound : shortest_round_;
 }
 
 Nanos TaggedChain::block_limit() const {
@@ -68,7 +78,8 @@ Nanos TaggedChain::log_deadline() const {
   if (flows_.closing()) return floor_;
   const Nanos limit = block_limit();
   if (limit == kForever) return last_ + kFlowExpiry;
-  return std::min({round_end_, limit - closing_time(), last_ + kQuietLimit});
+  const Nanos quiet = neighbour_.has_host(last_ + kSilence) && round_end_ == kForever ? kSilence : kQuietLimit;
+  return std::min({round_end_, limit - closing_time(), last_ + quiet});
 }
 
 // The log's time stands still at a held packet, so that no block's end depends on a hold.
@@ -92,6 +103,11 @@ bool TaggedChain::prepare(Nanos time, Nanos now) {
   idle_ = false;
   const Nanos next_look = round_first_ + shortest_round(time);
   const Nanos latest = block_limit() - closing_time();  // It moves as flows are added.
+  if (!flows_.closing() && round_end_ == kForever) {
+    const Nanos fold = neighbour_.next_fold(time, is_fitful(time));
+    if (fold < latest) round_end_ = fold - fold % kMicrosecond;
+    nearer |= fold < latest;
+  }
   const bool undecided = !flows_.closing() && round_end_ == kForever;
   if (undecided && (time >= latest || (time >= next_look && sender_.done(time)))) {
     round_end_ = std::min(time + kTrailing, block_limit());
@@ -124,11 +140,27 @@ void TaggedChain::begin_round(Nanos time, bool all_blocks) {
   const Nanos lasted = time - std::min(round_first_, time);
   traffic_ = meter_.traffic(std::max(lasted, kShortestBurstRound), flows_.pooled_packets());
   traffic_.steady = time <= last_ + kPause && resumed_ < time - kSteadyFor;
-  traffic_.fitful = shortest_round(time) == kShortestBurstRound;
+  traffic_.fitful = is_fitful(time);
   const Nanos wait =
       static_cast<Nanos>(kRoundMargin * std::max(shortest_round_, lasted)) + 2 * closing_time();
   const bool keep_none = all_blocks || traffic_.spaced < kLongBlockRate;
   flows_.begin_round(keep_none ? kForever : time + wait - kMaxBlockTime);
+}
+
+// Has the MAC of the round that ends carried by a host, or else by this chain, with any guests' folded in.
+void TaggedChain::carry(const timing::Mac& mac, Round& round, Nanos time, Nanos now) {
+  if (neighbour_.end_round({time, round_first_, meter_.spaced(), traffic_.fitful, time >= last_ + kSilence})) {
+    round.seat = neighbour_.leave(share_of(flows_.keys(), mac), time);
+    return;
+  }
+  if (sender_.has_hope() && time < last_ + kSilence) neighbour_.take_guests(round, time, time + shortest_round_);
+  timing::Mac carried = mac;
+  if (!round.guests.empty()) {
+    round.shares.insert(round.shares.begin(), share_of(flows_.keys(), mac));
+    const Sum shares = std::reduce(round.shares.begin(), round.shares.end());
+    carried = folded_mac(flows_.keys(), flows_.log(), round.first_number, shares);
+  }
+  sender_.begin(carried, round.first_number, traffic_, last_, shared_.options.tick, now);
 }
 
 // Closes the next part of the round that is closing, or else the first of a new one.
@@ -138,7 +170,7 @@ void TaggedChain::close_part(Nanos time, Nanos now, bool all_blocks) {
   if (std::optional<Flows::Closing> closing = flows_.close_part(time)) {
     Round& round = run.manifest.round.emplace(std::move(closing->round));
     if (!round.unfinished) {
-      sender_.begin(closing->mac, round.first_number, traffic_, last_, shared_.options.tick, now);
+      carry(closing->mac, round, time, now);
       round.wall_offset = shared_.wall_offset;
       ++shared_.stats.rounds;
     }

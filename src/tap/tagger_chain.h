@@ -35,6 +35,9 @@ class alignas(kCacheLine) TaggedChain {
   const timing::Schedule& schedule() const { return sender_.schedule(); }
   void publish_schedules_to(timing::Sender::Publish publish) { sender_.publish_to(std::move(publish)); }
 
+  // The session in which its verifier pulls its log. Only chains with the same one fold their MACs together.
+  void set_reader(uint64_t session) { neighbour_.set_reader(session); }
+
   // Fetch what a packet will touch: first the one, and a little later the other.
   void prefetch_state() const { prefetch<5 * kCacheLine>(this); }
   void prefetch_end() const { run_.prefetch_end(); }
@@ -78,14 +81,16 @@ class alignas(kCacheLine) TaggedChain {
   size_t tick(Nanos through, Nanos now);  // Does one step. Returns about how many flows it visited.
   void close_run();
   void finish(Nanos now);
-  void hear(const timing::Report& report, Nanos now) { sender_.hear(report, now); }
+  void hear(const timing::Report& report, Nanos now);
 
   // From here on `time` is the log's, which follows the packets' arrivals, and `now` is the clock's.
   bool prepare(Nanos time, Nanos now);
   Nanos log_deadline() const;
   Nanos block_limit() const;
   Nanos closing_time() const;
+  bool is_fitful(Nanos time) const;
   Nanos shortest_round(Nanos time) const;
+  void carry(const timing::Mac& mac, Round& round, Nanos time, Nanos now);
   void begin_round(Nanos time, bool all_blocks);
   void close_part(Nanos time, Nanos now, bool all_blocks);
   void close_round(Nanos time, Nanos now, bool all_blocks);
@@ -112,6 +117,7 @@ class alignas(kCacheLine) TaggedChain {
   bool idle_ = true;              // It has no flows and holds no memory.
   timing::Traffic traffic_;       // Of the round that is closing.
   Flows flows_;
+  Neighbour neighbour_;
 };
 
 }  // namespace cw::tap

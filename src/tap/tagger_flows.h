@@ -57,6 +57,8 @@ class Flows {
   bool forget_part();
 
   uint32_t pooled_packets() const { return pool_.packets; }
+  const timing::Keys& keys() const { return keys_; }
+  LogId log() const { return log_; }
   size_t size() const { return flows_.size(); }
 
  private:

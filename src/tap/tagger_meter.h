@@ -19,6 +19,7 @@ class Meter {
     const double seconds = static_cast<double>(elapsed) / kSecond;
     return {packets_ / seconds, spaced_ / seconds, pooled / std::max<double>(packets_, 1)};
   }
+  uint32_t spaced() const { return spaced_; }
   void restart() { packets_ = spaced_ = 0; }
 
  private:

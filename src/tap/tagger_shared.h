@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tap/neighbours.h"
 #include "tap/packed_packets.h"
 
 namespace cw::tap {
@@ -52,6 +53,7 @@ struct TaggerShared {
   TaggerOptions options;
   TaggerStats stats;
   Nanos wall_offset = 0;
+  Neighbourhoods neighbourhoods;
 };
 
 }  // namespace cw::tap

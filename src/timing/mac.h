@@ -61,4 +61,15 @@ class RoundMac {
   uint64_t blocks_ = 0;
 };
 
+// A quiet chain's round may be folded into a busier one's. Each gives a share, of 48 bits, which tells nothing
+// of its MAC or key.
+uint64_t share_of(const Keys& keys, const Mac& round);
+
+// What a host's packets then carry. `shares` is the sum of its own and its guests'. Only one who has the
+// host's key can tell it from random, even if they know every share.
+Mac folded_mac(const Keys& host, LogId log, uint64_t round, uint64_t shares);
+
+// A verifier may try two folded MACs for a round, so each needs one more bit.
+constexpr double folded_bits(uint32_t mac_bits) { return round_bits(mac_bits) + 1; }
+
 }  // namespace cw::timing

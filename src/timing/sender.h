@@ -42,6 +42,9 @@ class Sender {
 
   void hear(const Report& report, Nanos now);
 
+  // For all that it has heard, a MAC that began now could get through.
+  bool has_hope() const { return !blocked_ && !effort_.hopeless(); }
+
   // The MAC needs no packet that comes at `time` or later.
   bool done(Nanos time) const;
 

@@ -15,8 +15,8 @@ bool has_exit_time(const Trace& trace) { return !trace.is(Trace::kMissing | Trac
 
 }  // namespace
 
-Assembler::Assembler(const pb::Chain& chain, const Parts& parts, Nanos wall_offset)
-    : macs_(chain),
+Assembler::Assembler(const pb::Chain& chain, const Parts& parts, Nanos wall_offset, FoldBoard* folds)
+    : macs_(chain, folds),
       parts_(parts),
       in_flight_(parts.evidence, parts.copies, [this](Tag tag) { return block_of(tag).home; }),
       wall_offset_(wall_offset) {}
@@ -35,6 +35,7 @@ void Assembler::add(RunId id, tap::Run& run, Nanos offset, Nanos error) {
 void Assembler::advance(Nanos through) {
   while (!manifests_.empty() && step()) {
   }
+  macs_.catch_up();
   if (own_.size() <= kCheapSurvey || own_last_ < read_ - kStaleSurvey) survey();
   if (manifests_.empty()) read_ = std::max(read_, through - offset_);
   listed_ = through - offset_;
@@ -278,7 +279,7 @@ void Assembler::end_round(const Entry& entry) {
   round.open_from = std::min(round.open_from, round.left_open_from);
   add_cut({entry.id.life, entry.id.number + 1});
 
-  std::shared_ptr<Carry> carry = macs_.end_round(part);
+  std::shared_ptr<Carry> carry = macs_.end_round(part, entry.id.number);
   if (round.blocks.empty()) return;
   if (!parts_.judge.saved(log_, round.first_number + round.blocks.size())) round.carry = std::move(carry);
   parts_.judge.open(std::move(round));

@@ -30,7 +30,7 @@ class Assembler {
     SumCheck& sums;
   };
 
-  Assembler(const pb::Chain& chain, const Parts& parts, Nanos wall_offset);
+  Assembler(const pb::Chain& chain, const Parts& parts, Nanos wall_offset, FoldBoard* folds);
 
   // The manifest, in order. A log is read from `since` on the timeline, after so many of its blocks.
   void start(LogId log, RunId first, Nanos since, uint64_t blocks);
@@ -67,7 +67,7 @@ class Assembler {
 
   Fifo<Cut>& cuts() { return cuts_; }  // Oldest first. The reader drops those that it is done with.
 
-  Feedback take_feedback() { return macs_.take_feedback(); }
+  MacReader& macs() { return macs_; }
 
   void prefetch() const {
     manifests_.prefetch(2);

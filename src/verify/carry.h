@@ -39,6 +39,13 @@ class Carry {
   // Whether the MAC had a fair chance.
   virtual bool had_carriers() const = 0;
 
+  // Call it when all the packets that could have confirmed the MAC have come. Whether what they show is still
+  // to be heard, from the tagger or from another chain.
+  virtual bool awaited() { return false; }
+
+  // Whether the packets are another chain's. There is then no reading.
+  virtual bool by_neighbour() const { return false; }
+
   // Its blocks have their verdicts, so it reads no more.
   virtual void end() = 0;
 
@@ -46,6 +53,8 @@ class Carry {
 
  protected:
   explicit Carry(double bits) : reading_{.needed_bits = static_cast<uint32_t>(bits)} {}
+
+  void forget_reading() { reading_ = {.needed_bits = reading_.needed_bits}; }
 
   void record(Nanos exit_time, Nanos error, Nanos period, double bits) {
     if (reading_.carriers.size() == kMostRecorded) return;

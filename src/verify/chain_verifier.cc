@@ -33,7 +33,7 @@ struct ChainVerifier::Parts {
             layout,
             {chain.version(), options.mark, options.began, std::min(options.began, options.called_complete)},
             notebook, copies, sums),
-        assembler(chain, {streams[0], evidence, notebook, copies, tally, judge, sums}, options.wall_offset),
+        assembler(chain, {streams[0], evidence, notebook, copies, tally, judge, sums}, options.wall_offset, options.folds),
         replay(evidence, notebook, copies, tally,
                for_settings(std::move(options.checkpoint), chain.version(), layout.points())) {
     evidence.spare_error = options.spare_error;
@@ -197,10 +197,12 @@ std::vector<ChainVerifier::Question> ChainVerifier::take_questions() {
     for (const tap::Question& question : parts_->logs[point].take_questions())
       questions.push_back({point, question});
   }
+  if (const auto question = parts_->assembler.macs().take_question()) questions.push_back({0, *question});
   return questions;
 }
 
 void ChainVerifier::answer(size_t point, tap::Evidence evidence) {
+  if (evidence.question.shares) return parts_->assembler.macs().answer(evidence);
   if (point == 0) parts_->sums.answer(evidence);
   parts_->logs[point].answer(std::move(evidence));
 }
@@ -325,7 +327,7 @@ const Mark& ChainVerifier::mark() const { return parts_->judge.mark(); }
 size_t ChainVerifier::open_blocks() const {
   return parts_->assembler.open_blocks() + parts_->judge.undecided();
 }
-Feedback ChainVerifier::take_feedback() { return parts_->assembler.take_feedback(); }
+Feedback ChainVerifier::take_feedback() { return parts_->assembler.macs().take_feedback(); }
 std::vector<Explanation> ChainVerifier::take_explanations() { return parts_->judge.take_explanations(); }
 
 }  // namespace cw::verify

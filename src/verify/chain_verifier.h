@@ -39,6 +39,8 @@ class ChainVerifier {
     // does not make copies overlap.
     Nanos spare_error = 0;
 
+    FoldBoard* folds = nullptr;  // Shared with the verifier's other chains. It must outlast them.
+
     // What an earlier owner saved. The caller reads each log from its cursor.
     Mark mark;
     Checkpoint checkpoint;

@@ -33,7 +33,7 @@ class Explanations {
       }
       return answer;
     }
-    return fail(Code::kNotFound, "the verifier keeps the timing of recent blocks only");
+    return fail(Code::kNotFound, "the verifier keeps the timing of recent blocks only, and of none that another chain carried");
   }
 
  private:

@@ -237,7 +237,7 @@ bool Judge::decide_round(Round& round, Sitting& sitting) {
     notebook_.close(block.home.serial);
   }
   notebook_.close(round.unlisted);
-  if (!round.carry) return true;
+  if (!round.carry || round.carry->by_neighbour()) return true;
   round.carry->end();
   const uint64_t count = std::min<uint64_t>(round.blocks.size(), verdicts_given_);
   explanations_.push_back({verdicts_given_ - count, count, round.carry->take_reading()});
@@ -268,7 +268,7 @@ bool Judge::decide_block(const Round& round, ClosedBlock& block, Nanos reach, Si
   if (copies == SumCheck::Result::kPending) return false;
   // Once a running tagger has lost its sums, only the MAC shows that the packets found are this block's.
   const bool unproven = live() && !matched && sums == SumCheck::Result::kUnavailable;
-  if ((!differs || unproven) && !matched && read <= deadline && !over) return false;
+  if ((!differs || unproven) && !matched && !over && (read <= deadline || round.carry->awaited())) return false;
   if (differs && sums == SumCheck::Result::kUnavailable) notes->doubt_tagger(unproven);
   // After a gap, a pool is dealt the packets of flows whose blocks opened in it.
   const bool unplaced = (unproven || (live() && block.miscounted)) && differs && notes->has_findings();
@@ -288,11 +288,13 @@ bool Judge::decide_block(const Round& round, ClosedBlock& block, Nanos reach, Si
     notes->decide(layout_, verdict);
   } else if (matched && !unchecked) {
     verdict.outcome = Outcome::kClean;
+    verdict.carried_by_neighbour = round.carry->by_neighbour();
   } else if (unchecked || sums == SumCheck::Result::kUnavailable || block.miscounted) {
     verdict.reason = Reason::kNoEvidence;
   } else {
     verdict.reason = round.carry->had_carriers() ? Reason::kTimingNoise : Reason::kTooFewCarriers;
     verdict.intact = true;
+    verdict.carried_by_neighbour = round.carry->by_neighbour();
   }
 
   if (block.home.flow == kPoolFlow) {

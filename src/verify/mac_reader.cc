@@ -1,5 +1,8 @@
 #include "verify/mac_reader.h"
 
+#include "verify/guest_carry.h"
+#include "verify/host_carry.h"
+
 namespace cw::verify {
 namespace {
 
@@ -8,8 +11,16 @@ constexpr size_t kMostReports = 8;
 
 }  // namespace
 
+MacReader::MacReader(const pb::Chain& chain, FoldBoard* board) : keys_(chain), mac_bits_(chain.mac_bits()) {
+  if (board != nullptr) desk_.emplace(*board, chain);
+}
+
+// A tagger that has begun a new log can answer nothing about the old.
 void MacReader::begin_log(LogId log) {
-  finish();
+  for (; !carries_.empty(); carries_.pop()) {
+    carries_.front()->catch_up(*path_);
+    finish(*carries_.front());
+  }
   log_ = log;
   last_ = kLongAgo;
   mac_ = {};
@@ -26,9 +37,9 @@ void MacReader::read(const tap::Manifest& manifest, uint32_t count, Nanos first,
   if (legacy_) return legacy_->read(manifest, first, last, traces);
   if (count == 0) return;
   const Nanos before = std::exchange(last_, last);
-  if (!carry_) return;
-  carry_->read({before, first, count, manifest.arrivals ? &*manifest.arrivals : nullptr, traces});
-  if (carry_->report().final) finish();
+  if (carries_.empty()) return;
+  carries_.back()->read({before, first, count, manifest.arrivals ? &*manifest.arrivals : nullptr, traces});
+  if (carries_.front()->report().final) catch_up();
 }
 
 void MacReader::add_block(uint64_t flow, uint64_t number, uint32_t packets, uint64_t digest_sum) {
@@ -37,37 +48,58 @@ void MacReader::add_block(uint64_t flow, uint64_t number, uint32_t packets, uint
   if (legacy_) legacy_->add_block(flow, mac);
 }
 
-std::shared_ptr<Carry> MacReader::end_round(const tap::Round& round) {
+std::shared_ptr<Carry> MacReader::end_round(const tap::Round& round, uint64_t run) {
   const timing::Mac mac = std::exchange(mac_, {}).finish(keys_);
   if (legacy_) return legacy_->end_round(mac, round.legacy_plan.value_or(timing::legacy::Plan()));
-  finish();
+  if (round.seat && desk_) return std::make_shared<GuestCarry>(*desk_, *round.seat, share_of(keys_, mac));
+
   if (!path_) path_ = std::make_unique<timing::PathModel>();
-  warned_ = false;
-  return carry_ =
-             std::make_shared<SpellCarry>(mac, timing::round_bits(mac_bits_), round.first_number, *path_);
+  const std::shared_ptr<SpellCarry> carry =
+      !round.guests.empty() && desk_
+          ? std::make_shared<HostCarry>(*desk_, keys_, mac_bits_, log_, run, round, mac)
+          : std::make_shared<SpellCarry>(mac, timing::round_bits(mac_bits_), round.first_number);
+  carries_.push(carry);
+  catch_up();
+  return carry;
 }
 
-void MacReader::finish() {
-  if (!carry_) return;
+void MacReader::catch_up() {
+  for (; !carries_.empty(); carries_.pop()) {
+    SpellCarry& carry = *carries_.front();
+    carry.catch_up(*path_);
+    if (!carry.report().final && (carries_.size() == 1 || carry.awaited())) return;
+    finish(carry);
+  }
+}
+
+std::optional<tap::Question> MacReader::take_question() {
+  return carries_.empty() ? std::nullopt : carries_.front()->take_question();
+}
+
+void MacReader::answer(const tap::Evidence& evidence) {
+  if (!carries_.empty()) carries_.front()->answer(evidence);
+}
+
+void MacReader::finish(SpellCarry& carry) {
   // One MAC that showed nothing may have been the wrong one, and so have taught nonsense. If the one before
   // showed nothing either, it is likelier that the path is not as it was thought to be.
-  const bool showed = carry_->report().read_bits > 0;
-  if (!std::exchange(last_showed_, showed) || showed) *path_ = carry_->path();
-  carry_->finish();
-  note_report();
-  carry_.reset();
+  const bool showed = carry.report().read_bits > 0;
+  if (!std::exchange(last_showed_, showed) || showed) *path_ = carry.path();
+  carry.finish();
+  note_report(carry);
+  warned_ = false;
 }
 
-void MacReader::note_report() {
-  if (!carry_->worth_reporting() || carry_->report() == reported_) return;
+void MacReader::note_report(const SpellCarry& carry) {
+  if (!carry.worth_reporting() || carry.report() == reported_) return;
   if (feedback_.reports.size() == kMostReports) feedback_.reports.erase(feedback_.reports.begin());
-  feedback_.reports.push_back(reported_ = carry_->report());
+  feedback_.reports.push_back(reported_ = carry.report());
 }
 
 Feedback MacReader::take_feedback() {
-  if (carry_) {
-    note_report();
-    feedback_.urgent = carry_->falls_short() && !std::exchange(warned_, true);
+  if (!carries_.empty()) {
+    note_report(*carries_.front());
+    feedback_.urgent = carries_.front()->falls_short() && !std::exchange(warned_, true);
   }
   return std::exchange(feedback_, {});
 }

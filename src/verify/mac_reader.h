@@ -2,6 +2,7 @@
 
 #include "base/prefetch.h"
 #include "chain.pb.h"
+#include "verify/fold_board.h"
 #include "verify/legacy_lanes.h"
 #include "verify/spell_carry.h"
 
@@ -16,10 +17,11 @@ struct Feedback {
 // Recomputes the MACs of one log of a tagger, and reads each from the timing of the packets that follow it.
 //
 // For each run in order: read(); then, if it closes blocks, add_block() for each; then, if it ends a round,
-// end_round().
+// end_round(). After each pass over the logs: catch_up().
 class MacReader {
  public:
-  explicit MacReader(const pb::Chain& chain) : keys_(chain), mac_bits_(chain.mac_bits()) {}
+  // With no board, no folded round is confirmed.
+  explicit MacReader(const pb::Chain& chain, FoldBoard* board = nullptr);
 
   // Forgets all but the keys.
   void begin_log(LogId log);
@@ -32,23 +34,36 @@ class MacReader {
   // The count and the sum are of the packets that were found for the block.
   void add_block(uint64_t flow, uint64_t number, uint32_t packets, uint64_t digest_sum);
 
-  // Ends the last round's Carry, and begins this one's.
-  std::shared_ptr<Carry> end_round(const tap::Round& round);
+  // Begins the Carry of the round that ends with that run. Unless it is a guest's, that ends the one before.
+  std::shared_ptr<Carry> end_round(const tap::Round& round, uint64_t run = 0);
+
+  // Goes on with MACs that have waited for a guest or an answer.
+  void catch_up();
+
+  // For the tagger. Each needs an answer in the end, if only an empty one.
+  std::optional<tap::Question> take_question();
+  void answer(const tap::Evidence& evidence);
 
   Feedback take_feedback();
 
-  void prefetch() const { prefetch_object(carry_.get()); }
+  void prefetch() const { 
+    if (!carries_.empty()) prefetch_object(carries_.back().get());
+  }
 
  private:
-  void finish();
-  void note_report();
+  void finish(SpellCarry& carry);
+  void note_report(const SpellCarry& carry);
 
   timing::Keys keys_;
   uint32_t mac_bits_;
   LogId log_ = 0;
   Nanos last_ = kLongAgo;  // When the last packet reached the tagger.
   timing::RoundMac mac_;
-  std::shared_ptr<SpellCarry> carry_;
+  std::optional<FoldBoard::Desk> desk_;
+
+  // They are read in order, each with what the one before taught. There are several only while a host's awaits
+  // an answer.
+  Fifo<std::shared_ptr<SpellCarry>> carries_;
   std::unique_ptr<timing::PathModel> path_;  // Null until a round ends.
   std::unique_ptr<LegacyLanes> legacy_;      // Null unless the manifest is an old one.
   Feedback feedback_;

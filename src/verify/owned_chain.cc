@@ -240,6 +240,7 @@ void OwnedChain::resume() {
                                         .began = now,
                                         .called_complete = std::max(claimed_at_, decided_),
                                         .doubt_until = doubt_until_,
+                                        .folds = &host_.folds,
                                         .mark = mark_,
                                         .checkpoint = checkpoint_});
   first_sequence_ = outbox_->next_sequence();
@@ -439,6 +440,7 @@ void OwnedChain::end_step(std::vector<Verdict> verdicts) {
     points_[point].link->ask(points_[point].feed, question);
     ++host_.counters.questions;
   }
+  if (host_.folds.has_woken()) host_.fold_alarm.ring_within(0);
   const Feedback feedback = verifier_->take_feedback();
   points_[0].link->report(settings_.id(), feedback.reports, feedback.urgent);
   if (outbox_->unsaved_bytes() > kMostUnsavedBytes) return set_aside();

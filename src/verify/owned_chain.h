@@ -48,6 +48,8 @@ class OwnedChain final : private TapLink::Reader {
     PollSchedule& schedule;
     SideThreads& side_threads;
     MemoryShares& memory;
+    FoldBoard& folds;
+    Alarm& fold_alarm;  // Has the chains work that `folds` has woken.
   };
 
   OwnedChain(Host& host, const pb::Chain& settings, uint32_t group, uint64_t assignment);

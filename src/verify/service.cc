@@ -30,6 +30,7 @@ VerifierService::VerifierService(Runtime& runtime, VerdictSink& sink, SideThread
     : runtime_(runtime),
       schedule_(runtime, std::bind_front(&VerifierService::poll, this)),
       turns_(runtime),
+      fold_alarm_(runtime, [this] { work_woken(folds_.take_woken()); }),
       side_threads_(runtime, std::move(threads)),
       host_{runtime,
             sink,
@@ -40,7 +41,9 @@ VerifierService::VerifierService(Runtime& runtime, VerdictSink& sink, SideThread
             [this](ChainId chain) { woken_.push_back(chain); },
             schedule_,
             side_threads_,
-            memory_} {
+            memory_,
+            folds_,
+            fold_alarm_} {
   serve<pb::ExplainRequest, pb::ExplainAnswer>(
       runtime, kExplain,
       [this](const pb::ExplainRequest& request, const auto& reply) { reply(explanations_.find(request)); });
@@ -74,6 +77,10 @@ std::shared_ptr<TapLink> VerifierService::link_to(const pb::Tap& tap, size_t poi
 void VerifierService::work_after(const TapLink& link, bool swept) {
   std::vector<ChainId> woken = std::exchange(woken_, {});
   if (swept) std::ranges::copy(std::exchange(waiting_[&link], {}), std::back_inserter(woken));
+  work_woken(std::move(woken));
+}
+
+void VerifierService::work_woken(std::vector<ChainId> woken) {
   std::ranges::sort(woken);
   woken.erase(std::ranges::unique(woken).begin(), woken.end());
   std::vector<OwnedChain*> chains;
@@ -92,6 +99,7 @@ void VerifierService::work_after(const TapLink& link, bool swept) {
 }
 
 void VerifierService::poll(const std::vector<ChainId>& only) {
+  folds_.tick(runtime_.now());
   tend();
   for (const ChainId id : only) chains_.at(id)->hurry();
   std::array<std::vector<std::shared_ptr<TapLink>>, kLastStagger + 1> by_depth;

@@ -45,6 +45,7 @@ class VerifierService {
 
   std::shared_ptr<TapLink> link_to(const pb::Tap& tap, size_t point);
   void work_after(const TapLink& link, bool swept);
+  void work_woken(std::vector<ChainId> woken);
   void poll(const std::vector<ChainId>& only);
   void tend();
 
@@ -53,6 +54,8 @@ class VerifierService {
   Counters counters_;
   PollSchedule schedule_;
   WorkTurns<OwnedChain> turns_;
+  FoldBoard folds_;
+  Alarm fold_alarm_;
   SideThreads side_threads_;
   MemoryShares memory_;
   OwnedChain::Host host_;

@@ -15,14 +15,42 @@ bool is_real(const Trace& trace) { return !trace.is(Trace::kNothing); }
 
 }  // namespace
 
-SpellCarry::SpellCarry(const timing::Mac& mac, double bits, uint64_t round, const timing::PathModel& path)
-    : Carry(bits),
-      reader_(std::make_unique<timing::Reader>(mac, bits, path)),
-      report_{.round = round},
-      needed_bits_(bits) {}
-
 void SpellCarry::read(const TimedRun& run) {
   if (report_.final) return;
+  if (!reader_ || may_try_again()) keep(run);
+  if (reader_) read_now(run);
+}
+
+// Where nothing was held, packets are only counted.
+void SpellCarry::keep(const TimedRun& run) {
+  const size_t most = run.arrivals != nullptr ? SIZE_MAX : timing::Report::kMostDelivered;
+  const std::span<const Trace> traces = run.traces.first(std::min(most, run.traces.size()));
+  kept_.push_back({{run.before, run.first, run.count},
+                   run.arrivals != nullptr ? std::optional(*run.arrivals) : std::nullopt,
+                   {traces.begin(), traces.end()}});
+}
+
+void SpellCarry::try_mac(const timing::Mac& mac) {
+  if (report_.final) return;
+  mac_ = mac;
+  reader_.reset();
+  report_ = {.round = report_.round};
+  last_exit_ = kLongAgo;
+  forget_reading();
+}
+
+void SpellCarry::catch_up(const timing::PathModel& path) {
+  if (reader_) return;
+  reader_ = std::make_unique<timing::Reader>(mac_.value_or(timing::Mac()), mac_ ? needed_bits_ : INFINITY, path);
+  for (KeptRun& kept : kept_) {
+    kept.run.arrivals = kept.arrivals ? &*kept.arrivals : nullptr;
+    kept.run.traces = kept.traces;
+    if (!report_.final) read_now(kept.run);
+  }
+  if (!may_try_again()) kept_.clear();
+}
+
+void SpellCarry::read_now(const TimedRun& run) {
   for (auto trace = run.traces.begin();
        trace != run.traces.end() && report_.delivered < timing::Report::kMostDelivered; ++trace)
     report_.delivered += is_real(*trace) && trace->delivered() ? 1 : 0;
@@ -84,17 +112,19 @@ void SpellCarry::deliver(const Trace& trace, const timing::Plan& plan, int64_t s
 
 void SpellCarry::finish() {
   reader_.reset();
+  kept_.clear();
   report_.final = true;
 }
 
 // A tagger that holds nothing needs to hear that packets get through.
 bool SpellCarry::worth_reporting() const {
+  if (in_doubt()) return false;
   return report_.confirmed || report_.sent_bits >= needed_bits_ ||
          (report_.sent_bits == 0 && report_.delivered >= timing::kFewestPackets);
 }
 
 bool SpellCarry::falls_short() const {
-  return !report_.final && report_.sent_bits >= needed_bits_ &&
+  return !report_.final && !in_doubt() && report_.sent_bits >= needed_bits_ &&
          (paused_ || report_.sent_bits > kDearCost * std::max<double>(report_.read_bits, needed_bits_ / 2));
 }
 

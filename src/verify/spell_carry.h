@@ -3,6 +3,7 @@
 #include <memory>
 #include <span>
 
+#include "tap/pull.h"
 #include "timing/reader.h"
 #include "verify/carry.h"
 #include "verify/trace_stream.h"
@@ -23,14 +24,23 @@ struct TimedRun {
 // Reads one round's MAC from the spells for which the tagger's gate was closed.
 class SpellCarry : public Carry {
  public:
-  // `round` names it in reports. `path` is what earlier MACs taught.
-  SpellCarry(const timing::Mac& mac, double bits, uint64_t round, const timing::PathModel& path);
+  // `round` names it in reports. Until it has a MAC it only counts the bits that were sent.
+  SpellCarry(std::optional<timing::Mac> mac, double bits, uint64_t round)
+      : Carry(bits), mac_(mac), report_{.round = round}, needed_bits_(bits) {}
 
+  // Takes the next run. It keeps a copy if it has not begun, or may have to read it again.
   void read(const TimedRun& run);
+
+  // Begins, and reads the runs that it kept. Call it once the MAC before has finished; `path` is what earlier
+  // MACs taught.
+  virtual void catch_up(const timing::PathModel& path);
+
+  virtual std::optional<tap::Question> take_question() { return std::nullopt; }
+  virtual void answer(const tap::Evidence& /*evidence*/) {}
 
   // What it has learned of the path. After finish() it reads no more, and has forgotten that.
   const timing::PathModel& path() const { return reader_->path(); }
-  void finish();
+  virtual void finish();
 
   const timing::Report& report() const { return report_; }
   bool worth_reporting() const;
@@ -42,14 +52,31 @@ class SpellCarry : public Carry {
   bool may_confirm(uint64_t /*flow*/) const override { return !report_.final; }
   bool within_reach(uint64_t packets) const override;
   bool had_carriers() const override;
+  bool awaited() override { return !report_.final && (!reader_ || in_doubt()); }
   void end() override { report_.final = true; }
 
+ protected:
+  void try_mac(const timing::Mac& mac);  // From the first run, at the next catch_up().
+  Nanos confirmed_at() const { return confirmed_at_; }
+  virtual bool may_try_again() const { return false; }
+  virtual bool in_doubt() const { return false; }  // The MAC may not be the one that was sent.
+
  private:
+  struct KeptRun {
+    TimedRun run;
+    std::optional<timing::Arrivals> arrivals;
+    std::vector<Trace> traces;
+  };
+
+  void keep(const TimedRun& run);
+  void read_now(const TimedRun& run);
   void read_cells(const TimedRun& run);
   void deliver(const Trace& trace, const timing::Plan& plan, int64_t start);
   bool is_later_packet(const Trace& trace, const timing::Plan& plan, int64_t start) const;
 
-  std::unique_ptr<timing::Reader> reader_;  // Null once it has finished.
+  std::optional<timing::Mac> mac_;
+  std::unique_ptr<timing::Reader> reader_;  // Null until it has begun, and once it has finished.
+  std::vector<KeptRun> kept_;
   timing::Report report_;
   double needed_bits_;
   Nanos confirmed_at_ = kForever;

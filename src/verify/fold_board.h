@@ -1,0 +1,78 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <mutex>
+#include <optional>
+#include <span>
+
+#include "chain.pb.h"
+#include "tap/records.h"
+#include "verify/fifo.h"
+
+namespace cw::verify {
+
+// Where one verifier's guests leave their shares, and its hosts say what the timing showed. Nothing on it is
+// saved: a replay posts it all again, and what is missing costs a guest only coverage. Any thread may use it.
+class FoldBoard {
+ public:
+  // How a host's folded MAC fared.
+  struct Result {
+    std::optional<tap::Sum> share;  // The guest's, as it went into that MAC.
+    Nanos confirmed_at = kForever;  // On the tagger's clock.
+    bool had_carriers = false;
+    bool final = false;
+  };
+
+  // One chain's view, which has only the seats of its own tagger, exit and `mac_bits`. The board must outlast
+  // it.
+  class Desk {
+   public:
+    Desk(FoldBoard& board, const pb::Chain& chain);
+
+    // For a guest. A result wakes it.
+    void offer(tap::Seat seat, tap::Sum share) const;
+    Result result(tap::Seat seat) const;
+
+    // For a host. It gets nothing until all have been offered.
+    std::optional<std::vector<tap::Sum>> shares(std::span<const tap::Seat> seats) const;
+    void publish(tap::Seat seat, const Result& result) const;
+    void wake_later() const;
+
+    // On the board's clock.
+    Nanos now() const;
+    Nanos opened() const { return opened_; }
+
+   private:
+    FoldBoard* board_;
+    size_t pair_;
+    ChainId chain_;
+    Nanos opened_;
+  };
+
+  // Call it with each round of polls. The board's clock leaves out the time for which the verifier was paused.
+  void tick(Nanos now);
+
+  // The chains that should work again now.
+  bool has_woken() const;
+  std::vector<ChainId> take_woken();
+
+ private:
+  using Key = std::pair<size_t, tap::Seat>;
+
+  struct Entry {
+    ChainId guest = 0;
+    std::optional<tap::Sum> offered;
+    Result result;
+  };
+
+  Entry& entry(const Key& key);
+
+  mutable std::mutex mutex_;
+  boost::unordered_flat_map<Key, Entry> entries_;
+  Fifo<std::pair<Nanos, Key>> ages_;
+  std::vector<ChainId> woken_;
+  Nanos now_ = 0;
+  Nanos ticked_ = kLongAgo;
+};
+
+}  // namespace cw::verify

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "verify/carry.h"
+#include "verify/fold_board.h"
+
+namespace cw::verify {
+
+// A round whose MAC another chain carries. It is confirmed only if the timing confirmed a folded MAC that has
+// this very share in it.
+class GuestCarry : public Carry {
+ public:
+  GuestCarry(const FoldBoard::Desk& desk, tap::Seat seat, tap::Sum share)
+      : Carry(0), desk_(desk), seat_(seat), share_(share) {
+    desk_.offer(seat, share);
+  }
+
+  bool confirms(uint64_t /*flow*/, Nanos by) const override {
+    const FoldBoard::Result result = desk_.result(seat_);
+    return result.share == share_ && result.confirmed_at <= by;
+  }
+
+  bool may_confirm(uint64_t /*flow*/) const override { return is_open(); }
+  bool within_reach(uint64_t /*packets*/) const override { return true; }
+  bool had_carriers() const override { return desk_.result(seat_).had_carriers; }
+  bool by_neighbour() const override { return true; }
+  void end() override {}
+
+  // The host's logs are read apart from this chain's, so it may be a poll behind, and more in a replay.
+  bool awaited() override {
+    const Nanos now = desk_.now();
+    give_up_at_ = std::min(give_up_at_, std::max(now + kHostBehind, desk_.opened() + kHostReplays));
+    return is_open() && now < give_up_at_;
+  }
+
+ private:
+  static constexpr Nanos kHostBehind = 70 * kMillisecond;
+  static constexpr Nanos kHostReplays = 3 * kSecond;
+
+  bool is_open() const {
+    const FoldBoard::Result result = desk_.result(seat_);
+    return !result.final && result.share.value_or(share_) == share_;
+  }
+
+  FoldBoard::Desk desk_;
+  tap::Seat seat_;
+  tap::Sum share_;
+  Nanos give_up_at_ = kForever;
+};
+
+}  // namespace cw::verify
