@@ -6,6 +6,7 @@
 #include "lab/bench/detect.h"
 #include "lab/bench/digest_bench.h"
 #include "lab/bench/idle_bench.h"
+#include "lab/bench/neighbours.h"
 #include "lab/bench/reads_bench.h"
 #include "lab/bench/replica_bench.h"
 #include "lab/bench/transport_bench.h"
@@ -25,6 +26,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   cw::lab::add_ledger_bench(bench);
   cw::lab::add_reads_bench(bench);
   cw::lab::add_bench_channel(bench);
+  cw::lab::add_bench_neighbours(bench);
   cw::lab::add_bench_core(bench);
   cw::lab::add_bench_detect(bench);
   cw::lab::add_bench_failover(bench);

@@ -59,6 +59,7 @@ void PlayedTap::play(const Tape::Frame& frame) {
       if (details.empty()) {
         for (const Sighting& sighting : sightings) packets.add(sighting, {});
       }
+      if (sums.size() > 1) run.manifest.round->shares.assign(sums.begin() + 1, sums.end());
       logs_.find(news.key)->restore(run, packets, sums.empty() ? 0 : sums.front());
     }
   }

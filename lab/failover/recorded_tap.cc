@@ -40,15 +40,19 @@ Result<tap::PullAnswer> RecordedTap::exchange(Nanos now) {
   return tap_->pull(pull, now, now);
 }
 
+// A tagger's `sums` are the run's, and then any shares of its round.
 Result<tap::Evidence> RecordedTap::evidence_for(const tap::Subscribe& run, Nanos now) {
   if (detailed_.contains(run.key.chain)) next_pull_.questions.push_back({run.key, run.log, run.run});
-  if (tape_.role == tap::Role::kTagger) next_pull_.questions.push_back({run.key, run.log, run.run, 1});
+  const bool tagger = tape_.role == tap::Role::kTagger;
+  if (tagger) next_pull_.questions.push_back({run.key, run.log, run.run, 1});
+  if (tagger) next_pull_.questions.push_back({run.key, run.log, run.run, 0, true});
   if (next_pull_.questions.empty()) return tap::Evidence{};
   next_pull_.questions_only = true;
   Result<tap::PullAnswer> answer = exchange(now);
   if (!answer) return answer.error();
-  return tap::Evidence{.details = std::move(answer->evidence.front().details),
-                       .sums = std::move(answer->evidence.back().sums)};
+  tap::Evidence all{.details = std::move(answer->evidence.front().details)};
+  for (const tap::Evidence& each : answer->evidence) std::ranges::copy(each.sums, std::back_inserter(all.sums));
+  return all;
 }
 
 Status RecordedTap::pull(Nanos now) {

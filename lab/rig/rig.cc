@@ -1,67 +1,119 @@
 #include "lab/rig/rig.h"
 
+#include "packet/vxlan.h"
+
 namespace cw::lab {
 namespace {
 
 constexpr Nanos kWindDown = 20 * kSecond;
 
-}  // namespace
-
-Rig::Rig(const Settings& settings)
-    : world_(settings.seed),
-      path_(world_, settings, 1),
-      chain_(sim_chain(1, path_.layout(), settings.flows, settings.seed)) {
-  for (size_t place = 0; place < path_.places(); ++place) add_tap(place);
-  chain_.set_added_at(path_.now());
-  ledger_.now = [this] { return path_.now(); };
-  verifier_ = &world_.add("verifier:1", [this](sim::Process& process) {
-    auto program = std::make_shared<SimVerifier>(process, ledger_);
-    program->service.assign(chain_, 1, 1);
-    return program;
-  });
-  world_.run_for(settings.start_up);
-  path_.begin_traffic();
+const pb::Tap& tap_at(const pb::Chain& chain, size_t place) {
+  if (place == 0) return chain.tagger();
+  return std::cmp_less_equal(place, chain.functions_size()) ? chain.functions(place - 1).witness() : chain.exit();
 }
 
-void Rig::add_tap(size_t place) {
-  sim::Process& added = world_.add_stopped(sim_tap_address(place), [=, this](sim::Process& process) {
-    path_.on_start(process);
+}  // namespace
+
+Rig::Chain::Chain(sim::World& world, const Settings& given, ChainId id)
+    : path(world, given, id), settings(sim_chain(id, path.layout(), given.flows, given.seed)) {
+  if (id == 1) return;
+  for (pb::Function& function : *settings.mutable_functions()) {
+    pb::Tap& witness = *function.mutable_witness();
+    for (std::string* name : {witness.mutable_node(), witness.mutable_rpc_address(), witness.mutable_packet_address()})
+      name->insert(0, fmt::format("chain{}-", id));
+  }
+}
+
+Rig::Rig(const std::vector<Settings>& chains) : world_(chains[0].seed) {
+  for (const Settings& settings : chains) chains_.emplace_back(world_, settings, chains_.size() + 1);
+  for (Chain& chain : chains_) {
+    for (size_t place = 0; place < chain.path.places(); ++place) add_tap(chain, place);
+    chain.settings.set_added_at(chain.path.now());
+  }
+  ledger_.now = [this] { return path().now(); };
+  verifier_ = &add_verifier("verifier:1", false);
+  world_.run_for(chains[0].start_up);
+  for (Chain& chain : chains_) chain.path.begin_traffic();
+}
+
+void Rig::add_tap(Chain& owner, size_t place) {
+  const pb::Tap& named = tap_at(owner.settings, place);
+  if (sim::Process* shared = world_.find(named.rpc_address())) return owner.path.add_tap(*shared, named.packet_address());
+
+  sim::Process& added = world_.add_stopped(named.rpc_address(), [=, this, &owner](sim::Process& process) {
     auto program = std::make_shared<SimTap>(
-        process, sim_tap_role(place, path_.layout()), sim_tap_name(place),
-        [this, &process](const SimTap::Sent& sent) { path_.on_sent(process, sent); },
+        process, sim_tap_role(place, owner.path.layout()), named.node(),
+        [this, &process](const SimTap::Sent& sent) { pass_on(process, sent); },
         SimTap::Sizes{.log_bytes = log_bytes});
-    pb::Chain settings = chain_;
-    settings.set_remembered(verifier_ != nullptr);
-    program->set_chain(settings);
+    for (Chain& chain : chains_) {
+      chain.path.on_start(process);
+      pb::Chain settings = chain.settings;
+      settings.set_remembered(verifier_ != nullptr);
+      program->set_chain(settings);
+    }
     return program;
   });
-  path_.add_tap(added, sim_tap_name(place) + ":2");
+  owner.path.add_tap(added, named.packet_address());
   added.start();
-  if (place > 0) added.set_drift(path_.random().between(-100, 100));
+  if (place > 0) added.set_drift(owner.path.random().between(-100, 100));
+}
+
+void Rig::pass_on(sim::Process& process, const SimTap::Sent& sent) {
+  Chain& chain = chains_[*packet::read_vxlan(sent.datagram) - 1];
+  if (chain.jam == 0 || &process != &tap(0)) return chain.path.on_sent(process, sent);
+  chain.jammed_until =
+      std::max(chain.jammed_until, world_.now() + static_cast<Nanos>(chain.path.random().below(chain.jam)));
+  world_.after(chain.jammed_until - world_.now(),
+               [&chain, &process, address = sent.address, logged = sent.logged,
+                datagram = std::vector(sent.datagram.begin(), sent.datagram.end())] {
+                 chain.path.on_sent(process, {tap::Side::kIn, address, datagram, logged});
+               });
+}
+
+sim::Process& Rig::add_verifier(const std::string& address, bool second) {
+  return world_.add(address, [=, this](sim::Process& process) {
+    auto program = std::make_shared<SimVerifier>(process, ledger_);
+    for (const Chain& chain : chains_) {
+      if (chain.moved == second) program->service.assign(chain.settings, 1, second ? 2 : 1);
+    }
+    return program;
+  });
+}
+
+void Rig::move(size_t chain) {
+  if (second_verifier_ == nullptr) second_verifier_ = &add_verifier("verifier2:1", true);
+  chains_[chain].moved = true;
+  const pb::Chain& settings = chains_[chain].settings;
+  verifier_->after(0, [&] { verifier_->program<SimVerifier>()->service.unassign(settings.id()); });
+  second_verifier_->after(kMillisecond,
+                          [&] { second_verifier_->program<SimVerifier>()->service.assign(settings, 1, 2); });
 }
 
 void Rig::run_traffic(Nanos time) {
   const Nanos end = world_.now() + time;
+  const auto next_offer = [](const Chain& chain) { return chain.silent ? kForever : chain.path.next_offer(); };
   for (;;) {
-    const Nanos next = std::min(path_.next_offer(), end);
+    Chain& first = *std::ranges::min_element(chains_, {}, next_offer);
+    const Nanos next = std::min(next_offer(first), end);
     world_.run_for(std::max<Nanos>(0, next - world_.now()));
     if (next == end) return;
-    path_.offer();
+    first.path.offer();
   }
 }
 
 void Rig::change_key(Nanos spread) {
-  Random& random = path_.random();
-  chain_.set_version(chain_.version() + 1);
-  chain_.set_key(sim_chain(1, path_.layout(), chain_.flows(), random.bits()).key());
+  Random& random = path().random();
+  pb::Chain& chain = chains_[0].settings;
+  chain.set_version(chain.version() + 1);
+  chain.set_key(sim_chain(1, path().layout(), chain.flows(), random.bits()).key());
   const auto soon = [&] { return static_cast<Nanos>(random.below(spread)); };
-  for (size_t place = 0; place < path_.places(); ++place) {
-    tap(place).after(soon(), [=, this] {
-      tap(place).program<SimTap>()->set_chain(chain_);
-      path_.note_new_log();
+  for (size_t place = 0; place < path().places(); ++place) {
+    tap(place).after(soon(), [this, place, &chain] {
+      tap(place).program<SimTap>()->set_chain(chain);
+      path().note_new_log();
     });
   }
-  verifier_->after(soon(), [this] { verifier_->program<SimVerifier>()->service.assign(chain_, 1, 1); });
+  verifier_->after(soon(), [this, &chain] { verifier_->program<SimVerifier>()->service.assign(chain, 1, 1); });
 }
 
 verify::VerifierStats Rig::verifier_stats() const {
@@ -69,13 +121,15 @@ verify::VerifierStats Rig::verifier_stats() const {
 }
 
 Nanos Rig::lag() {
-  const VerdictSink::Completeness& completeness = ledger_.chains[chain_.id()].completeness;
+  const VerdictSink::Completeness& completeness = saved().completeness;
   return completeness ? verifier_->now() - completeness() : kForever;
 }
 
 Audit Rig::finish() {
   world_.run_for(kWindDown);
-  return audit(path_.history(), ledger_.chains[chain_.id()]);
+  return audit_of(0);
 }
+
+Audit Rig::audit_of(size_t chain) { return audit(path(chain).history(), saved(chain)); }
 
 }  // namespace cw::lab

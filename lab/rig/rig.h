@@ -5,54 +5,81 @@
 
 namespace cw::lab {
 
-// One chain in one thread, from a seed: real taps and a real verifier around a simulated path, with a
-// ledger in memory and an exact record of the truth.
+// Chains in one thread, from a seed: real taps and a real verifier around simulated paths, with a ledger in
+// memory and an exact record of the truth. They share a tagger and an exit, and each has its own witnesses.
+// Most runs have one chain, so a call that names none means the first.
 class Rig {
  public:
   using Settings = SimPath::Settings;
 
-  explicit Rig(const Settings& settings);
+  explicit Rig(const Settings& settings) : Rig(std::vector{settings}) {}
+  explicit Rig(const std::vector<Settings>& chains);  // The first has the world's seed and start-up.
 
   // Sends the mix for this long. Time then stands at its end.
   void run_traffic(Nanos time);
 
   // Sends one packet now. Those with the same offer and serial are identical.
-  void send(const Offer& offer, uint32_t serial, std::optional<Tamper> tamper = {}) {
-    path_.send(offer, serial, tamper);
+  void send(const Offer& offer, uint32_t serial, std::optional<Tamper> tamper = {}, size_t chain = 0) {
+    path(chain).send(offer, serial, tamper);
   }
 
-  void inject(const Offer& offer, uint32_t serial, size_t link) { path_.inject(offer, serial, link); }
+  void inject(const Offer& offer, uint32_t serial, size_t link) { path().inject(offer, serial, link); }
 
-  void stall_firewall(Nanos time) { path_.stall_firewall(time); }
+  void stall_firewall(Nanos time) { path().stall_firewall(time); }
 
-  // Lets every verdict come, and checks them all.
+  // From now on the chain's first link holds each packet up to this long, at random and in order.
+  void jam(size_t chain, Nanos most) { chains_[chain].jam = most; }
+
+  // From now on the chain's mix sends nothing.
+  void silence(size_t chain) { chains_[chain].silent = true; }
+
+  // Gives the chain to a second verifier.
+  void move(size_t chain);
+
+  // Lets every verdict come, and checks the first chain's.
   Audit finish();
+  Audit audit_of(size_t chain);
 
   // Gives every node a new version of the settings, each within `spread`.
   void change_key(Nanos spread);
 
   sim::World& world() { return world_; }
-  sim::Process& tap(size_t place) { return path_.tap(place); }  // The tagger, each witness, the exit.
+  sim::Process& tap(size_t place, size_t chain = 0) { return path(chain).tap(place); }  // The tagger is 0.
   sim::Process& verifier() { return *verifier_; }
   verify::VerifierStats verifier_stats() const;
-  History history() const { return path_.history(); }
+  History history() const { return chains_[0].path.history(); }
   MemoryLedger& ledger() { return ledger_; }
-  const std::vector<Verdict>& verdicts() { return ledger_.chains[chain_.id()].verdicts; }
+  MemoryLedger::Chain& saved(size_t chain = 0) { return ledger_.chains[chains_[chain].settings.id()]; }
+  const std::vector<Verdict>& verdicts(size_t chain = 0) { return saved(chain).verdicts; }
 
   // How far the verifier says that the saved verdicts trail the present.
   Nanos lag();
 
   size_t log_bytes = tap::kDefaultLogBytes;  // For each tap that starts from now on.
-  void set_overflow(double share) { path_.set_overflow(share); }
+  void set_overflow(double share) { path().set_overflow(share); }
 
  private:
-  void add_tap(size_t place);
+  struct Chain {
+    Chain(sim::World& world, const Settings& given, ChainId id);
+
+    SimPath path;
+    pb::Chain settings;
+    bool moved = false;
+    bool silent = false;
+    Nanos jam = 0;
+    Nanos jammed_until = 0;
+  };
+
+  SimPath& path(size_t chain = 0) { return chains_[chain].path; }
+  void add_tap(Chain& owner, size_t place);
+  void pass_on(sim::Process& process, const SimTap::Sent& sent);
+  sim::Process& add_verifier(const std::string& address, bool second);
 
   MemoryLedger ledger_;
   sim::World world_;
-  SimPath path_;
-  pb::Chain chain_;
+  std::deque<Chain> chains_;  // By id, from 1.
   sim::Process* verifier_ = nullptr;
+  sim::Process* second_verifier_ = nullptr;
 };
 
 }  // namespace cw::lab
