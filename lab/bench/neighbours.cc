@@ -89,7 +89,7 @@ void run_server(const Options& options, const std::vector<double>& rates, uint64
   if (chains.empty()) return;
   const bool has_busy = std::ranges::max(chains, {}, &Rig::Settings::rate).rate > kQuietRate;
 
-  Rig rig(chains);
+  Rig rig(chains[0], {chains.begin() + 1, chains.end()});
   const Nanos from = rig.ledger().now() + kMargin;
   rig.run_traffic(options.seconds * kSecond + 2 * kMargin);
   rig.finish();

@@ -24,15 +24,16 @@ Rig::Chain::Chain(sim::World& world, const Settings& given, ChainId id)
   }
 }
 
-Rig::Rig(const std::vector<Settings>& chains) : world_(chains[0].seed) {
-  for (const Settings& settings : chains) chains_.emplace_back(world_, settings, chains_.size() + 1);
+Rig::Rig(const Settings& settings, const std::vector<Settings>& neighbours) : world_(settings.seed) {
+  chains_.emplace_back(world_, settings, 1);
+  for (const Settings& neighbour : neighbours) chains_.emplace_back(world_, neighbour, chains_.size() + 1);
   for (Chain& chain : chains_) {
     for (size_t place = 0; place < chain.path.places(); ++place) add_tap(chain, place);
     chain.settings.set_added_at(chain.path.now());
   }
   ledger_.now = [this] { return path().now(); };
   verifier_ = &add_verifier("verifier:1", false);
-  world_.run_for(chains[0].start_up);
+  world_.run_for(settings.start_up);
   for (Chain& chain : chains_) chain.path.begin_traffic();
 }
 

@@ -12,8 +12,8 @@ class Rig {
  public:
   using Settings = SimPath::Settings;
 
-  explicit Rig(const Settings& settings) : Rig(std::vector{settings}) {}
-  explicit Rig(const std::vector<Settings>& chains);  // The first has the world's seed and start-up.
+  // The first chain's settings give the world's seed and start-up.
+  explicit Rig(const Settings& settings, const std::vector<Settings>& neighbours = {});
 
   // Sends the mix for this long. Time then stands at its end.
   void run_traffic(Nanos time);

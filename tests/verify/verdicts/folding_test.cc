@@ -1,0 +1,219 @@
+#include <ranges>
+
+#include "tests/verify/verdicts/expect.h"
+
+namespace cw::lab {
+namespace {
+
+constexpr Shares kQueries{.dns = 1, .rtp = 0, .tcp = 0};
+constexpr Nanos kWarmUp = 4 * kSecond;
+constexpr Nanos kRunOut = 2 * kSecond;
+
+// The first chain is the best host, and the next two are too quiet to carry a MAC.
+constexpr size_t kHost = 0;
+constexpr size_t kGuest = 1;
+constexpr size_t kOtherGuest = 2;
+constexpr size_t kSpare = 3;
+
+struct Server {
+  Rig::Settings host{.seed = 1, .rate = 400, .shares = kQueries, .path = {.loss = 0}};
+  Rig::Settings guest{.seed = 2, .rate = 8, .shares = kQueries, .path = {.loss = 0}};
+  Rig::Settings other_guest{.seed = 3, .rate = 4, .shares = kQueries, .path = {.loss = 0}};
+  double spare_rate = 0;
+};
+
+// A server that is warm. Only blocks that end between begin() and end() are looked at.
+class Folded {
+ public:
+  explicit Folded(const Server& server)
+      : rig(server.host, {server.guest,
+                          server.other_guest,
+                          {.seed = 4, .rate = server.spare_rate, .shares = kQueries, .path = {.loss = 0}}}) {
+    rig.run_traffic(kWarmUp);
+    from = now();
+  }
+
+  Nanos now() { return rig.ledger().now(); }
+
+  void end_after(Nanos time) {
+    rig.run_traffic(time);
+    to_ = now();
+    rig.run_traffic(kRunOut);
+    rig.finish();
+    for (size_t chain = 0; chain <= kSpare; ++chain) EXPECT_THAT(rig.audit_of(chain).wrong, testing::IsEmpty());
+  }
+
+  std::vector<Verdict> blocks(size_t chain) {
+    std::vector<Verdict> found;
+    std::ranges::copy_if(rig.verdicts(chain), std::back_inserter(found), [&](const Verdict& v) { return counts(v); });
+    return found;
+  }
+
+  Histogram delays(size_t chain) {
+    Histogram delays;
+    for (size_t index = 0; index < rig.verdicts(chain).size(); ++index) {
+      const Verdict& verdict = rig.verdicts(chain)[index];
+      if (counts(verdict)) delays.add(rig.saved(chain).saved_at[index] - verdict.last_time);
+    }
+    return delays;
+  }
+
+  Rig rig;
+  Nanos from;
+
+ private:
+  bool counts(const Verdict& verdict) const {
+    return verdict.flow != kStrayFlow && verdict.last_time >= from && verdict.last_time < to_;
+  }
+
+  Nanos to_ = 0;
+};
+
+auto all(Outcome outcome, bool by_neighbour) {
+  return testing::AllOf(testing::Not(testing::IsEmpty()),
+                        testing::Each(testing::AllOf(testing::Field(&Verdict::outcome, outcome),
+                                                     testing::Field(&Verdict::carried_by_neighbour, by_neighbour))));
+}
+
+const auto kNoneClean = testing::Each(testing::Field(&Verdict::outcome, testing::Ne(Outcome::kClean)));
+const auto kAllDecided = testing::Each(testing::Field(&Verdict::outcome, testing::Ne(Outcome::kUnverifiable)));
+
+TEST(Folding, QuietChainsAreCleanOnTimeAndSayThatAnotherCarriedThem) {
+  Folded server({});
+  server.end_after(20 * kSecond);
+  EXPECT_THAT(server.blocks(kHost), all(Outcome::kClean, false));
+  for (const size_t guest : {kGuest, kOtherGuest}) {
+    EXPECT_THAT(server.blocks(guest), all(Outcome::kClean, true));
+    EXPECT_LT(server.delays(guest).quantile(1), 1500 * kMillisecond);
+  }
+}
+
+TEST(Folding, HonestChainsSeldomNeedTheTaggersShares) {
+  Folded server({});
+  const uint64_t before = server.rig.verifier_stats().questions;
+  server.rig.run_traffic(50 * kSecond);
+  EXPECT_LT(server.rig.verifier_stats().questions - before, 15);  // In about 100 rounds.
+}
+
+TEST(Folding, WithNoHostQuietChainsAreUnverifiable) {
+  Server settings;
+  settings.host.rate = 0;
+  Folded server(settings);
+  server.end_after(10 * kSecond);
+  EXPECT_THAT(server.blocks(kOtherGuest), all(Outcome::kUnverifiable, false));
+}
+
+class TamperedGuest : public testing::TestWithParam<Attack> {};
+
+TEST_P(TamperedGuest, IsCaughtAndCostsItsNeighboursNothing) {
+  Folded honest({});
+  honest.end_after(60 * kSecond);
+
+  Server settings;
+  settings.guest.tamper = {.attacks = {GetParam()}, .packets = 0.2};
+  Folded server(settings);
+  server.end_after(60 * kSecond);
+  expect_all_caught(server.rig.audit_of(kGuest));
+  EXPECT_THAT(server.blocks(kGuest), kAllDecided);
+  EXPECT_THAT(server.blocks(kOtherGuest), all(Outcome::kClean, true));
+  EXPECT_THAT(server.blocks(kHost), all(Outcome::kClean, false));
+  for (const double share : {0.5, 0.9})
+    EXPECT_LT(server.delays(kHost).quantile(share), honest.delays(kHost).quantile(share) + 40 * kMillisecond);
+}
+
+INSTANTIATE_TEST_SUITE_P(Folding, TamperedGuest,
+                         testing::Values(Attack::kDrop, Attack::kModify, Attack::kInject, Attack::kReroute));
+
+TEST(Folding, ATamperedHostStillCarriesItsGuests) {
+  Server settings;
+  settings.host.tamper = {.attacks = {Attack::kModify}, .packets = 0.01};
+  Folded server(settings);
+  server.end_after(20 * kSecond);
+  expect_all_caught(server.rig.audit_of(kHost));
+  EXPECT_THAT(server.blocks(kGuest), all(Outcome::kClean, true));
+}
+
+TEST(Folding, AHostDoesNotWaitForAGuestWhoseWitnessIsPaused) {
+  Folded server({});
+  server.rig.tap(2, kGuest).pause();
+  server.rig.run_traffic(5 * kSecond);
+  server.rig.tap(2, kGuest).resume();
+  server.end_after(2 * kSecond);
+  EXPECT_THAT(server.blocks(kHost), all(Outcome::kClean, false));
+  EXPECT_THAT(server.blocks(kOtherGuest), all(Outcome::kClean, true));
+  EXPECT_LT(server.delays(kHost).quantile(1), kSecond);
+}
+
+TEST(Folding, NoGuestIsCleanWhileItsOnlyHostsTimingIsWipedOut) {
+  Folded server({});
+  server.rig.jam(kHost, 200 * kMillisecond);
+  server.end_after(15 * kSecond);
+  for (const size_t chain : {kHost, kGuest, kOtherGuest}) {
+    EXPECT_THAT(server.blocks(chain), kNoneClean);
+    EXPECT_THAT(server.blocks(chain), testing::Each(testing::Field(&Verdict::intact, true)));
+  }
+}
+
+enum class Mishap : uint8_t { kJammed, kSilent, kWitnessPaused, kMoved };
+
+class LostHost : public testing::TestWithParam<std::tuple<Mishap, int>> {};
+
+TEST_P(LostHost, IsReplacedWithinTwoSeconds) {
+  const auto [mishap, phase] = GetParam();
+  Folded server({.spare_rate = 1200});
+  server.rig.run_traffic(phase * 130 * kMillisecond);
+  server.from = server.now() + 2 * kSecond;
+  if (mishap == Mishap::kJammed) server.rig.jam(kHost, 200 * kMillisecond);
+  if (mishap == Mishap::kSilent) server.rig.silence(kHost);
+  if (mishap == Mishap::kWitnessPaused) server.rig.tap(2, kHost).pause();
+  if (mishap == Mishap::kMoved) server.rig.move(kHost);
+  server.rig.world().after(9 * kSecond, [&] { server.rig.tap(2, kHost).resume(); });
+  server.end_after(6 * kSecond);
+  EXPECT_THAT(server.blocks(kGuest), all(Outcome::kClean, true));
+  EXPECT_THAT(server.blocks(kSpare), all(Outcome::kClean, false));
+}
+
+INSTANTIATE_TEST_SUITE_P(Folding, LostHost,
+                         testing::Combine(testing::Values(Mishap::kJammed, Mishap::kSilent, Mishap::kWitnessPaused,
+                                                          Mishap::kMoved),
+                                          testing::Range(0, 4)));
+
+TEST(Folding, AChainOfAnotherVerifierIsNoGuest) {
+  Folded server({});
+  server.rig.move(kOtherGuest);
+  server.from += 2 * kSecond;
+  server.end_after(10 * kSecond);
+  EXPECT_THAT(server.blocks(kOtherGuest), all(Outcome::kUnverifiable, false));
+  EXPECT_THAT(server.blocks(kHost), all(Outcome::kClean, false));
+}
+
+// With no crash every block is decided, so to decide them all and rightly is to give the same verdicts.
+class Handover : public testing::TestWithParam<std::tuple<bool, int>> {};
+
+TEST_P(Handover, CostsNoVerdictOfChainsThatTranslate) {
+  const auto [planned, phase] = GetParam();
+  Server settings;
+  for (Rig::Settings* chain : {&settings.host, &settings.guest, &settings.other_guest}) {
+    chain->path.translation = Translation::kEverything;
+    chain->tamper = {.attacks = {Attack::kModify}, .packets = 0.3 / chain->rate};
+  }
+  Folded server(settings);
+  server.rig.run_traffic(8 * kSecond + phase * 130 * kMillisecond);
+  if (planned) {
+    for (size_t chain = 0; chain <= kSpare; ++chain) server.rig.move(chain);
+  } else {
+    server.rig.verifier().kill();
+    server.rig.run_traffic(phase * kSecond);
+    server.rig.verifier().start();
+  }
+  server.end_after(6 * kSecond);
+  for (const size_t chain : {kHost, kGuest, kOtherGuest}) {
+    expect_all_exact(server.rig.audit_of(chain));
+    EXPECT_THAT(server.blocks(chain), kAllDecided);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Folding, Handover, testing::Combine(testing::Bool(), testing::Range(0, 4)));
+
+}  // namespace
+}  // namespace cw::lab
