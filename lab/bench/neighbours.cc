@@ -15,7 +15,10 @@ constexpr size_t kFleetChains = 40'000;
 constexpr double kChainsPerServer = 40'000.0 / 6'000;
 constexpr double kQuietRate = 20;
 constexpr Nanos kMargin = 3 * kSecond;  // Of traffic, before and after the measured time.
-constexpr Nanos kCallGap = 21 * kMillisecond;
+
+// As the live checker tells a flow of 50 packets a second or more.
+constexpr uint32_t kFastBlock = 10;
+constexpr Nanos kFastGap = 20 * kMillisecond;
 
 struct Options {
   uint64_t seed = 1;
@@ -43,7 +46,7 @@ struct Mean {
 
 struct Totals {
   Mean by_packet, by_chain, busy, quiet_with_busy, quiet_alone, carried;
-  Histogram call_delay, guest_delay;
+  Histogram call_delay, guest_delay, busy_delay;
   uint64_t questions = 0;
   uint64_t wrong = 0;
 };
@@ -66,8 +69,8 @@ void count_chain(const MemoryLedger::Chain& saved, Nanos from, Nanos to, Mean& k
                verdict.packets);
     totals.carried.add(verdict.carried_by_neighbour ? verdict.packets : 0, verdict.packets);
     if (verdict.carried_by_neighbour) totals.guest_delay.add(delay);
-    if (verdict.flow != kPoolFlow && verdict.packets > 1 &&
-        verdict.last_time - verdict.first_time <= (verdict.packets - 1) * kCallGap)
+    if (&kind == &totals.busy) totals.busy_delay.add(delay);
+    if (verdict.packets >= kFastBlock && verdict.last_time - verdict.first_time <= verdict.packets * kFastGap)
       totals.call_delay.add(delay);
   }
   if (timely.count == 0) return;
@@ -134,6 +137,8 @@ int run(const Options& options) {
       {"carried_by_neighbour_share", totals.carried.value()},
       {"guest_delay_p50_ms", millis(totals.guest_delay, 0.5)},
       {"guest_delay_p99_ms", millis(totals.guest_delay, 0.99)},
+      {"busy_delay_p50_ms", millis(totals.busy_delay, 0.5)},
+      {"busy_delay_p99_ms", millis(totals.busy_delay, 0.99)},
       {"verdict_delay_50pps_p50_ms", millis(totals.call_delay, 0.5)},
       {"verdict_delay_50pps_p99_ms", millis(totals.call_delay, 0.99)},
       {"questions_per_server_second",

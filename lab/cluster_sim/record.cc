@@ -59,6 +59,7 @@ void Record::check(const Calm& calm) {
   report_.counts["tamperings_named"] += audit.all_acts().exact;
   report_.counts["freshness_claims"] += claims_.size();
   for (const Verdict& verdict : steady.verdicts) {
+    report_.counts["carried_by_neighbour"] += verdict.carried_by_neighbour ? 1 : 0;
     const bool has_reason = verdict.outcome == Outcome::kUnverifiable;
     ++report_.counts[fmt::format("verdicts/{}",
                                  has_reason ? name_of(verdict.reason) : name_of(verdict.outcome))];

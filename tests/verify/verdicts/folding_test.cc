@@ -49,13 +49,17 @@ class Folded {
     return found;
   }
 
-  Histogram delays(size_t chain) {
-    Histogram delays;
+  void add_delays(size_t chain, Histogram& delays) {
     for (size_t index = 0; index < rig.verdicts(chain).size(); ++index) {
       const Verdict& verdict = rig.verdicts(chain)[index];
       if (counts(verdict)) delays.add(rig.saved(chain).saved_at[index] - verdict.last_time);
     }
-    return delays;
+  }
+
+  Nanos longest_delay(size_t chain) {
+    Histogram delays;
+    add_delays(chain, delays);
+    return delays.quantile(1);
   }
 
   Rig rig;
@@ -84,7 +88,7 @@ TEST(Folding, QuietChainsAreCleanOnTimeAndSayThatAnotherCarriedThem) {
   EXPECT_THAT(server.blocks(kHost), all(Outcome::kClean, false));
   for (const size_t guest : {kGuest, kOtherGuest}) {
     EXPECT_THAT(server.blocks(guest), all(Outcome::kClean, true));
-    EXPECT_LT(server.delays(guest).quantile(1), 1500 * kMillisecond);
+    EXPECT_LT(server.longest_delay(guest), 1500 * kMillisecond);
   }
 }
 
@@ -105,20 +109,28 @@ TEST(Folding, WithNoHostQuietChainsAreUnverifiable) {
 
 class TamperedGuest : public testing::TestWithParam<Attack> {};
 
+// A host's rounds may keep step with the polls for a whole run, so its delays are compared over many.
 TEST_P(TamperedGuest, IsCaughtAndCostsItsNeighboursNothing) {
-  Folded honest({});
-  honest.end_after(60 * kSecond);
+  Histogram honest_delays;
+  Histogram delays;
+  for (uint64_t seed = 10; seed < 20; ++seed) {
+    Server settings;
+    settings.host.seed = seed;
+    Folded honest(settings);
+    honest.end_after(20 * kSecond);
+    honest.add_delays(kHost, honest_delays);
 
-  Server settings;
-  settings.guest.tamper = {.attacks = {GetParam()}, .packets = 0.2};
-  Folded server(settings);
-  server.end_after(60 * kSecond);
-  expect_all_caught(server.rig.audit_of(kGuest));
-  EXPECT_THAT(server.blocks(kGuest), kAllDecided);
-  EXPECT_THAT(server.blocks(kOtherGuest), all(Outcome::kClean, true));
-  EXPECT_THAT(server.blocks(kHost), all(Outcome::kClean, false));
+    settings.guest.tamper = {.attacks = {GetParam()}, .packets = 0.2};
+    Folded server(settings);
+    server.end_after(20 * kSecond);
+    server.add_delays(kHost, delays);
+    expect_all_caught(server.rig.audit_of(kGuest));
+    EXPECT_THAT(server.blocks(kGuest), kAllDecided);
+    EXPECT_THAT(server.blocks(kOtherGuest), all(Outcome::kClean, true));
+    EXPECT_THAT(server.blocks(kHost), all(Outcome::kClean, false));
+  }
   for (const double share : {0.5, 0.9})
-    EXPECT_LT(server.delays(kHost).quantile(share), honest.delays(kHost).quantile(share) + 40 * kMillisecond);
+    EXPECT_LT(delays.quantile(share), honest_delays.quantile(share) + 40 * kMillisecond);
 }
 
 INSTANTIATE_TEST_SUITE_P(Folding, TamperedGuest,
@@ -141,7 +153,7 @@ TEST(Folding, AHostDoesNotWaitForAGuestWhoseWitnessIsPaused) {
   server.end_after(2 * kSecond);
   EXPECT_THAT(server.blocks(kHost), all(Outcome::kClean, false));
   EXPECT_THAT(server.blocks(kOtherGuest), all(Outcome::kClean, true));
-  EXPECT_LT(server.delays(kHost).quantile(1), kSecond);
+  EXPECT_LT(server.longest_delay(kHost), kSecond);
 }
 
 TEST(Folding, NoGuestIsCleanWhileItsOnlyHostsTimingIsWipedOut) {
