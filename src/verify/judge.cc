@@ -214,11 +214,11 @@ void Judge::tell_lost_blocks(const Round& next, Reason reason, Sitting& sitting)
 
 // Some of the log was overrun, so a record must stand for the blocks that began there.
 void Judge::skip_lost_blocks(Round& round, Sitting& sitting) {
-  assert(round.first_number <= mark_.next_block);
-  if (std::exchange(round.whole, true)) return;
+  if (std::exchange(round.whole, true) && round.first_number <= mark_.next_block) return;
   tell_lost_blocks(round, Reason::kTapBlind, sitting);
   // An earlier owner may have given some of its verdicts, in an order that needs the blocks' flows.
   if (round.first_number < mark_.next_block) mark_.next_block = round.first_number + round.blocks.size();
+  mark_.next_block = std::max(mark_.next_block, round.first_number);  // Only a faulty manifest skips numbers.
 }
 
 bool Judge::decide_round(Round& round, Sitting& sitting) {
