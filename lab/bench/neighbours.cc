@@ -112,7 +112,8 @@ void run_server(const Options& options, const std::vector<double>& rates, uint64
 }
 
 int run(const Options& options) {
-  const std::vector<double> rates = chain_rates(kFleetChains, kFleetChains * kReferenceChainRate, options.seed);
+  const std::vector<double> rates =
+      chain_rates(kFleetChains, kFleetChains * kReferenceChainRate, options.seed);
   Totals totals;
   std::mutex mutex;
   std::atomic<uint64_t> next = 0;
@@ -152,14 +153,16 @@ int run(const Options& options) {
 
 void add_bench_neighbours(CLI::App& bench) {
   const auto options = std::make_shared<Options>();
-  CLI::App& command =
-      *bench.add_subcommand("neighbours", "Coverage by chain, on simulated servers with the reference placement");
+  CLI::App& command = *bench.add_subcommand(
+      "neighbours", "Coverage by chain, on simulated servers with the reference placement");
   command.option_defaults()->always_capture_default();
   command.add_option("--seed", options->seed);
   command.add_option("--servers", options->servers)->check(CLI::PositiveNumber);
-  command.add_option("--chains", options->chains, "The mean on a server, idle ones too")->check(CLI::Range(1.0, 1e4));
+  command.add_option("--chains", options->chains, "The mean on a server, idle ones too")
+      ->check(CLI::Range(1.0, 1e4));
   command.add_flag("--uneven", options->uneven, "Chains go to servers at random, not in equal numbers");
-  command.add_option("--max-chain-rate", options->most_rate, "Faster chains are slowed to this, to save time")
+  command
+      .add_option("--max-chain-rate", options->most_rate, "Faster chains are slowed to this, to save time")
       ->check(CLI::Range(2 * kQuietRate, kMaxChainRate));
   command.add_option("--simulated-seconds", options->seconds)->check(CLI::Range(1, 3600));
   command.add_option("--jitter-us", options->jitter_us, "The links' jitter over the whole chain")

@@ -51,7 +51,8 @@ Result<tap::Evidence> RecordedTap::evidence_for(const tap::Subscribe& run, Nanos
   Result<tap::PullAnswer> answer = exchange(now);
   if (!answer) return answer.error();
   tap::Evidence all{.details = std::move(answer->evidence.front().details)};
-  for (const tap::Evidence& each : answer->evidence) std::ranges::copy(each.sums, std::back_inserter(all.sums));
+  for (const tap::Evidence& each : answer->evidence)
+    std::ranges::copy(each.sums, std::back_inserter(all.sums));
   return all;
 }
 

@@ -9,7 +9,8 @@ constexpr Nanos kWindDown = 20 * kSecond;
 
 const pb::Tap& tap_at(const pb::Chain& chain, size_t place) {
   if (place == 0) return chain.tagger();
-  return std::cmp_less_equal(place, chain.functions_size()) ? chain.functions(place - 1).witness() : chain.exit();
+  return std::cmp_less_equal(place, chain.functions_size()) ? chain.functions(place - 1).witness()
+                                                            : chain.exit();
 }
 
 }  // namespace
@@ -19,7 +20,8 @@ Rig::Chain::Chain(sim::World& world, const Settings& given, ChainId id)
   if (id == 1) return;
   for (pb::Function& function : *settings.mutable_functions()) {
     pb::Tap& witness = *function.mutable_witness();
-    for (std::string* name : {witness.mutable_node(), witness.mutable_rpc_address(), witness.mutable_packet_address()})
+    for (std::string* name :
+         {witness.mutable_node(), witness.mutable_rpc_address(), witness.mutable_packet_address()})
       name->insert(0, fmt::format("chain{}-", id));
   }
 }
@@ -39,7 +41,8 @@ Rig::Rig(const Settings& settings, const std::vector<Settings>& neighbours) : wo
 
 void Rig::add_tap(Chain& owner, size_t place) {
   const pb::Tap& named = tap_at(owner.settings, place);
-  if (sim::Process* shared = world_.find(named.rpc_address())) return owner.path.add_tap(*shared, named.packet_address());
+  if (sim::Process* shared = world_.find(named.rpc_address()))
+    return owner.path.add_tap(*shared, named.packet_address());
 
   sim::Process& added = world_.add_stopped(named.rpc_address(), [=, this, &owner](sim::Process& process) {
     auto program = std::make_shared<SimTap>(
@@ -92,7 +95,9 @@ void Rig::move(size_t chain) {
 
 void Rig::run_traffic(Nanos time) {
   const Nanos end = world_.now() + time;
-  const auto next_offer = [](const Chain& chain) { return chain.silent ? kForever : chain.path.next_offer(); };
+  const auto next_offer = [](const Chain& chain) {
+    return chain.silent ? kForever : chain.path.next_offer();
+  };
   for (;;) {
     Chain& first = *std::ranges::min_element(chains_, {}, next_offer);
     const Nanos next = std::min(next_offer(first), end);
@@ -114,7 +119,8 @@ void Rig::change_key(Nanos spread) {
       path().note_new_log();
     });
   }
-  verifier_->after(soon(), [this, &chain] { verifier_->program<SimVerifier>()->service.assign(chain, 1, 1); });
+  verifier_->after(soon(),
+                   [this, &chain] { verifier_->program<SimVerifier>()->service.assign(chain, 1, 1); });
 }
 
 verify::VerifierStats Rig::verifier_stats() const {

@@ -183,7 +183,8 @@ PageReader::PageReader(std::string_view page, PageContext context) : in_(page), 
 
 void PageReader::read_rare_parts(Verdict& verdict) {
   const uint64_t parts = in_.fixed(1);
-  if (version_ == 1 || parts > (kHasRange | kHasDropper | kHasChanges | kCarriedByNeighbour)) return in_.fail();
+  if (version_ == 1 || parts > (kHasRange | kHasDropper | kHasChanges | kCarriedByNeighbour))
+    return in_.fail();
   verdict.carried_by_neighbour = (parts & kCarriedByNeighbour) != 0;
   if ((parts & kHasRange) != 0) {
     verdict.blocks_before = in_.varint();

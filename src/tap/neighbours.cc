@@ -41,7 +41,9 @@ std::shared_ptr<Neighbourhoods::Neighbourhood> Neighbourhoods::find(const Key& k
 
 // Seats start anywhere, so that a verifier does not mistake those of a tagger's earlier life.
 Neighbour::Neighbour(Neighbourhoods& all, const pb::Chain& settings, LogId log)
-    : all_(all), key_{std::hash<std::string>()(settings.exit().node()), settings.mac_bits()}, id_(settings.id()) {
+    : all_(all),
+      key_{std::hash<std::string>()(settings.exit().node()), settings.mac_bits()},
+      id_(settings.id()) {
   if (all_.next_seat_ == 0) all_.next_seat_ = log >> 32;
 }
 
@@ -62,7 +64,8 @@ bool Neighbour::has_host(Nanos time) const {
 bool Neighbour::is_quiet(bool fitful) const { return fitful || usual_rate_ < kQuietRate; }
 
 bool Neighbour::is_guest(Nanos time, bool fitful) const {
-  return is_quiet(fitful) && has_host(time) && (!home_->host.quiet || home_->host.rate >= kFasterToHost * rate_);
+  return is_quiet(fitful) && has_host(time) &&
+         (!home_->host.quiet || home_->host.rate >= kFasterToHost * rate_);
 }
 
 Nanos Neighbour::next_fold(Nanos time, bool fitful) const {

@@ -10,7 +10,8 @@
 // docs/timing.md describes it.
 //
 // No chain calls another. A guest ends its round just before the host is due to, and leaves its share. The
-// host takes whatever is waiting when its own round ends. So no one chain is relied on, and any may take over.
+// host takes whatever is waiting when its own round ends. So no one chain is relied on, and any may take
+// over.
 namespace cw::tap {
 
 // One tagger's chains that may fold together: those with the same exit, `mac_bits` and reader. Only a chain's
@@ -94,7 +95,7 @@ class Neighbour {
   std::shared_ptr<Neighbourhoods::Neighbourhood> home_;
   ChainId id_;
   bool fitful_ = false;
-  double rate_ = 0;  // Spaced packets a second, since the round before the last,
+  double rate_ = 0;        // Spaced packets a second, since the round before the last,
   double usual_rate_ = 0;  // and over some seconds.
   Nanos ended_ = kLongAgo;
   Nanos trusted_until_ = kLongAgo;

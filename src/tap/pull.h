@@ -45,7 +45,7 @@ struct Question {
   LogKey key;
   LogId log = 0;
   uint64_t run = 0;
-  uint32_t sums = 0;  // If 0, asks for the details of `run`; else for this many runs' sums from `run` on.
+  uint32_t sums = 0;    // If 0, asks for the details of `run`; else for this many runs' sums from `run` on.
   bool shares = false;  // Asks instead for the shares of the round that `run` ends, which come as sums.
 
   bool operator==(const Question&) const = default;

@@ -78,7 +78,8 @@ Nanos TaggedChain::log_deadline() const {
   if (flows_.closing()) return floor_;
   const Nanos limit = block_limit();
   if (limit == kForever) return last_ + kFlowExpiry;
-  const Nanos quiet = neighbour_.has_host(last_ + kSilence) && round_end_ == kForever ? kSilence : kQuietLimit;
+  const Nanos quiet =
+      neighbour_.has_host(last_ + kSilence) && round_end_ == kForever ? kSilence : kQuietLimit;
   return std::min({round_end_, limit - closing_time(), last_ + quiet});
 }
 
@@ -149,11 +150,13 @@ void TaggedChain::begin_round(Nanos time, bool all_blocks) {
 
 // Has the MAC of the round that ends carried by a host, or else by this chain, with any guests' folded in.
 void TaggedChain::carry(const timing::Mac& mac, Round& round, Nanos time, Nanos now) {
-  if (neighbour_.end_round({time, round_first_, meter_.spaced(), traffic_.fitful, time >= last_ + kSilence})) {
+  if (neighbour_.end_round(
+          {time, round_first_, meter_.spaced(), traffic_.fitful, time >= last_ + kSilence})) {
     round.seat = neighbour_.leave(share_of(flows_.keys(), mac), time);
     return;
   }
-  if (sender_.has_hope() && time < last_ + kSilence) neighbour_.take_guests(round, time, time + shortest_round_);
+  if (sender_.has_hope() && time < last_ + kSilence)
+    neighbour_.take_guests(round, time, time + shortest_round_);
   timing::Mac carried = mac;
   if (!round.guests.empty()) {
     round.shares.insert(round.shares.begin(), share_of(flows_.keys(), mac));

@@ -61,8 +61,8 @@ class RoundMac {
   uint64_t blocks_ = 0;
 };
 
-// A quiet chain's round may be folded into a busier one's. Each gives a share, of 48 bits, which tells nothing
-// of its MAC or key.
+// A quiet chain's round may be folded into a busier one's. Each gives a share, of 48 bits, which tells
+// nothing of its MAC or key.
 uint64_t share_of(const Keys& keys, const Mac& round);
 
 // What a host's packets then carry. `shares` is the sum of its own and its guests'. Only one who has the

@@ -33,7 +33,8 @@ struct ChainVerifier::Parts {
             layout,
             {chain.version(), options.mark, options.began, std::min(options.began, options.called_complete)},
             notebook, copies, sums),
-        assembler(chain, {streams[0], evidence, notebook, copies, tally, judge, sums}, options.wall_offset, options.folds),
+        assembler(chain, {streams[0], evidence, notebook, copies, tally, judge, sums}, options.wall_offset,
+                  options.folds),
         replay(evidence, notebook, copies, tally,
                for_settings(std::move(options.checkpoint), chain.version(), layout.points())) {
     evidence.spare_error = options.spare_error;

@@ -33,7 +33,9 @@ class Explanations {
       }
       return answer;
     }
-    return fail(Code::kNotFound, "the verifier keeps the timing of recent blocks only, and of none that another chain carried");
+    return fail(
+        Code::kNotFound,
+        "the verifier keeps the timing of recent blocks only, and of none that another chain carried");
   }
 
  private:

@@ -68,7 +68,8 @@ Nanos FoldBoard::Desk::now() const {
 void FoldBoard::tick(Nanos now) {
   const std::scoped_lock lock(mutex_);
   now_ += std::min(now - std::exchange(ticked_, now), kLongestTick);
-  for (; !ages_.empty() && ages_.front().first < now_ - kKeptFor; ages_.pop()) entries_.erase(ages_.front().second);
+  for (; !ages_.empty() && ages_.front().first < now_ - kKeptFor; ages_.pop())
+    entries_.erase(ages_.front().second);
 }
 
 bool FoldBoard::has_woken() const {

@@ -49,7 +49,8 @@ class FoldBoard {
     Nanos opened_;
   };
 
-  // Call it with each round of polls. The board's clock leaves out the time for which the verifier was paused.
+  // Call it with each round of polls. The board's clock leaves out the time for which the verifier was
+  // paused.
   void tick(Nanos now);
 
   // The chains that should work again now.

@@ -28,7 +28,8 @@ void HostCarry::catch_up(const timing::PathModel& path) {
     new_shares_ = true;
   }
   const bool fresh = std::exchange(new_shares_, false);
-  if (fresh) try_mac(folded_mac(keys_, question_.log, report().round, std::reduce(shares_.begin(), shares_.end())));
+  if (fresh)
+    try_mac(folded_mac(keys_, question_.log, report().round, std::reduce(shares_.begin(), shares_.end())));
   SpellCarry::catch_up(path);
   if (fresh || report().final) publish();
 }
@@ -41,10 +42,11 @@ void HostCarry::finish() {
 void HostCarry::publish() {
   if (std::exchange(told_final_, report().final)) return;
   for (size_t guest = 0; guest < guests_.size(); ++guest) {
-    desk_.publish(guests_[guest], {.share = shares_.empty() ? std::nullopt : std::optional(shares_[guest + 1]),
-                                   .confirmed_at = confirmed_at(),
-                                   .had_carriers = had_carriers(),
-                                   .final = report().final});
+    desk_.publish(guests_[guest],
+                  {.share = shares_.empty() ? std::nullopt : std::optional(shares_[guest + 1]),
+                   .confirmed_at = confirmed_at(),
+                   .had_carriers = had_carriers(),
+                   .final = report().final});
   }
 }
 

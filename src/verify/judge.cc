@@ -268,7 +268,8 @@ bool Judge::decide_block(const Round& round, ClosedBlock& block, Nanos reach, Si
   if (copies == SumCheck::Result::kPending) return false;
   // Once a running tagger has lost its sums, only the MAC shows that the packets found are this block's.
   const bool unproven = live() && !matched && sums == SumCheck::Result::kUnavailable;
-  if ((!differs || unproven) && !matched && !over && (read <= deadline || round.carry->awaited())) return false;
+  if ((!differs || unproven) && !matched && !over && (read <= deadline || round.carry->awaited()))
+    return false;
   if (differs && sums == SumCheck::Result::kUnavailable) notes->doubt_tagger(unproven);
   // After a gap, a pool is dealt the packets of flows whose blocks opened in it.
   const bool unplaced = (unproven || (live() && block.miscounted)) && differs && notes->has_findings();

@@ -46,7 +46,7 @@ class MacReader {
 
   Feedback take_feedback();
 
-  void prefetch() const { 
+  void prefetch() const {
     if (!carries_.empty()) prefetch_object(carries_.back().get());
   }
 
@@ -61,8 +61,8 @@ class MacReader {
   timing::RoundMac mac_;
   std::optional<FoldBoard::Desk> desk_;
 
-  // They are read in order, each with what the one before taught. There are several only while a host's awaits
-  // an answer.
+  // They are read in order, each with what the one before taught. There are several only while a host's
+  // awaits an answer.
   Fifo<std::shared_ptr<SpellCarry>> carries_;
   std::unique_ptr<timing::PathModel> path_;  // Null until a round ends.
   std::unique_ptr<LegacyLanes> legacy_;      // Null unless the manifest is an old one.

@@ -41,7 +41,8 @@ void SpellCarry::try_mac(const timing::Mac& mac) {
 
 void SpellCarry::catch_up(const timing::PathModel& path) {
   if (reader_) return;
-  reader_ = std::make_unique<timing::Reader>(mac_.value_or(timing::Mac()), mac_ ? needed_bits_ : INFINITY, path);
+  reader_ =
+      std::make_unique<timing::Reader>(mac_.value_or(timing::Mac()), mac_ ? needed_bits_ : INFINITY, path);
   for (KeptRun& kept : kept_) {
     kept.run.arrivals = kept.arrivals ? &*kept.arrivals : nullptr;
     kept.run.traces = kept.traces;

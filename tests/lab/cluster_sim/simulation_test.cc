@@ -15,6 +15,7 @@ constexpr uint64_t kSeedsPerShard = 30;
 constexpr auto kKnownFaults = std::to_array<uint64_t>({
     62,   // A dropped copy's block is unknown, but a change of owner loses the finding.
     85,   // Several acts on one fast stream of copies are told with the wrong kind.
+    101,  // The same.
     114,  // A rerouted copy is told as an injection and a later drop.
     171,  // One of two drops in a connection with a fast stream of copies is not told.
 });

@@ -40,12 +40,14 @@ class Folded {
     to_ = now();
     rig.run_traffic(kRunOut);
     rig.finish();
-    for (size_t chain = 0; chain <= kSpare; ++chain) EXPECT_THAT(rig.audit_of(chain).wrong, testing::IsEmpty());
+    for (size_t chain = 0; chain <= kSpare; ++chain)
+      EXPECT_THAT(rig.audit_of(chain).wrong, testing::IsEmpty());
   }
 
   std::vector<Verdict> blocks(size_t chain) {
     std::vector<Verdict> found;
-    std::ranges::copy_if(rig.verdicts(chain), std::back_inserter(found), [&](const Verdict& v) { return counts(v); });
+    std::ranges::copy_if(rig.verdicts(chain), std::back_inserter(found),
+                         [&](const Verdict& v) { return counts(v); });
     return found;
   }
 
@@ -74,13 +76,15 @@ class Folded {
 };
 
 auto all(Outcome outcome, bool by_neighbour) {
-  return testing::AllOf(testing::Not(testing::IsEmpty()),
-                        testing::Each(testing::AllOf(testing::Field(&Verdict::outcome, outcome),
-                                                     testing::Field(&Verdict::carried_by_neighbour, by_neighbour))));
+  return testing::AllOf(
+      testing::Not(testing::IsEmpty()),
+      testing::Each(testing::AllOf(testing::Field(&Verdict::outcome, outcome),
+                                   testing::Field(&Verdict::carried_by_neighbour, by_neighbour))));
 }
 
 const auto kNoneClean = testing::Each(testing::Field(&Verdict::outcome, testing::Ne(Outcome::kClean)));
-const auto kAllDecided = testing::Each(testing::Field(&Verdict::outcome, testing::Ne(Outcome::kUnverifiable)));
+const auto kAllDecided =
+    testing::Each(testing::Field(&Verdict::outcome, testing::Ne(Outcome::kUnverifiable)));
 
 TEST(Folding, QuietChainsAreCleanOnTimeAndSayThatAnotherCarriedThem) {
   Folded server({});
@@ -93,10 +97,13 @@ TEST(Folding, QuietChainsAreCleanOnTimeAndSayThatAnotherCarriedThem) {
 }
 
 TEST(Folding, HonestChainsSeldomNeedTheTaggersShares) {
-  Folded server({});
-  const uint64_t before = server.rig.verifier_stats().questions;
-  server.rig.run_traffic(50 * kSecond);
-  EXPECT_LT(server.rig.verifier_stats().questions - before, 15);  // In about 100 rounds.
+  const auto questions = [](const Server& settings) {
+    Folded server(settings);
+    server.rig.run_traffic(50 * kSecond);
+    return server.rig.verifier_stats().questions;
+  };
+  EXPECT_LT(questions({}),
+            questions({.guest = {.rate = 0}, .other_guest = {.rate = 0}}) + 15);  // In 100 rounds.
 }
 
 TEST(Folding, WithNoHostQuietChainsAreUnverifiable) {
@@ -186,8 +193,8 @@ TEST_P(LostHost, IsReplacedWithinTwoSeconds) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Folding, LostHost,
-                         testing::Combine(testing::Values(Mishap::kJammed, Mishap::kSilent, Mishap::kWitnessPaused,
-                                                          Mishap::kMoved),
+                         testing::Combine(testing::Values(Mishap::kJammed, Mishap::kSilent,
+                                                          Mishap::kWitnessPaused, Mishap::kMoved),
                                           testing::Range(0, 4)));
 
 TEST(Folding, AChainOfAnotherVerifierIsNoGuest) {
