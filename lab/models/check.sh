@@ -9,8 +9,8 @@ trap 'rm -rf "$folder"' EXIT
 cd "$folder"
 
 spin -DN="$1" -DCANDIDATES="$2" -DTERMS="$3" -DENTRIES="$4" -DRESTARTS="$5" ${6:+-D"$6"} -a "$model"
-cc -O1 -w -DSAFETY -DNOREDUCE -DCOLLAPSE -DMEMLIM=16000 -o pan pan.c
-./pan -n -m100000 -w24 > report
+cc -O2 -w -DSAFETY -DNOREDUCE -DCOLLAPSE -DMEMLIM=16000 -o pan pan.c
+./pan -n -m100000 -w26 > report
 
 states=$(awk '/states, stored/ {print $1}' report)
 if grep -q 'assertion violated' report; then
