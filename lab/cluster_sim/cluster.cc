@@ -25,7 +25,7 @@ struct TapProgram {
   TapProgram(sim::Process& process, const node::Membership& membership, lab::SimTap::Send send,
              const lab::SimTap::Sizes& sizes, std::function<void(const pb::Chain&)> on_chain)
       : tap(process, role_of(membership.self), membership.self.name(), std::move(send), sizes),
-        agent(process, membership.self, membership.control,
+        agent(process, membership.self, {membership.control},
               {.on_chain =
                    [this, on_chain = std::move(on_chain)](const pb::ChainRecord& record) {
                      tap.set_chain(record.chain());

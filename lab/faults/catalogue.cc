@@ -122,7 +122,13 @@ void change_settings(Scene& scene) {
 }
 
 void change_settings_behind_a_taps_back(Scene& scene) {
-  scene.cut_at_random({scene.any(taps(scene))}, scene.cluster.all(Role::kLedger));
+  const std::string tap = scene.any(taps(scene));
+  const node::Settings& settings = scene.cluster.settings();
+  Nodes sources = scene.cluster.all(Role::kLedger);  // It hears from these through the nodes of its server.
+  for (const node::NodeSettings& node : settings.nodes) {
+    if (node.name != tap && node.server == settings.find(tap)->server) sources.insert(node.name);
+  }
+  scene.cut_at_random({tap}, sources);
   change_settings(scene);
   scene.wait(1, 2);
   scene.heal();

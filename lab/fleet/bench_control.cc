@@ -152,7 +152,7 @@ void add_bench_control(CLI::App& bench) {
   command.option_defaults()->always_capture_default();
   command.add_option("--seed", options->seed);
   command.add_option("--seconds", options->seconds, "Simulated, of steady state")->check(CLI::Range(1, 3600));
-  command.add_option("--servers", options->shape.servers)->check(CLI::Range(3, 20'000));
+  command.add_option("--servers", options->shape.servers)->check(CLI::Range(3, 60'000));
   command.add_option("--chains", options->chains)->check(CLI::Range(1, 50'000));
   command
       .add_option("--pool", options->shape.pooled_verifiers, "Shared verifiers; 0 for one on every server")

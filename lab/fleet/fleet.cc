@@ -98,7 +98,15 @@ Fleet::Fleet(uint64_t seed, const Shape& shape)
   }
   for (int i = 0; i < shape.servers; ++i) {
     const std::string host = fmt::format("server-{}", i);
-    for (const Role::Role role : {Role::TAGGER, Role::WITNESS, Role::EXIT}) add(node_spec(role, i, host));
+    std::vector<std::string> seniors;
+    if (shape.pooled_verifiers == 0) seniors.push_back(node_spec(Role::VERIFIER, i, host).rpc_address());
+    for (const Role::Role role : {Role::TAGGER, Role::WITNESS, Role::EXIT}) {
+      const pb::NodeSpec tap = node_spec(role, i, host);
+      sim::Process& process = add_stopped(tap);
+      nodes_.at(tap.name()).seniors = seniors;
+      process.start();
+      seniors.push_back(tap.rpc_address());
+    }
     if (shape.pooled_verifiers == 0) add(node_spec(Role::VERIFIER, i, host));
   }
   for (int i = 0; i < shape.pooled_verifiers; ++i)
@@ -150,7 +158,7 @@ std::shared_ptr<void> Fleet::boot_agent(Node& node) {
       }
     };
   }
-  program->agent.emplace(*node.process, node.spec, first_addresses_, std::move(hooks)).start(node.cache);
+  program->agent.emplace(*node.process, node.spec, control::Ways{first_addresses_, node.seniors}, std::move(hooks)).start(node.cache);
   return program;
 }
 
@@ -166,6 +174,8 @@ const control::Agent& Fleet::agent(const std::string& node) {
   if (nodes_.at(node).spec.role() == Role::LEDGER) return ledger(node).agent();
   return *process(node).program<AgentProgram>()->agent;
 }
+
+void Fleet::expect_news(const std::string& tap) { process(tap).program<AgentProgram>()->agent->expect_news(); }
 
 control::LedgerRole& Fleet::ledger(const std::string& node) {
   return process(node).program<LedgerProgram>()->role;

@@ -44,6 +44,7 @@ class Fleet {
 
   // The node must be up.
   const control::Agent& agent(const std::string& node);
+  void expect_news(const std::string& tap);  // As when a verifier pulls a chain that the tap gives to another.
   control::LedgerRole& ledger(const std::string& node);
   MeteredRuntime& meter(const std::string& ledger);
 
@@ -79,6 +80,7 @@ class Fleet {
   struct Node {
     pb::NodeSpec spec;
     sim::Process* process = nullptr;
+    std::vector<std::string> seniors;
     std::string cache;
     int chain_events = 0;
     bool cut_off = false;  // Taps and verifiers, from each other.

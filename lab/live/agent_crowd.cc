@@ -6,6 +6,7 @@
 #include "io/files.h"
 #include "io/net_runtime.h"
 #include "lab/live/founding.h"
+#include "node/access/identity.h"
 
 namespace cw::lab {
 namespace {
@@ -18,10 +19,11 @@ class Crowd {
 
   Status add(const node::NodeSettings& node, const node::DataFolder& data,
              const std::vector<std::string>& ledgers) {
-    auto runtime = io::NetRuntime::open(loop_, {.credentials = data.credentials(node.name)});
+    auto runtime = io::NetRuntime::open(loop_, {node.listen_address(node.port), data.credentials(node.name)});
     if (!runtime) return runtime.error();
     Member& member = members_.emplace_back(std::move(*runtime));
-    member.agent.emplace(*member.runtime, node.spec(), ledgers,
+    member.agent.emplace(*member.runtime, node.spec(),
+ control::Ways{ledgers, node::seniors_of(member.runtime->identity(), node.spec())},
                          node.role == node::Role::kVerifier ? verifier_hooks(member) : control::AgentHooks());
     return {};
   }

@@ -6,7 +6,7 @@
 
 #include "base/runtime.h"
 #include "control/directory.h"
-#include "raft/replica_search.h"
+#include "control/uplink.h"
 
 namespace cw::control {
 
@@ -34,9 +34,7 @@ struct AgentHooks {
 // Every node runs one. It registers the node, sends its heartbeats and keeps its Directory current.
 class Agent {
  public:
-  // `ledgers` are RPC addresses of ledger nodes, used until group 0's members are known, and whenever
-  // those do not answer.
-  Agent(Runtime& runtime, pb::NodeSpec self, std::vector<std::string> ledgers, AgentHooks hooks);
+  Agent(Runtime& runtime, pb::NodeSpec self, Ways ways, AgentHooks hooks);
 
   // Runs the hooks for what `cache` holds before it returns, so a tap forwards with the cluster unreachable.
   // The cache may be empty. An unreadable one is logged and left aside.
@@ -49,16 +47,14 @@ class Agent {
   Nanos synced_at() const { return synced_at_; }
 
   // The RPC address that last answered: group 0's leader, if syncs_with_leader().
-  const std::string& replica() const { return replica_; }
+  const std::string& replica() const { return uplink_.replica(); }
+
+  // Another node speaks of a change that this one has not heard of.
+  void expect_news() { uplink_.doubt(); }
 
  private:
-  void sync();
-  void on_answer(const Result<pb::SyncUpdate>& update, Nanos asked_at);
-  bool should_stay() const;
-  Nanos crowd_time() const;
-  Nanos timeout();
-  std::string next_replica();
-  void try_elsewhere(const std::string& leader, bool had_its_turn = false);
+  pb::SyncRequest request() const;
+  void on_update(const pb::SyncUpdate& update, Nanos asked_at);
   void learn(const pb::SyncUpdate& update);
   bool learn_trust(const pb::SyncUpdate& update);
   void let_go(const pb::Chain& chain);
@@ -68,19 +64,13 @@ class Agent {
 
   Runtime& runtime_;
   const pb::NodeSpec self_;
-  const std::vector<std::string> ledgers_;
   const AgentHooks hooks_;
   const uint64_t life_;
   Directory directory_;
   std::map<uint32_t, pb::Chain> lingering_;  // By VNI.
-  std::string replica_;
-  raft::ReplicaSearch search_;
-  std::string refusal_;  // The last one logged.
   Nanos synced_at_ = kLongAgo;
   bool answered_ = false;
-  uint32_t cluster_nodes_ = 0;
-  int failures_ = 0;      // In a row.
-  Nanos arrived_at_ = 0;  // At `replica_`.
+  Uplink uplink_;
 };
 
 }  // namespace cw::control

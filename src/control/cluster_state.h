@@ -75,6 +75,7 @@ class ClusterState {
 
   const Work& work(const std::string& node) const;
   bool has_taps(HostId host) const;
+  size_t servers() const { return host_ids_.size(); }  // Some may since have lost all their nodes.
 
   void put(pb::ClusterSettings settings);
   void put(pb::NodeRecord node);

@@ -8,6 +8,7 @@ namespace cw::control {
 
 std::vector<pb::Chain> Directory::apply(const pb::SyncUpdate& update) {
   revision_ = update.revision();
+  servers_ = update.servers();
   if (!update.more()) whole_at_ = revision_;
   draining_.assign(update.draining().begin(), update.draining().end());
   if (update.has_settings() && update.settings().restored_at() != settings_.restored_at()) {

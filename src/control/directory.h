@@ -45,6 +45,7 @@ class Directory {
   // The greatest id of a chain that it holds, or 0.
   ChainId last_chain() const { return chains_.empty() ? 0 : chains_.rbegin()->first; }
 
+  uint32_t servers() const { return servers_; }  // In the whole cluster.
   Nanos restored_at() const { return settings_.restored_at(); }
 
   // Empty until the cluster has made it.
@@ -82,6 +83,7 @@ class Directory {
   uint64_t revision_ = 0;
   std::optional<uint64_t> whole_at_;
   ChainId known_through_ = 0;
+  uint32_t servers_ = 0;
   pb::ClusterSettings settings_;
   Trust trust_;
   std::vector<std::string> draining_;

@@ -8,7 +8,7 @@ namespace cw::control {
 namespace {
 
 constexpr Nanos kTimeout = 500 * kMillisecond;
-constexpr size_t kUnevenCallers = 400;
+constexpr size_t kUnevenCallers = 100;
 
 // A leader may have been alone for this long. If it outlasted its followers, all their nodes would come to
 // it.

@@ -12,7 +12,8 @@ void HeldSyncs::answer_or_hold(const pb::SyncRequest& request, SyncAnswer answer
 
   release(node.name(), true);
   const Nanos deadline = now + sync_hold(node.role());
-  held_[node.name()] = {node, request.revision(), deadline, std::move(answer)};
+  held_[node.name()] = {node, request.revision(), deadline, std::move(answer), request.junior()};
+  juniors_ += request.junior() ? 1 : 0;
   by_deadline_.emplace(deadline, node.name());
   if (syncs_with_leader(node.role())) watchers_.insert(node.name());
 }
@@ -32,10 +33,12 @@ void HeldSyncs::answer_overdue(Nanos now) {
   }
 }
 
-void HeldSyncs::answer_a_tap(const pb::SyncUpdate& update) {
-  const auto is_of_tap = [this](const auto& entry) { return is_tap(held_.at(entry.second).node.role()); };
-  const auto tap = std::find_if(by_deadline_.rbegin(), by_deadline_.rend(), is_of_tap);
-  if (tap != by_deadline_.rend()) take(tap->second)(update);
+void HeldSyncs::answer_a_caller(const pb::SyncUpdate& update) {
+  const auto may_move = [this](const auto& entry) {
+    return !held_.at(entry.second).junior && !watchers_.contains(entry.second);
+  };
+  const auto caller = std::find_if(by_deadline_.rbegin(), by_deadline_.rend(), may_move);
+  if (caller != by_deadline_.rend()) take(caller->second)(update);
 }
 
 void HeldSyncs::release(const std::string& node, bool even_without_news) {
@@ -50,6 +53,7 @@ SyncAnswer HeldSyncs::take(const std::string& node) {
   Held held = std::move(held_.extract(node).mapped());
   by_deadline_.erase({held.deadline, held.node.name()});
   watchers_.erase(held.node.name());
+  juniors_ -= held.junior ? 1 : 0;
   return std::move(held.answer);
 }
 

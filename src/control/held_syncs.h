@@ -26,10 +26,10 @@ class HeldSyncs {
 
   void answer_overdue(Nanos now);
 
-  // Gives `update` to the tap that came last, if any waits.
-  void answer_a_tap(const pb::SyncUpdate& update);
+  // Gives `update` to the node that is due last of those that could as well call another replica, if any waits.
+  void answer_a_caller(const pb::SyncUpdate& update);
 
-  size_t size() const { return held_.size(); }
+  size_t callers() const { return held_.size() - juniors_; }  // Each has a connection.
 
  private:
   struct Held {
@@ -37,6 +37,7 @@ class HeldSyncs {
     uint64_t revision = 0;
     Nanos deadline = 0;
     SyncAnswer answer;
+    bool junior = false;
   };
 
   void release(const std::string& node, bool even_without_news);
@@ -46,6 +47,7 @@ class HeldSyncs {
   std::unordered_map<std::string, Held> held_;
   std::set<std::pair<Nanos, std::string>> by_deadline_;
   std::set<std::string> watchers_;
+  size_t juniors_ = 0;
 };
 
 }  // namespace cw::control

@@ -14,7 +14,7 @@ class LedgerRole {
  public:
   struct Options {
     pb::NodeSpec self;
-    std::vector<std::string> ledgers;           // As for Agent.
+    std::vector<std::string> ledgers;           // As in Ways.
     raft::MachineFactory make_machine;          // For every group but 0.
     std::function<void(const Error&)> stopped;  // The store has failed; the process should exit.
     std::string cache;                          // As for Agent::start.

@@ -7,10 +7,10 @@ namespace cw::control {
 
 inline constexpr size_t kMaxNameBytes = 64;
 inline constexpr size_t kMaxAddressBytes = 260;
-inline constexpr size_t kMaxNodes = 100'000;
+inline constexpr size_t kMaxNodes = 400'000;
 inline constexpr size_t kMaxTenants = 100'000;  // Removed ones count.
-inline constexpr size_t kMaxChains = 100'000;
-inline constexpr size_t kMaxChainsEver = 1'000'000;  // A removed chain keeps a small record.
+inline constexpr size_t kMaxChains = 400'000;
+inline constexpr size_t kMaxChainsEver = 4'000'000;  // A removed chain keeps a small record.
 inline constexpr size_t kMaxChainsPerTenant = 50'000;
 inline constexpr int kMaxFunctions = 8;
 inline constexpr int kMaxInstances = 63;  // Of one function, beside its first.

@@ -90,7 +90,7 @@ pb::SyncUpdate news_for(const ClusterState& state, const pb::NodeSpec& node, uin
   pb::SyncUpdate update;
   update.set_format(kFormat);
   update.set_revision(state.revision());
-  update.set_nodes(state.nodes().size());
+  update.set_servers(state.servers());
   if (node.role() == pb::NodeSpec::LEDGER) {
     for (const std::string& name : state.draining()) {
       if (state.ledgers().contains(name)) update.add_draining(name);

@@ -20,6 +20,10 @@ inline constexpr Method kRelay = 64;     // Heartbeats -> an empty message
 // Served by verifiers, to the controller.
 inline constexpr Method kProbe = 65;  // Both are empty.
 
+// Served by verifiers and taps, to the taps of their own server.
+inline constexpr Method kJuniorSync = 66;  // As kSync.
+inline constexpr Method kInTouch = 67;     // Both are empty. It fails unless group 0 has lately answered.
+
 // Served by every ledger node.
 inline constexpr Method kRenew = 70;  // RenewalRequest -> Renewal
 
@@ -40,6 +44,15 @@ inline bool syncs_with_leader(pb::NodeSpec::Role role) {
 
 // How long a replica holds a sync that has no news. Little hangs on a tap's liveness, so taps poll slowly.
 // For the other roles a sync is also a heartbeat.
-inline Nanos sync_hold(pb::NodeSpec::Role role) { return is_tap(role) ? 4 * kSecond : 400 * kMillisecond; }
+inline constexpr Nanos kTapSyncHold = 4 * kSecond;
+inline Nanos sync_hold(pb::NodeSpec::Role role) { return is_tap(role) ? kTapSyncHold : 400 * kMillisecond; }
+
+// The answer to a sync that is to be repeated shortly, at the same place.
+inline pb::SyncUpdate ask_again() {
+  pb::SyncUpdate again;
+  again.set_redirected(true);
+  again.set_ask_again(true);
+  return again;
+}
 
 }  // namespace cw::control

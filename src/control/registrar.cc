@@ -1,14 +1,13 @@
 #include "control/registrar.h"
 
+#include "control/protocol.h"
+
 namespace cw::control {
 namespace {
 
 Result<pb::SyncUpdate> ask_again_after(const Result<pb::ControlResult>& result) {
   if (!result) return result.error();
-  pb::SyncUpdate again;
-  again.set_redirected(true);
-  again.set_ask_again(true);
-  return again;
+  return ask_again();
 }
 
 }  // namespace

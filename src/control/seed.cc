@@ -1,5 +1,6 @@
 #include "control/seed.h"
 
+#include "base/wire.h"
 #include "control/commands.h"
 #include "control/groups.h"
 #include "control/limits.h"
@@ -28,6 +29,37 @@ pb::Group lay_out_group(uint32_t id, uint32_t replicas, int weight, std::vector<
     best.load += weight;
   }
   return group;
+}
+
+// A seed that is too large for one entry keeps only its ledger nodes. The other specs follow in their order.
+std::vector<std::string> as_log_entries(const pb::ControlCommand& seed) {
+  if (seed.ByteSizeLong() <= raft::kMaxCommandBytes) return {seed.SerializeAsString()};
+  std::vector<pb::ControlCommand> commands{seed};
+  commands[0].mutable_seed()->clear_specs();
+  size_t room = 0;
+  const auto with_room_for = [&](const google::protobuf::Message& spec) {
+    if (room < spec.ByteSizeLong()) {
+      // Every founder must write the same, so the stamp comes from the seed's secret.
+      const std::string secret = seed.entropy() + std::to_string(commands.size());
+      stamp(commands.emplace_back(), seed.time(), [&, drawn = 0]() mutable {
+        return Reader(hash_token(fmt::format("{} {}", secret, ++drawn))).fixed(sizeof(uint64_t));
+      });
+      room = raft::kMaxCommandBytes / 8;
+    }
+    room -= std::min(room, spec.ByteSizeLong());
+    return commands.back().mutable_apply();
+  };
+  const pb::ApplySpecs& specs = seed.seed().specs();
+  for (const pb::NodeSpec& node : specs.nodes()) {
+    const bool is_ledger = node.role() == pb::NodeSpec::LEDGER;
+    *(is_ledger ? commands[0].mutable_seed()->mutable_specs() : with_room_for(node))->add_nodes() = node;
+  }
+  for (const pb::TenantSpec& tenant : specs.tenants()) *with_room_for(tenant)->add_tenants() = tenant;
+  for (const pb::ChainSpec& chain : specs.chains()) *with_room_for(chain)->add_chains() = chain;
+  std::vector<std::string> entries;
+  entries.reserve(commands.size());
+  for (const pb::ControlCommand& command : commands) entries.push_back(command.SerializeAsString());
+  return entries;
 }
 
 }  // namespace
@@ -70,13 +102,10 @@ pb::ControlCommand seed_command(pb::ClusterSeed seed, Nanos wall, const std::fun
 }
 
 Status found_groups(raft::Store& store, const std::string& node, const pb::ControlCommand& seed) {
-  if (seed.ByteSizeLong() > raft::kMaxCommandBytes) {
-    return fail(Code::kLimit, "there are too many chains to set up at once; add them with `chain apply`");
-  }
   for (const pb::Group& group : seed.seed().groups()) {
     if (!is_member(group, node)) continue;
     std::vector<std::string> commands;
-    if (group.id() == kControlGroup) commands.push_back(seed.SerializeAsString());
+    if (group.id() == kControlGroup) commands = as_log_entries(seed);
     if (Status founded = raft::seed_group(store, group.id(), wanted_addresses(group), commands); !founded) {
       return founded;
     }

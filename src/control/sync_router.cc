@@ -46,11 +46,11 @@ void SyncRouter::reroute(HeldSyncs& held) {
   if (lost_touch) held.review_all();
   if (leader_changed) held.review_watchers();
 
-  // A rush leaves the replicas uneven, and one that returns has no callers. Taps can move at no cost.
+  // A rush leaves the replicas uneven, and one that returns has no callers.
   pb::SyncUpdate away;
   away.set_redirected(true);
-  away.set_leader(relay_.emptier_than(held.size()));
-  for (int i = 0; i < kSentAwayInABeat && !away.leader().empty(); ++i) held.answer_a_tap(away);
+  away.set_leader(relay_.emptier_than(held.callers()));
+  for (int i = 0; i < kSentAwayInABeat && !away.leader().empty(); ++i) held.answer_a_caller(away);
 }
 
 }  // namespace cw::control

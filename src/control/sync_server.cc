@@ -25,6 +25,7 @@ SyncServer::SyncServer(Runtime& runtime, raft::Host& host, Client& client, Roste
     : runtime_(runtime),
       host_(host),
       roster_(roster),
+      self_(self),
       registrar_(client),
       relay_(runtime, host, roster, self),
       router_(runtime, host, relay_, self),
@@ -34,6 +35,12 @@ SyncServer::SyncServer(Runtime& runtime, raft::Host& host, Client& client, Roste
 }
 
 void SyncServer::on_sync(pb::SyncRequest request, SyncAnswer answer) {
+  if (request.junior()) {
+    answer = [this, answer = std::move(answer)](Result<pb::SyncUpdate> update) {
+      if (update) update->set_replica(self_);
+      answer(std::move(update));
+    };
+  }
   const pb::NodeSpec& node = request.node();
   if (request.format() != kFormat) return answer(fail(Code::kInvalid, "the node is of another version"));
   const ClusterState* state = state_on(host_);

@@ -22,6 +22,7 @@ class SyncServer {
   Runtime& runtime_;
   raft::Host& host_;
   Roster& roster_;
+  const raft::Address self_;
   Registrar registrar_;
   HeartbeatRelay relay_;
   SyncRouter router_;

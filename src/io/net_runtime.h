@@ -37,7 +37,7 @@ class NetRuntime : public GatedRuntime {
     Credentials credentials;
     Nanos idle_limit = 60 * kSecond;    // An unused connection is closed after this.
     Nanos silence_limit = 2 * kSecond;  // A peer that owes an answer and ignores pings is dropped.
-    size_t max_connections = 16'000;    // Accepted ones.
+    size_t max_connections = 64'000;    // Accepted ones.
     Nanos connect_limit = 2 * kSecond;
   };
 

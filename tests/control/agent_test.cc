@@ -92,7 +92,7 @@ TEST(Agent, WitnessTakenOutOfAChainLingersUnlessItIsPutBackOrItsVniIsNeeded) {
   Started fleet({}, 0);
   std::vector<ChainId> gone;
   const pb::NodeSpec spec = node_spec(pb::NodeSpec::WITNESS, 9, "spare");
-  control::Agent agent(fleet.world().add(spec.rpc_address()), spec, {"ledger-0:7000"},
+  control::Agent agent(fleet.world().add(spec.rpc_address()), spec, {.ledgers = {"ledger-0:7000"}},
                        {.on_chain_gone = [&](ChainId id) { gone.push_back(id); }});
   agent.start();
   const auto set = [&](int number, uint32_t vni, const char* witness) {
@@ -163,7 +163,7 @@ TEST(Agent, TapAtANewAddressChangesItsChainsOnceEvenIfTheOldProcessRuns) {
   pb::NodeSpec moved = node_spec(pb::NodeSpec::WITNESS, 0, "elsewhere");
   moved.set_rpc_address("elsewhere:7000");
   moved.set_packet_address("elsewhere:4789");
-  control::Agent agent(fleet.world().add(moved.rpc_address()), moved, {"ledger-0:7000", "ledger-1:7000"}, {});
+  control::Agent agent(fleet.world().add(moved.rpc_address()), moved, {.ledgers = {"ledger-0:7000", "ledger-1:7000"}}, {});
   agent.start();
   fleet.world().run_for(30 * kSecond);
   const pb::Chain& chain = fleet.agent("tagger-0").directory().find_chain(1)->chain();

@@ -97,7 +97,7 @@ class Boaster {
  public:
   Boaster(Started& fleet, const std::string& server, const control::AgentHooks& hooks = {})
       : spec_(spec_on(server)),
-        agent_(fleet.world().add(spec_.rpc_address()), spec_, {"ledger-0:7000"}, hooks) {
+        agent_(fleet.world().add(spec_.rpc_address()), spec_, {.ledgers = {"ledger-0:7000"}}, hooks) {
     agent_.start();
     fleet.world().run_for(15 * kSecond);
   }

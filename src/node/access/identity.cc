@@ -2,10 +2,13 @@
 
 #include "base/text.h"
 #include "control/limits.h"
+#include "control/protocol.h"
 #include "control/spec_rules.h"
 
 namespace cw::node {
 namespace {
+
+constexpr size_t kMostSeniors = 3;  // Each that is paused makes a tap wait.
 
 uint32_t capacity(uint32_t pps) { return pps == 0 ? control::kDefaultCapacityPps : pps; }
 
@@ -20,10 +23,30 @@ pb::Identity identity_for(std::span<const pb::NodeSpec> nodes, Nanos issued, Nan
     listed.set_name(node.name());
     listed.set_role(node.role());
     listed.set_capacity_pps(node.capacity_pps());
+    if (const auto address = parse_host_port(node.rpc_address())) listed.set_port(address->port);
   }
   identity.set_issued(issued);
   identity.set_life(life);
   return identity;
+}
+
+// A tap that is where its certificate says calls only earlier ones, so no circle can form.
+std::vector<std::string> seniors_of(const pb::Identity& holder, const pb::NodeSpec& node) {
+  const auto address_of = [&](const pb::Identity::Node& listed) {
+    return format_host_port({holder.host(), static_cast<uint16_t>(listed.port())});
+  };
+  const pb::Identity::Node* own = find_node(holder, node.name(), node.role());
+  if (!control::is_tap(node.role()) || own == nullptr || address_of(*own) != node.rpc_address()) return {};
+  std::vector<std::string> seniors;
+  for (const pb::Identity::Node& listed : holder.nodes()) {
+    if (listed.role() == pb::NodeSpec::VERIFIER) seniors.push_back(address_of(listed));
+  }
+  for (const pb::Identity::Node& listed : holder.nodes()) {
+    if (&listed == own) break;
+    if (control::is_tap(listed.role())) seniors.push_back(address_of(listed));
+  }
+  seniors.resize(std::min(seniors.size(), kMostSeniors));
+  return seniors;
 }
 
 bool is_at(const pb::Identity& holder, const std::string& address) {

@@ -23,6 +23,10 @@ inline bool is_verifier_of(const pb::Identity& holder, const pb::ChainRecord& ch
   return find_node(holder, chain.verifier(), pb::NodeSpec::VERIFIER) != nullptr;
 }
 
+// The RPC addresses of the nodes through which a tap syncs, as for control::Ways: its server's verifiers, and
+// then the taps that are listed before it. None if the certificate has the tap at another port.
+std::vector<std::string> seniors_of(const pb::Identity& holder, const pb::NodeSpec& node);
+
 // Whether "host:port" is on the holder's host.
 bool is_at(const pb::Identity& holder, const std::string& address);
 

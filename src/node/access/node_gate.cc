@@ -10,12 +10,19 @@ Error no_rule(Method method) { return fail(Code::kDenied, "no rule allows method
 
 }  // namespace
 
-NodeGate::NodeGate(GatedRuntime& runtime, const control::Directory& directory) : directory_(directory) {
+NodeGate::NodeGate(GatedRuntime& runtime, const control::Directory& directory) : runtime_(runtime), directory_(directory) {
   runtime.set_gate(*this);
 }
 
 Result<pb::Identity> NodeGate::standing(const pb::Identity& certified) const {
   return directory_.trust().standing(certified);
+}
+
+// A replica takes a junior's sync for the senior's own, so the senior must let by nobody else's.
+bool NodeGate::suits(const Rule& rule, const pb::Identity& peer) const {
+  const pb::Identity& own = runtime_.identity();
+  return rule.host != Rule::kOwnServer ||
+         (peer.server() == own.server() && peer.host() == own.host() && peer.enrolment() == own.enrolment());
 }
 
 Status NodeGate::check_callee(const pb::Identity& callee, const std::string& address, Method method) const {
@@ -24,7 +31,7 @@ Status NodeGate::check_callee(const pb::Identity& callee, const std::string& add
   if (rule->host == Rule::kDialled && !is_at(callee, address)) {
     return fail(Code::kDenied, "its certificate is for {}", callee.host());
   }
-  if ((roles_of(callee) & rule->callees) != 0) return {};
+  if ((roles_of(callee) & rule->callees) != 0 && suits(*rule, callee)) return {};
   return fail(Code::kDenied, "server '{}' may not take a call to {}", callee.server(), rule->what);
 }
 
@@ -32,7 +39,7 @@ void NodeGate::pass(const pb::Identity& caller, Method method, std::string reque
                     const Runtime::Handler& handler) {
   const Rule* rule = rule_for(method);
   if (rule == nullptr) return reply(no_rule(method));
-  if ((roles_of(caller) & rule->callers) == 0) {
+  if ((roles_of(caller) & rule->callers) == 0 || !suits(*rule, caller)) {
     return reply(fail(Code::kDenied, "server '{}' may not {}", caller.server(), rule->what));
   }
   if (rule->scope == Rule::kWhole) return handler(std::move(request), std::move(reply));

@@ -4,6 +4,7 @@
 
 #include "base/gate.h"
 #include "control/directory.h"
+#include "node/access/rules.h"
 
 namespace cw::node {
 
@@ -29,6 +30,9 @@ class NodeGate final : public Gate {
             const Runtime::Handler& handler) override;
 
  private:
+  bool suits(const Rule& rule, const pb::Identity& peer) const;
+
+  const GatedRuntime& runtime_;
   const control::Directory& directory_;
   std::map<Method, Inspector> inspectors_;
 };

@@ -11,8 +11,8 @@ constexpr int kSessionsForANode = 2;
 
 }  // namespace
 
-PullGate::PullGate(GatedRuntime& runtime, const control::Directory& directory)
-    : runtime_(runtime), directory_(directory), gate_(runtime, directory) {
+PullGate::PullGate(GatedRuntime& runtime, const control::Directory& directory, std::function<void()> expect_news)
+    : runtime_(runtime), directory_(directory), expect_news_(std::move(expect_news)), gate_(runtime, directory) {
   gate_.inspect(tap::kPull, std::bind_front(&PullGate::inspect, this));
 }
 
@@ -28,6 +28,7 @@ void PullGate::inspect(const pb::Identity& caller, const std::string& request, R
     reply(std::move(answer));
   };
   if (const Status held = hold_to_own_chains(caller, **session, *pull); !held) return finish(held.error());
+  if (!(*session)->withheld.empty()) expect_news_();
   handler(tap::encode(*pull), finish);
 }
 
@@ -36,6 +37,7 @@ Result<PullGate::Session*> PullGate::session_for(const pb::Identity& caller, con
   if (pull.sequence == 0 && !sessions_.contains(pull.session)) {
     const auto is_callers = [&](const auto& chain) { return is_verifier_of(caller, chain.second); };
     if (std::ranges::none_of(directory_.chains(), is_callers)) {
+      expect_news_();
       return fail(Code::kDenied, "server '{}' verifies none of this tap's chains", caller.server());
     }
     std::erase_if(sessions_,

@@ -16,8 +16,8 @@ namespace cw::node {
 // log would read as drops.
 class PullGate {
  public:
-  // As for NodeGate.
-  PullGate(GatedRuntime& runtime, const control::Directory& directory);
+  // As for NodeGate. `expect_news` runs when a verifier asks for a chain that the directory gives to another.
+  PullGate(GatedRuntime& runtime, const control::Directory& directory, std::function<void()> expect_news = [] {});
 
  private:
   struct Session {
@@ -37,6 +37,7 @@ class PullGate {
 
   Runtime& runtime_;
   const control::Directory& directory_;
+  const std::function<void()> expect_news_;
   NodeGate gate_;
   std::map<uint64_t, Session> sessions_;
 };

@@ -39,6 +39,8 @@ constexpr auto kRules = std::to_array<Rule>({
     {control::kPresence,      "ask who is up",         kLedger,             kLedger},
     {control::kRelay,         "pass on heartbeats",    kLedger,             kLedger},
     {control::kProbe,         "see if it is alive",    kLedger,             kVerifier},
+    {control::kJuniorSync,    "sync through it",       kTap,        kTap | kVerifier, Rule::kWhole, Rule::kOwnServer},
+    {control::kInTouch,       "see if it is in touch", kTap,        kTap | kVerifier, Rule::kWhole, Rule::kOwnServer},
     {control::kRenew,         "renew a certificate",   kAnyNode,            kLedger, Rule::kInspected, Rule::kAny},
 });
 // clang-format on

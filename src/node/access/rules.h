@@ -18,8 +18,9 @@ struct Rule {
   enum Scope : bool { kWhole, kInspected };
 
   // kDialled: the callee's certificate must name the host that was dialled. kAny: these calls may go to the
-  // addresses in `control`, which can be aliases, and any ledger node will do.
-  enum Host : bool { kDialled, kAny };
+  // addresses in `control`, which can be aliases, and any ledger node will do. kOwnServer: both ends must
+  // hold one server's identity, of the same enrolment.
+  enum Host : uint8_t { kDialled, kAny, kOwnServer };
 
   Method method = 0;
   const char* what = "";

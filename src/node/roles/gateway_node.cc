@@ -4,7 +4,7 @@ namespace cw::node {
 
 GatewayNode::GatewayNode(GatedRuntime& runtime, Membership membership)
     : runtime_(runtime),
-      agent_(runtime, std::move(membership.self), std::move(membership.control),
+      agent_(runtime, std::move(membership.self), {std::move(membership.control)},
              {.on_trust = reviewing_peers(runtime), .save = std::move(membership.save)}),
       gate_(runtime, agent_.directory()),
       pulse_(runtime, agent_, membership.pulse, std::move(membership.save_pulse)),

@@ -2,6 +2,8 @@
 
 #include "base/text.h"
 
+#include "node/access/identity.h"
+
 namespace cw::node {
 
 Result<std::unique_ptr<Service>> TapNode::open(GatedRuntime& runtime, const NodeSettings& node,
@@ -23,12 +25,12 @@ Result<std::unique_ptr<Service>> TapNode::open(GatedRuntime& runtime, const Node
 TapNode::TapNode(GatedRuntime& runtime, std::unique_ptr<TapServer> server, Membership membership)
     : runtime_(runtime),
       server_(std::move(server)),
-      agent_(runtime, std::move(membership.self), std::move(membership.control),
+      agent_(runtime, membership.self, {std::move(membership.control), seniors_of(runtime.identity(), membership.self)},
              {.on_chain = [this](const pb::ChainRecord& record) { server_->set_chain(record.chain()); },
               .on_chain_gone = [this](ChainId id) { server_->remove_chain(id); },
               .on_trust = reviewing_peers(runtime),
               .save = std::move(membership.save)}),
-      gate_(runtime, agent_.directory()) {
+      gate_(runtime, agent_.directory(), [this] { agent_.expect_news(); }) {
   agent_.start(membership.cache);
 }
 

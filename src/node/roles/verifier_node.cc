@@ -21,7 +21,7 @@ VerifierNode::VerifierNode(GatedRuntime& runtime, Membership membership, verify:
       sink_(runtime, groups_,
             [this](ChainId id) { return agent_.directory().find_chain(id)->chain().tenant(); }),
       verifier_(runtime, sink_, std::move(threads)),
-      agent_(runtime, std::move(membership.self), std::move(membership.control),
+      agent_(runtime, std::move(membership.self), {std::move(membership.control)},
              hooks(std::move(membership.save))),
       gate_(runtime, agent_.directory()) {
   verifier_.limit_memory(memory_bytes);

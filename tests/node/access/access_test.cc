@@ -5,6 +5,7 @@
 #include "node/certificates.h"
 #include "raft/framing.h"
 #include "tap/pull.h"
+#include "node/access/identity.h"
 #include "tests/node/access/guarded_cluster.h"
 #include "verify/service.h"
 
@@ -75,6 +76,43 @@ TEST_F(Access, ANodeSyncsOnlyAsItselfAndGetsOnlyItsOwnKeys) {
   ASSERT_EQ(own->chains_size(), 1);
   EXPECT_EQ(own->chains(0).chain().name(), "chain-1");
   EXPECT_FALSE(own->has_settings());
+}
+
+// The replica would take the sync for the senior's own server's, and give it that server's keys.
+TEST_F(Access, OnlyItsOwnServerSyncsThroughANode) {
+  ASSERT_NO_FATAL_FAILURE(start());
+  const auto sync = [&](Caller& caller, const std::string& through, const std::string& as) {
+    pb::SyncRequest request;
+    request.set_format(control::kFormat);
+    request.set_at_once(true);
+    request.set_junior(true);
+    *request.mutable_node() = at(as).spec();
+    const auto answer = caller.call(at(through), control::kJuniorSync, request.SerializeAsString());
+    return answer ? parse_message<pb::SyncUpdate>(*answer) : answer.error();
+  };
+  Caller edge(settings_, "tagger-1");
+  for (const char* other : {"verifier-2", "tagger-2", "witness-1"})
+    EXPECT_THAT(sync(edge, other, "exit-2"), IsDenied("may not")) << other;
+  Result<pb::SyncUpdate> answer;
+  const auto is_final = [&] { return !answer || !answer->redirected(); };
+  ASSERT_TRUE(soon([&] { return answer = sync(edge, "verifier-1", "exit-2"), is_final(); }));
+  EXPECT_THAT(answer, IsDenied("may not run"));
+  ASSERT_TRUE(soon([&] { return (answer = sync(edge, "verifier-1", "exit-1")) && is_final(); }));
+  ASSERT_EQ(answer->chains_size(), 1);
+  EXPECT_EQ(answer->chains(0).chain().name(), "chain-1");
+}
+
+TEST(Seniors, AreTheVerifiersAndThenTheEarlierTapsOfTheCertificate) {
+  std::vector<pb::NodeSpec> nodes;
+  for (const Role role : {Role::kLedger, Role::kTagger, Role::kWitness, Role::kWitness, Role::kExit, Role::kVerifier})
+    nodes.push_back(make_node(fmt::format("n{}", nodes.size()), role, "edge", 100 + nodes.size()).spec());
+  const pb::Identity server = identity_for(nodes, 0, kSecond);
+  EXPECT_THAT(seniors_of(server, nodes[1]), ElementsAre("edge:105"));
+  EXPECT_THAT(seniors_of(server, nodes[4]), ElementsAre("edge:105", "edge:101", "edge:102"));
+  EXPECT_THAT(seniors_of(server, nodes[0]), ElementsAre());
+  EXPECT_THAT(seniors_of(server, nodes[5]), ElementsAre());
+  nodes[1].set_rpc_address("edge:105");
+  EXPECT_THAT(seniors_of(server, nodes[1]), ElementsAre());
 }
 
 TEST_F(Access, OnlyAChainsVerifierWritesItsVerdicts) {

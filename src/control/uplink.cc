@@ -1,0 +1,223 @@
+#include "control/uplink.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace cw::control {
+namespace {
+
+constexpr Nanos kAnswerMargin = 600 * kMillisecond;  // Beyond the hold, before a replica is given up.
+constexpr Nanos kAskAgainPause = 100 * kMillisecond;
+constexpr Nanos kLeastPause = 40 * kMillisecond;
+constexpr Nanos kRetryAfterRefusal = kSecond;
+constexpr Nanos kSearchBeforeAnyLedger = 2 * kSecond;  // Longer than an election, since those may be gone.
+constexpr int kFailuresBeforeStaying = 3;              // A majority of five.
+constexpr Nanos kLongestStay = 10 * kSecond;
+
+// A verifier stays with a slow replica for up to this much longer, so as not to leave for a short stall, and
+// in a large cluster for twice that. Its server hears nothing meanwhile.
+constexpr Nanos kVerifiersLoyalty = 500 * kMillisecond;
+constexpr Nanos kCrowdTimeForEachServer = 250 * kMicrosecond;  // A handshake's cost, shared by the replicas.
+
+// A server's nodes start together, in no order, so a tap gives its seniors this long to listen.
+constexpr Nanos kTimeToStart = 500 * kMillisecond;
+// When a whole fleet starts, a senior may wait this long for its handshake. Its juniors would do no better.
+constexpr Nanos kTimeToJoin = 20 * kSecond;
+// To leave a senior that was only busy costs one connection for a few seconds.
+constexpr Nanos kDoubtTimeout = 150 * kMillisecond;
+constexpr Nanos kLookForSeniorEvery = 2 * kSecond;
+
+bool is_refusal(const Error& error) { return error.code != Code::kUnavailable && error.code != Code::kIo; }
+
+}  // namespace
+
+Uplink::Uplink(Runtime& runtime, const pb::NodeSpec& self, Ways ways, const Directory& directory, Hooks hooks)
+    : runtime_(runtime),
+      self_(self),
+      ways_(std::move(ways)),
+      directory_(directory),
+      hooks_(std::move(hooks)),
+      juniors_(runtime),
+      search_(runtime, {.patience = kAnswerMargin,
+                        .least_pause = kLeastPause,
+                        .longest_pause = sync_hold(self_.role()) / 2}) {
+  if (syncs_with_leader(self_.role())) return;
+  runtime_.serve(kJuniorSync, [this](std::string request, Runtime::Reply reply) {
+    if (!refusal_.empty()) return reply(fail(Code::kConflict, "the cluster refuses this node"));
+    doubt();  // The junior may have found this node's own senior wanting.
+    juniors_.take(std::move(request), std::move(reply));
+  });
+  runtime_.serve(kInTouch, [this](const std::string&, const Runtime::Reply& reply) {
+    reply(in_touch() ? Result<std::string>() : fail(Code::kUnavailable, "it is out of touch with group 0"));
+  });
+}
+
+void Uplink::start() {
+  started_at_ = runtime_.now();
+  direct() ? try_elsewhere("") : move_to_senior(0);
+}
+
+bool Uplink::in_touch() const {
+  if (answered_at_ == kLongAgo) return refusal_.empty() && runtime_.now() < started_at_ + kTimeToJoin;
+  return runtime_.now() < answered_at_ + sync_hold(self_.role()) + kAnswerMargin;
+}
+
+JuniorSyncs::Route Uplink::route() const {
+  return direct() ? JuniorSyncs::Route{replica_, kSync} : JuniorSyncs::Route{ways_.seniors[senior_], kJuniorSync};
+}
+
+void Uplink::sync_after(Nanos pause) {
+  runtime_.after(pause, [this, turn = ++turn_] {
+    if (turn == turn_) sync();
+  });
+}
+
+void Uplink::sync() {
+  pb::SyncRequest request = hooks_.request();
+  request.set_at_once(failures_ > 0);
+  request.set_junior(!direct());
+  const auto [address, method] = route();
+  call<pb::SyncUpdate>(
+      runtime_, address, method, request, direct() ? timeout() : JuniorSyncs::kLongestWait + kAnswerMargin,
+      [this, turn = ++turn_, asked_at = runtime_.now()](const Result<pb::SyncUpdate>& update) {
+        if (turn == turn_) direct() ? on_replicas_answer(update, asked_at) : on_seniors_answer(update, asked_at);
+      });
+}
+
+// It is for the senior to find a better replica. A refusal is left for a replica to give at first hand.
+void Uplink::on_seniors_answer(const Result<pb::SyncUpdate>& update, Nanos asked_at) {
+  if (!update) return leave_senior();
+  if (!update->redirected() && update->revision() >= directory_.revision()) {
+    replica_ = update->replica();
+    return take(*update, asked_at);
+  }
+  fail_once();
+  sync_after(update->ask_again() ? kLeastPause : search_.pause());
+}
+
+void Uplink::on_replicas_answer(const Result<pb::SyncUpdate>& update, Nanos asked_at) {
+  if (!update && is_refusal(update.error())) {
+    if (std::exchange(refusal_, update.error().message) != update.error().message) {
+      spdlog::error("{}: the cluster refuses this node: {}", self_.name(), refusal_);
+    }
+    juniors_.refuse_all(update.error());
+    return runtime_.after(kRetryAfterRefusal, [this, turn = ++turn_] {
+      if (turn == turn_) try_elsewhere("");
+    });
+  }
+  if (!update) {
+    const Nanos waited = runtime_.now() - asked_at;
+    if (failures_ > 0 && waited >= kAnswerMargin) search_.timed_out();
+    return try_elsewhere("", failures_ == 0 && waited >= sync_hold(self_.role()) + kAnswerMargin);
+  }
+  search_.answered();
+  if (update->ask_again()) {
+    failures_ = 1;
+    return sync_after(kAskAgainPause);
+  }
+  if (update->redirected() && !update->no_replica() && should_stay())
+    return sync_after(sync_hold(self_.role()) / 2);
+  if (update->redirected()) return try_elsewhere(update->leader());
+  if (update->revision() < directory_.revision()) return try_elsewhere("");
+  take(*update, asked_at);
+}
+
+void Uplink::take(const pb::SyncUpdate& update, Nanos asked_at) {
+  failures_ = 0;
+  refusal_.clear();
+  search_.found();
+  answered_at_ = runtime_.now();
+  hooks_.on_update(update, asked_at);
+  sync();
+  juniors_.open(route());
+}
+
+void Uplink::fail_once() {
+  ++failures_;
+  juniors_.close();
+}
+
+void Uplink::doubt() {
+  if (direct() || std::exchange(doubting_, true)) return;
+  runtime_.call(ways_.seniors[senior_], kInTouch, {}, kDoubtTimeout,
+                [this, senior = senior_](const Result<std::string>& in_touch) {
+                  doubting_ = false;
+                  if (!in_touch && senior == senior_) leave_senior();
+                });
+}
+
+void Uplink::leave_senior() {
+  const bool last = senior_ + 1 == ways_.seniors.size();
+  move_to_senior(last && runtime_.now() < started_at_ + kTimeToStart ? 0 : senior_ + 1);
+}
+
+void Uplink::look_for_earlier_senior() {
+  if (senior_ > 0) look_alarm_.ring_within(kLookForSeniorEvery);
+  for (size_t senior = 0; senior < senior_; ++senior) {
+    runtime_.call(ways_.seniors[senior], kInTouch, {}, kAnswerMargin,
+                  [this, senior](const Result<std::string>& in_touch) {
+                    if (in_touch && senior < senior_) move_to_senior(senior);
+                  });
+  }
+}
+
+// A server that lost its first node is no crowd, so the next one goes to the same replica at once.
+void Uplink::move_to_senior(size_t senior) {
+  const bool wrapped = senior <= senior_ && failures_ > 0;
+  // Its sync there may be held for this long, and keep the connection open.
+  if (direct()) {
+    runtime_.after(JuniorSyncs::kLongestWait + kAnswerMargin, [this, former = replica_] {
+      if (!direct() || replica_ != former) runtime_.hang_up(former);
+    });
+  }
+  senior_ = senior;
+  if (senior_ > 0) look_alarm_.ring_within(kLookForSeniorEvery);
+  if (direct() && replica_.empty()) replica_ = next_replica();
+  arrived_at_ = runtime_.now();
+  fail_once();
+  sync_after(wrapped ? kLeastPause : 0);
+}
+
+// After a few replicas in a row have no leader, the whole group most likely has none. Each move then costs a
+// handshake, and those of a fleet would keep the replicas from their election.
+bool Uplink::should_stay() const {
+  if (syncs_with_leader(self_.role()) || failures_ + 1 < kFailuresBeforeStaying) return false;
+  const Nanos stay = std::clamp(arrived_at_ - search_.began_at(), 2 * sync_hold(self_.role()), kLongestStay);
+  return runtime_.now() - arrived_at_ < stay;
+}
+
+// How long the replicas would take to greet every server. Taps spread their moves over this time, so that
+// verifiers, whose silence would cost them their chains, do not queue behind them.
+Nanos Uplink::crowd_time() const { return directory_.servers() * kCrowdTimeForEachServer; }
+
+// A node whose replica is slow waits for its turn to move with its call still open, and stays if the answer
+// comes.
+Nanos Uplink::timeout() {
+  const bool tap = is_tap(self_.role());
+  if (failures_ > 0) return search_.patience() + (tap ? crowd_time() : 0);
+  const Nanos due = sync_hold(self_.role()) + kAnswerMargin;
+  if (syncs_with_leader(self_.role())) return due;
+  const Nanos loyalty = tap ? crowd_time() : kVerifiersLoyalty + std::min(crowd_time() * 4 / 3, kVerifiersLoyalty);
+  return due + loyalty - spread_over(runtime_, loyalty / 2);
+}
+
+std::string Uplink::next_replica() {
+  raft::Addresses members = directory_.group_addresses(kControlGroup);
+  if (members.empty() || search_.began_at() < runtime_.now() - kSearchBeforeAnyLedger) {
+    members.insert(members.end(), ways_.ledgers.begin(), ways_.ledgers.end());
+  }
+  return search_.next(members, replica_);
+}
+
+void Uplink::try_elsewhere(const std::string& leader, bool had_its_turn) {
+  const std::string former = std::exchange(replica_, leader.empty() ? next_replica() : leader);
+  if (former != replica_ && !syncs_with_leader(self_.role())) runtime_.hang_up(former);
+  arrived_at_ = runtime_.now();
+  Nanos pause = search_.pause();
+  if (is_tap(self_.role()) && !had_its_turn) pause += spread_over(runtime_, crowd_time());
+  fail_once();
+  sync_after(leader.empty() ? pause : kMillisecond);
+}
+
+}  // namespace cw::control

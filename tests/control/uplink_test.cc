@@ -1,0 +1,105 @@
+#include "tests/control/fixture.h"
+
+namespace cw::fleet {
+namespace {
+
+// Counts the servers' nodes that call ledger nodes.
+class Callers {
+ public:
+  explicit Callers(Fleet& fleet) : fleet_(fleet) {
+    fleet.world().network().filter = [this](const sim::Packet& packet) -> Nanos {
+      const std::string node = packet.from.substr(0, packet.from.find(':'));
+      const bool of_server = !node.starts_with("ledger") && !node.starts_with("gateway");
+      if (packet.method == control::kSync && !packet.is_reply && of_server) nodes_.insert(node);
+      return 0;
+    };
+  }
+
+  std::set<std::string> during(Nanos time) {
+    nodes_.clear();
+    fleet_.world().run_for(time);
+    return nodes_;
+  }
+
+ private:
+  Fleet& fleet_;
+  std::set<std::string> nodes_;
+};
+
+using testing::ElementsAre;
+
+bool knows_owner(Fleet& fleet, const std::string& tap) {
+  return fleet.agent(tap).directory().find_chain(1)->verifier() == fleet.state()->chain(1)->verifier();
+}
+
+TEST(Uplink, OnlyAServersVerifierCallsAReplicaFromTheStart) {
+  Fleet fleet(1, {});
+  EXPECT_THAT(Callers(fleet).during(20 * kSecond), ElementsAre("verifier-0", "verifier-1", "verifier-2"));
+  fleet.world().network().filter = nullptr;
+  EXPECT_TRUE(fleet.in_step());
+}
+
+TEST(Uplink, WithoutAVerifierItIsTheFirstTap) {
+  Started fleet({.servers = 2, .pooled_verifiers = 1}, 2);
+  Callers callers(fleet);
+  EXPECT_THAT(callers.during(10 * kSecond), ElementsAre("tagger-0", "tagger-1", "verifier-0"));
+}
+
+TEST(Uplink, TheNextNodeTakesOverAndHandsBack) {
+  Started fleet({.servers = 2}, 2);
+  Callers callers(fleet);
+  fleet.process("verifier-0").kill();
+  EXPECT_THAT(callers.during(20 * kSecond), ElementsAre("tagger-0", "verifier-1"));
+  fleet.process("tagger-0").kill();
+  EXPECT_THAT(callers.during(20 * kSecond), ElementsAre("verifier-1", "witness-0"));
+  fleet.process("tagger-0").start();
+  fleet.process("verifier-0").start();
+  fleet.world().run_for(10 * kSecond);
+  EXPECT_THAT(callers.during(10 * kSecond), ElementsAre("verifier-0", "verifier-1"));
+  EXPECT_TRUE(fleet.in_step());
+}
+
+// The heir can read a tap only once the tap has heard of the move.
+TEST(Uplink, TapsThatExpectNewsGetItThoughTheirVerifierIsPausedOrCutOff) {
+  for (const bool paused : {true, false}) {
+    Started fleet({}, 3);
+    if (paused) fleet.process("verifier-0").pause();
+    for (const std::string& ledger : paused ? std::vector<std::string>() : fleet.ledgers())
+      fleet.world().network().partition({"verifier-0:7000"}, {fleet.process(ledger).address()});
+    ASSERT_LT(fleet.time_until([&] { return fleet.chains_on("verifier-0") == 0; }, 5 * kSecond), kForever);
+    EXPECT_FALSE(knows_owner(fleet, "exit-0"));
+    fleet.expect_news("exit-0");
+    EXPECT_LT(fleet.time_until([&] { return knows_owner(fleet, "exit-0"); }, kSecond), 400 * kMillisecond);
+  }
+}
+
+TEST(Uplink, TapsLeaveAPausedVerifierUnprompted) {
+  Started fleet({}, 3);
+  fleet.process("verifier-0").pause();
+  fleet.rotate_key("chain-0");
+  EXPECT_LT(fleet.time_until_in_step(20 * kSecond), 7 * kSecond);
+}
+
+TEST(Uplink, TapsFollowTheirVerifierOffALostReplica) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    Started fleet({}, 3, seed);
+    fleet.world().find(fleet.agent("exit-0").replica())->power_off();
+    const Nanos lost_at = fleet.world().now();
+    fleet.rotate_key("chain-0");
+    fleet.time_until_in_step(10 * kSecond);
+    EXPECT_LT(fleet.world().now() - lost_at, 3 * kSecond) << "seed " << seed;
+  }
+}
+
+TEST(Uplink, AnOutageOfGroupZeroSendsNoTapToTheReplicas) {
+  Started fleet({.servers = 2}, 2);
+  Callers callers(fleet);
+  for (const std::string& ledger : fleet.ledgers()) fleet.process(ledger).power_off();
+  EXPECT_THAT(callers.during(30 * kSecond), ElementsAre("verifier-0", "verifier-1"));
+  for (const std::string& ledger : fleet.ledgers()) fleet.process(ledger).start();
+  EXPECT_THAT(callers.during(10 * kSecond), ElementsAre("verifier-0", "verifier-1"));
+  EXPECT_TRUE(fleet.in_step());
+}
+
+}  // namespace
+}  // namespace cw::fleet
