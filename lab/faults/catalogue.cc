@@ -122,7 +122,7 @@ void change_settings(Scene& scene) {
 }
 
 void change_settings_behind_a_taps_back(Scene& scene) {
-  const std::string tap = scene.any(taps(scene));
+  const std::string tap = touched(scene, scene.any(taps(scene)));
   const node::Settings& settings = scene.cluster.settings();
   Nodes sources = scene.cluster.all(Role::kLedger);  // It hears from these through the nodes of its server.
   for (const node::NodeSettings& node : settings.nodes) {

@@ -9,6 +9,9 @@ namespace {
 // For each node of a server. A verifier uses one at a time, and leaves it behind after any failure.
 constexpr int kSessionsForANode = 2;
 
+// Two sweeps missed, and well before the controller gives the verifier up.
+constexpr Nanos kSilence = 700 * kMillisecond;
+
 }  // namespace
 
 PullGate::PullGate(GatedRuntime& runtime, const control::Directory& directory, std::function<void()> expect_news)
@@ -56,6 +59,8 @@ Result<PullGate::Session*> PullGate::session_for(const pb::Identity& caller, con
   }
   ++found->second.next_sequence;
   found->second.last_used = now;
+  found->second.missed = false;
+  silence_alarm_.ring_within(kSilence);
   return &found->second;
 }
 
@@ -93,6 +98,16 @@ Status PullGate::hold_to_own_chains(const pb::Identity& caller, Session& session
     if (is_anothers(question.key.chain)) question.key.chain = 0;
   }
   return {};
+}
+
+void PullGate::look_for_silence() {
+  for (auto& [id, session] : sessions_) {
+    if (session.last_used + kSilence > runtime_.now()) {
+      silence_alarm_.ring_by(session.last_used + kSilence);
+    } else if (!std::exchange(session.missed, true)) {
+      expect_news_();
+    }
+  }
 }
 
 bool PullGate::owns(const pb::Identity& caller, ChainId chain) const {

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/alarm.h"
 #include "node/access/node_gate.h"
 #include "tap/pull.h"
 
@@ -16,7 +17,7 @@ namespace cw::node {
 // log would read as drops.
 class PullGate {
  public:
-  // As for NodeGate. `expect_news` runs when a verifier asks for a chain that the directory gives to another.
+  // As for NodeGate. `expect_news` runs at the signs of a move: a verifier stops pulling, or asks for a chain that the directory gives to another.
   PullGate(GatedRuntime& runtime, const control::Directory& directory, std::function<void()> expect_news = [] {});
 
  private:
@@ -27,12 +28,14 @@ class PullGate {
     std::set<tap::LogKey> granted;
     std::map<tap::LogKey, tap::Subscribe> withheld;
     Nanos last_used = 0;
+    bool missed = false;  // Its silence has been noted.
   };
 
   void inspect(const pb::Identity& caller, const std::string& request, Runtime::Reply reply,
                const Runtime::Handler& handler);
   Result<Session*> session_for(const pb::Identity& caller, const tap::Pull& pull);
   Status hold_to_own_chains(const pb::Identity& caller, Session& session, tap::Pull& pull) const;
+  void look_for_silence();
   bool owns(const pb::Identity& caller, ChainId chain) const;
 
   Runtime& runtime_;
@@ -40,6 +43,7 @@ class PullGate {
   const std::function<void()> expect_news_;
   NodeGate gate_;
   std::map<uint64_t, Session> sessions_;
+  Alarm silence_alarm_{runtime_, [this] { look_for_silence(); }};
 };
 
 }  // namespace cw::node

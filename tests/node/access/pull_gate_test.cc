@@ -55,7 +55,8 @@ class PullGateTest : public testing::Test {
   sim::Process& a_ = world_.add("a:1");
   sim::Process& b_ = world_.add("b:1");
   control::Directory directory_;
-  PullGate gate_{tap_, directory_};
+  int news_expected_ = 0;
+  PullGate gate_{tap_, directory_, [this] { ++news_expected_; }};
   tap::Pull seen_;
 };
 
@@ -70,6 +71,18 @@ TEST_F(PullGateTest, NothingOfAnothersChainReachesTheTap) {
   EXPECT_THAT(seen->release, ElementsAre(kFirst));
   EXPECT_THAT(seen->questions, ElementsAre(tap::Question{.key = {1}}, tap::Question{.key = {0}}));
   EXPECT_THAT(seen->reports, ElementsAre(tap::TimingReport{1, {10}}));
+}
+
+// Each pull here is followed by 2 s of silence.
+TEST_F(PullGateTest, SilenceAndAStrangersSubscriptionAreSignsOfAMove) {
+  ASSERT_TRUE(pull(a_, {.session = 1, .subscribe = {kFirst}}));
+  world_.run_for(10 * kSecond);
+  EXPECT_EQ(news_expected_, 1);
+  ASSERT_TRUE(pull(a_, {.session = 1, .sequence = 1, .subscribe = {kSecondChain}}));
+  EXPECT_EQ(news_expected_, 3);
+  assign(2, a_);
+  EXPECT_FALSE(pull(b_, {.session = 2}));
+  EXPECT_EQ(news_expected_, 4);
 }
 
 TEST_F(PullGateTest, ASubscriptionThatCameBeforeTheMoveTakesEffectAfterIt) {
