@@ -11,12 +11,24 @@ Leader::Leader(Core& core) : core_(core) {
 
 void Leader::tick(bool heartbeat) {
   for (auto& [address, peer] : peers_) peer.tick(heartbeat);
-  if (!quorum_in_reach()) must_resign_ = true;
+  if (!must_resign_ && !quorum_in_reach()) give_way();
   if (hand_over_ticks_ == 0) return;
   if (--hand_over_ticks_ == 0) {
     successor_.clear();
     must_resign_ |= !is_voter(core_.log.members_at(core_.commit), core_.self);
   }
+}
+
+// The majority may still hear this leader, and would then wait a whole election timeout more.
+void Leader::give_way() {
+  must_resign_ = true;
+  const std::pair<const Address, Peer>* best = nullptr;
+  for (const auto& entry : peers_) {
+    const auto& [address, peer] = entry;
+    if (!peer.silent() || peer.recovering() || !is_voter(core_.log.members(), address)) continue;
+    if (best == nullptr || peer.durable() > best->second.durable()) best = &entry;
+  }
+  if (best != nullptr) core_.send(best->first).mutable_take_over();
 }
 
 void Leader::receive(const Address& from, const pb::Message& message) {

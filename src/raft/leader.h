@@ -47,6 +47,7 @@ class Leader {
   void advance_hand_over();
   void advance_round();
   void leave_office();
+  void give_way();
 
   Core& core_;
   uint64_t serial_ = 0;
