@@ -49,7 +49,9 @@ Result<std::map<std::string, pb::Chain>> TaplessCluster::chains() const {
     auto runtime = io::NetRuntime::open(loop, {.credentials = data.credentials(tagger.name)});
     if (!runtime) return runtime.error();
     runtimes.push_back(std::move(*runtime));
-    agents.emplace_back(*runtimes.back(), tagger.spec(), control::Ways{*ledgers}, control::AgentHooks{.on_chain = on_chain})
+    agents
+        .emplace_back(*runtimes.back(), tagger.spec(), control::Ways{*ledgers},
+                      control::AgentHooks{.on_chain = on_chain})
         .start();
   }
   loop.after(kStartLimit, [&] { loop.stop(); });

@@ -13,7 +13,8 @@ class ConnectionCount {
  public:
   ConnectionCount(sim::World& world, Nanos idle_limit) : world_(world), idle_limit_(idle_limit) {
     world.network().filter = [this](const sim::Packet& packet) -> Nanos {
-      if (packet.is_reply || packet.method == control::kJuniorSync || packet.method == control::kInTouch) return 0;
+      if (packet.is_reply || packet.method == control::kJuniorSync || packet.method == control::kInTouch)
+        return 0;
       made_ += last_call_[packet.to].insert_or_assign(packet.from, world_.now()).second ? 1 : 0;
       return 0;
     };

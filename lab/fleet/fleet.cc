@@ -158,7 +158,9 @@ std::shared_ptr<void> Fleet::boot_agent(Node& node) {
       }
     };
   }
-  program->agent.emplace(*node.process, node.spec, control::Ways{first_addresses_, node.seniors}, std::move(hooks)).start(node.cache);
+  program->agent
+      .emplace(*node.process, node.spec, control::Ways{first_addresses_, node.seniors}, std::move(hooks))
+      .start(node.cache);
   return program;
 }
 
@@ -175,7 +177,9 @@ const control::Agent& Fleet::agent(const std::string& node) {
   return *process(node).program<AgentProgram>()->agent;
 }
 
-void Fleet::expect_news(const std::string& tap) { process(tap).program<AgentProgram>()->agent->expect_news(); }
+void Fleet::expect_news(const std::string& tap) {
+  process(tap).program<AgentProgram>()->agent->expect_news();
+}
 
 control::LedgerRole& Fleet::ledger(const std::string& node) {
   return process(node).program<LedgerProgram>()->role;

@@ -44,7 +44,8 @@ class Fleet {
 
   // The node must be up.
   const control::Agent& agent(const std::string& node);
-  void expect_news(const std::string& tap);  // As when a verifier pulls a chain that the tap gives to another.
+  void expect_news(
+      const std::string& tap);  // As when a verifier pulls a chain that the tap gives to another.
   control::LedgerRole& ledger(const std::string& node);
   MeteredRuntime& meter(const std::string& ledger);
 

@@ -23,7 +23,7 @@ class Crowd {
     if (!runtime) return runtime.error();
     Member& member = members_.emplace_back(std::move(*runtime));
     member.agent.emplace(*member.runtime, node.spec(),
- control::Ways{ledgers, node::seniors_of(member.runtime->identity(), node.spec())},
+                         control::Ways{ledgers, node::seniors_of(member.runtime->identity(), node.spec())},
                          node.role == node::Role::kVerifier ? verifier_hooks(member) : control::AgentHooks());
     return {};
   }

@@ -26,7 +26,8 @@ class HeldSyncs {
 
   void answer_overdue(Nanos now);
 
-  // Gives `update` to the node that is due last of those that could as well call another replica, if any waits.
+  // Gives `update` to the node that is due last of those that could as well call another replica, if any
+  // waits.
   void answer_a_caller(const pb::SyncUpdate& update);
 
   size_t callers() const { return held_.size() - juniors_; }  // Each has a connection.

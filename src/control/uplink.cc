@@ -64,7 +64,8 @@ bool Uplink::in_touch() const {
 }
 
 JuniorSyncs::Route Uplink::route() const {
-  return direct() ? JuniorSyncs::Route{replica_, kSync} : JuniorSyncs::Route{ways_.seniors[senior_], kJuniorSync};
+  return direct() ? JuniorSyncs::Route{replica_, kSync}
+                  : JuniorSyncs::Route{ways_.seniors[senior_], kJuniorSync};
 }
 
 void Uplink::sync_after(Nanos pause) {
@@ -81,7 +82,8 @@ void Uplink::sync() {
   call<pb::SyncUpdate>(
       runtime_, address, method, request, direct() ? timeout() : JuniorSyncs::kLongestWait + kAnswerMargin,
       [this, turn = ++turn_, asked_at = runtime_.now()](const Result<pb::SyncUpdate>& update) {
-        if (turn == turn_) direct() ? on_replicas_answer(update, asked_at) : on_seniors_answer(update, asked_at);
+        if (turn == turn_)
+          direct() ? on_replicas_answer(update, asked_at) : on_seniors_answer(update, asked_at);
       });
 }
 
@@ -198,7 +200,8 @@ Nanos Uplink::timeout() {
   if (failures_ > 0) return search_.patience() + (tap ? crowd_time() : 0);
   const Nanos due = sync_hold(self_.role()) + kAnswerMargin;
   if (syncs_with_leader(self_.role())) return due;
-  const Nanos loyalty = tap ? crowd_time() : kVerifiersLoyalty + std::min(crowd_time() * 4 / 3, kVerifiersLoyalty);
+  const Nanos loyalty =
+      tap ? crowd_time() : kVerifiersLoyalty + std::min(crowd_time() * 4 / 3, kVerifiersLoyalty);
   return due + loyalty - spread_over(runtime_, loyalty / 2);
 }
 

@@ -163,7 +163,8 @@ TEST(Agent, TapAtANewAddressChangesItsChainsOnceEvenIfTheOldProcessRuns) {
   pb::NodeSpec moved = node_spec(pb::NodeSpec::WITNESS, 0, "elsewhere");
   moved.set_rpc_address("elsewhere:7000");
   moved.set_packet_address("elsewhere:4789");
-  control::Agent agent(fleet.world().add(moved.rpc_address()), moved, {.ledgers = {"ledger-0:7000", "ledger-1:7000"}}, {});
+  control::Agent agent(fleet.world().add(moved.rpc_address()), moved,
+                       {.ledgers = {"ledger-0:7000", "ledger-1:7000"}}, {});
   agent.start();
   fleet.world().run_for(30 * kSecond);
   const pb::Chain& chain = fleet.agent("tagger-0").directory().find_chain(1)->chain();

@@ -31,10 +31,11 @@ TEST(Seed, TooLargeForOneEntryFoundsTheWholeCluster) {
   ASSERT_GT(seed.ByteSizeLong(), raft::kMaxCommandBytes);
   ASSERT_TRUE(control::found_groups(process.disk(), ledger.name(), seed));
 
-  raft::Host host(process, process.disk(),
-                  {.address = ledger.rpc_address(), .make_machine = [](raft::GroupId, const raft::View& saved) {
-                     return std::make_unique<control::Machine>(saved, control::Machine::Hooks{[](const auto&) {}});
-                   }});
+  raft::Host host(
+      process, process.disk(),
+      {.address = ledger.rpc_address(), .make_machine = [](raft::GroupId, const raft::View& saved) {
+         return std::make_unique<control::Machine>(saved, control::Machine::Hooks{[](const auto&) {}});
+       }});
   world.run_for(3 * kSecond);
   const control::ClusterState& state = *control::state_on(host);
   EXPECT_EQ(state.nodes().size(), 3 * kServers + 1);

@@ -45,6 +45,16 @@ class HostTest : public testing::Test {
   int follower = -1;
 };
 
+TEST_F(HostTest, ALeaderThatHearsNobodyIsReplacedAsItResigns) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    start({}, seed);
+    for (int other = 0; other < 5; ++other)
+      cluster->network().cut(Cluster::address(other), Cluster::address(leader));
+    const auto replaced = [&] { return cluster->leader() >= 0 && cluster->leader() != leader; };
+    EXPECT_TRUE(cluster->world().run_until(replaced, 1200 * kMillisecond)) << "seed " << seed;
+  }
+}
+
 TEST_F(HostTest, AGroupOfOneServesAndRestarts) {
   start({.voters = 1});
   EXPECT_EQ(*cluster->write("a"), 1);

@@ -10,7 +10,8 @@ Error no_rule(Method method) { return fail(Code::kDenied, "no rule allows method
 
 }  // namespace
 
-NodeGate::NodeGate(GatedRuntime& runtime, const control::Directory& directory) : runtime_(runtime), directory_(directory) {
+NodeGate::NodeGate(GatedRuntime& runtime, const control::Directory& directory)
+    : runtime_(runtime), directory_(directory) {
   runtime.set_gate(*this);
 }
 

@@ -14,8 +14,12 @@ constexpr Nanos kSilence = 700 * kMillisecond;
 
 }  // namespace
 
-PullGate::PullGate(GatedRuntime& runtime, const control::Directory& directory, std::function<void()> expect_news)
-    : runtime_(runtime), directory_(directory), expect_news_(std::move(expect_news)), gate_(runtime, directory) {
+PullGate::PullGate(GatedRuntime& runtime, const control::Directory& directory,
+                   std::function<void()> expect_news)
+    : runtime_(runtime),
+      directory_(directory),
+      expect_news_(std::move(expect_news)),
+      gate_(runtime, directory) {
   gate_.inspect(tap::kPull, std::bind_front(&PullGate::inspect, this));
 }
 

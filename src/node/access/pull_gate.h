@@ -17,8 +17,10 @@ namespace cw::node {
 // log would read as drops.
 class PullGate {
  public:
-  // As for NodeGate. `expect_news` runs at the signs of a move: a verifier stops pulling, or asks for a chain that the directory gives to another.
-  PullGate(GatedRuntime& runtime, const control::Directory& directory, std::function<void()> expect_news = [] {});
+  // As for NodeGate. `expect_news` runs at the signs of a move: a verifier stops pulling, or asks for a chain
+  // that the directory gives to another.
+  PullGate(
+      GatedRuntime& runtime, const control::Directory& directory, std::function<void()> expect_news = [] {});
 
  private:
   struct Session {

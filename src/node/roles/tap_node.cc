@@ -1,7 +1,6 @@
 #include "node/roles/tap_node.h"
 
 #include "base/text.h"
-
 #include "node/access/identity.h"
 
 namespace cw::node {
@@ -25,7 +24,8 @@ Result<std::unique_ptr<Service>> TapNode::open(GatedRuntime& runtime, const Node
 TapNode::TapNode(GatedRuntime& runtime, std::unique_ptr<TapServer> server, Membership membership)
     : runtime_(runtime),
       server_(std::move(server)),
-      agent_(runtime, membership.self, {std::move(membership.control), seniors_of(runtime.identity(), membership.self)},
+      agent_(runtime, membership.self,
+             {std::move(membership.control), seniors_of(runtime.identity(), membership.self)},
              {.on_chain = [this](const pb::ChainRecord& record) { server_->set_chain(record.chain()); },
               .on_chain_gone = [this](ChainId id) { server_->remove_chain(id); },
               .on_trust = reviewing_peers(runtime),

@@ -5,7 +5,6 @@
 #include "node/certificates.h"
 #include "raft/framing.h"
 #include "tap/pull.h"
-#include "node/access/identity.h"
 #include "tests/node/access/guarded_cluster.h"
 #include "verify/service.h"
 
@@ -104,7 +103,8 @@ TEST_F(Access, OnlyItsOwnServerSyncsThroughANode) {
 
 TEST(Seniors, AreTheVerifiersAndThenTheEarlierTapsOfTheCertificate) {
   std::vector<pb::NodeSpec> nodes;
-  for (const Role role : {Role::kLedger, Role::kTagger, Role::kWitness, Role::kWitness, Role::kExit, Role::kVerifier})
+  for (const Role role :
+       {Role::kLedger, Role::kTagger, Role::kWitness, Role::kWitness, Role::kExit, Role::kVerifier})
     nodes.push_back(make_node(fmt::format("n{}", nodes.size()), role, "edge", 100 + nodes.size()).spec());
   const pb::Identity server = identity_for(nodes, 0, kSecond);
   EXPECT_THAT(seniors_of(server, nodes[1]), ElementsAre("edge:105"));
