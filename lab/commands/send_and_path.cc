@@ -57,7 +57,7 @@ struct OneChain {
   }
 
   // Runs the station with no checker.
-  Result<int> play(StationSettings settings, std::vector<io::UdpSocket> sockets) const {
+  Result<int> play(StationSettings settings, std::vector<StageSockets> sockets) const {
     StationRunner runner({workload.tick, workload.source_tick});
     runner.add(std::move(sockets));
     const Stage counted = tagger.empty() ? 0 : sink_stage(settings.path.functions.size());
@@ -71,7 +71,7 @@ struct OneChain {
     return 0;
   }
 
-  Result<int> check(StationSettings settings, std::vector<io::UdpSocket> sockets) const {
+  Result<int> check(StationSettings settings, std::vector<StageSockets> sockets) const {
     auto client = gateways.connect();
     if (!client) return client.error();
 
@@ -94,9 +94,11 @@ struct OneChain {
       return fail(Code::kInvalid, "--listen needs {} ports in a row", taps.size() + 1);
     if (tagger.empty() && workload.tamper.any())
       return fail(Code::kInvalid, "the lab tampers only with its own traffic; give --tagger");
-    auto sockets = open_stages(settings->path.functions.size(), [&](Stage stage) {
+    auto sockets = open_stages(settings->path.functions.size(), [&](Stage stage) -> Result<StageSockets> {
       const uint16_t port = first->port == 0 ? 0 : first->port + stage;
-      return io::UdpSocket::open(format_host_port({first->host, port}));
+      auto socket = io::UdpSocket::open(format_host_port({first->host, port}));
+      if (!socket) return socket.error();
+      return StageSockets{std::move(*socket)};
     });
     if (!sockets) return sockets.error();
     return chain.empty() ? play(std::move(*settings), std::move(*sockets))

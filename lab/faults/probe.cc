@@ -51,7 +51,7 @@ Status Probe::stand_inline(const Plan& plan, size_t server) {
     spec_.mutable_functions(i)->set_address(witness.address(witness.return_port));
   }
   spec_.set_egress_address(socket->local().text());
-  hops_.push_back({std::move(*socket), *entrance});
+  hops_.push_back({{std::move(*socket)}, *entrance});
   return {};
 }
 
@@ -59,11 +59,11 @@ Status Probe::stand_on_wires(const Plan& plan, const Network& network, size_t se
   auto sockets =
       open_stages(plan.path.functions.size(), [&](Stage stage) { return network.open(server, stage, true); });
   if (!sockets) return sockets.error();
-  const auto port_of = [&](Stage stage) { return (*sockets)[stage].local().port(); };
+  const auto port_of = [&](Stage stage) { return (*sockets)[stage].in.local().port(); };
   plan.set_points(spec_, std::vector(plan.taps(), server), port_of);
-  const io::Endpoint entrance = sockets->front().local();
+  const io::Endpoint entrance = sockets->front().in.local();
   for (size_t stage = 0; stage < sockets->size(); ++stage) {
-    const io::Endpoint next = stage + 1 < sockets->size() ? (*sockets)[stage + 1].local() : entrance;
+    const io::Endpoint next = stage + 1 < sockets->size() ? (*sockets)[stage + 1].in.local() : entrance;
     hops_.push_back({std::move((*sockets)[stage]), next});
   }
   return {};
@@ -72,9 +72,9 @@ Status Probe::stand_on_wires(const Plan& plan, const Network& network, size_t se
 void Probe::pass_on() {
   for (Hop& hop : hops_ | std::views::take(hops_.size() - 1)) {
     do {
-      for (const io::Datagram& datagram : hop.socket.receive()) hop.sender.add(hop.next, datagram.bytes);
+      for (const io::Datagram& datagram : hop.sockets.in.receive()) hop.sender.add(hop.next, datagram.bytes);
       hop.sender.flush();
-    } while (!hop.socket.drained());
+    } while (!hop.sockets.in.drained());
   }
 }
 
@@ -119,7 +119,7 @@ void Probe::run(const Arrival& on_arrival, const std::stop_token& stop) {
     before = now;
     hops_.back().sender.flush();
     pass_on();
-    io::UdpSocket& sink = hops_.back().socket;
+    io::UdpSocket& sink = hops_.back().sockets.in;
     do {
       for (const io::Datagram& datagram : sink.receive()) {
         if (datagram.bytes.size() != packet::kVxlanSize + kQuery.size) continue;
@@ -130,7 +130,7 @@ void Probe::run(const Arrival& on_arrival, const std::stop_token& stop) {
     if (flooding_ || hops_.size() == 1) {
       sleep_until(flooding_ ? now + kFloodTick : next_query);
     } else {
-      io::wait_readable(std::array{hops_.front().socket.fd()},
+      io::wait_readable(std::array{hops_.front().sockets.in.fd()},
                         next_query - wall_offset);  // For held packets.
     }
   }

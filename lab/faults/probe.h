@@ -32,9 +32,9 @@ class Probe {
 
  private:
   struct Hop {
-    io::UdpSocket socket;
+    StageSockets sockets;
     io::Endpoint next;
-    io::UdpSender sender{socket};
+    io::UdpSender sender{sockets.out()};
   };
 
   Probe() = default;

@@ -72,13 +72,13 @@ Status Experiment::add_host(const Plan& plan, const Network& network, const Clie
   return {};
 }
 
-void Experiment::add_lone_station(StationSettings settings, std::vector<io::UdpSocket> sockets,
+void Experiment::add_lone_station(StationSettings settings, std::vector<StageSockets> sockets,
                                   const StationRunner::Options& options, Reader reader) {
   runner_.emplace(options);
   add_station(std::move(settings), std::move(sockets), std::move(reader));
 }
 
-void Experiment::add_station(StationSettings settings, std::vector<io::UdpSocket> sockets, Reader reader) {
+void Experiment::add_station(StationSettings settings, std::vector<StageSockets> sockets, Reader reader) {
   runner_->add(std::move(sockets));
   auto referee = std::make_unique<Referee>(settings.path);
   for (const auto& [chain, vni] : reader.chains) {

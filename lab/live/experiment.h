@@ -46,7 +46,7 @@ class Experiment {
 
   // Call one of these, once. They start the readers.
   Status add_host(const Plan& plan, const Network& network, const ClientFilter& filter = {});
-  void add_lone_station(StationSettings settings, std::vector<io::UdpSocket> sockets,
+  void add_lone_station(StationSettings settings, std::vector<StageSockets> sockets,
                         const StationRunner::Options& options, Reader reader);
 
   // Waits until every reader is told that it is current. The error names one that is not.
@@ -79,7 +79,7 @@ class Experiment {
     std::map<uint32_t, ConnectionIds> ids;  // By VNI.
   };
 
-  void add_station(StationSettings settings, std::vector<io::UdpSocket> sockets, Reader reader);
+  void add_station(StationSettings settings, std::vector<StageSockets> sockets, Reader reader);
   static void learn_tags(Part& part);
   void stop_readers();
 

@@ -64,7 +64,7 @@ Status Network::make_wires() {
   std::string addresses;
   for (size_t server = 0; server < plan_.servers.size(); ++server) {
     if (plan_.servers[server].host != host_) continue;
-    for (Wire wire{server}; wire.number <= plan_.path.functions.size(); ++wire.number)
+    for (Wire wire{server}; wire.number < plan_.taps(); ++wire.number)
       veths.push_back({wire.device(), wire.switch_address(), wire.far_address()});
     addresses +=
         fmt::format("address add {}/32 dev {}\n", Wire{server}.servers_address(), Wire{server}.device());
@@ -110,23 +110,38 @@ Status Network::join_other_hosts() const {
   return done ? run_batch("bridge", tunnels) : done;
 }
 
-Result<io::UdpSocket> Network::open(size_t server, Stage stage, bool any_port) const {
-  HostPort address = plan_.stage_address(server, stage);
-  if (any_port) address.port = 0;
-  if (!wires_) return io::UdpSocket::open(format_host_port({plan_.servers[server].listen, address.port}));
-  const Namespace::Visit visit(is_link(stage) ? wires_->near : wires_->far);
-  auto socket = io::UdpSocket::open(format_host_port(address));
-  if (!socket || is_link(stage)) return socket;
-
-  // Whatever it sends goes up its own wire.
-  const Wire wire = Wire::of(server, stage, plan_.path.functions.size());
-  const uint32_t device = htonl(if_nametoindex(wire.device().c_str()));
-  if (setsockopt(socket->sending_fd(), SOL_IP, IP_UNICAST_IF, &device, sizeof device) != 0)
-    return fail(Code::kIo, "cannot send on {}: {}", wire.device(), std::generic_category().message(errno));
-  return socket;
+Result<io::UdpSocket> Network::open_at(const HostPort& address, bool far_end) const {
+  std::optional<Namespace::Visit> visit;
+  if (wires_) visit.emplace(far_end ? wires_->far : wires_->near);
+  return io::UdpSocket::open(format_host_port(address));
 }
 
-Result<std::vector<io::UdpSocket>> Network::open_station(size_t server) const {
+Result<StageSockets> Network::open(size_t server, Stage stage, bool any_port) const {
+  HostPort address = plan_.stage_address(server, stage);
+  if (any_port) address.port = 0;
+  if (!wires_) address.host = plan_.servers[server].listen;
+  auto in = open_at(address, Wire::is_at_far_end(stage));
+  if (!in) return in.error();
+  StageSockets sockets{std::move(*in)};
+  if (!wires_ || !Wire::is_at_far_end(stage)) return sockets;
+
+  if (stage == 0 || stage == sink_stage(plan_.path.functions.size())) {
+    auto out = open_at({Wire{server}.servers_address(), 0}, false);
+    if (!out) return out.error();
+    sockets.other_out = std::move(*out);
+    return sockets;
+  }
+
+  // Whatever a function sends goes up its own wire.
+  const Namespace::Visit visit(wires_->far);
+  const std::string device = Wire::of(server, stage).device();
+  const uint32_t index = htonl(if_nametoindex(device.c_str()));
+  if (setsockopt(sockets.in.sending_fd(), SOL_IP, IP_UNICAST_IF, &index, sizeof index) != 0)
+    return fail(Code::kIo, "cannot send on {}: {}", device, std::generic_category().message(errno));
+  return sockets;
+}
+
+Result<std::vector<StageSockets>> Network::open_station(size_t server) const {
   return open_stages(plan_.path.functions.size(), [&](Stage stage) { return open(server, stage); });
 }
 

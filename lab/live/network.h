@@ -8,7 +8,7 @@ namespace cw::lab {
 // What carries the packets of one host's part of a plan. For inline taps that is the machine's own network.
 //
 // For taps in the kernel it is two new namespaces, joined by the wires of wires.h. One is the switch, which
-// has the nodes and the links; the other has the sources, functions and sinks. The switches of a fleet are
+// has the nodes and the links; the other has the functions and sinks. The switches of a fleet are
 // joined by a VXLAN device, whose socket is all that the machine's own network sees of them.
 class Network {
  public:
@@ -20,13 +20,14 @@ class Network {
 
   const std::string& host() const { return host_; }
 
-  // A socket where a stage of one of this host's servers listens, or beside it if `any_port`.
-  Result<io::UdpSocket> open(size_t server, Stage stage, bool any_port = false) const;
-  Result<std::vector<io::UdpSocket>> open_station(size_t server) const;  // By stage.
+  // Those of a stage of one of this host's servers, or beside them if `any_port`.
+  Result<StageSockets> open(size_t server, Stage stage, bool any_port = false) const;
+  Result<std::vector<StageSockets>> open_station(size_t server) const;  // By stage.
 
  private:
   Network(const Plan& plan, std::string host) : plan_(plan), host_(std::move(host)) {}
 
+  Result<io::UdpSocket> open_at(const HostPort& address, bool far_end) const;
   Status make_wires();
   Status join_other_hosts() const;
 

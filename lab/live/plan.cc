@@ -46,7 +46,8 @@ class Builder {
       return add_node(fmt::format("{}-{}", server.name, job), role, host, server.name);
     };
     server.taps.push_back(add("tagger", Role::kTagger));
-    if (plan_.shape.inline_taggers) plan_.settings.nodes.back().listen = "0.0.0.0";  // On its wire too.
+    if (plan_.shape.inline_taggers)
+      plan_.settings.nodes.back().listen = "0.0.0.0";  // So that it can send down its wire.
     for (const FunctionSettings& function : plan_.path.functions)
       server.taps.push_back(add(function.name, Role::kWitness));
     server.taps.push_back(add("exit", Role::kExit));
@@ -125,8 +126,6 @@ std::string next_address(const Plan& plan, const ChainPlan& chain, Stage stage) 
   if (shape.untapped || (shape.attach == Attach::kKernel && !(source && shape.inline_taggers)))
     return stage_address(plan, chain, source ? 0 : stage + 1);
   const node::NodeSettings& tap = tap_node(plan, chain, tap_after(plan, stage));
-  if (shape.inline_taggers)
-    return format_host_port({plan.stage_address(chain.servers[0], 0).host, tap.packet_port});
   return tap.address(source || is_link(stage) ? tap.packet_port : tap.return_port);
 }
 
@@ -183,9 +182,10 @@ void Plan::set_points(pb::ChainSpec& spec, std::span<const size_t> servers,
   const size_t functions = path.functions.size();
 
   // Where packets are on their way to a stage.
-  const auto before = [&](size_t tap, Stage stage) {
-    return format_point({Wire::of(servers[tap], stage, functions).device(),
-                         is_link(stage) ? Point::Direction::kRx : Point::Direction::kTx, port_of(stage)});
+  const auto before = [&](Stage stage) {
+    return format_point({Wire::of(servers[hop_of(stage + 1)], stage).device(),
+                         Wire::is_at_far_end(stage) ? Point::Direction::kTx : Point::Direction::kRx,
+                         port_of(stage)});
   };
   const auto set = [](auto& points, std::string point) {
     points.Clear();
@@ -194,13 +194,13 @@ void Plan::set_points(pb::ChainSpec& spec, std::span<const size_t> servers,
   if (shape.inline_taggers) {
     spec.mutable_functions(0)->set_via(format_host_port({stage_address(servers[0], 0).host, port_of(0)}));
   } else {
-    set(*spec.mutable_tagger_at(), before(0, 0));
+    set(*spec.mutable_tagger_at(), before(0));
   }
   for (size_t i = 0; i < functions; ++i) {
-    set(*spec.mutable_functions(i)->mutable_enters(), before(i + 1, function_stage(i)));
-    set(*spec.mutable_functions(i)->mutable_leaves(), before(i + 1, link_stage(i + 1)));
+    set(*spec.mutable_functions(i)->mutable_enters(), before(function_stage(i)));
+    set(*spec.mutable_functions(i)->mutable_leaves(), before(link_stage(i + 1)));
   }
-  set(*spec.mutable_exit_at(), before(functions + 1, sink_stage(functions)));
+  set(*spec.mutable_exit_at(), before(sink_stage(functions)));
 }
 
 std::vector<std::string> Plan::gateway_urls() const {
@@ -225,8 +225,8 @@ HostPort Plan::stage_address(size_t server, Stage stage) const {
   if (shape.attach == Attach::kInline)
     return {servers[server].host, static_cast<uint16_t>(servers[server].station_port + stage)};
   if (stage == stages_of(*this) - 2) return {Wire{server}.servers_address(), kWirePort};
-  const Wire wire = Wire::of(server, stage, path.functions.size());
-  return {is_link(stage) ? wire.switch_address() : wire.far_address(), kWirePort};
+  const Wire wire = Wire::of(server, stage);
+  return {Wire::is_at_far_end(stage) ? wire.far_address() : wire.switch_address(), kWirePort};
 }
 
 StationRunner::Options Plan::runner_options(const std::string& host) const {

@@ -41,9 +41,9 @@ void sleep_until(Nanos lab_time) {
   std::this_thread::sleep_for(std::chrono::nanoseconds(lab_time - lab_now()));
 }
 
-Result<std::vector<io::UdpSocket>> open_stages(size_t functions,
-                                               const std::function<Result<io::UdpSocket>(Stage)>& open) {
-  std::vector<io::UdpSocket> sockets;
+Result<std::vector<StageSockets>> open_stages(size_t functions,
+                                              const std::function<Result<StageSockets>(Stage)>& open) {
+  std::vector<StageSockets> sockets;
   for (Stage stage = 0; stage <= sink_stage(functions); ++stage) {
     auto socket = open(stage);
     if (!socket) return socket.error();
@@ -67,8 +67,8 @@ io::UdpSender::Totals StationRunner::Port::totals() const {
 
 void StationRunner::Port::receive() {
   for (int i = 0; i < kMaxReceivesInARow; ++i) {
-    site.station->receive(stage, socket.receive(), wall_offset());
-    if (socket.drained()) break;
+    site.station->receive(stage, sockets.in.receive(), wall_offset());
+    if (sockets.in.drained()) break;
     if (stage != site.sink()) release();  // A backlog then passes through the same memory.
   }
 }
@@ -87,7 +87,7 @@ void StationRunner::Port::release() {
 }
 
 void StationRunner::Port::note_losses() {
-  if (std::exchange(overflows, socket.dropped_messages()) != socket.dropped_messages())
+  if (std::exchange(overflows, sockets.in.dropped_messages()) != sockets.in.dropped_messages())
     site.station->note_overflow(stage, lab_now());
   if (std::exchange(failed_sends, totals().failed) != totals().failed)
     site.station->note_failed_send(lab_now());
@@ -102,7 +102,7 @@ class StationRunner::Shift {
     for (const auto& [station, stage] : plan.stages) {
       Port& port = runner.sites_[station].ports[stage];
       epoll_event event{.events = EPOLLIN, .data = {.u64 = ports_.size()}};
-      epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, port.socket.fd(), &event);
+      epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, port.sockets.in.fd(), &event);
       ports_.push_back(&port);
       if (port.punctual) punctual_.push_back(&port);
     }
@@ -184,10 +184,10 @@ class StationRunner::Shift {
   Nanos next_chores_ = 0;
 };
 
-void StationRunner::add(std::vector<io::UdpSocket> sockets) {
+void StationRunner::add(std::vector<StageSockets> station) {
   Site& site = sites_.emplace_back();
   site.number = sites_.size() - 1;
-  for (io::UdpSocket& socket : sockets) site.ports.emplace_back(site, site.ports.size(), std::move(socket));
+  for (StageSockets& sockets : station) site.ports.emplace_back(site, site.ports.size(), std::move(sockets));
 }
 
 void StationRunner::start(std::vector<StationSettings> settings, TruthHandler on_truth) {

@@ -14,9 +14,17 @@ void sleep_until(Nanos lab_time);
 
 using io::usable_cores;
 
-// A socket for each stage of a station.
-Result<std::vector<io::UdpSocket>> open_stages(size_t functions,
-                                               const std::function<Result<io::UdpSocket>(Stage)>& open);
+// The source sends from the sink's.
+struct StageSockets {
+  io::UdpSocket in;
+  std::optional<io::UdpSocket> other_out;
+
+  const io::UdpSocket& out() const { return other_out ? *other_out : in; }
+};
+
+// Those of each stage of a station.
+Result<std::vector<StageSockets>> open_stages(size_t functions,
+                                              const std::function<Result<StageSockets>(Stage)>& open);
 
 // Puts one machine's stations on UDP sockets. Its threads share out their stages, and do not wait for each
 // other.
@@ -33,8 +41,7 @@ class StationRunner {
 
   explicit StationRunner(Options options) : options_(options) {}
 
-  // Adds a station, with a socket for each stage. The source sends from the sink's.
-  void add(std::vector<io::UdpSocket> sockets);
+  void add(std::vector<StageSockets> station);
 
   // Takes each station's settings, whose times are lab_now()'s.
   void start(std::vector<StationSettings> settings, TruthHandler on_truth);
@@ -57,8 +64,8 @@ class StationRunner {
 
   // One stage of one station. It belongs to one thread.
   struct alignas(64) Port {
-    Port(Site& site, Stage stage, io::UdpSocket socket)
-        : site(site), stage(stage), socket(std::move(socket)) {}
+    Port(Site& site, Stage stage, StageSockets sockets)
+        : site(site), stage(stage), sockets(std::move(sockets)) {}
 
     io::UdpSender::Totals totals() const;
     Nanos next_due() const { return std::max(site.station->next_due(stage), next_release); }
@@ -68,9 +75,9 @@ class StationRunner {
 
     Site& site;
     Stage stage;
-    io::UdpSocket socket;
-    io::UdpSender trains{socket};
-    io::UdpSender singles{socket};
+    StageSockets sockets;
+    io::UdpSender trains{sockets.out()};
+    io::UdpSender singles{sockets.out()};
     bool punctual = false;  // It also sends between ticks.
     Nanos release_every = 0;
     Nanos next_release = 0;

@@ -6,12 +6,16 @@
 
 // The names and addresses of the lab's own network, which carries the packets when taps are in the kernel.
 //
-// Each server has a wire, a pair of veths, to its tenant and one to each function. The taps watch a wire's
-// switch end. The link that begins there listens at that end, and the sink or function at the far end. Only a
-// chain's last link listens elsewhere: at the address of the exit's server.
+// A wire is a pair of veths, and the taps watch its end in the switch. Each server has one for each function,
+// one for its tagger and one for its exit:
 //
-//     tenant's wire:    source -> (tagger) -> link 0          last link -> (exit) -> sink
-//     function's wire:  link i -> (witness) -> function i -> (witness) -> link i + 1
+//     source     -> (tagger)  -> link 0
+//     link i     -> (witness) -> function i -> (witness) -> link i + 1
+//     last link  -> (exit)    -> sink
+//
+// Sources and links send from the switch. A link listens at the switch end of the wire before it, but for
+// two. The last listens at the address of the exit's server. Link 0 listens at the far end, where the kernel
+// stamps a packet after the tagger has read the clock for it, as the checker needs.
 namespace cw::lab {
 
 inline constexpr uint16_t kWirePort = 4789;
@@ -20,12 +24,12 @@ struct Wire {
   static constexpr size_t kMostServers = size_t{1} << 19;
 
   size_t server = 0;  // Counted over all hosts.
-  size_t number = 0;  // 0 is the tenant's; then come the functions'.
+  size_t number = 0;  // That of its tap: 0 for the tagger's, then the witnesses', then the exit's.
 
   // The wire by which packets come to a stage, if the tap there is on `server`.
-  static Wire of(size_t server, Stage stage, size_t functions) {
-    return {server, stage == sink_stage(functions) ? 0 : hop_of(stage + 1)};
-  }
+  static Wire of(size_t server, Stage stage) { return {server, hop_of(stage + 1)}; }
+
+  static bool is_at_far_end(Stage stage) { return stage == 0 || !is_link(stage); }
 
   std::string device() const;  // At both ends.
   std::string switch_address() const;
