@@ -62,6 +62,10 @@ void Gates::set_schedule(ChainId chain, const timing::Schedule& schedule) {
   __atomic_store_n(&gate.current, other, __ATOMIC_RELEASE);
 }
 
+void Gates::hold_until(Nanos time) {
+  __atomic_store_n(&maps_.state->holds_until, time / kMicrosecond, __ATOMIC_RELAXED);
+}
+
 Holder::News Gates::take_news() {
   Holder::News news = holder_.take_news();
   for (Holder::Mishap& mishap : news.mishaps) mishap.lapse.chain = chains_[mishap.slot];

@@ -22,6 +22,10 @@ class Gates {
   // Does nothing for a chain that has not been set.
   void set_schedule(ChainId chain, const timing::Schedule& schedule);
 
+  // Spells hold packets only until then. A program cannot tell a paused process from a sleeping one, so this
+  // bounds how long into a pause a packet may be taken.
+  void hold_until(Nanos time);
+
   // As for a Holder, but the lapses name their chains.
   bool is_settled(uint32_t note) const { return holder_.is_settled(note); }
   Holder::News take_news();

@@ -41,7 +41,8 @@ Holder::Holder(GateMaps maps, HoldDevice device, Ring bell, int bell_fd, io::Des
       thread_([this] { run(); }) {}
 
 Holder::~Holder() {
-  __atomic_store_n(&maps_.state->closing, 1, __ATOMIC_SEQ_CST);
+  __atomic_store_n(&maps_.state->holds_until, 0, __ATOMIC_SEQ_CST);
+  closing_ = true;
   eventfd_write(stop_.get(), 1);
   thread_.join();
 }
@@ -61,7 +62,7 @@ Holder::Stats Holder::stats() const {
 void Holder::run() {
   pthread_setname_np(pthread_self(), "cw-hold");
   hasten_thread();
-  while (current(maps_.state->closing) == 0 || current(maps_.state->out) != 0) {
+  while (!closing_ || current(maps_.state->out) != 0) {
     collect();
     release_due();
     land();
@@ -76,12 +77,14 @@ void Holder::collect() {
   uint64_t held = 0;
   for (; current(ticket(collected_).issued) == collected_ + 1; collected_ += ticket(collected_).taken) {
     const Ticket& first = ticket(collected_);
-    waiting(collected_).unsettled = first.filled;
-    held += first.diverted != 0 ? first.taken : 0;
     uint32_t datagram = 0;
     for (uint64_t number = collected_; number < collected_ + first.filled; ++number) {
-      parts_.push({ticket(number).leaves, number, collected_, datagram});
+      const Part part{ticket(number).leaves, number, collected_, datagram};
       datagram += ticket(number).datagrams;
+      if (ticket(number).waits == 0) continue;
+      parts_.push(part);
+      ++waiting(collected_).unsettled;
+      held += first.diverted != 0 ? packets_of(part) : 0;
     }
   }
   if (collected_ == from) return;
@@ -122,6 +125,11 @@ void Holder::release_due() {
     if (!together.empty()) release(together);
     land();
   }
+}
+
+uint32_t Holder::packets_of(const Part& part) const {
+  const uint32_t datagrams = ticket(part.ticket).datagrams;
+  return datagrams != 0 ? datagrams : ticket(part.first).taken;
 }
 
 bool Holder::is_overtaken(const Ticket& ticket) const {
@@ -186,7 +194,7 @@ void Holder::settle(const Part& part, bool lost) {
   const Nanos came = own.came * kMicrosecond;
   const Nanos now = io::monotonic_now();
   if (!lost && now - came <= tap::kLeastStall) return;
-  const uint32_t packets = own.datagrams != 0 ? own.datagrams : ticket(part.first).taken;
+  const uint32_t packets = packets_of(part);
   const std::lock_guard lock(mutex_);
   if (lost) {
     stats_.lost += packets;
@@ -219,7 +227,7 @@ void Holder::sleep() {
   const Nanos spell_end = due == kNever ? kForever : due * kMicrosecond;
   if (spell_end <= now) return;
   const bool unfinished = current(maps_.state->next) != collected_ || !flights_.empty();
-  const bool closing = current(maps_.state->closing) != 0;
+  const bool closing = closing_;
   const Nanos deadline = unfinished || closing ? std::min(spell_end, now + kNap) : spell_end;
   const std::array<int, 2> fds{bell_fd_, closing ? -1 : stop_.get()};
   spell_ended_ = io::wait_readable(fds, deadline) == 0 && deadline == spell_end;

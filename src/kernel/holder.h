@@ -89,6 +89,7 @@ class Holder {
 
   Ticket& ticket(uint64_t number) const { return maps_.tickets[number % kMaxHeld]; }
   Waiting& waiting(uint64_t first) { return waiting_[first % kMaxHeld]; }
+  uint32_t packets_of(const Part& part) const;
   bool is_overtaken(const Ticket& ticket) const;
 
   GateMaps maps_;
@@ -104,6 +105,7 @@ class Holder {
   std::deque<Flight> flights_;
   bool spell_ended_ = false;  // By its last sleep.
 
+  std::atomic<bool> closing_ = false;
   std::atomic<uint64_t> given_back_ = 0;  // All earlier tickets have been.
   mutable std::mutex mutex_;
   News news_;

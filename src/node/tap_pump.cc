@@ -21,6 +21,9 @@ constexpr size_t kLeastTrain = 4;
 // A full ring takes about this long. If it takes longer, the answer is complete up to an earlier time.
 constexpr Nanos kLongestCatchUp = 50 * kMillisecond;
 
+// Several times as long as a tagger with traffic sleeps.
+constexpr Nanos kHoldLease = 100 * kMillisecond;
+
 }  // namespace
 
 TapPump::TapPump(const tap::TapOptions& options, std::vector<io::UdpSocket> sockets, LinkedFunction* linked,
@@ -89,6 +92,7 @@ bool TapPump::drain_ring() {
   at_held_frame_ = false;
   const bool drained = watcher_->drain(*this);
   if (kernel::Gates* gates = watcher_->gates()) {
+    gates->hold_until(io::monotonic_now() + kHoldLease);
     const kernel::Holder::News news = gates->take_news();
     for (const kernel::Holder::Mishap& mishap : news.mishaps) tap_->add_lapse(mishap.lapse);
     for (const Nanos lateness : news.lateness) tap_->note_lateness(lateness);

@@ -76,6 +76,7 @@ class GatesTest : public testing::TestWithParam<const char*> {
       watcher->gates()->set_schedule(id, schedule);
     }
     sink.gates = watcher->gates();
+    sink.gates->hold_until(kForever);
   }
 
   // A tagger in a process of its own. ask_child() gives the packets that it has lost since it was last asked.
@@ -229,6 +230,14 @@ TEST_P(GatesTest, HoldsNothingOnceItsScheduleHasEnded) {
   EXPECT_EQ(watcher->stats().holder.held, 0);
 }
 
+TEST_P(GatesTest, HoldsNothingForAProcessThatHasNotRunLately) {
+  start(kPatient, {{1, kShut}});
+  watcher->gates()->hold_until(io::monotonic_now());
+  send_slowly(100);
+  expect_all_in_order();
+  EXPECT_EQ(watcher->stats().holder.held, 0);
+}
+
 // The verifier works the spells out from the log's times in the same way.
 TEST_P(GatesTest, NoPacketLeavesBeforeTheTimeThatItsLogGives) {
   start(kPatient, {{1, kSpells}});
@@ -288,6 +297,22 @@ TEST_P(GatesTest, EachChainOfMixedTrainsKeepsItsOrder) {
   expect_all_in_order();
   EXPECT_GT(watcher->stats().holder.held, 0);
   wait_until([&] { return watcher->drain(sink) && sink.times.size() == sent; });
+}
+
+TEST_P(GatesTest, OtherChainsInATrainDoNotWaitOnTheirWayToThisHost) {
+  if (std::string_view(GetParam()) != "b:rx:4789") GTEST_SKIP() << "a train waits whole there";
+  start(kPatient, {{1, kShut}, {2, {}}, {3, {}}});
+  std::vector<ChainId> long_train(50, 2);
+  long_train.front() = 1;
+  send_slowly(20, long_train);
+  send_slowly(20, {2, 1, 1, 3, 1});
+  send_slowly(20, {3, 9, 1, 2});
+  expect_all_in_order();
+  EXPECT_THAT(watcher->stats().holder.held, testing::AllOf(testing::Gt(0), testing::Le(offered[1].size())));
+
+  // One datagram cannot stay a train.
+  send_slowly(20, {1, 2});
+  expect_all_in_order();
 }
 
 TEST_P(GatesTest, StoppingLosesNothing) {

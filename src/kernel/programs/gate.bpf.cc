@@ -1,6 +1,6 @@
 // A tagger's program. It logs every frame as watch.bpf.cc does. One that comes in a spell, or behind a held
 // one, goes to the hold device, and the process sends it back when it is due. docs/timing.md has the design.
-#include "copy.h"
+#include "thinning.h"
 
 // libbpf cannot link a call to an inline function.
 #pragma clang attribute push(__attribute__((always_inline)), apply_to = function)
@@ -49,13 +49,15 @@ struct Passage {
   __u64 time = 0;  // In nanoseconds, for the log,
   __s64 now = 0;   // and the same for the gates.
   __s64 due = 0;
-  __u32 closing = 0;
+  __s64 holds_until = 0;
 
   __u32 packets = 0;
   __u32 matched = 0;
   __u32 waits = 0;
 
   __u32 held = 0;
+  __u32 thins = 0;  // The train's datagrams that need not wait may go on without the others.
+  __u32 passing = 0;
   __u32 filled = 0;
   __u64 first = 0;
   __s64 soonest = kNever;
@@ -87,8 +89,14 @@ static CW_INLINE void decide(Passage& passage, const Match& match) {
   const cw::timing::Schedule schedule = current(gate->current) != 0 ? gate->schedules[1] : gate->schedules[0];
   const __s64 last = gate->gate.last;
   const __s64 now = passage.now > last ? passage.now : last;
-  const bool closed = gate->gate.pass(schedule, now) > now && passage.closing == 0;
+  const bool closed = gate->gate.pass(schedule, now) > now && now < passage.holds_until;
   if ((closed || current(gate->held) != 0) && now - gate->max_delay <= passage.due) passage.waits = 1;
+}
+
+static CW_INLINE void make_wait(Passage& passage, Ticket& ticket) {
+  ticket.waits = 1;
+  if (ticket.leaves < passage.soonest) passage.soonest = ticket.leaves;
+  if (SlotGate* gate = look_up<SlotGate>(&gates, ticket.slot)) __sync_fetch_and_add(&gate->held, 1);
 }
 
 static CW_INLINE void fill_ticket(Passage& passage, const Match& match, SlotGate* gate) {
@@ -107,8 +115,12 @@ static CW_INLINE void fill_ticket(Passage& passage, const Match& match, SlotGate
   load(frame, TicketLabel::kAt, ticket->source);
   ticket->sent = passage.walk.key.sent;
   ticket->returned = ticket->refused = 0;
-  if (ticket->leaves < passage.soonest) passage.soonest = ticket->leaves;
-  if (gate != nullptr) __sync_fetch_and_add(&gate->held, 1);
+  ticket->waits = 0;
+  if (passage.thins == 0 || (opens > passage.now && passage.now < passage.holds_until) || (gate != nullptr && current(gate->held) != 0)) {
+    make_wait(passage, *ticket);
+  } else {
+    passage.passing += ticket->datagrams;
+  }
 }
 
 static CW_INLINE void act(Passage& passage, const Match& match) {
@@ -137,6 +149,39 @@ static long act_on_datagram([[maybe_unused]] __u32 index, Passage* passage) {
   return has_ended(passage->walk) ? 1 : 0;
 }
 
+static long wait_after_all(__u32 index, Passage* passage) {
+  Ticket* ticket = ticket_at(passage->first + index);
+  if (ticket != nullptr && ticket->waits == 0) make_wait(*passage, *ticket);
+  return 0;
+}
+
+// The walk's `next` is where the ticket's datagrams are, and its `stretch` where those that stay now end.
+static long keep_if_passing(__u32 index, Passage* passage) {
+  const Ticket* ticket = ticket_at(passage->first + index);
+  if (ticket == nullptr) return 1;
+  Walk& walk = passage->walk;
+  const __u32 size = index + 1 == passage->filled ? walk.frame->len - walk.next : ticket->datagrams * walk.step;
+  if (ticket->waits == 0) {
+    move_bytes({walk.frame, walk.stretch, walk.next, size});
+    walk.stretch += size;
+  }
+  walk.next += size;
+  return 0;
+}
+
+// Leaves in the frame only what need not wait, or else has all of it wait. Returns whether it did the first.
+static CW_INLINE bool thin(Passage& passage, const Walk& start) {
+  if (passage.passing == 0) return false;
+  if (passage.passing < kFewestInTrain || !begin_thinning(start.frame)) {
+    call(BPF_FUNC_loop, passage.filled, wait_after_all, &passage, 0);
+    return false;
+  }
+  passage.walk = start;
+  call(BPF_FUNC_loop, passage.filled, keep_if_passing, &passage, 0);
+  end_thinning(start.frame, start.next, passage.walk.stretch);
+  return true;
+}
+
 static CW_INLINE void take_tickets(Passage& passage, HoldState& state) {
   if (__sync_fetch_and_add(&state.out, passage.packets) + passage.packets > kMaxHeld) {
     __sync_fetch_and_sub(&state.out, passage.packets);
@@ -147,13 +192,16 @@ static CW_INLINE void take_tickets(Passage& passage, HoldState& state) {
 }
 
 // A copy goes to the device, so that the frame itself can pass if the device has gone with its process.
-static CW_INLINE int divert(__sk_buff* frame, const Passage& passage, HoldState& state) {
+static CW_INLINE int divert(Passage& passage, const Walk& start, HoldState& state) {
+  __sk_buff* frame = start.frame;
   Ticket* ticket = ticket_at(passage.first);
   if (ticket == nullptr) return TC_ACT_UNSPEC;
   const TicketLabel label{.place = static_cast<__u16>(passage.first % kMaxHeld)};
   const bool diverted =
       store(frame, TicketLabel::kAt, label) && call(BPF_FUNC_clone_redirect, frame, state.device, 0) == 0;
-  if (!diverted) store(frame, TicketLabel::kAt, ticket->source);
+  const bool passes = !diverted || thin(passage, start);
+  if (passes) store(frame, TicketLabel::kAt, ticket->source);
+  if (passage.soonest == kNever) passage.soonest = passage.now;
 
   ticket->taken = passage.packets;
   ticket->filled = passage.filled;
@@ -163,7 +211,7 @@ static CW_INLINE int divert(__sk_buff* frame, const Passage& passage, HoldState&
     state.due = passage.soonest;
     call(BPF_FUNC_ringbuf_output, &bell, &label, sizeof label, BPF_RB_FORCE_WAKEUP);
   }
-  return diverted ? TC_ACT_STOLEN : TC_ACT_UNSPEC;
+  return passes ? TC_ACT_UNSPEC : TC_ACT_STOLEN;
 }
 
 // The last place at which a frame that has been overtaken can be stopped.
@@ -185,7 +233,7 @@ static CW_INLINE int tag(__sk_buff* frame, bool sent) {
   if (state == nullptr) return TC_ACT_UNSPEC;
   if (frame->mark == state->mark) return take_back(frame);
 
-  Passage passage{.walk = {}, .due = state->due, .closing = state->closing};
+  Passage passage{.walk = {}, .due = state->due, .holds_until = state->holds_until};
   const Match whole = begin_walk(frame, sent, passage.walk);
   const Walk start = passage.walk;
   decide(passage, whole);
@@ -193,10 +241,11 @@ static CW_INLINE int tag(__sk_buff* frame, bool sent) {
   if (passage.matched == 0) return TC_ACT_UNSPEC;
 
   if (passage.waits != 0) take_tickets(passage, *state);
+  if (passage.held != 0 && may_thin(frame, start)) passage.thins = 1;
   passage.walk = start;
   act(passage, whole);
   if (start.step != 0) call(BPF_FUNC_loop, kMostInTrain, act_on_datagram, &passage, 0);
-  return passage.held != 0 ? divert(frame, passage, *state) : TC_ACT_UNSPEC;
+  return passage.held != 0 ? divert(passage, start, *state) : TC_ACT_UNSPEC;
 }
 
 extern "C" CW_SECTION("tc") int on_rx(__sk_buff* frame) { return tag(frame, false); }

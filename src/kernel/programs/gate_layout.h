@@ -28,6 +28,7 @@ struct Ticket {
   __s64 leaves = 0;
   __u32 slot = kNoSlot;
   __u32 datagrams = 0;  // Of a train; 0 if the frame is none.
+  __u32 waits = 0;      // If 0, those have gone on without the rest of the train.
 
   // What the frame had, and gets back.
   __u32 interface = 0;
@@ -61,10 +62,9 @@ struct HoldState {
   __u64 next = 0;      // The number of the next ticket.
   __u64 out = 0;       // Tickets that the process has not given back.
   __s64 due = kNever;  // When the process must next let a frame go. A program that lowers it rings the bell.
+  __s64 holds_until = 0;  // No spell holds a packet from then on. A process that runs keeps putting it off.
   __u32 device = 0;    // The index of the hold device.
   __u32 mark = 0;      // On a frame between the hold device and its own interface, and on no other.
-  __u32 closing = 0;   // No new spell begins.
-  __u32 unused = 0;
 };
 
 // A record's note, if its frame has this first ticket.
