@@ -8,8 +8,8 @@ namespace cw::kernel {
 
 // A tagger's gates in the kernel, and the holder of what they divert. For one thread.
 //
-// They fail open. A schedule ends by the clock, nothing is diverted once the process has died, and nothing
-// waits behind a frame that is `max_delay` overdue. A held frame that has been overtaken is dropped.
+// They fail open. Nothing is diverted once the process has died, or has been `max_delay` late and done
+// nothing. A held frame that has then been overtaken is dropped.
 class Gates {
  public:
   // `program` is programs/gate.bpf.cc, and is not yet attached.

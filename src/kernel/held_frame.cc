@@ -26,6 +26,12 @@ void shorten(std::span<uint8_t> frame, const packet::Parsed& whole, size_t ip_at
 
 }  // namespace
 
+HeldFrame HeldFrame::fence() {
+  HeldFrame fence(std::array<uint8_t, kFrameAt + packet::kEthernetSize + 2>{});
+  fence.set_place(TicketLabel::kFence);
+  return fence;
+}
+
 std::optional<uint16_t> HeldFrame::place_in(Bytes message) {
   if (message.size() < kFrameAt + packet::kEthernetSize) return std::nullopt;
   const auto label = packet::load<TicketLabel>(&message[kLabelAt]);

@@ -25,6 +25,10 @@ class HeldFrame {
 
   // `message` has the Offloads and an Ethernet header at least.
   explicit HeldFrame(Bytes message) : message_(message.begin(), message.end()) {}
+
+  // An empty frame that follows what has been written so far through the CPU's backlog.
+  static HeldFrame fence();
+
   Bytes message() const { return message_; }
 
   // The place of the ticket that it bears. Nothing if it has none, as for what the host itself sends.

@@ -11,7 +11,7 @@ using tap::Lapse;
 
 // For a program to finish a ticket on another CPU, or a frame to get through a CPU's backlog.
 constexpr Nanos kNap = 30 * kMicrosecond;
-constexpr Nanos kLongestFlight = 50 * kMillisecond;
+constexpr Nanos kLongestFlight = 500 * kMillisecond;
 
 constexpr size_t kMostLatenesses = 256;
 constexpr int kNiceSteps = 10;
@@ -125,6 +125,10 @@ void Holder::release_due() {
     if (!together.empty()) release(together);
     land();
   }
+  if (!flights_.empty() && std::ranges::max(flights_, {}, &Flight::fence).fence > fences_) {
+    ++fences_;
+    device_.write(HeldFrame::fence());
+  }
 }
 
 uint32_t Holder::packets_of(const Part& part) const {
@@ -145,6 +149,7 @@ void Holder::release(std::span<const Part> parts) {
   const auto write = [&](HeldFrame& frame) {
     frame.set_place(label % kMaxHeld);
     const bool written = device_.write(frame);
+    __atomic_store_n(&maps_.state->worked, io::monotonic_now() / kMicrosecond, __ATOMIC_RELAXED);
     frames += written ? 1 : 0;
     whole &= written;
   };
@@ -157,7 +162,8 @@ void Holder::release(std::span<const Part> parts) {
     write(part);
   }
   const Nanos now = io::monotonic_now();
-  for (const Part& part : parts) flights_.push_back({part, label, frames, whole, now});
+  const uint64_t fence = ticket(label).sent != 0 ? fences_ + 1 : 0;
+  for (const Part& part : parts) flights_.push_back({part, label, frames, whole, now, fence});
 }
 
 // Whatever the program took the frame for, each of its datagrams is in one part.
@@ -174,13 +180,17 @@ std::vector<uint32_t> Holder::datagrams_of(std::span<const Part> parts) const {
   return datagrams;
 }
 
-// Until a frame is back at its interface, a later one could pass it there.
+// Until a frame is back at its interface, a later one could pass it there. One that a virtual device has sent
+// may then still lie in this CPU's backlog, where a later one on another CPU would pass it.
 void Holder::land() {
   for (; !flights_.empty(); flights_.pop_front()) {
     const Flight& flight = flights_.front();
     const Ticket& label = ticket(flight.label);
     const bool back = current(label.returned) >= flight.frames;
-    if (!back && io::monotonic_now() < flight.written + kLongestFlight) return;
+    if (!back || current(maps_.state->fences) < flight.fence) {
+      if (io::monotonic_now() < flight.written + kLongestFlight) return;
+      __atomic_store_n(&maps_.state->fences, fences_, __ATOMIC_SEQ_CST);  // A full backlog drops them too.
+    }
     settle(flight.part, !back || !flight.whole || current(label.refused) != 0);
   }
 }
@@ -228,7 +238,8 @@ void Holder::sleep() {
   if (spell_end <= now) return;
   const bool unfinished = current(maps_.state->next) != collected_ || !flights_.empty();
   const bool closing = closing_;
-  const Nanos deadline = unfinished || closing ? std::min(spell_end, now + kNap) : spell_end;
+  const Nanos nap = kNap + (flights_.empty() ? 0 : (now - flights_.front().written) / 2);
+  const Nanos deadline = unfinished || closing ? std::min(spell_end, now + nap) : spell_end;
   const std::array<int, 2> fds{bell_fd_, closing ? -1 : stop_.get()};
   spell_ended_ = io::wait_readable(fds, deadline) == 0 && deadline == spell_end;
   const std::lock_guard lock(mutex_);

@@ -74,6 +74,7 @@ class Holder {
     uint32_t frames = 0;
     bool whole = true;
     Nanos written = 0;
+    uint64_t fence = 0;  // The count of fences that it waits for.
   };
 
   void run();
@@ -103,6 +104,7 @@ class Holder {
   std::vector<Waiting> waiting_;
   std::priority_queue<Part, std::vector<Part>, std::greater<>> parts_;
   std::deque<Flight> flights_;
+  uint64_t fences_ = 0;       // Written.
   bool spell_ended_ = false;  // By its last sleep.
 
   std::atomic<bool> closing_ = false;

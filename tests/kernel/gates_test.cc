@@ -1,13 +1,16 @@
 #include <gmock/gmock.h>
+#include <linux/if_ether.h>
 #include <linux/if_packet.h>
 #include <net/if.h>
+#include <netinet/udp.h>
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
 #include <csignal>
 
 #include "kernel/watcher.h"
-#include "tests/io/own_network.h"
+#include "packet/checksum.h"
+#include "tests/kernel/privilege.h"
 #include "tests/kernel/recording_sink.h"
 
 namespace cw::kernel {
@@ -39,21 +42,21 @@ struct SettledSink : RecordingSink {
 };
 
 // A veth pair from `a` to `b`, a tagger's Watcher on it, and a socket behind it. Datagrams are numbered.
-class GatesTest : public testing::TestWithParam<const char*> {
+class GatesTest : public InOwnNetwork, public testing::WithParamInterface<const char*> {
  protected:
   void SetUp() override {
     spdlog::set_level(spdlog::level::err);
-    if (!network.entered()) GTEST_SKIP() << "making a network namespace needs root";
-    if (const Status may = permitted(); !may && may.error().code == Code::kDenied)
-      GTEST_SKIP() << may.error().message;
+    InOwnNetwork::SetUp();
+    if (IsSkipped() || HasFailure()) return;
     if (access("/dev/net/tun", W_OK) != 0) GTEST_SKIP() << "it needs /dev/net/tun";
     OwnNetwork::run(
-        "sysctl -qwe net.ipv6.conf.default.disable_ipv6=1 && ip link add name a type veth peer name b && "
-        "ip link set dev b address 02:00:00:00:00:09 up && ip link set dev a up && "
-        "ip address add 192.0.2.9/24 dev b");
+        "ip link add name a up type veth peer name b && ip link set dev b address 02:00:00:00:00:09 up && "
+        "ip address add 192.0.2.8/24 dev a && ip address add 192.0.2.9/24 dev b && "
+        "ip neighbour add 192.0.2.9 lladdr 02:00:00:00:00:09 dev a && "
+        "sysctl -qw net.ipv4.conf.b.accept_local=1 net.ipv4.conf.b.rp_filter=0 "
+        "net.ipv4.conf.all.rp_filter=0");
     socket.emplace(std::move(*io::UdpSocket::open("192.0.2.9:4789")));
-    const int on = 1;
-    setsockopt(raw.get(), SOL_PACKET, PACKET_VNET_HDR, &on, sizeof on);
+    send_to("192.0.2.9:4789");
     sched_getaffinity(0, sizeof all_cpus, &all_cpus);
   }
 
@@ -123,6 +126,17 @@ class GatesTest : public testing::TestWithParam<const char*> {
     return made;
   }
 
+  void send_to(const std::string& address) {
+    const io::Endpoint to = *io::Endpoint::resolve(address);
+    sender = io::Descriptor(::socket(to.address.sin6_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+    const int each = kDatagramSize;
+    const int room = 1 << 24;
+    setsockopt(sender.get(), SOL_UDP, UDP_SEGMENT, &each, sizeof each);
+    setsockopt(sender.get(), SOL_SOCKET, SO_SNDBUFFORCE, &room, sizeof room);
+    setsockopt(sender.get(), SOL_SOCKET, SO_BINDTODEVICE, "a", 2);
+    ASSERT_EQ(connect(sender.get(), reinterpret_cast<const sockaddr*>(&to.address), to.size()), 0);
+  }
+
   // Several chains make a train.
   void send(const std::vector<ChainId>& chains = {1}) {
     if (sent == 0) {  // The kernel keeps the order only of what is sent from one CPU.
@@ -135,36 +149,22 @@ class GatesTest : public testing::TestWithParam<const char*> {
       offered[chain].push_back(sent);
       std::ranges::copy(datagram(chain, sent++), std::back_inserter(payload));
     }
-    Packet frame =
-        lab::build_frame({.connection = lab::make_connection(packet::kUdp, "192.0.2.8", 9, "192.0.2.9", 4789),
-                          .payload = payload});
-    std::ranges::copy(Packet{2, 0, 0, 0, 0, 9}, frame.begin());
-    HeldFrame::Offloads offloads;
-    if (chains.size() > 1) {
-      lab::leave_checksum_to_offload(frame);
-      offloads = {1, HeldFrame::Offloads::kUdpTrain, kUdpAt + packet::kUdpSize, kDatagramSize, kUdpAt, 6};
-    }
-    frame.insert(frame.begin(), sizeof offloads, 0);
-    packet::store(frame.data(), offloads);
-    const sockaddr_ll to{.sll_family = AF_PACKET,
-                         .sll_protocol = htons(packet::kEtherIpv4),
-                         .sll_ifindex = static_cast<int>(if_nametoindex("a"))};
-    ASSERT_GT(
-        sendto(raw.get(), frame.data(), frame.size(), 0, reinterpret_cast<const sockaddr*>(&to), sizeof to),
-        0);
+    ASSERT_EQ(::send(sender.get(), payload.data(), payload.size(), 0), payload.size());
     receive();
+  }
+
+  void note(Bytes got) {
+    ASSERT_EQ(got.size(), kDatagramSize);
+    const ChainId chain = *packet::read_vxlan(got);
+    const auto number = packet::load<uint32_t>(&got[kDatagramSize - sizeof(uint32_t)]);
+    ASSERT_THAT(got, ElementsAreArray(datagram(chain, number)));
+    delivered[chain].push_back(number);
+    read_at[number] = io::monotonic_now();
   }
 
   void receive() {
     do {
-      for (const io::Datagram& got : socket->receive()) {
-        ASSERT_EQ(got.bytes.size(), kDatagramSize);
-        const ChainId chain = *packet::read_vxlan(got.bytes);
-        const auto number = packet::load<uint32_t>(&got.bytes[kDatagramSize - sizeof(uint32_t)]);
-        ASSERT_THAT(got.bytes, ElementsAreArray(datagram(chain, number)));
-        delivered[chain].push_back(number);
-        read_at[number] = io::monotonic_now();
-      }
+      for (const io::Datagram& got : socket->receive()) note(got.bytes);
     } while (!socket->drained());
   }
 
@@ -196,8 +196,7 @@ class GatesTest : public testing::TestWithParam<const char*> {
 
   bool watches_tunnel() const { return std::string_view(GetParam()).ends_with("4789"); }
 
-  OwnNetwork network;
-  io::Descriptor raw{::socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0)};
+  io::Descriptor sender{-1};
   std::optional<io::UdpSocket> socket;
   cpu_set_t all_cpus{};
   std::unique_ptr<Watcher> watcher;
@@ -313,6 +312,47 @@ TEST_P(GatesTest, OtherChainsInATrainDoNotWaitOnTheirWayToThisHost) {
   // One datagram cannot stay a train.
   send_slowly(20, {1, 2});
   expect_all_in_order();
+}
+
+// The host routes them to `c`, which has no offloads.
+TEST_P(GatesTest, ThePartsOfATrainReachAWireWithRightHeaders) {
+  if (!watches_tunnel()) GTEST_SKIP() << "a plain point has one chain";
+  OwnNetwork::run(
+      "ip link add name c up type veth peer name d && ip link set dev d up && ethtool -K c tx off >/dev/null "
+      "&& "
+      "sysctl -qw net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1 net.ipv6.conf.a.disable_ipv6=0 "
+      "net.ipv6.conf.b.disable_ipv6=0 net.ipv6.conf.c.disable_ipv6=0 && "
+      "ip address add 2001:db8::8/64 dev a nodad && "
+      "for far in 198.51.100.9 2001:db8:1::9; do ip route add $far dev c metric 1 && "
+      "ip route add $far dev a metric 2 && ip neighbour add $far lladdr 02:00:00:00:00:09 dev a && "
+      "ip neighbour add $far lladdr 02:00:00:00:00:07 dev c || exit; done");
+  const io::Descriptor wire(::socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  const sockaddr_ll all{AF_PACKET, htons(ETH_P_ALL), static_cast<int>(if_nametoindex("d"))};
+  const int room = 1 << 24;
+  setsockopt(wire.get(), SOL_SOCKET, SO_RCVBUFFORCE, &room, sizeof room);
+  ASSERT_EQ(bind(wire.get(), reinterpret_cast<const sockaddr*>(&all), sizeof all), 0);
+  const auto read_wire = [&] {
+    Packet frame(2000);
+    for (ssize_t size = 0; (size = recv(wire.get(), frame.data(), frame.size(), 0)) > 0;) {
+      Packet mended = frame;
+      const packet::Parsed outer = packet::parse(Bytes(mended).first(size));
+      if (outer.connection.proto != packet::kUdp) continue;
+      packet::write_checksums(outer, &mended[packet::kEthernetSize]);
+      EXPECT_TRUE(mended == frame) << "a checksum is wrong";
+      EXPECT_EQ(packet::kEthernetSize + outer.body.size(), size);
+      note(outer.body.subspan(outer.payload));
+    }
+    return read_at.size() == sent;
+  };
+
+  start(kPatient, {{1, kShut}, {2, {}}});
+  for (const char* far : {"198.51.100.9:4789", "[2001:db8:1::9]:4789"}) {
+    send_to(far);
+    send_slowly(10, {2, 1, 1, 2, 2, 1});
+    send_slowly(10, {2, 1, 2});
+    wait_until(read_wire);
+  }
+  EXPECT_EQ(delivered, offered);
 }
 
 TEST_P(GatesTest, StoppingLosesNothing) {

@@ -49,6 +49,7 @@ struct Passage {
   __u64 time = 0;  // In nanoseconds, for the log,
   __s64 now = 0;   // and the same for the gates.
   __s64 due = 0;
+  __s64 worked = 0;
   __s64 holds_until = 0;
 
   __u32 packets = 0;
@@ -76,7 +77,19 @@ static CW_INLINE Ticket* ticket_at(__u64 number) {
   return look_up<Ticket>(&tickets, static_cast<__u32>(number % kMaxHeld));
 }
 
-// Nothing waits for a process that is `max_delay` behind with any frame.
+// A process that is `max_delay` behind with any frame gets no new spell's packets.
+static CW_INLINE bool is_closed(const Passage& passage, const SlotGate& gate) {
+  return gate.gate.opens > passage.now && passage.now < passage.holds_until &&
+         passage.now - gate.max_delay <= passage.due;
+}
+
+// Packets wait behind held ones while the process is working through those, but not once it has stopped.
+static CW_INLINE bool has_queue(const Passage& passage, const SlotGate& gate) {
+  const __s64 alive = passage.due > passage.worked ? passage.due : passage.worked;
+  return current(gate.held) != 0 && passage.now - gate.max_delay <= alive &&
+         passage.now - gate.max_delay - kLongestBacklog <= passage.due;
+}
+
 static CW_INLINE void decide(Passage& passage, const Match& match) {
   if (match.size != 0) passage.packets += wire_packets(passage.walk.frame, match);
   SlotGate* gate = gate_of(match);
@@ -88,9 +101,8 @@ static CW_INLINE void decide(Passage& passage, const Match& match) {
   }
   const cw::timing::Schedule schedule = current(gate->current) != 0 ? gate->schedules[1] : gate->schedules[0];
   const __s64 last = gate->gate.last;
-  const __s64 now = passage.now > last ? passage.now : last;
-  const bool closed = gate->gate.pass(schedule, now) > now && now < passage.holds_until;
-  if ((closed || current(gate->held) != 0) && now - gate->max_delay <= passage.due) passage.waits = 1;
+  gate->gate.pass(schedule, passage.now > last ? passage.now : last);
+  if (is_closed(passage, *gate) || has_queue(passage, *gate)) passage.waits = 1;
 }
 
 static CW_INLINE void make_wait(Passage& passage, Ticket& ticket) {
@@ -116,7 +128,7 @@ static CW_INLINE void fill_ticket(Passage& passage, const Match& match, SlotGate
   ticket->sent = passage.walk.key.sent;
   ticket->returned = ticket->refused = 0;
   ticket->waits = 0;
-  if (passage.thins == 0 || (opens > passage.now && passage.now < passage.holds_until) || (gate != nullptr && current(gate->held) != 0)) {
+  if (passage.thins == 0 || (gate != nullptr && (is_closed(passage, *gate) || current(gate->held) != 0))) {
     make_wait(passage, *ticket);
   } else {
     passage.passing += ticket->datagrams;
@@ -160,7 +172,8 @@ static long keep_if_passing(__u32 index, Passage* passage) {
   const Ticket* ticket = ticket_at(passage->first + index);
   if (ticket == nullptr) return 1;
   Walk& walk = passage->walk;
-  const __u32 size = index + 1 == passage->filled ? walk.frame->len - walk.next : ticket->datagrams * walk.step;
+  const __u32 size =
+      index + 1 == passage->filled ? walk.frame->len - walk.next : ticket->datagrams * walk.step;
   if (ticket->waits == 0) {
     move_bytes({walk.frame, walk.stretch, walk.next, size});
     walk.stretch += size;
@@ -233,7 +246,7 @@ static CW_INLINE int tag(__sk_buff* frame, bool sent) {
   if (state == nullptr) return TC_ACT_UNSPEC;
   if (frame->mark == state->mark) return take_back(frame);
 
-  Passage passage{.walk = {}, .due = state->due, .holds_until = state->holds_until};
+  Passage passage{.walk = {}, .due = state->due, .worked = state->worked, .holds_until = state->holds_until};
   const Match whole = begin_walk(frame, sent, passage.walk);
   const Walk start = passage.walk;
   decide(passage, whole);
@@ -251,11 +264,22 @@ static CW_INLINE int tag(__sk_buff* frame, bool sent) {
 extern "C" CW_SECTION("tc") int on_rx(__sk_buff* frame) { return tag(frame, false); }
 extern "C" CW_SECTION("tc") int on_tx(__sk_buff* frame) { return tag(frame, true); }
 
+// A fence goes once through the CPU's backlog, and ends here.
+static CW_INLINE int pass_fence(__sk_buff* frame, HoldState& state) {
+  if (frame->mark == state.mark) {
+    __sync_fetch_and_add(&state.fences, 1);
+    return TC_ACT_SHOT;
+  }
+  frame->mark = state.mark;
+  return call(BPF_FUNC_redirect, state.device, BPF_F_INGRESS);
+}
+
 // On the hold device: sends what the process writes there to where it was taken from.
 extern "C" CW_SECTION("tc") int on_release(__sk_buff* frame) {
-  const HoldState* state = look_up<HoldState>(&hold, __u32{0});
+  HoldState* state = look_up<HoldState>(&hold, __u32{0});
   TicketLabel label;
   if (state == nullptr || !load(frame, TicketLabel::kAt, label)) return TC_ACT_SHOT;
+  if (label.place == TicketLabel::kFence) return pass_fence(frame, *state);
   const Ticket* ticket = ticket_at(label.place);
   if (ticket == nullptr || !store(frame, TicketLabel::kAt, ticket->source)) return TC_ACT_SHOT;
   frame->mark = state->mark;

@@ -9,6 +9,7 @@ namespace cw::kernel {
 inline constexpr __u32 kMaxHeld = 1 << 14;  // Wire packets, of all chains together.
 inline constexpr __u32 kNoSlot = kMaxSlots;
 inline constexpr __s64 kNever = INT64_MAX;
+inline constexpr __s64 kLongestBacklog = 20'000;
 inline constexpr __u32 kBellBytes = 1 << 12;
 
 // One slot's gate. Packets of one chain on two CPUs may race for it, which can only cost its MAC a few bits.
@@ -53,6 +54,7 @@ struct Ticket {
 struct __attribute__((packed)) TicketLabel {
   static constexpr __u32 kAt = 6;
   static constexpr __u32 kMagic = 0x0068c302;  // A locally administered address.
+  static constexpr __u16 kFence = 0xffff;      // In place of a place.
 
   __u32 magic = kMagic;
   __u16 place = 0;
@@ -62,9 +64,11 @@ struct HoldState {
   __u64 next = 0;      // The number of the next ticket.
   __u64 out = 0;       // Tickets that the process has not given back.
   __s64 due = kNever;  // When the process must next let a frame go. A program that lowers it rings the bell.
+  __s64 worked = 0;    // When it last let one go.
+  __u64 fences = 0;    // That have come back.
   __s64 holds_until = 0;  // No spell holds a packet from then on. A process that runs keeps putting it off.
-  __u32 device = 0;    // The index of the hold device.
-  __u32 mark = 0;      // On a frame between the hold device and its own interface, and on no other.
+  __u32 device = 0;       // The index of the hold device.
+  __u32 mark = 0;         // On a frame between the hold device and its own interface, and on no other.
 };
 
 // A record's note, if its frame has this first ticket.

@@ -6,8 +6,8 @@
 
 // Takes datagrams out of a train that is on its way to this host's IP stack.
 //
-// No helper shortens a frame and leaves it a train. So the datagrams that stay are moved to the front, and the
-// headers get their length. IP cuts off the rest, which is zeroed, as it does a link's padding.
+// No helper shortens a frame and leaves it a train. So the datagrams that stay are moved to the front, and
+// the headers get their length. IP cuts off the rest, which is zeroed, as it does a link's padding.
 
 struct Chunk {
   __u8 bytes[2048];
@@ -35,7 +35,9 @@ CW_INLINE bool may_thin(__sk_buff* frame, const Walk& walk) {
 }
 
 // False if there is no memory for it. Otherwise none of the steps below can fail.
-CW_INLINE bool begin_thinning(__sk_buff* frame) { return call(BPF_FUNC_skb_pull_data, frame, frame->len) == 0; }
+CW_INLINE bool begin_thinning(__sk_buff* frame) {
+  return call(BPF_FUNC_skb_pull_data, frame, frame->len) == 0;
+}
 
 struct Move {
   __sk_buff* frame = nullptr;
@@ -47,17 +49,21 @@ struct Move {
 static long move_chunk(__u32 index, const Move* move) {
   const __u32 done = index * sizeof(Chunk);
   Chunk* chunk = look_up<Chunk>(&chunks, __u32{move->from == 0});
-  __u64 size = move->size - done;
-  if (size > sizeof(Chunk)) size = sizeof(Chunk);
+  if (chunk == nullptr) return 1;
+
+  // Linux 6.1 sees that the size is in bounds only if it is made so.
+  const __u32 left = move->size - done;
+  __u64 size = (left < sizeof(Chunk) ? left : sizeof(Chunk)) - 1;
   pin(size);
-  if (chunk == nullptr || size == 0 || size > sizeof(Chunk)) return 1;
+  size = size % sizeof(Chunk) + 1;
   if (move->from != 0) call(BPF_FUNC_skb_load_bytes, move->frame, move->from + done, chunk, size);
   call(BPF_FUNC_skb_store_bytes, move->frame, move->to + done, chunk, size, 0);
   return 0;
 }
 
 CW_INLINE void move_bytes(Move move) {
-  if (move.from != move.to) call(BPF_FUNC_loop, (move.size + sizeof(Chunk) - 1) / sizeof(Chunk), move_chunk, &move, 0);
+  if (move.from != move.to)
+    call(BPF_FUNC_loop, (move.size + sizeof(Chunk) - 1) / sizeof(Chunk), move_chunk, &move, 0);
 }
 
 // The train's datagrams begin at `start`, and now end at `end`.
@@ -67,12 +73,12 @@ CW_INLINE void end_thinning(__sk_buff* frame, __u32 start, __u32 end) {
   move_bytes({frame, end, 0, frame->len - end});
   const auto set_length = [frame](__u32 at, __u32 length, bpf_func_id mend, __u32 checksum_at, __u64 flags)
                               __attribute__((always_inline)) {
-    __be16 old = 0;
-    load(frame, at, old);
-    const __be16 now = __builtin_bswap16(length);
-    store(frame, at, now);
-    call(mend, frame, checksum_at, old, now, flags | sizeof now);
-  };
+                                __be16 old = 0;
+                                load(frame, at, old);
+                                const __be16 now = __builtin_bswap16(length);
+                                store(frame, at, now);
+                                call(mend, frame, checksum_at, old, now, flags | sizeof now);
+                              };
   const __u32 udp = start - kUdpSize;
   set_length(udp + 4, end - udp, BPF_FUNC_l4_csum_replace, udp + 6, BPF_F_PSEUDO_HDR);
   if (frame->protocol == __builtin_bswap16(0x0800)) {
