@@ -88,6 +88,7 @@ std::string encode(const Mark& mark) {
   out.varint(mark.next_pool_block);
   out.varint(mark.next_stray_block);
   out.varint(mark.last_time / kMillisecond);
+  out.varint(mark.wasted_seconds);
   return bytes;
 }
 
@@ -100,6 +101,7 @@ Result<Mark> decode_mark(std::string_view bytes) {
     mark.next_stray_block = in.varint();
     if (format == 1) in.varint();
     mark.last_time = static_cast<Nanos>(in.varint() * kMillisecond);
+    if (format > 1) mark.wasted_seconds = in.varint();
     // Format 1 has when the last block with a verdict ended, and a longer one may have begun before that.
     if (format == 1 && mark.next_block > 0 && mark.last_time > kLongestOpen) mark.last_time -= kLongestOpen;
   });

@@ -21,6 +21,7 @@ struct Mark {
   uint64_t next_pool_block = 0;
   uint64_t next_stray_block = 0;
   Nanos last_time = 0;  // Wall clock, in whole milliseconds. No block that has no verdict began before it.
+  uint32_t wasted_seconds = 0;  // See CatchUp.
 
   // It takes the place of one that was lost, and no pool block has had a verdict since. So the pool's real
   // numbers are unknown, and its records take spare ones.

@@ -1,15 +1,12 @@
 #pragma once
 
-#include <boost/container/small_vector.hpp>
-
 #include "verify/catch_up.h"
-#include "verify/chain_verifier.h"
+#include "verify/chain_feeds.h"
+#include "verify/chain_list.h"
 #include "verify/explanations.h"
 #include "verify/memory_shares.h"
-#include "verify/outbox.h"
 #include "verify/poll_schedule.h"
 #include "verify/side_threads.h"
-#include "verify/tap_link.h"
 
 namespace cw::verify {
 
@@ -27,8 +24,8 @@ struct Counters {
   uint64_t backlogs_skipped = 0;
 };
 
-// A chain that this verifier has been given: claims it, feeds its taps' logs to a ChainVerifier, and sends
-// the verdicts to the ledger.
+// A chain that this verifier has been given: claims its list, and runs a ChainVerifier between its feeds and
+// that list.
 //
 // Whatever goes wrong, the remedy is the same. It sets its verifier aside, keeping only a checkpoint, and
 // replays from there once its taps and the ledger answer. That also bounds its memory. If the checkpoint is
@@ -42,7 +39,7 @@ class OwnedChain final : private TapLink::Reader {
     VerdictSink& sink;
     Explanations& explanations;
     Counters& counters;
-    std::function<std::shared_ptr<TapLink>(const pb::Tap&, size_t point)> link_to;
+    ChainFeeds::LinkTo link_to;
     std::function<void(ChainId, const TapLink*)> wake_after_sweep;  // Asks for work() after that link's next.
     std::function<void(ChainId)> wake_now;                          // After the answer that is being read.
     PollSchedule& schedule;
@@ -69,7 +66,7 @@ class OwnedChain final : private TapLink::Reader {
   bool finished() const;
 
   // Its taps have been silent for so long that another verifier might do better.
-  bool unreached() const;
+  bool unreached() const { return !closed() && feeds_.unreached(host_.runtime.now()); }
 
   // Takes some milliseconds at most. A chain with more to do is heavy for a while, and decides on a side
   // thread.
@@ -97,15 +94,6 @@ class OwnedChain final : private TapLink::Reader {
   size_t open_blocks() const { return !resting_ && verifier_ && !away() ? verifier_->open_blocks() : 0; }
 
  private:
-  struct Point {
-    std::shared_ptr<TapLink> link;
-    tap::LogKey key;
-    TapLink::Feed feed;
-    uint64_t lapses_read = 0;
-    Nanos tended_through = kLongAgo;
-    Nanos moved_at = 0;
-  };
-
   using Input = std::function<void(ChainVerifier&)>;
 
   // A side thread has the verifier during a step, so its input waits here for the next.
@@ -128,20 +116,15 @@ class OwnedChain final : private TapLink::Reader {
 
   void claim();
   void take_saved(const SavedChain& saved);
-  void link_points();
   void resume();
-  bool all_taps_give() const;
   void watch_backlog(Nanos now);
   void skip_backlog(std::string_view why);
   void set_aside();
-  void pause_feeds();
-  bool can_rest() const;
-  bool stuck(Nanos now);
   void stir();
   void plan_poll();
   void watch_removal(Nanos now);
-  void close_list(Nanos now);
-  bool closed() const { return mark_.next_block == Mark::kAllBlocks; }
+  bool closed() const { return list_ && list_->closed(); }
+  bool all_saved() const { return list_ && list_->outbox().empty(); }
   void give(auto input);
   void feed_progress(size_t point);
   void make_heavy();
@@ -151,34 +134,27 @@ class OwnedChain final : private TapLink::Reader {
   void rewind();
   void watch_memory(size_t backlog);
   void emit(std::vector<Verdict> verdicts);
-  bool checkpoint_due() const;
-  void release_logs(const Checkpoint& saved);
   Nanos decided_through() const;
 
   // A chain rests while it is idle, all its verdicts are saved and all its feeds keep up. Its upkeep then
   // reads only these first members.
   bool resting_ = false;
   uint64_t packets_ = 0;
-  boost::container::small_vector<const TapLink*, 5> links_;
+  ChainFeeds feeds_;
 
   Host& host_;
   pb::Chain settings_;
   uint32_t group_;
   uint64_t assignment_;
-  std::vector<Point> points_;
 
-  std::optional<Outbox> outbox_;  // Set once the chain is claimed.
+  std::unique_ptr<ChainList> list_;  // Set once the chain is claimed.
   std::optional<Nanos> claim_again_at_;
   std::shared_ptr<ChainVerifier> verifier_;
   std::shared_ptr<Heavy> heavy_;
   uint64_t unworked_packets_ = 0;  // Read from all points since the last work().
   uint64_t first_sequence_ = 0;    // Of its verdicts.
-  Mark mark_;
-  Checkpoint checkpoint_;  // One from which a replay can go on to `mark_`.
 
-  bool skip_ = false;  // The taps' logs are to be read from the present.
   CatchUp catch_up_;
-  Nanos claimed_at_ = 0;
   Nanos decided_ = kLongAgo;  // Unless idle: see decided_through().
   bool idle_ = false;
   bool awake_ = false;  // The exit's next sweep will bring a call of work().
@@ -188,16 +164,12 @@ class OwnedChain final : private TapLink::Reader {
   Nanos doubt_until_ = kLongAgo;
   Nanos eager_until_ = kLongAgo;
   Nanos old_packets_until_ = kLongAgo;
-  Nanos checkpoint_at_ = kLongAgo;
   Nanos started_at_ = kLongAgo;  // Of any log.
   Nanos metered_at_ = 0;
   uint64_t metered_packets_ = 0;
   bool fast_ = false;
-  Nanos linked_at_ = 0;
   Nanos stopped_at_ = kForever;  // No packet entered the chain after this.
   Nanos patient_since_ = 0;      // Once it is removed, the last time that it waited for the ledger.
-  uint64_t checkpoint_packets_ = 0;
-  uint64_t checkpoint_sequence_ = 0;
 };
 
 }  // namespace cw::verify

@@ -86,6 +86,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   const LapseHistory& lapses() const { return lapses_; }
   Nanos clock_error() const { return clock_error_; }      // Of the times that it has lately placed.
   Nanos placing_error() const { return clock_.error(); }  // Of those that it places now.
+  Nanos worst_error() const { return std::max(clock_error(), placing_error()); }
   Nanos last_heard() const { return last_heard_; }
   std::optional<Nanos> wall_offset() const {
     return wall_offset_;

@@ -43,6 +43,10 @@ TEST(Checkpoint, ALaterFormatIsRefusedByName) {
   EXPECT_THAT(later.error().message, testing::HasSubstr("format 4"));
 }
 
+TEST(Mark, KeepsTheTimeThatWasWasted) {
+  EXPECT_EQ(decode_mark(encode(Mark{.wasted_seconds = 7}))->wasted_seconds, 7);
+}
+
 TEST(Mark, BothFormatsAreRead) {
   const Mark expected{9, 3, 50, 20, 2, 7 * kMillisecond};
   for (const std::string& bytes :

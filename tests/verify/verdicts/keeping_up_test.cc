@@ -136,6 +136,19 @@ TEST(Backlog, OfManyVerdictsIsSavedWithoutAnotherReplay) {
   EXPECT_EQ(rig.verifier_stats().replays, replays);
 }
 
+TEST_F(Flood, ThatNoOwnerHasTimeToWorkOffGetsARecordToo) {
+  const Nanos began = rig_.ledger().now();
+  flood(100 * kSecond);
+  for (int owner = 0; owner < 6; ++owner) {
+    trickle(5 * kSecond);
+    rig_.verifier().restart();
+  }
+  trickle(2 * kSecond);
+  EXPECT_LT(rig_.lag(), kBehind);
+  EXPECT_TRUE(has_record_over(rig_.verdicts(), began + kSecond, began + 15 * kSecond));
+  EXPECT_THAT(rig_.finish().wrong, testing::IsEmpty());
+}
+
 TEST_F(Flood, IsJudgedInFullOnASlowSideThread) {
   flood(200 * kMillisecond);
   reader_.run_traffic(kSecond);

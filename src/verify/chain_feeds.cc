@@ -1,0 +1,118 @@
+#include "verify/chain_feeds.h"
+
+namespace cw::verify {
+namespace {
+
+constexpr Nanos kAllTapsSilent = 2 * kSecond;
+constexpr Nanos kOneTapSilent = 10 * kSecond;
+
+}  // namespace
+
+void ChainFeeds::link(const pb::Chain& settings, const LinkTo& link_to, Nanos now) {
+  std::vector<Point> points;
+  const auto add = [&](const pb::Tap& tap, int function, tap::Side side) {
+    points.push_back({link_to(tap, points.size()), {settings.id(), static_cast<uint8_t>(function), side}});
+  };
+  add(settings.tagger(), 0, tap::Side::kIn);
+  for (int function = 0; function < settings.functions_size(); ++function) {
+    add(settings.functions(function).witness(), function, tap::Side::kIn);
+    add(settings.functions(function).witness(), function, tap::Side::kOut);
+  }
+  add(settings.exit(), 0, tap::Side::kIn);
+  points_ = std::move(points);
+  links_.clear();
+  for (const Point& point : points_) {
+    if (point.key.side == tap::Side::kIn) links_.push_back(point.link.get());
+  }
+  settings_version_ = settings.version();
+  linked_at_ = now;
+}
+
+void ChainFeeds::subscribe(TapLink::Reader& reader, const Checkpoint& checkpoint, bool from_the_present,
+                           Nanos now) {
+  for (size_t index = 0; index < points_.size(); ++index) {
+    Point& point = points_[index];
+    point.feed = {&reader, index, settings_version_, {point.key}};
+    if (fits(checkpoint))
+      point.feed.next = {point.key, checkpoint.cursors[index].log, checkpoint.cursors[index].run};
+    if (from_the_present) point.feed.next.run = tap::Subscribe::kNextRun;
+    point.lapses_read = 0;
+    point.moved_at = now;
+    point.link->subscribe(point.feed);
+  }
+}
+
+void ChainFeeds::unsubscribe() {
+  for (const Point& point : points_) point.link->unsubscribe(point.feed);
+}
+
+void ChainFeeds::set_reading(bool reading, bool exit_too) {
+  for (Point& point : points_) {
+    const bool reads = reading && (exit_too || &point != &points_.back());
+    reads ? point.link->unpause(point.feed) : point.link->pause(point.feed);
+  }
+}
+
+void ChainFeeds::hurry() {
+  for (const Point& point : points_) point.link->hurry(point.feed);
+}
+
+void ChainFeeds::release(const Checkpoint& saved) {
+  for (size_t point = 0; fits(saved) && point < points_.size(); ++point)
+    link(point).release({points_[point].key, saved.cursors[point].log, saved.cursors[point].run});
+}
+
+Nanos ChainFeeds::excess_error(size_t point) const {
+  return std::max<Nanos>(link(point).worst_error() - kClockError / 2, 0);
+}
+
+Nanos ChainFeeds::through() const {
+  Nanos least = kForever;
+  for (size_t point = 0; point < points_.size(); ++point) least = std::min(least, through(point));
+  return least;
+}
+
+bool ChainFeeds::keep_up() const {
+  return std::ranges::all_of(points_, [](const Point& point) { return point.link->keeps_up(point.feed); });
+}
+
+Nanos ChainFeeds::links_through() const {
+  Nanos least = kForever;
+  for (const TapLink* link : links_) least = std::min(least, link->through());
+  return least;
+}
+
+Nanos ChainFeeds::clock_error() const {
+  Nanos most = 0;
+  for (const TapLink* link : links_) most = std::max(most, link->clock_error());
+  return most;
+}
+
+bool ChainFeeds::all_answer(Nanos now) const {
+  return std::ranges::all_of(links_, [&](const TapLink* link) { return link->last_heard() > now - kSecond; });
+}
+
+bool ChainFeeds::all_give(Nanos now) const {
+  return std::ranges::all_of(points_, [&](const Point& point) {
+    return point.feed.started && point.link->last_heard() > now - kAllTapsSilent;
+  });
+}
+
+bool ChainFeeds::unreached(Nanos now) const {
+  const auto silence = [&](const TapLink* link) { return now - std::max(linked_at_, link->last_heard()); };
+  const auto [least, most] = std::ranges::minmax(links_, {}, silence);
+  return silence(least) > kAllTapsSilent || silence(most) > kOneTapSilent;
+}
+
+bool ChainFeeds::stuck(Nanos now) {
+  bool stuck = false;
+  for (Point& point : points_) {
+    const Nanos through = point.link->through(point.feed);
+    const bool paused = point.feed.state == TapLink::Feed::State::kPaused;
+    if (std::exchange(point.tended_through, through) != through || paused) point.moved_at = now;
+    stuck |= now - point.moved_at > kOneTapSilent;
+  }
+  return stuck;
+}
+
+}  // namespace cw::verify

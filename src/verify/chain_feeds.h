@@ -1,0 +1,86 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include "chain.pb.h"
+#include "verify/checkpoint.h"
+#include "verify/prefetch.h"
+#include "verify/tap_link.h"
+
+namespace cw::verify {
+
+// One chain's feeds from its taps, by point: where each is read from, how far it has come, and whether its
+// tap answers. Times are on the verifier's clock.
+class ChainFeeds {
+ public:
+  using LinkTo = std::function<std::shared_ptr<TapLink>(const pb::Tap&, size_t point)>;
+
+  // Takes the taps of these settings. No feed may be subscribed.
+  void link(const pb::Chain& settings, const LinkTo& link_to, Nanos now);
+
+  // Reads each log from its cursor, or from its start if the checkpoint is for other settings.
+  void subscribe(TapLink::Reader& reader, const Checkpoint& checkpoint, bool from_the_present, Nanos now);
+  void unsubscribe();
+
+  // What is not read waits in the taps' logs.
+  void set_reading(bool reading, bool exit_too);
+  void hurry();
+  void ask(size_t point, const tap::Question& question) { link(point).ask(points_[point].feed, question); }
+
+  // No replay will begin before this.
+  void release(const Checkpoint& saved);
+
+  size_t size() const { return points_.size(); }
+  TapLink& link(size_t point) const { return *points_[point].link; }
+  TapLink& exit() const { return *points_.back().link; }
+
+  // By how much its clock may be further out than the half of kClockError that a verifier allows for.
+  Nanos excess_error(size_t point) const;
+
+  // Visits the point's lapses that are new since subscribe() or the last call, widened by that error.
+  void read_lapses(size_t point, const auto& visit) {
+    link(point).lapses().read(points_[point].lapses_read, [&](tap::Lapse lapse) {
+      lapse.from -= excess_error(point);
+      lapse.to += excess_error(point);
+      if (lapse.side == points_[point].key.side || lapse.kind == tap::Lapse::Kind::kStall) visit(lapse);
+    });
+  }
+
+  Nanos through(size_t point) const { return link(point).through(points_[point].feed); }
+  Nanos through() const;
+
+  // While this holds, links_through() is as good as through(). That and clock_error() touch less memory.
+  bool keep_up() const;
+  Nanos links_through() const;
+  Nanos clock_error() const;
+
+  bool all_answer(Nanos now) const;
+  bool all_give(Nanos now) const;   // They answer, and have the chain's logs.
+  bool unreached(Nanos now) const;  // For so long that another verifier might do better.
+
+  // Whether some tap has told nothing new for a long time. Call it a few times a second.
+  bool stuck(Nanos now);
+
+  void prefetch() const { prefetch_items(points_); }
+
+ private:
+  struct Point {
+    std::shared_ptr<TapLink> link;
+    tap::LogKey key;
+    TapLink::Feed feed;
+    uint64_t lapses_read = 0;
+    Nanos tended_through = kLongAgo;
+    Nanos moved_at = 0;
+  };
+
+  bool fits(const Checkpoint& checkpoint) const {
+    return checkpoint.settings_version == settings_version_ && checkpoint.cursors.size() == points_.size();
+  }
+
+  boost::container::small_vector<const TapLink*, 5> links_;  // One for each tap.
+  std::vector<Point> points_;
+  uint32_t settings_version_ = 0;
+  Nanos linked_at_ = 0;
+};
+
+}  // namespace cw::verify

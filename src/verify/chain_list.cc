@@ -1,0 +1,86 @@
+#include "verify/chain_list.h"
+
+#include <spdlog/spdlog.h>
+
+namespace cw::verify {
+namespace {
+
+// A checkpoint costs more bytes than a slow chain's verdicts, and such a chain replays in no time.
+constexpr Nanos kCheckpointEvery = 1 * kSecond;
+constexpr Nanos kSlowCheckpointEvery = 10 * kSecond;
+constexpr uint64_t kPacketsWorthACheckpoint = 2000;
+constexpr uint64_t kPacketsWorthAVerdict = 10;  // In the time that a replay takes.
+
+}  // namespace
+
+std::unique_ptr<ChainList> ChainList::open(Runtime& runtime, VerdictSink& sink, const pb::Chain& settings,
+                                           const SavedChain& saved, Outbox::Hooks hooks) {
+  const Result<Mark> mark = decode_mark(saved.mark);
+  const Result<Checkpoint> checkpoint = decode_checkpoint(saved.checkpoint);
+  for (const Error* error : {mark ? nullptr : &mark.error(), checkpoint ? nullptr : &checkpoint.error()}) {
+    if (error == nullptr) continue;
+    const bool newer = error->code == Code::kLimit;
+    spdlog::error("chain {} {}: {}", settings.id(), newer ? "cannot be verified" : "goes on from the present",
+                  error->message);
+    if (newer) return nullptr;
+  }
+  std::unique_ptr<ChainList> list(new ChainList(runtime, {sink, settings.id(), saved, std::move(hooks)}));
+  const Mark first{.settings_version = 1, .last_time = settings.added_at() / kMillisecond * kMillisecond};
+  list->mark_ = mark && *mark != Mark() ? *mark : first;
+  if (!mark) {
+    // No earlier record can have had these numbers, since there were not so many.
+    list->mark_.next_pool_block = Mark::kSpareBlocks + saved.next_sequence;
+    list->mark_.next_stray_block = saved.next_sequence;
+  }
+  list->skipping_ = !mark || !checkpoint;
+  if (!list->skipping_) list->checkpoint_ = *checkpoint;
+  return list;
+}
+
+bool ChainList::add(std::vector<Verdict> verdicts, ChainVerifier& verifier, const Progress& progress) {
+  const Mark before = std::exchange(mark_, verifier.mark());
+  const bool new_log = mark_.log != before.log;
+  const bool moved = new_log || mark_.next_block != before.next_block;
+  mark_.wasted_seconds = moved ? 0 : before.wasted_seconds;
+  skipping_ &= verdicts.empty();  // The first of them tells of the gap, and has a checkpoint from after it.
+  if (verdicts.empty() && !new_log) return moved;
+  Outbox::Item item{std::move(verdicts), mark_, std::nullopt, progress.decided};
+  if (new_log || verifier.must_save_checkpoint() || checkpoint_due(progress)) {
+    item.checkpoint = checkpoint_ = verifier.checkpoint();
+    last_ = {runtime_.now(), progress.packets, outbox_.next_sequence()};
+  }
+  outbox_.add(std::move(item));
+  return moved;
+}
+
+bool ChainList::checkpoint_due(const Progress& progress) const {
+  const Nanos now = runtime_.now();
+  const uint64_t verdicts = outbox_.next_sequence() - last_.sequence;
+  const bool busy =
+      progress.packets - last_.packets + verdicts * kPacketsWorthAVerdict >= kPacketsWorthACheckpoint;
+  const bool in_doubt =
+      now - kSlowCheckpointEvery < progress.old_packets_until;  // A new owner would prolong it.
+  return now >= last_.time + (busy || in_doubt ? kCheckpointEvery : kSlowCheckpointEvery);
+}
+
+void ChainList::set_wasted(uint32_t seconds, Nanos decided) {
+  if (seconds == mark_.wasted_seconds || !outbox_.empty()) return;
+  mark_.wasted_seconds = seconds;
+  outbox_.add({{}, mark_, std::nullopt, decided});
+}
+
+void ChainList::close(uint32_t settings_version, Nanos decided) {
+  const Nanos until = runtime_.wall() / kMicrosecond * kMicrosecond;
+  const Verdict record{.log = mark_.log,
+                       .flow = kPoolFlow,
+                       .block = mark_.next_pool_block,
+                       .first_time = std::min(mark_.last_time == 0 ? until : mark_.last_time, until),
+                       .last_time = until,
+                       .settings_version = settings_version,
+                       .reason = Reason::kChainRemoved,
+                       .open_ended = true};
+  mark_.next_block = Mark::kAllBlocks;
+  outbox_.add({{record}, mark_, std::nullopt, decided});
+}
+
+}  // namespace cw::verify

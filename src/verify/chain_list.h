@@ -1,0 +1,66 @@
+#pragma once
+
+#include "base/runtime.h"
+#include "verify/chain_verifier.h"
+#include "verify/outbox.h"
+
+namespace cw::verify {
+
+// A chain's list in the ledger, for as long as one claim to it holds. It adds the verdicts, and saves with
+// them what a replay needs.
+class ChainList {
+ public:
+  // Null if a later release saved the list. The list must outlive its appends, as an Outbox must.
+  static std::unique_ptr<ChainList> open(Runtime& runtime, VerdictSink& sink, const pb::Chain& settings,
+                                         const SavedChain& saved, Outbox::Hooks hooks);
+
+  // How far the chain has come.
+  struct Progress {
+    Nanos decided;            // Without the verdicts that are being added.
+    uint64_t packets;         // All that it has read.
+    Nanos old_packets_until;  // As in ChainVerifier.
+  };
+
+  // Call it after each advance() of the verifier, with what that returned. Returns whether the mark has
+  // passed any block.
+  bool add(std::vector<Verdict> verdicts, ChainVerifier& verifier, const Progress& progress);
+
+  // Saves Mark::wasted_seconds, if it has changed and the ledger is keeping up.
+  void set_wasted(uint32_t seconds, Nanos decided);
+
+  // Ends the list of a removed chain with a record for all that has no verdict.
+  void close(uint32_t settings_version, Nanos decided);
+  bool closed() const { return mark_.next_block == Mark::kAllBlocks; }
+
+  const Mark& mark() const { return mark_; }
+
+  // One from which a replay can go on to the mark, unless the logs are to be read from the present.
+  const Checkpoint& checkpoint() const { return checkpoint_; }
+  void set_checkpoint(Checkpoint checkpoint) { checkpoint_ = std::move(checkpoint); }
+  bool skipping() const { return skipping_; }
+  void skip() { skipping_ = true; }
+
+  const Outbox& outbox() const { return outbox_; }
+  Nanos claimed_at() const { return claimed_at_; }
+
+ private:
+  ChainList(Runtime& runtime, Outbox outbox) : runtime_(runtime), outbox_(std::move(outbox)) {}
+
+  bool checkpoint_due(const Progress& progress) const;
+
+  Runtime& runtime_;
+  Outbox outbox_;
+  Nanos claimed_at_ = runtime_.now();
+  Mark mark_;
+  Checkpoint checkpoint_;
+  bool skipping_ = false;
+
+  // When a checkpoint was last saved.
+  struct {
+    Nanos time = kLongAgo;
+    uint64_t packets = 0;
+    uint64_t sequence = 0;
+  } last_;
+};
+
+}  // namespace cw::verify
