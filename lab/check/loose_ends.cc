@@ -48,62 +48,83 @@ bool LooseEnds::add(const Verdict& verdict, uint64_t connection) {
   return first_doubted;
 }
 
-void LooseEnds::add(Claim claim) {
-  claims_.push_back({std::move(claim)});
-  ++round_;
-}
-
-bool LooseEnds::may_lie_in(const Departure& packet, const Verdict& told) const {
-  if (!packet.marks.judged) return true;
-  return std::ranges::any_of(doubted_, [&](const Doubted& home) {
+// The blocks that may hold the packet, and are not vouched for.
+std::vector<const Verdict*> LooseEnds::homes_of(const Departure& packet) const {
+  std::vector<const Verdict*> homes;
+  for (const Doubted& home : doubted_) {
     const bool holds = home.connection == 0 ? home.verdict.flow != kStrayFlow
                                             : ((home.connection ^ packet.connection) & flow_mask_) == 0;
-    return holds && packet.may_be_in(home.verdict.first_time, home.verdict.last_time) &&
-           (in_range(told, home.verdict) || !same_flow(told, home.verdict));
-  });
-}
-
-bool LooseEnds::fits(const Departure& packet, Claim& claim) const {
-  if ((claim.connection != 0 && claim.connection != packet.connection) ||
-      !packet.may_be_in(claim.verdict.first_time - kReach, claim.verdict.last_time + kReach) ||
-      !may_lie_in(packet, claim.verdict))
-    return false;
-  claim.touched = true;
-  return describes(claim.finding, packet, path_);
-}
-
-bool LooseEnds::fits(const Injection& injection, Claim& claim) const {
-  if (!within_reach(injection, claim.verdict) || !names(claim.finding, injection.connection)) return false;
-  claim.touched = true;
-  return describes(claim.finding, Kind::kInject, injection.hop, path_);
-}
-
-bool LooseEnds::pair(const Event& event) {
-  const bool paired = find_room(event);
-  round_ += paired;
-  return paired;
-}
-
-// Gives the event to a claim with room, or to one whose earlier event can be moved on in the same way.
-bool LooseEnds::find_room(const Event& event) {
-  std::vector<Paired*> full;
-  for (Paired& claim : claims_) {
-    if (claim.searched == round_ || !std::visit([&](const auto& each) { return fits(each, claim); }, event))
-      continue;
-    if (claim.finding.packets > 0) {
-      --claim.finding.packets;
-      claim.events.push_back(event);
-      return true;
-    }
-    claim.searched = round_;
-    full.push_back(&claim);
+    if (holds && packet.may_be_in(home.verdict.first_time, home.verdict.last_time))
+      homes.push_back(&home.verdict);
   }
-  for (Paired* claim : full) {
-    const auto moved =
-        std::ranges::find_if(claim->events, [&](const Event& each) { return find_room(each); });
-    if (moved == claim->events.end()) continue;
-    *moved = event;
+  return homes;
+}
+
+bool LooseEnds::pair(const Departure& packet) {
+  std::optional<std::vector<const Verdict*>> homes;
+  Choices choices;
+  for (size_t index = 0; index < claims_.size(); ++index) {
+    Paired& claim = claims_[index];
+    const Verdict& told = claim.verdict;
+    if (claim.hopeless || (claim.connection != 0 && claim.connection != packet.connection) ||
+        !packet.may_be_in(told.first_time - kReach, told.last_time + kReach))
+      continue;
+    if (!homes) homes = homes_of(packet);
+    const auto may_stand_for = [&](const Verdict* home) {
+      return in_range(told, *home) || !same_flow(told, *home);
+    };
+    if (packet.marks.judged && std::ranges::none_of(*homes, may_stand_for)) continue;
+    claim.touched = true;
+    if (describes(claim.finding, packet, path_)) choices.push_back(first_claim_ + index);
+  }
+  return place(choices);
+}
+
+bool LooseEnds::pair(const Injection& unreported) {
+  Choices choices;
+  for (size_t index = 0; index < claims_.size(); ++index) {
+    Paired& claim = claims_[index];
+    if (!within_reach(unreported, claim.verdict) || !names(claim.finding, unreported.connection)) continue;
+    claim.touched = true;
+    if (describes(claim.finding, Kind::kInject, unreported.hop, path_))
+      choices.push_back(first_claim_ + index);
+  }
+  return place(choices);
+}
+
+// No claim ever gains room, so those of a search that failed need never be searched again.
+bool LooseEnds::place(const Choices& choices) {
+  std::vector<Paired*> searched;
+  if (!find_room(choices, searched)) return false;
+  for (Paired* claim : searched) claim->hopeless = false;
+  return true;
+}
+
+// Gives an event to a claim with room, or to one whose earlier event can be moved on in the same way.
+bool LooseEnds::find_room(const Choices& choices, std::vector<Paired*>& searched) {
+  const auto give = [&](Paired& claim) {
+    if (choices.size() > 1) claim.movable.insert(choices);
     return true;
+  };
+  const size_t first = searched.size();
+  for (const uint64_t number : choices) {
+    Paired* claim = number < first_claim_ ? nullptr : &claims_[number - first_claim_];
+    if (claim == nullptr || claim->hopeless) continue;
+    if (claim->finding.packets > 0) {
+      --claim->finding.packets;
+      return give(*claim);
+    }
+    claim->hopeless = true;
+    searched.push_back(claim);
+  }
+  for (size_t index = first, end = searched.size(); index < end; ++index) {
+    Paired& claim = *searched[index];
+    for (auto event = claim.movable.begin(); event != claim.movable.end();
+         event = claim.movable.upper_bound(*event)) {
+      if (!find_room(*event, searched)) continue;
+      claim.movable.erase(event);
+      return give(claim);
+    }
   }
   return false;
 }
@@ -112,11 +133,12 @@ void LooseEnds::settle(Nanos before, const std::function<void(const Departure&)>
                        const std::function<void(const Claim&)>& take_claim) {
   const Nanos forgotten = before - kPatience - kReach - kSecond;
   for (; !packets_.empty() && packets_.front().latest < before - kPatience; packets_.pop_front()) {
-    packets_.front().marks.reported = pair(Event(packets_.front()));
+    packets_.front().marks.reported = pair(packets_.front());
     take_packet(packets_.front());
   }
   for (; !claims_.empty() && claims_.front().verdict.last_time < forgotten; claims_.pop_front()) {
     if (claims_.front().finding.packets > 0) take_claim(claims_.front());
+    ++first_claim_;
   }
   while (!doubted_.empty() && doubted_.front().verdict.last_time < forgotten) doubted_.pop_front();
   while (!ranged_.empty() && ranged_.front().last_time < forgotten) ranged_.pop_front();

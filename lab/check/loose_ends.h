@@ -2,7 +2,7 @@
 
 #include <deque>
 #include <functional>
-#include <variant>
+#include <set>
 
 #include "lab/check/departures.h"
 #include "lab/path/path.h"
@@ -42,11 +42,11 @@ class LooseEnds {
   // finding's range, or such a block begins its own. A block in between need not be a candidate.
   bool add(const Verdict& verdict, uint64_t connection);
 
-  void add(Claim claim);
+  void add(Claim claim) { claims_.push_back({std::move(claim)}); }
   void add(const Departure& unreported) { packets_.push_back(unreported); }
 
   // Returns whether a claim tells of it. Call it once every verdict within its reach has been judged.
-  bool pair(const Injection& unreported) { return pair(Event(unreported)); }
+  bool pair(const Injection& unreported);
 
   // All that concerns packets before this time has been added. Hands over each packet, marked as reported if
   // a claim tells of it, and later each claim that is still unexplained.
@@ -59,18 +59,17 @@ class LooseEnds {
     uint64_t connection = 0;
   };
 
-  using Event = std::variant<Departure, Injection>;
+  using Choices = std::vector<uint64_t>;  // The numbers of the claims that one event fits.
 
   struct Paired : Claim {
-    std::vector<Event> events;
-    uint64_t searched = 0;  // In that round of searches.
+    std::multiset<Choices> movable;  // Its events that fit other claims too.
+    bool hopeless = false;           // It is full, and so is every claim that its events could move on to.
   };
 
-  bool may_lie_in(const Departure& packet, const Verdict& told) const;
-  bool fits(const Departure& packet, Claim& claim) const;
-  bool fits(const Injection& injection, Claim& claim) const;
-  bool pair(const Event& event);
-  bool find_room(const Event& event);
+  std::vector<const Verdict*> homes_of(const Departure& packet) const;
+  bool pair(const Departure& packet);
+  bool place(const Choices& choices);
+  bool find_room(const Choices& choices, std::vector<Paired*>& searched);
 
   const PathSettings& path_;
   uint64_t flow_mask_;
@@ -78,7 +77,7 @@ class LooseEnds {
   std::deque<Verdict> ranged_;   // Those whose ranges reach past them.
   std::deque<Paired> claims_;
   std::deque<Departure> packets_;
-  uint64_t round_ = 1;  // A claim that had no room has none until the pairs change.
+  uint64_t first_claim_ = 0;  // The number of the oldest.
 };
 
 }  // namespace cw::lab
