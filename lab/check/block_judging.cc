@@ -27,9 +27,10 @@ bool dates(const Verdict& verdict, const LongHold& hold) {
   return verdict.flow == kStrayFlow && distance_from(verdict, hold.until) < kReturnReach;
 }
 
-// It fits any packet around it, and must not take another verdict's. So it waits among the loose ends.
+// It may fit several packets around it, and must not take another verdict's. So it waits among the loose
+// ends.
 bool is_vague(const Verdict& verdict, const Finding& finding) {
-  return verdict.flow == kStrayFlow && !finding.connection;
+  return verdict.flow == kStrayFlow && (!finding.connection || !finding.others.empty());
 }
 
 bool tampered_after(const Departure& packet, const LongHold& hold) {
@@ -243,7 +244,7 @@ bool ChainChecker::check_findings(const Reading& reading) {
     }
   };
   settle_each([&](Finding stated) {
-    stated.others.clear();
+    if (!is_vague(verdict, stated)) stated.others.clear();
     return explain(verdict, stated, suspects);
   });
   settle_each([&](const Finding& finding) { return explain_as_injected(verdict, finding); });
@@ -251,7 +252,7 @@ bool ChainChecker::check_findings(const Reading& reading) {
   settle_each(
       [&](const Finding& finding) { return explain_as_pairs(verdict, finding, suspects, finding.packets); });
   settle_each([&](const Finding& finding) {
-    return finding.others.empty() ? 0 : explain(verdict, finding, suspects);
+    return finding.others.empty() || is_vague(verdict, finding) ? 0 : explain(verdict, finding, suspects);
   });
   if (findings.empty()) violation("false_tampered", verdict, "it has no finding");
   std::erase_if(findings, [](const Finding& finding) { return finding.packets == 0; });

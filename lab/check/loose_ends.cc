@@ -62,6 +62,7 @@ std::vector<const Verdict*> LooseEnds::homes_of(const Departure& packet) const {
 
 bool LooseEnds::pair(const Departure& packet) {
   std::optional<std::vector<const Verdict*>> homes;
+  std::vector<Paired*> near;
   Choices choices;
   for (size_t index = 0; index < claims_.size(); ++index) {
     Paired& claim = claims_[index];
@@ -74,28 +75,32 @@ bool LooseEnds::pair(const Departure& packet) {
       return in_range(told, *home) || !same_flow(told, *home);
     };
     if (packet.marks.judged && std::ranges::none_of(*homes, may_stand_for)) continue;
-    claim.touched = true;
+    near.push_back(&claim);
     if (describes(claim.finding, packet, path_)) choices.push_back(first_claim_ + index);
   }
-  return place(choices);
+  return place(choices, near);
 }
 
 bool LooseEnds::pair(const Injection& unreported) {
+  std::vector<Paired*> near;
   Choices choices;
   for (size_t index = 0; index < claims_.size(); ++index) {
     Paired& claim = claims_[index];
     if (!within_reach(unreported, claim.verdict) || !names(claim.finding, unreported.connection)) continue;
-    claim.touched = true;
+    near.push_back(&claim);
     if (describes(claim.finding, Kind::kInject, unreported.hop, path_))
       choices.push_back(first_claim_ + index);
   }
-  return place(choices);
+  return place(choices, near);
 }
 
 // No claim ever gains room, so those of a search that failed need never be searched again.
-bool LooseEnds::place(const Choices& choices) {
+bool LooseEnds::place(const Choices& choices, const std::vector<Paired*>& near) {
   std::vector<Paired*> searched;
-  if (!find_room(choices, searched)) return false;
+  if (!find_room(choices, searched)) {
+    for (Paired* claim : near) claim->touched = true;
+    return false;
+  }
   for (Paired* claim : searched) claim->hopeless = false;
   return true;
 }
@@ -112,6 +117,7 @@ bool LooseEnds::find_room(const Choices& choices, std::vector<Paired*>& searched
     if (claim == nullptr || claim->hopeless) continue;
     if (claim->finding.packets > 0) {
       --claim->finding.packets;
+      claim->touched = true;
       return give(*claim);
     }
     claim->hopeless = true;

@@ -68,7 +68,7 @@ class LooseEnds {
 
   std::vector<const Verdict*> homes_of(const Departure& packet) const;
   bool pair(const Departure& packet);
-  bool place(const Choices& choices);
+  bool place(const Choices& choices, const std::vector<Paired*>& near);
   bool find_room(const Choices& choices, std::vector<Paired*>& searched);
 
   const PathSettings& path_;

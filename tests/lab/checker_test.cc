@@ -371,6 +371,23 @@ TEST_F(CheckerTest, MovesAnEventOnToMakeRoomForOneThatFitsOnlyItsFinding) {
   EXPECT_THAT(check().examples, IsEmpty());
 }
 
+TEST_F(CheckerTest, LetsNoStraysListedKindTakeThePacketThatTheNextStrayStates) {
+  inject_near(150);
+  befall(250, Fate::kModified, 3);
+  verdict_of(150).outcome = verdict_of(250).outcome = Outcome::kUnverifiable;
+  std::vector strays{verdict_of(150), verdict_of(250)};
+  for (const size_t index : {0, 1}) {
+    strays[index].flow = kStrayFlow;
+    strays[index].block = index;
+    strays[index].packets = 0;
+    strays[index].outcome = Outcome::kTampered;
+  }
+  strays[0].findings = {{Kind::kInject, 1, "dpi>exit", connection_of(0), {{Kind::kModify, "dpi>exit"}}}};
+  strays[1].findings = {{Kind::kModify, 1, "dpi>exit", connection_of(0)}};
+  verdicts_.insert(verdicts_.begin() + place_of(301), strays.begin(), strays.end());
+  EXPECT_THAT(check().examples, IsEmpty());
+}
+
 TEST_F(CheckerTest, KeepsAVagueFindingUntilItsInjectionIsSettled) {
   inject_near(250);
   accuse(250, Kind::kInject, "dpi>exit");
