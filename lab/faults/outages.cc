@@ -54,13 +54,10 @@ void Outages::check(const Chain& chain, const PacketTruth& packet) {
 
   const bool lost = packet.fate == Fate::kLostByTap;
   if (lost && packet.departed != 0) return violation("traffic_lost", "vanished past the tagger");
-  for (Spell& spell : spells_[chain.taps.front()]) {
-    if (packet.sent < spell.from - kOneHold || packet.sent >= spell.to) continue;
+  for (const Spell& spell : spells_[chain.taps.front()]) {
+    if (packet.sent < spell.from - kStillHolding || packet.sent >= spell.to) continue;
     if (!lost && (packet.sent > spell.to - kLongestTrip || packet.departed < spell.to)) return;
-    if (packet.sent < spell.from + kOneHold) return void(++tally_.checked["held_at_a_stop"]);
-    if (!spell.late_hold) spell.late_hold = packet.sent;
-    if (packet.sent < spell.dead_from && std::abs(packet.sent - *spell.late_hold) < kOneHold)
-      return void(++tally_.checked["held_after_a_stop"]);
+    if (packet.sent < spell.from + kStillHolding) return void(++tally_.checked["held_at_a_stop"]);
     return lost ? violation("traffic_lost", "vanished in a tagger that had stopped before")
                 : violation("traffic_stopped", "waited for its tagger to come back");
   }

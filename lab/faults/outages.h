@@ -13,10 +13,9 @@ namespace cw::lab {
 // clean which a dead tap let pass. It reads no clock, and may be called from any thread.
 class Outages {
  public:
-  // A kernel program knows that its tagger has stopped only once a held packet is overdue. So each stop may
-  // cost one hold's packets, whenever that hold comes. They are sent within this time: `max_delay`, with room
-  // for a slow signal or source.
-  static constexpr Nanos kOneHold = 100 * kMillisecond;
+  // A stopped tagger's kernel program diverts packets until its lease of 0.1 s ends. The rest is for the
+  // signal.
+  static constexpr Nanos kStillHolding = 250 * kMillisecond;
 
   // A packet takes less than this to pass every tap, unless it waits for one.
   static constexpr Nanos kLongestTrip = 500 * kMillisecond;
@@ -39,7 +38,6 @@ class Outages {
     Nanos from = 0;
     Nanos dead_from = kForever;
     Nanos to = kForever;
-    std::optional<Nanos> late_hold;  // When a packet was sent that the tagger held after it had stopped.
   };
 
   struct Chain {

@@ -37,11 +37,11 @@ Result<std::unique_ptr<Provoker>> Provoker::open(const Plan& plan, size_t server
   auto socket = io::UdpSocket::open(on_wires ? "0.0.0.0:0" : plan.settings.nodes[taps.front()].address(0));
   if (!socket) return socket.error();
   std::unique_ptr<Provoker> provoker(new Provoker(std::move(*socket)));
-  for (size_t tap = 0; tap < taps.size(); ++tap) {
+  for (size_t tap = on_wires ? 1 : 0; tap < taps.size(); ++tap) {
     const node::NodeSettings& node = plan.settings.nodes[taps[tap]];
-    const auto endpoint = io::Endpoint::resolve(
-        on_wires ? format_host_port(plan.stage_address(server, tap == 0 ? 0 : function_stage(tap - 1)))
-                 : node.address(node.packet_port));
+    const auto endpoint =
+        io::Endpoint::resolve(on_wires ? format_host_port(plan.stage_address(server, function_stage(tap - 1)))
+                                       : node.address(node.packet_port));
     if (!endpoint) return endpoint.error();
     provoker->taps_.push_back(*endpoint);
   }

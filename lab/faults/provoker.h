@@ -10,7 +10,7 @@ namespace cw::lab {
 // Does all through a run what a link or a neighbour might, to make one server's taps report lapses that would
 // cover its tampering. It sends each tap datagrams with wrong checksums and bursts of junk, and it has a
 // chain whose next hop no tap can send to. None of that displaces a packet, so none of it may excuse one.
-// Taps in the kernel send nothing, and get the rest down each of the server's wires.
+// Taps in the kernel send nothing. Its witnesses and its exit get the rest down their wires.
 class Provoker {
  public:
   static constexpr const char* kTenant = "nuisance";

@@ -21,8 +21,9 @@ io::Descriptor threads_namespace() {
 Result<io::Descriptor> enter_new_namespace() {
   if (unshare(CLONE_NEWNET) != 0)
     return fail(Code::kIo, "cannot make a network namespace: {}", std::generic_category().message(errno));
-  for (const auto& [name, value] : {std::pair("ip_forward", 1), std::pair("conf/all/rp_filter", 0),
-                                    std::pair("conf/default/rp_filter", 0)}) {
+  for (const auto& [name, value] :
+       {std::pair("ip_forward", 1), std::pair("conf/all/accept_local", 1), std::pair("conf/all/rp_filter", 0),
+        std::pair("conf/default/rp_filter", 0)}) {
     if (!(std::ofstream(fmt::format("/proc/sys/net/ipv4/{}", name)) << value << std::flush))
       return fail(Code::kIo, "cannot set {} in a new network namespace", name);
   }

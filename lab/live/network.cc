@@ -64,7 +64,7 @@ Status Network::make_wires() {
   std::string addresses;
   for (size_t server = 0; server < plan_.servers.size(); ++server) {
     if (plan_.servers[server].host != host_) continue;
-    for (Wire wire{server}; wire.number < plan_.taps(); ++wire.number)
+    for (Wire wire{server}; wire.number <= plan_.taps(); ++wire.number)
       veths.push_back({wire.device(), wire.switch_address(), wire.far_address()});
     addresses +=
         fmt::format("address add {}/32 dev {}\n", Wire{server}.servers_address(), Wire{server}.device());
@@ -125,18 +125,20 @@ Result<StageSockets> Network::open(size_t server, Stage stage, bool any_port) co
   StageSockets sockets{std::move(*in)};
   if (!wires_ || !Wire::is_at_far_end(stage)) return sockets;
 
-  if (stage == 0 || stage == sink_stage(plan_.path.functions.size())) {
-    auto out = open_at({Wire{server}.servers_address(), 0}, false);
+  const bool source = stage == sink_stage(plan_.path.functions.size());
+  const Wire wire = source ? Wire{server} : Wire::of(server, stage);
+  if (source || stage == 0) {
+    auto out = open_at({source ? wire.far_address() : wire.switch_address(), 0}, source);
     if (!out) return out.error();
     sockets.other_out = std::move(*out);
-    return sockets;
+    if (!source) return sockets;
   }
 
-  // Whatever a function sends goes up its own wire.
+  // Whatever a source or function sends goes up its own wire.
   const Namespace::Visit visit(wires_->far);
-  const std::string device = Wire::of(server, stage).device();
+  const std::string device = wire.device();
   const uint32_t index = htonl(if_nametoindex(device.c_str()));
-  if (setsockopt(sockets.in.sending_fd(), SOL_IP, IP_UNICAST_IF, &index, sizeof index) != 0)
+  if (setsockopt(sockets.out().sending_fd(), SOL_IP, IP_UNICAST_IF, &index, sizeof index) != 0)
     return fail(Code::kIo, "cannot send on {}: {}", device, std::generic_category().message(errno));
   return sockets;
 }

@@ -8,7 +8,7 @@ namespace cw::lab {
 // What carries the packets of one host's part of a plan. For inline taps that is the machine's own network.
 //
 // For taps in the kernel it is two new namespaces, joined by the wires of wires.h. One is the switch, which
-// has the nodes and the links; the other has the functions and sinks. The switches of a fleet are
+// has the nodes and the links; the other has the sources, functions and sinks. The switches of a fleet are
 // joined by a VXLAN device, whose socket is all that the machine's own network sees of them.
 class Network {
  public:

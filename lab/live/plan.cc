@@ -46,8 +46,7 @@ class Builder {
       return add_node(fmt::format("{}-{}", server.name, job), role, host, server.name);
     };
     server.taps.push_back(add("tagger", Role::kTagger));
-    if (plan_.shape.inline_taggers)
-      plan_.settings.nodes.back().listen = "0.0.0.0";  // So that it can send down its wire.
+    if (plan_.shape.inline_taggers) plan_.settings.nodes.back().listen = "0.0.0.0";  // On its wire too.
     for (const FunctionSettings& function : plan_.path.functions)
       server.taps.push_back(add(function.name, Role::kWitness));
     server.taps.push_back(add("exit", Role::kExit));
@@ -126,6 +125,8 @@ std::string next_address(const Plan& plan, const ChainPlan& chain, Stage stage) 
   if (shape.untapped || (shape.attach == Attach::kKernel && !(source && shape.inline_taggers)))
     return stage_address(plan, chain, source ? 0 : stage + 1);
   const node::NodeSettings& tap = tap_node(plan, chain, tap_after(plan, stage));
+  if (shape.inline_taggers)
+    return format_host_port({Wire{chain.servers[0]}.switch_address(), tap.packet_port});
   return tap.address(source || is_link(stage) ? tap.packet_port : tap.return_port);
 }
 
@@ -194,7 +195,8 @@ void Plan::set_points(pb::ChainSpec& spec, std::span<const size_t> servers,
   if (shape.inline_taggers) {
     spec.mutable_functions(0)->set_via(format_host_port({stage_address(servers[0], 0).host, port_of(0)}));
   } else {
-    set(*spec.mutable_tagger_at(), before(0));
+    set(*spec.mutable_tagger_at(),
+        format_point({Wire{servers[0]}.device(), Point::Direction::kRx, port_of(0)}));
   }
   for (size_t i = 0; i < functions; ++i) {
     set(*spec.mutable_functions(i)->mutable_enters(), before(function_stage(i)));

@@ -60,8 +60,8 @@ TEST(Plan, SendsTrainsOnlyToBusyTaps) {
 TEST(Shifts, HoldEachStageOnceAndKeepTheLastLinksApart) {
   for (const double rate : {0.0, 84'000.0, 2e6}) {
     const Plan plan = local_plan(7, {.chains = 134, .rate = rate, .trains_from = kReferenceTrainsFrom});
-    std::vector<StationSettings> stations;
-    for (size_t server = 0; server < 7; ++server) stations.push_back(*plan.station(server));
+    std::vector<StationSettings> stations(7);
+    for (size_t server = 0; server < 7; ++server) stations[server] = *plan.station(server);
     std::multiset<std::pair<size_t, Stage>> stages;
     const std::vector<ShiftPlan> shifts = plan_shifts(stations, 0, 2);
     for (const ShiftPlan& shift : shifts) {

@@ -72,15 +72,12 @@ TEST_F(OutagesTest, LetATaggerLoseOnlyWhatItMayHaveHeld) {
   EXPECT_EQ(violations(), (Counts{{"traffic_lost", 1}}));
 }
 
-TEST_F(OutagesTest, LetAPausedTaggerKeepOnlyOneHoldsPackets) {
+TEST_F(OutagesTest, LetOnlyHeldPacketsWaitForAPausedTagger) {
   stop("tagger", false);
-  pass(kMeanwhile, kBack + 1);
-  lose_in_tagger(kMeanwhile + kMillisecond);
-  EXPECT_EQ(outages_.tally().checked.at("held_after_a_stop"), 2);
+  pass(kStopped - kMillisecond, kBack + 1);
   EXPECT_EQ(violations(), Counts());
-  pass(kMeanwhile + 200 * kMillisecond, kBack + 1);
-  lose_in_tagger(kMeanwhile + 200 * kMillisecond);
-  EXPECT_EQ(violations(), (Counts{{"traffic_lost", 1}, {"traffic_stopped", 1}}));
+  pass(kMeanwhile, kBack + 1);
+  EXPECT_EQ(violations(), (Counts{{"traffic_stopped", 1}}));
 }
 
 TEST_F(OutagesTest, AllowNothingCleanThatADeadTapLetPass) {
