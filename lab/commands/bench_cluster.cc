@@ -10,7 +10,7 @@ namespace {
 // wait for a core, so a smaller machine gets a far lighter load.
 constexpr size_t kCoresPerServer = 10;
 constexpr double kBusyServerRate = 300'000;
-constexpr double kSmallMachineRatePerCore = 10'000;
+constexpr double kSmallMachineRatePerCore = 5'000;
 
 double default_rate() {
   const size_t busy_servers = usable_cores() / kCoresPerServer;
