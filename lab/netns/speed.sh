@@ -50,7 +50,7 @@ inside firewall nft delete table inet firewall
 inside firewall nft -f "$here/firewall.nft"
 inside firewall nft insert rule inet firewall forward icmp type echo-request accept
 sed '/^allow/d' "$here/watched.toml" >cluster.toml
-start_ips_and_servers
+start_ips_and_servers --merged
 
 for ((round = 0; round < ${2:-3}; ++round)); do
   measure untapped

@@ -20,7 +20,7 @@ findings() { verdicts '[.[].findings[]?]'; }
 start_everything() {
   "$here/network.sh" watched "$prefix"
   cp "$here/watched.toml" cluster.toml
-  start_ips_and_servers
+  start_ips_and_servers --merged
   start_cluster
   await_kernel_taps
   for tap in "${taps[@]}"; do await "$tap" healthy "$tap"; done

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <linux/if_packet.h>
 #include <net/if.h>
+#include <netinet/udp.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
@@ -38,7 +39,6 @@ struct Offload {
 
 constexpr Offload kUnfinishedUdp{1, 0, 0, 0, kUdpAt, 6};
 constexpr Offload merged_tcp(uint16_t size) { return {1, 1, kUdpAt + packet::kTcpSize, size, kUdpAt, 16}; }
-constexpr Offload train_of(uint16_t size) { return {1, 5, kTunnelHeaders, size, kUdpAt, 6}; }
 
 std::vector<std::string> in_hex(const std::vector<Packet>& packets) {
   std::vector<std::string> texts;
@@ -111,6 +111,17 @@ class WatcherTest : public InOwnNetwork {
         << errno;
   }
 
+  // Linux 6.1 takes a train only from a UDP socket.
+  void send_train(const Packet& datagrams, int each) {
+    if (udp.get() < 0) {
+      OwnNetwork::run("ip address add 192.0.2.8/24 dev a && ip neighbour add 192.0.2.9 lladdr 02:00:00:00:00:09 dev a");
+      udp = io::Descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+    }
+    setsockopt(udp.get(), SOL_UDP, UDP_SEGMENT, &each, sizeof each);
+    const io::Endpoint to = *io::Endpoint::resolve("192.0.2.9:4789");
+    ASSERT_EQ(sendto(udp.get(), datagrams.data(), datagrams.size(), 0, reinterpret_cast<const sockaddr*>(&to.address), to.size()), datagrams.size());
+  }
+
   void drain() {
     while (!watcher->drain(sink)) {
     }
@@ -150,6 +161,7 @@ class WatcherTest : public InOwnNetwork {
   }
 
   io::Descriptor raw{socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0)};
+  io::Descriptor udp{-1};
   std::unique_ptr<Watcher> watcher;
   RecordingSink sink;
 };
@@ -266,7 +278,7 @@ TEST_F(WatcherTest, FindsEachChainsDatagramsInATrain) {
     train.insert(train.end(), datagram.begin(), datagram.end());
     if (vni != 9) wanted.push_back(datagram);
   }
-  send(unfinished(udp_frame(train)), train_of(wanted[0].size()));
+  send_train(train, wanted[0].size());
   expect_on_both_sides(wanted);
 }
 
@@ -292,7 +304,7 @@ TEST_F(WatcherTest, AFloodIsCountedExactlyAndCostsAnotherChainNothing) {
   for (int i = 0; i < 10; ++i) train.insert(train.end(), datagram.begin(), datagram.end());
   for (int i = 0; i < 50; ++i) {
     for (int j = 0; j < 10; ++j) send(udp_frame(datagram));
-    send(unfinished(udp_frame(train)), train_of(datagram.size()));
+    send_train(train, datagram.size());
     send(udp_frame(in_vxlan(numbered_frame(i), 2)));
   }
   drain();
