@@ -128,7 +128,7 @@ fetch_and_be_refused() {
     if inside client curl -s --noproxy '*' --max-time 5 "http://$server:23"; then return 1; fi
     send 2323 "refused $i"
     send 6090 "ATTACK $i"
-    inside client ping -nq -c 1 -s 4000 "198.51.100.$((10 + i))" >/dev/null
+    inside client ping -nq -c 1 -w 30 -s 4000 "198.51.100.$((10 + i))" >/dev/null
   done
 }
 
