@@ -20,7 +20,7 @@ cp "$package" system/root/chainwitness.deb
 cp "$inside" system/root/inside.sh
 chroot system apt-get -qq update
 chroot system env DEBIAN_FRONTEND=noninteractive apt-get -qq install --yes --no-install-recommends \
-  /root/chainwitness.deb >install.log
+  /root/chainwitness.deb iproute2 >install.log
 cat >system/etc/systemd/system/inside.service <<'END'
 [Unit]
 After=multi-user.target

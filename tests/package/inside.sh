@@ -47,6 +47,24 @@ crash_often() {
   done
 }
 
+# The unit's capabilities are enough for taps in the kernel, and this kernel takes their programs.
+expect_kernel_taps() {
+  ip link add name near up type veth peer name far
+  ip link set far up
+  ip address add 192.0.2.1/24 dev near
+  ip neighbour add 192.0.2.2 lladdr 02:00:00:00:00:02 dev near
+  eventually chainwitness chain add watched --tenant default --vni 200 --max-delay 20ms \
+    --tagger tagger-1 --tagger-at near:tx:4789 --exit exit-1 --exit-at far:rx:4789
+  eventually is_watched
+  eventually chainwitness chain remove watched
+  echo "ok: taps in the kernel, on Linux $(uname -r)"
+}
+
+is_watched() {
+  chainwitness-lab send --tagger 192.0.2.2:4789 --vni 200 --rate 150 --seconds 10
+  chainwitness observe watched --all --json >watched && grep -q '"verdict":"clean"' watched
+}
+
 first_boot() {
   systemd-analyze verify chainwitness.service chainwitness@tagger-1.service
   systemctl enable --now chainwitness
@@ -57,6 +75,7 @@ first_boot() {
   chainwitness chain list --toml | sed '/^max_delay/d; $a max_delay = "20ms"' >chains.toml
   eventually chainwitness chain apply chains.toml
   expect_main_job "chainwitness.service"
+  expect_kernel_taps
   crash_often chainwitness
   expect_main_job "after crashes"
 
