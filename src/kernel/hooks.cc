@@ -74,12 +74,19 @@ void Hooks::remove(const Hook& hook) {
   hooks_.erase(hook);
 }
 
-// What the news says does not matter, so none is missed if the socket has overflowed. All are detached
-// before any is attached, since two interfaces may have swapped their names.
+// A failed attempt to attach makes and removes a filter chain, which must not cause another attempt.
+bool Hooks::read_news() const {
+  bool any = false;
+  for (nlmsghdr news{}; recv(changes_.get(), &news, sizeof news, 0) >= 0 || errno == ENOBUFS; news = {})
+    any |= news.nlmsg_type != RTM_NEWCHAIN && news.nlmsg_type != RTM_DELCHAIN;
+  return any;
+}
+
+// It checks every hook, so it misses nothing if the socket has overflowed. All are detached before any is
+// attached, since two interfaces may have swapped their names.
 std::vector<Hooks::Hook> Hooks::mend() {
-  while (recv(changes_.get(), nullptr, 0, MSG_TRUNC) >= 0 || errno == ENOBUFS) {
-  }
   std::vector<Hook> off;
+  if (!read_news()) return off;
   for (auto& [hook, state] : hooks_) {
     if (is_attached(hook, state)) continue;
     detach(std::exchange(state.index, 0), hook.direction);

@@ -48,6 +48,7 @@ class Hooks {
 
   Hooks(Program program, uint32_t handle, uint16_t priority, io::Descriptor changes);
 
+  bool read_news() const;
   Result<int> find_interface(const std::string& name) const;
   void attach(const Hook& hook, State& state) const;
   bool is_attached(const Hook& hook, const State& state) const;

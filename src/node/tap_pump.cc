@@ -84,8 +84,8 @@ TapPump::Turn TapPump::turn() {
     if (linked_ != nullptr) run_linked();
     flush(out);
   } while (out.socket != nullptr && !out.socket->drained() && returned < entered);
-  const bool ring_drained = watcher_ == nullptr || drain_ring();
-  return {entered + returned, ring_drained && std::ranges::all_of(sockets_, &io::UdpSocket::drained)};
+  ring_drained_ = watcher_ == nullptr || drain_ring();
+  return {entered + returned, ring_drained_ && std::ranges::all_of(sockets_, &io::UdpSocket::drained)};
 }
 
 bool TapPump::drain_ring() {

@@ -43,7 +43,9 @@ class TapPump : private tap::Outlet, private kernel::Sink {
 
   // Takes in one batch and what has come back from functions, does what is due, and sends.
   Turn turn();
-  Nanos next_deadline() const { return std::min(tap_->next_deadline(), linked_deadline_); }
+
+  // It has passed if a pull has left the ring half read, since the kernel may not wake anyone for the rest.
+  Nanos next_deadline() const { return ring_drained_ ? std::min(tap_->next_deadline(), linked_deadline_) : 0; }
 
   // Until an address is given here, sending to it fails.
   void set_endpoint(const std::string& address, const io::Endpoint& endpoint);
@@ -111,6 +113,7 @@ class TapPump : private tap::Outlet, private kernel::Sink {
   std::vector<Bytes> entered_;
   std::vector<Bytes> leaving_;
 
+  bool ring_drained_ = true;
   bool at_held_frame_ = false;  // The ring's last drain stopped there.
   bool in_trains_ = false;      // The batch in hand came in messages that are worth sending on as they are.
   PumpStats stats_;

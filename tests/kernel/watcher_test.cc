@@ -42,6 +42,7 @@ constexpr Offload merged_tcp(uint16_t size) { return {1, 1, kUdpAt + packet::kTc
 
 std::vector<std::string> in_hex(const std::vector<Packet>& packets) {
   std::vector<std::string> texts;
+  texts.reserve(packets.size());
   for (const Packet& one : packets) texts.push_back(format_hex(std::string(one.begin(), one.end())));
   return texts;
 }
@@ -245,8 +246,8 @@ TEST_F(WatcherTest, CutsAMergedFrameAsTheKernelDoes) {
 TEST_F(WatcherTest, CutsWhatTheReceiverMerged) {
   OwnNetwork::run("ethtool -K a tso off >/dev/null && ethtool -K b gro on");
   watcher->set_chain(chain(1));
-  std::vector<Packet> wire;
-  for (size_t at = 0; at < 20; ++at) wire.push_back(in_vxlan(stream_frame(at * 1000, 1000, at), 1));
+  std::vector<Packet> wire(20);
+  for (size_t at = 0; at < wire.size(); ++at) wire[at] = in_vxlan(stream_frame(at * 1000, 1000, at), 1);
   send(unfinished(stream_frame(0, 20'000, 0)), merged_tcp(1000));
   expect_on_both_sides(wire);
 }
@@ -357,7 +358,7 @@ TEST_F(WatcherTest, IsBlindWhileAnInterfaceIsMissing) {
 TEST_F(WatcherTest, IsBlindForAsLongAsItsProgramWasOff) {
   watcher->set_chain(chain(1));
   for (const char* change :
-       {"tc qdisc delete dev a clsact", "tc filter delete dev a egress",
+       {"tc qdisc delete dev a clsact", "tc filter delete dev a egress", "tc chain delete dev a egress chain 0",
         "ip link delete dev a && ip link add name a type veth peer name b && ip link set dev a up",
         "ip link set dev a down && ip link set dev a name c && ip link add name a up type veth peer name "
         "e"}) {

@@ -92,6 +92,17 @@ TEST_F(WatchedPumpTest, ALogThatIsCalledCompleteHasAllThatWaitedInTheRing) {
   EXPECT_EQ(pump->stats().sent + pump->stats().send_failures, 0);
 }
 
+// A pull takes turns on another thread, and may use up the one wake-up that the kernel gives.
+TEST_F(WatchedPumpTest, ItsNextTurnIsDueWhileTheRingIsHalfRead) {
+  start();
+  for (size_t number = 0; number <= kernel::Reader::kBatch; ++number) send(kEnters, kernel::numbered_frame(number));
+  EXPECT_FALSE(pump->turn().drained);
+  EXPECT_LE(pump->next_deadline(), io::monotonic_now());
+  while (!pump->turn().drained) {
+  }
+  EXPECT_EQ(pump->next_deadline(), kForever);
+}
+
 TEST_F(WatchedPumpTest, ItsSocketTakesNothingForSuchAChain) {
   start();
   send(kInline, kernel::numbered_frame(1));
