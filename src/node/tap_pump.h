@@ -45,7 +45,9 @@ class TapPump : private tap::Outlet, private kernel::Sink {
   Turn turn();
 
   // It has passed if a pull has left the ring half read, since the kernel may not wake anyone for the rest.
-  Nanos next_deadline() const { return ring_drained_ ? std::min(tap_->next_deadline(), linked_deadline_) : 0; }
+  Nanos next_deadline() const {
+    return ring_drained_ ? std::min(tap_->next_deadline(), linked_deadline_) : 0;
+  }
 
   // Until an address is given here, sending to it fails.
   void set_endpoint(const std::string& address, const io::Endpoint& endpoint);

@@ -115,12 +115,15 @@ class WatcherTest : public InOwnNetwork {
   // Linux 6.1 takes a train only from a UDP socket.
   void send_train(const Packet& datagrams, int each) {
     if (udp.get() < 0) {
-      OwnNetwork::run("ip address add 192.0.2.8/24 dev a && ip neighbour add 192.0.2.9 lladdr 02:00:00:00:00:09 dev a");
+      OwnNetwork::run(
+          "ip address add 192.0.2.8/24 dev a && ip neighbour add 192.0.2.9 lladdr 02:00:00:00:00:09 dev a");
       udp = io::Descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
     }
     setsockopt(udp.get(), SOL_UDP, UDP_SEGMENT, &each, sizeof each);
     const io::Endpoint to = *io::Endpoint::resolve("192.0.2.9:4789");
-    ASSERT_EQ(sendto(udp.get(), datagrams.data(), datagrams.size(), 0, reinterpret_cast<const sockaddr*>(&to.address), to.size()), datagrams.size());
+    ASSERT_EQ(sendto(udp.get(), datagrams.data(), datagrams.size(), 0,
+                     reinterpret_cast<const sockaddr*>(&to.address), to.size()),
+              datagrams.size());
   }
 
   void drain() {
@@ -358,7 +361,8 @@ TEST_F(WatcherTest, IsBlindWhileAnInterfaceIsMissing) {
 TEST_F(WatcherTest, IsBlindForAsLongAsItsProgramWasOff) {
   watcher->set_chain(chain(1));
   for (const char* change :
-       {"tc qdisc delete dev a clsact", "tc filter delete dev a egress", "tc chain delete dev a egress chain 0",
+       {"tc qdisc delete dev a clsact", "tc filter delete dev a egress",
+        "tc chain delete dev a egress chain 0",
         "ip link delete dev a && ip link add name a type veth peer name b && ip link set dev a up",
         "ip link set dev a down && ip link set dev a name c && ip link add name a up type veth peer name "
         "e"}) {

@@ -95,7 +95,8 @@ TEST_F(WatchedPumpTest, ALogThatIsCalledCompleteHasAllThatWaitedInTheRing) {
 // A pull takes turns on another thread, and may use up the one wake-up that the kernel gives.
 TEST_F(WatchedPumpTest, ItsNextTurnIsDueWhileTheRingIsHalfRead) {
   start();
-  for (size_t number = 0; number <= kernel::Reader::kBatch; ++number) send(kEnters, kernel::numbered_frame(number));
+  for (size_t number = 0; number <= kernel::Reader::kBatch; ++number)
+    send(kEnters, kernel::numbered_frame(number));
   EXPECT_FALSE(pump->turn().drained);
   EXPECT_LE(pump->next_deadline(), io::monotonic_now());
   while (!pump->turn().drained) {
