@@ -126,6 +126,7 @@ void Nemesis::pause() {
   const Nanos time = duration();
   const bool in_a_turn = control::is_tap(node.spec.role()) && dice_.chance(0.4);
   in_a_turn ? process.program<lab::SimTap>()->pause_in_a_turn(process.now() + time / 2) : process.pause();
+  for (Cluster::Chain& chain : cluster_.chains()) chain.path.note_pause(process, time);
   later(time, [&process] { process.resume(); });
   note(in_a_turn ? "pause_in_a_turn" : "pause",
        fmt::format("{} for {}", node.spec.name(), format_duration(time)));

@@ -78,6 +78,15 @@ class Auditor {
   auto all_blocks() const { return std::views::iota(size_t{0}, verdicts_.size()); }
   bool may_have_been_blind(Nanos time) const { return time <= history_.last_blindness + kLongestWait; }
 
+  // Whether an extra packet may be one that was sent while a tap was blind.
+  bool may_be_from_blindness(Nanos time) const {
+    Nanos sent_on = history_.last_blindness;
+    for (const auto& [from, to] : history_.pauses) {
+      if (from <= sent_on + kLongestWait) sent_on = std::max(sent_on, to);
+    }
+    return time <= sent_on + kLongestWait;
+  }
+
   void weigh(const Act& act, Told told) {
     if (act.optional) return;
     Audit::Acts& acts = audit_.acts[static_cast<size_t>(act.kind)];
@@ -116,7 +125,8 @@ class Auditor {
     const auto pleads = [&](size_t block) {
       return pleads_blindness(verdicts_[block]) && blocks_.near(act, block, kLongestWait);
     };
-    if (may_have_been_blind(began) && std::ranges::any_of(all_blocks(), pleads)) return true;
+    const bool blind = injected ? may_be_from_blindness(began) : may_have_been_blind(began);
+ if (blind && std::ranges::any_of(all_blocks(), pleads)) return true;
     if (!injected)
       return history_.packets[act.packet].lost_by_tap || history_.packets[act.packet].unlogged ||
              spend_allowance(act);

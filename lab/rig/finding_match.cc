@@ -13,6 +13,13 @@ using Told = FindingMatch::Told;
 constexpr Nanos kInjectionReach = 3 * kSecond;
 constexpr Nanos kCloseBy = 100 * kMillisecond;
 
+// The ways in which acts are dealt to findings. Each gives a valid dealing, so the best one counts.
+struct Order {
+  bool stated_place_first;
+  bool all_at_once;
+  bool halves_last;
+};
+
 class Matcher {
  public:
   Matcher(const History& history, const std::vector<Verdict>& verdicts, const BlockMap& blocks,
@@ -33,17 +40,18 @@ class Matcher {
 
   // Each act gets the finding of its own time before any reaches for a neighbour's, and what findings state
   // comes before what they only list.
-  FindingMatch match() {
+  FindingMatch match(Order order) {
     for (const bool optional_too : {false, true}) {
-      optional_too_ = optional_too;
+      optional_too_ = optional_too || order.all_at_once;
       place_all(states, 0);
       for (const Nanos reach : {kCloseBy, kLongestWait}) {
         place_all(states, reach);
-        for (Claim& claim : claims_) {
-          while (claim.room() > 0 && regroup(claim, reach)) ++claim.regrouped;
-        }
+        if (order.halves_last) continue;
+        if (order.stated_place_first) regroup_all(states, reach);
+        regroup_all(allows, reach);
       }
       place_all(allows, kLongestWait);
+      if (order.halves_last) regroup_all(allows, kLongestWait);
     }
 
     FindingMatch match;
@@ -87,6 +95,12 @@ class Matcher {
     for (size_t act = 0; act < acts_.size(); ++act) list_options(act, fits, reach);
     for (size_t act = 0; act < acts_.size(); ++act) {
       if (claim_of_[act] == nullptr && !halves_[act].any() && in_turn(act)) place(act, ++searches_);
+    }
+  }
+
+  void regroup_all(Fits fits, Nanos reach) {
+    for (Claim& claim : claims_) {
+      while (claim.room() > 0 && regroup(claim, fits, reach)) ++claim.regrouped;
     }
   }
 
@@ -152,7 +166,7 @@ class Matcher {
     return optional_too_ || !(acts_[act].optional || among_copies(acts_[act]));
   }
 
-  std::optional<size_t> find_half(const Claim& claim, bool Halves::* half, Nanos reach) const {
+  std::optional<size_t> find_half(const Claim& claim, bool Halves::* half, Fits fits, Nanos reach) const {
     const Finding& finding = *claim.finding;
     const Kind without = half == &Halves::missing ? Kind::kInject : Kind::kDrop;
     if (finding.kind == without) return std::nullopt;
@@ -163,7 +177,8 @@ class Matcher {
           (finding.connection && *finding.connection != act.connection))
         continue;
       const bool nearby = blocks_.near(act, claim.block, reach);
-      const bool same_place = allows(finding, finding.kind, act.where);
+      const bool same_place = fits(finding, finding.kind, act.where);
+      if (fits == states && !same_place) continue;
       if (!(among_copies(act) ? nearby || in_place(act, claim.block, reach)
                               : nearby && same_place && crowded(act)))
         continue;
@@ -174,10 +189,10 @@ class Matcher {
   }
 
   // Explains one packet of a finding by halves of acts that, together, leave the same evidence.
-  bool regroup(const Claim& claim, Nanos reach) {
+  bool regroup(const Claim& claim, Fits fits, Nanos reach) {
     const Finding& finding = *claim.finding;
-    const auto missing = find_half(claim, &Halves::missing, reach);
-    const auto extra = find_half(claim, &Halves::extra, reach);
+    const auto missing = find_half(claim, &Halves::missing, fits, reach);
+    const auto extra = find_half(claim, &Halves::extra, fits, reach);
     if (!(missing && in_turn(*missing)) && !(extra && in_turn(*extra))) return false;
 
     // A copy that a function blocked or a tap lost, and another that was added, look like a reroute.
@@ -207,7 +222,19 @@ class Matcher {
 
 FindingMatch match_findings(const History& history, const std::vector<Verdict>& verdicts,
                             const BlockMap& blocks, const CopyGroups& copies) {
-  return Matcher(history, verdicts, blocks, copies).match();
+  std::optional<std::pair<size_t, FindingMatch>> best;
+  for (unsigned bits = 0; bits < 6 && (!best || best->first > 0); ++bits) {
+    const Order order{(bits & 1) != 0 && bits < 4, bits % 4 >= 2 || bits == 5, bits >= 4};
+    FindingMatch match = Matcher(history, verdicts, blocks, copies).match(order);
+    size_t flaws = match.unfounded.size();
+    for (size_t act = 0; act < history.acts.size(); ++act) {
+      const Act& each = history.acts[act];
+      const bool may_cancel = each.packet != History::kNoPacket && copies.of(each.packet).may_cancel;
+      flaws += match.acts[act] == Told::kNot && !each.optional && !may_cancel;
+    }
+    if (!best || flaws < best->first) best = {flaws, std::move(match)};
+  }
+  return std::move(best->second);
 }
 
 }  // namespace cw::lab

@@ -58,6 +58,9 @@ struct History {
 
   // No tap was blind after this. Nothing bounds how far back it was, since a verifier may have to read again.
   Nanos last_blindness = kLongAgo;
+
+  // When taps were paused, in order. A packet from a blind time may wait in one, and turn up after it.
+  std::vector<std::pair<Nanos, Nanos>> pauses;
 };
 
 }  // namespace cw::lab

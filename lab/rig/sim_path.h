@@ -71,6 +71,7 @@ class SimPath {
   void set_key(const std::string& key) { digester_ = packet::Digester(*Key::from_bytes(key)); }
 
   // Call it when any tap takes the chain's settings, since it then begins a new log.
+  void note_pause(const sim::Process& process, Nanos time);
   void note_new_log() { history_.last_blindness = now(); }
 
   // The taps' sockets are shared with this chain, so each one's overflows excuse the other's losses.

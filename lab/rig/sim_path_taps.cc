@@ -34,6 +34,10 @@ void SimPath::on_start(const sim::Process& process) {
   for (History::Act& act : history_.acts) act.logged_by &= ~(1U << (place - taps_.begin()));
 }
 
+void SimPath::note_pause(const sim::Process& process, Nanos time) {
+  if (std::ranges::count(taps_, &process, &Place::process) > 0) history_.pauses.emplace_back(now(), now() + time);
+}
+
 // A packet counts as lost by the tap until it comes out.
 void SimPath::enter_tap(size_t place, Side side, Flight flight) {
   if (flight.packet != Flight::kForeign) {

@@ -23,13 +23,12 @@ class Arrears {
     owed_[list[list.end() - 1].digest].push_back(list.end() - 1);
   }
 
-  // The oldest owed packet that a trace, seen by then, can be.
-  const Missing* find(const Trace& trace, Nanos seen) const {
+  // Whether a trace, seen by then, can be the oldest owed packet with its digest.
+  bool owes(const Trace& trace, Nanos seen) const {
     const auto found = owed_.find(trace.digest);
-    if (found == owed_.end()) return nullptr;
+    if (found == owed_.end()) return false;
     const Missing& missing = evidence_.hops[hop_].missing[found->second.front()];
-    return missing.sent <= seen && same_packet(missing, trace, !Layout::is_function(hop_)) ? &missing
-                                                                                           : nullptr;
+    return missing.sent <= seen && same_packet(missing, trace, !Layout::is_function(hop_));
   }
 
   void settle_oldest(Digest digest) {

@@ -18,7 +18,7 @@ bool has_exit_time(const Trace& trace) { return !trace.is(Trace::kMissing | Trac
 Assembler::Assembler(const pb::Chain& chain, const Parts& parts, Nanos wall_offset, FoldBoard* folds)
     : macs_(chain, folds),
       parts_(parts),
-      in_flight_(parts.evidence, parts.copies, [this](Tag tag) { return block_of(tag).home; }),
+      in_flight_(parts.evidence, parts.copies),
       wall_offset_(wall_offset) {}
 
 void Assembler::start(LogId log, RunId first, Nanos since, uint64_t blocks) {
@@ -39,6 +39,7 @@ void Assembler::advance(Nanos through) {
   if (own_.size() <= kCheapSurvey || own_last_ < read_ - kStaleSurvey) survey();
   if (manifests_.empty()) read_ = std::max(read_, through - offset_);
   listed_ = through - offset_;
+  if (manifests_.empty() && through > kLongAgo) in_flight_.forget_before(through);
 }
 
 Nanos Assembler::dealt() const {
@@ -58,13 +59,11 @@ bool Assembler::step() {
       if (sent.empty()) return false;
       read_from_ = std::min(read_from_, entry.first);
       const std::span<const Trace> traces(&sent[sent.head()], sent.front().end - sent.head());
-      note_promotions(entry);  // First, since the run's copies may belong to the groups that this begins.
-      if (!in_flight_.ready(sent.front(), traces)) return false;
+      if (!in_flight_.begin_run(sent.front(), traces)) return false;
       open(entry);
       deal(entry, traces);
       sent.pop_to(sent.front().end);
     } else {
-      note_promotions(entry);
       open(entry);
       macs_.read(entry.manifest, 0, entry.first, entry.last, {});
     }
@@ -76,7 +75,6 @@ bool Assembler::step() {
 }
 
 void Assembler::begin_log(const Entry& entry) {
-  in_flight_.forget();
   Round lost = closing_ ? std::move(closing_->round) : Round();
   const auto add = [&](Open& block) {
     lost.start = std::min(lost.start, block.start);
@@ -118,22 +116,11 @@ Assembler::Open& Assembler::block_of(Tag tag) {
   return own != nullptr ? *own : *pool_;
 }
 
-// A connection that leaves the pool may have copies in both blocks. A second call changes nothing.
-void Assembler::note_promotions(const Entry& entry) {
-  if (!pool_) return;
-  boost::container::small_vector<Tag, 8> promoted;
-  for (const tap::Opened& opened : entry.manifest.opened) {
-    if (opened.block == 0) promoted.push_back(opened.tag);
-  }
-  std::ranges::sort(promoted);
-  if (!promoted.empty()) in_flight_.cut(entry.earliest(entry.first), {promoted.data(), promoted.size()});
-}
-
 void Assembler::open(const Entry& entry) {
   const Nanos start = entry.earliest(entry.first);
   for (const tap::Opened& opened : entry.manifest.opened) {
     Open& block = own_.put(opened.tag, {.last_seen = entry.first,
-                                        .home = {parts_.notebook.new_serial(), opened.flow, opened.block},
+                                        .home = {parts_.notebook.new_serial(), opened.flow, opened.block, entry.id.life},
                                         .start = start,
                                         .began = entry.first});
     if (opened.block == 0 && pool_) parts_.sums.note_cut(in_flight_.last_seen());
@@ -152,7 +139,7 @@ void Assembler::deal(const Entry& entry, std::span<const Trace> traces) {
   const bool had_pool = pool_.has_value();
   if (!had_pool) {
     pool_ = {.last_seen = entry.first,
-             .home = {parts_.notebook.new_serial(), kPoolFlow, next_pool_block_},
+             .home = {parts_.notebook.new_serial(), kPoolFlow, next_pool_block_, entry.id.life},
              .start = segment.first};
   }
   macs_.read(entry.manifest, entry.count, entry.first, entry.last, traces);
@@ -174,8 +161,10 @@ void Assembler::deal(const Entry& entry, std::span<const Trace> traces) {
     if (!guessed) block.last_seen = entry.first;  // A guess may have put it in too late a run.
     block.guessed |= guessed;
     ++block.packets;
+    in_flight_.add(trace, block.home);
   }
-  in_flight_.add(segment, traces, std::max(entry.earliest(entry.last), spread_flood(segment, traces)));
+  in_flight_.end_run();
+  spread_flood(segment, traces);
 
   const auto backwards = traces | std::views::reverse;
   if (const auto last = std::ranges::find_if(backwards, has_exit_time); last != backwards.end())
@@ -198,25 +187,23 @@ void Assembler::note_flood(uint8_t hop, Nanos time, Open& block) {
 }
 
 // Shed packets are in no CopyGroup, so any packet that is sent while they are awaited may be a copy of one,
-// and the one that was really lost. Returns a time before which that is sure to be so.
-Nanos Assembler::spread_flood(const Segment& run, std::span<const Trace> traces) {
+// and the one that was really lost.
+void Assembler::spread_flood(const Segment& run, std::span<const Trace> traces) {
   const auto awaited_until = [&](Ref ref) {
     const Missing* record = parts_.evidence.find(ref);
     return record != nullptr ? parts_.evidence.limit(ref.hop, *record, false) : kLongAgo;
   };
   std::erase_if(last_shed_, [&](Ref ref) { return awaited_until(ref) < run.first; });
-  if (last_shed_.empty()) return kLongAgo;
+  if (last_shed_.empty()) return;
   const Ref ref = last_shed_.back();
   const Nanos sent = parts_.evidence.find(ref)->sent;
   for (const Trace& trace : traces) {
     if (!trace.is(Trace::kNothing)) note_flood(ref.hop, sent, block_of(trace.tag));
   }
-  return sent + kOvertakenLimit;
 }
 
 void Assembler::close_part(const Entry& entry) {
   const tap::Round& part = *entry.manifest.round;
-  in_flight_.cut(entry.earliest(entry.last));
   if (!closing_) {
     closing_ = {.round = {.log = log_,
                           .start = entry.earliest(entry.first),
@@ -253,7 +240,7 @@ void Assembler::close_part(const Entry& entry) {
   Open pool = pool_ ? std::move(*pool_) : Open{.home = {.flow = kPoolFlow}};
   pool_.reset();
   if (std::exchange(pool.home.number, part.pool_block) == Home::kUnnumbered)
-    parts_.copies.renumber(pool.home);
+    in_flight_.renumber(pool.home);
   next_pool_block_ = part.pool_block + (part.pool ? 1 : 0);
   if (part.pool) {
     if (part.pool->first < read_from_) pool.home.flow = ClosedBlock::kUnknownFlow;

@@ -118,12 +118,11 @@ class Assembler {
 
   bool step();
   void begin_log(const Entry& entry);
-  void note_promotions(const Entry& entry);
   void open(const Entry& entry);
   void deal(const Entry& entry, std::span<const Trace> traces);
   void note_missing(Ref ref, Nanos sent, Open& block);
   void note_flood(uint8_t hop, Nanos time, Open& block);
-  Nanos spread_flood(const Segment& run, std::span<const Trace> traces);
+  void spread_flood(const Segment& run, std::span<const Trace> traces);
   void close_part(const Entry& entry);
   void end_round(const Entry& entry);
   ClosedBlock close(Open&& block, const tap::Closed& closed, Nanos leaving_until);

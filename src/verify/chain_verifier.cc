@@ -161,8 +161,6 @@ void ChainVerifier::add(size_t point, tap::Run&& run, Nanos offset, Nanos error)
   Parts& parts = *parts_;
   if (point == parts.layout.exit()) return parts.add_exit_run(run, offset, error);
   for (const Digest digest : point > 0 ? std::span(run.returned) : std::span<Digest>()) {
-    parts.evidence.hops[point - 1].exposure.stir(digest, run.first + offset, run.last + offset).was_missing =
-        true;
     parts.evidence.hops[point - 1].returned.remember(
         {.digest = digest, .sent = run.first + offset - error, .sent_by = run.last + offset + error});
   }

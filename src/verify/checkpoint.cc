@@ -12,7 +12,7 @@ constexpr uint8_t kCheckpointFormat = 3;
 
 constexpr Nanos kLongestOpen = 1600 * kMillisecond;
 
-enum CursorFlag : uint8_t { kUnsure = 1, kForgotten = 2, kHasLosses = 4, kSameLog = 8, kFlagBits = 4 };
+enum CursorFlag : uint8_t { kUnsure = 1, kForgotten = 2, kHasLosses = 4, kSameLog = 8, kHasTold = 16, kFlagBits = 5 };
 
 template <typename State>
 Result<State> decode(std::string_view bytes, std::string_view what, uint8_t newest,
@@ -72,7 +72,15 @@ void read_checkpoint(Reader& in, uint8_t format, Checkpoint& checkpoint) {
       loss.sent_by = static_cast<Nanos>(time += read_time(in));
       loss.seen_below = in.fixed(1) != 0;
     }
+    cursor.told.resize((flags & kHasTold) != 0 ? in.count() : 0);
+    for (Half& half : cursor.told) {
+      half = {in.fixed(kDigestBytes), static_cast<uint8_t>(&cursor - checkpoint.cursors.data()), in.fixed(1) != 0,
+              read_time(in), read_time(in)};
+    }
   }
+  if (in.fixed(1) != 0) checkpoint.told_more_until = read_time(in);
+  checkpoint.doubted.resize(in.count());
+  for (BlockName& block : checkpoint.doubted) block = {in.varint(), in.varint()};
   while (in.ok() && !in.done()) checkpoint.copies.push_back(in.fixed(kDigestBytes));
 }
 
@@ -118,7 +126,7 @@ std::string encode(const Checkpoint& checkpoint) {
   for (const Cursor& cursor : checkpoint.cursors) {
     out.varint((cursor.new_run - cursor.run) << kFlagBits | (cursor.unsure_until ? kUnsure : 0) |
                (cursor.forgotten_at ? kForgotten : 0) | (cursor.losses.empty() ? 0 : kHasLosses) |
-               (cursor.log == previous ? kSameLog : 0));
+               (cursor.log == previous ? kSameLog : 0) | (cursor.told.empty() ? 0 : kHasTold));
     if (std::exchange(previous, cursor.log) != cursor.log) out.fixed(cursor.log, 8);
     out.varint(cursor.run);
     out.varint(cursor.untold_run - cursor.new_run);
@@ -131,6 +139,20 @@ std::string encode(const Checkpoint& checkpoint) {
       write_time(out, loss.sent_by - std::exchange(time, loss.sent_by));
       out.fixed(loss.seen_below ? 1 : 0, 1);
     }
+    if (!cursor.told.empty()) out.varint(cursor.told.size());
+    for (const Half& half : cursor.told) {
+      out.fixed(half.digest, kDigestBytes);
+      out.fixed(half.missing ? 1 : 0, 1);
+      write_time(out, half.since);
+      write_time(out, half.until);
+    }
+  }
+  out.fixed(checkpoint.told_more_until ? 1 : 0, 1);
+  if (checkpoint.told_more_until) write_time(out, *checkpoint.told_more_until);
+  out.varint(checkpoint.doubted.size());
+  for (const BlockName& block : checkpoint.doubted) {
+    out.varint(block.flow);
+    out.varint(block.number);
   }
   for (const Digest digest : checkpoint.copies) out.fixed(digest, kDigestBytes);
   return bytes;

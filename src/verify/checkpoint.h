@@ -30,6 +30,19 @@ struct Mark {
   bool operator==(const Mark&) const = default;
 };
 
+// A missing or extra packet that a finding is about. It may stand for any of its copies in that time.
+struct Half {
+  static constexpr Digest kAnyDigest = ~kDigestMask;  // To ask for any packet of the hop below the point.
+
+  Digest digest = 0;
+  uint8_t point = 0;  // Whose log has it.
+  bool missing = false;
+  Nanos since = 0;
+  Nanos until = 0;
+
+  bool operator==(const Half&) const = default;
+};
+
 // Where to read one point's log from. Times are whole milliseconds on the tap's own clock.
 struct Cursor {
   // A packet that the hop below the point had lost before this, and that may yet turn up.
@@ -48,8 +61,16 @@ struct Cursor {
   std::optional<Nanos> unsure_until;  // Set if the tap had lately been blind.
   std::vector<Loss> losses;
   std::optional<Nanos> forgotten_at;  // Set if there were more: when the last of those was sent.
+  std::vector<Half> told;             // Those in its log from here on that have been told.
 
   bool operator==(const Cursor&) const = default;
+};
+
+struct BlockName {
+  uint64_t flow = 0;
+  uint64_t number = 0;
+
+  auto operator<=>(const BlockName&) const = default;
 };
 
 // Where a replay begins. Each point is read from earlier than the one above it, so that no packet sent after
@@ -58,6 +79,8 @@ struct Checkpoint {
   uint32_t settings_version = 0;
   std::vector<Cursor> cursors;    // By point; empty to read every log from its oldest run.
   std::vector<Digest> copies;     // Those of which copies on both sides of the tagger's cursor form a group.
+  std::vector<BlockName> doubted;  // Told since the cursors, and sharing a group that may hold a harmed copy.
+  std::optional<Nanos> told_more_until;  // On the tagger's clock. Set if the cursors could not list all.
   bool past_old_packets = false;  // No packet of an earlier path can come after the cursors.
 
   // Read from format 1 or 2, which does not say which packets after the cursors are old.

@@ -8,6 +8,9 @@ namespace {
 // An endless group remembers its first blocks and its last.
 constexpr size_t kMostBlocks = 32;
 
+// A hop times its packets only to within a run, so it may confuse a copy with a group that is this far off.
+constexpr Nanos kReach = tap::kMaxRunTime + kClockError;
+
 }  // namespace
 
 Nanos Copies::open_until(const CopyGroup& group) const {
@@ -16,54 +19,50 @@ Nanos Copies::open_until(const CopyGroup& group) const {
   return std::max(group.until, evidence_.limit(group.awaited->hop, *missing, false));
 }
 
+Nanos Copies::closes(const CopyGroup& group) const { return std::max(end_of(group), group.until + kReach); }
+
 bool Copies::joins(Digest digest, Nanos time) const {
-  if (const auto lone = time <= lone_until_ ? lone_.find(digest) : lone_.end(); lone != lone_.end())
-    return time <= lone->second.last_seen;
-  const auto found = groups_.find(digest);
-  if (found != groups_.end() && time <= open_until(*found->second.back())) return true;
+  const auto found = sent_.groups.find(digest);
+  if (found != sent_.groups.end() && time <= open_until(*found->second.back())) return true;
   return !resumed_.empty() && resumed_.contains(digest);
 }
 
-void Copies::add_delivered(const Sent& sent) {
-  if (groups_.contains(sent.digest) || resumed_.contains(sent.digest) ||
-      !lone_.try_emplace(sent.digest, sent).second) {
-    add(sent);
-    return;
-  }
-  lone_until_ = std::max(lone_until_, sent.last_seen);
-  watching_until_ = std::max(watching_until_, lone_until_);
-}
-
-void Copies::give_group(Digest digest) {
-  const auto lone = lone_.find(digest);
-  if (lone == lone_.end()) return;
-  const Sent sent = lone->second;
-  lone_.erase(lone);
-  add(sent);
-}
-
 std::shared_ptr<CopyGroup> Copies::add(const Sent& sent) {
-  give_group(sent.digest);
-  auto& groups = groups_[sent.digest];
+  Groups& groups = sent_.groups[sent.digest];
   if (groups.empty() || sent.time > open_until(*groups.back())) {
     const bool resumed = !resumed_.empty() && resumed_.erase(sent.digest) > 0;
     groups.push_back(std::make_shared<CopyGroup>(
-        CopyGroup{.first_sent = sent.time, .resumed = resumed, .harmed = resumed}));
-    reviews_.push({sent.time, sent.digest});
+        CopyGroup{.tag = sent.tag, .first_sent = sent.time, .resumed = resumed, .harmed = resumed}));
+    sent_.reviews.push({sent.time, sent.digest});
   }
   const std::shared_ptr<CopyGroup> group = groups.back();
-  if (group->packets == 1) group->second_sent = sent.time;
-  if (group->packets++ > 0 && group->last_run < last_cut_ && last_cut_ <= sent.run)
-    spans_.push({group->last_run, sent.run, sent.digest});
+  if (group->packets > 0) note_repeat(sent.digest, group->last_run, sent.run, sent.last_seen);
   if (const Missing* missing = group->awaited ? evidence_.find(*group->awaited) : nullptr)
     group->longest = std::max(group->longest, open_until(*group) - missing->sent);
   group->endless |= sent.time - group->first_sent > kLongestCopies + group->longest;
   group->longest = std::max(group->longest, sent.last_seen - sent.time);
-  group->until = std::max(group->until, sent.last_seen);
   group->last_run = sent.run;
+  // One copy too many can pass down a stream unseen, and makes its packets seem to leave sooner than they do.
+  const bool wary = sent.time <= group->missed_at + kLongestCount;
+  count(*group, sent.time, sent.last_seen + (wary ? sent.blur : 0));
   watching_until_ = std::max(watching_until_, group->until);
+  note_connection(*group);
   add_block(group, sent);
   return group;
+}
+
+void Copies::count(CopyGroup& group, Nanos entered, Nanos last_seen) {
+  if (++group.packets == 2) group.second_sent = entered;
+  group.until = std::max(group.until, last_seen);
+  const auto in_trouble = [&](const PointLog& log) {
+    return log.trouble.missed(entered - kReach, last_seen) || log.trouble.failed_to_send(entered, last_seen);
+  };
+  group.exposed += (group.resumed && entered <= group.first_sent + kReach) ||
+                   std::ranges::any_of(evidence_.logs, in_trouble);
+}
+
+void Copies::note_connection(const CopyGroup& group) {
+  if (group.has_copies()) windows_by_tag_[group.tag].add(group.first_sent, closes(group));
 }
 
 // A block hears of a group only once that spans more than it.
@@ -78,14 +77,39 @@ void Copies::add_block(const std::shared_ptr<CopyGroup>& group, const Sent& sent
 
 void Copies::await(CopyGroup& group, Ref missing) {
   group.awaited = missing;
+  group.missed_at = group.until;
   watching_until_ = std::max(watching_until_, open_until(group));
+  note_connection(group);
+}
+
+void Copies::extend(CopyGroup& group, Nanos until) {
+  group.until = std::max(group.until, until);
+  watching_until_ = std::max(watching_until_, until);
+  note_connection(group);
+}
+
+void Copies::add_extra(uint8_t hop, const Extra& extra, bool another) {
+  const uint8_t point = hop + 1;
+  Groups& groups = extra_.groups[extra.digest];
+  if (groups.empty() || extra.arrived > open_until(*groups.back())) {
+    groups.push_back(std::make_shared<CopyGroup>(
+        CopyGroup{.tag = extra.tag, .first_sent = extra.arrived, .first_point = point}));
+    extra_.reviews.push({extra.arrived, extra.digest});
+  }
+  CopyGroup& group = *groups.back();
+  group.first_point = std::min(group.first_point, point);
+  group.resumed |= extra.segment.run < evidence_.logs[point].first_new_run && group.packets > 0;
+  if (another || group.packets == 0) count(group, extra.arrived, extra.last_seen);
+  group.until = std::max(group.until, extra.last_seen);
+  if (extra.follower && !extra.follower->blocked) group.awaited = extra.follower;
+}
+
+void Copies::note_inside(Nanos sent, Nanos last_seen) {
+  if (last_seen > sent + kOvertakenLimit) slow_.add(sent, last_seen);
 }
 
 void Copies::renumber(const Home& home) {
-  for (auto& [digest, sent] : lone_) {
-    if (sent.home.serial == home.serial) sent.home = home;
-  }
-  for (auto& [digest, groups] : groups_) {
+  for (auto& [digest, groups] : sent_.groups) {
     for (const std::shared_ptr<CopyGroup>& group : groups) {
       for (CopyGroup::Block& block : group->blocks) {
         if (block.home.serial == home.serial) block.home = home;
@@ -95,48 +119,134 @@ void Copies::renumber(const Home& home) {
 }
 
 CopyGroup* Copies::group_at(Digest digest, Nanos arrived, Nanos seen) {
-  give_group(digest);
-  const auto found = groups_.find(digest);
-  if (found == groups_.end()) return nullptr;
+  const auto found = sent_.groups.find(digest);
+  if (found == sent_.groups.end()) return nullptr;
   for (const std::shared_ptr<CopyGroup>& group : found->second | std::views::reverse) {
     if (group->first_sent <= seen && arrived <= end_of(*group)) return group.get();
   }
   return nullptr;
 }
 
-std::vector<Digest> Copies::spanning(RunId cut) const {
-  std::vector<Digest> digests;
-  for (const Span& span : spans_) {
-    if (span.from < cut && cut <= span.to) digests.push_back(span.digest);
+void Copies::harm(const Missing& missing) {
+  if (missing.group) missing.group->harmed = true;
+  // Its trace did not come up to the tagger as one of these, but that is only how the hops above chose.
+  CopyGroup* group = missing.foreign ? group_at(missing.digest, missing.sent, missing.sent_by) : nullptr;
+  if (group == nullptr || !group->has_copies()) return;
+  group->harmed = true;
+  if (group->blocks.size() == 1 && missing.sent <= group->until)
+    notebook_.of(group->blocks.front().home).add({.reason = Reason::kIdenticalCopies}, std::nullopt);
+}
+
+Copies::Window Copies::window(const Missing& missing) const {
+  return window(missing.digest, missing.hop, missing.sent, missing.sent_by, missing.led);
+}
+
+Copies::Window Copies::window(uint8_t hop, const Extra& extra) const {
+  return window(extra.digest, hop, extra.arrived, extra.seen_by, false);
+}
+
+// Of the groups that passed the point near that time, and those that overlap these.
+Copies::Window Copies::window(Digest digest, size_t point, Nanos from, Nanos to, bool was_extra) const {
+  Window window;
+  const auto of = [&](const Table& table) {
+    const auto found = table.groups.find(digest);
+    return found == table.groups.end() ? std::span<const std::shared_ptr<CopyGroup>>()
+                                       : std::span(found->second.data(), found->second.size());
+  };
+  const std::array lists{of(sent_), of(extra_)};
+  Nanos until = kLongAgo;
+  const auto take = [&](Nanos first, Nanos last, const auto& fits) {
+    for (const auto& groups : lists) {
+      auto next = std::ranges::upper_bound(groups, last, {}, &CopyGroup::first_sent);
+      while (next != groups.begin() && closes(**--next) >= first) {
+        CopyGroup& group = **next;
+        if (group.first_point > point || !fits(group)) continue;
+        if (window.group == nullptr || group.exposed > window.group->exposed) window.group = &group;
+        window.since = std::min(window.since, group.first_sent);
+        window.until = std::max(window.until, group.until);
+        window.closes = std::max(window.closes, closes(group));
+        until = std::max(until, open_until(group));
+      }
+    }
+  };
+  take(from, to, [&](const CopyGroup& group) {
+    return group.has_copies() || (group.first_point > 0 && !was_extra && open_until(group) >= from);
+  });
+  for (std::pair known(kForever, kLongAgo); known != std::pair(window.since, until);) {
+    known = {window.since, until};
+    take(known.first, known.second + kReach, [&](const CopyGroup& group) {
+      return group.has_copies() || (group.first_sent <= known.second && open_until(group) >= known.first);
+    });
   }
-  return digests;
+  return window;
+}
+
+Nanos Copies::closes_for_connection(Tag tag, const Extra& extra) const {
+  const auto found = windows_by_tag_.find(tag);
+  if (found == windows_by_tag_.end()) return kLongAgo;
+  const auto windows = found->second.overlapping(extra.arrived, extra.seen);
+  return windows.empty() ? kLongAgo : windows.back().to;
+}
+
+void Copies::note_repeat(Digest digest, RunId earlier, RunId run, Nanos last_seen) {
+  auto streak = streaks_.find(digest);
+  if (earlier < last_cut_ && last_cut_ <= run) {
+    streak = streaks_.try_emplace(digest).first;
+    if (std::exchange(streak->second.last_span, run) != run) spans_.push({earlier, run, digest});
+  }
+  if (streak != streaks_.end()) streak->second.until = std::max(streak->second.until, last_seen);
+}
+
+Copies::Spanning Copies::spanning(RunId cut) const {
+  Spanning spanning;
+  for (const Span& span : spans_) {
+    if (cut <= span.from || span.to < cut) continue;
+    spanning.digests.push_back(span.digest);
+    spanning.until = std::max(spanning.until, streaks_.at(span.digest).until + kReach);
+    if (const auto groups = sent_.groups.find(span.digest); groups != sent_.groups.end())
+      spanning.until = std::max(spanning.until, closes(*groups->second.back()));
+  }
+  return spanning;
 }
 
 void Copies::resume(std::span<const Digest> digests) { resumed_.insert(digests.begin(), digests.end()); }
 
-void Copies::forget_before(Nanos time) {
-  while (!reviews_.empty() && reviews_.front().first < time) {
-    const Digest digest = reviews_.front().second;
-    reviews_.pop();
-    auto& groups = groups_.at(digest);
-    if (const Nanos end = end_of(*groups.front()); end >= time) {
-      reviews_.push({std::min(end, time + kOvertakenLimit), digest});
+void Copies::forget_before(Table& table, Nanos time) const {
+  while (!table.reviews.empty() && table.reviews.front().first < time) {
+    const Digest digest = table.reviews.front().second;
+    table.reviews.pop();
+    Groups& groups = table.groups.at(digest);
+    // A later one's window may reach back to it, by way of a packet that is in no group yet.
+    const Nanos closed = closes(*groups.front());
+    const bool linked = groups.size() > 1 || (&table == &sent_ ? extra_ : sent_).groups.contains(digest);
+    const Nanos end = std::max(closed + (linked ? kLongestCount : kOvertakenLimit), inside_until(closed) + kReach);
+    if (end >= time) {
+      table.reviews.push({std::min(end, time + kOvertakenLimit), digest});
     } else if (groups.size() > 1) {
       groups.erase(groups.begin());
     } else {
-      groups_.erase(digest);
+      table.groups.erase(digest);
+      if (table.groups.empty()) table.groups = {};
     }
   }
-  if (!lone_.empty() && (lone_until_ + kTrailing < time || time >= next_sweep_)) {
-    next_sweep_ = std::min(time, kForever / 2) + kSecond;
-    erase_if(lone_, [&](const auto& each) { return each.second.last_seen + kTrailing < time; });
-    if (lone_.empty()) lone_ = {};
-  }
-  if (groups_.empty() && lone_.empty()) watching_until_ = kLongAgo;
+}
+
+void Copies::forget_before(Nanos time) {
+  forget_before(sent_, time);
+  forget_before(extra_, time);
+  if (sent_.groups.empty()) watching_until_ = kLongAgo;
+  if (time < next_sweep_) return;
+  next_sweep_ = std::min(time, kForever / 2) + kSecond;
+  slow_.forget_before(time);
+  for (auto& [tag, windows] : windows_by_tag_) windows.forget_before(time);
+  erase_if(windows_by_tag_, [](const auto& each) { return each.second.empty(); });
 }
 
 void Copies::forget_cuts_before(RunId run) {
-  while (!spans_.empty() && spans_.front().to < run) spans_.pop();
+  for (; !spans_.empty() && spans_.front().to < run; spans_.pop()) {
+    const auto streak = streaks_.find(spans_.front().digest);
+    if (streak->second.last_span == spans_.front().to) streaks_.erase(streak);
+  }
 }
 
 }  // namespace cw::verify

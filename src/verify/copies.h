@@ -1,78 +1,46 @@
 #pragma once
 
-#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "verify/copy_group.h"
 #include "verify/evidence.h"
-#include "verify/ruling.h"
 
 namespace cw::verify {
 
 class Notebook;
 
-// Identical packets that cannot be told apart: each entered the chain while one before it was still inside,
-// or was missing and still awaited. What befalls one of them may have befallen any.
-struct CopyGroup {
-  struct Block {
-    Home home;
-    Nanos first_sent;
-  };
-
-  Nanos first_sent = 0;
-  Nanos second_sent = kForever;
-  Nanos until = kLongAgo;      // Its packets had all been seen for the last time by then.
-  std::optional<Ref> awaited;  // The last missing one.
-  Nanos longest = 0;           // That any one was inside.
-  RunId last_run;
-  uint64_t packets = 0;
-  boost::container::small_vector<Block, 1> blocks;
-
-  // When a copy first went missing at each hop, or was extra there.
-  struct Mishap {
-    uint8_t hop;
-    bool missing;
-    Nanos time;
-  };
-  boost::container::small_vector<Mishap, 1> mishaps;
-
-  void note(Mishap mishap) {
-    const auto same = [&](const Mishap& each) {
-      return each.hop == mishap.hop && each.missing == mishap.missing;
-    };
-    if (std::ranges::none_of(mishaps, same)) mishaps.push_back(mishap);
-  }
-
-  bool resumed = false;  // It began before the replay, and is taken to be harmed.
-  bool harmed = false;
-  bool endless = false;  // It went on for too long to be counted.
-
-  // Whether the blocks that it spans are of unknown contents.
-  bool spoils() const { return harmed || endless; }
-
-  // Lets a finding lie in any of its blocks of that flow, as far as the copies sent by that time.
-  void widen(Ruling& ruling, uint64_t flow, Nanos sent_by) const {
-    for (const Block& block : blocks) {
-      if (block.home.flow == flow && block.first_sent <= sent_by) ruling.widen(block.home.number);
-    }
-  }
-};
-
-// Finds the groups that matter: those that span a cut between blocks, and those of missing packets. Any other
-// copies share a block, so it makes no difference which is which.
+// Keeps the groups of identical packets.
+//
+// A hop may take any copy for any other that is in the chain with it. So among copies only the counts are
+// facts: a packet that is missing or extra stands for some member of its group, at some time in the group's
+// Window, and proves nothing until that has closed.
 class Copies {
  public:
   // A packet as it is dealt into its block.
   struct Sent {
     Digest digest;
+    Tag tag;
     Home home;
     RunId run;
     Nanos time;
     Nanos last_seen;
+    Nanos blur;  // By how much a hop may mistake a packet's time.
+  };
+
+  // When the event behind a difference may have happened, and when its other half has shown if it has one.
+  struct Window {
+    CopyGroup* group = nullptr;  // Null for a packet that has no copies.
+    Nanos since = kForever;
+    Nanos until = kLongAgo;
+    Nanos closes = kLongAgo;
   };
 
   // An extra copy that comes this soon after a group may be one of its own, pushed back by an earlier extra.
   static constexpr Nanos kTrailing = 100 * kMillisecond;
+
+  // Copies this close together may be one group to a replay, which knows the clocks less well.
+  static constexpr Nanos kStreakGap = 2 * kClockError;
 
   Copies(Evidence& evidence, Notebook& notebook) : evidence_(evidence), notebook_(notebook) {}
 
@@ -82,52 +50,87 @@ class Copies {
 
   // Adds the packet to that group, or else to a new one.
   std::shared_ptr<CopyGroup> add(const Sent& sent);
-
-  // The same for a packet that was delivered. It gets no group until a copy of it comes, and few have one.
-  void add_delivered(const Sent& sent);
-
   void await(CopyGroup& group, Ref missing);
+  void extend(CopyGroup& group, Nanos until);
 
-  // A replay learns the number of its first pool block only as that closes.
+  // Every extra packet, in the order of time. The tagger's traces do not show how it went on, so it is kept
+  // apart. It is not `another` if it is taken for an earlier extra one that went missing.
+  void add_extra(uint8_t hop, const Extra& extra, bool another);
+
+  // Some packet that was sent at `sent` or later was inside until `last_seen`, so it may yet get a copy.
+  void note_inside(Nanos sent, Nanos last_seen);
+  Nanos inside_until(Nanos time) const { return slow_.end_of_those_begun_by(time); }
+
   void renumber(const Home& home);
 
   // The group that an extra packet with this digest, seen then, may be of.
   CopyGroup* group_at(Digest digest, Nanos arrived, Nanos seen);
 
+  // No block that may hold this packet, or the copy that it stands for, is to be vouched for.
+  void harm(const Missing& missing);
+
   // No packet can join the group after this, nor be found to have harmed it.
   Nanos end_of(const CopyGroup& group) const { return open_until(group) + kTrailing; }
 
-  // A replay may begin at this run. It needs the digests of the groups that span it.
+  // These are final once every packet sent before `closes` has been dealt.
+  Window window(const Missing& missing) const;
+  Window window(uint8_t hop, const Extra& extra) const;
+
+  // When the windows of that connection close, which an extra packet may be an altered copy of.
+  Nanos closes_for_connection(Tag tag, const Extra& extra) const;
+
+  // A replay may begin at this run. It needs the digests of the streaks that span it, and when they end.
+  struct Spanning {
+    std::vector<Digest> digests;
+    Nanos until = kLongAgo;
+  };
   void note_cut(RunId run) { last_cut_ = run; }
-  std::vector<Digest> spanning(RunId cut) const;
+  void note_repeat(Digest digest, RunId earlier, RunId run, Nanos last_seen);
+  Spanning spanning(RunId cut) const;
   void resume(std::span<const Digest> digests);
 
   void forget_before(Nanos time);
   void forget_cuts_before(RunId run);
 
  private:
+  using Groups = boost::container::small_vector<std::shared_ptr<CopyGroup>, 1>;  // Oldest first.
+
+  struct Table {
+    boost::unordered_flat_map<Digest, Groups> groups;
+    Fifo<std::pair<Nanos, Digest>> reviews;  // One for each group: when to see whether it can be forgotten.
+  };
+
   struct Span {
     RunId from;
     RunId to;
     Digest digest;
   };
 
+  struct Streak {
+    RunId last_span;
+    Nanos until = kLongAgo;
+  };
+
   Nanos open_until(const CopyGroup& group) const;
-  void give_group(Digest digest);
+  Nanos closes(const CopyGroup& group) const;
+  Window window(Digest digest, size_t point, Nanos from, Nanos to, bool was_extra) const;
+  void count(CopyGroup& group, Nanos entered, Nanos last_seen);
+  void note_connection(const CopyGroup& group);
   void add_block(const std::shared_ptr<CopyGroup>& group, const Sent& sent);
+  void forget_before(Table& table, Nanos time) const;
 
   Evidence& evidence_;
   Notebook& notebook_;
-  boost::unordered_flat_map<Digest, boost::container::small_vector<std::shared_ptr<CopyGroup>, 1>> groups_;
-  Fifo<std::pair<Nanos, Digest>> reviews_;  // One for each group: when to see whether it can be forgotten.
-  boost::unordered_flat_map<Digest, Sent>
-      lone_;  // Each stands for a group of one, and its digest has no other.
-  Nanos lone_until_ = kLongAgo;
+  Table sent_;
+  Table extra_;
+  boost::unordered_flat_map<Tag, Spells> windows_by_tag_;
+  Stalls slow_;
   Nanos next_sweep_ = kLongAgo;
   Nanos watching_until_ = kLongAgo;
   boost::unordered_flat_set<Digest> resumed_;  // Until their next copies come.
   RunId last_cut_;
   Fifo<Span> spans_;
+  boost::unordered_flat_map<Digest, Streak> streaks_;  // Of those in `spans_`.
 };
 
 }  // namespace cw::verify

@@ -5,10 +5,11 @@
 
 #include "base/verdict.h"
 #include "tap/records.h"
-#include "verify/exposure.h"
 #include "verify/layout.h"
+#include "verify/mended.h"
 #include "verify/shed.h"
 #include "verify/trace_stream.h"
+#include "verify/trouble.h"
 
 // Where the logs at the two ends of a hop differ. A difference accuses nobody: the Tally pairs them up, and
 // Proof says what each proves.
@@ -24,6 +25,9 @@ struct Home {
   uint64_t serial = kNobody;
   uint64_t flow = kStrayFlow;
   uint64_t number = kUnnumbered;
+  uint32_t life = 0;  // Of the tagger, whose logs each number their flows anew.
+
+  std::pair<uint32_t, uint64_t> whole_flow() const { return {life, flow}; }
 };
 
 // The times by which an extra packet is placed in a block.
@@ -69,16 +73,14 @@ struct Missing {
   uint64_t position = 0;  // How many packets crossed the hop ahead of it.
   Nanos overtaken = kForever;
 
-  // The same two for a copy of it just before, whose place it may really have had. Otherwise its own.
-  Nanos copy_sent = 0;
-  uint64_t copy_position = 0;
-
   // It stands for a batch in the hop's Shed, and has no digest. It has the last packet's tag, connection,
-  // position and home, and as `copy_position` the first one's.
+  // position and home.
   bool shed = false;
+  uint64_t first_position = 0;
   std::optional<uint8_t> shed_at;  // Its other half is in the Shed of that hop.
 
-  bool follows_exposed = false;  // It closely follows a copy of itself that is in the hop's Exposure.
+  uint8_t hop = 0;
+  bool led = false;  // It was extra at a hop above.
 
   Fate fate = Fate::kOpen;
   Nanos put_off_until = kLongAgo;
@@ -86,13 +88,16 @@ struct Missing {
   uint8_t rejoined = 0;
   std::optional<uint64_t> rejoined_as;  // While it is open: an extra packet at that hop that may be it.
   Points skipped = 0;                   // Of the points in between, those whose lapses do not excuse it.
-  Points paid = 0;                      // And those whose budgets it has spent.
+  Trouble::Claim passed{};  // When it may have passed them.
   bool loose = false;                   // The differences around it could be paired in another way.
   bool replaced = false;                // It is lost, and would be kAltered if no tap could have lost it.
+  bool crossed = false;  // It has arrived, unless that was a copy that passed the upper end unlogged.
+  bool inherits = false;  // It is bypassed, and has an earlier copy's excuse.
   bool excused = false;                 // Once it is told: no finding has said so.
   bool seen_below = false;              // It is lost, and an extra packet further down has been taken for it.
   bool foreign = false;                 // The tagger never sent it.
   Nanos found_at = kLongAgo;            // Unless lost: when its other half was seen.
+  Digest found_as = 0;
   RunId found_in;                       // In which run of that point,
   Nanos found_run_last = kLongAgo;      // which ended then.
   Nanos found_until = kLongAgo;         // And seen for the last time.
@@ -134,10 +139,11 @@ struct Extra {
   bool may_be_altered() const { return !chatter() && tie != packet::TieKind::kForgotten; }
 
   bool paired = false;
+  bool was_led = false;  // As the packet that it is paired with.
   bool expected = false;  // Its witness had given it up, or it stands for a packet from before the replay.
-  bool surplus = false;   // It may stand for a copy whose sending was not logged.
+  bool counted_early = false;  // Its copies were still coming when it was retried.
+  Nanos counted_until = kLongAgo;  // Once it is retried: a packet sent by then may be its other half.
   std::optional<Ref> maybe_rerouted;  // It is taken for this one, unless that arrives by the ordinary way.
-  Points paid = 0;                    // See Missing::paid.
   bool replaces = false;              // See Missing::replaced.
   bool loose = false;
 };
@@ -248,7 +254,7 @@ struct Differences {
   MissingList blocked;   // Those that the witness listed as absent.
   MissingList returned;  // Those of them that it has let out after all, dated by when. None is open.
   ExtraList extra;
-  Exposure exposure;
+  Mended mended;
   Shed shed;
 
   MissingList& list(bool of_blocked) { return of_blocked ? blocked : missing; }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
-
 #include "verify/differences.h"
 #include "verify/layout.h"
 #include "verify/limits.h"
@@ -19,20 +17,6 @@ struct Evidence {
   Missing* find(Ref ref) {
     MissingList& list = list_of(ref);
     return ref.number < list.begin() || ref.number == Ref::kNoRecord ? nullptr : &list[ref.number];
-  }
-
-  // Whether the packet's copies are out of step at any hop. See Accounts.
-  bool tangled(Digest digest) {
-    return any_entry(digest, [](const Exposure::Entry& entry) { return entry.tangled(); });
-  }
-  bool had_old_copies(Digest digest) {
-    return any_entry(digest, [](const Exposure::Entry& entry) { return entry.began_before_replay; });
-  }
-  bool any_entry(Digest digest, const auto& test) {
-    return std::ranges::any_of(hops, [&](Differences& hop) {
-      const Exposure::Entry* entry = hop.exposure.find_recent(digest, kLongAgo);
-      return entry != nullptr && test(*entry);
-    });
   }
 
   // When a wait at this hop ends, given its taps' stalls.
@@ -62,10 +46,20 @@ struct Evidence {
     }
   }
 
+  // A replay has the ties of this long before.
+  void name_as_sent(size_t hop, const Extra& extra, Tag& tag, std::optional<Connection>& connection) const {
+    name_as_sent(hop, extra.arrived - kOvertakenLimit, extra.seen, tag, connection);
+  }
+  Tag sent_tag(size_t hop, const Extra& extra) const {
+    Tag tag = extra.tag;
+    std::optional<Connection> connection;
+    name_as_sent(hop, extra, tag, connection);
+    return tag;
+  }
+
   Layout layout;
   std::vector<PointLog> logs;
   std::vector<Differences> hops;
-  boost::unordered_flat_set<Digest> old_copies;  // As in the Checkpoint that a replay began from.
   Nanos spare_error = 0;                         // See ChainVerifier::Options.
   Nanos old_packets_until = kLongAgo;            // See ChainVerifier::expect_old_packets().
 };

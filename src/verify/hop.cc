@@ -31,9 +31,7 @@ Missing missing_of(const auto& packet, Nanos sent, Nanos sent_by) {
           .tag = packet.tag,
           .health = packet.health,
           .sent = sent,
-          .sent_by = sent_by,
-          .copy_sent = kForever,
-          .copy_position = UINT64_MAX};
+          .sent_by = sent_by};
 }
 
 Missing blocked_of(const tap::Absent& absent, const PointLog::Entry& run) {
@@ -163,15 +161,10 @@ void Hop::accept_guess(const Guess& guess) {
   const PointLog::Entry& run = ends_.run();
   if (guess.end > guess.begin) {
     if (below[guess.end - 1].delivered()) delay_ = below[guess.end - 1].last_seen(run.last) - run.last;
-    flood_.now = is_flooded(below.seen(guess.end - 1));
-    note_crossing(guess.begin, guess.end - 1);
+    leftovers_.note_crossing(run.first, below.seen(guess.begin));
     for (uint64_t place = guess.begin; guess.rewrite.changes() && place < guess.end; ++place) {
       if (!below[place].is(Trace::kSpokenFor))
         below[place].envelope = guess.rewrite.undo(below[place].envelope);
-    }
-    for (uint64_t place = guess.begin;
-         (exposed_.any() || differences_.exposure.watching(run.first)) && place < guess.end; ++place) {
-      if (!below[place].is(Trace::kSpokenFor)) expose(place);
     }
   }
 
@@ -208,34 +201,18 @@ void Hop::accept_guess(const Guess& guess) {
                                       : Certainty::kGuessed);
 }
 
-void Hop::accept_matches(const std::vector<tap::Detail>& details, RunMatcher& matcher) {
+void Hop::accept_matches(const std::vector<tap::Detail>& details, const RunMatcher& matcher) {
   const std::vector<uint64_t>& places = matcher.places();
   const PointLog::Entry& run = ends_.run();
   const DetailTimes times(details, run.first, run.last);
   auto found = places | std::views::filter([](uint64_t place) { return place != RunMatcher::kNowhere; });
-  flood_.now = is_flooded(matcher.searched_until());
-  if (!found.empty()) note_crossing(std::ranges::min(found), std::ranges::max(found));
+  if (!found.empty()) leftovers_.note_crossing(run.first, ends_.below.seen(std::ranges::min(found)));
 
-  // For each packet that was not found: when and where the first copy of it was, here or just before the run.
-  RunMatcher::Copies found_copies = matcher.take_copies_before();
   const size_t unfound = std::ranges::count(places, RunMatcher::kNowhere);
-  const bool sheds = flood_.now && unfound >= kFewestShed;
+  const bool sheds = unfound >= kFewestShed && is_flooded(matcher.searched_until());
   Shed::Batch batch{.sent = run.first, .sent_by = run.last};
-  if (sheds) {
-    batch.packets.reserve(unfound);
-    for (const Digest digest : matcher.repeated()) differences_.exposure.stir(digest, run.first, run.last);
-  }
-  for (size_t index = 0; !sheds && index < details.size(); ++index) {
-    if (places[index] == RunMatcher::kNowhere)
-      found_copies.try_emplace(details[index].sighting.digest, kForever, UINT64_MAX);
-  }
+  if (sheds) batch.packets.reserve(unfound);
   const uint64_t first_position = found_;
-  for (const Found& earlier :
-       std::span(last_found_).first(last_run_.last + kOvertakenLimit >= run.first ? last_found_.size() : 0)) {
-    if (const auto copy = found_copies.find(earlier.digest); copy != found_copies.end())
-      copy->second = std::min(copy->second, {earlier.sent, earlier.position});
-  }
-  std::vector<Found> found_here;
 
   auto absent = run.absent.begin();
   for (size_t index = 0; index < details.size(); ++index) {
@@ -248,33 +225,21 @@ void Hop::accept_matches(const std::vector<tap::Detail>& details, RunMatcher& ma
     } else if (places[index] == RunMatcher::kNowhere) {
       Missing missing = missing_of(detail.sighting, times.earliest(detail), times.latest(detail));
       missing.connection = detail.connection;
-      if (const auto copy = found_copies.find(missing.digest); copy != found_copies.end())
-        std::tie(missing.copy_sent, missing.copy_position) = copy->second;
       lose(std::move(missing), false, matcher.replaced(index));
     } else {
       Trace& trace = ends_.below[places[index]];
-      if (const auto copy = found_copies.find(trace.digest); copy != found_copies.end())
-        copy->second = std::min(copy->second, {times.earliest(detail), found_});
       trace.envelope = detail.sighting.envelope;
       trace.tag = detail.sighting.tag;  // A witness may have likened it to another connection's packet.
       if (detail.sighting.health == Health::kDead && trace.health != Health::kDead)
-        ++differences_.exposure.stir(trace.digest, run.first, run.last).mended;
+        differences_.mended.add(trace.digest, run.last);
       trace.health = detail.sighting.health;
-      trace.tag = detail.sighting.tag;
-      if (const Nanos seen = ends_.below.seen(places[index]); seen > run.last + 2 * kOvertakenLimit) {
-        auto& stalled = differences_.exposure.stir(trace.digest, run.first, seen).stalled;
-        if (!stalled) stalled = {times.earliest(detail), found_};
-      }
       // If it is an earlier copy's arrival, its time must still not precede this packet's.
       if (trace.last_seen(run.last) < times.latest(detail))
         trace.seen_stamp = Trace::stamp(times.latest(detail));
-      expose(places[index]);
-      found_here.push_back({trace.digest, times.earliest(detail), found_});
       take(places[index]);
     }
   }
   end_run(Certainty::kProven);
-  last_found_ = std::move(found_here);
 }
 
 // A guess may leave some of the run's own packets over, and take those of any run up to the last that it
@@ -312,7 +277,6 @@ void Hop::shed(const tap::Detail& detail, const DetailTimes& times, Shed::Batch&
   const Sighting& packet = detail.sighting;
   Missing missing = missing_of(packet, times.earliest(detail), times.latest(detail));
   push_trace(missing, {Ref::kNoRecord, ends_.point, false});
-  if (differences_.exposure.find_recent(packet.digest, missing.sent) != nullptr) stir(missing);
   batch.packets.push_back(Shed::Packet{.digest = packet.digest,
                                        .health = packet.health,
                                        .envelope = Shed::fold(packet.envelope),
@@ -331,9 +295,9 @@ void Hop::list_shed(Shed::Batch batch, const tap::Detail& last, uint64_t first_p
              .sent = batch.sent,
              .sent_by = batch.sent_by,
              .position = found_,
-             .copy_sent = batch.sent,
-             .copy_position = first_position,
-             .shed = true});
+             .shed = true,
+             .first_position = first_position,
+ .hop = ends_.point});
   differences_.shed.add(std::move(batch));
 }
 
@@ -351,84 +315,19 @@ void Hop::lose(Missing missing, bool blocked, bool replaced) {
   MissingList& list = differences_.list(blocked);
   push_trace(missing, {list.end(), ends_.point, blocked});
   missing.run = ends_.run().id;
+  missing.hop = ends_.point;
   missing.position = found_;
-  missing.copy_sent = std::clamp(missing.copy_sent, missing.sent - kOvertakenLimit, missing.sent);
-  missing.copy_position = std::min(missing.copy_position, found_);
-  if (!blocked) stir(missing);
   const bool owed = !blocked && !replaced && !ends_.down.trouble.blind(missing.sent, missing.sent_by);
   list.push(std::move(missing));
   if (owed) arrears_.add();
-}
-
-void Hop::stir(Missing& missing) {
-  const Nanos limit = ends_.deadline(missing.sent_by, kStallLimit);
-  Exposure::Entry& entry = differences_.exposure.stir(missing.digest, missing.sent, limit - kStallLimit);
-  ++entry.copies;
-  entry.was_missing = true;
-  if (entry.stalled)
-    std::tie(missing.copy_sent, missing.copy_position) = *std::exchange(entry.stalled, std::nullopt);
-  if (missing.sent <= flood_.until) {
-    entry.since = std::min(entry.since, flood_.since);
-    entry.follow(missing.sent_by, limit);
-    ++entry.missing;
-  }
-  missing.follows_exposed = missing.sent <= entry.until;
-  const bool in_doubt =
-      ends_.down.trouble.missed(missing.sent, ends_.deadline(missing.sent_by, kOvertakenLimit)) ||
-      ends_.up.trouble.failed_to_send(missing.sent, missing.sent_by);
-  if (in_doubt) entry.since = std::min(entry.since, missing.sent);
-  if (in_doubt || missing.follows_exposed) entry.follow(missing.sent_by, limit);
-}
-
-// Some of the run was found between these two traces.
-void Hop::note_crossing(uint64_t first_place, uint64_t last_place) {
-  const PointLog::Entry& run = ends_.run();
-  const Trouble& up = ends_.up.trouble;
-  const Nanos arrived = ends_.below.seen(last_place);
-  leftovers_.note_crossing(run.first, ends_.below.seen(first_place));
-  if (flood_.now) {
-    if (run.first > flood_.until + kOvertakenLimit) flood_.since = run.first;
-    flood_.until = std::max(flood_.until, arrived);
-  }
-  exposed_ = {.missing = run.first <= flood_.until || ends_.down.trouble.missed(run.first, arrived) ||
-                         up.failed_to_send(run.first, run.last),
-              .extra = up.passed_unlogged(run.first - kOvertakenLimit, arrived),
-              .old = ends_.below.segment_of(first_place).run < ends_.down.first_new_run};
-}
-
-void Hop::expose(uint64_t place) {
-  const PointLog::Entry& run = ends_.run();
-  Exposure& exposure = differences_.exposure;
-  const Digest digest = ends_.below[place].digest;
-  const Nanos seen = ends_.below.seen(place);
-  const bool opens = exposed_.extra || exposed_.old || (exposed_.missing && !flood_.now);
-  Exposure::Entry* entry =
-      opens ? &exposure.stir(digest, run.first, seen) : exposure.find_recent(digest, run.first);
-  if (entry == nullptr) return;
-  ++entry->copies;
-  if (exposed_.any()) entry->since = std::min(entry->since, run.first);
-  if (run.first <= flood_.until) entry->since = std::min(entry->since, flood_.since);
-  entry->missing += exposed_.missing;
-  if (entry->missing > 0 && entry->copies > 1) exposure.note_rolling(digest);
-  entry->extra += exposed_.extra;
-  entry->old += exposed_.old;
-  entry->began_before_replay |= exposed_.old;
-  if (exposed_.any() || run.first <= entry->until) entry->follow(run.last, seen);
-  // The copies are out of step for as long as one is still crossing when the next is sent.
-  if (entry->exposed() && entry->until == seen)
-    exposure.stir(digest, run.first, seen - Exposure::kMemory + kSecond);
 }
 
 void Hop::end_run(Certainty certainty) {
   const PointLog::Entry& run = ends_.run();
   TraceStream& above = ends_.above;
   last_run_ = {run.last, std::nullopt};
-  last_found_.clear();
   if (is_packed(run)) dense_until_ = run.lasted_until + kDenseLingers;
-  if (above.end() > above.closed()) {
-    last_run_.digest = above[above.end() - 1].digest;
-    last_found_.push_back({*last_run_.digest, run.first, found_ - std::min<uint64_t>(found_, 1)});
-  }
+  if (above.end() > above.closed()) last_run_.digest = above[above.end() - 1].digest;
   const Segment segment{.first = run.first, .last = run.last, .run = run.id, .certainty = certainty};
   if (ends_.up.untier) ends_.up.untier->untie(segment, run.count, above);
   above.close(segment);

@@ -37,7 +37,7 @@ class Hop {
   bool match_in_full();
   bool match_without_details();
   void accept_guess(const Guess& guess);
-  void accept_matches(const std::vector<tap::Detail>& details, RunMatcher& matcher);
+  void accept_matches(const std::vector<tap::Detail>& details, const RunMatcher& matcher);
   void accept_cut(const std::vector<uint64_t>& places);
   void take(uint64_t place);
   bool is_dense() const;
@@ -46,10 +46,7 @@ class Hop {
   void list_shed(Shed::Batch batch, const tap::Detail& last, uint64_t first_position);
   void push_trace(const Missing& missing, Ref ref);
   void lose(Missing missing, bool blocked, bool replaced = false);
-  void stir(Missing& missing);
   void overtake(Nanos seen);
-  void note_crossing(uint64_t first_place, uint64_t last_place);
-  void expose(uint64_t place);
   void end_run(Certainty certainty);
 
   HopEnds ends_;
@@ -70,29 +67,6 @@ class Hop {
     std::optional<Digest> digest;
   } last_run_;
 
-  // Its packets that may have taken a later copy's arrival: all if it was read in full, and else the last.
-  struct Found {
-    Digest digest;
-    Nanos sent;
-    uint64_t position;
-  };
-  std::vector<Found> last_found_;
-
-  // How that run's packets are exposed to trouble. See Exposure::Entry.
-  struct {
-    bool missing = false;
-    bool extra = false;
-    bool old = false;
-    bool any() const { return missing || extra || old; }
-  } exposed_;
-
-  // In a flood no packet is exposed unless it is known to have copies. Copies that get out of step in it take
-  // the arrivals of later ones, so every packet that is sent by `until` and is not in it is exposed instead.
-  struct {
-    bool now = false;
-    Nanos since = kForever;
-    Nanos until = kLongAgo;
-  } flood_;
   Nanos dense_until_ = kLongAgo;
 
   uint64_t found_ = 0;      // The packets of all runs so far that were found below.

@@ -3,103 +3,90 @@
 #include <bit>
 
 namespace cw::verify {
-namespace {
 
-// When the tagger sent each copy of a packet in one run, first to last.
-class SendTimes {
- public:
-  SendTimes(const Segment& run, const std::vector<tap::Detail>* details, Copies& copies) : first_(run.first) {
-    if (details == nullptr || details->empty()) return;
-    const DetailTimes times(*details, run.first, run.last);
+bool InFlight::begin_run(const Segment& run, std::span<const Trace> traces) {
+  run_ = run;
+  watching_ = copies_.watching(run.first);
+  margin_ = 0;
+  for (const PointLog& witness : std::span(evidence_.logs).subspan(1, evidence_.logs.size() - 2))
+    margin_ = std::max(margin_, 2 * witness.error() - 2 * evidence_.spare_error);
+  forget_before(run.first);
+  sent_times_ = {};
+
+  // By a run's times alone, a keepalive would often seem to follow its last copy too closely.
+  if (run.last - run.first > 2 * kOrderTolerance) {
+    for (const Trace& trace : traces) {
+      if (follows_a_copy(trace, run)) sent_times_[trace.digest];
+    }
+  }
+  if (!sent_times_.empty()) {
+    const std::vector<tap::Detail>* details = evidence_.logs[0].details(run.run);
+    if (details == nullptr) return false;
     for (const tap::Detail& detail : *details | std::views::reverse) {
-      if (copies.joins(detail.sighting.digest, run.first))
-        left_[detail.sighting.digest].push_back(times.earliest(detail));
+      if (const auto times = sent_times_.find(detail.sighting.digest); times != sent_times_.end())
+        times->second.push_back(DetailTimes(*details, run.first, run.last).earliest(detail));
     }
   }
+  recent_.begin_run(run.run, run.first, traces.size());
+  return true;
+}
 
-  Nanos next(Digest digest) {
-    const auto found = left_.find(digest);
-    if (found == left_.end() || found->second.empty()) return first_;
-    const Nanos time = found->second.back();
-    found->second.pop_back();
-    return time;
+// Whether one of an earlier run may have been inside when it was sent.
+bool InFlight::follows_a_copy(const Trace& trace, const Segment& run) {
+  if (watching_ && copies_.joins(trace.digest, run.first)) return true;
+  const RecentPackets::Packet* before = recent_.find(trace.digest);
+  return before != nullptr && run.first <= last_seen_of(*before);
+}
+
+Nanos InFlight::last_seen_of(const RecentPackets::Packet& packet) const {
+  return packet.trace.last_seen(run_.last) - evidence_.spare_error;
+}
+
+Nanos InFlight::sent_time(Digest digest) {
+  const auto found = sent_times_.find(digest);
+  if (found == sent_times_.end() || found->second.empty()) return run_.first;
+  const Nanos time = found->second.back();
+  found->second.pop_back();
+  return time;
+}
+
+void InFlight::group(RecentPackets::Packet& packet, RecentPackets::Packet* before) {
+  const Trace& trace = packet.trace;
+  const Nanos sent = sent_time(trace.digest);
+  if (before != nullptr) {
+    const RecentPackets::Run& run = recent_.run_of(*before);
+    if (run_.first <= last_seen_of(*before) + Copies::kStreakGap)
+      copies_.note_repeat(trace.digest, run.id, run_.run, last_seen_of(packet));
+    if (!before->grouped && sent <= last_seen_of(*before)) join(*before, run.id, run.first);
   }
-
- private:
-  Nanos first_;
-  boost::unordered_flat_map<Digest, std::vector<Nanos>> left_;
-};
-
-}  // namespace
-
-// By a run's times alone, a keepalive would often seem to follow its last copy too closely.
-bool InFlight::ready(const Segment& run, std::span<const Trace> traces) {
-  has_copies_ = copies_.watching(run.first) && std::ranges::any_of(traces, [&](const Trace& trace) {
-                  return copies_.joins(trace.digest, run.first);
-                });
-  return !needs_times(run) || evidence_.logs[0].details(run.run) != nullptr;
+  const auto ref = std::bit_cast<Ref>(trace.exit_time);
+  const bool awaited = !trace.delivered() && !ref.blocked && ref.number != Ref::kNoRecord;
+  if (awaited || copies_.joins(trace.digest, sent)) join(packet, run_.run, sent);
 }
 
-void InFlight::add(const Segment& run, std::span<const Trace> traces, Nanos ended) {
-  while (!inside_.empty() && inside_.front().last_seen < run.first) inside_.pop();
-  last_run_ = run.run;
-  SendTimes times(run, needs_times(run) ? evidence_.logs[0].details(run.run) : nullptr, copies_);
-  const bool any_rolling =
-      std::ranges::any_of(evidence_.hops, [](const Differences& hop) { return hop.exposure.any_rolling(); });
-  for (const Trace& trace : traces) {
-    Nanos last_seen = trace.last_seen(run.last);
-    // A copy that a tap missed may have been given the next one's sighting there, so it waits for that one.
-    if (any_rolling && rolls(trace.digest, run)) [[unlikely]]
-      last_seen = std::max(last_seen, run.last + Copies::kTrailing);
-    if (trace.flags != 0) [[unlikely]] {
-      if (trace.is(Trace::kNothing)) continue;
-      // A witness may have listed the wrong copy as blocked, if both were in its function at once.
-      if (trace.is(Trace::kMissing)) last_seen = std::max(last_seen, last_delivered_);
-    }
-    last_seen_ = std::max(last_seen_, last_seen);
-    if (trace.delivered()) last_delivered_ = last_seen;
-    if (has_copies_ || trace.flags != 0) [[unlikely]] {
-      const auto ref = std::bit_cast<Ref>(trace.exit_time);
-      const bool awaited = trace.is(Trace::kMissing) && !ref.blocked && ref.number != Ref::kNoRecord;
-      const Nanos sent = times.next(trace.digest);
-      if (awaited || (has_copies_ && copies_.joins(trace.digest, sent))) {
-        has_copies_ = true;  // Its own may follow in this run.
-        join(trace, sent, last_seen);
-        continue;
-      }
-    }
-    if (last_seen >= ended) inside_.push({trace, last_seen});
-  }
-}
-
-bool InFlight::rolls(Digest digest, const Segment& run) const {
-  return std::ranges::any_of(evidence_.hops, [&](Differences& hop) {
-    const Exposure::Entry* entry =
-        hop.exposure.rolling(digest) ? hop.exposure.find_recent(digest, kLongAgo) : nullptr;
-    return entry != nullptr && entry->since <= run.last + kClockError && run.first <= entry->last_sent;
-  });
-}
-
-void InFlight::cut(Nanos time, std::span<const Tag> sorted_tags) {
-  for (Packet& packet : inside_) {
-    if (packet.last_seen < time) continue;
-    if (!sorted_tags.empty() && !std::ranges::binary_search(sorted_tags, packet.trace.tag)) continue;
-    join(packet.trace, time, std::exchange(packet.last_seen, kLongAgo));
-  }
-}
-
-void InFlight::join(const Trace& trace, Nanos sent, Nanos last_seen) {
-  const Copies::Sent packet{trace.digest, home_of_(trace.tag), last_run_, sent,
-                            last_seen - evidence_.spare_error};
-  if (trace.delivered()) return copies_.add_delivered(packet);
-  const std::shared_ptr<CopyGroup> group = copies_.add(packet);
+void InFlight::join(RecentPackets::Packet& packet, RunId run, Nanos sent) {
+  packet.grouped = true;
+  watching_ = true;
+  const Trace& trace = packet.trace;
+  const std::shared_ptr<CopyGroup> group =
+      copies_.add({trace.digest, trace.tag, packet.home, run, sent, last_seen_of(packet), 2 * (margin_ + 2 * evidence_.logs.back().error()) + kOrderTolerance});
+  if (trace.delivered()) return;
   const auto ref = std::bit_cast<Ref>(trace.exit_time);
   if (Missing* missing = evidence_.find(ref)) missing->group = group;
   group->note({ref.hop, true, sent});
   if (ref.number == Ref::kNoRecord) {
     group->harmed = true;
-  } else if (!ref.blocked)
+  } else if (!ref.blocked) {
     copies_.await(*group, ref);
+  } else {
+    // If it was listed too soon, its hop has one too many until the run below ends, and that can hide a loss.
+    copies_.extend(*group, last_seen_of(packet) + tap::kMaxRunTime);
+  }
+}
+
+void InFlight::renumber(const Home& home) {
+  recent_.renumber(home);
+  copies_.renumber(home);
 }
 
 }  // namespace cw::verify

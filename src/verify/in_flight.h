@@ -1,54 +1,66 @@
 #pragma once
 
-#include <functional>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <span>
 
 #include "verify/copies.h"
+#include "verify/recent_packets.h"
 
 namespace cw::verify {
 
-// Shows Copies the tagger's packets that it needs to see: those still inside the chain when their block ends,
-// those that are missing, and every later copy of these.
+// Shows Copies the tagger's packets that it needs to see: those that are missing, and those that have a copy
+// inside the chain with them.
 class InFlight {
  public:
-  using HomeOf = std::function<Home(Tag)>;  // The open block of a connection's packets.
+  InFlight(Evidence& evidence, Copies& copies) : evidence_(evidence), copies_(copies) {}
 
-  InFlight(Evidence& evidence, Copies& copies, HomeOf home_of)
-      : evidence_(evidence), copies_(copies), home_of_(std::move(home_of)) {}
+  // Whether the run can be added. If not, the tagger has been asked when it sent some copies.
+  bool begin_run(const Segment& run, std::span<const Trace> traces);
 
-  // Whether add() has all that it needs. If not, the tagger has been asked when it sent some copies.
-  bool ready(const Segment& run, std::span<const Trace> traces);
+  // Each packet of that run, in order.
+  void add(Trace trace, const Home& home) {
+    Nanos last_seen = trace.last_seen(run_.last) + margin_;
+    if (trace.delivered()) {
+      last_delivered_ = last_seen;
+    } else {
+      // A witness may have listed the wrong copy as blocked, if both were in its function at once.
+      last_seen = std::max(last_seen, last_delivered_);
+    }
+    trace.seen_stamp = Trace::stamp(last_seen);
+    last_seen_ = std::max(last_seen_, last_seen);
+    RecentPackets::Packet* before = recent_.find(trace.digest);
+    RecentPackets::Packet& packet = recent_.add(trace, home, last_seen);
+    if (before != nullptr || !trace.delivered() || (watching_ && copies_.joins(trace.digest, run_.first)))
+        [[unlikely]]
+      group(packet, before);
+  }
+  void end_run() { copies_.note_inside(run_.first, last_seen_); }
 
-  // No cut that matters will come before `ended`.
-  void add(const Segment& run, std::span<const Trace> traces, Nanos ended);
+  // A replay learns the number of its first pool block only as that closes.
+  void renumber(const Home& home);
 
-  // From this time on, some connections' packets go to other blocks. With no tags, any may.
-  void cut(Nanos time, std::span<const Tag> sorted_tags = {});
-
-  void forget() { inside_ = {}; }  // Their blocks are lost.
-
+  void forget_before(Nanos time) { recent_.forget_before(time - Copies::kStreakGap); }
+  
   Nanos last_seen() const { return last_seen_; }  // Of any packet so far.
 
  private:
-  struct Packet {
-    Trace trace;
-    Nanos last_seen;
-  };
-
-  bool needs_times(const Segment& run) const {
-    return has_copies_ && run.last - run.first > 2 * kOrderTolerance;
-  }
-  bool rolls(Digest digest, const Segment& run) const;
-  void join(const Trace& trace, Nanos sent, Nanos last_seen);
+  bool follows_a_copy(const Trace& trace, const Segment& run);
+  Nanos last_seen_of(const RecentPackets::Packet& packet) const;
+  Nanos sent_time(Digest digest);
+  void group(RecentPackets::Packet& packet, RecentPackets::Packet* before);
+  void join(RecentPackets::Packet& packet, RunId run, Nanos sent);
 
   Evidence& evidence_;
   Copies& copies_;
-  HomeOf home_of_;
-  Fifo<Packet> inside_;  // Those in no group that may still have been inside when the last run ended.
-  RunId last_run_;
+  RecentPackets recent_;
   Nanos last_seen_ = kLongAgo;
   Nanos last_delivered_ = kLongAgo;
-  bool has_copies_ = false;  // The run that is ready.
+
+  // About the run that is being added.
+  Segment run_;
+  Nanos margin_ = 0;  // A hop may take a copy for one that came this much later, for all that its clock shows.
+  bool watching_ = false;
+  boost::unordered_flat_map<Digest, std::vector<Nanos>> sent_times_;  // Of copies, the next one last.
 };
 
 }  // namespace cw::verify

@@ -138,13 +138,32 @@ void Judge::tell_strays(Sitting& sitting) {
         verdict.reason = Reason::kTooFewCarriers;  // A function's own packets, which no MAC covers.
         verdict.intact = true;
       }
-      // The first pass may have had no such doubt, or have put the packet in a block that ended later.
-      if (strays->last < options_.called_complete)
-        verdict.last_time = whole(options_.called_complete + most_offset, kMicrosecond);
+      reach_called_complete(verdict, strays->last, sitting);
       tell(std::move(verdict), sitting);
     }
     notebook_.close_first_strays(has_news);
   }
+}
+
+// Tells the findings of a block that will get no verdict from this verifier. Returns false to be asked again.
+bool Judge::tell_as_stray(const Round& round, const ClosedBlock& block, Nanos reach, Sitting& sitting) {
+  Notes* notes = notebook_.find(block.home.serial);
+  if (notes == nullptr || !notes->has_findings()) return true;
+  const SumCheck::Result sums = sums_.check(round.start, reach);
+  if (sums == SumCheck::Result::kPending) return false;
+  if (sums == SumCheck::Result::kUnavailable) notes->doubt_tagger(live());
+  const Nanos last = block.closed.last + round.wall_offset;
+  Verdict verdict = stray(round.new_log ? last : block.closed.first + round.wall_offset, last, Reason::kNone);
+  if (!round.new_log) reach_called_complete(verdict, block.closed.last + round.offset, sitting);
+  notes->decide(layout_, verdict);
+  tell(std::move(verdict), sitting);
+  return true;
+}
+
+// The first pass may have had no such doubt, or have put the packet in a block that ended later.
+void Judge::reach_called_complete(Verdict& verdict, Nanos last, const Sitting& sitting) const {
+  if (last < options_.called_complete)
+    verdict.last_time = whole(options_.called_complete + sitting.progress.wall_offset, kMicrosecond);
 }
 
 // What the evidence showed about the old log's open blocks would be lost with them, so it becomes strays.
@@ -154,15 +173,7 @@ bool Judge::change_log(Round& lost, Sitting& sitting) {
     const std::optional<Nanos> reach =
         settled(lost.reach, sitting) ? settle_notes(lost, block, sitting) : std::nullopt;
     if (!reach) return false;
-    if (Notes* notes = notebook_.find(block.home.serial); notes != nullptr && notes->has_findings()) {
-      const SumCheck::Result sums = sums_.check(lost.start, *reach);
-      if (sums == SumCheck::Result::kPending) return false;
-      if (sums == SumCheck::Result::kUnavailable) notes->doubt_tagger(live());
-      const Nanos time = block.closed.last + lost.wall_offset;
-      Verdict verdict = stray(time, time, Reason::kNone);
-      notes->decide(layout_, verdict);
-      tell(std::move(verdict), sitting);
-    }
+    if (!tell_as_stray(lost, block, *reach, sitting)) return false;
     notebook_.close(block.home.serial);
   }
   if (mark_.log != lost.log) {
@@ -229,11 +240,15 @@ bool Judge::decide_round(Round& round, Sitting& sitting) {
     ClosedBlock& block = round.blocks[round.decided];
     const std::optional<Nanos> reach = settle_notes(round, block, sitting);
     if (sitting.room == 0 || !reach) return false;
-    if (!saved(round.log, round.first_number + round.decided + 1)) {
+    const bool is_new = !saved(round.log, round.first_number + round.decided + 1);
+    if (is_new) {
       const bool stood_for = block.home.flow == ClosedBlock::kUnknownFlow;
       if (!stood_for && !decide_block(round, block, *reach, sitting)) return false;
       ++mark_.next_block;
+    } else if (notebook_.told.knows_all_from(round.start) && !tell_as_stray(round, block, *reach, sitting)) {
+      return false;
     }
+    notebook_.note_told(block.home, round.last + round.offset, is_new);
     notebook_.close(block.home.serial);
   }
   notebook_.close(round.unlisted);
@@ -287,6 +302,9 @@ bool Judge::decide_block(const Round& round, ClosedBlock& block, Nanos reach, Si
   const bool unchecked = (block.guessed && live()) || copies == SumCheck::Result::kUnavailable;
   if (differs && !unplaced) {
     notes->decide(layout_, verdict);
+    notebook_.told.trim_range(verdict);
+    // A guess may have put another block's copy here.
+    if (block.guessed && verdict.reason == Reason::kIdenticalCopies) verdict.reason = Reason::kNoEvidence;
   } else if (matched && !unchecked) {
     verdict.outcome = Outcome::kClean;
     verdict.carried_by_neighbour = round.carry->by_neighbour();

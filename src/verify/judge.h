@@ -95,6 +95,8 @@ class Judge {
   void tell(Verdict verdict, Sitting& sitting);
   void tell_exit_gap(Sitting& sitting);
   void tell_strays(Sitting& sitting);
+  bool tell_as_stray(const Round& round, const ClosedBlock& block, Nanos reach, Sitting& sitting);
+  void reach_called_complete(Verdict& verdict, Nanos last, const Sitting& sitting) const;
   bool change_log(Round& lost, Sitting& sitting);
   bool decide_round(Round& round, Sitting& sitting);
   void close_log(const Round& next, Sitting& sitting);

@@ -106,15 +106,6 @@ void Leftovers::list_head(const Segment& segment, const std::vector<tap::Detail>
     if (extra.connection) extra.connection = packet::edited(*extra.connection, edit->difference);
   }
   extra.earliest_sent = earliest_sent(extra.arrived, extra.seen);
-  Exposure::Entry& entry = differences_.exposure.stir(extra.digest, extra.arrived, extra.seen);
-  ++entry.copies;
-  entry.was_extra = true;
-  entry.began_before_replay |= segment.run < ends_.down.first_new_run;
-  const bool in_doubt = segment.run < ends_.down.first_new_run ||
-                        ends_.up.trouble.passed_unlogged(extra.earliest_sent, extra.seen);
-  if (in_doubt) entry.since = std::min(entry.since, extra.arrived);
-  // It may yet be paired with a copy that is sent later.
-  if (in_doubt || extra.earliest_sent <= entry.until) entry.follow(kLongAgo, extra.seen + kOvertakenLimit);
   differences_.extra.push(extra);
 }
 

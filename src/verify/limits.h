@@ -28,4 +28,7 @@ inline constexpr Nanos kOrderTolerance = 5 * kMillisecond;
 // Identical packets that follow one another through the chain for longer than this cannot be counted in time.
 inline constexpr Nanos kLongestCopies = kSecond;
 
+// A difference among such packets waits this long for them to pause. Then the count stands as it is.
+inline constexpr Nanos kLongestCount = kStallLimit + kSecond;
+
 }  // namespace cw::verify

@@ -2,7 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "verify/notes.h"
+#include "verify/told_before.h"
 
 namespace cw::verify {
 
@@ -42,6 +42,7 @@ class Notebook {
       tell_before(point, {run.life, run.number + 1});
       has_news_ = true;
     }
+    has_news_ |= told.tell(*notes);
     notes_.erase(serial);
   }
 
@@ -60,21 +61,12 @@ class Notebook {
     return home;
   }
 
-  // A stray record for findings that belong to no run.
-  Home dated_stray_home(Nanos first, Nanos last) {
-    const Home home{++last_serial_};
-    strays_.try_emplace({last, kNoPoint, RunId{0, home.serial}},
-                        Strays{home.serial, kNoPoint, {}, last, first, last});
-    of(home).reach = last;
-    return home;
-  }
-
   // Stray records are told in this order, and before any later block, so one run a point says which have
   // been.
   const Strays* first_strays() const { return strays_.empty() ? nullptr : &strays_.begin()->second; }
   void close_first_strays(bool told) {
     const Strays& strays = *first_strays();
-    if (told && strays.point != kNoPoint) of({strays.serial}).placed_from[strays.point] = strays.run;
+    if (told) of({strays.serial}).placed_from[strays.point] = strays.run;
     close(strays.serial);
     strays_.erase(strays_.begin());
   }
@@ -82,7 +74,7 @@ class Notebook {
   Nanos oldest_stray() const {
     Nanos oldest = kForever;
     for (const auto& [key, strays] : strays_)
-      oldest = std::min(oldest, strays.point == kNoPoint ? strays.last : strays.first);
+      oldest = std::min(oldest, strays.first);
     return oldest;
   }
 
@@ -90,12 +82,20 @@ class Notebook {
   RunId untold_from(size_t point) const { return untold_from_[point]; }
   void tell_before(size_t point, RunId run) { untold_from_[point] = std::max(untold_from_[point], run); }
 
+  // Call it before close(). The block's verdict has been given now, or else by an earlier owner.
+  void note_told(const Home& home, Nanos time, bool now) {
+    const Notes* notes = find(home.serial);
+    if (notes == nullptr) return;
+    if (!now) return told.skip({home.flow, home.number}, time, *notes);
+    has_news_ |= told.tell({home.flow, home.number}, time, *notes);
+  }
+
+  ToldBefore told;
+
   // Whether verdicts have moved any of those since the last call.
   bool take_news() { return std::exchange(has_news_, false); }
 
  private:
-  static constexpr uint8_t kNoPoint = UINT8_MAX;
-
   uint64_t last_serial_ = Home::kNobody;
   boost::unordered_flat_map<uint64_t, std::unique_ptr<Notes>> notes_;
   std::map<std::tuple<Nanos, uint8_t, RunId>, Strays> strays_;

@@ -31,6 +31,11 @@ void Notes::add(const Ruling& ruling, const std::optional<Connection>& connectio
   last_block_ = std::max(last_block_, ruling.last_block.value_or(0));
 }
 
+void Notes::add(const Half& half) {
+  if (halves.size() < kMostHalves) return halves.push_back(half);
+  unlisted_until = std::max(unlisted_until, half.until);
+}
+
 void Notes::doubt_tagger(bool reroutes_too) {
   const auto on_first_link = [&](const auto& finding) {
     const Harm& harm = std::get<0>(finding.first);

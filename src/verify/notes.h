@@ -4,6 +4,7 @@
 #include <map>
 #include <tuple>
 
+#include "verify/checkpoint.h"
 #include "verify/differences.h"
 #include "verify/ruling.h"
 
@@ -12,7 +13,10 @@ namespace cw::verify {
 // What the evidence has shown about the packets of one block, or about some strays.
 class Notes {
  public:
+  static constexpr size_t kMostHalves = 256;
+
   void add(const Ruling& ruling, const std::optional<Connection>& connection);
+  void add(const Half& half);  // Of a finding.
 
   bool has_findings() const { return !packets_.empty(); }
   bool has_excuse() const { return excuse_.has_value(); }
@@ -33,6 +37,9 @@ class Notes {
   Nanos reach = kLongAgo;  // The notes are whole once all differences up to this time are.
   uint32_t extras = 0;     // The packets that a stray record counts.
   std::vector<std::shared_ptr<CopyGroup>> groups;  // Those that it shares with other blocks.
+
+  std::vector<Half> halves;
+  Nanos unlisted_until = kLongAgo;  // Set if there were too many.
 
   // For each point, the last run with an extra packet that only its time has put here.
   boost::container::flat_map<uint8_t, RunId> placed_from;

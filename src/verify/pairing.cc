@@ -12,6 +12,9 @@ constexpr int kMostTries = 64;
 
 constexpr uint64_t kMostLoose = 4096;
 
+// How often a step that waits for copies looks whether it still needs to.
+constexpr Nanos kLookAgain = 50 * kMillisecond;
+
 // An altered packet that came later than this may as well be an injection that followed a drop.
 constexpr Nanos kPrompt = 20 * kMillisecond;
 
@@ -31,16 +34,23 @@ void Pairing::advance(Nanos listed) {
         next = std::min(next, {time_of(hop, step), step, hop});
     }
     const auto [time, step, hop] = next;
-    if (time >= listed) return;
-    now_ = time;
-    take(hop, step);
+    now_ = std::max(time, ahead_);
+    if (now_ >= listed) return;
+    if (step == Step::kTry) {
+      try_extra(hop);
+    } else if (!put_off(hop, step, time)) {
+      step == Step::kRetry ? retry_extra(hop) : decide(hop, step == Step::kDecideBlocked);
+    }
   }
 }
 
 Nanos Pairing::time_of(uint8_t hop, Step step) {
   Differences& differences = evidence_.hops[hop];
   const ExtraList& extra = differences.extra;
-  if (step == Step::kTry) return extra.tried < extra.end() ? extra[extra.tried].seen : kForever;
+  if (step == Step::kTry) {
+    const Nanos seen = extra.tried < extra.end() ? extra[extra.tried].seen : kForever;
+    return seen <= ahead_ ? seen - kLateLimit : seen;  // Ahead of the other steps, and still in order.
+  }
   if (step == Step::kRetry)
     return extra.retried < extra.tried ? evidence_.retry_time(hop, extra[extra.retried]) : kForever;
 
@@ -50,49 +60,147 @@ Nanos Pairing::time_of(uint8_t hop, Step step) {
   if (list.open == list.end()) return kForever;
   // A packet that arrived just in time may be known only by the end of its run.
   const Missing& missing = list[list.open];
-  return std::max(missing.put_off_until,
-                  evidence_.limit(hop, missing, blocked) + (blocked ? 0 : tap::kMaxRunTime));
+  const Nanos limit = evidence_.limit(hop, missing, blocked);
+  if (blocked) return std::max(missing.put_off_until, limit);
+  // The packets that are seen to have passed a tap unlogged have the first claim on its budget.
+  const bool shares = evidence_.logs[hop + 1].trouble.lapsed_unlogged(missing.sent, limit);
+  return std::max(missing.put_off_until, limit + tap::kMaxRunTime + (shares ? kOvertakenLimit : 0));
+}
+
+// Whether the step is not to be taken yet: its packet's copies are still to be counted, or some have cancelled.
+bool Pairing::put_off(uint8_t hop, Step step, Nanos time) {
+  if (step == Step::kDecideBlocked) return false;
+  Differences& differences = evidence_.hops[hop];
+  Nanos closes = kLongAgo;
+  if (step == Step::kRetry) {
+    const Extra& extra = differences.extra[differences.extra.retried];
+    if (extra.paired || extra.expected || extra.permitted()) return false;
+    if (copies_.window(hop, extra).group != nullptr && cancel_copies(extra.digest)) return true;
+    closes = window_closes(hop, extra);
+  } else {
+    const Missing& missing = differences.missing[differences.missing.open];
+    const Copies::Window window = copies_.window(missing);
+    if (window.group != nullptr && cancel_copies(missing.digest)) return true;
+    if (!proof_.is_blind_to(hop, missing, false)) closes = window.closes;
+  }
+  if (std::min(closes, time + kLongestCount) <= now_) return false;
+  ahead_ = now_ + kLookAgain;
+  return true;
+}
+
+// Of its own copies, and of those that it may be an altered one of.
+Nanos Pairing::window_closes(uint8_t hop, const Extra& extra) const {
+  const Nanos closes = std::max(copies_.inside_until(extra.seen), copies_.window(hop, extra).closes);
+  if (!extra.may_be_altered() || evidence_.layout.may_send(hop)) return closes;
+  return std::max(closes, copies_.closes_for_connection(evidence_.sent_tag(hop, extra), extra));
+}
+
+// Only by way of other copies can an extra packet stand for one that was sent after it came.
+Nanos Pairing::latest_copy(uint8_t hop, const Extra& extra) const {
+  return std::max(extra.seen_by, std::min(copies_.window(hop, extra).closes, now_));
+}
+
+// At each hop, pairs the extra copies with the missing ones, in whichever order they came.
+bool Pairing::cancel_copies(Digest digest) {
+  bool any = false;
+  for (uint8_t hop = 0; hop < static_cast<uint8_t>(evidence_.hops.size()); ++hop) {
+    ExtraList& list = evidence_.hops[hop].extra;
+    auto next = list.waiting.lower_bound({digest, 0});
+    for (int failures = 0; failures < kMostTries && next != list.waiting.end() && next->first == digest;) {
+      Extra& extra = list[(next++)->second];
+ const bool paired = pair_arrival(hop, extra, latest_copy(hop, extra));
+      any |= paired;
+      failures += !paired;
+    }
+  }
+  return any;
 }
 
 // Whatever clears an extra packet is tried before anything that accuses.
-void Pairing::take(uint8_t hop, Step step) {
+void Pairing::try_extra(uint8_t hop) {
   ExtraList& list = evidence_.hops[hop].extra;
-  if (step == Step::kTry) {
-    const uint64_t number = list.tried++;
-    Extra& extra = list[number];
-    if (extra.permitted()) return;
-    if (CopyGroup* group = copies_.group_at(extra.digest, extra.arrived, extra.seen))
-      group->note({hop, false, now_});
-    // Copies are paired oldest first, so that one which came too early is not left behind.
-    const auto older = list.waiting.lower_bound({extra.digest, 0});
-    if (older != list.waiting.end() && older->first == extra.digest)
-      pair_here(hop, list[older->second], extra.seen_by);
-    if (pair_here(hop, extra, extra.seen_by)) return;
-    extra.expected = claim_shed_arrival(evidence_, hop, extra);
-    if (extra.expected) return;
-    if (extra.chatter() && (extra.follower || extra.shed_at)) claim_shed_chatter(evidence_, hop, extra);
-    list.waiting.emplace(extra.digest, number);
-    if (hold_as_rerouted(hop, number, extra.seen) || claim_shed_stray(evidence_, hop, extra)) return;
-    if (!extra.may_be_altered()) return;
-    extra.replaces = !evidence_.hops[hop].shed.empty() && !proof_.in_doubt(hop, extra) &&
-                     claim_shed_place(evidence_, hop, extra, kSlack);
-    if (!extra.replaces) list.unpaired.emplace(extra.tag, extra.position, number);
-  } else if (step == Step::kRetry) {
-    // An earlier run may have taken the wrong copy, and so have left this one over and a later one missing.
-    const uint64_t number = list.retried++;
-    Extra& extra = list[number];
-    list.waiting.erase({extra.digest, number});
-    const Nanos sent_by = evidence_.retry_time(hop, extra);
-    if (extra.paired || extra.expected || extra.permitted() || pair_here(hop, extra, sent_by)) return;
-    const bool in_doubt =
-        proof_.in_doubt(hop, extra) || extra.segment.run < evidence_.logs[hop + 1].first_new_run;
-    extra.expected = claim_returned(hop, extra) || (!in_doubt && proof_.spend_on_old(hop, extra));
-    extra.surplus = !extra.expected && !in_doubt && proof_.spend_on_surplus(hop, extra);
-    if (extra.expected || extra.surplus || evidence_.tangled(extra.digest)) return release(hop, number);
-    if (extra.maybe_rerouted || hold_as_rerouted(hop, number, sent_by))
-      pair(*extra.maybe_rerouted, Missing::Fate::kBypassed, hop, extra);
-  } else {
-    decide(hop, step == Step::kDecideBlocked);
+  const uint64_t number = list.tried++;
+  Extra& extra = list[number];
+  if (extra.permitted()) return;
+  if (Missing* follower = extra.follower ? evidence_.find(*extra.follower) : nullptr) follower->led = true;
+  find_other_half(hop, number);
+  const Missing* half = extra.maybe_rerouted ? evidence_.find(*extra.maybe_rerouted) : nullptr;
+  copies_.add_extra(hop, extra, half != nullptr ? !half->led : !extra.was_led);
+}
+
+void Pairing::find_other_half(uint8_t hop, uint64_t number) {
+  ExtraList& list = evidence_.hops[hop].extra;
+  Extra& extra = list[number];
+  if (CopyGroup* group = copies_.group_at(extra.digest, extra.arrived, extra.seen))
+    group->note({hop, false, extra.seen});
+  // Copies are paired oldest first, so that one which came too early is not left behind.
+  const auto older = list.waiting.lower_bound({extra.digest, 0});
+  const auto pair_here = [&](Extra& each) {
+    const Nanos sent_by = std::min(extra.seen_by, latest_copy(hop, each));
+    return pair_arrival(hop, each, sent_by) || pair_changed(hop, each, sent_by, false);
+  };
+  if (older != list.waiting.end() && older->first == extra.digest) pair_here(list[older->second]);
+  if (pair_here(extra)) return;
+  extra.expected = claim_shed_arrival(evidence_, hop, extra);
+  if (extra.expected) return;
+  if (extra.chatter() && (extra.follower || extra.shed_at)) claim_shed_chatter(evidence_, hop, extra);
+  list.waiting.emplace(extra.digest, number);
+  if (hold_as_rerouted(hop, number, extra.seen) || claim_shed_stray(evidence_, hop, extra)) return;
+  if (!extra.may_be_altered()) return;
+  extra.replaces = !evidence_.hops[hop].shed.empty() && !proof_.in_doubt(hop, extra) &&
+                   claim_shed_place(evidence_, hop, extra, kSlack);
+  if (!extra.replaces) list.unpaired.emplace(extra.tag, extra.position, number);
+}
+
+// An earlier run may have taken the wrong copy, and so have left this one over and a later one missing.
+void Pairing::retry_extra(uint8_t hop) {
+  ExtraList& list = evidence_.hops[hop].extra;
+  const uint64_t number = list.retried++;
+  Extra& extra = list[number];
+  list.waiting.erase({extra.digest, number});
+  extra.counted_until = evidence_.retry_time(hop, extra);
+  if (extra.paired || extra.expected || extra.permitted()) return;
+  const Nanos closes = window_closes(hop, extra);
+  extra.counted_early = closes > now_;
+  extra.counted_until = std::max(extra.counted_until, std::min(closes, now_));
+  const Nanos sent_by = latest_copy(hop, extra);
+  if (pair_arrival(hop, extra, sent_by)) return;
+  hold_anew(extra.digest, std::pair(hop, number));
+  if (pair_changed(hop, extra, sent_by, true)) return;
+  extra.expected = claim_returned(hop, extra) || claim_blocked(hop, extra) || proof_.spend_on_old(hop, extra);
+  if (extra.expected) return release(hop, number);
+  if (!extra.maybe_rerouted && !hold_as_rerouted(hop, number, sent_by)) return;
+  const Ref ref = *extra.maybe_rerouted;
+  pair(ref, Missing::Fate::kBypassed, hop, extra);
+  proof_.spend_on_bypass(*evidence_.find(ref), ref.blocked, extra);
+}
+
+// The first choices were made before all the copies had shown. Now each takes the nearest missing one above it,
+// those furthest up choosing first.
+void Pairing::hold_anew(Digest digest, std::optional<std::pair<uint8_t, uint64_t>> retried) {
+  boost::container::small_vector<std::pair<uint8_t, uint64_t>, 4> extras;
+  for (uint8_t each = 0; each < static_cast<uint8_t>(evidence_.hops.size()); ++each) {
+    if (retried && each == retried->first) extras.push_back(*retried);
+    const auto& waiting = evidence_.hops[each].extra.waiting;
+    auto next = waiting.lower_bound({digest, 0});
+    for (int left = kMostTries; left > 0 && next != waiting.end() && next->first == digest; --left, ++next)
+      extras.emplace_back(each, next->second);
+  }
+  for (const auto& [each, which] : extras) {
+    Extra& extra = evidence_.hops[each].extra[which];
+    if (!extra.maybe_rerouted) continue;
+    let_go(extra);
+    evidence_.hops[each].extra.unpaired.emplace(extra.tag, extra.position, which);
+  }
+  for (const auto& [each, which] : extras) {
+    Extra& extra = evidence_.hops[each].extra[which];
+    if (retried != std::pair(each, which) && (claim_returned(each, extra) || claim_blocked(each, extra))) {
+      extra.expected = true;
+      release(each, which);
+      continue;
+    }
+    if (!extra.was_shed && hold_as_rerouted(each, which, latest_copy(each, extra)))
+      evidence_.hops[each].extra.unpaired.erase({extra.tag, extra.position, which});
   }
 }
 
@@ -102,12 +210,16 @@ void Pairing::release(uint8_t hop, uint64_t number) {
   Extra& extra = list[number];
   list.unpaired.erase({extra.tag, extra.position, number});
   list.waiting.erase({extra.digest, number});
-  if (!extra.maybe_rerouted) return;
+  if (extra.maybe_rerouted) let_go(extra);
+}
+
+void Pairing::let_go(Extra& extra) {
   const Ref ref = *std::exchange(extra.maybe_rerouted, std::nullopt);
   evidence_.list_of(ref).put_back(ref.number);
   Missing& missing = *evidence_.find(ref);
   missing.rejoined_as.reset();
   missing.found_at = kLongAgo;
+  missing.loose = false;
 }
 
 // An open packet of the hop `left` with this one's digest, which was sent by then and `fits`.
@@ -115,13 +227,17 @@ std::optional<Ref> Pairing::find_open(uint8_t left, const Extra& extra, Nanos se
                                       bool free_only) {
   for (const bool blocked : {false, true}) {
     MissingList& list = evidence_.hops[left].list(blocked);
-    // Among many copies, a witness may list a later one as blocked than the one that was.
-    const Nanos latest =
-        !blocked ? sent_by : std::max(extra.seen_by, evidence_.tangled(extra.digest) ? sent_by : kLongAgo);
+    if (list.open == list.end()) continue;
+    // Among copies, a witness may list a later one as blocked than the one that was.
+    const Nanos latest = !blocked ? sent_by
+                                  : std::max(extra.seen_by, copies_.window(left, extra).group != nullptr
+                                                                ? sent_by
+                                                                : kLongAgo);
     const auto number = list.find(extra.digest, list.open, list.end(),
                                   [&](const Missing& missing) {
                                     return missing.fate == Missing::Fate::kOpen &&
-                                           extra.arrived <= evidence_.limit(left, missing, blocked) &&
+                                           (extra.arrived <= evidence_.limit(left, missing, blocked) ||
+                                            (!blocked && extra.arrived <= copies_.window(missing).closes)) &&
                                            fits(missing, blocked);
                                   },
                                   {latest, free_only});
@@ -130,24 +246,30 @@ std::optional<Ref> Pairing::find_open(uint8_t left, const Extra& extra, Nanos se
   return std::nullopt;
 }
 
-// The same packet arrived after all: unharmed, or else with its envelope changed, or killed.
-bool Pairing::pair_here(uint8_t hop, Extra& extra, Nanos sent_by) {
+bool Pairing::pair_arrival(uint8_t hop, Extra& extra, Nanos sent_by) {
   // If a dead copy took a live one's arrival, its own is left for that one.
-  Exposure::Entry* copies = evidence_.hops[hop].exposure.find_recent(extra.digest, kLongAgo);
-  const bool swapped = extra.health == Health::kDead && copies != nullptr && copies->mended > 0;
+  Mended& mended = evidence_.hops[hop].mended;
+  const bool swapped = extra.health == Health::kDead && mended.has(extra.digest);
   const Sighting arrived{.digest = extra.digest,
                          .health = swapped ? Health::kHealthy : extra.health,
                          .envelope = extra.envelope};
   const auto unharmed = [&](const Missing& missing, bool /*blocked*/) {
     return same_packet(missing, arrived, !Layout::is_function(hop));
   };
-  if (const std::optional<Ref> ref = find_open(hop, extra, sent_by, unharmed)) {
-    if (swapped) --copies->mended;
-    if (ref->blocked) claim_returned(hop, extra);
-    proof_.note_arrival(hop, *evidence_.find(*ref), extra, ref->blocked);
-    pair(*ref, Missing::Fate::kArrived, hop, extra);
-    return true;
-  }
+  const std::optional<Ref> ref = find_open(hop, extra, sent_by, unharmed);
+  if (!ref) return false;
+  if (swapped) mended.spend(extra.digest);
+  if (ref->blocked) claim_returned(hop, extra);
+  // A tap may have missed the one, and another tap the other.
+  Missing& missing = *evidence_.find(*ref);
+  missing.crossed = copies_.window(missing).group != nullptr && proof_.in_doubt(hop, extra) &&
+                    proof_.in_doubt(hop, missing, ref->blocked);
+  pair(*ref, Missing::Fate::kArrived, hop, extra);
+  return true;
+}
+
+// The same packet arrived with its envelope changed, or killed.
+bool Pairing::pair_changed(uint8_t hop, Extra& extra, Nanos sent_by, bool last_try) {
   const auto proven = [&](const Missing& missing, bool blocked) {
     return !proof_.in_doubt(hop, extra) || !proof_.in_doubt(hop, missing, blocked);
   };
@@ -156,7 +278,7 @@ bool Pairing::pair_here(uint8_t hop, Extra& extra, Nanos sent_by) {
     return !proof_.in_doubt(hop, missing, blocked);
   });
   // One that a tap may have lost is the last resort.
-  if (!ref && sent_by > extra.seen_by && !extra.maybe_rerouted) ref = find_open(hop, extra, sent_by, proven);
+  if (!ref && last_try && (!extra.maybe_rerouted || extra.maybe_rerouted->blocked)) ref = find_open(hop, extra, sent_by, proven);
   if (!ref) return false;
   Missing& missing = *evidence_.find(*ref);
   missing.loose =
@@ -168,19 +290,22 @@ bool Pairing::pair_here(uint8_t hop, Extra& extra, Nanos sent_by) {
 // Looks for the same packet at the nearest hop above.
 bool Pairing::hold_as_rerouted(uint8_t hop, uint64_t number, Nanos sent_by) {
   Extra& extra = evidence_.hops[hop].extra[number];
-  if ((evidence_.layout.may_send(hop) && !proof_.in_doubt(hop, extra)) || evidence_.tangled(extra.digest))
-    return false;
-  // Of several copies it is one that may have passed unlogged, or else one whose loss nothing else explains.
-  enum Choice : uint8_t { kUnlogged, kUnexplained, kAny };
+  if (evidence_.layout.may_send(hop) && !proof_.in_doubt(hop, extra)) return false;
+  // Of several copies it is one that may have passed unlogged, or else one whose loss nothing else explains, or
+  // else one that a tap may have lost, and only then one that a function may have blocked.
+  enum Choice : uint8_t { kUnlogged, kUnexplained, kInDoubt, kAny };
   const bool may_be_late = find_lost(hop, hop, extra).has_value();
-  for (const Choice choice : {kUnlogged, kUnexplained, kAny}) {
+  // With another excuse of its own, it does not turn an innocent copy into a finding.
+  const bool excusable = copies_.window(hop, extra).group != nullptr && proof_.in_doubt(hop, extra);
+  for (const Choice choice : {kUnlogged, kUnexplained, kInDoubt, kAny}) {
+    if ((may_be_late || excusable) && choice > kUnexplained) break;
     for (uint8_t left = hop; left-- > 0 && !extra.maybe_rerouted;) {
-      if (choice == kUnlogged && !proof_.may_be_unlogged(left + 1, extra)) break;
-      const bool any = choice == kAny && !may_be_late;
-      if (choice != kUnlogged && !any && evidence_.layout.may_drop(left)) continue;
+      if (choice == kUnlogged && !proof_.may_be_unlogged(left + 1, hop, extra)) break;
+      if (choice != kUnlogged && (choice == kAny) != evidence_.layout.may_drop(left)) continue;
       const auto fits = [&](const Missing& missing, bool blocked) {
-        if (choice == kUnlogged) return extra.arrived <= missing.sent_by + kOvertakenLimit;
-        if (any) return true;
+        if (choice == kUnlogged)
+          return extra.arrived <= std::max(missing.sent_by + kOvertakenLimit, copies_.window(missing).closes);
+        if (choice != kUnexplained) return true;
         if (may_be_late && find_altered(left, missing, extra.seen)) return false;
         return !proof_.in_doubt(left, missing, blocked);
       };
@@ -194,9 +319,6 @@ bool Pairing::hold_as_rerouted(uint8_t hop, uint64_t number, Nanos sent_by) {
   evidence_.list_of(*extra.maybe_rerouted).set_aside(extra.maybe_rerouted->number);
   missing.found_at = extra.seen;
   missing.loose = missing.sent > extra.seen || may_be_late;
-  missing.paid |= extra.paid;
-  proof_.spend_on_bypass(extra.maybe_rerouted->hop, missing);
-  extra.paid = missing.paid;
   return true;
 }
 
@@ -205,6 +327,7 @@ void Pairing::decide(uint8_t hop, bool blocked) {
   ExtraList& extras = evidence_.hops[hop].extra;
   const uint64_t number = list.open;
   Missing& missing = list[number];
+  if (!blocked && !missing.rejoined_as && copies_.window(missing).group != nullptr) hold_anew(missing.digest, {});
   const Nanos limit = evidence_.limit(hop, missing, blocked);
   const bool may_change = evidence_.layout.may_change(hop);
   const auto altered = extras.unpaired.empty() || may_change || missing.shed
@@ -268,29 +391,34 @@ void Pairing::decide(uint8_t hop, bool blocked) {
 
 // A packet of the same connection that stands where this one should.
 std::optional<uint64_t> Pairing::find_altered(uint8_t hop, const Missing& missing, Nanos limit) {
-  if (const auto near = find_altered(hop, missing, kSlack, limit)) return near;
-  return find_altered(hop, missing, kSlackInABurst, std::min(limit, missing.sent_by + kPrompt));
+  if (const auto near = find_altered(hop, missing, {kSlack, kSlack}, missing.sent, limit)) return near;
+  const Nanos promptly = std::min(limit, missing.sent_by + kPrompt);
+  if (const auto moved = find_altered(hop, missing, {kSlackInABurst, kSlackInABurst}, missing.sent, promptly))
+    return moved;
+  // Or where any copy before it should.
+  const Copies::Window window = copies_.window(missing);
+  if (window.group == nullptr) return std::nullopt;
+  return find_altered(hop, missing, {missing.position, kSlack}, window.since, limit);
 }
 
-std::optional<uint64_t> Pairing::find_altered(uint8_t hop, const Missing& missing, uint64_t slack,
+std::optional<uint64_t> Pairing::find_altered(uint8_t hop, const Missing& missing, Places places, Nanos since,
                                               Nanos limit) {
   ExtraList& extras = evidence_.hops[hop].extra;
   std::optional<std::pair<uint64_t, uint64_t>> best;
   auto entry = extras.unpaired.lower_bound(
-      {missing.tag, missing.copy_position - std::min(missing.copy_position, slack), 0});
+      {missing.tag, missing.position - std::min(missing.position, places.before), 0});
   for (int tries = 0; tries < kMostTries && entry != extras.unpaired.end(); ++tries, ++entry) {
     const auto [tag, position, number] = *entry;
-    if (tag != missing.tag || position > missing.position + slack) break;
+    if (tag != missing.tag || position > missing.position + places.after) break;
     const Extra& extra = extras[number];
-    if (extra.seen < missing.copy_sent || extra.arrived > limit) continue;
+    if (extra.seen < since || extra.arrived > limit) continue;
     // A tagger's unlogged packet cannot be told from an altered one, but the missing one is a finding either
     // way.
     const bool either_way = hop == 0 && position == missing.position &&
                             !proof_.in_doubt(hop, missing, false) &&
                             !evidence_.logs[0].trouble.unbounded(extra.earliest_sent, extra.seen);
     if (proof_.in_doubt(hop, extra) && !either_way) continue;
-    const std::pair rank(distance(position, std::clamp(position, missing.copy_position, missing.position)),
-                         number);
+    const std::pair rank(distance(position, missing.position), number);
     best = std::min(best.value_or(rank), rank);
   }
   return best ? std::optional(best->second) : std::nullopt;
@@ -306,6 +434,7 @@ void Pairing::pair(Ref ref, Missing::Fate fate, uint8_t hop, Extra& extra) {
 
   Missing& missing = *evidence_.find(ref);
   missing.fate = fate;
+  extra.was_led = missing.led;
   // The extra packet that was taken for it may have left the chain at a hop in between.
   if (const auto number = std::exchange(missing.rejoined_as, std::nullopt)) {
     ExtraList& others = evidence_.hops[missing.rejoined].extra;
@@ -316,6 +445,7 @@ void Pairing::pair(Ref ref, Missing::Fate fate, uint8_t hop, Extra& extra) {
   }
   missing.rejoined = hop;
   missing.found_at = extra.seen;
+  missing.found_as = extra.digest;
   missing.found_in = extra.segment.run;
   missing.found_run_last = extra.segment.last;
   missing.found_until = extra.last_seen;
@@ -343,10 +473,12 @@ void Pairing::set_home(Ref ref, const Home& home, bool foreign, Nanos origin) {
 
 bool Pairing::claim_returned(uint8_t hop, const Extra& extra) {
   MissingList& list = evidence_.hops[hop].returned;
+  if (list.size() == 0) return false;
+  const Copies::Window window = copies_.window(hop, extra);
   // Another copy may have been taken for it, and so on until one is left over.
   const auto number = list.find(extra.digest, list.begin(), list.end(), [&](const Missing& returned) {
-    return returned.sent <= evidence_.retry_time(hop, extra) &&
-           extra.arrived <= returned.sent_by + kStallLimit;
+    return returned.sent <= std::max(evidence_.retry_time(hop, extra), std::min(now_, window.closes)) &&
+           std::min(extra.arrived, window.since) <= returned.sent_by + kStallLimit;
   });
   if (!number) return false;
   list.turned_up(*number);
@@ -355,6 +487,18 @@ bool Pairing::claim_returned(uint8_t hop, const Extra& extra) {
   if (const auto given_up = blocked.find(extra.digest, blocked.begin(), blocked.open, lost))
     blocked.turned_up(*given_up);
   return true;
+}
+
+// A function that let out no more copies than went in has added none, whichever its witness listed as blocked.
+bool Pairing::claim_blocked(uint8_t hop, const Extra& extra) {
+  MissingList& list = evidence_.hops[hop].blocked;
+  const Copies::Window window = list.size() > 0 ? copies_.window(hop, extra) : Copies::Window();
+  if (window.group == nullptr) return false;
+  const auto number = list.find(extra.digest, list.begin(), list.open, [&](const Missing& missing) {
+    return missing.fate == Missing::Fate::kLost && missing.sent_by >= window.since && same_packet(missing, extra, false);
+  });
+  if (number) list.turned_up(*number);
+  return number.has_value();
 }
 
 // A packet that the hop `left` lost, and that this extra one of `hop` may be. One that was told comes first.

@@ -6,7 +6,8 @@ namespace cw::verify {
 
 // Gives each missing packet its fate, by finding the extra packet that is its other half.
 //
-// It works strictly in the order of the logs' times, so the result does not depend on how they were read.
+// It works strictly in the order of the logs' times, so the result does not depend on how they were read. A
+// packet that has copies is decided only once their window has closed, and all that cancel have been paired.
 class Pairing {
  public:
   Pairing(Evidence& evidence, Copies& copies, Proof& proof)
@@ -27,24 +28,40 @@ class Pairing {
  private:
   enum class Step : uint8_t { kTry, kRetry, kDecide, kDecideBlocked };
 
+  struct Places {
+    uint64_t before;
+    uint64_t after;
+  };
+
   Nanos time_of(uint8_t hop, Step step);
-  void take(uint8_t hop, Step step);
+  bool put_off(uint8_t hop, Step step, Nanos time);
+  Nanos window_closes(uint8_t hop, const Extra& extra) const;
+  Nanos latest_copy(uint8_t hop, const Extra& extra) const;
+  bool cancel_copies(Digest digest);
+  void try_extra(uint8_t hop);
+  void find_other_half(uint8_t hop, uint64_t number);
+  void retry_extra(uint8_t hop);
   std::optional<Ref> find_open(uint8_t left, const Extra& extra, Nanos sent_by, const auto& fits,
                                bool free_only = false);
-  bool pair_here(uint8_t hop, Extra& extra, Nanos sent_by);
+  bool pair_arrival(uint8_t hop, Extra& extra, Nanos sent_by);
+  bool pair_changed(uint8_t hop, Extra& extra, Nanos sent_by, bool last_try);
   bool hold_as_rerouted(uint8_t hop, uint64_t number, Nanos sent_by);
+  void hold_anew(Digest digest, std::optional<std::pair<uint8_t, uint64_t>> retried);
   void release(uint8_t hop, uint64_t number);
+  void let_go(Extra& extra);
   std::optional<Ref> find_lost(uint8_t left, uint8_t hop, const Extra& extra);
   bool claim_returned(uint8_t hop, const Extra& extra);
+  bool claim_blocked(uint8_t hop, const Extra& extra);
   void decide(uint8_t hop, bool blocked);
   std::optional<uint64_t> find_altered(uint8_t hop, const Missing& missing, Nanos limit);
-  std::optional<uint64_t> find_altered(uint8_t hop, const Missing& missing, uint64_t slack, Nanos limit);
+  std::optional<uint64_t> find_altered(uint8_t hop, const Missing& missing, Places places, Nanos since, Nanos limit);
   void pair(Ref ref, Missing::Fate fate, uint8_t hop, Extra& extra);
 
   Evidence& evidence_;
   Copies& copies_;
   Proof& proof_;
-  Nanos now_ = kLongAgo;  // Of the step being taken.
+  Nanos now_ = kLongAgo;    // Of the step being taken, or `ahead_` if that is later.
+  Nanos ahead_ = kLongAgo;  // Before any other step, the extra packets up to this are tried.
 };
 
 }  // namespace cw::verify

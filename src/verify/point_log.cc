@@ -11,6 +11,7 @@ void PointLog::start(LogId log, uint64_t run, Nanos since, Nanos offset) {
 PointLog::Past PointLog::count(const tap::Run& run, Nanos offset, Nanos error) {
   const Past past{next_, run.first + offset - error, run.last + offset + error};
   if (run.count > 0) past_.push(past);
+  error_ = error;
   offset_ = offset;
   ++next_.number;
   return past;

@@ -65,6 +65,7 @@ class PointLog {
   RunId next_id() const { return next_; }
   Nanos through() const { return through_; }
   Nanos offset() const { return offset_; }  // The latest.
+  Nanos error() const { return error_; }
 
   Fifo<Entry>& runs() { return runs_; }
   const Fifo<Entry>& runs() const { return runs_; }
@@ -104,6 +105,7 @@ class PointLog {
   RunId next_;
   Nanos through_ = kLongAgo;
   Nanos offset_ = 0;
+  Nanos error_ = 0;
   Fifo<Entry> runs_;
   Fifo<Past> past_;
   std::map<RunId, std::optional<std::vector<tap::Detail>>> details_;

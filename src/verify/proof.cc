@@ -5,9 +5,6 @@
 namespace cw::verify {
 namespace {
 
-using Budget = Trouble::Budget;
-using LapseKind = tap::Lapse::Kind;
-
 Ruling unknown(Reason reason, size_t where) {
   return {.reason = reason, .where = static_cast<uint8_t>(where)};
 }
@@ -16,71 +13,62 @@ Ruling finding(Harm harm) { return {.type = Ruling::Type::kFinding, .harms = {ha
 
 Harm harm(Kind kind, size_t hop) { return {kind, static_cast<uint8_t>(hop)}; }
 
-// Of the point's lapses of that time in which it passed packets on unlogged, the first with some budget left.
-Budget* unlogged_budget(Trouble& trouble, Nanos from, Nanos to, uint64_t Budget::* left) {
-  for (Budget& budget : trouble.budgets(from, to)) {
-    if (budget.kind == LapseKind::kUnlogged && budget.*left > 0) return &budget;
-  }
-  return nullptr;
+uint64_t* left_to_inherit(CopyGroup& group, uint8_t hop, bool missing) {
+  uint64_t& inherited = group.inherited[{hop, missing}];
+  return inherited < group.exposed ? &inherited : nullptr;
 }
 
-void note_excused(Budget& budget, const Missing& missing) {
-  if (budget.tags.size() < 2) budget.tags.insert(missing.tag);
-  if (!missing.home) return;
+Trouble::Blame blame_of(const Missing& missing, const Ruling& otherwise) {
+  Trouble::Blame blame{.harms = {otherwise.harms.begin(), otherwise.harms.end()}};
+  blame.add(missing.tag);
+  if (!missing.home) return blame;
   Ruling copies;
   copies.widen(missing.home->number);
-  if (missing.group) missing.group->widen(copies, missing.home->flow, missing.sent_by);
-  if (copies.first_block) budget.first_block_by_flow.try_emplace(missing.home->flow, *copies.first_block);
-}
-
-// The finding may instead be about any packet that the budget has excused.
-void share_with_excused(Ruling& ruling, const Missing& missing, const Budget& budget) {
-  ruling.nameless |= budget.tags.size() > (budget.tags.contains(missing.tag) ? 1 : 0);
-  const auto first = budget.first_block_by_flow.find(missing.home->flow);
-  if (first != budget.first_block_by_flow.end()) ruling.widen(first->second);
+  if (missing.group) missing.group->widen(copies, *missing.home, missing.sent_by);
+  if (!copies.first_block) return blame;
+  blame.add(missing.home->whole_flow(), *copies.first_block);
+  blame.add(missing.home->whole_flow(), *copies.last_block);
+  return blame;
 }
 
 }  // namespace
 
-// The earlier copies that a missing packet may stand for, if any.
-Exposure::Entry* Proof::exposed_copies(uint8_t hop, const Missing& missing) const {
-  Exposure::Entry* entry =
-      missing.follows_exposed ? evidence_.hops[hop].exposure.find_recent(missing.digest, kLongAgo) : nullptr;
-  return entry != nullptr && entry->missing > 0 ? entry : nullptr;
+// When the first packet was sent that this one may stand for.
+Nanos Proof::earliest_copy(const Missing& missing) const {
+  return std::min(missing.sent, copies_.window(missing).since);
 }
 
-Nanos Proof::earliest_copy(uint8_t hop, const Missing& missing) const {
-  const Exposure::Entry* entry = exposed_copies(hop, missing);
-  return entry != nullptr ? std::min(missing.sent, entry->since) : missing.sent;
+// The same, for an extra packet. It is kForever if there are no copies.
+Nanos Proof::earliest_copy(uint8_t hop, const Extra& extra) const {
+  const Copies::Window window = copies_.window(hop, extra);
+  return window.group != nullptr ? window.since - kOvertakenLimit : kForever;
 }
 
-// The same for an extra packet, which would be the own arrival of the last of them.
-Exposure::Entry* Proof::exposed_copies(uint8_t hop, const Extra& extra) const {
-  Exposure::Entry* entry = evidence_.hops[hop].exposure.find_recent(extra.digest, kLongAgo);
-  const bool in_time =
-      entry != nullptr && entry->since <= extra.seen && earliest_sent(hop, extra) <= entry->last_sent;
-  return in_time && entry->extra + entry->old > 0 ? entry : nullptr;
+// If an earlier copy's unbounded excuse may pass to this packet: the count of those that have.
+uint64_t* Proof::inheritance(uint8_t hop, const Missing& missing, size_t last_point) const {
+  const Copies::Window window = copies_.window(missing);
+  if (window.group == nullptr) return nullptr;
+  bool unbounded = window.group->resumed || trouble(hop).forgot(window.since);
+  for (size_t point = hop + 1; point <= last_point; ++point)
+    unbounded |= trouble(point).unbounded(window.since, std::max(missing.sent_by, std::min(window.until, missing.decided_at)));
+  return unbounded ? left_to_inherit(*window.group, hop, true) : nullptr;
 }
 
-// Whichever of the two a tap's trouble may account for leaves its excuse to the copies that follow.
-void Proof::note_arrival(uint8_t hop, const Missing& missing, const Extra& extra, bool blocked) {
-  Exposure& exposure = evidence_.hops[hop].exposure;
-  Exposure::Entry* entry = exposure.find_recent(missing.digest, kLongAgo);
-  if (entry == nullptr || !entry->exposed()) return;
-  entry->missing += in_doubt(hop, missing, blocked);
-  entry->extra += in_doubt(hop, extra);
-  entry->old += extra.segment.run < evidence_.logs[hop + 1].first_new_run;
-  entry->follow(missing.sent_by, kLongAgo);
+uint64_t* Proof::inheritance(uint8_t hop, const Extra& extra) const {
+  const Copies::Window window = copies_.window(hop, extra);
+  const Nanos from = window.since - kOvertakenLimit;
+  if (window.group == nullptr || !(trouble(hop).unbounded(from, extra.seen) || trouble(0).blind(from, extra.seen)))
+    return nullptr;
+  return left_to_inherit(*window.group, hop, false);
 }
 
 bool Proof::spend_on_old(uint8_t hop, const Extra& extra) {
-  Exposure::Entry* entry = exposed_copies(hop, extra);
-  if (entry == nullptr || entry->old == 0) return false;
-  // Much later, it is a replay of one that had no copies.
-  if (extra.arrived > entry->until + Copies::kTrailing && !evidence_.old_copies.contains(extra.digest))
+  CopyGroup* group = copies_.window(hop, extra).group;
+  if (group == nullptr || !group->resumed || extra.segment.run < evidence_.logs[hop + 1].first_new_run)
     return false;
-  --entry->old;
-  return true;
+  uint64_t* inherited = left_to_inherit(*group, hop, false);
+  if (inherited != nullptr) ++*inherited;
+  return inherited != nullptr;
 }
 
 Ruling Proof::of_missing(uint8_t hop, const Missing& missing, bool blocked) {
@@ -98,7 +86,8 @@ Ruling Proof::of_missing(uint8_t hop, const Missing& missing, bool blocked) {
   }
 
   if (ruling.type == Ruling::Type::kFinding && missing.group) {
-    missing.group->widen(ruling, missing.home->flow, evidence_.limit(hop, missing, blocked));
+    missing.group->widen(ruling, *missing.home,
+                         std::max({evidence_.limit(hop, missing, blocked), missing.found_at, std::min(copies_.window(missing).until, missing.decided_at)}));
     add_readings(ruling, *missing.group, missing.decided_at);
   }
   return ruling;
@@ -122,158 +111,185 @@ void Proof::add_readings(Ruling& ruling, const CopyGroup& group, Nanos known_by)
   }
 }
 
-// The lower end's on receiving, and the upper end's on sending.
-Proof::Lapses Proof::lapses_that_lose(uint8_t hop, Nanos from, Nanos to) const {
-  Lapses lapses;
-  for (Budget& budget : trouble(hop + 1).budgets(from, to)) {
-    if (budget.kind != LapseKind::kSendFailed) lapses.emplace_back(&budget, hop + 1);
+Proof::Claim Proof::claim_of(const Missing& missing, bool blocked) const {
+  // A tap sends a packet as soon as it has logged it, unless it is stalled.
+  const Copies::Window window = copies_.window(missing);
+  const Nanos last_copy = std::min(window.until, missing.fate == Missing::Fate::kOpen ? kLongAgo : missing.decided_at);
+  return {Claim::kLost, std::min(missing.sent, window.since),
+          std::max(evidence_.limit(missing.hop, missing, blocked), last_copy),
+          trouble(missing.hop).deadline(std::max(missing.sent_by, last_copy), 0)};
+}
+
+Proof::Claim Proof::claim_of(uint8_t hop, const Extra& extra) const {
+  const Nanos last_copy = std::min(copies_.window(hop, extra).until, extra.counted_until);
+  return {Claim::kExtra, std::min(earliest_sent(hop, extra), earliest_copy(hop, extra)), std::max(extra.seen, last_copy)};
+}
+
+// The finding may instead be about any packet that could have given its budget up.
+void Proof::share_blame(Ruling& ruling, const Missing& missing, const Excuses::Sources& sources) const {
+  Trouble::Blame blame;
+  for (const auto& [budget, point] : sources) {
+    blame.add(budget->blame);
+    ruling.shares_from = std::min(ruling.shares_from, budget->from);
+    ruling.shares_until = std::max(ruling.shares_until, budget->to);
   }
-  for (Budget& budget : trouble(hop).budgets(from, to)) {
-    if (budget.kind == LapseKind::kSendFailed) lapses.emplace_back(&budget, hop);
+  ruling.nameless |= blame.tags.size() > (blame.tags.contains(missing.tag) ? 1 : 0);
+  ruling.harms.insert(ruling.harms.end(), blame.harms.begin(), blame.harms.end());
+  if (const auto blocks = blame.by_flow.find(missing.home->whole_flow()); blocks != blame.by_flow.end()) {
+    ruling.widen(blocks->second.first);
+    ruling.widen(blocks->second.last);
   }
-  return lapses;
+}
+
+// If the finding is about a packet that was paid for at other points too, those budgets were never needed.
+void Proof::refund(const Excuses::Sources& sources, Points skipped) {
+  for (const auto& [budget, own_point] : sources) {
+    const Points others = budget->blame.skipped_with & ~skipped;
+    for (uint8_t point = 1; point < evidence_.layout.points(); ++point) {
+      if ((others >> point & 1) == 0) continue;
+      for (const Excuses::Source& other : excuses_.sources(point - 1, *budget->paid[Claim::kPassed])) {
+        if ((other.budget->blame.skipped_with >> own_point & 1) == 0) continue;
+        ++other.budget->missing;
+        break;
+      }
+    }
+    if (others != 0) return;
+  }
 }
 
 std::vector<Shed::Packet> Proof::spend_on_shed(uint8_t hop, const Missing& record, const Shed::Batch& batch) {
-  const Nanos limit = evidence_.limit(hop, record, false);
-  if (trouble(hop + 1).blind(record.sent, limit) || trouble(hop).guessed(record.sent, record.sent_by))
-    return {};
-
-  auto lost = batch.packets | std::views::filter([](const Shed::Packet& packet) { return !packet.spared; });
-  auto next = lost.begin();
-  Lapses lapses = lapses_that_lose(hop, record.sent, limit);
-  std::ranges::stable_sort(lapses, {}, [](const auto& each) { return each.first->to; });
-  for (Budget* budget : lapses | std::views::keys) {
-    if (next == lost.end() || budget->missing == 0) continue;
-    budget->first_block_by_flow.try_emplace(record.home->flow, record.home->number);
-    for (; next != lost.end() && budget->missing > 0; ++next, --budget->missing) {
-      if (budget->tags.size() < 2) budget->tags.insert(next->tag);
-    }
+  if (is_blind_to(hop, record, false)) return {};
+  std::vector<Shed::Packet> lost;
+  std::ranges::copy_if(batch.packets, std::back_inserter(lost),
+                       [](const Shed::Packet& packet) { return !packet.spared; });
+  const Claim claim = claim_of(record, false);
+  while (!lost.empty()) {
+    const Excuses::Search search = excuses_.search(hop, claim);
+    if (!search.found()) break;
+    const size_t paid = std::min<uint64_t>(lost.size(), search.spare.budget->missing);
+    Trouble::Blame blame{.harms = {harm(Kind::kDrop, hop)}};
+    blame.add(record.home->whole_flow(), record.home->number);
+    for (size_t each = 0; each < paid && blame.tags.size() < 2; ++each) blame.add((lost.end() - 1 - each)->tag);
+    Excuses::spend(search, blame, paid);
+    lost.resize(lost.size() - paid);
   }
-  return {next, lost.end()};
+  return lost;
 }
 
 Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
   const size_t down = hop + 1;
-  const Nanos limit = evidence_.limit(hop, missing, blocked);
-  if (trouble(down).blind(missing.sent, limit)) return unknown(Reason::kTapBlind, down);
+  const Claim claim = claim_of(missing, blocked);
+  if (trouble(down).blind(missing.sent, evidence_.limit(hop, missing, blocked))) return unknown(Reason::kTapBlind, down);
   if (trouble(hop).guessed(missing.sent, missing.sent_by)) return unknown(Reason::kNoEvidence, hop);
   if (missing.doubt == tap::Absent::Doubt::kOverflow) return unknown(Reason::kTapOverflow, down);
 
-  const Nanos from = evidence_.layout.may_drop(hop) ? missing.sent : earliest_copy(hop, missing);
-  Lapses lapses = lapses_that_lose(hop, from, limit);
-  const auto failed_later = [&](const auto& each) {
-    return each.second == hop && each.first->from > sent_on_by(hop, missing);
-  };
-  lapses.erase(std::ranges::remove_if(lapses, failed_later).begin(), lapses.end());
-
-  if (evidence_.layout.may_drop(hop)) {
+  if (evidence_.layout.may_drop(hop) || missing.replaced) {
     // No count can say which of these the function dropped, and which the tap lost.
-    if (!lapses.empty()) return unknown(Reason::kTapOverflow, lapses.front().second);
+    if (const auto lapses = excuses_.sources(hop, claim); !lapses.empty())
+      return unknown(Reason::kTapOverflow, lapses.front().point);
+    // Its altered form, if that is what stands in its place, is a finding of its own.
+    if (!evidence_.layout.may_drop(hop)) return unknown(Reason::kTapOverflow, down);
     if (missing.doubt == tap::Absent::Doubt::kSilent) return unknown(Reason::kFunctionSilent, hop);
     return {.type = Ruling::Type::kPolicyDrop, .where = hop};
   }
 
-  // It was taken for a packet that passed unlogged, and has spent a budget as one.
-  if ((missing.paid >> down & 1) != 0) return unknown(Reason::kTapOverflow, down);
-
-  // Its altered form, if that is what stands in its place, is a finding of its own.
-  if (missing.replaced) return unknown(Reason::kTapOverflow, lapses.empty() ? down : lapses.front().second);
-
-  // Taking the budget that ends first never leaves a later packet without one that it could have had.
-  const auto end_if_unspent = [](const auto& each) {
-    return each.first->missing > 0 ? each.first->to : kForever;
-  };
-  if (const auto best = std::ranges::min_element(lapses, {}, end_if_unspent);
-      best != lapses.end() && best->first->missing > 0) {
-    Budget& budget = *best->first;
-    --budget.missing;
-    note_excused(budget, missing);
-    return unknown(Reason::kTapOverflow, best->second);
-  }
-  if (Exposure::Entry* copies = exposed_copies(hop, missing);
-      copies != nullptr && (trouble(down).unbounded(from, limit) || trouble(hop).forgot(from))) {
-    --copies->missing;
+  if (uint64_t* inherited = inheritance(hop, missing, down)) {
+    ++*inherited;
     return unknown(Reason::kIdenticalCopies, hop);
   }
-
-  Ruling ruling = finding(harm(Kind::kDrop, hop));
-  for (const auto& [budget, point] : lapses) {
-    share_with_excused(ruling, missing, *budget);
-    ruling.covers_excused_from =
-        std::min(ruling.covers_excused_from.value_or(kForever), budget->from - kStallLimit);
+  Ruling ruling = accuse_lost(missing, claim);
+  const Excuses::Search search = excuses_.search(hop, claim);
+  if (search.found()) {
+    Excuses::spend(search, blame_of(missing, ruling));
+    return unknown(Reason::kTapOverflow, search.own.point);
   }
-  if (missing.loose || trouble(down).missed(missing.sent, limit))
+  const Copies::Window window = copies_.window(missing);
+  if (early_.take(hop, missing, window)) return unknown(Reason::kIdenticalCopies, hop);
+  if (window.closes > missing.decided_at) early_.add(hop, missing);
+
+  const Excuses::Sources tried = excuses_.tried(hop, search);
+  share_blame(ruling, missing, tried);
+  refund(tried, Points{1} << down);
+  return ruling;
+}
+
+Ruling Proof::accuse_lost(const Missing& missing, const Claim& claim) const {
+  const uint8_t hop = missing.hop;
+  const Copies::Window window = copies_.window(missing);
+  Ruling ruling = finding(harm(Kind::kDrop, hop));
+  if (missing.loose || trouble(hop + 1).missed(claim.from, claim.to) ||
+      (window.group != nullptr && evidence_.layout.may_send(hop)))
     ruling.harms.push_back(harm(Kind::kModify, hop));
-  // It may have been led to a point that missed it.
-  for (size_t point = down + 1; point < evidence_.layout.points(); ++point) {
-    const Harm around = bypass(hop, point - 1);
-    const auto same_place = [&](const Harm& other) {
-      return other.kind == Kind::kReroute && evidence_.layout.where(other) == evidence_.layout.where(around);
-    };
-    if (trouble(point).missed(missing.sent, limit) && std::ranges::none_of(ruling.harms, same_place))
-      ruling.harms.push_back(around);
+  // It may have been led to a point that missed it, or may yet be seen to have been.
+  for (size_t point = hop + 2; point < evidence_.layout.points(); ++point) {
+    if (window.closes > missing.decided_at || trouble(point).missed(claim.from, claim.to))
+      ruling.harms.push_back(bypass(hop, point - 1));
   }
   return ruling;
 }
 
-// A packet that passed a tap unlogged has the first claim on its budget, since it is known to have gone on.
-void Proof::spend_on_bypass(uint8_t hop, Missing& missing) {
-  missing.skipped = bypass(hop, missing.rejoined).skipped & ~missing.paid;
-  const Nanos from = std::min(earliest_copy(hop, missing), missing.found_at);
-  const Nanos to = std::max(missing.sent_by, missing.found_at);
-  boost::container::small_vector<Budget*, 4> budgets;
-  bool excused = true;
-  for (size_t point = hop + 1; point <= missing.rejoined; ++point) {
-    if ((missing.paid >> point & 1) != 0) continue;
-    if (Budget* budget = unlogged_budget(trouble(point), from, to, &Budget::missing)) {
-      budgets.push_back(budget);
-      missing.skipped &= ~(Points{1} << point);
-    } else {
-      excused &= trouble(point).blind(from, to);
-    }
+void Proof::spend_on_bypass(Missing& missing, bool blocked, const Extra& extra) {
+  const Points passed = bypass(missing.hop, missing.rejoined).skipped;
+  const Nanos from = std::min({earliest_copy(missing), earliest_copy(missing.rejoined, extra), extra.arrived});
+  missing.passed = {Claim::kPassed, from, std::max(missing.sent_by, claim_of(missing.rejoined, extra).to)};
+  missing.skipped = passed;
+  if (blind_point_on_bypass(missing)) return;
+  if (uint64_t* inherited = inheritance(missing.hop, missing, missing.rejoined)) {
+    ++*inherited;
+    missing.inherits = true;
+    return;
   }
-  // One that is a finding anyway leaves them to the packets that the tap may really have missed.
-  if (!excused) return;
-  missing.paid |= bypass(hop, missing.rejoined).skipped & ~missing.skipped;
-  for (Budget* budget : budgets) {
-    --budget->missing;
-    budget->extra -= budget->extra > 0;
-    note_excused(*budget, missing);
+
+  boost::container::small_vector<std::pair<uint8_t, Excuses::Search>, 2> searches;
+  for (uint8_t point = missing.hop + 1; point <= missing.rejoined; ++point) {
+    searches.emplace_back(point, excuses_.search(point - 1, missing.passed));
+    if (searches.back().second.found()) missing.skipped &= ~(Points{1} << point);
+  }
+  // One that is a finding anyway leaves the budgets to the packets that the tap may really have missed.
+  if (missing.skipped != 0) {
+    for (const auto& [point, search] : searches) {
+      if (!search.found()) refund(excuses_.tried(point - 1, search), passed);
+    }
+    return;
+  }
+  Trouble::Blame blame = blame_of(missing, accuse_bypass(missing, blocked));
+  blame.skipped_with = passed;
+  for (const auto& [point, search] : searches) {
+    Excuses::spend(search, blame);
+    const Claim as_extra{Claim::kExtra, from, missing.passed.to};
+    if (const Excuses::Search other = excuses_.search(point, as_extra); other.found()) Excuses::spend(other, {});
   }
 }
 
-Ruling Proof::of_bypass(uint8_t hop, const Missing& missing, bool blocked) {
-  if (missing.found_at <= evidence_.old_packets_until + kClockError)
-    return unknown(Reason::kLateOrInjected, hop);
-  const Nanos from = std::min(earliest_copy(hop, missing), missing.found_at);
-  const Nanos to = std::max(missing.sent_by, missing.found_at);
-  if (trouble(hop).guessed(missing.sent, to)) return unknown(Reason::kNoEvidence, hop);
-
-  // A tap that was blind may have had other settings, and sent it elsewhere by those.
-  for (size_t point = hop + 1; point <= missing.rejoined; ++point) {
-    if (trouble(point).blind(std::min(missing.sent, missing.found_at), to))
-      return unknown(Reason::kTapBlind, point);
-    if (Exposure::Entry* copies = exposed_copies(hop, missing);
-        copies != nullptr && trouble(point).unbounded(from, to)) {
-      --copies->missing;
-      return unknown(Reason::kIdenticalCopies, hop);
-    }
+// A tap that was blind may have had other settings, and sent it elsewhere by those.
+std::optional<uint8_t> Proof::blind_point_on_bypass(const Missing& missing) const {
+  for (uint8_t point = missing.hop + 1; point <= missing.rejoined; ++point) {
+    if (trouble(point).blind(std::min(missing.sent, missing.found_at), std::max(missing.sent_by, missing.found_at))) return point;
   }
+  return std::nullopt;
+}
+
+Ruling Proof::of_bypass(uint8_t hop, const Missing& missing, bool blocked) {
+  if (missing.found_at <= evidence_.old_packets_until + kClockError) return unknown(Reason::kLateOrInjected, hop);
+  if (trouble(hop).guessed(missing.sent, missing.passed.to)) return unknown(Reason::kNoEvidence, hop);
+  if (const auto point = blind_point_on_bypass(missing)) return unknown(Reason::kTapBlind, *point);
+  if (missing.inherits) return unknown(Reason::kIdenticalCopies, hop);
   if (missing.skipped == 0) return unknown(Reason::kTapOverflow, hop + 1);
 
-  Ruling ruling = finding({Kind::kReroute, hop, missing.skipped});
-  ruling.harms.push_back(bypass(hop, missing.rejoined));
-  // The packets that took a budget from it may be the harmed ones.
-  for (size_t point = hop + 1; point <= missing.rejoined; ++point) {
-    for (const Budget& budget : trouble(point).budgets(from, to)) {
-      if (budget.kind != LapseKind::kUnlogged || budget.tags.empty()) continue;
-      share_with_excused(ruling, missing, budget);
-      ruling.harms.push_back(harm(Kind::kDrop, point - 1));
-    }
+  Ruling ruling = accuse_bypass(missing, blocked);
+  for (uint8_t point = hop + 1; point <= missing.rejoined; ++point) {
+    if ((missing.skipped >> point & 1) != 0)
+      share_blame(ruling, missing, excuses_.tried(point - 1, excuses_.search(point - 1, missing.passed)));
   }
+  return ruling;
+}
+
+Ruling Proof::accuse_bypass(const Missing& missing, bool blocked) const {
+  const uint8_t hop = missing.hop;
+  Ruling ruling = finding(bypass(hop, missing.rejoined));
+  if (missing.skipped != 0) ruling.harms.insert(ruling.harms.begin(), {Kind::kReroute, hop, missing.skipped});
   // The two halves may be different copies.
-  const bool loose = missing.loose || missing.copy_position < missing.position;
+  const bool loose = missing.loose || copies_.window(missing).group != nullptr;
   if (loose && !evidence_.layout.may_drop(hop)) ruling.harms.push_back(harm(Kind::kDrop, hop));
   // Or the packet itself was lost by a tap, or is still on its way.
   const bool awaited = !blocked && missing.overtaken > missing.decided_at;
@@ -289,33 +305,29 @@ Nanos Proof::earliest_sent(uint8_t hop, const Extra& extra) const {
   return sent;
 }
 
+// A tagger with other settings may have sent it straight here.
+bool Proof::may_be_misdirected(uint8_t hop, const Extra& extra) const {
+  return trouble(0).blind(trouble(hop + 1).stalled_from(extra.earliest_sent, extra.seen), extra.seen);
+}
+
 std::optional<Ruling> Proof::excuse_extra(uint8_t hop, const Extra& extra) {
   const Nanos from = earliest_sent(hop, extra);
   if (trouble(hop).blind(from, extra.seen)) return unknown(Reason::kTapBlind, hop);
   if (trouble(hop).guessed(from, extra.seen)) return unknown(Reason::kNoEvidence, hop);
-  if ((extra.paid >> hop & 1) != 0) return unknown(Reason::kTapOverflow, hop);
-  if (Budget* budget = unlogged_budget(trouble(hop), from, extra.seen, &Budget::extra)) {
-    --budget->extra;
+  if (!evidence_.layout.may_send(hop) && may_be_misdirected(hop, extra)) return unknown(Reason::kTapBlind, 0);
+  if (uint64_t* inherited = inheritance(hop, extra)) {
+    ++*inherited;
+    return unknown(Reason::kIdenticalCopies, hop);
+  }
+  if (const Excuses::Search search = excuses_.search(hop, claim_of(hop, extra)); search.found()) {
+    Excuses::spend(search, {});
     return unknown(Reason::kTapOverflow, hop);
   }
   if (evidence_.layout.may_send(hop)) return Ruling{.type = Ruling::Type::kPolicySend, .where = hop};
 
-  // A tagger with other settings may have sent it straight here.
-  if (trouble(0).blind(from, extra.seen)) return unknown(Reason::kTapBlind, 0);
-  if (extra.arrived <= evidence_.old_packets_until) return unknown(Reason::kLateOrInjected, hop);
+  if (std::min(extra.arrived, copies_.window(hop, extra).since) <= evidence_.old_packets_until)
+    return unknown(Reason::kLateOrInjected, hop);
   return std::nullopt;
-}
-
-// An unlogged copy may have been taken for an earlier one, and so have left this one over.
-bool Proof::spend_on_surplus(uint8_t hop, const Extra& extra) {
-  Exposure::Entry* copies = exposed_copies(hop, extra);
-  if (copies == nullptr || copies->extra == 0) return false;
-  const Nanos from = copies->since - kOvertakenLimit;
-  Budget* budget = unlogged_budget(trouble(hop), from, extra.seen, &Budget::extra);
-  if (budget == nullptr && !trouble(hop).unbounded(from, extra.seen)) return false;
-  if (budget != nullptr) --budget->extra;
-  --copies->extra;
-  return true;
 }
 
 // After the lower tap's restart, a packet may be late with no record that it is awaited: the witness has
@@ -335,9 +347,21 @@ Ruling Proof::of_extra(uint8_t hop, const Extra& extra, std::optional<Lost> lost
   if (extra.tie == packet::TieKind::kAnswer) return {.type = Ruling::Type::kPolicySend, .where = hop};
   if (extra.tie == packet::TieKind::kForgotten) return unknown(Reason::kTapOverflow, hop);
   if (std::optional<Ruling> excuse = excuse_extra(hop, extra)) return std::move(*excuse);
-  if (extra.surplus) return unknown(Reason::kIdenticalCopies, hop);
+  if (early_.take(hop, extra, copies_.window(hop, extra))) return unknown(Reason::kIdenticalCopies, hop);
 
-  const Nanos from = earliest_sent(hop, extra);
+  Ruling ruling = accuse_extra(hop, extra, lost);
+  if (ruling.type != Ruling::Type::kFinding) return ruling;
+  if (group != nullptr) add_readings(ruling, *group, extra.counted_until);
+  if (extra.counted_early) {
+    early_.add(hop, extra);
+    ruling.harms.push_back(harm(Kind::kModify, hop));
+    for (size_t left = 0; left < hop; ++left) ruling.harms.push_back(bypass(left, hop));
+  }
+  return ruling;
+}
+
+Ruling Proof::accuse_extra(uint8_t hop, const Extra& extra, std::optional<Lost> lost) {
+  const Nanos from = claim_of(hop, extra).from;
   const Harm injected = harm(Kind::kInject, hop);
   Ruling ruling = finding(injected);
   ruling.lacks = extra.lacks;
@@ -384,14 +408,15 @@ Ruling Proof::of_extra(uint8_t hop, const Extra& extra, std::optional<Lost> lost
     ruling.harms.push_back(harm(Kind::kModify, point - 1));
   }
 
-  if (group != nullptr) add_readings(ruling, *group, extra.seen + kOvertakenLimit);
-
   // It may be the altered form of a packet whose loss is excused, or one that was lost and is not remembered.
   const bool was_losing = trouble(hop + 1).missed(extra.earliest_sent, extra.seen);
   if (extra.loose || was_losing) ruling.harms.push_back(harm(Kind::kModify, hop));
   const bool may_be_late = evidence_.hops[hop].missing.forgotten_at + kLateLimit >= extra.arrived ||
                            trouble(hop).passed_unlogged(extra.arrived - kTroubleLingers, extra.seen);
   if (may_be_late) ruling.harms.push_back(harm(Kind::kDrop, hop));
+  for (size_t left = 0; left < hop; ++left) {
+    if (evidence_.hops[left].missing.forgotten_at + kLateLimit >= extra.arrived) ruling.harms.push_back(bypass(left, hop));
+  }
   if (extra.replaces) ruling.harms.insert(ruling.harms.begin(), harm(Kind::kModify, hop));
   ruling.nameless =
       !trouble(hop).budgets(from, extra.seen).empty() && trouble(hop).passed_unlogged(from, extra.seen);
@@ -399,24 +424,24 @@ Ruling Proof::of_extra(uint8_t hop, const Extra& extra, std::optional<Lost> lost
   return ruling;
 }
 
+bool Proof::is_blind_to(uint8_t hop, const Missing& missing, bool blocked) const {
+  return trouble(hop + 1).blind(missing.sent, evidence_.limit(hop, missing, blocked)) ||
+         trouble(hop).guessed(missing.sent, missing.sent_by);
+}
+
+bool Proof::is_blind_to(uint8_t hop, const Extra& extra) const {
+  const Nanos from = earliest_sent(hop, extra);
+  return trouble(hop).blind(from, extra.seen) || trouble(hop).guessed(from, extra.seen);
+}
+
 bool Proof::in_doubt(uint8_t hop, const Missing& missing, bool blocked) const {
-  const Nanos limit = evidence_.limit(hop, missing, blocked);
-  if (trouble(hop + 1).blind(missing.sent, limit) || trouble(hop).guessed(missing.sent, missing.sent_by))
-    return true;
-  const auto may_have_it = [](bool on_sending) {
-    return [=](const Budget& budget) {
-      return (budget.kind == LapseKind::kSendFailed) == on_sending && budget.missing > 0;
-    };
-  };
-  return std::ranges::any_of(trouble(hop + 1).budgets(missing.sent, limit), may_have_it(false)) ||
-         std::ranges::any_of(trouble(hop).budgets(missing.sent, sent_on_by(hop, missing)), may_have_it(true));
+  return is_blind_to(hop, missing, blocked) || inheritance(hop, missing, hop + 1) != nullptr ||
+         excuses_.has_some_left(hop, claim_of(missing, blocked));
 }
 
 bool Proof::in_doubt(uint8_t hop, const Extra& extra) const {
-  const Nanos from = earliest_sent(hop, extra);
-  return trouble(hop).blind(from, extra.seen) || trouble(hop).guessed(from, extra.seen) ||
-         unlogged_budget(trouble(hop), from, extra.seen, &Budget::extra) != nullptr ||
-         trouble(0).blind(from, extra.seen) || extra.arrived <= evidence_.old_packets_until;
+  return is_blind_to(hop, extra) || may_be_misdirected(hop, extra) || extra.arrived <= evidence_.old_packets_until || inheritance(hop, extra) != nullptr ||
+         excuses_.has_some_left(hop, claim_of(hop, extra));
 }
 
 }  // namespace cw::verify

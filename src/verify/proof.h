@@ -1,6 +1,7 @@
 #pragma once
 
-#include "verify/copies.h"
+#include "verify/early_findings.h"
+#include "verify/excuses.h"
 
 namespace cw::verify {
 
@@ -20,17 +21,12 @@ class Proof {
     bool excused = false;
   };
 
-  explicit Proof(Evidence& evidence) : evidence_(evidence) {}
+  Proof(Evidence& evidence, const Copies& copies) : evidence_(evidence), copies_(copies) {}
 
-  void spend_on_bypass(uint8_t hop, Missing& missing);  // As soon as that is its fate.
+  void spend_on_bypass(Missing& missing, bool blocked, const Extra& extra);  // As soon as that is its fate.
 
-  // The extra packet is taken for the missing one, late.
-  void note_arrival(uint8_t hop, const Missing& missing, const Extra& extra, bool blocked);
-
-  // Whether an extra packet is left over because an earlier copy took an arrival from before the replay, or
-  // one whose sending was not logged.
+  // Whether an extra packet is left over because an earlier copy took an arrival from before the replay.
   bool spend_on_old(uint8_t hop, const Extra& extra);
-  bool spend_on_surplus(uint8_t hop, const Extra& extra);
 
   // The packet has its fate, other than kArrived, and its home.
   Ruling of_missing(uint8_t hop, const Missing& missing, bool blocked);
@@ -45,31 +41,40 @@ class Proof {
   // Whether a tap's trouble may explain the packet. These spend nothing.
   bool in_doubt(uint8_t hop, const Missing& missing, bool blocked) const;
   bool in_doubt(uint8_t hop, const Extra& extra) const;
-  bool may_be_unlogged(size_t point, const Extra& extra) const {
-    return trouble(point).passed_unlogged(extra.earliest_sent, extra.seen);
+  bool is_blind_to(uint8_t hop, const Missing& missing, bool blocked) const;
+  bool is_blind_to(uint8_t hop, const Extra& extra) const;
+  bool may_be_unlogged(size_t point, uint8_t hop, const Extra& extra) const {
+    return trouble(point).passed_unlogged(std::min(extra.earliest_sent, earliest_copy(hop, extra)), extra.seen);
   }
 
  private:
-  using Lapses =
-      boost::container::small_vector<std::pair<Trouble::Budget*, size_t>, 8>;  // With their points.
+  using Claim = Trouble::Claim;
 
-  Lapses lapses_that_lose(uint8_t hop, Nanos from, Nanos to) const;
+  Claim claim_of(const Missing& missing, bool blocked) const;
+  Claim claim_of(uint8_t hop, const Extra& extra) const;
+  void share_blame(Ruling& ruling, const Missing& missing, const Excuses::Sources& sources) const;
+  void refund(const Excuses::Sources& sources, Points skipped);
+  Ruling accuse_lost(const Missing& missing, const Claim& claim) const;
+  Ruling accuse_bypass(const Missing& missing, bool blocked) const;
+  Ruling accuse_extra(uint8_t hop, const Extra& extra, std::optional<Lost> lost);
   void add_readings(Ruling& ruling, const CopyGroup& group, Nanos known_by) const;
   Ruling of_lost(uint8_t hop, const Missing& missing, bool blocked);
   Ruling of_bypass(uint8_t hop, const Missing& missing, bool blocked);
   std::optional<Ruling> excuse_extra(uint8_t hop, const Extra& extra);
-  Exposure::Entry* exposed_copies(uint8_t hop, const Missing& missing) const;
-  Exposure::Entry* exposed_copies(uint8_t hop, const Extra& extra) const;
+  uint64_t* inheritance(uint8_t hop, const Missing& missing, size_t last_point) const;
+  uint64_t* inheritance(uint8_t hop, const Extra& extra) const;
+  bool may_be_misdirected(uint8_t hop, const Extra& extra) const;
+  std::optional<uint8_t> blind_point_on_bypass(const Missing& missing) const;
   bool may_be_forgotten(uint8_t hop, const Extra& extra) const;
-  Nanos earliest_copy(uint8_t hop, const Missing& missing) const;
+  Nanos earliest_copy(const Missing& missing) const;
+  Nanos earliest_copy(uint8_t hop, const Extra& extra) const;
   Nanos earliest_sent(uint8_t hop, const Extra& extra) const;
-  // A tap sends a packet as soon as it has logged it, unless it is stalled.
-  Nanos sent_on_by(uint8_t hop, const Missing& missing) const {
-    return trouble(hop).deadline(missing.sent_by, 0);
-  }
   Trouble& trouble(size_t point) const { return evidence_.logs[point].trouble; }
 
   Evidence& evidence_;
+  const Copies& copies_;
+  Excuses excuses_{evidence_};
+  EarlyFindings early_;
 };
 
 }  // namespace cw::verify

@@ -8,8 +8,8 @@ namespace {
 // No run may hold both a packet from before the cut and one that awaits its verdict.
 constexpr Nanos kMargin = tap::kMaxRunTime + 2 * kClockError;
 
-// A replay takes the copies that span its cut to be harmed, so their blocks must all be decided.
-constexpr Nanos kMarginForCopies = 2 * kLongestCopies;
+// A replay cannot count the copies that span its cut. So the cut waits for them to end, but no longer than this.
+constexpr Nanos kWaitForCopies = 2 * kLongestCount;
 constexpr size_t kMostSpanning = 65'536;
 
 constexpr size_t kMostSavedLosses = 1024;
@@ -32,6 +32,12 @@ bool ReplayPoint::resume(size_t point, const tap::LogStart& start, Nanos since, 
   if (resumes && cursor.unsure_until)
     evidence_.logs[point].trouble.add_blind(kLongAgo, *cursor.unsure_until + offset);
 
+  for (Half half : same_log ? cursor.told : std::vector<Half>()) {
+    half.since += offset;
+    half.until += offset;
+    notebook_.told.resume(half);
+  }
+
   if (point == evidence_.hops.size()) return resumes;
   const auto on_timeline = [&](Nanos time) { return same_log ? time + offset : since; };
   MissingList& list = evidence_.hops[point].missing;
@@ -52,9 +58,10 @@ void ReplayPoint::begin(Nanos began) {
   }
   if (const PointLog& tagger = evidence_.logs[0];
       tagger.log_of(tagger.first_life()) == saved_.cursors[0].log) {
-    spanning_ = saved_.copies;
+    if (tagger.first_life().number == saved_.cursors[0].run) spanning_ = saved_.copies;
     copies_.resume(spanning_);
-    evidence_.old_copies.insert(spanning_.begin(), spanning_.end());
+    const Nanos more_until = saved_.told_more_until ? *saved_.told_more_until + tagger.offset() : kLongAgo;
+    notebook_.told.resume(saved_.doubted, began, saved_.vague ? kForever : more_until);
   }
 }
 
@@ -85,12 +92,14 @@ bool ReplayPoint::move_to(const Cut& cut, Nanos undecided) {
   // The extra packets before this are old too.
   Nanos time = std::min(cut.next_first, undecided - kMargin - kOvertakenLimit);
   // A replay knows the clocks less well, so to it later packets seem to be of the same time.
-  const Nanos old_until = std::max(cut.reach + kClockError, tally_.last_seen_of(std::max(cut.reach, time)));
-  std::vector<Digest> spanning = copies_.spanning(cut.run);
-  if (old_until + kMargin + (spanning.empty() ? 0 : kMarginForCopies) >= undecided) return false;
+  Nanos old_until = std::max(cut.reach + kClockError, tally_.last_seen_of(std::max(cut.reach, time)));
+  if (old_until + kMargin >= undecided) return false;
+  Copies::Spanning spanning = copies_.spanning(cut.run);
+  old_until = std::clamp(spanning.until, old_until, old_until + kWaitForCopies);
+  if (old_until + kMargin >= undecided) return false;
 
   tally_.forget_spans_through(std::max(cut.reach, time));
-  if (cut.run > cursors_[0].id) spanning_ = std::move(spanning);
+  if (cut.run > cursors_[0].id) spanning_ = std::move(spanning.digests);
   copies_.forget_cuts_before(cut.run);
   cursors_[0] = {cut.run, time, time};
   for (size_t point = 0; point < cursors_.size(); ++point) {
@@ -105,6 +114,7 @@ bool ReplayPoint::move_to(const Cut& cut, Nanos undecided) {
     log.forget_past_before(cursors_[point].id);
   }
   earliest_ = std::max(earliest_, time);
+  notebook_.told.forget_before(earliest_ - kClockError);
   for (PointLog& log : evidence_.logs) log.trouble.forget_before(earliest_ - kTroubleLingers);
   return true;
 }
@@ -113,6 +123,7 @@ Checkpoint ReplayPoint::checkpoint() const {
   Checkpoint checkpoint{
       .settings_version = saved_.settings_version,
       .copies = {spanning_.begin(), spanning_.begin() + std::min(spanning_.size(), kMostSpanning)},
+      .doubted = notebook_.told.doubted(),
       .past_old_packets = saved_.past_old_packets || earliest_ > evidence_.old_packets_until};
   for (size_t point = 0; point < cursors_.size(); ++point) {
     const PointLog& log = evidence_.logs[point];
@@ -129,7 +140,11 @@ Checkpoint ReplayPoint::checkpoint() const {
     if (point == 0 && spanning_.size() > kMostSpanning) unsure = begins + kStallLimit;
     if (unsure) cursor.unsure_until = on_own_clock(*unsure, log);
     if (point < evidence_.hops.size()) save_losses(point, cursor);
+    cursor.told = notebook_.told.halves(point);
+    for (Half& half : cursor.told) half = {half.digest, half.point, half.missing, on_own_clock(half.since, log), on_own_clock(half.until, log)};
   }
+  if (const Nanos time = notebook_.told.complete_from(); time > kLongAgo)
+    checkpoint.told_more_until = on_own_clock(time, evidence_.logs[0]);
   return checkpoint;
 }
 

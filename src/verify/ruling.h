@@ -28,7 +28,10 @@ struct Ruling {
   bool of_no_block = false;             // An extra packet that may be another block's, late or altered.
   std::optional<uint64_t> first_block;  // Of the same flow, in which the finding may lie instead.
   std::optional<uint64_t> last_block;
-  std::optional<Nanos> covers_excused_from;  // The finding may be about a packet that was excused since then.
+
+  // The finding may be about any packet that was excused in this time.
+  Nanos shares_from = kForever;
+  Nanos shares_until = kLongAgo;
 
   void widen(uint64_t block) {
     if (block == Home::kUnnumbered) return;

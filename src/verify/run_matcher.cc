@@ -20,7 +20,6 @@ RunMatcher::RunMatcher(const HopEnds& ends, Arrears& arrears, const std::vector<
       ++absent;
     } else {
       uint32_t& first = first_unfound_.try_emplace(key(details[index].sighting), kNone).first->second;
-      if (first != kNone) repeated_.push_back(details[index].sighting.digest);
       next_copy_[index] = std::exchange(first, index);
     }
   }
@@ -118,9 +117,7 @@ bool RunMatcher::is_due(uint32_t index) const {
 bool RunMatcher::take(Trace& trace, Nanos seen, Nanos seen_by) {
   uint32_t* chosen = choose_copy(trace, seen);
   if (chosen == nullptr && seen_by > seen) chosen = choose_copy(trace, seen_by);
-  if (const Missing* owed = arrears_.find(trace, seen_by);
-      owed != nullptr && (chosen == nullptr || !is_due(*chosen))) {
-    if (chosen != nullptr) copies_before_.try_emplace(trace.digest, owed->copy_sent, owed->copy_position);
+  if (arrears_.owes(trace, seen_by) && (chosen == nullptr || !is_due(*chosen))) {
     arrears_.settle_oldest(trace.digest);
     trace.flags |= Trace::kOwed;
     return true;

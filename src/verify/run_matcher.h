@@ -32,12 +32,7 @@ class RunMatcher {
   // Once it is: no packet that it looked at arrived later, and none of the run was sent later.
   Nanos searched_until() const { return searched_until_; }
 
-  // For packets that gave an arrival up to an owed copy: when that was sent, and its position.
-  using Copies = boost::unordered_flat_map<Digest, std::pair<Nanos, uint64_t>>;
-  Copies take_copies_before() { return std::move(copies_before_); }
-
-  const std::vector<uint64_t>& places() const { return places_; }    // For each packet.
-  const std::vector<Digest>& repeated() const { return repeated_; }  // Once for each copy but the last.
+  const std::vector<uint64_t>& places() const { return places_; }  // For each packet.
 
   // Whether a packet that was not found has a strange one of its connection in its place.
   bool replaced(uint32_t index) const { return replaced_.contains(index); }
@@ -71,9 +66,7 @@ class RunMatcher {
   std::vector<uint64_t> places_;
   boost::unordered_flat_map<uint64_t, uint32_t> first_unfound_;  // By key().
   std::vector<uint32_t> next_copy_;                              // Links the unfound packets of one key.
-  std::vector<Digest> repeated_;
   size_t unfound_;
-  Copies copies_before_;
   boost::unordered_flat_map<uint32_t, Nanos> replaced_;  // When the strange packet was seen.
   uint32_t next_ = 0;                                    // The packet after the last one found or replaced.
 

@@ -54,7 +54,7 @@ bool claim_shed_place(Evidence& evidence, uint8_t hop, const Extra& extra, uint6
   const std::ranges::subrange near(std::ranges::partition_point(open, passed), open.end());
   for (const uint64_t number : near | std::views::take(kMostRecordsTried)) {
     const Missing& record = list[number];
-    if (!record.shed || record.copy_position > extra.position + slack || record.sent > extra.seen) continue;
+    if (!record.shed || record.first_position > extra.position + slack || record.sent > extra.seen) continue;
     for (Shed::Packet& packet : differences.shed.of_record(number).packets) {
       if (packet.tag != extra.tag || packet.spared) continue;
       packet.spared = true;

@@ -24,7 +24,7 @@ void Tally::advance(Nanos listed) {
     tell_missing(hop, false, resolved_was);
     tell_missing(hop, true, resolved_was);
     tell_extras(hop);
-    evidence_.hops[hop].exposure.forget_before(resolved_was);
+    evidence_.hops[hop].mended.forget_before(resolved_was);
     MissingList& returned = evidence_.hops[hop].returned;
     while (returned.size() > 0 && returned[returned.begin()].sent_by + 2 * kStallLimit < resolved_was)
       returned.forget_oldest();
@@ -35,10 +35,6 @@ void Tally::advance(Nanos listed) {
     resolved_ = std::min({resolved_, first_untold(differences.missing), first_untold(differences.blocked)});
     if (const ExtraList& extra = differences.extra; extra.size() > 0)
       resolved_ = std::min(resolved_, extra[extra.begin()].segment.first);
-  }
-  for (const Accounts::Statement& statement : accounts_.settle(resolved_)) {
-    const Home home = notebook_.dated_stray_home(statement.from, statement.to);
-    for (const Ruling& finding : statement.findings) note(home, finding, statement.connection, kLongAgo);
   }
   note_followers();
   copies_.forget_before(resolved_);
@@ -59,20 +55,27 @@ void Tally::tell_missing(uint8_t hop, bool blocked, Nanos resolved) {
       tell_shed(hop, missing);
     } else if (missing.fate != Missing::Fate::kArrived &&
                !(missing.chatter && missing.fate == Missing::Fate::kLost)) {
-      const Ruling ruling = rule_on(hop, missing, blocked);
+      Ruling ruling = proof_.of_missing(hop, missing, blocked);
+      const bool found = ruling.type == Ruling::Type::kFinding;
       const bool policy = ruling.type == Ruling::Type::kPolicyDrop;
       missing.excused = ruling.type == Ruling::Type::kUnknown;
-      if (ruling.covers_excused_from) list.count_as_told(*ruling.covers_excused_from);
-      if (missing.group && !policy) missing.group->harmed = true;
+      if (ruling.shares_from != kForever && missing.fate == Missing::Fate::kLost) list.count_as_told(ruling.shares_from - kStallLimit);
+      if (!policy) copies_.harm(missing);
       Tag tag = missing.tag;
       std::optional<Connection> connection = missing.connection;
-      if (ruling.type == Ruling::Type::kFinding)
+      if (found)
         evidence_.name_as_sent(hop, std::min(missing.origin, missing.sent) - kStallLimit, missing.sent_by,
                                tag, connection);
-      if (!policy || !missing.foreign) note(*missing.home, ruling, connection, missing.found_at);
+      if (found && !is_news(missing, ruling)) ruling = {.reason = copies_.window(missing).group != nullptr ? Reason::kIdenticalCopies : Reason::kNoEvidence};
+      const bool old_stray = found && ruling.type != Ruling::Type::kFinding && missing.home->flow == kStrayFlow;
+      if ((!policy || !missing.foreign) && !old_stray) note(*missing.home, ruling, connection, missing.found_at);
       // A replay may pair copies in another way, and must not tell the other half again.
-      if (ruling.type == Ruling::Type::kFinding && missing.fate != Missing::Fate::kLost)
+      if (found && missing.fate != Missing::Fate::kLost)
         place(*missing.home, missing.rejoined + 1, missing.found_in, missing.found_run_last);
+    }
+    if (missing.crossed) {
+      copies_.harm(missing);
+      note(*missing.home, {.reason = Reason::kIdenticalCopies}, std::nullopt, missing.found_at);
     }
     // Its group stays open though it has arrived, and a copy that joins may yet bring a finding.
     if (missing.group && missing.fate == Missing::Fate::kArrived && missing.home->serial != Home::kNobody) {
@@ -94,15 +97,25 @@ void Tally::tell_missing(uint8_t hop, bool blocked, Nanos resolved) {
   }
 }
 
-Ruling Tally::rule_on(uint8_t hop, const Missing& missing, bool blocked) {
-  Ruling ruling = proof_.of_missing(hop, missing, blocked);
-  if (ruling.type != Ruling::Type::kFinding || missing.fate != Missing::Fate::kLost ||
-      !evidence_.tangled(missing.digest))
-    return ruling;
-  accounts_.add(missing.digest, hop, true, missing.sent_by, missing.connection);
-  MissingList& list = evidence_.hops[hop].list(blocked);
-  list.turned_up(list.told);
-  return {.reason = Reason::kIdenticalCopies};
+// Lists a finding's halves in its notes, unless an earlier owner has told of them.
+bool Tally::is_news(const Missing& missing, const Ruling& ruling) {
+  const Copies::Window window = copies_.window(missing);
+  const Nanos since = std::min(window.since, missing.sent);
+  const Nanos until = std::max({window.closes, missing.sent_by, missing.found_at});
+  boost::container::small_vector<Half, 2> halves{{missing.digest, missing.hop, true, since, until}};
+  if (missing.fate != Missing::Fate::kLost) {
+    halves.push_back({missing.found_as, static_cast<uint8_t>(missing.rejoined + 1), false,
+                      std::min(since, missing.found_at), until});
+  }
+  const bool invented = missing.fate != Missing::Fate::kLost && missing.found_in < evidence_.logs[missing.rejoined + 1].first_new_run;
+  if (std::ranges::count_if(halves, [&](const Half& half) { return notebook_.told.take(half); }) > 0 || invented) return false;
+  // It may have blamed another of the packets that share these budgets.
+  if (ruling.shares_from != kForever &&
+      notebook_.told.take({Half::kAnyDigest, missing.hop, true, ruling.shares_from - kOvertakenLimit, ruling.shares_until}))
+    return false;
+  for (const Half& half : missing.home->serial != Home::kNobody ? std::span(halves.data(), halves.size()) : std::span<Half>())
+    notebook_.of(*missing.home).add(half);
+  return true;
 }
 
 // What the lapses do not cover is ruled on packet by packet, and told in the block of the batch's last.
@@ -113,15 +126,15 @@ void Tally::tell_shed(uint8_t hop, Missing& record) {
   differences.missing.forgotten_at = std::max(differences.missing.forgotten_at, record.sent_by);
   note(*record.home, shed_ruling(evidence_, hop, record.sent), std::nullopt, kLongAgo);
 
+  if (record.home->serial != Home::kNobody) notebook_.of(*record.home).unlisted_until = record.sent_by;
   Missing each = record;
   each.group.reset();
-  each.follows_exposed = true;
   for (const Shed::Packet& packet :
        proof_.spend_on_shed(hop, record, differences.shed.of_record(differences.missing.told))) {
     each.digest = packet.digest;
     each.tag = packet.tag;
     each.connection = packet.tag == record.tag ? record.connection : std::nullopt;
-    note(*record.home, rule_on(hop, each, false), each.connection, kLongAgo);
+    note(*record.home, proof_.of_missing(hop, each, false), each.connection, kLongAgo);
   }
 }
 
@@ -136,7 +149,7 @@ void Tally::tell_extras(uint8_t hop) {
       list.retried = std::max(list.retried, list.begin() + 1);
       continue;
     }
-    if (list.begin() == list.retried || evidence_.retry_time(hop, extra) >= open_from) break;
+    if (list.begin() == list.retried || extra.counted_until >= open_from) break;
     list.unpaired.erase({extra.tag, extra.position, list.begin()});
     tell_extra(hop, extra);
   }
@@ -154,10 +167,9 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
   if (lost && lost->hop == hop && !lost->excused)
     return lead(extra.follower ? notebook_.stray_home(point, extra) : Home());
 
-  // A replay has the ties of this long before.
   Tag tag = extra.tag;
   std::optional<Connection> connection = extra.connection;
-  evidence_.name_as_sent(hop, extra.arrived - kOvertakenLimit, extra.seen, tag, connection);
+  evidence_.name_as_sent(hop, extra, tag, connection);
   const std::optional<Home> block =
       extra.exit_time ? find_block_(tag, {extra.seen, *extra.exit_time}) : std::nullopt;
 
@@ -174,16 +186,19 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
   if (!block && extra.segment.run < notebook_.untold_from(point)) return lead({});
 
   Ruling ruling = proof_.of_extra(hop, extra, lost, group);
-  if (ruling.type == Ruling::Type::kFinding && evidence_.tangled(extra.digest)) {
-    accounts_.add(extra.digest, hop, false, extra.seen, connection);
-    ruling = {.reason = Reason::kIdenticalCopies};
-  }
   const bool excused = ruling.type == Ruling::Type::kUnknown;
+  if (ruling.type == Ruling::Type::kFinding) {
+    const Copies::Window window = copies_.window(hop, extra);
+    const Half half{extra.digest, point, false, std::min(window.since, extra.arrived), std::max(window.closes, extra.seen)};
+    if (notebook_.told.take(half) || extra.segment.run < evidence_.logs[point].first_new_run) return lead({});
+    const Home home = block && !ruling.of_no_block ? *block : notebook_.stray_home(point, extra);
+    if (home.serial != Home::kNobody) notebook_.of(home).add(half);
+  }
 
   // An excused one keeps its block from being clean, and is counted as a stray, where no finding hides it.
   if (block && !ruling.of_no_block) {
     if (group != nullptr && group->blocks.size() > 1 && ruling.type == Ruling::Type::kFinding)
-      group->widen(ruling, block->flow, extra.seen);
+      group->widen(ruling, *block, extra.seen);
     note(*block, ruling, connection, extra.segment.last);
     if (!excused) {
       place(*block, point, extra.segment.run, extra.segment.last);

@@ -2,7 +2,6 @@
 
 #include <functional>
 
-#include "verify/accounts.h"
 #include "verify/notebook.h"
 #include "verify/pairing.h"
 
@@ -33,7 +32,7 @@ class Tally {
   // Every difference before this time is in the notebook.
   Nanos resolved() const { return resolved_; }
   bool idle() const {
-    return accounts_.empty() && std::ranges::all_of(evidence_.hops, [](const Differences& hop) {
+    return std::ranges::all_of(evidence_.hops, [](const Differences& hop) {
              return hop.settled() && hop.shed.empty();
            });
   }
@@ -49,7 +48,7 @@ class Tally {
   };
 
   void tell_missing(uint8_t hop, bool blocked, Nanos resolved);
-  Ruling rule_on(uint8_t hop, const Missing& missing, bool blocked);
+  bool is_news(const Missing& missing, const Ruling& ruling);
   void tell_shed(uint8_t hop, Missing& record);
   void tell_extras(uint8_t hop);
   void tell_extra(uint8_t hop, const Extra& extra);
@@ -63,8 +62,7 @@ class Tally {
   Copies& copies_;
   FindBlock find_block_;
   Nanos began_;
-  Proof proof_{evidence_};
-  Accounts accounts_{evidence_, began_};
+  Proof proof_{evidence_, copies_};
   Pairing pairing_{evidence_, copies_, proof_};
   Nanos resolved_ = kLongAgo;
   std::vector<Span> spans_;

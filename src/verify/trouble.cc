@@ -7,6 +7,25 @@ constexpr Nanos kError = kClockError / 2;
 
 }  // namespace
 
+void Trouble::Blame::add(Tag tag) {
+  if (tags.size() < 2) tags.insert(tag);
+}
+
+void Trouble::Blame::add(Flow flow, uint64_t block) {
+  Blocks& blocks = by_flow.try_emplace(flow, Blocks{block, block}).first->second;
+  blocks = {std::min(blocks.first, block), std::max(blocks.last, block)};
+}
+
+void Trouble::Blame::add(const Blame& other) {
+  for (const Tag tag : other.tags) add(tag);
+  for (const auto& [flow, blocks] : other.by_flow) {
+    add(flow, blocks.first);
+    add(flow, blocks.last);
+  }
+  skipped_with |= other.skipped_with;
+  harms.insert(other.harms.begin(), other.harms.end());
+}
+
 void Trouble::add(const tap::Lapse& lapse) {
   const Nanos from = lapse.from - kError;
   const Nanos to = lapse.to + kError;
@@ -18,7 +37,7 @@ void Trouble::add(const tap::Lapse& lapse) {
   longest_ = std::max(longest_, to - from);
   const uint64_t passed_on = lapse.kind == kUnlogged ? lapse.packets : 0;
   budgets_.insert(std::ranges::upper_bound(budgets_, to, {}, &Budget::to),
-                  {lapse.kind, from, to, lapse.packets, passed_on, lapse.packets});
+                  {lapse.kind, from, to, lapse.packets, passed_on});
 }
 
 void Trouble::add_blind(Nanos from, Nanos to) {

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <array>
 #include <boost/container/flat_map.hpp>
 #include <boost/container/flat_set.hpp>
 #include <ranges>
 
 #include "tap/records.h"
+#include "verify/layout.h"
 #include "verify/spells.h"
 #include "verify/stalls.h"
 
@@ -13,6 +15,45 @@ namespace cw::verify {
 // The times in which one point cannot vouch for itself, and how many packets each of them may explain.
 class Trouble {
  public:
+  // What a packet asks of a budget: to have been missed at some time in this span.
+  struct Claim {
+    enum Use : uint8_t {
+      kLost,    // It went missing at a hop.
+      kPassed,  // The same, but it was seen further on.
+      kExtra,
+    };
+
+    Use use;
+    Nanos from;
+    Nanos to;
+    Nanos sent_on_by = kLongAgo;  // By the tap above, if it is lost.
+
+    Claim merged(const Claim& other) const {
+      return {use, std::min(from, other.from), std::max(to, other.to), std::max(sent_on_by, other.sent_on_by)};
+    }
+    bool operator==(const Claim&) const = default;
+  };
+  using Claims = std::array<std::optional<Claim>, 3>;  // All those of each use, as one.
+
+  // Some excused packets, any of which may be the one that a later finding is really about.
+  struct Blame {
+    using Flow = std::pair<uint32_t, uint64_t>;  // As Home::whole_flow().
+
+    struct Blocks {
+      uint64_t first;
+      uint64_t last;
+    };
+
+    boost::container::flat_map<Flow, Blocks> by_flow;
+    boost::container::flat_set<Tag> tags;  // Two are enough.
+    boost::container::flat_set<Harm> harms;  // What they would have been told as.
+    Points skipped_with = 0;                 // The points that they passed unlogged.
+
+    void add(Tag tag);
+    void add(Flow flow, uint64_t block);
+    void add(const Blame& other);
+  };
+
   // A lapse in which the tap lost or missed packets.
   struct Budget {
     tap::Lapse::Kind kind;
@@ -20,11 +61,8 @@ class Trouble {
     Nanos to;
     uint64_t missing;  // How many it may still excuse.
     uint64_t extra;
-    uint64_t packets;  // How many it could at first.
-
-    // What it has excused, any of which may be the one that a later finding is really about.
-    boost::container::flat_map<uint64_t, uint64_t> first_block_by_flow;
-    boost::container::flat_set<Tag> tags;
+    Claims paid;
+    Blame blame;
   };
 
   // These take times that are good to half of kClockError.
@@ -44,6 +82,7 @@ class Trouble {
     return passed_unlogged(from, to) || overflows_.overlap(from, to);
   }
   bool passed_unlogged(Nanos from, Nanos to) const { return blind(from, to) || unlogged_.overlap(from, to); }
+  bool lapsed_unlogged(Nanos from, Nanos to) const { return unlogged_.overlap(from, to); }
   bool failed_to_send(Nanos from, Nanos to) const { return send_failures_.overlap(from, to); }
 
   // Whether it may have lost packets of that time, and has not said that it passed any on.

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
+
+#include "verify/ruling.h"
+
+namespace cw::verify {
+
+// Identical packets that cannot be told apart: each entered the chain while one before it was still inside,
+// or was missing and still awaited. What befalls one of them may have befallen any.
+struct CopyGroup {
+  struct Block {
+    Home home;
+    Nanos first_sent;
+  };
+
+  Tag tag = 0;
+  Nanos first_sent = 0;
+  Nanos second_sent = kForever;
+  Nanos until = kLongAgo;      // Its packets had all been seen for the last time by then.
+  std::optional<Ref> awaited;  // The last missing one.
+  Nanos missed_at = kLongAgo;
+  Nanos longest = 0;           // That any one was inside.
+  RunId last_run;
+  uint64_t packets = 0;
+  boost::container::small_vector<Block, 1> blocks;
+
+  // When a copy first went missing at each hop, or was extra there.
+  struct Mishap {
+    uint8_t hop;
+    bool missing;
+    Nanos time;
+  };
+  boost::container::small_vector<Mishap, 1> mishaps;
+
+  void note(Mishap mishap) {
+    const auto same = [&](const Mishap& each) {
+      return each.hop == mishap.hop && each.missing == mishap.missing;
+    };
+    if (std::ranges::none_of(mishaps, same)) mishaps.push_back(mishap);
+  }
+
+  // Its copies that passed while a tap was in trouble. Each may have left a later one missing at any hop, and
+  // another extra, long after the trouble.
+  uint64_t exposed = 0;
+  boost::container::flat_map<std::pair<uint8_t, bool>, uint64_t> inherited;  // By hop, and whether missing.
+
+  uint8_t first_point = 0;  // That saw it. The tagger, unless the group is of extra packets.
+  bool resumed = false;     // It began before the replay, and is taken to be harmed.
+  bool harmed = false;
+  bool endless = false;  // It went on for too long to be counted.
+
+  bool has_copies() const { return packets > 1 || resumed; }
+
+  // Whether the blocks that it spans are of unknown contents.
+  bool spoils() const { return harmed || endless; }
+
+  // Lets a finding lie in any of its blocks of that one's flow, as far as the copies sent by that time.
+  void widen(Ruling& ruling, const Home& home, Nanos sent_by) const {
+    for (const Block& block : blocks) {
+      if (block.home.whole_flow() == home.whole_flow() && block.first_sent <= sent_by) ruling.widen(block.home.number);
+    }
+  }
+};
+
+}  // namespace cw::verify
