@@ -70,12 +70,16 @@ void read_checkpoint(Reader& in, uint8_t format, Checkpoint& checkpoint) {
     for (Cursor::Loss& loss : cursor.losses) {
       loss.digest = in.fixed(kDigestBytes);
       loss.sent_by = static_cast<Nanos>(time += read_time(in));
-      loss.seen_below = in.fixed(1) != 0;
+      const uint64_t kind = in.fixed(1);
+      loss.seen_below = (kind & 1) != 0;
+      loss.excused = (kind & 2) != 0;
     }
     cursor.told.resize((flags & kHasTold) != 0 ? in.count() : 0);
     for (Half& half : cursor.told) {
-      half = {in.fixed(kDigestBytes), static_cast<uint8_t>(&cursor - checkpoint.cursors.data()), in.fixed(1) != 0,
-              read_time(in), read_time(in)};
+      const Digest digest = in.fixed(kDigestBytes);
+      const uint64_t kind = in.fixed(1);
+      const auto point = static_cast<uint8_t>(&cursor - checkpoint.cursors.data());
+      half = {digest, point, (kind & 1) != 0, (kind & 2) != 0, read_time(in), read_time(in)};
     }
   }
   if (in.fixed(1) != 0) checkpoint.told_more_until = read_time(in);
@@ -137,12 +141,12 @@ std::string encode(const Checkpoint& checkpoint) {
     for (const Cursor::Loss& loss : cursor.losses) {
       out.fixed(loss.digest, kDigestBytes);
       write_time(out, loss.sent_by - std::exchange(time, loss.sent_by));
-      out.fixed(loss.seen_below ? 1 : 0, 1);
+      out.fixed((loss.seen_below ? 1 : 0) | (loss.excused ? 2 : 0), 1);
     }
     if (!cursor.told.empty()) out.varint(cursor.told.size());
     for (const Half& half : cursor.told) {
       out.fixed(half.digest, kDigestBytes);
-      out.fixed(half.missing ? 1 : 0, 1);
+      out.fixed((half.missing ? 1 : 0) | (half.paired ? 2 : 0), 1);
       write_time(out, half.since);
       write_time(out, half.until);
     }

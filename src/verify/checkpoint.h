@@ -37,6 +37,7 @@ struct Half {
   Digest digest = 0;
   uint8_t point = 0;  // Whose log has it.
   bool missing = false;
+  bool paired = false;  // The finding has its other half too.
   Nanos since = 0;
   Nanos until = 0;
 
@@ -50,6 +51,7 @@ struct Cursor {
     Digest digest = 0;
     Nanos sent_by = 0;
     bool seen_below = false;  // It was altered or rerouted, so only its own hop can still deliver it.
+    bool excused = false;
 
     bool operator==(const Loss&) const = default;
   };

@@ -14,9 +14,11 @@ constexpr Nanos kReach = tap::kMaxRunTime + kClockError;
 }  // namespace
 
 Nanos Copies::open_until(const CopyGroup& group) const {
-  const Missing* missing = group.awaited ? evidence_.find(*group.awaited) : nullptr;
-  if (missing == nullptr) return group.until;
-  return std::max(group.until, evidence_.limit(group.awaited->hop, *missing, false));
+  Nanos until = group.until;
+  for (const Ref ref : group.awaited) {
+    if (const Missing* missing = evidence_.find(ref)) until = std::max(until, evidence_.limit(ref.hop, *missing, false));
+  }
+  return until;
 }
 
 Nanos Copies::closes(const CopyGroup& group) const { return std::max(end_of(group), group.until + kReach); }
@@ -37,8 +39,11 @@ std::shared_ptr<CopyGroup> Copies::add(const Sent& sent) {
   }
   const std::shared_ptr<CopyGroup> group = groups.back();
   if (group->packets > 0) note_repeat(sent.digest, group->last_run, sent.run, sent.last_seen);
-  if (const Missing* missing = group->awaited ? evidence_.find(*group->awaited) : nullptr)
-    group->longest = std::max(group->longest, open_until(*group) - missing->sent);
+  for (const Ref ref : group->awaited) {
+    if (const Missing* missing = evidence_.find(ref))
+      group->longest = std::max(group->longest, evidence_.limit(ref.hop, *missing, false) - missing->sent);
+  }
+  if (sent.time > group->until + kReach) group->unbroken_since = sent.time;
   group->endless |= sent.time - group->first_sent > kLongestCopies + group->longest;
   group->longest = std::max(group->longest, sent.last_seen - sent.time);
   group->last_run = sent.run;
@@ -76,7 +81,7 @@ void Copies::add_block(const std::shared_ptr<CopyGroup>& group, const Sent& sent
 }
 
 void Copies::await(CopyGroup& group, Ref missing) {
-  group.awaited = missing;
+  group.await(missing);
   group.missed_at = group.until;
   watching_until_ = std::max(watching_until_, open_until(group));
   note_connection(group);
@@ -101,7 +106,7 @@ void Copies::add_extra(uint8_t hop, const Extra& extra, bool another) {
   group.resumed |= extra.segment.run < evidence_.logs[point].first_new_run && group.packets > 0;
   if (another || group.packets == 0) count(group, extra.arrived, extra.last_seen);
   group.until = std::max(group.until, extra.last_seen);
-  if (extra.follower && !extra.follower->blocked) group.awaited = extra.follower;
+  if (extra.follower && !extra.follower->blocked) group.await(*extra.follower);
 }
 
 void Copies::note_inside(Nanos sent, Nanos last_seen) {
@@ -157,7 +162,8 @@ Copies::Window Copies::window(Digest digest, size_t point, Nanos from, Nanos to,
   Nanos until = kLongAgo;
   const auto take = [&](Nanos first, Nanos last, const auto& fits) {
     for (const auto& groups : lists) {
-      auto next = std::ranges::upper_bound(groups, last, {}, &CopyGroup::first_sent);
+      if (groups.empty()) continue;
+      auto next = std::ranges::upper_bound(groups, std::min(last, now_), {}, &CopyGroup::first_sent);
       while (next != groups.begin() && closes(**--next) >= first) {
         CopyGroup& group = **next;
         if (group.first_point > point || !fits(group)) continue;
@@ -170,12 +176,14 @@ Copies::Window Copies::window(Digest digest, size_t point, Nanos from, Nanos to,
     }
   };
   take(from, to, [&](const CopyGroup& group) {
-    return group.has_copies() || (group.first_point > 0 && !was_extra && open_until(group) >= from);
+    // A lone one counts if it is another packet than this.
+    const bool another = group.first_point > 0 ? !was_extra : was_extra && group.awaited.empty();
+    return group.has_copies(now_) || (another && open_until(group) >= from);
   });
-  for (std::pair known(kForever, kLongAgo); known != std::pair(window.since, until);) {
+  for (std::pair known(kForever, kLongAgo); lists[0].size() + lists[1].size() > 1 && known != std::pair(window.since, until);) {
     known = {window.since, until};
     take(known.first, known.second + kReach, [&](const CopyGroup& group) {
-      return group.has_copies() || (group.first_sent <= known.second && open_until(group) >= known.first);
+      return group.has_copies(now_) || (group.first_sent <= known.second && open_until(group) >= known.first);
     });
   }
   return window;

@@ -72,6 +72,9 @@ class Copies {
   // No packet can join the group after this, nor be found to have harmed it.
   Nanos end_of(const CopyGroup& group) const { return open_until(group) + kTrailing; }
 
+  // Windows go by the copies sent up to this time, however many more have been read.
+  void set_now(Nanos now) { now_ = now; }
+
   // These are final once every packet sent before `closes` has been dealt.
   Window window(const Missing& missing) const;
   Window window(uint8_t hop, const Extra& extra) const;
@@ -125,6 +128,7 @@ class Copies {
   Table extra_;
   boost::unordered_flat_map<Tag, Spells> windows_by_tag_;
   Stalls slow_;
+  Nanos now_ = kLongAgo;
   Nanos next_sweep_ = kLongAgo;
   Nanos watching_until_ = kLongAgo;
   boost::unordered_flat_set<Digest> resumed_;  // Until their next copies come.

@@ -19,7 +19,8 @@ struct CopyGroup {
   Nanos first_sent = 0;
   Nanos second_sent = kForever;
   Nanos until = kLongAgo;      // Its packets had all been seen for the last time by then.
-  std::optional<Ref> awaited;  // The last missing one.
+  Nanos unbroken_since = 0;  // Since then each has come soon after the last one left.
+  boost::container::small_vector<Ref, 1> awaited;  // The last missing one of each hop.
   Nanos missed_at = kLongAgo;
   Nanos longest = 0;           // That any one was inside.
   RunId last_run;
@@ -34,6 +35,11 @@ struct CopyGroup {
   };
   boost::container::small_vector<Mishap, 1> mishaps;
 
+  void await(Ref missing) {
+    const auto same = std::ranges::find_if(awaited, [&](Ref each) { return each.hop == missing.hop; });
+    (same != awaited.end() ? *same : awaited.emplace_back()) = missing;
+  }
+
   void note(Mishap mishap) {
     const auto same = [&](const Mishap& each) {
       return each.hop == mishap.hop && each.missing == mishap.missing;
@@ -46,12 +52,13 @@ struct CopyGroup {
   uint64_t exposed = 0;
   boost::container::flat_map<std::pair<uint8_t, bool>, uint64_t> inherited;  // By hop, and whether missing.
 
+  Nanos chosen_at = kLongAgo;  // See Pairing::choose_anew().
   uint8_t first_point = 0;  // That saw it. The tagger, unless the group is of extra packets.
   bool resumed = false;     // It began before the replay, and is taken to be harmed.
   bool harmed = false;
   bool endless = false;  // It went on for too long to be counted.
 
-  bool has_copies() const { return packets > 1 || resumed; }
+  bool has_copies(Nanos known_by = kForever - 1) const { return second_sent <= known_by || resumed; }
 
   // Whether the blocks that it spans are of unknown contents.
   bool spoils() const { return harmed || endless; }

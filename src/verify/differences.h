@@ -79,6 +79,7 @@ struct Missing {
   uint64_t first_position = 0;
   std::optional<uint8_t> shed_at;  // Its other half is in the Shed of that hop.
 
+  Nanos earliest_arrival = kLongAgo;  // No copy that came before this can have been taken for it.
   uint8_t hop = 0;
   bool led = false;  // It was extra at a hop above.
 
@@ -87,6 +88,7 @@ struct Missing {
   Nanos decided_at = 0;
   uint8_t rejoined = 0;
   std::optional<uint64_t> rejoined_as;  // While it is open: an extra packet at that hop that may be it.
+  std::optional<uint8_t> maybe_rejoined;  // An extra packet there may be it, but is taken for another.
   Points skipped = 0;                   // Of the points in between, those whose lapses do not excuse it.
   Trouble::Claim passed{};  // When it may have passed them.
   bool loose = false;                   // The differences around it could be paired in another way.
@@ -203,6 +205,10 @@ class MissingList : public Numbered<Missing> {
   // An extra packet further down has been taken for one that was found, or no longer is.
   void set_aside(uint64_t number) { aside_.insert(index_.extract(key(number))); }
   void put_back(uint64_t number) { index_.insert(aside_.extract(key(number))); }
+
+  void pass_decided() {
+    while (open < end() && (*this)[open].fate != Missing::Fate::kOpen) ++open;
+  }
 
   // Adds one that is lost, and needs no telling.
   void remember(Missing missing) {

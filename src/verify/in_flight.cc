@@ -10,6 +10,7 @@ bool InFlight::begin_run(const Segment& run, std::span<const Trace> traces) {
   margin_ = 0;
   for (const PointLog& witness : std::span(evidence_.logs).subspan(1, evidence_.logs.size() - 2))
     margin_ = std::max(margin_, 2 * witness.error() - 2 * evidence_.spare_error);
+  slow_after_ = run.last + margin_ + 2 * kClockError;
   forget_before(run.first);
   sent_times_ = {};
 
@@ -61,7 +62,8 @@ void InFlight::group(RecentPackets::Packet& packet, RecentPackets::Packet* befor
   }
   const auto ref = std::bit_cast<Ref>(trace.exit_time);
   const bool awaited = !trace.delivered() && !ref.blocked && ref.number != Ref::kNoRecord;
-  if (awaited || copies_.joins(trace.digest, sent)) join(packet, run_.run, sent);
+  const bool slow = trace.delivered() && trace.last_seen(run_.last) > slow_after_;
+  if (awaited || slow || copies_.joins(trace.digest, sent)) join(packet, run_.run, sent);
 }
 
 void InFlight::join(RecentPackets::Packet& packet, RunId run, Nanos sent) {
@@ -72,7 +74,10 @@ void InFlight::join(RecentPackets::Packet& packet, RunId run, Nanos sent) {
       copies_.add({trace.digest, trace.tag, packet.home, run, sent, last_seen_of(packet), 2 * (margin_ + 2 * evidence_.logs.back().error()) + kOrderTolerance});
   if (trace.delivered()) return;
   const auto ref = std::bit_cast<Ref>(trace.exit_time);
-  if (Missing* missing = evidence_.find(ref)) missing->group = group;
+  if (Missing* missing = evidence_.find(ref)) {
+    missing->group = group;
+    missing->earliest_arrival = group->unbroken_since - kOvertakenLimit;
+  }
   group->note({ref.hop, true, sent});
   if (ref.number == Ref::kNoRecord) {
     group->harmed = true;

@@ -38,6 +38,7 @@ class Notes {
   uint32_t extras = 0;     // The packets that a stray record counts.
   std::vector<std::shared_ptr<CopyGroup>> groups;  // Those that it shares with other blocks.
 
+  bool retold = false;  // It has a finding that an earlier owner has told.
   std::vector<Half> halves;
   Nanos unlisted_until = kLongAgo;  // Set if there were too many.
 

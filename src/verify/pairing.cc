@@ -12,6 +12,9 @@ constexpr int kMostTries = 64;
 
 constexpr uint64_t kMostLoose = 4096;
 
+// With more extra copies than this waiting, they all choose anew only now and then.
+constexpr size_t kFewToChooseFor = 8;
+
 // How often a step that waits for copies looks whether it still needs to.
 constexpr Nanos kLookAgain = 50 * kMillisecond;
 
@@ -22,26 +25,23 @@ uint64_t distance(uint64_t a, uint64_t b) { return std::max(a, b) - std::min(a, 
 
 }  // namespace
 
-void Pairing::advance(Nanos listed) {
-  boost::container::small_vector<uint8_t, 8> busy;
+bool Pairing::step(Nanos listed) {
+  std::tuple<Nanos, Step, uint8_t> next{listed, Step::kTry, 0};
   for (uint8_t hop = 0; hop < static_cast<uint8_t>(evidence_.hops.size()); ++hop) {
-    if (!evidence_.hops[hop].settled()) busy.push_back(hop);
+    if (evidence_.hops[hop].settled()) continue;
+    for (const Step step : {Step::kTry, Step::kRetry, Step::kDecide, Step::kDecideBlocked})
+      next = std::min(next, {time_of(hop, step), step, hop});
   }
-  while (true) {
-    std::tuple<Nanos, Step, uint8_t> next{listed, Step::kTry, 0};
-    for (const uint8_t hop : busy) {
-      for (const Step step : {Step::kTry, Step::kRetry, Step::kDecide, Step::kDecideBlocked})
-        next = std::min(next, {time_of(hop, step), step, hop});
-    }
-    const auto [time, step, hop] = next;
-    now_ = std::max(time, ahead_);
-    if (now_ >= listed) return;
-    if (step == Step::kTry) {
-      try_extra(hop);
-    } else if (!put_off(hop, step, time)) {
-      step == Step::kRetry ? retry_extra(hop) : decide(hop, step == Step::kDecideBlocked);
-    }
+  const auto [time, step, hop] = next;
+  now_ = std::min(std::max(time, ahead_), listed);
+  copies_.set_now(now_);
+  if (now_ == listed) return false;
+  if (step == Step::kTry) {
+    try_extra(hop);
+  } else if (!put_off(hop, step, time)) {
+    step == Step::kRetry ? retry_extra(hop) : decide(hop, step == Step::kDecideBlocked);
   }
+  return true;
 }
 
 Nanos Pairing::time_of(uint8_t hop, Step step) {
@@ -56,7 +56,7 @@ Nanos Pairing::time_of(uint8_t hop, Step step) {
 
   const bool blocked = step == Step::kDecideBlocked;
   MissingList& list = differences.list(blocked);
-  while (list.open < list.end() && list[list.open].fate != Missing::Fate::kOpen) ++list.open;
+  list.pass_decided();
   if (list.open == list.end()) return kForever;
   // A packet that arrived just in time may be known only by the end of its run.
   const Missing& missing = list[list.open];
@@ -93,6 +93,16 @@ Nanos Pairing::window_closes(uint8_t hop, const Extra& extra) const {
   const Nanos closes = std::max(copies_.inside_until(extra.seen), copies_.window(hop, extra).closes);
   if (!extra.may_be_altered() || evidence_.layout.may_send(hop)) return closes;
   return std::max(closes, copies_.closes_for_connection(evidence_.sent_tag(hop, extra), extra));
+}
+
+// A missing packet that was awaited then may have had copies since.
+Nanos Pairing::may_be_altered_until(uint8_t hop, const Extra& extra) const {
+  const Nanos closes = extra.counted_early ? kLongAgo : window_closes(hop, extra);
+  const Nanos retried = evidence_.retry_time(hop, extra);
+  // The packets that are known to have passed a tap unlogged have the first claim on its budget.
+  const bool shares = evidence_.logs[hop].trouble.lapsed_unlogged(extra.earliest_sent, extra.seen);
+  return std::max({extra.counted_until - 1, std::min(closes, retried + kLongestCount),
+                   shares ? retried + tap::kMaxRunTime : kLongAgo});
 }
 
 // Only by way of other copies can an extra packet stand for one that was sent after it came.
@@ -137,7 +147,9 @@ void Pairing::find_other_half(uint8_t hop, uint64_t number) {
   const auto older = list.waiting.lower_bound({extra.digest, 0});
   const auto pair_here = [&](Extra& each) {
     const Nanos sent_by = std::min(extra.seen_by, latest_copy(hop, each));
-    return pair_arrival(hop, each, sent_by) || pair_changed(hop, each, sent_by, false);
+    // Among copies, the missing one may still arrive.
+    return pair_arrival(hop, each, sent_by) ||
+           (copies_.window(hop, each).group == nullptr && pair_changed(hop, each, sent_by, false));
   };
   if (older != list.waiting.end() && older->first == extra.digest) pair_here(list[older->second]);
   if (pair_here(extra)) return;
@@ -145,7 +157,7 @@ void Pairing::find_other_half(uint8_t hop, uint64_t number) {
   if (extra.expected) return;
   if (extra.chatter() && (extra.follower || extra.shed_at)) claim_shed_chatter(evidence_, hop, extra);
   list.waiting.emplace(extra.digest, number);
-  if (hold_as_rerouted(hop, number, extra.seen) || claim_shed_stray(evidence_, hop, extra)) return;
+  if (hold_as_rerouted(hop, number, extra.seen, kAny) || claim_shed_stray(evidence_, hop, extra)) return;
   if (!extra.may_be_altered()) return;
   extra.replaces = !evidence_.hops[hop].shed.empty() && !proof_.in_doubt(hop, extra) &&
                    claim_shed_place(evidence_, hop, extra, kSlack);
@@ -165,11 +177,11 @@ void Pairing::retry_extra(uint8_t hop) {
   extra.counted_until = std::max(extra.counted_until, std::min(closes, now_));
   const Nanos sent_by = latest_copy(hop, extra);
   if (pair_arrival(hop, extra, sent_by)) return;
-  hold_anew(extra.digest, std::pair(hop, number));
-  if (pair_changed(hop, extra, sent_by, true)) return;
-  extra.expected = claim_returned(hop, extra) || claim_blocked(hop, extra) || proof_.spend_on_old(hop, extra);
+  choose_anew(extra.digest, copies_.window(hop, extra).group, std::pair(hop, number));
+  if (extra.paired || extra.expected) return;
+  extra.expected = proof_.spend_on_old(hop, extra);
   if (extra.expected) return release(hop, number);
-  if (!extra.maybe_rerouted && !hold_as_rerouted(hop, number, sent_by)) return;
+  if (!extra.maybe_rerouted) return;
   const Ref ref = *extra.maybe_rerouted;
   pair(ref, Missing::Fate::kBypassed, hop, extra);
   proof_.spend_on_bypass(*evidence_.find(ref), ref.blocked, extra);
@@ -177,7 +189,7 @@ void Pairing::retry_extra(uint8_t hop) {
 
 // The first choices were made before all the copies had shown. Now each takes the nearest missing one above it,
 // those furthest up choosing first.
-void Pairing::hold_anew(Digest digest, std::optional<std::pair<uint8_t, uint64_t>> retried) {
+void Pairing::choose_anew(Digest digest, CopyGroup* group, std::optional<std::pair<uint8_t, uint64_t>> retried) {
   boost::container::small_vector<std::pair<uint8_t, uint64_t>, 4> extras;
   for (uint8_t each = 0; each < static_cast<uint8_t>(evidence_.hops.size()); ++each) {
     if (retried && each == retried->first) extras.push_back(*retried);
@@ -186,22 +198,33 @@ void Pairing::hold_anew(Digest digest, std::optional<std::pair<uint8_t, uint64_t
     for (int left = kMostTries; left > 0 && next != waiting.end() && next->first == digest; --left, ++next)
       extras.emplace_back(each, next->second);
   }
+  if (extras.size() > kFewToChooseFor && group != nullptr) {
+    if (now_ < group->chosen_at + kOvertakenLimit) {
+      extras.assign(retried ? 1 : 0, retried.value_or(extras.front()));
+    } else {
+      group->chosen_at = now_;
+    }
+  }
   for (const auto& [each, which] : extras) {
     Extra& extra = evidence_.hops[each].extra[which];
     if (!extra.maybe_rerouted) continue;
     let_go(extra);
-    evidence_.hops[each].extra.unpaired.emplace(extra.tag, extra.position, which);
+    if (extra.may_be_altered()) evidence_.hops[each].extra.unpaired.emplace(extra.tag, extra.position, which);
   }
-  for (const auto& [each, which] : extras) {
-    Extra& extra = evidence_.hops[each].extra[which];
-    if (retried != std::pair(each, which) && (claim_returned(each, extra) || claim_blocked(each, extra))) {
-      extra.expected = true;
-      release(each, which);
-      continue;
-    }
-    if (!extra.was_shed && hold_as_rerouted(each, which, latest_copy(each, extra)))
-      evidence_.hops[each].extra.unpaired.erase({extra.tag, extra.position, which});
-  }
+  for (const auto& [hop, number] : extras) choose(hop, number);
+}
+
+// The reading that leaves the fewest findings comes first.
+void Pairing::choose(uint8_t hop, uint64_t number) {
+  Extra& extra = evidence_.hops[hop].extra[number];
+  const Nanos sent_by = latest_copy(hop, extra);
+  // A copy that was slow may have taken the arrival of any that came meanwhile.
+  const Nanos changed_by = std::max(sent_by, std::min(copies_.inside_until(extra.seen), now_));
+  if (pair_changed(hop, extra, changed_by, false)) return;
+  extra.expected = claim_returned(hop, extra) || claim_blocked(hop, extra);
+  if (extra.expected) return release(hop, number);
+  if (extra.was_shed || hold_as_rerouted(hop, number, sent_by, kUnexplained)) return;
+  if (!pair_changed(hop, extra, changed_by, true)) hold_as_rerouted(hop, number, sent_by, kAny);
 }
 
 // The extra packet is no longer free to be any missing one's other half.
@@ -219,7 +242,6 @@ void Pairing::let_go(Extra& extra) {
   Missing& missing = *evidence_.find(ref);
   missing.rejoined_as.reset();
   missing.found_at = kLongAgo;
-  missing.loose = false;
 }
 
 // An open packet of the hop `left` with this one's digest, which was sent by then and `fits`.
@@ -254,11 +276,12 @@ bool Pairing::pair_arrival(uint8_t hop, Extra& extra, Nanos sent_by) {
                          .health = swapped ? Health::kHealthy : extra.health,
                          .envelope = extra.envelope};
   const auto unharmed = [&](const Missing& missing, bool /*blocked*/) {
-    return same_packet(missing, arrived, !Layout::is_function(hop));
+    return same_packet(missing, arrived, !Layout::is_function(hop)) && missing.earliest_arrival <= extra.seen_by;
   };
   const std::optional<Ref> ref = find_open(hop, extra, sent_by, unharmed);
   if (!ref) return false;
   if (swapped) mended.spend(extra.digest);
+  if (evidence_.find(*ref)->health == Health::kDead && arrived.health != Health::kDead) mended.add(extra.digest, extra.seen);
   if (ref->blocked) claim_returned(hop, extra);
   // A tap may have missed the one, and another tap the other.
   Missing& missing = *evidence_.find(*ref);
@@ -268,18 +291,16 @@ bool Pairing::pair_arrival(uint8_t hop, Extra& extra, Nanos sent_by) {
   return true;
 }
 
-// The same packet arrived with its envelope changed, or killed.
+// The same packet arrived with its envelope changed, or killed. One that a tap may have lost is the last resort.
 bool Pairing::pair_changed(uint8_t hop, Extra& extra, Nanos sent_by, bool last_try) {
+  const auto differs = [&](const Missing& missing) { return !same_packet(missing, extra, !Layout::is_function(hop)); };
   const auto proven = [&](const Missing& missing, bool blocked) {
-    return !proof_.in_doubt(hop, extra) || !proof_.in_doubt(hop, missing, blocked);
+    return differs(missing) && (!proof_.in_doubt(hop, missing, blocked) || (last_try && !proof_.in_doubt(hop, extra)));
   };
   if (evidence_.layout.may_change(hop)) return false;
-  std::optional<Ref> ref = find_open(hop, extra, sent_by, [&](const Missing& missing, bool blocked) {
-    return !proof_.in_doubt(hop, missing, blocked);
-  });
-  // One that a tap may have lost is the last resort.
-  if (!ref && last_try && (!extra.maybe_rerouted || extra.maybe_rerouted->blocked)) ref = find_open(hop, extra, sent_by, proven);
+  const std::optional<Ref> ref = find_open(hop, extra, sent_by, proven);
   if (!ref) return false;
+  if (const auto lost = find_lost(hop, hop, extra); lost && !differs(*evidence_.find(*lost))) return false;
   Missing& missing = *evidence_.find(*ref);
   missing.loose =
       missing.sent > extra.seen || proof_.in_doubt(hop, extra) || proof_.in_doubt(hop, missing, ref->blocked);
@@ -288,17 +309,15 @@ bool Pairing::pair_changed(uint8_t hop, Extra& extra, Nanos sent_by, bool last_t
 }
 
 // Looks for the same packet at the nearest hop above.
-bool Pairing::hold_as_rerouted(uint8_t hop, uint64_t number, Nanos sent_by) {
+bool Pairing::hold_as_rerouted(uint8_t hop, uint64_t number, Nanos sent_by, Choice last) {
   Extra& extra = evidence_.hops[hop].extra[number];
-  if (evidence_.layout.may_send(hop) && !proof_.in_doubt(hop, extra)) return false;
-  // Of several copies it is one that may have passed unlogged, or else one whose loss nothing else explains, or
-  // else one that a tap may have lost, and only then one that a function may have blocked.
-  enum Choice : uint8_t { kUnlogged, kUnexplained, kInDoubt, kAny };
-  const bool may_be_late = find_lost(hop, hop, extra).has_value();
+  const bool may_send = evidence_.layout.may_send(hop);
+  const std::optional<Ref> lost = find_lost(hop, hop, extra);
+  const bool may_be_late = lost.has_value();
   // With another excuse of its own, it does not turn an innocent copy into a finding.
   const bool excusable = copies_.window(hop, extra).group != nullptr && proof_.in_doubt(hop, extra);
   for (const Choice choice : {kUnlogged, kUnexplained, kInDoubt, kAny}) {
-    if ((may_be_late || excusable) && choice > kUnexplained) break;
+    if (choice > last || (may_send && choice > kUnlogged) || ((may_be_late || excusable) && choice > kUnexplained)) break;
     for (uint8_t left = hop; left-- > 0 && !extra.maybe_rerouted;) {
       if (choice == kUnlogged && !proof_.may_be_unlogged(left + 1, hop, extra)) break;
       if (choice != kUnlogged && (choice == kAny) != evidence_.layout.may_drop(left)) continue;
@@ -310,10 +329,16 @@ bool Pairing::hold_as_rerouted(uint8_t hop, uint64_t number, Nanos sent_by) {
         return !proof_.in_doubt(left, missing, blocked);
       };
       extra.maybe_rerouted = find_open(left, extra, sent_by, fits, true);
+      // If it is the packet that has been told as dropped, the one above may still arrive.
+      if (extra.maybe_rerouted && choice == kUnexplained && may_be_late && !evidence_.find(*lost)->excused) {
+        evidence_.find(*std::exchange(extra.maybe_rerouted, std::nullopt))->maybe_rejoined = hop;
+        return false;
+      }
     }
   }
   if (!extra.maybe_rerouted) return false;
   Missing& missing = *evidence_.find(*extra.maybe_rerouted);
+  evidence_.hops[hop].extra.unpaired.erase({extra.tag, extra.position, number});
   missing.rejoined = hop;
   missing.rejoined_as = number;
   evidence_.list_of(*extra.maybe_rerouted).set_aside(extra.maybe_rerouted->number);
@@ -327,7 +352,10 @@ void Pairing::decide(uint8_t hop, bool blocked) {
   ExtraList& extras = evidence_.hops[hop].extra;
   const uint64_t number = list.open;
   Missing& missing = list[number];
-  if (!blocked && !missing.rejoined_as && copies_.window(missing).group != nullptr) hold_anew(missing.digest, {});
+  if (CopyGroup* group = blocked || missing.rejoined_as ? nullptr : copies_.window(missing).group) {
+    choose_anew(missing.digest, group, std::nullopt);
+    if (missing.fate != Missing::Fate::kOpen) return;
+  }
   const Nanos limit = evidence_.limit(hop, missing, blocked);
   const bool may_change = evidence_.layout.may_change(hop);
   const auto altered = extras.unpaired.empty() || may_change || missing.shed
@@ -414,7 +442,7 @@ std::optional<uint64_t> Pairing::find_altered(uint8_t hop, const Missing& missin
     if (extra.seen < since || extra.arrived > limit) continue;
     // A tagger's unlogged packet cannot be told from an altered one, but the missing one is a finding either
     // way.
-    const bool either_way = hop == 0 && position == missing.position &&
+    const bool either_way = hop == 0 &&
                             !proof_.in_doubt(hop, missing, false) &&
                             !evidence_.logs[0].trouble.unbounded(extra.earliest_sent, extra.seen);
     if (proof_.in_doubt(hop, extra) && !either_way) continue;
@@ -440,7 +468,7 @@ void Pairing::pair(Ref ref, Missing::Fate fate, uint8_t hop, Extra& extra) {
     ExtraList& others = evidence_.hops[missing.rejoined].extra;
     Extra& other = others[*number];
     other.maybe_rerouted.reset();
-    if (!hold_as_rerouted(missing.rejoined, *number, other.seen))
+    if (!hold_as_rerouted(missing.rejoined, *number, other.seen, kAny))
       others.unpaired.emplace(other.tag, other.position, *number);
   }
   missing.rejoined = hop;
@@ -492,10 +520,14 @@ bool Pairing::claim_returned(uint8_t hop, const Extra& extra) {
 // A function that let out no more copies than went in has added none, whichever its witness listed as blocked.
 bool Pairing::claim_blocked(uint8_t hop, const Extra& extra) {
   MissingList& list = evidence_.hops[hop].blocked;
-  const Copies::Window window = list.size() > 0 ? copies_.window(hop, extra) : Copies::Window();
-  if (window.group == nullptr) return false;
+  if (list.size() == 0) return false;
+  Nanos since = copies_.window(hop, extra).since;
+  // One that waited out a stall may have been ticked off by an earlier one's return.
+  const Nanos entered = evidence_.logs[hop].trouble.stalled_from(extra.arrived - kOvertakenLimit, extra.seen);
+  if (entered < extra.arrived - kOvertakenLimit) since = std::min(since, entered - kStallLimit);
+  if (since == kForever) return false;
   const auto number = list.find(extra.digest, list.begin(), list.open, [&](const Missing& missing) {
-    return missing.fate == Missing::Fate::kLost && missing.sent_by >= window.since && same_packet(missing, extra, false);
+    return missing.fate == Missing::Fate::kLost && missing.sent_by >= since && same_packet(missing, extra, false);
   });
   if (number) list.turned_up(*number);
   return number.has_value();
@@ -514,7 +546,7 @@ std::optional<Ref> Pairing::find_lost(uint8_t left, uint8_t hop, const Extra& ex
           const bool forgotten =
               left == hop && blocked && evidence_.logs[hop + 1].trouble.blind(missing.sent, extra.seen);
           if (left == hop && blocked && !missing.excused && !forgotten) return false;
-          const bool harmed_here = left == hop && missing.fate != Missing::Fate::kOpen && !missing.excused;
+          const bool harmed_here = left == hop && missing.fate != Missing::Fate::kOpen;
           return (harmed_here || missing.fate == Missing::Fate::kLost) && (excused || !missing.excused) &&
                  extra.arrived <= missing.sent_by + (blocked && !forgotten ? kStallLimit : kLateLimit);
         },

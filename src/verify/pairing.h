@@ -13,8 +13,12 @@ class Pairing {
   Pairing(Evidence& evidence, Copies& copies, Proof& proof)
       : evidence_(evidence), copies_(copies), proof_(proof) {}
 
-  // Every difference before this time has been listed.
-  void advance(Nanos listed);
+  // Takes the next step, if there is one before this time. Every difference before it has been listed.
+  bool step(Nanos listed);
+  Nanos now() const { return now_; }  // There is no step left before this.
+
+  // A missing packet that was sent by then may be the one that this extra packet, once retried, stands for.
+  Nanos may_be_altered_until(uint8_t hop, const Extra& extra) const;
 
   // The hop that had lost an extra packet, if it is one whose fate is already decided.
   std::optional<Proof::Lost> claim_lost(uint8_t hop, const Extra& extra);
@@ -27,6 +31,10 @@ class Pairing {
 
  private:
   enum class Step : uint8_t { kTry, kRetry, kDecide, kDecideBlocked };
+
+  // Which of several missing copies an extra one is taken for: one that may have passed unlogged, or else one
+  // whose loss nothing else explains, or one that a tap may have lost, or one that a function may have blocked.
+  enum Choice : uint8_t { kUnlogged, kUnexplained, kInDoubt, kAny };
 
   struct Places {
     uint64_t before;
@@ -45,8 +53,9 @@ class Pairing {
                                bool free_only = false);
   bool pair_arrival(uint8_t hop, Extra& extra, Nanos sent_by);
   bool pair_changed(uint8_t hop, Extra& extra, Nanos sent_by, bool last_try);
-  bool hold_as_rerouted(uint8_t hop, uint64_t number, Nanos sent_by);
-  void hold_anew(Digest digest, std::optional<std::pair<uint8_t, uint64_t>> retried);
+  bool hold_as_rerouted(uint8_t hop, uint64_t number, Nanos sent_by, Choice last);
+  void choose(uint8_t hop, uint64_t number);
+  void choose_anew(Digest digest, CopyGroup* group, std::optional<std::pair<uint8_t, uint64_t>> retried);
   void release(uint8_t hop, uint64_t number);
   void let_go(Extra& extra);
   std::optional<Ref> find_lost(uint8_t left, uint8_t hop, const Extra& extra);

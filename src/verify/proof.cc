@@ -22,12 +22,14 @@ Trouble::Blame blame_of(const Missing& missing, const Ruling& otherwise) {
   Trouble::Blame blame{.harms = {otherwise.harms.begin(), otherwise.harms.end()}};
   blame.add(missing.tag);
   if (!missing.home) return blame;
-  Ruling copies;
-  copies.widen(missing.home->number);
-  if (missing.group) missing.group->widen(copies, *missing.home, missing.sent_by);
-  if (!copies.first_block) return blame;
-  blame.add(missing.home->whole_flow(), *copies.first_block);
-  blame.add(missing.home->whole_flow(), *copies.last_block);
+  const auto add = [&](const Home& home) {
+    if (home.number != Home::kUnnumbered) blame.add(home.whole_flow(), home.number);
+  };
+  add(*missing.home);
+  for (size_t each = 0; missing.group && each < missing.group->blocks.size(); ++each) {
+    const CopyGroup::Block& block = missing.group->blocks[each];
+    if (block.first_sent <= std::max(missing.sent_by, missing.decided_at)) add(block.home);
+  }
   return blame;
 }
 
@@ -81,13 +83,17 @@ Ruling Proof::of_missing(uint8_t hop, const Missing& missing, bool blocked) {
   } else {
     ruling = finding(harm(Kind::kModify, hop));
     ruling.lacks = missing.lacks;
+    // The packet that was really altered may have been excused in its place.
+    Ruling shared;
+    share_blame(shared, missing, missing.loose ? excuses_.sources(hop, claim_of(missing, blocked)) : Excuses::Sources());
+    if (shared.first_block) ruling.widen(*shared.first_block);
+    if (shared.last_block) ruling.widen(*shared.last_block);
     if (missing.loose && !evidence_.layout.may_drop(hop)) ruling.harms.push_back(harm(Kind::kDrop, hop));
     if (missing.loose && !evidence_.layout.may_send(hop)) ruling.harms.push_back(harm(Kind::kInject, hop));
   }
 
   if (ruling.type == Ruling::Type::kFinding && missing.group) {
-    missing.group->widen(ruling, *missing.home,
-                         std::max({evidence_.limit(hop, missing, blocked), missing.found_at, std::min(copies_.window(missing).until, missing.decided_at)}));
+    missing.group->widen(ruling, *missing.home, std::min(missing.decided_at, std::max({evidence_.limit(hop, missing, blocked), missing.found_at, copies_.window(missing).until})));
     add_readings(ruling, *missing.group, missing.decided_at);
   }
   return ruling;
@@ -220,6 +226,7 @@ Ruling Proof::accuse_lost(const Missing& missing, const Claim& claim) const {
   if (missing.loose || trouble(hop + 1).missed(claim.from, claim.to) ||
       (window.group != nullptr && evidence_.layout.may_send(hop)))
     ruling.harms.push_back(harm(Kind::kModify, hop));
+  if (missing.maybe_rejoined) ruling.harms.push_back(bypass(hop, *missing.maybe_rejoined));
   // It may have been led to a point that missed it, or may yet be seen to have been.
   for (size_t point = hop + 2; point < evidence_.layout.points(); ++point) {
     if (window.closes > missing.decided_at || trouble(point).missed(claim.from, claim.to))
@@ -350,6 +357,7 @@ Ruling Proof::of_extra(uint8_t hop, const Extra& extra, std::optional<Lost> lost
   if (early_.take(hop, extra, copies_.window(hop, extra))) return unknown(Reason::kIdenticalCopies, hop);
 
   Ruling ruling = accuse_extra(hop, extra, lost);
+  ruling.of_no_block |= lost.has_value();
   if (ruling.type != Ruling::Type::kFinding) return ruling;
   if (group != nullptr) add_readings(ruling, *group, extra.counted_until);
   if (extra.counted_early) {
@@ -383,8 +391,9 @@ Ruling Proof::accuse_extra(uint8_t hop, const Extra& extra, std::optional<Lost> 
       if (trouble(point).blind(std::max(sent, from), extra.seen)) return unknown(Reason::kTapBlind, point);
       all_missed &= trouble(point).passed_unlogged(sent, extra.seen);
     }
-    if (all_missed) return unknown(Reason::kLateOrInjected, hop);
+    if (all_missed && (evidence_.layout.may_drop(hop) || trouble(hop).passed_unlogged(from, extra.seen))) return unknown(Reason::kLateOrInjected, hop);
     ruling.harms = {bypass(lost->hop, hop), injected};
+    if (all_missed) ruling.harms = {injected, harm(Kind::kDrop, hop), bypass(lost->hop, hop)};
     ruling.of_no_block = true;
   } else if (may_be_forgotten(hop, extra)) {
     return unknown(Reason::kTapBlind, hop + 1);
@@ -412,7 +421,8 @@ Ruling Proof::accuse_extra(uint8_t hop, const Extra& extra, std::optional<Lost> 
   const bool was_losing = trouble(hop + 1).missed(extra.earliest_sent, extra.seen);
   if (extra.loose || was_losing) ruling.harms.push_back(harm(Kind::kModify, hop));
   const bool may_be_late = evidence_.hops[hop].missing.forgotten_at + kLateLimit >= extra.arrived ||
-                           trouble(hop).passed_unlogged(extra.arrived - kTroubleLingers, extra.seen);
+                           trouble(hop).passed_unlogged(extra.arrived - kTroubleLingers, extra.seen) ||
+      (evidence_.logs[hop].restarted() && trouble(hop).blind(extra.arrived - kLateLimit, extra.seen));
   if (may_be_late) ruling.harms.push_back(harm(Kind::kDrop, hop));
   for (size_t left = 0; left < hop; ++left) {
     if (evidence_.hops[left].missing.forgotten_at + kLateLimit >= extra.arrived) ruling.harms.push_back(bypass(left, hop));

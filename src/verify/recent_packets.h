@@ -66,7 +66,7 @@ class RecentPackets {
   // Those that were seen for the last time before this.
   void forget_before(Nanos time) {
     for (; !runs_.empty() && runs_.front().last_seen < time; runs_.pop()) packets_.pop(runs_.front().count);
-    if (packets_.empty()) heads_ = {};
+    if (packets_.empty()) heads_ = std::vector<uint32_t>();
   }
 
  private:

@@ -13,6 +13,7 @@ constexpr Nanos kWaitForCopies = 2 * kLongestCount;
 constexpr size_t kMostSpanning = 65'536;
 
 constexpr size_t kMostSavedLosses = 1024;
+constexpr size_t kMostSavedExcused = 32;  // A tap that is down excuses thousands.
 
 Nanos on_own_clock(Nanos time, const PointLog& log) {
   return tap::ceil_to(time - log.offset(), kMillisecond);
@@ -45,7 +46,9 @@ bool ReplayPoint::resume(size_t point, const tap::LogStart& start, Nanos since, 
     list.remember({.digest = loss.digest,
                    .sent = kLongAgo,
                    .sent_by = on_timeline(loss.sent_by),
-                   .seen_below = loss.seen_below});
+                   .hop = static_cast<uint8_t>(point),
+ .excused = loss.excused,
+ .seen_below = loss.seen_below});
   if (cursor.forgotten_at) list.forgotten_at = on_timeline(*cursor.forgotten_at);
   return resumes;
 }
@@ -93,6 +96,9 @@ bool ReplayPoint::move_to(const Cut& cut, Nanos undecided) {
   Nanos time = std::min(cut.next_first, undecided - kMargin - kOvertakenLimit);
   // A replay knows the clocks less well, so to it later packets seem to be of the same time.
   Nanos old_until = std::max(cut.reach + kClockError, tally_.last_seen_of(std::max(cut.reach, time)));
+  // A replay would not know what a lapse's budget has been spent on.
+  for (const PointLog& log : evidence_.logs)
+    old_until = std::max(old_until, log.trouble.last_lapse_by(std::max(cut.reach, time)) + kStallLimit + kClockError);
   if (old_until + kMargin >= undecided) return false;
   Copies::Spanning spanning = copies_.spanning(cut.run);
   old_until = std::clamp(spanning.until, old_until, old_until + kWaitForCopies);
@@ -109,7 +115,7 @@ bool ReplayPoint::move_to(const Cut& cut, Nanos undecided) {
       if (run.id >= cursors_[point].id) cursors_[point] = run;
       time = std::min(time, run.first);
     }
-    if (point > 0) new_runs_[point] = std::max(new_runs_[point], log.run_after(old_until));
+    new_runs_[point] = std::max(new_runs_[point], log.run_after(old_until));
     notebook_.tell_before(point, new_runs_[point]);
     log.forget_past_before(cursors_[point].id);
   }
@@ -136,19 +142,22 @@ Checkpoint ReplayPoint::checkpoint() const {
     cursor.untold_run = std::max(cursor.new_run, from_cursor(notebook_.untold_from(point)));
 
     const Nanos begins = std::max(run.first, log.began_at(run.id));
-    std::optional<Nanos> unsure = log.trouble.unsure_until(earliest_ - kTroubleLingers, begins);
+    std::optional<Nanos> unsure = log.trouble.unsure_until(earliest_ - (log.restarted() ? kLateLimit : kTroubleLingers), begins);
     if (point == 0 && spanning_.size() > kMostSpanning) unsure = begins + kStallLimit;
     if (unsure) cursor.unsure_until = on_own_clock(*unsure, log);
     if (point < evidence_.hops.size()) save_losses(point, cursor);
     cursor.told = notebook_.told.halves(point);
-    for (Half& half : cursor.told) half = {half.digest, half.point, half.missing, on_own_clock(half.since, log), on_own_clock(half.until, log)};
+    for (Half& half : cursor.told) {
+      half.since = on_own_clock(half.since, log);
+      half.until = on_own_clock(half.until, log);
+    }
   }
   if (const Nanos time = notebook_.told.complete_from(); time > kLongAgo)
     checkpoint.told_more_until = on_own_clock(time, evidence_.logs[0]);
   return checkpoint;
 }
 
-// Those that a replay would not find again, even if they have turned up since.
+// Those that a replay may not find again, even if they have turned up since.
 void ReplayPoint::save_losses(size_t hop, Cursor& cursor) const {
   const MissingList& list = evidence_.hops[hop].missing;
   const PointLog& log = evidence_.logs[hop];
@@ -156,14 +165,17 @@ void ReplayPoint::save_losses(size_t hop, Cursor& cursor) const {
   for (uint64_t number = list.end(); number-- > list.begin();) {
     const Missing& missing = list[number];
     if (missing.sent_by + kLateLimit < earliest_) break;
-    const bool lost = missing.fate != Missing::Fate::kArrived && !missing.excused && !missing.shed;
-    if (!lost || (missing.run >= cursors_[hop].id && missing.sent > kLongAgo)) continue;
+    if (missing.fate == Missing::Fate::kArrived || (missing.run >= new_runs_[hop] && missing.sent > kLongAgo)) continue;
+    if (missing.shed || (missing.excused && cursor.losses.size() >= kMostSavedExcused)) {
+      if (missing.fate == Missing::Fate::kLost) forgotten_at = std::max(forgotten_at, missing.sent_by);
+      continue;
+    }
     if (cursor.losses.size() == kMostSavedLosses) {
       forgotten_at = std::max(forgotten_at, missing.sent_by);
       break;
     }
     cursor.losses.push_back({missing.digest, on_own_clock(missing.sent_by, log),
-                             missing.seen_below || missing.fate != Missing::Fate::kLost});
+                             missing.seen_below || missing.fate != Missing::Fate::kLost, missing.excused});
   }
   std::ranges::reverse(cursor.losses);
   if (forgotten_at > kLongAgo && forgotten_at + kLateLimit >= earliest_)

@@ -15,15 +15,15 @@ Nanos first_untold(const MissingList& list) {
 
 }  // namespace
 
-// A packet's home comes from further up, so the hops are taken in the packets' direction.
 void Tally::advance(Nanos listed) {
-  pairing_.advance(listed);
+  // Telling spends budgets, so it keeps in step with the pairing, however the logs were read.
+  while (pairing_.step(listed)) tell_all();
+  tell_all();
   const Nanos resolved_was = std::exchange(resolved_, listed);
   for (uint8_t hop = 0; hop < static_cast<uint8_t>(evidence_.hops.size()); ++hop) {
     const Differences& differences = evidence_.hops[hop];
-    tell_missing(hop, false, resolved_was);
-    tell_missing(hop, true, resolved_was);
-    tell_extras(hop);
+    forget_missing(hop, false, resolved_was);
+    forget_missing(hop, true, resolved_was);
     evidence_.hops[hop].mended.forget_before(resolved_was);
     MissingList& returned = evidence_.hops[hop].returned;
     while (returned.size() > 0 && returned[returned.begin()].sent_by + 2 * kStallLimit < resolved_was)
@@ -40,8 +40,19 @@ void Tally::advance(Nanos listed) {
   copies_.forget_before(resolved_);
 }
 
-void Tally::tell_missing(uint8_t hop, bool blocked, Nanos resolved) {
+// A packet's home comes from further up, so the hops are taken in the packets' direction.
+void Tally::tell_all() {
+  for (uint8_t hop = 0; hop < static_cast<uint8_t>(evidence_.hops.size()); ++hop) {
+    if (evidence_.hops[hop].settled()) continue;
+    tell_missing(hop, false);
+    tell_missing(hop, true);
+    tell_extras(hop);
+  }
+}
+
+void Tally::tell_missing(uint8_t hop, bool blocked) {
   MissingList& list = evidence_.hops[hop].list(blocked);
+  list.pass_decided();
   for (; list.told < list.open && list[list.told].home; ++list.told) {
     Missing& missing = list[list.told];
     if (missing.fate != Missing::Fate::kLost || missing.origin < missing.sent)
@@ -67,6 +78,7 @@ void Tally::tell_missing(uint8_t hop, bool blocked, Nanos resolved) {
         evidence_.name_as_sent(hop, std::min(missing.origin, missing.sent) - kStallLimit, missing.sent_by,
                                tag, connection);
       if (found && !is_news(missing, ruling)) ruling = {.reason = copies_.window(missing).group != nullptr ? Reason::kIdenticalCopies : Reason::kNoEvidence};
+      if (found && ruling.type != Ruling::Type::kFinding && missing.home->flow != kStrayFlow && missing.home->serial != Home::kNobody) notebook_.of(*missing.home).retold = true;
       const bool old_stray = found && ruling.type != Ruling::Type::kFinding && missing.home->flow == kStrayFlow;
       if ((!policy || !missing.foreign) && !old_stray) note(*missing.home, ruling, connection, missing.found_at);
       // A replay may pair copies in another way, and must not tell the other half again.
@@ -82,10 +94,18 @@ void Tally::tell_missing(uint8_t hop, bool blocked, Nanos resolved) {
       Nanos& reach = notebook_.of(*missing.home).reach;
       reach = std::max(reach, blocked ? kLongAgo : evidence_.limit(hop, missing, false));
     }
+    // The checkpoint has listed those that were lost.
+    if (!blocked && missing.run < evidence_.logs[hop].first_new_run) {
+      list.turned_up(list.told);
+      missing.fate = Missing::Fate::kArrived;
+    }
     missing.group.reset();
   }
+}
 
-  const Nanos expired = resolved - (blocked ? 2 * kStallLimit : kLateLimit + 2 * kStallLimit);
+void Tally::forget_missing(uint8_t hop, bool blocked, Nanos resolved) {
+  MissingList& list = evidence_.hops[hop].list(blocked);
+  const Nanos expired = evidence_.logs[hop].trouble.stalled_from(resolved - kStallLimit, resolved) + kStallLimit - (blocked ? 2 * kStallLimit : kLateLimit + 2 * kStallLimit);
   while (list.begin() < list.told) {
     const Missing& oldest = list[list.begin()];
     if (oldest.sent_by >= expired) {
@@ -97,21 +117,32 @@ void Tally::tell_missing(uint8_t hop, bool blocked, Nanos resolved) {
   }
 }
 
+bool Tally::was_told(const Half& half) {
+  if (!notebook_.told.awaits_any()) return false;
+  Differences& hop = evidence_.hops[half.point - (half.missing ? 0 : 1)];
+  size_t untold = half.missing ? 0 : half.paired;
+  for (uint64_t each = hop.missing.told; half.missing && each < hop.missing.end(); ++each)
+    untold += hop.missing[each].digest == half.digest && hop.missing[each].fate != Missing::Fate::kArrived;
+  for (uint64_t each = hop.extra.begin(); !half.missing && each < hop.extra.end(); ++each)
+    untold += hop.extra[each].digest == half.digest && !hop.extra[each].paired && !hop.extra[each].expected;
+  return notebook_.told.take(half, untold > 1);
+}
+
 // Lists a finding's halves in its notes, unless an earlier owner has told of them.
 bool Tally::is_news(const Missing& missing, const Ruling& ruling) {
   const Copies::Window window = copies_.window(missing);
   const Nanos since = std::min(window.since, missing.sent);
   const Nanos until = std::max({window.closes, missing.sent_by, missing.found_at});
-  boost::container::small_vector<Half, 2> halves{{missing.digest, missing.hop, true, since, until}};
+  boost::container::small_vector<Half, 2> halves{{missing.digest, missing.hop, true, missing.fate != Missing::Fate::kLost, since, until}};
   if (missing.fate != Missing::Fate::kLost) {
-    halves.push_back({missing.found_as, static_cast<uint8_t>(missing.rejoined + 1), false,
+    halves.push_back({missing.found_as, static_cast<uint8_t>(missing.rejoined + 1), false, true,
                       std::min(since, missing.found_at), until});
   }
   const bool invented = missing.fate != Missing::Fate::kLost && missing.found_in < evidence_.logs[missing.rejoined + 1].first_new_run;
-  if (std::ranges::count_if(halves, [&](const Half& half) { return notebook_.told.take(half); }) > 0 || invented) return false;
+  if (std::ranges::count_if(halves, [&](const Half& half) { return was_told(half); }) > 0 || invented) return false;
   // It may have blamed another of the packets that share these budgets.
   if (ruling.shares_from != kForever &&
-      notebook_.told.take({Half::kAnyDigest, missing.hop, true, ruling.shares_from - kOvertakenLimit, ruling.shares_until}))
+      notebook_.told.take({Half::kAnyDigest, missing.hop, true, false, ruling.shares_from - kOvertakenLimit, ruling.shares_until}))
     return false;
   for (const Half& half : missing.home->serial != Home::kNobody ? std::span(halves.data(), halves.size()) : std::span<Half>())
     notebook_.of(*missing.home).add(half);
@@ -126,7 +157,6 @@ void Tally::tell_shed(uint8_t hop, Missing& record) {
   differences.missing.forgotten_at = std::max(differences.missing.forgotten_at, record.sent_by);
   note(*record.home, shed_ruling(evidence_, hop, record.sent), std::nullopt, kLongAgo);
 
-  if (record.home->serial != Home::kNobody) notebook_.of(*record.home).unlisted_until = record.sent_by;
   Missing each = record;
   each.group.reset();
   for (const Shed::Packet& packet :
@@ -135,6 +165,7 @@ void Tally::tell_shed(uint8_t hop, Missing& record) {
     each.tag = packet.tag;
     each.connection = packet.tag == record.tag ? record.connection : std::nullopt;
     note(*record.home, proof_.of_missing(hop, each, false), each.connection, kLongAgo);
+    if (record.home->serial != Home::kNobody) notebook_.of(*record.home).unlisted_until = record.sent_by;
   }
 }
 
@@ -149,7 +180,7 @@ void Tally::tell_extras(uint8_t hop) {
       list.retried = std::max(list.retried, list.begin() + 1);
       continue;
     }
-    if (list.begin() == list.retried || extra.counted_until >= open_from) break;
+    if (list.begin() == list.retried || pairing_.may_be_altered_until(hop, extra) >= std::min(open_from, pairing_.now())) break;
     list.unpaired.erase({extra.tag, extra.position, list.begin()});
     tell_extra(hop, extra);
   }
@@ -189,8 +220,8 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
   const bool excused = ruling.type == Ruling::Type::kUnknown;
   if (ruling.type == Ruling::Type::kFinding) {
     const Copies::Window window = copies_.window(hop, extra);
-    const Half half{extra.digest, point, false, std::min(window.since, extra.arrived), std::max(window.closes, extra.seen)};
-    if (notebook_.told.take(half) || extra.segment.run < evidence_.logs[point].first_new_run) return lead({});
+    const Half half{extra.digest, point, false, false, std::min(window.since, extra.arrived), std::max(window.closes, extra.seen)};
+    if (was_told(half) || extra.segment.run < evidence_.logs[point].first_new_run) return lead({});
     const Home home = block && !ruling.of_no_block ? *block : notebook_.stray_home(point, extra);
     if (home.serial != Home::kNobody) notebook_.of(home).add(half);
   }
@@ -202,7 +233,7 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
     note(*block, ruling, connection, extra.segment.last);
     if (!excused) {
       place(*block, point, extra.segment.run, extra.segment.last);
-      return lead(*block);
+      return lead(ruling.type == Ruling::Type::kFinding || !extra.follower ? *block : notebook_.stray_home(point, extra));
     }
   }
   const Home strays = notebook_.stray_home(point, extra);

@@ -47,7 +47,10 @@ class Tally {
     Nanos until;
   };
 
-  void tell_missing(uint8_t hop, bool blocked, Nanos resolved);
+  void tell_all();
+  void tell_missing(uint8_t hop, bool blocked);
+  void forget_missing(uint8_t hop, bool blocked, Nanos resolved);
+  bool was_told(const Half& half);
   bool is_news(const Missing& missing, const Ruling& ruling);
   void tell_shed(uint8_t hop, Missing& record);
   void tell_extras(uint8_t hop);

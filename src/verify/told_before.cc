@@ -23,11 +23,12 @@ void ToldBefore::add(const Half& half, bool awaited) {
   awaited_ += awaited;
 }
 
-bool ToldBefore::take(const Half& half) {
+bool ToldBefore::take(const Half& half, bool exactly) {
   if (awaited_ == 0) return false;
+  if (!exactly && take(half, true)) return true;
   const auto same = [&](const Half& told) {
     if (half.digest == Half::kAnyDigest) return told.point == half.point + (told.missing ? 0 : 1);
-    return told.digest == half.digest && told.point == half.point && told.missing == half.missing;
+    return told.digest == half.digest && told.point == half.point && told.missing == half.missing && (!exactly || told.paired == half.paired);
   };
   const auto found = std::ranges::find_if(halves_, [&](const Told& told) {
     return told.awaited && same(told.half) && told.half.since <= half.until + kClockError &&
@@ -42,7 +43,7 @@ bool ToldBefore::take(const Half& half) {
 bool ToldBefore::tell(const Notes& notes) {
   for (const Half& half : notes.halves) add(half, false);
   complete_from_ = std::max(complete_from_, notes.unlisted_until);
-  return !notes.halves.empty();
+  return !notes.halves.empty() || notes.unlisted_until > kLongAgo;
 }
 
 bool ToldBefore::tell(BlockName block, Nanos time, const Notes& notes) {
@@ -52,7 +53,7 @@ bool ToldBefore::tell(BlockName block, Nanos time, const Notes& notes) {
 }
 
 void ToldBefore::skip(BlockName block, Nanos time, const Notes& notes) {
-  if (!notes.groups.empty()) blocks_.try_emplace(block, Block{time, false}).first->second.time = time;
+  if (!notes.groups.empty() && !notes.retold) blocks_.try_emplace(block, Block{time, false}).first->second.time = time;
 }
 
 void ToldBefore::trim_range(Verdict& verdict) const {

@@ -17,8 +17,10 @@ class ToldBefore {
   void resume(const Half& half) { add(half, true); }
   void resume(std::span<const BlockName> doubted, Nanos began, Nanos complete_from);
 
-  // Whether an earlier owner has told of this half. Each that it has answers once.
-  bool take(const Half& half);
+  // Whether an earlier owner has told of this half. Each that it has answers once. `exactly` is for when
+  // another half of the kind is still to come, and may be the one that was told.
+  bool take(const Half& half, bool exactly = false);
+  bool awaits_any() const { return awaited_ > 0; }
 
   // Whether a finding that take() did not know is news, in a block that began then and has its verdict.
   bool knows_all_from(Nanos time) const { return time > resumed_complete_from_; }

@@ -68,12 +68,22 @@ std::optional<Nanos> Trouble::unsure_until(Nanos from, Nanos to) const {
   return until;
 }
 
+Nanos Trouble::last_lapse_by(Nanos time) const {
+  Nanos last = kLongAgo;
+  for (const Spells* spells : {&overflows_, &unlogged_, &send_failures_}) {
+    if (const auto earlier = spells->overlapping(kLongAgo, time); !earlier.empty())
+      last = std::max(last, std::min(earlier.back().to, time));
+  }
+  return last;
+}
+
 void Trouble::forget_before(Nanos time) {
   for (const Spells* spells : {&blind_, &overflows_, &unlogged_, &send_failures_}) {
     for (const Spells::Spell& spell : spells->overlapping(kLongAgo, time))
       forgotten_ = std::max(forgotten_, std::min(spell.to, time));
   }
-  for (Spells* spells : {&blind_, &guessed_, &guessed_short_, &overflows_, &unlogged_, &send_failures_})
+  blind_.forget_before(time - kLateLimit);
+  for (Spells* spells : {&guessed_, &guessed_short_, &overflows_, &unlogged_, &send_failures_})
     spells->forget_before(time);
   stalls_.forget_before(time);
   budgets_.erase(budgets_.begin(), std::ranges::lower_bound(budgets_, time, {}, &Budget::to));

@@ -110,6 +110,9 @@ class Trouble {
   // The end of the last blindness or guess that began in this time or lasted into it.
   std::optional<Nanos> unsure_until(Nanos from, Nanos to) const;
 
+  // The end of the last lapse with a budget that began by this time.
+  Nanos last_lapse_by(Nanos time) const;
+
   void forget_before(Nanos time);
 
  private:

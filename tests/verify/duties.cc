@@ -105,7 +105,7 @@ bool Duties::may_cancel(const Difference& difference) const {
                           other.flight.contents == difference.flight.contents &&
                           other.flight.time <= difference.flight.time;
     return turns_up ||
-           (confusable(difference, other) && (other.hop == difference.hop || other.cause == Cause::kTap));
+           (confusable(difference, other) && (other.hop == difference.hop || other.cause == Cause::kTap || may_be_unseen(other)));
   });
 }
 

@@ -148,9 +148,10 @@ class Reference {
   }
 
   void check_strays() {
-    // A stray also tells what befell its own packets, which a tap may have lost.
+    // A stray also tells what befell its own packets, which a tap may have lost, or has a budget for.
     const auto unproven = [&](const Difference& each) {
-      return duties_.may_be_unproven_extra(each) || (each.cause == Cause::kTap && !each.flight.pristine);
+      return duties_.may_be_unproven_extra(each) ||
+             (!each.flight.pristine && (each.cause == Cause::kTap || duties_.covered(each)));
     };
     const auto excusable = [&](const Difference& each) {
       return each.cause == Cause::kTap || duties_.covered(each);

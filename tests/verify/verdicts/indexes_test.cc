@@ -1,8 +1,10 @@
 // What the verifier's indexes of packets cost, counted in bytes and in steps.
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "lab/bench/heap.h"
-#include "verify/copies.h"
+#include "verify/in_flight.h"
 #include "verify/notebook.h"
 
 namespace cw::verify {
@@ -10,31 +12,43 @@ namespace {
 
 class LonePackets : public testing::Test {
  protected:
-  static Copies::Sent sent(Digest digest, uint64_t block, Nanos time) {
-    return {digest, {.serial = block}, {}, time, time + 100 * kMillisecond};
+  // One run, whose packets are inside the chain for 100 ms.
+  void send(const std::vector<Digest>& digests, uint64_t block, Nanos time) {
+    std::vector<Trace> traces;
+    for (const Digest digest : digests)
+      traces.push_back(Trace{.digest = digest, .seen_stamp = Trace::stamp(time + 100 * kMillisecond)});
+    ASSERT_TRUE(in_flight.begin_run({.first = time, .last = time}, traces));
+    for (const Trace& trace : traces) in_flight.add(trace, {.serial = block});
+    in_flight.end_run();
   }
 
   Evidence evidence{pb::Chain()};
   Notebook notebook{2};
   Copies copies{evidence, notebook};
+  InFlight in_flight{evidence, copies};
 };
 
 TEST_F(LonePackets, HaveNoGroups) {
   constexpr uint64_t kPackets = 100'000;
   const size_t before = lab::heap_bytes();
-  for (Digest digest = 0; digest < kPackets; ++digest) copies.add_delivered(sent(digest, 1, 0));
+  for (Digest first = 0; first < kPackets; first += 500) {
+    std::vector<Digest> digests(500);
+    std::iota(digests.begin(), digests.end(), first);
+    send(digests, 1, 0);
+  }
   EXPECT_LT((lab::heap_bytes() - before) / kPackets, 150);
-  copies.forget_before(kSecond);
+  in_flight.forget_before(kSecond);
   EXPECT_LT(lab::heap_bytes(), before + kPackets);
 }
 
-TEST_F(LonePackets, ShareOneWithTheirFirstCopies) {
-  copies.add_delivered(sent(7, 1, 0));
-  EXPECT_TRUE(copies.joins(7, 100 * kMillisecond));
-  EXPECT_FALSE(copies.joins(7, 101 * kMillisecond));
-  copies.add_delivered(sent(7, 2, 50 * kMillisecond));
+TEST_F(LonePackets, ShareOneWithACopyThatComesWhileTheyAreInside) {
+  send({7, 8}, 1, 0);
+  send({7}, 2, 100 * kMillisecond);
   ASSERT_NE(notebook.find(1), nullptr);
   EXPECT_EQ(notebook.find(1)->groups.at(0), notebook.find(2)->groups.at(0));
+
+  send({8}, 3, 101 * kMillisecond);
+  EXPECT_EQ(notebook.find(3), nullptr);
 }
 
 // Of 3,000 copies, sent 1 ms apart, those that a search looks at.
