@@ -126,7 +126,7 @@ class Auditor {
       return pleads_blindness(verdicts_[block]) && blocks_.near(act, block, kLongestWait);
     };
     const bool blind = injected ? may_be_from_blindness(began) : may_have_been_blind(began);
- if (blind && std::ranges::any_of(all_blocks(), pleads)) return true;
+    if (blind && std::ranges::any_of(all_blocks(), pleads)) return true;
     if (!injected)
       return history_.packets[act.packet].lost_by_tap || history_.packets[act.packet].unlogged ||
              spend_allowance(act);

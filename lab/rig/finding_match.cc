@@ -1,6 +1,7 @@
 #include "lab/rig/finding_match.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace cw::lab {
@@ -113,6 +114,15 @@ class Matcher {
     return home == BlockMap::kNoBlock || (!same_flow(told, verdicts_[home]) && !vouches(verdicts_[home]));
   }
 
+  bool near_range(const Act& act, size_t block, Nanos reach) const {
+    const Verdict& told = verdicts_[block];
+    if (blocks_.near(act, block, reach)) return true;
+    return told.blocks_before > 0 &&
+           std::ranges::any_of(std::views::iota(size_t{0}, block), [&](size_t other) {
+             return in_range(told, verdicts_[other]) && blocks_.near(act, other, 0);
+           });
+  }
+
   // The likeliest come first: findings that name its connection, and of those its own block's.
   void list_options(size_t index, Fits fits, Nanos reach) {
     const Act& act = acts_[index];
@@ -176,7 +186,7 @@ class Matcher {
       if (act.kind == without || claim_of_[index] != nullptr || halves_[index].*half ||
           (finding.connection && *finding.connection != act.connection))
         continue;
-      const bool nearby = blocks_.near(act, claim.block, reach);
+      const bool nearby = near_range(act, claim.block, reach);
       const bool same_place = fits(finding, finding.kind, act.where);
       if (fits == states && !same_place) continue;
       if (!(among_copies(act) ? nearby || in_place(act, claim.block, reach)

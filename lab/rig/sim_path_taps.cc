@@ -35,7 +35,8 @@ void SimPath::on_start(const sim::Process& process) {
 }
 
 void SimPath::note_pause(const sim::Process& process, Nanos time) {
-  if (std::ranges::count(taps_, &process, &Place::process) > 0) history_.pauses.emplace_back(now(), now() + time);
+  if (std::ranges::count(taps_, &process, &Place::process) > 0)
+    history_.pauses.emplace_back(now(), now() + time);
 }
 
 // A packet counts as lost by the tap until it comes out.

@@ -119,10 +119,11 @@ Assembler::Open& Assembler::block_of(Tag tag) {
 void Assembler::open(const Entry& entry) {
   const Nanos start = entry.earliest(entry.first);
   for (const tap::Opened& opened : entry.manifest.opened) {
-    Open& block = own_.put(opened.tag, {.last_seen = entry.first,
-                                        .home = {parts_.notebook.new_serial(), opened.flow, opened.block, entry.id.life},
-                                        .start = start,
-                                        .began = entry.first});
+    Open& block = own_.put(opened.tag,
+                           {.last_seen = entry.first,
+                            .home = {parts_.notebook.new_serial(), opened.flow, opened.block, entry.id.life},
+                            .start = start,
+                            .began = entry.first});
     if (opened.block == 0 && pool_) parts_.sums.note_cut(in_flight_.last_seen());
     if (opened.connection) block.connection = std::make_unique<Connection>(*opened.connection);
     own_start_ = std::min(own_start_, start);
@@ -239,8 +240,7 @@ void Assembler::close_part(const Entry& entry) {
 
   Open pool = pool_ ? std::move(*pool_) : Open{.home = {.flow = kPoolFlow}};
   pool_.reset();
-  if (std::exchange(pool.home.number, part.pool_block) == Home::kUnnumbered)
-    in_flight_.renumber(pool.home);
+  if (std::exchange(pool.home.number, part.pool_block) == Home::kUnnumbered) in_flight_.renumber(pool.home);
   next_pool_block_ = part.pool_block + (part.pool ? 1 : 0);
   if (part.pool) {
     if (part.pool->first < read_from_) pool.home.flow = ClosedBlock::kUnknownFlow;

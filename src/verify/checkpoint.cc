@@ -12,7 +12,14 @@ constexpr uint8_t kCheckpointFormat = 3;
 
 constexpr Nanos kLongestOpen = 1600 * kMillisecond;
 
-enum CursorFlag : uint8_t { kUnsure = 1, kForgotten = 2, kHasLosses = 4, kSameLog = 8, kHasTold = 16, kFlagBits = 5 };
+enum CursorFlag : uint8_t {
+  kUnsure = 1,
+  kForgotten = 2,
+  kHasLosses = 4,
+  kSameLog = 8,
+  kHasTold = 16,
+  kFlagBits = 5
+};
 
 template <typename State>
 Result<State> decode(std::string_view bytes, std::string_view what, uint8_t newest,

@@ -79,11 +79,11 @@ struct BlockName {
 // the tagger's cursor can be missed.
 struct Checkpoint {
   uint32_t settings_version = 0;
-  std::vector<Cursor> cursors;    // By point; empty to read every log from its oldest run.
-  std::vector<Digest> copies;     // Those of which copies on both sides of the tagger's cursor form a group.
+  std::vector<Cursor> cursors;     // By point; empty to read every log from its oldest run.
+  std::vector<Digest> copies;      // Those of which copies on both sides of the tagger's cursor form a group.
   std::vector<BlockName> doubted;  // Told since the cursors, and sharing a group that may hold a harmed copy.
   std::optional<Nanos> told_more_until;  // On the tagger's clock. Set if the cursors could not list all.
-  bool past_old_packets = false;  // No packet of an earlier path can come after the cursors.
+  bool past_old_packets = false;         // No packet of an earlier path can come after the cursors.
 
   // Read from format 1 or 2, which does not say which packets after the cursors are old.
   bool vague = false;

@@ -16,7 +16,8 @@ constexpr Nanos kReach = tap::kMaxRunTime + kClockError;
 Nanos Copies::open_until(const CopyGroup& group) const {
   Nanos until = group.until;
   for (const Ref ref : group.awaited) {
-    if (const Missing* missing = evidence_.find(ref)) until = std::max(until, evidence_.limit(ref.hop, *missing, false));
+    if (const Missing* missing = evidence_.find(ref))
+      until = std::max(until, evidence_.limit(ref.hop, *missing, false));
   }
   return until;
 }
@@ -180,7 +181,8 @@ Copies::Window Copies::window(Digest digest, size_t point, Nanos from, Nanos to,
     const bool another = group.first_point > 0 ? !was_extra : was_extra && group.awaited.empty();
     return group.has_copies(now_) || (another && open_until(group) >= from);
   });
-  for (std::pair known(kForever, kLongAgo); lists[0].size() + lists[1].size() > 1 && known != std::pair(window.since, until);) {
+  for (std::pair known(kForever, kLongAgo);
+       lists[0].size() + lists[1].size() > 1 && known != std::pair(window.since, until);) {
     known = {window.since, until};
     take(known.first, known.second + kReach, [&](const CopyGroup& group) {
       return group.has_copies(now_) || (group.first_sent <= known.second && open_until(group) >= known.first);
@@ -227,7 +229,8 @@ void Copies::forget_before(Table& table, Nanos time) const {
     // A later one's window may reach back to it, by way of a packet that is in no group yet.
     const Nanos closed = closes(*groups.front());
     const bool linked = groups.size() > 1 || (&table == &sent_ ? extra_ : sent_).groups.contains(digest);
-    const Nanos end = std::max(closed + (linked ? kLongestCount : kOvertakenLimit), inside_until(closed) + kReach);
+    const Nanos end =
+        std::max(closed + (linked ? kLongestCount : kOvertakenLimit), inside_until(closed) + kReach);
     if (end >= time) {
       table.reviews.push({std::min(end, time + kOvertakenLimit), digest});
     } else if (groups.size() > 1) {

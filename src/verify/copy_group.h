@@ -18,11 +18,11 @@ struct CopyGroup {
   Tag tag = 0;
   Nanos first_sent = 0;
   Nanos second_sent = kForever;
-  Nanos until = kLongAgo;      // Its packets had all been seen for the last time by then.
-  Nanos unbroken_since = 0;  // Since then each has come soon after the last one left.
+  Nanos until = kLongAgo;                          // Its packets had all been seen for the last time by then.
+  Nanos unbroken_since = 0;                        // Since then each has come soon after the last one left.
   boost::container::small_vector<Ref, 1> awaited;  // The last missing one of each hop.
   Nanos missed_at = kLongAgo;
-  Nanos longest = 0;           // That any one was inside.
+  Nanos longest = 0;  // That any one was inside.
   RunId last_run;
   uint64_t packets = 0;
   boost::container::small_vector<Block, 1> blocks;
@@ -53,8 +53,8 @@ struct CopyGroup {
   boost::container::flat_map<std::pair<uint8_t, bool>, uint64_t> inherited;  // By hop, and whether missing.
 
   Nanos chosen_at = kLongAgo;  // See Pairing::choose_anew().
-  uint8_t first_point = 0;  // That saw it. The tagger, unless the group is of extra packets.
-  bool resumed = false;     // It began before the replay, and is taken to be harmed.
+  uint8_t first_point = 0;     // That saw it. The tagger, unless the group is of extra packets.
+  bool resumed = false;        // It began before the replay, and is taken to be harmed.
   bool harmed = false;
   bool endless = false;  // It went on for too long to be counted.
 
@@ -66,7 +66,8 @@ struct CopyGroup {
   // Lets a finding lie in any of its blocks of that one's flow, as far as the copies sent by that time.
   void widen(Ruling& ruling, const Home& home, Nanos sent_by) const {
     for (const Block& block : blocks) {
-      if (block.home.whole_flow() == home.whole_flow() && block.first_sent <= sent_by) ruling.widen(block.home.number);
+      if (block.home.whole_flow() == home.whole_flow() && block.first_sent <= sent_by)
+        ruling.widen(block.home.number);
     }
   }
 };

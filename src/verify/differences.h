@@ -87,22 +87,22 @@ struct Missing {
   Nanos put_off_until = kLongAgo;
   Nanos decided_at = 0;
   uint8_t rejoined = 0;
-  std::optional<uint64_t> rejoined_as;  // While it is open: an extra packet at that hop that may be it.
+  std::optional<uint64_t> rejoined_as;    // While it is open: an extra packet at that hop that may be it.
   std::optional<uint8_t> maybe_rejoined;  // An extra packet there may be it, but is taken for another.
-  Points skipped = 0;                   // Of the points in between, those whose lapses do not excuse it.
-  Trouble::Claim passed{};  // When it may have passed them.
-  bool loose = false;                   // The differences around it could be paired in another way.
-  bool replaced = false;                // It is lost, and would be kAltered if no tap could have lost it.
-  bool crossed = false;  // It has arrived, unless that was a copy that passed the upper end unlogged.
-  bool inherits = false;  // It is bypassed, and has an earlier copy's excuse.
-  bool excused = false;                 // Once it is told: no finding has said so.
-  bool seen_below = false;              // It is lost, and an extra packet further down has been taken for it.
-  bool foreign = false;                 // The tagger never sent it.
-  Nanos found_at = kLongAgo;            // Unless lost: when its other half was seen.
+  Points skipped = 0;                     // Of the points in between, those whose lapses do not excuse it.
+  Trouble::Claim passed{};                // When it may have passed them.
+  bool loose = false;                     // The differences around it could be paired in another way.
+  bool replaced = false;                  // It is lost, and would be kAltered if no tap could have lost it.
+  bool crossed = false;       // It has arrived, unless that was a copy that passed the upper end unlogged.
+  bool inherits = false;      // It is bypassed, and has an earlier copy's excuse.
+  bool excused = false;       // Once it is told: no finding has said so.
+  bool seen_below = false;    // It is lost, and an extra packet further down has been taken for it.
+  bool foreign = false;       // The tagger never sent it.
+  Nanos found_at = kLongAgo;  // Unless lost: when its other half was seen.
   Digest found_as = 0;
-  RunId found_in;                       // In which run of that point,
-  Nanos found_run_last = kLongAgo;      // which ended then.
-  Nanos found_until = kLongAgo;         // And seen for the last time.
+  RunId found_in;                   // In which run of that point,
+  Nanos found_run_last = kLongAgo;  // which ended then.
+  Nanos found_until = kLongAgo;     // And seen for the last time.
 
   Permissions lacks = 0;  // As in the Extra that it is paired with.
   bool chatter = false;   // It is a function's own, and was never meant to reach the exit.
@@ -141,10 +141,10 @@ struct Extra {
   bool may_be_altered() const { return !chatter() && tie != packet::TieKind::kForgotten; }
 
   bool paired = false;
-  bool was_led = false;  // As the packet that it is paired with.
+  bool was_led = false;   // As the packet that it is paired with.
   bool expected = false;  // Its witness had given it up, or it stands for a packet from before the replay.
-  bool counted_early = false;  // Its copies were still coming when it was retried.
-  Nanos counted_until = kLongAgo;  // Once it is retried: a packet sent by then may be its other half.
+  bool counted_early = false;         // Its copies were still coming when it was retried.
+  Nanos counted_until = kLongAgo;     // Once it is retried: a packet sent by then may be its other half.
   std::optional<Ref> maybe_rerouted;  // It is taken for this one, unless that arrives by the ordinary way.
   bool replaces = false;              // See Missing::replaced.
   bool loose = false;

@@ -8,7 +8,9 @@ namespace cw::verify {
 // half of a deed whose other half shows only when they do, and that is then no news.
 class EarlyFindings {
  public:
-  void add(uint8_t hop, const Missing& missing) { add({missing.digest, missing.tag, hop, true, missing.sent}); }
+  void add(uint8_t hop, const Missing& missing) {
+    add({missing.digest, missing.tag, hop, true, missing.sent});
+  }
   void add(uint8_t hop, const Extra& extra) { add({extra.digest, extra.tag, hop, false, extra.seen}); }
 
   // Whether one that was told in this window is its other half: the same packet further down, or another of
@@ -20,8 +22,9 @@ class EarlyFindings {
     });
   }
   bool take(uint8_t hop, const Extra& extra, const Copies::Window& window) {
-    return take(window,
-                [&](const Told& told) { return told.missing && told.digest == extra.digest && told.hop <= hop; });
+    return take(window, [&](const Told& told) {
+      return told.missing && told.digest == extra.digest && told.hop <= hop;
+    });
   }
 
  private:
@@ -42,8 +45,8 @@ class EarlyFindings {
 
   bool take(const Copies::Window& window, const auto& fits) {
     if (window.group == nullptr) return false;
-    const auto found =
-        std::ranges::find_if(told_, [&](const Told& told) { return told.time >= window.since && fits(told); });
+    const auto found = std::ranges::find_if(
+        told_, [&](const Told& told) { return told.time >= window.since && fits(told); });
     if (found == told_.end()) return false;
     told_.erase(found);
     return true;

@@ -60,8 +60,8 @@ struct Evidence {
   Layout layout;
   std::vector<PointLog> logs;
   std::vector<Differences> hops;
-  Nanos spare_error = 0;                         // See ChainVerifier::Options.
-  Nanos old_packets_until = kLongAgo;            // See ChainVerifier::expect_old_packets().
+  Nanos spare_error = 0;               // See ChainVerifier::Options.
+  Nanos old_packets_until = kLongAgo;  // See ChainVerifier::expect_old_packets().
 };
 
 }  // namespace cw::verify

@@ -21,7 +21,8 @@ Excuses::Sources Excuses::sources(uint8_t hop, const Claim& claim) const {
   Sources sources;
   const uint8_t point = claim.use == Claim::kExtra ? hop : hop + 1;
   for (Budget& budget : evidence_.logs[point].trouble.budgets(claim.from, claim.to)) {
-    if (budget.kind == LapseKind::kUnlogged || (claim.use == Claim::kLost && budget.kind == LapseKind::kOverflow))
+    if (budget.kind == LapseKind::kUnlogged ||
+        (claim.use == Claim::kLost && budget.kind == LapseKind::kOverflow))
       sources.push_back({&budget, point});
   }
   if (claim.use != Claim::kLost) return sources;
@@ -45,7 +46,8 @@ Excuses::Search Excuses::search(uint8_t hop, const Claim& claim) const {
   const Sources own = sources(hop, claim);
   if (own.empty()) return search;
   const auto has_some = [&](const Source& source) { return left(*source.budget, claim) > 0; };
-  if (const auto first = std::ranges::find_if(own, has_some); first != own.end()) return {claim, *first, *first};
+  if (const auto first = std::ranges::find_if(own, has_some); first != own.end())
+    return {claim, *first, *first};
 
   search.own = own.front();
   merge(search.moved, claim);

@@ -297,7 +297,7 @@ void Hop::list_shed(Shed::Batch batch, const tap::Detail& last, uint64_t first_p
              .position = found_,
              .shed = true,
              .first_position = first_position,
- .hop = ends_.point});
+             .hop = ends_.point});
   differences_.shed.add(std::move(batch));
 }
 

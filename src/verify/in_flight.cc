@@ -71,7 +71,8 @@ void InFlight::join(RecentPackets::Packet& packet, RunId run, Nanos sent) {
   watching_ = true;
   const Trace& trace = packet.trace;
   const std::shared_ptr<CopyGroup> group =
-      copies_.add({trace.digest, trace.tag, packet.home, run, sent, last_seen_of(packet), 2 * (margin_ + 2 * evidence_.logs.back().error()) + kOrderTolerance});
+      copies_.add({trace.digest, trace.tag, packet.home, run, sent, last_seen_of(packet),
+                   2 * (margin_ + 2 * evidence_.logs.back().error()) + kOrderTolerance});
   if (trace.delivered()) return;
   const auto ref = std::bit_cast<Ref>(trace.exit_time);
   if (Missing* missing = evidence_.find(ref)) {

@@ -30,8 +30,8 @@ class InFlight {
     last_seen_ = std::max(last_seen_, last_seen);
     RecentPackets::Packet* before = recent_.find(trace.digest);
     RecentPackets::Packet& packet = recent_.add(trace, home, last_seen);
-    if (before != nullptr || !trace.delivered() || last_seen > slow_after_ || (watching_ && copies_.joins(trace.digest, run_.first)))
-        [[unlikely]]
+    if (before != nullptr || !trace.delivered() || last_seen > slow_after_ ||
+        (watching_ && copies_.joins(trace.digest, run_.first))) [[unlikely]]
       group(packet, before);
   }
   void end_run() { copies_.note_inside(run_.first, last_seen_); }
@@ -40,7 +40,7 @@ class InFlight {
   void renumber(const Home& home);
 
   void forget_before(Nanos time) { recent_.forget_before(time - Copies::kStreakGap); }
-  
+
   Nanos last_seen() const { return last_seen_; }  // Of any packet so far.
 
  private:
@@ -58,7 +58,8 @@ class InFlight {
 
   // About the run that is being added.
   Segment run_;
-  Nanos margin_ = 0;  // A hop may take a copy for one that came this much later, for all that its clock shows.
+  Nanos margin_ =
+      0;  // A hop may take a copy for one that came this much later, for all that its clock shows.
   Nanos slow_after_ = 0;  // A packet that left later than this may have taken an extra copy's arrival.
   bool watching_ = false;
   boost::unordered_flat_map<Digest, std::vector<Nanos>> sent_times_;  // Of copies, the next one last.

@@ -99,7 +99,8 @@ std::optional<Nanos> Judge::settle_notes(const Round& round, const ClosedBlock& 
     if (!group->spoils()) reach = std::max(reach, copies_.end_of(*group));
   }
   if (!settled(reach, sitting)) return std::nullopt;
-  if (std::ranges::any_of(notes->groups, &CopyGroup::spoils)) notes->add({.reason = Reason::kIdenticalCopies}, std::nullopt);
+  if (std::ranges::any_of(notes->groups, &CopyGroup::spoils))
+    notes->add({.reason = Reason::kIdenticalCopies}, std::nullopt);
   return reach;
 }
 

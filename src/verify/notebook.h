@@ -73,8 +73,7 @@ class Notebook {
 
   Nanos oldest_stray() const {
     Nanos oldest = kForever;
-    for (const auto& [key, strays] : strays_)
-      oldest = std::min(oldest, strays.first);
+    for (const auto& [key, strays] : strays_) oldest = std::min(oldest, strays.first);
     return oldest;
   }
 

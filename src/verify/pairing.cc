@@ -67,9 +67,9 @@ Nanos Pairing::time_of(uint8_t hop, Step step) {
   return std::max(missing.put_off_until, limit + tap::kMaxRunTime + (shares ? kOvertakenLimit : 0));
 }
 
-// Whether the step is not to be taken yet: its packet's copies are still to be counted, or some have cancelled.
+// Whether the step is not to be taken yet: its packet's copies are still to be counted, or some have
+// cancelled.
 bool Pairing::put_off(uint8_t hop, Step step, Nanos time) {
-  if (step == Step::kDecideBlocked) return false;
   Differences& differences = evidence_.hops[hop];
   Nanos closes = kLongAgo;
   if (step == Step::kRetry) {
@@ -77,6 +77,11 @@ bool Pairing::put_off(uint8_t hop, Step step, Nanos time) {
     if (extra.paired || extra.expected || extra.permitted()) return false;
     if (copies_.window(hop, extra).group != nullptr && cancel_copies(extra.digest)) return true;
     closes = window_closes(hop, extra);
+  } else if (step == Step::kDecideBlocked) {
+    // If it was led round its function, a late copy may take its arrival. That copy's own is then the extra
+    // one.
+    closes = std::min(copies_.window(differences.blocked[differences.blocked.open]).closes,
+                      time + kOvertakenLimit);
   } else {
     const Missing& missing = differences.missing[differences.missing.open];
     const Copies::Window window = copies_.window(missing);
@@ -118,7 +123,7 @@ bool Pairing::cancel_copies(Digest digest) {
     auto next = list.waiting.lower_bound({digest, 0});
     for (int failures = 0; failures < kMostTries && next != list.waiting.end() && next->first == digest;) {
       Extra& extra = list[(next++)->second];
- const bool paired = pair_arrival(hop, extra, latest_copy(hop, extra));
+      const bool paired = pair_arrival(hop, extra, latest_copy(hop, extra));
       any |= paired;
       failures += !paired;
     }
@@ -187,9 +192,10 @@ void Pairing::retry_extra(uint8_t hop) {
   proof_.spend_on_bypass(*evidence_.find(ref), ref.blocked, extra);
 }
 
-// The first choices were made before all the copies had shown. Now each takes the nearest missing one above it,
-// those furthest up choosing first.
-void Pairing::choose_anew(Digest digest, CopyGroup* group, std::optional<std::pair<uint8_t, uint64_t>> retried) {
+// The first choices were made before all the copies had shown. Now each takes the nearest missing one above
+// it, those furthest up choosing first.
+void Pairing::choose_anew(Digest digest, CopyGroup* group,
+                          std::optional<std::pair<uint8_t, uint64_t>> retried) {
   boost::container::small_vector<std::pair<uint8_t, uint64_t>, 4> extras;
   for (uint8_t each = 0; each < static_cast<uint8_t>(evidence_.hops.size()); ++each) {
     if (retried && each == retried->first) extras.push_back(*retried);
@@ -251,15 +257,14 @@ std::optional<Ref> Pairing::find_open(uint8_t left, const Extra& extra, Nanos se
     MissingList& list = evidence_.hops[left].list(blocked);
     if (list.open == list.end()) continue;
     // Among copies, a witness may list a later one as blocked than the one that was.
-    const Nanos latest = !blocked ? sent_by
-                                  : std::max(extra.seen_by, copies_.window(left, extra).group != nullptr
-                                                                ? sent_by
-                                                                : kLongAgo);
+    const Nanos latest =
+        !blocked ? sent_by
+                 : std::max(extra.seen_by, copies_.window(left, extra).group != nullptr ? sent_by : kLongAgo);
     const auto number = list.find(extra.digest, list.open, list.end(),
                                   [&](const Missing& missing) {
                                     return missing.fate == Missing::Fate::kOpen &&
                                            (extra.arrived <= evidence_.limit(left, missing, blocked) ||
-                                            (!blocked && extra.arrived <= copies_.window(missing).closes)) &&
+                                            extra.arrived <= copies_.window(missing).closes) &&
                                            fits(missing, blocked);
                                   },
                                   {latest, free_only});
@@ -276,12 +281,14 @@ bool Pairing::pair_arrival(uint8_t hop, Extra& extra, Nanos sent_by) {
                          .health = swapped ? Health::kHealthy : extra.health,
                          .envelope = extra.envelope};
   const auto unharmed = [&](const Missing& missing, bool /*blocked*/) {
-    return same_packet(missing, arrived, !Layout::is_function(hop)) && missing.earliest_arrival <= extra.seen_by;
+    return same_packet(missing, arrived, !Layout::is_function(hop)) &&
+           missing.earliest_arrival <= extra.seen_by;
   };
   const std::optional<Ref> ref = find_open(hop, extra, sent_by, unharmed);
   if (!ref) return false;
   if (swapped) mended.spend(extra.digest);
-  if (evidence_.find(*ref)->health == Health::kDead && arrived.health != Health::kDead) mended.add(extra.digest, extra.seen);
+  if (evidence_.find(*ref)->health == Health::kDead && arrived.health != Health::kDead)
+    mended.add(extra.digest, extra.seen);
   if (ref->blocked) claim_returned(hop, extra);
   // A tap may have missed the one, and another tap the other.
   Missing& missing = *evidence_.find(*ref);
@@ -291,11 +298,15 @@ bool Pairing::pair_arrival(uint8_t hop, Extra& extra, Nanos sent_by) {
   return true;
 }
 
-// The same packet arrived with its envelope changed, or killed. One that a tap may have lost is the last resort.
+// The same packet arrived with its envelope changed, or killed. One that a tap may have lost is the last
+// resort.
 bool Pairing::pair_changed(uint8_t hop, Extra& extra, Nanos sent_by, bool last_try) {
-  const auto differs = [&](const Missing& missing) { return !same_packet(missing, extra, !Layout::is_function(hop)); };
+  const auto differs = [&](const Missing& missing) {
+    return !same_packet(missing, extra, !Layout::is_function(hop));
+  };
   const auto proven = [&](const Missing& missing, bool blocked) {
-    return differs(missing) && (!proof_.in_doubt(hop, missing, blocked) || (last_try && !proof_.in_doubt(hop, extra)));
+    return differs(missing) &&
+           (!proof_.in_doubt(hop, missing, blocked) || (last_try && !proof_.in_doubt(hop, extra)));
   };
   if (evidence_.layout.may_change(hop)) return false;
   const std::optional<Ref> ref = find_open(hop, extra, sent_by, proven);
@@ -317,7 +328,9 @@ bool Pairing::hold_as_rerouted(uint8_t hop, uint64_t number, Nanos sent_by, Choi
   // With another excuse of its own, it does not turn an innocent copy into a finding.
   const bool excusable = copies_.window(hop, extra).group != nullptr && proof_.in_doubt(hop, extra);
   for (const Choice choice : {kUnlogged, kUnexplained, kInDoubt, kAny}) {
-    if (choice > last || (may_send && choice > kUnlogged) || ((may_be_late || excusable) && choice > kUnexplained)) break;
+    if (choice > last || (may_send && choice > kUnlogged) ||
+        ((may_be_late || excusable) && choice > kUnexplained))
+      break;
     for (uint8_t left = hop; left-- > 0 && !extra.maybe_rerouted;) {
       if (choice == kUnlogged && !proof_.may_be_unlogged(left + 1, hop, extra)) break;
       if (choice != kUnlogged && (choice == kAny) != evidence_.layout.may_drop(left)) continue;
@@ -442,8 +455,7 @@ std::optional<uint64_t> Pairing::find_altered(uint8_t hop, const Missing& missin
     if (extra.seen < since || extra.arrived > limit) continue;
     // A tagger's unlogged packet cannot be told from an altered one, but the missing one is a finding either
     // way.
-    const bool either_way = hop == 0 &&
-                            !proof_.in_doubt(hop, missing, false) &&
+    const bool either_way = hop == 0 && !proof_.in_doubt(hop, missing, false) &&
                             !evidence_.logs[0].trouble.unbounded(extra.earliest_sent, extra.seen);
     if (proof_.in_doubt(hop, extra) && !either_way) continue;
     const std::pair rank(distance(position, missing.position), number);
@@ -517,7 +529,8 @@ bool Pairing::claim_returned(uint8_t hop, const Extra& extra) {
   return true;
 }
 
-// A function that let out no more copies than went in has added none, whichever its witness listed as blocked.
+// A function that let out no more copies than went in has added none, whichever its witness listed as
+// blocked.
 bool Pairing::claim_blocked(uint8_t hop, const Extra& extra) {
   MissingList& list = evidence_.hops[hop].blocked;
   if (list.size() == 0) return false;
@@ -527,7 +540,8 @@ bool Pairing::claim_blocked(uint8_t hop, const Extra& extra) {
   if (entered < extra.arrived - kOvertakenLimit) since = std::min(since, entered - kStallLimit);
   if (since == kForever) return false;
   const auto number = list.find(extra.digest, list.begin(), list.open, [&](const Missing& missing) {
-    return missing.fate == Missing::Fate::kLost && missing.sent_by >= since && same_packet(missing, extra, false);
+    return missing.fate == Missing::Fate::kLost && missing.sent_by >= since &&
+           same_packet(missing, extra, false);
   });
   if (number) list.turned_up(*number);
   return number.has_value();

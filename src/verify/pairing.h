@@ -33,7 +33,8 @@ class Pairing {
   enum class Step : uint8_t { kTry, kRetry, kDecide, kDecideBlocked };
 
   // Which of several missing copies an extra one is taken for: one that may have passed unlogged, or else one
-  // whose loss nothing else explains, or one that a tap may have lost, or one that a function may have blocked.
+  // whose loss nothing else explains, or one that a tap may have lost, or one that a function may have
+  // blocked.
   enum Choice : uint8_t { kUnlogged, kUnexplained, kInDoubt, kAny };
 
   struct Places {
@@ -63,7 +64,8 @@ class Pairing {
   bool claim_blocked(uint8_t hop, const Extra& extra);
   void decide(uint8_t hop, bool blocked);
   std::optional<uint64_t> find_altered(uint8_t hop, const Missing& missing, Nanos limit);
-  std::optional<uint64_t> find_altered(uint8_t hop, const Missing& missing, Places places, Nanos since, Nanos limit);
+  std::optional<uint64_t> find_altered(uint8_t hop, const Missing& missing, Places places, Nanos since,
+                                       Nanos limit);
   void pair(Ref ref, Missing::Fate fate, uint8_t hop, Extra& extra);
 
   Evidence& evidence_;

@@ -52,14 +52,16 @@ uint64_t* Proof::inheritance(uint8_t hop, const Missing& missing, size_t last_po
   if (window.group == nullptr) return nullptr;
   bool unbounded = window.group->resumed || trouble(hop).forgot(window.since);
   for (size_t point = hop + 1; point <= last_point; ++point)
-    unbounded |= trouble(point).unbounded(window.since, std::max(missing.sent_by, std::min(window.until, missing.decided_at)));
+    unbounded |= trouble(point).unbounded(
+        window.since, std::max(missing.sent_by, std::min(window.until, missing.decided_at)));
   return unbounded ? left_to_inherit(*window.group, hop, true) : nullptr;
 }
 
 uint64_t* Proof::inheritance(uint8_t hop, const Extra& extra) const {
   const Copies::Window window = copies_.window(hop, extra);
   const Nanos from = window.since - kOvertakenLimit;
-  if (window.group == nullptr || !(trouble(hop).unbounded(from, extra.seen) || trouble(0).blind(from, extra.seen)))
+  if (window.group == nullptr ||
+      !(trouble(hop).unbounded(from, extra.seen) || trouble(0).blind(from, extra.seen)))
     return nullptr;
   return left_to_inherit(*window.group, hop, false);
 }
@@ -85,7 +87,8 @@ Ruling Proof::of_missing(uint8_t hop, const Missing& missing, bool blocked) {
     ruling.lacks = missing.lacks;
     // The packet that was really altered may have been excused in its place.
     Ruling shared;
-    share_blame(shared, missing, missing.loose ? excuses_.sources(hop, claim_of(missing, blocked)) : Excuses::Sources());
+    share_blame(shared, missing,
+                missing.loose ? excuses_.sources(hop, claim_of(missing, blocked)) : Excuses::Sources());
     if (shared.first_block) ruling.widen(*shared.first_block);
     if (shared.last_block) ruling.widen(*shared.last_block);
     if (missing.loose && !evidence_.layout.may_drop(hop)) ruling.harms.push_back(harm(Kind::kDrop, hop));
@@ -93,7 +96,10 @@ Ruling Proof::of_missing(uint8_t hop, const Missing& missing, bool blocked) {
   }
 
   if (ruling.type == Ruling::Type::kFinding && missing.group) {
-    missing.group->widen(ruling, *missing.home, std::min(missing.decided_at, std::max({evidence_.limit(hop, missing, blocked), missing.found_at, copies_.window(missing).until})));
+    missing.group->widen(
+        ruling, *missing.home,
+        std::min(missing.decided_at, std::max({evidence_.limit(hop, missing, blocked), missing.found_at,
+                                               copies_.window(missing).until})));
     add_readings(ruling, *missing.group, missing.decided_at);
   }
   return ruling;
@@ -120,7 +126,8 @@ void Proof::add_readings(Ruling& ruling, const CopyGroup& group, Nanos known_by)
 Proof::Claim Proof::claim_of(const Missing& missing, bool blocked) const {
   // A tap sends a packet as soon as it has logged it, unless it is stalled.
   const Copies::Window window = copies_.window(missing);
-  const Nanos last_copy = std::min(window.until, missing.fate == Missing::Fate::kOpen ? kLongAgo : missing.decided_at);
+  const Nanos last_copy =
+      std::min(window.until, missing.fate == Missing::Fate::kOpen ? kLongAgo : missing.decided_at);
   return {Claim::kLost, std::min(missing.sent, window.since),
           std::max(evidence_.limit(missing.hop, missing, blocked), last_copy),
           trouble(missing.hop).deadline(std::max(missing.sent_by, last_copy), 0)};
@@ -128,7 +135,8 @@ Proof::Claim Proof::claim_of(const Missing& missing, bool blocked) const {
 
 Proof::Claim Proof::claim_of(uint8_t hop, const Extra& extra) const {
   const Nanos last_copy = std::min(copies_.window(hop, extra).until, extra.counted_until);
-  return {Claim::kExtra, std::min(earliest_sent(hop, extra), earliest_copy(hop, extra)), std::max(extra.seen, last_copy)};
+  return {Claim::kExtra, std::min(earliest_sent(hop, extra), earliest_copy(hop, extra)),
+          std::max(extra.seen, last_copy)};
 }
 
 // The finding may instead be about any packet that could have given its budget up.
@@ -175,7 +183,8 @@ std::vector<Shed::Packet> Proof::spend_on_shed(uint8_t hop, const Missing& recor
     const size_t paid = std::min<uint64_t>(lost.size(), search.spare.budget->missing);
     Trouble::Blame blame{.harms = {harm(Kind::kDrop, hop)}};
     blame.add(record.home->whole_flow(), record.home->number);
-    for (size_t each = 0; each < paid && blame.tags.size() < 2; ++each) blame.add((lost.end() - 1 - each)->tag);
+    for (size_t each = 0; each < paid && blame.tags.size() < 2; ++each)
+      blame.add((lost.end() - 1 - each)->tag);
     Excuses::spend(search, blame, paid);
     lost.resize(lost.size() - paid);
   }
@@ -185,7 +194,8 @@ std::vector<Shed::Packet> Proof::spend_on_shed(uint8_t hop, const Missing& recor
 Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
   const size_t down = hop + 1;
   const Claim claim = claim_of(missing, blocked);
-  if (trouble(down).blind(missing.sent, evidence_.limit(hop, missing, blocked))) return unknown(Reason::kTapBlind, down);
+  if (trouble(down).blind(missing.sent, evidence_.limit(hop, missing, blocked)))
+    return unknown(Reason::kTapBlind, down);
   if (trouble(hop).guessed(missing.sent, missing.sent_by)) return unknown(Reason::kNoEvidence, hop);
   if (missing.doubt == tap::Absent::Doubt::kOverflow) return unknown(Reason::kTapOverflow, down);
 
@@ -237,7 +247,8 @@ Ruling Proof::accuse_lost(const Missing& missing, const Claim& claim) const {
 
 void Proof::spend_on_bypass(Missing& missing, bool blocked, const Extra& extra) {
   const Points passed = bypass(missing.hop, missing.rejoined).skipped;
-  const Nanos from = std::min({earliest_copy(missing), earliest_copy(missing.rejoined, extra), extra.arrived});
+  const Nanos from =
+      std::min({earliest_copy(missing), earliest_copy(missing.rejoined, extra), extra.arrived});
   missing.passed = {Claim::kPassed, from, std::max(missing.sent_by, claim_of(missing.rejoined, extra).to)};
   missing.skipped = passed;
   if (blind_point_on_bypass(missing)) return;
@@ -264,20 +275,24 @@ void Proof::spend_on_bypass(Missing& missing, bool blocked, const Extra& extra) 
   for (const auto& [point, search] : searches) {
     Excuses::spend(search, blame);
     const Claim as_extra{Claim::kExtra, from, missing.passed.to};
-    if (const Excuses::Search other = excuses_.search(point, as_extra); other.found()) Excuses::spend(other, {});
+    if (const Excuses::Search other = excuses_.search(point, as_extra); other.found())
+      Excuses::spend(other, {});
   }
 }
 
 // A tap that was blind may have had other settings, and sent it elsewhere by those.
 std::optional<uint8_t> Proof::blind_point_on_bypass(const Missing& missing) const {
   for (uint8_t point = missing.hop + 1; point <= missing.rejoined; ++point) {
-    if (trouble(point).blind(std::min(missing.sent, missing.found_at), std::max(missing.sent_by, missing.found_at))) return point;
+    if (trouble(point).blind(std::min(missing.sent, missing.found_at),
+                             std::max(missing.sent_by, missing.found_at)))
+      return point;
   }
   return std::nullopt;
 }
 
 Ruling Proof::of_bypass(uint8_t hop, const Missing& missing, bool blocked) {
-  if (missing.found_at <= evidence_.old_packets_until + kClockError) return unknown(Reason::kLateOrInjected, hop);
+  if (missing.found_at <= evidence_.old_packets_until + kClockError)
+    return unknown(Reason::kLateOrInjected, hop);
   if (trouble(hop).guessed(missing.sent, missing.passed.to)) return unknown(Reason::kNoEvidence, hop);
   if (const auto point = blind_point_on_bypass(missing)) return unknown(Reason::kTapBlind, *point);
   if (missing.inherits) return unknown(Reason::kIdenticalCopies, hop);
@@ -391,7 +406,8 @@ Ruling Proof::accuse_extra(uint8_t hop, const Extra& extra, std::optional<Lost> 
       if (trouble(point).blind(std::max(sent, from), extra.seen)) return unknown(Reason::kTapBlind, point);
       all_missed &= trouble(point).passed_unlogged(sent, extra.seen);
     }
-    if (all_missed && (evidence_.layout.may_drop(hop) || trouble(hop).passed_unlogged(from, extra.seen))) return unknown(Reason::kLateOrInjected, hop);
+    if (all_missed && (evidence_.layout.may_drop(hop) || trouble(hop).passed_unlogged(from, extra.seen)))
+      return unknown(Reason::kLateOrInjected, hop);
     ruling.harms = {bypass(lost->hop, hop), injected};
     if (all_missed) ruling.harms = {injected, harm(Kind::kDrop, hop), bypass(lost->hop, hop)};
     ruling.of_no_block = true;
@@ -420,12 +436,14 @@ Ruling Proof::accuse_extra(uint8_t hop, const Extra& extra, std::optional<Lost> 
   // It may be the altered form of a packet whose loss is excused, or one that was lost and is not remembered.
   const bool was_losing = trouble(hop + 1).missed(extra.earliest_sent, extra.seen);
   if (extra.loose || was_losing) ruling.harms.push_back(harm(Kind::kModify, hop));
-  const bool may_be_late = evidence_.hops[hop].missing.forgotten_at + kLateLimit >= extra.arrived ||
-                           trouble(hop).passed_unlogged(extra.arrived - kTroubleLingers, extra.seen) ||
+  const bool may_be_late =
+      evidence_.hops[hop].missing.forgotten_at + kLateLimit >= extra.arrived ||
+      trouble(hop).passed_unlogged(extra.arrived - kTroubleLingers, extra.seen) ||
       (evidence_.logs[hop].restarted() && trouble(hop).blind(extra.arrived - kLateLimit, extra.seen));
   if (may_be_late) ruling.harms.push_back(harm(Kind::kDrop, hop));
   for (size_t left = 0; left < hop; ++left) {
-    if (evidence_.hops[left].missing.forgotten_at + kLateLimit >= extra.arrived) ruling.harms.push_back(bypass(left, hop));
+    if (evidence_.hops[left].missing.forgotten_at + kLateLimit >= extra.arrived)
+      ruling.harms.push_back(bypass(left, hop));
   }
   if (extra.replaces) ruling.harms.insert(ruling.harms.begin(), harm(Kind::kModify, hop));
   ruling.nameless =
@@ -450,7 +468,8 @@ bool Proof::in_doubt(uint8_t hop, const Missing& missing, bool blocked) const {
 }
 
 bool Proof::in_doubt(uint8_t hop, const Extra& extra) const {
-  return is_blind_to(hop, extra) || may_be_misdirected(hop, extra) || extra.arrived <= evidence_.old_packets_until || inheritance(hop, extra) != nullptr ||
+  return is_blind_to(hop, extra) || may_be_misdirected(hop, extra) ||
+         extra.arrived <= evidence_.old_packets_until || inheritance(hop, extra) != nullptr ||
          excuses_.has_some_left(hop, claim_of(hop, extra));
 }
 

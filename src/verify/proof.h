@@ -44,7 +44,8 @@ class Proof {
   bool is_blind_to(uint8_t hop, const Missing& missing, bool blocked) const;
   bool is_blind_to(uint8_t hop, const Extra& extra) const;
   bool may_be_unlogged(size_t point, uint8_t hop, const Extra& extra) const {
-    return trouble(point).passed_unlogged(std::min(extra.earliest_sent, earliest_copy(hop, extra)), extra.seen);
+    return trouble(point).passed_unlogged(std::min(extra.earliest_sent, earliest_copy(hop, extra)),
+                                          extra.seen);
   }
 
  private:

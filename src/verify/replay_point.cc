@@ -8,7 +8,8 @@ namespace {
 // No run may hold both a packet from before the cut and one that awaits its verdict.
 constexpr Nanos kMargin = tap::kMaxRunTime + 2 * kClockError;
 
-// A replay cannot count the copies that span its cut. So the cut waits for them to end, but no longer than this.
+// A replay cannot count the copies that span its cut. So the cut waits for them to end, but no longer than
+// this.
 constexpr Nanos kWaitForCopies = 2 * kLongestCount;
 constexpr size_t kMostSpanning = 65'536;
 
@@ -47,8 +48,8 @@ bool ReplayPoint::resume(size_t point, const tap::LogStart& start, Nanos since, 
                    .sent = kLongAgo,
                    .sent_by = on_timeline(loss.sent_by),
                    .hop = static_cast<uint8_t>(point),
- .excused = loss.excused,
- .seen_below = loss.seen_below});
+                   .excused = loss.excused,
+                   .seen_below = loss.seen_below});
   if (cursor.forgotten_at) list.forgotten_at = on_timeline(*cursor.forgotten_at);
   return resumes;
 }
@@ -98,7 +99,8 @@ bool ReplayPoint::move_to(const Cut& cut, Nanos undecided) {
   Nanos old_until = std::max(cut.reach + kClockError, tally_.last_seen_of(std::max(cut.reach, time)));
   // A replay would not know what a lapse's budget has been spent on.
   for (const PointLog& log : evidence_.logs)
-    old_until = std::max(old_until, log.trouble.last_lapse_by(std::max(cut.reach, time)) + kStallLimit + kClockError);
+    old_until =
+        std::max(old_until, log.trouble.last_lapse_by(std::max(cut.reach, time)) + kStallLimit + kClockError);
   if (old_until + kMargin >= undecided) return false;
   Copies::Spanning spanning = copies_.spanning(cut.run);
   old_until = std::clamp(spanning.until, old_until, old_until + kWaitForCopies);
@@ -142,7 +144,8 @@ Checkpoint ReplayPoint::checkpoint() const {
     cursor.untold_run = std::max(cursor.new_run, from_cursor(notebook_.untold_from(point)));
 
     const Nanos begins = std::max(run.first, log.began_at(run.id));
-    std::optional<Nanos> unsure = log.trouble.unsure_until(earliest_ - (log.restarted() ? kLateLimit : kTroubleLingers), begins);
+    std::optional<Nanos> unsure =
+        log.trouble.unsure_until(earliest_ - (log.restarted() ? kLateLimit : kTroubleLingers), begins);
     if (point == 0 && spanning_.size() > kMostSpanning) unsure = begins + kStallLimit;
     if (unsure) cursor.unsure_until = on_own_clock(*unsure, log);
     if (point < evidence_.hops.size()) save_losses(point, cursor);
@@ -165,7 +168,8 @@ void ReplayPoint::save_losses(size_t hop, Cursor& cursor) const {
   for (uint64_t number = list.end(); number-- > list.begin();) {
     const Missing& missing = list[number];
     if (missing.sent_by + kLateLimit < earliest_) break;
-    if (missing.fate == Missing::Fate::kArrived || (missing.run >= new_runs_[hop] && missing.sent > kLongAgo)) continue;
+    if (missing.fate == Missing::Fate::kArrived || (missing.run >= new_runs_[hop] && missing.sent > kLongAgo))
+      continue;
     if (missing.shed || (missing.excused && cursor.losses.size() >= kMostSavedExcused)) {
       if (missing.fate == Missing::Fate::kLost) forgotten_at = std::max(forgotten_at, missing.sent_by);
       continue;

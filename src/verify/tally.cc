@@ -70,17 +70,24 @@ void Tally::tell_missing(uint8_t hop, bool blocked) {
       const bool found = ruling.type == Ruling::Type::kFinding;
       const bool policy = ruling.type == Ruling::Type::kPolicyDrop;
       missing.excused = ruling.type == Ruling::Type::kUnknown;
-      if (ruling.shares_from != kForever && missing.fate == Missing::Fate::kLost) list.count_as_told(ruling.shares_from - kStallLimit);
+      if (ruling.shares_from != kForever && missing.fate == Missing::Fate::kLost)
+        list.count_as_told(ruling.shares_from - kStallLimit);
       if (!policy) copies_.harm(missing);
       Tag tag = missing.tag;
       std::optional<Connection> connection = missing.connection;
       if (found)
         evidence_.name_as_sent(hop, std::min(missing.origin, missing.sent) - kStallLimit, missing.sent_by,
                                tag, connection);
-      if (found && !is_news(missing, ruling)) ruling = {.reason = copies_.window(missing).group != nullptr ? Reason::kIdenticalCopies : Reason::kNoEvidence};
-      if (found && ruling.type != Ruling::Type::kFinding && missing.home->flow != kStrayFlow && missing.home->serial != Home::kNobody) notebook_.of(*missing.home).retold = true;
-      const bool old_stray = found && ruling.type != Ruling::Type::kFinding && missing.home->flow == kStrayFlow;
-      if ((!policy || !missing.foreign) && !old_stray) note(*missing.home, ruling, connection, missing.found_at);
+      if (found && !is_news(missing, ruling))
+        ruling = {.reason = copies_.window(missing).group != nullptr ? Reason::kIdenticalCopies
+                                                                     : Reason::kNoEvidence};
+      if (found && ruling.type != Ruling::Type::kFinding && missing.home->flow != kStrayFlow &&
+          missing.home->serial != Home::kNobody)
+        notebook_.of(*missing.home).retold = true;
+      const bool old_stray =
+          found && ruling.type != Ruling::Type::kFinding && missing.home->flow == kStrayFlow;
+      if ((!policy || !missing.foreign) && !old_stray)
+        note(*missing.home, ruling, connection, missing.found_at);
       // A replay may pair copies in another way, and must not tell the other half again.
       if (found && missing.fate != Missing::Fate::kLost)
         place(*missing.home, missing.rejoined + 1, missing.found_in, missing.found_run_last);
@@ -105,7 +112,8 @@ void Tally::tell_missing(uint8_t hop, bool blocked) {
 
 void Tally::forget_missing(uint8_t hop, bool blocked, Nanos resolved) {
   MissingList& list = evidence_.hops[hop].list(blocked);
-  const Nanos expired = evidence_.logs[hop].trouble.stalled_from(resolved - kStallLimit, resolved) + kStallLimit - (blocked ? 2 * kStallLimit : kLateLimit + 2 * kStallLimit);
+  const Nanos expired = evidence_.logs[hop].trouble.stalled_from(resolved - kStallLimit, resolved) +
+                        kStallLimit - (blocked ? 2 * kStallLimit : kLateLimit + 2 * kStallLimit);
   while (list.begin() < list.told) {
     const Missing& oldest = list[list.begin()];
     if (oldest.sent_by >= expired) {
@@ -133,18 +141,23 @@ bool Tally::is_news(const Missing& missing, const Ruling& ruling) {
   const Copies::Window window = copies_.window(missing);
   const Nanos since = std::min(window.since, missing.sent);
   const Nanos until = std::max({window.closes, missing.sent_by, missing.found_at});
-  boost::container::small_vector<Half, 2> halves{{missing.digest, missing.hop, true, missing.fate != Missing::Fate::kLost, since, until}};
+  boost::container::small_vector<Half, 2> halves{
+      {missing.digest, missing.hop, true, missing.fate != Missing::Fate::kLost, since, until}};
   if (missing.fate != Missing::Fate::kLost) {
     halves.push_back({missing.found_as, static_cast<uint8_t>(missing.rejoined + 1), false, true,
                       std::min(since, missing.found_at), until});
   }
-  const bool invented = missing.fate != Missing::Fate::kLost && missing.found_in < evidence_.logs[missing.rejoined + 1].first_new_run;
-  if (std::ranges::count_if(halves, [&](const Half& half) { return was_told(half); }) > 0 || invented) return false;
+  const bool invented = missing.fate != Missing::Fate::kLost &&
+                        missing.found_in < evidence_.logs[missing.rejoined + 1].first_new_run;
+  if (std::ranges::count_if(halves, [&](const Half& half) { return was_told(half); }) > 0 || invented)
+    return false;
   // It may have blamed another of the packets that share these budgets.
   if (ruling.shares_from != kForever &&
-      notebook_.told.take({Half::kAnyDigest, missing.hop, true, false, ruling.shares_from - kOvertakenLimit, ruling.shares_until}))
+      notebook_.told.take({Half::kAnyDigest, missing.hop, true, false, ruling.shares_from - kOvertakenLimit,
+                           ruling.shares_until}))
     return false;
-  for (const Half& half : missing.home->serial != Home::kNobody ? std::span(halves.data(), halves.size()) : std::span<Half>())
+  for (const Half& half :
+       missing.home->serial != Home::kNobody ? std::span(halves.data(), halves.size()) : std::span<Half>())
     notebook_.of(*missing.home).add(half);
   return true;
 }
@@ -180,7 +193,9 @@ void Tally::tell_extras(uint8_t hop) {
       list.retried = std::max(list.retried, list.begin() + 1);
       continue;
     }
-    if (list.begin() == list.retried || pairing_.may_be_altered_until(hop, extra) >= std::min(open_from, pairing_.now())) break;
+    if (list.begin() == list.retried ||
+        pairing_.may_be_altered_until(hop, extra) >= std::min(open_from, pairing_.now()))
+      break;
     list.unpaired.erase({extra.tag, extra.position, list.begin()});
     tell_extra(hop, extra);
   }
@@ -220,7 +235,12 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
   const bool excused = ruling.type == Ruling::Type::kUnknown;
   if (ruling.type == Ruling::Type::kFinding) {
     const Copies::Window window = copies_.window(hop, extra);
-    const Half half{extra.digest, point, false, false, std::min(window.since, extra.arrived), std::max(window.closes, extra.seen)};
+    const Half half{extra.digest,
+                    point,
+                    false,
+                    false,
+                    std::min(window.since, extra.arrived),
+                    std::max(window.closes, extra.seen)};
     if (was_told(half) || extra.segment.run < evidence_.logs[point].first_new_run) return lead({});
     const Home home = block && !ruling.of_no_block ? *block : notebook_.stray_home(point, extra);
     if (home.serial != Home::kNobody) notebook_.of(home).add(half);
@@ -233,7 +253,9 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
     note(*block, ruling, connection, extra.segment.last);
     if (!excused) {
       place(*block, point, extra.segment.run, extra.segment.last);
-      return lead(ruling.type == Ruling::Type::kFinding || !extra.follower ? *block : notebook_.stray_home(point, extra));
+      return lead(ruling.type == Ruling::Type::kFinding || !extra.follower
+                      ? *block
+                      : notebook_.stray_home(point, extra));
     }
   }
   const Home strays = notebook_.stray_home(point, extra);

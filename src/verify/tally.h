@@ -32,9 +32,8 @@ class Tally {
   // Every difference before this time is in the notebook.
   Nanos resolved() const { return resolved_; }
   bool idle() const {
-    return std::ranges::all_of(evidence_.hops, [](const Differences& hop) {
-             return hop.settled() && hop.shed.empty();
-           });
+    return std::ranges::all_of(evidence_.hops,
+                               [](const Differences& hop) { return hop.settled() && hop.shed.empty(); });
   }
 
   // When the differences that began by this time were seen for the last time.

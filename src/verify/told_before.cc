@@ -28,7 +28,8 @@ bool ToldBefore::take(const Half& half, bool exactly) {
   if (!exactly && take(half, true)) return true;
   const auto same = [&](const Half& told) {
     if (half.digest == Half::kAnyDigest) return told.point == half.point + (told.missing ? 0 : 1);
-    return told.digest == half.digest && told.point == half.point && told.missing == half.missing && (!exactly || told.paired == half.paired);
+    return told.digest == half.digest && told.point == half.point && told.missing == half.missing &&
+           (!exactly || told.paired == half.paired);
   };
   const auto found = std::ranges::find_if(halves_, [&](const Told& told) {
     return told.awaited && same(told.half) && told.half.since <= half.until + kClockError &&
@@ -53,7 +54,8 @@ bool ToldBefore::tell(BlockName block, Nanos time, const Notes& notes) {
 }
 
 void ToldBefore::skip(BlockName block, Nanos time, const Notes& notes) {
-  if (!notes.groups.empty() && !notes.retold) blocks_.try_emplace(block, Block{time, false}).first->second.time = time;
+  if (!notes.groups.empty() && !notes.retold)
+    blocks_.try_emplace(block, Block{time, false}).first->second.time = time;
 }
 
 void ToldBefore::trim_range(Verdict& verdict) const {

@@ -29,7 +29,8 @@ class Trouble {
     Nanos sent_on_by = kLongAgo;  // By the tap above, if it is lost.
 
     Claim merged(const Claim& other) const {
-      return {use, std::min(from, other.from), std::max(to, other.to), std::max(sent_on_by, other.sent_on_by)};
+      return {use, std::min(from, other.from), std::max(to, other.to),
+              std::max(sent_on_by, other.sent_on_by)};
     }
     bool operator==(const Claim&) const = default;
   };
@@ -45,7 +46,7 @@ class Trouble {
     };
 
     boost::container::flat_map<Flow, Blocks> by_flow;
-    boost::container::flat_set<Tag> tags;  // Two are enough.
+    boost::container::flat_set<Tag> tags;    // Two are enough.
     boost::container::flat_set<Harm> harms;  // What they would have been told as.
     Points skipped_with = 0;                 // The points that they passed unlogged.
 

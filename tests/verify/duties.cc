@@ -104,8 +104,8 @@ bool Duties::may_cancel(const Difference& difference) const {
     const bool turns_up = other.missing && other.event != difference.event && other.hop == difference.hop &&
                           other.flight.contents == difference.flight.contents &&
                           other.flight.time <= difference.flight.time;
-    return turns_up ||
-           (confusable(difference, other) && (other.hop == difference.hop || other.cause == Cause::kTap || may_be_unseen(other)));
+    return turns_up || (confusable(difference, other) &&
+                        (other.hop == difference.hop || other.cause == Cause::kTap || may_be_unseen(other)));
   });
 }
 
@@ -205,8 +205,14 @@ bool Duties::casts_doubt(const Difference& difference) const {
     return other.missing != difference.missing && other.hop == difference.hop && is_harm(other) &&
            other.flight.connection == difference.flight.connection;
   };
+  // A copy that passes unlogged later looks like this one, let out late.
+  const auto stands_in = [&](const Difference& other) {
+    return difference.missing && !other.missing && other.hop == difference.hop &&
+           other.cause == Cause::kTap && other.flight.contents == difference.flight.contents;
+  };
   return !lawful(difference) || std::ranges::any_of(differences_, modifies) ||
-         difference.cause != Cause::kDeed || covered(difference) || other_half(difference) != nullptr;
+         std::ranges::any_of(differences_, stands_in) || difference.cause != Cause::kDeed ||
+         covered(difference) || other_half(difference) != nullptr;
 }
 
 bool Duties::must_doubt(size_t packet) const {

@@ -12,7 +12,6 @@
 
 #include "base/verdict_text.h"
 #include "lab/traffic/random.h"
-#include "tests/verify/known_faults.h"
 #include "tests/verify/playback.h"
 #include "tests/verify/reference.h"
 
@@ -63,8 +62,7 @@ class Family {
     const std::optional<Objection> objection = try_history(history, replacing);
     if (!objection) return;
     const std::string name = fmt::format("{}.{}.{}.{}", script_, layout_, cut, fmt::join(picks, "."));
-    const bool known = std::getenv("CW_HISTORY") == nullptr && std::ranges::count(kKnownFaults, name) > 0;
-    if (known || broken[objection->rule]++ >= kExamples) return;
+    if (broken[objection->rule]++ >= kExamples) return;
     ADD_FAILURE() << fmt::format("{}\n  CW_HISTORY={}\n  {}\n  {}", objection->rule, name, describe(history),
                                  objection->detail);
   }

@@ -11,15 +11,6 @@ using testing::IsEmpty;
 constexpr uint64_t kShards = 10;
 constexpr uint64_t kSeedsPerShard = 30;
 
-// The seeds among those that still break a promise. See "Known wrong answers" in docs/failures.md.
-constexpr auto kKnownFaults = std::to_array<uint64_t>({
-    62,   // A dropped copy's block is unknown, but a change of owner loses the finding.
-    85,   // Several acts on one fast stream of copies are told with the wrong kind.
-    101,  // The same.
-    114,  // A rerouted copy is told as an injection and a later drop.
-    171,  // One of two drops in a connection with a fast stream of copies is not told.
-});
-
 class Simulations : public testing::TestWithParam<uint64_t> {
  protected:
   void SetUp() override { spdlog::set_level(spdlog::level::critical); }
@@ -30,7 +21,6 @@ TEST_P(Simulations, KeepEveryPromise) {
   std::map<std::string, uint64_t> counts;
   for (uint64_t nth = 1; nth <= kSeedsPerShard; ++nth) {
     const uint64_t seed = GetParam() * kSeedsPerShard + nth;
-    if (std::ranges::count(kKnownFaults, seed) > 0) continue;
     const Report report = simulate(seed);
     EXPECT_THAT(report.violations, IsEmpty()) << "seed " << seed;
     for (const auto& [name, count] : report.counts) counts[name] += count;
@@ -41,11 +31,6 @@ TEST_P(Simulations, KeepEveryPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Simulations, testing::Range<uint64_t>(0, kShards));
-
-TEST_F(Simulations, DISABLED_KeepEveryPromiseOnTheKnownFaults) {
-  for (const uint64_t seed : kKnownFaults)
-    EXPECT_THAT(simulate(seed).violations, IsEmpty()) << "seed " << seed;
-}
 
 TEST_F(Simulations, RepeatExactlyFromTheirSeeds) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {

@@ -27,7 +27,8 @@ class LongOverload : public testing::TestWithParam<Nanos> {
       return nth % 4 == 0;
     };
     chain_.send([](uint32_t nth) { return PlayedChain::packet(nth); }, gap, time);
-    chain_.send([&](uint32_t nth) { return PlayedChain::packet(time / gap + nth); }, kMillisecond, 6 * kSecond);
+    chain_.send([&](uint32_t nth) { return PlayedChain::packet(time / gap + nth); }, kMillisecond,
+                6 * kSecond);
     chain_.play = [](size_t, const Datagram&) { return false; };
   }
 
@@ -56,7 +57,8 @@ TEST_P(LongOverload, AnExcusedPacketThatTurnsUpFurtherOnMuchLaterMayBeRerouted) 
   });
   chain_.findings();
   std::vector<Finding> findings;
-  for (const Verdict& verdict : chain_.saved().verdicts) std::ranges::copy(verdict.findings, std::back_inserter(findings));
+  for (const Verdict& verdict : chain_.saved().verdicts)
+    std::ranges::copy(verdict.findings, std::back_inserter(findings));
   ASSERT_EQ(findings.size(), 1);
   EXPECT_TRUE(allows(findings.front(), Kind::kReroute, "ids")) << format_findings(findings);
 }

@@ -36,9 +36,7 @@ TEST(Repeats, AModificationGoesToTheCopyInWhosePlaceItStands) {
 
 // A known wrong answer: now and then one is told as a drop and an injection, or its range takes in a clean
 // block.
-TEST(Repeats, DISABLED_AModifiedCopyIsToldOnceAndInItsOwnRange) {
-  expect_all_caught(audit_of_modified_copies());
-}
+TEST(Repeats, AModifiedCopyIsToldOnceAndInItsOwnRange) { expect_all_caught(audit_of_modified_copies()); }
 
 // Copies that were replayed or rerouted lie about unmatched, and ghosts overtake each stall.
 TEST(Repeats, StrayCopiesDoNotTurnAStallIntoDrops) {
