@@ -143,7 +143,7 @@ int run(const Options& options) {
       {"verdict_delay_50pps_p50_ms", millis(totals.call_delay, 0.5)},
       {"verdict_delay_50pps_p99_ms", millis(totals.call_delay, 0.99)},
       {"questions_per_server_second",
-       static_cast<double>(totals.questions) / options.servers / (options.seconds + 2 * kMargin / kSecond)},
+       static_cast<double>(totals.questions) / options.servers / (options.seconds + 2.0 * kMargin / kSecond)},
       {"wrong_verdicts", totals.wrong}};
   fmt::print("{}\n", report.dump(options.json ? -1 : 2));
   return totals.wrong > 0 ? 1 : 0;

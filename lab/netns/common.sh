@@ -138,7 +138,7 @@ run_clients() {
   seq -f 'host%g.example A' 1000 >queries
   inside client dnsperf -s "$server" -d queries -l 9 -Q 500 -c 20 >client-dnsperf.log 2>&1 &
   clients+=($!)
-  ln -s /usr/share/sip-tester pcap # The calls play the recordings that come with sipp.
+  ln -sfn /usr/share/sip-tester pcap # The calls play the recordings that come with sipp.
   inside client sipp -sn uac_pcap "$server" -i 192.0.2.2 -mi 192.0.2.2 -m 3 -timeout 60s -timeout_error \
     -nostdin >client-sipp.log 2>&1 &
   clients+=($!)
@@ -149,8 +149,16 @@ run_clients() {
   grep -h -E 'Queries (completed|lost)|Successful call|receiver' client-*.log
 }
 
+# Whether the last queries' delay varied by more than the 3 ms for which a tagger may hold a packet.
+path_was_rough() { awk '/Latency StdDev/ { exit $4 <= 0.003 }' client-dnsperf.log; }
+
+# Fails unless a block is clean. No timing can be read on a starved machine, so there the clients run again.
 report_coverage() {
-  local clean
+  local clean deadline=$((SECONDS + 120))
+  while (($(packets '.verdict == "clean"') == 0 && SECONDS < deadline)) && path_was_rough; do
+    run_clients true
+    await "a verdict on every packet" all_judged
+  done
   clean=$(packets '.verdict == "clean"')
   echo "$clean of $(entered) packets are in clean blocks; the rest:" \
     "$(verdicts 'map(select(.reason)) | group_by(.reason) | map({(.[0].reason): map(.packets) | add}) | add')"

@@ -71,7 +71,7 @@ std::unique_ptr<Tap::Chain> EntryTap::begin(const pb::Chain& settings, const Key
     chain->tagged->publish_schedules_to(
         [this, id = chain->id](const timing::Schedule& schedule) { outlet().set_schedule(id, schedule); });
   }
-  chain->log.on_pull([this, chain = chain.get()](Nanos /*through*/) {
+  chain->log.on_pull([chain = chain.get()](Nanos /*through*/) {
     if (chain->tagged == nullptr) return kForever;
     chain->tagged->set_reader(chain->log.reader());
     chain->tagger.close_run(*chain->tagged);
