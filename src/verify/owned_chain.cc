@@ -39,6 +39,7 @@ constexpr Nanos kLongestSideStep = 50 * kMillisecond;
 // of so many packets, counted at every point, or with so much in memory, or after a step that ran out of
 // time.
 constexpr uint64_t kHeavyPackets = 32'000;
+constexpr uint64_t kHeavyPacketsWhenBehind = 500;  // Fewer take less time than handing them over.
 constexpr size_t kHeavyBytes = 4 << 20;
 constexpr Nanos kHeavyFor = kTroubleLingers;
 
@@ -284,6 +285,11 @@ void OwnedChain::work() {
   if (clock_jumped_) return rewind();
   if (heavy_) return step_aside();
   end_step(advance(*verifier_, host_.runtime, kLongestStep));
+}
+
+void OwnedChain::on_queued() {
+  const bool behind = decided_ < host_.runtime.now() - kHopelessAge;
+  if (behind && unworked_packets_ >= kHeavyPacketsWhenBehind) make_heavy();
 }
 
 void OwnedChain::make_heavy() {

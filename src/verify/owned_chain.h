@@ -72,6 +72,9 @@ class OwnedChain final : private TapLink::Reader {
   // thread.
   void work();
 
+  // The thread has no time for its work() just now. If it has a backlog, as after a failover, the chain becomes heavy.
+  void on_queued();
+
   // While it is not reading, its taps' logs hold what comes.
   void set_reading(bool reading);
 

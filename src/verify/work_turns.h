@@ -13,7 +13,7 @@ namespace cw::verify {
 // gives each tenant equal time, and is done a piece at a time, so heartbeats, pulls and writes go on in
 // between. A chain that has waited long stops reading, and its taps' logs hold the backlog.
 //
-// A Chain has work(), tenant() and set_reading(bool). This must last as long as its runtime.
+// A Chain has work(), tenant(), set_reading(bool) and on_queued(). This must last as long as its runtime.
 template <typename Chain>
 class WorkTurns {
  public:
@@ -56,6 +56,7 @@ class WorkTurns {
   };
 
   void enqueue(Chain& chain) {
+    chain.on_queued();
     waiting_.emplace(&chain, Waiting{clock_});
     queue_.push(chain.tenant(), &chain);
     turn_alarm_.ring_by(rest_until_);

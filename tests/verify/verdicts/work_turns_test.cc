@@ -38,9 +38,11 @@ struct Chain {
   Nanos spent = 0;
   Nanos worked_at = 0;
   Nanos longest_gap = 0;
+  int queued = 0;
 
   const std::string& tenant() const { return owner; }
   void set_reading(bool on) { reading = on; }
+  void on_queued() { ++queued; }
   void work() {
     EXPECT_TRUE(reading);
     thread.spend(cost);
@@ -68,6 +70,14 @@ class Turns : public testing::Test {
   std::deque<Chain> chains_;
   WorkTurns<Chain> turns_{thread_};
 };
+
+TEST_F(Turns, OnlyChainsThatMustWaitAreToldSo) {
+  const Chain& first = add("a", kMillisecond);
+  for (int i = 0; i < 15; ++i) add("a", kMillisecond);
+  thread_.run_for(kSecond);
+  EXPECT_EQ(first.queued, 0);
+  EXPECT_GT(chains_.back().queued, 10);
+}
 
 TEST_F(Turns, ATenantWithFiftyTimesTooMuchWorkDelaysANeighbourByOnePiece) {
   for (int i = 0; i < 40; ++i) add("flood", 100 * kMillisecond);
