@@ -20,12 +20,15 @@ constexpr Nanos kLongestStay = 10 * kSecond;
 constexpr Nanos kVerifiersLoyalty = 500 * kMillisecond;
 constexpr Nanos kCrowdTimeForEachServer = 250 * kMicrosecond;  // A handshake's cost, shared by the replicas.
 
-// A server's nodes start together, in no order, so a tap gives its seniors this long to listen.
+// A server's nodes start together, in no order, so a tap gives its seniors this long to listen. It
+// also doubts none that it has had for less, since that includes a handshake.
 constexpr Nanos kTimeToStart = 500 * kMillisecond;
 // When a whole fleet starts, a senior may wait this long for its handshake. Its juniors would do no better.
 constexpr Nanos kTimeToJoin = 20 * kSecond;
-// To leave a senior that was only busy costs one connection for a few seconds.
+// To leave a senior that was only busy costs handshakes, so each doubt that fails gives the next twice as
+// long, until one is answered quickly.
 constexpr Nanos kDoubtTimeout = 150 * kMillisecond;
+constexpr int kMostDoubtDoublings = 4;
 constexpr Nanos kLookForSeniorEvery = 2 * kSecond;
 
 bool is_refusal(const Error& error) { return error.code != Code::kUnavailable && error.code != Code::kIo; }
@@ -45,7 +48,7 @@ Uplink::Uplink(Runtime& runtime, const pb::NodeSpec& self, Ways ways, const Dire
   if (syncs_with_leader(self_.role())) return;
   runtime_.serve(kJuniorSync, [this](std::string request, Runtime::Reply reply) {
     if (!refusal_.empty()) return reply(fail(Code::kConflict, "the cluster refuses this node"));
-    doubt();  // The junior may have found this node's own senior wanting.
+    doubt();  // The junior has found this node's own senior wanting.
     juniors_.take(std::move(request), std::move(reply));
   });
   runtime_.serve(kInTouch, [this](const std::string&, const Runtime::Reply& reply) {
@@ -141,10 +144,13 @@ void Uplink::fail_once() {
 }
 
 void Uplink::doubt() {
-  if (direct() || std::exchange(doubting_, true)) return;
-  runtime_.call(ways_.seniors[senior_], kInTouch, {}, kDoubtTimeout,
-                [this, senior = senior_](const Result<std::string>& in_touch) {
+  if (direct() || doubting_ || runtime_.now() < arrived_at_ + kTimeToStart) return;
+  doubting_ = true;
+  runtime_.call(ways_.seniors[senior_], kInTouch, {}, kDoubtTimeout << doubt_doublings_,
+                [this, senior = senior_, asked_at = runtime_.now()](const Result<std::string>& in_touch) {
                   doubting_ = false;
+                  if (!in_touch) doubt_doublings_ = std::min(doubt_doublings_ + 1, kMostDoubtDoublings);
+                  if (in_touch && runtime_.now() < asked_at + kDoubtTimeout / 4) doubt_doublings_ = 0;
                   if (!in_touch && senior == senior_) leave_senior();
                 });
 }

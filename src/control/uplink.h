@@ -74,10 +74,11 @@ class Uplink {
   std::string replica_;
   uint64_t turn_ = 0;  // Of the one sync that is out, or due. What comes of an earlier one is ignored.
   bool doubting_ = false;
+  int doubt_doublings_ = 0;
   std::string refusal_;  // The last one logged.
   int failures_ = 0;     // In a row.
   Nanos started_at_ = 0;
-  Nanos arrived_at_ = 0;  // At `replica_`.
+  Nanos arrived_at_ = 0;  // At its senior or replica.
   Nanos answered_at_ = kLongAgo;
   Alarm look_alarm_{runtime_, [this] { look_for_earlier_senior(); }};
 };

@@ -72,7 +72,8 @@ class OwnedChain final : private TapLink::Reader {
   // thread.
   void work();
 
-  // The thread has no time for its work() just now. If it has a backlog, as after a failover, the chain becomes heavy.
+  // The thread has no time for its work() just now. If it has a backlog, as after a failover, the chain
+  // becomes heavy.
   void on_queued();
 
   // While it is not reading, its taps' logs hold what comes.

@@ -73,6 +73,21 @@ TEST(Uplink, TapsThatExpectNewsGetItThoughTheirVerifierIsPausedOrCutOff) {
   }
 }
 
+TEST(Uplink, TapsLearnToWaitForAVerifierThatIsOnlySlow) {
+  Started fleet({.servers = 1}, 1);
+  int direct_syncs = 0;
+  fleet.world().network().filter = [&](const sim::Packet& packet) -> Nanos {
+    direct_syncs += packet.method == control::kSync && packet.from == "tagger-0:7000" ? 1 : 0;
+    return packet.is_reply && packet.from == "verifier-0:7000" ? 200 * kMillisecond : 0;
+  };
+  for (int second = 0; second < 60; ++second) {
+    if (second == 10) direct_syncs = 0;
+    if (second % 5 == 0) fleet.expect_news("tagger-0");
+    fleet.world().run_for(kSecond);
+  }
+  EXPECT_EQ(direct_syncs, 0);
+}
+
 TEST(Uplink, TapsLeaveAPausedVerifierUnprompted) {
   Started fleet({}, 3);
   fleet.process("verifier-0").pause();
