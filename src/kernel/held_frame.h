@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <span>
 #include <vector>
@@ -11,7 +12,7 @@ namespace cw::kernel {
 // A frame as a hold device gives and takes it: the work that is left to a network card, and then its bytes.
 class HeldFrame {
  public:
-  // Linux's virtio_net_hdr, whose own header is not valid C++.
+  // Linux's virtio_net_hdr_v1_hash_tunnel, whose own header is not valid C++.
   struct Offloads {
     static constexpr uint8_t kUdpTrain = 5;
 
@@ -21,6 +22,7 @@ class HeldFrame {
     uint16_t segment_size = 0;
     uint16_t checksum_from = 0;
     uint16_t checksum_at = 0;
+    std::array<uint8_t, 14> tunnel{};
   };
 
   // `message` has the Offloads and an Ethernet header at least.

@@ -9,6 +9,7 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <system_error>
 
 #include "kernel/programs/gate_layout.h"
@@ -16,8 +17,11 @@
 namespace cw::kernel {
 namespace {
 
+// A kernel refuses those that it does not know, and then cuts such frames up. The most come first.
 constexpr unsigned kMergedTcp = TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6 | TUN_F_TSO_ECN;
-constexpr unsigned kTrains = 0x60;  // TUN_F_USO4 and TUN_F_USO6. Before Linux 6.2, trains are cut up.
+constexpr unsigned kTrains = 0x60;          // TUN_F_USO4 and TUN_F_USO6, from Linux 6.2.
+constexpr unsigned kMergedTunnels = 0x180;  // TUN_F_UDP_TUNNEL_GSO and its _CSUM, from 6.17.
+constexpr std::array kOffloads = {kMergedTcp | kTrains | kMergedTunnels, kMergedTcp | kTrains, kMergedTcp};
 
 // Every ticket's frames fit, and the few that the host sends on a new interface.
 constexpr int kQueueLength = kMaxHeld + 256;
@@ -68,10 +72,10 @@ Result<HoldDevice> HoldDevice::open(const Program& program) {
   std::strcpy(request.ifr_name, "cwhold%d");  // NOLINT(clang-analyzer-security.insecureAPI.strcpy)
   request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
   if (ioctl(fd.get(), TUNSETIFF, &request) < 0) return failed_to("make");
-  if (ioctl(fd.get(), TUNSETOFFLOAD, kMergedTcp | kTrains) < 0 &&
-      ioctl(fd.get(), TUNSETOFFLOAD, kMergedTcp) < 0) {
+  const int header_size = sizeof(HeldFrame::Offloads);
+  const auto offer = [&fd](unsigned offloads) { return ioctl(fd.get(), TUNSETOFFLOAD, offloads) == 0; };
+  if (ioctl(fd.get(), TUNSETVNETHDRSZ, &header_size) < 0 || std::ranges::none_of(kOffloads, offer))
     return failed_to("set the offloads of");
-  }
 
   const io::Descriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
   const int index = if_nametoindex(request.ifr_name);

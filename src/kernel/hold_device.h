@@ -8,7 +8,7 @@ namespace cw::kernel {
 
 // The tap device in which held frames wait for their process. It goes when the process does.
 //
-// Merged frames that it cannot describe, such as a VXLAN device's, reach it cut up as a card would cut them.
+// Merged frames that it cannot describe reach it cut up as a card would cut them.
 class HoldDevice {
  public:
   // What is written to it goes to the program's on_release.

@@ -142,6 +142,7 @@ TEST_F(Commands, RefuseABadChainByNamingTheCauseAndChangeNothing) {
       {[](Spec& s) { s.add_exit_at("eth0"); }, "exit_at: \"eth0\" is not an interface and a direction"},
       {[](Spec& s) { s.add_exit_at("eth0:rx:0"); }, "is not an interface and a direction"},
       {[](Spec& s) { s.add_tagger_at("a-very-long-name:rx"); }, "at most 15 bytes"},
+      {[](Spec& s) { s.add_tagger_at("lo:rx:4789"); }, "cannot hold packets on the loopback"},
       {[](Spec& s) { s.mutable_functions(0)->add_enters("fw0:tx"); }, "needs both enters and leaves"},
       {[](Spec& s) {
          s.mutable_functions(0)->add_enters("fw0:tx");

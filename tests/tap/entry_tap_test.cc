@@ -15,7 +15,9 @@ class CountingOutlet : public Outlet {
     ++sent;
     logged.push_back(time);
   }
+  void set_schedule(ChainId /*chain*/, const timing::Schedule& given) override { schedule = given; }
 
+  timing::Schedule schedule;
   uint64_t sent = 0;
   std::vector<Nanos> logged;
 };
@@ -27,13 +29,18 @@ class EntryTapTest : public ::testing::Test {
 
   void turn(Nanos length, Nanos waited = 0) {
     now += length;
+    const lab::Frame datagram = next_datagram();
+    const Arrival arrival{datagram, now - waited};
+    tap->handle(Side::kIn, {&arrival, 1}, now);
+  }
+
+  lab::Frame next_datagram() {
     const auto port = static_cast<uint16_t>(++offered);
     lab::Frame datagram =
         lab::build_frame({.connection = lab::make_connection(17, "192.0.2.1", port, "192.0.2.2", 53)});
     datagram.insert(datagram.begin(), packet::kVxlanSize, 0);
     packet::write_vxlan(datagram.data(), chain.vni());
-    const Arrival arrival{datagram, now - waited};
-    tap->handle(Side::kIn, {&arrival, 1}, now);
+    return datagram;
   }
 
   void turn_for(Nanos time, Nanos length, Nanos waited = 0) {
@@ -111,6 +118,73 @@ TEST_F(EntryTapTest, NewSettingsLoseNoHeldPacket) {
   chain.set_version(2);
   ASSERT_TRUE(tap->set_chain(chain, now));
   EXPECT_EQ(outlet.sent, offered);
+}
+
+// Its gate is elsewhere, and it sees each packet kLag after that.
+class KernelEntryTapTest : public EntryTapTest {
+ protected:
+  static constexpr Nanos kLag = 30 * kMillisecond;
+
+  KernelEntryTapTest() {
+    chain.set_version(2);
+    chain.mutable_tagger()->add_points("eth0:rx");
+    EXPECT_TRUE(tap->set_chain(chain, now));
+    now += kLag;
+  }
+
+  void watch_for(Nanos time) {
+    for (const Nanos end = now + time; now < end;) {
+      now += kMillisecond;
+      const lab::Frame datagram = next_datagram();
+      const Arrival arrival{datagram, now - kLag};
+      tap->watch(Side::kIn, {&arrival, 1}, now);
+      tap->watched_through(now - kLag, now);
+    }
+  }
+};
+
+TEST_F(KernelEntryTapTest, SendsNothingAndLogsTheTimesAtWhichPacketsCame) {
+  watch_for(100 * kMillisecond);
+  const Result<PullAnswer> answer =
+      tap->pull({.session = ++sessions, .subscribe = {{{chain.id()}}}}, now, now);
+  EXPECT_EQ(answer->through, now - kLag);
+  watch_for(100 * kMillisecond);
+  const News news = pull_all();
+  ASSERT_EQ(news.runs.size(), 2);
+  EXPECT_EQ(news.runs[0].count + news.runs[1].count, offered);
+  EXPECT_EQ(news.runs[1].first, news.runs[0].last + kMillisecond);
+  EXPECT_EQ(news.runs[1].last, now - kLag);
+  EXPECT_EQ(outlet.sent, 0);
+}
+
+TEST_F(KernelEntryTapTest, ListsCellsOnlyFromWhenItsGateHadTheSchedule) {
+  while (outlet.schedule.plan.marks == 0) watch_for(kMillisecond);
+  EXPECT_GT(outlet.schedule.from * kMicrosecond, now);
+  const Nanos published = now;
+  watch_for(2 * kLag);
+  const News news = pull_all();
+  EXPECT_TRUE(news.runs.back().manifest.arrivals);
+  for (const tap::Run& run : news.runs) EXPECT_EQ(run.manifest.arrivals.has_value(), run.first > published);
+}
+
+TEST_F(KernelEntryTapTest, AsksForNoTurnsWhileItsChainsAreIdle) {
+  tap->watched_through(now, now);
+  EXPECT_EQ(tap->next_deadline(), kForever);
+  now += kLag;
+  watch_for(kMillisecond);
+  EXPECT_LT(tap->next_deadline(), now + 50 * kMillisecond);
+}
+
+TEST_F(KernelEntryTapTest, OpensARemovedChainsGateAndSaysThatItsPacketsPassUnlogged) {
+  while (outlet.schedule.plan.marks == 0) watch_for(kMillisecond);
+  chain.set_removed(true);
+  ASSERT_TRUE(tap->set_chain(chain, now));
+  EXPECT_EQ(outlet.schedule.plan.marks, 0);
+  const Result<PullAnswer> answer = tap->pull({.session = 1, .subscribe = {{{chain.id()}}}}, now, now);
+  ASSERT_EQ(answer->lapses.size(), 1);
+  EXPECT_EQ(answer->lapses[0].kind, Lapse::Kind::kUnwatched);
+  EXPECT_LE(answer->lapses[0].from, now - kLag);
+  EXPECT_GT(answer->lapses[0].to, now + 3600 * kSecond);
 }
 
 }  // namespace

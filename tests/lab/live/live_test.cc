@@ -95,6 +95,15 @@ TEST_F(OnWires, FindsEveryKindWithFunctionsOnOtherServers) {
   expect_every_kind_found(tally);
 }
 
+// The ring gives the tagger its packets late, and only once they have left. Neither may show the holds.
+TEST_F(OnWires, NothingIsCleanWhenALinkUndoesTheHoldsAndKeepsTheOrder) {
+  Workload workload{.rates = {6000, 1500, 300, 5}, .trains_from = 500};
+  workload.conditions.restamp = 200 * kMillisecond;
+  const Tally tally = run({.attach = Attach::kKernel}, workload);
+  expect_right(tally);
+  EXPECT_FALSE(tally.outcomes.contains("clean"));
+}
+
 TEST_F(OnWires, AnUntappedRunLosesNothing) {
   const Result<Summary> summary = run_untapped(kWired, {.rates = {800, 200}, .trains_from = 500},
                                                {.length = kSecond, .lead_in = 0, .lead_out = 0});
