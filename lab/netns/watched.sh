@@ -25,9 +25,9 @@ not_taggers='.where != "tagger"'
 start_everything() {
   "$here/network.sh" watched "$prefix"
   cp "$here/watched.toml" cluster.toml
-  start_ips_and_servers --merged
   start_cluster
   await_kernel_taps
+  start_ips_and_servers --merged
   for tap in "${taps[@]}"; do await "$tap" healthy "$tap"; done
   await "a block that is whole" is_whole_after "$(now)"
 }

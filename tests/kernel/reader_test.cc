@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <linux/bpf.h>
 
+#include <random>
+
 #include "io/clock.h"
 #include "tests/kernel/recording_sink.h"
 
@@ -188,6 +190,30 @@ TEST_F(ReaderTest, TellsFromAConnectionsLastIdWhetherAMergedFramesIdsRise) {
   EXPECT_EQ(sink.unlogged(1), 2);
   EXPECT_THAT(ids_of(out, 2000, 0), ElementsAre(0, 0));
   EXPECT_THAT(ids_of(out, 2000, 0), ElementsAre(0, 0));
+}
+
+TEST_F(ReaderTest, AccountsForEveryRecordWhateverItsBytes) {
+  const Packet merged = unfragmentable(stream_frame(0, 300, 0));
+  const Packet tunnelled = lab::wrap(merged, lab::Wrapping::kVxlan, kVni);
+  const std::array frames{merged, tunnelled, lab::wrap(tunnelled, lab::Wrapping::kVxlan, kVni)};
+  std::mt19937 random(1);
+  for (int i = 0; i < 30'000; ++i) {
+    Packet frame = frames[random() % frames.size()];
+    for (int spoilt = random() % 4; spoilt > 0; --spoilt) frame[random() % 150] = random();
+    if (random() % 4 == 0) frame.resize(1 + random() % frame.size());
+    const auto form = static_cast<Record::Form>(random() % 3);
+    const bool single = form != Record::kDatagrams && random() % 2 == 0;
+    put(in, frame,
+        {.segment_size = static_cast<uint16_t>(single ? 0 : 1 + random() % 400),
+         .packets = 1,
+         .vlan_type = static_cast<uint16_t>(random() % 2 * 0x81),
+         .flags = static_cast<uint8_t>(random() % 3),
+         .form = form});
+    const uint64_t damaged = reader.stats().damaged;
+    sink = {};
+    ASSERT_TRUE(reader.drain(sink));
+    ASSERT_EQ(!sink.times.empty() + sink.lapses.size() + reader.stats().damaged - damaged, 1) << i;
+  }
 }
 
 TEST_F(ReaderTest, ADatagramThatItsReceiverWillDiscardIsNotLoggedAndExcusesNothing) {

@@ -364,8 +364,7 @@ TEST_F(WatcherTest, IsBlindForAsLongAsItsProgramWasOff) {
        {"tc qdisc delete dev a clsact", "tc filter delete dev a egress",
         "tc chain delete dev a egress chain 0",
         "ip link delete dev a && ip link add name a type veth peer name b && ip link set dev a up",
-        "ip link set dev a down && ip link set dev a name c && ip link add name a up type veth peer name "
-        "e"}) {
+        "ip link set dev a down && ip link set dev a name c && ip link add name a type veth"}) {
     drain();
     const Nanos before = io::monotonic_now();
     OwnNetwork::run(change);

@@ -62,7 +62,7 @@ expect_kernel_taps() {
 
 is_watched() {
   chainwitness-lab send --tagger 192.0.2.2:4789 --vni 200 --rate 150 --seconds 10
-  chainwitness observe watched --all --json >watched && grep -q '"verdict":"clean"' watched
+  chainwitness observe watched --all --json >its-verdicts && grep -q '"verdict":"clean"' its-verdicts
 }
 
 first_boot() {
