@@ -78,6 +78,7 @@ Result<HoldDevice> HoldDevice::open(const Program& program) {
     return failed_to("set the offloads of");
 
   const io::Descriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
+  if (netlink.get() < 0) return failed_to("open a netlink socket for");
   const int index = if_nametoindex(request.ifr_name);
   request.ifr_qlen = kQueueLength;
   if (ioctl(netlink.get(), SIOCSIFTXQLEN, &request) < 0 || !send_unqueued(netlink.get(), index))

@@ -4,6 +4,7 @@
 #include <net/if.h>
 #include <netinet/udp.h>
 #include <spdlog/spdlog.h>
+#include <sys/file.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -410,7 +411,11 @@ TEST_P(GatesTest, InALongPauseAllPassesAndWhatWasOvertakenIsToldAsLost) {
   EXPECT_EQ(read_at.size(), sent - held);
 }
 
+// All of a host's devices that are down share one queue, and Linux may tell a CPU that meets another there
+// that its frame was sent. So only one of these runs at a time.
 TEST_P(GatesTest, AllPassesIfTheHoldDeviceIsTakenDown) {
+  const io::Descriptor program(open("/proc/self/exe", O_RDONLY | O_CLOEXEC));
+  ASSERT_EQ(flock(program.get(), LOCK_EX), 0);
   start(kPatient, {{1, kShut}});
   OwnNetwork::run("ip link set dev cwhold0 down");
   send_slowly(100);
