@@ -84,6 +84,7 @@ void StationRunner::Port::release() {
     site.station->release(stage, now);
   }
   trains.flush();
+  if (stage != site.sink()) site.station->note_sent(stage, lab_now());
 }
 
 void StationRunner::Port::note_losses() {

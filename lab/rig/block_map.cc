@@ -53,19 +53,37 @@ void BlockMap::index_flows() {
   }
 }
 
-// For a flow whose first block, which names it, was lost with a log.
-std::optional<Connection> BlockMap::connection_of(const Verdict& verdict) const {
+// Those whose packets in the block's time are as many as it says, and span it.
+std::set<Connection> BlockMap::connections_that_fit(const Verdict& verdict) const {
   std::map<Connection, std::vector<Nanos>> departures;
   for (const History::Packet& packet : history_.packets) {
     if (packet.departed >= verdict.first_time - kRounding && packet.departed <= verdict.last_time + kRounding)
       departures[packet.connection].push_back(packet.departed);
   }
+  std::set<Connection> fitting;
   for (const auto& [connection, times] : departures) {
     if (times.size() == verdict.packets && times.front() <= verdict.first_time + kRounding &&
         times.back() >= verdict.last_time - kRounding)
-      return connection;
+      fitting.insert(connection);
   }
-  return std::nullopt;
+  return fitting;
+}
+
+// For a flow whose first block, which names it, was lost with a log. After a stall many packets share a time,
+// so the other verdicts must tell them apart.
+std::optional<Connection> BlockMap::connection_of(const Verdict& verdict) const {
+  std::set<Connection> fitting = connections_that_fit(verdict);
+  for (const Verdict& other : verdicts_) {
+    if (fitting.size() < 2) break;
+    if (other.log != verdict.log) continue;
+    if (other.flow == verdict.flow) {
+      const std::set<Connection> also = connections_that_fit(other);
+      std::erase_if(fitting, [&](const Connection& connection) { return !also.contains(connection); });
+    } else if (other.connection) {
+      fitting.erase(*other.connection);
+    }
+  }
+  return fitting.empty() ? std::nullopt : std::optional(*fitting.begin());
 }
 
 // Packets are dealt last first, so where two blocks share a microsecond the later one is filled first.

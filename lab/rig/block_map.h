@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "lab/check/findings.h"
 #include "lab/rig/history.h"
@@ -27,6 +28,7 @@ class BlockMap {
 
  private:
   void index_flows();
+  std::set<Connection> connections_that_fit(const Verdict& verdict) const;
   std::optional<Connection> connection_of(const Verdict& verdict) const;
   size_t find(const std::vector<size_t>& blocks, Nanos time) const;
   size_t find_own(const History::Packet& packet) const;

@@ -89,6 +89,12 @@ void Recorder::held_long(uint32_t serial, Stage stage, Nanos until) {
   }
 }
 
+void Recorder::held_unawares(uint32_t serial, Stage stage, Nanos until) {
+  held_long(serial, stage, until);
+  const std::scoped_lock lock(mutex_);
+  held_unawares_.insert(serial);
+}
+
 void Recorder::policy_sent() {
   const std::scoped_lock lock(mutex_);
   ++news_.policy_sends;
@@ -101,6 +107,9 @@ void Recorder::take_departed(Nanos overdue, const Inquest& inquest) {
       if (flight.seen.get() > overdue) break;
       conclude(flight, inquest(flight), hop_of(flight.stage.get()));
     }
+    const bool held = !held_unawares_.empty() && held_unawares_.erase(flight.truth.serial) > 0;
+    if (held && (flight.truth.fate == Fate::kModified || !must_be_reported(flight.truth.fate)))
+      conclude(flight, Fate::kUnsure, flight.truth.hop);
     news_.packets.push_back(flight.truth);
     flight.stage.set(kTold);
   }

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "lab/station/flights.h"
 
@@ -34,6 +35,7 @@ class Recorder {
   // The packet with this serial counts as delivered once the sink has seen it `copies` times.
   void injected(const Injection& injection, uint32_t serial, int copies);
   void held_long(uint32_t serial, Stage stage, Nanos until);
+  void held_unawares(uint32_t serial, Stage stage, Nanos until);  // The same, once another stage may have it.
   void policy_sent();
 
   // Hands over what has ended since the last call. With a `now` of kForever, that is everything.
@@ -62,6 +64,7 @@ class Recorder {
   std::deque<Flight*> departed_;
   std::multimap<uint32_t, Flight*> fingerprints_;
   std::deque<Extra> extras_;
+  std::set<uint32_t> held_unawares_;
   uint64_t given_up_ = 0;  // Packets told as unseen, which may yet leave the tagger.
   Truth news_;
 };

@@ -167,6 +167,8 @@ void Station::release(Stage stage, Nanos now) {
       if (now - flight->seen.get() > post.long_hold) {
         flight->held = true;
         held.chain->home->recorder.held_long(held.serial, stage, now);
+      } else {
+        post.leaving.push_back({&held.chain->home->recorder, held.serial, flight->seen.get()});
       }
     } else if (now - due > post.long_hold && held.chain->home != nullptr && !held.chain->route.recording) {
       held.chain->home->recorder.held_long(own_serial_of(datagram.subspan(packet::kVxlanSize)), stage, now);
@@ -175,6 +177,14 @@ void Station::release(Stage stage, Nanos now) {
     outlet_.send(stage, *held.next, datagram, reinterpret_cast<uintptr_t>(held.chain));
   };
   post.line.release(now, send, [](const Held& held) { prefetch_to_write(held.flight); });
+}
+
+void Station::note_sent(Stage stage, Nanos now) {
+  Post& post = posts_[stage];
+  for (const Leaving& packet : post.leaving) {
+    if (now - packet.since > post.long_hold) packet.recorder->held_unawares(packet.serial, stage, now);
+  }
+  post.leaving.clear();
 }
 
 Nanos Station::next_due(Stage stage) const {

@@ -87,6 +87,9 @@ class Station {
   // Each sends what is due. The packets of release() stay where they lie until the station is next called for
   // that stage.
   void release(Stage stage, Nanos now);
+
+  // What release() gave out has really left by now. The lab may have been stopped since it read its clock.
+  void note_sent(Stage stage, Nanos now);  // Call it after each release().
   void generate(Nanos now);
   Nanos next_due(Stage stage) const;  // The sink's is the sources'.
 
@@ -151,6 +154,12 @@ class Station {
     uint32_t serial;  // The original's.
   };
 
+  struct Leaving {
+    Recorder* recorder;
+    uint32_t serial;
+    Nanos since;
+  };
+
   // What one stage's thread works on.
   struct alignas(64) Post {
     std::optional<Link> link;
@@ -160,8 +169,9 @@ class Station {
     // A packet kept longer, by the model or by a machine that stalls, may rightly count as dropped.
     Nanos long_hold = 1500 * kMillisecond;
 
-    std::vector<Chain*> arrived;  // For each datagram of the batch in hand.
-    std::vector<Detour> detours;  // Under the station's mutex.
+    std::vector<Leaving> leaving;  // The last release's packets, but for those that it knew were held long.
+    std::vector<Chain*> arrived;   // For each datagram of the batch in hand.
+    std::vector<Detour> detours;   // Under the station's mutex.
     Published<bool> has_detours;
   };
 

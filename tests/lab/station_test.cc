@@ -21,9 +21,11 @@ class Loop final : public Station::Outlet {
   std::function<bool(Stage to, std::vector<uint8_t>& datagram)> tap = [](Stage, auto&) { return true; };
   std::array<uint64_t, kSink + 1> arrivals{};
   bool overflows = false;
-  std::pair<Nanos, Nanos> stall;  // The station does not run between these times.
-  Nanos tick = kFineTick;         // Of every stage but the last link.
+  std::pair<Nanos, Nanos> stall;   // The station does not run between these times.
+  bool stalls_in_sending = false;  // It has read its clock by then, and has yet to send.
+  Nanos tick = kFineTick;          // Of every stage but the last link.
 
+  Nanos now = 0;
   Stages away;  // Another station plays these stages.
 
   void send(Stage from, const NextHop& /*to*/, Bytes datagram, uint64_t /*order*/) override {
@@ -41,12 +43,14 @@ class Loop final : public Station::Outlet {
     Station other({path, tamper, {visit}, 2, 0, 2 * kSecond}, *this);
     other.follow_chains_of(station);
     const auto player = [&](Stage stage) -> Station& { return away[stage] ? other : station; };
-    for (Nanos now = 0; now < 3 * kSecond; now += kFineTick) {
+    for (now = 0; now < 3 * kSecond; now += kFineTick) {
       if (now > stall.first && now < stall.second) continue;
       station.generate(now);
       for (Stage stage = 0; stage < kSink; ++stage) {
         if (now % tick == 0 || stage == kSink - 1) player(stage).release(stage, now);
       }
+      if (stalls_in_sending && now == stall.first) now = stall.second;
+      for (Stage stage = 0; stage < kSink; ++stage) player(stage).note_sent(stage, now);
       for (auto& [stage, datagram] : std::exchange(queue_, {})) {
         const bool arrives = tap(stage, datagram);
         arrivals[stage] += arrives;
@@ -138,6 +142,28 @@ TEST(Station, OwnsUpToPacketsThatItHeldThroughAStall) {
   EXPECT_LT(count(truth, Fate::kUnsure), 100);
   EXPECT_GE(truth.long_holds.size(), count(truth, Fate::kUnsure));
   for (const LongHold& hold : truth.long_holds) EXPECT_EQ(hold.until, loop.stall.second);
+}
+
+// The firewall's witness has counted such a packet as blocked.
+TEST(Station, OwnsUpToPacketsThatAStallKeptFromBeingSent) {
+  Loop loop;
+  loop.stall = {kSecond, 2700 * kMillisecond};
+  loop.tick = 10 * kMillisecond;
+  loop.stalls_in_sending = true;
+  std::set<uint32_t> kept;
+  loop.tap = [&](Stage to, const std::vector<uint8_t>& datagram) {
+    if (loop.now == loop.stall.second && to == link_stage(1)) kept.insert(serial_of(datagram));
+    return true;
+  };
+  const Truth truth = loop.run({.loss = 0}, {});
+  ASSERT_FALSE(kept.empty());
+  for (const uint32_t serial : kept) {
+    EXPECT_EQ(std::ranges::find(truth.packets, serial, &PacketTruth::serial)->fate, Fate::kUnsure);
+    const auto in_firewall = [&](const LongHold& hold) {
+      return hold.serial == serial && hold.in_function && hold.hop == 0;
+    };
+    EXPECT_TRUE(std::ranges::any_of(truth.long_holds, in_firewall));
+  }
 }
 
 // The witness has called it a drop by then, and counts no policy drop.

@@ -1,0 +1,65 @@
+// Whatever befalls a flood on its way, the verifier's memory stays within its limit.
+#include "lab/bench/heap.h"
+#include "tests/verify/verdicts/played_chain.h"
+
+namespace cw::lab {
+namespace {
+
+using Datagram = PlayedChain::Datagram;
+
+constexpr size_t kLimit = 32 << 20;
+constexpr size_t kLink = 2;  // From the firewall to the IDS.
+constexpr Nanos kTime = 2 * kSecond;
+
+Datagram numbered(uint32_t nth) { return PlayedChain::packet(nth, nth); }
+
+class FloodMemory : public testing::Test {
+ protected:
+  void expect_within_limit() {
+    chain_.verifier->program<SimVerifier>()->service.limit_memory(kLimit);
+    const size_t before = heap_bytes();
+    if (before == 0) GTEST_SKIP() << "this build has another allocator";
+    size_t most = 0;
+    chain_.every(20 * kMillisecond, 3 * kTime, [&] {
+      size_t others = before;
+      for (size_t place = 0; place <= PlayedChain::kExit; ++place)
+        others += chain_.tap(place).program<SimTap>()->tap().stats().log_bytes;
+      most = std::max(most, std::max(heap_bytes(), others) - others);
+    });
+    chain_.send(numbered, 5 * kMicrosecond, kTime);
+    chain_.findings();
+    EXPECT_LT(most, kLimit);
+    EXPECT_LT(chain_.lag(), 2 * kSecond);
+  }
+
+  PlayedChain chain_;
+};
+
+TEST_F(FloodMemory, IfItIsMostlyBlocked) {
+  chain_.play = [](size_t hop, const Datagram& datagram) {
+    return hop == PlayedChain::kFirewall && PlayedChain::serial(datagram) % 8 != 0;
+  };
+  expect_within_limit();
+}
+
+TEST_F(FloodMemory, IfItIsAltered) {
+  chain_.play = [&](size_t hop, Datagram datagram) {
+    if (hop != kLink) return false;
+    alter_frame(datagram);
+    chain_.deliver(hop, datagram);
+    return true;
+  };
+  expect_within_limit();
+}
+
+TEST_F(FloodMemory, IfTheTaggersLogOfItIsLost) {
+  chain_.world.after(1, [&] { chain_.verifier->pause(); });
+  chain_.world.after(kTime, [&] {
+    chain_.tap(0).restart();
+    chain_.verifier->resume();
+  });
+  expect_within_limit();
+}
+
+}  // namespace
+}  // namespace cw::lab
