@@ -25,7 +25,8 @@ Result<std::unique_ptr<Gates>> Gates::open(const Program& program) {
   if (!maps.gates || !maps.tickets || !maps.state || stop.get() < 0)
     return fail(Code::kIo, "cannot map the tagger's gates: {}", std::system_category().message(errno));
   Result<Ring> bell = Ring::map(program.map("bell"), kBellBytes);
-  if (!bell) return bell.error();
+  Result<Ring> alarm = Ring::map(program.map("alarm"), kBellBytes);
+  if (!bell || !alarm) return (bell ? alarm : bell).error();
   Result<HoldDevice> device = HoldDevice::open(program);
   if (!device) return device.error();
 
@@ -33,13 +34,13 @@ Result<std::unique_ptr<Gates>> Gates::open(const Program& program) {
   *maps.state = {.device = static_cast<uint32_t>(device->index()),
                  .mark = std::random_device()() | kUnusualMark};
   return std::unique_ptr<Gates>(
-      new Gates(program, maps, std::move(*device), std::move(*bell), std::move(stop)));
+      new Gates(program, maps, std::move(*device), std::move(*bell), std::move(*alarm), std::move(stop)));
 }
 
-Gates::Gates(const Program& program, const GateMaps& maps, HoldDevice device, Ring bell, io::Descriptor stop)
+Gates::Gates(const Program& program, const GateMaps& maps, HoldDevice device, Ring bell, Ring alarm, io::Descriptor stop)
     : program_(program),
       maps_(maps),
-      holder_(maps, std::move(device), std::move(bell), program.map("bell"), std::move(stop)) {}
+      holder_(maps, std::move(device), {std::move(bell), program.map("bell")}, {std::move(alarm), program.map("alarm")}, std::move(stop)) {}
 
 void Gates::set_chain(ChainId chain, uint32_t slot, uint32_t max_delay_us) {
   slots_[chain] = slot;

@@ -15,6 +15,7 @@ constexpr Nanos kLongestFlight = 500 * kMillisecond;
 
 constexpr size_t kMostLatenesses = 256;
 constexpr int kNiceSteps = 10;
+constexpr int kRealTimePriority = 2;
 
 template <typename Value>
 Value current(const Value& value) {
@@ -25,26 +26,43 @@ Value current(const Value& value) {
 void hasten_thread() {
   io::sharpen_timers();
   io::raise_priority(kNiceSteps);
-  const sched_param lowest{.sched_priority = 1};
-  pthread_setschedparam(pthread_self(), SCHED_FIFO, &lowest);
+  const sched_param low{.sched_priority = kRealTimePriority};
+  pthread_setschedparam(pthread_self(), SCHED_FIFO, &low);
+}
+
+// Every other one of those that it may use, if there are several.
+void keep_to_half_of_cpus(size_t half) {
+  cpu_set_t cpus{};
+  sched_getaffinity(0, sizeof cpus, &cpus);
+  if (CPU_COUNT(&cpus) < 2) return;
+  size_t seen = 0;
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &cpus) && seen++ % 2 != half) CPU_CLR(cpu, &cpus);
+  }
+  sched_setaffinity(0, sizeof cpus, &cpus);
 }
 
 }  // namespace
 
-Holder::Holder(GateMaps maps, HoldDevice device, Ring bell, int bell_fd, io::Descriptor stop)
+void Bell::silence() {
+  for (const uint64_t end = ring.end(); ring.front(end);) ring.pop();
+  ring.release();
+}
+
+Holder::Holder(GateMaps maps, HoldDevice device, Bell bell, Bell alarm, io::Descriptor stop)
     : maps_(std::move(maps)),
       device_(std::move(device)),
       bell_(std::move(bell)),
-      bell_fd_(bell_fd),
+      alarm_(std::move(alarm)),
       stop_(std::move(stop)),
       waiting_(kMaxHeld),
-      thread_([this] { run(); }) {}
+      threads_{std::thread([this] { run(0); }), std::thread([this] { run(1); })} {}
 
 Holder::~Holder() {
   __atomic_store_n(&maps_.state->holds_until, 0, __ATOMIC_SEQ_CST);
   closing_ = true;
   eventfd_write(stop_.get(), 1);
-  thread_.join();
+  for (std::thread& thread : threads_) thread.join();
 }
 
 bool Holder::is_settled(uint32_t note) const { return static_cast<int32_t>(note_of(given_back_) - note) > 0; }
@@ -59,16 +77,32 @@ Holder::Stats Holder::stats() const {
   return stats_;
 }
 
-void Holder::run() {
-  pthread_setname_np(pthread_self(), "cw-hold");
+void Holder::run(size_t thread) {
   hasten_thread();
-  while (!closing_ || current(maps_.state->out) != 0) {
+  keep_to_half_of_cpus(thread);
+  pthread_setname_np(pthread_self(), fmt::format("cw-hold-{}", thread).c_str());
+  std::unique_lock turn(turn_);
+  // A thread's first allocation takes milliseconds, which must not be a packet's.
+  flights_ = std::deque<Flight>(flights_);
+  while (!closing_ || (on_duty_ == thread && current(maps_.state->out) != 0)) {
+    if (on_duty_ != thread) {
+      stand_by(thread, turn);
+      continue;
+    }
     collect();
     release_due();
     land();
     give_back();
-    sleep();
+    sleep(turn);
   }
+}
+
+void Holder::stand_by(size_t thread, std::unique_lock<std::mutex>& turn) {
+  alarm_.silence();
+  turn.unlock();
+  const bool alarmed = (io::wait_readable(std::array{alarm_.fd, stop_.get()}, kForever) & 1) != 0;
+  turn.lock();
+  if (alarmed) on_duty_ = thread;
 }
 
 // A frame is in the device before its ticket is issued.
@@ -226,9 +260,8 @@ void Holder::give_back() {
 }
 
 // A program issues a ticket and then reads `due`, so it rings unless its ticket is seen here.
-void Holder::sleep() {
-  for (const uint64_t end = bell_.end(); bell_.front(end);) bell_.pop();
-  bell_.release();
+void Holder::sleep(std::unique_lock<std::mutex>& turn) {
+  bell_.silence();
   const int64_t due = parts_.empty() ? kNever : parts_.top().leaves;
   __atomic_store_n(&maps_.state->due, due, __ATOMIC_SEQ_CST);
   if (current(ticket(collected_).issued) == collected_ + 1) return;
@@ -240,8 +273,11 @@ void Holder::sleep() {
   const bool closing = closing_;
   const Nanos nap = kNap + (flights_.empty() ? 0 : (now - flights_.front().written) / 2);
   const Nanos deadline = unfinished || closing ? std::min(spell_end, now + nap) : spell_end;
-  const std::array<int, 2> fds{bell_fd_, closing ? -1 : stop_.get()};
-  spell_ended_ = io::wait_readable(fds, deadline) == 0 && deadline == spell_end;
+  const std::array<int, 2> fds{bell_.fd, closing ? -1 : stop_.get()};
+  turn.unlock();
+  const bool timed_out = io::wait_readable(fds, deadline) == 0;
+  turn.lock();
+  spell_ended_ = timed_out && deadline == spell_end;
   const std::lock_guard lock(mutex_);
   ++stats_.wakes;
 }

@@ -20,8 +20,19 @@ struct GateMaps {
   std::shared_ptr<HoldState> state;
 };
 
-// Lets held frames go when they are due. It has a real-time thread that does nothing else, which a spell
-// wakes twice: to learn of its end, and at its end.
+// A ring by which a program wakes a thread.
+struct Bell {
+  Ring ring;
+  int fd = -1;
+
+  void silence();
+};
+
+// Lets held frames go when they are due. It has a real-time thread that does nothing else, which a spell wakes
+// twice: to learn of its end, and at its end.
+//
+// A second thread stands by on other CPUs, and takes over if a program finds the first late. That happens when
+// a virtual machine's host does not run the first one's CPU.
 class Holder {
  public:
   // What it has done to a slot's packets, other than hold them.
@@ -42,7 +53,7 @@ class Holder {
     uint64_t wakes = 0;
   };
 
-  Holder(GateMaps maps, HoldDevice device, Ring bell, int bell_fd, io::Descriptor stop);
+  Holder(GateMaps maps, HoldDevice device, Bell bell, Bell alarm, io::Descriptor stop);
   ~Holder();  // Waits until nothing is held.
 
   // Whether the frame of a record with this note has left or been lost. The news then tells which.
@@ -77,7 +88,8 @@ class Holder {
     uint64_t fence = 0;  // The count of fences that it waits for.
   };
 
-  void run();
+  void run(size_t thread);
+  void stand_by(size_t thread, std::unique_lock<std::mutex>& turn);
   void collect();
   void read_frames();
   void release_due();
@@ -86,7 +98,7 @@ class Holder {
   void land();
   void settle(const Part& part, bool lost);
   void give_back();
-  void sleep();
+  void sleep(std::unique_lock<std::mutex>& turn);
 
   Ticket& ticket(uint64_t number) const { return maps_.tickets[number % kMaxHeld]; }
   Waiting& waiting(uint64_t first) { return waiting_[first % kMaxHeld]; }
@@ -95,11 +107,13 @@ class Holder {
 
   GateMaps maps_;
   HoldDevice device_;
-  Ring bell_;
-  int bell_fd_;
+  Bell bell_;
+  Bell alarm_;
   io::Descriptor stop_;
 
-  // The thread's alone.
+  // A thread lets go of these, and of all above, only to sleep.
+  std::mutex turn_;
+  size_t on_duty_ = 0;
   uint64_t collected_ = 0;  // It knows of all earlier tickets.
   std::vector<Waiting> waiting_;
   std::priority_queue<Part, std::vector<Part>, std::greater<>> parts_;
@@ -112,7 +126,7 @@ class Holder {
   mutable std::mutex mutex_;
   News news_;
   Stats stats_;
-  std::thread thread_;
+  std::array<std::thread, 2> threads_;
 };
 
 }  // namespace cw::kernel

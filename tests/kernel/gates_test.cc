@@ -8,6 +8,8 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <filesystem>
+#include <fstream>
 
 #include "kernel/watcher.h"
 #include "packet/checksum.h"
@@ -409,6 +411,40 @@ TEST_P(GatesTest, InALongPauseAllPassesAndWhatWasOvertakenIsToldAsLost) {
   EXPECT_EQ(lost, held);
   EXPECT_GT(held, 0);
   EXPECT_EQ(read_at.size(), sent - held);
+}
+
+// 0 unless this process has such a thread, and it sleeps.
+pid_t sleeping_thread(const std::string& name) {
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+    pid_t id = 0;
+    std::string its_name;
+    char state = 0;
+    std::ifstream(task.path() / "stat") >> id >> its_name >> state;
+    if (its_name == "(" + name + ")" && state == 'S') return id;
+  }
+  return 0;
+}
+
+TEST_P(GatesTest, TheStandbyTakesOverFromAThreadThatDoesNotWake) {
+  static std::atomic<bool> stuck;
+  start(kPatient, {{1, kShut}});
+  pid_t thread = 0;
+  wait_until([&] { return sleeping_thread("cw-hold-1") != 0 && (thread = sleeping_thread("cw-hold-0")) != 0; });
+  const auto old = std::signal(SIGUSR1, [](int /*signal*/) {
+    for (stuck = true; stuck;) usleep(1000);
+  });
+  tgkill(getpid(), thread, SIGUSR1);
+  wait_until([] { return stuck.load(); });
+  wait_until([&] {
+    send();
+    return watcher->stats().holder.held > 0;
+  });
+  expect_all_in_order();
+
+  stuck = false;
+  std::ignore = std::signal(SIGUSR1, old);
+  send_slowly(50);
+  expect_all_in_order();
 }
 
 // All of a host's devices that are down share one queue, and Linux may tell a CPU that meets another there

@@ -42,6 +42,7 @@ GatesMap gates CW_SECTION(".maps");
 TicketsMap tickets CW_SECTION(".maps");
 HoldMap hold CW_SECTION(".maps");
 BellMap bell CW_SECTION(".maps");
+BellMap alarm CW_SECTION(".maps");
 
 // One frame's way through the program. The first pass over its matches decides, and the second acts.
 struct Passage {
@@ -241,6 +242,14 @@ static CW_INLINE int take_back(__sk_buff* frame) {
   return overtaken ? TC_ACT_SHOT : TC_ACT_UNSPEC;
 }
 
+// Once for each time that the process is late.
+static CW_INLINE void wake_standby_if_late(const Passage& passage, HoldState& state) {
+  const __s64 since = passage.now - kLateForAlarm;
+  if (since <= passage.due || since <= passage.worked || state.alarmed == passage.due) return;
+  state.alarmed = passage.due;
+  call(BPF_FUNC_ringbuf_output, &alarm, &since, sizeof since, BPF_RB_FORCE_WAKEUP);
+}
+
 static CW_INLINE int tag(__sk_buff* frame, bool sent) {
   HoldState* state = look_up<HoldState>(&hold, __u32{0});
   if (state == nullptr) return TC_ACT_UNSPEC;
@@ -253,6 +262,7 @@ static CW_INLINE int tag(__sk_buff* frame, bool sent) {
   if (start.step != 0) call(BPF_FUNC_loop, kMostInTrain, decide_datagram, &passage, 0);
   if (passage.matched == 0) return TC_ACT_UNSPEC;
 
+  wake_standby_if_late(passage, *state);
   if (passage.waits != 0) take_tickets(passage, *state);
   if (passage.held != 0 && may_thin(frame, start)) passage.thins = 1;
   passage.walk = start;
