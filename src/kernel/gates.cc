@@ -37,10 +37,12 @@ Result<std::unique_ptr<Gates>> Gates::open(const Program& program) {
       new Gates(program, maps, std::move(*device), std::move(*bell), std::move(*alarm), std::move(stop)));
 }
 
-Gates::Gates(const Program& program, const GateMaps& maps, HoldDevice device, Ring bell, Ring alarm, io::Descriptor stop)
+Gates::Gates(const Program& program, const GateMaps& maps, HoldDevice device, Ring bell, Ring alarm,
+             io::Descriptor stop)
     : program_(program),
       maps_(maps),
-      holder_(maps, std::move(device), {std::move(bell), program.map("bell")}, {std::move(alarm), program.map("alarm")}, std::move(stop)) {}
+      holder_(maps, std::move(device), {std::move(bell), program.map("bell")},
+              {std::move(alarm), program.map("alarm")}, std::move(stop)) {}
 
 void Gates::set_chain(ChainId chain, uint32_t slot, uint32_t max_delay_us) {
   slots_[chain] = slot;

@@ -32,7 +32,8 @@ class Gates {
   Holder::Stats stats() const { return holder_.stats(); }
 
  private:
-  Gates(const Program& program, const GateMaps& maps, HoldDevice device, Ring bell, Ring alarm, io::Descriptor stop);
+  Gates(const Program& program, const GateMaps& maps, HoldDevice device, Ring bell, Ring alarm,
+        io::Descriptor stop);
 
   Program program_;
   GateMaps maps_;

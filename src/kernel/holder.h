@@ -28,11 +28,11 @@ struct Bell {
   void silence();
 };
 
-// Lets held frames go when they are due. It has a real-time thread that does nothing else, which a spell wakes
-// twice: to learn of its end, and at its end.
+// Lets held frames go when they are due. It has a real-time thread that does nothing else, which a spell
+// wakes twice: to learn of its end, and at its end.
 //
-// A second thread stands by on other CPUs, and takes over if a program finds the first late. That happens when
-// a virtual machine's host does not run the first one's CPU.
+// A second thread stands by on other CPUs, and takes over if a program finds the first late. That happens
+// when a virtual machine's host does not run the first one's CPU.
 class Holder {
  public:
   // What it has done to a slot's packets, other than hold them.

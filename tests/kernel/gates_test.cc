@@ -429,7 +429,8 @@ TEST_P(GatesTest, TheStandbyTakesOverFromAThreadThatDoesNotWake) {
   static std::atomic<bool> stuck;
   start(kPatient, {{1, kShut}});
   pid_t thread = 0;
-  wait_until([&] { return sleeping_thread("cw-hold-1") != 0 && (thread = sleeping_thread("cw-hold-0")) != 0; });
+  wait_until(
+      [&] { return sleeping_thread("cw-hold-1") != 0 && (thread = sleeping_thread("cw-hold-0")) != 0; });
   const auto old = std::signal(SIGUSR1, [](int /*signal*/) {
     for (stuck = true; stuck;) usleep(1000);
   });

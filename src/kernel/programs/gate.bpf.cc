@@ -1,5 +1,5 @@
 // A tagger's program. It logs every frame as watch.bpf.cc does. One that comes in a spell, or behind a held
-// one, goes to the hold device, and the process sends it back when it is due. docs/timing.md has the design.
+// one, goes to the hold device, and the process sends it back when it is due. docs/kernel-tagger.md has more.
 #include "thinning.h"
 
 // libbpf cannot link a call to an inline function.

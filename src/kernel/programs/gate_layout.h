@@ -66,7 +66,7 @@ struct HoldState {
   __u64 out = 0;       // Tickets that the process has not given back.
   __s64 due = kNever;  // When the process must next let a frame go. A program that lowers it rings the bell.
   __s64 worked = 0;    // When it last let one go.
-  __s64 alarmed = 0;  // The `due` for which a program last raised the alarm.
+  __s64 alarmed = 0;   // The `due` for which a program last raised the alarm.
   __u64 fences = 0;    // That have come back.
   __s64 holds_until = 0;  // No spell holds a packet from then on. A process that runs keeps putting it off.
   __u32 device = 0;       // The index of the hold device.
