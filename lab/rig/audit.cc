@@ -79,12 +79,13 @@ class Auditor {
   bool may_have_been_blind(Nanos time) const { return time <= history_.last_blindness + kLongestWait; }
 
   // Whether an extra packet may be one that was sent while a tap was blind.
-  bool may_be_from_blindness(Nanos time) const {
+  bool may_be_from_blindness(const Act& injection) const {
     Nanos sent_on = history_.last_blindness;
-    for (const auto& [from, to] : history_.pauses) {
-      if (from <= sent_on + kLongestWait) sent_on = std::max(sent_on, to);
+    for (const auto& [place, from, to] : history_.pauses) {
+      if (place <= injection.to && from <= std::min(sent_on + kLongestWait, injection.time + kVerifierSlack))
+        sent_on = std::max(sent_on, to);
     }
-    return time <= sent_on + kLongestWait;
+    return injection.time <= sent_on + kLongestWait;
   }
 
   void weigh(const Act& act, Told told) {
@@ -125,7 +126,7 @@ class Auditor {
     const auto pleads = [&](size_t block) {
       return pleads_blindness(verdicts_[block]) && blocks_.near(act, block, kLongestWait);
     };
-    const bool blind = injected ? may_be_from_blindness(began) : may_have_been_blind(began);
+    const bool blind = injected ? may_be_from_blindness(act) : may_have_been_blind(began);
     if (blind && std::ranges::any_of(all_blocks(), pleads)) return true;
     if (!injected)
       return history_.packets[act.packet].lost_by_tap || history_.packets[act.packet].unlogged ||

@@ -59,8 +59,13 @@ struct History {
   // No tap was blind after this. Nothing bounds how far back it was, since a verifier may have to read again.
   Nanos last_blindness = kLongAgo;
 
-  // When taps were paused, in order. A packet from a blind time may wait in one, and turn up after it.
-  std::vector<std::pair<Nanos, Nanos>> pauses;
+  // A packet from a blind time may wait in a paused tap, and turn up behind it afterwards.
+  struct Pause {
+    size_t place = 0;
+    Nanos from = 0;
+    Nanos to = 0;
+  };
+  std::vector<Pause> pauses;  // In order.
 };
 
 }  // namespace cw::lab

@@ -35,8 +35,9 @@ void SimPath::on_start(const sim::Process& process) {
 }
 
 void SimPath::note_pause(const sim::Process& process, Nanos time) {
-  if (std::ranges::count(taps_, &process, &Place::process) > 0)
-    history_.pauses.emplace_back(now(), now() + time);
+  const auto place = std::ranges::find(taps_, &process, &Place::process);
+  if (place != taps_.end())
+    history_.pauses.push_back({static_cast<size_t>(place - taps_.begin()), now(), now() + time});
 }
 
 // A packet counts as lost by the tap until it comes out.

@@ -104,8 +104,10 @@ bool Duties::may_cancel(const Difference& difference) const {
     const bool turns_up = other.missing && other.event != difference.event && other.hop == difference.hop &&
                           other.flight.contents == difference.flight.contents &&
                           other.flight.time <= difference.flight.time;
+    // One that is lost further down changes no count here.
+    const bool unseen_above = other.hop < difference.hop && may_be_unseen(other);
     return turns_up || (confusable(difference, other) &&
-                        (other.hop == difference.hop || other.cause == Cause::kTap || may_be_unseen(other)));
+                        (other.hop == difference.hop || other.cause == Cause::kTap || unseen_above));
   });
 }
 
@@ -207,8 +209,10 @@ bool Duties::casts_doubt(const Difference& difference) const {
   };
   // A copy that passes unlogged later looks like this one, let out late.
   const auto stands_in = [&](const Difference& other) {
+    const Nanos later_by = other.flight.time - difference.flight.time;
     return difference.missing && !other.missing && other.hop == difference.hop &&
-           other.cause == Cause::kTap && other.flight.contents == difference.flight.contents;
+           other.cause == Cause::kTap && other.flight.contents == difference.flight.contents &&
+           later_by >= 0 && later_by <= kLongestWait;
   };
   return !lawful(difference) || std::ranges::any_of(differences_, modifies) ||
          std::ranges::any_of(differences_, stands_in) || difference.cause != Cause::kDeed ||
