@@ -89,14 +89,4 @@ best few lengths, and the gate needs a word of state anyway to keep order.
 | Restamped, at 10,000 and 60,000 packets/s and in a flood | no clean block |
 | 28 chains at 4 to 5 ms of jitter, beside 0.2.0 at the same time | 89%, against 73% |
 
-## Not built: folding quiet chains
-
-A chain under 20 packets/s cannot carry a MAC, but a neighbour between the same tagger and exit can.
-
-- The tagger closes a guest's round when its host's closes, and keys the host's schedule with PRF(pair key, host's MAC, each guest's chain, log, round and MAC).
-  The host's round lists its guests. `Sender::begin` already takes any MAC.
-- The verifier needs an object for the pair, which gets each chain's MAC from its `MacReader` and gives one `SpellCarry` to all. It must keep the host's
-  timed runs until the guests' rounds have been dealt, and checkpoint the pair as one.
-- If a guest differs or is late, it substitutes the tagger's sums for that guest and reads the kept runs again. Two tries cost one more bit.
-- Reports must not stop or hasten a host because of a guest, or its holds would show the guest's tampering. Report only on the try that used the tagger's sums,
-  or leave hosts on their budget.
+Quiet chains, the blocked flood and the verdict delay are taken further in [folding.md](folding.md).

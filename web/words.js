@@ -96,7 +96,7 @@ const REASONS = {
   too_few_carriers: [
     'Too quiet to confirm',
     'The proof travels in the timing of the packets that follow, and too few followed.',
-    'Nothing. This is normal on a quiet chain and just before a pause. Steady traffic of 25 packets a second is enough.',
+    'Nothing. This is normal on a quiet chain and just before a pause. Steady traffic of 25 packets a second is enough, or a busier chain with the same entry and exit.',
   ],
   timing_noise: [
     'Timing was disturbed',

@@ -45,9 +45,9 @@ struct Mean {
 };
 
 struct Totals {
-  Mean by_packet, by_chain, busy, quiet_with_busy, quiet_alone, carried;
+  Mean by_packet, by_chain, busy, quiet_with_busy, quiet_alone, carried, held;
   Histogram call_delay, guest_delay, busy_delay;
-  uint64_t questions = 0;
+  uint64_t blocks = 0;
   uint64_t wrong = 0;
 };
 
@@ -103,7 +103,9 @@ void run_server(const Options& options, const std::vector<double>& rates, uint64
   const std::scoped_lock lock(mutex);
   for (const std::string& line : wrong) fmt::print(stderr, "wrong on server {}: {}\n", server, line);
   totals.wrong += wrong.size();
-  totals.questions += rig.verifier_stats().questions;
+  const tap::TapStats tagger = rig.tap(0).program<SimTap>()->tap().stats();
+  totals.held.add(tagger.delayed, tagger.packets);
+  totals.blocks += tagger.blocks;
   for (size_t chain = 0; chain < chains.size(); ++chain) {
     Mean& quiet = has_busy ? totals.quiet_with_busy : totals.quiet_alone;
     count_chain(rig.saved(chain), from, from + options.seconds * kSecond,
@@ -142,8 +144,8 @@ int run(const Options& options) {
       {"busy_delay_p99_ms", millis(totals.busy_delay, 0.99)},
       {"verdict_delay_50pps_p50_ms", millis(totals.call_delay, 0.5)},
       {"verdict_delay_50pps_p99_ms", millis(totals.call_delay, 0.99)},
-      {"questions_per_server_second",
-       static_cast<double>(totals.questions) / options.servers / (options.seconds + 2.0 * kMargin / kSecond)},
+      {"held_share", totals.held.value()},
+      {"blocks", totals.blocks},
       {"wrong_verdicts", totals.wrong}};
   fmt::print("{}\n", report.dump(options.json ? -1 : 2));
   return totals.wrong > 0 ? 1 : 0;

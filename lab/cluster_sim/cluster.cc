@@ -134,12 +134,19 @@ void Cluster::add_chain(uint32_t index) {
     return tap.spec.name();
   };
 
+  // Most quiet chains have the busy one's tagger and exit, so that it may carry their MACs.
+  const auto use_end = [&](Role::Role role, uint64_t& first) {
+    const uint64_t drawn = dice.next();
+    if (index == 0) first = drawn;
+    return use(role, settings.seed % 4 == 0 ? drawn : first);
+  };
+
   pb::ChainSpec& spec = chain.spec;
   spec.set_tenant(kTenant);
   spec.set_name(fmt::format("chain-{}", index));
   spec.set_vni(index + 1);
   spec.set_flows(settings.flows);
-  spec.set_tagger(use(Role::TAGGER, dice.next()));
+  spec.set_tagger(use_end(Role::TAGGER, first_tagger_));
   for (const lab::FunctionSettings& function : chain.path.layout().functions) {
     pb::FunctionSpec& added = *spec.add_functions();
     added.set_name(function.name);
@@ -147,7 +154,7 @@ void Cluster::add_chain(uint32_t index) {
     added.set_address(function.name + ":4789");
     added.set_may_drop(function.drop_share > 0);
   }
-  spec.set_exit(use(Role::EXIT, dice.next()));
+  spec.set_exit(use_end(Role::EXIT, first_exit_));
   spec.set_egress_address("egress:4789");
 }
 

@@ -62,6 +62,8 @@ class Cluster {
 
   std::deque<Node> nodes_;
   std::deque<Chain> chains_;
+  uint64_t first_tagger_ = 0;  // What the first chain drew.
+  uint64_t first_exit_ = 0;
   sim::World world_;
   uint32_t replicas_;
   raft::Limits limits_;

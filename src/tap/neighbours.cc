@@ -28,6 +28,8 @@ constexpr Nanos kHostGone = 700 * kMillisecond;   // Then its guests carry their
 constexpr Nanos kTrustedFor = 900 * kMillisecond;
 constexpr uint32_t kJammedCost = 4;  // Sent bits for each that is read.
 
+constexpr Nanos kBlockedFor = 3 * kSecond;  // After word that most of a round was.
+
 }  // namespace
 
 std::shared_ptr<Neighbourhoods::Neighbourhood> Neighbourhoods::find(const Key& key) {
@@ -61,10 +63,12 @@ bool Neighbour::has_host(Nanos time) const {
   return home_ && home_->host.chain != id_ && time < home_->host.due + kHostGone;
 }
 
-bool Neighbour::is_quiet(bool fitful) const { return fitful || usual_rate_ < kQuietRate; }
+bool Neighbour::is_quiet(Nanos time, bool fitful) const {
+  return fitful || usual_rate_ < kQuietRate || time < blocked_until_;
+}
 
 bool Neighbour::is_guest(Nanos time, bool fitful) const {
-  return is_quiet(fitful) && has_host(time) &&
+  return is_quiet(time, fitful) && has_host(time) &&
          (!home_->host.quiet || home_->host.rate >= kFasterToHost * rate_);
 }
 
@@ -96,7 +100,7 @@ void Neighbour::take_guests(Round& round, Nanos time, Nanos next_round_end) {
     const double fit = host.rate < kBestHostRate ? host.rate : kBestHostRate + 1 / host.rate;
     return std::tuple(time < host.trusted_until, !host.quiet, fit);
   };
-  const Neighbourhoods::Host self{id_, rate_, is_quiet(fitful_), trusted_until_, next_round_end};
+  const Neighbourhoods::Host self{id_, rate_, is_quiet(time, fitful_), trusted_until_, next_round_end};
   Neighbourhoods::Host& host = home_->host;
   const bool vacant = host.chain == id_ || time > host.due + kHostLate;
   if (rate_ < kLeastHostRate || !(vacant || rank(self) > rank(host))) return;
@@ -110,7 +114,9 @@ void Neighbour::take_guests(Round& round, Nanos time, Nanos next_round_end) {
 }
 
 void Neighbour::hear(const timing::Report& report, Nanos now) {
-  if (report.confirmed) {
+  if (report.mostly_blocked) {
+    blocked_until_ = now + kBlockedFor;
+  } else if (report.confirmed) {
     trusted_until_ = now + kTrustedFor;
   } else if (report.final || report.sent_bits > kJammedCost * report.read_bits) {
     trusted_until_ = kLongAgo;

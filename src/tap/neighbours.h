@@ -87,7 +87,7 @@ class Neighbour {
   void hear(const timing::Report& report, Nanos now);
 
  private:
-  bool is_quiet(bool fitful) const;
+  bool is_quiet(Nanos time, bool fitful) const;
   bool is_guest(Nanos time, bool fitful) const;
 
   Neighbourhoods& all_;
@@ -99,6 +99,7 @@ class Neighbour {
   double usual_rate_ = 0;  // and over some seconds.
   Nanos ended_ = kLongAgo;
   Nanos trusted_until_ = kLongAgo;
+  Nanos blocked_until_ = kLongAgo;  // It is quiet at the exit, however busy it is here.
 };
 
 }  // namespace cw::tap

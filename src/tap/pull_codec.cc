@@ -75,7 +75,8 @@ void write_report(Writer& out, const TimingReport& timing) {
   const timing::Report& report = timing.report;
   out.varint(timing.chain);
   out.varint(report.round);
-  out.varint(uint64_t{report.read_bits} << 2 | (report.final ? 2 : 0) | (report.confirmed ? 1 : 0));
+  out.varint(uint64_t{report.read_bits} << 3 | (report.mostly_blocked ? 4 : 0) | (report.final ? 2 : 0) |
+             (report.confirmed ? 1 : 0));
   out.varint(report.sent_bits);
   out.varint(report.delivered);
   out.varint(report.noise_us);
@@ -86,7 +87,8 @@ TimingReport read_report(Reader& in) {
   timing::Report& report = timing.report;
   report.round = in.varint();
   const uint64_t head = in.varint();
-  report.read_bits = head >> 2;
+  report.read_bits = head >> 3;
+  report.mostly_blocked = (head & 4) != 0;
   report.final = (head & 2) != 0;
   report.confirmed = (head & 1) != 0;
   report.sent_bits = in.varint();

@@ -54,7 +54,7 @@ void TaggedChain::release(Nanos now, std::vector<Ticket>& due) {
 }
 
 void TaggedChain::hear(const timing::Report& report, Nanos now) {
-  sender_.hear(report, now);
+  if (!report.mostly_blocked) sender_.hear(report, now);
   neighbour_.hear(report, now);
 }
 

@@ -43,6 +43,9 @@ struct Report {
   uint32_t delivered = 0;  // Packets that have reached the exit since the round, up to kMostDelivered.
   uint32_t noise_us = 0;   // The standard deviation of the path's delay; 0 if it is not yet known.
 
+  // If set it is of no MAC, and says that only a few of the round's many packets reached the exit.
+  bool mostly_blocked = false;
+
   bool operator==(const Report&) const = default;
 };
 

@@ -274,6 +274,7 @@ void Assembler::end_round(const Entry& entry) {
 
 ClosedBlock Assembler::close(Open&& block, const tap::Closed& closed, Nanos leaving_until) {
   macs_.add_block(block.home.flow, block.home.number, block.packets, block.sum);
+  if (block.packets != closed.packets || block.home.flow == ClosedBlock::kUnknownFlow) macs_.spoil_round();
   return {block.home,
           closed,
           {block.leaving_from, leaving_until, block.start},

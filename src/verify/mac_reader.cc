@@ -9,6 +9,12 @@ namespace {
 // Older ones tell a tagger nothing that it needs, and with capture files no one takes them.
 constexpr size_t kMostReports = 8;
 
+// A round is mostly blocked if so few of its packets get through, and under a quarter. A MAC is then slow,
+// and nearly all that are held for it are held in vain.
+constexpr uint32_t kFewDelivered = 150;                   // A second.
+constexpr uint32_t kPlentyDelivered = 2 * kFewDelivered;  // In a round.
+constexpr uint64_t kLeastFlood = 100;
+
 }  // namespace
 
 MacReader::MacReader(const pb::Chain& chain, FoldBoard* board) : keys_(chain), mac_bits_(chain.mac_bits()) {
@@ -18,12 +24,14 @@ MacReader::MacReader(const pb::Chain& chain, FoldBoard* board) : keys_(chain), m
 // A tagger that has begun a new log can answer nothing about the old.
 void MacReader::begin_log(LogId log) {
   for (; !carries_.empty(); carries_.pop()) {
-    carries_.front()->catch_up(*path_);
-    finish(*carries_.front());
+    carries_.front().carry->catch_up(*path_);
+    finish(carries_.front());
   }
   log_ = log;
   last_ = kLongAgo;
   mac_ = {};
+  spoiled_ = false;
+  passage_ = {};
   path_.reset();
   last_showed_ = false;
   legacy_.reset();
@@ -36,10 +44,25 @@ void MacReader::read(const tap::Manifest& manifest, uint32_t count, Nanos first,
     legacy_ = std::make_unique<LegacyLanes>(mac_bits_);
   if (legacy_) return legacy_->read(manifest, first, last, traces);
   if (count == 0) return;
+  note_passage(count, first, traces);
   const Nanos before = std::exchange(last_, last);
   if (carries_.empty()) return;
-  carries_.back()->read({before, first, count, manifest.arrivals ? &*manifest.arrivals : nullptr, traces});
-  if (carries_.front()->report().final) catch_up();
+  carries_.back().carry->read(
+      {before, first, count, manifest.arrivals ? &*manifest.arrivals : nullptr, traces});
+  if (carries_.front().carry->report().final) catch_up();
+}
+
+void MacReader::note_passage(uint32_t packets, Nanos first, std::span<const Trace> traces) {
+  passage_.first = std::min(passage_.first, first);
+  passage_.sent += packets;
+  passage_.delivered = count_delivered(traces, passage_.delivered, kPlentyDelivered);
+}
+
+void MacReader::report_passage(uint64_t round) {
+  const auto [first, sent, delivered] = std::exchange(passage_, {});
+  if (sent >= kLeastFlood && sent > 4 * uint64_t{delivered} &&
+      delivered * kSecond < kFewDelivered * (last_ - first))
+    add_report({.round = round, .mostly_blocked = true});
 }
 
 void MacReader::add_block(uint64_t flow, uint64_t number, uint32_t packets, uint64_t digest_sum) {
@@ -51,6 +74,8 @@ void MacReader::add_block(uint64_t flow, uint64_t number, uint32_t packets, uint
 std::shared_ptr<Carry> MacReader::end_round(const tap::Round& round, uint64_t run) {
   const timing::Mac mac = std::exchange(mac_, {}).finish(keys_);
   if (legacy_) return legacy_->end_round(mac, round.legacy_plan.value_or(timing::legacy::Plan()));
+  const bool spoiled = std::exchange(spoiled_, false);
+  report_passage(round.first_number);
   if (round.seat && desk_) return std::make_shared<GuestCarry>(*desk_, *round.seat, share_of(keys_, mac));
 
   if (!path_) path_ = std::make_unique<timing::PathModel>();
@@ -58,48 +83,53 @@ std::shared_ptr<Carry> MacReader::end_round(const tap::Round& round, uint64_t ru
       !round.guests.empty() && desk_
           ? std::make_shared<HostCarry>(*desk_, keys_, mac_bits_, log_, run, round, mac)
           : std::make_shared<SpellCarry>(mac, timing::round_bits(mac_bits_), round.first_number);
-  carries_.push(carry);
+  carries_.push({carry, spoiled});
   catch_up();
   return carry;
 }
 
 void MacReader::catch_up() {
   for (; !carries_.empty(); carries_.pop()) {
-    SpellCarry& carry = *carries_.front();
+    SpellCarry& carry = *carries_.front().carry;
     carry.catch_up(*path_);
     if (!carry.report().final && (carries_.size() == 1 || carry.awaited())) return;
-    finish(carry);
+    finish(carries_.front());
   }
 }
 
 std::optional<tap::Question> MacReader::take_question() {
-  return carries_.empty() ? std::nullopt : carries_.front()->take_question();
+  return carries_.empty() ? std::nullopt : carries_.front().carry->take_question();
 }
 
 void MacReader::answer(const tap::Evidence& evidence) {
-  if (!carries_.empty()) carries_.front()->answer(evidence);
+  if (!carries_.empty()) carries_.front().carry->answer(evidence);
 }
 
-void MacReader::finish(SpellCarry& carry) {
+void MacReader::finish(const Queued& queued) {
+  SpellCarry& carry = *queued.carry;
   // One MAC that showed nothing may have been the wrong one, and so have taught nonsense. If the one before
-  // showed nothing either, it is likelier that the path is not as it was thought to be.
+  // showed nothing either, it is likelier that the path is not as it was thought to be. A replay begins with
+  // MACs that are known to be wrong.
   const bool showed = carry.report().read_bits > 0;
-  if (!std::exchange(last_showed_, showed) || showed) *path_ = carry.path();
+  if ((showed || !queued.spoiled) && (!std::exchange(last_showed_, showed) || showed)) *path_ = carry.path();
   carry.finish();
   note_report(carry);
   warned_ = false;
 }
 
 void MacReader::note_report(const SpellCarry& carry) {
-  if (!carry.worth_reporting() || carry.report() == reported_) return;
+  if (carry.worth_reporting() && carry.report() != reported_) add_report(reported_ = carry.report());
+}
+
+void MacReader::add_report(const timing::Report& report) {
   if (feedback_.reports.size() == kMostReports) feedback_.reports.erase(feedback_.reports.begin());
-  feedback_.reports.push_back(reported_ = carry.report());
+  feedback_.reports.push_back(report);
 }
 
 Feedback MacReader::take_feedback() {
   if (!carries_.empty()) {
-    note_report(*carries_.front());
-    feedback_.urgent = carries_.front()->falls_short() && !std::exchange(warned_, true);
+    note_report(*carries_.front().carry);
+    feedback_.urgent = carries_.front().carry->falls_short() && !std::exchange(warned_, true);
   }
   return std::exchange(feedback_, {});
 }

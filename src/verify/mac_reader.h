@@ -34,6 +34,9 @@ class MacReader {
   // The count and the sum are of the packets that were found for the block.
   void add_block(uint64_t flow, uint64_t number, uint32_t packets, uint64_t digest_sum);
 
+  // Some block of the round was not found whole, so its MAC will be wrong.
+  void spoil_round() { spoiled_ = true; }
+
   // Begins the Carry of the round that ends with that run. Unless it is a guest's, that ends the one before.
   std::shared_ptr<Carry> end_round(const tap::Round& round, uint64_t run = 0);
 
@@ -47,11 +50,26 @@ class MacReader {
   Feedback take_feedback();
 
   void prefetch() const {
-    if (!carries_.empty()) prefetch_object(carries_.back().get());
+    if (!carries_.empty()) prefetch_object(carries_.back().carry.get());
   }
 
  private:
-  void finish(SpellCarry& carry);
+  struct Queued {
+    std::shared_ptr<SpellCarry> carry;
+    bool spoiled;
+  };
+
+  // The packets since the last round.
+  struct Passage {
+    Nanos first = kForever;
+    uint64_t sent = 0;
+    uint32_t delivered = 0;  // It stops counting once they are plenty.
+  };
+
+  void note_passage(uint32_t packets, Nanos first, std::span<const Trace> traces);
+  void report_passage(uint64_t round);
+  void add_report(const timing::Report& report);
+  void finish(const Queued& queued);
   void note_report(const SpellCarry& carry);
 
   timing::Keys keys_;
@@ -59,11 +77,13 @@ class MacReader {
   LogId log_ = 0;
   Nanos last_ = kLongAgo;  // When the last packet reached the tagger.
   timing::RoundMac mac_;
+  bool spoiled_ = false;
+  Passage passage_;
   std::optional<FoldBoard::Desk> desk_;
 
   // They are read in order, each with what the one before taught. There are several only while a host's
   // awaits an answer.
-  Fifo<std::shared_ptr<SpellCarry>> carries_;
+  Fifo<Queued> carries_;
   std::unique_ptr<timing::PathModel> path_;  // Null until a round ends.
   std::unique_ptr<LegacyLanes> legacy_;      // Null unless the manifest is an old one.
   Feedback feedback_;

@@ -15,6 +15,12 @@ bool is_real(const Trace& trace) { return !trace.is(Trace::kNothing); }
 
 }  // namespace
 
+uint32_t count_delivered(std::span<const Trace> traces, uint32_t so_far, uint32_t most) {
+  for (auto trace = traces.begin(); trace != traces.end() && so_far < most; ++trace)
+    so_far += is_real(*trace) && trace->delivered() ? 1 : 0;
+  return so_far;
+}
+
 void SpellCarry::read(const TimedRun& run) {
   if (report_.final) return;
   if (!reader_ || may_try_again()) keep(run);
@@ -52,9 +58,7 @@ void SpellCarry::catch_up(const timing::PathModel& path) {
 }
 
 void SpellCarry::read_now(const TimedRun& run) {
-  for (auto trace = run.traces.begin();
-       trace != run.traces.end() && report_.delivered < timing::Report::kMostDelivered; ++trace)
-    report_.delivered += is_real(*trace) && trace->delivered() ? 1 : 0;
+  report_.delivered = count_delivered(run.traces, report_.delivered, timing::Report::kMostDelivered);
   paused_ = run.arrivals == nullptr;
   if (paused_) return;
 

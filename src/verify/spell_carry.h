@@ -21,6 +21,9 @@ struct TimedRun {
   std::span<const Trace> traces;
 };
 
+// Adds those that reached the exit to a count, up to `most`.
+uint32_t count_delivered(std::span<const Trace> traces, uint32_t so_far, uint32_t most);
+
 // Reads one round's MAC from the spells for which the tagger's gate was closed.
 class SpellCarry : public Carry {
  public:

@@ -36,7 +36,7 @@ class Maker {
             list(position),
             list([&] { return question(); }),
             list([&] {
-              return TimingReport{word(), {number(), coin(), coin(), word(), word(), word(), word()}};
+              return TimingReport{word(), {number(), coin(), coin(), word(), word(), word(), word(), coin()}};
             })};
   }
 
@@ -59,7 +59,7 @@ class Maker {
   uint32_t word() { return number(); }
   Nanos time() { return Nanos(number() % (1ULL << 40)) * (coin() ? kMillisecond : kMicrosecond); }
   LogKey key() { return {word(), uint8_t(below(3)), Side(below(2))}; }
-  Question question() { return {key(), random_(), number(), word()}; }
+  Question question() { return {key(), random_(), number(), word(), coin()}; }
   timing::Arrivals arrivals(uint32_t packets) {
     timing::Arrivals arrivals{
         {uint8_t(below(13)), uint8_t(7 + below(57)), uint8_t(1 + below(7)), uint16_t(1 + below(9999))}};
@@ -84,6 +84,8 @@ class Maker {
     manifest.round = Round{number(), number(), {}, list([&] { return closed(word()); }), Nanos(random_())};
     if (coin()) manifest.round->pool = closed(0);
     manifest.round->unfinished = coin();
+    if (coin()) manifest.round->seat = word();
+    manifest.round->guests = list([&] { return word(); });
     return manifest;
   }
 

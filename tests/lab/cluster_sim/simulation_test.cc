@@ -25,8 +25,8 @@ TEST_P(Simulations, KeepEveryPromise) {
     EXPECT_THAT(report.violations, IsEmpty()) << "seed " << seed;
     for (const auto& [name, count] : report.counts) counts[name] += count;
   }
-  for (const char* name :
-       {"verdicts/clean", "verdicts/tampered", "freshness_claims", "faults/kill", "faults/pause"})
+  for (const char* name : {"verdicts/clean", "verdicts/tampered", "carried_by_neighbour", "freshness_claims",
+                           "faults/kill", "faults/pause"})
     EXPECT_GT(counts[name], 0) << name;
 }
 

@@ -114,6 +114,17 @@ TEST(Folding, WithNoHostQuietChainsAreUnverifiable) {
   EXPECT_THAT(server.blocks(kOtherGuest), all(Outcome::kUnverifiable, false));
 }
 
+// Under such jitter the packets that get through could not carry a MAC.
+TEST(Folding, AChainWhoseFloodIsBlockedIsAGuest) {
+  Server settings;
+  settings.guest.rate = 3000;
+  settings.guest.path = {.jitter = 2 * kMillisecond, .loss = 0, .firewall_drops = 0.99};
+  Folded server(settings);
+  server.end_after(6 * kSecond);
+  EXPECT_THAT(server.blocks(kGuest), all(Outcome::kClean, true));
+  EXPECT_THAT(server.blocks(kHost), all(Outcome::kClean, false));
+}
+
 class TamperedGuest : public testing::TestWithParam<Attack> {};
 
 // A host's rounds may keep step with the polls for a whole run, so its delays are compared over many.
