@@ -68,7 +68,7 @@ lab::SimPath::Settings draw_traffic(sim::Dice& dice, uint32_t index) {
 
 }  // namespace
 
-Cluster::Cluster(uint64_t seed)
+Cluster::Cluster(uint64_t seed, bool small_logs)
     : world_(seed),
       replicas_(world_.dice().chance(0.5) ? 3 : 5),
       groups_(world_.add("operator:1")),
@@ -85,7 +85,8 @@ Cluster::Cluster(uint64_t seed)
                .log_bytes = 8192};
   }
   if (dice.chance(0.5)) tap_sizes_.socket_datagrams = dice.between(5, 200);
-  if (dice.chance(0.2)) tap_sizes_.log_bytes = dice.between(20'000, 200'000);
+  if (dice.chance(small_logs ? 1 : 0.2))
+    tap_sizes_.log_bytes = small_logs ? dice.between(15'000, 60'000) : dice.between(20'000, 200'000);
 
   const auto add = [&](Role::Role role, int64_t count) {
     for (int number = 0; number < count; ++number) add_node(role, number);

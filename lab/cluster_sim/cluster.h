@@ -30,7 +30,7 @@ class Cluster {
     bool may_lose_a_function = false;
   };
 
-  explicit Cluster(uint64_t seed);
+  explicit Cluster(uint64_t seed, bool small_logs = false);
 
   sim::World& world() { return world_; }
   std::deque<Node>& nodes() { return nodes_; }

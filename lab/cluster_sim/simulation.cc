@@ -24,7 +24,7 @@ class Simulation {
  public:
   Simulation(uint64_t seed, const Options& options)
       : options_(options),
-        cluster_(seed),
+        cluster_(seed, options.small_logs),
         world_(cluster_.world()),
         writes_(world_.network(), report_),
         nemesis_(cluster_, report_) {
