@@ -49,9 +49,9 @@ version also left out the short runs that a pull cuts, and gave every packet ins
 
 ## What is left
 
-- There is no hard bound on memory. It follows the rate and the waits, until the backlog is given up.
+- Memory follows the rate and the waits, until the chain outgrows its tenant's share and its backlog is given up.
 - A chain that queues for seconds has millions of packets inside when a block ends, and `Copies` keeps an entry for each. That leads the
   profile of the slower runs. The run of 975 MB was not profiled.
 - Packets that a passive tap missed, that a function with `may_drop` kept, or that passed while the upper tap was blind still cost a record each.
-- A shed packet that turns up more than 3.25 s later, and after its wait, is told as injected. At its own hop a drop is listed too.
+- A shed packet that turns up more than 3.25 s later, and after its wait, is told as injected. A drop or a reroute is listed too.
 - A packet that is late in a flood, and whose copies overlap but are never in one run, may get out of step unseen. No test has shown it.

@@ -69,7 +69,8 @@ Result<int> run(const Arguments& arguments) {
     for (std::unique_lock lock(mutex); begun < arguments.seeds;) {
       const uint64_t seed = arguments.seed + begun++;
       lock.unlock();
-      const Report report = simulate(seed, {.list_verdicts = arguments.verbose, .small_logs = arguments.small_logs});
+      const Report report =
+          simulate(seed, {.list_verdicts = arguments.verbose, .small_logs = arguments.small_logs});
       lock.lock();
       print(seed, report, arguments.verbose);
       (void)std::fflush(stdout);
@@ -95,7 +96,8 @@ void add_simulate(CLI::App& app) {
   command.add_option("--threads", arguments->threads)->check(CLI::Range(1, 1024));
   command.add_flag("--verbose", arguments->verbose,
                    "Also print the nodes' logs, the faults and the verdicts");
-  command.add_flag("--small-logs", arguments->small_logs, "Give every tap logs that overrun in a few seconds");
+  command.add_flag("--small-logs", arguments->small_logs,
+                   "Give every tap logs that overrun in a few seconds");
   cli::on_run(command, [arguments] { return run(*arguments); });
 }
 

@@ -7,7 +7,7 @@ namespace cw::cluster_sim {
 struct Options {
   bool list_verdicts = false;
   bool lying_disks = false;  // A planted fault: syncs save nothing.
-  bool small_logs = false;  // Every tap's logs hold only a few seconds, and not just those of some seeds.
+  bool small_logs = false;   // Every tap's logs hold only a few seconds, and not just those of some seeds.
 };
 
 // Runs a whole cluster under traffic, tampering and faults, and checks the promises. A seed always gives the
