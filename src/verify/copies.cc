@@ -165,8 +165,8 @@ Copies::Window Copies::window(Digest digest, size_t point, Nanos from, Nanos to,
     for (const auto& groups : lists) {
       if (groups.empty()) continue;
       auto next = std::ranges::upper_bound(groups, std::min(last, now_), {}, &CopyGroup::first_sent);
-      while (next != groups.begin() && closes(**--next) >= first) {
-        CopyGroup& group = **next;
+      while (next != groups.begin() && closes(**std::prev(next)) >= first) {
+        CopyGroup& group = **--next;
         if (group.first_point > point || !fits(group)) continue;
         if (window.group == nullptr || group.exposed > window.group->exposed) window.group = &group;
         window.since = std::min(window.since, group.first_sent);

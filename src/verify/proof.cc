@@ -159,7 +159,7 @@ void Proof::share_blame(Ruling& ruling, const Missing& missing, const Excuses::S
 void Proof::refund(const Excuses::Sources& sources, Points skipped) {
   for (const auto& [budget, own_point] : sources) {
     const Points others = budget->blame.skipped_with & ~skipped;
-    for (uint8_t point = 1; point < evidence_.layout.points(); ++point) {
+    for (size_t point = 1; point < evidence_.layout.points(); ++point) {
       if ((others >> point & 1) == 0) continue;
       for (const Excuses::Source& other : excuses_.sources(point - 1, *budget->paid[Claim::kPassed])) {
         if ((other.budget->blame.skipped_with >> own_point & 1) == 0) continue;

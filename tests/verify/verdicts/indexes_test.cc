@@ -15,6 +15,7 @@ class LonePackets : public testing::Test {
   // One run, whose packets are inside the chain for 100 ms.
   void send(const std::vector<Digest>& digests, uint64_t block, Nanos time) {
     std::vector<Trace> traces;
+    traces.reserve(digests.size());
     for (const Digest digest : digests)
       traces.push_back(Trace{.digest = digest, .seen_stamp = Trace::stamp(time + 100 * kMillisecond)});
     ASSERT_TRUE(in_flight.begin_run({.first = time, .last = time}, traces));
