@@ -41,7 +41,7 @@ and told as a lapse. This is the design's real cost: a stall that an inline tagg
 | Change | Before | After |
 |---|---|---|
 | A thread that is writing counts as alive, for up to 20 ms | `lab/netns/speed.sh` lost 1,900 of 260,000 packets with 16 streams | No block was `tap_overflow`, in one run |
-| A standby thread on other CPUs | At 120,000 packets/s, 3 of 5 runs of 6 s lost 55 to 117 packets; coverage 97.0% to 100% | 2 of 6 lost 3 and 66; 99.6% to 100% |
+| A standby thread on other CPUs | At 120,000 packets/s, 3 of 5 runs of 6 s lost 55 to 117 packets; coverage 97.0% to 100% | 3 of 8 lost 3 to 66; 97.9% to 100%, and 99.7% on average |
 | A lease of 0.1 s on new spells | A spell 2.7 s into a pause was taken | Only one in its first 0.1 s |
 
 The samples are small. Timing each step showed that the long stalls were timers that fired late, which is why the standby helps; it cannot help a thread that stalls while it works.
@@ -84,9 +84,10 @@ Cut up, a window took longer to write back than TCP took to send the next, so th
 | Source to first link, median µs (78 untapped) | 97 to 117 | 532, 556 |
 
 - **The share held misses its 10%.** It is the same inline, so it comes from the plans and the path, and not from this design.
-- **The tagger takes 0.055 of a typical server's 0.07 cores,** which leaves too little. By count its wake-ups are about 350 a second, 50 of them to read the ring.
+- **The tagger takes 0.055 of a typical server's 0.07 cores,** which leaves too little. Its holding threads wake 290 times a second for 0.028 cores, the ring's reader 53 times for 0.008,
+  and the rest 17 times for 0.006.
 - **In trains it costs more than inline.** Its program runs twice over each train, and its thread does the next hop's kernel work for each part that it writes.
-- **The typical runs' half point of coverage is not traced.** It was mostly `timing_noise`. The later start of each MAC is a suspect.
+- **With the standby,** two more typical runs of 15 s had 100% coverage, held 12% and 10%, and lost nothing. The earlier half point, mostly `timing_noise`, was not traced.
 - **At 300,000 packets/s the lab's one source thread ran 70 to 100 ms late,** with the program's 0.32 cores on top of its own work, so there is no fair figure for a busy server.
 
 ## What went wrong
@@ -94,4 +95,4 @@ Cut up, a window took longer to write back than TCP took to send the next, so th
 - **Linux 6.1 reordered at `tx` points.** A released frame lay in its CPU's backlog while later ones passed on another. An empty frame now follows each release through that backlog, and the chain's
   packets keep going through the process until it is back.
 - **Linux 6.1 refused a size check** that 7.3 accepts. `make test-kernel` finds such things.
-- **A thread's first allocation took 4 ms,** in its first spell. It now allocates when it starts.
+- **Each run had one step of 4 ms** as the thread took in tickets, probably its first allocation. That went once it allocated at its start.
