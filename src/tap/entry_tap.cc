@@ -122,11 +122,13 @@ void EntryTap::handle(Side side, std::span<const Arrival> arrivals, Nanos now) {
   tagger_.tick(now);
 }
 
+// A packet that passed before its log began is left out, as are all of that time, and not given a later one.
 void EntryTap::log_watched(Side side, std::span<const Arrival> arrivals, Nanos now) {
-  for_each_packet<EntryChain>(
-      side, arrivals, [&](EntryChain& chain, const Arrival& arrival, const auto& packet) {
-        kernel_tagger_.depart(*chain.tagged, packet, loggable(std::max(arrival.time, chain.since)), now);
-      });
+  for_each_packet<EntryChain>(side, arrivals,
+                              [&](EntryChain& chain, const Arrival& arrival, const auto& packet) {
+                                if (arrival.time >= chain.since)
+                                  kernel_tagger_.depart(*chain.tagged, packet, loggable(arrival.time), now);
+                              });
 }
 
 void EntryTap::watched_through(Nanos through, Nanos now) {

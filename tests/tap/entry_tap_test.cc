@@ -157,6 +157,13 @@ TEST_F(KernelEntryTapTest, SendsNothingAndLogsTheTimesAtWhichPacketsCame) {
   EXPECT_EQ(outlet.sent, 0);
 }
 
+TEST_F(KernelEntryTapTest, LeavesOutWhatPassedBeforeItsLogBegan) {
+  chain.set_version(3);
+  ASSERT_TRUE(tap->set_chain(chain, now));
+  watch_for(kLag + 9 * kMillisecond);
+  EXPECT_EQ(pull_all().runs.at(0).count, 10);
+}
+
 TEST_F(KernelEntryTapTest, ListsCellsOnlyFromWhenItsGateHadTheSchedule) {
   while (outlet.schedule.plan.marks == 0) watch_for(kMillisecond);
   EXPECT_GT(outlet.schedule.from * kMicrosecond, now);

@@ -9,29 +9,19 @@
 
 using namespace cw::kernel;
 
-struct GatesMap {
-  CW_MAP_NUMBER(type, BPF_MAP_TYPE_ARRAY);
-  CW_MAP_NUMBER(map_flags, BPF_F_MMAPABLE);
-  CW_MAP_NUMBER(max_entries, kMaxSlots);
-  CW_MAP_NUMBER(key_size, sizeof(__u32));
-  CW_MAP_NUMBER(value_size, sizeof(SlotGate));
-};
+// An array that the process has in its memory too. Linux would refuse a template's name.
+#define CW_SHARED_ARRAY(Map, Value, count)    \
+  struct Map {                                \
+    CW_MAP_NUMBER(type, BPF_MAP_TYPE_ARRAY);  \
+    CW_MAP_NUMBER(map_flags, BPF_F_MMAPABLE); \
+    CW_MAP_NUMBER(max_entries, count);        \
+    CW_MAP_NUMBER(key_size, sizeof(__u32));   \
+    CW_MAP_NUMBER(value_size, sizeof(Value)); \
+  }
 
-struct TicketsMap {
-  CW_MAP_NUMBER(type, BPF_MAP_TYPE_ARRAY);
-  CW_MAP_NUMBER(map_flags, BPF_F_MMAPABLE);
-  CW_MAP_NUMBER(max_entries, kMaxHeld);
-  CW_MAP_NUMBER(key_size, sizeof(__u32));
-  CW_MAP_NUMBER(value_size, sizeof(Ticket));
-};
-
-struct HoldMap {
-  CW_MAP_NUMBER(type, BPF_MAP_TYPE_ARRAY);
-  CW_MAP_NUMBER(map_flags, BPF_F_MMAPABLE);
-  CW_MAP_NUMBER(max_entries, 1);
-  CW_MAP_NUMBER(key_size, sizeof(__u32));
-  CW_MAP_NUMBER(value_size, sizeof(HoldState));
-};
+CW_SHARED_ARRAY(GatesMap, SlotGate, kMaxSlots);
+CW_SHARED_ARRAY(TicketsMap, Ticket, kMaxHeld);
+CW_SHARED_ARRAY(HoldMap, HoldState, 1);
 
 struct BellMap {
   CW_MAP_NUMBER(type, BPF_MAP_TYPE_RINGBUF);
