@@ -1,10 +1,13 @@
 #!/usr/bin/env bash
 # Proves the permissions on real functions, with real clients: a masquerading nftables firewall, a program on
 # netfilter's queue, and a bridge with two instances.
-# Usage: lab/netns/real.sh [CHAINWITNESS]. Exits 77 if it may not make network namespaces.
+# Usage: lab/netns/real.sh [CHAINWITNESS [--handover]]. Exits 77 if it may not make network namespaces.
+# With --handover the chain's verifier is killed, and then drained, under the clients and again amid the tampering.
 set -euo pipefail
 # shellcheck source=lab/netns/common.sh
 source "$(dirname "$(realpath "$0")")/common.sh"
+
+handover=${2:-}
 
 forwarded() { inside "$1" cat /sys/class/net/chain/statistics/tx_packets; }
 witness_bytes() { inside taps curl -s "10.200.1.1:$1/metrics" | awk '/^chainwitness_sent_bytes_total.*pull/ { n += $2 } END { print n }'; }
@@ -12,12 +15,28 @@ witness_bytes() { inside taps curl -s "10.200.1.1:$1/metrics" | awk '/^chainwitn
 start_everything() {
   "$here/network.sh" real "$prefix"
   cat "$here/cluster.toml" "$here/real-functions.toml" >cluster.toml
+  [[ -z $handover ]] || sed -i 's/^role = "verifier"/&\ncount = 4/' cluster.toml
   start_ips_and_servers
   start_cluster
 }
 
+owner() { inside taps "$chainwitness" chain list --json --data-dir data | jq -rs '[.. | .verifier? // empty][0]'; }
+
+hand_over() {
+  [[ -n $handover ]] || return 0
+  local name
+  name=$(owner)
+  kill -KILL "$(pgrep --parent "$supervisor" --full "run $name ")"
+  sleep 2
+  inside taps "$chainwitness" node drain "$(owner)" --data-dir data
+  echo "killed $name; the chain is now on $(owner)"
+}
+
 other_clients() {
+  (sleep 2 && hand_over) &
+  local handing=$!
   fetch_and_be_refused
+  wait "$handing"
   inside client traceroute -n -q 1 -N 1 "$server" | tee traceroute.log
   inside firewall ping -nq -c 1 -W 1 169.254.9.9 >/dev/null || true # It asks its neighbours by ARP.
 }
@@ -45,6 +64,7 @@ check_tampering() {
     udp dport 6097 ip id set 7; }; }'
   for port in 6091 6092 6093 6094 6095 6096 6097; do
     send $port "hello $port"
+    if ((port == 6093)); then hand_over; fi
     sleep 0.6
   done
   inside edge ip link add name forged up type vxlan id 100 remote 10.200.1.1 dstport 4803
