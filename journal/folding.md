@@ -62,3 +62,36 @@ known to be miscounted now teach nothing. With 30,000 flows that took 47 such bl
 Running `tag` again on a stored case, and then verifying its stored exit capture, gives `timing_noise`. That is right: the exit capture has the old tagger's
 holds, and the new manifest describes others. Nine cases that had clean blocks have one exit frame for each tagged frame. With the new holds added to their times, all nine are clean again, but for
 each capture's last round. A tenth has added frames, which threw that script off for one round.
+
+`lab/netns/real.sh --handover` kills and then drains the verifier under real clients, through `nat`, `normalize` and `reject`, and again amid the tampering. Three runs
+had no false finding and no block of unknown contents, and found all eight tamperings. Of the packets that busy traffic followed, 99.99% were clean, as with no handover.
+
+## Verdict delay
+
+The slowest 1% of calls' verdicts are those of a block that stopped just before a round ended. It waits 0.5 s for the next round, and then for the polls.
+
+| Simulated, 60 servers, chains of up to 3,000 packets/s | p99 at 50 packets/s or more | Cost |
+|---|---|---|
+| As it was | 978 ms | |
+| A block has stopped after 50 ms, not 100 | 962 | None, but not worth a change |
+| That, and a late round's MAC sent in 0.15 s, not 0.3 | 958 | 4% more held |
+| That 50 ms, and extra polls for a block that has waited 800, 700 or 600 ms | 860, 839, 831 | 7%, 12%, 21% more polls |
+
+We had guessed that the MAC was the slow part. It is the polls: a round seems to need two, 240 ms apart, when a firewall has blocked one of its packets.
+A packet that a link loses costs 0.4 s more, and a chain of 100,000 packets/s loses one a second.
+
+## Each kind of traffic
+
+Live is `bench cluster` for 20 s with kernel taps, at real-time priority. Files are 20 s of made-up packets through `tag` and `verify`, less the last 2 s. No verdict was wrong.
+
+| Traffic | Live | Files |
+|---|---|---|
+| A flood, 90% blocked | 100%; 78% in a run whose taps lost packets | 100% |
+| The mix, 70% blocked | 100% | |
+| A flood with 50 packets/s through | 100% at 0.34 ms of jitter; see above | 95% and 100%; 100% if it is sudden |
+| By chain: 40 chains on 6 servers; 80 on 4 | 99.2 to 100%; 99.1 to 99.96% | |
+| The tunnel | 97% | 100% |
+| Paced; bulk | 100%; 100% | 100%; 100% |
+| Paths 3 ms apart | 100%; 94% in a run whose taps lost packets | 100% |
+| A nearly full link: short queue; shared | 100%; 100% | 100%; 100% |
+| 40 chains with their holds undone | no clean block | |
