@@ -7,6 +7,7 @@ name those faults last. For example:
 
     unshare -n sh -c 'ip link set lo up; lab/storms.py build/chainwitness stall ledger verifier server'
     unshare -n sh -c 'ip link set lo up; lab/storms.py build/chainwitness --servers 4 --chains 8 flood'
+    unshare -n sh -c 'ip link set lo up; lab/storms.py build/chainwitness --servers 5 --chains 40 swallowed'
 """
 
 import argparse
@@ -47,7 +48,7 @@ def port_of(server: int, role: str) -> int:
     return 10_000 + 20 * server + 4 * ROLES.index(role)
 
 
-def settings(servers: int, chains: int) -> str:
+def settings(servers: int, chains: int, memory_mib: int) -> str:
     """Chain N is tenant N mod 2's. The first two servers' chains share a verifier. A function is a loop.
 
     One more chain, of tenant 0 on server 0, has functions that return nothing.
@@ -58,6 +59,7 @@ def settings(servers: int, chains: int) -> str:
         for role in ROLES if server != 1 else ROLES[:-1]:
             text += f'[[node]]\nname = "{role}-{server}"\nrole = "{role}"\nport = {port_of(server, role)}\n'
             text += f'server = "s{max(server, 1)}"\n'
+            text += f"memory_mib = {memory_mib}\n" if role == "verifier" and memory_mib else ""
     dice = random.Random(1)
     for chain in range(chains + 1):
         home, tenant = (chain % servers, chain % 2) if chain < chains else (0, 0)
@@ -98,12 +100,12 @@ def connections_opened() -> int:
 
 
 class Cluster:
-    def __init__(self, program: str, folder: Path, servers: int, chains: int) -> None:
+    def __init__(self, program: str, folder: Path, servers: int, chains: int, memory_mib: int) -> None:
         self.program, self.folder, self.servers, self.chains = program, folder, servers, chains
         self.nodes: dict[str, subprocess.Popen[bytes]] = {}
         self.current_at: dict[int, float] = {}  # By chain: the moment up to which its reader is current.
         self.slowest: dict[int, float] = {}  # By chain: the longest from a block's end to its verdict.
-        (folder / "cluster.toml").write_text(settings(servers, chains))
+        (folder / "cluster.toml").write_text(settings(servers, chains, memory_mib))
         self.command("init", str(folder / "cluster.toml"))
 
     def command(self, *words: str) -> str:
@@ -238,10 +240,11 @@ def main() -> None:
     parser.add_argument("--servers", type=int, default=60)
     parser.add_argument("--chains", type=int, default=400)
     parser.add_argument("--rate", type=float, default=2, help="packets/s of each chain")
+    parser.add_argument("--memory-mib", type=int, default=0, help="of each verifier, if not its default")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder, socket.socket(type=socket.SOCK_DGRAM) as sink:
         sink.bind(("127.0.0.1", SINK_PORT))
-        cluster = Cluster(options.program, Path(folder), options.servers, options.chains)
+        cluster = Cluster(options.program, Path(folder), options.servers, options.chains, options.memory_mib)
         chains = list(range(options.chains))
         traffic = (chains, options.servers, options.rate, 1)
         multiprocessing.Process(target=send, args=traffic, daemon=True).start()
