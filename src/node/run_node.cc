@@ -20,6 +20,8 @@ namespace cw::node {
 namespace {
 
 constexpr Nanos kTapSilenceLimit = 10 * kSecond;
+// A third of an ordinary thread's weight, so that on a full machine pulls and light chains go first.
+constexpr int kSideThreadNiceness = 5;
 constexpr size_t kMostSideThreads = 8;  // More would wait for the thread that reads the taps.
 
 // Moves a result's value into `target`.
@@ -103,7 +105,7 @@ class Process {
   // Even one core gets two side threads, so that one tenant's long step holds up no other's.
   void start_verifier(Membership membership) {
     const size_t threads = std::clamp<size_t>(io::usable_cores(), 2, kMostSideThreads);
-    side_threads_.emplace(loop_, threads);
+    side_threads_.emplace(loop_, threads, kSideThreadNiceness);
     service_ = std::make_unique<VerifierNode>(
         *runtime_, std::move(membership),
         verify::SideThreads::Pool{threads, std::bind_front(&io::ThreadPool::run, &*side_threads_)},

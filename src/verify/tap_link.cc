@@ -9,9 +9,11 @@ constexpr Nanos kPullTimeout = 2 * kSecond;
 constexpr Nanos kErrorFades =
     kMillisecond / 4;  // With each answer, as times placed by a rougher clock get their verdicts.
 // In a pull, so that the tap's answer stays a few megabytes. Every tenant's news waits for it, so one tenant
-// gets only a few runs in full.
+// gets only a few runs in full, and fewer from a tap that is slow to give them.
 constexpr size_t kMostQuestions = 256;
+constexpr size_t kFewestRunsForATenant = 3;
 constexpr size_t kMostRunsForATenant = 24;
+constexpr Nanos kSlowAnswer = 20 * kMillisecond;  // Beyond the round trip.
 
 }  // namespace
 
@@ -19,7 +21,8 @@ TapLink::TapLink(Runtime& runtime, std::string address, OnAnswer on_answer)
     : runtime_(runtime),
       address_(std::move(address)),
       on_answer_(std::move(on_answer)),
-      session_(runtime.random()) {}
+      session_(runtime.random()),
+      runs_for_a_tenant_(kMostRunsForATenant) {}
 
 void TapLink::subscribe(Feed& feed) {
   feed.serial = ++feeds_made_;
@@ -83,7 +86,7 @@ tap::Pull TapLink::next_pull() {
   if (!knows_clock() || pull.sequence == 0) return pull;
 
   std::map<std::string, size_t> runs;
-  const auto may_ask = [&](const std::string& tenant) { return runs[tenant] < kMostRunsForATenant; };
+  const auto may_ask = [&](const std::string& tenant) { return runs[tenant] < runs_for_a_tenant_; };
   while (being_asked_.size() < kMostQuestions) {
     const auto next = questions_.pop_first(may_ask);
     if (!next) break;
@@ -142,6 +145,7 @@ void TapLink::receive(const tap::Pull& pull, Nanos asked_at, Result<std::string>
     return;
   }
 
+  if (pull.questions.size() >= kFewestRunsForATenant) pace_questions(last_heard_ - asked_at);
   if (answer->wall_offset) wall_offset_ = *answer->wall_offset - clock_.offset();
   for (const tap::Lapse& lapse : answer->lapses) lapses_.add(lapse, clock_.offset());
   const bool swept = !pull.questions_only && pull.only.empty();
@@ -157,6 +161,12 @@ void TapLink::receive(const tap::Pull& pull, Nanos asked_at, Result<std::string>
 
   busy_ = poll_due_ || !questions_.empty() || !being_asked_.empty();
   if (busy_) send();
+}
+
+void TapLink::pace_questions(Nanos took) {
+  const bool slow = took > 2 * clock_.error() + kSlowAnswer;
+  runs_for_a_tenant_ = std::clamp(slow ? runs_for_a_tenant_ / 2 : runs_for_a_tenant_ + 1, kFewestRunsForATenant,
+                                  kMostRunsForATenant);
 }
 
 // News may start a feed afresh, which keeps how far it had come. So progress counts only after it.

@@ -105,6 +105,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   tap::Pull next_pull();
   void choose_news(tap::Pull& pull);
   void receive(const tap::Pull& pull, Nanos asked_at, Result<std::string> bytes);
+  void pace_questions(Nanos took);
   void take_progress(tap::PullAnswer& answer, bool swept);
   void take_news(std::span<tap::News> all);
   void take_news(Feed& feed, tap::News& news);
@@ -128,6 +129,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   std::vector<Asked> being_asked_;           // Taken from there, and not yet answered.
 
   uint64_t session_ = 0;
+  size_t runs_for_a_tenant_;  // In full, in one pull.
   uint64_t sequence_ = 0;
   uint64_t sweeps_ = 1;  // Counts the answers that were for all chains.
   uint64_t boot_ = 0;
