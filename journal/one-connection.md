@@ -35,6 +35,9 @@ before. With both it is 1.6 s again (`faults --only verifier_pause,verifier_cut`
 | 1% of servers destroyed, until all chains have a verifier; with the leader too | 1.6; 5.7 s | 1.6; 4.1 s |
 | The leader's logic, on a machine at a load of 60 | 0.28 cores | 0.26 |
 
+With `--servers 26000 --chains 50000`, which the old limit on nodes refused, a replica had 5,296 connections and 7,053 at the worst. Repairs took
+2.1 and 4.2 s, no chain moved needlessly, and the leader's logic took 0.81 cores.
+
 Over real TLS, with 600 servers of six agents and the controller killed (`fleet init --agents-only`), the busiest ledger node had 1,073
 files before and 369 after. The agents shared six cores of a machine at a load of 75, so both runs moved hundreds of chains, and they
 took 10 and 20 s to join. A crowd now makes both ends of five local handshakes a server, so it needs more cores than it did.
@@ -71,7 +74,7 @@ An idle chain needs no word from its witnesses because a block begins at the tag
 the verifier's server. A packet that is injected and dropped again inside the chain would be told late, and dated until then, as a replay's
 strays already are.
 
-Today's leader needs 0.26 cores for its logic at 6,000 servers, so it would need over one at 24,000, against a target of 33%. The first four
+Today's leader needs 0.81 cores for its logic alone at 26,000 servers, against a target of 33% at 24,000. The first four
 rows remove all that grows with S from its thread.
 
 **Cells are the other way, and suit the reference placement badly.** A chain's witnesses are on servers drawn at random. With cells of 500, a

@@ -44,7 +44,8 @@ class ThreadPool {
  private:
   EventLoop& loop_;
   boost::asio::io_context jobs_;
-  boost::asio::executor_work_guard<boost::asio::io_context::executor_type> keep_running_{jobs_.get_executor()};
+  boost::asio::executor_work_guard<boost::asio::io_context::executor_type> keep_running_{
+      jobs_.get_executor()};
   std::vector<std::jthread> threads_;
 };
 

@@ -165,8 +165,8 @@ void TapLink::receive(const tap::Pull& pull, Nanos asked_at, Result<std::string>
 
 void TapLink::pace_questions(Nanos took) {
   const bool slow = took > 2 * clock_.error() + kSlowAnswer;
-  runs_for_a_tenant_ = std::clamp(slow ? runs_for_a_tenant_ / 2 : runs_for_a_tenant_ + 1, kFewestRunsForATenant,
-                                  kMostRunsForATenant);
+  runs_for_a_tenant_ = std::clamp(slow ? runs_for_a_tenant_ / 2 : runs_for_a_tenant_ + 1,
+                                  kFewestRunsForATenant, kMostRunsForATenant);
 }
 
 // News may start a feed afresh, which keeps how far it had come. So progress counts only after it.
