@@ -12,7 +12,7 @@ A MAC needs about 18 packets within 1.65 s, and three in eight of the chains wit
 
 A server has 6.7 chains, and each is busy with odds of a half. So a quiet chain has no busy neighbour with odds of 2% if servers have equal
 numbers, and 3.6% if chains are placed at random. Those are 0.8% and 1.3% of the chains with traffic, and they are 10 to 30% covered. That puts the
-ceiling at about 99.4% and 99.1%. We measured 99.6% (this seed has few such servers) and 99.1%, on 1,500 servers each.
+ceiling at about 99.4% and 99.1%. We measured 99.6% (this seed has few such servers) and 99.1%, on 1,500 servers each. Two more seeds of 500 equal servers gave 99.2% and 99.9%.
 
 Nothing in the timing code will raise it: all the quiet chains of such a server together have about 30 packets/s, mostly in bursts. Only placement can.
 
@@ -89,7 +89,7 @@ Live is `bench cluster` for 20 s with kernel taps, at real-time priority. Files 
 | A flood, 90% blocked | 100%; 78% in a run whose taps lost packets | 100% |
 | The mix, 70% blocked | 100% | |
 | A flood with 50 packets/s through | 100% at 0.34 ms of jitter; see above | 95% and 100%; 100% if it is sudden |
-| By chain: 40 chains on 6 servers; 80 on 4 | 99.2 to 100%; 99.1 to 99.96% | |
+| By chain: 40 chains on 6 servers; 80 on 4 | 99.2 to 100%; 99.1 to 99.96%. A run whose taps lost 220 packets had 96.9%. | |
 | The tunnel | 97% | 100% |
 | Paced; bulk | 100%; 100% | 100%; 100% |
 | Paths 3 ms apart | 100%; 94% in a run whose taps lost packets | 100% |
