@@ -27,6 +27,33 @@ void Outages::killed(const std::string& node, Nanos time) {
   const std::scoped_lock lock(mutex_);
   Spell& spell = spell_of(node, time);
   spell.dead_from = std::min(spell.dead_from, time);
+
+  // What it had not yet reported has died with it.
+  Reports& reports = reports_[node];
+  reports.excuses.push_back({reports.asked - kLongestTrip, time, UINT64_MAX});
+  reports.asked = time;
+  reports.lost = 0;
+}
+
+void Outages::reported(const std::string& tagger, uint64_t lost, Nanos asked) {
+  const std::scoped_lock lock(mutex_);
+  Reports& reports = reports_[tagger];
+  if (asked < reports.asked) return;  // The process that answered has been killed.
+  if (lost > reports.lost)
+    reports.excuses.push_back({reports.asked - kLongestStall, asked + kLongestStall, lost - reports.lost});
+  reports.asked = asked;
+  reports.lost = lost;
+}
+
+bool Outages::excuse_loss(const std::string& tagger, Nanos sent) {
+  Reports& reports = reports_[tagger];
+  const auto excuse = std::ranges::find_if(reports.excuses, [&](const Excuse& each) {
+    return each.packets > 0 && sent >= each.from && sent <= each.to;
+  });
+  if (excuse == reports.excuses.end())
+    return sent > reports.asked - kLongestTrip;  // Its report is still to come.
+  --excuse->packets;
+  return true;
 }
 
 void Outages::back(const std::string& node, Nanos time) {
@@ -62,8 +89,10 @@ void Outages::check(const Chain& chain, const PacketTruth& packet) {
                 : violation("traffic_stopped", "waited for its tagger to come back");
   }
 
-  // A loaded machine may pause a tagger unasked, and the lab cannot see that.
-  if (lost) ++tally_.checked["lost_in_running_taggers"];
+  if (!lost) return;
+  if (!excuse_loss(chain.taps.front(), packet.sent))
+    return violation("traffic_lost", "vanished in a running tagger, which reported no such loss");
+  ++tally_.checked["lost_in_running_taggers"];
 }
 
 // A packet that a function blocked did not reach the taps behind it, so its block shows nothing.

@@ -17,6 +17,9 @@ class Outages {
   // signal.
   static constexpr Nanos kStillHolding = 250 * kMillisecond;
 
+  // A tagger counts a loss once its stall is over.
+  static constexpr Nanos kLongestStall = 3 * kSecond;
+
   // A packet takes less than this to pass every tap, unless it waits for one.
   static constexpr Nanos kLongestTrip = 500 * kMillisecond;
 
@@ -27,6 +30,10 @@ class Outages {
   void paused(const std::string& node, Nanos time);
   void killed(const std::string& node, Nanos time);
   void back(const std::string& node, Nanos time);
+
+  // A tagger's count of the held packets that it has lost since it started, in answer to a question at
+  // `asked`. A loaded machine may stall a tagger unasked, so these excuse as many losses, and no more.
+  void reported(const std::string& tagger, uint64_t lost, Nanos asked);
 
   void see(uint32_t vni, const Truth& truth);
   void hear(uint32_t vni, const Verdict& verdict);
@@ -40,17 +47,32 @@ class Outages {
     Nanos to = kForever;
   };
 
+  // For packets that were sent between these times.
+  struct Excuse {
+    Nanos from = 0;
+    Nanos to = 0;
+    uint64_t packets = 0;
+  };
+
+  struct Reports {
+    Nanos asked = 0;  // For the last one.
+    uint64_t lost = 0;
+    std::vector<Excuse> excuses;
+  };
+
   struct Chain {
     std::string name;
     std::vector<std::string> taps;  // The tagger first.
   };
 
   Spell& spell_of(const std::string& node, Nanos time);
+  bool excuse_loss(const std::string& tagger, Nanos sent);
   void check(const Chain& chain, const PacketTruth& packet);
 
   mutable std::mutex mutex_;
   std::map<uint32_t, Chain> chains_;
   std::map<std::string, std::vector<Spell>> spells_;
+  std::map<std::string, Reports> reports_;
   Tally tally_;
 };
 

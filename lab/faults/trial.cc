@@ -3,6 +3,7 @@
 #include "base/verdict_text.h"
 #include "io/temp_folder.h"
 #include "lab/faults/drill.h"
+#include "lab/live/cost_meter.h"
 #include "lab/live/verdict_log.h"
 
 namespace cw::lab {
@@ -46,6 +47,7 @@ class Trial {
   void hear(const std::string& chain, const Heard& heard);
   void hear_probe(const std::string& chain, const Heard& heard);
   void brief_checkers(const std::stop_token& stop);
+  void ask_taggers(const std::stop_token& stop);
   void start_provokers();
   void play(Deck deck, uint64_t seed, Nanos until);
   bool stage(const FaultKind& kind, uint64_t seed, bool alone);
@@ -121,6 +123,18 @@ void Trial::brief_checkers(const std::stop_token& stop) {
   }
 }
 
+void Trial::ask_taggers(const std::stop_token& stop) {
+  constexpr const char* kLost = R"(chainwitness_tap_lost_total{cause="send_failed"})";
+  for (; !stop.stop_requested(); sleep_until(lab_now() + 2 * kBriefEvery)) {
+    for (const std::string& tagger : cluster_.all(node::Role::kTagger)) {
+      const Nanos asked = lab_now();
+      const std::map<std::string, double> metrics = read_metrics(*cluster_.settings().find(tagger));
+      if (metrics.contains(kLost))
+        cluster_.outages().reported(tagger, std::llround(metrics.at(kLost)), asked);
+    }
+  }
+}
+
 // They would set off alerts.
 void Trial::start_provokers() {
   if (options_.alerts) return;
@@ -172,6 +186,9 @@ Result<TrialResult> Trial::run(const std::vector<Deck>& decks) {
   experiment_.tell_truth(std::bind_front(&Outages::see, &cluster_.outages()));
   experiment_.start(schedule);
   const std::jthread briefer(std::bind_front(&Trial::brief_checkers, this));
+  std::jthread asker;
+  if (options_.shape.attach == Attach::kKernel)
+    asker = std::jthread(std::bind_front(&Trial::ask_taggers, this));
   start_provokers();
   for (const auto& probe : cluster_.probes())
     probe->start(std::bind_front(&Timeline::delivered, &timeline_, probe->spec().name()));

@@ -65,11 +65,22 @@ TEST_F(OutagesTest, AllowNoLossPastTheTagger) {
 TEST_F(OutagesTest, LetATaggerLoseOnlyWhatItMayHaveHeld) {
   stop("tagger", true);
   lose_in_tagger(kStopped - kMillisecond);
-  lose_in_tagger(kBack + kSecond);
-  EXPECT_EQ(outages_.tally().checked, (Counts{{"held_at_a_stop", 1}, {"lost_in_running_taggers", 1}}));
+  EXPECT_EQ(outages_.tally().checked, (Counts{{"held_at_a_stop", 1}}));
   EXPECT_EQ(violations(), Counts());
   lose_in_tagger(kMeanwhile);
   EXPECT_EQ(violations(), (Counts{{"traffic_lost", 1}}));
+}
+
+TEST_F(OutagesTest, LetARunningTaggerLoseOnlyWhatItReports) {
+  outages_.reported("tagger", 0, 10 * kSecond);
+  outages_.reported("tagger", 1, 11 * kSecond);
+  outages_.reported("tagger", 1, 30 * kSecond);
+  lose_in_tagger(20 * kSecond);
+  EXPECT_EQ(violations(), (Counts{{"traffic_lost", 1}}));
+  lose_in_tagger(10 * kSecond);
+  lose_in_tagger(10 * kSecond);
+  EXPECT_EQ(outages_.tally().checked, (Counts{{"lost_in_running_taggers", 1}}));
+  EXPECT_EQ(violations(), (Counts{{"traffic_lost", 2}}));
 }
 
 TEST_F(OutagesTest, LetOnlyHeldPacketsWaitForAPausedTagger) {

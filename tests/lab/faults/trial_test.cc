@@ -48,7 +48,7 @@ TEST(Trial, APacketLedAroundAPausedWitnessIsNoInjection) {
 TEST(Trial, TrafficOutlivesEveryProcessWithTapsInTheKernel) {
   if (const Status permitted = Network::kernel_permitted(); !permitted)
     GTEST_SKIP() << permitted.error().message;
-  TrialOptions options = light_run({"everything_kill"}, 3 * kSecond);
+  TrialOptions options = light_run({"everything_kill", "everything_pause"}, 7 * kSecond);
   options.shape.attach = Attach::kKernel;
   const TrialResult result = run(options);
   expect_right(result);
