@@ -6,6 +6,9 @@ namespace cw::lab {
 
 constexpr Nanos kFlowMemory = 60 * kSecond;
 
+// A tagger ends a connection's flow with the first round after 15 s of silence.
+constexpr Nanos kLongestSilence = 17 * kSecond;
+
 BlockOrder::Flow& BlockOrder::find(const Verdict& verdict) {
   const std::pair name(verdict.log, verdict.flow);
   if (verdict.flow < kFirstOwnFlow) return shared_[name];
@@ -24,9 +27,11 @@ Result<uint64_t> BlockOrder::add(const Verdict& verdict, const ConnectionIds& id
   const uint64_t expected = std::exchange(flow.next_block, verdict.block + 1);
   if (verdict.connection) flow.connection = ids.of(*verdict.connection);
   const bool is_gap = verdict.open_ended && verdict.reason == Reason::kTapBlind;
-  uint32_t& gaps = gaps_[verdict.log];
-  const bool may_skip = std::exchange(flow.gaps, gaps) < gaps && verdict.flow != kStrayFlow;
-  gaps += is_gap;
+  Gaps& gaps = gaps_[verdict.log];
+  const bool lived_in_gap = verdict.flow == kPoolFlow ||
+                            (verdict.flow >= kFirstOwnFlow && verdict.first_time <= gaps.until + kLongestSilence);
+  const bool may_skip = std::exchange(flow.gaps, gaps.count) < gaps.count && lived_in_gap;
+  if (is_gap) gaps = {gaps.count + 1, verdict.last_time};
   if (std::exchange(flow.ended, verdict.open_ended && !is_gap))
     return fail(Code::kInvalid, "its flow had been closed");
   if (may_skip ? verdict.block < expected : verdict.block != expected)

@@ -24,6 +24,10 @@ class BlockOrder {
     bool nameless = false;
     bool ended = false;
   };
+  struct Gaps {
+    uint32_t count = 0;
+    Nanos until = kLongAgo;
+  };
   using Flows = boost::unordered_flat_map<std::pair<LogId, uint64_t>, Flow>;
 
   Flow& find(const Verdict& verdict);
@@ -32,7 +36,7 @@ class BlockOrder {
   Flows shared_;
   Flows recent_;
   Flows older_;
-  boost::unordered_flat_map<LogId, uint32_t> gaps_;
+  boost::unordered_flat_map<LogId, Gaps> gaps_;
   Nanos recent_since_ = kLongAgo;
 };
 

@@ -421,6 +421,14 @@ TEST_F(CheckerTest, LetsFlowsGoOnAfterTheRecordOfAGapButSkipNothingMore) {
   EXPECT_THAT(check().violations, Contains(Key("block_order")));
 }
 
+TEST(BlockOrder, LetsOnlyAFlowThatMayHaveLivedInAGapSkipNumbers) {
+  BlockOrder order;
+  ASSERT_TRUE(order.add({.log = 1, .last_time = kStart, .reason = Reason::kTapBlind, .open_ended = true}));
+  EXPECT_TRUE(order.add({.log = 1, .flow = 5, .block = 3, .first_time = kStart + 10 * kSecond}));
+  EXPECT_FALSE(order.add({.log = 1, .flow = 6, .block = 3, .first_time = kStart + 20 * kSecond}));
+  EXPECT_FALSE(order.add({.log = 2, .flow = 5, .block = 3, .first_time = kStart}));
+}
+
 TEST_F(CheckerTest, LetsALapseExcuseADropOnlyWhenATapWasUnderStrain) {
   befall(250, Fate::kDropped, 2);
   verdict_of(250).outcome = Outcome::kUnverifiable;
