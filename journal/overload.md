@@ -72,10 +72,10 @@ shed. The other chains' packets wait several milliseconds meanwhile, so they kee
 may read `timing_noise`. Shares are by chain, so a tenant with many chains gets many. A flood of single datagrams costs
 nearly as much to read as to pass on, and can still fill the socket.
 
-### The guard made overload collapse
+### The guard made overload worse
 
 At 1.6 million packets/s coverage had fallen from 56% to 5.9%, with 13 of 16 million packets in `tap_overflow` blocks. We first blamed the taps'
-logs, and then the evidence that the verifier asks for. Neither was it. On four starved cores, at 200,000 and 280,000 packets/s, the taps lost 703,000 and
+logs, and then the evidence that the verifier asks for. The guard had a large part. On four starved cores, at 200,000 and 280,000 packets/s, the taps lost 703,000 and
 988,000 packets with the guard, and 50,000 and none with it switched off. Those are single runs at a load average of 70.
 
 The guard had been made quick for floods of small packets. Above 60% full it halved its share after any 2 ms without gain, and on a busy
@@ -97,6 +97,16 @@ the old guard. These are 10 s at each load in turn.
 | 1.1 | 21 | 10 | 51 | 26 |
 | 1.2 | 35 | 20 | 72 | 45 |
 | 1.5 | 62 | 44 | 94 | 79 |
+
+**This did not bring the coverage back.** On an idle 32-core VM at 1.6 million packets/s, three runs each, the taps lost 52 to 58% of packets before and 38 to 42% after.
+Timely coverage was 5.9 to 11.6% before and 1.7 to 6.1% after, and the median verdict took 1.7 to 2.4 s before and 2.5 to 3.2 s after. The later commit has other work too.
+
+Our reading, not yet tested, is that two loops remain. A witness pays by the message, and thinning a train of mixed chains saves no message, so a small excess takes a
+great loss. Every run then differs, so the tagger gives all its details, and the bytes beside a packet rise from 3 to 17. A witness could regroup by chain while it is behind.
+Or the tagger could be told to shed, since a packet that it never logs spoils no block.
+
+In four of those six runs a real loss on a link was told in a later block. It had taken a lapse's budget, each shed packet then took the next lapse's, and the last
+was left over. `tests/verify/verdicts/long_overload_test.cc` shows it in 2 s.
 
 [floods-in-the-verifier.md](floods-in-the-verifier.md) has what a flood costs the verifier.
 

@@ -28,8 +28,8 @@ Result<uint64_t> BlockOrder::add(const Verdict& verdict, const ConnectionIds& id
   if (verdict.connection) flow.connection = ids.of(*verdict.connection);
   const bool is_gap = verdict.open_ended && verdict.reason == Reason::kTapBlind;
   Gaps& gaps = gaps_[verdict.log];
-  const bool lived_in_gap = verdict.flow == kPoolFlow ||
-                            (verdict.flow >= kFirstOwnFlow && verdict.first_time <= gaps.until + kLongestSilence);
+  const bool lived_in_gap = verdict.flow == kPoolFlow || (verdict.flow >= kFirstOwnFlow &&
+                                                          verdict.first_time <= gaps.until + kLongestSilence);
   const bool may_skip = std::exchange(flow.gaps, gaps.count) < gaps.count && lived_in_gap;
   if (is_gap) gaps = {gaps.count + 1, verdict.last_time};
   if (std::exchange(flow.ended, verdict.open_ended && !is_gap))
