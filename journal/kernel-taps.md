@@ -23,8 +23,7 @@ All our figures are from a 32-core machine with 50 to 90 runnable threads. Cache
 | When to drain? | At each pull, and when the ring holds 1 MiB | There is no timer. A typical server's pulls come before the mark, so its packets wake nobody. |
 | Where did a loss lie? | Each record carries its slot's running count | The lapse then spans one gap of one chain's side, and reaches the witness before the next packet does. |
 | A flood of one chain | In the ring's second half, a slot may take only what it leaves free | A fixed share needs the number of flooders. This costs one counter. |
-| A loss at a function with permissions | Blindness, with no bound | One missed packet may come out as many pieces, or as two resets. An exact count would leave those over as `inject`. |
-| ARP on a plain interface | No tap of the chain logs it | A request is absorbed by the first function, and the last one's reaches the exit. Both were findings. The rule ignores the TTL, or a router could turn a packet into chatter. |
+| A loss at a function with permissions | With `reject` alone, twice the count on the way in, for two resets. Otherwise blindness. | See [below](#misses-at-a-function-that-changes-packets). |
 | Was the program always attached? | Netlink tells of changes, and each makes it check every hook | Asking at each pull would be two calls a hook, twelve times a second. |
 
 ### A function's drops
@@ -33,6 +32,22 @@ An inline witness knew that its function had been handed the packet. One that wa
 an absent packet stay, since they use the kernel's times and the time up to which the ring is read, and never the reader's clock. So a paused
 witness lists the same drops as one that keeps up. Two things changed. An absent packet is in doubt if that *chain* missed anything on the way out
 meanwhile. And a packet that leaves unseen after a miss on the way in no longer starts the dear search for a lacking permission.
+
+### Misses at a function that changes packets
+
+With `normalize`, one packet may be cut a byte at a time, or joined to logged ones. A true bound is 65,535 times the count, which bounds nothing.
+
+With `nat` it is one packet for one, so we expected the exact count to do. We tried it on the simulated path, at 2,000 packets/s for 12 s.
+
+| Translation | Misses at | Tampering | Runs with a wrong finding |
+|---|---|---|---|
+| None | All watchers, 0.1% and 1% | None, and 0.2% | 0 of 24 |
+| Addresses | The same | None | 0 of 12 |
+| Addresses | The NAT's witness, 0.1% and 1% | 0.2% | 21 of 24 |
+| Addresses | The other watchers, 0.1% and 1% | 0.2% | 0 of 12, and 4 of 12 |
+
+So the count is right, but findings are not. The likely cause is that a missed packet has no tie, and so is lost on one hop and new on the next. A tampered packet can take its excuse, and the finding
+then falls on another block. We did not trace it further, and kept blindness. A bound needs the verifier to join those two halves.
 
 ### Unfinished checksums
 
@@ -44,8 +59,36 @@ declaration. Instead, `bpf_csum_level` and `bpf_csum_update` succeed in differen
 ### Merged segments with one IP id
 
 GRO also merges TCP segments that all have one id, and says so only in a field that tc does not show. Counting their ids up would be a false `modify`.
-Leaving the id out of the digest would let every link change it. So the reader compares a merged frame's id with its connection's last. If the first that
-it sees has id 0, it cannot know, and counts the frame as unlogged. A sender that keeps some other id can still get a false `modify` on its first merged frame.
+Leaving the id out of the digest would let every link change it. So the reader compares a merged frame's id with that of its connection's last packet, merged or not.
+A handshake settles it. Where it cannot know, the frame counts as unlogged: the first that a restarted tap sees of a connection, or one whose id breaks the pattern.
+We first guessed "rising" unless the id was 0, to spare a look-up for each TCP packet. That was a false `modify` for any other fixed id.
+
+UDP is not settled. An unconnected socket gives id 0 both to single packets, which GRO may merge, and to each train, whose ids then rise. Its history tells nothing,
+and to call both unlogged would blind chains to the usual QUIC server. Linux merges UDP only when asked to.
+
+### Outer headers
+
+A link could readdress a VXLAN datagram, which was then logged as entering a function that never got it. That read as a policy drop, or as delivered.
+
+| Option | Why not |
+|---|---|
+| Put the outer headers in the envelope | Honest links route them, and steer by them. |
+| Learn them from the first packets | A link that is wrong from the start is never caught. |
+| Ask the kernel whether the address is its own | That fails at the host's end of a guest's link, and says nothing of the socket's address. |
+| Leave a misaddressed datagram out of the log | The receiver may take it after all, at another of its addresses. That would hide an injection. |
+
+So the point names its ends, and a datagram that differs is logged with another envelope. The change is made after the keyed hash, where a link cannot cancel it.
+The check is in the reader and not the program, so a train's records carry its headers. The same reading found two ways to be delivered and not logged, both closed:
+priority tags or IPv6 extensions before the UDP header, and a UDP length short of the packet's.
+
+### ARP on a plain interface
+
+Between routers, a request is absorbed by the first function, and the last one's reaches the exit. Both were findings, so at first no tap logged ARP, neighbour discovery or IGMP.
+That gave a link three things. It could send a bridged tenant false ARP answers and router advertisements. It could send anything at all under IGMP's protocol number. And it could give one router
+a false address for the next, which then discarded the frames as a "policy drop".
+
+To log all and match it in the verifier needs a new rule, "seen at any earlier point", since these frames are flooded and answered backwards. Instead, ARP is now logged unless the points name
+their routers' addresses. Then the one thing that a false answer can do, to misaddress frames, is a `modify`. The rest that is left out must be for a group, or short.
 
 ## What went wrong
 

@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "io/free_ports.h"
 #include "lab/live/placement.h"
+#include "lab/live/veths.h"
 #include "lab/live/wires.h"
 
 namespace cw::lab {
@@ -188,6 +189,15 @@ void Plan::set_points(pb::ChainSpec& spec, std::span<const size_t> servers,
                          Wire::is_at_far_end(stage) ? Point::Direction::kTx : Point::Direction::kRx,
                          port_of(stage)});
   };
+  // The same for a stage that a link sends to.
+  const auto behind_link = [&](size_t link) {
+    const std::string from =
+        link == 0 ? Wire::of(servers[0], 0).switch_address()
+                  : stage_address(servers[link == functions ? 0 : link], link_stage(link)).host;
+    const Stage stage = function_stage(link);
+    return fmt::format("{} from {} to {} mac {}", before(stage), from,
+                       stage_address(servers[link + 1], stage).host, kVethMac);
+  };
   const auto set = [](auto& points, std::string point) {
     points.Clear();
     points.Add(std::move(point));
@@ -199,10 +209,10 @@ void Plan::set_points(pb::ChainSpec& spec, std::span<const size_t> servers,
         format_point({Wire{servers[0]}.device(), Point::Direction::kRx, port_of(0)}));
   }
   for (size_t i = 0; i < functions; ++i) {
-    set(*spec.mutable_functions(i)->mutable_enters(), before(function_stage(i)));
+    set(*spec.mutable_functions(i)->mutable_enters(), behind_link(i));
     set(*spec.mutable_functions(i)->mutable_leaves(), before(link_stage(i + 1)));
   }
-  set(*spec.mutable_exit_at(), before(sink_stage(functions)));
+  set(*spec.mutable_exit_at(), behind_link(functions));
 }
 
 std::vector<std::string> Plan::gateway_urls() const {

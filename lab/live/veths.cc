@@ -8,9 +8,6 @@
 namespace cw::lab {
 namespace {
 
-// Both ends have it, so they need no ARP.
-constexpr const char* kMac = "02:00:00:00:00:01";
-
 bool all_devices_run() {
   ifaddrs* first = nullptr;
   if (getifaddrs(&first) != 0) return false;
@@ -47,7 +44,7 @@ Result<Veths> Veths::lay(std::span<const Veth> veths) {
   std::string far_commands;
   for (const auto& [device, near_address, far_address] : veths) {
     constexpr const char* kRaise = "address add {1}/31 dev {0}\nlink set {0} arp off up\n";
-    const std::string end = fmt::format("name {} address {} mtu {}", device, kMac, kVethMtu);
+    const std::string end = fmt::format("name {} address {} mtu {}", device, kVethMac, kVethMtu);
     near_commands += fmt::format("link add {0} type veth peer {0} netns {1}\n", end, far->path());
     near_commands += fmt::format(kRaise, device, near_address);
     far_commands += fmt::format(kRaise, device, far_address);

@@ -7,6 +7,9 @@ namespace cw::lab {
 // Room for a capture's jumbo frames.
 inline constexpr int kVethMtu = 65'000;
 
+// Both ends have it, so they need no ARP.
+inline constexpr const char* kVethMac = "02:00:00:00:00:01";
+
 // A pair of devices of one name. Their addresses share a /31.
 struct Veth {
   std::string device;

@@ -119,7 +119,12 @@ check_tampering() {
   inside taps nft -f "$here/watched-tamper.nft"
   inside router2 nft 'table ip tamper { chain forward { type filter hook forward priority 1;
     udp dport 6094 drop; udp dport 6095 @th,64,8 set 0x21; }; }'
-  for port in 6091 6092 6093 6094 6095; do
+  # As if the switch had answered the firewall's ARP request with an address that the IPS does not have.
+  inside taps bridge fdb add 02:00:00:00:01:09 dev to-ips master static
+  inside firewall ip neighbour add 10.200.1.9 lladdr 02:00:00:00:01:09 dev to-taps
+  inside firewall ip route add default via 10.200.1.9 table 9
+  inside firewall ip rule add ipproto udp dport 6096 table 9
+  for port in 6091 6092 6093 6094 6095 6096; do
     await "the verdict on port $port" provoke $port
   done
   inside taps ip address add "$client" dev lo
@@ -131,6 +136,7 @@ check_tampering() {
   expect "a way around" "$(found 6093)" "reroute router"
   expect "a drop in a router" "$(found 6094)" "drop router"
   expect "a payload byte, in a router" "$(found 6095)" "modify router"
+  expect "a false answer to ARP" "$(found 6096)" "modify firewall>ips"
   expect "a forged packet" "$(found 6098)" "inject router>exit"
 }
 

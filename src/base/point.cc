@@ -1,13 +1,15 @@
 #include "base/point.h"
 
-#include <algorithm>
+#include <fmt/ranges.h>
 
-#include "base/text.h"
+#include <algorithm>
 
 namespace cw {
 namespace {
 
 constexpr size_t kLongestName = 15;
+constexpr size_t kMostWords = 256;
+constexpr uint16_t kLastVlan = 4094;
 
 // As Linux has it.
 bool is_interface_name(std::string_view name) {
@@ -15,9 +17,7 @@ bool is_interface_name(std::string_view name) {
   return !name.empty() && name != "." && name != ".." && std::ranges::none_of(name, is_barred);
 }
 
-}  // namespace
-
-Result<Point> parse_point(std::string_view text) {
+Result<Point> parse_place(std::string_view text) {
   const std::vector<std::string_view> parts = split(text, ':');
   const Result<uint16_t> port = parts.size() == 3 ? parse_port(parts[2]) : Result<uint16_t>(0);
   if (parts.size() < 2 || parts.size() > 3 || !is_interface_name(parts[0]) ||
@@ -33,9 +33,63 @@ Result<Point> parse_point(std::string_view text) {
                *port};
 }
 
+Result<MacAddress> parse_mac(std::string_view text) {
+  const std::vector<std::string_view> pairs = split(text, ':');
+  const Result<std::string> bytes = parse_hex(fmt::format("{}", fmt::join(pairs, "")));
+  MacAddress mac{};
+  if (!bytes || bytes->size() != mac.size() || pairs.size() != mac.size())
+    return fail(Code::kInvalid, "\"{}\" is not an Ethernet address like 02:00:00:00:00:05", text);
+  std::ranges::copy(*bytes, mac.begin());
+  return mac;
+}
+
+template <typename Value>
+Status append(Result<Value> value, std::vector<Value>& list) {
+  if (!value) return value.error();
+  list.push_back(*value);
+  return {};
+}
+
+Status add_end(std::string_view word, std::string_view value, Point& point) {
+  Ends& ends = point.ends;
+  if (word == "mac") return append(parse_mac(value), ends.macs);
+  if (point.port == 0) return fail(Code::kInvalid, "a plain point takes only mac, not \"{}\"", word);
+  if (word == "from") return append(parse_ip(value), ends.from);
+  if (word == "to") return append(parse_ip(value), ends.to);
+  if (word == "checksum" && value == "optional") {
+    ends.zero_checksum = true;
+    return {};
+  }
+  if (const Result<uint16_t> vlan = parse_port(value); word == "vlan" && vlan && *vlan <= kLastVlan) {
+    ends.vlan = *vlan;
+    return {};
+  }
+  return fail(Code::kInvalid,
+              "\"{} {}\" is none of from IP, to IP, mac ADDRESS, vlan ID and checksum optional", word, value);
+}
+
+}  // namespace
+
+Result<Point> parse_point(std::string_view text) {
+  std::vector<std::string_view> words = split(text, ' ');
+  std::erase(words, "");
+  if (words.size() > kMostWords) return fail(Code::kLimit, "a point has at most {} words", kMostWords);
+  Result<Point> point = parse_place(words.empty() ? text : words[0]);
+  for (size_t at = 1; point && at < words.size(); at += 2) {
+    const Status added = add_end(words[at], at + 1 < words.size() ? words[at + 1] : "", *point);
+    if (!added) return fail(Code::kInvalid, "\"{}\": {}", text, added.error().message);
+  }
+  return point;
+}
+
 std::string format_point(const Point& point) {
-  const std::string plain = point.interface + (point.direction == Point::Direction::kRx ? ":rx" : ":tx");
-  return point.port == 0 ? plain : fmt::format("{}:{}", plain, point.port);
+  std::string text = point.interface + (point.direction == Point::Direction::kRx ? ":rx" : ":tx");
+  if (point.port != 0) text += fmt::format(":{}", point.port);
+  for (const IpAddress& address : point.ends.from) text += " from " + format_ip(address);
+  for (const IpAddress& address : point.ends.to) text += " to " + format_ip(address);
+  for (const MacAddress& mac : point.ends.macs) text += fmt::format(" mac {:02x}", fmt::join(mac, ":"));
+  if (point.ends.vlan != 0) text += fmt::format(" vlan {}", point.ends.vlan);
+  return point.ends.zero_checksum ? text + " checksum optional" : text;
 }
 
 }  // namespace cw

@@ -1,12 +1,24 @@
 #pragma once
 
-#include <compare>
 #include <string>
 
-#include "base/result.h"
+#include "base/text.h"
 #include "chain.pb.h"
 
 namespace cw {
+
+using MacAddress = std::array<uint8_t, 6>;
+
+// How a frame must be addressed for whoever is behind a point to take it. A plain point has only `macs`.
+struct Ends {
+  std::vector<IpAddress> from;
+  std::vector<IpAddress> to;
+  std::vector<MacAddress> macs;  // With none, a VXLAN point's is that of its own interface.
+  uint16_t vlan = 0;
+  bool zero_checksum = false;  // The receiver takes UDP over IPv6 without a checksum.
+
+  bool operator==(const Ends&) const = default;
+};
 
 // Where a tap in the kernel sees a chain's packets.
 struct Point {
@@ -15,11 +27,10 @@ struct Point {
   std::string interface;  // In the tap's own network namespace.
   Direction direction = Direction::kRx;
   uint16_t port = 0;  // The packets are VXLAN to this UDP port. With 0, every Ethernet frame is the chain's.
-
-  auto operator<=>(const Point&) const = default;
+  Ends ends;
 };
 
-// "fw0:tx", or "eth0:rx:4789".
+// "fw0:tx", "fw0:tx mac 02:00:00:00:00:05", "eth0:rx:4789" or "eth0:rx:4789 from 10.0.0.4 to 10.0.0.5".
 Result<Point> parse_point(std::string_view text);
 std::string format_point(const Point& point);
 
@@ -28,6 +39,9 @@ inline bool overlap(const Point& a, const Point& b) {
   return a.interface == b.interface && a.direction == b.direction &&
          (a.port == b.port || a.port == 0 || b.port == 0);
 }
+
+// Whether what is behind the point finds its neighbours by ARP or neighbour discovery, across the links.
+inline bool leads_to_router(const Point& point) { return point.port == 0 && !point.ends.macs.empty(); }
 
 // Whether the tap watches this chain from the kernel, and forwards nothing.
 inline bool in_kernel(const pb::Tap& tap) { return !tap.points().empty(); }

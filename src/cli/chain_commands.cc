@@ -130,7 +130,8 @@ void add_add(CLI::App& command) {
       ->check(utf8());
   add_list_option(command, "--tagger-at", spec.mutable_tagger_at(),
                   "A point such as eth0:rx:4789, which puts the tagger in the kernel");
-  add_list_option(command, "--exit-at", spec.mutable_exit_at(), "The same for the exit");
+  add_list_option(command, "--exit-at", spec.mutable_exit_at(),
+                  "The same for the exit, as \"eth0:rx:4789 from 10.0.0.4 to 10.0.0.5\"");
   command.add_option("--enters", flags->enters, "NAME=POINT where packets enter a function, as fw=fw0:tx")
       ->allow_extra_args(false)
       ->check(utf8());

@@ -40,7 +40,7 @@ Status first_failure(std::initializer_list<Status> checks) {
 using Texts = google::protobuf::RepeatedPtrField<std::string>;
 
 // A packet must not be at two of one tap's points at once. `seen` has the tap's others.
-Status check_points(std::string_view what, const Texts& texts, std::set<Point>& seen) {
+Status check_points(std::string_view what, const Texts& texts, std::vector<Point>& seen) {
   if (texts.size() > kMaxPoints) return fail(Code::kLimit, "{} has over {} points", what, kMaxPoints);
   for (const std::string& text : texts) {
     const Result<Point> point = parse_point(text);
@@ -48,13 +48,13 @@ Status check_points(std::string_view what, const Texts& texts, std::set<Point>& 
     const auto other = std::ranges::find_if(seen, [&](const Point& each) { return overlap(each, *point); });
     if (other != seen.end())
       return fail(Code::kInvalid, "{}: \"{}\" has the packets of \"{}\"", what, text, format_point(*other));
-    seen.insert(*point);
+    seen.push_back(*point);
   }
   return {};
 }
 
 Status check_points(std::string_view what, const Texts& texts) {
-  std::set<Point> seen;
+  std::vector<Point> seen;
   return check_points(what, texts, seen);
 }
 
@@ -77,9 +77,44 @@ Status check_witness_points(const pb::FunctionSpec& function) {
                 "leaves, and give no instances",
                 name);
   }
-  std::set<Point> seen;
+  std::vector<Point> seen;
   return first_failure({check_points(fmt::format("enters of function '{}'", name), function.enters(), seen),
                         check_points(fmt::format("leaves of function '{}'", name), function.leaves(), seen)});
+}
+
+// Where a link hands packets over, it could address them so that nobody takes them. The points are well
+// formed.
+Status check_ends(const pb::ChainSpec& chain) {
+  std::vector<const Texts*> arrivals{&chain.exit_at()};
+  std::vector<std::string> departures(chain.tagger_at().begin(), chain.tagger_at().end());
+  for (const pb::FunctionSpec& function : chain.functions()) {
+    arrivals.push_back(&function.enters());
+    std::ranges::copy(function.leaves(), std::back_inserter(departures));
+  }
+  for (const std::string& text : departures) {
+    if (parse_point(text)->ends != Ends())
+      return fail(Code::kInvalid, "\"{}\": only the points of enters and exit_at take addresses", text);
+  }
+
+  std::set<bool> routed;
+  for (const Texts* texts : arrivals) {
+    if (texts->empty()) routed.insert(false);
+    for (const std::string& text : *texts) {
+      const Point point = *parse_point(text);
+      const bool lacks_mac = point.ends.macs.empty() && point.direction == Point::Direction::kTx;
+      if (point.port != 0 && (point.ends.from.empty() || point.ends.to.empty() || lacks_mac)) {
+        return fail(Code::kInvalid,
+                    "\"{}\" must say how its datagrams are addressed, like \"eth0:rx:4789 from 10.0.0.4 to "
+                    "10.0.0.5\", and with tx also \"mac 02:00:00:00:00:05\"",
+                    text);
+      }
+      routed.insert(leads_to_router(point));
+    }
+  }
+  if (routed.size() == 1) return {};
+  return fail(
+      Code::kInvalid,
+      "if one plain point has a mac, then exit_at and every function's enters need plain points with one");
 }
 
 // An inline tap sends each packet on, so it must be told where. One in the kernel needs no address.
@@ -217,7 +252,7 @@ Status check_chain(const pb::ChainSpec& chain) {
       !named) {
     return named;
   }
-  const Status checked = first_failure({
+  Status checked = first_failure({
       check_bounds("vni", true, chain.vni(), {.least = 1, .most = kMaxVni}),
       check_name("tagger", chain.tagger()),
       check_name("exit", chain.exit()),
@@ -231,6 +266,7 @@ Status check_chain(const pb::ChainSpec& chain) {
       check_functions(chain),
       check_ways(chain),
   });
+  if (checked) checked = check_ends(chain);
   return checked ? checked : about_chain(chain, checked.error());
 }
 

@@ -20,56 +20,87 @@ bool fills(const Parsed& packet, Bytes bytes) {
   return packet.connection.family != 0 && !packet.cut && end_of(packet.body) == end_of(bytes);
 }
 
+bool has_right_ip_checksum(const Parsed& outer) {
+  return outer.connection.family != 4 ||
+         packet::fold(packet::sum_words(outer.body.first(outer.transport))) == packet::kRightSum;
+}
+
 // As IP and UDP will check it. Only a card's word, or the sender's own host's, spares the checksum.
 bool is_sound(const Parsed& outer, const Record& record) {
   const Bytes udp = outer.body.subspan(outer.transport);
   if (outer.connection.proto != packet::kUdp || outer.cut || udp.size() < packet::kUdpSize + kVxlanSize)
     return false;
-  if (outer.connection.family == 4 &&
-      packet::fold(packet::sum_words(outer.body.first(outer.transport))) != packet::kRightSum) {
-    return false;
-  }
+  if (!has_right_ip_checksum(outer)) return false;
   if (record.segment_size != 0) return true;
-  if (packet::load_be16(&udp[4]) != udp.size()) return false;
+  const size_t length = packet::load_be16(&udp[4]);
+  if (length != udp.size()) return length < udp.size();  // UDP cuts it short, and may then take it.
   return (record.flags & (Record::kUnfinished | Record::kChecked)) != 0 ||
          packet::load<uint16_t>(&udp[6]) == 0 ||
          packet::fold(packet::sum_words(udp) + packet::sum_pseudo_header(outer)) == packet::kRightSum;
 }
 
+// IP cuts a train off where its header says, and refuses one whose headers disagree.
+bool is_sound(const Parsed& outer, const TrainHead& head) {
+  if (outer.connection.proto != packet::kUdp || outer.fragment ||
+      outer.payload != outer.transport + packet::kUdpSize)
+    return false;
+  const bool ipv4 = outer.connection.family == 4;
+  const size_t size =
+      ipv4 ? packet::load_be16(&outer.body[2]) : packet::kIpv6Size + packet::load_be16(&outer.body[4]);
+  return has_right_ip_checksum(outer) &&
+         outer.transport + packet::load_be16(&outer.body[outer.transport + 4]) == size &&
+         packet::kEthernetSize + size >= head.end && packet::kEthernetSize + size <= head.frame_size;
+}
+
+void read_train(const Record& record, const Ends& ends, const TrainHead& head, Bytes datagrams, Nanos time,
+                std::vector<tap::Arrival>& out) {
+  assert(record.segment_size > 0);
+  const Parsed outer = packet::parse(head.bytes);
+  const bool checked = !ends.to.empty();
+  const bool astray =
+      checked && !(is_sound(outer, head) && reaches_by_tunnel(ends, record, head.bytes, outer));
+  while (!datagrams.empty()) {
+    const Bytes datagram = datagrams.first(std::min<size_t>(record.segment_size, datagrams.size()));
+    out.push_back({datagram, time, astray || (checked && is_dropped_for_congestion(outer, datagram))});
+    datagrams = datagrams.subspan(datagram.size());
+  }
+}
+
 }  // namespace
 
-Frames::Outcome Frames::read(const Record& record, Nanos time, std::vector<tap::Arrival>& out) {
-  const Bytes whole(reinterpret_cast<const uint8_t*>(&record), sizeof record + record.size);
+Frames::Outcome Frames::read(Bytes room, const Ends& ends, Nanos time, std::vector<tap::Arrival>& out) {
+  const Record& record = *reinterpret_cast<const Record*>(room.data());
+  const Bytes bytes = room.subspan(sizeof record, record.size);
   if (record.form == Record::kPlain) {
-    return read_datagram(record, {with_vlan_tag(record, whole.subspan(offsetof(Record, vxlan))), time},
+    const Bytes datagram = room.subspan(offsetof(Record, vxlan), kVxlanSize + record.size);
+    return read_datagram(record, {with_vlan_tag(record, datagram), time, !reaches_plainly(ends, bytes)},
                          (record.flags & Record::kUnfinished) != 0, out);
   }
-  Bytes bytes = whole.subspan(sizeof record);
-  if (record.form == Record::kTunnel) return read_tunnel(record, bytes, time, out);
-  assert(record.segment_size > 0);
-  for (; bytes.size() > record.segment_size; bytes = bytes.subspan(record.segment_size))
-    out.push_back({bytes.first(record.segment_size), time});
-  out.push_back({bytes, time});
+  if (record.form == Record::kTunnel) return read_tunnel(record, ends, bytes, time, out);
+  read_train(record, ends, packet::load<TrainHead>(room.last<sizeof(TrainHead)>().data()), bytes, time, out);
   return Outcome::kRead;
 }
 
-Frames::Outcome Frames::read_tunnel(const Record& record, Bytes frame, Nanos time,
+Frames::Outcome Frames::read_tunnel(const Record& record, const Ends& ends, Bytes frame, Nanos time,
                                     std::vector<tap::Arrival>& out) {
   const Parsed outer = packet::parse(frame);
   if (!is_sound(outer, record)) return record.segment_size == 0 ? Outcome::kDamaged : Outcome::kUnreadable;
   // A card finishes one checksum. If that is the tunnel's, the frame inside is as it will stay.
   const bool unfinished = (record.flags & Record::kUnfinished) != 0 && !packet::awaits_offload(outer);
-  return read_datagram(record, {outer.body.subspan(outer.transport + packet::kUdpSize), time}, unfinished,
-                       out);
+  const Bytes datagram = outer.body.subspan(outer.transport + packet::kUdpSize);
+  const bool cut_short = record.segment_size == 0 && outer.checksum == 0;
+  const bool astray = !ends.to.empty() && (cut_short || !reaches_by_tunnel(ends, record, frame, outer) ||
+                                           is_dropped_for_congestion(outer, datagram));
+  return read_datagram(record, {datagram, time, astray}, unfinished, out);
 }
 
 Frames::Outcome Frames::read_datagram(const Record& record, const tap::Arrival& arrival, bool unfinished,
                                       std::vector<tap::Arrival>& out) {
   const Bytes frame = arrival.datagram.subspan(kVxlanSize);
   if (record.segment_size == 0) {
-    if (IpIds::may_tell(frame)) [[unlikely]]
-      ip_ids_.note(record.slot, packet::parse(frame));
-    out.push_back({unfinished ? finished(arrival.datagram) : arrival.datagram, arrival.time});
+    const Parsed outermost = packet::parse(frame);
+    ip_ids_.note(record.slot, packet::may_wrap(outermost) ? packet::layers_of(outermost).back() : outermost);
+    out.push_back({unfinished ? finished(arrival.datagram) : arrival.datagram, arrival.time, arrival.astray});
     return Outcome::kRead;
   }
   using Layer = packet::Segmenter::Layer;

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "kernel/addressing.h"
 #include "kernel/ip_ids.h"
-#include "kernel/programs/layout.h"
 #include "tap/cutter.h"
 
 namespace cw::kernel {
@@ -16,13 +16,15 @@ class Frames {
     kUnreadable,  // It stands for packets that cannot be worked out.
   };
 
-  // Appends the record's datagrams, if they can be read. Its bytes follow it in memory, and may be
-  // any. The datagrams last as long as it does, and until clear().
-  Outcome read(const Record& record, Nanos time, std::vector<tap::Arrival>& out);
+  // Appends the datagrams of the record that fills `room`, if they can be read. Its bytes may be any. Those
+  // that are not addressed as `ends` says are astray. The datagrams last as long as the record does, and
+  // until clear().
+  Outcome read(Bytes room, const Ends& ends, Nanos time, std::vector<tap::Arrival>& out);
   void clear() { cutter_.clear(); }
 
  private:
-  Outcome read_tunnel(const Record& record, Bytes frame, Nanos time, std::vector<tap::Arrival>& out);
+  Outcome read_tunnel(const Record& record, const Ends& ends, Bytes frame, Nanos time,
+                      std::vector<tap::Arrival>& out);
   Outcome read_datagram(const Record& record, const tap::Arrival& arrival, bool unfinished,
                         std::vector<tap::Arrival>& out);
   Bytes with_vlan_tag(const Record& record, Bytes datagram);

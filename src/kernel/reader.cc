@@ -35,6 +35,12 @@ std::optional<uint32_t> Reader::open_slot() {
 
 void Reader::describe_slot(uint32_t slot, const tap::Lapse& lapse) { slots_[slot].lapse = lapse; }
 
+void Reader::describe_point(uint32_t slot, uint16_t point, const Ends& ends) {
+  std::vector<Ends>& all = slots_[slot].ends;
+  all.resize(std::max<size_t>(all.size(), point + 1));
+  all[point] = ends;
+}
+
 void Reader::close_slot(uint32_t slot) {
   slots_[slot].lapse.chain = 0;
   closed_.push_back(slot);
@@ -53,7 +59,7 @@ bool Reader::drain(Sink& sink) {
       left_from = record.time;
       break;
     }
-    read(record, sink);
+    read(*bytes, sink);
   }
   flush(sink);
   frames_.clear();
@@ -67,16 +73,17 @@ bool Reader::drain(Sink& sink) {
   return marked_now;
 }
 
-void Reader::read(const Record& record, Sink& sink) {
+void Reader::read(Bytes room, Sink& sink) {
+  const Record& record = *reinterpret_cast<const Record*>(room.data());
   Slot& slot = slots_[record.slot];
-  if (slot.lapse.chain == 0) return;
+  if (slot.lapse.chain == 0 || record.point >= slot.ends.size()) return;
   const auto stamp = static_cast<Nanos>(record.time);
   last_time_ = std::max(last_time_, stamp);
   tell_count(slot, record.lost, last_time_, sink);
   slot.whole_at = std::max(slot.whole_at, stamp);
   if (slot.lapse.side != batch_side_) flush(sink);
   batch_side_ = slot.lapse.side;
-  const Frames::Outcome outcome = frames_.read(record, last_time_, batch_);
+  const Frames::Outcome outcome = frames_.read(room, slot.ends[record.point], last_time_, batch_);
   if (outcome == Frames::Outcome::kDamaged) ++stats_.damaged;
   if (outcome == Frames::Outcome::kUnreadable) tell_loss(slot, stamp, last_time_, record.packets, sink);
   taken_ += outcome != Frames::Outcome::kRead;
@@ -104,7 +111,8 @@ void Reader::tell_count(Slot& slot, uint64_t lost, Nanos time, Sink& sink) {
 void Reader::tell_loss(const Slot& slot, Nanos from, Nanos to, uint64_t packets, Sink& sink) {
   flush(sink);
   stats_.unlogged += packets;
-  sink.add_lapse({slot.lapse.kind, slot.lapse.side, from, to, packets, slot.lapse.chain});
+  sink.add_lapse(
+      {slot.lapse.kind, slot.lapse.side, from, to, packets * slot.lapse.packets, slot.lapse.chain});
 }
 
 void Reader::flush(Sink& sink) {

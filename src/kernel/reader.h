@@ -35,9 +35,14 @@ class Reader {
   // The maps must outlive it. `counts` has kMaxSlots.
   Reader(Ring ring, Shared& shared, const SlotCounts* counts);
 
-  // A slot's losses are told as `lapse`, with their time and count filled in. Nothing if none is free.
+  // Nothing if none is free.
   std::optional<uint32_t> open_slot();
+
+  // Its losses are told as `lapse`, with their time filled in, and its `packets` for each that was missed.
   void describe_slot(uint32_t slot, const tap::Lapse& lapse);
+
+  // `point` is as its records give it.
+  void describe_point(uint32_t slot, uint16_t point, const Ends& ends);
   void close_slot(uint32_t slot);
 
   // Gives `sink` a batch. Returns whether through() has come up to the start of this call, or to a record
@@ -54,6 +59,7 @@ class Reader {
     tap::Lapse lapse;           // Of chain 0 while it is closed.
     uint64_t lost = 0;          // What has been told of its count.
     Nanos whole_at = kLongAgo;  // The count was no higher at this time.
+    std::vector<Ends> ends{1};  // By point.
   };
 
   // A record is stamped after it has its place, so all with a stamp before `time` lie before `end`.
@@ -62,7 +68,7 @@ class Reader {
     uint64_t end = 0;
   };
 
-  void read(const Record& record, Sink& sink);
+  void read(Bytes room, Sink& sink);
   void tell_losses(Sink& sink);
   void tell_count(Slot& slot, uint64_t lost, Nanos time, Sink& sink);
   void tell_loss(const Slot& slot, Nanos from, Nanos to, uint64_t packets, Sink& sink);

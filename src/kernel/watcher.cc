@@ -23,6 +23,15 @@ uint16_t priority_of(tap::Role role) {
   return role == tap::Role::kTagger ? 1 : role == tap::Role::kWitness ? 2 : 3;
 }
 
+// What one missed packet can explain. A rejected one comes out as up to two resets. One that a function may
+// change has lost its tie, and no count makes up for that (journal/kernel-taps.md).
+Lapse one_missed(ChainId chain, Side side, Permissions allowed) {
+  return {.kind = (allowed & (kNat | kNormalize)) != 0 ? Lapse::Kind::kUnwatched : Lapse::Kind::kUnlogged,
+          .side = side,
+          .packets = (allowed & kReject) != 0 && side == Side::kIn ? 2U : 1U,
+          .chain = chain};
+}
+
 Error failed_to(std::string_view what) {
   return fail(Code::kIo, "cannot {}: {}", what, std::system_category().message(errno));
 }
@@ -80,13 +89,10 @@ Result<uint32_t> Watcher::open_slot() {
 void Watcher::set_chain(const pb::Chain& settings) {
   const std::optional<tap::Place> place = tap::find_place(settings, options_.role, options_.node);
   if (!place) return remove_chain(settings.id());
-  // A packet that a function may cut, join or answer accounts for any number on its other side.
-  const bool reshapes =
-      options_.role == tap::Role::kWitness && permissions_of(settings.functions(place->function)) != 0;
-  for (const Side side : {Side::kIn, Side::kOut}) {
-    set_side({settings.id(), side}, settings, place->points[static_cast<size_t>(side)],
-             reshapes ? Lapse::Kind::kUnwatched : Lapse::Kind::kUnlogged);
-  }
+  const Permissions allowed =
+      options_.role == tap::Role::kWitness ? permissions_of(settings.functions(place->function)) : 0;
+  for (const Side side : {Side::kIn, Side::kOut})
+    set_side({settings.id(), side}, settings, place->points[static_cast<size_t>(side)], allowed);
 }
 
 void Watcher::remove_chain(ChainId id) {
@@ -94,7 +100,7 @@ void Watcher::remove_chain(ChainId id) {
 }
 
 void Watcher::set_side(SideId id, const pb::Chain& settings, std::span<const Point> points,
-                       Lapse::Kind loss) {
+                       Permissions allowed) {
   if (points.empty()) return remove_side(id);
   const Nanos now = io::monotonic_now();
   const auto [entry, is_new] = sides_.try_emplace(id);
@@ -104,12 +110,14 @@ void Watcher::set_side(SideId id, const pb::Chain& settings, std::span<const Poi
   side.removed = settings.removed();
   if (is_new || !side.slot) side.slot = open_slot();
   if (!side.slot) return note_unwatched(id, now, side.slot.error());
-  loaded_->reader.describe_slot(*side.slot, {.kind = loss, .side = id.second, .chain = id.first});
+  loaded_->reader.describe_slot(*side.slot, one_missed(id.first, id.second, allowed));
   if (gates() != nullptr) gates()->set_chain(id.first, *side.slot, settings.max_delay_us());
 
   const std::vector<Spot> old = std::exchange(side.spots, {});
   for (const Point& point : points) {
     side.spots.push_back({{point.interface, point.direction}, point.port, point.port == 0 ? 0 : side.vni});
+    const uint16_t number = side.numbers.try_emplace(side.spots.back(), side.numbers.size()).first->second;
+    loaded_->reader.describe_point(*side.slot, number, point.ends);
     if (std::ranges::count(old, side.spots.back()) == 0) claim(side.spots.back(), id);
   }
   for (const Spot& spot : old) {
@@ -183,7 +191,7 @@ void Watcher::settle(const Spot& spot, Nanos since) {
     const WatchedSide& holder = sides_.at(*claims.holder);
     const PointKey key{static_cast<__u32>(*loaded_->hooks->attached(spot.hook)), spot.vni, spot.port,
                        spot.hook.direction == Point::Direction::kTx};
-    PointValue value{.slot = *holder.slot};
+    PointValue value{.slot = *holder.slot, .point = holder.numbers.at(spot)};
     packet::write_vxlan(value.vxlan, holder.vni);
     if (bpf_map_update_elem(map, &key, &value, BPF_ANY) == 0) {
       claims.key = key;

@@ -68,7 +68,8 @@ class Watcher {
     uint32_t vni = 0;
     bool removed = false;
     Result<uint32_t> slot;
-    std::vector<Spot> spots;  // None unless it has a slot.
+    std::vector<Spot> spots;           // None unless it has a slot.
+    std::map<Spot, uint16_t> numbers;  // They last, since the ring may hold records of earlier settings.
   };
 
   struct Loaded {
@@ -84,7 +85,7 @@ class Watcher {
 
   Status load();
   Result<uint32_t> open_slot();
-  void set_side(SideId id, const pb::Chain& settings, std::span<const Point> points, tap::Lapse::Kind loss);
+  void set_side(SideId id, const pb::Chain& settings, std::span<const Point> points, Permissions allowed);
   void remove_side(SideId id);
   void claim(const Spot& spot, SideId id);
   void give_up(const Spot& spot, SideId id);

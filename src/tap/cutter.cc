@@ -13,7 +13,7 @@ void Cutter::cut(const Arrival& merged, const packet::Segmenter& segmenter, std:
     const size_t length = kVxlanSize + segmenter.write(i, std::span(scratch_).subspan(kVxlanSize)).size();
     std::vector<uint8_t>& segment = make();
     segment.assign(scratch_.begin(), scratch_.begin() + length);
-    out.push_back({segment, merged.time});
+    out.push_back({segment, merged.time, merged.astray});
   }
 }
 

@@ -28,20 +28,6 @@ std::array<std::vector<Point>, 2> points_of(const pb::Tap& tap) {
   return points;
 }
 
-bool has_plain_point(const pb::Tap& tap) {
-  return std::ranges::any_of(points_of(tap), [](const std::vector<Point>& side) {
-    return std::ranges::count(side, 0, &Point::port) > 0;
-  });
-}
-
-// Whatever its TTL, which a function may lower, so that all taps agree.
-bool is_of_chatter_kind(packet::Parsed packet) {
-  return std::ranges::any_of(std::array<uint8_t, 2>{1, 255}, [&](uint8_t ttl) {
-    packet.ttl = ttl;
-    return packet::chatter_of(packet) != packet::Chatter::kNone;
-  });
-}
-
 }  // namespace
 
 std::optional<Place> find_place(const pb::Chain& chain, Role role, const std::string& node) {
@@ -64,11 +50,6 @@ bool rewrites_fields(const pb::Chain& settings) {
   return std::ranges::any_of(settings.functions(), [](const pb::Function& function) {
     return (permissions_of(function) & (kNat | kNormalize)) != 0;
   });
-}
-
-bool skips_chatter(const pb::Chain& settings) {
-  return has_plain_point(settings.tagger()) || has_plain_point(settings.exit()) ||
-         std::ranges::any_of(settings.functions(), has_plain_point, &pb::Function::witness);
 }
 
 std::unique_ptr<Tap> Tap::make(const TapOptions& options, Outlet& outlet) {
@@ -182,10 +163,12 @@ void Tap::digest(Admitted& admitted, Side side) {
     datagram = finish_offload(datagram);
     parsed = read();
   }
-  admitted.skipped = admitted.chain->skips_chatter && is_of_chatter_kind(parsed);
+  admitted.skipped = admitted.chain->link_talk.has(datagram.subspan(packet::kVxlanSize), parsed);
   if (admitted.chain->field_code) [[unlikely]]
     admitted.chain->field_code->restate(admitted.chain->digester, parsed, result);
   result.envelope = admitted.chain->enveloper.envelope(datagram, parsed, result.health);
+  // No link knows a header whose keyed bits are these, so it reads as the link's change.
+  if (admitted.arrival.astray) result.envelope ^= kHeaderMask;
 }
 
 void Tap::send_unlogged(Side side, const Admitted& admitted) {

@@ -10,6 +10,7 @@
 #include "packet/enveloper.h"
 #include "packet/field_code.h"
 #include "packet/vxlan.h"
+#include "tap/link_talk.h"
 #include "tap/pull_service.h"
 
 namespace cw::tap {
@@ -18,6 +19,7 @@ namespace cw::tap {
 struct Arrival {
   Bytes datagram;
   Nanos time = 0;
+  bool astray = false;  // The headers that it came in may have kept it from its receiver.
 };
 
 // Where a tap's datagrams go.
@@ -59,10 +61,6 @@ inline bool had_a_log(const pb::Chain& settings) { return settings.version() > 1
 
 // Whether all the chain's taps give packets the digests and tags of a packet::FieldCode.
 bool rewrites_fields(const pb::Chain& settings);
-
-// Whether all the chain's taps leave neighbours' chatter out of their logs. They do if one has a plain point:
-// ARP and the like are then the links' own, and begin and end anywhere.
-bool skips_chatter(const pb::Chain& settings);
 
 struct TapOptions {
   Role role = Role::kExit;
@@ -150,7 +148,7 @@ class Tap {
         : id(settings.id()),
           vni(settings.vni()),
           version(settings.version()),
-          skips_chatter(tap::skips_chatter(settings)),
+          link_talk(settings),
           tenant(std::hash<std::string>()(settings.tenant())),
           field_code(rewrites_fields(settings) ? std::make_unique<packet::FieldCode>(key) : nullptr),
           enveloper(key),
@@ -160,7 +158,7 @@ class Tap {
     ChainId id;
     uint32_t vni;
     uint32_t version;
-    bool skips_chatter;
+    LinkTalk link_talk;
     bool in_kernel = false;
     Outlet::Route next = 0;
     boost::container::small_vector<Outlet::Route, 1> instances;  // Witness only.

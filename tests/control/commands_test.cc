@@ -142,6 +142,15 @@ TEST_F(Commands, RefuseABadChainByNamingTheCauseAndChangeNothing) {
       {[](Spec& s) { s.add_exit_at("eth0"); }, "exit_at: \"eth0\" is not an interface and a direction"},
       {[](Spec& s) { s.add_exit_at("eth0:rx:0"); }, "is not an interface and a direction"},
       {[](Spec& s) { s.add_tagger_at("a-very-long-name:rx"); }, "at most 15 bytes"},
+      {[](Spec& s) { s.add_exit_at("eth0:rx:4789"); }, "must say how its datagrams are addressed"},
+      {[](Spec& s) { s.add_exit_at("eth0:rx:4789 to 10.0.0.5"); }, "must say how"},
+      {[](Spec& s) { s.add_exit_at("eth0:tx:4789 from 10.0.0.4 to 10.0.0.5"); }, "must say how"},
+      {[](Spec& s) { s.add_exit_at("eth0:rx:4789 from"); }, "is not an IP address"},
+      {[](Spec& s) { s.add_exit_at("eth0:rx:4789 vlan 4095"); }, "is none of from IP"},
+      {[](Spec& s) { s.add_exit_at("eth0:rx mac 02:00"); }, "is not an Ethernet address"},
+      {[](Spec& s) { s.add_exit_at("eth0:rx to 10.0.0.5"); }, "a plain point takes only mac"},
+      {[](Spec& s) { s.add_exit_at("eth0:rx mac 02:00:00:00:00:05"); }, "every function's enters need"},
+      {[](Spec& s) { s.add_tagger_at("eth0:rx mac 02:00:00:00:00:05"); }, "only the points of enters"},
       {[](Spec& s) { s.add_tagger_at("lo:rx:4789"); }, "cannot hold packets on the loopback"},
       {[](Spec& s) { s.mutable_functions(0)->add_enters("fw0:tx"); }, "needs both enters and leaves"},
       {[](Spec& s) {
@@ -204,7 +213,7 @@ TEST_F(Commands, EverySettingMakesANewVersionAndKeepsTheKey) {
       {[](Spec& s) { s.mutable_functions(0)->add_allow("reject"); }, "function 'firewall' may now reject"},
       {[](Spec& s) { s.mutable_functions(0)->set_address("c:2"); }, "function 'firewall' moved"},
       {[](Spec& s) { s.mutable_functions(0)->add_instances("c:1"); }, "function 'firewall' moved"},
-      {[](Spec& s) { s.add_exit_at("eth0:rx:4789"); }, "exit moved"},
+      {[](Spec& s) { s.add_exit_at("eth0:rx:4789 from 10.0.0.4 to 10.0.0.5"); }, "exit moved"},
       {[](Spec& s) { s.add_tagger_at("t0:rx"); }, "tagger moved"},
       {[](Spec& s) {
          s.mutable_functions(0)->clear_instances();

@@ -214,7 +214,7 @@ TEST(ChainFile, ReadsWhatItWrote) {
     function.add_leaves("fw0:rx");
   }
   chain.add_tagger_at("eth1:rx:4789");
-  chain.add_exit_at("eth1:tx:4789");
+  chain.add_exit_at("eth1:tx:4789 from 10.0.0.4 to 10.0.0.5 mac 02:00:00:00:00:05");
   chain.clear_egress_address();
   EXPECT_EQ(read(node::write_specs(specs))->DebugString(), specs.DebugString());
 }

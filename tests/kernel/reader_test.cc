@@ -1,5 +1,6 @@
 #include "kernel/reader.h"
 
+#include <arpa/inet.h>
 #include <gmock/gmock.h>
 #include <linux/bpf.h>
 
@@ -17,22 +18,51 @@ using testing::ElementsAre;
 
 constexpr size_t kRingBytes = 1 << 17;
 constexpr uint32_t kVni = 5;
+constexpr size_t kIpAt = packet::kEthernetSize;
+constexpr size_t kTransportAt = kIpAt + packet::kIpv4Size;
+constexpr const char* kTunnelPoint =
+    "a:tx:4789 from 192.0.2.7 from 192.0.2.8 to 192.0.2.9 mac 02:00:00:00:00:09";
+
+Packet addressed(Packet frame) {
+  std::ranges::copy(std::array<uint8_t, 12>{2, 0, 0, 0, 0, 9, 2, 0, 0, 0, 0, 8}, frame.begin());
+  return frame;
+}
+
+Packet tunnelled_from(const char* from, const char* to, uint8_t inner_class = 0) {
+  Packet inner = numbered_frame(1);
+  inner[kIpAt + 1] = inner_class;
+  return addressed(lab::build_frame({.connection = lab::make_connection(packet::kUdp, from, 9, to, 4789),
+                                     .payload = in_vxlan(inner, kVni),
+                                     .ttl = 64}));
+}
+
+// With right checksums.
+Packet changed(Packet frame, size_t at, uint8_t value) {
+  frame[at] = value;
+  lab::fix_checksums(frame);
+  return frame;
+}
 
 // The test plays the kernel's part, in ordinary memory.
 class ReaderTest : public testing::Test {
  protected:
   uint32_t open(ChainId chain, Side side) {
     const uint32_t slot = *reader.open_slot();
-    reader.describe_slot(slot, {.kind = Lapse::Kind::kUnlogged, .side = side, .chain = chain});
+    reader.describe_slot(slot, {.kind = Lapse::Kind::kUnlogged, .side = side, .packets = 1, .chain = chain});
     return slot;
   }
 
   // Returns its position.
-  uint64_t put(uint32_t slot, const Packet& frame, Record record = {}, uint32_t state = 0) {
+  uint64_t put(uint32_t slot, const Packet& bytes, Record record = {}, uint32_t state = 0,
+               const TrainHead& head = {}) {
+    Packet frame = bytes;
+    if (record.form == Record::kDatagrams)
+      frame.insert(frame.end(), reinterpret_cast<const uint8_t*>(&head),
+                   reinterpret_cast<const uint8_t*>(&head + 1));
     record.time = record.time != 0 ? record.time : io::monotonic_now();
     record.lost = counts[slot].lost;
     record.slot = slot;
-    record.size = frame.size();
+    record.size = bytes.size();
     packet::write_vxlan(record.vxlan, kVni);
     const uint64_t start = producer;
     write(start + BPF_RINGBUF_HDR_SZ, &record, sizeof record);
@@ -58,6 +88,42 @@ class ReaderTest : public testing::Test {
       const size_t at = (position + i) % kRingBytes;
       data[at] = data[at + kRingBytes] = static_cast<const uint8_t*>(from)[i];
     }
+  }
+
+  // The ids of a merged frame's two segments; none if it is unlogged.
+  std::vector<uint16_t> merged_ids(size_t offset, uint16_t id) {
+    reader.drain(sink);
+    sink = {};
+    put(in, unfragmentable(stream_frame(offset, 2000, id)), {.segment_size = 1000, .packets = 2});
+    reader.drain(sink);
+    std::vector<uint16_t> ids;
+    for (const Packet& datagram : sink.got[0])
+      ids.push_back(packet::load_be16(&datagram[packet::kVxlanSize + packet::kEthernetSize + 4]));
+    EXPECT_EQ(ids.size() + sink.unlogged(1), 2);
+    return ids;
+  }
+
+  void put_syn(uint16_t id) {
+    Packet syn = stream_frame(-1, 0, id);
+    syn[kTransportAt + packet::kTcpFlagsAt] = 0x12;
+    put(in, syn);
+  }
+
+  // The story of one frame at a point that names its ends: alone, and then in a train.
+  std::string story_at(std::string_view point, const Packet& frame, Record record = {}) {
+    reader.describe_point(in, 0, parse_point(point)->ends);
+    sink = {};
+    record.form = Record::kTunnel;
+    put(in, frame, record);
+    const packet::Parsed outer = packet::parse(frame);
+    const Packet datagram(outer.body.begin() + outer.payload, outer.body.end());
+    TrainHead head{.frame_size = static_cast<uint32_t>(frame.size()), .end = head.frame_size};
+    std::copy_n(frame.begin(), sizeof head.bytes, head.bytes);
+    record.form = Record::kDatagrams;
+    record.segment_size = datagram.size();
+    put(in, datagram, record, 0, head);
+    reader.drain(sink);
+    return sink.story;
   }
 
   uint64_t consumer = 0;
@@ -172,24 +238,85 @@ TEST_F(ReaderTest, CountsAMergedFrameThatCannotBeCut) {
   EXPECT_EQ(sink.unlogged(1), 3);
 }
 
-TEST_F(ReaderTest, TellsFromAConnectionsLastIdWhetherAMergedFramesIdsRise) {
-  const auto ids_of = [&](uint32_t slot, size_t offset, uint16_t id) {
-    put(slot, unfragmentable(stream_frame(offset, 2000, id)), {.segment_size = 1000, .packets = 2});
-    sink = {};
-    reader.drain(sink);
-    std::vector<uint16_t> ids;
-    for (const Packet& datagram : sink.got[slot == out])
-      ids.push_back(packet::load_be16(&datagram[packet::kVxlanSize + packet::kEthernetSize + 4]));
-    return ids;
-  };
-  EXPECT_THAT(ids_of(in, 0, 65534), ElementsAre(65534, 65535));
-  EXPECT_THAT(ids_of(in, 2000, 0), ElementsAre(0, 1));
-  EXPECT_THAT(ids_of(in, 2000, 0), ElementsAre(0, 1));
+TEST_F(ReaderTest, DoesNotGuessTheIdsOfTheFirstFrameThatItSeesOfAConnection) {
+  EXPECT_THAT(merged_ids(0, 7), ElementsAre());
+  EXPECT_THAT(merged_ids(2000, 7), ElementsAre(7, 7));
+  EXPECT_THAT(merged_ids(2000, 7), ElementsAre(7, 7));
+}
 
-  EXPECT_THAT(ids_of(out, 0, 0), ElementsAre());
-  EXPECT_EQ(sink.unlogged(1), 2);
-  EXPECT_THAT(ids_of(out, 2000, 0), ElementsAre(0, 0));
-  EXPECT_THAT(ids_of(out, 2000, 0), ElementsAre(0, 0));
+TEST_F(ReaderTest, AHandshakeShowsThatASenderKeepsOneId) {
+  for (const uint16_t id : {0, 7}) {
+    put_syn(id);
+    put(in, stream_frame(0, 0, id));
+    EXPECT_THAT(merged_ids(0, id), ElementsAre(id, id));
+  }
+}
+
+TEST_F(ReaderTest, ASynIsEnoughToShowThatIdsRise) {
+  put_syn(0);
+  EXPECT_THAT(merged_ids(0, 65534), ElementsAre(65534, 65535));
+  EXPECT_THAT(merged_ids(2000, 0), ElementsAre(0, 1));
+  EXPECT_THAT(merged_ids(2000, 0), ElementsAre(0, 1));
+}
+
+TEST_F(ReaderTest, OneIdThatBreaksThePatternMayBeChance) {
+  put_syn(7);
+  EXPECT_THAT(merged_ids(0, 7), ElementsAre());
+  EXPECT_THAT(merged_ids(2000, 9), ElementsAre(9, 10));
+  EXPECT_THAT(merged_ids(4000, 9), ElementsAre());
+  EXPECT_THAT(merged_ids(6000, 9), ElementsAre(9, 9));
+  EXPECT_THAT(merged_ids(8000, 11), ElementsAre());
+}
+
+TEST_F(ReaderTest, ADatagramThatIsNotAddressedAsThePointSaysIsAstray) {
+  const Packet right = tunnelled_from("192.0.2.8", "192.0.2.9");
+  const std::tuple<const char*, Packet, const char*> table[] = {
+      {"as sent", right, "ii"},
+      {"the other sender", changed(right, kIpAt + 15, 7), "ii"},
+      {"the last hop", changed(right, kIpAt + 8, 1), "ii"},
+      {"another class", changed(right, kIpAt + 1, 0xb8), "ii"},
+      {"congested", changed(tunnelled_from("192.0.2.8", "192.0.2.9", 2), kIpAt + 1, 3), "ii"},
+      {"congested, and not able to show it", changed(right, kIpAt + 1, 3), "II"},
+      {"to another Ethernet address", changed(right, 5, 1), "II"},
+      {"from a group", changed(right, 6, 3), "II"},
+      {"from another host", changed(right, kIpAt + 15, 9), "II"},
+      {"to another host", changed(right, kIpAt + 19, 1), "II"},
+      {"no TTL", changed(right, kIpAt + 8, 0), "II"},
+      {"the reserved flag", changed(right, kIpAt + 6, 0x80), "II"},
+      {"from port 0", changed(right, kTransportAt + 1, 0), "II"},
+      {"a short UDP length", changed(right, kTransportAt + 5, 30), "II"},
+  };
+  for (const auto& [name, frame, story] : table) EXPECT_EQ(story_at(kTunnelPoint, frame), story) << name;
+}
+
+TEST_F(ReaderTest, APointTakesOnlyItsOwnVlan) {
+  const Packet frame = tunnelled_from("192.0.2.8", "192.0.2.9");
+  const Record tagged{.vlan_type = htons(packet::kEtherVlan), .vlan_tag = 0x2007};
+  const std::string on_vlan = kTunnelPoint + std::string(" vlan 7");
+  EXPECT_EQ(story_at(kTunnelPoint, frame, tagged), "II");
+  EXPECT_EQ(story_at(on_vlan, frame, tagged), "ii");
+  EXPECT_EQ(story_at(on_vlan, frame), "II");
+  EXPECT_EQ(story_at(on_vlan, frame, {.vlan_type = htons(0x88a8), .vlan_tag = 7}), "II");
+}
+
+TEST_F(ReaderTest, OverIpv6AChecksumIsNeededUnlessThePointSaysOtherwise) {
+  const std::string point = "a:tx:4789 from 2001:db8::8 to 2001:db8::9 mac 02:00:00:00:00:09";
+  Packet frame = tunnelled_from("2001:db8::8", "2001:db8::9");
+  EXPECT_EQ(story_at(point, frame), "ii");
+  packet::store<uint16_t>(&frame[kIpAt + packet::kIpv6Size + 6], 0);
+  EXPECT_EQ(story_at(point, frame), "II");
+  EXPECT_EQ(story_at(point + " checksum optional", frame), "ii");
+}
+
+// As when a link has answered ARP in the router's name.
+TEST_F(ReaderTest, AFrameThatARouterWillNotTakeIsAstray) {
+  reader.describe_point(in, 0, parse_point("a:tx mac 02:00:00:00:00:09")->ends);
+  const Packet right = addressed(numbered_frame(1));
+  const Packet to_group = changed(right, 0, 1);
+  for (const Packet& frame : {right, changed(right, 5, 1), to_group, changed(to_group, kIpAt + 16, 224)})
+    put(in, frame);
+  reader.drain(sink);
+  EXPECT_EQ(sink.story, "iIIi");
 }
 
 TEST_F(ReaderTest, AccountsForEveryRecordWhateverItsBytes) {
@@ -197,18 +324,22 @@ TEST_F(ReaderTest, AccountsForEveryRecordWhateverItsBytes) {
   const Packet tunnelled = lab::wrap(merged, lab::Wrapping::kVxlan, kVni);
   const std::array frames{merged, tunnelled, lab::wrap(tunnelled, lab::Wrapping::kVxlan, kVni)};
   std::mt19937 random(1);
+  reader.describe_point(in, 0, parse_point(kTunnelPoint)->ends);
   for (int i = 0; i < 30'000; ++i) {
     Packet frame = frames[random() % frames.size()];
     for (int spoilt = random() % 4; spoilt > 0; --spoilt) frame[random() % 150] = random();
     if (random() % 4 == 0) frame.resize(1 + random() % frame.size());
     const auto form = static_cast<Record::Form>(random() % 3);
     const bool single = form != Record::kDatagrams && random() % 2 == 0;
+    TrainHead head{};
+    std::copy_n(frame.begin(), std::min(frame.size(), sizeof head.bytes), head.bytes);
     put(in, frame,
         {.segment_size = static_cast<uint16_t>(single ? 0 : 1 + random() % 400),
          .packets = 1,
          .vlan_type = static_cast<uint16_t>(random() % 2 * 0x81),
          .flags = static_cast<uint8_t>(random() % 3),
-         .form = form});
+         .form = form},
+        0, head);
     const uint64_t damaged = reader.stats().damaged;
     sink = {};
     ASSERT_TRUE(reader.drain(sink));
@@ -221,7 +352,7 @@ TEST_F(ReaderTest, ADatagramThatItsReceiverWillDiscardIsNotLoggedAndExcusesNothi
   for (const size_t spoilt : {packet::kEthernetSize + 10, packet::kEthernetSize + packet::kIpv4Size + 5,
                               packet::kEthernetSize + packet::kIpv4Size + 7}) {
     Packet frame = sound;
-    frame[spoilt] ^= 1;
+    frame[spoilt] += 1;
     put(in, frame, {.form = Record::kTunnel});
   }
   put(in, sound, {.form = Record::kTunnel});

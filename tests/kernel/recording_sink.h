@@ -40,7 +40,7 @@ struct RecordingSink : Sink {
     for (const tap::Arrival& arrival : arrivals) {
       got[static_cast<size_t>(side)].emplace_back(arrival.datagram.begin(), arrival.datagram.end());
       times.push_back(arrival.time);
-      story += side == tap::Side::kIn ? 'i' : 'o';
+      story += (arrival.astray ? "IO" : "io")[static_cast<size_t>(side)];
     }
   }
 
@@ -58,7 +58,7 @@ struct RecordingSink : Sink {
   std::array<std::vector<Packet>, 2> got;  // By side.
   std::vector<Nanos> times;
   std::vector<tap::Lapse> lapses;
-  std::string story;  // A letter for each packet or lapse.
+  std::string story;  // A letter for each packet or lapse. One that is astray has a capital.
 };
 
 }  // namespace cw::kernel

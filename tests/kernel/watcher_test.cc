@@ -14,6 +14,7 @@
 #include "packet/checksum.h"
 #include "tests/kernel/privilege.h"
 #include "tests/kernel/recording_sink.h"
+#include "tests/packet/frames.h"
 
 namespace cw::kernel {
 namespace {
@@ -239,7 +240,8 @@ TEST_F(WatcherTest, InATunnelItFinishesTheChecksumThatTheKernelWill) {
 TEST_F(WatcherTest, CutsAMergedFrameAsTheKernelDoes) {
   OwnNetwork::run("ethtool -K a tx off >/dev/null");
   watcher->set_chain(chain(1));
-  std::vector<Packet> wire;
+  std::vector<Packet> wire{in_vxlan(stream_frame(0, 0, 6), 1)};
+  send(stream_frame(0, 0, 6));
   for (size_t at = 0; at < 60'500; at += 1000)
     wire.push_back(in_vxlan(stream_frame(at, std::min<size_t>(1000, 60'500 - at), 7 + at / 1000), 1));
   send(unfinished(stream_frame(0, 60'500, 7)), merged_tcp(1000));
@@ -249,8 +251,9 @@ TEST_F(WatcherTest, CutsAMergedFrameAsTheKernelDoes) {
 TEST_F(WatcherTest, CutsWhatTheReceiverMerged) {
   OwnNetwork::run("ethtool -K a tso off >/dev/null && ethtool -K b gro on");
   watcher->set_chain(chain(1));
-  std::vector<Packet> wire(20);
-  for (size_t at = 0; at < wire.size(); ++at) wire[at] = in_vxlan(stream_frame(at * 1000, 1000, at), 1);
+  std::vector<Packet> wire{in_vxlan(stream_frame(0, 0, 65535), 1)};
+  send(stream_frame(0, 0, 65535));
+  for (size_t at = 0; at < 20; ++at) wire.push_back(in_vxlan(stream_frame(at * 1000, 1000, at), 1));
   send(unfinished(stream_frame(0, 20'000, 0)), merged_tcp(1000));
   expect_on_both_sides(wire);
 }
@@ -264,7 +267,7 @@ TEST_F(WatcherTest, CutsMergedSegmentsThatAllHadOneId) {
   watcher->set_chain(chain(1));
   std::vector<Packet> wire;
   for (size_t at = 0; at < 20; ++at) {
-    const Packet frame = unfragmentable(stream_frame(at == 0 ? 0 : (at - 1) * 1000, at == 0 ? 0 : 1000, 0));
+    const Packet frame = unfragmentable(stream_frame(at == 0 ? 0 : (at - 1) * 1000, at == 0 ? 0 : 1000, 7));
     send(frame);
     wire.push_back(in_vxlan(frame, 1));
     if (at == 0) expect_on_both_sides(wire);
@@ -284,6 +287,71 @@ TEST_F(WatcherTest, FindsEachChainsDatagramsInATrain) {
   }
   send_train(train, wanted[0].size());
   expect_on_both_sides(wanted);
+}
+
+TEST_F(WatcherTest, EachPointKnowsHowItsDatagramsMustBeAddressed) {
+  const Packet datagram = in_vxlan(numbered_frame(1), 1);
+  Packet train = datagram;
+  train.insert(train.end(), datagram.begin(), datagram.end());
+  const auto story_at = [&](const char* point, const char* mac) {
+    OwnNetwork::run(fmt::format("ip link set dev b address {}", mac));
+    watcher->set_chain(chain(1, {"a:rx:4789 from 192.0.2.1 to 192.0.2.2", point}, {"b:tx:4789"}));
+    sink = {};
+    send_train(datagram, 0);
+    send_train(train, datagram.size());
+    drain_until([&] { return sink.times.size() >= 3; });
+    return sink.story;
+  };
+  EXPECT_EQ(story_at("b:rx:4789 from 192.0.2.8 to 192.0.2.9", "02:00:00:00:00:09"), "iii");
+  EXPECT_EQ(story_at("b:rx:4789 from 192.0.2.8 to 192.0.2.7", "02:00:00:00:00:09"), "III");
+  EXPECT_EQ(story_at("b:rx:4789 from 192.0.2.8 to 192.0.2.9", "02:00:00:00:00:07"), "III");
+  EXPECT_EQ(story_at("a:tx:4789 from 192.0.2.8 to 192.0.2.9 mac 02:00:00:00:00:09", "02:00:00:00:00:07"),
+            "iii");
+}
+
+// A receiver takes all of these, so they would be injections that nobody logs.
+TEST_F(WatcherTest, FindsADatagramBehindAnyNumberOfTagsOrExtensions) {
+  watcher->set_chain(
+      chain(1, {"a:tx:4789 from 2001:db8::8 to 2001:db8::9 mac 02:00:00:00:00:09"}, {"b:rx:4789"}));
+  const Packet datagram = in_vxlan(numbered_frame(1), 1);
+  Packet plain = lab::build_frame(
+      {.connection = lab::make_connection(packet::kUdp, "2001:db8::8", 9, "2001:db8::9", 4789),
+       .payload = datagram});
+  std::ranges::copy(MacAddress{2, 0, 0, 0, 0, 9}, plain.begin());
+  Packet tagged = plain;
+  Packet extended = plain;
+  for (int i = 0; i < 12; ++i) {
+    tagged.insert(tagged.begin() + 12, {0x81, 0, 0, 0});
+    extended = test::with_extension(extended, i == 0 ? 44 : 60, Packet(8));
+  }
+  for (const Packet& frame : {plain, tagged, extended}) send(frame);
+  expect_on_both_sides({datagram, datagram, datagram});
+  std::erase(sink.story, 'o');
+  EXPECT_EQ(sink.story, "iII");
+}
+
+TEST_F(WatcherTest, AMissedPacketExcusesAsManyAsTheFunctionMayMakeOfIt) {
+  const std::vector<Packet> pieces = lab::build_fragments(
+      {.connection = lab::make_connection(packet::kUdp, "192.0.2.8", 9, "192.0.2.9", 4789),
+       .payload = in_vxlan(numbered_frame(1, 1400), 1)},
+      600);
+  const auto lapses_with = [&](std::initializer_list<const char*> allowed) {
+    pb::Chain settings = chain(1, {"a:tx:4789"}, {"b:rx:4789"});
+    for (const char* name : allowed) settings.mutable_functions(0)->add_allow(name);
+    watcher->set_chain(settings);
+    sink = {};
+    send(pieces[0]);
+    drain_until([&] { return sink.lapses.size() >= 2; });
+    std::vector<std::optional<uint64_t>> bounds(2);
+    for (const Lapse& lapse : sink.lapses) {
+      if (lapse.kind == Lapse::Kind::kUnlogged) bounds[static_cast<size_t>(lapse.side)] = lapse.packets;
+    }
+    return bounds;
+  };
+  EXPECT_THAT(lapses_with({}), testing::ElementsAre(1, 1));
+  EXPECT_THAT(lapses_with({"reject"}), testing::ElementsAre(2, 1));
+  EXPECT_THAT(lapses_with({"nat"}), testing::ElementsAre(std::nullopt, std::nullopt));
+  EXPECT_THAT(lapses_with({"normalize"}), testing::ElementsAre(std::nullopt, std::nullopt));
 }
 
 TEST_F(WatcherTest, CountsADatagramThatCameInFragments) {

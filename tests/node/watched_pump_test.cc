@@ -35,7 +35,7 @@ class WatchedPumpTest : public kernel::InOwnNetwork {
     pb::Function& function = *chain.add_functions();
     function.set_may_drop(true);
     function.mutable_witness()->set_node("tap");
-    function.mutable_witness()->add_points("lo:tx:5001");
+    function.mutable_witness()->add_points("lo:tx:5001 from 127.0.0.1 to 127.0.0.1 mac 00:00:00:00:00:00");
     function.mutable_witness()->add_return_points("lo:tx:5002");
   }
 
@@ -45,9 +45,9 @@ class WatchedPumpTest : public kernel::InOwnNetwork {
     pull({.subscribe = {{.key = {1, 0, Side::kIn}}, {.key = {1, 0, Side::kOut}}}});
   }
 
-  void send(uint16_t port, const Packet& frame) {
+  void send(uint16_t port, const Packet& frame, const char* host = "127.0.0.1") {
     io::UdpSender sender(*own);
-    sender.add(*io::Endpoint::resolve(fmt::format("127.0.0.1:{}", port)), kernel::in_vxlan(frame, kVni));
+    sender.add(*io::Endpoint::resolve(fmt::format("{}:{}", host, port)), kernel::in_vxlan(frame, kVni));
     sender.flush();
   }
 
@@ -60,7 +60,10 @@ class WatchedPumpTest : public kernel::InOwnNetwork {
       through = std::min(through, news.through.value_or(kForever));
       for (const tap::Run& run : news.runs) {
         logged[static_cast<size_t>(news.key.side)] += run.count;
-        for (const tap::Absent& each : run.absent) doubts.push_back(each.doubt);
+        for (const tap::Absent& each : run.absent) {
+          doubts.push_back(each.doubt);
+          envelopes.push_back(each.envelope);
+        }
       }
     }
     EXPECT_THAT(answer.lapses, testing::IsEmpty());
@@ -78,6 +81,7 @@ class WatchedPumpTest : public kernel::InOwnNetwork {
   uint64_t sequence = 0;
   std::array<size_t, 2> logged{};
   std::vector<tap::Absent::Doubt> doubts;
+  std::vector<Envelope> envelopes;  // Of those absent.
 };
 
 TEST_F(WatchedPumpTest, ALogThatIsCalledCompleteHasAllThatWaitedInTheRing) {
@@ -90,6 +94,18 @@ TEST_F(WatchedPumpTest, ALogThatIsCalledCompleteHasAllThatWaitedInTheRing) {
   EXPECT_THAT(logged, testing::ElementsAre(5000, 4995));
   EXPECT_EQ(doubts, std::vector(5, tap::Absent::Doubt::kNone));
   EXPECT_EQ(pump->stats().sent + pump->stats().send_failures, 0);
+}
+
+// The verifier takes an envelope that differs from the last tap's for the link's change.
+TEST_F(WatchedPumpTest, AReaddressedPacketEntersWithAnotherEnvelope) {
+  start();
+  send(kEnters, kernel::numbered_frame(1));
+  send(kEnters, kernel::numbered_frame(2));
+  send(kEnters, kernel::numbered_frame(3), "127.0.0.2");
+  pull_until_complete();
+  ASSERT_EQ(envelopes.size(), 3);
+  EXPECT_EQ(envelopes[1], envelopes[0]);
+  EXPECT_NE(envelopes[2], envelopes[0]);
 }
 
 // A pull takes turns on another thread, and may use up the one wake-up that the kernel gives.

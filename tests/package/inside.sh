@@ -54,7 +54,8 @@ expect_kernel_taps() {
   ip address add 192.0.2.1/24 dev near
   ip neighbour add 192.0.2.2 lladdr 02:00:00:00:00:02 dev near
   eventually chainwitness chain add watched --tenant default --vni 200 --max-delay 20ms \
-    --tagger tagger-1 --tagger-at near:tx:4789 --exit exit-1 --exit-at far:rx:4789
+    --tagger tagger-1 --tagger-at near:tx:4789 --exit exit-1 \
+    --exit-at "far:rx:4789 from 192.0.2.1 to 192.0.2.2 mac 02:00:00:00:00:02"
   eventually is_watched
   eventually chainwitness chain remove watched
   echo "ok: taps in the kernel, on Linux $(uname -r)"

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <linux/if_packet.h>
+
 #include "match.h"
 
 // Fills the ring that kernel::Reader drains.
@@ -82,14 +84,20 @@ CW_INLINE bool copy(__sk_buff* frame, const Match& match, NoteFor note_for) {
   const __u64 used = call<__u64>(BPF_FUNC_ringbuf_query, &ring, BPF_RB_AVAIL_DATA);
   Record* record = nullptr;
   bool whole = false;
+  const __u32 head_size = match.form == Record::kDatagrams ? sizeof(TrainHead) : 0;
   if (!match.fragment) {
     with_room<136, 264, 648, 1544, 4040, 9224, 16328, 32712, kLongestFrame>(
-        match.size, [&]<__u64 kRoom>() __attribute__((always_inline)) {
+        match.size + head_size, [&]<__u64 kRoom>() __attribute__((always_inline)) {
           if (!has_share(*counts, *state, used, sizeof(Record) + kRoom)) return;
           record = call<Record*>(BPF_FUNC_ringbuf_reserve, &ring, sizeof(Record) + kRoom, 0);
           if (record == nullptr) return;
           record->time = call<__u64>(BPF_FUNC_ktime_get_ns);
           whole = load_at_most<kRoom>(frame, match.at, record + 1, match.size);
+          if (head_size == 0) return;
+          TrainHead& head = reinterpret_cast<TrainHead*>(reinterpret_cast<__u8*>(record + 1) + kRoom)[-1];
+          head.frame_size = frame->len;
+          head.end = match.at + match.size;
+          load(frame, 0, head.bytes);
         });
   }
   if (record == nullptr || !whole) {
@@ -106,7 +114,8 @@ CW_INLINE bool copy(__sk_buff* frame, const Match& match, NoteFor note_for) {
   record->packets = packets < 0xffff ? packets : 0xffff;
   record->vlan_type = frame->vlan_present != 0 ? frame->vlan_proto : 0;
   record->vlan_tag = frame->vlan_tci;
-  record->flags = checksum_flags(frame);
+  record->flags = checksum_flags(frame) | (frame->pkt_type == PACKET_HOST ? Record::kForHost : 0);
+  record->point = match.point->point;
   record->note = note_for(record->time);
   record->form = match.form;
   __builtin_memcpy(record->vxlan, match.point->vxlan, sizeof record->vxlan);

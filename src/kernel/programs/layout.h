@@ -7,7 +7,7 @@ namespace cw::kernel {
 
 inline constexpr __u32 kMaxSlots = 1 << 15;  // A slot is one side of one chain.
 inline constexpr __u32 kMaxKeys = 1 << 16;
-inline constexpr __u32 kLongestFrame = (1 << 16) + 128;  // Longer ones count as lost.
+inline constexpr __u32 kLongestFrame = (1 << 16) + 192;  // Longer ones count as lost.
 
 // Which packets. `port` and `vni` are 0 for every frame of the interface.
 struct PointKey {
@@ -21,6 +21,7 @@ struct PointKey {
 struct PointValue {
   __u32 slot = 0;
   __u8 vxlan[8] = {};  // The chain's header.
+  __u32 point = 0;     // Which of the slot's it is.
 };
 
 // The counts of a slot are never reset.
@@ -41,12 +42,13 @@ struct Record {
   enum Form : __u8 {
     kPlain,      // A chain's own Ethernet frame.
     kTunnel,     // A frame that carries one VXLAN datagram.
-    kDatagrams,  // VXLAN datagrams out of a train, with nothing around them.
+    kDatagrams,  // VXLAN datagrams out of a train, with nothing around them. The record ends in a TrainHead.
   };
 
   enum Flags : __u8 {
     kUnfinished = 1,  // A checksum is left to a network card.
     kChecked = 2,     // A card has found the outermost transport checksum right.
+    kForHost = 4,     // If it was received, it had the Ethernet address of the interface.
   };
 
   __u64 time;  // CLOCK_MONOTONIC, read after the record had its place in the ring.
@@ -59,9 +61,15 @@ struct Record {
   __u16 vlan_tag;
   __u8 flags;
   Form form;
-  __u16 unused;
+  __u16 point;
   __u32 note;     // The program's own.
   __u8 vxlan[8];  // Makes a datagram of a plain frame.
+};
+
+struct TrainHead {
+  __u32 frame_size;
+  __u32 end;       // Where in the frame the record's datagrams end.
+  __u8 bytes[64];  // The frame's first, or zeros if it is shorter.
 };
 
 }  // namespace cw::kernel

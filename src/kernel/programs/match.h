@@ -20,6 +20,9 @@ namespace cw::kernel {
 inline constexpr __u32 kEthernetSize = 14;
 inline constexpr __u32 kVxlanSize = 8;
 inline constexpr __u32 kMostInTrain = 1 << 16;
+inline constexpr __u32 kMostHeaders = kLongestFrame / 4;
+inline constexpr __u32 kInFragment = 1U << 31;
+inline constexpr __u8 kFragmentHeader = 44;
 
 // The part of a frame that is one chain's.
 struct Match {
@@ -39,26 +42,68 @@ struct Walk {
   __u32 next = 0;     // and the next to look at.
 };
 
-// Where the frame has a UDP header; 0 if nowhere.
-CW_INLINE __u32 find_udp(__sk_buff* frame, bool& fragment) {
+// A way through a frame's headers. `type` is that of the one at `at`: an Ethernet type, or an IP protocol.
+struct Headers {
+  __sk_buff* frame = nullptr;
+  __u32 at = 0;
+  __u32 type = 0;
+  __u32 fragment = 0;
+};
+
+CW_INLINE bool is_tag(__u32 type) { return type == 0x8100 || type == 0x88a8; }
+
+CW_INLINE bool is_extension(__u32 type) {
+  return type == 0 || type == 43 || type == kFragmentHeader || type == 60;
+}
+
+// The kernel wants a name for each parameter.
+static long pass_tag([[maybe_unused]] __u32 index, Headers* headers) {
+  __be16 type = 0;
+  load(headers->frame, headers->at + 2, type);
+  headers->at += 4;
+  headers->type = __builtin_bswap16(type);
+  return is_tag(headers->type) ? 0 : 1;
+}
+
+static long pass_extension([[maybe_unused]] __u32 index, Headers* headers) {
+  __u8 start[4];
+  if (!load(headers->frame, headers->at, start)) return 1;
+  if (headers->type == kFragmentHeader) {
+    if (start[2] != 0 || start[3] >= 8) return 1;
+    if ((start[3] & 1) != 0) headers->fragment = kInFragment;
+    start[1] = 0;
+  }
+  headers->at += 8 + 8 * start[1];
+  headers->type = start[0];
+  return is_extension(headers->type) ? 0 : 1;
+}
+
+// Where the frame has a UDP header, with kInFragment if more fragments follow; 0 if nowhere. A receiver
+// passes over any number of priority tags and IPv6 extensions, so a link could hide a datagram behind them.
+//
+// The kernel checks a global function once. Inlined, its many paths make the tagger too long for Linux 6.1.
+extern "C" __attribute__((noinline)) __u32 find_udp(__sk_buff* frame) {
   constexpr __u8 kUdp = 17;
-  constexpr __u8 kFragmentHeader = 44;
   struct {
     __be16 type;
     __u8 ip[10];
   } start;
+  Headers headers{frame, kEthernetSize};
   if (!load(frame, kEthernetSize - 2, start)) return 0;
+  if (is_tag(__builtin_bswap16(start.type))) {
+    call(BPF_FUNC_loop, kMostHeaders, pass_tag, &headers, 0);
+    if (!load(frame, headers.at - 2, start)) return 0;
+  }
   if (start.type == __builtin_bswap16(0x0800)) {
     const bool later_piece = (start.ip[6] & 0x1f) != 0 || start.ip[7] != 0;
-    fragment = (start.ip[6] & 0x20) != 0;
-    return start.ip[9] == kUdp && !later_piece ? kEthernetSize + (start.ip[0] & 15) * 4 : 0;
+    const __u32 fragment = (start.ip[6] & 0x20) != 0 ? kInFragment : 0;
+    return start.ip[9] == kUdp && !later_piece ? (headers.at + (start.ip[0] & 15) * 4) | fragment : 0;
   }
   if (start.type != __builtin_bswap16(0x86dd)) return 0;
-  if (start.ip[6] == kUdp) return kEthernetSize + 40;
-  __u8 piece[4];
-  fragment = start.ip[6] == kFragmentHeader && load(frame, kEthernetSize + 40, piece) && piece[0] == kUdp &&
-             piece[2] == 0 && piece[3] < 8;
-  return fragment ? kEthernetSize + 48 : 0;
+  headers.at += 40;
+  headers.type = start.ip[6];
+  if (is_extension(headers.type)) call(BPF_FUNC_loop, kMostHeaders, pass_extension, &headers, 0);
+  return headers.type == kUdp ? headers.at | headers.fragment : 0;
 }
 
 // 0 unless a VXLAN header is there.
@@ -76,7 +121,7 @@ CW_INLINE bool is_one_packet(__sk_buff* frame, __u32 at) {
     const __u16 type = __builtin_bswap16(start[0]);
     if (type == 0x0800) return at + __builtin_bswap16(start[2]) == frame->len;
     if (type == 0x86dd) return at + 40 + __builtin_bswap16(start[3]) == frame->len;
-    if (type != 0x8100 && type != 0x88a8) break;
+    if (!is_tag(type)) break;
   }
   return false;
 }
@@ -87,8 +132,8 @@ CW_INLINE Match begin_walk(__sk_buff* frame, bool sent, Walk& walk) {
   if (const PointValue* point = look_up<PointValue>(&points, walk.key))
     return {point, Record::kPlain, 0, frame->len};
 
-  bool fragment = false;
-  const __u32 udp = find_udp(frame, fragment);
+  const __u32 found = find_udp(frame);
+  const __u32 udp = found & ~kInFragment;
   __be16 port = 0;
   if (udp == 0 || !load(frame, udp + 2, port)) return {};
   walk.key.port = __builtin_bswap16(port);
@@ -99,7 +144,7 @@ CW_INLINE Match begin_walk(__sk_buff* frame, bool sent, Walk& walk) {
     return {};
   }
   if (walk.key.vni == 0) return {};
-  return {look_up<PointValue>(&points, walk.key), Record::kTunnel, 0, frame->len, fragment};
+  return {look_up<PointValue>(&points, walk.key), Record::kTunnel, 0, frame->len, udp != found};
 }
 
 CW_INLINE bool has_ended(const Walk& walk) { return walk.next >= walk.frame->len; }

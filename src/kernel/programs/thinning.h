@@ -28,10 +28,11 @@ namespace cw::kernel {
 // IP would discard a train of one datagram.
 inline constexpr __u32 kFewestInTrain = 2;
 
-// A frame for another host is bridged, with whatever follows its IP packet.
+// A frame for another host is bridged, with whatever follows its IP packet. Behind a tag, IP is
+// not where end_thinning() writes.
 CW_INLINE bool may_thin(__sk_buff* frame, const Walk& walk) {
   return walk.step != 0 && walk.key.sent == 0 && frame->pkt_type == PACKET_HOST &&
-         checksum_flags(frame) == Record::kUnfinished;
+         !is_tag(__builtin_bswap16(frame->protocol)) && checksum_flags(frame) == Record::kUnfinished;
 }
 
 // False if there is no memory for it. Otherwise none of the steps below can fail.

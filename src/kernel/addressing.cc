@@ -1,0 +1,76 @@
+#include "kernel/addressing.h"
+
+#include <arpa/inet.h>
+
+#include <algorithm>
+
+#include "packet/bytes.h"
+#include "packet/group.h"
+#include "packet/vxlan.h"
+
+namespace cw::kernel {
+namespace {
+
+using packet::load;
+using packet::Parsed;
+
+constexpr uint8_t kCongested = 3;
+constexpr uint16_t kVlanIdMask = 0x0fff;
+
+template <typename Value>
+bool has(const std::vector<Value>& list, const Value& value) {
+  return std::ranges::find(list, value) != list.end();
+}
+
+bool is_group(const MacAddress& mac) { return (mac[0] & 1) != 0; }
+
+// A bridge drops a frame from a group or from nobody. On the loopback, both addresses are zeros.
+bool has_right_macs(const Ends& ends, const Record& record, Bytes frame) {
+  const auto to = load<MacAddress>(frame.data());
+  const auto from = load<MacAddress>(&frame[packet::kLinkAddressSize]);
+  if (is_group(from) || (from == MacAddress() && to != from)) return false;
+  return ends.macs.empty() ? (record.flags & Record::kForHost) != 0 : has(ends.macs, to);
+}
+
+bool has_right_vlan(const Ends& ends, const Record& record, Bytes frame, const Parsed& outer) {
+  if (outer.body.data() != &frame[packet::kEthernetSize]) return false;  // The kernel keeps one tag outside.
+  if (record.vlan_type == 0) return ends.vlan == 0;
+  return ntohs(record.vlan_type) == packet::kEtherVlan && (record.vlan_tag & kVlanIdMask) == ends.vlan;
+}
+
+// No tunnel sends IP options or extension headers, and a receiver refuses many of them.
+bool has_usual_headers(const Ends& ends, const Parsed& outer) {
+  if (outer.ttl == 0 || outer.connection.src_port == 0) return false;
+  if (outer.connection.family == 4)
+    return outer.transport == packet::kIpv4Size && !packet::fragment_of(outer).reserved;
+  return outer.transport == packet::kIpv6Size &&
+         (ends.zero_checksum || load<uint16_t>(&outer.body[outer.transport + 6]) != 0);
+}
+
+uint8_t ecn_of(const Parsed& packet) { return packet.body[1] >> (packet.connection.family == 4 ? 0 : 4) & 3; }
+
+}  // namespace
+
+// A router forwards no packet for one host that came to a group's Ethernet address.
+bool reaches_plainly(const Ends& ends, Bytes frame) {
+  if (ends.macs.empty() || frame.size() < packet::kEthernetSize) return true;
+  const auto to = load<MacAddress>(frame.data());
+  if (!is_group(to)) return has(ends.macs, to);
+  const Parsed packet = packet::parse(frame);
+  return packet.connection.family == 0 || packet::is_for_group(packet);
+}
+
+bool reaches_by_tunnel(const Ends& ends, const Record& record, Bytes frame, const Parsed& outer) {
+  const Connection& hosts = outer.connection;
+  return has(ends.from, {hosts.src, hosts.family}) && has(ends.to, {hosts.dest, hosts.family}) &&
+         has_right_macs(ends, record, frame) && has_right_vlan(ends, record, frame, outer) &&
+         has_usual_headers(ends, outer);
+}
+
+bool is_dropped_for_congestion(const Parsed& outer, Bytes datagram) {
+  if (ecn_of(outer) != kCongested || datagram.size() < packet::kVxlanSize) return false;
+  const Parsed inner = packet::parse(datagram.subspan(packet::kVxlanSize));
+  return inner.connection.family != 0 && ecn_of(inner) == 0;
+}
+
+}  // namespace cw::kernel

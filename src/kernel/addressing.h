@@ -1,0 +1,20 @@
+#pragma once
+
+#include "base/point.h"
+#include "kernel/programs/layout.h"
+#include "packet/parser.h"
+
+// Whether the headers that a link has put on a frame let it reach whoever is behind a point. Lengths and
+// checksums are the caller's.
+namespace cw::kernel {
+
+// True if the point names no receiver.
+bool reaches_plainly(const Ends& ends, Bytes frame);
+
+// `outer` was parsed from `frame`, which is the record's or the start of its train. It has a UDP header.
+bool reaches_by_tunnel(const Ends& ends, const Record& record, Bytes frame, const packet::Parsed& outer);
+
+// A tunnel's end drops a packet that was marked as congested, if it cannot pass the mark on (RFC 6040).
+bool is_dropped_for_congestion(const packet::Parsed& outer, Bytes datagram);
+
+}  // namespace cw::kernel

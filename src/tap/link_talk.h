@@ -1,0 +1,28 @@
+#pragma once
+
+#include "chain.pb.h"
+#include "packet/parser.h"
+
+namespace cw::tap {
+
+// The frames that belong to a chain's links, begin and end anywhere, and so are logged by none of its taps.
+// A link can forge these unseen, so none may be of use to it.
+//
+// With a plain point they are IGMP, MLD and what no bridge forwards. ARP and its IPv6 kin join them only if
+// the points lead to routers. Those points know the right Ethernet addresses, and so show what a false answer
+// does.
+class LinkTalk {
+ public:
+  explicit LinkTalk(const pb::Chain& settings);
+
+  // `packet` was parsed from `frame`.
+  bool has(Bytes frame, const packet::Parsed& packet) const { return any_ && matches(frame, packet); }
+
+ private:
+  bool matches(Bytes frame, packet::Parsed packet) const;
+
+  bool any_ = false;
+  bool neighbours_ = false;
+};
+
+}  // namespace cw::tap
