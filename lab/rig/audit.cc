@@ -141,9 +141,12 @@ class Auditor {
              (act.kind == Kind::kDrop || allowance.unlogged) && act.time + kLongestWait >= allowance.from &&
              act.time - kLongestWait <= allowance.to;
     };
-    const auto found = std::ranges::find_if(allowances_, fits);
-    if (found != allowances_.end()) --found->packets;
-    return found != allowances_.end();
+    auto fitting = allowances_ | std::views::filter(fits);
+    const auto nearest = std::ranges::min_element(fitting, {}, [&](const History::Allowance& allowance) {
+      return std::abs(act.time - std::clamp(act.time, allowance.from, allowance.to));
+    });
+    if (nearest != fitting.end()) --nearest->packets;
+    return nearest != fitting.end();
   }
 
   // A stray verdict that counts more packets than it names stands for that many unproven ones.
@@ -204,6 +207,16 @@ class Auditor {
     });
   }
 
+  // Whether a function was said to have stopped, and so perhaps to have lost one of this packet's copies.
+  bool fell_silent(const CopyGroup& copies) const {
+    return std::ranges::any_of(all_blocks(), [&](size_t block) {
+      return verdicts_[block].reason == Reason::kFunctionSilent &&
+             any_packet(block, [&](const History::Packet& other, const CopyGroup& group) {
+               return &group == &copies && other.blocked;
+             });
+    });
+  }
+
   bool justified(size_t block) const {
     const Reason reason = verdicts_[block].reason;
     if (verdicts_[block].flow == kStrayFlow)
@@ -212,7 +225,8 @@ class Auditor {
       if (reason == Reason::kFunctionSilent) return group.blocked;
       const bool has_copies = group.packets > 1 || group.extra > 0;
       return reason == Reason::kIdenticalCopies && has_copies &&
-             (group.harmed || group.stream || may_have_been_blind(packet.departed));
+             (group.harmed || group.stream || may_have_been_blind(packet.departed) ||
+              (group.blocked && fell_silent(group)));
     });
   }
 

@@ -26,6 +26,7 @@ class Matcher {
   Matcher(const History& history, const std::vector<Verdict>& verdicts, const BlockMap& blocks,
           const CopyGroups& copies)
       : acts_(history.acts),
+        allowances_(history.allowances),
         verdicts_(verdicts),
         blocks_(blocks),
         copies_(copies),
@@ -53,6 +54,10 @@ class Matcher {
       }
       place_all(allows, kLongestWait);
       if (order.halves_last) regroup_all(allows, kLongestWait);
+    }
+
+    for (size_t act = 0; act < acts_.size(); ++act) {
+      if (claim_of_[act] == nullptr && !halves_[act].any()) complete(act);
     }
 
     FindingMatch match;
@@ -114,6 +119,19 @@ class Matcher {
     return home == BlockMap::kNoBlock || (!same_flow(told, verdicts_[home]) && !vouches(verdicts_[home]));
   }
 
+  // Whether lapses at the act's hop follow one another from its time to the block's. Each packet that they
+  // lost may then have taken the next one's excuse.
+  bool shares_lapses(const Act& act, size_t block) const {
+    Nanos reached = act.time;
+    for (const History::Allowance& each : allowances_) {
+      if (each.place >= act.from && each.place <= act.to && (each.unlogged || act.kind != Kind::kReroute) &&
+          each.from <= reached + kLongestWait)
+        reached = std::max(reached, std::min(each.to, verdicts_[block].first_time));
+    }
+    return act.kind != Kind::kInject && reached > act.time && verdicts_[block].first_time > act.time &&
+           reached + kLongestWait >= verdicts_[block].first_time;
+  }
+
   bool near_range(const Act& act, size_t block, Nanos reach) const {
     const Verdict& told = verdicts_[block];
     if (blocks_.near(act, block, reach)) return true;
@@ -130,7 +148,9 @@ class Matcher {
     for (const std::optional<Connection>& named :
          {std::optional(act.connection), std::optional<Connection>()}) {
       for (Claim* claim : by_connection_[named]) {
-        if (fits(*claim->finding, act.kind, act.where) && in_place(act, claim->block, reach))
+        const bool far = !named && reach == kLongestWait && shares_lapses(act, claim->block);
+        if (fits(*claim->finding, act.kind, act.where) &&
+            in_place(act, claim->block, far ? kForever / 4 : reach))
           options_[index].push_back(claim);
       }
     }
@@ -166,8 +186,11 @@ class Matcher {
     return std::ranges::any_of(acts_of_.at(act.connection), [&](size_t index) {
       const Act& other = acts_[index];
       const bool complements = other.kind != act.kind || act.kind == Kind::kModify;
-      return &other != &act && complements && other.where == act.where &&
-             std::abs(other.time - act.time) < kLongestWait;
+      // A rerouted copy whose return made up for another's loss is only missing, on the link that it left.
+      const bool same_hop =
+          other.where == act.where || (other.kind == Kind::kReroute && act.kind != Kind::kDrop &&
+                                       other.from == act.from && among_copies(other));
+      return &other != &act && complements && same_hop && std::abs(other.time - act.time) < kLongestWait;
     });
   }
 
@@ -188,7 +211,7 @@ class Matcher {
         continue;
       const bool nearby = near_range(act, claim.block, reach);
       const bool same_place = fits(finding, finding.kind, act.where);
-      if (fits == states && !same_place) continue;
+      if (fits == states && !same_place && act.kind != Kind::kReroute) continue;
       if (!(among_copies(act) ? nearby || in_place(act, claim.block, reach)
                               : nearby && same_place && crowded(act)))
         continue;
@@ -196,6 +219,23 @@ class Matcher {
       found = index;
     }
     return found;
+  }
+
+  // A drop or an injection that has a modification to itself may share it with its opposite.
+  void complete(size_t index) {
+    const Act& act = acts_[index];
+    for (Claim* claim : by_connection_[act.connection]) {
+      if (!states(*claim->finding, Kind::kModify, act.where) || !near_range(act, claim->block, kLongestWait))
+        continue;
+      for (const size_t other : claim->acts) {
+        const Kind kind = acts_[other].kind;
+        const bool opposite = (act.kind == Kind::kDrop && kind == Kind::kInject) ||
+                              (act.kind == Kind::kInject && kind == Kind::kDrop);
+        if (!opposite || acts_[other].where != act.where || halves_[other].any()) continue;
+        halves_[other] = halves_[index] = {true, true};
+        return;
+      }
+    }
   }
 
   // Explains one packet of a finding by halves of acts that, together, leave the same evidence.
@@ -215,6 +255,7 @@ class Matcher {
   }
 
   const std::vector<Act>& acts_;
+  const std::vector<History::Allowance>& allowances_;
   const std::vector<Verdict>& verdicts_;
   const BlockMap& blocks_;
   const CopyGroups& copies_;

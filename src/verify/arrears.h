@@ -37,6 +37,13 @@ class Arrears {
     if (found->second.empty()) owed_.erase(found);
   }
 
+  // If the trace is the oldest owed packet with its envelope changed, that one is owed no longer.
+  void settle_changed(const Trace& trace, Nanos seen) {
+    const auto found = owed_.find(trace.digest);
+    if (found != owed_.end() && evidence_.hops[hop_].missing[found->second.front()].sent <= seen)
+      settle_oldest(trace.digest);
+  }
+
   // Gives up those that would be past their limit.
   void expire(Nanos time) {
     const MissingList& list = evidence_.hops[hop_].missing;

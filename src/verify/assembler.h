@@ -57,6 +57,7 @@ class Assembler {
   Nanos unknown_until() const { return unknown_until_; }
 
   bool idle() const { return manifests_.empty() && !pool_ && own_.empty() && !closing_; }
+  size_t recent_bytes() const { return in_flight_.bytes(); }
   size_t open_blocks() const {
     return own_.size() + (pool_ ? 1 : 0) + (closing_ ? closing_->round.blocks.size() : 0);
   }

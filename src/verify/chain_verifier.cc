@@ -67,6 +67,7 @@ struct ChainVerifier::Parts {
                    .seen_stamp = Trace::stamp(sighting.time + offset + error)};
     });
     stream.close({.first = past.first, .last = past.last, .run = past.id, .timed = true});
+    logs.back().note_seam(past.id, {.place = stream.end()});
   }
 
   void begin() {
@@ -76,6 +77,7 @@ struct ChainVerifier::Parts {
     if (exit_lost_until) judge.note_exit_gap(tagger_start, *exit_lost_until, true);
     for (PointLog& log : logs) log.trouble.add_blind(kLongAgo, options.doubt_until);
     replay.begin(options.began);
+    for (const std::unique_ptr<Hop>& hop : hops) hop->begin();
     begun = true;
   }
 
@@ -281,7 +283,8 @@ size_t ChainVerifier::backlog() const {
 
 // The records take a third. The rest is their indexes, and the queues' room to grow.
 size_t ChainVerifier::bytes_held() const {
-  size_t bytes = backlog() * sizeof(Trace) + open_blocks() * sizeof(ClosedBlock);
+  size_t bytes = backlog() * sizeof(Trace) + open_blocks() * sizeof(ClosedBlock) + parts_->copies.bytes() +
+                 parts_->assembler.recent_bytes();
   for (const Differences& hop : parts_->evidence.hops) {
     bytes += (hop.missing.size() + hop.blocked.size()) * sizeof(Missing) + hop.extra.size() * sizeof(Extra) +
              hop.shed.size() * sizeof(Shed::Packet);

@@ -70,6 +70,10 @@ void read_checkpoint(Reader& in, uint8_t format, Checkpoint& checkpoint) {
     cursor.run = in.varint();
     cursor.new_run = cursor.run + (flags >> kFlagBits);
     cursor.untold_run = cursor.new_run + in.varint();
+    const uint64_t old_below = in.varint();
+    cursor.old_below = old_below >> 1;
+    cursor.but_for.resize((old_below & 1) != 0 ? in.count() : 0);
+    for (uint16_t back = 0; uint16_t& each : cursor.but_for) each = back += in.varint();
     if ((flags & kUnsure) != 0) cursor.unsure_until = read_time(in);
     if ((flags & kForgotten) != 0) cursor.forgotten_at = read_time(in);
     cursor.losses.resize((flags & kHasLosses) != 0 ? in.count() : 0);
@@ -92,6 +96,7 @@ void read_checkpoint(Reader& in, uint8_t format, Checkpoint& checkpoint) {
   if (in.fixed(1) != 0) checkpoint.told_more_until = read_time(in);
   checkpoint.doubted.resize(in.count());
   for (BlockName& block : checkpoint.doubted) block = {in.varint(), in.varint()};
+  if (!in.done()) checkpoint.copies_in_step = in.varint();
   while (in.ok() && !in.done()) checkpoint.copies.push_back(in.fixed(kDigestBytes));
 }
 
@@ -141,6 +146,10 @@ std::string encode(const Checkpoint& checkpoint) {
     if (std::exchange(previous, cursor.log) != cursor.log) out.fixed(cursor.log, 8);
     out.varint(cursor.run);
     out.varint(cursor.untold_run - cursor.new_run);
+    out.varint(cursor.old_below << 1 | (cursor.but_for.empty() ? 0 : 1));
+    if (!cursor.but_for.empty()) out.varint(cursor.but_for.size());
+    for (uint16_t back = 0; const uint16_t each : cursor.but_for)
+      out.varint(each - std::exchange(back, each));
     if (cursor.unsure_until) write_time(out, *cursor.unsure_until);
     if (cursor.forgotten_at) write_time(out, *cursor.forgotten_at);
     if (!cursor.losses.empty()) out.varint(cursor.losses.size());
@@ -165,6 +174,7 @@ std::string encode(const Checkpoint& checkpoint) {
     out.varint(block.flow);
     out.varint(block.number);
   }
+  if (!checkpoint.copies.empty()) out.varint(checkpoint.copies_in_step);
   for (const Digest digest : checkpoint.copies) out.fixed(digest, kDigestBytes);
   return bytes;
 }

@@ -59,7 +59,9 @@ struct Cursor {
   LogId log = 0;
   uint64_t run = 0;
   uint64_t new_run = 0;  // The runs before it may have packets that the point above logged before its cursor.
-  uint64_t untold_run = 0;            // An extra packet in a run before this is no stray: it is old, or told.
+  uint64_t untold_run = 0;  // An extra packet in a run before this is no stray: it is old, or told.
+  uint64_t old_below = 0;   // So many packets after the next point's cursor are of this one's earlier runs,
+  std::vector<uint16_t> but_for;      // but for these, counted back from the end.
   std::optional<Nanos> unsure_until;  // Set if the tap had lately been blind.
   std::vector<Loss> losses;
   std::optional<Nanos> forgotten_at;  // Set if there were more: when the last of those was sent.
@@ -81,6 +83,7 @@ struct Checkpoint {
   uint32_t settings_version = 0;
   std::vector<Cursor> cursors;     // By point; empty to read every log from its oldest run.
   std::vector<Digest> copies;      // Those of which copies on both sides of the tagger's cursor form a group.
+  size_t copies_in_step = 0;       // Nothing had befallen so many of those, the last ones.
   std::vector<BlockName> doubted;  // Told since the cursors, and sharing a group that may hold a harmed copy.
   std::optional<Nanos> told_more_until;  // On the tagger's clock. Set if the cursors could not list all.
   bool past_old_packets = false;         // No packet of an earlier path can come after the cursors.

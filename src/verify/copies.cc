@@ -34,8 +34,11 @@ std::shared_ptr<CopyGroup> Copies::add(const Sent& sent) {
   Groups& groups = sent_.groups[sent.digest];
   if (groups.empty() || sent.time > open_until(*groups.back())) {
     const bool resumed = !resumed_.empty() && resumed_.erase(sent.digest) > 0;
-    groups.push_back(std::make_shared<CopyGroup>(
-        CopyGroup{.tag = sent.tag, .first_sent = sent.time, .resumed = resumed, .harmed = resumed}));
+    groups.push_back(std::make_shared<CopyGroup>(CopyGroup{.tag = sent.tag,
+                                                           .first_sent = sent.time,
+                                                           .resumed = resumed,
+                                                           .in_step = resumed && in_step_.at(sent.digest),
+                                                           .harmed = resumed}));
     sent_.reviews.push({sent.time, sent.digest});
   }
   const std::shared_ptr<CopyGroup> group = groups.back();
@@ -51,6 +54,11 @@ std::shared_ptr<CopyGroup> Copies::add(const Sent& sent) {
   // One copy too many can pass down a stream unseen, and makes its packets seem to leave sooner than they do.
   const bool wary = sent.time <= group->missed_at + kLongestCount;
   count(*group, sent.time, sent.last_seen + (wary ? sent.blur : 0));
+  if (auto& [time, packets] = group->counted_from;
+      sent.last_seen + sent.blur - sent.time <= sent.time - time) {
+    group->at_once = group->packets - std::exchange(packets, group->packets);
+    time = sent.time;
+  }
   watching_until_ = std::max(watching_until_, group->until);
   note_connection(*group);
   add_block(group, sent);
@@ -60,11 +68,19 @@ std::shared_ptr<CopyGroup> Copies::add(const Sent& sent) {
 void Copies::count(CopyGroup& group, Nanos entered, Nanos last_seen) {
   if (++group.packets == 2) group.second_sent = entered;
   group.until = std::max(group.until, last_seen);
-  const auto in_trouble = [&](const PointLog& log) {
-    return log.trouble.missed(entered - kReach, last_seen) || log.trouble.failed_to_send(entered, last_seen);
-  };
-  group.exposed += (group.resumed && entered <= group.first_sent + kReach) ||
-                   std::ranges::any_of(evidence_.logs, in_trouble);
+  CopyGroup::Exposure& exposure = group.exposure;
+  bool unbounded = group.resumed && !group.in_step && entered <= group.first_sent + kReach;
+  const Nanos counted = exposure.last_trouble;
+  for (PointLog& log : evidence_.logs) {
+    unbounded |=
+        log.trouble.blind(entered - kReach, last_seen) || log.trouble.guessed(entered - kReach, last_seen);
+    for (const Trouble::Budget& budget : log.trouble.budgets(entered - kReach, last_seen)) {
+      if (budget.from > counted) exposure.lapsed += budget.packets;
+      exposure.last_trouble = std::max(exposure.last_trouble, last_seen);
+    }
+  }
+  exposure.unbounded += unbounded;
+  if (unbounded) exposure.last_trouble = std::max(exposure.last_trouble, last_seen);
 }
 
 void Copies::note_connection(const CopyGroup& group) {
@@ -168,7 +184,10 @@ Copies::Window Copies::window(Digest digest, size_t point, Nanos from, Nanos to,
       while (next != groups.begin() && closes(**std::prev(next)) >= first) {
         CopyGroup& group = **--next;
         if (group.first_point > point || !fits(group)) continue;
-        if (window.group == nullptr || group.exposed > window.group->exposed) window.group = &group;
+        if (window.group == nullptr || group.exposure.most() > window.group->exposure.most())
+          window.group = &group;
+        window.last_trouble = std::max(window.last_trouble, group.exposure.last_trouble);
+        window.at_once = std::max(window.at_once, group.at_once);
         window.since = std::min(window.since, group.first_sent);
         window.until = std::max(window.until, group.until);
         window.closes = std::max(window.closes, closes(group));
@@ -194,8 +213,8 @@ Copies::Window Copies::window(Digest digest, size_t point, Nanos from, Nanos to,
 Nanos Copies::closes_for_connection(Tag tag, const Extra& extra) const {
   const auto found = windows_by_tag_.find(tag);
   if (found == windows_by_tag_.end()) return kLongAgo;
-  const auto windows = found->second.overlapping(extra.arrived, extra.seen);
-  return windows.empty() ? kLongAgo : windows.back().to;
+  const Nanos closes = found->second.end_of_those_begun_by(extra.seen);
+  return closes >= extra.arrived ? closes : kLongAgo;
 }
 
 void Copies::note_repeat(Digest digest, RunId earlier, RunId run, Nanos last_seen) {
@@ -216,10 +235,20 @@ Copies::Spanning Copies::spanning(RunId cut) const {
     if (const auto groups = sent_.groups.find(span.digest); groups != sent_.groups.end())
       spanning.until = std::max(spanning.until, closes(*groups->second.back()));
   }
+  const auto troubled = [&](Digest digest) {
+    const auto groups = sent_.groups.find(digest);
+    return extra_.groups.contains(digest) ||
+           (groups != sent_.groups.end() && std::ranges::any_of(groups->second, &CopyGroup::troubled));
+  };
+  spanning.in_step = std::ranges::stable_partition(spanning.digests, troubled).size();
   return spanning;
 }
 
-void Copies::resume(std::span<const Digest> digests) { resumed_.insert(digests.begin(), digests.end()); }
+void Copies::resume(const Spanning& spanning) {
+  resumed_.insert(spanning.digests.begin(), spanning.digests.end());
+  for (size_t left = spanning.digests.size(); const Digest digest : spanning.digests)
+    in_step_.emplace(digest, left-- <= spanning.in_step);
+}
 
 void Copies::forget_before(Table& table, Nanos time) const {
   while (!table.reviews.empty() && table.reviews.front().first < time) {

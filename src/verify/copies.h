@@ -34,6 +34,8 @@ class Copies {
     Nanos since = kForever;
     Nanos until = kLongAgo;
     Nanos closes = kLongAgo;
+    Nanos last_trouble = kLongAgo;  // These two are the greatest of its groups'.
+    uint64_t at_once = 0;
   };
 
   // An extra copy that comes this soon after a group may be one of its own, pushed back by an earlier extra.
@@ -85,15 +87,19 @@ class Copies {
   // A replay may begin at this run. It needs the digests of the streaks that span it, and when they end.
   struct Spanning {
     std::vector<Digest> digests;
+    size_t in_step = 0;  // Nothing has befallen so many, the last ones.
     Nanos until = kLongAgo;
   };
   void note_cut(RunId run) { last_cut_ = run; }
   void note_repeat(Digest digest, RunId earlier, RunId run, Nanos last_seen);
   Spanning spanning(RunId cut) const;
-  void resume(std::span<const Digest> digests);
+  void resume(const Spanning& spanning);
+  bool spanned_the_cut(Digest digest) const { return in_step_.contains(digest); }
 
   void forget_before(Nanos time);
   void forget_cuts_before(RunId run);
+
+  size_t bytes() const { return (sent_.reviews.size() + extra_.reviews.size()) * sizeof(CopyGroup); }
 
  private:
   using Groups = boost::container::small_vector<std::shared_ptr<CopyGroup>, 1>;  // Oldest first.
@@ -126,12 +132,13 @@ class Copies {
   Notebook& notebook_;
   Table sent_;
   Table extra_;
-  boost::unordered_flat_map<Tag, Spells> windows_by_tag_;
+  boost::unordered_flat_map<Tag, Stalls> windows_by_tag_;
   Stalls slow_;
   Nanos now_ = kLongAgo;
   Nanos next_sweep_ = kLongAgo;
   Nanos watching_until_ = kLongAgo;
-  boost::unordered_flat_set<Digest> resumed_;  // Until their next copies come.
+  boost::unordered_flat_set<Digest> resumed_;        // Until their next copies come.
+  boost::unordered_flat_map<Digest, bool> in_step_;  // For each that was resumed. See CopyGroup.
   RunId last_cut_;
   Fifo<Span> spans_;
   boost::unordered_flat_map<Digest, Streak> streaks_;  // Of those in `spans_`.

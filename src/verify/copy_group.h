@@ -47,18 +47,37 @@ struct CopyGroup {
     if (std::ranges::none_of(mishaps, same)) mishaps.push_back(mishap);
   }
 
-  // Its copies that passed while a tap was in trouble. Each may have left a later one missing at any hop, and
-  // another extra, long after the trouble.
-  uint64_t exposed = 0;
-  boost::container::flat_map<std::pair<uint8_t, bool>, uint64_t> inherited;  // By hop, and whether missing.
+  // A copy that a tap missed may leave a later one missing at any hop, or extra, long after the trouble. This
+  // says how many more of each may still come of that.
+  struct Exposure {
+    uint64_t unbounded = 0;  // The copies that passed while a tap was blind, or as a replay began.
+    uint64_t lapsed = 0;     // What the lapses that its copies met may have lost.
+    Nanos last_trouble = kLongAgo;
+
+    uint64_t most() const { return unbounded + lapsed; }
+
+    struct Spent {
+      uint64_t all = 0;
+      uint64_t late = 0;
+    };
+    boost::container::flat_map<std::pair<uint8_t, bool>, Spent> spent;  // By hop, and whether missing.
+  } exposure;
+
+  // How many copies a hop could lately have been out of step by, unseen: those that it cannot tell apart in
+  // time.
+  uint64_t at_once = 1;
+  std::pair<Nanos, uint64_t> counted_from{kLongAgo, 0};
 
   Nanos chosen_at = kLongAgo;  // See Pairing::choose_anew().
   uint8_t first_point = 0;     // That saw it. The tagger, unless the group is of extra packets.
   bool resumed = false;        // It began before the replay, and is taken to be harmed.
+  bool in_step = false;        // Though nothing had befallen it, so it brings no excuses.
   bool harmed = false;
   bool endless = false;  // It went on for too long to be counted.
 
   bool has_copies(Nanos known_by = kForever - 1) const { return second_sent <= known_by || resumed; }
+
+  bool troubled() const { return !mishaps.empty() || exposure.last_trouble > kLongAgo; }
 
   // Whether the blocks that it spans are of unknown contents.
   bool spoils() const { return harmed || endless; }

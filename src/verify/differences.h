@@ -143,6 +143,7 @@ struct Extra {
   bool paired = false;
   bool was_led = false;   // As the packet that it is paired with.
   bool expected = false;  // Its witness had given it up, or it stands for a packet from before the replay.
+  bool old = false;       // A replay has set it aside. See Trace::kOld.
   bool counted_early = false;         // Its copies were still coming when it was retried.
   Nanos counted_until = kLongAgo;     // Once it is retried: a packet sent by then may be its other half.
   std::optional<Ref> maybe_rerouted;  // It is taken for this one, unless that arrives by the ordinary way.

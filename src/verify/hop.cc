@@ -10,6 +10,8 @@ namespace {
 
 constexpr size_t kExtrasAtOnce = 65'536;
 constexpr size_t kRunsAtOnce = 64;
+constexpr size_t kMostFreeAtSeam = 256;
+static_assert(HopEnds::kReach <= UINT16_MAX);
 
 // A stray copy of a repeated packet looks like an overtaker. It must not turn a whole stall into drops.
 constexpr size_t kMostOvertakers = 3;
@@ -45,9 +47,33 @@ Missing blocked_of(const tap::Absent& absent, const PointLog::Entry& run) {
 bool Hop::advance() {
   size_t room = kExtrasAtOnce;
   size_t runs = 0;
+  set_old_aside();
   while (leftovers_.list(room) && runs < kRunsAtOnce && !ends_.up.runs().empty() && match_run()) ++runs;
   ends_.above.set_through(ends_.up.cursor_time());
   return room == 0 || runs == kRunsAtOnce;
+}
+
+// A copy that took an old one's arrival would leave its own to the next, and so on for as long as they come.
+void Hop::set_old_aside() {
+  TraceStream& below = ends_.below;
+  for (; set_aside_ < std::min(first_seam_.below, below.end()); ++set_aside_) {
+    const bool free =
+        std::ranges::binary_search(first_seam_.free, first_seam_.below - set_aside_, std::less());
+    if (free || below.segment_of(set_aside_).run >= ends_.down.first_new_run) continue;
+    below[set_aside_].flags |= Trace::kOld;
+    after_taken_ = set_aside_ + 1;
+  }
+}
+
+PointLog::Seam Hop::seam() const {
+  const TraceStream& below = ends_.below;
+  PointLog::Seam seam{.place = ends_.above.end(), .below = std::max(after_taken_, below.head())};
+  const uint64_t reach =
+      std::min(HopEnds::kReach, seam.below - std::clamp(first_free_, below.head(), seam.below));
+  for (uint64_t back = 1; back <= reach && seam.free.size() < kMostFreeAtSeam; ++back) {
+    if (!below[seam.below - back].is(Trace::kSpokenFor)) seam.free.push_back(back);
+  }
+  return seam;
 }
 
 // Matches the first run of `up`, if the input so far is enough.
@@ -87,7 +113,16 @@ Fit Hop::fit(Guess& guess) {
     guess.begin = after_taken_;
     fit = guess_run(ends_, guess);
   }
-  return fit == Fit::kWhole && takes_anothers_copy(guess) ? Fit::kDiffers : fit;
+  return fit == Fit::kWhole && (ends_too_soon(guess) || takes_anothers_copy(guess)) ? Fit::kDiffers : fit;
+}
+
+// If all had left the chain before the run's last packet came, an earlier copy stands in that one's place.
+bool Hop::ends_too_soon(const Guess& guess) const {
+  const PointLog::Entry& run = ends_.run();
+  if (!run.absent.empty() && run.absent.back().index == run.count - 1) return false;
+  return std::ranges::all_of(
+      std::views::iota(guess.begin, guess.end) | std::views::reverse,
+      [&](uint64_t place) { return ends_.below[place].last_seen(run.last) < run.lasted_until; });
 }
 
 // A sum cannot say whether a copy is this run's, if one is owed or has been passed over.
@@ -147,6 +182,7 @@ bool Hop::match_without_details() {
     accept_guess(guess);
   } else if (ends_.point > 0) {
     ends_.up.trouble.add_blind(run.first, run.last);
+    ends_.up.note_seam(run.id, seam());
     ends_.up.runs().pop();
   } else if (const auto places = cut_by_marker(ends_, first_free_, delay_)) {
     accept_cut(*places);
@@ -162,6 +198,14 @@ void Hop::accept_guess(const Guess& guess) {
   if (guess.end > guess.begin) {
     if (below[guess.end - 1].delivered()) delay_ = below[guess.end - 1].last_seen(run.last) - run.last;
     leftovers_.note_crossing(run.first, below.seen(guess.begin));
+    // An unlogged copy's arrival may stand in for a later one's, and must not make that seem to be gone
+    // sooner.
+    if (ends_.up.trouble.passed_unlogged(run.first - tap::kMaxRunTime, run.last)) {
+      for (uint64_t place = guess.begin; place < guess.end; ++place) {
+        if (!below[place].is(Trace::kSpokenFor) && below[place].last_seen(run.last) < run.last)
+          below[place].seen_stamp = Trace::stamp(run.last);
+      }
+    }
     for (uint64_t place = guess.begin; guess.rewrite.changes() && place < guess.end; ++place) {
       if (!below[place].is(Trace::kSpokenFor))
         below[place].envelope = guess.rewrite.undo(below[place].envelope);
@@ -317,7 +361,8 @@ void Hop::lose(Missing missing, bool blocked, bool replaced) {
   missing.run = ends_.run().id;
   missing.hop = ends_.point;
   missing.position = found_;
-  const bool owed = !blocked && !replaced && !ends_.down.trouble.blind(missing.sent, missing.sent_by);
+  const bool owed = !blocked && !replaced && !ends_.down.trouble.blind(missing.sent, missing.sent_by) &&
+                    !ends_.up.trouble.guessed(missing.sent, missing.sent_by);
   list.push(std::move(missing));
   if (owed) arrears_.add();
 }
@@ -331,6 +376,7 @@ void Hop::end_run(Certainty certainty) {
   const Segment segment{.first = run.first, .last = run.last, .run = run.id, .certainty = certainty};
   if (ends_.up.untier) ends_.up.untier->untie(segment, run.count, above);
   above.close(segment);
+  ends_.up.note_seam(run.id, seam());
   ends_.up.runs().pop();
 }
 

@@ -23,6 +23,8 @@ class Hop {
   Hop(const Hop&) = delete;
   Hop& operator=(const Hop&) = delete;
 
+  void begin() { first_seam_ = ends_.up.seam_before({}); }
+
   // Returns whether it stopped early, to let the differences so far be dealt with.
   bool advance();
 
@@ -31,8 +33,11 @@ class Hop {
   const HopEnds& ends() const { return ends_; }
 
  private:
+  void set_old_aside();
+  PointLog::Seam seam() const;
   bool match_run();
   Fit fit(Guess& guess);
+  bool ends_too_soon(const Guess& guess) const;
   bool takes_anothers_copy(const Guess& guess) const;
   bool match_in_full();
   bool match_without_details();
@@ -54,6 +59,9 @@ class Hop {
   Leftovers leftovers_;
   Arrears arrears_;
   bool may_drop_;
+
+  PointLog::Seam first_seam_;  // In a replay, what the runs before it took is not its own runs' to take.
+  uint64_t set_aside_ = 0;
 
   std::unique_ptr<RunMatcher> matcher_;  // For the first run of `up`, while it waits.
   uint64_t first_free_ = 0;              // No trace before it can be in that run.

@@ -84,8 +84,10 @@ void InFlight::join(RecentPackets::Packet& packet, RunId run, Nanos sent) {
     group->harmed = true;
   } else if (!ref.blocked) {
     copies_.await(*group, ref);
-  } else {
-    // If it was listed too soon, its hop has one too many until the run below ends, and that can hide a loss.
+  } else if (MissingList& back = evidence_.hops[ref.hop].returned;
+             back.find(trace.digest, back.begin(), back.end(),
+                       [&](const Missing& each) { return each.sent_by + kOvertakenLimit >= sent; })) {
+    // Its witness has listed a copy too soon. So the hop has one too many for a while, which can hide a loss.
     copies_.extend(*group, last_seen_of(packet) + tap::kMaxRunTime);
   }
 }

@@ -41,6 +41,7 @@ class InFlight {
 
   void forget_before(Nanos time) { recent_.forget_before(time - Copies::kStreakGap); }
 
+  size_t bytes() const { return recent_.bytes(); }
   Nanos last_seen() const { return last_seen_; }  // Of any packet so far.
 
  private:

@@ -96,7 +96,7 @@ std::optional<Nanos> Judge::settle_notes(const Round& round, const ClosedBlock& 
   if (notes == nullptr) return round.reach;
   Nanos reach = std::max(round.reach, notes->reach);
   for (const std::shared_ptr<CopyGroup>& group : notes->groups) {
-    if (!group->spoils()) reach = std::max(reach, copies_.end_of(*group));
+    if (!group->endless) reach = std::max(reach, copies_.end_of(*group));
   }
   if (!settled(reach, sitting)) return std::nullopt;
   if (std::ranges::any_of(notes->groups, &CopyGroup::spoils))
@@ -125,7 +125,8 @@ void Judge::tell_strays(Sitting& sitting) {
     if (notes.reach >= sitting.progress.resolved || strays->run_last > next_log_from) return;
     const bool has_news = notes.extras > 0 || notes.has_findings() || notes.has_excuse();
     if (has_news) {
-      const SumCheck::Result sums = sums_.check(strays->first - kOvertakenLimit, notes.reach);
+      const SumCheck::Result sums =
+          sums_.check(std::min(strays->first - kOvertakenLimit, notes.earliest()), notes.reach);
       if (sums == SumCheck::Result::kPending) return;
       if (sums == SumCheck::Result::kUnavailable) notes.doubt_tagger(live());
 
@@ -148,12 +149,15 @@ void Judge::tell_strays(Sitting& sitting) {
 // Tells the findings of a block that will get no verdict from this verifier. Returns false to be asked again.
 bool Judge::tell_as_stray(const Round& round, const ClosedBlock& block, Nanos reach, Sitting& sitting) {
   Notes* notes = notebook_.find(block.home.serial);
-  if (notes == nullptr || !notes->has_findings()) return true;
+  if (notes == nullptr || (!notes->has_findings() && notes->groups.empty())) return true;
+  // A run that was taken on trust may have left a copy over, which a later block would be told of.
   const SumCheck::Result sums = sums_.check(round.start, reach);
   if (sums == SumCheck::Result::kPending) return false;
+  if (!notes->has_findings()) return true;
   if (sums == SumCheck::Result::kUnavailable) notes->doubt_tagger(live());
   const Nanos last = block.closed.last + round.wall_offset;
-  Verdict verdict = stray(round.new_log ? last : block.closed.first + round.wall_offset, last, Reason::kNone);
+  Verdict verdict = stray(round.new_log ? last : block.closed.first + round.wall_offset,
+                          std::max(last, notes->reach + sitting.progress.wall_offset), Reason::kNone);
   if (!round.new_log) reach_called_complete(verdict, block.closed.last + round.offset, sitting);
   notes->decide(layout_, verdict);
   tell(std::move(verdict), sitting);
@@ -331,7 +335,8 @@ bool Judge::decide_block(const Round& round, ClosedBlock& block, Nanos reach, Si
 
   // A verdict has room for findings or for a doubt. If its block has both, a stray takes the other.
   if (unplaced) {
-    Verdict findings = stray(first, last, Reason::kNone);
+    Verdict findings =
+        stray(first, std::max(last, notes->reach + sitting.progress.wall_offset), Reason::kNone);
     notes->decide(layout_, findings);
     tell(std::move(findings), sitting);
   } else if (differs && notes->has_findings() &&

@@ -72,6 +72,7 @@ void Leftovers::list_head(const Segment& segment, const std::vector<tap::Detail>
               .seen_by = segment.seen_by(trace),
               .last_seen = trace.last_seen(segment.last),
               .position = passed_};
+  extra.old = trace.is(Trace::kOld);
   if (trace.delivered()) {
     extra.exit_time = trace.exit_time;
   } else {

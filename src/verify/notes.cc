@@ -36,6 +36,10 @@ void Notes::add(const Half& half) {
   unlisted_until = std::max(unlisted_until, half.until);
 }
 
+Nanos Notes::earliest() const {
+  return halves.empty() ? kForever : std::ranges::min(halves, {}, &Half::since).since;
+}
+
 void Notes::doubt_tagger(bool reroutes_too) {
   const auto on_first_link = [&](const auto& finding) {
     const Harm& harm = std::get<0>(finding.first);

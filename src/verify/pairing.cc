@@ -137,6 +137,8 @@ void Pairing::try_extra(uint8_t hop) {
   const uint64_t number = list.tried++;
   Extra& extra = list[number];
   if (extra.permitted()) return;
+  extra.expected = extra.old && copies_.spanned_the_cut(extra.digest);
+  if (extra.expected) return;
   if (Missing* follower = extra.follower ? evidence_.find(*extra.follower) : nullptr) follower->led = true;
   find_other_half(hop, number);
   const Missing* half = extra.maybe_rerouted ? evidence_.find(*extra.maybe_rerouted) : nullptr;
@@ -152,9 +154,12 @@ void Pairing::find_other_half(uint8_t hop, uint64_t number) {
   const auto older = list.waiting.lower_bound({extra.digest, 0});
   const auto pair_here = [&](Extra& each) {
     const Nanos sent_by = std::min(extra.seen_by, latest_copy(hop, each));
-    // Among copies, the missing one may still arrive.
-    return pair_arrival(hop, each, sent_by) ||
-           (copies_.window(hop, each).group == nullptr && pair_changed(hop, each, sent_by, false));
+    // Among copies, the missing one may still arrive. But many changed ones must not pile up.
+    const auto first = list.waiting.lower_bound({each.digest, 0});
+    const auto many = std::ranges::next(first, kFewToChooseFor, list.waiting.end());
+    const bool waits = copies_.window(hop, each).group != nullptr &&
+                       (many == list.waiting.end() || many->first != each.digest);
+    return pair_arrival(hop, each, sent_by) || (!waits && pair_changed(hop, each, sent_by, false));
   };
   if (older != list.waiting.end() && older->first == extra.digest) pair_here(list[older->second]);
   if (pair_here(extra)) return;
@@ -184,8 +189,6 @@ void Pairing::retry_extra(uint8_t hop) {
   if (pair_arrival(hop, extra, sent_by)) return;
   choose_anew(extra.digest, copies_.window(hop, extra).group, std::pair(hop, number));
   if (extra.paired || extra.expected) return;
-  extra.expected = proof_.spend_on_old(hop, extra);
-  if (extra.expected) return release(hop, number);
   if (!extra.maybe_rerouted) return;
   const Ref ref = *extra.maybe_rerouted;
   pair(ref, Missing::Fate::kBypassed, hop, extra);
@@ -262,10 +265,9 @@ std::optional<Ref> Pairing::find_open(uint8_t left, const Extra& extra, Nanos se
                  : std::max(extra.seen_by, copies_.window(left, extra).group != nullptr ? sent_by : kLongAgo);
     const auto number = list.find(extra.digest, list.open, list.end(),
                                   [&](const Missing& missing) {
-                                    return missing.fate == Missing::Fate::kOpen &&
+                                    return missing.fate == Missing::Fate::kOpen && fits(missing, blocked) &&
                                            (extra.arrived <= evidence_.limit(left, missing, blocked) ||
-                                            extra.arrived <= copies_.window(missing).closes) &&
-                                           fits(missing, blocked);
+                                            extra.arrived <= copies_.window(missing).closes);
                                   },
                                   {latest, free_only});
     if (number) return Ref{*number, left, blocked};
@@ -284,7 +286,11 @@ bool Pairing::pair_arrival(uint8_t hop, Extra& extra, Nanos sent_by) {
     return same_packet(missing, arrived, !Layout::is_function(hop)) &&
            missing.earliest_arrival <= extra.seen_by;
   };
-  const std::optional<Ref> ref = find_open(hop, extra, sent_by, unharmed);
+  // One that has no group with those before it must not be left over because they took its arrival.
+  std::optional<Ref> ref = find_open(hop, extra, sent_by, [&](const Missing& missing, bool blocked) {
+    return unharmed(missing, blocked) && extra.seen <= evidence_.limit(hop, missing, blocked);
+  });
+  if (!ref) ref = find_open(hop, extra, sent_by, unharmed);
   if (!ref) return false;
   if (swapped) mended.spend(extra.digest);
   if (evidence_.find(*ref)->health == Health::kDead && arrived.health != Health::kDead)
@@ -325,20 +331,25 @@ bool Pairing::hold_as_rerouted(uint8_t hop, uint64_t number, Nanos sent_by, Choi
   const bool may_send = evidence_.layout.may_send(hop);
   const std::optional<Ref> lost = find_lost(hop, hop, extra);
   const bool may_be_late = lost.has_value();
-  // With another excuse of its own, it does not turn an innocent copy into a finding.
-  const bool excusable = copies_.window(hop, extra).group != nullptr && proof_.in_doubt(hop, extra);
+  const bool has_copies = copies_.window(hop, extra).group != nullptr;
+  const bool in_doubt = proof_.in_doubt(hop, extra);
   for (const Choice choice : {kUnlogged, kUnexplained, kInDoubt, kAny}) {
-    if (choice > last || (may_send && choice > kUnlogged) ||
-        ((may_be_late || excusable) && choice > kUnexplained))
-      break;
+    if (choice > last || (may_send && choice > kUnlogged) || (may_be_late && choice > kUnexplained)) break;
     for (uint8_t left = hop; left-- > 0 && !extra.maybe_rerouted;) {
       if (choice == kUnlogged && !proof_.may_be_unlogged(left + 1, hop, extra)) break;
       if (choice != kUnlogged && (choice == kAny) != evidence_.layout.may_drop(left)) continue;
       const auto fits = [&](const Missing& missing, bool blocked) {
-        if (choice == kUnlogged)
-          return extra.arrived <= std::max(missing.sent_by + kOvertakenLimit, copies_.window(missing).closes);
-        if (choice != kUnexplained) return true;
-        if (may_be_late && find_altered(left, missing, extra.seen)) return false;
+        const Copies::Window window = copies_.window(missing);
+        if (choice == kUnlogged) {
+          return extra.arrived <= std::max(missing.sent_by + kOvertakenLimit, window.closes) &&
+                 proof_.may_have_passed(missing, hop, extra);
+        }
+        // With another excuse of its own, it does not turn an innocent copy into a finding.
+        if (choice != kUnexplained) return !in_doubt || (window.group == nullptr && !has_copies);
+        if (may_be_late ? find_altered(left, missing, extra.seen).has_value()
+                        : window.group != nullptr &&
+                              find_altered(left, missing, {kSlack, kSlack}, missing.sent, extra.seen))
+          return false;
         return !proof_.in_doubt(left, missing, blocked);
       };
       extra.maybe_rerouted = find_open(left, extra, sent_by, fits, true);
@@ -413,7 +424,7 @@ void Pairing::decide(uint8_t hop, bool blocked) {
     const bool next_missing_too = number + 1 < list.end() && list[number + 1].position == missing.position;
     missing.loose = extra.position != missing.position || extra.arrived > missing.sent_by + kPrompt ||
                     next_missing_too || proof_.in_doubt(hop, extra) ||
-                    missing.doubt != tap::Absent::Doubt::kNone;
+                    copies_.window(missing).group != nullptr || missing.doubt != tap::Absent::Doubt::kNone;
     return pair({number, hop, blocked}, Missing::Fate::kAltered, hop, extra);
   }
 
@@ -433,7 +444,10 @@ void Pairing::decide(uint8_t hop, bool blocked) {
 // A packet of the same connection that stands where this one should.
 std::optional<uint64_t> Pairing::find_altered(uint8_t hop, const Missing& missing, Nanos limit) {
   if (const auto near = find_altered(hop, missing, {kSlack, kSlack}, missing.sent, limit)) return near;
-  const Nanos promptly = std::min(limit, missing.sent_by + kPrompt);
+  // After a stall, its time comes when its neighbours arrive.
+  const Nanos due =
+      missing.overtaken == kForever ? missing.sent_by : std::max(missing.sent_by, missing.overtaken);
+  const Nanos promptly = std::min(limit, due + kPrompt);
   if (const auto moved = find_altered(hop, missing, {kSlackInABurst, kSlackInABurst}, missing.sent, promptly))
     return moved;
   // Or where any copy before it should.
@@ -456,7 +470,7 @@ std::optional<uint64_t> Pairing::find_altered(uint8_t hop, const Missing& missin
     // A tagger's unlogged packet cannot be told from an altered one, but the missing one is a finding either
     // way.
     const bool either_way = hop == 0 && !proof_.in_doubt(hop, missing, false) &&
-                            !evidence_.logs[0].trouble.unbounded(extra.earliest_sent, extra.seen);
+                            !evidence_.logs[0].trouble.blind(extra.earliest_sent, extra.seen);
     if (proof_.in_doubt(hop, extra) && !either_way) continue;
     const std::pair rank(distance(position, missing.position), number);
     best = std::min(best.value_or(rank), rank);

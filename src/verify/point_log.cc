@@ -39,6 +39,18 @@ void PointLog::forget_past_before(RunId id) {
   past_.pop(std::ranges::lower_bound(past_, id, {}, &Past::id) - past_.begin());
 }
 
+void PointLog::note_seam(RunId id, Seam after) {
+  Past* run = std::ranges::lower_bound(past_, id, {}, &Past::id);
+  if (run != past_.end() && run->id == id) run->seam = std::move(next_seam_);
+  first_unseamed_ = {id.life, id.number + 1};
+  next_seam_ = std::move(after);
+}
+
+const PointLog::Seam& PointLog::seam_before(RunId id) const {
+  const Past* run = std::ranges::lower_bound(past_, id, {}, &Past::id);
+  return run != past_.end() && run->id < first_unseamed_ ? run->seam : next_seam_;
+}
+
 const std::vector<tap::Detail>* PointLog::details(RunId id) {
   const auto [entry, is_new] = details_.try_emplace(id);
   if (is_new) questions_.push_back({.log = log_of(id), .run = id.number});

@@ -36,11 +36,19 @@ class PointLog {
     size_t passed() const { return count - absent.size(); }
   };
 
+  // Where the runs before one end: in this point's stream, and in the one below.
+  struct Seam {
+    uint64_t place = 0;
+    uint64_t below = 0;
+    std::vector<uint16_t> free;  // How far before `below` the traces are that they did not take, rising.
+  };
+
   // When a run that has been read was written.
   struct Past {
     RunId id;
     Nanos first;
     Nanos last;
+    Seam seam;  // Once it is in the stream.
   };
 
   void start(LogId log, uint64_t run, Nanos since, Nanos offset);  // Begins a life.
@@ -80,6 +88,11 @@ class PointLog {
   RunId run_after(Nanos time) const;
   void forget_past_before(RunId id);
 
+  // The run's traces are in the stream, and the next one's follow at `after`.
+  void note_seam(RunId id, Seam after);
+  void set_first_seam(Seam seam) { next_seam_ = std::move(seam); }
+  const Seam& seam_before(RunId id) const;
+
   // A run in full: null until the tap has answered, and empty if it no longer has it. Asks on first use.
   const std::vector<tap::Detail>* details(RunId id);
   bool has_details() const { return !details_.empty(); }
@@ -108,6 +121,8 @@ class PointLog {
   Nanos error_ = 0;
   Fifo<Entry> runs_;
   Fifo<Past> past_;
+  RunId first_unseamed_;
+  Seam next_seam_;
   std::map<RunId, std::optional<std::vector<tap::Detail>>> details_;
   std::vector<tap::Question> questions_;
 };

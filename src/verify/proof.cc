@@ -13,11 +13,6 @@ Ruling finding(Harm harm) { return {.type = Ruling::Type::kFinding, .harms = {ha
 
 Harm harm(Kind kind, size_t hop) { return {kind, static_cast<uint8_t>(hop)}; }
 
-uint64_t* left_to_inherit(CopyGroup& group, uint8_t hop, bool missing) {
-  uint64_t& inherited = group.inherited[{hop, missing}];
-  return inherited < group.exposed ? &inherited : nullptr;
-}
-
 Trouble::Blame blame_of(const Missing& missing, const Ruling& otherwise) {
   Trouble::Blame blame{.harms = {otherwise.harms.begin(), otherwise.harms.end()}};
   blame.add(missing.tag);
@@ -46,33 +41,27 @@ Nanos Proof::earliest_copy(uint8_t hop, const Extra& extra) const {
   return window.group != nullptr ? window.since - kOvertakenLimit : kForever;
 }
 
-// If an earlier copy's unbounded excuse may pass to this packet: the count of those that have.
-uint64_t* Proof::inheritance(uint8_t hop, const Missing& missing, size_t last_point) const {
+Inheritance Proof::inheritance(uint8_t hop, const Missing& missing, size_t last_point) const {
   const Copies::Window window = copies_.window(missing);
-  if (window.group == nullptr) return nullptr;
-  bool unbounded = window.group->resumed || trouble(hop).forgot(window.since);
-  for (size_t point = hop + 1; point <= last_point; ++point)
-    unbounded |= trouble(point).unbounded(
-        window.since, std::max(missing.sent_by, std::min(window.until, missing.decided_at)));
-  return unbounded ? left_to_inherit(*window.group, hop, true) : nullptr;
+  if (window.group == nullptr) return {};
+  bool blind = window.group->resumed || trouble(hop).guessed(window.since, missing.sent_by);
+  bool forgotten = trouble(hop).forgot(window.since);
+  for (size_t point = hop + 1; point <= last_point; ++point) {
+    blind |= trouble(point).was_blind(window.since,
+                                      std::max(missing.sent_by, std::min(window.until, missing.decided_at)));
+    forgotten |= trouble(point).forgot(window.since);
+  }
+  return {window, hop, true, missing.sent, blind, forgotten};
 }
 
-uint64_t* Proof::inheritance(uint8_t hop, const Extra& extra) const {
+Inheritance Proof::inheritance(uint8_t hop, const Extra& extra) const {
   const Copies::Window window = copies_.window(hop, extra);
+  if (window.group == nullptr) return {};
   const Nanos from = window.since - kOvertakenLimit;
-  if (window.group == nullptr ||
-      !(trouble(hop).unbounded(from, extra.seen) || trouble(0).blind(from, extra.seen)))
-    return nullptr;
-  return left_to_inherit(*window.group, hop, false);
-}
-
-bool Proof::spend_on_old(uint8_t hop, const Extra& extra) {
-  CopyGroup* group = copies_.window(hop, extra).group;
-  if (group == nullptr || !group->resumed || extra.segment.run < evidence_.logs[hop + 1].first_new_run)
-    return false;
-  uint64_t* inherited = left_to_inherit(*group, hop, false);
-  if (inherited != nullptr) ++*inherited;
-  return inherited != nullptr;
+  const bool blind = window.group->resumed || trouble(hop).was_blind(from, extra.seen) ||
+                     trouble(hop).guessed(from, extra.seen) ||
+                     (evidence_.logs[0].restarted() && trouble(0).was_blind(from, extra.seen));
+  return {window, hop, false, extra.arrived, blind, trouble(hop).forgot(from)};
 }
 
 Ruling Proof::of_missing(uint8_t hop, const Missing& missing, bool blocked) {
@@ -199,6 +188,10 @@ Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
   if (trouble(hop).guessed(missing.sent, missing.sent_by)) return unknown(Reason::kNoEvidence, hop);
   if (missing.doubt == tap::Absent::Doubt::kOverflow) return unknown(Reason::kTapOverflow, down);
 
+  if (!blocked && !missing.replaced && inheritance(hop, missing, down).spend()) {
+    return unknown(Reason::kIdenticalCopies, hop);
+  }
+
   if (evidence_.layout.may_drop(hop) || missing.replaced) {
     // No count can say which of these the function dropped, and which the tap lost.
     if (const auto lapses = excuses_.sources(hop, claim); !lapses.empty())
@@ -209,10 +202,6 @@ Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
     return {.type = Ruling::Type::kPolicyDrop, .where = hop};
   }
 
-  if (uint64_t* inherited = inheritance(hop, missing, down)) {
-    ++*inherited;
-    return unknown(Reason::kIdenticalCopies, hop);
-  }
   Ruling ruling = accuse_lost(missing, claim);
   const Excuses::Search search = excuses_.search(hop, claim);
   if (search.found()) {
@@ -252,8 +241,7 @@ void Proof::spend_on_bypass(Missing& missing, bool blocked, const Extra& extra) 
   missing.passed = {Claim::kPassed, from, std::max(missing.sent_by, claim_of(missing.rejoined, extra).to)};
   missing.skipped = passed;
   if (blind_point_on_bypass(missing)) return;
-  if (uint64_t* inherited = inheritance(missing.hop, missing, missing.rejoined)) {
-    ++*inherited;
+  if (inheritance(missing.hop, missing, missing.rejoined).spend()) {
     missing.inherits = true;
     return;
   }
@@ -298,7 +286,12 @@ Ruling Proof::of_bypass(uint8_t hop, const Missing& missing, bool blocked) {
   if (missing.inherits) return unknown(Reason::kIdenticalCopies, hop);
   if (missing.skipped == 0) return unknown(Reason::kTapOverflow, hop + 1);
 
+  // The copy that it really is may go missing only when they pause.
+  if (blocked && copies_.window(missing).closes > missing.decided_at) early_.add_found(missing);
   Ruling ruling = accuse_bypass(missing, blocked);
+  if (blocked && copies_.window(missing).group != nullptr) {
+    for (uint8_t left = 0; left < hop; ++left) ruling.harms.push_back(bypass(left, missing.rejoined));
+  }
   for (uint8_t point = hop + 1; point <= missing.rejoined; ++point) {
     if ((missing.skipped >> point & 1) != 0)
       share_blame(ruling, missing, excuses_.tried(point - 1, excuses_.search(point - 1, missing.passed)));
@@ -329,7 +322,8 @@ Nanos Proof::earliest_sent(uint8_t hop, const Extra& extra) const {
 
 // A tagger with other settings may have sent it straight here.
 bool Proof::may_be_misdirected(uint8_t hop, const Extra& extra) const {
-  return trouble(0).blind(trouble(hop + 1).stalled_from(extra.earliest_sent, extra.seen), extra.seen);
+  return evidence_.logs[0].restarted() &&
+         trouble(0).blind(trouble(hop + 1).stalled_from(extra.earliest_sent, extra.seen), extra.seen);
 }
 
 std::optional<Ruling> Proof::excuse_extra(uint8_t hop, const Extra& extra) {
@@ -337,8 +331,7 @@ std::optional<Ruling> Proof::excuse_extra(uint8_t hop, const Extra& extra) {
   if (trouble(hop).blind(from, extra.seen)) return unknown(Reason::kTapBlind, hop);
   if (trouble(hop).guessed(from, extra.seen)) return unknown(Reason::kNoEvidence, hop);
   if (!evidence_.layout.may_send(hop) && may_be_misdirected(hop, extra)) return unknown(Reason::kTapBlind, 0);
-  if (uint64_t* inherited = inheritance(hop, extra)) {
-    ++*inherited;
+  if (inheritance(hop, extra).spend()) {
     return unknown(Reason::kIdenticalCopies, hop);
   }
   if (const Excuses::Search search = excuses_.search(hop, claim_of(hop, extra)); search.found()) {
@@ -452,6 +445,14 @@ Ruling Proof::accuse_extra(uint8_t hop, const Extra& extra, std::optional<Lost> 
   return ruling;
 }
 
+bool Proof::may_have_passed(const Missing& missing, uint8_t hop, const Extra& extra) const {
+  const Nanos from = std::min({earliest_copy(missing), earliest_copy(hop, extra), extra.arrived});
+  const Nanos to = std::max(missing.sent_by, claim_of(hop, extra).to);
+  return std::ranges::all_of(std::views::iota(missing.hop + 1, hop + 1), [&](int point) {
+    return trouble(point).blind(from, to) || excuses_.search(point - 1, {Claim::kPassed, from, to}).found();
+  });
+}
+
 bool Proof::is_blind_to(uint8_t hop, const Missing& missing, bool blocked) const {
   return trouble(hop + 1).blind(missing.sent, evidence_.limit(hop, missing, blocked)) ||
          trouble(hop).guessed(missing.sent, missing.sent_by);
@@ -463,13 +464,13 @@ bool Proof::is_blind_to(uint8_t hop, const Extra& extra) const {
 }
 
 bool Proof::in_doubt(uint8_t hop, const Missing& missing, bool blocked) const {
-  return is_blind_to(hop, missing, blocked) || inheritance(hop, missing, hop + 1) != nullptr ||
+  return is_blind_to(hop, missing, blocked) || inheritance(hop, missing, hop + 1) ||
          excuses_.has_some_left(hop, claim_of(missing, blocked));
 }
 
 bool Proof::in_doubt(uint8_t hop, const Extra& extra) const {
   return is_blind_to(hop, extra) || may_be_misdirected(hop, extra) ||
-         extra.arrived <= evidence_.old_packets_until || inheritance(hop, extra) != nullptr ||
+         extra.arrived <= evidence_.old_packets_until || inheritance(hop, extra) ||
          excuses_.has_some_left(hop, claim_of(hop, extra));
 }
 

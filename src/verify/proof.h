@@ -2,6 +2,7 @@
 
 #include "verify/early_findings.h"
 #include "verify/excuses.h"
+#include "verify/inheritance.h"
 
 namespace cw::verify {
 
@@ -25,9 +26,6 @@ class Proof {
 
   void spend_on_bypass(Missing& missing, bool blocked, const Extra& extra);  // As soon as that is its fate.
 
-  // Whether an extra packet is left over because an earlier copy took an arrival from before the replay.
-  bool spend_on_old(uint8_t hop, const Extra& extra);
-
   // The packet has its fate, other than kArrived, and its home.
   Ruling of_missing(uint8_t hop, const Missing& missing, bool blocked);
 
@@ -43,6 +41,8 @@ class Proof {
   bool in_doubt(uint8_t hop, const Extra& extra) const;
   bool is_blind_to(uint8_t hop, const Missing& missing, bool blocked) const;
   bool is_blind_to(uint8_t hop, const Extra& extra) const;
+  bool may_have_passed(const Missing& missing, uint8_t hop,
+                       const Extra& extra) const;  // Every point between.
   bool may_be_unlogged(size_t point, uint8_t hop, const Extra& extra) const {
     return trouble(point).passed_unlogged(std::min(extra.earliest_sent, earliest_copy(hop, extra)),
                                           extra.seen);
@@ -62,8 +62,8 @@ class Proof {
   Ruling of_lost(uint8_t hop, const Missing& missing, bool blocked);
   Ruling of_bypass(uint8_t hop, const Missing& missing, bool blocked);
   std::optional<Ruling> excuse_extra(uint8_t hop, const Extra& extra);
-  uint64_t* inheritance(uint8_t hop, const Missing& missing, size_t last_point) const;
-  uint64_t* inheritance(uint8_t hop, const Extra& extra) const;
+  Inheritance inheritance(uint8_t hop, const Missing& missing, size_t last_point) const;
+  Inheritance inheritance(uint8_t hop, const Extra& extra) const;
   bool may_be_misdirected(uint8_t hop, const Extra& extra) const;
   std::optional<uint8_t> blind_point_on_bypass(const Missing& missing) const;
   bool may_be_forgotten(uint8_t hop, const Extra& extra) const;

@@ -40,6 +40,8 @@ class RecentPackets {
     return packets_.push({trace, home, back});
   }
 
+  size_t bytes() const { return packets_.size() * sizeof(Packet); }
+
   Packet* find(Digest digest) {
     if (packets_.empty()) return nullptr;
     for (size_t age = next_ - head(digest); age - 1 < packets_.size();) {

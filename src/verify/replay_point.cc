@@ -27,6 +27,7 @@ bool ReplayPoint::resume(size_t point, const tap::LogStart& start, Nanos since, 
   const bool same_log = cursor.log == start.log;
   const bool resumes = same_log && cursor.run == start.run;
   fresh_ |= !resumes;
+  resumed_ |= Points{resumes} << point;
   if (same_log) {
     notebook_.tell_before(point, {0, cursor.untold_run});
     evidence_.logs[point].first_new_run = {0, cursor.new_run};
@@ -60,9 +61,15 @@ void ReplayPoint::begin(Nanos began) {
     new_runs_.push_back(log.first_new_run);
     cursors_.push_back({log.first_life(), kLongAgo, kLongAgo});
   }
+  for (size_t point = 0; point < evidence_.hops.size(); ++point) {
+    const Cursor& cursor = saved_.cursors[point];
+    if ((resumed_ >> point & 3) == 3)
+      evidence_.logs[point].set_first_seam({.below = cursor.old_below, .free = cursor.but_for});
+  }
   if (const PointLog& tagger = evidence_.logs[0];
       tagger.log_of(tagger.first_life()) == saved_.cursors[0].log) {
-    if (tagger.first_life().number == saved_.cursors[0].run) spanning_ = saved_.copies;
+    if (tagger.first_life().number == saved_.cursors[0].run)
+      spanning_ = {saved_.copies, saved_.copies_in_step};
     copies_.resume(spanning_);
     const Nanos more_until = saved_.told_more_until ? *saved_.told_more_until + tagger.offset() : kLongAgo;
     notebook_.told.resume(saved_.doubted, began, saved_.vague ? kForever : more_until);
@@ -76,7 +83,7 @@ bool ReplayPoint::follow_new_logs(bool keep_exit) {
     const PointLog& log = evidence_.logs[point];
     if (cursors_[point].id >= log.life_began()) continue;
     cursors_[point] = {log.life_began(), kLongAgo, kLongAgo};
-    if (point == 0) spanning_.clear();
+    if (point == 0) spanning_ = {};
     moved = true;
   }
   return moved;
@@ -107,19 +114,19 @@ bool ReplayPoint::move_to(const Cut& cut, Nanos undecided) {
   if (old_until + kMargin >= undecided) return false;
 
   tally_.forget_spans_through(std::max(cut.reach, time));
-  if (cut.run > cursors_[0].id) spanning_ = std::move(spanning.digests);
+  if (cut.run > cursors_[0].id) spanning_ = std::move(spanning);
   copies_.forget_cuts_before(cut.run);
   cursors_[0] = {cut.run, time, time};
   for (size_t point = 0; point < cursors_.size(); ++point) {
     PointLog& log = evidence_.logs[point];
+    const PointLog::Past run = log.run_reaching(time);
     if (point > 0) {
-      const PointLog::Past run = log.run_reaching(time);
       if (run.id >= cursors_[point].id) cursors_[point] = run;
       time = std::min(time, run.first);
     }
     new_runs_[point] = std::max(new_runs_[point], log.run_after(old_until));
     notebook_.tell_before(point, new_runs_[point]);
-    log.forget_past_before(cursors_[point].id);
+    log.forget_past_before(std::min(cursors_[point].id, run.id));  // The cursor may have gone to a new log.
   }
   earliest_ = std::max(earliest_, time);
   notebook_.told.forget_before(earliest_ - kClockError);
@@ -128,9 +135,12 @@ bool ReplayPoint::move_to(const Cut& cut, Nanos undecided) {
 }
 
 Checkpoint ReplayPoint::checkpoint() const {
+  const std::vector<Digest>& copies = spanning_.digests;
+  const bool lists_all = copies.size() <= kMostSpanning;
   Checkpoint checkpoint{
       .settings_version = saved_.settings_version,
-      .copies = {spanning_.begin(), spanning_.begin() + std::min(spanning_.size(), kMostSpanning)},
+      .copies = {copies.begin(), lists_all ? copies.end() : copies.begin() + kMostSpanning},
+      .copies_in_step = lists_all ? spanning_.in_step : 0,
       .doubted = notebook_.told.doubted(),
       .past_old_packets = saved_.past_old_packets || earliest_ > evidence_.old_packets_until};
   for (size_t point = 0; point < cursors_.size(); ++point) {
@@ -146,9 +156,12 @@ Checkpoint ReplayPoint::checkpoint() const {
     const Nanos begins = std::max(run.first, log.began_at(run.id));
     std::optional<Nanos> unsure =
         log.trouble.unsure_until(earliest_ - (log.restarted() ? kLateLimit : kTroubleLingers), begins);
-    if (point == 0 && spanning_.size() > kMostSpanning) unsure = begins + kStallLimit;
+    if (point == 0 && !lists_all) unsure = begins + kStallLimit;
     if (unsure) cursor.unsure_until = on_own_clock(*unsure, log);
-    if (point < evidence_.hops.size()) save_losses(point, cursor);
+    if (point < evidence_.hops.size()) {
+      save_seam(point, cursor);
+      save_losses(point, cursor);
+    }
     cursor.told = notebook_.told.halves(point);
     for (Half& half : cursor.told) {
       half.since = on_own_clock(half.since, log);
@@ -158,6 +171,14 @@ Checkpoint ReplayPoint::checkpoint() const {
   if (const Nanos time = notebook_.told.complete_from(); time > kLongAgo)
     checkpoint.told_more_until = on_own_clock(time, evidence_.logs[0]);
   return checkpoint;
+}
+
+void ReplayPoint::save_seam(size_t hop, Cursor& cursor) const {
+  const PointLog::Seam& seam = evidence_.logs[hop].seam_before(cursors_[hop].id);
+  const uint64_t begins = evidence_.logs[hop + 1].seam_before(cursors_[hop + 1].id).place;
+  if (seam.below <= begins) return;
+  cursor.old_below = seam.below - begins;
+  cursor.but_for = seam.free;
 }
 
 // Those that a replay may not find again, even if they have turned up since.

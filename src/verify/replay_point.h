@@ -7,8 +7,8 @@ namespace cw::verify {
 
 // Keeps the place from which another verifier would take up the chain, and takes up an earlier one's.
 //
-// A replay needs no exact cut across the logs. It reads each point from a little earlier than the one above,
-// so the only differences that it invents are extra packets, all in runs that the checkpoint calls told. The
+// A replay reads each point from a little earlier than the one above, and sets the packets in between aside.
+// So the only differences that it invents are extra packets, all in runs that the checkpoint calls told. The
 // place moves only forward, and only to well before everything that still awaits a verdict.
 class ReplayPoint {
  public:
@@ -33,6 +33,7 @@ class ReplayPoint {
 
  private:
   bool move_to(const Cut& cut, Nanos undecided);
+  void save_seam(size_t hop, Cursor& cursor) const;
   void save_losses(size_t hop, Cursor& cursor) const;
 
   Evidence& evidence_;
@@ -43,9 +44,10 @@ class ReplayPoint {
 
   std::vector<PointLog::Past> cursors_;
   std::vector<RunId> new_runs_;
-  std::vector<Digest> spanning_;
+  Copies::Spanning spanning_;
   Nanos earliest_ = kLongAgo;  // No packet after the cursors is earlier than this.
-  bool fresh_ = false;         // Some log did not go on from its saved cursor.
+  Points resumed_ = 0;
+  bool fresh_ = false;  // Some log did not go on from its saved cursor.
 };
 
 }  // namespace cw::verify

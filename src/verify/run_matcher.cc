@@ -116,13 +116,15 @@ bool RunMatcher::is_due(uint32_t index) const {
 
 bool RunMatcher::take(Trace& trace, Nanos seen, Nanos seen_by) {
   uint32_t* chosen = choose_copy(trace, seen);
-  if (chosen == nullptr && seen_by > seen) chosen = choose_copy(trace, seen_by);
   if (arrears_.owes(trace, seen_by) && (chosen == nullptr || !is_due(*chosen))) {
     arrears_.settle_oldest(trace.digest);
     trace.flags |= Trace::kOwed;
     return true;
   }
-  if (chosen == nullptr) return false;
+  if (chosen == nullptr) {
+    arrears_.settle_changed(trace, seen_by);
+    return false;
+  }
 
   const uint32_t index = std::exchange(*chosen, next_copy_[*chosen]);
   places_[index] = place_;

@@ -229,19 +229,26 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
   }
   CopyGroup* group = copies_.group_at(extra.digest, extra.arrived, extra.seen);
   if (group != nullptr && !evidence_.layout.may_send(hop)) group->harmed = true;
-  if (!block && extra.segment.run < notebook_.untold_from(point)) return lead({});
+  const Copies::Window window = copies_.window(hop, extra);
+  const Half half{extra.digest,
+                  point,
+                  false,
+                  false,
+                  std::min(window.since, extra.arrived),
+                  std::max(window.closes, extra.seen)};
+  const bool strays_told = extra.segment.run < notebook_.untold_from(point);
+  if (!block && strays_told) {
+    // What was told of it must not answer for a later copy.
+    if (extra.segment.run >= evidence_.logs[point].first_new_run) was_told(half);
+    return lead({});
+  }
 
   Ruling ruling = proof_.of_extra(hop, extra, lost, group);
   const bool excused = ruling.type == Ruling::Type::kUnknown;
   if (ruling.type == Ruling::Type::kFinding) {
-    const Copies::Window window = copies_.window(hop, extra);
-    const Half half{extra.digest,
-                    point,
-                    false,
-                    false,
-                    std::min(window.since, extra.arrived),
-                    std::max(window.closes, extra.seen)};
     if (was_told(half) || extra.segment.run < evidence_.logs[point].first_new_run) return lead({});
+    // The earlier owner was keeping it for this block.
+    if (strays_told && notebook_.told.knows_all_from(extra.arrived)) ruling.of_no_block = false;
     const Home home = block && !ruling.of_no_block ? *block : notebook_.stray_home(point, extra);
     if (home.serial != Home::kNobody) notebook_.of(home).add(half);
   }

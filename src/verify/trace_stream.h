@@ -22,9 +22,10 @@ struct Trace {
     kNothing = 4,
 
     kOwed = 8,  // It is kept for a missing packet of the hop upstream, and no run may take it.
-    kSpokenFor = kTaken | kOwed | kNothing,
+    kOld = 16,  // It is of a run upstream that this replay does not read.
+    kSpokenFor = kTaken | kOwed | kNothing | kOld,
 
-    kChanged = 16,  // A function further on changed it as allowed.
+    kChanged = 32,  // A function further on changed it as allowed.
   };
 
   Digest digest = 0;

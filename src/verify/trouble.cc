@@ -37,7 +37,7 @@ void Trouble::add(const tap::Lapse& lapse) {
   longest_ = std::max(longest_, to - from);
   const uint64_t passed_on = lapse.kind == kUnlogged ? lapse.packets : 0;
   budgets_.insert(std::ranges::upper_bound(budgets_, to, {}, &Budget::to),
-                  {lapse.kind, from, to, lapse.packets, passed_on});
+                  {lapse.kind, from, to, lapse.packets, passed_on, lapse.packets});
 }
 
 void Trouble::add_blind(Nanos from, Nanos to) {
@@ -78,10 +78,12 @@ Nanos Trouble::last_lapse_by(Nanos time) const {
 }
 
 void Trouble::forget_before(Nanos time) {
-  for (const Spells* spells : {&blind_, &overflows_, &unlogged_, &send_failures_}) {
+  for (const Spells* spells : {&overflows_, &unlogged_, &send_failures_}) {
     for (const Spells::Spell& spell : spells->overlapping(kLongAgo, time))
       forgotten_ = std::max(forgotten_, std::min(spell.to, time));
   }
+  for (const Spells::Spell& spell : blind_.overlapping(kLongAgo, time - kLateLimit))
+    blindness_forgotten_ = std::max(blindness_forgotten_, std::min(spell.to, time - kLateLimit));
   blind_.forget_before(time - kLateLimit);
   for (Spells* spells : {&guessed_, &guessed_short_, &overflows_, &unlogged_, &send_failures_})
     spells->forget_before(time);

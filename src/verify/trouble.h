@@ -62,6 +62,7 @@ class Trouble {
     Nanos to;
     uint64_t missing;  // How many it may still excuse.
     uint64_t extra;
+    uint64_t packets;  // How many it could at first.
     Claims paid;
     Blame blame;
   };
@@ -89,8 +90,9 @@ class Trouble {
   // Whether it may have lost packets of that time, and has not said that it passed any on.
   bool only_lost(Nanos from, Nanos to) const { return missed(from, to) && !unlogged_.overlap(from, to); }
 
-  // Whether no budget bounds what it missed: it was blind, or its lapses of that time have been forgotten.
-  bool unbounded(Nanos from, Nanos to) const { return blind(from, to) || forgot(from); }
+  // Whether it may have been blind then, however long ago, and whether lapses of that time have been
+  // forgotten.
+  bool was_blind(Nanos from, Nanos to) const { return blind(from, to) || from < blindness_forgotten_; }
   bool forgot(Nanos from) const { return from < forgotten_; }
 
   // The budgets of that time, spent or not, those that end first coming first.
@@ -126,7 +128,8 @@ class Trouble {
   Spells send_failures_;
   std::vector<Budget> budgets_;  // Rising by `to`.
   Nanos longest_ = 0;
-  Nanos forgotten_ = kLongAgo;  // The end of the last blindness or lapse that is.
+  Nanos forgotten_ = kLongAgo;  // The end of the last lapse that is.
+  Nanos blindness_forgotten_ = kLongAgo;
 };
 
 }  // namespace cw::verify

@@ -13,9 +13,12 @@ TEST(Checkpoint, ComesBackAsItWasSaved) {
                    .run = 4,
                    .new_run = 7,
                    .untold_run = 21,
+                   .old_below = 300,
+                   .but_for = {1, 3, 200},
                    .losses = {{kDigestMask, -3 * kSecond}, {2, kSecond}},
                    .forgotten_at = -4 * kSecond}},
-      .copies = {0xdeadbeefdeadbe},
+      .copies = {0xdeadbeefdeadbe, 5},
+      .copies_in_step = 1,
       .past_old_packets = true};
   const Result<Checkpoint> read = decode_checkpoint(encode(saved));
   ASSERT_TRUE(read);

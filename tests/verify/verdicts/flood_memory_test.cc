@@ -1,4 +1,6 @@
 // Whatever befalls a flood on its way, the verifier's memory stays within its limit.
+#include <deque>
+
 #include "lab/bench/heap.h"
 #include "tests/verify/verdicts/played_chain.h"
 
@@ -57,6 +59,19 @@ TEST_F(FloodMemory, IfTheTaggersLogOfItIsLost) {
   chain_.world.after(kTime, [&] {
     chain_.tap(0).restart();
     chain_.verifier->resume();
+  });
+  expect_within_limit();
+}
+
+TEST_F(FloodMemory, IfItWaitsInAQueue) {
+  std::deque<std::pair<Nanos, uint32_t>> queue;
+  chain_.play = [&](size_t hop, const Datagram& datagram) {
+    if (hop == kLink) queue.emplace_back(chain_.world.now() + kSecond, PlayedChain::serial(datagram));
+    return hop == kLink;
+  };
+  chain_.every(kMillisecond, 2 * kTime, [&] {
+    for (; !queue.empty() && queue.front().first <= chain_.world.now(); queue.pop_front())
+      chain_.deliver(kLink, numbered(queue.front().second));
   });
   expect_within_limit();
 }

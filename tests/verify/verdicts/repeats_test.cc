@@ -34,8 +34,6 @@ TEST(Repeats, AModificationGoesToTheCopyInWhosePlaceItStands) {
   EXPECT_THAT(audit.unknown, testing::IsEmpty());
 }
 
-// A known wrong answer: now and then one is told as a drop and an injection, or its range takes in a clean
-// block.
 TEST(Repeats, AModifiedCopyIsToldOnceAndInItsOwnRange) { expect_all_caught(audit_of_modified_copies()); }
 
 // Copies that were replayed or rerouted lie about unmatched, and ghosts overtake each stall.

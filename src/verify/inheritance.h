@@ -1,0 +1,39 @@
+#pragma once
+
+#include "verify/copies.h"
+
+namespace cw::verify {
+
+// One missing or extra copy's claim on the excuses that earlier copies of its group may have left it.
+class Inheritance {
+ public:
+  // What came of the trouble has mostly shown by then. The rest is at most what a hop can hide.
+  static constexpr Nanos kShowsWithin = kStallLimit;
+
+  Inheritance() = default;
+  Inheritance(const Copies::Window& window, uint8_t hop, bool missing, Nanos time, bool unbounded,
+              bool lapses_forgotten)
+      : spent_(&window.group->exposure.spent[{hop, missing}]),
+        late_(time > window.last_trouble + kShowsWithin) {
+    const CopyGroup& group = *window.group;
+    const uint64_t most =
+        (unbounded ? group.exposure.unbounded : 0) + (lapses_forgotten ? group.exposure.lapsed : 0);
+    if (spent_->all >= most || (late_ && spent_->late >= window.at_once)) spent_ = nullptr;
+  }
+
+  explicit operator bool() const { return spent_ != nullptr; }
+
+  // Returns whether there was one.
+  bool spend() const {
+    if (spent_ == nullptr) return false;
+    ++spent_->all;
+    spent_->late = late_ ? spent_->late + 1 : 0;
+    return true;
+  }
+
+ private:
+  CopyGroup::Exposure::Spent* spent_ = nullptr;
+  bool late_ = false;
+};
+
+}  // namespace cw::verify
