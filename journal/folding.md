@@ -78,6 +78,7 @@ The slowest 1% of calls' verdicts are those of a block that stopped just before 
 | That 50 ms, and extra polls for a block that has waited 800, 700 or 600 ms | 860, 839, 831 | 7%, 12%, 21% more polls |
 
 We had guessed that the MAC was the slow part. It is the polls: a round seems to need two, 240 ms apart, when a firewall has blocked one of its packets.
+So a chain of 40 packets/s or more gets extra polls once a block has waited 750 ms. Live, that took the p99 from 1.12 to 1.20 s down to 0.96 to 1.04.
 A packet that a link loses costs 0.4 s more, and a chain of 100,000 packets/s loses one a second.
 
 ## Each kind of traffic

@@ -24,6 +24,11 @@ constexpr Nanos kEagerFor = 30 * kSecond;
 // A chain this fast fills a run between two polls, so polling it less often would save few bytes.
 constexpr double kFastRate = 2000;
 
+// A chain this fast may have a call, whose verdicts are due within a second. So few blocks get this old that
+// the polls for them cost little.
+constexpr double kCallRate = 40;
+constexpr Nanos kCallAge = 750 * kMillisecond;
+
 // Packets that were between two taps at a poll can hold a chain's verdicts up for several more.
 constexpr Nanos kUnsettledAge = 1200 * kMillisecond;
 
@@ -383,13 +388,14 @@ void OwnedChain::watch_memory(size_t backlog) {
 void OwnedChain::plan_poll() {
   const Nanos now = host_.runtime.now();
   if (const Nanos time = now - metered_at_; time >= PollSchedule::kSweepEvery / 2) {
-    fast_ = (packets_ - std::exchange(metered_packets_, packets_)) * 1e9 >= kFastRate * time;
+    rate_ = (packets_ - std::exchange(metered_packets_, packets_)) * 1e9 / time;
     metered_at_ = now;
   }
   Nanos due = decided_ + (verifier_->backlog() > 0 ? kUnsettledAge : timing::kCarryLimit);
+  if (rate_ >= kCallRate) due = decided_ + kCallAge;
   if (now > decided_ + kHopelessAge) due = now + kSecond;
   // What a tap may have missed before its log began is excused by whole runs, so those are kept short.
-  if (fast_ || now < started_at_ + kStallLimit) due = kLongAgo;
+  if (rate_ >= kFastRate || now < started_at_ + kStallLimit) due = kLongAgo;
   host_.schedule.set_due(settings_.id(), idle_ ? kForever : due);
 }
 

@@ -171,7 +171,7 @@ class OwnedChain final : private TapLink::Reader {
   Nanos started_at_ = kLongAgo;  // Of any log.
   Nanos metered_at_ = 0;
   uint64_t metered_packets_ = 0;
-  bool fast_ = false;
+  double rate_ = 0;              // Packets a second at the exit.
   Nanos stopped_at_ = kForever;  // No packet entered the chain after this.
   Nanos patient_since_ = 0;      // Once it is removed, the last time that it waited for the ledger.
 };
