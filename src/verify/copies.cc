@@ -237,7 +237,7 @@ Copies::Spanning Copies::spanning(RunId cut) const {
   }
   const auto troubled = [&](Digest digest) {
     const auto groups = sent_.groups.find(digest);
-    return extra_.groups.contains(digest) ||
+    return streaks_.at(digest).troubled || extra_.groups.contains(digest) ||
            (groups != sent_.groups.end() && std::ranges::any_of(groups->second, &CopyGroup::troubled));
   };
   spanning.in_step = std::ranges::stable_partition(spanning.digests, troubled).size();
@@ -250,7 +250,7 @@ void Copies::resume(const Spanning& spanning) {
     in_step_.emplace(digest, left-- <= spanning.in_step);
 }
 
-void Copies::forget_before(Table& table, Nanos time) const {
+void Copies::forget_before(Table& table, Nanos time) {
   while (!table.reviews.empty() && table.reviews.front().first < time) {
     const Digest digest = table.reviews.front().second;
     table.reviews.pop();
@@ -262,7 +262,11 @@ void Copies::forget_before(Table& table, Nanos time) const {
         std::max(closed + (linked ? kLongestCount : kOvertakenLimit), inside_until(closed) + kReach);
     if (end >= time) {
       table.reviews.push({std::min(end, time + kOvertakenLimit), digest});
-    } else if (groups.size() > 1) {
+      continue;
+    }
+    if (const auto streak = streaks_.find(digest); streak != streaks_.end())
+      streak->second.troubled |= &table == &extra_ || groups.front()->troubled();
+    if (groups.size() > 1) {
       groups.erase(groups.begin());
     } else {
       table.groups.erase(digest);

@@ -118,6 +118,7 @@ class Copies {
   struct Streak {
     RunId last_span;
     Nanos until = kLongAgo;
+    bool troubled = false;  // One of its groups that has been forgotten was.
   };
 
   Nanos open_until(const CopyGroup& group) const;
@@ -126,7 +127,7 @@ class Copies {
   void count(CopyGroup& group, Nanos entered, Nanos last_seen);
   void note_connection(const CopyGroup& group);
   void add_block(const std::shared_ptr<CopyGroup>& group, const Sent& sent);
-  void forget_before(Table& table, Nanos time) const;
+  void forget_before(Table& table, Nanos time);
 
   Evidence& evidence_;
   Notebook& notebook_;

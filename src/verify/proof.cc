@@ -240,7 +240,9 @@ void Proof::spend_on_bypass(Missing& missing, bool blocked, const Extra& extra) 
       std::min({earliest_copy(missing), earliest_copy(missing.rejoined, extra), extra.arrived});
   missing.passed = {Claim::kPassed, from, std::max(missing.sent_by, claim_of(missing.rejoined, extra).to)};
   missing.skipped = passed;
-  if (blind_point_on_bypass(missing)) return;
+  // The extra packet may be an earlier copy, which waited in a stalled tap while that was blind.
+  missing.inherits = is_blind_to(missing.rejoined, extra);
+  if (missing.inherits || blind_point_on_bypass(missing)) return;
   if (inheritance(missing.hop, missing, missing.rejoined).spend()) {
     missing.inherits = true;
     return;
