@@ -241,7 +241,8 @@ void Proof::spend_on_bypass(Missing& missing, bool blocked, const Extra& extra) 
   missing.passed = {Claim::kPassed, from, std::max(missing.sent_by, claim_of(missing.rejoined, extra).to)};
   missing.skipped = passed;
   // The extra packet may be an earlier copy, which waited in a stalled tap while that was blind.
-  missing.inherits = is_blind_to(missing.rejoined, extra);
+  missing.inherits =
+      earliest_sent(missing.rejoined, extra) < extra.earliest_sent && is_blind_to(missing.rejoined, extra);
   if (missing.inherits || blind_point_on_bypass(missing)) return;
   if (inheritance(missing.hop, missing, missing.rejoined).spend()) {
     missing.inherits = true;

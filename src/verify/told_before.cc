@@ -26,16 +26,18 @@ void ToldBefore::add(const Half& half, bool awaited) {
 bool ToldBefore::take(const Half& half, bool exactly) {
   if (awaited_ == 0) return false;
   if (!exactly && take(half, true)) return true;
+  const bool any = half.digest == Half::kAnyDigest;
   const auto same = [&](const Half& told) {
-    if (half.digest == Half::kAnyDigest) return told.point == half.point + (told.missing ? 0 : 1);
+    if (any) return told.point == half.point + (told.missing ? 0 : 1);
     return told.digest == half.digest && told.point == half.point && told.missing == half.missing &&
            (!exactly || told.paired == half.paired);
   };
   const auto found = std::ranges::find_if(halves_, [&](const Told& told) {
-    return told.awaited && same(told.half) && told.half.since <= half.until + kClockError &&
-           half.since <= told.half.until + kClockError;
+    return told.awaited && !(any && told.lent) && same(told.half) &&
+           told.half.since <= half.until + kClockError && half.since <= told.half.until + kClockError;
   });
   if (found == halves_.end()) return false;
+  if (any) return found->lent = true;
   found->awaited = false;
   --awaited_;
   return true;

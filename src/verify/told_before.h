@@ -46,7 +46,8 @@ class ToldBefore {
 
   struct Told {
     Half half;
-    bool awaited;  // An earlier owner told it, and this one has not come to it yet.
+    bool awaited;       // An earlier owner told it, and this one has not come to it yet.
+    bool lent = false;  // It has answered for any packet, and may still answer for its own.
   };
 
   void add(const Half& half, bool awaited);
