@@ -1,5 +1,7 @@
 # Deciding by rules
 
+`Exposure` and `Accounts` have since been replaced: see [counting-copies.md](counting-copies.md).
+
 This replaces the deciding of [deciding.md](deciding.md), [identical-packets.md](identical-packets.md) and [replays.md](replays.md). Their
 backward rebuilding of the chain stays. Their ways of choosing a copy, excusing a loss and cutting a checkpoint are gone.
 

@@ -431,7 +431,8 @@ Ruling Proof::accuse_extra(uint8_t hop, const Extra& extra, std::optional<Lost> 
 
   // It may be the altered form of a packet whose loss is excused, or one that was lost and is not remembered.
   const bool was_losing = trouble(hop + 1).missed(extra.earliest_sent, extra.seen);
-  if (extra.loose || was_losing) ruling.harms.push_back(harm(Kind::kModify, hop));
+  if (extra.loose || was_losing || trouble(hop).passed_unlogged(from, extra.seen))
+    ruling.harms.push_back(harm(Kind::kModify, hop));
   const bool may_be_late =
       evidence_.hops[hop].missing.forgotten_at + kLateLimit >= extra.arrived ||
       trouble(hop).passed_unlogged(extra.arrived - kTroubleLingers, extra.seen) ||
