@@ -4,6 +4,7 @@
 
 #include "verify/hop.h"
 #include "verify/replay_point.h"
+#include "verify/unlogged_spells.h"
 
 namespace cw::verify {
 namespace {
@@ -89,6 +90,7 @@ struct ChainVerifier::Parts {
     assembler.advance(logs[0].through());
     Nanos listed = assembler.dealt();
     for (const std::unique_ptr<Hop>& hop : hops) listed = std::min(listed, hop->listed_through());
+    unlogged.advance(listed);
     tally.advance(listed);
     return more;
   }
@@ -114,6 +116,7 @@ struct ChainVerifier::Parts {
   std::vector<TraceStream> streams;
   std::vector<std::unique_ptr<Hop>> hops;
   Notebook notebook;
+  UnloggedSpells unlogged{evidence, notebook};
   Copies copies{evidence, notebook};
   SumCheck sums{logs[0]};
   Tally tally;
@@ -178,6 +181,7 @@ void ChainVerifier::add(size_t point, tap::Run&& run, Nanos offset, Nanos error)
 
 void ChainVerifier::add(size_t point, tap::Lapse lapse, Nanos offset) {
   if (lapse.chain != 0 && lapse.chain != parts_->chain_id) return;
+  if (point == 0) parts_->unlogged.add(lapse, offset);
   lapse.from += offset;
   lapse.to += offset;
   parts_->logs[point].trouble.add(lapse);
@@ -268,7 +272,7 @@ Nanos ChainVerifier::complete_through() const {
 bool ChainVerifier::idle() const {
   const Parts& parts = *parts_;
   return parts.begun && parts.assembler.idle() && parts.judge.idle() && parts.tally.idle() &&
-         parts.logs[0].through() > parts.assembler.unknown_until() &&
+         parts.unlogged.idle() && parts.logs[0].through() > parts.assembler.unknown_until() &&
          std::ranges::all_of(parts.streams, &TraceStream::empty) &&
          std::ranges::all_of(parts.logs, [](const PointLog& log) { return log.runs().empty(); });
 }

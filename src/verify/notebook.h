@@ -49,15 +49,18 @@ class Notebook {
   // The stray record for an extra packet at `point`, unless an earlier owner has told its run's.
   Home stray_home(uint8_t point, const Extra& extra) {
     if (extra.segment.run < untold_from_[point]) return {};
+    return stray_home(point, extra.segment.run, extra.segment.last, extra.arrived, extra.seen);
+  }
+
+  Home stray_home(uint8_t point, RunId run, Nanos run_last, Nanos first, Nanos last) {
     const auto [entry, is_new] = strays_.try_emplace(
-        {extra.segment.last, point, extra.segment.run},
-        Strays{last_serial_ + 1, point, extra.segment.run, extra.segment.last, extra.arrived, extra.arrived});
+        {run_last, point, run}, Strays{last_serial_ + 1, point, run, run_last, first, first});
     Strays& strays = entry->second;
     last_serial_ += is_new;
-    strays.first = std::min(strays.first, extra.arrived);
-    strays.last = std::max(strays.last, extra.seen);
+    strays.first = std::min(strays.first, first);
+    strays.last = std::max(strays.last, last);
     const Home home{strays.serial};
-    of(home).reach = std::max(of(home).reach, extra.segment.last);
+    of(home).reach = std::max(of(home).reach, run_last);
     return home;
   }
 
