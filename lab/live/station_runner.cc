@@ -68,6 +68,8 @@ io::UdpSender::Totals StationRunner::Port::totals() const {
 void StationRunner::Port::receive() {
   for (int i = 0; i < kMaxReceivesInARow; ++i) {
     site.station->receive(stage, sockets.in.receive(), wall_offset());
+    for (const auto& [from, until, messages] : sockets.in.overflows())
+      site.station->note_overflow(stage, from + wall_offset(), until + wall_offset());
     if (sockets.in.drained()) break;
     if (stage != site.sink()) release();  // A backlog then passes through the same memory.
   }
@@ -87,9 +89,7 @@ void StationRunner::Port::release() {
   if (stage != site.sink()) site.station->note_sent(stage, lab_now());
 }
 
-void StationRunner::Port::note_losses() {
-  if (std::exchange(overflows, sockets.in.dropped_messages()) != sockets.in.dropped_messages())
-    site.station->note_overflow(stage, lab_now());
+void StationRunner::Port::note_failed_sends() {
   if (std::exchange(failed_sends, totals().failed) != totals().failed)
     site.station->note_failed_send(lab_now());
 }
@@ -128,7 +128,7 @@ class StationRunner::Shift {
       keep_time_until(woke + tick_);
       sleep_until(woke + tick_);
     }
-    for (Port* port : ports_) port->note_losses();
+    for (Port* port : ports_) port->note_failed_sends();
   }
 
  private:
@@ -162,7 +162,7 @@ class StationRunner::Shift {
     if (now < next_chores_) return;
     next_chores_ = now + kChoresEvery;
     for (Port* port : ports_) {
-      port->note_losses();
+      port->note_failed_sends();
       if (duty_ != Duty::kSources) continue;
       Site& site = port->site;
       if (now >= site.next_truth) {

@@ -71,7 +71,7 @@ class StationRunner {
     Nanos next_due() const { return std::max(site.station->next_due(stage), next_release); }
     void receive();
     void release();
-    void note_losses();
+    void note_failed_sends();
 
     Site& site;
     Stage stage;
@@ -81,7 +81,6 @@ class StationRunner {
     bool punctual = false;  // It also sends between ticks.
     Nanos release_every = 0;
     Nanos next_release = 0;
-    uint64_t overflows = 0;
     uint64_t failed_sends = 0;
   };
 

@@ -11,6 +11,7 @@ Flight& Flights::add(uint64_t connection, uint32_t fingerprint, bool last, Nanos
   flight.held = false;
   flight.tamper.reset();
   flight.seen.set(now);
+  flight.stay_us.set(0);
   flight.overdue.set(0);
   flight.stage.set(kAtSource);
   flight.ended.set(false);

@@ -30,10 +30,13 @@ class Published {
 
 // A packet on its way along the chain. It belongs to the stage that has the packet, until it has ended.
 struct alignas(64) Flight {
+  static constexpr uint32_t kStillThere = UINT32_MAX;
+
   PacketTruth truth;
   Published<Nanos> seen;                     // When it reached `stage`.
   Published<uint32_t> overdue;               // How much later than the model said the station has sent it on.
   Published<uint32_t> serial{kExtraSerial};  // Set while it is in Flights.
+  Published<uint32_t> stay_us;  // How long `stage` kept it, or kStillThere.
   uint32_t fingerprint = 0;
   Published<int8_t> stage;
   Published<bool> ended;

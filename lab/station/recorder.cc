@@ -38,6 +38,7 @@ Flight* Recorder::follow(Stage stage, Bytes frame, Nanos time) {
   const Stage before = flight->stage.get();  // NOLINT(bugprone-signed-char-misuse): it is a number.
   if (before >= stage || (before == kAtSource && stage > 0)) return nullptr;
   flight->seen.set(time);
+  flight->stay_us.set(Flight::kStillThere);
   flight->stage.set(static_cast<int8_t>(stage));
   return flight;
 }

@@ -12,16 +12,12 @@ namespace {
 constexpr int kMaxBurst = 1024;
 constexpr Nanos kLongHoldIfMayDrop = 1100 * kMillisecond;
 constexpr Nanos kShedAfter = 100 * kMillisecond;
-constexpr Nanos kOverflowReach = 2 * kSecond;
+constexpr Nanos kOverflowReach = 2 * kSecond;  // For a packet's way from one stage, through a tap, to the next.
+constexpr Nanos kOverflowsJoin = 10 * kMillisecond;
 constexpr size_t kMaxOverflowNotes = 4096;
 
 Nanos after_seconds(Nanos time, double seconds) {
   return seconds < 1e6 ? time + static_cast<Nanos>(seconds * kSecond) : kForever;
-}
-
-void note(std::deque<Nanos>& notes, Nanos now) {
-  if (notes.size() == kMaxOverflowNotes) notes.pop_front();
-  notes.push_back(now);
 }
 
 }  // namespace
@@ -164,6 +160,7 @@ void Station::release(Stage stage, Nanos now) {
   const auto send = [&](Held held, Bytes datagram, Nanos due) {
     if (Flight* flight = held.flight; flight != nullptr && flight->serial.get() == held.serial) {
       flight->overdue.set(std::min<Nanos>(now - due, UINT32_MAX));
+      flight->stay_us.set(std::max<Nanos>(now - flight->seen.get(), 0) / kMicrosecond);
       if (now - flight->seen.get() > post.long_hold) {
         flight->held = true;
         held.chain->home->recorder.held_long(held.serial, stage, now);
@@ -193,12 +190,18 @@ Nanos Station::next_due(Stage stage) const {
                    copies_.empty() ? kForever : copies_.begin()->first});
 }
 
-void Station::note_overflow(Stage stage, Nanos now) {
+void Station::note_overflow(Stage stage, Nanos from, Nanos until) {
   const std::scoped_lock lock(mutex_);
-  note(overflows_[stage], now);
+  std::deque<Loss>& notes = overflows_[stage];
+  if (!notes.empty() && from < notes.back().until + kOverflowsJoin) {
+    notes.back().until = std::max(notes.back().until, until);
+    return;
+  }
+  if (notes.size() == kMaxOverflowNotes) notes.pop_front();
+  notes.push_back({from, until});
 }
 
-void Station::note_failed_send(Nanos now) { note_overflow(sink_ + 1, now); }
+void Station::note_failed_send(Nanos now) { note_overflow(sink_ + 1, now, now); }
 
 // Other machines play a spread chain's functions, so only the trip past them shows that one may have held it.
 void Station::note_remote_hold(Chain& chain, Bytes datagram, Nanos time) {
@@ -208,16 +211,19 @@ void Station::note_remote_hold(Chain& chain, Bytes datagram, Nanos time) {
 
 bool Station::lost_soon_after(size_t note, Nanos time) const {
   const std::scoped_lock lock(mutex_);
-  const auto next = std::ranges::lower_bound(overflows_[note], time);
-  return next != overflows_[note].end() && *next < time + kOverflowReach;
+  const auto next = std::ranges::lower_bound(overflows_[note], time, {}, &Loss::until);
+  return next != overflows_[note].end() && next->from < time + kOverflowReach;
 }
 
 Fate Station::inquest(const Chain& chain, const Flight& flight) const {
   const Stage last = flight.stage.get();  // NOLINT(bugprone-signed-char-misuse): it is a number.
+  const uint32_t stay_us = flight.stay_us.get();
+  if (stay_us == Flight::kStillThere) return Fate::kUnsure;  // The lab never sent it on.
+  const Nanos left = flight.seen.get() + stay_us * kMicrosecond;
   Stage next = last + 1;
   while (next < sink_ && !chain.followed(next)) ++next;
   const auto lost_at = [&](Stage stage, size_t note) {
-    return chain.followed(stage) && chain.players[stage]->station.lost_soon_after(note, flight.seen.get());
+    return chain.followed(stage) && chain.players[stage]->station.lost_soon_after(note, left);
   };
   const bool overflowed = lost_at(next, next);
   if (last == kAtSource) return overflowed ? Fate::kLost : Fate::kLostByTap;

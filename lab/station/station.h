@@ -80,8 +80,9 @@ class Station {
   // The same for a batch, whose times lack `offset`. It is quicker, since it fetches their flights together.
   void receive(Stage stage, std::span<const io::Datagram> datagrams, Nanos offset);
 
-  // The lab itself lost packets on their way to `stage`, at some moment up to `now`.
-  void note_overflow(Stage stage, Nanos now);
+  // The stage's own socket discarded packets that reached it between these times. A stage that is behind
+  // learns of that much later.
+  void note_overflow(Stage stage, Nanos from, Nanos until);
   void note_failed_send(Nanos now);
 
   // Each sends what is due. The packets of release() stay where they lie until the station is next called for
@@ -160,6 +161,11 @@ class Station {
     Nanos since;
   };
 
+  struct Loss {
+    Nanos from;
+    Nanos until;
+  };
+
   // What one stage's thread works on.
   struct alignas(64) Post {
     std::optional<Link> link;
@@ -230,7 +236,7 @@ class Station {
 
   std::atomic<uint32_t> extras_ = 0;          // Numbers what is made on its home chains, at any station.
   mutable std::mutex mutex_;                  // For what is rare: detours and overflows.
-  std::vector<std::deque<Nanos>> overflows_;  // By stage; then the failed sends.
+  std::vector<std::deque<Loss>> overflows_;  // By stage; then the failed sends.
 };
 
 // Whether the function at this place in a chain blocks one of its packets.

@@ -55,7 +55,7 @@ class Loop final : public Station::Outlet {
         const bool arrives = tap(stage, datagram);
         arrivals[stage] += arrives;
         if (arrives) player(stage).receive(stage, datagram, now);
-        if (!arrives && overflows) player(stage).note_overflow(stage, now);
+        if (!arrives && overflows) player(stage).note_overflow(stage, now, now);
       }
     }
     Truth truth;
