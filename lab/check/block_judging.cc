@@ -8,9 +8,6 @@
 namespace cw::lab {
 namespace {
 
-// How far a packet's return may be from the times of the stray verdict that tells what then befell it.
-constexpr Nanos kReturnReach = 500 * kMillisecond;
-
 constexpr size_t kFindingsKept = 4;  // Of a verdict, to show in an example.
 
 constexpr Nanos kOpenBlockReach = 1500 * kMillisecond;
@@ -20,11 +17,6 @@ constexpr Nanos kUnseenReach = 30 * kSecond;
 
 Nanos distance_from(const Verdict& verdict, Nanos time) {
   return std::max({verdict.first_time - time, time - verdict.last_time, Nanos{0}});
-}
-
-// Only a stray verdict may tell of a returned packet, and it bears the time of the return.
-bool dates(const Verdict& verdict, const LongHold& hold) {
-  return verdict.flow == kStrayFlow && distance_from(verdict, hold.until) < kReturnReach;
 }
 
 // It may fit several packets around it, and must not take another verdict's. So it waits among the loose
@@ -169,28 +161,18 @@ uint32_t ChainChecker::explain_as_pairs(const Verdict& verdict, const Finding& f
   return explained;
 }
 
-bool ChainChecker::held_again(const Returned& returned, const std::string& where) const {
-  return std::ranges::any_of(long_holds_of(returned.hold.serial), [&](const LongHold& hold) {
-    return hold.hop > returned.hold.hop &&
-           where == (hold.in_function ? path_.functions[hold.hop].name : path_.link_name(hold.hop));
-  });
-}
-
 // Each packet of the finding must be one that returned at the stray's time, and that the lab then tampered
-// with or held again, at that very place.
+// with at that very place.
 uint32_t ChainChecker::explain_as_returned(const Verdict& strays, const Finding& finding, uint32_t most) {
   uint32_t explained = 0;
   for (Returned& returned : returned_) {
     Departure& packet = *returned.packet;
-    if (explained == most || !dates(strays, returned.hold) ||
+    if (explained == most || !dates_return(strays, returned.hold.until) ||
         (finding.connection && ids_.of(*finding.connection) != packet.connection))
       continue;
     if (tampered_after(packet, returned.hold) && !packet.marks.reported &&
         describes(finding, packet, path_)) {
       packet.marks.reported = true;
-      ++explained;
-    } else if (finding.kind == Kind::kDrop && !returned.called_late && held_again(returned, finding.where)) {
-      returned.called_late = packet.marks.tampered = true;
       ++explained;
     }
   }
@@ -205,7 +187,7 @@ bool ChainChecker::touches_returned(const Verdict& strays) {
     const auto names_it = [&](const Finding& finding) {
       return !finding.connection || ids_.of(*finding.connection) == packet.connection;
     };
-    if (dates(strays, returned.hold) && tampered_after(packet, returned.hold) && !packet.marks.reported &&
+    if (dates_return(strays, returned.hold.until) && tampered_after(packet, returned.hold) && !packet.marks.reported &&
         std::ranges::any_of(strays.findings, names_it))
       touched = packet.marks.tampered = true;
   }
@@ -249,6 +231,9 @@ bool ChainChecker::check_findings(const Reading& reading) {
   });
   settle_each([&](const Finding& finding) { return explain_as_injected(verdict, finding); });
   settle_each([&](const Finding& finding) { return explain_as_returned(verdict, finding, finding.packets); });
+  settle_each([&](const Finding& finding) {
+    return second_drops_.explain(verdict, finding, finding.connection ? ids_.of(*finding.connection) : 0);
+  });
   settle_each(
       [&](const Finding& finding) { return explain_as_pairs(verdict, finding, suspects, finding.packets); });
   settle_each([&](const Finding& finding) {

@@ -44,8 +44,11 @@ void ChainChecker::violation(const std::string& name, const Verdict& verdict, co
   tally_.violation(name, fmt::format("{}: {}", why, format_line(chain_, verdict, false)));
 }
 
-void ChainChecker::note_return(uint32_t serial) {
-  for (const LongHold& hold : long_holds_of(serial)) {
+void ChainChecker::note_holds(const PacketTruth& packet) {
+  std::vector<LongHold> holds;
+  for (auto [hold, end] = long_holds_.equal_range(packet.serial); hold != end; ++hold) holds.push_back(hold->second);
+  second_drops_.add(packet, holds);
+  for (const LongHold& hold : holds) {
     if (!hold.in_function || path_.functions[hold.hop].drop_share == 0) continue;
     departures_.newest().returned = true;
     return returned_.push_back({hold, &departures_.newest()});
@@ -73,7 +76,7 @@ void ChainChecker::add(const Truth& truth) {
       tally_.violation("connection_reordered", fmt::format("{}, packet {}", chain_, packet.serial));
     }
     note_trouble(packet);
-    if (!long_holds_.empty()) note_return(packet.serial);
+    if (!long_holds_.empty()) note_holds(packet);
   }
   for (const PacketTruth& packet : truth.unseen) {
     note_trouble(packet);
@@ -224,6 +227,7 @@ void ChainChecker::advance(Nanos now) {
     account(oldest);
   }
   std::erase_if(long_holds_, [&](const auto& hold) { return hold.second.until < now - kHorizon; });
+  second_drops_.forget_before(now - kHorizon);
   for (std::deque<Nanos>* unseen : {&unseen_, &unseen_lost_}) {
     while (!unseen->empty() && unseen->front() < now - kHorizon) unseen->pop_front();
   }

@@ -2,12 +2,12 @@
 
 #include <deque>
 #include <map>
-#include <ranges>
 #include <string>
 
 #include "base/verdict.h"
 #include "lab/check/block_order.h"
 #include "lab/check/loose_ends.h"
+#include "lab/check/second_drops.h"
 #include "lab/check/seconds.h"
 #include "lab/check/tally.h"
 #include "lab/path/path.h"
@@ -84,15 +84,9 @@ class ChainChecker {
   struct Returned {
     LongHold hold;
     Departure* packet = nullptr;
-    bool called_late = false;  // A stray has named a later hold of it as a drop.
   };
 
-  auto long_holds_of(uint32_t serial) const {
-    const auto [first, last] = long_holds_.equal_range(serial);
-    return std::ranges::subrange(first, last) | std::views::values;
-  }
-
-  void note_return(uint32_t serial);
+  void note_holds(const PacketTruth& packet);
   void judge_readings(Nanos now);
   bool neighbours_judged(const Verdict& pool) const;
   bool judge(const Reading& reading, bool last_chance);
@@ -105,7 +99,6 @@ class ChainChecker {
                             const std::vector<Departure*>& suspects, uint32_t most);
   bool touched(const Verdict& verdict, const std::vector<Departure*>& suspects);
   uint32_t explain_as_returned(const Verdict& strays, const Finding& finding, uint32_t most);
-  bool held_again(const Returned& returned, const std::string& where) const;
   bool touches_returned(const Verdict& strays);
   void mark(const Reading& reading, bool right);
   uint64_t unseen_near(const std::deque<Nanos>& unseen, const Verdict& verdict) const;
@@ -138,6 +131,7 @@ class ChainChecker {
   std::deque<Returned> returned_;                 // In the order of `departures_`, which keeps their packets.
   Nanos truth_through_ = kLongAgo;
   LooseEnds loose_ends_;
+  SecondDrops second_drops_{path_};
 
   Seconds lab_troubles_;  // It lost sight of a packet, or held one for long.
   Seconds blind_;         // A verdict says that evidence was lost.

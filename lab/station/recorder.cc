@@ -106,7 +106,9 @@ void Recorder::take_departed(Nanos overdue, const Inquest& inquest) {
     Flight& flight = *departed_.front();
     if (!flight.ended.get()) {
       if (flight.seen.get() > overdue) break;
-      conclude(flight, inquest(flight), hop_of(flight.stage.get()));
+      const Fate fate = inquest(flight);
+      flight.truth.vanished = fate != Fate::kLostByTap;
+      conclude(flight, fate, hop_of(flight.stage.get()));
     }
     const bool held = !held_unawares_.empty() && held_unawares_.erase(flight.truth.serial) > 0;
     if (held && (flight.truth.fate == Fate::kModified || !must_be_reported(flight.truth.fate)))

@@ -222,6 +222,25 @@ TEST_F(CheckerTest, TakesAStrayDropOnlyForAReturnedPacketThatWasHeldAgainThere) 
   EXPECT_EQ(check().violations, accused) << "twice";
 }
 
+TEST_F(CheckerTest, TakesASecondDropOnlyOfAPacketThatALinkHeldAndTheLabThenLost) {
+  befall(250, Fate::kUnsure, 1);
+  accuse(250, Kind::kDrop, "tagger>firewall");
+  Verdict& stray = return_then_accuse(250, "ids");
+  truth_.long_holds[0].in_function = false;
+  verdict_of(250).policy_drops = 0;
+  const Counts accused{{"false_tampered", 1}};
+  EXPECT_EQ(check().violations, accused) << "it was delivered";
+
+  truth_.packets[250].vanished = true;
+  EXPECT_THAT(check().examples, IsEmpty());
+  EXPECT_THAT(check().misreports, IsEmpty());
+
+  stray.findings[0].where = "dpi>exit";
+  EXPECT_EQ(check().violations, accused) << "it never got there";
+  stray.findings[0] = {Kind::kInject, 1, "ids", connection_of(250)};
+  EXPECT_EQ(check().violations, accused) << "another kind";
+}
+
 TEST_F(CheckerTest, WantsTheDropOfAReturnedPacketToldAsAStrayAndInNoOtherBlock) {
   befall(250, Fate::kDropped, 1);
   Verdict& stray = return_then_accuse(250, "firewall>ids");

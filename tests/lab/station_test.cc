@@ -21,6 +21,7 @@ class Loop final : public Station::Outlet {
   std::function<bool(Stage to, std::vector<uint8_t>& datagram)> tap = [](Stage, auto&) { return true; };
   std::array<uint64_t, kSink + 1> arrivals{};
   bool overflows = false;
+  std::optional<std::pair<Nanos, Nanos>> overflow;  // Of the IDS's socket, which is learned only at the end.
   std::pair<Nanos, Nanos> stall;   // The station does not run between these times.
   bool stalls_in_sending = false;  // It has read its clock by then, and has yet to send.
   Nanos tick = kFineTick;          // Of every stage but the last link.
@@ -58,6 +59,7 @@ class Loop final : public Station::Outlet {
         if (!arrives && overflows) player(stage).note_overflow(stage, now, now);
       }
     }
+    if (overflow) station.note_overflow(function_stage(1), overflow->first, overflow->second);
     Truth truth;
     station.take_truth(kForever, 1, [&](uint32_t, Truth all) { truth = std::move(all); });
     return truth;
@@ -119,6 +121,24 @@ TEST_P(Stations, TellTheirOwnOverflowFromATapsLoss) {
     EXPECT_GT(count(truth, overflows ? Fate::kLost : Fate::kLostByTap), 100);
     EXPECT_EQ(count(truth, overflows ? Fate::kLostByTap : Fate::kLost), 0);
   }
+}
+
+TEST(Station, OwnsUpToAnOverflowThatItLearnsOfLateButToNoLaterLoss) {
+  Loop loop;
+  loop.overflow = {0, 500 * kMillisecond};
+  uint64_t in_overflow = 0;
+  uint64_t after = 0;
+  loop.tap = [&](Stage to, const std::vector<uint8_t>& datagram) {
+    if (lose_every_hundredth_at(function_stage(1))(to, datagram)) return true;
+    ++(loop.now <= loop.overflow->second ? in_overflow : after);
+    return false;
+  };
+  const Truth truth = loop.run({.loss = 0}, {});
+  EXPECT_GT(std::min(in_overflow, after), 10);
+  EXPECT_EQ(count(truth, Fate::kLost), in_overflow);
+  EXPECT_EQ(count(truth, Fate::kLostByTap), after);
+  EXPECT_EQ(std::ranges::count_if(truth.packets, [](const PacketTruth& packet) { return packet.vanished; }),
+            in_overflow);
 }
 
 // The witness then rightly reports it both as altered and as dropped by policy.
