@@ -115,12 +115,14 @@ class StationRunner::Shift {
     io::sharpen_timers();
     io::raise_priority(duty_ == Duty::kLastLinks ? kLastLinkPriority : kStagePriority);
     while (!stop.stop_requested()) {
+      const Nanos asked = lab_now();
       const std::span<epoll_event> readable = wait(std::min(next_chores_, next_due(ports_)));
       const Nanos woke = lab_now();
       auto event = readable.begin();
       for (size_t i = 0; i < ports_.size(); ++i) {
         const bool received = event != readable.end() && event->data.u64 == i;
         if (received) ports_[(event++)->data.u64]->receive();
+        ports_[i]->read_through = received ? ports_[i]->sockets.in.through() + wall_offset() : asked;
         if (!ports_[i]->punctual && (received || ports_[i]->next_due() <= woke)) ports_[i]->release();
         if (received) keep_time_until(0);
       }
@@ -163,6 +165,7 @@ class StationRunner::Shift {
     next_chores_ = now + kChoresEvery;
     for (Port* port : ports_) {
       port->note_failed_sends();
+      port->site.station->note_read(port->stage, port->read_through);
       if (duty_ != Duty::kSources) continue;
       Site& site = port->site;
       if (now >= site.next_truth) {

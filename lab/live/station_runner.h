@@ -81,6 +81,7 @@ class StationRunner {
     bool punctual = false;  // It also sends between ticks.
     Nanos release_every = 0;
     Nanos next_release = 0;
+    Nanos read_through = 0;
     uint64_t failed_sends = 0;
   };
 

@@ -85,6 +85,10 @@ class Station {
   void note_overflow(Stage stage, Nanos from, Nanos until);
   void note_failed_send(Nanos now);
 
+  // The stage has been given all that reached its socket by this time, and the overflows. If this is never
+  // called, it is never behind.
+  void note_read(Stage stage, Nanos through) { posts_[stage].read_through.set(through); }
+
   // Each sends what is due. The packets of release() stay where they lie until the station is next called for
   // that stage.
   void release(Stage stage, Nanos now);
@@ -179,6 +183,7 @@ class Station {
     std::vector<Chain*> arrived;   // For each datagram of the batch in hand.
     std::vector<Detour> detours;   // Under the station's mutex.
     Published<bool> has_detours;
+    Published<Nanos> read_through{kForever};
   };
 
   Link& link_at(size_t link) { return *posts_[link_stage(link)].link; }

@@ -22,6 +22,7 @@ class Loop final : public Station::Outlet {
   std::array<uint64_t, kSink + 1> arrivals{};
   bool overflows = false;
   std::optional<std::pair<Nanos, Nanos>> overflow;  // Of the IDS's socket, which is learned only at the end.
+  Nanos sink_read_through = kForever;
   std::pair<Nanos, Nanos> stall;   // The station does not run between these times.
   bool stalls_in_sending = false;  // It has read its clock by then, and has yet to send.
   Nanos tick = kFineTick;          // Of every stage but the last link.
@@ -59,6 +60,7 @@ class Loop final : public Station::Outlet {
         if (!arrives && overflows) player(stage).note_overflow(stage, now, now);
       }
     }
+    player(kSink).note_read(kSink, sink_read_through);
     if (overflow) station.note_overflow(function_stage(1), overflow->first, overflow->second);
     Truth truth;
     station.take_truth(kForever, 1, [&](uint32_t, Truth all) { truth = std::move(all); });
@@ -139,6 +141,23 @@ TEST(Station, OwnsUpToAnOverflowThatItLearnsOfLateButToNoLaterLoss) {
   EXPECT_EQ(count(truth, Fate::kLostByTap), after);
   EXPECT_EQ(std::ranges::count_if(truth.packets, [](const PacketTruth& packet) { return packet.vanished; }),
             in_overflow);
+}
+
+TEST(Station, BlamesATapOnlyForWhatItsOwnSocketCannotStillHold) {
+  Loop loop;
+  loop.sink_read_through = kSecond;
+  uint64_t missed = 0;
+  uint64_t unread = 0;
+  loop.tap = [&](Stage to, const std::vector<uint8_t>& datagram) {
+    if (lose_every_hundredth_at(kSink)(to, datagram)) return true;
+    if (std::abs(loop.now - kSecond) < kMillisecond) return true;
+    ++(loop.now < kSecond ? missed : unread);
+    return false;
+  };
+  const Truth truth = loop.run({.loss = 0}, {});
+  EXPECT_GT(std::min(missed, unread), 10);
+  EXPECT_EQ(count(truth, Fate::kLostByTap), missed);
+  EXPECT_EQ(count(truth, Fate::kUnsure), unread);
 }
 
 // The witness then rightly reports it both as altered and as dropped by policy.
