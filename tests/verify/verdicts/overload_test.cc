@@ -1,3 +1,5 @@
+#include "base/verdict_text.h"
+#include "lab/check/findings.h"
 #include "tests/verify/verdicts/expect.h"
 
 namespace cw::lab {
@@ -36,6 +38,32 @@ TEST(Overload, ALossOnTheWayBackFromAFirewallAfterAStallIsNoPolicyDrop) {
   ASSERT_EQ(rig.verdicts().size(), 1);
   EXPECT_EQ(rig.verdicts().front().reason, Reason::kTapOverflow);
   EXPECT_EQ(rig.verdicts().front().policy_drops, 0);
+}
+
+// The verifier never read that the function took it, so it cannot rule out that it was only held.
+TEST(Overload, APacketThatWasHeldAcrossASkipIsNoPlainInjection) {
+  Rig rig({.rate = 0, .path = {.loss = 0, .firewall_drops = 0}});
+  for (uint32_t serial = 1; serial < 40; ++serial) {
+    rig.send(kCall, serial);
+    rig.run_traffic(kSecond);
+  }
+  rig.verifier().kill();
+  rig.saved().saved.checkpoint.resize(3);
+  rig.stall_firewall(12 * kSecond);
+  rig.send(kCall, 40);
+  rig.run_traffic(2 * kSecond);
+  rig.verifier().start();
+  rig.run_traffic(15 * kSecond);
+  rig.finish();
+  size_t told = 0;
+  for (const Verdict& verdict : rig.verdicts()) {
+    for (const Finding& finding : verdict.findings) {
+      EXPECT_TRUE(allows(finding, Kind::kDrop, "firewall")) << format_line("", verdict, false);
+      EXPECT_EQ(verdict.flow, kStrayFlow);
+      told += finding.packets;
+    }
+  }
+  EXPECT_EQ(told, 1);
 }
 
 // Its own block has its verdict by then, and the one that is open need not have held it.
