@@ -187,8 +187,8 @@ bool ChainChecker::touches_returned(const Verdict& strays) {
     const auto names_it = [&](const Finding& finding) {
       return !finding.connection || ids_.of(*finding.connection) == packet.connection;
     };
-    if (dates_return(strays, returned.hold.until) && tampered_after(packet, returned.hold) && !packet.marks.reported &&
-        std::ranges::any_of(strays.findings, names_it))
+    if (dates_return(strays, returned.hold.until) && tampered_after(packet, returned.hold) &&
+        !packet.marks.reported && std::ranges::any_of(strays.findings, names_it))
       touched = packet.marks.tampered = true;
   }
   return touched;

@@ -46,7 +46,8 @@ void ChainChecker::violation(const std::string& name, const Verdict& verdict, co
 
 void ChainChecker::note_holds(const PacketTruth& packet) {
   std::vector<LongHold> holds;
-  for (auto [hold, end] = long_holds_.equal_range(packet.serial); hold != end; ++hold) holds.push_back(hold->second);
+  for (auto [hold, end] = long_holds_.equal_range(packet.serial); hold != end; ++hold)
+    holds.push_back(hold->second);
   second_drops_.add(packet, holds);
   for (const LongHold& hold : holds) {
     if (!hold.in_function || path_.functions[hold.hop].drop_share == 0) continue;

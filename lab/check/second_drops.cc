@@ -29,17 +29,34 @@ void SecondDrops::add(const PacketTruth& packet, std::span<const LongHold> holds
   drops_.emplace(packet.connection, std::move(loss));
 }
 
+bool SecondDrops::Drop::fits(const Told& told) const {
+  const auto dated = [&](Nanos returned) { return dates_return(told.verdict, returned); };
+  const auto named = [&](const std::string& place) { return allows(told.finding, Kind::kDrop, place); };
+  return std::ranges::any_of(returns, dated) && std::ranges::any_of(places, named);
+}
+
+uint32_t SecondDrops::lend(const std::shared_ptr<const Told>& nameless, uint32_t most) {
+  uint32_t lent = 0;
+  for (auto& [connection, drop] : drops_) {
+    if (lent == most) break;
+    if (drop.lent_to != nullptr || !drop.fits(*nameless)) continue;
+    drop.lent_to = nameless;
+    ++lent;
+  }
+  return lent;
+}
+
 uint32_t SecondDrops::explain(const Verdict& verdict, const Finding& finding, uint64_t connection) {
   if (verdict.flow != kStrayFlow) return 0;
-  const auto dated = [&](Nanos returned) { return dates_return(verdict, returned); };
-  const auto named = [&](const std::string& place) { return allows(finding, Kind::kDrop, place); };
+  const Told told{{.flow = kStrayFlow, .first_time = verdict.first_time, .last_time = verdict.last_time},
+                  finding};
+  if (connection == 0) return lend(std::make_shared<Told>(told), finding.packets);
   uint32_t explained = 0;
-  auto [drop, end] = connection == 0 ? std::pair(drops_.begin(), drops_.end()) : drops_.equal_range(connection);
-  while (drop != end && explained < finding.packets) {
-    const bool fits =
-        std::ranges::any_of(drop->second.returns, dated) && std::ranges::any_of(drop->second.places, named);
-    drop = fits ? drops_.erase(drop) : std::next(drop);
-    explained += fits;
+  for (auto [entry, end] = drops_.equal_range(connection); entry != end && explained < finding.packets;) {
+    const Drop& drop = entry->second;
+    const bool taken = drop.fits(told) && (drop.lent_to == nullptr || lend(drop.lent_to, 1) == 1);
+    entry = taken ? drops_.erase(entry) : std::next(entry);
+    explained += taken;
   }
   return explained;
 }

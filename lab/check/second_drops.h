@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <span>
 
 #include "lab/check/truth.h"
@@ -11,9 +12,9 @@ namespace cw::lab {
 // Only a stray verdict may tell of a packet that came back from a long hold, and it bears the time of that.
 bool dates_return(const Verdict& verdict, Nanos returned);
 
-// A packet that a hop held too long is dropped there, and yet goes on. If a later hop holds it as long or loses
-// it, it is dropped again. Each of those explains one packet of one stray finding: in its connection, at that
-// hop, and at the time of an earlier return.
+// A packet that a hop held too long is dropped there, and yet goes on. If a later hop holds it as long or
+// loses it, it is dropped again. Each of those explains one packet of one stray finding: in its connection,
+// at that hop, and at the time of an earlier return.
 class SecondDrops {
  public:
   explicit SecondDrops(const PathSettings& path) : path_(path) {}
@@ -27,10 +28,22 @@ class SecondDrops {
   void forget_before(Nanos time);
 
  private:
+  struct Told {
+    Verdict verdict;  // Only its flow and times.
+    Finding finding;
+  };
+
   struct Drop {
+    bool fits(const Told& told) const;
+
     std::vector<Nanos> returns;       // From its earlier holds.
     std::vector<std::string> places;  // It was at one of these.
+
+    // A finding that names no connection has it, until one that does needs it.
+    std::shared_ptr<const Told> lent_to;
   };
+
+  uint32_t lend(const std::shared_ptr<const Told>& nameless, uint32_t most);
 
   const PathSettings& path_;
   std::multimap<uint64_t, Drop> drops_;  // By connection.

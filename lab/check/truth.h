@@ -53,7 +53,7 @@ struct PacketTruth {
   uint32_t serial = 0;  // Its place in the order of sending.
   Fate fate = Fate::kDelivered;
   uint8_t hop : 6 = 0;
-  bool vanished : 1 = false;  // The lab lost it after `hop`, or may have. A tap's loss is not this.
+  bool vanished : 1 = false;    // The lab lost it after `hop`, or may have. A tap's loss is not this.
   bool has_copies : 1 = false;  // Its sender sends it more than once.
   uint16_t transit_us = 0;      // From the first link to the sink, cut to fit; 0 if it did not get there.
 };

@@ -36,7 +36,7 @@ struct alignas(64) Flight {
   Published<Nanos> seen;                     // When it reached `stage`.
   Published<uint32_t> overdue;               // How much later than the model said the station has sent it on.
   Published<uint32_t> serial{kExtraSerial};  // Set while it is in Flights.
-  Published<uint32_t> stay_us;  // How long `stage` kept it, or kStillThere.
+  Published<uint32_t> stay_us;               // How long `stage` kept it, or kStillThere.
   uint32_t fingerprint = 0;
   Published<int8_t> stage;
   Published<bool> ended;

@@ -12,7 +12,8 @@ namespace {
 constexpr int kMaxBurst = 1024;
 constexpr Nanos kLongHoldIfMayDrop = 1100 * kMillisecond;
 constexpr Nanos kShedAfter = 100 * kMillisecond;
-constexpr Nanos kOverflowReach = 2 * kSecond;  // For a packet's way from one stage, through a tap, to the next.
+constexpr Nanos kOverflowReach =
+    2 * kSecond;  // For a packet's way from one stage, through a tap, to the next.
 constexpr Nanos kOverflowsJoin = 10 * kMillisecond;
 constexpr size_t kMaxOverflowNotes = 4096;
 

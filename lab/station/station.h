@@ -239,8 +239,8 @@ class Station {
   alignas(64) Tamperer tamperer_;   // The first link's.
   alignas(64) Histogram lateness_;  // The last link's.
 
-  std::atomic<uint32_t> extras_ = 0;          // Numbers what is made on its home chains, at any station.
-  mutable std::mutex mutex_;                  // For what is rare: detours and overflows.
+  std::atomic<uint32_t> extras_ = 0;         // Numbers what is made on its home chains, at any station.
+  mutable std::mutex mutex_;                 // For what is rare: detours and overflows.
   std::vector<std::deque<Loss>> overflows_;  // By stage; then the failed sends.
 };
 

@@ -105,7 +105,7 @@ class PointLog {
 
   Trouble trouble;
   RunId first_new_run;             // In a replay, the runs before it have packets that it does not see sent.
-  bool has_gap = false;  // Part of what the tap logged was never read.
+  bool has_gap = false;            // Part of what the tap logged was never read.
   std::unique_ptr<Untier> untier;  // From a witness's first run with ties on.
 
  private:

@@ -433,11 +433,10 @@ Ruling Proof::accuse_extra(uint8_t hop, const Extra& extra, std::optional<Lost> 
   const bool was_losing = trouble(hop + 1).missed(extra.earliest_sent, extra.seen);
   if (extra.loose || was_losing || trouble(hop).passed_unlogged(from, extra.seen))
     ruling.harms.push_back(harm(Kind::kModify, hop));
-  const bool may_be_late =
-      evidence_.hops[hop].missing.forgotten_at + kLateLimit >= extra.arrived ||
-      trouble(hop).passed_unlogged(extra.arrived - kTroubleLingers, extra.seen) ||
-      ((evidence_.logs[hop].restarted() || evidence_.logs[hop].has_gap) &&
-       trouble(hop).blind(extra.arrived - kLateLimit, extra.seen));
+  const bool may_be_late = evidence_.hops[hop].missing.forgotten_at + kLateLimit >= extra.arrived ||
+                           trouble(hop).passed_unlogged(extra.arrived - kTroubleLingers, extra.seen) ||
+                           ((evidence_.logs[hop].restarted() || evidence_.logs[hop].has_gap) &&
+                            trouble(hop).blind(extra.arrived - kLateLimit, extra.seen));
   if (may_be_late) ruling.harms.push_back(harm(Kind::kDrop, hop));
   for (size_t left = 0; left < hop; ++left) {
     if (evidence_.hops[left].missing.forgotten_at + kLateLimit >= extra.arrived)

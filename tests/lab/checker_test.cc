@@ -241,6 +241,22 @@ TEST_F(CheckerTest, TakesASecondDropOnlyOfAPacketThatALinkHeldAndTheLabThenLost)
   EXPECT_EQ(check().violations, accused) << "another kind";
 }
 
+TEST(SecondDrops, AFindingWithNoConnectionGivesWayButNoDropCountsTwice) {
+  const PathSettings path = reference_path({});
+  const Verdict stray{.flow = kStrayFlow, .first_time = 4 * kSecond, .last_time = 4 * kSecond};
+  const Finding finding{Kind::kDrop, 1, "ids"};
+  const std::vector<LongHold> holds{{0, 0, false, 4 * kSecond}, {0, 1, true, 8 * kSecond}};
+  for (const uint64_t named : {1, 2}) {
+    SecondDrops drops(path);
+    drops.add({.connection = 1}, holds);
+    drops.add({.connection = 2}, holds);
+    EXPECT_EQ(drops.explain(stray, finding, 0), 1);
+    EXPECT_EQ(drops.explain(stray, finding, named), 1);
+    EXPECT_EQ(drops.explain(stray, finding, 3 - named), 0);
+    EXPECT_EQ(drops.explain(stray, finding, 0), 0);
+  }
+}
+
 TEST_F(CheckerTest, WantsTheDropOfAReturnedPacketToldAsAStrayAndInNoOtherBlock) {
   befall(250, Fate::kDropped, 1);
   Verdict& stray = return_then_accuse(250, "firewall>ids");
