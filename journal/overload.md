@@ -114,3 +114,29 @@ was left over. `tests/verify/verdicts/long_overload_test.cc` shows it in 2 s.
 
 At 400,000 packets/s, a busy loop took half of the tagger's core. It had been holding 44% of packets. In the next second it
 held 3%, in three of those tenths none at all, and it lost none.
+
+## A machine starved of CPU
+
+With the whole machine short of CPU, `bench cluster` reported hundreds of wrong verdicts. Three cores repeat it, with `--rate 42000 --chains 60 --servers 8`, or
+with `--attach inline --rate 28000 --chains 45 --servers 7`. The lab then runs 3 to 4 s late. Temporary prints gave each packet's times at every stage, and each socket's overflows.
+These are single runs of 10 s on a shared VM.
+
+| Symptom | Whose | Cause | Evidence |
+|---|---|---|---|
+| `false_clean`, `policy_count`, false drops | lab | Its own sockets overflowed. It dated an overflow by when it learned of it, and owned a loss only within 2 s of that. So it blamed a tap. A packet lost in the firewall's socket is rightly a policy drop. | All 358 false cleans of one run vanished on the way into the firewall, whose socket's overflow was noted 2 s or more later. In the kernel, 5,651, 9,974 and 134,214 packets vanished before three sockets that counted 5,651, 9,975 and 134,216 drops. |
+| `false_clean` | lab | It gave a packet up after 10 s, though the sink had not read its socket that far. | All 12,456 of one run had left the last link, and the sink's overflow was learned 8 s or more later. |
+| Stray drops | checker | A packet was held past 3 s at one hop, went on, and was held or lost again. Both drops are true, but a packet could explain only one. | One stayed 3.2 s on the first link and 6.6 s on `ids>dpi`. Allowing for it took a kernel run from 8,154 to 1. |
+| A stray `inject` with no `or drop` | product | The verifier skipped to the present while a hop held packets. One that came out over 5 s after the unread part could be late only if the tap had restarted. | One had stayed 7.3 s in the IDS; then a rig test. |
+
+The lab now takes an overflow's own times from the socket, and holds them against the time at which it sent the packet. Each later hold or loss explains one
+packet of one stray drop, in that connection, at that hop, and dated by the packet's return (`lab/check/second_drops.h`). No excuse depends on the run being overloaded.
+
+We first guessed that the stations let packets be overtaken for over 400 ms. Every accused hold that we looked up was past 3 s.
+
+Afterwards four inline runs had 0, 0, 0 and 1 wrong verdicts, and two kernel runs had 2 and 1. None was a false clean. What is left:
+
+- One kernel run had one plain `modify` on `ids>dpi` in a stray, and 354 packets lost that the lab did not own. Neither is traced.
+- The lab does not follow its own injected packets from stage to stage. One or two in a run are told as dropped further on, and count as wrong. They were probably held or lost like their neighbours.
+- The checker matches a finding with a packet that left the tagger within 10 s of it, and the lab gives up on one after 10 s at a stage. Packets older than that can still count as wrong.
+- A packet held across a skip reads `inject or drop`, and in other long holds we saw `modify or drop or inject`. The drop is the true reading, and is not the first. The cause of that `modify` is not traced.
+- A checkpoint does not record a skip. An owner that replays within 30 s of one may still give the plain `inject`.
