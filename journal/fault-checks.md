@@ -417,3 +417,114 @@ verdicts again at the end. None had changed, filters agreed with the lists, and 
 
 Not checked: faults at a fleet's full load; stepped clocks; a full disk; retention; a destroyed server; what a stolen certificate can ask for; the odds of 2^-32;
 and what the server that lost power had sent before.
+
+## The closing check of taps in the kernel, 2027-01-06
+
+Made by a model that had written none of the code, on a shared 32-core machine. Each run was made once. The first pass ended with `bfb52ae`, and the second began with `679633a`.
+
+| Promise while nodes fail | Checked by |
+|---|---|
+| One verdict a block; clean is earned; tampered is proven; saved means saved; in order, or told that it is behind; seamless moves; tenants apart | `faults`, as [promises.md](../docs/promises.md) lists |
+| New: packets flow past dead or paused kernel taps, but for those that the tagger held. Nothing is clean that passed a dead tap. | `faults` and the script below |
+| New: what passes unlogged gets an `unverifiable` record, never `inject`. A tagger that gets SIGTERM loses nothing. | The script |
+| New: a quiet chain's verdicts stay right when a neighbour carries its MAC | Both: every run had such verdicts |
+| New: a server has one connection, and a change of settings still reaches its taps within 6 s when its verifier is dead or paused | The script |
+| A follower misses nothing. Verdicts read again, filtered or exported are the same. Tampered and excused blocks are in incidents. | The script |
+
+### `faults`
+
+Taps are in the kernel unless the flags say otherwise. `HEAVY` is `--rate 40000 --chains 80 --servers 4`, at which a pause of 1 to 3 s fills
+some rings. `HONEST` is `--tamper 0 --tamper-last 0 --strays 0 --loss 0`. Packets are those in judged blocks, and load averages are at the start and end.
+
+| Commit | Seed | Flags | Faults | Blocks | Packets, millions | Load | Violations |
+|---|---|---|---|---|---|---|---|
+| `3d1a5b3` | 77001 | `--seconds 200` | 60 | 25,669 | 0.6 | 62, 117 | 0 |
+| | 77002 | `--seconds 150 --overlap --servers 4 --chains 24 --rate 6000 --repeats 0.02` | 166 | 123,657 | 1.0 | 62, 129 | 0 |
+| | 77003 | `--attach inline --seconds 150 --overlap --servers 4 --chains 24 --rate 6000` | 176 | 12,754 | 0.9 | 62, 130 | 0 |
+| | 77005 | `--seconds 120 --overlap --servers 4 --rate 20000 --chains 40` | 134 | 84,190 | 2.5 | 117, 78 | 0 |
+| | 77006 | `--attach inline --seconds 200` | 65 | 7,937 | 0.6 | 129, 81 | 0 |
+| | 77007 | `--seconds 150 --overlap --tamper 0.004 --repeats 0` | 176 | 17,812 | 0.4 | 130, 75 | 0 |
+| | 77009 | `--seconds 90 --overlap --restamp 200ms --chains 20` | 109 | 5,140 | 0.3 | 78, 86 | 0 |
+| | 77010 | `--attach inline --seconds 90 --overlap --jam 200ms --tamper-connections 0.001` | 112 | 3,817 | 0.3 | 81, 86 | 0 |
+| | 77011 | `--seconds 120 --only everything_kill,everything_pause,tagger_kill,tagger_pause,exit_kill,witness_pause --rate 10000` | 29 | 10,849 | 1.2 | 75, 88 | 0 |
+| | 77012 | `--seconds 150 --overlap --servers 3 --chains 60 --rate 6000 --max-chain-rate 500 --tamper 0.002 --repeats 0.03` | 171 | 25,208 | 1.1 | 88, 92 | 0 |
+| | 77013 | `--attach inline --seconds 150 --overlap --tamper 0.003 --repeats 0.03 --reorder 0.01` | 172 | 27,344 | 0.5 | 88, 54 | **2** `no_recovery`, **6** `unreadable` |
+| | 77015 | `--seconds 120 --only tagger_crash,tagger_kill,exit_crash,witness_crash,verifier_crash,settings_change --overlap --tamper 0.003` | 174 | 12,655 | 0.4 | 92, 31 | 0 |
+| | 77016 | `--seconds 120 --overlap HONEST --repeats 0.05` | 149 | 5,713 | 0.5 | 54, 43 | 0 |
+| | 77017 | `--seconds 150 HEAVY` | 43 | 65,281 | 6.1 | 43, 16 | **1** `wrong_finding` |
+| `bfb52ae` | 77018 | `--seconds 120 HEAVY --only everything_pause,witness_pause,exit_pause --tamper 0.002` | 25 | 58,682 | 4.9 | 22, 36 | **1,259** `block_skipped`, **2** `false_tampered`, **80** `packet_count`, **4** `wrong_finding` |
+| | 77019 | `--seconds 120 --overlap --servers 4 --chains 24 --rate 6000 --repeats 0.02` | 146 | 51,420 | 0.9 | 22, 36 | 0 |
+| | 77020 | `--seconds 70 HEAVY --only everything_pause HONEST` | 13 | 29,750 | 2.8 | 18, 43 | **90** `packet_count` |
+| | 77021 | `--seconds 70 HEAVY --only everything_pause --tamper 0.002 --attacks drop --strays 0 --repeats 0` | 15 | 27,890 | 2.8 | 18, 38 | **4,956** `block_skipped`, **19** `packet_count`, **1** `wrong_finding` |
+| `679633a` | 77201 | `--seconds 200` | 68 | 9,317 | 0.6 | 35, 33 | 0 |
+| | 77202 | `--seconds 150 --overlap --servers 4 --chains 24 --rate 6000 --repeats 0.02` | 187 | 17,684 | 1.1 | 35, 49 | 0 |
+| | 77203 | `--attach inline --seconds 150 --overlap --servers 4 --chains 24 --rate 6000` | 185 | 21,580 | 0.9 | 35, 49 | 0 |
+| | 77204 | `--attach inline --seconds 150 --overlap --tamper 0.003 --repeats 0.03 --reorder 0.01` | 182 | 17,905 | 0.5 | 33, 38 | 0 |
+| | 77205 | `--seconds 150 HEAVY` | 45 | 70,374 | 6.2 | 49, 29 | **1** `finding_missed`, **1** `wrong_finding` |
+| | 77206 | `--seconds 150 --overlap --servers 3 --chains 60 --rate 6000 --max-chain-rate 500 --tamper 0.002 --repeats 0.03` | 182 | 25,855 | 1.1 | 49, 31 | 0 |
+| | 77207 | `--seconds 90 --overlap --jam 200ms --tamper-connections 0.001` | 114 | 17,640 | 0.3 | 38, 22 | **1** `wrong_finding` |
+| | 77208 | `--seconds 70 HEAVY --only everything_pause --tamper 0.002` | 10 | 34,808 | 2.9 | 29, 32 | **2** `false_tampered`, **3** `wrong_finding` |
+| | 77209 | `--seconds 120 --overlap --servers 4 --rate 20000 --chains 40` | 154 | 29,455 | 2.5 | 31, 23 | 0 |
+| | 77210 | `--attach inline --seconds 120` | 43 | 5,999 | 0.4 | 22, 18 | 0 |
+| | 77211 | `--seconds 120 --overlap HONEST --repeats 0.05` | 148 | 19,206 | 0.5 | 32, 22 | 0 |
+| `c829319` | 77403 | `--seconds 90 HEAVY --only everything_pause HONEST` | 19 | 41,905 | 3.7 | 14, 41 | 0 |
+| | 77404 | `--seconds 120 --overlap --servers 4 --chains 24 --rate 6000 --repeats 0.02` | 140 | 53,818 | 0.8 | 14, 31 | **1** `no_recovery` |
+
+No run had a false `clean`, a changed or lost verdict, or a stale read. No `HONEST` run had a tampered verdict. Of 84,857 tamperings, 946 were
+`misreported` beside a tap's trouble, which fails no run; 762 of those were in seeds 77018, 77021 and 77208.
+When jammed or restamped, chains were clean only where a neighbour carried their MAC, since the probes' timing is left alone.
+
+### The script
+
+A throwaway Python client ran 14 nodes and four chains on veths, at 2,000, 10, 1 and 0 packets/s, with two functions and every tap in the kernel.
+It dropped, rerouted and injected packets, and read with the tenant's own commands. Meanwhile it killed, stopped or paused from one node to all.
+Planted drops and a wrong kind were caught. In the runs with full rings, the busiest chain had 9,000 packets/s of 1,450 bytes, and pauses lasted 3 to 5 s.
+
+| Commit | Seed | Harmed | Faults | Blocks | Packets | Load | Tamperings: done, told, excused | Violations |
+|---|---|---|---|---|---|---|---|---|
+| `3d1a5b3` | 77101 | All but taps | 13 | 2,038 | 113,994 | 45, 130 | 335, 335, 0 | 0 |
+| | 77102 | Any | 14 | 2,541 | 180,696 | 45, 117 | 562, 456, 106 | 0 |
+| | 77103 | All but taps | 33 | 4,569 | 328,112 | 113, 83 | 989, 989, 0 | 0 |
+| | 77104 | Any | 34 | 4,964 | 394,001 | 83, 67 | 1,196, 1,083, 113 | 0 |
+| | 77105 | Any | 35 | 4,882 | 388,575 | 67, 31 | 1,151, 986, 165 | 0 |
+| `bfb52ae` | 77106 | Any | 24 | 3,742 | 287,064 | 22, 30 | 846, 800, 46 | 0 |
+| | 77107 | Full rings | 9 | 1,187 | 638,153 | 28, 27 | 419, 371, 43 | **1** gap, **5** tamperings untold, **10** findings unmatched |
+| `679633a` | 77301 | Full rings | 9 | 1,104 | 642,763 | 35, 29 | 419, 364, 27 | **5** gaps, **28** tamperings untold |
+| | 77302 | Any | 30 | 4,117 | 331,074 | 29, 38 | 998, 862, 136 | 0 |
+| | 77303 | All but taps | 28 | 3,693 | 264,572 | 38, 34 | 796, 796, 0 | 0 |
+| `c829319` | 77401 | Full rings | 10 | 1,295 | 729,874 | 21, 18 | 486, 436, 50 | 0 |
+| | 77402 | Full rings | 10 | 1,241 | 734,719 | 21, 21 | 516, 407, 109 | 0 |
+
+In seed 77107 the script could not yet match a finding that names no connection. The unmatched ones that were listed are such, and at least one untold
+injection was told so. Later runs match them by kind, hop and time. A new key took effect within 0.4 s behind a dead or paused verifier.
+
+### The violations
+
+| Seeds | What was seen | Whose | At `c829319` |
+|---|---|---|---|
+| 77107, 77301 | All of a chain's taps were paused until their rings were full. Packets then passed with no verdict, 20,623 in one gap, and tampering among them went untold. An unlogged packet was reported only if a later tap had logged it. | The product's | Fixed: none in seven such pauses |
+| 77018, 77020, 77021: `block_skipped`, `packet_count` | The checker wants every packet in a block, even one that a full tagger's ring let pass. One chain's missing packets were in `tap_overflow` strays. Others may be the gap above. | Partly the checker's | Open |
+| 77017, 77018, 77021, 77208: `wrong_finding`, `false_tampered` | Tampering met a full ring, and a finding had a wrong kind or count, or fitted nothing. In 77017 a modification seems to be told as a sure `inject`. The false verdicts are three stray injections and a reroute. | Probably the product's. The checker may have given a true act to a finding that names no connection. | Open |
+| 77205 | A second act on a stream of identical packets, a modification, was told as a sure `drop`. | The product's | Open |
+| 77207 | In a replay after a verifier's kill, a stray `inject` came beside a `modify` of the same connection and hop. | Probably the product's: told twice | Open |
+| 77404 | A ledger with a corrupted store exited at every start with "the log of group 0 is damaged", and never set the store aside. The others served, and its replicas moved after 30 s. | The product's | Open |
+| 77013 | A corrupted table lay unread until the lab had emptied two more disks. With three of five damaged, a group refused reads for good, which the promise allows. | The checker's | Open |
+
+The lab keeps no record of its acts, so the causes of wrong findings are read from the verdicts, not traced.
+
+These times fail no run. After a pause of every node, a block had neither verdict nor warning for up to **2.8 s**. Untouched chains' verdicts took up to
+**5.5 s** during a fault. In seed 77002, at a load of up to 129, the busiest chain was behind for 57 s, and its readers were told.
+
+### Ten machines
+
+The code's author made this run at `679633a`, on machines of 8 cores with taps in the kernel.
+
+    fleet init --count 10 --control-hosts 5 --ledgers 5 --gateways 3 --verifier-pool 3 --servers 4 --spread 6 --spread-max-delay 15ms \
+        --rate 60000 --max-chain-rate 8000 --chains 100 --repeats 0.005 --tamper 0.0005 --strays 1 --seconds 130 --audit --seed 77211
+
+Two ledger machines were cut off for 8 s, two one way for 8 s, and one was paused for 6 s. There were two power losses of 3 s. A server was cut off from
+the control machines for 6 s, and one disk was held to 20 operations a second. The 91,526 blocks had no violation, and all 6,664 tamperings were reported.
+Timely coverage was 88.8%, and the slowest verdict took 9.3 s.
+
+Not checked: faults at a fleet's full load; stepped clocks; a full disk; retention; a destroyed server; stolen or expelled servers; the odds of 2^-32; `max_delay`;
+functions with permissions, or interfaces made anew, during faults; the number of a server's connections; and other kernels.
