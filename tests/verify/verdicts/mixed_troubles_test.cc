@@ -137,9 +137,9 @@ uint64_t from_environment(const char* name, uint64_t usual) {
   return text == nullptr ? usual : std::stoull(text);
 }
 
-void expect_exact_findings(Troubles troubles, uint64_t seeds = 30) {
+void expect_exact_findings(Troubles troubles, uint64_t seeds = 30, uint64_t slice = 0, uint64_t slices = 1) {
   const uint64_t first = from_environment("CW_FIRST_SEED", 1);
-  for (uint64_t seed = first; seed < first + from_environment("CW_SEEDS", seeds); ++seed) {
+  for (uint64_t seed = first + slice; seed < first + from_environment("CW_SEEDS", seeds); seed += slices) {
     Story story(seed, troubles);
     const PlayedChain::Counts found = story.run();
     EXPECT_EQ(found, story.done) << "seed " << seed << ": " << story.describe();
@@ -149,14 +149,21 @@ void expect_exact_findings(Troubles troubles, uint64_t seeds = 30) {
 TEST(MixedTroubles, NoFalseAlarm) { expect_exact_findings({}); }
 TEST(MixedTroubles, NoFalseAlarmWithRestarts) { expect_exact_findings({.restarts = true}); }
 TEST(MixedTroubles, NoFalseAlarmWithPauses) { expect_exact_findings({.pauses = true}); }
-TEST(MixedTroubles, NoFalseAlarmWithCopies) { expect_exact_findings({.copies = true}); }
-TEST(MixedTroubles, NoFalseAlarmWithCopiesAndRestarts) {
-  expect_exact_findings({.copies = true, .restarts = true});
-}
-TEST(MixedTroubles, NoFalseAlarmWithCopiesAndPauses) {
-  expect_exact_findings({.copies = true, .pauses = true});
-}
 TEST(MixedTroubles, EachActIsToldOnce) { expect_exact_findings({.tampering = true}); }
+
+// These are slow, so each takes its seeds in slices.
+class MixedTroublesWithCopies : public testing::TestWithParam<int> {
+ public:
+  static constexpr int kSlices = 6;
+
+ protected:
+  static void check(Troubles troubles) { expect_exact_findings(troubles, 30, GetParam(), kSlices); }
+};
+INSTANTIATE_TEST_SUITE_P(Slice, MixedTroublesWithCopies, testing::Range(0, MixedTroublesWithCopies::kSlices));
+
+TEST_P(MixedTroublesWithCopies, NoFalseAlarm) { check({.copies = true}); }
+TEST_P(MixedTroublesWithCopies, NoFalseAlarmWithRestarts) { check({.copies = true, .restarts = true}); }
+TEST_P(MixedTroublesWithCopies, NoFalseAlarmWithPauses) { check({.copies = true, .pauses = true}); }
 
 // After a pause many blocks leave the chain at once, and a replay must put each injection in the same one.
 TEST(MixedTroubles, EachInjectionIsToldOnceWithPauses) {
