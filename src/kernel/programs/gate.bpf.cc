@@ -81,6 +81,23 @@ static CW_INLINE bool has_queue(const Passage& passage, const SlotGate& gate) {
          passage.now - gate.max_delay - kLongestBacklog <= passage.due;
 }
 
+// Linux refuses the description of a class.
+struct GateWords {
+  __u64 words[sizeof(SlotGate) / sizeof(__u64)];
+};
+static_assert(sizeof(GateWords) == sizeof(SlotGate));
+
+// The kernel checks a global function once. Inlined, this and log_match() make the tagger too long for
+// Linux 6.18.
+extern "C" __attribute__((noinline)) int pass_gate(GateWords* words, __s64 now) {
+  auto* gate = reinterpret_cast<SlotGate*>(words);
+  if (gate == nullptr) return 0;
+  const cw::timing::Schedule schedule = current(gate->current) != 0 ? gate->schedules[1] : gate->schedules[0];
+  const __s64 last = gate->gate.last;
+  gate->gate.pass(schedule, now > last ? now : last);
+  return 1;
+}
+
 static CW_INLINE void decide(Passage& passage, const Match& match) {
   if (match.size != 0) passage.packets += wire_packets(passage.walk.frame, match);
   SlotGate* gate = gate_of(match);
@@ -90,9 +107,7 @@ static CW_INLINE void decide(Passage& passage, const Match& match) {
     passage.now = passage.time / 1000;
     passage.matched = 1;
   }
-  const cw::timing::Schedule schedule = current(gate->current) != 0 ? gate->schedules[1] : gate->schedules[0];
-  const __s64 last = gate->gate.last;
-  gate->gate.pass(schedule, passage.now > last ? passage.now : last);
+  pass_gate(reinterpret_cast<GateWords*>(gate), passage.now);
   if (is_closed(passage, *gate) || has_queue(passage, *gate)) passage.waits = 1;
 }
 
@@ -126,6 +141,28 @@ static CW_INLINE void fill_ticket(Passage& passage, const Match& match, SlotGate
   }
 }
 
+// What a record needs of a match and its passage.
+struct Entry {
+  __u64 time;
+  __u32 note;
+  __u32 at;
+  __u32 size;
+  __u8 form;
+  __u8 fragment;
+};
+
+extern "C" __attribute__((noinline)) int log_match(__sk_buff* frame, const PointValue* point,
+                                                   const Entry* entry) {
+  if (point == nullptr || entry == nullptr) return 0;
+  const Match match{point, static_cast<Record::Form>(entry->form), entry->at, entry->size,
+                    entry->fragment != 0};
+  const bool copied = copy(frame, match, [entry](__u64& time) {
+    time = entry->time;
+    return entry->note;
+  });
+  return copied ? 1 : 0;
+}
+
 static CW_INLINE void act(Passage& passage, const Match& match) {
   if (match.size == 0) return;
   SlotGate* gate = gate_of(match);
@@ -135,10 +172,13 @@ static CW_INLINE void act(Passage& passage, const Match& match) {
     gate->overtaken = passage.now;
   }
   if (match.point == nullptr) return;
-  copy(passage.walk.frame, match, [&passage](__u64& time) {
-    time = passage.time;
-    return passage.held != 0 ? note_of(passage.first) : 0;
-  });
+  const Entry entry{passage.time,
+                    passage.held != 0 ? note_of(passage.first) : 0,
+                    match.at,
+                    match.size,
+                    static_cast<__u8>(match.form),
+                    static_cast<__u8>(match.fragment)};
+  log_match(passage.walk.frame, match.point, &entry);
 }
 
 // The kernel wants a name for each parameter.
@@ -248,6 +288,12 @@ static CW_INLINE int tag(__sk_buff* frame, bool sent) {
   Passage passage{.walk = {}, .due = state->due, .worked = state->worked, .holds_until = state->holds_until};
   const Match whole = begin_walk(frame, sent, passage.walk);
   const Walk start = passage.walk;
+  // Linux follows a loop until its state repeats, which is soonest if it does not know how the counts begin.
+  const __u32 zero = current(frame->len) - current(frame->len);  // NOLINT(misc-redundant-expression)
+  passage.packets = passage.matched = passage.waits = passage.passing = passage.filled = zero;
+  passage.held = passage.thins = zero;
+  passage.time = passage.now = passage.first =
+      current(state->mark) - static_cast<__u64>(current(state->mark));
   decide(passage, whole);
   if (start.step != 0) call(BPF_FUNC_loop, kMostInTrain, decide_datagram, &passage, 0);
   if (passage.matched == 0) return TC_ACT_UNSPEC;
