@@ -96,3 +96,18 @@ Cut up, a window took longer to write back than TCP took to send the next, so th
   packets keep going through the process until it is back.
 - **Linux 6.1 refused a size check** that 7.3 accepts. `make test-kernel` finds such things.
 - **Each run had one step of 4 ms** as the thread took in tickets, probably its first allocation. That went once it allocated at its start.
+
+## Linux 6.18 refused it
+
+The program loaded on 6.1 and 7.3, so we took the kernels between for granted. On 6.18 every tagger spun in the kernel's checker, and `bench cluster` never
+started. We first blamed a timeout. That kernel follows a loop's callback until its state repeats, and prunes less than 7.3 does.
+
+| `on_rx` on 6.18 | Result |
+|---|---|
+| As it was | Too complex, after 430,000 instructions |
+| Counts start from a zero that the checker cannot see | Over the limit of 1,000,000 |
+| The ring's copy is a global function, which is checked once | Refused |
+| Both | 565,000 instructions, 1.7 s |
+| And the gate's step is global too | 134,000, 0.4 s |
+
+Other kernels between those have not been tried. A tagger whose program is refused tries again without a pause, which is still to be mended.
