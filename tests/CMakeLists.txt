@@ -77,3 +77,19 @@ cluster_script(ReleasedDataOpensWhole
                /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/released/check.py ${CMAKE_BINARY_DIR})
 cluster_script(LedgersAreRestored
                /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/node/recovery_check.py ${CMAKE_BINARY_DIR})
+
+# See bugs/README.md.
+file(GLOB bug_scripts CONFIGURE_DEPENDS bugs/*/*.py)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${bug_scripts})
+foreach(script ${bug_scripts})
+  cmake_path(GET script STEM stem)
+  file(STRINGS ${script} marks REGEX "^# (Open|Fixed): ")
+  foreach(mark ${marks})
+    string(REGEX MATCHALL "[^#: ]+" flags ${mark})
+    list(POP_FRONT flags state id)
+    string(JOIN "" name ${state}_${id}_${stem} ${flags})
+    cluster_script(${name} ${CMAKE_CURRENT_SOURCE_DIR}/bugs/expect.sh ${state} ${script} ${flags})
+    set_tests_properties(${name} PROPERTIES LABELS bugs ENVIRONMENT
+      "CHAINWITNESS=${CMAKE_BINARY_DIR}/chainwitness;CHAINWITNESS_LAB=${CMAKE_BINARY_DIR}/chainwitness-lab")
+  endforeach()
+endforeach()

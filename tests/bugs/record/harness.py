@@ -1,0 +1,272 @@
+"""A small cluster in a network namespace and a temporary folder of its own, with one chain, `web`, and made-up traffic.
+
+The script plays the links and the functions. Needs root, for `unshare -n`. $CHAINWITNESS is the path of the program.
+"""
+
+import http.client
+import json
+import os
+import signal
+import socket
+import struct
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import traceback
+from datetime import datetime
+
+CONTROL = "--control" in sys.argv
+PROGRAM = os.environ.get("CHAINWITNESS", "")
+ACK, RST, SYN = 0x10, 0x04, 0x02
+VXLAN = struct.pack("!2I", 8 << 24, 100 << 8)
+API, TAGGER, WITNESS, FUNCTION, EGRESS = 7602, 7100, 7200, 9000, 9100
+
+
+def main(job):
+    """`job` returns whether the fault stands, and what it saw."""
+    if os.environ.get("RECORD_NAMESPACE") != "1":
+        os.execvpe(
+            "unshare", ["unshare", "-n", sys.executable, "-B", "-u", *sys.argv], os.environ | {"RECORD_NAMESPACE": "1"}
+        )
+    try:
+        shell("sysctl", "-w", "net.ipv6.conf.default.disable_ipv6=1")
+        shell("ip", "link", "set", "lo", "up")
+        stands, story = job()
+    except Exception as error:
+        traceback.print_exc()
+        print(f"the harness failed: {error!r}")
+        sys.exit(2)
+    print(("FAULT: " if stands else "ok: ") + story)
+    sys.exit(int(stands))
+
+
+def shell(*words):
+    done = subprocess.run(list(map(str, words)), capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+def checksum(data):
+    return (0xFFFF - (int.from_bytes(data + bytes(len(data) % 2), "big") % 0xFFFF or 0xFFFF)).to_bytes(2, "big")
+
+
+def ip(source, proto, body, checksum_at):
+    ends = socket.inet_aton(source) + socket.inet_aton("198.19.0.1")
+    total = checksum(ends + struct.pack("!2H", proto, len(body)) + body)
+    body = body[:checksum_at] + (b"\xff\xff" if proto == 17 and total == bytes(2) else total) + body[checksum_at + 2 :]
+    head = struct.pack("!2B3H2B", 0x45, 0, 20 + len(body), 0, 0x4000, 64, proto)
+    return bytes.fromhex("020000000001 020000000002 0800") + head + checksum(head + ends) + ends + body
+
+
+def udp(source, port, payload):
+    return ip(source, 17, struct.pack("!4H", port, 53, 8 + len(payload), 0) + payload, 6)
+
+
+def tcp(source, port, seq, ack, flags, window=502):
+    return ip(source, 6, struct.pack("!2H2I2B3H", port, 443, seq, ack, 0x50, flags, window, 0, 0), 16)
+
+
+def port_of(frame):
+    return int.from_bytes(frame[34:36], "big")
+
+
+def seconds(stamp):
+    return datetime.fromisoformat(stamp).timestamp()
+
+
+class Cluster:
+    """`functions` maps each name to its settings. In the kernel, every point is a veth device."""
+
+    wait_for = ["status", "--check"]
+
+    def __init__(self, functions, kernel, prefix=lambda node: []):
+        self.functions, self.kernel, self.prefix = functions, kernel, prefix
+        self.act = lambda place, frame: [frame]  # What a link (`tagger>firewall`) or a function makes of a frame.
+        self.delivered, self.processes, self.sockets = [], {}, {}
+        names = ["tagger", *functions, "exit"]
+        self.links = [f"{a}>{b}" for a, b in zip(names, names[1:])]
+        self.nodes = [
+            "ledger-1",
+            "ledger-2",
+            "ledger-3",
+            "verifier-1",
+            "verifier-2",
+            "gateway",
+            "tagger",
+            "exit",
+            *(f"witness-{n + 1}" for n in range(len(functions))),
+        ]
+        self.points = ["entry", *(f"{name}-{side}" for name in functions for side in ("in", "out")), "leaving"]
+
+    def settings(self):
+        text = 'data_dir = "data"\nreplicas = 3\n[[tenant]]\nname = "acme"\n'
+        for role, count in (
+            ("ledger", 3),
+            ("verifier", 2),
+            ("gateway", 0),
+            ("tagger", 0),
+            ("exit", 0),
+            ("witness", len(self.functions) or None),
+        ):
+            text += f'[[node]]\nrole = "{role}"\n' + f"count = {count}\n" * bool(count) if count is not None else ""
+        text += '[[chain]]\ntenant = "acme"\nname = "web"\nvni = 100\ntagger = "tagger"\nexit = "exit"\n'
+        text += (
+            'tagger_at = ["entry:rx"]\nexit_at = ["leaving:rx"]\n'
+            if self.kernel
+            else f'egress = "127.0.0.1:{EGRESS}"\n'
+        )
+        for n, (name, keys) in enumerate(self.functions.items()):
+            text += f'[[chain.function]]\nname = "{name}"\nwitness = "witness-{n + 1}"\n{keys}\n'
+            text += (
+                f'enters = ["{name}-in:rx"]\nleaves = ["{name}-out:rx"]\n'
+                if self.kernel
+                else f'address = "127.0.0.1:{FUNCTION + n}"\n'
+            )
+        return text
+
+    def __enter__(self):
+        self.folder = tempfile.TemporaryDirectory()
+        self.file, self.data = f"{self.folder.name}/cluster.toml", f"{self.folder.name}/data"
+        try:
+            with open(self.file, "w") as file:
+                file.write(self.settings())
+            self.lay_wires()
+            shell(PROGRAM, "init", self.file)
+            self.start(*self.nodes)
+            deadline = time.time() + 30
+            while subprocess.run([PROGRAM, *self.wait_for, "--data-dir", self.data], capture_output=True).returncode:
+                assert time.time() < deadline, "the cluster did not start"
+                time.sleep(0.3)
+            time.sleep(4)
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *error):
+        self.kill(*self.processes)
+        self.folder.cleanup()
+
+    def lay_wires(self):
+        def serve(job, *arguments):
+            threading.Thread(target=job, args=arguments, daemon=True).start()
+
+        def bound(family, kind, address):
+            line = socket.socket(family, kind)
+            line.setsockopt(socket.SOL_SOCKET, 33, 64 << 20)  # SO_RCVBUFFORCE
+            line.bind(address)
+            return line
+
+        def after_tagger(line):
+            while True:
+                self.carry(line.recv(65536), 0)
+
+        def function(line, name):
+            while True:
+                for frame in self.act(name, line.recv(65536)[8:]):
+                    self.let_out(name, frame)
+
+        def egress(line):
+            while True:
+                self.delivered.append(line.recv(65536)[8:])
+
+        if self.kernel:
+            for point in self.points:
+                shell(
+                    "ip",
+                    "link",
+                    "add",
+                    point,
+                    "up",
+                    "mtu",
+                    9000,
+                    "address",
+                    "02:00:00:00:00:01",
+                    "type",
+                    "veth",
+                    "peer",
+                    "name",
+                    f"{point}.x",
+                    "mtu",
+                    9000,
+                )
+                shell("ip", "link", "set", f"{point}.x", "up")
+                self.sockets[point] = bound(socket.AF_PACKET, socket.SOCK_RAW, (f"{point}.x", 0))
+            serve(after_tagger, bound(socket.AF_PACKET, socket.SOCK_RAW, ("entry", 0x0800)))
+        else:
+            self.sockets["entry"] = bound(socket.AF_INET, socket.SOCK_DGRAM, ("127.0.0.1", 0))
+            serve(egress, bound(socket.AF_INET, socket.SOCK_DGRAM, ("127.0.0.1", EGRESS)))
+            for n, name in enumerate(self.functions):
+                self.sockets[name] = bound(socket.AF_INET, socket.SOCK_DGRAM, ("127.0.0.1", FUNCTION + n))
+                serve(function, self.sockets[name], name)
+
+    def carry(self, frame, hop):
+        """In the kernel: takes a frame over a link or a function, past the next point, and on to the end."""
+        if hop == len(self.points) - 1:
+            return self.delivered.append(frame)
+        for each in self.act(list(self.functions)[hop // 2] if hop % 2 else self.links[hop // 2], frame):
+            self.sockets[self.points[hop + 1]].send(each)
+            self.carry(each, hop + 1)
+
+    def let_out(self, function, frame):
+        n = list(self.functions).index(function)
+        if self.kernel:
+            self.sockets[f"{function}-out"].send(frame)
+            self.carry(frame, 2 * n + 2)
+        else:
+            self.sockets[function].sendto(VXLAN + frame, ("127.0.0.1", WITNESS + 3 * n + 1))
+
+    def send(self, frame):
+        line = self.sockets["entry"]
+        line.send(frame) if self.kernel else line.sendto(VXLAN + frame, ("127.0.0.1", TAGGER))
+
+    def start(self, *nodes):
+        for node in nodes:
+            with open(f"{self.folder.name}/{node}.log", "ab") as log:
+                self.processes[node] = subprocess.Popen(
+                    [*self.prefix(node), PROGRAM, "run", node, "--settings", self.file], stdout=log, stderr=log
+                )
+
+    def kill(self, *nodes):
+        for node in nodes:
+            self.processes[node].kill()
+            self.processes[node].wait()
+
+    def pause(self, *nodes):
+        for node in nodes:
+            self.processes[node].send_signal(signal.SIGSTOP)
+
+    def resume(self, *nodes):
+        for node in nodes:
+            self.processes[node].send_signal(signal.SIGCONT)
+
+    def run(self, *words):
+        return shell(PROGRAM, *words, "--data-dir", self.data)
+
+    def get(self, path):
+        connection = http.client.HTTPConnection("127.0.0.1", API, timeout=20)
+        with open(f"{self.data}/tenants/acme.token") as token:
+            connection.request("GET", path, headers={"Authorization": f"Bearer {token.read().strip()}"})
+        answer = connection.getresponse()
+        assert answer.status == 200, answer.read()
+        return json.load(answer)
+
+    def verdicts(self):
+        """All of them, once the list is complete up to now."""
+        asked = time.time()
+        while time.time() < asked + 40:
+            now, page = time.time(), self.get("/v1/chains/web/verdicts?limit=10000")
+            if (age := page["freshness"]["age_ms"]) is not None and not page["more"] and now - age / 1000 > asked:
+                return page["verdicts"]
+            time.sleep(0.3)
+        raise TimeoutError("the chain stayed behind")
+
+
+def paced(rate, seconds_long):
+    """Yields 0, 1, 2 and so on, evenly."""
+    start = time.monotonic()
+    for serial in range(int(rate * seconds_long)):
+        time.sleep(max(0, start + serial / rate - time.monotonic()))
+        yield serial
