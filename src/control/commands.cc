@@ -225,6 +225,7 @@ Status dispatch(Edit edit) {
 
 void stamp(pb::ControlCommand& command, Nanos wall, const std::function<uint64_t()>& random) {
   command.set_format(kFormat);
+  command.set_edition(kEdition);
   command.set_id(random());
   command.set_time(wall);
   std::string entropy;

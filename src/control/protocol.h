@@ -10,6 +10,10 @@ inline constexpr uint32_t kControlGroup = 0;
 // The version of commands, snapshots, sync messages and caches.
 inline constexpr uint32_t kFormat = 1;
 
+// Which rules a command was given under. Stored logs are applied again after an upgrade, so a change to what
+// a command does holds only from its edition on. Edition 0 is all that came before the field.
+inline constexpr uint32_t kEdition = 1;
+
 // Served by group 0's replicas.
 inline constexpr Method kSync = 60;      // SyncRequest -> SyncUpdate
 inline constexpr Method kCommand = 61;   // ControlCommand -> ControlResult
