@@ -1,5 +1,8 @@
 """Opens what each release stored (see record.py) with the programs in the folder given as the argument."""
 
+import select
+import shutil
+import socket
 import subprocess
 import sys
 import tempfile
@@ -7,8 +10,9 @@ import tomllib
 import unittest
 from pathlib import Path
 from typing import Any, Iterator
+from unittest.mock import ANY
 
-from deployment import Deployment, objects, wait_for
+from deployment import HOST, Deployment, objects, wait_for
 
 PROGRAMS = Path(sys.argv.pop(1))
 ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
@@ -25,13 +29,16 @@ def as_then(now: Any, then: Any) -> Any:
 
 
 class Released(unittest.TestCase):
-    def releases(self) -> Iterator[tuple[Deployment, Any]]:
-        self.assertTrue(ARCHIVES)
+    def releases(self, holding: str = "answers.json") -> Iterator[tuple[Deployment, Any]]:
+        found = 0
         for archive in ARCHIVES:
             with tempfile.TemporaryDirectory() as folder:
                 subprocess.run(["tar", "--no-same-owner", "-xf", archive, "-C", folder], check=True)
                 answers = objects(Path(folder, "answers.json").read_text())[0]
-                yield Deployment(PROGRAMS, Path(folder)), answers
+                if Path(folder, holding).exists():
+                    found += 1
+                    yield Deployment(PROGRAMS, Path(folder)), answers
+        self.assertTrue(found)
 
     def expect_stored(self, cluster: Deployment, answers: Any) -> None:
         """A list may have grown, since the restart ends the taggers' logs."""
@@ -59,7 +66,12 @@ class Released(unittest.TestCase):
         before = len(verdicts())
         wait_for("a new clean verdict", judged_more)
         after = verdicts()
-        self.assertEqual([verdict["sequence"] for verdict in after], list(range(len(after))))
+        self.assertEqual(after[0]["sequence"], 0 if after[0].get("reason") != "verdicts_lost" else ANY)
+        for earlier, verdict in zip(after, after[1:]):
+            if verdict.get("reason") == "verdicts_lost":
+                self.assertGreater(verdict["sequence"], earlier["sequence"])
+            else:
+                self.assertEqual(verdict["sequence"], earlier["sequence"] + 1)
         self.assertNotIn("tampered", {verdict["verdict"] for verdict in after})
 
     def test_a_tagged_capture_gets_the_same_verdicts(self) -> None:
@@ -76,6 +88,30 @@ class Released(unittest.TestCase):
                     cluster.wait_current("web")
                     self.expect_stored(cluster, answers)
                     self.expect_new_verdicts(cluster)
+
+    def test_a_backup_restores_whole_and_its_signer_stays(self) -> None:
+        for cluster, answers in self.releases("backup.cwb"):
+            cluster.run("init", "cluster.toml", "--new-authority")
+            for store in cluster.folder.glob("chainwitness-data/state/ledger-*"):
+                shutil.rmtree(store)
+            cluster.run("restore", "backup.cwb", "--settings", "cluster.toml")
+            with cluster.running():
+                cluster.wait_current("web")
+                self.expect_stored(cluster, answers)
+                self.expect_new_verdicts(cluster)
+                self.assertEqual(cluster.run("signer").strip(), answers["export"][0][-1])
+
+    def test_an_export_is_still_valid(self) -> None:
+        for cluster, answers in self.releases("export.jsonl"):
+            words, then = answers["export"]
+            self.assertEqual(cluster.run(*words).splitlines()[0], then.splitlines()[0])
+
+    def test_taps_forward_from_their_caches_with_no_cluster(self) -> None:
+        for cluster, _ in self.releases():
+            cluster.run("init", "cluster.toml", "--new-authority")
+            with cluster.running("tagger", "exit"), socket.socket(type=socket.SOCK_DGRAM) as egress:
+                egress.bind((HOST, 9907))
+                wait_for("a packet", lambda: cluster.send(101, 1) or select.select([egress], [], [], 0)[0])
 
 
 if __name__ == "__main__":

@@ -61,21 +61,23 @@ class Deployment:
         self.run("send", *flags.split(), program="chainwitness-lab")
 
     @contextlib.contextmanager
-    def running(self) -> Iterator[None]:
-        """Ends in a crash of every node, which leaves the most to recover."""
+    def running(self, *nodes: str) -> Iterator[None]:
+        """By default the whole cluster. Ends in a crash of every node, which leaves the most to recover."""
+        commands = [["run", node, "--settings"] for node in nodes] or [["up"]]
         with Path(tempfile.gettempdir(), f"chainwitness-{HOST}-{os.getuid()}.lock").open("w") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
-            with subprocess.Popen(
-                [self.programs / "chainwitness", "up", "cluster.toml"],
-                cwd=self.folder,
-                env=self.environment,
-                stdout=subprocess.PIPE,
-                text=True,
-            ) as up:
-                try:
-                    wait_for("a cluster", lambda: up.poll() or self.attempt("status").returncode == 0)
-                    assert up.poll() is None, "the cluster did not start"
-                    yield
-                finally:
-                    up.kill()
+            with contextlib.ExitStack() as started:
+                for words in commands:
+                    process = subprocess.Popen(
+                        [self.programs / "chainwitness", *words, "cluster.toml"],
+                        cwd=self.folder,
+                        env=self.environment,
+                        stdout=subprocess.PIPE,
+                    )
+                    started.enter_context(process)
+                    started.callback(process.kill)
+                if not nodes:
+                    wait_for("a cluster", lambda: process.poll() or self.attempt("status").returncode == 0)
+                    assert process.poll() is None, "the cluster did not start"
+                yield
             wait_for("the nodes, which die with `up`, to free their ports", ports_are_free)

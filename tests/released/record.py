@@ -99,20 +99,38 @@ def tag_a_capture(cluster: Deployment) -> list[str]:
     return "verify tagged.pcap --key key --manifest manifest --entry tagged.pcap --json".split()
 
 
+def restore_once(cluster: Deployment) -> None:
+    """Leaves the terms, numbers and records of a restore in all that is stored."""
+    with cluster.running():
+        cluster.wait_current("web")
+    cluster.run("restore", "--in-place", "--settings", "cluster.toml")
+
+
+def export(cluster: Deployment) -> list[str]:
+    """Returns the command that checks it."""
+    cluster.run("export", "web", "--out", "export.jsonl")
+    return ["check-export", "export.jsonl", "--signer", cluster.run("signer").strip()]
+
+
 def record(cluster: Deployment) -> dict[str, Any]:
     (cluster.folder / "cluster.toml").write_text(settings())
     verify = tag_a_capture(cluster)
+    restore_once(cluster)
     with cluster.running():
         live_a_little(cluster)
     with cluster.running():  # A restart leaves RocksDB with tables as well as a log.
         cluster.wait_current("web")
         cluster.send(101, 3)
         time.sleep(6)
-        return {
+        check_export = export(cluster)
+        answers = {
+            "export": [check_export, cluster.run(*check_export)],
             "verify": [verify, objects(cluster.run(*verify))],
             "chains": cluster.run("chain", "list", "--toml"),
             "reads": [[words, objects(cluster.run(*words, "--json"))] for words in questions(cluster)],
         }
+        cluster.run("backup", "backup.cwb")
+        return answers
 
 
 def main(programs: str, archive: str) -> None:
