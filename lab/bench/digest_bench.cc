@@ -30,7 +30,7 @@ packet::Digested digest_with(Bytes frame, const packet::Digester& tags, Hash has
   const uint64_t rest = packet::sum_words(body.subspan(parsed.transport)) + packet::sum_pseudo_header(parsed);
   const bool right = packet::fold(header) == packet::kRightSum && packet::fold(rest) == packet::kRightSum;
   return {hash(Bytes(copy).first(body.size())), tags.tag(parsed.connection),
-          right ? Health::kHealthy : Health::kDead, parsed.connection};
+          right ? Health::kHealthy : Health::kSpoilt, parsed.connection};
 }
 
 struct Ghash {

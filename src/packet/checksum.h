@@ -36,6 +36,12 @@ inline uint64_t sum_pseudo_header(const Parsed& packet) {
   return addresses + __builtin_bswap32(proto + packet.body.size() - packet.transport);
 }
 
+// UDP says so with a field of 0.
+inline bool lacks_checksum(const Parsed& packet) {
+  return packet.checksum != 0 && packet.connection.proto == kUdp &&
+         load<uint16_t>(&packet.body[packet.checksum]) == 0;
+}
+
 // Makes one packet's IP and transport checksums right. `body` is where `packet.body` starts.
 inline void write_checksums(const Parsed& packet, uint8_t* body) {
   const auto write = [](uint8_t* field, Bytes covered, uint64_t pseudo_header) {
@@ -46,8 +52,7 @@ inline void write_checksums(const Parsed& packet, uint8_t* body) {
   if (packet.checksum == 0 || packet.cut) return;
   uint8_t* field = body + packet.checksum;
   write(field, packet.body.subspan(packet.transport), sum_pseudo_header(packet));
-  const bool reads_as_absent = packet.connection.proto == kUdp && load<uint16_t>(field) == 0;
-  if (reads_as_absent) store_be16(field, 0xffff);
+  if (lacks_checksum(packet)) store_be16(field, 0xffff);
 }
 
 }  // namespace cw::packet

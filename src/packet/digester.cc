@@ -65,18 +65,15 @@ Health health_of(const Parsed& packet, uint64_t body_sum) {
   if (packet.connection.family == 0) return Health::kHealthy;
   const bool ipv4 = packet.connection.family == 4;
   const uint64_t header_sum = sum_words(packet.body.first(packet.transport));
-  if (packet.ttl <= kMaxDeadTtl || (ipv4 && fold(header_sum) != kRightSum)) return Health::kDead;
+  if (ipv4 && fold(header_sum) != kRightSum) return Health::kSpoilt;
 
-  if (packet.checksum != 0) {
-    if (packet.connection.proto == kUdp && load<uint16_t>(&packet.body[packet.checksum]) == 0) {
-      if (!ipv4) return Health::kDead;  // Only IPv4 lets UDP go without a checksum.
-    } else if (packet.cut) {
-      return Health::kWeak;
-    } else if (fold(body_sum - header_sum + sum_pseudo_header(packet)) != kRightSum) {
-      return Health::kDead;
-    }
-  }
-  return packet.ttl <= kMaxWeakTtl ? Health::kWeak : Health::kHealthy;
+  const bool lacks = lacks_checksum(packet);
+  if (lacks && !ipv4) return Health::kSpoilt;  // Only IPv4 lets UDP go without one.
+  const bool has = packet.checksum != 0 && !lacks;
+  if (has && !packet.cut && fold(body_sum - header_sum + sum_pseudo_header(packet)) != kRightSum)
+    return Health::kSpoilt;
+  if (packet.ttl <= kMaxDeadTtl) return Health::kDead;
+  return packet.ttl <= kMaxWeakTtl || (has && packet.cut) ? Health::kWeak : Health::kHealthy;
 }
 
 }  // namespace

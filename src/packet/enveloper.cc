@@ -18,14 +18,13 @@ uint16_t trailer_of(Bytes datagram, const Parsed& packet) {
   return packet.connection.family != 0 && rest <= kPaddedBody ? 0 : rest - packet.body.size();
 }
 
-// A packet with a low TTL is dead already, so its health would not show a checksum that a link spoilt.
+// A packet's health says only that one of them is wrong.
 uint64_t wrong_checksums(const Parsed& packet) {
   const bool ip =
       packet.connection.family == 4 && fold(sum_words(packet.body.first(packet.transport))) != kRightSum;
   const bool transport = packet.checksum != 0 && fold(sum_words(packet.body.subspan(packet.transport)) +
                                                       sum_pseudo_header(packet)) != kRightSum;
-  const bool absent = packet.checksum != 0 && load<uint16_t>(&packet.body[packet.checksum]) == 0;
-  return (ip ? 1 : 0) | (transport ? 2 : 0) | (transport && absent ? 4 : 0);
+  return (ip ? 1 : 0) | (transport ? 2 : 0);
 }
 
 Envelope traffic_class_of(const Parsed& packet) {
@@ -43,11 +42,12 @@ Envelope Enveloper::envelope(Bytes datagram, const Parsed& packet, Health health
   // A frame too short for an Ethernet header is all in the digest.
   const size_t link_end = packet.body.data() - datagram.data();
   const bool whole = link_end > kUntaggedSize;
-  const uint64_t damage = health == Health::kDead ? wrong_checksums(packet) : 0;
+  const uint64_t damage = health == Health::kSpoilt ? wrong_checksums(packet) : 0;
   const Header header{load<uint64_t>(datagram.data()), whole ? load<uint64_t>(&datagram[8]) : 0,
                       (whole ? load<uint32_t>(&datagram[16]) : 0) |
                           uint64_t{trailer_of(datagram, packet)} << 32 | damage << 48};
-  const Envelope clear = traffic_class_of(packet) << 8 | packet.ttl;
+  const Envelope clear =
+      (lacks_checksum(packet) ? kNoChecksum : 0) | traffic_class_of(packet) << 8 | packet.ttl;
   if (link_end > kUntaggedSize + 2) [[unlikely]]
     return hash(header, datagram.subspan(kUntaggedSize, link_end - kUntaggedSize - 2)) | clear;
 

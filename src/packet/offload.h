@@ -17,7 +17,7 @@ inline bool awaits_offload(const Parsed& packet) {
 
 // The same for the innermost packet of a frame with this health.
 inline bool awaits_offload(const Parsed& outermost, Health health) {
-  return (health == Health::kDead || may_wrap(outermost)) && awaits_offload(layers_of(outermost).back());
+  return (health == Health::kSpoilt || may_wrap(outermost)) && awaits_offload(layers_of(outermost).back());
 }
 
 }  // namespace cw::packet

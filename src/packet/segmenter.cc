@@ -11,11 +11,6 @@ namespace {
 
 constexpr size_t kPppoeSize = 6;
 
-bool lacks_checksum(const Parsed& packet) {
-  return packet.connection.proto == kUdp && packet.checksum != 0 &&
-         load<uint16_t>(&packet.body[packet.checksum]) == 0;
-}
-
 bool can_cut(const Layers& layers) {
   const Parsed& merged = layers.back();
   const uint8_t proto = merged.connection.proto;

@@ -14,20 +14,28 @@ inline constexpr Digest kDigestMask = (Digest{1} << (8 * kDigestBytes)) - 1;
 // A keyed hash of a packet's connection.
 using Tag = uint32_t;
 
-// The state of the fields that the digest leaves out. Healthy at one tap and dead at a later one is a
-// modification; honest routers can take a weak packet to dead.
+// The state of the fields that the digest leaves out, from best to worst.
 enum class Health : uint8_t {
   kHealthy,
-  kWeak,  // A TTL of 2 to 8, or a checksum that a cut-off capture does not let us check.
-  kDead,  // A TTL of 0 or 1, or a wrong checksum.
+  kWeak,    // A TTL of 2 to 8, or a checksum that a cut-off capture does not let us check.
+  kDead,    // A TTL of 0 or 1.
+  kSpoilt,  // A wrong checksum, whatever the TTL.
 };
 
-// What a function may change in a packet and a live link may not. From the top it has 40 keyed bits of the
-// headers around the IP packet (packet/enveloper.h), 8 of DSCP and ECN, and 8 of TTL. It is 0 in capture
-// files, whose links may change these too.
+// Whether one hop that does this has modified the packet. Honest routers can take a weak packet to dead.
+constexpr bool is_harm(Health before, Health after) {
+  return after == Health::kSpoilt ? before != after : after == Health::kDead && before == Health::kHealthy;
+}
+
+constexpr bool is_mending(Health before, Health after) { return before >= Health::kDead && after < before; }
+
+// What a function may change in a packet and a live link may not. From the top it has 39 keyed bits of the
+// headers around the IP packet (packet/enveloper.h), one that is set for UDP without a checksum, 8 of DSCP
+// and ECN, and 8 of TTL. It is 0 in capture files, whose links may change these too.
 using Envelope = uint64_t;
 inline constexpr int kEnvelopeBytes = 7;
-inline constexpr Envelope kHeaderMask = 0xff'ffff'ffff'0000;
+inline constexpr Envelope kHeaderMask = 0xff'ffff'fffe'0000;
+inline constexpr Envelope kNoChecksum = 0x1'0000;
 inline constexpr Envelope kTtlMask = 0xff;
 
 // One packet at one point of a chain.

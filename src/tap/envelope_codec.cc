@@ -7,6 +7,7 @@ namespace cw::tap {
 namespace {
 
 constexpr size_t kClearBytes = 2;
+constexpr Envelope kUpperBytes = kHeaderMask | kNoChecksum;
 
 // How a stretch of equal envelopes differs from the stretch before it.
 enum Change : uint8_t { kBackAgain, kNewTtl, kEarlierHeader, kNewHeader };
@@ -27,13 +28,13 @@ void write_stretch(Writer& out, History& history, Envelope envelope, size_t size
     head(kNewTtl);
     return out.fixed(envelope, 1);
   }
-  const auto earlier = std::ranges::find(history.headers, envelope & kHeaderMask);
+  const auto earlier = std::ranges::find(history.headers, envelope & kUpperBytes);
   if (earlier != history.headers.end()) {
     head(kEarlierHeader);
     out.varint(earlier - history.headers.begin());
   } else {
     head(kNewHeader);
-    write_header(out, history.headers.emplace_back(envelope & kHeaderMask));
+    write_header(out, history.headers.emplace_back(envelope & kUpperBytes));
   }
   out.fixed(envelope, kClearBytes);
 }

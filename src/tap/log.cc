@@ -23,15 +23,13 @@ void Log::mark_absent(const Sighting& sighting, Absent::Doubt doubt) {
 void Log::touch() { owner_.changed(key_); }
 
 void Log::close() {
-  if (open_.count > 0) close_with(open_packets_, open_.sum);
+  if (open_.count > 0) close_with(open_packets_);
   open_packets_.clear();
 }
 
 void Log::append(Run run, const PackedPackets& packets) {
-  Sum digests = 0;
-  for (size_t i = 0; i < packets.size(); ++i) digests += packets.sighting(i).digest;
   open_ = std::move(run);
-  close_with(packets, digests);
+  close_with(packets);
   touch();
 }
 
@@ -40,7 +38,9 @@ void Log::restore(const Run& run, const PackedPackets& packets, Sum digests) {
   touch();
 }
 
-void Log::close_with(const PackedPackets& packets, Sum digests) {
+void Log::close_with(const PackedPackets& packets) {
+  const bool tagger = owner_.role() == Role::kTagger;
+  const Sum digests = tagger ? packets.sum([](const Sighting& each) { return mac_term(each); }) : open_.sum;
   const Nanos first = open_.first;
   const Nanos last = open_.last;
   summarize(packets);
@@ -74,8 +74,11 @@ void Log::store(const Run& run, Nanos first, Nanos last, const PackedPackets& pa
 void Log::summarize(const PackedPackets& packets) {
   if (open_.unhealthy == open_.count) open_.unhealthy_sum = 0;
   open_.sum = owner_.role() == Role::kExit ? 0 : open_.sum & kSumMask;
-  if (owner_.role() != Role::kExit) open_.envelopes = packets.envelopes();
+  if (owner_.role() == Role::kTagger)
+    open_.envelopes = packets.sum([](const Sighting& each) { return tagger_term(each); }) & kSumMask;
   if (owner_.role() == Role::kWitness) {
+    open_.envelopes = packets.sum([](const Sighting& each) { return witness_term(each); }) & kSumMask;
+    open_.unhealthy = open_.unhealthy_sum = 0;
     if (key_.side == Side::kIn) open_.header = packets.shared_header();
     if (!open_.ties.empty()) open_.ties.rank(packets.digests());
     open_.first = floor_to(open_.first, kMillisecond);

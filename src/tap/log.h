@@ -117,7 +117,7 @@ class alignas(kCacheLine) Log {
   const Stored& stored(uint64_t run) const { return runs_[run - first_run_]; }
   static std::vector<Sum> shares(const Stored& run);
   void begin_run(Nanos time);
-  void close_with(const PackedPackets& packets, Sum digests);
+  void close_with(const PackedPackets& packets);
   void summarize(const PackedPackets& packets);
   void store(const Run& run, Nanos first, Nanos last, const PackedPackets& packets, Sum digests);
   void drop_details(Stored& run);

@@ -25,12 +25,6 @@ Connection PackedPackets::connection(size_t index) const {
   return connection;
 }
 
-Sum PackedPackets::envelopes() const {
-  Sum sum = 0;
-  for (size_t i = 0; i < size(); ++i) sum += envelope_term(sighting(i).envelope, entries_[i].tag);
-  return sum & kSumMask;
-}
-
 std::optional<Envelope> PackedPackets::shared_header() const {
   const Envelope header = last_upper_ & kHeaderMask;
   const auto differs = [&](Envelope upper) { return (upper & kHeaderMask) != header; };

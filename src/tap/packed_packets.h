@@ -57,7 +57,11 @@ class PackedPackets {
   }
   Connection connection(size_t index) const;
 
-  Sum envelopes() const;                          // As Run::envelopes.
+  uint64_t sum(const auto& term) const {
+    uint64_t sum = 0;
+    for (size_t i = 0; i < size(); ++i) sum += term(sighting(i));
+    return sum;
+  }
   std::optional<Envelope> shared_header() const;  // As Run::header.
 
   std::vector<Digest> digests() const;

@@ -7,7 +7,7 @@
 namespace cw::tap {
 namespace {
 
-constexpr uint8_t kVersion = 2;
+constexpr uint8_t kVersion = 3;
 
 enum PullKind : uint8_t { kAllNews, kQuestionsOnly, kSomeNews };
 enum AnswerFlag : uint8_t { kMore = 1 << 0, kHasWall = 1 << 1 };
@@ -132,7 +132,7 @@ Lapse read_lapse(Reader& in, Nanos now) {
 // The receipt for `entered` less its absent packets, with its two times later by a nibble of
 // milliseconds each.
 Run mirror(const Run& entered, uint8_t lags) {
-  Run run{.count = entered.count, .unhealthy = entered.unhealthy, .unhealthy_sum = entered.unhealthy_sum};
+  Run run{.count = entered.count};
   run.first = wrapping_add(entered.first, (lags >> 4) * kMillisecond);
   run.last = wrapping_add(entered.last, (lags & 15) * kMillisecond);
   run.sum = entered.sum;
@@ -140,8 +140,7 @@ Run mirror(const Run& entered, uint8_t lags) {
   for (const Absent& absent : entered.absent) {
     --run.count;
     run.sum = (run.sum - absent.digest) & kSumMask;
-    run.envelopes = (run.envelopes - envelope_term(absent.envelope, absent.tag)) & kSumMask;
-    if (absent.health != Health::kHealthy) --run.unhealthy;
+    run.envelopes = (run.envelopes - witness_term(absent)) & kSumMask;
   }
   return run;
 }

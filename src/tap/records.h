@@ -22,11 +22,26 @@ inline constexpr Nanos kMaxBlockTime = 1500 * kMillisecond;
 using Sum = uint64_t;
 inline constexpr Sum kSumMask = (Sum{1} << 48) - 1;
 
-// A packet's part in its run's sum of envelopes. It is tied to the connection, so that a link cannot swap two
-// packets' envelopes, and says nothing of the contents.
-constexpr Sum envelope_term(Envelope envelope, Tag tag) {
-  const uint64_t mixed = envelope * (2 * uint64_t{tag} + 1) * 0x9e3779b97f4a7c15;
-  return (mixed ^ mixed >> 29) * 0xbf58476d1ce4e5b9 >> 16;
+// 48 bits that change with either argument, so that no sum of them survives giving one packet's `state` to
+// another. They are 0 for a `state` of 0.
+constexpr Sum bound(uint64_t state, uint64_t packet) {
+  uint64_t mixed = packet + state * 0x9e3779b97f4a7c15;
+  mixed = (mixed ^ mixed >> 30) * 0xbf58476d1ce4e5b9;
+  return state == 0 ? 0 : (mixed ^ mixed >> 27) * 0x94d049bb133111eb >> 16;
+}
+
+// A packet's part in a witness's sum of envelopes.
+constexpr Sum witness_term(const auto& packet) {
+  return bound(Envelope{packet.envelope} << 2 | static_cast<uint8_t>(packet.health),
+               packet.digest + (uint64_t{packet.tag} << 32));
+}
+
+// And in a tagger's, which says nothing of the contents. It is the MAC that binds an envelope to its packet.
+constexpr Sum tagger_term(const auto& packet) { return bound(packet.envelope, packet.tag); }
+
+// A packet's part in its block's MAC, and in the sums that a tagger gives on request.
+constexpr uint64_t mac_term(const auto& packet) {
+  return packet.digest + bound(packet.envelope, packet.digest);
 }
 
 // The few bits of a run's last digest by which a verifier finds where the run ends.
@@ -126,14 +141,14 @@ struct Run {
   uint32_t count = 0;
   Nanos first = 0;  // The times of the first and last packets, or when an empty run was made.
   Nanos last = 0;
-  uint32_t unhealthy = 0;      // How many were weak or dead.
+  uint32_t unhealthy = 0;      // How many were not healthy. A witness's is 0.
   uint32_t unhealthy_sum = 0;  // Their digests' sum; 0 if they are none or all.
 
   // A witness's is of the digests. A tagger's is of the tags, which says only which connections the packets
   // are of; it is 0 if the pool is the only flow.
   Sum sum = 0;
 
-  Sum envelopes = 0;               // The sum of envelope_term(), under kSumMask. An exit's is 0.
+  Sum envelopes = 0;               // Of witness_term() or tagger_term(), under kSumMask. An exit's is 0.
   std::optional<Envelope> header;  // Witness, kIn only: the envelopes under kHeaderMask, if they agree.
 
   std::vector<Absent> absent;  // Witness, kIn only; by rising index.

@@ -58,11 +58,7 @@ Nanos units_before(Nanos base, uint64_t units, Nanos unit = kMicrosecond) {
   return units_after(base, -units, unit);
 }
 
-Health read_health(Reader& in, uint64_t bits) {
-  if ((bits & 3) <= static_cast<uint8_t>(Health::kDead)) return static_cast<Health>(bits & 3);
-  in.fail();
-  return Health::kHealthy;
-}
+Health health_in(uint64_t bits) { return static_cast<Health>(bits & 3); }
 
 // A cell is one byte if it is near the last and has few packets.
 constexpr uint32_t kManyPackets = 4;
@@ -151,7 +147,7 @@ std::vector<Absent> read_absent(Reader& in, uint32_t run_count) {
     packet.index = next + (head >> 4);
     packet.doubt = static_cast<Absent::Doubt>(head >> 2 & 3);
     if (next + (head >> 4) >= run_count || packet.doubt > Absent::Doubt::kOverflow) in.fail();
-    packet.health = read_health(in, head);
+    packet.health = health_in(head);
     packet.digest = in.fixed(kDigestBytes);
     packet.tag = in.fixed(kTagBytes);
     next = packet.index + 1;
@@ -243,7 +239,7 @@ void read_sightings(Reader& in, Run& run) {
   for (Sighting& sighting : run.sightings) {
     uint64_t head = in.varint();
     if (run.unhealthy != 0) {
-      sighting.health = read_health(in, head);
+      sighting.health = health_in(head);
       head >>= 2;
     }
     sighting.time = time = wrapping_add(time, head * kMicrosecond);
@@ -380,7 +376,7 @@ std::vector<Detail> RunCodec::read_details(Reader& in) const {
   for (size_t i = 0; i < count && in.ok(); ++i) {
     auto& [sighting, connection] = details[i];
     const uint64_t head = in.varint();
-    sighting.health = read_health(in, head);
+    sighting.health = health_in(head);
     sighting.time = time = units_after(time, in.varint());
     sighting.digest = in.fixed(kDigestBytes);
     const uint64_t back = head >> 2;

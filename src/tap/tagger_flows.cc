@@ -22,7 +22,7 @@ Flows::Flows(TaggerShared& shared, const pb::Chain& settings, LogId log)
 void Flows::Block::add(const Sighting& packet) {
   if (packets == 0) first = packet.time;
   last = packet.time;
-  sum += packet.digest;
+  sum += mac_term(packet);
   ++packets;
 }
 

@@ -157,8 +157,9 @@ void Assembler::deal(const Entry& entry, std::span<const Trace> traces) {
         parts_.notebook.of(block.home).add({.type = Ruling::Type::kPolicyChange}, std::nullopt);
     }
     if (trace.delivered()) block.leaving_from = std::min(block.leaving_from, trace.exit_time);
-    sum += trace.digest;
-    block.sum += trace.digest;
+    const uint64_t term = tap::mac_term(trace);
+    sum += term;
+    block.sum += term;
     if (!guessed) block.last_seen = entry.first;  // A guess may have put it in too late a run.
     block.guessed |= guessed;
     ++block.packets;

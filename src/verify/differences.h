@@ -48,7 +48,7 @@ struct Ref {
 // Whether a packet that passed a hop's lower end can be one that passed its upper end, unharmed.
 inline bool same_packet(const auto& sent, const auto& arrived, bool across_link) {
   return sent.digest == arrived.digest && (!across_link || sent.envelope == arrived.envelope) &&
-         !(sent.health == Health::kHealthy && arrived.health == Health::kDead);
+         !is_harm(sent.health, arrived.health);
 }
 
 // A packet that passed the upper end, and was not among the next at the lower.

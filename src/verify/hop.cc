@@ -274,8 +274,7 @@ void Hop::accept_matches(const std::vector<tap::Detail>& details, const RunMatch
       Trace& trace = ends_.below[places[index]];
       trace.envelope = detail.sighting.envelope;
       trace.tag = detail.sighting.tag;  // A witness may have likened it to another connection's packet.
-      if (detail.sighting.health == Health::kDead && trace.health != Health::kDead)
-        differences_.mended.add(trace.digest, run.last);
+      if (is_mending(detail.sighting.health, trace.health)) differences_.mended.add(trace.digest, run.last);
       trace.health = detail.sighting.health;
       // If it is an earlier copy's arrival, its time must still not precede this packet's.
       if (trace.last_seen(run.last) < times.latest(detail))

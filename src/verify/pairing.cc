@@ -278,7 +278,7 @@ std::optional<Ref> Pairing::find_open(uint8_t left, const Extra& extra, Nanos se
 bool Pairing::pair_arrival(uint8_t hop, Extra& extra, Nanos sent_by) {
   // If a dead copy took a live one's arrival, its own is left for that one.
   Mended& mended = evidence_.hops[hop].mended;
-  const bool swapped = extra.health == Health::kDead && mended.has(extra.digest);
+  const bool swapped = extra.health >= Health::kDead && mended.has(extra.digest);
   const Sighting arrived{.digest = extra.digest,
                          .health = swapped ? Health::kHealthy : extra.health,
                          .envelope = extra.envelope};
@@ -293,8 +293,7 @@ bool Pairing::pair_arrival(uint8_t hop, Extra& extra, Nanos sent_by) {
   if (!ref) ref = find_open(hop, extra, sent_by, unharmed);
   if (!ref) return false;
   if (swapped) mended.spend(extra.digest);
-  if (evidence_.find(*ref)->health == Health::kDead && arrived.health != Health::kDead)
-    mended.add(extra.digest, extra.seen);
+  if (is_mending(evidence_.find(*ref)->health, arrived.health)) mended.add(extra.digest, extra.seen);
   if (ref->blocked) claim_returned(hop, extra);
   // A tap may have missed the one, and another tap the other.
   Missing& missing = *evidence_.find(*ref);

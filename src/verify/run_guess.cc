@@ -12,7 +12,7 @@ struct Sums {
   uint32_t unhealthy_sum = 0;
   bool has_dead = false;
 
-  void add(const auto& packet) {
+  void add(const Trace& packet) {
     digests += packet.digest;
     tags += packet.tag;
     if (packet.health == Health::kHealthy) return;
@@ -52,47 +52,57 @@ size_t gather(const HopEnds& ends, Guess& guess, Sums& sums) {
     guess.all_free &= !trace.is(Trace::kSpokenFor);
     if (trace.is(Trace::kSpokenFor)) continue;
     sums.add(trace);
-    sums.has_dead |= trace.health == Health::kDead;
+    sums.has_dead |= trace.health >= Health::kDead;
     --lacking;
   }
   return lacking;
 }
 
-bool envelopes_add_up(const HopEnds& ends, Guess& guess) {
+// Whether the guess's free traces add up to `wanted`.
+bool sums_to(const HopEnds& ends, const Guess& guess, tap::Sum wanted, const auto& term) {
+  for (const Trace& trace : traces_of(ends, guess)) wanted -= trace.is(Trace::kSpokenFor) ? 0 : term(trace);
+  return (wanted & tap::kSumMask) == 0;
+}
+
+// A guess hands each packet's envelope and health to the hop above, so it must have every one right.
+bool adds_up_at_witness(const HopEnds& ends, Guess& guess, Sums sums) {
   const PointLog::Entry& run = ends.run();
   tap::Sum wanted = run.envelopes;
-  for (const tap::Absent& absent : run.absent) wanted -= tap::envelope_term(absent.envelope, absent.tag);
-  const auto fits = [&](const auto& undo) {
-    tap::Sum sum = 0;
-    for (const Trace& trace : traces_of(ends, guess))
-      sum += trace.is(Trace::kSpokenFor) ? 0 : tap::envelope_term(undo(trace.envelope), trace.tag);
-    return ((sum - wanted) & tap::kSumMask) == 0;
-  };
-  guess.rewrite = {};
-  if (fits(std::identity())) return true;
+  for (const tap::Absent& absent : run.absent) {
+    sums.digests += absent.digest;
+    wanted -= tap::witness_term(absent);
+  }
+  if ((sums.digests & tap::kSumMask) != run.sum) return false;
+  if (sums_to(ends, guess, wanted, [](const Trace& trace) { return tap::witness_term(trace); })) return true;
   if (ends.is_link()) return false;
+  const auto undone = [&](Trace trace) {
+    trace.envelope = guess.rewrite.undo(trace.envelope);
+    return tap::witness_term(trace);
+  };
   for (const uint8_t ttl_drop : {1, 0}) {
     guess.rewrite = {run.header, ttl_drop};
-    if (fits([&](Envelope envelope) { return guess.rewrite.undo(envelope); })) return true;
+    if (sums_to(ends, guess, wanted, undone)) return true;
   }
   return false;
 }
 
-bool adds_up(const HopEnds& ends, Guess& guess, Sums sums) {
+bool adds_up_at_tagger(const HopEnds& ends, const Guess& guess, const Sums& sums) {
   const PointLog::Entry& run = ends.run();
-  for (const tap::Absent& absent : run.absent) sums.add(absent);
+  // A capture's packets have no envelopes to show this.
   const bool none_killed = !sums.has_dead || run.unhealthy == run.count ||
                            (run.unhealthy == sums.unhealthy && run.unhealthy_sum == sums.unhealthy_sum);
-  // One that was dead here and mended further on must be known as dead to the hop above.
   if (!none_killed || run.unhealthy > sums.unhealthy) return false;
-  if (run.sum_state == PointLog::SumState::kKnown) {
-    if ((sums.digests & tap::kSumMask) != run.sum) return false;
-  } else {
-    // A forged packet of a flow that has ended would make its block look recent until the MAC failed.
-    if (run.sum != 0 && run.sum != sums.tags) return false;
-    if (tap::marker_of(ends.below[guess.end - 1].digest) != run.marker) return false;
-  }
-  return envelopes_add_up(ends, guess);
+  if (run.sum_state == PointLog::SumState::kKnown)
+    return sums_to(ends, guess, run.sum, [](const Trace& trace) { return tap::mac_term(trace); });
+  // A forged packet of a flow that has ended would make its block look recent until the MAC failed.
+  if (run.sum != 0 && run.sum != sums.tags) return false;
+  return tap::marker_of(ends.below[guess.end - 1].digest) == run.marker &&
+         sums_to(ends, guess, run.envelopes, [](const Trace& trace) { return tap::tagger_term(trace); });
+}
+
+bool adds_up(const HopEnds& ends, Guess& guess, const Sums& sums) {
+  guess.rewrite = {};
+  return ends.point == 0 ? adds_up_at_tagger(ends, guess, sums) : adds_up_at_witness(ends, guess, sums);
 }
 
 // Copies that were gone before the run's last packet came cannot be the whole run.
@@ -132,14 +142,15 @@ Fit find_run(const HopEnds& ends, Guess& guess) {
   if (run.passed() == 0) return Fit::kDiffers;
   uint64_t sum = 0;
   for (const tap::Absent& absent : run.absent) sum += absent.digest;
+  const auto term = [&](const Trace& trace) { return ends.point == 0 ? tap::mac_term(trace) : trace.digest; };
   const uint64_t from = guess.begin;
   for (uint64_t place = from; place < from + run.passed() + HopEnds::kReach; ++place) {
     if (place == below.end()) return below.through() <= ends.horizon(0) ? Fit::kWait : Fit::kDiffers;
-    sum += below[place].digest;
+    sum += term(below[place]);
     if (place + 1 < from + run.passed()) continue;
     guess.begin = place + 1 - run.passed();
     if ((sum & tap::kSumMask) == run.sum) return guess_run(ends, guess);
-    sum -= below[guess.begin].digest;
+    sum -= term(below[guess.begin]);
   }
   return Fit::kDiffers;
 }

@@ -43,7 +43,7 @@ class RunMatcher {
 
   // On a link only copies with the same envelope can be taken for each other, so only they are linked.
   uint64_t key(const auto& packet) const {
-    return packet.digest + (ends_.is_link() ? tap::envelope_term(packet.envelope, 0) : 0);
+    return ends_.is_link() ? tap::mac_term(packet) : Digest{packet.digest};
   }
 
   bool search();

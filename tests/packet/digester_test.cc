@@ -110,7 +110,7 @@ TEST(Health, RightChecksumsAreHealthyAtEveryLength) {
       Frame frame = frame_of(connection, size);
       ASSERT_EQ(digest(frame).health, Health::kHealthy) << format_connection(connection) << " " << size;
       frame.back() ^= 1;
-      ASSERT_EQ(digest(frame).health, Health::kDead) << format_connection(connection) << " " << size;
+      ASSERT_EQ(digest(frame).health, Health::kSpoilt) << format_connection(connection) << " " << size;
     }
   }
 }
@@ -129,9 +129,9 @@ TEST(Health, Table) {
       {"TTL 8", with_ttl(8), Health::kWeak},
       {"TTL 2", with_ttl(2), Health::kWeak},
       {"TTL 1", with_ttl(1), Health::kDead},
-      {"wrong IP checksum", splice(udp, kIp + 10, 2, hex("0000")), Health::kDead},
+      {"wrong IP checksum", splice(udp, kIp + 10, 2, hex("0000")), Health::kSpoilt},
       {"no UDP checksum", splice(udp, kIp + 26, 2, hex("0000")), Health::kHealthy},
-      {"no UDP checksum on IPv6", splice(udp6, kIp + 46, 2, hex("0000")), Health::kDead},
+      {"no UDP checksum on IPv6", splice(udp6, kIp + 46, 2, hex("0000")), Health::kSpoilt},
       {"cut short", resized(udp, udp.size() - 1), Health::kWeak},
       {"routing header", with_extension(via_router, 43, splice(hex("0002040100000000"), 8, 0, final_dest)),
        Health::kHealthy},

@@ -57,9 +57,8 @@ TEST(Log, AReceiptHasSumsAndTimesRoundedOutward) {
   const tap::Run expected{.count = 2,
                           .first = kMillisecond,
                           .last = 3 * kMillisecond,
-                          .unhealthy = 1,
-                          .unhealthy_sum = 6,
-                          .sum = 5};
+                          .sum = 5,
+                          .envelopes = witness_term(sighting(6, 0, Health::kDead))};
   EXPECT_EQ(log.read(0), expected);
 }
 

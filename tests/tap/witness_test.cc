@@ -140,7 +140,7 @@ TEST_F(WitnessTest, AMirroredReceiptCostsTwoBytes) {
 }
 
 TEST_F(WitnessTest, ReceiptsSumTheEnvelopesThatARouterChanges) {
-  constexpr Envelope kBefore = 0x11'0000;
+  constexpr Envelope kBefore = 0x12'0000;
   constexpr Envelope kAfter = 0x22'0000;
   witness.enter({}, {.digest = 1, .tag = 5, .envelope = kBefore | 0xb840}, 0);
   witness.enter({}, {.digest = 2, .tag = 6, .envelope = kBefore | 0x0080}, 0);
@@ -148,9 +148,12 @@ TEST_F(WitnessTest, ReceiptsSumTheEnvelopesThatARouterChanges) {
   const PullAnswer answer = puller.pull(100 * kMillisecond);
   const tap::Run& in = answer.news.at(0).runs.at(0);
   EXPECT_EQ(in.header, kBefore);
-  EXPECT_EQ(in.envelopes, (envelope_term(kBefore | 0xb840, 5) + envelope_term(kBefore | 0x80, 6)) & kSumMask);
+  const auto term = [](Digest digest, Tag tag, Envelope envelope) {
+    return witness_term(Sighting{.digest = digest, .tag = tag, .envelope = envelope});
+  };
+  EXPECT_EQ(in.envelopes, (term(1, 5, kBefore | 0xb840) + term(2, 6, kBefore | 0x80)) & kSumMask);
   EXPECT_EQ(in.absent.at(0).envelope, kBefore | 0xb840);
-  EXPECT_EQ(answer.news.at(1).runs.at(0).envelopes, envelope_term(kAfter | 0x7f, 6));
+  EXPECT_EQ(answer.news.at(1).runs.at(0).envelopes, term(2, 6, kAfter | 0x7f));
 }
 
 TEST_F(StrictWitnessTest, ARunOfSeveralHeadersNamesNoneAndItsDetailsGiveEach) {

@@ -127,14 +127,15 @@ class LogWriter {
       seen.time += clock_of(point);
       logged.details.push_back({seen, connection_of(entry.flight.connection)});
       if (entry.returned) run.returned.push_back(seen.digest);
-      logged.digests = (logged.digests + seen.digest) & tap::kSumMask;
+      logged.digests = (logged.digests + (point == 0 ? tap::mac_term(seen) : seen.digest)) & tap::kSumMask;
       logged.ready = std::max(logged.ready, entry.decided);
       if (entry.absent)
         run.absent.push_back({run.count, seen.digest, seen.tag, seen.health, *entry.absent, seen.envelope});
       if (point == layout_.hops()) run.sightings.push_back(seen);
       if (point != layout_.hops())
-        run.envelopes = (run.envelopes + tap::envelope_term(seen.envelope, seen.tag)) & tap::kSumMask;
-      if (seen.health != Health::kHealthy) {
+        run.envelopes =
+            (run.envelopes + (point == 0 ? tap::tagger_term(seen) : tap::witness_term(seen))) & tap::kSumMask;
+      if (seen.health != Health::kHealthy && !layout_.is_witness(point)) {
         ++run.unhealthy;
         run.unhealthy_sum += seen.digest;
       }

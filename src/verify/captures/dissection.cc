@@ -46,7 +46,7 @@ bool is_unfinished(const Parsed& packet) {
   Parsed without_length = packet;
   without_length.transport = packet.body.size();
   const uint16_t field = load<uint16_t>(&packet.body[packet.checksum]);
-  return field == 0 || awaits_offload(packet, Health::kDead) ||
+  return field == 0 || awaits_offload(packet, Health::kSpoilt) ||
          field == packet::fold(sum_pseudo_header(without_length));
 }
 
@@ -94,13 +94,13 @@ Dissected::Dissected(const packet::CapturedFrame& frame, const packet::Digester&
   digest = digested.digest;
   tag = digested.tag;
   chatter = digested.chatter;
-  health = digested.health;
+  health = std::min(digested.health, Health::kDead);  // An offload may have hidden which it was before.
   unfinished = health == Health::kDead && inner.ttl > 1 && is_unfinished(inner);
   if (inner.link_source != nullptr) sender = hash_bytes({inner.link_source, packet::kLinkAddressSize});
 }
 
 void Dissected::add_tunnel(const Parsed& tunnel, const Parsed& inside, const packet::Digester& digester) {
-  const Health state = digester.digest(tunnel).health;
+  const Health state = std::min(digester.digest(tunnel).health, Health::kDead);
   if (state != Health::kDead || tunnel.ttl <= 1 || !is_unfinished(tunnel))
     tunnel_health = std::max(tunnel_health, state);
 

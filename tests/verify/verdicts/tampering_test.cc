@@ -121,19 +121,25 @@ TEST(Verdicts, EveryPacketModifiedOrRerouted) {
   }
 }
 
+// A run's marker gives its last packet away, and the MAC decides where a run ends. So neighbours are tried.
 TEST(Verdicts, AModificationOnTheFirstLinkIsFoundByTimingThenProvedByReplay) {
-  Rig rig({.rate = 0, .path = {.loss = 0, .firewall_drops = 0}});
-  for (uint32_t serial = 0; serial < 400; ++serial) {
-    rig.send(kCall, serial, serial == 102 ? std::optional(Tamper{Attack::kModify, 0}) : std::nullopt);
-    rig.world().run_for(20 * kMillisecond);
-    if (serial == 100) {
-      EXPECT_EQ(rig.verifier_stats().questions, 0);
+  std::multiset<uint64_t> replays;
+  for (const uint32_t altered : {101, 102, 103}) {
+    Rig rig({.rate = 0, .path = {.loss = 0, .firewall_drops = 0}});
+    for (uint32_t serial = 0; serial < 400; ++serial) {
+      rig.send(kCall, serial, serial == altered ? std::optional(Tamper{Attack::kModify, 0}) : std::nullopt);
+      rig.world().run_for(20 * kMillisecond);
+      if (serial == 100) {
+        EXPECT_EQ(rig.verifier_stats().questions, 0);
+      }
     }
+    const Audit audit = rig.finish();
+    expect_all_exact(audit);
+    replays.insert(rig.verifier_stats().replays);
+    EXPECT_LE(audit.delay.quantile(1), 2 * kSecond);
   }
-  const Audit audit = rig.finish();
-  expect_all_exact(audit);
-  EXPECT_EQ(rig.verifier_stats().replays, 2);
-  EXPECT_LE(audit.delay.quantile(1), 2 * kSecond);
+  EXPECT_GE(replays.count(2), 2);
+  EXPECT_EQ(*replays.rbegin(), 2);
 }
 
 }  // namespace

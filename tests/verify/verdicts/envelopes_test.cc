@@ -1,0 +1,130 @@
+// The bytes that a digest leaves out: a link may change none, and a function may not spoil them.
+#include "packet/checksum.h"
+#include "tests/verify/verdicts/played_chain.h"
+
+namespace cw::lab {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+using Datagram = PlayedChain::Datagram;
+
+constexpr size_t kIp = packet::kVxlanSize + 14;
+constexpr size_t kDscp = kIp + 1;
+constexpr size_t kTtl = kIp + 8;
+constexpr size_t kUdpChecksum = kIp + 26;
+constexpr size_t kIds = 3;
+constexpr size_t kDpi = 5;
+
+Datagram with(Datagram datagram, size_t field, uint8_t value) {
+  datagram[field] = value;
+  packet::write_checksums(packet::parse(Bytes(datagram).subspan(packet::kVxlanSize)), &datagram[kIp]);
+  return datagram;
+}
+
+Datagram with_ttl(uint32_t nth, uint8_t ttl) { return with(PlayedChain::packet(nth), kTtl, ttl); }
+
+Datagram spoilt(Datagram datagram) {
+  datagram[kUdpChecksum] ^= 0x55;
+  datagram[kUdpChecksum + 1] |= 1;
+  return datagram;
+}
+
+// Passes each datagram through `change` at every hop, and sends three seconds of `make`.
+PlayedChain::Counts findings(const std::function<Datagram(uint32_t)>& make,
+                             const std::function<Datagram(size_t hop, uint32_t nth, Datagram)>& change,
+                             Nanos gap = kMillisecond) {
+  PlayedChain chain;
+  chain.play = [&](size_t hop, const Datagram& datagram) {
+    chain.deliver(hop, change(hop, PlayedChain::serial(datagram), datagram));
+    return true;
+  };
+  chain.send(make, gap, 3000 * gap);
+  return chain.findings();
+}
+
+TEST(Envelopes, ALinkCannotExchangeThoseOfOneConnection) {
+  const auto make = [](uint32_t nth) { return with_ttl(nth, nth % 2 == 0 ? 64 : 30); };
+  for (const auto& [link, name] : {std::pair<size_t, std::string>{0, "modify tagger>firewall"},
+                                   {2, "modify firewall>ids"},
+                                   {PlayedChain::kLastLink, "modify dpi>exit"}}) {
+    const auto exchange = [link](size_t hop, uint32_t nth, Datagram datagram) {
+      return hop == link && nth / 2 == 750 ? with_ttl(nth, nth % 2 == 0 ? 30 : 64) : datagram;
+    };
+    EXPECT_THAT(findings(make, exchange), ElementsAre(Pair(name, 2)));
+  }
+}
+
+TEST(Envelopes, AFunctionThatMarksAnewGetsNoLinkAccused) {
+  Random random(1);
+  const auto marked = [&](Datagram datagram) {
+    return with(std::move(datagram), kDscp, random.chance(0.5) ? 0x28 : 0x30);
+  };
+  const auto make = [&](uint32_t nth) { return marked(PlayedChain::packet(nth)); };
+  const auto meter = [&](size_t hop, uint32_t, Datagram datagram) {
+    return hop == kDpi ? marked(std::move(datagram)) : datagram;
+  };
+  EXPECT_THAT(findings(make, meter, 20 * kMillisecond), IsEmpty());
+}
+
+TEST(Envelopes, ALinkCannotTakeAChecksumAway) {
+  const auto remove = [](size_t hop, uint32_t nth, Datagram datagram) {
+    if (hop == 2 && nth == 1500) datagram[kUdpChecksum] = datagram[kUdpChecksum + 1] = 0;
+    return datagram;
+  };
+  EXPECT_THAT(findings([](uint32_t nth) { return with_ttl(nth, 64); }, remove),
+              ElementsAre(Pair("modify firewall>ids", 1)));
+}
+
+TEST(Envelopes, AFunctionCannotSpoilAChecksumWhateverTheTtl) {
+  for (const uint8_t ttl : {64, 8, 1}) {
+    const auto spoil = [](size_t hop, uint32_t nth, Datagram datagram) {
+      return hop == kIds && nth == 1500 ? spoilt(std::move(datagram)) : datagram;
+    };
+    EXPECT_THAT(findings([&](uint32_t nth) { return with_ttl(nth, ttl); }, spoil),
+                ElementsAre(Pair("modify ids", 1)))
+        << int{ttl};
+  }
+}
+
+TEST(Envelopes, AChecksumIsNotBlamedOnTheFunctionThatLoweredTheTtl) {
+  const auto change = [](size_t hop, uint32_t nth, Datagram datagram) {
+    if (nth != 1500) return datagram;
+    return hop == kIds ? with_ttl(nth, 8) : hop == kDpi ? spoilt(std::move(datagram)) : datagram;
+  };
+  EXPECT_THAT(findings([](uint32_t nth) { return with_ttl(nth, 64); }, change),
+              ElementsAre(Pair("modify dpi", 1)));
+}
+
+// No one function takes it from over 8 to under 2.
+TEST(Envelopes, EachFunctionAnswersOnlyForItsOwnPartOfTheTtl) {
+  const auto route = [](size_t hop, uint32_t, Datagram datagram) {
+    const uint8_t ttl = datagram[kTtl];
+    return hop % 2 == 0 ? datagram : with(std::move(datagram), kTtl, ttl == 9 ? 3 : ttl - 1);
+  };
+  for (const uint32_t every : {1, 500}) {
+    EXPECT_THAT(findings([&](uint32_t nth) { return with_ttl(nth, nth % every == 0 ? 9 : 64); }, route),
+                IsEmpty());
+  }
+}
+
+TEST(Envelopes, AFunctionMayMendOneOfTwoCopies) {
+  const auto make = [](uint32_t nth) {
+    return nth == 1500 ? spoilt(with_ttl(1501, 1)) : with_ttl(nth, nth == 1501 ? 1 : 64);
+  };
+  for (const bool mends : {false, true}) {
+    PlayedChain chain;
+    uint32_t copies = 0;
+    chain.play = [&](size_t hop, const Datagram& datagram) {
+      if (hop != kIds || PlayedChain::serial(datagram) != 1501 || ++copies > 1) return false;
+      chain.deliver(hop, mends ? with(datagram, kTtl, 1) : datagram, 3 * kMillisecond);
+      return true;
+    };
+    chain.send(make, kMillisecond, 3 * kSecond);
+    EXPECT_THAT(chain.findings(), IsEmpty()) << mends;
+  }
+}
+
+}  // namespace
+}  // namespace cw::lab
