@@ -18,7 +18,7 @@ bool has_exit_time(const Trace& trace) { return !trace.is(Trace::kMissing | Trac
 Assembler::Assembler(const pb::Chain& chain, const Parts& parts, Nanos wall_offset, FoldBoard* folds)
     : macs_(chain, folds),
       parts_(parts),
-      in_flight_(parts.evidence, parts.copies),
+      in_flight_(parts.evidence, parts.notebook, parts.copies),
       wall_offset_(wall_offset) {}
 
 void Assembler::start(LogId log, RunId first, Nanos since, uint64_t blocks) {

@@ -39,7 +39,7 @@ class Assembler {
   // `through` is how far the manifest is complete, on the timeline.
   void advance(Nanos through);
 
-  Progress progress() const { return {read_, wall_offset_, wall_error_, listed_, waiting_}; }
+  Progress progress() const { return {read_, wall_offset_, wall_error_, listed_, waiting_, dealt()}; }
 
   // On the timeline: every packet sent before this has been dealt, and every round that ended before it
   // closed.

@@ -31,7 +31,7 @@ struct ChainVerifier::Parts {
             evidence, notebook, copies, [this](Tag tag, Passing packet) { return find_block(tag, packet); },
             options.began),
         judge(
-            layout,
+            evidence,
             {chain.version(), options.mark, options.began, std::min(options.began, options.called_complete)},
             notebook, copies, sums),
         assembler(chain, {streams[0], evidence, notebook, copies, tally, judge, sums}, options.wall_offset,
@@ -172,7 +172,7 @@ void ChainVerifier::add(size_t point, tap::Run&& run, Nanos offset, Nanos error)
   }
   if (!run.ties.empty() && point > 0) {
     PointLog& log = parts.logs[point];
-    if (!log.untier) log.untier = std::make_unique<Untier>(parts.key);
+    if (!log.untier) log.untier = std::make_unique<Untier>(parts.key, parts.evidence.names, point);
     log.untier->add(log.next_id(), std::move(run.ties));
   }
   if (point == 0) parts.assembler.add(parts.logs[0].next_id(), run, offset, error);
@@ -236,6 +236,7 @@ std::vector<Verdict> ChainVerifier::advance(size_t most_bytes, const std::functi
   for (const PointLog& log : parts.logs) {
     if (log.untier && undecided > kLongAgo) log.untier->forget_before(undecided - kStallLimit);
   }
+  if (undecided > kLongAgo) parts.evidence.names.forget_before(undecided - kStallLimit);
   if (++parts.advances % kAdvancesBetweenMoves == 0) parts.replay.advance(parts.assembler.cuts(), undecided);
   return verdicts;
 }
@@ -294,7 +295,7 @@ size_t ChainVerifier::bytes_held() const {
     bytes += (hop.missing.size() + hop.blocked.size()) * sizeof(Missing) + hop.extra.size() * sizeof(Extra) +
              hop.shed.size() * sizeof(Shed::Packet);
   }
-  return 3 * bytes;
+  return 3 * bytes + parts_->evidence.names.bytes();
 }
 
 void ChainVerifier::prefetch_for_add(size_t point) const {

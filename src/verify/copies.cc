@@ -61,7 +61,7 @@ std::shared_ptr<CopyGroup> Copies::add(const Sent& sent) {
   }
   watching_until_ = std::max(watching_until_, group->until);
   note_connection(*group);
-  add_block(group, sent);
+  add_block(group, {sent.home, sent.time});
   return group;
 }
 
@@ -88,13 +88,21 @@ void Copies::note_connection(const CopyGroup& group) {
 }
 
 // A block hears of a group only once that spans more than it.
-void Copies::add_block(const std::shared_ptr<CopyGroup>& group, const Sent& sent) {
+void Copies::add_block(const std::shared_ptr<CopyGroup>& group, CopyGroup::Block block) {
   auto& blocks = group->blocks;
-  if (!blocks.empty() && blocks.back().home.serial == sent.home.serial) return;
+  if (!blocks.empty() && blocks.back().home.serial == block.home.serial) return;
   if (blocks.size() == 1 && !group->resumed) notebook_.of(blocks.front().home).groups.push_back(group);
-  if (!blocks.empty() || group->resumed) notebook_.of(sent.home).groups.push_back(group);
+  if (!blocks.empty() || group->resumed) notebook_.of(block.home).groups.push_back(group);
   if (blocks.size() == kMostBlocks) blocks.erase(blocks.begin() + kMostBlocks / 2);
-  blocks.push_back({sent.home, sent.time});
+  blocks.push_back(block);
+}
+
+void Copies::add_suspect(const std::shared_ptr<CopyGroup>& group, CopyGroup::Block block) {
+  auto& blocks = group->blocks;
+  if (std::ranges::any_of(blocks, [&](const auto& each) { return each.home.serial == block.home.serial; }))
+    return;
+  add_block(group, block);
+  std::ranges::rotate(blocks, blocks.end() - 1);
 }
 
 void Copies::await(CopyGroup& group, Ref missing) {
@@ -112,11 +120,11 @@ void Copies::extend(CopyGroup& group, Nanos until) {
 
 void Copies::add_extra(uint8_t hop, const Extra& extra, bool another) {
   const uint8_t point = hop + 1;
-  Groups& groups = extra_.groups[extra.digest];
+  Groups& groups = extra_.groups[name(extra.digest)];
   if (groups.empty() || extra.arrived > open_until(*groups.back())) {
     groups.push_back(std::make_shared<CopyGroup>(
         CopyGroup{.tag = extra.tag, .first_sent = extra.arrived, .first_point = point}));
-    extra_.reviews.push({extra.arrived, extra.digest});
+    extra_.reviews.push({extra.arrived, name(extra.digest)});
   }
   CopyGroup& group = *groups.back();
   group.first_point = std::min(group.first_point, point);
@@ -141,7 +149,7 @@ void Copies::renumber(const Home& home) {
 }
 
 CopyGroup* Copies::group_at(Digest digest, Nanos arrived, Nanos seen) {
-  const auto found = sent_.groups.find(digest);
+  const auto found = sent_.groups.find(name(digest));
   if (found == sent_.groups.end()) return nullptr;
   for (const std::shared_ptr<CopyGroup>& group : found->second | std::views::reverse) {
     if (group->first_sent <= seen && arrived <= end_of(*group)) return group.get();
@@ -160,11 +168,11 @@ void Copies::harm(const Missing& missing) {
 }
 
 Copies::Window Copies::window(const Missing& missing) const {
-  return window(missing.digest, missing.hop, missing.sent, missing.sent_by, missing.led);
+  return window(name(missing.digest), missing.hop, missing.sent, missing.sent_by, missing.led);
 }
 
 Copies::Window Copies::window(uint8_t hop, const Extra& extra) const {
-  return window(extra.digest, hop, extra.arrived, extra.seen_by, false);
+  return window(name(extra.digest), hop, extra.arrived, extra.seen_by, false);
 }
 
 // Of the groups that passed the point near that time, and those that overlap these.

@@ -14,12 +14,12 @@ class Notebook;
 //
 // A hop may take any copy for any other that is in the chain with it. So among copies only the counts are
 // facts: a packet that is missing or extra stands for some member of its group, at some time in the group's
-// Window, and proves nothing until that has closed.
+// Window, and proves nothing until that has closed. A digest may be that of any point: see CopyNames.
 class Copies {
  public:
   // A packet as it is dealt into its block.
   struct Sent {
-    Digest digest;
+    Digest digest;  // Its name.
     Tag tag;
     Home home;
     RunId run;
@@ -54,6 +54,9 @@ class Copies {
   std::shared_ptr<CopyGroup> add(const Sent& sent);
   void await(CopyGroup& group, Ref missing);
   void extend(CopyGroup& group, Nanos until);
+
+  // That block holds an earlier copy, which is of no group with these but may be the one that was harmed.
+  void add_suspect(const std::shared_ptr<CopyGroup>& group, CopyGroup::Block block);
 
   // Every extra packet, in the order of time. The tagger's traces do not show how it went on, so it is kept
   // apart. It is not `another` if it is taken for an earlier extra one that went missing.
@@ -94,7 +97,7 @@ class Copies {
   void note_repeat(Digest digest, RunId earlier, RunId run, Nanos last_seen);
   Spanning spanning(RunId cut) const;
   void resume(const Spanning& spanning);
-  bool spanned_the_cut(Digest digest) const { return in_step_.contains(digest); }
+  bool spanned_the_cut(Digest digest) const { return in_step_.contains(name(digest)); }
 
   void forget_before(Nanos time);
   void forget_cuts_before(RunId run);
@@ -121,12 +124,13 @@ class Copies {
     bool troubled = false;  // One of its groups that has been forgotten was.
   };
 
+  Digest name(Digest digest) const { return evidence_.names.of(digest); }
   Nanos open_until(const CopyGroup& group) const;
   Nanos closes(const CopyGroup& group) const;
   Window window(Digest digest, size_t point, Nanos from, Nanos to, bool was_extra) const;
   void count(CopyGroup& group, Nanos entered, Nanos last_seen);
   void note_connection(const CopyGroup& group);
-  void add_block(const std::shared_ptr<CopyGroup>& group, const Sent& sent);
+  void add_block(const std::shared_ptr<CopyGroup>& group, CopyGroup::Block block);
   void forget_before(Table& table, Nanos time);
 
   Evidence& evidence_;

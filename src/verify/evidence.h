@@ -60,6 +60,7 @@ struct Evidence {
   Layout layout;
   std::vector<PointLog> logs;
   std::vector<Differences> hops;
+  CopyNames names;
   Nanos spare_error = 0;               // See ChainVerifier::Options.
   Nanos old_packets_until = kLongAgo;  // See ChainVerifier::expect_old_packets().
 };

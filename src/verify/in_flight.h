@@ -10,15 +10,21 @@ namespace cw::verify {
 
 // Shows Copies the tagger's packets that it needs to see: those that are missing, and those that have a copy
 // inside the chain with them.
+//
+// It is also the gate on vouching, which does not trust the hops' choices among copies. A block is suspect if
+// it holds a copy that a missing packet may have been taken for, by look_back(). And its notes say when it
+// held a repeated packet, so that the Judge can look for troubles that cancel.
 class InFlight {
  public:
-  InFlight(Evidence& evidence, Copies& copies) : evidence_(evidence), copies_(copies) {}
+  InFlight(Evidence& evidence, Notebook& notebook, Copies& copies)
+      : evidence_(evidence), notebook_(notebook), copies_(copies) {}
 
   // Whether the run can be added. If not, the tagger has been asked when it sent some copies.
   bool begin_run(const Segment& run, std::span<const Trace> traces);
 
   // Each packet of that run, in order.
   void add(Trace trace, const Home& home) {
+    trace.digest = evidence_.names.of(trace.digest);
     Nanos last_seen = trace.last_seen(run_.last) + margin_;
     if (trace.delivered()) {
       last_delivered_ = last_seen;
@@ -39,19 +45,22 @@ class InFlight {
   // A replay learns the number of its first pool block only as that closes.
   void renumber(const Home& home);
 
-  void forget_before(Nanos time) { recent_.forget_before(time - Copies::kStreakGap); }
+  void forget_before(Nanos time);  // No packet to come was sent before this.
 
   size_t bytes() const { return recent_.bytes(); }
   Nanos last_seen() const { return last_seen_; }  // Of any packet so far.
 
  private:
-  bool follows_a_copy(const Trace& trace, const Segment& run);
+  bool follows_a_copy(Digest name, const Segment& run);
   Nanos last_seen_of(const RecentPackets::Packet& packet) const;
   Nanos sent_time(Digest digest);
   void group(RecentPackets::Packet& packet, RecentPackets::Packet* before);
   void join(RecentPackets::Packet& packet, RunId run, Nanos sent);
+  bool is_recent(const RecentPackets::Packet* packet) const;
+  void suspect_earlier_copies(RecentPackets::Packet& missed, const std::shared_ptr<CopyGroup>& group);
 
   Evidence& evidence_;
+  Notebook& notebook_;
   Copies& copies_;
   RecentPackets recent_;
   Nanos last_seen_ = kLongAgo;
@@ -62,6 +71,7 @@ class InFlight {
   Nanos margin_ =
       0;  // A hop may take a copy for one that came this much later, for all that its clock shows.
   Nanos slow_after_ = 0;  // A packet that left later than this may have taken an extra copy's arrival.
+  Nanos looks_back_to_ = 0;
   bool watching_ = false;
   boost::unordered_flat_map<Digest, std::vector<Nanos>> sent_times_;  // Of copies, the next one last.
 };

@@ -3,6 +3,8 @@
 #include <cassert>
 #include <ranges>
 
+#include "verify/look_back.h"
+
 namespace cw::verify {
 namespace {
 
@@ -101,7 +103,27 @@ std::optional<Nanos> Judge::settle_notes(const Round& round, const ClosedBlock& 
   if (!settled(reach, sitting)) return std::nullopt;
   if (std::ranges::any_of(notes->groups, &CopyGroup::spoils))
     notes->add({.reason = Reason::kIdenticalCopies}, std::nullopt);
+  if (!notes->has_findings() && !notes->has_excuse()) doubt_repeats(*notes);
   return reach;
+}
+
+// A copy that passed a hop's upper end unlogged is one too many there, and can pass down a stream unseen. One
+// that a tap loses at that hop then leaves no difference.
+void Judge::doubt_repeats(Notes& notes) const {
+  const auto [since, from, to] = notes.repeats;
+  for (uint8_t hop = 0; from <= to && hop < static_cast<uint8_t>(layout_.exit()); ++hop) {
+    const Trouble& up = evidence_.logs[hop].trouble;
+    const Trouble& down = evidence_.logs[hop + 1].trouble;
+    const Nanos sent = since - kOvertakenLimit;
+    const bool before_replay = sent < evidence_.logs[hop].began_at(evidence_.logs[hop].first_life());
+    if (!before_replay && !up.was_blind(sent, to) && !up.lapsed_unlogged(sent, to) && !up.forgot(sent))
+      continue;
+    const uint8_t point = hop + 1;
+    if (down.missed(from, to))
+      notes.add({.reason = down.blind(from, to) ? Reason::kTapBlind : Reason::kTapOverflow, .where = point},
+                std::nullopt);
+    if (up.failed_to_send(from, to)) notes.add({.reason = Reason::kTapOverflow, .where = hop}, std::nullopt);
+  }
 }
 
 // Readers may have been told that the chain was complete up to `began`, so the record reaches that far.
@@ -238,6 +260,8 @@ void Judge::skip_lost_blocks(Round& round, Sitting& sitting) {
 
 bool Judge::decide_round(Round& round, Sitting& sitting) {
   if (!settled(round.reach, sitting)) return false;
+  // A later copy may yet turn out to have been taken for one of its packets.
+  if (sitting.progress.dealt <= look_ahead(evidence_, round.reach)) return false;
   if (!saved(round.log, round.first_number + round.blocks.size())) skip_lost_blocks(round, sitting);
 
   for (; round.decided < round.blocks.size(); ++round.decided) {

@@ -22,6 +22,7 @@ struct Progress {
   Nanos wall_error = 0;       // The most by which that may be wrong.
   Nanos listed = kLongAgo;    // On the tagger's clock: the manifest is complete up to this.
   uint64_t waiting = 0;       // Packets that it lists, and that have not been dealt.
+  Nanos dealt = kLongAgo;     // As Assembler::dealt().
   Nanos resolved = kLongAgo;  // As Tally::resolved().
 };
 
@@ -35,9 +36,9 @@ class Judge {
     Nanos called_complete;  // As in ChainVerifier::Options.
   };
 
-  Judge(const Layout& layout, const Options& options, Notebook& notebook, const Copies& copies,
+  Judge(const Evidence& evidence, const Options& options, Notebook& notebook, const Copies& copies,
         SumCheck& sums)
-      : layout_(layout),
+      : evidence_(evidence),
         options_(options),
         mark_(options.mark),
         notebook_(notebook),
@@ -92,6 +93,7 @@ class Judge {
   Nanos next_log_from() const;
   bool settled(Nanos reach, const Sitting& sitting) const;
   std::optional<Nanos> settle_notes(const Round& round, const ClosedBlock& block, const Sitting& sitting);
+  void doubt_repeats(Notes& notes) const;
   void tell(Verdict verdict, Sitting& sitting);
   void tell_exit_gap(Sitting& sitting);
   void tell_strays(Sitting& sitting);
@@ -105,7 +107,8 @@ class Judge {
   bool decide_block(const Round& round, ClosedBlock& block, Nanos reach, Sitting& sitting);
   Verdict stray(Nanos first, Nanos last, Reason reason);
 
-  const Layout& layout_;
+  const Evidence& evidence_;
+  const Layout& layout_ = evidence_.layout;
   Options options_;
   Mark mark_;
   Notebook& notebook_;

@@ -39,6 +39,17 @@ class Notes {
   uint32_t extras = 0;     // The packets that a stray record counts.
   std::vector<std::shared_ptr<CopyGroup>> groups;  // Those that it shares with other blocks.
 
+  // When its packets that soon followed a copy were in the chain, and since when those had been repeated.
+  struct Repeats {
+    Nanos since = kForever;
+    Nanos from = kForever;
+    Nanos to = kLongAgo;
+
+    void add(Repeats more) {
+      *this = {std::min(since, more.since), std::min(from, more.from), std::max(to, more.to)};
+    }
+  } repeats;
+
   bool retold = false;  // It has a finding that an earlier owner has told.
   std::vector<Half> halves;
   Nanos unlisted_until = kLongAgo;  // Set if there were too many.

@@ -9,7 +9,8 @@ void PointLog::start(LogId log, uint64_t run, Nanos since, Nanos offset) {
 }
 
 PointLog::Past PointLog::count(const tap::Run& run, Nanos offset, Nanos error) {
-  const Past past{next_, run.first + offset - error, run.last + offset + error};
+  Past past{next_, run.first + offset - error, run.last + offset + error};
+  past.reach = std::max(past.last, past_.empty() ? kLongAgo : past_.back().reach);
   if (run.count > 0) past_.push(past);
   error_ = error;
   offset_ = offset;
@@ -26,13 +27,18 @@ void PointLog::add(tap::Run& run, Nanos offset, Nanos error, SumState sum_state)
 }
 
 PointLog::Past PointLog::run_reaching(Nanos time) const {
-  const Past* run = std::ranges::find_if(past_, [&](const Past& each) { return each.last >= time; });
+  const Past* run = std::ranges::lower_bound(past_, time, {}, &Past::reach);
   return run == past_.end() ? Past{next_, time, time} : *run;
 }
 
 RunId PointLog::run_after(Nanos time) const {
   const Past* run = std::ranges::find_if(past_, [&](const Past& each) { return each.first > time; });
   return run == past_.end() ? next_ : run->id;
+}
+
+Nanos PointLog::end_of_runs_begun_by(Nanos time) const {
+  const Past* after = std::ranges::upper_bound(past_, time, {}, &Past::first);
+  return after == past_.begin() ? kLongAgo : (after - 1)->reach;
 }
 
 void PointLog::forget_past_before(RunId id) {

@@ -48,7 +48,8 @@ class PointLog {
     RunId id;
     Nanos first;
     Nanos last;
-    Seam seam;  // Once it is in the stream.
+    Nanos reach = kLongAgo;  // The latest `last` so far, which may fall as the clock is placed anew.
+    Seam seam;               // Once it is in the stream.
   };
 
   void start(LogId log, uint64_t run, Nanos since, Nanos offset);  // Begins a life.
@@ -86,6 +87,7 @@ class PointLog {
   // only later ones.
   Past run_reaching(Nanos time) const;
   RunId run_after(Nanos time) const;
+  Nanos end_of_runs_begun_by(Nanos time) const;
   void forget_past_before(RunId id);
 
   // The run's traces are in the stream, and the next one's follow at `after`.

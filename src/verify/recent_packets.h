@@ -13,8 +13,10 @@ class RecentPackets {
   struct Packet {
     Trace trace;  // Its stamp says when it was seen for the last time.
     Home home;
-    uint32_t back = 0;  // How far before it the last packet of its bucket is.
+    Nanos repeated_since = kForever;  // Each copy since then has soon followed the last.
+    uint32_t back = 0;                // How far before it the last packet of its bucket is.
     bool grouped = false;
+    bool missed = false;  // The hops lack it, and no witness listed it as blocked.
   };
 
   struct Run {
@@ -37,20 +39,16 @@ class RecentPackets {
     ++run.count;
     const uint32_t back = next_ - std::exchange(head(trace.digest), next_);
     ++next_;
-    return packets_.push({trace, home, back});
+    return packets_.push({.trace = trace, .home = home, .back = back});
   }
 
   size_t bytes() const { return packets_.size() * sizeof(Packet); }
 
-  Packet* find(Digest digest) {
-    if (packets_.empty()) return nullptr;
-    for (size_t age = next_ - head(digest); age - 1 < packets_.size();) {
-      Packet& packet = *(packets_.end() - age);
-      if (packet.trace.digest == digest) return &packet;
-      if (packet.back == 0) break;
-      age += packet.back;
-    }
-    return nullptr;
+  // The latest with that digest, and the copy before one.
+  Packet* find(Digest digest) { return packets_.empty() ? nullptr : find(digest, next_ - head(digest)); }
+  Packet* copy_before(const Packet& packet) {
+    return packet.back == 0 ? nullptr
+                            : find(packet.trace.digest, size_t{packet.back} + (packets_.end() - &packet));
   }
 
   const Run& run_of(const Packet& packet) const {
@@ -73,6 +71,16 @@ class RecentPackets {
 
  private:
   uint32_t& head(Digest digest) { return heads_[digest & (heads_.size() - 1)]; }
+
+  Packet* find(Digest digest, size_t age) {
+    while (age - 1 < packets_.size()) {
+      Packet& packet = *(packets_.end() - age);
+      if (packet.trace.digest == digest) return &packet;
+      if (packet.back == 0) break;
+      age += packet.back;
+    }
+    return nullptr;
+  }
 
   void index(size_t buckets) {
     next_ = 0;

@@ -39,12 +39,9 @@ bool RunMatcher::search() {
       // Only a delivered packet's time is close enough to go by.
       if (trace.delivered() && moved_on(seen)) return true;
       searched_until_ = std::max(searched_until_, seen);
-      if (!replaced_.empty() && !knows_next_run(seen)) return false;
+      if (!knows_next_run(seen)) return false;
       if (take(trace, seen, segment.seen_by(trace))) continue;
-      if (ends_.is_link()) {
-        if (!knows_next_run(seen)) return false;
-        note_stranger(trace, segment);
-      }
+      if (ends_.is_link()) note_stranger(trace, segment);
       if (trace.delivered()) others_from_ = std::min(others_from_, seen);
       others_ += seen > ends_.run().last;
       if (others_ > (long_horizon_ ? HopEnds::kWorthWaitingFor : HopEnds::kReach)) return true;
@@ -82,7 +79,9 @@ void RunMatcher::note_stranger(const Trace& trace, const Segment& segment) {
   }
 }
 
-// Of several copies, it is the first that nothing has overtaken, or else the oldest.
+// Of several copies, it is the first that nothing has overtaken, or else the oldest. One that has been
+// overtaken takes no arrival that may be the next run's. If it did, every run would after it, and a loss
+// would show only when the copies end.
 uint32_t* RunMatcher::choose_copy(const Trace& trace, Nanos seen) {
   const auto copies = first_unfound_.find(key(trace));
   if (copies == first_unfound_.end()) return nullptr;
@@ -95,6 +94,7 @@ uint32_t* RunMatcher::choose_copy(const Trace& trace, Nanos seen) {
     if (stranger != replaced_.end() && seen > stranger->second + kOrderTolerance && next_run_began(seen))
       continue;
     const bool overtaken = stranger != replaced_.end() || copy.sighting.time + kOrderTolerance < last_sent_;
+    if (copy.sighting.time + kOrderTolerance < last_sent_ && next_run_began(seen)) continue;
     if (chosen == nullptr || !overtaken) chosen = link;
     if (!overtaken) break;
   }

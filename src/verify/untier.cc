@@ -9,12 +9,16 @@ using packet::TieKind;
 
 void Untier::untie(const Segment& run, size_t count, TraceStream& stream) {
   while (!waiting_.empty() && waiting_.front().first < run.run) waiting_.pop_front();
-  if (waiting_.empty() || waiting_.front().first != run.run) return;
+  const uint64_t first = stream.end() - count;
+  const std::vector<Trace> left(&stream[first], &stream[first] + count);
+  const auto note_names = [&] {
+    for (size_t place = 0; place < count; ++place)
+      names_.note(point_, left[place].digest, stream[first + place].digest, run.last);
+  };
+  if (waiting_.empty() || waiting_.front().first != run.run) return note_names();
   Untied& untied = untied_.emplace_back(Untied{run, std::move(waiting_.front().second)});
   waiting_.pop_front();
 
-  const uint64_t first = stream.end() - count;
-  const std::vector<Trace> left(&stream[first], &stream[first] + count);
   std::vector<Digest> digests(count);
   std::ranges::transform(left, digests.begin(), &Trace::digest);
   const std::vector<uint32_t> places = tap::Ties::by_rank(digests);
@@ -44,6 +48,7 @@ void Untier::untie(const Segment& run, size_t count, TraceStream& stream) {
     }
   }
   std::ranges::sort(untied.remarks);
+  note_names();
 
   // Each goes just after the packet that holds it, which keeps the order of the times.
   std::ranges::stable_sort(merged, {}, &std::pair<uint32_t, Trace>::first);

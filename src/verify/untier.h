@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "tap/ties.h"
+#include "verify/copy_names.h"
 #include "verify/trace_stream.h"
 
 namespace cw::verify {
@@ -14,7 +15,9 @@ namespace cw::verify {
 // function's hop and all above it then see no change but what was not allowed.
 class Untier {
  public:
-  explicit Untier(const Key& chain_key) : code_(chain_key) {}
+  // `names` is told of every packet that passes `point`.
+  Untier(const Key& chain_key, CopyNames& names, uint8_t point)
+      : code_(chain_key), names_(names), point_(point) {}
 
   void add(RunId run, tap::Ties ties) { waiting_.emplace_back(run, std::move(ties)); }
 
@@ -45,6 +48,8 @@ class Untier {
   };
 
   packet::FieldCode code_;
+  CopyNames& names_;
+  uint8_t point_;
   std::deque<std::pair<RunId, tap::Ties>> waiting_;
   std::deque<Untied> untied_;
 };

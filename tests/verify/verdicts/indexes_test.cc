@@ -26,7 +26,7 @@ class LonePackets : public testing::Test {
   Evidence evidence{pb::Chain()};
   Notebook notebook{2};
   Copies copies{evidence, notebook};
-  InFlight in_flight{evidence, copies};
+  InFlight in_flight{evidence, notebook, copies};
 };
 
 TEST_F(LonePackets, HaveNoGroups) {
@@ -49,7 +49,7 @@ TEST_F(LonePackets, ShareOneWithACopyThatComesWhileTheyAreInside) {
   EXPECT_EQ(notebook.find(1)->groups.at(0), notebook.find(2)->groups.at(0));
 
   send({8}, 3, 101 * kMillisecond);
-  EXPECT_EQ(notebook.find(3), nullptr);
+  EXPECT_TRUE(notebook.find(3)->groups.empty());
 }
 
 // Of 3,000 copies, sent 1 ms apart, those that a search looks at.

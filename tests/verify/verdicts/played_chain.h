@@ -6,6 +6,7 @@
 #include "lab/rig/sim_tap.h"
 #include "lab/sim/world.h"
 #include "lab/traffic/frame.h"
+#include "lab/traffic/random.h"
 #include "packet/vxlan.h"
 
 namespace cw::lab {
@@ -22,7 +23,10 @@ class PlayedChain {
   using Datagram = std::vector<uint8_t>;
   using Counts = std::map<std::string, uint64_t>;
 
-  explicit PlayedChain(uint64_t seed = 1) : world(seed), chain_(sim_chain(1, path_, pb::FLOWS_AUTO, seed)) {
+  // The firewall has these permissions.
+  explicit PlayedChain(uint64_t seed = 1, std::initializer_list<const char*> allowed = {})
+      : world(seed), chain_(sim_chain(1, path_, pb::FLOWS_AUTO, seed)) {
+    for (const char* permission : allowed) chain_.mutable_functions(0)->add_allow(permission);
     for (size_t place = 0; place <= kExit; ++place) add_tap(place);
     chain_.set_added_at(tap(0).steady_wall());
     ledger_.now = [this] { return tap(0).steady_wall(); };
@@ -69,8 +73,33 @@ class PlayedChain {
     });
   }
 
+  // Each tap and the verifier hear of it at some time in the next 100 ms.
+  void rotate_key(Random& random) {
+    chain_.set_version(chain_.version() + 1);
+    chain_.set_key(sim_chain(1, path_, pb::FLOWS_AUTO, random.bits()).key());
+    const auto soon = [&] { return static_cast<Nanos>(random.below(100 * kMillisecond)); };
+    for (sim::Process* each : taps_)
+      each->after(soon(), [=, this] { each->program<SimTap>()->set_chain(chain_); });
+    verifier->after(soon(), [this] { verifier->program<SimVerifier>()->service.assign(chain_, 1, 1); });
+  }
+
   sim::Process& tap(size_t place) { return *taps_[place]; }
   const MemoryLedger::Chain& saved() { return ledger_.chains[1]; }
+
+  // The verdict of the block that holds a packet which was sent to that port at that time on the tagger's
+  // wall.
+  Verdict block_of(uint16_t port, Nanos sent) {
+    std::optional<uint64_t> own;
+    std::optional<Verdict> found;
+    for (const Verdict& verdict : saved().verdicts) {
+      if (verdict.connection && verdict.connection->dest_port == port) own = verdict.flow;
+      if (sent + 900 * kMicrosecond < verdict.first_time || sent > verdict.last_time + 900 * kMicrosecond)
+        continue;
+      if (verdict.flow == own) return verdict;
+      if (verdict.flow == kPoolFlow && !found) found = verdict;
+    }
+    return found.value();
+  }
 
   // How far the verifier says that the saved verdicts trail the present.
   Nanos lag() { return saved().completeness ? verifier->now() - saved().completeness() : kForever; }

@@ -53,7 +53,8 @@ class Untying : public testing::Test {
     TraceStream stream;
     for (const packet::Digested& packet : left_)
       stream.push(Trace{.digest = packet.digest, .tag = packet.tag});
-    Untier untier(Key{});
+    CopyNames names;
+    Untier untier(Key{}, names, 2);
     untier.add({}, run(tap::Side::kOut).ties);
     untier.untie({}, left_.size(), stream);
     std::vector<Identity> identities;
