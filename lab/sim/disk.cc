@@ -15,6 +15,13 @@ Status Disk::scan_back(std::string_view begin, std::string_view end, const Visit
   return live_.scan_back(begin, end, visit);
 }
 
+// No simulated fault leaves a hole, so the replicas' own logic is at fault.
+Error Disk::condemn(std::string_view cause) const {
+  if (!failure_) return failure_.error();
+  fmt::print(stderr, "a whole disk was condemned: {}\n", cause);
+  std::abort();
+}
+
 Status Disk::write(const raft::Batch& batch) {
   if (failure_ && full_) failure_ = no_room();
   if (!failure_) return failure_;

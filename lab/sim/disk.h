@@ -17,6 +17,7 @@ class Disk final : public raft::Store {
   Result<std::optional<std::string>> get(std::string_view key) const override { return live_.get(key); }
   Status scan(std::string_view begin, std::string_view end, const Visitor& visit) const override;
   Status scan_back(std::string_view begin, std::string_view end, const Visitor& visit) const override;
+  Error condemn(std::string_view cause) const override;
   Status write(const raft::Batch& batch) override;
   Status sync() override;
   std::unique_ptr<View> snapshot() const override { return live_.snapshot(); }

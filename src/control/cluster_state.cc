@@ -37,13 +37,17 @@ const typename Map::mapped_type* find_in(const Map& map, const typename Map::key
 }  // namespace
 
 Status ClusterState::load(const raft::View& saved) {
+  const auto header = saved.get(key_of(kHeader));
+  if (!header) return header.error();
+  if (*header && Reader(**header).varint() > kFormat)
+    return fail(Code::kIo, "the cluster's saved state is of a later version");
   bool readable = true;
   Status scanned = saved.scan("", "", [&](std::string_view key, std::string_view value) {
     readable = load_record(key, std::string(value));
     return readable;
   });
   if (!scanned) return scanned;
-  if (!readable) return fail(Code::kIo, "the cluster's saved state is damaged, or of a later version");
+  if (!readable) return saved.condemn("the cluster's saved state is damaged");
   trust_.set_time(settings_.certificate_time());
   for (const auto& [name, node] : nodes_) index(node);
   for (const pb::ChainRecord& record : chains_) index(record);

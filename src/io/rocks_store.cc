@@ -7,8 +7,12 @@
 
 #include <algorithm>
 #include <atomic>
-#include <fstream>
+#include <cstring>
 #include <mutex>
+
+#include "io/files.h"
+#include "io/rocks_checks.h"
+#include "io/rocks_scrubber.h"
 
 namespace cw::io {
 namespace {
@@ -17,7 +21,9 @@ namespace fs = std::filesystem;
 
 // Covers the keys of raft/layout.h too. No key of a group begins with this byte.
 constexpr std::string_view kVersionKey = "#format";
-constexpr std::string_view kVersion = "1";
+constexpr std::string_view kVersion = "2";
+constexpr std::string_view kVersionWithoutTally = "1";
+constexpr std::string_view kTallyKey = "#tally";
 
 // A file that says what corruption was met, since opening the store again might not meet it.
 constexpr std::string_view kCorruptMark = "CORRUPT";
@@ -51,14 +57,26 @@ class NodeLog final : public rocksdb::Logger {
   }
 };
 
-rocksdb::Options make_options() {
+// Whether the fault lies in what the files hold. Otherwise it is the machine's: a lock, a permission, a
+// limit.
+bool is_damage(const rocksdb::Status& status) {
+  const std::string text = status.ToString();
+  const auto says = [&](std::string_view words) { return text.find(words) != std::string::npos; };
+  const bool unreadable = (says("While pread") || says("While reading")) && says(std::strerror(EIO));
+  return status.IsCorruption() || status.IsPathNotFound() || unreadable;
+}
+
+rocksdb::Options make_options(GapFinder& gaps) {
   rocksdb::Options options;
   options.create_if_missing = true;
   // Writes then touch only memory, and the disk is met in sync(), off the runtime's thread.
   options.manual_wal_flush = true;
   // A torn tail is what a power cut leaves. Damage further in makes the store an old one, which the restart
-  // rule allows for.
+  // rule allows for, provided that nothing after the damage is replayed.
   options.wal_recovery_mode = rocksdb::WALRecoveryMode::kPointInTimeRecovery;
+  options.wal_filter = &gaps;
+  options.merge_operator = std::make_shared<TallyMerger>();
+  options.statistics = std::make_shared<FailedReads>();
   options.max_bgerror_resume_count = 0;
   options.allow_fallocate = false;
   // Large, since each append rewrites its chain's head and only the last copy in a buffer is flushed.
@@ -95,6 +113,8 @@ class RocksStore final : public raft::Store {
     return scan_at(nullptr, begin, end, true, visit);
   }
 
+  Error condemn(std::string_view cause) const override;
+
   Status write(const raft::Batch& batch) override;
   Status sync() override;
   std::unique_ptr<View> snapshot() const override { return std::make_unique<Snapshot>(*this); }
@@ -115,6 +135,7 @@ class RocksStore final : public raft::Store {
     Status scan_back(std::string_view begin, std::string_view end, const Visitor& visit) const override {
       return store_.scan_at(held_.snapshot(), begin, end, true, visit);
     }
+    Error condemn(std::string_view cause) const override { return store_.condemn(cause); }
 
    private:
     const RocksStore& store_;
@@ -125,25 +146,29 @@ class RocksStore final : public raft::Store {
   Status scan_at(const rocksdb::Snapshot* snapshot, std::string_view begin, std::string_view end,
                  bool backward, const Visitor& visit) const;
   Status open();
+  void close();
   Status set_aside();
-  Status check_version();
+  Status prove_whole();
   // Makes a failure lasting, and returns it.
   Status note(const rocksdb::Status& status) const;
   Status note(Error error) const;
 
   fs::path folder_;
+  GapFinder gaps_;
   std::unique_ptr<rocksdb::DB> db_;  // Null only while the store has failed.
+  uint64_t serial_ = 0;              // Of the last write.
   // RocksDB aborts the process if a write reaches its log just after a flush of it has failed.
   std::mutex log_mutex_;
   mutable std::mutex mutex_;
   mutable Error error_;  // Guarded by the mutex.
   mutable std::atomic<bool> failed_ = false;
   mutable std::atomic<bool> corrupt_ = false;
+  std::optional<Scrubber> scrubber_;  // Last, since its thread uses the rest.
 };
 
 Status RocksStore::write(const raft::Batch& batch) {
   if (failed_) return failure();
-  size_t bytes = 16;
+  size_t bytes = 48;
   for (const Change& change : batch.changes()) bytes += change.key.size() + change.value.size() + 12;
   rocksdb::WriteBatch changes(bytes);
   for (const Change* change : in_key_order(batch)) {
@@ -153,6 +178,7 @@ Status RocksStore::write(const raft::Batch& batch) {
                                                                       : changes.DeleteRange(key, value);
     if (!added.ok()) return note(added);
   }
+  if (Status added = note(changes.Merge(kTallyKey, Tally{1, ++serial_}.pack())); !added) return added;
   const std::scoped_lock lock(log_mutex_);
   return failed_ ? failure() : note(db_->Write({}, &changes));
 }
@@ -205,30 +231,40 @@ Status RocksStore::scan_at(const rocksdb::Snapshot* snapshot, std::string_view b
   const rocksdb::Slice upper(end);
   rocksdb::ReadOptions options;
   options.snapshot = snapshot;
-  options.fill_cache = snapshot == nullptr;
   options.iterate_lower_bound = &lower;
   options.iterate_upper_bound = end.empty() ? nullptr : &upper;
+  const uint64_t failed_before = FailedReads::on_this_thread();
+  const auto skipped = [&] { return FailedReads::on_this_thread() != failed_before; };
   const std::unique_ptr<rocksdb::Iterator> row(db_->NewIterator(options));
   backward ? row->SeekToLast() : row->SeekToFirst();
-  while (row->Valid() && visit(row->key().ToStringView(), row->value().ToStringView())) {
+  while (row->Valid() && !skipped() && visit(row->key().ToStringView(), row->value().ToStringView())) {
     backward ? row->Prev() : row->Next();
   }
-  return note(row->status());
+  if (!row->status().ok() || !skipped()) return note(row->status());
+  // The iterator has lost the cause. If that is damage, this meets it again.
+  const rocksdb::Status cause = db_->VerifyChecksum();
+  return note(cause.ok() ? rocksdb::Status::IOError("a table could not be read") : cause);
 }
 
 Status RocksStore::open() {
-  db_.reset();
+  close();
   failed_ = corrupt_ = false;
+  gaps_ = {};
   std::error_code error;
   fs::create_directories(folder_, error);  // Opening says why, if this failed.
   rocksdb::DB* db = nullptr;
-  const rocksdb::Status opened = rocksdb::DB::Open(make_options(), folder_, &db);
+  const rocksdb::Status opened = rocksdb::DB::Open(make_options(gaps_), folder_, &db);
   db_.reset(db);
-  return opened.ok() ? check_version() : note(opened);
+  return opened.ok() ? prove_whole() : note(opened);
+}
+
+void RocksStore::close() {
+  scrubber_.reset();
+  db_.reset();
 }
 
 Status RocksStore::set_aside() {
-  db_.reset();
+  close();
   const fs::path aside = fs::path(folder_) += ".corrupt";
   std::error_code error;
   fs::remove_all(aside, error);
@@ -237,28 +273,45 @@ Status RocksStore::set_aside() {
   return note(fail(Code::kIo, "cannot move the corrupt store to {}: {}", aside.string(), error.message()));
 }
 
-Status RocksStore::check_version() {
+// A store of the first version has no tally, and gets one that counts from now.
+Status RocksStore::prove_whole() {
   const auto version = get(kVersionKey);
   if (!version) return version.error();
-  if (*version == kVersion) return {};
+  if (*version && *version != kVersion && *version != kVersionWithoutTally) {
+    return note(fail(Code::kInvalid, "the store in {} has format {}, and this program reads format {}",
+                     folder_.string(), **version, kVersion));
+  }
+  const auto saved = get(kTallyKey);
+  if (!saved) return saved.error();
+  const Tally tally = Tally::unpack(saved->value_or(""));
+  if (tally.has_hole())
+    return condemn(fmt::format("it holds {} of its first {} writes", tally.writes, tally.last_serial));
+  serial_ = tally.last_serial;
+
   bool empty = true;
   if (Status scanned = scan("", "", [&](auto, auto) { return empty = false; }); !scanned) return scanned;
-  if (!empty) {
-    return note(fail(Code::kInvalid, "the store in {} has format {}, and this program reads format {}",
-                     folder_.string(), version->value_or("unknown"), kVersion));
-  }
+  if (!*version && !empty) return condemn("it has lost its first write");
+
+  // Another failure may be the machine's, and then the next pass tries again.
+  scrubber_.emplace(*db_, [this](const rocksdb::Status& status) {
+    if (is_damage(status)) (void)note(status);
+  });
+  if (*version == kVersion) return failure();
   raft::Batch batch;
   batch.put(kVersionKey, std::string(kVersion));
   const Status written = write(batch);
   return written ? sync() : written;
 }
 
+Error RocksStore::condemn(std::string_view cause) const {
+  if (failed_) return failure().error();  // What seemed to be missing may only have been refused.
+  if (!corrupt_.exchange(true)) (void)write_file(folder_ / kCorruptMark, fmt::format("{}\n", cause));
+  return note(fail(Code::kIo, "the store in {} is damaged: {}", folder_.string(), cause)).error();
+}
+
 Status RocksStore::note(const rocksdb::Status& status) const {
   if (status.ok()) return {};
-  if (status.IsCorruption()) {
-    corrupt_ = true;
-    std::ofstream(folder_ / kCorruptMark) << status.ToString() << '\n';
-  }
+  if (is_damage(status)) return condemn(status.ToString());
   return note(fail(status.IsNoSpace() ? Code::kLimit : Code::kIo, "the store in {} failed: {}",
                    folder_.string(), status.ToString()));
 }

@@ -9,9 +9,10 @@ namespace cw::io {
 
 // Opens the RocksDB database in `folder`, making an empty one if there is none.
 //
-// A corrupt database is moved to "<folder>.corrupt" and an empty one takes its place, for the replicas to
-// fill from their peers. A database of another format version is refused and left alone. If the disk is
-// full, the store is returned in its failed state, and `reopen` succeeds once there is room.
+// A database that has a hole or a damaged file is moved to "<folder>.corrupt" and an empty one takes its
+// place, for the replicas to fill from their peers. A database of another format version is refused and left
+// alone. If the disk is full, the store is returned in its failed state, and `reopen` succeeds once there is
+// room.
 Result<std::unique_ptr<raft::Store>> open_rocks_store(const std::filesystem::path& folder);
 
 }  // namespace cw::io

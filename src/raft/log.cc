@@ -174,7 +174,7 @@ void Log::reset(const pb::Position& base, Batch also) {
 }
 
 Error Log::damaged(Index index) const {
-  return fail(Code::kIo, "the log of group {} is damaged at entry {}", group_, index);
+  return store_.condemn(fmt::format("the log of group {} is damaged at entry {}", group_, index));
 }
 
 }  // namespace cw::raft

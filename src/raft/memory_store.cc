@@ -22,7 +22,13 @@ Status MemoryStore::scan_back(std::string_view begin, std::string_view end, cons
   return {};
 }
 
+Error MemoryStore::condemn(std::string_view cause) const {
+  failure_ = Error{Code::kIo, std::string(cause)};
+  return failure_.error();
+}
+
 Status MemoryStore::write(const Batch& batch) {
+  if (!failure_) return failure_;
   for (const Batch::Change& change : batch.changes()) {
     if (change.kind == Batch::Kind::kPut) {
       rows_[change.key] = change.value;

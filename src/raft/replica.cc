@@ -12,7 +12,7 @@ Status Replica::load() {
   if (Status loaded = core_.state.load(); !loaded) return loaded;
   core_.commit = core_.state.applied();
   if (core_.commit < core_.log.base() || core_.commit > core_.log.last()) {
-    return fail(Code::kIo, "the state of group {} does not fit its log", core_.group);
+    return core_.state.view().condemn(fmt::format("the state of group {} does not fit its log", core_.group));
   }
   return {};
 }

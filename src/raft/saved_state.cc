@@ -12,7 +12,8 @@ Status SavedState::load() {
   if (!record) return record.error();
   if (*record) {
     const std::string_view bytes = **record;
-    if (bytes.size() != sizeof(Index) + 1) return fail(Code::kIo, "the state of group {} is damaged", group_);
+    if (bytes.size() != sizeof(Index) + 1)
+      return store_.condemn(fmt::format("the state of group {} is damaged", group_));
     applied_ = read_ordered(bytes.substr(0, sizeof(Index)));
     slot_ = bytes.back() != 0;
     view_.set_prefix(layout::state_prefix(group_, slot_));

@@ -32,6 +32,10 @@ class View {
   // Both visit the keys in [begin, end): `scan` from the least, `scan_back` from the greatest.
   virtual Status scan(std::string_view begin, std::string_view end, const Visitor& visit) const = 0;
   virtual Status scan_back(std::string_view begin, std::string_view end, const Visitor& visit) const = 0;
+
+  // Reports that the store holds what no replica could have written. It fails, and its next start sets it
+  // aside. Only for damage to this one copy: a cause that every replica shares would empty them all.
+  virtual Error condemn(std::string_view cause) const = 0;
 };
 
 // Changes that take effect in order, all or none.
@@ -60,7 +64,8 @@ class Batch {
   std::vector<Change> changes_;
 };
 
-// One process's disk. A crash keeps every synced write, and some first part of the later ones.
+// One process's disk. A crash keeps every synced write, and some first part of the later ones. Whatever has
+// happened to its files, it opens with some first part of its writes, which may be none.
 //
 // A failure of any call, a read included, is lasting: every later write and sync fails too. Its code is
 // kLimit if the disk is full, which `reopen` can cure, and kIo otherwise.
@@ -92,6 +97,7 @@ class PrefixView final : public View {
   Result<std::optional<std::string>> get(std::string_view key) const override;
   Status scan(std::string_view begin, std::string_view end, const Visitor& visit) const override;
   Status scan_back(std::string_view begin, std::string_view end, const Visitor& visit) const override;
+  Error condemn(std::string_view cause) const override { return whole_.condemn(cause); }
 
  private:
   Visitor without_prefix(const Visitor& visit) const;

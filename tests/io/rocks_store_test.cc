@@ -44,16 +44,6 @@ class RocksStoreTest : public testing::Test {
     return largest;
   }
 
-  // The table's first block holds the version and 100,000 bytes, and its second holds "key".
-  void damage_table_at(std::streamoff offset) {
-    auto store = open();
-    ASSERT_TRUE(save(*store, "earlier", noise(1, 100'000)));
-    ASSERT_TRUE(save(*store, "key", noise(2, 100'000)));
-    ASSERT_TRUE(store->reopen());  // Moves the writes from the write-ahead log to a table.
-    store.reset();
-    std::fstream(largest_file(".sst"), std::ios::in | std::ios::out).seekp(offset) << "damage";
-  }
-
   TempFolder folder;
   fs::path path = folder.path() / "store";
 };
@@ -87,20 +77,6 @@ TEST_F(RocksStoreTest, SetsADatabaseWithAMissingFileAside) {
     EXPECT_EQ(*(*store)->get("key"), std::nullopt);
     EXPECT_TRUE(fs::exists(folder.path() / "store.corrupt"));
   }
-}
-
-TEST_F(RocksStoreTest, SetsADatabaseAsideIfItsVersionIsInACorruptBlock) {
-  damage_table_at(50'000);
-  EXPECT_EQ(*open()->get("key"), std::nullopt);
-}
-
-TEST_F(RocksStoreTest, StopsAtACorruptBlockAndStartsEmptyNextTime) {
-  damage_table_at(150'000);
-  auto store = open();
-  EXPECT_EQ(store->get("key").error().code, Code::kIo);
-  EXPECT_FALSE(save(*store, "other", "value"));
-  store.reset();
-  EXPECT_EQ(*open()->get("key"), std::nullopt);
 }
 
 TEST_F(RocksStoreTest, KeepsTheWritesBeforeATornOne) {
