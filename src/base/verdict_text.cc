@@ -92,8 +92,9 @@ void append_others(std::string& out, const std::vector<Alternative>& others) {
 
 void append_outcome(std::string& out, const Verdict& verdict) {
   append(out, R"(,"verdict":")", name_of(verdict.outcome), R"(","range":[)",
-         verdict.block - verdict.blocks_before);
-  verdict.open_ended ? append(out, ",null]") : append(out, ",", verdict.block + verdict.blocks_after, "]");
+         verdict.block - std::min<uint64_t>(verdict.blocks_before, verdict.block));
+  const uint64_t last = std::max(verdict.block, verdict.block + verdict.blocks_after);
+  verdict.open_ended ? append(out, ",null]") : append(out, ",", last, "]");
   if (verdict.outcome == Outcome::kUnverifiable) {
     append(out, R"(,"reason":")", name_of(verdict.reason),
            verdict.intact ? R"(","contents":"intact")" : R"(","contents":"unknown")");
@@ -213,7 +214,10 @@ Result<FlowName> parse_flow(std::string_view text) {
 
 std::string_view name_of(Outcome outcome) { return kOutcomes.at(static_cast<size_t>(outcome)); }
 std::string_view name_of(Kind kind) { return kKinds.at(static_cast<size_t>(kind)); }
-std::string_view name_of(Reason reason) { return kReasons.at(static_cast<size_t>(reason)); }
+std::string_view name_of(Reason reason) {
+  return kReasons.at(static_cast<size_t>(is_known(reason) ? reason : Reason::kNoEvidence));
+}
+bool is_known(Reason reason) { return static_cast<size_t>(reason) < kReasons.size(); }
 Result<Outcome> parse_outcome(std::string_view text) { return parse_name<Outcome>(kOutcomes, text); }
 
 void append_json_members(std::string& out, const Connection& connection) {

@@ -23,7 +23,9 @@ Result<FlowName> parse_flow(std::string_view text);
 
 std::string_view name_of(Outcome outcome);
 std::string_view name_of(Kind kind);
-std::string_view name_of(Reason reason);  // "too_few_carriers"
+// "too_few_carriers". A reason that no release gives, which a ledger may hold, reads as "no_evidence".
+std::string_view name_of(Reason reason);
+bool is_known(Reason reason);
 Result<Outcome> parse_outcome(std::string_view text);
 
 // Appends one JSON object, with no line end. `extra` is more members, each after a comma: `,"sequence":7`.

@@ -1,5 +1,9 @@
 #include "ledger/command.h"
 
+#include <google/protobuf/wire_format_lite.h>
+
+#include "raft/types.h"
+
 namespace cw::ledger {
 namespace {
 
@@ -29,6 +33,14 @@ void read_append(Reader& in, bool with_checkpoint, pb::LedgerCommand::Append& ap
   if (with_checkpoint) append.set_checkpoint(std::string(in.text()));
 }
 
+// Each write that is not packed is a field.
+bool has_more_fields_than(int most, std::string_view bytes) {
+  google::protobuf::io::CodedInputStream in(reinterpret_cast<const uint8_t*>(bytes.data()),
+                                            static_cast<int>(bytes.size()));
+  while (most >= 0 && google::protobuf::internal::WireFormatLite::SkipField(&in, in.ReadTag())) --most;
+  return most < 0;
+}
+
 }  // namespace
 
 std::string pack_command(const pb::LedgerCommand& command) {
@@ -46,13 +58,21 @@ std::string pack_command(const pb::LedgerCommand& command) {
   return packed.SerializeAsString();
 }
 
-Result<pb::LedgerCommand> parse_command(std::string_view bytes) {
+Result<pb::LedgerCommand> parse_command(std::string_view bytes, int most_writes) {
+  const auto too_much = [&] {
+    return fail(Code::kLimit, "a command may have {} bytes and {} writes", raft::kMaxCommandBytes,
+                most_writes);
+  };
+  if (bytes.size() > raft::kMaxCommandBytes ||
+      has_more_fields_than(most_writes + pb::LedgerCommand::descriptor()->field_count(), bytes)) {
+    return too_much();
+  }
   pb::LedgerCommand command;
   const bool parsed = command.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
   const std::string packed = std::move(*command.mutable_packed());
   command.clear_packed();
   Reader in(packed);
-  for (uint64_t serial = 0; !in.done();) {
+  for (uint64_t serial = 0; !in.done() && command.writes_size() <= most_writes;) {
     Write& write = *command.add_writes();
     write.set_serial(serial += in.zigzag());
     const uint64_t head = in.varint();
@@ -66,6 +86,7 @@ Result<pb::LedgerCommand> parse_command(std::string_view bytes) {
     }
   }
   if (!parsed || !in.ok()) return fail(Code::kInvalid, "malformed {}", command.GetTypeName());
+  if (command.writes_size() > most_writes) return too_much();
   return command;
 }
 

@@ -6,6 +6,8 @@
 // and lengths would be a fifth of them. docs/ledger-format.md gives the bytes.
 namespace cw::ledger {
 
+inline constexpr int kMaxWrites = 256;  // In a command.
+
 inline ChainId chain_of(const pb::LedgerCommand::Write& write) {
   return write.has_claim() ? write.claim().chain() : write.append().chain();
 }
@@ -13,7 +15,8 @@ inline ChainId chain_of(const pb::LedgerCommand::Write& write) {
 // Its appends must be relative.
 std::string pack_command(const pb::LedgerCommand& command);
 
-// Takes a command of any format, and gives the packed writes among the others.
-Result<pb::LedgerCommand> parse_command(std::string_view bytes);
+// Takes a command of any format, and gives the packed writes among the others. One that is too large, or has
+// too many writes, is refused before it is unpacked.
+Result<pb::LedgerCommand> parse_command(std::string_view bytes, int most_writes = kMaxWrites);
 
 }  // namespace cw::ledger

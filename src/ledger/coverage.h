@@ -19,4 +19,8 @@ inline double share(uint64_t part, uint64_t whole) {
   return part == 0 ? 0 : static_cast<double>(part) / static_cast<double>(std::max(part, whole));
 }
 
+inline double drop_rate(const pb::Coverage& coverage) {
+  return share(coverage.dropped(), packets_of(coverage));
+}
+
 }  // namespace cw::ledger

@@ -15,6 +15,11 @@ bool is_near(const pb::Incident& incident, Nanos time) {
   return std::abs(time / kSecond - incident.last_time() / kSecond) <= kIncidentGap / kSecond;
 }
 
+// A verdict's times may be any numbers at all.
+bool is_gap(Nanos earlier, Nanos later, uint64_t longest = kIncidentGap) {
+  return later > earlier && static_cast<uint64_t>(later) - static_cast<uint64_t>(earlier) > longest;
+}
+
 // Whether the verdict is of the incident's flow, or lost coverage for its cause.
 bool concerns(const pb::Incident& incident, const Verdict& verdict) {
   if (incident.type() == pb::Incident::FLOW_TAMPERED) {
@@ -30,37 +35,54 @@ bool is_empty_gap(const Verdict& verdict) {
           verdict.reason == Reason::kTapBlind);
 }
 
-bool is_same(const pb::Incident::Finding& known, const auto& finding) {
-  return known.kind() == static_cast<uint32_t>(finding.kind) && known.where() == finding.where;
+using Entries = google::protobuf::RepeatedPtrField<pb::Incident::Finding>;
+
+Entries::iterator find_entry(Kind kind, std::string_view where, std::string_view connection,
+                             Entries& entries) {
+  return std::find_if(entries.begin(), entries.end(), [&](const pb::Incident::Finding& known) {
+    return known.kind() == static_cast<uint32_t>(kind) && known.where() == where &&
+           known.connection() == connection;
+  });
 }
 
-// A sum may be of any kind and place that one of its findings may be.
-void add_others(const Finding& finding, pb::Incident::Finding& sum) {
-  for (const Alternative& other : finding.others) {
-    if (std::ranges::any_of(sum.others(), [&](const auto& known) { return is_same(known, other); })) continue;
-    pb::Incident::Finding& added = *sum.add_others();
-    added.set_kind(static_cast<uint32_t>(other.kind));
-    added.set_where(other.where);
+// Whether the incident can name one more place.
+bool has_room(const pb::Incident& incident) {
+  constexpr size_t kEntryBytes = 64;
+  size_t bytes = 0;
+  for (const pb::Incident::Finding& finding : incident.findings()) {
+    bytes += kEntryBytes + finding.where().size();
+    for (const pb::Incident::Finding& other : finding.others()) bytes += kEntryBytes + other.where().size();
   }
+  return bytes < kMaxIncidentBytes;
 }
 
-// Past the limit, findings are summed by kind and place alone.
+// The entry of a list for a kind, place and connection. If the incident is full, it is one for the kind
+// alone.
+pb::Incident::Finding& entry_for(Kind kind, std::string_view where, std::string_view connection,
+                                 Entries& entries, const pb::Incident& incident) {
+  const auto known = find_entry(kind, where, connection, entries);
+  if (known != entries.end()) return *known;
+  if ((where != kElsewhere || !connection.empty()) && !has_room(incident))
+    return entry_for(kind, kElsewhere, {}, entries, incident);
+  pb::Incident::Finding& added = *entries.Add();
+  added.set_kind(static_cast<uint32_t>(kind));
+  added.set_where(std::string(where));
+  added.set_connection(std::string(connection));
+  return added;
+}
+
+// Past the limit, findings are summed by kind and place alone. A sum may be of any kind and place that one of
+// its findings may be.
 void add_finding(const Finding& finding, pb::Incident& incident) {
-  auto& all = *incident.mutable_findings();
-  const auto find = [&](const std::string& connection) {
-    return std::ranges::find_if(all, [&](const pb::Incident::Finding& known) {
-      return is_same(known, finding) && known.connection() == connection;
-    });
-  };
+  Entries& all = *incident.mutable_findings();
   std::string connection = finding.connection ? pack(*finding.connection) : "";
-  if (all.size() >= kMaxIncidentFindings && find(connection) == all.end()) connection.clear();
-  const auto known = find(connection);
-  pb::Incident::Finding& sum = known == all.end() ? *all.Add() : *known;
-  sum.set_kind(static_cast<uint32_t>(finding.kind));
-  sum.set_where(finding.where);
-  sum.set_connection(connection);
+  if (all.size() >= kMaxIncidentFindings &&
+      find_entry(finding.kind, finding.where, connection, all) == all.end())
+    connection.clear();
+  pb::Incident::Finding& sum = entry_for(finding.kind, finding.where, connection, all, incident);
   sum.set_packets(sum.packets() + finding.packets);
-  add_others(finding, sum);
+  for (const Alternative& other : finding.others)
+    entry_for(other.kind, other.where, {}, *sum.mutable_others(), incident);
 }
 
 }  // namespace
@@ -95,7 +117,7 @@ void IncidentWriter::note_packets(const Verdict& verdict) {
   if (!std::exchange(any_withheld_, false)) return;
   for (int i = head_.open_incidents_size() - 1; i >= 0; --i) {
     pb::Incident& incident = *head_.mutable_open_incidents(i);
-    if (verdict.first_time <= incident.last_time() + kIncidentGap) incident.set_withheld(false);
+    if (!is_gap(incident.last_time(), verdict.first_time)) incident.set_withheld(false);
     if (incident.withheld()) close(i);
   }
 }
@@ -114,13 +136,13 @@ void IncidentWriter::add_tampered(const Verdict& verdict, uint64_t sequence) {
     for (const Finding& finding : verdict.findings) {
       if (kind_of(finding) == kind) add_finding(finding, incident);
     }
+    note_heavy_drop(incident, recent_coverage(head_, head_.last_time()), *head_.mutable_latest());
   }
 }
 
 void IncidentWriter::add_unverifiable(const Verdict& verdict, uint64_t sequence) {
   pb::Incident& incident = incident_for(verdict, sequence, {});
-  const bool idle =
-      head_.last_packet_time() == 0 || head_.last_packet_time() < verdict.last_time - kIncidentGap;
+  const bool idle = head_.last_packet_time() == 0 || is_gap(head_.last_packet_time(), verdict.last_time);
   incident.set_withheld((incident.blocks() == 0 || incident.withheld()) && idle && is_empty_gap(verdict) &&
                         !first_rules_);
   any_withheld_ |= incident.withheld();
@@ -139,14 +161,14 @@ void IncidentWriter::watch_for_blackout(const Verdict& verdict, uint64_t sequenc
   }
   if (!blocked) return head_.set_last_passed_time(verdict.last_time);
   if (!head_.has_blackout()) {
-    if (head_.last_passed_time() == 0 || head_.last_passed_time() < verdict.first_time - kIncidentGap) return;
+    if (head_.last_passed_time() == 0 || is_gap(head_.last_passed_time(), verdict.first_time)) return;
     begin(*head_.mutable_blackout(), pb::Incident::BLACKOUT, verdict, sequence);
     head_.mutable_blackout()->set_where(silent ? verdict.where : verdict.dropped_by);
   }
   pb::Incident& incident = *head_.mutable_blackout();
   grow(incident, verdict, sequence);
   incident.set_withheld(incident.packets() < kLeastBlackoutPackets ||
-                        incident.last_time() - incident.first_time() < kShortestBlackout);
+                        !is_gap(incident.first_time(), incident.last_time(), kShortestBlackout - 1));
 }
 
 pb::Incident& IncidentWriter::incident_for(const Verdict& verdict, uint64_t sequence,
@@ -210,6 +232,12 @@ void IncidentWriter::grow(pb::Incident& incident, const Verdict& verdict, uint64
   incident.set_last_time(std::max(incident.last_time(), verdict.last_time));
   incident.set_blocks(incident.blocks() + 1);
   incident.set_packets(incident.packets() + verdict.packets);
+
+  // The chain is rated as of this verdict, however much later the rest of its append is. Tampering keeps the
+  // worst rate that it has had.
+  const pb::Coverage recent = recent_coverage(head_, head_.last_time());
+  if (verdict.outcome != Outcome::kTampered || drop_rate(recent) >= chain_drop_rate(incident))
+    *incident.mutable_chain_recent() = recent;
 }
 
 void IncidentWriter::finish() {
@@ -231,7 +259,6 @@ void IncidentWriter::publish(pb::Incident& incident) {
   meta_.set_incidents(meta_.incidents() + 1);
   head_.set_last_incident(meta_.incidents());
   incident.set_position(meta_.incidents());
-  *incident.mutable_chain_recent() = recent_coverage(head_, head_.last_time());
   note_latest(incident, *head_.mutable_latest());
   incident.set_chain_latest(latest_of(head_.latest()));
   changes_.put(incident_key(chain_, incident.position()), incident.SerializeAsString());

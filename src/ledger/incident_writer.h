@@ -8,6 +8,10 @@ namespace cw::ledger {
 inline constexpr int kMaxOpenFlowIncidents = 32;  // For each chain.
 inline constexpr int kMaxIncidentFindings = 8;    // That name a connection.
 
+// Once an incident's findings take this much, those at further places are summed under one name.
+inline constexpr size_t kMaxIncidentBytes = 8 << 10;
+inline constexpr std::string_view kElsewhere = "other places";
+
 // A verdict this long after an incident's last one begins a new incident. A chain is idle when it has had no
 // packets for as long.
 inline constexpr Nanos kIncidentGap = 30 * kSecond;

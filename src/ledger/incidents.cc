@@ -17,9 +17,7 @@ IncidentType type_of(const pb::Incident& incident) {
   return only_drops ? IncidentType::kDrop : IncidentType::kTampering;
 }
 
-double chain_drop_rate(const pb::Incident& incident) {
-  return share(incident.chain_recent().dropped(), packets_of(incident.chain_recent()));
-}
+double chain_drop_rate(const pb::Incident& incident) { return drop_rate(incident.chain_recent()); }
 
 bool matches(const pb::IncidentFilter& filter, IncidentType type, Nanos first_time, Nanos last_time) {
   return among(filter.types(), type) && (!filter.has_since() || last_time >= filter.since()) &&
@@ -48,7 +46,6 @@ void note_latest(const pb::Incident& incident, pb::LatestIncidents& latest) {
     case IncidentType::kTampering:
       return latest.set_tampering(later(latest.tampering()));
     case IncidentType::kDrop:
-      if (chain_drop_rate(incident) >= kHeavyDropRate) latest.set_heavy_drop(later(latest.heavy_drop()));
       return latest.set_drop(later(latest.drop()));
     case IncidentType::kCoverageLost:
       if (incident.contents_unknown()) latest.set_contents_unknown(later(latest.contents_unknown()));
@@ -58,6 +55,11 @@ void note_latest(const pb::Incident& incident, pb::LatestIncidents& latest) {
     case IncidentType::kSettingsChanged:
       return;
   }
+}
+
+void note_heavy_drop(const pb::Incident& incident, const pb::Coverage& recent, pb::LatestIncidents& latest) {
+  if (type_of(incident) == IncidentType::kDrop && drop_rate(recent) >= kHeavyDropRate)
+    latest.set_heavy_drop(std::max<Nanos>({latest.heavy_drop(), incident.last_time(), 1}));
 }
 
 Nanos latest_of(const pb::LatestIncidents& latest, uint32_t types) {

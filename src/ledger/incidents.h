@@ -15,7 +15,7 @@ inline uint32_t bit_of(IncidentType type) { return 1U << static_cast<unsigned>(t
 
 IncidentType type_of(const pb::Incident& incident);
 
-// The share of the chain's recent packets that were dropped, when the incident last grew.
+// The greatest share of the chain's recent packets that had been dropped, at any of the incident's blocks.
 double chain_drop_rate(const pb::Incident& incident);
 
 bool matches(const pb::IncidentFilter& filter, const pb::Incident& incident);
@@ -28,6 +28,9 @@ pb::LatestIncidents latest_incidents(const pb::ChainHead& head);
 
 // Moves the times that the incident bears on.
 void note_latest(const pb::Incident& incident, pb::LatestIncidents& latest);
+
+// For an incident that has just grown, with the chain's traffic as of then.
+void note_heavy_drop(const pb::Incident& incident, const pb::Coverage& recent, pb::LatestIncidents& latest);
 
 // No incident of these types, given as bits or as 0 for all, ended later than this. It is kLongAgo if
 // there has been none.

@@ -11,18 +11,13 @@ namespace {
 
 constexpr int kFormerOwners = 4;
 
-[[noreturn]] void stop_at_malformed(std::string_view what) {
-  spdlog::critical("the ledger holds a malformed {}", what);
-  std::abort();
-}
+// Earlier releases let any command into the log. These are far above what their verifiers sent, so that no
+// replica refuses what another has applied.
+constexpr int kMostSavedWrites = 1 << 16;
+constexpr int kMostSavedWritesForAChain = 8;
 
-template <typename Message>
-Message must_parse(std::string_view bytes) {
-  Message message;
-  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())))
-    stop_at_malformed(message.GetTypeName());
-  return message;
-}
+// Of the marks and checkpoints in one answer. The claims after that take effect, but must be made again.
+constexpr size_t kMostAnswerBytes = 8 << 20;
 
 void must_know_format(uint32_t format, uint32_t newest) {
   if (format >= 1 && format <= newest) return;
@@ -44,8 +39,10 @@ Error malformed_batch(ChainId chain) {
 // Its page must be well formed.
 pb::LedgerCommand::Append made_relative(pb::LedgerCommand::Append append, const pb::ChainHead& head,
                                         std::string_view checkpoint) {
-  PageContext context = unpack_context(head.context());
-  append.set_page(encode_page(*decode_page(append.page()), context));
+  PageWriter page(unpack_context(head.context()));
+  PageReader reader(append.page());
+  for (Verdict verdict; reader.next(verdict);) page.add(verdict);
+  append.set_page(page.bytes());
   append.set_mark(make_patch(head.mark(), append.mark()));
   if (!append.checkpoint().empty()) append.set_checkpoint(make_patch(checkpoint, append.checkpoint()));
   return append;
@@ -58,6 +55,18 @@ Status take_append(ChainList& chain, uint64_t serial, const pb::LedgerCommand::A
     return malformed_batch(chain.id());
   chain.append({serial, append.page(), append.mark()}, transaction);
   if (checkpoint) transaction.put_checkpoint(chain.id(), std::move(*checkpoint));
+  return {};
+}
+
+Status answer_claim(const ChainList& chain, Transaction& transaction, size_t& answered,
+                    pb::LedgerResult::Write& answer) {
+  if (answered >= kMostAnswerBytes)
+    return fail(Code::kLimit, "the answer has no room for the checkpoint of chain {}", chain.id());
+  answer.set_epoch(chain.head().epoch());
+  answer.set_next_sequence(chain.next_sequence());
+  answer.set_mark(chain.head().mark());
+  answer.set_checkpoint(transaction.checkpoint(chain.id()));
+  answered += answer.mark().size() + answer.checkpoint().size();
   return {};
 }
 
@@ -95,14 +104,17 @@ void Machine::reload() {
   Rows rows(state_);
   meta_.Clear();
   meta_.set_format(kRowFormat);
-  if (const auto saved = rows.get(RowKey(Table::kMeta))) meta_ = must_parse<pb::LedgerMeta>(*saved);
+  if (const auto saved = rows.get(RowKey(Table::kMeta))) rows.expect(meta_.ParseFromString(*saved), "header");
+  if (!rows.status()) meta_.set_format(kRowFormat);
   must_know_format(meta_.format(), kRowFormat);
   meta_.set_format(kRowFormat);
   chains_.clear();
   const RowKey heads(Table::kHead);
   rows.scan(heads, heads.end(), [&](std::string_view key, std::string_view value) {
     const ChainId id = last_number(key);
-    chains_.try_emplace(id, id, must_parse<pb::ChainHead>(value), layout_);
+    pb::ChainHead head;
+    rows.expect(head.ParseFromArray(value.data(), static_cast<int>(value.size())), "head");
+    chains_.try_emplace(id, id, std::move(head), layout_);
     return true;
   });
   std::map<ChainId, std::vector<std::string>> steps;
@@ -111,11 +123,9 @@ void Machine::reload() {
     steps[raft::read_ordered(key.substr(1, sizeof(ChainId)))].emplace_back(value);
     return true;
   });
-  for (const auto& [id, of_chain] : steps) {
-    // After a failed read the store has stopped the replica.
-    if (rows.status() && !(chains_.contains(id) && chains_.at(id).catch_up(of_chain)))
-      stop_at_malformed("step");
-  }
+  for (const auto& [id, of_chain] : steps)
+    rows.expect(chains_.contains(id) && chains_.at(id).catch_up(of_chain), "step");
+  if (!rows.status()) (void)state_.condemn(rows.status().error().message);
 }
 
 void Machine::set_leading(bool /*leading*/) {
@@ -136,16 +146,22 @@ Age Machine::age(const ChainList& chain, Nanos now) const {
 }
 
 Result<std::string> Machine::apply(std::string_view bytes, raft::Batch& changes) {
-  const Result<pb::LedgerCommand> parsed = parse_command(bytes);
-  if (!parsed) stop_at_malformed("command");
+  const Result<pb::LedgerCommand> parsed = parse_command(bytes, kMostSavedWrites);
+  if (!parsed) return parsed.error();
   const pb::LedgerCommand& command = *parsed;
   must_know_format(command.format(), kFormat);
   Transaction transaction{Rows(state_), changes, meta_};
   pb::LedgerResult result;
+  std::map<ChainId, int> writes_for;
+  size_t answered = 0;
   for (const Write& write : command.writes()) {
     pb::LedgerResult::Write& answer = *result.add_writes();
-    const Status done =
-        write.has_claim() ? claim(command.owner(), write, transaction, answer) : append(write, transaction);
+    const ChainId id = chain_of(write);
+    Status done = ++writes_for[id] > kMostSavedWritesForAChain
+                      ? fail(Code::kLimit, "a command has too many writes for chain {}", id)
+                  : write.has_claim() ? claim(command.owner(), write, transaction)
+                                      : append(write, transaction);
+    if (done && write.has_claim()) done = answer_claim(chain(id), transaction, answered, answer);
     if (!done) answer.set_refusal(done.error().message);
   }
   if (command.has_tick()) {
@@ -159,8 +175,7 @@ Result<std::string> Machine::apply(std::string_view bytes, raft::Batch& changes)
   return result.SerializeAsString();
 }
 
-Status Machine::claim(uint64_t owner, const Write& write, Transaction& transaction,
-                      pb::LedgerResult::Write& result) {
+Status Machine::claim(uint64_t owner, const Write& write, Transaction& transaction) {
   const ChainId id = write.claim().chain();
   const uint64_t assignment = write.claim().assignment();
   ChainList& chain = chains_.try_emplace(id, id, pb::ChainHead(), layout_).first->second;
@@ -181,10 +196,6 @@ Status Machine::claim(uint64_t owner, const Write& write, Transaction& transacti
     take_next_epoch(head, owner, write.serial(), assignment);
     chain.save(transaction.changes);
   }
-  result.set_epoch(head.epoch());
-  result.set_next_sequence(chain.next_sequence());
-  result.set_mark(head.mark());
-  result.set_checkpoint(transaction.checkpoint(id));
   return {};
 }
 

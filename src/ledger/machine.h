@@ -12,6 +12,7 @@ namespace cw::ledger {
 // end, and only by the chain's newest owner. Any command may be repeated or arrive late without harm.
 //
 // A command or a store of an unknown format ends the process, since going on would make this replica differ.
+// Any other command is applied in time and memory that its size bounds, whether or not it passes WriteCheck.
 class Machine final : public raft::StateMachine {
  public:
   explicit Machine(const raft::View& state, const Layout& layout = {});
@@ -44,7 +45,7 @@ class Machine final : public raft::StateMachine {
  private:
   using Write = pb::LedgerCommand::Write;
 
-  Status claim(uint64_t owner, const Write& write, Transaction& transaction, pb::LedgerResult::Write& result);
+  Status claim(uint64_t owner, const Write& write, Transaction& transaction);
   Status append(const Write& write, Transaction& transaction);
 
   const raft::View& state_;

@@ -75,25 +75,11 @@ void write_reason(Writer& out, const Verdict& verdict) {
   if (!verdict.where.empty()) out.text(verdict.where);
 }
 
-void read_reason(Reader& in, uint8_t byte, Verdict& verdict) {
-  verdict.reason = static_cast<Reason>(byte & kReasonMask);
-  verdict.intact = (byte & kIntact) != 0;
-  verdict.open_ended = (byte & kOpenEnded) != 0;
-  verdict.where.clear();
-  if ((byte & kHasWhere) != 0) verdict.where = in.text();
-}
-
 void write_others(Writer& out, const std::vector<Alternative>& others) {
   out.varint(others.size());
   for (const Alternative& other : others) {
     out.fixed(static_cast<uint8_t>(other.kind), 1);
     out.text(other.where);
-  }
-}
-
-void read_others(Reader& in, std::vector<Alternative>& others) {
-  for (size_t left = in.count(); left > 0 && in.ok(); --left) {
-    others.push_back({static_cast<Kind>(in.fixed(1) & kKindMask), std::string(in.text())});
   }
 }
 
@@ -107,19 +93,6 @@ void write_findings(Writer& out, const std::vector<Finding>& findings) {
     out.text(finding.where);
     if (finding.connection) write(out, *finding.connection);
     if (!finding.others.empty()) write_others(out, finding.others);
-  }
-}
-
-void read_findings(Reader& in, std::vector<Finding>& findings) {
-  for (size_t left = in.count(); left > 0 && in.ok(); --left) {
-    Finding& finding = findings.emplace_back();
-    const uint64_t byte = in.fixed(1);
-    finding.kind = static_cast<Kind>(byte & kKindMask);
-    finding.explained_by = byte >> kExplainedShift & kAllPermissions;
-    finding.packets = in.varint();
-    finding.where = in.text();
-    if ((byte & kNamesConnection) != 0) finding.connection = read_connection(in);
-    if ((byte & kHasOthers) != 0) read_others(in, finding.others);
   }
 }
 
@@ -142,7 +115,7 @@ PageContext unpack_context(std::string_view bytes) {
           in.varint(),
           in.varint(),
           static_cast<uint32_t>(in.varint()),
-          std::string(in.done() ? "" : in.text())};
+          std::string(in.done() ? "" : in.text().substr(0, kMaxPlaceBytes))};
 }
 
 void PageWriter::add(const Verdict& verdict) {
@@ -181,6 +154,46 @@ PageReader::PageReader(std::string_view page, PageContext context) : in_(page), 
   if (version_ == 0 || version_ > kPageVersion) in_.fail();
 }
 
+std::string_view PageReader::read_place() {
+  const std::string_view place = in_.text();
+  cut_down_ |= place.size() > kMaxPlaceBytes;
+  return place.substr(0, kMaxPlaceBytes);
+}
+
+template <typename Item>
+void PageReader::add_within(size_t limit, std::vector<Item>& items, Item item) {
+  cut_down_ |= items.size() == limit;
+  if (items.size() < limit) items.push_back(std::move(item));
+}
+
+void PageReader::read_reason(uint8_t byte, Verdict& verdict) {
+  verdict.reason = static_cast<Reason>(byte & kReasonMask);
+  verdict.intact = (byte & kIntact) != 0;
+  verdict.open_ended = (byte & kOpenEnded) != 0;
+  verdict.where.clear();
+  if ((byte & kHasWhere) != 0) verdict.where = read_place();
+}
+
+void PageReader::read_others(std::vector<Alternative>& others) {
+  for (size_t left = in_.count(); left > 0 && in_.ok(); --left)
+    add_within(kMaxAlternatives, others,
+               {static_cast<Kind>(in_.fixed(1) & kKindMask), std::string(read_place())});
+}
+
+void PageReader::read_findings(std::vector<Finding>& findings) {
+  for (size_t left = in_.count(); left > 0 && in_.ok(); --left) {
+    Finding finding;
+    const uint64_t byte = in_.fixed(1);
+    finding.kind = static_cast<Kind>(byte & kKindMask);
+    finding.explained_by = byte >> kExplainedShift & kAllPermissions;
+    finding.packets = in_.varint();
+    finding.where = read_place();
+    if ((byte & kNamesConnection) != 0) finding.connection = read_connection(in_);
+    if ((byte & kHasOthers) != 0) read_others(finding.others);
+    add_within(kMaxPageFindings, findings, std::move(finding));
+  }
+}
+
 void PageReader::read_rare_parts(Verdict& verdict) {
   const uint64_t parts = in_.fixed(1);
   if (version_ == 1 || parts > (kHasRange | kHasDropper | kHasChanges | kCarriedByNeighbour))
@@ -190,7 +203,7 @@ void PageReader::read_rare_parts(Verdict& verdict) {
     verdict.blocks_before = in_.varint();
     verdict.blocks_after = in_.varint();
   }
-  if ((parts & kHasDropper) != 0) context_.dropped_by = in_.text();
+  if ((parts & kHasDropper) != 0) context_.dropped_by = read_place();
   if ((parts & kHasChanges) != 0) verdict.policy_changes = in_.varint();
 }
 
@@ -219,11 +232,11 @@ bool PageReader::next(Verdict& verdict) {
   verdict.policy_drops = (flags & kHasPolicy) != 0 ? in_.varint() : 0;
   verdict.policy_sends = (flags & kHasPolicy) != 0 ? in_.varint() : 0;
   verdict.dropped_by = verdict.policy_drops != 0 ? std::string_view(context_.dropped_by) : "";
-  read_reason(in_, (flags & kHasReason) != 0 ? in_.fixed(1) : 0, verdict);
+  read_reason((flags & kHasReason) != 0 ? in_.fixed(1) : 0, verdict);
   verdict.connection.reset();
   if ((flags & kHasConnection) != 0) verdict.connection = read_connection(in_);
   verdict.findings.clear();
-  if ((flags & kHasFindings) != 0) read_findings(in_, verdict.findings);
+  if ((flags & kHasFindings) != 0) read_findings(verdict.findings);
   return in_.ok();
 }
 

@@ -16,6 +16,11 @@ namespace cw::ledger {
 // A page's first byte. Version 1 lacks ranges, alternatives and `dropped_by`, and is still read.
 inline constexpr uint8_t kPageVersion = 2;
 
+// Limits on a verdict, above all that a chain of eight functions can give rise to.
+inline constexpr size_t kMaxPlaceBytes = 1024;
+inline constexpr size_t kMaxPageFindings = 1024;
+inline constexpr size_t kMaxAlternatives = 512;  // Of one finding.
+
 // What the next verdict of a page is compared with.
 struct PageContext {
   LogId log = 0;
@@ -53,15 +58,24 @@ class PageReader {
   // Overwrites `verdict`. Returns false at the end of the page, or where it is malformed.
   bool next(Verdict& verdict);
   bool ok() const { return in_.ok(); }
+  // Whether it has left out what passes the limits. Ledgers refuse such a page, but may hold one from before.
+  bool cut_down() const { return cut_down_; }
   uint8_t version() const { return version_; }  // kPageVersion if the page is empty.
   const PageContext& context() const { return context_; }
 
  private:
+  std::string_view read_place();
   void read_rare_parts(Verdict& verdict);
+  void read_reason(uint8_t byte, Verdict& verdict);
+  void read_others(std::vector<Alternative>& others);
+  void read_findings(std::vector<Finding>& findings);
+  template <typename Item>
+  void add_within(size_t limit, std::vector<Item>& items, Item item);
 
   Reader in_;
   uint8_t version_ = kPageVersion;
   PageContext context_;
+  bool cut_down_ = false;
 };
 
 std::string encode_page(std::span<const Verdict> verdicts);

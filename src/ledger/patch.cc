@@ -20,6 +20,8 @@ std::string make_patch(std::string_view old, std::string_view wanted) {
   return patch;
 }
 
+uint64_t patched_size(std::string_view patch) { return Reader(patch).varint(); }
+
 std::optional<std::string> apply_patch(std::string_view old, std::string_view patch) {
   Reader in(patch);
   const uint64_t size = in.varint();

@@ -9,7 +9,8 @@ namespace {
 // themselves, within their tenant's share.
 constexpr uint64_t kPollVerdicts = 16'384;
 constexpr uint64_t kPollVerdictsPerChain = 2'048;
-constexpr uint64_t kFewVerdicts = 8;  // Always sent.
+constexpr uint64_t kFewVerdicts = 8;  // Sent even so.
+constexpr size_t kPollBytes = 4 << 20;
 
 // A chain that its verifier calls on time stays so here until the next report.
 constexpr Age kLateAge = 1000;
@@ -47,6 +48,7 @@ class AnswerWriter {
  private:
   Status add_slice(ChainId id, uint64_t from, uint64_t news) {
     if (news > kFewVerdicts && (news > kPollVerdictsPerChain || sent_ + news > kPollVerdicts)) return {};
+    if (bytes_ >= kPollBytes) return {};
     sent_ += news;
     pb::VerdictQuery read;
     read.set_chain(id);
@@ -54,6 +56,7 @@ class AnswerWriter {
     read.set_limit(news);
     auto slice = read_verdicts(machine_, read, answer_.now());
     if (!slice) return slice.error();
+    bytes_ += slice->page().size();
     slice->clear_oldest_sequence();
     slice->clear_next_sequence();
     slice->clear_age();
@@ -66,6 +69,7 @@ class AnswerWriter {
   pb::PollAnswer answer_;
   ChainId last_id_ = 0;
   uint64_t sent_ = 0;
+  size_t bytes_ = 0;
 };
 
 }  // namespace

@@ -8,7 +8,7 @@ namespace {
 // Work is counted in verdicts decoded. A read's share takes a few milliseconds.
 constexpr int64_t kWorkPerRead = 300'000;
 constexpr int64_t kWorkPerRow = 150;
-constexpr int64_t kWorkPerFinding = 20;
+constexpr size_t kBytesPerWork = 16;
 
 bool lacks_connection(const Verdict& verdict) { return verdict.flow >= kFirstOwnFlow && !verdict.connection; }
 
@@ -75,7 +75,7 @@ class Walk {
     const bool is_tail = zone.first == chain_.tail_zone().first;
     const std::string page =
         is_tail ? chain_.tail() : rows_.get(page_key(chain_.id(), zone.first)).value_or("");
-    work_ += kWorkPerRow + static_cast<int64_t>(zone.size());
+    work_ += kWorkPerRow + static_cast<int64_t>(zone.size() + page.size() / kBytesPerWork);
 
     // Each verdict is decoded where it will stay if it is selected.
     size_t selected = 0;
@@ -98,7 +98,7 @@ class Walk {
   void take(uint64_t sequence, Verdict& verdict) {
     if (lacks_connection(verdict)) add_connection(verdict);
     if (!matches_address(query_.filter(), verdict)) return;
-    work_ += kWorkPerFinding * std::ssize(verdict.findings);
+    work_ += static_cast<int64_t>(bytes_at_most(verdict) / kBytesPerWork);
     ++found_;
     if (query_.backward()) {
       newest_first_.emplace_back(sequence, std::move(verdict));

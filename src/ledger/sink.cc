@@ -42,7 +42,7 @@ void Sink::claim(ChainId chain, uint32_t group, uint64_t assignment, Completenes
   pb::LedgerCommand::Write write;
   write.mutable_claim()->set_chain(chain);
   write.mutable_claim()->set_assignment(assignment);
-  enqueue(chains_[chain] = {group, tenant_of_(chain)}, std::move(write),
+  enqueue(chains_[chain] = {group, tenant_of_(chain)}, std::move(write), 0,
           [this, chain, group, completeness = std::move(completeness), done = std::move(done)](auto saved) {
             if (!saved) {
               release(chain);
@@ -74,7 +74,7 @@ void Sink::append(VerdictBatch batch, std::function<void(Status)> done) {
   append.set_page(encode_page(batch.verdicts, after.context));
   append.set_mark(make_patch(saved.mark, after.mark));
   if (!after.checkpoint.empty()) append.set_checkpoint(make_patch(saved.checkpoint, after.checkpoint));
-  enqueue(chain->second, std::move(write),
+  enqueue(chain->second, std::move(write), bytes_at_most(batch.verdicts),
           [this, &chain = chain->second, after = std::move(after), count = batch.verdicts.size(),
            done = std::move(done)](const auto& result) mutable {
             if (!result) return done(result.error());
@@ -103,7 +103,7 @@ Sink::Chain* Sink::chain_awaiting(const pb::LedgerCommand::Write& write) {
   return found != chains_.end() && found->second.serial == write.serial() ? &found->second : nullptr;
 }
 
-void Sink::enqueue(Chain& chain, pb::LedgerCommand::Write write, Answer answer) {
+void Sink::enqueue(Chain& chain, pb::LedgerCommand::Write write, size_t weight, Answer answer) {
   chain.serial = ++serial_;
   chain.answer = std::move(answer);
   write.set_serial(chain.serial);
@@ -115,7 +115,7 @@ void Sink::enqueue(Chain& chain, pb::LedgerCommand::Write write, Answer answer) 
           fail(Code::kLimit, "a batch of {} bytes is over the limit of {}", size, kMaxWriteBytes));
     });
   }
-  groups_.at(chain.group).queue.push(chain.tenant, std::move(write));
+  groups_.at(chain.group).queue.push(chain.tenant, std::move(write), weight);
   gather(chain.group);
 }
 

@@ -29,7 +29,7 @@ class Sink final : public VerdictSink {
   void claim(ChainId chain, uint32_t group, uint64_t assignment, Completeness completeness,
              std::function<void(Result<SavedChain>)> done) override;
 
-  // Fails with kLimit if the batch takes more than raft::kMaxCommandBytes, some 700,000 clean verdicts.
+  // A ledger node refuses a batch that is past the limits of write_check.h, some 20,000 clean verdicts.
   void append(VerdictBatch batch, std::function<void(Status)> done) override;
   void release(ChainId chain) override;
 
@@ -68,7 +68,7 @@ class Sink final : public VerdictSink {
   };
 
   Chain* chain_awaiting(const pb::LedgerCommand::Write& write);
-  void enqueue(Chain& chain, pb::LedgerCommand::Write write, Answer answer);
+  void enqueue(Chain& chain, pb::LedgerCommand::Write write, size_t weight, Answer answer);
   void gather(uint32_t group);
   void send_due(uint32_t group);
   bool send(uint32_t group);

@@ -2,12 +2,13 @@
 
 #include <algorithm>
 
+#include "ledger/command.h"
+#include "ledger/write_check.h"
+
 namespace cw::ledger {
 namespace {
 
 constexpr size_t kCommandBytes = 512 << 10;  // A single larger write goes alone.
-// Reads wait while a command is applied, and the answers to claims hold checkpoints.
-constexpr size_t kWritesPerCommand = 256;
 constexpr size_t kTenantBytesOut = 2 * kCommandBytes;
 constexpr size_t kBulkBytesOut = 16 * kCommandBytes;  // Shared commands queue behind these on the link.
 constexpr size_t kLightBytes = 8 << 10;               // Of a tenant, waiting and on their way.
@@ -17,11 +18,11 @@ constexpr int kCommandsOut = 4;                       // Shared ones, and each t
 
 bool WriteQueue::Lane::light() const { return bytes_waiting + bytes_out <= kLightBytes; }
 
-void WriteQueue::push(const std::string& tenant, Write write) {
+void WriteQueue::push(const std::string& tenant, Write write, size_t weight) {
   Lane& lane = lanes_[tenant];
   const size_t bytes = write.ByteSizeLong();
   lane.bytes_waiting += bytes;
-  lane.writes.push_back({std::move(write), bytes});
+  lane.writes.push_back({std::move(write), bytes, weight});
 }
 
 void WriteQueue::erase_if(const std::function<bool(const Write&)>& unwanted) {
@@ -56,10 +57,13 @@ bool WriteQueue::load(Parcel& parcel, Lanes::value_type& entry) {
   auto& [tenant, lane] = entry;
   for (; !lane.writes.empty(); lane.writes.pop_front()) {
     const size_t bytes = lane.writes.front().bytes;
-    const bool full = parcel.charges.size() == kWritesPerCommand || parcel.bytes + bytes > kCommandBytes;
+    const size_t weight = lane.writes.front().weight;
+    const bool full = parcel.charges.size() == kMaxWrites || parcel.bytes + bytes > kCommandBytes ||
+                      parcel.weight + weight > kMaxCommandWeight;
     if (full && !parcel.charges.empty()) return false;
     *parcel.command.add_writes() = std::move(lane.writes.front().write);
-    parcel.charges.emplace_back(tenant, bytes);
+    parcel.charges.push_back({tenant, bytes, weight});
+    parcel.weight += weight;
     parcel.bytes += bytes;
     lane.bytes_waiting -= bytes;
     lane.bytes_out += bytes;
@@ -94,18 +98,18 @@ WriteQueue::Parcel WriteQueue::take() {
 }
 
 void WriteQueue::delivered(const Parcel& parcel) {
-  --(parcel.command.bulk() ? lanes_.at(parcel.charges.front().first).bulk_commands_out
+  --(parcel.command.bulk() ? lanes_.at(parcel.charges.front().tenant).bulk_commands_out
                            : shared_commands_out_);
-  for (const auto& [tenant, bytes] : parcel.charges) lanes_.at(tenant).bytes_out -= bytes;
+  for (const Charge& charge : parcel.charges) lanes_.at(charge.tenant).bytes_out -= charge.bytes;
   bytes_out_ -= parcel.bytes;
 }
 
 void WriteQueue::put_back(Parcel& parcel) {
   delivered(parcel);
   for (int i = parcel.command.writes_size() - 1; i >= 0; --i) {
-    const auto& [tenant, bytes] = parcel.charges[i];
+    const auto& [tenant, bytes, weight] = parcel.charges[i];
     Lane& lane = lanes_.at(tenant);
-    lane.writes.push_front({std::move(*parcel.command.mutable_writes(i)), bytes});
+    lane.writes.push_front({std::move(*parcel.command.mutable_writes(i)), bytes, weight});
     lane.bytes_waiting += bytes;
   }
 }

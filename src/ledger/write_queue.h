@@ -15,13 +15,20 @@ class WriteQueue {
  public:
   using Write = pb::LedgerCommand::Write;
 
+  struct Charge {
+    std::string tenant;
+    size_t bytes = 0;
+    size_t weight = 0;
+  };
   struct Parcel {
     pb::LedgerCommand command;
     size_t bytes = 0;
-    std::vector<std::pair<std::string, size_t>> charges;  // The tenant and the bytes of each write.
+    size_t weight = 0;
+    std::vector<Charge> charges;  // One for each write.
   };
 
-  void push(const std::string& tenant, Write write);
+  // `weight` is bytes_at_most() of its verdicts.
+  void push(const std::string& tenant, Write write, size_t weight);
   void erase_if(const std::function<bool(const Write&)>& unwanted);
   bool empty() const;
 
@@ -36,6 +43,7 @@ class WriteQueue {
   struct Waiting {
     Write write;
     size_t bytes = 0;
+    size_t weight = 0;
   };
   struct Lane {
     std::deque<Waiting> writes;

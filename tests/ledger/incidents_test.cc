@@ -45,7 +45,26 @@ TEST_F(Incidents, ConsecutiveTamperedBlocksAreOne) {
   EXPECT_EQ(incident.packets(), 75);
   ASSERT_EQ(incident.findings_size(), 1);
   EXPECT_EQ(incident.findings(0).packets(), 6);
-  EXPECT_EQ(incident.chain_recent().dropped(), 6);
+  EXPECT_DOUBLE_EQ(chain_drop_rate(incident), 4.0 / 75);  // At block 42, which is the worst.
+}
+
+// A verifier saves minutes of verdicts at once after an outage of the ledgers.
+TEST_F(Incidents, ADropIsRatedByTheTrafficOfItsOwnTime) {
+  append({clean(2, 0), tampered(2, 1), clean(2, 2), clean(2, 70), clean(2, 140)});
+  EXPECT_DOUBLE_EQ(chain_drop_rate(read().incidents(0)), 2.0 / 50);
+  EXPECT_EQ(machine().chain(kChain).head().latest().heavy_drop(), tampered(2, 1).last_time);
+}
+
+TEST_F(Incidents, ADropKeepsItsWorstRateThroughTheLightLossThatFollows) {
+  append({tampered(2, 0)});
+  for (uint64_t block = 1; block < 200; ++block) {
+    Verdict light = tampered(2, block);
+    light.packets = 100'000;
+    append({light});
+  }
+  ASSERT_EQ(read().incidents_size(), 1);
+  EXPECT_DOUBLE_EQ(chain_drop_rate(read().incidents(0)), 2.0 / 25);
+  EXPECT_EQ(machine().chain(kChain).head().latest().heavy_drop(), tampered(2, 0).last_time);
 }
 
 TEST_F(Incidents, ABypassAmongDropsHasItsOwn) {

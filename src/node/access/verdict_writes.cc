@@ -4,6 +4,7 @@
 #include "control/token.h"
 #include "ledger/command.h"
 #include "ledger/machine.h"
+#include "ledger/write_check.h"
 #include "node/access/identity.h"
 #include "raft/framing.h"
 
@@ -15,6 +16,8 @@ namespace framing = raft::framing;
 // A verifier may hear of its assignment before this node does, and after a refusal it waits for seconds.
 constexpr Nanos kCatchUpLimit = 500 * kMillisecond;
 constexpr Nanos kCatchUpStep = 20 * kMillisecond;
+
+constexpr size_t kMaxReportBytes = 2 << 20;  // Enough for 100,000 chains in one group.
 
 // The ledger knows a verifier's life by a number that the verifier picks. Hashed with the certificate's
 // names, it is one that no other server can give.
@@ -29,15 +32,15 @@ uint64_t bound_to(const pb::Identity& caller, uint64_t owner) {
 }
 
 using Write = pb::LedgerCommand::Write;
-using Refusals = std::map<int, ChainId>;  // By the write's place in its command.
+using Refusals = std::map<int, std::string>;  // By the write's place in its command.
 
 Result<std::string> with_refusals(Result<std::string> answer, const Refusals& refusals) {
   if (!answer || !framing::take_kind(*answer, framing::Reply::kAnswer)) return answer;
   auto result = parse_message<pb::LedgerResult>(*answer);
   if (!result) return result.error();
   auto& writes = *result->mutable_writes();
-  for (const auto& [place, chain] : refusals) {
-    writes.Add()->set_refusal(fmt::format("chain {} is not this verifier's", chain));
+  for (const auto& [place, refusal] : refusals) {
+    writes.Add()->set_refusal(refusal);
     std::rotate(writes.pointer_begin() + place, writes.pointer_end() - 1, writes.pointer_end());
   }
   return framing::reply(result->SerializeAsString(), framing::Reply::kAnswer);
@@ -82,9 +85,8 @@ struct WriteInspector {
     const auto* machine =
         host.leads(group) ? dynamic_cast<const ledger::Machine*>(host.machine(group)) : nullptr;
     if (machine == nullptr) return handler(framing::request({}, group), std::move(reply));  // For its hint.
-    auto sent = parse_message<pb::LedgerCommand>(command);
     auto unpacked = ledger::parse_command(command);
-    if (!sent || !unpacked) return reply((sent ? unpacked : sent).error());
+    if (!unpacked) return reply(unpacked.error());
     if (runtime.now() < deadline && std::ranges::any_of(unpacked->writes(), [this](const Write& write) {
           return is_unheard_of(write);
         })) {
@@ -92,12 +94,17 @@ struct WriteInspector {
                            [=, this] { inspect(caller, group, command, reply, handler, deadline); });
     }
 
+    auto sent = parse_message<pb::LedgerCommand>(command);
     sent->set_owner(bound_to(caller, sent->owner()));
     Refusals refusals;
+    ledger::WriteCheck limits;
     for (int place = 0; place < unpacked->writes_size(); ++place) {
       const Write& write = unpacked->writes(place);
       const ChainId chain = ledger::chain_of(write);
-      if (!may(caller, group, sent->owner(), machine->chain(chain).head(), write)) refusals[place] = chain;
+      const Status allowed = may(caller, group, sent->owner(), machine->chain(chain).head(), write)
+                                 ? limits.check(write)
+                                 : fail(Code::kDenied, "chain {} is not this verifier's", chain);
+      if (!allowed) refusals[place] = allowed.error().message;
     }
     if (refusals.empty())
       return handler(framing::request(sent->SerializeAsString(), group), std::move(reply));
@@ -122,6 +129,8 @@ struct WriteInspector {
 void inspect_report(const pb::Identity& caller, std::string request, Runtime::Reply reply,
                     const Runtime::Handler& handler) {
   const auto group = framing::take_group(request);
+  if (request.size() > kMaxReportBytes)
+    return reply(fail(Code::kLimit, "a report may have {} bytes", kMaxReportBytes));
   auto report = group ? parse_message<pb::FreshnessReport>(request) : group.error();
   if (!report) return reply(report.error());
   report->set_owner(bound_to(caller, report->owner()));

@@ -6,7 +6,8 @@
 namespace cw::node {
 
 // On a ledger node: lets only a chain's assigned verifier claim it, which is also the only way to read its
-// checkpoint, and only the server that made the last claim append to it or vouch for it.
+// checkpoint, and only the server that made the last claim append to it or vouch for it. What it writes must
+// pass ledger::WriteCheck.
 //
 // The second rule needs nothing from group 0, so verdicts are saved while that is down. Each write is refused
 // by itself, so that a verifier which has yet to hear of one move can go on with its other chains.

@@ -156,6 +156,12 @@ TEST_F(Access, OnlyAChainsVerifierWritesItsVerdicts) {
   append.mutable_append()->set_epoch(own.writes(1).epoch());
   append.mutable_append()->set_first_sequence(own.writes(1).next_sequence());
   EXPECT_THAT(refusals(write("verifier-1", {append, claim(2, assignment)})), ElementsAre(not_its, not_its));
+
+  // Its own verifier is held to the limits.
+  EXPECT_THAT(refusals(write("verifier-2", {claim(2, assignment), claim(2, assignment)})),
+              testing::Contains(HasSubstr("two writes")));
+  EXPECT_THAT(refusals(write("verifier-2", std::vector(ledger::kMaxWrites + 1, claim(2, assignment)))),
+              ElementsAre());
 }
 
 TEST_F(Access, NoServerReportsFreshnessUnderAnothersOwner) {
