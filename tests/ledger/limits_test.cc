@@ -1,5 +1,6 @@
 // What a ledger refuses to save, and what it makes of such a thing if its log has it already.
 
+#include <bit>
 #include <nlohmann/json.hpp>
 
 #include "base/verdict_text.h"
@@ -14,6 +15,8 @@ namespace cw::ledger::test {
 namespace {
 
 using testing::HasSubstr;
+
+constexpr auto kNoSuchReason = std::bit_cast<Reason>(uint8_t{31});
 
 class Limits : public testing::Test, public Ledger {
  protected:
@@ -92,7 +95,7 @@ TEST_F(Limits, AVerdictThatReadersCouldNotTakeIsRefused) {
       [](Verdict& verdict) { verdict.findings.resize(kMaxPageFindings + 1); },
       [](Verdict& verdict) { verdict.findings[0].where.resize(kMaxPlaceBytes + 1); },
       [](Verdict& verdict) { verdict.findings[0].connection->family = 5; },
-      [](Verdict& verdict) { verdict.reason = static_cast<Reason>(31); },
+      [](Verdict& verdict) { verdict.reason = kNoSuchReason; },
       [](Verdict& verdict) { verdict.blocks_before = 1; },
       [](Verdict& verdict) { verdict.block = UINT64_MAX, verdict.blocks_after = 1; }};
   for (const auto& spoil : spoilers) {
@@ -160,7 +163,7 @@ TEST_F(Limits, SavedAlternativesWithoutEndMakeASmallVerdictAndIncident) {
 }
 
 TEST_F(Limits, ASavedVerdictWithAnUnknownReasonOrRangeIsShownAsReadersExpect) {
-  Verdict verdict = unverifiable(kPoolFlow, 1, static_cast<Reason>(31));
+  Verdict verdict = unverifiable(kPoolFlow, 1, kNoSuchReason);
   verdict.blocks_before = 2;
   append({verdict});
   std::string json;
