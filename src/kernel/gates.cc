@@ -1,9 +1,11 @@
 #include "kernel/gates.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 
-#include <random>
 #include <system_error>
+
+#include "io/clock.h"
 
 namespace cw::kernel {
 namespace {
@@ -19,29 +21,30 @@ std::shared_ptr<Value> map_of(const Program& program, const char* name, size_t c
 }  // namespace
 
 Result<std::unique_ptr<Gates>> Gates::open(const Program& program) {
-  const GateMaps maps{map_of<SlotGate[]>(program, "gates", kMaxSlots),
+  const GateMaps maps{map_of<SlotGate[]>(program, "gates", kGates),
                       map_of<Ticket[]>(program, "tickets", kMaxHeld), map_of<HoldState>(program, "hold", 1)};
   io::Descriptor stop(eventfd(0, EFD_CLOEXEC));
-  if (!maps.gates || !maps.tickets || !maps.state || stop.get() < 0)
+  io::Descriptor nudge(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
+  if (!maps.gates || !maps.tickets || !maps.state || stop.get() < 0 || nudge.get() < 0)
     return fail(Code::kIo, "cannot map the tagger's gates: {}", std::system_category().message(errno));
   Result<Ring> bell = Ring::map(program.map("bell"), kBellBytes);
   Result<Ring> alarm = Ring::map(program.map("alarm"), kBellBytes);
   if (!bell || !alarm) return (bell ? alarm : bell).error();
-  Result<HoldDevice> device = HoldDevice::open(program);
+  Result<std::unique_ptr<HoldDevice>> device = HoldDevice::open(program);
   if (!device) return device.error();
 
-  constexpr uint32_t kUnusualMark = 1U << 31;
-  *maps.state = {.device = static_cast<uint32_t>(device->index()),
-                 .mark = std::random_device()() | kUnusualMark};
-  return std::unique_ptr<Gates>(
-      new Gates(program, maps, std::move(*device), std::move(*bell), std::move(*alarm), std::move(stop)));
+  *maps.state = {};
+  return std::unique_ptr<Gates>(new Gates(program, maps, std::move(*device), std::move(*bell),
+                                          std::move(*alarm), std::move(stop), std::move(nudge)));
 }
 
-Gates::Gates(const Program& program, const GateMaps& maps, HoldDevice device, Ring bell, Ring alarm,
-             io::Descriptor stop)
+Gates::Gates(const Program& program, const GateMaps& maps, std::shared_ptr<HoldDevice> device, Ring bell,
+             Ring alarm, io::Descriptor stop, io::Descriptor nudge)
     : program_(program),
       maps_(maps),
-      holder_(maps, std::move(device), {std::move(bell), program.map("bell")},
+      device_(std::move(device)),
+      sentinel_(maps.state->process, std::move(nudge)),
+      holder_(maps, device_, sentinel_, {std::move(bell), program.map("bell")},
               {std::move(alarm), program.map("alarm")}, std::move(stop)) {}
 
 void Gates::set_chain(ChainId chain, uint32_t slot, uint32_t max_delay_us) {
@@ -66,7 +69,21 @@ void Gates::set_schedule(ChainId chain, const timing::Schedule& schedule) {
 }
 
 void Gates::hold_until(Nanos time) {
+  sentinel_.is_up();
   __atomic_store_n(&maps_.state->holds_until, time / kMicrosecond, __ATOMIC_RELAXED);
+}
+
+// Whatever took the last device away may take each new one, so it tries only now and then.
+void Gates::mend(bool interfaces_changed) {
+  if (interfaces_changed && status_ && !device_->works()) {
+    status_ = fail(Code::kIo, "the tagger's hold device was removed or changed");
+    spdlog::warn("{}; making another", status_.error().message);
+  }
+  if (status_ || io::monotonic_now() < next_mending_) return;
+  next_mending_ = io::monotonic_now() + kSecond;
+  Result<std::unique_ptr<HoldDevice>> device = HoldDevice::open(program_);
+  status_ = device ? Status() : device.error();
+  if (device) holder_.use(device_ = std::move(*device));
 }
 
 Holder::News Gates::take_news() {

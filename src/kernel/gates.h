@@ -8,8 +8,8 @@ namespace cw::kernel {
 
 // A tagger's gates in the kernel, and the holder of what they divert. For one thread.
 //
-// They fail open. Nothing is diverted once the process has died, or has been `max_delay` late and done
-// nothing. A held frame that has then been overtaken is dropped.
+// They fail open. Nothing is diverted once the process has been stopped or has died, and a held frame that
+// is then overtaken is dropped. A process that is only late loses nothing.
 class Gates {
  public:
   // `program` is programs/gate.bpf.cc, and is not yet attached.
@@ -22,9 +22,12 @@ class Gates {
   // Does nothing for a chain that has not been set.
   void set_schedule(ChainId chain, const timing::Schedule& schedule);
 
-  // Spells hold packets only until then. A program cannot tell a paused process from a sleeping one, so this
-  // bounds how long into a pause a packet may be taken.
+  // Spells hold packets only until then. After a pause, they do again once this has been called.
   void hold_until(Nanos time);
+
+  // Replaces a hold device that no longer works. Call it often.
+  void mend(bool interfaces_changed);
+  const Status& status() const { return status_; }  // Why no spell holds a packet, if that has not helped.
 
   // As for a Holder, but the lapses name their chains.
   bool is_settled(uint32_t note) const { return holder_.is_settled(note); }
@@ -32,13 +35,17 @@ class Gates {
   Holder::Stats stats() const { return holder_.stats(); }
 
  private:
-  Gates(const Program& program, const GateMaps& maps, HoldDevice device, Ring bell, Ring alarm,
-        io::Descriptor stop);
+  Gates(const Program& program, const GateMaps& maps, std::shared_ptr<HoldDevice> device, Ring bell,
+        Ring alarm, io::Descriptor stop, io::Descriptor nudge);
 
   Program program_;
   GateMaps maps_;
   boost::unordered_flat_map<ChainId, uint32_t> slots_;
   std::vector<ChainId> chains_;  // By slot: the last that had it.
+  std::shared_ptr<HoldDevice> device_;
+  Status status_;
+  Nanos next_mending_ = kLongAgo;
+  Sentinel sentinel_;
   Holder holder_;
 };
 

@@ -1,6 +1,7 @@
 #include "kernel/held_frame.h"
 
 #include <cassert>
+#include <span>
 
 #include "kernel/programs/gate_layout.h"
 #include "packet/checksum.h"
@@ -11,8 +12,10 @@ namespace {
 constexpr size_t kFrameAt = sizeof(HeldFrame::Offloads);
 constexpr size_t kLabelAt = kFrameAt + TicketLabel::kAt;
 
-// Makes the headers right for a train that has lost some of its bytes. Its checksum stays a card's to finish.
-void shorten(std::span<uint8_t> frame, const packet::Parsed& whole, size_t ip_at, size_t lost) {
+// Makes the headers right for a train that has lost some bytes, among them its first `skipped` datagrams. Its
+// checksum stays a card's to finish.
+void shorten(std::span<uint8_t> frame, const packet::Parsed& whole, size_t ip_at, size_t lost,
+             size_t skipped) {
   const auto reduce = [lost](uint8_t* field) { packet::store_be16(field, packet::load_be16(field) - lost); };
   uint8_t* ip = &frame[ip_at];
   reduce(ip + (whole.connection.family == 4 ? 2 : 4));
@@ -20,26 +23,38 @@ void shorten(std::span<uint8_t> frame, const packet::Parsed& whole, size_t ip_at
   const packet::Parsed part = packet::parse(frame);
   packet::store<uint16_t>(ip + whole.transport + 6, packet::fold(packet::sum_pseudo_header(part)));
   if (whole.connection.family != 4) return;
+  packet::store_be16(ip + 4, packet::load_be16(ip + 4) + skipped);
   packet::store<uint16_t>(ip + 10, 0);
   packet::store<uint16_t>(ip + 10, ~packet::fold(packet::sum_words(part.body.first(part.transport))));
 }
 
 }  // namespace
 
-HeldFrame HeldFrame::fence() {
-  HeldFrame fence(std::array<uint8_t, kFrameAt + packet::kEthernetSize + 2>{});
-  fence.set_place(TicketLabel::kFence);
-  return fence;
+// After GRO, the kernel gives the place of the inner transport header for that of the tunnel's, and would not
+// take the frame back so.
+HeldFrame::HeldFrame(Bytes message) : message_(message.begin(), message.end()) {
+  Offloads left = offloads();
+  if ((left.merged & Offloads::kInTunnel) == 0 || left.tunnel_udp_at < left.inner_ip_at) return;
+  const packet::Parsed outer = packet::parse(message.subspan(kFrameAt));
+  left.tunnel_udp_at = outer.body.data() + outer.transport - &message[kFrameAt];
+  packet::store(message_.data(), left);
 }
 
-std::optional<uint16_t> HeldFrame::place_in(Bytes message) {
+HeldFrame HeldFrame::fence(uint64_t number) {
+  std::array<uint8_t, kFrameAt + packet::kEthernetSize + sizeof number> message{};
+  packet::store(&message[kLabelAt], TicketLabel{.kind = TicketLabel::kFence});
+  packet::store(&message[kFrameAt + packet::kEthernetSize], number);
+  return HeldFrame(message);
+}
+
+std::optional<uint32_t> HeldFrame::place_in(Bytes message) {
   if (message.size() < kFrameAt + packet::kEthernetSize) return std::nullopt;
   const auto label = packet::load<TicketLabel>(&message[kLabelAt]);
-  if (label.magic != TicketLabel::kMagic || label.place >= kMaxHeld) return std::nullopt;
-  return uint16_t{label.place};
+  if (label.kind != TicketLabel::kHeld || label.place >= kMaxHeld) return std::nullopt;
+  return uint32_t{label.place};
 }
 
-void HeldFrame::set_place(uint16_t place) { packet::store(&message_[kLabelAt], TicketLabel{.place = place}); }
+void HeldFrame::set_place(uint32_t place) { packet::store(&message_[kLabelAt], TicketLabel{.place = place}); }
 
 HeldFrame::Offloads HeldFrame::offloads() const { return packet::load<Offloads>(message_.data()); }
 
@@ -60,22 +75,20 @@ size_t HeldFrame::datagrams() const {
   return (message_.size() - datagrams_at() - 1) / left.segment_size + 1;
 }
 
-HeldFrame HeldFrame::part(std::span<const uint32_t> indexes) const {
-  assert(!indexes.empty() && indexes.back() < datagrams());
-  if (indexes.size() == datagrams()) return *this;
+HeldFrame HeldFrame::part(size_t from, size_t to) const {
+  assert(from < to && to <= datagrams());
+  if (to - from == datagrams()) return *this;
   Offloads left = offloads();
   HeldFrame part(message().first(datagrams_at()));
-  for (const uint32_t index : indexes) {
-    const Bytes rest = message().subspan(datagrams_at() + size_t{index} * left.segment_size);
-    const Bytes datagram = rest.first(std::min<size_t>(rest.size(), left.segment_size));
-    part.message_.insert(part.message_.end(), datagram.begin(), datagram.end());
-  }
+  const Bytes rest = message().subspan(datagrams_at() + from * left.segment_size);
+  const Bytes kept = rest.first(std::min(rest.size(), (to - from) * left.segment_size));
+  part.message_.insert(part.message_.end(), kept.begin(), kept.end());
 
   const packet::Parsed whole = packet::parse(message().subspan(kFrameAt));
   shorten(std::span(part.message_).subspan(kFrameAt), whole, whole.body.data() - &message_[kFrameAt],
-          message_.size() - part.message_.size());
+          message_.size() - part.message_.size(), from);
   left.header_size = datagrams_at() - kFrameAt;
-  if (indexes.size() == 1) left.merged = left.segment_size = 0;
+  if (to - from == 1) left.merged = left.segment_size = 0;
   packet::store(part.message_.data(), left);
   return part;
 }

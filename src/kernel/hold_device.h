@@ -1,5 +1,9 @@
 #pragma once
 
+#include <linux/aio_abi.h>
+
+#include <bitset>
+
 #include "io/udp.h"
 #include "kernel/held_frame.h"
 #include "kernel/program.h"
@@ -11,22 +15,32 @@ namespace cw::kernel {
 // Merged frames that it cannot describe reach it cut up as a card would cut them.
 class HoldDevice {
  public:
-  // What is written to it goes to the program's on_release.
-  static Result<HoldDevice> open(const Program& program);
+  static constexpr size_t kMostAtOnce = 64;
 
+  // What is written to it goes to the program's on_release.
+  static Result<std::unique_ptr<HoldDevice>> open(const Program& program);
+  ~HoldDevice();
+
+  // For any thread.
   int index() const { return index_; }
+  uint8_t uncut() const { return uncut_; }  // The Record flags of the merged frames that it can describe.
+  bool works() const;                       // It is there, is up, and has its filter.
 
   // The next HeldFrame's message, which lasts until the next call. Nothing if none is waiting.
   std::optional<Bytes> read();
 
-  // The kernel usually takes the frame all the way before this returns.
-  bool write(const HeldFrame& frame);
+  // Returns which of them the kernel took. It is one system call, so no pause comes between two frames. The
+  // kernel usually takes each all the way before it begins the next.
+  std::bitset<kMostAtOnce> write(std::span<const HeldFrame> frames);
 
  private:
-  HoldDevice(io::Descriptor fd, int index);
+  HoldDevice(io::Descriptor fd, io::Descriptor control, aio_context_t writes, int index, uint8_t uncut);
 
   io::Descriptor fd_;
+  io::Descriptor control_;
+  aio_context_t writes_;
   int index_;
+  uint8_t uncut_;
   std::vector<uint8_t> buffer_;
 };
 

@@ -3,12 +3,12 @@
 #include <atomic>
 #include <deque>
 #include <mutex>
-#include <queue>
 #include <thread>
 
 #include "kernel/hold_device.h"
-#include "kernel/programs/gate_layout.h"
+#include "kernel/lines.h"
 #include "kernel/ring.h"
+#include "kernel/sentinel.h"
 #include "tap/lapse_log.h"
 
 namespace cw::kernel {
@@ -35,6 +35,9 @@ struct Bell {
 // when a virtual machine's host does not run the first one's CPU.
 class Holder {
  public:
+  // A frame that is not back at its interface this long after it was written counts as lost.
+  static constexpr Nanos kLongestFlight = 500 * kMillisecond;
+
   // What it has done to a slot's packets, other than hold them.
   struct Mishap {
     uint32_t slot = 0;
@@ -47,14 +50,18 @@ class Holder {
   };
 
   struct Stats {
-    uint64_t held = 0;  // Wire packets, with those that only shared a train with a held one.
+    uint64_t held = 0;  // Wire packets that waited for a spell to end.
     uint64_t lost = 0;  // At most.
     uint64_t stalls = 0;
     uint64_t wakes = 0;
   };
 
-  Holder(GateMaps maps, HoldDevice device, Bell bell, Bell alarm, io::Descriptor stop);
-  ~Holder();  // Waits until nothing is held.
+  Holder(GateMaps maps, std::shared_ptr<HoldDevice> device, Sentinel& sentinel, Bell bell, Bell alarm,
+         io::Descriptor stop);
+  ~Holder();  // Waits until nothing is held, or for kLongestStall.
+
+  // In place of the last.
+  void use(std::shared_ptr<HoldDevice> device);
 
   // Whether the frame of a record with this note has left or been lost. The news then tells which.
   bool is_settled(uint32_t note) const;
@@ -68,45 +75,36 @@ class Holder {
     uint32_t unsettled = 0;  // Tickets.
   };
 
-  // One ticket's part of a frame.
-  struct Part {
-    int64_t leaves = 0;
-    uint64_t ticket = 0;
-    uint64_t first = 0;     // The frame's first ticket.
-    uint32_t datagram = 0;  // Its own first.
-
-    auto operator<=>(const Part&) const = default;
-  };
-
-  // A part that has been written under the ticket `label`, and may still be on its way to its interface.
+  // Parts that have been written as one, and may still be on their way to their interface.
   struct Flight {
-    Part part;
     uint64_t label = 0;
+    uint64_t first = 0;  // Their frame's first ticket.
     uint32_t frames = 0;
-    bool whole = true;
     Nanos written = 0;
-    uint64_t fence = 0;  // The count of fences that it waits for.
   };
 
   void run(size_t thread);
   void stand_by(size_t thread, std::unique_lock<std::mutex>& turn);
   void collect();
-  void read_frames();
+  void read_frames(uint64_t most);
+  bool may_write(Nanos now);
   void release_due();
   void release(std::span<const Part> parts);
-  std::vector<uint32_t> datagrams_of(std::span<const Part> parts) const;
+  void write(HeldFrame frame, uint64_t label);
+  void flush();
+  bool has_landed(const Flight& flight) const;
   void land();
-  void settle(const Part& part, bool lost);
+  void settle(uint64_t number, uint64_t first, bool lost);
   void give_back();
   void sleep(std::unique_lock<std::mutex>& turn);
 
   Ticket& ticket(uint64_t number) const { return maps_.tickets[number % kMaxHeld]; }
   Waiting& waiting(uint64_t first) { return waiting_[first % kMaxHeld]; }
-  uint32_t packets_of(const Part& part) const;
-  bool is_overtaken(const Ticket& ticket) const;
+  bool is_gone(const Part& part) const;
 
   GateMaps maps_;
-  HoldDevice device_;
+  std::shared_ptr<HoldDevice> device_;
+  Sentinel& sentinel_;
   Bell bell_;
   Bell alarm_;
   io::Descriptor stop_;
@@ -116,12 +114,15 @@ class Holder {
   size_t on_duty_ = 0;
   uint64_t collected_ = 0;  // It knows of all earlier tickets.
   std::vector<Waiting> waiting_;
-  std::priority_queue<Part, std::vector<Part>, std::greater<>> parts_;
+  Lines lines_;
+  std::vector<HeldFrame> batch_;  // To be written,
+  std::vector<uint64_t> labels_;  // and whose each is.
   std::deque<Flight> flights_;
-  uint64_t fences_ = 0;       // Written.
+  uint64_t fence_ = 0;        // The number of the last that was written,
+  Nanos fenced_at_ = 0;       // and when.
   bool spell_ended_ = false;  // By its last sleep.
 
-  std::atomic<bool> closing_ = false;
+  std::atomic<Nanos> closes_by_ = kForever;
   std::atomic<uint64_t> given_back_ = 0;  // All earlier tickets have been.
   mutable std::mutex mutex_;
   News news_;

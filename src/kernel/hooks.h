@@ -5,6 +5,7 @@
 #include "base/point.h"
 #include "io/udp.h"
 #include "kernel/program.h"
+#include "kernel/tc_filter.h"
 
 namespace cw::kernel {
 
@@ -19,9 +20,18 @@ class Hooks {
     auto operator<=>(const Hook&) const = default;
   };
 
-  // Filters run by rising `priority`. Those that an earlier process of this `owner` left are removed.
-  static Result<std::unique_ptr<Hooks>> open(const Program& program, std::string_view owner,
-                                             uint16_t priority);
+  // Filters run by rising priority.
+  struct Owner {
+    std::string name;
+    uint16_t priority = 0;
+
+    TcFilter filter(int interface, Point::Direction direction) const;
+  };
+
+  // Takes off every interface the filters of an earlier process that was killed.
+  static void remove_left_by(const Owner& owner);
+
+  static Result<std::unique_ptr<Hooks>> open(const Program& program, Owner owner);
   ~Hooks();
 
   // A hook stays until it has been removed as often as added.
@@ -46,19 +56,15 @@ class Hooks {
     Result<int> interface = 0;
   };
 
-  Hooks(Program program, uint32_t handle, uint16_t priority, io::Descriptor changes);
+  Hooks(Program program, Owner owner, io::Descriptor changes);
 
   bool read_news() const;
   Result<int> find_interface(const std::string& name) const;
   void attach(const Hook& hook, State& state) const;
   bool is_attached(const Hook& hook, const State& state) const;
-  bool has_filter(int interface, Point::Direction at, Point::Direction of, uint32_t program) const;
-  uint32_t handle_of(Point::Direction direction) const { return handle_ | static_cast<uint32_t>(direction); }
-  void detach(int interface, Point::Direction direction) const;
 
   Program program_;
-  uint32_t handle_;
-  uint16_t priority_;
+  Owner owner_;
   io::Descriptor changes_;
   std::map<Hook, State> hooks_;
 };

@@ -19,8 +19,11 @@ constexpr size_t kWakeBytes = 1 << 20;
 constexpr Nanos kNewsLag = 10 * kMillisecond;
 
 // On one interface, a witness sees what the tagger has let go.
-uint16_t priority_of(tap::Role role) {
-  return role == tap::Role::kTagger ? 1 : role == tap::Role::kWitness ? 2 : 3;
+Hooks::Owner owner_of(const WatcherOptions& options) {
+  const uint16_t priority = options.role == tap::Role::kTagger    ? 1
+                            : options.role == tap::Role::kWitness ? 2
+                                                                  : 3;
+  return {options.node, priority};
 }
 
 // What one missed packet can explain. A rejected one comes out as up to two resets. One that a function may
@@ -47,6 +50,7 @@ bool listen_to(int events, int fd) {
 Result<std::unique_ptr<Watcher>> Watcher::open(WatcherOptions options) {
   io::Descriptor events(epoll_create1(EPOLL_CLOEXEC));
   if (events.get() < 0) return failed_to("make an epoll descriptor");
+  Hooks::remove_left_by(owner_of(options));
   return std::unique_ptr<Watcher>(new Watcher(std::move(options), std::move(events)));
 }
 
@@ -65,7 +69,7 @@ Status Watcher::load() {
   const std::shared_ptr<void> counts = map_memory(program->map("slots"), kMaxSlots * sizeof(SlotCounts));
   if (!shared || !counts) return failed_to("map the kernel program's counts");
   heard_at_ = io::monotonic_now();
-  auto hooks = Hooks::open(*program, options_.node, priority_of(options_.role));
+  auto hooks = Hooks::open(*program, owner_of(options_));
   if (!hooks) return hooks.error();
   if (!listen_to(fd(), program->map("ring")) || !listen_to(fd(), (*hooks)->fd()))
     return failed_to("wait for the kernel program");
@@ -80,22 +84,30 @@ Status Watcher::load() {
   return {};
 }
 
+// The kernel may take seconds to refuse a program.
 Result<uint32_t> Watcher::open_slot() {
-  if (const Status ready = loaded_ ? Status() : load(); !ready) return ready.error();
+  if (!loaded_ && io::monotonic_now() >= next_load_) {
+    last_load_ = load();
+    next_load_ = io::monotonic_now() + options_.retry_after;
+  }
+  if (!loaded_) return last_load_.error();
   if (const std::optional<uint32_t> slot = loaded_->reader.open_slot()) return *slot;
   return fail(Code::kLimit, "a node watches at most {} sides of chains", kMaxSlots);
 }
 
 void Watcher::set_chain(const pb::Chain& settings) {
+  awaiting_load_.erase(settings.id());
   const std::optional<tap::Place> place = tap::find_place(settings, options_.role, options_.node);
   if (!place) return remove_chain(settings.id());
   const Permissions allowed =
       options_.role == tap::Role::kWitness ? permissions_of(settings.functions(place->function)) : 0;
   for (const Side side : {Side::kIn, Side::kOut})
     set_side({settings.id(), side}, settings, place->points[static_cast<size_t>(side)], allowed);
+  if (!loaded_ && !sides_.empty()) awaiting_load_[settings.id()] = settings;
 }
 
 void Watcher::remove_chain(ChainId id) {
+  awaiting_load_.erase(id);
   for (const Side side : {Side::kIn, Side::kOut}) remove_side({id, side});
 }
 
@@ -230,7 +242,9 @@ void Watcher::hear_changes() {
   const auto is_news = [this](const epoll_event& event) {
     return event.events != 0 && event.data.fd == loaded_->hooks->fd();
   };
-  if (std::ranges::none_of(events, is_news)) return;
+  const bool changed = std::ranges::any_of(events, is_news);
+  if (gates() != nullptr) gates()->mend(changed);
+  if (!changed) return;
 
   std::vector<Spot> spots;
   for (const Hooks::Hook& hook : loaded_->hooks->mend()) {
@@ -257,6 +271,9 @@ void Watcher::tell_unwatched(Sink& sink) {
 }
 
 bool Watcher::drain(Sink& sink) {
+  if (!awaiting_load_.empty() && (loaded_ || io::monotonic_now() >= next_load_)) {
+    for (const auto& [id, settings] : std::exchange(awaiting_load_, {})) set_chain(settings);
+  }
   if (loaded_) {
     hear_changes();
   } else if (!sides_.empty()) {
@@ -274,6 +291,7 @@ Nanos Watcher::through() const {
 WatcherStats Watcher::stats() const {
   WatcherStats stats{.ring = loaded_ ? loaded_->reader.stats() : Reader::Stats()};
   if (gates() != nullptr) stats.holder = gates()->stats();
+  if (gates() != nullptr && !gates()->status()) stats.trouble = gates()->status().error().message;
   stats.chains = std::ranges::count(sides_, Side::kIn, [](const auto& each) { return each.first.second; });
   for (const auto& [id, since] : unwatched_) {
     const Status watched = check(id);

@@ -12,6 +12,7 @@ struct WatcherOptions {
   tap::Role role = tap::Role::kExit;
   std::string node;
   size_t ring_bytes = 32 << 20;
+  Nanos retry_after = 30 * kSecond;  // If its program could not be loaded.
 };
 
 struct WatcherStats {
@@ -19,7 +20,7 @@ struct WatcherStats {
   Holder::Stats holder;  // Tagger only.
   uint64_t chains = 0;
   uint64_t unwatched = 0;  // Sides of chains, now.
-  std::string trouble;     // Why one of those is. It names no chain.
+  std::string trouble;     // Why one of those is, or why a tagger holds nothing. It names no chain.
 };
 
 // Watches one node's chains at their points, from the kernel. Whatever keeps it from seeing a chain's packets
@@ -102,6 +103,9 @@ class Watcher {
   WatcherOptions options_;
   io::Descriptor events_;
   std::optional<Loaded> loaded_;
+  Status last_load_;
+  Nanos next_load_ = kLongAgo;
+  std::map<ChainId, pb::Chain> awaiting_load_;
   std::map<SideId, WatchedSide> sides_;
   std::map<Spot, Claims> claims_;
   std::map<SideId, Nanos> unwatched_;  // Since when that is still to be told.

@@ -1,9 +1,20 @@
 #pragma once
 
+#include <sys/syscall.h>
+
+#include <thread>
+
 #include "kernel/program.h"
 #include "tests/io/own_network.h"
 
 namespace cw::kernel {
+
+inline void without_privilege(const std::function<void()>& work) {
+  std::thread([&] {
+    ASSERT_EQ(syscall(SYS_setresuid, 65534, 65534, 65534), 0);  // For this thread alone.
+    work();
+  }).join();
+}
 
 // For tests that attach programs, in a network namespace of their own. A derived SetUp() must return if
 // IsSkipped().

@@ -77,9 +77,9 @@ class WatcherTest : public InOwnNetwork {
                     a, b));
   }
 
-  void start(size_t ring_bytes = 1 << 22) {
+  void start(size_t ring_bytes = 1 << 22, Nanos retry_after = 3600 * kSecond) {
     watcher.reset();
-    watcher = std::move(*Watcher::open({tap::Role::kWitness, "w", ring_bytes}));
+    watcher = std::move(*Watcher::open({tap::Role::kWitness, "w", ring_bytes, retry_after}));
   }
 
   // Its VNI is its id.
@@ -483,15 +483,27 @@ TEST_F(WatcherTest, TwoChainsAtOnePointAreBlindUntilOneIsRemoved) {
 }
 
 TEST_F(WatcherTest, IsBlindWithoutThePrivilege) {
-  std::thread([&] {
-    ASSERT_EQ(syscall(SYS_setresuid, 65534, 65534, 65534), 0);  // For this thread alone.
-    watcher->set_chain(chain(1));
-  }).join();
+  without_privilege([&] { watcher->set_chain(chain(1)); });
   const Nanos start = io::monotonic_now();
   drain();
   EXPECT_GE(watcher->through(), start);
   EXPECT_TRUE(unwatched(1, Side::kOut, start, watcher->through()));
   EXPECT_THAT(watcher->stats().trouble, HasSubstr("needs CAP_BPF"));
+}
+
+TEST_F(WatcherTest, AProgramThatWasRefusedIsNotTriedAgainAtOnce) {
+  without_privilege([&] { watcher->set_chain(chain(1)); });
+  watcher->set_chain(chain(2, {"b:tx"}, {"a:rx"}));
+  drain();
+  EXPECT_EQ(watcher->stats().unwatched, 4);
+}
+
+TEST_F(WatcherTest, AProgramThatWasRefusedIsTriedAgainLater) {
+  start(1 << 22, 10 * kMillisecond);
+  without_privilege([&] { watcher->set_chain(chain(1)); });
+  drain_until([&] { return watcher->stats().unwatched == 0; });
+  send(numbered_frame(1));
+  expect_on_both_sides({in_vxlan(numbered_frame(1), 1)});
 }
 
 TEST_F(WatcherTest, RemovesWhatADeadProcessLeftAndItsOwnAtTheEnd) {
@@ -503,7 +515,7 @@ TEST_F(WatcherTest, RemovesWhatADeadProcessLeftAndItsOwnAtTheEnd) {
   }
   waitpid(child, nullptr, 0);
   expect_filters(1);
-  watcher->set_chain(chain(1, {"b:tx"}));
+  start();
   expect_filters(0);
   watcher->set_chain(chain(1));
   expect_filters(1);

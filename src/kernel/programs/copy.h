@@ -33,18 +33,6 @@ RingMap ring CW_SECTION(".maps");
 
 namespace cw::kernel {
 
-// No field tells a program the state of a frame's checksum. These helpers act in some states only, and the
-// one step that takes effect is undone.
-CW_INLINE __u8 checksum_flags(__sk_buff* frame) {
-  const auto level = [frame](long action) { return call(BPF_FUNC_csum_level, frame, action); };
-  if (level(BPF_CSUM_LEVEL_QUERY) >= 0) return Record::kChecked;
-  if (call(BPF_FUNC_csum_update, frame, 0) >= 0) return 0;
-  level(BPF_CSUM_LEVEL_INC);
-  if (level(BPF_CSUM_LEVEL_QUERY) < 0) return Record::kUnfinished;
-  level(BPF_CSUM_LEVEL_DEC);
-  return 0;
-}
-
 // A frame from a virtual machine may not have been counted yet.
 CW_INLINE __u32 wire_packets(__sk_buff* frame, const Match& match) {
   const __u32 step = frame->gso_size;
@@ -114,7 +102,7 @@ CW_INLINE bool copy(__sk_buff* frame, const Match& match, NoteFor note_for) {
   record->packets = packets < 0xffff ? packets : 0xffff;
   record->vlan_type = frame->vlan_present != 0 ? frame->vlan_proto : 0;
   record->vlan_tag = frame->vlan_tci;
-  record->flags = checksum_flags(frame) | (frame->pkt_type == PACKET_HOST ? Record::kForHost : 0);
+  record->flags = offload_flags(frame) | (frame->pkt_type == PACKET_HOST ? Record::kForHost : 0);
   record->point = match.point->point;
   record->note = note_for(record->time);
   record->form = match.form;

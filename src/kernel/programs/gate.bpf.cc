@@ -1,96 +1,66 @@
 // A tagger's program. It logs every frame as watch.bpf.cc does. One that comes in a spell, or behind a held
-// one, goes to the hold device, and the process sends it back when it is due. docs/kernel-tagger.md has more.
-#include "thinning.h"
-
-// libbpf cannot link a call to an inline function.
-#pragma clang attribute push(__attribute__((always_inline)), apply_to = function)
-#include "gate_layout.h"
-#pragma clang attribute pop
+// one, goes whole to the hold device, and the process sends it back. docs/kernel-tagger.md has more.
+//
+// The steps are global functions, which the kernel checks once each. Inlined, they are too long for
+// Linux 6.18. Their arguments are plain structures with no padding, since Linux refuses others.
+#include "copy.h"
+#include "returning.h"
 
 using namespace cw::kernel;
 
-// An array that the process has in its memory too. Linux would refuse a template's name.
-#define CW_SHARED_ARRAY(Map, Value, count)    \
-  struct Map {                                \
-    CW_MAP_NUMBER(type, BPF_MAP_TYPE_ARRAY);  \
-    CW_MAP_NUMBER(map_flags, BPF_F_MMAPABLE); \
-    CW_MAP_NUMBER(max_entries, count);        \
-    CW_MAP_NUMBER(key_size, sizeof(__u32));   \
-    CW_MAP_NUMBER(value_size, sizeof(Value)); \
-  }
+// A spell is begun only if the process can catch up with the chain afterwards. These are generous guesses at
+// what it needs to write a frame back, in nanoseconds.
+constexpr __u64 kWorkPerFrame = 4'000;
+constexpr __u64 kBytesPerNanosecond = 2;
+constexpr __u64 kLongestWork = 2'000'000;
+constexpr __u64 kWorkRemembered = 20'000'000;
 
-CW_SHARED_ARRAY(GatesMap, SlotGate, kMaxSlots);
-CW_SHARED_ARRAY(TicketsMap, Ticket, kMaxHeld);
-CW_SHARED_ARRAY(HoldMap, HoldState, 1);
+// Spells take up to half of the tickets, and long lines up to three quarters. Short lines have the rest.
+constexpr __u64 kRoomForSpells = kMaxHeld / 2;
+constexpr __u64 kRoomForLongLines = kMaxHeld / 4 * 3;
+constexpr __u64 kRoom = kMaxHeld - 256;  // The host sends a few frames of its own on a new interface.
+constexpr __u64 kShortLine = 1024;
+constexpr __u32 kBytesPerTicket = 2048;
 
-struct BellMap {
-  CW_MAP_NUMBER(type, BPF_MAP_TYPE_RINGBUF);
-  CW_MAP_NUMBER(max_entries, kBellBytes);
-};
-
-GatesMap gates CW_SECTION(".maps");
-TicketsMap tickets CW_SECTION(".maps");
-HoldMap hold CW_SECTION(".maps");
-BellMap bell CW_SECTION(".maps");
-BellMap alarm CW_SECTION(".maps");
+constexpr __s64 kRest = 1'000'000;
 
 // One frame's way through the program. The first pass over its matches decides, and the second acts.
 struct Passage {
-  Walk walk;
-  __u64 time = 0;  // In nanoseconds, for the log,
-  __s64 now = 0;   // and the same for the gates.
-  __s64 due = 0;
-  __s64 worked = 0;
-  __s64 holds_until = 0;
-
-  __u32 packets = 0;
-  __u32 matched = 0;
-  __u32 waits = 0;
-
-  __u32 held = 0;
-  __u32 thins = 0;  // The train's datagrams that need not wait may go on without the others.
-  __u32 passing = 0;
-  __u32 filled = 0;
-  __u64 first = 0;
-  __s64 soonest = kNever;
+  __u64 time;  // In nanoseconds, for the log. 0 while the frame concerns no gate.
+  __s64 now;   // The same for the gates.
+  __u64 first;
+  __s64 soonest;
+  __u32 sent;
+  __u32 packets;
+  __u32 filled;
+  __u32 closed;   // A spell would have it wait.
+  __u32 behind;   // It must wait behind a held frame.
+  __u32 awkward;  // Holding it could do harm, so it waits for no spell.
+  __u32 held;
+  __u32 unused;
 };
 
-template <typename Value>
-static CW_INLINE Value current(const Value& value) {
-  return *static_cast<const volatile Value*>(&value);
-}
-
-static CW_INLINE SlotGate* gate_of(const Match& match) {
-  return match.point != nullptr ? look_up<SlotGate>(&gates, match.point->slot) : nullptr;
-}
-
-static CW_INLINE Ticket* ticket_at(__u64 number) {
-  return look_up<Ticket>(&tickets, static_cast<__u32>(number % kMaxHeld));
-}
-
-// A process that is `max_delay` behind with any frame gets no new spell's packets.
-static CW_INLINE bool is_closed(const Passage& passage, const SlotGate& gate) {
-  return gate.gate.opens > passage.now && passage.now < passage.holds_until &&
-         passage.now - gate.max_delay <= passage.due;
-}
-
-// Packets wait behind held ones while the process is working through those, but not once it has stopped.
-static CW_INLINE bool has_queue(const Passage& passage, const SlotGate& gate) {
-  const __s64 alive = passage.due > passage.worked ? passage.due : passage.worked;
-  return current(gate.held) != 0 && passage.now - gate.max_delay <= alive &&
-         passage.now - gate.max_delay - kLongestBacklog <= passage.due;
-}
-
-// Linux refuses the description of a class.
-struct GateWords {
-  __u64 words[sizeof(SlotGate) / sizeof(__u64)];
+// A match, for a global function.
+struct Piece {
+  __u32 slot;
+  __u32 at;
+  __u32 size;
+  __u32 packets;
+  __u32 form;
+  __u32 fragment;
 };
-static_assert(sizeof(GateWords) == sizeof(SlotGate));
 
-// The kernel checks a global function once. Inlined, this and log_match() make the tagger too long for
-// Linux 6.18.
-extern "C" __attribute__((noinline)) int pass_gate(GateWords* words, __s64 now) {
-  auto* gate = reinterpret_cast<SlotGate*>(words);
+static CW_INLINE Piece piece_of(__sk_buff* frame, const Match& match) {
+  return {match.point != nullptr ? match.point->slot : kNoSlot,
+          match.at,
+          match.size,
+          wire_packets(frame, match),
+          match.form,
+          match.fragment};
+}
+
+extern "C" __attribute__((noinline)) int pass_gate(__u32 slot, __s64 now) {
+  SlotGate* gate = gate_at(slot);
   if (gate == nullptr) return 0;
   const cw::timing::Schedule schedule = current(gate->current) != 0 ? gate->schedules[1] : gate->schedules[0];
   const __s64 last = gate->gate.last;
@@ -98,237 +68,214 @@ extern "C" __attribute__((noinline)) int pass_gate(GateWords* words, __s64 now) 
   return 1;
 }
 
-static CW_INLINE void decide(Passage& passage, const Match& match) {
-  if (match.size != 0) passage.packets += wire_packets(passage.walk.frame, match);
-  SlotGate* gate = gate_of(match);
-  if (gate == nullptr) return;
-  if (passage.matched == 0) {
-    passage.time = call<__u64>(BPF_FUNC_ktime_get_ns);
-    passage.now = passage.time / 1000;
-    passage.matched = 1;
-  }
-  pass_gate(reinterpret_cast<GateWords*>(gate), passage.now);
-  if (is_closed(passage, *gate) || has_queue(passage, *gate)) passage.waits = 1;
+static CW_INLINE void count_work(SlotGate& gate, __u64 time, __u32 frames, __u32 bytes) {
+  const __u64 busy = gate.busy_until;
+  const __u64 work = (busy > time ? busy - time : 0) + frames * kWorkPerFrame + bytes / kBytesPerNanosecond;
+  gate.busy_until = time + (work < kWorkRemembered ? work : kWorkRemembered);
 }
 
-static CW_INLINE void make_wait(Passage& passage, Ticket& ticket) {
-  ticket.waits = 1;
-  if (ticket.leaves < passage.soonest) passage.soonest = ticket.leaves;
-  if (SlotGate* gate = look_up<SlotGate>(&gates, ticket.slot)) __sync_fetch_and_add(&gate->held, 1);
+// A process that is `max_delay` behind with any frame gets no new spell's packets.
+static CW_INLINE bool is_closed(const Passage& passage, const SlotGate& gate, const HoldState& state) {
+  return gate.gate.opens > passage.now && passage.now >= gate.rests_until &&
+         gate.busy_until <= passage.time + kLongestWork && current(state.process.awake) != 0 &&
+         passage.now < state.holds_until && passage.now - gate.max_delay <= state.due &&
+         state.out < kRoomForSpells;
 }
 
-static CW_INLINE void fill_ticket(Passage& passage, const Match& match, SlotGate* gate) {
-  __sk_buff* frame = passage.walk.frame;
-  Ticket* ticket = ticket_at(passage.first + passage.filled++);
-  if (ticket == nullptr) return;
-  const __s64 opens = gate != nullptr ? gate->gate.opens : 0;
-  ticket->came = passage.now;
-  ticket->leaves = opens > passage.now ? opens : passage.now;
-  ticket->slot = gate != nullptr ? match.point->slot : kNoSlot;
-  ticket->datagrams = match.form == Record::kDatagrams ? wire_packets(frame, match) : 0;
-  ticket->interface = frame->ifindex;
-  ticket->mark = frame->mark;
-  ticket->priority = frame->priority;
-  ticket->tc_index = frame->tc_index;
-  load(frame, TicketLabel::kAt, ticket->source);
-  ticket->sent = passage.walk.key.sent;
-  ticket->returned = ticket->refused = 0;
-  ticket->waits = 0;
-  if (passage.thins == 0 || (gate != nullptr && (is_closed(passage, *gate) || current(gate->held) != 0))) {
-    make_wait(passage, *ticket);
-  } else {
-    passage.passing += ticket->datagrams;
-  }
-}
-
-// What a record needs of a match and its passage.
-struct Entry {
-  __u64 time;
-  __u32 note;
-  __u32 at;
-  __u32 size;
-  __u8 form;
-  __u8 fragment;
-};
-
-extern "C" __attribute__((noinline)) int log_match(__sk_buff* frame, const PointValue* point,
-                                                   const Entry* entry) {
-  if (point == nullptr || entry == nullptr) return 0;
-  const Match match{point, static_cast<Record::Form>(entry->form), entry->at, entry->size,
-                    entry->fragment != 0};
-  const bool copied = copy(frame, match, [entry](__u64& time) {
-    time = entry->time;
-    return entry->note;
-  });
-  return copied ? 1 : 0;
-}
-
-static CW_INLINE void act(Passage& passage, const Match& match) {
-  if (match.size == 0) return;
-  SlotGate* gate = gate_of(match);
-  if (passage.held != 0) {
-    fill_ticket(passage, match, gate);
-  } else if (gate != nullptr && current(gate->held) != 0) {
-    gate->overtaken = passage.now;
-  }
-  if (match.point == nullptr) return;
-  const Entry entry{passage.time,
-                    passage.held != 0 ? note_of(passage.first) : 0,
-                    match.at,
-                    match.size,
-                    static_cast<__u8>(match.form),
-                    static_cast<__u8>(match.fragment)};
-  log_match(passage.walk.frame, match.point, &entry);
-}
-
-// The kernel wants a name for each parameter.
-static long decide_datagram([[maybe_unused]] __u32 index, Passage* passage) {
-  decide(*passage, next_match(passage->walk));
-  return has_ended(passage->walk) ? 1 : 0;
-}
-
-static long act_on_datagram([[maybe_unused]] __u32 index, Passage* passage) {
-  act(*passage, next_match(passage->walk));
-  return has_ended(passage->walk) ? 1 : 0;
-}
-
-static long wait_after_all(__u32 index, Passage* passage) {
-  Ticket* ticket = ticket_at(passage->first + index);
-  if (ticket != nullptr && ticket->waits == 0) make_wait(*passage, *ticket);
-  return 0;
-}
-
-// The walk's `next` is where the ticket's datagrams are, and its `stretch` where those that stay now end.
-static long keep_if_passing(__u32 index, Passage* passage) {
-  const Ticket* ticket = ticket_at(passage->first + index);
-  if (ticket == nullptr) return 1;
-  Walk& walk = passage->walk;
-  const __u32 size =
-      index + 1 == passage->filled ? walk.frame->len - walk.next : ticket->datagrams * walk.step;
-  if (ticket->waits == 0) {
-    move_bytes({walk.frame, walk.stretch, walk.next, size});
-    walk.stretch += size;
-  }
-  walk.next += size;
-  return 0;
-}
-
-// Leaves in the frame only what need not wait, or else has all of it wait. Returns whether it did the first.
-static CW_INLINE bool thin(Passage& passage, const Walk& start) {
-  if (passage.passing == 0) return false;
-  if (passage.passing < kFewestInTrain || !begin_thinning(start.frame)) {
-    call(BPF_FUNC_loop, passage.filled, wait_after_all, &passage, 0);
+// Packets wait behind held ones for as long as the process runs and there is room. Otherwise the held ones
+// are given up, and a packet waits only for one that has just left to be out of its reach.
+static CW_INLINE bool must_follow(const Passage& passage, SlotGate& gate, const HoldState& state) {
+  const __u64 held = current(gate.held);
+  if (held == 0) {
+    gate.overrun = 0;
     return false;
   }
-  passage.walk = start;
-  call(BPF_FUNC_loop, passage.filled, keep_if_passing, &passage, 0);
-  end_thinning(start.frame, start.next, passage.walk.stretch);
-  return true;
-}
-
-static CW_INLINE void take_tickets(Passage& passage, HoldState& state) {
-  if (__sync_fetch_and_add(&state.out, passage.packets) + passage.packets > kMaxHeld) {
-    __sync_fetch_and_sub(&state.out, passage.packets);
-    return;
+  if (held > kShortLine && state.out > kRoomForLongLines) {
+    gate.overrun = 1;
+    gate.rests_until = passage.now + kRest;
   }
-  passage.first = __sync_fetch_and_add(&state.next, passage.packets);
-  passage.held = 1;
+  const __s64 since = passage.now - gate.max_delay - kLongestStall;
+  const bool hangs = since > current(state.due) && since > current(state.worked);
+  if (!hangs && gate.overrun == 0 && current(state.process.awake) != 0) return true;
+  __sync_fetch_and_add(&gate.era, 1);
+  return !hangs && current(gate.fence) > current(state.fence);
 }
 
-// A copy goes to the device, so that the frame itself can pass if the device has gone with its process.
-static CW_INLINE int divert(Passage& passage, const Walk& start, HoldState& state) {
-  __sk_buff* frame = start.frame;
-  Ticket* ticket = ticket_at(passage.first);
-  if (ticket == nullptr) return TC_ACT_UNSPEC;
-  const TicketLabel label{.place = static_cast<__u16>(passage.first % kMaxHeld)};
-  const bool diverted =
-      store(frame, TicketLabel::kAt, label) && call(BPF_FUNC_clone_redirect, frame, state.device, 0) == 0;
-  const bool passes = !diverted || thin(passage, start);
-  if (passes) store(frame, TicketLabel::kAt, ticket->source);
-  if (passage.soonest == kNever) passage.soonest = passage.now;
-
-  ticket->taken = passage.packets;
-  ticket->filled = passage.filled;
-  ticket->diverted = diverted;
-  __atomic_exchange_n(&ticket->issued, passage.first + 1, __ATOMIC_SEQ_CST);
-  if (passage.soonest < current(state.due)) {
-    state.due = passage.soonest;
-    call(BPF_FUNC_ringbuf_output, &bell, &label, sizeof label, BPF_RB_FORCE_WAKEUP);
+extern "C" __attribute__((noinline)) int decide(__sk_buff* frame, Passage* passage, const Piece* piece) {
+  if (passage == nullptr || piece == nullptr) return 0;
+  SlotGate* gate = gate_at(piece->slot);
+  const HoldState* state = hold_state();
+  if (gate == nullptr || state == nullptr) return 0;
+  passage->packets += piece->packets;
+  if (piece->slot == kNoSlot) {
+    passage->awkward = 1;
+    if (current(gate->held) == 0) return 0;
   }
-  return passes ? TC_ACT_UNSPEC : TC_ACT_STOLEN;
-}
-
-// The last place at which a frame that has been overtaken can be stopped.
-static CW_INLINE int take_back(__sk_buff* frame) {
-  Ticket* ticket = ticket_at(frame->tc_index);
-  if (ticket == nullptr) return TC_ACT_UNSPEC;
-  frame->mark = ticket->mark;
-  frame->priority = ticket->priority;
-  frame->tc_index = ticket->tc_index;
-  const SlotGate* gate = look_up<SlotGate>(&gates, ticket->slot);
-  const bool overtaken = gate != nullptr && gate->overtaken >= ticket->came;
-  if (overtaken) __sync_fetch_and_add(&ticket->refused, 1);
-  __sync_fetch_and_add(&ticket->returned, 1);
-  return overtaken ? TC_ACT_SHOT : TC_ACT_UNSPEC;
+  if (passage->time == 0) {
+    passage->time = call<__u64>(BPF_FUNC_ktime_get_ns);
+    passage->now = passage->time / 1000;
+  }
+  pass_gate(piece->slot, passage->now);
+  const __u32 merging = piece->form == Record::kDatagrams ? __u32{Record::kMergedUdp} : merging_of(frame);
+  count_work(*gate, passage->time, merging != 0 && (merging & ~state->uncut) == 0 ? 1 : piece->packets,
+             piece->size);
+  if (must_follow(*passage, *gate, *state)) passage->behind = 1;
+  if (is_closed(*passage, *gate, *state)) passage->closed = 1;
+  return 1;
 }
 
 // Once for each time that the process is late.
 static CW_INLINE void wake_standby_if_late(const Passage& passage, HoldState& state) {
   const __s64 since = passage.now - kLateForAlarm;
-  if (since <= passage.due || since <= passage.worked || state.alarmed == passage.due) return;
-  state.alarmed = passage.due;
+  const __s64 due = current(state.due);
+  if (since <= due || since <= state.worked || state.alarmed == due) return;
+  state.alarmed = due;
   call(BPF_FUNC_ringbuf_output, &alarm, &since, sizeof since, BPF_RB_FORCE_WAKEUP);
 }
 
+static CW_INLINE void take_tickets(Passage& passage, HoldState& state, __u32 bytes) {
+  if (bytes / kBytesPerTicket > passage.packets) passage.packets = bytes / kBytesPerTicket;
+  const __u64 count = passage.packets;
+  if (__sync_fetch_and_add(&state.out, count) + count > (count > kShortLine ? kRoomForLongLines : kRoom)) {
+    __sync_fetch_and_sub(&state.out, count);
+    return;
+  }
+  passage.first = __sync_fetch_and_add(&state.next, count);
+  passage.held = 1;
+}
+
+// Between the passes. Returns 0 if the frame concerns no gate.
+extern "C" __attribute__((noinline)) int prepare(__sk_buff* frame, Passage* passage) {
+  HoldState* state = hold_state();
+  if (passage == nullptr || state == nullptr || passage->time == 0) return 0;
+  wake_standby_if_late(*passage, *state);
+  if (frame->len > kLongestFrame) passage->awkward = 1;
+  if (passage->behind == 0 && (passage->closed == 0 || passage->awkward != 0)) return 1;
+  if (has_tunnel_key(frame)) {
+    passage->behind = 0;  // No frame of its connection is ever held, so it overtakes none.
+  } else {
+    take_tickets(*passage, *state, frame->len);
+  }
+  return 1;
+}
+
+extern "C" __attribute__((noinline)) int act(Passage* passage, const Piece* piece) {
+  if (passage == nullptr || piece == nullptr) return 0;
+  SlotGate* gate = gate_at(piece->slot);
+  if (gate == nullptr) return 0;
+  if (passage->awkward != 0) gate->rests_until = passage->now + kRest;
+  if (passage->held == 0) {
+    if (passage->behind != 0) __sync_fetch_and_add(&gate->era, 1);
+    return 0;
+  }
+  Ticket* ticket = ticket_at(passage->first + passage->filled++);
+  if (ticket == nullptr) return 0;
+  const __s64 opens = gate->gate.opens;
+  ticket->came = passage->now;
+  ticket->leaves = opens > passage->now ? opens : passage->now;
+  ticket->era = current(gate->era);
+  ticket->slot = piece->slot;
+  ticket->packets = piece->packets;
+  if (ticket->leaves < passage->soonest) passage->soonest = ticket->leaves;
+  __sync_fetch_and_add(&gate->held, piece->packets);
+  return 1;
+}
+
+extern "C" __attribute__((noinline)) int log_piece(__sk_buff* frame, const PointValue* point,
+                                                   const Passage* passage, const Piece* piece) {
+  if (point == nullptr || passage == nullptr || piece == nullptr) return 0;
+  const Match match{point, static_cast<Record::Form>(piece->form), piece->at, piece->size,
+                    piece->fragment != 0};
+  const bool copied = copy(frame, match, [passage](__u64& time) {
+    time = passage->time;
+    return passage->held != 0 ? note_of(passage->first) : 0;
+  });
+  return copied ? 1 : 0;
+}
+
+static long overtake(__u32 index, const __u64* first) {
+  const Ticket* ticket = ticket_at(*first + index);
+  if (SlotGate* gate = ticket != nullptr ? gate_at(ticket->slot) : nullptr)
+    __sync_fetch_and_add(&gate->era, 1);
+  return 0;
+}
+
+// A copy goes to the device, so that the frame itself can pass if the device has gone with its process.
+extern "C" __attribute__((noinline)) int divert(__sk_buff* frame, const Passage* passage) {
+  HoldState* state = hold_state();
+  if (passage == nullptr || state == nullptr || passage->held == 0) return TC_ACT_UNSPEC;
+  const __u64 first = passage->first;
+  Ticket* ticket = ticket_at(first);
+  if (ticket == nullptr) return TC_ACT_UNSPEC;
+  const TicketLabel label{.place = static_cast<__u32>(first % kMaxHeld)};
+  const bool labelled =
+      note_origin(frame, passage->sent != 0, ticket->origin) && store(frame, TicketLabel::kAt, label);
+  const bool diverted = labelled && call(BPF_FUNC_clone_redirect, frame, state->device, 0) == 0;
+  if (diverted) {
+    note_hash(frame, ticket->origin);
+  } else {
+    if (labelled) store(frame, TicketLabel::kAt, ticket->origin.source);
+    call(BPF_FUNC_loop, passage->filled, overtake, &first, 0);
+  }
+
+  ticket->taken = passage->packets;
+  ticket->filled = passage->filled;
+  ticket->diverted = diverted;
+  __atomic_exchange_n(&ticket->issued, first + 1, __ATOMIC_SEQ_CST);
+  if (passage->soonest < current(state->due)) {
+    state->due = passage->soonest;
+    call(BPF_FUNC_ringbuf_output, &bell, &label, sizeof label, BPF_RB_FORCE_WAKEUP);
+  }
+  return diverted ? TC_ACT_STOLEN : TC_ACT_UNSPEC;
+}
+
+struct Tour {
+  Walk walk;
+  Passage passage;
+};
+
+static CW_INLINE void decide_on(Tour& tour, const Match& match) {
+  if (match.size == 0) return;
+  const Piece piece = piece_of(tour.walk.frame, match);
+  decide(tour.walk.frame, &tour.passage, &piece);
+}
+
+static CW_INLINE void act_on(Tour& tour, const Match& match) {
+  if (match.size == 0) return;
+  const Piece piece = piece_of(tour.walk.frame, match);
+  act(&tour.passage, &piece);
+  if (match.point != nullptr) log_piece(tour.walk.frame, match.point, &tour.passage, &piece);
+}
+
+// The kernel wants a name for each parameter.
+static long decide_on_datagram([[maybe_unused]] __u32 index, Tour* tour) {
+  decide_on(*tour, next_match(tour->walk));
+  return has_ended(tour->walk) ? 1 : 0;
+}
+
+static long act_on_datagram([[maybe_unused]] __u32 index, Tour* tour) {
+  act_on(*tour, next_match(tour->walk));
+  return has_ended(tour->walk) ? 1 : 0;
+}
+
 static CW_INLINE int tag(__sk_buff* frame, bool sent) {
-  HoldState* state = look_up<HoldState>(&hold, __u32{0});
-  if (state == nullptr) return TC_ACT_UNSPEC;
-  if (frame->mark == state->mark) return take_back(frame);
+  if (const int verdict = take_back(frame); verdict != kNotReturning) return verdict;
 
-  Passage passage{.walk = {}, .due = state->due, .worked = state->worked, .holds_until = state->holds_until};
-  const Match whole = begin_walk(frame, sent, passage.walk);
-  const Walk start = passage.walk;
-  // Linux follows a loop until its state repeats, which is soonest if it does not know how the counts begin.
-  const __u32 zero = current(frame->len) - current(frame->len);  // NOLINT(misc-redundant-expression)
-  passage.packets = passage.matched = passage.waits = passage.passing = passage.filled = zero;
-  passage.held = passage.thins = zero;
-  passage.time = passage.now = passage.first =
-      current(state->mark) - static_cast<__u64>(current(state->mark));
-  decide(passage, whole);
-  if (start.step != 0) call(BPF_FUNC_loop, kMostInTrain, decide_datagram, &passage, 0);
-  if (passage.matched == 0) return TC_ACT_UNSPEC;
-
-  wake_standby_if_late(passage, *state);
-  if (passage.waits != 0) take_tickets(passage, *state);
-  if (passage.held != 0 && may_thin(frame, start)) passage.thins = 1;
-  passage.walk = start;
-  act(passage, whole);
-  if (start.step != 0) call(BPF_FUNC_loop, kMostInTrain, act_on_datagram, &passage, 0);
-  return passage.held != 0 ? divert(passage, start, *state) : TC_ACT_UNSPEC;
+  Tour tour{};
+  Passage& passage = tour.passage;
+  passage.soonest = kNever;
+  passage.sent = sent;
+  const Match whole = begin_walk(frame, sent, tour.walk);
+  const Walk start = tour.walk;
+  decide_on(tour, whole);
+  if (start.step != 0) call(BPF_FUNC_loop, kMostInTrain, decide_on_datagram, &tour, 0);
+  if (prepare(frame, &passage) == 0) return TC_ACT_UNSPEC;
+  tour.walk = start;
+  act_on(tour, whole);
+  if (start.step != 0) call(BPF_FUNC_loop, kMostInTrain, act_on_datagram, &tour, 0);
+  return divert(frame, &passage);
 }
 
 extern "C" CW_SECTION("tc") int on_rx(__sk_buff* frame) { return tag(frame, false); }
 extern "C" CW_SECTION("tc") int on_tx(__sk_buff* frame) { return tag(frame, true); }
-
-// A fence goes once through the CPU's backlog, and ends here.
-static CW_INLINE int pass_fence(__sk_buff* frame, HoldState& state) {
-  if (frame->mark == state.mark) {
-    __sync_fetch_and_add(&state.fences, 1);
-    return TC_ACT_SHOT;
-  }
-  frame->mark = state.mark;
-  return call(BPF_FUNC_redirect, state.device, BPF_F_INGRESS);
-}
-
-// On the hold device: sends what the process writes there to where it was taken from.
-extern "C" CW_SECTION("tc") int on_release(__sk_buff* frame) {
-  HoldState* state = look_up<HoldState>(&hold, __u32{0});
-  TicketLabel label;
-  if (state == nullptr || !load(frame, TicketLabel::kAt, label)) return TC_ACT_SHOT;
-  if (label.place == TicketLabel::kFence) return pass_fence(frame, *state);
-  const Ticket* ticket = ticket_at(label.place);
-  if (ticket == nullptr || !store(frame, TicketLabel::kAt, ticket->source)) return TC_ACT_SHOT;
-  frame->mark = state->mark;
-  frame->tc_index = label.place;
-  return call(BPF_FUNC_redirect, ticket->interface, ticket->sent != 0 ? 0 : BPF_F_INGRESS);
-}
+extern "C" CW_SECTION("tc") int on_release(__sk_buff* frame) { return release(frame); }

@@ -49,6 +49,12 @@ struct Record {
     kUnfinished = 1,  // A checksum is left to a network card.
     kChecked = 2,     // A card has found the outermost transport checksum right.
     kForHost = 4,     // If it was received, it had the Ethernet address of the interface.
+
+    // How the kernel would cut a merged frame. It has none of these if that is in some other way, such as
+    // into IP fragments, or if it has a second VLAN tag.
+    kMergedTcp = 8,
+    kMergedUdp = 16,       // Into datagrams.
+    kMergedInTunnel = 32,  // With one of those two: what is cut is the packet inside a tunnel.
   };
 
   __u64 time;  // CLOCK_MONOTONIC, read after the record had its place in the ring.

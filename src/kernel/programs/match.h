@@ -1,7 +1,6 @@
 #pragma once
 
-#include "helpers.h"
-#include "layout.h"
+#include "offloads.h"
 
 // Finds whose packets a frame has.
 
@@ -113,17 +112,11 @@ CW_INLINE __u32 vni_at(__sk_buff* frame, __u32 at) {
   return __builtin_bswap32(header[1]) >> 8;
 }
 
-// Whether the IP packet in the datagram at `at` reaches to the frame's end, as a merged one does.
-CW_INLINE bool is_one_packet(__sk_buff* frame, __u32 at) {
-  __be16 start[4];
-  at += kVxlanSize + kEthernetSize;
-  for (int tags = 0; tags <= 2 && load(frame, at - 2, start); ++tags, at += 4) {
-    const __u16 type = __builtin_bswap16(start[0]);
-    if (type == 0x0800) return at + __builtin_bswap16(start[2]) == frame->len;
-    if (type == 0x86dd) return at + 40 + __builtin_bswap16(start[3]) == frame->len;
-    if (!is_tag(type)) break;
-  }
-  return false;
+// A sender may write any lengths, so only the kernel's account counts. It gives none behind a second VLAN
+// tag. Such a frame is taken for a train, in which no datagram can hide.
+CW_INLINE bool is_train(__sk_buff* frame) {
+  if (frame->gso_size == 0) return false;
+  return is_tag(__builtin_bswap16(frame->protocol)) || merging_of(frame) == Record::kMergedUdp;
 }
 
 // Returns the frame's match, unless it is a train. That sets `walk.step`, and needs next_match().
@@ -139,7 +132,7 @@ CW_INLINE Match begin_walk(__sk_buff* frame, bool sent, Walk& walk) {
   walk.key.port = __builtin_bswap16(port);
   walk.stretch = walk.next = udp + 8;
   walk.key.vni = vni_at(frame, walk.next);
-  if (frame->gso_size != 0 && !is_one_packet(frame, walk.next)) {
+  if (is_train(frame)) {
     walk.step = frame->gso_size;
     return {};
   }

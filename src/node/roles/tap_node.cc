@@ -36,7 +36,7 @@ TapNode::TapNode(GatedRuntime& runtime, std::unique_ptr<TapServer> server, Membe
 
 Status TapNode::health() {
   const kernel::WatcherStats kernel = server_->stats().pump.kernel;
-  if (kernel.unwatched > 0) return Error{Code::kUnavailable, kernel.trouble};
+  if (!kernel.trouble.empty()) return Error{Code::kUnavailable, kernel.trouble};
   return check_contact(agent_, runtime_.now());
 }
 

@@ -1,0 +1,141 @@
+#pragma once
+
+#include "gate_maps.h"
+#include "offloads.h"
+
+// A held frame's way back: from the hold device to its own interface, with what the kernel kept beside it.
+
+// The numbers of the labels of frames on that way, by the frames' addresses. Filters that run before the
+// tagger's may overwrite anything that a program can write, but not where a frame is or whose it is.
+struct ReturningMap {
+  CW_MAP_NUMBER(type, BPF_MAP_TYPE_LRU_HASH);
+  CW_MAP_NUMBER(max_entries, 1 << 14);
+  CW_MAP_NUMBER(key_size, sizeof(__sk_buff*));
+  CW_MAP_NUMBER(value_size, sizeof(__u64));
+};
+
+ReturningMap returning CW_SECTION(".maps");
+
+namespace cw::kernel {
+
+inline constexpr int kNotReturning = -2;
+
+// A frame goes through a CPU's backlog once for each virtual device on its way, and a fence this often.
+inline constexpr __u32 kFenceLaps = 8;
+
+// A tunnel device that takes its settings from each frame keeps them there, and nothing can give them back.
+CW_INLINE bool has_tunnel_key(__sk_buff* frame) {
+  __u8 key[__builtin_offsetof(bpf_tunnel_key, tunnel_label)];
+  return call<int>(BPF_FUNC_skb_get_tunnel_key, frame, key, sizeof key, 0) != -EINVAL;
+}
+
+// All but the hash.
+CW_INLINE bool note_origin(__sk_buff* frame, bool sent, Origin& origin) {
+  origin.interface = frame->ifindex;
+  origin.mark = frame->mark;
+  origin.priority = frame->priority;
+  origin.tc_index = frame->tc_index;
+  origin.queue = frame->queue_mapping;
+  origin.sent = sent;
+  origin.type = frame->pkt_type;
+  origin.checked = checksum_flags(frame) == Record::kChecked;
+  return load(frame, TicketLabel::kAt, origin.source);
+}
+
+// Routes, bonds and receive steering choose by a frame's hash, and by where it came from. That shows in
+// whether the kernel works it out anew, so this spoils the frame.
+CW_INLINE void note_hash(__sk_buff* frame, Origin& origin) {
+  const __u32 hash = origin.hash = frame->hash;
+  origin.hash_kind = Origin::kNoHash;
+  if (hash == 0 || call<__u32>(BPF_FUNC_get_hash_recalc, frame) != hash) return;
+  call(BPF_FUNC_set_hash_invalid, frame);
+  const bool same = call<__u32>(BPF_FUNC_get_hash_recalc, frame) == hash;
+  origin.hash_kind = same ? Origin::kWorkedOut : Origin::kGivenHash;
+}
+
+CW_INLINE void restore_marks(__sk_buff* frame, const Origin& origin) {
+  frame->mark = origin.mark;
+  frame->priority = origin.priority;
+  frame->tc_index = origin.tc_index;
+  call(BPF_FUNC_skb_change_type, frame, origin.type);
+}
+
+CW_INLINE int pass_fence(__sk_buff* frame, HoldState& state) {
+  if (++frame->tc_index <= kFenceLaps) return call(BPF_FUNC_redirect, frame->ifindex, BPF_F_INGRESS);
+  __u64 number = 0;
+  if (load(frame, TicketLabel::kAt + sizeof(TicketLabel) + 2, number) && number > state.fence)
+    __atomic_exchange_n(&state.fence, number, __ATOMIC_SEQ_CST);
+  return TC_ACT_SHOT;
+}
+
+// Sends what the process has written to the hold device to where it was taken from.
+CW_INLINE int release(__sk_buff* frame) {
+  HoldState* state = hold_state();
+  TicketLabel label;
+  if (state == nullptr || !load(frame, TicketLabel::kAt, label)) return TC_ACT_SHOT;
+  if (label.kind == TicketLabel::kFence) return pass_fence(frame, *state);
+  const Ticket* ticket = ticket_at(label.place);
+  if (ticket == nullptr) return TC_ACT_SHOT;
+
+  const Origin& origin = ticket->origin;
+  const __u64 number = ticket->number;
+  __sk_buff* const address = frame;
+  state->socket = call<__u64>(BPF_FUNC_get_socket_cookie, frame);
+  if (!store(frame, TicketLabel::kAt, origin.source) ||
+      call(BPF_FUNC_map_update_elem, &returning, &address, &number, BPF_ANY) != 0)
+    return TC_ACT_SHOT;
+  restore_marks(frame, origin);
+  frame->queue_mapping = origin.queue;
+  if (origin.checked != 0) call(BPF_FUNC_csum_level, frame, BPF_CSUM_LEVEL_INC);
+  call(BPF_FUNC_set_hash_invalid, frame);
+  if (origin.hash_kind == Origin::kWorkedOut) call(BPF_FUNC_get_hash_recalc, frame);
+  if (origin.hash_kind == Origin::kGivenHash) call(BPF_FUNC_set_hash, frame, origin.hash);
+  return call(BPF_FUNC_redirect, origin.interface, origin.sent != 0 ? 0 : BPF_F_INGRESS);
+}
+
+// Tells the ticket's gate that it is leaving, unless it has been overtaken. A packet that would overtake it
+// raises the era and then reads the fence, so one of the two sees the other.
+extern "C" __attribute__((noinline)) int may_leave(__u64 number, __u64 fence) {
+  const Ticket* ticket = ticket_at(number);
+  SlotGate* gate = ticket != nullptr ? gate_at(ticket->slot) : nullptr;
+  if (gate == nullptr || current(gate->era) != ticket->era) return 0;
+  if (fence > gate->fence) __atomic_exchange_n(&gate->fence, fence, __ATOMIC_SEQ_CST);
+  return current(gate->era) == ticket->era ? 1 : 0;
+}
+
+struct Leaving {
+  __u64 label;
+  __u64 fence;
+  __u64 parts;  // That have not been allowed to.
+};
+
+static long check_part(__u32 index, Leaving* leaving) {
+  leaving->parts -= may_leave(leaving->label + index, leaving->fence);
+  return 0;
+}
+
+// What becomes of a frame that is back at its interface, or kNotReturning. This is the last place at which
+// one that has been overtaken can be stopped.
+extern "C" __attribute__((noinline)) int take_back(__sk_buff* frame) {
+  const HoldState* state = hold_state();
+  if (state == nullptr || call<__u64>(BPF_FUNC_get_socket_cookie, frame) != state->socket)
+    return kNotReturning;
+  __sk_buff* const address = frame;
+  const __u64* entry = look_up<__u64>(&returning, address);
+  if (entry == nullptr) return kNotReturning;
+  const __u64 number = *entry;
+  call(BPF_FUNC_map_delete_elem, &returning, &address);
+  Ticket* label = ticket_at(number);
+  if (label == nullptr || label->number != number) return TC_ACT_SHOT;
+
+  const __u32 parts = current(label->parts);
+  Leaving leaving{number, label->fence, parts};
+  call(BPF_FUNC_loop, parts, check_part, &leaving, 0);
+  restore_marks(frame, label->origin);
+  const bool allowed = parts != 0 && leaving.parts == 0;
+  if (!allowed) __sync_fetch_and_add(&label->refused, 1);
+  __sync_fetch_and_add(&label->returned, 1);
+  return allowed ? TC_ACT_UNSPEC : TC_ACT_SHOT;
+}
+
+}  // namespace cw::kernel

@@ -1,0 +1,255 @@
+#include <gtest/gtest-spi.h>
+#include <linux/filter.h>
+#include <linux/pkt_cls.h>
+
+#include "tests/kernel/gates_fixture.h"
+
+// A held frame comes back as it was, and a merged one is read as the kernel would cut it.
+namespace cw::kernel {
+namespace {
+
+constexpr size_t kTcpHeaders = kOuterUdpAt + packet::kTcpSize;
+
+class TunnelGatesTest : public GatesTest {
+ protected:
+  // The host's tunnel devices take the place of the socket. `vx1` is chain 1's.
+  void add_tunnels() {
+    socket.reset();
+    OwnNetwork::run(
+        "for vni in 1 2; do "
+        "ip link add name vx$vni mtu 1400 up type vxlan id $vni remote 192.0.2.9 dstport 4789 dev a "
+        "nolearning "
+        "|| exit; done");
+  }
+
+  // `c` sends on to `d` as a card without offloads would.
+  static void add_cable() {
+    OwnNetwork::run(
+        "ip link add name c up type veth peer name d && ip link set dev d up && ethtool -K c tx off "
+        ">/dev/null");
+  }
+
+  // The datagrams on the wire have right headers.
+  void expect_on(Wire& wire) {
+    wait_until([&] {
+      while (const std::optional<Packet> frame = wire.next()) {
+        Packet mended = *frame;
+        const packet::Parsed outer = packet::parse(mended);
+        if (outer.connection.proto != packet::kUdp) continue;
+        packet::write_checksums(outer, &mended[packet::kEthernetSize]);
+        EXPECT_TRUE(mended == *frame) << "a checksum is wrong";
+        EXPECT_EQ(packet::kEthernetSize + outer.body.size(), frame->size());
+        note(outer.body.subspan(outer.payload));
+        if (outer.connection.family == 4)
+          ids[packet::load<uint32_t>(&frame->back() - 3)] = packet::load_be16(&outer.body[4]);
+      }
+      return read_at.size() == sent;
+    });
+    EXPECT_EQ(delivered, offered);
+  }
+
+  void send_mixed_trains(Wire& wire) {
+    const uint32_t first = sent;
+    ids.clear();
+    send_slowly(10, {2, 1, 1, 2, 2, 1});
+    send_slowly(10, {1, 2, 2, 2, 2, 2});
+    expect_on(wire);
+    for (const auto& [number, id] : ids) {
+      const uint32_t index = (number - first) % 6;
+      EXPECT_EQ(static_cast<uint16_t>(id - index), ids[number - index]) << number;
+    }
+  }
+
+  // As a guest does that leaves the IP length to its card. Where a train would have its datagrams, the
+  // payload looks like those of VNI 2.
+  static void send_merged_from_guest() {
+    constexpr uint16_t kEach = 1000;
+    Packet frame = stream_frame(0, 3 * kEach, 0);
+    for (const size_t index : {1, 2})
+      std::ranges::copy(in_vxlan(numbered_frame(1), 2), &frame[index * kEach - packet::kVxlanSize]);
+    lab::leave_checksum_to_offload(frame);
+    packet::store_be16(&frame[packet::kEthernetSize + 2], 0);
+    const std::array<uint16_t, 5> offloads{0x0101, kTcpHeaders, kEach, kOuterUdpAt, 16};
+    frame.insert(frame.begin(), sizeof offloads, 0);
+    packet::store(frame.data(), offloads);
+
+    const io::Descriptor raw(::socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0));
+    const sockaddr_ll to{AF_PACKET, htons(ETH_P_IP), static_cast<int>(if_nametoindex("vx1"))};
+    const int on = 1;
+    setsockopt(raw.get(), SOL_PACKET, PACKET_VNET_HDR, &on, sizeof on);
+    ASSERT_EQ(
+        sendto(raw.get(), frame.data(), frame.size(), 0, reinterpret_cast<const sockaddr*>(&to), sizeof to),
+        frame.size());
+    std::this_thread::sleep_for(std::chrono::microseconds(200));
+  }
+
+  void send_train(const Packet& datagrams, int each) const {
+    setsockopt(sender.get(), SOL_UDP, UDP_SEGMENT, &each, sizeof each);
+    ASSERT_EQ(::send(sender.get(), datagrams.data(), datagrams.size(), 0), datagrams.size());
+  }
+
+  // Appends what the wire's TCP frames carry.
+  static size_t read_stream(Wire& wire, Packet& stream) {
+    while (const std::optional<Packet> frame = wire.next())
+      stream.insert(stream.end(), frame->begin() + std::min(kTcpHeaders, frame->size()), frame->end());
+    return stream.size();
+  }
+
+  std::map<uint32_t, uint16_t> ids;  // By number.
+};
+
+INSTANTIATE_TEST_SUITE_P(Points, TunnelGatesTest, testing::Values("b:rx:4789", "a:tx:4789"));
+
+TEST_P(TunnelGatesTest, ThePartsOfATrainAreRoutedToAWireAsTheWholeWouldBe) {
+  add_cable();
+  OwnNetwork::run(
+      "sysctl -qw net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1 net.ipv6.conf.a.disable_ipv6=0 "
+      "net.ipv6.conf.b.disable_ipv6=0 net.ipv6.conf.c.disable_ipv6=0 && "
+      "ip address add 2001:db8::8/64 dev a nodad && "
+      "for far in 198.51.100.9 2001:db8:1::9; do ip route add $far dev c metric 1 && "
+      "ip route add $far dev a metric 2 && ip neighbour add $far lladdr 02:00:00:00:00:09 dev a && "
+      "ip neighbour add $far lladdr 02:00:00:00:00:07 dev c || exit; done");
+  Wire wire("d");
+  start(kPatient, {{1, kShut}, {2, {}}});
+  for (const char* far : {"198.51.100.9:4789", "[2001:db8:1::9]:4789"}) {
+    send_to(far);
+    send_mixed_trains(wire);
+  }
+}
+
+TEST_P(TunnelGatesTest, ThePartsOfATrainCanBeRedirectedPastIp) {
+  add_cable();
+  OwnNetwork::run(
+      "tc qdisc add dev b clsact && "
+      "tc filter add dev b ingress priority 10 u32 match u32 0 0 action mirred egress redirect dev c");
+  Wire wire("d");
+  start(kPatient, {{1, kShut}, {2, {}}});
+  send_mixed_trains(wire);
+}
+
+TEST_P(TunnelGatesTest, AGuestsPayloadNeverReachesAnotherNetwork) {
+  add_tunnels();
+  Wire own("vx1");
+  Wire neighbours("vx2");
+  start(kPatient, {{1, kShut}});
+  for (int i = 0; i < 20; ++i) send_merged_from_guest();
+  Packet stream;
+  bool crossed = false;
+  wait_until(
+      [&] { return (crossed = neighbours.next().has_value()) || read_stream(own, stream) >= 20 * 3000; });
+  EXPECT_FALSE(crossed);
+  EXPECT_EQ(stream.size(), 20 * 3000);
+  EXPECT_GT(watcher->stats().holder.held, 0);
+}
+
+TEST_P(TunnelGatesTest, AGuestsPayloadIsNotLoggedAsAnotherChainsPackets) {
+  add_tunnels();
+  Wire own("vx1");
+  start(kPatient, {{2, {}}});
+  send_merged_from_guest();
+  wait_until([&] { return own.next().has_value(); });
+  wait_until([&] { return watcher->drain(sink); });
+  EXPECT_EQ(sink.story, "");
+}
+
+TEST_P(TunnelGatesTest, ALengthInATrainsFirstDatagramHidesNoOther) {
+  start(kPatient, {{1, {}}});
+  Packet train = datagram(9, 0);
+  packet::store_be16(&train[packet::kVxlanSize + packet::kEthernetSize + 2],
+                     3 * kDatagramSize - packet::kVxlanSize - packet::kEthernetSize);
+  const std::vector<Packet> hidden{datagram(1, 1), datagram(1, 2)};
+  for (const Packet& one : hidden) train.insert(train.end(), one.begin(), one.end());
+  send_train(train, kDatagramSize);
+  ASSERT_NE(io::wait_readable(std::array{socket->fd()}, io::monotonic_now() + 60 * kSecond), 0);
+  while (!watcher->drain(sink)) {
+  }
+  EXPECT_EQ(sink.got[0], hidden);
+}
+
+// `a` cuts each train, and `b` merges the TCP segments in it.
+TEST_P(TunnelGatesTest, AFrameThatGroHasMergedComesBack) {
+  constexpr size_t kEach = 1000;
+  add_tunnels();
+  OwnNetwork::run("ethtool -K a tso off tx-udp-segmentation off >/dev/null && ethtool -K b gro on");
+  Wire own("vx1");
+  start(kPatient, {{1, kShut}});
+  Packet wanted;
+  for (int i = 0; i < 20; ++i) {
+    Packet train;
+    for (int segment = 0; segment < 10; ++segment) {
+      const Packet frame = stream_frame(wanted.size(), kEach, wanted.size() / kEach);
+      wanted.insert(wanted.end(), frame.end() - kEach, frame.end());
+      std::ranges::copy(in_vxlan(frame, 1), std::back_inserter(train));
+    }
+    send_train(train, train.size() / 10);
+    std::this_thread::sleep_for(std::chrono::microseconds(200));
+  }
+  Packet stream;
+  wait_until([&] { return read_stream(own, stream) >= wanted.size() || watcher->stats().holder.lost > 0; });
+  EXPECT_TRUE(stream == wanted);
+  EXPECT_GT(watcher->stats().holder.held, 0);
+}
+
+// The socket's filter cuts each datagram to a length that shows the hash of its frame.
+TEST_P(GatesTest, AHeldFrameKeepsItsHash) {
+  std::array<sock_filter, 4> steps{
+      {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, static_cast<__u32>(SKF_AD_OFF + SKF_AD_RXHASH)),
+       BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, kDatagramSize - 1),
+       BPF_STMT(BPF_ALU | BPF_ADD | BPF_K, packet::kUdpSize + 1), BPF_STMT(BPF_RET | BPF_A, 0)}};
+  const sock_fprog filter{steps.size(), steps.data()};
+  ASSERT_EQ(setsockopt(socket->fd(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
+  const auto hash_shown = [&] {
+    const Packet one = datagram(1, 0);
+    EXPECT_EQ(::send(sender.get(), one.data(), one.size(), 0), one.size());
+    EXPECT_NE(io::wait_readable(std::array{socket->fd()}, io::monotonic_now() + 60 * kSecond), 0);
+    return recv(socket->fd(), nullptr, 0, MSG_TRUNC | MSG_DONTWAIT);
+  };
+  const ssize_t untapped = hash_shown();
+  start(kPatient, {{1, kShut}});
+  while (watcher->stats().holder.held < 3) ASSERT_EQ(hash_shown(), untapped);
+}
+
+TEST_P(GatesTest, AnEarlierFilterMayOverwriteAllThatItCan) {
+  start(kPatient, {{1, kShut}});
+  std::vector<bpf_insn> steps{{BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, 5}};
+  for (const int16_t field : {offsetof(__sk_buff, mark), offsetof(__sk_buff, priority),
+                              offsetof(__sk_buff, tc_index), offsetof(__sk_buff, cb)})
+    steps.push_back({BPF_STX | BPF_MEM | BPF_W, 1, 0, field, 0});
+  steps.push_back({BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, TC_ACT_UNSPEC});
+  steps.push_back({BPF_JMP | BPF_EXIT, 0, 0, 0, 0});
+  add_first_filter(point().interface.c_str(), point().direction, steps);
+  send_slowly(100);
+  wait_until([&] { return watcher->drain(sink) && sink.times.size() >= sent; });
+  ASSERT_EQ(sink.times.size(), sent);
+  expect_all_in_order();
+  EXPECT_GT(watcher->stats().holder.held, 0);
+}
+
+TEST_P(GatesTest, Open_K83_AnEarlierCaptureSeesAHeldFrameOnce) {
+  if (point().direction != Point::Direction::kRx) GTEST_SKIP() << "captures come after filters there";
+  Wire capture("b");
+  start(kPatient, {{1, kShut}});
+  send_slowly(20);
+  expect_all_in_order();
+  uint32_t seen = 0;
+  while (capture.next()) ++seen;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seen, sent), "");
+}
+
+class KeyedTunnelGatesTest : public GatesTest {};
+INSTANTIATE_TEST_SUITE_P(Points, KeyedTunnelGatesTest, testing::Values("keyed:rx"));
+
+TEST_P(KeyedTunnelGatesTest, AFrameWithATunnelsKeyIsNotHeld) {
+  socket.reset();
+  OwnNetwork::run("ip link add name keyed up type vxlan external dstport 4789");
+  start(kPatient, {{1, kShut}});
+  for (uint32_t number = 0; number < 20; ++number) {
+    const Packet one = datagram(1, number);
+    ASSERT_EQ(::send(sender.get(), one.data(), one.size(), 0), one.size());
+  }
+  wait_until([&] { return watcher->drain(sink) && sink.times.size() == 20; });
+  EXPECT_EQ(watcher->stats().holder.held, 0);
+}
+
+}  // namespace
+}  // namespace cw::kernel
