@@ -140,7 +140,9 @@ size_t TapPump::receive(Port& port) {
   if (role_ == tap::Role::kTagger || port.side == Side::kOut) {
     unmerger_.cut(arrivals_);
   } else if (sockets_.size() > 1) {
-    unmerger_.note(arrivals_);
+    for (const tap::Arrival& arrival : arrivals_) {
+      if (tap_->owner_of(arrival.datagram)) unmerger_.note(arrival);
+    }
   }
   if (role_ == tap::Role::kTagger) {
     port.oldest = clocks.monotonic;  // Until send_dated() says otherwise.

@@ -1,6 +1,8 @@
 #pragma once
 
-#include <boost/circular_buffer.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <set>
 #include <vector>
 
 #include "tap/cutter.h"
@@ -10,24 +12,57 @@ namespace cw::node {
 // With its default offloads, a kernel VXLAN device on a virtual link sends many TCP segments as one frame,
 // for a network card to cut. A socket gets that frame whole, and is not told the segments' size. This cuts it
 // as the card would. It touches only frames whose checksum was left to the card too.
+//
+// What a function has merged is cut into the TCP segments or UDP datagrams that went in. Each of those
+// answers for one piece, so no frame can be made into more packets than its chain has sent.
 class Unmerger {
  public:
-  // Remembers the TCP segments on their way to a function, so that what it merges is cut into the same ones
-  // again.
-  void note(std::span<const tap::Arrival> arrivals);
+  // Of each chain's packets.
+  static constexpr size_t kMostNoted = 16'384;
+  static constexpr Nanos kMemory = 4 * kSecond;
+
+  // Remembers a packet of a known chain on its way to a function.
+  void note(const tap::Arrival& arrival);
 
   // Replaces each merged frame by its segments, which last until the next call.
   void cut(std::vector<tap::Arrival>& arrivals);
 
  private:
-  struct Segment {
-    uint64_t numbers = 0;
-    size_t payload = 0;
+  struct Noted {
+    uint64_t mark = 0;  // What a NAT leaves as it is: TCP's numbers, or the start of UDP's data.
+    Nanos time = 0;
+    uint32_t size = 0;
+    uint16_t id = 0;
+    bool is_tcp = false;
   };
 
-  size_t segment_size(Bytes datagram) const;  // 0 if it is not merged.
+  using Entry =
+      std::tuple<bool, uint64_t, uint32_t, uint64_t>;  // As in Noted, with the size, and its number.
 
-  boost::circular_buffer<Segment> noted_{16384};
+  // Few frames are merged, so the index is brought up to date only for those.
+  struct Chain {
+    void forget_before(Nanos time);
+    void index_the_rest();
+    Entry entry_of(uint64_t number) const;
+    std::optional<Entry> newest(bool is_tcp, uint64_t mark, uint32_t size) const;
+
+    std::deque<Noted> noted;
+    uint64_t first = 0;
+    uint64_t indexed_end = 0;
+    std::set<Entry> index;
+  };
+
+  struct Cut {
+    size_t size = 0;  // 0 if it is not merged.
+    bool one_id = false;
+  };
+
+  Cut find_cut(const tap::Arrival& arrival);
+  static std::optional<Cut> as_noted(Chain& chain, const packet::Parsed& merged, bool may_be_sound);
+  static std::optional<Cut> take_parts(Chain& chain, const packet::Parsed& merged, uint32_t size);
+
+  boost::unordered_flat_map<uint32_t, std::unique_ptr<Chain>> chains_;  // By VNI.
+  Nanos swept_ = kLongAgo;
   std::vector<tap::Arrival> result_;
   tap::Cutter cutter_;
 };
