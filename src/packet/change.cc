@@ -1,6 +1,8 @@
 #include "packet/change.h"
 
 #include <algorithm>
+#include <bit>
+#include <boost/crc.hpp>
 
 #include "packet/checksum.h"
 
@@ -13,6 +15,10 @@ constexpr size_t kEchoIdAt = 4;
 constexpr size_t kIcmpChecksumAt = 2;
 constexpr size_t kUdpChecksumAt = 6;
 constexpr size_t kTcpChecksumAt = 16;
+constexpr size_t kTcpWindowAt = 14;
+constexpr size_t kSctpChecksumAt = 8;
+constexpr size_t kSctpSize = 12;
+constexpr size_t kFragmentIdSize = 4;
 
 bool is_icmp(const Connection& ends) { return ends.proto == (ends.family == 4 ? kIcmp : kIcmp6); }
 bool has_ports(const Connection& ends) { return ends.proto == kTcp || ends.proto == kUdp; }
@@ -61,8 +67,12 @@ bool quotes(const Shape& error, const Shape& packet) {
 
 }  // namespace
 
-Shape::Shape(const Parsed& packet) {
+Shape::Shape(const Parsed& packet) : fragment(packet.fragment), follows(fragment_of(packet).offset != 0) {
   ends = split(packet, false);
+  vlans = packet.connection.vlans;
+  // No tap can check a fragment's checksum, so it must stay as right or wrong as it was.
+  if (const std::optional<Ports> ports = fragment ? Ports::of(packet) : std::nullopt)
+    append(rest, std::bit_cast<std::array<uint8_t, 2>>(ports->other_sum));
   const Bytes segment = packet.body.subspan(packet.transport);
   if (packet.fragment || !is_error(ends, segment)) return;
   const Parsed quote = parse_body(data, packet.ether_type);
@@ -76,12 +86,14 @@ Connection Shape::split(const Parsed& packet, bool is_quote) {
   Connection found = packet.connection;
   found.vlans = {};
   const Bytes segment = packet.body.subspan(packet.transport);
-  const Fragment fragment = fragment_of(packet);
-  id = fragment.id;
-  zero_ip_fields(append(rest, packet.body.first(packet.transport)), found.family, is_quote);
+  const Fragment place = fragment_of(packet);
+  id = place.id;
+  const std::span<uint8_t> ip = append(rest, packet.body.first(packet.transport));
+  zero_ip_fields(ip, found.family, is_quote);
+  if (found.family == 6 && packet.fragment) zero(ip, ip.size() - kFragmentIdSize, kFragmentIdSize);
 
   size_t header_size = 0;
-  if (fragment.offset == 0 && has_ports(found) && segment.size() >= kUdpSize) {
+  if (place.offset == 0 && has_ports(found) && segment.size() >= kUdpSize) {
     found.src_port = load_be16(&segment[0]);
     found.dest_port = load_be16(&segment[2]);
     header_size = found.proto == kUdp || segment.size() < kTcpSize
@@ -89,7 +101,7 @@ Connection Shape::split(const Parsed& packet, bool is_quote) {
                       : std::clamp<size_t>(4 * (segment[12] >> 4), kTcpSize, segment.size());
     if (found.proto == kTcp) split_tcp(segment, header_size);
     if (found.proto == kUdp) append(rest, segment.subspan(kPortsSize, 2));
-  } else if (fragment.offset == 0 && is_icmp(found) && segment.size() >= kIcmpSize) {
+  } else if (place.offset == 0 && is_icmp(found) && segment.size() >= kIcmpSize) {
     header_size = kIcmpSize;
     const std::span<uint8_t> header = append(rest, segment.first(kIcmpSize));
     zero(header, kIcmpChecksumAt, 2);
@@ -97,6 +109,10 @@ Connection Shape::split(const Parsed& packet, bool is_quote) {
       found.src_port = found.dest_port = load_be16(&segment[kEchoIdAt]);
       zero(header, kEchoIdAt, 2);
     }
+  } else if (found.proto == kSctp && !packet.fragment &&
+             (is_quote ? segment.size() >= kSctpChecksumAt : segment.size() >= kSctpSize && !packet.cut)) {
+    header_size = std::min(kSctpSize, segment.size());
+    split_sctp(segment, is_quote);
   }
   data = segment.subspan(header_size);
   const size_t stated =
@@ -113,6 +129,8 @@ void Shape::split_tcp(Bytes segment, size_t header_size) {
   zero(header, kTcpChecksumAt, 2);
   if (header_size < kTcpSize) return;
   flags = std::exchange(header[kTcpFlagsAt], 0);
+  window = load_be16(&header[kTcpWindowAt]);
+  zero(header, kTcpWindowAt, 2);
   if ((flags & kTcpAck) != 0) {
     ack = load_be32(&segment[8]);
     zero(header, 8, 4);
@@ -122,6 +140,28 @@ void Shape::split_tcp(Bytes segment, size_t header_size) {
   options = segment.subspan(kTcpSize, header_size - kTcpSize);
 }
 
+// Its checksum covers the ports. What must not change is how far that is from the right one.
+void Shape::split_sctp(Bytes segment, bool is_quote) {
+  append(rest, segment.subspan(kPortsSize, kSctpChecksumAt - kPortsSize));
+  if (is_quote) return;
+  boost::crc_optimal<32, 0x1edc6f41, UINT32_MAX, UINT32_MAX, true, true> crc32c;
+  const std::array<uint8_t, kSctpSize - kSctpChecksumAt> zeros{};
+  for (const Bytes part : {segment.first(kSctpChecksumAt), Bytes(zeros), segment.subspan(kSctpSize)})
+    crc32c.process_bytes(part.data(), part.size());
+  const uint32_t error = crc32c.checksum() ^ load<uint32_t>(&segment[kSctpChecksumAt]);
+  append(rest, std::bit_cast<std::array<uint8_t, sizeof error>>(error));
+}
+
+Connection hosts_of(Connection connection) {
+  connection.src_port = connection.dest_port = 0;
+  return connection;
+}
+
+Connection with_vlans(Connection connection, Vlans vlans) {
+  connection.vlans = vlans;
+  return connection;
+}
+
 Connection reversed(Connection connection) {
   std::swap(connection.src, connection.dest);
   std::swap(connection.src_port, connection.dest_port);
@@ -129,46 +169,46 @@ Connection reversed(Connection connection) {
 }
 
 std::optional<Permissions> needed_for(const Shape& entered, const Shape& left) {
-  if (entered.size != left.size || entered.flags != left.flags || entered.rest != left.rest ||
-      entered.quoted.has_value() != left.quoted.has_value() || !std::ranges::equal(entered.data, left.data)) {
+  if (entered.size != left.size || entered.flags != left.flags || entered.window != left.window ||
+      entered.rest != left.rest || entered.quoted.has_value() != left.quoted.has_value() ||
+      !std::ranges::equal(entered.data, left.data)) {
     return std::nullopt;
   }
   const bool translated = entered.ends != left.ends || entered.quoted != left.quoted;
-  const bool normalized = entered.id != left.id || entered.seq != left.seq || entered.ack != left.ack ||
+  const bool normalized = entered.id != left.id || !entered.same_numbers(left) ||
                           !std::ranges::equal(entered.options, left.options);
   return (translated ? kNat : 0) | (normalized ? kNormalize : 0);
 }
 
-bool cut_alike(const Shape& entered, const Shape& left) {
-  constexpr uint8_t kOfOneSegment = kTcpPsh | kTcpFin | kTcpCwr;
-  return entered.rest == left.rest && ((entered.flags ^ left.flags) & ~kOfOneSegment) == 0 &&
-         (left.flags & (kTcpSyn | kTcpRst)) == 0 && entered.size == entered.data.size() &&
-         left.size == left.data.size();
+bool is_stream_data(const Shape& shape) {
+  return shape.ends.proto == kTcp && !shape.fragment && (shape.flags & (kTcpSyn | kTcpRst)) == 0 &&
+         shape.size != 0 && shape.size == shape.data.size();
 }
 
-std::optional<DatagramPart> DatagramPart::of(const Parsed& packet) {
-  const Connection& ends = packet.connection;
-  const size_t plain = ends.family == 4 ? kIpv4Size : kIpv6Size + (packet.fragment ? 8 : 0);
-  const Fragment fragment = fragment_of(packet);
-  if (packet.transport != plain || packet.cut || fragment.reserved) return std::nullopt;
-  const Bytes segment = packet.body.subspan(packet.transport);
-  DatagramPart part{.offset = fragment.offset,
-                    .last = !fragment.more,
-                    .label = ends.family == 6 ? load_be32(packet.body.data()) & 0xfffff : 0,
-                    .bytes = {segment.begin(), segment.end()}};
-  const size_t checksum = ends.proto == kTcp   ? kTcpChecksumAt
-                          : ends.proto == kUdp ? kUdpChecksumAt
-                                               : kIcmpChecksumAt;
-  if (part.offset != 0 || segment.size() < checksum + 2 || !(has_ports(ends) || is_echo(ends, segment)))
-    return part;
+bool cut_alike(const Shape& entered, const Shape& left) {
+  return entered.rest == left.rest && ((entered.flags ^ left.flags) & (kTcpAck | kTcpUrg)) == 0;
+}
 
-  const Bytes ports = has_ports(ends) ? segment.first(kPortsSize) : segment.subspan(kEchoIdAt, 2);
+uint32_t signals_of(const Shape& segment) {
+  constexpr uint8_t kOfOneSegment = kTcpPsh | kTcpFin | kTcpCwr;
+  return segment.window << 8 | (segment.flags & ~kOfOneSegment);
+}
+
+std::optional<Ports> Ports::of(const Parsed& packet) {
+  const Connection& ends = packet.connection;
+  const Bytes segment = packet.body.subspan(packet.transport);
+  if (fragment_of(packet).offset != 0 || !(has_ports(ends) || is_icmp(ends))) return std::nullopt;
+  Ports ports{.size = kPortsSize, .checksum_at = kTcpChecksumAt};
+  if (ends.proto == kUdp) ports.checksum_at = kUdpChecksumAt;
+  if (is_icmp(ends))
+    ports = {kEchoIdAt, static_cast<uint8_t>(is_echo(ends, segment) ? 2 : 0), kIcmpChecksumAt};
+  if (segment.size() < std::max<size_t>(ports.checksum_at + 2, kIcmpSize)) return std::nullopt;
+
   const uint64_t addresses = ends.proto == kIcmp ? 0 : sum_words(ends.src) + sum_words(ends.dest);
-  const uint16_t field = load<uint16_t>(&segment[checksum]);
+  const uint16_t field = load<uint16_t>(&segment[ports.checksum_at]);
   if (field != 0 || ends.proto != kUdp)
-    store(&part.bytes[checksum], fold(field + addresses + sum_words(ports)));
-  zero(part.bytes, ports.data() - segment.data(), ports.size());
-  return part;
+    ports.other_sum = fold(field + addresses + sum_words(segment.subspan(ports.at, ports.size)));
+  return ports;
 }
 
 // RFC 9293 says which numbers a reset has. No reset answers a reset, and no error an error.

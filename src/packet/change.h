@@ -2,7 +2,6 @@
 
 #include <boost/container/small_vector.hpp>
 #include <optional>
-#include <vector>
 
 #include "base/permissions.h"
 #include "packet/parser.h"
@@ -18,51 +17,74 @@ namespace cw::packet {
 inline constexpr uint8_t kTcpSyn = 0x02;
 inline constexpr uint8_t kTcpRst = 0x04;
 inline constexpr uint8_t kTcpAck = 0x10;
+inline constexpr uint8_t kTcpUrg = 0x20;
 
-// An IP packet, split into what some permission lets change and what none does. It points into the packet.
-struct Shape {
-  explicit Shape(const Parsed& packet);
-
+// What a function must change in one way for a whole connection, and what says where that begins.
+struct Header {
   // Without VLANs. A first fragment has its ports, and an ICMP echo has its id as both.
   Connection ends;
-  std::optional<Connection> quoted;  // By an ICMP error. The members below are then of the quoted packet.
+  Vlans vlans{};
 
   uint32_t id = 0;
   uint32_t seq = 0;
-  uint32_t ack = 0;  // 0 unless the flags say that it counts.
+  uint32_t ack = 0;   // 0 unless the flags say that it counts.
+  uint32_t size = 0;  // Of the data, as the IP header states it.
+  uint8_t flags = 0;
+
+  bool opens() const { return (flags & kTcpSyn) != 0; }
+  bool acks() const { return (flags & kTcpAck) != 0; }
+  bool same_numbers(const Header& other) const { return seq == other.seq && ack == other.ack; }
+};
+
+// An IP packet, split into what some permission lets change and what none does. It points into the packet.
+struct Shape : Header {
+  explicit Shape(const Parsed& packet);
+
+  // By an ICMP error. All members but `ends` and `vlans` are then of the quoted packet.
+  std::optional<Connection> quoted;
+
+  bool fragment = false;
+  bool follows = false;  // It is a fragment, and not the first.
+  uint16_t window = 0;
   Bytes options;
 
   // The headers with zeros for all other members, the checksums, and the fields that any hop may change.
   boost::container::small_vector<uint8_t, 64> rest;
-  uint8_t flags = 0;
-  uint32_t size = 0;  // Of the data, as the IP header states it.
   Bytes data;
 
  private:
   Connection split(const Parsed& packet, bool is_quote);
   void split_tcp(Bytes segment, size_t header_size);
+  void split_sctp(Bytes segment, bool is_quote);
 };
 
 Connection reversed(Connection connection);
+Connection hosts_of(Connection connection);
+Connection with_vlans(Connection connection, Vlans vlans);
 
 // What a function needs to turn one packet into the other. Nothing if no permission allows it.
 std::optional<Permissions> needed_for(const Shape& entered, const Shape& left);
 
-// Whether two TCP segments' headers differ only as cutting one stream in other places makes them.
+// Whether it is a TCP segment whose data may be cut or joined to others.
+bool is_stream_data(const Shape& shape);
+
+// Whether two such segments' headers agree in all that the parts of one joined segment must.
 bool cut_alike(const Shape& entered, const Shape& left);
 
-// An IP packet or fragment as a part of its datagram.
-struct DatagramPart {
-  // Nothing if it has IP options or extension headers, which not every fragment repeats.
-  static std::optional<DatagramPart> of(const Parsed& packet);
+// What else a segment tells its receiver, but for its acknowledgement. A joined one has that of one part.
+uint32_t signals_of(const Shape& segment);
 
-  uint32_t offset = 0;
-  bool last = false;
-  uint32_t label = 0;  // What else its fragments share.
+// The fields that translating a datagram changes after its IP header, by their places there.
+struct Ports {
+  // Nothing unless the packet holds them all.
+  static std::optional<Ports> of(const Parsed& packet);
 
-  // Translating the datagram leaves these as they are: the ports are zeros, and the checksum does not count
-  // them or the addresses.
-  std::vector<uint8_t> bytes;
+  uint8_t at = 0;
+  uint8_t size = 0;
+  uint8_t checksum_at = 0;
+  uint16_t other_sum = 0;  // The checksum, if it did not count the ports or the addresses.
+
+  bool operator==(const Ports&) const = default;
 };
 
 enum class Answer : uint8_t { kNone = 0, kToSender = 1, kToReceiver = 2 };

@@ -1,41 +1,32 @@
 #pragma once
 
-#include <boost/container/static_vector.hpp>
-#include <deque>
-#include <functional>
-#include <memory>
-#include <set>
-
+#include "packet/datagram_part.h"
+#include "packet/forgotten.h"
 #include "packet/tie.h"
-#include "packet/translations.h"
 
 namespace cw::packet {
 
 // The packets that are inside one function. It ties each packet that leaves to what entered, by the rules of
 // packet/change.h, for a live witness and for capture files alike.
 //
-// Each byte that entered can leave once. A packet that leaves as it entered needs no permission, whatever was
-// done to the others of its connection.
+// A tie needs the same connection, under its translation so far, and equal bytes wherever no permission
+// applies. Each byte that entered can leave once. A packet that leaves as it entered needs no permission,
+// whatever was done to the others of its connection.
+//
+// A packet is kUnknown only if no tie exists. If the state or the budget to tell is lacking, it is
+// kForgotten.
 class Interior {
  public:
   static constexpr Nanos kMemory = 4 * kSecond;  // Longer than a function may hold a packet.
 
-  // Of a packet that is forgotten, a short hash stays for so long.
-  static constexpr Nanos kTraceMemory = 30 * kSecond;
-  static constexpr size_t kMostTraces = 1 << 18;
-
-  struct Packet {
-    std::shared_ptr<void> owner;  // Of the bytes.
-    Parsed parsed;
-    Digest digest = 0;  // Of `parsed`.
-    Digested identity;  // The caller's name for it.
-    Nanos time = 0;
-    bool altered = false;  // A piece that stands for it had other bytes.
-  };
+  using Packet = Entered;
 
   struct Settings {
     Permissions allowed = 0;
     size_t most_bytes = SIZE_MAX;  // Past this, the oldest packets are forgotten.
+
+    // The function may hold packets that entered before this, and were not given to enter().
+    Nanos began = kLongAgo;
 
     // Cutting TCP in other places may be an offload's doing. If that is all, the caller ties the pieces.
     bool segments_free = false;
@@ -46,13 +37,18 @@ class Interior {
   // Its pointers last until the next call.
   struct Tie {
     TieKind kind = TieKind::kUnknown;
-    Permissions lacks = 0;                                     // With these, it would not be kUnknown.
-    boost::container::small_vector<const Packet*, 1> entered;  // Those that have now left whole.
+    Permissions lacks = 0;                                        // With these, it would not be kUnknown.
+    boost::container::small_vector<const Packet*, 1> entered;     // Those that have now left whole.
+    boost::container::small_vector<const Packet*, 1> unfinished;  // Those that it holds some other part of.
     const Digested* like = nullptr;  // Without any: a packet of the connection that it seems to be of.
     const Packet* rejected = nullptr;
+    bool surely_rejected = false;  // The answer fits no other.
+    uint32_t stands_for = 0;       // If kForgotten: how many that entered may seem lost in its place.
   };
 
-  explicit Interior(Settings settings) : settings_(std::move(settings)) {}
+  Interior(const Digester& digester, Settings settings);
+  Interior(const Interior&) = delete;
+  Interior& operator=(const Interior&) = delete;
 
   void enter(Packet packet);
 
@@ -63,79 +59,107 @@ class Interior {
   void forget(Nanos time);
 
  private:
-  using Range = std::pair<uint32_t, uint32_t>;
+  using By = HeldPackets::By;
+  using Way = Translations::Way;
 
-  struct Inside : Packet {
-    explicit Inside(Packet packet) : Packet(std::move(packet)), shape(parsed) {}
-
-    Shape shape;
-    uint64_t number = 0;
-    bool left = false;
-    uint8_t answers = 0;      // A bit for each Answer.
-    std::vector<Range> gone;  // The parts that have left in pieces.
-    std::optional<DatagramPart> part;
-    std::optional<std::pair<Connection, uint32_t>> leaves_as;  // Its datagram's hosts and id.
+  struct Leaving : Keyed {
+    const Parsed& parsed;
+    Digest digest;
+    Nanos time;
+    const Way* way;   // That leads to its connection. It lasts until something is learned.
+    uint64_t source;  // The hash of the connection that this says it entered as, or else of its own.
   };
 
-  // What is left of a packet that has been forgotten.
-  struct Trace {
-    uint64_t loose_key;
-    uint64_t tight_key;
-    Nanos time;
+  // The entered packet that a leaving one is most like.
+  struct Choice {
+    Held* packet = nullptr;
+    Permissions needs = 0;
+    Fit fit = Fit::kBreaks;
+    bool allowed = false;
+    bool own = false;  // Of the connection that the leaving one is known to come from.
+    int likeness = 0;
 
-    auto operator<=>(const Trace&) const = default;
+    // Another fits as well.
+    bool other_ends = false;
+    bool other_numbers = false;
   };
 
   // The bytes of one entered packet that a piece holds.
   struct Share {
-    Inside* packet;
-    Range range;
+    Held* packet;
+    uint32_t from;
+    uint32_t to;
     uint32_t size;  // Of all that packet's.
     bool differs;
   };
-  using Shares = boost::container::small_vector<Share, 2>;
-  using Candidates = boost::container::small_vector<Inside*, 16>;
 
-  uint64_t tight_key(const Shape& shape, uint64_t loose) const;
-  boost::container::static_vector<uint64_t, 3> keys_of(const Inside& packet) const;
-  bool is_inside(const Inside& packet) const;
-  Candidates find(uint64_t key);
-  Candidates around_next(size_t before, size_t after);
-  void unindex(const Inside& packet);
-  void let_out(Inside& packet);
+  // A leaving packet as parts of those that entered.
+  struct Recut {
+    boost::container::small_vector<Share, 2> shares;
+    std::optional<Header> entered;  // What its own header would have been, if it has ports.
+    Fit fit = Fit::kNew;
+    Permissions needs = 0;
+  };
 
-  std::optional<Tie> tie_whole(const Shape& left, Digest digest);
-  Tie take_whole(Inside& packet, const Shape& left, Permissions needs, bool learn);
-  std::optional<Tie> tie_answer(const Shape& left);
-  std::multiset<Trace>::iterator find_trace(const Shape& left, bool exact);
-  bool take_trace(const Shape& left, bool exact);
-  const Digested* find_like(const Shape& left, Nanos time);
+  // How the fragments of one datagram are leaving, until they all have.
+  struct Datagram {
+    uint64_t leaves_as = 0;
+    Nanos used = 0;
+    uint32_t gone = 0;
+    uint32_t size = 0;  // Once its last bytes have left.
+    bool has_first = false;
+  };
 
-  // These are in interior_pieces.cc.
-  // Unless `exact`, they go by the headers alone.
-  std::optional<Tie> tie_pieces(const Parsed& packet, const Shape& left, Nanos time, bool exact);
-  std::optional<Tie> tie_segment(const Shape& left, Nanos time, bool exact);
-  std::optional<Tie> tie_fragment(const Parsed& packet, const Shape& left, bool exact);
-  std::optional<Tie> tie_to_datagram(Inside& first, const Candidates& all, const DatagramPart& part,
-                                     const Shape& left, bool exact);
-  Tie take_shares(const Shares& shares, Permissions needs);
-  static uint64_t fragments_key(const Connection& ends) { return ends.family << 8 | ends.proto; }
+  // How many packets a search looks at in each direction, if what it misses only costs a name or a hint.
+  static constexpr size_t kGlance = 8;
 
+  bool allows(Permissions needs) const { return (needs & ~settings_.allowed) == 0; }
+  bool is_young(Nanos time) const { return time < settings_.began + kMemory; }
+  void learn(const Header& entered, const Held& packet, const Leaving& left, bool is_exact, bool rivalled);
+  bool is_anothers(const Choice& choice, const Leaving& left);
+  bool may_be_unseen(const Leaving& left) const;
+  Tie untied(const Leaving& left, uint32_t stands_for = 1) const;
+  std::optional<Tie> excuse(const Leaving& left);
+
+  // interior_whole.cc
+  std::optional<Choice> choose_whole(const Leaving& left);
+  bool weigh(Held& packet, const Leaving& left, std::optional<Choice>& best);
+  Tie take_whole(const Choice& choice, const Leaving& left);
+  std::optional<Tie> blame_lookalike(const Choice& choice, const Leaving& left);
+  const Digested* find_like(const Leaving& left);
+  bool has_inside(uint64_t connection);
+
+  // interior_answers.cc
+  std::optional<Tie> tie_answer(const Leaving& left);
+  bool pass_answers_on(Held& packet);
+
+  // interior_pieces.cc. Unless `exact`, they go by the headers alone.
+  std::optional<Recut> find_recut(const Leaving& left, bool exact);
+  bool tile(Recut& recut, By by, uint64_t key, uint32_t start, uint32_t size,
+            const std::function<std::optional<Share>(Held&, uint32_t)>& share_at);
+  Tie take_recut(const Recut& recut, const Leaving& left);
+  std::optional<uint32_t> find_start(Bytes of, Bytes in, size_t from);
+  uint32_t count_held_in(const Leaving& left);
+
+  // interior_segments.cc
+  std::optional<Recut> find_segments(const Leaving& left, bool exact);
+  std::optional<Recut> cut_stream(const Held& first, uint32_t start, const Leaving& left, bool exact);
+  void find_header(Recut& recut, uint32_t start, const Leaving& left);
+
+  // interior_fragments.cc
+  std::optional<Recut> find_fragments(const Leaving& left, bool exact);
+  std::optional<Recut> cut_datagram(Held& first, const DatagramPart& piece, const Leaving& left, bool exact);
+  const Datagram* open_datagram(const Held& packet, const Leaving& left) const;
+  Fit fit_datagram(const Held& packet, const Leaving& left) const;
+  void learn_datagram(const Held& packet, const Leaving& left);
+
+  KeyedHash hash_;
   Settings settings_;
-  Translations translations_;
-  std::deque<Inside> inside_;  // Numbered as they enter.
-  uint64_t first_ = 0;
-  uint64_t next_ = 0;  // After the latest that has left; the likely next to leave.
-  size_t bytes_ = 0;
-
-  // Packets that leave in order, on known connections, are tied without this. It has the keys and numbers of
-  // those below `indexed_end_` that have not left.
-  std::set<std::pair<uint64_t, uint64_t>> index_;
-  uint64_t indexed_end_ = 0;
-
-  std::deque<Trace> traces_;  // In the order that they entered.
-  std::multiset<Trace> untaken_traces_;
-  Nanos untraced_ = kLongAgo;  // When the latest packet entered of which nothing is left.
+  Translations translations_{hash_};
+  HeldPackets held_;
+  Forgotten forgotten_;
+  RecentTable<Datagram> datagrams_{kMemory};  // By the one that enters.
+  RecentTable<uint64_t> begun_{kMemory};      // Their keys, by the one that leaves.
 };
 
 }  // namespace cw::packet

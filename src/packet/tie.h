@@ -12,7 +12,7 @@ enum class TieKind : uint8_t {
   kPiece,      // It is a part of one that has yet to leave whole.
   kAnswer,     // It rejects one.
   kRefused,    // It is one that the function has rejected, and lets through all the same.
-  kForgotten,  // It may be one that the function held for so long that its bytes were given up.
+  kForgotten,  // It may be allowed, but the witness lacks the state or the budget to tell.
   kChatter,    // It is meant for the function's neighbours (packet/chatter.h).
 };
 

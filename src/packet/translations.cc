@@ -1,51 +1,135 @@
 #include "packet/translations.h"
 
 namespace cw::packet {
+namespace {
 
-uint64_t hash_connection(const Connection& connection) {
-  static_assert(std::has_unique_object_representations_v<Connection>);
-  return std::hash<std::string_view>()({reinterpret_cast<const char*>(&connection), sizeof connection});
+bool same_source(const Connection& a, const Connection& b) {
+  return a.src == b.src && a.src_port == b.src_port;
+}
+bool same_dest(const Connection& a, const Connection& b) {
+  return a.dest == b.dest && a.dest_port == b.dest_port;
 }
 
-Translations::Fit Translations::fit(const Shape& entered, const Shape& left, Nanos time,
-                                    uint32_t moved) const {
-  if (entered.quoted.has_value() != left.quoted.has_value()) return Fit::kBreaks;
-  if (entered.quoted) return fit_error(entered, left, time);
-  const bool acks = (entered.flags & kTcpAck) != 0;
-  const bool opens = (entered.flags & kTcpSyn) != 0;
-  if (opens && !acks) return Fit::kNew;
+// A NAT that has forgotten a connection picks anew for the end that it translates, and leaves the other.
+bool may_be_picked_anew(const Connection& entered, const Connection& before, const Connection& now) {
+  return (!same_source(entered, before) || same_source(entered, now)) &&
+         (!same_dest(entered, before) || same_dest(entered, now));
+}
+
+}  // namespace
+
+const Translations::Way* Translations::way_by(uint64_t entered, Nanos time) const {
+  const Way* way = ways_.find(entered);
+  return way != nullptr && time < way->used + (way->entered.proto == kTcp ? kTcpMemory : kOtherMemory)
+             ? way
+             : nullptr;
+}
+
+const Translations::Way* Translations::way_to(const Connection& left, Vlans vlans, Nanos time) const {
+  const Connection tagged = with_vlans(left, vlans);
+  const uint64_t* source = sources_.find(hash_(tagged));
+  const Way* way = source == nullptr ? nullptr : way_by(*source, time);
+  return way != nullptr && way->left == tagged ? way : nullptr;
+}
+
+// The way of the packets that one which enters like this would answer. The function may have moved them out
+// of its VLAN.
+const Translations::Way* Translations::opposite_of(const Connection& ends, Vlans vlans, Nanos time) const {
+  if (const Way* way = way_to(ends, vlans, time)) return way;
+  const uint64_t* source = tagged_sources_.find(hash_(ends));
+  const Way* way = source == nullptr ? nullptr : way_by(*source, time);
+  if (way == nullptr || with_vlans(way->left, {}) != ends) way = way_to(ends, {}, time);
+  return way != nullptr && way->entered.vlans == vlans ? way : nullptr;
+}
+
+Fit Translations::fit(const Header& entered, const Header& left, Nanos time) const {
+  if (entered.opens() && !entered.acks()) return Fit::kNew;
+  const Way* way = entered.opens() ? nullptr : way_by(hash_(with_vlans(entered.ends, entered.vlans)), time);
+  if (way != nullptr && with_vlans(way->left, {}) == left.ends) {
+    const auto keeps = [](std::optional<uint32_t> offset, uint32_t from, uint32_t to) {
+      return !offset || to - from == *offset;
+    };
+    if (keeps(way->seq_offset, entered.seq, left.seq) &&
+        (!entered.acks() || keeps(way->ack_offset, entered.ack, left.ack)))
+      return Fit::kKnown;
+    return way->guessed || time < way->since ? Fit::kUnsure : Fit::kBreaks;
+  }
 
   // Once a NAT has given a port to another host, the answers go to that one.
-  const Source* forward = source_of(reversed(entered.ends), time);
-  const Way* way = opens ? nullptr : ways_.find(entered.ends, time);
-  const bool as_inverse = forward != nullptr && left.ends == reversed(forward->ends);
-  if (way == nullptr || way->ends != left.ends)
-    return as_inverse ? Fit::kKnown : way != nullptr || forward != nullptr ? Fit::kBreaks : Fit::kNew;
-  const bool same_offsets = left.seq - moved - entered.seq == way->seq_offset &&
-                            (!acks || !way->ack_offset || left.ack - entered.ack == *way->ack_offset);
-  return same_offsets ? Fit::kKnown : Fit::kBreaks;
+  const Way* forward = opposite_of(reversed(entered.ends), entered.vlans, time);
+  if (forward != nullptr && left.ends == reversed(forward->source())) return Fit::kKnown;
+  if (way == nullptr && forward == nullptr) return fit_new(entered, left, time);
+  if (way != nullptr ? time < way->since : forward->left.vlans != entered.vlans) return Fit::kUnsure;
+
+  const Nanos used =
+      std::max(way != nullptr ? way->used : kLongAgo, forward != nullptr ? forward->used : kLongAgo);
+  const Connection before = way != nullptr ? way->left : reversed(forward->entered);
+  return time >= used + kShortestMemory && may_be_picked_anew(entered.ends, before, left.ends) ? Fit::kUnsure
+                                                                                               : Fit::kBreaks;
 }
 
-// The error goes to whoever sent the packet that it quotes, and that packet went through the other way.
-Translations::Fit Translations::fit_error(const Shape& entered, const Shape& left, Nanos time) const {
+// A function could pass off a forgery as the translation of some lookalike that it has blocked.
+Fit Translations::fit_new(const Header& entered, const Header& left, Nanos time) const {
+  if (entered.ends == left.ends) return Fit::kNew;
+  const bool is_anybodys = entered.size == 0 && !entered.opens() && !entered.same_numbers(left);
+  const Way* taken = way_to(left.ends, left.vlans, time);
+  const bool in_use = taken != nullptr && time < taken->used + kShortestMemory;
+  if (taken != nullptr && is_anybodys) return in_use ? Fit::kBreaks : Fit::kUnsure;
+  if (in_use && taken->is_stream && !entered.opens()) return Fit::kUnsure;
+  return is_anybodys && entered.ends.src != left.ends.src && entered.ends.dest != left.ends.dest
+             ? Fit::kUnsure
+             : Fit::kNew;
+}
+
+// An error goes to whoever sent the packet that it quotes, and that packet went through the other way.
+Fit Translations::fit(const Shape& entered, const Shape& left, Nanos time) const {
+  if (entered.quoted.has_value() != left.quoted.has_value()) return Fit::kBreaks;
+  if (!entered.quoted) return fit(static_cast<const Header&>(entered), left, time);
   const bool to_sender = entered.ends.dest == entered.quoted->src;
   if (left.ends.dest != (to_sender ? left.quoted->src : entered.ends.dest)) return Fit::kBreaks;
   if (left.ends.src != entered.ends.src && left.ends.src != left.quoted->dest) return Fit::kBreaks;
-  const Source* source = source_of(*entered.quoted, time);
-  return source == nullptr ? Fit::kNew : source->ends == left.quoted ? Fit::kKnown : Fit::kBreaks;
+  const Way* way = opposite_of(*entered.quoted, entered.vlans, time);
+  if (way == nullptr) return Fit::kNew;
+  return way->source() == left.quoted       ? Fit::kKnown
+         : way->left.vlans == entered.vlans ? Fit::kBreaks
+                                            : Fit::kUnsure;
 }
 
-void Translations::learn(const Shape& entered, const Digested& packet, const Shape& left, Nanos time,
-                         uint32_t moved) {
-  if (entered.quoted) return;
-  Way way{.ends = left.ends, .seq_offset = left.seq - moved - entered.seq, .used = time};
-  if ((entered.flags & kTcpAck) != 0) {
-    way.ack_offset = left.ack - entered.ack;
-  } else if (const Way* old = (entered.flags & kTcpSyn) == 0 ? ways_.find(entered.ends, time) : nullptr) {
-    way.ack_offset = old->ack_offset;
+Translations::Way* Translations::learn(const Header& entered, const Digested& packet, const Header& left,
+                                       Nanos time) {
+  Way way{with_vlans(entered.ends, entered.vlans), with_vlans(left.ends, left.vlans), packet};
+  const uint64_t key = hash_(way.entered);
+  const uint32_t seq_offset = left.seq - entered.seq;
+  const Way* old = way_by(key, time);
+  if (old != nullptr && time < old->since) return nullptr;
+  const bool goes_on = old != nullptr && with_vlans(old->left, {}) == left.ends &&
+                       (!entered.opens() || old->seq_offset == seq_offset);
+  if (goes_on) {
+    way = *old;
+    way.left.vlans = left.vlans;
+    way.is_stream = true;
+    // A fragment's connection has no ports.
+    if (packet.connection.src_port != 0) way.packet = packet;
+  } else if (old != nullptr && entered.opens()) {
+    way.since = time;
   }
-  ways_.put(entered.ends, way);
-  sources_.put(left.ends, {entered.ends, packet, way.seq_offset, time});
+  if (entered.opens() && !entered.acks()) {
+    if (!goes_on) ways_.erase(hash_(reversed(way.left)));
+    way.ack_offset.reset();
+  }
+  // A reset ends its connection, and may have numbers that belong to none.
+  if ((entered.flags & kTcpRst) == 0) {
+    way.seq_offset = seq_offset;
+    if (entered.acks()) way.ack_offset = left.ack - entered.ack;
+  }
+  way.used = std::max(time, goes_on ? way.used : kLongAgo);
+  sources_.put(hash_(way.left), key, time);
+  if (left.vlans != Vlans{}) tagged_sources_.put(hash_(left.ends), key, time);
+  return &ways_.put(key, way, time);
+}
+
+void Translations::spend_unseen(const Way& way, uint32_t bytes) {
+  ways_.put(hash_(way.entered), way, way.used).unseen -= bytes;
 }
 
 }  // namespace cw::packet

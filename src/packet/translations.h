@@ -1,88 +1,71 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
 #include "packet/change.h"
-#include "packet/digester.h"
+#include "packet/keyed_hash.h"
+#include "packet/recent_table.h"
 
 namespace cw::packet {
 
-uint64_t hash_connection(const Connection& connection);
+// How well a change agrees with what the function has done so far.
+enum class Fit : uint8_t {
+  kBreaks,
+  kUnsure,  // It breaks the rule unless the function, or the witness, has lost track of the connection.
+  kNew,
+  kKnown,
+};
 
 // How a function has been changing each connection, which is how it must go on: the same addresses and ports,
-// their inverse on the way back, and the same offset to the sequence numbers.
+// their inverse on the way back, and the same offset to the sequence numbers. Each VLAN has its own.
 //
 // A SYN begins anew, and so does a connection that has been silent for as long as a NAT may remember it.
 class Translations {
  public:
   static constexpr Nanos kTcpMemory = 110 * kSecond;
   static constexpr Nanos kOtherMemory = 25 * kSecond;
-  static constexpr size_t kGeneration = 1 << 16;  // At least so many connections are remembered.
+  static constexpr Nanos kShortestMemory = 2 * kSecond;  // Some NATs may have forgotten by then.
 
-  // A connection as it entered.
-  struct Source {
-    Connection ends;
+  // One direction of a connection.
+  struct Way {
+    Connection entered;  // Both have their VLANs.
+    Connection left;
     Digested packet;  // One of its packets.
-    uint32_t seq_offset = 0;
+    std::optional<uint32_t> seq_offset;
+    std::optional<uint32_t> ack_offset;
+    Nanos since = kLongAgo;  // When a SYN replaced an earlier way.
     Nanos used = 0;
+    bool is_stream = false;  // It has had several packets.
+
+    // The rest is for the caller.
+    bool guessed = false;  // The offsets may be those between two lookalikes.
+    uint32_t unseen = 0;   // So many bytes may be inside still, since unseen lookalikes left in their place.
+    uint64_t look = 0;     // Of the last packet that left.
+    uint64_t last_told = 0;  // Its acknowledgement and signals.
+
+    Connection source() const { return with_vlans(entered, {}); }
+    bool knows_offsets() const { return seq_offset && ack_offset && !guessed; }
   };
 
-  enum class Fit : uint8_t { kBreaks, kNew, kKnown };
+  explicit Translations(const KeyedHash& hash) : hash_(hash) {}
 
-  // The left packet's data is `moved` bytes further on in the stream than the entered one's.
-  Fit fit(const Shape& entered, const Shape& left, Nanos time, uint32_t moved = 0) const;
-  void learn(const Shape& entered, const Digested& packet, const Shape& left, Nanos time, uint32_t moved = 0);
+  // `time` is when the packet entered.
+  Fit fit(const Header& entered, const Header& left, Nanos time) const;
+  Fit fit(const Shape& entered, const Shape& left, Nanos time) const;
 
-  const Source* source_of(const Connection& left, Nanos time) const { return sources_.find(left, time); }
+  // These return what lasts until the next change. A packet from before its connection began anew teaches
+  // nothing.
+  Way* learn(const Header& entered, const Digested& packet, const Header& left, Nanos time);
+  const Way* way_to(const Connection& left, Vlans vlans, Nanos time) const;
+  void spend_unseen(const Way& way, uint32_t bytes);
 
  private:
-  struct Way {
-    Connection ends;  // As it leaves.
-    uint32_t seq_offset = 0;
-    std::optional<uint32_t> ack_offset;
-    Nanos used = 0;
-  };
+  const Way* way_by(uint64_t entered, Nanos time) const;
+  const Way* opposite_of(const Connection& ends, Vlans vlans, Nanos time) const;
+  Fit fit_new(const Header& entered, const Header& left, Nanos time) const;
 
-  template <typename T>
-  class Table {
-   public:
-    const T* find(const Connection& key, Nanos time) const;
-    void put(const Connection& key, const T& value);
-
-   private:
-    struct Hash {
-      size_t operator()(const Connection& key) const { return hash_connection(key); }
-    };
-
-    boost::unordered_flat_map<Connection, T, Hash> recent_;
-    boost::unordered_flat_map<Connection, T, Hash> older_;
-    Nanos recent_since_ = kLongAgo;
-  };
-
-  Fit fit_error(const Shape& entered, const Shape& left, Nanos time) const;
-
-  Table<Way> ways_;        // By the connection that enters.
-  Table<Source> sources_;  // By the one that leaves.
+  const KeyedHash& hash_;
+  RecentTable<Way> ways_{kTcpMemory};                 // By the connection that enters.
+  RecentTable<uint64_t> sources_{kTcpMemory};         // Their keys, by the one that leaves.
+  RecentTable<uint64_t> tagged_sources_{kTcpMemory};  // The same without its VLANs, if it has any.
 };
-
-template <typename T>
-const T* Translations::Table<T>::find(const Connection& key, Nanos time) const {
-  for (const auto* table : {&recent_, &older_}) {
-    const auto found = table->find(key);
-    if (found == table->end()) continue;
-    return time - found->second.used < (key.proto == kTcp ? kTcpMemory : kOtherMemory) ? &found->second
-                                                                                       : nullptr;
-  }
-  return nullptr;
-}
-
-template <typename T>
-void Translations::Table<T>::put(const Connection& key, const T& value) {
-  if (recent_.size() == kGeneration || value.used > recent_since_ + kTcpMemory) {
-    older_ = std::exchange(recent_, {});
-    recent_since_ = value.used;
-  }
-  recent_.insert_or_assign(key, value);
-}
 
 }  // namespace cw::packet

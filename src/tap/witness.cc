@@ -23,11 +23,15 @@ void prefetch_after(const T& packet) {
 
 Witness::Witness(Logs& logs, const Settings& settings, Nanos since)
     : logs_(logs),
-      in_(logs.begin({settings.chain, settings.function, Side::kIn}, settings.version, since)),
-      out_(logs.begin({settings.chain, settings.function, Side::kOut}, settings.version, since)),
+      in_(logs.begin({settings.chain, settings.function, Side::kIn}, settings.version, since,
+                     settings.follows)),
+      out_(logs.begin({settings.chain, settings.function, Side::kOut}, settings.version, since,
+                      settings.follows)),
       may_drop_(settings.may_drop),
       settings_(settings) {
-  if (settings.allowed != 0) ties_ = std::make_unique<WitnessTies>(settings.key, settings.allowed);
+  if (settings.allowed != 0)
+    ties_ =
+        std::make_unique<WitnessTies>(settings.key, settings.allowed, settings.follows ? since : kLongAgo);
   if (may_drop_) in_.on_pull([this](Nanos through) { return settle(through); });
 }
 
@@ -91,13 +95,10 @@ void Witness::leave(Bytes frame, const packet::Digested& packet, Nanos time) {
   if (ties_) [[unlikely]] {
     const WitnessTies::Tied tied = ties_->leave(frame, packet, time);
     for (const Digest digest : tied.entered) tick_off(digest, time);
-    if (tied.rejected && may_drop_) mark_rejected(*tied.rejected, time);
-    for (const Edit& edit : tied.edits) {
-      out_.tie(edit);
-      // The packet that it entered as will seem lost.
-      if (edit.kind == packet::TieKind::kForgotten)
-        logs_.lapses().add({Lapse::Kind::kOverflow, Side::kOut, time, time, 1, settings_.chain});
-    }
+    if (tied.rejected && may_drop_) mark_rejected(*tied.rejected, tied.surely_rejected, time);
+    for (const Edit& edit : tied.edits) out_.tie(edit);
+    if (tied.untied > 0)
+      logs_.lapses().add({Lapse::Kind::kOverflow, Side::kOut, time, time, tied.untied, settings_.chain});
     if (chatter && tied.edits.empty()) out_.tie({packet::TieKind::kChatter});
   } else {
     tick_off(packet.digest, time);
@@ -124,12 +125,13 @@ void Witness::tick_off(Digest entered, Nanos time) {
   }
 }
 
-// The answer overtakes the packet, and shows that the function is not silent.
-void Witness::mark_rejected(Digest entered, Nanos time) {
+// The answer shows that the function is not silent. It overtakes the packet, if it can be about no other.
+void Witness::mark_rejected(Digest entered, bool surely, Nanos time) {
   const std::optional<uint64_t> number = find_first(entered);
   if (!number || *number < expected_) return;
   vanished_ = 0;
-  waiting(*number).overtaken_at = time;
+  waiting(*number).rejected = true;
+  if (surely) waiting(*number).overtaken_at = time;
 }
 
 // What the witness missed on its way in is nothing new, and ties would only add to its overload.
@@ -137,7 +139,7 @@ void Witness::suspect(Nanos time) {
   if (settings_.may_send || logs_.lapses().last_missed(settings_.chain, Side::kIn) + kSilenceLimit > time)
     return;
   suspected_until_ = time + kSuspicion;
-  if (!ties_) ties_ = std::make_unique<WitnessTies>(settings_.key, settings_.allowed);
+  if (!ties_) ties_ = std::make_unique<WitnessTies>(settings_.key, settings_.allowed, time);
 }
 
 std::optional<uint64_t> Witness::find_waiting(Digest digest, Nanos time) {
@@ -241,7 +243,7 @@ void Witness::log_decided(Nanos time, bool by_silence) {
 // A function that works off a backlog too slowly is as good as silent: what it still holds was not blocked.
 Absent::Doubt Witness::doubt_about_oldest(Nanos time) {
   const Waiting& oldest = waiting_.front();
-  const bool overtaken = oldest.overtaken_at != kForever;
+  const bool overtaken = oldest.overtaken_at != kForever || oldest.rejected;
   if (!overtaken) ++vanished_;
   if (logs_.lapses().last_missed(settings_.chain, Side::kOut) >= oldest.sighting.time)
     return Absent::Doubt::kOverflow;

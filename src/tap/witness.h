@@ -40,7 +40,8 @@ class Witness {
     bool may_drop = false;
     bool may_send = false;
     Permissions allowed = 0;
-    Key key;  // The chain's.
+    Key key;               // The chain's.
+    bool follows = false;  // The function may hold packets from before these logs.
   };
 
   // Begins the two logs, and ends them when it is destroyed. `logs` must outlive it.
@@ -66,6 +67,7 @@ class Witness {
     Connection connection;
     bool left = false;
     bool indexed = false;
+    bool rejected = false;
   };
 
   using Numbered = std::pair<Digest, uint64_t>;
@@ -85,7 +87,7 @@ class Witness {
   uint64_t end_waiting() const { return first_waiting_ + waiting_.size(); }
 
   void tick_off(Digest entered, Nanos time);
-  void mark_rejected(Digest entered, Nanos time);
+  void mark_rejected(Digest entered, bool surely, Nanos time);
   void suspect(Nanos time);
   std::optional<uint64_t> find_waiting(Digest digest, Nanos time);
   std::optional<uint64_t> find_first(Digest digest);

@@ -9,7 +9,8 @@ struct WitnessTap::WitnessChain : Chain {
       : Chain(settings, key),
         witness(logs,
                 {id, version, place, settings.functions(place).may_drop(),
-                 settings.functions(place).may_send(), permissions_of(settings.functions(place)), key},
+                 settings.functions(place).may_send(), permissions_of(settings.functions(place)), key,
+                 had_a_log(settings) || cw::in_kernel(settings.functions(place).witness())},
                 now) {}
 
   void prefetch_state(Side side) const { witness.prefetch_state(side); }

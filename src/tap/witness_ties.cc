@@ -7,38 +7,47 @@ namespace cw::tap {
 using packet::TieKind;
 
 void WitnessTies::enter(Bytes frame, const packet::Digested& packet, Nanos time) {
-  const auto copy = std::make_shared_for_overwrite<uint8_t[]>(frame.size());  // NOLINT(*-avoid-c-arrays)
-  std::ranges::copy(frame, copy.get());
+  packet::Parsed parsed = packet::parse(frame);
+  if (parsed.connection.family == 0) return;
+  const auto copy =
+      std::make_shared_for_overwrite<uint8_t[]>(parsed.body.size());  // NOLINT(*-avoid-c-arrays)
+  std::ranges::copy(parsed.body, copy.get());
+  parsed.body = {copy.get(), parsed.body.size()};
+  parsed.link_source = nullptr;
   interior_.forget(time);
-  interior_.enter(
-      {{copy, copy.get()}, packet::parse({copy.get(), frame.size()}), packet.digest, packet, time});
+  interior_.enter({{copy, copy.get()}, parsed, packet.digest, packet, time});
 }
 
 WitnessTies::Tied WitnessTies::leave(Bytes frame, const packet::Digested& packet, Nanos time) {
   using packet::operator-;
   const packet::Parsed parsed = packet::parse(frame);
   const packet::Interior::Tie tie = interior_.leave(parsed, packet.digest, time);
-  Tied tied;
+  Tied tied{.surely_rejected = tie.surely_rejected, .untied = tie.stands_for};
   if (tie.rejected != nullptr) tied.rejected = tie.rejected->digest;
-  for (const packet::Interior::Packet* entered : tie.entered) tied.entered.push_back(entered->digest);
-  if (tied.entered.empty() && (tie.kind == TieKind::kUnknown || tie.kind == TieKind::kForgotten))
+  if (tie.entered.empty() && (tie.kind == TieKind::kUnknown || tie.kind == TieKind::kForgotten))
     tied.entered = {packet.digest};
-  if (tie.kind == TieKind::kSame) return tied;
 
+  const packet::Digested* like = tie.like;
   for (const packet::Interior::Packet* entered : tie.entered) {
-    if (tie.kind != TieKind::kChanged) break;
+    if (entered->doubtful && !entered->altered) {
+      ++tied.untied;
+      like = &entered->identity;
+      continue;
+    }
+    tied.entered.push_back(entered->digest);
+    if (tie.kind != TieKind::kChanged) continue;
     const packet::Fields difference =
         fields_of(entered->parsed, entered->identity.connection) - fields_of(parsed, packet.connection);
     packet::Digested stands_for = entered->identity;
     if (entered->altered) stands_for.digest = packet::FieldCode::shifted_digest(stands_for.digest, 1);
     tied.edits.push_back({tie.kind, 0, difference, code_.rest_of(packet, stands_for, difference)});
   }
-  if (tie.kind == TieKind::kChanged) return tied;
+  if (tie.kind == TieKind::kSame || !tied.edits.empty()) return tied;
 
-  Edit edit{tie.kind, tie.lacks};
-  if (tie.like != nullptr) {
-    edit.difference = packet::fields_of(tie.like->connection) - packet::fields_of(packet.connection);
-    edit.rest.tag = code_.rest_of(packet, *tie.like, edit.difference).tag;
+  Edit edit{tie.kind == TieKind::kChanged ? TieKind::kForgotten : tie.kind, tie.lacks};
+  if (like != nullptr) {
+    edit.difference = packet::fields_of(like->connection) - packet::fields_of(packet.connection);
+    edit.rest.tag = code_.rest_of(packet, *like, edit.difference).tag;
   }
   if (edit != Edit()) tied.edits.push_back(edit);
   return tied;

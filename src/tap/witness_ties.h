@@ -14,10 +14,15 @@ class WitnessTies {
     boost::container::small_vector<Digest, 1> entered;  // What has now left, for the witness to tick off.
     boost::container::small_vector<Edit, 1> edits;
     std::optional<Digest> rejected;
+    bool surely_rejected = false;
+    uint32_t untied = 0;  // So many that entered will seem lost, and may not be.
   };
 
-  WitnessTies(const Key& chain_key, Permissions allowed)
-      : code_(chain_key), interior_({.allowed = allowed, .most_bytes = kMostBytes}) {}
+  // The function may hold packets that entered before `began`.
+  WitnessTies(const Key& chain_key, Permissions allowed, Nanos began)
+      : code_(chain_key),
+        interior_(packet::Digester(chain_key),
+                  {.allowed = allowed, .most_bytes = kMostBytes, .began = began}) {}
 
   void enter(Bytes frame, const packet::Digested& packet, Nanos time);
   Tied leave(Bytes frame, const packet::Digested& packet, Nanos time);

@@ -21,6 +21,7 @@ struct CapturedPacket {
   // What a witness would have said of it, just after a function.
   packet::TieKind tie = packet::TieKind::kSame;
   Permissions lacks = 0;
+  uint32_t untied = 0;  // So many that entered will seem lost in its place, and may not be.
 };
 
 // Gives a capture's packets in order, then nothing.

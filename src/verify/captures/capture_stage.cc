@@ -64,6 +64,8 @@ void CaptureStage::log(const Aligner::Placed& placed) {
   if (moved) log_.close();
   log_.add(digested.at(clock), digested.connection);
   if (placed.packet.tie != packet::TieKind::kSame) log_.tie({placed.packet.tie, placed.packet.lacks});
+  if (const uint32_t untied = placed.packet.untied; untied > 0)
+    verifier_.add(point_, {.from = placed.time, .to = placed.time, .packets = untied}, 0);
   hold_closed_run();
   if (moved) offset_ = placed.time - clock;
   last_ = placed;

@@ -29,7 +29,8 @@ Reconciler::Reconciler(Place place, FrameSource frames, const Survey& survey, co
       digester_(digester),
       recut_(originals, place_.point, !place_.after_function),
       other_subnet_(survey.on_another_subnet_than(reference)),
-      interior_({.allowed = place_.allowed,
+      interior_(digester,
+                {.allowed = place_.allowed,
                  .segments_free = true,
                  .is_gone = [this](const packet::Interior::Packet& packet) {
                    return !static_cast<const Original*>(packet.owner.get())->awaited_at(place_.point);
@@ -348,6 +349,7 @@ void Reconciler::pass_unknown(Dissected frame, packet::Interior::Tie tie) {
   if (tie.kind != packet::TieKind::kUnknown || tie.lacks != 0) {
     ready_.back().tie = tie.kind;
     ready_.back().lacks = tie.lacks;
+    ready_.back().untied = tie.stands_for;
   }
   if (place_.is_exit) return;
   const Nanos time = std::max(reached_, frame.clock + offset_.value_or(0));

@@ -45,7 +45,7 @@ bool Reconciler::take_tied(Dissected& frame, const Interior::Tie& tie) {
     const Fit tunnels = fit(frame, original.packet, tie.kind == TieKind::kSame);
     take(frame, original,
          {.altered = entered->altered || tunnels == Fit::kChanged,
-          .doubtful = frame.snapped || tunnels == Fit::kDoubtful,
+          .doubtful = entered->doubtful || frame.snapped || tunnels == Fit::kDoubtful,
           .health = health_of(frame, original.packet)});
   }
   if (tie.kind == TieKind::kSame) return true;

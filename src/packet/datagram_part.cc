@@ -1,0 +1,78 @@
+#include "packet/datagram_part.h"
+
+#include <algorithm>
+
+namespace cw::packet {
+namespace {
+
+constexpr uint8_t kNoOperation = 1;
+constexpr uint8_t kCopiedOption = 0x80;
+constexpr uint8_t kFragmentHeader = 44;
+constexpr uint8_t kDestinationOptions = 60;
+constexpr size_t kFragmentHeaderSize = 8;
+
+void append(auto& to, Bytes bytes) { to.insert(to.end(), bytes.begin(), bytes.end()); }
+
+void split_options(Bytes options, DatagramPart& part) {
+  while (!options.empty()) {
+    const uint8_t type = options[0];
+    const bool is_sound = options.size() >= 2 && options[1] >= 2 && options[1] <= options.size();
+    const size_t size = type <= kNoOperation ? 1 : is_sound ? options[1] : options.size();
+    if (type > kNoOperation)
+      append((type & kCopiedOption) != 0 ? part.shared : part.own, options.first(size));
+    options = options.subspan(size);
+  }
+}
+
+}  // namespace
+
+boost::container::static_vector<DatagramPart, 2> DatagramPart::of(const Parsed& packet) {
+  const Fragment fragment = fragment_of(packet);
+  if (packet.cut || fragment.reserved) return {};
+  const Bytes body = packet.body;
+  DatagramPart part{.offset = fragment.offset, .last = !fragment.more, .shared = {packet.connection.family}};
+  boost::container::static_vector<DatagramPart, 2> parts;
+  if (packet.connection.family == 4) {
+    split_options(body.subspan(kIpv4Size, packet.transport - kIpv4Size), part);
+  } else {
+    append(part.shared, std::array<uint8_t, 3>{static_cast<uint8_t>(body[1] & 0x0f), body[2], body[3]});
+    uint8_t type = body[6];
+    for (size_t at = kIpv6Size; at < packet.transport;) {
+      const size_t size = type == kFragmentHeader ? kFragmentHeaderSize : 8 + 8 * body[at + 1];
+      if (type != kFragmentHeader) part.shared.push_back(type);
+      if (type == kDestinationOptions && at + size == packet.transport) {
+        parts.push_back(part);
+        parts.back().bytes = body.subspan(at);
+      }
+      if (type != kFragmentHeader) append(part.shared, body.subspan(at + 1, size - 1));
+      type = body[at];
+      at += size;
+    }
+  }
+  part.shared.push_back(packet.connection.proto);
+  part.ports = Ports::of(packet);
+  part.bytes = body.subspan(packet.transport);
+  parts.push_back(std::move(part));
+  return parts;
+}
+
+bool DatagramPart::goes_with(const DatagramPart& piece) const {
+  const bool needs_none = piece.offset == 0 ? offset != 0 : piece.own.empty();
+  return shared == piece.shared && (needs_none || own == piece.own);
+}
+
+bool DatagramPart::differs(const DatagramPart& piece, uint32_t from, uint32_t size) const {
+  const uint8_t* ours = &bytes[from - offset];
+  const uint8_t* theirs = &piece.bytes[from - piece.offset];
+  uint32_t at = 0;
+  if (from == 0 && ports && ports == piece.ports) {
+    const auto within = [&](uint32_t start, uint32_t length) { return at >= start && at < start + length; };
+    for (; at < std::min<uint32_t>(size, kTcpSize); ++at) {
+      if (ours[at] != theirs[at] && !within(ports->at, ports->size) && !within(ports->checksum_at, 2))
+        return true;
+    }
+  }
+  return !std::equal(ours + at, ours + size, theirs + at);
+}
+
+}  // namespace cw::packet

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+
+#include "packet/held_packets.h"
+#include "packet/translations.h"
+
+namespace cw::packet {
+
+// What is left of packets whose bytes were given up before they were seen to leave. Each can explain one that
+// leaves later, and only if the function may have made that one of it.
+class Forgotten {
+ public:
+  static constexpr Nanos kMemory = 30 * kSecond;
+  static constexpr size_t kMostTraces = 1 << 17;
+
+  // A function holds no packet for longer than `longest_stay`, unless it has stalled.
+  Forgotten(Permissions allowed, Nanos longest_stay, const Translations& translations, const KeyedHash& hash)
+      : allowed_(allowed), longest_stay_(longest_stay), translations_(translations), hash_(hash) {}
+
+  void add(const Held& packet, Nanos now);
+  void expire(Nanos now);
+
+  // How much a packet has kept of what `normalize` may change.
+  enum class Match : uint8_t { kNone, kLookalike, kSameNumbers, kSameOptions, kTranslated, kUnchanged };
+  static Match match_of(const Header& entered, uint64_t edits, const Keyed& left);
+
+  // `way` is the one that leads to this packet's connection, if there is any.
+  Match find(const Keyed& left, const Translations::Way* way) { return search(left, way).first; }
+  Match take(const Keyed& left, const Translations::Way* way);
+
+  // For a packet that may hold bytes of some that were given up early, for lack of room: how many of them.
+  uint32_t take_parts(const Keyed& left, Nanos now);
+
+ private:
+  struct Trace {
+    Header header;
+    uint64_t contents;
+    uint64_t connection;
+    uint64_t edits;
+    uint64_t quoted;
+    Nanos time;
+    bool has_way;  // It is no ICMP error, and no fragment without ports.
+    bool taken = false;
+  };
+
+  // Packets that the function may well be holding still.
+  struct Early {
+    uint64_t bytes = 0;
+    uint32_t packets = 0;
+    Nanos until = kLongAgo;
+  };
+
+  using Entry = std::array<uint64_t, 3>;  // A key, what may have been normalized, and the trace's own number.
+
+  std::pair<Match, uint64_t> search(const Keyed& left, const Translations::Way* way) const;
+  Match match(const Trace& trace, const Keyed& left) const;
+  boost::container::static_vector<Entry, 2> entries_of(uint64_t number) const;
+  void remove(uint64_t number);
+  uint64_t hosts_key(const Header& header) const;
+
+  Permissions allowed_;
+  Nanos longest_stay_;
+  const Translations& translations_;
+  const KeyedHash& hash_;
+  std::deque<Trace> traces_;  // In the order that they entered.
+  uint64_t first_ = 0;
+  std::set<Entry> index_;
+  RecentTable<Early> early_{longest_stay_};  // By their hosts.
+  Early untraced_;
+};
+
+}  // namespace cw::packet

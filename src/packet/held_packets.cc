@@ -1,0 +1,162 @@
+#include "packet/held_packets.h"
+
+namespace cw::packet {
+namespace {
+
+// What a packet's entries in the indexes take, at most.
+constexpr size_t kIndexBytes = 768;
+
+}  // namespace
+
+Keyed::Keyed(const Parsed& packet, const KeyedHash& hash)
+    : Shape(packet),
+      contents(combined(hash(Bytes(rest.data(), rest.size())), hash(data), size, flags, window)),
+      connection(hash(ends)),
+      edits(options.empty() ? 0 : hash(options)) {}
+
+Refusal::Refusal(const Parsed& packet)
+    : bytes(packet.body.begin(), packet.body.end()), shape(parse_body(bytes, packet.ether_type)) {}
+
+void HeldPackets::add(Entered packet) {
+  earn(packet.parsed.body.size());
+  Held& added = held_.emplace_back(std::move(packet), hash_);
+  added.number = end() - 1;
+  bytes_ += sizeof added;
+  count(added, added.parsed.body.size() + added.shape.rest.size() + kIndexBytes);
+}
+
+void HeldPackets::count(Held& packet, size_t more_bytes) {
+  packet.bytes += more_bytes;
+  bytes_ += more_bytes;
+}
+
+void HeldPackets::let_out(Held& packet) {
+  packet.left = true;
+  to_free_.push_back(packet.number);
+  overtake(packet);
+}
+
+bool HeldPackets::is_inside(Held& packet) {
+  if (!packet.left && !packet.altered && is_gone_ && is_gone_(packet)) {
+    packet.left = true;
+    to_free_.push_back(packet.number);
+  }
+  return !packet.left;
+}
+
+void HeldPackets::tidy() {
+  for (const uint64_t number : to_free_) {
+    if (number < first_) continue;
+    Held& packet = held_[number - first_];
+    unindex(packet);
+    bytes_ -= std::exchange(packet.bytes, 0);
+    packet.owner.reset();
+    packet.answers = {};
+    packet.gone.clear();
+    packet.shape.rest.clear();
+    packet.shape.rest.shrink_to_fit();
+  }
+  to_free_.clear();
+}
+
+void HeldPackets::pop_oldest() {
+  const Held& oldest = held_.front();
+  if (oldest.bytes != 0) unindex(oldest);
+  bytes_ -= sizeof oldest + oldest.bytes;
+  held_.pop_front();
+  ++first_;
+}
+
+Held* HeldPackets::next() {
+  const uint64_t place = std::max(next_, first_) - first_;
+  return place < held_.size() && is_inside(held_[place]) ? &held_[place] : nullptr;
+}
+
+uint64_t HeldPackets::key_of(By by, const Keyed& shape, bool of_fragment) const {
+  const auto hosts = [&] {
+    return Connection{.src = shape.ends.src, .dest = shape.ends.dest, .family = shape.ends.family};
+  };
+  // An IPv6 fragment may name an extension header where its datagram names the protocol.
+  const uint64_t kind = shape.ends.family == 4 ? shape.ends.proto : UINT16_MAX;
+  switch (by) {
+    case By::kAll:
+      return 0;
+    case By::kConnection:
+    case By::kStream:
+      return shape.connection;
+    case By::kContents:
+      return shape.contents;
+    case By::kNumbers: {
+      // Bare ACKs and SYNs look alike but for their numbers, and most functions leave those alone.
+      const bool has_id = shape.ends.proto != kTcp || (allowed_ & kNormalize) == 0;
+      return combined(shape.contents, shape.seq, shape.ack, has_id ? shape.id : 0);
+    }
+    case By::kOptions:
+      return combined(key_of(By::kNumbers, shape), shape.edits);
+    case By::kBoth:
+      return key_of_both(shape, shape.connection, shape.seq, shape.ack);
+    case By::kHead:
+      return hash_(shape.data.first(std::min(kHeadSize, shape.data.size())));
+    case By::kDatagram:
+      return combined(hash_(with_vlans(hosts(), shape.vlans)), shape.id, shape.ends.proto);
+    case By::kHosts:
+      return combined(hash_(hosts()), kind, of_fragment);
+    case By::kProtocol:
+      return combined(kind, of_fragment);
+    case By::kId:
+      return combined(kind, shape.id);
+  }
+  return 0;
+}
+
+uint64_t HeldPackets::key_of_both(const Keyed& shape, uint64_t connection, uint32_t seq, uint32_t ack) const {
+  return combined(shape.contents, connection, seq, ack, (allowed_ & kNormalize) == 0 ? shape.id : 0);
+}
+
+// Whole packets often share an id.
+uint64_t HeldPackets::datagram_of(const Held& packet) const {
+  return packet.shape.fragment ? key_of(By::kDatagram, packet.shape) : combined(packet.number);
+}
+
+std::optional<HeldPackets::Entry> HeldPackets::entry_of(By by, const Held& packet) const {
+  const Keyed& shape = packet.shape;
+  if ((by == By::kStream || by == By::kHead) && !is_stream_data(shape)) return std::nullopt;
+  if (by >= By::kDatagram && !shape.fragment && fragment_of(packet.parsed).forbidden) return std::nullopt;
+  if (by == By::kDatagram)
+    return Entry{datagram_of(packet), fragment_of(packet.parsed).offset, packet.number};
+  return Entry{key_of(by, shape), by == By::kStream ? shape.seq : 0, packet.number};
+}
+
+const HeldPackets::Index& HeldPackets::index_of(By by) {
+  Index& index = indexes_[static_cast<size_t>(by)];
+  if (index.entries.empty()) index.longest = 0;
+  for (index.end = std::max(index.end, first_); index.end < end(); ++index.end) {
+    const Held& packet = held_[index.end - first_];
+    const std::optional<Entry> entry = packet.left ? std::nullopt : entry_of(by, packet);
+    if (!entry) continue;
+    index.entries.insert(*entry);
+    index.longest = std::max(index.longest, packet.parsed.body.size());
+  }
+  return index;
+}
+
+void HeldPackets::unindex(const Held& packet) {
+  for (size_t by = 0; by < indexes_.size(); ++by) {
+    if (packet.number >= indexes_[by].end) continue;
+    if (const std::optional<Entry> entry = entry_of(static_cast<By>(by), packet))
+      indexes_[by].entries.erase(*entry);
+  }
+}
+
+void HeldPackets::earn(size_t packet_size) {
+  steps_ = std::min(kMostSteps, steps_ + kStepsEarned * static_cast<int64_t>(1 + packet_size / kStepBytes));
+}
+
+bool HeldPackets::spend(int64_t steps) {
+  const bool has_them = steps <= steps_;
+  steps_ = has_them ? steps_ - steps : 0;
+  fell_short_ |= !has_them;
+  return has_them;
+}
+
+}  // namespace cw::packet

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <utility>
+
+#include "base/time.h"
+
+namespace cw::packet {
+
+// Values by a keyed hash. It keeps at least the last kGeneration that were put within `memory`.
+template <typename T>
+class RecentTable {
+ public:
+  static constexpr size_t kGeneration = 1 << 16;
+
+  explicit RecentTable(Nanos memory) : memory_(memory) {}
+
+  // What either returns lasts until the next put().
+  const T* find(uint64_t key) const {
+    for (const auto* table : {&recent_, &older_}) {
+      if (const auto found = table->find(key); found != table->end()) return &found->second;
+    }
+    return nullptr;
+  }
+
+  T& put(uint64_t key, T value, Nanos time) {
+    if (recent_.size() == kGeneration || time > recent_since_ + memory_) {
+      older_ = std::exchange(recent_, {});
+      recent_since_ = time;
+    }
+    return recent_.insert_or_assign(key, std::move(value)).first->second;
+  }
+
+  void erase(uint64_t key) {
+    recent_.erase(key);
+    older_.erase(key);
+  }
+
+ private:
+  Nanos memory_;
+  boost::unordered_flat_map<uint64_t, T> recent_;
+  boost::unordered_flat_map<uint64_t, T> older_;
+  Nanos recent_since_ = kLongAgo;
+};
+
+}  // namespace cw::packet

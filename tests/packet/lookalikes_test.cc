@@ -1,0 +1,208 @@
+#include <boost/crc.hpp>
+
+#include "tests/packet/played_function.h"
+
+// Which packet became which, where several look alike or the witness lacks some state.
+namespace cw::packet::played {
+namespace {
+
+const Connection kStranger = make_connection(kTcp, "192.0.2.66", 6666, "198.51.100.9", 443);
+
+Frame bare(const Connection& ends, uint32_t seq, uint32_t ack, uint8_t flags = kTcpAck) {
+  return lab::build_frame({.connection = ends, .tcp_seq = seq, .tcp_ack = ack, .tcp_flags = flags});
+}
+
+// Whose packet the verifier is told that it is.
+Connection name_of(const Interior::Tie& tie, const Connection& as_it_left) {
+  return tie.like != nullptr ? tie.like->connection : as_it_left;
+}
+
+TEST(Lookalikes, AForgeryIsNotNamedAfterAStrangersBlockedPacket) {
+  for (Permissions allowed = 0; allowed <= kAllPermissions; ++allowed) {
+    for (const bool has_data : {false, true}) {
+      SCOPED_TRACE(fmt::format("allowed {}, data {}", allowed, has_data));
+      const Connection outer = (allowed & kNat) != 0 ? kOuter : kInner;
+      Function function(allowed);
+      for (const uint32_t ack : {1, 2}) function.pass(bare(kInner, 1, ack), bare(outer, 1, ack));
+      function.enter(has_data ? segment(kStranger, 0, 50) : bare(kStranger, 77, 0, kTcpRst));
+      const Interior::Tie tie =
+          function.pass(bare(kInner, 1, 3), has_data ? segment(outer, 0, 50) : bare(outer, 500, 0, kTcpRst));
+      if (has_data && (allowed & kNat) != 0) {
+        EXPECT_TRUE(is_in_doubt(tie));
+        continue;
+      }
+      EXPECT_EQ(tie.kind, kUnknown);
+      EXPECT_THAT(tie.entered, testing::IsEmpty());
+      EXPECT_EQ(name_of(tie, outer), kInner);
+    }
+  }
+}
+
+TEST(Lookalikes, TheFirstPacketsAreNotExcusedWhateverTheClockSays) {
+  Function function(kNat);
+  function.now = kLongAgo;
+  EXPECT_EQ(function.pass(segment(kInner, 0, 50), with_last_byte_flipped(segment(kInner, 0, 50))).kind,
+            kUnknown);
+}
+
+TEST(Lookalikes, ABlockedPacketExcusesOnlyWhatTheFunctionMayMakeOfIt) {
+  for (const Permissions allowed : {kNormalize, kReject}) {
+    Function function(allowed);
+    function.enter(bare(kInner, 5, 0, kTcpRst));
+    function.enter(segment(kInner, 0, 50));
+    function.now += 2 * Interior::kMemory;
+    EXPECT_EQ(function.leave(bare(kStranger, 9, 0, kTcpRst)).kind, kUnknown);
+    EXPECT_EQ(function.leave(segment(kStranger, 0, 50)).kind, kUnknown);
+    EXPECT_EQ(function.leave(bare(kInner, 9, 0, kTcpRst)).kind,
+              allowed == kNormalize ? kForgotten : kUnknown);
+  }
+}
+
+TEST(Lookalikes, AFullTableExcusesAsManyAsItGaveUp) {
+  Function function({.allowed = kNat, .most_bytes = 0});
+  for (uint32_t each = 0; each < Forgotten::kMostTraces + 3; ++each) {
+    function.enter(bare(kInner, each, 1));
+    function.interior.forget(function.now);
+  }
+  size_t excused = 0;
+  for (uint32_t each = 0; each < 10; ++each)
+    excused += function.leave(segment(kOuter, each, 9)).kind == kForgotten;
+  EXPECT_EQ(excused, 3);
+}
+
+TEST(Lookalikes, APacketThatWasGivenUpForRoomMayStillBeCut) {
+  Function function({.allowed = kNormalize, .most_bytes = 0});
+  function.enter(segment(kInner, 0, 1000));
+  EXPECT_EQ(function.leave(segment(kStranger, 0, 500)).kind, kUnknown);
+  for (const uint32_t from : {0, 500}) EXPECT_EQ(function.leave(segment(kInner, from, 500)).kind, kForgotten);
+  EXPECT_EQ(function.leave(segment(kInner, 1000, 500)).kind, kUnknown);
+}
+
+TEST(Lookalikes, AResetMayOvertakeASegmentThatPasses) {
+  for (const bool is_cut : {false, true}) {
+    Function function(kReject | kNormalize);
+    for (const uint32_t from : {0, 100}) function.enter(segment(kInner, from, 100));
+    const Interior::Tie answer = function.leave(reset(reversed(kInner), 77));
+    EXPECT_EQ(answer.kind, kAnswer);
+    EXPECT_FALSE(answer.surely_rejected);
+    if (is_cut) function.leave(segment(kInner, 0, 40));
+    EXPECT_TRUE(is_allowed(function.leave(is_cut ? segment(kInner, 40, 60) : segment(kInner, 0, 100))));
+    EXPECT_EQ(function.leave(segment(kInner, 100, 100)).kind, kRefused);
+  }
+}
+
+TEST(Lookalikes, AResetDoesNotMoveOnToAPacketThatCameAfterIt) {
+  Function function(kReject);
+  EXPECT_TRUE(function.pass(segment(kInner, 0, 100), reset(reversed(kInner), 77)).surely_rejected);
+  function.enter(segment(kInner, 100, 100));
+  EXPECT_EQ(function.leave(segment(kInner, 0, 100)).kind, kRefused);
+}
+
+TEST(Lookalikes, AResetToTheReceiverIsTranslatedLikeItsConnection) {
+  Function function(kAllPermissions);
+  function.pass(segment(kInner, 0, 100), segment(kOuter, 0, 100, 5));
+  EXPECT_EQ(function.pass(segment(kInner, 100, 100), reset(kOuter, 1105)).kind, kAnswer);
+}
+
+TEST(Translations, ARefusedSynMayBeTriedAgainWithAnotherOffset) {
+  Function function(kNormalize);
+  function.pass(bare(reversed(kInner), 7, 100), bare(reversed(kInner), 7, 99));  // An earlier connection's.
+  for (uint32_t offset = 1000; offset <= 3000; offset += 1000) {
+    function.now += kSecond;
+    EXPECT_TRUE(
+        is_allowed(function.pass(bare(kInner, 50, 0, kTcpSyn), bare(kInner, 50 + offset, 0, kTcpSyn))));
+    EXPECT_TRUE(
+        is_allowed(function.pass(reset(reversed(kInner), 0, 51 + offset), reset(reversed(kInner), 0, 51))));
+  }
+}
+
+Frame in_vlan(const Connection& ends, uint16_t vlan, size_t from) {
+  return lab::build_frame({.connection = ends, .payload = stream(from, 20), .vlan = vlan});
+}
+
+TEST(Translations, EachVlanHasItsOwn) {
+  Function function(kNat);
+  const auto outer = [](uint16_t vlan) { return from_port(udp(kOuter), 6000 + vlan); };
+  for (size_t from = 0; from < 300; from += 100) {
+    for (const uint16_t vlan : {10, 20}) {
+      EXPECT_TRUE(is_allowed(
+          function.pass(in_vlan(udp(kInner), vlan, from + vlan), in_vlan(outer(vlan), 0, from + vlan))));
+      EXPECT_TRUE(is_allowed(function.pass(in_vlan(reversed(outer(vlan)), 0, from),
+                                           in_vlan(reversed(udp(kInner)), vlan, from))));
+    }
+  }
+  EXPECT_EQ(function.pass(in_vlan(udp(kInner), 10, 900), in_vlan(outer(20), 0, 900)).kind, kUnknown);
+}
+
+TEST(Translations, AnotherVlanOnTheWayOutDoesNotFreeTheAnswers) {
+  Function function(kNat);
+  function.pass(in_vlan(udp(kInner), 0, 0), in_vlan(udp(kOuter), 7, 0));
+  EXPECT_TRUE(is_in_doubt(
+      function.pass(in_vlan(reversed(udp(kOuter)), 0, 50), in_vlan(reversed(udp(kStranger)), 0, 50))));
+}
+
+TEST(Translations, ANatThatForgetsEarlyIsNeitherAllowedNorAccused) {
+  for (const auto& as : {std::function(udp), std::function([](Connection ends) { return ends; })}) {
+    Function function(kNat);
+    const auto pass = [&](uint32_t from, const Connection& outer) {
+      return function.pass(segment(as(kInner), from, 20), segment(as(outer), from, 20));
+    };
+    pass(0, kOuter);
+    EXPECT_EQ(pass(20, from_port(kOuter, 1)).kind, kUnknown);
+    function.now += 5 * kSecond;
+    Connection elsewhere = kOuter;
+    elsewhere.dest_port = 9;
+    EXPECT_EQ(pass(40, elsewhere).kind, kUnknown);
+    EXPECT_TRUE(is_in_doubt(pass(60, from_port(kOuter, 1))));
+    EXPECT_TRUE(is_allowed(pass(80, from_port(kOuter, 1))));
+  }
+}
+
+Frame sctp(const Connection& ends, uint32_t crc_error = 0) {
+  Frame chunks(12);
+  store_be16(chunks.data(), ends.src_port);
+  store_be16(&chunks[2], ends.dest_port);
+  store_be32(&chunks[4], 0xfeed);
+  std::ranges::copy(stream(0, 32), std::back_inserter(chunks));
+  boost::crc_optimal<32, 0x1edc6f41, UINT32_MAX, UINT32_MAX, true, true> crc32c;
+  crc32c.process_bytes(chunks.data(), chunks.size());
+  store<uint32_t>(&chunks[8], crc32c.checksum() ^ crc_error);
+  Connection hosts = hosts_of(ends);
+  hosts.proto = kSctp;
+  return lab::build_frame({.connection = hosts, .payload = chunks});
+}
+
+TEST(Translations, SctpsPortsMayChangeWithItsChecksum) {
+  EXPECT_TRUE(is_allowed(Function(kNat).pass(sctp(kInner), sctp(kOuter))));
+  EXPECT_EQ(Function(kNat).pass(sctp(kInner), sctp(kOuter, 1)).kind, kUnknown);
+  EXPECT_EQ(Function(kNormalize).pass(sctp(kInner), sctp(kOuter)).lacks, kNat);
+}
+
+// The function has three packets inside at all times, and the witness did not see the first three enter.
+void expect_no_accusation_after_a_start(const std::function<std::pair<Frame, Frame>(uint32_t)>& make) {
+  Function function({.allowed = kNormalize, .began = kSecond});
+  constexpr uint32_t kPackets = 100;
+  for (uint32_t each = 0; each < kPackets; ++each, function.now += 100 * kMillisecond) {
+    if (each + 3 < kPackets) function.enter(make(each + 3).first);
+    EXPECT_NE(function.leave(make(each).second).kind, kUnknown) << each;
+  }
+}
+
+TEST(Lookalikes, AcknowledgementsFromBeforeTheWitnessTeachNoWrongOffset) {
+  for (const uint32_t growth : {0, 1}) {
+    expect_no_accusation_after_a_start([&](uint32_t each) {
+      const uint32_t ack = each * (1000 + growth * each);
+      return std::pair(bare(kInner, 1, ack), bare(kInner, 5001, ack + 70'000));
+    });
+  }
+}
+
+TEST(Lookalikes, KeepalivesFromBeforeTheWitnessLeaveNoneOver) {
+  expect_no_accusation_after_a_start([](uint32_t each) {
+    const Frame keepalive = segment(udp(kInner), 0, 1);
+    return std::pair(with_ip_id(keepalive, 1 + each), with_ip_id(keepalive, 40503 * (7 + each)));
+  });
+}
+
+}  // namespace
+}  // namespace cw::packet::played

@@ -1,0 +1,183 @@
+#include "tests/packet/played_function.h"
+
+// Packets that leave cut in other places.
+namespace cw::packet::played {
+namespace {
+
+const Connection kSix = make_connection(kUdp, "fd00::5", 5353, "2001:db8::9", 53);
+
+Frame fragment(uint32_t offset, Bytes data, uint16_t id = 7) {
+  Connection hosts = hosts_of(kInner);
+  hosts.proto = 200;
+  return lab::rewritten(lab::build_frame({.connection = hosts, .payload = data, .ip_id = id}),
+                        [&](Frame& bytes) { store_be16(&bytes[kIpAt + 6], 0x2000 | offset / 8); });
+}
+
+Frame cuttable(const Frame& frame) {
+  if (parse(frame).connection.family == 6) return frame;
+  return lab::rewritten(frame, [](Frame& bytes) { bytes[kIpAt + 6] &= ~0x40; });
+}
+
+TEST(Pieces, AnOddFragmentThatLeavesUntouchedIsTied) {
+  for (const Permissions allowed : {kNat, kNormalize}) {
+    Function function(allowed);
+    for (uint32_t each = 0; each < 600; ++each) {
+      const Frame odd = each % 2 == 0 ? fragment(8 * each, {}) : fragment(0, stream(0, 8));
+      ASSERT_EQ(function.pass(odd, odd).kind, kSame);
+    }
+  }
+}
+
+// Each of the last could be made of the small ones in thousands of ways, were it not for its last byte.
+TEST(Pieces, ASearchThatRunsOutOfBudgetExcusesOnlyItsOwnPacket) {
+  Function function(kNormalize);
+  for (int copy = 0; copy < 1000; ++copy) function.enter(fragment(0, stream(0, 8)));
+  for (uint32_t at = 8; at < 1400; at += 8) function.enter(fragment(at, stream(at, 8)));
+  for (int each = 0; each < 200; ++each) {
+    const Interior::Tie tie = function.leave(with_last_byte_flipped(fragment(0, stream(0, 1400))));
+    ASSERT_EQ(tie.kind, kForgotten);
+    ASSERT_EQ(tie.stands_for, 1);
+  }
+  EXPECT_EQ(function.pass(segment(kInner, 0, 50), segment(kInner, 0, 50)).kind, kSame);
+  EXPECT_EQ(function.pass(segment(kInner, 50, 50), with_last_byte_flipped(segment(kInner, 50, 50))).kind,
+            kUnknown);
+}
+
+TEST(Pieces, AnAnswerStaysRightHoweverManyPacketsOvertakeThem) {
+  Connection outer = udp(kOuter);
+  for (const auto& [ends, left] : {std::pair(udp(kInner), udp(kInner)), {udp(kInner), outer}, {kSix, kSix}}) {
+    for (const bool backwards : {false, true}) {
+      Function function(kNat | kNormalize);
+      const auto spec = [](const Connection& each, uint16_t nth, uint16_t id) {
+        return lab::PacketSpec{.connection = each, .payload = stream(nth, 1450), .ip_id = id};
+      };
+      for (uint16_t nth = 0; nth < 400; ++nth)
+        function.enter(cuttable(lab::build_frame(spec(ends, nth, nth))));
+      for (uint32_t small = 0; small < 2000; ++small)
+        function.pass(segment(kInner, small, 1), segment(kInner, small, 1));
+      for (uint16_t nth = 0; nth < 400; ++nth) {
+        std::vector<Frame> pieces = lab::build_fragments(spec(left, nth, 5000 + nth), 1000);
+        if (backwards) std::ranges::reverse(pieces);
+        ASSERT_EQ(function.recut({}, pieces), Counts(1, 0)) << nth;
+      }
+    }
+  }
+}
+
+TEST(Pieces, ALongQueueOfSegmentsMayBeOvertakenAndCut) {
+  for (const auto& [outer, offset] : {std::pair(kInner, 0U), {kOuter, 0xfffff000}}) {
+    Function function(kNat | kNormalize);
+    for (uint32_t from = 0; from < 7200; from += 12) function.enter(segment(kInner, from, 12));
+    function.pass(segment(udp(kInner), 0, 1), segment(udp(kInner), 0, 1));
+    for (uint32_t from = 0; from < 7200; from += 12) {
+      ASSERT_EQ(function.recut({}, {segment(outer, from, 5, offset), segment(outer, from + 5, 7, offset)}),
+                Counts(1, 0))
+          << from;
+    }
+  }
+}
+
+Frame acking(uint32_t from, size_t size, uint32_t ack, uint16_t window = 512) {
+  return lab::rewritten(segment(kInner, from, size), [&](Frame& bytes) {
+    store_be32(&bytes[kIpAt + 28], ack);
+    store_be16(&bytes[kIpAt + 34], window);
+  });
+}
+
+TEST(Pieces, AJoinedSegmentHasTheAcknowledgementAndWindowOfOnePart) {
+  const auto recut = [](const std::vector<Frame>& out) {
+    Function function(kNormalize);
+    function.pass(acking(0, 100, 1), acking(0, 100, 1));
+    return function.recut({acking(100, 100, 10, 1), acking(200, 100, 20, 2)}, out);
+  };
+  for (const uint16_t part : {1, 2}) {
+    EXPECT_EQ(recut({acking(100, 200, 10 * part, part)}), Counts(2, 0));
+    EXPECT_EQ(recut({acking(100, 50, 10 * part, part), acking(150, 100, 10 * part, part),
+                     acking(250, 50, 10 * part, part)}),
+              Counts(2, 0));
+  }
+  EXPECT_EQ(recut({acking(100, 200, 30, 2)}), Counts(0, 1));
+  EXPECT_EQ(recut({acking(100, 200, 20, 0)}), Counts(0, 1));
+}
+
+TEST(Pieces, TheirBytesGiveAnOffsetThatTheWitnessNeverSaw) {
+  constexpr uint32_t kOffset = 123'456'789;
+  const std::vector<Frame> in{segment(kInner, 0, 1400), segment(kInner, 1400, 1400)};
+  for (const Connection& outer : {kInner, kOuter}) {
+    std::vector<Frame> out;
+    for (uint32_t from = 0; from < 2800; from += 700) out.push_back(segment(outer, from, 700, kOffset));
+    EXPECT_EQ(Function(kNat | kNormalize).recut(in, out), Counts(2, 0));
+    std::swap(out[0], out[1]);
+    EXPECT_EQ(Function(kNat | kNormalize).recut(in, out), Counts(2, 0));
+  }
+}
+
+TEST(Pieces, OneThatBeginsWithBytesFromBeforeTheWitnessExcusesThoseThatItHolds) {
+  for (const Nanos began : {kSecond, kLongAgo}) {
+    Function function({.allowed = kNormalize, .began = began});
+    for (const uint32_t from : {500, 700}) function.enter(segment(kInner, from, 200));
+    const Interior::Tie tie = function.leave(segment(kInner, 400, 305));
+    EXPECT_EQ(tie.kind, began == kSecond ? kForgotten : kUnknown);
+    EXPECT_EQ(tie.stands_for, began == kSecond ? 2 : 0);
+  }
+}
+
+Frame with_ip_options(const Frame& frame, const Frame& options) {
+  return lab::rewritten(frame, [&](Frame& bytes) {
+    bytes.insert(bytes.begin() + kIpAt + kIpv4Size, options.begin(), options.end());
+    bytes[kIpAt] += options.size() / 4;
+    store_be16(&bytes[kIpAt + 2], bytes.size() - kIpAt);
+  });
+}
+
+TEST(Pieces, IpOptionsGoWithTheFragmentsThatNeedThem) {
+  const Frame all{0x94, 4, 0, 0, 0x07, 3, 4, 1};  // Router alert is copied, and record route is not.
+  const Frame copied{0x94, 4, 0, 0, 1, 1, 1, 1};
+  const Frame whole = with_ip_options(cuttable(with_ip_id(segment(udp(kInner), 0, 4000), 9)), all);
+  const auto cut = [](const Frame& first, const Frame& others) {
+    std::vector<Frame> pieces = fragments(udp(kInner), 1480);
+    for (Frame& piece : pieces) piece = with_ip_options(piece, &piece == pieces.data() ? first : others);
+    return pieces;
+  };
+  EXPECT_EQ(Function(kNormalize).recut({whole}, cut(all, copied)), Counts(1, 0));
+  EXPECT_EQ(Function(kNormalize).recut(cut(all, copied), {whole}), Counts(3, 0));
+  EXPECT_EQ(Function(kNormalize).recut({whole}, cut(copied, copied)), Counts(0, 1));
+  EXPECT_EQ(Function(kNormalize).recut({whole}, cut(all, {1, 1, 1, 1})), Counts(0, 2));
+}
+
+Frame with_extension(Frame frame, size_t after, uint8_t type, uint8_t option = 1) {
+  const Frame header{
+      std::exchange(frame[kIpAt + (after == 0 ? 6 : kIpv6Size)], type), 0, option, 4, 0, 0, 0, 0};
+  frame.insert(frame.begin() + kIpAt + kIpv6Size + after, header.begin(), header.end());
+  store_be16(&frame[kIpAt + 4], frame.size() - kIpAt - kIpv6Size);
+  return frame;
+}
+
+TEST(Pieces, AnExtensionHeaderIsRepeatedOrCutWithTheRest) {
+  constexpr uint8_t kOptions = 60;
+  const Frame whole = with_extension(segment(kSix, 0, 4000), 0, kOptions);
+  for (const uint8_t option : {1, 2}) {
+    std::vector<Frame> repeated = fragments(kSix, 1200);
+    for (Frame& piece : repeated) piece = with_extension(piece, 0, kOptions, option);
+    EXPECT_EQ(Function(kNormalize).recut({whole}, repeated), option == 1 ? Counts(1, 0) : Counts(0, 4));
+  }
+  Connection hosts = hosts_of(kSix);
+  hosts.proto = kOptions;
+  const std::vector<Frame> cut = lab::build_fragments(
+      {.connection = hosts, .payload = Bytes(whole).subspan(kIpAt + kIpv6Size), .ip_id = 3}, 1200);
+  EXPECT_EQ(Function(kNormalize).recut({whole}, cut), Counts(1, 0));
+  EXPECT_EQ(Function(kNormalize).recut(cut, {whole}), Counts(4, 0));
+}
+
+TEST(Pieces, FragmentsThatPassOneAtATimeMustStayTogether) {
+  const std::vector<Frame> in = fragments(udp(kInner), 1480);
+  Function function(kNat);
+  EXPECT_TRUE(is_allowed(function.pass(in[0], fragments(udp(kOuter), 1480)[0])));
+  Connection elsewhere = udp(kOuter);
+  elsewhere.dest[3] = 1;
+  EXPECT_EQ(function.pass(in[1], fragments(elsewhere, 1480)[1]).kind, kUnknown);
+  EXPECT_TRUE(is_allowed(function.pass(in[2], fragments(udp(kOuter), 1480)[2])));
+}
+
+}  // namespace
+}  // namespace cw::packet::played
