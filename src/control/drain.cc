@@ -73,7 +73,7 @@ DrainProgress drain_ledger(const ClusterState& state, const Roster& roster, cons
     // Just after an election a spare node may not have been heard from yet.
     const auto is_spare = [&](const std::string& other) {
       return !is_member(group, other) && !state.draining().contains(other) &&
-             roster.silence(other, now) <= kSilenceLimit;
+             roster.silence(other, now) <= kSilenceLimit && !roster.short_of_room(other, now);
     };
     if (!group.target().empty() || std::ranges::any_of(state.ledgers(), is_spare)) {
       return {false, fmt::format("its replica of group {} is still to move", group.id())};

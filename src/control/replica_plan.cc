@@ -39,7 +39,7 @@ class Planner {
       const bool draining = state.draining().contains(name);
       ledgers_[name] = {.node = &state.node(name)->spec(),
                         .must_leave = draining || roster.silence(name, now) > kReplaceAfter,
-                        .open = !draining && roster.steady(name, now),
+                        .open = !draining && roster.steady(name, now) && !roster.short_of_room(name, now),
                         .settled = roster.steady(name, now, kSettle)};
     }
     for (const auto& [id, group] : state.groups()) {
@@ -60,7 +60,11 @@ class Planner {
     const Members members = members_of(group);
     for (Ledger* member : members) {
       // A move under way is changed only for its newcomer, without which it cannot end.
-      if (!member->must_leave || (moving && !reached && member->node->name() != newcomer(group))) continue;
+      const std::string& name = member->node->name();
+      const bool replaced = moving && !reached ? name == newcomer(group) &&
+                                                     (member->must_leave || roster_.short_of_room(name, now_))
+                                               : member->must_leave;
+      if (!replaced) continue;
       if (Ledger* heir = best_heir(group, members, member)) return swap(group, *member, *heir);
     }
     if (moving || !leader->unhealthy().empty()) return std::nullopt;

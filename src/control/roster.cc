@@ -9,6 +9,7 @@ constexpr size_t kLongestVersion = 32;
 constexpr Nanos kOverdue = 750 * kMillisecond;
 constexpr Nanos kRelayBreak = 250 * kMillisecond;
 constexpr Nanos kLeastSample = 200 * kMillisecond;
+constexpr Nanos kFullDiskShunned = 60 * kSecond;
 constexpr Nanos kSmoothing = 2 * kSecond;
 
 }  // namespace
@@ -38,6 +39,7 @@ Roster::Entry& Roster::note(const ClusterState& state, const std::string& node, 
   entry.max_lag_ms = report.max_lag_ms();
   entry.version = report.version().substr(0, kLongestVersion);
   entry.disk_full = report.disk_full();
+  if (entry.disk_full) entry.disk_full_at = now;
   entry.replicas.assign(report.replicas().begin(), report.replicas().end());
   entry.finished.assign(report.finished().begin(), report.finished().end());
   entry.unreached.assign(report.unreached().begin(), report.unreached().end());
@@ -80,6 +82,11 @@ Nanos Roster::silence(const std::string& node, Nanos now) const {
     from = std::clamp(excused_until, from, from + kGrace);
   }
   return std::max<Nanos>(0, now - std::max(counts_from_, from));
+}
+
+bool Roster::short_of_room(const std::string& node, Nanos now) const {
+  const Entry* entry = find(node);
+  return entry != nullptr && entry->disk_full_at > now - kFullDiskShunned;
 }
 
 bool Roster::steady(const std::string& node, Nanos now, Nanos duration) const {

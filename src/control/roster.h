@@ -34,6 +34,7 @@ class Roster {
     uint64_t revision = 0;  // That the node knows.
     uint32_t max_lag_ms = 0;
     bool disk_full = false;
+    Nanos disk_full_at = kLongAgo;  // When it last said so.
     std::string version;
     const Relay* relay = nullptr;  // Null if it was heard directly.
     std::vector<pb::ReplicaReport> replicas;
@@ -59,6 +60,9 @@ class Roster {
 
   // Whether its latest heartbeat is not overdue, and it has had no break for `duration`.
   bool steady(const std::string& node, Nanos now, Nanos duration = 0) const;
+
+  // Whether its disk has lately been full. One that a replica filled has room again once that is taken away.
+  bool short_of_room(const std::string& node, Nanos now) const;
 
   // Smoothed over about two seconds, and carried over when the chain moves. Only the chain's own verifier
   // is believed.

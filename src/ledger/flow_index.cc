@@ -122,18 +122,17 @@ void FlowIndexer::flush(raft::Batch& changes) {
   changed_.clear();
 }
 
-void FlowUnindexer::add(const Verdict& verdict, uint64_t sequence, raft::Batch& changes) {
-  const FlowId bucket = bucket_of({verdict.log, verdict.flow});
-  if (buckets_.empty() || buckets_.back() != bucket) buckets_.push_back(bucket);
-  if (closes_log(verdict)) buckets_.push_back(bucket_of({verdict.log, kClosingFlow}));
+size_t FlowUnindexer::add(const Verdict& verdict, uint64_t sequence, raft::Batch& changes) {
+  const size_t before = buckets_.size();
+  buckets_.insert(bucket_of({verdict.log, verdict.flow}));
+  if (closes_log(verdict)) buckets_.insert(bucket_of({verdict.log, kClosingFlow}));
   for (const Finding& finding : verdict.findings) {
     if (finding.connection) changes.erase(finding_key(chain_, *finding.connection, sequence));
   }
+  return (buckets_.size() - before) * kBucketFlows;
 }
 
 void FlowUnindexer::finish(Rows& rows, raft::Batch& changes) {
-  std::ranges::sort(buckets_);
-  buckets_.erase(std::unique(buckets_.begin(), buckets_.end()), buckets_.end());
   for (const FlowId bucket : buckets_) {
     const RowKey prefix = presence_prefix(chain_, bucket);
     changes.erase(prefix / window_);

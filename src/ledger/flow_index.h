@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <limits>
+#include <set>
 #include <vector>
 
 #include "ledger/rows.h"
@@ -76,12 +77,14 @@ class FlowIndexer {
   std::vector<FlowEntry> new_flows_;
 };
 
-// Erases what FlowIndexer wrote for a window that expires. Windows expire oldest first.
+// Erases what FlowIndexer wrote for a window that expires, or for some of its pages. Windows expire oldest
+// first.
 class FlowUnindexer {
  public:
   FlowUnindexer(ChainId chain, uint64_t window) : chain_(chain), window_(window) {}
 
-  void add(const Verdict& verdict, uint64_t sequence, raft::Batch& changes);
+  // Returns how many more rows finish() may change for it.
+  size_t add(const Verdict& verdict, uint64_t sequence, raft::Batch& changes);
   void finish(Rows& rows, raft::Batch& changes);
 
  private:
@@ -89,7 +92,7 @@ class FlowUnindexer {
 
   ChainId chain_;
   uint64_t window_;
-  std::vector<FlowId> buckets_;
+  std::set<FlowId> buckets_;
 };
 
 }  // namespace cw::ledger

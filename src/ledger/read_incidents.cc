@@ -9,22 +9,38 @@ namespace cw::ledger {
 namespace {
 
 constexpr size_t kMaxRowsPassedOver = 2'000;
+constexpr size_t kMaxBytes = 4 << 20;
 
-// The last position before any incident of a chain that the asker has not heard of.
+// Each takes some ten microseconds.
+constexpr int kSeeksPerStep = 256;
+constexpr int kSeeksPerAnswer = 3'000;
+
+// Of the chain's first incident from `first` to `last`, or of its last one.
+std::optional<uint64_t> find_position(Rows& rows, ChainId chain, uint64_t first, uint64_t last,
+                                      bool backward) {
+  std::optional<uint64_t> found;
+  rows.scan(incident_key(chain, first), incident_key(chain, last + 1), backward,
+            [&](std::string_view key, auto) {
+              found = last_number(key);
+              return false;
+            });
+  return found;
+}
+
+// The last position before any incident of a chain that the asker has not heard of. If those are too many to
+// look into, the read does not move.
 uint64_t horizon_of(const Machine& machine, const pb::IncidentQuery& query, Rows& rows) {
   uint64_t horizon = machine.meta().incidents();
   if (!query.has_known_through()) return horizon;
   std::set<ChainId> asked;
   std::ranges::copy_if(query.chains(), std::inserter(asked, asked.end()),
                        [&](ChainId id) { return id > query.known_through(); });
+  int seeks = 0;
   for (auto at = machine.chains().upper_bound(query.known_through()); at != machine.chains().end(); ++at) {
     const auto& [id, chain] = *at;
     if (chain.head().last_incident() <= query.after() || asked.contains(id)) continue;
-    rows.scan(incident_key(id, query.after() + 1), incident_key(id, horizon + 1),
-              [&](std::string_view key, std::string_view) {
-                horizon = last_number(key) - 1;
-                return false;
-              });
+    if (++seeks > kSeeksPerStep) return query.after();
+    horizon = find_position(rows, id, query.after() + 1, horizon, false).value_or(horizon + 1) - 1;
   }
   return horizon;
 }
@@ -36,12 +52,15 @@ class Merge {
   Merge(const pb::IncidentQuery& query, Rows& rows, pb::IncidentList& list)
       : query_(query), rows_(rows), list_(list), unread_(Later{query.newest()}) {}
 
-  void add(ChainId chain, uint64_t last) { unread_.push({chain, query_.after() + 1, last}); }
+  void add(ChainId chain, uint64_t first, uint64_t last) {
+    if (first <= last) unread_.push({chain, first, last});
+  }
 
   // Returns the first position that it did not deal with, if it stopped short.
   std::optional<uint64_t> run() {
-    while (!unread_.empty() && !stopped_at_) {
+    for (int seeks = 0; !unread_.empty() && !stopped_at_; ++seeks) {
       const Span span = unread_.top();
+      if (seeks == kSeeksPerAnswer) return query_.newest() ? span.last : span.first;
       unread_.pop();
       rows_.scan(incident_key(span.chain, span.first), incident_key(span.chain, span.last + 1),
                  query_.newest(), [&](std::string_view key, std::string_view value) {
@@ -79,11 +98,12 @@ class Merge {
       return false;
     const bool wanted = matches(filter, incident);
     const bool full = list_.incidents_size() >= static_cast<int>(std::min(query_.limit(), kMaxReadIncidents));
-    if (wanted ? full : ++passed_over_ > kMaxRowsPassedOver) {
+    if (bytes_ >= kMaxBytes || (wanted ? full : ++passed_over_ > kMaxRowsPassedOver)) {
       stopped_at_ = position;
     } else if (wanted) {
       *list_.add_incidents() = std::move(incident);
     }
+    bytes_ += row.size();
     return !stopped_at_;
   }
 
@@ -92,6 +112,7 @@ class Merge {
   pb::IncidentList& list_;
   std::priority_queue<Span, std::vector<Span>, Later> unread_;
   size_t passed_over_ = 0;
+  size_t bytes_ = 0;
   std::optional<uint64_t> stopped_at_;
 };
 
@@ -101,7 +122,35 @@ bool may_match(const pb::IncidentFilter& filter, const pb::ChainHead& head) {
 
 }  // namespace
 
-Result<pb::IncidentList> read_incidents(const Machine& machine, const pb::IncidentQuery& query, Nanos now) {
+IncidentSearch::IncidentSearch(pb::IncidentQuery query) : query_(std::move(query)) {
+  if (left() <= kSeeksPerStep) bounds_.assign(left(), no_bound());
+}
+
+// If a read fails here, so does every later one, and so the answer.
+void IncidentSearch::step(const Machine& machine) {
+  Rows rows(machine.state());
+  const uint64_t end = machine.meta().incidents();
+  for (int seeks = 0; left() > 0 && seeks < kSeeksPerStep;) {
+    const ChainId id = query_.chains(static_cast<int>(bounds_.size()));
+    const pb::ChainHead& head = machine.chain(id).head();
+    uint64_t& bound = bounds_.emplace_back(no_bound());
+    if (head.last_incident() <= query_.after()) {
+      if (!query_.newest()) bound = end + 1;
+      continue;
+    }
+    if (!may_match(query_.filter(), head)) continue;
+    if (!query_.newest()) {
+      ++seeks;
+      bound = find_position(rows, id, query_.after() + 1, end, false).value_or(end + 1);
+    } else if (query_.has_through() && query_.through() < head.last_incident()) {
+      ++seeks;
+      bound = find_position(rows, id, query_.after() + 1, query_.through(), true).value_or(0);
+    }
+  }
+}
+
+Result<pb::IncidentList> IncidentSearch::answer(const Machine& machine, Nanos now) const {
+  const pb::IncidentQuery& query = query_;
   if (query.after() > machine.meta().incidents())
     return fail(Code::kInvalid, "the cursor is past the last incident");
   pb::IncidentList list;
@@ -109,7 +158,7 @@ Result<pb::IncidentList> read_incidents(const Machine& machine, const pb::Incide
   Merge merge(query, rows, list);
   const uint64_t horizon = horizon_of(machine, query, rows);
   uint64_t newest = query.after();
-  for (const ChainId id : query.chains()) {
+  for (auto bound = bounds_.begin(); const ChainId id : query.chains()) {
     const ChainList& chain = machine.chain(id);
     const pb::ChainHead& head = chain.head();
     list.add_ages(machine.age(chain, now));
@@ -118,7 +167,11 @@ Result<pb::IncidentList> read_incidents(const Machine& machine, const pb::Incide
     const uint64_t last = std::min(head.last_incident(), horizon);
     newest = std::max(newest, last);
     const uint64_t wanted = query.has_through() ? std::min(last, query.through()) : last;
-    if (wanted > query.after() && may_match(query.filter(), head)) merge.add(id, wanted);
+    if (wanted > query.after() && may_match(query.filter(), head)) {
+      query.newest() ? merge.add(id, query.after() + 1, std::min(wanted, *bound))
+                     : merge.add(id, std::max(query.after() + 1, *bound), wanted);
+    }
+    ++bound;
   }
   const std::optional<uint64_t> stopped_at = merge.run();
   if (!rows.status()) return rows.status().error();
@@ -126,6 +179,12 @@ Result<pb::IncidentList> read_incidents(const Machine& machine, const pb::Incide
   list.set_position(stopped_at && !query.newest() ? *stopped_at - 1 : newest);
   if (stopped_at && query.newest()) list.set_earlier(*stopped_at);
   return list;
+}
+
+Result<pb::IncidentList> read_incidents(const Machine& machine, const pb::IncidentQuery& query, Nanos now) {
+  IncidentSearch search(query);
+  while (search.left() > 0) search.step(machine);
+  return search.answer(machine, now);
 }
 
 }  // namespace cw::ledger

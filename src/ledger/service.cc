@@ -7,7 +7,8 @@ namespace cw::ledger {
 namespace {
 
 constexpr Nanos kTickEvery = kLongestTick / 2;
-constexpr Nanos kExpiryPause = 100 * kMillisecond;  // Between ticks, while more is due to expire.
+constexpr Nanos kExpiryPause = 10 * kMillisecond;  // Between ticks, while more is due to expire.
+constexpr Nanos kLongestSearch = 5 * kSecond;      // By then its asker has given up.
 
 Error no_verdicts(raft::GroupId group) {
   return fail(Code::kUnavailable, "no verdicts of group {} are here", group);
@@ -30,18 +31,40 @@ void Service::serve_read(Method method, Result<Answer> (*read)(const Machine&, c
     host_.read(group, [this, answer = std::move(answer), reply](const Status& current) mutable {
       if (!current) return reply(current.error());
       if (std::is_same_v<Query, pb::PollQuery>) return answer();  // It serves every tenant, and is bounded.
-      if (reads_.empty()) runtime_.after(0, [this] { answer_a_read(); });
-      reads_.push_back(std::move(answer));
+      queue_read(std::move(answer));
     });
   });
 }
 
+void Service::queue_read(Runtime::Task read) {
+  if (reads_.empty() && searches_.empty()) runtime_.after(0, [this] { take_a_turn(); });
+  reads_.push_back(std::move(read));
+}
+
 // One round of heartbeats confirms many reads. Each then takes a turn of its own, so that the next heartbeat,
-// report or write waits for one read and not for all.
-void Service::answer_a_read() {
-  reads_.front()();
-  reads_.pop_front();
-  if (!reads_.empty()) runtime_.after(0, [this] { answer_a_read(); });
+// report or write waits for one read and not for all. Long searches share a step of each turn, shortest
+// first.
+void Service::take_a_turn() {
+  if (!searches_.empty()) go_on(std::move(searches_.extract(searches_.begin()).mapped()));
+  if (!reads_.empty()) {
+    reads_.front()();
+    reads_.pop_front();
+  }
+  std::erase_if(searches_, [this](const auto& entry) {
+    const bool late = runtime_.now() - entry.second.asked_at > kLongestSearch;
+    if (late) entry.second.reply(fail(Code::kUnavailable, "the ledger is busy with shorter searches"));
+    return late;
+  });
+  if (!reads_.empty() || !searches_.empty()) runtime_.after(0, [this] { take_a_turn(); });
+}
+
+void Service::go_on(Search search) {
+  const Machine* found = host_.leads(search.group) ? machine(search.group) : nullptr;
+  if (found == nullptr) return search.reply(no_verdicts(search.group));
+  search.state.step(*found);
+  const int left = search.state.left();
+  if (left == 0) return search.reply(search.state.answer(*found, runtime_.now()));
+  searches_.emplace(left, std::move(search));
 }
 
 Service::Service(Runtime& runtime, raft::Host& host, std::function<Nanos()> retention, TenantOf tenant_of)
@@ -62,7 +85,14 @@ Service::Service(Runtime& runtime, raft::Host& host, std::function<Nanos()> rete
   serve_read(kReadFlows, read_flows);
   serve_read(kPoll, read_news);
   serve_read(kReadSummaries, read_summaries);
-  serve_read(kReadIncidents, read_incidents);
+  raft::serve<pb::IncidentQuery, pb::IncidentList>(
+      host_, kReadIncidents, [this](raft::GroupId group, pb::IncidentQuery query, auto reply) {
+        Search search{group, IncidentSearch(std::move(query)), runtime_.now(), std::move(reply)};
+        host_.read(group, [this, search = std::move(search)](const Status& current) mutable {
+          if (!current) return search.reply(current.error());
+          queue_read([this, search = std::move(search)]() mutable { go_on(std::move(search)); });
+        });
+      });
   keep_ticking();
 }
 

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <map>
+
 #include "ledger/admission.h"
 #include "ledger/machine.h"
 #include "ledger/pressure.h"
+#include "ledger/reads.h"
 #include "raft/host.h"
 
 namespace cw::ledger {
@@ -18,12 +21,21 @@ class Service {
   Service(Runtime& runtime, raft::Host& host, std::function<Nanos()> retention, TenantOf tenant_of);
 
  private:
+  struct Search {
+    raft::GroupId group = 0;
+    IncidentSearch state;
+    Nanos asked_at = 0;
+    std::function<void(Result<pb::IncidentList>)> reply;
+  };
+
   template <typename Query, typename Answer>
   void serve_read(Method method, Result<Answer> (*read)(const Machine&, const Query&, Nanos));
 
   Machine* machine(raft::GroupId group) const;
   void write(raft::GroupId group, std::string command, Runtime::Reply reply);
-  void answer_a_read();
+  void queue_read(Runtime::Task read);
+  void take_a_turn();
+  void go_on(Search search);
   Result<pb::FreshnessReply> take_report(raft::GroupId group, const pb::FreshnessReport& report);
   void keep_ticking();
   void tick(raft::GroupId group);
@@ -34,7 +46,8 @@ class Service {
   TenantOf tenant_of_;
   Admission admission_;
   Pressure pressure_;
-  std::deque<Runtime::Task> reads_;  // Confirmed, and waiting for their turn on the thread.
+  std::deque<Runtime::Task> reads_;      // Confirmed, and waiting for their turn on the thread.
+  std::multimap<int, Search> searches_;  // By the work that they have left.
 };
 
 }  // namespace cw::ledger

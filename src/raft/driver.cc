@@ -115,7 +115,9 @@ void Driver::flush() {
   }
   transport_.flush();
   if (std::ranges::any_of(awake, [](const auto& group) { return group->replica().needs_sync(); })) sync();
-  for (const auto& group : awake) (void)check(group->apply());
+  for (const auto& group : awake) {
+    if (check(group->apply()) && group->has_more_to_apply()) wake(group->replica().core().group);
+  }
 }
 
 void Driver::sync() {

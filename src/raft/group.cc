@@ -4,6 +4,8 @@ namespace cw::raft {
 namespace {
 
 constexpr size_t kMaxWaitingReads = 100'000;
+constexpr size_t kBytesPerRow = 64;  // Of a command, that take about as long to apply as a row does.
+constexpr size_t kValueBytesPerRow = 1024;
 
 }  // namespace
 
@@ -57,7 +59,8 @@ Status Group::apply() {
   for (auto& [done, result] : answers) done(std::move(result));
   if (!status || closed_) return status;
 
-  if (leading_term_ == 0 && replica_.leader() != nullptr && replica_.leader()->established()) {
+  if (leading_term_ == 0 && replica_.leader() != nullptr && replica_.leader()->established() &&
+      !has_more_to_apply()) {
     leading_term_ = core.log.term();
     machine_->set_leading(true);
   }
@@ -70,27 +73,41 @@ void Group::close() {
   stop_leading();
 }
 
+// A replica that is far behind goes on without a break, and so holds back its leader's entries.
 Status Group::apply_entries(Answers& answers) {
   Core& core = replica_.core();
+  size_t rows = 0;
   Status saved;
-  Status read =
-      core.log.read(core.state.applied() + 1, core.commit, [&](Index index, const pb::Entry& entry) {
-        if (!saved) return;
-        Batch changes = core.state.new_changes();
-        Result<std::string> result;
-        if (entry.has_command()) result = machine_->apply(entry.command(), changes);
-        saved = core.state.save(index, std::move(changes));
-        if (saved && !proposals_.empty() && proposals_.front().index == index) {
-          answers.emplace_back(std::move(proposals_.front().done), std::move(result));
-          proposals_.pop_front();
-        }
-      });
-  return read ? saved : read;
+  const auto apply = [&](Index index, const pb::Entry& entry) {
+    Batch changes = core.state.new_changes();
+    Result<std::string> result;
+    if (entry.has_command()) result = machine_->apply(entry.command(), changes);
+    rows += entry.command().size() / kBytesPerRow;
+    for (const Batch::Change& change : changes.changes()) rows += 1 + change.value.size() / kValueBytesPerRow;
+    saved = core.state.save(index, std::move(changes));
+    if (saved && !proposals_.empty() && proposals_.front().index == index) {
+      answers.emplace_back(std::move(proposals_.front().done), std::move(result));
+      proposals_.pop_front();
+    }
+  };
+  while (saved && core.state.applied() < core.commit) {
+    const Index applied = core.state.applied();
+    if (rows >= core.limits.turn_rows &&
+        core.log.bytes_between(applied, core.commit) < core.limits.window_bytes)
+      break;
+    if (Status read = core.log.read(applied + 1, applied + 1, apply); !read) return read;
+  }
+  return saved;
 }
 
-// All that is committed has just been applied, so a confirmed round is all that a read still needs.
+// A read needs a confirmed round, and then all that was committed by that time to be applied.
 void Group::finish_reads() {
-  while (!reads_.empty() && reads_.front().round <= leader()->confirmed_round()) {
+  const Core& core = replica_.core();
+  for (Read& read : reads_) {
+    if (read.round > leader()->confirmed_round()) break;
+    if (read.commit == 0) read.commit = core.commit;
+  }
+  while (!reads_.empty() && reads_.front().commit != 0 && reads_.front().commit <= core.state.applied()) {
     const ReadDone done = std::move(reads_.front().done);
     reads_.pop_front();
     done({});

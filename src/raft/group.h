@@ -27,8 +27,12 @@ class Group {
   Status propose(std::string command, Runtime::Reply& done);
   Status read(ReadDone& done);
 
-  // Applies what is committed, runs the machine's hooks and answers those who waited. They may call the host.
+  // Applies a turn's worth of what is committed, runs the machine's hooks and answers those who waited. They
+  // may call the host.
   Status apply();
+  bool has_more_to_apply() const {
+    return !closed_ && replica_.core().state.applied() < replica_.core().commit;
+  }
 
   // Fails all who wait. Nothing more is applied or answered.
   void close();
@@ -41,6 +45,7 @@ class Group {
   struct Read {
     uint64_t round;
     ReadDone done;
+    Index commit = 0;  // As of when its round was seen to be confirmed.
   };
   using Answers = std::vector<std::pair<Runtime::Reply, Result<std::string>>>;
 

@@ -62,6 +62,13 @@ Status Host::transfer_leadership(GroupId group, const Address& successor) {
   return (*led)->leader()->hand_over(successor);
 }
 
+void Host::exercise_disks(GroupId group) {
+  const auto led = led_group(group);
+  if (!led) return;
+  (*led)->leader()->exercise_disks();
+  driver_->wake(group);
+}
+
 void Host::serve(Method method, Handler handler) {
   driver_->runtime().serve(
       method, [this, handler = std::move(handler)](std::string request, Runtime::Reply reply) {

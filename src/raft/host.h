@@ -69,6 +69,10 @@ class Host {
   // Asks a healthy voter to take over. It takes a few milliseconds if it works; look at the status.
   Status transfer_leadership(GroupId group, const Address& successor);
 
+  // Logs an empty entry if this replica leads. An idle group syncs nothing, and so cannot tell that a disk
+  // hangs.
+  void exercise_disks(GroupId group);
+
   // Serves the calls that GroupClient makes. `handler` runs only where leads(group); elsewhere the client is
   // pointed to the leader. If it answers kUnavailable, the client tries again.
   void serve(Method method, Handler handler);

@@ -86,6 +86,7 @@ std::vector<MemberStatus> Leader::member_status() const {
   const MemberStatus own{.address = core_.self,
                          .reachable = true,
                          .recovering = core_.recovering,
+                         .stalled = core_.log.stalled(),
                          .lag = core_.commit - std::min(core_.commit, core_.log.durable())};
   std::vector<MemberStatus> members;
   for (const Address& address : all_members(core_.log.members())) {

@@ -24,6 +24,9 @@ class Leader {
   bool must_resign() const { return must_resign_; }
 
   Result<Index> propose(std::string command);
+  void exercise_disks() {
+    if (hand_over_ticks_ == 0) append({});
+  }
 
   // Returns a round that begins after this call. Once it is confirmed, no later leader had committed
   // anything at the time of the call.

@@ -60,7 +60,12 @@ class Log {
   // A sync of the store covers what was written before sync_started.
   bool needs_sync() const { return durable_.term != term_ || durable_.index != last(); }
   void sync_started() { syncing_ = {term_, last()}; }
-  void sync_finished() { durable_ = syncing_; }
+  void sync_finished() {
+    durable_ = syncing_;
+    unsynced_ticks_ = 0;
+  }
+  void tick() { unsynced_ticks_ = needs_sync() ? std::min(unsynced_ticks_ + 1, kStallTicks) : 0; }
+  bool stalled() const { return unsynced_ticks_ == kStallTicks; }
   Index durable() const { return durable_.index; }
   bool term_is_durable() const { return durable_.term == term_; }
 
@@ -96,6 +101,7 @@ class Log {
   std::map<Index, pb::Members> members_;
   Saved syncing_;
   Saved durable_;
+  int unsynced_ticks_ = 0;
 };
 
 }  // namespace cw::raft

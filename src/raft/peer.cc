@@ -15,6 +15,7 @@ Peer::Peer(Core& core, Address address, uint64_t& serial)
 
 void Peer::tick(bool heartbeat) {
   silent_ticks_ = std::min(silent_ticks_ + 1, kSilenceTicks);
+  known_.unsynced_ticks = known_.durable < sent_ ? std::min(known_.unsynced_ticks + 1, kStallTicks) : 0;
   heartbeat_due_ |= heartbeat;
   const bool owes = !streaming_ || known_.recovering || known_.durable < sent_ || known_.round < sent_round_;
   answer_wanted_ |= heartbeat && (owes || silent_ticks_ >= kQuietTicks);
@@ -43,6 +44,7 @@ void Peer::on_ack(const pb::Ack& ack) {
     return;
   }
   if (ack.index() > core_.log.last() || ack.durable() > ack.index()) return;
+  if (ack.durable() > known_.durable) known_.unsynced_ticks = 0;
   known_.durable = std::max(known_.durable, ack.durable());
   if (!streaming_ && ack.index() >= sent_) {
     streaming_ = true;
@@ -121,7 +123,7 @@ bool Peer::admissible() const {
 }
 
 bool Peer::caught_up() const {
-  return reachable() && streaming_ && !recovering() &&
+  return reachable() && streaming_ && !recovering() && !stalled() &&
          core_.log.bytes_between(durable(), core_.commit) < core_.limits.window_bytes;
 }
 
@@ -130,6 +132,7 @@ MemberStatus Peer::status() const {
           .reachable = reachable(),
           .recovering = recovering(),
           .receiving_snapshot = snapshot_ != nullptr,
+          .stalled = stalled(),
           .lag = core_.commit - std::min(core_.commit, durable())};
 }
 

@@ -25,6 +25,7 @@ class Peer {
   bool recovering() const { return known_.recovering; }
   bool reachable() const { return known_.boot != 0 && !silent(); }
   bool silent() const { return silent_ticks_ >= kSilenceTicks; }
+  bool stalled() const { return known_.unsynced_ticks == kStallTicks; }
   bool caught_up() const;
   MemberStatus status() const;
 
@@ -45,6 +46,7 @@ class Peer {
     Index barrier = 0;
     Index durable = 0;
     uint64_t round = 0;
+    int unsynced_ticks = 0;  // Since `durable` last rose, or there was nothing to sync.
   };
 
   void probe_at(Index previous);

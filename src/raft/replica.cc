@@ -18,6 +18,7 @@ Status Replica::load() {
 }
 
 void Replica::tick(bool heartbeat) {
+  core_.log.tick();
   if (leader_) return leader_->tick(heartbeat);
   // An election waits for the disk, so a slow one must not start the next election.
   if (!core_.log.term_is_durable()) return;
@@ -111,6 +112,7 @@ ReplicaStatus Replica::status() const {
           .leader = leader_address(),
           .leading = leader_ && leader_->established(),
           .recovering = core_.recovering,
+          .stalled = log.stalled(),
           .committed = core_.commit,
           .applied = core_.state.applied(),
           .log_bytes = log.bytes_between(log.base(), log.last()),

@@ -13,9 +13,10 @@ struct MemberStatus {
   bool reachable = false;   // It answered within about a second.
   bool recovering = false;  // It has restarted, and does not yet count toward a majority.
   bool receiving_snapshot = false;
-  uint64_t lag = 0;  // Committed entries that it does not have on disk.
+  bool stalled = false;  // It has had entries to sync for seconds, and has synced none.
+  uint64_t lag = 0;      // Committed entries that it does not have on disk.
 
-  bool healthy() const { return reachable && !recovering && !receiving_snapshot; }
+  bool healthy() const { return reachable && !recovering && !receiving_snapshot && !stalled; }
 };
 
 struct ReplicaStatus {
@@ -24,6 +25,7 @@ struct ReplicaStatus {
   Address leader;  // Empty if none is known.
   bool leading = false;
   bool recovering = false;
+  bool stalled = false;  // As in MemberStatus.
   Index committed = 0;
   Index applied = 0;
   uint64_t log_bytes = 0;

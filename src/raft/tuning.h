@@ -16,6 +16,7 @@ inline constexpr int kElectionTicks = 14;  // A follower waits this long, and up
 inline constexpr int kSpreadTicks = 8;
 inline constexpr int kRetryTicks = 3;     // Between polls that fail, with the same spread.
 inline constexpr int kSilenceTicks = 40;  // A leader gives up on a member, or on its majority, after this.
+inline constexpr int kStallTicks = 120;   // A member that owes a sync for this long is not healthy.
 
 // Sizes, for each replica. Tests shrink them, to reach snapshots and full windows with little data.
 struct Limits {
@@ -26,6 +27,7 @@ struct Limits {
   size_t cache_bytes = 4 << 20;     // Of applied entries kept in memory for followers that lag.
   size_t trim_bytes = 8 << 20;      // The log is trimmed in steps of this much.
   size_t log_bytes = 1 << 30;       // Kept for a member that lags. Beyond it, the member gets a snapshot.
+  size_t turn_rows = 4'000;         // Changed by the commands that are applied before other work gets a turn.
 };
 
 }  // namespace cw::raft

@@ -61,6 +61,22 @@ TEST(Replicas, NodeThatStaysDeadIsReplacedAndErasesItsCopiesOnReturn) {
   EXPECT_TRUE(fleet.groups_whole());
 }
 
+// Either the disk is known to be full beforehand, or the copy is what shows it.
+TEST(Replicas, AReplicaIsNotLeftOnItsWayToAFullDisk) {
+  for (const int spare : {0, 1}) {
+    Started fleet({.ledgers = 5, .groups = 1}, 3);
+    for (const int number : {5, 6}) add_ledger(fleet, number);
+    const std::string full = fmt::format("ledger-{}", 5 + spare);
+    fleet.process(full).disk().set_full(true);
+    fleet.world().run_for(20 * kSecond);
+    fleet.process("ledger-4").power_off();
+    fleet.world().run_for(35 * kSecond);
+    EXPECT_TRUE(fleet.groups_become_whole(20 * kSecond));
+    EXPECT_EQ(fleet.replicas_on("ledger-4"), 0);
+    EXPECT_EQ(fleet.replicas_on(full), 0);
+  }
+}
+
 TEST(Replicas, StatusNamesAFullDiskUntilItHasRoom) {
   Started fleet({}, 3);
   fleet.process("ledger-1").disk().set_full(true);

@@ -57,13 +57,33 @@ inline std::map<std::string, std::string> rows_of(const raft::View& view) {
   return rows;
 }
 
+// Counts what a read or a command costs.
+class CountingStore final : public raft::MemoryStore {
+ public:
+  Status scan(std::string_view begin, std::string_view end, const Visitor& visit) const override {
+    ++seeks;
+    return MemoryStore::scan(begin, end, visit);
+  }
+  Status scan_back(std::string_view begin, std::string_view end, const Visitor& visit) const override {
+    ++seeks;
+    return MemoryStore::scan_back(begin, end, visit);
+  }
+  Status write(const raft::Batch& batch) override {
+    largest_write = std::max(largest_write, batch.changes().size());
+    return MemoryStore::write(batch);
+  }
+
+  mutable size_t seeks = 0;
+  size_t largest_write = 0;
+};
+
 // One replica, without Raft.
 class Ledger {
  public:
   explicit Ledger(const Layout& layout = kTinyLayout) : machine_(store_, layout) {}
 
   Machine& machine() { return machine_; }
-  raft::MemoryStore& store() { return store_; }
+  CountingStore& store() { return store_; }
 
   pb::LedgerResult apply(const pb::LedgerCommand& command) {
     raft::Batch changes;
@@ -114,7 +134,7 @@ class Ledger {
     return command;
   }
 
-  raft::MemoryStore store_;
+  CountingStore store_;
   Machine machine_;
   uint64_t serial_ = 0;
 };

@@ -48,6 +48,70 @@ TEST_F(Incidents, ConsecutiveTamperedBlocksAreOne) {
   EXPECT_DOUBLE_EQ(chain_drop_rate(incident), 4.0 / 75);  // At block 42, which is the worst.
 }
 
+class IncidentsOfManyChains : public Incidents {
+ protected:
+  static constexpr ChainId kChains = 4000;
+
+  // Each chain has two, in another order than that of the chains.
+  IncidentsOfManyChains() {
+    for (ChainId i = 0; i < 2 * kChains; ++i) append({tampered(2, i)}, 1 + i * 7 % kChains);
+    for (ChainId id = 1; id <= kChains; ++id) query.add_chains(id);
+    query.set_limit(500);
+  }
+
+  // Between its steps `meanwhile` runs.
+  pb::IncidentList search(const std::function<void()>& meanwhile = [] {}) {
+    IncidentSearch search(query);
+    while (search.left() > 0) {
+      store().seeks = 0;
+      search.step(machine());
+      EXPECT_LE(store().seeks, 256);
+      meanwhile();
+    }
+    store().seeks = 0;
+    const pb::IncidentList list = *search.answer(machine(), 0);
+    EXPECT_LE(store().seeks, 2 * query.limit() + 256);
+    return list;
+  }
+
+  pb::IncidentQuery query;
+};
+
+TEST_F(IncidentsOfManyChains, AreReadInShortStepsInEitherDirection) {
+  for (const bool newest : {false, true}) {
+    query.set_newest(newest);
+    query.set_after(0);
+    uint64_t read = 0;
+    for (bool more = true; more;) {
+      const pb::IncidentList list = search();
+      for (const pb::Incident& incident : list.incidents()) {
+        ASSERT_EQ(incident.position(), newest ? 2 * kChains - read : read + 1);
+        ++read;
+      }
+      newest ? query.set_through(list.earlier()) : query.set_after(list.position());
+      more = list.more();
+    }
+    EXPECT_EQ(read, 2 * kChains);
+  }
+}
+
+TEST_F(IncidentsOfManyChains, ThatAreSavedDuringASearchAreInItsAnswer) {
+  query.set_after(kChains + 3600);
+  uint64_t added = 0;
+  const pb::IncidentList list = search([&] { append({tampered(3, 2 * kChains)}, ++added); });
+  EXPECT_GT(added, 1);
+  EXPECT_EQ(list.incidents_size(), 400 + added);
+}
+
+TEST_F(IncidentsOfManyChains, ThatTheAskerHasNotHeardOfHoldItBackAtLittleCost) {
+  query.mutable_chains()->Truncate(1);
+  query.set_known_through(1);
+  query.set_limit(1);
+  const pb::IncidentList list = search();
+  EXPECT_TRUE(list.held_back());
+  EXPECT_EQ(list.position(), 0);
+}
+
 // A verifier saves minutes of verdicts at once after an outage of the ledgers.
 TEST_F(Incidents, ADropIsRatedByTheTrafficOfItsOwnTime) {
   append({clean(2, 0), tampered(2, 1), clean(2, 2), clean(2, 70), clean(2, 140)});

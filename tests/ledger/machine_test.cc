@@ -135,5 +135,32 @@ TEST_F(MachineTest, ExpiresNothingEarlyAndInTheEndLeavesOnlyTheHead) {
   EXPECT_EQ(store().size(), 2);  // The head, and the group's own row.
 }
 
+TEST(Expiry, ALargeWindowGoesInManySmallTicksThroughRestarts) {
+  Ledger ledger((Layout()));
+  for (uint64_t flow = kFirstOwnFlow; flow < 30'000;) {
+    std::vector<Verdict> verdicts;
+    for (; verdicts.size() < 1000; ++flow) {
+      verdicts.push_back(flow % 2 == 0 ? clean(flow, 0) : tampered(flow, 0, static_cast<Kind>(flow / 2 % 4)));
+      verdicts.back().connection = connection_of(flow);
+      verdicts.back().last_time +=
+          static_cast<Nanos>(flow) * 40 * kSecond;  // Each is an incident of its own.
+    }
+    ledger.append(verdicts);
+  }
+  ledger.store().largest_write = 0;
+  pb::LedgerCommand tick;
+  tick.set_format(kFormat);
+  tick.mutable_tick()->set_elapsed(kLongestTick);
+  tick.mutable_tick()->set_retention(kSecond);
+  for (int ticks = 0; ticks < 100; ++ticks) {
+    ledger.apply(tick);
+    ledger.machine().reload();
+    const ChainList& chain = ledger.machine().chain(kChain);
+    EXPECT_THAT(chain.head().oldest_sequence(), testing::AnyOf(0, chain.next_sequence()));
+  }
+  EXPECT_LT(ledger.store().largest_write, 10'000);
+  EXPECT_EQ(ledger.store().size(), 2);
+}
+
 }  // namespace
 }  // namespace cw::ledger::test

@@ -13,7 +13,8 @@ inline constexpr Limits kTinyLimits{.message_bytes = 600,
                                     .backlog_bytes = 30'000,
                                     .cache_bytes = 1000,
                                     .trim_bytes = 1500,
-                                    .log_bytes = 8000};
+                                    .log_bytes = 8000,
+                                    .turn_rows = 2};
 
 struct Shape {
   int voters = 5;

@@ -1,6 +1,7 @@
 // Times here are the simulator's, so they do not depend on the machine.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 
@@ -97,6 +98,33 @@ TEST_F(HostTest, AFollowerThatWakesOrReturnsDoesNotDeposeTheLeader) {
   cluster->node(follower).restart();
   EXPECT_EQ(cluster->await_health(), leader);
   EXPECT_EQ(cluster->status(leader).term, term);
+}
+
+TEST_F(HostTest, AMemberWhoseSyncHangsIsNotHealthy) {
+  for (const bool leads : {false, true}) {
+    start();
+    const int hung = leads ? leader : follower;
+    cluster->node(hung).set_disk_time(1000 * kSecond);
+    cluster->host(leader)->exercise_disks(0);
+    cluster->world().run_for(4 * kSecond);
+    EXPECT_TRUE(cluster->status(hung).stalled);
+    for (const MemberStatus& member : cluster->status(leader).members)
+      EXPECT_EQ(member.healthy(), member.address != Cluster::address(hung)) << member.address;
+    EXPECT_EQ(static_cast<bool>(cluster->host(leader)->transfer_leadership(0, Cluster::address(follower))),
+              leads);
+  }
+}
+
+TEST_F(HostTest, OtherWorkGetsATurnBetweenCommandsThatWereCommittedTogether) {
+  start({.voters = 1, .limits = {.turn_rows = 2}});
+  size_t applied_by_next_turn = 0;
+  for (int i = 0; i < 20; ++i) {
+    cluster->host(0)->propose(0, "a", [&, i](const auto&) {
+      if (i == 0) applied_by_next_turn = cluster->machine(0)->length();
+    });
+  }
+  EXPECT_EQ(*cluster->write("last"), 21);
+  EXPECT_EQ(applied_by_next_turn, 2);
 }
 
 TEST_F(HostTest, ALeaderIsElectedAndKeptOnDisksSlowerThanTheElectionTimeout) {
@@ -359,6 +387,12 @@ bool old_list_elects_a_leader(bool tell_of_the_move) {
 TEST(Members, AWipedReplicaThatIsToldOfTheLastMoveElectsNoLeaderByTheOldList) {
   EXPECT_TRUE(old_list_elects_a_leader(false));
   EXPECT_FALSE(old_list_elects_a_leader(true));
+}
+
+// Nobody can tell a replica of group 0 of the last move before it offers its vote.
+TEST(Members, Open_K13_AWipedReplicaOfGroupZeroElectsNoLeaderByTheOldList) {
+  const bool elected = old_list_elects_a_leader(false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(elected), "");
 }
 
 }  // namespace
