@@ -45,7 +45,7 @@ Status Disk::reopen() {
 }
 
 void Disk::crash() {
-  save_first(dice_.chance(0.5) ? 0 : dice_.below(unsynced_.size() + 1));
+  save_first(lying_ || dice_.chance(0.5) ? 0 : dice_.below(unsynced_.size() + 1));
   live_ = synced_;
   failure_ = {};
 }

@@ -4,8 +4,7 @@ namespace cw::raft {
 namespace {
 
 constexpr size_t kMaxWaitingReads = 100'000;
-constexpr size_t kBytesPerRow = 64;  // Of a command, that take about as long to apply as a row does.
-constexpr size_t kValueBytesPerRow = 1024;
+constexpr size_t kBytesPerRow = 256;  // Written bytes that count as one more row.
 
 }  // namespace
 
@@ -82,8 +81,7 @@ Status Group::apply_entries(Answers& answers) {
     Batch changes = core.state.new_changes();
     Result<std::string> result;
     if (entry.has_command()) result = machine_->apply(entry.command(), changes);
-    rows += entry.command().size() / kBytesPerRow;
-    for (const Batch::Change& change : changes.changes()) rows += 1 + change.value.size() / kValueBytesPerRow;
+    for (const Batch::Change& change : changes.changes()) rows += 1 + change.value.size() / kBytesPerRow;
     saved = core.state.save(index, std::move(changes));
     if (saved && !proposals_.empty() && proposals_.front().index == index) {
       answers.emplace_back(std::move(proposals_.front().done), std::move(result));

@@ -25,7 +25,10 @@ class Peer {
   bool recovering() const { return known_.recovering; }
   bool reachable() const { return known_.boot != 0 && !silent(); }
   bool silent() const { return silent_ticks_ >= kSilenceTicks; }
-  bool stalled() const { return known_.unsynced_ticks == kStallTicks; }
+  // A new leader has not seen how long a sync has been owed, so it asks for one of its own term first.
+  bool stalled() const {
+    return known_.unsynced_ticks == kStallTicks || !core_.log.holds(known_.durable, core_.log.term());
+  }
   bool caught_up() const;
   MemberStatus status() const;
 

@@ -13,7 +13,7 @@ struct MemberStatus {
   bool reachable = false;   // It answered within about a second.
   bool recovering = false;  // It has restarted, and does not yet count toward a majority.
   bool receiving_snapshot = false;
-  bool stalled = false;  // It has had entries to sync for seconds, and has synced none.
+  bool stalled = false;  // It has synced nothing for seconds, or in this term, though it had entries to.
   uint64_t lag = 0;      // Committed entries that it does not have on disk.
 
   bool healthy() const { return reachable && !recovering && !receiving_snapshot && !stalled; }

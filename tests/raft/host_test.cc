@@ -115,6 +115,18 @@ TEST_F(HostTest, AMemberWhoseSyncHangsIsNotHealthy) {
   }
 }
 
+TEST_F(HostTest, ANewLeaderDoesNotTakeAHungMemberForHealthy) {
+  start();
+  cluster->node(follower).set_disk_time(1000 * kSecond);
+  write_many(1);
+  cluster->node(leader).kill();
+  leader = cluster->await_leader();
+  cluster->world().run_for(kSecond);
+  const MemberStatus hung = cluster->status(leader).members.at(follower);
+  EXPECT_TRUE(hung.reachable);
+  EXPECT_FALSE(hung.healthy());
+}
+
 TEST_F(HostTest, OtherWorkGetsATurnBetweenCommandsThatWereCommittedTogether) {
   start({.voters = 1, .limits = {.turn_rows = 2}});
   size_t applied_by_next_turn = 0;
@@ -342,12 +354,12 @@ TEST_F(HostTest, MalformedMessagesAndOtherVersionsAreRefused) {
   start();
   sim::Process& stranger = cluster->world().add("stranger:1");
   std::vector<std::string> errors;
-  for (const char* request : {"\xff\xff\xff", "\x08\x02", "\x08\x01"}) {
+  for (const char* request : {"\xff\xff\xff", "\x08\x01", "\x08\x02"}) {
     stranger.call(Cluster::address(leader), kDeliverMethod, request, kSecond,
                   [&](const auto& reply) { errors.push_back(reply ? "" : reply.error().message); });
     cluster->world().run_for(kSecond);
   }
-  EXPECT_THAT(errors, ElementsAre(HasSubstr("malformed"), HasSubstr("version 1"), HasSubstr("calls itself")));
+  EXPECT_THAT(errors, ElementsAre(HasSubstr("malformed"), HasSubstr("version 2"), HasSubstr("calls itself")));
   EXPECT_TRUE(cluster->write("a"));
 }
 

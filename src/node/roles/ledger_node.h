@@ -22,7 +22,6 @@ class LedgerNode final : public Service {
 
  private:
   Nanos retention() const;
-  void keep_exercising_disks();
 
   Runtime& runtime_;
   control::LedgerRole role_;
