@@ -11,11 +11,14 @@ namespace {
 constexpr size_t kUntaggedSize = kVxlanSize + 12;  // Up to the Ethernet type, which is in the digest.
 constexpr size_t kPaddedBody = 46;
 
-// Padding up to Ethernet's least size harms no IP packet, and would give each small size a header of its own.
-// Any other frame may need the zeros that the digest takes for padding.
+size_t size_from_body(Bytes datagram, const Parsed& packet) {
+  return datagram.data() + datagram.size() - packet.body.data();
+}
+
+// Padding up to Ethernet's least size harms no packet, and would give each small size a header of its own.
 uint16_t trailer_of(Bytes datagram, const Parsed& packet) {
-  const size_t rest = datagram.data() + datagram.size() - packet.body.data();
-  return packet.connection.family != 0 && rest <= kPaddedBody ? 0 : rest - packet.body.size();
+  const size_t size = size_from_body(datagram, packet);
+  return size <= kPaddedBody ? 0 : size - packet.body.size();
 }
 
 // A packet's health says only that one of them is wrong.
@@ -27,9 +30,15 @@ uint64_t wrong_checksums(const Parsed& packet) {
   return (ip ? 1 : 0) | (transport ? 2 : 0);
 }
 
-Envelope traffic_class_of(const Parsed& packet) {
-  if (packet.connection.family == 0) return 0;
-  return packet.connection.family == 4 ? packet.body[1] : load_be16(packet.body.data()) >> 4 & 0xff;
+// A frame that is not IP may need the zeros that the digest takes for padding.
+Envelope clear_part(Bytes datagram, const Parsed& packet) {
+  if (packet.connection.family == 0) {
+    const size_t size = size_from_body(datagram, packet);
+    return size < kPaddedBody ? kUnpadded | size : 0;
+  }
+  const Envelope traffic_class =
+      packet.connection.family == 4 ? packet.body[1] : load_be16(packet.body.data()) >> 4 & 0xff;
+  return (lacks_checksum(packet) ? kNoChecksum : 0) | traffic_class << 8 | packet.ttl;
 }
 
 }  // namespace
@@ -46,8 +55,7 @@ Envelope Enveloper::envelope(Bytes datagram, const Parsed& packet, Health health
   const Header header{load<uint64_t>(datagram.data()), whole ? load<uint64_t>(&datagram[8]) : 0,
                       (whole ? load<uint32_t>(&datagram[16]) : 0) |
                           uint64_t{trailer_of(datagram, packet)} << 32 | damage << 48};
-  const Envelope clear =
-      (lacks_checksum(packet) ? kNoChecksum : 0) | traffic_class_of(packet) << 8 | packet.ttl;
+  const Envelope clear = clear_part(datagram, packet);
   if (link_end > kUntaggedSize + 2) [[unlikely]]
     return hash(header, datagram.subspan(kUntaggedSize, link_end - kUntaggedSize - 2)) | clear;
 

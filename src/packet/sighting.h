@@ -29,14 +29,20 @@ constexpr bool is_harm(Health before, Health after) {
 
 constexpr bool is_mending(Health before, Health after) { return before >= Health::kDead && after < before; }
 
-// What a function may change in a packet and a live link may not. From the top it has 39 keyed bits of the
-// headers around the IP packet (packet/enveloper.h), one that is set for UDP without a checksum, 8 of DSCP
-// and ECN, and 8 of TTL. It is 0 in capture files, whose links may change these too.
+// What a function may change in a packet and a live link may not. From the top it has 38 keyed bits of the
+// headers around the IP packet (packet/enveloper.h), two flags, 8 bits of DSCP and ECN, and 8 of TTL. It is 0
+// in capture files, whose links may change these too.
 using Envelope = uint64_t;
 inline constexpr int kEnvelopeBytes = 7;
-inline constexpr Envelope kHeaderMask = 0xff'ffff'fffe'0000;
-inline constexpr Envelope kNoChecksum = 0x1'0000;
+inline constexpr Envelope kHeaderMask = 0xff'ffff'fffc'0000;
+inline constexpr Envelope kUnpadded = 0x2'0000;    // It is not IP, and its length is in the TTL's place.
+inline constexpr Envelope kNoChecksum = 0x1'0000;  // It is UDP without one.
 inline constexpr Envelope kTtlMask = 0xff;
+
+// A cable pads a short frame, which is the one change that a link may make.
+constexpr Envelope padded(Envelope envelope) {
+  return (envelope & kUnpadded) != 0 ? envelope & kHeaderMask : envelope;
+}
 
 // One packet at one point of a chain.
 struct Sighting {

@@ -7,7 +7,7 @@ namespace cw::tap {
 namespace {
 
 constexpr size_t kClearBytes = 2;
-constexpr Envelope kUpperBytes = kHeaderMask | kNoChecksum;
+constexpr Envelope kUpperBytes = kHeaderMask | kUnpadded | kNoChecksum;
 
 // How a stretch of equal envelopes differs from the stretch before it.
 enum Change : uint8_t { kBackAgain, kNewTtl, kEarlierHeader, kNewHeader };

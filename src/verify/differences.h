@@ -47,8 +47,8 @@ struct Ref {
 
 // Whether a packet that passed a hop's lower end can be one that passed its upper end, unharmed.
 inline bool same_packet(const auto& sent, const auto& arrived, bool across_link) {
-  return sent.digest == arrived.digest && (!across_link || sent.envelope == arrived.envelope) &&
-         !is_harm(sent.health, arrived.health);
+  const bool kept = arrived.envelope == sent.envelope || arrived.envelope == padded(sent.envelope);
+  return sent.digest == arrived.digest && (kept || !across_link) && !is_harm(sent.health, arrived.health);
 }
 
 // A packet that passed the upper end, and was not among the next at the lower.

@@ -43,7 +43,7 @@ class RunMatcher {
 
   // On a link only copies with the same envelope can be taken for each other, so only they are linked.
   uint64_t key(const auto& packet) const {
-    return ends_.is_link() ? tap::mac_term(packet) : Digest{packet.digest};
+    return packet.digest + (ends_.is_link() ? tap::bound(padded(packet.envelope), 0) : 0);
   }
 
   bool search();

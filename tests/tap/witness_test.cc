@@ -140,8 +140,8 @@ TEST_F(WitnessTest, AMirroredReceiptCostsTwoBytes) {
 }
 
 TEST_F(WitnessTest, ReceiptsSumTheEnvelopesThatARouterChanges) {
-  constexpr Envelope kBefore = 0x12'0000;
-  constexpr Envelope kAfter = 0x22'0000;
+  constexpr Envelope kBefore = 0x14'0000;
+  constexpr Envelope kAfter = 0x24'0000;
   witness.enter({}, {.digest = 1, .tag = 5, .envelope = kBefore | 0xb840}, 0);
   witness.enter({}, {.digest = 2, .tag = 6, .envelope = kBefore | 0x0080}, 0);
   witness.leave({}, {.digest = 2, .tag = 6, .envelope = kAfter | 0x007f}, 0);

@@ -109,6 +109,30 @@ TEST(Envelopes, EachFunctionAnswersOnlyForItsOwnPartOfTheTtl) {
   }
 }
 
+// Only ARP says how long it is, so the other may need its last zeros.
+TEST(Envelopes, ALinkMayPadAShortFrameAndNotCutOne) {
+  constexpr size_t kSent = kIp + 28;
+  constexpr size_t kPadded = kIp + 46;
+  for (const uint8_t type : {0x06, 0x42}) {
+    for (const size_t size : {kPadded, kPadded + 1, kSent - 1}) {
+      const auto make = [&](uint32_t nth) {
+        Datagram datagram = with_ttl(nth, 64);
+        if (nth != 1500) return datagram;
+        datagram.resize(kIp - 2);
+        datagram.insert(datagram.end(), {0x08, type, 0, 1, 8, 0, 6, 4, 0, 1});
+        datagram.resize(kSent);
+        return datagram;
+      };
+      const auto resize = [&](size_t hop, uint32_t, Datagram datagram) {
+        if (hop == 2 && datagram.size() == kSent) datagram.resize(size);
+        return datagram;
+      };
+      const PlayedChain::Counts modified{{"modify firewall>ids", 1}};
+      EXPECT_EQ(findings(make, resize), size == kPadded ? PlayedChain::Counts() : modified) << size;
+    }
+  }
+}
+
 TEST(Envelopes, AFunctionMayMendOneOfTwoCopies) {
   const auto make = [](uint32_t nth) {
     return nth == 1500 ? spoilt(with_ttl(1501, 1)) : with_ttl(nth, nth == 1501 ? 1 : 64);
