@@ -20,7 +20,8 @@ SimTap::SimTap(sim::Process& process, tap::Role role, const std::string& node, S
     catch_up();
     handle(Side::kIn, {});
     pause_before_ = pause_before;
-    const Result<tap::PullAnswer> answer = tap_->pull(*pull, process_.now(), process_.now() - kMicrosecond);
+    Result<tap::PullAnswer> answer = tap_->pull(*pull, process_.now(), process_.now() - kMicrosecond);
+    if (answer && distort_) distort_(*answer);
     reply(answer ? Result<std::string>(tap::encode(*answer)) : answer.error());
   });
 }

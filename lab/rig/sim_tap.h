@@ -48,6 +48,9 @@ class SimTap final : private tap::Outlet {
   // Pauses the process when it has next logged a packet and not yet sent it, if that is before `until`.
   void pause_in_a_turn(Nanos until) { pause_before_ = until; }
 
+  // Has the tap lie.
+  void distort_answers(std::function<void(tap::PullAnswer&)> distort) { distort_ = std::move(distort); }
+
   tap::Tap& tap() { return *tap_; }
 
  private:
@@ -85,6 +88,7 @@ class SimTap final : private tap::Outlet {
   bool behind_ = false;  // Something is in a socket, or unsent.
   Nanos turn_began_ = 0;
   std::function<bool(const Sent&)> refuses_;
+  std::function<void(tap::PullAnswer&)> distort_;
   Nanos pause_before_ = kLongAgo;
 };
 

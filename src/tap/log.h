@@ -34,7 +34,8 @@ class alignas(kCacheLine) Log {
   // is cut to whole microseconds, and raised to the last packet's if it is lower.
   void add(const Sighting& sighting, const Connection& connection) {
     const Nanos time = std::max(floor_to(sighting.time, kMicrosecond), last_time_);
-    if (open_.count % kMaxRunPackets == 0 || time - open_.first > kMaxRunTime) [[unlikely]]
+    if (open_.count % kMaxRunPackets == 0 || time - open_.first > kMaxRunTime ||
+        open_.ties.size() > kMaxListed / 4) [[unlikely]]
       begin_run(time);
     ++open_.count;
     open_.last = last_time_ = time;

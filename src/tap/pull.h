@@ -131,6 +131,8 @@ struct PullAnswer {
 std::string encode(const Pull& pull);
 std::string encode(const PullAnswer& answer);
 Result<Pull> decode_pull(std::string_view bytes);
-Result<PullAnswer> decode_pull_answer(std::string_view bytes);
+
+// Refuses an answer that would weigh more than `room`. Each lapse, news, detail and sum weighs 1.
+Result<PullAnswer> decode_pull_answer(std::string_view bytes, size_t room = SIZE_MAX);
 
 }  // namespace cw::tap

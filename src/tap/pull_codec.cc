@@ -25,16 +25,25 @@ enum NewsFlag : uint8_t {
 constexpr int kRunCountShift = 6;  // Unless mirrored, the last two bits count the runs, up to kManyRuns.
 constexpr size_t kManyRuns = 3;
 
+constexpr size_t kMostInPull = 1 << 20;  // In all its lists.
+
 template <typename T, typename WriteOne>
 void write_list(Writer& out, const std::vector<T>& list, WriteOne write_one) {
   out.varint(list.size());
   for (const T& item : list) write_one(item);
 }
 
+// Counts what has been unpacked, and fails the Reader when that is too much.
+void spend(Reader& in, size_t& room, size_t weight) {
+  if (weight > room) in.fail();
+  room -= std::min(room, weight);
+}
+
 template <typename ReadOne>
-auto read_list(Reader& in, ReadOne read_one) {
+auto read_list(Reader& in, size_t& room, ReadOne read_one) {
   std::vector<decltype(read_one())> list;
-  for (size_t left = in.count(); left > 0 && in.ok(); --left) list.push_back(read_one());
+  size_t left = in.count();
+  for (spend(in, room, left); left > 0 && in.ok(); --left) list.push_back(read_one());
   return list;
 }
 
@@ -192,7 +201,7 @@ void write_news(Writer& out, RunCodec& codec, const News& news, const News& befo
   for (const Run& run : news.runs) codec.write(out, run);
 }
 
-News read_news(Reader& in, RunCodec& codec, const News& before, Nanos now) {
+News read_news(Reader& in, size_t& room, RunCodec& codec, const News& before, Nanos now) {
   const uint8_t flags = in.fixed(1);
   News news{.key = before.key};
   news.key.side = flags & kOutSide ? Side::kOut : Side::kIn;
@@ -210,13 +219,15 @@ News read_news(Reader& in, RunCodec& codec, const News& before, Nanos now) {
   if (flags & kMirrored) {
     for (const Run& entered : before.runs) {
       Run& run = news.runs.emplace_back(mirror(entered, in.fixed(1)));
+      spend(in, room, weight_of(run));
+      if (!in.ok()) break;
       if (flags & kRewrapped) run.envelopes = in.fixed(kSumBytes);
     }
     return news;
   }
   size_t left = flags >> kRunCountShift;
   if (left == kManyRuns) left = in.count();
-  for (; left > 0 && in.ok(); --left) news.runs.push_back(codec.read(in));
+  for (; left > 0 && in.ok(); --left) spend(in, room, weight_of(news.runs.emplace_back(codec.read(in))));
   return news;
 }
 
@@ -252,17 +263,18 @@ Result<Pull> decode_pull(std::string_view bytes) {
   Reader in(bytes);
   if (const Status known = check_version(in); !known) return known.error();
   Pull pull;
+  size_t room = kMostInPull;
   pull.session = in.fixed(sizeof(pull.session));
   pull.sequence = in.varint();
   const uint64_t kind = in.fixed(1);
   pull.questions_only = kind == kQuestionsOnly;
-  pull.unsubscribe = read_list(in, [&] { return read_key(in); });
-  pull.subscribe = read_list(in, [&] { return read_position<Subscribe>(in); });
-  pull.release = read_list(in, [&] { return read_position<Release>(in); });
-  pull.questions = read_list(in, [&] { return read_question(in); });
-  pull.reports = read_list(in, [&] { return read_report(in); });
+  pull.unsubscribe = read_list(in, room, [&] { return read_key(in); });
+  pull.subscribe = read_list(in, room, [&] { return read_position<Subscribe>(in); });
+  pull.release = read_list(in, room, [&] { return read_position<Release>(in); });
+  pull.questions = read_list(in, room, [&] { return read_question(in); });
+  pull.reports = read_list(in, room, [&] { return read_report(in); });
   ChainId last = 0;
-  if (kind == kSomeNews) pull.only = read_list(in, [&] { return last += in.varint(); });
+  if (kind == kSomeNews) pull.only = read_list(in, room, [&] { return last += in.varint(); });
   if (kind > kSomeNews || (kind == kSomeNews && pull.only.empty()) || !std::ranges::is_sorted(pull.only))
     in.fail();
   if (!in.ok() || !in.done()) return fail(Code::kInvalid, "malformed pull");
@@ -293,7 +305,7 @@ std::string encode(const PullAnswer& answer) {
   return bytes;
 }
 
-Result<PullAnswer> decode_pull_answer(std::string_view bytes) {
+Result<PullAnswer> decode_pull_answer(std::string_view bytes, size_t room) {
   Reader in(bytes);
   if (const Status known = check_version(in); !known) return known.error();
   PullAnswer answer;
@@ -303,16 +315,19 @@ Result<PullAnswer> decode_pull_answer(std::string_view bytes) {
   const uint64_t flags = in.fixed(1);
   answer.more = (flags & kMore) != 0;
   if (flags & kHasWall) answer.wall_offset = in.zigzag();
-  answer.lapses = read_list(in, [&] { return read_lapse(in, answer.now); });
+  answer.lapses = read_list(in, room, [&] { return read_lapse(in, answer.now); });
   RunCodec codec(answer.now);
   const News none;
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
-    answer.news.push_back(read_news(in, codec, answer.news.empty() ? none : answer.news.back(), answer.now));
+    spend(in, room, 1);
+    answer.news.push_back(
+        read_news(in, room, codec, answer.news.empty() ? none : answer.news.back(), answer.now));
   }
-  answer.evidence = read_list(in, [&] {
+  answer.evidence = read_list(in, room, [&] {
     Evidence evidence{.question = read_question(in)};
     evidence.details = codec.read_details(in);
-    evidence.sums = read_list(in, [&] { return in.fixed(kSumBytes); });
+    spend(in, room, evidence.details.size());
+    evidence.sums = read_list(in, room, [&] { return in.fixed(kSumBytes); });
     return evidence;
   });
   if (!in.ok() || !in.done()) return fail(Code::kInvalid, "malformed answer to a pull");

@@ -7,10 +7,8 @@ namespace {
 
 constexpr uint64_t kRunsFreedAtOnce = 64;
 
-size_t rough_bytes(const Run& run) {
-  const size_t closed = run.manifest.round ? run.manifest.round->blocks.size() + 2 : 0;
-  return 13 * (1 + run.sightings.size() + run.absent.size() + run.manifest.opened.size() + closed);
-}
+// A full answer may go on by this much for each log, which nearly always lets each have its turn.
+constexpr size_t kWeightPerLog = 4 * kMaxRunPackets;
 
 Status check_limits(const Pull& pull) {
   if (pull.questions.size() > kMaxQuestions) {
@@ -25,9 +23,17 @@ Status check_limits(const Pull& pull) {
 
 }  // namespace
 
-PullService::PullService(Logs& logs, size_t answer_bytes)
+// The run that uses up the room is sent whole, and ties can make it a large one.
+size_t most_weight(const Pull& pull, size_t logs) {
+  size_t weight = kAnswerWeight + 2 * kMaxListed + (logs + 1) * (kWeightPerLog + LapseLog::kMaxLapses + 1);
+  for (const Question& question : pull.questions)
+    weight += 1 + (question.shares ? kMaxListed : std::max(question.sums, kMaxRunPackets));
+  return weight;
+}
+
+PullService::PullService(Logs& logs, size_t answer_weight)
     : logs_(logs),
-      answer_bytes_(answer_bytes),
+      answer_weight_(answer_weight),
       sessions_(kMaxSessions, kSessionLife, [this](const Session& ended) {
         for (const auto& [key, cursor] : ended.cursors) forget(cursor);
       }) {
@@ -75,7 +81,7 @@ Result<PullAnswer> PullService::pull(const Pull& pull, Nanos now, Nanos through,
   if (pull.questions_only) return answer;
 
   answer.through = through;
-  gather_news(take_dirty(session, pull.only), answer, meanwhile);
+  gather_news(take_dirty(session, pull.only), session.cursors.size(), answer, meanwhile);
   // Last, since the news may show the gaps that the tap itself made meanwhile.
   answer.lapses = logs_.lapses().read(session.lapse_position);
   return answer;
@@ -127,24 +133,25 @@ std::vector<PullService::Cursor*> PullService::take_dirty(Session& session,
   return taken;
 }
 
-void PullService::gather_news(const std::vector<Cursor*>& dirty, PullAnswer& answer,
+void PullService::gather_news(const std::vector<Cursor*>& dirty, size_t logs, PullAnswer& answer,
                               const Meanwhile& meanwhile) {
   std::vector<Reading> readings;
   readings.reserve(dirty.size());
-  size_t bytes = 0;
+  const size_t reserve = logs * kWeightPerLog;
+  size_t room = answer_weight_ + reserve;
   for (Cursor* cursor : dirty) {
     if (cursor->key.side == Side::kIn) meanwhile();  // Not between a witness's sides, which should mirror.
-    bytes += readings.emplace_back(begin_reading(*cursor, answer)).read_run();
+    readings.emplace_back(begin_reading(*cursor, answer)).read_run(room);
   }
 
-  // Every log has had one run, whatever the size. The rest go in turns, so a flood crowds out no chain.
+  // Every log has had one run. The rest go in turns, so a flood crowds out no chain.
   std::vector<Reading*> waiting;
   for (Reading& reading : readings) {
     if (reading.can_read()) waiting.push_back(&reading);
   }
-  while (!waiting.empty() && bytes < answer_bytes_) {
+  while (!waiting.empty() && room > reserve) {
     meanwhile();
-    for (Reading* reading : waiting) bytes += reading->read_run();
+    for (Reading* reading : waiting) reading->read_run(room);
     std::erase_if(waiting, [](const Reading* reading) { return !reading->can_read(); });
   }
 
@@ -188,11 +195,10 @@ bool PullService::Reading::can_read() const {
   return cursor->run < end_run && cursor->run >= log->oldest_run();
 }
 
-size_t PullService::Reading::read_run() {
-  if (!can_read()) return 0;
-  const Run& run = news.runs.emplace_back(log->read(cursor->run++));
+void PullService::Reading::read_run(size_t& room) {
+  if (!can_read()) return;
+  if (room > 0) room -= std::min(room, weight_of(news.runs.emplace_back(log->read(cursor->run++))));
   before_unread = cursor->run < end_run ? log->first_time(cursor->run) - kMicrosecond : kForever;
-  return rough_bytes(run);
 }
 
 }  // namespace cw::tap

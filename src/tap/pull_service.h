@@ -13,7 +13,10 @@ inline constexpr size_t kMaxSums = 1 << 20;    // In all of one pull's questions
 inline constexpr size_t kMaxSubscriptions = 1 << 18;
 inline constexpr size_t kMaxSessions = 4096;  // One more ends the session that was used longest ago.
 inline constexpr Nanos kSessionLife = 30 * kSecond;
-inline constexpr size_t kAnswerBytes = 1 << 20;  // Roughly, for the runs of one answer.
+inline constexpr size_t kAnswerWeight = 80'000;  // Of the runs that fill an answer. See weight_of().
+
+// No answer to this pull weighs more, in a session that subscribes to so many logs.
+size_t most_weight(const Pull& pull, size_t logs);
 
 // Called often while a pull is answered, so that a long answer need not hold up packets. It may add packets
 // and lapses to the logs, but must not begin or end one.
@@ -23,7 +26,7 @@ using Meanwhile = std::function<void()>;
 // follows the number of its session's logs that changed, and not the number that it subscribes to.
 class PullService {
  public:
-  explicit PullService(Logs& logs, size_t answer_bytes = kAnswerBytes);
+  explicit PullService(Logs& logs, size_t answer_weight = kAnswerWeight);
   ~PullService();
   PullService(const PullService&) = delete;
   PullService& operator=(const PullService&) = delete;
@@ -63,7 +66,7 @@ class PullService {
     Nanos before_unread = kForever;  // and the first that this answer leaves for the next.
 
     bool can_read() const;
-    size_t read_run();  // Returns roughly the bytes that it added.
+    void read_run(size_t& room);  // Unless there is no room left.
   };
 
   void subscribe(Session& session, const Subscribe& subscription);
@@ -72,11 +75,12 @@ class PullService {
   static void mark_dirty(Cursor& cursor);
 
   static std::vector<Cursor*> take_dirty(Session& session, const std::vector<ChainId>& only);
-  void gather_news(const std::vector<Cursor*>& dirty, PullAnswer& answer, const Meanwhile& meanwhile);
+  void gather_news(const std::vector<Cursor*>& dirty, size_t logs, PullAnswer& answer,
+                   const Meanwhile& meanwhile);
   Reading begin_reading(Cursor& cursor, const PullAnswer& answer);
 
   Logs& logs_;
-  size_t answer_bytes_;
+  size_t answer_weight_;
   Sessions<Session> sessions_;
   boost::unordered_flat_map<uint64_t, boost::container::small_vector<Cursor*, 1>> readers_;  // By key.
 };

@@ -16,6 +16,7 @@ namespace cw::tap {
 
 inline constexpr uint32_t kMaxRunPackets = 512;
 inline constexpr Nanos kMaxRunTime = 250 * kMillisecond;  // A pull closes a run sooner.
+inline constexpr size_t kMaxListed = 1 << 17;             // In any one list of a run.
 inline constexpr Nanos kMaxBlockTime = 1500 * kMillisecond;
 
 // A sum of digests, cut to the 48 bits that travel.
@@ -160,6 +161,14 @@ struct Run {
 
   bool operator==(const Run&) const = default;
 };
+
+// What a run takes in memory, and at most on the wire, in units of about one sighting.
+inline size_t weight_of(const Run& run) {
+  const Manifest& manifest = run.manifest;
+  return 8 + run.sightings.size() + run.absent.size() + run.returned.size() + 2 * run.ties.size() +
+         2 * manifest.opened.size() + (manifest.arrivals ? manifest.arrivals->cells.size() / 4 : 0) +
+         (manifest.round ? manifest.round->blocks.size() + manifest.round->guests.size() : 0);
+}
 
 // One packet of a run in full, as a tap gives it on request.
 struct Detail {

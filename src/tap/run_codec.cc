@@ -58,6 +58,12 @@ Nanos units_before(Nanos base, uint64_t units, Nanos unit = kMicrosecond) {
   return units_after(base, -units, unit);
 }
 
+size_t read_length(Reader& in, size_t most = kMaxListed) {
+  const size_t length = in.count();
+  if (length > most) in.fail();
+  return in.ok() ? length : 0;
+}
+
 Health health_in(uint64_t bits) { return static_cast<Health>(bits & 3); }
 
 // A cell is one byte if it is near the last and has few packets.
@@ -140,7 +146,7 @@ void write_absent(Writer& out, const std::vector<Absent>& absent) {
 }
 
 std::vector<Absent> read_absent(Reader& in, uint32_t run_count) {
-  std::vector<Absent> absent(in.count());
+  std::vector<Absent> absent(read_length(in, run_count));
   uint64_t next = 0;
   for (Absent& packet : absent) {
     const uint64_t head = in.varint();
@@ -169,8 +175,8 @@ void write_opened(Writer& out, const std::vector<Opened>& blocks) {
 
 std::vector<Opened> read_opened(Reader& in) {
   std::vector<Opened> blocks;
-  const size_t count = in.count();
-  blocks.reserve(std::min<size_t>(count, kMaxRunPackets));
+  const size_t count = read_length(in, kMaxRunPackets);
+  blocks.reserve(count);
   uint64_t flow = 0;
   for (size_t left = count; left > 0 && in.ok(); --left) {
     Opened& opened = blocks.emplace_back();
@@ -205,7 +211,7 @@ void write_guests(Writer& out, const std::vector<Seat>& guests) {
 }
 
 std::vector<Seat> read_guests(Reader& in) {
-  std::vector<Seat> guests(in.count());
+  std::vector<Seat> guests(read_length(in));
   Seat last = 0;
   for (Seat& seat : guests) seat = last += in.varint();
   return guests;
@@ -298,14 +304,14 @@ Run RunCodec::read(Reader& in) {
   if (flags & kHasEnvelopeSum) run.envelopes = in.fixed(kSumBytes);
   if (flags & kHasHeader) run.header = read_header(in);
   if (flags & kHasAbsent) run.absent = read_absent(in, run.count);
-  if (flags & kHasReturned) run.returned.resize(in.count());
+  if (flags & kHasReturned) run.returned.resize(read_length(in));
   for (Digest& digest : run.returned) digest = in.fixed(kDigestBytes);
-  if (flags & kHasTies) run.ties = Ties::read(in, run.count);
+  if (flags & kHasTies) run.ties = Ties::read(in, run.count, kMaxListed);
   if (flags & kHasMarker) run.manifest.marker = in.fixed(kMarkerBytes);
   if (flags & kHasOpened) run.manifest.opened = read_opened(in);
   if (flags & kHasArrivals) run.manifest.arrivals = read_arrivals(in, run.count);
   if (flags & kHasRecalled) {
-    run.manifest.recalled.resize(in.count());
+    run.manifest.recalled.resize(read_length(in));
     for (Tag& tag : run.manifest.recalled) tag = in.fixed(kTagBytes);
   }
   if (flags & kHasRound) {
@@ -339,7 +345,7 @@ Round RunCodec::read_round(Reader& in, Nanos run_last) {
   const uint64_t head = in.varint();
   round.pool_block = head >> 1;
   if (head & 1) round.pool = read_closed(in, 0, run_last);
-  round.blocks.resize(in.count());
+  round.blocks.resize(legacy_ ? in.count() : read_length(in));
   for (Closed& block : round.blocks) block = read_closed(in, in.fixed(kTagBytes), run_last);
   if (legacy_) round.legacy_plan = read_legacy_plan(in);
   round.wall_offset = wall_offset_ = wrapping_add(wall_offset_, in.zigzag());
@@ -368,9 +374,8 @@ void RunCodec::write(Writer& out, const std::vector<Detail>& details) const {
 }
 
 std::vector<Detail> RunCodec::read_details(Reader& in) const {
-  const size_t count = in.count();
-  if (count > kMaxRunPackets) in.fail();
-  if (count == 0 || !in.ok()) return {};
+  const size_t count = read_length(in, kMaxRunPackets);
+  if (count == 0) return {};
   std::vector<Detail> details(count);
   Nanos time = units_before(now_, in.varint());
   for (size_t i = 0; i < count && in.ok(); ++i) {

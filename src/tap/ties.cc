@@ -82,9 +82,10 @@ void Ties::write(Writer& out) const {
   }
 }
 
-Ties Ties::read(Reader& in, uint32_t run_count) {
+Ties Ties::read(Reader& in, uint32_t run_count, size_t most) {
   Ties ties;
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
+    if (left > most) in.fail();
     Edit& edit = ties.shared_.emplace_back();
     const uint8_t byte = in.fixed(1);
     edit.kind = static_cast<packet::TieKind>(byte & ((1 << kLacksShift) - 1));
@@ -100,10 +101,11 @@ Ties Ties::read(Reader& in, uint32_t run_count) {
     const uint64_t head = in.varint();
     packet += (head >> kOwn & 1) != 0 ? std::min<uint64_t>(in.varint(), run_count) : 1;
     const uint64_t shared = head >> (kOwn + 1);
-    if (packet >= run_count || shared >= ties.shared_.size()) in.fail();
+    if (left > most || packet >= run_count || shared >= ties.shared_.size()) in.fail();
     Tie& tie = ties.ties_.emplace_back(Tie{static_cast<uint32_t>(packet), static_cast<uint32_t>(shared)});
     read_present(in, head, tie.own);
   }
+  if (ties.shared_.size() > ties.size()) in.fail();
   return in.ok() ? ties : Ties();
 }
 

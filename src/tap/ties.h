@@ -37,7 +37,7 @@ class Ties {
   Edit edit(size_t tie) const;
 
   void write(Writer& out) const;
-  static Ties read(Reader& in, uint32_t run_count);
+  static Ties read(Reader& in, uint32_t run_count, size_t most = SIZE_MAX);
 
   bool operator==(const Ties&) const = default;
 

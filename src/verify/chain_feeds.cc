@@ -32,7 +32,9 @@ void ChainFeeds::subscribe(TapLink::Reader& reader, const Checkpoint& checkpoint
                            Nanos now) {
   for (size_t index = 0; index < points_.size(); ++index) {
     Point& point = points_[index];
-    point.feed = {&reader, index, settings_version_, {point.key}};
+    using enum tap::Role;
+    const tap::Role role = index == 0 ? kTagger : index + 1 < points_.size() ? kWitness : kExit;
+    point.feed = {&reader, index, settings_version_, {point.key}, role};
     if (fits(checkpoint))
       point.feed.next = {point.key, checkpoint.cursors[index].log, checkpoint.cursors[index].run};
     if (from_the_present) point.feed.next.run = tap::Subscribe::kNextRun;

@@ -1,5 +1,7 @@
 #include "verify/tap_link.h"
 
+#include <spdlog/spdlog.h>
+
 #include "tap/pull_service.h"
 
 namespace cw::verify {
@@ -26,6 +28,7 @@ TapLink::TapLink(Runtime& runtime, std::string address, OnAnswer on_answer)
 
 void TapLink::subscribe(Feed& feed) {
   feed.serial = ++feeds_made_;
+  chains_.insert(feed.next.key.chain);
   feeds_[tap::number_of(feed.next.key)] = &feed;
   unsent_.push_back(feed.next.key);
 }
@@ -75,9 +78,13 @@ TapLink::Feed* TapLink::find(tap::LogKey key) const {
 void TapLink::send() {
   tap::Pull pull = next_pull();
   std::string request = tap::encode(pull);
+  const size_t room = tap::most_weight(pull, feeds_.size() + unsubscribed_.size());
   runtime_.call(address_, tap::kPull, std::move(request), kPullTimeout,
-                [self = shared_from_this(), pull = std::move(pull), asked_at = runtime_.now()](
-                    Result<std::string> bytes) { self->receive(pull, asked_at, std::move(bytes)); });
+                [self = shared_from_this(), pull = std::move(pull), room,
+                 asked_at = runtime_.now()](const Result<std::string>& bytes) {
+                  self->receive(pull, asked_at,
+                                bytes ? tap::decode_pull_answer(*bytes, room) : bytes.error());
+                });
 }
 
 // Until the tap's clock is known as well as it can be, a pull asks for nothing but the time.
@@ -125,14 +132,27 @@ void TapLink::choose_news(tap::Pull& pull) {
   for (const auto& [key, release] : std::exchange(releases_, {})) pull.release.push_back(release);
 }
 
-void TapLink::receive(const tap::Pull& pull, Nanos asked_at, Result<std::string> bytes) {
-  Result<tap::PullAnswer> answer = bytes ? tap::decode_pull_answer(*bytes) : bytes.error();
-  if (!answer || answer->evidence.size() != pull.questions.size() ||
-      (pull.sequence > 0 && answer->boot != boot_)) {
+bool TapLink::could_be_true(const tap::PullAnswer& answer, const tap::Pull& pull) const {
+  const auto is_ours = [&](const tap::Lapse& lapse) { return chains_.contains(lapse.chain); };
+  const auto fits_role = [&](const tap::News& news) {
+    const Feed* feed = find(news.key);
+    return feed == nullptr || tap::could_be_logged(news, feed->role, answer.now);
+  };
+  if (tap::could_answer(answer, pull) && std::ranges::all_of(answer.lapses, is_ours) &&
+      std::ranges::all_of(answer.news, fits_role)) {
+    return true;
+  }
+  if (backoff_.failing_since() == kForever) spdlog::warn("the tap at {} gave an impossible answer", address_);
+  return false;
+}
+
+void TapLink::receive(const tap::Pull& pull, Nanos asked_at, Result<tap::PullAnswer> answer) {
+  if (!answer || !could_be_true(*answer, pull) || (pull.sequence > 0 && answer->boot != boot_)) {
     retry_at_ = runtime_.now() + backoff_.failed(runtime_);
     lose_session();
     return;
   }
+  tap::rein_in(*answer);
   if (pull.sequence > 0) backoff_.succeeded();
   last_heard_ = runtime_.now();
   if (std::exchange(boot_, answer->boot) != answer->boot) {

@@ -1,12 +1,13 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 #include <memory>
 
 #include "base/backoff.h"
 #include "base/fair_queue.h"
-#include "tap/pull.h"
+#include "tap/answer_check.h"
 #include "verify/lapse_history.h"
 #include "verify/tap_clock.h"
 
@@ -35,6 +36,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
     size_t point = 0;
     uint32_t settings_version = 0;
     tap::Subscribe next;
+    tap::Role role = tap::Role::kTagger;
 
     enum class State : uint8_t { kUnsent, kSent, kLive, kPaused };
     State state = State::kUnsent;
@@ -104,7 +106,8 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   void send();
   tap::Pull next_pull();
   void choose_news(tap::Pull& pull);
-  void receive(const tap::Pull& pull, Nanos asked_at, Result<std::string> bytes);
+  bool could_be_true(const tap::PullAnswer& answer, const tap::Pull& pull) const;
+  void receive(const tap::Pull& pull, Nanos asked_at, Result<tap::PullAnswer> answer);
   void pace_questions(Nanos took);
   void take_progress(tap::PullAnswer& answer, bool swept);
   void take_news(std::span<tap::News> all);
@@ -118,6 +121,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   OnAnswer on_answer_;
 
   boost::unordered_flat_map<uint64_t, Feed*> feeds_;  // By the number of their key.
+  boost::unordered_flat_set<ChainId> chains_{0};      // All that a lapse may name.
   uint64_t feeds_made_ = 0;
   std::vector<tap::LogKey> unsent_;
   std::vector<tap::LogKey> unsubscribed_;

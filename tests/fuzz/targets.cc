@@ -148,6 +148,10 @@ bool run_decoder(std::string_view input) {
   return true;
 }
 
+Result<tap::PullAnswer> decode_answer(std::string_view input) {
+  return tap::decode_pull_answer(input, 1 << 16);
+}
+
 const tap::LogKey kKey{7, 1, tap::Side::kOut};
 const tap::Question kQuestion{kKey, 9, 100, 0};
 
@@ -175,7 +179,7 @@ std::span<const FuzzTarget> fuzz_targets() {
       {"manifest", manifest_seeds, run_manifest},
       {"runs", runs_seeds, run_runs},
       {"pull", pull_seeds, run_decoder<tap::decode_pull>},
-      {"answer", answer_seeds, run_decoder<tap::decode_pull_answer>},
+      {"answer", answer_seeds, run_decoder<decode_answer>},
   });
   return kTargets;
 }

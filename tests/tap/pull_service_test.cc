@@ -8,7 +8,7 @@ using ::testing::ElementsAre;
 class PullServiceTest : public ::testing::Test {
  protected:
   Logs logs{Role::kExit, 1, 1 << 20};
-  PullService service{logs, 30'000};
+  PullService service{logs, 30'000 / 13};
   Puller puller{service};
   Log& log = logs.begin({1}, 3, -5);
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "tap/answer_check.h"
 #include "verify/captures/steady_clock.h"
 
 namespace cw::verify {
@@ -13,18 +14,8 @@ Error wrong_entry(std::string_view why) {
 
 // A manifest is not authenticated, and the verifier expects its runs to be a tagger's.
 bool could_be_from_a_tagger(const tap::Run& run, Nanos earliest) {
-  const auto is_time = [](Nanos time) { return time >= 0 && time <= SteadyClock::kLatest + kSecond; };
-  if (!is_time(run.first) || !is_time(run.last) || run.first < earliest || run.last < run.first ||
-      run.last - run.first > tap::kMaxRunTime || !run.absent.empty() || !run.sightings.empty()) {
-    return false;
-  }
-  const std::optional<tap::Round>& round = run.manifest.round;
-  if (!round) return run.count != 0;
-  const auto is_past = [&](const tap::Closed& block) {
-    return block.first >= 0 && block.first <= block.last && block.last <= run.last;
-  };
-  return std::ranges::all_of(round->blocks, is_past) && (!round->pool || is_past(*round->pool)) &&
-         round->wall_offset >= -run.last && round->wall_offset <= kForever - run.last;
+  return tap::could_be_logged(run, tap::Role::kTagger, tap::Side::kIn, 0, SteadyClock::kLatest + kSecond) &&
+         run.first >= earliest && run.last - run.first <= tap::kMaxRunTime;
 }
 
 }  // namespace

@@ -76,7 +76,8 @@ class Counter final : public verify::TapLink::Reader {
   void on_held() override {}
   void expect_runs(size_t) const override {}
 
-  verify::TapLink::Feed feed{.reader = this, .settings_version = 1, .next = {.key = {.chain = 1}}};
+  verify::TapLink::Feed feed{
+      .reader = this, .settings_version = 1, .next = {.key = {.chain = 1}}, .role = tap::Role::kExit};
   std::function<void()> hear_runs = [] {};
   int starts = 0;
   int answers = 0;
