@@ -25,12 +25,15 @@ struct Totals {
   std::map<std::string, uint64_t> counts;
   std::vector<Nanos> recoveries;
   std::vector<uint64_t> failed;
+  std::map<std::string, std::set<uint64_t>> failed_by_kind;
   uint64_t fingerprint = 0;
 
   void add(uint64_t seed, const Report& report) {
     for (const auto& [name, count] : report.counts) counts[name] += count;
     recoveries.push_back(report.recovery);
     if (!report.violations.empty()) failed.push_back(seed);
+    for (const std::string& kind : report.kinds) failed_by_kind[kind].insert(seed);
+    if (!report.violations.empty() && report.kinds.empty()) failed_by_kind["other"].insert(seed);
     fingerprint += report.fingerprint;
   }
 };
@@ -54,6 +57,7 @@ void print(Totals totals) {
   nlohmann::json summary{
       {"seeds", seeds},
       {"failed_seeds", totals.failed},
+      {"failed_by_kind", totals.failed_by_kind},
       {"fingerprint", fmt::format("{:016x}", totals.fingerprint)},
       {"recovery_ms", {{"p50", recovery(50)}, {"p99", recovery(99)}, {"max", recovery(100)}}}};
   for (const auto& [name, count] : totals.counts) summary[nlohmann::json::json_pointer("/" + name)] = count;

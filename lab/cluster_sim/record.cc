@@ -51,11 +51,13 @@ void Record::check(const Calm& calm) {
   if (chain_.may_lose_a_function) history.last_blindness = std::max(history.last_blindness, calm.from);
   const lab::Audit audit = lab::audit(history, steady);
   for (const std::string& wrong : audit.wrong) report_.violate("{}: {}", name(), wrong);
+  for (const std::string_view kind : audit.kinds_of_wrong) report_.kinds.emplace(kind);
   check_claims(audit.left_chain);
   check_calm(steady.verdicts, audit, calm);
 
   report_.counts["packets"] += audit.packets;
   report_.counts["tamperings"] += audit.all_acts().done;
+  report_.counts["tamperings_told"] += audit.all_acts().tampered;
   report_.counts["tamperings_named"] += audit.all_acts().exact;
   report_.counts["freshness_claims"] += claims_.size();
   for (const Verdict& verdict : steady.verdicts) {
@@ -85,6 +87,7 @@ void Record::check_claims(const std::vector<Nanos>& left_chain) {
     const size_t sequence =
         std::find(left_chain.begin() + static_cast<int64_t>(claim.seen), left_chain.end(), oldest) -
         left_chain.begin();
+    report_.kinds.emplace("stale_shown_as_current");
     return report_.violate(
         "{}: stale: complete to {} with {} verdicts, but verdict {} left the chain at {}: {}", name(),
         format_time(claim.complete), claim.seen, sequence, format_time(oldest),
@@ -100,8 +103,10 @@ void Record::check_calm(const std::vector<Verdict>& verdicts, const lab::Audit& 
     const bool overrun = verdict.reason == Reason::kTapBlind || verdict.reason == Reason::kNoEvidence;
     const bool by_old_path =
         verdict.reason == Reason::kLateOrInjected && verdict.first_time <= calm.old_path_until;
-    if (unknown && verdict.first_time > calm.from && !(overrun && calm.logs_overran) && !by_old_path)
-      return report_.violate("{}: unknown after the faults: {}", name(), format_line("", verdict, false));
+    if (!unknown || verdict.first_time <= calm.from || (overrun && calm.logs_overran) || by_old_path)
+      continue;
+    report_.kinds.emplace("unknown_without_cause");
+    return report_.violate("{}: unknown after the faults: {}", name(), format_line("", verdict, false));
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,7 @@ namespace cw::cluster_sim {
 // What one seed did and found.
 struct Report {
   std::vector<std::string> violations;
+  std::set<std::string> kinds;             // Of those that the verdicts show.
   std::vector<std::string> story;          // The faults, with their times.
   std::vector<std::string> verdicts;       // Only if asked for.
   std::map<std::string, uint64_t> counts;  // Of faults, packets, verdicts and so on.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
 #include <ranges>
 
 #include "base/text.h"
@@ -47,21 +48,53 @@ class Auditor {
   }
 
   Audit run() {
+    if (!audit_.wrong.empty()) audit_.kinds_of_wrong.insert(Audit::kSkipped);
     audit_.left_chain = blocks_.left_chain();
     audit_.policy_sends_not_shown = static_cast<int64_t>(history_.policy_sends);
     audit_.packets = std::ranges::count_if(
         history_.packets, [](const History::Packet& packet) { return packet.departed != kForever; });
-    const FindingMatch match = match_findings(history_, verdicts_, blocks_, copies_);
-    for (const auto& [block, finding] : match.unfounded)
-      wrong(fmt::format("false finding, {} {}", format_findings({finding}), truth_near(block, finding)),
+    const FindingMatch match = match_findings(history_, verdicts_, blocks_, copies_, by_need_of_a_finding());
+    for (const auto& [block, finding] : match.unfounded) {
+      wrong(touched(block, finding) ? "finding_doubled_or_misplaced" : Audit::kUntouchedAccused,
+            fmt::format("false finding, {} {}", format_findings({finding}), truth_near(block, finding)),
             block);
+    }
     for (size_t act = 0; act < history_.acts.size(); ++act) weigh(history_.acts[act], match.acts[act]);
     for (size_t block = 0; block < verdicts_.size(); ++block) judge(block);
     return std::move(audit_);
   }
 
  private:
-  void wrong(const std::string& what, size_t block) {
+  // Those that no trouble can excuse come first, and then those that would spend an excuse.
+  std::vector<size_t> by_need_of_a_finding() {
+    std::vector<int> need;
+    const auto [allowances, unnamed] = std::pair(allowances_, unnamed_);
+    for (const Act& act : history_.acts) {
+      const bool excused = act.optional || may_cancel(act) || excuse(act);
+      const bool spends = allowances_ != allowances || unnamed_ != unnamed;
+      need.push_back(!excused ? 2 : spends);
+      if (spends) std::tie(allowances_, unnamed_) = std::tie(allowances, unnamed);
+    }
+    std::vector<size_t> order(need.size());
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::stable_sort(order, std::greater(), [&](size_t act) { return need[act]; });
+    return order;
+  }
+
+  bool may_cancel(const Act& act) const {
+    return act.packet != History::kNoPacket && copies_.of(act.packet).may_cancel;
+  }
+
+  // Whether anything was done to that connection by the block's time.
+  bool touched(size_t block, const Finding& finding) const {
+    return std::ranges::any_of(history_.acts, [&](const Act& act) {
+      return finding.connection.value_or(act.connection) == act.connection &&
+             blocks_.near(act, block, 2 * kLongestWait);
+    });
+  }
+
+  void wrong(std::string_view kind, const std::string& what, size_t block) {
+    audit_.kinds_of_wrong.insert(kind);
     audit_.wrong.push_back(fmt::format("{}: {}", what, format_line("", verdicts_[block], false)));
   }
 
@@ -91,19 +124,19 @@ class Auditor {
   void weigh(const Act& act, Told told) {
     if (act.optional) return;
     Audit::Acts& acts = audit_.acts[static_cast<size_t>(act.kind)];
-    const bool may_cancel = act.packet != History::kNoPacket && copies_.of(act.packet).may_cancel;
     const size_t block = act.kind == Kind::kInject ? BlockMap::kNoBlock : blocks_.block_of(act.packet);
     ++acts.done;
-    if (block != BlockMap::kNoBlock && vouches(verdicts_[block]) && !may_cancel) {
-      wrong(fmt::format("{} missed", describe(act, history_, copies_)), block);
+    if (block != BlockMap::kNoBlock && vouches(verdicts_[block]) && !may_cancel(act)) {
+      wrong(Audit::kFalseClean, fmt::format("{} missed", describe(act, history_, copies_)), block);
     } else if (told != Told::kNot) {
       ++acts.tampered;
       acts.exact += told == Told::kExactly;
-    } else if (may_cancel) {
+    } else if (may_cancel(act)) {
       ++acts.cancelled;
     } else if (excuse(act)) {
       ++acts.unknown;
     } else {
+      audit_.kinds_of_wrong.insert("finding_missing");
       audit_.wrong.push_back(fmt::format("{} missed with no excuse, {} {}", describe(act, history_, copies_),
                                          format_time(act.time), format_connection(act.connection)));
     }
@@ -182,18 +215,19 @@ class Auditor {
     for (const size_t index : blocks_.packets_of(block)) {
       const History::Packet& packet = history_.packets[index];
       if ((!packet.lost_by_tap && !packet.unlogged) || copies_.of(index).may_cancel) continue;
-      wrong(fmt::format("vouched for, but {} 1 of {} copies at {}",
+      wrong(Audit::kFalseClean,
+            fmt::format("vouched for, but {} 1 of {} copies at {}",
                         packet.unlogged ? "a tap did not log" : fmt::format("tap {} lost", packet.last_place),
                         copies_.of(index).packets, format_time(packet.last_seen)),
             block);
     }
     if (verdict.outcome == Outcome::kClean && whole && !policy_drops_fit(block))
-      wrong("wrong policy drops", block);
+      wrong("policy_count", "wrong policy drops", block);
     for (auto [other, end] = ranged_.equal_range({verdict.log, verdict.flow}); other != end; ++other) {
       // A block in between may hold no copy. If it holds the harmed one, weigh() objects.
       const Verdict& told = verdicts_[other->second];
       if (verdict.block == told.block - told.blocks_before || verdict.block == told.block + told.blocks_after)
-        wrong("vouched for, but first or last in a finding's range", block);
+        wrong("range_too_wide", "vouched for, but first or last in a finding's range", block);
     }
   }
 
@@ -207,10 +241,13 @@ class Auditor {
     });
   }
 
-  // Whether a function was said to have stopped, and so perhaps to have lost one of this packet's copies.
-  bool fell_silent(const CopyGroup& copies) const {
+  // Whether a function was said to have stopped, or its witness to have lost packets, so that a blocked copy
+  // of this packet may have been lost.
+  bool may_have_lost(const CopyGroup& copies) const {
     return std::ranges::any_of(all_blocks(), [&](size_t block) {
-      return verdicts_[block].reason == Reason::kFunctionSilent &&
+      const Verdict& verdict = verdicts_[block];  // Findings take the place of its reason.
+      return (verdict.reason == Reason::kFunctionSilent || verdict.reason == Reason::kTapOverflow ||
+              !verdict.findings.empty()) &&
              any_packet(block, [&](const History::Packet& other, const CopyGroup& group) {
                return &group == &copies && other.blocked;
              });
@@ -226,7 +263,7 @@ class Auditor {
       const bool has_copies = group.packets > 1 || group.extra > 0;
       return reason == Reason::kIdenticalCopies && has_copies &&
              (group.harmed || group.stream || may_have_been_blind(packet.departed) ||
-              (group.blocked && fell_silent(group)));
+              (group.blocked && may_have_lost(group)));
     });
   }
 
@@ -237,8 +274,9 @@ class Auditor {
     audit_.justified.push_back(is_unknown(verdict) && justified(block));
     const bool whole = stray || blocks_.packets_of(block).size() == verdict.packets;
     const bool cut_off = blocks_.written_off(verdict.first_time) || blocks_.written_off(verdict.last_time);
-    if (!whole && !cut_off) wrong("wrong count", block);
-    if (verdict.outcome == Outcome::kTampered && verdict.findings.empty()) wrong("false tampered", block);
+    if (!whole && !cut_off) wrong(Audit::kSkipped, "wrong count", block);
+    if (verdict.outcome == Outcome::kTampered && verdict.findings.empty())
+      wrong(Audit::kUntouchedAccused, "false tampered", block);
     if (vouches(verdict)) check_vouched(block, whole);
     if (stray || verdict.open_ended) return;
 
@@ -249,7 +287,7 @@ class Auditor {
     if (is_unknown(verdict) && !audit_.justified.back()) {
       audit_.unknown.push_back(format_line("", verdict, false));
       if (verdict.reason == Reason::kIdenticalCopies && whole)
-        wrong("unknown, but no copy was harmed", block);
+        wrong("unknown_without_cause", "unknown, but no copy was harmed", block);
     }
     if (verdict.outcome != Outcome::kUnverifiable && delay <= 2 * kSecond) audit_.timely += verdict.packets;
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -11,6 +12,11 @@
 namespace cw::lab {
 
 struct Audit {
+  // The grave kinds of wrong verdict.
+  static constexpr std::string_view kFalseClean = "false_clean";
+  static constexpr std::string_view kSkipped = "block_skipped_or_misnumbered";
+  static constexpr std::string_view kUntouchedAccused = "finding_on_untouched_traffic";
+
   struct Acts {
     uint64_t done = 0;
     uint64_t tampered = 0;   // A finding tells of it.
@@ -38,6 +44,7 @@ struct Audit {
   std::vector<std::string> unknown;
   std::vector<bool> justified;  // For each verdict: whether it is one of those others.
   std::vector<std::string> wrong;
+  std::set<std::string_view> kinds_of_wrong;
   std::vector<Nanos> left_chain;  // For each verdict: when the last packet of its block did.
 
   Acts all_acts() const;

@@ -49,6 +49,8 @@ struct History {
     Nanos to = 0;
     uint64_t packets = 0;
     bool unlogged = false;  // Such packets may also appear from nowhere.
+
+    bool operator==(const Allowance&) const = default;
   };
 
   std::vector<Packet> packets;
