@@ -37,12 +37,11 @@ class ChainFeeds {
   // By how much its clock may be further out than the half of kClockError that a verifier allows for.
   Nanos excess_error(size_t point) const;
 
-  // Visits the point's lapses that are new since subscribe() or the last call, widened by that error.
+  // Visits the point's lapses that are new since subscribe() or the last call, and their offsets.
   void read_lapses(size_t point, const auto& visit) {
-    link(point).lapses().read(points_[point].lapses_read, [&](tap::Lapse lapse) {
-      lapse.from -= excess_error(point);
-      lapse.to += excess_error(point);
-      if (lapse.side == points_[point].key.side || lapse.kind == tap::Lapse::Kind::kStall) visit(lapse);
+    link(point).lapses().read(points_[point].lapses_read, [&](const tap::Lapse& lapse, Nanos offset) {
+      if (lapse.side == points_[point].key.side || lapse.kind == tap::Lapse::Kind::kStall)
+        visit(lapse, offset);
     });
   }
 

@@ -180,12 +180,15 @@ void ChainVerifier::add(size_t point, tap::Run&& run, Nanos offset, Nanos error)
                         point == 0 ? PointLog::SumState::kUnasked : PointLog::SumState::kKnown);
 }
 
-void ChainVerifier::add(size_t point, tap::Lapse lapse, Nanos offset) {
+void ChainVerifier::add(size_t point, tap::Lapse lapse, Nanos offset, Nanos excess_error) {
   if (lapse.chain != 0 && lapse.chain != parts_->chain_id) return;
+  const Nanos ended = lapse.to;
+  lapse.from -= excess_error;
+  lapse.to += excess_error;
   if (point == 0) parts_->unlogged.add(lapse, offset);
   lapse.from += offset;
   lapse.to += offset;
-  parts_->logs[point].trouble.add(lapse);
+  parts_->logs[point].trouble.add(lapse, ended);
 }
 
 void ChainVerifier::progress(size_t point, Nanos through, Nanos error) {

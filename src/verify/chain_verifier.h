@@ -57,7 +57,7 @@ class ChainVerifier {
   // Every point's input begins with a start. A `since` of kLongAgo says that it missed nothing.
   void start(size_t point, const tap::LogStart& start, Nanos offset);
   void add(size_t point, tap::Run&& run, Nanos offset, Nanos error = kClockError / 2);
-  void add(size_t point, tap::Lapse lapse, Nanos offset);
+  void add(size_t point, tap::Lapse lapse, Nanos offset, Nanos excess_error = 0);
 
   // The point has nothing more up to this time on the timeline. kForever ends its input.
   void progress(size_t point, Nanos through, Nanos error = kClockError / 2);

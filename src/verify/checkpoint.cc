@@ -8,7 +8,7 @@ namespace cw::verify {
 namespace {
 
 constexpr uint8_t kMarkFormat = 2;
-constexpr uint8_t kCheckpointFormat = 3;
+constexpr uint8_t kCheckpointFormat = 4;
 
 constexpr Nanos kLongestOpen = 1600 * kMillisecond;
 
@@ -18,8 +18,11 @@ enum CursorFlag : uint8_t {
   kHasLosses = 4,
   kSameLog = 8,
   kHasTold = 16,
-  kFlagBits = 5
+  kHadGap = 32,
+  kHasDebts = 64,
 };
+
+constexpr int flag_bits(uint8_t format) { return format < 4 ? 5 : 7; }
 
 template <typename State>
 Result<State> decode(std::string_view bytes, std::string_view what, uint8_t newest,
@@ -39,6 +42,39 @@ Result<State> decode(std::string_view bytes, std::string_view what, uint8_t newe
 
 void write_time(Writer& out, Nanos time) { out.zigzag(time / kMillisecond); }
 Nanos read_time(Reader& in) { return static_cast<Nanos>(static_cast<uint64_t>(in.zigzag()) * kMillisecond); }
+
+void write_blocks(Writer& out, const std::vector<BlockName>& blocks) {
+  out.varint(blocks.size());
+  for (const BlockName& block : blocks) {
+    out.varint(block.flow);
+    out.varint(block.number);
+  }
+}
+
+std::vector<BlockName> read_blocks(Reader& in) {
+  std::vector<BlockName> blocks(in.count());
+  for (BlockName& block : blocks) block = {in.varint(), in.varint()};
+  return blocks;
+}
+
+void write_debt(Writer& out, const Debt& debt) {
+  out.fixed(static_cast<uint8_t>(debt.kind) << 1 | (debt.lacks_flows ? 1 : 0), 1);
+  out.zigzag(debt.first);
+  out.zigzag(debt.last);
+  out.varint(debt.packets);
+  write_blocks(out, debt.first_blocks);
+  out.varint(debt.tags.size());
+  for (const Tag tag : debt.tags) out.fixed(tag, sizeof(Tag));
+}
+
+Debt read_debt(Reader& in) {
+  const uint64_t kind = in.fixed(1);
+  Debt debt{static_cast<tap::Lapse::Kind>(kind >> 1), in.zigzag(), in.zigzag(), in.varint(), read_blocks(in)};
+  debt.lacks_flows = (kind & 1) != 0;
+  debt.tags.resize(in.count());
+  for (Tag& tag : debt.tags) tag = in.fixed(sizeof(Tag));
+  return debt;
+}
 
 // Of these formats only the cursors' places still mean anything.
 void read_vague(Reader& in, uint8_t format, Checkpoint& checkpoint) {
@@ -65,10 +101,12 @@ void read_checkpoint(Reader& in, uint8_t format, Checkpoint& checkpoint) {
   checkpoint.cursors.resize(in.count());
   LogId previous = 0;
   for (Cursor& cursor : checkpoint.cursors) {
-    const uint64_t flags = in.varint();
+    const uint64_t head = in.varint();
+    const uint64_t flags = head & ((1U << flag_bits(format)) - 1);
     previous = cursor.log = (flags & kSameLog) != 0 ? previous : in.fixed(8);
     cursor.run = in.varint();
-    cursor.new_run = cursor.run + (flags >> kFlagBits);
+    cursor.new_run = cursor.run + (head >> flag_bits(format));
+    cursor.had_gap = (flags & kHadGap) != 0;
     cursor.untold_run = cursor.new_run + in.varint();
     const uint64_t old_below = in.varint();
     cursor.old_below = old_below >> 1;
@@ -92,10 +130,11 @@ void read_checkpoint(Reader& in, uint8_t format, Checkpoint& checkpoint) {
       const auto point = static_cast<uint8_t>(&cursor - checkpoint.cursors.data());
       half = {digest, point, (kind & 1) != 0, (kind & 2) != 0, read_time(in), read_time(in)};
     }
+    cursor.debts.resize((flags & kHasDebts) != 0 ? in.count() : 0);
+    for (Debt& debt : cursor.debts) debt = read_debt(in);
   }
   if (in.fixed(1) != 0) checkpoint.told_more_until = read_time(in);
-  checkpoint.doubted.resize(in.count());
-  for (BlockName& block : checkpoint.doubted) block = {in.varint(), in.varint()};
+  checkpoint.doubted = read_blocks(in);
   if (!in.done()) checkpoint.copies_in_step = in.varint();
   while (in.ok() && !in.done()) checkpoint.copies.push_back(in.fixed(kDigestBytes));
 }
@@ -140,9 +179,11 @@ std::string encode(const Checkpoint& checkpoint) {
   out.varint(checkpoint.cursors.size());
   LogId previous = 0;
   for (const Cursor& cursor : checkpoint.cursors) {
-    out.varint((cursor.new_run - cursor.run) << kFlagBits | (cursor.unsure_until ? kUnsure : 0) |
-               (cursor.forgotten_at ? kForgotten : 0) | (cursor.losses.empty() ? 0 : kHasLosses) |
-               (cursor.log == previous ? kSameLog : 0) | (cursor.told.empty() ? 0 : kHasTold));
+    out.varint((cursor.new_run - cursor.run) << flag_bits(kCheckpointFormat) |
+               (cursor.had_gap ? kHadGap : 0) | (cursor.debts.empty() ? 0 : kHasDebts) |
+               (cursor.unsure_until ? kUnsure : 0) | (cursor.forgotten_at ? kForgotten : 0) |
+               (cursor.losses.empty() ? 0 : kHasLosses) | (cursor.log == previous ? kSameLog : 0) |
+               (cursor.told.empty() ? 0 : kHasTold));
     if (std::exchange(previous, cursor.log) != cursor.log) out.fixed(cursor.log, 8);
     out.varint(cursor.run);
     out.varint(cursor.untold_run - cursor.new_run);
@@ -166,14 +207,12 @@ std::string encode(const Checkpoint& checkpoint) {
       write_time(out, half.since);
       write_time(out, half.until);
     }
+    if (!cursor.debts.empty()) out.varint(cursor.debts.size());
+    for (const Debt& debt : cursor.debts) write_debt(out, debt);
   }
   out.fixed(checkpoint.told_more_until ? 1 : 0, 1);
   if (checkpoint.told_more_until) write_time(out, *checkpoint.told_more_until);
-  out.varint(checkpoint.doubted.size());
-  for (const BlockName& block : checkpoint.doubted) {
-    out.varint(block.flow);
-    out.varint(block.number);
-  }
+  write_blocks(out, checkpoint.doubted);
   if (!checkpoint.copies.empty()) out.varint(checkpoint.copies_in_step);
   for (const Digest digest : checkpoint.copies) out.fixed(digest, kDigestBytes);
   return bytes;

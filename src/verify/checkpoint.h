@@ -6,6 +6,7 @@
 #include "base/result.h"
 #include "base/verdict.h"
 #include "packet/sighting.h"
+#include "tap/records.h"
 
 // What a chain's next owner needs, as the ledger stores it. docs/deciding.md has the formats.
 namespace cw::verify {
@@ -44,6 +45,29 @@ struct Half {
   bool operator==(const Half&) const = default;
 };
 
+struct BlockName {
+  uint64_t flow = 0;
+  uint64_t number = 0;
+
+  auto operator<=>(const BlockName&) const = default;
+};
+
+// What a tap's lapses of one kind have excused, of packets that a replay does not read.
+struct Debt {
+  tap::Lapse::Kind kind = tap::Lapse::Kind::kOverflow;
+  Nanos first = 0;  // When the first and last of those lapses ended, exactly as the tap said.
+  Nanos last = 0;
+  uint64_t packets = 0;
+
+  // A later finding may be about one of those packets. See Trouble::Blame.
+  std::vector<BlockName> first_blocks;
+  std::vector<Tag> tags;
+  bool lacks_flows = false;
+
+  size_t hop(size_t point) const { return kind == tap::Lapse::Kind::kSendFailed ? point : point - 1; }
+  bool operator==(const Debt&) const = default;
+};
+
 // Where to read one point's log from. Times are whole milliseconds on the tap's own clock.
 struct Cursor {
   // A packet that the hop below the point had lost before this, and that may yet turn up.
@@ -63,18 +87,13 @@ struct Cursor {
   uint64_t old_below = 0;   // So many packets after the next point's cursor are of this one's earlier runs,
   std::vector<uint16_t> but_for;      // but for these, counted back from the end.
   std::optional<Nanos> unsure_until;  // Set if the tap had lately been blind.
+  bool had_gap = false;               // And part of its log was never read.
   std::vector<Loss> losses;
   std::optional<Nanos> forgotten_at;  // Set if there were more: when the last of those was sent.
   std::vector<Half> told;             // Those in its log from here on that have been told.
+  std::vector<Debt> debts;
 
   bool operator==(const Cursor&) const = default;
-};
-
-struct BlockName {
-  uint64_t flow = 0;
-  uint64_t number = 0;
-
-  auto operator<=>(const BlockName&) const = default;
 };
 
 // Where a replay begins. Each point is read from earlier than the one above it, so that no packet sent after

@@ -91,7 +91,12 @@ void Copies::note_connection(const CopyGroup& group) {
 void Copies::add_block(const std::shared_ptr<CopyGroup>& group, CopyGroup::Block block) {
   auto& blocks = group->blocks;
   if (!blocks.empty() && blocks.back().home.serial == block.home.serial) return;
-  if (blocks.size() == 1 && !group->resumed) notebook_.of(blocks.front().home).groups.push_back(group);
+  if (blocks.size() == 1 && !group->resumed) {
+    // A block with a missing packet has notes until its verdict, which a finding may have brought by now.
+    const Home& first = blocks.front().home;
+    if (Notes* notes = group->first_awaited ? notebook_.find(first.serial) : &notebook_.of(first))
+      notes->groups.push_back(group);
+  }
   if (!blocks.empty() || group->resumed) notebook_.of(block.home).groups.push_back(group);
   if (blocks.size() == kMostBlocks) blocks.erase(blocks.begin() + kMostBlocks / 2);
   blocks.push_back(block);
@@ -106,6 +111,8 @@ void Copies::add_suspect(const std::shared_ptr<CopyGroup>& group, CopyGroup::Blo
 }
 
 void Copies::await(CopyGroup& group, Ref missing) {
+  if (group.blocks.size() == 1 && !std::exchange(group.first_awaited, true))
+    notebook_.of(group.blocks.front().home);
   group.await(missing);
   group.missed_at = group.until;
   watching_until_ = std::max(watching_until_, open_until(group));

@@ -27,24 +27,11 @@ struct CopyGroup {
   uint64_t packets = 0;
   boost::container::small_vector<Block, 1> blocks;
 
-  // When a copy first went missing at each hop, or was extra there.
-  struct Mishap {
-    uint8_t hop;
-    bool missing;
-    Nanos time;
-  };
-  boost::container::small_vector<Mishap, 1> mishaps;
+  bool differed = false;  // A copy has been missing or extra.
 
   void await(Ref missing) {
     const auto same = std::ranges::find_if(awaited, [&](Ref each) { return each.hop == missing.hop; });
     (same != awaited.end() ? *same : awaited.emplace_back()) = missing;
-  }
-
-  void note(Mishap mishap) {
-    const auto same = [&](const Mishap& each) {
-      return each.hop == mishap.hop && each.missing == mishap.missing;
-    };
-    if (std::ranges::none_of(mishaps, same)) mishaps.push_back(mishap);
   }
 
   // A copy that a tap missed may leave a later one missing at any hop, or extra, long after the trouble. This
@@ -72,12 +59,13 @@ struct CopyGroup {
   uint8_t first_point = 0;     // That saw it. The tagger, unless the group is of extra packets.
   bool resumed = false;        // It began before the replay, and is taken to be harmed.
   bool in_step = false;        // Though nothing had befallen it, so it brings no excuses.
+  bool first_awaited = false;  // A packet of its first block was missing.
   bool harmed = false;
   bool endless = false;  // It went on for too long to be counted.
 
   bool has_copies(Nanos known_by = kForever - 1) const { return second_sent <= known_by || resumed; }
 
-  bool troubled() const { return !mishaps.empty() || exposure.last_trouble > kLongAgo; }
+  bool troubled() const { return differed || exposure.last_trouble > kLongAgo; }
 
   // Whether the blocks that it spans are of unknown contents.
   bool spoils() const { return harmed || endless; }

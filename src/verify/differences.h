@@ -140,6 +140,7 @@ struct Extra {
   bool chatter() const { return tie == packet::TieKind::kChatter; }
   bool may_be_altered() const { return !chatter() && tie != packet::TieKind::kForgotten; }
 
+  bool repeats = false;  // The same packet had crossed the hop just before it.
   bool paired = false;
   bool was_led = false;   // As the packet that it is paired with.
   bool expected = false;  // Its witness had given it up, or it stands for a packet from before the replay.

@@ -6,7 +6,7 @@ namespace {
 using LapseKind = tap::Lapse::Kind;
 using Claim = Excuses::Claim;
 
-uint64_t& left(Excuses::Budget& budget, const Claim& claim) {
+uint64_t left(const Excuses::Budget& budget, const Claim& claim) {
   return claim.use == Claim::kExtra ? budget.extra : budget.missing;
 }
 
@@ -71,8 +71,12 @@ Excuses::Sources Excuses::tried(uint8_t hop, const Search& search) const {
   return all;
 }
 
-void Excuses::spend(const Search& search, const Trouble::Blame& blame, uint64_t packets) {
-  left(*search.spare.budget, search.claim) -= packets;
+void Excuses::spend(const Search& search, const Trouble::Blame& blame, RunId run, uint64_t packets) {
+  if (search.claim.use == Claim::kExtra) {
+    search.spare.budget->extra -= packets;
+  } else {
+    search.spare.budget->spend({run.life, run.number + 1}, packets);
+  }
   for (const std::optional<Claim>& claim : search.moved) {
     if (claim) merge(search.spare.budget->paid, *claim);
   }

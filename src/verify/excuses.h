@@ -43,8 +43,9 @@ class Excuses {
   // Of a search that has found nothing: every budget that it tried.
   Sources tried(uint8_t hop, const Search& search) const;
 
-  // Pays for so many packets, which a search has found room for. `blame` says where they were.
-  static void spend(const Search& search, const Trouble::Blame& blame, uint64_t packets = 1);
+  // Pays for so many packets, which a search has found room for. `blame` says where they were, and `run` has
+  // them.
+  static void spend(const Search& search, const Trouble::Blame& blame, RunId run, uint64_t packets = 1);
 
  private:
   Evidence& evidence_;

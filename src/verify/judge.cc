@@ -148,7 +148,7 @@ void Judge::tell_strays(Sitting& sitting) {
     const bool has_news = notes.extras > 0 || notes.has_findings() || notes.has_excuse();
     if (has_news) {
       const SumCheck::Result sums =
-          sums_.check(std::min(strays->first - kOvertakenLimit, notes.earliest()), notes.reach);
+          sums_.check(std::min(strays->first - kOvertakenLimit, notes.earliest()), notes.latest());
       if (sums == SumCheck::Result::kPending) return;
       if (sums == SumCheck::Result::kUnavailable) notes.doubt_tagger(live());
 
@@ -173,14 +173,14 @@ bool Judge::tell_as_stray(const Round& round, const ClosedBlock& block, Nanos re
   Notes* notes = notebook_.find(block.home.serial);
   if (notes == nullptr || (!notes->has_findings() && notes->groups.empty())) return true;
   // A run that was taken on trust may have left a copy over, which a later block would be told of.
-  const SumCheck::Result sums = sums_.check(round.start, reach);
+  const SumCheck::Result sums = sums_.check(round.start, std::max(reach, notes->latest()));
   if (sums == SumCheck::Result::kPending) return false;
   if (!notes->has_findings()) return true;
   if (sums == SumCheck::Result::kUnavailable) notes->doubt_tagger(live());
   const Nanos last = block.closed.last + round.wall_offset;
   Verdict verdict = stray(round.new_log ? last : block.closed.first + round.wall_offset,
                           std::max(last, notes->reach + sitting.progress.wall_offset), Reason::kNone);
-  if (!round.new_log) reach_called_complete(verdict, block.closed.last + round.offset, sitting);
+  reach_called_complete(verdict, block.closed.last + round.offset, sitting);
   notes->decide(layout_, verdict);
   tell(std::move(verdict), sitting);
   return true;
@@ -188,8 +188,9 @@ bool Judge::tell_as_stray(const Round& round, const ClosedBlock& block, Nanos re
 
 // The first pass may have had no such doubt, or have put the packet in a block that ended later.
 void Judge::reach_called_complete(Verdict& verdict, Nanos last, const Sitting& sitting) const {
-  if (last < options_.called_complete)
-    verdict.last_time = whole(options_.called_complete + sitting.progress.wall_offset, kMicrosecond);
+  if (last >= options_.called_complete) return;
+  verdict.last_time = std::max(verdict.last_time,
+                               whole(options_.called_complete + sitting.progress.wall_offset, kMicrosecond));
 }
 
 // What the evidence showed about the old log's open blocks would be lost with them, so it becomes strays.
@@ -271,7 +272,9 @@ bool Judge::decide_round(Round& round, Sitting& sitting) {
     const bool is_new = !saved(round.log, round.first_number + round.decided + 1);
     if (is_new) {
       const bool stood_for = block.home.flow == ClosedBlock::kUnknownFlow;
-      if (!stood_for && !decide_block(round, block, *reach, sitting)) return false;
+      if (!(stood_for ? tell_as_stray(round, block, *reach, sitting)
+                      : decide_block(round, block, *reach, sitting)))
+        return false;
       ++mark_.next_block;
     } else if (notebook_.told.knows_all_from(round.start) && !tell_as_stray(round, block, *reach, sitting)) {
       return false;
@@ -279,6 +282,11 @@ bool Judge::decide_round(Round& round, Sitting& sitting) {
     notebook_.note_told(block.home, round.last + round.offset, is_new);
     notebook_.close(block.home.serial);
   }
+  const ClosedBlock unlisted{.home = {round.unlisted},
+                             .closed = {.first = round.open_from, .last = round.last}};
+  const std::optional<Nanos> reach = settle_notes(round, unlisted, sitting);
+  const bool is_news = round.carry || notebook_.told.knows_all_from(round.start);
+  if (!reach || (is_news && !tell_as_stray(round, unlisted, *reach, sitting))) return false;
   notebook_.close(round.unlisted);
   if (!round.carry || round.carry->by_neighbour()) return true;
   round.carry->end();
@@ -303,7 +311,7 @@ bool Judge::decide_block(const Round& round, ClosedBlock& block, Nanos reach, Si
   const bool differs = notes != nullptr && (notes->has_findings() || notes->has_excuse());
   SumCheck::Result sums = SumCheck::Result::kAgree;
   if (differs || (!matched && (over || read > block.closed.last + kDoubtAfter))) {
-    sums = sums_.check(round.start, differs ? reach : round.last + round.offset);
+    sums = sums_.check(round.start, differs ? std::max(reach, notes->latest()) : round.last + round.offset);
     if (sums == SumCheck::Result::kPending) return false;
   }
   SumCheck::Result copies = SumCheck::Result::kAgree;

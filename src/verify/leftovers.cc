@@ -73,6 +73,7 @@ void Leftovers::list_head(const Segment& segment, const std::vector<tap::Detail>
               .last_seen = trace.last_seen(segment.last),
               .position = passed_};
   extra.old = trace.is(Trace::kOld);
+  extra.repeats = std::ranges::count(last_passed_, extra.digest) > 0;
   if (trace.delivered()) {
     extra.exit_time = trace.exit_time;
   } else {
@@ -120,6 +121,8 @@ void Leftovers::pass_taken(uint64_t end) {
     break;
   }
   passed_ += end - below.head();
+  for (uint64_t back = 1; back <= std::min(last_passed_.size(), end - below.head()); ++back)
+    last_passed_.at((passed_ - back) % last_passed_.size()) = below[end - back].digest;
   below.pop_to(end);
 }
 

@@ -37,6 +37,7 @@ class Leftovers {
   Differences& differences_;
   uint64_t passed_ = 0;                  // The traces that were taken, of all that have been read.
   std::optional<Trace> last_delivered_;  // Of those.
+  std::array<Digest, 8> last_passed_{};  // By their place among those.
   Fifo<Crossing> crossings_;
 
   // The packets of the last run that had extra ones.

@@ -40,6 +40,10 @@ Nanos Notes::earliest() const {
   return halves.empty() ? kForever : std::ranges::min(halves, {}, &Half::since).since;
 }
 
+Nanos Notes::latest() const {
+  return halves.empty() ? reach : std::max(reach, std::ranges::max(halves, {}, &Half::until).until);
+}
+
 void Notes::doubt_tagger(bool reroutes_too) {
   const auto on_first_link = [&](const auto& finding) {
     const Harm& harm = std::get<0>(finding.first);

@@ -19,6 +19,7 @@ class Notes {
   void add(const Half& half);  // Of a finding.
 
   Nanos earliest() const;  // At which what its findings are about may have happened.
+  Nanos latest() const;
   bool has_findings() const { return !packets_.empty(); }
   bool has_excuse() const { return excuse_.has_value(); }
 

@@ -268,8 +268,10 @@ void OwnedChain::stir() {
 }
 
 void OwnedChain::feed_progress(size_t point) {
-  feeds_.read_lapses(point, [&](const tap::Lapse& lapse) {
-    give([=](ChainVerifier& verifier) { verifier.add(point, lapse, 0); });
+  feeds_.read_lapses(point, [&](const tap::Lapse& lapse, Nanos offset) {
+    give([=, excess = feeds_.excess_error(point)](ChainVerifier& verifier) {
+      verifier.add(point, lapse, offset, excess);
+    });
   });
   give([point, through = feeds_.through(point), error = feeds_.link(point).clock_error()](
            ChainVerifier& verifier) { verifier.progress(point, through, error); });

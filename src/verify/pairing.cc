@@ -148,8 +148,7 @@ void Pairing::try_extra(uint8_t hop) {
 void Pairing::find_other_half(uint8_t hop, uint64_t number) {
   ExtraList& list = evidence_.hops[hop].extra;
   Extra& extra = list[number];
-  if (CopyGroup* group = copies_.group_at(extra.digest, extra.arrived, extra.seen))
-    group->note({hop, false, extra.seen});
+  if (CopyGroup* group = copies_.group_at(extra.digest, extra.arrived, extra.seen)) group->differed = true;
   // Copies are paired oldest first, so that one which came too early is not left behind.
   const auto older = list.waiting.lower_bound({extra.digest, 0});
   const auto pair_here = [&](Extra& each) {
@@ -192,7 +191,7 @@ void Pairing::retry_extra(uint8_t hop) {
   if (!extra.maybe_rerouted) return;
   const Ref ref = *extra.maybe_rerouted;
   pair(ref, Missing::Fate::kBypassed, hop, extra);
-  proof_.spend_on_bypass(*evidence_.find(ref), ref.blocked, extra);
+  proof_.spend_on_bypass(*evidence_.find(ref), extra);
 }
 
 // The first choices were made before all the copies had shown. Now each takes the nearest missing one above
@@ -422,7 +421,7 @@ void Pairing::decide(uint8_t hop, bool blocked) {
     }
     const bool next_missing_too = number + 1 < list.end() && list[number + 1].position == missing.position;
     missing.loose = extra.position != missing.position || extra.arrived > missing.sent_by + kPrompt ||
-                    next_missing_too || proof_.in_doubt(hop, extra) ||
+                    next_missing_too || extra.repeats || proof_.in_doubt(hop, extra) ||
                     copies_.window(missing).group != nullptr || missing.doubt != tap::Absent::Doubt::kNone;
     return pair({number, hop, blocked}, Missing::Fate::kAltered, hop, extra);
   }
@@ -466,6 +465,9 @@ std::optional<uint64_t> Pairing::find_altered(uint8_t hop, const Missing& missin
     if (tag != missing.tag || position > missing.position + places.after) break;
     const Extra& extra = extras[number];
     if (extra.seen < since || extra.arrived > limit) continue;
+    if (const auto late = find_lost(hop, hop, extra);
+        late && evidence_.find(*late)->fate == Missing::Fate::kLost)
+      continue;
     // A tagger's unlogged packet cannot be told from an altered one, but the missing one is a finding either
     // way.
     const bool either_way = hop == 0 && !proof_.in_doubt(hop, missing, false) &&

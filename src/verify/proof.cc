@@ -2,6 +2,8 @@
 
 #include <cassert>
 
+#include "verify/readings.h"
+
 namespace cw::verify {
 namespace {
 
@@ -13,8 +15,8 @@ Ruling finding(Harm harm) { return {.type = Ruling::Type::kFinding, .harms = {ha
 
 Harm harm(Kind kind, size_t hop) { return {kind, static_cast<uint8_t>(hop)}; }
 
-Trouble::Blame blame_of(const Missing& missing, const Ruling& otherwise) {
-  Trouble::Blame blame{.harms = {otherwise.harms.begin(), otherwise.harms.end()}};
+Trouble::Blame blame_of(const Missing& missing) {
+  Trouble::Blame blame;
   blame.add(missing.tag);
   if (!missing.home) return blame;
   const auto add = [&](const Home& home) {
@@ -84,32 +86,15 @@ Ruling Proof::of_missing(uint8_t hop, const Missing& missing, bool blocked) {
     if (missing.loose && !evidence_.layout.may_send(hop)) ruling.harms.push_back(harm(Kind::kInject, hop));
   }
 
-  if (ruling.type == Ruling::Type::kFinding && missing.group) {
+  if (ruling.type != Ruling::Type::kFinding) return ruling;
+  add_readings(ruling, evidence_, copies_, missing);
+  if (missing.group) {
     missing.group->widen(
         ruling, *missing.home,
         std::min(missing.decided_at, std::max({evidence_.limit(hop, missing, blocked), missing.found_at,
                                                copies_.window(missing).until})));
-    add_readings(ruling, *missing.group, missing.decided_at);
   }
   return ruling;
-}
-
-// Copies cannot be told apart, so where several went missing or were extra, the halves can be paired in any
-// way.
-void Proof::add_readings(Ruling& ruling, const CopyGroup& group, Nanos known_by) const {
-  if (group.second_sent > known_by) return;
-  auto known = group.mishaps |
-               std::views::filter([&](const CopyGroup::Mishap& each) { return each.time <= known_by; });
-  for (const CopyGroup::Mishap& gone : known) {
-    if (!gone.missing) continue;
-    if (!evidence_.layout.may_drop(gone.hop)) ruling.harms.push_back(harm(Kind::kDrop, gone.hop));
-    for (const CopyGroup::Mishap& come : known) {
-      if (come.missing || come.hop < gone.hop) continue;
-      ruling.harms.push_back(come.hop == gone.hop ? harm(Kind::kModify, gone.hop)
-                                                  : bypass(gone.hop, come.hop));
-      ruling.harms.push_back(harm(Kind::kInject, come.hop));
-    }
-  }
 }
 
 Proof::Claim Proof::claim_of(const Missing& missing, bool blocked) const {
@@ -137,7 +122,7 @@ void Proof::share_blame(Ruling& ruling, const Missing& missing, const Excuses::S
     ruling.shares_until = std::max(ruling.shares_until, budget->to);
   }
   ruling.nameless |= blame.tags.size() > (blame.tags.contains(missing.tag) ? 1 : 0);
-  ruling.harms.insert(ruling.harms.end(), blame.harms.begin(), blame.harms.end());
+  if (blame.lacks_flows) ruling.widen(0);
   if (const auto blocks = blame.by_flow.find(missing.home->whole_flow()); blocks != blame.by_flow.end()) {
     ruling.widen(blocks->second.first);
     ruling.widen(blocks->second.last);
@@ -152,7 +137,7 @@ void Proof::refund(const Excuses::Sources& sources, Points skipped) {
       if ((others >> point & 1) == 0) continue;
       for (const Excuses::Source& other : excuses_.sources(point - 1, *budget->paid[Claim::kPassed])) {
         if ((other.budget->blame.skipped_with >> own_point & 1) == 0) continue;
-        ++other.budget->missing;
+        other.budget->refund();
         break;
       }
     }
@@ -170,11 +155,11 @@ std::vector<Shed::Packet> Proof::spend_on_shed(uint8_t hop, const Missing& recor
     const Excuses::Search search = excuses_.search(hop, claim);
     if (!search.found()) break;
     const size_t paid = std::min<uint64_t>(lost.size(), search.spare.budget->missing);
-    Trouble::Blame blame{.harms = {harm(Kind::kDrop, hop)}};
+    Trouble::Blame blame;
     blame.add(record.home->whole_flow(), record.home->number);
     for (size_t each = 0; each < paid && blame.tags.size() < 2; ++each)
       blame.add((lost.end() - 1 - each)->tag);
-    Excuses::spend(search, blame, paid);
+    Excuses::spend(search, blame, record.run, paid);
     lost.resize(lost.size() - paid);
   }
   return lost;
@@ -197,52 +182,39 @@ Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
     if (const auto lapses = excuses_.sources(hop, claim); !lapses.empty())
       return unknown(Reason::kTapOverflow, lapses.front().point);
     // Its altered form, if that is what stands in its place, is a finding of its own.
-    if (!evidence_.layout.may_drop(hop)) return unknown(Reason::kTapOverflow, down);
+    if (!evidence_.layout.may_drop(hop)) return unknown(Reason::kTapBlind, down);
     if (missing.doubt == tap::Absent::Doubt::kSilent) return unknown(Reason::kFunctionSilent, hop);
     return {.type = Ruling::Type::kPolicyDrop, .where = hop};
   }
 
-  Ruling ruling = accuse_lost(missing, claim);
   const Excuses::Search search = excuses_.search(hop, claim);
   if (search.found()) {
-    Excuses::spend(search, blame_of(missing, ruling));
+    Excuses::spend(search, blame_of(missing), missing.run);
     return unknown(Reason::kTapOverflow, search.own.point);
   }
   const Copies::Window window = copies_.window(missing);
   if (early_.take(hop, missing, window)) return unknown(Reason::kIdenticalCopies, hop);
   if (window.closes > missing.decided_at) early_.add(hop, missing);
 
+  Ruling ruling = finding(harm(Kind::kDrop, hop));
+  if (missing.loose) ruling.harms.push_back(harm(Kind::kModify, hop));
+  if (missing.maybe_rejoined) ruling.harms.push_back(bypass(hop, *missing.maybe_rejoined));
   const Excuses::Sources tried = excuses_.tried(hop, search);
   share_blame(ruling, missing, tried);
   refund(tried, Points{1} << down);
   return ruling;
 }
 
-Ruling Proof::accuse_lost(const Missing& missing, const Claim& claim) const {
-  const uint8_t hop = missing.hop;
-  const Copies::Window window = copies_.window(missing);
-  Ruling ruling = finding(harm(Kind::kDrop, hop));
-  if (missing.loose || trouble(hop + 1).missed(claim.from, claim.to) ||
-      (window.group != nullptr && evidence_.layout.may_send(hop)))
-    ruling.harms.push_back(harm(Kind::kModify, hop));
-  if (missing.maybe_rejoined) ruling.harms.push_back(bypass(hop, *missing.maybe_rejoined));
-  // It may have been led to a point that missed it, or may yet be seen to have been.
-  for (size_t point = hop + 2; point < evidence_.layout.points(); ++point) {
-    if (window.closes > missing.decided_at || trouble(point).missed(claim.from, claim.to))
-      ruling.harms.push_back(bypass(hop, point - 1));
-  }
-  return ruling;
-}
-
-void Proof::spend_on_bypass(Missing& missing, bool blocked, const Extra& extra) {
+void Proof::spend_on_bypass(Missing& missing, const Extra& extra) {
   const Points passed = bypass(missing.hop, missing.rejoined).skipped;
   const Nanos from =
       std::min({earliest_copy(missing), earliest_copy(missing.rejoined, extra), extra.arrived});
   missing.passed = {Claim::kPassed, from, std::max(missing.sent_by, claim_of(missing.rejoined, extra).to)};
   missing.skipped = passed;
   // The extra packet may be an earlier copy, which waited in a stalled tap while that was blind.
-  missing.inherits =
-      earliest_sent(missing.rejoined, extra) < extra.earliest_sent && is_blind_to(missing.rejoined, extra);
+  const Nanos sent = earliest_sent(missing.rejoined, extra);
+  missing.inherits = sent < extra.earliest_sent && is_blind_to(missing.rejoined, extra) &&
+                     (copies_.window(missing).group != nullptr || trouble(0).blind(sent, extra.seen));
   if (missing.inherits || blind_point_on_bypass(missing)) return;
   if (inheritance(missing.hop, missing, missing.rejoined).spend()) {
     missing.inherits = true;
@@ -261,13 +233,15 @@ void Proof::spend_on_bypass(Missing& missing, bool blocked, const Extra& extra) 
     }
     return;
   }
-  Trouble::Blame blame = blame_of(missing, accuse_bypass(missing, blocked));
+  Trouble::Blame blame = blame_of(missing);
   blame.skipped_with = passed;
   for (const auto& [point, search] : searches) {
-    Excuses::spend(search, blame);
+    // Further down it is in no run, and a replay may or may not come to it.
+    Excuses::spend(search, blame,
+                   point == missing.hop + 1 ? missing.run : evidence_.logs[point - 1].next_id());
     const Claim as_extra{Claim::kExtra, from, missing.passed.to};
     if (const Excuses::Search other = excuses_.search(point, as_extra); other.found())
-      Excuses::spend(other, {});
+      Excuses::spend(other, {}, missing.run);
   }
 }
 
@@ -292,9 +266,6 @@ Ruling Proof::of_bypass(uint8_t hop, const Missing& missing, bool blocked) {
   // The copy that it really is may go missing only when they pause.
   if (blocked && copies_.window(missing).closes > missing.decided_at) early_.add_found(missing);
   Ruling ruling = accuse_bypass(missing, blocked);
-  if (blocked && copies_.window(missing).group != nullptr) {
-    for (uint8_t left = 0; left < hop; ++left) ruling.harms.push_back(bypass(left, missing.rejoined));
-  }
   for (uint8_t point = hop + 1; point <= missing.rejoined; ++point) {
     if ((missing.skipped >> point & 1) != 0)
       share_blame(ruling, missing, excuses_.tried(point - 1, excuses_.search(point - 1, missing.passed)));
@@ -306,12 +277,11 @@ Ruling Proof::accuse_bypass(const Missing& missing, bool blocked) const {
   const uint8_t hop = missing.hop;
   Ruling ruling = finding(bypass(hop, missing.rejoined));
   if (missing.skipped != 0) ruling.harms.insert(ruling.harms.begin(), {Kind::kReroute, hop, missing.skipped});
-  // The two halves may be different copies.
-  const bool loose = missing.loose || copies_.window(missing).group != nullptr;
-  if (loose && !evidence_.layout.may_drop(hop)) ruling.harms.push_back(harm(Kind::kDrop, hop));
-  // Or the packet itself was lost by a tap, or is still on its way.
+  // The two halves may be different packets.
+  if (missing.loose && !evidence_.layout.may_drop(hop)) ruling.harms.push_back(harm(Kind::kDrop, hop));
+  // Or the packet itself was lost by its witness, or is still on its way.
   const bool awaited = !blocked && missing.overtaken > missing.decided_at;
-  if (loose || awaited || missing.doubt != tap::Absent::Doubt::kNone || in_doubt(hop, missing, blocked))
+  if (missing.loose || awaited || missing.doubt != tap::Absent::Doubt::kNone)
     ruling.harms.push_back(harm(Kind::kInject, missing.rejoined));
   return ruling;
 }
@@ -338,7 +308,7 @@ std::optional<Ruling> Proof::excuse_extra(uint8_t hop, const Extra& extra) {
     return unknown(Reason::kIdenticalCopies, hop);
   }
   if (const Excuses::Search search = excuses_.search(hop, claim_of(hop, extra)); search.found()) {
-    Excuses::spend(search, {});
+    Excuses::spend(search, {}, extra.segment.run);
     return unknown(Reason::kTapOverflow, hop);
   }
   if (evidence_.layout.may_send(hop)) return Ruling{.type = Ruling::Type::kPolicySend, .where = hop};
@@ -361,7 +331,7 @@ bool Proof::may_be_forgotten(uint8_t hop, const Extra& extra) const {
   return from < read_from && down.trouble.blind(from, read_from);
 }
 
-Ruling Proof::of_extra(uint8_t hop, const Extra& extra, std::optional<Lost> lost, CopyGroup* group) {
+Ruling Proof::of_extra(uint8_t hop, const Extra& extra, std::optional<Lost> lost) {
   if (extra.tie == packet::TieKind::kAnswer) return {.type = Ruling::Type::kPolicySend, .where = hop};
   if (extra.tie == packet::TieKind::kForgotten) return unknown(Reason::kTapOverflow, hop);
   if (std::optional<Ruling> excuse = excuse_extra(hop, extra)) return std::move(*excuse);
@@ -370,13 +340,15 @@ Ruling Proof::of_extra(uint8_t hop, const Extra& extra, std::optional<Lost> lost
   Ruling ruling = accuse_extra(hop, extra, lost);
   ruling.of_no_block |= lost.has_value();
   if (ruling.type != Ruling::Type::kFinding) return ruling;
-  if (group != nullptr) add_readings(ruling, *group, extra.counted_until);
-  if (extra.counted_early) {
-    early_.add(hop, extra);
-    ruling.harms.push_back(harm(Kind::kModify, hop));
-    for (size_t left = 0; left < hop; ++left) ruling.harms.push_back(bypass(left, hop));
-  }
+  add_readings(ruling, evidence_, copies_, hop, extra);
+  if (extra.counted_early) early_.add(hop, extra);
   return ruling;
+}
+
+Ruling Proof::of_chatter(uint8_t hop, const Extra& extra) const {
+  if (evidence_.layout.may_send(hop)) return {.type = Ruling::Type::kPolicySend, .where = hop};
+  if (is_blind_to(hop, extra)) return unknown(Reason::kTapBlind, hop);
+  return in_doubt(hop, extra) ? unknown(Reason::kLateOrInjected, hop) : finding(harm(Kind::kInject, hop));
 }
 
 Ruling Proof::accuse_extra(uint8_t hop, const Extra& extra, std::optional<Lost> lost) {
@@ -412,27 +384,11 @@ Ruling Proof::accuse_extra(uint8_t hop, const Extra& extra, std::optional<Lost> 
   } else if (hop > 0 && trouble(0).guessed(from, extra.seen)) {
     // The tagger cannot say whether it sent this packet.
     ruling.harms.insert(ruling.harms.begin() + !trouble(0).guessed_short(from, extra.seen), bypass(0, hop));
-  } else {
-    // A point that missed it may be where it left the chain, or came in.
-    for (size_t point = hop; point-- > 0;) {
-      if (!trouble(point).passed_unlogged(from, extra.seen)) continue;
-      const Harm around = bypass(point, hop);
-      if (ruling.harms.size() == 1 ||
-          evidence_.layout.where(around) != evidence_.layout.where(ruling.harms.back()))
-        ruling.harms.push_back(around);
-    }
-  }
-
-  // It may have come in above the points that were passing packets unlogged, whatever their budgets went to.
-  for (size_t point = hop; point > 0 && trouble(point).passed_unlogged(from, extra.seen); --point) {
-    if (!evidence_.layout.may_send(point - 1)) ruling.harms.push_back(harm(Kind::kInject, point - 1));
-    ruling.harms.push_back(harm(Kind::kModify, point - 1));
   }
 
   // It may be the altered form of a packet whose loss is excused, or one that was lost and is not remembered.
   const bool was_losing = trouble(hop + 1).missed(extra.earliest_sent, extra.seen);
-  if (extra.loose || was_losing || trouble(hop).passed_unlogged(from, extra.seen))
-    ruling.harms.push_back(harm(Kind::kModify, hop));
+  if (extra.loose) ruling.harms.push_back(harm(Kind::kModify, hop));
   const bool may_be_late = evidence_.hops[hop].missing.forgotten_at + kLateLimit >= extra.arrived ||
                            trouble(hop).passed_unlogged(extra.arrived - kTroubleLingers, extra.seen) ||
                            ((evidence_.logs[hop].restarted() || evidence_.logs[hop].has_gap) &&

@@ -11,7 +11,7 @@ namespace cw::verify {
 // 1. A finding needs every point concerned to have been watching.
 // 2. A blind point excuses whatever it may have missed. A lapse excuses as many packets as its budget, of its
 //    own time. Each packet that passed a point in such trouble may stand for one missed copy of itself.
-// 3. Where the logs allow other kinds, hops or blocks, the finding says so.
+// 3. Where the logs allow other kinds, hops or blocks, the finding says so. See readings.h.
 //
 // Ask once for each difference, and for each hop in the order of time, since asking spends budgets.
 class Proof {
@@ -24,7 +24,7 @@ class Proof {
 
   Proof(Evidence& evidence, const Copies& copies) : evidence_(evidence), copies_(copies) {}
 
-  void spend_on_bypass(Missing& missing, bool blocked, const Extra& extra);  // As soon as that is its fate.
+  void spend_on_bypass(Missing& missing, const Extra& extra);  // As soon as that is its fate.
 
   // The packet has its fate, other than kArrived, and its home.
   Ruling of_missing(uint8_t hop, const Missing& missing, bool blocked);
@@ -33,8 +33,11 @@ class Proof {
   // each of which needs of_missing().
   std::vector<Shed::Packet> spend_on_shed(uint8_t hop, const Missing& record, const Shed::Batch& batch);
 
-  // `lost` is set if this packet had been lost, and that has been ruled on. `group` may be null.
-  Ruling of_extra(uint8_t hop, const Extra& extra, std::optional<Lost> lost, CopyGroup* group);
+  // `lost` is set if this packet had been lost, and that has been ruled on.
+  Ruling of_extra(uint8_t hop, const Extra& extra, std::optional<Lost> lost);
+
+  // For a function's own packet, should it leave the exit. This spends nothing.
+  Ruling of_chatter(uint8_t hop, const Extra& extra) const;
 
   // Whether a tap's trouble may explain the packet. These spend nothing.
   bool in_doubt(uint8_t hop, const Missing& missing, bool blocked) const;
@@ -55,10 +58,8 @@ class Proof {
   Claim claim_of(uint8_t hop, const Extra& extra) const;
   void share_blame(Ruling& ruling, const Missing& missing, const Excuses::Sources& sources) const;
   void refund(const Excuses::Sources& sources, Points skipped);
-  Ruling accuse_lost(const Missing& missing, const Claim& claim) const;
   Ruling accuse_bypass(const Missing& missing, bool blocked) const;
   Ruling accuse_extra(uint8_t hop, const Extra& extra, std::optional<Lost> lost);
-  void add_readings(Ruling& ruling, const CopyGroup& group, Nanos known_by) const;
   Ruling of_lost(uint8_t hop, const Missing& missing, bool blocked);
   Ruling of_bypass(uint8_t hop, const Missing& missing, bool blocked);
   std::optional<Ruling> excuse_extra(uint8_t hop, const Extra& extra);

@@ -34,6 +34,7 @@ bool ReplayPoint::resume(size_t point, const tap::LogStart& start, Nanos since, 
   }
   if (resumes && cursor.unsure_until)
     evidence_.logs[point].trouble.add_blind(kLongAgo, *cursor.unsure_until + offset);
+  evidence_.logs[point].has_gap |= resumes && cursor.had_gap;
 
   for (Half half : same_log ? cursor.told : std::vector<Half>()) {
     half.since += offset;
@@ -66,6 +67,13 @@ void ReplayPoint::begin(Nanos began) {
     if ((resumed_ >> point & 3) == 3)
       evidence_.logs[point].set_first_seam({.below = cursor.old_below, .free = cursor.but_for});
   }
+  for (size_t point = 0; point < evidence_.logs.size(); ++point) {
+    for (const Debt& debt : saved_.cursors[point].debts) {
+      const size_t hop = debt.hop(point);
+      if (hop < evidence_.hops.size() && (resumed_ >> hop & 3) == 3)
+        evidence_.logs[point].trouble.owe(debt, evidence_.logs[point].offset());
+    }
+  }
   if (const PointLog& tagger = evidence_.logs[0];
       tagger.log_of(tagger.first_life()) == saved_.cursors[0].log) {
     if (tagger.first_life().number == saved_.cursors[0].run)
@@ -92,19 +100,24 @@ bool ReplayPoint::follow_new_logs(bool keep_exit) {
 void ReplayPoint::advance(Fifo<Cut>& cuts, Nanos undecided) {
   if (undecided <= kLongAgo || undecided >= kForever / 2) return;
   for (size_t place = cuts.size(); place-- > 0 && cuts[place].run >= cursors_[0].id;) {
-    if (!move_to(cuts[place], undecided)) continue;
+    // The extra packets before the cut's time are old too. On an idle chain that time is near the present, so
+    // it must be set back while troubles go on.
+    const Cut& cut = cuts[place];
+    const Nanos latest = undecided - kMargin - kOvertakenLimit;
+    const Nanos earlier = latest - kLongestCount;
+    if (!move_to(cut, std::min(cut.next_first, latest), undecided) &&
+        !(cursors_[0].first < earlier && earlier < cut.next_first && move_to(cut, earlier, undecided)))
+      continue;
     cuts.pop(place);
     return;
   }
 }
 
-bool ReplayPoint::move_to(const Cut& cut, Nanos undecided) {
+bool ReplayPoint::move_to(const Cut& cut, Nanos time, Nanos undecided) {
   if (cut.reach + kMargin >= undecided) return false;
-  // The extra packets before this are old too.
-  Nanos time = std::min(cut.next_first, undecided - kMargin - kOvertakenLimit);
   // A replay knows the clocks less well, so to it later packets seem to be of the same time.
   Nanos old_until = std::max(cut.reach + kClockError, tally_.last_seen_of(std::max(cut.reach, time)));
-  // A replay would not know what a lapse's budget has been spent on.
+  // A replay would not know which extra packets a lapse's budget has been spent on.
   for (const PointLog& log : evidence_.logs)
     old_until =
         std::max(old_until, log.trouble.last_lapse_by(std::max(cut.reach, time)) + kStallLimit + kClockError);
@@ -154,10 +167,12 @@ Checkpoint ReplayPoint::checkpoint() const {
     cursor.untold_run = std::max(cursor.new_run, from_cursor(notebook_.untold_from(point)));
 
     const Nanos begins = std::max(run.first, log.began_at(run.id));
-    std::optional<Nanos> unsure =
-        log.trouble.unsure_until(earliest_ - (log.restarted() ? kLateLimit : kTroubleLingers), begins);
+    std::optional<Nanos> unsure = log.trouble.unsure_until(
+        earliest_ - (log.restarted() || log.has_gap ? kLateLimit : kTroubleLingers), begins);
     if (point == 0 && !lists_all) unsure = begins + kStallLimit;
     if (unsure) cursor.unsure_until = on_own_clock(*unsure, log);
+    cursor.had_gap = unsure && log.has_gap;
+    save_debts(point, cursor);
     if (point < evidence_.hops.size()) {
       save_seam(point, cursor);
       save_losses(point, cursor);
@@ -171,6 +186,18 @@ Checkpoint ReplayPoint::checkpoint() const {
   if (const Nanos time = notebook_.told.complete_from(); time > kLongAgo)
     checkpoint.told_more_until = on_own_clock(time, evidence_.logs[0]);
   return checkpoint;
+}
+
+void ReplayPoint::save_debts(size_t point, Cursor& cursor) const {
+  using enum tap::Lapse::Kind;
+  for (const tap::Lapse::Kind kind : {kOverflow, kSendFailed, kUnlogged}) {
+    const size_t hop = Debt{.kind = kind}.hop(point);
+    if (hop >= evidence_.hops.size()) continue;
+    // A replay's claims reach back no further, though it knows the clocks less well.
+    const Nanos from = cursors_[hop].first - kClockError;
+    Debt debt = evidence_.logs[point].trouble.debt(kind, cursors_[hop].id, from, cursors_[0].id.life);
+    if (debt.packets > 0) cursor.debts.push_back(std::move(debt));
+  }
 }
 
 void ReplayPoint::save_seam(size_t hop, Cursor& cursor) const {

@@ -32,7 +32,8 @@ class ReplayPoint {
   Checkpoint checkpoint() const;
 
  private:
-  bool move_to(const Cut& cut, Nanos undecided);
+  bool move_to(const Cut& cut, Nanos time, Nanos undecided);
+  void save_debts(size_t point, Cursor& cursor) const;
   void save_seam(size_t hop, Cursor& cursor) const;
   void save_losses(size_t hop, Cursor& cursor) const;
 

@@ -38,6 +38,7 @@ void Tally::advance(Nanos listed) {
   }
   note_followers();
   copies_.forget_before(resolved_);
+  if (resolved_ > kLongAgo) chatter_.forget_before(resolved_ - kLateLimit - kStallLimit);
 }
 
 // A packet's home comes from further up, so the hops are taken in the packets' direction.
@@ -189,7 +190,9 @@ void Tally::tell_extras(uint8_t hop) {
   const Nanos open_from = std::min(first_open(differences.missing), first_open(differences.blocked));
   for (; list.begin() < list.tried; list.pop()) {
     const Extra& extra = list[list.begin()];
+    if (waits_for_chatter(hop, extra)) break;
     if (extra.paired) {
+      tell_late_chatter(hop, extra);
       list.retried = std::max(list.retried, list.begin() + 1);
       continue;
     }
@@ -210,8 +213,10 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
 
   // Its block has told of it, so only what befalls it from here on is news.
   const std::optional<Proof::Lost> lost = pairing_.claim_lost(hop, extra);
-  if (lost && lost->hop == hop && !lost->excused)
+  if (lost && lost->hop == hop && !lost->excused) {
+    tell_late_chatter(hop, extra);
     return lead(extra.follower ? notebook_.stray_home(point, extra) : Home());
+  }
 
   Tag tag = extra.tag;
   std::optional<Connection> connection = extra.connection;
@@ -220,7 +225,7 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
       extra.exit_time ? find_block_(tag, {extra.seen, *extra.exit_time}) : std::nullopt;
 
   // Neither is news unless harm befalls it further on.
-  const bool stayed_inside = extra.chatter() && (extra.follower || extra.shed_at);
+  const bool stayed_inside = extra.chatter() && (extra.follower || extra.shed_at) && keep_chatter(hop, extra);
   if (Missing* absorbed = stayed_inside && extra.follower ? evidence_.find(*extra.follower) : nullptr)
     absorbed->chatter = true;
   if (stayed_inside || extra.tie == packet::TieKind::kPiece) {
@@ -243,7 +248,7 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
     return lead({});
   }
 
-  Ruling ruling = proof_.of_extra(hop, extra, lost, group);
+  Ruling ruling = proof_.of_extra(hop, extra, lost);
   const bool excused = ruling.type == Ruling::Type::kUnknown;
   if (ruling.type == Ruling::Type::kFinding) {
     if (was_told(half) || extra.segment.run < evidence_.logs[point].first_new_run) return lead({});
@@ -270,6 +275,33 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
   if (strays.serial != Home::kNobody) ++notebook_.of(strays).extras;
   // Unless a lapse accounts for it, it may be a packet that has its verdict.
   lead(excused && ruling.reason != Reason::kTapOverflow && extra.arrived < began_ ? Home() : strays);
+}
+
+// A replay must read it again for as long as a later hop may hold it.
+bool Tally::keep_chatter(uint8_t hop, const Extra& extra) {
+  add_span(extra.arrived, extra.last_seen + kStallLimit);
+  return chatter_.keep(evidence_.names.of(extra.digest), extra.arrived, proof_.of_chatter(hop, extra));
+}
+
+// Chatter must have been kept before its late arrival is looked at.
+bool Tally::waits_for_chatter(uint8_t hop, const Extra& extra) const {
+  if (extra.follower || extra.shed_at) return false;
+  for (uint8_t function = 1; function < hop; function += 2) {
+    const ExtraList& above = evidence_.hops[function].extra;
+    if (above.size() > 0 && above[above.begin()].arrived <= extra.seen && above.begin() < above.tried)
+      return true;
+  }
+  return false;
+}
+
+// The extra packet is one that had been missing at that hop.
+void Tally::tell_late_chatter(uint8_t hop, const Extra& extra) {
+  if (chatter_.empty() || extra.follower || extra.shed_at) return;
+  const std::optional<Ruling> ruling = chatter_.take(evidence_.names.of(extra.digest), extra.seen);
+  const Home strays = ruling ? notebook_.stray_home(hop + 1, extra) : Home();
+  if (strays.serial == Home::kNobody) return;
+  note(strays, *ruling, extra.connection, kLongAgo);
+  ++notebook_.of(strays).extras;
 }
 
 void Tally::note(const Home& home, const Ruling& ruling, const std::optional<Connection>& connection,

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "verify/chatter.h"
 #include "verify/notebook.h"
 #include "verify/pairing.h"
 
@@ -54,6 +55,9 @@ class Tally {
   void tell_shed(uint8_t hop, Missing& record);
   void tell_extras(uint8_t hop);
   void tell_extra(uint8_t hop, const Extra& extra);
+  bool keep_chatter(uint8_t hop, const Extra& extra);
+  void tell_late_chatter(uint8_t hop, const Extra& extra);
+  bool waits_for_chatter(uint8_t hop, const Extra& extra) const;
   void note(const Home& home, const Ruling& ruling, const std::optional<Connection>& connection, Nanos reach);
   void place(const Home& home, uint8_t point, RunId run, Nanos run_last);
   void note_followers();
@@ -66,6 +70,7 @@ class Tally {
   Nanos began_;
   Proof proof_{evidence_, copies_};
   Pairing pairing_{evidence_, copies_, proof_};
+  Chatter chatter_;
   Nanos resolved_ = kLongAgo;
   std::vector<Span> spans_;
 };

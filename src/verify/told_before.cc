@@ -10,14 +10,16 @@ void ToldBefore::resume(std::span<const BlockName> doubted, Nanos began, Nanos c
   resumed_complete_from_ = complete_from;
 }
 
+// One that is awaited is never given up, or it would be told again.
 void ToldBefore::add(const Half& half, bool awaited) {
-  if (halves_.size() == 2 * Notes::kMostHalves) {
-    const auto kept = halves_.begin() + Notes::kMostHalves;
-    for (const Told& told : std::span(halves_.begin(), kept)) {
+  if (halves_.size() - awaited_ >= 2 * Notes::kMostHalves) {
+    size_t too_many = halves_.size() - awaited_ - Notes::kMostHalves;
+    std::erase_if(halves_, [&](const Told& told) {
+      if (told.awaited || too_many == 0) return false;
+      --too_many;
       complete_from_ = std::max(complete_from_, told.half.until);
-      awaited_ -= told.awaited;
-    }
-    halves_.erase(halves_.begin(), kept);
+      return true;
+    });
   }
   halves_.push_back({half, awaited});
   awaited_ += awaited;

@@ -4,6 +4,16 @@ namespace cw::verify {
 namespace {
 
 constexpr Nanos kError = kClockError / 2;
+constexpr size_t kMostFlowsKept = 1024;
+
+// Since when the missing packets that it has paid for may have been lost.
+Nanos paid_from(const Trouble::Budget& budget) {
+  Nanos from = kForever;
+  for (const std::optional<Trouble::Claim>& claim : budget.paid) {
+    if (claim && claim->use != Trouble::Claim::kExtra) from = std::min(from, claim->from);
+  }
+  return from;
+}
 
 }  // namespace
 
@@ -23,10 +33,26 @@ void Trouble::Blame::add(const Blame& other) {
     add(flow, blocks.last);
   }
   skipped_with |= other.skipped_with;
-  harms.insert(other.harms.begin(), other.harms.end());
+  lacks_flows |= other.lacks_flows;
 }
 
-void Trouble::add(const tap::Lapse& lapse) {
+void Trouble::Blame::keep_few() {
+  lacks_flows |= by_flow.size() > kMostFlowsKept;
+  if (lacks_flows) by_flow = {};
+}
+
+void Trouble::Budget::spend(RunId before, uint64_t count) {
+  missing -= count;
+  if (spent.empty() || spent.back().first != before) spent.emplace_back(before, 0);
+  spent.back().second += count;
+}
+
+void Trouble::Budget::refund() {
+  ++missing;
+  if (!spent.empty() && --spent.front().second == 0) spent.erase(spent.begin());
+}
+
+void Trouble::add(const tap::Lapse& lapse, Nanos ended) {
   const Nanos from = lapse.from - kError;
   const Nanos to = lapse.to + kError;
   if (lapse.kind == tap::Lapse::Kind::kStall) return stalls_.add(from, to);
@@ -36,8 +62,67 @@ void Trouble::add(const tap::Lapse& lapse) {
   (lapse.kind == kOverflow ? overflows_ : lapse.kind == kUnlogged ? unlogged_ : send_failures_).add(from, to);
   longest_ = std::max(longest_, to - from);
   const uint64_t passed_on = lapse.kind == kUnlogged ? lapse.packets : 0;
-  budgets_.insert(std::ranges::upper_bound(budgets_, to, {}, &Budget::to),
-                  {lapse.kind, from, to, lapse.packets, passed_on, lapse.packets});
+  charge(*budgets_.insert(std::ranges::upper_bound(budgets_, to, {}, &Budget::to),
+                          {lapse.kind, from, to, lapse.packets, passed_on, lapse.packets, ended}));
+}
+
+// Of that budget, and of the earlier ones whose packets it may have paid for, and so on.
+Trouble::Blame Trouble::blame_through(const Budget& last) const {
+  Blame blame;
+  Nanos from = last.to;
+  for (const Budget& budget : std::span(budgets_.data(), &last + 1) | std::views::reverse) {
+    if (budget.to < from) break;
+    blame.add(budget.blame);
+    blame.keep_few();
+    from = std::min(from, paid_from(budget));
+  }
+  return blame;
+}
+
+Debt Trouble::debt(tap::Lapse::Kind kind, RunId cursor, Nanos from, uint32_t life) const {
+  Debt debt{.kind = kind, .first = kForever, .last = kLongAgo};
+  const Budget* last = nullptr;
+  for (const Budget& budget :
+       std::span(std::ranges::lower_bound(budgets_, from, {}, &Budget::to), budgets_.end())) {
+    for (const auto& [before, packets] : budget.spent) {
+      if (budget.kind != kind || before > cursor) continue;
+      debt.packets += packets;
+      debt.first = std::min(debt.first, budget.ended);
+      debt.last = std::max(debt.last, budget.ended);
+      last = &budget;
+    }
+  }
+  if (last == nullptr) return debt;
+  const Blame blame = blame_through(*last);
+  for (const auto& [flow, blocks] : blame.by_flow) {
+    if (flow.first == life) debt.first_blocks.push_back({flow.second, blocks.first});
+  }
+  debt.tags.assign(blame.tags.begin(), blame.tags.end());
+  debt.lacks_flows = blame.lacks_flows;
+  return debt;
+}
+
+void Trouble::owe(const Debt& debt, Nanos offset) {
+  owed_.push_back({debt, debt.last + offset + kError});
+  for (Budget& budget : budgets_) charge(budget);
+}
+
+// The earliest budgets pay, and the packets may move on to the later ones. That leaves the replay's own
+// packets at least the room that they had.
+void Trouble::charge(Budget& budget) {
+  for (auto& [debt, until] : owed_) {
+    const uint64_t packets = std::min(debt.packets, budget.missing);
+    if (debt.kind != budget.kind || budget.ended < debt.first || budget.ended > debt.last || packets == 0)
+      continue;
+    debt.packets -= packets;
+    budget.spend({}, packets);
+    const Nanos to = std::max(budget.to, until);
+    budget.paid[Claim::kLost] = {Claim::kLost, budget.to, to,
+                                 budget.kind == tap::Lapse::Kind::kSendFailed ? to : kLongAgo};
+    for (const BlockName& block : debt.first_blocks) budget.blame.add({0, block.flow}, block.number);
+    for (const Tag tag : debt.tags) budget.blame.add(tag);
+    budget.blame.lacks_flows |= debt.lacks_flows;
+  }
 }
 
 void Trouble::add_blind(Nanos from, Nanos to) {
@@ -88,7 +173,15 @@ void Trouble::forget_before(Nanos time) {
   for (Spells* spells : {&guessed_, &guessed_short_, &overflows_, &unlogged_, &send_failures_})
     spells->forget_before(time);
   stalls_.forget_before(time);
-  budgets_.erase(budgets_.begin(), std::ranges::lower_bound(budgets_, time, {}, &Budget::to));
+  const auto kept = std::ranges::lower_bound(budgets_, time, {}, &Budget::to);
+  // A finding at the end of a long overload may still be about a packet from its start.
+  if (kept != budgets_.begin()) {
+    const Budget& last = *std::prev(kept);
+    const auto heir =
+        std::find_if(kept, budgets_.end(), [&](const Budget& each) { return paid_from(each) <= last.to; });
+    if (heir != budgets_.end()) heir->blame.add(blame_through(last));
+  }
+  budgets_.erase(budgets_.begin(), kept);
   longest_ = 0;
   for (const Budget& budget : budgets_) longest_ = std::max(longest_, budget.to - budget.from);
 }

@@ -3,12 +3,15 @@
 #include <array>
 #include <boost/container/flat_map.hpp>
 #include <boost/container/flat_set.hpp>
+#include <boost/container/small_vector.hpp>
 #include <ranges>
 
 #include "tap/records.h"
+#include "verify/checkpoint.h"
 #include "verify/layout.h"
 #include "verify/spells.h"
 #include "verify/stalls.h"
+#include "verify/trace_stream.h"
 
 namespace cw::verify {
 
@@ -46,13 +49,14 @@ class Trouble {
     };
 
     boost::container::flat_map<Flow, Blocks> by_flow;
-    boost::container::flat_set<Tag> tags;    // Two are enough.
-    boost::container::flat_set<Harm> harms;  // What they would have been told as.
-    Points skipped_with = 0;                 // The points that they passed unlogged.
+    boost::container::flat_set<Tag> tags;  // Two are enough.
+    bool lacks_flows = false;  // There were too many to keep, so any flow may have had one in any block.
+    Points skipped_with = 0;   // The points that they passed unlogged.
 
     void add(Tag tag);
     void add(Flow flow, uint64_t block);
     void add(const Blame& other);
+    void keep_few();
   };
 
   // A lapse in which the tap lost or missed packets.
@@ -63,12 +67,20 @@ class Trouble {
     uint64_t missing;  // How many it may still excuse.
     uint64_t extra;
     uint64_t packets;  // How many it could at first.
+    Nanos ended;       // On the tap's clock, which names it to any verifier.
     Claims paid;
     Blame blame;
+
+    // The missing packets that it was spent on: so many, of the runs before that one at their hop's upper
+    // end.
+    boost::container::small_vector<std::pair<RunId, uint64_t>, 1> spent;
+
+    void spend(RunId before, uint64_t count);
+    void refund();
   };
 
   // These take times that are good to half of kClockError.
-  void add(const tap::Lapse& lapse);
+  void add(const tap::Lapse& lapse, Nanos ended);
   void add_blind(Nanos from, Nanos to);
 
   // The tagger's packets were matched without evidence. If `short_of_some`, too few were found.
@@ -116,9 +128,23 @@ class Trouble {
   // The end of the last lapse with a budget that began by this time.
   Nanos last_lapse_by(Nanos time) const;
 
+  // What the budgets that last to `from` have spent on the runs before `cursor`, in that life of the tagger.
+  // A replay takes it up with owe(), so that a packet which no lapse can explain is still left over in the
+  // end.
+  Debt debt(tap::Lapse::Kind kind, RunId cursor, Nanos from, uint32_t life) const;
+  void owe(const Debt& debt, Nanos offset);
+
   void forget_before(Nanos time);
 
  private:
+  struct Owed {
+    Debt debt;
+    Nanos until;  // On the timeline.
+  };
+
+  void charge(Budget& budget);
+  Blame blame_through(const Budget& last) const;
+
   Spells blind_;
   Spells guessed_;
   Spells guessed_short_;
@@ -127,6 +153,7 @@ class Trouble {
   Spells unlogged_;
   Spells send_failures_;
   std::vector<Budget> budgets_;  // Rising by `to`.
+  std::vector<Owed> owed_;
   Nanos longest_ = 0;
   Nanos forgotten_ = kLongAgo;  // The end of the last lapse that is.
   Nanos blindness_forgotten_ = kLongAgo;

@@ -8,7 +8,12 @@ namespace {
 TEST(Checkpoint, ComesBackAsItWasSaved) {
   const Checkpoint saved{
       .settings_version = 3,
-      .cursors = {{.log = 9, .run = 5, .new_run = 5, .untold_run = 5, .unsure_until = 86'400 * kSecond},
+      .cursors = {{.log = 9,
+                   .run = 5,
+                   .new_run = 5,
+                   .untold_run = 5,
+                   .unsure_until = 86'400 * kSecond,
+                   .had_gap = true},
                   {.log = 9,
                    .run = 4,
                    .new_run = 7,
@@ -16,7 +21,8 @@ TEST(Checkpoint, ComesBackAsItWasSaved) {
                    .old_below = 300,
                    .but_for = {1, 3, 200},
                    .losses = {{kDigestMask, -3 * kSecond}, {2, kSecond}},
-                   .forgotten_at = -4 * kSecond}},
+                   .forgotten_at = -4 * kSecond,
+                   .debts = {{tap::Lapse::Kind::kUnlogged, 7001, 9003, 12, {{2, 40}}, {5, 6}, true}}}},
       .copies = {0xdeadbeefdeadbe, 5},
       .copies_in_step = 1,
       .past_old_packets = true};
@@ -40,10 +46,36 @@ TEST(Checkpoint, EarlierFormatsStillGiveTheirCursors) {
   }
 }
 
+TEST(Checkpoint, FormatThreeIsReadWhole) {
+  const std::string bytes{3,    1,  3, 2, 0x41, 9, 0, 0, 0, 0, 0, 0, 0, 5, 1, 0, 14,  // Lately blind.
+                          0x7c, 4,  2, 7, 1,    3, 1, 2, 0, 0, 0, 0, 0, 0, 6, 2,      // With a loss,
+                          1,    8,  0, 0, 0,    0, 0, 0, 3, 2, 4,                     // and a told packet.
+                          1,    10, 1, 2, 40,   1, 5, 0, 0, 0, 0, 0, 0};
+  const Checkpoint expected{
+      .settings_version = 3,
+      .cursors = {{.log = 9, .run = 5, .new_run = 7, .untold_run = 8, .unsure_until = 7 * kMillisecond},
+                  {.log = 9,
+                   .run = 4,
+                   .new_run = 7,
+                   .untold_run = 9,
+                   .old_below = 3,
+                   .but_for = {3},
+                   .losses = {{2, 3 * kMillisecond, false, true}},
+                   .told = {{8, 1, true, true, kMillisecond, 2 * kMillisecond}}}},
+      .copies = {5},
+      .copies_in_step = 1,
+      .doubted = {{2, 40}},
+      .told_more_until = 5 * kMillisecond,
+      .past_old_packets = true};
+  const Result<Checkpoint> read = decode_checkpoint(bytes);
+  ASSERT_TRUE(read);
+  EXPECT_EQ(*read, expected);
+}
+
 TEST(Checkpoint, ALaterFormatIsRefusedByName) {
-  const Result<Checkpoint> later = decode_checkpoint("\x04");
+  const Result<Checkpoint> later = decode_checkpoint("\x05");
   ASSERT_FALSE(later);
-  EXPECT_THAT(later.error().message, testing::HasSubstr("format 4"));
+  EXPECT_THAT(later.error().message, testing::HasSubstr("format 5"));
 }
 
 TEST(Mark, KeepsTheTimeThatWasWasted) {

@@ -52,6 +52,17 @@ TEST_F(LonePackets, ShareOneWithACopyThatComesWhileTheyAreInside) {
   EXPECT_TRUE(notebook.find(3)->groups.empty());
 }
 
+TEST_F(LonePackets, LeaveNoNotesOnABlockThatHasItsVerdict) {
+  evidence.hops[0].missing.push({.digest = 7});
+  const Trace missing{.digest = 7, .flags = Trace::kMissing, .seen_stamp = Trace::stamp(0)};
+  ASSERT_TRUE(in_flight.begin_run({}, {&missing, 1}));
+  in_flight.add(missing, {.serial = 1});
+  notebook.close(1);
+  send({7}, 2, kSecond);
+  ASSERT_EQ(notebook.find(2)->groups.size(), 1);
+  EXPECT_EQ(notebook.find(1), nullptr);
+}
+
 // Of 3,000 copies, sent 1 ms apart, those that a search looks at.
 class MissingCopies : public testing::Test {
  protected:

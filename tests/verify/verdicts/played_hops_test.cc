@@ -1,4 +1,5 @@
 // What a link or a function can do with a packet that it has kept, and with a tap's own trouble.
+#include "lab/check/findings.h"
 #include "tests/verify/verdicts/played_chain.h"
 
 namespace cw::lab {
@@ -99,6 +100,52 @@ TEST(PlayedHops, AFirewallMayLetAHeldPacketOutOnlyOnce) {
   };
   chain.send(numbered, kMillisecond, 4 * kSecond);
   EXPECT_THAT(chain.findings(), ElementsAre(Pair("inject firewall", 99)));
+}
+
+Datagram arp_reply(uint8_t nth) {
+  Datagram datagram = PlayedChain::packet(0);
+  datagram.resize(packet::kVxlanSize + 12);
+  datagram.insert(datagram.end(), {0x08, 0x06, 0, 1, 0x08, 0, 6, 4, 0, 2});
+  datagram.insert(datagram.end(), 20, nth);
+  return datagram;
+}
+
+// The firewall forges ARP replies. A later hop holds each for that long, or keeps it.
+PlayedChain::Counts findings_for_chatter(size_t slow_hop, std::optional<Nanos> delay) {
+  PlayedChain chain;
+  chain.play = [&](size_t hop, const Datagram& datagram) {
+    if (hop != slow_hop || datagram.size() != arp_reply(0).size()) return false;
+    if (delay) chain.deliver(hop, datagram, *delay);
+    return true;
+  };
+  uint8_t forged = 0;
+  chain.every(kSecond, 6 * kSecond, [&] { chain.deliver(PlayedChain::kFirewall, arp_reply(++forged)); });
+  chain.world.after(4321 * kMillisecond, [&] { chain.verifier->restart(); });
+  chain.send(numbered, 10 * kMillisecond, 10 * kSecond);
+  return chain.findings();
+}
+
+TEST(PlayedHops, AFunctionsOwnArpIsAnInjectionHoweverLateItLeaves) {
+  for (const size_t hop : {2, 3, 6}) {
+    for (const Nanos delay : {kMillisecond, 120 * kMillisecond, 300 * kMillisecond, 2 * kSecond})
+      EXPECT_THAT(findings_for_chatter(hop, delay), ElementsAre(Pair("inject firewall", 6)))
+          << hop << " " << delay;
+    EXPECT_THAT(findings_for_chatter(hop, std::nullopt), testing::IsEmpty()) << hop;
+  }
+}
+
+TEST(PlayedHops, ADropBesideAReplayIsNoSureModification) {
+  PlayedChain chain;
+  chain.play = [&](size_t hop, const Datagram& datagram) {
+    if (hop != 2 || PlayedChain::serial(datagram) != 500) return false;
+    chain.deliver(hop, PlayedChain::packet(499));
+    return true;
+  };
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, 4 * kMillisecond, 4 * kSecond);
+  ASSERT_THAT(chain.findings(), ElementsAre(Pair("modify firewall>ids", 1)));
+  const Finding& found =
+      std::ranges::find(chain.saved().verdicts, Outcome::kTampered, &Verdict::outcome)->findings[0];
+  EXPECT_TRUE(allows(found, Kind::kDrop, "firewall>ids") && allows(found, Kind::kInject, "firewall>ids"));
 }
 
 TEST(PlayedHops, WhatPassedABlindExitCannotBeReplayedUnseen) {

@@ -2,8 +2,10 @@
 #include <random>
 
 #include "base/verdict_text.h"
+#include "lab/check/findings.h"
 #include "tests/verify/verdicts/expect.h"
 #include "tests/verify/verdicts/played_chain.h"
+#include "verify/checkpoint.h"
 
 namespace cw::lab {
 namespace {
@@ -220,19 +222,76 @@ TEST(Streams, ChangedEnvelopesOfManyCopiesAreEachToldOnce) {
   }
 }
 
-void expect_a_drop_early_in_a_long_overload(bool replaced) {
-  Stream stream;
-  stream.tamper(2, 3 * kSecond, 1, 1, stream.drop(), false);
+// Each lost packet takes the next lapse's count, so the one that is left over is the overload's last.
+void expect_a_drop_early_in_a_long_overload(Stream& stream) {
+  Nanos dropped = 0;
+  stream.tamper(
+      2, 3 * kSecond, 1, 1, [&](size_t, const Datagram&) { dropped = stream.chain.tap(0).steady_wall(); },
+      false);
   stream.tamper(2, 2 * kSecond, 3000, 40, stream.shed(), false);
-  if (replaced) stream.replace_verifier(some_time(1));
-  EXPECT_THAT(stream.run(0, 22 * kSecond), ElementsAre(Pair("drop firewall>ids", 1)));
+  ASSERT_THAT(stream.run(0, 22 * kSecond), ElementsAre(Pair("drop firewall>ids", 1)));
+  const Verdict& told =
+      *std::ranges::find(stream.chain.saved().verdicts, Outcome::kTampered, &Verdict::outcome);
+  EXPECT_TRUE(in_range(told, stream.chain.block_of(20000, dropped))) << format_line("", told, false);
 }
 
-TEST(Streams, ADropEarlyInALongOverloadIsTold) { expect_a_drop_early_in_a_long_overload(false); }
+TEST(Streams, ADropEarlyInALongOverloadIsTold) {
+  Stream stream;
+  expect_a_drop_early_in_a_long_overload(stream);
+}
 
-// A known wrong answer: see docs/failures.md.
-TEST(Streams, DISABLED_ADropEarlyInALongOverloadOutlivesTheVerifier) {
-  expect_a_drop_early_in_a_long_overload(true);
+TEST(Streams, ADropEarlyInALongOverloadOutlivesTheVerifier) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    Stream stream(seed);
+    stream.replace_verifier(some_time(seed));
+    if (seed % 2 == 0) stream.replace_verifier(some_time(seed, 12 * kSecond + seed * 400 * kMillisecond));
+    expect_a_drop_early_in_a_long_overload(stream);
+  }
+}
+
+TEST(Streams, ALongOverloadAccusesNobodyAcrossVerifiers) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    Stream stream(seed);
+    stream.tamper(2, 2 * kSecond, 30'000, 3 * seed, stream.shed(), false);
+    for (const Nanos from : {7 * kSecond, 12 * kSecond, 13 * kSecond})
+      stream.replace_verifier(some_time(seed, from));
+    EXPECT_THAT(stream.run(0, 22 * kSecond), IsEmpty()) << seed;
+  }
+}
+
+// More findings than a checkpoint lists.
+TEST(Streams, DenseTamperingIsToldOnceAcrossOwners) {
+  for (const uint32_t rate : {130, 180, 205, 230, 245}) {
+    PlayedChain chain(rate);
+    const Nanos began = chain.world.now();
+    uint64_t changed = 0;
+    chain.play = [&](size_t hop, Datagram datagram) {
+      const Nanos time = chain.world.now() - began;
+      if (hop != 0 || time < kSecond || time % (4300 * kMillisecond) > 2500 * kMillisecond) return false;
+      ++changed;
+      datagram[packet::kVxlanSize + 7] ^= 1;
+      chain.deliver(hop, std::move(datagram));
+      return true;
+    };
+    chain.world.after(700 * kMillisecond, [&] {
+      chain.every(4300 * kMillisecond, 31 * kSecond, [&] { chain.verifier->restart(); });
+    });
+    chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, kSecond / rate, 34 * kSecond);
+    EXPECT_THAT(chain.findings(), ElementsAre(Pair("modify tagger>firewall", changed))) << rate;
+  }
+}
+
+// The tenant sends nothing. A link injects five packets a second, and a witness loses one.
+TEST(Streams, TheCheckpointOfAnIdleChainMovesThroughLapses) {
+  PlayedChain chain;
+  uint32_t serial = 0;
+  chain.every(200 * kMillisecond, 60 * kSecond, [&] { chain.deliver(4, PlayedChain::packet(++serial)); });
+  chain.every(kSecond, 70 * kSecond,
+              [&] { chain.tap(1).program<SimTap>()->shed(PlayedChain::packet(kForged)); });
+  chain.world.run_for(60 * kSecond);
+  EXPECT_GT(verify::decode_checkpoint(chain.saved().saved.checkpoint)->cursors.back().run, 100);
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("inject ids>dpi", serial)));
 }
 
 TEST(Streams, KeepalivesThatTheFirewallBlocksAreNotUnknown) {
