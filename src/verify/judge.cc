@@ -271,7 +271,8 @@ bool Judge::decide_round(Round& round, Sitting& sitting) {
     if (sitting.room == 0 || !reach) return false;
     const bool is_new = !saved(round.log, round.first_number + round.decided + 1);
     if (is_new) {
-      const bool stood_for = block.home.flow == ClosedBlock::kUnknownFlow;
+      // Only a faulty tagger has a round counted as saved, and then not.
+      const bool stood_for = block.home.flow == ClosedBlock::kUnknownFlow || !round.carry;
       if (!(stood_for ? tell_as_stray(round, block, *reach, sitting)
                       : decide_block(round, block, *reach, sitting)))
         return false;

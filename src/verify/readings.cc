@@ -20,21 +20,23 @@ bool any_trouble(const Evidence& evidence, Spells::Spell time) {
 // The packet may have gone on unlogged, and have been harmed further down.
 void add_for_missing(Ruling& finding, const Evidence& evidence, uint8_t hop, Spells::Spell time) {
   const Layout& layout = evidence.layout;
-  do {
+  for (; hop < layout.exit(); ++hop) {
     if (!layout.may_drop(hop)) finding.harms.push_back({Kind::kDrop, hop});
     finding.harms.push_back({Kind::kModify, hop});
-    for (size_t rejoined = (hop + 2) / 2 * 2; rejoined < layout.exit(); rejoined += 2)
+    for (size_t rejoined = hop + 2 - hop % 2; rejoined < layout.exit(); rejoined += 2)
       finding.harms.push_back(bypass(hop, rejoined));
-  } while (++hop < layout.exit() && evidence.logs[hop].trouble.lapsed_unlogged(time.from, time.to));
+    if (!evidence.logs[hop + 1].trouble.lapsed_unlogged(time.from, time.to)) break;
+  }
 }
 
 // Or it may have come in further up, and have passed unlogged.
 void add_for_extra(Ruling& finding, const Evidence& evidence, uint8_t hop, Spells::Spell time) {
-  do {
+  for (;; --hop) {
     if (!evidence.layout.may_send(hop)) finding.harms.push_back({Kind::kInject, hop});
     finding.harms.push_back({Kind::kModify, hop});
     for (size_t left = 0; left < hop; left += 2) finding.harms.push_back(bypass(left, hop));
-  } while (hop > 0 && evidence.logs[hop--].trouble.lapsed_unlogged(time.from, time.to));
+    if (hop == 0 || !evidence.logs[hop].trouble.lapsed_unlogged(time.from, time.to)) break;
+  }
 }
 
 }  // namespace
