@@ -1,5 +1,6 @@
 #include "kernel/hooks.h"
 
+#include <bpf/bpf.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
 #include <net/if_arp.h>
@@ -7,6 +8,9 @@
 #include <zlib.h>
 
 #include <system_error>
+
+#include "kernel/programs/layout.h"
+#include "kernel/shapers.h"
 
 namespace cw::kernel {
 namespace {
@@ -43,9 +47,7 @@ Hooks::Hooks(Program program, Owner owner, io::Descriptor changes)
     : program_(std::move(program)), owner_(std::move(owner)), changes_(std::move(changes)) {}
 
 Hooks::~Hooks() {
-  for (const auto& [hook, state] : hooks_) {
-    owner_.filter(state.index, hook.direction).detach();
-  }
+  for (auto& [hook, state] : hooks_) detach(hook, state);
 }
 
 void Hooks::add(const Hook& hook) {
@@ -56,7 +58,7 @@ void Hooks::add(const Hook& hook) {
 void Hooks::remove(const Hook& hook) {
   State& state = hooks_.at(hook);
   if (--state.users > 0) return;
-  owner_.filter(state.index, hook.direction).detach();
+  detach(hook, state);
   hooks_.erase(hook);
 }
 
@@ -75,10 +77,14 @@ std::vector<Hooks::Hook> Hooks::mend() {
   if (!read_news()) return off;
   for (auto& [hook, state] : hooks_) {
     if (is_attached(hook, state)) continue;
-    owner_.filter(std::exchange(state.index, 0), hook.direction).detach();
+    detach(hook, state);
     off.push_back(hook);
   }
   for (const Hook& hook : off) attach(hook, hooks_.at(hook));
+  for (auto& [hook, state] : hooks_) {
+    if (state.index != 0 && hook.direction == Direction::kTx && set_shapers(state, shapers_of(state.index)))
+      off.push_back(hook);
+  }
   return off;
 }
 
@@ -106,6 +112,7 @@ void Hooks::attach(const Hook& hook, State& state) const {
   }
   state.index = *state.interface;
   state.program = *program;
+  if (hook.direction == Direction::kTx) set_shapers(state, shapers_of(state.index));
 
   // That qdisc takes any filter for its one hook. This one matches nothing, and stays: to remove it would be
   // news, and so cause another try.
@@ -115,6 +122,28 @@ void Hooks::attach(const Hook& hook, State& state) const {
     state.interface =
         fail(Code::kConflict, "interface {} has the ingress qdisc; replace it with clsact", hook.interface);
   }
+}
+
+void Hooks::detach(const Hook& hook, State& state) const {
+  owner_.filter(state.index, hook.direction).detach();
+  set_shapers(state, {});
+  state.index = 0;
+}
+
+// Returns whether they have changed.
+bool Hooks::set_shapers(State& state, const std::set<int>& shapers) const {
+  if (shapers == state.shapers) return false;
+  const int map = program_.map("shapers");
+  const uint8_t yes = 1;
+  for (const int shaper : std::exchange(state.shapers, shapers)) {
+    const ShaperKey key{static_cast<__u32>(state.index), static_cast<__u32>(shaper)};
+    bpf_map_delete_elem(map, &key);
+  }
+  for (const int shaper : shapers) {
+    const ShaperKey key{static_cast<__u32>(state.index), static_cast<__u32>(shaper)};
+    bpf_map_update_elem(map, &key, &yes, BPF_ANY);
+  }
+  return true;
 }
 
 bool Hooks::is_attached(const Hook& hook, const State& state) const {

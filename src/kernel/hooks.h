@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/point.h"
 #include "io/udp.h"
@@ -44,8 +45,8 @@ class Hooks {
   // Can be read once an interface or a filter has changed.
   int fd() const { return changes_.get(); }
 
-  // Reads that news, and attaches what it can. Returns the hooks that have been off at any time since the
-  // last call.
+  // Reads that news, and attaches what it can. Returns the hooks that have been off, or have not known of a
+  // shaper, at any time since the last call.
   std::vector<Hook> mend();
 
  private:
@@ -53,6 +54,7 @@ class Hooks {
     size_t users = 0;
     int index = 0;         // Of the interface that has the filter, if any.
     uint32_t program = 0;  // The kernel's id for it.
+    std::set<int> shapers;
     Result<int> interface = 0;
   };
 
@@ -61,6 +63,8 @@ class Hooks {
   bool read_news() const;
   Result<int> find_interface(const std::string& name) const;
   void attach(const Hook& hook, State& state) const;
+  void detach(const Hook& hook, State& state) const;
+  bool set_shapers(State& state, const std::set<int>& shapers) const;
   bool is_attached(const Hook& hook, const State& state) const;
 
   Program program_;

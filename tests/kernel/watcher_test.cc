@@ -1,6 +1,7 @@
 #include "kernel/watcher.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <linux/if_packet.h>
 #include <net/if.h>
 #include <netinet/udp.h>
@@ -459,6 +460,51 @@ TEST_F(WatcherTest, AnIngressQdiscCannotShowWhatIsSent) {
   drain();
   EXPECT_EQ(watcher->stats().unwatched, 0);
   expect_filters(1);
+}
+
+TEST_F(WatcherTest, SeesAFrameOnceThoughAShaperGivesItBack) {
+  watcher->set_chain(chain(1));
+  OwnNetwork::run(
+      "ip link add name shaper up type ifb && "
+      "tc filter add dev a egress priority 10 u32 match u32 0 0 action mirred egress redirect dev shaper");
+  drain();
+  send(numbered_frame(1));
+  expect_on_both_sides({in_vxlan(numbered_frame(1), 1)});
+}
+
+TEST_F(WatcherTest, SeesWhatComesFromADeviceThatItRedirectsToButIsNoShaper) {
+  add_pair("c", "d");
+  watcher->set_chain(chain(1));
+  OwnNetwork::run(
+      "tc filter add dev a egress priority 10 protocol arp u32 match u32 0 0 action mirred egress redirect "
+      "dev c && "
+      "tc qdisc add dev c clsact && "
+      "tc filter add dev c ingress u32 match u32 0 0 action mirred egress redirect dev a");
+  drain();
+  send(numbered_frame(1), {}, "d");
+  expect_on_both_sides({in_vxlan(numbered_frame(1), 1)});
+}
+
+// Linux stops an interface for a moment to give it the clsact qdisc.
+TEST_F(WatcherTest, Open_F80_TheFirstAttachmentLosesNoPacket) {
+  std::atomic<bool> lost = false;
+  for (ChainId id = 1; id < 1000 && !lost; ++id) {
+    const std::string name = fmt::format("c{}", id);
+    add_pair(name, fmt::format("d{}", id));
+    const sockaddr_ll to{.sll_family = AF_PACKET,
+                         .sll_ifindex = static_cast<int>(if_nametoindex(name.c_str()))};
+    const Packet frame = numbered_frame(1);
+    const auto is_sent = [&] {
+      return sendto(raw.get(), frame.data(), frame.size(), 0, reinterpret_cast<const sockaddr*>(&to),
+                    sizeof to) > 0;
+    };
+    while (!is_sent()) std::this_thread::yield();
+    const std::jthread sender([&](const std::stop_token& stop) {
+      while (!stop.stop_requested() && !lost) lost = !is_sent();
+    });
+    watcher->set_chain(chain(id, {name + ":tx:4789"}, {name + ":rx:4789"}));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lost), "");
 }
 
 TEST_F(WatcherTest, TwoChainsAtOnePointAreBlindUntilOneIsRemoved) {

@@ -24,6 +24,12 @@ struct PointValue {
   __u32 point = 0;     // Which of the slot's it is.
 };
 
+// An interface, and a device that gives it back frames which the program has seen there already.
+struct ShaperKey {
+  __u32 interface = 0;
+  __u32 shaper = 0;
+};
+
 // The counts of a slot are never reset.
 struct SlotCounts {
   __u64 lost = 0;      // Wire packets that passed and are in no record.

@@ -12,7 +12,16 @@ struct PointsMap {
   CW_MAP_NUMBER(value_size, sizeof(cw::kernel::PointValue));
 };
 
+struct ShapersMap {
+  CW_MAP_NUMBER(type, BPF_MAP_TYPE_HASH);
+  CW_MAP_NUMBER(map_flags, BPF_F_NO_PREALLOC);
+  CW_MAP_NUMBER(max_entries, cw::kernel::kMaxKeys);
+  CW_MAP_NUMBER(key_size, sizeof(cw::kernel::ShaperKey));
+  CW_MAP_NUMBER(value_size, 1);
+};
+
 PointsMap points CW_SECTION(".maps");
+ShapersMap shapers CW_SECTION(".maps");
 
 namespace cw::kernel {
 
@@ -122,6 +131,8 @@ CW_INLINE bool is_train(__sk_buff* frame) {
 // Returns the frame's match, unless it is a train. That sets `walk.step`, and needs next_match().
 CW_INLINE Match begin_walk(__sk_buff* frame, bool sent, Walk& walk) {
   walk = {.frame = frame, .key = {.interface = frame->ifindex, .sent = sent}};
+  if (sent && look_up<__u8>(&shapers, ShaperKey{frame->ifindex, frame->ingress_ifindex}) != nullptr)
+    return {};
   if (const PointValue* point = look_up<PointValue>(&points, walk.key))
     return {point, Record::kPlain, 0, frame->len};
 

@@ -1,0 +1,93 @@
+#include "kernel/shapers.h"
+
+#include <linux/ethtool.h>
+#include <linux/rtnetlink.h>
+#include <linux/sockios.h>
+#include <linux/tc_act/tc_mirred.h>
+#include <net/if.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+
+#include "io/udp.h"
+#include "packet/bytes.h"
+
+namespace cw::kernel {
+namespace {
+
+using packet::load;
+
+struct Attribute {
+  uint16_t type = 0;
+  Bytes value;
+};
+
+// As many as `bytes` begins with.
+std::vector<Attribute> attributes_in(Bytes bytes) {
+  std::vector<Attribute> all;
+  while (bytes.size() >= sizeof(rtattr)) {
+    const auto head = load<rtattr>(bytes.data());
+    if (head.rta_len < sizeof head || head.rta_len > bytes.size()) break;
+    all.push_back({static_cast<uint16_t>(head.rta_type & NLA_TYPE_MASK),
+                   bytes.first(head.rta_len).subspan(sizeof head)});
+    bytes = bytes.subspan(std::min<size_t>(bytes.size(), RTA_ALIGN(head.rta_len)));
+  }
+  return all;
+}
+
+Bytes value_in(Bytes bytes, uint16_t type) {
+  const std::vector<Attribute> all = attributes_in(bytes);
+  const auto found = std::ranges::find(all, type, &Attribute::type);
+  return found != all.end() ? found->value : Bytes();
+}
+
+// Each kind of filter has its own number for its list of actions, so every option is tried as one.
+void add_redirections(Bytes filter, std::set<int>& devices) {
+  constexpr std::string_view kMirred("mirred", sizeof "mirred");
+  for (const Attribute& option : attributes_in(value_in(filter, TCA_OPTIONS))) {
+    for (const Attribute& action : attributes_in(option.value)) {
+      const Bytes settings = value_in(value_in(action.value, TCA_ACT_OPTIONS), TCA_MIRRED_PARMS);
+      if (std::ranges::equal(value_in(action.value, TCA_ACT_KIND), kMirred) &&
+          settings.size() >= sizeof(tc_mirred) &&
+          load<tc_mirred>(settings.data()).eaction == TCA_EGRESS_REDIR)
+        devices.insert(load<tc_mirred>(settings.data()).ifindex);
+    }
+  }
+}
+
+bool is_ifb(int socket, int index) {
+  ethtool_drvinfo about{.cmd = ETHTOOL_GDRVINFO};
+  ifreq request{};
+  request.ifr_ifindex = index;
+  if (ioctl(socket, SIOCGIFNAME, &request) < 0) return false;
+  request.ifr_data = reinterpret_cast<char*>(&about);
+  return ioctl(socket, SIOCETHTOOL, &request) == 0 && std::string_view(about.driver) == "ifb";
+}
+
+}  // namespace
+
+std::set<int> shapers_of(int interface) {
+  std::set<int> devices;
+  const io::Descriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
+  const struct {
+    nlmsghdr header;
+    tcmsg place;
+  } request{
+      {.nlmsg_len = sizeof request, .nlmsg_type = RTM_GETTFILTER, .nlmsg_flags = NLM_F_REQUEST | NLM_F_DUMP},
+      {.tcm_ifindex = interface, .tcm_parent = TC_H_MAKE(TC_H_CLSACT, TC_H_MIN_EGRESS)}};
+  std::vector<uint8_t> answer(1 << 15);  // The kernel makes no longer part of a list.
+  for (bool more = send(netlink.get(), &request, sizeof request, 0) >= 0; more;) {
+    int size = recv(netlink.get(), answer.data(), answer.size(), 0);
+    more = size > 0;
+    for (auto* each = reinterpret_cast<nlmsghdr*>(answer.data()); more && NLMSG_OK(each, size);
+         each = NLMSG_NEXT(each, size)) {
+      more = each->nlmsg_type == RTM_NEWTFILTER;
+      const Bytes message(static_cast<const uint8_t*>(NLMSG_DATA(each)), NLMSG_PAYLOAD(each, 0));
+      if (more) add_redirections(message.subspan(sizeof(tcmsg)), devices);
+    }
+  }
+  std::erase_if(devices, [&](int index) { return !is_ifb(netlink.get(), index); });
+  return devices;
+}
+
+}  // namespace cw::kernel
