@@ -69,6 +69,7 @@ bool is_ifb(int socket, int index) {
 std::set<int> shapers_of(int interface) {
   std::set<int> devices;
   const io::Descriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
+  if (netlink.get() < 0) return devices;
   const struct {
     nlmsghdr header;
     tcmsg place;

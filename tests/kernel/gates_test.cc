@@ -254,8 +254,9 @@ class FloodedGatesTest : public GatesTest {
       });
       while (sent < 2 * kMaxHeld) {
         send(std::vector<ChainId>(50, 1));
-        if (sent % 1000 < 50) send({2});
       }
+      for (int i = 0; i < 50; ++i) send();
+      send({2});
     }
     wait_until([&] { return read_at.size() + watcher->stats().holder.lost >= sent; });
   }

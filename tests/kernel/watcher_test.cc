@@ -9,6 +9,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
+#include <fstream>
 #include <thread>
 
 #include "base/text.h"
@@ -487,22 +488,27 @@ TEST_F(WatcherTest, SeesWhatComesFromADeviceThatItRedirectsToButIsNoShaper) {
 
 // Linux stops an interface for a moment to give it the clsact qdisc.
 TEST_F(WatcherTest, Open_F80_TheFirstAttachmentLosesNoPacket) {
-  std::atomic<bool> lost = false;
+  bool lost = false;
   for (ChainId id = 1; id < 1000 && !lost; ++id) {
     const std::string name = fmt::format("c{}", id);
     add_pair(name, fmt::format("d{}", id));
-    const sockaddr_ll to{.sll_family = AF_PACKET,
-                         .sll_ifindex = static_cast<int>(if_nametoindex(name.c_str()))};
-    const Packet frame = numbered_frame(1);
-    const auto is_sent = [&] {
-      return sendto(raw.get(), frame.data(), frame.size(), 0, reinterpret_cast<const sockaddr*>(&to),
-                    sizeof to) > 0;
+    const auto count_sent = [&] {
+      std::ifstream devices("/proc/thread-self/net/dev");
+      for (std::string word; devices >> word && word != name + ":";) {
+      }
+      std::array<uint64_t, 10> columns{};
+      for (uint64_t& column : columns) devices >> column;
+      return columns.back();
     };
-    while (!is_sent()) std::this_thread::yield();
-    const std::jthread sender([&](const std::stop_token& stop) {
-      while (!stop.stop_requested() && !lost) lost = !is_sent();
-    });
-    watcher->set_chain(chain(id, {name + ":tx:4789"}, {name + ":rx:4789"}));
+    while (count_sent() == 0) send(numbered_frame(1), {}, name.c_str());
+    uint64_t offered = count_sent();
+    {
+      const std::jthread sender([&](const std::stop_token& stop) {
+        for (; !stop.stop_requested(); ++offered) send(numbered_frame(1), {}, name.c_str());
+      });
+      watcher->set_chain(chain(id, {name + ":tx:4789"}, {name + ":rx:4789"}));
+    }
+    lost = count_sent() < offered;
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lost), "");
 }
