@@ -28,7 +28,8 @@ Witness::Witness(Logs& logs, const Settings& settings, Nanos since)
       out_(logs.begin({settings.chain, settings.function, Side::kOut}, settings.version, since,
                       settings.follows)),
       may_drop_(settings.may_drop),
-      settings_(settings) {
+      settings_(settings),
+      since_(since) {
   if (settings.allowed != 0)
     ties_ =
         std::make_unique<WitnessTies>(settings.key, settings.allowed, settings.follows ? since : kLongAgo);
@@ -120,6 +121,8 @@ void Witness::tick_off(Digest entered, Nanos time) {
   } else if (take_absent(entered, time)) {
     out_.mark_returned(entered);
   } else {
+    // It may have been inside since before the logs began.
+    if (settings_.follows && time < since_ + packet::Interior::kMemory) slow_lane_.saw(time - since_, time);
     if (early_.full()) early_.set_capacity(std::clamp(2 * early_.size(), kLeastRoom, kMaxEarly));
     early_.push_back({entered, time});
   }
@@ -144,11 +147,31 @@ void Witness::suspect(Nanos time) {
 
 std::optional<uint64_t> Witness::find_waiting(Digest digest, Nanos time) {
   const std::optional<uint64_t> first = find_first(digest);
-  if (!first || *first < expected_) return first;
+  if (!first) return first;
+  if (*first < expected_) {
+    // Only a packet without an older copy shows how long it took, and which others it has passed.
+    const Nanos delay = time - waiting(*first).sighting.time;
+    if (delay > kOvertakenLimit && index_.lower_bound({digest, 0})->second == *first) {
+      slow_lane_.saw(delay, time);
+      straggled_ = std::max(straggled_, *first);
+    }
+    return first;
+  }
+  if (const auto older = *first > expected_ ? find_in_slow_lane(digest, time) : std::nullopt) return older;
   const Nanos delay = time - waiting(*first).sighting.time;
   if (!patience_.is_prompt(delay, time)) return choose_copy(*first, time);
   patience_.saw_prompt(delay);
   return first;
+}
+
+// Rather than overtake anything, a packet is the oldest of its copies that may still be on a slower way.
+std::optional<uint64_t> Witness::find_in_slow_lane(Digest digest, Nanos time) {
+  if (!slow_lane_.may_hold(time, time)) return std::nullopt;
+  const auto held = std::ranges::upper_bound(waiting_, slow_lane_.oldest_held(time), {},
+                                             [](const Waiting& each) { return each.sighting.time; });
+  const auto found = index_.lower_bound({digest, first_waiting_ + (held - waiting_.begin())});
+  if (found == index_.end() || *found >= Numbered(digest, expected_)) return std::nullopt;
+  return found->second;
 }
 
 // From `first` on, the first copy that is not overdue, or else the last.
@@ -213,6 +236,8 @@ bool Witness::take_absent(Digest digest, Nanos time) {
   const auto found = absent_.find(digest);
   if (found == absent_.end() || found->second.returned == found->second.remembered) return false;
   ++found->second.returned;
+  if (const Nanos entered = found->second.overtaken_entered; entered != kForever)
+    slow_lane_.saw(std::min(time - entered, kSilenceLimit), time);
   return true;
 }
 
@@ -227,12 +252,14 @@ void Witness::forget_absent(Nanos time) {
 }
 
 // Every packet that left up to `time` has been seen. Silence does not count while the tap itself stalled,
-// nor does being overtaken while the function lets out other stragglers.
+// nor does being overtaken while the function lets out earlier stragglers.
 void Witness::log_decided(Nanos time, bool by_silence) {
   while (!waiting_.empty()) {
     const Waiting& oldest = waiting_.front();
     const bool decided =
-        oldest.left || std::max(oldest.overtaken_at, last_straggler_) + kOvertakenLimit <= time ||
+        oldest.left ||
+        (std::max(oldest.overtaken_at + kOvertakenLimit, stragglers_until()) <= time &&
+         !slow_lane_.may_hold(oldest.sighting.time, time)) ||
         (by_silence &&
          std::max(oldest.sighting.time, logs_.lapses().last_stall_end()) + kSilenceLimit <= time);
     if (!decided) return;
@@ -248,7 +275,7 @@ Absent::Doubt Witness::doubt_about_oldest(Nanos time) {
   if (logs_.lapses().last_missed(settings_.chain, Side::kOut) >= oldest.sighting.time)
     return Absent::Doubt::kOverflow;
   if (overtaken)
-    return time < last_straggler_ + kOvertakenLimit ? Absent::Doubt::kSilent : Absent::Doubt::kNone;
+    return time < stragglers_until() ? Absent::Doubt::kSilent : Absent::Doubt::kNone;
   if (vanished_ >= kSilentPackets || waiting_.size() == kMaxWaiting) return Absent::Doubt::kSilent;
   const uint64_t missing = kSilentPackets - vanished_;
   const bool silent = missing < waiting_.size() && waiting_[missing].sighting.time + kOvertakenLimit <= time;
@@ -261,7 +288,9 @@ void Witness::log_oldest(Nanos time) {
   if (!oldest.left) {
     in_.mark_absent(oldest.sighting, doubt_about_oldest(time));
     unindex(first_waiting_);
-    ++absent_[oldest.sighting.digest].remembered;
+    Copies& copies = absent_[oldest.sighting.digest];
+    ++copies.remembered;
+    copies.overtaken_entered = oldest.overtaken_at == kForever ? kForever : oldest.sighting.time;
     absent_order_.push_back({oldest.sighting.digest, oldest.sighting.time});
     forget_absent(oldest.sighting.time);
   }

@@ -7,6 +7,7 @@
 
 #include "tap/logs.h"
 #include "tap/patience.h"
+#include "tap/slow_lane.h"
 #include "tap/witness_ties.h"
 
 namespace cw::tap {
@@ -15,7 +16,7 @@ namespace cw::tap {
 //
 // If the function may drop, a packet joins the kIn log only once it is known whether it left. It is
 // absent when a later packet left kOvertakenLimit ago, or when it entered kSilenceLimit ago and nothing
-// later has left. If it leaves within kAbsentMemory after that, it is marked as returned.
+// later has left. It has longer, up to that limit, while the function has a SlowLane. If it leaves within kAbsentMemory after that, it is marked as returned.
 //
 // Of identical packets, the one that leaves is the first that is neither overtaken nor overdue. Whichever it
 // really was, those that entered less the absent always equal those that left less the returned.
@@ -76,6 +77,7 @@ class Witness {
   struct Copies {
     uint32_t remembered = 0;
     uint32_t returned = 0;
+    Nanos overtaken_entered = kForever;  // When the last one entered, if it was overtaken.
   };
 
   struct Remembered {
@@ -91,6 +93,8 @@ class Witness {
   void suspect(Nanos time);
   std::optional<uint64_t> find_waiting(Digest digest, Nanos time);
   std::optional<uint64_t> find_first(Digest digest);
+  std::optional<uint64_t> find_in_slow_lane(Digest digest, Nanos time);
+  Nanos stragglers_until() const { return first_waiting_ < straggled_ ? kLongAgo : last_straggler_ + kOvertakenLimit; }
   uint64_t choose_copy(uint64_t first, Nanos time);
   bool take_early(const Sighting& entering);
   void index_the_rest();
@@ -119,6 +123,8 @@ class Witness {
   uint64_t expected_ = 0;  // The first that nothing has overtaken; the likely next to leave.
   Patience patience_;
   Nanos last_straggler_ = kLongAgo;  // When a packet last left that was overtaken and long overdue.
+  uint64_t straggled_ = 0;           // The first packet that no such one has passed.
+  SlowLane slow_lane_;
   uint64_t vanished_ = 0;            // Absent packets in a row that nothing overtook.
 
   // Packets that leave in order are matched without this. It holds every overtaken packet that has not
@@ -131,6 +137,7 @@ class Witness {
   boost::circular_buffer<Remembered> early_;  // They have just left, and were not seen to enter.
 
   Settings settings_;
+  Nanos since_;
   Nanos suspected_until_ = kLongAgo;
 };
 

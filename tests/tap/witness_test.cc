@@ -1,8 +1,11 @@
 #include "tap/witness.h"
 
+#include <malloc.h>
+
 #include <map>
 #include <random>
 
+#include "lab/traffic/packet_builder.h"
 #include "tests/tap/log_helpers.h"
 
 namespace cw::tap {
@@ -17,7 +20,8 @@ constexpr LogKey kOutKey{1, 2, Side::kOut};
 
 class WitnessTest : public ::testing::Test {
  protected:
-  explicit WitnessTest(bool may_drop = true) : witness(logs, {1, 1, 2, may_drop}, 0) {
+  explicit WitnessTest(bool may_drop = true, bool follows = false)
+      : witness(logs, {.chain = 1, .version = 1, .function = 2, .may_drop = may_drop, .follows = follows}, 0) {
     puller.subscribe({kInKey, kOutKey});
   }
 
@@ -171,6 +175,16 @@ TEST_F(WitnessTest, AFunctionThatKeepsEverythingCannotExhaustMemory) {
   EXPECT_EQ(absent.size(), 5);
 }
 
+TEST(Witness, KeepsNoCopyOfWhatFollowsTheIpPacketInAFrame) {
+  Logs logs{Role::kWitness, 1};
+  Witness witness(logs, {.chain = 1, .version = 1, .allowed = kNat}, 0);
+  lab::Frame frame = lab::build_frame({lab::make_connection(packet::kUdp, "192.0.2.1", 1, "192.0.2.2", 2)});
+  frame.resize(60'000);
+  const size_t before = mallinfo2().uordblks;
+  for (Digest digest = 0; digest < 2000; ++digest) witness.enter(frame, {.digest = digest}, kSecond);
+  EXPECT_LE(mallinfo2().uordblks, before + WitnessTies::kMostBytes);
+}
+
 TEST_F(WitnessTest, TheBlockedCopiesOfAKeepaliveAreTheAbsentOnes) {
   std::vector<size_t> blocked;
   for (size_t copy = 0; copy < 1000; ++copy) {
@@ -200,6 +214,30 @@ TEST_F(WitnessTest, ASlowFunctionWithManyCopiesInsideDropsNone) {
   EXPECT_EQ(entered.size(), 5000);
   EXPECT_TRUE(absent.empty());
 }
+
+// Every packet takes 0.6 s, and one in 25 is a keepalive. The firewall blocks one in 100 of the others.
+class SlowFirewall : public WitnessTest, public ::testing::WithParamInterface<bool> {
+ protected:
+  SlowFirewall() : WitnessTest(true, GetParam()) {}
+};
+
+TEST_P(SlowFirewall, KeepalivesMakeNoOtherPacketSeemBlockedWhetherOrNotItHeldSomeAtTheStart) {
+  const Nanos first = GetParam() ? -600 : 0;
+  const auto digest_at = [](Nanos ms) -> Digest { return (ms + 1000) % 250 == 0 ? 1 : ms + 2000; };
+  const auto is_blocked = [](Nanos ms) { return ms % 1000 == 130; };
+  std::vector<Digest> blocked;
+  for (Nanos ms = 0; ms < 15'600; ms += 10) {
+    if (ms < 15'000) enter(digest_at(ms), ms);
+    if (ms < 15'000 && is_blocked(ms)) blocked.push_back(digest_at(ms));
+    if (ms - 600 >= first && !is_blocked(ms - 600)) leave(digest_at(ms - 600), ms);
+    if (ms % 100 == 90) pull(ms);
+  }
+  pull(20'000);
+  EXPECT_EQ(absent, blocked);
+  EXPECT_THAT(doubts, Each(Doubt::kNone));
+}
+
+INSTANTIATE_TEST_SUITE_P(Restarted, SlowFirewall, ::testing::Bool());
 
 TEST_F(WitnessTest, CopiesThatAStalledFunctionLetsOutSlowlyAreNotAbsent) {
   Nanos inside = 0;
