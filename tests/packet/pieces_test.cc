@@ -13,11 +13,6 @@ Frame fragment(uint32_t offset, Bytes data, uint16_t id = 7) {
                         [&](Frame& bytes) { store_be16(&bytes[kIpAt + 6], 0x2000 | offset / 8); });
 }
 
-Frame cuttable(const Frame& frame) {
-  if (parse(frame).connection.family == 6) return frame;
-  return lab::rewritten(frame, [](Frame& bytes) { bytes[kIpAt + 6] &= ~0x40; });
-}
-
 TEST(Pieces, AnOddFragmentThatLeavesUntouchedIsTied) {
   for (const Permissions allowed : {kNat, kNormalize}) {
     Function function(allowed);
@@ -52,7 +47,7 @@ TEST(Pieces, AnAnswerStaysRightHoweverManyPacketsOvertakeThem) {
         return lab::PacketSpec{.connection = each, .payload = stream(nth, 1450), .ip_id = id};
       };
       for (uint16_t nth = 0; nth < 400; ++nth)
-        function.enter(cuttable(lab::build_frame(spec(ends, nth, nth))));
+        function.enter(lab::build_frame(spec(ends, nth, nth)));
       for (uint32_t small = 0; small < 2000; ++small)
         function.pass(segment(kInner, small, 1), segment(kInner, small, 1));
       for (uint16_t nth = 0; nth < 400; ++nth) {
@@ -133,7 +128,7 @@ Frame with_ip_options(const Frame& frame, const Frame& options) {
 TEST(Pieces, IpOptionsGoWithTheFragmentsThatNeedThem) {
   const Frame all{0x94, 4, 0, 0, 0x07, 3, 4, 1};  // Router alert is copied, and record route is not.
   const Frame copied{0x94, 4, 0, 0, 1, 1, 1, 1};
-  const Frame whole = with_ip_options(cuttable(with_ip_id(segment(udp(kInner), 0, 4000), 9)), all);
+  const Frame whole = with_ip_options(with_ip_id(segment(udp(kInner), 0, 4000), 9), all);
   const auto cut = [](const Frame& first, const Frame& others) {
     std::vector<Frame> pieces = fragments(udp(kInner), 1480);
     for (Frame& piece : pieces) piece = with_ip_options(piece, &piece == pieces.data() ? first : others);
