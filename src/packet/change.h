@@ -34,6 +34,9 @@ struct Header {
   bool opens() const { return (flags & kTcpSyn) != 0; }
   bool acks() const { return (flags & kTcpAck) != 0; }
   bool same_numbers(const Header& other) const { return seq == other.seq && ack == other.ack; }
+
+  // Whether nothing shows that `left` is this packet, and not any bare segment of any connection.
+  bool is_mere_lookalike(const Header& left) const { return size == 0 && !same_numbers(left); }
 };
 
 // An IP packet, split into what some permission lets change and what none does. It points into the packet.

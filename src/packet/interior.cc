@@ -3,6 +3,9 @@
 namespace cw::packet {
 namespace {
 
+// A packet that has been overtaken for this long is a dropped one.
+constexpr Nanos kOvertakenLimit = 400 * kMillisecond;
+
 // What tells a packet from the others of its connection, if any numbers are known to count.
 uint64_t look_of(const Keyed& left, bool with_numbers) {
   if (left.ends.proto != kTcp) return left.contents;
@@ -17,6 +20,7 @@ uint64_t look_of(const Keyed& left, bool with_numbers) {
 Interior::Interior(const Digester& digester, Settings settings)
     : hash_(digester),
       settings_(std::move(settings)),
+      young_until_(settings_.began + kMemory),
       held_(hash_, settings_.allowed, settings_.is_gone),
       forgotten_(settings_.allowed, kMemory, translations_, hash_) {}
 
@@ -42,11 +46,12 @@ Interior::Tie Interior::leave(const Parsed& packet, Digest digest, Nanos time) {
   held_.take_shortfall();
   Leaving left{Keyed(packet, hash_), packet, digest, time, nullptr, 0};
   if (!left.quoted && !left.follows) left.way = translations_.way_to(left.ends, left.vlans, time);
-  left.source = left.way != nullptr ? hash_(left.way->source()) : left.connection;
+  left.source = hash_(left.way != nullptr ? left.way->source() : translations_.likely_source(left, time));
 
   const std::optional<Choice> whole = choose_whole(left);
   const bool is_allowed = whole && whole->allowed;
-  if (is_allowed && (whole->needs & kNormalize) != 0 && is_anothers(*whole, left)) return *excuse(left);
+  if (is_allowed && (whole->needs & kNormalize) != 0 && is_anothers(*whole, left))
+    return excuse(left).value_or(untied(left));
   if (is_allowed && (whole->needs == 0 || whole->fit != Fit::kUnsure)) return take_whole(*whole, left);
   bool unchecked = held_.take_shortfall() && settings_.allowed != 0;
 
@@ -74,6 +79,7 @@ Interior::Tie Interior::leave(const Parsed& packet, Digest digest, Nanos time) {
 bool Interior::is_anothers(const Choice& choice, const Leaving& left) {
   const Keyed& shape = choice.packet->shape;
   if (held_.overtakes(*choice.packet) && may_be_unseen(left)) return true;
+  if (!choice.own && shape.is_mere_lookalike(left) && is_young(left.time)) return true;
   if (choice.fit == Fit::kKnown && !shape.same_numbers(left)) return false;
   return forgotten_.find(left, left.way) > Forgotten::match_of(shape, shape.edits, left);
 }
@@ -83,22 +89,24 @@ bool Interior::is_anothers(const Choice& choice, const Leaving& left) {
 void Interior::learn(const Header& entered, const Held& packet, const Leaving& left, bool is_exact,
                      bool rivalled) {
   const Way* before = left.way;
-  const bool has_own_id = entered.id == left.id && left.id != 0;
+  const bool is_sure = is_exact || (entered.id == left.id && left.id != 0) || left.opens();
+  const bool is_mirrored = left.ack != entered.ack && translations_.mirrors_opposite(entered, left, packet.time);
   const bool is_novel = before != nullptr && (left.size != 0 || !before->guessed) &&
                         look_of(left, !before->guessed) != before->look;
-  const bool is_telling = is_exact || has_own_id || is_novel || left.opens();
+  const bool is_telling = is_sure || is_novel;
   const bool knew_offsets = before != nullptr && before->seq_offset && !before->guessed;
   const bool keeps_offsets = before != nullptr && before->seq_offset == left.seq - entered.seq &&
                              (!entered.acks() || before->ack_offset == left.ack - entered.ack);
 
   Way* way = translations_.learn(entered, packet.identity, left, packet.time);
   if (way == nullptr) return;
-  if (is_exact || has_own_id || left.opens() || (is_novel && keeps_offsets)) {
+  if (is_sure || (is_novel && keeps_offsets) || (is_mirrored && (left.size == 0 || entered.seq == left.seq))) {
     way->guessed = false;
   } else if (!keeps_offsets && left.ends.proto == kTcp && !entered.same_numbers(left)) {
     way->guessed |= rivalled || (is_young(left.time) && !knew_offsets);
   }
   if (is_telling) way->unseen = 0;
+  if (is_novel && left.size != 0) young_until_ = std::min(young_until_, left.time + kOvertakenLimit);
   if (!is_telling && is_young(left.time)) way->unseen += 1 + left.size;
   way->look = look_of(left, !way->guessed);
   way->last_told = combined(left.ack, signals_of(left));

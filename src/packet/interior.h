@@ -114,7 +114,7 @@ class Interior {
   static constexpr size_t kGlance = 8;
 
   bool allows(Permissions needs) const { return (needs & ~settings_.allowed) == 0; }
-  bool is_young(Nanos time) const { return time < settings_.began + kMemory; }
+  bool is_young(Nanos time) const { return time < young_until_; }
   void learn(const Header& entered, const Held& packet, const Leaving& left, bool is_exact, bool rivalled);
   bool is_anothers(const Choice& choice, const Leaving& left);
   bool may_be_unseen(const Leaving& left) const;
@@ -155,6 +155,7 @@ class Interior {
 
   KeyedHash hash_;
   Settings settings_;
+  Nanos young_until_;  // Packets from before `began` may leave until then.
   Translations translations_{hash_};
   HeldPackets held_;
   Forgotten forgotten_;

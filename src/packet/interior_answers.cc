@@ -8,11 +8,11 @@ namespace {
 // A capture does not say what had entered when an answer left.
 constexpr Nanos kLeastReach = 400 * kMillisecond;
 
+// Where the packet keeps an answer like this one, if it fits.
 std::unique_ptr<Refusal>* place_for(const Shape& answer, Held& packet) {
   const Answer kind = answer_to(packet.shape, answer);
   if (kind == Answer::kNone || !packet.is_whole()) return nullptr;
-  std::unique_ptr<Refusal>& place = packet.answers[kind == Answer::kToSender ? 0 : 1];
-  return place ? nullptr : &place;
+  return &packet.answers[kind == Answer::kToSender ? 0 : 1];
 }
 
 size_t bytes_of(const Refusal& refusal) {
@@ -30,7 +30,7 @@ std::optional<Interior::Tie> Interior::tie_answer(const Leaving& left) {
   const auto search = [&](const Connection& ends) {
     size_t more = 3 * kGlance;
     held_.each(By::kConnection, hash_(ends), [&](Held& packet) {
-      if (place_for(answer, packet) != nullptr) {
+      if (const auto* place = place_for(answer, packet); place != nullptr && !*place) {
         ++fitting;
         if (best == nullptr || held_.turn_of(packet) > held_.turn_of(*best)) best = &packet;
       }
@@ -61,15 +61,22 @@ bool Interior::pass_answers_on(Held& packet) {
   if (!packet.answered()) return true;
   held_.take_shortfall();
   for (std::unique_ptr<Refusal>& refusal : packet.answers) {
-    if (!refusal) continue;
-    held_.each(By::kConnection, packet.shape.connection, [&](Held& other) {
-      std::unique_ptr<Refusal>* place =
-          other.time <= refusal->until ? place_for(refusal->shape, other) : nullptr;
-      if (place == nullptr || &other == &packet || other.number >= refusal->entered) return false;
-      held_.count(other, bytes_of(*refusal));
-      *place = std::move(refusal);
-      return true;
-    });
+    // It may take the place of a later answer, which has more packets to choose from.
+    while (refusal) {
+      Held* best = nullptr;
+      uint64_t latest = refusal->entered;
+      held_.each(By::kConnection, packet.shape.connection, [&](Held& other) {
+        const bool was_inside = &other != &packet && other.number < refusal->entered && other.time <= refusal->until;
+        const std::unique_ptr<Refusal>* place = was_inside ? place_for(refusal->shape, other) : nullptr;
+        if (place == nullptr || (*place && (*place)->entered <= latest)) return false;
+        best = &other;
+        if (*place) latest = (*place)->entered;
+        return !*place;
+      });
+      if (best == nullptr) break;
+      held_.count(*best, bytes_of(*refusal));
+      place_for(refusal->shape, *best)->swap(refusal);
+    }
   }
   if (packet.answered() && held_.take_shortfall()) {
     packet.doubtful = true;

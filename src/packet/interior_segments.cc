@@ -9,6 +9,7 @@ namespace {
 // How far on in the stream the segment may be whose header a piece has.
 constexpr uint32_t kJoinedBytes = 65'535;
 constexpr size_t kMostFollowers = 48;
+constexpr size_t kMostOthers = 32;  // In each direction, for a piece of an unknown connection.
 
 }  // namespace
 
@@ -46,7 +47,7 @@ std::optional<Interior::Recut> Interior::find_segments(const Leaving& left, bool
       return from && attempt(first, first.shape.seq + *from);
     };
     if (!found()) held_.each(By::kConnection, left.source, within, kGlance);
-    if (!found() && way == nullptr) held_.each(By::kAll, 0, within, kGlance);
+    if (!found() && way == nullptr) held_.each(By::kAll, 0, within, allows(kNat | kNormalize) ? kMostOthers : kGlance);
   }
   if (!best) return std::nullopt;
 

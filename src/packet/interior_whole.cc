@@ -48,8 +48,7 @@ bool Interior::weigh(Held& packet, const Leaving& left, std::optional<Choice>& b
                 .likeness = likeness(shape, left)};
 
   const auto rank = [](const Choice& each) {
-    return std::tuple(each.allowed, each.needs == 0, each.allowed || each.own, each.fit,
-                      !each.packet->answered(), each.likeness);
+    return std::tuple(each.allowed, each.needs == 0, each.allowed || each.own, each.fit, each.likeness);
   };
   if (best && rank(choice) == rank(*best)) {
     const Keyed& other = best->packet->shape;
@@ -110,8 +109,10 @@ std::optional<Interior::Choice> Interior::choose_whole(const Leaving& left) {
 
 Interior::Tie Interior::take_whole(const Choice& choice, const Leaving& left) {
   Held& packet = *choice.packet;
-  const bool is_refused = !pass_answers_on(packet);
-  const bool is_unsure = choice.fit == Fit::kUnsure;
+  const bool was_answered = !pass_answers_on(packet);
+  const bool is_guess = choice.fit != Fit::kKnown && packet.shape.is_mere_lookalike(left);
+  const bool is_refused = was_answered && !is_guess;
+  const bool is_unsure = choice.fit == Fit::kUnsure || (was_answered && is_guess);
   // A forgotten packet may fit as well.
   const bool has_rival =
       (choice.needs & kNormalize) != 0 && choice.fit != Fit::kKnown &&
@@ -122,6 +123,9 @@ Interior::Tie Interior::take_whole(const Choice& choice, const Leaving& left) {
       learn(packet.shape, packet, left, (choice.needs & kNormalize) == 0, choice.other_numbers || has_rival);
     if (left.fragment) learn_datagram(packet, left);
   }
+  // If the choice is wrong, the packet itself has yet to leave.
+  if ((choice.other_ends || choice.other_numbers) && packet.shape.is_mere_lookalike(left))
+    forgotten_.add(packet, kForever);
   held_.let_out(packet);
   if (is_refused) return {.kind = TieKind::kRefused, .like = &packet.identity};
   packet.doubtful |= is_unsure && choice.needs != 0;

@@ -42,6 +42,18 @@ const Translations::Way* Translations::opposite_of(const Connection& ends, Vlans
   return way != nullptr && way->entered.vlans == vlans ? way : nullptr;
 }
 
+// What is added to one direction's sequence numbers is taken off the other's acknowledgements.
+bool Translations::mirrors_opposite(const Header& entered, const Header& left, Nanos time) const {
+  const Way* forward = opposite_of(reversed(entered.ends), entered.vlans, time);
+  return forward != nullptr && !forward->guessed && entered.acks() && left.ends == reversed(forward->source()) &&
+         forward->seq_offset == entered.ack - left.ack;
+}
+
+Connection Translations::likely_source(const Header& left, Nanos time) const {
+  const Way* forward = way_by(hash_(with_vlans(reversed(left.ends), left.vlans)), time);
+  return forward != nullptr ? reversed(with_vlans(forward->left, {})) : left.ends;
+}
+
 Fit Translations::fit(const Header& entered, const Header& left, Nanos time) const {
   if (entered.opens() && !entered.acks()) return Fit::kNew;
   const Way* way = entered.opens() ? nullptr : way_by(hash_(with_vlans(entered.ends, entered.vlans)), time);
@@ -49,17 +61,20 @@ Fit Translations::fit(const Header& entered, const Header& left, Nanos time) con
     const auto keeps = [](std::optional<uint32_t> offset, uint32_t from, uint32_t to) {
       return !offset || to - from == *offset;
     };
-    if (keeps(way->seq_offset, entered.seq, left.seq) &&
-        (!entered.acks() || keeps(way->ack_offset, entered.ack, left.ack)))
-      return Fit::kKnown;
-    return way->guessed || time < way->since ? Fit::kUnsure : Fit::kBreaks;
+    const bool goes_on = keeps(way->seq_offset, entered.seq, left.seq) &&
+                         (!entered.acks() || keeps(way->ack_offset, entered.ack, left.ack));
+    if (!way->guessed) return goes_on ? Fit::kKnown : time < way->since ? Fit::kUnsure : Fit::kBreaks;
+    if (keeps(way->seq_offset, entered.seq, left.seq) && mirrors_opposite(entered, left, time)) return Fit::kKnown;
+    return goes_on ? Fit::kNew : Fit::kUnsure;
   }
 
   // Once a NAT has given a port to another host, the answers go to that one.
   const Way* forward = opposite_of(reversed(entered.ends), entered.vlans, time);
-  if (forward != nullptr && left.ends == reversed(forward->source())) return Fit::kKnown;
+  if (forward != nullptr && left.ends == reversed(forward->source()))
+    return entered.same_numbers(left) || mirrors_opposite(entered, left, time) ? Fit::kKnown : Fit::kNew;
   if (way == nullptr && forward == nullptr) return fit_new(entered, left, time);
   if (way != nullptr ? time < way->since : forward->left.vlans != entered.vlans) return Fit::kUnsure;
+  if ((way == nullptr || way->guessed_ends) && (forward == nullptr || forward->guessed_ends)) return Fit::kUnsure;
 
   const Nanos used =
       std::max(way != nullptr ? way->used : kLongAgo, forward != nullptr ? forward->used : kLongAgo);
@@ -71,10 +86,10 @@ Fit Translations::fit(const Header& entered, const Header& left, Nanos time) con
 // A function could pass off a forgery as the translation of some lookalike that it has blocked.
 Fit Translations::fit_new(const Header& entered, const Header& left, Nanos time) const {
   if (entered.ends == left.ends) return Fit::kNew;
-  const bool is_anybodys = entered.size == 0 && !entered.opens() && !entered.same_numbers(left);
+  const bool is_anybodys = entered.is_mere_lookalike(left) && !entered.opens();
   const Way* taken = way_to(left.ends, left.vlans, time);
   const bool in_use = taken != nullptr && time < taken->used + kShortestMemory;
-  if (taken != nullptr && is_anybodys) return in_use ? Fit::kBreaks : Fit::kUnsure;
+  if (taken != nullptr && is_anybodys) return in_use && !taken->guessed_ends ? Fit::kBreaks : Fit::kUnsure;
   if (in_use && taken->is_stream && !entered.opens()) return Fit::kUnsure;
   return is_anybodys && entered.ends.src != left.ends.src && entered.ends.dest != left.ends.dest
              ? Fit::kUnsure
@@ -113,6 +128,8 @@ Translations::Way* Translations::learn(const Header& entered, const Digested& pa
   } else if (old != nullptr && entered.opens()) {
     way.since = time;
   }
+  const bool is_guess = entered.is_mere_lookalike(left) && !entered.opens() && entered.ends != left.ends;
+  way.guessed_ends = is_guess && (!goes_on || way.guessed_ends) && !mirrors_opposite(entered, left, time);
   if (entered.opens() && !entered.acks()) {
     if (!goes_on) ways_.erase(hash_(reversed(way.left)));
     way.ack_offset.reset();

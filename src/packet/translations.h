@@ -34,6 +34,7 @@ class Translations {
     Nanos since = kLongAgo;  // When a SYN replaced an earlier way.
     Nanos used = 0;
     bool is_stream = false;  // It has had several packets.
+    bool guessed_ends = false;  // They were all mere lookalikes.
 
     // The rest is for the caller.
     bool guessed = false;  // The offsets may be those between two lookalikes.
@@ -50,6 +51,11 @@ class Translations {
   // `time` is when the packet entered.
   Fit fit(const Header& entered, const Header& left, Nanos time) const;
   Fit fit(const Shape& entered, const Shape& left, Nanos time) const;
+
+  bool mirrors_opposite(const Header& entered, const Header& left, Nanos time) const;
+
+  // For a packet that no way leads to: the connection that it would be of, as an answer or else as it is.
+  Connection likely_source(const Header& left, Nanos time) const;
 
   // These return what lasts until the next change. A packet from before its connection began anew teaches
   // nothing.
