@@ -90,7 +90,8 @@ void Interior::learn(const Header& entered, const Held& packet, const Leaving& l
                      bool rivalled) {
   const Way* before = left.way;
   const bool is_sure = is_exact || (entered.id == left.id && left.id != 0) || left.opens();
-  const bool is_mirrored = left.ack != entered.ack && translations_.mirrors_opposite(entered, left, packet.time);
+  const bool is_mirrored =
+      left.ack != entered.ack && translations_.mirrors_opposite(entered, left, packet.time);
   const bool is_novel = before != nullptr && (left.size != 0 || !before->guessed) &&
                         look_of(left, !before->guessed) != before->look;
   const bool is_telling = is_sure || is_novel;
@@ -100,7 +101,8 @@ void Interior::learn(const Header& entered, const Held& packet, const Leaving& l
 
   Way* way = translations_.learn(entered, packet.identity, left, packet.time);
   if (way == nullptr) return;
-  if (is_sure || (is_novel && keeps_offsets) || (is_mirrored && (left.size == 0 || entered.seq == left.seq))) {
+  if (is_sure || (is_novel && keeps_offsets) ||
+      (is_mirrored && (left.size == 0 || entered.seq == left.seq))) {
     way->guessed = false;
   } else if (!keeps_offsets && left.ends.proto == kTcp && !entered.same_numbers(left)) {
     way->guessed |= rivalled || (is_young(left.time) && !knew_offsets);

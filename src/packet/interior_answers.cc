@@ -66,7 +66,8 @@ bool Interior::pass_answers_on(Held& packet) {
       Held* best = nullptr;
       uint64_t latest = refusal->entered;
       held_.each(By::kConnection, packet.shape.connection, [&](Held& other) {
-        const bool was_inside = &other != &packet && other.number < refusal->entered && other.time <= refusal->until;
+        const bool was_inside =
+            &other != &packet && other.number < refusal->entered && other.time <= refusal->until;
         const std::unique_ptr<Refusal>* place = was_inside ? place_for(refusal->shape, other) : nullptr;
         if (place == nullptr || (*place && (*place)->entered <= latest)) return false;
         best = &other;

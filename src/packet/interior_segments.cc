@@ -47,7 +47,8 @@ std::optional<Interior::Recut> Interior::find_segments(const Leaving& left, bool
       return from && attempt(first, first.shape.seq + *from);
     };
     if (!found()) held_.each(By::kConnection, left.source, within, kGlance);
-    if (!found() && way == nullptr) held_.each(By::kAll, 0, within, allows(kNat | kNormalize) ? kMostOthers : kGlance);
+    if (!found() && way == nullptr)
+      held_.each(By::kAll, 0, within, allows(kNat | kNormalize) ? kMostOthers : kGlance);
   }
   if (!best) return std::nullopt;
 

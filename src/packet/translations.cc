@@ -45,8 +45,8 @@ const Translations::Way* Translations::opposite_of(const Connection& ends, Vlans
 // What is added to one direction's sequence numbers is taken off the other's acknowledgements.
 bool Translations::mirrors_opposite(const Header& entered, const Header& left, Nanos time) const {
   const Way* forward = opposite_of(reversed(entered.ends), entered.vlans, time);
-  return forward != nullptr && !forward->guessed && entered.acks() && left.ends == reversed(forward->source()) &&
-         forward->seq_offset == entered.ack - left.ack;
+  return forward != nullptr && !forward->guessed && entered.acks() &&
+         left.ends == reversed(forward->source()) && forward->seq_offset == entered.ack - left.ack;
 }
 
 Connection Translations::likely_source(const Header& left, Nanos time) const {
@@ -64,7 +64,8 @@ Fit Translations::fit(const Header& entered, const Header& left, Nanos time) con
     const bool goes_on = keeps(way->seq_offset, entered.seq, left.seq) &&
                          (!entered.acks() || keeps(way->ack_offset, entered.ack, left.ack));
     if (!way->guessed) return goes_on ? Fit::kKnown : time < way->since ? Fit::kUnsure : Fit::kBreaks;
-    if (keeps(way->seq_offset, entered.seq, left.seq) && mirrors_opposite(entered, left, time)) return Fit::kKnown;
+    if (keeps(way->seq_offset, entered.seq, left.seq) && mirrors_opposite(entered, left, time))
+      return Fit::kKnown;
     return goes_on ? Fit::kNew : Fit::kUnsure;
   }
 
@@ -74,7 +75,8 @@ Fit Translations::fit(const Header& entered, const Header& left, Nanos time) con
     return entered.same_numbers(left) || mirrors_opposite(entered, left, time) ? Fit::kKnown : Fit::kNew;
   if (way == nullptr && forward == nullptr) return fit_new(entered, left, time);
   if (way != nullptr ? time < way->since : forward->left.vlans != entered.vlans) return Fit::kUnsure;
-  if ((way == nullptr || way->guessed_ends) && (forward == nullptr || forward->guessed_ends)) return Fit::kUnsure;
+  if ((way == nullptr || way->guessed_ends) && (forward == nullptr || forward->guessed_ends))
+    return Fit::kUnsure;
 
   const Nanos used =
       std::max(way != nullptr ? way->used : kLongAgo, forward != nullptr ? forward->used : kLongAgo);

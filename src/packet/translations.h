@@ -33,7 +33,7 @@ class Translations {
     std::optional<uint32_t> ack_offset;
     Nanos since = kLongAgo;  // When a SYN replaced an earlier way.
     Nanos used = 0;
-    bool is_stream = false;  // It has had several packets.
+    bool is_stream = false;     // It has had several packets.
     bool guessed_ends = false;  // They were all mere lookalikes.
 
     // The rest is for the caller.

@@ -8,8 +8,9 @@ namespace cw::tap {
 
 // How long a function has lately kept packets that others seemed to overtake, and yet let them out.
 //
-// Either some packets take a slower way through it, or the witness has taken a copy for a later one, as it may
-// after a restart. It cannot tell which, and need not: in both cases being overtaken proves nothing so soon.
+// Either some packets take a slower way through it, or the witness has taken a copy for a later one, as it
+// may after a restart. It cannot tell which, and need not: in both cases being overtaken proves nothing so
+// soon.
 class SlowLane {
  public:
   void saw(Nanos delay, Nanos now) {

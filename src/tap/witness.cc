@@ -274,8 +274,7 @@ Absent::Doubt Witness::doubt_about_oldest(Nanos time) {
   if (!overtaken) ++vanished_;
   if (logs_.lapses().last_missed(settings_.chain, Side::kOut) >= oldest.sighting.time)
     return Absent::Doubt::kOverflow;
-  if (overtaken)
-    return time < stragglers_until() ? Absent::Doubt::kSilent : Absent::Doubt::kNone;
+  if (overtaken) return time < stragglers_until() ? Absent::Doubt::kSilent : Absent::Doubt::kNone;
   if (vanished_ >= kSilentPackets || waiting_.size() == kMaxWaiting) return Absent::Doubt::kSilent;
   const uint64_t missing = kSilentPackets - vanished_;
   const bool silent = missing < waiting_.size() && waiting_[missing].sighting.time + kOvertakenLimit <= time;

@@ -16,7 +16,8 @@ namespace cw::tap {
 //
 // If the function may drop, a packet joins the kIn log only once it is known whether it left. It is
 // absent when a later packet left kOvertakenLimit ago, or when it entered kSilenceLimit ago and nothing
-// later has left. It has longer, up to that limit, while the function has a SlowLane. If it leaves within kAbsentMemory after that, it is marked as returned.
+// later has left. It has longer, up to that limit, while the function has a SlowLane. If it leaves within
+// kAbsentMemory after that, it is marked as returned.
 //
 // Of identical packets, the one that leaves is the first that is neither overtaken nor overdue. Whichever it
 // really was, those that entered less the absent always equal those that left less the returned.
@@ -94,7 +95,9 @@ class Witness {
   std::optional<uint64_t> find_waiting(Digest digest, Nanos time);
   std::optional<uint64_t> find_first(Digest digest);
   std::optional<uint64_t> find_in_slow_lane(Digest digest, Nanos time);
-  Nanos stragglers_until() const { return first_waiting_ < straggled_ ? kLongAgo : last_straggler_ + kOvertakenLimit; }
+  Nanos stragglers_until() const {
+    return first_waiting_ < straggled_ ? kLongAgo : last_straggler_ + kOvertakenLimit;
+  }
   uint64_t choose_copy(uint64_t first, Nanos time);
   bool take_early(const Sighting& entering);
   void index_the_rest();
@@ -125,7 +128,7 @@ class Witness {
   Nanos last_straggler_ = kLongAgo;  // When a packet last left that was overtaken and long overdue.
   uint64_t straggled_ = 0;           // The first packet that no such one has passed.
   SlowLane slow_lane_;
-  uint64_t vanished_ = 0;            // Absent packets in a row that nothing overtook.
+  uint64_t vanished_ = 0;  // Absent packets in a row that nothing overtook.
 
   // Packets that leave in order are matched without this. It holds every overtaken packet that has not
   // left, and those below `indexed_end_` that have not.

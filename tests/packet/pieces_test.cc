@@ -46,8 +46,7 @@ TEST(Pieces, AnAnswerStaysRightHoweverManyPacketsOvertakeThem) {
       const auto spec = [](const Connection& each, uint16_t nth, uint16_t id) {
         return lab::PacketSpec{.connection = each, .payload = stream(nth, 1450), .ip_id = id};
       };
-      for (uint16_t nth = 0; nth < 400; ++nth)
-        function.enter(lab::build_frame(spec(ends, nth, nth)));
+      for (uint16_t nth = 0; nth < 400; ++nth) function.enter(lab::build_frame(spec(ends, nth, nth)));
       for (uint32_t small = 0; small < 2000; ++small)
         function.pass(segment(kInner, small, 1), segment(kInner, small, 1));
       for (uint16_t nth = 0; nth < 400; ++nth) {

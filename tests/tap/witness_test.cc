@@ -21,7 +21,8 @@ constexpr LogKey kOutKey{1, 2, Side::kOut};
 class WitnessTest : public ::testing::Test {
  protected:
   explicit WitnessTest(bool may_drop = true, bool follows = false)
-      : witness(logs, {.chain = 1, .version = 1, .function = 2, .may_drop = may_drop, .follows = follows}, 0) {
+      : witness(logs, {.chain = 1, .version = 1, .function = 2, .may_drop = may_drop, .follows = follows},
+                0) {
     puller.subscribe({kInKey, kOutKey});
   }
 

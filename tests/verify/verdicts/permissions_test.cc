@@ -1,5 +1,6 @@
 #include "base/verdict_text.h"
 #include "tests/verify/verdicts/expect.h"
+#include "tests/verify/verdicts/played_chain.h"
 
 namespace cw::lab {
 namespace {
@@ -89,6 +90,27 @@ TEST_P(Translating, AStalledNatIsNotAccusedEvenOnceItsPacketsAreForgotten) {
 INSTANTIATE_TEST_SUITE_P(Kinds, Translating,
                          testing::Combine(testing::Values(Translation::kAddress, Translation::kEverything),
                                           testing::Values(300, 5000)));
+
+// The next function's delay keeps the verifier from seeing that the old packets left before the new ones.
+TEST(NewKey, WhatAPausedFunctionHeldIsNotInjected) {
+  constexpr size_t kIds = 3;
+  constexpr size_t kDpi = 5;
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    PlayedChain chain(seed);
+    Random random(seed);
+    const Nanos pause = chain.world.now() + 2 * kSecond;
+    chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
+      const Nanos now = chain.world.now();
+      const bool is_paused = hop == kIds && now >= pause && now < pause + 2 * kSecond;
+      if (is_paused) chain.deliver(hop, datagram, pause + 2 * kSecond - now);
+      if (hop == kDpi) chain.deliver(hop, datagram, 250 * kMillisecond);
+      return is_paused || hop == kDpi;
+    };
+    chain.world.after(2500 * kMillisecond, [&] { chain.rotate_key(random); });
+    chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, 10 * kMillisecond, 8 * kSecond);
+    EXPECT_THAT(chain.findings(), testing::IsEmpty()) << seed;
+  }
+}
 
 TEST(Translation, WithoutPermissionIsModifyAndSaysWhichItLacks) {
   Rig rig({.path = {.translation = Translation::kForbidden}, .start_up = 4 * kSecond});

@@ -12,20 +12,31 @@ constexpr Nanos kGap = 2500 * kMicrosecond;
 constexpr Nanos kLength = 12 * kSecond;
 constexpr size_t kLinkAfter = PlayedChain::kFirewall + 1;
 
-enum class Deed : uint8_t { kNone, kFunctionAlters, kLinkDrops, kLinkAlters, kLastLinkDrops, kLinkGoesAround };
+enum class Deed : uint8_t {
+  kNone,
+  kFunctionAlters,
+  kLinkDrops,
+  kLinkAlters,
+  kLastLinkDrops,
+  kLinkGoesAround
+};
 
 std::vector<std::string> names_of(uint64_t seed) { return permission_names(seed % (kAllPermissions + 1)); }
 
 class Story {
  public:
   Story(uint64_t seed, Deed deed)
-      : chain_(seed, names_of(seed)), random_(seed), firewall_(seed % (kAllPermissions + 1), seed + 1), deed_(deed) {
+      : chain_(seed, names_of(seed)),
+        random_(seed),
+        firewall_(seed % (kAllPermissions + 1), seed + 1),
+        deed_(deed) {
     constexpr std::array kDelays{50 * kMicrosecond, 5 * kMillisecond, 150 * kMillisecond};
     delay_ = kDelays[random_.below(kDelays.size())];
     chain_.passive = random_.chance(0.5);
     deed_at_ = now() + some_time(kLength - kSecond);
     chain_.play = [this](size_t hop, const Datagram& datagram) { return play(hop, datagram); };
-    for (int mishaps = random_.below(4); mishaps > 0; --mishaps) chain_.world.after(some_time(kLength), [this] { befall(); });
+    for (int mishaps = random_.below(4); mishaps > 0; --mishaps)
+      chain_.world.after(some_time(kLength), [this] { befall(); });
 
     for (const Nanos end = now() + kLength; now() < end;) {
       for (const Frame& frame : firewall_.next_traffic()) {
@@ -52,7 +63,8 @@ class Story {
 
   double clean_share() {
     uint64_t clean = 0;
-    for (const Verdict& verdict : chain_.saved().verdicts) clean += verdict.outcome == Outcome::kClean ? verdict.packets : 0;
+    for (const Verdict& verdict : chain_.saved().verdicts)
+      clean += verdict.outcome == Outcome::kClean ? verdict.packets : 0;
     return static_cast<double>(clean) / sent_.size();
   }
 
@@ -84,7 +96,8 @@ class Story {
   }
 
   bool is_victim(Deed deed, const Carried& packet) {
-    if (deed != deed_ || now() < deed_at_ || !harmed.empty() || packet::Shape(packet::parse(packet.frame)).size == 0)
+    if (deed != deed_ || now() < deed_at_ || !harmed.empty() ||
+        packet::Shape(packet::parse(packet.frame)).size == 0)
       return false;
     harmed = packet.holds;
     return !harmed.empty();
@@ -98,7 +111,8 @@ class Story {
       const Nanos held = std::max(stalled_until_ - now(), Nanos{0}) + (is_answer ? 0 : delay_);
       const Nanos later = random_.chance(0.05) ? some_time(10 * kMillisecond) : 0;
       if (!is_answer) free_at_ = std::max(free_at_ + 20 * kMicrosecond, now() + held);
-      chain_.deliver(PlayedChain::kFirewall, wrapped(packet.frame), (is_answer ? held : free_at_ - now()) + later + kMicrosecond);
+      chain_.deliver(PlayedChain::kFirewall, wrapped(packet.frame),
+                     (is_answer ? held : free_at_ - now()) + later + kMicrosecond);
     }
   }
 

@@ -25,14 +25,17 @@ PacketSpec spec_of(const Shape& shape) {
 }  // namespace
 
 StockFirewall::StockFirewall(Permissions allowed, uint64_t seed) : allowed_(allowed), random_(seed) {
-  for (size_t each = 0; each < kLasting; ++each) lasting_.push_back(add_talk(each % 3 == 0 ? kUdp : kTcp).inner.dest_port);
+  for (size_t each = 0; each < kLasting; ++each)
+    lasting_.push_back(add_talk(each % 3 == 0 ? kUdp : kTcp).inner.dest_port);
 }
 
 StockFirewall::Talk& StockFirewall::add_talk(uint8_t proto) {
   const auto number = static_cast<uint16_t>(talks_.size());
   Talk& talk = talks_[kFirstServerPort + number];
-  talk.inner = talk.outer = make_connection(proto, "10.0.0.5", kFirstClientPort + number, "198.51.100.9", kFirstServerPort + number);
-  if (may(kNat)) talk.outer = make_connection(proto, "203.0.113.1", 65'000 - number, "198.51.100.9", talk.inner.dest_port);
+  talk.inner = talk.outer = make_connection(proto, "10.0.0.5", kFirstClientPort + number, "198.51.100.9",
+                                            kFirstServerPort + number);
+  if (may(kNat))
+    talk.outer = make_connection(proto, "203.0.113.1", 65'000 - number, "198.51.100.9", talk.inner.dest_port);
   if (may(kNormalize) && proto == kTcp && random_.chance(0.7)) talk.offset = random_.bits();
   talk.sent = random_.bits();
   talk.answered = random_.bits();
@@ -42,8 +45,12 @@ StockFirewall::Talk& StockFirewall::add_talk(uint8_t proto) {
 Frame StockFirewall::make(const Connection& ends, size_t size, uint32_t seq, uint32_t ack, uint8_t flags) {
   Frame data(size);
   for (uint8_t& byte : data) byte = random_.bits();
-  return build_frame(
-      {.connection = ends, .payload = data, .ip_id = next_id_++, .tcp_seq = seq, .tcp_ack = ack, .tcp_flags = flags});
+  return build_frame({.connection = ends,
+                      .payload = data,
+                      .ip_id = next_id_++,
+                      .tcp_seq = seq,
+                      .tcp_ack = ack,
+                      .tcp_flags = flags});
 }
 
 std::vector<Frame> StockFirewall::next_traffic() {
@@ -62,7 +69,8 @@ std::vector<Frame> StockFirewall::next_traffic() {
   const bool from_server = !talk.is_new && random_.chance(0.3);
   if (talk.inner.proto == kUdp) return {make(from_server ? packet::reversed(talk.outer) : talk.inner, size)};
   if (!std::exchange(talk.opened, true)) return {make(talk.inner, 0, talk.sent++, 0, packet::kTcpSyn)};
-  if (!from_server) return {make(talk.inner, size, std::exchange(talk.sent, talk.sent + size), talk.answered)};
+  if (!from_server)
+    return {make(talk.inner, size, std::exchange(talk.sent, talk.sent + size), talk.answered)};
   const size_t answer = last_talk_ % 2 == 0 ? 0 : size;
   return {make(packet::reversed(talk.outer), answer, std::exchange(talk.answered, talk.answered + answer),
                talk.sent + talk.offset)};
@@ -88,7 +96,8 @@ std::vector<StockFirewall::Output> StockFirewall::pass(Carried packet) {
       spec.connection = talks_.at(spec.connection.dest_port).outer;
       out.push_back({{build_fragments(spec, 1480)[shape.follows ? 1 : 0], packet.holds}});
     } else if (parts.size() == 2) {
-      out.push_back({{with_ends(whole, talks_.at(shape_of(whole).ends.dest_port).outer), {parts[0].holds[0], parts[1].holds[0]}}});
+      out.push_back({{with_ends(whole, talks_.at(shape_of(whole).ends.dest_port).outer),
+                      {parts[0].holds[0], parts[1].holds[0]}}});
     }
     return out;
   }

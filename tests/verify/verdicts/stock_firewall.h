@@ -14,7 +14,8 @@ struct Carried {
   std::vector<size_t> holds;
 };
 
-// Clients and servers that talk through a StockFirewall, which uses every permission that it has, and no more.
+// Clients and servers that talk through a StockFirewall, which uses every permission that it has, and no
+// more.
 class StockFirewall {
  public:
   struct Output {
@@ -44,7 +45,8 @@ class StockFirewall {
 
   bool may(Permissions permission) const { return (allowed_ & permission) != 0; }
   Talk& add_talk(uint8_t proto);
-  Frame make(const Connection& ends, size_t size, uint32_t seq = 0, uint32_t ack = 0, uint8_t flags = packet::kTcpAck);
+  Frame make(const Connection& ends, size_t size, uint32_t seq = 0, uint32_t ack = 0,
+             uint8_t flags = packet::kTcpAck);
   Frame answer_to(const Frame& blocked) const;
   void send_on(Carried packet, std::vector<Output>& out);
   std::vector<Frame> cut(const Frame& whole);
@@ -55,7 +57,7 @@ class StockFirewall {
   std::vector<uint16_t> lasting_;
   uint16_t next_id_ = 1;
   uint16_t last_talk_ = 0;
-  std::optional<Carried> kept_;     // A segment.
+  std::optional<Carried> kept_;                                           // A segment.
   std::map<uint16_t, std::pair<Frame, std::vector<Carried>>> datagrams_;  // Whole and so far, by id.
 };
 
