@@ -15,8 +15,9 @@ namespace cw {
 struct SavedChain {
   uint64_t epoch = 0;
   uint64_t next_sequence = 0;
-  std::string mark;        // What has been decided. Replaced by every batch.
-  std::string checkpoint;  // Where to replay the taps' logs from. Replaced by batches that have one.
+  std::string mark;         // What has been decided. Replaced by every batch.
+  std::string checkpoint;   // Where to replay the taps' logs from. Replaced by batches that have one.
+  bool after_loss = false;  // Verdicts that followed the mark may have been shown, and lost in a restore.
 };
 
 struct VerdictBatch {

@@ -76,8 +76,9 @@ void add_node(CLI::App& node) {
   });
 }
 
-Result<int> expel(OperatorClient& client, const std::string& server) {
-  const auto answer = client.ask<pb::ChangeAnswer>("POST", "servers/" + http::escape(server) + "/expel");
+Result<int> expel(OperatorClient& client, const std::string& server, bool unseen) {
+  const auto answer = client.ask<pb::ChangeAnswer>(
+      "POST", fmt::format("servers/{}/expel?unseen={}", http::escape(server), unseen));
   if (!answer) return answer.error();
   client.print(*answer, fmt::format("expelled server '{}', and rotated the keys of {} chain(s)\n", server,
                                     answer->changed()));
@@ -86,7 +87,7 @@ Result<int> expel(OperatorClient& client, const std::string& server) {
 
 Result<int> admit(OperatorClient& client, const std::string& server, const std::string& settings_file,
                   const std::string& data_dir) {
-  const node::DataFolder data{data_dir.empty() ? node::kDefaultDataFolder : data_dir};
+  const node::DataFolder data = node::data_folder(data_dir);
   auto settings = node::read_settings(settings_file.empty() ? data.settings().string() : settings_file);
   if (!settings) return settings.error();
   if (!data_dir.empty()) settings->data = data;
@@ -114,7 +115,8 @@ void add_server(CLI::App& server) {
         ->required()
         ->check(utf8());
   back.add_option("settings", *settings, "The settings file. Default: the data folder's own");
-  on_operator_run(out, [name](OperatorClient& client) { return expel(client, *name); });
+  const CLI::Option* unseen = out.add_flag("--unseen")->description("Even if it has never run a node");
+  on_operator_run(out, [=](OperatorClient& client) { return expel(client, *name, bool(*unseen)); });
   on_operator_run(back, [name, settings, &back](OperatorClient& client) {
     return admit(client, *name, *settings, back.get_option("--data-dir")->as<std::string>());
   });

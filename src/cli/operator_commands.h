@@ -18,4 +18,7 @@ inline void add_operator_commands(CLI::App& app) {
   add_recovery_commands(app);
 }
 
+// Makes a token, and saves it in a file that must be new.
+Result<std::string> write_new_token(const std::string& path);
+
 }  // namespace cw::cli

@@ -8,9 +8,11 @@
 #include "cli/commands.h"
 #include "cli/operator_client.h"
 #include "cli/operator_commands.h"
+#include "cli/up.h"
 #include "io/clock.h"
 #include "node/recovery/backup_file.h"
 #include "node/recovery/restore.h"
+#include "node/recovery/token_reset.h"
 #include "node/recovery/write_offs.h"
 #include "node/settings_file.h"
 
@@ -30,23 +32,29 @@ struct MachineFlags {
         ->envname("CHAINWITNESS_DATA");
   }
 
-  Result<node::Settings> read() const {
-    const node::DataFolder data{data_dir.empty() ? node::kDefaultDataFolder : data_dir};
+  // The nodes could not read what another user wrote, so root acts as the folder's owner.
+  Result<int> act(const std::function<Status(const node::Settings&)>& work) const {
+    const node::DataFolder data = node::data_folder(data_dir);
     auto found = node::read_settings(settings.empty() ? data.settings().string() : settings);
-    if (found && !data_dir.empty()) found->data = data;
-    // The nodes could not read what another user wrote.
-    struct stat folder{};
-    if (found && stat(found->data.root.c_str(), &folder) == 0 && folder.st_uid != geteuid())
-      return fail(Code::kDenied, "run this as the user who owns {}", found->data.root.string());
-    return found;
+    if (!found) return found.error();
+    if (!data_dir.empty()) found->data = data;
+    const Status done = as_owner_of(found->data.root, [&]() -> Status {
+      struct stat folder{};
+      if (stat(found->data.root.c_str(), &folder) == 0 && folder.st_uid != geteuid())
+        return fail(Code::kDenied, "run this as root, or as the user who owns {}", found->data.root.string());
+      return work(*found);
+    });
+    return done ? Result<int>(0) : done.error();
   }
 };
 
-// A new leader does not have the old one's copy, so the group then begins again.
+// A new leader does not have the old one's copy, so the group then begins again. It does so under a new name,
+// since the old leader may come back with the rest of its own.
 Status copy_group(OperatorClient& client, raft::GroupId group, node::BackupWriter& file) {
-  const uint32_t copy = std::random_device()();
+  uint32_t copy = 0;
   int attempts = kAttemptsAtAGroup;
   for (uint64_t piece = 0;;) {
+    if (piece == 0) copy = std::random_device()();
     const auto chunk = client.ask<raft::pb::Chunk>("GET", fmt::format("backup/{}/{}/{}", group, copy, piece));
     if (!chunk && --attempts == 0) return chunk.error();
     piece = chunk ? piece + 1 : 0;
@@ -76,38 +84,47 @@ Result<int> back_up(OperatorClient& client, const std::string& path) {
   return 0;
 }
 
-Result<int> restore(const MachineFlags& machine, const std::optional<std::filesystem::path>& backup) {
-  const auto settings = machine.read();
-  if (!settings) return settings.error();
-  const auto restored = node::restore_ledgers(*settings, backup);
+Status restore(node::BackupReader* backup, const node::Settings& settings) {
+  const auto restored = node::restore_ledgers(settings, backup);
   if (!restored) return restored.error();
   fmt::print(
       "restored {} {}\n", fmt::join(restored->nodes, ", "),
       restored->backed_up_at ? "as of " + format_time(*restored->backed_up_at) : "from their own stores");
+  for (const std::string& node : restored->empty) fmt::print("{} got no replica, and starts empty\n", node);
   for (const std::filesystem::path& store : restored->set_aside)
     fmt::print("kept the former store as {}\n", store.string());
   fmt::print(
-      "Do the same on every other machine with a ledger node, and then start them all.\n"
-      "Chains, tenants, tokens and expulsions are as they were then: repeat any later change.\n");
-  return 0;
+      "Do the same on every other machine with a ledger node, and only then start them: each group goes on "
+      "from\n"
+      "its newest copy. Then repeat any later change to chains and tenants.\n");
+  return {};
 }
 
-Result<int> write_off(const MachineFlags& machine, const std::vector<std::string>& names) {
-  const auto settings = machine.read();
-  if (!settings) return settings.error();
+// As in `rotate-operator-token`, the token is on disk before the cluster hears of it.
+Result<int> reset_token(const MachineFlags& machine, const std::string& path) {
+  const auto token = write_new_token(path);
+  if (!token) return token.error();
+  return machine.act([&](const node::Settings& settings) {
+    Status done = node::reset_operator_token(settings, *token);
+    if (done) fmt::print("the operator's token is now the one in {}\n", path);
+    return done;
+  });
+}
+
+Status write_off(const std::vector<std::string>& names, const node::Settings& settings) {
   raft::Addresses lost;
   for (const std::string& name : names) {
-    const node::NodeSettings* node = settings->find(name);
+    const node::NodeSettings* node = settings.find(name);
     if (node != nullptr ? node->role != node::Role::kLedger : !parse_host_port(name))
       return fail(Code::kInvalid, "'{}' is no ledger node in this machine's settings; give its host:port",
                   name);
     lost.push_back(node != nullptr ? node->address(node->port) : name);
   }
-  const auto told = node::leave_write_offs(*settings, lost);
+  const auto told = node::leave_write_offs(settings, lost);
   if (!told) return told.error();
   fmt::print("{} will go on without {}\nDo the same on every other machine with a ledger node.\n",
              fmt::join(*told, ", "), fmt::join(lost, " and "));
-  return 0;
+  return {};
 }
 
 }  // namespace
@@ -129,7 +146,9 @@ void add_recovery_commands(CLI::App& app) {
   machine->add_to(back);
   on_run(back, [=]() -> Result<int> {
     if (!*file && !*in_place) return fail(Code::kInvalid, "name the backup's file, or give --in-place");
-    return restore(*machine, *file ? std::optional<std::filesystem::path>(*path) : std::nullopt);
+    node::BackupReader reader;
+    if (const Status opened = *file ? reader.open(*path) : Status(); !opened) return opened.error();
+    return machine->act(std::bind_front(restore, *file ? &reader : nullptr));
   });
 
   CLI::App& off =
@@ -137,7 +156,13 @@ void add_recovery_commands(CLI::App& app) {
   const auto names = std::make_shared<std::vector<std::string>>();
   off.add_option("NODE", *names, "Its name or host:port; two at most")->required()->expected(1, 2);
   machine->add_to(off);
-  on_run(off, [=] { return write_off(*machine, *names); });
+  on_run(off, [=] { return machine->act(std::bind_front(write_off, *names)); });
+
+  CLI::App& reset = *app.add_subcommand("reset-operator-token",
+                                        "On a ledger machine, replace an operator's token that is lost");
+  reset.add_option("FILE", *path, "The file to create for the new token")->required();
+  machine->add_to(reset);
+  on_run(reset, [=] { return reset_token(*machine, *path); });
 }
 
 }  // namespace cw::cli

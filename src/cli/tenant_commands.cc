@@ -35,16 +35,22 @@ Result<int> list_tenants(OperatorClient& client) {
 // The new token is on disk before the cluster hears of it, and the old one is left where it is. So whatever
 // fails, one of the two files works.
 Result<int> rotate_operator_token(OperatorClient& client, const std::string& path) {
-  std::error_code ignored;
-  if (std::filesystem::exists(path, ignored)) return fail(Code::kInvalid, "{} exists already", path);
-  const std::string token = control::new_token();
-  if (const Status written = io::write_file(path, token + "\n"); !written) return written.error();
+  const auto token = write_new_token(path);
+  if (!token) return token.error();
   pb::OperatorToken body;
-  body.set_sha256(control::hash_token(token));
+  body.set_sha256(control::hash_token(*token));
   return client.change("PUT", "token", fmt::format("the operator's token is now the one in {}", path), &body);
 }
 
 }  // namespace
+
+Result<std::string> write_new_token(const std::string& path) {
+  std::error_code ignored;
+  if (std::filesystem::exists(path, ignored)) return fail(Code::kInvalid, "{} exists already", path);
+  std::string token = control::new_token();
+  if (const Status written = io::write_file(path, token + "\n"); !written) return written.error();
+  return token;
+}
 
 void add_tenant_commands(CLI::App& app) {
   CLI::App& tenant = *app.add_subcommand("tenant", "Add, list and remove tenants")->require_subcommand(1);

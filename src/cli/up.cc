@@ -67,7 +67,7 @@ struct ClusterFlags {
   }
 
   Result<node::Settings> read() const {
-    const node::DataFolder data{data_dir.empty() ? node::kDefaultDataFolder : data_dir};
+    const node::DataFolder data = node::data_folder(data_dir);
     std::error_code ignored;
     if (settings.empty() && !exists(data.settings(), ignored)) {
       if (exists(data.authority(), ignored)) {
@@ -90,9 +90,14 @@ struct ClusterFlags {
   Result<node::Settings> set_up() const {
     auto cluster = read();
     if (!cluster) return cluster;
-    const Status made =
-        write_to(cluster->data, [&] { return node::set_up(*cluster, node::NewAuthority{new_authority}); });
-    if (!made) return made.error();
+    const node::Reissue reissue = new_authority ? node::Reissue::kAuthority
+                                  : runs_nodes  ? node::Reissue::kStale
+                                                : node::Reissue::kLedgers;
+    const Status made = write_to(cluster->data, [&] { return node::set_up(*cluster, reissue); });
+    // Traffic comes first, so a full disk must not keep the taps from starting.
+    if (!made && (!runs_nodes || made.error().code == Code::kConflict || !node::can_start(*cluster)))
+      return made.error();
+    if (!made) spdlog::warn("the nodes start with the certificates that they have: {}", made.error().message);
     if (node::founding_changed(*cluster)) {
       fmt::print(
           stderr,
@@ -211,7 +216,7 @@ void add_up_and_init(CLI::App& app) {
   on_run(up_command, [flags] { return up(flags->cluster, flags->hosts); });
 
   CLI::App& init_command =
-      *app.add_subcommand("init", "Make a cluster's certificates, tokens and first disks, or add new nodes");
+      *app.add_subcommand("init", "Make a cluster's certificates, tokens and seeds, or add new nodes");
   flags->cluster.add_to(init_command);
   init_command.add_option("--bundles", flags->bundles,
                           "Also write a data folder for each host into this folder");

@@ -28,6 +28,7 @@ void Agent::start(const std::string& cache) {
       for (pb::ChainRecord& record : *saved->mutable_chains()) record.mutable_chain()->set_remembered(true);
       // Until caches held this, taps were not told when a chain changed verifiers.
       if (!saved->has_certificate_time()) saved->clear_revision();
+      recollection_.load(*saved);
       learn_trust(*saved);
       learn(*saved);
     } else {
@@ -45,18 +46,22 @@ pb::SyncRequest Agent::request() const {
   request.set_first(!answered_);
   if (synced_at_ == kLongAgo) request.set_life(life_);
   request.mutable_report()->set_version(std::string(version()));
+  recollection_.add_to(request);
   if (hooks_.report) hooks_.report(*request.mutable_report());
   return request;
 }
 
 void Agent::on_update(const pb::SyncUpdate& update, Nanos asked_at) {
+  if (!recollection_.is_news(update)) return;
   answered_ = true;
   if (!update.more()) synced_at_ = asked_at;
   const bool trust_changed = learn_trust(update);
+  const bool tokens_changed = recollection_.learn(update);
   learn(update);
   // Only a tap's cache holds chains, so only their news is worth a write.
   const bool chains_changed = is_tap(self_.role()) && update.has_keep();
-  if (hooks_.save && (chains_changed || trust_changed || !update.groups().empty())) hooks_.save(cache());
+  if (hooks_.save && (chains_changed || trust_changed || tokens_changed || !update.groups().empty()))
+    hooks_.save(cache());
 }
 
 void Agent::learn(const pb::SyncUpdate& update) {
@@ -119,6 +124,7 @@ std::string Agent::cache() const {
   if (control != directory_.groups().end()) *saved.add_groups() = control->second;
   saved.set_servers(directory_.servers());
   directory_.trust().tell(0, saved);
+  recollection_.save(saved);
   saved.set_more(!is_tap(self_.role()));
   if (is_tap(self_.role())) {
     saved.set_revision(directory_.revision());

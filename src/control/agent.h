@@ -6,6 +6,7 @@
 
 #include "base/runtime.h"
 #include "control/directory.h"
+#include "control/recollection.h"
 #include "control/uplink.h"
 
 namespace cw::control {
@@ -67,6 +68,7 @@ class Agent {
   const AgentHooks hooks_;
   const uint64_t life_;
   Directory directory_;
+  Recollection recollection_{directory_.trust()};
   std::map<uint32_t, pb::Chain> lingering_;  // By VNI.
   Nanos synced_at_ = kLongAgo;
   bool answered_ = false;

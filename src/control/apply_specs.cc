@@ -1,6 +1,8 @@
+#include "base/text.h"
 #include "control/chain_settings.h"
 #include "control/edit.h"
 #include "control/limits.h"
+#include "control/recovery.h"
 #include "control/spec_rules.h"
 #include "control/token.h"
 
@@ -84,6 +86,8 @@ Status admit_chains(const ClusterState& state, const pb::ApplySpecs& specs) {
     }
     if (!admitted) return about_chain(spec, admitted.error());
   }
+  if (added > 0 && awaits_groups(state))
+    return fail(Code::kUnavailable, "after a restore, no chain is added until every group has had a leader");
   if (Status room = check_room("chains", state.chains_by_name().size() + added, kMaxChains); !room)
     return room;
   return check_room("chains, counting removed ones,", state.chains().size() + added, kMaxChainsEver);
@@ -94,6 +98,9 @@ void save_node(Edit edit, const pb::NodeSpec& spec, const FindNode& find_node) {
   const pb::NodeRecord* old = edit.state.node(spec.name());
   if (old != nullptr && old->spec().SerializeAsString() == spec.SerializeAsString()) return;
   pb::NodeRecord record = old == nullptr ? pb::NodeRecord() : *old;
+  const uint64_t began = edit.state.revision();
+  const bool has_moved =
+      old != nullptr && edit.command.edition() >= 1 && note_move(spec, edit.command.time(), record);
   *record.mutable_spec() = spec;
   edit.state.put(std::move(record));
 
@@ -108,6 +115,7 @@ void save_node(Edit edit, const pb::NodeSpec& spec, const FindNode& find_node) {
       readdress_chain(edit, id, find_node);
     }
   }
+  if (has_moved) rotate_keys_known_to(edit, {spec.name()}, began);
 }
 
 void save_tenant(Edit edit, const pb::TenantSpec& spec) {
@@ -138,7 +146,10 @@ Status apply_specs(Edit edit, const pb::ApplySpecs& specs) {
   for (const pb::ChainSpec& spec : specs.chains()) {
     auto chain = resolve(spec, find_node);
     if (!chain) return chain.error();
-    if (std::ranges::count(taps_of(*chain), chain->egress_address(), &pb::Tap::packet_address) > 0)
+    const auto egress = parse_host_port(chain->egress_address());
+    const std::string plain =
+        egress && edit.command.edition() >= 1 ? format_host_port(*egress) : chain->egress_address();
+    if (std::ranges::count(taps_of(*chain), plain, &pb::Tap::packet_address) > 0)
       return about_chain(spec,
                          fail(Code::kInvalid, "its egress is one of its own taps, so packets would loop"));
     chains.push_back(std::move(*chain));

@@ -184,6 +184,11 @@ void give_new_key(Edit edit, pb::ChainRecord record, std::string why) {
   put_with_history(edit, std::move(record), std::move(why));
 }
 
+void replace_new_key(Edit edit, pb::ChainRecord record) {
+  record.mutable_chain()->set_key(new_key(edit, record.chain()));
+  put_changed(edit, std::move(record));
+}
+
 Status insert_function(Edit edit, const pb::ControlCommand::InsertFunction& insertion) {
   const auto found = find_chain(edit.state, insertion.chain());
   if (!found) return found.error();

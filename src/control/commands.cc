@@ -56,6 +56,7 @@ Status remove_tenant(ClusterState& state, const std::string& name) {
   if (Status empty = check_no_chains(state, name); !empty) return empty;
   tenant->set_removed(true);
   tenant->clear_token_hash();
+  tenant->clear_as_of();
   state.put(std::move(*tenant));
   return {};
 }
@@ -80,6 +81,7 @@ Status rotate_token(ClusterState& state, const pb::TenantSpec& spec) {
   if (!tenant) return tenant.error();
   if (Status hashed = check_token_hash(spec.token_hash()); !hashed) return hashed;
   tenant->set_token_hash(spec.token_hash());
+  tenant->clear_as_of();
   state.put(std::move(*tenant));
   return {};
 }
@@ -88,6 +90,7 @@ Status rotate_operator_token(ClusterState& state, const std::string& hash) {
   if (Status hashed = check_token_hash(hash); !hashed) return hashed;
   pb::ClusterSettings settings = state.settings();
   settings.set_operator_token_hash(hash);
+  settings.clear_operator_token_as_of();
   state.put(std::move(settings));
   return {};
 }
@@ -159,6 +162,8 @@ Status decide(Edit edit, const Command::Decisions& decisions) {
   for (const Command::Move& move : decisions.moves()) move_chain(state, move);
   for (const ChainId id : decisions.retired()) retire_chain(state, id);
   for (const pb::Group& group : decisions.groups()) change_group(state, group);
+  for (const Command::Heard& heard : decisions.heard()) hear_group(edit, heard);
+  for (const Command::Move& chain : decisions.gone_back()) restore_list(edit, chain);
   return {};
 }
 
@@ -245,8 +250,12 @@ pb::ControlResult execute(ClusterState& state, const pb::ControlCommand& command
     result.set_error(done.error().message);
   }
   result.set_revision(state.revision());
-  if (may_repeat) state.remember_answer(command.id(), result);
+  if (may_repeat && !is_to_be_repeated(result)) state.remember_answer(command.id(), result);
   return result;
+}
+
+bool is_to_be_repeated(const pb::ControlResult& result) {
+  return !result.error().empty() && static_cast<Code>(result.error_code()) == Code::kUnavailable;
 }
 
 Result<pb::ControlResult> outcome_of(Result<pb::ControlResult> result) {

@@ -11,6 +11,9 @@ void stamp(pb::ControlCommand& command, Nanos wall, const std::function<uint64_t
 // recent one only gets the first answer again.
 pb::ControlResult execute(ClusterState& state, const pb::ControlCommand& command);
 
+// The command has failed only for now. It is not remembered, so the same one may be sent again.
+bool is_to_be_repeated(const pb::ControlResult& result);
+
 // Turns a result that holds an error into that error.
 Result<pb::ControlResult> outcome_of(Result<pb::ControlResult> result);
 

@@ -7,6 +7,8 @@
 #include "control/machine.h"
 #include "control/placement.h"
 #include "control/protocol.h"
+#include "control/recovery.h"
+#include "control/recovery_plan.h"
 #include "control/replica_plan.h"
 #include "raft/beat.h"
 
@@ -66,7 +68,8 @@ Controller::Decisions Controller::decide(const ClusterState& state, Nanos now) {
   decisions.mutable_moves()->Assign(moves.begin(), moves.end());
   confirm_changes(state, now, decisions);
   retire_closed_chains(state, now, decisions);
-  if (now >= next_replica_plan_) {
+  plan_recovery(state, roster_, now, decisions);
+  if (now >= next_replica_plan_ && !awaits_groups(state)) {
     next_replica_plan_ = now + kReplicaPeriod;
     for (pb::Group& group : plan_replicas(state, roster_, now)) *decisions.add_groups() = std::move(group);
   }

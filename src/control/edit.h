@@ -27,6 +27,8 @@ void confirm_change(Edit edit, const pb::ControlCommand::Confirmed& confirmed);
 Status remove_chain(Edit edit, const pb::ChainName& name);
 Status rotate_key(Edit edit, const pb::ChainName& name);
 void give_new_key(Edit edit, pb::ChainRecord record, std::string why = "key rotated");
+// The same for a version that this very command has made, and so no node has seen.
+void replace_new_key(Edit edit, pb::ChainRecord record);
 Status insert_function(Edit edit, const pb::ControlCommand::InsertFunction& insertion);
 Status remove_function(Edit edit, const pb::ControlCommand::RemoveFunction& removal);
 
@@ -37,5 +39,14 @@ Status remove_node(ClusterState& state, const std::string& name);
 Status expel_node(Edit edit, const std::string& name);
 Status expel_server(Edit edit, const std::string& server);
 Status admit(ClusterState& state, const pb::Admission& admission);
+// Puts back an expulsion, or an admission, that a restore had lost.
+void repeat_expulsion(Edit edit, pb::Expulsion expulsion);
+// `began` is the revision before this command, if it may have changed chains already.
+void rotate_keys_known_to(Edit edit, const NodeNames& nodes, uint64_t began = UINT64_MAX);
+// If `to` is on another machine than the record's spec, notes the one that it leaves, and returns true. That
+// machine keeps the node's keys, so they must be rotated.
+bool note_move(const pb::NodeSpec& to, Nanos time, pb::NodeRecord& record);
+// Refuses a process on a machine that its node has left, unless its certificate was issued since.
+Status check_not_left_behind(const ClusterState& state, const pb::NodeSpec& node, Nanos issued);
 
 }  // namespace cw::control

@@ -1,31 +1,83 @@
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
+#include "base/text.h"
 #include "control/edit.h"
 #include "control/groups.h"
+#include "control/memory.h"
 
 namespace cw::control {
 namespace {
 
+constexpr size_t kLongestServerName = 253;
+
 // Those who are left must be able to carry on, and to take the operator's next command.
-Status check_cluster_survives(const ClusterState& state, const NodeNames& going) {
+Status check_cluster_survives(Edit edit, const NodeNames& going) {
+  const ClusterState& state = edit.state;
   const auto stays = [&](const std::string& name) {
     return !going.contains(name) && state.trust().admits(state.node(name)->spec());
   };
+  const auto serves = [&](const std::string& name) {
+    return stays(name) && std::ranges::count(edit.command.down(), name) == 0;
+  };
+  const auto goes = [&](const std::string& name) { return going.contains(name); };
   for (const auto& [id, group] : state.groups()) {
-    if (2 * std::ranges::count_if(group.members(), stays, &pb::GroupMember::node) > group.members_size())
-      continue;
-    return fail(Code::kConflict, "group {} would lose its majority; move its replicas first", id);
+    const auto most = [&](const auto& test) {
+      return 2 * std::ranges::count_if(group.members(), test, &pb::GroupMember::node) > group.members_size();
+    };
+    if (!most(stays))
+      return fail(Code::kConflict, "group {} would lose its majority; move its replicas first", id);
+    if (most(serves) || std::ranges::none_of(group.members(), goes, &pb::GroupMember::node)) continue;
+    return fail(Code::kConflict, "group {} would lose its majority while these are down or catching up: {}",
+                id, fmt::join(edit.command.down(), ", "));
   }
   bool gateway_goes = false;
   for (const auto& [name, node] : state.nodes()) {
     if (node.spec().role() != pb::NodeSpec::GATEWAY) continue;
-    if (stays(name)) return {};
+    if (serves(name)) return {};
     gateway_goes |= going.contains(name);
   }
-  return gateway_goes ? fail(Code::kConflict, "no gateway would be left; add another first") : Status();
+  return gateway_goes ? fail(Code::kConflict, "no gateway would be left; add or start another first")
+                      : Status();
 }
 
-void rotate_keys_known_to(Edit edit, const NodeNames& nodes) {
+NodeNames nodes_on(const ClusterState& state, const std::string& server) {
+  NodeNames nodes;
+  for (const auto& [name, node] : state.nodes()) {
+    if (node.spec().host() == server) nodes.insert(name);
+  }
+  return nodes;
+}
+
+bool was_ever_seen(const ClusterState& state, const std::string& server) {
+  return state.trust().expulsions().contains({true, server}) ||
+         std::ranges::any_of(state.nodes(), [&](const auto& node) {
+           return std::ranges::count(node.second.past().machines(), server, &pb::NodeRecord::Former::server) >
+                  0;
+         });
+}
+
+pb::Expulsion new_expulsion(Edit edit, const std::string& name, bool whole_server) {
+  pb::Expulsion expulsion;
+  expulsion.set_name(name);
+  expulsion.set_whole_server(whole_server);
+  if (edit.command.edition() >= 1) expulsion.set_time(edit.command.time());
+  return expulsion;
+}
+
+std::string host_of(const pb::NodeSpec& node) {
+  const auto address = parse_host_port(node.rpc_address());
+  return address ? address->host : "";
+}
+
+bool is_on(const pb::NodeSpec& node, const pb::NodeRecord::Former& machine) {
+  return node.host() == machine.server() && host_of(node) == machine.host();
+}
+
+}  // namespace
+
+void rotate_keys_known_to(Edit edit, const NodeNames& nodes, uint64_t began) {
   std::set<ChainId> known;
   for (const std::string& node : nodes) known.merge(std::set(edit.state.work(node).chains));
   const auto is_among = [&](const std::string& node) { return nodes.contains(node); };
@@ -33,20 +85,13 @@ void rotate_keys_known_to(Edit edit, const NodeNames& nodes) {
     if (std::ranges::any_of(record.former_holders(), is_among)) known.insert(record.chain().id());
   }
   for (const ChainId id : known) {
-    if (edit.state.chain(id)->chain().removed()) continue;
-    give_new_key(edit, *edit.state.chain(id));
+    const pb::ChainRecord& record = *edit.state.chain(id);
+    if (record.chain().removed()) continue;
+    const bool is_new = !record.history().empty() && record.history().rbegin()->revision() > began;
+    is_new ? replace_new_key(edit, record) : give_new_key(edit, record);
     edit.result.set_changed(edit.result.changed() + 1);
   }
 }
-
-void record_expulsion(ClusterState& state, const std::string& name, bool whole_server) {
-  pb::Expulsion expulsion;
-  expulsion.set_name(name);
-  expulsion.set_whole_server(whole_server);
-  state.put(std::move(expulsion));
-}
-
-}  // namespace
 
 Status remove_node(ClusterState& state, const std::string& name) {
   if (state.node(name) == nullptr) return fail(Code::kNotFound, "there is no node '{}'", name);
@@ -71,25 +116,65 @@ Status expel_node(Edit edit, const std::string& name) {
   const pb::NodeRecord* node = edit.state.node(name);
   Status done;
   if (node != nullptr && node->spec().role() == pb::NodeSpec::GATEWAY)
-    done = check_cluster_survives(edit.state, {name});
+    done = check_cluster_survives(edit, {name});
   if (done) done = remove_node(edit.state, name);
   if (!done) return done;
-  record_expulsion(edit.state, name, false);
+  edit.state.put(new_expulsion(edit, name, false));
   rotate_keys_known_to(edit, {name});
   return {};
 }
 
 // The nodes keep their records. They fall silent, and their chains and replicas move as after any death.
 Status expel_server(Edit edit, const std::string& server) {
-  NodeNames nodes;
-  for (const auto& [name, node] : edit.state.nodes()) {
-    if (node.spec().host() == server) nodes.insert(name);
+  const NodeNames nodes = nodes_on(edit.state, server);
+  const bool known = !nodes.empty() || (edit.command.edition() >= 1 && was_ever_seen(edit.state, server));
+  if (!known && !edit.command.unseen()) {
+    return fail(Code::kNotFound, "no node is on a server '{}'; if that is its name, add --unseen", server);
   }
-  if (nodes.empty()) return fail(Code::kNotFound, "no node is on a server '{}'", server);
-  if (Status safe = check_cluster_survives(edit.state, nodes); !safe) return safe;
-  record_expulsion(edit.state, server, true);
+  if (server.size() > kLongestServerName) return fail(Code::kInvalid, "no server has so long a name");
+  if (Status safe = check_cluster_survives(edit, nodes); !safe) return safe;
+  pb::Expulsion expulsion = new_expulsion(edit, server, true);
+  for (const std::string& name : nodes) {
+    if (edit.command.edition() >= 1 && edit.state.ledgers().contains(name))
+      expulsion.add_ledgers(edit.state.node(name)->spec().rpc_address());
+  }
+  edit.state.put(std::move(expulsion));
   rotate_keys_known_to(edit, nodes);
   return {};
+}
+
+void repeat_expulsion(Edit edit, pb::Expulsion expulsion) {
+  const NodeNames nodes =
+      expulsion.whole_server() ? nodes_on(edit.state, expulsion.name()) : NodeNames{expulsion.name()};
+  expulsion.set_as_of(as_of(expulsion));
+  expulsion.clear_seal();
+  expulsion.set_listed(std::ranges::any_of(
+      nodes, [&](const std::string& name) { return edit.state.ledgers().contains(name); }));
+  if (expulsion.listed()) expulsion.clear_ledgers();
+  edit.state.put(std::move(expulsion));
+  rotate_keys_known_to(edit, nodes);
+}
+
+bool note_move(const pb::NodeSpec& to, Nanos time, pb::NodeRecord& record) {
+  pb::NodeRecord::Former from;
+  from.set_server(record.spec().host());
+  from.set_host(host_of(record.spec()));
+  from.set_left_at(time);
+  if (is_on(to, from)) return false;
+  auto& former = *record.mutable_past()->mutable_machines();
+  former.erase(std::remove_if(former.begin(), former.end(), std::bind_front(is_on, to)), former.end());
+  *former.Add() = std::move(from);
+  return true;
+}
+
+Status check_not_left_behind(const ClusterState& state, const pb::NodeSpec& node, Nanos issued) {
+  const pb::NodeRecord* known = state.node(node.name());
+  if (known == nullptr) return {};
+  const auto left = std::ranges::find_if(known->past().machines(), std::bind_front(is_on, node));
+  if (left == known->past().machines().end() || issued > left->left_at()) return {};
+  return fail(Code::kDenied,
+              "node '{}' has moved to {}; to bring it back here, make this server a new bundle", node.name(),
+              known->spec().rpc_address());
 }
 
 Status admit(ClusterState& state, const pb::Admission& admission) {
@@ -101,6 +186,8 @@ Status admit(ClusterState& state, const pb::Admission& admission) {
     if (found == state.trust().expulsions().end()) continue;
     pb::Expulsion expulsion = found->second;
     expulsion.set_admitted_from(std::max(expulsion.admitted_from(), admission.enrolment()));
+    expulsion.clear_as_of();
+    expulsion.clear_ledgers();
     state.put(std::move(expulsion));
   }
   if (state.revision() != before) return {};

@@ -1,6 +1,10 @@
 #include "control/ledger_role.h"
 
+#include "base/restore_stamp.h"
+#include "control/machine.h"
 #include "control/protocol.h"
+#include "control/recovery.h"
+#include "control/recovery_plan.h"
 #include "control/replica_keeper.h"
 #include "control/status.h"
 #include "raft/beat.h"
@@ -24,7 +28,7 @@ LedgerRole::LedgerRole(Runtime& runtime, raft::Store& store, Options options)
   sync_server_.emplace(runtime, host_, client_, roster_, options.self.rpc_address());
   serve_status(runtime, host_, roster_, options.self.name());
   host_.serve(kCommand, [this](raft::GroupId, std::string command, Runtime::Reply reply) {
-    host_.propose(kControlGroup, std::move(command), std::move(reply));
+    take_command(std::move(command), std::move(reply));
   });
   groups_.set_members(kControlGroup, options.ledgers);
   agent_.start(options.cache);
@@ -47,7 +51,12 @@ raft::HostOptions LedgerRole::host_options(const Options& options) {
   return {.address = options.self.rpc_address(),
           .make_machine = std::move(make_machine),
           .stopped = options.stopped,
-          .limits = options.limits};
+          .limits = options.limits,
+          .restore_command = [this, others = options.restore_command](raft::GroupId group, raft::Term term) {
+            if (group != kControlGroup) return others(std::max(term, stamp_at(runtime_.wall())));
+            return restore_command(term, runtime_.wall(), [this] { return runtime_.random(); })
+                .SerializeAsString();
+          }};
 }
 
 AgentHooks LedgerRole::agent_hooks(const Options& options) {
@@ -57,8 +66,33 @@ AgentHooks LedgerRole::agent_hooks(const Options& options) {
                 groups_.set_members(kControlGroup, agent_.directory().group_addresses(kControlGroup));
               },
           .on_trust = options.on_trust,
-          .report = [this](pb::NodeReport& report) { report_replicas(host_, agent_.directory(), report); },
+          .report =
+              [this, describe = options.describe](pb::NodeReport& report) {
+                report_replicas(host_, agent_.directory(), report);
+                report_holdings(host_, agent_.directory(), describe, report);
+              },
           .save = options.save};
+}
+
+// Only the leader knows who is down, so it adds that to an expulsion.
+void LedgerRole::take_command(std::string command, Runtime::Reply reply) {
+  auto parsed = parse_message<pb::ControlCommand>(command);
+  const ClusterState* state = state_on(host_);
+  if (parsed && state != nullptr && (parsed->has_expel_server() || parsed->has_expel_node())) {
+    const NodeNames down = not_serving(*state, roster_, runtime_.now());
+    parsed->mutable_down()->Assign(down.begin(), down.end());
+    command = parsed->SerializeAsString();
+  }
+  host_.propose(kControlGroup, std::move(command), std::move(reply));
+}
+
+// Their disks are lost to the cluster, and after a restart the other replicas would wait for them.
+void LedgerRole::write_off_the_expelled() {
+  const Trust& trust = agent_.directory().trust();
+  if (std::exchange(written_off_at_, trust.expulsions_revision()) == trust.expulsions_revision()) return;
+  for (const auto& [key, expulsion] : trust.expulsions()) {
+    for (const std::string& address : expulsion.ledgers()) host_.write_off(address);
+  }
 }
 
 // Group 0 may need this node's vote before it can say who its members are, and an empty or old disk does not
@@ -73,6 +107,7 @@ void LedgerRole::offer_a_vote() {
 void LedgerRole::tick() {
   raft::after_beats(runtime_, kBeatsPerTick, [this] { tick(); });
   certificate_clock_.tick();
+  write_off_the_expelled();
   keep_replicas(host_, agent_.directory(), agent_.self());
 }
 

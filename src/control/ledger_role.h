@@ -4,6 +4,7 @@
 #include "control/certificate_clock.h"
 #include "control/client.h"
 #include "control/controller.h"
+#include "control/recovery_plan.h"
 #include "control/sync_server.h"
 
 namespace cw::control {
@@ -22,17 +23,24 @@ class LedgerRole {
     raft::Limits limits;
     pb::Identity identity;           // This node's own.
     std::function<void()> on_trust;  // As for Agent.
+
+    // For every group but 0: as in raft::HostOptions, and what its leader tells group 0.
+    std::function<std::string(uint64_t stamp)> restore_command;
+    DescribeGroup describe;
   };
 
   // `store` holds what found_groups() wrote, or nothing if the node is joining a running cluster.
   LedgerRole(Runtime& runtime, raft::Store& store, Options options);
 
   raft::Host& host() { return host_; }
+  Client& client() { return client_; }
   const Agent& agent() const { return agent_; }
 
  private:
   raft::HostOptions host_options(const Options& options);
   AgentHooks agent_hooks(const Options& options);
+  void take_command(std::string command, Runtime::Reply reply);
+  void write_off_the_expelled();
   void offer_a_vote();
   void tick();
 
@@ -45,6 +53,7 @@ class LedgerRole {
   Controller controller_;
   CertificateClock certificate_clock_;
   Agent agent_;
+  uint64_t written_off_at_ = 0;  // The revision of the expulsions.
 };
 
 }  // namespace cw::control

@@ -12,6 +12,7 @@ Result<std::string> Machine::apply(std::string_view command, raft::Batch& change
   if (!parsed) return parsed.error();
   const pb::ControlResult result = execute(state_, *parsed);
   state_.flush(changes);
+  if (is_to_be_repeated(result)) return outcome_of(result).error();
   return result.SerializeAsString();
 }
 

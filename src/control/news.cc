@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/memory.h"
 #include "control/protocol.h"
 
 namespace cw::control {
@@ -91,6 +92,7 @@ pb::SyncUpdate news_for(const ClusterState& state, const pb::NodeSpec& node, uin
   update.set_format(kFormat);
   update.set_revision(state.revision());
   update.set_servers(state.servers());
+  update.set_restored_at(state.settings().restored_at());
   if (node.role() == pb::NodeSpec::LEDGER) {
     for (const std::string& name : state.draining()) {
       if (state.ledgers().contains(name)) update.add_draining(name);
@@ -99,6 +101,7 @@ pb::SyncUpdate news_for(const ClusterState& state, const pb::NodeSpec& node, uin
   if (since >= state.revision()) return update;
 
   state.trust().tell(since, update);
+  seal_news(state, update);
   if (syncs_with_leader(node.role())) {
     add_page(state, state.chains_by_revision(), since, node, update);
   } else {

@@ -2,11 +2,18 @@
 
 #include "base/key.h"
 #include "base/restore_stamp.h"
+#include "control/commands.h"
+#include "control/groups.h"
+#include "control/memory.h"
 
 namespace cw::control {
 namespace {
 
 constexpr ChainId kMostIds = 2'000'000;  // Twice what a cluster may give out.
+
+uint64_t stamp_past(Edit edit, uint64_t highest) {
+  return std::max(stamp_at(edit.command.time()), highest + 4 * kLeastLeap);
+}
 
 void restore_chain(Edit edit, pb::ChainRecord record, uint64_t stamp) {
   record.set_assignment(stamp);
@@ -16,25 +23,35 @@ void restore_chain(Edit edit, pb::ChainRecord record, uint64_t stamp) {
 }
 
 // Settings and tenants come first, so that a gateway gets them in the first page of its news.
-void restore(Edit edit, const pb::ControlCommand::Recovery& seen) {
+void restore(Edit edit, uint64_t highest_seen) {
   ClusterState& state = edit.state;
-  const uint64_t highest =
-      std::max({state.revision(), state.settings().pulse(), seen.revision(), seen.pulse()});
-  const uint64_t stamp = std::max(stamp_at(edit.command.time()), highest + 4 * kLeastLeap);
+  const bool asks_survivors = edit.command.edition() >= 1;
+  uint64_t highest = std::max({state.revision(), state.settings().pulse(), highest_seen});
+  for (const pb::ChainRecord& record : state.chains()) {
+    if (asks_survivors) highest = std::max(highest, record.assignment());
+  }
+  const uint64_t stamp = stamp_past(edit, highest);
   state.leap_to(stamp);
   pb::ClusterSettings settings = state.settings();
   settings.set_restored_at(time_of_stamp(stamp));
   settings.set_pulse(stamp);
+  if (asks_survivors) settings.set_operator_token_as_of(operator_token_as_of(settings));
   state.put(std::move(settings));
-  for (const auto& [name, tenant] : state.tenants()) state.put(tenant);
-  for (const auto& [id, group] : state.groups()) state.put(group);
+  for (auto [name, tenant] : state.tenants()) {
+    if (asks_survivors) tenant.set_as_of(as_of(tenant));
+    state.put(std::move(tenant));
+  }
+  for (auto [id, group] : state.groups()) {
+    group.set_unheard(asks_survivors && id != kControlGroup);
+    state.put(std::move(group));
+  }
   for (const pb::ChainRecord& record : state.chains()) {
     if (!record.retired()) restore_chain(edit, record, stamp);
   }
 }
 
 void reserve_ids(ClusterState& state, ChainId through) {
-  while (state.chains().size() < through) {
+  while (state.chains().size() < std::min(through, kMostIds)) {
     pb::ChainRecord record;
     record.mutable_chain()->set_id(state.chains().size() + 1);
     record.mutable_chain()->set_removed(true);
@@ -44,15 +61,56 @@ void reserve_ids(ClusterState& state, ChainId through) {
   }
 }
 
+// A tenant that was removed only loses its token, since it may have chains again.
+void take_in(Edit edit, const pb::Memory& memory) {
+  ClusterState& state = edit.state;
+  const pb::Memory news = news_in(state, memory);
+  reserve_ids(state, news.mark().last_chain());
+  for (const pb::Expulsion& expulsion : news.expulsions()) repeat_expulsion(edit, expulsion);
+  for (const pb::TenantRecord& later : news.tenants()) {
+    pb::TenantRecord tenant = *state.tenant(later.name());
+    tenant.set_token_hash(later.token_hash());
+    tenant.set_as_of(as_of(later));
+    state.put(std::move(tenant));
+  }
+  if (news.operator_token_hash().empty()) return;
+  pb::ClusterSettings settings = state.settings();
+  settings.set_operator_token_hash(news.operator_token_hash());
+  settings.set_operator_token_as_of(news.operator_token_as_of());
+  state.put(std::move(settings));
+}
+
+// False while one of them has yet to register, or the group is between two lists.
+bool adopt_voters(const ClusterState& state, const pb::Holdings& holdings, pb::Group& group) {
+  const size_t wanted = wanted_members(group).size();
+  group.clear_members();
+  group.clear_target();
+  for (const std::string& name : state.ledgers()) {
+    const pb::NodeSpec& node = state.node(name)->spec();
+    if (std::ranges::count(holdings.voters(), node.rpc_address()) > 0)
+      *group.add_members() = member_for(node);
+  }
+  return group.members_size() == holdings.voters_size() && std::cmp_equal(group.members_size(), wanted);
+}
+
 }  // namespace
+
+pb::ControlCommand restore_command(uint64_t term, Nanos wall, const std::function<uint64_t()>& random) {
+  pb::ControlCommand command;
+  command.mutable_recovery()->set_restored(true);
+  stamp(command, std::max(wall, time_of_stamp(term)), random);
+  return command;
+}
 
 Status recover(Edit edit, const pb::ControlCommand::Recovery& seen) {
   ClusterState& state = edit.state;
   if (!state.seeded()) return fail(Code::kUnavailable, "the cluster has not been set up");
   if (seen.last_chain() > kMostIds) return fail(Code::kInvalid, "no chain has the id {}", seen.last_chain());
-  if (seen.restored() || seen.pulse() > state.settings().pulse() || seen.revision() > state.revision())
-    restore(edit, seen);
+  const uint64_t revision = std::max(seen.revision(), seen.memory().mark().revision());
+  if (seen.restored() || seen.pulse() > state.settings().pulse() || revision > state.revision())
+    restore(edit, std::max(revision, seen.pulse()));
   reserve_ids(state, seen.last_chain());
+  take_in(edit, seen.memory());
   if (state.settings().export_key().empty()) {
     pb::ClusterSettings settings = state.settings();
     settings.set_export_key(Key::from_bytes(edit.command.entropy())->derive("exports").to_bytes());
@@ -61,6 +119,48 @@ Status recover(Edit edit, const pb::ControlCommand::Recovery& seen) {
   state.set_pulse(state.settings().pulse() + 1);
   edit.result.set_pulse(state.settings().pulse());
   return {};
+}
+
+std::optional<pb::Group> group_once_heard(const ClusterState& state, const pb::ControlCommand::Heard& heard) {
+  const auto found = state.groups().find(heard.group());
+  if (found == state.groups().end() || heard.group() == kControlGroup) return std::nullopt;
+  pb::Group group = found->second;
+  if (agrees_on_restore(group, heard.holdings().restored())) return std::nullopt;
+  if (group.unheard() && !adopt_voters(state, heard.holdings(), group)) return std::nullopt;
+  group.set_restored(heard.holdings().restored());
+  group.set_unheard(false);
+  return group;
+}
+
+void hear_group(Edit edit, const pb::ControlCommand::Heard& heard) {
+  ClusterState& state = edit.state;
+  const pb::Holdings& holdings = heard.holdings();
+  const std::optional<pb::Group> group = group_once_heard(state, heard);
+  if (!group) {
+    // Nothing else shows that group 0 alone was put back from copies.
+    if (holdings.last_chain() > state.chains().size() && !awaits_groups(state)) restore(edit, 0);
+    return;
+  }
+  // No claim has been taken since group 0's own restore, so that has usually done all that a chain needs.
+  const bool leapt = state.groups().at(heard.group()).unheard();
+  reserve_ids(state, holdings.last_chain());
+  for (const pb::ChainRecord& record : state.chains()) {
+    if (record.retired() || record.group() != heard.group()) continue;
+    if (leapt && record.assignment() > holdings.last_assignment() + kLeastLeap) continue;
+    const uint64_t highest = std::max({record.assignment(), holdings.last_assignment(), holdings.restored()});
+    restore_chain(edit, record, stamp_past(edit, highest));
+  }
+  state.put(*group);
+}
+
+bool awaits_groups(const ClusterState& state) {
+  return std::ranges::any_of(state.groups(), [](const auto& group) { return group.second.unheard(); });
+}
+
+void restore_list(Edit edit, const pb::ControlCommand::Move& gone_back) {
+  const pb::ChainRecord* record = edit.state.chain(gone_back.chain());
+  if (record == nullptr || record->retired() || record->verifier() != gone_back.verifier()) return;
+  restore_chain(edit, *record, stamp_past(edit, record->assignment()));
 }
 
 }  // namespace cw::control

@@ -4,13 +4,34 @@
 
 namespace cw::control {
 
+// The first command of a leader of group 0 that restored disks have elected (raft::HostOptions).
+pb::ControlCommand restore_command(uint64_t term, Nanos wall, const std::function<uint64_t()>& random);
+
 // Restores the cluster if the command says to, or if its sender has seen a later state than this one, which
 // is so only when the ledgers were put back from copies of their files. A restore makes every counter leap
 // (base/restore_stamp.h), and gives every chain a new key, version and assignment. The taps then begin new
-// logs, and each chain's next claim records its lost span.
+// logs, and each chain's next claim records its lost span. Every verdict group is then unheard.
 //
-// In any case it raises the pulse, reserves the ids of chains that the sender knew, and makes the export key
-// if there is none.
+// In any case it raises the pulse, takes in what the sender remembers, and makes the export key if there is
+// none.
 Status recover(Edit edit, const pb::ControlCommand::Recovery& seen);
+
+// Groups are copied one after another, and may be restored alone, so group 0 and a verdict group need not be
+// of one moment. Until they agree on the group's last restore it takes no claim. While it is unheard it also
+// keeps its members, and no chain is added, since it may hold ids that group 0 has lost.
+inline bool agrees_on_restore(const pb::Group& group, uint64_t restored) {
+  return !group.unheard() && group.restored() == restored;
+}
+
+bool awaits_groups(const ClusterState& state);
+
+// The group's record as hear_group() would leave it, or nothing if it would leave it alone.
+std::optional<pb::Group> group_once_heard(const ClusterState& state, const pb::ControlCommand::Heard& heard);
+
+// Makes them agree.
+void hear_group(Edit edit, const pb::ControlCommand::Heard& heard);
+
+// Treats one chain as restored, on the word of its own verifier.
+void restore_list(Edit edit, const pb::ControlCommand::Move& gone_back);
 
 }  // namespace cw::control

@@ -1,5 +1,6 @@
 #include "control/registrar.h"
 
+#include "control/memory.h"
 #include "control/protocol.h"
 
 namespace cw::control {
@@ -23,6 +24,26 @@ void Registrar::register_node(const pb::NodeSpec& node, SyncAnswer answer) {
 void Registrar::note_start(const std::string& tap, uint64_t life, SyncAnswer answer) {
   starting_[tap] = {life, std::move(answer)};
   submit_starts();
+}
+
+// Most nodes remember the same, so each waits for the command before it.
+void Registrar::take_memory(const ClusterState& state, const pb::SyncRequest& request, SyncAnswer answer) {
+  pb::ControlCommand command;
+  pb::Memory& news = *command.mutable_recovery()->mutable_memory() =
+      news_in(state, believed(state, request.node().role(), request.memory()));
+  if (news.ByteSizeLong() == 0) {
+    pb::SyncUpdate reminded;
+    reminded.set_revision(request.revision());
+    reminded.set_restored_at(state.settings().restored_at());
+    reminded.set_reminded(true);
+    return answer(std::move(reminded));
+  }
+  if (std::exchange(reminding_, true)) return answer(ask_again());
+  client_.submit(std::move(command),
+                 [this, answer = std::move(answer)](const Result<pb::ControlResult>& result) {
+                   reminding_ = false;
+                   answer(ask_again_after(result));
+                 });
 }
 
 // One command at a time, so that a whole fleet's start takes few.

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "control/client.h"
+#include "control/cluster_state.h"
 
 namespace cw::control {
 
@@ -20,6 +21,9 @@ class Registrar {
   // A tagger or an exit has a new process.
   void note_start(const std::string& tap, uint64_t life, SyncAnswer answer);
 
+  // The node tells a page of what it remembers. It goes on to the next once the state has all of this one.
+  void take_memory(const ClusterState& state, const pb::SyncRequest& request, SyncAnswer answer);
+
  private:
   struct Starting {
     uint64_t life = 0;
@@ -31,6 +35,7 @@ class Registrar {
   Client& client_;
   std::map<std::string, Starting> starting_;  // By node, for the next command.
   bool submitting_ = false;
+  bool reminding_ = false;
 };
 
 }  // namespace cw::control

@@ -24,6 +24,7 @@ Status hand_over(raft::Host& host, const raft::ReplicaStatus& status, const pb::
 Status keep_replica(raft::Host& host, const pb::Group& group, const Directory& directory,
                     const pb::NodeSpec& self) {
   const auto status = host.status(group.id());
+  if (status && group.unheard()) return {};
   if (!is_member(group, self.name())) return status ? host.leave(group.id()) : Status();
   if (!status) return host.join_after(group.id(), {group.moved_term(), group.moved_index()});
   if (!status->leading) return {};

@@ -45,6 +45,7 @@ pb::NodeStatus node_status(const ClusterState& state, const Roster& roster, cons
     status.set_max_lag_ms(entry->max_lag_ms);
     status.set_disk_full(entry->disk_full);
     status.mutable_replicas()->Assign(entry->replicas.begin(), entry->replicas.end());
+    for (pb::ReplicaReport& replica : *status.mutable_replicas()) replica.clear_holdings();
   }
   if (record.draining()) {
     DrainProgress progress = drain_progress(state, roster, node, now);

@@ -46,10 +46,14 @@ void SyncServer::on_sync(pb::SyncRequest request, SyncAnswer answer) {
   const ClusterState* state = state_on(host_);
   if (state == nullptr || !router_.serves(node.role())) return answer(router_.redirect(node.role()));
 
+  if (request.has_memory()) return registrar_.take_memory(*state, request, std::move(answer));
+
   const pb::NodeRecord* known = state->node(node.name());
   if (known == nullptr || !same_spec(known->spec(), node)) {
     if (state->revision() < request.revision()) return answer(router_.redirect(node.role()));
-    if (known == nullptr || request.first()) return registrar_.register_node(node, std::move(answer));
+    const bool missed_restore = request.restored_at() != state->settings().restored_at();
+    if (known == nullptr || request.first() || missed_restore)
+      return registrar_.register_node(node, std::move(answer));
     return answer(fail(Code::kConflict, "another process has since registered as '{}', at {}", node.name(),
                        known->spec().rpc_address()));
   }

@@ -4,35 +4,46 @@
 
 namespace cw::control {
 
-Result<pb::Identity> Trust::standing(pb::Identity holder) const {
+Result<pb::Identity> Trust::standing(pb::Identity holder, Nanos wall) const {
   if (holder.nodes().empty()) {
     return fail(Code::kDenied, "the certificate names no node; make a new one with `chainwitness init`");
   }
-  if (refuses({true, holder.server()}, holder.enrolment())) {
-    return fail(Code::kDenied, "server '{}' was expelled", holder.server());
-  }
+  auto& nodes = *holder.mutable_nodes();
+  const auto leave_out = [&](bool whole_server) {
+    const auto is_out = [&](const pb::Identity::Node& node) {
+      return refuses({whole_server, whole_server ? holder.server() : node.name()}, holder.enrolment(),
+                     node.role() == pb::NodeSpec::LEDGER ? Rebuilt::kAllowed : Rebuilt::kRefused);
+    };
+    nodes.erase(std::remove_if(nodes.begin(), nodes.end(), is_out), nodes.end());
+  };
+  leave_out(true);
+  if (nodes.empty()) return fail(Code::kDenied, "server '{}' was expelled", holder.server());
   // A ledger node signs renewals, its own too, so its expiry would guard nothing. It could only keep a group
   // from its majority.
   const bool signs = std::ranges::count(holder.nodes(), pb::NodeSpec::LEDGER, &pb::Identity::Node::role) > 0;
-  if (!signs && time_ - holder.life() > holder.issued()) {
+  const bool fresh = wall > holder.issued() - holder.life() && wall < holder.issued() + holder.life();
+  if (!signs && !fresh && time_ - holder.life() > holder.issued()) {
     return fail(Code::kDenied, "the certificate of server '{}' has expired; give it a new bundle",
                 holder.server());
   }
-  auto& nodes = *holder.mutable_nodes();
-  const auto is_out = [&](const auto& node) { return refuses({false, node.name()}, holder.enrolment()); };
-  nodes.erase(std::remove_if(nodes.begin(), nodes.end(), is_out), nodes.end());
+  leave_out(false);
   if (nodes.empty()) return fail(Code::kDenied, "every node of server '{}' was removed", holder.server());
   return holder;
 }
 
 bool Trust::admits(const pb::NodeSpec& node, uint64_t enrolment) const {
-  return !refuses({true, node.host()}, enrolment) && !refuses({false, node.name()}, enrolment);
+  const Rebuilt rebuilt = node.role() == pb::NodeSpec::LEDGER ? Rebuilt::kIfListed : Rebuilt::kRefused;
+  return !refuses({true, node.host()}, enrolment, rebuilt) &&
+         !refuses({false, node.name()}, enrolment, rebuilt);
 }
 
-bool Trust::refuses(const Key& key, uint64_t enrolment) const {
+bool Trust::refuses(const Key& key, uint64_t enrolment, Rebuilt rebuilt) const {
   const auto found = expulsions_.find(key);
   if (found == expulsions_.end()) return false;
-  return !found->second.has_admitted_from() || enrolment < found->second.admitted_from();
+  const pb::Expulsion& expulsion = found->second;
+  if (expulsion.has_admitted_from()) return enrolment < expulsion.admitted_from();
+  const bool later = expulsion.time() != 0 && std::cmp_greater(enrolment, expulsion.time());
+  return !later || rebuilt == Rebuilt::kRefused || (rebuilt == Rebuilt::kIfListed && !expulsion.listed());
 }
 
 void Trust::put(const pb::Expulsion& expulsion) {

@@ -19,8 +19,11 @@ class Trust {
   using Key = std::pair<bool, std::string>;  // Whether it is a whole server, and its name.
 
   // The holder without its expelled nodes. Fails with kDenied if none is left, or the certificate has
-  // expired.
-  Result<pb::Identity> standing(pb::Identity holder) const;
+  // expired. It has not if it is within its life by `wall`, as a new one is after the clocks were set back.
+  //
+  // A ledger node whose certificate was made after its expulsion is left in, since a restored group may need
+  // its vote before anyone can be told so. It does not join the cluster for that: see admits().
+  Result<pb::Identity> standing(pb::Identity holder, Nanos wall = kLongAgo) const;
 
   // Whether the node may run with a certificate of that enrolment; by default, with any.
   bool admits(const pb::NodeSpec& node, uint64_t enrolment = UINT64_MAX) const;
@@ -38,7 +41,9 @@ class Trust {
   bool learn(const pb::SyncUpdate& update);
 
  private:
-  bool refuses(const Key& key, uint64_t enrolment) const;
+  enum class Rebuilt : uint8_t { kRefused, kIfListed, kAllowed };  // A ledger node with a later certificate.
+
+  bool refuses(const Key& key, uint64_t enrolment, Rebuilt rebuilt) const;
 
   std::map<Key, pb::Expulsion> expulsions_;
   uint64_t revision_ = 0;  // Of the latest.

@@ -5,6 +5,7 @@
 #include "ledger/command.h"
 #include "ledger/patch.h"
 #include "ledger/restore.h"
+#include "ledger/tenancy.h"
 
 namespace cw::ledger {
 namespace {
@@ -64,6 +65,7 @@ Status answer_claim(const ChainList& chain, Transaction& transaction, size_t& an
     return fail(Code::kLimit, "the answer has no room for the checkpoint of chain {}", chain.id());
   answer.set_epoch(chain.head().epoch());
   answer.set_next_sequence(chain.next_sequence());
+  answer.set_after_loss(chain.next_sequence() != 0 && chain.next_sequence() == chain.head().loss_end());
   answer.set_mark(chain.head().mark());
   answer.set_checkpoint(transaction.checkpoint(chain.id()));
   answered += answer.mark().size() + answer.checkpoint().size();
@@ -159,11 +161,12 @@ Result<std::string> Machine::apply(std::string_view bytes, raft::Batch& changes)
     const ChainId id = chain_of(write);
     Status done = ++writes_for[id] > kMostSavedWritesForAChain
                       ? fail(Code::kLimit, "a command has too many writes for chain {}", id)
-                  : write.has_claim() ? claim(command.owner(), write, transaction)
+                  : write.has_claim() ? claim(command, write, transaction)
                                       : append(write, transaction);
     if (done && write.has_claim()) done = answer_claim(chain(id), transaction, answered, answer);
     if (!done) answer.set_refusal(done.error().message);
   }
+  if (command.restored() != 0) disown_chains(chains_, command.restored(), transaction);
   if (command.has_tick()) {
     meta_.set_clock(meta_.clock() + std::clamp<Nanos>(command.tick().elapsed(), 0, kLongestTick));
     const Nanos retention = command.tick().retention();
@@ -175,8 +178,9 @@ Result<std::string> Machine::apply(std::string_view bytes, raft::Batch& changes)
   return result.SerializeAsString();
 }
 
-Status Machine::claim(uint64_t owner, const Write& write, Transaction& transaction) {
+Status Machine::claim(const pb::LedgerCommand& command, const Write& write, Transaction& transaction) {
   const ChainId id = write.claim().chain();
+  const uint64_t owner = command.owner();
   const uint64_t assignment = write.claim().assignment();
   ChainList& chain = chains_.try_emplace(id, id, pb::ChainHead(), layout_).first->second;
   pb::ChainHead& head = chain.head();
@@ -192,6 +196,7 @@ Status Machine::claim(uint64_t owner, const Write& write, Transaction& transacti
                 head.assignment());
   }
   if (owner != head.owner() || write.serial() != head.claim_serial()) {
+    if (Status own = bind_to_tenant(chain, command); !own) return own;
     if (follows_restore(head, assignment)) record_loss(chain, assignment, transaction);
     take_next_epoch(head, owner, write.serial(), assignment);
     chain.save(transaction.changes);

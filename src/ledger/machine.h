@@ -45,7 +45,7 @@ class Machine final : public raft::StateMachine {
  private:
   using Write = pb::LedgerCommand::Write;
 
-  Status claim(uint64_t owner, const Write& write, Transaction& transaction);
+  Status claim(const pb::LedgerCommand& command, const Write& write, Transaction& transaction);
   Status append(const Write& write, Transaction& transaction);
 
   const raft::View& state_;

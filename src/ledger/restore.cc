@@ -34,31 +34,24 @@ void record_loss(ChainList& chain, uint64_t stamp, Transaction& transaction) {
   PageContext context = unpack_context(head.context());
   const std::string page = encode_page(std::vector{record}, context);
   chain.append({head.serial(), page, make_patch(head.mark(), head.mark())}, transaction);
+  head.set_loss_end(chain.next_sequence());
 }
 
-Result<ChainId> disown_chains(const raft::View& state, uint64_t stamp, raft::Batch& changes) {
-  Rows rows(state);
-  pb::LedgerMeta meta;
-  meta.set_format(kRowFormat);
-  if (const auto saved = rows.get(RowKey(Table::kMeta))) rows.expect(meta.ParseFromString(*saved), "header");
-  leap(meta, stamp);
-  changes.put(RowKey(Table::kMeta), meta.SerializeAsString());
+std::string restore_command(uint64_t stamp) {
+  pb::LedgerCommand command;
+  command.set_format(kFormat);
+  command.set_restored(stamp);
+  return command.SerializeAsString();
+}
 
-  ChainId last = 0;
-  const RowKey heads(Table::kHead);
-  rows.scan(heads, heads.end(), [&](std::string_view key, std::string_view value) {
-    pb::ChainHead head;
-    rows.expect(head.ParseFromArray(value.data(), static_cast<int>(value.size())), "head");
-    // Past the moves that were lost, and well short of the restore's own leap.
-    head.set_assignment(head.assignment() + kLeastLeap / 2);
-    head.set_epoch(stamp);
-    head.clear_owner();
-    changes.put(key, head.SerializeAsString());
-    last = last_number(key);
-    return true;
-  });
-  if (!rows.status()) return rows.status().error();
-  return last;
+void disown_chains(Chains& chains, uint64_t stamp, Transaction& transaction) {
+  leap(transaction.meta, stamp);
+  transaction.meta.set_restored(stamp);
+  for (auto& [id, chain] : chains) {
+    chain.head().set_epoch(std::max(chain.head().epoch() + 1, stamp));
+    chain.head().clear_owner();
+    chain.save(transaction.changes);
+  }
 }
 
 }  // namespace cw::ledger

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ledger/chain_list.h"
+#include "ledger/expiry.h"
 
 // What a restore does to a verdict group. base/restore_stamp.h has the idea.
 namespace cw::ledger {
@@ -11,8 +11,10 @@ bool follows_restore(const pb::ChainHead& head, uint64_t assignment);
 // Skips the chain's numbers up to `stamp`, and there appends the record of the span whose verdicts are lost.
 void record_loss(ChainList& chain, uint64_t stamp, Transaction& transaction);
 
-// For the rows of a group that is not running. Takes every chain from its owner, so that no verifier writes
-// until it has heard of the restore. Gives the greatest id of a chain.
-Result<ChainId> disown_chains(const raft::View& state, uint64_t stamp, raft::Batch& changes);
+// The first command of a leader that restored disks have elected (raft::HostOptions).
+std::string restore_command(uint64_t stamp);
+
+// Applies it. Takes every chain from its owner, so that no verifier writes until it has heard of the restore.
+void disown_chains(Chains& chains, uint64_t stamp, Transaction& transaction);
 
 }  // namespace cw::ledger

@@ -2,6 +2,7 @@
 
 #include "ledger/command.h"
 #include "ledger/reads.h"
+#include "ledger/tenancy.h"
 
 namespace cw::ledger {
 namespace {
@@ -22,6 +23,11 @@ bool needs_confirming(const pb::PollQuery& query) { return !query.unconfirmed();
 template <typename Query, typename Answer>
 void Service::serve_read(Method method, Result<Answer> (*read)(const Machine&, const Query&, Nanos)) {
   raft::serve<Query, Answer>(host_, method, [this, read](raft::GroupId group, Query query, auto reply) {
+    const Machine* held = machine(group);
+    const Status allowed = hide_foreign(query, [&](ChainId id) {
+      return held != nullptr && is_foreign(held->chain(id).head(), tenant_of_(id));
+    });
+    if (!allowed) return reply(allowed.error());
     const bool confirm = needs_confirming(query);
     Runtime::Task answer = [this, read, group, query = std::move(query), reply] {
       const Machine* found = machine(group);
@@ -103,7 +109,7 @@ void Service::write(raft::GroupId group, std::string command, Runtime::Reply rep
   if (machine(group) == nullptr) return reply(no_verdicts(group));
   const auto parsed = parse_command(command);
   if (!parsed) return reply(parsed.error());
-  if (parsed->format() == 0 || parsed->format() > kFormat || parsed->has_tick()) {
+  if (parsed->format() == 0 || parsed->format() > kFormat || parsed->has_tick() || parsed->restored() != 0) {
     return reply(fail(Code::kInvalid, "the ledger takes only claims and appends, up to format {}", kFormat));
   }
   Admission::Proposal proposal{group, std::move(command), std::move(reply)};

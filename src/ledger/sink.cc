@@ -53,7 +53,8 @@ void Sink::claim(ChainId chain, uint32_t group, uint64_t assignment, Completenes
             its.reporter.hold(chain, saved->epoch(), completeness);
             its.reporting = true;
             its.report_alarm.ring_within(0);
-            done(SavedChain{saved->epoch(), saved->next_sequence(), saved->mark(), saved->checkpoint()});
+            done(SavedChain{saved->epoch(), saved->next_sequence(), saved->mark(), saved->checkpoint(),
+                            saved->after_loss()});
           });
 }
 

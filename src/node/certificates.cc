@@ -25,9 +25,10 @@ Status write_identity(const DataFolder& data, const io::Authority& authority, co
   const auto pem = authority.issue(identity);
   if (!pem) return pem.error();
   for (const pb::Identity::Node& node : identity.nodes()) {
-    Status written = io::write_file(data.identity(node.name()), *pem, io::Sync::kNo);
-    if (written && node.role() == pb::NodeSpec::LEDGER)
+    Status written;
+    if (node.role() == pb::NodeSpec::LEDGER)
       written = io::write_file(data.signing_key(node.name()), authority.key_pem(), io::Sync::kNo);
+    if (written) written = io::write_file(data.identity(node.name()), *pem, io::Sync::kNo);
     if (!written) return written;
   }
   return {};
@@ -40,7 +41,12 @@ bool serves_as(const io::CertificateFile& held, pb::Identity wanted, Nanos now) 
          held.not_after - now > wanted.life() / 8 * 7;
 }
 
-Status issue_with(const io::Authority& authority, const Settings& settings, bool afresh,
+bool can_sign(const DataFolder& data, const io::Authority& authority, const std::string& node) {
+  const auto key = io::read_file(data.signing_key(node));
+  return key && *key == authority.key_pem();
+}
+
+Status issue_with(const io::Authority& authority, const Settings& settings, Reissue reissue,
                   uint64_t least_enrolment = 0) {
   Servers servers;
   for (const NodeSettings& node : settings.nodes)
@@ -49,11 +55,15 @@ Status issue_with(const io::Authority& authority, const Settings& settings, bool
   for (const auto& [server, nodes] : servers) {
     pb::Identity identity = identity_for(nodes, now, settings.certificate_life);
     identity.set_enrolment(least_enrolment);
-    bool current = !afresh;
+    bool current = reissue != Reissue::kAuthority;
     for (const pb::NodeSpec& node : nodes) {
       const auto held = io::read_certificate(settings.data.identity(node.name()));
       current = current && held && serves_as(*held, identity, now);
       if (held) identity.set_enrolment(std::max(identity.enrolment(), held->identity.enrolment()));
+      if (node.role() != pb::NodeSpec::LEDGER) continue;
+      current = current && reissue == Reissue::kStale && can_sign(settings.data, authority, node.name());
+      if (reissue != Reissue::kStale && least_enrolment == 0)
+        identity.set_enrolment(std::max<uint64_t>(identity.enrolment(), now));
     }
     if (current) continue;
     if (identity.enrolment() == 0) identity.set_enrolment(now);
@@ -64,9 +74,10 @@ Status issue_with(const io::Authority& authority, const Settings& settings, bool
 
 }  // namespace
 
-Status issue_certificates(const Settings& settings) {
+Status issue_certificates(const Settings& settings, Reissue reissue) {
   const Result<io::Authority> authority = load_authority(settings.data);
-  if (authority) return issue_with(*authority, settings, false);
+  if (authority)
+    return issue_with(*authority, settings, reissue == Reissue::kLedgers ? reissue : Reissue::kStale);
   if (authority.error().code != Code::kNotFound) return authority.error();
   for (const NodeSettings& node : settings.nodes) {
     if (fs::exists(settings.data.identity(node.name))) continue;
@@ -77,10 +88,9 @@ Status issue_certificates(const Settings& settings) {
   return {};
 }
 
-// If it is cut short, running it again mends that.
 Status replace_authority(const Settings& settings) {
   const auto authority = io::Authority::create();
-  Status status = authority ? issue_with(*authority, settings, true) : authority.error();
+  Status status = authority ? issue_with(*authority, settings, Reissue::kAuthority) : authority.error();
   if (status) status = io::write_file(settings.data.authority_key(), authority->key_pem());
   return status ? io::write_file(settings.data.authority(), authority->certificate_pem()) : status;
 }
@@ -101,7 +111,7 @@ Result<pb::Admission> enrol_again(const Settings& settings, const std::string& s
     if (const auto held = io::read_certificate(own.data.identity(node.name)))
       admission.set_enrolment(std::max(admission.enrolment(), held->identity.enrolment() + 1));
   }
-  if (Status issued = issue_with(*authority, own, true, admission.enrolment()); !issued)
+  if (Status issued = issue_with(*authority, own, Reissue::kAuthority, admission.enrolment()); !issued)
     return issued.error();
   return admission;
 }

@@ -6,10 +6,16 @@
 // `host` share one identity.
 namespace cw::node {
 
-// Gives a new certificate to each server whose own is missing, no longer describes it, or is over an eighth
-// of its life old. In a bundle, which cannot sign, it only checks that each node has one. Sync the disk
-// afterward.
-Status issue_certificates(const Settings& settings);
+enum class Reissue : uint8_t {
+  kStale,      // Those that are missing, no longer describe their server, or are over an eighth of their life
+               // old.
+  kLedgers,    // Also those of ledger nodes, with a new enrolment. See control::Trust::standing.
+  kAuthority,  // All, from a new authority.
+};
+
+// Gives servers new certificates. In a bundle, which cannot sign, it only checks that each node has one. Sync
+// the disk afterward.
+Status issue_certificates(const Settings& settings, Reissue reissue);
 
 // Makes a new authority, and new certificates from it. Every earlier one is then worthless.
 Status replace_authority(const Settings& settings);

@@ -22,6 +22,7 @@ struct DataFolder {
   Path gateways() const { return root / "gateways"; }  // One URL a line.
   Path control() const { return root / "control"; }    // Group 0's first members, one address a line.
   Path unfinished() const { return root / "setup-unfinished"; }  // There only during the first set-up.
+  Path authority_unfinished() const { return root / "authority-unfinished"; }  // While it is replaced.
   Path founding() const { return root / "founding"; }  // A hash of the settings that count only at first.
   Path operator_token() const { return root / "operator.token"; }
   Path tenant_token(const std::string& tenant) const {
@@ -42,9 +43,16 @@ struct DataFolder {
   Path store(const std::string& node) const { return state(node) / "store"; }
   Path cache(const std::string& node) const { return state(node) / "cache"; }
   Path pulse(const std::string& node) const { return state(node) / "pulse"; }  // A gateway's.
-  // Addresses that the operator has written off, until a ledger node has read them.
-  Path write_offs(const std::string& node) const { return state(node) / "write-offs"; }
+  // A founder's first command, until its first start has made its store from that.
+  Path seed(const std::string& node) const { return state(node) / "seed"; }
+  // What the operator leaves for a ledger node, until it has read them: a file for each address that is
+  // written off, and the hash of a new operator's token.
+  Path write_offs(const std::string& node) const { return state(node) / "written-off"; }
+  Path token_reset(const std::string& node) const { return state(node) / "token-reset"; }
   Path lock(const std::string& node) const { return state(node) / "lock"; }  // Made by the node's first run.
 };
+
+// The one that --data-dir names, if it does.
+inline DataFolder data_folder(const std::string& flag) { return {flag.empty() ? kDefaultDataFolder : flag}; }
 
 }  // namespace cw::node

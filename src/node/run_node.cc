@@ -9,7 +9,9 @@
 #include "node/access/identity.h"
 #include "node/access/renewal.h"
 #include "node/cache_file.h"
+#include "node/founding.h"
 #include "node/monitor.h"
+#include "node/recovery/token_reset.h"
 #include "node/recovery/write_offs.h"
 #include "node/roles/gateway_node.h"
 #include "node/roles/ledger_node.h"
@@ -114,13 +116,16 @@ class Process {
 
   Status start_ledger(Membership membership) {
     if (Status serving = serve_renewals(*runtime_, data_, node_.name); !serving) return serving;
+    if (Status founded = found_store(data_, node_.name); !founded) return founded;
     if (Status opened = keep(store_, io::open_rocks_store(data_.store(node_.name))); !opened) return opened;
     service_ =
         std::make_unique<LedgerNode>(*runtime_, *store_, std::move(membership), [this](const Error& why) {
           outcome_ = why;
           loop_.stop();
         });
-    take_write_offs(*runtime_, static_cast<LedgerNode&>(*service_).host(), data_.write_offs(node_.name));
+    auto& ledger = static_cast<LedgerNode&>(*service_);
+    take_write_offs(*runtime_, ledger.host(), data_.write_offs(node_.name));
+    take_token_resets(*runtime_, ledger.client(), data_.token_reset(node_.name));
     return {};
   }
 

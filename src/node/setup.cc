@@ -13,8 +13,7 @@
 #include "io/authority.h"
 #include "io/clock.h"
 #include "io/files.h"
-#include "io/rocks_store.h"
-#include "node/certificates.h"
+#include "node/founding.h"
 #include "node/settings_file.h"
 
 namespace cw::node {
@@ -86,17 +85,6 @@ Result<pb::ControlCommand> plan_cluster(const Settings& settings, Files& files) 
   return control::seed_command(std::move(*seed), io::wall_now(), secret_number);
 }
 
-Status seed_disks(const Settings& settings, const pb::ControlCommand& seed) {
-  for (const NodeSettings& node : settings.nodes) {
-    if (node.role != Role::kLedger) continue;
-    if (Status made = io::make_folders(settings.data.state(node.name)); !made) return made;
-    auto store = io::open_rocks_store(settings.data.store(node.name));
-    if (!store) return store.error();
-    if (Status founded = control::found_groups(**store, node.name, seed); !founded) return founded;
-  }
-  return {};
-}
-
 // No node runs while the `unfinished` mark is there, so a set-up that was cut short can start over.
 Status found_cluster(const Settings& settings) {
   const DataFolder& data = settings.data;
@@ -114,7 +102,7 @@ Status found_cluster(const Settings& settings) {
   if (!status) return status;
   fs::remove_all(data.state(""));
   status = write_all(files);
-  if (status) status = seed_disks(settings, *seed);
+  if (status) status = sow(data, *seed);
   if (status) status = sync_disk(data.root);
   if (status) fs::remove(data.unfinished());
   return status;
@@ -125,42 +113,61 @@ std::string gateway_list(const Settings& settings) {
   for (const NodeSettings& node : settings.nodes) {
     if (node.role == Role::kGateway && urls.size() < kGatewaysListed) urls.push_back(node.api_url());
   }
-  return lines(urls);
+  return urls.empty() ? "" : lines(urls);
 }
 
-Status set_up_locked(const Settings& settings, NewAuthority new_authority) {
+// If it is cut short, the folder's certificates are of two authorities, so the mark has it done again.
+Status change_authority(const Settings& settings) {
+  const DataFolder& data = settings.data;
+  if (!is_there(data.founding()))
+    return fail(Code::kInvalid, "{} is not where the cluster was set up", data.root.string());
+  Status status = io::write_file(data.authority_unfinished(), "");
+  if (status) status = replace_authority(settings);
+  if (status) status = sync_disk(data.root);
+  if (status) fs::remove(data.authority_unfinished());
+  return status;
+}
+
+Status set_up_locked(const Settings& settings, Reissue reissue) {
   const DataFolder& data = settings.data;
   const auto lock = io::lock_file(data.root / "setup.lock");
   if (!lock) return lock.error();
   Status status;
-  if (is_there(data.unfinished()) || !is_there(data.authority())) status = found_cluster(settings);
-  if (status && new_authority == NewAuthority::kYes) {
-    if (!is_there(data.founding()))
-      return fail(Code::kInvalid, "{} is not where the cluster was set up", data.root.string());
-    status = replace_authority(settings);
+  if (is_there(data.unfinished()) || !is_there(data.authority())) {
+    status = found_cluster(settings);
+    reissue = Reissue::kStale;
   }
-  if (status) status = issue_certificates(settings);
+  if (status && (reissue == Reissue::kAuthority || is_there(data.authority_unfinished())))
+    status = change_authority(settings);
+  if (status) status = issue_certificates(settings, reissue);
   if (!is_there(data.authority_key())) return status;  // A bundle, whose settings lack the other machines.
   if (status) status = sync_disk(data.root);
-  return status ? io::write_file(data.gateways(), gateway_list(settings)) : status;
+  const std::string gateways = gateway_list(settings);
+  const auto listed = io::read_file(data.gateways());
+  if (!status || (listed && (gateways.empty() || *listed == gateways))) return status;
+  return io::write_file(data.gateways(), gateways);
 }
 
-void write_bundle(const DataFolder& from, const DataFolder& to, const std::vector<NodeSettings>& nodes) {
-  const auto copy = [](const fs::path& source, const fs::path& target) {
-    fs::create_directories(target.parent_path());
-    fs::copy_file(source, target, fs::copy_options::overwrite_existing);
-  };
-  copy(from.authority(), to.authority());
-  copy(from.control(), to.control());
-  copy(from.gateways(), to.gateways());
+Status write_bundle(const Settings& settings, const DataFolder& to, const std::vector<NodeSettings>& nodes) {
+  const DataFolder& from = settings.data;
+  std::vector<std::pair<fs::path, fs::path>> copies{
+      {from.authority(), to.authority()}, {from.control(), to.control()}, {from.gateways(), to.gateways()}};
   for (const NodeSettings& node : nodes) {
-    copy(from.identity(node.name), to.identity(node.name));
-    if (node.role == Role::kLedger) copy(from.signing_key(node.name), to.signing_key(node.name));
-    if (!is_there(from.store(node.name)) || is_there(from.lock(node.name))) continue;
-    fs::create_directories(to.state(node.name));
-    fs::copy(from.state(node.name), to.state(node.name), fs::copy_options::recursive);
-    fs::remove_all(from.state(node.name));
+    if (is_there(to.store(node.name)) && !is_there(to.lock(node.name))) {
+      return fail(Code::kInvalid, "{} is a first disk that would overwrite a live one; use a new folder",
+                  to.store(node.name).string());
+    }
+    copies.emplace_back(from.identity(node.name), to.identity(node.name));
+    if (node.role == Role::kLedger)
+      copies.emplace_back(from.signing_key(node.name), to.signing_key(node.name));
+    fs::remove(to.seed(node.name));
+    if (is_there(from.seed(node.name))) copies.emplace_back(from.seed(node.name), to.seed(node.name));
   }
+  for (const auto& [source, target] : copies) {
+    if (Status made = io::make_folders(target.parent_path()); !made) return made;
+    fs::copy_file(source, target, fs::copy_options::overwrite_existing);
+  }
+  return write_all({{to.settings(), format_nodes(nodes, settings.control)}});
 }
 
 Status catching_file_errors(const std::function<Status()>& work) {
@@ -173,9 +180,16 @@ Status catching_file_errors(const std::function<Status()>& work) {
 
 }  // namespace
 
-Status set_up(const Settings& settings, NewAuthority new_authority) {
+Status set_up(const Settings& settings, Reissue reissue) {
   if (Status sound = settings.check(); !sound) return sound;
-  return catching_file_errors([&] { return set_up_locked(settings, new_authority); });
+  return catching_file_errors([&] { return set_up_locked(settings, reissue); });
+}
+
+bool can_start(const Settings& settings) {
+  const DataFolder& data = settings.data;
+  return settings.check() && is_there(data.authority()) && !is_there(data.unfinished()) &&
+         std::ranges::all_of(settings.nodes,
+                             [&](const auto& node) { return is_there(data.identity(node.name)); });
 }
 
 bool founding_changed(const Settings& settings) {
@@ -188,10 +202,7 @@ Status write_bundles(const Settings& settings, const fs::path& folder) {
   for (const NodeSettings& node : settings.nodes) machines[node.host].push_back(node);
   return catching_file_errors([&]() -> Status {
     for (const auto& [host, nodes] : machines) {
-      const DataFolder bundle{folder / host};
-      Status written = write_all({{bundle.settings(), format_nodes(nodes, settings.control)}});
-      if (!written) return written;
-      write_bundle(settings.data, bundle, nodes);
+      if (Status written = write_bundle(settings, {folder / host}, nodes); !written) return written;
     }
     return sync_disk(folder);
   });

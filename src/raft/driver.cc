@@ -78,6 +78,8 @@ Status Driver::open_all() {
 Status Driver::open(GroupId id) {
   auto group = std::make_shared<Group>(runtime_, store_, id, address(), options_.limits);
   if (Status loaded = group->load(options_.make_machine); !loaded) return loaded;
+  if (options_.restore_command)
+    group->replica().core().restore_command = std::bind_front(options_.restore_command, id);
   groups_[id] = std::move(group);
   wake(id);
   return {};

@@ -1,13 +1,16 @@
 #include "raft/follower.h"
 
+#include <spdlog/spdlog.h>
+
 namespace cw::raft {
 
 void Follower::on_append(pb::Append& append) {
+  forsake_if_contradicted(append.previous_index(), append.previous_term());
   if (!agrees_at(append.previous_index(), append.previous_term())) return reject(append);
 
   Index index = append.previous_index();
   for (pb::Entry& entry : *append.mutable_entries()) {
-    ++index;
+    if (forsake_if_contradicted(++index, entry.term())) return reject(append);
     if (!agrees_at(index, entry.term())) core_.log.put(index, std::move(entry));
   }
   agreed_ = std::max(agreed_, index);
@@ -21,6 +24,7 @@ void Follower::on_append(pb::Append& append) {
 
 void Follower::on_chunk(const pb::Chunk& chunk) {
   const pb::Position& position = chunk.position();
+  forsake_if_contradicted(position.index(), position.term());
   // Installing would discard the entries after the snapshot, which may have been acknowledged.
   if (!agrees_at(position.index(), position.term())) {
     const auto outcome = snapshot_.take(chunk, core_.state, core_.log);
@@ -50,7 +54,21 @@ void Follower::flush() {
 }
 
 bool Follower::agrees_at(Index index, Term term) const {
-  return index <= agreed_ || core_.log.holds(index, term);
+  return index <= std::max(agreed_, core_.commit) || core_.log.holds(index, term);
+}
+
+// A leader differs from what is committed here only if the group was restored without this replica. All that
+// the replica has is then of a history that the group has left, so it begins again as a blank one.
+bool Follower::forsake_if_contradicted(Index index, Term term) {
+  Log& log = core_.log;
+  if (index > core_.commit) return false;
+  if (index < log.base() ? term <= log.term_at(log.base()) : term == log.term_at(index)) return false;
+  spdlog::warn("group {} was restored without this replica, whose copy is now replaced", core_.group);
+  core_.state.clear_spare();
+  core_.state.install_spare({}, log);
+  core_.commit = agreed_ = reported_durable_ = 0;
+  snapshot_ = {};
+  return true;
 }
 
 void Follower::reject(const pb::Append& append) {
@@ -58,7 +76,8 @@ void Follower::reject(const pb::Append& append) {
   ack.set_probe(append.probe());
   ack.set_round(append.round());
   ack.set_rejected(true);
-  ack.set_index(append.previous_index() > core_.log.last() ? core_.log.last() : agreed_);
+  ack.set_index(append.previous_index() > core_.log.last() ? core_.log.last()
+                                                           : std::max(agreed_, core_.commit));
 }
 
 }  // namespace cw::raft

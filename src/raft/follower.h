@@ -8,7 +8,7 @@ namespace cw::raft {
 // Copies the log of one term's leader.
 class Follower {
  public:
-  Follower(Core& core, Address leader) : core_(core), leader_(std::move(leader)), agreed_(core.commit) {}
+  Follower(Core& core, Address leader) : core_(core), leader_(std::move(leader)) {}
 
   const Address& leader() const { return leader_; }
 
@@ -20,13 +20,14 @@ class Follower {
 
  private:
   bool agrees_at(Index index, Term term) const;
+  bool forsake_if_contradicted(Index index, Term term);
   void reject(const pb::Append& append);
 
   Core& core_;
   Address leader_;
   // The log is the leader's up to here. Entries beyond it may be left from an earlier term, and are never
   // acknowledged or committed.
-  Index agreed_;
+  Index agreed_ = 0;
   Index reported_durable_ = 0;
   uint64_t probe_ = 0;
   uint64_t round_ = 0;

@@ -23,6 +23,9 @@ struct HostOptions {
   // come here: the host waits for room, and then recovers as from a restart.
   std::function<void(const Error&)> stopped;
   Limits limits;
+  // Gives the first command of a leader whose group may have gone back in time: for want of a healthy
+  // majority, it was elected with a restored disk (seed.h), or mostly by empty and newly seeded ones.
+  std::function<std::string(GroupId, Term)> restore_command;
 };
 
 // Every replica of one process. They share one sync of the store, and one message to each other process.

@@ -10,7 +10,8 @@ namespace cw::raft {
 // Leads a group for one term.
 class Leader {
  public:
-  explicit Leader(Core& core);
+  // `first` begins its term.
+  Leader(Core& core, pb::Entry first);
 
   void tick(bool heartbeat);
   // Takes an Ack or a ChunkAck of this term.

@@ -2,13 +2,14 @@
 
 #include "raft/layout.h"
 #include "raft/members.h"
+#include "raft/restore_mark.h"
 #include "raft/saved_state.h"
 
 namespace cw::raft {
 namespace {
 
-// Far less than the time between two restores, in the microseconds that a stamp counts.
-constexpr Index kSpread = 1 << 20;
+// Far more than the elections that a group holds between two restores, in case the clock is wrong.
+constexpr Term kLeastTermLeap = 1 << 20;
 
 void begin_log(Log& log, Term term, const std::vector<std::string>& commands) {
   for (const std::string& command : commands) {
@@ -34,8 +35,8 @@ Status write_seed(Store& store, GroupId group, const Addresses& founders,
   // The term is written last, and the group exists only from then, so a crash here leaves no half of one.
   (void)store.write(layout::erase_group(group));
   pb::Position start;
-  start.set_index(1);
-  start.set_term(1);
+  start.set_index(kSeeded.index);
+  start.set_term(kSeeded.term);
   start.mutable_members()->mutable_voters()->Assign(voters->begin(), voters->end());
   Log log(store, group, {});
   SavedState(store, group).install_spare(start, log);
@@ -50,28 +51,15 @@ Status write_copy(Store& store, GroupId group, const pb::Chunk& chunk) {
   return store.failure();
 }
 
-// Logs that begin alike must have the same state, so the term depends on how much the replica had applied.
-Status restart_group(Store& store, GroupId group, uint64_t stamp, const std::optional<pb::Position>& copied,
-                     const std::vector<std::string>& commands,
-                     const std::function<Status(const View& state, Batch& changes)>& mend) {
+Status put_back(Store& store, GroupId group, uint64_t stamp, const std::optional<pb::Position>& copied) {
   Log log(store, group, {});
-  SavedState state(store, group);
   if (copied) {
-    state.install_spare(*copied, log);
-  } else {
-    if (Status loaded = log.load(); !loaded) return loaded;
-    if (Status loaded = state.load(); !loaded) return loaded;
+    SavedState(store, group).install_spare(*copied, log);
+  } else if (Status loaded = log.load(); !loaded) {
+    return loaded;
   }
-  if (state.applied() <= 1) return {};  // It is blank or newly seeded, and has no history to leave.
-  if (std::max(log.term(), log.last()) >= stamp)
-    return fail(Code::kInvalid, "this machine's clock is earlier than the last restore; set it first");
-  pb::Position start = log.position_at(state.applied());
-  start.set_term(stamp + start.index() % kSpread);
-  start.set_index(start.term());
-  Batch changes = state.new_changes();
-  if (Status mended = mend(state.view(), changes); !mended) return mended;
-  state.restart_at(start, std::move(changes), log);
-  begin_log(log, start.term(), commands);
+  RestoreMark(store, group).set(true);
+  log.set_term(std::max(stamp, std::max(log.term(), log.end().first) + kLeastTermLeap));
   return store.failure();
 }
 

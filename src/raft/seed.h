@@ -11,7 +11,7 @@ namespace cw::raft {
 // and a founder that loses its disk and is seeded again is no more than a replica with an old disk: those
 // that hold the group's history refuse it their votes. An empty disk never founds a group by itself.
 //
-// `chainwitness init` calls this for group 0, on the store of each first replica. It syncs. It fails with
+// A founder's first start calls this. It syncs. It fails with
 // kConflict, and changes nothing, if the store already holds the group.
 Status seed_group(Store& store, GroupId group, const Addresses& founders,
                   const std::vector<std::string>& commands = {});
@@ -23,14 +23,13 @@ Status write_seed(Store& store, GroupId group, const Addresses& founders,
 // Puts a piece of a copy in the group's spare slot. The first piece empties the slot.
 Status write_copy(Store& store, GroupId group, const pb::Chunk& chunk);
 
-// Begins a group's history afresh, with `commands` as its first entries. The state is the copy that was taken
-// at `copied`, or without one all that the store has applied. `mend` may change it.
+// Makes the replica a restored one. It holds the copy that was taken at `copied`, or without one what it has.
 //
-// `stamp` must be greater than any term or index that the group has ever had. The replica's log then beats
-// every other that was not restarted later, and those replicas are sent its state as a snapshot.
-Status restart_group(Store& store, GroupId group, uint64_t stamp, const std::optional<pb::Position>& copied,
-                     const std::vector<std::string>& commands,
-                     const std::function<Status(const View& state, Batch& changes)>& mend);
+// A restored replica is an old disk that knows it. It keeps its log and takes part in ordinary elections, so
+// the best log wins, whatever the clocks say and in whatever order the machines are restored, and a healthy
+// majority just refills it. Only a leader that needed its vote declares a restore (HostOptions). Its term
+// leaps to `stamp`, so that what the group does next outranks the history that was lost.
+Status put_back(Store& store, GroupId group, uint64_t stamp, const std::optional<pb::Position>& copied);
 
 // Records a replica that has nothing, not even a list of members, but knows that the group has passed
 // `passed`.

@@ -24,6 +24,9 @@ struct Milestone {
   Index index = 0;
 };
 
+inline constexpr Milestone kSeeded{
+    1, 1};  // Where every group's log begins. Its first commands are of this term.
+
 inline constexpr size_t kMaxCommandBytes = 8 << 20;
 inline constexpr size_t kMaxVoters = 7;
 

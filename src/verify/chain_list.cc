@@ -32,6 +32,11 @@ std::unique_ptr<ChainList> ChainList::open(Runtime& runtime, VerdictSink& sink, 
     list->mark_.next_pool_block = Mark::kSpareBlocks + saved.next_sequence;
     list->mark_.next_stray_block = saved.next_sequence;
   }
+  if (saved.after_loss) {
+    // The records that close the old log must not take the names of blocks whose verdicts were lost.
+    list->mark_.next_pool_block = (list->mark_.stands_in() ? Mark::kSpareBlocks : 0) + saved.next_sequence;
+    list->mark_.next_stray_block = saved.next_sequence;
+  }
   list->skipping_ = !mark || !checkpoint;
   if (!list->skipping_) list->checkpoint_ = *checkpoint;
   return list;

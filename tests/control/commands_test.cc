@@ -123,6 +123,7 @@ TEST_F(Commands, RefuseABadChainByNamingTheCauseAndChangeNothing) {
       {[](Spec& s) { s.set_exit("t"); }, "node 't' has the role tagger, not exit"},
       {[](Spec& s) { s.set_egress_address("no-port"); }, "egress"},
       {[](Spec& s) { s.set_egress_address("t:2"); }, "packets would loop"},
+      {[](Spec& s) { s.set_egress_address("t:02"); }, "packets would loop"},
       {[](Spec& s) { set_max_delay(s, 0); }, "max_delay must be from 100us to 20ms"},
       {[](Spec& s) { set_max_delay(s, (Nanos{1} << 32) * kMicrosecond + 3 * kMillisecond); },
        "max_delay must"},

@@ -1,7 +1,9 @@
 #include "ledger/restore.h"
 
 #include "base/restore_stamp.h"
+#include "base/runtime.h"
 #include "ledger/reads.h"
+#include "ledger/tenancy.h"
 #include "tests/ledger/fixture.h"
 
 namespace cw::ledger::test {
@@ -67,13 +69,47 @@ TEST(Disowning, RefusesEveryOwnerFromBeforeTheRestore) {
   Ledger ledger;
   ledger.append({clean(0, 0)});
   const pb::LedgerCommand late = ledger.append_command({clean(0, 1)});
-  raft::Batch changes;
-  EXPECT_EQ(*disown_chains(ledger.store(), kStamp, changes), kChain);
-  ASSERT_TRUE(ledger.store().write(changes));
+  ledger.apply(*parse_message<pb::LedgerCommand>(restore_command(kStamp)));
   ledger.machine().reload();
+  EXPECT_EQ(ledger.machine().meta().restored(), kStamp);
   EXPECT_NE(ledger.write(late).refusal(), "");
-  EXPECT_NE(ledger.write(ledger.claim_command(1, 40)).refusal(), "");
   EXPECT_EQ(ledger.write(ledger.claim_command(1, kStamp)).next_sequence(), kStamp + 1);
+}
+
+TEST(Losses, AreToldToEachOwnerUntilOneHasAddedToTheList) {
+  Ledger ledger;
+  ledger.append({clean(0, 0)});
+  EXPECT_FALSE(ledger.write(ledger.claim_command(2, 2)).after_loss());
+  EXPECT_TRUE(ledger.write(ledger.claim_command(2, kStamp)).after_loss());
+  ledger.machine().reload();
+  EXPECT_TRUE(ledger.write(ledger.claim_command(3, kStamp + 1)).after_loss());
+  ledger.append({clean(0, 1)});
+  EXPECT_FALSE(ledger.write(ledger.claim_command(4, kStamp + 2)).after_loss());
+}
+
+TEST(Tenancy, AListIsNeitherClaimedNorReadForAnotherTenant) {
+  Ledger ledger;
+  const auto claim_for = [&](const std::string& tenant, uint64_t assignment) {
+    pb::LedgerCommand command = ledger.claim_command(assignment, assignment);
+    (*command.mutable_tenants())[kChain] = tenant;
+    return ledger.write(command).refusal();
+  };
+  EXPECT_EQ(claim_for("acme", 1), "");
+  ledger.machine().reload();
+  EXPECT_THAT(claim_for("other", 2), testing::HasSubstr("another tenant's"));
+
+  const auto foreign = [&](ChainId id) { return is_foreign(ledger.machine().chain(id).head(), "other"); };
+  pb::VerdictQuery read;
+  read.set_chain(kChain);
+  EXPECT_FALSE(hide_foreign(read, foreign));
+  pb::PollQuery poll;
+  for (const ChainId id : {kChain, kChain + 1}) {
+    poll.add_chains(id);
+    poll.add_from(id);
+  }
+  EXPECT_TRUE(hide_foreign(poll, foreign));
+  EXPECT_THAT(poll.chains(), ElementsAre(kChain + 1));
+  EXPECT_THAT(poll.from(), ElementsAre(kChain + 1));
 }
 
 }  // namespace

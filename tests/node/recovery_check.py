@@ -219,6 +219,28 @@ class Recovery(unittest.TestCase):
         self.assertEqual(self.wait_verdicts()[: len(shown)], shown)
         wait_for("the loss", lambda: [status["health"] for status in self.objects("status")] == ["degraded"])
 
+    def test_an_operator_whose_token_a_restore_has_ended_gets_back_in(self) -> None:
+        self.run_ok("backup", self.folder / "backup")
+        self.run_ok("rotate-operator-token", self.folder / "token")
+        (self.folder / "token").replace(self.data / "operator.token")
+        self.kill("gateway-1", *LEDGERS)
+        self.erase("gateway-1", *LEDGERS)
+        self.run_ok("restore", self.folder / "backup")
+        self.start("gateway-1", *LEDGERS)
+        wait_for("the refusal", lambda: "unknown" in self.attempt("status").stderr)
+        self.run_ok("reset-operator-token", self.folder / "token")
+        (self.folder / "token").replace(self.data / "operator.token")
+        self.wait_healthy()
+
+    @unittest.skipUnless(os.geteuid() == 0, "needs root")
+    def test_root_restores_its_own_backup_as_the_owner_of_the_folder(self) -> None:
+        self.run_ok("backup", self.folder / "backup")
+        self.kill(*self.nodes)
+        self.folder.chmod(0o755)
+        subprocess.run(["chown", "-R", "65534:65534", self.data], check=True)
+        self.run_ok("restore", self.folder / "backup")
+        self.assertEqual({file.stat().st_uid for file in self.data.rglob("*")}, {65534})
+
     def test_status_gives_versions_and_is_not_healthy_without_verdicts(self) -> None:
         version = self.run_ok("--version").split()[1]
         self.assertEqual({node["version"] for node in self.objects("status")[0]["nodes"]}, {version})

@@ -306,25 +306,53 @@ TEST(Schedule, AWrittenOffReplicaStandsInForAnEmptyDiskAndLosesNothing) {
   EXPECT_FALSE(script.core(kB).recovering);
 }
 
-// Each machine is restored by its own clock, and C is not restored at all.
-TEST(Schedule, TheLatestRestartOfAGroupReplacesEveryOtherState) {
+// Restores a replica from `image`, by a clock that shows `stamp`.
+void restore(Script& script, int i, const sim::Disk::Image& image, uint64_t stamp) {
+  script.disk(i).restore(image);
+  ASSERT_TRUE(put_back(script.disk(i), 0, stamp, std::nullopt) && script.disk(i).sync());
+  script.restart(i);
+  script.core(i).restore_command = [](Term) { return "restored"; };
+}
+
+TEST(Schedule, RestoredDisksElectTheBestLogWhateverTheirClocks) {
+  Script script(3);
+  const auto old_disk = script.disk(kC).image();
+  const Index x = script.propose(kA, "X");
+  script.talk({kA, kB});
+  restore(script, kA, sim::Disk::Image(script.disk(kA).image()), 5'000'000);
+  restore(script, kB, sim::Disk::Image(script.disk(kB).image()), 6'000'000);
+  restore(script, kC, old_disk, 9'000'000);
+  script.wait({kA, kB, kC});
+  EXPECT_TRUE(script.committed("restored"));
+  for (const int i : {kA, kB, kC}) {
+    EXPECT_EQ(*script.core(i).state.view().get(std::to_string(x)), "X");
+    EXPECT_FALSE(script.core(i).recovering || script.core(i).restored.held());
+  }
+}
+
+TEST(Schedule, AHealthyMajorityRefillsARestoredDiskAndDeclaresNoRestore) {
+  Script script(3);
+  const auto old_disk = script.disk(kC).image();
+  const Index x = script.propose(kA, "X");
+  script.talk({kA, kB, kC});
+  for (const int i : {kA, kB}) script.core(i).restore_command = [](Term) { return "restored"; };
+  restore(script, kC, old_disk, 9'000'000);
+  script.wait({kA, kB, kC});
+  EXPECT_FALSE(script.committed("restored"));
+  EXPECT_EQ(*script.core(kC).state.view().get(std::to_string(x)), "X");
+}
+
+TEST(Schedule, AMajorityThatIsSeededAgainDeclaresARestore) {
   Script script(3);
   script.propose(kA, "X");
   script.talk({kA, kB, kC});
-  for (const int i : {kA, kB}) {
-    const auto sign = [i](const View&, Batch& changes) {
-      changes.put("restored on", std::to_string(i));
-      return Status();
-    };
-    ASSERT_TRUE(restart_group(script.disk(i), 0, 1'000'000 + i, std::nullopt, {}, sign));
-    ASSERT_TRUE(script.disk(i).sync());
-  }
-  for (const int i : {kA, kB, kC}) script.restart(i);
+  script.restart(kA);
+  script.core(kA).restore_command = [](Term) { return "restored"; };
+  sim::Disk seeded(1);
+  ASSERT_TRUE(seed_group(seeded, 0, {"0", "1", "2"}));
+  for (const int i : {kB, kC}) script.restart_from(i, seeded.image());
   script.wait({kA, kB, kC});
-  for (const int i : {kA, kB, kC}) {
-    EXPECT_EQ(*script.core(i).state.view().get("restored on"), "1");
-    EXPECT_FALSE(script.core(i).recovering);
-  }
+  EXPECT_TRUE(script.leads(kA) && script.committed("restored"));
 }
 
 TEST(Schedule, AMajorityOfBlankDisksElectsNoOne) {

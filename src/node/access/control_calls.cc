@@ -1,5 +1,6 @@
 #include "node/access/control_calls.h"
 
+#include "control/edit.h"
 #include "control/machine.h"
 #include "control/protocol.h"
 #include "node/access/identity.h"
@@ -38,6 +39,8 @@ void inspect_sync(const raft::Host& host, const pb::Identity& caller, std::strin
   auto sync = parse_message<pb::SyncRequest>(request);
   Status allowed = sync ? check_described(caller, sync->node()) : sync.error();
   if (allowed) allowed = check_admitted(host, sync->node(), caller.enrolment());
+  if (const ClusterState* state = control::state_on(host); allowed && state != nullptr)
+    allowed = control::check_not_left_behind(*state, sync->node(), caller.issued());
   if (allowed) allowed = check_no_false_spare(control::state_on(host), caller, sync->node());
   if (!allowed) return reply(allowed.error());
   handler(std::move(request), [&host, node = std::move(*sync->mutable_node()), enrolment = caller.enrolment(),

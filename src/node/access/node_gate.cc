@@ -16,7 +16,7 @@ NodeGate::NodeGate(GatedRuntime& runtime, const control::Directory& directory)
 }
 
 Result<pb::Identity> NodeGate::standing(const pb::Identity& certified) const {
-  return directory_.trust().standing(certified);
+  return directory_.trust().standing(certified, runtime_.wall());
 }
 
 // A replica takes a junior's sync for the senior's own, so the senior must let by nobody else's.

@@ -55,7 +55,8 @@ void Renewer::save(const Result<pb::Renewal>& renewal, const std::string& privat
 void Renewer::finish(const Status& outcome) {
   if (!outcome) spdlog::warn("cannot renew the certificate: {}", outcome.error().message);
   Nanos gap = runtime_.identity().life() / kChecksInALife;
-  if (!outcome) gap = std::min(gap, kRetry);
+  // A gateway's certificate is judged by wall clocks, which may step at any time.
+  if (!outcome || agent_.self().role() == pb::NodeSpec::GATEWAY) gap = std::min(gap, kRetry);
   runtime_.after(gap / 2 + static_cast<Nanos>(runtime_.random() % (gap / 2)), [this] { check(); });
 }
 

@@ -1,6 +1,7 @@
 #include "node/access/verdict_writes.h"
 
 #include "control/machine.h"
+#include "control/recovery.h"
 #include "control/token.h"
 #include "ledger/command.h"
 #include "ledger/machine.h"
@@ -63,8 +64,18 @@ struct WriteInspector {
                                                                                                    : heard;
   }
 
-  bool is_unheard_of(const Write& write) const {
+  // After a restore, an assignment counts only once this node has heard all that group 0 made of it.
+  bool takes_claims(raft::GroupId id) const {
+    const auto group = directory.groups().find(id);
+    const uint64_t restored = static_cast<const ledger::Machine*>(host.machine(id))->meta().restored();
+    if (group == directory.groups().end()) return false;
+    return control::agrees_on_restore(group->second, restored) &&
+           directory.whole_revision() >= group->second.revision();
+  }
+
+  bool is_unheard_of(raft::GroupId group, const Write& write) const {
     if (!write.has_claim()) return false;
+    if (!takes_claims(group)) return true;
     const pb::ChainRecord* record = assignment_of(write.claim().chain());
     return record == nullptr || record->assignment() < write.claim().assignment();
   }
@@ -77,7 +88,7 @@ struct WriteInspector {
     if (head.owner() == owner && head.assignment() == assignment) return true;
     const pb::ChainRecord* record = assignment_of(write.claim().chain());
     return record != nullptr && record->group() == group && record->assignment() == assignment &&
-           is_verifier_of(caller, *record);
+           is_verifier_of(caller, *record) && takes_claims(group);
   }
 
   void inspect(const pb::Identity& caller, raft::GroupId group, const std::string& command,
@@ -87,8 +98,8 @@ struct WriteInspector {
     if (machine == nullptr) return handler(framing::request({}, group), std::move(reply));  // For its hint.
     auto unpacked = ledger::parse_command(command);
     if (!unpacked) return reply(unpacked.error());
-    if (runtime.now() < deadline && std::ranges::any_of(unpacked->writes(), [this](const Write& write) {
-          return is_unheard_of(write);
+    if (runtime.now() < deadline && std::ranges::any_of(unpacked->writes(), [&](const Write& write) {
+          return is_unheard_of(group, write);
         })) {
       return runtime.after(kCatchUpStep,
                            [=, this] { inspect(caller, group, command, reply, handler, deadline); });
@@ -96,6 +107,7 @@ struct WriteInspector {
 
     auto sent = parse_message<pb::LedgerCommand>(command);
     sent->set_owner(bound_to(caller, sent->owner()));
+    sent->clear_tenants();
     Refusals refusals;
     ledger::WriteCheck limits;
     for (int place = 0; place < unpacked->writes_size(); ++place) {
@@ -105,6 +117,8 @@ struct WriteInspector {
                                  ? limits.check(write)
                                  : fail(Code::kDenied, "chain {} is not this verifier's", chain);
       if (!allowed) refusals[place] = allowed.error().message;
+      const pb::ChainRecord* record = allowed && write.has_claim() ? assignment_of(chain) : nullptr;
+      if (record != nullptr) (*sent->mutable_tenants())[chain] = record->chain().tenant();
     }
     if (refusals.empty())
       return handler(framing::request(sent->SerializeAsString(), group), std::move(reply));

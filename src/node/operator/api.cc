@@ -49,7 +49,8 @@ std::string query(const Request& request, std::string_view name) {
 // A misspelt `tenant` must not turn into another tenant's chain.
 Status check_request(const Request& request) {
   for (const auto& [name, value] : request.query) {
-    if (name == "tenant" || name == "before" || name == "after" || name == "removed") continue;
+    if (name == "tenant" || name == "before" || name == "after" || name == "removed" || name == "unseen")
+      continue;
     return fail(Code::kInvalid, "there is no parameter '{}'", name);
   }
   for (const http::Fields* fields : {&request.params, &request.query}) {
@@ -223,6 +224,7 @@ void OperatorApi::add_cluster_routes(http::Router& router) {
              }));
   router.add("POST", route("servers/{server}/expel"), changing([](const Request& request, Change& change) {
                change.command.set_expel_server(request.params.at("server"));
+               change.command.set_unseen(query(request, "unseen") == "true");
                return Status();
              }));
   router.add("POST", route("admit"), changing([](const Request& request, Change& change) {

@@ -67,41 +67,48 @@ Status BackupWriter::write(std::string_view bytes) {
   return fail(Code::kIo, "cannot write {}: {}", unfinished_.string(), std::strerror(errno));
 }
 
-Result<Nanos> read_backup(const std::filesystem::path& path, const ChunkVisitor& visit) {
-  std::ifstream in(path, std::ios::binary);
-  if (!in) return fail(Code::kNotFound, "cannot read {}: {}", path.string(), std::strerror(errno));
+Status BackupReader::open(const std::filesystem::path& path) {
+  path_ = path;
+  in_.open(path, std::ios::binary);
+  if (!in_) return fail(Code::kNotFound, "cannot read {}: {}", path.string(), std::strerror(errno));
+  return in_.seekg(0) ? Status()
+                      : fail(Code::kInvalid, "{} must be a file, since it is read twice", path.string());
+}
+
+Result<Nanos> BackupReader::read(const ChunkVisitor& visit) {
+  in_.seekg(0);
   crypto_generichash_state sum;
   crypto_generichash_init(&sum, nullptr, 0, kSumBytes);
   const auto take = [&](size_t size) {
     std::string bytes(size, 0);
-    in.read(bytes.data(), std::ssize(bytes));
+    in_.read(bytes.data(), std::ssize(bytes));
     add_to(sum, bytes);
     return bytes;
   };
-  const Error cut_off = fail(Code::kInvalid, "{} is cut off before its end", path.string());
-  const Error damaged = fail(Code::kInvalid, "{} is damaged", path.string());
+  const Error cut_off = fail(Code::kInvalid, "{} is cut off before its end", path_.string());
+  const Error damaged = fail(Code::kInvalid, "{} is damaged", path_.string());
   if (take(kTitle.size()) != kTitle)
-    return fail(Code::kInvalid, "{} is not a ChainWitness backup", path.string());
+    return fail(Code::kInvalid, "{} is not a ChainWitness backup", path_.string());
   if (take(kVersion.size()) != kVersion)
-    return in ? fail(Code::kInvalid, "{} is a backup of a later release, or was copied as text",
-                     path.string())
-              : cut_off;
+    return in_ ? fail(Code::kInvalid, "{} is a backup of a later release, or was copied as text",
+                      path_.string())
+               : cut_off;
   const auto made_at = static_cast<Nanos>(Reader(take(sizeof(Nanos))).fixed(sizeof(Nanos)));
 
-  while (in) {
+  while (in_) {
     const size_t size = Reader(take(4)).fixed(4);
     const raft::GroupId group = Reader(take(4)).fixed(4);
     if (size == 0) break;
     if (size > kLargestChunk) return damaged;
     const std::string bytes = take(size);
-    if (!in || !visit) continue;
+    if (!in_ || !visit) continue;
     const auto chunk = parse_message<raft::pb::Chunk>(bytes);
     if (!chunk) return damaged;
     if (Status used = visit(group, *chunk); !used) return used.error();
   }
   const std::string expected = total_of(sum);
   const bool same = take(kSumBytes) == expected;
-  if (!in) return cut_off;
+  if (!in_) return cut_off;
   return same ? Result<Nanos>(made_at) : damaged;
 }
 

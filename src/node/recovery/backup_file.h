@@ -33,8 +33,18 @@ class BackupWriter {
 
 using ChunkVisitor = std::function<Status(raft::GroupId group, const raft::pb::Chunk& chunk)>;
 
-// Gives the time at which the backup was begun. Damage may be found only after `visit` has seen it, so read
-// once with no visitor first.
-Result<Nanos> read_backup(const std::filesystem::path& path, const ChunkVisitor& visit = {});
+// Opening is apart from reading, so that one user can open what another could not.
+class BackupReader {
+ public:
+  Status open(const std::filesystem::path& path);
+
+  // Gives the time at which the backup was begun. Damage may be found only after `visit` has seen it, so read
+  // once with no visitor first.
+  Result<Nanos> read(const ChunkVisitor& visit = {});
+
+ private:
+  std::filesystem::path path_;
+  std::ifstream in_;
+};
 
 }  // namespace cw::node

@@ -1,22 +1,13 @@
 #include "node/recovery/restore.h"
 
 #include <fmt/ranges.h>
-#include <sodium.h>
-
-#include <map>
-#include <set>
 
 #include "base/restore_stamp.h"
-#include "base/text.h"
-#include "control/commands.h"
-#include "control/protocol.h"
 #include "io/clock.h"
 #include "io/files.h"
 #include "io/rocks_store.h"
-#include "ledger/restore.h"
-#include "node/recovery/backup_file.h"
+#include "node/recovery/backup_loader.h"
 #include "raft/layout.h"
-#include "raft/members.h"
 #include "raft/seed.h"
 
 namespace cw::node {
@@ -24,21 +15,16 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Group 0 comes last, so that it can be told of every chain that the others hold.
-using Groups = std::map<raft::GroupId, std::optional<raft::pb::Position>, std::greater<>>;
-
 struct Ledger {
   const NodeSettings* node;
+  fs::path folder;
   std::shared_ptr<void> lock;
   std::unique_ptr<raft::Store> store;
-  Groups groups;
+
+  fs::path staging() const { return fs::path(folder) += ".restoring"; }
 };
 
-fs::path staging_of(const Settings& settings, const Ledger& ledger) {
-  return settings.data.store(ledger.node->name) += ".restoring";
-}
-
-Result<std::vector<Ledger>> open_ledgers(const Settings& settings, bool in_place) {
+Result<std::vector<Ledger>> lock_ledgers(const Settings& settings, bool in_place) {
   std::vector<Ledger> ledgers;
   for (const NodeSettings& node : settings.nodes) {
     if (node.role != Role::kLedger || (in_place && !exists(settings.data.store(node.name)))) continue;
@@ -46,110 +32,113 @@ Result<std::vector<Ledger>> open_ledgers(const Settings& settings, bool in_place
     if (!lock && lock.error().code == Code::kConflict)
       return fail(Code::kConflict, "{} is running; stop every ledger node first", node.name);
     if (!lock) return lock.error();
-    ledgers.push_back({&node, std::move(*lock)});
+    ledgers.push_back({&node, settings.data.store(node.name), std::move(*lock)});
   }
   if (ledgers.empty())
     return fail(Code::kNotFound, "{} has no ledger node to restore", settings.data.root.string());
-  for (Ledger& ledger : ledgers) {
-    fs::remove_all(staging_of(settings, ledger));
-    auto store = io::open_rocks_store(in_place ? settings.data.store(ledger.node->name)
-                                               : staging_of(settings, ledger));
-    if (!store) return store.error();
-    ledger.store = std::move(*store);
-    const auto held = raft::layout::list_groups(*ledger.store);
-    if (!held) return held.error();
-    for (const raft::GroupId group : *held) ledger.groups.try_emplace(group);
-  }
   return ledgers;
 }
 
-// A node gets the groups of which it was a member.
-Status load(const fs::path& backup, std::vector<Ledger>& ledgers) {
-  std::set<raft::Address> members;
-  const auto read = read_backup(backup, [&](raft::GroupId group, const raft::pb::Chunk& chunk) -> Status {
-    const raft::Addresses of_group = raft::all_members(chunk.position().members());
-    members.insert(of_group.begin(), of_group.end());
-    for (Ledger& ledger : ledgers) {
-      if (std::ranges::count(of_group, ledger.node->address(ledger.node->port)) == 0) continue;
-      ledger.groups[group] = chunk.position();
-      if (Status written = raft::write_copy(*ledger.store, group, chunk); !written) return written;
+Status open_at(const fs::path& folder, Ledger& ledger) {
+  auto store = io::open_rocks_store(folder);
+  if (!store) return store.error();
+  ledger.store = std::move(*store);
+  return {};
+}
+
+Result<std::vector<raft::GroupId>> note_restored(const Ledger& ledger, Restored& restored) {
+  auto groups = raft::layout::list_groups(*ledger.store);
+  restored.nodes.push_back(ledger.node->name);
+  if (groups && groups->empty()) restored.empty.push_back(ledger.node->name);
+  return groups;
+}
+
+Status restore_in_place(Ledger& ledger, uint64_t stamp, Restored& restored) {
+  if (Status opened = open_at(ledger.folder, ledger); !opened) return opened;
+  const auto groups = note_restored(ledger, restored);
+  if (!groups) return groups.error();
+  for (const raft::GroupId group : *groups) {
+    if (Status put = raft::put_back(*ledger.store, group, stamp, std::nullopt); !put) return put;
+  }
+  return ledger.store->sync();
+}
+
+// Gives the addresses of the backup's replicas.
+Result<std::set<raft::Address>> stage(BackupReader& backup, std::vector<Ledger>& ledgers, uint64_t stamp) {
+  std::vector<BackupLoader> loaders;
+  for (Ledger& ledger : ledgers) {
+    fs::remove_all(ledger.staging());
+    if (Status opened = open_at(ledger.staging(), ledger); !opened) return opened.error();
+    loaders.emplace_back(*ledger.store, ledger.node->address(ledger.node->port));
+  }
+  const auto read = backup.read([&](raft::GroupId group, const raft::pb::Chunk& chunk) -> Status {
+    for (BackupLoader& loader : loaders) {
+      if (Status added = loader.add(group, chunk); !added) return added;
     }
     return {};
   });
   if (!read) return read.error();
-  if (std::ranges::any_of(ledgers, [](const Ledger& ledger) { return !ledger.groups.empty(); })) return {};
-  return fail(Code::kInvalid, "no ledger node here has an address that the backup's had: {}",
-              fmt::join(members, ", "));
+  for (BackupLoader& loader : loaders) {
+    if (Status finished = loader.finish(stamp); !finished) return finished.error();
+  }
+  return loaders.front().members();
 }
 
-// `command` is stamped once for all the nodes, so that equal logs hold equal entries.
-Status restart(Ledger& ledger, raft::GroupId group, pb::ControlCommand& command) {
-  const uint64_t stamp = stamp_at(command.time());
-  const auto& copied = ledger.groups.at(group);
-  if (group == control::kControlGroup) {
-    return raft::restart_group(*ledger.store, group, stamp, copied, {command.SerializeAsString()},
-                               [](const raft::View&, raft::Batch&) { return Status(); });
-  }
-  return raft::restart_group(
-      *ledger.store, group, stamp, copied, {}, [&](const raft::View& state, raft::Batch& changes) -> Status {
-        const auto last = ledger::disown_chains(state, stamp, changes);
-        if (!last) return last.error();
-        command.mutable_recovery()->set_last_chain(std::max(command.recovery().last_chain(), *last));
-        return {};
-      });
+// A machine that had no replica then must still give up its store, or its later copy would win an election.
+// But the backup must be its own cluster's.
+bool is_later_member(const Settings& settings, const std::vector<Ledger>& ledgers,
+                     const std::set<raft::Address>& members) {
+  const auto founders = io::read_words(settings.data.control());
+  return std::ranges::any_of(ledgers, [](const Ledger& ledger) { return exists(ledger.folder); }) &&
+         founders && std::ranges::any_of(*founders, [&](const std::string& founder) {
+           return members.contains(founder);
+         });
 }
 
-Status restart_all(std::vector<Ledger>& ledgers, Nanos now) {
-  pb::ControlCommand command;
-  command.mutable_recovery()->set_restored(true);
-  control::stamp(command, now, [] { return uint64_t{randombytes_random()} << 32 | randombytes_random(); });
-  Groups all;
-  for (const Ledger& ledger : ledgers) all.insert(ledger.groups.begin(), ledger.groups.end());
-  for (const auto& [group, position] : all) {
-    for (Ledger& ledger : ledgers) {
-      if (!ledger.groups.contains(group)) continue;
-      if (Status done = restart(ledger, group, command); !done) return done;
-    }
-  }
+Status restore_from(const Settings& settings, BackupReader& backup, std::vector<Ledger>& ledgers,
+                    uint64_t stamp, Restored& restored) {
+  const auto members = stage(backup, ledgers, stamp);
+  if (!members) return members.error();
   for (Ledger& ledger : ledgers) {
-    if (Status synced = std::exchange(ledger.store, nullptr)->sync(); !synced) return synced;
+    if (const auto groups = note_restored(ledger, restored); !groups) return groups.error();
+    ledger.store.reset();
+  }
+  if (restored.empty == restored.nodes && !is_later_member(settings, ledgers, *members)) {
+    return fail(Code::kInvalid, "no ledger node here has an address that the backup's had: {}",
+                fmt::join(*members, ", "));
+  }
+  for (const Ledger& ledger : ledgers) {
+    if (exists(ledger.folder)) {
+      fs::rename(ledger.folder, restored.set_aside.emplace_back(fs::path(ledger.folder) +=
+                                                                fmt::format(".before-{}", stamp)));
+    }
+    if (Status moved = io::rename_synced(ledger.staging(), ledger.folder); !moved) return moved;
   }
   return {};
 }
 
-Result<Restored> restore(const Settings& settings, const std::optional<fs::path>& backup) {
+Result<Restored> restore(const Settings& settings, BackupReader* backup) {
   Restored restored;
-  const Nanos now = io::wall_now();
-  if (backup) {
-    const auto made_at = read_backup(*backup);
+  if (backup != nullptr) {
+    const auto made_at = backup->read();
     if (!made_at) return made_at.error();
-    if (*made_at > now) {
-      return fail(Code::kInvalid,
-                  "the backup was made at {}, which by this machine's clock is yet to come; set it first",
-                  format_time(*made_at));
-    }
     restored.backed_up_at = *made_at;
   }
-  auto ledgers = open_ledgers(settings, !backup);
+  const uint64_t stamp = stamp_at(std::max(io::wall_now(), restored.backed_up_at.value_or(0)));
+  auto ledgers = lock_ledgers(settings, backup == nullptr);
   if (!ledgers) return ledgers.error();
-  Status status = backup ? load(*backup, *ledgers) : Status();
-  if (status) status = restart_all(*ledgers, now);
-  if (!status) return status.error();
-  for (const Ledger& ledger : *ledgers) {
-    restored.nodes.push_back(ledger.node->name);
-    if (!backup) continue;
-    const fs::path store = settings.data.store(ledger.node->name);
-    if (exists(store))
-      fs::rename(store, restored.set_aside.emplace_back(fs::path(store) +=
-                                                        fmt::format(".before-{}", stamp_at(now))));
-    if (Status moved = io::rename_synced(staging_of(settings, ledger), store); !moved) return moved.error();
+  Status status = backup == nullptr ? Status() : restore_from(settings, *backup, *ledgers, stamp, restored);
+  for (Ledger& ledger : *ledgers) {
+    if (status && backup == nullptr) status = restore_in_place(ledger, stamp, restored);
+    ledger.store.reset();
+    fs::remove_all(ledger.staging());
   }
-  return restored;
+  return status ? Result<Restored>(restored) : status.error();
 }
 
 }  // namespace
 
-Result<Restored> restore_ledgers(const Settings& settings, const std::optional<fs::path>& backup) {
+Result<Restored> restore_ledgers(const Settings& settings, BackupReader* backup) {
   try {
     return restore(settings, backup);
   } catch (const fs::filesystem_error& error) {

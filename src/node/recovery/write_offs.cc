@@ -1,6 +1,5 @@
 #include "node/recovery/write_offs.h"
 
-#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "io/files.h"
@@ -20,9 +19,10 @@ Result<std::vector<std::string>> leave_write_offs(const Settings& settings, cons
     if (node.role != Role::kLedger || std::ranges::count(lost, node.address(node.port)) > 0 ||
         !exists(settings.data.store(node.name), ignored))
       continue;
-    const Status left =
-        io::write_file(settings.data.write_offs(node.name), fmt::format("{}\n", fmt::join(lost, "\n")));
-    if (!left) return left.error();
+    for (const raft::Address& member : lost) {
+      const Status left = io::write_file(settings.data.write_offs(node.name) / http::escape(member), member);
+      if (!left) return left.error();
+    }
     told.push_back(node.name);
   }
   if (told.empty())
@@ -30,17 +30,16 @@ Result<std::vector<std::string>> leave_write_offs(const Settings& settings, cons
   return told;
 }
 
-void take_write_offs(Runtime& runtime, raft::Host& host, const std::filesystem::path& file) {
+void take_write_offs(Runtime& runtime, raft::Host& host, const std::filesystem::path& folder) {
   raft::after_beats(runtime, kBeatsBetweenLooks,
-                    [&runtime, &host, file] { take_write_offs(runtime, host, file); });
-  const auto lost = io::read_words(file);
-  if (!lost) {
-    if (lost.error().code != Code::kNotFound) spdlog::warn("{}", lost.error().message);
-    return;
-  }
+                    [&runtime, &host, folder] { take_write_offs(runtime, host, folder); });
+  if (!host.health()) return;
   std::error_code ignored;
-  std::filesystem::remove(file, ignored);
-  for (const raft::Address& member : *lost) {
+  for (const auto& file : std::filesystem::directory_iterator(folder, ignored)) {
+    const auto named = io::read_file(file);
+    if (!named || http::escape(*named) != file.path().filename()) continue;  // A draft, or damaged.
+    std::filesystem::remove(file, ignored);
+    const raft::Address& member = *named;
     const auto has_it = [&](raft::GroupId group) {
       return std::ranges::count(host.status(group)->voters, member) > 0;
     };

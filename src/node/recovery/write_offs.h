@@ -10,7 +10,7 @@ namespace cw::node {
 // Leaves word for each ledger node that has its data on this machine, and gives their names.
 Result<std::vector<std::string>> leave_write_offs(const Settings& settings, const raft::Addresses& lost);
 
-// Looks for the file every second, and removes it once it is read.
-void take_write_offs(Runtime& runtime, raft::Host& host, const std::filesystem::path& file);
+// Looks for files in the folder every second, and removes each once it is read.
+void take_write_offs(Runtime& runtime, raft::Host& host, const std::filesystem::path& folder);
 
 }  // namespace cw::node

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "control/recovery.h"
+#include "ledger/restore.h"
 #include "node/access/control_calls.h"
 #include "node/access/verdict_writes.h"
 
@@ -10,6 +12,15 @@ namespace {
 
 std::unique_ptr<raft::StateMachine> make_verdict_machine(raft::GroupId, const raft::View& state) {
   return std::make_unique<ledger::Machine>(state);
+}
+
+void describe_group(const raft::StateMachine& state, const pb::Group& group, pb::Holdings& holdings) {
+  const auto& machine = static_cast<const ledger::Machine&>(state);
+  holdings.set_restored(machine.meta().restored());
+  if (!machine.chains().empty()) holdings.set_last_chain(machine.chains().rbegin()->first);
+  if (control::agrees_on_restore(group, holdings.restored())) return;
+  for (const auto& [id, chain] : machine.chains())
+    holdings.set_last_assignment(std::max(holdings.last_assignment(), chain.head().assignment()));
 }
 
 void report_replica(const raft::ReplicaStatus& replica, io::Metrics& metrics) {
@@ -43,7 +54,9 @@ LedgerNode::LedgerNode(GatedRuntime& runtime, raft::Store& store, Membership mem
              .save = std::move(membership.save),
              .limits = limits,
              .identity = runtime.identity(),
-             .on_trust = reviewing_peers(runtime)}),
+             .on_trust = reviewing_peers(runtime),
+             .restore_command = ledger::restore_command,
+             .describe = describe_group}),
       service_(
           runtime, role_.host(), [this] { return retention(); },
           [this](ChainId chain) {

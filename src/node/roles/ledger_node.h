@@ -19,6 +19,7 @@ class LedgerNode final : public Service {
   void report(io::Metrics& metrics) override;
 
   raft::Host& host() { return role_.host(); }
+  control::Client& client() { return role_.client(); }
 
  private:
   Nanos retention() const;

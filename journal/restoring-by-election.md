@@ -1,0 +1,66 @@
+# Restoring by election
+
+This replaces the part of [recovery.md](recovery.md) in which "the latest stamp wins". Only the chosen designs were built. The others
+were weighed on paper.
+
+## What was wrong
+
+`restore` began a new history on each machine, from that machine's applied state and clock. That made one machine's command a decision for
+the whole group. Five bugs followed from it: [F3](bugs/F3-cut-off-copy.md), [F4](bugs/F4-in-place-drops-shown.md),
+[F5](bugs/F5-restore-on-one-machine.md), [F6](bugs/F6-id-given-again.md) and [F108](bugs/F108-oldest-copy-wins.md).
+
+## Who decides
+
+| Option | Verdict |
+|---|---|
+| Keep the stamp, and apply the whole log first | The log's end may be uncommitted, and the last machine still wins. |
+| `restore` asks the other machines | They are stopped, or cut off. |
+| One command on one machine, which sends its copy to the rest | The operator must know which copy is best, for each group. |
+| **`restore` only marks the disk, and the election decides** | The restart rule already elects the best log among old disks, and lets a healthy majority refill one. |
+
+So a restore is now two steps. The command puts an old disk in place. Later, a leader that needed such a disk's vote declares the restore as its
+first entry, and the counters leap by an ordinary command.
+
+The clock still raises the term. Without that, a member that missed the restore could return with a later term from the lost history, and win. A term has
+no say in whose log is best, so a wrong clock costs nothing there.
+
+The old design also made the index leap, and we missed at first what that was for. A follower takes all up to its own commit index as agreed. One that
+missed the restore has committed entries which the group has now replaced, and would have acknowledged them. It now compares terms there too, and
+begins again blank when a leader contradicts it.
+
+Any marked voter is enough to declare a restore, if no healthy majority voted. Asking for a majority of marks would spare a needless
+`verdicts_lost` record after one stray `restore` and a power cut. But it would miss the operator who put back five disks and ran the command on two.
+
+## Groups of different moments
+
+A backup copies one group after another, and a large cluster's groups are on different machines. So group 0 and a verdict group may disagree on
+members, on chain ids, and on whether there was a restore at all. One handshake settles all three. The verdict group records its last restore, and its leader
+reports that with its highest id and its voters. It takes no claim until group 0's record says the same.
+
+In the usual case group 0 has been restored too, and has already given each chain a new key and assignment. No claim can have used them yet, so they stand, and a
+reader sees one `verdicts_lost` record. If only the verdict group was restored, its chains leap at the handshake.
+
+## Powers
+
+| Option | Verdict |
+|---|---|
+| Nodes forget what the cluster has forgotten | Simple, and ends the disagreement. It lets the thief back in. |
+| Gateways alone remember | They are trusted already, but few, and often share the ledgers' machines. |
+| Every node is believed | One stolen server could then expel the rest. |
+| **Every node remembers, and group 0 seals what the untrusted ones hold** | The seal's key comes from the export key, which is in every backup. |
+
+A restore gives records new revisions, so that nodes take them. A record therefore keeps the revision at which it was last known to hold, and that decides
+between two versions. A gateway that was away for a restore then cannot undo a later rotation.
+
+We first had the replica ask for a node's memory. But a sync that is held while the restore is applied gets its answer without passing that check, and a
+gateway would have taken the old tokens for a moment. Now every answer names the last restore, and the node itself refuses news until it has told all.
+
+## Editions
+
+A replica applies its log again after a restart, so also after an upgrade. If a stored command did more under the new release, replicas would differ.
+Commands of group 0 now carry an edition, and each new rule holds only from its own.
+
+## What checks it
+
+`BackupsInTurmoil` runs whole clusters in the simulator, with 24 seeds. Each takes two backups among restarts of leaders, drains and new keys. It restores them in either order,
+with clocks up to 30 s off and the machines started in any order. All that was saved before a backup must be there, and no number or block may get a second verdict.

@@ -1,0 +1,76 @@
+#include "control/memory.h"
+
+#include <sodium.h>
+
+#include "base/key.h"
+#include "control/protocol.h"
+
+namespace cw::control {
+namespace {
+
+constexpr size_t kSealBytes = 16;
+
+// Empty until the cluster has made its key, which every backup then holds.
+template <typename Record>
+std::string seal_of(const ClusterState& state, Record record) {
+  const auto key = Key::from_bytes(state.settings().export_key());
+  if (!key) return {};
+  record.clear_seal();
+  const std::string label = fmt::format("seal of {} {}", record.GetTypeName(), record.SerializeAsString());
+  return key->derive(label).to_bytes().substr(0, kSealBytes);
+}
+
+template <typename Record>
+bool is_sealed(const ClusterState& state, const Record& record) {
+  const std::string seal = seal_of(state, record);
+  return seal.size() == kSealBytes && record.seal().size() == kSealBytes &&
+         sodium_memcmp(seal.data(), record.seal().data(), kSealBytes) == 0;
+}
+
+}  // namespace
+
+void seal_news(const ClusterState& state, pb::SyncUpdate& update) {
+  pb::Mark& mark = *update.mutable_mark();
+  mark.set_revision(state.revision());
+  mark.set_last_chain(state.chains().size());
+  mark.set_seal(seal_of(state, mark));
+  for (pb::Expulsion& expulsion : *update.mutable_expulsions()) expulsion.set_seal(seal_of(state, expulsion));
+}
+
+pb::Memory believed(const ClusterState& state, pb::NodeSpec::Role role, pb::Memory memory) {
+  if (syncs_with_leader(role)) return memory;
+  pb::Memory sealed;
+  if (is_sealed(state, memory.mark())) *sealed.mutable_mark() = memory.mark();
+  for (int i = 0; i < std::min(memory.expulsions_size(), kMemoryPage); ++i) {
+    if (is_sealed(state, memory.expulsions(i))) *sealed.add_expulsions() = memory.expulsions(i);
+  }
+  return sealed;
+}
+
+pb::Memory news_in(const ClusterState& state, const pb::Memory& memory) {
+  pb::Memory news;
+  if (memory.mark().revision() > state.revision() || memory.mark().last_chain() > state.chains().size())
+    *news.mutable_mark() = memory.mark();
+  const auto& expulsions = state.trust().expulsions();
+  std::set<Trust::Key> taken;
+  for (const pb::Expulsion& expulsion : memory.expulsions()) {
+    const Trust::Key key{expulsion.whole_server(), expulsion.name()};
+    const auto held = expulsions.find(key);
+    if ((held == expulsions.end() || as_of(held->second) < as_of(expulsion)) && taken.insert(key).second)
+      *news.add_expulsions() = expulsion;
+  }
+  for (const pb::TenantRecord& tenant : memory.tenants()) {
+    const pb::TenantRecord* held = state.tenant(tenant.name());
+    if (held != nullptr && !held->removed() && held->token_hash() != tenant.token_hash() &&
+        as_of(*held) < as_of(tenant))
+      *news.add_tenants() = tenant;
+  }
+  if (memory.operator_token_hash() != state.settings().operator_token_hash() &&
+      memory.operator_token_as_of() > operator_token_as_of(state.settings())) {
+    news.set_operator_token_hash(memory.operator_token_hash());
+    news.set_operator_token_as_of(memory.operator_token_as_of());
+  }
+  return news;
+}
+
+}  // namespace cw::control

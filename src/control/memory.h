@@ -1,0 +1,33 @@
+#pragma once
+
+#include "control/cluster_state.h"
+
+// A restore takes group 0 back in time, and must not give back a power or a chain's id. So every node
+// remembers the expulsions and how far the cluster had got, and a gateway the tokens too. After a restore it
+// tells the cluster all that before it takes any news.
+//
+// Taps and verifiers are not trusted. What they remember bears group 0's seal, so they can only repeat it.
+namespace cw::control {
+
+inline constexpr int kMemoryPage = 1000;  // Of each kind of record, in one request.
+
+// Of two versions of a record, the one with the greater value is the later, across restores too.
+template <typename Record>
+uint64_t as_of(const Record& record) {
+  return record.as_of() != 0 ? record.as_of() : record.revision();
+}
+
+inline uint64_t operator_token_as_of(const pb::ClusterSettings& settings) {
+  return settings.operator_token_as_of() != 0 ? settings.operator_token_as_of() : settings.revision();
+}
+
+// Gives the update its mark, and seals what a node is to remember of it.
+void seal_news(const ClusterState& state, pb::SyncUpdate& update);
+
+// The part of a memory that may be believed from a node of that role.
+pb::Memory believed(const ClusterState& state, pb::NodeSpec::Role role, pb::Memory memory);
+
+// The part that is later than what the state has. Empty if there is none.
+pb::Memory news_in(const ClusterState& state, const pb::Memory& memory);
+
+}  // namespace cw::control

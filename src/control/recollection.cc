@@ -1,0 +1,71 @@
+#include "control/recollection.h"
+
+#include "control/memory.h"
+
+namespace cw::control {
+namespace {
+
+template <typename Map, typename List>
+void add_page(const Map& records, size_t page, List& list) {
+  auto next = std::next(records.begin(), std::min(page * kMemoryPage, records.size()));
+  for (; next != records.end() && list.size() < kMemoryPage; ++next) *list.Add() = next->second;
+}
+
+}  // namespace
+
+void Recollection::load(const pb::SyncUpdate& cache) {
+  restored_at_ = cache.restored_at();
+  rest_ = cache.memory();
+  rest_.clear_tenants();
+  for (const pb::TenantRecord& tenant : cache.memory().tenants()) learn(tenant);
+}
+
+void Recollection::save(pb::SyncUpdate& cache) const {
+  cache.set_restored_at(restored_at_);
+  *cache.mutable_memory() = rest_;
+  for (const auto& [name, tenant] : tenants_) *cache.mutable_memory()->add_tenants() = tenant;
+}
+
+void Recollection::add_to(pb::SyncRequest& request) const {
+  request.set_restored_at(restored_at_);
+  if (page_) *request.mutable_memory() = page(*page_);
+}
+
+bool Recollection::is_news(const pb::SyncUpdate& update) {
+  if (!page_ && update.restored_at() == restored_at_) return true;
+  const bool same_restore = std::exchange(telling_of_, update.restored_at()) == update.restored_at();
+  page_ = page_ && same_restore && update.reminded() ? *page_ + 1 : 0;
+  if (*page_ > 0 && *page_ * kMemoryPage >= std::max(tenants_.size(), trust_.expulsions().size())) {
+    page_.reset();
+    restored_at_ = telling_of_;
+  }
+  return false;
+}
+
+bool Recollection::learn(const pb::SyncUpdate& update) {
+  if (update.mark().revision() > rest_.mark().revision()) *rest_.mutable_mark() = update.mark();
+  bool changed = false;
+  for (const pb::TenantRecord& tenant : update.tenants()) changed |= learn(tenant);
+  const pb::ClusterSettings& settings = update.settings();
+  if (operator_token_as_of(settings) <= rest_.operator_token_as_of()) return changed;
+  changed |= rest_.operator_token_hash() != settings.operator_token_hash();
+  rest_.set_operator_token_hash(settings.operator_token_hash());
+  rest_.set_operator_token_as_of(operator_token_as_of(settings));
+  return changed;
+}
+
+bool Recollection::learn(const pb::TenantRecord& tenant) {
+  pb::TenantRecord& held = tenants_[tenant.name()];
+  if (as_of(tenant) <= as_of(held)) return false;
+  held = tenant;
+  return true;
+}
+
+pb::Memory Recollection::page(size_t number) const {
+  pb::Memory memory = rest_;
+  add_page(trust_.expulsions(), number, *memory.mutable_expulsions());
+  add_page(tenants_, number, *memory.mutable_tenants());
+  return memory;
+}
+
+}  // namespace cw::control

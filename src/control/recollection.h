@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+
+#include "control/trust.h"
+
+namespace cw::control {
+
+// A node's side of memory.h: what it remembers, and the telling of it.
+class Recollection {
+ public:
+  // The expulsions are those of `trust`.
+  explicit Recollection(const Trust& trust) : trust_(trust) {}
+
+  void load(const pb::SyncUpdate& cache);
+  void save(pb::SyncUpdate& cache) const;
+
+  void add_to(pb::SyncRequest& request) const;
+
+  // False for an answer from a cluster that has yet to hear all. Take nothing from that.
+  bool is_news(const pb::SyncUpdate& update);
+
+  // Returns whether a token has changed, which is worth a write.
+  bool learn(const pb::SyncUpdate& update);
+
+ private:
+  bool learn(const pb::TenantRecord& tenant);
+  pb::Memory page(size_t number) const;
+
+  const Trust& trust_;
+  Nanos restored_at_ = 0;
+  pb::Memory rest_;  // Without the lists.
+  std::map<std::string, pb::TenantRecord> tenants_;
+  Nanos telling_of_ = 0;        // The restore for which
+  std::optional<size_t> page_;  // it is telling this page.
+};
+
+}  // namespace cw::control

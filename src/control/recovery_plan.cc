@@ -1,0 +1,60 @@
+#include "control/recovery_plan.h"
+
+#include "control/protocol.h"
+#include "control/recovery.h"
+#include "control/replica_plan.h"
+
+namespace cw::control {
+
+void report_holdings(const raft::Host& host, const Directory& directory, const DescribeGroup& describe,
+                     pb::NodeReport& report) {
+  for (pb::ReplicaReport& replica : *report.mutable_replicas()) {
+    if (!replica.leader() || replica.group() == kControlGroup) continue;
+    const pb::Group& group = directory.groups().at(replica.group());
+    pb::Holdings& holdings = *replica.mutable_holdings();
+    if (describe) describe(*host.machine(group.id()), group, holdings);
+    if (agrees_on_restore(group, holdings.restored())) continue;
+    const raft::Addresses voters = host.status(group.id())->voters;
+    holdings.mutable_voters()->Assign(voters.begin(), voters.end());
+  }
+}
+
+// A restored group's leader need not be among the members that group 0 knows.
+void plan_recovery(const ClusterState& state, const Roster& roster, Nanos now,
+                   pb::ControlCommand::Decisions& decisions) {
+  std::map<uint32_t, const pb::ReplicaReport*> leaders;
+  for (const std::string& ledger : state.ledgers()) {
+    if (!roster.steady(ledger, now)) continue;
+    for (const pb::ReplicaReport& report : roster.find(ledger)->replicas) {
+      if (!report.has_holdings()) continue;
+      const pb::ReplicaReport*& latest = leaders[report.group()];
+      if (latest == nullptr || report.term() > latest->term()) latest = &report;
+    }
+  }
+  for (const auto& [group, report] : leaders) {
+    pb::ControlCommand::Heard heard;
+    heard.set_group(group);
+    *heard.mutable_holdings() = report->holdings();
+    const bool ahead = heard.holdings().last_chain() > state.chains().size() && !awaits_groups(state);
+    if (ahead || group_once_heard(state, heard)) *decisions.add_heard() = std::move(heard);
+  }
+}
+
+NodeNames not_serving(const ClusterState& state, const Roster& roster, Nanos now) {
+  NodeNames down;
+  for (const auto& [name, node] : state.nodes()) {
+    if (!syncs_with_leader(node.spec().role())) continue;
+    const Roster::Entry* entry = roster.find(name);
+    if (entry == nullptr || now - entry->heard_at > kSilenceLimit) down.insert(name);
+  }
+  for (const auto& [id, group] : state.groups()) {
+    const pb::ReplicaReport* leader = leader_of(group, roster, now).report;
+    for (const pb::GroupMember& member : group.members()) {
+      if (leader != nullptr && std::ranges::count(leader->unhealthy(), member.address()) > 0)
+        down.insert(member.node());
+    }
+  }
+  return down;
+}
+
+}  // namespace cw::control

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "control/directory.h"
+#include "control/roster.h"
+#include "raft/host.h"
+
+// What the nodes' reports tell the controller about restores and expulsions.
+namespace cw::control {
+
+// Fills in all but the voters.
+using DescribeGroup = std::function<void(const raft::StateMachine&, const pb::Group&, pb::Holdings&)>;
+
+// Adds to the report of each verdict group that this node leads.
+void report_holdings(const raft::Host& host, const Directory& directory, const DescribeGroup& describe,
+                     pb::NodeReport& report);
+
+// Adds the groups that are to be heard (recovery.h).
+void plan_recovery(const ClusterState& state, const Roster& roster, Nanos now,
+                   pb::ControlCommand::Decisions& decisions);
+
+// The ledger nodes and gateways that are silent, or that a leader does not count.
+NodeNames not_serving(const ClusterState& state, const Roster& roster, Nanos now);
+
+}  // namespace cw::control

@@ -1,0 +1,39 @@
+"""A tagger is moved to another server, and the traffic with it. Later the old server restarts, with the data folder
+that it had. Nobody tampers. With --control the old server stays off.
+"""
+
+# Fixed: F10
+
+import time
+
+from fleet import CONTROL, main
+
+OLD, FRESH = "127.0.4.1", "127.0.4.2"
+
+
+def scene(f):
+    f.nodes["tagger"]["host"], f.tagger = OLD, (OLD, 7100)
+    f.boot()
+    f.traffic()
+    time.sleep(3)
+    f.stop("tagger")
+    f.nodes["tagger"]["host"], f.tagger = FRESH, (FRESH, 7100)
+    f.install(f.init(), "tagger")
+    f.start("tagger")
+    time.sleep(8)
+    assert f.healthy() and f.verdicts()[-1]["verdict"] == "clean"
+    if not CONTROL:
+        f.spawn("old", "up", "--data-dir", f.root / "machines" / OLD)
+    time.sleep(20)
+    found = [x for v in f.verdicts() for x in v["findings"]]
+    print(" ".join(f'{v.get("reason", v["verdict"])}:{v["packets"]}' for v in f.verdicts()[-12:]))
+    return (
+        bool(found),
+        (
+            f"{sum(x['packets'] for x in found)} honest packets are reported as"
+            f" {sorted({(x['kind'], x['where']) for x in found})}; status: {f.status()['health']}"
+        ),
+    )
+
+
+main(scene)

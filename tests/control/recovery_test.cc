@@ -1,0 +1,234 @@
+#include "base/restore_stamp.h"
+#include "control/commands.h"
+#include "control/edit.h"
+#include "control/memory.h"
+#include "control/token.h"
+#include "tests/control/fixture.h"
+
+namespace cw::fleet {
+namespace {
+
+using Role = pb::NodeSpec;
+using ::testing::HasSubstr;
+
+// Group 0 is copied at the start, and can be put back to that.
+class Recovery : public testing::Test {
+ protected:
+  Recovery() {
+    pulse();
+    for (const std::string& name : fleet_.ledgers())
+      copies_.emplace(name, fleet_.process(name).disk().image());
+  }
+
+  // As a gateway's first, which makes the key for seals.
+  void pulse() {
+    pb::ControlCommand command;
+    command.mutable_recovery();
+    fleet_.must(command);
+    fleet_.world().run_for(kSecond);
+  }
+
+  void restore() {
+    fleet_.world().run_for(kSecond);
+    for (const auto& [name, image] : copies_) {
+      sim::Process& process = fleet_.process(name);
+      process.kill();
+      process.disk().restore(image);
+      ASSERT_TRUE(raft::put_back(process.disk(), 0, stamp_at(process.wall()), std::nullopt));
+    }
+    for (const std::string& name : fleet_.ledgers()) fleet_.process(name).start();
+    fleet_.world().run_for(10 * kSecond);
+    ASSERT_NE(fleet_.state()->settings().restored_at(), 0);
+  }
+
+  void rotate_tokens(const std::string& to) {
+    pb::ControlCommand command;
+    command.set_rotate_operator_token(control::hash_token("operator " + to));
+    fleet_.must(command);
+    command.mutable_rotate_token()->set_name("acme");
+    command.mutable_rotate_token()->set_token_hash(control::hash_token("acme " + to));
+    fleet_.must(command);
+  }
+
+  bool opens(const std::string& token) {
+    return fleet_.agent("gateway-0").directory().authenticate(token).has_value();
+  }
+
+  Result<pb::ControlResult> expel(const std::string& server, bool unseen = false) {
+    pb::ControlCommand command;
+    command.set_expel_server(server);
+    command.set_unseen(unseen);
+    return fleet_.submit(command);
+  }
+
+  // The node's old process ends, and another starts at a new address.
+  pb::NodeSpec move(const std::string& name, const std::string& server, const std::string& address) {
+    pb::NodeSpec spec = fleet_.state()->node(name)->spec();
+    fleet_.process(name).kill();
+    spec.set_host(server);
+    spec.set_rpc_address(address);
+    fleet_.add(spec);
+    fleet_.world().run_for(3 * kSecond);
+    EXPECT_EQ(fleet_.state()->node(name)->spec().rpc_address(), address);
+    return spec;
+  }
+
+  std::string key() { return fleet_.state()->chain(1)->chain().key(); }
+
+  Started fleet_{{.servers = 2}, 2};
+  std::map<std::string, sim::Disk::Image> copies_;
+};
+
+TEST_F(Recovery, RotatedTokensStayRotatedThroughTwoRestoresAndAGatewaysRestart) {
+  for (const std::string turn : {"first", "second"}) {
+    rotate_tokens(turn);
+    fleet_.world().run_for(kSecond);
+    fleet_.process("gateway-0").restart();
+    restore();
+    EXPECT_TRUE(opens("operator " + turn) && opens("acme " + turn));
+    EXPECT_FALSE(opens(std::string(kOperatorToken)) || opens("acme"));
+  }
+  EXPECT_FALSE(opens("operator first") || opens("acme first"));
+}
+
+TEST_F(Recovery, AGatewayThatWasAwayDoesNotUndoARotationSinceTheRestore) {
+  rotate_tokens("lost");
+  fleet_.world().run_for(kSecond);
+  fleet_.process("gateway-0").kill();
+  restore();
+  rotate_tokens("new");
+  fleet_.process("gateway-0").start();
+  fleet_.world().run_for(3 * kSecond);
+  EXPECT_TRUE(opens("operator new") && opens("acme new"));
+}
+
+TEST_F(Recovery, RemovedTenantsGetNoTokenBackHoweverManyThereAre) {
+  pb::ControlCommand add;
+  pb::ControlCommand remove;
+  for (int i = 0; i < 2 * control::kMemoryPage + 1; ++i) {
+    pb::TenantSpec& tenant = *add.mutable_apply()->add_tenants();
+    tenant.set_name(std::to_string(i));
+    tenant.set_token_hash(control::hash_token(tenant.name()));
+    remove.mutable_remove()->add_tenants(tenant.name());
+  }
+  fleet_.must(add);
+  fleet_.world().run_for(kSecond);
+  for (auto& [name, image] : copies_) image = fleet_.process(name).disk().image();
+  fleet_.must(remove);
+  restore();
+  EXPECT_TRUE(opens("acme"));
+  for (const std::string& name : remove.remove().tenants()) ASSERT_FALSE(opens(name)) << name;
+}
+
+TEST_F(Recovery, AnExpelledServerStaysOutUntilItIsAdmitted) {
+  const pb::NodeSpec exit = fleet_.state()->node("exit-0")->spec();
+  ASSERT_TRUE(expel("server-0"));
+  restore();
+  EXPECT_FALSE(fleet_.state()->trust().admits(exit));
+  pb::ControlCommand command;
+  command.mutable_admit()->set_server("server-0");
+  command.mutable_admit()->set_enrolment(7);
+  fleet_.must(command);
+  restore();
+  for (const control::Trust* trust : {&fleet_.state()->trust(), &fleet_.agent("exit-1").directory().trust()})
+    EXPECT_TRUE(trust->admits(exit, 7) && !trust->admits(exit, 6));
+}
+
+TEST_F(Recovery, ALedgerNodeThatTheCopyListsRejoinsOnlyWithALaterCertificate) {
+  const pb::NodeSpec ledger = fleet_.state()->node("ledger-4")->spec();
+  ASSERT_TRUE(expel(ledger.host()));
+  pb::Identity earlier = identity_of(ledger);
+  pb::Identity later = earlier;
+  later.set_enrolment(fleet_.state()->trust().expulsions().begin()->second.time() + 1);
+  EXPECT_FALSE(fleet_.state()->trust().admits(ledger, later.enrolment()));
+  EXPECT_TRUE(fleet_.state()->trust().standing(later))
+      << "its vote may be needed before any restore is known";
+  restore();
+  const control::Trust& trust = fleet_.state()->trust();
+  EXPECT_TRUE(trust.admits(ledger, later.enrolment()));
+  EXPECT_FALSE(trust.admits(ledger, earlier.enrolment()) || trust.standing(earlier));
+}
+
+TEST_F(Recovery, ATapIsBelievedOnlyWhereItRepeatsTheCluster) {
+  ASSERT_TRUE(expel("server-0"));
+  fleet_.world().run_for(kSecond);
+  pb::Memory memory;
+  *memory.add_expulsions() = fleet_.agent("exit-1").directory().trust().expulsions().begin()->second;
+  const std::string honest = memory.SerializeAsString();
+  (*memory.add_expulsions() = memory.expulsions(0)).set_name("server-1");
+  memory.mutable_mark()->set_revision(UINT32_MAX);
+  memory.set_operator_token_hash(control::hash_token("mine"));
+  memory.set_operator_token_as_of(UINT32_MAX);
+  memory.add_tenants()->set_name("acme");
+  EXPECT_EQ(control::believed(*fleet_.state(), Role::EXIT, memory).SerializeAsString(), honest);
+}
+
+TEST_F(Recovery, ARunningTapThatMovedAfterTheCopyKeepsItsName) {
+  const pb::NodeSpec moved = move("exit-0", "server-0", "exit-0:7310");
+  restore();
+  EXPECT_EQ(fleet_.state()->node("exit-0")->spec().rpc_address(), moved.rpc_address());
+  EXPECT_TRUE(fleet_.in_step());
+}
+
+using Moves = Recovery;
+
+TEST_F(Moves, TheMachineThatATapLeavesKeepsNoLiveKeyAndCanBeExpelled) {
+  const std::string first = key();
+  move("tagger-0", "lone", "lone:7100");
+  const std::string second = key();
+  move("tagger-0", "fresh", "fresh:7100");
+  EXPECT_TRUE(first != second && second != key());
+  EXPECT_TRUE(expel("lone"));
+}
+
+TEST_F(Moves, OnlyANewCertificateBringsATapBack) {
+  const pb::NodeSpec old = fleet_.state()->node("tagger-0")->spec();
+  const Nanos issued = fleet_.process("ledger-0").wall() - 3600 * kSecond;
+  const pb::NodeSpec fresh = move("tagger-0", "fresh", "fresh:7100");
+  EXPECT_THAT(control::check_not_left_behind(*fleet_.state(), old, issued).error().message,
+              HasSubstr("has moved"));
+  EXPECT_TRUE(control::check_not_left_behind(*fleet_.state(), old, issued + 7200 * kSecond));
+  EXPECT_TRUE(control::check_not_left_behind(*fleet_.state(), fresh, issued));
+}
+
+using Expulsions = Recovery;
+
+TEST_F(Expulsions, AServerThatNeverRanIsExpelledOnlyOnRequest) {
+  EXPECT_THAT(expel("boxed").error().message, HasSubstr("--unseen"));
+  ASSERT_TRUE(expel("boxed", true));
+  EXPECT_FALSE(fleet_.state()->trust().admits(node_spec(Role::EXIT, 7, "boxed")));
+}
+
+TEST_F(Expulsions, NodesThatAreDownMakeNoMajority) {
+  for (const char* name : {"ledger-0", "ledger-1"}) fleet_.process(name).kill();
+  fleet_.world().run_for(5 * kSecond);
+  EXPECT_THAT(expel("store-4").error().message, HasSubstr("ledger-0, ledger-1"));
+  EXPECT_TRUE(expel("server-0"));
+  fleet_.process("ledger-0").start();
+  fleet_.process("ledger-1").start();
+  fleet_.world().run_for(5 * kSecond);
+  EXPECT_TRUE(expel("store-4"));
+}
+
+TEST_F(Expulsions, TheOtherLedgerNodesRestartTogetherWithoutAnExpelledOne) {
+  ASSERT_TRUE(expel("store-4"));
+  fleet_.world().run_for(kSecond);
+  for (const std::string& name : fleet_.ledgers()) fleet_.process(name).kill();
+  for (int i = 0; i < 4; ++i) fleet_.process(fleet_.ledgers()[i]).start();
+  fleet_.world().run_for(5 * kSecond);
+  const auto status = fleet_.status();
+  ASSERT_TRUE(status);
+  for (const pb::GroupStatus& group : status->groups()) EXPECT_NE(group.leader(), "");
+}
+
+TEST(Trust, ANewCertificateCountsAfterTheClocksAreSetBack) {
+  constexpr Nanos kNow = 1'800'000'000 * kSecond;
+  const pb::Identity exit = identity_of(node_spec(Role::EXIT, 0, "edge"), kNow);
+  control::Trust trust;
+  trust.set_time(kNow + 4 * exit.life());
+  EXPECT_TRUE(trust.standing(exit, kNow));
+  EXPECT_FALSE(trust.standing(exit, kNow + exit.life()) || trust.standing(exit, 0));
+}
+
+}  // namespace
+}  // namespace cw::fleet
