@@ -10,46 +10,64 @@ namespace {
 
 using packet::kVxlanSize;
 using packet::Parsed;
+using Layer = packet::Segmenter::Layer;
 
 static_assert(offsetof(Record, vxlan) + kVxlanSize == sizeof(Record));
 
-const uint8_t* end_of(Bytes bytes) { return bytes.data() + bytes.size(); }
+bool has(const Record& record, uint8_t flags) { return (record.flags & flags) != 0; }
 
-// A merged packet's header gives the length of it all. That of a train's first datagram gives only its own.
-bool fills(const Parsed& packet, Bytes bytes) {
-  return packet.connection.family != 0 && !packet.cut && end_of(packet.body) == end_of(bytes);
+// The kernel gives an account of a merged frame only if IP follows its Ethernet header.
+bool has_account(Bytes frame) {
+  const uint16_t type = frame.size() < packet::kEthernetSize ? 0 : packet::load_be16(&frame[12]);
+  return type == packet::kEtherIpv4 || type == packet::kEtherIpv6;
 }
 
-bool has_right_ip_checksum(const Parsed& outer) {
-  return outer.connection.family != 4 ||
-         packet::fold(packet::sum_words(outer.body.first(outer.transport))) == packet::kRightSum;
+// Then it is cut into neither segments nor datagrams.
+bool is_of_other_kind(const Record& record, Bytes frame) {
+  return has_account(frame) && !has(record, Record::kMergedTcp | Record::kMergedUdp);
 }
 
-// As IP and UDP will check it. Only a card's word, or the sender's own host's, spares the checksum.
-bool is_sound(const Parsed& outer, const Record& record) {
-  const Bytes udp = outer.body.subspan(outer.transport);
-  if (outer.connection.proto != packet::kUdp || outer.cut || udp.size() < packet::kUdpSize + kVxlanSize)
-    return false;
-  if (!has_right_ip_checksum(outer)) return false;
-  if (record.segment_size != 0) return true;
-  const size_t length = packet::load_be16(&udp[4]);
-  if (length != udp.size()) return length < udp.size();  // UDP cuts it short, and may then take it.
-  return (record.flags & (Record::kUnfinished | Record::kChecked)) != 0 ||
-         packet::load<uint16_t>(&udp[6]) == 0 ||
-         packet::fold(packet::sum_words(udp) + packet::sum_pseudo_header(outer)) == packet::kRightSum;
+Layer merged_layer(const Record& record, Bytes frame) {
+  if (has(record, Record::kMergedInTunnel)) return Layer::kTunnelled;
+  if (has(record, Record::kMergedTcp | Record::kMergedUdp)) return Layer::kOutermost;
+  // A merged packet's header gives the length of it all. That of a train's first datagram gives only its own.
+  const Parsed innermost = packet::layers_of(packet::parse(frame)).back();
+  return innermost.connection.family != 0 && states_its_length({innermost}, frame, {true, true})
+             ? Layer::kInnermost
+             : Layer::kOutermost;
 }
 
-// IP cuts a train off where its header says, and refuses one whose headers disagree.
-bool is_sound(const Parsed& outer, const TrainHead& head) {
+bool has_room_for_vxlan(const Parsed& outer) {
+  return outer.connection.proto == packet::kUdp && !outer.cut &&
+         outer.body.size() >= outer.transport + packet::kUdpSize + kVxlanSize;
+}
+
+// As IP and UDP will check it, but for the checksum of UDP.
+bool is_sound(const Parsed& outer) {
+  return has_room_for_vxlan(outer) && states_its_length({outer}, outer.body, {}) &&
+         packet::has_right_ip_checksum(outer) &&
+         packet::load_be16(&outer.body[outer.transport + 4]) <= outer.body.size() - outer.transport;
+}
+
+// IP cuts a train off where its header says, and refuses one whose headers disagree. Its datagrams' checksums
+// are worked out from its own.
+bool is_sound(const Parsed& outer, const Record& record, const TrainHead& head) {
   if (outer.connection.proto != packet::kUdp || outer.fragment ||
       outer.payload != outer.transport + packet::kUdpSize)
     return false;
   const bool ipv4 = outer.connection.family == 4;
   const size_t size =
       ipv4 ? packet::load_be16(&outer.body[2]) : packet::kIpv6Size + packet::load_be16(&outer.body[4]);
-  return has_right_ip_checksum(outer) &&
+  const uint64_t seed = packet::sum_pseudo_header(outer) + __builtin_bswap32(size - outer.body.size());
+  const bool seeded = has(record, Record::kUnfinished) &&
+                      packet::load<uint16_t>(&outer.body[outer.transport + 6]) == packet::fold(seed);
+  return packet::has_right_ip_checksum(outer) && (seeded || has(record, Record::kChecked)) &&
          outer.transport + packet::load_be16(&outer.body[outer.transport + 4]) == size &&
          packet::kEthernetSize + size >= head.end && packet::kEthernetSize + size <= head.frame_size;
+}
+
+bool arrives(const Ends& ends, const Record& record, Bytes frame, const Parsed& outer, Bytes datagram) {
+  return reaches_by_tunnel(ends, record, frame, outer) && !is_dropped_for_congestion(outer, datagram);
 }
 
 void read_train(const Record& record, const Ends& ends, const TrainHead& head, Bytes datagrams, Nanos time,
@@ -58,7 +76,7 @@ void read_train(const Record& record, const Ends& ends, const TrainHead& head, B
   const Parsed outer = packet::parse(head.bytes);
   const bool checked = !ends.to.empty();
   const bool astray =
-      checked && !(is_sound(outer, head) && reaches_by_tunnel(ends, record, head.bytes, outer));
+      checked && !(is_sound(outer, record, head) && reaches_by_tunnel(ends, record, head.bytes, outer));
   while (!datagrams.empty()) {
     const Bytes datagram = datagrams.first(std::min<size_t>(record.segment_size, datagrams.size()));
     out.push_back({datagram, time, astray || (checked && is_dropped_for_congestion(outer, datagram))});
@@ -71,46 +89,105 @@ void read_train(const Record& record, const Ends& ends, const TrainHead& head, B
 Frames::Outcome Frames::read(Bytes room, const Ends& ends, Nanos time, std::vector<tap::Arrival>& out) {
   const Record& record = *reinterpret_cast<const Record*>(room.data());
   const Bytes bytes = room.subspan(sizeof record, record.size);
-  if (record.form == Record::kPlain) {
-    const Bytes datagram = room.subspan(offsetof(Record, vxlan), kVxlanSize + record.size);
-    return read_datagram(record, {with_vlan_tag(record, datagram), time, !reaches_plainly(ends, bytes)},
-                         (record.flags & Record::kUnfinished) != 0, out);
+  const Bytes datagram = room.subspan(offsetof(Record, vxlan), kVxlanSize + record.size);
+  if (record.form == Record::kPlain)
+    return read_plain(record, {with_vlan_tag(record, datagram), time, !reaches_plainly(ends, bytes)}, out);
+  if (record.form == Record::kTunnel) {
+    return record.segment_size == 0 ? read_tunnel(record, ends, bytes, time, out)
+                                    : read_merged_tunnel(record, ends, {datagram, time}, out);
   }
-  if (record.form == Record::kTunnel) return read_tunnel(record, ends, bytes, time, out);
   read_train(record, ends, packet::load<TrainHead>(room.last<sizeof(TrainHead)>().data()), bytes, time, out);
+  return Outcome::kRead;
+}
+
+Frames::Outcome Frames::read_plain(const Record& record, const tap::Arrival& arrival,
+                                   std::vector<tap::Arrival>& out) {
+  if (record.segment_size != 0) {
+    const Bytes untagged = arrival.datagram.last(record.size);
+    const Bytes frame = arrival.datagram.subspan(kVxlanSize);
+    return add_merged(record, arrival, merged_layer(record, frame), is_of_other_kind(record, untagged), out);
+  }
+  tap::Arrival single = arrival;
+  if (has(record, Record::kUnfinished)) {
+    const std::span<uint8_t> copy = copy_of(arrival.datagram);
+    finish_checksum(packet::layers_of(packet::parse(copy.subspan(kVxlanSize))), copy);
+    single.datagram = copy;
+  }
+  add_single(record, single, out);
   return Outcome::kRead;
 }
 
 Frames::Outcome Frames::read_tunnel(const Record& record, const Ends& ends, Bytes frame, Nanos time,
                                     std::vector<tap::Arrival>& out) {
+  const bool unfinished = has(record, Record::kUnfinished);
+  const std::span<uint8_t> copy = unfinished ? copy_of(frame) : std::span<uint8_t>();
+  if (unfinished) frame = copy;
   const Parsed outer = packet::parse(frame);
-  if (!is_sound(outer, record)) return record.segment_size == 0 ? Outcome::kDamaged : Outcome::kUnreadable;
-  // A card finishes one checksum. If that is the tunnel's, the frame inside is as it will stay.
-  const bool unfinished = (record.flags & Record::kUnfinished) != 0 && !packet::awaits_offload(outer);
+  if (!is_sound(outer)) return Outcome::kDamaged;
   const Bytes datagram = outer.body.subspan(outer.transport + packet::kUdpSize);
-  const bool cut_short = record.segment_size == 0 && outer.checksum == 0;
-  const bool astray = !ends.to.empty() && (cut_short || !reaches_by_tunnel(ends, record, frame, outer) ||
-                                           is_dropped_for_congestion(outer, datagram));
-  return read_datagram(record, {datagram, time, astray}, unfinished, out);
+  if (unfinished) {
+    packet::Layers layers = packet::layers_of(packet::parse(datagram.subspan(kVxlanSize)));
+    if (layers.size() == packet::Layers::capacity()) layers.pop_back();
+    layers.insert(layers.begin(), outer);
+    finish_checksum(layers, copy);
+  }
+  // UDP may take a datagram that it has cut short. So may the sender's own host one that it has not finished.
+  const bool cut_short = outer.checksum == 0;
+  const bool spoilt = !cut_short && !has(record, Record::kChecked) && !packet::lacks_checksum(outer) &&
+                      !packet::has_right_transport_checksum(outer);
+  if (spoilt && !unfinished) return Outcome::kDamaged;
+  const bool astray =
+      !ends.to.empty() && (cut_short || spoilt || !arrives(ends, record, frame, outer, datagram));
+  add_single(record, {datagram, time, astray}, out);
+  return Outcome::kRead;
 }
 
-Frames::Outcome Frames::read_datagram(const Record& record, const tap::Arrival& arrival, bool unfinished,
-                                      std::vector<tap::Arrival>& out) {
-  const Bytes frame = arrival.datagram.subspan(kVxlanSize);
-  if (record.segment_size == 0) {
-    const Parsed outermost = packet::parse(frame);
-    ip_ids_.note(record.slot, packet::may_wrap(outermost) ? packet::layers_of(outermost).back() : outermost);
-    out.push_back({unfinished ? finished(arrival.datagram) : arrival.datagram, arrival.time, arrival.astray});
+// Cutting may mend its outer headers, so it is logged whatever they are.
+Frames::Outcome Frames::read_merged_tunnel(const Record& record, const Ends& ends, const tap::Arrival& whole,
+                                           std::vector<tap::Arrival>& out) {
+  const Bytes frame = whole.datagram.subspan(kVxlanSize);
+  const Parsed outer = packet::parse(frame);
+  const Bytes datagram = outer.body.subspan(std::min(outer.body.size(), outer.transport + packet::kUdpSize));
+  const Parsed inner = packet::parse(datagram.subspan(std::min(datagram.size(), kVxlanSize)));
+  if (!has_room_for_vxlan(outer) || !states_its_length({outer, inner}, frame, options_.zero_lengths)) {
+    out.push_back(whole);
     return Outcome::kRead;
   }
-  using Layer = packet::Segmenter::Layer;
-  const Parsed innermost = packet::layers_of(packet::parse(frame)).back();
-  const bool is_train = !fills(innermost, frame);
-  const IpIds::Pattern ids = is_train ? IpIds::Pattern::kRising : ip_ids_.note(record.slot, innermost);
-  auto segmenter =
-      packet::Segmenter::of(frame, record.segment_size, is_train ? Layer::kOutermost : Layer::kInnermost);
-  if (!segmenter || ids == IpIds::Pattern::kUnknown) return Outcome::kUnreadable;
-  if (ids == IpIds::Pattern::kFixed) segmenter->keep_ip_id();
+  const bool other_kind = is_of_other_kind(record, frame);
+  const bool sound = has_sound_checksums(outer, /*is_tunnel=*/true, record.flags);
+  const tap::Arrival arrival{datagram, whole.time,
+                             !ends.to.empty() && !(sound && arrives(ends, record, frame, outer, datagram))};
+  // Unless the packet inside awaits the card, it is the datagram that is cut, and its receiver joins it
+  // again.
+  if (other_kind && inner.connection.proto != packet::kSctp && !packet::awaits_offload(inner)) {
+    add_single(record, arrival, out);
+    return Outcome::kRead;
+  }
+  return add_merged(record, arrival, Layer::kOutermost, other_kind, out);
+}
+
+void Frames::add_single(const Record& record, const tap::Arrival& arrival, std::vector<tap::Arrival>& out) {
+  const Parsed outermost = packet::parse(arrival.datagram.subspan(kVxlanSize));
+  senders_.note(record.slot, packet::may_wrap(outermost) ? packet::layers_of(outermost).back() : outermost);
+  out.push_back(arrival);
+}
+
+Frames::Outcome Frames::add_merged(const Record& record, const tap::Arrival& arrival, Layer layer,
+                                   bool fragments, std::vector<tap::Arrival>& out) {
+  const Bytes frame = arrival.datagram.subspan(kVxlanSize);
+  auto segmenter = packet::Segmenter::of(frame, record.segment_size, layer);
+  const bool unknown = fragments && !(segmenter && segmenter->cut_into_fragments());
+  if (unknown && options_.at_entry) return Outcome::kUnreadable;
+  if (unknown || !segmenter || !states_its_length(segmenter->layers(), frame, options_.zero_lengths)) {
+    out.push_back(arrival);
+    return Outcome::kRead;
+  }
+  const Senders::Habits habits = senders_.note(record.slot, segmenter->layers().back());
+  if (habits.one_id) segmenter->keep_ip_id();
+  if (habits.accurate_ecn) segmenter->keep_cwr();
+  for (const Parsed& each : segmenter->layers()) {
+    if (!has_sound_checksums(each, &each != &segmenter->layers().back(), record.flags)) segmenter->spoil();
+  }
   cutter_.cut(arrival, *segmenter, out);
   return Outcome::kRead;
 }
@@ -127,18 +204,10 @@ Bytes Frames::with_vlan_tag(const Record& record, Bytes datagram) {
   return tagged;
 }
 
-// A tunnel's checksum outside the unfinished one has been worked out as if that were right.
-Bytes Frames::finished(Bytes datagram) {
-  for (Parsed layer : packet::layers_of(packet::parse(datagram.subspan(kVxlanSize)))) {
-    if (!packet::awaits_offload(layer)) continue;
-    std::vector<uint8_t>& copy = cutter_.make();
-    copy.assign(datagram.begin(), datagram.end());
-    uint8_t* body = copy.data() + (layer.body.data() - datagram.data());
-    layer.body = {body, layer.body.size()};
-    packet::write_checksums(layer, body);
-    return copy;
-  }
-  return datagram;
+std::span<uint8_t> Frames::copy_of(Bytes bytes) {
+  std::vector<uint8_t>& copy = cutter_.make();
+  copy.assign(bytes.begin(), bytes.end());
+  return copy;
 }
 
 }  // namespace cw::kernel

@@ -1,20 +1,31 @@
 #pragma once
 
 #include "kernel/addressing.h"
-#include "kernel/ip_ids.h"
+#include "kernel/senders.h"
+#include "kernel/unfinished.h"
 #include "tap/cutter.h"
 
 namespace cw::kernel {
 
 // Turns what an interface had into the VXLAN datagrams that a wire would carry, so that taps agree whatever
 // their offloads. It cuts trains and merged frames, fills in checksums, and puts VLAN tags back.
+//
+// What would keep a frame from its receiver shows in its datagrams. A merged frame that cannot be cut becomes
+// one datagram, so that it is an extra packet if a link has made it.
 class Frames {
  public:
+  struct Options {
+    bool at_entry = false;  // No link of the chain comes before these points.
+    ZeroLengths zero_lengths;
+  };
+
   enum class Outcome : uint8_t {
     kRead,
     kDamaged,     // Its outer headers are wrong, so whoever receives it will discard it.
-    kUnreadable,  // It stands for packets that cannot be worked out.
+    kUnreadable,  // Only at the entry: the kernel will cut it in a way that cannot be worked out.
   };
+
+  explicit Frames(Options options) : options_(options) {}
 
   // Appends the datagrams of the record that fills `room`, if they can be read. Its bytes may be any. Those
   // that are not addressed as `ends` says are astray. The datagrams last as long as the record does, and
@@ -23,15 +34,20 @@ class Frames {
   void clear() { cutter_.clear(); }
 
  private:
+  Outcome read_plain(const Record& record, const tap::Arrival& arrival, std::vector<tap::Arrival>& out);
   Outcome read_tunnel(const Record& record, const Ends& ends, Bytes frame, Nanos time,
                       std::vector<tap::Arrival>& out);
-  Outcome read_datagram(const Record& record, const tap::Arrival& arrival, bool unfinished,
-                        std::vector<tap::Arrival>& out);
+  Outcome read_merged_tunnel(const Record& record, const Ends& ends, const tap::Arrival& whole,
+                             std::vector<tap::Arrival>& out);
+  void add_single(const Record& record, const tap::Arrival& arrival, std::vector<tap::Arrival>& out);
+  Outcome add_merged(const Record& record, const tap::Arrival& arrival, packet::Segmenter::Layer layer,
+                     bool fragments, std::vector<tap::Arrival>& out);
   Bytes with_vlan_tag(const Record& record, Bytes datagram);
-  Bytes finished(Bytes datagram);
+  std::span<uint8_t> copy_of(Bytes bytes);
 
+  Options options_;
   tap::Cutter cutter_;
-  IpIds ip_ids_;
+  Senders senders_;
 };
 
 }  // namespace cw::kernel

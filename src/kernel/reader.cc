@@ -14,12 +14,13 @@ __u64 current(const __u64& count) { return __atomic_load_n(&count, __ATOMIC_ACQU
 
 }  // namespace
 
-Reader::Reader(Ring ring, Shared& shared, const SlotCounts* counts)
+Reader::Reader(Ring ring, Shared& shared, const SlotCounts* counts, Frames::Options options)
     : ring_(std::move(ring)),
       shared_(shared),
       counts_(counts),
       through_(io::monotonic_now()),
-      counted_at_(through_) {}
+      counted_at_(through_),
+      frames_(options) {}
 
 std::optional<uint32_t> Reader::open_slot() {
   if (closed_.size() <= kRestingSlots && slots_.size() < kMaxSlots) {

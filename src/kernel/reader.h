@@ -33,7 +33,7 @@ class Reader {
   };
 
   // The maps must outlive it. `counts` has kMaxSlots.
-  Reader(Ring ring, Shared& shared, const SlotCounts* counts);
+  Reader(Ring ring, Shared& shared, const SlotCounts* counts, Frames::Options options = {});
 
   // Nothing if none is free.
   std::optional<uint32_t> open_slot();

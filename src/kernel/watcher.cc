@@ -79,7 +79,8 @@ Status Watcher::load() {
            .asleep = 1,
            .ring_bytes = options_.ring_bytes};
   loaded_.emplace(*program, shared, counts,
-                  Reader(std::move(*ring), state, static_cast<const SlotCounts*>(counts.get())),
+                  Reader(std::move(*ring), state, static_cast<const SlotCounts*>(counts.get()),
+                         {.at_entry = holds, .zero_lengths = ZeroLengths::of_this_kernel()}),
                   std::move(*hooks), std::move(*gates));
   return {};
 }

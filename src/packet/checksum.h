@@ -42,16 +42,27 @@ inline bool lacks_checksum(const Parsed& packet) {
          load<uint16_t>(&packet.body[packet.checksum]) == 0;
 }
 
+// Fills in a field of `covered`, given the sum of whatever else it covers.
+inline void write_checksum(uint8_t* field, Bytes covered, uint64_t rest) {
+  store<uint16_t>(field, 0);
+  store<uint16_t>(field, ~fold(sum_words(covered) + rest));
+}
+
+inline bool has_right_ip_checksum(const Parsed& packet) {
+  return packet.connection.family != 4 || fold(sum_words(packet.body.first(packet.transport))) == kRightSum;
+}
+
+// Needs a whole packet.
+inline bool has_right_transport_checksum(const Parsed& packet) {
+  return fold(sum_words(packet.body.subspan(packet.transport)) + sum_pseudo_header(packet)) == kRightSum;
+}
+
 // Makes one packet's IP and transport checksums right. `body` is where `packet.body` starts.
 inline void write_checksums(const Parsed& packet, uint8_t* body) {
-  const auto write = [](uint8_t* field, Bytes covered, uint64_t pseudo_header) {
-    store<uint16_t>(field, 0);
-    store<uint16_t>(field, ~fold(sum_words(covered) + pseudo_header));
-  };
-  if (packet.connection.family == 4) write(body + 10, packet.body.first(packet.transport), 0);
+  if (packet.connection.family == 4) write_checksum(body + 10, packet.body.first(packet.transport), 0);
   if (packet.checksum == 0 || packet.cut) return;
   uint8_t* field = body + packet.checksum;
-  write(field, packet.body.subspan(packet.transport), sum_pseudo_header(packet));
+  write_checksum(field, packet.body.subspan(packet.transport), sum_pseudo_header(packet));
   if (lacks_checksum(packet)) store_be16(field, 0xffff);
 }
 

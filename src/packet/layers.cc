@@ -146,4 +146,18 @@ Layers layers_of(const Parsed& outermost) {
   return layers;
 }
 
+std::optional<Parsed> search_inside(const Parsed& outer) {
+  constexpr size_t kLongestHeaders = 320;  // Geneve with all its options, and Ethernet.
+  if (outer.connection.family == 0 || outer.connection.proto == kTcp || outer.fragment) return std::nullopt;
+  const Bytes payload = outer.body.subspan(outer.payload);
+  for (size_t at = 0; at <= kLongestHeaders && at + kIpv4Size <= payload.size(); at += 2) {
+    const Bytes ip = payload.subspan(at);
+    const bool ipv4 = ip[0] >> 4 == 4;
+    if (ip.size() != (ipv4 ? load_be16(&ip[2]) : kIpv6Size + load_be16(&ip[4]))) continue;
+    const Parsed inner = parse_body(ip, ipv4 ? kEtherIpv4 : kEtherIpv6);
+    if (inner.connection.family != 0) return inner;
+  }
+  return std::nullopt;
+}
+
 }  // namespace cw::packet

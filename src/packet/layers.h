@@ -32,6 +32,12 @@ inline bool may_wrap(const Parsed& packet) {
          port == kLinuxVxlanPort;
 }
 
+// It is then the fifth and sixth byte of the GRE header.
+inline bool has_gre_checksum(const Parsed& packet) {
+  const Bytes header = packet.body.subspan(packet.transport);
+  return packet.connection.proto == kGre && !packet.fragment && header.size() >= 8 && (header[0] & 0x80) != 0;
+}
+
 // The packet that `outer` wraps, whose body lies in the same frame. It has the VLAN tags of `outer` unless it
 // has its own, or is in a tunnel. Accepts any packet.
 std::optional<Parsed> look_inside(const Parsed& outer);
@@ -39,5 +45,9 @@ std::optional<Parsed> look_inside(const Parsed& outer);
 // A packet and all that it wraps, outermost first. Anything deeper is the last one's payload.
 using Layers = boost::container::static_vector<Parsed, 6>;
 Layers layers_of(const Parsed& outermost);
+
+// For a packet that is known to be a tunnel's, whatever its protocol and port: the first IP packet in its
+// payload that ends where it does.
+std::optional<Parsed> search_inside(const Parsed& outer);
 
 }  // namespace cw::packet

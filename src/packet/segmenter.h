@@ -12,17 +12,32 @@ namespace cw::packet {
 // count up, only the first segment keeps CWR, and only the last keeps FIN and PSH. It never allocates.
 class Segmenter {
  public:
-  // Which packet of a tunnelled frame was merged. A train of VXLAN datagrams (UDP_SEGMENT, UDP_GRO) is
-  // kOutermost; a long segment that a VXLAN device wrapped is kInnermost. Without a tunnel they are the same.
-  enum class Layer : uint8_t { kOutermost, kInnermost };
+  // Which IP packet of a frame was merged.
+  enum class Layer : uint8_t {
+    kOutermost,  // As in a train of VXLAN datagrams (UDP_SEGMENT, UDP_GRO).
+    kTunnelled,  // The next one, in a tunnel of any kind.
+    kInnermost,  // The last one that layers_of() finds.
+  };
 
   // `segment_size` is the payload of each packet but the last: the kernel's gso_size. Nothing unless that
-  // layer is whole TCP or UDP, wrapped at most in UDP tunnels and link headers. `frame` must outlive it.
+  // layer is whole TCP or UDP, wrapped at most in tunnels and link headers. `frame` must outlive it.
   static std::optional<Segmenter> of(Bytes frame, size_t segment_size, Layer layer = Layer::kInnermost,
                                      Link link = Link::kEthernet);
 
   // The merged packets all had one IPv4 id. A tunnel's still count up.
   void keep_ip_id() { keeps_ip_id_ = true; }
+
+  // With Accurate ECN (RFC 9768) the CWR bit is part of a count, which every segment carries.
+  void keep_cwr() { keeps_cwr_ = true; }
+
+  // The frame is one UDP datagram, and `segment_size` is the size of its IP fragments (UFO). False if they
+  // cannot be worked out: in IPv6, the kernel chooses their id as it cuts.
+  bool cut_into_fragments();
+
+  // Gives every packet a wrong TCP or UDP checksum.
+  void spoil() { spoils_ = true; }
+
+  const Layers& layers() const { return layers_; }  // Down to the merged one.
 
   size_t count() const { return payload_.empty() ? 1 : (payload_.size() - 1) / segment_size_ + 1; }
 
@@ -33,11 +48,17 @@ class Segmenter {
  private:
   Segmenter() = default;
 
+  void write_fragment(size_t index, std::span<uint8_t> packet) const;
+  void write_segment(size_t index, std::span<uint8_t> packet) const;
+
   Bytes headers_;  // From the start of the frame.
   Bytes payload_;
   size_t segment_size_ = 0;
   bool keeps_ip_id_ = false;
-  Layers layers_;  // Down to the merged one.
+  bool keeps_cwr_ = false;
+  bool fragments_ = false;
+  bool spoils_ = false;
+  Layers layers_;
 };
 
 // Fills in the checksums of a frame that the kernel says were left to an offload (CHECKSUM_PARTIAL), from the

@@ -90,16 +90,17 @@ class ReaderTest : public testing::Test {
     }
   }
 
-  // The ids of a merged frame's two segments; none if it is unlogged.
+  // The ids of a merged frame's two segments.
   std::vector<uint16_t> merged_ids(size_t offset, uint16_t id) {
     reader.drain(sink);
     sink = {};
-    put(in, unfragmentable(stream_frame(offset, 2000, id)), {.segment_size = 1000, .packets = 2});
+    put(in, unfragmentable(stream_frame(offset, 2000, id)),
+        {.segment_size = 1000, .packets = 2, .flags = Record::kMergedTcp});
     reader.drain(sink);
     std::vector<uint16_t> ids;
     for (const Packet& datagram : sink.got[0])
       ids.push_back(packet::load_be16(&datagram[packet::kVxlanSize + packet::kEthernetSize + 4]));
-    EXPECT_EQ(ids.size() + sink.unlogged(1), 2);
+    EXPECT_EQ(sink.unlogged(1), 0);
     return ids;
   }
 
@@ -121,6 +122,7 @@ class ReaderTest : public testing::Test {
     std::copy_n(frame.begin(), sizeof head.bytes, head.bytes);
     record.form = Record::kDatagrams;
     record.segment_size = datagram.size();
+    record.flags |= Record::kChecked;
     put(in, datagram, record, 0, head);
     reader.drain(sink);
     return sink.story;
@@ -229,17 +231,17 @@ TEST_F(ReaderTest, ASlotsNextChainGetsNoneOfItsLosses) {
   EXPECT_EQ(sink.story, "");
 }
 
-TEST_F(ReaderTest, CountsAMergedFrameThatCannotBeCut) {
+TEST_F(ReaderTest, AMergedFrameThatCannotBeCutIsLoggedWholeAndExcusesNothing) {
   Packet frame = numbered_frame(1, 3000);
   frame[packet::kEthernetSize + 9] = packet::kSctp;
   put(in, frame, {.segment_size = 1000, .packets = 3});
   reader.drain(sink);
-  EXPECT_EQ(sink.story, "L");
-  EXPECT_EQ(sink.unlogged(1), 3);
+  EXPECT_EQ(sink.story, "i");
+  EXPECT_THAT(sink.got[0], ElementsAre(in_vxlan(frame, kVni)));
 }
 
-TEST_F(ReaderTest, DoesNotGuessTheIdsOfTheFirstFrameThatItSeesOfAConnection) {
-  EXPECT_THAT(merged_ids(0, 7), ElementsAre());
+TEST_F(ReaderTest, LogsTheFirstFrameThatItSeesOfAConnection) {
+  EXPECT_THAT(merged_ids(0, 7), ElementsAre(7, 8));
   EXPECT_THAT(merged_ids(2000, 7), ElementsAre(7, 7));
   EXPECT_THAT(merged_ids(2000, 7), ElementsAre(7, 7));
 }
@@ -259,13 +261,11 @@ TEST_F(ReaderTest, ASynIsEnoughToShowThatIdsRise) {
   EXPECT_THAT(merged_ids(2000, 0), ElementsAre(0, 1));
 }
 
-TEST_F(ReaderTest, OneIdThatBreaksThePatternMayBeChance) {
-  put_syn(7);
-  EXPECT_THAT(merged_ids(0, 7), ElementsAre());
+TEST_F(ReaderTest, AFrameThatBreaksThePatternOfIdsIsLoggedAndMisleadsNoOther) {
+  put_syn(1);
+  EXPECT_THAT(merged_ids(0, 7), ElementsAre(7, 8));
+  EXPECT_THAT(merged_ids(2000, 7), ElementsAre(7, 7));
   EXPECT_THAT(merged_ids(2000, 9), ElementsAre(9, 10));
-  EXPECT_THAT(merged_ids(4000, 9), ElementsAre());
-  EXPECT_THAT(merged_ids(6000, 9), ElementsAre(9, 9));
-  EXPECT_THAT(merged_ids(8000, 11), ElementsAre());
 }
 
 TEST_F(ReaderTest, ADatagramThatIsNotAddressedAsThePointSaysIsAstray) {
@@ -337,13 +337,15 @@ TEST_F(ReaderTest, AccountsForEveryRecordWhateverItsBytes) {
         {.segment_size = static_cast<uint16_t>(single ? 0 : 1 + random() % 400),
          .packets = 1,
          .vlan_type = static_cast<uint16_t>(random() % 2 * 0x81),
-         .flags = static_cast<uint8_t>(random() % 3),
+         .flags = static_cast<uint8_t>(random() % 64),
          .form = form},
         0, head);
     const uint64_t damaged = reader.stats().damaged;
     sink = {};
     ASSERT_TRUE(reader.drain(sink));
-    ASSERT_EQ(!sink.times.empty() + sink.lapses.size() + reader.stats().damaged - damaged, 1) << i;
+    ASSERT_EQ(!sink.times.empty() + reader.stats().damaged - damaged, 1) << i;
+    ASSERT_TRUE(single || !sink.times.empty()) << i;
+    ASSERT_THAT(sink.lapses, ElementsAre()) << i;
   }
 }
 

@@ -1,0 +1,208 @@
+#include "kernel/frames.h"
+
+#include <gmock/gmock.h>
+
+#include "packet/digester.h"
+#include "packet/offload.h"
+#include "tests/kernel/offloads.h"
+#include "tests/packet/frames.h"
+
+namespace cw::kernel {
+namespace {
+
+using test::kIp;
+using testing::Each;
+using testing::ElementsAre;
+using testing::SizeIs;
+
+constexpr size_t kTransport = kIp + packet::kIpv4Size;
+constexpr Record kSingle{.flags = Record::kUnfinished};
+constexpr Record kTcp{.segment_size = 1000, .flags = Record::kUnfinished | Record::kMergedTcp};
+constexpr Record kUdp{.segment_size = 1000, .flags = Record::kUnfinished | Record::kMergedUdp};
+constexpr Record kTunnelled{.segment_size = 1000,
+                            .flags = kTcp.flags | Record::kMergedInTunnel | Record::kForHost,
+                            .form = Record::kTunnel};
+
+Packet flipped(Packet frame, size_t at) {
+  frame[at] ^= 0x10;
+  return frame;
+}
+
+// With a right IP checksum.
+Packet with_word(Packet frame, size_t at, uint16_t word) {
+  packet::store_be16(&frame[at], word);
+  if (frame[kIp] >> 4 == 4)
+    packet::write_checksum(&frame[kIp + 10], Bytes(frame).subspan(kIp, packet::kIpv4Size), 0);
+  return frame;
+}
+
+Packet in_tunnel(const Packet& frame, const char* from = "192.0.2.8", const char* to = "192.0.2.9") {
+  Packet outer = lab::build_frame(
+      {.connection = lab::make_connection(packet::kUdp, from, 9, to, 4789), .payload = in_vxlan(frame, 5)});
+  std::ranges::copy(std::array<uint8_t, 12>{2, 0, 0, 0, 0, 9, 2, 0, 0, 0, 0, 8}, outer.begin());
+  return outer;
+}
+
+class FramesTest : public testing::Test {
+ protected:
+  // Returns the frames that are logged.
+  std::vector<Packet> read(const Packet& frame, Record record, const Packet& tail = {}) {
+    record.size = frame.size();
+    Packet room(sizeof record);
+    packet::store(room.data(), record);
+    for (const Packet* part : {&frame, &tail}) room.insert(room.end(), part->begin(), part->end());
+    std::vector<tap::Arrival> arrivals;
+    outcome = frames.read(room, ends, 0, arrivals);
+    std::vector<Packet> logged;
+    astray.clear();
+    for (const tap::Arrival& arrival : arrivals) {
+      logged.emplace_back(arrival.datagram.begin() + packet::kVxlanSize, arrival.datagram.end());
+      astray.push_back(arrival.astray);
+    }
+    return logged;
+  }
+
+  std::vector<Health> health(const Packet& frame, const Record& record) {
+    std::vector<Health> all;
+    for (const Packet& logged : read(frame, record))
+      all.push_back(packet::Digester(Key::generate()).digest(packet::parse(logged)).health);
+    return all;
+  }
+
+  void name_the_ends() { ends = parse_point("a:rx:4789 from 192.0.2.8 to 192.0.2.9")->ends; }
+
+  Frames frames{{}};
+  Ends ends;
+  Frames::Outcome outcome{};
+  std::vector<bool> astray;
+};
+
+TEST_F(FramesTest, FinishingAChecksumMendsNothingElse) {
+  const Packet frame = unfinished(numbered_frame(1));
+  EXPECT_THAT(read(frame, kSingle), ElementsAre(numbered_frame(1)));
+  for (const Packet& spoilt : {flipped(frame, kIp + 10), flipped(frame, kTransport + 6), numbered_frame(1)})
+    EXPECT_THAT(health(spoilt, kSingle), ElementsAre(Health::kSpoilt));
+}
+
+TEST_F(FramesTest, CuttingMendsNoChecksumOrUdpLength) {
+  const Packet tcp = unfinished(stream_frame(0, 3000, 1));
+  const Packet udp = unfinished(numbered_frame(1, 3000));
+  EXPECT_THAT(health(tcp, kTcp), testing::AllOf(SizeIs(3), Each(Health::kHealthy)));
+  EXPECT_THAT(health(udp, kUdp), testing::AllOf(SizeIs(3), Each(Health::kHealthy)));
+  const std::tuple<const char*, Packet, Record> table[] = {
+      {"IP checksum", flipped(tcp, kIp + 10), kTcp},
+      {"TCP seed", flipped(tcp, kTransport + 16), kTcp},
+      {"UDP seed", flipped(udp, kTransport + 6), kUdp},
+      {"no UDP seed", with_word(udp, kTransport + 6, 0), kUdp},
+      {"long UDP", with_word(udp, kTransport + 4, 0xffff), kUdp},
+      {"short UDP", with_word(udp, kTransport + 4, 1008), kUdp},
+      {"a seed that no card will finish", tcp, {.segment_size = 1000, .flags = Record::kMergedTcp}},
+  };
+  for (const auto& [name, frame, record] : table)
+    EXPECT_THAT(health(frame, record), testing::AllOf(SizeIs(3), Each(Health::kSpoilt))) << name;
+}
+
+TEST_F(FramesTest, AMergedFrameWithAWrongIpLengthIsLoggedAsItIs) {
+  for (const uint16_t length : {0, 1040, 3039, 3041}) {
+    const Packet frame = with_word(unfinished(stream_frame(0, 3000, 1)), kIp + 2, length);
+    EXPECT_THAT(read(frame, kTcp), ElementsAre(frame)) << length;
+  }
+}
+
+TEST_F(FramesTest, AnIpLengthOfZeroIsCutOnlyWhereLinuxTakesIt) {
+  frames = Frames({.zero_lengths = {.ipv4 = true}});
+  const Packet tcp = unfinished(stream_frame(0, 3000, 1));
+  const std::vector<Packet> pieces = read(tcp, kTcp);
+  EXPECT_EQ(read(with_word(tcp, kIp + 2, 0), kTcp), pieces);
+  EXPECT_THAT(read(with_word(unfinished(numbered_frame(1, 3000)), kIp + 2, 0), kUdp), SizeIs(1));
+  EXPECT_THAT(read(with_word(unfinished(test::frame_of(test::v6(packet::kTcp), 3000)), kIp + 4, 0), kTcp),
+              SizeIs(1));
+}
+
+TEST_F(FramesTest, ADatagramWithAnOuterLengthOfZeroIsNotLogged) {
+  const Packet inner = numbered_frame(1);
+  for (const Packet& frame : {with_word(in_tunnel(inner), kIp + 2, 0),
+                              with_word(in_tunnel(inner, "2001:db8::8", "2001:db8::9"), kIp + 4, 0)}) {
+    EXPECT_THAT(read(frame, {.form = Record::kTunnel}), ElementsAre());
+    EXPECT_EQ(outcome, Frames::Outcome::kDamaged);
+  }
+}
+
+TEST_F(FramesTest, ADatagramThatTheCardWillGiveAWrongChecksumIsAstray) {
+  name_the_ends();
+  const Record record{.flags = Record::kUnfinished | Record::kForHost, .form = Record::kTunnel};
+  const Packet inner = numbered_frame(1);
+  Packet inner_unfinished = in_tunnel(inner);
+  std::ranges::copy(unfinished(inner), inner_unfinished.end() - inner.size());
+  for (const Packet& frame : {unfinished(in_tunnel(inner)), inner_unfinished}) {
+    EXPECT_THAT(read(frame, record), ElementsAre(inner));
+    EXPECT_THAT(astray, ElementsAre(false));
+    read(flipped(frame, kTransport + 6), record);
+    EXPECT_THAT(astray, ElementsAre(true));
+  }
+}
+
+TEST_F(FramesTest, AMergedDatagramWithSpoiltOuterHeadersIsLoggedAstray) {
+  name_the_ends();
+  const Packet frame = unfinished(in_tunnel(unfinished(stream_frame(0, 2000, 1))));
+  read(frame, kTunnelled);
+  EXPECT_THAT(astray, ElementsAre(false, false));
+  for (const size_t at : {kIp + 10, kTransport + 5, kTransport + 6}) {
+    read(flipped(frame, at), kTunnelled);
+    EXPECT_THAT(astray, ElementsAre(true, true)) << at;
+  }
+  EXPECT_THAT(read(with_word(frame, kIp + 2, 0), kTunnelled), ElementsAre(with_word(frame, kIp + 2, 0)));
+}
+
+TEST_F(FramesTest, ATrainWithASpoiltSeedIsAstray) {
+  name_the_ends();
+  const Packet frame = unfinished(in_tunnel(numbered_frame(1)));
+  const Packet datagram = in_vxlan(numbered_frame(1), 5);
+  for (const bool spoilt : {false, true}) {
+    TrainHead head{.frame_size = static_cast<uint32_t>(frame.size()), .end = head.frame_size};
+    std::copy_n((spoilt ? flipped(frame, kTransport + 6) : frame).begin(), sizeof head.bytes, head.bytes);
+    Packet tail(sizeof head);
+    packet::store(tail.data(), head);
+    read(datagram, {.segment_size = 1000, .flags = kUdp.flags | Record::kForHost, .form = Record::kDatagrams},
+         tail);
+    EXPECT_THAT(astray, ElementsAre(spoilt));
+  }
+}
+
+TEST_F(FramesTest, OnlyTheEntryCountsAFrameThatLinuxCutsInAnUnknownWay) {
+  const Packet frame = test::frame_of(test::v4(packet::kSctp), 3000);
+  EXPECT_THAT(read(frame, {.segment_size = 0xffff}), ElementsAre(frame));
+  frames = Frames({.at_entry = true});
+  EXPECT_THAT(read(frame, {.segment_size = 0xffff}), ElementsAre());
+  EXPECT_EQ(outcome, Frames::Outcome::kUnreadable);
+}
+
+// RFC 3720, B.4, gives the CRC of 32 zero bytes.
+TEST_F(FramesTest, FinishesTheChecksumOfSctp) {
+  const Packet frame = lab::build_frame({.connection = test::v4(packet::kSctp), .payload = Packet(32)});
+  EXPECT_THAT(read(frame, kSingle),
+              ElementsAre(test::splice(frame, kTransport + 8, 4, test::hex("aa36918a"))));
+}
+
+TEST_F(FramesTest, KeepsCwrOnEverySegmentOnlyWithAccurateEcn) {
+  const auto cwr_after = [&](const Connection& connection, bool accurate) {
+    Packet first = lab::build_frame({.connection = connection});
+    first[packet::parse(first).transport + kIp + packet::kTcpFlagsAt - 1] |= accurate ? 1 : 0;
+    read(first, {});
+    std::vector<bool> bits;
+    for (const Packet& piece :
+         read(unfinished(
+                  lab::build_frame({.connection = connection, .payload = Packet(2000), .tcp_flags = 0x90})),
+              kTcp))
+      bits.push_back((piece[packet::parse(piece).transport + kIp + packet::kTcpFlagsAt] & packet::kTcpCwr) !=
+                     0);
+    return bits;
+  };
+  for (const Connection& connection : {test::v4(packet::kTcp), test::v6(packet::kTcp)}) {
+    EXPECT_THAT(cwr_after(connection, false), ElementsAre(true, false));
+    EXPECT_THAT(cwr_after(connection, true), ElementsAre(true, true));
+  }
+}
+
+}  // namespace
+}  // namespace cw::kernel
