@@ -62,10 +62,11 @@ void Link::on_bytes(std::string_view bytes) {
   heard();
   while (!bytes.empty() && open()) {
     if (header_.size() < Frame::kHeaderBytes) {
-      if (!fill(header_, Frame::kHeaderBytes, bytes) || !begin_frame()) return;
+      if (!fill(header_, Frame::kHeaderBytes, bytes) || !begin_frame()) break;
     }
     if (fill(arriving_.body, body_bytes_, bytes)) deliver();
   }
+  if (open()) owner_.on_received(*this);
 }
 
 bool Link::begin_frame() {
@@ -86,6 +87,9 @@ bool Link::begin_frame() {
 void Link::deliver() {
   header_.clear();
   Frame frame = std::exchange(arriving_, {});
+  // Only the caller pings and sends requests, so nothing that the other end sends can make it queue more.
+  const bool asks = frame.type == Frame::Type::kPing || frame.type == Frame::Type::kRequest;
+  if (asks && !address_.empty()) return lose("it sent a request on a connection that it had accepted");
   if (frame.type == Frame::Type::kPing) return send_frame({Frame::Type::kPong});
   if (frame.type != Frame::Type::kPong) owner_.on_frame(*this, std::move(frame));
 }

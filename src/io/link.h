@@ -27,6 +27,7 @@ class Link : public Channel {
     // link.
     virtual void on_open(Link& link, const std::vector<Method>& waiting) = 0;
     virtual void on_frame(Link& link, Frame frame) = 0;
+    virtual void on_received(Link& link) = 0;  // After any bytes, and the frames that they ended.
     virtual void on_lost(Link& link, const std::string& why) = 0;
 
    protected:
@@ -45,6 +46,9 @@ class Link : public Channel {
 
   const std::string& address() const { return address_; }
   const pb::Identity& certified() const { return certified_; }  // The peer's, once it is open.
+
+  // The memory that the peer has had it take: a frame that is arriving, and answers that wait.
+  size_t held() const { return arriving_.body.size() + (address_.empty() ? queued() : 0); }
 
   size_t calls_pending = 0;
   Result<pb::Identity> standing;  // The peer's, as the gate last gave it.

@@ -12,6 +12,7 @@
 #include "io/clock.h"
 #include "io/listener.h"
 #include "io/pending_calls.h"
+#include "io/server_shares.h"
 #include "io/thread_pool.h"
 
 namespace cw::io {
@@ -178,6 +179,7 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
   // A caller without standing keeps its connection, so that each of its calls can be told why.
   void on_open(Link& link, const std::vector<Method>& waiting) override {
     link.standing = standing_of(link);
+    if (Link* oldest = shares_.add(link)) oldest->lose("its server has too many connections");
     if (link.address().empty() && !link.standing)
       refuse(fmt::format("{}: {}", link.peer().address().to_string(), link.standing.error().message));
     for (const Method method : waiting) {
@@ -202,7 +204,7 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
       const uint32_t number = frame.call;
       return calls_.finish(link, number, outcome_of(std::move(frame)));
     }
-    if (link.queued() > 2 * kMaxQueuedBytes) return link.lose("it does not read its answers");
+    if (!is_within_share(link)) return;
     Reply reply = [weak = link.weak_from_this(), method = frame.method,
                    number = frame.call](Result<std::string> answer) {
       if (number == Frame::kNoCall) return;
@@ -216,7 +218,17 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
     gate_->pass(*link.standing, frame.method, std::move(frame.body), std::move(reply), handler);
   }
 
+  void on_received(Link& link) override { is_within_share(link); }
+
+  // Loses the link if not.
+  bool is_within_share(Link& link) {
+    if (!shares_.holds_too_much(link)) return true;
+    link.lose("its server does not read its answers, or finish its messages");
+    return false;
+  }
+
   void on_lost(Link& link, const std::string& why) override {
+    shares_.remove(link);
     links_.erase(&link);
     traffic_.connections = links_.size();
     if (link.address().empty()) {
@@ -257,6 +269,7 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
   std::unordered_map<Link*, std::shared_ptr<Link>> links_;
   std::unordered_map<std::string, Link*> callees_;
   std::unordered_map<std::string, Nanos> failed_at_;
+  ServerShares shares_;
   Traffic traffic_;
   Alarm check_{*this, [this] { check_links(); }};
   Nanos refusal_logged_at_ = kLongAgo;

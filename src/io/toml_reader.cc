@@ -2,6 +2,7 @@
 
 #include <toml++/toml.h>
 
+#include <algorithm>
 #include <deque>
 #include <set>
 
@@ -9,6 +10,41 @@
 #include "io/files.h"
 
 namespace cw::io {
+
+namespace {
+
+constexpr size_t kMostKeyParts = 16;
+
+// Where the string that begins at `start` ends.
+size_t end_of_string(std::string_view text, size_t start) {
+  const char quote = text[start];
+  const std::string three(3, quote);
+  const std::string_view closing =
+      std::string_view(three).substr(0, text.substr(start).starts_with(three) ? 3 : 1);
+  size_t at = start + closing.size();
+  while (at < text.size() && !text.substr(at).starts_with(closing))
+    at += quote == '"' && text[at] == '\\' ? 2 : 1;
+  return closing.size() == 1 ? at : std::min(text.find_first_not_of(quote, at), text.size()) - 1;
+}
+
+// toml++ recurses once for each part of a dotted key, with no limit. Returns where a key has too many.
+std::optional<size_t> find_deep_key(std::string_view text) {
+  size_t parts = 1;
+  for (size_t at = 0; at < text.size(); ++at) {
+    if (text[at] == '"' || text[at] == '\'') {
+      at = end_of_string(text, at);
+    } else if (text[at] == '#') {
+      at = std::min(text.find('\n', at), text.size()) - 1;
+    } else if (text[at] == '=' || text[at] == ',' || text[at] == '\n') {
+      parts = 1;
+    } else if (text[at] == '.' && ++parts > kMostKeyParts) {
+      return at;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
 
 struct TomlReader::Table {
   const toml::table* values = nullptr;
@@ -42,6 +78,10 @@ Result<TomlReader> TomlReader::parse(std::string_view text, const std::string& f
   auto file = std::make_shared<File>(File{file_name});
   if (text.find('\0') != std::string_view::npos) {
     return fail(Code::kInvalid, "{} is not UTF-8 text, as TOML must be; save it as UTF-8", file_name);
+  }
+  if (const std::optional<size_t> at = find_deep_key(text)) {
+    return fail(Code::kInvalid, "{}:{}: a key may have {} parts at most", file_name,
+                1 + std::ranges::count(text.substr(0, *at), '\n'), kMostKeyParts);
   }
   try {
     file->root = toml::parse(text);

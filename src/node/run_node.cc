@@ -1,5 +1,6 @@
 #include "node/run_node.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include "io/host.h"

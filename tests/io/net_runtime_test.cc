@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
+
 #include "tests/io/network_fixture.h"
 
 namespace cw::io {
@@ -183,6 +185,31 @@ TEST_F(NetRuntimeTest, BoundsWhatWaitsForAPausedPeer) {
   for (int i = 0; i < 4; ++i) caller_.start_call(server_.address, kHold, std::string(kMaxMessageBytes, 0));
   EXPECT_THAT(caller_.call(server_.address, kEcho).error().message, HasSubstr("too much is waiting"));
   resume.set_value();
+}
+
+// All these certificates name one server.
+TEST_F(NetRuntimeTest, AServerCannotHaveMoreHeldByOpeningMoreConnections) {
+  std::deque<Peer> callers;
+  std::promise<void> resume;
+  const std::shared_future<void> paused = resume.get_future().share();
+  for (size_t caller = 1; caller <= 8; ++caller) {
+    callers.emplace_back(options("caller")).start_call(server_.address, kHold);
+    ASSERT_TRUE(server_.thread->eventually([&] { return server_.held.size() == caller; }));
+    callers.back().loop.post([paused] { paused.wait(); });
+  }
+  ASSERT_TRUE(caller_.call(server_.address, kEcho));
+  server_.thread->run([&] {
+    for (const Runtime::Reply& reply : server_.held) reply(std::string(kMaxMessageBytes, 0));
+  });
+  EXPECT_FALSE(caller_.call(server_.address, kEcho, std::string(kMaxMessageBytes, 0)));
+  resume.set_value();
+}
+
+TEST_F(NetRuntimeTest, AServerKeepsOnlyItsLatestConnections) {
+  std::deque<Peer> callers;
+  for (int caller = 0; caller < 40; ++caller)
+    EXPECT_TRUE(callers.emplace_back(options("caller")).call(server_.address, kEcho));
+  EXPECT_EQ(server_.traffic().connections, 32);
 }
 
 TEST_F(NetRuntimeTest, CountsBytesByMethodAndScope) {

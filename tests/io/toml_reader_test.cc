@@ -35,6 +35,16 @@ TEST(TomlReader, ReadsEachType) {
   EXPECT_TRUE(file->finish());
 }
 
+TEST(TomlReader, RefusesAKeyOfVeryManyPartsAndNoOtherDots) {
+  std::string key = "a";
+  for (int part = 0; part < 200'000; ++part) key += part % 2 == 0 ? ".a" : ".'=,'";
+  for (const std::string& line : {key + " = 1", "[" + key + "]", "hosts = [{" + key + " = 1}]"})
+    EXPECT_EQ(fault_in("# It's deep.\n" + line), "f.toml:2: a key may have 16 parts at most");
+
+  const std::string dots(100, '.');
+  EXPECT_EQ(fault_in(fmt::format("# {0}\nhosts = [\"\\\"{0}\", '{0}', '''it's\n{0}'''']  # {0}", dots)), "");
+}
+
 TEST(TomlReader, TakesCrlfAndAByteOrderMark) {
   EXPECT_EQ(fault_in("\xEF\xBB\xBF"
                      "delay = '1s'\r\n[[node]]\r\nname = 'a'\r\n"),

@@ -1,0 +1,41 @@
+#include "node/cache_file.h"
+
+#include <gtest/gtest.h>
+
+#include "io/temp_folder.h"
+#include "lab/sim/world.h"
+
+namespace cw::node {
+namespace {
+
+class CacheFileTest : public testing::Test {
+ protected:
+  const std::string contents_ = "\x08\x01 a chain and its key";
+  io::TempFolder folder_;
+  const std::filesystem::path path_ = folder_.path() / "cache";
+  sim::World world_{1};
+  CacheFile file_{world_.add("node:1"), path_};
+};
+
+TEST_F(CacheFileTest, NoFlippedBitOrLostEndIsBelieved) {
+  file_.save(contents_);
+  world_.run_for(kSecond);
+  EXPECT_EQ(file_.load(), contents_);
+  const std::string stored = *io::read_file(path_);
+  for (size_t bit = 0; bit < 8 * stored.size(); ++bit) {
+    std::string flipped = stored;
+    flipped[bit / 8] ^= 1 << bit % 8;
+    for (const std::string& damaged : {flipped, stored.substr(0, bit / 8)}) {
+      ASSERT_TRUE(io::write_file(path_, damaged, io::Sync::kNo));
+      EXPECT_EQ(file_.load(), "") << bit;
+    }
+  }
+}
+
+TEST_F(CacheFileTest, AnEarlierReleasesFileIsReadAsItIs) {
+  ASSERT_TRUE(io::write_file(path_, contents_));
+  EXPECT_EQ(file_.load(), contents_);
+}
+
+}  // namespace
+}  // namespace cw::node
