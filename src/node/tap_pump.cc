@@ -159,9 +159,13 @@ size_t TapPump::receive(Port& port) {
 bool TapPump::from_stranger(const io::Datagram& datagram) {
   const std::optional<tap::Owner> owner = tap_->owner_of(datagram.bytes);
   if (!owner) return false;
-  for (const Route instance : owner->instances) {
+  const auto sent_it = [&](Route instance) {
     Way& way = ways_[instance];
-    if (way.link.admits(way.endpoint, *datagram.origin, datagram.time)) return false;
+    return way.link.admits(way.endpoint, *datagram.origin, datagram.time);
+  };
+  if (std::ranges::any_of(owner->instances, sent_it) ||
+      (datagram.time < owner->former_until && std::ranges::any_of(owner->former_instances, sent_it))) {
+    return false;
   }
   if (stats_.strangers++ == 0) {
     spdlog::warn(

@@ -9,6 +9,7 @@
 namespace cw::tap {
 namespace {
 
+constexpr Nanos kFunctionLingers = 3 * kSecond;  // As long as a function may hold a packet.
 constexpr Nanos kLongerThanRemoval = 24 * 3600 * kSecond;
 
 // Where the hop before function `index` sends; past the last function, to the exit. A tap in the kernel is
@@ -74,8 +75,15 @@ Status Tap::set_chain(const pb::Chain& settings, Nanos now) {
   if (chain == nullptr || chain->version != settings.version()) {
     const Result<Key> key = Key::from_bytes(settings.key());
     if (!key) return fail(Code::kInvalid, "chain {}: {}", settings.name(), key.error().message);
+    std::vector<Outlet::Route> former;
+    if (chain != nullptr && now < chain->former_until) former = chain->former_instances;
+    if (chain != nullptr) former.insert(former.end(), chain->instances.begin(), chain->instances.end());
     end_chain(settings.id(), now);
     chain = (chains_[settings.id()] = begin(settings, *key, *place, loggable(now))).get();
+    std::erase_if(former,
+                  [&](Outlet::Route route) { return std::ranges::count(chain->instances, route) > 0; });
+    chain->former_instances = std::move(former);
+    chain->former_until = now + kFunctionLingers;
     chain->in_kernel = !place->points[0].empty();
     // A removed chain's VNI may already have gone to another.
     if (!settings.removed() || !by_vni_.contains(chain->vni)) by_vni_[chain->vni] = chain;
@@ -125,7 +133,11 @@ std::optional<Owner> Tap::owner_of(Bytes datagram) const {
   const auto found = vni ? by_vni_.find(*vni) : by_vni_.end();
   if (found == by_vni_.end() || found->second->in_kernel) return std::nullopt;
   const Chain& chain = *found->second;
-  return Owner{chain.id, chain.tenant, {chain.instances.data(), chain.instances.size()}};
+  return Owner{chain.id,
+               chain.tenant,
+               {chain.instances.data(), chain.instances.size()},
+               chain.former_instances,
+               chain.former_until};
 }
 
 std::span<Tap::Admitted> Tap::admit_group(std::span<const Arrival>& arrivals) {

@@ -34,8 +34,10 @@ void PullGate::inspect(const pb::Identity& caller, const std::string& request, R
     if (!answer) sessions_.erase(id);
     reply(std::move(answer));
   };
+  // A verifier subscribes anew when a chain's settings change.
+  const bool begins_anew = !pull->subscribe.empty() && !pull->unsubscribe.empty();
   if (const Status held = hold_to_own_chains(caller, **session, *pull); !held) return finish(held.error());
-  if (!(*session)->withheld.empty()) expect_news_();
+  if (begins_anew || !(*session)->withheld.empty()) expect_news_();
   handler(tap::encode(*pull), finish);
 }
 

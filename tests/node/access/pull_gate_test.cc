@@ -85,6 +85,13 @@ TEST_F(PullGateTest, SilenceAndAStrangersSubscriptionAreSignsOfAMove) {
   EXPECT_EQ(news_expected_, 4);
 }
 
+TEST_F(PullGateTest, ANewSubscriptionToTheSameLogIsASignOfNewSettings) {
+  ASSERT_TRUE(pull(a_, {.session = 1, .subscribe = {kFirst}}));
+  const int for_silence = news_expected_;
+  ASSERT_TRUE(pull(a_, {.session = 1, .sequence = 1, .unsubscribe = {kFirst.key}, .subscribe = {kFirst}}));
+  EXPECT_EQ(news_expected_, 2 * for_silence + 1);
+}
+
 TEST_F(PullGateTest, ASubscriptionThatCameBeforeTheMoveTakesEffectAfterIt) {
   EXPECT_THAT(pull(a_, {.session = 1, .subscribe = {kSecondChain}})->subscribe, IsEmpty());
   assign(2, a_);
