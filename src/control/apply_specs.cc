@@ -60,6 +60,7 @@ Status admit_chain(const ClusterState& state, const pb::ChainSpec& spec, bool on
     return fail(Code::kConflict, "it was just removed; try again in about 10 s");
   }
   if (old != nullptr && only_new) return fail(Code::kConflict, "it already exists");
+  if (Status free = check_no_orphan(state, spec.vni(), spec.tenant()); !free) return free;
   const pb::ChainRecord* holder = state.chain_with_vni(spec.vni());
   if (holder == nullptr || holder == old) return {};
   return fail(Code::kConflict, "VNI {} belongs to chain '{}' of tenant '{}'{}", spec.vni(),
@@ -159,6 +160,7 @@ Status apply_specs(Edit edit, const pb::ApplySpecs& specs) {
   for (const pb::NodeSpec& node : specs.nodes()) save_node(edit, node, find_node);
   for (const pb::TenantSpec& tenant : specs.tenants()) save_tenant(edit, tenant);
   for (pb::Chain& chain : chains) {
+    end_orphan(edit.state, chain.vni());
     const pb::ChainRecord* old = edit.state.chain(chain.tenant(), chain.name());
     save_chain(edit, old, std::move(chain));
   }

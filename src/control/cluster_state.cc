@@ -192,6 +192,8 @@ void ClusterState::put(pb::ChainRecord record) {
     const pb::ChainRecord& old = chains_[id - 1];
     concerns_taps = old.changed_at() != record.changed_at() || old.leaving_size() != record.leaving_size() ||
                     record.retired() || old.verifier() != record.verifier();
+    if (old.chain().vni() != record.chain().vni()) record.clear_as_of();
+    if (old.lost() && old.chain().vni() != 0) touch_all();
     if (concerns_taps) note_former_holders(old, record);
     touch(old, concerns_taps);
     unindex(old);
@@ -254,6 +256,10 @@ void ClusterState::set_pulse(uint64_t pulse) {
 void ClusterState::leap_to(uint64_t revision) {
   assert(revision > revision_);
   revision_ = revision;
+  touch_all();
+}
+
+void ClusterState::touch_all() {
   for (const auto& [name, node] : nodes_) {
     work_[name].revision = revision_;
     touched_.insert(name);
@@ -286,6 +292,7 @@ void ClusterState::index(const pb::ChainRecord& record) {
   placings_.resize(chains_.size() + 1);
   placings_[chain.id()] = {work(chain.exit().node()).host, record.group(), chain.removed(),
                            std::hash<std::string>()(chain.tagger().node() + '\n' + chain.exit().node())};
+  if (record.lost() && chain.vni() != 0) orphans_[chain.vni()] = chain.id();
   if (record.retired()) return;
   by_name_[{chain.tenant(), chain.name()}] = chain.id();
   by_vni_[chain.vni()] = chain.id();
@@ -299,6 +306,7 @@ void ClusterState::index(const pb::ChainRecord& record) {
 void ClusterState::unindex(const pb::ChainRecord& record) {
   const pb::Chain& chain = record.chain();
   by_revision_.erase(record.revision());
+  if (record.lost()) orphans_.erase(chain.vni());
   if (record.retired()) return;
   by_name_.erase({chain.tenant(), chain.name()});
   by_vni_.erase(chain.vni());

@@ -63,6 +63,8 @@ class ClusterState {
   const std::set<ChainId>& unplaced() const { return unplaced_; }
   const std::set<ChainId>& closing() const { return closing_; }    // Removed, and not yet retired.
   const std::set<ChainId>& awaiting() const { return awaiting_; }  // Those with awaited_taps().
+  // By VNI, the chains that a restore has lost and that taps still forward.
+  const std::map<uint32_t, ChainId>& orphans() const { return orphans_; }
   size_t chain_count(const std::string& tenant) const;
 
   // Each gives null if there is none. By name and by VNI, retired chains are not found.
@@ -103,6 +105,7 @@ class ClusterState {
   void index(const pb::ChainRecord& record);
   void unindex(const pb::ChainRecord& record);
   void note_former_holders(const pb::ChainRecord& old, pb::ChainRecord& record) const;
+  void touch_all();
   void touch(const pb::ChainRecord& record, bool taps_too);
 
   uint64_t revision_ = 0;
@@ -117,6 +120,7 @@ class ClusterState {
   std::map<uint64_t, ChainId> by_revision_;
   std::map<std::pair<std::string, std::string>, ChainId> by_name_;
   std::map<uint32_t, ChainId> by_vni_;
+  std::map<uint32_t, ChainId> orphans_;
   std::map<std::string, size_t> chain_counts_;
   std::unordered_map<std::string, Work> work_;
   std::unordered_map<std::string, HostId> host_ids_;

@@ -164,6 +164,7 @@ Status decide(Edit edit, const Command::Decisions& decisions) {
   for (const pb::Group& group : decisions.groups()) change_group(state, group);
   for (const Command::Heard& heard : decisions.heard()) hear_group(edit, heard);
   for (const Command::Move& chain : decisions.gone_back()) restore_list(edit, chain);
+  for (const std::string& server : decisions.cut_off()) rotate_owed_keys(edit, server);
   return {};
 }
 
@@ -211,8 +212,10 @@ Status dispatch(Edit edit) {
     case Command::kExpelServer:
       return expel_server(edit, command.expel_server());
     case Command::kAdmit:
-      return admit(edit.state, command.admit());
+      return admit(edit, command.admit());
     case Command::kSetCertificateTime:
+      if (command.has_certificate_time_was() && command.certificate_time_was() != edit.state.trust().time())
+        return {};
       return set_certificate_time(edit.state, command.set_certificate_time());
     case Command::kDecisions:
       return decide(edit, command.decisions());

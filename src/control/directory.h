@@ -45,7 +45,8 @@ class Directory {
   // The greatest id of a chain that it holds, or 0.
   ChainId last_chain() const { return chains_.empty() ? 0 : chains_.rbegin()->first; }
 
-  uint32_t servers() const { return servers_; }  // In the whole cluster.
+  uint32_t servers() const { return servers_; }                      // In the whole cluster.
+  bool went_back() const { return !settings_.went_back().empty(); }  // And has not been restored since.
   Nanos restored_at() const { return settings_.restored_at(); }
 
   // Empty until the cluster has made it.

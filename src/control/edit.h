@@ -38,7 +38,10 @@ Status remove_node(ClusterState& state, const std::string& name);
 // These two refuse the certificates from now on, and replace every key that their holders may know.
 Status expel_node(Edit edit, const std::string& name);
 Status expel_server(Edit edit, const std::string& server);
-Status admit(ClusterState& state, const pb::Admission& admission);
+Status admit(Edit edit, const pb::Admission& admission);
+// A ledger node may know every key. One that is expelled has a replica to the last, and would see the new
+// keys too, so they are made only once it is cut off.
+void rotate_owed_keys(Edit edit, const std::string& server);
 // Puts back an expulsion, or an admission, that a restore had lost.
 void repeat_expulsion(Edit edit, pb::Expulsion expulsion);
 // `began` is the revision before this command, if it may have changed chains already.

@@ -66,6 +66,14 @@ pb::Expulsion new_expulsion(Edit edit, const std::string& name, bool whole_serve
   return expulsion;
 }
 
+void rotate_all_keys(Edit edit) {
+  for (const pb::ChainRecord& record : edit.state.chains()) {
+    if (record.chain().removed()) continue;
+    give_new_key(edit, record);
+    edit.result.set_changed(edit.result.changed() + 1);
+  }
+}
+
 std::string host_of(const pb::NodeSpec& node) {
   const auto address = parse_host_port(node.rpc_address());
   return address ? address->host : "";
@@ -114,13 +122,14 @@ Status remove_node(ClusterState& state, const std::string& name) {
 
 Status expel_node(Edit edit, const std::string& name) {
   const pb::NodeRecord* node = edit.state.node(name);
+  const bool knew_all = edit.state.ledgers().contains(name) && edit.command.edition() >= 1;
   Status done;
   if (node != nullptr && node->spec().role() == pb::NodeSpec::GATEWAY)
     done = check_cluster_survives(edit, {name});
   if (done) done = remove_node(edit.state, name);
   if (!done) return done;
   edit.state.put(new_expulsion(edit, name, false));
-  rotate_keys_known_to(edit, {name});
+  knew_all ? rotate_all_keys(edit) : rotate_keys_known_to(edit, {name});
   return {};
 }
 
@@ -138,9 +147,19 @@ Status expel_server(Edit edit, const std::string& server) {
     if (edit.command.edition() >= 1 && edit.state.ledgers().contains(name))
       expulsion.add_ledgers(edit.state.node(name)->spec().rpc_address());
   }
+  expulsion.set_keys_owed(!expulsion.ledgers().empty());
   edit.state.put(std::move(expulsion));
   rotate_keys_known_to(edit, nodes);
   return {};
+}
+
+void rotate_owed_keys(Edit edit, const std::string& server) {
+  const auto found = edit.state.trust().expulsions().find({true, server});
+  if (found == edit.state.trust().expulsions().end() || !found->second.keys_owed()) return;
+  pb::Expulsion expulsion = found->second;
+  expulsion.clear_keys_owed();
+  edit.state.put(std::move(expulsion));
+  rotate_all_keys(edit);
 }
 
 void repeat_expulsion(Edit edit, pb::Expulsion expulsion) {
@@ -151,6 +170,7 @@ void repeat_expulsion(Edit edit, pb::Expulsion expulsion) {
   expulsion.set_listed(std::ranges::any_of(
       nodes, [&](const std::string& name) { return edit.state.ledgers().contains(name); }));
   if (expulsion.listed()) expulsion.clear_ledgers();
+  expulsion.set_keys_owed(expulsion.listed() && expulsion.whole_server());
   edit.state.put(std::move(expulsion));
   rotate_keys_known_to(edit, nodes);
 }
@@ -177,13 +197,17 @@ Status check_not_left_behind(const ClusterState& state, const pb::NodeSpec& node
               known->spec().rpc_address());
 }
 
-Status admit(ClusterState& state, const pb::Admission& admission) {
+Status admit(Edit edit, const pb::Admission& admission) {
+  ClusterState& state = edit.state;
   std::vector<Trust::Key> keys{{true, admission.server()}};
   for (const std::string& node : admission.nodes()) keys.emplace_back(false, node);
   const uint64_t before = state.revision();
   for (const Trust::Key& key : keys) {
     const auto found = state.trust().expulsions().find(key);
     if (found == state.trust().expulsions().end()) continue;
+    if (admission.enrolment() == 0 && edit.command.edition() >= 1)
+      return fail(Code::kInvalid,
+                  "give the enrolment of the server's new certificate, or the old one would count");
     pb::Expulsion expulsion = found->second;
     expulsion.set_admitted_from(std::max(expulsion.admitted_from(), admission.enrolment()));
     expulsion.clear_as_of();

@@ -23,7 +23,7 @@ LedgerRole::LedgerRole(Runtime& runtime, raft::Store& store, Options options)
       client_(runtime, groups_),
       host_(runtime, store, host_options(options)),
       controller_(runtime, host_, roster_),
-      certificate_clock_(runtime, host_, options.identity.issued(), options.identity.life()),
+      certificate_clock_(runtime, host_, client_, options.identity.issued(), options.identity.life()),
       agent_(runtime, options.self, {options.ledgers}, agent_hooks(options)) {
   sync_server_.emplace(runtime, host_, client_, roster_, options.self.rpc_address());
   serve_status(runtime, host_, roster_, options.self.name());

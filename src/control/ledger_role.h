@@ -34,6 +34,7 @@ class LedgerRole {
 
   raft::Host& host() { return host_; }
   Client& client() { return client_; }
+  CertificateClock& certificate_clock() { return certificate_clock_; }
   const Agent& agent() const { return agent_; }
 
  private:

@@ -29,12 +29,41 @@ bool is_sealed(const ClusterState& state, const Record& record) {
 
 }  // namespace
 
-void seal_news(const ClusterState& state, pb::SyncUpdate& update) {
+void seal_news(const ClusterState& state, const pb::NodeSpec& node, pb::SyncUpdate& update) {
+  for (const pb::ChainRecord& record : update.chains()) {
+    if (record.retired() || (!is_tap(node.role()) && node.role() != pb::NodeSpec::GATEWAY)) continue;
+    const pb::Chain& chain = record.chain();
+    pb::Tenure& tenure = *update.add_tenures();
+    tenure.set_vni(chain.vni());
+    tenure.set_tenant(chain.tenant());
+    tenure.set_chain(chain.id());
+    tenure.set_as_of(as_of(record));
+    if (!is_tap(node.role())) continue;
+    tenure.set_forwards(!chain.removed() && std::ranges::any_of(taps_of(chain), [&](const pb::Tap* tap) {
+      return tap->node() == node.name() && tap->points().empty();
+    }));
+    tenure.set_seal(seal_of(state, tenure));
+  }
   pb::Mark& mark = *update.mutable_mark();
   mark.set_revision(state.revision());
   mark.set_last_chain(state.chains().size());
   mark.set_seal(seal_of(state, mark));
   for (pb::Expulsion& expulsion : *update.mutable_expulsions()) expulsion.set_seal(seal_of(state, expulsion));
+}
+
+bool is_ahead(const ClusterState& state, const pb::Mark& mark) {
+  return mark.revision() > state.revision() && is_sealed(state, mark);
+}
+
+Due due_for(const ClusterState& state, const pb::Tenure& tenure) {
+  if (const pb::ChainRecord* holder = state.chain_with_vni(tenure.vni())) {
+    const bool stale = holder->chain().tenant() != tenure.tenant() && as_of(*holder) < tenure.as_of();
+    return stale && !holder->chain().removed() ? Due::kEvict : Due::kNothing;
+  }
+  const pb::ChainRecord* own = state.chain(tenure.chain());
+  const bool unnoted = own == nullptr || (own->lost() && own->chain().tenant().empty());
+  return tenure.forwards() && unnoted && !state.orphans().contains(tenure.vni()) ? Due::kForward
+                                                                                 : Due::kNothing;
 }
 
 pb::Memory believed(const ClusterState& state, pb::NodeSpec::Role role, pb::Memory memory) {
@@ -43,6 +72,9 @@ pb::Memory believed(const ClusterState& state, pb::NodeSpec::Role role, pb::Memo
   if (is_sealed(state, memory.mark())) *sealed.mutable_mark() = memory.mark();
   for (int i = 0; i < std::min(memory.expulsions_size(), kMemoryPage); ++i) {
     if (is_sealed(state, memory.expulsions(i))) *sealed.add_expulsions() = memory.expulsions(i);
+  }
+  for (int i = 0; i < std::min(memory.tenures_size(), kMemoryPage); ++i) {
+    if (is_sealed(state, memory.tenures(i))) *sealed.add_tenures() = memory.tenures(i);
   }
   return sealed;
 }
@@ -64,6 +96,9 @@ pb::Memory news_in(const ClusterState& state, const pb::Memory& memory) {
     if (held != nullptr && !held->removed() && held->token_hash() != tenant.token_hash() &&
         as_of(*held) < as_of(tenant))
       *news.add_tenants() = tenant;
+  }
+  for (const pb::Tenure& tenure : memory.tenures()) {
+    if (due_for(state, tenure) != Due::kNothing) *news.add_tenures() = tenure;
   }
   if (memory.operator_token_hash() != state.settings().operator_token_hash() &&
       memory.operator_token_as_of() > operator_token_as_of(state.settings())) {

@@ -3,8 +3,8 @@
 #include "control/cluster_state.h"
 
 // A restore takes group 0 back in time, and must not give back a power or a chain's id. So every node
-// remembers the expulsions and how far the cluster had got, and a gateway the tokens too. After a restore it
-// tells the cluster all that before it takes any news.
+// remembers the expulsions and how far the cluster had got. Taps and gateways remember whose each VNI is, and
+// gateways the tokens. After a restore it tells the cluster all that before it takes any news.
 //
 // Taps and verifiers are not trusted. What they remember bears group 0's seal, so they can only repeat it.
 namespace cw::control {
@@ -21,8 +21,19 @@ inline uint64_t operator_token_as_of(const pb::ClusterSettings& settings) {
   return settings.operator_token_as_of() != 0 ? settings.operator_token_as_of() : settings.revision();
 }
 
-// Gives the update its mark, and seals what a node is to remember of it.
-void seal_news(const ClusterState& state, pb::SyncUpdate& update);
+// Gives the update its mark and tenures, and seals what a node is to remember of it.
+void seal_news(const ClusterState& state, const pb::NodeSpec& node, pb::SyncUpdate& update);
+
+// Whether the mark proves that the state has gone back in time, or at least that this replica lags.
+bool is_ahead(const ClusterState& state, const pb::Mark& mark);
+
+// What a remembered tenure calls for.
+enum class Due : uint8_t {
+  kNothing,
+  kEvict,    // An earlier chain of another tenant has the VNI back, and would get this tenant's packets.
+  kForward,  // The restore has lost its chain, whose taps are to carry on until the operator adds it again.
+};
+Due due_for(const ClusterState& state, const pb::Tenure& tenure);
 
 // The part of a memory that may be believed from a node of that role.
 pb::Memory believed(const ClusterState& state, pb::NodeSpec::Role role, pb::Memory memory);

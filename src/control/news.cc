@@ -75,6 +75,9 @@ void add_work(const ClusterState& state, const pb::NodeSpec& node, uint64_t sinc
     if (record.revision() <= since) continue;
     if (!is_tap(node.role()) || is_on_a_path(record, node.name())) changes[record.revision()] = id;
   }
+  for (const auto& [vni, id] : state.orphans()) {
+    if (is_tap(node.role())) keep.add_ids(id);
+  }
   *update.mutable_keep() = std::move(keep);
   add_page(state, changes, since, node, update);
 }
@@ -101,7 +104,6 @@ pb::SyncUpdate news_for(const ClusterState& state, const pb::NodeSpec& node, uin
   if (since >= state.revision()) return update;
 
   state.trust().tell(since, update);
-  seal_news(state, update);
   if (syncs_with_leader(node.role())) {
     add_page(state, state.chains_by_revision(), since, node, update);
   } else {
@@ -114,6 +116,7 @@ pb::SyncUpdate news_for(const ClusterState& state, const pb::NodeSpec& node, uin
   }
   const bool needs_settings = node.role() == pb::NodeSpec::GATEWAY || node.role() == pb::NodeSpec::LEDGER;
   if (needs_settings && state.settings().revision() > since) *update.mutable_settings() = state.settings();
+  seal_news(state, node, update);
   return update;
 }
 

@@ -17,6 +17,8 @@ void Recollection::load(const pb::SyncUpdate& cache) {
   restored_at_ = cache.restored_at();
   rest_ = cache.memory();
   rest_.clear_tenants();
+  rest_.clear_tenures();
+  for (const pb::Tenure& tenure : cache.memory().tenures()) learn(tenure);
   for (const pb::TenantRecord& tenant : cache.memory().tenants()) learn(tenant);
 }
 
@@ -24,10 +26,12 @@ void Recollection::save(pb::SyncUpdate& cache) const {
   cache.set_restored_at(restored_at_);
   *cache.mutable_memory() = rest_;
   for (const auto& [name, tenant] : tenants_) *cache.mutable_memory()->add_tenants() = tenant;
+  for (const auto& [vni, tenure] : tenures_) *cache.mutable_memory()->add_tenures() = tenure;
 }
 
 void Recollection::add_to(pb::SyncRequest& request) const {
   request.set_restored_at(restored_at_);
+  *request.mutable_mark() = rest_.mark();
   if (page_) *request.mutable_memory() = page(*page_);
 }
 
@@ -35,7 +39,8 @@ bool Recollection::is_news(const pb::SyncUpdate& update) {
   if (!page_ && update.restored_at() == restored_at_) return true;
   const bool same_restore = std::exchange(telling_of_, update.restored_at()) == update.restored_at();
   page_ = page_ && same_restore && update.reminded() ? *page_ + 1 : 0;
-  if (*page_ > 0 && *page_ * kMemoryPage >= std::max(tenants_.size(), trust_.expulsions().size())) {
+  if (*page_ > 0 &&
+      *page_ * kMemoryPage >= std::max({tenants_.size(), tenures_.size(), trust_.expulsions().size()})) {
     page_.reset();
     restored_at_ = telling_of_;
   }
@@ -46,6 +51,7 @@ bool Recollection::learn(const pb::SyncUpdate& update) {
   if (update.mark().revision() > rest_.mark().revision()) *rest_.mutable_mark() = update.mark();
   bool changed = false;
   for (const pb::TenantRecord& tenant : update.tenants()) changed |= learn(tenant);
+  for (const pb::Tenure& tenure : update.tenures()) changed |= learn(tenure);
   const pb::ClusterSettings& settings = update.settings();
   if (operator_token_as_of(settings) <= rest_.operator_token_as_of()) return changed;
   changed |= rest_.operator_token_hash() != settings.operator_token_hash();
@@ -61,10 +67,17 @@ bool Recollection::learn(const pb::TenantRecord& tenant) {
   return true;
 }
 
+bool Recollection::learn(const pb::Tenure& tenure) {
+  pb::Tenure& held = tenures_[tenure.vni()];
+  if (tenure.as_of() < held.as_of()) return false;
+  return std::exchange(held, tenure).tenant() != tenure.tenant();
+}
+
 pb::Memory Recollection::page(size_t number) const {
   pb::Memory memory = rest_;
   add_page(trust_.expulsions(), number, *memory.mutable_expulsions());
   add_page(tenants_, number, *memory.mutable_tenants());
+  add_page(tenures_, number, *memory.mutable_tenures());
   return memory;
 }
 

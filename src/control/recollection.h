@@ -20,19 +20,21 @@ class Recollection {
   // False for an answer from a cluster that has yet to hear all. Take nothing from that.
   bool is_news(const pb::SyncUpdate& update);
 
-  // Returns whether a token has changed, which is worth a write.
+  // Returns whether a token or a VNI has changed hands, which is worth a write.
   bool learn(const pb::SyncUpdate& update);
 
  private:
   bool learn(const pb::TenantRecord& tenant);
+  bool learn(const pb::Tenure& tenure);
   pb::Memory page(size_t number) const;
 
   const Trust& trust_;
   Nanos restored_at_ = 0;
   pb::Memory rest_;  // Without the lists.
   std::map<std::string, pb::TenantRecord> tenants_;
-  Nanos telling_of_ = 0;        // The restore for which
-  std::optional<size_t> page_;  // it is telling this page.
+  std::map<uint32_t, pb::Tenure> tenures_;  // By VNI.
+  Nanos telling_of_ = 0;                    // The restore for which
+  std::optional<size_t> page_;              // it is telling this page.
 };
 
 }  // namespace cw::control

@@ -17,6 +17,7 @@ uint64_t stamp_past(Edit edit, uint64_t highest) {
 
 void restore_chain(Edit edit, pb::ChainRecord record, uint64_t stamp) {
   record.set_assignment(stamp);
+  if (edit.command.edition() >= 1) record.set_as_of(as_of(record));
   if (record.chain().removed()) return edit.state.put(std::move(record));
   record.set_last_version(std::max<uint32_t>(record.last_version(), time_of_stamp(stamp) / kSecond));
   give_new_key(edit, std::move(record), "the cluster was restored from a backup");
@@ -35,6 +36,7 @@ void restore(Edit edit, uint64_t highest_seen) {
   pb::ClusterSettings settings = state.settings();
   settings.set_restored_at(time_of_stamp(stamp));
   settings.set_pulse(stamp);
+  settings.clear_went_back();
   if (asks_survivors) settings.set_operator_token_as_of(operator_token_as_of(settings));
   state.put(std::move(settings));
   for (auto [name, tenant] : state.tenants()) {
@@ -61,12 +63,38 @@ void reserve_ids(ClusterState& state, ChainId through) {
   }
 }
 
+void take_in(Edit edit, const pb::Tenure& tenure) {
+  ClusterState& state = edit.state;
+  const Due due = due_for(state, tenure);
+  if (due == Due::kEvict) {
+    pb::ChainName name;
+    name.set_tenant(state.chain_with_vni(tenure.vni())->chain().tenant());
+    name.set_name(state.chain_with_vni(tenure.vni())->chain().name());
+    (void)remove_chain(edit, name);
+  } else if (due == Due::kForward) {
+    reserve_ids(state, tenure.chain());
+    pb::ChainRecord orphan = *state.chain(tenure.chain());
+    orphan.mutable_chain()->set_vni(tenure.vni());
+    orphan.mutable_chain()->set_tenant(tenure.tenant());
+    state.put(std::move(orphan));
+  }
+}
+
+// It stays raised until a restore, since the revision that shows it will be reached again.
+void raise_alarm(ClusterState& state, const pb::ControlCommand::Recovery& seen) {
+  if (seen.revision() <= state.revision() || !state.settings().went_back().empty()) return;
+  pb::ClusterSettings settings = state.settings();
+  settings.set_went_back(seen.witness());
+  state.put(std::move(settings));
+}
+
 // A tenant that was removed only loses its token, since it may have chains again.
 void take_in(Edit edit, const pb::Memory& memory) {
   ClusterState& state = edit.state;
   const pb::Memory news = news_in(state, memory);
   reserve_ids(state, news.mark().last_chain());
   for (const pb::Expulsion& expulsion : news.expulsions()) repeat_expulsion(edit, expulsion);
+  for (const pb::Tenure& tenure : news.tenures()) take_in(edit, tenure);
   for (const pb::TenantRecord& later : news.tenants()) {
     pb::TenantRecord tenant = *state.tenant(later.name());
     tenant.set_token_hash(later.token_hash());
@@ -106,11 +134,18 @@ Status recover(Edit edit, const pb::ControlCommand::Recovery& seen) {
   ClusterState& state = edit.state;
   if (!state.seeded()) return fail(Code::kUnavailable, "the cluster has not been set up");
   if (seen.last_chain() > kMostIds) return fail(Code::kInvalid, "no chain has the id {}", seen.last_chain());
+  if (!seen.witness().empty()) {
+    raise_alarm(state, seen);
+    return {};
+  }
   const uint64_t revision = std::max(seen.revision(), seen.memory().mark().revision());
   if (seen.restored() || seen.pulse() > state.settings().pulse() || revision > state.revision())
     restore(edit, std::max(revision, seen.pulse()));
   reserve_ids(state, seen.last_chain());
-  take_in(edit, seen.memory());
+  if (seen.has_memory()) {
+    take_in(edit, seen.memory());
+    return {};
+  }
   if (state.settings().export_key().empty()) {
     pb::ClusterSettings settings = state.settings();
     settings.set_export_key(Key::from_bytes(edit.command.entropy())->derive("exports").to_bytes());
@@ -151,6 +186,25 @@ void hear_group(Edit edit, const pb::ControlCommand::Heard& heard) {
     restore_chain(edit, record, stamp_past(edit, highest));
   }
   state.put(*group);
+}
+
+Status check_no_orphan(const ClusterState& state, uint32_t vni, const std::string& tenant) {
+  const auto orphan = state.orphans().find(vni);
+  if (orphan == state.orphans().end()) return {};
+  const std::string& owner = state.chain(orphan->second)->chain().tenant();
+  if (owner == tenant) return {};
+  return fail(
+      Code::kConflict,
+      "taps still forward VNI {} for tenant '{}', whose chain a restore lost; add it again, and remove it",
+      vni, owner);
+}
+
+void end_orphan(ClusterState& state, uint32_t vni) {
+  const auto found = state.orphans().find(vni);
+  if (found == state.orphans().end()) return;
+  pb::ChainRecord orphan = *state.chain(found->second);
+  orphan.mutable_chain()->clear_vni();
+  state.put(std::move(orphan));
 }
 
 bool awaits_groups(const ClusterState& state) {

@@ -12,8 +12,8 @@ pb::ControlCommand restore_command(uint64_t term, Nanos wall, const std::functio
 // (base/restore_stamp.h), and gives every chain a new key, version and assignment. The taps then begin new
 // logs, and each chain's next claim records its lost span. Every verdict group is then unheard.
 //
-// In any case it raises the pulse, takes in what the sender remembers, and makes the export key if there is
-// none.
+// It then takes in the sender's memory, or else raises the pulse and makes the export key if there is none. A
+// command that names a witness does none of this, and only notes that the ledgers have gone back in time.
 Status recover(Edit edit, const pb::ControlCommand::Recovery& seen);
 
 // Groups are copied one after another, and may be restored alone, so group 0 and a verdict group need not be
@@ -30,6 +30,11 @@ std::optional<pb::Group> group_once_heard(const ClusterState& state, const pb::C
 
 // Makes them agree.
 void hear_group(Edit edit, const pb::ControlCommand::Heard& heard);
+
+// The taps of a chain that a restore has lost go on forwarding it, until its tenant has a chain with its VNI
+// again.
+Status check_no_orphan(const ClusterState& state, uint32_t vni, const std::string& tenant);
+void end_orphan(ClusterState& state, uint32_t vni);
 
 // Treats one chain as restored, on the word of its own verifier.
 void restore_list(Edit edit, const pb::ControlCommand::Move& gone_back);

@@ -6,6 +6,45 @@
 
 namespace cw::control {
 
+namespace {
+
+constexpr int kMostListsAtOnce = 500;
+
+// A report counts only if its verifier had the chain's present record.
+void plan_lists(const ClusterState& state, const Roster& roster, pb::ControlCommand::Decisions& decisions) {
+  for (const std::string& verifier : state.verifiers()) {
+    const Roster::Entry* entry = roster.find(verifier);
+    if (entry == nullptr || entry->revision > state.revision()) continue;
+    for (const ChainId id : std::set(entry->gone_back.begin(), entry->gone_back.end())) {
+      const pb::ChainRecord* record = state.chain(id);
+      if (record == nullptr || record->verifier() != verifier || record->revision() > entry->revision)
+        continue;
+      if (decisions.gone_back_size() == kMostListsAtOnce) return;
+      pb::ControlCommand::Move& list = *decisions.add_gone_back();
+      list.set_chain(id);
+      list.set_verifier(verifier);
+    }
+  }
+}
+
+// The leader must refuse an expelled ledger node before the new keys are in its log, and so must any next
+// one.
+void plan_owed_keys(const ClusterState& state, const Roster& roster, Nanos now,
+                    pb::ControlCommand::Decisions& decisions) {
+  for (const auto& [key, expulsion] : state.trust().expulsions()) {
+    if (!expulsion.keys_owed()) continue;
+    int heard = 0;
+    int unaware = 0;
+    for (const std::string& name : state.ledgers()) {
+      if (state.node(name)->spec().host() == expulsion.name() || !roster.steady(name, now)) continue;
+      ++(roster.find(name)->revision >= expulsion.revision() ? heard : unaware);
+    }
+    if (heard > 0 && unaware == 0) decisions.add_cut_off(expulsion.name());
+  }
+}
+
+}  // namespace
+
 void report_holdings(const raft::Host& host, const Directory& directory, const DescribeGroup& describe,
                      pb::NodeReport& report) {
   for (pb::ReplicaReport& replica : *report.mutable_replicas()) {
@@ -22,6 +61,8 @@ void report_holdings(const raft::Host& host, const Directory& directory, const D
 // A restored group's leader need not be among the members that group 0 knows.
 void plan_recovery(const ClusterState& state, const Roster& roster, Nanos now,
                    pb::ControlCommand::Decisions& decisions) {
+  if (state.settings().went_back().empty()) plan_lists(state, roster, decisions);
+  plan_owed_keys(state, roster, now, decisions);
   std::map<uint32_t, const pb::ReplicaReport*> leaders;
   for (const std::string& ledger : state.ledgers()) {
     if (!roster.steady(ledger, now)) continue;

@@ -46,6 +46,16 @@ void Registrar::take_memory(const ClusterState& state, const pb::SyncRequest& re
                  });
 }
 
+// A gateway's own pulse would restore the cluster.
+void Registrar::check_mark(const ClusterState& state, const pb::SyncRequest& request) {
+  if (syncs_with_leader(request.node().role()) || !state.settings().went_back().empty()) return;
+  if (!is_ahead(state, request.mark()) || std::exchange(alarming_, true)) return;
+  pb::ControlCommand command;
+  command.mutable_recovery()->set_witness(request.node().name());
+  command.mutable_recovery()->set_revision(request.mark().revision());
+  client_.submit(std::move(command), [this](const Result<pb::ControlResult>&) { alarming_ = false; });
+}
+
 // One command at a time, so that a whole fleet's start takes few.
 void Registrar::submit_starts() {
   if (starting_.empty() || std::exchange(submitting_, true)) return;

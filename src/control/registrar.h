@@ -24,6 +24,10 @@ class Registrar {
   // The node tells a page of what it remembers. It goes on to the next once the state has all of this one.
   void take_memory(const ClusterState& state, const pb::SyncRequest& request, SyncAnswer answer);
 
+  // Raises the alarm if the node's mark is of a later state. The log decides, since this replica may only
+  // lag.
+  void check_mark(const ClusterState& state, const pb::SyncRequest& request);
+
  private:
   struct Starting {
     uint64_t life = 0;
@@ -36,6 +40,7 @@ class Registrar {
   std::map<std::string, Starting> starting_;  // By node, for the next command.
   bool submitting_ = false;
   bool reminding_ = false;
+  bool alarming_ = false;
 };
 
 }  // namespace cw::control

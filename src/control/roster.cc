@@ -43,6 +43,7 @@ Roster::Entry& Roster::note(const ClusterState& state, const std::string& node, 
   entry.replicas.assign(report.replicas().begin(), report.replicas().end());
   entry.finished.assign(report.finished().begin(), report.finished().end());
   entry.unreached.assign(report.unreached().begin(), report.unreached().end());
+  entry.gone_back.assign(report.gone_back().begin(), report.gone_back().end());
   const size_t reporter = std::hash<std::string>()(node);
   for (const auto& load : report.loads()) {
     const pb::ChainRecord* chain = state.chain(load.chain());

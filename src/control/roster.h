@@ -40,6 +40,7 @@ class Roster {
     std::vector<pb::ReplicaReport> replicas;
     std::vector<ChainId> finished;  // These two are as in NodeReport, and sorted.
     std::vector<ChainId> unreached;
+    std::vector<ChainId> gone_back;
   };
 
   void hear(const ClusterState& state, const pb::SyncRequest& request, Nanos now);

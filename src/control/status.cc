@@ -20,8 +20,7 @@ std::optional<LastWord> last_word(const Roster& roster, const TapWords& taps, co
                                   Nanos now) {
   if (const auto found = taps.find(node.name()); found != taps.end()) return found->second;
   const Roster::Entry* entry = roster.find(node.name());
-  return entry == nullptr ? std::nullopt
-                          : std::optional(LastWord{now - entry->heard_at, entry->version, entry->revision});
+  return entry == nullptr ? std::nullopt : std::optional(LastWord{now - entry->heard_at, entry->version});
 }
 
 pb::NodeStatus node_status(const ClusterState& state, const Roster& roster, const TapWords& taps,
@@ -30,10 +29,10 @@ pb::NodeStatus node_status(const ClusterState& state, const Roster& roster, cons
   pb::NodeStatus status;
   *status.mutable_record()->mutable_spec() = node;
   status.mutable_record()->set_draining(record.draining());
+  status.set_ahead(node.name() == state.settings().went_back());
   if (const auto word = last_word(roster, taps, node, now)) {
     status.set_silent_ms(in_milliseconds(word->silence));
     status.set_version(word->version);
-    status.set_ahead(word->revision > state.revision());
     status.set_up(word->silence <= (is_tap(node.role()) ? sync_hold(node.role()) + kSecond : kSilenceLimit));
   }
   const std::set<ChainId>& chains = state.work(node.name()).chains;
@@ -95,7 +94,6 @@ pb::TapPresence presence(const ClusterState& state, const Roster& roster, const 
     if (entry == nullptr) continue;
     taps.add_nodes(name);
     taps.add_versions(entry->version);
-    taps.add_revisions(entry->revision);
     taps.add_silent_ms(in_milliseconds(now - entry->heard_at));
   }
   return taps;
@@ -111,12 +109,11 @@ void gather_taps(Runtime& runtime, const pb::Group& group, const pb::StatusReque
   };
   const auto gathering = std::make_shared<Gathering>(Gathering{group.members_size(), {}, std::move(done)});
   const auto add = [gathering](const Result<pb::TapPresence>& heard) {
-    for (int i = 0; heard && i < std::min({heard->nodes_size(), heard->silent_ms_size(),
-                                           heard->versions_size(), heard->revisions_size()});
-         ++i) {
+    for (int i = 0;
+         heard && i < std::min({heard->nodes_size(), heard->silent_ms_size(), heard->versions_size()}); ++i) {
       LastWord& latest = gathering->taps[heard->nodes(i)];
       const Nanos silence = heard->silent_ms(i) * kMillisecond;
-      if (silence < latest.silence) latest = {silence, heard->versions(i), heard->revisions(i)};
+      if (silence < latest.silence) latest = {silence, heard->versions(i)};
     }
     if (--gathering->waiting == 0) gathering->done(gathering->taps);
   };

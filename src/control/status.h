@@ -10,7 +10,6 @@ namespace cw::control {
 struct LastWord {
   Nanos silence = kForever;
   std::string version;
-  uint64_t revision = 0;
 };
 using TapWords = std::map<std::string, LastWord>;
 

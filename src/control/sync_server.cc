@@ -47,6 +47,7 @@ void SyncServer::on_sync(pb::SyncRequest request, SyncAnswer answer) {
   if (state == nullptr || !router_.serves(node.role())) return answer(router_.redirect(node.role()));
 
   if (request.has_memory()) return registrar_.take_memory(*state, request, std::move(answer));
+  registrar_.check_mark(*state, request);
 
   const pb::NodeRecord* known = state->node(node.name());
   if (known == nullptr || !same_spec(known->spec(), node)) {

@@ -80,6 +80,7 @@ void Uplink::sync_after(Nanos pause) {
 void Uplink::sync() {
   pb::SyncRequest request = hooks_.request();
   request.set_at_once(failures_ > 0);
+  if (failures_ == 0) request.clear_mark();
   request.set_junior(!direct());
   const auto [address, method] = route();
   call<pb::SyncUpdate>(

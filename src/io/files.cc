@@ -36,6 +36,20 @@ Status sync_path(const fs::path& path) {
   return {};
 }
 
+constexpr size_t kSpareBytes = 4096;
+
+fs::path spare_of(const fs::path& path) { return fs::path(path) += ".spare"; }
+
+// It truncates only afterward, so the file keeps its blocks.
+Status overwrite(const fs::path& path, std::string_view contents) {
+  const int descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600);
+  const File file(descriptor < 0 ? nullptr : fdopen(descriptor, "w"));
+  const bool written = file &&
+                       ::write(descriptor, contents.data(), contents.size()) == std::ssize(contents) &&
+                       ftruncate(descriptor, std::ssize(contents)) == 0 && fsync(descriptor) == 0;
+  return written ? Status() : failure("write", path);
+}
+
 }  // namespace
 
 Result<std::string> read_file(const fs::path& path) {
@@ -75,6 +89,25 @@ Result<std::shared_ptr<void>> lock_file(const fs::path& path) {
 Status rename_synced(const fs::path& from, const fs::path& to) {
   if (Status synced = sync_path(from); !synced) return synced;
   return std::rename(from.c_str(), to.c_str()) == 0 ? sync_path(to.parent_path()) : failure("write", to);
+}
+
+Status keep_spare(const fs::path& path) {
+  std::error_code unread;
+  const size_t size = fs::file_size(path, unread);
+  return overwrite(spare_of(path), std::string(unread ? kSpareBytes : size, '\n'));
+}
+
+Status replace_through_spare(const fs::path& path, std::string_view contents) {
+  const fs::path spare = spare_of(path);
+  const fs::path former = fs::path(path) += ".former";
+  if (Status written = overwrite(spare, contents); !written) return written;
+  std::error_code ignored;
+  fs::remove(former, ignored);
+  fs::create_hard_link(path, former, ignored);  // Without it there is only no spare for the next time.
+  if (Status renamed = rename_synced(spare, path); !renamed) return renamed;
+  fs::rename(former, spare, ignored);
+  (void)keep_spare(path);
+  return {};
 }
 
 Status make_folders(const fs::path& path) {

@@ -24,6 +24,11 @@ enum class Sync : bool { kNo, kYes };
 // Replaces the file in one step, making its folders. Only the owner may read what it makes.
 Status write_file(const std::filesystem::path& path, std::string_view contents, Sync sync = Sync::kYes);
 
+// For a small file that must be replaced on a full disk too. The first makes a spare beside it while there is
+// room. The second overwrites that spare, and swaps the two in one step. The spare is then blanked.
+Status keep_spare(const std::filesystem::path& path);
+Status replace_through_spare(const std::filesystem::path& path, std::string_view contents);
+
 // Renames a file or a folder once it is on disk, and waits until the new name is too.
 Status rename_synced(const std::filesystem::path& from, const std::filesystem::path& to);
 

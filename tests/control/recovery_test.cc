@@ -28,17 +28,45 @@ class Recovery : public testing::Test {
     fleet_.world().run_for(kSecond);
   }
 
-  void restore() {
+  void put_back(bool marked) {
     fleet_.world().run_for(kSecond);
     for (const auto& [name, image] : copies_) {
       sim::Process& process = fleet_.process(name);
       process.kill();
       process.disk().restore(image);
-      ASSERT_TRUE(raft::put_back(process.disk(), 0, stamp_at(process.wall()), std::nullopt));
+      ASSERT_TRUE(!marked || raft::put_back(process.disk(), 0, stamp_at(process.wall()), std::nullopt));
     }
     for (const std::string& name : fleet_.ledgers()) fleet_.process(name).start();
     fleet_.world().run_for(10 * kSecond);
+  }
+
+  void restore() {
+    put_back(true);
     ASSERT_NE(fleet_.state()->settings().restored_at(), 0);
+  }
+
+  Result<pb::ControlResult> add_chain(const std::string& tenant, uint32_t vni, int server = 0) {
+    pb::ControlCommand command;
+    pb::TenantSpec& owner = *command.mutable_apply()->add_tenants();
+    owner.set_name(tenant);
+    owner.set_token_hash(control::hash_token(tenant));
+    pb::ChainSpec& chain = *command.mutable_apply()->add_chains() = chain_spec(50, server);
+    chain.set_tenant(tenant);
+    chain.set_vni(vni);
+    auto result = fleet_.submit(command);
+    fleet_.world().run_for(kSecond);
+    return result;
+  }
+
+  void remove_first_chain() {
+    pb::ControlCommand command;
+    command.mutable_remove_chain()->set_name("chain-0");
+    fleet_.must(command);
+    ASSERT_LT(fleet_.time_until([&] { return fleet_.state()->chain(1)->retired(); }, 60 * kSecond), kForever);
+  }
+
+  bool holds(const std::string& tap, ChainId id) {
+    return fleet_.agent(tap).directory().chains().contains(id);
   }
 
   void rotate_tokens(const std::string& to) {
@@ -170,6 +198,63 @@ TEST_F(Recovery, ARunningTapThatMovedAfterTheCopyKeepsItsName) {
   EXPECT_TRUE(fleet_.in_step());
 }
 
+TEST_F(Recovery, AVniThatWentToAnotherTenantDoesNotGoBackIfAGatewayRemembers) {
+  remove_first_chain();
+  ASSERT_TRUE(add_chain("other", 1, 1));
+  for (const std::string& node : fleet_.nodes_on("server-1")) fleet_.process(node).kill();
+  fleet_.process("gateway-0").restart();
+  restore();
+  EXPECT_TRUE(fleet_.state()->chain(1)->chain().removed());
+  EXPECT_FALSE(fleet_.state()->chain(2)->chain().removed());
+}
+
+TEST_F(Recovery, NorIfOnlyTheTapsRememberWhichNeverTakeTheOldChain) {
+  remove_first_chain();
+  ASSERT_TRUE(add_chain("other", 1));
+  fleet_.process("gateway-0").kill();
+  bool taken = false;
+  std::function<void()> watch = [&] {
+    const pb::ChainRecord* old = fleet_.agent("tagger-0").directory().find_chain(1);
+    taken |= old != nullptr && !old->chain().removed();
+    fleet_.world().after(kMillisecond, watch);
+  };
+  watch();
+  restore();
+  EXPECT_TRUE(fleet_.state()->chain(1)->chain().removed());
+  EXPECT_FALSE(taken);
+}
+
+TEST_F(Recovery, AVniThatStayedWithItsTenantGoesBackToTheOldChain) {
+  remove_first_chain();
+  ASSERT_TRUE(add_chain("acme", 1));
+  restore();
+  EXPECT_FALSE(fleet_.state()->chain(1)->chain().removed());
+  EXPECT_TRUE(holds("tagger-0", 1) && !holds("tagger-0", 3));
+}
+
+TEST_F(Recovery, TapsForwardALostChainUntilItsTenantHasItAgain) {
+  ASSERT_TRUE(add_chain("acme", 77));
+  restore();
+  fleet_.process("witness-0").restart();
+  fleet_.rotate_key("chain-0");
+  fleet_.world().run_for(5 * kSecond);
+  for (const char* tap : {"tagger-0", "witness-0", "exit-0"}) EXPECT_TRUE(holds(tap, 3)) << tap;
+  EXPECT_THAT(add_chain("other", 77, 1).error().message, HasSubstr("still forward VNI 77 for tenant 'acme'"));
+  ASSERT_TRUE(add_chain("acme", 77, 1));
+  for (const char* tap : {"tagger-0", "witness-0", "exit-0"}) EXPECT_FALSE(holds(tap, 3)) << tap;
+  EXPECT_TRUE(holds("tagger-1", 4));
+}
+
+TEST_F(Recovery, TheAlarmForPlainCopiesStaysUntilARestore) {
+  fleet_.rotate_key("chain-0");
+  put_back(false);
+  for (int i = 0; i < 5; ++i) rotate_tokens(std::to_string(i));
+  fleet_.world().run_for(10 * kSecond);
+  EXPECT_THAT(fleet_.status()->problems(), testing::Contains(HasSubstr("gone back in time")));
+  restore();
+  EXPECT_EQ(fleet_.status()->health(), "healthy");
+}
+
 using Moves = Recovery;
 
 TEST_F(Moves, TheMachineThatATapLeavesKeepsNoLiveKeyAndCanBeExpelled) {
@@ -197,6 +282,26 @@ TEST_F(Expulsions, AServerThatNeverRanIsExpelledOnlyOnRequest) {
   EXPECT_THAT(expel("boxed").error().message, HasSubstr("--unseen"));
   ASSERT_TRUE(expel("boxed", true));
   EXPECT_FALSE(fleet_.state()->trust().admits(node_spec(Role::EXIT, 7, "boxed")));
+}
+
+TEST_F(Expulsions, AnAdmissionMustNameAnEnrolment) {
+  ASSERT_TRUE(expel("server-0"));
+  pb::ControlCommand command;
+  command.mutable_admit()->set_server("server-0");
+  EXPECT_THAT(fleet_.submit(command).error().message, HasSubstr("enrolment"));
+  EXPECT_FALSE(fleet_.state()->trust().admits(fleet_.state()->node("exit-0")->spec(), 1));
+}
+
+TEST_F(Expulsions, RemovingALedgerNodeRotatesEveryKey) {
+  fleet_.add(node_spec(Role::LEDGER, 5, "store-5"));
+  fleet_.world().run_for(2 * kSecond);
+  fleet_.drain("ledger-0");
+  ASSERT_TRUE(fleet_.becomes_safe("ledger-0", 60 * kSecond));
+  const std::string before = key();
+  pb::ControlCommand command;
+  command.set_expel_node("ledger-0");
+  EXPECT_EQ(fleet_.submit(command)->changed(), 2);
+  EXPECT_NE(key(), before);
 }
 
 TEST_F(Expulsions, NodesThatAreDownMakeNoMajority) {

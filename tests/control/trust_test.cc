@@ -15,7 +15,8 @@ class Clocks {
 
   explicit Clocks(Started& fleet) : fleet_(fleet) {
     for (const std::string& name : fleet.ledgers())
-      clocks_.emplace_back(fleet.process(name), fleet.ledger(name).host(), fleet.process(name).wall(), kLife);
+      clocks_.emplace_back(fleet.process(name), fleet.ledger(name).host(), fleet.ledger(name).client(),
+                           fleet.process(name).wall(), kLife);
     tick();
     fleet.world().run_for(kSecond);
   }

@@ -34,8 +34,9 @@ Status check_no_false_spare(const ClusterState* state, const pb::Identity& calle
   return fail(Code::kConflict, "verifier '{}' can join once a tap of its server has", node.name());
 }
 
-void inspect_sync(const raft::Host& host, const pb::Identity& caller, std::string request,
-                  Runtime::Reply reply, const Runtime::Handler& handler) {
+void inspect_sync(const raft::Host& host, control::CertificateClock& clock, const pb::Identity& caller,
+                  std::string request, Runtime::Reply reply, const Runtime::Handler& handler) {
+  clock.note_life(caller.life());
   auto sync = parse_message<pb::SyncRequest>(request);
   Status allowed = sync ? check_described(caller, sync->node()) : sync.error();
   if (allowed) allowed = check_admitted(host, sync->node(), caller.enrolment());
@@ -88,8 +89,8 @@ void inspect_renewal(const raft::Host& host, const pb::Identity& caller, const s
 
 }  // namespace
 
-void inspect_control_calls(NodeGate& gate, const raft::Host& host) {
-  gate.inspect(control::kSync, std::bind_front(inspect_sync, std::cref(host)));
+void inspect_control_calls(NodeGate& gate, const raft::Host& host, control::CertificateClock& clock) {
+  gate.inspect(control::kSync, std::bind_front(inspect_sync, std::cref(host), std::ref(clock)));
   gate.inspect(control::kCommand, inspect_command);
   gate.inspect(control::kRenew, std::bind_front(inspect_renewal, std::cref(host)));
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control/certificate_clock.h"
 #include "node/access/node_gate.h"
 #include "raft/host.h"
 
@@ -7,6 +8,6 @@ namespace cw::node {
 
 // On a ledger node: holds a sync and a renewal to what the caller's certificate says, and a gateway's command
 // to what an operator can ask for.
-void inspect_control_calls(NodeGate& gate, const raft::Host& host);
+void inspect_control_calls(NodeGate& gate, const raft::Host& host, control::CertificateClock& clock);
 
 }  // namespace cw::node

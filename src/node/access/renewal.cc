@@ -20,7 +20,7 @@ constexpr Nanos kRetry = 10 * kSecond;
 
 Renewer::Renewer(io::NetRuntime& runtime, const control::Agent& agent, std::filesystem::path file)
     : runtime_(runtime), agent_(agent), file_(std::move(file)) {
-  check();
+  runtime_.offload([this] { (void)io::keep_spare(file_); }, [this] { check(); });
 }
 
 void Renewer::check() {
@@ -48,7 +48,9 @@ void Renewer::save(const Result<pb::Renewal>& renewal, const std::string& privat
   if (!renewal) return finish(renewal.error());
   const auto written = std::make_shared<Status>();
   runtime_.offload(
-      [this, written, pem = renewal->certificate() + private_key] { *written = io::write_file(file_, pem); },
+      [this, written, pem = renewal->certificate() + private_key] {
+        *written = io::replace_through_spare(file_, pem);
+      },
       [this, written] { finish(*written ? runtime_.reload_credentials() : *written); });
 }
 

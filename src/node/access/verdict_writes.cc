@@ -84,6 +84,7 @@ struct WriteInspector {
            const Write& write) const {
     // An epoch has one owner, so an append that passes here cannot land in another's.
     if (!write.has_claim()) return head.owner() == owner && head.epoch() == write.append().epoch();
+    if (directory.went_back()) return false;  // Its verdicts would take the numbers of lost ones.
     const uint64_t assignment = write.claim().assignment();
     if (head.owner() == owner && head.assignment() == assignment) return true;
     const pb::ChainRecord* record = assignment_of(write.claim().chain());

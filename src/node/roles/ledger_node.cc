@@ -64,7 +64,7 @@ LedgerNode::LedgerNode(GatedRuntime& runtime, raft::Store& store, Membership mem
             return record == nullptr ? std::string() : record->chain().tenant();
           }),
       gate_(runtime, agent().directory()) {
-  inspect_control_calls(gate_, host());
+  inspect_control_calls(gate_, host(), role_.certificate_clock());
   inspect_verdict_writes(gate_, runtime, host(), agent().directory());
 }
 

@@ -20,7 +20,7 @@ VerifierNode::VerifierNode(GatedRuntime& runtime, Membership membership, verify:
       groups_(runtime),
       sink_(runtime, groups_,
             [this](ChainId id) { return agent_.directory().find_chain(id)->chain().tenant(); }),
-      verifier_(runtime, sink_, std::move(threads)),
+      verifier_(runtime, loss_watch_, std::move(threads)),
       agent_(runtime, std::move(membership.self), {std::move(membership.control)},
              hooks(std::move(membership.save))),
       gate_(runtime, agent_.directory()) {
@@ -49,6 +49,10 @@ void VerifierNode::report_load(pb::NodeReport& report) const {
   report.set_max_lag_ms(stats.max_lag / kMillisecond);
   report.mutable_finished()->Assign(stats.finished.begin(), stats.finished.end());
   report.mutable_unreached()->Assign(stats.unreached.begin(), stats.unreached.end());
+  for (const auto& [chain, assignment] : loss_watch_.gone_back()) {
+    const pb::ChainRecord* record = agent_.directory().find_chain(chain);
+    if (record != nullptr && record->assignment() == assignment) report.add_gone_back(chain);
+  }
   for (const auto& [chain, packets] : stats.chain_packets) {
     pb::NodeReport::ChainLoad& load = *report.add_loads();
     load.set_chain(chain);

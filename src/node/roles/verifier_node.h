@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ledger/loss_watch.h"
 #include "ledger/sink.h"
 #include "node/access/node_gate.h"
 #include "node/roles/service.h"
@@ -24,6 +25,7 @@ class VerifierNode final : public Service {
   GatedRuntime& runtime_;
   raft::GroupClient groups_;
   ledger::Sink sink_;
+  ledger::LossWatch loss_watch_{sink_};
   verify::VerifierService verifier_;
   control::Agent agent_;
   NodeGate gate_;

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "base/restore_stamp.h"
@@ -10,6 +11,7 @@
 #include "node/recovery/backup_loader.h"
 #include "raft/layout.h"
 #include "raft/members.h"
+#include "raft/restore_mark.h"
 
 namespace cw::cluster_sim {
 namespace {
@@ -27,7 +29,7 @@ class Restores : public testing::TestWithParam<int> {
     spdlog::set_level(spdlog::level::err);
     clerk_.certify(fleet::identity_of(fleet::node_spec(Role::GATEWAY, 99, "clerk"), clerk_.wall()));
     world_.run_for(8 * kSecond);
-    cluster_.send_traffic(150 * kSecond);
+    cluster_.send_traffic(200 * kSecond);
     world_.run_for(4 * kSecond);
   }
 
@@ -111,6 +113,25 @@ class Restores : public testing::TestWithParam<int> {
     const auto groups = raft::layout::list_groups(disk);
     for (const raft::GroupId group : *groups) ASSERT_TRUE(raft::put_back(disk, group, stamp, std::nullopt));
     ASSERT_TRUE(disk.sync());
+  }
+
+  void put_back_verdict_groups(const Backup& backup, bool marked) {
+    for (Node* node : ledgers_) {
+      sim::Disk& disk = node->process->disk();
+      for (const auto& [group, chunk] : backup) {
+        if (group == control::kControlGroup ||
+            !raft::is_voter(chunk.position().members(), node->spec.rpc_address()))
+          continue;
+        if (chunk.number() == 0) (void)disk.write(raft::layout::erase_group(group));
+        ASSERT_TRUE(raft::write_copy(disk, group, chunk));
+        if (!chunk.last()) continue;
+        ASSERT_TRUE(raft::put_back(disk, group, stamp_on(*node), chunk.position()));
+        raft::RestoreMark mark(disk, group);
+        ASSERT_TRUE(mark.load());
+        mark.set(marked);
+      }
+      ASSERT_TRUE(disk.sync());
+    }
   }
 
   void stop_ledgers() {
@@ -299,18 +320,7 @@ TEST_P(Restores, AVerdictGroupThatIsRestoredAloneRecordsItsLoss) {
   world_.run_for(3 * kSecond);
   const Lists shown = lists();
   stop_ledgers();
-  for (Node* node : ledgers_) {
-    sim::Disk& disk = node->process->disk();
-    for (const auto& [group, chunk] : backup) {
-      if (group == control::kControlGroup ||
-          !raft::is_voter(chunk.position().members(), node->spec.rpc_address()))
-        continue;
-      if (chunk.number() == 0) (void)disk.write(raft::layout::erase_group(group));
-      ASSERT_TRUE(raft::write_copy(disk, group, chunk));
-      if (chunk.last()) (void)raft::put_back(disk, group, stamp_on(*node), chunk.position());
-    }
-    ASSERT_TRUE(disk.sync());
-  }
+  put_back_verdict_groups(backup, true);
   start_ledgers();
   EXPECT_EQ(state().settings().restored_at(), 0);
   expect_resumed(saved, shown, 1);
@@ -344,6 +354,82 @@ TEST_P(Restores, KeepAnExpulsionThatOnlyATapRemembers) {
   restore_all(backup);
   EXPECT_FALSE(state().trust().admits(thief));
   EXPECT_NE(state().chain(1)->verifier(), thief.name());
+}
+
+TEST_P(Restores, ReopenAListThatWasClosedDuringTheBackup) {
+  sim::Process& tagger = cluster_.chains()[0].path.tap(0);
+  const Backup backup = back_up([&](raft::GroupId group) {
+    if (group == control::kControlGroup || !tagger.up()) return;
+    tagger.power_off();
+    pb::ControlCommand command;
+    command.mutable_remove_chain()->set_name("chain-0");
+    ASSERT_TRUE(submit(command));
+    world_.run_for(123 * kSecond);
+    ASSERT_EQ(list_of(1).rbegin()->second.reason, Reason::kChainRemoved);
+  });
+  tagger.start();
+  restore_all(backup);
+  const List now = list_of(1);
+  EXPECT_TRUE(std::ranges::any_of(
+      now, [](const auto& one) { return one.first > kLeastLeap && one.second.packets > 0; }));
+}
+
+// No gateway or tap can tell, since group 0 has not gone back.
+TEST_P(Restores, AVerifierNoticesPlainCopiesOfItsGroupAlone) {
+  world_.run_for(15 * kSecond);  // For the replicas to spread over any spare nodes.
+  const List saved = list_of(1);
+  const Backup backup = back_up();
+  world_.run_for(5 * kSecond);
+  const List shown = list_of(1);
+  stop_ledgers();
+  put_back_verdict_groups(backup, false);
+  start_ledgers();
+  const List now = list_of(1);
+  EXPECT_EQ(losses_in(now), 1);
+  EXPECT_GT(now.size(), saved.size() + 2);
+  for (const auto& [sequence, verdict] : now)
+    EXPECT_TRUE(!shown.contains(sequence) || shown.at(sequence) == verdict);
+}
+
+// The ledgers and all who heard from them are just as they were at the copies, so nothing can tell.
+TEST_P(Restores, Open_K12_PlainCopiesThatNoNodeRemembersAreRecordedAsALoss) {
+  const Backup backup = back_up();
+  world_.run_for(5 * kSecond);
+  stop_ledgers();
+  for (const Role::Role role : {Role::GATEWAY, Role::VERIFIER}) forget(role);
+  put_back_verdict_groups(backup, false);
+  start_ledgers();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(losses_in(list_of(1)), 1), "");
+}
+
+TEST_P(Restores, AnExpelledLedgerNodeNeverSeesTheNewKeys) {
+  Node& thief = *leader_of(control::kControlGroup);
+  const std::string before = state().chain(1)->chain().key();
+  pb::ControlCommand command;
+  command.set_expel_server(thief.spec.host());
+  submit(command);
+  world_.run_for(8 * kSecond);
+  const std::string after = state().chain(1)->chain().key();
+  EXPECT_NE(after, before);
+  EXPECT_TRUE(thief.process->disk().scan("", "", [&](std::string_view, std::string_view value) {
+    const auto entry = parse_message<raft::pb::Entry>(std::string(value));
+    const auto logged = entry ? parse_message<pb::ControlCommand>(entry->command()) : entry.error();
+    EXPECT_TRUE(value.find(after) == std::string_view::npos &&
+                (!logged || logged->decisions().cut_off().empty()));
+    return true;
+  }));
+}
+
+TEST_P(Restores, TheCertificateClockKeepsThePaceOfTheShortestCertificate) {
+  Node& exit = *cluster_.nodes_in(Role::EXIT).front();
+  pb::Identity brief = exit.process->identity();
+  brief.set_issued(exit.process->wall());
+  brief.set_life(56 * kSecond);
+  exit.process->certify(brief);
+  world_.run_for(10 * kSecond);
+  const Nanos before = state().trust().time();
+  world_.run_for(10 * kSecond);
+  EXPECT_GE(state().trust().time() - before, 7 * kSecond);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Restores, testing::Range(1, 4));
