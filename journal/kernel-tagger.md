@@ -3,6 +3,8 @@
 All runs were on a shared 32-core virtual machine with Linux 7.3, at a load of 50 to 100. At ordinary priority the lab itself ran up to a second
 late there, so the cluster runs are under `chrt -r 1`. Take differences under a fifth for noise. Nothing was tuned for CPU.
 
+This is the first design's record. [Holding without harm](holding-without-harm.md) replaced its answers to lateness and to mixed trains.
+
 ## The problem
 
 An inline tagger wakes for every packet, and a dead one stops its chains. [Closed spells](closed-spells.md) made the gate small enough for a

@@ -13,8 +13,7 @@ namespace cw::lab {
 // clean which a dead tap let pass. It reads no clock, and may be called from any thread.
 class Outages {
  public:
-  // A stopped tagger's kernel program diverts packets until its lease of 0.1 s ends. The rest is for the
-  // signal.
+  // On a busy machine, a signal may take this long to stop a tagger.
   static constexpr Nanos kStillHolding = 250 * kMillisecond;
 
   // A tagger counts a loss once its stall is over.

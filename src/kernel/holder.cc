@@ -48,6 +48,7 @@ Holder::Holder(GateMaps maps, std::shared_ptr<HoldDevice> device, Sentinel& sent
       alarm_(std::move(alarm)),
       stop_(std::move(stop)),
       waiting_(kMaxHeld) {
+  maps_.state->pace = pace_.per_frame();
   use(std::move(device));
   threads_ = {std::thread([this] { run(0); }), std::thread([this] { run(1); })};
 }
@@ -92,10 +93,13 @@ void Holder::run(size_t thread) {
       stand_by(thread, turn);
       continue;
     }
+    const Nanos begin = io::monotonic_now();
     collect();
     release_due();
     land();
     give_back();
+    pace_.note_turn(io::monotonic_now() - begin, std::exchange(frames_, 0), std::exchange(bytes_, 0));
+    __atomic_store_n(&maps_.state->pace, pace_.per_frame(), __ATOMIC_RELAXED);
     sleep(turn);
   }
 }
@@ -120,7 +124,7 @@ void Holder::collect() {
     uint32_t datagram = 0;
     for (uint64_t number = collected_; number < collected_ + first.filled; ++number) {
       const Ticket& own = ticket(number);
-      lines_.add(own.slot, {number, collected_, datagram, own.leaves});
+      lines_.add(own.slot, {number, collected_, datagram, own.leaves, first.filled == 1});
       datagram += own.packets;
       held += first.diverted != 0 && own.leaves > own.came ? own.packets : 0;
     }
@@ -217,6 +221,8 @@ void Holder::release(std::span<const Part> parts) {
 
 void Holder::write(HeldFrame frame, uint64_t label) {
   frame.set_place(label % kMaxHeld);
+  ++frames_;
+  bytes_ += frame.message().size();
   batch_.push_back(std::move(frame));
   labels_.push_back(label);
   if (batch_.size() + 1 == HoldDevice::kMostAtOnce) flush();

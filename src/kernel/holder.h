@@ -7,6 +7,7 @@
 
 #include "kernel/hold_device.h"
 #include "kernel/lines.h"
+#include "kernel/pace.h"
 #include "kernel/ring.h"
 #include "kernel/sentinel.h"
 #include "tap/lapse_log.h"
@@ -117,6 +118,9 @@ class Holder {
   Lines lines_;
   std::vector<HeldFrame> batch_;  // To be written,
   std::vector<uint64_t> labels_;  // and whose each is.
+  size_t frames_ = 0;             // Written in this turn,
+  size_t bytes_ = 0;              // and their size.
+  Pace pace_;
   std::deque<Flight> flights_;
   uint64_t fence_ = 0;        // The number of the last that was written,
   Nanos fenced_at_ = 0;       // and when.

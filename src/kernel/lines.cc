@@ -16,7 +16,8 @@ std::vector<Part> Lines::take(int64_t now) {
   std::vector<Part> parts;
   for (const uint32_t slot : slots) {
     std::deque<Part>& line = lines_[slot];
-    for (size_t count = 0; count < kTurn && !line.empty() && line.front().leaves <= now; ++count) {
+    for (size_t count = 0; count < kTurn && !line.empty() && line.front().leaves <= now;) {
+      count += line.front().whole ? 1 : 0;
       parts.push_back(line.front());
       line.pop_front();
     }

@@ -13,13 +13,15 @@ struct Part {
   uint64_t first = 0;     // The frame's first ticket.
   uint32_t datagram = 0;  // Its own first.
   int64_t leaves = 0;
+  bool whole = true;  // Its frame has no other part.
 };
 
 // The parts that wait, in a line for each slot. The lines take turns, so that one chain's backlog delays no
 // other chain by more than a turn.
 class Lines {
  public:
-  static constexpr size_t kTurn = 32;  // Parts.
+  // Whole frames. To count other parts would cut a backlog of trains into far more frames than it has.
+  static constexpr size_t kTurn = 32;
 
   // By rising ticket.
   void add(uint32_t slot, const Part& part);

@@ -15,6 +15,13 @@ TEST(LinesTest, ABacklogDelaysAnotherLineByOneTurnAtMost) {
   EXPECT_EQ(lines.take(20).front().ticket, Lines::kTurn);
 }
 
+TEST(LinesTest, TrainsThatAreDueLeaveInOnePiece) {
+  Lines lines;
+  for (uint64_t ticket = 0; ticket < 1000; ++ticket)
+    lines.add(ticket % 10 == 5 ? 2 : 1, {.ticket = ticket, .first = ticket / 10 * 10, .whole = false});
+  EXPECT_EQ(lines.take(0).size(), 1000);
+}
+
 // Two CPUs that race for a gate can give such times.
 TEST(LinesTest, NoPartLeavesBeforeAnEarlierOneOfItsLine) {
   Lines lines;

@@ -8,9 +8,8 @@
 
 using namespace cw::kernel;
 
-// A spell is begun only if the process can catch up with the chain afterwards. These are generous guesses at
-// what it needs to write a frame back, in nanoseconds.
-constexpr __u64 kWorkPerFrame = 4'000;
+// A spell is begun only if the process could catch up with the chain afterwards at 2/3 of its pace. These are
+// in nanoseconds.
 constexpr __u64 kBytesPerNanosecond = 2;
 constexpr __u64 kLongestWork = 2'000'000;
 constexpr __u64 kWorkRemembered = 20'000'000;
@@ -68,9 +67,17 @@ extern "C" __attribute__((noinline)) int pass_gate(__u32 slot, __s64 now) {
   return 1;
 }
 
-static CW_INLINE void count_work(SlotGate& gate, __u64 time, __u32 frames, __u32 bytes) {
+// A part of a train counts as that part of a frame, since a train whose chains are all due is written whole.
+static CW_INLINE __u64 work_for(__sk_buff* frame, const Piece& piece, const HoldState& state) {
+  const __u32 merging = piece.form == Record::kDatagrams ? __u32{Record::kMergedUdp} : merging_of(frame);
+  const __u64 each = __u64{state.pace} * 3 / 2;
+  const bool uncut = merging != 0 && (merging & ~state.uncut) == 0;
+  return (uncut ? each * piece.size / frame->len : each * piece.packets) + piece.size / kBytesPerNanosecond;
+}
+
+static CW_INLINE void count_work(SlotGate& gate, __u64 time, __u64 more) {
   const __u64 busy = gate.busy_until;
-  const __u64 work = (busy > time ? busy - time : 0) + frames * kWorkPerFrame + bytes / kBytesPerNanosecond;
+  const __u64 work = (busy > time ? busy - time : 0) + more;
   gate.busy_until = time + (work < kWorkRemembered ? work : kWorkRemembered);
 }
 
@@ -116,9 +123,7 @@ extern "C" __attribute__((noinline)) int decide(__sk_buff* frame, Passage* passa
     passage->now = passage->time / 1000;
   }
   pass_gate(piece->slot, passage->now);
-  const __u32 merging = piece->form == Record::kDatagrams ? __u32{Record::kMergedUdp} : merging_of(frame);
-  count_work(*gate, passage->time, merging != 0 && (merging & ~state->uncut) == 0 ? 1 : piece->packets,
-             piece->size);
+  count_work(*gate, passage->time, work_for(frame, *piece, *state));
   if (must_follow(*passage, *gate, *state)) passage->behind = 1;
   if (is_closed(*passage, *gate, *state)) passage->closed = 1;
   return 1;

@@ -106,6 +106,7 @@ struct HoldState {
   __u64 socket = 0;       // The cookie of the hold device's, which owns what is written to it.
   __u32 device = 0;       // The index of the hold device.
   __u32 uncut = 0;        // The Record flags of the merged frames that it takes whole.
+  __u32 pace = 0;         // The nanoseconds that the process needs for a small frame.
   PauseFlag process;
 };
 

@@ -1,0 +1,22 @@
+# K77: a surge that comes during a spell, faster than the kernel tagger can write it back, waits past `max_delay` and is in the end dropped
+
+Status: open
+
+**Found by.** The project's own documents.
+
+**How it showed.** 16 TCP streams at full speed, or one flood. Packets behind held ones were dropped after 20 ms, or at 16,384.
+
+**Cause.** Once one packet is held, all later ones of its connection must follow it through the process. If they come faster than it writes, the line grows
+without end. The tagger cannot slow the sender, cannot let a later packet pass, and has finite memory.
+
+**Fix.** Mended: no packet is dropped for time, the room is 24,576, and a spell begins only if the chain's rate is under 2/3 of the process's measured pace. My
+first version assumed a fixed 4 µs a frame. This machine needed about 8, so a steady 155,000 packets/s lost 98,000 in 12 s, against 22,000 before. With the
+measured pace, 132,000 a second lost none. Left: a surge that begins inside a spell cannot be foreseen. Holding frames in a qdisc would end it, and
+[holding-without-harm.md](../holding-without-harm.md) says why that failed here. Keeping order by connection rather than by chain would let many streams go free
+one by one, but not one flood.
+
+**Test.** `GatesTest.ABacklogLosesNothing` fails on `9bb1a7a`; `PaceTest` checks the measure. `FloodedGatesTest.Open_K77_AFloodBehindHeldPacketsLosesNone` shows
+what is left.
+
+**Cost.** A chain of single packets that is too fast reads `timing_noise`: here 97% was clean at 50,000 packets/s and 9% at 132,000, where it was 60% at 147,000
+with 1.2% of the packets lost.
