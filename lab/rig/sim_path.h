@@ -18,7 +18,8 @@ class SimPath {
   // The taps' own troubles, as shares of the packets at each.
   struct Mishaps {
     double failed_sends = 0;
-    double unlogged = 0;  // At passive taps, whose rings are full.
+    double unlogged = 0;       // At passive taps, whose rings are full.
+    size_t unlogged_from = 0;  // The first place at which that happens.
 
     // The share of tamperings that the link tries to cover, with junk for the next tap to shed, and with a
     // neighbour's packets that are shed or cannot be sent on.

@@ -90,15 +90,20 @@ void SimPath::watch(size_t place, Side side, const Flight& flight) {
     sim::Process& process = tap(place);
     size_t& unread = taps_[place].unread;
     unread = process.paused() ? unread + 1 : 0;
-    if (process.up() && unread <= kRingPackets && !mishaps_.chance(settings_.mishaps.unlogged)) {
+    const double missed = place >= settings_.mishaps.unlogged_from ? settings_.mishaps.unlogged : 0;
+    if (process.up() && unread <= kRingPackets && !mishaps_.chance(missed)) {
       note_logged(place, flight);
       return process.program<SimTap>()->receive(side, flight.datagram);
     }
     if (flight.packet != Flight::kForeign) history_.packets[flight.packet].unlogged = true;
     add_lapse(place, {Lapse::Kind::kUnlogged, side, process.now(), process.now(), 1, vni_}, true);
   };
-  mishaps_.chance(kLoggedLateShare) ? world_.after(static_cast<Nanos>(mishaps_.below(kMostLoggedLate)), log)
-                                    : log();
+  // A tie needs a packet to be logged before it leaves, as one ring sees to.
+  const bool is_tied = side == Side::kIn && place <= functions_.size() &&
+                       layout_.functions[place - 1].translation != Translation::kNone;
+  mishaps_.chance(kLoggedLateShare) && !is_tied
+      ? world_.after(static_cast<Nanos>(mishaps_.below(kMostLoggedLate)), log)
+      : log();
 }
 
 void SimPath::note_logged(size_t place, const Flight& flight) {

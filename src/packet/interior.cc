@@ -28,6 +28,12 @@ void Interior::enter(Packet packet) {
   if (packet.parsed.connection.family != 0) held_.add(std::move(packet));
 }
 
+void Interior::missed_until(Nanos time) {
+  if (time <= settings_.began) return;
+  settings_.began = time;
+  young_until_ = time + kMemory;
+}
+
 void Interior::forget(Nanos time) {
   held_.tidy();
   for (Held* oldest = held_.oldest(); oldest != nullptr; held_.pop_oldest(), oldest = held_.oldest()) {

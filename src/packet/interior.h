@@ -55,6 +55,9 @@ class Interior {
   // Call it after enter() for every packet that may have caused this one.
   Tie leave(const Parsed& packet, Digest digest, Nanos time);
 
+  // The function may have been given packets until this time that enter() was not.
+  void missed_until(Nanos time);
+
   // Frees what has left, or entered kMemory before `time`. leave() does this too.
   void forget(Nanos time);
 
@@ -98,6 +101,7 @@ class Interior {
     boost::container::small_vector<Share, 2> shares;
     std::optional<Header> entered;  // What its own header would have been, if it has ports.
     Fit fit = Fit::kNew;
+    int equal = 0;  // Of its first bytes, if some may differ.
     Permissions needs = 0;
   };
 

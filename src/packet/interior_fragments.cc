@@ -1,10 +1,13 @@
 #include <algorithm>
+#include <numeric>
 
 #include "packet/interior.h"
 
 // IP fragments and whole packets that hold the same datagram, cut in other places.
 namespace cw::packet {
 namespace {
+
+constexpr uint32_t kSampleBytes = 128;
 
 bool same_hosts(const Connection& a, const Connection& b) { return a.src == b.src && a.dest == b.dest; }
 
@@ -49,19 +52,21 @@ void Interior::learn_datagram(const Held& packet, const Leaving& left) {
 // Different datagrams may hold the same bytes, so the likeliest are tried first.
 std::optional<Interior::Recut> Interior::find_fragments(const Leaving& left, bool exact) {
   std::optional<Recut> best;
+  const auto rank = [&](const Recut& recut) {
+    return std::tuple(allows(recut.needs), recut.equal, recut.fit);
+  };
   for (const DatagramPart& piece : DatagramPart::of(left.parsed)) {
-    const auto found = [&] { return best && best->fit > Fit::kUnsure && allows(best->needs); };
+    const auto found = [&] { return exact && best && best->fit > Fit::kUnsure && allows(best->needs); };
     const auto attempt = [&](Held& first) {
       if (!left.fragment && !first.shape.fragment) return false;
       std::optional<Recut> recut = cut_datagram(first, piece, left, exact);
-      if (recut &&
-          (!best || std::pair(allows(recut->needs), recut->fit) > std::pair(allows(best->needs), best->fit)))
-        best = std::move(recut);
+      if (recut && (!best || rank(*recut) > rank(*best))) best = std::move(recut);
       return found();
     };
     const auto search = [&](By by, bool among_fragments, Permissions needs) {
       if (!found())
-        held_.each(by, held_.key_of(by, left, among_fragments), attempt, allows(needs) ? SIZE_MAX : kGlance);
+        held_.each(by, held_.key_of(by, left, among_fragments), attempt,
+                   exact && allows(needs) ? SIZE_MAX : kGlance);
     };
 
     const uint64_t own = held_.key_of(By::kDatagram, left);
@@ -116,6 +121,12 @@ std::optional<Interior::Recut> Interior::cut_datagram(Held& first, const Datagra
     if (translated || fit > Fit::kUnsure) recut.entered = entered;
   }
   const Share& share = recut.shares.front();
+  if (!exact) {
+    const Bytes sample = piece.bytes.first(std::min(share.to - share.from, kSampleBytes));
+    const Bytes ours = head.parsed.body.last(share.size).subspan(share.from);
+    recut.equal =
+        std::inner_product(sample.begin(), sample.end(), ours.begin(), 0, std::plus(), std::equal_to());
+  }
   const bool is_recut = recut.shares.size() > 1 || share.to - share.from != share.size;
   recut.needs = (translated ? kNat : 0) | (is_recut || head.shape.id != left.id ? kNormalize : 0);
   // One that is cut as it was, and has all its bytes, was weighed as a whole.

@@ -12,14 +12,14 @@ namespace cw::tap {
 struct Edit {
   packet::TieKind kind = packet::TieKind::kUnknown;
   Permissions lacks = 0;
-  packet::Fields difference{};  // Entered less left. Unless kChanged, it moves the tag and not the digest.
-  packet::FieldCode::Shift rest;
+  packet::Fields difference{};    // Entered less left. Unless kChanged, it moves the tag and not the digest.
+  packet::FieldCode::Shift rest;  // For a kPiece, its digest is instead that of the packet that entered.
 
   bool operator==(const Edit&) const = default;
 };
 
 // The edits of one run of a witness's kOut log. A packet has none if it left as it entered, and several if
-// it holds the ends of several that entered.
+// it holds parts of several that entered. Those of kPiece then come last.
 //
 // A link may reorder a run's packets unnoticed, so each is named by its rank: its place by rising digest.
 class Ties {

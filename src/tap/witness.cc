@@ -92,24 +92,52 @@ bool Witness::take_early(const Sighting& entering) {
 
 void Witness::leave(Bytes frame, const packet::Digested& packet, Nanos time) {
   out_.add(packet.at(time), packet.connection);
-  const bool chatter = packet.chatter != packet::Chatter::kNone;
-  if (ties_) [[unlikely]] {
-    const WitnessTies::Tied tied = ties_->leave(frame, packet, time);
-    for (const Digest digest : tied.entered) tick_off(digest, time);
-    if (tied.rejected && may_drop_) mark_rejected(*tied.rejected, tied.surely_rejected, time);
-    for (const Edit& edit : tied.edits) out_.tie(edit);
-    if (tied.untied > 0)
-      logs_.lapses().add({Lapse::Kind::kOverflow, Side::kOut, time, time, tied.untied, settings_.chain});
-    if (chatter && tied.edits.empty()) out_.tie({packet::TieKind::kChatter});
-  } else {
-    tick_off(packet.digest, time);
-    if (chatter) [[unlikely]]
+  const bool is_tied = ties_ && leave_tied(frame, packet, time);
+  if (!is_tied) {
+    if (!tick_off(packet.digest, time)) note_forged(packet.tag);
+    if (packet.chatter != packet::Chatter::kNone) [[unlikely]]
       out_.tie({packet::TieKind::kChatter});
   }
   if (may_drop_) log_decided(time, /*by_silence=*/false);
 }
 
-void Witness::tick_off(Digest entered, Nanos time) {
+// Returns false if there is nothing to say of it.
+bool Witness::leave_tied(Bytes frame, const packet::Digested& packet, Nanos time) {
+  if (settings_.watches) ties_->missed_until(logs_.lapses().last_missed(settings_.chain, Side::kIn));
+  const WitnessTies::Tied tied = ties_->leave(frame, packet, time);
+  // It may have entered as it is, before the ties began.
+  if (tied.forged && may_drop_ && settings_.allowed == 0 && find_first(packet.digest)) return false;
+  for (const Digest digest : tied.entered) tick_off(digest, time);
+  if (tied.forged) note_forged(*tied.forged);
+  if (tied.may_be_anybodys) any_forged_ = end_waiting();
+  if (tied.rejected && may_drop_) mark_rejected(*tied.rejected, tied.surely_rejected, time);
+  for (const Edit& edit : tied.edits) out_.tie(edit);
+  if (packet.chatter != packet::Chatter::kNone && tied.edits.empty()) out_.tie({packet::TieKind::kChatter});
+  if (tied.untied > 0)
+    logs_.lapses().add({Lapse::Kind::kOverflow, Side::kOut, time, time, tied.untied, settings_.chain});
+  return true;
+}
+
+void Witness::note_forged(Tag tag) {
+  if (!may_drop_ || settings_.may_send || waiting_.empty()) return;
+  forged_.insert_or_assign(tag, end_waiting());
+  if (forged_.size() > kMaxEarly) {
+    forged_.clear();
+    any_forged_ = end_waiting();
+  }
+}
+
+// The verifier waits only briefly for a packet that is listed as absent, and a slow function takes longer to
+// let out its altered form.
+bool Witness::may_be_altered(const Waiting& oldest) const {
+  if (settings_.may_send) return false;
+  if (first_waiting_ < any_forged_) return true;
+  const auto found = forged_.find(oldest.sighting.tag);
+  return found != forged_.end() && first_waiting_ < found->second;
+}
+
+// Returns false for a packet that was not seen to enter.
+bool Witness::tick_off(Digest entered, Nanos time) {
   if (!may_drop_) {
     inside_sum_ -= entered;
     if (--inside_ <= 0 && inside_sum_ != 0) [[unlikely]] {
@@ -125,7 +153,9 @@ void Witness::tick_off(Digest entered, Nanos time) {
     if (settings_.follows && time < since_ + packet::Interior::kMemory) slow_lane_.saw(time - since_, time);
     if (early_.full()) early_.set_capacity(std::clamp(2 * early_.size(), kLeastRoom, kMaxEarly));
     early_.push_back({entered, time});
+    return false;
   }
+  return true;
 }
 
 // The answer shows that the function is not silent. It overtakes the packet, if it can be about no other.
@@ -285,7 +315,8 @@ void Witness::log_oldest(Nanos time) {
   const Waiting& oldest = waiting_.front();
   in_.add(oldest.sighting, oldest.connection);
   if (!oldest.left) {
-    in_.mark_absent(oldest.sighting, doubt_about_oldest(time));
+    const Absent::Doubt doubt = doubt_about_oldest(time);
+    if (doubt != Absent::Doubt::kNone || !may_be_altered(oldest)) in_.mark_absent(oldest.sighting, doubt);
     unindex(first_waiting_);
     Copies& copies = absent_[oldest.sighting.digest];
     ++copies.remembered;

@@ -19,6 +19,8 @@ namespace cw::tap {
 // later has left. It has longer, up to that limit, while the function has a SlowLane. If it leaves within
 // kAbsentMemory after that, it is marked as returned.
 //
+// It is not listed as absent if a new packet of its connection left meanwhile, which may be its altered form.
+//
 // Of identical packets, the one that leaves is the first that is neither overtaken nor overdue. Whichever it
 // really was, those that entered less the absent always equal those that left less the returned.
 //
@@ -44,6 +46,7 @@ class Witness {
     Permissions allowed = 0;
     Key key;               // The chain's.
     bool follows = false;  // The function may hold packets from before these logs.
+    bool watches = false;  // What the tap misses reaches the function all the same.
   };
 
   // Begins the two logs, and ends them when it is destroyed. `logs` must outlive it.
@@ -89,7 +92,10 @@ class Witness {
   Waiting& waiting(uint64_t number) { return waiting_[number - first_waiting_]; }
   uint64_t end_waiting() const { return first_waiting_ + waiting_.size(); }
 
-  void tick_off(Digest entered, Nanos time);
+  bool leave_tied(Bytes frame, const packet::Digested& packet, Nanos time);
+  bool tick_off(Digest entered, Nanos time);
+  void note_forged(Tag tag);
+  bool may_be_altered(const Waiting& oldest) const;
   void mark_rejected(Digest entered, bool surely, Nanos time);
   void suspect(Nanos time);
   std::optional<uint64_t> find_waiting(Digest digest, Nanos time);
@@ -138,6 +144,10 @@ class Witness {
   boost::unordered_flat_map<Digest, Copies> absent_;
   std::deque<Remembered> absent_order_;       // With the times that they entered.
   boost::circular_buffer<Remembered> early_;  // They have just left, and were not seen to enter.
+
+  // The packets below these numbers were inside when a new one left on their connection, or on any.
+  boost::unordered_flat_map<Tag, uint64_t> forged_;
+  uint64_t any_forged_ = 0;
 
   Settings settings_;
   Nanos since_;

@@ -5,13 +5,13 @@
 namespace cw::tap {
 
 struct WitnessTap::WitnessChain : Chain {
-  WitnessChain(const pb::Chain& settings, const Key& key, uint8_t place, Logs& logs, Nanos now)
+  WitnessChain(const pb::Chain& settings, const Key& key, uint8_t place, bool watches, Logs& logs, Nanos now)
       : Chain(settings, key),
-        witness(logs,
-                {id, version, place, settings.functions(place).may_drop(),
-                 settings.functions(place).may_send(), permissions_of(settings.functions(place)), key,
-                 had_a_log(settings) || cw::in_kernel(settings.functions(place).witness())},
-                now) {}
+        witness(
+            logs,
+            {id, version, place, settings.functions(place).may_drop(), settings.functions(place).may_send(),
+             permissions_of(settings.functions(place)), key, had_a_log(settings) || watches, watches},
+            now) {}
 
   void prefetch_state(Side side) const { witness.prefetch_state(side); }
   void prefetch_end(Side side) const { witness.prefetch_end(side); }
@@ -29,7 +29,8 @@ struct WitnessTap::WitnessChain : Chain {
 
 std::unique_ptr<Tap::Chain> WitnessTap::begin(const pb::Chain& settings, const Key& key, const Place& place,
                                               Nanos now) {
-  auto chain = std::make_unique<WitnessChain>(settings, key, place.function, logs(), now);
+  auto chain =
+      std::make_unique<WitnessChain>(settings, key, place.function, !place.points[0].empty(), logs(), now);
   for (const std::string& address : place.instances)
     chain->instances.push_back(outlet().route(Side::kIn, address));
   return chain;

@@ -42,14 +42,24 @@ WitnessTies::Tied WitnessTies::leave(Bytes frame, const packet::Digested& packet
     if (entered->altered) stands_for.digest = packet::FieldCode::shifted_digest(stands_for.digest, 1);
     tied.edits.push_back({tie.kind, 0, difference, code_.rest_of(packet, stands_for, difference)});
   }
-  if (tie.kind == TieKind::kSame || !tied.edits.empty()) return tied;
+  if (tie.kind == TieKind::kSame) return tied;
+  if (tie.kind == TieKind::kUnknown || tie.kind == TieKind::kRefused) {
+    tied.forged = like != nullptr ? like->tag : packet.tag;
+    tied.may_be_anybodys = like == nullptr && may_translate_ && parsed.connection.family != 0;
+  }
 
   Edit edit{tie.kind == TieKind::kChanged ? TieKind::kForgotten : tie.kind, tie.lacks};
   if (like != nullptr) {
     edit.difference = packet::fields_of(like->connection) - packet::fields_of(packet.connection);
     edit.rest.tag = code_.rest_of(packet, *like, edit.difference).tag;
   }
-  if (edit != Edit()) tied.edits.push_back(edit);
+  const bool is_piece = tie.kind == TieKind::kPiece && !tie.unfinished.empty();
+  if (tied.edits.empty() && !is_piece && edit != Edit()) tied.edits.push_back(edit);
+  edit.kind = TieKind::kPiece;
+  for (const packet::Interior::Packet* whole : tie.unfinished) {
+    edit.rest.digest = whole->identity.digest;
+    tied.edits.push_back(edit);
+  }
   return tied;
 }
 

@@ -14,20 +14,25 @@ class WitnessTies {
     boost::container::small_vector<Digest, 1> entered;  // What has now left, for the witness to tick off.
     boost::container::small_vector<Edit, 1> edits;
     std::optional<Digest> rejected;
+    std::optional<Tag> forged;     // The connection that it is named after, if nothing allows it.
+    bool may_be_anybodys = false;  // That name may be a translated one.
     bool surely_rejected = false;
     uint32_t untied = 0;  // So many that entered will seem lost, and may not be.
   };
 
   // The function may hold packets that entered before `began`.
   WitnessTies(const Key& chain_key, Permissions allowed, Nanos began)
-      : code_(chain_key),
+      : may_translate_((allowed & kNat) != 0),
+        code_(chain_key),
         interior_(packet::Digester(chain_key),
                   {.allowed = allowed, .most_bytes = kMostBytes, .began = began}) {}
 
   void enter(Bytes frame, const packet::Digested& packet, Nanos time);
+  void missed_until(Nanos time) { interior_.missed_until(time); }
   Tied leave(Bytes frame, const packet::Digested& packet, Nanos time);
 
  private:
+  bool may_translate_;
   packet::FieldCode code_;
   packet::Interior interior_;
 };

@@ -172,7 +172,9 @@ void ChainVerifier::add(size_t point, tap::Run&& run, Nanos offset, Nanos error)
   }
   if (!run.ties.empty() && point > 0) {
     PointLog& log = parts.logs[point];
-    if (!log.untier) log.untier = std::make_unique<Untier>(parts.key, parts.evidence.names, point);
+    if (!log.untier)
+      log.untier = std::make_unique<Untier>(parts.key, parts.evidence.names, point,
+                                            [&parts](Ref ref) { return parts.evidence.find(ref); });
     log.untier->add(log.next_id(), std::move(run.ties));
   }
   if (point == 0) parts.assembler.add(parts.logs[0].next_id(), run, offset, error);

@@ -93,6 +93,8 @@ struct Missing {
   Trouble::Claim passed{};                // When it may have passed them.
   bool loose = false;                     // The differences around it could be paired in another way.
   bool replaced = false;                  // It is lost, and would be kAltered if no tap could have lost it.
+  bool rivalled = false;                  // Its function may drop it, but may as well have altered it.
+  std::optional<uint64_t> last_rival;     // The last block of its flow with such a packet, if it is kAltered.
   bool crossed = false;       // It has arrived, unless that was a copy that passed the upper end unlogged.
   bool inherits = false;      // It is bypassed, and has an earlier copy's excuse.
   bool excused = false;       // Once it is told: no finding has said so.
@@ -111,6 +113,11 @@ struct Missing {
   std::optional<Home> home;
   std::optional<Ref> follower;  // Its other half went missing further down, and waits to hear its home.
   std::shared_ptr<CopyGroup> group;
+
+  // After a function that cuts and joins: the other blocks whose bytes it holds, and the other missing pieces
+  // of the packets that it is a piece of, which wait to hear its homes too.
+  std::vector<Home> other_homes;
+  std::vector<Ref> siblings;
 };
 
 // A packet that passed the lower end, and was not among those that had passed the upper.
@@ -135,6 +142,7 @@ struct Extra {
   // What the witness said of it, if the hop is a function.
   packet::TieKind tie = packet::TieKind::kUnknown;
   Permissions lacks = 0;
+  Digest piece_of = 0;
 
   bool permitted() const { return tie == packet::TieKind::kAnswer || tie == packet::TieKind::kPiece; }
   bool chatter() const { return tie == packet::TieKind::kChatter; }

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "base/permissions.h"
 #include "base/verdict.h"
 #include "chain.pb.h"
 
@@ -37,6 +38,7 @@ class Layout {
   static bool is_function(size_t hop) { return hop % 2 == 1; }
   bool may_drop(size_t hop) const { return is_function(hop) && functions_[hop / 2].may_drop; }
   bool may_send(size_t hop) const { return is_function(hop) && functions_[hop / 2].may_send; }
+  bool may_recut(size_t hop) const { return is_function(hop) && functions_[hop / 2].may_recut; }
   bool may_change(size_t hop) const { return may_drop(hop) && may_send(hop); }
 
   std::string tap_name(size_t point) const {
@@ -59,11 +61,15 @@ class Layout {
  private:
   struct Function {
     Function(const pb::Function& function)
-        : name(function.name()), may_drop(function.may_drop()), may_send(function.may_send()) {}
+        : name(function.name()),
+          may_drop(function.may_drop()),
+          may_send(function.may_send()),
+          may_recut((permissions_of(function) & kNormalize) != 0) {}
 
     std::string name;
     bool may_drop;
     bool may_send;
+    bool may_recut;
   };
 
   std::vector<Function> functions_;

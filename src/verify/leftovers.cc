@@ -102,6 +102,7 @@ void Leftovers::list_head(const Segment& segment, const std::vector<tap::Detail>
           ends_.down.untier ? ends_.down.untier->remark(segment.run, trace.digest) : std::nullopt) {
     extra.tie = edit->kind;
     extra.lacks = edit->lacks;
+    extra.piece_of = edit->rest.digest;
     // Of identical packets, only some may be permitted.
     if (extra.permitted() != trace.is(Trace::kNothing))
       extra.tie = extra.permitted() ? packet::TieKind::kUnknown : packet::TieKind::kAnswer;

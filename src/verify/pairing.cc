@@ -423,7 +423,18 @@ void Pairing::decide(uint8_t hop, bool blocked) {
     missing.loose = extra.position != missing.position || extra.arrived > missing.sent_by + kPrompt ||
                     next_missing_too || extra.repeats || proof_.in_doubt(hop, extra) ||
                     copies_.window(missing).group != nullptr || missing.doubt != tap::Absent::Doubt::kNone;
+    if (evidence_.layout.may_drop(hop)) mark_rivals(missing, extra);
     return pair({number, hop, blocked}, Missing::Fate::kAltered, hop, extra);
+  }
+
+  if (!blocked && evidence_.layout.may_drop(hop)) {
+    auto entry = extras.unpaired.lower_bound(
+        {missing.tag, missing.position - std::min(missing.position, kMostLoose), 0});
+    for (int tries = 0; tries < kMostTries && entry != extras.unpaired.end(); ++tries, ++entry) {
+      const auto [tag, position, each] = *entry;
+      missing.rivalled |=
+          tag == missing.tag && extras[each].seen >= missing.sent && extras[each].arrived <= limit;
+    }
   }
 
   // Any extra packet of that time may yet be this one, moved or with other addresses.
@@ -436,6 +447,21 @@ void Pairing::decide(uint8_t hop, bool blocked) {
       continue;
     missing.loose = true;
     if (std::exchange(extras[each].loose, true)) break;
+  }
+}
+
+// Any later packet of the connection that the function kept may be the one that it altered.
+void Pairing::mark_rivals(Missing& missing, const Extra& extra) {
+  for (const bool blocked : {false, true}) {
+    MissingList& list = evidence_.hops[missing.hop].list(blocked);
+    for (uint64_t next = list.open; next < std::min(list.end(), list.open + kMostLoose); ++next) {
+      Missing& other = list[next];
+      if (other.sent > extra.seen) break;
+      if (other.fate != Missing::Fate::kOpen || other.tag != missing.tag) continue;
+      other.rivalled |= !other.home || !missing.home || other.home->serial != missing.home->serial;
+      if (other.home && missing.home && other.home->whole_flow() == missing.home->whole_flow())
+        missing.last_rival = std::max(missing.last_rival.value_or(0), other.home->number);
+    }
   }
 }
 
@@ -509,20 +535,33 @@ void Pairing::pair(Ref ref, Missing::Fate fate, uint8_t hop, Extra& extra) {
   missing.lacks = extra.lacks;
   missing.follower = extra.follower;
   missing.shed_at = extra.shed_at;
-  if (missing.home && missing.follower)
-    set_home(*missing.follower, *missing.home, missing.foreign, missing.origin);
-  for (std::optional<Ref> next = missing.follower; next; next = evidence_.find(*next)->follower)
-    evidence_.find(*next)->group = missing.group;
+  if (!missing.follower) return;
+  if (missing.home) set_home(*missing.follower, *missing.home, missing.foreign, missing.origin);
+  for (const Home& home : missing.other_homes)
+    set_home(*missing.follower, home, missing.foreign, missing.origin);
+  for (Missing* next = evidence_.find(*missing.follower); next != nullptr;
+       next = next->follower ? evidence_.find(*next->follower) : nullptr)
+    next->group = missing.group;
 }
 
 void Pairing::set_home(Ref ref, const Home& home, bool foreign, Nanos origin) {
-  for (std::optional<Ref> next = ref; next;) {
-    Missing& missing = *evidence_.find(*next);
-    missing.home = home;
-    missing.foreign = foreign;
-    missing.origin = origin = std::min(origin, missing.sent);
-    if (origin < missing.sent) followed.emplace_back(home, missing.sent_by);
-    next = missing.follower;
+  for (boost::container::small_vector<Ref, 2> waiting{ref}; !waiting.empty();) {
+    Missing* missing = evidence_.find(waiting.back());
+    waiting.pop_back();
+    if (missing == nullptr || (missing->home && missing->home->serial == home.serial) ||
+        std::ranges::count(missing->other_homes, home.serial, &Home::serial) > 0)
+      continue;
+    if (missing->home) {
+      missing->other_homes.push_back(home);
+    } else {
+      missing->home = home;
+      missing->foreign = foreign;
+    }
+    origin = std::min(origin, missing->sent);
+    missing->origin = std::min(missing->origin, origin);
+    if (origin < missing->sent) followed.emplace_back(home, missing->sent_by);
+    if (missing->follower) waiting.push_back(*missing->follower);
+    waiting.insert(waiting.end(), missing->siblings.begin(), missing->siblings.end());
   }
 }
 

@@ -82,6 +82,7 @@ Ruling Proof::of_missing(uint8_t hop, const Missing& missing, bool blocked) {
                 missing.loose ? excuses_.sources(hop, claim_of(missing, blocked)) : Excuses::Sources());
     if (shared.first_block) ruling.widen(*shared.first_block);
     if (shared.last_block) ruling.widen(*shared.last_block);
+    if (missing.last_rival) ruling.widen(*missing.last_rival);
     if (missing.loose && !evidence_.layout.may_drop(hop)) ruling.harms.push_back(harm(Kind::kDrop, hop));
     if (missing.loose && !evidence_.layout.may_send(hop)) ruling.harms.push_back(harm(Kind::kInject, hop));
   }
@@ -172,6 +173,8 @@ Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
     return unknown(Reason::kTapBlind, down);
   if (trouble(hop).guessed(missing.sent, missing.sent_by)) return unknown(Reason::kNoEvidence, hop);
   if (missing.doubt == tap::Absent::Doubt::kOverflow) return unknown(Reason::kTapOverflow, down);
+  if (const auto point = missed_a_part(hop, missing.sent - kOvertakenLimit, claim.to))
+    return unknown(Reason::kTapOverflow, *point);
 
   if (!blocked && !missing.replaced && inheritance(hop, missing, down).spend()) {
     return unknown(Reason::kIdenticalCopies, hop);
@@ -184,6 +187,9 @@ Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
     // Its altered form, if that is what stands in its place, is a finding of its own.
     if (!evidence_.layout.may_drop(hop)) return unknown(Reason::kTapBlind, down);
     if (missing.doubt == tap::Absent::Doubt::kSilent) return unknown(Reason::kFunctionSilent, hop);
+    if (const auto doubt = blocked ? std::nullopt : excuse_for_altering(hop, missing, claim.to))
+      return *doubt;
+    if (missing.rivalled) return unknown(Reason::kNoEvidence, hop);
     return {.type = Ruling::Type::kPolicyDrop, .where = hop};
   }
 
@@ -286,6 +292,28 @@ Ruling Proof::accuse_bypass(const Missing& missing, bool blocked) const {
   return ruling;
 }
 
+// One packet that a witness missed may have been cut into as many as it had bytes, or joined from as many. So
+// its count holds for the links, and says nothing of a function that may do that.
+std::optional<uint8_t> Proof::missed_a_part(uint8_t hop, Nanos from, Nanos to) const {
+  for (uint8_t point = hop; evidence_.layout.may_recut(hop) && point <= hop + 1; ++point) {
+    if (trouble(point).lapsed_unlogged(from, to)) return point;
+  }
+  return std::nullopt;
+}
+
+// A function must not have a packet counted as blocked while its altered form would be excused.
+std::optional<Ruling> Proof::excuse_for_altering(uint8_t hop, const Missing& missing, Nanos limit) const {
+  for (uint8_t point = hop; point <= hop + 1; ++point) {
+    if (evidence_.logs[point].restarted() &&
+        trouble(point).blind(missing.sent - kStallLimit - tap::kMaxRunTime, limit))
+      return unknown(Reason::kTapBlind, point);
+  }
+  if (trouble(hop).lapsed_unlogged(missing.sent - kOvertakenLimit, limit))
+    return unknown(Reason::kTapOverflow, hop);
+  if (missing.sent <= evidence_.old_packets_until) return unknown(Reason::kLateOrInjected, hop);
+  return std::nullopt;
+}
+
 // It may have waited in any tap that was stalled.
 Nanos Proof::earliest_sent(uint8_t hop, const Extra& extra) const {
   Nanos sent = extra.earliest_sent;
@@ -303,6 +331,7 @@ std::optional<Ruling> Proof::excuse_extra(uint8_t hop, const Extra& extra) {
   const Nanos from = earliest_sent(hop, extra);
   if (trouble(hop).blind(from, extra.seen)) return unknown(Reason::kTapBlind, hop);
   if (trouble(hop).guessed(from, extra.seen)) return unknown(Reason::kNoEvidence, hop);
+  if (const auto point = missed_a_part(hop, from, extra.seen)) return unknown(Reason::kTapOverflow, *point);
   if (!evidence_.layout.may_send(hop) && may_be_misdirected(hop, extra)) return unknown(Reason::kTapBlind, 0);
   if (inheritance(hop, extra).spend()) {
     return unknown(Reason::kIdenticalCopies, hop);
@@ -429,9 +458,9 @@ bool Proof::in_doubt(uint8_t hop, const Missing& missing, bool blocked) const {
 }
 
 bool Proof::in_doubt(uint8_t hop, const Extra& extra) const {
-  return is_blind_to(hop, extra) || may_be_misdirected(hop, extra) ||
-         extra.arrived <= evidence_.old_packets_until || inheritance(hop, extra) ||
-         excuses_.has_some_left(hop, claim_of(hop, extra));
+  return is_blind_to(hop, extra) || missed_a_part(hop, earliest_sent(hop, extra), extra.seen) ||
+         may_be_misdirected(hop, extra) || extra.arrived <= evidence_.old_packets_until ||
+         inheritance(hop, extra) || excuses_.has_some_left(hop, claim_of(hop, extra));
 }
 
 }  // namespace cw::verify

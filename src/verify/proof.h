@@ -67,6 +67,8 @@ class Proof {
   Inheritance inheritance(uint8_t hop, const Extra& extra) const;
   bool may_be_misdirected(uint8_t hop, const Extra& extra) const;
   std::optional<uint8_t> blind_point_on_bypass(const Missing& missing) const;
+  std::optional<uint8_t> missed_a_part(uint8_t hop, Nanos from, Nanos to) const;
+  std::optional<Ruling> excuse_for_altering(uint8_t hop, const Missing& missing, Nanos limit) const;
   bool may_be_forgotten(uint8_t hop, const Extra& extra) const;
   Nanos earliest_copy(const Missing& missing) const;
   Nanos earliest_copy(uint8_t hop, const Extra& extra) const;

@@ -61,8 +61,8 @@ void Tally::tell_missing(uint8_t hop, bool blocked) {
     // Copies may join its group until then, and a replay must know of them.
     if (!blocked) add_span(missing.origin, evidence_.limit(hop, missing, false));
     if (missing.shed_at)
-      note(*missing.home, shed_ruling(evidence_, *missing.shed_at, missing.found_until), std::nullopt,
-           missing.found_at);
+      note_homes(missing, shed_ruling(evidence_, *missing.shed_at, missing.found_until), std::nullopt,
+                 missing.found_at);
     if (missing.shed) {
       tell_shed(hop, missing);
     } else if (missing.fate != Missing::Fate::kArrived &&
@@ -88,14 +88,14 @@ void Tally::tell_missing(uint8_t hop, bool blocked) {
       const bool old_stray =
           found && ruling.type != Ruling::Type::kFinding && missing.home->flow == kStrayFlow;
       if ((!policy || !missing.foreign) && !old_stray)
-        note(*missing.home, ruling, connection, missing.found_at);
+        note_homes(missing, ruling, connection, missing.found_at);
       // A replay may pair copies in another way, and must not tell the other half again.
       if (found && missing.fate != Missing::Fate::kLost)
         place(*missing.home, missing.rejoined + 1, missing.found_in, missing.found_run_last);
     }
     if (missing.crossed) {
       copies_.harm(missing);
-      note(*missing.home, {.reason = Reason::kIdenticalCopies}, std::nullopt, missing.found_at);
+      note_homes(missing, {.reason = Reason::kIdenticalCopies}, std::nullopt, missing.found_at);
     }
     // Its group stays open though it has arrived, and a copy that joins may yet bring a finding.
     if (missing.group && missing.fate == Missing::Fate::kArrived && missing.home->serial != Home::kNobody) {
@@ -229,7 +229,7 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
   if (Missing* absorbed = stayed_inside && extra.follower ? evidence_.find(*extra.follower) : nullptr)
     absorbed->chatter = true;
   if (stayed_inside || extra.tie == packet::TieKind::kPiece) {
-    if (!extra.follower) return;
+    if (!extra.follower || (!stayed_inside && lead_to_whole(hop, extra))) return;
     return lead(block && !stayed_inside ? *block : notebook_.stray_home(point, extra));
   }
   CopyGroup* group = copies_.group_at(extra.digest, extra.arrived, extra.seen);
@@ -310,6 +310,27 @@ void Tally::note(const Home& home, const Ruling& ruling, const std::optional<Con
   Notes& notes = notebook_.of(home);
   notes.add(ruling, connection);
   notes.reach = std::max(notes.reach, reach);
+}
+
+// Each block whose bytes a joined packet held has suffered the same. A range is of the first one's flow.
+void Tally::note_homes(const Missing& missing, Ruling ruling, const std::optional<Connection>& connection,
+                       Nanos reach) {
+  note(*missing.home, ruling, connection, reach);
+  ruling.first_block = ruling.last_block = std::nullopt;
+  for (const Home& home : missing.other_homes) {
+    if (home.flow != kStrayFlow) note(home, ruling, connection, reach);
+  }
+}
+
+// A piece that went missing further down has its packet's home. It has heard it unless that packet has yet to
+// leave whole. Returns false if that has been told already.
+bool Tally::lead_to_whole(uint8_t hop, const Extra& piece) {
+  const Missing* follower = evidence_.find(*piece.follower);
+  MissingList& list = evidence_.hops[hop].missing;
+  const auto whole = list.find(piece.piece_of, list.told, list.end(),
+                               [](const Missing& each) { return each.home.has_value(); });
+  if (whole) pairing_.set_home(*piece.follower, *list[*whole].home, list[*whole].foreign, list[*whole].sent);
+  return follower == nullptr || follower->home;
 }
 
 // Once the home has its verdict, the strays of that run count as told. So it waits for them.

@@ -59,6 +59,9 @@ class Tally {
   void tell_late_chatter(uint8_t hop, const Extra& extra);
   bool waits_for_chatter(uint8_t hop, const Extra& extra) const;
   void note(const Home& home, const Ruling& ruling, const std::optional<Connection>& connection, Nanos reach);
+  void note_homes(const Missing& missing, Ruling ruling, const std::optional<Connection>& connection,
+                  Nanos reach);
+  bool lead_to_whole(uint8_t hop, const Extra& piece);
   void place(const Home& home, uint8_t point, RunId run, Nanos run_last);
   void note_followers();
   void add_span(Nanos from, Nanos until);

@@ -2,6 +2,9 @@
 
 #include <ranges>
 
+#include "packet/interior.h"
+#include "verify/limits.h"
+
 namespace cw::verify {
 
 using packet::FieldCode;
@@ -23,9 +26,18 @@ void Untier::untie(const Segment& run, size_t count, TraceStream& stream) {
   std::ranges::transform(left, digests.begin(), &Trace::digest);
   const std::vector<uint32_t> places = tap::Ties::by_rank(digests);
 
+  // Ties are not in the order that their packets left.
+  pieces_.forget_before(run.first - packet::Interior::kMemory - kClockError);
+  for (uint32_t tie = 0; tie < untied.ties.size(); ++tie) {
+    if (const tap::Edit edit = untied.ties.edit(tie); edit.kind == TieKind::kPiece)
+      pieces_.add(edit.rest.digest, left[places[untied.ties.packet(tie)]], run.last);
+  }
+
   std::vector<std::pair<uint32_t, Trace>> merged;  // With the place of the packet that holds each.
   for (uint32_t tie = 0; tie < untied.ties.size(); ++tie) {
     const tap::Edit edit = untied.ties.edit(tie);
+    const bool is_first = tie == 0 || untied.ties.packet(tie) != untied.ties.packet(tie - 1);
+    if (edit.kind == TieKind::kPiece && !is_first) continue;
     const FieldCode::Shift shift = code_.shift_of(edit.difference, edit.rest);
     const uint32_t place = places[untied.ties.packet(tie)];
     Trace trace = left[place];
@@ -33,6 +45,7 @@ void Untier::untie(const Segment& run, size_t count, TraceStream& stream) {
     if (edit.kind == TieKind::kChanged) {
       trace.digest = FieldCode::shifted_digest(trace.digest, shift.digest);
       trace.flags |= Trace::kChanged;
+      pieces_.pass_on(trace);
     } else {
       if (edit.kind == TieKind::kRefused) trace.digest = FieldCode::shifted_digest(trace.digest, 1);
       if (edit.kind == TieKind::kAnswer || edit.kind == TieKind::kPiece) trace.flags |= Trace::kNothing;
@@ -41,7 +54,7 @@ void Untier::untie(const Segment& run, size_t count, TraceStream& stream) {
     // A mere likeness may be chance, and must not rename the connection's other packets.
     if (edit.kind == TieKind::kChanged && trace.tag != left[place].tag)
       untied.renamed.push_back({left[place].tag, trace.tag, tie});
-    if (tie > 0 && untied.ties.packet(tie) == untied.ties.packet(tie - 1)) {
+    if (!is_first) {
       merged.emplace_back(place, trace);
     } else {
       stream[first + place] = trace;

@@ -5,7 +5,7 @@
 
 #include "tap/ties.h"
 #include "verify/copy_names.h"
-#include "verify/trace_stream.h"
+#include "verify/harmed_pieces.h"
 
 namespace cw::verify {
 
@@ -16,8 +16,8 @@ namespace cw::verify {
 class Untier {
  public:
   // `names` is told of every packet that passes `point`.
-  Untier(const Key& chain_key, CopyNames& names, uint8_t point)
-      : code_(chain_key), names_(names), point_(point) {}
+  Untier(const Key& chain_key, CopyNames& names, uint8_t point, HarmedPieces::Find find)
+      : code_(chain_key), names_(names), point_(point), pieces_(std::move(find)) {}
 
   void add(RunId run, tap::Ties ties) { waiting_.emplace_back(run, std::move(ties)); }
 
@@ -50,6 +50,7 @@ class Untier {
   packet::FieldCode code_;
   CopyNames& names_;
   uint8_t point_;
+  HarmedPieces pieces_;
   std::deque<std::pair<RunId, tap::Ties>> waiting_;
   std::deque<Untied> untied_;
 };

@@ -26,8 +26,12 @@ class WitnessTest : public ::testing::Test {
     puller.subscribe({kInKey, kOutKey});
   }
 
-  void enter(Digest digest, Nanos ms) { witness.enter({}, {.digest = digest}, ms * kMillisecond); }
-  void leave(Digest digest, Nanos ms) { witness.leave({}, {.digest = digest}, ms * kMillisecond); }
+  void enter(Digest digest, Nanos ms) {
+    witness.enter({}, {.digest = digest, .tag = static_cast<Tag>(digest)}, ms * kMillisecond);
+  }
+  void leave(Digest digest, Nanos ms) {
+    witness.leave({}, {.digest = digest, .tag = static_cast<Tag>(digest)}, ms * kMillisecond);
+  }
 
   // Gathers what the logs say, and checks that no packet turns up at a time already called complete.
   void pull(Nanos ms) {

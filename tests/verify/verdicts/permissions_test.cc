@@ -28,6 +28,18 @@ class Translating : public testing::TestWithParam<std::tuple<Translation, double
     // Which packet a link loses would depend on the tagger's timing, and that on the verifier's reports.
     return {.rate = rate, .path = {.loss = 0, .reorder = 0.01, .translation = translation}, .tamper = tamper};
   }
+
+  // The watchers from that place on miss one packet in 100.
+  static Audit run_with_misses(uint64_t seed, size_t from, double tampered) {
+    Rig::Settings watched = settings({.packets = tampered});
+    watched.seed = seed;
+    watched.rate = std::min(watched.rate, 2000.0);
+    watched.passive = true;
+    watched.mishaps = {.unlogged = 0.01, .unlogged_from = from};
+    Rig rig(watched);
+    rig.run_traffic(12 * kSecond);
+    return rig.finish();
+  }
 };
 
 TEST_P(Translating, AnHonestChainIsCleanAndCounted) {
@@ -85,6 +97,20 @@ TEST_P(Translating, AStalledNatIsNotAccusedEvenOnceItsPacketsAreForgotten) {
   rig.run_traffic(4 * kSecond);
   rig.finish();
   EXPECT_THAT(findings(rig), testing::IsEmpty());
+}
+
+TEST_P(Translating, ALaterWatchersMissesMisplaceNoFinding) {
+  for (uint64_t seed = 1; seed <= 3; ++seed)
+    EXPECT_THAT(run_with_misses(seed, 2, 0.002).wrong, testing::IsEmpty()) << seed;
+}
+
+// A packet that the NAT's witness missed is known by no name further on, so a finding may be told in its
+// block.
+TEST_P(Translating, TheNatsOwnMissesAccuseNobodyAndHideFewDeeds) {
+  EXPECT_THAT(run_with_misses(1, 1, 0).wrong, testing::IsEmpty());
+  const Audit audit = run_with_misses(1, 1, 0.002);
+  EXPECT_FALSE(audit.kinds_of_wrong.contains(Audit::kFalseClean));
+  EXPECT_GT(audit.all_acts().tampered, audit.all_acts().done / 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(Kinds, Translating,

@@ -76,13 +76,6 @@ class Story {
   Nanos now() { return chain_.world.now(); }
   Nanos some_time(Nanos most) { return static_cast<Nanos>(random_.below(most)); }
 
-  static Datagram wrapped(const Frame& frame) {
-    Datagram datagram(packet::kVxlanSize);
-    packet::write_vxlan(datagram.data(), 1);
-    datagram.insert(datagram.end(), frame.begin(), frame.end());
-    return datagram;
-  }
-
   void befall() {
     const uint64_t lot = random_.below(4);
     lost_state |= lot < 2;

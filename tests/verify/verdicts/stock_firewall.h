@@ -5,8 +5,17 @@
 #include "base/permissions.h"
 #include "lab/traffic/random.h"
 #include "lab/traffic/rewrite.h"
+#include "packet/vxlan.h"
 
 namespace cw::lab {
+
+// The frame as a datagram of a PlayedChain.
+inline std::vector<uint8_t> wrapped(const Frame& frame) {
+  std::vector<uint8_t> datagram(packet::kVxlanSize + frame.size());
+  packet::write_vxlan(datagram.data(), 1);
+  std::ranges::copy(frame, datagram.begin() + packet::kVxlanSize);
+  return datagram;
+}
 
 // A packet on its way, with the numbers of the sender's packets whose bytes it holds.
 struct Carried {

@@ -54,7 +54,7 @@ class Untying : public testing::Test {
     for (const packet::Digested& packet : left_)
       stream.push(Trace{.digest = packet.digest, .tag = packet.tag});
     CopyNames names;
-    Untier untier(Key{}, names, 2);
+    Untier untier(Key{}, names, 2, [](Ref) { return nullptr; });
     untier.add({}, run(tap::Side::kOut).ties);
     untier.untie({}, left_.size(), stream);
     std::vector<Identity> identities;

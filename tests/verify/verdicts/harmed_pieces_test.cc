@@ -1,0 +1,169 @@
+#include <gtest/gtest-spi.h>
+
+#include "tests/verify/verdicts/played_chain.h"
+#include "tests/verify/verdicts/stock_firewall.h"
+
+// Whose block is told, where the firewall changes packets or drops some by policy.
+namespace cw::lab {
+namespace {
+
+using Datagram = PlayedChain::Datagram;
+using Counts = PlayedChain::Counts;
+
+constexpr uint16_t kPort = 443;
+constexpr size_t kLinkAfter = PlayedChain::kFirewall + 1;
+constexpr Nanos kGap = 10 * kMillisecond;
+
+Datagram segment(uint32_t from, uint32_t to, uint16_t port = kPort) {
+  Frame data;
+  for (uint32_t at = from; at < to; ++at) data.push_back(at * at / 3);
+  const Connection ends = make_connection(packet::kTcp, "10.0.0.5", 40000, "198.51.100.9", port);
+  return wrapped(build_frame({.connection = ends, .payload = data, .tcp_seq = from}));
+}
+
+Datagram altered(const Datagram& datagram) {
+  return wrapped(with_last_byte_flipped({datagram.begin() + packet::kVxlanSize, datagram.end()}));
+}
+
+packet::Shape shape_of(const Datagram& datagram) {
+  return packet::Shape(packet::parse(Bytes(datagram).subspan(packet::kVxlanSize)));
+}
+
+// One connection sends 100 bytes every 10 ms, for 6 s. Returns when each was sent.
+std::vector<Nanos> send_stream(PlayedChain& chain) {
+  std::vector<Nanos> sent;
+  chain.send(
+      [&](uint32_t nth) {
+        sent.push_back(chain.tap(0).steady_wall());
+        return segment(100 * nth, 100 * nth + 100);
+      },
+      kGap, 6 * kSecond);
+  return sent;
+}
+
+// The last packet of a block, in a run of the same seed where nothing happens.
+uint32_t last_of_a_block(const std::vector<std::string>& allowed) {
+  PlayedChain chain(1, allowed);
+  const std::vector<Nanos> sent = send_stream(chain);
+  chain.findings();
+  uint32_t nth = 300;
+  while (chain.block_of(kPort, sent[nth]) == chain.block_of(kPort, sent[nth + 1])) ++nth;
+  return nth;
+}
+
+bool is_vouched_for(const Verdict& verdict) { return verdict.outcome == Outcome::kClean || verdict.intact; }
+
+TEST(HarmedPieces, EachIsToldInTheBlockOfThePacketThatItWasCutFrom) {
+  const uint32_t nth = last_of_a_block({"normalize"});
+  for (const size_t link : {kLinkAfter, PlayedChain::kLastLink}) {
+    for (const uint32_t pieces : {1, 2}) {
+      for (const bool alters : {false, true}) {
+        PlayedChain chain(1, {"normalize"});
+        chain.play = [&](size_t hop, const Datagram& datagram) {
+          const packet::Shape shape = shape_of(datagram);
+          if (shape.seq / 100 != nth) return false;
+          // The next block's first packet overtakes them.
+          for (uint32_t from = shape.seq; hop == PlayedChain::kFirewall && from < shape.seq + 100; from += 25)
+            chain.deliver(hop, segment(from, from + 25), 3 * kGap / 2);
+          const bool is_harmed = hop == link && shape.seq % 100 < 25 * pieces;
+          if (is_harmed && alters) chain.deliver(hop, altered(datagram));
+          return is_harmed || hop == PlayedChain::kFirewall;
+        };
+        const std::vector<Nanos> sent = send_stream(chain);
+        const std::string where = link == kLinkAfter ? "firewall>ids" : "dpi>exit";
+        EXPECT_EQ(chain.findings(), (Counts{{(alters ? "modify " : "drop ") + where, pieces}}));
+        EXPECT_EQ(chain.block_of(kPort, sent[nth]).outcome, Outcome::kTampered);
+        EXPECT_EQ(chain.block_of(kPort, sent[nth + 1]).outcome, Outcome::kClean);
+      }
+    }
+  }
+}
+
+TEST(HarmedPieces, AJoinedPacketIsToldInEachBlockThatItHoldsBytesOf) {
+  const uint32_t nth = last_of_a_block({"normalize"});
+  for (const uint32_t cut_at : {200, 150}) {
+    PlayedChain chain(1, {"normalize"});
+    chain.play = [&](size_t hop, const Datagram& datagram) {
+      const uint32_t seq = shape_of(datagram).seq;
+      if (hop == PlayedChain::kFirewall && seq == 100 * nth + 100) {
+        chain.deliver(hop, segment(100 * nth, 100 * nth + cut_at));
+        if (cut_at < 200) chain.deliver(hop, segment(100 * nth + cut_at, 100 * nth + 200));
+        return true;
+      }
+      return seq == 100 * nth && (hop == PlayedChain::kFirewall || hop == PlayedChain::kLastLink);
+    };
+    const std::vector<Nanos> sent = send_stream(chain);
+    EXPECT_EQ(chain.findings(), (Counts{{"drop dpi>exit", 2}}));
+    for (const uint32_t each : {nth, nth + 1})
+      EXPECT_EQ(chain.block_of(kPort, sent[each]).outcome, Outcome::kTampered);
+  }
+}
+
+TEST(AlteredOrBlocked, ASlowFirewallsDeedIsToldInItsOwnBlock) {
+  const uint32_t nth = last_of_a_block({});
+  PlayedChain chain;
+  chain.play = [&](size_t hop, const Datagram& datagram) {
+    if (hop != PlayedChain::kFirewall) return false;
+    chain.deliver(hop, shape_of(datagram).seq == 100 * nth ? altered(datagram) : datagram,
+                  400 * kMillisecond);
+    return true;
+  };
+  const std::vector<Nanos> sent = send_stream(chain);
+  EXPECT_EQ(chain.findings(), (Counts{{"modify firewall", 1}}));
+  EXPECT_EQ(chain.block_of(kPort, sent[nth]).outcome, Outcome::kTampered);
+}
+
+TEST(AlteredOrBlocked, NeitherBlockIsCleanIfEitherPacketMayBeTheAlteredOne) {
+  const uint32_t nth = last_of_a_block({});
+  PlayedChain chain;
+  chain.play = [&](size_t hop, const Datagram& datagram) {
+    const uint32_t number = shape_of(datagram).seq / 100;
+    if (hop == PlayedChain::kFirewall && number == nth + 1) chain.deliver(hop, altered(datagram));
+    return hop == PlayedChain::kFirewall && (number == nth || number == nth + 1);
+  };
+  const std::vector<Nanos> sent = send_stream(chain);
+  EXPECT_EQ(chain.findings(), (Counts{{"modify firewall", 1}}));
+  EXPECT_EQ(chain.block_of(kPort, sent[nth]).blocks_after, 1);
+  EXPECT_FALSE(is_vouched_for(chain.block_of(kPort, sent[nth + 1])));
+}
+
+// The witness of a function without permissions begins to keep copies at the first forgery.
+TEST(AlteredOrBlocked, AForgeryMakesNoAcknowledgementThatWasInsideLookChanged) {
+  PlayedChain chain;
+  chain.play = [&](size_t hop, const Datagram& datagram) {
+    if (hop != PlayedChain::kFirewall) return false;
+    chain.deliver(hop, datagram, 200 * kMillisecond);
+    if (shape_of(datagram).seq == 300) chain.deliver(hop, segment(0, 50, 9));
+    return true;
+  };
+  chain.send([](uint32_t nth) { return segment(nth, nth); }, kGap, 6 * kSecond);
+  EXPECT_EQ(chain.findings(), (Counts{{"inject firewall", 1}}));
+}
+
+// The firewall's witness says that it missed one packet, and so many deeds are done at that moment.
+Counts findings_beside_one_miss(const char* permission, size_t hop, uint32_t deeds) {
+  PlayedChain chain(1, {permission});
+  chain.play = [&](size_t at, const Datagram& datagram) {
+    if (at != hop || shape_of(datagram).seq != 30'000) return false;
+    const Nanos now = chain.tap(1).now();
+    chain.tap(1).program<SimTap>()->tap().add_lapse(
+        {tap::Lapse::Kind::kUnlogged, tap::Side::kIn, now, now, 1, 1});
+    for (uint32_t each = 0; each < deeds; ++each) chain.deliver(hop, segment(0, 50, 1000 + each));
+    return false;
+  };
+  send_stream(chain);
+  return chain.findings();
+}
+
+TEST(MissAtAWitness, ExcusesOnePacketAtANatAndNoneOnTheNextLink) {
+  EXPECT_EQ(findings_beside_one_miss("nat", PlayedChain::kFirewall, 20), (Counts{{"inject firewall", 19}}));
+  EXPECT_EQ(findings_beside_one_miss("normalize", kLinkAfter, 20), (Counts{{"inject firewall>ids", 20}}));
+}
+
+TEST(MissAtAWitness, Open_K35_ExcusesOnlyOneConnectionsPacketsAtANormalizer) {
+  const Counts findings = findings_beside_one_miss("normalize", PlayedChain::kFirewall, 20);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(findings.empty()), "");
+}
+
+}  // namespace
+}  // namespace cw::lab
