@@ -83,3 +83,28 @@ machine had 56, 92 and 98%; the first two lost to timing noise.
   those show something new does it keep copies, for a minute.
 - **Chatter** is marked by the witness and is silent only if it is lost before the exit. If a link alters it, that is told.
 - **Instances are picked by the two hosts,** not the ports, because fragments have none.
+
+## Ties without guesses
+
+The first `Interior` took the best lookalike among at most 256 candidates, and accused whatever it did not find. That hid deeds behind strangers'
+packets and accused honest queues (bugs/F45, F51, F62). The rule is now: a packet is unknown only if a whole search found no tie, and whatever the
+witness cannot know is excused by count.
+
+| Question | Options tried or weighed | Chosen |
+|---|---|---|
+| How to bound a search | A window, as before: it accuses what lies beyond. A cap for each packet: a tenant can spend the cap on every packet. | One budget a chain, to which each packet adds 128 steps. Running out gives unknown contents for that packet. |
+| How to find a piece | Trying every candidate at every byte, which is cubic. | Indexes by sequence number and by fragment offset, each made only once something asks for it. Keys are keyed hashes, since tenants choose the bytes. |
+| How to say "allowed or not, I cannot tell" | A new flag on the verifier's traces, which have no bit left. | The packet is left untied, with a lapse of one. The verifier already knows how to spend that. |
+| Which packet a reset answers | The newest that fits, which is wrong for a function that keeps order. | Any that fits. If that one leaves, the answer moves on, and may displace a later answer. |
+| A NAT that forgets early | Allowing it lets a function move a connection unseen. Accusing it was K27. | Unknown for one packet, after 2 s of silence, at the translated end alone. |
+| Keeping the state across a new key | It would save half a second, but a restart needs the other way too. | Not built. |
+
+The seeded test (`tests/verify/verdicts/seeded_permissions_test.cc`) found more than reading did. An early batch of 800 honest stories had 20 with a false finding,
+all on bare segments or resets. With `nat` and `normalize` together any bare ACK can be made of any other, so a tie between two proves nothing:
+
+- An ACK from before a restart was tied to another connection's, and taught a translation that the real packets then broke. Such ties are not made
+  until old packets have drained, and what they teach is a guess that may be revised.
+- Two ACKs that changed places taught a wrong offset. The opposite direction's offset now picks between them, and a choice between rivals leaves a trace for the loser.
+- A reset could not move on, because a later reset sat on the only other packet that it fitted.
+
+Its deeds found three false cleans that no list had (bugs/N30 to N32). The witness's CPU was not measured again. It now hashes each packet's contents on both sides, where it did so only on demand.

@@ -165,5 +165,21 @@ TEST(MissAtAWitness, Open_K35_ExcusesOnlyOneConnectionsPacketsAtANormalizer) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(findings.empty()), "");
 }
 
+TEST(Vlans, Open_F64_EachHasItsOwnFlow) {
+  PlayedChain chain;
+  const Connection ends = make_connection(packet::kUdp, "10.0.0.5", 500, "198.51.100.9", 500);
+  chain.send(
+      [&](uint32_t nth) {
+        return wrapped(build_frame({.connection = ends,
+                                    .ip_id = static_cast<uint16_t>(nth),
+                                    .vlan = static_cast<uint16_t>(10 + nth % 2)}));
+      },
+      kGap, 6 * kSecond);
+  ASSERT_THAT(chain.findings(), testing::IsEmpty());
+  const auto named = std::ranges::count_if(chain.saved().verdicts,
+                                           [](const Verdict& each) { return each.connection.has_value(); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(named, 2), "");
+}
+
 }  // namespace
 }  // namespace cw::lab
