@@ -26,6 +26,7 @@ std::string state_of(const pb::NodeStatus& node) {
   if (!node.up()) state = node.has_silent_ms() ? "DOWN for " + format_ms(node.silent_ms()) : "DOWN";
   if (node.max_lag_ms() > control::kBehindMs) state += ", BEHIND";
   if (node.ahead()) state += ", AHEAD OF THE LEDGERS";
+  if (node.unwatched()) state += ", NOT WATCHING";
   if (node.disk_full()) state += ", DISK FULL";
   if (node.record().draining()) state += node.safe_to_stop() ? ", drained" : ", draining";
   return state;

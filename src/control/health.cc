@@ -54,6 +54,7 @@ void judge_health(pb::ClusterStatus& status) {
   const bool stuck = !status.problems().empty();
 
   check_nodes(status, "nodes that are down", [](const auto& node) { return !node.up(); });
+  check_nodes(status, "taps that cannot watch a chain (their /healthz says why)", &pb::NodeStatus::unwatched);
   check_nodes(status, "nodes whose disks are full", &pb::NodeStatus::disk_full);
   check_groups(status, "groups that are short of healthy replicas",
                [](const auto& group) { return group.healthy() < group.wanted(); });

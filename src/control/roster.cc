@@ -38,6 +38,7 @@ Roster::Entry& Roster::note(const ClusterState& state, const std::string& node, 
   entry.revision = revision;
   entry.max_lag_ms = report.max_lag_ms();
   entry.version = report.version().substr(0, kLongestVersion);
+  entry.unwatched = report.unwatched();
   entry.disk_full = report.disk_full();
   if (entry.disk_full) entry.disk_full_at = now;
   entry.replicas.assign(report.replicas().begin(), report.replicas().end());

@@ -36,6 +36,7 @@ class Roster {
     bool disk_full = false;
     Nanos disk_full_at = kLongAgo;  // When it last said so.
     std::string version;
+    bool unwatched = false;
     const Relay* relay = nullptr;  // Null if it was heard directly.
     std::vector<pb::ReplicaReport> replicas;
     std::vector<ChainId> finished;  // These two are as in NodeReport, and sorted.

@@ -20,7 +20,8 @@ std::optional<LastWord> last_word(const Roster& roster, const TapWords& taps, co
                                   Nanos now) {
   if (const auto found = taps.find(node.name()); found != taps.end()) return found->second;
   const Roster::Entry* entry = roster.find(node.name());
-  return entry == nullptr ? std::nullopt : std::optional(LastWord{now - entry->heard_at, entry->version});
+  return entry == nullptr ? std::nullopt
+                          : std::optional(LastWord{now - entry->heard_at, entry->version, entry->unwatched});
 }
 
 pb::NodeStatus node_status(const ClusterState& state, const Roster& roster, const TapWords& taps,
@@ -34,6 +35,7 @@ pb::NodeStatus node_status(const ClusterState& state, const Roster& roster, cons
     status.set_silent_ms(in_milliseconds(word->silence));
     status.set_version(word->version);
     status.set_up(word->silence <= (is_tap(node.role()) ? sync_hold(node.role()) + kSecond : kSilenceLimit));
+    status.set_unwatched(status.up() && word->unwatched);
   }
   const std::set<ChainId>& chains = state.work(node.name()).chains;
   status.set_chains(chains.size());
@@ -94,6 +96,7 @@ pb::TapPresence presence(const ClusterState& state, const Roster& roster, const 
     if (entry == nullptr) continue;
     taps.add_nodes(name);
     taps.add_versions(entry->version);
+    if (entry->unwatched) taps.add_unwatched(name);
     taps.add_silent_ms(in_milliseconds(now - entry->heard_at));
   }
   return taps;
@@ -113,7 +116,9 @@ void gather_taps(Runtime& runtime, const pb::Group& group, const pb::StatusReque
          heard && i < std::min({heard->nodes_size(), heard->silent_ms_size(), heard->versions_size()}); ++i) {
       LastWord& latest = gathering->taps[heard->nodes(i)];
       const Nanos silence = heard->silent_ms(i) * kMillisecond;
-      if (silence < latest.silence) latest = {silence, heard->versions(i)};
+      if (silence < latest.silence)
+        latest = {silence, heard->versions(i),
+                  std::ranges::binary_search(heard->unwatched(), heard->nodes(i))};
     }
     if (--gathering->waiting == 0) gathering->done(gathering->taps);
   };

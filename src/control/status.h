@@ -10,6 +10,7 @@ namespace cw::control {
 struct LastWord {
   Nanos silence = kForever;
   std::string version;
+  bool unwatched = false;
 };
 using TapWords = std::map<std::string, LastWord>;
 

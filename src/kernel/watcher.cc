@@ -266,7 +266,8 @@ void Watcher::tell_unwatched(Sink& sink) {
   for (auto each = unwatched_.begin(); each != unwatched_.end();) {
     const auto [chain, side] = each->first;
     const Nanos now = io::monotonic_now();
-    sink.add_lapse({Lapse::Kind::kUnwatched, side, std::exchange(each->second, now), now, 0, chain});
+    const Lapse::Kind kind = sides_.at(each->first).removed ? Lapse::Kind::kRemoved : Lapse::Kind::kUnwatched;
+    sink.add_lapse({kind, side, std::exchange(each->second, now), now, 0, chain});
     each = check(each->first) ? unwatched_.erase(each) : std::next(each);
   }
 }

@@ -28,7 +28,7 @@ Nanos length(const Lapse& lapse) { return lapse.to - lapse.from; }
 bool lie_close(const Lapse& a, const Lapse& b) {
   const Nanos both = length(joined(a, b));
   if (both > length(a) + length(b) + kJoinGap) return false;
-  if (a.kind == Lapse::Kind::kUnwatched) return true;
+  if (is_boundless(a) || a.kind == Lapse::Kind::kDoubt) return true;
   return a.kind == Lapse::Kind::kStall ? std::abs(a.from - b.from) <= kJoinReach : both <= kJoinReach;
 }
 
@@ -51,7 +51,8 @@ void LapseLog::add(Lapse lapse) {
   if (lapse.kind == Lapse::Kind::kStall) last_stall_end_ = std::max(last_stall_end_, lapse.to);
 
   List& list = lists_[lapse.chain];
-  if (lapse.kind != Lapse::Kind::kStall && lapse.kind != Lapse::Kind::kSendFailed) {
+  if (lapse.kind != Lapse::Kind::kStall && lapse.kind != Lapse::Kind::kSendFailed &&
+      lapse.kind != Lapse::Kind::kDoubt) {
     Nanos& last = list.last_missed[static_cast<size_t>(lapse.side)];
     last = std::max(last, lapse.to);
   }
@@ -62,9 +63,22 @@ void LapseLog::add(Lapse lapse) {
     list.join_older_half(reach);
 }
 
+void LapseLog::set_in_kernel(ChainId chain, bool in_kernel) {
+  if (in_kernel) {
+    in_kernel_.insert(chain);
+  } else {
+    in_kernel_.erase(chain);
+  }
+}
+
+void LapseLog::forget(ChainId chain) {
+  lists_.erase(chain);
+  in_kernel_.erase(chain);
+}
+
 Nanos LapseLog::last_missed(ChainId chain, Side side) const {
   Nanos last = kLongAgo;
-  for (const ChainId named : {ChainId{0}, chain}) {
+  for (const ChainId named : {in_kernel_.contains(chain) ? chain : ChainId{0}, chain}) {
     if (const auto list = lists_.find(named); list != lists_.end())
       last = std::max(last, list->second.last_missed[static_cast<size_t>(side)]);
   }

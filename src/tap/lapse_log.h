@@ -2,6 +2,7 @@
 
 #include <array>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "tap/records.h"
@@ -40,7 +41,10 @@ class LapseLog {
 
   // May widen a recent lapse that no reader has seen.
   void add(Lapse lapse);
-  void forget(ChainId chain) { lists_.erase(chain); }
+  void forget(ChainId chain);
+
+  // Such a chain's packets pass no socket, so the lapses that name no chain are not about them.
+  void set_in_kernel(ChainId chain, bool in_kernel);
 
   // Returns what is new to this reader.
   std::vector<Lapse> read(Position& position);
@@ -66,6 +70,7 @@ class LapseLog {
   };
 
   std::map<ChainId, List> lists_;
+  std::set<ChainId> in_kernel_;
   uint64_t changes_ = 0;
   Nanos last_stall_end_ = kLongAgo;
 };

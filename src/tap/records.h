@@ -185,7 +185,9 @@ struct Lapse {
     kSendFailed,  // `packets` logged on `side` in this time could not be sent on.
     kStall,       // Packets that were logged or waiting in this time were sent on as late as `to`.
     kUnlogged,    // `packets` passed `side` in this time, and are in no run.
-    kUnwatched,   // Any number of packets may have done so, whatever `packets` says.
+    kDoubt,       // Others may have done so. It excuses nothing.
+    kUnwatched,   // Any number may have done so, whatever `packets` says.
+    kRemoved,     // The same, because the chain has been removed.
   };
 
   Kind kind = Kind::kOverflow;
@@ -197,5 +199,12 @@ struct Lapse {
 
   bool operator==(const Lapse&) const = default;
 };
+
+// No block of its time can be vouched for, even one whose packets are all in the logs.
+constexpr bool spoils_its_time(const Lapse& lapse) {
+  return lapse.kind == Lapse::Kind::kDoubt || lapse.kind == Lapse::Kind::kUnwatched;
+}
+
+constexpr bool is_boundless(const Lapse& lapse) { return lapse.kind >= Lapse::Kind::kUnwatched; }
 
 }  // namespace cw::tap

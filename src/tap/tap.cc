@@ -85,6 +85,7 @@ Status Tap::set_chain(const pb::Chain& settings, Nanos now) {
     chain->former_instances = std::move(former);
     chain->former_until = now + kFunctionLingers;
     chain->in_kernel = !place->points[0].empty();
+    logs_.lapses().set_in_kernel(chain->id, chain->in_kernel);
     // A removed chain's VNI may already have gone to another.
     if (!settings.removed() || !by_vni_.contains(chain->vni)) by_vni_[chain->vni] = chain;
   }
@@ -93,7 +94,7 @@ Status Tap::set_chain(const pb::Chain& settings, Nanos now) {
   stop_admitting(*chain);
   // While it waits for its last verdicts, its packets still pass the kernel. Some are in the ring already.
   if (chain->in_kernel) {
-    add_lapse({Lapse::Kind::kUnwatched, Side::kIn, std::min(now, complete_through(now, now)),
+    add_lapse({Lapse::Kind::kRemoved, Side::kIn, std::min(now, complete_through(now, now)),
                now + kLongerThanRemoval, 0, chain->id});
   }
   return {};

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/point.h"
 #include "verify/hop.h"
 #include "verify/replay_point.h"
 #include "verify/unlogged_spells.h"
@@ -17,12 +18,20 @@ Checkpoint for_settings(Checkpoint saved, uint32_t version, size_t points) {
   return {.settings_version = version, .cursors = std::vector<Cursor>(points)};
 }
 
+Points points_in_kernel(const pb::Chain& chain) {
+  Points points = in_kernel(chain.exit()) ? 1 : 0;
+  for (const pb::Function& function : chain.functions() | std::views::reverse)
+    points = points << 2 | (in_kernel(function.witness()) ? 3 : 0);
+  return points << 1 | (in_kernel(chain.tagger()) ? 1 : 0);
+}
+
 }  // namespace
 
 struct ChainVerifier::Parts {
   Parts(const pb::Chain& chain, Options given)
       : options(std::move(given)),
         chain_id(chain.id()),
+        in_kernel(points_in_kernel(chain)),
         key(*Key::from_bytes(chain.key())),
         evidence(chain),
         streams(layout.points()),
@@ -90,7 +99,7 @@ struct ChainVerifier::Parts {
     assembler.advance(logs[0].through());
     Nanos listed = assembler.dealt();
     for (const std::unique_ptr<Hop>& hop : hops) listed = std::min(listed, hop->listed_through());
-    unlogged.advance(listed);
+    unlogged.advance(replay.saved());
     tally.advance(listed);
     return more;
   }
@@ -109,6 +118,7 @@ struct ChainVerifier::Parts {
 
   Options options;
   ChainId chain_id;
+  Points in_kernel;
   Key key;
   Evidence evidence;
   const Layout& layout = evidence.layout;
@@ -116,7 +126,7 @@ struct ChainVerifier::Parts {
   std::vector<TraceStream> streams;
   std::vector<std::unique_ptr<Hop>> hops;
   Notebook notebook;
-  UnloggedSpells unlogged{evidence, notebook};
+  UnloggedSpells unlogged{evidence, notebook, options.began};
   Copies copies{evidence, notebook};
   SumCheck sums{logs[0]};
   Tally tally;
@@ -183,11 +193,12 @@ void ChainVerifier::add(size_t point, tap::Run&& run, Nanos offset, Nanos error)
 }
 
 void ChainVerifier::add(size_t point, tap::Lapse lapse, Nanos offset, Nanos excess_error) {
-  if (lapse.chain != 0 && lapse.chain != parts_->chain_id) return;
+  // One that names no chain is about the tap's sockets.
+  if (lapse.chain == 0 ? (parts_->in_kernel >> point & 1) != 0 : lapse.chain != parts_->chain_id) return;
+  parts_->unlogged.add(point, lapse, offset);
   const Nanos ended = lapse.to;
   lapse.from -= excess_error;
   lapse.to += excess_error;
-  if (point == 0) parts_->unlogged.add(lapse, offset);
   lapse.from += offset;
   lapse.to += offset;
   parts_->logs[point].trouble.add(lapse, ended);
@@ -259,6 +270,7 @@ Checkpoint ChainVerifier::checkpoint() {
   if (!must_rewind()) parts.replay.advance(parts.assembler.cuts(), parts.undecided());
   parts.must_save = false;
   Checkpoint checkpoint = parts.replay.checkpoint();
+  parts.unlogged.save(parts.replay.saved(), checkpoint);
   // A replay must meet the exit's gap again until its record has been given.
   if (parts.judge.has_exit_gap() && parts.exit_lost_until)
     checkpoint.cursors.back() = parts.replay.saved().cursors.back();

@@ -20,9 +20,10 @@ enum CursorFlag : uint8_t {
   kHasTold = 16,
   kHadGap = 32,
   kHasDebts = 64,
+  kRecorded = 128,
 };
 
-constexpr int flag_bits(uint8_t format) { return format < 4 ? 5 : 7; }
+constexpr int flag_bits(uint8_t format) { return format < 4 ? 5 : 8; }
 
 template <typename State>
 Result<State> decode(std::string_view bytes, std::string_view what, uint8_t newest,
@@ -132,6 +133,7 @@ void read_checkpoint(Reader& in, uint8_t format, Checkpoint& checkpoint) {
     }
     cursor.debts.resize((flags & kHasDebts) != 0 ? in.count() : 0);
     for (Debt& debt : cursor.debts) debt = read_debt(in);
+    if ((flags & kRecorded) != 0) cursor.recorded_until = in.zigzag();
   }
   if (in.fixed(1) != 0) checkpoint.told_more_until = read_time(in);
   checkpoint.doubted = read_blocks(in);
@@ -183,7 +185,7 @@ std::string encode(const Checkpoint& checkpoint) {
                (cursor.had_gap ? kHadGap : 0) | (cursor.debts.empty() ? 0 : kHasDebts) |
                (cursor.unsure_until ? kUnsure : 0) | (cursor.forgotten_at ? kForgotten : 0) |
                (cursor.losses.empty() ? 0 : kHasLosses) | (cursor.log == previous ? kSameLog : 0) |
-               (cursor.told.empty() ? 0 : kHasTold));
+               (cursor.told.empty() ? 0 : kHasTold) | (cursor.recorded_until ? kRecorded : 0));
     if (std::exchange(previous, cursor.log) != cursor.log) out.fixed(cursor.log, 8);
     out.varint(cursor.run);
     out.varint(cursor.untold_run - cursor.new_run);
@@ -209,6 +211,7 @@ std::string encode(const Checkpoint& checkpoint) {
     }
     if (!cursor.debts.empty()) out.varint(cursor.debts.size());
     for (const Debt& debt : cursor.debts) write_debt(out, debt);
+    if (cursor.recorded_until) out.zigzag(*cursor.recorded_until);
   }
   out.fixed(checkpoint.told_more_until ? 1 : 0, 1);
   if (checkpoint.told_more_until) write_time(out, *checkpoint.told_more_until);

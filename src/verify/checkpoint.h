@@ -92,6 +92,7 @@ struct Cursor {
   std::optional<Nanos> forgotten_at;  // Set if there were more: when the last of those was sent.
   std::vector<Half> told;             // Those in its log from here on that have been told.
   std::vector<Debt> debts;
+  std::optional<Nanos> recorded_until;  // Exact. What the tap missed up to then has had its records.
 
   bool operator==(const Cursor&) const = default;
 };

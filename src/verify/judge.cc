@@ -296,6 +296,14 @@ bool Judge::decide_round(Round& round, Sitting& sitting) {
   return true;
 }
 
+// A tap that watches only some of its points may have logged all of a block, and missed what was added to it.
+void Judge::doubt_unwatched(const Round& round, const ClosedBlock& block) {
+  for (uint8_t point = 0; point < static_cast<uint8_t>(layout_.points()); ++point) {
+    if (evidence_.logs[point].trouble.unwatched(block.closed.first + round.offset, round.reach))
+      notebook_.of(block.home).add({.reason = Reason::kTapBlind, .where = point}, std::nullopt);
+  }
+}
+
 bool Judge::decide_block(const Round& round, ClosedBlock& block, Nanos reach, Sitting& sitting) {
   // No more carriers can come once the tagger's log has ended.
   const Progress progress =
@@ -308,6 +316,7 @@ bool Judge::decide_block(const Round& round, ClosedBlock& block, Nanos reach, Si
   const bool matched = round.carry->confirms(block.home.flow, deadline);
   const bool over = !round.carry->may_confirm(block.home.flow);
 
+  doubt_unwatched(round, block);
   Notes* notes = notebook_.find(block.home.serial);
   const bool differs = notes != nullptr && (notes->has_findings() || notes->has_excuse());
   SumCheck::Result sums = SumCheck::Result::kAgree;

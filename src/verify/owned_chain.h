@@ -115,6 +115,7 @@ class OwnedChain final : private TapLink::Reader {
   void on_evidence(size_t point, tap::Evidence evidence) override;
   void on_hurried(size_t point) override;
   void on_clock_jump() override;
+  void on_lapse() override { stir(); }
   void on_held() override { resting_ = false; }
   void expect_runs(size_t point) const override;
 

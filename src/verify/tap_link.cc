@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "tap/pull_service.h"
+#include "verify/layout.h"
 
 namespace cw::verify {
 namespace {
@@ -167,7 +168,7 @@ void TapLink::receive(const tap::Pull& pull, Nanos asked_at, Result<tap::PullAns
 
   if (pull.questions.size() >= kFewestRunsForATenant) pace_questions(last_heard_ - asked_at);
   if (answer->wall_offset) wall_offset_ = *answer->wall_offset - clock_.offset();
-  for (const tap::Lapse& lapse : answer->lapses) lapses_.add(lapse, clock_.offset());
+  for (const tap::Lapse& lapse : answer->lapses) take_lapse(lapse);
   const bool swept = !pull.questions_only && pull.only.empty();
   if (!pull.questions_only) take_progress(*answer, swept);
   for (size_t index = 0; index < pull.questions.size(); ++index) {
@@ -181,6 +182,14 @@ void TapLink::receive(const tap::Pull& pull, Nanos asked_at, Result<tap::PullAns
 
   busy_ = poll_due_ || !questions_.empty() || !being_asked_.empty();
   if (busy_) send();
+}
+
+void TapLink::take_lapse(const tap::Lapse& lapse) {
+  constexpr uint8_t kMostFunctions = 4 * sizeof(Points);
+  lapses_.add(lapse, clock_.offset());
+  for (uint8_t function = 0; lapse.chain != 0 && function < kMostFunctions; ++function) {
+    if (const Feed* feed = find({lapse.chain, function, lapse.side})) feed->reader->on_lapse();
+  }
 }
 
 void TapLink::pace_questions(Nanos took) {

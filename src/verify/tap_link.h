@@ -25,6 +25,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
     virtual void on_runs(size_t point, std::vector<tap::Run> runs, Nanos offset) = 0;
     virtual void on_evidence(size_t point, tap::Evidence evidence) = 0;
     virtual void on_hurried(size_t point) = 0;  // The answer that hurry() asked for has come.
+    virtual void on_lapse() = 0;                // The tap has one that names this chain.
     virtual void on_clock_jump() = 0;
     virtual void on_held() = 0;                        // A feed no longer keeps up with the link.
     virtual void expect_runs(size_t point) const = 0;  // A hint to prefetch.
@@ -108,6 +109,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   void choose_news(tap::Pull& pull);
   bool could_be_true(const tap::PullAnswer& answer, const tap::Pull& pull) const;
   void receive(const tap::Pull& pull, Nanos asked_at, Result<tap::PullAnswer> answer);
+  void take_lapse(const tap::Lapse& lapse);
   void pace_questions(Nanos took);
   void take_progress(tap::PullAnswer& answer, bool swept);
   void take_news(std::span<tap::News> all);

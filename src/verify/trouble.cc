@@ -56,7 +56,9 @@ void Trouble::add(const tap::Lapse& lapse, Nanos ended) {
   const Nanos from = lapse.from - kError;
   const Nanos to = lapse.to + kError;
   if (lapse.kind == tap::Lapse::Kind::kStall) return stalls_.add(from, to);
-  if (lapse.kind == tap::Lapse::Kind::kUnwatched) return add_blind(lapse.from, lapse.to);
+  if (tap::spoils_its_time(lapse)) unwatched_.add(from, to);
+  if (lapse.kind == tap::Lapse::Kind::kDoubt) return;
+  if (tap::is_boundless(lapse)) return add_blind(lapse.from, lapse.to);
   if (lapse.packets == 0) return;
   using enum tap::Lapse::Kind;
   (lapse.kind == kOverflow ? overflows_ : lapse.kind == kUnlogged ? unlogged_ : send_failures_).add(from, to);
@@ -170,7 +172,7 @@ void Trouble::forget_before(Nanos time) {
   for (const Spells::Spell& spell : blind_.overlapping(kLongAgo, time - kLateLimit))
     blindness_forgotten_ = std::max(blindness_forgotten_, std::min(spell.to, time - kLateLimit));
   blind_.forget_before(time - kLateLimit);
-  for (Spells* spells : {&guessed_, &guessed_short_, &overflows_, &unlogged_, &send_failures_})
+  for (Spells* spells : {&unwatched_, &guessed_, &guessed_short_, &overflows_, &unlogged_, &send_failures_})
     spells->forget_before(time);
   stalls_.forget_before(time);
   const auto kept = std::ranges::lower_bound(budgets_, time, {}, &Budget::to);

@@ -87,6 +87,7 @@ class Trouble {
   void add_guess(Nanos from, Nanos to, bool short_of_some);
 
   bool blind(Nanos from, Nanos to) const { return blind_.overlap(from, to); }
+  bool unwatched(Nanos from, Nanos to) const { return unwatched_.overlap(from, to); }  // By its own word.
   bool guessed(Nanos from, Nanos to) const { return guessed_.overlap(from, to); }
   bool guessed_short(Nanos from, Nanos to) const { return guessed_short_.overlap(from, to); }
 
@@ -146,6 +147,7 @@ class Trouble {
   Blame blame_through(const Budget& last) const;
 
   Spells blind_;
+  Spells unwatched_;
   Spells guessed_;
   Spells guessed_short_;
   Stalls stalls_;

@@ -1,68 +1,60 @@
 #pragma once
 
-#include "tap/log.h"
+#include "verify/checkpoint.h"
 #include "verify/evidence.h"
 #include "verify/notebook.h"
 
 namespace cw::verify {
 
-// A packet that the tagger let pass unlogged is in no block. It is told as a stray if the exit logs it. This
-// gives a record to each time in which the exit was missing packets too, so that it does not pass for idle.
+// Gives a stray record to each time in which a tap let packets pass unlogged, or could not watch a point.
+// Nothing else need show those packets: they may be in no block, and no other tap may have seen them.
 class UnloggedSpells {
  public:
-  UnloggedSpells(const Evidence& evidence, Notebook& notebook) : evidence_(evidence), notebook_(notebook) {}
+  // `began` is as in ChainVerifier::Options.
+  UnloggedSpells(const Evidence& evidence, Notebook& notebook, Nanos began)
+      : evidence_(evidence), notebook_(notebook), began_(began), points_(evidence.layout.points()) {}
 
-  // `offset` leads from the tagger's clock to the timeline.
-  void add(const tap::Lapse& lapse, Nanos offset) {
-    // An earlier one has been told of, or lies in a blind time.
-    const PointLog& log = evidence_.logs[0];
-    if (lapse.kind != tap::Lapse::Kind::kUnlogged || !log.started() ||
-        lapse.to + offset < log.began_at(log.next_id()))
-      return;
-    const Nanos ends = tap::ceil_to(lapse.to, kOneRecord);
-    waiting_.push({lapse.from + offset, lapse.to + offset,
-                   static_cast<Digest>(ends / kOneRecord) & kDigestMask, ends + offset});
-  }
+  // `offset` leads from the tap's clock to the timeline.
+  void add(size_t point, const tap::Lapse& lapse, Nanos offset);
 
-  // Every point's lapses are known up to that time.
-  void advance(Nanos known) {
-    for (; !waiting_.empty() && waiting_.front().to < known; waiting_.pop()) {
-      const Spell& spell = waiting_.front();
-      if (evidence_.logs.back().trouble.passed_unlogged(spell.from, spell.to)) note(spell);
-    }
-  }
+  // Notes those that have been added, but for what an earlier owner has told. Every log must have started.
+  void advance(const Checkpoint& saved);
+
+  // Says in the cursors how far the records have been told.
+  void save(const Checkpoint& saved, Checkpoint& checkpoint);
 
   bool idle() const { return waiting_.empty(); }
 
  private:
-  static constexpr Nanos kOneRecord = 500 * kMillisecond;
-
   struct Spell {
-    Nanos from;
+    uint8_t point;
+    Nanos from;  // On the tap's clock.
     Nanos to;
-    Digest record;  // By the tagger's own clock, so that a replay names it alike.
-    Nanos closes;
+    Nanos offset;
+    Reason reason;
   };
 
-  void note(const Spell& spell) {
-    const Half half{spell.record, 0, false, false, spell.closes, spell.closes};
-    const bool is_new = std::exchange(record_, spell.record) != spell.record;
-    if (is_new) {
-      closes_ = spell.closes;
-      told_ = notebook_.told.take(half);
-    }
-    if (told_) return;
-    Notes& notes = notebook_.of(notebook_.stray_home(0, {}, closes_, spell.from, spell.to));
-    if (is_new) notes.add(half);
-    notes.add({.reason = Reason::kTapOverflow}, std::nullopt);
-  }
+  // The spells of one point that end in the same half second.
+  struct Record {
+    uint64_t serial = Home::kNobody;
+    LogId log = 0;
+    Nanos to = kLongAgo;      // On the tap's clock.
+    Nanos closes = kLongAgo;  // On the timeline.
+  };
+
+  struct Point {
+    Fifo<Record> untold;
+    Record told;  // The last one.
+  };
+
+  void note(const Spell& spell);
+  void pass_told(Point& point);
 
   const Evidence& evidence_;
   Notebook& notebook_;
-  Fifo<Spell> waiting_;
-  std::optional<Digest> record_;  // The last one noted.
-  Nanos closes_ = kLongAgo;
-  bool told_ = false;  // By an earlier owner.
+  Nanos began_;
+  std::vector<Spell> waiting_;
+  std::vector<Point> points_;
 };
 
 }  // namespace cw::verify

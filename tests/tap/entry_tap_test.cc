@@ -189,7 +189,7 @@ TEST_F(KernelEntryTapTest, OpensARemovedChainsGateAndSaysThatItsPacketsPassUnlog
   EXPECT_EQ(outlet.schedule.plan.marks, 0);
   const Result<PullAnswer> answer = tap->pull({.session = 1, .subscribe = {{{chain.id()}}}}, now, now);
   ASSERT_EQ(answer->lapses.size(), 1);
-  EXPECT_EQ(answer->lapses[0].kind, Lapse::Kind::kUnwatched);
+  EXPECT_EQ(answer->lapses[0].kind, Lapse::Kind::kRemoved);
   EXPECT_LE(answer->lapses[0].from, now - kLag);
   EXPECT_GT(answer->lapses[0].to, now + 3600 * kSecond);
 }

@@ -43,6 +43,14 @@ TEST(LapseLog, AChainsLapsesGoOnceToEachOfItsReadersAndToNoOther) {
   EXPECT_THAT(log.read(position), ElementsAre(Field(&Lapse::packets, 5)));
 }
 
+TEST(LapseLog, ASocketsOverflowIsNothingThatAChainInTheKernelMissed) {
+  LapseLog log;
+  log.set_in_kernel(2, true);
+  log.add({.from = 0, .to = kSecond, .packets = 128});
+  EXPECT_EQ(log.last_missed(1, Side::kIn), kSecond);
+  EXPECT_EQ(log.last_missed(2, Side::kIn), kLongAgo);
+}
+
 TEST(LapseLog, PastItsBoundItForgetsNoLossAndWidensOnlyOldLapsesOfTheSameChain) {
   LapseLog log;
   const size_t count = 3 * LapseLog::kMaxLapses;

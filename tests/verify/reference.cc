@@ -147,6 +147,12 @@ class Reference {
     }
   }
 
+  bool records(const Verdict& verdict, const PointLapse& given) const {
+    return given.lapse.kind == tap::Lapse::Kind::kUnlogged && given.lapse.chain == kChain &&
+           verdict.flow == kStrayFlow && verdict.packets == 0 && verdict.reason == Reason::kTapOverflow &&
+           verdict.where == layout_.tap_name(given.point);
+  }
+
   void check_strays() {
     // A stray also tells what befell its own packets, which a tap may have lost, or has a budget for.
     const auto unproven = [&](const Difference& each) {
@@ -160,10 +166,18 @@ class Reference {
       if (verdict.flow != kStrayFlow || verdict.outcome != Outcome::kUnverifiable || vouches(verdict) ||
           course_.blindness)
         continue;
-      // One of no packets says that a tampered block had an excused loss too.
+      if (std::ranges::any_of(course_.lapses, [&](const PointLapse& each) { return records(verdict, each); }))
+        continue;
+      // Any other of no packets says that a tampered block had an excused loss too.
       if (verdict.packets == 0 ? std::ranges::none_of(course_.differences, excusable)
                                : std::ranges::none_of(course_.differences, unproven))
         object("no stray is unknown without cause", verdict);
+    }
+    for (const PointLapse& each : course_.lapses) {
+      const auto is_its_record = [&](const Verdict& verdict) { return records(verdict, each); };
+      if (each.victim && each.lapse.kind == tap::Lapse::Kind::kUnlogged &&
+          std::ranges::none_of(verdicts_, is_its_record))
+        object("what passes unlogged gets a record", "");
     }
     const auto shows = [&](const Difference& extra) { return duties_.must_show(extra); };
     if (std::ranges::any_of(course_.differences, shows) && std::ranges::all_of(verdicts_, vouches))

@@ -29,6 +29,10 @@ TapNode::TapNode(GatedRuntime& runtime, std::unique_ptr<TapServer> server, Membe
              {.on_chain = [this](const pb::ChainRecord& record) { server_->set_chain(record.chain()); },
               .on_chain_gone = [this](ChainId id) { server_->remove_chain(id); },
               .on_trust = reviewing_peers(runtime),
+              .report =
+                  [this](pb::NodeReport& report) {
+                    report.set_unwatched(server_->stats().pump.kernel.unwatched > 0);
+                  },
               .save = std::move(membership.save)}),
       gate_(runtime, agent_.directory(), [this] { agent_.expect_news(); }) {
   agent_.start(membership.cache);

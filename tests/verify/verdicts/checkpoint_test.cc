@@ -22,7 +22,8 @@ TEST(Checkpoint, ComesBackAsItWasSaved) {
                    .but_for = {1, 3, 200},
                    .losses = {{kDigestMask, -3 * kSecond}, {2, kSecond}},
                    .forgotten_at = -4 * kSecond,
-                   .debts = {{tap::Lapse::Kind::kUnlogged, 7001, 9003, 12, {{2, 40}}, {5, 6}, true}}}},
+                   .debts = {{tap::Lapse::Kind::kUnlogged, 7001, 9003, 12, {{2, 40}}, {5, 6}, true}},
+                   .recorded_until = 9003}},
       .copies = {0xdeadbeefdeadbe, 5},
       .copies_in_step = 1,
       .past_old_packets = true};
