@@ -39,12 +39,12 @@ void note_version(tap::Manifest& manifest, uint8_t version) {
 
 }  // namespace
 
-Result<ManifestWriter> ManifestWriter::create(const std::string& path, const ManifestHeader& header,
+Result<ManifestWriter> ManifestWriter::create(const io::DraftFile& file, const ManifestHeader& header,
                                               const Key& key) {
   ManifestWriter writer;
-  writer.path_ = path;
-  writer.file_.open(path, std::ios::binary);
-  if (!writer.file_) return fail(Code::kIo, "cannot create {}: {}", path, std::strerror(errno));
+  writer.path_ = file.name();
+  writer.file_.open(file.path(), std::ios::binary);
+  if (!writer.file_) return fail(Code::kIo, "cannot create {}: {}", file.name(), std::strerror(errno));
   writer.file_ << kMagic << kVersion;
 
   pb::Chain settings = header.chain;
@@ -54,6 +54,10 @@ Result<ManifestWriter> ManifestWriter::create(const std::string& path, const Man
   out.fixed(header.log, sizeof header.log);
   out.text(settings.SerializeAsString());
   out.fixed(static_cast<uint8_t>(header.identity), 1);
+  if (header.seal) {
+    out.varint(header.seal->frames);
+    out.fixed(header.seal->sum, sizeof header.seal->sum);
+  }
   writer.write_record(record);
   return writer;
 }
@@ -109,7 +113,8 @@ Status ManifestReader::read_header(const Key& key) {
   header_.log = in.fixed(sizeof header_.log);
   if (!header_.chain.ParseFromString(std::string(in.text())) || !in.ok()) return damaged();
   header_.identity = in.done() ? verify::Identity::kOutermost : static_cast<verify::Identity>(in.fixed(1));
-  if (header_.identity > verify::Identity::kWrapped) return damaged();
+  if (!in.done()) header_.seal = {.frames = in.varint(), .sum = in.fixed(sizeof header_.seal->sum)};
+  if (!in.ok() || header_.identity > verify::Identity::kWrapped) return damaged();
   if (check != key_check(key)) return fail(Code::kDenied, "{} was made with another key", path_);
 
   // The file is not authenticated, so it must not be able to lower the bar for a clean block.

@@ -6,8 +6,9 @@
 
 #include "base/key.h"
 #include "chain.pb.h"
+#include "io/draft_file.h"
 #include "tap/run_codec.h"
-#include "verify/captures/identifier.h"
+#include "verify/captures/entry_seal.h"
 
 // The file that `tag` writes for `verify`: a tagger's log, in the format of docs/timing.md. Its times are
 // those of a verify::SteadyClock that reads the input; each round's wall offset turns them into the tagged
@@ -18,11 +19,13 @@ struct ManifestHeader {
   pb::Chain chain;  // The settings that it was tagged with. The key is never written.
   LogId log = 0;
   verify::Identity identity = verify::Identity::kWrapped;
+  std::optional<verify::EntrySeal> seal;
 };
 
 class ManifestWriter {
  public:
-  static Result<ManifestWriter> create(const std::string& path, const ManifestHeader& header, const Key& key);
+  static Result<ManifestWriter> create(const io::DraftFile& file, const ManifestHeader& header,
+                                       const Key& key);
 
   void write(const tap::Run& run);
 

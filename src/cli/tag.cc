@@ -32,24 +32,11 @@ struct Frame {
 // The files that a run of `tag` writes.
 class Outputs : public tap::RunSink {
  public:
-  Outputs() = default;
-  Outputs(const Outputs&) = delete;
-  Outputs& operator=(const Outputs&) = delete;
-  ~Outputs() override {
-    std::error_code ignored;
-    for (const fs::path& path : unfinished_) {
-      if (fs::is_regular_file(fs::symlink_status(path, ignored))) fs::remove(path, ignored);
-    }
-  }
-
   Status create(const TagOptions& options, const io::CaptureFormat& format, const ManifestHeader& header,
                 const Key& key) {
-    Status status = adopt(capture_, options.out, io::CaptureWriter::create(options.out, format));
-    if (status)
-      status = adopt(manifest_, options.manifest, ManifestWriter::create(options.manifest, header, key));
-    if (status && !options.index.empty()) {
-      status = adopt(index_, options.index, IndexWriter::create(options.index, header.log));
-    }
+    Status status = begin(capture_, options.out, format);
+    if (status) status = begin(manifest_, options.manifest, header, key);
+    if (status && !options.index.empty()) status = begin(index_, options.index, header.log);
     return status;
   }
 
@@ -68,23 +55,27 @@ class Outputs : public tap::RunSink {
     Status status = capture_->finish();
     if (status) status = manifest_->finish();
     if (status && index_) status = index_->finish();
-    if (status) unfinished_.clear();
+    for (const io::DraftFile& draft : drafts_) {
+      if (status) status = draft.publish();
+    }
     return status;
   }
 
  private:
-  template <typename File>
-  Status adopt(std::optional<File>& file, const std::string& path, Result<File> created) {
+  template <typename Writer>
+  Status begin(std::optional<Writer>& writer, const std::string& name, const auto&... settings) {
+    const Result<io::DraftFile> draft = io::DraftFile::create(name);
+    if (!draft) return draft.error();
+    Result<Writer> created = Writer::create(drafts_.emplace_back(*draft), settings...);
     if (!created) return created.error();
-    file.emplace(std::move(*created));
-    unfinished_.emplace_back(path);
+    writer.emplace(std::move(*created));
     return {};
   }
 
+  std::vector<io::DraftFile> drafts_;
   std::optional<io::CaptureWriter> capture_;
   std::optional<ManifestWriter> manifest_;
   std::optional<IndexWriter> index_;
-  std::vector<fs::path> unfinished_;
 };
 
 Result<uint32_t> parse_microseconds(std::string_view option, const std::string& text, Nanos least,
@@ -116,8 +107,8 @@ Result<ManifestHeader> make_header(const TagOptions& options, const Key& key) {
 bool same_file(const fs::path& a, const fs::path& b) {
   std::error_code ignored;
   if (fs::exists(a, ignored)) return fs::is_regular_file(a, ignored) && fs::equivalent(a, b, ignored);
-  const fs::path whole = fs::weakly_canonical(fs::absolute(a, ignored), ignored);
-  return !whole.empty() && whole == fs::weakly_canonical(fs::absolute(b, ignored), ignored);
+  const fs::path whole = io::real_path(a);
+  return !whole.empty() && whole == io::real_path(b);
 }
 
 // Writing an output must not destroy an input, or another output.
@@ -135,6 +126,13 @@ Status check_distinct(const TagOptions& options) {
     }
   }
   return {};
+}
+
+// The output has one snap length at most, so a frame that only its interface's shows to be cut must say so.
+uint32_t wire_size_of(const io::CapturedFrame& frame) {
+  if (!frame.fills_snap_length || frame.wire_size > frame.bytes.size()) return frame.wire_size;
+  const packet::Parsed packet = verify::covered_layer(layers_of(packet::parse(frame.bytes, frame.link)));
+  return packet.cut ? frame.bytes.size() + verify::stated_size(packet) - packet.body.size() : frame.wire_size;
 }
 
 Status tag_frames(io::CaptureReader& input, const ManifestHeader& header, const Key& key, uint32_t jitter_us,
@@ -160,7 +158,7 @@ Status tag_frames(io::CaptureReader& input, const ManifestHeader& header, const 
     offset = std::max(offset, frame.time - now);
     tagger.set_wall_offset(offset - offset % kMicrosecond);
     replay.arrive(chain, identify(frame),
-                  {{frame.bytes.begin(), frame.bytes.end()}, frame.wire_size, frame.link_type}, now);
+                  {{frame.bytes.begin(), frame.bytes.end()}, wire_size_of(frame), frame.link_type}, now);
   }
   tagger.close(chain, std::max(now, replay.drain()));
   return outputs.finish();
@@ -170,18 +168,30 @@ Status tag_frames(io::CaptureReader& input, const ManifestHeader& header, const 
 
 void print_warning(std::string_view warning) { fmt::print(stderr, "warning: {}\n", warning); }
 
+verify::CaptureInput input_of(const std::string& name, const io::CaptureFile& file) {
+  return {name, [file]() -> Result<std::unique_ptr<packet::FrameReader>> {
+            Result<io::CaptureReader> reader = file.read();
+            if (!reader) return reader.error();
+            return {std::make_unique<io::CaptureReader>(std::move(*reader))};
+          }};
+}
+
 Status tag(const TagOptions& options, const Warn& warn) {
   if (const Status distinct = check_distinct(options); !distinct) return distinct;
   const Result<uint32_t> jitter_us = parse_microseconds("--jitter", options.jitter, 0, kMostJitter);
   if (!jitter_us) return jitter_us.error();
   const Result<Key> key = io::read_key_file(options.key);
   if (!key) return key.error();
-  const Result<ManifestHeader> header = make_header(options, *key);
+  Result<ManifestHeader> header = make_header(options, *key);
   if (!header) return header.error();
   const Result<io::CaptureFile> file = io::CaptureFile::open(options.input);
   if (!file) return file.error();
   const Result<io::CaptureFormat> format = file->format();
   if (!format) return format.error();
+  const Result<verify::EntrySeal> seal =
+      verify::EntrySeal::of(input_of(options.input, *file), packet::Digester(*key));
+  if (!seal) return seal.error();
+  header->seal = *seal;
   Result<io::CaptureReader> input = file->read();
   if (!input) return input.error();
 

@@ -5,6 +5,8 @@
 
 #include "base/result.h"
 #include "base/verdict.h"
+#include "io/capture.h"
+#include "verify/captures/survey.h"
 
 namespace cw::cli {
 
@@ -24,10 +26,12 @@ struct TagOptions {
   std::optional<LogId> log;
 };
 
+verify::CaptureInput input_of(const std::string& name, const io::CaptureFile& file);
+
 using Warn = std::function<void(std::string_view)>;
 void print_warning(std::string_view warning);
 
-// Tags a capture. After an error, no output file that it began is left.
+// Tags a capture. Its outputs appear, and replace earlier ones, only once all are whole.
 Status tag(const TagOptions& options, const Warn& warn = print_warning);
 
 void add_tag(CLI::App& app);

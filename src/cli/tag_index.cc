@@ -7,12 +7,12 @@
 
 namespace cw::cli {
 
-Result<IndexWriter> IndexWriter::create(const std::string& path, LogId log) {
+Result<IndexWriter> IndexWriter::create(const io::DraftFile& file, LogId log) {
   IndexWriter writer;
-  writer.path_ = path;
+  writer.path_ = file.name();
   writer.log_ = log;
-  writer.file_.open(path);
-  if (!writer.file_) return fail(Code::kIo, "cannot create {}: {}", path, std::strerror(errno));
+  writer.file_.open(file.path());
+  if (!writer.file_) return fail(Code::kIo, "cannot create {}: {}", file.name(), std::strerror(errno));
   writer.file_ << "flow,block\n";
   return writer;
 }

@@ -3,7 +3,7 @@
 #include <fstream>
 #include <span>
 
-#include "base/result.h"
+#include "io/draft_file.h"
 #include "verify/captures/block_map.h"
 
 namespace cw::cli {
@@ -11,7 +11,7 @@ namespace cw::cli {
 // The CSV file of `tag --index`: the flow and block of each packet, named as in the verdicts.
 class IndexWriter {
  public:
-  static Result<IndexWriter> create(const std::string& path, LogId log);
+  static Result<IndexWriter> create(const io::DraftFile& file, LogId log);
 
   // Call it with every run of the log, in order.
   void write(const tap::Manifest& manifest, std::span<const tap::Detail> packets);

@@ -26,11 +26,7 @@ Status add_input(const std::string& path, Inputs& inputs) {
   if (inputs.contains(path)) return {};
   const Result<io::CaptureFile> file = io::CaptureFile::open(path);
   if (!file) return file.error();
-  inputs[path] = {path, [file = *file]() -> Result<std::unique_ptr<packet::FrameReader>> {
-                    Result<io::CaptureReader> reader = file.read();
-                    if (!reader) return reader.error();
-                    return {std::make_unique<io::CaptureReader>(std::move(*reader))};
-                  }};
+  inputs[path] = input_of(path, *file);
   return {};
 }
 
@@ -144,7 +140,7 @@ Result<VerifySummary> verify_files(const VerifyOptions& options, const VerdictHa
   Result<ManifestReader> manifest = ManifestReader::open(options.manifest, *key);
   if (!manifest) return manifest.error();
 
-  verify::CaptureSet set(*key, manifest->header().identity);
+  verify::CaptureSet set(*key, manifest->header().identity, manifest->header().seal);
   verify::Recording recording{.chain = manifest->header().chain,
                               .log = manifest->header().log,
                               .manifest = [&] { return manifest->next(); }};

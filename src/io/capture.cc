@@ -85,7 +85,6 @@ packet::Link CaptureFormat::link() const {
 }
 
 void CloseCapture::operator()(pcap* handle) const { pcap_close(handle); }
-void CloseCapture::operator()(pcap_dumper* dumper) const { pcap_dump_close(dumper); }
 void CloseCapture::operator()(FILE* file) const { std::fclose(file); }
 
 Result<CaptureReader> CaptureReader::open(const std::string& path, const std::string& name) {
@@ -150,7 +149,8 @@ Result<std::optional<CapturedFrame>> CaptureReader::next() {
   if (frame.time < 0 || frame.time >= kSecondsInPcap * kSecond)
     return fail(Code::kInvalid, "{}: the time of frame {} is not between 1970 and 2106", name_, frames_read_);
   frame.link = CaptureFormat{frame.link_type}.link();
-  format_.mixed |= frame.link_type != format_.link_type;
+  format_.needs_pcapng |= frame.link_type != format_.link_type ||
+                          (pcapng_ && std::cmp_greater(frame.bytes.size(), format_.snap_size));
   return read;
 }
 
@@ -165,13 +165,14 @@ Result<CaptureFile> CaptureFile::open(const std::string& path) {
   file.name_ = file.path_ = path;
   std::error_code ignored;
   if (!std::filesystem::is_fifo(path, ignored)) return file;
-  file.folder_ = std::make_shared<TempFolder>();
-  file.path_ = file.folder_->path() / "capture";
+  const Result<DraftFile> kept = DraftFile::temporary();
+  if (!kept) return kept.error();
+  file.path_ = file.copy_.emplace(*kept).path();
   std::ifstream pipe(path, std::ios::binary);
   std::ofstream copy(file.path_, std::ios::binary);
   const auto end = std::copy(std::istreambuf_iterator(pipe), {}, std::ostreambuf_iterator(copy));
   if (!pipe.is_open() || end.failed() || !copy.flush())
-    return fail(Code::kIo, "cannot keep {} in {}: {}", path, file.path_, std::strerror(errno));
+    return fail(Code::kIo, "cannot keep {} in {}: {}", path, kept->name(), std::strerror(errno));
   return file;
 }
 
@@ -185,37 +186,40 @@ Result<CaptureFormat> CaptureFile::format() const {
   return reader.error();
 }
 
-Result<CaptureWriter> CaptureWriter::create(const std::string& path, const CaptureFormat& format) {
-  FILE* file = std::fopen(path.c_str(), "wbe");
-  if (file == nullptr) return fail(Code::kIo, "cannot create {}: {}", path, std::strerror(errno));
+// libpcap writes only the link types that it knows, so the two headers are written here.
+Result<CaptureWriter> CaptureWriter::create(const DraftFile& file, const CaptureFormat& format) {
+  constexpr uint32_t kNanosecondMagic = 0xa1b23c4d;
+  constexpr uint32_t kVersion = 4 << 16 | 2;
   CaptureWriter writer;
-  writer.path_ = path;
-  writer.buffer_ = give_buffer(file);
-  if (format.mixed) {
-    writer.pcapng_file_.reset(file);
-    writer.pcapng_.emplace(file);
-    return writer;  // NOLINT(clang-analyzer-unix.Stream): the writer owns the file.
+  writer.path_ = file.name();
+  writer.file_.reset(std::fopen(file.path().c_str(), "wbe"));
+  if (!writer.file_) return fail(Code::kIo, "cannot create {}: {}", file.name(), std::strerror(errno));
+  writer.buffer_ = give_buffer(writer.file_.get());
+  if (format.needs_pcapng) {
+    writer.pcapng_.emplace(writer.file_.get());
+    return writer;
   }
-  const std::unique_ptr<pcap, CloseCapture> handle(
-      pcap_open_dead_with_tstamp_precision(format.link_type, format.snap_size, PCAP_TSTAMP_PRECISION_NANO));
-  writer.dumper_.reset(pcap_dump_fopen(handle.get(), file));
-  if (!writer.dumper_) {
-    std::fclose(file);
-    return fail(Code::kIo, "cannot write {}: {}", path, pcap_geterr(handle.get()));
-  }
-  return writer;  // NOLINT(clang-analyzer-unix.Stream): the dumper owns the file.
+  const uint32_t header[] = {kNanosecondMagic,
+                             kVersion,
+                             0,
+                             0,
+                             static_cast<uint32_t>(format.snap_size),
+                             link_type_in_files(format.link_type)};
+  std::fwrite(header, sizeof header, 1, writer.file_.get());
+  return writer;
 }
 
 void CaptureWriter::write(const CapturedFrame& frame) {
   if (pcapng_) return pcapng_->write(frame);
-  const pcap_pkthdr header{.ts = {frame.time / kSecond, frame.time % kSecond},
-                           .caplen = static_cast<uint32_t>(frame.bytes.size()),
-                           .len = frame.wire_size};
-  pcap_dump(reinterpret_cast<u_char*>(dumper_.get()), &header, frame.bytes.data());
+  const uint32_t header[] = {static_cast<uint32_t>(frame.time / kSecond),
+                             static_cast<uint32_t>(frame.time % kSecond),
+                             static_cast<uint32_t>(frame.bytes.size()), frame.wire_size};
+  std::fwrite(header, sizeof header, 1, file_.get());
+  if (!frame.bytes.empty()) std::fwrite(frame.bytes.data(), frame.bytes.size(), 1, file_.get());
 }
 
 Status CaptureWriter::finish() {
-  FILE* file = pcapng_ ? pcapng_file_.get() : pcap_dump_file(dumper_.get());
+  FILE* file = file_.get();
   if (std::fflush(file) == 0 && std::ferror(file) == 0) return {};
   return fail(Code::kIo, "cannot write {}: {}", path_, std::strerror(errno));
 }

@@ -4,11 +4,10 @@
 #include <optional>
 #include <string>
 
+#include "io/draft_file.h"
 #include "io/pcapng.h"
-#include "io/temp_folder.h"
 
 struct pcap;
-struct pcap_dumper;
 
 // Capture files, one frame at a time. Every error names its file.
 namespace cw::io {
@@ -18,14 +17,13 @@ using packet::CapturedFrame;
 struct CaptureFormat {
   int link_type = 1;  // A DLT_ value of libpcap; 1 is Ethernet. In pcapng, that of the first interface.
   int snap_size = 262144;
-  bool mixed = false;  // Frames have several link types, which only pcapng can hold.
+  bool needs_pcapng = false;  // Frames have several link types, or are longer than readers of pcap allow.
 
   packet::Link link() const;
 };
 
 struct CloseCapture {
   void operator()(pcap* handle) const;
-  void operator()(pcap_dumper* dumper) const;
   void operator()(FILE* file) const;
 };
 
@@ -71,13 +69,13 @@ class CaptureFile {
  private:
   std::string name_;
   std::string path_;
-  std::shared_ptr<TempFolder> folder_;
+  std::optional<DraftFile> copy_;
 };
 
-// Writes nanosecond pcap, or pcapng if the format is mixed.
+// Writes nanosecond pcap, or pcapng if the format needs it.
 class CaptureWriter {
  public:
-  static Result<CaptureWriter> create(const std::string& path, const CaptureFormat& format);
+  static Result<CaptureWriter> create(const DraftFile& file, const CaptureFormat& format);
 
   void write(const CapturedFrame& frame);
 
@@ -89,8 +87,7 @@ class CaptureWriter {
 
   std::string path_;
   std::unique_ptr<char[]> buffer_;
-  std::unique_ptr<pcap_dumper, CloseCapture> dumper_;
-  std::unique_ptr<FILE, CloseCapture> pcapng_file_;
+  std::unique_ptr<FILE, CloseCapture> file_;
   std::optional<PcapngWriter> pcapng_;
 };
 

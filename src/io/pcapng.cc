@@ -27,13 +27,29 @@ constexpr size_t kWord = 4;
 constexpr size_t kLeastBlock = 3 * kWord;
 constexpr size_t kMaxBlock = 16 << 20;
 constexpr uint64_t kMaxLost = uint64_t{1} << 32;  // So that counts can be added.
-constexpr int kRawLinkType = 101;                 // In files. libpcap's own number for it differs.
+
+// The link types for which libpcap's own number differs from that in files.
+struct LinkType {
+  int own;
+  int in_files;
+};
+constexpr LinkType kRenumbered[] = {
+    {DLT_ATM_RFC1483, 100}, {DLT_RAW, 101}, {DLT_SLIP_BSDOS, 102}, {DLT_PPP_BSDOS, 103}, {DLT_ATM_CLIP, 106}};
+
+int renumbered(int link_type, int LinkType::* from, int LinkType::* to) {
+  const LinkType* found = std::ranges::find(kRenumbered, link_type, from);
+  return found == std::end(kRenumbered) ? link_type : found->*to;
+}
 
 size_t padded(size_t size) { return (size + kWord - 1) / kWord * kWord; }
 
 Error damaged(std::string_view why) { return {Code::kInvalid, std::string(why)}; }
 
 }  // namespace
+
+uint32_t link_type_in_files(int link_type) {
+  return renumbered(link_type, &LinkType::own, &LinkType::in_files);
+}
 
 // Past the block's end it is 0.
 uint64_t PcapngReader::number(size_t at, size_t size) const {
@@ -90,8 +106,7 @@ Status PcapngReader::note_block() {
     if (digits > (binary ? 63 : 19)) return damaged("an interface's unit of time is too fine");
     uint64_t ticks = 1;
     for (int i = 0; i < digits; ++i) ticks *= binary ? 2 : 10;
-    const int link_type = number(8, 2);
-    interfaces_.push_back({.link_type = link_type == kRawLinkType ? DLT_RAW : link_type,
+    interfaces_.push_back({.link_type = renumbered(number(8, 2), &LinkType::in_files, &LinkType::own),
                            .snap_size = static_cast<uint32_t>(number(12, kWord)),
                            .ticks_a_second = ticks,
                            .offset_seconds = static_cast<int64_t>(option(16, kOffsetOption, 0))});
@@ -186,8 +201,7 @@ void PcapngWriter::write(const packet::CapturedFrame& frame) {
   const uint32_t id = std::ranges::find(link_types_, frame.link_type) - link_types_.begin();
   if (id == link_types_.size()) {
     link_types_.push_back(frame.link_type);
-    const uint32_t link_type = frame.link_type == DLT_RAW ? kRawLinkType : frame.link_type;
-    write_block(kInterfaceBlock, {link_type, 0, 1 << 16 | kResolutionOption, 9, 0});
+    write_block(kInterfaceBlock, {link_type_in_files(frame.link_type), 0, 1 << 16 | kResolutionOption, 9, 0});
   }
   write_block(kPacketBlock,
               {id, static_cast<uint32_t>(frame.time >> 32), static_cast<uint32_t>(frame.time),

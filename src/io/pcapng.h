@@ -9,6 +9,9 @@
 // counts.
 namespace cw::io {
 
+// For one of libpcap's DLT_ values.
+uint32_t link_type_in_files(int link_type);
+
 // Leaves each frame's `link` unset. Its errors do not name the file.
 class PcapngReader : public packet::FrameReader {
  public:

@@ -14,8 +14,6 @@ namespace cw::packet {
 namespace {
 
 constexpr size_t kBlock = 16;
-constexpr uint8_t kMaxDeadTtl = 1;
-constexpr uint8_t kMaxWeakTtl = 8;
 
 __m128i load_block(const uint8_t* at) { return _mm_loadu_si128(reinterpret_cast<const __m128i*>(at)); }
 
@@ -72,8 +70,7 @@ Health health_of(const Parsed& packet, uint64_t body_sum) {
   const bool has = packet.checksum != 0 && !lacks;
   if (has && !packet.cut && fold(body_sum - header_sum + sum_pseudo_header(packet)) != kRightSum)
     return Health::kSpoilt;
-  if (packet.ttl <= kMaxDeadTtl) return Health::kDead;
-  return packet.ttl <= kMaxWeakTtl || (has && packet.cut) ? Health::kWeak : Health::kHealthy;
+  return std::max(health_of_ttl(packet.ttl), has && packet.cut ? Health::kWeak : Health::kHealthy);
 }
 
 }  // namespace

@@ -8,6 +8,12 @@
 
 namespace cw::packet {
 
+constexpr Health health_of_ttl(uint8_t ttl) {
+  constexpr uint8_t kMaxDead = 1;
+  constexpr uint8_t kMaxWeak = 8;
+  return ttl <= kMaxDead ? Health::kDead : ttl <= kMaxWeak ? Health::kWeak : Health::kHealthy;
+}
+
 // All that a tap needs to know of one frame.
 struct Digested {
   Digest digest = 0;

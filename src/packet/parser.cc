@@ -206,13 +206,16 @@ Fragment fragment_of(const Parsed& packet) {
           (field & 6) != 0 || header[1] != 0};
 }
 
-// Lengths and types are in the byte order of the machine that logged, and libpcap turns them to this one's.
+// Lengths and types are in the byte order of the machine that logged. The first type is under 256.
 Bytes nflog_attribute(Bytes frame, uint16_t type) {
+  const bool big_endian = frame.size() >= 8 && frame[6] == 0;
+  const auto field = [&](size_t at) {
+    return big_endian ? load_be16(&frame[at]) : load<uint16_t>(&frame[at]);
+  };
   for (size_t at = 4; at + 4 <= frame.size();) {
-    const size_t size = load<uint16_t>(&frame[at]);
+    const size_t size = field(at);
     if (size < 4) break;
-    if (load<uint16_t>(&frame[at + 2]) == type)
-      return frame.subspan(at + 4, std::min(size, frame.size() - at) - 4);
+    if (field(at + 2) == type) return frame.subspan(at + 4, std::min(size, frame.size() - at) - 4);
     at += (size + 3) / 4 * 4;
   }
   return {};

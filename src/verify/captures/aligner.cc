@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kMinReach = 1 << 12;
 constexpr size_t kMaxCover = 1 << 16;  // Landmarks read on the word of the clock alone.
 
+constexpr size_t kLeastOvertakers = 5;  // Fewer may be strays.
+
 // A jump along the timeline is put to the next few packets that match a landmark.
 constexpr int kVoters = 8;
 constexpr int kMaxAgainst = 2;
@@ -172,11 +174,47 @@ Nanos Aligner::time_of_unknown(Nanos clock) const {
 
 Nanos Aligner::time_of_known(Nanos clock, Landmark landmark) {
   const bool overtaken = landmark.time < landmarks_.frontier();
+  if (!overtaken) note_in_order(clock, landmark.time);
   landmarks_.take(landmark);
   last_known_clock_ = clock;
   if (on_time(clock, landmarks_.frontier())) return clock + *offset_;
   if (!overtaken) offset_ = landmark.time - clock;
   return landmarks_.frontier();
+}
+
+void Aligner::note_in_order(Nanos clock, Nanos time) {
+  const InOrder last = in_order_.empty() ? InOrder{clock, time} : in_order_.back();
+  in_order_.push_back({clock, time, last.elapsed + std::min(clock - last.clock, time - last.time)});
+  while (in_order_.size() > kLeastOvertakers &&
+         in_order_[1].elapsed < in_order_.back().elapsed - kOvertakenLimit)
+    in_order_.pop_front();
+}
+
+// In a pause nothing more overtakes a packet, so only the clock shows how long it was held. A step of the
+// clock or a stall of the path would make the next packet late too. If there is none, that cannot be told.
+void Aligner::note_if_held(Placed& placed, Landmark landmark) {
+  if (landmark.time >= landmarks_.frontier()) return;
+  const Nanos clock = placed.packet.clock;
+  const auto overtaker = std::ranges::upper_bound(in_order_, landmark.time, {}, &InOrder::time);
+  if (std::cmp_less(in_order_.end() - overtaker, kLeastOvertakers) || on_time(clock, landmarks_.frontier()))
+    return;
+  const InOrder& last = in_order_.back();
+  if (last.elapsed - overtaker->elapsed + clock - last.clock <= kOvertakenLimit) return;
+  // It may instead be a later copy, which is not late.
+  cover(clock + *offset_ + kTolerance, kMaxCover);
+  landmarks_.index_all();
+  if (landmarks_.find(placed.packet.digested.digest).times.size() > 1) return;
+  for (size_t index = 1; index < kMinReach && have_packet(index); ++index) {
+    const Nanos expected = waiting_[index].clock + *offset_;
+    cover(expected + kTolerance, kMaxCover);
+    landmarks_.index_all();
+    const Choices choices = choices_for(waiting_[index]);
+    if (!choices.ahead) continue;
+    placed.held = *choices.ahead >= clock + *offset_ - kTolerance &&
+                  std::abs(*choices.ahead - expected) < kOvertakenLimit;
+    return;
+  }
+  placed.packet.doubtful = true;
 }
 
 std::optional<Aligner::Placed> Aligner::next() {
@@ -192,9 +230,10 @@ std::optional<Aligner::Placed> Aligner::next() {
     placed.due = on_time(clock, matched)
                      ? matched
                      : std::min(matched, choices_for(placed.packet).behind.value_or(matched));
+    note_if_held(placed, *anchor_->landmark);
   }
   const Nanos time = known ? time_of_known(clock, *anchor_->landmark) : time_of_unknown(clock);
-  placed.time = last_time_ = std::max(last_time_, time);
+  placed.time = last_time_ = std::max(last_time_, placed.held ? clock + *offset_ : time);
   waiting_.pop_front();
   if (known || (--anchor_->index == 0 && !anchor_->landmark)) anchor_.reset();
   return placed;

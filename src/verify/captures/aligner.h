@@ -17,6 +17,11 @@ struct CapturedPacket {
   uint64_t lost_before = 0;  // The most packets that the capture says it missed since the last.
   bool doubtful = false;     // The captures cannot show that all of it is unchanged.
   bool of_entry = false;     // It stands for a packet of the entry capture.
+  bool killed = false;       // Set only in the first capture, without an entry: it could not be delivered.
+  uint32_t most_merged = 1;  // The most packets that a frame has held so far.
+
+  Digest part_of = 0;       // If it is a part of a packet that never came whole. The doubt is about that one.
+  bool only_doubt = false;  // It is not to be logged.
 
   // What a witness would have said of it, just after a function.
   packet::TieKind tie = packet::TieKind::kSame;
@@ -46,6 +51,7 @@ class Aligner {
 
     // Set if it matched a landmark: its time, or that of an earlier copy which it might be instead.
     std::optional<Nanos> due;
+    bool held = false;  // Others overtook it, and it came long after them on a clock that had not stepped.
   };
 
   // The times from `source` must not fall. `extend` makes the earlier points go on, which calls add(),
@@ -75,6 +81,13 @@ class Aligner {
     std::optional<Nanos> behind;   // The last before it.
   };
 
+  // A packet that nothing had overtaken.
+  struct InOrder {
+    Nanos clock = 0;
+    Nanos time = 0;
+    Nanos elapsed = 0;  // What both of those agree has passed, so without steps and stalls.
+  };
+
   enum class Vote : uint8_t { kFor, kAgainst, kTooFew };
 
   bool have_packet(size_t index);
@@ -90,6 +103,8 @@ class Aligner {
   bool on_time(Nanos clock, Nanos time) const;
   Nanos time_of_unknown(Nanos clock) const;
   Nanos time_of_known(Nanos clock, Landmark landmark);
+  void note_in_order(Nanos clock, Nanos time);
+  void note_if_held(Placed& placed, Landmark landmark);
 
   PacketSource source_;
   std::function<Nanos()> extend_;
@@ -99,7 +114,8 @@ class Aligner {
   Nanos covered_ = kLongAgo;  // All landmarks before this time have been added.
 
   std::optional<Anchor> anchor_;
-  std::optional<Nanos> offset_;  // Added to the clock, gives the timeline.
+  std::optional<Nanos> offset_;   // Added to the clock, gives the timeline.
+  std::deque<InOrder> in_order_;  // Those of the last kOvertakenLimit, and a few more.
   Nanos last_known_clock_ = 0;
   Nanos last_time_ = kLongAgo;
   bool unrelated_ = false;

@@ -18,12 +18,16 @@ Status check_comparable(const std::string& name, const Survey& survey, const std
                 name, *survey.unknown_link_types.begin(), other_name);
   }
   const auto other_has = [&](size_t size) { return other.opaque_sizes.contains(size); };
-  if (survey.opaque >= std::min(Survey::kHabit, survey.frames / 2 + 1) &&
+  if (survey.opaque >= std::min(kHabit, survey.frames / 2 + 1) &&
       std::ranges::none_of(survey.opaque_sizes, other_has)) {
     return fail(Code::kInvalid,
                 "{} cuts frames before their innermost IP header ends, and {} does not cut them there; "
                 "capture with a larger snap length",
                 name, other_name);
+  }
+  if (const std::optional<std::string_view> form = survey.form_beyond(other)) {
+    return fail(Code::kInvalid, "{} holds many {}, and {} holds none; capture both alike", name, *form,
+                other_name);
   }
   if (survey.has_tunnel_fragments_beyond(other)) {
     return fail(Code::kInvalid,
@@ -51,10 +55,14 @@ std::string cut_off_warning(std::string_view name, uint64_t frames) {
   return fmt::format("{} is cut off; it was read as far as frame {}", name, frames);
 }
 
-Result<const Survey*> CaptureSet::survey(const CaptureInput& input) {
-  if (const auto known = surveys_.find(input.name); known != surveys_.end()) return &known->second;
+Result<const Survey*> CaptureSet::survey(CaptureInput& input) {
+  if (const auto known = surveys_.find(input.name); known != surveys_.end()) {
+    input = inputs_.at(input.name);
+    return &known->second;
+  }
   Result<Survey> made = Survey::of(input, digester_);
   if (!made) return made.error();
+  inputs_.emplace(input.name, input);
   if (made->gaps.cut_off) warnings_.push_back(cut_off_warning(input.name, made->frames));
   if (made->lost != 0)
     warnings_.push_back(fmt::format("{} says that it missed {} frames", input.name, made->lost));
@@ -68,18 +76,23 @@ Result<const Survey*> CaptureSet::survey(const CaptureInput& input) {
 Result<Packets> CaptureSet::as_they_are(const CaptureInput& input) {
   Result<std::unique_ptr<packet::FrameReader>> opened = input.open();
   if (!opened) return opened.error();
-  const bool any_snapped = surveys_.at(input.name).snapped != 0;
-  return Packets([this, any_snapped, reader = SharedReader(std::move(*opened)),
-                  identify =
-                      Identifier(digester_, identity_)]() mutable -> Result<std::optional<CapturedPacket>> {
-    const Result<std::optional<packet::CapturedFrame>> frame = reader->next();
-    if (!frame) return frame.error();
-    if (!*frame) return {};
-    return std::optional<CapturedPacket>({.digested = identify(**frame),
-                                          .clock = (*frame)->time,
-                                          .lost_before = (*frame)->lost_before,
-                                          .doubtful = any_snapped && Dissected(**frame, digester_).snapped});
-  });
+  const Survey& survey = surveys_.at(input.name);
+  return Packets(
+      [this, &survey, reader = SharedReader(std::move(*opened)),
+       identify = Identifier(digester_, identity_)]() mutable -> Result<std::optional<CapturedPacket>> {
+        const Result<std::optional<packet::CapturedFrame>> read = reader->next();
+        if (!read) return read.error();
+        if (!*read) return {};
+        CapturedPacket packet{
+            .digested = identify(**read), .clock = (*read)->time, .lost_before = (*read)->lost_before};
+        if (has_entry_ && survey.snapped == 0) return std::optional(packet);
+        const Dissected frame(**read, digester_);
+        // Without an entry there is only the MAC, which ends at the IP length.
+        packet.doubtful =
+            frame.snapped || (!has_entry_ && frame.tail != 0 && (frame.partial || !survey.has_trailers()));
+        packet.killed = !has_entry_ && survey.offloads.is_killed(frame);
+        return std::optional(packet);
+      });
 }
 
 Result<FrameSource> CaptureSet::dissected(const CaptureInput& input, std::shared_ptr<Doubles> doubles) {
@@ -108,12 +121,12 @@ Result<Packets> CaptureSet::reconciled(const CaptureInput& input, const Survey& 
   const Survey& own = surveys_.at(input.name);
   // Where the reference has second sightings too, they are packets of the manifest.
   const bool may_fold = reference.depths.least_frames() == 1;
-  const bool unnamed = may_fold && own.cooked_v1 && own.depths.least_frames() > own.depths.usual();
+  const bool unnamed = may_fold && own.depths.least_frames() > own.depths.usual();
   if (unnamed) {
     warnings_.push_back(fmt::format(
         "{} holds each packet several times and does not say from which interface, so no block can be clean; "
-        "capture with -y LINUX_SLL2",
-        input.name));
+        "{}",
+        input.name, own.cooked_v1 ? "capture with -y LINUX_SLL2" : "mirror one direction of one port"));
   }
   const bool folds = unnamed || (may_fold && own.depths.any_doubled());
   Result<FrameSource> frames =
@@ -122,8 +135,14 @@ Result<Packets> CaptureSet::reconciled(const CaptureInput& input, const Survey& 
   for (Reconciler& earlier : reconcilers_) place.earlier.push_back(&earlier);
   Reconciler& reconciler =
       reconcilers_.emplace_back(std::move(place), std::move(*frames), own, reference, *originals_, digester_);
-  return Packets([this, unnamed, &reconciler]() -> Result<std::optional<CapturedPacket>> {
+  return Packets([this, unnamed, &reconciler, name = input.name]() -> Result<std::optional<CapturedPacket>> {
     std::optional<CapturedPacket> packet = reconciler.next();
+    if (status_ && originals_->overrun) {
+      status_ = fail(Code::kLimit,
+                     "matching {} with the other captures needs over {} MiB of packets at once, as after a "
+                     "long gap; capture them all alike, or verify a part",
+                     name, Originals::kMaxBytes >> 20);
+    }
     if (!status_) return status_.error();
     if (packet) {
       packet->doubtful |= unnamed;
@@ -133,20 +152,32 @@ Result<Packets> CaptureSet::reconciled(const CaptureInput& input, const Survey& 
   });
 }
 
-Status CaptureSet::open(const std::optional<CaptureInput>& entry, std::vector<CaptureInput> captures,
-                        Recording& recording) {
-  has_entry_ = entry.has_value();
-  const CaptureInput first = entry.value_or(captures.front());
+Status CaptureSet::survey_all(CaptureInput& first, std::vector<CaptureInput>& captures, size_t& compared) {
   const Result<const Survey*> reference = survey(first);
   if (!reference) return reference.error();
-  size_t compared = (*reference)->shortest_snapped;
-  for (const CaptureInput& input : captures) {
+  compared = (*reference)->shortest_snapped;
+  for (CaptureInput& input : captures) {
     const Result<const Survey*> own = survey(input);
     if (!own) return own.error();
     if (Status alike = check_comparable_with_reference(input.name, **own, first.name, **reference); !alike)
       return alike;
     compared = std::min(compared, (*own)->shortest_snapped);
   }
+  return {};
+}
+
+Status CaptureSet::open(const std::optional<CaptureInput>& entry, std::vector<CaptureInput> captures,
+                        Recording& recording) {
+  has_entry_ = entry.has_value();
+  if (entry && seal_) {
+    if (Status sealed = seal_->check(*entry, digester_); !sealed) return sealed;
+  }
+  CaptureInput first = entry.value_or(captures.front());
+  size_t compared = 0;
+  if (Status surveyed = survey_all(first, captures, compared); !surveyed) return surveyed;
+  const Survey& reference = surveys_.at(first.name);
+  // No clock steps back time after time.
+  if (!entry && reference.falls >= kHabit) first = sorted(first, reference);
 
   Result<FrameSource> originals = dissected(first, nullptr);
   Result<Packets> packets = as_they_are(first);
@@ -160,14 +191,17 @@ Status CaptureSet::open(const std::optional<CaptureInput>& entry, std::vector<Ca
       const Result<CaptureInput> ordered = in_true_order(captures[i], own, first, compared, digester_);
       if (!ordered) return ordered.error();
       packets = reconciled(
-          *ordered, **reference,
+          *ordered, reference,
           {.point = i + 1 - skipped,
            .after_function = i % 2 == 1,
            .is_exit = i + 1 == captures.size(),
+           .may_drop = i % 2 == 1 && recording.chain.functions(i / 2).may_drop(),
            .allowed = i % 2 == 1 ? permissions_of(recording.chain.functions(i / 2)) : Permissions{0}});
       if (!packets) return packets.error();
     }
-    recording.captures.push_back({captures[i].name, std::move(*packets), own.gaps});
+    recording.captures.push_back({captures[i].name, std::move(*packets), own.gaps,
+                                  own.lost != 0 || own.gaps.cut_off,
+                                  i < skipped && own.disorder > SteadyClock::kMaxDisorder});
   }
   return {};
 }

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "verify/captures/driver.h"
+#include "verify/captures/entry_seal.h"
 #include "verify/captures/reconciler.h"
 
 namespace cw::verify {
@@ -11,7 +12,9 @@ namespace cw::verify {
 // compare.
 class CaptureSet {
  public:
-  CaptureSet(const Key& key, Identity identity) : digester_(key), identity_(identity) {}
+  // Manifests from before the seal have none.
+  CaptureSet(const Key& key, Identity identity, std::optional<EntrySeal> seal)
+      : digester_(key), identity_(identity), seal_(seal) {}
   CaptureSet(const CaptureSet&) = delete;
   CaptureSet& operator=(const CaptureSet&) = delete;
 
@@ -24,15 +27,18 @@ class CaptureSet {
   const std::vector<std::string>& warnings() const { return warnings_; }
 
  private:
-  Result<const Survey*> survey(const CaptureInput& input);
+  Result<const Survey*> survey(CaptureInput& input);
   Result<Stream<CapturedPacket>> as_they_are(const CaptureInput& input);
+  Status survey_all(CaptureInput& first, std::vector<CaptureInput>& captures, size_t& compared);
   Result<FrameSource> dissected(const CaptureInput& input, std::shared_ptr<Doubles> doubles);
   Result<Stream<CapturedPacket>> reconciled(const CaptureInput& input, const Survey& reference,
                                             Reconciler::Place place);
 
   packet::Digester digester_;
   Identity identity_;
-  std::map<std::string, Survey> surveys_;  // By name.
+  std::optional<EntrySeal> seal_;
+  std::map<std::string, Survey> surveys_;       // By name.
+  std::map<std::string, CaptureInput> inputs_;  // The same, as their surveys left them.
   std::optional<Originals> originals_;
   std::deque<Reconciler> reconcilers_;
   bool has_entry_ = false;

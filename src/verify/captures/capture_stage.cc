@@ -19,10 +19,10 @@ CaptureStage::CaptureStage(ChainVerifier& verifier, Doubts& doubts, size_t point
                            Announce announce)
     : Stage(verifier, doubts, point, role, std::move(announce)),
       name_(file.name),
-      cut_off_(file.gaps.cut_off),
+      gaps_(file.gaps),
       aligner_(std::move(capture), std::move(extend)) {
   verifier_.start(point_, log_.start_at(0), 0);
-  excuse_missed(SteadyClock::kLatest, file.gaps.lost);
+  excuse_missed(0, SteadyClock::kLatest, file.gaps.lost);
 }
 
 void CaptureStage::add(Landmark landmark) {
@@ -43,11 +43,12 @@ Status CaptureStage::step() {
     return fail(Code::kInvalid, "{} and the captures before it share none of their first {} packets", name_,
                 Aligner::kMaxReach);
   }
+  for (const Watch& watch : watches_) watch(nullptr);
   log_.close();
   hold_closed_run();
   while (!held_.empty()) send_oldest_run();
   // What a file that was cut off would have held next is unknown, as when a tap is down.
-  if (cut_off_)
+  if (gaps_.cut_off)
     verifier_.start(
         point_, {.log = ~log_.id(), .settings_version = kSettingsVersion, .since = SteadyClock::kLatest}, 0);
   end_input();
@@ -57,8 +58,13 @@ Status CaptureStage::step() {
 void CaptureStage::log(const Aligner::Placed& placed) {
   const packet::Digested& digested = placed.packet.digested;
   const Nanos clock = placed.packet.clock;
-  excuse_missed(placed.time, placed.packet.lost_before);
   if (placed.packet.doubtful) doubts_.add(placed.packet, placed.time);
+  if (placed.packet.only_doubt) return;
+  for (const Watch& watch : watches_) watch(&placed);
+  excuse_missed(last_ ? last_->time : 0, placed.time, placed.packet.lost_before);
+  // Each of the frames that the capture missed at some time may have held as many packets as this.
+  if (const uint32_t merged = placed.packet.most_merged; merged > most_merged_)
+    excuse_missed(0, SteadyClock::kLatest, gaps_.lost * (merged - std::exchange(most_merged_, merged)));
   if (last_) busy_time_ += std::min(clock - last_->packet.clock, kMaxBusyGap);
   const bool moved = std::abs(clock + offset_ - placed.time) > Aligner::kTolerance;
   if (moved) log_.close();
@@ -81,19 +87,19 @@ void CaptureStage::log(const Aligner::Placed& placed) {
 // The verifier is told that this was a stall, so that it waits.
 void CaptureStage::excuse_if_just_overtaken(const Aligner::Placed& placed) {
   const Nanos due = *placed.due;
-  if (placed.time - due < kOvertakenLimit - kClockError || due < sent_through_ - kSlack) return;
+  if (placed.held || placed.time - due < kOvertakenLimit - kClockError || due < sent_through_ - kSlack)
+    return;
   if (!excuse_) excuse_ = {.kind = tap::Lapse::Kind::kStall, .from = due};
   excuse_->from = std::min(excuse_->from, due);
   excuse_->to = placed.time;
 }
 
-// From the last packet on, the capture may have missed this many.
-void CaptureStage::excuse_missed(Nanos to, uint64_t packets) {
+void CaptureStage::excuse_missed(Nanos from, Nanos to, uint64_t packets) {
   if (packets == 0) return;
   // A packet that a function's capture missed has gone on, and later captures hold it.
   const auto kind =
       logs_.role() == tap::Role::kExit ? tap::Lapse::Kind::kOverflow : tap::Lapse::Kind::kUnlogged;
-  verifier_.add(point_, {.kind = kind, .from = last_ ? last_->time : 0, .to = to, .packets = packets}, 0);
+  verifier_.add(point_, {.kind = kind, .from = from, .to = to, .packets = packets}, 0);
 }
 
 void CaptureStage::hold_closed_run() {

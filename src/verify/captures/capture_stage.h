@@ -17,6 +17,10 @@ class CaptureStage : public Stage {
 
   void add(Landmark landmark);
 
+  // `watch` hears of each packet before the verifier does, and then of null.
+  using Watch = std::function<void(const Aligner::Placed*)>;
+  void watch(Watch watch) { watches_.push_back(std::move(watch)); }
+
   Status step() override;
 
  private:
@@ -29,12 +33,14 @@ class CaptureStage : public Stage {
 
   void log(const Aligner::Placed& placed);
   void excuse_if_just_overtaken(const Aligner::Placed& placed);
-  void excuse_missed(Nanos to, uint64_t packets);
+  void excuse_missed(Nanos from, Nanos to, uint64_t packets);
   void hold_closed_run();
   void send_oldest_run();
 
   std::string name_;
-  bool cut_off_;
+  packet::CaptureGaps gaps_;
+  uint32_t most_merged_ = 1;
+  std::vector<Watch> watches_;
   Aligner aligner_;
   std::optional<Aligner::Placed> last_;
   Nanos offset_ = 0;     // Of the open run.

@@ -2,7 +2,7 @@
 
 #include <boost/crc.hpp>
 
-#include "packet/offload.h"
+#include "packet/bytes.h"
 
 namespace cw::verify {
 namespace {
@@ -11,6 +11,9 @@ using packet::Link;
 using packet::load;
 using packet::Parsed;
 using packet::Wrap;
+
+constexpr size_t kMaxTrailer = 64;
+constexpr size_t kLeastSegment = 256;
 
 uint64_t hash_bytes(Bytes bytes) { return boost::hash_range(bytes.begin(), bytes.end()); }
 
@@ -38,23 +41,10 @@ uint64_t vantage_of(const packet::CapturedFrame& frame) {
   return hash_of(frame.interface, place);
 }
 
-// Linux leaves the pseudo-header's sum for the card. Other systems leave zeros, or leave out the length.
-bool is_unfinished(const Parsed& packet) {
-  const uint8_t proto = packet.connection.proto;
-  if (packet.connection.family == 4 && load<uint16_t>(&packet.body[10]) == 0) return true;
-  if (packet.checksum == 0 || (proto != packet::kTcp && proto != packet::kUdp)) return false;
-  Parsed without_length = packet;
-  without_length.transport = packet.body.size();
-  const uint16_t field = load<uint16_t>(&packet.body[packet.checksum]);
-  return field == 0 || awaits_offload(packet, Health::kSpoilt) ||
-         field == packet::fold(sum_pseudo_header(without_length));
-}
-
 // Whether the capture's end falls inside the packet, and not in padding or a trailer.
 bool ends_inside(const Parsed& packet) {
   constexpr size_t kArpSize = 28;
-  if (packet.connection.family != 0)
-    return packet.cut || load<uint16_t>(&packet.body[packet.connection.family == 4 ? 2 : 4]) == 0;
+  if (packet.connection.family != 0) return packet.cut || length_field(packet) == 0;
   return packet.ether_type != packet::kEtherLlc &&
          (packet.ether_type != packet::kEtherArp || packet.body.size() < kArpSize);
 }
@@ -69,54 +59,93 @@ Dissected::Dissected(const packet::CapturedFrame& frame, const packet::Digester&
   packet::Layers layers = packet::layers_of(packet::parse(bytes, frame.link));
   if (layers.back().connection.family == 0 && frame.link == Link::kEthernet)
     layers = packet::layers_of(packet::parse(without_check_sequence(bytes)));
+  vitals = Vitals::of(layers.back());
+  mend_length(layers, frame.link);
   outer = inner = layers.back();
 
   // Netfilter's log and a switch's mirror cut a packet before it is captured, and some tools lose its wire
   // size.
-  bool cut_by_copying = frame.link == Link::kNflog || frame.fills_snap_length;
+  bool cut_by_copying = frame.link == Link::kNflog;
   for (auto layer = layers.begin(); layer + 1 != layers.end(); ++layer) {
     const Wrap wrap = wrap_of(*layer);
     if (wrap == Wrap::kLink) continue;
-    const Connection& ends = layer->connection;
-    wrapping = hash_of(wrapping, ends.src, ends.dest, wrap);
+    wraps.push_back(wrap_between(layer->connection, wrap));
+    wrapping = hash_of(wrapping, wraps.back());
     cut_by_copying |= wrap == Wrap::kMirror;
     if (wrap == Wrap::kMirror) continue;
     if (tunnels.empty()) outer = *layer;
     const auto is_ip = [](const Parsed& each) { return each.connection.family != 0; };
     add_tunnel(*layer, *std::find_if(layer + 1, layers.end() - 1, is_ip), digester);
   }
-  snapped =
-      (frame.wire_size > bytes.size() && (ends_inside(inner) || outer.cut)) || (cut_by_copying && inner.cut);
+  const bool ends_early = frame.wire_size > bytes.size() || frame.fills_snap_length;
+  snapped = (ends_early && (ends_inside(inner) || outer.cut)) || (cut_by_copying && inner.cut) ||
+            (frame.link == Link::kNflog && inner.connection.family == 0 && ends_inside(inner));
   const bool says_ip = inner.ether_type == packet::kEtherIpv4 || inner.ether_type == packet::kEtherIpv6;
-  opaque = snapped && (wrap_of(inner) != Wrap::kNone || (says_ip && inner.connection.family == 0));
+  opaque = snapped && (wrap_of(inner) != Wrap::kNone ||
+                       (inner.connection.family == 0 && (says_ip || inner.body.empty())));
 
   const packet::Digested digested = digester.digest(inner);
   digest = digested.digest;
   tag = digested.tag;
   chatter = digested.chatter;
-  health = std::min(digested.health, Health::kDead);  // An offload may have hidden which it was before.
-  unfinished = health == Health::kDead && inner.ttl > 1 && is_unfinished(inner);
   if (inner.link_source != nullptr) sender = hash_bytes({inner.link_source, packet::kLinkAddressSize});
 }
 
+// A frame that is left for an offload to cut may state the length of one segment, or, over 64 KiB of IPv6,
+// have an option that the segments will not.
+void Dissected::mend_length(packet::Layers& layers, Link link) {
+  const Parsed& packet = layers.back();
+  if (packet.body.empty() || link == Link::kNflog) return;
+  const size_t start = packet.body.data() - bytes.data();
+  const Bytes rest = Bytes(bytes).subspan(start + packet.body.size());
+  if (rest.size() > kMaxTrailer) tail = hash_bytes(rest);
+  if (layers.size() > 1 || packet.checksum == 0) return;
+
+  constexpr uint8_t kJumboOption[] = {packet::kTcp, 0, 0xc2, 4};
+  constexpr size_t kOptionSize = 8;
+  const size_t segment = packet.body.size() - packet.payload;
+  const size_t size = packet.body.size() + rest.size();
+  const bool ipv4 = packet.connection.family == 4;
+  uint8_t* body = &bytes[start];
+  if (!ipv4 && packet.body.size() > UINT16_MAX && body[6] == 0 &&
+      std::ranges::equal(kJumboOption, packet.body.subspan(packet::kIpv6Size, sizeof kJumboOption))) {
+    body[6] = packet::kTcp;
+    const auto option = bytes.begin() + start + packet::kIpv6Size;
+    bytes.erase(option, option + kOptionSize);
+  } else if (tail != 0 && segment >= kLeastSegment && rest.size() % segment == 0 && size <= UINT16_MAX) {
+    partial = true;
+    packet::store_be16(body + (ipv4 ? 2 : 4), ipv4 ? size : size - packet::kIpv6Size);
+    if (packet.connection.proto == packet::kUdp)
+      packet::store_be16(body + packet.transport + 4, size - packet.transport);
+  } else {
+    return;
+  }
+  layers = {packet::parse(bytes, link)};
+}
+
+bool looks_merged(const Dissected& frame) {
+  return is_oversized(frame.inner) || frame.partial ||
+         std::ranges::count(frame.vitals.checksums, Checksum::kUnfinished) != 0;
+}
+
 void Dissected::add_tunnel(const Parsed& tunnel, const Parsed& inside, const packet::Digester& digester) {
-  const Health state = std::min(digester.digest(tunnel).health, Health::kDead);
-  if (state != Health::kDead || tunnel.ttl <= 1 || !is_unfinished(tunnel))
-    tunnel_health = std::max(tunnel_health, state);
+  Vitals state = Vitals::of(tunnel);
+  state.of_tunnel = true;
+  // Linux sums a tunnel's packet as it will be once the checksum inside is filled in.
+  Checksum& checksum = state.checksums[Vitals::kTransport];
+  if (checksum == Checksum::kWrong && vitals.checksums[Vitals::kTransport] == Checksum::kUnfinished)
+    checksum = Checksum::kUnfinished;
 
   std::vector<uint8_t> header(tunnel.body.data(), inside.body.data());
   const Bytes trailer = tunnel.body.subspan(header.size() + inside.body.size());
   Parsed around = tunnel;
   around.body = header;
-  constexpr uint8_t kGreHasChecksum = 0x80;
-  if (tunnel.connection.proto == packet::kGre && (header[tunnel.transport] & kGreHasChecksum) != 0)
-    packet::store<uint16_t>(&header[tunnel.transport + 4], 0);
+  if (has_gre_checksum(tunnel)) packet::store<uint16_t>(&header[tunnel.transport + 4], 0);
   const uint64_t whole = hash_of(digester.digest(around).digest, hash_bytes(trailer));
   if (tunnel.connection.family == 4) packet::store<uint16_t>(&header[2], 0);
   packet::store<uint16_t>(&header[4], 0);
   if (tunnel.connection.proto == packet::kUdp) packet::store<uint16_t>(&header[tunnel.transport + 4], 0);
-  tunnels.push_back({hash_of(tunnel.connection.src), hash_of(tunnel.connection.dest),
-                     digester.digest(around).digest, whole});
+  tunnels.push_back({wraps.back(), digester.digest(around).digest, whole, state});
 }
 
 Digest Dissected::digest_of_first(size_t size, const packet::Digester& digester) const {

@@ -48,6 +48,13 @@ uint32_t Depths::at(uint64_t vantage) const {
   return (found == by_vantage_.end() ? vantages_ : found->second).quantile(0.5);
 }
 
+bool Depths::is_habit(uint64_t vantage) const {
+  const auto found = by_vantage_.find(vantage);
+  if (found == by_vantage_.end()) return false;
+  const Histogram& depths = found->second;
+  return depths.total() >= kHabit && nearly_all(depths.counts[at(vantage)], depths.total());
+}
+
 bool Depths::any_doubled() const {
   return std::ranges::count_if(by_vantage_,
                                [](const auto& entry) { return entry.second.quantile(0.5) > 1; }) > 1;
@@ -56,13 +63,15 @@ bool Depths::any_doubled() const {
 bool Doubles::is_second_sighting(const Dissected& frame) {
   Repeats& repeats = window_.add(frame);
   uint64_t depth = unnamed_ ? depths_.least_frames() : UINT32_MAX;
+  uint64_t habit = 0;  // Some packets also pass a device that the others do not, such as their VLAN's.
   bool seen_here = false;
   for (const auto& [vantage, frames] : repeats.by_vantage) {
     if (unnamed_) break;
     depth = std::min<uint64_t>(depth, depths_.at(vantage));
+    if (depths_.is_habit(vantage)) habit = std::max<uint64_t>(habit, depths_.at(vantage));
     seen_here |= frames > repeats.packets;
   }
-  if (!seen_here && repeats.frames <= repeats.packets * depth) return true;
+  if (!seen_here && repeats.frames <= repeats.packets * std::max(depth, habit)) return true;
   ++repeats.packets;
   return false;
 }

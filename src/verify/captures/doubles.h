@@ -50,6 +50,9 @@ class Depths {
   // Of the packets that pass this vantage: the median number of vantages that they pass.
   uint32_t at(uint64_t vantage) const;
 
+  // Whether nearly all of many packets that pass this vantage pass as many as at() says.
+  bool is_habit(uint64_t vantage) const;
+
   uint32_t usual() const { return vantages_.quantile(0.5); }  // The same for all vantages together.
   bool any_doubled() const;
 
@@ -58,7 +61,7 @@ class Depths {
   uint32_t most_frames() const { return frames_.total() < kMany ? kMost : frames_.quantile(0.9); }
 
  private:
-  static constexpr uint32_t kMost = 8;
+  static constexpr uint32_t kMost = 64;
   static constexpr uint64_t kMany = 8;
 
   struct Histogram {

@@ -5,7 +5,6 @@
 namespace cw::verify {
 namespace {
 
-constexpr Nanos kTick = 100 * kMillisecond;
 constexpr Nanos kSlack = 500 * kMillisecond;  // How far from its block a packet may be placed.
 constexpr size_t kLeastKept = 1 << 16;
 constexpr size_t kMaxOffsets = 1024;
@@ -25,8 +24,8 @@ void Doubts::sent(const CapturedPacket& packet) {
 }
 
 void Doubts::add(const CapturedPacket& packet, Nanos time) {
-  if (!packet.of_entry) ticks_.insert(time / kTick);
-  add(packet.digested.digest);
+  if (!packet.of_entry) strangers_.add(time - kSlack, time + kSlack);
+  add(packet.part_of != 0 ? packet.part_of : packet.digested.digest);
 }
 
 // A packet is placed only once the entry has been read that far, so a digest of no open block is done with.
@@ -43,10 +42,9 @@ void Doubts::add(Digest doubtful) {
   digests_.insert(doubtful);
 }
 
-bool Doubts::any_between(Nanos first, Nanos last) const {
-  return !ticks_.empty() && std::ranges::any_of(wall_offsets_, [&](Nanos offset) {
-    const auto next = ticks_.lower_bound((first - offset - kSlack) / kTick);
-    return next != ticks_.end() && *next <= (last - offset + kSlack) / kTick;
+bool Doubts::overlap(const Spells& spells, const Verdict& verdict) const {
+  return !spells.empty() && std::ranges::any_of(wall_offsets_, [&](Nanos offset) {
+    return spells.overlap(verdict.first_time - offset, verdict.last_time - offset + kMicrosecond);
   });
 }
 
@@ -56,13 +54,19 @@ void Doubts::apply(Verdict& verdict) {
     doubtful = std::ranges::any_of(block->second, [&](Digest digest) { return digests_.contains(digest); });
     sent_.erase(block);
   } else {
-    doubtful = any_between(verdict.first_time, verdict.last_time);
+    doubtful = overlap(strangers_, verdict);
   }
   const bool vouched_for =
       verdict.outcome == Outcome::kClean || (verdict.outcome == Outcome::kUnverifiable && verdict.intact);
-  if (!doubtful || !vouched_for) return;
+  if (!vouched_for) return;
+  const auto spell = std::ranges::find_if(spells_, [&](const auto& entry) {
+    return (verdict.policy_drops != 0 || !entry.first.of_policy_drops) && overlap(entry.second, verdict);
+  });
+  if (!doubtful && spell == spells_.end()) return;
+  const Cause cause = doubtful ? Cause() : spell->first;
   verdict.outcome = Outcome::kUnverifiable;
-  verdict.reason = Reason::kNotCaptured;
+  verdict.reason = cause.reason;
+  verdict.where = cause.where;
   verdict.intact = false;
 }
 

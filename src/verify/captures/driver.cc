@@ -6,6 +6,7 @@
 #include "verify/captures/capture_stage.h"
 #include "verify/captures/steady_clock.h"
 #include "verify/captures/tagger_stage.h"
+#include "verify/captures/watches.h"
 
 namespace cw::verify {
 namespace {
@@ -23,10 +24,13 @@ class Driver {
   Stage::Announce announce_after(size_t point);
   Stage& slowest(size_t points) const;
   Nanos extend(size_t points);
+  void add_watches(const Recording& recording);
   void decide(const std::function<void(const Verdict&)>& emit);
 
   ChainVerifier verifier_;
   Doubts doubts_;
+  FirstLinkWatch first_link_{doubts_};
+  std::deque<FunctionWatch> functions_;
   std::unique_ptr<TaggerStage> tagger_;
   std::vector<std::unique_ptr<CaptureStage>> captures_;
   std::vector<Stage*> stages_;  // By point.
@@ -40,7 +44,12 @@ Driver::Driver(const Recording& recording)
                  .spare_error = kClockError - Aligner::kTolerance,
                  .mark = {.log = recording.log, .settings_version = Stage::kSettingsVersion}}) {
   tagger_ = std::make_unique<TaggerStage>(
-      verifier_, doubts_, recording.log, [this, &recording] { return read(recording.manifest); },
+      verifier_, doubts_, recording.log,
+      [this, &recording] {
+        std::optional<tap::Run> run = read(recording.manifest);
+        if (run && !recording.entry) first_link_.sent(*run);
+        return run;
+      },
       recording.entry ? steady(recording.entry) : nullptr, announce_after(0));
   stages_.push_back(tagger_.get());
   for (const Capture& capture : recording.captures) {
@@ -50,6 +59,25 @@ Driver::Driver(const Recording& recording)
         verifier_, doubts_, point, role, capture, steady(capture.packets),
         [this, point] { return extend(point); }, announce_after(point)));
     stages_.push_back(captures_.back().get());
+  }
+  add_watches(recording);
+  // Its packets may be placed where the tagger sent none.
+  if (recording.captures.front().times_unsure)
+    verifier_.add(0, {.kind = tap::Lapse::Kind::kUnlogged, .to = SteadyClock::kLatest, .packets = UINT32_MAX},
+                  0);
+}
+
+void Driver::add_watches(const Recording& recording) {
+  if (!recording.entry) captures_.front()->watch(std::bind_front(&FirstLinkWatch::arrived, &first_link_));
+  size_t in = 0;
+  for (const pb::Function& function : recording.chain.functions()) {
+    if (function.may_drop()) {
+      FunctionWatch& watch =
+          functions_.emplace_back(doubts_, function.name(), recording.captures[in].missed_some);
+      captures_[in]->watch(std::bind_front(&FunctionWatch::entered, &watch));
+      captures_[in + 1]->watch(std::bind_front(&FunctionWatch::left, &watch));
+    }
+    in += 2;
   }
 }
 

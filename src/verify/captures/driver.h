@@ -20,6 +20,8 @@ struct Capture {
   std::string name;  // For errors.
   Stream<CapturedPacket> packets;
   packet::CaptureGaps gaps;
+  bool missed_some = false;   // By its gaps, or by the counts on its frames.
+  bool times_unsure = false;  // They fall, and no other capture can show whether its clock stepped.
 };
 
 struct Recording {

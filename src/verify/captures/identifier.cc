@@ -13,13 +13,19 @@ constexpr size_t kRemembered = 1 << 16;  // Connections, in each of two generati
 // VLANs appear and not by their ids, so that its tag is the same after a link has renumbered them.
 uint32_t Identifier::rank_of_vlans(const packet::Digested& packet) {
   if (recent_.size() == kRemembered) older_ = std::exchange(recent_, {});
-  const auto [entry, is_new] = recent_.try_emplace(packet.tag);
-  auto& known = entry->second;
+  const Vlans& vlans = packet.connection.vlans;
+  const auto [entry, is_new] = recent_.try_emplace(packet.tag, Ranks{vlans});
+  Ranks& known = entry->second;
   if (const auto old = is_new ? older_.find(packet.tag) : older_.end(); old != older_.end())
     known = old->second;
-  const size_t rank = std::ranges::find(known, packet.connection.vlans) - known.begin();
-  if (rank == known.size()) known.push_back(packet.connection.vlans);
-  return rank;
+  if (vlans == known.first) return 0;
+  if (!known.others) known.others = std::make_shared<decltype(known.others)::element_type>();
+  return known.others->try_emplace(vlans, known.others->size() + 1).first->second;
+}
+
+const packet::Parsed& covered_layer(const packet::Layers& layers) {
+  const auto on_link = [](const packet::Parsed& layer) { return wrap_of(layer) == packet::Wrap::kLink; };
+  return *std::find_if_not(layers.begin(), layers.end() - 1, on_link);
 }
 
 packet::Digested Identifier::operator()(const packet::CapturedFrame& frame) {
@@ -27,10 +33,9 @@ packet::Digested Identifier::operator()(const packet::CapturedFrame& frame) {
     return digester_.digest(packet::parse(frame.bytes, std::min(frame.link, packet::Link::kUnknown)));
 
   const packet::Layers layers = packet::layers_of(packet::parse(frame.bytes, frame.link));
-  const auto on_link = [](const packet::Parsed& layer) { return wrap_of(layer) == packet::Wrap::kLink; };
-  const auto covered = std::find_if_not(layers.begin(), layers.end() - 1, on_link);
-  packet::Digested packet = digester_.digest(*covered);
-  if (&*covered != &layers.back() && layers.back().connection.family != 0) {
+  const packet::Parsed& covered = covered_layer(layers);
+  packet::Digested packet = digester_.digest(covered);
+  if (&covered != &layers.back() && layers.back().connection.family != 0) {
     packet.connection = layers.back().connection;
     packet.tag = digester_.tag(packet.connection);
   }

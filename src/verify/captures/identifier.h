@@ -2,6 +2,7 @@
 
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
 
 #include "packet/captured_frame.h"
 #include "packet/digester.h"
@@ -15,6 +16,9 @@ enum class Identity : uint8_t {
   kWrapped,    // The same after MPLS, PPPoE and switch tags, with the innermost connection in its VLAN.
 };
 
+// The outermost layer that no link writes anew.
+const packet::Parsed& covered_layer(const packet::Layers& layers);
+
 // Gives the frames of one capture, in order, their digests and tags.
 class Identifier {
  public:
@@ -24,7 +28,11 @@ class Identifier {
   packet::Digested operator()(const packet::CapturedFrame& frame);
 
  private:
-  using Seen = boost::unordered_flat_map<Tag, boost::container::small_vector<Vlans, 2>>;
+  struct Ranks {
+    Vlans first{};
+    std::shared_ptr<boost::unordered_flat_map<Vlans, uint32_t>> others;
+  };
+  using Seen = boost::unordered_flat_map<Tag, Ranks>;
 
   uint32_t rank_of_vlans(const packet::Digested& packet);
 

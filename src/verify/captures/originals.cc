@@ -18,7 +18,7 @@ Originals::Originals(FrameSource reference, size_t points, size_t compared, cons
       needed_from_(points + 1, kLongAgo) {}
 
 bool Originals::read_through(uint64_t number) {
-  while (read_ < number && !ended_ && bytes_ < kMaxBytes) {
+  while (read_ < number && !ended_ && !full()) {
     std::optional<Dissected> frame = reference_();
     ended_ = !frame;
     if (ended_) break;
@@ -33,6 +33,11 @@ void Originals::add(Original original) {
   bytes_ += bytes_of(original);
   original.serial = added_++;
   index(*all_.emplace_back(std::make_shared<Original>(std::move(original))));
+}
+
+void Originals::succeed(Original& original, size_t point) {
+  original.taken |= UINT32_MAX << point;
+  if (point + 1 < needed_from_.size()) succeeded_[key_of(original.packet)] = original.time;
 }
 
 std::span<const std::shared_ptr<Original>> Originals::since(uint64_t serial) const {
@@ -73,7 +78,7 @@ std::span<Original* const> Originals::find(uint64_t key) const {
 
 void Originals::forget(size_t point, Nanos before) {
   needed_from_[point] = std::max(needed_from_[point], before);
-  if (calls_until_sweep_-- == 0) sweep();
+  if (calls_until_sweep_-- == 0 || bytes_ > kept_bytes_ + kMaxBytes / 8) sweep();
 }
 
 void Originals::forget_now(size_t point, Nanos before) {
@@ -84,12 +89,17 @@ void Originals::forget_now(size_t point, Nanos before) {
 void Originals::sweep() {
   std::erase_if(all_, [&](const std::shared_ptr<Original>& original) {
     for (size_t point = 1; point < needed_from_.size(); ++point) {
-      if ((original->awaited_at(point) || original->succeeded) && original->time >= needed_from_[point])
-        return false;
+      if (original->awaited_at(point) && original->time >= needed_from_[point]) return false;
     }
     bytes_ -= bytes_of(*original);
     return true;
   });
+  kept_bytes_ = bytes_;
+  if (succeeded_.size() > 2 * kept_succeeded_) {
+    const Nanos needed = *std::min_element(needed_from_.begin() + 1, needed_from_.end());
+    boost::unordered::erase_if(succeeded_, [&](const auto& entry) { return entry.second < needed; });
+    kept_succeeded_ = succeeded_.size();
+  }
   if (by_key_.bucket_count() > 16 * (all_.size() + kMinSweepPeriod)) by_key_ = {};
   index_again();
   calls_until_sweep_ = std::max(kMinSweepPeriod, all_.size());

@@ -23,6 +23,16 @@ struct Original {
     bool altered = false;
     bool doubtful = false;
     Health health = Health::kHealthy;
+    Nanos last_clock = 0;
+
+    // The part of it that was passed on as a packet of its own, because the rest did not come in time.
+    struct Told {
+      Digest digest = 0;
+      uint32_t size = 0;
+    };
+    bool settled = false;  // The point has stopped waiting for the rest.
+    bool lossy = false;    // Its capture may have missed that.
+    std::optional<Told> told;
   };
 
   Dissected packet;
@@ -34,12 +44,19 @@ struct Original {
   uint64_t serial = 0;  // Counts all, in the order added.
 
   // A packet that a function was allowed to change goes on as a new Original, with the old one's identity.
-  bool succeeded = false;
   bool of_reference = point == 0;        // It is one of the reference's packets, or has succeeded one.
   std::vector<packet::Digested> merged;  // Others that it stands for too.
 
   bool awaited_at(size_t later) const { return point < later && (taken >> later & 1) == 0; }
+  Cover* cover_at(size_t at) {
+    const auto found = std::ranges::find(covers, at, &Cover::point);
+    return found == covers.end() ? nullptr : &*found;
+  }
 };
+
+// A digest for what is left over of a packet, or differs. No original has it but by chance, since `seed` is
+// keyed.
+inline Digest other_than(Digest seed, uint64_t which) { return hash_of(seed, which) & kDigestMask; }
 
 // The packets that some capture has yet to show: the reference's, read as far as needed, and those that first
 // appeared further on. Pointers to them last until the next call of forget() or forget_now().
@@ -61,7 +78,17 @@ class Originals {
   Nanos read_time() const { return read_time_; }
   bool ended() const { return ended_; }
 
+  bool full() const { return bytes_ >= kMaxBytes; }
+  bool crowded() const { return bytes_ >= kMaxBytes / 2; }
+
+  // Set by a point that could not match a frame which needs it, because this was full.
+  bool overrun = false;
+
   void add(Original original);
+
+  // A function has changed it as it is allowed to, at this point. Later ones must not see it as it was.
+  void succeed(Original& original, size_t point);
+  bool was_succeeded(const Dissected& frame) const { return succeeded_.contains(key_of(frame)); }
 
   // Those that may be the same packet, by rising time.
   std::span<Original* const> like(const Dissected& frame) const { return find(key_of(frame)); }
@@ -92,8 +119,11 @@ class Originals {
   std::vector<std::shared_ptr<Original>> all_;
   uint64_t added_ = 0;
   boost::unordered_flat_map<uint64_t, boost::container::small_vector<Original*, 1>> by_key_;
-  std::vector<Nanos> needed_from_;  // By point.
+  std::vector<Nanos> needed_from_;                        // By point.
+  boost::unordered_flat_map<uint64_t, Nanos> succeeded_;  // Their times, by key.
+  size_t kept_succeeded_ = 0;
   size_t bytes_ = 0;
+  size_t kept_bytes_ = 0;  // By the last sweep.
   size_t calls_until_sweep_ = 0;
   uint64_t read_ = 0;
   Nanos read_time_ = kLongAgo;

@@ -9,13 +9,11 @@ using packet::Chatter;
 
 constexpr uint64_t kMinReach = 512;
 constexpr uint64_t kMaxByClock = 1 << 16;  // Originals read on the word of the clock alone.
-constexpr Nanos kOvertaken = 400 * kMillisecond;
 constexpr Nanos kKeptBehind = 10 * kSecond;
 constexpr size_t kMaxLooks = 4096;
+constexpr size_t kMaxHintsInVain =
+    4096;  // In a row. The function is then altering what no permission covers.
 constexpr size_t kMaxAliases = 1 << 16;
-
-// For what is left over of a frame, or differs. No original has it but by chance, since `seed` is keyed.
-Digest other_than(Digest seed, uint64_t which) { return hash_of(seed, which) & kDigestMask; }
 
 }  // namespace
 
@@ -29,26 +27,46 @@ Reconciler::Reconciler(Place place, FrameSource frames, const Survey& survey, co
       digester_(digester),
       recut_(originals, place_.point, !place_.after_function),
       other_subnet_(survey.on_another_subnet_than(reference)),
+      other_ttls_(survey.is_routed_from(reference)),
       interior_(digester,
                 {.allowed = place_.allowed,
                  .segments_free = true,
                  .is_gone = [this](const packet::Interior::Packet& packet) {
                    return !static_cast<const Original*>(packet.owner.get())->awaited_at(place_.point);
                  }}) {
+  const auto pair_with = [&](const Survey& earlier) {
+    pairs_.push_back({earlier, {survey.wrappings, earlier.wrappings}, {earlier.wrappings, survey.wrappings}});
+  };
+  pair_with(reference);
+  others_ = place_.earlier;
+  for (Reconciler* earlier : place_.earlier) {
+    pair_with(earlier->survey_);
+    earlier->others_.push_back(this);
+  }
   originals_.on_read([this](const Original& original) {
     const Dissected& packet = original.packet;
-    if (packet.chatter != Chatter::kNone && !survey_.hears(packet))
+    if (packet.chatter != Chatter::kNone && !survey_.hears(packet) && pairs_[0].theirs.explain(packet))
       unheard_.push_back({original.number, packet.identity, packet.chatter});
   });
 }
 
 std::optional<CapturedPacket> Reconciler::next() {
-  while (ready_.empty() && step()) {
+  while (true) {
+    const bool waits = ready_.empty() || (!begun_.empty() && begun_.front().place == given_);
+    if (waits && ended_) return std::nullopt;
+    if (waits) {
+      // Originals are kept for the slowest point. What it makes of them takes far less room.
+      for (Reconciler* other :
+           originals_.crowded() && reached_ != kLongAgo ? std::span(others_) : std::span<Reconciler*>())
+        other->run_until(reached_ - kClockError);
+      step();
+      continue;
+    }
+    const std::optional<CapturedPacket> packet = ready_.front();
+    ready_.pop_front();
+    ++given_;
+    if (packet) return packet;
   }
-  if (ready_.empty()) return std::nullopt;
-  const CapturedPacket packet = ready_.front();
-  ready_.pop_front();
-  return packet;
 }
 
 // Deals with one frame. False once there are none.
@@ -59,8 +77,9 @@ bool Reconciler::step() {
     if (survey_.gaps.cut_off) unheard_.clear();
     if (!survey_.gaps.cut_off) originals_.read_through(reached_number_ + kMinReach);
     pass_unheard(UINT64_MAX);
-    originals_.forget_now(place_.point, kForever);
     ended_ = true;
+    settle_begun();
+    originals_.forget_now(place_.point, kForever);
     return false;
   }
   read_ahead(waiting_.front());
@@ -74,7 +93,7 @@ bool Reconciler::step() {
     if (searched_ == 0) searched_ = search();
     // It may be a packet that an earlier capture was the first to hold.
     for (Reconciler* earlier : place_.earlier)
-      earlier->run_until(std::max(reached_, waiting_.front().clock + offset_.value_or(0)) + kSecond);
+      earlier->run_until(std::max(reached_, waiting_.front().clock + offset_.value_or(0)));
     original = find(waiting_.front());
     if (original == nullptr) pieces = pieces_of(waiting_.front());
   }
@@ -84,29 +103,36 @@ bool Reconciler::step() {
   if (searched_ > 0) --searched_;
   clock_ = frame.clock;
   lost_ += frame.lost_before;
+  all_lost_ += frame.lost_before;
 
   if (original != nullptr) {
     // It has come whole, so the pieces of it that came before were extra.
-    if (std::ranges::count(original->covers, place_.point, &Original::Cover::point) != 0)
+    if (const Original::Cover* cover = original->cover_at(place_.point); cover != nullptr && !cover->told)
       pass_left_over(frame, 0);
-    const bool doubtful = frame.snapped || fit(frame, original->packet, true) == Fit::kDoubtful;
-    take(frame, *original, {.doubtful = doubtful, .health = health_of(frame, original->packet)});
+    Original::Cover seen{.doubtful = frame.snapped || fit(frame, *original, true) == Likeness::kDoubtful};
+    note_health(frame, original->packet, Offloads::Cut::kAsItWas, seen);
+    take(frame, *original, seen);
   } else if (!pieces.empty()) {
     take_pieces(frame, pieces);
   } else if (!is_tied || !take_tied(frame, tied)) {
     // Only to say what the function would need.
-    if (place_.after_function && place_.allowed == 0) {
+    if (place_.after_function && place_.allowed == 0 && hints_in_vain_ < kMaxHintsInVain) {
       tied = tie(frame);
+      hints_in_vain_ = tied.lacks == 0 ? hints_in_vain_ + 1 : 0;
       if (tied.lacks == 0) tied = {};
     }
+    originals_.overrun |= reconciles_ && originals_.full() && !originals_.ended() &&
+                          originals_.read_time() < frame.clock + offset_.value_or(0);
     pass_unknown(std::move(frame), std::move(tied));
   }
-  originals_.forget(place_.point, reached_ - kKeptBehind);
+  settle_begun();
+  originals_.forget(place_.point, reached_ - (originals_.crowded() ? kOvertakenLimit : kKeptBehind));
   return true;
 }
 
+// It goes a little further, since the clocks may be out.
 void Reconciler::run_until(Nanos time) {
-  while (clock_ + offset_.value_or(0) < time || !offset_) {
+  while (!offset_ || clock_ + *offset_ < time + (originals_.crowded() ? 2 * Aligner::kTolerance : kSecond)) {
     if (ready_.size() >= Aligner::kMaxReach || !step()) return;
   }
 }
@@ -159,7 +185,7 @@ size_t Reconciler::search() {
       }
       if (original == nullptr || !original->of_reference) continue;
       if (!offset_) offset_ = original->time - frame.clock;
-      if (frame.chatter == Chatter::kNone) routed_ = frame.inner.ttl < original->packet.inner.ttl;
+      note_route(frame, original->packet);
       read_through(original->number + reach);
       return index;
     }
@@ -193,29 +219,22 @@ bool Reconciler::same_packet(const Dissected& frame, const Dissected& original) 
   return frame.digest_of_first(both, digester_) == original.digest_of_first(both, digester_);
 }
 
-// A tunnel that both captures have is covered like the rest of the packet. One that ends or begins between
-// them is a link's own, provided that the whole capture bears this out.
-Reconciler::Fit Reconciler::fit(const Dissected& frame, const Dissected& original, bool whole) const {
-  whole = whole && !frame.snapped && !original.snapped;
-  bool one_end_moved = false;
-  const size_t shared = std::min(frame.tunnels.size(), original.tunnels.size());
-  for (size_t depth = 1; depth <= shared; ++depth) {
+// Of all that is around the innermost packet. A tunnel that both captures have is covered like that packet.
+Likeness Reconciler::fit(const Dissected& frame, const Original& original, bool whole) const {
+  const Dissected& first = original.packet;
+  const Pair& pair = pairs_[original.point];
+  whole = whole && !frame.snapped && !first.snapped;
+  for (size_t depth = 1; depth <= std::min(frame.tunnels.size(), first.tunnels.size()); ++depth) {
     const Tunnel& ours = *(frame.tunnels.end() - depth);
-    const Tunnel& theirs = *(original.tunnels.end() - depth);
-    if (ours.src != theirs.src || ours.dest != theirs.dest) {
-      one_end_moved |= ours.src == theirs.src || ours.dest == theirs.dest;
-    } else if (whole ? ours.whole != theirs.whole : ours.header != theirs.header) {
-      return Fit::kChanged;
-    }
+    const Tunnel& theirs = *(first.tunnels.end() - depth);
+    if (ours.ends == theirs.ends && (whole ? ours.whole != theirs.whole : ours.header != theirs.header))
+      return Likeness::kChanged;
   }
-  if (frame.wrapping == original.wrapping) return Fit::kSame;
-  const bool habit = survey_.wrapped(frame.wrapping) >= Survey::kHabit;
-  if (survey_.wrapped(original.wrapping) == 0 && reference_.wrapped(frame.wrapping) == 0)
-    return habit || !one_end_moved ? Fit::kSame : Fit::kChanged;
-  // Some packets kept this wrapping and some did not, which a link may have chosen.
-  const bool many_changed =
-      survey_.wrapped(frame.wrapping) >= reference_.wrapped(frame.wrapping) + Survey::kHabit;
-  return many_changed ? Fit::kDoubtful : Fit::kChanged;
+  const bool tails_fit = (whole && frame.tail == first.tail) ||
+                         (frame.tail == 0 ? first.tail == 0 || first.partial || pair.earlier.has_trailers()
+                                          : first.tail == 0 && !frame.partial && survey_.has_trailers());
+  return std::max(OwnWraps::compare(frame, pair.ours, first, pair.theirs),
+                  tails_fit ? Likeness::kSame : Likeness::kDoubtful);
 }
 
 // Of several copies: the one on time, in the same VLAN if there is one; else the first that has not been
@@ -226,7 +245,7 @@ Original* Reconciler::find(const Dissected& frame) const {
   const auto fits = [&](const Original* original) {
     return (any_vlan || original->packet.inner.connection.vlans == frame.inner.connection.vlans) &&
            original->awaited_at(place_.point) && same_packet(frame, original->packet) &&
-           fit(frame, original->packet, true) != Fit::kChanged;
+           fit(frame, *original, true) != Likeness::kChanged;
   };
   const auto from = [&](Nanos time) { return std::ranges::lower_bound(like, time, {}, &Original::time); };
   const auto first_that_fits = [&](auto begin, auto end) -> Original* {
@@ -242,67 +261,31 @@ Original* Reconciler::find(const Dissected& frame) const {
     if (found == nullptr)
       found = first_that_fits(from(due - Aligner::kTolerance), from(due + Aligner::kTolerance));
   }
-  const auto overtaken = from(reached_ - kOvertaken);
+  const auto overtaken = from(reached_ - kOvertakenLimit);
   if (found == nullptr) found = first_that_fits(overtaken, like.end());
   return found != nullptr ? found : first_that_fits(std::reverse_iterator(overtaken), like.rend());
 }
 
-std::vector<Piece> Reconciler::pieces_of(const Dissected& frame) const {
-  std::vector<Piece> pieces = recut_.pieces_of(frame, reached_ - kOvertaken);
-  for (Piece& piece : pieces) {
-    if (piece.original == nullptr) continue;
-    const Dissected& original = piece.original->packet;
-    // A fragment of a tunnel's packet has that tunnel's headers among its bytes, which were compared.
-    const bool tunnel_is_cut = frame.inner.fragment != original.inner.fragment &&
-                               (frame.inner.fragment ? frame : original).inner.connection.src ==
-                                   (frame.inner.fragment ? original : frame).outer.connection.src;
-    const Fit tunnels = tunnel_is_cut ? Fit::kSame : fit(frame, original, false);
-    piece.altered |= tunnels == Fit::kChanged;
-    piece.doubtful = tunnels == Fit::kDoubtful;
-  }
-  return pieces;
+// The verifier knows one health for a packet, and is sure to see harm only to one that was healthy.
+void Reconciler::note_health(const Dissected& frame, const Dissected& original, Offloads::Cut cut,
+                             Original::Cover& seen) const {
+  const auto [fit, health] = survey_.offloads.compare(frame, original, cut);
+  const Health before = original.identity.health;
+  seen.health = std::max(seen.health, fit == Likeness::kChanged ? Health::kSpoilt : std::min(health, before));
+  seen.altered |= fit == Likeness::kChanged && before != Health::kHealthy;
+  seen.doubtful |= fit == Likeness::kDoubtful;
 }
 
-// The verifier compares health with that of the original's identity, which may be of one layer only.
-Health Reconciler::health_of(const Dissected& frame, const Dissected& original) const {
-  const bool offloaded = frame.unfinished && (survey_.offloads(frame) || is_oversized(frame));
-  const auto compared = [&](Health ours, Health theirs) {
-    return theirs == Health::kHealthy || original.identity.health != Health::kHealthy ? ours
-                                                                                      : Health::kHealthy;
-  };
-  return std::max(compared(offloaded ? Health::kWeak : frame.health, original.health),
-                  compared(frame.tunnel_health, original.tunnel_health));
-}
-
-void Reconciler::take_pieces(const Dissected& frame, const std::vector<Piece>& pieces) {
-  most_merged_ = std::max(most_merged_, pieces.size());
-  for (const Piece& piece : pieces) {
-    if (piece.original == nullptr) {
-      pass_left_over(frame, &piece - pieces.data());
-      continue;
-    }
-    Original& original = *piece.original;
-    auto cover = std::ranges::find(original.covers, place_.point, &Original::Cover::point);
-    if (cover == original.covers.end())
-      cover = original.covers.insert(cover, {.point = place_.point, .fragment_id = piece.fragment_id});
-    cover->ranges.emplace_back(piece.from, piece.to);
-    cover->size += piece.to - piece.from;
-    cover->altered |= piece.altered;
-    cover->doubtful |= piece.doubtful || frame.snapped;
-    // Merging keeps the first segment's checksum, or none.
-    const bool merged = pieces.size() > 1 && frame.inner.ttl > 1 && !frame.inner.fragment;
-    const Health health = health_of(frame, original.packet);
-    cover->health = std::max(cover->health, merged && (frame.unfinished || is_oversized(frame))
-                                                ? std::min(health, Health::kWeak)
-                                                : health);
-    if (cover->size == piece.size) take(frame, original, *cover);
-  }
+// The other direction's packets have the lower TTL at the earlier point.
+void Reconciler::note_route(const Dissected& frame, const Dissected& original) {
+  routed_ |= other_ttls_ && frame.chatter == Chatter::kNone && frame.inner.ttl != original.inner.ttl;
 }
 
 void Reconciler::take(const Dissected& frame, Original& original, const Original::Cover& seen) {
   original.taken |= uint32_t{1} << place_.point;
   const Dissected& first = original.packet;
-  if (frame.chatter == Chatter::kNone) routed_ = frame.inner.ttl < first.inner.ttl;
+  note_route(frame, first);
+  reconciles_ |= frame.identity.digest != first.identity.digest;
   if (original.of_reference) {
     offset_ = original.time - frame.clock;
     recent_.push_back({original.time, original.number});
@@ -326,30 +309,25 @@ void Reconciler::take(const Dissected& frame, Original& original, const Original
   }
 }
 
-void Reconciler::pass_left_over(const Dissected& frame, size_t part) {
-  packet::Digested packet = frame.identity;
-  packet.digest = other_than(frame.digest, part + 1);
-  pass(packet, false, false);
-}
-
 bool Reconciler::stays_on_its_link(Chatter chatter) const {
   return chatter == Chatter::kOneLink || (chatter == Chatter::kOneSubnet && (routed_ || other_subnet_));
 }
 
 void Reconciler::pass_unknown(Dissected frame, packet::Interior::Tie tie) {
   // A function's own chatter is no injection unless it leaves the chain.
-  if (frame.chatter != Chatter::kNone && !reference_.hears(frame) &&
+  if (frame.chatter != Chatter::kNone && !reference_.hears(frame) && pairs_[0].ours.explain(frame) &&
       (!place_.is_exit || stays_on_its_link(frame.chatter)))
     return;
   name_as_sent(frame, tie);
+  if (frame.partial)
+    frame.identity.digest = other_than(frame.digest, 0);  // It was of the first segment alone.
   // A link that undoes a function's change has changed the packet too.
-  if (std::ranges::any_of(originals_.like(frame), &Original::succeeded))
-    frame.identity.digest = other_than(frame.identity.digest, 0);
+  if (originals_.was_succeeded(frame)) frame.identity.digest = other_than(frame.identity.digest, 0);
   pass(frame.identity, frame.snapped, false);
   if (tie.kind != packet::TieKind::kUnknown || tie.lacks != 0) {
-    ready_.back().tie = tie.kind;
-    ready_.back().lacks = tie.lacks;
-    ready_.back().untied = tie.stands_for;
+    ready_.back()->tie = tie.kind;
+    ready_.back()->lacks = tie.lacks;
+    ready_.back()->untied = tie.stands_for;
   }
   if (place_.is_exit) return;
   const Nanos time = std::max(reached_, frame.clock + offset_.value_or(0));
@@ -368,11 +346,12 @@ void Reconciler::pass_unheard(uint64_t before) {
 }
 
 void Reconciler::pass(const packet::Digested& packet, bool doubtful, bool of_reference) {
-  ready_.push_back({.digested = packet,
-                    .clock = clock_,
-                    .lost_before = std::exchange(lost_, 0) * most_merged_,
-                    .doubtful = doubtful,
-                    .of_entry = of_reference});
+  ready_.emplace_back(CapturedPacket{.digested = packet,
+                                     .clock = clock_,
+                                     .lost_before = std::exchange(lost_, 0) * most_merged_,
+                                     .doubtful = doubtful,
+                                     .of_entry = of_reference,
+                                     .most_merged = static_cast<uint32_t>(most_merged_)});
 }
 
 }  // namespace cw::verify

@@ -7,6 +7,7 @@
 #include "verify/captures/aligner.h"
 #include "verify/captures/recut.h"
 #include "verify/captures/survey.h"
+#include "verify/limits.h"
 
 namespace cw::verify {
 
@@ -15,7 +16,7 @@ namespace cw::verify {
 //
 //  - A frame takes an original's identity only if every covered byte that both hold agrees.
 //  - Each byte of an original is taken once at a point. Whatever is left of a frame keeps an identity of its
-//    own, and an original that is not taken whole is not passed on. So the verifier finds both.
+//    own, and so does a part of an original that never comes whole. So the verifier finds both.
 //  - Where bytes could not be compared, the packet is passed on as doubtful.
 class Reconciler {
  public:
@@ -23,18 +24,34 @@ class Reconciler {
     size_t point = 0;  // As Originals numbers it.
     bool after_function = false;
     bool is_exit = false;
-    Permissions allowed = 0;  // To that function.
+    bool may_drop = false;  // These are that function's.
+    Permissions allowed = 0;
     std::vector<Reconciler*> earlier;
   };
 
   Reconciler(Place place, FrameSource frames, const Survey& survey, const Survey& reference,
              Originals& originals, const packet::Digester& digester);
 
+  Reconciler(const Reconciler&) = delete;
+  Reconciler& operator=(const Reconciler&) = delete;
+
   std::optional<CapturedPacket> next();
 
  private:
-  // How a frame's tunnels compare with an original's.
-  enum class Fit : uint8_t { kSame, kDoubtful, kChanged };
+  // An original of which some pieces have come. It keeps a place among the packets that are passed on.
+  struct Begun {
+    std::shared_ptr<Original> original;
+    uint64_t place = 0;  // Counts all of `ready_` since the start.
+    Nanos clock = 0;
+    uint64_t lost = 0;  // `all_lost_` before it.
+  };
+
+  // This capture and an earlier one, each with the wraps that the other does not have.
+  struct Pair {
+    const Survey& earlier;
+    OwnWraps ours;
+    OwnWraps theirs;
+  };
 
   // Chatter of the reference that this capture does not have.
   struct Unheard {
@@ -58,15 +75,22 @@ class Reconciler {
   bool take_tied(Dissected& frame, const packet::Interior::Tie& tie);
   void name_as_sent(Dissected& frame, const packet::Interior::Tie& tie);
 
+  // These are in reconciler_pieces.cc.
+  std::vector<Piece> pieces_of(const Dissected& frame) const;
+  void take_pieces(const Dissected& frame, const std::vector<Piece>& pieces);
+  void settle_begun();
+  const Original::Cover* cover_before(Original& original);
+  std::optional<CapturedPacket> settle(const Begun& begun);
+  void pass_left_over(const Dissected& frame, size_t part);
+
   Original* find(const Dissected& frame) const;
   bool same_packet(const Dissected& frame, const Dissected& original) const;
-  Fit fit(const Dissected& frame, const Dissected& original, bool whole) const;
-  std::vector<Piece> pieces_of(const Dissected& frame) const;
-  Health health_of(const Dissected& frame, const Dissected& original) const;
+  Likeness fit(const Dissected& frame, const Original& original, bool whole) const;
+  void note_health(const Dissected& frame, const Dissected& original, Offloads::Cut cut,
+                   Original::Cover& seen) const;
 
-  void take_pieces(const Dissected& frame, const std::vector<Piece>& pieces);
   void take(const Dissected& frame, Original& original, const Original::Cover& seen);
-  void pass_left_over(const Dissected& frame, size_t part);
+  void note_route(const Dissected& frame, const Dissected& original);
   void pass_unknown(Dissected frame, packet::Interior::Tie tie);
   bool stays_on_its_link(packet::Chatter chatter) const;
   void pass_unheard(uint64_t before);
@@ -79,16 +103,23 @@ class Reconciler {
   Originals& originals_;
   const packet::Digester& digester_;
   Recut recut_;
+  std::vector<Pair> pairs_;  // By the earlier point.
+  std::vector<Reconciler*> others_;
+  bool reconciles_ = false;  // Some frame has taken another identity than its own.
   bool other_subnet_;
+  bool other_ttls_;
 
   packet::Interior interior_;  // Of the function before this point, if there is one.
   uint64_t entered_ = 0;       // The serial of the next Original to enter it.
+  size_t hints_in_vain_ = 0;
 
   std::deque<Dissected> waiting_;
   size_t waiting_bytes_ = 0;
   bool frames_ended_ = false;
   size_t searched_ = 0;  // This many of the waiting frames are known to match nothing in reach.
-  std::deque<CapturedPacket> ready_;
+  std::deque<std::optional<CapturedPacket>> ready_;
+  uint64_t given_ = 0;  // From its front.
+  std::deque<Begun> begun_;
   std::deque<Unheard> unheard_;
   bool ended_ = false;
 
@@ -99,8 +130,9 @@ class Reconciler {
   std::optional<Nanos> offset_;  // From this capture's clock to the reference's.
   Nanos clock_ = 0;
 
-  bool routed_ = false;  // The last packet had crossed a router.
+  bool routed_ = false;  // Packets are seen to cross a router, and that is the habit.
   uint64_t lost_ = 0;    // Not yet passed on.
+  uint64_t all_lost_ = 0;
   size_t most_merged_ = 1;
   boost::unordered_flat_map<Tag, packet::Digested> known_as_;  // Where an original's tag is not the frame's.
 };

@@ -30,8 +30,7 @@ Interior::Tie Reconciler::tie_in_reach(const Dissected& frame) {
   read_through(reached_number_ + kFarReach);
   // It may be a packet that an earlier capture was the first to hold.
   for (Reconciler* earlier : place_.earlier)
-    earlier->run_until(std::max(reached_, offset_ ? frame.clock + *offset_ : originals_.read_time()) +
-                       kSecond);
+    earlier->run_until(std::max(reached_, offset_ ? frame.clock + *offset_ : originals_.read_time()));
   return tie(frame);
 }
 
@@ -42,30 +41,29 @@ bool Reconciler::take_tied(Dissected& frame, const Interior::Tie& tie) {
   const size_t first_passed = ready_.size();
   for (const Interior::Packet* entered : tie.entered) {
     Original& original = original_of(*entered);
-    const Fit tunnels = fit(frame, original.packet, tie.kind == TieKind::kSame);
-    take(frame, original,
-         {.altered = entered->altered || tunnels == Fit::kChanged,
-          .doubtful = entered->doubtful || frame.snapped || tunnels == Fit::kDoubtful,
-          .health = health_of(frame, original.packet)});
+    const bool same = tie.kind == TieKind::kSame;
+    const Likeness around = fit(frame, original, same);
+    Original::Cover seen{.altered = entered->altered || around == Likeness::kChanged,
+                         .doubtful = entered->doubtful || frame.snapped || around == Likeness::kDoubtful};
+    using enum Offloads::Cut;
+    note_health(frame, original.packet, same ? kAsItWas : tie.entered.size() > 1 ? kMerged : kOther, seen);
+    take(frame, original, seen);
   }
   if (tie.kind == TieKind::kSame) return true;
 
-  for (size_t passed = first_passed; passed < ready_.size(); ++passed) ready_[passed].tie = TieKind::kChanged;
+  for (size_t passed = first_passed; passed < ready_.size(); ++passed)
+    ready_[passed]->tie = TieKind::kChanged;
   const Original& first = original_of(*tie.entered.front());
-  frame.identity = ready_[first_passed].digested;
+  frame.identity = ready_[first_passed]->digested;
   frame.identity.health = first.packet.identity.health;
   Original successor{.packet = std::move(frame),
                      .time = first.time,
                      .number = first.number,
                      .point = place_.point,
                      .of_reference = first.of_reference};
-  for (const Interior::Packet* entered : tie.entered) {
-    Original& original = original_of(*entered);
-    original.succeeded = true;
-    original.taken |= UINT32_MAX << place_.point;
-  }
+  for (const Interior::Packet* entered : tie.entered) originals_.succeed(original_of(*entered), place_.point);
   for (size_t passed = first_passed + 1; passed < ready_.size(); ++passed)
-    successor.merged.push_back(ready_[passed].digested);
+    successor.merged.push_back(ready_[passed]->digested);
   originals_.add(std::move(successor));
   return true;
 }

@@ -10,7 +10,6 @@ namespace {
 using packet::load_be16;
 using packet::Parsed;
 
-constexpr size_t kEthernetMtu = 1500;
 constexpr size_t kLeastIpv6Mtu = 1280;
 constexpr uint32_t kPage = 4096;  // Bytes of a stream under one key.
 constexpr size_t kMaxLooks = 4096;
@@ -19,15 +18,6 @@ constexpr uint8_t kNeverCut = 0x26;  // SYN, RST and URG.
 constexpr uint8_t kAtTheEnd = packet::kTcpFin | packet::kTcpPsh;
 
 enum class Space : uint8_t { kSegments, kFragments, kJoinable, kDatagrams, kMergedDatagrams };
-
-size_t length_field(const Parsed& packet) {
-  return load_be16(&packet.body[packet.connection.family == 4 ? 2 : 4]);
-}
-
-size_t stated_size(const Parsed& packet) {
-  if (!packet.cut) return packet.body.size();
-  return length_field(packet) + (packet.connection.family == 4 ? 0 : packet::kIpv6Size);
-}
 
 uint32_t payload_size(const Parsed& packet) { return stated_size(packet) - packet.payload; }
 
@@ -67,14 +57,7 @@ bool is_datagram(const Dissected& frame) {
          load_be16(&packet.body[packet.transport + 4]) == stated_size(packet) - packet.transport;
 }
 
-// Cutting or joining datagrams changes what the receiver gets, so it must show an offload's traces.
-bool looks_merged(const Dissected& frame) { return is_oversized(frame) || frame.unfinished; }
-
 }  // namespace
-
-bool is_oversized(const Dissected& frame) {
-  return frame.inner.connection.family != 0 && stated_size(frame.inner) > kEthernetMtu;
-}
 
 // A packet's part of a TCP stream, or of an IP packet that may be in fragments.
 struct Recut::Stretch {
@@ -152,7 +135,7 @@ bool Recut::Stretch::fits_segment(const Stretch& whole) const {
   const int32_t starts_after = start - whole.start;
   const int32_t ends_after = start + size - whole.start - whole.size;
   // Only a frame that is left for an offload to cut may have no length.
-  if (length_field(*packet) == 0 && !is_oversized(*frame)) return false;
+  if (length_field(*packet) == 0 && !is_oversized(frame->inner)) return false;
   Parsed theirs = *whole.packet;
   if (packet->cut || theirs.cut) theirs.payload = packet->payload;  // Their options may be snapped.
   const size_t tcp = packet->transport;
@@ -198,13 +181,9 @@ Originals::Keys Recut::keys_of(const Dissected& frame) {
     }
   }
   if (is_datagram(frame)) keys.push_back(hash_of(Space::kDatagrams, frame.tag));
+  // Cutting or joining datagrams changes what the receiver gets, so it must show an offload's traces.
   if (is_datagram(frame) && looks_merged(frame)) keys.push_back(hash_of(Space::kMergedDatagrams, frame.tag));
   return keys;
-}
-
-const Original::Cover* Recut::cover_of(const Original& original) const {
-  const auto found = std::ranges::find(original.covers, point_, &Original::Cover::point);
-  return found == original.covers.end() ? nullptr : &*found;
 }
 
 bool Recut::unseen(const Piece& piece) const {
@@ -232,7 +211,8 @@ std::optional<Piece> Recut::piece_at(const Stretch& frame, uint32_t done, Origin
   const Stretch& joined = frame.packet->fragment ? whole : frame;
   const size_t checksum = joined.packet->checksum - joined.packet->transport;
   const bool skip = fragments && from == 0 && done == 0 && joined.packet->checksum != 0 &&
-                    joined.frame->unfinished && size >= checksum + 2;
+                    joined.frame->vitals.checksums[Vitals::kTransport] == Checksum::kUnfinished &&
+                    size >= checksum + 2;
   const size_t rest = skip ? checksum + 2 : 0;
   piece.altered = !agree(frame.data, 0, whole.data, 0, skip ? checksum : 0) ||
                   !agree(frame.data, done + rest, whole.data, from + rest, size - rest);
@@ -286,6 +266,10 @@ std::vector<Piece> Recut::tile(const Stretch& frame) const {
   const bool lacked_length = one_for_one && (length_field(*frame.packet) == 0 ||
                                              length_field(pieces[0].original->packet.inner) == 0);
   if (one_for_one && (pieces[0].altered || !lacked_length)) return {};
+  // Nor is a segment that differs, unless others have come before it.
+  if (pieces.size() == 1 && pieces[0].altered && frame.space == Space::kSegments &&
+      cover_of(*pieces[0].original) == nullptr)
+    return {};
   return pieces;
 }
 

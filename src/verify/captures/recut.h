@@ -17,9 +17,6 @@ struct Piece {
   bool doubtful = false;
 };
 
-// Longer than any frame that an ordinary Ethernet carries.
-bool is_oversized(const Dissected& frame);
-
 class Recut {
  public:
   // A function that joins fragments changes them. A link does not, but a capture may see them joined.
@@ -34,7 +31,7 @@ class Recut {
   struct Stretch;
 
   static Originals::Keys keys_of(const Dissected& frame);
-  const Original::Cover* cover_of(const Original& original) const;
+  const Original::Cover* cover_of(Original& original) const { return original.cover_at(point_); }
   bool unseen(const Piece& piece) const;
   std::optional<Piece> piece_at(const Stretch& frame, uint32_t done, Original& original,
                                 const Stretch& whole) const;

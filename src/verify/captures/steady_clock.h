@@ -12,6 +12,7 @@ namespace cw::verify {
 class SteadyClock {
  public:
   static constexpr Nanos kLatest = kForever / 4 * 3;  // In the year 2134.
+  static constexpr Nanos kMaxDisorder = 50 * kMillisecond;
 
   Nanos read(Nanos captured) {
     if (!latest_) latest_ = now_ = captured;
@@ -25,7 +26,6 @@ class SteadyClock {
   }
 
  private:
-  static constexpr Nanos kMaxDisorder = 50 * kMillisecond;
   static constexpr Nanos kMaxGap = 3600 * kSecond;  // So that steps of years, back and forth, cannot add up.
 
   std::optional<Nanos> latest_;

@@ -8,24 +8,47 @@
 namespace cw::verify {
 namespace {
 
-// A table that is this full takes no new key, and excuses nothing that it might have left out.
-constexpr size_t kMaxKeys = 1 << 16;
-
 // After this many frames, one digest in kSampled is followed for how often it is seen.
 constexpr uint64_t kUnsampled = 1 << 16;
 constexpr uint64_t kSampled = 16;
 
-template <typename Map>
-auto* slot(Map& map, uint64_t key) {
-  return map.size() < kMaxKeys || map.contains(key) ? &map[key] : nullptr;
-}
+// The share of a capture from which a form is how it was made, and not what a link added or took.
+constexpr uint64_t kFormShare = 4;
 
-uint64_t link_sender_of(const Dissected& frame) {
-  return hash_of(frame.sender, frame.vantage, frame.inner.connection.proto, frame.inner.connection.family);
-}
+// Says that frames of these sizes fill the snap length.
+class SnappedReader : public packet::FrameReader {
+ public:
+  SnappedReader(std::unique_ptr<FrameReader> file, std::set<size_t> sizes)
+      : file_(std::move(file)), sizes_(std::move(sizes)) {}
 
-uint64_t address_of(const Dissected& frame) {
-  return hash_of(frame.inner.connection.src, frame.inner.connection.proto);
+  Result<std::optional<packet::CapturedFrame>> next() override {
+    Result<std::optional<packet::CapturedFrame>> read = file_->next();
+    if (read && *read) (*read)->fills_snap_length |= sizes_.contains((*read)->bytes.size());
+    return read;
+  }
+
+  packet::CaptureGaps gaps() const override { return file_->gaps(); }
+
+ private:
+  std::unique_ptr<FrameReader> file_;
+  std::set<size_t> sizes_;
+};
+
+// A way of wrapping or rewriting packets that is not understood: what tells it from others, and its name.
+std::optional<std::pair<uint64_t, std::string_view>> form_of(const Dissected& frame) {
+  constexpr uint8_t kIpInIp = 4;
+  constexpr uint8_t kIpv6InIp = 41;
+  constexpr uint8_t kRouting = 43;
+  const packet::Parsed& packet = frame.inner;
+  const uint8_t proto = packet.connection.proto;
+  if (frame.chatter != packet::Chatter::kNone || frame.opaque) return std::nullopt;
+  if (packet.connection.family == 0)
+    return {{hash_of(packet.ether_type), "frames that are not IP, such as those with an unknown tag"}};
+  if (packet.connection.family == 6 && packet.body[6] == kRouting && packet.transport > packet::kIpv6Size)
+    return {
+        {hash_of(kRouting, packet.body[packet::kIpv6Size + 3]), "packets at one segment of an IPv6 route"}};
+  if (proto == kIpInIp || proto == kIpv6InIp) return {{hash_of(proto, proto, proto), "IP-in-IP packets"}};
+  return std::nullopt;
 }
 
 // A first fragment shows its ports, though the parser gives it none.
@@ -55,16 +78,35 @@ Result<packet::CaptureGaps> for_each_frame(const CaptureInput& input,
   }
 }
 
-Result<Survey> Survey::of(const CaptureInput& input, const packet::Digester& digester) {
+// A frame that is shorter than its IP length was cut in capturing if no frame that came its way is longer.
+Result<Survey> Survey::of(CaptureInput& input, const packet::Digester& digester) {
+  Result<Survey> survey = read(input, digester);
+  if (!survey) return survey;
+  std::set<size_t> sizes;
+  for (const auto& [key, longest] : survey->longest_) {
+    if (longest.cut) sizes.insert(longest.size);
+  }
+  if (sizes.empty()) return survey;
+  input.open = [open = input.open, sizes]() -> Result<std::unique_ptr<packet::FrameReader>> {
+    Result<std::unique_ptr<packet::FrameReader>> file = open();
+    if (!file) return file;
+    return {std::make_unique<SnappedReader>(std::move(*file), sizes)};
+  };
+  return read(input, digester);
+}
+
+Result<Survey> Survey::read(const CaptureInput& input, const packet::Digester& digester) {
   Survey survey;
   RepeatWindow window([&](const Repeats& repeats) { survey.depths.count(repeats); });
   SteadyClock clock;
   Nanos latest = 0;
+  Nanos last = 0;
   const Result<packet::CaptureGaps> gaps = for_each_frame(input, [&](const packet::CapturedFrame& captured) {
     Dissected frame(captured, digester);
     survey.note(captured, frame);
     latest = std::max(latest, captured.time);
     survey.disorder = std::max(survey.disorder, latest - captured.time);
+    survey.falls += std::exchange(last, captured.time) - captured.time > SteadyClock::kMaxDisorder;
     frame.clock = clock.read(frame.clock);
     if (survey.frames <= kUnsampled || frame.digest % kSampled == 0) window.add(frame);
   });
@@ -87,43 +129,54 @@ void Survey::note(const packet::CapturedFrame& captured, const Dissected& frame)
     ++opaque;
     opaque_sizes.insert(frame.outer.body.size() + frame.outer.zeros);
   }
-  if (uint64_t* count = slot(wrappings_, frame.wrapping)) ++*count;
+  tails += frame.tail != 0 && !frame.partial;
+  offloads.note(frame);
+  wrappings.note(frame);
+  Longest* longest =
+      slot(longest_, hash_of(captured.interface, frame.wraps.empty() ? 0 : frame.wraps.front()));
+  if (const size_t size = captured.bytes.size(); longest != nullptr && size >= longest->size) {
+    const bool cut = frame.inner.cut && !frame.snapped;
+    *longest = {size, cut || (longest->cut && size == longest->size)};
+  }
+  if (const auto kind = form_of(frame)) {
+    if (Form* form = slot(forms_, kind->first)) *form = {kind->second, form->frames + 1};
+  }
   if (begins_tunnel_packet(frame.inner)) {
-    const Connection& ends = frame.inner.connection;
-    const uint64_t wrapping = hash_of(frame.wrapping, ends.src, ends.dest, packet::Wrap::kTunnel);
+    const uint64_t wrapping =
+        hash_of(frame.wrapping, wrap_between(frame.inner.connection, packet::Wrap::kTunnel));
     if (uint64_t* count = slot(tunnel_fragments_, wrapping)) ++*count;
   }
-  if (frame.inner.connection.family != 0 && !frame.inner.cut && !frame.inner.fragment) {
-    for (Checksums* sums :
-         {slot(by_link_sender_, link_sender_of(frame)), slot(by_address_, address_of(frame))}) {
-      if (sums != nullptr) ++(frame.unfinished ? sums->unfinished : sums->finished);
-    }
+  if (const Connection& ends = frame.inner.connection;
+      ends.family != 0 && frame.chatter == packet::Chatter::kNone) {
+    if (uint64_t* count = slot(ttls_, hash_of(ends.src, ends.dest, frame.inner.ttl))) ++*count;
   }
   if (frame.chatter != packet::Chatter::kNone) {
     Hashes& heard = frame.chatter == packet::Chatter::kOneLink ? link_chatter_ : subnet_chatter_;
-    if (heard.size() < kMaxKeys) heard.insert({frame.sender, frame.digest});
+    if (heard.size() < kMaxHabitKeys) heard.insert({frame.sender, frame.digest});
   }
 }
 
-uint64_t Survey::wrapped(uint64_t wrapping) const {
-  const auto found = wrappings_.find(wrapping);
-  if (found != wrappings_.end()) return found->second;
-  return wrappings_.size() < kMaxKeys ? 0 : 1;
+bool Survey::is_routed_from(const Survey& other) const {
+  uint64_t all = 0;
+  uint64_t changed = 0;
+  for (const auto& [key, count] : ttls_) {
+    all += count;
+    changed += count - std::min(count, value_of(other.ttls_, key));
+  }
+  // Packets of one host may start with several TTLs, so some agree by chance.
+  return 8 * (all - changed) < all;
 }
 
-bool Survey::offloads(const Dissected& frame) const {
-  const auto mostly = [](const auto& senders, uint64_t key, uint64_t least) {
-    const auto found = senders.find(key);
-    return found != senders.end() && found->second.unfinished >= std::max(least, found->second.finished);
-  };
-  // In a short capture, a few packets are all the habit that there can be.
-  return mostly(by_link_sender_, link_sender_of(frame), std::min(kHabit, frames / kHabit + 1)) ||
-         mostly(by_address_, address_of(frame), kHabit);
+std::optional<std::string_view> Survey::form_beyond(const Survey& other) const {
+  for (const auto& [key, form] : forms_) {
+    if (form.frames >= std::max(kHabit, frames / kFormShare) && !other.forms_.contains(key)) return form.name;
+  }
+  return std::nullopt;
 }
 
 bool Survey::hears(const Dissected& chatter) const {
   const Hashes& heard = chatter.chatter == packet::Chatter::kOneLink ? link_chatter_ : subnet_chatter_;
-  return heard.size() >= kMaxKeys || heard.contains(chatter.sender) || heard.contains(chatter.digest);
+  return heard.size() >= kMaxHabitKeys || heard.contains(chatter.sender) || heard.contains(chatter.digest);
 }
 
 bool Survey::on_another_subnet_than(const Survey& other) const {
@@ -134,7 +187,7 @@ bool Survey::on_another_subnet_than(const Survey& other) const {
 
 bool Survey::has_tunnel_fragments_beyond(const Survey& other) const {
   return std::ranges::any_of(tunnel_fragments_, [&](const auto& entry) {
-    return entry.second >= kHabit && other.wrapped(entry.first) == 0 &&
+    return entry.second >= kHabit && other.wrappings.count(entry.first) == 0 &&
            !other.tunnel_fragments_.contains(entry.first);
   });
 }

@@ -6,6 +6,8 @@
 #include <string>
 
 #include "verify/captures/doubles.h"
+#include "verify/captures/offloads.h"
+#include "verify/captures/wrappings.h"
 
 namespace cw::verify {
 
@@ -19,21 +21,17 @@ struct CaptureInput {
 Result<packet::CaptureGaps> for_each_frame(const CaptureInput& input,
                                            const std::function<void(const packet::CapturedFrame&)>& visit);
 
-// How a capture was made, as a first reading of all of it shows. What a way of capturing does, it does to
-// packet after packet. So a difference is put down to it only where it is the file's habit, and one packet
-// that differs in the same way is still a finding.
+// How a capture was made, as a first reading of all of it shows.
 class Survey {
  public:
-  // A difference in fewer frames than this is no habit.
-  static constexpr uint64_t kHabit = 16;
+  // If the file's frames were cut at a length that it does not state, `input` is made to say so.
+  static Result<Survey> of(CaptureInput& input, const packet::Digester& digester);
 
-  static Result<Survey> of(const CaptureInput& input, const packet::Digester& digester);
+  // Whether next to no packet has the TTL that those of its addresses have in the other.
+  bool is_routed_from(const Survey& other) const;
 
-  // How many frames have this Dissected::wrapping.
-  uint64_t wrapped(uint64_t wrapping) const;
-
-  // Whether most checksums from this frame's sender are left to an offload.
-  bool offloads(const Dissected& frame) const;
+  // Whether nearly every frame has a long tail, which is then a trailer.
+  bool has_trailers() const { return nearly_all(tails, frames); }
 
   // Whether the capture has this chatter, or any of its kind from its sender.
   bool hears(const Dissected& chatter) const;
@@ -44,6 +42,9 @@ class Survey {
   // Whether it holds many fragments of a tunnel that the other does not have.
   bool has_tunnel_fragments_beyond(const Survey& other) const;
 
+  // A form that much of this capture has and the other has nowhere, and in which packets cannot be compared.
+  std::optional<std::string_view> form_beyond(const Survey& other) const;
+
   uint64_t frames = 0;
   packet::CaptureGaps gaps;
   uint64_t lost = 0;  // All that it says it missed, whether or not it says when.
@@ -53,23 +54,35 @@ class Survey {
   std::set<size_t> opaque_sizes;  // How much it kept of the outermost packet of opaque frames.
   std::set<int> unknown_link_types;
   bool cooked_v1 = false;
+  uint64_t tails = 0;
   Nanos disorder = 0;  // The most by which a frame's time is before an earlier frame's.
+  uint64_t falls = 0;  // How often the time falls by more than SteadyClock takes for a frame out of place.
   Depths depths;
+  Offloads offloads;
+  Wrappings wrappings;
 
  private:
-  struct Checksums {
-    uint64_t finished = 0;
-    uint64_t unfinished = 0;
+  // The longest frames of one interface or mirror.
+  struct Longest {
+    size_t size = 0;
+    bool cut = false;  // Some are shorter than their IP length, and the file does not say why.
+  };
+
+  struct Form {
+    std::string_view name;
+    uint64_t frames = 0;
   };
 
   using Hashes = boost::unordered_flat_set<uint64_t>;
+  using Counts = boost::unordered_flat_map<uint64_t, uint64_t>;
 
+  static Result<Survey> read(const CaptureInput& input, const packet::Digester& digester);
   void note(const packet::CapturedFrame& captured, const Dissected& frame);
 
-  boost::unordered_flat_map<uint64_t, uint64_t> wrappings_;
-  boost::unordered_flat_map<uint64_t, uint64_t> tunnel_fragments_;  // By wrapping.
-  boost::unordered_flat_map<uint64_t, Checksums> by_link_sender_;
-  boost::unordered_flat_map<uint64_t, Checksums> by_address_;
+  Counts tunnel_fragments_;  // By wrapping.
+  Counts ttls_;              // By addresses and TTL.
+  boost::unordered_flat_map<uint64_t, Longest> longest_;
+  boost::unordered_flat_map<uint64_t, Form> forms_;
   Hashes link_chatter_;  // Senders and digests.
   Hashes subnet_chatter_;
 };

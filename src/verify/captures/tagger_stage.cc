@@ -3,14 +3,11 @@
 #include <algorithm>
 
 #include "tap/answer_check.h"
+#include "verify/captures/entry_seal.h"
 #include "verify/captures/steady_clock.h"
 
 namespace cw::verify {
 namespace {
-
-Error wrong_entry(std::string_view why) {
-  return fail(Code::kInvalid, "the entry capture is not the one that tag wrote with this manifest: {}", why);
-}
 
 // A manifest is not authenticated, and the verifier expects its runs to be a tagger's.
 bool could_be_from_a_tagger(const tap::Run& run, Nanos earliest) {

@@ -8,7 +8,7 @@
 namespace cw::verify {
 namespace {
 
-constexpr Nanos kHarmless = 50 * kMillisecond;
+constexpr Nanos kHarmless = SteadyClock::kMaxDisorder;
 constexpr size_t kMaxHeldBytes = size_t{1} << 30;
 constexpr uint64_t kMaxSamples = 1 << 20;
 constexpr Nanos kRepeated = -1;
@@ -23,6 +23,8 @@ class SortedReader : public packet::FrameReader {
       Result<std::optional<packet::CapturedFrame>> read = file_->next();
       if (!read) return read;
       ended_ = !*read;
+      // What was cut off may belong among these, so the file is taken to end before them.
+      if (ended_ && file_->gaps().cut_off) held_.clear();
       if (ended_) break;
       const packet::CapturedFrame& frame = **read;
       held_.emplace(frame.time, Held{frame, {frame.bytes.begin(), frame.bytes.end()}});
@@ -73,6 +75,14 @@ size_t overtaken(const std::vector<Sample>& samples) {
 
 }  // namespace
 
+CaptureInput sorted(const CaptureInput& input, const Survey& survey) {
+  return {input.name, [input, disorder = survey.disorder]() -> Result<std::unique_ptr<packet::FrameReader>> {
+            Result<std::unique_ptr<packet::FrameReader>> file = input.open();
+            if (!file) return file;
+            return {std::make_unique<SortedReader>(std::move(*file), input.name, disorder)};
+          }};
+}
+
 Result<CaptureInput> in_true_order(const CaptureInput& input, const Survey& survey,
                                    const CaptureInput& reference, size_t compared,
                                    const packet::Digester& digester) {
@@ -102,12 +112,7 @@ Result<CaptureInput> in_true_order(const CaptureInput& input, const Survey& surv
   const size_t as_written = overtaken(samples);
   std::ranges::stable_sort(samples, {}, &Sample::captured);
   if (overtaken(samples) >= as_written) return input;
-  return CaptureInput{input.name,
-                      [input, disorder = survey.disorder]() -> Result<std::unique_ptr<packet::FrameReader>> {
-                        Result<std::unique_ptr<packet::FrameReader>> file = input.open();
-                        if (!file) return file;
-                        return {std::make_unique<SortedReader>(std::move(*file), input.name, disorder)};
-                      }};
+  return sorted(input, survey);
 }
 
 }  // namespace cw::verify

@@ -6,8 +6,11 @@
 // written in turns. Only another capture of the same packets can tell which.
 namespace cw::verify {
 
+// Reading it fails if sorting needs over 1 GiB.
+CaptureInput sorted(const CaptureInput& input, const Survey& survey);
+
 // `input` as it is, or sorted by time if its packets are then in more nearly the order of `reference`.
-// Frames are compared by their first `compared` bytes. Reading it fails if sorting needs over 1 GiB.
+// Frames are compared by their first `compared` bytes.
 Result<CaptureInput> in_true_order(const CaptureInput& input, const Survey& survey,
                                    const CaptureInput& reference, size_t compared,
                                    const packet::Digester& digester);

@@ -62,6 +62,25 @@ TEST_F(BadInput, EntryIsAnotherCapture) {
   expect_refused("the entry capture is not the one");
 }
 
+TEST_F(BadInput, EntryHasOneChangedFrame) {
+  const Trace sent = tagged_;
+  for (const size_t at : {sent[1001].bytes.size() - 1, size_t{24}}) {
+    tagged_ = sent;
+    tagged_[1001].bytes[at] ^= 1;
+    verify_options_.entry = write("entry", tagged_);
+    expect_refused("the entry capture is not the one");
+  }
+}
+
+TEST_F(BadInput, APipeWithNoTemporaryFolderIsAnError) {
+  const std::string line = fmt::format("cd '{}' && cat tagged | TMPDIR=absent '" CW_BINARY_DIR
+                                       "/chainwitness' verify /dev/stdin --key key --manifest manifest 2>err",
+                                       path(""));
+  const int status = std::system(line.c_str());
+  EXPECT_EQ(WEXITSTATUS(status), 2);
+  EXPECT_THAT(*io::read_file(path("err")), HasSubstr("a temporary file in absent"));
+}
+
 TEST_F(BadInput, EntryIsShortOrLong) {
   Trace entry = tagged_;
   entry.pop_back();

@@ -59,12 +59,24 @@ Trace cross_reference_path(Trace trace) {
   return trace;
 }
 
+uint64_t seeds() {
+  const char* count = std::getenv("CHAINWITNESS_SEEDS");
+  return count != nullptr ? std::stoull(count) : 100;
+}
+
 std::set<std::string> Verified::blocks(Outcome outcome) const {
   std::set<std::string> found;
   for (const Verdict& verdict : verdicts) {
     if (verdict.outcome == outcome) found.insert(block_of(verdict));
   }
   return found;
+}
+
+std::string Verified::of(const std::string& block) const {
+  const auto verdict = std::ranges::find(verdicts, block, block_of);
+  if (verdict == verdicts.end()) return "none: " + error;
+  if (verdict->outcome == Outcome::kUnverifiable) return verdict->intact ? "intact" : "unknown";
+  return verdict->outcome == Outcome::kClean ? "clean" : "tampered";
 }
 
 std::map<std::string, uint32_t> Verified::findings() const {

@@ -40,6 +40,9 @@ void shift(Trace& trace, size_t from, Nanos by);
 // The packets as they reach the exit of the reference path, with none lost.
 Trace cross_reference_path(Trace trace);
 
+// How many a test of random cases tries. For a longer run, set CHAINWITNESS_SEEDS.
+uint64_t seeds();
+
 struct FunctionTraces {
   std::string name;
   Trace in;
@@ -53,6 +56,9 @@ struct Verified {
   std::vector<Verdict> verdicts;
 
   std::set<std::string> blocks(Outcome outcome) const;
+
+  // The verdict on that block in a word: clean, tampered, intact or unknown.
+  std::string of(const std::string& block) const;
 
   // Each as "drop at tagger>exit", with its packets summed over all verdicts.
   std::map<std::string, uint32_t> findings() const;

@@ -85,12 +85,6 @@ TEST_P(RandomChain, FindsTheTamperingAndNothingElse) {
   EXPECT_EQ(verify(as_captured(trace, random), functions).findings(), expected);
 }
 
-// For a longer run, set CHAINWITNESS_SEEDS.
-uint64_t seeds() {
-  const char* count = std::getenv("CHAINWITNESS_SEEDS");
-  return count != nullptr ? std::stoull(count) : 100;
-}
-
 INSTANTIATE_TEST_SUITE_P(Seed, RandomChain, testing::Range<uint64_t>(0, seeds()));
 
 }  // namespace

@@ -79,6 +79,38 @@ TEST_F(Tag, LeavesNoOutputAfterAnError) {
   }
 }
 
+TEST_F(Tag, AnErrorLeavesEarlierOutputsWhole) {
+  tag_file(tag_options_.input);
+  const std::string before = *io::read_file(tag_options_.out);
+  tag_options_.index = path("absent/index");
+  EXPECT_THAT(error_of(tag_options_), HasSubstr(tag_options_.index));
+  EXPECT_TRUE(io::read_file(tag_options_.out) && *io::read_file(tag_options_.out) == before);
+}
+
+TEST_F(Tag, ADanglingLinkDoesNotMakeTwoOutputsOne) {
+  std::filesystem::create_symlink("tagged", tag_options_.manifest);
+  EXPECT_THAT(error_of(tag_options_), HasSubstr("are the same file"));
+}
+
+TEST_F(Tag, WritesThroughALinkAndToADevice) {
+  std::filesystem::create_symlink("elsewhere", tag_options_.out);
+  tag_options_.index = "/dev/null";
+  EXPECT_EQ(error_of(tag_options_), "");
+  EXPECT_TRUE(std::filesystem::is_symlink(tag_options_.out));
+  EXPECT_EQ(read(path("elsewhere")).size(), read(tag_options_.input).size());
+}
+
+TEST_F(Tag, AnyLinkTypeAndAnyLengthOfFrameCanBeVerified) {
+  Trace input = call_and_queries();
+  for (const uint16_t link_type : {14, 290, 100}) {
+    tag_file(write_pcapng("input", input, {link_type}));
+    EXPECT_EQ(verify_file(tag_options_.out).exit_code, 0) << link_type;
+  }
+  input[7].bytes.resize(300'000);
+  tag_file(write_pcapng("input", input, {147}));
+  EXPECT_EQ(verify_file(tag_options_.out).exit_code, 0);
+}
+
 TEST_F(Tag, ADamagedManifestIsAnError) {
   const Trace tagged = tag_file(tag_options_.input);
   const std::string manifest = *io::read_file(tag_options_.manifest);

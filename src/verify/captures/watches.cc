@@ -1,0 +1,71 @@
+#include "verify/captures/watches.h"
+
+#include "tap/witness.h"
+
+namespace cw::verify {
+
+using tap::Witness;
+
+void FunctionWatch::entered(const Aligner::Placed* placed) {
+  if (placed == nullptr || placed->time <= last_left_) return;
+  inside_.push_back(placed->time);
+  if (!ended_) return;
+  note_silence(kForever);
+  if (inside_.size() > Witness::kSilentPackets) inside_.pop_front();
+}
+
+void FunctionWatch::left(const Aligner::Placed* placed) {
+  if (placed == nullptr) {
+    ended_ = true;
+    return note_silence(kForever);
+  }
+  const Nanos time = placed->time;
+  if (!placed->due && placed->packet.tie == packet::TieKind::kSame && missed_some_) {
+    // The verifier takes it for one that the input's capture missed. It may be a dropped one, altered.
+    doubts_.add({Reason::kTapOverflow, name_, true}, time - kStallLimit, time + Aligner::kTolerance);
+  }
+  // The function's own packets do not show that it forwards.
+  using enum packet::TieKind;
+  if (!placed->due && (placed->packet.tie == kSame || placed->packet.tie == kUnknown)) return;
+  note_silence(time);
+  last_left_ = time + Aligner::kTolerance;
+  while (!inside_.empty() && inside_.front() <= last_left_) inside_.pop_front();
+}
+
+// Nothing has left from the first of `inside_` until this time.
+void FunctionWatch::note_silence(Nanos until) {
+  if (inside_.size() < Witness::kSilentPackets || inside_.front() + Witness::kSilenceLimit > until ||
+      inside_[Witness::kSilentPackets - 1] + kOvertakenLimit > until)
+    return;
+  doubts_.add({Reason::kFunctionSilent, name_, true}, inside_.front(),
+              std::min(inside_.back(), until - Witness::kSilenceLimit) + Aligner::kTolerance);
+}
+
+void FirstLinkWatch::sent(const tap::Run& run) {
+  if (run.count != 0) runs_.push_back({run.first, run.last, run.unhealthy, run.unhealthy_sum});
+}
+
+void FirstLinkWatch::arrived(const Aligner::Placed* placed) {
+  if (placed != nullptr) {
+    const CapturedPacket& packet = placed->packet;
+    if (packet.killed)
+      seen_ = {std::min(seen_.first, placed->time), placed->time, seen_.unhealthy, seen_.unhealthy_sum};
+    // One that is only left to an offload is not counted. If the manifest counts it, the sums differ.
+    if (packet.killed || packet.digested.health == Health::kWeak || packet.digested.health == Health::kDead) {
+      ++seen_.unhealthy;
+      seen_.unhealthy_sum += packet.digested.digest;
+    }
+    if (!placed->due) return;  // Only a run's last packet is a landmark.
+  }
+  Stretch sent = seen_;
+  for (; !runs_.empty() && (placed == nullptr || runs_.front().last <= *placed->due); runs_.pop_front()) {
+    const Stretch& run = runs_.front();
+    sent = {std::min(sent.first, run.first), std::max(sent.last, run.last), sent.unhealthy - run.unhealthy,
+            sent.unhealthy_sum - run.unhealthy_sum};
+  }
+  if (seen_.first != kForever && (sent.unhealthy != 0 || sent.unhealthy_sum != 0))
+    doubts_.add({Reason::kNoEvidence}, sent.first, sent.last);
+  seen_ = {};
+}
+
+}  // namespace cw::verify

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <deque>
+
+#include "verify/captures/doubts.h"
+
+// What a live tap or verifier knows and a capture does not say. Each of these follows the packets of a point
+// or two, and tells Doubts which blocks they leave unknown.
+namespace cw::verify {
+
+// Follows both sides of a function that may drop, and doubts the drops that may not be its policy.
+class FunctionWatch {
+ public:
+  // With `missed_some`, the capture of its input says that it lacks packets.
+  FunctionWatch(Doubts& doubts, std::string name, bool missed_some)
+      : doubts_(doubts), name_(std::move(name)), missed_some_(missed_some) {}
+
+  // Each is called with null at its capture's end.
+  void entered(const Aligner::Placed* placed);
+  void left(const Aligner::Placed* placed);
+
+ private:
+  void note_silence(Nanos until);
+
+  Doubts& doubts_;
+  std::string name_;
+  bool missed_some_;
+  std::deque<Nanos> inside_;  // Those that entered after the last one left.
+  Nanos last_left_ = kLongAgo;
+  bool ended_ = false;
+};
+
+// Without an entry capture, only the manifest's count of unhealthy packets can show that a packet was
+// undeliverable from the start. No MAC does. This doubts the runs whose killed packets it does not explain.
+class FirstLinkWatch {
+ public:
+  explicit FirstLinkWatch(Doubts& doubts) : doubts_(doubts) {}
+
+  void sent(const tap::Run& run);
+  void arrived(const Aligner::Placed* placed);  // At the first capture; null at its end.
+
+ private:
+  struct Stretch {
+    Nanos first = kForever;
+    Nanos last = kLongAgo;
+    uint32_t unhealthy = 0;
+    uint32_t unhealthy_sum = 0;
+  };
+
+  Doubts& doubts_;
+  std::deque<Stretch> runs_;
+  Stretch seen_;  // Since the last run ended. Its times are those of its killed packets.
+};
+
+}  // namespace cw::verify

@@ -1,0 +1,272 @@
+// Each byte is compared, or is explained by a habit of the whole capture, or keeps its block from being
+// clean.
+
+#include <gtest/gtest-spi.h>
+#include <pcap/dlt.h>
+
+#include "packet/checksum.h"
+#include "tests/verify/captures/changes.h"
+
+namespace cw::test {
+namespace {
+
+using enum lab::Wrapping;
+using packet::kTcp;
+using testing::AnyOf;
+using testing::ElementsAre;
+using testing::Pair;
+
+constexpr size_t kTtl = kIp + 8;
+constexpr size_t kIpChecksum = kIp + 10;
+constexpr size_t kTcpChecksum = kIp + 36;
+
+Change flipped(size_t at) {
+  return each([=](Frame frame) {
+    frame[at] ^= 0x10;
+    return frame;
+  });
+}
+
+Change zeroed(size_t at) { return header(at, 2, "0000"); }
+
+// It keeps the transport checksum, right or wrong.
+Change with_ttl(uint8_t ttl) {
+  return each([=](Frame frame) {
+    frame[kTtl] = ttl;
+    packet::store<uint16_t>(&frame[kIpChecksum], 0);
+    packet::store<uint16_t>(&frame[kIpChecksum],
+                            ~packet::fold(packet::sum_words(Bytes(frame).subspan(kIp, packet::kIpv4Size))));
+    return frame;
+  });
+}
+
+// Of what `cut` makes, one frame.
+Change only(size_t index, const Change& cut) {
+  return [=](const Trace& trace) { return Trace{cut(trace)[index]}; };
+}
+
+Trace nothing(const Trace& /*trace*/) { return {}; }
+
+Change in_tunnel_to(const char* src, const char* dest) {
+  return each([=](const Frame& frame) {
+    return lab::wrap(frame, kVxlan, 42, lab::make_connection(0, src, 40000, dest, 0));
+  });
+}
+
+Trace tcp(size_t size = kMss) { return bulk(v4(kTcp), size)(); }
+
+class Accounting : public Captured {
+ protected:
+  std::string of_victim(const Trace& sent, const Trace& exit,
+                        const std::vector<FunctionTraces>& functions = {}) const {
+    return verify(exit, functions).of(sent[kVictim].block);
+  }
+};
+
+TEST_F(Accounting, APartOfASegmentIsNoPolicyDrop) {
+  const Trace in = tag_and_cross(tcp());
+  verify_options_.may_drop = {"firewall"};
+  const Change shorter = only(0, split(kMss - 1));
+  const Trace dropped = with_one(in, nothing);
+  for (const Change& change : {shorter, then(shorter, flipped(100)), only(1, split(100))}) {
+    const Trace exit = with_one(in, then(change, each(finished)));
+    EXPECT_THAT(verify(exit, {{"firewall", in, exit}}).findings(),
+                ElementsAre(Pair("modify at firewall", 1)));
+    EXPECT_THAT(verify(exit, {{"firewall", in, dropped}}).findings(),
+                ElementsAre(Pair("inject at firewall>exit", 1)));
+  }
+}
+
+TEST_F(Accounting, AFirewallMayDropOneOfTheSegmentsThatItWasGiven) {
+  const Trace sent = tag_and_cross(tcp());
+  const Trace in = split(400)(sent);
+  verify_options_.may_drop = {"firewall"};
+  const Trace out = with_one(in, nothing, 3 * kVictim + 1);
+  const std::vector<FunctionTraces> firewall{{"firewall", in, out}};
+  EXPECT_EQ(verify(out, firewall).exit_code, 0);
+  const Trace less = with_one(out, nothing, 3 * kVictim);
+  for (const Trace& exit : {in, less, with_one(less, nothing, 3 * kVictim)})
+    EXPECT_EQ(verify(exit, firewall).exit_code, 1);
+  const Trace cut = with_one(in, only(0, split(399)), 3 * kVictim + 1);
+  EXPECT_EQ(of_victim(sent, cut, {{"firewall", in, cut}}), "tampered");
+}
+
+TEST_F(Accounting, APacketDivertedUnderAMirrorIsFound) {
+  const Change divert = in_tunnel_to("203.0.113.66", "203.0.113.99");
+  const Trace sent = tag_and_cross();
+  for (const lab::Wrapping mirror : {kVxlan, kErspan})
+    EXPECT_EQ(of_victim(sent, wrapped(mirror)(with_one(sent, divert))), "tampered");
+}
+
+TEST_F(Accounting, SomePacketsOfAHostInAnotherTunnelAreNoHabit) {
+  const Trace sent = tag_and_cross(tcp());
+  Trace exit = wrapped(kVxlan)(sent);
+  for (size_t i = kVictim; i < kVictim + 40; ++i)
+    exit[i] = in_tunnel_to("203.0.113.7", "203.0.113.99")({sent[i]})[0];
+  EXPECT_EQ(of_victim(sent, exit), "unknown");
+}
+
+TEST_F(Accounting, ASmallTunnelThatChangesIsNoHabit) {
+  const Trace plain = call_traffic();
+  const Trace sent = tag_and_cross(with_one(plain, wrapped(kVxlan)));
+  const Change unwrap = header(0, 50, "");
+  for (const Change& change : {unwrap, then(unwrap, in_tunnel_to("203.0.113.66", "203.0.113.99"))})
+    EXPECT_EQ(of_victim(sent, with_one(sent, change)), "tampered");
+}
+
+TEST_F(Accounting, ChatterInATenantsTunnelIsTraffic) {
+  const Change to_chatter = then(each([](const Frame&) { return lldp(); }), wrapped(kVxlan));
+  Trace sent = tag_and_cross(with_one(wrapped(kVxlan)(call_traffic()), to_chatter));
+  EXPECT_THAT(verify(with_one(sent, nothing)).findings(), ElementsAre(Pair("drop at tagger>exit", 1)));
+  sent = tag_and_cross();
+  sent.insert(sent.begin() + kVictim, to_chatter({sent[kVictim]})[0]);
+  EXPECT_THAT(verify(sent).findings(), ElementsAre(Pair("inject at tagger>exit", 1)));
+}
+
+TEST_F(Accounting, OneLoweredTtlIsNoRouter) {
+  Trace exit = with_one(tag_and_cross(), each(routed));
+  exit.insert(exit.begin() + kVictim + 1, {exit[kVictim].time, arp()});
+  EXPECT_THAT(verify(exit).findings(), ElementsAre(Pair("inject at tagger>exit", 1)));
+}
+
+TEST_F(Accounting, NflogIsReadInEitherByteOrder) {
+  const Change big_endian = then(logged({0}), each([](Frame frame) {
+                                   for (const size_t at : {4, 6, 12, 14}) std::swap(frame[at], frame[at + 1]);
+                                   return frame;
+                                 }));
+  const Trace sent = tag_file(write_pcapng("input", big_endian(tcp()), {DLT_NFLOG}));
+  EXPECT_EQ(verify(sent).exit_code, 0);
+  EXPECT_EQ(of_victim(sent, with_one(sent, flipped(100))), "tampered");
+}
+
+TEST_F(Accounting, BytesCutWithoutAWordAreNotVouchedFor) {
+  const auto cut = [](size_t size) { return each([=](const Frame& frame) { return resized(frame, size); }); };
+  for (const Change& capture : {cut(128), then(cut(128), wrapped(kVxlan))}) {
+    const Trace sent = tag_and_cross(capture(tcp()));
+    EXPECT_EQ(of_victim(sent, sent), "unknown");
+  }
+  format_.link_type = DLT_NFLOG;
+  const Trace empty = tag_and_cross(then(logged({0}), cut(12))(tcp()));
+  EXPECT_EQ(of_victim(empty, empty), "unknown");
+}
+
+TEST_F(Accounting, BytesPastTheIpLengthCount) {
+  const Change partial = each([](const Frame& frame) {
+    Frame first = split(300)({{0, frame}})[0].bytes;
+    first.insert(first.end(), frame.end() - (kMss - 300), frame.end());
+    return first;
+  });
+  const Trace whole = tcp();
+  const Trace sent = tag_and_cross(partial(whole));
+  EXPECT_EQ(verify(sent).exit_code, 0);
+  EXPECT_EQ(of_victim(sent, with_one(sent, flipped(1200))), "tampered");
+  Trace on_the_wire = whole;
+  for (size_t i = 0; i < whole.size(); ++i) on_the_wire[i].time = sent[i].time;
+  EXPECT_EQ(verify(split(300)(on_the_wire)).exit_code, 0);
+
+  const Trace plain = tag_and_cross(whole);
+  const Change longer = each([](const Frame& frame) { return resized(frame, frame.size() + 100, 7); });
+  for (const Change& change : {partial, longer})
+    EXPECT_EQ(of_victim(plain, with_one(plain, change)), "unknown");
+  EXPECT_EQ(verify(longer(plain)).exit_code, 0);
+}
+
+TEST_F(Accounting, OneZeroedChecksumOnALargePacketIsFound) {
+  const Trace sent = tag_and_cross(tcp(8000));
+  EXPECT_EQ(of_victim(sent, with_one(sent, zeroed(kTcpChecksum))), "tampered");
+}
+
+TEST_F(Accounting, ATunnelsChecksumsCount) {
+  const Trace sent = tag_and_cross(then(wrapped(kVxlan), zeroed(kIp + 26))(tcp()));
+  for (const Change& change : {flipped(kIpChecksum), zeroed(kIpChecksum), flipped(kIp + 26)})
+    EXPECT_EQ(of_victim(sent, with_one(sent, change)), "tampered");
+}
+
+TEST_F(Accounting, AnOffloadExplainsOnlyItsOwnField) {
+  for (const Change& at_entry : {Change(unchanged), each(offloaded)}) {
+    const Trace exit = each(offloaded)(tag_and_cross(at_entry(tcp())));
+    for (const Change& change :
+         {flipped(kIpChecksum), zeroed(kIpChecksum), flipped(kTcpChecksum), with_ttl(0)})
+      EXPECT_EQ(of_victim(exit, with_one(exit, change)), "tampered");
+  }
+}
+
+TEST_F(Accounting, ALinkCannotMakeAHabitOfZeroedChecksums) {
+  const Trace sent = tag_and_cross(tcp(100));
+  for (const auto& [count, change] :
+       {std::pair(16, then(flipped(11), zeroed(kTcpChecksum))), {500, zeroed(kTcpChecksum)}}) {
+    Trace exit = sent;
+    for (int i = 0; i < count; ++i) exit[kVictim + i] = change({exit[kVictim + i]})[0];
+    EXPECT_THAT(of_victim(sent, exit), AnyOf("tampered", "unknown"));
+  }
+  Trace exit = with_one(sent, nothing, kVictim + 1);
+  exit[kVictim] = then(merged(2), zeroed(kTcpChecksum))({sent[kVictim], sent[kVictim + 1]})[0];
+  EXPECT_EQ(of_victim(sent, exit), "unknown");
+}
+
+TEST_F(Accounting, APacketThatEnteredWeakCanBeSpoilt) {
+  const Trace sent = tag_and_cross(with_ttl(5)(tcp()));
+  EXPECT_EQ(of_victim(sent, with_one(sent, flipped(kTcpChecksum))), "tampered");
+  EXPECT_EQ(verify(with_ttl(1)(sent)).exit_code, 0);
+}
+
+TEST_F(Accounting, WithoutAnEntryAKilledPacketIsNotClean) {
+  const Trace sent = tag_and_cross(with_one(tcp(), with_ttl(1), 600));
+  verify_options_.entry.clear();
+  EXPECT_EQ(of_victim(sent, sent), "clean");
+  EXPECT_EQ(of_victim(sent, each(offloaded)(sent)), "clean");
+  EXPECT_EQ(verify(sent).of(sent[600].block), "clean");
+  for (const Change& change : {with_ttl(0), flipped(kIpChecksum), flipped(kTcpChecksum)}) {
+    const Trace exit = with_one(sent, change);
+    EXPECT_EQ(of_victim(sent, exit), "unknown");
+    EXPECT_EQ(of_victim(sent, exit, {{"ids", exit, exit}}), "unknown");
+  }
+}
+
+TEST_F(Accounting, APacketHeldIntoAPauseIsADrop) {
+  Trace input;
+  for (int i = 0; i < 900; ++i)
+    input.push_back(made_up(kStart + i / 300 * 10 * kSecond + i % 300 * kMillisecond, i));
+  const Trace sent = tag_and_cross(input);
+  for (const auto& [victim, verdict] : {std::pair(310, "tampered"), {590, "tampered"}, {880, "unknown"}}) {
+    Trace exit = sent;
+    exit[victim].time += 8 * kSecond;
+    sort_by_time(exit);
+    EXPECT_EQ(verify(exit).of(sent[victim].block), verdict) << victim;
+  }
+}
+
+TEST_F(Accounting, ALossAtAFunctionsInputVouchesForNoAlteredPacket) {
+  const Trace sent = tag_and_cross();
+  verify_options_.may_drop = {"firewall"};
+  verify_options_.functions = {
+      fmt::format("firewall={},{}", write_pcapng("in", with_one(sent, nothing, 700), {1}, 1), path("exit"))};
+  for (size_t victim = 0; victim < 80; ++victim) {
+    EXPECT_THAT(verify(with_one(sent, flipped(45), victim)).of(sent[victim].block),
+                AnyOf("tampered", "unknown"))
+        << victim;
+  }
+}
+
+TEST_F(Accounting, AFunctionThatLetsNothingOutIsSilent) {
+  const Trace in = tag_and_cross();
+  verify_options_.may_drop = {"firewall"};
+  for (const size_t end : {size_t{750}, in.size()}) {
+    Trace out = in;
+    out.erase(out.begin() + 200, out.begin() + end);
+    const Verified verified = verify(out, {{"firewall", in, out}});
+    EXPECT_EQ(verified.of(in[kVictim].block), "unknown");
+    EXPECT_THAT(verified.verdicts,
+                testing::Contains(testing::Field(&Verdict::reason, Reason::kFunctionSilent)));
+    EXPECT_EQ(verified.of(in[0].block), "clean");
+  }
+}
+
+TEST_F(Accounting, Open_K10_ALinkThatChangesOnePacketsDscpIsFound) {
+  const Trace sent = tag_and_cross();
+  const std::string verdict = of_victim(sent, with_one(sent, then(flipped(kIp + 1), each(finished))));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict, "tampered"), "");
+}
+
+}  // namespace
+}  // namespace cw::test

@@ -1,0 +1,162 @@
+// Honest captures that differ too much for a plain comparison. They are reconciled, unknown or refused, and
+// never accused.
+
+#include <gtest/gtest-spi.h>
+#include <pcap/dlt.h>
+
+#include "tests/verify/captures/changes.h"
+
+namespace cw::test {
+namespace {
+
+using enum lab::Wrapping;
+using packet::kTcp;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+Change cut_to(size_t size) {
+  return each([=](const Frame& frame) { return resized(frame, std::min(size, frame.size())); });
+}
+
+Change on_interfaces(const std::function<int(const Frame&)>& count) {
+  return each_into([=](const Frame& frame) {
+    std::vector<Frame> sightings;
+    for (int i = 0; i < count(frame); ++i) sightings.push_back(splice(frame, 0, kIp, hex(sll2(2 + i))));
+    return sightings;
+  });
+}
+
+// As capture threads write: each its own packets, in turns.
+Trace in_turns(Trace trace) {
+  std::ranges::stable_sort(trace, {}, [](const Packet& packet) {
+    return std::pair(packet.time / (200 * kMillisecond), packet.bytes.size());
+  });
+  return trace;
+}
+
+class Unalike : public Captured {
+ protected:
+  static void expect_exit_code(const Verified& verified, int code) {
+    EXPECT_THAT(verified.findings(), IsEmpty());
+    EXPECT_EQ(verified.exit_code, code) << verified.error;
+  }
+};
+
+TEST_F(Unalike, BothDirectionsCrossARouter) {
+  const auto is_answer = [](const Packet& packet) { return packet.bytes.size() < 100; };
+  const Trace wire = call_traffic();
+  Trace input = wire;
+  for (Packet& packet : input) packet.bytes = is_answer(packet) ? routed(packet.bytes) : packet.bytes;
+  Trace exit = tag_and_cross(input);
+  for (size_t i = 0; i < exit.size(); ++i)
+    exit[i].bytes = is_answer(wire[i]) ? wire[i].bytes : routed(wire[i].bytes);
+  expect_exit_code(verify(with_chatter(arp(), 3)(exit)), 0);
+}
+
+TEST_F(Unalike, PacketsPassManyDevicesAndSomeOneMore) {
+  const Trace wire = tag_and_cross();
+  format_.link_type = DLT_LINUX_SLL2;
+  expect_exit_code(verify(on_interfaces([](const Frame&) { return 12; })(wire)), 0);
+  expect_exit_code(verify(on_interfaces([](const Frame& frame) { return frame.size() < 100 ? 2 : 3; })(wire)),
+                   0);
+}
+
+TEST_F(Unalike, AMirrorPortCopiesBothDirections) {
+  const Verified verified =
+      verify(each_into([](const Frame& frame) { return std::vector{frame, frame}; })(tag_and_cross()));
+  expect_exit_code(verified, 3);
+  EXPECT_THAT(verified.warnings, HasSubstr("holds each packet several times"));
+}
+
+TEST_F(Unalike, AMirrorCutsBeforeItWraps) {
+  expect_exit_code(verify(then(cut_to(128), wrapped(kVxlan))(tag_and_cross())), 3);
+}
+
+TEST_F(Unalike, TheEntryWasCutAtALengthThatItDoesNotState) {
+  const Trace whole = call_traffic();
+  Trace exit = tag_file(write_pcapng("input", cut_to(128)(whole)));
+  for (size_t i = 0; i < exit.size(); ++i) exit[i].bytes = whole[i].bytes;
+  expect_exit_code(verify(exit), 3);
+}
+
+TEST_F(Unalike, TheFramesThatACaptureMissedWereMerged) {
+  Trace exit = merged(3)(tag_and_cross(bulk(v4(kTcp))()));
+  exit.erase(exit.begin() + 100, exit.begin() + 105);
+  expect_exit_code(verify_file(write_pcapng("exit", exit, {1}, 5)), 3);
+  EXPECT_EQ(verify_file(write_pcapng("exit", exit, {1}, 4)).exit_code, 1);
+}
+
+TEST_F(Unalike, WithoutAnEntryTheExitIsOutOfOrder) {
+  const Trace wire = tag_and_cross();
+  verify_options_.entry.clear();
+  EXPECT_GT(verify(in_turns(wire)).clean_share(wire), 0.7);
+  for (const Trace& exit : {in_turns(wire), joined(wire)}) expect_exit_code(verify(exit), 3);
+}
+
+TEST_F(Unalike, AFileOutOfOrderIsCutOff) {
+  const Trace wire = tag_and_cross();
+  for (const Trace& exit : {in_turns(wire), joined(wire)}) {
+    const std::string file = write("exit", exit);
+    std::filesystem::resize_file(file, std::filesystem::file_size(file) / 10 * 8 + 1);
+    expect_exit_code(verify_file(file), 3);
+  }
+}
+
+TEST_F(Unalike, BigTcpHasAnOptionThatItsSegmentsDoNot) {
+  const Trace wire = tag_and_cross(bulk(v6(kTcp), 30'000)());
+  Trace exit;
+  for (size_t i = 0; i < wire.size(); i += 3) {
+    Frame frame = with_extension(wire[i].bytes, 0, hex("0000c20400015fac"));
+    packet::store_be16(&frame[kIp + 4], 0);
+    for (const size_t next : {i + 1, i + 2})
+      frame.insert(frame.end(), wire[next].bytes.end() - 30'000, wire[next].bytes.end());
+    exit.push_back({wire[i + 2].time, frame});
+  }
+  const Verified verified = verify(exit);
+  EXPECT_THAT(verified.findings(), IsEmpty());
+  EXPECT_EQ(verified.error, "");
+}
+
+TEST_F(Unalike, AFormThatOnlyOneHasIsRefused) {
+  const Change ip_in_ip = each([](const Frame& frame) {
+    return lab::build_frame({.connection = without_ports(v4(4)), .payload = Bytes(frame).subspan(kIp)});
+  });
+  const Trace wire = tag_and_cross();
+  EXPECT_THAT(verify(ip_in_ip(wire)).error, HasSubstr("IP-in-IP"));
+  EXPECT_THAT(verify(header(12, 0, "8905000000000001")(wire)).error, HasSubstr("unknown tag"));
+  EXPECT_THAT(verify(header(14, 0, "00070800")(wire)).error, HasSubstr("unknown tag"));
+
+  const Trace sent = tag_and_cross(each([](const Frame& frame) {
+    return with_extension(frame, 43, resized(hex("0004040101"), 40, 0x20));
+  })(bulk(v6(kTcp), 50)()));
+  EXPECT_THAT(verify(header(kIp + 43, 1, "00")(sent)).error, HasSubstr("IPv6 route"));
+}
+
+TEST_F(Unalike, Open_F104_SegmentsMergedOnOneDeviceAndSplitOnAnotherAreNotAccused) {
+  const Trace wire = tag_and_cross(bulk(v4(kTcp))());
+  Trace exit = header(0, kIp, sll2(2))(merged(3)(wire));
+  std::ranges::copy(header(0, kIp, sll2(5))(wire), std::back_inserter(exit));
+  sort_by_time(exit);
+  format_.link_type = DLT_LINUX_SLL2;
+  const Verified verified = verify(exit);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(verified.findings(), IsEmpty()), "");
+}
+
+TEST_F(Unalike, Open_K29_AClockStepAmongManyIdenticalPacketsIsNoDrop) {
+  Trace input;
+  for (int i = 0; i < 12'000; ++i) input.push_back(made_up(kStart + i * 20 * kMillisecond, 0));
+  Trace exit = tag_and_cross(input);
+  shift(exit, 100, 5 * kSecond);
+  const Verified verified = verify(exit);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(verified.findings(), IsEmpty()), "");
+}
+
+TEST_F(Unalike, Open_K29_AFileThatIsOutOfOrderAndSteppedIsNotAccused) {
+  Trace wire = tag_and_cross();
+  shift(wire, 500, -2 * kSecond);
+  const Verified verified = verify(joined(wire));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(verified.findings(), IsEmpty()), "");
+}
+
+}  // namespace
+}  // namespace cw::test
