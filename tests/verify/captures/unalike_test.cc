@@ -20,8 +20,8 @@ Change cut_to(size_t size) {
 
 Change on_interfaces(const std::function<int(const Frame&)>& count) {
   return each_into([=](const Frame& frame) {
-    std::vector<Frame> sightings;
-    for (int i = 0; i < count(frame); ++i) sightings.push_back(splice(frame, 0, kIp, hex(sll2(2 + i))));
+    std::vector<Frame> sightings(count(frame));
+    for (int i = 0; i < count(frame); ++i) sightings[i] = splice(frame, 0, kIp, hex(sll2(2 + i)));
     return sightings;
   });
 }
