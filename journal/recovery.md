@@ -17,7 +17,7 @@ have, so they waited for a revision that the ledgers had forgotten. Later the le
 | Ask the survivors | There may be none. Kept for chain ids alone, which are dense and cannot leap. |
 | **The time in microseconds** | No counter rises that fast, it needs no memory, and it stays under 2^53. It trusts the clock, but only to within the time between two restores. |
 
-The same stamp is the Raft term and index of a restored replica. So machines need not agree on anything: the latest stamp wins an
+What follows in this paragraph lost data, and [an election has replaced it](restoring-by-election.md). The same stamp was the Raft term and index of a restored replica. So machines need not agree on anything: the latest stamp wins an
 ordinary election and sends the others a snapshot. Our first draft took the index from the stamp and the term from the stamp and the
 state. A loser could then have the higher index, and would have believed that it agreed with the winner.
 

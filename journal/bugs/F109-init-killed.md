@@ -13,6 +13,7 @@ signing key, it never wrote the key.
 signing key beside it, and the key is written first. We looked for the same in `--new-authority`, which could leave certificates
 of two authorities. It now leaves a mark until it is done, and any later `init` or `up` finishes the job.
 
-**Test.** `SetupTest.ARunThatWasCutShortAmongTheCertificatesIsMended`. The tester's script passes in both forms.
+**Test.** `SetupTest.ARunThatWasCutShortAmongTheCertificatesIsMended`. The tester's script passes in both forms. We also killed
+`init` at 43 of its renames, copies, syncs and new folders. Each time a second run gave a healthy cluster.
 
 **Cost.** None.

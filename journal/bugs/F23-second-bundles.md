@@ -15,6 +15,9 @@ That is an old disk to Raft. But a majority of them would outvote the rule again
 declares a restore, and the possible loss is recorded. Our first try counted such disks as empty. That broke an older test, which
 rightly wants the one survivor to lead.
 
+A second `init` cannot mend a typing error in a founder's address, since some machines may already hold stores from the first seed. It
+refuses to make such bundles, and says what to remove.
+
 **Test.** `SetupTest.ABundleHoldsOneMachineAndGetsItsSeedUntilTheClusterHasRun` and
 `Schedule.AMajorityThatIsSeededAgainDeclaresARestore`. The tester's script passes.
 

@@ -85,6 +85,8 @@ void raise_alarm(ClusterState& state, const pb::ControlCommand::Recovery& seen) 
   if (seen.revision() <= state.revision() || !state.settings().went_back().empty()) return;
   pb::ClusterSettings settings = state.settings();
   settings.set_went_back(seen.witness());
+  // It is from a restore that was lost too. The next must leap past it, even if the clocks are behind.
+  if (seen.revision() > settings.pulse() + 4 * kLeastLeap) settings.set_pulse(seen.revision());
   state.put(std::move(settings));
 }
 

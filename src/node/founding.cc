@@ -62,6 +62,31 @@ Status found_store(const DataFolder& data, const std::string& node) {
   return {};
 }
 
+Status check_founders(const Settings& settings) {
+  std::error_code ignored;
+  const auto sown = std::ranges::find_if(settings.nodes, [&](const NodeSettings& node) {
+    return exists(settings.data.seed(node.name), ignored);
+  });
+  if (sown == settings.nodes.end()) return {};
+  const auto seed = read_seed(settings.data.seed(sown->name));
+  if (!seed) return seed.error();
+  for (const pb::Group& group : seed->seed().groups()) {
+    for (const pb::GroupMember& founder : group.members()) {
+      const NodeSettings* node = settings.find(founder.node());
+      if (node != nullptr && node->address(node->port) == founder.address()) continue;
+      return fail(Code::kConflict,
+                  "the cluster was made with ledger node '{0}' at {1}, and cannot start without it. If it "
+                  "has never run, "
+                  "remove {2} and the machines' data folders, and begin again. If it has, run `chainwitness "
+                  "status` here "
+                  "first, or remove {3}",
+                  founder.node(), founder.address(), settings.data.root.string(),
+                  settings.data.seed("*").string());
+    }
+  }
+  return {};
+}
+
 void forget_seeds(const DataFolder& data) {
   std::error_code ignored;
   for (const auto& state : fs::directory_iterator(data.state(""), ignored))

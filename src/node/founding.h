@@ -13,6 +13,9 @@ Status sow(const DataFolder& data, const pb::ControlCommand& seed);
 // For a ledger node that is starting. Uses its seed if it has one and no store, and then removes the seed.
 Status found_store(const DataFolder& data, const std::string& node);
 
+// Fails if the settings have moved a founder that still has its seed, since its bundle would found nothing.
+Status check_founders(const Settings& settings);
+
 // Call it once every group has had a leader. Later bundles then found nothing.
 void forget_seeds(const DataFolder& data);
 

@@ -198,6 +198,7 @@ bool founding_changed(const Settings& settings) {
 }
 
 Status write_bundles(const Settings& settings, const fs::path& folder) {
+  if (Status foundable = check_founders(settings); !foundable) return foundable;
   Machines machines;
   for (const NodeSettings& node : settings.nodes) machines[node.host].push_back(node);
   return catching_file_errors([&]() -> Status {

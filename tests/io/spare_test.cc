@@ -1,8 +1,7 @@
-#include "io/files.h"
-
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
+#include "io/files.h"
 #include "io/temp_folder.h"
 
 namespace cw::io {

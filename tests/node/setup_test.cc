@@ -159,6 +159,15 @@ TEST_F(SetupTest, NoBundleLandsOnALiveStore) {
   EXPECT_FALSE(exists(machine.seed("ledger-b")));
 }
 
+TEST_F(SetupTest, NoBundlesAreMadeThatCouldNeverFoundTheCluster) {
+  ASSERT_TRUE(set_up(settings_));
+  settings_.nodes[1].host = "mended";
+  ASSERT_TRUE(set_up(settings_));
+  EXPECT_THAT(write_bundles(settings_, folder_.path()).error().message, HasSubstr("'ledger-b' at b:7000"));
+  forget_seeds(data_);
+  EXPECT_TRUE(write_bundles(settings_, folder_.path()));
+}
+
 TEST_F(SetupTest, ADamagedSeedFoundsNothing) {
   ASSERT_TRUE(set_up(settings_));
   fs::resize_file(data_.seed("ledger-a"), fs::file_size(data_.seed("ledger-a")) - 1);

@@ -235,7 +235,9 @@ TEST_F(Access, AnExpelledServerIsRefusedUntilItIsAdmittedWithANewKey) {
   EXPECT_THAT(pull_again(), IsDenied("expelled"));
   EXPECT_TRUE(soon([&] { return chain(1).verifier() == "verifier-3" && !is_up("verifier-1"); }));
   // The tagger's sync was waiting when the key changed.
-  const auto cached = parse_message<pb::SyncUpdate>(*io::read_file(settings_.data.cache("tagger-1")));
+  constexpr size_t kCacheHeaderBytes = 8;
+  const auto cached = parse_message<pb::SyncUpdate>(
+      io::read_file(settings_.data.cache("tagger-1"))->substr(kCacheHeaderBytes));
   EXPECT_EQ(cached->chains(0).chain().version(), version);
 
   // The witness remembers it with the rest of the cluster down.

@@ -1,0 +1,26 @@
+# K12: If most ledger disks are put back from copies without `restore --in-place`, and no running node remembers more, sequence numbers are used again and the loss may never be told
+
+Status: open
+
+**Found by.** A model that read the manual's own list of limits.
+
+**How it showed.** Put the ledgers' files back from copies, and start them. A verifier could reuse sequence numbers before a
+gateway was heard. With the gateways' disks lost too, a chain's id could be given again.
+
+**Cause.** Copies of every disk look like a power cut. Only a node outside the ledgers can know better, and only gateways were
+asked.
+
+**Fix.** In part. A verifier now remembers how far it had saved each list. If a claim finds less, it writes nothing, and group 0
+treats that chain as restored (`src/ledger/loss_watch.h`). That is safe to believe, since a server is trusted for its own chains.
+A tap's proof of a later change stops all claims until a restore (N87). A verdict group that holds an unknown id makes the cluster
+restore itself, and taps remember the highest id (F6).
+
+Two cases are left. If no node remembers, the cluster's whole state is one that it really had, after a real power cut, so no rule
+can tell the two apart. And a verifier that was restarted too can write before a gateway that remembers is heard. To close that,
+no verdict could be saved after a power cut until every gateway was back. We judged that worse, for a fault that the promises
+exclude: they allow only a minority of disks to be rolled back.
+
+**Test.** `Restores.AVerifierNoticesPlainCopiesOfItsGroupAlone`.
+`Restores.Open_K12_PlainCopiesThatNoNodeRemembersAreRecordedAsALoss` shows what is left.
+
+**Cost.** A verifier keeps a number for each chain that it has had.
