@@ -1,6 +1,7 @@
 #include "io/udp.h"
 
 #include <arpa/inet.h>
+#include <fcntl.h>
 #include <linux/errqueue.h>
 #include <linux/filter.h>
 #include <linux/net_tstamp.h>
@@ -49,6 +50,18 @@ bool attach_constant(int fd, int name, uint32_t answer) {
   sock_filter instruction = BPF_STMT(BPF_RET | BPF_K, answer);
   const sock_fprog program{1, &instruction};
   return setsockopt(fd, SOL_SOCKET, name, &program, sizeof program) == 0;
+}
+
+// The kernel may ask this socket too whether to keep a card's datagrams together.
+bool bind_for_sending(int fd, const Endpoint& local) {
+  return fd >= 0 && set_option(fd, SOL_UDP, UDP_GRO, 1) && set_buffer(fd, SO_SNDBUFFORCE, SO_SNDBUF) &&
+         hear_send_errors(fd, local.address.sin6_family == AF_INET6, true) &&
+         set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1) &&
+         bind(fd, reinterpret_cast<const sockaddr*>(&local.address), local.size()) == 0;
+}
+
+int new_socket(const Endpoint& local) {
+  return socket(local.address.sin6_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
 }
 
 template <typename Value>
@@ -176,18 +189,13 @@ Result<UdpSocket> UdpSocket::open(const std::string& host_port) {
   if (!wanted) return wanted.error();
   UdpSocket opened(*wanted);
   const int fd = opened.fd();
-  const int sending = opened.sending_fd();
-  const bool ipv6 = wanted->address.sin6_family == AF_INET6;
-  // With a filter, the kernel checks a datagram's checksum before it queues it. It may ask either socket
-  // whether to keep a card's datagrams together, so both say yes.
-  const bool ready =
-      fd >= 0 && sending >= 0 && set_option(fd, SOL_UDP, UDP_GRO, 1) &&
-      set_option(sending, SOL_UDP, UDP_GRO, 1) &&
-      set_option(fd, SOL_SOCKET, SO_TIMESTAMPING, kArrivalStamps) &&
-      set_option(fd, SOL_SOCKET, SO_RXQ_OVFL, 1) && attach_constant(fd, SO_ATTACH_FILTER, UINT32_MAX) &&
-      set_option(fd, SOL_UDP, UDP_NO_CHECK6_RX, 1) && set_buffer(fd, SO_RCVBUFFORCE, SO_RCVBUF) &&
-      set_buffer(sending, SO_SNDBUFFORCE, SO_SNDBUF) && hear_send_errors(sending, ipv6, true) &&
-      opened.bind_pair();
+  // With a filter, the kernel checks a datagram's checksum before it queues it.
+  const bool ready = fd >= 0 && set_option(fd, SOL_UDP, UDP_GRO, 1) &&
+                     set_option(fd, SOL_SOCKET, SO_TIMESTAMPING, kArrivalStamps) &&
+                     set_option(fd, SOL_SOCKET, SO_RXQ_OVFL, 1) &&
+                     attach_constant(fd, SO_ATTACH_FILTER, UINT32_MAX) &&
+                     set_option(fd, SOL_UDP, UDP_NO_CHECK6_RX, 1) &&
+                     set_buffer(fd, SO_RCVBUFFORCE, SO_RCVBUF) && opened.bind_pair();
   if (!ready) {
     return fail(Code::kIo, "cannot listen on UDP {}: {}", host_port, std::system_category().message(errno));
   }
@@ -199,8 +207,7 @@ bool UdpSocket::bind_pair() {
   auto* address = reinterpret_cast<sockaddr*>(&local_.address);
   socklen_t size = local_.size();
   return bind(fd(), address, size) == 0 && getsockname(fd(), address, &size) == 0 &&
-         set_option(fd(), SOL_SOCKET, SO_REUSEPORT, 1) &&
-         set_option(sending_fd(), SOL_SOCKET, SO_REUSEPORT, 1) && bind(sending_fd(), address, size) == 0 &&
+         set_option(fd(), SOL_SOCKET, SO_REUSEPORT, 1) && bind_for_sending(sending_fd(), local_) &&
          attach_constant(fd(), SO_ATTACH_REUSEPORT_CBPF, 0);
 }
 
@@ -217,8 +224,8 @@ Status UdpSocket::tell_origins() {
 }
 
 UdpSocket::UdpSocket(const Endpoint& local)
-    : fd_(socket(local.address.sin6_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
-      sending_fd_(socket(local.address.sin6_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
+    : fd_(new_socket(local)),
+      sending_fd_(new_socket(local)),
       local_(local),
       buffers_(std::make_unique<Buffers>()),
       through_(monotonic_now()),
@@ -278,6 +285,11 @@ void UdpSocket::split_messages(size_t count) {
     } while (!rest.empty());
   }
   if (drained_) earlier_wall_offset_ = clocks.wall_offset;
+}
+
+bool renew_sending_socket(int fd, const Endpoint& local) {
+  const Descriptor fresh(new_socket(local));
+  return bind_for_sending(fresh.get(), local) && dup3(fresh.get(), fd, O_CLOEXEC) >= 0;
 }
 
 bool hear_send_errors(int fd, bool ipv6, bool heard) {

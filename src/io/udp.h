@@ -152,6 +152,9 @@ class UdpSocket {
   Nanos starved_through_;
 };
 
+// Puts an empty socket in the place of a UdpSocket's sending_fd(). What the old one has sent still leaves.
+bool renew_sending_socket(int fd, const Endpoint& local);
+
 // Sets whether sends fail for a full outgoing queue, and for an ICMP error about an earlier datagram.
 bool hear_send_errors(int fd, bool ipv6, bool heard);
 

@@ -80,7 +80,7 @@ void UdpSender::flush() {
   for (size_t next = 0; next < count;) {
     const auto send_rest = [&] { return sendmmsg(fd_, &headers_[next], count - next, MSG_DONTWAIT); };
     int sent = send_rest();
-    if (sent <= 0 && !is_lack_of_room(errno)) sent = send_rest();  // See send_one().
+    if (sent <= 0 && may_try_again()) sent = send_rest();
     if (sent <= 0) send_singly(messages_[next++], is_lack_of_room(errno));
     for (int i = 0; i < sent; ++i) totals_.sent += messages_[next++].datagrams;
     totals_.messages += std::max(sent, 0);
@@ -93,6 +93,12 @@ void UdpSender::flush() {
   lent_ = {};
   grouper_.clear();
   wide_destinations_.clear();
+}
+
+// After a send has failed. A socket is charged for all that waits in any link's queue, so one slow link would
+// stop what goes to the others. A new socket leaves the limit to each link's own queue.
+bool UdpSender::may_try_again() const {
+  return errno == EAGAIN ? renew_sending_socket(fd_, local_) : !is_lack_of_room(errno);
 }
 
 // The kernel refuses a group whose datagrams exceed the path's MTU, but will fragment each one. What stops
@@ -119,14 +125,15 @@ bool UdpSender::send_one(const Endpoint& to, Bytes datagram) const {
   };
   for (int tries = 0; tries < 2; ++tries) {
     if (send()) return true;
-    if (is_lack_of_room(errno)) return false;
+    if (!may_try_again()) return false;
   }
-  hear_send_errors(fd_, ipv6_, false);
+  const bool ipv6 = local_.address.sin6_family == AF_INET6;
+  hear_send_errors(fd_, ipv6, false);
   int pending = 0;
   socklen_t size = sizeof pending;
   getsockopt(fd_, SOL_SOCKET, SO_ERROR, &pending, &size);  // Which clears it.
   const bool sent = send();
-  hear_send_errors(fd_, ipv6_, true);
+  hear_send_errors(fd_, ipv6, true);
   return sent;
 }
 

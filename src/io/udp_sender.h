@@ -21,9 +21,7 @@ class UdpSender {
   // fails.
   explicit UdpSender(
       const UdpSocket& socket, std::function<void(Bytes)> on_failed = [](Bytes) {})
-      : fd_(socket.sending_fd()),
-        ipv6_(socket.local().address.sin6_family == AF_INET6),
-        on_failed_(std::move(on_failed)) {}
+      : fd_(socket.sending_fd()), local_(socket.local()), on_failed_(std::move(on_failed)) {}
 
   // Copies the datagram. Those with the same `order` leave in the order given; others may be regrouped.
   // Flushes when it holds a great many.
@@ -88,11 +86,12 @@ class UdpSender {
   bool is_lent(Bytes datagram) const {
     return reinterpret_cast<uintptr_t>(datagram.data()) - lent_.start < lent_.size;
   }
+  bool may_try_again() const;
   void send_singly(const Message& message, bool hopeless);
   bool send_one(const Endpoint& to, Bytes datagram) const;
 
   int fd_;
-  bool ipv6_;
+  Endpoint local_;
   std::function<void(Bytes)> on_failed_;
   Loan lent_;
   SizeGrouper grouper_;

@@ -9,6 +9,8 @@ namespace {
 // packets must not keep the witness busy with look-ups.
 constexpr Nanos kLookUpGap = 10 * kMillisecond;
 
+constexpr int kChangesOfADevice = 8;  // Of the source port.
+
 }  // namespace
 
 bool FunctionLink::admits(const io::Endpoint& function, const io::Origin& origin, Nanos now) {
@@ -22,9 +24,11 @@ bool FunctionLink::admits(const io::Endpoint& function, const io::Origin& origin
     next_look_up_ = now + kLookUpGap;
   }
   if (!leads_to_function(origin.interface)) return false;
-  const bool own_port = origin.source.port() == function.port();
-  uses_own_port_ |= own_port;
-  return own_port || !uses_own_port_;
+  if (!route_->local || port_changes_ >= kChangesOfADevice) return true;
+  const uint16_t port = origin.source.port();
+  if (last_port_ == function.port()) return port == last_port_;
+  port_changes_ += std::exchange(last_port_, port) != port ? 1 : 0;
+  return true;
 }
 
 // The kernel takes no packet from outside that claims a loopback address, or any IPv4 address of this host.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "packet/layers.h"
+
 namespace cw::tap {
 namespace {
 
@@ -176,9 +178,12 @@ void EntryTap::take(EntryChain& chain, const packet::Digested& packet, const Arr
 void EntryTap::add_to_batch(EntryChain& chain, const packet::Digested& packet, Bytes datagram, Nanos came,
                             bool pinned) {
   batch_.emplace_back(chain.tagged, chain.next, datagram, packet, came);
-  if (regroups_)
-    planner_.add({chain.next, static_cast<uint32_t>(datagram.size()), chain.id,
-                  order_of(chain.id, packet.connection), pinned});
+  if (!regroups_) return;
+
+  // One that may wrap another has two pairs of addresses, and its tunnel's fragments show only the outer.
+  const bool wraps = packet::may_wrap(packet::parse(datagram.subspan(packet::kVxlanSize)));
+  planner_.add({chain.next, static_cast<uint32_t>(datagram.size()), chain.id,
+                order_of(chain.id, packet.connection), pinned || wraps});
 }
 
 void EntryTap::add_due(Nanos now) {

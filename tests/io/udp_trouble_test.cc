@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <netinet/udp.h>
 
 #include "io/route.h"
@@ -10,6 +11,16 @@ namespace cw::io {
 namespace {
 
 using Payload = std::vector<uint8_t>;
+
+// What is sent to 192.0.2.2 waits in this queue.
+void add_slow_link(const std::string& limit) {
+  OwnNetwork::run(
+      "ip link add name near up type veth peer name far && ip link set dev far up && "
+      "ip address add 192.0.2.1/24 dev near && ip neighbour add 192.0.2.2 lladdr 02:00:00:00:00:09 dev near "
+      "&& "
+      "tc qdisc add dev near root tbf rate 8kbit burst 2000 limit " +
+      limit);
+}
 
 class UdpTrouble : public ::testing::Test {
  protected:
@@ -101,6 +112,38 @@ TEST_F(UdpTrouble, AFullOutgoingQueueFailsTheSend) {
     EXPECT_EQ(sender.totals().failed, 5);
     EXPECT_EQ(failed_bytes, 1740);
   }
+}
+
+TEST_F(UdpTrouble, WhatWaitsForASlowLinkCostsOtherDestinationsNothing) {
+  add_slow_link("50mb");
+  const Endpoint slow = *Endpoint::resolve("192.0.2.2:9");
+  UdpSocket socket = open("0.0.0.0:0");
+  UdpSocket neighbour = open();
+  UdpSender sender(socket);
+  constexpr size_t kTurns = 1200;
+  for (size_t turn = 0; turn < kTurns; ++turn) {
+    sender.add(slow, Payload(50'000));
+    sender.add(neighbour.local(), Payload(100));
+    sender.flush();
+  }
+  EXPECT_EQ(drain(neighbour), kTurns);
+  EXPECT_GT(sender.totals().failed, 0);
+
+  UdpSender answerer(neighbour);
+  answerer.add(*Endpoint::resolve(fmt::format("127.0.0.1:{}", socket.local().port())), Payload(100));
+  answerer.flush();
+  EXPECT_EQ(drain(socket), 1);
+}
+
+// The queue cuts the train up, and has room for three of its datagrams.
+TEST_F(UdpTrouble, Open_K26_ATrainThatAQueueTakesOnlyPartOfFails) {
+  add_slow_link("4000");
+  UdpSocket socket = open("0.0.0.0:0");
+  UdpSender sender(socket);
+  for (int i = 0; i < 40; ++i) sender.add(*Endpoint::resolve("192.0.2.2:9"), Payload(1200));
+  sender.flush();
+  OwnNetwork::run("tc -s qdisc show dev near | grep -q 'dropped 3'");
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(sender.totals().failed, 0), "");
 }
 
 TEST_F(UdpTrouble, IcmpErrorsFailNoSendAndInterruptNoRead) {

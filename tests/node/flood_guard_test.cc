@@ -1,5 +1,6 @@
 #include "node/flood_guard.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -81,6 +82,19 @@ TEST_F(FloodGuardTest, AFloodCostsOnlyItsOwnChainPackets) {
   EXPECT_GT(lost(loud), 0);
   EXPECT_EQ(told, (std::map<ChainId, uint64_t>{{10, lost(loud)}}));
   EXPECT_GT(loud.passed, 600'000);
+}
+
+TEST_F(FloodGuardTest, Open_K81_AFloodTooFastToReadCostsOnlyItsOwnChainPackets) {
+  loud.gap = 150;
+  run_for(kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost(quiet), 0), "");
+}
+
+// With no flood it passes on 830,000 packets a second.
+TEST_F(FloodGuardTest, Open_K80_AnOverloadedTapLosesLittleMoreThanTheExcess) {
+  loud.gap = 500;
+  run_for(kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(loud.passed + quiet.passed, 750'000), "");
 }
 
 TEST_F(FloodGuardTest, ATenantGainsNothingByFloodingManyChains) {

@@ -16,6 +16,13 @@ TEST(FunctionLink, AFunctionThatAnswersFromItsOwnPortIsHeldToIt) {
   EXPECT_FALSE(link.admits(function, {at("127.0.0.1:50000"), 1}, 0));
 }
 
+TEST(FunctionLink, AFunctionThatSendsFromManyPortsMayUseItsOwnToo) {
+  FunctionLink link;
+  const io::Endpoint function = at("127.0.0.1:9001");
+  for (int port = 8900; port < 9100; ++port)
+    EXPECT_TRUE(link.admits(function, {at(fmt::format("127.0.0.1:{}", port)), 1}, 0)) << port;
+}
+
 TEST(FunctionLink, AForgedSourceOnAnotherInterfaceIsRefusedAndANewLinkIsFollowed) {
   const io::OwnNetwork network;
   if (!network.entered()) GTEST_SKIP() << "making a network namespace needs root";
@@ -29,6 +36,7 @@ TEST(FunctionLink, AForgedSourceOnAnotherInterfaceIsRefusedAndANewLinkIsFollowed
   const io::Endpoint function = at("192.0.2.2:4790");
   wire(7);
   EXPECT_FALSE(link.admits(function, {function, 9}, 0));
+  EXPECT_TRUE(link.admits(function, {function, 7}, 0));
   EXPECT_TRUE(link.admits(function, {at("192.0.2.2:50000"), 7}, 0));
   io::OwnNetwork::run("ip link delete near");
   wire(9);

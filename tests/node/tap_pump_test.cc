@@ -1,6 +1,7 @@
 #include "node/tap_pump.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 #include <thread>
@@ -225,6 +226,32 @@ TEST_F(TapPumpTest, AnOverflowIsALapseThoughNothingFollowsIt) {
   EXPECT_GE(lapses[Lapse::Kind::kOverflow][0].packets, lost);
   EXPECT_GT(lapses[Lapse::Kind::kOverflow][0].from, before);
   EXPECT_EQ(pump->stats().overflows * burst.size(), lost);
+}
+
+TEST_F(TapPumpTest, Open_K34_JunkThatFillsTheSocketExcusesNothing) {
+  start(tap::Role::kExit);
+  const std::vector<Packet> junk(40, Packet(1400));
+  for (int i = 0; i < 1000; ++i) send(junk);
+  catch_up();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(lapses[Lapse::Kind::kOverflow].empty()), "");
+}
+
+TEST_F(TapPumpTest, ATaggerKeepsATunnelsFragmentsInOrderWithItsWholePackets) {
+  start(tap::Role::kTagger);
+  const Connection ends = lab::make_connection(packet::kUdp, "203.0.113.7", 40000, "203.0.113.8", 4789);
+  std::vector<Packet> packets;
+  for (uint16_t number = 0; number < 200; ++number) {
+    const Packet inner = make_packet(number, number % 2 == 0 ? 600 : 20);
+    for (Packet frame : number % 2 == 0
+                            ? lab::build_fragments({.connection = ends, .payload = inner}, 512)
+                            : std::vector<Packet>{lab::build_frame({.connection = ends, .payload = inner})}) {
+      frame.insert(frame.begin(), inner.begin(), inner.begin() + packet::kVxlanSize);
+      packets.push_back(frame);
+    }
+  }
+  send(packets);
+  deliver(packets.size());
+  EXPECT_TRUE(delivered == packets);
 }
 
 TEST_F(TapPumpTest, AnOverflowIsNotPassedThoughTheKernelStampedNothing) {
