@@ -16,4 +16,5 @@ cost coverage.
 **Test.** `HarmedPieces.EachIsToldInTheBlockOfThePacketThatItWasCutFrom`, and `SeededPermissions`, in which 8 of 1,200 stories had such a clean block
 before. The tester's script passes.
 
-**Cost.** The tap protocol: 7 more bytes for each piece but the last.
+**Cost.** The tap protocol: 7 more bytes for each piece but the last. On capture files a piece is still placed by its packet's connection and its
+time. `CaptureTest.ALostFirstPieceIsToldInItsPacketsBlock` shows that to be right in the plain case; one at a block's end was not tried.

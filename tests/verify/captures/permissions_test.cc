@@ -160,6 +160,30 @@ TEST_F(CaptureTest, RecutFragmentsAreCleanAndALostPieceIsADrop) {
               ElementsAre(Pair("drop at firewall>exit", 1)));
 }
 
+TEST_F(CaptureTest, ALostFirstPieceIsToldInItsPacketsBlock) {
+  tag_options_.flows = "connection";
+  const std::vector<uint8_t> payload(1400, 7);
+  const lab::PacketSpec large{
+      .connection = lab::make_connection(packet::kUdp, "192.0.2.9", 5000, "192.0.2.10", 53),
+      .payload = payload,
+      .ip_id = 77};
+  Trace input = call_and_queries();
+  input.push_back({kStart + 3 * kSecond, lab::build_frame(large)});
+  sort_by_time(input);
+  const Trace sent = tag(input);
+  const auto whole = std::ranges::find(sent, lab::build_frame(large), &Packet::bytes) - sent.begin();
+  const std::vector<lab::Frame> pieces = lab::build_fragments(large, 1000);
+  Trace exit = sent;
+  exit[whole].bytes = pieces[1];
+  Trace left = exit;
+  left.insert(left.begin() + whole, {sent[whole].time, pieces[0]});
+
+  verify_options_.allow = {"firewall=normalize"};
+  const Verified verified = verify(exit, {{"firewall", sent, left}});
+  ASSERT_THAT(verified.findings(), ElementsAre(Pair("drop at firewall>exit", 1)));
+  EXPECT_THAT(verified.blocks(Outcome::kTampered), ElementsAre(sent[whole].block));
+}
+
 TEST_F(Allowed, AnUnknownPermissionOrFunctionIsRefused) {
   verify_options_.allow = {"nat=nat,everything"};
   EXPECT_THAT(through(sent_, sent_).error, testing::HasSubstr("'everything' is not a permission"));
