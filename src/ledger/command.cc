@@ -43,6 +43,11 @@ bool has_more_fields_than(int most, std::string_view bytes) {
 
 }  // namespace
 
+ChainId paying_chain(const pb::LedgerCommand& command) {
+  const auto largest = std::ranges::max_element(command.writes(), {}, &Write::ByteSizeLong);
+  return largest == command.writes().end() ? 0 : chain_of(*largest);
+}
+
 std::string pack_command(const pb::LedgerCommand& command) {
   pb::LedgerCommand packed;
   packed.set_format(kFormat);

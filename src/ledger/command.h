@@ -12,6 +12,9 @@ inline ChainId chain_of(const pb::LedgerCommand::Write& write) {
   return write.has_claim() ? write.claim().chain() : write.append().chain();
 }
 
+// Whose tenant pays for a bulk command. The largest write's, so that a small one cannot carry the rest.
+ChainId paying_chain(const pb::LedgerCommand& command);
+
 // Its appends must be relative.
 std::string pack_command(const pb::LedgerCommand& command);
 

@@ -19,11 +19,14 @@ class WriteCheck {
  public:
   Status check(const pb::LedgerCommand::Write& write);
 
+  // Of the verdicts that it has read.
+  size_t weight() const { return weight_; }
+
  private:
   Status check_page(std::string_view page);
 
   std::set<ChainId> chains_;
-  size_t weight_ = 0;  // Of the verdicts that it has read.
+  size_t weight_ = 0;
 };
 
 }  // namespace cw::ledger

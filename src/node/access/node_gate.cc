@@ -36,8 +36,23 @@ Status NodeGate::check_callee(const pb::Identity& callee, const std::string& add
   return fail(Code::kDenied, "server '{}' may not take a call to {}", callee.server(), rule->what);
 }
 
+bool NodeGate::is_rationed(const pb::Identity& caller) const {
+  constexpr Roles kLedger = 1U << pb::NodeSpec::LEDGER;
+  constexpr Roles kGateway = 1U << pb::NodeSpec::GATEWAY;
+  return (roles_of(runtime_.identity()) & kLedger) != 0 && (roles_of(caller) & (kLedger | kGateway)) == 0;
+}
+
 void NodeGate::pass(const pb::Identity& caller, Method method, std::string request, Runtime::Reply reply,
                     const Runtime::Handler& handler) {
+  if (is_rationed(caller)) {
+    if (Status taken = rations_->take(caller.server(), request.size(), runtime_.now()); !taken)
+      return reply(taken.error());
+    reply = [rations = rations_, &runtime = runtime_, server = caller.server(),
+             reply = std::move(reply)](Result<std::string> answer) {
+      if (answer) rations->charge(server, answer->size(), runtime.now());
+      reply(std::move(answer));
+    };
+  }
   const Rule* rule = rule_for(method);
   if (rule == nullptr) return reply(no_rule(method));
   if ((roles_of(caller) & rule->callers) == 0 || !suits(*rule, caller)) {

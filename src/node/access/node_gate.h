@@ -4,12 +4,13 @@
 
 #include "base/gate.h"
 #include "control/directory.h"
+#include "node/access/rations.h"
 #include "node/access/rules.h"
 
 namespace cw::node {
 
 // Every node's Gate. It refuses whatever the table in rules.cc does not allow, and the certificates that the
-// cluster no longer trusts.
+// cluster no longer trusts. On a ledger node it also holds each ordinary server to its Rations.
 class NodeGate final : public Gate {
  public:
   // Holds a request to what concerns its caller: refuses it, or gives it to `handler`, perhaps cut down.
@@ -31,10 +32,13 @@ class NodeGate final : public Gate {
 
  private:
   bool suits(const Rule& rule, const pb::Identity& peer) const;
+  bool is_rationed(const pb::Identity& caller) const;
 
-  const GatedRuntime& runtime_;
+  GatedRuntime& runtime_;
   const control::Directory& directory_;
   std::map<Method, Inspector> inspectors_;
+  std::shared_ptr<Rations> rations_ =
+      std::make_shared<Rations>();  // Shared with replies that are yet to come.
 };
 
 }  // namespace cw::node

@@ -7,6 +7,7 @@
 #include "ledger/machine.h"
 #include "ledger/write_check.h"
 #include "node/access/identity.h"
+#include "node/access/write_lanes.h"
 #include "raft/framing.h"
 
 namespace cw::node {
@@ -36,7 +37,7 @@ using Write = pb::LedgerCommand::Write;
 using Refusals = std::map<int, std::string>;  // By the write's place in its command.
 
 Result<std::string> with_refusals(Result<std::string> answer, const Refusals& refusals) {
-  if (!answer || !framing::take_kind(*answer, framing::Reply::kAnswer)) return answer;
+  if (refusals.empty() || !answer || !framing::take_kind(*answer, framing::Reply::kAnswer)) return answer;
   auto result = parse_message<pb::LedgerResult>(*answer);
   if (!result) return result.error();
   auto& writes = *result->mutable_writes();
@@ -48,11 +49,20 @@ Result<std::string> with_refusals(Result<std::string> answer, const Refusals& re
 }
 
 struct WriteInspector {
+  struct Command {
+    std::string bytes;
+    pb::LedgerCommand unpacked;
+  };
+
   void operator()(const pb::Identity& caller, std::string request, Runtime::Reply reply,
                   const Runtime::Handler& handler) const {
     const auto group = framing::take_group(request);
     if (!group) return reply(group.error());
-    inspect(caller, *group, request, std::move(reply), handler, runtime.now() + kCatchUpLimit);
+    if (!host.leads(*group)) return handler(framing::request({}, *group), std::move(reply));  // For its hint.
+    auto unpacked = ledger::parse_command(request);
+    if (!unpacked) return reply(unpacked.error());
+    inspect(caller, *group, std::make_shared<Command>(Command{std::move(request), std::move(*unpacked)}),
+            std::move(reply), handler, runtime.now() + kCatchUpLimit);
   }
 
   // From the agent or from this node's replica of group 0, whichever is ahead. May be null.
@@ -92,13 +102,12 @@ struct WriteInspector {
            is_verifier_of(caller, *record) && takes_claims(group);
   }
 
-  void inspect(const pb::Identity& caller, raft::GroupId group, const std::string& command,
+  void inspect(const pb::Identity& caller, raft::GroupId group, const std::shared_ptr<Command>& command,
                Runtime::Reply reply, const Runtime::Handler& handler, Nanos deadline) const {
     const auto* machine =
         host.leads(group) ? dynamic_cast<const ledger::Machine*>(host.machine(group)) : nullptr;
     if (machine == nullptr) return handler(framing::request({}, group), std::move(reply));  // For its hint.
-    auto unpacked = ledger::parse_command(command);
-    if (!unpacked) return reply(unpacked.error());
+    pb::LedgerCommand* unpacked = &command->unpacked;
     if (runtime.now() < deadline && std::ranges::any_of(unpacked->writes(), [&](const Write& write) {
           return is_unheard_of(group, write);
         })) {
@@ -106,7 +115,7 @@ struct WriteInspector {
                            [=, this] { inspect(caller, group, command, reply, handler, deadline); });
     }
 
-    auto sent = parse_message<pb::LedgerCommand>(command);
+    auto sent = parse_message<pb::LedgerCommand>(command->bytes);
     sent->set_owner(bound_to(caller, sent->owner()));
     sent->clear_tenants();
     Refusals refusals;
@@ -121,23 +130,29 @@ struct WriteInspector {
       const pb::ChainRecord* record = allowed && write.has_claim() ? assignment_of(chain) : nullptr;
       if (record != nullptr) (*sent->mutable_tenants())[chain] = record->chain().tenant();
     }
-    if (refusals.empty())
-      return handler(framing::request(sent->SerializeAsString(), group), std::move(reply));
-
-    sent->clear_packed();
-    sent->clear_writes();
-    for (int place = 0; place < unpacked->writes_size(); ++place) {
-      if (!refusals.contains(place)) *sent->add_writes() = std::move(*unpacked->mutable_writes(place));
+    if (!refusals.empty()) {
+      sent->clear_packed();
+      sent->clear_writes();
+      for (int place = 0; place < unpacked->writes_size(); ++place) {
+        if (!refusals.contains(place)) *sent->add_writes() = std::move(*unpacked->mutable_writes(place));
+      }
     }
+
+    const pb::ChainRecord* payer =
+        directory.find_chain(ledger::paying_chain(refusals.empty() ? *unpacked : *sent));
+    auto place = lanes->enter({caller.server(), group, payer == nullptr ? "" : payer->chain().tenant(),
+                               command->bytes.size(), limits.weight(), sent->bulk()});
+    if (!place) return reply(place.error());
+    sent->set_bulk(place->bulk);
     handler(framing::request(sent->SerializeAsString(), group),
-            [refusals = std::move(refusals), reply = std::move(reply)](Result<std::string> answer) {
-              reply(with_refusals(std::move(answer), refusals));
-            });
+            [held = std::move(place->held), refusals = std::move(refusals), reply = std::move(reply)](
+                Result<std::string> answer) { reply(with_refusals(std::move(answer), refusals)); });
   }
 
   Runtime& runtime;
   const raft::Host& host;
   const control::Directory& directory;
+  std::shared_ptr<WriteLanes> lanes = std::make_shared<WriteLanes>();
 };
 
 // A report counts only for the chains whose last claim had its owner.
