@@ -15,14 +15,14 @@ constexpr uint64_t kPacketsWorthAVerdict = 10;  // In the time that a replay tak
 
 std::unique_ptr<ChainList> ChainList::open(Runtime& runtime, VerdictSink& sink, const pb::Chain& settings,
                                            const SavedChain& saved, Outbox::Hooks hooks) {
-  const Result<Mark> mark = decode_mark(saved.mark);
+  // The last owner may have been a thief, so nothing that it saved may stop the chain.
+  Result<Mark> mark = decode_mark(saved.mark);
+  if (mark && mark->next_block == Mark::kAllBlocks && !settings.removed())
+    mark = fail(Code::kInvalid, "the saved mark says that it was removed");
   const Result<Checkpoint> checkpoint = decode_checkpoint(saved.checkpoint);
   for (const Error* error : {mark ? nullptr : &mark.error(), checkpoint ? nullptr : &checkpoint.error()}) {
-    if (error == nullptr) continue;
-    const bool newer = error->code == Code::kLimit;
-    spdlog::error("chain {} {}: {}", settings.id(), newer ? "cannot be verified" : "goes on from the present",
-                  error->message);
-    if (newer) return nullptr;
+    if (error != nullptr)
+      spdlog::error("chain {} goes on from the present: {}", settings.id(), error->message);
   }
   std::unique_ptr<ChainList> list(new ChainList(runtime, {sink, settings.id(), saved, std::move(hooks)}));
   const Mark first{.settings_version = 1, .last_time = settings.added_at() / kMillisecond * kMillisecond};

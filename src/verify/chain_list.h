@@ -10,7 +10,7 @@ namespace cw::verify {
 // them what a replay needs.
 class ChainList {
  public:
-  // Null if a later release saved the list. The list must outlive its appends, as an Outbox must.
+  // The list must outlive its appends, as an Outbox must.
   static std::unique_ptr<ChainList> open(Runtime& runtime, VerdictSink& sink, const pb::Chain& settings,
                                          const SavedChain& saved, Outbox::Hooks hooks);
 

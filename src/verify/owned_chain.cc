@@ -109,7 +109,6 @@ void OwnedChain::take_saved(const SavedChain& saved) {
   list_ = ChainList::open(
       host_.runtime, host_.sink, settings_, saved,
       {.saved = [this](const Checkpoint& stored) { feeds_.release(stored); }, .refused = refused});
-  if (!list_) return;
   catch_up_ = CatchUp(list_->mark().wasted_seconds * kSecond);
   patient_since_ = host_.runtime.now();
   resume();

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "base/verdict_text.h"
 #include "tests/verify/verdicts/expect.h"
 
@@ -232,17 +234,61 @@ INSTANTIATE_TEST_SUITE_P(, UnreadableState,
                          testing::Combine(testing::Values(&SavedChain::mark, &SavedChain::checkpoint),
                                           testing::Range(1, 7)));
 
-TEST(NewerState, IsLeftAsItIs) {
-  Rig rig({});
-  rig.run_traffic(3 * kSecond);
-  rig.verifier().kill();
-  SavedChain& saved = rig.ledger().chains.begin()->second.saved;
-  saved.mark[0] = 99;
-  const SavedChain before = saved;
-  rig.verifier().start();
-  rig.run_traffic(5 * kSecond);
-  EXPECT_EQ(saved.mark, before.mark);
-  EXPECT_EQ(saved.next_sequence, before.next_sequence);
+// A thief saves something for the chain, and an honest verifier then takes it.
+class FalseState : public testing::Test {
+ protected:
+  void take_over_after(const std::function<void(SavedChain&)>& forge) {
+    rig.run_traffic(3 * kSecond);
+    rig.verifier().kill();
+    forge(rig.ledger().chains.begin()->second.saved);
+    rig.verifier().start();
+    rig.run_traffic(5 * kSecond);
+  }
+  void take_over_at_block(uint64_t next_block) {
+    take_over_after([&](SavedChain& saved) {
+      verify::Mark mark = *verify::decode_mark(saved.mark);
+      mark.next_block = next_block;
+      saved.mark = verify::encode(mark);
+    });
+  }
+  bool gives_clean_verdicts() {
+    const size_t before = rig.verdicts().size();
+    rig.run_traffic(3 * kSecond);
+    return std::ranges::count(std::span(rig.verdicts()).subspan(before), Outcome::kClean, &Verdict::outcome) >
+           0;
+  }
+
+  Rig rig{{}};
+};
+
+TEST_F(FalseState, AMarkOfALaterFormatDoesNotStopTheChain) {
+  take_over_after([](SavedChain& saved) { saved.mark[0] = 99; });
+  EXPECT_TRUE(gives_clean_verdicts());
+  expect_no_name_twice(rig.verdicts());
+}
+
+TEST_F(FalseState, ACheckpointOfALaterFormatDoesNotStopTheChain) {
+  take_over_after([](SavedChain& saved) { saved.checkpoint[0] = 99; });
+  EXPECT_TRUE(gives_clean_verdicts());
+  expect_no_name_twice(rig.verdicts());
+}
+
+TEST_F(FalseState, AMarkThatClosesTheListDoesNotStopTheChain) {
+  take_over_at_block(verify::Mark::kAllBlocks);
+  EXPECT_TRUE(gives_clean_verdicts());
+}
+
+TEST_F(FalseState, AMarkThatIsAheadOfTheTaggerEndsWithItsLog) {
+  take_over_at_block(1'000'000'000);
+  rig.tap(0).restart();
+  rig.run_traffic(4 * kSecond);
+  EXPECT_TRUE(gives_clean_verdicts());
+}
+
+TEST_F(FalseState, Open_K66_AMarkThatIsAheadOfTheTaggerDoesNotSilenceTheChain) {
+  take_over_at_block(1'000'000'000);
+  const bool heard = gives_clean_verdicts();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(heard), "");
 }
 
 class TapRestart : public testing::TestWithParam<std::tuple<double, int>> {};
