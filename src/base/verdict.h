@@ -89,7 +89,7 @@ struct Verdict {
 
   std::string dropped_by;                // The function that made most of `policy_drops`.
   std::string where;                     // The tap that `reason` names, if any.
-  std::optional<Connection> connection;  // Set on block 0 of a connection's own flow.
+  std::optional<Connection> connection;  // Of a connection's own flow. Pages seldom repeat it.
   std::vector<Finding> findings;
 
   bool operator==(const Verdict&) const = default;

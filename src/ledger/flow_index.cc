@@ -72,9 +72,11 @@ void FlowIndexer::add(const Verdict& verdict, uint64_t sequence, Rows& rows, raf
   const bool new_to_window = mark(id, rows);
   if (closes_log(verdict)) mark({verdict.log, kClosingFlow}, rows);
 
-  // The pool and the strays last as long as their log, and so may outlive their rows.
-  const bool needs_row =
-      verdict.flow >= kFirstOwnFlow ? verdict.block == 0 : new_to_window && !rows.get(flow_key(chain_, id));
+  // A flow's first blocks may have been lost. The pool and the strays last as long as their log, and so may
+  // outlive their rows.
+  const bool needs_row = verdict.flow >= kFirstOwnFlow
+                             ? verdict.block == 0 || (verdict.connection && !had_row(id, rows))
+                             : new_to_window && !rows.get(flow_key(chain_, id));
   if (needs_row) new_flows_.push_back({id, sequence, verdict.first_time, verdict.connection});
 
   for (const Finding& finding : verdict.findings) {
@@ -92,10 +94,24 @@ bool FlowIndexer::mark(FlowId id, Rows& rows) {
   return true;
 }
 
+bool FlowIndexer::had_row(FlowId id, Rows& rows) {
+  const auto [entry, is_new] = with_rows_.try_emplace(bucket_of(id));
+  uint64_t& flows = entry->second;
+  if (is_new) {
+    scan_flows(rows, chain_, bucket_of(id), last_in_bucket(id), [&](const FlowEntry& flow) {
+      flows |= presence_bit(flow.id);
+      return true;
+    });
+  }
+  return (flows & presence_bit(id)) != 0;
+}
+
 // A row costs far more to store than its bytes do, and new flows mostly come in the order of their numbers.
 void FlowIndexer::put_flows(raft::Batch& changes) {
   std::vector<FlowEntry> flows = std::exchange(new_flows_, {});
   std::ranges::stable_sort(flows, {}, &FlowEntry::id);
+  flows.erase(std::ranges::unique(flows, {}, &FlowEntry::id).begin(), flows.end());
+  with_rows_.clear();
   for (auto entry = flows.begin(); entry != flows.end();) {
     const RowKey key = flow_key(chain_, entry->id);
     std::string row;

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <limits>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -68,6 +69,8 @@ class FlowIndexer {
 
   // Returns whether the flow is new to the window.
   bool mark(FlowId id, Rows& rows);
+  // Whether the flow had a row before this append.
+  bool had_row(FlowId id, Rows& rows);
   void put_flows(raft::Batch& changes);
 
   ChainId chain_;
@@ -75,6 +78,7 @@ class FlowIndexer {
   boost::unordered_flat_map<FlowId, Presence> buckets_;  // A cache of the rows.
   std::vector<FlowId> changed_;
   std::vector<FlowEntry> new_flows_;
+  std::map<FlowId, uint64_t> with_rows_;  // By bucket, as far as had_row() has looked.
 };
 
 // Erases what FlowIndexer wrote for a window that expires, or for some of its pages. Windows expire oldest

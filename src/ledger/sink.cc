@@ -72,6 +72,7 @@ void Sink::append(VerdictBatch batch, std::function<void(Status)> done) {
   append.set_relative(true);
   const Saved& saved = chain->second.saved;
   Saved after{saved.context, std::move(batch.mark), std::move(batch.checkpoint)};
+  chain->second.named.drop_repeats(batch.verdicts);
   append.set_page(encode_page(batch.verdicts, after.context));
   append.set_mark(make_patch(saved.mark, after.mark));
   if (!after.checkpoint.empty()) append.set_checkpoint(make_patch(saved.checkpoint, after.checkpoint));

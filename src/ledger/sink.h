@@ -5,6 +5,7 @@
 #include "base/alarm.h"
 #include "base/verdict_sink.h"
 #include "ledger/freshness.h"
+#include "ledger/named_flows.h"
 #include "ledger/page.h"
 #include "ledger/write_queue.h"
 #include "raft/group_client.h"
@@ -52,6 +53,7 @@ class Sink final : public VerdictSink {
     uint64_t serial = 0;
     Answer answer;
     Saved saved;
+    NamedFlows named;
   };
   struct Group {
     Group(Sink& sink, uint32_t id);

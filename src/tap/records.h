@@ -61,7 +61,7 @@ struct Opened {
   Tag tag = 0;
   uint64_t flow = 0;
   uint64_t block = 0;
-  std::optional<Connection> connection;  // On block 0 only.
+  std::optional<Connection> connection;  // Older manifests have it on block 0 only.
 
   // Only in manifests 1 to 3: this block's packets carry the MAC of the flow's last block, not the round's.
   std::optional<timing::legacy::Plan> own_lane;

@@ -45,8 +45,9 @@ Flows::Flow* Flows::find_or_admit(Tag tag) {
 
 Opened Flows::open_block(Flow& flow, const PackedPackets& run, size_t index) {
   const Sighting packet = run.sighting(index);
+  // Every block names its connection, since the flow's earlier ones may never reach a verifier.
   Opened opened{.tag = packet.tag, .flow = flow.number, .block = flow.block.number};
-  if (opened.block == 0) opened.connection = run.connection(index);
+  opened.connection = run.connection(index);
   if (sweep_) sweep_->oldest_kept = std::min(sweep_->oldest_kept, packet.time);
   return opened;
 }

@@ -46,7 +46,7 @@ void TaggerRig::finish(Nanos now) {
 
 void TaggerRig::open(const Opened& opened) {
   EXPECT_GE(opened.flow, kFirstOwnFlow);
-  EXPECT_EQ(opened.connection.has_value(), opened.block == 0);
+  EXPECT_TRUE(opened.connection.has_value());
   const Block block{.flow = opened.flow, .number = opened.block};
   EXPECT_TRUE(open_.emplace(opened.tag, block).second);
 }

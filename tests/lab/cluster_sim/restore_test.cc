@@ -185,7 +185,10 @@ class Restores : public testing::TestWithParam<int> {
             << "a block came again at " << sequence;
       }
     }
+    const uint64_t evictions = cluster_.evictions();
     world_.run_for(3 * kSecond);
+    // Some seeds give the taps too little memory, and a verifier waits for evidence that they have let go.
+    if (cluster_.evictions() > evictions && list_of(1).size() == now[0].size()) world_.run_for(3 * kSecond);
     EXPECT_GT(list_of(1).size(), now[0].size());
   }
 

@@ -1,3 +1,5 @@
+#include "ledger/command.h"
+#include "raft/framing.h"
 #include "tests/node/tenant/fixture.h"
 
 namespace cw::node::test {
@@ -28,6 +30,27 @@ TEST_F(Sink, SendsOneMessageForAllTheChainsOfAGroup) {
   world.run_for(kSecond);
   EXPECT_EQ(saved, 3);
   EXPECT_EQ(messages, 1);
+}
+
+TEST_F(Sink, AFlowWhoseFirstBlocksWereLostIsFoundByItsConnection) {
+  claim(kWeb);
+  const auto named = [](uint64_t block) {
+    Verdict verdict = clean(kFirstOwnFlow, block);
+    verdict.connection = ledger::test::connection_of(7);
+    return verdict;
+  };
+  std::vector<bool> sent_named;
+  world.network().watchers[ledger::kWrite] = [&](std::string request, const std::string&) {
+    ASSERT_TRUE(raft::framing::take_group(request));
+    const pb::LedgerCommand command = *ledger::parse_command(request);
+    const std::vector<Verdict> sent = *ledger::decode_page(command.writes(0).append().page());
+    for (const Verdict& verdict : sent) sent_named.push_back(verdict.connection.has_value());
+  };
+  ASSERT_TRUE(append({kWeb, 1, 0, {named(3), named(4)}}));
+  ASSERT_TRUE(append({kWeb, 1, 2, {named(5)}}));
+  EXPECT_EQ(sent_named, (std::vector{true, false, false}));
+  EXPECT_EQ(get("/v1/chains/web/flows?port=1007")->body["flows"].size(), 1);
+  EXPECT_EQ(get("/v1/chains/web/verdicts?port=1007")->body["verdicts"].size(), 3);
 }
 
 TEST_F(Sink, WaitsOutALongOutageAndAcknowledgesNothingMeanwhile) {
