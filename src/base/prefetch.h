@@ -13,10 +13,10 @@ template <size_t Bytes = 1>
 void prefetch(const void* object) {
 #pragma GCC unroll 16
   for (size_t at = 0; at < Bytes; at += kCacheLine)
-    asm volatile("prefetcht0 %a0" : : "p"(static_cast<const char*>(object) + at));
+    asm volatile("prefetcht0 (%0)" : : "r"(static_cast<const char*>(object) + at));
 }
 
 // The same for a line that is about to be written, and that another core may have.
-inline void prefetch_to_write(const void* object) { asm volatile("prefetchw %a0" : : "p"(object)); }
+inline void prefetch_to_write(const void* object) { asm volatile("prefetchw (%0)" : : "r"(object)); }
 
 }  // namespace cw

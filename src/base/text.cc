@@ -24,6 +24,7 @@ struct Unit {
 constexpr Nanos kMinute = 60 * kSecond;
 constexpr Nanos kHour = 60 * kMinute;
 constexpr Nanos kDay = 24 * kHour;
+constexpr int64_t kYear2262 = 9'214'646'400;  // In seconds.
 constexpr Nanos kMaxDuration = 36525 * kDay;
 constexpr std::array<Unit, 7> kUnits{{{"d", kDay},
                                       {"h", kHour},
@@ -116,7 +117,6 @@ std::string format_duration(Nanos duration) {
 Result<Nanos> parse_time(std::string_view text) {
   using google::protobuf::util::TimeUtil;
   constexpr size_t kDateSize = 10;
-  constexpr int64_t kYear2262 = 9'214'646'400;
 
   // RFC 3339 allows small letters and a space, which the library does not.
   std::string strict(text);
@@ -133,7 +133,9 @@ Result<Nanos> parse_time(std::string_view text) {
 
 void append_time(std::string& out, Nanos since_1970) {
   using namespace std::chrono;
-  const auto time = floor<microseconds>(sys_time<nanoseconds>(nanoseconds(since_1970)));
+  // So that parse_time() takes it back, whatever a clock or a verifier said.
+  const nanoseconds readable(std::clamp<Nanos>(since_1970, 0, kYear2262 * kSecond - 1));
+  const auto time = floor<microseconds>(sys_time<nanoseconds>(readable));
   const year_month_day date(floor<days>(time));
   const hh_mm_ss clock(time - floor<days>(time));
   auto text = std::to_array("YYYY-MM-DDThh:mm:ss.uuuuuuZ");

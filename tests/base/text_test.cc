@@ -47,6 +47,8 @@ TEST(Time, RefusesImpossibleDates) {
 
 TEST(Time, PrintsWholeMicrosecondsInUtc) {
   EXPECT_EQ(format_time(951'782'400 * kSecond + 250'999), "2000-02-29T00:00:00.000250Z");
+  for (const Nanos wild : {INT64_MIN, Nanos{-1}, INT64_MAX})
+    EXPECT_TRUE(parse_time(format_time(wild))) << wild;
 }
 
 TEST(Address, RoundTrips) {

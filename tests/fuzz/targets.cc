@@ -8,17 +8,12 @@
 #include "tap/pull.h"
 #include "tap/tagger_replay.h"
 #include "tap/tagger_settings.h"
+#include "tests/fuzz/ledger_commands.h"
 #include "tests/packet/frames.h"
 #include "verify/captures/driver.h"
 
 namespace cw::test {
 namespace {
-
-void require(bool holds, std::string_view property) {
-  if (holds) return;
-  fmt::print(stderr, "does not hold: {}\n", property);
-  std::abort();
-}
 
 const packet::Digester& digester() {
   static const packet::Digester digester{Key()};
@@ -173,6 +168,12 @@ std::vector<std::string> answer_seeds() {
 
 }  // namespace
 
+void require(bool holds, std::string_view property) {
+  if (holds) return;
+  fmt::print(stderr, "does not hold: {}\n", property);
+  std::abort();
+}
+
 std::span<const FuzzTarget> fuzz_targets() {
   static constexpr auto kTargets = std::to_array<FuzzTarget>({
       {"packet", packet_seeds, run_packet},
@@ -180,6 +181,7 @@ std::span<const FuzzTarget> fuzz_targets() {
       {"runs", runs_seeds, run_runs},
       {"pull", pull_seeds, run_decoder<tap::decode_pull>},
       {"answer", answer_seeds, run_decoder<decode_answer>},
+      {"ledger", ledger_command_seeds, run_ledger_commands},
   });
   return kTargets;
 }

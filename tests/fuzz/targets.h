@@ -18,4 +18,7 @@ struct FuzzTarget {
 
 std::span<const FuzzTarget> fuzz_targets();
 
+// Aborts unless it holds.
+void require(bool holds, std::string_view property);
+
 }  // namespace cw::test
