@@ -36,8 +36,10 @@ uint64_t Scrubber::check_next() {
   unchecked_.pop_back();
   rocksdb::ReadOptions reading;
   reading.fill_cache = false;
+  rocksdb::Options options = db_.GetOptions();
+  options.info_log = nullptr;  // It would warn that the table is opened without its manifest.
   const rocksdb::Status checked =
-      rocksdb::VerifySstFileChecksum(db_.GetOptions(), {}, reading, table.db_path + table.name);
+      rocksdb::VerifySstFileChecksum(options, {}, reading, table.db_path + table.name);
   // A compaction may have replaced it since the pass began.
   if (!checked.ok() &&
       std::ranges::count(tables_of(db_), table.file_number, &rocksdb::LiveFileMetaData::file_number) > 0) {

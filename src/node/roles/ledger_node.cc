@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/protocol.h"
 #include "control/recovery.h"
 #include "ledger/restore.h"
 #include "node/access/control_calls.h"
@@ -9,6 +10,8 @@
 
 namespace cw::node {
 namespace {
+
+constexpr Nanos kExerciseEvery = 5 * kSecond;
 
 std::unique_ptr<raft::StateMachine> make_verdict_machine(raft::GroupId, const raft::View& state) {
   return std::make_unique<ledger::Machine>(state);
@@ -66,6 +69,13 @@ LedgerNode::LedgerNode(GatedRuntime& runtime, raft::Store& store, Membership mem
       gate_(runtime, agent().directory()) {
   inspect_control_calls(gate_, host(), role_.certificate_clock());
   inspect_verdict_writes(gate_, runtime, host(), agent().directory());
+  keep_exercising_disks();
+}
+
+// The verdict groups' ticks do the same for them.
+void LedgerNode::keep_exercising_disks() {
+  host().exercise_disks(control::kControlGroup);
+  runtime_.after(kExerciseEvery, [this] { keep_exercising_disks(); });
 }
 
 // A stale setting could expire what the operator has since chosen to keep.

@@ -23,6 +23,7 @@ class LedgerNode final : public Service {
 
  private:
   Nanos retention() const;
+  void keep_exercising_disks();
 
   Runtime& runtime_;
   control::LedgerRole role_;
