@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "lab/forward/stand_ins.h"
@@ -82,6 +83,16 @@ TEST_F(EntryTapTest, LeavesRoomForSlowTurns) {
     late += now - outlet.logged.front() > chain.max_delay_us() * kMicrosecond ? 1 : 0;
   }
   EXPECT_LT(late, spells / 5);
+}
+
+TEST_F(EntryTapTest, Open_K78_NoPacketWaitsPastMaxDelayThoughATurnIsNowAndThenSlow) {
+  Nanos longest = 0;
+  for (int turns = 1; turns < 100'000; ++turns) {
+    outlet.logged.clear();
+    turn(turns % 20 == 0 ? 2500 * kMicrosecond : 100 * kMicrosecond);
+    if (!outlet.logged.empty()) longest = std::max(longest, now - outlet.logged.front());
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest, chain.max_delay_us() * kMicrosecond), "");
 }
 
 // If the tagger died now, a packet that it had logged would seem to have been dropped.
