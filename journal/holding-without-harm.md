@@ -33,6 +33,7 @@ tagger may not do). No timeout serves both. The program has to know which it is.
 
 So a sleeping thread's `revents` is set while the process runs, and 0 from the moment that it stops. Only that thread sets it again, by being woken. Any other might do so in
 the microseconds before the stop reaches it too. A process that hangs with no signal is given up on after a second.
+SIGSTOP and SIGKILL were run. A frozen cgroup and a debugger break the same sleep off, but were not tried.
 
 ## Mixed trains
 

@@ -14,6 +14,6 @@ long as the process takes. Only a process that has not run for a whole second pa
 that hangs. Only a packet that has decided to overtake gives up the held ones.
 
 **Test.** `GatesTest.ALateProcessLosesNothing` fails on `9bb1a7a`. `AllPassesIfTheProcessHangs` checks the limit. No run of `bench cluster` has lost a packet in
-a tap since, in about ten on overloaded cores.
+a tap since, in eight on overloaded cores.
 
 **Cost.** One more thread. A stall that gives no sign now delays a chain with a held packet for up to a second, where it used to lose a few packets.
