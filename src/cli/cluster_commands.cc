@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include <chrono>
 #include <thread>
 
@@ -6,6 +8,7 @@
 #include "cli/operator_commands.h"
 #include "cli/up.h"
 #include "control/protocol.h"
+#include "io/files.h"
 #include "node/certificates.h"
 #include "node/settings_file.h"
 
@@ -46,8 +49,9 @@ Result<int> drain(OperatorClient& client, const std::string& name, const std::st
 
     const pb::NodeStatus& node = status->nodes(0);
     if (!node.record().draining()) return fail(Code::kConflict, "someone has undrained node '{}'", name);
-    // Waiting does nothing for a tap: only the operator can move its chains.
-    if (node.safe_to_stop() || out_of_time || control::is_tap(node.record().spec().role())) {
+    // Only the operator can move a tap's chains.
+    const bool in_vain = control::is_tap(node.record().spec().role()) && node.chains() > 0;
+    if (node.safe_to_stop() || out_of_time || in_vain) {
       return report_drain(client, node);
     }
     if (std::exchange(last_note, node.drain_note()) != node.drain_note())
@@ -76,12 +80,34 @@ void add_node(CLI::App& node) {
   });
 }
 
-Result<int> expel(OperatorClient& client, const std::string& server, bool unseen) {
+// The commands send the operator's token to whichever gateways the data folder lists.
+Status forget_gateways(const node::DataFolder& data, const pb::ClusterStatus& before,
+                       const std::string& server) {
+  auto urls = io::read_words(data.gateways());
+  if (!urls) return {};
+  const size_t listed = urls->size();
+  for (const pb::NodeStatus& node : before.nodes()) {
+    const pb::NodeSpec& spec = node.record().spec();
+    if (spec.role() != pb::NodeSpec::GATEWAY || spec.host() != server) continue;
+    const std::string host = "//" + spec.rpc_address().substr(0, spec.rpc_address().rfind(':') + 1);
+    std::erase_if(*urls, [&](const std::string& url) { return url.find(host) != std::string::npos; });
+  }
+  if (urls->size() == listed) return {};
+  return as_owner_of(data.root, [&] {
+    return io::write_file(data.gateways(), fmt::format("{}\n", fmt::join(*urls, "\n")));
+  });
+}
+
+Result<int> expel(OperatorClient& client, const std::string& server, bool unseen,
+                  const std::string& data_dir) {
+  const auto before = client.ask<pb::ClusterStatus>("GET", "status");
   const auto answer = client.ask<pb::ChangeAnswer>(
       "POST", fmt::format("servers/{}/expel?unseen={}", http::escape(server), unseen));
   if (!answer) return answer.error();
   client.print(*answer, fmt::format("expelled server '{}', and rotated the keys of {} chain(s)\n", server,
                                     answer->changed()));
+  const Status forgotten = before ? forget_gateways(node::data_folder(data_dir), *before, server) : Status();
+  if (!forgotten) return forgotten.error();
   return 0;
 }
 
@@ -116,7 +142,9 @@ void add_server(CLI::App& server) {
         ->check(utf8());
   back.add_option("settings", *settings, "The settings file. Default: the data folder's own");
   const CLI::Option* unseen = out.add_flag("--unseen")->description("Even if it has never run a node");
-  on_operator_run(out, [=](OperatorClient& client) { return expel(client, *name, bool(*unseen)); });
+  on_operator_run(out, [=, &out](OperatorClient& client) {
+    return expel(client, *name, bool(*unseen), out.get_option("--data-dir")->as<std::string>());
+  });
   on_operator_run(back, [name, settings, &back](OperatorClient& client) {
     return admit(client, *name, *settings, back.get_option("--data-dir")->as<std::string>());
   });

@@ -23,7 +23,13 @@ Error refusal(const http::Response& response) {
 
 Status OperatorClient::exchange(std::string_view method, const std::string& path,
                                 const google::protobuf::Message* body, google::protobuf::Message& answer) {
-  // A change that failed may have taken effect, so only reads go on to the next gateway.
+  // A change that failed may have taken effect, so only reads go on to the next gateway. One of a node that
+  // cannot exist finds a gateway that reaches the cluster.
+  if (method != "GET" && !std::exchange(has_chosen_, true)) {
+    pb::ClusterStatus none;
+    const Status reached = exchange("GET", "nodes/%01", nullptr, none);
+    if (!reached && reached.error().code == Code::kUnavailable) return reached;
+  }
   int attempts = method == "GET" ? kAttemptsToRead : 1;
   while (true) {
     const auto response =

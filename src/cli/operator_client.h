@@ -34,6 +34,7 @@ class OperatorClient {
 
   std::unique_ptr<http::Client> http_;
   bool json_;
+  bool has_chosen_ = false;
 };
 
 // Gives `command` the gateway's options and --json, and runs `action` when it is chosen.

@@ -91,8 +91,8 @@ bool Agent::learn_trust(const pb::SyncUpdate& update) {
 
 void Agent::let_go(const pb::Chain& chain) {
   if (!hooks_.on_chain_gone) return;
-  const bool receives = self_.role() == pb::NodeSpec::WITNESS || self_.role() == pb::NodeSpec::EXIT;
-  if (!receives || chain.removed()) return hooks_.on_chain_gone(chain.id());
+  const bool tags_in_kernel = self_.role() == pb::NodeSpec::TAGGER && !chain.tagger().points().empty();
+  if (!is_tap(self_.role()) || tags_in_kernel || chain.removed()) return hooks_.on_chain_gone(chain.id());
   end_lingering(chain.vni());
   lingering_[chain.vni()] = chain;
   runtime_.after(kLingering, [this, vni = chain.vni(), id = chain.id(), version = chain.version()] {

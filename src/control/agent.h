@@ -16,7 +16,7 @@ struct AgentHooks {
   // A chain is new to this node, or its settings, its `removed` flag or (except on a tap) its assignment
   // or `tagger_stopped` changed. A verifier gets it only after the chain's group.
   std::function<void(const pb::ChainRecord&)> on_chain;
-  // A witness or exit that is taken out of a chain hears this some seconds late, so that it goes on
+  // A tap that is taken out of a chain hears this some seconds late, so that it goes on
   // forwarding what is inside its function, or on its way.
   std::function<void(ChainId)> on_chain_gone;
   std::function<void(const pb::Group&)> on_group;

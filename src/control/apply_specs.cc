@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include "base/text.h"
 #include "control/chain_settings.h"
 #include "control/edit.h"
@@ -61,6 +63,16 @@ Status admit_chain(const ClusterState& state, const pb::ChainSpec& spec, bool on
   }
   if (old != nullptr && only_new) return fail(Code::kConflict, "it already exists");
   if (Status free = check_no_orphan(state, spec.vni(), spec.tenant()); !free) return free;
+  for (const pb::ChainRecord* former : state.chains_releasing(spec.vni())) {
+    if (former->chain().tenant() == spec.tenant() && former->chain().name() == spec.name()) continue;
+    const auto& held =
+        *std::ranges::find(former->former_vnis(), spec.vni(), &pb::ChainRecord::FormerVni::vni);
+    return fail(
+        Code::kConflict,
+        "VNI {} was that of chain '{}' of tenant '{}'. It is free a few seconds after each of these taps has "
+        "heard so, or has been removed: {}",
+        spec.vni(), former->chain().name(), former->chain().tenant(), fmt::join(held.taps(), ", "));
+  }
   const pb::ChainRecord* holder = state.chain_with_vni(spec.vni());
   if (holder == nullptr || holder == old) return {};
   return fail(Code::kConflict, "VNI {} belongs to chain '{}' of tenant '{}'{}", spec.vni(),

@@ -37,19 +37,23 @@ uint32_t new_version(pb::ChainRecord& record) {
   return record.last_version();
 }
 
-// `chain` has its id and version. Any settings that were waiting are dropped.
-void take_effect(Edit edit, pb::ChainRecord record, pb::Chain chain) {
-  NodeNames leaving = receivers_only_in(record.chain(), chain);
+bool is_current(Edit edit) { return edit.command.edition() >= 1; }
+
+// `chain` has its id and version. Any settings that were waiting are dropped, unless they are to go on
+// waiting.
+void take_effect(Edit edit, pb::ChainRecord record, pb::Chain chain, bool keep_next = false) {
+  if (is_current(edit) && chain.vni() != record.chain().vni()) hold_vni(record);
+  NodeNames leaving = (is_current(edit) ? taps_only_in : receivers_only_in)(record.chain(), chain);
   leaving.insert(record.leaving().begin(), record.leaving().end());
   NodeNames departed(record.departed().begin(), record.departed().end());
-  departed.insert(record.chain().tagger().node());
+  if (!leaving.contains(record.chain().tagger().node())) departed.insert(record.chain().tagger().node());
   for (NodeNames* former : {&leaving, &departed}) {
     for (const pb::Tap* tap : taps_of(chain)) former->erase(tap->node());
-    if (chain.vni() != record.chain().vni()) former->clear();  // Another chain may take the old one.
+    if (chain.vni() != record.chain().vni()) former->clear();  // The path takes none of theirs.
   }
   record.mutable_leaving()->Assign(leaving.begin(), leaving.end());
   record.mutable_departed()->Assign(departed.begin(), departed.end());
-  record.clear_next();
+  if (!keep_next) record.clear_next();
 
   std::string what = describe_change(record.chain(), chain);
   chain.set_key(record.chain().key());
@@ -67,6 +71,20 @@ void let_leave(Edit edit, pb::ChainRecord record) {
   put_changed(edit, std::move(record));
 }
 
+// One step toward settings that put a witness in another place.
+void make_way(Edit edit, pb::ChainRecord record) {
+  if (!record.leaving().empty()) return let_leave(edit, std::move(record));
+  pb::Chain shorter = without_those_that_move(record.chain(), record.next());
+  shorter.set_version(new_version(record));
+  record.mutable_next()->set_version(new_version(record));
+  take_effect(edit, std::move(record), std::move(shorter), true);
+}
+
+bool must_wait(Edit edit, const pb::ChainRecord& record, const pb::Chain& chain) {
+  if (!is_current(edit)) return !receivers_only_in(chain, record.chain()).empty();
+  return !taps_only_in(chain, record.chain()).empty() || must_leave_first(record, chain);
+}
+
 // A new VNI breaks off the traffic anyway, and is not reserved while it waits, so it takes effect at once.
 void change_chain(Edit edit, pb::ChainRecord record, pb::Chain chain) {
   if (describe_change(record.chain(), chain).empty()) {
@@ -75,7 +93,7 @@ void change_chain(Edit edit, pb::ChainRecord record, pb::Chain chain) {
   }
   chain.set_id(record.chain().id());
   chain.set_version(new_version(record));
-  if (chain.vni() != record.chain().vni() || receivers_only_in(chain, record.chain()).empty()) {
+  if (chain.vni() != record.chain().vni() || !must_wait(edit, record, chain)) {
     return take_effect(edit, std::move(record), std::move(chain));
   }
   *record.mutable_next() = std::move(chain);
@@ -153,6 +171,8 @@ void confirm_change(Edit edit, const pb::ControlCommand::Confirmed& confirmed) {
   if (!edit.state.awaiting().contains(confirmed.chain())) return;
   pb::ChainRecord record = *edit.state.chain(confirmed.chain());
   if (record.changed_at() != confirmed.changed_at()) return;
+  if (record.has_next() && is_current(edit) && must_leave_first(record, record.next()))
+    return make_way(edit, std::move(record));
   if (record.has_next()) return take_effect(edit, record, record.next());
   if (!record.chain().removed() && !record.leaving().empty()) return let_leave(edit, std::move(record));
   record.chain().removed() ? record.set_tagger_stopped(true) : record.clear_departed();

@@ -126,6 +126,13 @@ const pb::ChainRecord* ClusterState::chain_with_vni(uint32_t vni) const {
   return id == nullptr ? nullptr : chain(*id);
 }
 
+std::vector<const pb::ChainRecord*> ClusterState::chains_releasing(uint32_t vni) const {
+  std::vector<const pb::ChainRecord*> records;
+  for (auto at = by_former_vni_.lower_bound({vni, 0}); at != by_former_vni_.end() && at->first == vni; ++at)
+    records.push_back(chain(at->second));
+  return records;
+}
+
 const pb::ControlResult* ClusterState::answer_to(uint64_t command) const {
   for (const auto& [place, answered] : answered_) {
     if (answered.id() == command) return &answered.result();
@@ -293,6 +300,8 @@ void ClusterState::index(const pb::ChainRecord& record) {
   placings_[chain.id()] = {work(chain.exit().node()).host, record.group(), chain.removed(),
                            std::hash<std::string>()(chain.tagger().node() + '\n' + chain.exit().node())};
   if (record.lost() && chain.vni() != 0) orphans_[chain.vni()] = chain.id();
+  for (const auto& former : record.former_vnis()) by_former_vni_.emplace(former.vni(), chain.id());
+  if (!record.former_vnis().empty()) releasing_.insert(chain.id());
   if (record.retired()) return;
   by_name_[{chain.tenant(), chain.name()}] = chain.id();
   by_vni_[chain.vni()] = chain.id();
@@ -307,6 +316,8 @@ void ClusterState::unindex(const pb::ChainRecord& record) {
   const pb::Chain& chain = record.chain();
   by_revision_.erase(record.revision());
   if (record.lost()) orphans_.erase(chain.vni());
+  for (const auto& former : record.former_vnis()) by_former_vni_.erase({former.vni(), chain.id()});
+  releasing_.erase(chain.id());
   if (record.retired()) return;
   by_name_.erase({chain.tenant(), chain.name()});
   by_vni_.erase(chain.vni());
@@ -317,14 +328,15 @@ void ClusterState::unindex(const pb::ChainRecord& record) {
   (record.verifier().empty() ? unplaced_ : work_[record.verifier()].chains).erase(chain.id());
 }
 
+// Taps are not woken for what does not concern them. Their pages go by the records' revisions all the same.
 void ClusterState::touch(const pb::ChainRecord& record, bool taps_too) {
-  const auto touch_node = [this](const std::string& name) {
+  const auto touch_node = [this](const std::string& name, bool wake) {
     work_[name].revision = revision_;
-    touched_.insert(name);
+    if (wake) touched_.insert(name);
   };
-  if (!record.verifier().empty()) touch_node(record.verifier());
-  if (!taps_too) return;
-  for (const std::string& tap : involved_taps(record)) touch_node(tap);
+  if (!record.verifier().empty()) touch_node(record.verifier(), true);
+  if (record.retired()) return;
+  for (const std::string& tap : involved_taps(record)) touch_node(tap, taps_too);
 }
 
 }  // namespace cw::control

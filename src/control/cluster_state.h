@@ -65,6 +65,7 @@ class ClusterState {
   const std::set<ChainId>& awaiting() const { return awaiting_; }  // Those with awaited_taps().
   // By VNI, the chains that a restore has lost and that taps still forward.
   const std::map<uint32_t, ChainId>& orphans() const { return orphans_; }
+  const std::set<ChainId>& releasing() const { return releasing_; }  // Those with former VNIs.
   size_t chain_count(const std::string& tenant) const;
 
   // Each gives null if there is none. By name and by VNI, retired chains are not found.
@@ -74,6 +75,8 @@ class ClusterState {
   const pb::ChainRecord* chain(const std::string& tenant, const std::string& name) const;
   const pb::ChainRecord* chain_with_vni(uint32_t vni) const;
   const pb::ControlResult* answer_to(uint64_t command) const;
+
+  std::vector<const pb::ChainRecord*> chains_releasing(uint32_t vni) const;
 
   const Work& work(const std::string& node) const;
   bool has_taps(HostId host) const;
@@ -120,6 +123,7 @@ class ClusterState {
   std::map<uint64_t, ChainId> by_revision_;
   std::map<std::pair<std::string, std::string>, ChainId> by_name_;
   std::map<uint32_t, ChainId> by_vni_;
+  std::set<std::pair<uint32_t, ChainId>> by_former_vni_;
   std::map<uint32_t, ChainId> orphans_;
   std::map<std::string, size_t> chain_counts_;
   std::unordered_map<std::string, Work> work_;
@@ -132,6 +136,7 @@ class ClusterState {
   std::set<ChainId> unplaced_;
   std::set<ChainId> closing_;
   std::set<ChainId> awaiting_;
+  std::set<ChainId> releasing_;
 
   std::set<std::string> touched_;
   raft::Batch unsaved_;

@@ -135,15 +135,25 @@ void move_chain(ClusterState& state, const Command::Move& move) {
   state.put(std::move(record));
 }
 
-void retire_chain(ClusterState& state, ChainId id) {
+void retire_chain(Edit edit, ChainId id) {
+  ClusterState& state = edit.state;
   if (!state.closing().contains(id)) return;
   pb::ChainRecord record = *state.chain(id);
+  if (edit.command.edition() >= 1) hold_vni(record);
   record.set_retired(true);
   record.clear_leaving();
   record.clear_departed();
   record.clear_verifier();
   record.clear_verifier_address();
   record.mutable_chain()->clear_key();
+  state.put(std::move(record));
+}
+
+void release_vnis(ClusterState& state, const Command::Released& released) {
+  const pb::ChainRecord* old = state.chain(released.chain());
+  if (old == nullptr || old->revision() != released.revision()) return;
+  pb::ChainRecord record = *old;
+  record.clear_former_vnis();
   state.put(std::move(record));
 }
 
@@ -160,7 +170,8 @@ Status decide(Edit edit, const Command::Decisions& decisions) {
   ClusterState& state = edit.state;
   for (const Command::Confirmed& confirmed : decisions.confirmed()) confirm_change(edit, confirmed);
   for (const Command::Move& move : decisions.moves()) move_chain(state, move);
-  for (const ChainId id : decisions.retired()) retire_chain(state, id);
+  for (const ChainId id : decisions.retired()) retire_chain(edit, id);
+  for (const Command::Released& released : decisions.released()) release_vnis(state, released);
   for (const pb::Group& group : decisions.groups()) change_group(state, group);
   for (const Command::Heard& heard : decisions.heard()) hear_group(edit, heard);
   for (const Command::Move& chain : decisions.gone_back()) restore_list(edit, chain);

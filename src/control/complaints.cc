@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/protocol.h"
+#include "control/replica_plan.h"
 
 namespace cw::control {
 namespace {
@@ -41,7 +42,9 @@ std::map<std::string, std::vector<ChainId>> Complaints::review(const ClusterStat
       Complaint& complaint = standing[id] =
           is_new ? Complaint{record.assignment(), now - kRecent} : known->second;
       const Nanos heard_at = least_lately_heard(record.chain(), roster);
-      if (heard_at < absent_before) complaint.proof_from = now + kTimeToReconnect;
+      // No verifier can save verdicts in a group that has no leader.
+      const bool led = leader_of(state.groups().at(record.group()), roster, now).report != nullptr;
+      if (heard_at < absent_before || !led) complaint.proof_from = now + kTimeToReconnect;
       if (heard_at >= complaint.proof_from) proven.push_back(&record);
     }
   }

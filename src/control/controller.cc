@@ -68,6 +68,7 @@ Controller::Decisions Controller::decide(const ClusterState& state, Nanos now) {
   decisions.mutable_moves()->Assign(moves.begin(), moves.end());
   confirm_changes(state, now, decisions);
   retire_closed_chains(state, now, decisions);
+  release_vnis(state, now, decisions);
   plan_recovery(state, roster_, now, decisions);
   if (now >= next_replica_plan_ && !awaits_groups(state)) {
     next_replica_plan_ = now + kReplicaPeriod;
@@ -76,26 +77,52 @@ Controller::Decisions Controller::decide(const ClusterState& state, Nanos now) {
   return decisions;
 }
 
+// A tap that is sent its chains in pages has a record only once it has that record's own revision.
+bool Controller::knows(const std::string& tap, const pb::ChainRecord& record) const {
+  const Roster::Entry* heard = roster_.find(tap);
+  return heard != nullptr && heard->revision >= record.revision();
+}
+
+// Whether this has been asked of the record for as long as packets may stay inside its old path.
+bool Controller::has_lingered(const pb::ChainRecord& record, Nanos now) {
+  return now >=
+         lingering_since_.emplace(std::pair(record.chain().id(), record.changed_at()), now).first->second +
+             kLingering;
+}
+
 void Controller::confirm_changes(const ClusterState& state, Nanos now, Decisions& decisions) {
-  std::map<std::pair<ChainId, uint64_t>, Nanos> lingering_since;
+  std::erase_if(lingering_since_, [&](const auto& entry) {
+    const auto [id, changed_at] = entry.first;
+    return (!state.awaiting().contains(id) && !state.releasing().contains(id)) ||
+           state.chain(id)->changed_at() != changed_at;
+  });
   for (const ChainId id : state.awaiting()) {
     const pb::ChainRecord& record = *state.chain(id);
-    const auto knows = [&](const std::string& tap) {
-      const Roster::Entry* heard = roster_.find(tap);
-      return heard != nullptr && heard->revision >= record.changed_at();
-    };
-    if (!std::ranges::all_of(awaited_taps(record), knows)) continue;
-    if (awaits_departed(record)) {
-      const auto since = *lingering_since_.emplace(std::pair(id, record.changed_at()), now).first;
-      lingering_since.insert(since);
-      if (now < since.second + kLingering) continue;
-    }
+    const auto has_heard = [&](const std::string& tap) { return knows(tap, record); };
+    if (!std::ranges::all_of(awaited_taps(record), has_heard)) continue;
+    if (awaits_departed(record) && !has_lingered(record, now)) continue;
     pb::ControlCommand::Confirmed& confirmed = *decisions.add_confirmed();
     confirmed.set_chain(id);
     confirmed.set_changed_at(record.changed_at());
     if (decisions.confirmed_size() == kMostChainSteps) return;
   }
-  lingering_since_ = std::move(lingering_since);
+}
+
+// A chain that has been retired has carried nothing for long.
+void Controller::release_vnis(const ClusterState& state, Nanos now, Decisions& decisions) {
+  for (const ChainId id : state.releasing()) {
+    const pb::ChainRecord& record = *state.chain(id);
+    const auto has_let_go = [&](const std::string& tap) {
+      return state.node(tap) == nullptr || knows(tap, record);
+    };
+    const auto is_free = [&](const auto& former) { return std::ranges::all_of(former.taps(), has_let_go); };
+    if (!std::ranges::all_of(record.former_vnis(), is_free)) continue;
+    if (!record.retired() && !has_lingered(record, now)) continue;
+    pb::ControlCommand::Released& released = *decisions.add_released();
+    released.set_chain(id);
+    released.set_revision(record.revision());
+    if (decisions.released_size() == kMostChainSteps) return;
+  }
 }
 
 void Controller::retire_closed_chains(const ClusterState& state, Nanos now, Decisions& decisions) {

@@ -13,6 +13,11 @@ constexpr size_t kChainsNamed = 10;
 
 DrainProgress drain_tap(const ClusterState& state, const std::string& name) {
   const std::set<ChainId>& chains = state.work(name).chains;
+  const auto has_just_left = [&](ChainId id) {
+    return std::ranges::count(state.chain(id)->departed(), name) > 0;
+  };
+  if (chains.empty() && std::ranges::any_of(state.awaiting(), has_just_left))
+    return {false, "it still forwards what was on its way when it left a chain"};
   if (chains.empty()) return {true};
   std::vector<std::string> names;
   for (const ChainId id : chains) {

@@ -25,7 +25,7 @@ LedgerRole::LedgerRole(Runtime& runtime, raft::Store& store, Options options)
       controller_(runtime, host_, roster_),
       certificate_clock_(runtime, host_, client_, options.identity.issued(), options.identity.life()),
       agent_(runtime, options.self, {options.ledgers}, agent_hooks(options)) {
-  sync_server_.emplace(runtime, host_, client_, roster_, options.self.rpc_address());
+  sync_server_.emplace(runtime, host_, client_, roster_, agent_.directory(), options.self.rpc_address());
   serve_status(runtime, host_, roster_, options.self.name());
   host_.serve(kCommand, [this](raft::GroupId, std::string command, Runtime::Reply reply) {
     take_command(std::move(command), std::move(reply));

@@ -32,6 +32,7 @@ pb::ChainRecord assignment_of(const pb::ChainRecord& record) {
 
 pb::ChainRecord view_for(pb::ChainRecord record, const pb::NodeSpec& node, ChainId chains_at_restart) {
   record.clear_former_holders();
+  record.clear_former_vnis();
   if (node.role() == pb::NodeSpec::LEDGER) return assignment_of(record);
   if (node.role() == pb::NodeSpec::GATEWAY) {
     record.mutable_chain()->clear_key();

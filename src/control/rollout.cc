@@ -1,5 +1,7 @@
 #include "control/rollout.h"
 
+#include <algorithm>
+
 namespace cw::control {
 namespace {
 
@@ -7,6 +9,13 @@ NodeNames names_of_taps(const pb::Chain& chain) {
   NodeNames names;
   for (const pb::Tap* tap : taps_of(chain)) names.insert(tap->node());
   return names;
+}
+
+bool forwards(const pb::Tap& tap) { return tap.points().empty(); }
+
+// Taps in the kernel steer nothing.
+bool steers(const pb::Chain& chain) {
+  return std::ranges::any_of(chain.functions(), forwards, &pb::Function::witness);
 }
 
 }  // namespace
@@ -25,17 +34,63 @@ NodeNames receivers_only_in(const pb::Chain& chain, const pb::Chain& other) {
   return names;
 }
 
+NodeNames taps_only_in(const pb::Chain& chain, const pb::Chain& other) {
+  NodeNames names = receivers_only_in(chain, other);
+  if (forwards(chain.tagger()) && chain.tagger().node() != other.tagger().node())
+    names.insert(chain.tagger().node());
+  return names;
+}
+
+pb::Chain without_those_that_move(pb::Chain chain, const pb::Chain& next) {
+  const auto witness = [](const pb::Function& function) { return function.witness().node(); };
+  auto& functions = *chain.mutable_functions();
+  auto reached = next.functions().begin();
+  for (auto function = functions.begin(); function != functions.end();) {
+    const auto place = std::ranges::find(next.functions(), witness(*function), witness);
+    if (place != next.functions().end() && place < reached) {
+      function = functions.erase(function);
+      continue;
+    }
+    if (place != next.functions().end()) reached = place;
+    ++function;
+  }
+  return chain;
+}
+
+bool must_leave_first(const pb::ChainRecord& record, const pb::Chain& next) {
+  const pb::Chain& chain = record.chain();
+  const auto is_leaving = [&](const pb::Function& function) {
+    return std::ranges::count(record.leaving(), function.witness().node()) > 0;
+  };
+  return steers(next) && (std::ranges::any_of(next.functions(), is_leaving) ||
+                          without_those_that_move(chain, next).functions_size() < chain.functions_size());
+}
+
 NodeNames joining_taps(const pb::ChainRecord& record) {
-  return record.has_next() ? receivers_only_in(record.next(), record.chain()) : NodeNames();
+  if (!record.has_next() || must_leave_first(record, record.next())) return {};
+  return taps_only_in(record.next(), record.chain());
 }
 
 NodeNames awaited_taps(const pb::ChainRecord& record) {
   if (awaits_departed(record)) return {record.departed().begin(), record.departed().end()};
-  if (record.has_next()) return joining_taps(record);
+  if (record.has_next()) {
+    if (NodeNames joining = joining_taps(record); !joining.empty()) return joining;
+    NodeNames all = names_of_taps(record.chain());
+    all.merge(names_of_taps(record.next()));
+    return all;
+  }
   if (record.chain().removed()) {
     return record.tagger_stopped() ? NodeNames() : NodeNames{record.chain().tagger().node()};
   }
   return names_of_taps(record.chain());
+}
+
+void hold_vni(pb::ChainRecord& record) {
+  NodeNames taps = involved_taps(record);
+  taps.insert(record.departed().begin(), record.departed().end());
+  pb::ChainRecord::FormerVni& former = *record.add_former_vnis();
+  former.set_vni(record.chain().vni());
+  former.mutable_taps()->Assign(taps.begin(), taps.end());
 }
 
 NodeNames involved_taps(const pb::ChainRecord& record) {

@@ -10,6 +10,9 @@
 // A change of path reaches the taps in an order that loses no packet. Taps that join learn it first, and the
 // rest once those have confirmed it. Taps that leave keep their old settings until the rest have confirmed,
 // and are then awaited themselves: one that is paused may yet let old packets into the new path.
+//
+// Two taps that disagree on their order would send packets round in a loop. So a tap changes its place by
+// leaving and then joining.
 namespace cw::control {
 
 using NodeNames = std::set<std::string>;
@@ -20,11 +23,21 @@ std::vector<const pb::Tap*> taps_of(const pb::Chain& chain);
 // The witnesses and the exit of `chain` that `other` lacks.
 NodeNames receivers_only_in(const pb::Chain& chain, const pb::Chain& other);
 
+// The same with its tagger, if that forwards packets.
+NodeNames taps_only_in(const pb::Chain& chain, const pb::Chain& other);
+
+// `chain` without the functions whose witnesses must leave before it can become `next`.
+pb::Chain without_those_that_move(pb::Chain chain, const pb::Chain& next);
+
+// Whether a tap of `next` must first be out of the chain's path, and be known to be by every other.
+bool must_leave_first(const pb::ChainRecord& record, const pb::Chain& next);
+
 // What the operator last asked for, in effect or not.
 inline const pb::Chain& wanted_settings(const pb::ChainRecord& record) {
   return record.has_next() ? record.next() : record.chain();
 }
 
+// Those that are to learn the waiting settings now.
 NodeNames joining_taps(const pb::ChainRecord& record);
 
 // Whether a tap outside the chain's path may still hold packets of it.
@@ -42,6 +55,9 @@ inline constexpr Nanos kLingering = 3 * kSecond;
 
 // Those that must know the record's `changed_at` before the chain's next step. Empty if there is no step.
 NodeNames awaited_taps(const pb::ChainRecord& record);
+
+// Call it as a chain gives up its VNI. No other chain gets that while a tap may still take it for this one's.
+void hold_vni(pb::ChainRecord& record);
 
 // Every tap that is to keep the chain if it has it: those of its path, of its next one, and those that leave.
 NodeNames involved_taps(const pb::ChainRecord& record);

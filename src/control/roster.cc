@@ -5,7 +5,6 @@
 namespace cw::control {
 namespace {
 
-constexpr size_t kLongestVersion = 32;
 constexpr Nanos kOverdue = 750 * kMillisecond;
 constexpr Nanos kRelayBreak = 250 * kMillisecond;
 constexpr Nanos kLeastSample = 200 * kMillisecond;
@@ -37,7 +36,7 @@ Roster::Entry& Roster::note(const ClusterState& state, const std::string& node, 
   entry.heard_at = now;
   entry.revision = revision;
   entry.max_lag_ms = report.max_lag_ms();
-  entry.version = report.version().substr(0, kLongestVersion);
+  entry.version = report.version();
   entry.unwatched = report.unwatched();
   entry.disk_full = report.disk_full();
   if (entry.disk_full) entry.disk_full_at = now;

@@ -12,8 +12,14 @@ constexpr Nanos kStartingTime = kSecond;
 
 }  // namespace
 
-SyncRouter::SyncRouter(Runtime& runtime, raft::Host& host, HeartbeatRelay& relay, raft::Address self)
-    : runtime_(runtime), host_(host), relay_(relay), self_(std::move(self)), started_at_(runtime.now()) {}
+SyncRouter::SyncRouter(Runtime& runtime, raft::Host& host, HeartbeatRelay& relay, const Directory& directory,
+                       raft::Address self)
+    : runtime_(runtime),
+      host_(host),
+      relay_(relay),
+      directory_(directory),
+      self_(std::move(self)),
+      started_at_(runtime.now()) {}
 
 bool SyncRouter::serves(pb::NodeSpec::Role role) const {
   return syncs_with_leader(role) ? host_.leads(kControlGroup) : relay_.in_touch();
@@ -30,7 +36,12 @@ pb::SyncUpdate SyncRouter::redirect(pb::NodeSpec::Role role) const {
   pb::SyncUpdate update;
   update.set_redirected(true);
   update.set_no_replica(!host_.status(kControlGroup));
-  if (syncs_with_leader(role)) {
+  // A node with an empty disk may know only ledger nodes that have since given up their replicas.
+  raft::Addresses members;
+  if (update.no_replica() && directory_.loaded()) members = directory_.group_addresses(kControlGroup);
+  if (!members.empty() && std::ranges::count(members, self_) == 0) {
+    update.set_leader(members[runtime_.random() % members.size()]);
+  } else if (syncs_with_leader(role)) {
     update.set_leader(leader_);
   } else if (runtime_.now() - started_at_ < kStartingTime) {
     update.set_ask_again(true);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control/directory.h"
 #include "control/heartbeat_relay.h"
 #include "control/held_syncs.h"
 
@@ -8,7 +9,8 @@ namespace cw::control {
 // Decides which nodes this replica of group 0 should serve, and where the others are to go.
 class SyncRouter {
  public:
-  SyncRouter(Runtime& runtime, raft::Host& host, HeartbeatRelay& relay, raft::Address self);
+  SyncRouter(Runtime& runtime, raft::Host& host, HeartbeatRelay& relay, const Directory& directory,
+             raft::Address self);
 
   bool serves(pb::NodeSpec::Role role) const;
 
@@ -24,6 +26,7 @@ class SyncRouter {
   Runtime& runtime_;
   raft::Host& host_;
   HeartbeatRelay& relay_;
+  const Directory& directory_;
   const raft::Address self_;
   const Nanos started_at_;
 

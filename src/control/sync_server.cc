@@ -18,17 +18,33 @@ uint64_t last_change_for_everyone(const ClusterState& state) {
   return std::max(state.groups().at(kControlGroup).revision(), state.trust().expulsions_revision());
 }
 
+// A report goes on to the leader and into `status`, so it holds only what the node's role and work allow.
+void trim_report(const ClusterState& state, pb::SyncRequest& request) {
+  constexpr size_t kLongestVersion = 32;
+  constexpr size_t kLatelyMoved = 1024;
+  const pb::NodeSpec& node = request.node();
+  pb::NodeReport& report = *request.mutable_report();
+  report.DiscardUnknownFields();
+  if (report.version().size() > kLongestVersion) report.clear_version();
+  if (node.role() != pb::NodeSpec::LEDGER) report.clear_replicas();
+  const int most =
+      node.role() == pb::NodeSpec::VERIFIER ? state.work(node.name()).chains.size() + kLatelyMoved : 0;
+  for (auto* chains : {report.mutable_finished(), report.mutable_unreached(), report.mutable_gone_back()})
+    chains->Truncate(std::min(chains->size(), most));
+  if (report.loads_size() > most) report.mutable_loads()->DeleteSubrange(most, report.loads_size() - most);
+}
+
 }  // namespace
 
 SyncServer::SyncServer(Runtime& runtime, raft::Host& host, Client& client, Roster& roster,
-                       const raft::Address& self)
+                       const Directory& directory, const raft::Address& self)
     : runtime_(runtime),
       host_(host),
       roster_(roster),
       self_(self),
       registrar_(client),
       relay_(runtime, host, roster, self),
-      router_(runtime, host, relay_, self),
+      router_(runtime, host, relay_, directory, self),
       held_(std::bind_front(&SyncServer::update_for, this)) {
   serve<pb::SyncRequest, pb::SyncUpdate>(runtime_, kSync, std::bind_front(&SyncServer::on_sync, this));
   raft::after_beats(runtime_, 1, [this] { tick(); });
@@ -61,6 +77,7 @@ void SyncServer::on_sync(pb::SyncRequest request, SyncAnswer answer) {
   if (request.life() != 0 && request.life() != known->life()) {
     return registrar_.note_start(node.name(), request.life(), std::move(answer));
   }
+  trim_report(*state, request);
   roster_.hear(*state, request, runtime_.now());
   relay_.pass_on(request);
   if (!request.first() || !syncs_with_leader(node.role()))

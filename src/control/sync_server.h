@@ -9,7 +9,8 @@ namespace cw::control {
 // it must have checked that against the caller's certificate.
 class SyncServer {
  public:
-  SyncServer(Runtime& runtime, raft::Host& host, Client& client, Roster& roster, const raft::Address& self);
+  SyncServer(Runtime& runtime, raft::Host& host, Client& client, Roster& roster, const Directory& directory,
+             const raft::Address& self);
 
   // For Machine::Hooks::applied.
   void on_applied(const std::set<std::string>& touched);

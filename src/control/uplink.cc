@@ -29,6 +29,7 @@ constexpr Nanos kTimeToJoin = 20 * kSecond;
 // long, until one is answered quickly.
 constexpr Nanos kDoubtTimeout = 150 * kMillisecond;
 constexpr int kMostDoubtDoublings = 4;
+constexpr Nanos kSeniorsPatience = 60 * kSecond;
 constexpr Nanos kLookForSeniorEvery = 2 * kSecond;
 
 bool is_refusal(const Error& error) { return error.code != Code::kUnavailable && error.code != Code::kIo; }
@@ -98,6 +99,9 @@ void Uplink::on_seniors_answer(const Result<pb::SyncUpdate>& update, Nanos asked
     replica_ = update->replica();
     return take(*update, asked_at);
   }
+  // The senior alone may be cut off. When group 0 is away for all, only a long outage costs these
+  // connections.
+  if (runtime_.now() > std::max(answered_at_, arrived_at_) + kSeniorsPatience + crowd_time()) doubt();
   fail_once();
   sync_after(update->ask_again() ? kLeastPause : search_.pause());
 }

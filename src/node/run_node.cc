@@ -92,7 +92,7 @@ class Process {
   Status start_service() {
     cache_.emplace(*runtime_, data_.cache(node_.name));
     Membership membership{node_.spec(), options_.control, cache_->load(),
-                          [this](std::string cache) { cache_->save(std::move(cache)); }};
+                          [this](const std::string& cache) { cache_->save(cache); }};
     if (membership.control.empty()) {
       if (Status read = keep(membership.control, io::read_words(data_.control())); !read) return read;
     }
@@ -133,7 +133,7 @@ class Process {
   Status start_gateway(Membership membership) {
     pulse_.emplace(*runtime_, data_.pulse(node_.name));
     membership.pulse = pulse_->load();
-    membership.save_pulse = [this](std::string pulse) { pulse_->save(std::move(pulse)); };
+    membership.save_pulse = [this](const std::string& pulse) { pulse_->save(pulse); };
     auto gateway = std::make_unique<GatewayNode>(*runtime_, std::move(membership));
     const http::Router& router = gateway->router();
     service_ = std::move(gateway);

@@ -16,6 +16,7 @@ constexpr Nanos kLeaderPatience = (kElectionTicks + 2) * kTick;
 
 constexpr ReplicaSearch::Pace kPace{
     .patience = 300 * kMillisecond, .least_pause = 60 * kMillisecond, .longest_pause = 300 * kMillisecond};
+constexpr Nanos kFailureLasts = 7 * kSecond;  // Longer than a call.
 constexpr Nanos kQuestionTimeout = 5 * kSecond;
 
 // An informant that outlasts an election without naming a leader that answers may itself be cut off.
@@ -53,6 +54,12 @@ Address GroupClient::leader(GroupId group) const {
   return route == routes_.end() ? Address() : route->second.leader;
 }
 
+Nanos GroupClient::failing_for(GroupId group) const {
+  const auto route = routes_.find(group);
+  if (route == routes_.end() || route->second.last_timeout < runtime_.now() - kFailureLasts) return 0;
+  return runtime_.now() - route->second.first_timeout;
+}
+
 void GroupClient::send(GroupId group, uint64_t id, Call& call) {
   Route& route = route_of(group);
   const Address& to = route.leader;
@@ -76,6 +83,7 @@ void GroupClient::on_reply(GroupId group, uint64_t id, uint64_t attempt, const A
       route.owing_since = route.calls.size() > 1 ? runtime_.now() : kForever;
       route.search.found();
     }
+    route.last_timeout = kLongAgo;
     return finish(route, id, std::move(reply));
   }
   if (call->second.attempt != attempt) return;
@@ -111,6 +119,7 @@ void GroupClient::review(GroupId group) {
   if (worried && !route.calls.empty()) ask_who_leads(group);
   if (route.calls.size() > expired.size()) route.review.ring_within(kReviewGap);
   for (const uint64_t id : expired) {
+    if (std::exchange(route.last_timeout, now) < now - kFailureLasts) route.first_timeout = now;
     const std::string cause = route.last_failure.empty() ? "no leader answered" : route.last_failure;
     finish(route, id, fail(Code::kUnavailable, "group {} is unavailable: {}", group, cause));
   }

@@ -33,6 +33,9 @@ class GroupClient {
   // Empty if none is known.
   Address leader(GroupId group) const;
 
+  // For how long calls to the group have been timing out, with no answer in between.
+  Nanos failing_for(GroupId group) const;
+
  private:
   struct Call {
     Method method = 0;
@@ -54,6 +57,8 @@ class GroupClient {
     Nanos owing_since = kForever;  // The leader has had a call to answer, and has answered none.
     bool doubted = false;          // A call to the leader has failed since the last review.
     std::string last_failure;
+    Nanos first_timeout = kLongAgo;
+    Nanos last_timeout = kLongAgo;
     std::map<uint64_t, Call> calls;
     Alarm review;
 

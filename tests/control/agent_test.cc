@@ -1,3 +1,4 @@
+#include "control/news.h"
 #include "control/protocol.h"
 #include "lab/fleet/connection_count.h"
 #include "tests/control/fixture.h"
@@ -88,7 +89,7 @@ TEST(Agent, RemovedChainLingersForItsLastVerdictsAndStaysReadable) {
   EXPECT_NE(fleet.agent("gateway-0").directory().find_chain("acme", "chain-0")->group(), 0);
 }
 
-TEST(Agent, WitnessTakenOutOfAChainLingersUnlessItIsPutBackOrItsVniIsNeeded) {
+TEST(Agent, WitnessTakenOutOfAChainLingersUnlessItIsPutBack) {
   Started fleet({}, 0);
   std::vector<ChainId> gone;
   const pb::NodeSpec spec = node_spec(pb::NodeSpec::WITNESS, 9, "spare");
@@ -114,8 +115,7 @@ TEST(Agent, WitnessTakenOutOfAChainLingersUnlessItIsPutBackOrItsVniIsNeeded) {
 
   set(0, 1, "witness-9");
   set(0, 2, "witness-0");
-  set(1, 1, "witness-9");
-  fleet.world().run_for(kSecond);
+  ASSERT_LT(fleet.time_until([&] { return fleet.state()->releasing().empty(); }, 10 * kSecond), kForever);
   EXPECT_THAT(gone, ::testing::ElementsAre(1, 1));
 }
 
@@ -131,6 +131,22 @@ TEST(Agent, ManyChainsArriveInPages) {
   EXPECT_LT(fleet.time_until_in_step(5 * kSecond), kForever);
   EXPECT_EQ(fleet.agent("gateway-0").directory().chains().size(), 6000);
   EXPECT_LT(largest, 600'000);
+}
+
+// A verifier's new address or capacity gives its chains new revisions, and is no news to their taps.
+TEST(Agent, ATapWithAnEmptyDiskGetsEveryPageAfterChangesThatDidNotConcernIt) {
+  Started fleet({.servers = 1}, 6000);
+  pb::ControlCommand command;
+  pb::NodeSpec& verifier = *command.mutable_apply()->add_nodes() = fleet.agent("verifier-0").self();
+  verifier.set_capacity_pps(500'000);
+  fleet.must(command);
+  size_t told = 0;
+  pb::SyncUpdate page;
+  do {
+    page = control::news_for(*fleet.state(), fleet.agent("exit-0").self(), page.revision());
+    told += page.chains_size();
+  } while (page.more());
+  EXPECT_EQ(told, 6000);
 }
 
 TEST(Agent, NodesSpreadOverTheReplicas) {

@@ -62,7 +62,10 @@ class Recovery : public testing::Test {
     pb::ControlCommand command;
     command.mutable_remove_chain()->set_name("chain-0");
     fleet_.must(command);
-    ASSERT_LT(fleet_.time_until([&] { return fleet_.state()->chain(1)->retired(); }, 60 * kSecond), kForever);
+    const auto is_over = [&] {
+      return fleet_.state()->chain(1)->retired() && fleet_.state()->releasing().empty();
+    };
+    ASSERT_LT(fleet_.time_until(is_over, 60 * kSecond), kForever);
   }
 
   bool holds(const std::string& tap, ChainId id) {

@@ -177,6 +177,19 @@ TEST(Replicas, WholeLedgerMovesToNewNodesAndAgentsFollow) {
   }
 }
 
+TEST(Replicas, ANodeWithAnEmptyDiskFindsGroupZeroThroughItsFormerMembers) {
+  Started fleet({.ledgers = 3, .replicas = 3}, 1);
+  for (int i = 0; i < 3; ++i) add_ledger(fleet, 10 + i);
+  for (int i = 0; i < 3; ++i) fleet.drain(fmt::format("ledger-{}", i));
+  for (int i = 0; i < 3; ++i) ASSERT_TRUE(fleet.becomes_safe(fmt::format("ledger-{}", i), 60 * kSecond));
+  fleet.world().run_for(10 * kSecond);
+  fleet.add(node_spec(pb::NodeSpec::VERIFIER, 9, "spare"));
+  add_ledger(fleet, 13);
+  fleet.world().run_for(10 * kSecond);
+  EXPECT_TRUE(fleet.agent("verifier-9").directory().loaded());
+  EXPECT_TRUE(fleet.agent("ledger-13").directory().loaded());
+}
+
 TEST(Replicas, MoveWhoseNewcomerDiesEndsElsewhere) {
   Started fleet({.ledgers = 3, .replicas = 3}, 3);
   add_ledger(fleet, 3);

@@ -16,7 +16,7 @@ class Rollout : public testing::Test {
     for (std::string node = "tagger-0"; !node.starts_with("exit");) {
       const auto taps = control::taps_of(*held_by(node));
       node = (*(std::ranges::find(taps, node, &pb::Tap::node) + 1))->node();
-      if (held_by(node) == nullptr) return "lost";
+      if (held_by(node) == nullptr || met.find(node) != std::string::npos) return "lost";  // Or in a loop.
       met += node + " ";
     }
     return met;
@@ -42,6 +42,16 @@ class Rollout : public testing::Test {
   // Looks after every event.
   bool loses_packets_within(Nanos time) {
     return fleet_.world().run_until([&] { return route() == "lost"; }, time);
+  }
+
+  Result<pb::ControlResult> change(int chain, const std::function<void(pb::ChainSpec&)>& edit) {
+    pb::ControlCommand command;
+    edit(*command.mutable_apply()->add_chains() = chain_spec(chain, 0));
+    return fleet_.submit(command);
+  }
+
+  bool another_chain_gets_the_vni() {
+    return static_cast<bool>(change(7, [](pb::ChainSpec& spec) { spec.set_vni(chain_spec(0, 0).vni()); }));
   }
 
   void isolate(const std::string& node) { fleet_.world().network().isolate(fleet_.process(node).address()); }
@@ -136,6 +146,90 @@ TEST_F(Rollout, ChangeThatWaitsCanBeReplacedOrTakenBack) {
   ASSERT_FALSE(loses_packets_within(10 * kSecond));
   EXPECT_EQ(fleet_.chain_events("tagger-0"), events);
   EXPECT_TRUE(fleet_.in_step());
+}
+
+TEST_F(Rollout, NoCutAtAnyMomentOfAReorderingMakesALoop) {
+  const auto settle = [&](const std::string& wanted) {
+    heal();
+    ASSERT_FALSE(loses_packets_within(20 * kSecond));
+    ASSERT_EQ(route(), wanted);
+  };
+  for (const char* cut : {"tagger-0", "witness-0", "witness-1", "witness-2"}) {
+    for (Nanos moment = 0; moment < 600 * kMillisecond; moment += 70 * kMillisecond) {
+      apply({"witness-0", "witness-1", "witness-2"});
+      settle("witness-0 witness-1 witness-2 exit-0 ");
+      if (moment == 0) isolate(cut);
+      apply({"witness-2", "witness-1", "witness-0"});
+      ASSERT_FALSE(loses_packets_within(moment));
+      isolate(cut);
+      ASSERT_FALSE(loses_packets_within(10 * kSecond)) << cut << " " << moment;
+      if (moment == 0) {
+        EXPECT_EQ(route(), "witness-0 witness-1 witness-2 exit-0 ");
+      }
+      settle("witness-2 witness-1 witness-0 exit-0 ");
+    }
+  }
+}
+
+TEST_F(Rollout, AWitnessRejoinsElsewhereOnlyOnceNoHopSendsToIt) {
+  apply({"witness-0", "witness-1"});
+  ASSERT_FALSE(loses_packets_within(10 * kSecond));
+  isolate("witness-0");
+  apply({"witness-0"});
+  apply({"witness-1", "witness-0"});
+  ASSERT_FALSE(loses_packets_within(10 * kSecond));
+  heal();
+  ASSERT_FALSE(loses_packets_within(15 * kSecond));
+  EXPECT_EQ(route(), "witness-1 witness-0 exit-0 ");
+}
+
+TEST_F(Rollout, TheOldTaggerServesUntilTheNewOneHasConfirmed) {
+  fleet_.process("tagger-1").kill();
+  const auto result = change(0, [](pb::ChainSpec& spec) { spec.set_tagger("tagger-1"); });
+  EXPECT_EQ(result->waiting_size(), 1);
+  fleet_.world().run_for(20 * kSecond);
+  EXPECT_NE(held_by("tagger-0"), nullptr);
+  fleet_.process("tagger-1").start();
+  fleet_.world().run_for(10 * kSecond);
+  EXPECT_EQ(held_by("tagger-0"), nullptr);
+  EXPECT_NE(held_by("tagger-1"), nullptr);
+}
+
+TEST_F(Rollout, AWitnessIsNotSafeToStopWhileItLingers) {
+  fleet_.drain("witness-0");
+  apply({});
+  EXPECT_FALSE(fleet_.becomes_safe("witness-0", control::kLingering));
+  EXPECT_TRUE(fleet_.becomes_safe("witness-0", 5 * kSecond));
+}
+
+TEST_F(Rollout, AChangedVniIsFreeOnlyOnceEveryTapHasHeard) {
+  isolate("exit-0");
+  ASSERT_TRUE(change(0, [](pb::ChainSpec& spec) { spec.set_vni(9000); }));
+  fleet_.world().run_for(30 * kSecond);
+  EXPECT_FALSE(another_chain_gets_the_vni());
+  heal();
+  fleet_.world().run_for(15 * kSecond);
+  EXPECT_TRUE(another_chain_gets_the_vni());
+}
+
+TEST_F(Rollout, ARemovedChainsVniIsFreeOnlyOnceEveryTapHasHeardOrIsGone) {
+  isolate("witness-0");
+  pb::ControlCommand command;
+  command.mutable_remove_chain()->set_name("chain-0");
+  fleet_.must(command);
+  fleet_.world().run_for(30 * kSecond);
+  ASSERT_TRUE(fleet_.state()->chain(1)->retired());
+  const auto takes_it = [&] {
+    return static_cast<bool>(change(7, [](pb::ChainSpec& spec) {
+      spec.set_vni(chain_spec(0, 0).vni());
+      spec.clear_functions();
+    }));
+  };
+  EXPECT_FALSE(takes_it());
+  command.set_expel_node("witness-0");
+  fleet_.must(command);
+  fleet_.world().run_for(kSecond);
+  EXPECT_TRUE(takes_it());
 }
 
 }  // namespace

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "control/certificate_clock.h"
 #include "control/protocol.h"
 #include "io/authority.h"
@@ -137,6 +139,23 @@ TEST(Claims, WithNoSpareItGetsOnlyItsLot) {
   fleet.world().run_for(60 * kSecond);
   EXPECT_EQ(fleet.chains_on("verifier-3"), 0);
   EXPECT_LE(boaster.chains(), 20);  // Of 100, among ten.
+}
+
+TEST(Claims, Open_K64_AnEdgeServerNeverGetsAnothersKey) {
+  Started fleet({.servers = 2}, 2);
+  fleet.process("verifier-0").power_off();
+  fleet.world().run_for(10 * kSecond);
+  const pb::ChainRecord* anothers = fleet.agent("verifier-1").directory().find_chain(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(anothers == nullptr || anothers->chain().key().empty()), "");
+}
+
+TEST(Expulsion, Open_K67_ATapThatIsCutOffRefusesAnExpelledServer) {
+  Started fleet({.servers = 3}, 3);
+  fleet.world().network().isolate(fleet.process("exit-0").address());
+  const pb::NodeSpec stolen = fleet.agent("verifier-1").self();
+  ASSERT_TRUE(expel(fleet, stolen.host()));
+  fleet.world().run_for(120 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(fleet.agent("exit-0").directory().trust().admits(stolen)), "");
 }
 
 TEST(Claims, TheLoadOfAnothersChainIsNotBelieved) {

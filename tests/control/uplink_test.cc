@@ -73,6 +73,17 @@ TEST(Uplink, TapsThatExpectNewsGetItThoughTheirVerifierIsPausedOrCutOff) {
   }
 }
 
+TEST(Uplink, TapsLeaveACutOffVerifierUnprompted) {
+  Started fleet({}, 3);
+  for (const std::string& ledger : fleet.ledgers())
+    fleet.world().network().partition({"verifier-0:7000"}, {fleet.process(ledger).address()});
+  fleet.rotate_key("chain-0");
+  const auto has_the_key = [&] {
+    return fleet.agent("exit-0").directory().find_chain(1)->chain().version() == 2;
+  };
+  EXPECT_LT(fleet.time_until(has_the_key, 300 * kSecond, kSecond), kForever);
+}
+
 TEST(Uplink, TapsLearnToWaitForAVerifierThatIsOnlySlow) {
   Started fleet({.servers = 1}, 1);
   int direct_syncs = 0;

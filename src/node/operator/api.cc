@@ -272,7 +272,7 @@ void OperatorApi::answer_when_known(pb::ControlResult result, Nanos deadline, pb
   control::NodeNames joining;
   for (const ChainId id : result.waiting()) {
     const pb::ChainRecord* record = agent_.directory().find_chain(id);
-    if (record != nullptr) joining.merge(control::joining_taps(*record));
+    if (record != nullptr && record->has_next()) joining.merge(control::awaited_taps(*record));
   }
   const bool known = agent_.directory().revision() >= result.revision();
   if ((known && joining.empty()) || runtime_.now() >= deadline) {

@@ -28,7 +28,8 @@ pb::ChainList list_chains(const control::Directory& directory, const std::string
     pb::ChainInfo& info = *list.add_chains();
     info.set_id(chain.id());
     *info.mutable_spec() = control::spec_of(control::wanted_settings(record));
-    for (const std::string& tap : control::joining_taps(record)) info.add_waiting_for(tap);
+    for (const std::string& tap : record.has_next() ? control::awaited_taps(record) : control::NodeNames())
+      info.add_waiting_for(tap);
     info.set_version(chain.version());
     info.set_verifier(record.verifier());
     info.set_group(record.group());

@@ -6,6 +6,8 @@
 namespace cw::node {
 namespace {
 
+constexpr Nanos kGroupPatience = 8 * kSecond;  // Several elections.
+
 // Until when packets of an earlier path may turn up on the chain's present one.
 Nanos old_packets_until(const pb::ChainRecord& record, Nanos now) {
   if (control::old_path_open(record)) return kForever;
@@ -48,7 +50,14 @@ void VerifierNode::report_load(pb::NodeReport& report) const {
   const verify::VerifierStats stats = verifier_.stats();
   report.set_max_lag_ms(stats.max_lag / kMillisecond);
   report.mutable_finished()->Assign(stats.finished.begin(), stats.finished.end());
-  report.mutable_unreached()->Assign(stats.unreached.begin(), stats.unreached.end());
+  std::set<ChainId> unreached(stats.unreached.begin(), stats.unreached.end());
+  for (const auto& [group, members] : agent_.directory().groups()) {
+    if (groups_.failing_for(group) < kGroupPatience) continue;
+    for (const auto& [id, record] : agent_.directory().chains()) {
+      if (record.group() == group) unreached.insert(id);
+    }
+  }
+  report.mutable_unreached()->Assign(unreached.begin(), unreached.end());
   for (const auto& [chain, assignment] : loss_watch_.gone_back()) {
     const pb::ChainRecord* record = agent_.directory().find_chain(chain);
     if (record != nullptr && record->assignment() == assignment) report.add_gone_back(chain);

@@ -1,0 +1,18 @@
+# K64: with no spare verifier, an edge server gets another's keys when that one's verifier fails
+
+Status: open
+
+**Found by.** The project's own documents admitted it.
+
+**How it showed.** Kill a verifier in a cluster without spares: its standby, on another edge server, is given its chains with
+their keys.
+
+**Cause.** Some verifier must hold a chain's key, and with no spare only edge servers are left.
+
+**Fix.** None yet. Giving chains only to spares and their own server would leave a small cluster without verdicts whenever one
+verifier is down, which the promises allow but its operator would not expect. A new key for the time away would limit what the
+standby learns to that time, at the cost of two `settings_changed` records for each failover. That is the next thing to try.
+
+**Test.** `Claims.Open_K64_AnEdgeServerNeverGetsAnothersKey`, expected to fail.
+
+**Cost.** None.

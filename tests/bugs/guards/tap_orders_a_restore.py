@@ -1,0 +1,34 @@
+"""B17, O6: server B's tagger claims a revision that the cluster never had. `status` then says STUCK, that the ledgers
+have gone back in time, and that the operator must stop them and restore. --large: two of B's nodes report 17 MB of
+replicas, which they cannot have, and `status` fails altogether. --control: honest heartbeats.
+"""
+
+# Fixed: F38
+# Fixed: F38 --large
+
+import sys
+
+from rig import CONTROL, LEDGERS, Link, SYNC, main, message, spec
+
+LARGE = "--large" in sys.argv
+
+
+def scene(rig):
+    rig.boot()
+    host = LEDGERS[rig.leader(0)]
+    rig.kill("tagger-b", "exit-b")
+    link = Link(rig, host)
+    more = {} if CONTROL else dict(f4=message(f3=message(f7=b"x" * 17_000_000))) if LARGE else dict(f3=1 << 50)
+    said = []
+    for _ in range(3):
+        for role in "tagger", "exit":
+            link.call(SYNC, message(f1=1, f2=spec(role), f5=1, **more))
+        status = rig.status()
+        said.append(status["health"])
+    return (
+        set(said) != {"healthy"},
+        f"status: {said[0]} ({3 - said.count('healthy')} of 3 not healthy), {status.get('problems', '')}",
+    )
+
+
+main(scene)
