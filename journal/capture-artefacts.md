@@ -72,4 +72,7 @@ Nothing has been tuned. The entry is read three times and the other captures twi
 - A link that recuts TCP segments, or that wraps or doubles everything as a capture might, is not seen in files.
 - The IP ids, and PSH, of all but the first segment of a merged frame are gone, and are not compared.
 - Without `--entry`, merged, wrapped or doubled exits are `unknown`.
-- A mirror port that copies both directions onto one Ethernet interface looks exactly like a replay, and reads as one.
+- A mirror port that copies both directions onto one Ethernet interface looks exactly like a replay. It read as one, and is now
+  `not_captured`.
+
+The habits here proved too loose; [capture-habits.md](capture-habits.md) has what replaced them.

@@ -15,6 +15,7 @@ constexpr size_t kLeastOvertakers = 5;  // Fewer may be strays.
 // A jump along the timeline is put to the next few packets that match a landmark.
 constexpr int kVoters = 8;
 constexpr int kMaxAgainst = 2;
+constexpr int kMaxAgainstNew = 6;  // If it cannot be a replay. Those against it are then being held.
 
 // Among this many pairs of a packet and a marker, one matches by chance with odds of 2^-12.
 constexpr size_t kFewPairs = 1 << 12;
@@ -75,7 +76,10 @@ Aligner::Vote Aligner::vote(size_t index, Nanos time, size_t reach) {
     ++voters;
     if (choices.on_time.value_or(*choices.ahead) < time - kOvertakenLimit) ++against;
   }
-  if (against > kMaxAgainst) return Vote::kAgainst;
+  const Digest digest = waiting_[index].digested.digest;
+  const Landmarks::Copies copies = landmarks_.find(digest);
+  const bool is_new = copies.key == digest && copies.times.size() == 1 && !landmarks_.may_have_taken(digest);
+  if (against > (is_new ? kMaxAgainstNew : kMaxAgainst)) return Vote::kAgainst;
   return voters == kVoters ? Vote::kFor : Vote::kTooFew;
 }
 
@@ -196,14 +200,15 @@ void Aligner::note_if_held(Placed& placed, Landmark landmark) {
   if (landmark.time >= landmarks_.frontier()) return;
   const Nanos clock = placed.packet.clock;
   const auto overtaker = std::ranges::upper_bound(in_order_, landmark.time, {}, &InOrder::time);
-  if (std::cmp_less(in_order_.end() - overtaker, kLeastOvertakers) || on_time(clock, landmarks_.frontier()))
-    return;
+  if (std::cmp_less(in_order_.end() - overtaker, kLeastOvertakers)) return;
   const InOrder& last = in_order_.back();
   if (last.elapsed - overtaker->elapsed + clock - last.clock <= kOvertakenLimit) return;
   // It may instead be a later copy, which is not late.
   cover(clock + *offset_ + kTolerance, kMaxCover);
   landmarks_.index_all();
   if (landmarks_.find(placed.packet.digested.digest).times.size() > 1) return;
+  placed.held = on_time(clock, landmarks_.frontier());
+  if (placed.held) return;
   for (size_t index = 1; index < kMinReach && have_packet(index); ++index) {
     const Nanos expected = waiting_[index].clock + *offset_;
     cover(expected + kTolerance, kMaxCover);

@@ -58,8 +58,10 @@ Status CaptureStage::step() {
 void CaptureStage::log(const Aligner::Placed& placed) {
   const packet::Digested& digested = placed.packet.digested;
   const Nanos clock = placed.packet.clock;
-  if (placed.packet.doubtful) doubts_.add(placed.packet, placed.time);
-  if (placed.packet.only_doubt) return;
+  // A stall that was told for the packets before it would excuse this one too. Left out, it is a drop.
+  const bool too_late = placed.held && *placed.due <= excused_until_;
+  if (placed.packet.doubtful || too_late) doubts_.add(placed.packet, placed.time);
+  if (placed.packet.only_doubt || too_late) return;
   for (const Watch& watch : watches_) watch(&placed);
   excuse_missed(last_ ? last_->time : 0, placed.time, placed.packet.lost_before);
   // Each of the frames that the capture missed at some time may have held as many packets as this.
@@ -91,7 +93,7 @@ void CaptureStage::excuse_if_just_overtaken(const Aligner::Placed& placed) {
     return;
   if (!excuse_) excuse_ = {.kind = tap::Lapse::Kind::kStall, .from = due};
   excuse_->from = std::min(excuse_->from, due);
-  excuse_->to = placed.time;
+  excuse_->to = excused_until_ = placed.time;
 }
 
 void CaptureStage::excuse_missed(Nanos from, Nanos to, uint64_t packets) {

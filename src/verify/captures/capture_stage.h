@@ -50,6 +50,7 @@ class CaptureStage : public Stage {
   uint64_t runs_sent_ = 0;
   Nanos sent_through_ = kLongAgo;
   std::optional<tap::Lapse> excuse_;
+  Nanos excused_until_ = kLongAgo;
 };
 
 }  // namespace cw::verify

@@ -39,6 +39,7 @@ Landmarks::Copies Landmarks::find(Digest digest) const {
 }
 
 void Landmarks::take(Landmark landmark) {
+  taken_[landmark.key % taken_.size()] = true;
   const auto found = times_.find(landmark.key);
   const std::span<Nanos> times = found->second.kept();
   if (times.size() == 1) {

@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <span>
+#include <vector>
 
 #include "packet/sighting.h"
 
@@ -38,6 +39,9 @@ class Landmarks {
   // Removes a landmark that find() gave, and moves the frontier up to it.
   void take(Landmark landmark);
 
+  // False only if no copy of it has been taken.
+  bool may_have_taken(Digest digest) const { return taken_[digest % taken_.size()]; }
+
   // Moves the frontier up. Landmarks far behind it are forgotten, in time.
   void pass(Nanos time);
 
@@ -67,6 +71,7 @@ class Landmarks {
   boost::unordered_flat_map<uint64_t, Times> times_;
   std::deque<Landmark> unindexed_;
   std::deque<Nanos> ahead_;
+  std::vector<bool> taken_ = std::vector<bool>(1 << 24);
   Nanos frontier_ = kLongAgo;
   size_t adds_until_sweep_ = kMinSweepPeriod;
 };

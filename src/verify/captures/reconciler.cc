@@ -11,8 +11,7 @@ constexpr uint64_t kMinReach = 512;
 constexpr uint64_t kMaxByClock = 1 << 16;  // Originals read on the word of the clock alone.
 constexpr Nanos kKeptBehind = 10 * kSecond;
 constexpr size_t kMaxLooks = 4096;
-constexpr size_t kMaxHintsInVain =
-    4096;  // In a row. The function is then altering what no permission covers.
+constexpr size_t kMaxHintsInVain = 4096;  // The function is then altering what no permission covers.
 constexpr size_t kMaxAliases = 1 << 16;
 
 }  // namespace
@@ -118,7 +117,7 @@ bool Reconciler::step() {
     // Only to say what the function would need.
     if (place_.after_function && place_.allowed == 0 && hints_in_vain_ < kMaxHintsInVain) {
       tied = tie(frame);
-      hints_in_vain_ = tied.lacks == 0 ? hints_in_vain_ + 1 : 0;
+      hints_in_vain_ += tied.lacks == 0;
       if (tied.lacks == 0) tied = {};
     }
     originals_.overrun |= reconciles_ && originals_.full() && !originals_.ended() &&

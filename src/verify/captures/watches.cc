@@ -50,6 +50,8 @@ void FirstLinkWatch::arrived(const Aligner::Placed* placed) {
     const CapturedPacket& packet = placed->packet;
     if (packet.killed)
       seen_ = {std::min(seen_.first, placed->time), placed->time, seen_.unhealthy, seen_.unhealthy_sum};
+    // The count does not say how a packet was unhealthy, and it may only have had a low TTL.
+    spoilt_ |= packet.killed && packet.digested.health == Health::kSpoilt;
     // One that is only left to an offload is not counted. If the manifest counts it, the sums differ.
     if (packet.killed || packet.digested.health == Health::kWeak || packet.digested.health == Health::kDead) {
       ++seen_.unhealthy;
@@ -63,9 +65,10 @@ void FirstLinkWatch::arrived(const Aligner::Placed* placed) {
     sent = {std::min(sent.first, run.first), std::max(sent.last, run.last), sent.unhealthy - run.unhealthy,
             sent.unhealthy_sum - run.unhealthy_sum};
   }
-  if (seen_.first != kForever && (sent.unhealthy != 0 || sent.unhealthy_sum != 0))
+  if (seen_.first != kForever && (spoilt_ || sent.unhealthy != 0 || sent.unhealthy_sum != 0))
     doubts_.add({Reason::kNoEvidence}, sent.first, sent.last);
   seen_ = {};
+  spoilt_ = false;
 }
 
 }  // namespace cw::verify

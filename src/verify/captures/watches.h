@@ -50,6 +50,7 @@ class FirstLinkWatch {
   Doubts& doubts_;
   std::deque<Stretch> runs_;
   Stretch seen_;  // Since the last run ended. Its times are those of its killed packets.
+  bool spoilt_ = false;
 };
 
 }  // namespace cw::verify

@@ -211,11 +211,12 @@ TEST_F(Accounting, APacketThatEnteredWeakCanBeSpoilt) {
 }
 
 TEST_F(Accounting, WithoutAnEntryAKilledPacketIsNotClean) {
-  const Trace sent = tag_and_cross(with_one(tcp(), with_ttl(1), 600));
+  const Trace sent = tag_and_cross(with_one(with_one(tcp(), with_ttl(1), 600), with_ttl(5), 450));
   verify_options_.entry.clear();
   EXPECT_EQ(of_victim(sent, sent), "clean");
   EXPECT_EQ(of_victim(sent, each(offloaded)(sent)), "clean");
   EXPECT_EQ(verify(sent).of(sent[600].block), "clean");
+  EXPECT_EQ(verify(with_one(sent, flipped(kTcpChecksum), 450)).of(sent[450].block), "unknown");
   for (const Change& change : {with_ttl(0), flipped(kIpChecksum), flipped(kTcpChecksum)}) {
     const Trace exit = with_one(sent, change);
     EXPECT_EQ(of_victim(sent, exit), "unknown");
@@ -233,6 +234,20 @@ TEST_F(Accounting, APacketHeldIntoAPauseIsADrop) {
     exit[victim].time += 8 * kSecond;
     sort_by_time(exit);
     EXPECT_EQ(verify(exit).of(sent[victim].block), verdict) << victim;
+  }
+}
+
+TEST_F(Accounting, AStretchThatIsHeldIsDroppedAndNothingIsInjected) {
+  Trace input;
+  for (int i = 0; i < 5000; ++i) input.push_back(made_up(kStart + i * kMillisecond, i));
+  const Trace sent = tag_and_cross(input);
+  for (const size_t first : {0, 1000}) {
+    Trace exit = sent;
+    for (Packet& packet : std::span(exit).subspan(first, 1000)) packet.time += kSecond;
+    sort_by_time(exit);
+    const Verified verified = verify(exit);
+    EXPECT_THAT(verified.findings(), ElementsAre(testing::Key("drop at tagger>exit"))) << first;
+    EXPECT_EQ(verified.of(sent[first + 500].block), "tampered");
   }
 }
 

@@ -1,3 +1,4 @@
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <zlib.h>
 
@@ -79,6 +80,20 @@ TEST_F(BadInput, APipeWithNoTemporaryFolderIsAnError) {
   const int status = std::system(line.c_str());
   EXPECT_EQ(WEXITSTATUS(status), 2);
   EXPECT_THAT(*io::read_file(path("err")), HasSubstr("a temporary file in absent"));
+}
+
+// The index is a pipe too small for it, so `tag` is still writing when the pipe's reader ends it.
+TEST_F(BadInput, ASignalLeavesNoOutputOfTag) {
+  write("input", call_and_queries(12 * kSecond, 2000));
+  ASSERT_EQ(mkfifo(path("pipe").c_str(), S_IRWXU), 0);
+  const std::string line = fmt::format(
+      "cd '{}'; '" CW_BINARY_DIR
+      "/chainwitness' tag input --key key --out new "
+      "--manifest new-manifest --index pipe & exec 3<pipe; read -r row <&3 && kill -KILL $! && wait",
+      path(""));
+  ASSERT_EQ(std::system(line.c_str()), 0);
+  EXPECT_FALSE(fs::exists(path("new")));
+  EXPECT_FALSE(fs::exists(path("new-manifest")));
 }
 
 TEST_F(BadInput, EntryIsShortOrLong) {

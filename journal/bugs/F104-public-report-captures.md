@@ -1,0 +1,24 @@
+# F104: `verify` accuses a capture that holds segments merged on one device and split on another, and a few rare forms
+
+Status: open
+
+**Found by.** A review of release 9bb1a7a by a model, before this round; its figures are not our runs.
+
+**How it showed.** Nine kinds of capture, modelled on public reports, read as tampering. They came with no script.
+
+**Cause.** Each differs from the other capture in a way that `verify` did not know.
+
+**Fix.** Mended: a packet on up to 64 devices, partial offload at the entry (outside tunnels), BIG TCP's option, and a
+disordered file that is cut off, which is taken to end before its disorder. Refused by name, if a quarter of one capture
+has the form and the other has none: IP-in-IP, an unknown tag (a switch's time tag, or the stray VLAN tag of `-i any` on
+a parent), and an SRv6 endpoint.
+
+Left: segments merged on one device and split on another, which need the survey to follow byte ranges by device; and
+those forms when they are under a quarter of the frames. A lower share would let a link swap a finding for a refusal
+with a few packets. Neither was tried.
+
+**Test.** In `Unalike`: `BigTcpHasAnOptionThatItsSegmentsDoNot`, `AFileOutOfOrderIsCutOff`,
+`AFormThatOnlyOneHasIsRefused`; and `Accounting.BytesPastTheIpLengthCount`. Expected to fail:
+`Open_F104_SegmentsMergedOnOneDeviceAndSplitOnAnotherAreNotAccused`.
+
+**Cost.** A link that floods such frames, to a quarter of the capture, gets exit code 2 and not 1.
