@@ -29,6 +29,12 @@ Status check_comparable(const std::string& name, const Survey& survey, const std
     return fail(Code::kInvalid, "{} holds many {}, and {} holds none; capture both alike", name, *form,
                 other_name);
   }
+  if (survey.cut_twice >= kHabit && other.cut_twice == 0) {
+    return fail(Code::kInvalid,
+                "{} holds TCP segments merged on one device and split on another, and {} does not; capture "
+                "on one device",
+                name, other_name);
+  }
   if (survey.has_tunnel_fragments_beyond(other)) {
     return fail(Code::kInvalid,
                 "{} holds fragments of a tunnel that {} does not have; capture on the tunnel's own device",

@@ -131,6 +131,7 @@ void Survey::note(const packet::CapturedFrame& captured, const Dissected& frame)
   }
   tails += frame.tail != 0 && !frame.partial;
   offloads.note(frame);
+  note_segment(frame);
   wrappings.note(frame);
   Longest* longest =
       slot(longest_, hash_of(captured.interface, frame.wraps.empty() ? 0 : frame.wraps.front()));
@@ -154,6 +155,16 @@ void Survey::note(const packet::CapturedFrame& captured, const Dissected& frame)
     Hashes& heard = frame.chatter == packet::Chatter::kOneLink ? link_chatter_ : subnet_chatter_;
     if (heard.size() < kMaxHabitKeys) heard.insert({frame.sender, frame.digest});
   }
+}
+
+void Survey::note_segment(const Dissected& frame) {
+  const packet::Parsed& packet = frame.inner;
+  if (packet.connection.proto != packet::kTcp || packet.checksum == 0 || packet.payload == packet.body.size())
+    return;
+  const Segment now{hash_of(frame.tag, packet::load_be32(&packet.body[packet.transport + 4])), frame.vantage,
+                    stated_size(packet)};
+  const Segment before = std::exchange(segments_[now.start % segments_.size()], now);
+  cut_twice += before.start == now.start && before.vantage != now.vantage && before.size != now.size;
 }
 
 bool Survey::is_routed_from(const Survey& other) const {

@@ -55,7 +55,8 @@ class Survey {
   std::set<int> unknown_link_types;
   bool cooked_v1 = false;
   uint64_t tails = 0;
-  Nanos disorder = 0;  // The most by which a frame's time is before an earlier frame's.
+  uint64_t cut_twice = 0;  // TCP segments that it also holds, from another vantage, at another length.
+  Nanos disorder = 0;      // The most by which a frame's time is before an earlier frame's.
   uint64_t falls = 0;  // How often the time falls by more than SteadyClock takes for a frame out of place.
   Depths depths;
   Offloads offloads;
@@ -73,14 +74,22 @@ class Survey {
     uint64_t frames = 0;
   };
 
+  struct Segment {
+    uint64_t start = 0;  // A hash of its connection and sequence number.
+    uint64_t vantage = 0;
+    size_t size = 0;
+  };
+
   using Hashes = boost::unordered_flat_set<uint64_t>;
   using Counts = boost::unordered_flat_map<uint64_t, uint64_t>;
 
   static Result<Survey> read(const CaptureInput& input, const packet::Digester& digester);
   void note(const packet::CapturedFrame& captured, const Dissected& frame);
+  void note_segment(const Dissected& frame);
 
-  Counts tunnel_fragments_;  // By wrapping.
-  Counts ttls_;              // By addresses and TTL.
+  std::vector<Segment> segments_ = std::vector<Segment>(4096);  // Recent ones, by `start`.
+  Counts tunnel_fragments_;                                     // By wrapping.
+  Counts ttls_;                                                 // By addresses and TTL.
   boost::unordered_flat_map<uint64_t, Longest> longest_;
   boost::unordered_flat_map<uint64_t, Form> forms_;
   Hashes link_chatter_;  // Senders and digests.

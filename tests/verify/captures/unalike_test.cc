@@ -132,12 +132,19 @@ TEST_F(Unalike, AFormThatOnlyOneHasIsRefused) {
   EXPECT_THAT(verify(header(kIp + 43, 1, "00")(sent)).error, HasSubstr("IPv6 route"));
 }
 
-TEST_F(Unalike, Open_F104_SegmentsMergedOnOneDeviceAndSplitOnAnotherAreNotAccused) {
+TEST_F(Unalike, SegmentsMergedOnOneDeviceAndSplitOnAnotherAreRefused) {
   const Trace wire = tag_and_cross(bulk(v4(kTcp))());
   Trace exit = header(0, kIp, sll2(2))(merged(3)(wire));
   std::ranges::copy(header(0, kIp, sll2(5))(wire), std::back_inserter(exit));
   sort_by_time(exit);
   format_.link_type = DLT_LINUX_SLL2;
+  EXPECT_THAT(verify(exit).error, HasSubstr("capture on one device"));
+}
+
+TEST_F(Unalike, Open_F104_AnUnknownTagOnAFewFramesIsNotAccused) {
+  Trace exit = tag_and_cross();
+  for (size_t i = 0; i < exit.size(); i += 10)
+    exit[i].bytes = splice(exit[i].bytes, 12, 0, hex("8905000000000001"));
   const Verified verified = verify(exit);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(verified.findings(), IsEmpty()), "");
 }
