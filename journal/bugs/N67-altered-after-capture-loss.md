@@ -13,6 +13,7 @@ missed. Nothing tied that to the drop.
 the 3 s before it `tap_overflow` (`FunctionWatch`). From reading, the live verifier has the same rule in
 `Proof::of_lost`. This entry does not cover it.
 
-**Test.** `Accounting.ALossAtAFunctionsInputVouchesForNoAlteredPacket`.
+**Test.** `Accounting.ALossAtAFunctionsInputVouchesForNoAlteredPacket` passed before the fix too, so the tester's
+script is kept: `tests/bugs/captures/altered_after_capture_loss.py`. It fails on release 9bb1a7a.
 
 **Cost.** With such a capture, a function that both drops and sends loses blocks near its own packets.

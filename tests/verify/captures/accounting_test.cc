@@ -124,7 +124,7 @@ TEST_F(Accounting, ChatterInATenantsTunnelIsTraffic) {
 }
 
 TEST_F(Accounting, OneLoweredTtlIsNoRouter) {
-  Trace exit = with_one(tag_and_cross(), each(routed));
+  Trace exit = with_one(with_one(tag_and_cross(), each(routed)), each(routed), kVictim + 1);
   exit.insert(exit.begin() + kVictim + 1, {exit[kVictim].time, arp()});
   EXPECT_THAT(verify(exit).findings(), ElementsAre(Pair("inject at tagger>exit", 1)));
 }
@@ -252,10 +252,17 @@ TEST_F(Accounting, AStretchThatIsHeldIsDroppedAndNothingIsInjected) {
 }
 
 TEST_F(Accounting, ALossAtAFunctionsInputVouchesForNoAlteredPacket) {
-  const Trace sent = tag_and_cross();
+  Trace input;
+  for (uint16_t i = 0; i < 1500; ++i) {
+    Connection connection = call();
+    connection.src_port += i % 4;
+    input.push_back({kStart + i * 10 * kMillisecond,
+                     lab::build_frame({.connection = connection, .payload = payload(48), .ip_id = i})});
+  }
+  const Trace sent = tag(input);
   verify_options_.may_drop = {"firewall"};
   verify_options_.functions = {
-      fmt::format("firewall={},{}", write_pcapng("in", with_one(sent, nothing, 700), {1}, 1), path("exit"))};
+      fmt::format("firewall={},{}", write_pcapng("in", with_one(sent, nothing, 1000), {1}, 1), path("exit"))};
   for (size_t victim = 0; victim < 80; ++victim) {
     EXPECT_THAT(verify(with_one(sent, flipped(45), victim)).of(sent[victim].block),
                 AnyOf("tampered", "unknown"))
