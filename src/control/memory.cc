@@ -38,6 +38,7 @@ void seal_news(const ClusterState& state, const pb::NodeSpec& node, pb::SyncUpda
     tenure.set_tenant(chain.tenant());
     tenure.set_chain(chain.id());
     tenure.set_as_of(as_of(record));
+    tenure.set_version(std::max(record.last_version(), chain.version()));
     if (!is_tap(node.role())) continue;
     tenure.set_forwards(!chain.removed() && std::ranges::any_of(taps_of(chain), [&](const pb::Tap* tap) {
       return tap->node() == node.name() && tap->points().empty();
@@ -56,11 +57,13 @@ bool is_ahead(const ClusterState& state, const pb::Mark& mark) {
 }
 
 Due due_for(const ClusterState& state, const pb::Tenure& tenure) {
+  const pb::ChainRecord* own = state.chain(tenure.chain());
+  if (own != nullptr && !own->chain().removed() && tenure.version() >= own->chain().version())
+    return Due::kRenumber;
   if (const pb::ChainRecord* holder = state.chain_with_vni(tenure.vni())) {
     const bool stale = holder->chain().tenant() != tenure.tenant() && as_of(*holder) < tenure.as_of();
     return stale && !holder->chain().removed() ? Due::kEvict : Due::kNothing;
   }
-  const pb::ChainRecord* own = state.chain(tenure.chain());
   const bool unnoted = own == nullptr || (own->lost() && own->chain().tenant().empty());
   return tenure.forwards() && unnoted && !state.orphans().contains(tenure.vni()) ? Due::kForward
                                                                                  : Due::kNothing;

@@ -30,8 +30,9 @@ bool is_ahead(const ClusterState& state, const pb::Mark& mark);
 // What a remembered tenure calls for.
 enum class Due : uint8_t {
   kNothing,
-  kEvict,    // An earlier chain of another tenant has the VNI back, and would get this tenant's packets.
-  kForward,  // The restore has lost its chain, whose taps are to carry on until the operator adds it again.
+  kEvict,     // An earlier chain of another tenant has the VNI back, and would get this tenant's packets.
+  kRenumber,  // Its chain has had this version, or a later one, since an earlier restore by a faster clock.
+  kForward,   // The restore has lost its chain, whose taps are to carry on until the operator adds it again.
 };
 Due due_for(const ClusterState& state, const pb::Tenure& tenure);
 

@@ -26,7 +26,7 @@ void Recollection::save(pb::SyncUpdate& cache) const {
   cache.set_restored_at(restored_at_);
   *cache.mutable_memory() = rest_;
   for (const auto& [name, tenant] : tenants_) *cache.mutable_memory()->add_tenants() = tenant;
-  for (const auto& [vni, tenure] : tenures_) *cache.mutable_memory()->add_tenures() = tenure;
+  for (const auto& [key, tenure] : tenures_) *cache.mutable_memory()->add_tenures() = tenure;
 }
 
 void Recollection::add_to(pb::SyncRequest& request) const {
@@ -68,8 +68,9 @@ bool Recollection::learn(const pb::TenantRecord& tenant) {
 }
 
 bool Recollection::learn(const pb::Tenure& tenure) {
-  pb::Tenure& held = tenures_[tenure.vni()];
-  if (tenure.as_of() < held.as_of()) return false;
+  const bool earlier = tenure.as_of() < tenures_[{tenure.vni(), false}].as_of();
+  if (!earlier) tenures_.erase({tenure.vni(), true});
+  pb::Tenure& held = tenures_[{tenure.vni(), earlier}];
   return std::exchange(held, tenure).tenant() != tenure.tenant();
 }
 

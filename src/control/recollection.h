@@ -32,9 +32,10 @@ class Recollection {
   Nanos restored_at_ = 0;
   pb::Memory rest_;  // Without the lists.
   std::map<std::string, pb::TenantRecord> tenants_;
-  std::map<uint32_t, pb::Tenure> tenures_;  // By VNI.
-  Nanos telling_of_ = 0;                    // The restore for which
-  std::optional<size_t> page_;              // it is telling this page.
+  // By VNI. A restore can bring back an earlier tenure, which is then kept beside the latest, under `true`.
+  std::map<std::pair<uint32_t, bool>, pb::Tenure> tenures_;
+  Nanos telling_of_ = 0;        // The restore for which
+  std::optional<size_t> page_;  // it is telling this page.
 };
 
 }  // namespace cw::control

@@ -10,6 +10,7 @@ namespace cw::control {
 namespace {
 
 constexpr ChainId kMostIds = 2'000'000;  // Twice what a cluster may give out.
+constexpr const char* kRestoreNote = "the cluster was restored from a backup";
 
 uint64_t stamp_past(Edit edit, uint64_t highest) {
   return std::max(stamp_at(edit.command.time()), highest + 4 * kLeastLeap);
@@ -20,7 +21,7 @@ void restore_chain(Edit edit, pb::ChainRecord record, uint64_t stamp) {
   if (edit.command.edition() >= 1) record.set_as_of(as_of(record));
   if (record.chain().removed()) return edit.state.put(std::move(record));
   record.set_last_version(std::max<uint32_t>(record.last_version(), time_of_stamp(stamp) / kSecond));
-  give_new_key(edit, std::move(record), "the cluster was restored from a backup");
+  give_new_key(edit, std::move(record), kRestoreNote);
 }
 
 // Settings and tenants come first, so that a gateway gets them in the first page of its news.
@@ -66,7 +67,11 @@ void reserve_ids(ClusterState& state, ChainId through) {
 void take_in(Edit edit, const pb::Tenure& tenure) {
   ClusterState& state = edit.state;
   const Due due = due_for(state, tenure);
-  if (due == Due::kEvict) {
+  if (due == Due::kRenumber) {
+    pb::ChainRecord record = *state.chain(tenure.chain());
+    record.set_last_version(std::max(record.last_version(), tenure.version()));
+    give_new_key(edit, std::move(record), kRestoreNote);
+  } else if (due == Due::kEvict) {
     pb::ChainName name;
     name.set_tenant(state.chain_with_vni(tenure.vni())->chain().tenant());
     name.set_name(state.chain_with_vni(tenure.vni())->chain().name());

@@ -248,6 +248,19 @@ TEST_F(Recovery, TapsForwardALostChainUntilItsTenantHasItAgain) {
   EXPECT_TRUE(holds("tagger-1", 4));
 }
 
+TEST_F(Recovery, NoVersionComesAgainAfterARestoreByAFastClock) {
+  fleet_.rotate_key("chain-0");
+  for (const std::string& name : fleet_.ledgers()) fleet_.process(name).step_wall(3600 * kSecond);
+  restore();
+  for (int i = 0; i < 20; ++i) fleet_.rotate_key("chain-0");
+  const uint32_t used = fleet_.state()->chain(1)->chain().version();
+  for (const std::string& name : fleet_.ledgers()) fleet_.process(name).step_wall(-3600 * kSecond);
+  fleet_.process("gateway-0").kill();
+  restore();
+  EXPECT_GT(fleet_.agent("tagger-0").directory().find_chain(1)->chain().version(), used);
+  EXPECT_TRUE(fleet_.in_step());
+}
+
 TEST_F(Recovery, TheAlarmForPlainCopiesStaysUntilARestore) {
   fleet_.rotate_key("chain-0");
   put_back(false);

@@ -1,3 +1,4 @@
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
@@ -182,14 +183,17 @@ class Restores : public testing::TestWithParam<int> {
         ASSERT_TRUE(!shown[chain].contains(sequence) || shown[chain].at(sequence) == verdict) << sequence;
         const auto named = places.find({verdict.log, verdict.flow, verdict.block});
         ASSERT_TRUE(named == places.end() || named->second == sequence)
-            << "a block came again at " << sequence;
+            << fmt::format("log {} flow {} block {} of version {} came at {}, and again at {} with reason {}",
+                           verdict.log, verdict.flow, verdict.block, verdict.settings_version, named->second,
+                           sequence, static_cast<int>(verdict.reason));
       }
     }
     const uint64_t evictions = cluster_.evictions();
     world_.run_for(3 * kSecond);
     // Some seeds give the taps too little memory, and a verifier waits for evidence that they have let go.
     if (cluster_.evictions() > evictions && list_of(1).size() == now[0].size()) world_.run_for(3 * kSecond);
-    EXPECT_GT(list_of(1).size(), now[0].size());
+    EXPECT_GT(list_of(1).size(), now[0].size())
+        << fmt::format("{}", fmt::join(cluster_.describe_replicas(), "\n"));
   }
 
   void expect_no_replica_recovering() {
