@@ -64,3 +64,8 @@ Commands of group 0 now carry an edition, and each new rule holds only from its 
 
 `BackupsInTurmoil` runs whole clusters in the simulator, with 24 seeds. Each takes two backups among restarts of leaders, drains and new keys. It restores them in either order,
 with clocks up to 30 s off and the machines started in any order. All that was saved before a backup must be there, and no number or block may get a second verdict.
+Running 400 seeds once found [one more bug](bugs/N10-version-again.md).
+
+To check the tests, we took out the main lines of the fixes, most of them in one build. All but two then failed a test that was meant for them. One had no test, and [now has](bugs/F12-backup-across-a-move.md). One was
+[not needed](bugs/N86-backup-across-chain-closing.md). The tests of the election itself and of set-up use new functions, and were not run against the old code. For those, the
+testers' scripts failed before and pass now.

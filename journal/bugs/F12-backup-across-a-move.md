@@ -12,7 +12,8 @@ not list it, and the group waited for that vote.
 **Fix.** After a restore, a group keeps its replicas until it has a leader. Group 0 then adopts that leader's voters. Making the
 backup consistent would not have helped backups that exist already, or copies of disks.
 
-**Test.** `BackupsInTurmoil`. The tester's script passes.
+**Test.** `BackupsAcrossAMove`. We first counted on `BackupsInTurmoil`, but its 24 seeds passed with the fix taken out.
+The tester's script passes.
 
 **Cost.** No replica moves until every group has been heard. If group 0 was not restored, a member that it no longer lists still
 leaves, and must be written off.

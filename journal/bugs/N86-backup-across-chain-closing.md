@@ -8,7 +8,8 @@ Status: fixed
 
 **Cause.** Group 0's copy had the chain live, and its group's later copy had the mark of a closed list.
 
-**Fix.** A verifier that claims a live chain just after a `verdicts_lost` record opens its list again.
+**Fix.** A verifier takes the closed mark of a live chain for a lost one, and goes on from the present (`ChainList::open`). Our first fix
+reopened the mark only after a restore. Taking that out failed no test, because the wider rule had been added meanwhile, so it is gone.
 
 **Test.** `Restores.ReopenAListThatWasClosedDuringTheBackup`. The tester's script passed four times. In two earlier runs its paused `backup` ended
 with no message, before any restore. Both were in an orphaned process group, where Linux hangs up on a stopped process, but we did not record the signal.

@@ -36,8 +36,6 @@ std::unique_ptr<ChainList> ChainList::open(Runtime& runtime, VerdictSink& sink, 
     // The records that close the old log must not take the names of blocks whose verdicts were lost.
     list->mark_.next_pool_block = (list->mark_.stands_in() ? Mark::kSpareBlocks : 0) + saved.next_sequence;
     list->mark_.next_stray_block = saved.next_sequence;
-    // It may have been closed after group 0 was copied, and is then live again.
-    if (!settings.removed() && list->mark_.next_block == Mark::kAllBlocks) list->mark_.next_block = 0;
   }
   list->skipping_ = !mark || !checkpoint;
   if (!list->skipping_) list->checkpoint_ = *checkpoint;

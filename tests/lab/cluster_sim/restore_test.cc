@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/restore_stamp.h"
+#include "control/groups.h"
 #include "control/protocol.h"
 #include "control/token.h"
 #include "lab/cluster_sim/cluster.h"
@@ -261,6 +262,38 @@ TEST_P(BackupsInTurmoil, HoldAllThatWasSavedBeforeThem) {
   }
 }
 
+// These seeds give spare ledger nodes.
+using BackupsAcrossAMove = Restores;
+
+// Group 0's copy lists the node that left, and the verdict group's the one that came.
+TEST_P(BackupsAcrossAMove, KeepTheNewcomersReplicaUntilItsGroupHasALeader) {
+  world_.run_for(15 * kSecond);  // For the replicas to spread over the spare nodes.
+  const pb::Group control = state().groups().at(control::kControlGroup);
+  const pb::Group own = state().groups().at(state().chain(1)->group());
+  const auto late = std::ranges::find_if(ledgers_, [&](const Node* node) {
+    return control::is_member(own, node->spec.name()) && !control::is_member(control, node->spec.name());
+  });
+  ASSERT_NE(late, ledgers_.end());
+  pb::ControlCommand drain;
+  drain.set_drain_node(own.members(own.members(0).node() == (*late)->spec.name() ? 1 : 0).node());
+  const Lists saved = lists();
+  const Backup backup = back_up([&](raft::GroupId group) {
+    if (group == control::kControlGroup || !state().draining().empty()) return;
+    ASSERT_TRUE(submit(drain));
+    world_.run_for(10 * kSecond);
+  });
+  const Lists shown = lists();
+  stop_ledgers();
+  for (Node* node : ledgers_) {
+    restore(*node, backup);
+    if (node != *late) node->process->start();
+  }
+  world_.run_for(4 * kSecond);
+  start_ledgers();
+  expect_resumed(saved, shown, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Spares, BackupsAcrossAMove, testing::Values(3, 4, 7));
 INSTANTIATE_TEST_SUITE_P(Seeds, BackupsInTurmoil, testing::Range(1, 25));
 
 TEST_P(Restores, InPlaceKeepsAVerdictThatOnlyTheLeaderHadApplied) {
