@@ -29,3 +29,7 @@ the slowest of 20 such reads of `/flows` 1 ms. The machine was shared and busy.
 
 On the same store, the costliest commands that I could make within the limits, with every verdict in a flow far from the others and each
 an incident of its own, took 170 to 340 ms to apply.
+
+## Fuzzing
+
+The target `ledger` ran under libFuzzer with both sanitizers for 171 s: 50,587 inputs, and no failure. It has not yet run for ten minutes.

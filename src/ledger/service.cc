@@ -23,11 +23,7 @@ bool needs_confirming(const pb::PollQuery& query) { return !query.unconfirmed();
 template <typename Query, typename Answer>
 void Service::serve_read(Method method, Result<Answer> (*read)(const Machine&, const Query&, Nanos)) {
   raft::serve<Query, Answer>(host_, method, [this, read](raft::GroupId group, Query query, auto reply) {
-    const Machine* held = machine(group);
-    const Status allowed = hide_foreign(query, [&](ChainId id) {
-      return held != nullptr && is_foreign(held->chain(id).head(), tenant_of_(id));
-    });
-    if (!allowed) return reply(allowed.error());
+    if (Status allowed = hide_foreign(query, foreign_in(group)); !allowed) return reply(allowed.error());
     const bool confirm = needs_confirming(query);
     Runtime::Task answer = [this, read, group, query = std::move(query), reply] {
       const Machine* found = machine(group);
@@ -93,6 +89,7 @@ Service::Service(Runtime& runtime, raft::Host& host, std::function<Nanos()> rete
   serve_read(kReadSummaries, read_summaries);
   raft::serve<pb::IncidentQuery, pb::IncidentList>(
       host_, kReadIncidents, [this](raft::GroupId group, pb::IncidentQuery query, auto reply) {
+        if (Status allowed = hide_foreign(query, foreign_in(group)); !allowed) return reply(allowed.error());
         Search search{group, IncidentSearch(std::move(query)), runtime_.now(), std::move(reply)};
         host_.read(group, [this, search = std::move(search)](const Status& current) mutable {
           if (!current) return search.reply(current.error());
@@ -104,6 +101,12 @@ Service::Service(Runtime& runtime, raft::Host& host, std::function<Nanos()> rete
 
 Machine* Service::machine(raft::GroupId group) const { return dynamic_cast<Machine*>(host_.machine(group)); }
 
+IsForeign Service::foreign_in(raft::GroupId group) const {
+  return [this, held = machine(group)](ChainId id) {
+    return held != nullptr && is_foreign(held->chain(id).head(), tenant_of_(id));
+  };
+}
+
 // Only what every replica can apply may enter the log.
 void Service::write(raft::GroupId group, std::string command, Runtime::Reply reply) {
   if (machine(group) == nullptr) return reply(no_verdicts(group));
@@ -114,11 +117,7 @@ void Service::write(raft::GroupId group, std::string command, Runtime::Reply rep
   }
   Admission::Proposal proposal{group, std::move(command), std::move(reply)};
   if (!parsed->bulk() || parsed->writes().empty()) return admission_.add(std::move(proposal));
-
-  // The largest write pays, so that a small one to another tenant's chain cannot carry the rest.
-  const auto largest =
-      std::ranges::max_element(parsed->writes(), {}, &pb::LedgerCommand::Write::ByteSizeLong);
-  admission_.add_bulk(tenant_of_(chain_of(*largest)), std::move(proposal));
+  admission_.add_bulk(tenant_of_(paying_chain(*parsed)), std::move(proposal));
 }
 
 Result<pb::FreshnessReply> Service::take_report(raft::GroupId group, const pb::FreshnessReport& report) {

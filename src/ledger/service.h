@@ -6,6 +6,7 @@
 #include "ledger/machine.h"
 #include "ledger/pressure.h"
 #include "ledger/reads.h"
+#include "ledger/tenancy.h"
 #include "raft/host.h"
 
 namespace cw::ledger {
@@ -32,6 +33,7 @@ class Service {
   void serve_read(Method method, Result<Answer> (*read)(const Machine&, const Query&, Nanos));
 
   Machine* machine(raft::GroupId group) const;
+  IsForeign foreign_in(raft::GroupId group) const;  // For use at once.
   void write(raft::GroupId group, std::string command, Runtime::Reply reply);
   void queue_read(Runtime::Task read);
   void take_a_turn();

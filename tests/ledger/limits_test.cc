@@ -1,5 +1,7 @@
 // What a ledger refuses to save, and what it makes of such a thing if its log has it already.
 
+#include <gtest/gtest-spi.h>
+
 #include <bit>
 #include <nlohmann/json.hpp>
 
@@ -113,6 +115,19 @@ TEST_F(Limits, VerdictsAreWeighedAsTheyAreWhenUnpacked) {
   const size_t most = kMaxCommandWeight / bytes_at_most(verdict);
   EXPECT_EQ(refusal_of(append_command(std::vector(most, verdict))), "");
   EXPECT_THAT(refusal_of(append_command(std::vector(most + 1, verdict))), HasSubstr("when unpacked"));
+}
+
+// A replica changes some 200,000 rows a second, and its followers wait 275 ms for it.
+TEST_F(Limits, Open_N23_NoCommandThatIsLetInHoldsTheThreadForAnElection) {
+  std::vector<Verdict> verdicts;
+  for (uint64_t i = 1; i <= 20'000; ++i) {
+    verdicts.push_back(clean(i * kBucketFlows, 0));
+    verdicts.back().connection = connection_of(i);
+  }
+  Ledger ledger((Layout()));
+  if (refusal_of(append_command(verdicts)).empty()) ledger.append(verdicts);
+  const size_t rows = ledger.store().largest_write;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(rows, 25'000), "");
 }
 
 TEST_F(Limits, AVerifierFillsNoCommandPastTheWeight) {

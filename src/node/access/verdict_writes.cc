@@ -7,6 +7,7 @@
 #include "ledger/machine.h"
 #include "ledger/write_check.h"
 #include "node/access/identity.h"
+#include "node/access/report_check.h"
 #include "node/access/write_lanes.h"
 #include "raft/framing.h"
 
@@ -46,6 +47,10 @@ Result<std::string> with_refusals(Result<std::string> answer, const Refusals& re
     std::rotate(writes.pointer_begin() + place, writes.pointer_end() - 1, writes.pointer_end());
   }
   return framing::reply(result->SerializeAsString(), framing::Reply::kAnswer);
+}
+
+const ledger::Machine* led_machine(const raft::Host& host, raft::GroupId group) {
+  return host.leads(group) ? dynamic_cast<const ledger::Machine*>(host.machine(group)) : nullptr;
 }
 
 struct WriteInspector {
@@ -104,8 +109,7 @@ struct WriteInspector {
 
   void inspect(const pb::Identity& caller, raft::GroupId group, const std::shared_ptr<Command>& command,
                Runtime::Reply reply, const Runtime::Handler& handler, Nanos deadline) const {
-    const auto* machine =
-        host.leads(group) ? dynamic_cast<const ledger::Machine*>(host.machine(group)) : nullptr;
+    const ledger::Machine* machine = led_machine(host, group);
     if (machine == nullptr) return handler(framing::request({}, group), std::move(reply));  // For its hint.
     pb::LedgerCommand* unpacked = &command->unpacked;
     if (runtime.now() < deadline && std::ranges::any_of(unpacked->writes(), [&](const Write& write) {
@@ -156,23 +160,34 @@ struct WriteInspector {
 };
 
 // A report counts only for the chains whose last claim had its owner.
-void inspect_report(const pb::Identity& caller, std::string request, Runtime::Reply reply,
-                    const Runtime::Handler& handler) {
-  const auto group = framing::take_group(request);
-  if (request.size() > kMaxReportBytes)
-    return reply(fail(Code::kLimit, "a report may have {} bytes", kMaxReportBytes));
-  auto report = group ? parse_message<pb::FreshnessReport>(request) : group.error();
-  if (!report) return reply(report.error());
-  report->set_owner(bound_to(caller, report->owner()));
-  handler(framing::request(report->SerializeAsString(), *group), std::move(reply));
-}
+struct ReportInspector {
+  void operator()(const pb::Identity& caller, std::string request, Runtime::Reply reply,
+                  const Runtime::Handler& handler) const {
+    const auto group = framing::take_group(request);
+    if (!group) return reply(group.error());
+    if (request.size() > kMaxReportBytes)
+      return reply(fail(Code::kLimit, "a report may have {} bytes", kMaxReportBytes));
+    const ledger::Machine* machine = led_machine(host, *group);
+    if (machine == nullptr) return handler(framing::request({}, *group), std::move(reply));  // For its hint.
+    auto report = parse_message<pb::FreshnessReport>(request);
+    if (!report) return reply(report.error());
+    report->set_owner(bound_to(caller, report->owner()));
+    if (Status taken = check->cut_down(caller.server(), *report, *machine, runtime.now()); !taken)
+      return reply(taken.error());
+    handler(framing::request(report->SerializeAsString(), *group), std::move(reply));
+  }
+
+  Runtime& runtime;
+  const raft::Host& host;
+  std::shared_ptr<ReportCheck> check = std::make_shared<ReportCheck>();
+};
 
 }  // namespace
 
 void inspect_verdict_writes(NodeGate& gate, Runtime& runtime, const raft::Host& host,
                             const control::Directory& directory) {
   gate.inspect(ledger::kWrite, WriteInspector{runtime, host, directory});
-  gate.inspect(ledger::kReport, inspect_report);
+  gate.inspect(ledger::kReport, ReportInspector{runtime, host});
 }
 
 }  // namespace cw::node

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "tests/node/tenant/fixture.h"
 
 namespace cw::node::test {
@@ -37,6 +39,14 @@ TEST_F(Lagging, SkipsNoIncidentOfAChainThatItHasNotHeardOf) {
   EXPECT_EQ(answer_["freshness"]["behind"], true);
   directory.add_chain(kNew, "acme", "new", group_of(kNew));
   EXPECT_THAT(read_on("coverage_lost"), testing::UnorderedElementsAre("new", "web"));
+}
+
+TEST_F(Lagging, Open_K93_AnotherTenantsNewChainDoesNotHoldUpTheFeed) {
+  tenant_at_ledger[kNew] = "stranger";
+  lose_coverage(kNew);
+  lose_coverage(kWeb);
+  const std::vector<Json> chains = read_on("coverage_lost");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chains, testing::ElementsAre("web")), "");
 }
 
 TEST_F(Lagging, SkipsNoIncidentOfAChainWhoseGroupItHasNotHeardOf) {

@@ -53,6 +53,24 @@ TEST_F(Sink, AFlowWhoseFirstBlocksWereLostIsFoundByItsConnection) {
   EXPECT_EQ(get("/v1/chains/web/verdicts?port=1007")->body["verdicts"].size(), 3);
 }
 
+TEST_F(Sink, TheIncidentsOfAListThatIsAnotherTenantsAreNotRead) {
+  tenant_at_ledger[kWeb] = "acme";
+  save(kWeb, {ledger::test::tampered(kPoolFlow, 0)});
+  ASSERT_EQ(get("/v1/incidents?type=drop")->body["incidents"].size(), 1);
+
+  pb::LedgerCommand command;
+  command.set_format(ledger::kFormat);
+  command.add_writes()->mutable_claim()->set_chain(kWeb);
+  command.mutable_writes(0)->mutable_claim()->set_assignment(2);
+  command.set_owner(9);
+  (*command.mutable_tenants())[kWeb] = "stranger";
+  raft::GroupClient client(verifier());
+  client.set_members(group_of(kWeb), directory.directory().group_addresses(group_of(kWeb)));
+  client.call(group_of(kWeb), ledger::kWrite, command.SerializeAsString(), [](const auto&) {});
+  world.run_for(kSecond);
+  EXPECT_EQ(get("/v1/incidents?type=drop")->body["incidents"].size(), 0);
+}
+
 TEST_F(Sink, WaitsOutALongOutageAndAcknowledgesNothingMeanwhile) {
   claim(kWeb);
   for (int i = 0; i < 3; ++i) replica(i).pause();
