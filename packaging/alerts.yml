@@ -25,10 +25,13 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Verdicts from {{ $labels.instance }} are more than 2 s late."}
 
+      # A verifier tells first, and while the ledger is down. The ledger remembers, whatever restarts.
       - alert: ChainWitnessTampering
-        expr: sum by (instance, kind) (increase(chainwitness_finding_packets_total{kind!="drop"}[1m])) > 0
+        expr: >
+          group by (kind) (increase(chainwitness_finding_packets_total{kind!="drop"}[1m]) > 0
+                           or chainwitness_finding_age_seconds{kind!="drop"} < 60)
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.instance }} has found tampering: {{ $labels.kind }}."}
+        annotations: {summary: "Tampering was found: {{ $labels.kind }}."}
 
       # Ordinary loss on a link is a drop too, so this looks at the share of packets.
       - alert: ChainWitnessPacketsDropped

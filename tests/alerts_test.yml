@@ -56,8 +56,23 @@ tests:
       - alertname: ChainWitnessTampering
         eval_time: 4m
         exp_alerts:
-          - exp_labels: {instance: a, kind: modify, severity: critical}
-            exp_annotations: {summary: "a has found tampering: modify."}
+          - exp_labels: {kind: modify, severity: critical}
+            exp_annotations: {summary: "Tampering was found: modify."}
+
+  # The verifier restarts before any scrape has seen its counter rise.
+  - interval: 5s
+    input_series:
+      - {series: 'chainwitness_finding_packets_total{instance="a",kind="inject"}', values: 0x60}
+      - {series: 'chainwitness_finding_age_seconds{group="1",kind="inject"}', values: _x12 0+5x48}
+      - {series: 'chainwitness_finding_age_seconds{group="1",kind="drop"}', values: 0x60}
+    alert_rule_test:
+      - {alertname: ChainWitnessTampering, eval_time: 50s}
+      - alertname: ChainWitnessTampering
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {kind: inject, severity: critical}
+            exp_annotations: {summary: "Tampering was found: inject."}
+      - {alertname: ChainWitnessTampering, eval_time: 3m}
 
   # At first, and on "busy" throughout, 1 packet in 100,000 is lost.
   - interval: 5s

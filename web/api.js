@@ -14,6 +14,14 @@ export const session = {
   set token(value) {
     value === null ? sessionStorage.removeItem('token') : sessionStorage.setItem('token', value);
   },
+  // Changes at each signing out. Every entry in the tab's history bears the one that it was made under.
+  get visit() {
+    return sessionStorage.getItem('visit') ?? '';
+  },
+  signOut() {
+    [this.token, this.readsAll] = [null, false];
+    sessionStorage.setItem('visit', crypto.getRandomValues(new Uint32Array(2)).join());
+  },
   readsAll: false, // Whether the token is the operator's.
   // Runs when the gateway says that the token is wrong. No other failure casts doubt on it.
   onRefused() {},
@@ -21,8 +29,13 @@ export const session = {
 
 let clockOffset = 0;
 
-// The time on the gateway's clock, from which periods count back. The browser's may be wrong.
-export const now = () => Date.now() + clockOffset;
+/** By chain id. A chain is absent if its tagger's clock is the gateway's.
+ * @type {Map<number | undefined, number>} */
+const skews = new Map();
+
+/** The time on the gateway's clock, or on the one that dates a chain's verdicts. The browser's may be wrong.
+ * @type {(chainId?: number) => number} */
+export const now = (chainId) => Date.now() + clockOffset + (skews.get(chainId) ?? 0);
 
 /** @type {(path: string, query: Query, signal: AbortSignal) => Promise<Response>} */
 async function request(path, query, signal) {
@@ -55,8 +68,16 @@ export async function getChains(query, signal) {
   const answer = await get('chains', query, signal);
   clockOffset = Date.parse(answer.time) - Date.now();
   session.readsAll = answer.all_tenants;
+  for (const {id, clock_skew_ms: skew, freshness} of /** @type {Chain[]} */ (answer.chains)) {
+    if (skew) skews.set(id, skew);
+    else if (!freshness.behind) skews.delete(id);
+  }
   return answer;
 }
+
+/** An outage leaves a chain's figures out of an answer. What was known of it then stays.
+ * @type {(read: Chain, known?: Chain) => Chain} */
+export const keepKnown = (read, known) => (read.latest ? read : {...known, ...read});
 
 /** @type {(query: Query, signal: AbortSignal) => Promise<IncidentsAnswer>} */
 export const getIncidents = (query, signal) => get('incidents', query, signal);
@@ -124,7 +145,7 @@ export async function follow(chain, last, signal, onVerdict, onComplete) {
         {chain_id: chain.id, follow: true, ...place},
         AbortSignal.any([signal, silence.signal]),
       );
-      let began = Infinity;
+      let began = performance.now();
       for await (const line of linesOf(response, heard)) {
         if (line.error || signal.aborted) break;
         place = {cursor: (line.status ?? line).cursor};

@@ -4,7 +4,7 @@ import {session} from './api.js';
 import {openChain} from './chain_view.js';
 import {byId, field, html, mount} from './dom.js';
 import {openOverview} from './overview.js';
-import {PERIODS, Part, go, periodOf, route} from './route.js';
+import {PERIODS, Part, arrival, go, periodOf, route} from './route.js';
 
 const view = new Part(new AbortController().signal);
 let update = () => {};
@@ -23,13 +23,22 @@ function openSignIn() {
   return () => {};
 }
 
+// The address names a tenant's chains and searches. So an entry from before a signing out is emptied, whenever
+// Back or Forward reaches it.
+function takeEntry() {
+  const {visit} = session;
+  if (history.state === null) history.replaceState({visit}, '', arrival());
+  else if (history.state.visit !== visit) history.replaceState({visit}, '', location.pathname);
+}
+
 function render() {
+  takeEntry();
   const at = route();
   const signedIn = session.token !== null;
   byId('controls').hidden = !signedIn;
   byId('set-times').hidden = !(at.chain && (at.from || at.to));
   field('period').value = byId('set-times').hidden ? periodOf(at) : '';
-  view.keep([signedIn, at.chain, at.id], (stop) => {
+  view.keep([session.token, session.visit, at.chain, at.id], (stop) => {
     if (!signedIn) update = openSignIn();
     else update = at.chain === undefined ? openOverview(stop) : openChain(at.chain, at.id, stop);
     scrollTo(0, 0);
@@ -44,10 +53,9 @@ session.onRefused = () => {
   render();
 };
 
-// The address names this tenant's chains and searches, so it goes too.
 byId('sign-out').addEventListener('click', () => {
-  [session.token, refusal] = [null, ''];
-  history.replaceState(null, '', location.pathname);
+  session.signOut();
+  refusal = '';
   render();
 });
 
@@ -56,4 +64,13 @@ field('period').addEventListener('change', () =>
   go({period: field('period').value, from: undefined, to: undefined}),
 );
 addEventListener('hashchange', render);
+
+// The browser may keep a page that was left, and show it again to whoever has the tab by then.
+addEventListener('pagehide', () =>
+  view.keep([], () => {
+    byId('view').replaceChildren();
+    document.title = 'ChainWitness';
+  }),
+);
+addEventListener('pageshow', render);
 render();

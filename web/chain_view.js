@@ -1,6 +1,6 @@
 // The view of one chain.
 
-import {follow, getChains, repeat, session} from './api.js';
+import {follow, getChains, keepKnown, repeat, session} from './api.js';
 import {hideDetail, showDetail} from './detail.js';
 import {byId, field, html, mount, note, show} from './dom.js';
 import {FreshnessBadge} from './freshness.js';
@@ -89,9 +89,14 @@ export function openChain(name, id, stop) {
 
   // The view stays with one chain, even when its name passes to another.
   async function read() {
-    ({chains: namesakes} = await getChains({name, replaced: true}, stop));
-    const wanted = Number(chain?.id ?? id ?? namesakes.at(-1)?.id);
-    chain = namesakes.find((each) => each.id === wanted) ?? chain;
+    const wanted = chain?.id ?? (id === undefined ? undefined : Number(id));
+    const before = wanted !== undefined && wanted > 0 ? wanted - 1 : 0;
+    let answer = await getChains({name, replaced: true, cursor: before}, stop);
+    while (wanted === undefined && answer.more)
+      answer = await getChains({name, replaced: true, cursor: answer.cursor}, stop);
+    namesakes = answer.chains;
+    const read = wanted === undefined ? namesakes.at(-1) : namesakes.find((each) => each.id === wanted);
+    if (read) chain = keepKnown(read, chain);
   }
 
   repeat(stop, POLL_MS, read, (failure) => {

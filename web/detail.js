@@ -130,7 +130,7 @@ async function describeIncident(chain, id, stop) {
         next: ({more, cursor}) => (more ? cursor : undefined),
         rows: ({verdicts}) =>
           verdicts.filter((each) => isPartOf(incident, each)).map((each) => verdictRow(each)),
-        none: 'None is left.',
+        none: 'None is left',
         more: 'Show later',
       },
       stop,

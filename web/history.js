@@ -25,13 +25,13 @@ function drawTrack({name, tone, incidents, cutShort}, starts, length) {
   return [html('span', {class: 'label'}, name), html('div', {class: 'slices'}, slices)];
 }
 
-/** @type {(tracks: Track[], span: Span) => Child} */
-export function drawHistory(tracks, span) {
+/** @type {(tracks: Track[], span: Span, chainId: number) => Child} */
+export function drawHistory(tracks, span, chainId) {
   const all = tracks.flatMap(({incidents}) => incidents);
-  const to = Math.min(span.to(), now());
+  const to = Math.min(span.to(), now(chainId));
   const from =
     span.from() > -Infinity
-      ? span.from()
+      ? span.from(chainId)
       : Math.min(to, ...all.map(({first_time}) => Date.parse(first_time)));
   const length = Math.max(1, Math.ceil((to - from) / SLICES / LEAST_SLICE_MS)) * LEAST_SLICE_MS;
   const first = Math.floor(from / length) * length;
@@ -47,7 +47,7 @@ export function drawHistory(tracks, span) {
       'div',
       {class: 'axis'},
       html('span', {}, moment(first)),
-      html('span', {}, span.to() > now() ? 'now' : moment(to)),
+      html('span', {}, span.to() > now(chainId) ? 'now' : moment(to)),
     ),
   );
 }

@@ -4,6 +4,7 @@ import {causeOf} from './api.js';
 import {byId, field, html, inUse, note, show} from './dom.js';
 import {count, counted} from './format.js';
 import {IncidentSet} from './incident_set.js';
+import {gapNotes, isWhole} from './proof.js';
 import {go} from './route.js';
 import {incidentRow} from './rows.js';
 import {HEAVY_DROP_RATE} from './words.js';
@@ -60,7 +61,7 @@ export function listIncidents(scope, type, span, stop) {
 
     const older = all.length > shown.length + unseen.length || set.earlier !== undefined;
     const trouble = failure || set.failure;
-    const whole = set.current && !older;
+    const whole = isWhole(set) && !older;
     show(
       list,
       trouble && note(`Cannot read incidents: ${trouble}.`, 'warn'),
@@ -72,7 +73,7 @@ export function listIncidents(scope, type, span, stop) {
       shown.map(incidentRow),
       whole && shown.length === 0 && note(`None in ${span.words}.`),
       whole && shown.length > 0 && unseen.length === 0 && note(`That is all in ${span.words}.`),
-      set.expired && !older && note('The oldest records have been erased by retention.'),
+      !older && gapNotes(set),
       older &&
         html(
           'div',

@@ -1,9 +1,8 @@
 // The newest incidents that match a query, kept up to date, with older ones on request.
 
-import {getIncidents, repeat} from './api.js';
+import {BEHIND_MS, getIncidents, repeat} from './api.js';
 
-const POLL_MS = 1000;
-const STALE_MS = 4000;
+const POLL_MS = 700;
 
 export class IncidentSet {
   /** @type {Map<string, Incident>} */
@@ -19,6 +18,7 @@ export class IncidentSet {
   pinned = false;
   loaded = false;
   expired = false;
+  lost = false;
   behind = false;
   /** @type {string | undefined} Set if older ones may exist. */
   earlier;
@@ -50,15 +50,18 @@ export class IncidentSet {
 
   // Newest first.
   get incidents() {
-    const from = this.#span.from();
     return [...this.#known.values()]
-      .filter(({last_time}) => Date.parse(last_time) >= from)
+      .filter(({type, chain_id, last_time}) => Date.parse(last_time) >= this.#span.from(type === 'settings_changed' ? undefined : chain_id))
       .sort((a, b) => Date.parse(b.last_time) - Date.parse(a.last_time));
   }
 
   // Whether it lacks no recent incident.
   get current() {
-    return !this.behind && performance.now() - this.#heardAt < STALE_MS;
+    return !this.behind && performance.now() - this.#heardAt < BEHIND_MS;
+  }
+
+  get cutShort() {
+    return this.earlier !== undefined;
   }
 
   async loadOlder() {
@@ -70,16 +73,19 @@ export class IncidentSet {
   }
 
   // It reads on from its cursor. When that has brought too many, or a source was silent, it starts again.
+  // An answer that is behind removes nothing.
   async #refresh() {
     const crowded = this.#known.size > 2 * this.#size;
     const afresh = !this.loaded || (!this.pinned && (this.behind || crowded));
     const place = afresh ? {last: this.#size} : {cursor: this.#cursor, limit: 1000};
     const answer = await getIncidents({...this.#query, ...place}, this.#stop);
-    if (afresh && (!this.loaded || crowded || !answer.freshness.behind)) {
+    if (afresh && (!this.loaded || !answer.freshness.behind)) {
       this.#known.clear();
       this.earlier = answer.earlier;
-      this.expired = answer.expired;
+      this.expired = this.lost = false;
     }
+    this.expired ||= answer.expired;
+    this.lost ||= !!answer.lost;
     for (const incident of answer.incidents) this.#known.set(incident.id, incident);
     this.#cursor = answer.cursor;
     this.behind = answer.freshness.behind || answer.more;

@@ -1,6 +1,6 @@
 // The view of all chains, with those that were tampered with first.
 
-import {BEHIND_MS, getChains, repeat, session} from './api.js';
+import {BEHIND_MS, getChains, keepKnown, repeat, session} from './api.js';
 import {byId, field, html, mount, note, pill, show} from './dom.js';
 import {count, counted, moment, percent} from './format.js';
 import {FreshnessBadge} from './freshness.js';
@@ -40,20 +40,20 @@ const STANDINGS = {
 /** @type {Standing[]} */
 const ORDER = Object.values(STANDINGS);
 
-/** @type {(chain: Chain, from: number) => Entry} */
-function entryOf(chain, from) {
+/** @type {(chain: Chain, from: number, stale: boolean) => Entry} */
+function entryOf(chain, from, stale) {
   /** @type {(time?: string) => boolean} */
   const within = (time = '') => Date.parse(time) >= from;
   const standing =
     ORDER.find((each) =>
-      each === STANDINGS.behind ? chain.freshness.behind : within(chain.latest?.[each.sort ?? '']),
+      each === STANDINGS.behind ? stale || chain.freshness.behind : within(chain.latest?.[each.sort ?? '']),
     ) ?? (within(chain.last_time) ? STANDINGS.clean : STANDINGS.idle);
   return {chain, standing, time: chain.latest?.[/** @type {Standing} */ (standing).sort ?? '']};
 }
 
 /** @type {(entry: Entry) => HTMLElement} */
 function chainRow({chain, standing, time}) {
-  const {behind} = chain.freshness;
+  const behind = standing === STANDINGS.behind || chain.freshness.behind;
   const coverage = behind ? null : chain.recent?.coverage;
   return html(
     'a',
@@ -86,7 +86,7 @@ function answer(entries, span, stale) {
   let [tone, title] = ['good', `No tampering on your ${all} in ${span.words}`];
   if (doubtful) [tone, title] = ['warn', `No tampering found in ${span.words}, but not all is known`];
   if (having(STANDINGS.slightLoss) > 0)
-    [tone, title] = ['warn', `Only slight loss was found in ${span.words}`];
+    [tone, title] = ['warn', `Only slight loss was found in ${span.words}${doubtful ? ', but not all is known' : ''}`];
   if (harmed > 0)
     [tone, title] = [
       'bad',
@@ -105,7 +105,7 @@ function answer(entries, span, stale) {
       ),
     ),
     harmed > 0 && html('p', {}, 'Open a chain to see where and when it happened, and what to do.'),
-    stale && note('The gateway has not answered lately, so more may have happened.', ''),
+    behind && note('This answer is behind, so more may have happened.', ''),
   );
 }
 
@@ -125,13 +125,14 @@ export function openOverview(stop) {
 
   async function read() {
     const all = [];
+    const known = new Map(chains?.map((chain) => [chain.id, chain]));
     const began = performance.now();
     let completeAt = Infinity;
     for (let page = {more: true, cursor: '0'}; page.more; ) {
       const askedAt = performance.now();
       const answer = await getChains({cursor: page.cursor, replaced: true}, stop);
       completeAt = Math.min(completeAt, askedAt - (answer.freshness.age_ms ?? Infinity));
-      all.push(...answer.chains);
+      all.push(...answer.chains.map((chain) => keepKnown(chain, known.get(chain.id))));
       page = answer;
     }
     [chains, badge.completeAt, readAt, readTook] = [
@@ -151,12 +152,11 @@ export function openOverview(stop) {
   function draw() {
     if (!chains) return;
     const span = spanOf({period: route().period});
-    const from = span.from();
+    const stale = performance.now() - readAt > BEHIND_MS + 2 * readTook;
     const entries = chains
-      .map((chain) => entryOf(chain, from))
+      .map((chain) => entryOf(chain, span.from(chain.id), stale && !chain.removed))
       .filter(({chain, standing}) => !chain.removed || standing !== STANDINGS.idle);
     entries.sort((a, b) => ORDER.indexOf(a.standing) - ORDER.indexOf(b.standing) || a.chain.id - b.chain.id);
-    const stale = performance.now() - readAt > BEHIND_MS + 2 * readTook;
     show(byId('answer'), entries.length > 0 ? answer(entries, span, stale) : note('You have no chains yet.'));
 
     const words = plain(field('chain-filter').value).split(/\s+/);

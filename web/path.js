@@ -15,9 +15,9 @@ function allowance({may_drop, may_send, allow = []}) {
 const isAt = ({kind, where}, place) =>
   kind === 'reroute' ? `,${where},`.includes(`,${place},`) : where === place;
 
-/** `atLeast` says that there may be more incidents than these.
- * @type {(chain: Chain, incidents: Incident[], atLeast: boolean) => Child} */
-export function drawPath(chain, incidents, atLeast) {
+/** `bound` goes before each count that is not exact.
+ * @type {(chain: Chain, incidents: Incident[], bound: string) => Child} */
+export function drawPath(chain, incidents, bound) {
   const findings = summed(incidents.flatMap((incident) => incident.findings ?? []));
   const unplaced = new Set(findings);
   const stops = [
@@ -32,7 +32,7 @@ export function drawPath(chain, incidents, atLeast) {
     for (const found of here) unplaced.delete(found);
     const marks = here.map(
       ({kind, packets, or}) =>
-        `${count(packets)}${atLeast ? '+' : ''} ${or?.length ? 'probably ' : ''}${DONE[kind]}`,
+        `${bound.toLowerCase()}${count(packets)} ${or?.length ? 'probably ' : ''}${DONE[kind]}`,
     );
     if (incidents.some(({type, where}) => type === 'blackout' && where === place))
       marks.push('dropped everything');

@@ -24,7 +24,20 @@ export const link = (to) =>
 
 /** A link to this view, with some changes.
  * @type {(changes: Route) => string} */
-export const linkHere = (changes) => link({...route(), ...changes});
+export const linkHere = (changes) => link({...route(), harmed: undefined, ...changes});
+
+/** A period moves on, and a link may be opened days later. So while harm is shown, the address says since when.
+ * @type {(since?: string) => void} */
+export function noteHarm(since) {
+  const {harmed, ...rest} = route();
+  if (since !== harmed) history.replaceState(history.state, '', link({harmed: since, ...rest}));
+}
+
+// The address at which to show a link that has just been opened.
+export function arrival() {
+  const {harmed, ...rest} = route();
+  return harmed ? link({...rest, from: harmed}) : location.href;
+}
 
 /** The id tells apart the chains that have had one name.
  * @type {(chain: string, id: number, rest?: Route) => string} */
@@ -42,7 +55,8 @@ export const periodOf = ({period = ''}) => (Object.hasOwn(PERIODS, period) ? per
 
 /** @type {(at: Route) => Span} */
 export function spanOf(at) {
-  const [from, to] = [Date.parse(at.from ?? ''), Date.parse(at.to ?? '')];
+  let [from, to] = [Date.parse(at.from ?? ''), Date.parse(at.to ?? '')];
+  if (to >= 0 && from > to) [from, to] = [to, from];
   if (from >= 0 || to >= 0) {
     /** @type {(time: number) => string | undefined} */
     const exact = (time) => (time >= 0 ? new Date(time).toISOString() : undefined);
@@ -55,7 +69,7 @@ export function spanOf(at) {
   }
   const {length, words} = PERIODS[periodOf(at)];
   const since = length === Infinity ? undefined : periodOf(at);
-  return {query: {since}, words, from: () => now() - length, to: () => Infinity};
+  return {query: {since}, words, from: (chainId) => now(chainId) - length, to: () => Infinity};
 }
 
 // Runs a part of a view, and starts it afresh whenever what it depends on changes.

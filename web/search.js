@@ -13,37 +13,76 @@ const POOLED =
   'cannot say whether it crossed this chain at all. These are the pool’s blocks, which may not hold it.';
 const PARTIAL =
   'Only connections with a flow of their own show here. Short ones share a pool, and are named only if they were tampered with.';
+const NAMELESS =
+  'So many connections were harmed in some of these blocks that not all are named. This one may be among them.';
+const IN_THE_POOL =
+  'A connection’s first packets, or all of a short one, travel in the pool, which keeps no list of them. It may have been in these.';
 
-/** @type {(chain: Chain, wanted: Query, outcomes: string, span: Span, stop: AbortSignal) => HTMLElement[]} */
-function section(chain, wanted, outcomes, span, stop) {
+/** @typedef {import('./search_query.js').Wanted} Wanted */
+
+/** Such a finding may be of any connection.
+ * @type {(verdict: Verdict) => Finding[]} */
+const nameless = ({proto, findings}) => (proto ? [] : findings.filter((found) => !found.proto));
+
+/** @type {(outcomes: string, title: string, list: HTMLElement) => HTMLElement} */
+const section = (outcomes, title, list) => html('section', {'data-outcomes': outcomes}, html('h3', {}, title), list);
+
+/** @type {(chain: Chain, wanted: Wanted, outcomes: string, span: Span, stop: AbortSignal) => HTMLElement} */
+function ofConnection(chain, wanted, outcomes, span, stop) {
   const tampered = outcomes === 'tampered';
-  const parts = Object.keys(wanted).length;
+  const parts = Object.keys(wanted.query).length;
   const lookUp = parts === CONNECTION_PARTS && !tampered;
-  /** @type {(verdict: Verdict) => HTMLElement} */
-  const row = (verdict) => {
+  /** @type {(verdict: Verdict) => HTMLElement[]} */
+  function rowsOf(verdict) {
     const named = verdict.findings.filter((found) => matches(wanted, found));
-    return verdictRow(verdict, named.length > 0 ? named : verdict.findings);
-  };
-  const query = {...wanted, ...span.query, verdict: outcomes, last: PAGE};
+    const its = named.length > 0 ? named : nameless(verdict);
+    if (its.length > 0) return [verdictRow(verdict, its)];
+    return !wanted.oneEnd || isOpenEnded(verdict) || matches(wanted, verdict) ? [verdictRow(verdict)] : [];
+  }
+  /** @type {(place: Query) => Promise<VerdictsAnswer>} */
+  const read = (place) =>
+    getVerdicts(chain, lookUp ? 'connection' : 'verdicts', {...wanted.query, ...span.query, verdict: outcomes, ...place}, stop);
+  let anyNameless = false;
   const list = verdictList(
     {
-      read: (before) => getVerdicts(chain, lookUp ? 'connection' : 'verdicts', {...query, before}, stop),
+      read: (before) => read({last: PAGE, before}),
+      readNewer: tampered ? (cursor) => read({limit: PAGE, cursor}) : undefined,
       next: ({earlier}) => earlier,
-      rows: ({verdicts}) => verdicts.toReversed().map(row),
+      rows({verdicts}) {
+        anyNameless ||= parts > 0 && verdicts.some((verdict) => nameless(verdict).length > 0);
+        return verdicts.toReversed().flatMap(rowsOf);
+      },
       preface: ({pooled, verdicts}) => [
         pooled && note(POOLED, 'pooled'),
+        anyNameless && note(NAMELESS, 'warn'),
         !tampered && !lookUp && parts > 0 && note(PARTIAL),
         parts > 0 && verdicts.some(isOpenEnded) && note('A gap in the record may concern any connection.'),
       ],
-      none: tampered && parts > 0 ? `No finding names it in ${span.words}.` : `None in ${span.words}.`,
+      none: tampered && parts > 0 ? `No finding names it in ${span.words}` : `None in ${span.words}`,
       more: 'Show older',
     },
     stop,
   );
   const title = outcomes.includes(',') ? 'Other' : outcomes[0].toUpperCase() + outcomes.slice(1);
-  return [
-    html('section', {'data-outcomes': outcomes}, html('h3', {}, `${title} blocks in ${span.words}`), list),
-  ];
+  return section(outcomes, `${title} blocks in ${span.words}`, list);
+}
+
+/** Their findings are of other connections, or are in the list of tampered blocks.
+ * @type {(chain: Chain, outcomes: string, span: Span, stop: AbortSignal) => HTMLElement} */
+function ofPool(chain, outcomes, span, stop) {
+  const query = {...span.query, pool: true, verdict: outcomes, last: PAGE};
+  const list = verdictList(
+    {
+      read: (before) => getVerdicts(chain, 'verdicts', {...query, before}, stop),
+      next: ({earlier}) => earlier,
+      rows: ({verdicts}) => verdicts.toReversed().map((verdict) => verdictRow(verdict, [])),
+      preface: () => note(IN_THE_POOL),
+      none: `None in ${span.words}`,
+      more: 'Show older',
+    },
+    stop,
+  );
+  return section('pool', `The pool’s ${outcomes.replace(',', ' and ')} blocks in ${span.words}`, list);
 }
 
 /** @type {(chain: Chain, at: Route, span: Span, stop: AbortSignal) => void} */
@@ -54,7 +93,9 @@ export function search(chain, {find, verdict = ''}, span, stop) {
     const wanted = parseSearch(find);
     const one = ['tampered', 'unverifiable', 'clean'].includes(verdict);
     const lists = one ? [verdict] : ['tampered', 'clean,unverifiable'];
-    results.replaceChildren(...lists.flatMap((outcomes) => section(chain, wanted, outcomes, span, stop)));
+    results.replaceChildren(...lists.map((outcomes) => ofConnection(chain, wanted, outcomes, span, stop)));
+    if (Object.keys(wanted.query).length > 0)
+      results.append(ofPool(chain, one ? verdict : 'tampered,unverifiable', span, stop));
   } catch (error) {
     results.replaceChildren(note(`Cannot search: ${causeOf(error)}.`, 'warn'));
   }

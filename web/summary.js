@@ -1,17 +1,22 @@
 // A chain's answer for the chosen time: whether its traffic was touched, where and when.
 
+import {getVerdicts, repeat} from './api.js';
 import {byId, html, note, show} from './dom.js';
 import {counted, moment, percent} from './format.js';
 import {drawHistory} from './history.js';
 import {IncidentSet} from './incident_set.js';
 import {drawPath} from './path.js';
-import {linkHere} from './route.js';
-import {aboutFindings, aboutIncident, adviceBox, deed, gravest} from './words.js';
+import {gapNotes, isWhole} from './proof.js';
+import {linkHere, noteHarm, route} from './route.js';
+import {aboutFindings, aboutIncident, adviceBox, finding, summed} from './words.js';
 
 // Each type is read apart, so that a flood of one cannot hide another.
 const MOST_OF_A_TYPE = 1000;
-const REDRAW_MS = 1000;
+const REDRAW_MS = 500;
 const BRIEF_MS = 5000;
+
+/** @type {Kind[]} */
+const KINDS = ['inject', 'modify', 'reroute'];
 
 /** @type {(incident: Incident) => boolean} */
 const isLasting = ({first_time, last_time}) => Date.parse(last_time) - Date.parse(first_time) > BRIEF_MS;
@@ -25,19 +30,52 @@ const newest = ({id, last_time}, span) =>
     html('a', {href: linkHere({incident: id, block: undefined})}, 'See that incident'),
   );
 
-/** @type {(incidents: Incident[], span: Span, cutShort: boolean) => HTMLElement} */
-function harm(incidents, span, cutShort) {
-  const dropRate = Math.max(...incidents.map(({chain_drop_rate = 0}) => chain_drop_rate));
-  const all = incidents.flatMap(({findings = []}) => findings);
-  const [advice, worst] = [aboutFindings(all, dropRate), deed(gravest(all))];
-  const title = `${cutShort ? 'At least ' : ''}${advice.title}`;
-  const example = incidents.find(({findings}) => findings?.some((found) => deed(found) === worst));
-  return adviceBox({...advice, title}, newest(example ?? incidents[0], span));
+/** An incident is counted whole, though it may reach outside the time. A list that is cut short counts too few.
+ * @type {(incidents: Incident[], span: Span, cutShort: boolean) => string} */
+function boundOf(incidents, span, cutShort) {
+  const overhangs = incidents.some(
+    ({chain_id, first_time, last_time}) =>
+      Date.parse(first_time) < span.from(chain_id) || Date.parse(last_time) > span.to(),
+  );
+  if (overhangs) return cutShort ? 'About ' : 'Up to ';
+  return cutShort ? 'At least ' : '';
 }
 
-/** @type {(chain: Chain, span: Span, unverified: Incident[]) => HTMLElement} */
-function noHarm({last_time = ''}, span, unverified) {
-  if (unverified.length === 0 && !(Date.parse(last_time) >= span.from())) {
+/** Of one kind, at every place where it was found.
+ * @type {(kind: Kind, all: Incident[], span: Span, cutShort: boolean) => Child} */
+function harm(kind, all, span, cutShort) {
+  const incidents = all.filter(({findings}) => findings?.some((found) => found.kind === kind));
+  if (incidents.length === 0) return null;
+  const dropRate = Math.max(...incidents.map(({chain_drop_rate = 0}) => chain_drop_rate));
+  const findings = incidents.flatMap(({findings = []}) => findings).filter((found) => found.kind === kind);
+  const places = summed(findings).sort((a, b) => b.packets - a.packets);
+  const bound = boundOf(incidents, span, cutShort);
+  const title = places.map((found, i) => `${i === 0 ? bound : bound.toLowerCase()}${finding(found)}`).join('; ');
+  return adviceBox({...aboutFindings(findings, dropRate), title}, newest(incidents[0], span));
+}
+
+/** Learns whether any block of a time that has an end was clean. Until it knows, `found` is undefined.
+ * @type {(chain: Chain, span: Span, stop: AbortSignal) => Progress & {found?: boolean}} */
+function lookForPackets(chain, span, stop) {
+  /** @type {Progress & {found?: boolean}} */
+  const search = {current: true, cutShort: false, expired: false, lost: false};
+  /** @type {string | undefined} */
+  let before;
+  async function look() {
+    if (search.found) return;
+    const query = {...span.query, verdict: 'clean', last: 1, before};
+    const {verdicts, earlier, expired} = await getVerdicts(chain, 'verdicts', query, stop);
+    before = earlier;
+    search.expired = expired && verdicts.length === 0;
+    if (verdicts.length > 0 || earlier === undefined) search.found = verdicts.length > 0;
+  }
+  repeat(stop, REDRAW_MS, look, () => {});
+  return search;
+}
+
+/** @type {(carried: boolean, span: Span, unverified: Incident[]) => HTMLElement} */
+function noHarm(carried, span, unverified) {
+  if (unverified.length === 0 && !carried) {
     return adviceBox({tone: 'plain', title: `No packets in ${span.words}`, meaning: '', action: ''});
   }
   const quiet =
@@ -67,6 +105,7 @@ export function summarize(latest, span, stop) {
   const sets = ['tampering', 'blackout', 'drop', 'coverage_lost'].map(
     (type) => new IncidentSet({chain: name, chain_id: id, type}, span, MOST_OF_A_TYPE, stop, drawSoon),
   );
+  const packets = span.to() < Infinity ? lookForPackets(latest(), span, stop) : undefined;
   let drawn = false;
   function drawSoon() {
     if (!drawn && sets.every(({loaded}) => loaded)) draw();
@@ -76,40 +115,41 @@ export function summarize(latest, span, stop) {
     const chain = latest();
     drawn = sets.every(({loaded}) => loaded);
     const [tampering, blackouts, drops, unverified] = sets.map(({incidents}) => incidents);
-    const [fewTampering, fewBlackouts, fewDrops, fewUnverified] = sets.map(
-      ({earlier}) => earlier !== undefined,
-    );
+    const [fewTampering, fewBlackouts, fewDrops, fewUnverified] = sets.map(({cutShort}) => cutShort);
     const doubt =
       unverified.find(({contents}) => contents === 'unknown') ??
       unverified.find((incident) => aboutIncident(incident).tone === 'warn' && isLasting(incident));
     const current = sets.every((set) => set.current);
     const cutShort = fewTampering || fewBlackouts || fewDrops;
+    const harmed = [...tampering, ...blackouts, ...drops];
     const found = [
-      ...[...Map.groupBy(tampering, ({findings = []}) => gravest(findings).kind)]
-        .sort(([a], [b]) => a.localeCompare(b))
-        .map(([, ofAKind]) => harm(ofAKind, span, fewTampering)),
+      ...KINDS.map((kind) => harm(kind, tampering, span, fewTampering)),
       blackouts.length > 0 && adviceBox(aboutIncident(blackouts[0]), newest(blackouts[0], span)),
-      drops.length > 0 && harm(drops, span, fewDrops),
+      harm('drop', [...drops, ...tampering], span, fewDrops),
       doubt && adviceBox(aboutIncident(doubt), newest(doubt, span)),
     ].filter(Boolean);
-    const known = current && !cutShort && !fewUnverified;
+    const carried = packets ? packets.found : Date.parse(chain.last_time ?? '') >= span.from(id);
+    const reads = packets ? [...sets, packets] : sets;
+    const whole = isWhole(...reads);
     show(
       byId('answer'),
       found,
-      found.length === 0 && known && noHarm(chain, span, unverified),
+      found.length === 0 && whole && (carried === undefined ? note('Searching…') : noHarm(carried, span, unverified)),
       found.length === 0 &&
         current &&
-        !known &&
-        note('Nothing was found in the newest incidents. Choose a shorter time for a full answer.'),
+        !whole &&
+        note('Nothing was found in what could be read. Choose a shorter time for a full answer.'),
       !current &&
         note(
           drawn ? 'This answer is behind, so more may have happened.' : 'Waiting for the gateway…',
           drawn ? 'warn' : 'muted',
         ),
-      sets.some(({expired}) => expired) && note('The oldest records have been erased by retention.'),
+      gapNotes(...reads),
     );
+    const oldest = [...harmed, ...(doubt ? [doubt] : [])].map(({first_time}) => first_time).sort()[0];
+    if (drawn && !route().from && !route().to) noteHarm(oldest);
     show(byId('lately'), lately(chain));
-    show(byId('path'), drawPath(chain, [...tampering, ...blackouts, ...drops], cutShort));
+    show(byId('path'), drawPath(chain, harmed, boundOf(harmed, span, cutShort)));
     const partly = cutShort ? ', from its newest incidents only' : '';
     show(
       byId('path-period'),
@@ -131,7 +171,7 @@ export function summarize(latest, span, stop) {
       },
       {name: 'Not verified', tone: 'warn', incidents: unverified, cutShort: fewUnverified || !drawn},
     ];
-    show(byId('history'), drawHistory(tracks, span));
+    show(byId('history'), drawHistory(tracks, span, id));
   }
 
   const timer = setInterval(draw, REDRAW_MS);

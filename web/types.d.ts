@@ -40,6 +40,7 @@ interface Chain {
   removed: boolean;
   freshness: Freshness;
   // These are absent if the ledger did not answer.
+  clock_skew_ms?: number;
   last_time?: string;
   total?: Coverage;
   recent?: Coverage;
@@ -95,6 +96,7 @@ interface Answer {
   more: boolean;
   earlier?: string;
   expired: boolean;
+  lost?: boolean;
   freshness: Freshness;
 }
 interface ChainsAnswer extends Answer {
@@ -121,17 +123,25 @@ interface Timing {
 // What the address holds after its '#'.
 type Route = Partial<
   Record<
-    'chain' | 'id' | 'period' | 'from' | 'to' | 'filter' | 'type' | 'find' | 'verdict' | 'incident' | 'block',
+    'chain' | 'id' | 'period' | 'from' | 'to' | 'filter' | 'type' | 'find' | 'verdict' | 'incident' | 'block' | 'harmed',
     string
   >
 >;
 
-// A stretch of time: as the API takes it, in words, and in milliseconds on the gateway's clock.
+// A stretch of time: as the API takes it, in words, and in milliseconds on the gateway's clock or a chain's.
 interface Span {
   query: Query;
   words: string;
-  from: () => number;
+  from: (chainId?: number) => number;
   to: () => number;
+}
+
+// How far a read has got.
+interface Progress {
+  current: boolean; // It reaches up to a moment ago.
+  cutShort: boolean; // Older records are left to read.
+  expired: boolean;
+  lost: boolean;
 }
 
 // What to tell a tenant about something that happened.

@@ -1,19 +1,23 @@
 // A list of blocks that is read a page at a time, and says how far it has got.
 
-import {causeOf} from './api.js';
+import {causeOf, now, repeat} from './api.js';
 import {html, note, show} from './dom.js';
-import {counted} from './format.js';
+import {counted, moment} from './format.js';
+import {gapNotes, isWhole} from './proof.js';
 
 export const PAGE = 10;
 const READS_PER_PRESS = 5; // A read may search for a second and find nothing.
+const POLL_MS = 1000;
+const MOST_NEWER = 100;
 
 /**
  * @typedef {object} Listing
  * @property {(place?: string) => Promise<VerdictsAnswer>} read
  * @property {(answer: VerdictsAnswer) => string | undefined} next Where to go on, if anywhere.
  * @property {(answer: VerdictsAnswer) => HTMLElement[]} rows
+ * @property {(cursor: string) => Promise<VerdictsAnswer>} [readNewer] Keeps the top of the list up to date.
  * @property {(answer: VerdictsAnswer) => Child} [preface]
- * @property {string} none What to say if the whole search finds nothing.
+ * @property {string} none What to say if the whole search finds nothing, with no full stop.
  * @property {string} more The button's words.
  */
 
@@ -26,49 +30,73 @@ export function verdictList(listing, stop) {
   let first;
   /** @type {string | undefined} */
   let place;
-  let [expired, busy] = [false, false];
+  /** @type {VerdictsAnswer | undefined} */
+  let newest;
+  let [expired, lost, busy, failure, readAt, newer] = [false, false, false, '', 0, 0];
+
+  /** @type {(answer: VerdictsAnswer) => HTMLElement[]} */
+  function take(answer) {
+    expired ||= answer.expired;
+    lost ||= !!answer.lost;
+    return listing.rows(answer);
+  }
 
   async function readPage() {
     const wanted = rows.length + PAGE;
     for (let reads = 0; reads < READS_PER_PRESS && rows.length < wanted; ++reads) {
       const answer = await listing.read(place);
-      first ??= answer;
-      expired ||= answer.expired;
-      rows.push(...listing.rows(answer));
+      if (!first) [first, newest, readAt] = [answer, answer, now()];
+      rows.push(...take(answer));
       place = listing.next(answer);
       if (place === undefined) return;
     }
+  }
+
+  async function readNewer() {
+    if (!newest || !listing.readNewer || newer >= MOST_NEWER) return;
+    newest = await listing.readNewer(newest.cursor);
+    rows.unshift(...take(newest));
+    newer += newest.verdicts.length;
+    if (!newest.more) readAt = now();
+  }
+
+  // The list may stand still while the page goes on, so it says of when it speaks.
+  function draw() {
+    const cutShort = failure !== '' || place !== undefined;
+    const current = !!newest && !newest.freshness.behind;
+    const progress = {current, cutShort, expired, lost};
+    const asOf = `as of ${moment(readAt)}`;
+    const whole = rows.length > 0 ? `That is all: ${counted(rows.length, 'block')}` : listing.none;
+    show(
+      list,
+      first && listing.preface?.(first),
+      newest && !current && note('These results are behind, so the newest blocks may be missing.', 'warn'),
+      rows.map((row) => row.cloneNode(true)),
+      failure && note(`Cannot search: ${failure}.`, 'warn'),
+      gapNotes(progress),
+      isWhole(progress) && note(`${whole}, ${asOf}.`),
+      !isWhole(progress) &&
+        html(
+          'div',
+          {class: 'more'},
+          note(`${counted(rows.length, 'block')} so far${first ? `, ${asOf}` : ''}. There may be more.`),
+          cutShort && html('button', {onclick: readOn}, failure ? 'Try again' : listing.more),
+        ),
+    );
   }
 
   async function readOn() {
     if (busy) return;
     busy = true;
     const [before, pressed] = [rows.length, list.contains(document.activeElement)];
-    const failure = await readPage().then(() => '', causeOf);
+    failure = await readPage().then(() => '', causeOf);
     busy = false;
     if (stop.aborted) return;
-    const unfinished = failure !== '' || place !== undefined;
-    const behind = first?.freshness.behind;
-    show(
-      list,
-      first && listing.preface?.(first),
-      behind && note('These results are behind, so the newest blocks may be missing.', 'warn'),
-      rows.map((row) => row.cloneNode(true)),
-      failure && note(`Cannot search: ${failure}.`, 'warn'),
-      expired && note('The oldest records have been erased by retention.'),
-      !unfinished && rows.length > 0 && note(`That is all: ${counted(rows.length, 'block')}.`),
-      !unfinished && rows.length === 0 && note(behind ? 'None so far.' : listing.none),
-      unfinished &&
-        html(
-          'div',
-          {class: 'more'},
-          note(`${counted(rows.length, 'block')} so far. There may be more.`),
-          html('button', {onclick: readOn}, failure ? 'Try again' : listing.more),
-        ),
-    );
+    draw();
     if (pressed) list.querySelectorAll('a')[before]?.focus();
   }
 
   readOn();
+  if (listing.readNewer) repeat(stop, POLL_MS, readNewer, () => busy || draw());
   return list;
 }

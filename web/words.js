@@ -16,7 +16,7 @@ export const TONES = {clean: 'good', tampered: 'bad', unverifiable: 'warn'};
 const stop = (name) => (name === 'tagger' ? 'the entry' : name === 'exit' ? 'the exit' : name);
 
 /** @type {(found: {kind: Kind, where: string}) => string} */
-export function deed({kind, where}) {
+function deed({kind, where}) {
   if (kind === 'reroute') return `sent around ${where.replaceAll(',', ' and ')}`;
   const ends = where.split('>').map(stop);
   return `${DONE[kind]} ${ends.length === 2 ? `between ${ends.join(' and ')}` : `inside ${where}`}`;
@@ -62,7 +62,7 @@ const KINDS = {
 
 /** The sum of the gravest kind, at its worst place.
  * @type {(findings: Finding[]) => Finding} */
-export function gravest(findings) {
+function gravest(findings) {
   const order = Object.keys(KINDS);
   return summed(findings).sort(
     (a, b) => order.indexOf(a.kind) - order.indexOf(b.kind) || b.packets - a.packets,
@@ -174,11 +174,17 @@ export function aboutReason({reason = '', where, contents}) {
 export function aboutVerdict(verdict) {
   if (verdict.verdict === 'tampered') return aboutFindings(verdict.findings);
   if (verdict.verdict === 'unverifiable') return aboutReason(verdict);
+  const {packets, policy_drops: blocked, dropped_by: by = 'a function'} = verdict;
+  if (blocked >= packets) {
+    const meaning = `None of these packets left the chain: all were dropped, most or all by ${by}, as its settings allow.`;
+    return {tone: 'plain', title: 'Blocked by policy', meaning, action: `If you did not mean to block them, check the rules of ${by}.`};
+  }
+  const seen = blocked > 0 ? `${counted(blocked, 'packet')} of these went no further than a function that may drop. Every function saw the rest` : 'Every function saw these packets';
   return {
     tone: 'good',
-    title: 'Untouched',
+    title: blocked > 0 ? 'Untouched, but partly blocked by policy' : 'Untouched',
     meaning:
-      'Every function saw these packets, and a proof carried in the timing of later packets shows that they left the chain as they came, but for what its settings allow.',
+      `${seen}, and a proof carried in the timing of later packets shows that they left the chain as they came, but for what its settings allow.`,
     action: 'Nothing.',
   };
 }

@@ -57,8 +57,9 @@ void Follower::hear_verdict(const json& object, Nanos read) {
 void Follower::hear_status(const json& status, Nanos read) {
   const auto behind = status.at("behind_chains").get<std::set<std::string>>();
   const Nanos said = std::min(read, asked_ + status.at("elapsed_ms").get<Nanos>() * kMillisecond);
-  const json& age = status.at("freshness").at("age_ms");
-  const Nanos lapses = behind.empty() ? said - age.get<Nanos>() * kMillisecond + kCurrentFor : kForever;
+  const json age =
+      behind.empty() ? status.at("freshness").at("age_ms") : status.value("others_age_ms", json());
+  const Nanos lapses = age.is_number() ? said - age.get<Nanos>() * kMillisecond + kCurrentFor : kForever;
   for (const auto& [chain, vni] : chains_) {
     const bool current = !behind.contains(chain);
     handler_(chain, {.what = current ? Heard::What::kCurrent : Heard::What::kBehind,

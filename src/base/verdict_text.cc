@@ -99,7 +99,8 @@ void append_outcome(std::string& out, const Verdict& verdict) {
     append(out, R"(,"reason":")", name_of(verdict.reason),
            verdict.intact ? R"(","contents":"intact")" : R"(","contents":"unknown")");
   }
-  if (!verdict.where.empty()) append(out, R"(,"where":)", Quoted{verdict.where});
+  if (!verdict.where.empty() && verdict.outcome != Outcome::kTampered)
+    append(out, R"(,"where":)", Quoted{verdict.where});
   append_json_members(out, verdict.findings);
 }
 
@@ -269,8 +270,13 @@ Result<Verdict> verdict_from_json(const json& object) {
 
 std::string format_findings(const std::vector<Finding>& findings) {
   std::string text;
-  const size_t shown = std::min(findings.size(), kFindingsOnALine);
-  for (const Finding& finding : std::span(findings).first(shown)) {
+  size_t shown = 0;
+  unsigned kinds = 0;  // The first of each kind is always shown.
+  for (const Finding& finding : findings) {
+    const unsigned kind = 1U << static_cast<unsigned>(finding.kind);
+    if (shown >= kFindingsOnALine && (kinds & kind) != 0) continue;
+    kinds |= kind;
+    ++shown;
     text += fmt::format("{}{} {} at {}", text.empty() ? "" : "; ", name_of(finding.kind), finding.packets,
                         finding.where);
     for (const Alternative& other : finding.others)

@@ -22,9 +22,25 @@ constexpr int kErrorExit = 2;
   std::_Exit(kErrorExit);
 }
 
+// The formatting library throws when it cannot write.
+static Result<int> run_and_flush(const std::function<Result<int>()>& action) {
+  try {
+    const Result<int> code = action();
+    const Status written = flush_output();
+    return code && !written ? written.error() : code;
+  } catch (const std::system_error& error) {
+    return fail(Code::kIo, "{}", error.what());
+  }
+}
+
+Status flush_output() {
+  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return {};
+  return fail(Code::kIo, "cannot write the output");
+}
+
 void on_run(CLI::App& command, std::function<Result<int>()> action) {
   command.callback([action = std::move(action)] {
-    const Result<int> code = action();
+    const Result<int> code = run_and_flush(action);
     if (!code) fmt::print(stderr, "error: {}\n", code.error().message);
     throw CLI::RuntimeError(code ? *code : kErrorExit);
   });

@@ -13,4 +13,7 @@ void on_run(CLI::App& command, std::function<Result<int>()> action);
 // Parses the arguments and runs the chosen command. Returns the exit code.
 int run(CLI::App& app, int argc, char** argv);
 
+// Fails if any of what was printed could not be written.
+Status flush_output();
+
 }  // namespace cw::cli

@@ -240,7 +240,10 @@ Status check_name(std::string_view what, std::string_view name) {
   if (name.size() > kMaxNameBytes) {
     return fail(Code::kInvalid, "the {}'s name is longer than {} bytes", what, kMaxNameBytes);
   }
-  if (std::ranges::any_of(name, [](unsigned char byte) { return byte < 0x20 || byte == 0x7f; })) {
+  // U+0080 to U+009F, which a terminal may obey as it does an escape.
+  const auto is_c1 = [](unsigned char first, unsigned char second) { return first == 0xc2 && second < 0xa0; };
+  if (std::ranges::any_of(name, [](unsigned char byte) { return byte < 0x20 || byte == 0x7f; }) ||
+      std::ranges::adjacent_find(name, is_c1) != name.end()) {
     return fail(Code::kInvalid, "the {}'s name holds a control character", what);
   }
   if (name == "." || name == "..") return fail(Code::kInvalid, "the {}'s name may not be '{}'", what, name);

@@ -69,6 +69,13 @@ class Router {
   // In a pattern such as "/v1/chains/{chain}/flows", {chain} matches one segment. The first match wins.
   void add(std::string method, std::string_view pattern, Handler handler);
 
+  // Tells whose account a bearer token is of, before the request's body has come. A stranger's is "".
+  using AccountOf = std::function<std::string(std::string_view token)>;
+  void name_accounts(AccountOf account_of) { account_of_ = std::move(account_of); }
+  std::string account_of(const Request& request) const {
+    return account_of_ ? account_of_(request.bearer_token()) : "";
+  }
+
   // Answers 400 (bad escape or repeated parameter), 404 and 405 itself.
   void dispatch(Request request, std::shared_ptr<Responder> responder) const;
 
@@ -80,6 +87,7 @@ class Router {
   };
 
   std::vector<Route> routes_;
+  AccountOf account_of_;
 };
 
 // Percent-encodes a path segment or a query value.

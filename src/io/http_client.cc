@@ -81,6 +81,8 @@ class CurlClient final : public Client {
       headers_.reset(curl_slist_append(headers_.release(), header.c_str()));
   }
 
+  size_t servers() const override { return options_.urls.size(); }
+
   Result<Response> request(std::string_view method, std::string_view target, std::string body) override {
     return exchange(method, target, body, options_.timeout, {});
   }

@@ -29,13 +29,15 @@ class Client {
   static Result<std::unique_ptr<Client>> open(Options options);
   virtual ~Client() = default;
 
+  virtual size_t servers() const = 0;
+
   // Any status is a value. A body is sent as JSON.
   virtual Result<Response> request(std::string_view method, std::string_view target,
                                    std::string body = {}) = 0;
 
   // GETs `target`, or POSTs a body to it, and hands over the lines of a 200 response as they come, until it
   // ends or `on_line` says stop. Any other status is returned with its body. Fails if nothing at all arrives
-  // for `silence`.
+  // for `silence`. With no `on_line` it returns the whole body.
   virtual Result<Response> stream(std::string_view target, Nanos silence, const LineHandler& on_line,
                                   std::string body = {}) = 0;
 };

@@ -17,7 +17,7 @@ class Server {
     std::optional<io::Credentials> tls;  // Clients show no certificate, so `authority` is unused.
     size_t max_header_bytes = 16 << 10;  // Past it: 431.
     size_t max_body_bytes = 16 << 20;    // Past it: 413.
-    size_t max_held_bytes = 256 << 20;   // The bodies of all requests still being read. Past it: 503.
+    size_t max_held_bytes = 256 << 20;   // Of bodies being read. Past it, the account with the most: 503.
     size_t max_connections = 10'000;     // Past it an idle one is closed, or failing that: 503.
     size_t max_queued_bytes = 8 << 20;   // Of one streamed response.
     Nanos io_timeout = 30 * kSecond;     // To read a request, or for the socket to take one write.

@@ -121,20 +121,43 @@ void Session::parse() {
 }
 
 bool Session::admit() {
-  release_held();
-  held_bytes_ = parser_->get().body().size();
-  server_->held_bytes += held_bytes_;
-  if (server_->sessions.size() > server_->options.max_connections && !admitted_) {
+  admitted_ |= server_->sessions.size() <= server_->options.max_connections;
+  if (!admitted_) {
     refuse(503, fmt::format("the limit of {} connections is reached", server_->options.max_connections));
-  } else if (held_bytes_ > 0 && server_->held_bytes > server_->options.max_held_bytes) {
-    refuse(503, "too many large requests are arriving at once");
-  } else {
-    admitted_ = true;
+    return false;
+  }
+  hold(parser_->get().body().size());
+  // The account that holds the most gives up its oldest, so unfinished bodies hurt no other.
+  while (server_->held_bytes > server_->options.max_held_bytes) {
+    const auto most =
+        std::ranges::max_element(server_->uploads, {}, [](const auto& of) { return of.second.bytes; });
+    const std::shared_ptr oldest = server_->sessions.at(most->second.sessions.front());
+    oldest->refuse(503, "too many large requests are arriving at once");
   }
   return phase_ == Phase::kReading;
 }
 
-void Session::release_held() { server_->held_bytes -= std::exchange(held_bytes_, 0); }
+void Session::hold(size_t body_bytes) {
+  if (body_bytes == held_bytes_) return;
+  if (held_bytes_ == 0) {
+    const Request head{
+        .headers = {{"authorization", std::string(parser_->get()[beast::field::authorization])}}};
+    uploads_ = server_->uploads.try_emplace(server_->router.account_of(head)).first;
+    upload_place_ = uploads_->second.sessions.insert(uploads_->second.sessions.end(), this);
+  }
+  const size_t more = body_bytes - held_bytes_;
+  held_bytes_ = body_bytes;
+  uploads_->second.bytes += more;
+  server_->held_bytes += more;
+}
+
+void Session::release_held() {
+  if (held_bytes_ == 0) return;
+  uploads_->second.bytes -= held_bytes_;
+  uploads_->second.sessions.erase(upload_place_);
+  if (uploads_->second.sessions.empty()) server_->uploads.erase(uploads_);
+  server_->held_bytes -= std::exchange(held_bytes_, 0);
+}
 
 void Session::dispatch() {
   auto message = parser_->release();

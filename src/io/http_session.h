@@ -20,12 +20,19 @@ struct Account {
   size_t unread_bytes = 0;
 };
 
+// One account's requests whose bodies are still arriving.
+struct Uploads {
+  size_t bytes = 0;
+  std::list<Session*> sessions;  // The oldest first.
+};
+
 // What a server's sessions share. It lives as long as any of them.
 struct ServerState {
   Server::Options options;
   const Router& router;
   std::unordered_map<Session*, std::shared_ptr<Session>> sessions;
   size_t held_bytes = 0;
+  std::map<std::string, Uploads> uploads;   // By account. None is empty.
   std::map<std::string, Account> accounts;  // Connections begin in "".
 };
 
@@ -61,6 +68,7 @@ class Session final : public io::Channel {
   bool admit();
   void dispatch();
   void refuse(int status, std::string_view why);
+  void hold(size_t body_bytes);
   void release_held();
   void join(const std::string& account);
   void leave_account();
@@ -74,6 +82,8 @@ class Session final : public io::Channel {
   std::string unparsed_;
   std::vector<std::function<void()>> on_drained_;
   size_t held_bytes_ = 0;
+  std::map<std::string, Uploads>::iterator uploads_;  // Both are good while it holds any.
+  std::list<Session*>::iterator upload_place_;
   Account* account_ = nullptr;  // Until the connection is lost.
   std::optional<std::list<Session*>::iterator> idle_place_;
   size_t unread_bytes_ = 0;

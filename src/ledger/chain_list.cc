@@ -110,6 +110,11 @@ void ChainList::fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& change
   for (Verdict verdict; reader.next(verdict);) {
     if (rows != nullptr) indexer_.add(verdict, next_sequence(), *rows, changes);
     count_coverage(verdict, head_);
+    if (verdict.reason == Reason::kVerdictsLost) {
+      head_.set_lost_until(std::max(head_.lost_until(), verdict.last_time));
+      head_.set_loss_end(next_sequence() + 1);
+      head_.set_lost_incident(meta.incidents() + 1);
+    }
     incidents.add(verdict, next_sequence());
     tail_.add(verdict);
     tail_zone_.add(verdict);

@@ -75,6 +75,8 @@ void erase_window(ChainList& chain, std::string_view age_key, std::string_view a
   const Zone window = read_zone(in);
   uint64_t next = in.done() ? window.first : in.varint();
   chain.head().set_oldest_sequence(window.end);
+  if (window.holds != 0)
+    chain.head().set_expired_until(std::max(chain.head().expired_until(), window.latest));
   erase_verdicts(chain.id(), window, next, budget, transaction);
   erase_incidents(chain, budget, transaction);
   if (budget.left() && next == window.end) {

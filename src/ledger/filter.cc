@@ -41,12 +41,17 @@ bool may_match_outcome_and_time(const pb::VerdictFilter& filter, const Zone& zon
          overlaps(filter, zone.earliest, zone.latest);
 }
 
+bool has_nameless_finding(const Verdict& verdict) {
+  return verdict.flow < kFirstOwnFlow &&
+         std::ranges::any_of(verdict.findings, [](const Finding& finding) { return !finding.connection; });
+}
+
 bool matches_address(const pb::VerdictFilter& filter, const Verdict& verdict) {
   if (!filter.has_address() || closes_log(verdict)) return true;
   const auto named = [&](const auto& part) {
     return part.connection && matches(filter.address(), *part.connection);
   };
-  return named(verdict) || std::ranges::any_of(verdict.findings, named);
+  return named(verdict) || has_nameless_finding(verdict) || std::ranges::any_of(verdict.findings, named);
 }
 
 }  // namespace cw::ledger

@@ -24,4 +24,7 @@ inline bool matches(const pb::VerdictFilter& filter, const Verdict& verdict) {
          matches_address(filter, verdict);
 }
 
+// Such a finding may be of any connection, so every address matches it.
+bool has_nameless_finding(const Verdict& verdict);
+
 }  // namespace cw::ledger

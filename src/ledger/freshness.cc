@@ -10,6 +10,9 @@ constexpr Nanos kLongestUnasked = 500 * kMillisecond;
 // Two monotonic clocks differ in rate by less than one part in this many.
 constexpr Nanos kDriftDivisor = 500;
 
+// Times that a verifier gives are held to this, so that sums of a few cannot overflow.
+constexpr Nanos kFarthest = kForever / 2;
+
 }  // namespace
 
 pb::FreshnessReply Freshness::take(const pb::FreshnessReport& report, uint64_t commands, Nanos now) {
@@ -34,6 +37,10 @@ pb::FreshnessReply Freshness::take(const pb::FreshnessReport& report, uint64_t c
     for (int i = 0; i < report.late_chains_size(); ++i) {
       owner.late[report.late_chains(i)] = moment_of(report.late_ages(i), made_at);
     }
+    owner.wall_offset.reset();
+    if (made_at != kLongAgo && report.wall() > 0)
+      owner.wall_offset = std::min(report.wall(), kFarthest) - made_at;
+    owner.skews = {report.skews().begin(), report.skews().end()};
   }
 
   pb::FreshnessReply reply;
@@ -53,10 +60,23 @@ Nanos Freshness::complete_at(ChainId chain, uint64_t owner, uint64_t epoch) cons
   return late == said.late.end() ? said.complete_at : late->second;
 }
 
+Nanos Freshness::taggers_clock(ChainId chain, uint64_t owner, Nanos now) const {
+  const Owner* said = owners_.find(owner);
+  if (said == nullptr || !said->wall_offset || !said->epochs.contains(chain)) return 0;
+  const auto skew = said->skews.find(chain);
+  const Nanos ahead = skew == said->skews.end() ? 0 : std::clamp(skew->second, -kFarthest, kFarthest);
+  return std::clamp<Nanos>(std::clamp<Nanos>(now + *said->wall_offset, 0, kFarthest) + ahead, 1, kFarthest);
+}
+
 void Reporter::hold(ChainId chain, uint64_t epoch, std::function<Nanos()> complete_at) {
   held_[chain] = {epoch, std::move(complete_at)};
   late_.push_back(chain);
   ++roster_version_;
+}
+
+void Reporter::watch_clock(ChainId chain, std::function<std::optional<Nanos>()> wall_offset) {
+  if (const auto found = held_.find(chain); found != held_.end())
+    found->second.wall_offset = std::move(wall_offset);
 }
 
 void Reporter::release(ChainId chain) {
@@ -81,7 +101,7 @@ Nanos Reporter::leader_time(Nanos now) const {
   return leader_.now() + since_reply - since_reply / kDriftDivisor;
 }
 
-pb::FreshnessReport Reporter::report(Nanos now) {
+pb::FreshnessReport Reporter::report(Nanos now, Nanos wall) {
   pb::FreshnessReport report;
   report.set_owner(owner_);
   report.set_serial(++serial_);
@@ -89,6 +109,7 @@ pb::FreshnessReport Reporter::report(Nanos now) {
   report.set_roster_version(roster_version_);
   report.set_clock(leader_.clock());
   report.set_made_at(leader_time(now));
+  report.set_wall(wall);
   pb::FreshnessReport::Roster* roster =
       leader_.roster_version() == roster_version_ ? nullptr : report.mutable_roster();
 
@@ -96,7 +117,12 @@ pb::FreshnessReport Reporter::report(Nanos now) {
   Nanos oldest_on_time = now;
   late_.clear();
   for (auto& [chain, held] : held_) {
-    if (held.known < now - ask_again) held.known = held.complete_at();
+    if (held.known < now - ask_again) {
+      held.known = held.complete_at();
+      if (const auto offset = held.wall_offset ? held.wall_offset() : std::nullopt)
+        held.skew = now + *offset - wall;
+    }
+    if (std::abs(held.skew) > kSameClock) (*report.mutable_skews())[chain] = held.skew;
     const Nanos complete_at = held.known;
     if (complete_at < now - kBehindAfter / 2) late_.push_back(chain);
     if (complete_at >= now - kOnTime) {

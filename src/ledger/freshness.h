@@ -21,6 +21,9 @@ class Freshness {
   // kLongAgo unless the chain's present owner has vouched for it in its present epoch.
   Nanos complete_at(ChainId chain, uint64_t owner, uint64_t epoch) const;
 
+  // What the wall clock of the chain's tagger shows, by that owner's word. It is 0 if unknown.
+  Nanos taggers_clock(ChainId chain, uint64_t owner, Nanos now) const;
+
   void forget_silent_owners(Nanos now) { owners_.forget_unused(now); }
 
  private:
@@ -33,6 +36,8 @@ class Freshness {
     boost::unordered_flat_map<ChainId, uint64_t> epochs;
     Nanos complete_at = kLongAgo;
     boost::unordered_flat_map<ChainId, Nanos> late;
+    std::optional<Nanos> wall_offset;  // From the leader's clock.
+    boost::unordered_flat_map<ChainId, Nanos> skews;
   };
 
   uint64_t clock_;
@@ -45,16 +50,20 @@ class Reporter {
   // Chains that were complete more recently than this share one age, and cost nothing in a report.
   static constexpr Nanos kOnTime = 600 * kMillisecond;
 
+  // A tagger's clock that is this near the verifier's own costs nothing in a report either.
+  static constexpr Nanos kSameClock = 100 * kMillisecond;
+
   explicit Reporter(uint64_t owner) : owner_(owner) {}
 
   void hold(ChainId chain, uint64_t epoch, std::function<Nanos()> complete_at);
+  void watch_clock(ChainId chain, std::function<std::optional<Nanos>()> wall_offset);
   void release(ChainId chain);
   bool empty() const { return held_.empty(); }
 
   // The group had applied this many commands when it acknowledged a write.
   void acknowledged(uint64_t commands) { commands_ = std::max(commands_, commands); }
 
-  pb::FreshnessReport report(Nanos now);
+  pb::FreshnessReport report(Nanos now, Nanos wall = 0);
 
   // Whether the last report left a chain more than halfway to being behind.
   bool has_late_chains() const { return !late_.empty(); }
@@ -75,6 +84,8 @@ class Reporter {
     uint64_t epoch = 0;
     std::function<Nanos()> complete_at;
     Nanos known = kLongAgo;  // What it last gave.
+    std::function<std::optional<Nanos>()> wall_offset;
+    Nanos skew = 0;  // As of `known`.
   };
 
   Nanos leader_time(Nanos now) const;

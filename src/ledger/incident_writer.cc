@@ -25,8 +25,19 @@ bool concerns(const pb::Incident& incident, const Verdict& verdict) {
   if (incident.type() == pb::Incident::FLOW_TAMPERED) {
     return incident.flow() == verdict.flow && incident.log() == verdict.log;
   }
-  return incident.reason() == static_cast<uint32_t>(verdict.reason) && incident.where() == verdict.where;
+  return incident.type() == pb::Incident::MANY_FLOWS_TAMPERED ||
+         (incident.reason() == static_cast<uint32_t>(verdict.reason) && incident.where() == verdict.where);
 }
+
+uint64_t found_dropped(const Verdict& verdict) {
+  uint64_t packets = 0;
+  for (const Finding& finding : verdict.findings)
+    packets += finding.kind == Kind::kDrop ? finding.packets : 0;
+  return packets;
+}
+
+// How well a blocked verdict shows which function has gone dark. Another may be blocking one flow, as ever.
+enum Sureness : uint8_t { kBlocksAFlow, kBlocksAFlowThatPassed, kSilent };
 
 // What a tap's new log leaves in every chain's list, with traffic or without.
 bool is_empty_gap(const Verdict& verdict) {
@@ -94,6 +105,7 @@ IncidentWriter::IncidentWriter(ChainId chain, pb::ChainHead& head, pb::LedgerMet
       meta_(meta),
       changes_(changes),
       first_rules_(page_version == 1),
+      third_rules_(page_version >= 3),
       any_withheld_(std::ranges::any_of(head.open_incidents(), &pb::Incident::withheld)) {}
 
 void IncidentWriter::add(const Verdict& verdict, uint64_t sequence) {
@@ -136,7 +148,13 @@ void IncidentWriter::add_tampered(const Verdict& verdict, uint64_t sequence) {
     for (const Finding& finding : verdict.findings) {
       if (kind_of(finding) == kind) add_finding(finding, incident);
     }
-    note_heavy_drop(incident, recent_coverage(head_, head_.last_time()), *head_.mutable_latest());
+    if (third_rules_)
+      note_heavy_drop(incident, recent_coverage(head_, head_.last_time()), *head_.mutable_latest());
+  }
+  for (const Finding& finding : verdict.findings) {
+    const auto kind = static_cast<int>(finding.kind);
+    while (meta_.found_at_size() <= kind) meta_.add_found_at(-1);
+    meta_.set_found_at(kind, meta_.clock());
   }
 }
 
@@ -145,27 +163,59 @@ void IncidentWriter::add_unverifiable(const Verdict& verdict, uint64_t sequence)
   const bool idle = head_.last_packet_time() == 0 || is_gap(head_.last_packet_time(), verdict.last_time);
   incident.set_withheld((incident.blocks() == 0 || incident.withheld()) && idle && is_empty_gap(verdict) &&
                         !first_rules_);
+  if (incident.withheld() && third_rules_) release_lost_ends(verdict, incident);
   any_withheld_ |= incident.withheld();
   grow(incident, verdict, sequence);
   if (!verdict.intact) incident.set_contents_unknown(true);
   if (verdict.open_ended) incident.set_open_ended(true);
 }
 
+// The log of either end shows that a chain was idle. With both lost, nothing does.
+void IncidentWriter::release_lost_ends(const Verdict& verdict, pb::Incident& incident) {
+  const auto end_of = [](const pb::Incident& gap) {
+    const auto reason = static_cast<Reason>(gap.reason());
+    return reason == Reason::kTaggerRestarted                     ? -1
+           : reason == Reason::kTapBlind && gap.where() == "exit" ? 1
+                                                                  : 0;
+  };
+  for (pb::Incident& other : *head_.mutable_open_incidents()) {
+    if (other.type() != pb::Incident::COVERAGE_LOST || end_of(incident) * end_of(other) >= 0) continue;
+    if (is_gap(other.last_time(), verdict.first_time) || is_gap(verdict.last_time, other.first_time()))
+      continue;
+    other.set_withheld(false);
+    incident.set_withheld(false);
+  }
+}
+
 // A blackout begins only on a chain that was lately passing packets, and ends with the next that passes.
+// Strays, and packets that were lost on the way, say nothing of it.
 void IncidentWriter::watch_for_blackout(const Verdict& verdict, uint64_t sequence) {
+  const uint64_t lost = third_rules_ ? found_dropped(verdict) : 0;
+  if (third_rules_ && (verdict.flow == kStrayFlow || lost >= verdict.packets)) return;
   const bool silent = verdict.reason == Reason::kFunctionSilent;
-  const bool blocked = silent || verdict.policy_drops >= verdict.packets;
+  const bool blocked = silent || verdict.policy_drops + lost >= verdict.packets;
   if (head_.has_blackout() && (!blocked || !is_near(head_.blackout(), verdict.last_time))) {
     publish(*head_.mutable_blackout());
     head_.clear_blackout();
   }
-  if (!blocked) return head_.set_last_passed_time(verdict.last_time);
-  if (!head_.has_blackout()) {
+  pb::FlowName& passed = *head_.mutable_last_passed_flow();
+  if (!blocked) {
+    passed.set_log(verdict.log);
+    passed.set_flow(verdict.flow);
+    return head_.set_last_passed_time(verdict.last_time);
+  }
+  const bool begins = !head_.has_blackout();
+  if (begins) {
     if (head_.last_passed_time() == 0 || is_gap(head_.last_passed_time(), verdict.first_time)) return;
     begin(*head_.mutable_blackout(), pb::Incident::BLACKOUT, verdict, sequence);
-    head_.mutable_blackout()->set_where(silent ? verdict.where : verdict.dropped_by);
   }
   pb::Incident& incident = *head_.mutable_blackout();
+  const bool had_passed = passed.log() == verdict.log && passed.flow() == verdict.flow;
+  const Sureness sureness = silent ? kSilent : had_passed ? kBlocksAFlowThatPassed : kBlocksAFlow;
+  if (begins || (third_rules_ && sureness > head_.blackout_sureness())) {
+    incident.set_where(silent ? verdict.where : verdict.dropped_by);
+    head_.set_blackout_sureness(sureness);
+  }
   grow(incident, verdict, sequence);
   incident.set_withheld(incident.packets() < kLeastBlackoutPackets ||
                         !is_gap(incident.first_time(), incident.last_time(), kShortestBlackout - 1));
@@ -233,6 +283,7 @@ void IncidentWriter::grow(pb::Incident& incident, const Verdict& verdict, uint64
   incident.set_blocks(incident.blocks() + 1);
   incident.set_packets(incident.packets() + verdict.packets);
 
+  if (!third_rules_) return;
   // The chain is rated as of this verdict, however much later the rest of its append is. Tampering keeps the
   // worst rate that it has had.
   const pb::Coverage recent = recent_coverage(head_, head_.last_time());
@@ -259,6 +310,10 @@ void IncidentWriter::publish(pb::Incident& incident) {
   meta_.set_incidents(meta_.incidents() + 1);
   head_.set_last_incident(meta_.incidents());
   incident.set_position(meta_.incidents());
+  if (!third_rules_) {
+    *incident.mutable_chain_recent() = recent_coverage(head_, head_.last_time());
+    note_heavy_drop(incident, incident.chain_recent(), *head_.mutable_latest());
+  }
   note_latest(incident, *head_.mutable_latest());
   incident.set_chain_latest(latest_of(head_.latest()));
   changes_.put(incident_key(chain_, incident.position()), incident.SerializeAsString());

@@ -29,7 +29,8 @@ inline RowKey incident_key(ChainId chain, uint64_t position) {
 // and a reader that starts late sees each incident once.
 //
 // A stored append must give the same positions whenever it is applied again. So verdicts from a page of
-// version 1 make incidents as they did then: one for all kinds of finding, and one for every restart.
+// version 1 make incidents as they did then: one for all kinds of finding, and one for every restart. Those
+// of version 2 keep the rules of their day for rates, blackouts and idle chains.
 class IncidentWriter {
  public:
   IncidentWriter(ChainId chain, pb::ChainHead& head, pb::LedgerMeta& meta, raft::Batch& changes,
@@ -43,6 +44,7 @@ class IncidentWriter {
   void note_packets(const Verdict& verdict);
   void add_tampered(const Verdict& verdict, uint64_t sequence);
   void add_unverifiable(const Verdict& verdict, uint64_t sequence);
+  void release_lost_ends(const Verdict& verdict, pb::Incident& incident);
   void watch_for_blackout(const Verdict& verdict, uint64_t sequence);
 
   pb::Incident& incident_for(const Verdict& verdict, uint64_t sequence, std::optional<Kind> kind);
@@ -57,6 +59,7 @@ class IncidentWriter {
   pb::LedgerMeta& meta_;
   raft::Batch& changes_;
   const bool first_rules_;
+  const bool third_rules_;
   bool any_withheld_;
   uint32_t parts_ = 0;  // Incidents that have begun with the present verdict.
 };

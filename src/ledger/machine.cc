@@ -44,6 +44,8 @@ pb::LedgerCommand::Append made_relative(pb::LedgerCommand::Append append, const 
   PageReader reader(append.page());
   for (Verdict verdict; reader.next(verdict);) page.add(verdict);
   append.set_page(page.bytes());
+  if (page.count() > 0)
+    append.mutable_page()->front() = static_cast<char>(reader.version());  // For its incidents.
   append.set_mark(make_patch(head.mark(), append.mark()));
   if (!append.checkpoint().empty()) append.set_checkpoint(make_patch(checkpoint, append.checkpoint()));
   return append;
@@ -145,6 +147,11 @@ Age Machine::age(const ChainList& chain, Nanos now) const {
   if (!leadership_.freshness) return kUnknownAge;
   const pb::ChainHead& head = chain.head();
   return age_of(leadership_.freshness->complete_at(chain.id(), head.owner(), head.epoch()), now);
+}
+
+Nanos Machine::taggers_clock(const ChainList& chain, Nanos now) const {
+  return leadership_.freshness ? leadership_.freshness->taggers_clock(chain.id(), chain.head().owner(), now)
+                               : 0;
 }
 
 Result<std::string> Machine::apply(std::string_view bytes, raft::Batch& changes) {

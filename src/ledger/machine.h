@@ -39,6 +39,7 @@ class Machine final : public raft::StateMachine {
 
   Age age(const ChainList& chain, Nanos now) const;
   Age age(ChainId id, Nanos now) const { return age(chain(id), now); }
+  Nanos taggers_clock(const ChainList& chain, Nanos now) const;  // 0 if unknown.
   ConnectionCache& connections() const { return connections_; }
   PollSessions& polls() const { return polls_; }
 

@@ -14,7 +14,8 @@
 namespace cw::ledger {
 
 // A page's first byte. Version 1 lacks ranges, alternatives and `dropped_by`, and is still read.
-inline constexpr uint8_t kPageVersion = 2;
+// Versions 2 and 3 differ only in the incidents that they make.
+inline constexpr uint8_t kPageVersion = 3;
 
 // Limits on a verdict, above all that a chain of eight functions can give rise to.
 inline constexpr size_t kMaxPlaceBytes = 1024;

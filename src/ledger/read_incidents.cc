@@ -3,6 +3,7 @@
 
 #include "ledger/incident_writer.h"
 #include "ledger/incidents.h"
+#include "ledger/period.h"
 #include "ledger/reads.h"
 
 namespace cw::ledger {
@@ -56,6 +57,8 @@ class Merge {
     if (first <= last) unread_.push({chain, first, last});
   }
 
+  void set_filter(ChainId chain, const pb::IncidentFilter& filter) { skewed_[chain] = filter; }
+
   // Returns the first position that it did not deal with, if it stopped short.
   std::optional<uint64_t> run() {
     for (int seeks = 0; !unread_.empty() && !stopped_at_; ++seeks) {
@@ -93,7 +96,8 @@ class Merge {
   bool take(uint64_t position, std::string_view row) {
     pb::Incident incident;
     rows_.expect(incident.ParseFromArray(row.data(), static_cast<int>(row.size())), "incident");
-    const pb::IncidentFilter& filter = query_.filter();
+    const auto skewed = skewed_.find(incident.chain());
+    const pb::IncidentFilter& filter = skewed == skewed_.end() ? query_.filter() : skewed->second;
     if (query_.newest() && incident.has_chain_latest() && incident.chain_latest() < filter.since())
       return false;
     const bool wanted = matches(filter, incident);
@@ -111,6 +115,7 @@ class Merge {
   Rows& rows_;
   pb::IncidentList& list_;
   std::priority_queue<Span, std::vector<Span>, Later> unread_;
+  std::map<ChainId, pb::IncidentFilter> skewed_;  // For the chains whose clock is not the asker's.
   size_t passed_over_ = 0;
   size_t bytes_ = 0;
   std::optional<uint64_t> stopped_at_;
@@ -138,7 +143,7 @@ void IncidentSearch::step(const Machine& machine) {
       if (!query_.newest()) bound = end + 1;
       continue;
     }
-    if (!may_match(query_.filter(), head)) continue;
+    if (!query_.filter().has_durations() && !may_match(query_.filter(), head)) continue;
     if (!query_.newest()) {
       ++seeks;
       bound = find_position(rows, id, query_.after() + 1, end, false).value_or(end + 1);
@@ -162,12 +167,20 @@ Result<pb::IncidentList> IncidentSearch::answer(const Machine& machine, Nanos no
     const ChainList& chain = machine.chain(id);
     const pb::ChainHead& head = chain.head();
     list.add_ages(machine.age(chain, now));
-    if (head.expired_incident() > query.after()) list.set_expired(true);
+    const Nanos skew = skew_of(machine.taggers_clock(chain, now), query.wall());
+    std::optional<pb::IncidentFilter> skewed;
+    if (skew != 0) {
+      (*list.mutable_skews())[id] = skew;
+      merge.set_filter(id, skewed.emplace(on_taggers_clock(query.filter(), skew)));
+    }
+    const pb::IncidentFilter& filter = skewed ? *skewed : query.filter();
+    if (head.expired_incident() > query.after() && has_expired(head, filter)) list.set_expired(true);
+    if (has_lost(head, filter) && query.after() < head.lost_incident()) list.set_lost(true);
     if (head.last_incident() > horizon) list.set_held_back(true);
     const uint64_t last = std::min(head.last_incident(), horizon);
     newest = std::max(newest, last);
     const uint64_t wanted = query.has_through() ? std::min(last, query.through()) : last;
-    if (wanted > query.after() && may_match(query.filter(), head)) {
+    if (wanted > query.after() && may_match(filter, head)) {
       query.newest() ? merge.add(id, query.after() + 1, std::min(wanted, *bound))
                      : merge.add(id, std::max(query.after() + 1, *bound), wanted);
     }

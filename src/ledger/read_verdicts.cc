@@ -1,4 +1,5 @@
 #include "ledger/filter.h"
+#include "ledger/period.h"
 #include "ledger/read_plan.h"
 #include "ledger/reads.h"
 
@@ -139,8 +140,12 @@ class Walk {
 
 }  // namespace
 
-Result<pb::VerdictSlice> read_verdicts(const Machine& machine, const pb::VerdictQuery& query, Nanos now) {
-  const ChainList& chain = machine.chain(query.chain());
+Result<pb::VerdictSlice> read_verdicts(const Machine& machine, const pb::VerdictQuery& asked, Nanos now) {
+  const ChainList& chain = machine.chain(asked.chain());
+  const Nanos clock = machine.taggers_clock(chain, now);
+  const Nanos skew = skew_of(clock, asked.wall());
+  pb::VerdictQuery query = asked;
+  if (query.filter().has_durations()) *query.mutable_filter() = on_taggers_clock(query.filter(), skew);
   // After a restore, a good cursor is past the end until a verifier has claimed the chain.
   if (query.from() > chain.next_sequence() && machine.age(chain, now) != kUnknownAge) {
     return fail(Code::kInvalid, "the cursor is past the end of the chain's verdicts");
@@ -152,6 +157,12 @@ Result<pb::VerdictSlice> read_verdicts(const Machine& machine, const pb::Verdict
   slice.set_oldest_sequence(chain.head().oldest_sequence());
   slice.set_next_sequence(chain.next_sequence());
   slice.set_age(machine.age(chain, now));
+  slice.set_skew(skew);
+  slice.set_clock(clock);
+  const pb::ChainHead& head = chain.head();
+  slice.set_expired(query.from() < slice.from() && slice.from() == head.oldest_sequence() &&
+                    has_expired(head, query.filter()));
+  slice.set_lost(slice.from() < head.loss_end() && has_lost(head, query.filter()));
   return slice;
 }
 

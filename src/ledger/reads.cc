@@ -3,6 +3,7 @@
 #include "ledger/coverage.h"
 #include "ledger/filter.h"
 #include "ledger/incidents.h"
+#include "ledger/period.h"
 
 namespace cw::ledger {
 namespace {
@@ -38,6 +39,9 @@ Result<pb::FlowList> read_flows(const Machine& machine, const pb::FlowQuery& que
   });
   if (!rows.status()) return rows.status().error();
   list.set_age(machine.age(query.chain(), now));
+  const pb::ChainHead& head = machine.chain(query.chain()).head();
+  list.set_expired(has_expired(head, pb::VerdictFilter()));
+  list.set_lost(has_lost(head, pb::VerdictFilter()));
   return list;
 }
 
@@ -52,7 +56,8 @@ Result<pb::SummaryList> read_summaries(const Machine& machine, const pb::Summary
     pb::SummaryList::Summary& summary = *list.add_chains();
     summary.set_verdicts(chain.next_sequence() - chain.head().skipped());
     *summary.mutable_total() = chain.head().total();
-    *summary.mutable_recent() = recent_coverage(chain.head(), query.wall());
+    summary.set_skew(skew_of(machine.taggers_clock(chain, now), query.wall()));
+    *summary.mutable_recent() = recent_coverage(chain.head(), query.wall() + summary.skew());
     *summary.mutable_latest() = latest_incidents(chain.head());
     summary.set_last_time(chain.head().last_time());
     summary.set_age(machine.age(id, now));

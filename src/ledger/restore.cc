@@ -34,7 +34,6 @@ void record_loss(ChainList& chain, uint64_t stamp, Transaction& transaction) {
   PageContext context = unpack_context(head.context());
   const std::string page = encode_page(std::vector{record}, context);
   chain.append({head.serial(), page, make_patch(head.mark(), head.mark())}, transaction);
-  head.set_loss_end(chain.next_sequence());
 }
 
 std::string restore_command(uint64_t stamp) {

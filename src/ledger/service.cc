@@ -107,6 +107,14 @@ IsForeign Service::foreign_in(raft::GroupId group) const {
   };
 }
 
+std::optional<Nanos> Service::finding_age(raft::GroupId group, Kind kind) const {
+  if (machine(group) == nullptr || !host_.leads(group)) return std::nullopt;
+  const pb::LedgerMeta& meta = machine(group)->meta();
+  const auto index = static_cast<int>(kind);
+  if (index >= meta.found_at_size() || meta.found_at(index) < 0) return std::nullopt;
+  return meta.clock() - meta.found_at(index);
+}
+
 // Only what every replica can apply may enter the log.
 void Service::write(raft::GroupId group, std::string command, Runtime::Reply reply) {
   if (machine(group) == nullptr) return reply(no_verdicts(group));

@@ -21,6 +21,9 @@ class Service {
   // `retention` gives the operator's setting. It must give 0, which expires nothing, when it is unsure.
   Service(Runtime& runtime, raft::Host& host, std::function<Nanos()> retention, TenantOf tenant_of);
 
+  // How long ago, on its clock, a group saved its last finding of a kind. Only its leader's word is current.
+  std::optional<Nanos> finding_age(raft::GroupId group, Kind kind) const;
+
  private:
   struct Search {
     raft::GroupId group = 0;

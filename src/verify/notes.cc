@@ -77,6 +77,11 @@ bool Notes::decide(const Layout& layout, Verdict& verdict) const {
   }
   if (has_findings()) {
     verdict.outcome = Outcome::kTampered;
+    if (excuse_ &&
+        excuse_->first == Reason::kFunctionSilent) {  // Not shown, but the ledger makes blackouts of it.
+      verdict.reason = Reason::kFunctionSilent;
+      verdict.where = layout.tap_name(excuse_->second);
+    }
     if (verdict.flow == kStrayFlow) return true;
     verdict.blocks_before = verdict.block - std::min(first_block_, verdict.block);
     verdict.blocks_after = std::max(last_block_, verdict.block) - verdict.block;

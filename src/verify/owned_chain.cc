@@ -101,6 +101,7 @@ void OwnedChain::claim() {
 }
 
 void OwnedChain::take_saved(const SavedChain& saved) {
+  host_.sink.watch_clock(settings_.id(), [this] { return feeds_.link(0).wall_offset(); });
   const auto refused = [this](const Error& error) {
     spdlog::info("chain {} was taken over: {}", settings_.id(), error.message);
     claim_again_at_ = host_.runtime.now() + kClaimRetry;

@@ -4,13 +4,13 @@ import contextlib
 import json
 import os
 import signal
-import time
 import urllib.error
 import urllib.request
 from pathlib import Path
-from typing import Any, Callable, Iterator, Optional
+from typing import Any, Iterator, Optional
 
-PATIENCE_S = 90
+from waiting import PATIENCE_S, wait_for
+
 DATA = Path(os.environ["CHECK_DATA"])
 PROGRAM = os.environ["CHECK_PROGRAM"]
 TENANT = os.environ["CHECK_TENANT"]
@@ -36,15 +36,6 @@ def send(method: str, target: str, body: Any = None, token: str = TOKEN) -> Any:
 def get(target: str) -> Any:
     with send("GET", target) as response:
         return json.load(response)
-
-
-def wait_for(what: str, look: Callable[[], Any]) -> Any:
-    deadline = time.monotonic() + PATIENCE_S
-    while time.monotonic() < deadline:
-        if found := look():
-            return found
-        time.sleep(0.1)
-    raise AssertionError(f"never saw {what}")
 
 
 def tampered(chain: str, kind: str) -> tuple[Any, Any]:

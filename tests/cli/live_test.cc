@@ -68,5 +68,14 @@ TEST(LiveCluster, AnswersAsItsOpenApiFileSays) { run_check("openapi_check.py"); 
 TEST(LiveCluster, IsReadByTheTenantsCommands) { run_check("commands_check.py"); }
 TEST(LiveCluster, IsShownByTheWebPage) { run_check("page_check.py"); }
 
+TEST(ScriptedGateway, IsNotOverstatedByTheCommands) {
+  setenv("CHECK_PROGRAM", CW_BINARY_DIR "/chainwitness", 1);
+  EXPECT_EQ(run_python(CW_SOURCE_DIR "/tests/cli/commands_claims_check.py"), 0);
+}
+
+TEST(ScriptedGateway, IsNotOverstatedByTheWebPage) {
+  EXPECT_EQ(run_python(CW_SOURCE_DIR "/tests/cli/page_claims_check.py"), 0);
+}
+
 }  // namespace
 }  // namespace cw::lab

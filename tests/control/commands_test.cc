@@ -113,6 +113,7 @@ TEST_F(Commands, RefuseABadChainByNamingTheCauseAndChangeNothing) {
       {[](Spec& s) { s.set_name(""); }, "chain's name is missing"},
       {[](Spec& s) { s.set_name(std::string(65, 'x')); }, "longer than 64 bytes"},
       {[](Spec& s) { s.set_name("a\x1b[2J"); }, "control character"},
+      {[](Spec& s) { s.set_name("a\u009b2J"); }, "control character"},
       {[](Spec& s) { s.set_name("good"); }, "listed twice"},
       {[](Spec& s) { s.set_tenant("nobody"); }, "no such tenant"},
       {[](Spec& s) { s.set_vni(0); }, "vni must be from 1 to 16777215"},

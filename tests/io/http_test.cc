@@ -158,6 +158,20 @@ TEST_F(HttpTest, StatesItsLimits) {
   EXPECT_THAT(exchange_raw("\x16\x03\x01 nonsense\r\n\r\n"), StartsWith("HTTP/1.1 400"));
 }
 
+TEST_F(HttpTest, UnfinishedBodiesCostOnlyTheirOwnAccount) {
+  router_.name_accounts([](std::string_view token) { return std::string(token); });
+  start({.max_held_bytes = 1000});
+  std::vector<decltype(send_raw(""))> unfinished;
+  unfinished.reserve(10);
+  for (int i = 0; i < 10; ++i) {
+    unfinished.push_back(
+        send_raw("POST /echo/x HTTP/1.1\r\nAuthorization: Bearer greedy\r\nContent-Length: 101\r\n\r\n" +
+                 std::string(100, 'x')));
+  }
+  for (int i = 0; i < 10; ++i)
+    EXPECT_EQ(client()->request("POST", "/echo/x", std::string(400, 'x'))->status, 200);
+}
+
 TEST_F(HttpTest, RefusesConnectionsPastTheLimit) {
   start({.max_connections = 1});
   const auto busy = send_raw("GET /follow HTTP/1.1\r\n\r\n");

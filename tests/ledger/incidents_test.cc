@@ -193,6 +193,49 @@ TEST_F(Incidents, AFunctionThatSuddenlyDropsEverythingIsNamed) {
   EXPECT_EQ(list.incidents(0).packets(), 100);
 }
 
+TEST_F(Incidents, LossOnTheWayAndAFunctionsOwnPacketsHideNoBlackout) {
+  Verdict lossy = tampered(kPoolFlow, 2);
+  lossy.policy_drops = lossy.packets - 2;
+  Verdict silent = tampered(kPoolFlow, 3);
+  silent.reason = Reason::kFunctionSilent;
+  silent.where = "firewall";
+  Verdict lost = tampered(2, 3);
+  lost.packets = 2;
+  append({clean(0, 0), blocked(1), lossy, silent, lost, unverifiable(kStrayFlow, 3), blocked(4)});
+  const pb::Incident& blackout = machine().chain(kChain).head().blackout();
+  EXPECT_FALSE(blackout.withheld());
+  EXPECT_EQ(blackout.packets(), 100);
+}
+
+TEST_F(Incidents, ABlackoutNamesTheFunctionThatStoppedWhatHadPassed) {
+  const auto by_ips = [](uint64_t block) {
+    Verdict verdict = blocked(block);
+    verdict.flow = 2;
+    verdict.dropped_by = "ips";
+    return verdict;
+  };
+  append({clean(2, 0), blocked(0), by_ips(1), blocked(1), by_ips(2), blocked(2)});
+  EXPECT_EQ(read().incidents(0).where(), "ips");
+}
+
+TEST_F(Incidents, PagesOfVersion2MakeTheBlackoutsThatTheyDid) {
+  append({clean(0, 0)});
+  pb::LedgerCommand command =
+      append_command({blocked(1), unverifiable(kStrayFlow, 1), blocked(2), blocked(3)});
+  command.mutable_writes(0)->mutable_append()->mutable_page()->at(0) = 2;
+  write(command);
+  EXPECT_EQ(machine().chain(kChain).head().blackout().packets(), 50);
+}
+
+TEST_F(Incidents, AChainThatLostTheLogsOfBothEndsIsNotKnownToHaveBeenIdle) {
+  Verdict exit = gap(100, Reason::kTapBlind);
+  exit.where = "exit";
+  append({exit});
+  EXPECT_EQ(read().incidents_size(), 0);
+  append({gap(101)});
+  EXPECT_EQ(read().incidents_size(), 2);
+}
+
 TEST_F(Incidents, AFilteredReadGoesOnPastAnyNumberOfOthers) {
   append({tampered(2, 0, Kind::kModify)}, kChain + 1);
   append({tampered(2, 0, Kind::kModify)});

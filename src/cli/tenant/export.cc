@@ -42,28 +42,17 @@ Result<ExportSummary> check_file(const std::string& path, const std::optional<st
 
 void describe(const ExportSummary& summary) {
   const Json& header = summary.header;
-  const auto time = [&](const char* name, const char* otherwise) {
-    return header.at(name).is_null() ? std::string(otherwise) : header.at(name).get<std::string>();
-  };
+  const Json& since = header.at("since");
+  const std::string until = summary.until();
   fmt::print(
       "chain {} (id {}) of tenant {}, from {} to {}\n{} verdicts: {} clean, {} tampered, {} "
       "unverifiable\nsigner {}\n",
       header.at("chain").dump(), header.at("chain_id").dump(), header.at("tenant").dump(),
-      time("since", "its start"), time("until", time("complete_until", "now").c_str()), summary.verdicts,
-      summary.verdicts - summary.tampered - summary.unverifiable, summary.tampered, summary.unverifiable,
-      header.at("signer").get<std::string>());
-  const std::string complete = time("complete_until", "");
-  if (complete.empty()) {
-    fmt::print(
-        "note: the chain was behind when this was made, so the period's last verdicts may be missing\n");
-  } else if (complete < time("until", "")) {
-    fmt::print("note: blocks that left the chain after {} may have had no verdict yet\n", complete);
-  }
-  if (header.at("expired"))
-    fmt::print("note: earlier verdicts had expired, and some may have been of this period\n");
-  if (summary.lost_spans > 0)
-    fmt::print(
-        "note: the ledger was restored, and lost verdicts of this period; see the `verdicts_lost` records\n");
+      since.is_null() ? "its start" : since.get<std::string>(), until.empty() ? "now" : until,
+      summary.verdicts, summary.verdicts - summary.tampered - summary.unverifiable, summary.tampered,
+      summary.unverifiable, header.at("signer").get<std::string>());
+  for (const std::string& shortfall : summary.shortfalls()) fmt::print("note: {}\n", shortfall);
+  if (!summary.shortfalls().empty()) fmt::print("INCOMPLETE: it may not hold the whole period\n");
 }
 
 Status download(Options& options, const std::string& path) {
@@ -97,12 +86,12 @@ Result<int> make_export(Options& options) {
 }
 
 Result<int> show_signer(const Options& options) {
-  const auto client = options.gateway.connect();
-  const auto response = client ? (*client)->request("GET", "/v1/signer") : client.error();
-  if (!response) return response.error();
-  const Json answer = Json::parse(response->body, nullptr, false);
+  auto api = ApiReader::open(options.gateway);
+  const auto body = api ? api->fetch("/v1/signer") : api.error();
+  if (!body) return body.error();
+  const Json answer = Json::parse(*body, nullptr, false);
   if (!answer.contains("signer") || !answer["signer"].is_string())
-    return fail(Code::kInvalid, "the gateway answered: {}", trim(response->body));
+    return fail(Code::kInvalid, "the gateway answered: {}", trim(*body));
   fmt::print("{}\n", answer["signer"].get<std::string>());
   return 0;
 }

@@ -27,12 +27,14 @@ Result<int> list_flows(Options& options) {
   const auto path = api->chain_path(options.chain, query);
   if (!path) return path.error();
   query["limit"] = std::to_string(ledger::kMaxReadFlows);
+  size_t count = 0;
   const auto last = api->get_all(*path + "/flows", query, [&](const Json& page) {
     for (const Json& flow : page.at("flows")) fmt::print("{}\n", options.json ? flow.dump() : line_of(flow));
+    count += page.at("flows").size();
     return Status();
   });
   if (!last) return last.error();
-  ApiReader::tell_freshness(*last);
+  api->conclude(*last, count, "flows");
   return 0;
 }
 

@@ -1,3 +1,6 @@
+#include <deque>
+#include <unordered_set>
+
 #include "cli/commands.h"
 #include "cli/tenant/commands.h"
 #include "cli/tenant/reader.h"
@@ -31,6 +34,7 @@ class IncidentPrinter {
   explicit IncidentPrinter(bool json) : json_(json) {}
 
   void add(const Json& incident) {
+    if (is_repeat(incident)) return;
     if (json_) return fmt::print("{}\n", incident.dump());
     if (seen_.size() >= kMaxRemembered) finish();
     const auto [entry, is_new] = seen_.try_emplace(text_at(incident, "id"));
@@ -49,10 +53,15 @@ class IncidentPrinter {
     }
   }
 
-  void finish() {
-    for (auto& [id, seen] : std::exchange(seen_, {})) {
+  void show_all() {
+    for (auto& [id, seen] : seen_) {
       if (!seen.unshown.is_null()) show(seen);
     }
+  }
+
+  void finish() {
+    show_all();
+    seen_.clear();
   }
 
  private:
@@ -61,6 +70,17 @@ class IncidentPrinter {
     Json unshown;
     Nanos shown_at = 0;
   };
+
+  // A stream resumes from its last status, and so sends again what came after that.
+  bool is_repeat(const Json& incident) {
+    const auto [text, is_new] = lately_.insert(incident.dump());
+    if (!is_new) return true;
+    oldest_first_.push_back(&*text);
+    if (oldest_first_.size() <= kMaxRemembered) return false;
+    lately_.erase(lately_.find(*oldest_first_.front()));
+    oldest_first_.pop_front();
+    return false;
+  }
 
   bool is_due(const Seen& seen) const { return std::abs(now_ - seen.shown_at) >= kRepeatAfter; }
 
@@ -76,6 +96,8 @@ class IncidentPrinter {
   bool json_;
   Nanos now_ = 0;
   std::map<std::string, Seen> seen_;
+  std::unordered_set<std::string> lately_;
+  std::deque<const std::string*> oldest_first_;
 };
 
 // Keeps a reader's place between runs. With no path it keeps nothing.
@@ -94,10 +116,10 @@ class CursorFile {
   }
 
   // The output goes first, so that a crash may repeat an incident but never loses one.
-  Status save(const std::string& cursor) {
+  Status save(const std::string& cursor, IncidentPrinter& printer) {
     if (path_.empty() || cursor == saved_) return {};
-    if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
-      return fail(Code::kIo, "cannot write the output, so {} stays as it was", path_);
+    printer.show_all();
+    if (!flush_output()) return fail(Code::kIo, "cannot write the output, so {} stays as it was", path_);
     saved_ = cursor;
     return io::write_file(path_, cursor + '\n');
   }
@@ -115,24 +137,49 @@ Status follow(ApiReader& api, const http::Fields& query, IncidentPrinter& printe
     }
     const Json& status = line.at("status");
     printer.pass_time(status.at("elapsed_ms").get<Nanos>() * kMillisecond);
-    return status.contains("cursor") ? place.save(text_at(status, "cursor")) : Status();
+    return status.contains("cursor") ? place.save(text_at(status, "cursor"), printer) : Status();
   });
+}
+
+// Pages backward until it has as many as were asked for, or has searched all. Returns the first page, with
+// all of them in it.
+Result<Json> get_last(ApiReader& api, http::Fields query) {
+  auto newest = api.get("/v1/incidents", query);
+  if (!newest) return newest;
+  const size_t wanted = std::stoul(query.at("last"));  // The gateway has found it to be a number.
+  Json& found = (*newest)["incidents"];
+  for (std::string before = newest->value("earlier", ""); found.size() < wanted && !before.empty();) {
+    query["before"] = before;
+    query["last"] = std::to_string(wanted - found.size());
+    auto page = api.get("/v1/incidents", query);
+    if (!page) return page;
+    found.insert(found.begin(), (*page)["incidents"].begin(), (*page)["incidents"].end());
+    before = page->value("earlier", "");
+    if (before != query["before"]) continue;
+    (*newest)["freshness"]["age_ms"] = nullptr;  // A group is silent, so its part stays unsearched.
+    break;
+  }
+  std::ranges::stable_sort(found.get_ref<Json::array_t&>(), {},
+                           [](const Json& one) { return one.value("last_time", ""); });
+  return newest;
 }
 
 Status list(ApiReader& api, const http::Fields& query, IncidentPrinter& printer, CursorFile& place) {
   size_t count = 0;
-  const auto last = api.get_all("/v1/incidents", query, [&](const Json& page) {
+  const auto show = [&](const Json& page) {
     for (const Json& incident : page.at("incidents")) printer.add(incident);
     count += page.at("incidents").size();
     return Status();
-  });
+  };
+  const bool backward = query.contains("last");
+  const auto newest = backward ? get_last(api, query) : api.get_all("/v1/incidents", query, show);
+  if (newest && backward) static_cast<void>(show(*newest));
   printer.finish();
-  if (!last) return last.error();
-  if (count == 0) fmt::print(stderr, "no incidents match\n");
-  ApiReader::tell_freshness(*last);
-  const std::string cursor = last->value("cursor", "");
+  if (!newest) return newest.error();
+  api.conclude(*newest, count, "incidents");
+  const std::string cursor = newest->value("cursor", "");
   fmt::print(stderr, "resume with --cursor {}\n", cursor);
-  return place.save(cursor);
+  return place.save(cursor, printer);
 }
 
 Result<int> list_incidents(const Options& options) {

@@ -80,8 +80,7 @@ class Observer {
     for (const auto& [sequence, verdict] : std::exchange(findings_, {})) static_cast<void>(show(verdict));
     fmt::print("{}", printer_.finish());
     if (!last) return last.error();
-    if (shown_ == 0) fmt::print(stderr, "no verdicts match\n");
-    ApiReader::tell_freshness(newest_page_.value_or(*last));
+    api_.conclude(newest_page_.value_or(*last), shown_, "verdicts");
     return {};
   }
 

@@ -6,8 +6,10 @@
 #include <thread>
 
 #include "base/text.h"
+#include "cli/commands.h"
 #include "cli/tenant/freshness_notice.h"
 #include "io/clock.h"
+#include "ledger/protocol.h"
 
 namespace cw::cli {
 namespace {
@@ -17,16 +19,10 @@ using Json = ApiReader::Json;
 constexpr const char* kReadAt = "read_at";  // Added to each page.
 constexpr Nanos kLongestSearch = 120 * kSecond;
 constexpr Nanos kRetryFor = 5 * kSecond;
+constexpr Nanos kHastyWait = 3 * kSecond;
+constexpr Nanos kPatientWait = 10 * kSecond;
 constexpr std::chrono::milliseconds kRetryPause(200);
 constexpr Nanos kLongestSilence = 1200 * kMillisecond;  // A gateway speaks at least twice a second.
-
-std::string target_of(std::string_view path, const http::Fields& query) {
-  std::string target(path);
-  for (const auto& [name, value] : query) {
-    target += fmt::format("{}{}={}", target.size() == path.size() ? '?' : '&', name, http::escape(value));
-  }
-  return target;
-}
 
 Error refusal_of(const http::Response& response) {
   const Json body = Json::parse(response.body, nullptr, false);
@@ -36,12 +32,14 @@ Error refusal_of(const http::Response& response) {
           body.is_object() ? body.value("error", fallback) : fallback};
 }
 
-// The JSON library reports a missing member by throwing.
+// The JSON library reports a missing member by throwing, and the formatting library a failed write.
 Status guarded(const std::function<Status()>& use) {
   try {
     return use();
   } catch (const Json::exception& error) {
     return fail(Code::kInvalid, "the gateway's answer is malformed: {}", error.what());
+  } catch (const std::system_error& error) {
+    return fail(Code::kIo, "{}", error.what());
   }
 }
 
@@ -81,11 +79,7 @@ void QueryFlags::add_tenant(CLI::App& command) {
 http::Fields QueryFlags::fields() const {
   http::Fields fields;
   for (const auto& [name, given] : values_) {
-    if (!given) continue;
-    std::string& value = fields[name] = *given;
-    const auto ago = parse_duration(value);
-    if (!ago || (name != "since" && name != "until")) continue;
-    value = format_time(std::max<Nanos>(io::wall_now() - *ago, 0));
+    if (given) fields[name] = *given;
   }
   return fields;
 }
@@ -96,22 +90,44 @@ Result<ApiReader> ApiReader::open(const GatewayOptions& options) {
   return ApiReader(std::move(*client));
 }
 
-Result<Json> ApiReader::get(std::string_view path, const http::Fields& query) {
-  for (const Nanos deadline = io::monotonic_now() + kRetryFor;; std::this_thread::sleep_for(kRetryPause)) {
-    const auto response = client_->request("GET", target_of(path, query));
-    const Nanos read_at = io::monotonic_now();
-    if (response && response->status == 200) {
-      Json answer = Json::parse(response->body, nullptr, false);
-      if (!answer.contains("freshness"))
-        return fail(Code::kInvalid, "the answer is not from a ChainWitness gateway");
-      tell_expiry(answer);
-      tell_replacement(answer);
-      answer[kReadAt] = read_at;
-      return answer;
-    }
-    Error error = response ? refusal_of(*response) : response.error();
-    if (error.code != Code::kUnavailable || io::monotonic_now() > deadline) return error;
+ApiReader::ApiReader(std::unique_ptr<http::Client> client)
+    : client_(std::move(client)), opened_at_(io::monotonic_now()) {}
+
+std::string ApiReader::target_of(std::string_view path, const http::Fields& query) const {
+  std::string target(path);
+  const Nanos waited = io::monotonic_now() - opened_at_;
+  for (auto [name, value] : query) {
+    if (const auto ago = parse_duration(value); ago && (name == "since" || name == "until"))
+      value = fmt::format("{}us", (*ago + waited) / kMicrosecond);
+    target += fmt::format("{}{}={}", target.size() == path.size() ? '?' : '&', name, http::escape(value));
   }
+  return target;
+}
+
+// A gateway that is paused takes the request and says nothing. So while others are untried, each gets little
+// time.
+Result<std::string> ApiReader::fetch(std::string_view path, const http::Fields& query) {
+  const Nanos deadline = io::monotonic_now() + kRetryFor;
+  for (size_t tries = 1;; ++tries, std::this_thread::sleep_for(kRetryPause)) {
+    const bool hasty = tries < client_->servers();
+    auto response = client_->stream(target_of(path, query), hasty ? kHastyWait : kPatientWait, {});
+    if (response && response->status == 200) return std::move(response->body);
+    Error error = response ? refusal_of(*response) : response.error();
+    const bool all_had_time = tries >= 2 * client_->servers() - 1;
+    if (error.code != Code::kUnavailable || (all_had_time && io::monotonic_now() > deadline)) return error;
+  }
+}
+
+Result<Json> ApiReader::get(std::string_view path, const http::Fields& query) {
+  const auto body = fetch(path, query);
+  if (!body) return body.error();
+  const Nanos read_at = io::monotonic_now();
+  Json answer = Json::parse(*body, nullptr, false);
+  if (!answer.contains("freshness"))
+    return fail(Code::kInvalid, "the answer is not from a ChainWitness gateway");
+  tell_gaps(answer);
+  answer[kReadAt] = read_at;
+  return answer;
 }
 
 Result<Json> ApiReader::get_all(std::string_view path, http::Fields query,
@@ -131,9 +147,12 @@ Status ApiReader::follow(std::string_view path, http::Fields query,
   FreshnessNotice notice;
   for (;; std::this_thread::sleep_for(kRetryPause)) {
     Nanos began = kForever;  // When the gateway began the stream, at the latest.
+    bool ended = false;      // With an error.
     Status used;
     const auto take = [&](const Json& line) -> Status {
-      if (line.contains("error")) return {};  // The next request is refused with it, if it lasts.
+      began = std::min(began, io::monotonic_now());
+      ended = line.contains("error");
+      if (ended) return {};
       const Json& place = line.contains("status") ? line.at("status") : line;
       if (place.contains("cursor")) {
         query["cursor"] = place.at("cursor");
@@ -141,8 +160,7 @@ Status ApiReader::follow(std::string_view path, http::Fields query,
       }
       if (line.contains("status")) {
         const Nanos elapsed = place.at("elapsed_ms").get<Nanos>() * kMillisecond;
-        tell_expiry(place);
-        tell_replacement(place);
+        tell_gaps(place);
         began = std::min(began, io::monotonic_now() - elapsed);
         notice.complete_at(complete_at(place, began + elapsed));
       }
@@ -151,19 +169,31 @@ Status ApiReader::follow(std::string_view path, http::Fields query,
     const auto response =
         client_->stream(target_of(path, query), kLongestSilence, [&](std::string_view line) {
           used = guarded([&] { return take(Json::parse(line)); });
-          static_cast<void>(std::fflush(stdout));
+          if (used) used = flush_output();
           return static_cast<bool>(used);
         });
     if (!used) return used;
     Error error = fail(Code::kUnavailable, "the gateway ended the stream");
     if (!response || response->status != 200) error = response ? refusal_of(*response) : response.error();
+    if (ended) error = why_refused(path, query);
     if (error.code != Code::kUnavailable) return error;
     notice.cut_off(error.message);
   }
 }
 
+// A stream's last line does not say whether its cause will pass. A plain read's status does.
+Error ApiReader::why_refused(std::string_view path, http::Fields query) {
+  for (const char* name : {"follow", "last"}) query.erase(name);
+  query["limit"] = "1";
+  const auto response = client_->stream(target_of(path, query), kLongestSilence, {});
+  if (response && response->status != 200) return refusal_of(*response);
+  return fail(Code::kUnavailable, "the gateway ended the stream");
+}
+
 Status ApiReader::download(std::string_view path, const http::Fields& query,
                            const std::function<Status(std::string_view)>& on_line) {
+  // An export may be long in beginning, so a quick request finds a gateway that answers.
+  if (const auto found = fetch("/v1/signer"); !found) return found.error();
   Status used;
   const auto response = client_->stream(target_of(path, query), kLongestSearch, [&](std::string_view line) {
     return static_cast<bool>(used = on_line(line));
@@ -193,25 +223,28 @@ Result<std::string> ApiReader::chain_path(std::string& name, const http::Fields&
   return "/v1/chains/" + http::escape(name);
 }
 
-void ApiReader::tell_freshness(const Json& page) {
+// "None" needs the whole period to have been read, up to a moment ago.
+void ApiReader::conclude(const Json& page, size_t count, std::string_view things) const {
   static_cast<void>(std::fflush(stdout));
-  fmt::print(stderr, "{}\n", describe_freshness(complete_at(page, page.at(kReadAt)), io::monotonic_now()));
+  const Nanos complete = complete_at(page, page.at(kReadAt));
+  const Nanos now = io::monotonic_now();
+  const bool whole = !ledger::is_behind(complete, now) && !told_expiry_ && !told_loss_;
+  if (count == 0)
+    fmt::print(stderr, "no {} match{}\n", things,
+               whole ? "" : " among those that could be read, but some may be missing");
+  fmt::print(stderr, "{}\n", describe_freshness(complete, now));
 }
 
-void ApiReader::tell_expiry(const Json& answer) {
-  const bool expired = answer.value("expired", false) || !answer.value("expired_chains", Json()).empty();
-  if (expired && !std::exchange(told_expiry_, true)) {
-    fmt::print(stderr, "note: older history has expired under the operator's retention time\n");
-  }
-}
-
-void ApiReader::tell_replacement(const Json& answer) {
-  const bool replaced = answer.contains("replaced_by") || !answer.value("replaced_chains", Json()).empty();
-  if (replaced && !std::exchange(told_replacement_, true)) {
-    fmt::print(stderr,
-               "note: this chain was removed, and a new one has its name; read that with no --cursor or "
-               "--chain-id\n");
-  }
+void ApiReader::tell_gaps(const Json& answer) {
+  const auto tell = [](bool holds, bool& told, std::string_view note) {
+    if (holds && !std::exchange(told, true)) fmt::print(stderr, "note: {}\n", note);
+  };
+  tell(answer.value("expired", false) || !answer.value("expired_chains", Json()).empty(), told_expiry_,
+       "older history has expired under the operator's retention time");
+  tell(answer.value("lost", false), told_loss_,
+       "the ledger was restored from a backup, and has lost verdicts that may have been of this time");
+  tell(answer.contains("replaced_by") || !answer.value("replaced_chains", Json()).empty(), told_replacement_,
+       "this chain was removed, and a new one has its name; read that with no --cursor or --chain-id");
 }
 
 bool stdout_takes_colour() { return isatty(STDOUT_FILENO) != 0 && std::getenv("NO_COLOR") == nullptr; }

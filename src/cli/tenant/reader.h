@@ -14,22 +14,27 @@ class QueryFlags {
   void add_chain_id(CLI::App& command);
   void add_tenant(CLI::App& command);
 
-  // Those that were given. Durations in `since` and `until` become times, so that every page means the same.
+  // Those that were given.
   http::Fields fields() const;
 
  private:
   std::map<std::string, std::optional<std::string>> values_;
 };
 
-// Reads the tenant API, through whichever gateway answers. It tells the user on stderr whenever what it reads
-// is behind, has expired or is of a chain that has been replaced.
+// Reads the tenant API, through whichever gateway answers. It alone tells the user, on stderr, whether what
+// was read is all there is: it may be behind, have expired, have been lost or be of a chain that has been
+// replaced.
+//
+// A duration in `since` or `until` counts back from when the reader was opened, in every request. It is sent
+// as a duration, since this machine's clock may be wrong.
 class ApiReader {
  public:
   using Json = nlohmann::json;
 
   static Result<ApiReader> open(const GatewayOptions& options);
 
-  // Tries again for a few seconds while the gateways or the ledger do not answer.
+  // Each tries every gateway, and goes on for a few seconds, while they or the ledger do not answer.
+  Result<std::string> fetch(std::string_view path, const http::Fields& query = {});
   Result<Json> get(std::string_view path, const http::Fields& query);
 
   // Gets pages until one has no `more`, and returns that one.
@@ -47,17 +52,20 @@ class ApiReader {
   // The path of the named chain, or of the only one if `name` is empty, which it then fills in.
   Result<std::string> chain_path(std::string& name, const http::Fields& query);
 
-  // Says how current a last page is by now.
-  static void tell_freshness(const Json& page);
+  // Ends a listing of so many `things`. `page` is the one that reached the newest of them.
+  void conclude(const Json& page, size_t count, std::string_view things) const;
 
  private:
-  explicit ApiReader(std::unique_ptr<http::Client> client) : client_(std::move(client)) {}
+  explicit ApiReader(std::unique_ptr<http::Client> client);
 
-  void tell_expiry(const Json& answer);
-  void tell_replacement(const Json& answer);
+  std::string target_of(std::string_view path, const http::Fields& query) const;
+  Error why_refused(std::string_view path, http::Fields query);
+  void tell_gaps(const Json& answer);
 
   std::unique_ptr<http::Client> client_;
+  Nanos opened_at_;
   bool told_expiry_ = false;
+  bool told_loss_ = false;
   bool told_replacement_ = false;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/verdict_text.h"
 #include "control/protocol.h"
 #include "control/recovery.h"
 #include "ledger/restore.h"
@@ -98,6 +99,14 @@ void LedgerNode::report(io::Metrics& metrics) {
   metrics.gauge("chainwitness_store_failed", "1 while the disk is full.", !host().health());
   for (const raft::GroupId group : host().groups()) {
     if (const auto replica = host().status(group)) report_replica(*replica, metrics);
+    for (const Kind kind : {Kind::kDrop, Kind::kModify, Kind::kInject, Kind::kReroute}) {
+      if (const auto age = service_.finding_age(group, kind)) {
+        metrics.gauge("chainwitness_finding_age_seconds",
+                      "From a leader: since its group last saved a finding.",
+                      static_cast<double>(*age) / kSecond,
+                      {{"group", std::to_string(group)}, {"kind", std::string(name_of(kind))}});
+      }
+    }
   }
 }
 

@@ -8,6 +8,12 @@ namespace cw::node {
 
 using namespace tenant;
 
+namespace {
+
+std::string account_of(const control::Principal& principal) { return "tenant " + principal.tenant; }
+
+}  // namespace
+
 TenantApi::TenantApi(Runtime& runtime, const control::Directory& directory, std::function<Nanos()> synced_at)
     : runtime_(runtime),
       directory_(directory),
@@ -35,6 +41,10 @@ void TenantApi::add_routes(http::Router& router) {
   add("POST", "/v1/follow", &TenantApi::follow_chains);
   add("GET", "/v1/incidents", &TenantApi::list_incidents);
   add_web_page(router);
+  router.name_accounts([this](std::string_view token) {
+    const auto principal = directory_.authenticate(token);
+    return principal ? account_of(*principal) : "";
+  });
 }
 
 TenantApi::Stats TenantApi::stats() const { return {stats_.requests, stats_.denied, streams_.size()}; }
@@ -51,7 +61,7 @@ Status TenantApi::admit(Endpoint endpoint, http::Request request,
   ++stats_.requests;
   const auto principal = authenticate(request);
   if (!principal) return principal.error();
-  if (Status room = responder->charge_to("tenant " + principal->tenant); !room) return room;
+  if (Status room = responder->charge_to(account_of(*principal)); !room) return room;
   if (work_.has_turn(principal->tenant)) return handle(endpoint, request, responder);
   if (request.body.size() > kMaxWaitingBodyBytes)
     return fail(Code::kLimit, "this tenant has used its share of the gateway for the moment; try again");
@@ -153,16 +163,21 @@ Status TenantApi::list_incidents(Call& call) {
   const bool follow = call.params.flag("follow");
   if (Status valid = call.params.status(); !valid) return valid;
   if (name) {
-    const auto chain = find_chain(call.tenant, *name, id);
+    // A reader that began by name stays with the name, and so misses nothing of the old chain or the new.
+    const ChainId began_with = query.chain.value_or(query.before ? query.before->chain : query.cursor.chain);
+    const auto chain = find_chain(call.tenant, *name, id, std::to_string(began_with));
     if (!chain) return chain.error();
     if (query.chain && *query.chain != chain->id)
       return fail(Code::kInvalid, "that id is not of an incident of chain '{}'", *name);
+    query.heirs = !id && !query.chain;
     query.chain = chain->id;
   }
-  const size_t chains = chains_of(directory_, query).size();
-  work_.charge(call.principal.tenant, static_cast<Nanos>(chains) * kWorkPerChainSearched);
+  query.cursor.chain = query.heirs ? *query.chain : 0;
+  const std::vector<const pb::ChainRecord*> read = chains_of(directory_, query);
+  work_.charge(call.principal.tenant, std::ssize(read) * kWorkPerChainSearched);
   if (follow) {
     if (query.before) return fail(Code::kInvalid, "a stream has no end, so it takes no 'before'");
+    const size_t chains = std::ranges::count(read, false, &pb::ChainRecord::retired);
     const auto stream =
         std::make_shared<IncidentStream>(call.share(true), call.token(), call.responder, query, chains);
     if (Status admitted = streams_.admit(stream); !admitted) return admitted;
@@ -172,6 +187,9 @@ Status TenantApi::list_incidents(Call& call) {
   incidents_.read(call.share(), query,
                   [this, share = call.share(), responder = call.responder](const Result<FeedPage>& page) {
                     if (!page) return respond(*responder, page.error());
+                    if (!page->answered && !page->silent.empty())
+                      return respond(*responder,
+                                     fail(Code::kUnavailable, "the ledger does not answer; try again"));
                     Json answer{{"incidents", Json::array()},
                                 {"cursor", page->cursor.format()},
                                 {"more", page->more},
@@ -179,6 +197,7 @@ Status TenantApi::list_incidents(Call& call) {
                                 {"freshness", freshness_json(page->complete_at, runtime_.now())}};
                     for (const FeedItem& item : page->items)
                       answer["incidents"].push_back(incidents_.json_of(item, share));
+                    if (page->lost) answer["lost"] = true;
                     if (page->earlier) answer["earlier"] = page->earlier->format();
                     respond(*responder, answer);
                   });

@@ -4,6 +4,15 @@
 #include "node/tenant/incident_followers.h"
 
 namespace cw::node {
+namespace tenant {
+
+// A tenant's exports count themselves by holding copies of these, however they come to end.
+struct ExportPlaces {
+  std::shared_ptr<int> asked = std::make_shared<int>();
+  std::shared_ptr<int> running = std::make_shared<int>();
+};
+
+}  // namespace tenant
 
 // Everything that a tenant reads: docs/api.md. It does no I/O of its own, so the simulator runs it too. It
 // must last until the runtime has stopped.
@@ -58,6 +67,7 @@ class TenantApi {
   // The chain that the request's path and parameters name.
   Result<tenant::ChainRef> placed_chain(Call& call) const;
   Status follow_chain(Call& call, const tenant::ChainRef& chain, const pb::VerdictQuery& query);
+  void follow_from_last(const std::shared_ptr<tenant::VerdictStream>& stream, pb::VerdictQuery query);
 
   Runtime& runtime_;
   const control::Directory& directory_;
@@ -68,6 +78,7 @@ class TenantApi {
   tenant::IncidentFeed incidents_;
   tenant::IncidentFollowers incident_followers_;
   std::map<std::string, size_t> explanations_under_way_;  // By tenant.
+  std::map<std::string, tenant::ExportPlaces> exports_;   // By tenant.
   Stats stats_;
 };
 

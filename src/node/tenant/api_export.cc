@@ -1,8 +1,10 @@
 // The endpoints for signed exports.
 
 #include "base/text.h"
+#include "ledger/period.h"
 #include "node/tenant/api.h"
 #include "node/tenant/export_format.h"
+#include "node/tenant/limits.h"
 
 namespace cw::node {
 
@@ -11,6 +13,7 @@ using namespace tenant;
 namespace {
 
 constexpr uint32_t kVerdictsAtOnce = 1'000;
+constexpr Nanos kLookForPlaceEvery = 100 * kMillisecond;
 
 Json time_json(std::optional<Nanos> time) { return time ? Json(format_time(*time)) : Json(); }
 
@@ -31,6 +34,8 @@ class Export : public std::enable_shared_from_this<Export> {
     Key secret;
     std::function<Status()> allowed;  // Whether the token is still good.
     std::shared_ptr<http::Responder> responder;
+    std::shared_ptr<int> asked;
+    std::weak_ptr<int> running;
   };
 
   Export(LedgerAccess& ledger, Order order)
@@ -41,7 +46,15 @@ class Export : public std::enable_shared_from_this<Export> {
     *query_.mutable_filter() = order_.period;
   }
 
-  void start() { read(&Export::find_last); }
+  void start() {
+    if (order_.responder->closed()) return;
+    if (order_.running.use_count() > kExportsAtOnce) {
+      ledger_.runtime().after(kLookForPlaceEvery, [self = shared_from_this()] { self->start(); });
+      return;
+    }
+    running_ = order_.running.lock();
+    read(&Export::find_last);
+  }
 
  private:
   void read(void (Export::*take)(const VerdictRange&)) {
@@ -53,9 +66,18 @@ class Export : public std::enable_shared_from_this<Export> {
                   });
   }
 
+  // Every block that began before this time, on the tagger's clock, was in the list when it was read.
+  std::optional<Nanos> whole_until(const VerdictRange& range) const {
+    if (range.taggers_time) return *range.taggers_time - kBlockUnderWay;
+    if (range.complete_at == kLongAgo) return std::nullopt;
+    return ledger_.runtime().wall() - (ledger_.runtime().now() - range.complete_at);  // It is retired.
+  }
+
   void find_last(const VerdictRange& range) {
-    if (!query_.has_to() && range.complete_at != kLongAgo)
-      complete_until_ = ledger_.runtime().wall() - (ledger_.runtime().now() - range.complete_at);
+    if (!query_.has_to()) {
+      complete_until_ = whole_until(range);
+      *query_.mutable_filter() = period_ = ledger::on_taggers_clock(order_.period, range.skew);
+    }
     if (range.verdicts.empty() && range.more) {
       query_.set_to(range.from);
       return read(&Export::find_last);
@@ -66,7 +88,7 @@ class Export : public std::enable_shared_from_this<Export> {
   }
 
   void find_first(const VerdictRange& range) {
-    if (range.expired && query_.from() == 0) oldest_ = range.from;
+    expired_ |= range.expired;
     query_.set_from(range.verdicts.empty() ? range.to : range.verdicts.front().sequence);
     if (range.verdicts.empty() && range.more) return read(&Export::find_first);
     query_.set_to(std::max(query_.from(), query_.to()));
@@ -81,7 +103,7 @@ class Export : public std::enable_shared_from_this<Export> {
   }
 
   Json header() const {
-    const pb::VerdictFilter& period = order_.period;
+    const pb::VerdictFilter& period = period_;
     return {{"format", kExportFormat},
             {"tenant", ledger_.directory().find_chain(order_.chain.id)->chain().tenant()},
             {"chain", order_.chain.name},
@@ -91,7 +113,8 @@ class Export : public std::enable_shared_from_this<Export> {
             {"complete_until", time_json(complete_until_)},
             {"first_sequence", query_.from()},
             {"end_sequence", query_.to()},
-            {"expired", oldest_ == query_.from()},
+            {"expired", expired_},
+            {"clock", "tagger"},
             {"made_at", format_time(ledger_.runtime().wall())},
             {"signer", signer_of(order_.secret)}};
   }
@@ -127,8 +150,10 @@ class Export : public std::enable_shared_from_this<Export> {
   const Order order_;
   ExportWriter writer_;
   pb::VerdictQuery query_;
-  std::optional<Nanos> complete_until_;  // On the wall clock.
-  std::optional<uint64_t> oldest_;       // Set if retention has erased the verdicts before it.
+  std::shared_ptr<int> running_;
+  pb::VerdictFilter period_;  // Both are on the tagger's clock.
+  std::optional<Nanos> complete_until_;
+  bool expired_ = false;
   bool begun_ = false;
 };
 
@@ -138,8 +163,7 @@ Status TenantApi::export_verdicts(Call& call) {
   const auto chain = placed_chain(call);
   if (!chain) return chain.error();
   pb::VerdictFilter period;
-  if (const auto since = call.params.time("since")) period.set_since(*since);
-  if (const auto until = call.params.time("until")) period.set_until(*until);
+  call.params.period(period);
   if (Status valid = call.params.status(); !valid) return valid;
   if (period.has_since() && period.has_until() && period.since() > period.until())
     return fail(Code::kInvalid, "the period ends before it begins");
@@ -149,8 +173,11 @@ Status TenantApi::export_verdicts(Call& call) {
     if (!directory_.authenticate(token)) return fail(Code::kDenied, "the token is no longer valid");
     return streams_.tokens_known();
   };
-  std::make_shared<Export>(ledger_,
-                           Export::Order{call.share(true), *chain, period, *secret, allowed, call.responder})
+  const ExportPlaces& places = exports_[call.principal.tenant];
+  if (places.asked.use_count() > kExportsAtOnce + kExportsWaiting)
+    return fail(Code::kLimit, "a tenant may have {} exports waiting on one gateway", kExportsWaiting);
+  std::make_shared<Export>(ledger_, Export::Order{call.share(true), *chain, period, *secret, allowed,
+                                                  call.responder, places.asked, places.running})
       ->start();
   return {};
 }

@@ -2,6 +2,7 @@
 
 #include "base/verdict_text.h"
 #include "node/tenant/api.h"
+#include "node/tenant/json_shape.h"
 #include "node/tenant/limits.h"
 
 namespace cw::node {
@@ -14,6 +15,11 @@ constexpr const char* kPooledNote =
     "This connection had no flow of its own at that time. These are the verdicts of the pool, which holds "
     "all such "
     "connections and does not record which of them were there. Any tampering with it is in `findings`.";
+
+constexpr const char* kOwnFlowNote =
+    "These are the verdicts of this connection's own flows. Some of its packets, such as the first, may have "
+    "been in "
+    "the pool. Any tampering with those is in `findings`.";
 
 Result<pb::FlowName> parse_flow_name(std::string_view text) {
   const auto parsed = parse_flow(text);
@@ -44,6 +50,7 @@ Json range_json(const LedgerAccess& ledger, const ChainRef& chain, const Verdict
             {"cursor", format_cursor(chain.id, range.to)},
             {"more", range.more && !backward},
             {"expired", range.expired}};
+  if (range.lost) json["lost"] = true;
   if (!range.verdicts.empty()) json["start"] = format_cursor(chain.id, range.verdicts.front().sequence);
   if (backward && range.more) json["earlier"] = format_cursor(chain.id, range.from);
   if (const auto newest = replacement_of(ledger.directory(), chain.id)) json["replaced_by"] = *newest;
@@ -82,9 +89,12 @@ Status TenantApi::list_flows(Call& call) {
       [this, id = chain->id, responder = call.responder](const auto& list, Nanos asked_at) {
         if (!list) return respond(*responder, list.error());
         const Nanos complete_at = ledger_.complete_at(id, list->age(), asked_at);
-        std::string body = dump({{"cursor", format_flow({list->last_seen().log(), list->last_seen().flow()})},
-                                 {"more", list->more()},
-                                 {"freshness", freshness_json(complete_at, runtime_.now())}});
+        Json json{{"cursor", format_flow({list->last_seen().log(), list->last_seen().flow()})},
+                  {"more", list->more()},
+                  {"freshness", freshness_json(complete_at, runtime_.now())}};
+        if (list->expired()) json["expired"] = true;
+        if (list->lost()) json["lost"] = true;
+        std::string body = dump(json);
         add_flows(body, *list);
         responder->respond({.body = std::move(body)});
       });
@@ -97,6 +107,10 @@ Status TenantApi::list_verdicts(Call& call) {
   pb::VerdictQuery query = range_query(call.params, chain->id);
   if (const auto flow = call.params.get("flow", parse_flow_name))
     *query.mutable_filter()->mutable_flow() = *flow;
+  if (call.params.flag("pool")) {
+    if (query.filter().has_flow()) return fail(Code::kInvalid, "give either flow or pool");
+    query.mutable_filter()->set_pools(true);
+  }
   if (const auto address = call.params.address()) *query.mutable_filter()->mutable_address() = *address;
   const bool follow = call.params.flag("follow");
   if (Status valid = call.params.status(); !valid) return valid;
@@ -126,7 +140,7 @@ Status TenantApi::look_up_connection(Call& call) {
         if (!record) return respond(*responder, record.error());
         Json json = range_json(ledger_, chain, record->verdicts, backward);
         json["pooled"] = record->pooled;
-        if (record->pooled) json["note"] = kPooledNote;
+        json["note"] = record->pooled ? kPooledNote : kOwnFlowNote;
         json["more_findings"] = record->findings.more;
         std::string body = dump(json);
         add_verdicts(body, "verdicts", chain, record->verdicts.verdicts);
@@ -146,12 +160,24 @@ Status TenantApi::follow_chain(Call& call, const ChainRef& chain, const pb::Verd
     followers_.add(stream);
     return {};
   }
-  read_verdicts(ledger_, call.share(), chain.group, query, [this, stream](const Result<VerdictRange>& last) {
-    if (!last) return stream->end(last.error());
-    stream->places[0].next = last->verdicts.empty() ? last->to : last->verdicts.front().sequence;
-    followers_.add(stream);
-  });
+  follow_from_last(stream, query);
   return {};
+}
+
+// Searches back until it has the query's limit of matches, or has searched all.
+void TenantApi::follow_from_last(const std::shared_ptr<VerdictStream>& stream, pb::VerdictQuery query) {
+  read_verdicts(ledger_, stream->share(), stream->places[0].chain.group, query,
+                [this, stream, query](const Result<VerdictRange>& last) mutable {
+                  if (!last) return stream->end(last.error());
+                  VerdictStream::Place& place = stream->places[0];
+                  if (!query.has_to()) place.next = last->to;
+                  if (!last->verdicts.empty()) place.next = last->verdicts.front().sequence;
+                  place.expired |= last->expired;
+                  query.set_limit(query.limit() - last->verdicts.size());
+                  query.set_to(last->from);
+                  const bool found = query.limit() == 0 || !last->more || stream->closed();
+                  found ? followers_.add(stream) : follow_from_last(stream, query);
+                });
 }
 
 Status TenantApi::follow_chains(Call& call) {
@@ -161,6 +187,12 @@ Status TenantApi::follow_chains(Call& call) {
   if (call.request.body.size() > kMaxFollowBodyBytes) {
     return fail(Code::kInvalid, "the body passes the limit of {} bytes", kMaxFollowBodyBytes);
   }
+  const JsonShape shape = shape_of(call.request.body);
+  if (shape.values > kMaxFollowBodyValues || shape.depth > kMaxJsonDepth) {
+    return fail(Code::kInvalid, "the body holds more, or nests deeper, than a list of {} chains",
+                kMaxFollowedChainsPerTenant);
+  }
+  work_.charge(call.principal.tenant, static_cast<Nanos>(shape.values) * kWorkPerJsonValue);
   // Not the ordered kind, which takes quadratic time to read an object.
   const auto body = nlohmann::json::parse(call.request.body, nullptr, false);
   if (!body.contains("chains") || !body["chains"].is_array() || body["chains"].empty()) {

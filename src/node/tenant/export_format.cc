@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "base/verdict_text.h"
+#include "node/tenant/json_shape.h"
 
 namespace cw::node::tenant {
 namespace {
@@ -67,7 +68,7 @@ class Checker {
       ++number_;
       line_ = trim(raw);
       if (line_.empty()) continue;
-      object_ = json::parse(line_, nullptr, false);
+      object_ = json::parse(shape_of(line_).depth <= kMaxJsonDepth ? line_ : "null", nullptr, false);
       return true;
     }
     return false;
@@ -91,6 +92,7 @@ class Checker {
     if (summary_.header.at("format") != kExportFormat) return fail(Code::kInvalid, "it is of a later format");
     if (!linked()) return fail(Code::kInvalid, "line {}, the header, was edited", number_);
     expected_ = summary_.header.at("first_sequence");
+    static_cast<void>(summary_.shortfalls());  // It throws here, if ever.
     return {};
   }
 
@@ -145,7 +147,37 @@ class Checker {
   ExportSummary summary_;
 };
 
+// A header that does not name its clock allowed nothing for blocks under way.
+std::optional<Nanos> whole_until(const json& header) {
+  const json& said = header.at("complete_until");
+  const auto time = parse_time(said.is_null() ? "" : said.get<std::string>());
+  if (!time) return std::nullopt;
+  return header.contains("clock") ? *time : *time - kBlockUnderWay;
+}
+
 }  // namespace
+
+std::string ExportSummary::until() const {
+  if (!header.at("until").is_null()) return header.at("until");
+  const auto whole = whole_until(header);
+  return whole ? format_time(*whole) : "";
+}
+
+std::vector<std::string> ExportSummary::shortfalls() const {
+  std::vector<std::string> all;
+  if (const auto whole = whole_until(header); !whole) {
+    all.emplace_back("the chain was behind when this was made, so the period's last verdicts may be missing");
+  } else if (const json& since = header.at("since");
+             format_time(*whole) < until() || (since.is_string() && format_time(*whole) < since)) {
+    all.push_back(fmt::format("blocks that began after {} may have had no verdict yet", format_time(*whole)));
+  }
+  if (header.at("expired"))
+    all.emplace_back("earlier verdicts had expired, and some may have been of this period");
+  if (lost_spans > 0)
+    all.emplace_back(
+        "the ledger was restored, and lost verdicts of this period; see the `verdicts_lost` records");
+  return all;
+}
 
 std::string signer_of(const Key& secret) { return format_hex(text_of(KeyPair(secret).open)); }
 

@@ -5,12 +5,17 @@
 #include <nlohmann/json.hpp>
 
 #include "base/key.h"
+#include "base/time.h"
 
 // A signed export: a header, a stretch of one chain's list, and a seal, as one JSON object a line.
 // docs/export.md has the format.
 namespace cw::node::tenant {
 
 inline constexpr int kExportFormat = 1;
+
+// A block has no verdict until it has ended, which takes 1.5 s at most. The rest allows for the error of
+// clocks.
+inline constexpr Nanos kBlockUnderWay = 2 * kSecond;
 
 // The public key, in hex, of the Ed25519 pair that `secret` makes.
 std::string signer_of(const Key& secret);
@@ -45,6 +50,12 @@ struct ExportSummary {
   uint64_t tampered = 0;
   uint64_t unverifiable = 0;
   uint64_t lost_spans = 0;
+
+  // The period's end: as asked, or else as far as the export is whole. Empty if neither is known.
+  std::string until() const;
+
+  // Each way in which the export may lack verdicts of its period, in words for a user.
+  std::vector<std::string> shortfalls() const;
 };
 
 // Gives the next line without its line feed, or returns false at the end.

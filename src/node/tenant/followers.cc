@@ -1,6 +1,7 @@
 #include "node/tenant/followers.h"
 
 #include "ledger/filter.h"
+#include "ledger/period.h"
 #include "node/tenant/params.h"
 
 namespace cw::node::tenant {
@@ -33,8 +34,11 @@ class News {
     if (place.reading || stream.blocked() || place.next < slice_.from() || place.next >= slice_.to()) return;
     if (verdicts_.empty() && !decode()) return;
     stream.spend(verdicts_.size() * kBytesPerLook);
+    std::optional<pb::VerdictFilter> skewed;
+    if (slice_.skew() != 0) skewed = ledger::on_taggers_clock(stream.filter, slice_.skew());
+    const pb::VerdictFilter& filter = skewed ? *skewed : stream.filter;
     for (size_t i = 0; i < verdicts_.size(); ++i) {
-      if (verdicts_[i].sequence >= place.next && ledger::matches(stream.filter, verdicts_[i].verdict))
+      if (verdicts_[i].sequence >= place.next && ledger::matches(filter, verdicts_[i].verdict))
         stream.write(line(i, place.chain));
     }
     place.advance_to(slice_.to());
@@ -131,8 +135,12 @@ std::string VerdictStream::status(Nanos now) {
   }
   const std::string cursor =
       places.size() == 1 ? R"("cursor":")" + format_cursor(places[0].chain.id, places[0].next) + "\"," : "";
-  return fmt::format(R"({}"behind_chains":[{}],"expired_chains":[{}],"replaced_chains":[{}])", cursor,
-                     fmt::join(behind, ","), fmt::join(expired, ","), fmt::join(replaced, ","));
+  const std::string others =
+      behind.empty() || behind.size() == places.size()
+          ? ""
+          : fmt::format(R"("others_age_ms":{},)", ledger::age_of(least_current(now), now));
+  return fmt::format(R"({}{}"behind_chains":[{}],"expired_chains":[{}],"replaced_chains":[{}])", cursor,
+                     others, fmt::join(behind, ","), fmt::join(expired, ","), fmt::join(replaced, ","));
 }
 
 void Followers::add(const std::shared_ptr<VerdictStream>& stream) {
@@ -195,6 +203,8 @@ Followers::Part Followers::next_part(Group& group, ChainId from) {
   for (; entry != group.feeds.end() && part.feeds.size() < size; ++entry) {
     auto& [id, feed] = *entry;
     part.feeds.emplace_back(id, &feed);
+    const auto counts_back = [](const Follower& follower) { return follower.stream->filter.has_durations(); };
+    if (std::ranges::any_of(feed.followers, counts_back)) query.set_wall(ledger_.runtime().wall());
     if (std::exchange(feed.session, group.session) == group.session) continue;
     query.add_chains(id);
     query.add_from(feed.watch.next);

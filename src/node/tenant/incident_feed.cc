@@ -1,14 +1,17 @@
 #include "node/tenant/incident_feed.h"
 
+#include "ledger/period.h"
 #include "node/tenant/incident_json.h"
 #include "node/tenant/limits.h"
 
 namespace cw::node::tenant {
 namespace {
 
-bool wanted(const pb::IncidentFilter& filter, const pb::SettingsChange& change) {
-  return !filter.has_first_sequence() &&
-         matches(filter, ledger::IncidentType::kSettingsChanged, change.time(), change.time());
+bool wanted(const FeedQuery& query, const pb::SettingsChange& change) {
+  const Nanos shown = change.time() / kMicrosecond * kMicrosecond;
+  return !query.filter.has_first_sequence() &&
+         query.revision.value_or(change.revision()) == change.revision() &&
+         matches(query.filter, ledger::IncidentType::kSettingsChanged, shown, shown);
 }
 
 // What one source has for a read.
@@ -46,12 +49,13 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     waiting_ = groups.size() + 1;
     for (auto& [group, asked] : groups) {
       asked.mutable_chains()->Add(unplaced.begin(), unplaced.end());
-      if (!query_.chain) asked.set_known_through(directory.chains_known_through());
+      if (!query_.chain || query_.heirs) asked.set_known_through(directory.chains_known_through());
       asked.set_after(query_.cursor.at(group));
       if (query_.before) asked.set_through(query_.before->at(group));
       asked.set_newest(query_.newest);
       asked.set_limit(query_.limit);
       *asked.mutable_filter() = query_.filter;
+      if (query_.revision) asked.mutable_filter()->set_types(bit_of(ledger::IncidentType::kSettingsChanged));
       offers_[group] = {.more = query_.newest, .earlier = query_.before ? asked.through() : INT64_MAX};
       ask(group, std::make_shared<pb::IncidentQuery>(std::move(asked)), true);
     }
@@ -69,7 +73,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
       for (const pb::SettingsChange& change : record->history()) {
         if (change.revision() > ledger_.directory().whole_revision()) break;  // An earlier one may yet come.
         offer.position = std::max(offer.position, change.revision());
-        if (change.revision() > after && change.revision() <= through && wanted(query_.filter, change))
+        if (change.revision() > after && change.revision() <= through && wanted(query_, change))
           found.emplace_back(change.revision(), record->chain().id(), &change);
       }
     }
@@ -82,10 +86,11 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   }
 
   void ask(Source group, const std::shared_ptr<pb::IncidentQuery>& asked, bool first) {
+    asked->set_wall(ledger_.runtime().wall());
     ledger_.read<pb::IncidentList>(share_, group, ledger::kReadIncidents, *asked,
                                    [this, alive = shared_from_this(), group, asked, first](
                                        Result<pb::IncidentList> list, Nanos asked_at) {
-                                     if (!list) return give_up(list.error());
+                                     if (!list) return give_up(group, list.error());
                                      take(group, *asked, *list, first);
                                      const bool again = list->more() && asked->limit() > 0 &&
                                                         ledger_.runtime().now() < deadline_;
@@ -95,9 +100,9 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
                                    });
   }
 
-  void give_up(const Error& error) {
+  void give_up(Source group, const Error& error) {
     page_.complete_at = kLongAgo;
-    page_.all_answered = false;
+    page_.silent.insert(group);
     if (error.code != Code::kUnavailable) status_ = error;
     finish_one();
   }
@@ -109,13 +114,16 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     offer.earlier = list.earlier();
     if (first || !query_.newest) offer.position = list.position();
     if (!list.more()) offer.position = std::max(offer.position, query_.reached.at(group));
+    page_.answered = true;
     page_.expired |= list.expired();
+    page_.lost |= list.lost();
     asked.set_limit(asked.limit() - std::min<uint32_t>(asked.limit(), list.incidents_size()));
     query_.newest ? asked.set_through(list.earlier()) : asked.set_after(list.position());
     for (pb::Incident& incident : *list.mutable_incidents()) {
       if (ledger_.directory().find_chain(incident.chain()) == nullptr) continue;
-      offer.items.push_back(
-          {group, incident.position(), incident.chain(), incident.last_time(), std::move(incident)});
+      const auto skew = list.skews().find(incident.chain());
+      offer.items.push_back({group, incident.position(), incident.chain(), incident.last_time(),
+                             std::move(incident), skew == list.skews().end() ? 0 : skew->second});
     }
   }
 
@@ -160,7 +168,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     if (!left && !offer.more) return;
     page_.more = !query_.newest;
     if (!query_.newest) return;
-    if (!page_.earlier) page_.earlier.emplace();
+    if (!page_.earlier) page_.earlier = FeedCursor{.chain = query_.cursor.chain};
     page_.earlier->advance(source, left ? offer.items.front().position : offer.earlier);
   }
 
@@ -178,10 +186,12 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
 
 }  // namespace
 
-bool FeedItem::matches(const pb::IncidentFilter& filter) const {
+bool FeedItem::matches(const FeedQuery& query) const {
   const auto* incident = std::get_if<pb::Incident>(&what);
-  return incident != nullptr ? ledger::matches(filter, *incident)
-                             : wanted(filter, std::get<pb::SettingsChange>(what));
+  if (incident == nullptr) return wanted(query, std::get<pb::SettingsChange>(what));
+  if (query.revision) return false;
+  return skew == 0 ? ledger::matches(query.filter, *incident)
+                   : ledger::matches(ledger::on_taggers_clock(query.filter, skew), *incident);
 }
 
 std::vector<const pb::ChainRecord*> chains_of(const control::Directory& directory,
@@ -196,7 +206,12 @@ std::vector<const pb::ChainRecord*> chains_of(const control::Directory& director
   if (!query.chain) return chains_of(directory, query.tenant);
   const pb::ChainRecord* record = directory.find_chain(*query.chain);
   if (record == nullptr || (!query.tenant.empty() && record->chain().tenant() != query.tenant)) return {};
-  return {record};
+  if (!query.heirs || !replacement_of(directory, *query.chain)) return {record};
+  std::vector<const pb::ChainRecord*> line = directory.chains_of(record->chain().tenant());
+  std::erase_if(line, [&](const pb::ChainRecord* other) {
+    return other->chain().id() < *query.chain || other->chain().name() != record->chain().name();
+  });
+  return line;
 }
 
 void IncidentFeed::read(const Share& share, const FeedQuery& query, Done done) {

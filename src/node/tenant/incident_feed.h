@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <variant>
 
 #include "node/tenant/answers.h"
@@ -13,8 +14,9 @@ struct FeedItem {
   ChainId chain = 0;
   Nanos last_time = 0;
   std::variant<pb::Incident, pb::SettingsChange> what;
+  Nanos skew = 0;  // Of the clock that dated it.
 
-  bool matches(const pb::IncidentFilter& filter) const;
+  bool matches(const FeedQuery& query) const;  // In all but its chain and position.
 };
 
 struct FeedPage {
@@ -23,7 +25,9 @@ struct FeedPage {
   bool more = false;                  // After `cursor`.
   std::optional<FeedCursor> earlier;  // In a read of the newest: older matches may lie before this.
   bool expired = false;
-  bool all_answered = true;
+  bool lost = false;
+  std::set<Source> silent;  // The groups that did not answer.
+  bool answered = false;    // By any group.
 
   // Of the least current source, and of each chain whose group answered. Unknown is kLongAgo.
   Nanos complete_at = kLongAgo;

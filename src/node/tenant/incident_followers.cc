@@ -9,12 +9,15 @@ constexpr size_t kBytesPerLook = 16;  // What it costs to match an incident agai
 }  // namespace
 
 std::string IncidentStream::status(Nanos /*now*/) {
-  return fmt::format(R"("cursor":"{}","expired":{})", query_.cursor.format(), std::exchange(expired_, false));
+  const std::string cursor = query_.newest ? "" : fmt::format(R"("cursor":"{}",)", query_.cursor.format());
+  return fmt::format(R"({}{}"expired":{})", cursor, std::exchange(lost_, false) ? R"("lost":true,)" : "",
+                     std::exchange(expired_, false));
 }
 
 void IncidentFollowers::add(const std::shared_ptr<IncidentStream>& stream) {
   const auto [entry, is_new] = polls_.try_emplace(stream->query_.tenant);
   entry->second.streams.push_back(stream);
+  stream->opened_ = ledger_.runtime().wall();
   catch_up(stream, entry->second.cursor.value_or(FeedCursor()));
   if (is_new) poll(entry->first);
 }
@@ -23,12 +26,14 @@ void IncidentFollowers::poll(const std::string& tenant) {
   Poll& poll = polls_.at(tenant);
   std::erase_if(poll.streams, [](const auto& stream) { return stream->closed(); });
   if (poll.streams.empty()) return void(polls_.erase(tenant));
-  FeedQuery query{.tenant = tenant, .newest = !poll.cursor};
+  FeedQuery query;
+  query.tenant = tenant;
+  query.newest = !poll.cursor;
   if (poll.cursor) query.cursor = *poll.cursor;
   if (poll.cursor) query.limit = ledger::kMaxReadIncidents;
   feed_.read({tenant, true}, query, [this, tenant, &poll](const Result<FeedPage>& page) {
     if (page && poll.cursor) deliver(poll, *page);
-    if (page && (poll.cursor || page->all_answered)) poll.cursor = page->cursor;
+    if (page && (poll.cursor || page->silent.empty())) poll.cursor = page->cursor;
     if (!page && page.error().code == Code::kInvalid) poll.cursor.reset();  // The ledger was restored.
     for (const auto& stream : poll.streams) {
       if (!poll.cursor || !keeps_up(*stream, *poll.cursor))
@@ -49,8 +54,9 @@ void IncidentFollowers::deliver(Poll& poll, const FeedPage& page) {
 // A chain's incidents come from its group alone, and from any while that is unknown.
 bool IncidentFollowers::concerns(const IncidentStream& stream, Source source) const {
   if (source == kSettings || !stream.query_.chain) return true;
-  const pb::ChainRecord* record = ledger_.directory().find_chain(*stream.query_.chain);
-  return record == nullptr || record->group() == 0 || record->group() == source;
+  return std::ranges::any_of(
+      chains_of(ledger_.directory(), stream.query_),
+      [&](const pb::ChainRecord* record) { return record->group() == 0 || record->group() == source; });
 }
 
 bool IncidentFollowers::keeps_up(const IncidentStream& stream, const FeedCursor& cursor) const {
@@ -68,21 +74,54 @@ void IncidentFollowers::catch_up(const std::shared_ptr<IncidentStream>& stream, 
     if (!page && page.error().code == Code::kInvalid) return stream->end(page.error());
     stream->begin();
     if (!page) return;
+    if (stream->query_.newest) return take_last_ones(stream, *page);
     Lines lines(page->items.size());
     give(*page, lines, *stream);
     stream->started_ = true;
-    stream->query_.newest = false;
     stream->query_.limit = ledger::kMaxReadIncidents;
   });
 }
 
+// Searches back until it has as many as were asked for, or has searched all. Any group may hold the newest,
+// so it starts afresh if one is silent.
+void IncidentFollowers::take_last_ones(const std::shared_ptr<IncidentStream>& stream, FeedPage page) {
+  FeedQuery& query = stream->query_;
+  std::optional<FeedPage>& found = stream->last_ones_;
+  if (query.limit > 0 && !page.silent.empty()) {
+    if (found) query.limit += found->items.size();
+    found.reset();
+    return query.before.reset();
+  }
+  query.limit -= page.items.size();
+  query.before = page.earlier;
+  if (found) found->items.insert(found->items.begin(), page.items.begin(), page.items.end());
+  if (!found) found = std::move(page);
+  if (query.limit > 0 && query.before) return catch_up(stream, query.reached);
+
+  Lines lines(found->items.size());
+  give(*found, lines, *stream);
+  stream->unmarked_ = found->silent;
+  found.reset();
+  stream->started_ = true;
+  query.newest = false;
+  query.before.reset();
+  query.limit = ledger::kMaxReadIncidents;
+}
+
 void IncidentFollowers::give(const FeedPage& page, Lines& lines, IncidentStream& stream) const {
   FeedQuery& query = stream.query_;
+  std::set<ChainId> own;
+  if (query.chain) {
+    for (const pb::ChainRecord* record : chains_of(ledger_.directory(), query))
+      own.insert(record->chain().id());
+  }
   stream.spend(page.items.size() * kBytesPerLook);
   for (size_t i = 0; i < page.items.size(); ++i) {
     const FeedItem& item = page.items[i];
-    if (item.position <= query.cursor.at(item.source) || item.chain != query.chain.value_or(item.chain) ||
-        !item.matches(query.filter)) {
+    const bool old = stream.unmarked_.contains(item.source) &&
+                     item.last_time < stream.opened_ + item.skew - ledger::kBehindAfter;
+    if (old || item.position <= query.cursor.at(item.source) || (query.chain && !own.contains(item.chain)) ||
+        !item.matches(query)) {
       continue;
     }
     std::string& line = lines[i][stream.share().is_operator() ? 1 : 0];
@@ -93,10 +132,17 @@ void IncidentFollowers::give(const FeedPage& page, Lines& lines, IncidentStream&
     if (concerns(stream, source)) query.cursor.advance(source, position);
   }
   stream.expired_ |= page.expired;
+  stream.lost_ |= page.lost;
   if (page.more) return;
-  const auto own = query.chain ? page.chain_complete_at.find(*query.chain) : page.chain_complete_at.end();
-  stream.complete_at_ =
-      std::max(stream.complete_at_, own == page.chain_complete_at.end() ? page.complete_at : own->second);
+  Nanos complete_at = own.empty() ? page.complete_at : kForever;
+  for (const ChainId id : own) {
+    const auto known = page.chain_complete_at.find(id);
+    complete_at =
+        std::min(complete_at, known == page.chain_complete_at.end() ? page.complete_at : known->second);
+  }
+  stream.complete_at_ = std::max(stream.complete_at_, complete_at);
+  if (page.silent.empty() && !ledger::is_behind(complete_at, ledger_.runtime().now()))
+    stream.unmarked_.clear();
 }
 
 }  // namespace cw::node::tenant

@@ -21,11 +21,20 @@ class IncidentStream final : public Stream {
   Nanos complete_at() const override { return complete_at_; }
   std::string status(Nanos now) override;
 
+  bool begins_unanswered() const override { return true; }
+
   FeedQuery query_;  // Its cursor moves on as incidents are written.
   const size_t chains_;
   bool started_ = false;  // Its first read has been answered.
   bool reading_ = false;  // For itself.
   bool expired_ = false;
+  bool lost_ = false;
+  std::optional<FeedPage> last_ones_;  // What the search for those that it begins with has found so far.
+
+  // A group that could not say where its feed ended is read from its start, and gives what is no older than
+  // the stream.
+  std::set<Source> unmarked_;
+  Nanos opened_ = 0;  // On the wall clock.
   Nanos complete_at_ = kLongAgo;
 };
 
@@ -51,6 +60,7 @@ class IncidentFollowers {
   bool keeps_up(const IncidentStream& stream, const FeedCursor& cursor) const;
   bool concerns(const IncidentStream& stream, Source source) const;
   void catch_up(const std::shared_ptr<IncidentStream>& stream, const FeedCursor& reached);
+  void take_last_ones(const std::shared_ptr<IncidentStream>& stream, FeedPage page);
   void give(const FeedPage& page, Lines& lines, IncidentStream& stream) const;
 
   LedgerAccess& ledger_;

@@ -27,19 +27,23 @@ Result<double> parse_rate(std::string_view text) {
   return fail(Code::kInvalid, "'{}' is not a number from 0 to 1", text);
 }
 
-// Fills the members that incident_id() reads.
-Result<pb::Incident> parse_id(std::string_view text) {
+struct Id {
+  ChainId chain = 0;
+  uint64_t sequence = 0;
+  uint32_t part = 0;
+  std::optional<uint64_t> revision;  // Instead, for a change of settings.
+};
+
+Result<Id> parse_id(std::string_view text) {
   const std::vector<std::string_view> parts = split(text, '.');
+  const bool settings = parts.size() == 3 && parts[1] == "settings";
   const auto chain = parse_count(parts[0], 1, UINT32_MAX);
-  const auto sequence = parse_count(parts.size() > 1 ? parts[1] : "", 0, INT64_MAX);
-  const auto part = parse_count(parts.size() > 2 ? parts[2] : "0", 0, UINT32_MAX);
-  if (!chain || !sequence || !part || parts.size() > 3)
-    return fail(Code::kInvalid, "'{}' is not the id of an incident in a chain's traffic", text);
-  pb::Incident incident;
-  incident.set_chain(*chain);
-  incident.set_first_sequence(*sequence);
-  incident.set_part(*part);
-  return incident;
+  const auto number = parse_count(parts.size() > 1 ? parts[settings ? 2 : 1] : "", 0, INT64_MAX);
+  const auto part = parse_count(parts.size() > 2 && !settings ? parts[2] : "0", 0, UINT32_MAX);
+  if (!chain || !number || !part || parts.size() > 3)
+    return fail(Code::kInvalid, "'{}' is not the id of an incident", text);
+  return Id{static_cast<ChainId>(*chain), *number, static_cast<uint32_t>(*part),
+            settings ? std::optional(*number) : std::nullopt};
 }
 
 }  // namespace
@@ -58,7 +62,7 @@ std::string FeedCursor::format() const {
   for (const auto& [source, position] : positions) {
     if (source != kSettings) text += fmt::format("_{}-{}", source, position);
   }
-  return text;
+  return chain == 0 ? text : fmt::format("{}_c{}", text, chain);
 }
 
 Result<FeedCursor> FeedCursor::parse(std::string_view text) {
@@ -69,6 +73,10 @@ Result<FeedCursor> FeedCursor::parse(std::string_view text) {
   FeedCursor cursor;
   cursor.advance(kSettings, *revision);
   for (const std::string_view part : std::span(parts).subspan(1)) {
+    if (const auto chain = parse_count(part.starts_with('c') ? part.substr(1) : "", 1, UINT32_MAX)) {
+      cursor.chain = *chain;
+      continue;
+    }
     const std::vector<std::string_view> pair = split(part, '-');
     const auto group = parse_count(pair.front(), 1, UINT32_MAX);
     const auto position = parse_count(pair.back(), 0, INT64_MAX);
@@ -95,13 +103,13 @@ FeedQuery FeedQuery::from(Params& params) {
 
   pb::IncidentFilter& filter = query.filter;
   filter.set_types(params.get("type", parse_types).value_or(0));
-  if (const auto since = params.time("since")) filter.set_since(*since);
-  if (const auto until = params.time("until")) filter.set_until(*until);
+  params.period(filter);
   filter.set_min_drop_rate(params.get("min_drop_rate", parse_rate).value_or(0));
   if (const auto named = params.get("id", parse_id)) {
-    query.chain = named->chain();
-    filter.set_first_sequence(named->first_sequence());
-    filter.set_part(named->part());
+    query.chain = named->chain;
+    query.revision = named->revision;
+    if (!named->revision) filter.set_first_sequence(named->sequence);
+    filter.set_part(named->part);
   }
   return query;
 }

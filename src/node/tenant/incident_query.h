@@ -17,6 +17,7 @@ inline constexpr Source kSettings = 0;
 // A place in a tenant's incidents: just after a position in each source.
 struct FeedCursor {
   std::map<Source, uint64_t> positions;
+  ChainId chain = 0;  // In a read by name: the chain that had the name when the reader began.
 
   uint64_t at(Source source) const;
   void advance(Source source, uint64_t position);  // Never back.
@@ -30,6 +31,8 @@ std::string incident_id(const pb::Incident& incident);
 struct FeedQuery {
   std::string tenant;  // Empty: all, for the operator.
   std::optional<ChainId> chain;
+  bool heirs = false;                // Also the later chains of that one's name.
+  std::optional<uint64_t> revision;  // Only this change of settings.
   FeedCursor cursor;
   std::optional<FeedCursor> before;
   uint32_t limit = 0;

@@ -21,6 +21,12 @@ inline constexpr size_t kMaxFollowBodyBytes = 4 << 20;
 inline constexpr size_t kMaxStreams = 8'000;
 inline constexpr size_t kMaxStreamsPerTenant = 5'000;
 inline constexpr size_t kMaxFollowedChainsPerTenant = 50'000;  // Counted once for each stream.
+inline constexpr size_t kMaxFollowBodyValues = 5 * kMaxFollowedChainsPerTenant + 16;
+
+// Each holds one page of a few megabytes at most. A tenant's further exports wait, and more than that are
+// refused.
+inline constexpr long kExportsAtOnce = 16;
+inline constexpr long kExportsWaiting = 256;
 
 // A tenant's reads of one group. More wait in a queue of their own, and more than that are refused.
 inline constexpr size_t kReadsAtOnce = 3;
@@ -36,6 +42,7 @@ inline constexpr size_t kMaxWaitingBodyBytes = 64 << 10;
 // About what each takes of the thread.
 inline constexpr Nanos kWorkPerRequest = 10 * kMicrosecond;
 inline constexpr Nanos kWorkPerBodyByte = 20;
+inline constexpr Nanos kWorkPerJsonValue = 400;
 inline constexpr Nanos kWorkPerChainSearched = 200;
 inline constexpr Nanos kWorkPerChainListed = 15 * kMicrosecond;
 inline constexpr Nanos kWorkPerLedgerByte = 50;

@@ -48,6 +48,8 @@ struct Overview {
   std::map<ChainId, Row> rows;
   Status status;
   size_t waiting = 0;
+  Status silence;  // Until any group has answered.
+  bool answered = false;
 
   void add(const pb::SummaryQuery& asked, const pb::SummaryList& list, Nanos asked_at) {
     for (int i = 0; i < std::min(asked.chains_size(), list.chains_size()); ++i) {
@@ -57,6 +59,7 @@ struct Overview {
       if (summary.last_time() != 0) row.json["last_time"] = format_time(summary.last_time());
       row.json["total"] = coverage_json(summary.total());
       row.json["recent"] = coverage_json(summary.recent());
+      if (summary.skew() != 0) row.json["clock_skew_ms"] = summary.skew() / kMillisecond;
       row.json["latest"] = latest_json(summary.latest());
       row.complete_at = ledger.complete_at(asked.chains(i), summary.age(), asked_at);
     }
@@ -65,6 +68,7 @@ struct Overview {
   void finish_one() {
     if (--waiting > 0) return;
     if (!status) return done(status.error());
+    if (!silence && !answered) return done(silence.error());
     const Nanos now = ledger.runtime().now();
     Nanos least_complete = now;
     Json chains = Json::array();
@@ -94,8 +98,10 @@ void read_overview(LedgerAccess& ledger, const Share& share,
   for (auto& [group, asked] : groups) {
     asked.set_wall(ledger.runtime().wall());
     ledger.read<pb::SummaryList>(share, group, ledger::kReadSummaries, asked,
-                                 [overview, asked](const auto& list, Nanos asked_at) {
+                                 [overview, asked, placed = group != 0](const auto& list, Nanos asked_at) {
                                    if (list) overview->add(asked, *list, asked_at);
+                                   overview->answered |= static_cast<bool>(list);
+                                   if (!list && placed) overview->silence = list.error();
                                    if (!list && list.error().code == Code::kLimit)
                                      overview->status = list.error();
                                    overview->finish_one();

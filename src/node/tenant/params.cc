@@ -64,10 +64,10 @@ bool Params::flag(std::string_view name) {
   return get(name, parse).value_or(false);
 }
 
-std::optional<Nanos> Params::time(std::string_view name) {
-  return get(name, [&](std::string_view text) -> Result<Nanos> {
-    if (const auto ago = parse_duration(text)) return wall_ - *ago;
-    if (const auto moment = parse_time(text)) return moment;
+std::optional<Params::Time> Params::time(std::string_view name) {
+  return get(name, [&](std::string_view text) -> Result<Time> {
+    if (const auto ago = parse_duration(text)) return Time{wall_ - *ago, true};
+    if (const auto moment = parse_time(text)) return Time{*moment};
     return fail(Code::kInvalid,
                 "'{}' is neither a duration such as 5m nor a time such as 2027-01-05T11:00:00Z", text);
   });
@@ -107,8 +107,7 @@ Connection Params::connection() {
 pb::VerdictFilter Params::outcome_and_time() {
   pb::VerdictFilter filter;
   filter.set_outcomes(get("verdict", parse_outcomes).value_or(0));
-  if (const auto since = time("since")) filter.set_since(*since);
-  if (const auto until = time("until")) filter.set_until(*until);
+  period(filter);
   return filter;
 }
 

@@ -36,13 +36,25 @@ class Params {
   std::optional<std::string> text(std::string_view name);
   std::optional<uint64_t> count(std::string_view name, uint64_t least, uint64_t most);
   bool flag(std::string_view name);
-  std::optional<Nanos> time(std::string_view name);  // RFC 3339, or a duration before now.
   std::optional<uint64_t> cursor(std::string_view name, ChainId chain);
 
   std::optional<pb::AddressFilter> address();
 
   // From the five parameters that name one, all of which must be there.
   Connection connection();
+
+  // From `since` and `until`, each an RFC 3339 time or a duration before now.
+  template <typename Filter>
+  void period(Filter& filter) {
+    const auto since = time("since");
+    const auto until = time("until");
+    if (since) filter.set_since(since->at);
+    if (until) filter.set_until(until->at);
+    if (since && since->is_duration) filter.mutable_durations()->set_since(true);
+    if (until && until->is_duration) filter.mutable_durations()->set_until(true);
+    if (since && until && since->is_duration == until->is_duration && since->at > until->at)
+      reject(fail(Code::kInvalid, "the period ends before it begins"));
+  }
 
   // From `verdict`, `since` and `until`.
   pb::VerdictFilter outcome_and_time();
@@ -53,6 +65,12 @@ class Params {
   Status status() const;
 
  private:
+  struct Time {
+    Nanos at = 0;
+    bool is_duration = false;
+  };
+  std::optional<Time> time(std::string_view name);
+
   const http::Fields& query_;
   Nanos wall_;
   std::set<std::string, std::less<>> known_;

@@ -70,12 +70,13 @@ Nanos Stream::least_current(Nanos now) const {
 
 void Stream::tick(Nanos now) {
   const bool due = ++ticks_ % kTicksPerStatus == 0;
+  // The ledger gets a moment in which to answer, so that a new stream does not open with a false alarm.
+  const bool is_new = now - admitted_at_ < kTickEvery * static_cast<Nanos>(kTicksPerStatus);
+  if (!is_new && begins_unanswered()) begin();
   if (!begun_) return;
   const Nanos complete = complete_at();
   if (said_behind_ == ledger::is_behind(complete, now) && !due) return;
-
-  // The ledger gets a moment in which to answer, so that a new stream does not open with a false alarm.
-  if (complete == kLongAgo && now - admitted_at_ < kTickEvery * static_cast<Nanos>(kTicksPerStatus)) return;
+  if (complete == kLongAgo && is_new) return;
   write_status(now);
 }
 

@@ -55,6 +55,9 @@ class Stream : public std::enable_shared_from_this<Stream> {
   // The same, for those of its parts that are not behind; kForever if all are.
   virtual Nanos least_current(Nanos now) const;
 
+  // Whether it begins, and says that it is behind, while the ledger has yet to answer.
+  virtual bool begins_unanswered() const { return false; }
+
   // The stream's own members of a status. They are text, since a gateway may write 20,000 statuses a second.
   virtual std::string status(Nanos now) = 0;
 

@@ -1,5 +1,9 @@
 #include "node/tenant/verdict_read.h"
 
+#include <ranges>
+
+#include "ledger/filter.h"
+#include "ledger/period.h"
 #include "node/tenant/limits.h"
 
 namespace cw::node::tenant {
@@ -18,6 +22,7 @@ class Search : public std::enable_shared_from_this<Search> {
         deadline_(ledger.runtime().now() + kLongestSearch) {}
 
   void next() {
+    query_.set_wall(ledger_.runtime().wall());
     ledger_.read<pb::VerdictSlice>(share_, group_, ledger::kReadVerdicts, query_,
                                    [self = shared_from_this()](const auto& slice, Nanos asked_at) {
                                      slice ? self->take(*slice, asked_at) : self->done_(slice.error());
@@ -34,9 +39,16 @@ class Search : public std::enable_shared_from_this<Search> {
     if (first_ || !query_.backward()) {
       range_.to = slice.to();
       range_.complete_at = ledger_.complete_at(slice.chain(), slice.age(), asked_at);
+      range_.taggers_time.reset();
+      if (slice.clock() != 0 && slice.age() != ledger::kUnknownAge)
+        range_.taggers_time = ledger::moment_of(slice.age(), slice.clock());
     }
-    first_ = false;
-    range_.expired |= query_.from() < slice.oldest_sequence() && slice.from() == slice.oldest_sequence();
+    if (std::exchange(first_, false)) {
+      range_.skew = slice.skew();
+      *query_.mutable_filter() = ledger::on_taggers_clock(query_.filter(), slice.skew());
+    }
+    range_.expired |= slice.expired();
+    range_.lost |= slice.lost();
     bytes_ += slice.page().size();
     advance(slice);
     const bool full = query_.limit() == 0 || bytes_ > kMaxPageBytes;
@@ -79,7 +91,7 @@ class LookUp : public std::enable_shared_from_this<LookUp> {
         query_(std::move(query)),
         done_(std::move(done)) {}
 
-  // Three reads go at once. Whether the connection had a flow depends on the time alone, so that every page
+  // Four reads go at once. Whether the connection had a flow depends on the time alone, so that every page
   // of one look-up agrees.
   void start() {
     pb::VerdictQuery probe = newest_in_time(1);
@@ -95,9 +107,29 @@ class LookUp : public std::enable_shared_from_this<LookUp> {
     pb::VerdictQuery findings = newest_in_time(kDefaultLimit);
     findings.mutable_filter()->set_findings_of(connection_);
     read(findings, record_.findings);
+
+    // No address is of this length, so only findings that name no connection match.
+    pb::VerdictQuery nameless = newest_in_time(kDefaultLimit);
+    pb::VerdictFilter& filter = *nameless.mutable_filter();
+    if (filter.outcomes() != 0 && (filter.outcomes() & ledger::bit_of(Outcome::kTampered)) == 0) return;
+    filter.set_outcomes(ledger::bit_of(Outcome::kTampered));
+    filter.mutable_address()->set_ip("-");
+    read(nameless, nameless_);
   }
 
  private:
+  // Those that name the connection come first, if there is not room for all.
+  void add_nameless() {
+    std::vector<NumberedVerdict>& all = record_.findings.verdicts;
+    record_.findings.more |= nameless_.more;
+    for (NumberedVerdict& numbered : nameless_.verdicts | std::views::reverse) {
+      if (std::ranges::count(all, numbered.sequence, &NumberedVerdict::sequence) > 0) continue;
+      record_.findings.more |= all.size() >= kDefaultLimit;
+      if (all.size() < kDefaultLimit) all.push_back(std::move(numbered));
+    }
+    std::ranges::sort(all, {}, &NumberedVerdict::sequence);
+  }
+
   pb::VerdictQuery newest_in_time(uint32_t limit) const {
     pb::VerdictQuery query;
     query.set_chain(query_.chain());
@@ -122,6 +154,8 @@ class LookUp : public std::enable_shared_from_this<LookUp> {
     if (record_.pooled || !last_own_.verdicts.empty()) {
       // The findings may have been read first.
       record_.verdicts.complete_at = std::min(record_.verdicts.complete_at, record_.findings.complete_at);
+      add_nameless();
+      record_.verdicts.expired |= record_.findings.expired;
       return done_(std::move(record_));
     }
     if (last_own_.more)
@@ -141,6 +175,7 @@ class LookUp : public std::enable_shared_from_this<LookUp> {
   int waiting_ = 0;
   Status status_;
   VerdictRange last_own_;
+  VerdictRange nameless_;
   ConnectionRecord record_;
 };
 

@@ -11,7 +11,10 @@ struct VerdictRange {
   uint64_t to = 0;
   bool more = false;     // Some of the range that was asked for has not been searched.
   bool expired = false;  // The search ran into verdicts that retention has erased.
+  bool lost = false;     // A restore has lost some of that time.
   Nanos complete_at = kLongAgo;
+  Nanos skew = 0;                     // Of the tagger's clock.
+  std::optional<Nanos> taggers_time;  // What that showed at `complete_at`.
 };
 
 using VerdictsDone = std::function<void(Result<VerdictRange>)>;
@@ -25,7 +28,7 @@ void read_verdicts(LedgerAccess& ledger, const Share& share, uint32_t group, pb:
 struct ConnectionRecord {
   bool pooled = false;  // It had no flow of its own in the query's time, so `verdicts` are the pool's.
   VerdictRange verdicts;
-  VerdictRange findings;  // The newest verdicts of that time, in any flow, with a finding that names it.
+  VerdictRange findings;  // The newest verdicts of that time, in any flow, with a finding that may be of it.
 };
 
 // `query` has no scope.

@@ -74,6 +74,8 @@ class LyingClient final : public http::Client {
   LyingClient(std::unique_ptr<http::Client> honest, Lie lie)
       : honest_(std::move(honest)), lie_(std::move(lie)) {}
 
+  size_t servers() const override { return honest_->servers(); }
+
   Result<http::Response> request(std::string_view method, std::string_view target,
                                  std::string body) override {
     return honest_->request(method, target, std::move(body));

@@ -143,6 +143,13 @@ TEST_F(Api, ALeaderThatIsCutOffFromItsGroupAnswersNothing) {
   }
   world.network().partition({leader(1)->address(), "gateway:0"}, others);
   EXPECT_EQ(get("/v1/chains/web/verdicts")->status, 503);
+  EXPECT_EQ(get("/v1/chains?name=web")->status, 503);
+  EXPECT_EQ(get("/v1/incidents?chain=web")->status, 503);
+}
+
+TEST_F(Api, AReadOfSeveralGroupsIsBehindWhileOneIsSilent) {
+  claim(kVoice);
+  directory.set_group(1, {"nowhere:0"});
   EXPECT_EQ(get("/v1/chains")->body["chains"][0]["freshness"]["behind"], true);
   EXPECT_EQ(get("/v1/incidents")->body["freshness"]["behind"], true);
 }

@@ -36,6 +36,16 @@ TEST(VerdictPrinter, AFlowThatEndsTamperedHoldsUpABoundedNumberOfLines) {
   EXPECT_THAT(lines.substr(0, lines.find('\n')), HasSubstr("block 7,"));
 }
 
+TEST(VerdictPrinter, ShowsEveryKindHoweverManyFindingsComeFirst) {
+  VerdictPrinter printer("web", {});
+  for (uint64_t block = 0; block < 20; ++block) {
+    Verdict verdict = tampered(kPoolFlow, block, block == 10 ? Kind::kModify : Kind::kDrop);
+    verdict.findings[0].connection = connection_of(block);
+    printer.add(verdict, 0);
+  }
+  EXPECT_THAT(printer.finish(), testing::ContainsRegex("modify 2 at .*and 16 more"));
+}
+
 TEST(VerdictPrinter, AGapBeginsANewIncident) {
   VerdictPrinter printer("web", {});
   printer.add(tampered(2, 41), 0);

@@ -1,0 +1,102 @@
+"""What the tenant's commands claim, given answers that a check writes."""
+
+import itertools
+import json
+import os
+import socket
+import subprocess
+import tempfile
+import time
+import unittest
+from pathlib import Path
+from typing import Any, Iterator
+
+from scripted_gateway import BEHIND, Gateway, incident, page, status, verdict
+from waiting import PATIENCE_S, wait_for
+
+
+class Claims(unittest.TestCase):
+    def start(self, answer: Any, *words: str, first: str = "", **options: Any) -> Any:
+        environment = {"CHAINWITNESS_GATEWAY": first + Gateway(self, answer).url, "CHAINWITNESS_TOKEN": "t"}
+        options = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True} | options
+        process = subprocess.Popen([os.environ["CHECK_PROGRAM"], *words], env=os.environ | environment, **options)
+        self.enterContext(process)
+        self.addCleanup(process.kill)
+        return process
+
+    def finish(self, answer: Any, *words: str, **options: Any) -> tuple[int, str, str]:
+        process = self.start(answer, *words, **options)
+        out, err = process.communicate(timeout=PATIENCE_S)
+        return process.returncode, out, err
+
+    def test_incidents_searches_back_until_it_has_the_last_ones(self) -> None:
+        pages = {
+            None: page(incidents=[], earlier="a", cursor="end"),
+            "a": page(incidents=[incident(3)], earlier="b"),
+            "b": page(incidents=[incident(1, last_time="2020"), incident(2, last_time="2021")], earlier="c"),
+        }
+        _, out, err = self.finish(lambda _, query, __: pages[query.get("before")], "incidents", "--last=3", "--json")
+        self.assertEqual([json.loads(line)["id"] for line in out.splitlines()], ["1.1", "1.2", "1.3"])
+        self.assertIn("--cursor end", err)
+
+    def test_none_is_said_plainly_only_of_a_whole_answer(self) -> None:
+        for things, words in [("incidents", []), ("verdicts", ["web"]), ("flows", ["web"])]:
+            for gap in [{"freshness": BEHIND}, {"expired": True}, {"lost": True}]:
+                command = "observe" if things == "verdicts" else things
+                _, _, err = self.finish(lambda *_: page(**{things: []} | gap), command, *words)
+                self.assertRegex(err, f"no {things} match .* some may be missing", gap)
+
+    def test_a_duration_is_not_read_off_this_machines_clock(self) -> None:
+        asked = []
+        self.finish(lambda _, query, __: asked.append(query["since"]) or page(incidents=[]), "incidents", "--since=1m")
+        self.assertTrue(60e6 <= int(asked[0].removesuffix("us")) <= (60 + PATIENCE_S) * 1e6)
+
+    def test_a_status_that_waited_behind_many_lines_is_not_current(self) -> None:
+        def lines() -> Iterator[Any]:
+            yield verdict(0)
+            for number in range(1, 6):  # As if the reader took this long over them.
+                time.sleep(0.5)
+                yield verdict(number)
+            yield status(elapsed_ms=100)
+
+        follower = self.start(lambda *_: lines(), "observe", "web", "--follow", "--all", "--json")
+        self.assertRegex(follower.stderr.readline(), "^BEHIND")
+
+    def test_a_cursor_is_saved_only_past_what_was_printed(self) -> None:
+        lines = [incident(1), incident(1, summary="grown"), status(cursor="9")]
+        place = Path(self.enterContext(tempfile.TemporaryDirectory()), "place")
+        follower = self.start(lambda *_: lines, "incidents", "--follow", f"--cursor-file={place}")
+        wait_for("a saved place", place.exists)
+        follower.kill()
+        self.assertIn("grown", follower.stdout.read())
+
+    def test_a_stream_that_is_cut_off_repeats_no_incident(self) -> None:
+        first, turns = incident(1), itertools.count()
+        follower = self.start(
+            lambda *_: [status(), first] + [incident(2)] * min(next(turns), 1), "incidents", "--follow", "--json"
+        )
+        self.assertEqual([json.loads(follower.stdout.readline())["id"] for _ in range(2)], ["1.1", "1.2"])
+
+    def test_a_follower_ends_on_a_cursor_that_is_refused(self) -> None:
+        def answer(_: str, query: Any, __: str) -> Any:
+            return [{"error": "past the end"}] if "follow" in query else (400, "past the end")
+
+        code, _, err = self.finish(answer, "observe", "web", "--follow", "--cursor=1.9")
+        self.assertEqual(code, 2)
+        self.assertIn("error: past the end", err)
+
+    def test_output_that_cannot_be_written_is_an_error(self) -> None:
+        full = self.enterContext(open("/dev/full", "w"))
+        for count, follow in itertools.product([1, 1000], [[], ["--follow"]]):
+            some = [incident(number) for number in range(count)]
+            given = some + [status()] if follow else page(incidents=some)
+            self.assertEqual(self.finish(lambda *_: given, "incidents", "--all", *follow, stdout=full)[0], 2)
+
+    def test_a_gateway_that_says_nothing_is_passed_over(self) -> None:
+        paused = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        first = f"http://127.0.0.1:{paused.getsockname()[1]},"
+        self.assertIn("number 1", self.finish(lambda *_: page(incidents=[incident(1)]), "incidents", first=first)[1])
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,185 @@
+"""What the web page claims in Chromium, given answers that a check writes."""
+
+import time
+import unittest
+from typing import Any, Iterator
+
+from browser import Browser
+from scripted_gateway import BEHIND, CURRENT, Gateway, ago, incident, page, status, verdict
+from waiting import wait_for
+
+CALL = {"proto": "UDP", "src_ip": "192.0.2.7", "src_port": 5060, "dest_ip": "198.51.100.9", "dest_port": 53}
+WHOLE_CALL = "udp 192.0.2.7:5060 > 198.51.100.9:53"
+HARMED = "[data-outcomes=tampered]"
+
+
+def chain(number: int, name: str, tenant: str = "acme") -> Any:
+    functions = [{"name": name, "may_drop": False, "may_send": False} for name in ("fw", "ids")]
+    known = {"last_time": ago(1), "latest": {}, "freshness": CURRENT}
+    return {"id": number, "name": name, "tenant": tenant, "functions": functions, "removed": False} | known
+
+
+def statuses() -> Iterator[Any]:
+    for turn in range(10_000):
+        yield status(elapsed_ms=turn * 200)
+        time.sleep(0.2)
+
+
+class Claims(Browser):
+    """A token is its tenant's name. Times and addresses filter nothing."""
+
+    def setUp(self) -> None:
+        self.chains = [chain(1, "web"), chain(2, "shop", "zeta")]
+        self.incidents: list[Any] = []
+        self.verdicts: list[Any] = []
+        self.gap: Any = {}
+        self.days_later = 0
+        self.url = Gateway(self, self.answer).url
+        super().setUp()
+        self.resize(1440, 1330)
+        self.enter("token", "acme")
+        self.see("#chains a")
+
+    def answer(self, path: str, query: dict[str, str], token: str) -> Any:
+        own = [each for each in self.chains if token in (each["tenant"], "operator")]
+        if path == "chains":
+            own = [each for each in own if each["id"] > int(query.get("cursor", 0))]
+            own = [each for each in own if each["name"] == query.get("name", each["name"])]
+            place = {"cursor": str(own[:1000][-1]["id"] if own else 0), "more": len(own) > 1000}
+            now = ago(-86400 * self.days_later)
+            return page(chains=own[:1000], time=now, all_tenants=token == "operator", **place)
+        if path == "incidents":
+            found = [each for each in self.incidents if each["type"] in query.get("type", each["type"])]
+            return page(incidents=found if token == "acme" else [], **self.gap)
+        if "follow" in query:
+            return statuses()
+        if path.endswith("timing"):
+            return 404, "forgotten"
+        found = [each for each in self.verdicts if each["verdict"] in query.get("verdict", each["verdict"])]
+        found = [each for each in found if each["sequence"] >= int(query.get("cursor", "1.0")[2:])]
+        if "pool" in query or path.endswith("connection"):
+            found = [each for each in found if each["flow"].endswith("-0") == ("pool" in query)]
+        return page(verdicts=found, cursor=f"1.{len(self.verdicts)}", **self.gap)
+
+    def all_shown(self) -> str:
+        script = "return [location.href, document.title, document.body.innerText].join()"
+        return str(self.browser.execute_script(script))
+
+    def test_signing_out_ends_the_history_and_pages_that_the_browser_kept(self) -> None:
+        self.incidents = [incident(1)]
+        self.visit("chain=web&find=203.0.113.9")
+        self.see("#incidents a")
+        self.browser.execute_script("addEventListener('pageshow', (event) => (window.kept = event.persisted))")
+        self.browser.get(f"{self.url}/icon.svg")
+        self.visit("chain=web&find=203.0.113.9")
+        self.see("#incidents a")
+        self.browser.execute_script("location.hash = 'chain=web'")
+        self.press("#sign-out")
+        self.enter("token", "zeta")
+        self.see("#chains a", "shop")
+        for steps in (-1, -2):
+            self.browser.execute_script("history.go(arguments[0])", steps)
+            wait_for("an earlier entry", lambda: steps == -1 or self.browser.execute_script("return window.kept"))
+            time.sleep(0.5)
+            self.see("#chains a", "shop")
+            self.assertNotRegex(self.all_shown(), r"web|203\.0\.113\.9|altered")
+
+    def test_a_search_does_not_clear_a_connection_that_went_unnamed(self) -> None:
+        findings = [{"kind": "modify", "packets": 1, "where": "fw>ids"} | CALL | {"src_ip": "192.0.2.8"}]
+        self.verdicts = [verdict(0, "tampered", findings=findings + [{"kind": "modify", "packets": 44, "where": "fw"}])]
+        self.visit("chain=web")
+        self.enter("find", WHOLE_CALL)
+        self.see(f"{HARMED} a", "44 packets altered")
+        self.see(HARMED, "may be among them")
+        self.picture("unnamed")
+
+    def test_a_search_shows_the_pool_beside_a_connections_own_flow(self) -> None:
+        unknown = {"reason": "tap_blind", "contents": "unknown"}
+        self.verdicts = [verdict(0, "unverifiable", **unknown), verdict(1, flow="00c0ffee00c0ffee-2", **CALL)]
+        self.visit("chain=web")
+        self.enter("find", WHOLE_CALL)
+        self.see("#found a", "Untouched")
+        self.see("#found a", "was not recording")
+
+    def test_a_search_shows_tampering_that_comes_later(self) -> None:
+        self.visit("chain=web&find=192.0.2.7")
+        self.see(HARMED, "No finding names it")
+        self.verdicts = [verdict(0, "tampered", findings=[{"kind": "inject", "packets": 1, "where": "fw"} | CALL])]
+        self.see(f"{HARMED} a", "injected")
+        self.see("[data-outcomes^=clean]", "as of")
+
+    def test_an_address_and_port_are_of_one_end(self) -> None:
+        own = {"flow": "00c0ffee00c0ffee-2"} | CALL
+        self.verdicts = [verdict(0, **own), verdict(1, **own | {"src_port": 53, "dest_port": 9})]
+        self.visit("chain=web&find=192.0.2.7:53")
+        self.see("[data-outcomes^=clean]", "That is all: 1 block")
+        self.see("#found a", "192.0.2.7:53 ")
+
+    def test_an_outage_removes_no_finding(self) -> None:
+        self.chains[0]["latest"] = {"tampering": ago(60)}
+        self.see("#answer h2", "1 of 1 chain was harmed")
+        self.chains[0] = {name: self.chains[0][name] for name in ("id", "name", "tenant", "functions", "removed")} | {
+            "freshness": BEHIND
+        }
+        self.see("#chains a", "behind")
+        self.assertIn("was harmed", self.texts("#answer h2")[0])
+        self.picture("outage")
+
+    def test_a_link_that_showed_harm_shows_it_later_too(self) -> None:
+        self.incidents = [incident(1)]
+        self.visit("chain=web&period=5m")
+        self.see("#answer h2", "1 packet altered")
+        address = self.browser.current_url
+        self.browser.switch_to.new_window("tab")
+        self.days_later = 1
+        self.browser.get(address)
+        self.enter("token", "acme")
+        self.see("#answer", "In the time from")
+        self.assertIn("1 packet altered", self.texts("#answer h2")[0])
+
+    def test_set_times_are_green_only_if_packets_were_checked_in_them(self) -> None:
+        self.visit("chain=web&from=2020-01-02T00:00:00Z&to=2020-01-01T00:00:00Z")
+        self.see("#answer h2", "No packets in the time from Jan 1")
+        self.verdicts = [verdict(0)]
+        self.see("#answer .good h2", "No tampering")
+
+    def test_an_erased_or_lost_time_is_not_green(self) -> None:
+        for gap, words in [("expired", "erased"), ("lost", "restore")]:
+            self.gap = {gap: True}
+            self.visit(f"chain=web&find=53&period={'1h' if gap == 'lost' else '5m'}")
+            for part in ("#answer", "#incidents", HARMED):
+                self.see(part, words)
+                self.assertNotRegex(self.texts(part)[0], "No tampering|None|No finding|That is all")
+        self.picture("lost")
+
+    def test_counts_that_reach_outside_the_time_say_so_and_every_hop_is_told(self) -> None:
+        self.incidents = [incident(1, first_time=ago(600)), incident(2, where="ids>exit")]
+        self.visit(f"chain=web&from={ago(100)}")
+        self.see("#answer h2", "Up to 1 packet altered between")
+        self.assertRegex(self.texts("#answer h2")[0], "(?=.*fw and ids)(?=.*ids and the exit)")
+        self.see("#path .bad", "up to 1 altered")
+        self.picture("hops")
+
+    def test_a_blocked_block_was_not_seen_by_every_function(self) -> None:
+        self.verdicts = [verdict(0, policy_drops=30, dropped_by="fw")]
+        self.visit("chain=web&block=1.0")
+        self.see("#detail dl")
+        self.assertRegex(self.texts("#detail .advice")[0], "^Blocked by policy")
+
+    def test_a_period_is_counted_on_the_taggers_clock(self) -> None:
+        self.chains[0] |= {"clock_skew_ms": -7200_000, "latest": {"tampering": ago(7260)}}
+        self.incidents = [incident(1, first_time=ago(7260), last_time=ago(7260))]
+        self.see("#answer h2", "was harmed")
+        self.press("#chains a")
+        self.see("#answer h2", "1 packet altered")
+
+    def test_the_operator_finds_a_chain_among_a_thousand_of_its_name(self) -> None:
+        self.chains = [chain(number, "web", f"t{number}") for number in range(1, 1003)]
+        self.press("#sign-out")
+        self.enter("token", "operator")
+        self.visit("chain=web&id=1001")
+        self.see("#chain-name", "of t1001")
+
+
+if __name__ == "__main__":
+    unittest.main()
