@@ -14,7 +14,7 @@ only to hint at a permission that would explain it.
 only failures in a row gained nothing, since chance likenesses reset the count. For 200,000 packets, half altered, CPU
 time fell from 15 s to 8 s (one run each, on a busy machine).
 
-**Test.** `tests/bugs/captures/many_vlans_slow.py`. The review's script for dense changes passes its memory bound, and
+**Test.** `Identifier.TellsOneConnectionApartInMillionsOfVlanPairs`, which the old search could not finish. The review's script for dense changes passes its memory bound, and
 is too slow to keep as a test.
 
 **Cost.** After that many unexplained packets from a function, its findings name no missing permission.

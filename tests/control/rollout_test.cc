@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "tests/control/fixture.h"
 
 namespace cw::fleet {
@@ -210,6 +212,13 @@ TEST_F(Rollout, AChangedVniIsFreeOnlyOnceEveryTapHasHeard) {
   heal();
   fleet_.world().run_for(15 * kSecond);
   EXPECT_TRUE(another_chain_gets_the_vni());
+}
+
+TEST_F(Rollout, Open_K84_AChangeOfVniLosesNoPacket) {
+  isolate("exit-0");
+  ASSERT_TRUE(change(0, [](pb::ChainSpec& spec) { spec.set_vni(9000); }));
+  fleet_.world().run_for(kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(held_by("tagger-0")->vni(), held_by("exit-0")->vni()), "");
 }
 
 TEST_F(Rollout, ARemovedChainsVniIsFreeOnlyOnceEveryTapHasHeardOrIsGone) {

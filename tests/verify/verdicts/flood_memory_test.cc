@@ -1,4 +1,6 @@
 // Whatever befalls a flood on its way, the verifier's memory stays within its limit.
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 
 #include "lab/bench/heap.h"
@@ -18,9 +20,14 @@ Datagram numbered(uint32_t nth) { return PlayedChain::packet(nth, nth); }
 class FloodMemory : public testing::Test {
  protected:
   void expect_within_limit() {
-    chain_.verifier->program<SimVerifier>()->service.limit_memory(kLimit);
+    if (heap_bytes() == 0) GTEST_SKIP() << "this build has another allocator";
+    EXPECT_LT(most_used(), kLimit);
+    EXPECT_LT(chain_.lag(), 2 * kSecond);
+  }
+
+  size_t most_used(size_t limit = kLimit) {
+    chain_.verifier->program<SimVerifier>()->service.limit_memory(limit);
     const size_t before = heap_bytes();
-    if (before == 0) GTEST_SKIP() << "this build has another allocator";
     size_t most = 0;
     chain_.every(20 * kMillisecond, 3 * kTime, [&] {
       size_t others = before;
@@ -30,8 +37,7 @@ class FloodMemory : public testing::Test {
     });
     chain_.send(numbered, 5 * kMicrosecond, kTime);
     chain_.findings();
-    EXPECT_LT(most, kLimit);
-    EXPECT_LT(chain_.lag(), 2 * kSecond);
+    return most;
   }
 
   PlayedChain chain_;
@@ -42,6 +48,14 @@ TEST_F(FloodMemory, IfItIsMostlyBlocked) {
     return hop == PlayedChain::kFirewall && PlayedChain::serial(datagram) % 8 != 0;
   };
   expect_within_limit();
+}
+
+// A chain counts toward the limit only between steps, and once it holds 4 MiB.
+TEST_F(FloodMemory, Open_K59_IfALinkSwallowsIt) {
+  if (heap_bytes() == 0) GTEST_SKIP() << "this build has another allocator";
+  chain_.play = [](size_t hop, const Datagram&) { return hop == kLink; };
+  const size_t most = most_used(kLimit / 16);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(most, kLimit / 16), "");
 }
 
 TEST_F(FloodMemory, IfItIsAltered) {

@@ -1,0 +1,16 @@
+# K88: a short stall of its verifier puts a quiet chain's readers behind, and about one verdict in 10,000 takes over 2 s with no fault
+
+Status: open
+
+**Found by.** The project's own documents admitted it.
+
+**How it showed.** `bench cluster --seconds 10 --seed 7310`. In the simulator a stall of 200 ms did not do it at any of 40
+moments, and one of 400 ms did.
+
+**Cause.** A quiet chain's block waits 1.65 s for its MAC, which leaves 0.35 s for all else. Readers are told.
+
+**Fix.** Nothing was tried: the bugs of grade 1 came first. A shorter wait would cost quiet chains coverage.
+
+**Test.** `Lateness.Open_K88_AShortStallLeavesAQuietChainCurrent`, expected to fail.
+
+**Cost.** None.
