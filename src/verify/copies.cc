@@ -11,6 +11,14 @@ constexpr size_t kMostBlocks = 32;
 // A hop times its packets only to within a run, so it may confuse a copy with a group that is this far off.
 constexpr Nanos kReach = tap::kMaxRunTime + kClockError;
 
+void note_crowd(CopyGroup& group, const Copies::Sent& sent) {
+  while (!group.inside.empty() && group.inside.front() < sent.time) group.inside.pop();
+  group.inside.push(sent.last_seen + sent.blur);
+  CopyGroup::Crowd& crowd = group.crowd;
+  if (sent.time > crowd.since + 2 * kLongestCount) crowd = {sent.time, 0, crowd.most};
+  crowd.most = std::max<uint64_t>(crowd.most, group.inside.size());
+}
+
 }  // namespace
 
 Nanos Copies::open_until(const CopyGroup& group) const {
@@ -54,11 +62,7 @@ std::shared_ptr<CopyGroup> Copies::add(const Sent& sent) {
   // One copy too many can pass down a stream unseen, and makes its packets seem to leave sooner than they do.
   const bool wary = sent.time <= group->missed_at + kLongestCount;
   count(*group, sent.time, sent.last_seen + (wary ? sent.blur : 0));
-  if (auto& [time, packets] = group->counted_from;
-      sent.last_seen + sent.blur - sent.time <= sent.time - time) {
-    group->at_once = group->packets - std::exchange(packets, group->packets);
-    time = sent.time;
-  }
+  if (group->has_copies()) note_crowd(*group, sent);
   watching_until_ = std::max(watching_until_, group->until);
   note_connection(*group);
   add_block(group, {sent.home, sent.time});
@@ -67,6 +71,7 @@ std::shared_ptr<CopyGroup> Copies::add(const Sent& sent) {
 
 void Copies::count(CopyGroup& group, Nanos entered, Nanos last_seen) {
   if (++group.packets == 2) group.second_sent = entered;
+  group.last_sent = entered;
   group.until = std::max(group.until, last_seen);
   CopyGroup::Exposure& exposure = group.exposure;
   bool unbounded = group.resumed && !group.in_step && entered <= group.first_sent + kReach;
@@ -81,6 +86,7 @@ void Copies::count(CopyGroup& group, Nanos entered, Nanos last_seen) {
   }
   exposure.unbounded += unbounded;
   if (unbounded) exposure.last_trouble = std::max(exposure.last_trouble, last_seen);
+  if (exposure.last_trouble > kLongAgo) group.troubled_at = std::min(group.troubled_at, entered);
 }
 
 void Copies::note_connection(const CopyGroup& group) {
@@ -129,8 +135,8 @@ void Copies::add_extra(uint8_t hop, const Extra& extra, bool another) {
   const uint8_t point = hop + 1;
   Groups& groups = extra_.groups[name(extra.digest)];
   if (groups.empty() || extra.arrived > open_until(*groups.back())) {
-    groups.push_back(std::make_shared<CopyGroup>(
-        CopyGroup{.tag = extra.tag, .first_sent = extra.arrived, .first_point = point}));
+    groups.push_back(std::make_shared<CopyGroup>(CopyGroup{
+        .tag = extra.tag, .first_sent = extra.arrived, .troubled_at = extra.arrived, .first_point = point}));
     extra_.reviews.push({extra.arrived, name(extra.digest)});
   }
   CopyGroup& group = *groups.back();
@@ -202,7 +208,7 @@ Copies::Window Copies::window(Digest digest, size_t point, Nanos from, Nanos to,
         if (window.group == nullptr || group.exposure.most() > window.group->exposure.most())
           window.group = &group;
         window.last_trouble = std::max(window.last_trouble, group.exposure.last_trouble);
-        window.at_once = std::max(window.at_once, group.at_once);
+        window.at_once = std::max(window.at_once, group.at_once());
         window.since = std::min(window.since, group.first_sent);
         window.until = std::max(window.until, group.until);
         window.closes = std::max(window.closes, closes(group));
@@ -241,7 +247,7 @@ void Copies::note_repeat(Digest digest, RunId earlier, RunId run, Nanos last_see
   if (streak != streaks_.end()) streak->second.until = std::max(streak->second.until, last_seen);
 }
 
-Copies::Spanning Copies::spanning(RunId cut) const {
+Copies::Spanning Copies::spanning(RunId cut, Nanos old_until) const {
   Spanning spanning;
   for (const Span& span : spans_) {
     if (cut <= span.from || span.to < cut) continue;
@@ -251,9 +257,13 @@ Copies::Spanning Copies::spanning(RunId cut) const {
       spanning.until = std::max(spanning.until, closes(*groups->second.back()));
   }
   const auto troubled = [&](Digest digest) {
-    const auto groups = sent_.groups.find(digest);
-    return streaks_.at(digest).troubled || extra_.groups.contains(digest) ||
-           (groups != sent_.groups.end() && std::ranges::any_of(groups->second, &CopyGroup::troubled));
+    Nanos since = streaks_.at(digest).troubled_at;
+    for (const Table* table : {&sent_, &extra_}) {
+      const auto found = table->groups.find(digest);
+      for (const std::shared_ptr<CopyGroup>& group : found != table->groups.end() ? found->second : Groups())
+        since = std::min(since, group->troubled_at);
+    }
+    return since <= old_until;
   };
   spanning.in_step = std::ranges::stable_partition(spanning.digests, troubled).size();
   return spanning;
@@ -280,7 +290,7 @@ void Copies::forget_before(Table& table, Nanos time) {
       continue;
     }
     if (const auto streak = streaks_.find(digest); streak != streaks_.end())
-      streak->second.troubled |= &table == &extra_ || groups.front()->troubled();
+      streak->second.troubled_at = std::min(streak->second.troubled_at, groups.front()->troubled_at);
     if (groups.size() > 1) {
       groups.erase(groups.begin());
     } else {

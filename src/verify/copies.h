@@ -95,7 +95,8 @@ class Copies {
   };
   void note_cut(RunId run) { last_cut_ = run; }
   void note_repeat(Digest digest, RunId earlier, RunId run, Nanos last_seen);
-  Spanning spanning(RunId cut) const;
+  Spanning spanning(RunId cut,
+                    Nanos old_until) const;  // A replay tells no extra packet from before that time.
   void resume(const Spanning& spanning);
   bool spanned_the_cut(Digest digest) const { return in_step_.contains(name(digest)); }
 
@@ -121,7 +122,7 @@ class Copies {
   struct Streak {
     RunId last_span;
     Nanos until = kLongAgo;
-    bool troubled = false;  // One of its groups that has been forgotten was.
+    Nanos troubled_at = kForever;  // Of its groups that have been forgotten.
   };
 
   Digest name(Digest digest) const { return evidence_.names.of(digest); }

@@ -3,6 +3,7 @@
 #include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
 
+#include "verify/fifo.h"
 #include "verify/ruling.h"
 
 namespace cw::verify {
@@ -18,6 +19,7 @@ struct CopyGroup {
   Tag tag = 0;
   Nanos first_sent = 0;
   Nanos second_sent = kForever;
+  Nanos last_sent = 0;
   Nanos until = kLongAgo;                          // Its packets had all been seen for the last time by then.
   Nanos unbroken_since = 0;                        // Since then each has come soon after the last one left.
   boost::container::small_vector<Ref, 1> awaited;  // The last missing one of each hop.
@@ -27,7 +29,8 @@ struct CopyGroup {
   uint64_t packets = 0;
   boost::container::small_vector<Block, 1> blocks;
 
-  bool differed = false;  // A copy has been missing or extra.
+  // When a copy was first extra or met a tap's trouble. A replay from later than that may be out of step.
+  Nanos troubled_at = kForever;
 
   void await(Ref missing) {
     const auto same = std::ranges::find_if(awaited, [&](Ref each) { return each.hop == missing.hop; });
@@ -50,10 +53,18 @@ struct CopyGroup {
     boost::container::flat_map<std::pair<uint8_t, bool>, Spent> spent;  // By hop, and whether missing.
   } exposure;
 
-  // How many copies a hop could lately have been out of step by, unseen: those that it cannot tell apart in
-  // time.
-  uint64_t at_once = 1;
-  std::pair<Nanos, uint64_t> counted_from{kLongAgo, 0};
+  // When its copies left the chain, for those that were inside when the last was sent.
+  Fifo<Nanos> inside;
+
+  // The most copies that were inside at once, in this stretch of time and the last. A hop could have been out
+  // of step by so many, unseen.
+  struct Crowd {
+    Nanos since = kLongAgo;
+    uint64_t most = 0;
+    uint64_t most_before = 0;
+  } crowd;
+
+  uint64_t at_once() const { return std::max({crowd.most, crowd.most_before, uint64_t{1}}); }
 
   Nanos chosen_at = kLongAgo;  // See Pairing::choose_anew().
   uint8_t first_point = 0;     // That saw it. The tagger, unless the group is of extra packets.
@@ -65,7 +76,8 @@ struct CopyGroup {
 
   bool has_copies(Nanos known_by = kForever - 1) const { return second_sent <= known_by || resumed; }
 
-  bool troubled() const { return differed || exposure.last_trouble > kLongAgo; }
+  // At its mean rate.
+  uint64_t copies_in(Nanos time) const { return 1 + packets * time / std::max(last_sent - first_sent, time); }
 
   // Whether the blocks that it spans are of unknown contents.
   bool spoils() const { return harmed || endless; }

@@ -70,7 +70,8 @@ struct Missing {
   RunId run;
   Nanos sent = 0;
   Nanos sent_by = 0;
-  uint64_t position = 0;  // How many packets crossed the hop ahead of it.
+  uint64_t position = 0;    // How many packets crossed the hop ahead of it.
+  uint64_t overtakers = 0;  // And how many of those count as overtaking. See Hop::overtake().
   Nanos overtaken = kForever;
 
   // It stands for a batch in the hop's Shed, and has no digest. It has the last packet's tag, connection,

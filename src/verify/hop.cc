@@ -85,6 +85,7 @@ bool Hop::match_run() {
          (below[first_free_].is(Trace::kSpokenFor) || below.seen_by(first_free_) < run.first))
     ++first_free_;
 
+  recent_.advance(run.first);
   arrears_.expire(matcher_ ? kLongAgo : run.first);
 
   // A count and a marker say too little once anything is left over.
@@ -163,9 +164,9 @@ bool Hop::match_in_full() {
 
   const uint64_t nearby = after_taken_ - std::min<uint64_t>(after_taken_, HopEnds::kReach);
   if (!matcher_)
-    matcher_ =
-        std::make_unique<RunMatcher>(ends_, arrears_, *details, std::max(first_free_, nearby),
-                                     RunMatcher::Before{last_run_.digest, last_run_.last, after_taken_});
+    matcher_ = std::make_unique<RunMatcher>(
+        ends_, arrears_, *details, std::max(first_free_, nearby),
+        RunMatcher::Before{last_run_.digest, last_run_.last, after_taken_, last_run_.arrived}, recent_);
   if (!matcher_->advance()) return false;
   // Whether it is part of a flood must not depend on how many lapses have been read.
   if (is_dense() && ends_.down.through() <= matcher_->searched_until() + kClockError) return false;
@@ -250,7 +251,7 @@ void Hop::accept_matches(const std::vector<tap::Detail>& details, const RunMatch
   const PointLog::Entry& run = ends_.run();
   const DetailTimes times(details, run.first, run.last);
   auto found = places | std::views::filter([](uint64_t place) { return place != RunMatcher::kNowhere; });
-  if (!found.empty()) leftovers_.note_crossing(run.first, ends_.below.seen(std::ranges::min(found)));
+  if (matcher.in_step()) leftovers_.note_crossing(run.first, ends_.below.seen(std::ranges::min(found)));
 
   const size_t unfound = std::ranges::count(places, RunMatcher::kNowhere);
   const bool sheds = unfound >= kFewestShed && is_flooded(matcher.searched_until());
@@ -261,6 +262,7 @@ void Hop::accept_matches(const std::vector<tap::Detail>& details, const RunMatch
   auto absent = run.absent.begin();
   for (size_t index = 0; index < details.size(); ++index) {
     const tap::Detail& detail = details[index];
+    if (!is_packed(run)) recent_.add(detail.sighting.digest);
     if (absent != run.absent.end() && absent->index == index) {
       lose(blocked_of(*absent++, run), true);
     } else if (places[index] == RunMatcher::kNowhere && sheds) {
@@ -304,15 +306,19 @@ void Hop::take(uint64_t place) {
   ends_.below[place].flags |= Trace::kTaken;
   after_taken_ = std::max(after_taken_, place + 1);
   ++found_;
-  if (overtaken_ < differences_.missing.end()) overtake(ends_.below.seen(place));
+  if (overtaken_ < differences_.missing.end()) overtake(ends_.below[place].digest, ends_.below.seen(place));
 }
 
-void Hop::overtake(Nanos seen) {
+void Hop::overtake(Digest digest, Nanos seen) {
   MissingList& missing = differences_.missing;
   overtaken_ = std::max(overtaken_, missing.begin());
   while (overtaken_ < missing.end() && missing[overtaken_].overtaken != kForever) ++overtaken_;
+  if (overtaken_ == missing.end()) return;
+  // A keepalive counts once, since the hop may only be delivering copies that it held before.
+  if (missing[overtaken_].digest != digest && std::ranges::count(last_overtakers_, digest) > 0) return;
+  last_overtakers_.at(overtakers_++ % last_overtakers_.size()) = digest;
   const size_t needed = missing.end() - overtaken_ < kMostOvertakers ? 1 : kMostOvertakers;
-  for (; overtaken_ < missing.end() && found_ >= missing[overtaken_].position + needed; ++overtaken_)
+  for (; overtaken_ < missing.end() && overtakers_ >= missing[overtaken_].overtakers + needed; ++overtaken_)
     missing[overtaken_].overtaken = seen;
 }
 
@@ -338,6 +344,7 @@ void Hop::list_shed(Shed::Batch batch, const tap::Detail& last, uint64_t first_p
              .sent = batch.sent,
              .sent_by = batch.sent_by,
              .position = found_,
+             .overtakers = overtakers_,
              .shed = true,
              .first_position = first_position,
              .hop = ends_.point});
@@ -360,6 +367,7 @@ void Hop::lose(Missing missing, bool blocked, bool replaced) {
   missing.run = ends_.run().id;
   missing.hop = ends_.point;
   missing.position = found_;
+  missing.overtakers = overtakers_;
   const bool owed = !blocked && !replaced && !ends_.down.trouble.blind(missing.sent, missing.sent_by) &&
                     !ends_.up.trouble.guessed(missing.sent, missing.sent_by);
   list.push(std::move(missing));
@@ -372,6 +380,8 @@ void Hop::end_run(Certainty certainty) {
   last_run_ = {run.last, std::nullopt};
   if (is_packed(run)) dense_until_ = run.lasted_until + kDenseLingers;
   if (above.end() > above.closed()) last_run_.digest = above[above.end() - 1].digest;
+  const MissingList& missing = differences_.missing;
+  last_run_.arrived = missing.size() == 0 || missing[missing.end() - 1].position < found_;
   const Segment segment{.first = run.first, .last = run.last, .run = run.id, .certainty = certainty};
   if (ends_.up.untier) ends_.up.untier->untie(segment, run.count, above);
   above.close(segment);

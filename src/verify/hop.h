@@ -51,7 +51,7 @@ class Hop {
   void list_shed(Shed::Batch batch, const tap::Detail& last, uint64_t first_position);
   void push_trace(const Missing& missing, Ref ref);
   void lose(Missing missing, bool blocked, bool replaced = false);
-  void overtake(Nanos seen);
+  void overtake(Digest digest, Nanos seen);
   void end_run(Certainty certainty);
 
   HopEnds ends_;
@@ -67,17 +67,21 @@ class Hop {
   uint64_t first_free_ = 0;              // No trace before it can be in that run.
   uint64_t after_taken_ = 0;             // The trace after the last one taken.
   size_t read_ahead_ = 0;                // Grows while run after run has to be read in full.
-  std::optional<Nanos> delay_;           // To the exit, of the last packet of a run.
+  RecentDigests recent_;
+  std::optional<Nanos> delay_;  // To the exit, of the last packet of a run.
 
   // How the last run ended.
   struct {
     Nanos last = kLongAgo;
     std::optional<Digest> digest;
+    bool arrived = true;
   } last_run_;
 
   Nanos dense_until_ = kLongAgo;
 
-  uint64_t found_ = 0;      // The packets of all runs so far that were found below.
+  uint64_t found_ = 0;       // The packets of all runs so far that were found below.
+  uint64_t overtakers_ = 0;  // Those of them that came while one was missing, and repeat no recent one.
+  std::array<Digest, 16> last_overtakers_{};
   uint64_t overtaken_ = 0;  // The first missing packet that nothing has overtaken.
 };
 

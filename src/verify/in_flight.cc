@@ -95,7 +95,6 @@ void InFlight::join(RecentPackets::Packet& packet, RunId run, Nanos sent) {
     missing->group = group;
     missing->earliest_arrival = group->unbroken_since - kOvertakenLimit;
   }
-  group->differed = true;
   if (ref.number == Ref::kNoRecord) {
     group->harmed = true;
   } else if (!ref.blocked) {

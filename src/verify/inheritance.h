@@ -16,9 +16,16 @@ class Inheritance {
       : spent_(&window.group->exposure.spent[{hop, missing}]),
         late_(time > window.last_trouble + kShowsWithin) {
     const CopyGroup& group = *window.group;
-    const uint64_t most =
+    uint64_t most =
         (unbounded ? group.exposure.unbounded : 0) + (lapses_forgotten ? group.exposure.lapsed : 0);
-    if (spent_->all >= most || (late_ && spent_->late >= window.at_once)) spent_ = nullptr;
+    uint64_t hidden = window.at_once;
+    // The copies that a slow hop held as the trouble ended made it seem quick, and are left over when they
+    // pause.
+    if (!missing && time > group.last_sent - tap::kMaxRunTime) {
+      hidden = group.copies_in(kStallLimit);
+      if (unbounded && most > 0) most += hidden;
+    }
+    if (spent_->all >= most || (late_ && spent_->late >= hidden)) spent_ = nullptr;
   }
 
   explicit operator bool() const { return spent_ != nullptr; }

@@ -259,11 +259,23 @@ void Judge::skip_lost_blocks(Round& round, Sitting& sitting) {
   mark_.next_block = std::max(mark_.next_block, round.first_number);  // Only a faulty manifest skips numbers.
 }
 
+bool Judge::tell_unlisted(Round& round, Sitting& sitting) {
+  const ClosedBlock pool{.home = {round.unlisted}, .closed = {.first = round.open_from, .last = round.last}};
+  const std::optional<Nanos> reach = settle_notes(round, pool, sitting);
+  const bool is_news =
+      !saved(round.log, round.first_number + 1) || notebook_.told.knows_all_from(round.start);
+  if (!reach || (is_news && !tell_as_stray(round, pool, *reach, sitting))) return false;
+  notebook_.close(std::exchange(round.unlisted, Home::kNobody));
+  return true;
+}
+
 bool Judge::decide_round(Round& round, Sitting& sitting) {
   if (!settled(round.reach, sitting)) return false;
   // A later copy may yet turn out to have been taken for one of its packets.
   if (sitting.progress.dealt <= look_ahead(evidence_, round.reach)) return false;
   if (!saved(round.log, round.first_number + round.blocks.size())) skip_lost_blocks(round, sitting);
+
+  if (round.unlisted != Home::kNobody && !tell_unlisted(round, sitting)) return false;
 
   for (; round.decided < round.blocks.size(); ++round.decided) {
     ClosedBlock& block = round.blocks[round.decided];
@@ -283,12 +295,6 @@ bool Judge::decide_round(Round& round, Sitting& sitting) {
     notebook_.note_told(block.home, round.last + round.offset, is_new);
     notebook_.close(block.home.serial);
   }
-  const ClosedBlock unlisted{.home = {round.unlisted},
-                             .closed = {.first = round.open_from, .last = round.last}};
-  const std::optional<Nanos> reach = settle_notes(round, unlisted, sitting);
-  const bool is_news = round.carry || notebook_.told.knows_all_from(round.start);
-  if (!reach || (is_news && !tell_as_stray(round, unlisted, *reach, sitting))) return false;
-  notebook_.close(round.unlisted);
   if (!round.carry || round.carry->by_neighbour()) return true;
   round.carry->end();
   const uint64_t count = std::min<uint64_t>(round.blocks.size(), verdicts_given_);

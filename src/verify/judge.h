@@ -101,6 +101,7 @@ class Judge {
   bool tell_as_stray(const Round& round, const ClosedBlock& block, Nanos reach, Sitting& sitting);
   void reach_called_complete(Verdict& verdict, Nanos last, const Sitting& sitting) const;
   bool change_log(Round& lost, Sitting& sitting);
+  bool tell_unlisted(Round& round, Sitting& sitting);
   bool decide_round(Round& round, Sitting& sitting);
   void close_log(const Round& next, Sitting& sitting);
   void tell_lost_blocks(const Round& next, Reason reason, Sitting& sitting);

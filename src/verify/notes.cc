@@ -14,9 +14,12 @@ void Notes::add(const Ruling& ruling, const std::optional<Connection>& connectio
       ++policy_changes_;
       return;
     case Ruling::Type::kUnknown:
-      // The least of them, so that it does not depend on which came first.
-      excuse_ =
-          std::min(excuse_.value_or(std::pair(ruling.reason, ruling.where)), {ruling.reason, ruling.where});
+      // The least of them, so that it does not depend on which came first. Copies only share another's doubt.
+      excuse_ = std::min(excuse_.value_or(std::pair(ruling.reason, ruling.where)),
+                         {ruling.reason, ruling.where}, [](const auto& one, const auto& other) {
+                           return std::pair(one.first == Reason::kIdenticalCopies, one) <
+                                  std::pair(other.first == Reason::kIdenticalCopies, other);
+                         });
       return;
     case Ruling::Type::kFinding:
       break;

@@ -148,7 +148,8 @@ void Pairing::try_extra(uint8_t hop) {
 void Pairing::find_other_half(uint8_t hop, uint64_t number) {
   ExtraList& list = evidence_.hops[hop].extra;
   Extra& extra = list[number];
-  if (CopyGroup* group = copies_.group_at(extra.digest, extra.arrived, extra.seen)) group->differed = true;
+  if (CopyGroup* group = copies_.group_at(extra.digest, extra.arrived, extra.seen))
+    group->troubled_at = std::min(group->troubled_at, extra.arrived);
   // Copies are paired oldest first, so that one which came too early is not left behind.
   const auto older = list.waiting.lower_bound({extra.digest, 0});
   const auto pair_here = [&](Extra& each) {
@@ -289,7 +290,14 @@ bool Pairing::pair_arrival(uint8_t hop, Extra& extra, Nanos sent_by) {
   std::optional<Ref> ref = find_open(hop, extra, sent_by, [&](const Missing& missing, bool blocked) {
     return unharmed(missing, blocked) && extra.seen <= evidence_.limit(hop, missing, blocked);
   });
-  if (!ref) ref = find_open(hop, extra, sent_by, unharmed);
+  // But a held copy's arrival may have gone to another held one, which then leaves its own later still.
+  const auto older = find_open(hop, extra, sent_by, [&](const Missing& missing, bool blocked) {
+    // One that a blind tap may have missed must not pass its loss on to a later copy.
+    return unharmed(missing, blocked) && !proof_.is_blind_to(hop, missing, blocked) &&
+           (!ref || (!blocked && missing.group && missing.group == evidence_.find(*ref)->group &&
+                     extra.seen <= evidence_.limit(hop, missing, false) + 2 * kOvertakenLimit));
+  });
+  if (older) ref = older;
   if (!ref) return false;
   if (swapped) mended.spend(extra.digest);
   if (is_mending(evidence_.find(*ref)->health, arrived.health)) mended.add(extra.digest, extra.seen);

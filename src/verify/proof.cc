@@ -48,8 +48,10 @@ Inheritance Proof::inheritance(uint8_t hop, const Missing& missing, size_t last_
   if (window.group == nullptr) return {};
   bool blind = window.group->resumed || trouble(hop).guessed(window.since, missing.sent_by);
   bool forgotten = trouble(hop).forgot(window.since);
+  // A stream may have been out of step before its copies were seen to overlap.
+  const Nanos since = window.since - (window.group->endless ? kOvertakenLimit : 0);
   for (size_t point = hop + 1; point <= last_point; ++point) {
-    blind |= trouble(point).was_blind(window.since,
+    blind |= trouble(point).was_blind(since,
                                       std::max(missing.sent_by, std::min(window.until, missing.decided_at)));
     forgotten |= trouble(point).forgot(window.since);
   }
@@ -61,7 +63,7 @@ Inheritance Proof::inheritance(uint8_t hop, const Extra& extra) const {
   if (window.group == nullptr) return {};
   const Nanos from = window.since - kOvertakenLimit;
   const bool blind = window.group->resumed || trouble(hop).was_blind(from, extra.seen) ||
-                     trouble(hop).guessed(from, extra.seen) ||
+                     trouble(hop + 1).was_blind(from, extra.seen) || trouble(hop).guessed(from, extra.seen) ||
                      (evidence_.logs[0].restarted() && trouble(0).was_blind(from, extra.seen));
   return {window, hop, false, extra.arrived, blind, trouble(hop).forgot(from)};
 }
@@ -185,7 +187,13 @@ Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
     if (const auto lapses = excuses_.sources(hop, claim); !lapses.empty())
       return unknown(Reason::kTapOverflow, lapses.front().point);
     // Its altered form, if that is what stands in its place, is a finding of its own.
-    if (!evidence_.layout.may_drop(hop)) return unknown(Reason::kTapBlind, down);
+    if (!evidence_.layout.may_drop(hop)) return unknown(Reason::kIdenticalCopies, hop);
+    // Or it may be excused, as a packet that came in unlogged.
+    if (missing.loose && trouble(hop).passed_unlogged(missing.sent - kOvertakenLimit, claim.to))
+      return unknown(trouble(hop).lapsed_unlogged(missing.sent - kOvertakenLimit, claim.to)
+                         ? Reason::kTapOverflow
+                         : Reason::kTapBlind,
+                     hop);
     if (missing.doubt == tap::Absent::Doubt::kSilent) return unknown(Reason::kFunctionSilent, hop);
     if (const auto doubt = blocked ? std::nullopt : excuse_for_altering(hop, missing, claim.to))
       return *doubt;

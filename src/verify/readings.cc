@@ -20,7 +20,7 @@ bool any_trouble(const Evidence& evidence, Spells::Spell time) {
 // The packet may have gone on unlogged, and have been harmed further down.
 void add_for_missing(Ruling& finding, const Evidence& evidence, uint8_t hop, Spells::Spell time) {
   const Layout& layout = evidence.layout;
-  for (; hop < layout.exit(); ++hop) {
+  for (; hop < static_cast<uint8_t>(layout.exit()); ++hop) {
     if (!layout.may_drop(hop)) finding.harms.push_back({Kind::kDrop, hop});
     finding.harms.push_back({Kind::kModify, hop});
     for (size_t rejoined = hop + 2 - hop % 2; rejoined < layout.exit(); rejoined += 2)

@@ -122,7 +122,7 @@ bool ReplayPoint::move_to(const Cut& cut, Nanos time, Nanos undecided) {
     old_until =
         std::max(old_until, log.trouble.last_lapse_by(std::max(cut.reach, time)) + kStallLimit + kClockError);
   if (old_until + kMargin >= undecided) return false;
-  Copies::Spanning spanning = copies_.spanning(cut.run);
+  Copies::Spanning spanning = copies_.spanning(cut.run, old_until);
   old_until = std::clamp(spanning.until, old_until, old_until + kWaitForCopies);
   if (old_until + kMargin >= undecided) return false;
 

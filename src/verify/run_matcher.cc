@@ -3,7 +3,7 @@
 namespace cw::verify {
 
 RunMatcher::RunMatcher(const HopEnds& ends, Arrears& arrears, const std::vector<tap::Detail>& details,
-                       uint64_t from, const Before& before)
+                       uint64_t from, const Before& before, const RecentDigests& recent)
     : ends_(ends),
       arrears_(arrears),
       before_(before),
@@ -11,6 +11,7 @@ RunMatcher::RunMatcher(const HopEnds& ends, Arrears& arrears, const std::vector<
       times_(details, ends.run().first, ends.run().last),
       places_(details.size(), kNowhere),
       next_copy_(details.size(), kNone),
+      repeated_(details.size()),
       unfound_(ends.run().passed()),
       place_(from) {
   first_unfound_.reserve(details.size());
@@ -20,12 +21,21 @@ RunMatcher::RunMatcher(const HopEnds& ends, Arrears& arrears, const std::vector<
       ++absent;
     } else {
       uint32_t& first = first_unfound_.try_emplace(key(details[index].sighting), kNone).first->second;
+      repeated_[index] = first != kNone || recent.contains(details[index].sighting.digest);
+      if (first != kNone) repeated_[first] = true;
       next_copy_[index] = std::exchange(first, index);
     }
   }
+  unfound_anchors_ = anchors_ = unfound_ - std::ranges::count(repeated_, true);
 }
 
-bool RunMatcher::advance() { return over_ = over_ || search(); }
+bool RunMatcher::advance() {
+  if (over_ || !search()) return over_;
+  // None of the other packets has come, so neither have these.
+  for (uint32_t copy = next_; anchors_ > 0 && unfound_anchors_ == anchors_ && !before_.arrived && copy-- > 0;)
+    give_back(copy);
+  return over_ = true;
+}
 
 bool RunMatcher::search() {
   TraceStream& below = ends_.below;
@@ -58,7 +68,8 @@ bool RunMatcher::too_late(Nanos arrived) {
 
 // Most of the run has passed, other packets have followed it, and its own are overdue.
 bool RunMatcher::moved_on(Nanos seen) const {
-  return 2 * unfound_ <= ends_.run().passed() && seen - kOrderTolerance > others_from_ &&
+  return 2 * unfound_ <= ends_.run().passed() && 2 * unfound_anchors_ <= anchors_ &&
+         seen - kOrderTolerance > others_from_ &&
          seen - kOrderTolerance > details_.back().sighting.time + delay_;
 }
 
@@ -67,7 +78,8 @@ bool RunMatcher::moved_on(Nanos seen) const {
 // missing.
 void RunMatcher::note_stranger(const Trace& trace, const Segment& segment) {
   const Nanos seen = segment.seen(trace);
-  if (next_run_began(seen) || segment.run < ends_.down.first_new_run ||
+  if (next_run_began(seen) || (!before_.arrived && last_sent_ == kLongAgo) ||
+      segment.run < ends_.down.first_new_run ||
       ends_.up.trouble.passed_unlogged(seen - kOvertakenLimit, seen))
     return;
   for (uint32_t index = next_; index < std::min<size_t>(next_ + kMostMoved, details_.size()); ++index) {
@@ -88,13 +100,15 @@ uint32_t* RunMatcher::choose_copy(const Trace& trace, Nanos seen) {
   uint32_t* chosen = nullptr;
   for (uint32_t* link = &copies->second; *link != kNone; link = &next_copy_[*link]) {
     const tap::Detail& copy = details_[*link];
-    if (times_.earliest(copy) > seen) break;
+    if (times_.earliest(copy) > seen ||
+        (repeated_[*link] && place_ < before_.after_taken && unfound_anchors_ == anchors_))
+      break;
     if (!same_packet(copy.sighting, trace, ends_.is_link())) continue;
     const auto stranger = replaced_.find(*link);
     if (stranger != replaced_.end() && seen > stranger->second + kOrderTolerance && next_run_began(seen))
       continue;
-    const bool overtaken = stranger != replaced_.end() || copy.sighting.time + kOrderTolerance < last_sent_;
-    if (copy.sighting.time + kOrderTolerance < last_sent_ && next_run_began(seen)) continue;
+    const bool overtaken = stranger != replaced_.end() || is_overtaken(*link);
+    if (is_overtaken(*link) && next_run_began(seen)) continue;
     if (chosen == nullptr || !overtaken) chosen = link;
     if (!overtaken) break;
   }
@@ -104,14 +118,32 @@ uint32_t* RunMatcher::choose_copy(const Trace& trace, Nanos seen) {
 // Whether the hop is seen to be short of copies as this one comes: the other packet that was sent just before
 // it has already arrived, or nothing at all was sent for a long time.
 bool RunMatcher::is_due(uint32_t index) const {
+  if (is_overtaken(index)) return false;
   const Sighting& copy = details_[index].sighting;
   for (uint32_t earlier = index; earlier-- > 0;) {
     const Sighting& other = details_[earlier].sighting;
     if (other.digest != copy.digest) return places_[earlier] != kNowhere;
     if (other.time + kOrderTolerance < copy.time) return false;
   }
-  if (before_.digest != copy.digest) return place_ >= before_.after_taken;
+  if (before_.digest != copy.digest) return before_.arrived && place_ >= before_.after_taken;
   return before_.sent + kOvertakenLimit < times_.earliest(details_[index]);
+}
+
+// A copy that was sent well after this packet has been given an arrival before it, which is an earlier
+// copy's.
+void RunMatcher::give_back_early_copies(uint32_t anchor) {
+  after_anchor_ = anchor + 1;
+  const Nanos sent = details_[anchor].sighting.time;
+  while (next_ > after_anchor_ && details_[next_ - 1].sighting.time > sent + kOrderTolerance)
+    give_back(--next_);
+}
+
+void RunMatcher::give_back(uint32_t copy) {
+  if (std::exchange(places_[copy], kNowhere) == kNowhere) return;
+  uint32_t* link = &first_unfound_.at(key(details_[copy].sighting));
+  while (*link < copy) link = &next_copy_[*link];
+  next_copy_[copy] = std::exchange(*link, copy);
+  ++unfound_;
 }
 
 bool RunMatcher::take(Trace& trace, Nanos seen, Nanos seen_by) {
@@ -129,7 +161,10 @@ bool RunMatcher::take(Trace& trace, Nanos seen, Nanos seen_by) {
   const uint32_t index = std::exchange(*chosen, next_copy_[*chosen]);
   places_[index] = place_;
   --unfound_;
+  unfound_anchors_ -= !repeated_[index];
+  if (!repeated_[index] && index >= after_anchor_) give_back_early_copies(index);
   next_ = std::max(next_, index + 1);
+  if (repeated_[index] && anchors_ > 0 && unfound_anchors_ == anchors_) return true;
   last_sent_ = details_[index].sighting.time;
   delay_ = seen - last_sent_;
   others_from_ = kForever;

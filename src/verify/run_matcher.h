@@ -4,6 +4,7 @@
 
 #include "verify/arrears.h"
 #include "verify/hop_ends.h"
+#include "verify/recent_digests.h"
 
 namespace cw::verify {
 
@@ -11,6 +12,9 @@ namespace cw::verify {
 //
 // It looks only where they should be, so that a missing packet does not take a later copy of itself. What it
 // leaves over on both sides is paired by the Tally, so a search that ends too soon costs only work.
+//
+// A stream of copies is kept in step with the other packets. If each copy took its neighbour's arrival, one
+// too many or too few would pass down the stream unseen, and show long after whatever caused it.
 class RunMatcher {
  public:
   static constexpr uint64_t kNowhere = UINT64_MAX;
@@ -20,11 +24,12 @@ class RunMatcher {
     std::optional<Digest> digest;
     Nanos sent;
     uint64_t after_taken;
+    bool arrived;  // Its last packet, unless that was blocked.
   };
 
   // `details` outlives it. The search begins at the trace `from`.
   RunMatcher(const HopEnds& ends, Arrears& arrears, const std::vector<tap::Detail>& details, uint64_t from,
-             const Before& before);
+             const Before& before, const RecentDigests& recent);
 
   // Whether the search is over. If not, call it again when there are more traces.
   bool advance();
@@ -33,6 +38,9 @@ class RunMatcher {
   Nanos searched_until() const { return searched_until_; }
 
   const std::vector<uint64_t>& places() const { return places_; }  // For each packet.
+
+  // Whether most of its anchors were found. Any one packet may have been given an earlier copy's arrival.
+  bool in_step() const { return 2 * unfound_anchors_ < anchors_; }
 
   // Whether a packet that was not found has a strange one of its connection in its place.
   bool replaced(uint32_t index) const { return replaced_.contains(index); }
@@ -51,6 +59,11 @@ class RunMatcher {
   bool moved_on(Nanos seen) const;
   bool take(Trace& trace, Nanos seen, Nanos seen_by);
   uint32_t* choose_copy(const Trace& trace, Nanos seen);
+  void give_back_early_copies(uint32_t anchor);
+  void give_back(uint32_t copy);
+  bool is_overtaken(uint32_t index) const {
+    return details_[index].sighting.time + kOrderTolerance < last_sent_;
+  }
   bool is_due(uint32_t index) const;
   bool knows_next_run(Nanos time) const { return ends_.up.runs().size() > 1 || ends_.up.through() > time; }
   bool next_run_began(Nanos time) const {
@@ -66,9 +79,15 @@ class RunMatcher {
   std::vector<uint64_t> places_;
   boost::unordered_flat_map<uint64_t, uint32_t> first_unfound_;  // By key().
   std::vector<uint32_t> next_copy_;                              // Links the unfound packets of one key.
+  std::vector<bool>
+      repeated_;  // Whether this run or a recent one has a copy of it. The others are its anchors.
   size_t unfound_;
+  size_t anchors_ = 0;
+  size_t unfound_anchors_ = 0;
   boost::unordered_flat_map<uint32_t, Nanos> replaced_;  // When the strange packet was seen.
   uint32_t next_ = 0;                                    // The packet after the last one found or replaced.
+
+  uint32_t after_anchor_ = 0;  // And after the last anchor found.
 
   uint64_t place_;
   bool over_ = false;

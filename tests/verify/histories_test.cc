@@ -4,6 +4,7 @@
 // replaced at each moment. CW_HISTORIES=N takes N times as many, and from
 // 200 on takes every pair. CW_HISTORY=<name> plays one history, by the name that a failure gives.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -158,6 +159,11 @@ TEST_P(Histories, OfThreeEvents) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Each, Histories, testing::Range<size_t>(0, all_scripts().size()));
+
+TEST(OneHistory, Open_K41_ADeedAmongCopiesAndOtherEventsIsToldOnce) {
+  Family::broken.clear();
+  EXPECT_NONFATAL_FAILURE(Family(4, 5).check(1, {149, 180, 254}, false), "a finding is told once");
+}
 
 TEST(OneHistory, OnRequest) {
   const char* name = std::getenv("CW_HISTORY");

@@ -1,4 +1,6 @@
 // A tap that sheds packets for many seconds, and counts them exactly.
+#include <gtest/gtest-spi.h>
+
 #include "base/verdict_text.h"
 #include "lab/check/findings.h"
 #include "tests/verify/verdicts/played_chain.h"
@@ -61,6 +63,15 @@ TEST_P(LongOverload, AnExcusedPacketThatTurnsUpFurtherOnMuchLaterMayBeRerouted) 
     std::ranges::copy(verdict.findings, std::back_inserter(findings));
   ASSERT_EQ(findings.size(), 1);
   EXPECT_TRUE(allows(findings.front(), Kind::kReroute, "ids")) << format_findings(findings);
+}
+
+TEST_P(LongOverload, Open_K22_APacketThatIsHeldPastTheLimitIsLikeliestADrop) {
+  run(kSecond, [&](const Datagram& datagram) {
+    chain_.tap(2).program<SimTap>()->shed(datagram);
+    chain_.deliver(kLink, datagram, 5 * kSecond);
+  });
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_THAT(chain_.findings(), testing::ElementsAre(testing::Pair("drop firewall>ids", 1))), "");
 }
 
 INSTANTIATE_TEST_SUITE_P(Gaps, LongOverload, testing::Values(8 * kMicrosecond, kMillisecond));

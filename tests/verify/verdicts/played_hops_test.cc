@@ -148,6 +148,26 @@ TEST(PlayedHops, ADropBesideAReplayIsNoSureModification) {
   EXPECT_TRUE(allows(found, Kind::kDrop, "firewall>ids") && allows(found, Kind::kInject, "firewall>ids"));
 }
 
+// The firewall alters a packet, as its witness lets another in unlogged.
+TEST(PlayedHops, APolicyDropIsNotVouchedForBesideAnExcusedExtraPacket) {
+  for (uint32_t altered = 1000; altered < 1600; altered += 7) {
+    PlayedChain chain;
+    Nanos sent = 0;
+    chain.play = [&](size_t hop, const Datagram& datagram) {
+      if (hop != PlayedChain::kFirewall || PlayedChain::serial(datagram) != altered) return false;
+      sim::Process& witness = chain.tap(1);
+      witness.program<SimTap>()->tap().add_lapse(
+          {tap::Lapse::Kind::kUnlogged, tap::Side::kIn, witness.now(), witness.now(), 1});
+      sent = chain.tap(0).steady_wall();
+      chain.deliver(hop, PlayedChain::packet(altered + 1'000'000), 50 * kMillisecond);
+      return true;
+    };
+    chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, 2 * kMillisecond, 5 * kSecond);
+    chain.findings();
+    EXPECT_FALSE(vouches(chain.block_of(20000, sent))) << altered;
+  }
+}
+
 TEST(PlayedHops, WhatPassedABlindExitCannotBeReplayedUnseen) {
   PlayedChain chain;
   chain.passive = true;

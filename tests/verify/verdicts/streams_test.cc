@@ -148,12 +148,30 @@ TEST(Streams, OneModificationOnTheFirstLinkIsOneFinding) {
   }
 }
 
+// However its two halves are told, they are not given as sure.
+TEST(Streams, AModifiedCopyIsNoSureDrop) {
+  for (const Nanos gap : {kMillisecond, 5 * kMillisecond, kKeepalive}) {
+    for (const size_t hop : {2, 4, 6}) {
+      Stream stream;
+      stream.tamper(hop, 3 * kSecond, 1, 1, [&](size_t, const Datagram&) {
+        stream.chain.deliver(hop, PlayedChain::packet(kForged + 1, kStreamPort + 1), 2 * kSecond);
+      });
+      EXPECT_THAT(stream.run(gap, 4 * kSecond), testing::Not(IsEmpty()));
+      for (const Verdict& verdict : stream.chain.saved().verdicts) {
+        for (const Finding& finding : verdict.findings)
+          EXPECT_TRUE(finding.kind != Kind::kDrop || allows(finding, Kind::kModify, finding.where))
+              << gap << " " << hop;
+      }
+    }
+  }
+}
+
 TEST(Streams, AReplayExcusesNothingLongAfterIt) {
   for (const bool drops : {true, false}) {
     Stream stream;
     stream.replace_verifier(12 * kSecond);
     stream.tamper(2, 20 * kSecond, 1000, 20, drops ? stream.drop() : stream.replay());
-    EXPECT_GE(stream.told(100 * kMicrosecond, 24 * kSecond), 990) << drops;
+    EXPECT_EQ(stream.told(100 * kMicrosecond, 24 * kSecond), 1000) << drops;
   }
 }
 
@@ -315,8 +333,7 @@ TEST(Streams, AFloodOfOnePacketIsToldInFullAcrossOwners) {
   EXPECT_THAT(stream.run(0, 8 * kSecond), ElementsAre(Pair("inject firewall>ids", 12'500)));
 }
 
-// A known wrong answer: see docs/failures.md.
-TEST(Streams, DISABLED_CopiesThatAreHeldWithinTheLimitAreNoDrops) {
+TEST(Streams, CopiesThatAreHeldWithinTheLimitAreNoDrops) {
   for (uint64_t seed = 1; seed <= 6; ++seed) {
     Stream stream(seed);
     stream.tamper(6, kSecond, 1000, 11, [&](size_t hop, const Datagram& datagram) {

@@ -34,6 +34,21 @@ TEST(TapLink, KeepsUpOverALongRoundTrip) {
   EXPECT_GT(share(audit.clean_blocks, audit.blocks), 0.9);
 }
 
+TEST(TapLink, ProvesTamperingOverALongRoundTrip) {
+  for (const Nanos delay : {75 * kMillisecond, 300 * kMillisecond}) {
+    Rig rig({.rate = 500, .tamper = {.packets = 0.005}});
+    rig.world().network().weather.delay = delay;
+    rig.verifier().restart();
+    rig.run_traffic(20 * kSecond);
+    const Audit audit = rig.finish();
+    EXPECT_THAT(audit.wrong, testing::IsEmpty());
+    for (const Audit::Acts& acts : audit.acts) {
+      EXPECT_GT(acts.done, 0);
+      EXPECT_EQ(acts.tampered, acts.done) << delay;
+    }
+  }
+}
+
 // The delays are all in one direction, which puts two clocks as far apart as they can be.
 TEST(TapLink, ARoughClockGivesNoWrongVerdict) {
   for (const Nanos delay : {150 * kMillisecond, 600 * kMillisecond}) {

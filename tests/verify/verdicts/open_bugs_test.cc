@@ -1,0 +1,240 @@
+// Answers that are known to fall short. journal/bugs has an entry for each.
+#include <gtest/gtest-spi.h>
+
+#include "lab/check/findings.h"
+#include "lab/traffic/rewrite.h"
+#include "packet/digester.h"
+#include "tests/verify/verdicts/expect.h"
+#include "tests/verify/verdicts/played_chain.h"
+
+namespace cw::lab {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Not;
+using testing::Pair;
+using Datagram = PlayedChain::Datagram;
+
+constexpr uint32_t kMarked = 777'777;
+constexpr uint16_t kPort = 20000;
+
+class Played : public testing::Test {
+ protected:
+  explicit Played(const std::vector<std::string>& allowed = {}) : chain(1, allowed) {}
+
+  void run(Nanos time) {
+    chain.send([this](uint32_t) { return PlayedChain::packet(++sent_); }, 2 * kMillisecond, time);
+  }
+
+  // Has `deed` deal with the marked packet, each time that it enters that hop.
+  void at_hop(size_t where, const std::function<void(const Datagram&)>& deed) {
+    chain.play = [=](size_t hop, const Datagram& datagram) {
+      if (hop != where || PlayedChain::serial(datagram) != kMarked) return false;
+      deed(datagram);
+      return true;
+    };
+  }
+
+  // Sends it among others, and returns when.
+  Nanos send_marked(Nanos then = 8 * kSecond) {
+    run(2 * kSecond);
+    const Nanos sent = chain.tap(0).steady_wall();
+    chain.send(PlayedChain::packet(kMarked));
+    run(then);
+    return sent;
+  }
+
+  Finding only_finding() {
+    std::vector<Finding> all;
+    chain.findings();
+    for (const Verdict& verdict : chain.saved().verdicts)
+      std::ranges::copy(verdict.findings, std::back_inserter(all));
+    EXPECT_EQ(all.size(), 1);
+    return all.at(0);
+  }
+
+  PlayedChain chain;
+
+ private:
+  uint32_t sent_ = 0;
+};
+
+TEST_F(Played, Open_K2_TheBlockOfABlockedCopyThatIsLedRoundIsNotVouchedFor) {
+  int copies = 0;
+  chain.play = [&](size_t hop, const Datagram& datagram) {
+    if (hop != PlayedChain::kFirewall || PlayedChain::serial(datagram) != kMarked || ++copies > 1)
+      return false;
+    chain.deliver(2, datagram, kSecond);
+    return true;
+  };
+  chain.world.after(2 * kSecond + kMillisecond, [&] { chain.send(PlayedChain::packet(kMarked)); });
+  const Nanos sent = send_marked();
+  EXPECT_THAT(chain.findings(), Not(IsEmpty()));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(vouches(chain.block_of(kPort, sent))), "");
+}
+
+TEST_F(Played, Open_K3_TheBlockOfABlockedPacketThatIsLedRoundIsNotVouchedFor) {
+  at_hop(PlayedChain::kFirewall, [&](const Datagram& datagram) { chain.deliver(2, datagram, 2 * kSecond); });
+  const Nanos sent = send_marked();
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("reroute firewall", 1)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(vouches(chain.block_of(kPort, sent))), "");
+}
+
+TEST_F(Played, Open_K3_TheBlockOfAPacketThatIsLetGoLateAndDroppedIsNotVouchedFor) {
+  chain.play = [&](size_t hop, const Datagram& datagram) {
+    if (PlayedChain::serial(datagram) != kMarked) return false;
+    if (hop == PlayedChain::kFirewall) chain.deliver(hop, datagram, 2 * kSecond);
+    return hop == PlayedChain::kFirewall || hop == 4;
+  };
+  const Nanos sent = send_marked();
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop ids>dpi", 1)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(vouches(chain.block_of(kPort, sent))), "");
+}
+
+TEST_F(Played, Open_K9_AnInjectionThatOnlyARestartedWitnessSawLeavesARecord) {
+  at_hop(4, [&](const Datagram&) { chain.tap(2).restart(); });
+  chain.deliver(2, PlayedChain::packet(kMarked));
+  chain.findings();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chain.saved().verdicts, Not(IsEmpty())), "");
+}
+
+TEST_F(Played, Open_K37_AnInjectionIsToldThoughATapHasLeftThePathUnheard) {
+  chain.verifier->program<SimVerifier>()->service.expect_old_packets(1, kForever);
+  chain.world.after(60 * kSecond, [&] { chain.deliver(2, PlayedChain::packet(kMarked)); });
+  run(62 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chain.findings(), Not(IsEmpty())), "");
+}
+
+TEST_F(Played, Open_K47_AChangedPortReadsAsOneModification) {
+  at_hop(2, [&](const Datagram&) { chain.deliver(2, PlayedChain::packet(kMarked, kPort + 1)); });
+  send_marked();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chain.findings(), ElementsAre(Pair("modify firewall>ids", 1))), "");
+}
+
+TEST_F(Played, Open_K49_AReplayCountsNoPacketAsAStrayThatHasAVerdict) {
+  chain.world.after(6 * kSecond, [&] {
+    chain.verifier->kill();
+    chain.tap(0).restart();
+    chain.world.after(kSecond, [&] { chain.verifier->start(); });
+  });
+  run(14 * kSecond);
+  EXPECT_THAT(chain.findings(), IsEmpty());
+  uint64_t counted = 0;
+  for (const Verdict& verdict : chain.saved().verdicts) counted += verdict.packets;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(counted, 7000), "");
+}
+
+TEST_F(Played, Open_K51_AModificationOnTheFirstLinkIsToldThoughTheTaggerRestarts) {
+  at_hop(0, [&](const Datagram&) {
+    chain.deliver(0, PlayedChain::packet(kMarked + 1));
+    chain.world.after(300 * kMillisecond, [&] { chain.tap(0).restart(); });
+  });
+  send_marked();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chain.findings(), Not(IsEmpty())), "");
+}
+
+TEST_F(Played, Open_K89_ADropAmongCopiesDelaysNoVerdict) {
+  int copies = 0;
+  at_hop(2, [&](const Datagram& datagram) {
+    if (++copies != 100) chain.deliver(2, datagram);
+  });
+  Nanos worst = 0;
+  chain.every(100 * kMillisecond, 10 * kSecond, [&] { worst = std::max(worst, chain.lag()); });
+  chain.every(20 * kMillisecond, 10 * kSecond, [&] { chain.send(PlayedChain::packet(kMarked, 4500)); });
+  run(10 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(worst, 2 * kSecond), "");
+}
+
+// A link holds a packet for 20 s. Meanwhile one verifier skips the logs, and another takes its place.
+class HeldAcrossASkip : public Played {
+ protected:
+  HeldAcrossASkip() {
+    at_hop(2, [this](const Datagram& datagram) {
+      chain.deliver(2, datagram, 20 * kSecond);
+      chain.verifier->kill();
+      chain.saved().saved.checkpoint.resize(3);
+      chain.world.after(kSecond, [this] { chain.verifier->start(); });
+      chain.world.after(18 * kSecond, [this] { chain.verifier->restart(); });
+    });
+    send_marked(24 * kSecond);
+  }
+};
+
+TEST_F(HeldAcrossASkip, IsNoSureInjection) {
+  EXPECT_TRUE(allows(only_finding(), Kind::kDrop, "firewall>ids"));
+}
+
+TEST_F(HeldAcrossASkip, Open_K46_IsLikeliestADrop) {
+  const Finding finding = only_finding();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(finding.kind, Kind::kDrop), "");
+}
+
+class BehindANat : public Played {
+ protected:
+  BehindANat() : Played({"nat"}) {}
+};
+
+TEST_F(BehindANat, Open_F113_ALateReplayIsNamedAsItWasSent) {
+  chain.play = [&](size_t hop, Datagram datagram) {
+    const Frame frame(datagram.begin() + packet::kVxlanSize, datagram.end());
+    if (hop == 4 && PlayedChain::serial(datagram) == kMarked) chain.deliver(hop, datagram, 5 * kSecond);
+    if (hop != PlayedChain::kFirewall) return false;
+    std::ranges::copy(masqueraded(frame), datagram.begin() + packet::kVxlanSize);
+    chain.deliver(hop, std::move(datagram));
+    return true;
+  };
+  send_marked(kSecond);
+  const Finding finding = only_finding();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(finding.connection.value().src_port, 9), "");
+}
+
+// Two ports whose connections have one tag under that seed's key.
+std::optional<std::pair<uint16_t, uint16_t>> colliding_ports(uint64_t seed) {
+  packet::Digester digester(*Key::from_bytes(sim_chain(1, reference_path(), pb::FLOWS_AUTO, seed).key()));
+  std::map<Tag, uint16_t> ports;
+  for (uint16_t port = 1024; port != 0; ++port) {
+    const Tag tag = digester.digest(Bytes(PlayedChain::packet(0, port)).subspan(packet::kVxlanSize)).tag;
+    if (const auto [first, is_new] = ports.emplace(tag, port); !is_new) return std::pair(first->second, port);
+  }
+  return std::nullopt;
+}
+
+TEST(Tags, Open_K16_TwoConnectionsWithOneTagHaveAFlowEach) {
+  uint64_t seed = 1;
+  while (seed < 50 && !colliding_ports(seed)) ++seed;
+  const std::pair ports = colliding_ports(seed).value();
+  PlayedChain chain(seed);
+  chain.send(
+      [&](uint32_t nth) { return PlayedChain::packet(nth, nth % 2 == 0 ? ports.first : ports.second); },
+      kMillisecond, 4 * kSecond);
+  chain.findings();
+  std::set<uint64_t> flows;
+  for (const Verdict& verdict : chain.saved().verdicts) {
+    if (verdict.connection) flows.insert(verdict.flow);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(flows.size(), 2), "");
+}
+
+TEST(UnreadableMark, Open_K15_LeavesThePoolInBlockOrder) {
+  Rig rig({.rate = 500});
+  rig.run_traffic(4 * kSecond);
+  rig.verifier().kill();
+  rig.saved().saved.mark.resize(3);
+  rig.verifier().start();
+  rig.run_traffic(6 * kSecond);
+  const Audit audit = rig.finish();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(audit.wrong, testing::Each(Not(testing::StartsWith("out of order")))),
+                          "");
+}
+
+TEST(Jamming, Open_K90_WithDenseTamperingLeavesVerdictsOnTime) {
+  Rig rig({.rate = 1000, .tamper = {.packets = 0.001}});
+  rig.jam(0, 200 * kMillisecond);
+  rig.run_traffic(30 * kSecond);
+  const Nanos delay = rig.finish().delay.quantile(0.99);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(delay, 2 * kSecond), "");
+}
+
+}  // namespace
+}  // namespace cw::lab
