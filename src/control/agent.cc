@@ -56,6 +56,8 @@ void Agent::on_update(const pb::SyncUpdate& update, Nanos asked_at) {
   answered_ = true;
   if (!update.more()) synced_at_ = asked_at;
   const bool trust_changed = learn_trust(update);
+  if (self_.role() == pb::NodeSpec::LEDGER && directory_.trust().confirm() && hooks_.on_trust)
+    hooks_.on_trust();
   const bool tokens_changed = recollection_.learn(update);
   learn(update);
   // Only a tap's cache holds chains, so only their news is worth a write.

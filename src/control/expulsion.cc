@@ -62,7 +62,8 @@ pb::Expulsion new_expulsion(Edit edit, const std::string& name, bool whole_serve
   pb::Expulsion expulsion;
   expulsion.set_name(name);
   expulsion.set_whole_server(whole_server);
-  if (edit.command.edition() >= 1) expulsion.set_time(edit.command.time());
+  if (edit.command.edition() >= 1)
+    expulsion.set_time(std::max(edit.command.time(), edit.state.trust().time()));
   return expulsion;
 }
 

@@ -65,8 +65,12 @@ Due due_for(const ClusterState& state, const pb::Tenure& tenure) {
     return stale && !holder->chain().removed() ? Due::kEvict : Due::kNothing;
   }
   const bool unnoted = own == nullptr || (own->lost() && own->chain().tenant().empty());
-  return tenure.forwards() && unnoted && !state.orphans().contains(tenure.vni()) ? Due::kForward
-                                                                                 : Due::kNothing;
+  // A tap also remembers the VNIs that the lost chain had before its last.
+  const bool outdated =
+      own != nullptr && own->lost() && own->chain().vni() != 0 && own->chain().version() < tenure.version();
+  return tenure.forwards() && (unnoted || outdated) && !state.orphans().contains(tenure.vni())
+             ? Due::kForward
+             : Due::kNothing;
 }
 
 pb::Memory believed(const ClusterState& state, pb::NodeSpec::Role role, pb::Memory memory) {

@@ -81,6 +81,7 @@ void take_in(Edit edit, const pb::Tenure& tenure) {
     pb::ChainRecord orphan = *state.chain(tenure.chain());
     orphan.mutable_chain()->set_vni(tenure.vni());
     orphan.mutable_chain()->set_tenant(tenure.tenant());
+    orphan.mutable_chain()->set_version(tenure.version());
     state.put(std::move(orphan));
   }
 }

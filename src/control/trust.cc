@@ -9,10 +9,11 @@ Result<pb::Identity> Trust::standing(pb::Identity holder, Nanos wall) const {
     return fail(Code::kDenied, "the certificate names no node; make a new one with `chainwitness init`");
   }
   auto& nodes = *holder.mutable_nodes();
+  const Rebuilt rebuilt = confirmed_ ? Rebuilt::kIfListed : Rebuilt::kAllowed;
   const auto leave_out = [&](bool whole_server) {
     const auto is_out = [&](const pb::Identity::Node& node) {
       return refuses({whole_server, whole_server ? holder.server() : node.name()}, holder.enrolment(),
-                     node.role() == pb::NodeSpec::LEDGER ? Rebuilt::kAllowed : Rebuilt::kRefused);
+                     node.role() == pb::NodeSpec::LEDGER ? rebuilt : Rebuilt::kRefused);
     };
     nodes.erase(std::remove_if(nodes.begin(), nodes.end(), is_out), nodes.end());
   };

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <string>
+#include <utility>
 
 #include "base/result.h"
 #include "base/time.h"
@@ -23,6 +24,7 @@ class Trust {
   //
   // A ledger node whose certificate was made after its expulsion is left in, since a restored group may need
   // its vote before anyone can be told so. It does not join the cluster for that: see admits().
+  // After confirm() it is left in only if a restored group does list it.
   Result<pb::Identity> standing(pb::Identity holder, Nanos wall = kLongAgo) const;
 
   // Whether the node may run with a certificate of that enrolment; by default, with any.
@@ -33,6 +35,9 @@ class Trust {
   Nanos time() const { return time_; }  // 0 if unknown, and then nothing has expired.
 
   void put(const pb::Expulsion& expulsion);
+  // A ledger node has heard from group 0 since it started, so no restore is waiting for a vote. Returns
+  // whether that is news.
+  bool confirm() { return !std::exchange(confirmed_, true); }
   void set_time(Nanos time) { time_ = time; }
 
   // Adds what has changed after revision `since`, and the time.
@@ -48,6 +53,7 @@ class Trust {
   std::map<Key, pb::Expulsion> expulsions_;
   uint64_t revision_ = 0;  // Of the latest.
   Nanos time_ = 0;
+  bool confirmed_ = false;
 };
 
 }  // namespace cw::control

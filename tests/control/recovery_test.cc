@@ -248,6 +248,21 @@ TEST_F(Recovery, TapsForwardALostChainUntilItsTenantHasItAgain) {
   EXPECT_TRUE(holds("tagger-1", 4));
 }
 
+TEST_F(Recovery, ALostChainsLastVniIsTheOneThatIsKeptFromOthers) {
+  for (const uint32_t vni : {77, 79, 78}) ASSERT_TRUE(add_chain("acme", vni));
+  restore();
+  EXPECT_THAT(add_chain("other", 78).error().message, HasSubstr("still forward VNI 78"));
+}
+
+// With a wrong clock, a certificate that was made before an expulsion can seem to be later.
+TEST_F(Recovery, WithNoRestoreNoLedgerNodeTakesAnExpelledOnesLaterCertificate) {
+  ASSERT_TRUE(expel("store-4"));
+  fleet_.world().run_for(2 * kSecond);
+  pb::Identity later = identity_of(fleet_.state()->node("ledger-4")->spec(), kSecond);
+  later.set_enrolment(fleet_.state()->trust().expulsions().begin()->second.time() + 1);
+  EXPECT_FALSE(fleet_.agent("ledger-0").directory().trust().standing(later));
+}
+
 TEST_F(Recovery, NoVersionComesAgainAfterARestoreByAFastClock) {
   fleet_.rotate_key("chain-0");
   for (const std::string& name : fleet_.ledgers()) fleet_.process(name).step_wall(3600 * kSecond);
