@@ -99,8 +99,9 @@ Status admit_chains(const ClusterState& state, const pb::ApplySpecs& specs) {
     }
     if (!admitted) return about_chain(spec, admitted.error());
   }
-  if (added > 0 && awaits_groups(state))
-    return fail(Code::kUnavailable, "after a restore, no chain is added until every group has had a leader");
+  if (added > 0 && waits_for_groups(state))
+    return fail(Code::kUnavailable,
+                "after a restore, no chain is added until every group has had a leader, or for two minutes");
   if (Status room = check_room("chains", state.chains_by_name().size() + added, kMaxChains); !room)
     return room;
   return check_room("chains, counting removed ones,", state.chains().size() + added, kMaxChainsEver);

@@ -70,7 +70,7 @@ Controller::Decisions Controller::decide(const ClusterState& state, Nanos now) {
   retire_closed_chains(state, now, decisions);
   release_vnis(state, now, decisions);
   plan_recovery(state, roster_, now, decisions);
-  if (now >= next_replica_plan_ && !awaits_groups(state)) {
+  if (now >= next_replica_plan_ && !waits_for_groups(state)) {
     next_replica_plan_ = now + kReplicaPeriod;
     for (pb::Group& group : plan_replicas(state, roster_, now)) *decisions.add_groups() = std::move(group);
   }

@@ -22,11 +22,11 @@ class GroupPicker {
   explicit GroupPicker(const ClusterState& state) : state_(state) {
     if (state.unplaced().empty()) return;
     for (const auto& [id, group] : state.groups()) {
-      if (id != kControlGroup) chain_counts_[id] = 0;
+      if (id != kControlGroup) chain_counts_[id] = group.unheard() ? kShunned : 0;
     }
     for (const ClusterState::Placing& placing : state.placings()) {
       if (placing.removed || placing.group == kControlGroup) continue;
-      by_host_.try_emplace(placing.host, placing.group);
+      if (chain_counts_[placing.group] < kShunned) by_host_.try_emplace(placing.host, placing.group);
       ++chain_counts_[placing.group];
     }
   }
@@ -44,6 +44,8 @@ class GroupPicker {
   }
 
  private:
+  static constexpr size_t kShunned = SIZE_MAX / 2;  // A group that has not been heard since a restore.
+
   const ClusterState& state_;
   std::unordered_map<ClusterState::HostId, uint32_t> by_host_;
   std::map<uint32_t, size_t> chain_counts_;

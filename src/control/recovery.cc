@@ -215,6 +215,12 @@ void end_orphan(ClusterState& state, uint32_t vni) {
   state.put(std::move(orphan));
 }
 
+bool waits_for_groups(const ClusterState& state) {
+  constexpr uint64_t kPulses = 60;  // Two minutes, with one gateway.
+  return awaits_groups(state) &&
+         state.settings().pulse() < stamp_at(state.settings().restored_at()) + kPulses;
+}
+
 bool awaits_groups(const ClusterState& state) {
   return std::ranges::any_of(state.groups(), [](const auto& group) { return group.second.unheard(); });
 }

@@ -25,6 +25,9 @@ inline bool agrees_on_restore(const pb::Group& group, uint64_t restored) {
 
 bool awaits_groups(const ClusterState& state);
 
+// The same, but only for the first pulses after the restore. A group whose disks are all lost is never heard.
+bool waits_for_groups(const ClusterState& state);
+
 // The group's record as hear_group() would leave it, or nothing if it would leave it alone.
 std::optional<pb::Group> group_once_heard(const ClusterState& state, const pb::ControlCommand::Heard& heard);
 

@@ -5,7 +5,7 @@
 namespace cw::verify {
 
 void HarmedPieces::add(Digest whole, const Trace& piece, Nanos time) {
-  if (piece.delivered()) return;
+  if (piece.delivered() && piece.health < Health::kDead) return;
   pieces_.emplace(added_.emplace_back(whole, time), piece);
 }
 
@@ -13,6 +13,8 @@ void HarmedPieces::pass_on(Trace& whole) {
   const auto first = pieces_.lower_bound({whole.digest, kLongAgo});
   const auto last = pieces_.upper_bound({whole.digest, kForever});
   for (const auto& [key, piece] : std::ranges::subrange(first, last)) {
+    if (piece.health >= Health::kDead) whole.health = std::max(whole.health, piece.health);
+    if (piece.delivered()) continue;
     const auto ref = std::bit_cast<Ref>(piece.exit_time);
     const bool is_shed = ref.number == Ref::kNoRecord;
     if (!is_shed && find_(ref) == nullptr) continue;

@@ -11,7 +11,8 @@ namespace cw::verify {
 // Carries what befell a piece after its function over to the packet that it was cut from.
 //
 // A packet is rebuilt from the last of its pieces. If an earlier one went missing further down, the packet
-// takes on that one's record, and so has its own block told.
+// takes on that one's record, and so has its own block told. If one left the function dead, so did the
+// packet.
 class HarmedPieces {
  public:
   // Null for a record that is forgotten, or that never was.

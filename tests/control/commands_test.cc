@@ -289,6 +289,16 @@ TEST_F(Commands, NameThatTwoTenantsUseNeedsItsTenant) {
   EXPECT_FALSE(web().removed());
 }
 
+TEST_F(Commands, AGroupThatARestoreLostDoesNotKeepChainsOutForGood) {
+  Command pulse;
+  pulse.mutable_recovery()->set_restored(true);
+  run(pulse);
+  EXPECT_THAT(run(apply({chain("mail", 2)})).error(), HasSubstr("after a restore"));
+  pulse.mutable_recovery()->clear_restored();
+  for (int beat = 0; beat < 60; ++beat) run(pulse);
+  EXPECT_EQ(run(apply({chain("mail", 2)})).added(), 1);
+}
+
 TEST_F(Commands, RemovedChainFreesItsNameAndVniOnceRetiredButNeverItsId) {
   remove_web();
   EXPECT_THAT(run(apply({chain("web", 1)})).error(), HasSubstr("just removed"));

@@ -79,6 +79,25 @@ TEST(HarmedPieces, EachIsToldInTheBlockOfThePacketThatItWasCutFrom) {
   }
 }
 
+TEST(HarmedPieces, AFunctionCannotSpoilAnyOfThem) {
+  constexpr size_t kChecksum = packet::kVxlanSize + 50;
+  for (const uint32_t spoilt : {0, 25, 75}) {
+    PlayedChain chain(1, {"normalize"});
+    chain.play = [&](size_t hop, const Datagram& datagram) {
+      if (hop != PlayedChain::kFirewall || shape_of(datagram).seq != 30'000) return false;
+      for (uint32_t at = 0; at < 100; at += 25) {
+        Datagram piece = segment(30'000 + at, 30'025 + at);
+        if (at == spoilt) piece[kChecksum] ^= 0x55;
+        chain.deliver(hop, piece);
+      }
+      return true;
+    };
+    const std::vector<Nanos> sent = send_stream(chain);
+    EXPECT_FALSE(chain.findings().empty()) << spoilt;
+    EXPECT_EQ(chain.block_of(kPort, sent[300]).outcome, Outcome::kTampered) << spoilt;
+  }
+}
+
 TEST(HarmedPieces, AJoinedPacketIsToldInEachBlockThatItHoldsBytesOf) {
   const uint32_t nth = last_of_a_block({"normalize"});
   for (const uint32_t cut_at : {200, 150}) {
