@@ -30,7 +30,8 @@ export const linkHere = (changes) => link({...route(), harmed: undefined, ...cha
  * @type {(since?: string) => void} */
 export function noteHarm(since) {
   const {harmed, ...rest} = route();
-  if (since !== harmed) history.replaceState(history.state, '', link({harmed: since, ...rest}));
+  const taken = history.state !== null; // If not, it would soon be mistaken for a link from elsewhere.
+  if (taken && since !== harmed) history.replaceState(history.state, '', link({harmed: since, ...rest}));
 }
 
 // The address at which to show a link that has just been opened.

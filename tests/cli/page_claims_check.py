@@ -130,6 +130,10 @@ class Claims(Browser):
         self.visit("chain=web&period=5m")
         self.see("#answer h2", "1 packet altered")
         address = self.browser.current_url
+        self.enter("find", "53")
+        self.see(HARMED, "No finding")
+        self.browser.refresh()
+        self.see("#answer", "In the last 5 minutes")
         self.browser.switch_to.new_window("tab")
         self.days_later = 1
         self.browser.get(address)

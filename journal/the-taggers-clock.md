@@ -1,0 +1,24 @@
+# Reading periods on the tagger's clock
+
+Verdicts are dated by their tagger's wall clock. Durations and an export's `complete_until` were reckoned on the reader's or the gateway's, so a
+wrong clock hid tampering ([N72](bugs/N72-export-complete-by-wrong-clock.md), [N75](bugs/N75-durations-use-wrong-clock.md)).
+
+| Option | Why not |
+|---|---|
+| Count back from the chain's newest verdict | An idle chain has none that is recent, and would show old tampering as new. |
+| Ask the chain's verifier at each read | The incident feed spans thousands of chains and verifiers. |
+| Keep each tagger's skew in group 0 | A Raft write for each change of 6,000 clocks, to say something that need not be saved. |
+| Date verdicts by the ledger's clock | It changes what stored times mean, and they would no longer match the tenant's own captures. |
+| Read the skews first, then ask | It doubles the page's and the feed's reads. |
+
+None of those was built. A verifier already knows each tagger's clock, and already reports freshness to each leader several times
+a second. The report now holds the verifier's own wall clock, and the skew of each chain that differs from it by over 100 ms. So right clocks cost
+about 11 bytes a report. Nothing is logged.
+
+A filter marks which of its ends were durations, and a query holds the asker's wall clock. The leader moves those ends by the chain's skew, and returns
+the skew, so that the gateway matches a stream's news alike. A difference under a second is taken for none, since it may be the query's time on the way.
+With right clocks every answer is therefore what it was. An export uses the clock itself, less the age, with no such threshold.
+
+A first version put the wall clock in every poll, and a test of polls' bytes failed. It goes only where a follower has a duration.
+
+A leader forgets a skew with the chain's verifier, so a removed chain's durations fall back to the gateway's clock. Keeping the skew in the chain's head would mend that.
