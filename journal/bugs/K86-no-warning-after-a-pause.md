@@ -11,7 +11,8 @@ Status: fixed
 status gave only the age of the worst, so there was nothing to count for the rest. A pause that followed closely on another met
 such a status.
 
-**Fix.** Such a status also gives `others_age_ms`. The lab's reader counts it, as the manual now tells readers to. RESULT
+**Fix.** Such a status also gives `others_age_ms`. The lab's reader counts it, as the manual now tells readers to. Seed 77020 then
+gave 1,961, in one run.
 
 **Test.** `Claims.AStatusGivesAnAgeForTheChainsThatAreNotBehind`.
 
