@@ -12,6 +12,7 @@
 #include <algorithm>
 #include <cassert>
 #include <cstring>
+#include <fstream>
 #include <system_error>
 
 #include "kernel/programs/gate_layout.h"
@@ -68,6 +69,12 @@ bool send_unqueued(int netlink, int index) {
   return errno == 0;
 }
 
+// A host may have every new interface steer what it receives to other CPUs. A frame that has come back could
+// then be passed in a backlog that its fence does not go through. Only /sys has this setting.
+void receive_unsteered(const char* name) {
+  std::ofstream(fmt::format("/sys/class/net/{}/queues/rx-0/rps_cpus", name)) << 0;
+}
+
 TcFilter filter_on(int index) { return {index, Point::Direction::kRx, /*handle=*/1, /*priority=*/1}; }
 
 }  // namespace
@@ -88,6 +95,7 @@ Result<std::unique_ptr<HoldDevice>> HoldDevice::open(const Program& program) {
   io::Descriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
   if (netlink.get() < 0) return failed_to("open a netlink socket for");
   const int index = if_nametoindex(request.ifr_name);
+  receive_unsteered(request.ifr_name);
   request.ifr_qlen = kQueueLength;
   if (ioctl(netlink.get(), SIOCSIFTXQLEN, &request) < 0 || !send_unqueued(netlink.get(), index))
     return failed_to("set the queue of");

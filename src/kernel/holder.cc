@@ -245,12 +245,11 @@ void Holder::flush() {
 }
 
 // Until a frame is back at its interface, a later one could pass it there. It may then still lie in this
-// CPU's backlog, where a later one on another CPU would pass it. Only a received frame can be steered to
-// another CPU, and so come back after its fence.
+// CPU's backlog, where a later one on another CPU would pass it. A frame that is steered to another CPU may
+// come back after its fence.
 bool Holder::has_landed(const Flight& flight) const {
   const Ticket& label = ticket(flight.label);
-  return current(maps_.state->fence) >= label.fence &&
-         (label.origin.sent != 0 || current(label.returned) >= flight.frames);
+  return current(maps_.state->fence) >= label.fence && current(label.returned) >= flight.frames;
 }
 
 void Holder::land() {

@@ -17,7 +17,18 @@ namespace {
 
 using Direction = Point::Direction;
 
+constexpr uint8_t kYes = 1;
+
 std::string cause(int error) { return std::system_category().message(error); }
+
+std::vector<int> all_interfaces() {
+  const std::unique_ptr<struct if_nameindex, decltype(&if_freenameindex)> all(if_nameindex(),
+                                                                              if_freenameindex);
+  std::vector<int> indexes;
+  for (const struct if_nameindex* each = all.get(); each != nullptr && each->if_index != 0; ++each)
+    indexes.push_back(each->if_index);
+  return indexes;
+}
 
 }  // namespace
 
@@ -27,11 +38,9 @@ TcFilter Hooks::Owner::filter(int interface, Direction direction) const {
 }
 
 void Hooks::remove_left_by(const Owner& owner) {
-  const std::unique_ptr<struct if_nameindex, decltype(&if_freenameindex)> all(if_nameindex(),
-                                                                              if_freenameindex);
-  for (const struct if_nameindex* each = all.get(); each != nullptr && each->if_index != 0; ++each) {
+  for (const int interface : all_interfaces()) {
     for (const Direction direction : {Direction::kRx, Direction::kTx})
-      owner.filter(each->if_index, direction).detach();
+      owner.filter(interface, direction).detach();
   }
 }
 
@@ -77,12 +86,13 @@ std::vector<Hooks::Hook> Hooks::mend() {
   if (!read_news()) return off;
   for (auto& [hook, state] : hooks_) {
     if (is_attached(hook, state)) continue;
-    detach(hook, state);
+    if (const Result<int> found = find_interface(hook.interface); !found || *found != state.index)
+      detach(hook, state);
     off.push_back(hook);
   }
   for (const Hook& hook : off) attach(hook, hooks_.at(hook));
   for (auto& [hook, state] : hooks_) {
-    if (state.index != 0 && hook.direction == Direction::kTx && set_shapers(state, shapers_of(state.index)))
+    if (state.index != 0 && hook.direction == Direction::kTx && set_shapers(state, find_shapers(state)))
       off.push_back(hook);
   }
   return off;
@@ -112,7 +122,9 @@ void Hooks::attach(const Hook& hook, State& state) const {
   }
   state.index = *state.interface;
   state.program = *program;
-  if (hook.direction == Direction::kTx) set_shapers(state, shapers_of(state.index));
+  if (hook.direction == Direction::kTx) set_shapers(state, find_shapers(state));
+  if (hook.direction == Direction::kRx && has_driver(changes_.get(), state.index, "bridge"))
+    bpf_map_update_elem(program_.map("bridges"), &state.index, &kYes, BPF_ANY);
 
   // That qdisc takes any filter for its one hook. This one matches nothing, and stays: to remove it would be
   // news, and so cause another try.
@@ -127,21 +139,37 @@ void Hooks::attach(const Hook& hook, State& state) const {
 void Hooks::detach(const Hook& hook, State& state) const {
   owner_.filter(state.index, hook.direction).detach();
   set_shapers(state, {});
+  if (hook.direction == Direction::kRx) bpf_map_delete_elem(program_.map("bridges"), &state.index);
   state.index = 0;
+}
+
+// A shaper whose filter has gone still gives back what it holds. So it counts until it goes too, or serves
+// another interface, whose frames may come here from it for the first time.
+std::set<int> Hooks::find_shapers(const State& state) const {
+  std::set<int> shapers = shapers_of(state.index);
+  std::set<int> former = state.shapers;
+  std::erase_if(former, [&](int shaper) {
+    return shapers.contains(shaper) || !has_driver(changes_.get(), shaper, "ifb");
+  });
+  if (former.empty()) return shapers;
+  for (const int interface : all_interfaces()) {
+    for (const int shaper : shapers_of(interface)) former.erase(shaper);
+  }
+  shapers.merge(former);
+  return shapers;
 }
 
 // Returns whether they have changed.
 bool Hooks::set_shapers(State& state, const std::set<int>& shapers) const {
   if (shapers == state.shapers) return false;
   const int map = program_.map("shapers");
-  const uint8_t yes = 1;
   for (const int shaper : std::exchange(state.shapers, shapers)) {
     const ShaperKey key{static_cast<__u32>(state.index), static_cast<__u32>(shaper)};
-    bpf_map_delete_elem(map, &key);
+    if (!shapers.contains(shaper)) bpf_map_delete_elem(map, &key);
   }
   for (const int shaper : shapers) {
     const ShaperKey key{static_cast<__u32>(state.index), static_cast<__u32>(shaper)};
-    bpf_map_update_elem(map, &key, &yes, BPF_ANY);
+    bpf_map_update_elem(map, &key, &kYes, BPF_ANY);
   }
   return true;
 }

@@ -64,6 +64,7 @@ class Hooks {
   Result<int> find_interface(const std::string& name) const;
   void attach(const Hook& hook, State& state) const;
   void detach(const Hook& hook, State& state) const;
+  std::set<int> find_shapers(const State& state) const;
   bool set_shapers(State& state, const std::set<int>& shapers) const;
   bool is_attached(const Hook& hook, const State& state) const;
 

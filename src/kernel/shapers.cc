@@ -55,16 +55,16 @@ void add_redirections(Bytes filter, std::set<int>& devices) {
   }
 }
 
-bool is_ifb(int socket, int index) {
+}  // namespace
+
+bool has_driver(int socket, int index, std::string_view driver) {
   ethtool_drvinfo about{.cmd = ETHTOOL_GDRVINFO};
   ifreq request{};
   request.ifr_ifindex = index;
   if (ioctl(socket, SIOCGIFNAME, &request) < 0) return false;
   request.ifr_data = reinterpret_cast<char*>(&about);
-  return ioctl(socket, SIOCETHTOOL, &request) == 0 && std::string_view(about.driver) == "ifb";
+  return ioctl(socket, SIOCETHTOOL, &request) == 0 && about.driver == driver;
 }
-
-}  // namespace
 
 std::set<int> shapers_of(int interface) {
   std::set<int> devices;
@@ -87,7 +87,7 @@ std::set<int> shapers_of(int interface) {
       if (more) add_redirections(message.subspan(sizeof(tcmsg)), devices);
     }
   }
-  std::erase_if(devices, [&](int index) { return !is_ifb(netlink.get(), index); });
+  std::erase_if(devices, [&](int index) { return !has_driver(netlink.get(), index, "ifb"); });
   return devices;
 }
 

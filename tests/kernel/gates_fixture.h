@@ -209,14 +209,14 @@ class GatesTest : public InOwnNetwork, public testing::WithParamInterface<const 
     return made;
   }
 
-  void send_to(const std::string& address) {
+  void send_to(const std::string& address, const std::string& interface = "a") {
     const io::Endpoint to = *io::Endpoint::resolve(address);
     sender = io::Descriptor(::socket(to.address.sin6_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
     const int each = kDatagramSize;
     const int room = 1 << 24;
     setsockopt(sender.get(), SOL_UDP, UDP_SEGMENT, &each, sizeof each);
     setsockopt(sender.get(), SOL_SOCKET, SO_SNDBUFFORCE, &room, sizeof room);
-    setsockopt(sender.get(), SOL_SOCKET, SO_BINDTODEVICE, "a", 2);
+    setsockopt(sender.get(), SOL_SOCKET, SO_BINDTODEVICE, interface.c_str(), interface.size());
     ASSERT_EQ(connect(sender.get(), reinterpret_cast<const sockaddr*>(&to.address), to.size()), 0);
   }
 

@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 #include <linux/filter.h>
+#include <linux/if_link.h>
 #include <linux/pkt_cls.h>
 
 #include "tests/kernel/gates_fixture.h"
@@ -209,20 +210,182 @@ TEST_P(GatesTest, AHeldFrameKeepsItsHash) {
   while (watcher->stats().holder.held < 3) ASSERT_EQ(hash_shown(), untapped);
 }
 
-TEST_P(GatesTest, AnEarlierFilterMayOverwriteAllThatItCan) {
-  start(kPatient, {{1, kShut}});
+void add_overwriting_filter(const Point& point) {
   std::vector<bpf_insn> steps{{BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, 5}};
-  for (const int16_t field : {offsetof(__sk_buff, mark), offsetof(__sk_buff, priority),
-                              offsetof(__sk_buff, tc_index), offsetof(__sk_buff, cb)})
-    steps.push_back({BPF_STX | BPF_MEM | BPF_W, 1, 0, field, 0});
+  std::vector<size_t> fields{offsetof(__sk_buff, mark), offsetof(__sk_buff, priority),
+                             offsetof(__sk_buff, tc_index)};
+  for (size_t at = 0; at < sizeof __sk_buff::cb; at += sizeof(__u32))
+    fields.push_back(offsetof(__sk_buff, cb) + at);
+  for (const int16_t field : fields) steps.push_back({BPF_STX | BPF_MEM | BPF_W, 1, 0, field, 0});
   steps.push_back({BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, TC_ACT_UNSPEC});
   steps.push_back({BPF_JMP | BPF_EXIT, 0, 0, 0, 0});
-  add_first_filter(point().interface.c_str(), point().direction, steps);
+  add_first_filter(point.interface.c_str(), point.direction, steps);
+}
+
+TEST_P(GatesTest, AnEarlierFilterMayOverwriteAllThatItCan) {
+  start(kPatient, {{1, kShut}});
+  add_overwriting_filter(point());
   send_slowly(100);
   wait_until([&] { return watcher->drain(sink) && sink.times.size() >= sent; });
   ASSERT_EQ(sink.times.size(), sent);
   expect_all_in_order();
   EXPECT_GT(watcher->stats().holder.held, 0);
+}
+
+// Linux gives such a program a copy of a frame that has little room before it.
+io::Descriptor add_passing_xdp(const char* interface) {
+  const std::array<bpf_insn, 2> steps{
+      {{BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, XDP_PASS}, {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}}};
+  static bpf_prog_load_opts loading{.sz = sizeof loading, .prog_flags = BPF_F_XDP_HAS_FRAGS};
+  static const bpf_link_create_opts kLinking{.sz = sizeof kLinking, .flags = XDP_FLAGS_SKB_MODE};
+  const io::Descriptor program(
+      bpf_prog_load(BPF_PROG_TYPE_XDP, "other", "", steps.data(), steps.size(), &loading));
+  return io::Descriptor(bpf_link_create(program.get(), if_nametoindex(interface), BPF_XDP, &kLinking));
+}
+
+TEST_P(GatesTest, AnXdpProgramMayCopyAHeldFrame) {
+  const io::Descriptor link = add_passing_xdp("b");
+  ASSERT_GE(link.get(), 0);
+  start(kPatient, {{1, kShut}});
+  send_slowly(100);
+  wait_until([&] { return read_at.size() == sent || watcher->stats().holder.lost > 0; });
+  EXPECT_EQ(delivered, offered);
+  EXPECT_GT(watcher->stats().holder.held, 0);
+}
+
+TEST_P(GatesTest, Open_N144_AFrameMayBeBothCopiedAndOverwritten) {
+  if (point().direction != Point::Direction::kRx) GTEST_SKIP() << "XDP does not run there";
+  const io::Descriptor link = add_passing_xdp("b");
+  start(kPatient, {{1, kShut}});
+  add_overwriting_filter(point());
+  send_slowly(100);
+  wait_until([&] { return read_at.size() == sent || watcher->stats().holder.lost > 0; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_at.size(), sent), "");
+}
+
+class SteeredGatesTest : public GatesTest {
+ protected:
+  // New interfaces steer what they receive to the CPUs of this test, by its hash.
+  void SetUp() override {
+    GatesTest::SetUp();
+    if (IsSkipped() || HasFailure()) return;
+    std::ofstream mask("/proc/sys/net/core/rps_default_mask");
+    if (!mask) GTEST_SKIP() << "it needs Linux 6.3";
+    for (int word = (sysconf(_SC_NPROCESSORS_CONF) - 1) / 32; word >= 0; --word) {
+      uint32_t bits = 0;
+      for (int bit = 0; bit < 32; ++bit) bits |= CPU_ISSET(word * 32 + bit, &all_cpus) ? 1U << bit : 0;
+      mask << std::hex << bits << (word > 0 ? "," : "");
+    }
+    ASSERT_TRUE(mask.flush());
+  }
+
+  // Whether the hold device does, of a tagger that has this namespace's /sys mounted so.
+  bool steers_with_sys(const std::string& access) {
+    std::string cpus;
+    std::thread([&] {
+      ASSERT_EQ(unshare(CLONE_NEWNS), 0);
+      OwnNetwork::run("mount --make-rprivate / && mount -t sysfs none /sys && mount -o remount,bind," +
+                      access + " /sys");
+      start(kPatient, {{1, kShut}});
+      EXPECT_TRUE(std::ifstream("/sys/class/net/cwhold0/queues/rx-0/rps_cpus") >> cpus);
+    }).join();
+    return cpus.find_first_not_of("0,") != std::string::npos;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Points, SteeredGatesTest, testing::Values("a:tx:4789"));
+
+// The /sys here is another namespace's, so the tagger cannot turn that off.
+TEST_P(SteeredGatesTest, AFrameThatComesBackAfterItsFenceIsNotLost) {
+  start(kPatient, {{1, kShut}});
+  for (int round = 0; round < 40; ++round) {
+    send_to("192.0.2.9:4789");
+    for (int i = 0; i < 100; ++i) send();
+    wait_until([&] { return read_at.size() == sent || watcher->stats().holder.lost > 0; });
+  }
+  EXPECT_EQ(watcher->stats().holder.lost, 0);
+  EXPECT_GT(watcher->stats().holder.held, 0);
+}
+
+TEST_P(SteeredGatesTest, TheHoldDeviceSteersNothing) { EXPECT_FALSE(steers_with_sys("rw")); }
+
+TEST_P(SteeredGatesTest, Open_N140_NorDoesItIfSysCannotBeWritten) {
+  const bool steers = steers_with_sys("ro");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(steers), "");
+}
+
+class BridgeGatesTest : public GatesTest {};
+INSTANTIATE_TEST_SUITE_P(Points, BridgeGatesTest, testing::Values("bridge:rx:4789"));
+
+TEST_P(BridgeGatesTest, AFrameThatABridgePassesUpIsNotHeld) {
+  OwnNetwork::run(
+      "ip link add name bridge address 02:00:00:00:00:09 up type bridge && ip link set dev b master bridge "
+      "&& "
+      "sysctl -qw net.ipv4.conf.bridge.accept_local=1 net.ipv4.conf.bridge.rp_filter=0 && "
+      "ip address add 192.0.2.9/24 dev bridge");
+  start(kPatient, {{1, kShut}});
+  send_slowly(20);
+  expect_all_in_order();
+  wait_until([&] { return watcher->drain(sink) && sink.times.size() == sent; });
+  EXPECT_EQ(watcher->stats().holder.held, 0);
+}
+
+class ShapedGatesTest : public GatesTest {
+ protected:
+  void SetUp() override {
+    GatesTest::SetUp();
+    if (IsSkipped() || HasFailure()) return;
+    OwnNetwork::run("ip link add name shaper up type ifb");
+    shape("a");
+    start(kPatient, {{1, {}}});
+  }
+
+  static void shape(const std::string& interface) {
+    OwnNetwork::run(fmt::format(
+        "tc qdisc replace dev {0} clsact && tc filter add dev {0} egress priority 10 u32 match u32 0 0 "
+        "action mirred egress redirect dev shaper",
+        interface));
+  }
+
+  void remove_filter_before_queue() {
+    OwnNetwork::run("tc qdisc add dev shaper root tbf rate 20kbit burst 1600 limit 100000");
+    for (int i = 0; i < 60; ++i) send();
+    OwnNetwork::run("tc filter del dev a egress priority 10");
+    watcher->drain(sink);
+  }
+
+  size_t logged_in_the_end() {
+    expect_all_in_order();
+    wait_until([&] { return watcher->drain(sink); });
+    return sink.times.size();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Points, ShapedGatesTest, testing::Values("a:tx:4789"));
+
+TEST_P(ShapedGatesTest, WhatAShaperHoldsWhenItsFilterGoesIsLoggedOnce) {
+  remove_filter_before_queue();
+  EXPECT_EQ(logged_in_the_end(), sent);
+}
+
+TEST_P(ShapedGatesTest, Open_N142_SoIsWhatASharedShaperHolds) {
+  shape("b");
+  remove_filter_before_queue();
+  const size_t logged = logged_in_the_end();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(logged, sent), "");
+}
+
+TEST_P(ShapedGatesTest, AShaperThatMovesToAnInterfaceAboveHidesNothing) {
+  OwnNetwork::run(
+      "tc filter del dev a egress priority 10 && ip link add name above up type bridge mcast_snooping 0 && "
+      "ip link set dev a master above && ip address add 192.0.2.7/24 dev above && "
+      "ip neighbour add 192.0.2.9 lladdr 02:00:00:00:00:09 dev above");
+  watcher->drain(sink);
+  shape("above");
+  watcher->drain(sink);
+  send_to("192.0.2.9:4789", "above");
+  send();
+  EXPECT_EQ(logged_in_the_end(), sent);
 }
 
 TEST_P(GatesTest, Open_K83_AnEarlierCaptureSeesAHeldFrameOnce) {

@@ -6,7 +6,8 @@
 // A held frame's way back: from the hold device to its own interface, with what the kernel kept beside it.
 
 // The numbers of the labels of frames on that way, by the frames' addresses. Filters that run before the
-// tagger's may overwrite anything that a program can write, but not where a frame is or whose it is.
+// tagger's may overwrite anything that a program can write, but not where a frame is or whose it is. An XDP
+// program changes just those, if Linux copies the frame for it. So the frame bears a stamp as well.
 struct ReturningMap {
   CW_MAP_NUMBER(type, BPF_MAP_TYPE_LRU_HASH);
   CW_MAP_NUMBER(max_entries, 1 << 14);
@@ -14,11 +15,22 @@ struct ReturningMap {
   CW_MAP_NUMBER(value_size, sizeof(__u64));
 };
 
+// The indexes of the bridges at whose own rx hook the program is.
+struct BridgesMap {
+  CW_MAP_NUMBER(type, BPF_MAP_TYPE_HASH);
+  CW_MAP_NUMBER(map_flags, BPF_F_NO_PREALLOC);
+  CW_MAP_NUMBER(max_entries, cw::kernel::kMaxKeys);
+  CW_MAP_NUMBER(key_size, sizeof(__u32));
+  CW_MAP_NUMBER(value_size, 1);
+};
+
 ReturningMap returning CW_SECTION(".maps");
+BridgesMap bridges CW_SECTION(".maps");
 
 namespace cw::kernel {
 
 inline constexpr int kNotReturning = -2;
+inline constexpr __u64 kNoLabel = ~__u64{0};
 
 // A frame goes through a CPU's backlog once for each virtual device on its way, and a fence this often.
 inline constexpr __u32 kFenceLaps = 8;
@@ -27,6 +39,12 @@ inline constexpr __u32 kFenceLaps = 8;
 CW_INLINE bool has_tunnel_key(__sk_buff* frame) {
   __u8 key[__builtin_offsetof(bpf_tunnel_key, tunnel_label)];
   return call<int>(BPF_FUNC_skb_get_tunnel_key, frame, key, sizeof key, 0) != -EINVAL;
+}
+
+// What a bridge passes up to its host may have been through netfilter, and have had its addresses changed.
+// Without its connection's entry, it would be taken for another connection's.
+CW_INLINE bool is_from_bridge(__sk_buff* frame, bool sent) {
+  return !sent && look_up<__u8>(&bridges, __u32{frame->ifindex}) != nullptr;
 }
 
 // All but the hash.
@@ -60,6 +78,36 @@ CW_INLINE void restore_marks(__sk_buff* frame, const Origin& origin) {
   call(BPF_FUNC_skb_change_type, frame, origin.type);
 }
 
+// In the frame's scratch space, which no packet's sender can read.
+CW_INLINE void stamp(__sk_buff* frame, __u64 secret, __u64 number) {
+  volatile __u32* words = frame->cb;
+  words[1] = secret;
+  words[2] = secret >> 32;
+  words[3] = number;
+  words[4] = number >> 32;
+}
+
+CW_INLINE __u64 stamped_at(__sk_buff* frame, int word) {
+  const volatile __u32* words = frame->cb;
+  return words[word] | __u64{words[word + 1]} << 32;
+}
+
+// The number of the frame's label, or kNoLabel if it is not on its way back to this interface.
+CW_INLINE __u64 label_of(__sk_buff* frame, const HoldState& state) {
+  if (call<__u64>(BPF_FUNC_get_socket_cookie, frame) == state.socket) {
+    __sk_buff* const address = frame;
+    if (const __u64* entry = look_up<__u64>(&returning, address)) {
+      const __u64 number = *entry;
+      call(BPF_FUNC_map_delete_elem, &returning, &address);
+      return number;
+    }
+  }
+  if (stamped_at(frame, 1) != state.secret) return kNoLabel;
+  const __u64 number = stamped_at(frame, 3);
+  const Ticket* label = ticket_at(number);
+  return label != nullptr && label->origin.interface == frame->ifindex ? number : kNoLabel;
+}
+
 CW_INLINE int pass_fence(__sk_buff* frame, HoldState& state) {
   if (++frame->tc_index <= kFenceLaps) return call(BPF_FUNC_redirect, frame->ifindex, BPF_F_INGRESS);
   __u64 number = 0;
@@ -85,6 +133,7 @@ CW_INLINE int release(__sk_buff* frame) {
       call(BPF_FUNC_map_update_elem, &returning, &address, &number, BPF_ANY) != 0)
     return TC_ACT_SHOT;
   restore_marks(frame, origin);
+  if (origin.sent == 0) stamp(frame, state->secret, number);
   frame->queue_mapping = origin.queue;
   if (origin.checked != 0) call(BPF_FUNC_csum_level, frame, BPF_CSUM_LEVEL_INC);
   call(BPF_FUNC_set_hash_invalid, frame);
@@ -118,13 +167,9 @@ static long check_part(__u32 index, Leaving* leaving) {
 // one that has been overtaken can be stopped.
 extern "C" __attribute__((noinline)) int take_back(__sk_buff* frame) {
   const HoldState* state = hold_state();
-  if (state == nullptr || call<__u64>(BPF_FUNC_get_socket_cookie, frame) != state->socket)
-    return kNotReturning;
-  __sk_buff* const address = frame;
-  const __u64* entry = look_up<__u64>(&returning, address);
-  if (entry == nullptr) return kNotReturning;
-  const __u64 number = *entry;
-  call(BPF_FUNC_map_delete_elem, &returning, &address);
+  const __u64 number = state != nullptr ? label_of(frame, *state) : kNoLabel;
+  if (number == kNoLabel) return kNotReturning;
+  stamp(frame, 0, 0);
   Ticket* label = ticket_at(number);
   if (label == nullptr || label->number != number) return TC_ACT_SHOT;
 
