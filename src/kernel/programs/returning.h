@@ -44,7 +44,8 @@ CW_INLINE bool has_tunnel_key(__sk_buff* frame) {
 // What a bridge passes up to its host may have been through netfilter, and have had its addresses changed.
 // Without its connection's entry, it would be taken for another connection's.
 CW_INLINE bool is_from_bridge(__sk_buff* frame, bool sent) {
-  return !sent && look_up<__u8>(&bridges, __u32{frame->ifindex}) != nullptr;
+  const __u32 interface = frame->ifindex;
+  return !sent && look_up<__u8>(&bridges, interface) != nullptr;
 }
 
 // All but the hash.
