@@ -11,7 +11,8 @@ the fence was back, and the program dropped the frame when it came.
 
 **Fix.** Mended: the process waits for every frame itself, so none is lost. It also clears the device's `rps_cpus`. Left: only `/sys` has that setting, and a node
 that is not root, like the packaged one, may not write there. A frame can then be passed in a backlog that its fence never saw.
-With the setting cleared, the tester's script lost nothing, but still counted 1 or 2 of 120,000 out of order. That was not traced. CONTROL
+With the setting cleared, the tester's script lost nothing, but three runs still counted 1 or 2 of 120,000 out of order; one control run counted none.
+With its sender kept to one CPU, three runs counted none. So the likely cause is the sender moving between CPUs with long backlogs, but that was not traced.
 
 **Test.** `SteeredGatesTest.AFrameThatComesBackAfterItsFenceIsNotLost` and `TheHoldDeviceSteersNothing` failed before. `Open_N140_NorDoesItIfSysCannotBeWritten` shows
 that the steering stays; the reordering itself is too rare for a test.
