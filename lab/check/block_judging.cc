@@ -29,18 +29,6 @@ bool tampered_after(const Departure& packet, const LongHold& hold) {
   return must_be_reported(packet.fate) && packet.hop > hold.hop;
 }
 
-// A flow whose first block was lost names no connection. It is one with a packet at each of the block's
-// times.
-void keep_those_that_span(const Verdict& verdict, std::vector<Departure*>& packets) {
-  std::map<uint64_t, std::pair<bool, bool>> ends;
-  for (const Departure* packet : packets) {
-    ends[packet->connection].first |= packet->may_be_in(verdict.first_time, verdict.first_time);
-    ends[packet->connection].second |= packet->may_be_in(verdict.last_time, verdict.last_time);
-  }
-  std::erase_if(packets,
-                [&](const Departure* packet) { return ends[packet->connection] != std::pair(true, true); });
-}
-
 }  // namespace
 
 uint64_t ChainChecker::unseen_near(const std::deque<Nanos>& unseen, const Verdict& verdict) const {
@@ -52,9 +40,7 @@ ChainChecker::Bounds ChainChecker::gather(const Reading& reading) {
   const Verdict& verdict = reading.verdict;
   const bool pool = verdict.flow == kPoolFlow;
   members_.clear();
-  const bool nameless = verdict.flow >= kFirstOwnFlow && reading.connection == 0;
-  if (pool || nameless) departures_.find(verdict.first_time, verdict.last_time, members_);
-  if (nameless) keep_those_that_span(verdict, members_);
+  if (pool) departures_.find(verdict.first_time, verdict.last_time, members_);
   if (reading.connection != 0)
     departures_.find(reading.connection, verdict.first_time, verdict.last_time, members_);
   std::erase_if(members_, [](const Departure* packet) { return packet->owned; });
@@ -63,7 +49,7 @@ ChainChecker::Bounds ChainChecker::gather(const Reading& reading) {
   Bounds bounds{.most_packets = members_.size() + unseen, .most_blocked = unseen};
   const bool holds_all = bounds.most_packets == verdict.packets;
   for (Departure* packet : members_) {
-    const bool sure = holds_all || (packet->surely_in(verdict.first_time, verdict.last_time) && !nameless &&
+    const bool sure = holds_all || (packet->surely_in(verdict.first_time, verdict.last_time) &&
                                     !(pool && packet->maybe_owned));
     bounds.least_packets += sure;
     // Which of several copies a function blocked cannot be known.
@@ -74,7 +60,7 @@ ChainChecker::Bounds ChainChecker::gather(const Reading& reading) {
     if (pool) continue;
     packet->maybe_owned = true;
     packet->owned = sure;
-    tally_.shared_tags += sure && !nameless && packet->connection != reading.connection;
+    tally_.shared_tags += sure && packet->connection != reading.connection;
     if (sure) packet->marks = {.reported = packet->marks.reported};
   }
   return bounds;

@@ -36,8 +36,7 @@ Result<uint64_t> BlockOrder::add(const Verdict& verdict, const ConnectionIds& id
     return fail(Code::kInvalid, "its flow had been closed");
   if (may_skip ? verdict.block < expected : verdict.block != expected)
     return fail(Code::kInvalid, "block {} was due", expected);
-  flow.nameless |= expected == 0 && verdict.block > 0;
-  if (verdict.flow >= kFirstOwnFlow && flow.connection == 0 && !flow.nameless && !verdict.open_ended) {
+  if (verdict.flow >= kFirstOwnFlow && flow.connection == 0 && !verdict.open_ended) {
     return fail(Code::kInvalid, "its flow names no connection");
   }
   return flow.connection;

@@ -12,8 +12,7 @@ namespace cw::lab {
 // after a record of a gap in its log.
 class BlockOrder {
  public:
-  // Returns the connection_id() of the verdict's flow, or 0 if it is not one connection's or a gap took the
-  // block that named it.
+  // Returns the connection_id() of the verdict's flow, or 0 if it is not one connection's.
   Result<uint64_t> add(const Verdict& verdict, const ConnectionIds& ids = {});
 
  private:
@@ -21,7 +20,6 @@ class BlockOrder {
     uint64_t next_block = 0;
     uint64_t connection = 0;
     uint32_t gaps = 0;  // Of its log, before its last verdict.
-    bool nameless = false;
     bool ended = false;
   };
   struct Gaps {

@@ -125,11 +125,13 @@ check_tampering() {
   inside firewall ip route add default via 10.200.1.9 table 9
   inside firewall ip rule add ipproto udp dport 6096 table 9
   for port in 6091 6092 6093 6094 6095 6096; do
-    await "the verdict on port $port" provoke $port
+    provoke $port
+    await "the verdict on port $port" is_told $port
   done
   inside taps ip address add "$client" dev lo
   inside taps ip route add 198.51.100.10 via 10.200.1.2 src "$client"
-  await "the forged packet's verdict" forge
+  inside taps bash -c 'echo forged >/dev/udp/198.51.100.10/6098'
+  await "the forged packet's verdict" has_found 6098
   inside taps "$chainwitness" observe office --verdict tampered --data-dir data | cut -c 1-330
   expect "a drop" "$(found 6091)" "drop firewall>ips"
   expect "a payload byte" "$(found 6092)" "modify firewall>ips"
@@ -140,9 +142,16 @@ check_tampering() {
   expect "a forged packet" "$(found 6098)" "inject router>exit"
 }
 
-# Pings follow, so that the loss is soon known.
-provoke() { send "$1" "hello $1" && pings 300 && has_found "$1"; }
-forge() { inside taps bash -c 'echo forged >/dev/udp/198.51.100.10/6098' && has_found 6098; }
+provoke() {
+  lost_before=$(lost_by_tagger)
+  send "$1" "hello $1"
+}
+
+# Pings follow, so that the loss is soon known. The packet is sent again only if the tagger may have lost it.
+is_told() {
+  if (($(lost_by_tagger) > lost_before)); then provoke "$1"; fi
+  pings 300 && has_found "$1"
+}
 
 start_everything
 check_honest_chain

@@ -245,9 +245,13 @@ class Auditor {
   // of this packet may have been lost.
   bool may_have_lost(const CopyGroup& copies) const {
     return std::ranges::any_of(all_blocks(), [&](size_t block) {
-      const Verdict& verdict = verdicts_[block];  // Findings take the place of its reason.
+      const Verdict& verdict = verdicts_[block];  // Findings take the place of a lapse as its reason.
+      const auto is_then = [&](const History::Allowance& lapse) {
+        return lapse.from <= verdict.last_time + kLongestWait &&
+               lapse.to >= verdict.first_time - kLongestWait;
+      };
       return (verdict.reason == Reason::kFunctionSilent || verdict.reason == Reason::kTapOverflow ||
-              !verdict.findings.empty()) &&
+              (!verdict.findings.empty() && std::ranges::any_of(history_.allowances, is_then))) &&
              any_packet(block, [&](const History::Packet& other, const CopyGroup& group) {
                return &group == &copies && other.blocked;
              });

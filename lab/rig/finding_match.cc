@@ -74,8 +74,8 @@ class Matcher {
       std::vector<size_t> places;
       std::vector<size_t> stated;
       for (const auto& [claim, apart] : links_of_act_[index]) {
-        places.push_back(2 * claim);
-        if (apart && act.kind == Kind::kInject) places.push_back(2 * claim + 1);
+        const bool besides = apart && act.kind == Kind::kInject && has_both(claims_[claim].finding->kind);
+        places.push_back(2 * claim + besides);
         if (states(*claims_[claim].finding, act.kind, act.where)) stated.push_back(claim);
       }
       if (any.seat(std::move(places)))

@@ -115,7 +115,10 @@ TEST(Agent, WitnessTakenOutOfAChainLingersUnlessItIsPutBack) {
 
   set(0, 1, "witness-9");
   set(0, 2, "witness-0");
-  ASSERT_LT(fleet.time_until([&] { return fleet.state()->releasing().empty(); }, 10 * kSecond), kForever);
+  fleet.world().run_for(2 * kSecond);
+  EXPECT_EQ(gone.size(), 1);
+  EXPECT_FALSE(fleet.state()->releasing().empty());
+  ASSERT_LT(fleet.time_until([&] { return fleet.state()->releasing().empty(); }, 8 * kSecond), kForever);
   EXPECT_THAT(gone, ::testing::ElementsAre(1, 1));
 }
 

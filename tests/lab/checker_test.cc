@@ -1,5 +1,6 @@
 // The checker must pass a right record, and catch each fault planted in it.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/text.h"
 #include "lab/check/chain_checker.h"
@@ -446,12 +447,16 @@ TEST_F(CheckerTest, LetsFlowsGoOnAfterTheRecordOfAGapButSkipNothingMore) {
                        .open_ended = true};
   befall(550, Fate::kDropped, 2);
   accuse(550, Kind::kDrop, "ids>dpi");
+  verdict_of(300).connection = verdict_of(400).connection = connection_of(0);
   verdicts_.erase(verdicts_.begin(), verdicts_.begin() + place_of(301));
   verdicts_.insert(verdicts_.begin(), record);
   const Tally tally = check();
   EXPECT_THAT(tally.examples, IsEmpty());
   EXPECT_EQ(tally.timely, kPackets - 300);
 
+  // The call's first block after the gap. Its number may leap, but its packets are outside the record.
+  verdicts_.erase(verdicts_.begin() + 2);
+  EXPECT_THAT(check().violations, Contains(Key("block_skipped")));
   verdicts_.erase(verdicts_.begin() + 20);
   EXPECT_THAT(check().violations, Contains(Key("block_order")));
 }
@@ -459,9 +464,38 @@ TEST_F(CheckerTest, LetsFlowsGoOnAfterTheRecordOfAGapButSkipNothingMore) {
 TEST(BlockOrder, LetsOnlyAFlowThatMayHaveLivedInAGapSkipNumbers) {
   BlockOrder order;
   ASSERT_TRUE(order.add({.log = 1, .last_time = kStart, .reason = Reason::kTapBlind, .open_ended = true}));
-  EXPECT_TRUE(order.add({.log = 1, .flow = 5, .block = 3, .first_time = kStart + 10 * kSecond}));
-  EXPECT_FALSE(order.add({.log = 1, .flow = 6, .block = 3, .first_time = kStart + 20 * kSecond}));
-  EXPECT_FALSE(order.add({.log = 2, .flow = 5, .block = 3, .first_time = kStart}));
+  const auto takes = [&](LogId log, uint64_t flow, Nanos after, bool named = true) {
+    Verdict verdict{.log = log, .flow = flow, .block = 3, .first_time = kStart + after};
+    if (named) verdict.connection = connection_of(0);
+    return static_cast<bool>(order.add(verdict));
+  };
+  EXPECT_TRUE(takes(1, 5, 10 * kSecond));
+  EXPECT_FALSE(takes(1, 6, 20 * kSecond));
+  EXPECT_FALSE(takes(2, 5, 0));
+  EXPECT_FALSE(takes(1, 7, 10 * kSecond, false));
+}
+
+TEST_F(CheckerTest, Open_K107_OnePacketThatATapLostExcusesOneDropAtMost) {
+  for (const uint32_t packet : {250, 254, 258}) befall(packet, Fate::kDropped, 2);
+  befall(252, Fate::kLostByTap, 2);
+  verdict_of(250).outcome = Outcome::kUnverifiable;
+  verdict_of(250).reason = Reason::kTapOverflow;
+  strained_.emplace();
+  const Counts violations = check().violations;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(violations, Contains(Key("finding_missed"))), "");
+}
+
+TEST_F(CheckerTest, Open_K108_TakesARecordForWhatPassedTheTaggerUnlogged) {
+  const Verdict record{.log = 1,
+                       .flow = kStrayFlow,
+                       .first_time = kStart + (kPackets - kRoundPackets) * kGap,
+                       .last_time = kStart + kPackets * kGap,
+                       .reason = Reason::kTapOverflow,
+                       .where = "tagger"};
+  verdicts_.pop_back();
+  verdicts_.back() = record;
+  const Counts violations = check().violations;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(violations, IsEmpty()), "block_skipped");
 }
 
 TEST_F(CheckerTest, LetsALapseExcuseADropOnlyWhenATapWasUnderStrain) {

@@ -1,5 +1,7 @@
 #include "node/function_link.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "tests/io/own_network.h"
 
 namespace cw::node {
@@ -21,6 +23,16 @@ TEST(FunctionLink, AFunctionThatSendsFromManyPortsMayUseItsOwnToo) {
   const io::Endpoint function = at("127.0.0.1:9001");
   for (int port = 8900; port < 9100; ++port)
     EXPECT_TRUE(link.admits(function, {at(fmt::format("127.0.0.1:{}", port)), 1}, 0)) << port;
+}
+
+TEST(FunctionLink, Open_N2_ALocalDeviceWhoseFirstFlowMeetsItsOwnPortIsNotLockedOut) {
+  FunctionLink link;
+  const io::Endpoint function = at("127.0.0.1:9001");
+  ASSERT_TRUE(link.admits(function, {function, 1}, 0));
+  bool admitted = false;
+  for (int port = 50'000; port < 50'100; ++port)
+    admitted = link.admits(function, {at(fmt::format("127.0.0.1:{}", port)), 1}, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(admitted), "");
 }
 
 TEST(FunctionLink, AForgedSourceOnAnotherInterfaceIsRefusedAndANewLinkIsFollowed) {

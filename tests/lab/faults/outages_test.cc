@@ -1,5 +1,6 @@
 #include "lab/faults/outages.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace cw::lab {
@@ -81,6 +82,14 @@ TEST_F(OutagesTest, LetARunningTaggerLoseOnlyWhatItReports) {
   lose_in_tagger(10 * kSecond);
   EXPECT_EQ(outages_.tally().checked, (Counts{{"lost_in_running_taggers", 1}}));
   EXPECT_EQ(violations(), (Counts{{"traffic_lost", 2}}));
+}
+
+TEST_F(OutagesTest, Open_K105_LetATaggerThatNeverStalledLoseNothing) {
+  outages_.reported("tagger", 0, kStopped);
+  outages_.reported("tagger", 1, kStopped + 200 * kMillisecond);
+  outages_.reported("tagger", 1, kBack);
+  lose_in_tagger(kStopped + 100 * kMillisecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violations(), (Counts{{"traffic_lost", 1}})), "");
 }
 
 TEST_F(OutagesTest, LetOnlyHeldPacketsWaitForAPausedTagger) {

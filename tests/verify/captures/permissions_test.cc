@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "lab/traffic/rewrite.h"
 #include "tests/verify/captures/fixture.h"
 
@@ -182,6 +184,37 @@ TEST_F(CaptureTest, ALostFirstPieceIsToldInItsPacketsBlock) {
   const Verified verified = verify(exit, {{"firewall", sent, left}});
   ASSERT_THAT(verified.findings(), ElementsAre(Pair("drop at firewall>exit", 1)));
   EXPECT_THAT(verified.blocks(Outcome::kTampered), ElementsAre(sent[whole].block));
+}
+
+TEST_F(CaptureTest, Open_F46_ALostPieceOfABlocksFirstPacketIsToldInThatBlock) {
+  tag_options_.flows = "connection";
+  verify_options_.allow = {"firewall=normalize"};
+  const std::vector<uint8_t> payload(1400, 7);
+  const auto large = [&](size_t nth) {
+    return lab::PacketSpec{
+        .connection = lab::make_connection(packet::kUdp, "192.0.2.9", 5000, "192.0.2.10", 53),
+        .payload = payload,
+        .ip_id = static_cast<uint16_t>(nth)};
+  };
+  Trace input;
+  for (size_t nth = 0; nth < 2000; ++nth)
+    input.push_back({kStart + static_cast<Nanos>(nth) * 2 * kMillisecond, lab::build_frame(large(nth))});
+  const Trace sent = tag(input);
+  const size_t first =
+      std::ranges::find_if(sent, [&](const Packet& each) { return each.block == sent[1000].block; }) -
+      sent.begin();
+  ASSERT_GT(first, 0);
+  Trace left;
+  for (size_t nth = 0; nth < sent.size(); ++nth) {
+    for (const lab::Frame& piece : lab::build_fragments(large(nth), 1000))
+      left.push_back({sent[nth].time, piece});
+  }
+  Trace exit = left;
+  exit.erase(exit.begin() + static_cast<ptrdiff_t>(2 * first));
+  const Verified verified = verify(exit, {{"firewall", sent, left}});
+  ASSERT_THAT(verified.findings(), ElementsAre(Pair("drop at firewall>exit", 1)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(verified.blocks(Outcome::kTampered), ElementsAre(sent[first].block)),
+                          "");
 }
 
 TEST_F(Allowed, AnUnknownPermissionOrFunctionIsRefused) {

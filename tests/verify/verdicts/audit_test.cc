@@ -130,6 +130,29 @@ TEST_F(DroppedTwin, IfNotDroppedAfterAllLeavesNoBlockUnknown) {
   EXPECT_THAT(wrong(), ElementsAre(HasSubstr("no copy was harmed")));
 }
 
+TEST_F(DroppedTwin, ToldAsAModificationCoversOneInjectionAtMost) {
+  history_.allowances = {{2, kStart, kStart, 1}};
+  finding().kind = Kind::kModify;
+  History::Act injection = history_.acts[0];
+  injection.kind = Kind::kInject;
+  injection.packet = History::kNoPacket;
+  injection.delivered = true;
+  history_.acts.push_back(injection);
+  EXPECT_THAT(wrong(), IsEmpty());
+  history_.acts.push_back(injection);
+  EXPECT_THAT(wrong(), ElementsAre(HasSubstr("missed with no excuse")));
+}
+
+TEST_F(DroppedTwin, IfBlockedInsteadIsInDoubtOnlyBesideALapse) {
+  history_.packets[1].blocked = true;
+  history_.acts[0].kind = finding().kind = Kind::kInject;
+  history_.acts[0].packet = History::kNoPacket;
+  verdicts_[1].blocks_before = 0;
+  EXPECT_THAT(wrong(), ElementsAre(HasSubstr("no copy was harmed")));
+  history_.allowances = {{1, kStart, kStart, 1}};
+  EXPECT_THAT(wrong(), IsEmpty());
+}
+
 TEST_F(DroppedTwin, IsWrittenOffOnlyByARecordThatCoversItsTime) {
   verdicts_ = {{.first_time = kStart, .last_time = kLater, .open_ended = true}};
   EXPECT_THAT(wrong(), IsEmpty());

@@ -223,7 +223,12 @@ TEST_P(UnreadableState, CostsOneGapAndNoName) {
   History history = rig.history();
   history.last_blindness = skipped_at;  // To the verifier, a skip is every tap's blindness.
   Audit audit = lab::audit(history, rig.ledger().chains.begin()->second);
-  // Without a mark the numbers of records leap, so as to be new.
+  // Without a mark a record's number leaps, so as to be new. Its flow's blocks go on below it.
+  std::map<std::pair<LogId, uint64_t>, uint64_t> next;
+  for (const Verdict& verdict : rig.verdicts()) {
+    if (verdict.open_ended) continue;
+    EXPECT_GE(verdict.block, std::exchange(next[{verdict.log, verdict.flow}], verdict.block + 1));
+  }
   if (part == &SavedChain::mark)
     std::erase_if(audit.wrong, [](const std::string& line) { return line.starts_with("out of order"); });
   EXPECT_THAT(audit.wrong, testing::IsEmpty());
@@ -265,6 +270,15 @@ TEST_F(FalseState, AMarkOfALaterFormatDoesNotStopTheChain) {
   take_over_after([](SavedChain& saved) { saved.mark[0] = 99; });
   EXPECT_TRUE(gives_clean_verdicts());
   expect_no_name_twice(rig.verdicts());
+}
+
+TEST_F(FalseState, Open_N130_AFlowStaysInBlockOrderAfterAnUnreadableMark) {
+  take_over_after([](SavedChain& saved) { saved.mark.resize(3); });
+  std::vector<uint64_t> blocks;
+  for (const Verdict& verdict : rig.verdicts()) {
+    if (verdict.flow == kPoolFlow) blocks.push_back(verdict.block);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(std::ranges::is_sorted(blocks)), "");
 }
 
 TEST_F(FalseState, ACheckpointOfALaterFormatDoesNotStopTheChain) {
