@@ -1,6 +1,6 @@
-# F46: a link could drop or alter the first piece of a cut packet, and its block stayed clean
+# F46: on capture files, the loss of the first piece of a block's first packet is told in the block before, not in its own
 
-Status: fixed
+Status: open
 
 **Found by.** A tester (a model), on the real programs. The figures are from its runs.
 
@@ -18,3 +18,7 @@ before. The tester's script passes.
 
 **Cost.** The tap protocol: 7 more bytes for each piece but the last. On capture files a piece is still placed by its packet's connection and its
 time. `CaptureTest.ALostFirstPieceIsToldInItsPacketsBlock` shows that to be right in the plain case; one at a block's end was not tried.
+
+**Review.** A reviewer (a model) tried a block's end, and opened this again. The live system is mended.
+`CaptureTest.Open_F46_ALostPieceOfABlocksFirstPacketIsToldInThatBlock` shows what is left: the finding is told, but only the block before is
+`tampered`.

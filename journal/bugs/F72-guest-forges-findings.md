@@ -1,6 +1,6 @@
-# F72: one tenant's guest made another tenant's chain read `tampered`
+# F72: behind two outer VLAN tags with offloads on, one tenant's guest can still make another tenant's chain read `tampered`
 
-Status: fixed
+Status: open
 
 **Found by.** A tester (a model), in the first check of `9bb1a7a`.
 
@@ -13,3 +13,7 @@ Status: fixed
 **Test.** `TunnelGatesTest.AGuestsPayloadIsNotLoggedAsAnotherChainsPackets` fails on `9bb1a7a`. The tester's script now gets no finding.
 
 **Cost.** As for F71. An underlay with two VLAN tags must have its offloads off, or this remains possible there.
+
+**Review.** A reviewer (a model) opened this again: a caveat is no fix, and promises 4 and 9 know no such exception. It is mended for one tag or none.
+What is left is from reading `is_train`, and has no test: the kernel at hand has no VLAN devices. The test above would show it at `a:tx`, with its
+tunnels on two stacked ones.

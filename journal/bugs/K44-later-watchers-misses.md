@@ -14,3 +14,7 @@ NAT's own witness are K35.
 **Test.** `Translating.ALaterWatchersMissesMisplaceNoFinding`. We did not see it fail on the old code.
 
 **Cost.** None.
+
+**Review.** A reviewer (a model) put this test into `9bb1a7a`, with that commit's audit and a rig that misses packets only behind the NAT. All four of
+its cases fail there, and pass now. So the bug was reproduced and is gone, though nobody knows which change ended it, or how much of it was the old
+audit's.

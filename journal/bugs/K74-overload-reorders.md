@@ -1,6 +1,6 @@
-# K74: a kernel tagger reordered a connection on an overloaded machine
+# K74: a kernel tagger once reordered a connection on an overloaded machine; three likely causes are mended, but it was never traced
 
-Status: fixed
+Status: open
 
 **Found by.** The project's own documents.
 
@@ -17,3 +17,6 @@ no longer opens a gate (K75).
 so rare a fault.
 
 **Cost.** Each turn writes one more frame, which goes through the backlog eight times.
+
+**Review.** A reviewer (a model) opened this again. The fault was never reproduced, so nothing shows that its cause was among the three. No test can
+show it yet; `connection_reordered` in every live run watches for it.

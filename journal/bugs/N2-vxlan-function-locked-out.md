@@ -1,6 +1,6 @@
-# N2: an inline witness locked out an honest VXLAN function, and accused it of the drops
+# N2: a VXLAN function on an inline witness's own host is locked out and accused, if one of its first eight flows meets its own port
 
-Status: fixed
+Status: open
 
 **Found by.** A tester (a model), on the real programs.
 
@@ -16,3 +16,6 @@ tester's script passed 600,000 of 600,000, 12 of them from the function's own po
 
 **Cost.** Another program on the function's own host or link can now forge its packets from any port; both were trusted already. A VXLAN device on the witness's
 own host is still locked out if one of its first eight flows meets its own port: about one start in 8,000, and only if its port range holds that port.
+
+**Review.** A reviewer (a model) opened this again, since a rare false `drop` is still one. It is mended for a function on another host.
+`FunctionLink.Open_N2_ALocalDeviceWhoseFirstFlowMeetsItsOwnPortIsNotLockedOut` shows what is left.

@@ -1,0 +1,13 @@
+# K102: `UnreadableState` still ignores the order of a gap's record, which is wrong (N130)
+
+Status: open
+
+**Found by.** The project's own records, as a test in doubt. The judgement is a reviewer's (a model) that wrote none of it.
+
+**How it showed.** It, the fault `settings_change_tap_cut` and the tests of merged frames were changed without review.
+
+**Judgement.** The fault was rightly changed: a tap came to hear through its server's nodes, so it must be cut from those too. The tests of merged
+frames have been replaced by ones that allow no unlogged frame. Taking a skip for blindness is fair, since the test wants a record over that time.
+Dropping "out of order" hid N130. The test now wants every flow's blocks in order, and the leniency for records can go with that bug.
+
+**Test.** N130's.

@@ -1,0 +1,58 @@
+# Reviews of changed tests
+
+The reviewer is a model, and wrote none of these tests. It read every hunk that removes or alters a line under tests/ and lab/, from `9bb1a7a` to
+`7fe3c04`. Code that only moved to a fixture was not compared line by line. Judgements are from reading, unless a run is named. K95 to K110 have their
+own entries in bugs/.
+
+## Made stricter
+
+**The audit by counts (`bda693d`).** Exact matching is right, and stricter about hops among copies than the greedy orders were. Two things were
+looser. One packet of a `modify` could tell of two injections; it now tells of one. And any finding in a blocked copy's block justified calling the
+other copies unknown; that now needs a lapse near it. `DroppedTwin` has a test for each. One looseness stays: among copies that may cancel, a finding
+with an `or` list needs only one half of a deed.
+
+**The witness that lingers (`01fe116`).** Giving a VNI up at once was the bug, so that case rightly went. But its replacement passed if the witness
+did not linger at all. It now checks that it does.
+
+**`UnreadableState`** hid N130. **`BlockOrder`** no longer allows a nameless flow. **lab/netns/watched.sh** tampers once, not until it is found.
+
+## Rightly changed, and as strict
+
+**Restores (`e6afb79`).** "The latest restart wins" asserted the rule that lost verdicts. Three tests of the election replace it. `Disowning` no
+longer refuses an old assignment's claim, and still refuses an old owner's write. `setup_test` asks of seeds what it asked of stores.
+
+**tests/released/check.py (`ac3beb8`).** Numbers may leap only at a `verdicts_lost` record, which the new archive's restore leaves.
+
+**The kernel tagger (`a4c98c4`).** `APauseShorterThanMaxDelayLosesNothing` let later packets wait for a paused process, against promise 8. Its
+replacement wants them delivered during the pause, and `ALateProcessLosesNothing` keeps the rest. The kill and pause tests keep their exact counts.
+The train tests now run at both tunnel points.
+
+**`Unmerger`** must be told every part, since cutting by the first one's size was the bug; it has more sizes, and UDP. **The rig** no longer logs a
+translating function's input after its output, which one ring does not do; it keeps its draws.
+
+**The modification on the first link (`024191f`).** A changed MAC moved a run's end. Three neighbours are tried, each must be found exactly and in
+time, and two must take the two replays.
+
+**`remove_first_chain`** waits for the VNI's release too. **The trial of overlapping faults** is unchanged (K96). The others follow an intended change
+of name, format or rule, or ask more than before.
+
+## Weaker, and left
+
+**`expect_resumed`** waits 3 s more, only if taps let evidence go and the list stood still. A fault may cost time, and its checks of saved verdicts
+are untouched. But the allowance came after a failure, and one seed in 399 was seen to miss the check.
+
+**`NewerState.IsLeftAsItIs`** is reversed: a later format no longer stops the chain, since a thief could write one. A downgrade now costs a gap.
+
+**many_vlans_slow.py** is deleted, as it compared CPU times. A test of the identifier replaces it, so this is no loss.
+
+## Entries that said "fixed"
+
+Opened again: K74 and K79, never traced; F72, N2 and F46, of which a part is left. F46's was only a doubt until a test at a block's end failed.
+
+K44 stays fixed: its test was run on `9bb1a7a`, and fails there. F77 stays: the run never repeated, but its cause has a test that fails without the
+fix. K25 stays: the old code noted no UDP, so its test cannot pass there, though no real device was tried. K75 stays: a process that does not run for
+a second has stalled, and promises 1 and 8 let it lose what it holds. K82 stays: the bytes on the wire are the same, and other chains wait for no
+spell.
+
+K35's argument about `may_drop` is accepted. A drop there is never a finding, and any of those packets may be the one that the tap lost, so promise 3
+wants them all unknown. K35 stays open for its other parts.
