@@ -1,0 +1,20 @@
+# F111: The first of several identical packets is led round a function, and its block is clean
+
+Status: fixed
+
+**Found by.** A tester (a model).
+
+**How it showed.** 15 to 18 times in 4,450 on the real programs, with no fault (the tester's figures).
+
+**Cause.** A run's sum ignores order. The link after the function gave the second copy the first one's arrival, so the second was missing
+above, and the first seemed to have left before the second came. The two formed no group.
+
+**Fix.** When a packet is missing, every block with a copy in the same witness's run is suspect, whatever the hops chose. A round waits
+until such packets have been dealt. [two-gates.md](../two-gates.md) has the options. A fixed wait of 250 ms came first, and made a quiet
+chain's verdict wait for a later blocked packet, past 2 s.
+
+**Test.** `Vouching.TheBlockOfAReroutedCopyIsNotVouchedFor`, which fails on the old code.
+
+**Cost.** The median verdict comes 40 to 90 ms later on chains of 100 to 4,200 packets/s (simulated). Timely coverage without faults did not
+fall. The window is a stated limit and no proof: a link that also holds each later copy into the next run could in theory move the mismatch
+further.

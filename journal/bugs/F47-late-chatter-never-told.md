@@ -1,0 +1,19 @@
+# F47: A function's forged ARP reply or router advertisement that leaves the exit late is never told
+
+Status: fixed
+
+**Found by.** A tester (a model).
+
+**How it showed.** A later link held it for 0.3 s, or a later firewall for 0.12 s.
+
+**Cause.** A function's own chatter is no finding if it goes missing further down. That was decided when it was first listed as missing, and
+its late arrival then only closed that record.
+
+**Fix.** `Chatter` remembers each such packet for 33 s, with the ruling that it would get. Any packet that had been missing and leaves the
+exit is looked up there. If 65,536 are remembered, the next is told at once, so a flood hides nothing. The test also showed a late packet
+being taken for the altered form of a later one; see [K46](K46-held-packet-reads-inject.md).
+
+**Test.** `PlayedHops.AFunctionsOwnArpIsAnInjectionHoweverLateItLeaves`, which fails on the old code.
+
+**Cost.** The checkpoint stays 3 s behind such a packet. The memory is not in the checkpoint, so one that a link holds for longer than that,
+across a change of verifier, is not told.

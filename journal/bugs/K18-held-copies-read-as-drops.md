@@ -1,0 +1,19 @@
+# K18: A link that holds copies of a dense stream again and again, each within the limits, can still be told as dropping some
+
+Status: open
+
+**Found by.** The project's own list of known wrong answers.
+
+**How it showed.** A link held every eleventh keepalive for 300 ms.
+
+**Cause.** A held copy's arrival can go to the next held one. The hop is then short of a copy for as long as it goes on holding them, which
+is also how a real drop looks, and the count is cut after 4 s.
+
+**Fix.** In part. An overtaken copy no longer takes an arrival that is owed, and within a group the oldest missing copy is paired first, up
+to 0.8 s past its limit. The story that first showed it passes. Of 6,000 seeded stories about 7 with holds are still accused. Never cutting
+the count would end it, and would let a link hide drops for as long as the stream lasts.
+
+**Test.** `Keepalives.Open_K18_K50_CopiesThatAreHeldAgainAndAgainAreNoDrops`; `Streams.CopiesThatAreHeldWithinTheLimitAreNoDrops` for what
+is mended.
+
+**Cost.** While a link keeps holding copies, a drop among them may be told only when it stops. Their blocks are unknown meanwhile.

@@ -1,0 +1,18 @@
+# K3: A packet that was counted as blocked and is tampered with over 100 ms later is told as a stray, and its block may stay clean
+
+Status: open
+
+**Found by.** The project's own documents. A developer's seeded test of permissions (a model's) met it once in 2,400 stories.
+
+**How it showed.** A link leads the packet round the function late, or the function lets it go late and a link then drops it.
+
+**Cause.** The block is judged once its blocked packets have been awaited for 100 ms.
+
+**Fix.** No fix can be whole. A link can keep a copy of any packet that enters a firewall, and play it further down at any later time. Until
+then the logs are those of an honest policy drop, and the block's final verdict is due within 2 s. Waiting the full 3 s would make nearly
+every block late, since most hold a blocked packet, and would only move the limit. The deed itself is told.
+
+**Test.** `Played.Open_K3_TheBlockOfABlockedPacketThatIsLedRoundIsNotVouchedFor` and
+`Played.Open_K3_TheBlockOfAPacketThatIsLetGoLateAndDroppedIsNotVouchedFor`.
+
+**Cost.** None yet.

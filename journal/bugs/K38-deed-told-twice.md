@@ -1,0 +1,17 @@
+# K38: One deed in a stream of identical packets can be told as two findings
+
+Status: open
+
+**Found by.** The project's own list of known wrong answers.
+
+**How it showed.** In 11 of 20,000 simulated seeds (the project's figure). In seeded stories, 424 of 6,000.
+
+**Cause.** One half shows at once, as an altered packet does. The other passes down the stream, and shows when it ends. After 8 s the first
+is no longer taken for its other half, or an injection would excuse any later drop.
+
+**Fix.** In part. Findings among copies now list the true kind and hop ([two-gates.md](../two-gates.md)), and 98 of the stories are left
+([copies-in-step.md](../copies-in-step.md)).
+
+**Test.** `Keepalives.Open_K38_K43_ADeedInAStreamIsToldOnce`.
+
+**Cost.** None yet.

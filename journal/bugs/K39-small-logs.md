@@ -1,0 +1,17 @@
+# K39: With logs that overrun all the time, a few simulated seeds in a thousand fail
+
+Status: open
+
+**Found by.** The project's own list of known wrong answers.
+
+**How it showed.** 14 of 4,000 with `simulate --small-logs` (the project's figure). It was not run again, for lack of time.
+
+**Cause.** The kinds are those of the default simulator: see [K31](K31-deed-in-a-stream-untold.md), [K38](K38-deed-told-twice.md) and
+[N42](N42-untouched-traffic-in-the-simulator.md).
+
+**Fix.** None of its own.
+
+**Test.** None. Only a seed shows it, and seeds play out otherwise after any change to the cluster, so a test on one would fail by chance.
+It needs a played story.
+
+**Cost.** None yet.
