@@ -90,6 +90,7 @@ Frames::Outcome Frames::read(Bytes room, const Ends& ends, Nanos time, std::vect
   const Record& record = *reinterpret_cast<const Record*>(room.data());
   const Bytes bytes = room.subspan(sizeof record, record.size);
   const Bytes datagram = room.subspan(offsetof(Record, vxlan), kVxlanSize + record.size);
+  sample_ = has(record, Record::kSampled) ? room.last(sizeof(Sample)) : Bytes();
   if (record.form == Record::kPlain)
     return read_plain(record, {with_vlan_tag(record, datagram), time, !reaches_plainly(ends, bytes)}, out);
   if (record.form == Record::kTunnel) {
@@ -113,7 +114,7 @@ Frames::Outcome Frames::read_plain(const Record& record, const tap::Arrival& arr
     finish_checksum(packet::layers_of(packet::parse(copy.subspan(kVxlanSize))), copy);
     single.datagram = copy;
   }
-  add_single(record, single, out);
+  out.push_back(single);
   return Outcome::kRead;
 }
 
@@ -138,7 +139,7 @@ Frames::Outcome Frames::read_tunnel(const Record& record, const Ends& ends, Byte
   if (spoilt && !unfinished) return Outcome::kDamaged;
   const bool astray =
       !ends.to.empty() && (cut_short || spoilt || !arrives(ends, record, frame, outer, datagram));
-  add_single(record, {datagram, time, astray}, out);
+  out.push_back({datagram, time, astray});
   return Outcome::kRead;
 }
 
@@ -160,36 +161,53 @@ Frames::Outcome Frames::read_merged_tunnel(const Record& record, const Ends& end
   // Unless the packet inside awaits the card, it is the datagram that is cut, and its receiver joins it
   // again.
   if (other_kind && inner.connection.proto != packet::kSctp && !packet::awaits_offload(inner)) {
-    add_single(record, arrival, out);
+    out.push_back(arrival);
     return Outcome::kRead;
   }
   return add_merged(record, arrival, Layer::kOutermost, other_kind, out);
 }
 
-void Frames::add_single(const Record& record, const tap::Arrival& arrival, std::vector<tap::Arrival>& out) {
-  const Parsed outermost = packet::parse(arrival.datagram.subspan(kVxlanSize));
-  senders_.note(record.slot, packet::may_wrap(outermost) ? packet::layers_of(outermost).back() : outermost);
-  out.push_back(arrival);
-}
-
 Frames::Outcome Frames::add_merged(const Record& record, const tap::Arrival& arrival, Layer layer,
                                    bool fragments, std::vector<tap::Arrival>& out) {
-  const Bytes frame = arrival.datagram.subspan(kVxlanSize);
+  const Bytes datagram = without_jumbo_option(arrival.datagram);
+  const Bytes frame = datagram.subspan(kVxlanSize);
+  ZeroLengths taken = options_.zero_lengths;
+  taken.ipv6 |= datagram.size() != arrival.datagram.size();
   auto segmenter = packet::Segmenter::of(frame, record.segment_size, layer);
   const bool unknown = fragments && !(segmenter && segmenter->cut_into_fragments());
   if (unknown && options_.at_entry) return Outcome::kUnreadable;
-  if (unknown || !segmenter || !states_its_length(segmenter->layers(), frame, options_.zero_lengths)) {
+  if (unknown || !segmenter || !states_its_length(segmenter->layers(), frame, taken)) {
     out.push_back(arrival);
     return Outcome::kRead;
   }
-  const Senders::Habits habits = senders_.note(record.slot, segmenter->layers().back());
-  if (habits.one_id) segmenter->keep_ip_id();
-  if (habits.accurate_ecn) segmenter->keep_cwr();
+  if (!sample_.empty()) {
+    // The sample begins where the record's bytes do, and has no VLAN tag that was kept outside them.
+    const ptrdiff_t start = std::ssize(arrival.datagram) - kVxlanSize - record.size;
+    segmenter->follow(sample_, start);
+  }
   for (const Parsed& each : segmenter->layers()) {
     if (!has_sound_checksums(each, &each != &segmenter->layers().back(), record.flags)) segmenter->spoil();
   }
-  cutter_.cut(arrival, *segmenter, out);
+  cutter_.cut({datagram, arrival.time, arrival.astray}, *segmenter, out);
   return Outcome::kRead;
+}
+
+// With BIG TCP, Linux may keep the length of an IPv6 packet in an option. No segment has it.
+Bytes Frames::without_jumbo_option(Bytes datagram) {
+  constexpr size_t kOptionSize = 8;
+  if (datagram.size() <= 0xffff) return datagram;
+  const Parsed ip = packet::parse(datagram.subspan(kVxlanSize));
+  if (ip.connection.family != 6 || ip.transport != packet::kIpv6Size + kOptionSize) return datagram;
+  const uint8_t* option = &ip.body[packet::kIpv6Size];
+  if (packet::load_be32(&ip.body[4]) >> 8 != 0 ||
+      packet::load_be32(option) != (packet::kTcp << 24 | 0xc204) ||
+      packet::load_be32(option + 4) != ip.body.size() - packet::kIpv6Size)
+    return datagram;
+  std::vector<uint8_t>& copy = cutter_.make();
+  copy.assign(datagram.data(), option);
+  copy[copy.size() - packet::kIpv6Size + 6] = packet::kTcp;
+  copy.insert(copy.end(), option + kOptionSize, datagram.data() + datagram.size());
+  return copy;
 }
 
 Bytes Frames::with_vlan_tag(const Record& record, Bytes datagram) {

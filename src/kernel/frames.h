@@ -1,7 +1,6 @@
 #pragma once
 
 #include "kernel/addressing.h"
-#include "kernel/senders.h"
 #include "kernel/unfinished.h"
 #include "tap/cutter.h"
 
@@ -39,15 +38,15 @@ class Frames {
                       std::vector<tap::Arrival>& out);
   Outcome read_merged_tunnel(const Record& record, const Ends& ends, const tap::Arrival& whole,
                              std::vector<tap::Arrival>& out);
-  void add_single(const Record& record, const tap::Arrival& arrival, std::vector<tap::Arrival>& out);
   Outcome add_merged(const Record& record, const tap::Arrival& arrival, packet::Segmenter::Layer layer,
                      bool fragments, std::vector<tap::Arrival>& out);
+  Bytes without_jumbo_option(Bytes datagram);
   Bytes with_vlan_tag(const Record& record, Bytes datagram);
   std::span<uint8_t> copy_of(Bytes bytes);
 
   Options options_;
   tap::Cutter cutter_;
-  Senders senders_;
+  Bytes sample_;  // The record's that is being read, if it has one.
 };
 
 }  // namespace cw::kernel

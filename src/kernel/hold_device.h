@@ -4,9 +4,9 @@
 
 #include <bitset>
 
-#include "io/udp.h"
 #include "kernel/held_frame.h"
 #include "kernel/program.h"
+#include "kernel/tap_device.h"
 
 namespace cw::kernel {
 
@@ -22,9 +22,11 @@ class HoldDevice {
   ~HoldDevice();
 
   // For any thread.
-  int index() const { return index_; }
-  uint8_t uncut() const { return uncut_; }  // The Record flags of the merged frames that it can describe.
-  bool works() const;                       // It is there, is up, and has its filter.
+  int index() const { return device_.index(); }
+  uint8_t uncut() const {
+    return device_.uncut();
+  }  // The Record flags of the merged frames that it can describe.
+  bool works() const;  // It is there, is up, and has its filter.
 
   // The next HeldFrame's message, which lasts until the next call. Nothing if none is waiting.
   std::optional<Bytes> read();
@@ -34,13 +36,10 @@ class HoldDevice {
   std::bitset<kMostAtOnce> write(std::span<const HeldFrame> frames);
 
  private:
-  HoldDevice(io::Descriptor fd, io::Descriptor control, aio_context_t writes, int index, uint8_t uncut);
+  HoldDevice(TapDevice device, aio_context_t writes);
 
-  io::Descriptor fd_;
-  io::Descriptor control_;
+  TapDevice device_;
   aio_context_t writes_;
-  int index_;
-  uint8_t uncut_;
   std::vector<uint8_t> buffer_;
 };
 

@@ -1,6 +1,7 @@
 #include "kernel/reader.h"
 
 #include <cassert>
+#include <set>
 
 #include "io/clock.h"
 
@@ -36,10 +37,10 @@ std::optional<uint32_t> Reader::open_slot() {
 
 void Reader::describe_slot(uint32_t slot, const tap::Lapse& lapse) { slots_[slot].lapse = lapse; }
 
-void Reader::describe_point(uint32_t slot, uint16_t point, const Ends& ends) {
-  std::vector<Ends>& all = slots_[slot].ends;
-  all.resize(std::max<size_t>(all.size(), point + 1));
-  all[point] = ends;
+void Reader::describe_point(uint32_t slot, uint16_t number, const Point& point) {
+  std::vector<Point>& all = slots_[slot].points;
+  all.resize(std::max<size_t>(all.size(), number + 1));
+  all[number] = point;
 }
 
 void Reader::close_slot(uint32_t slot) {
@@ -63,11 +64,15 @@ bool Reader::drain(Sink& sink) {
     read(*bytes, sink);
   }
   flush(sink);
+  tell_doubts(last_time_, sink);
   frames_.clear();
+  joined_.clear();
   ring_.release();
   if (ring_.position() < mark_->end && left_from == kForever) return false;
 
   tell_losses(sink);
+  reassembler_.expire(std::min(mark_->time, left_from));
+  tell_doubts(std::min(mark_->time, left_from), sink);
   through_ = std::max(through_, std::min(std::exchange(mark_, std::nullopt)->time, left_from) - kMicrosecond);
   if (left_from != kForever) return true;
   __atomic_store_n(&shared_.asleep, 1, __ATOMIC_RELEASE);
@@ -77,17 +82,70 @@ bool Reader::drain(Sink& sink) {
 void Reader::read(Bytes room, Sink& sink) {
   const Record& record = *reinterpret_cast<const Record*>(room.data());
   Slot& slot = slots_[record.slot];
-  if (slot.lapse.chain == 0 || record.point >= slot.ends.size()) return;
+  if ((slot.lapse.chain == 0 && record.slot != kFragmentsSlot) || record.point >= slot.points.size()) return;
   const auto stamp = static_cast<Nanos>(record.time);
   last_time_ = std::max(last_time_, stamp);
   tell_count(slot, record.lost, last_time_, sink);
   slot.whole_at = std::max(slot.whole_at, stamp);
+  if (record.form == Record::kFragment)
+    return read_fragment(record, room.subspan(sizeof record, record.size), sink);
+  const Frames::Outcome outcome = take(room, sink);
+  if (outcome == Frames::Outcome::kUnreadable) tell_loss(slot, stamp, last_time_, record.packets, sink);
+}
+
+Frames::Outcome Reader::take(Bytes room, Sink& sink) {
+  const Record& record = *reinterpret_cast<const Record*>(room.data());
+  const Slot& slot = slots_[record.slot];
   if (slot.lapse.side != batch_side_) flush(sink);
   batch_side_ = slot.lapse.side;
-  const Frames::Outcome outcome = frames_.read(room, slot.ends[record.point], last_time_, batch_);
+  const Frames::Outcome outcome = frames_.read(room, slot.points[record.point].ends, last_time_, batch_);
   if (outcome == Frames::Outcome::kDamaged) ++stats_.damaged;
-  if (outcome == Frames::Outcome::kUnreadable) tell_loss(slot, stamp, last_time_, record.packets, sink);
   taken_ += outcome != Frames::Outcome::kRead;
+  return outcome;
+}
+
+void Reader::read_fragment(const Record& record, Bytes frame, Sink& sink) {
+  ++taken_;
+  reassembler_.expire(last_time_);
+  std::optional<Reassembler::Joined> joined =
+      reassembler_.add(record, frame, /*owned=*/record.slot != kFragmentsSlot, last_time_);
+  if (!joined) return;
+  const Slot& slot = slots_[joined->record.slot];
+  if (slot.lapse.chain == 0 || joined->record.point >= slot.points.size()) return;
+
+  // No card's word about one fragment holds for the datagram.
+  Record whole = joined->record;
+  whole.size = joined->frame.size();
+  whole.segment_size = 0;
+  whole.flags &= Record::kForHost;
+  whole.form = Record::kTunnel;
+  std::vector<uint8_t>& room = joined_.emplace_back(sizeof whole);
+  packet::store(room.data(), whole);
+  room.insert(room.end(), joined->frame.begin(), joined->frame.end());
+  if (take(room, sink) != Frames::Outcome::kRead || joined->doubtful)
+    tell_doubt(slot, last_time_, last_time_, sink);
+}
+
+void Reader::tell_doubts(Nanos time, Sink& sink) {
+  std::set<uint16_t> ports{0};  // That have been told of.
+  for (const Reassembler::Doubt& doubt : reassembler_.take_doubts()) {
+    const Nanos from = std::min(doubt.since, time);
+    if (doubt.slot && doubt.lost) {
+      tell_loss(slots_[*doubt.slot], from, time, 1, sink);
+    } else if (doubt.slot) {
+      tell_doubt(slots_[*doubt.slot], from, time, sink);
+    } else if (ports.insert(doubt.port).second) {
+      for (const Slot& slot : slots_) {
+        if (std::ranges::count(slot.points, doubt.port, &Point::port) > 0) tell_doubt(slot, from, time, sink);
+      }
+    }
+  }
+}
+
+void Reader::tell_doubt(const Slot& slot, Nanos from, Nanos to, Sink& sink) {
+  if (slot.lapse.chain == 0) return;
+  flush(sink);
+  sink.add_lapse({tap::Lapse::Kind::kDoubt, slot.lapse.side, from, to, 0, slot.lapse.chain});
 }
 
 // Those after a slot's last record. A packet is counted before it passes on.
@@ -106,10 +164,14 @@ void Reader::tell_count(Slot& slot, uint64_t lost, Nanos time, Sink& sink) {
   if (lost <= slot.lost) return;
   const uint64_t packets = lost - std::exchange(slot.lost, lost);
   const Nanos from = std::max(slot.whole_at, counted_at_);
-  if (slot.lapse.chain != 0) tell_loss(slot, std::min(from, time), time, packets, sink);
+  tell_loss(slot, std::min(from, time), time, packets, sink);
+  if (&slot != &slots_[kFragmentsSlot]) return;
+  reassembler_.lose_until(time);
+  tell_doubts(time, sink);
 }
 
 void Reader::tell_loss(const Slot& slot, Nanos from, Nanos to, uint64_t packets, Sink& sink) {
+  if (slot.lapse.chain == 0) return;
   flush(sink);
   stats_.unlogged += packets;
   sink.add_lapse(

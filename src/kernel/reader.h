@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "kernel/frames.h"
+#include "kernel/reassembler.h"
 #include "kernel/ring.h"
 
 namespace cw::kernel {
@@ -41,8 +42,8 @@ class Reader {
   // Its losses are told as `lapse`, with their time filled in, and its `packets` for each that was missed.
   void describe_slot(uint32_t slot, const tap::Lapse& lapse);
 
-  // `point` is as its records give it.
-  void describe_point(uint32_t slot, uint16_t point, const Ends& ends);
+  // `number` is as its records give it.
+  void describe_point(uint32_t slot, uint16_t number, const Point& point);
   void close_slot(uint32_t slot);
 
   // Gives `sink` a batch. Returns whether through() has come up to the start of this call, or to a record
@@ -59,7 +60,7 @@ class Reader {
     tap::Lapse lapse;           // Of chain 0 while it is closed.
     uint64_t lost = 0;          // What has been told of its count.
     Nanos whole_at = kLongAgo;  // The count was no higher at this time.
-    std::vector<Ends> ends{1};  // By point.
+    std::vector<Point> points{1};
   };
 
   // A record is stamped after it has its place, so all with a stamp before `time` lie before `end`.
@@ -69,6 +70,10 @@ class Reader {
   };
 
   void read(Bytes room, Sink& sink);
+  Frames::Outcome take(Bytes room, Sink& sink);
+  void read_fragment(const Record& record, Bytes frame, Sink& sink);
+  void tell_doubts(Nanos time, Sink& sink);
+  void tell_doubt(const Slot& slot, Nanos from, Nanos to, Sink& sink);
   void tell_losses(Sink& sink);
   void tell_count(Slot& slot, uint64_t lost, Nanos time, Sink& sink);
   void tell_loss(const Slot& slot, Nanos from, Nanos to, uint64_t packets, Sink& sink);
@@ -77,7 +82,7 @@ class Reader {
   Ring ring_;
   Shared& shared_;
   const SlotCounts* counts_;
-  std::vector<Slot> slots_;
+  std::vector<Slot> slots_{kFragmentsSlot + 1};
   std::deque<uint32_t> closed_;
   std::optional<Mark> mark_;  // Until the ring has been read that far.
   Nanos through_;
@@ -86,6 +91,8 @@ class Reader {
   Nanos last_time_ = kLongAgo;
 
   Frames frames_;
+  Reassembler reassembler_;
+  std::vector<std::vector<uint8_t>> joined_;  // Records made of fragments, for as long as the batch.
   std::vector<tap::Arrival> batch_;
   tap::Side batch_side_ = tap::Side::kIn;
   size_t taken_ = 0;  // In this drain.

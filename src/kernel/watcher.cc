@@ -1,10 +1,12 @@
 #include "kernel/watcher.h"
 
-#include <bpf/bpf.h>
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
 #include <system_error>
+
+#include "kernel/clock_offset.h"
+#include "kernel/sampler.h"
 
 namespace cw::kernel {
 namespace {
@@ -63,6 +65,8 @@ Status Watcher::load() {
   if (!program) return program.error();
   Result<std::unique_ptr<Gates>> gates = holds ? Gates::open(*program) : std::unique_ptr<Gates>();
   if (!gates) return gates.error();
+  Result<TapDevice> sampler = open_sampler(*program);
+  if (!sampler) return sampler.error();
   Result<Ring> ring = Ring::map(program->map("ring"), options_.ring_bytes);
   if (!ring) return ring.error();
   const std::shared_ptr<void> shared = map_memory(program->map("shared"), sizeof(Shared));
@@ -77,8 +81,10 @@ Status Watcher::load() {
   Shared& state = *static_cast<Shared*>(shared.get());
   state = {.wake_bytes = std::min(kWakeBytes, options_.ring_bytes / 8),
            .asleep = 1,
-           .ring_bytes = options_.ring_bytes};
-  loaded_.emplace(*program, shared, counts,
+           .ring_bytes = options_.ring_bytes,
+           .clock_offset = clock_offset(),
+           .sampler = static_cast<__u64>(sampler->index())};
+  loaded_.emplace(*program, shared, counts, std::move(*sampler), PointMap(program->map("points")),
                   Reader(std::move(*ring), state, static_cast<const SlotCounts*>(counts.get()),
                          {.at_entry = holds, .zero_lengths = ZeroLengths::of_this_kernel()}),
                   std::move(*hooks), std::move(*gates));
@@ -93,7 +99,7 @@ Result<uint32_t> Watcher::open_slot() {
   }
   if (!loaded_) return last_load_.error();
   if (const std::optional<uint32_t> slot = loaded_->reader.open_slot()) return *slot;
-  return fail(Code::kLimit, "a node watches at most {} sides of chains", kMaxSlots);
+  return fail(Code::kLimit, "a node watches at most {} sides of chains", kMaxSlots - 1);
 }
 
 void Watcher::set_chain(const pb::Chain& settings) {
@@ -130,7 +136,7 @@ void Watcher::set_side(SideId id, const pb::Chain& settings, std::span<const Poi
   for (const Point& point : points) {
     side.spots.push_back({{point.interface, point.direction}, point.port, point.port == 0 ? 0 : side.vni});
     const uint16_t number = side.numbers.try_emplace(side.spots.back(), side.numbers.size()).first->second;
-    loaded_->reader.describe_point(*side.slot, number, point.ends);
+    loaded_->reader.describe_point(*side.slot, number, point);
     if (std::ranges::count(old, side.spots.back()) == 0) claim(side.spots.back(), id);
   }
   for (const Spot& spot : old) {
@@ -196,7 +202,6 @@ Result<Watcher::SideId> Watcher::choose_holder(const Spot& spot) const {
 
 // Brings the program's map into line with the claims. Those that fail have been unwatched from `since`.
 void Watcher::settle(const Spot& spot, Nanos since) {
-  const int map = loaded_->program.map("points");
   Claims& claims = claims_.at(spot);
   claims.holder = choose_holder(spot);
   const std::optional<PointKey> old = std::exchange(claims.key, std::nullopt);
@@ -206,13 +211,13 @@ void Watcher::settle(const Spot& spot, Nanos since) {
                        spot.hook.direction == Point::Direction::kTx};
     PointValue value{.slot = *holder.slot, .point = holder.numbers.at(spot)};
     packet::write_vxlan(value.vxlan, holder.vni);
-    if (bpf_map_update_elem(map, &key, &value, BPF_ANY) == 0) {
+    if (loaded_->points.put(key, value)) {
       claims.key = key;
     } else {
       claims.holder = failed_to("add a point to the kernel program");
     }
   }
-  if (old && !claims.key) bpf_map_delete_elem(map, &*old);
+  if (old && !claims.key) loaded_->points.erase(*old);
   for (const SideId& id : claims.sides) {
     if (!claims.holder) note_unwatched(id, since, claims.holder.error());
     if (claims.holder && *claims.holder != id) unwatched_.try_emplace(id, since);
@@ -246,12 +251,12 @@ void Watcher::hear_changes() {
   const bool changed = std::ranges::any_of(events, is_news);
   if (gates() != nullptr) gates()->mend(changed);
   if (!changed) return;
+  mend_sampler();
 
   std::vector<Spot> spots;
   for (const Hooks::Hook& hook : loaded_->hooks->mend()) {
     for (const Spot& spot : spots_on(hook)) {
-      if (const auto key = std::exchange(claims_.at(spot).key, std::nullopt))
-        bpf_map_delete_elem(loaded_->program.map("points"), &*key);
+      if (const auto key = std::exchange(claims_.at(spot).key, std::nullopt)) loaded_->points.erase(*key);
       spots.push_back(spot);
     }
   }
@@ -260,6 +265,14 @@ void Watcher::hear_changes() {
     for (const SideId& id : claims_.at(spot).sides)
       note_unwatched(id, since, fail(Code::kIo, "its program was off {} for a moment", spot.hook.interface));
   }
+}
+
+void Watcher::mend_sampler() {
+  if (loaded_->sampler.is_up() || loaded_->sampler.bring_up()) return;
+  Result<TapDevice> sampler = open_sampler(loaded_->program);
+  if (!sampler) return spdlog::warn("{}", sampler.error().message);
+  loaded_->sampler = std::move(*sampler);
+  static_cast<Shared*>(loaded_->shared.get())->sampler = loaded_->sampler.index();
 }
 
 void Watcher::tell_unwatched(Sink& sink) {

@@ -4,7 +4,9 @@
 
 #include "kernel/gates.h"
 #include "kernel/hooks.h"
+#include "kernel/point_map.h"
 #include "kernel/reader.h"
+#include "kernel/tap_device.h"
 
 namespace cw::kernel {
 
@@ -77,6 +79,8 @@ class Watcher {
     Program program;
     std::shared_ptr<void> shared;
     std::shared_ptr<void> counts;
+    TapDevice sampler;
+    PointMap points;
     Reader reader;
     std::unique_ptr<Hooks> hooks;
     std::unique_ptr<Gates> gates;  // They go first, since what they hold comes back through the hooks.
@@ -98,6 +102,7 @@ class Watcher {
   Status check(SideId id) const;
   void note_unwatched(SideId id, Nanos since, const Error& why);
   void hear_changes();
+  void mend_sampler();
   void tell_unwatched(Sink& sink);
 
   WatcherOptions options_;

@@ -84,6 +84,17 @@ std::optional<Segmenter> Segmenter::of(Bytes frame, size_t segment_size, Layer l
   return segmenter;
 }
 
+void Segmenter::follow(Bytes second, ptrdiff_t start) {
+  const auto kept = [&](const uint8_t& byte, uint8_t bits) {
+    const size_t at = &byte - headers_.data() - start;
+    return at < second.size() && ((second[at] ^ byte) & bits) == 0;
+  };
+  for (size_t depth = 0; depth < layers_.size(); ++depth)
+    keeps_id_[depth] = layers_[depth].connection.family == 4 && kept(layers_[depth].body[5], 0xff);
+  const Parsed& merged = layers_.back();
+  keeps_cwr_ = merged.connection.proto == kTcp && kept(merged.body[merged.transport + kTcpFlagsAt], kTcpCwr);
+}
+
 bool Segmenter::cut_into_fragments() {
   const Parsed& whole = layers_.back();
   if (whole.connection.family != 4 || whole.connection.proto != kUdp || segment_size_ < kUdpSize)
@@ -104,8 +115,8 @@ std::span<uint8_t> Segmenter::write(size_t index, std::span<uint8_t> out) const 
   const auto place_of = [&](const Parsed& layer) { return out.subspan(layer.body.data() - headers_.data()); };
   fragments_ ? write_fragment(index, place_of(layers_.back()))
              : write_segment(index, place_of(layers_.back()));
-  for (const Parsed& tunnel : layers_ | std::views::reverse | std::views::drop(1))
-    rewrite(tunnel, place_of(tunnel), index, /*is_tunnel=*/true);
+  for (size_t depth = layers_.size() - 1; depth-- > 0;)
+    rewrite(layers_[depth], place_of(layers_[depth]), keeps_id_[depth] ? 0 : index, /*is_tunnel=*/true);
   return out;
 }
 
@@ -118,7 +129,7 @@ void Segmenter::write_segment(size_t index, std::span<uint8_t> packet) const {
     if (index != 0 && !keeps_cwr_) header[kTcpFlagsAt] &= ~kTcpCwr;
     if (index + 1 != count()) header[kTcpFlagsAt] &= ~(kTcpFin | kTcpPsh);
   }
-  rewrite(merged, packet, keeps_ip_id_ ? 0 : index, /*is_tunnel=*/false);
+  rewrite(merged, packet, keeps_id_[layers_.size() - 1] ? 0 : index, /*is_tunnel=*/false);
   if (spoils_) make_wrong(header + (is_tcp ? 16 : 6));
 }
 

@@ -25,10 +25,11 @@ class Segmenter {
                                      Link link = Link::kEthernet);
 
   // The merged packets all had one IPv4 id. A tunnel's still count up.
-  void keep_ip_id() { keeps_ip_id_ = true; }
+  void keep_ip_id() { keeps_id_[layers_.size() - 1] = true; }
 
-  // With Accurate ECN (RFC 9768) the CWR bit is part of a count, which every segment carries.
-  void keep_cwr() { keeps_cwr_ = true; }
+  // Keeps each IPv4 id, and TCP's CWR bit, if Linux's own second packet has kept it. `second` is that
+  // packet's start, and its first byte stands for the frame's at `start`, which may be negative.
+  void follow(Bytes second, ptrdiff_t start);
 
   // The frame is one UDP datagram, and `segment_size` is the size of its IP fragments (UFO). False if they
   // cannot be worked out: in IPv6, the kernel chooses their id as it cuts.
@@ -54,7 +55,7 @@ class Segmenter {
   Bytes headers_;  // From the start of the frame.
   Bytes payload_;
   size_t segment_size_ = 0;
-  bool keeps_ip_id_ = false;
+  std::array<bool, Layers::static_capacity> keeps_id_{};  // By layer.
   bool keeps_cwr_ = false;
   bool fragments_ = false;
   bool spoils_ = false;

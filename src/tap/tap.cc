@@ -1,5 +1,6 @@
 #include "tap/tap.h"
 
+#include "packet/either_zero.h"
 #include "packet/offload.h"
 #include "packet/segmenter.h"
 #include "tap/entry_tap.h"
@@ -27,6 +28,11 @@ std::array<std::vector<Point>, 2> points_of(const pb::Tap& tap) {
   for (const std::string& text : tap.points()) points[0].push_back(*parse_point(text));
   for (const std::string& text : tap.return_points()) points[1].push_back(*parse_point(text));
   return points;
+}
+
+bool has_kernel_tap(const pb::Chain& chain) {
+  return in_kernel(chain.tagger()) || in_kernel(chain.exit()) ||
+         std::ranges::any_of(chain.functions(), in_kernel, &pb::Function::witness);
 }
 
 }  // namespace
@@ -84,6 +90,7 @@ Status Tap::set_chain(const pb::Chain& settings, Nanos now) {
                   [&](Outlet::Route route) { return std::ranges::count(chain->instances, route) > 0; });
     chain->former_instances = std::move(former);
     chain->former_until = now + kFunctionLingers;
+    chain->has_offloads = has_kernel_tap(settings);
     chain->in_kernel = !place->points[0].empty();
     logs_.lapses().set_in_kernel(chain->id, chain->in_kernel);
     // A removed chain's VNI may already have gone to another.
@@ -165,7 +172,7 @@ std::span<Tap::Admitted> Tap::admit_group(std::span<const Arrival>& arrivals) {
 }
 
 void Tap::digest(Admitted& admitted, Side side) {
-  Bytes& datagram = admitted.arrival.datagram;
+  Bytes datagram = admitted.arrival.datagram;
   packet::Digested& result = admitted.packet;
   const auto read = [&] {
     return admitted.chain->digester.digest(datagram.subspan(packet::kVxlanSize), result);
@@ -173,7 +180,17 @@ void Tap::digest(Admitted& admitted, Side side) {
   packet::Parsed parsed = read();
   const bool from_sender = !watching_ && (side == Side::kOut || logs_.role() == Role::kTagger);
   if (from_sender && packet::awaits_offload(parsed, result.health)) [[unlikely]] {
-    datagram = finish_offload(datagram);
+    const std::span<uint8_t> copy = copy_of(datagram);
+    packet::finish_checksums(copy.subspan(packet::kVxlanSize));
+    admitted.arrival.datagram = datagram = copy;
+    parsed = read();
+  }
+  if (const uint8_t* zero = admitted.chain->has_offloads ? packet::find_other_zero(parsed) : nullptr)
+      [[unlikely]] {
+    const std::span<uint8_t> copy = copy_of(datagram);
+    packet::store<uint16_t>(&copy[zero - datagram.data()], 0);
+    datagram = copy;
+    if (watching_) admitted.arrival.datagram = copy;
     parsed = read();
   }
   admitted.skipped = admitted.chain->link_talk.has(datagram.subspan(packet::kVxlanSize), parsed);
@@ -192,11 +209,10 @@ void Tap::send_unlogged(Side side, const Admitted& admitted) {
   send(chain, to_function ? chain.instances.front() : chain.next, admitted.arrival.datagram);
 }
 
-Bytes Tap::finish_offload(Bytes datagram) {
+std::span<uint8_t> Tap::copy_of(Bytes datagram) {
   if (finished_used_ == finished_.size()) finished_.emplace_back();
   std::vector<uint8_t>& copy = finished_[finished_used_++];
   copy.assign(datagram.begin(), datagram.end());
-  packet::finish_checksums(std::span(copy).subspan(packet::kVxlanSize));
   return copy;
 }
 

@@ -164,6 +164,7 @@ class Tap {
     uint32_t version;
     LinkTalk link_talk;
     bool in_kernel = false;
+    bool has_offloads = false;  // Some tap of the chain may see a packet before a card has finished it.
     Outlet::Route next = 0;
     boost::container::small_vector<Outlet::Route, 1> instances;  // Witness only.
     std::vector<Outlet::Route> former_instances;                 // As in Owner.
@@ -239,7 +240,7 @@ class Tap {
   std::span<Admitted> admit_group(std::span<const Arrival>& arrivals);
   void digest(Admitted& admitted, Side side);
   void send_unlogged(Side side, const Admitted& admitted);
-  Bytes finish_offload(Bytes datagram);
+  std::span<uint8_t> copy_of(Bytes datagram);
   void end_chain(ChainId id, Nanos now);
   void stop_admitting(const Chain& chain);
 

@@ -184,24 +184,14 @@ TEST_F(FramesTest, FinishesTheChecksumOfSctp) {
               ElementsAre(test::splice(frame, kTransport + 8, 4, test::hex("aa36918a"))));
 }
 
-TEST_F(FramesTest, KeepsCwrOnEverySegmentOnlyWithAccurateEcn) {
-  const auto cwr_after = [&](const Connection& connection, bool accurate) {
-    Packet first = lab::build_frame({.connection = connection});
-    first[packet::parse(first).transport + kIp + packet::kTcpFlagsAt - 1] |= accurate ? 1 : 0;
-    read(first, {});
-    std::vector<bool> bits;
-    for (const Packet& piece :
-         read(unfinished(
-                  lab::build_frame({.connection = connection, .payload = Packet(2000), .tcp_flags = 0x90})),
-              kTcp))
-      bits.push_back((piece[packet::parse(piece).transport + kIp + packet::kTcpFlagsAt] & packet::kTcpCwr) !=
-                     0);
-    return bits;
-  };
-  for (const Connection& connection : {test::v4(packet::kTcp), test::v6(packet::kTcp)}) {
-    EXPECT_THAT(cwr_after(connection, false), ElementsAre(true, false));
-    EXPECT_THAT(cwr_after(connection, true), ElementsAre(true, true));
-  }
+TEST_F(FramesTest, CutsAnIpv6FrameWhoseLengthIsInAnOption) {
+  const Packet segment = test::frame_of(test::v6(packet::kTcp), 1000);
+  Packet frame = segment;
+  frame.resize(frame.size() + 69'000);
+  frame = test::with_extension(unfinished(with_word(frame, kIp + 4, 0)), 0, test::hex("0000c2040001118c"));
+  const std::vector<Packet> pieces = read(with_word(frame, kIp + 4, 0), kTcp);
+  ASSERT_THAT(pieces, SizeIs(70));
+  EXPECT_EQ(pieces[0], segment);
 }
 
 }  // namespace

@@ -90,29 +90,9 @@ class ReaderTest : public testing::Test {
     }
   }
 
-  // The ids of a merged frame's two segments.
-  std::vector<uint16_t> merged_ids(size_t offset, uint16_t id) {
-    reader.drain(sink);
-    sink = {};
-    put(in, unfragmentable(stream_frame(offset, 2000, id)),
-        {.segment_size = 1000, .packets = 2, .flags = Record::kMergedTcp});
-    reader.drain(sink);
-    std::vector<uint16_t> ids;
-    for (const Packet& datagram : sink.got[0])
-      ids.push_back(packet::load_be16(&datagram[packet::kVxlanSize + packet::kEthernetSize + 4]));
-    EXPECT_EQ(sink.unlogged(1), 0);
-    return ids;
-  }
-
-  void put_syn(uint16_t id) {
-    Packet syn = stream_frame(-1, 0, id);
-    syn[kTransportAt + packet::kTcpFlagsAt] = 0x12;
-    put(in, syn);
-  }
-
   // The story of one frame at a point that names its ends: alone, and then in a train.
   std::string story_at(std::string_view point, const Packet& frame, Record record = {}) {
-    reader.describe_point(in, 0, parse_point(point)->ends);
+    reader.describe_point(in, 0, *parse_point(point));
     sink = {};
     record.form = Record::kTunnel;
     put(in, frame, record);
@@ -240,34 +220,6 @@ TEST_F(ReaderTest, AMergedFrameThatCannotBeCutIsLoggedWholeAndExcusesNothing) {
   EXPECT_THAT(sink.got[0], ElementsAre(in_vxlan(frame, kVni)));
 }
 
-TEST_F(ReaderTest, LogsTheFirstFrameThatItSeesOfAConnection) {
-  EXPECT_THAT(merged_ids(0, 7), ElementsAre(7, 8));
-  EXPECT_THAT(merged_ids(2000, 7), ElementsAre(7, 7));
-  EXPECT_THAT(merged_ids(2000, 7), ElementsAre(7, 7));
-}
-
-TEST_F(ReaderTest, AHandshakeShowsThatASenderKeepsOneId) {
-  for (const uint16_t id : {0, 7}) {
-    put_syn(id);
-    put(in, stream_frame(0, 0, id));
-    EXPECT_THAT(merged_ids(0, id), ElementsAre(id, id));
-  }
-}
-
-TEST_F(ReaderTest, ASynIsEnoughToShowThatIdsRise) {
-  put_syn(0);
-  EXPECT_THAT(merged_ids(0, 65534), ElementsAre(65534, 65535));
-  EXPECT_THAT(merged_ids(2000, 0), ElementsAre(0, 1));
-  EXPECT_THAT(merged_ids(2000, 0), ElementsAre(0, 1));
-}
-
-TEST_F(ReaderTest, AFrameThatBreaksThePatternOfIdsIsLoggedAndMisleadsNoOther) {
-  put_syn(1);
-  EXPECT_THAT(merged_ids(0, 7), ElementsAre(7, 8));
-  EXPECT_THAT(merged_ids(2000, 7), ElementsAre(7, 7));
-  EXPECT_THAT(merged_ids(2000, 9), ElementsAre(9, 10));
-}
-
 TEST_F(ReaderTest, ADatagramThatIsNotAddressedAsThePointSaysIsAstray) {
   const Packet right = tunnelled_from("192.0.2.8", "192.0.2.9");
   const std::tuple<const char*, Packet, const char*> table[] = {
@@ -310,7 +262,7 @@ TEST_F(ReaderTest, OverIpv6AChecksumIsNeededUnlessThePointSaysOtherwise) {
 
 // As when a link has answered ARP in the router's name.
 TEST_F(ReaderTest, AFrameThatARouterWillNotTakeIsAstray) {
-  reader.describe_point(in, 0, parse_point("a:tx mac 02:00:00:00:00:09")->ends);
+  reader.describe_point(in, 0, *parse_point("a:tx mac 02:00:00:00:00:09"));
   const Packet right = addressed(numbered_frame(1));
   const Packet to_group = changed(right, 0, 1);
   for (const Packet& frame : {right, changed(right, 5, 1), to_group, changed(to_group, kIpAt + 16, 224)})
@@ -324,7 +276,7 @@ TEST_F(ReaderTest, AccountsForEveryRecordWhateverItsBytes) {
   const Packet tunnelled = lab::wrap(merged, lab::Wrapping::kVxlan, kVni);
   const std::array frames{merged, tunnelled, lab::wrap(tunnelled, lab::Wrapping::kVxlan, kVni)};
   std::mt19937 random(1);
-  reader.describe_point(in, 0, parse_point(kTunnelPoint)->ends);
+  reader.describe_point(in, 0, *parse_point(kTunnelPoint));
   for (int i = 0; i < 30'000; ++i) {
     Packet frame = frames[random() % frames.size()];
     for (int spoilt = random() % 4; spoilt > 0; --spoilt) frame[random() % 150] = random();

@@ -1,21 +1,10 @@
-#include "kernel/watcher.h"
-
-#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
-#include <linux/if_packet.h>
-#include <net/if.h>
-#include <netinet/udp.h>
-#include <poll.h>
-#include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
 #include <fstream>
 #include <thread>
 
-#include "base/text.h"
-#include "packet/checksum.h"
-#include "tests/kernel/privilege.h"
-#include "tests/kernel/recording_sink.h"
+#include "tests/kernel/watcher_fixture.h"
 #include "tests/packet/frames.h"
 
 namespace cw::kernel {
@@ -26,152 +15,6 @@ using tap::Lapse;
 using tap::Side;
 using testing::HasSubstr;
 using testing::IsEmpty;
-
-constexpr size_t kUdpAt = packet::kEthernetSize + packet::kIpv4Size;
-constexpr size_t kTunnelHeaders = kUdpAt + packet::kUdpSize;
-
-// virtio_net_hdr, whose header is not valid C++.
-struct Offload {
-  uint8_t unfinished = 0;
-  uint8_t merged = 0;
-  uint16_t headers = 0;
-  uint16_t segment_size = 0;
-  uint16_t checksum_start = 0;
-  uint16_t checksum_offset = 0;
-};
-
-constexpr Offload kUnfinishedUdp{1, 0, 0, 0, kUdpAt, 6};
-constexpr Offload merged_tcp(uint16_t size) { return {1, 1, kUdpAt + packet::kTcpSize, size, kUdpAt, 16}; }
-
-std::vector<std::string> in_hex(const std::vector<Packet>& packets) {
-  std::vector<std::string> texts;
-  texts.reserve(packets.size());
-  for (const Packet& one : packets) texts.push_back(format_hex(std::string(one.begin(), one.end())));
-  return texts;
-}
-
-Packet unfinished(Packet frame) {
-  lab::leave_checksum_to_offload(frame);
-  return frame;
-}
-
-Packet udp_frame(const Packet& payload, uint16_t port = 4789) {
-  return lab::build_frame(
-      {.connection = lab::make_connection(packet::kUdp, "192.0.2.8", 9, "192.0.2.9", port),
-       .payload = payload});
-}
-
-// A witness's Watcher, with a veth pair from `a` to `b` in the function's place.
-class WatcherTest : public InOwnNetwork {
- protected:
-  void SetUp() override {
-    spdlog::set_level(spdlog::level::err);
-    InOwnNetwork::SetUp();
-    if (IsSkipped() || HasFailure()) return;
-    add_pair();
-    start();
-  }
-
-  static void add_pair(const std::string& a = "a", const std::string& b = "b") {
-    OwnNetwork::run(
-        fmt::format("ip link add name {0} type veth peer name {1} && ip link set dev {1} up && "
-                    "ip link set dev {0} up",
-                    a, b));
-  }
-
-  void start(size_t ring_bytes = 1 << 22, Nanos retry_after = 3600 * kSecond) {
-    watcher.reset();
-    watcher = std::move(*Watcher::open({tap::Role::kWitness, "w", ring_bytes, retry_after}));
-  }
-
-  // Its VNI is its id.
-  static pb::Chain chain(ChainId id, const std::vector<std::string>& enters = {"a:tx"},
-                         const std::vector<std::string>& leaves = {"b:rx"}) {
-    pb::Chain settings;
-    settings.set_id(id);
-    settings.set_name(std::to_string(id));
-    settings.set_vni(id);
-    pb::Tap& witness = *settings.add_functions()->mutable_witness();
-    witness.set_node("w");
-    witness.mutable_points()->Add(enters.begin(), enters.end());
-    witness.mutable_return_points()->Add(leaves.begin(), leaves.end());
-    return settings;
-  }
-
-  void watch_tunnel(ChainId id) { watcher->set_chain(chain(id, {"a:tx:4789"}, {"b:rx:4789"})); }
-
-  void send(const Packet& frame, Offload offload = {}, const char* from = "a") const {
-    Packet message(sizeof offload);
-    std::memcpy(message.data(), &offload, sizeof offload);
-    message.insert(message.end(), frame.begin(), frame.end());
-    const sockaddr_ll to{.sll_family = AF_PACKET,
-                         .sll_protocol = packet::load<uint16_t>(&frame[12]),
-                         .sll_ifindex = static_cast<int>(if_nametoindex(from))};
-    const int on = 1;
-    setsockopt(raw.get(), SOL_PACKET, PACKET_VNET_HDR, &on, sizeof on);
-    ASSERT_EQ(sendto(raw.get(), message.data(), message.size(), 0, reinterpret_cast<const sockaddr*>(&to),
-                     sizeof to),
-              message.size())
-        << errno;
-  }
-
-  // Linux 6.1 takes a train only from a UDP socket.
-  void send_train(const Packet& datagrams, int each) {
-    if (udp.get() < 0) {
-      OwnNetwork::run(
-          "ip address add 192.0.2.8/24 dev a && ip neighbour add 192.0.2.9 lladdr 02:00:00:00:00:09 dev a");
-      udp = io::Descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-    }
-    setsockopt(udp.get(), SOL_UDP, UDP_SEGMENT, &each, sizeof each);
-    const io::Endpoint to = *io::Endpoint::resolve("192.0.2.9:4789");
-    ASSERT_EQ(sendto(udp.get(), datagrams.data(), datagrams.size(), 0,
-                     reinterpret_cast<const sockaddr*>(&to.address), to.size()),
-              datagrams.size());
-  }
-
-  void drain() {
-    while (!watcher->drain(sink)) {
-    }
-  }
-
-  // The kernel may put off receiving.
-  void drain_until(const std::function<bool()>& done) {
-    const Nanos limit = io::monotonic_now() + 60 * kSecond;
-    for (drain(); !done(); drain()) {
-      ASSERT_LT(io::monotonic_now(), limit) << watcher->stats().trouble << sink.story;
-      std::this_thread::yield();
-    }
-  }
-
-  void expect_on_both_sides(const std::vector<Packet>& datagrams) {
-    drain_until([&] { return sink.got[1].size() >= datagrams.size(); });
-    for (const std::vector<Packet>& side : sink.got) EXPECT_EQ(in_hex(side), in_hex(datagrams));
-  }
-
-  bool unwatched(ChainId chain, Side side, Nanos from, Nanos to) const {
-    for (const Lapse& lapse : sink.lapses) {
-      if (lapse.kind == Lapse::Kind::kUnwatched && lapse.chain == chain && lapse.side == side &&
-          lapse.from <= from) {
-        from = std::max(from, lapse.to);
-      }
-    }
-    return from >= to;
-  }
-
-  bool awake(int wait_ms = 0) const {
-    pollfd events{watcher->fd(), POLLIN};
-    return poll(&events, 1, wait_ms) > 0;
-  }
-
-  static void expect_filters(int count) {
-    OwnNetwork::run(fmt::format("test $(tc filter show dev a egress | grep -c on_tx) = {}", count));
-  }
-
-  io::Descriptor raw{socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0)};
-  io::Descriptor udp{-1};
-  std::unique_ptr<Watcher> watcher;
-  RecordingSink sink;
-};
 
 TEST_F(WatcherTest, CopiesFramesOfEverySizeAndSaysWhen) {
   watcher->set_chain(chain(1));
@@ -186,6 +29,21 @@ TEST_F(WatcherTest, CopiesFramesOfEverySizeAndSaysWhen) {
   EXPECT_THAT(sink.lapses, IsEmpty());
   EXPECT_GE(sink.times.front(), start - kMicrosecond);
   EXPECT_LE(sink.times.back(), io::monotonic_now());
+}
+
+TEST_F(WatcherTest, GivesTimesOnItsOwnClockInATimeNamespace) {
+  if (getenv("CW_IN_TIME_NAMESPACE") == nullptr) {
+    return OwnNetwork::run(
+        fmt::format("CW_IN_TIME_NAMESPACE=1 unshare --time --fork --monotonic 500 /proc/{}/exe "
+                    "--gtest_filter='*InATimeNamespace'",
+                    getpid()));
+  }
+  watcher->set_chain(chain(1));
+  const Nanos start = io::monotonic_now();
+  send(numbered_frame(1));
+  drain_until([&] { return !sink.times.empty(); });
+  EXPECT_THAT(sink.times.front(),
+              testing::AllOf(testing::Ge(start - kMicrosecond), testing::Le(io::monotonic_now())));
 }
 
 TEST_F(WatcherTest, WakesItsReaderOnlyWhenTheRingIsFilling) {
@@ -218,63 +76,6 @@ TEST_F(WatcherTest, PutsAVlanTagBack) {
       {.connection = lab::make_connection(packet::kUdp, "192.0.2.1", 9, "192.0.2.2", 53), .vlan = 12});
   send(tagged);
   expect_on_both_sides({in_vxlan(tagged, 1)});
-}
-
-// Otherwise a link could make a receiver discard a packet, and the chain call it whole.
-TEST_F(WatcherTest, FinishesAChecksumOnlyIfTheKernelWill) {
-  watcher->set_chain(chain(1));
-  const Packet frame = numbered_frame(1);
-  send(unfinished(frame), kUnfinishedUdp);
-  send(unfinished(frame));
-  expect_on_both_sides({in_vxlan(frame, 1), in_vxlan(unfinished(frame), 1)});
-}
-
-TEST_F(WatcherTest, InATunnelItFinishesTheChecksumThatTheKernelWill) {
-  watch_tunnel(1);
-  const Packet whole = in_vxlan(numbered_frame(1), 1);
-  const Packet spoilt = in_vxlan(unfinished(numbered_frame(1)), 1);
-  send(udp_frame(spoilt), {1, 0, 0, 0, kTunnelHeaders + packet::kVxlanSize + kUdpAt, 6});
-  send(unfinished(udp_frame(spoilt)), kUnfinishedUdp);
-  expect_on_both_sides({whole, spoilt});
-}
-
-// With its offloads off, `a` has the kernel cut the frame between the two points.
-TEST_F(WatcherTest, CutsAMergedFrameAsTheKernelDoes) {
-  OwnNetwork::run("ethtool -K a tx off >/dev/null");
-  watcher->set_chain(chain(1));
-  std::vector<Packet> wire{in_vxlan(stream_frame(0, 0, 6), 1)};
-  send(stream_frame(0, 0, 6));
-  for (size_t at = 0; at < 60'500; at += 1000)
-    wire.push_back(in_vxlan(stream_frame(at, std::min<size_t>(1000, 60'500 - at), 7 + at / 1000), 1));
-  send(unfinished(stream_frame(0, 60'500, 7)), merged_tcp(1000));
-  expect_on_both_sides(wire);
-}
-
-TEST_F(WatcherTest, CutsWhatTheReceiverMerged) {
-  OwnNetwork::run("ethtool -K a tso off >/dev/null && ethtool -K b gro on");
-  watcher->set_chain(chain(1));
-  std::vector<Packet> wire{in_vxlan(stream_frame(0, 0, 65535), 1)};
-  send(stream_frame(0, 0, 65535));
-  for (size_t at = 0; at < 20; ++at) wire.push_back(in_vxlan(stream_frame(at * 1000, 1000, at), 1));
-  send(unfinished(stream_frame(0, 20'000, 0)), merged_tcp(1000));
-  expect_on_both_sides(wire);
-}
-
-// The receiver merges what comes within a tenth of a second.
-TEST_F(WatcherTest, CutsMergedSegmentsThatAllHadOneId) {
-  OwnNetwork::run("ethtool -K a tso off >/dev/null && ethtool -K b gro on");
-  OwnNetwork::run(
-      "unshare --mount sh -c 'mount -t sysfs none /sys && cd /sys/class/net/b && "
-      "echo 100000000 >gro_flush_timeout'");
-  watcher->set_chain(chain(1));
-  std::vector<Packet> wire;
-  for (size_t at = 0; at < 20; ++at) {
-    const Packet frame = unfragmentable(stream_frame(at == 0 ? 0 : (at - 1) * 1000, at == 0 ? 0 : 1000, 7));
-    send(frame);
-    wire.push_back(in_vxlan(frame, 1));
-    if (at == 0) expect_on_both_sides(wire);
-  }
-  expect_on_both_sides(wire);
 }
 
 TEST_F(WatcherTest, FindsEachChainsDatagramsInATrain) {
@@ -333,20 +134,18 @@ TEST_F(WatcherTest, FindsADatagramBehindAnyNumberOfTagsOrExtensions) {
 }
 
 TEST_F(WatcherTest, AMissedPacketExcusesAsManyAsTheFunctionMayMakeOfIt) {
-  const std::vector<Packet> pieces = lab::build_fragments(
-      {.connection = lab::make_connection(packet::kUdp, "192.0.2.8", 9, "192.0.2.9", 4789),
-       .payload = in_vxlan(numbered_frame(1, 1400), 1)},
-      600);
+  start(1 << 12);
+  const Packet too_long = unfinished(stream_frame(0, 5000, 1));
   const auto lapses_with = [&](std::initializer_list<const char*> allowed) {
-    pb::Chain settings = chain(1, {"a:tx:4789"}, {"b:rx:4789"});
+    pb::Chain settings = chain(1);
     for (const char* name : allowed) settings.mutable_functions(0)->add_allow(name);
     watcher->set_chain(settings);
     sink = {};
-    send(pieces[0]);
+    send(too_long, merged_tcp(1000));
     drain_until([&] { return sink.lapses.size() >= 2; });
     std::vector<std::optional<uint64_t>> bounds(2);
     for (const Lapse& lapse : sink.lapses) {
-      if (lapse.kind == Lapse::Kind::kUnlogged) bounds[static_cast<size_t>(lapse.side)] = lapse.packets;
+      if (lapse.kind == Lapse::Kind::kUnlogged) bounds[static_cast<size_t>(lapse.side)] = lapse.packets / 5;
     }
     return bounds;
   };
@@ -354,20 +153,6 @@ TEST_F(WatcherTest, AMissedPacketExcusesAsManyAsTheFunctionMayMakeOfIt) {
   EXPECT_THAT(lapses_with({"reject"}), testing::ElementsAre(2, 1));
   EXPECT_THAT(lapses_with({"nat"}), testing::ElementsAre(std::nullopt, std::nullopt));
   EXPECT_THAT(lapses_with({"normalize"}), testing::ElementsAre(std::nullopt, std::nullopt));
-}
-
-TEST_F(WatcherTest, CountsADatagramThatCameInFragments) {
-  watch_tunnel(1);
-  const Packet datagram = in_vxlan(numbered_frame(1, 1400), 1);
-  for (const Packet& piece : lab::build_fragments(
-           {.connection = lab::make_connection(packet::kUdp, "192.0.2.8", 9, "192.0.2.9", 4789),
-            .payload = datagram},
-           600)) {
-    send(piece);
-  }
-  drain_until([&] { return sink.unlogged(1) >= 2; });
-  EXPECT_EQ(sink.unlogged(1), 2);
-  EXPECT_THAT(sink.times, IsEmpty());
 }
 
 TEST_F(WatcherTest, AFloodIsCountedExactlyAndCostsAnotherChainNothing) {

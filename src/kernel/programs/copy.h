@@ -3,6 +3,7 @@
 #include <linux/if_packet.h>
 
 #include "match.h"
+#include "sample.h"
 
 // Fills the ring that kernel::Reader drains.
 
@@ -32,6 +33,12 @@ SharedMap shared CW_SECTION(".maps");
 RingMap ring CW_SECTION(".maps");
 
 namespace cw::kernel {
+
+// On the process's clock.
+CW_INLINE __u64 read_clock() {
+  const Shared* state = look_up<Shared>(&shared, __u32{0});
+  return call<__u64>(BPF_FUNC_ktime_get_ns) + (state != nullptr ? state->clock_offset : 0);
+}
 
 // A frame from a virtual machine may not have been counted yet.
 CW_INLINE __u32 wire_packets(__sk_buff* frame, const Match& match) {
@@ -72,22 +79,19 @@ CW_INLINE bool copy(__sk_buff* frame, const Match& match, NoteFor note_for) {
   const __u64 used = call<__u64>(BPF_FUNC_ringbuf_query, &ring, BPF_RB_AVAIL_DATA);
   Record* record = nullptr;
   bool whole = false;
-  const __u32 head_size = match.form == Record::kDatagrams ? sizeof(TrainHead) : 0;
-  if (!match.fragment) {
-    with_room<136, 264, 648, 1544, 4040, 9224, 16328, 32712, kLongestFrame>(
-        match.size + head_size, [&]<__u64 kRoom>() __attribute__((always_inline)) {
-          if (!has_share(*counts, *state, used, sizeof(Record) + kRoom)) return;
-          record = call<Record*>(BPF_FUNC_ringbuf_reserve, &ring, sizeof(Record) + kRoom, 0);
-          if (record == nullptr) return;
-          record->time = call<__u64>(BPF_FUNC_ktime_get_ns);
-          whole = load_at_most<kRoom>(frame, match.at, record + 1, match.size);
-          if (head_size == 0) return;
-          TrainHead& head = reinterpret_cast<TrainHead*>(reinterpret_cast<__u8*>(record + 1) + kRoom)[-1];
-          head.frame_size = frame->len;
-          head.end = match.at + match.size;
-          load(frame, 0, head.bytes);
-        });
-  }
+  const bool sampled =
+      (merging_of(frame) & Record::kMergedTcp) != 0 && take_sample(frame, state->sampler) != 0;
+  const __u32 tail_size = match.form == Record::kDatagrams ? sizeof(TrainHead) : sampled ? sizeof(Sample) : 0;
+  __u8* end = nullptr;
+  with_room<136, 264, 648, 1544, 4040, 9224, 16328, 32712, kLongestFrame + sizeof(Sample), 3 << 16,
+            kLongestMerged>(match.size + tail_size, [&]<__u64 kRoom>() __attribute__((always_inline)) {
+    if (!has_share(*counts, *state, used, sizeof(Record) + kRoom)) return;
+    record = call<Record*>(BPF_FUNC_ringbuf_reserve, &ring, sizeof(Record) + kRoom, 0);
+    if (record == nullptr) return;
+    record->time = call<__u64>(BPF_FUNC_ktime_get_ns) + state->clock_offset;
+    whole = load_at_most<kRoom>(frame, match.at, record + 1, match.size);
+    end = reinterpret_cast<__u8*>(record + 1) + kRoom;
+  });
   if (record == nullptr || !whole) {
     if (record != nullptr) call(BPF_FUNC_ringbuf_discard, record, BPF_RB_NO_WAKEUP);
     __sync_fetch_and_add(&counts->lost, packets);
@@ -95,6 +99,14 @@ CW_INLINE bool copy(__sk_buff* frame, const Match& match, NoteFor note_for) {
     return false;
   }
 
+  if (match.form == Record::kDatagrams) {
+    TrainHead& head = reinterpret_cast<TrainHead*>(end)[-1];
+    head.frame_size = frame->len;
+    head.end = match.at + match.size;
+    load(frame, 0, head.bytes);
+  } else if (const Sampling* taken = sampled ? look_up<Sampling>(&sampling, __u32{0}) : nullptr) {
+    reinterpret_cast<Sample*>(end)[-1] = taken->second;
+  }
   record->lost = counts->lost;
   record->slot = slot;
   record->size = match.size;
@@ -102,15 +114,27 @@ CW_INLINE bool copy(__sk_buff* frame, const Match& match, NoteFor note_for) {
   record->packets = packets < 0xffff ? packets : 0xffff;
   record->vlan_type = frame->vlan_present != 0 ? frame->vlan_proto : 0;
   record->vlan_tag = frame->vlan_tci;
-  record->flags = offload_flags(frame) | (frame->pkt_type == PACKET_HOST ? Record::kForHost : 0);
+  record->flags = offload_flags(frame) | (frame->pkt_type == PACKET_HOST ? Record::kForHost : 0) |
+                  (sampled ? Record::kSampled : 0);
   record->point = match.point->point;
   record->note = note_for(record->time);
   record->form = match.form;
-  __builtin_memcpy(record->vxlan, match.point->vxlan, sizeof record->vxlan);
+  __builtin_memcpy(record->vxlan, match.form == Record::kFragment ? match.point->hook : match.point->vxlan,
+                   sizeof record->vxlan);
   const bool wakes = used > state->wake_bytes && state->asleep != 0;
   if (wakes) state->asleep = 0;
   call(BPF_FUNC_ringbuf_submit, record, wakes ? BPF_RB_FORCE_WAKEUP : BPF_RB_NO_WAKEUP);
   return true;
+}
+
+// For a frame that is no chain's. If it is a fragment, it may still be a part of a chain's datagram.
+//
+// The kernel checks a global function once.
+extern "C" __attribute__((noinline)) int copy_if_fragment(__sk_buff* frame, __u32 sent) {
+  if ((find_udp(frame) & kInFragment) == 0 || was_seen_before(frame, sent != 0)) return 0;
+  const PointKey key{.interface = frame->ifindex, .vni = kFragmentsVni, .sent = sent != 0};
+  const Match match{look_up<PointValue>(&points, key), Record::kFragment, 0, frame->len};
+  return match.point != nullptr && copy(frame, match, [](__u64 /*time*/) { return 0; }) ? 1 : 0;
 }
 
 }  // namespace cw::kernel

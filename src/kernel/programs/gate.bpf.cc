@@ -46,16 +46,11 @@ struct Piece {
   __u32 size;
   __u32 packets;
   __u32 form;
-  __u32 fragment;
 };
 
 static CW_INLINE Piece piece_of(__sk_buff* frame, const Match& match) {
-  return {match.point != nullptr ? match.point->slot : kNoSlot,
-          match.at,
-          match.size,
-          wire_packets(frame, match),
-          match.form,
-          match.fragment};
+  return {match.point != nullptr ? match.point->slot : kNoSlot, match.at, match.size,
+          wire_packets(frame, match), match.form};
 }
 
 extern "C" __attribute__((noinline)) int pass_gate(__u32 slot, __s64 now) {
@@ -119,7 +114,7 @@ extern "C" __attribute__((noinline)) int decide(__sk_buff* frame, Passage* passa
     if (current(gate->held) == 0) return 0;
   }
   if (passage->time == 0) {
-    passage->time = call<__u64>(BPF_FUNC_ktime_get_ns);
+    passage->time = read_clock();
     passage->now = passage->time / 1000;
   }
   pass_gate(piece->slot, passage->now);
@@ -189,8 +184,7 @@ extern "C" __attribute__((noinline)) int act(Passage* passage, const Piece* piec
 extern "C" __attribute__((noinline)) int log_piece(__sk_buff* frame, const PointValue* point,
                                                    const Passage* passage, const Piece* piece) {
   if (point == nullptr || passage == nullptr || piece == nullptr) return 0;
-  const Match match{point, static_cast<Record::Form>(piece->form), piece->at, piece->size,
-                    piece->fragment != 0};
+  const Match match{point, static_cast<Record::Form>(piece->form), piece->at, piece->size};
   const bool copied = copy(frame, match, [passage](__u64& time) {
     time = passage->time;
     return passage->held != 0 ? note_of(passage->first) : 0;
@@ -271,6 +265,7 @@ static CW_INLINE int tag(__sk_buff* frame, bool sent) {
   passage.soonest = kNever;
   passage.sent = sent;
   const Match whole = begin_walk(frame, sent, tour.walk);
+  if (whole.point == nullptr) copy_if_fragment(frame, sent);
   const Walk start = tour.walk;
   decide_on(tour, whole);
   if (start.step != 0) call(BPF_FUNC_loop, kMostInTrain, decide_on_datagram, &tour, 0);

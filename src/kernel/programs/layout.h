@@ -7,7 +7,12 @@ namespace cw::kernel {
 
 inline constexpr __u32 kMaxSlots = 1 << 15;  // A slot is one side of one chain.
 inline constexpr __u32 kMaxKeys = 1 << 16;
-inline constexpr __u32 kLongestFrame = (1 << 16) + 192;  // Longer ones count as lost.
+inline constexpr __u32 kLongestFrame = (1 << 16) + 192;
+inline constexpr __u32 kLongestMerged = (1 << 19) + 512;  // With BIG TCP.
+
+// The fragments that no chain is known to own have this slot. A point with this VNI and port 0 asks for them.
+inline constexpr __u32 kFragmentsSlot = 0;
+inline constexpr __u32 kFragmentsVni = 1 << 24;
 
 // Which packets. `port` and `vni` are 0 for every frame of the interface.
 struct PointKey {
@@ -22,6 +27,7 @@ struct PointValue {
   __u32 slot = 0;
   __u8 vxlan[8] = {};  // The chain's header.
   __u32 point = 0;     // Which of the slot's it is.
+  __u8 hook[8] = {};   // Differs for each interface and direction.
 };
 
 // An interface, and a device that gives it back frames which the program has seen there already.
@@ -41,6 +47,8 @@ struct Shared {
   __u64 wake_bytes = 0;  // With more than this in the ring, a program clears `asleep` and wakes the reader.
   __u64 asleep = 0;
   __u64 ring_bytes = 0;
+  __s64 clock_offset = 0;  // From the kernel's monotonic clock to the process's.
+  __u64 sampler = 0;       // The index of the device of sample.h.
 };
 
 // The start of a record in the ring. Its bytes follow, as the interface had them.
@@ -49,6 +57,7 @@ struct Record {
     kPlain,      // A chain's own Ethernet frame.
     kTunnel,     // A frame that carries one VXLAN datagram.
     kDatagrams,  // VXLAN datagrams out of a train, with nothing around them. The record ends in a TrainHead.
+    kFragment,   // A frame with an IP fragment. In the place of `vxlan` it has its point's `hook`.
   };
 
   enum Flags : __u8 {
@@ -61,9 +70,11 @@ struct Record {
     kMergedTcp = 8,
     kMergedUdp = 16,       // Into datagrams.
     kMergedInTunnel = 32,  // With one of those two: what is cut is the packet inside a tunnel.
+
+    kSampled = 64,  // The record ends in a Sample.
   };
 
-  __u64 time;  // CLOCK_MONOTONIC, read after the record had its place in the ring.
+  __u64 time;  // The process's CLOCK_MONOTONIC, read after the record had its place in the ring.
   __u64 lost;  // The slot's count, read after that.
   __u32 slot;
   __u32 size;
@@ -76,6 +87,11 @@ struct Record {
   __u16 point;
   __u32 note;     // The program's own.
   __u8 vxlan[8];  // Makes a datagram of a plain frame.
+};
+
+// The start of the second packet into which Linux has cut a copy of the frame.
+struct Sample {
+  alignas(8) __u8 bytes[160];
 };
 
 struct TrainHead {

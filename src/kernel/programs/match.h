@@ -38,7 +38,6 @@ struct Match {
   Record::Form form = Record::kPlain;
   __u32 at = 0;
   __u32 size = 0;
-  bool fragment = false;  // It is the start of a datagram, whose rest cannot be told from others.
 };
 
 // A train is many UDP datagrams behind one header (UDP_SEGMENT, UDP_GRO), and may mix chains.
@@ -77,8 +76,9 @@ static long pass_extension([[maybe_unused]] __u32 index, Headers* headers) {
   __u8 start[4];
   if (!load(headers->frame, headers->at, start)) return 1;
   if (headers->type == kFragmentHeader) {
-    if (start[2] != 0 || start[3] >= 8) return 1;
-    if ((start[3] & 1) != 0) headers->fragment = kInFragment;
+    const bool later_piece = start[2] != 0 || start[3] >= 8;
+    if (later_piece || (start[3] & 1) != 0) headers->fragment = kInFragment;
+    if (later_piece) return 1;
     start[1] = 0;
   }
   headers->at += 8 + 8 * start[1];
@@ -86,8 +86,9 @@ static long pass_extension([[maybe_unused]] __u32 index, Headers* headers) {
   return is_extension(headers->type) ? 0 : 1;
 }
 
-// Where the frame has a UDP header, with kInFragment if more fragments follow; 0 if nowhere. A receiver
-// passes over any number of priority tags and IPv6 extensions, so a link could hide a datagram behind them.
+// Where the frame has a UDP header; 0 if nowhere. With kInFragment if it is a fragment that may be of UDP. A
+// receiver passes over any number of priority tags and IPv6 extensions, so a link could hide a datagram
+// behind them.
 //
 // The kernel checks a global function once. Inlined, its many paths make the tagger too long for Linux 6.1.
 extern "C" __attribute__((noinline)) __u32 find_udp(__sk_buff* frame) {
@@ -105,13 +106,14 @@ extern "C" __attribute__((noinline)) __u32 find_udp(__sk_buff* frame) {
   if (start.type == __builtin_bswap16(0x0800)) {
     const bool later_piece = (start.ip[6] & 0x1f) != 0 || start.ip[7] != 0;
     const __u32 fragment = (start.ip[6] & 0x20) != 0 ? kInFragment : 0;
-    return start.ip[9] == kUdp && !later_piece ? (headers.at + (start.ip[0] & 15) * 4) | fragment : 0;
+    if (start.ip[9] != kUdp) return 0;
+    return later_piece ? kInFragment : (headers.at + (start.ip[0] & 15) * 4) | fragment;
   }
   if (start.type != __builtin_bswap16(0x86dd)) return 0;
   headers.at += 40;
   headers.type = start.ip[6];
   if (is_extension(headers.type)) call(BPF_FUNC_loop, kMostHeaders, pass_extension, &headers, 0);
-  return headers.type == kUdp ? headers.at | headers.fragment : 0;
+  return (headers.type == kUdp ? headers.at : 0) | headers.fragment;
 }
 
 // 0 unless a VXLAN header is there.
@@ -121,18 +123,23 @@ CW_INLINE __u32 vni_at(__sk_buff* frame, __u32 at) {
   return __builtin_bswap32(header[1]) >> 8;
 }
 
-// A sender may write any lengths, so only the kernel's account counts. It gives none behind a second VLAN
-// tag. Such a frame is taken for a train, in which no datagram can hide.
+// A sender may write any lengths, so only the kernel's account counts. It gives none unless it takes the
+// frame for IP, as behind a second VLAN tag. Such a frame is taken for a train, in which no datagram can
+// hide.
 CW_INLINE bool is_train(__sk_buff* frame) {
   if (frame->gso_size == 0) return false;
-  return is_tag(__builtin_bswap16(frame->protocol)) || merging_of(frame) == Record::kMergedUdp;
+  const __u32 type = __builtin_bswap16(frame->protocol);
+  return (type != 0x0800 && type != 0x86dd) || merging_of(frame) == Record::kMergedUdp;
+}
+
+CW_INLINE bool was_seen_before(__sk_buff* frame, bool sent) {
+  return sent && look_up<__u8>(&shapers, ShaperKey{frame->ifindex, frame->ingress_ifindex}) != nullptr;
 }
 
 // Returns the frame's match, unless it is a train. That sets `walk.step`, and needs next_match().
 CW_INLINE Match begin_walk(__sk_buff* frame, bool sent, Walk& walk) {
   walk = {.frame = frame, .key = {.interface = frame->ifindex, .sent = sent}};
-  if (sent && look_up<__u8>(&shapers, ShaperKey{frame->ifindex, frame->ingress_ifindex}) != nullptr)
-    return {};
+  if (was_seen_before(frame, sent)) return {};
   if (const PointValue* point = look_up<PointValue>(&points, walk.key))
     return {point, Record::kPlain, 0, frame->len};
 
@@ -148,7 +155,8 @@ CW_INLINE Match begin_walk(__sk_buff* frame, bool sent, Walk& walk) {
     return {};
   }
   if (walk.key.vni == 0) return {};
-  return {look_up<PointValue>(&points, walk.key), Record::kTunnel, 0, frame->len, udp != found};
+  return {look_up<PointValue>(&points, walk.key), udp == found ? Record::kTunnel : Record::kFragment, 0,
+          frame->len};
 }
 
 CW_INLINE bool has_ended(const Walk& walk) { return walk.next >= walk.frame->len; }

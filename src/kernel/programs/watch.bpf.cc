@@ -15,7 +15,9 @@ static long watch_datagram([[maybe_unused]] __u32 index, Walk* walk) {
 
 static CW_INLINE int watch(__sk_buff* frame, bool sent) {
   Walk walk;
-  copy_if_matched(frame, begin_walk(frame, sent, walk));
+  const Match whole = begin_walk(frame, sent, walk);
+  copy_if_matched(frame, whole);
+  if (whole.point == nullptr) copy_if_fragment(frame, sent);
   if (walk.step != 0) call(BPF_FUNC_loop, kMostInTrain, watch_datagram, &walk, 0);
   return TC_ACT_UNSPEC;
 }

@@ -1,0 +1,16 @@
+# K8: on a chain with a plain point, a link may inject, drop or alter IGMP, MLD, LLDP and the like unseen, and ARP too if the points have a `mac`
+
+Status: open
+
+**Found by.** The project's own manual, which states it as a limit.
+
+**How it showed.** IGMP reports that the last link made reached the server, and no verdict told of them.
+
+**Cause.** No tap logs these frames. An honest bridge makes IGMP queries, LLDP and spanning tree of its own, and absorbs or floods the rest, so logged they read as `inject` and `drop` on every idle chain.
+
+**Fix.** None. The same frame from the same link is honest or not by its motive alone. Counting them at the exit and showing the count would tell a tenant something, and is a new feature. What they can do is
+bounded: each must be for a group or a reserved address, or short, and a false ARP answer shows as a `modify` of the frames that it misleads.
+
+**Test.** `tests/bugs/kernel/link_talk_is_unseen.py`.
+
+**Cost.** None.

@@ -1,0 +1,106 @@
+#include "kernel/tap_device.h"
+
+#include <fcntl.h>
+#include <linux/if_tun.h>
+#include <linux/pkt_sched.h>
+#include <linux/rtnetlink.h>
+#include <net/if.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <system_error>
+
+#include "kernel/held_frame.h"
+#include "kernel/programs/layout.h"
+
+namespace cw::kernel {
+namespace {
+
+struct Offer {
+  unsigned offloads = 0;
+  uint8_t uncut = 0;
+};
+
+// A kernel refuses those that it does not know, and then cuts such frames up. The most come first.
+constexpr unsigned kMergedTcp = TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6 | TUN_F_TSO_ECN;
+constexpr unsigned kTrains = 0x60;          // TUN_F_USO4 and TUN_F_USO6, from Linux 6.2.
+constexpr unsigned kMergedTunnels = 0x180;  // TUN_F_UDP_TUNNEL_GSO and its _CSUM, from 6.17.
+constexpr std::array kOffers = {Offer{kMergedTcp | kTrains | kMergedTunnels,
+                                      Record::kMergedTcp | Record::kMergedUdp | Record::kMergedInTunnel},
+                                Offer{kMergedTcp | kTrains, Record::kMergedTcp | Record::kMergedUdp},
+                                Offer{kMergedTcp, Record::kMergedTcp}};
+
+// Under any other queueing discipline, a frame may reach the device after the program that sent it has gone
+// on.
+bool send_unqueued(int netlink, int index) {
+  struct {
+    nlmsghdr header;
+    tcmsg place;
+    rtattr kind_header;
+    std::array<char, 8> kind;
+  } request{{.nlmsg_len = sizeof request,
+             .nlmsg_type = RTM_NEWQDISC,
+             .nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK | NLM_F_CREATE | NLM_F_REPLACE},
+            {.tcm_ifindex = index, .tcm_parent = TC_H_ROOT},
+            {.rta_len = RTA_LENGTH(sizeof request.kind), .rta_type = TCA_KIND},
+            {"noqueue"}};
+  struct {
+    nlmsghdr header;
+    nlmsgerr outcome;
+  } answer{};
+  if (send(netlink, &request, sizeof request, 0) < 0 || recv(netlink, &answer, sizeof answer, 0) < 0)
+    return false;
+  errno = -answer.outcome.error;
+  return errno == 0;
+}
+
+}  // namespace
+
+Result<TapDevice> TapDevice::make(const char* prefix, std::string title, int queue_length) {
+  TapDevice device(std::move(title));
+  device.fd_ = io::Descriptor(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  const int fd = device.fd();
+  if (fd < 0) return device.failed_to("open /dev/net/tun for");
+  ifreq request{};
+  fmt::format_to_n(request.ifr_name, sizeof request.ifr_name - 1, "{}%d", prefix);
+  request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
+  if (ioctl(fd, TUNSETIFF, &request) < 0) return device.failed_to("make");
+  const int header_size = sizeof(HeldFrame::Offloads);
+  const auto* const taken = std::ranges::find_if(
+      kOffers, [fd](const Offer& offer) { return ioctl(fd, TUNSETOFFLOAD, offer.offloads) == 0; });
+  if (taken == kOffers.end() || ioctl(fd, TUNSETVNETHDRSZ, &header_size) < 0)
+    return device.failed_to("set the offloads of");
+  device.uncut_ = taken->uncut;
+
+  device.control_ = io::Descriptor(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
+  const int netlink = device.control_.get();
+  if (netlink < 0) return device.failed_to("open a netlink socket for");
+  device.index_ = if_nametoindex(request.ifr_name);
+  request.ifr_qlen = queue_length;
+  if (ioctl(netlink, SIOCSIFTXQLEN, &request) < 0 || !send_unqueued(netlink, device.index_))
+    return device.failed_to("set the queue of");
+  return device;
+}
+
+Status TapDevice::bring_up() const {
+  ifreq request{};
+  request.ifr_ifindex = index_;
+  const bool named = ioctl(control_.get(), SIOCGIFNAME, &request) == 0;
+  request.ifr_flags = IFF_UP | IFF_NOARP;
+  if (!named || ioctl(control_.get(), SIOCSIFFLAGS, &request) < 0) return failed_to("bring up");
+  return {};
+}
+
+bool TapDevice::is_up() const {
+  ifreq request{};
+  request.ifr_ifindex = index_;
+  return ioctl(control_.get(), SIOCGIFNAME, &request) == 0 &&
+         ioctl(control_.get(), SIOCGIFFLAGS, &request) == 0 && (request.ifr_flags & IFF_UP) != 0;
+}
+
+Error TapDevice::failed_to(std::string_view what) const {
+  return fail(errno == EPERM || errno == EACCES ? Code::kDenied : Code::kIo, "cannot {} {}: {}", what, title_,
+              std::system_category().message(errno));
+}
+
+}  // namespace cw::kernel
