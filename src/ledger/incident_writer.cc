@@ -46,6 +46,14 @@ bool is_empty_gap(const Verdict& verdict) {
           verdict.reason == Reason::kTapBlind);
 }
 
+// Of the records that a lost log leaves, only the exit's is a stray, and none follows on from another.
+bool is_of_unwatched_point(const Verdict& verdict, const pb::Incident& incident) {
+  const bool follows_on =
+      verdict.first_time > incident.first_time() && verdict.first_time <= incident.last_time();
+  return verdict.flow == kStrayFlow && verdict.reason == Reason::kTapBlind &&
+         (verdict.where != "exit" || follows_on);
+}
+
 using Entries = google::protobuf::RepeatedPtrField<pb::Incident::Finding>;
 
 Entries::iterator find_entry(Kind kind, std::string_view where, std::string_view connection,
@@ -163,6 +171,7 @@ void IncidentWriter::add_unverifiable(const Verdict& verdict, uint64_t sequence)
   const bool idle = head_.last_packet_time() == 0 || is_gap(head_.last_packet_time(), verdict.last_time);
   incident.set_withheld((incident.blocks() == 0 || incident.withheld()) && idle && is_empty_gap(verdict) &&
                         !first_rules_);
+  if (third_rules_ && is_of_unwatched_point(verdict, incident)) incident.set_withheld(false);
   if (incident.withheld() && third_rules_) release_lost_ends(verdict, incident);
   any_withheld_ |= incident.withheld();
   grow(incident, verdict, sequence);

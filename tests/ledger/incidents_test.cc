@@ -168,6 +168,20 @@ TEST_F(Incidents, ARestartRaisesOneOnlyWhereThereIsTraffic) {
   EXPECT_EQ(read().incidents_size(), 2);
 }
 
+TEST_F(Incidents, APointThatIsNotWatchedRaisesOneOnAnIdleChain) {
+  const auto record = [&](const char* where, uint64_t second) {
+    Verdict verdict = gap(second, Reason::kTapBlind);
+    verdict.flow = kStrayFlow;
+    verdict.where = where;
+    verdict.first_time = verdict.last_time - kSecond;
+    append({verdict});
+    return read().incidents_size();
+  };
+  EXPECT_EQ(record("exit", 100), 0);  // A restart leaves the same.
+  EXPECT_EQ(record("exit", 101), 1);
+  EXPECT_EQ(record("firewall", 500), 2);
+}
+
 TEST_F(Incidents, AnExcusedBlockRaisesOneEvenOnAnIdleChain) {
   for (const Reason reason : {Reason::kTapOverflow, Reason::kTapBlind}) {
     Verdict excused = unverifiable(0, reason == Reason::kTapBlind ? 500 : 100, reason);
