@@ -2,7 +2,8 @@
 """Follows the upgrade steps of CHANGELOG.md under traffic. Every verdict must be kept, and new ones must follow.
 
 $CHAINWITNESS_OLD is the release to upgrade from; by default it is this one. A flag names the way of installing:
---copies (of the set-up folder), --bundles, --up or --units (both in one folder).
+--copies (of the set-up folder), --bundles, --up or --units (both in one folder). With --restart the steps are those
+from 0.3.0, which need no new certificates.
 """
 
 # Fixed: F1 --copies
@@ -47,8 +48,9 @@ def install(f):
 
 def upgrade(f):
     f.program = NEW
-    bundles = f.init() if WAY in ("--copies", "--bundles") else None
-    if WAY == "--units":
+    certify = "--restart" not in sys.argv
+    bundles = f.init() if certify and WAY in ("--copies", "--bundles") else None
+    if certify and WAY == "--units":
         f.run("init", f.settings)
     for label, words in commands(f).items():
         if bundles:

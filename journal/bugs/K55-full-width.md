@@ -1,0 +1,15 @@
+# K55: with 6,000 servers on 1,000 machines the cluster fell behind, and the mends have not run at that size
+
+Status: open
+
+**Found by.** The project's own benchmarks.
+
+**How it showed.** It was 57 s behind, and 99,910 packets had no verdict (the figures of `../shared/known-bugs.md`, not our runs).
+
+**Cause.** A limit of capacity. [performance.md](../../docs/performance.md) has the runs.
+
+**Fix.** None. This round does no speed work, and its request keeps this as a known issue.
+
+**Test.** None, since no test may check speed. `chainwitness-lab bench` shows it.
+
+**Cost.** None.
