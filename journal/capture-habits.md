@@ -14,6 +14,9 @@ There are three answers, not two (`Likeness` in `habit.h`).
 | 16 frames or more, but not that | `not_captured` |
 | Fewer | `modify` |
 
+A later tester found the same mistake where the rule had not been applied: merging (N156), the form of an unfinished checksum (N155) and a
+checksum's removal (N260). Merging is measured in bytes, since merged frames are few and long.
+
 ## Options
 
 Only the last was built.

@@ -1,6 +1,6 @@
-# F46: on capture files, the loss of the first piece of a block's first packet is told in the block before, not in its own
+# F46: a link dropped or altered the first piece of a packet that `normalize` had cut, and the block was clean
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), on the real programs. The figures are from its runs.
 
@@ -16,9 +16,8 @@ cost coverage.
 **Test.** `HarmedPieces.EachIsToldInTheBlockOfThePacketThatItWasCutFrom`, and `SeededPermissions`, in which 8 of 1,200 stories had such a clean block
 before. The tester's script passes.
 
-**Cost.** The tap protocol: 7 more bytes for each piece but the last. On capture files a piece is still placed by its packet's connection and its
-time. `CaptureTest.ALostFirstPieceIsToldInItsPacketsBlock` shows that to be right in the plain case; one at a block's end was not tried.
+**Cost.** The tap protocol: 7 more bytes for each piece but the last.
 
-**Review.** A reviewer (a model) tried a block's end, and opened this again. The live system is mended.
-`CaptureTest.Open_F46_ALostPieceOfABlocksFirstPacketIsToldInThatBlock` shows what is left: the finding is told, but only the block before is
-`tampered`.
+**Review.** The first fix left capture files alone, where a piece was still placed by its connection and its time. A reviewer (a model) tried a block's
+first packet, found the loss told in the block before, and opened this again. `verify` now logs the same ties as a witness.
+`CaptureTest.ALostPieceOfABlocksFirstPacketIsToldInThatBlock` is the reviewer's test.

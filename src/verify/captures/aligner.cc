@@ -99,20 +99,37 @@ bool Aligner::beyond_chance(size_t index, Landmark landmark, size_t reach) {
   return false;
 }
 
+// Whether each of the next few packets could be any of several, so that their votes prove nothing.
+bool Aligner::only_copies_follow(size_t index) {
+  for (size_t next = index + 1; next <= index + kVoters && have_packet(next); ++next) {
+    const Choices choices = choices_for(waiting_[next]);
+    if (choices.ahead && landmarks_.find(waiting_[next].digested.digest).times.size() == 1) return false;
+  }
+  return true;
+}
+
 // After a clock step, the wrong copy of a periodic packet can be on time, with only others like it to vote.
 // Once both sides have been read to their ends, the count tells that from a drop.
-bool Aligner::too_many_copies_follow(size_t index, Nanos time) const {
+bool Aligner::too_many_copies_follow(size_t index, Nanos time) {
+  if (have_packet(kMaxReach)) return false;
+  cover(kForever, kMaxReach);
+  if (covered_ != kForever) return false;
+  landmarks_.index_all();
   const Digest digest = waiting_[index].digested.digest;
-  const std::span<const Nanos> sent = landmarks_.find(digest).times;
   const auto is_copy = [&](const CapturedPacket& packet) { return packet.digested.digest == digest; };
-  return std::count_if(waiting_.begin() + index, waiting_.end(), is_copy) >
-         sent.end() - std::ranges::lower_bound(sent, time);
+  const auto [count, is_new] = counts_.try_emplace(digest);
+  if (is_new) count->second = std::ranges::count_if(waiting_, is_copy);
+  const std::span<const Nanos> sent = landmarks_.find(digest).times;
+  return std::cmp_greater(count->second - std::count_if(waiting_.begin(), waiting_.begin() + index, is_copy),
+                          sent.end() - std::ranges::lower_bound(sent, time));
 }
 
 std::optional<Landmark> Aligner::match(size_t index, size_t reach, bool last_try) {
   Choices choices = choices_for(waiting_[index]);
   if (const std::optional<Landmark> plain = plain_match(choices)) return plain;
-  if (choices.on_time && last_try && too_many_copies_follow(index, *choices.on_time)) choices.on_time.reset();
+  if (choices.on_time && (last_try || only_copies_follow(index)) &&
+      too_many_copies_follow(index, *choices.on_time))
+    choices.on_time.reset();
   if (choices.ahead && !beyond_chance(index, {choices.key, *choices.ahead}, reach)) choices.ahead.reset();
   for (const std::optional<Nanos>& time : {choices.on_time, choices.ahead}) {
     const Vote outcome = time ? vote(index, *time, reach) : Vote::kAgainst;
@@ -239,6 +256,7 @@ std::optional<Aligner::Placed> Aligner::next() {
   }
   const Nanos time = known ? time_of_known(clock, *anchor_->landmark) : time_of_unknown(clock);
   placed.time = last_time_ = std::max(last_time_, placed.held ? clock + *offset_ : time);
+  if (const auto count = counts_.find(placed.packet.digested.digest); count != counts_.end()) --count->second;
   waiting_.pop_front();
   if (known || (--anchor_->index == 0 && !anchor_->landmark)) anchor_.reset();
   return placed;

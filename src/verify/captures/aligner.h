@@ -26,7 +26,8 @@ struct CapturedPacket {
   // What a witness would have said of it, just after a function.
   packet::TieKind tie = packet::TieKind::kSame;
   Permissions lacks = 0;
-  uint32_t untied = 0;  // So many that entered will seem lost in its place, and may not be.
+  std::vector<Digest> unfinished;  // The packets that it holds a part of, and that have yet to leave whole.
+  uint32_t untied = 0;             // So many that entered will seem lost in its place, and may not be.
 };
 
 // Gives a capture's packets in order, then nothing.
@@ -95,7 +96,8 @@ class Aligner {
   Choices choices_for(const CapturedPacket& packet) const;
   std::optional<Landmark> plain_match(const Choices& choices) const;
   std::optional<Landmark> match(size_t index, size_t reach, bool last_try);
-  bool too_many_copies_follow(size_t index, Nanos time) const;
+  bool only_copies_follow(size_t index);
+  bool too_many_copies_follow(size_t index, Nanos time);
   bool beyond_chance(size_t index, Landmark landmark, size_t reach);
   Vote vote(size_t index, Nanos time, size_t reach);
   std::optional<Anchor> search();
@@ -110,6 +112,7 @@ class Aligner {
   std::function<Nanos()> extend_;
   std::deque<CapturedPacket> waiting_;
   bool source_ended_ = false;
+  boost::unordered_flat_map<Digest, size_t> counts_;  // Of `waiting_`, for those asked about since its end.
   Landmarks landmarks_;
   Nanos covered_ = kLongAgo;  // All landmarks before this time have been added.
 

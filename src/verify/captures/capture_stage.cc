@@ -71,7 +71,7 @@ void CaptureStage::log(const Aligner::Placed& placed) {
   const bool moved = std::abs(clock + offset_ - placed.time) > Aligner::kTolerance;
   if (moved) log_.close();
   log_.add(digested.at(clock), digested.connection);
-  if (placed.packet.tie != packet::TieKind::kSame) log_.tie({placed.packet.tie, placed.packet.lacks});
+  log_ties(placed.packet);
   if (const uint32_t untied = placed.packet.untied; untied > 0)
     verifier_.add(point_, {.from = placed.time, .to = placed.time, .packets = untied}, 0);
   hold_closed_run();
@@ -83,6 +83,13 @@ void CaptureStage::log(const Aligner::Placed& placed) {
   } else {
     announce_({digested.digest, placed.time});
   }
+}
+
+void CaptureStage::log_ties(const CapturedPacket& packet) {
+  using enum packet::TieKind;
+  if (packet.tie != kSame && (packet.tie != kPiece || packet.unfinished.empty()))
+    log_.tie({packet.tie, packet.lacks});
+  for (const Digest whole : packet.unfinished) log_.tie({.kind = kPiece, .rest = {.digest = whole}});
 }
 
 // When a stalled path drains, or traffic is sparse, a moment's reordering spans seconds of the timeline.

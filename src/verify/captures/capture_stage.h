@@ -32,6 +32,7 @@ class CaptureStage : public Stage {
   };
 
   void log(const Aligner::Placed& placed);
+  void log_ties(const CapturedPacket& packet);
   void excuse_if_just_overtaken(const Aligner::Placed& placed);
   void excuse_missed(Nanos from, Nanos to, uint64_t packets);
   void hold_closed_run();

@@ -19,6 +19,15 @@ constexpr uint64_t least_habit(uint64_t frames) { return std::min(kHabit, frames
 
 constexpr bool nearly_all(uint64_t count, uint64_t of) { return count != 0 && count >= of - of / 32; }
 
+// A link chooses which packets it changes, and the addresses that make a sender. So a habit must also be so
+// large a part of the capture.
+constexpr bool is_large(uint64_t part, uint64_t of) { return part >= of / 10; }
+
+// Of a difference that `count` frames have, in a group of `of`.
+constexpr Likeness likeness_of(uint64_t count, uint64_t of) {
+  return nearly_all(count, of) ? Likeness::kSame : count >= kHabit ? Likeness::kDoubtful : Likeness::kChanged;
+}
+
 // A table of habits that is this full takes no new key.
 inline constexpr size_t kMaxHabitKeys = 1 << 16;
 

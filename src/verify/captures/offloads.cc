@@ -5,9 +5,6 @@ namespace {
 
 constexpr Vitals::Field kFields[] = {Vitals::kHeader, Vitals::kTransport};
 
-// A link chooses the addresses that make a sender. So a habit must also be so large a part of the capture.
-constexpr uint64_t kLeastShare = 10;
-
 uint64_t link_sender_of(const Dissected& frame, const Vitals& layer, Vitals::Field field) {
   return hash_of(frame.sender, frame.vantage, frame.inner.connection.family, layer.of_tunnel, layer.proto,
                  layer.oversized, field);
@@ -17,27 +14,40 @@ uint64_t address_of(const Vitals& layer, Vitals::Field field) {
   return hash_of(layer.source, layer.proto, layer.oversized, field);
 }
 
+// Merging keeps the first segment's checksum, or none.
+bool looks_left_by_merging(const Vitals& layer) {
+  const Checksum checksum = layer.checksums[Vitals::kTransport];
+  return checksum == Checksum::kUnfinished || (checksum == Checksum::kWrong && layer.oversized);
+}
+
 }  // namespace
 
 void Offloads::note(const Dissected& frame) {
   ++frames_;
   note(frame, frame.vitals);
-  for (const Tunnel& tunnel : frame.tunnels) note(frame, tunnel.vitals);
+  bool merged = looks_left_by_merging(frame.vitals);
+  for (const Tunnel& tunnel : frame.tunnels) {
+    note(frame, tunnel.vitals);
+    merged |= looks_left_by_merging(tunnel.vitals);
+  }
+  bytes_ += frame.bytes.size();
+  if (merged) merged_bytes_ += frame.bytes.size();
 }
 
 void Offloads::note(const Dissected& frame, const Vitals& layer) {
   for (const Vitals::Field field : kFields) {
     const Checksum checksum = layer.checksums[field];
     if (layer.proto == 0 || checksum == Checksum::kUnchecked) continue;
-    unfinished_[field] += checksum == Checksum::kUnfinished;
-    for (Count* count :
-         {slot(by_link_sender_, link_sender_of(frame, layer, field)),
-          slot(by_address_, address_of(layer, field)),
-          layer.oversized && field == Vitals::kTransport ? &oversized_[layer.of_tunnel] : nullptr}) {
+    const bool transport = field == Vitals::kTransport;
+    for (Count* count : {&whole_[field], slot(by_link_sender_, link_sender_of(frame, layer, field)),
+                         slot(by_address_, address_of(layer, field)),
+                         layer.oversized && transport ? &oversized_[layer.of_tunnel] : nullptr}) {
       if (count == nullptr) continue;
       ++count->all;
       count->unfinished += checksum == Checksum::kUnfinished;
       count->right += checksum == Checksum::kRight;
+      count->omitted += transport && layer.omitted && !layer.of_tunnel;
+      count->by_filler[static_cast<size_t>(layer.filler)] += checksum == Checksum::kUnfinished;
     }
   }
 }
@@ -46,28 +56,70 @@ Likeness Offloads::of_unfinished(const Dissected& frame, const Vitals& layer, Vi
   const Count link = value_of(by_link_sender_, link_sender_of(frame, layer, field));
   const Count address = value_of(by_address_, address_of(layer, field));
   const uint64_t least = least_habit(frames_);
-  const uint64_t large = frames_ / kLeastShare;
   const bool of_link = nearly_all(link.unfinished, link.all) && link.unfinished >= least;
   const bool of_address = nearly_all(address.unfinished, address.all);
-  if (of_link && (of_address || address.all == 0) && unfinished_[field] >= large) return Likeness::kSame;
-  if (of_address && address.unfinished >= std::max(kHabit, large)) return Likeness::kSame;
+  const bool habit =
+      (of_link && (of_address || address.all == 0) && is_large(whole_[field].unfinished, frames_)) ||
+      (of_address && address.unfinished >= kHabit && is_large(address.unfinished, frames_));
+  if (habit) return field == Vitals::kTransport ? of_filler(frame, layer) : Likeness::kSame;
   // A host may both send and forward, and only what it sends is unfinished.
   const bool often = 2 * address.unfinished >= address.all &&
                      (link.unfinished >= std::max(least, link.all / 2) || address.unfinished >= kHabit);
   return often ? Likeness::kDoubtful : Likeness::kChanged;
 }
 
-// Merging keeps the first segment's checksum, or none. It may be rare, so one such frame proves nothing.
+// A card adds to what it finds there, so only its own system's filler gives a right checksum.
+Likeness Offloads::of_filler(const Dissected& frame, const Vitals& layer) const {
+  const auto among = [&](const Count& count) {
+    return count.all == 0 ? Likeness::kSame
+                          : likeness_of(count.by_filler[static_cast<size_t>(layer.filler)], count.unfinished);
+  };
+  // Hosts of several systems may share a link address.
+  return std::max(among(value_of(by_address_, address_of(layer, Vitals::kTransport))),
+                  std::min(among(value_of(by_link_sender_, link_sender_of(frame, layer, Vitals::kTransport))),
+                           Likeness::kDoubtful));
+}
+
+// Nothing has befallen a checksum that both captures hold unfinished, unless a card lies between them.
+Likeness Offloads::of_still_unfinished(const Dissected& frame, const Vitals& ours, const Vitals& theirs,
+                                       const Offloads& earlier, Vitals::Field field) const {
+  if (field == Vitals::kTransport && ours.filler != theirs.filler) return of_unfinished(frame, ours, field);
+  const auto finished = [](const Count& before, const Count& now, uint64_t least) {
+    return now.right >= before.right + least && before.unfinished >= now.unfinished + least;
+  };
+  const Count before = value_of(earlier.by_address_, address_of(theirs, field));
+  const Count now = value_of(by_address_, address_of(ours, field));
+  if (!finished(before, now, 1) && !finished(earlier.whole_[field], whole_[field], least_habit(frames_)))
+    return Likeness::kSame;
+  const bool all_finished = nearly_all(before.unfinished, before.all) && nearly_all(now.right, now.all);
+  return std::min(of_unfinished(frame, ours, field), all_finished ? Likeness::kChanged : Likeness::kDoubtful);
+}
+
+// It may be rare, so a few such frames prove nothing.
 Likeness Offloads::of_merged(const Vitals& layer) const {
   const Count& oversized = oversized_[layer.of_tunnel];
-  const uint64_t spoilt = layer.oversized ? oversized.all - oversized.right : unfinished_[Vitals::kTransport];
-  const bool habit =
-      spoilt >= least_habit(frames_) && (!layer.oversized || nearly_all(spoilt, oversized.all));
+  const uint64_t spoilt =
+      layer.oversized ? oversized.all - oversized.right : whole_[Vitals::kTransport].unfinished;
+  const bool habit = spoilt >= least_habit(frames_) && is_large(merged_bytes_, bytes_) &&
+                     (!layer.oversized || nearly_all(spoilt, oversized.all));
   return habit ? Likeness::kSame : Likeness::kDoubtful;
 }
 
-void Offloads::compare(const Dissected& frame, const Vitals& ours, const Vitals& theirs, Cut cut,
-                       State& state) const {
+// Some systems leave zeros for the card, which in UDP says that there is no checksum.
+Likeness Offloads::of_omitted(const Vitals& layer, const Offloads& previous) const {
+  const Count before = value_of(previous.by_address_, address_of(layer, Vitals::kTransport));
+  const Count now = value_of(by_address_, address_of(layer, Vitals::kTransport));
+  if (now.all == 0) return Likeness::kDoubtful;
+  if (now.omitted <= before.omitted) return Likeness::kSame;
+  const uint64_t in_all = whole_[Vitals::kTransport].omitted;
+  const uint64_t lost = in_all - std::min(in_all, previous.whole_[Vitals::kTransport].omitted);
+  if (nearly_all(now.omitted, now.all) && lost >= least_habit(frames_) && is_large(lost, frames_))
+    return Likeness::kSame;
+  return before.omitted != 0 || lost >= kHabit ? Likeness::kDoubtful : Likeness::kChanged;
+}
+
+void Offloads::compare(const Dissected& frame, const Vitals& ours, const Vitals& theirs,
+                       const Offloads& earlier, Cut cut, State& state) const {
   using enum Checksum;
   if (is_harm(theirs.ttl, ours.ttl)) state.fit = Likeness::kChanged;
   state.health = std::max(state.health, ours.ttl);
@@ -76,10 +128,12 @@ void Offloads::compare(const Dissected& frame, const Vitals& ours, const Vitals&
     const Checksum before = theirs.checksums[field];
     if (now == kRight) continue;
     Likeness fit = Likeness::kSame;
-    if (now == kUnchecked || (now == kUnfinished && before == kUnfinished)) {
-      // Nothing has befallen it.
-    } else if (cut == Cut::kMerged && field == Vitals::kTransport && (now == kUnfinished || ours.oversized)) {
+    if (now == kUnchecked) {
+      // Nothing is known to have befallen it.
+    } else if (cut == Cut::kMerged && field == Vitals::kTransport && looks_left_by_merging(ours)) {
       fit = of_merged(ours);
+    } else if (now == kUnfinished && before == kUnfinished) {
+      fit = of_still_unfinished(frame, ours, theirs, earlier, field);
     } else {
       fit = now == kUnfinished ? of_unfinished(frame, ours, field) : Likeness::kChanged;
     }
@@ -90,22 +144,23 @@ void Offloads::compare(const Dissected& frame, const Vitals& ours, const Vitals&
   }
 }
 
-Offloads::State Offloads::compare(const Dissected& frame, const Dissected& original, Cut cut) const {
+Offloads::State Offloads::compare(const Dissected& frame, const Dissected& original, const Offloads& earlier,
+                                  Cut cut) const {
   State state;
-  compare(frame, frame.vitals, original.vitals, cut, state);
+  compare(frame, frame.vitals, original.vitals, earlier, cut, state);
   const Vitals new_tunnel{.ttl = original.vitals.ttl};  // It may copy the TTL of what it wraps.
   for (size_t depth = 1; depth <= frame.tunnels.size(); ++depth) {
     compare(frame, (frame.tunnels.end() - depth)->vitals,
-            depth <= original.tunnels.size() ? (original.tunnels.end() - depth)->vitals : new_tunnel, cut,
-            state);
+            depth <= original.tunnels.size() ? (original.tunnels.end() - depth)->vitals : new_tunnel, earlier,
+            cut, state);
   }
   return state;
 }
 
 bool Offloads::is_killed(const Dissected& frame) const {
   State state;
-  compare(frame, frame.vitals, {}, Cut::kAsItWas, state);
-  for (const Tunnel& tunnel : frame.tunnels) compare(frame, tunnel.vitals, {}, Cut::kAsItWas, state);
+  compare(frame, frame.vitals, {}, *this, Cut::kAsItWas, state);
+  for (const Tunnel& tunnel : frame.tunnels) compare(frame, tunnel.vitals, {}, *this, Cut::kAsItWas, state);
   return state.fit != Likeness::kSame;
 }
 

@@ -24,7 +24,11 @@ class Offloads {
   void note(const Dissected& frame);
 
   // Field by field and layer by layer, since one that is explained must not excuse another.
-  State compare(const Dissected& frame, const Dissected& original, Cut cut) const;
+  // `earlier` is of the capture that holds the original.
+  State compare(const Dissected& frame, const Dissected& original, const Offloads& earlier, Cut cut) const;
+
+  // Of a datagram that has lost its checksum, with only a link between this capture and `previous`.
+  Likeness of_omitted(const Vitals& layer, const Offloads& previous) const;
 
   // Whether nothing that the capture does explains why the frame could not be delivered.
   bool is_killed(const Dissected& frame) const;
@@ -34,16 +38,24 @@ class Offloads {
     uint64_t all = 0;
     uint64_t unfinished = 0;
     uint64_t right = 0;
+    uint64_t omitted = 0;  // Of those that are right.
+    std::array<uint64_t, static_cast<size_t>(Filler::kCount)> by_filler{};
   };
 
   void note(const Dissected& frame, const Vitals& layer);
-  void compare(const Dissected& frame, const Vitals& ours, const Vitals& theirs, Cut cut, State& state) const;
+  void compare(const Dissected& frame, const Vitals& ours, const Vitals& theirs, const Offloads& earlier,
+               Cut cut, State& state) const;
   Likeness of_unfinished(const Dissected& frame, const Vitals& layer, Vitals::Field field) const;
+  Likeness of_filler(const Dissected& frame, const Vitals& layer) const;
+  Likeness of_still_unfinished(const Dissected& frame, const Vitals& ours, const Vitals& theirs,
+                               const Offloads& earlier, Vitals::Field field) const;
   Likeness of_merged(const Vitals& layer) const;
 
   uint64_t frames_ = 0;
-  std::array<uint64_t, 2> unfinished_{};  // By field.
-  std::array<Count, 2> oversized_;        // Their transport checksums, and their tunnels'.
+  uint64_t bytes_ = 0;
+  uint64_t merged_bytes_ = 0;       // Of the frames whose checksums are as merging leaves them.
+  std::array<Count, 2> whole_;      // By field.
+  std::array<Count, 2> oversized_;  // Their transport checksums, and their tunnels'.
   boost::unordered_flat_map<uint64_t, Count> by_link_sender_;
   boost::unordered_flat_map<uint64_t, Count> by_address_;
 };

@@ -51,8 +51,9 @@ uint64_t Originals::key_of(const Dissected& frame) const {
 }
 
 void Originals::index(Original& original) {
-  Keys keys = more_keys_ ? more_keys_(original.packet) : Keys();
-  keys.push_back(key_of(original.packet));
+  Keys keys{key_of(original.packet)};
+  for (const KeysOf keys_of : more_keys_)
+    std::ranges::copy(keys_of(original.packet), std::back_inserter(keys));
   for (const uint64_t key : keys) {
     auto& list = by_key_[key];
     list.insert(std::ranges::upper_bound(list, original.time, {}, &Original::time), &original);
@@ -64,9 +65,9 @@ void Originals::index_again() {
   for (const auto& original : all_) index(*original);
 }
 
-void Originals::index_by(std::function<Keys(const Dissected&)> keys_of) {
-  if (more_keys_) return;
-  more_keys_ = std::move(keys_of);
+void Originals::index_by(KeysOf keys_of) {
+  if (std::ranges::count(more_keys_, keys_of) != 0) return;
+  more_keys_.push_back(keys_of);
   index_again();
 }
 

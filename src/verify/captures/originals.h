@@ -97,7 +97,8 @@ class Originals {
   std::span<const std::shared_ptr<Original>> since(uint64_t serial) const;
 
   // From now on, each can also be found by the keys that `keys_of` gives it.
-  void index_by(std::function<Keys(const Dissected&)> keys_of);
+  using KeysOf = Keys (*)(const Dissected&);
+  void index_by(KeysOf keys_of);
   std::span<Original* const> find(uint64_t key) const;
 
   // The point needs none from before this time, or none at all if it is kForever.
@@ -114,7 +115,7 @@ class Originals {
   size_t compared_;
   const packet::Digester& digester_;
   std::vector<std::function<void(const Original&)>> listeners_;
-  std::function<Keys(const Dissected&)> more_keys_;
+  std::vector<KeysOf> more_keys_;
 
   std::vector<std::shared_ptr<Original>> all_;
   uint64_t added_ = 0;

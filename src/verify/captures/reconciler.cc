@@ -14,6 +14,8 @@ constexpr size_t kMaxLooks = 4096;
 constexpr size_t kMaxHintsInVain = 4096;  // The function is then altering what no permission covers.
 constexpr size_t kMaxAliases = 1 << 16;
 
+Originals::Keys core_keys_of(const Dissected& frame) { return {Core(frame).key()}; }
+
 }  // namespace
 
 Reconciler::Reconciler(Place place, FrameSource frames, const Survey& survey, const Survey& reference,
@@ -34,7 +36,11 @@ Reconciler::Reconciler(Place place, FrameSource frames, const Survey& survey, co
                    return !static_cast<const Original*>(packet.owner.get())->awaited_at(place_.point);
                  }}) {
   const auto pair_with = [&](const Survey& earlier) {
-    pairs_.push_back({earlier, {survey.wrappings, earlier.wrappings}, {earlier.wrappings, survey.wrappings}});
+    pairs_.push_back({earlier,
+                      {survey.wrappings, earlier.wrappings},
+                      {earlier.wrappings, survey.wrappings},
+                      survey.recuts_datagrams_of(earlier)});
+    other_forms_ |= survey.differs_in_forms_from(earlier);
   };
   pair_with(reference);
   others_ = place_.earlier;
@@ -42,6 +48,7 @@ Reconciler::Reconciler(Place place, FrameSource frames, const Survey& survey, co
     pair_with(earlier->survey_);
     earlier->others_.push_back(this);
   }
+  if (other_forms_) originals_.index_by(core_keys_of);
   originals_.on_read([this](const Original& original) {
     const Dissected& packet = original.packet;
     if (packet.chatter != Chatter::kNone && !survey_.hears(packet) && pairs_[0].theirs.explain(packet))
@@ -61,10 +68,11 @@ std::optional<CapturedPacket> Reconciler::next() {
       step();
       continue;
     }
-    const std::optional<CapturedPacket> packet = ready_.front();
+    const bool is_packet = ready_.front().has_value();
+    CapturedPacket packet = std::move(ready_.front()).value_or(CapturedPacket());
     ready_.pop_front();
     ++given_;
-    if (packet) return packet;
+    if (is_packet) return packet;
   }
 }
 
@@ -108,8 +116,10 @@ bool Reconciler::step() {
     // It has come whole, so the pieces of it that came before were extra.
     if (const Original::Cover* cover = original->cover_at(place_.point); cover != nullptr && !cover->told)
       pass_left_over(frame, 0);
-    Original::Cover seen{.doubtful = frame.snapped || fit(frame, *original, true) == Likeness::kDoubtful};
-    note_health(frame, original->packet, Offloads::Cut::kAsItWas, seen);
+    const bool compared = !other_forms_ || same_packet(frame, original->packet);
+    Original::Cover seen{.doubtful = !compared || frame.snapped ||
+                                     fit(frame, *original, true) == Likeness::kDoubtful};
+    if (compared) note_health(frame, *original, Offloads::Cut::kAsItWas, seen);
     take(frame, *original, seen);
   } else if (!pieces.empty()) {
     take_pieces(frame, pieces);
@@ -236,9 +246,32 @@ Likeness Reconciler::fit(const Dissected& frame, const Original& original, bool 
                   tails_fit ? Likeness::kSame : Likeness::kDoubtful);
 }
 
+Original* Reconciler::find(const Dissected& frame) const {
+  Original* same = find_same(frame);
+  return same == nullptr && other_forms_ ? find_in_another_form(frame) : same;
+}
+
+// One packet in a form of its own is a link's doing. Many may be the capture's.
+Original* Reconciler::find_in_another_form(const Dissected& frame) const {
+  const Core core(frame);
+  const uint64_t ours = form_of(frame).key;
+  const std::span<Original* const> like = originals_.find(core.key());
+  const auto from = std::ranges::lower_bound(like, reached_ - kOvertakenLimit, {}, &Original::time);
+  const auto end = from + std::min<ptrdiff_t>(like.end() - from, kMaxLooks);
+  const auto found = std::find_if(from, end, [&](const Original* original) {
+    if (!original->awaited_at(place_.point)) return false;
+    const Survey& earlier = pairs_[original->point].earlier;
+    const uint64_t theirs = form_of(original->packet).key;
+    return ours != theirs &&
+           (survey_.has_many_more(ours, earlier) || earlier.has_many_more(theirs, survey_)) &&
+           core.has_the_payload_of(Core(original->packet));
+  });
+  return found == end ? nullptr : *found;
+}
+
 // Of several copies: the one on time, in the same VLAN if there is one; else the first that has not been
 // overtaken, else the last that has.
-Original* Reconciler::find(const Dissected& frame) const {
+Original* Reconciler::find_same(const Dissected& frame) const {
   const std::span<Original* const> like = originals_.like(frame);
   bool any_vlan = true;
   const auto fits = [&](const Original* original) {
@@ -266,10 +299,15 @@ Original* Reconciler::find(const Dissected& frame) const {
 }
 
 // The verifier knows one health for a packet, and is sure to see harm only to one that was healthy.
-void Reconciler::note_health(const Dissected& frame, const Dissected& original, Offloads::Cut cut,
+void Reconciler::note_health(const Dissected& frame, const Original& original, Offloads::Cut cut,
                              Original::Cover& seen) const {
-  const auto [fit, health] = survey_.offloads.compare(frame, original, cut);
-  const Health before = original.identity.health;
+  const Dissected& first = original.packet;
+  auto [fit, health] = survey_.offloads.compare(frame, first, pairs_[original.point].earlier.offloads, cut);
+  // As live, a function may take a checksum away, and a link may not.
+  if (!place_.after_function && frame.vitals.omitted && !first.vitals.omitted &&
+      first.vitals.checksums[Vitals::kTransport] != Checksum::kUnchecked)
+    fit = std::max(fit, survey_.offloads.of_omitted(frame.vitals, pairs_.back().earlier.offloads));
+  const Health before = first.identity.health;
   seen.health = std::max(seen.health, fit == Likeness::kChanged ? Health::kSpoilt : std::min(health, before));
   seen.altered |= fit == Likeness::kChanged && before != Health::kHealthy;
   seen.doubtful |= fit == Likeness::kDoubtful;
@@ -327,6 +365,7 @@ void Reconciler::pass_unknown(Dissected frame, packet::Interior::Tie tie) {
     ready_.back()->tie = tie.kind;
     ready_.back()->lacks = tie.lacks;
     ready_.back()->untied = tie.stands_for;
+    if (place_.allowed != 0) note_unfinished(tie);
   }
   if (place_.is_exit) return;
   const Nanos time = std::max(reached_, frame.clock + offset_.value_or(0));

@@ -51,6 +51,7 @@ class Reconciler {
     const Survey& earlier;
     OwnWraps ours;
     OwnWraps theirs;
+    bool recuts_datagrams;
   };
 
   // Chatter of the reference that this capture does not have.
@@ -73,6 +74,7 @@ class Reconciler {
   packet::Interior::Tie tie(const Dissected& frame);
   packet::Interior::Tie tie_in_reach(const Dissected& frame);
   bool take_tied(Dissected& frame, const packet::Interior::Tie& tie);
+  void note_unfinished(const packet::Interior::Tie& tie);
   void name_as_sent(Dissected& frame, const packet::Interior::Tie& tie);
 
   // These are in reconciler_pieces.cc.
@@ -84,9 +86,11 @@ class Reconciler {
   void pass_left_over(const Dissected& frame, size_t part);
 
   Original* find(const Dissected& frame) const;
+  Original* find_same(const Dissected& frame) const;
+  Original* find_in_another_form(const Dissected& frame) const;
   bool same_packet(const Dissected& frame, const Dissected& original) const;
   Likeness fit(const Dissected& frame, const Original& original, bool whole) const;
-  void note_health(const Dissected& frame, const Dissected& original, Offloads::Cut cut,
+  void note_health(const Dissected& frame, const Original& original, Offloads::Cut cut,
                    Original::Cover& seen) const;
 
   void take(const Dissected& frame, Original& original, const Original::Cover& seen);
@@ -108,6 +112,7 @@ class Reconciler {
   bool reconciles_ = false;  // Some frame has taken another identity than its own.
   bool other_subnet_;
   bool other_ttls_;
+  bool other_forms_ = false;  // Than some earlier capture.
 
   packet::Interior interior_;  // Of the function before this point, if there is one.
   uint64_t entered_ = 0;       // The serial of the next Original to enter it.

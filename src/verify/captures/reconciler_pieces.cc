@@ -40,7 +40,11 @@ std::vector<Piece> Reconciler::pieces_of(const Dissected& frame) const {
                                !(frame.inner.fragment ? original : frame).tunnels.empty();
     const Likeness around = tunnel_is_cut ? Likeness::kSame : fit(frame, *piece.original, false);
     piece.altered |= around == Likeness::kChanged;
-    piece.doubtful = around == Likeness::kDoubtful;
+    // Cutting or joining a datagram changes what its receiver gets, unless an offload did it.
+    const bool datagram_is_cut =
+        frame.inner.connection.proto == packet::kUdp && !frame.inner.fragment && !original.inner.fragment;
+    piece.doubtful =
+        around == Likeness::kDoubtful || (datagram_is_cut && !pairs_[piece.original->point].recuts_datagrams);
   }
   return pieces;
 }
@@ -61,7 +65,7 @@ void Reconciler::take_pieces(const Dissected& frame, const std::vector<Piece>& p
     cover.size += piece.to - piece.from;
     cover.altered |= piece.altered;
     cover.doubtful |= piece.doubtful || frame.snapped;
-    note_health(frame, original.packet, merged ? Offloads::Cut::kMerged : Offloads::Cut::kOther, cover);
+    note_health(frame, original, merged ? Offloads::Cut::kMerged : Offloads::Cut::kOther, cover);
     cover.last_clock = clock_;
     if (cover.size == piece.size) {
       cover.settled |= begins;

@@ -46,13 +46,14 @@ bool Reconciler::take_tied(Dissected& frame, const Interior::Tie& tie) {
     Original::Cover seen{.altered = entered->altered || around == Likeness::kChanged,
                          .doubtful = entered->doubtful || frame.snapped || around == Likeness::kDoubtful};
     using enum Offloads::Cut;
-    note_health(frame, original.packet, same ? kAsItWas : tie.entered.size() > 1 ? kMerged : kOther, seen);
+    note_health(frame, original, same ? kAsItWas : tie.entered.size() > 1 ? kMerged : kOther, seen);
     take(frame, original, seen);
   }
   if (tie.kind == TieKind::kSame) return true;
 
   for (size_t passed = first_passed; passed < ready_.size(); ++passed)
     ready_[passed]->tie = TieKind::kChanged;
+  note_unfinished(tie);
   const Original& first = original_of(*tie.entered.front());
   frame.identity = ready_[first_passed]->digested;
   frame.identity.health = first.packet.identity.health;
@@ -66,6 +67,12 @@ bool Reconciler::take_tied(Dissected& frame, const Interior::Tie& tie) {
     successor.merged.push_back(ready_[passed]->digested);
   originals_.add(std::move(successor));
   return true;
+}
+
+// On the packet that was last passed on.
+void Reconciler::note_unfinished(const Interior::Tie& tie) {
+  std::optional<CapturedPacket>& passed = ready_.back();
+  for (const Interior::Packet* whole : tie.unfinished) passed->unfinished.push_back(whole->identity.digest);
 }
 
 void Reconciler::name_as_sent(Dissected& frame, const Interior::Tie& tie) {

@@ -34,23 +34,6 @@ class SnappedReader : public packet::FrameReader {
   std::set<size_t> sizes_;
 };
 
-// A way of wrapping or rewriting packets that is not understood: what tells it from others, and its name.
-std::optional<std::pair<uint64_t, std::string_view>> form_of(const Dissected& frame) {
-  constexpr uint8_t kIpInIp = 4;
-  constexpr uint8_t kIpv6InIp = 41;
-  constexpr uint8_t kRouting = 43;
-  const packet::Parsed& packet = frame.inner;
-  const uint8_t proto = packet.connection.proto;
-  if (frame.chatter != packet::Chatter::kNone || frame.opaque) return std::nullopt;
-  if (packet.connection.family == 0)
-    return {{hash_of(packet.ether_type), "frames that are not IP, such as those with an unknown tag"}};
-  if (packet.connection.family == 6 && packet.body[6] == kRouting && packet.transport > packet::kIpv6Size)
-    return {
-        {hash_of(kRouting, packet.body[packet::kIpv6Size + 3]), "packets at one segment of an IPv6 route"}};
-  if (proto == kIpInIp || proto == kIpv6InIp) return {{hash_of(proto, proto, proto), "IP-in-IP packets"}};
-  return std::nullopt;
-}
-
 // A first fragment shows its ports, though the parser gives it none.
 bool begins_tunnel_packet(const packet::Parsed& packet) {
   if (!packet.fragment || packet.body.size() < packet.transport + packet::kUdpSize) return false;
@@ -132,6 +115,9 @@ void Survey::note(const packet::CapturedFrame& captured, const Dissected& frame)
   tails += frame.tail != 0 && !frame.partial;
   offloads.note(frame);
   note_segment(frame);
+  if (frame.inner.connection.family != 0) ip_bytes_ += stated_size(frame.inner);
+  if (frame.inner.connection.proto == packet::kUdp && !frame.inner.fragment)
+    ++datagrams_[stated_size(frame.inner)];
   wrappings.note(frame);
   Longest* longest =
       slot(longest_, hash_of(captured.interface, frame.wraps.empty() ? 0 : frame.wraps.front()));
@@ -139,8 +125,8 @@ void Survey::note(const packet::CapturedFrame& captured, const Dissected& frame)
     const bool cut = frame.inner.cut && !frame.snapped;
     *longest = {size, cut || (longest->cut && size == longest->size)};
   }
-  if (const auto kind = form_of(frame)) {
-    if (Form* form = slot(forms_, kind->first)) *form = {kind->second, form->frames + 1};
+  if (const Form form = form_of(frame); form.key != 0) {
+    if (FormCount* count = slot(forms_, form.key)) *count = {form.name, count->frames + 1};
   }
   if (begins_tunnel_packet(frame.inner)) {
     const uint64_t wrapping =
@@ -178,11 +164,36 @@ bool Survey::is_routed_from(const Survey& other) const {
   return 8 * (all - changed) < all;
 }
 
+bool Survey::has_datagrams_beyond(const Survey& other) const {
+  uint64_t beyond = 0;
+  uint64_t bytes = 0;
+  for (const auto& [size, count] : datagrams_) {
+    const uint64_t more = count - std::min(count, value_of(other.datagrams_, size));
+    beyond += more;
+    bytes += more * size;
+  }
+  return beyond >= least_habit(frames) && is_large(bytes, ip_bytes_);
+}
+
+bool Survey::recuts_datagrams_of(const Survey& other) const {
+  return has_datagrams_beyond(other) && other.has_datagrams_beyond(*this);
+}
+
 std::optional<std::string_view> Survey::form_beyond(const Survey& other) const {
   for (const auto& [key, form] : forms_) {
     if (form.frames >= std::max(kHabit, frames / kFormShare) && !other.forms_.contains(key)) return form.name;
   }
   return std::nullopt;
+}
+
+bool Survey::has_many_more(uint64_t form, const Survey& other) const {
+  return value_of(forms_, form).frames >= value_of(other.forms_, form).frames + kHabit;
+}
+
+bool Survey::differs_in_forms_from(const Survey& other) const {
+  return std::ranges::any_of(forms_, [&](const auto& entry) { return has_many_more(entry.first, other); }) ||
+         std::ranges::any_of(other.forms_,
+                             [&](const auto& entry) { return other.has_many_more(entry.first, *this); });
 }
 
 bool Survey::hears(const Dissected& chatter) const {

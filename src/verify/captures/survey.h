@@ -6,6 +6,7 @@
 #include <string>
 
 #include "verify/captures/doubles.h"
+#include "verify/captures/forms.h"
 #include "verify/captures/offloads.h"
 #include "verify/captures/wrappings.h"
 
@@ -33,6 +34,9 @@ class Survey {
   // Whether nearly every frame has a long tail, which is then a trailer.
   bool has_trailers() const { return nearly_all(tails, frames); }
 
+  // Whether UDP datagrams of sizes that the other lacks are a large part of each.
+  bool recuts_datagrams_of(const Survey& other) const;
+
   // Whether the capture has this chatter, or any of its kind from its sender.
   bool hears(const Dissected& chatter) const;
 
@@ -44,6 +48,10 @@ class Survey {
 
   // A form that much of this capture has and the other has nowhere, and in which packets cannot be compared.
   std::optional<std::string_view> form_beyond(const Survey& other) const;
+
+  // Whether this capture has many more frames in that Form than the other; and whether either has, in any.
+  bool has_many_more(uint64_t form, const Survey& other) const;
+  bool differs_in_forms_from(const Survey& other) const;
 
   uint64_t frames = 0;
   packet::CaptureGaps gaps;
@@ -69,7 +77,7 @@ class Survey {
     bool cut = false;  // Some are shorter than their IP length, and the file does not say why.
   };
 
-  struct Form {
+  struct FormCount {
     std::string_view name;
     uint64_t frames = 0;
   };
@@ -86,12 +94,15 @@ class Survey {
   static Result<Survey> read(const CaptureInput& input, const packet::Digester& digester);
   void note(const packet::CapturedFrame& captured, const Dissected& frame);
   void note_segment(const Dissected& frame);
+  bool has_datagrams_beyond(const Survey& other) const;
 
   std::vector<Segment> segments_ = std::vector<Segment>(4096);  // Recent ones, by `start`.
   Counts tunnel_fragments_;                                     // By wrapping.
   Counts ttls_;                                                 // By addresses and TTL.
+  Counts datagrams_;                                            // By size.
+  uint64_t ip_bytes_ = 0;
   boost::unordered_flat_map<uint64_t, Longest> longest_;
-  boost::unordered_flat_map<uint64_t, Form> forms_;
+  boost::unordered_flat_map<uint64_t, FormCount> forms_;
   Hashes link_chatter_;  // Senders and digests.
   Hashes subnet_chatter_;
 };

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "verify/captures/steady_clock.h"
+#include "verify/limits.h"
 
 namespace cw::verify {
 namespace {
@@ -73,6 +74,19 @@ size_t overtaken(const std::vector<Sample>& samples) {
   return count;
 }
 
+// Where a file's time falls, its packets go back too if files were joined, and go on if its clock stepped.
+bool is_both_joined_and_stepped(const std::vector<Sample>& samples) {
+  bool joined = false;
+  bool stepped = false;
+  for (size_t next = 1; next < samples.size(); ++next) {
+    if (samples[next].captured >= samples[next - 1].captured - kHarmless) continue;
+    const Nanos passed = samples[next].sent - samples[next - 1].sent;
+    joined |= passed < -kOvertakenLimit / 2;
+    stepped |= samples[next].captured - samples[next - 1].captured - passed < -kOvertakenLimit / 2;
+  }
+  return joined && stepped;
+}
+
 }  // namespace
 
 CaptureInput sorted(const CaptureInput& input, const Survey& survey) {
@@ -109,6 +123,12 @@ Result<CaptureInput> in_true_order(const CaptureInput& input, const Survey& surv
   }
   if (!read) return read.error();
 
+  if (is_both_joined_and_stepped(samples)) {
+    return fail(Code::kInvalid,
+                "{} is out of time order, and its clock also steps back, so its true order is unknown; "
+                "capture to one file, or verify a part without the step",
+                input.name);
+  }
   const size_t as_written = overtaken(samples);
   std::ranges::stable_sort(samples, {}, &Sample::captured);
   if (overtaken(samples) >= as_written) return input;

@@ -10,7 +10,7 @@ namespace cw::verify {
 CaptureInput sorted(const CaptureInput& input, const Survey& survey);
 
 // `input` as it is, or sorted by time if its packets are then in more nearly the order of `reference`.
-// Frames are compared by their first `compared` bytes.
+// Frames are compared by their first `compared` bytes. A file that has both kinds of fall is refused.
 Result<CaptureInput> in_true_order(const CaptureInput& input, const Survey& survey,
                                    const CaptureInput& reference, size_t compared,
                                    const packet::Digester& digester);

@@ -19,13 +19,16 @@ Checksum header_of(const Parsed& layer) {
   return load<uint16_t>(&layer.body[10]) == 0 ? Checksum::kUnfinished : Checksum::kWrong;
 }
 
-// Linux leaves the pseudo-header's sum for the card. Other systems leave zeros, or leave out the length.
-bool is_unfinished(const Parsed& layer) {
-  if (layer.connection.proto != packet::kTcp && layer.connection.proto != packet::kUdp) return false;
+std::optional<Filler> filler_of(const Parsed& layer) {
+  if (layer.checksum == 0 ||
+      (layer.connection.proto != packet::kTcp && layer.connection.proto != packet::kUdp))
+    return std::nullopt;
+  const uint16_t field = load<uint16_t>(&layer.body[layer.checksum]);
+  if (field == 0) return Filler::kZero;
   Parsed without_length = layer;
   without_length.transport = layer.body.size();
-  const uint16_t field = load<uint16_t>(&layer.body[layer.checksum]);
-  return field == 0 || awaits_offload(layer) || field == fold(sum_pseudo_header(without_length));
+  if (field == fold(sum_pseudo_header(without_length))) return Filler::kSumWithoutLength;
+  return awaits_offload(layer) ? std::optional(Filler::kSum) : std::nullopt;
 }
 
 Checksum transport_of(const Parsed& layer) {
@@ -36,7 +39,7 @@ Checksum transport_of(const Parsed& layer) {
   if (layer.checksum == 0) return Checksum::kRight;
   const bool right = lacks_checksum(layer) ? layer.connection.family == 4
                                            : fold(sum_words(segment) + sum_pseudo_header(layer)) == kRightSum;
-  return right ? Checksum::kRight : is_unfinished(layer) ? Checksum::kUnfinished : Checksum::kWrong;
+  return right ? Checksum::kRight : filler_of(layer) ? Checksum::kUnfinished : Checksum::kWrong;
 }
 
 }  // namespace
@@ -56,11 +59,15 @@ bool is_oversized(const Parsed& packet) {
 
 Vitals Vitals::of(const Parsed& layer) {
   if (layer.connection.family == 0) return {};
-  return {.ttl = packet::health_of_ttl(layer.ttl),
-          .checksums = {header_of(layer), transport_of(layer)},
-          .proto = layer.connection.proto,
-          .oversized = is_oversized(layer),
-          .source = static_cast<uint32_t>(hash_of(layer.connection.src))};
+  const Checksum transport = transport_of(layer);
+  return {
+      .ttl = packet::health_of_ttl(layer.ttl),
+      .checksums = {header_of(layer), transport},
+      .filler = (transport == Checksum::kUnfinished ? filler_of(layer) : std::nullopt).value_or(Filler::kSum),
+      .omitted = transport == Checksum::kRight && layer.checksum != 0 && lacks_checksum(layer),
+      .proto = layer.connection.proto,
+      .oversized = is_oversized(layer),
+      .source = static_cast<uint32_t>(hash_of(layer.connection.src))};
 }
 
 }  // namespace cw::verify

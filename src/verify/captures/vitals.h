@@ -14,6 +14,9 @@ enum class Checksum : uint8_t {
   kWrong,
 };
 
+// What a system leaves in a checksum for its card. Linux leaves the pseudo-header's sum.
+enum class Filler : uint8_t { kSum, kSumWithoutLength, kZero, kCount };
+
 // The fields of one IP layer that no digest covers, and on which the packet's delivery depends.
 struct Vitals {
   enum Field : uint8_t { kHeader, kTransport };
@@ -22,6 +25,8 @@ struct Vitals {
 
   Health ttl = Health::kHealthy;
   std::array<Checksum, 2> checksums{};  // By Field.
+  Filler filler = Filler::kSum;         // If the transport checksum is unfinished.
+  bool omitted = false;                 // It is UDP without a checksum.
   uint8_t proto = 0;                    // 0 for a frame that is not IP.
   bool oversized = false;
   bool of_tunnel = false;

@@ -35,9 +35,7 @@ size_t OwnWraps::depth_of(const Dissected::Wraps& wraps) const {
 }
 
 Likeness OwnWraps::of_depth(size_t depth) const {
-  const uint64_t frames = value_of(by_depth_, depth);
-  if (nearly_all(frames, ours_.frames_)) return Likeness::kSame;
-  return frames >= kHabit ? Likeness::kDoubtful : Likeness::kChanged;
+  return likeness_of(value_of(by_depth_, depth), ours_.frames_);
 }
 
 // Among many tunnels, one that leads to a stranger shows by having few frames, or only some of a host's.

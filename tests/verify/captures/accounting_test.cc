@@ -204,6 +204,80 @@ TEST_F(Accounting, ALinkCannotMakeAHabitOfZeroedChecksums) {
   EXPECT_EQ(of_victim(sent, exit), "unknown");
 }
 
+TEST_F(Accounting, AnOffloadAtTheEntryHidesNoZeroedChecksum) {
+  const Trace sent = tag_and_cross(each(offloaded)(tcp()));
+  const Trace on_the_wire = each(finished)(sent);
+  for (const Trace& exit : {sent, on_the_wire}) {
+    EXPECT_EQ(verify(exit).exit_code, 0);
+    EXPECT_EQ(of_victim(sent, with_one(exit, zeroed(kTcpChecksum))), "tampered");
+  }
+  EXPECT_EQ(of_victim(sent, with_one(on_the_wire, each(offloaded))), "tampered");
+  const Trace spoilt = with_one(on_the_wire, zeroed(kTcpChecksum));
+  EXPECT_EQ(of_victim(sent, spoilt, {{"ids", spoilt, spoilt}}), "tampered");
+}
+
+TEST_F(Accounting, AnOffloadAtTheEntryHidesNoZeroedHeaderChecksum) {
+  const Trace sent = tag_and_cross(zeroed(kIpChecksum)(tcp()));
+  const Trace exit = each(finished)(sent);
+  EXPECT_EQ(verify(exit).exit_code, 0);
+  EXPECT_EQ(of_victim(sent, with_one(exit, zeroed(kIpChecksum))), "tampered");
+}
+
+TEST_F(Accounting, AnOffloadAtTheExitExplainsOnlyItsOwnFiller) {
+  const Trace exit = each(offloaded)(tag_and_cross(tcp()));
+  EXPECT_EQ(of_victim(exit, with_one(exit, zeroed(kTcpChecksum))), "tampered");
+}
+
+TEST_F(Accounting, AFirewallThatBlocksMostOffloadedPacketsLeavesTheRestUnaccused) {
+  Trace input = tcp();
+  for (size_t i = 0; i < input.size(); i += 2) input[i].bytes = offloaded(input[i].bytes);
+  const Trace in = tag_and_cross(input);
+  Trace out;
+  for (size_t i = 0; i < in.size(); ++i) {
+    if (i % 2 == 1 || i % 100 == 0) out.push_back(in[i]);
+  }
+  verify_options_.may_drop = {"firewall"};
+  EXPECT_EQ(verify(out, {{"firewall", in, out}}).exit_code, 0);
+}
+
+// The packets from kVictim on are joined in `pairs` pairs.
+Trace with_joins(const Trace& trace, size_t pairs, const Change& change) {
+  Trace exit;
+  for (size_t i = 0; i < trace.size(); ++i) {
+    const bool joins = i >= kVictim && (i - kVictim) % 3 == 0 && i < kVictim + 3 * pairs;
+    exit.push_back(joins ? then(merged(2), change)({trace[i], trace[i + 1]})[0] : trace[i]);
+    i += joins;
+  }
+  return exit;
+}
+
+TEST_F(Accounting, AFewJoinsUnderWrongChecksumsAreNoHabit) {
+  for (const size_t size : {kMss, size_t{100}}) {
+    const Trace sent = tag_and_cross(tcp(size));
+    EXPECT_EQ(of_victim(sent, with_joins(sent, 20, zeroed(kTcpChecksum))), "unknown");
+  }
+}
+
+TEST_F(Accounting, AFewDatagramsThatAreJoinedOrSplitAreNoHabit) {
+  const Trace datagrams = bulk(v4(packet::kUdp))();
+  const Trace sent = tag_and_cross(datagrams);
+  for (const size_t pairs : {1, 20})
+    EXPECT_EQ(of_victim(sent, with_joins(sent, pairs, each(finished))), "unknown");
+
+  const Trace left_to_the_card = tag_and_cross(each(offloaded)(datagrams));
+  const Trace exit = with_one(each(finished)(left_to_the_card), then(split(kMss / 2), each(finished)));
+  EXPECT_EQ(of_victim(left_to_the_card, exit), "unknown");
+}
+
+TEST_F(Accounting, ALinkCannotTakeADatagramsChecksumAway) {
+  const Change omit = zeroed(kIp + 26);
+  const Trace sent = tag_and_cross(bulk(v4(packet::kUdp))());
+  const Trace exit = with_one(sent, omit);
+  EXPECT_EQ(of_victim(sent, exit), "tampered");
+  EXPECT_EQ(verify(exit, {{"nat", sent, exit}}).exit_code, 0);
+  EXPECT_EQ(verify(omit(sent)).exit_code, 0);
+}
+
 TEST_F(Accounting, APacketThatEnteredWeakCanBeSpoilt) {
   const Trace sent = tag_and_cross(with_ttl(5)(tcp()));
   EXPECT_EQ(of_victim(sent, with_one(sent, flipped(kTcpChecksum))), "tampered");

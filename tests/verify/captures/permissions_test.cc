@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include "lab/traffic/rewrite.h"
 #include "tests/verify/captures/fixture.h"
@@ -186,7 +185,7 @@ TEST_F(CaptureTest, ALostFirstPieceIsToldInItsPacketsBlock) {
   EXPECT_THAT(verified.blocks(Outcome::kTampered), ElementsAre(sent[whole].block));
 }
 
-TEST_F(CaptureTest, Open_F46_ALostPieceOfABlocksFirstPacketIsToldInThatBlock) {
+TEST_F(CaptureTest, ALostPieceOfABlocksFirstPacketIsToldInThatBlock) {
   tag_options_.flows = "connection";
   verify_options_.allow = {"firewall=normalize"};
   const std::vector<uint8_t> payload(1400, 7);
@@ -213,8 +212,7 @@ TEST_F(CaptureTest, Open_F46_ALostPieceOfABlocksFirstPacketIsToldInThatBlock) {
   exit.erase(exit.begin() + static_cast<ptrdiff_t>(2 * first));
   const Verified verified = verify(exit, {{"firewall", sent, left}});
   ASSERT_THAT(verified.findings(), ElementsAre(Pair("drop at firewall>exit", 1)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(verified.blocks(Outcome::kTampered), ElementsAre(sent[first].block)),
-                          "");
+  EXPECT_THAT(verified.blocks(Outcome::kTampered), ElementsAre(sent[first].block));
 }
 
 TEST_F(Allowed, AnUnknownPermissionOrFunctionIsRefused) {

@@ -1,7 +1,6 @@
 // Honest captures that differ too much for a plain comparison. They are reconciled, unknown or refused, and
 // never accused.
 
-#include <gtest/gtest-spi.h>
 #include <pcap/dlt.h>
 
 #include "tests/verify/captures/changes.h"
@@ -11,8 +10,11 @@ namespace {
 
 using enum lab::Wrapping;
 using packet::kTcp;
+using testing::AnyOf;
+using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::Pair;
 
 Change cut_to(size_t size) {
   return each([=](const Frame& frame) { return resized(frame, std::min(size, frame.size())); });
@@ -24,6 +26,14 @@ Change on_interfaces(const std::function<int(const Frame&)>& count) {
     for (int i = 0; i < count(frame); ++i) sightings[i] = splice(frame, 0, kIp, hex(sll2(2 + i)));
     return sightings;
   });
+}
+
+Frame in_ip(const Frame& frame) {
+  return lab::build_frame({.connection = without_ports(v4(4)), .payload = Bytes(frame).subspan(kIp)});
+}
+
+Frame on_a_route(const Frame& frame) {
+  return with_extension(frame, 43, resized(hex("0004040101"), 40, 0x20));
 }
 
 // As capture threads write: each its own packets, in turns.
@@ -118,17 +128,12 @@ TEST_F(Unalike, BigTcpHasAnOptionThatItsSegmentsDoNot) {
 }
 
 TEST_F(Unalike, AFormThatOnlyOneHasIsRefused) {
-  const Change ip_in_ip = each([](const Frame& frame) {
-    return lab::build_frame({.connection = without_ports(v4(4)), .payload = Bytes(frame).subspan(kIp)});
-  });
   const Trace wire = tag_and_cross();
-  EXPECT_THAT(verify(ip_in_ip(wire)).error, HasSubstr("IP-in-IP"));
+  EXPECT_THAT(verify(each(in_ip)(wire)).error, HasSubstr("IP-in-IP"));
   EXPECT_THAT(verify(header(12, 0, "8905000000000001")(wire)).error, HasSubstr("unknown tag"));
   EXPECT_THAT(verify(header(14, 0, "00070800")(wire)).error, HasSubstr("unknown tag"));
 
-  const Trace sent = tag_and_cross(each([](const Frame& frame) {
-    return with_extension(frame, 43, resized(hex("0004040101"), 40, 0x20));
-  })(bulk(v6(kTcp), 50)()));
+  const Trace sent = tag_and_cross(each(on_a_route)(bulk(v6(kTcp), 50)()));
   EXPECT_THAT(verify(header(kIp + 43, 1, "00")(sent)).error, HasSubstr("IPv6 route"));
 }
 
@@ -141,28 +146,54 @@ TEST_F(Unalike, SegmentsMergedOnOneDeviceAndSplitOnAnotherAreRefused) {
   EXPECT_THAT(verify(exit).error, HasSubstr("capture on one device"));
 }
 
-TEST_F(Unalike, Open_F104_AnUnknownTagOnAFewFramesIsNotAccused) {
-  Trace exit = tag_and_cross();
-  for (size_t i = 0; i < exit.size(); i += 10)
-    exit[i].bytes = splice(exit[i].bytes, 12, 0, hex("8905000000000001"));
-  const Verified verified = verify(exit);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(verified.findings(), IsEmpty()), "");
+TEST_F(Unalike, AFormOnSomeFramesOfOneIsUnknown) {
+  const Change tagged = header(12, 0, "8905000000000001");
+  const Trace wire = call_traffic();
+  for (const Change& form : {tagged, header(14, 0, "00070800"), Change(each(in_ip))}) {
+    Trace formed = wire;
+    for (size_t i = 0; i < wire.size(); i += 10) formed[i] = form({wire[i]})[0];
+    for (const bool at_entry : {false, true}) {
+      const Trace sent = tag_and_cross(at_entry ? formed : wire);
+      Trace exit = sent;
+      for (size_t i = 0; i < exit.size(); ++i) exit[i].bytes = (at_entry ? wire : formed)[i].bytes;
+      const Verified verified = verify(exit);
+      expect_exit_code(verified, 3);
+      EXPECT_EQ(verified.of(sent[300].block), "unknown");
+      exit[300].bytes.back() ^= 1;
+      EXPECT_EQ(verify(exit).of(sent[300].block), "tampered");
+    }
+  }
+  const Trace sent = tag_and_cross();
+  EXPECT_EQ(verify(with_one(sent, each(in_ip))).of(sent[kVictim].block), "tampered");
 }
 
-TEST_F(Unalike, Open_K29_AClockStepAmongManyIdenticalPacketsIsNoDrop) {
+TEST_F(Unalike, SomePacketsPassTheEndOfTheirRoute) {
+  Trace input = bulk(v6(kTcp), 50)();
+  for (size_t i = 0; i < input.size(); i += 10) input[i].bytes = on_a_route(input[i].bytes);
+  Trace exit = tag_and_cross(input);
+  for (size_t i = 0; i < exit.size(); i += 10) exit[i].bytes[kIp + 43] = 0;
+  expect_exit_code(verify(exit), 3);
+}
+
+TEST_F(Unalike, AClockStepAmongManyIdenticalPacketsIsNoDrop) {
   Trace input;
   for (int i = 0; i < 12'000; ++i) input.push_back(made_up(kStart + i * 20 * kMillisecond, 0));
-  Trace exit = tag_and_cross(input);
+  const Trace wire = tag_and_cross(input);
+  Trace exit = wire;
   shift(exit, 100, 5 * kSecond);
+  EXPECT_THAT(verify(exit).findings(), IsEmpty());
+
+  exit = wire;
+  exit.erase(exit.begin() + 100, exit.begin() + 350);
   const Verified verified = verify(exit);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(verified.findings(), IsEmpty()), "");
+  EXPECT_THAT(verified.findings(), ElementsAre(Pair("drop at tagger>exit", 250)));
+  EXPECT_THAT(verified.of(wire[200].block), AnyOf("tampered", "unknown"));
 }
 
-TEST_F(Unalike, Open_K29_AFileThatIsOutOfOrderAndSteppedIsNotAccused) {
+TEST_F(Unalike, AFileThatIsOutOfOrderAndSteppedIsRefused) {
   Trace wire = tag_and_cross();
   shift(wire, 500, -2 * kSecond);
-  const Verified verified = verify(joined(wire));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(verified.findings(), IsEmpty()), "");
+  EXPECT_THAT(verify(joined(wire)).error, HasSubstr("its clock also steps back"));
 }
 
 }  // namespace
