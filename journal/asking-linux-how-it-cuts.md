@@ -21,5 +21,14 @@ This replaced a cache of 131,072 connections and all its rules.
 The frame's head is made private first. A tap device reports a dropped frame to its zero-copy sender, and must not do that through a head that TCP still holds.
 
 **Cost.** Every tap in the kernel now needs `/dev/net/tun`. Each merged TCP frame is cloned once at each point. Before Linux 6.17 a tap device takes no
-merged tunnel frames, so those are cut in full. We did not measure it. `tcpdump -i any` shows the copies. While the device is missing, which lasts until the
-next drain, frames are cut in the ordinary way.
+merged tunnel frames, so those are cut in full. We did not measure it. `tcpdump -i any` shows the copies.
+
+## A second device, with no offloads
+
+Linux finishes the checksum of a copy that is sent there ([N120](bugs/N120-checksum-in-the-wrong-place.md)), and cuts one in full whose kind no helper tells
+([F72](bugs/F72-guest-forges-findings.md)). One bare device for everything would be simpler, but would cut every merged TCP frame into all its segments at every point.
+Trains now go to the first device too, which shows whether Linux would refuse them. Linux 6.1 cuts those in full.
+
+If nothing comes of a copy, the program cannot tell a frame that Linux refuses from a device that is down. The reader asks the kernel whether the devices
+are up. If they are, a link may have made the frame so, and it is logged with a doubt, which excuses nothing. Otherwise the tap is
+[blind to it](bugs/N240-cutting-device-gone.md).

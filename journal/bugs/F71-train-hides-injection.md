@@ -17,6 +17,6 @@ readings.
 
 **Test.** `TunnelGatesTest.ALengthInATrainsFirstDatagramHidesNoOther` fails on `9bb1a7a`. The tester's script now gets `inject` 100.
 
-**Cost.** Up to four helper calls for a merged frame. The helper does not answer behind a second VLAN tag, so such a frame is taken for a train, where nothing
-can hide. Honest merged TCP in a tunnel is then misread. An exit's or a function's VXLAN point already refused that addressing. It rests on the order of a
+**Cost.** Up to four helper calls for a merged frame. The helper does not answer behind a second VLAN tag, where a copy is cut
+instead (F72). It rests on the order of a
 helper's checks, which the tests pin on each kernel.

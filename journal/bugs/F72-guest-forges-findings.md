@@ -1,6 +1,6 @@
-# F72: behind two outer VLAN tags with offloads on, one tenant's guest can still make another tenant's chain read `tampered`
+# F72: one tenant's guest could make another tenant's chain read `tampered`
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), in the first check of `9bb1a7a`.
 
@@ -8,12 +8,10 @@ Status: open
 
 **Cause.** As for F71.
 
-**Fix.** As for F71: the kernel says that the frame is one packet in a tunnel, so only its first VXLAN header counts.
+**Fix.** As for F71: the kernel says that the frame is one packet in a tunnel, so only its first VXLAN header counts. That left frames behind two outer VLAN tags, of which the helper gives no account,
+and a reviewer (a model) opened the bug again. Linux now cuts [a copy](../asking-linux-how-it-cuts.md) of such a frame. A train's first piece has one segment behind the UDP header, and a tunnel's has the inner headers too.
 
-**Test.** `TunnelGatesTest.AGuestsPayloadIsNotLoggedAsAnotherChainsPackets` fails on `9bb1a7a`. The tester's script now gets no finding.
+**Test.** `TunnelGatesTest.AGuestsPayloadIsNotLoggedAsAnotherChainsPackets` fails on `9bb1a7a`, and the tester's script now gets no finding.
+`CuttingTest.BehindTwoVlanTagsAGuestsPayloadIsNoOtherChainsAndATrainHidesNothing` failed before the second fix. A filter pushes its tags, since the kernel at hand has no VLAN devices.
 
-**Cost.** As for F71. An underlay with two VLAN tags must have its offloads off, or this remains possible there.
-
-**Review.** A reviewer (a model) opened this again: a caveat is no fix, and promises 4 and 9 know no such exception. It is mended for one tag or none.
-What is left is from reading `is_train`, and has no test: the kernel at hand has no VLAN devices. The test above would show it at `a:tx`, with its
-tunnels on two stacked ones.
+**Cost.** As for F71. A merged UDP frame behind two tags is cut in full, up to twice at each point.

@@ -1,20 +1,21 @@
-# N140: a kernel tagger can reorder a few held packets on a busy host with `rps_default_mask` set
+# N140: a kernel tagger could reorder a few held packets on a busy host with `rps_default_mask` set
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), trying the [reworked tagger](../holding-without-harm.md). `9bb1a7a` did not have it.
 
 **How it showed.** At a `tx` point, beside other load, 175 of 120,000 packets were lost and 5 reordered (the tester's run).
 
 **Cause.** The hold device got receive steering, so a fence and its frames went to different CPUs. The process took a sent frame for landed once
-the fence was back, and the program dropped the frame when it came.
+the fence was back, and the program dropped the frame when it came. A frame could also be passed in a backlog that its fence never saw.
 
-**Fix.** Mended: the process waits for every frame itself, so none is lost. It also clears the device's `rps_cpus`. Left: only `/sys` has that setting, and a node
-that is not root, like the packaged one, may not write there. A frame can then be passed in a backlog that its fence never saw.
-With the setting cleared, the tester's script lost nothing, but three runs still counted 1 or 2 of 120,000 out of order; one control run counted none.
-With its sender kept to one CPU, three runs counted none. So the likely cause is the sender moving between CPUs with long backlogs, but that was not traced.
+**Fix.** The process waits for every frame itself, and nothing that it writes is steered. It writes through a second queue of the device, which it has detached. Such frames bear
+the number of a queue that the device lacks, and `get_rps_cpu` leaves those alone, with no warning if the device has one queue.
 
-**Test.** `SteeredGatesTest.AFrameThatComesBackAfterItsFenceIsNotLost` and `TheHoldDeviceSteersNothing` failed before. `Open_N140_NorDoesItIfSysCannotBeWritten` shows
-that the steering stays; the reordering itself is too rare for a test.
+The first fix cleared `rps_cpus` through `/sys`, which the packaged node may not write, and which any tool may set again. With that, three runs of the tester's script still counted 1 or 2 of 120,000
+out of order, and none with its sender kept to one CPU. Linux itself reorders what a sender sends from two CPUs, so that is the likely cause, but it was not traced.
+
+**Test.** `SteeredGatesTest.TheHoldDeviceSteersNothing` failed before. It replaces two tests that read `/sys`: a filter now drops whatever reaches the CPU to which the device would steer.
+`NoFrameOfManyConnectionsIsLost` is the earlier test of the losses, renamed.
 
 **Cost.** If an earlier hook at a `tx` point drops a held frame, its chain stays in line for 0.5 s, as it already did at an `rx` point.

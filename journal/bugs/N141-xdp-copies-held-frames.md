@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** The tagger knew a returning frame by its address and socket. Linux gives such a program a copy, which has neither. So the frame was held again, behind itself.
 
 **Fix.** A received frame also bears a random secret and its label's number in `skb->cb`, which a copy keeps. Either sign is enough, and the stamp is wiped
-on return. Holding nothing behind an XDP program would have cost all coverage there. Losing both signs at once is [N144](N144-copied-and-overwritten.md).
+on return. Holding nothing behind an XDP program would have cost all coverage there. Losing both signs at once was [N144](N144-copied-and-overwritten.md), whose fix avoids the copy and replaces the stamp.
 
 **Test.** `GatesTest.AnXdpProgramMayCopyAHeldFrame` failed before. The tester's script now delivers 4,000 of 4,000, in order.
 

@@ -112,6 +112,7 @@ Frames::Outcome Frames::read_plain(const Record& record, const tap::Arrival& arr
   if (has(record, Record::kUnfinished)) {
     const std::span<uint8_t> copy = copy_of(arrival.datagram);
     finish_checksum(packet::layers_of(packet::parse(copy.subspan(kVxlanSize))), copy);
+    follow_sample(copy.last(record.size));
     single.datagram = copy;
   }
   out.push_back(single);
@@ -131,6 +132,7 @@ Frames::Outcome Frames::read_tunnel(const Record& record, const Ends& ends, Byte
     if (layers.size() == packet::Layers::capacity()) layers.pop_back();
     layers.insert(layers.begin(), outer);
     finish_checksum(layers, copy);
+    follow_sample(copy);
   }
   // UDP may take a datagram that it has cut short. So may the sender's own host one that it has not finished.
   const bool cut_short = outer.checksum == 0;
@@ -220,6 +222,14 @@ Bytes Frames::with_vlan_tag(const Record& record, Bytes datagram) {
   tagged.assign(datagram.begin(), datagram.end());
   tagged.insert(tagged.begin() + kTagAt, tag.begin(), tag.end());
   return tagged;
+}
+
+// Linux may have been told to put the checksum elsewhere, or to sum other bytes. A VLAN tag that has been put
+// back has moved only the Ethernet addresses.
+void Frames::follow_sample(std::span<uint8_t> frame) const {
+  constexpr size_t kAddresses = 2 * packet::kLinkAddressSize;
+  const size_t end = std::min(sample_.size(), frame.size());
+  if (end > kAddresses) std::copy(&sample_[kAddresses], sample_.data() + end, &frame[kAddresses]);
 }
 
 std::span<uint8_t> Frames::copy_of(Bytes bytes) {

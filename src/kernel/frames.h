@@ -42,6 +42,7 @@ class Frames {
                      bool fragments, std::vector<tap::Arrival>& out);
   Bytes without_jumbo_option(Bytes datagram);
   Bytes with_vlan_tag(const Record& record, Bytes datagram);
+  void follow_sample(std::span<uint8_t> frame) const;
   std::span<uint8_t> copy_of(Bytes bytes);
 
   Options options_;

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 
-#include <random>
 #include <system_error>
 
 #include "io/clock.h"
@@ -34,8 +33,7 @@ Result<std::unique_ptr<Gates>> Gates::open(const Program& program) {
   Result<std::unique_ptr<HoldDevice>> device = HoldDevice::open(program);
   if (!device) return device.error();
 
-  std::random_device random;
-  *maps.state = {.secret = std::uniform_int_distribution<uint64_t>(1)(random)};
+  *maps.state = {};
   return std::unique_ptr<Gates>(new Gates(program, maps, std::move(*device), std::move(*bell),
                                           std::move(*alarm), std::move(stop), std::move(nudge)));
 }

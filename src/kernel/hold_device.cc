@@ -1,11 +1,9 @@
 #include "kernel/hold_device.h"
 
-#include <net/if.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cassert>
-#include <fstream>
 
 #include "kernel/programs/gate_layout.h"
 #include "kernel/tc_filter.h"
@@ -13,40 +11,46 @@
 namespace cw::kernel {
 namespace {
 
+using Direction = Point::Direction;
+
 // The most that Linux allows. Every ticket's frames fit.
 constexpr int kQueueLength = INT16_MAX;
 static_assert(kMaxHeld <= kQueueLength + 1);
 
-// A host may have every new interface steer what it receives to other CPUs. A frame that has come back could
-// then be passed in a backlog that its fence does not go through. Only /sys has this setting.
-void receive_unsteered(int index) {
-  std::array<char, IF_NAMESIZE> name{};
-  if_indextoname(index, name.data());
-  std::ofstream(fmt::format("/sys/class/net/{}/queues/rx-0/rps_cpus", name.data())) << 0;
+TcFilter filter_on(int index, Direction direction) {
+  return {index, direction, /*handle=*/1, /*priority=*/1};
 }
-
-TcFilter filter_on(int index) { return {index, Point::Direction::kRx, /*handle=*/1, /*priority=*/1}; }
 
 }  // namespace
 
 Result<std::unique_ptr<HoldDevice>> HoldDevice::open(const Program& program) {
-  Result<TapDevice> device = TapDevice::make("cwhold", "the tagger's hold device", kQueueLength);
+  Result<TapDevice> device =
+      TapDevice::make("cwhold", "the tagger's hold device", kQueueLength, /*offloads=*/true);
   if (!device) return device.error();
-  receive_unsteered(device->index());
-  if (!filter_on(device->index()).attach(program.function("on_release")))
+  Result<io::Descriptor> inlet = device->open_unsteered();
+  if (!inlet) return inlet.error();
+  if (!filter_on(device->index(), Direction::kRx).attach(program.function("on_release")) ||
+      !filter_on(device->index(), Direction::kTx).attach(program.function("on_turn")))
     return device->failed_to("attach to");
   if (const Status up = device->bring_up(); !up) return up.error();
   aio_context_t writes = 0;
   if (syscall(SYS_io_setup, kMostAtOnce, &writes) < 0) return device->failed_to("set up writing to");
-  return std::unique_ptr<HoldDevice>(new HoldDevice(std::move(*device), writes));
+  return std::unique_ptr<HoldDevice>(new HoldDevice(program, std::move(*device), std::move(*inlet), writes));
 }
 
-HoldDevice::HoldDevice(TapDevice device, aio_context_t writes)
-    : device_(std::move(device)), writes_(writes), buffer_(sizeof(HeldFrame::Offloads) + kLongestMerged) {}
+HoldDevice::HoldDevice(Program program, TapDevice device, io::Descriptor inlet, aio_context_t writes)
+    : program_(std::move(program)),
+      device_(std::move(device)),
+      inlet_(std::move(inlet)),
+      writes_(writes),
+      buffer_(sizeof(HeldFrame::Offloads) + kLongestMerged) {}
 
 HoldDevice::~HoldDevice() { syscall(SYS_io_destroy, writes_); }
 
-bool HoldDevice::works() const { return device_.is_up() && filter_on(index()).program() != 0; }
+bool HoldDevice::works() const {
+  return device_.is_up() && filter_on(device_.index(), Direction::kRx).program() != 0 &&
+         filter_on(device_.index(), Direction::kTx).program() != 0;
+}
 
 // It fails, and loses the frame, for one whose offloads it cannot describe.
 std::optional<Bytes> HoldDevice::read() {
@@ -63,7 +67,7 @@ std::bitset<HoldDevice::kMostAtOnce> HoldDevice::write(std::span<const HeldFrame
   for (size_t i = 0; i < frames.size(); ++i) {
     requests[i] = {.aio_data = i,
                    .aio_lio_opcode = IOCB_CMD_PWRITE,
-                   .aio_fildes = static_cast<uint32_t>(device_.fd()),
+                   .aio_fildes = static_cast<uint32_t>(inlet_.get()),
                    .aio_buf = reinterpret_cast<uintptr_t>(frames[i].message().data()),
                    .aio_nbytes = frames[i].message().size()};
     list[i] = &requests[i];

@@ -21,12 +21,14 @@ class HoldDevice {
   static Result<std::unique_ptr<HoldDevice>> open(const Program& program);
   ~HoldDevice();
 
+  // The program diverts frames to it from now on. If it has gone already, works() says so.
+  void take_over() const { device_.serve(program_, kHoldDevice); }
+
   // For any thread.
-  int index() const { return device_.index(); }
   uint8_t uncut() const {
     return device_.uncut();
   }  // The Record flags of the merged frames that it can describe.
-  bool works() const;  // It is there, is up, and has its filter.
+  bool works() const;  // It is there, is up, and has its filters.
 
   // The next HeldFrame's message, which lasts until the next call. Nothing if none is waiting.
   std::optional<Bytes> read();
@@ -36,9 +38,11 @@ class HoldDevice {
   std::bitset<kMostAtOnce> write(std::span<const HeldFrame> frames);
 
  private:
-  HoldDevice(TapDevice device, aio_context_t writes);
+  HoldDevice(Program program, TapDevice device, io::Descriptor inlet, aio_context_t writes);
 
+  Program program_;
   TapDevice device_;
+  io::Descriptor inlet_;  // Unsteered, so that a fence goes through the same CPU's backlog as its frames.
   aio_context_t writes_;
   std::vector<uint8_t> buffer_;
 };

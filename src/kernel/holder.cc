@@ -64,7 +64,7 @@ Holder::~Holder() {
 void Holder::use(std::shared_ptr<HoldDevice> device) {
   const std::lock_guard turn(turn_);
   __atomic_store_n(&maps_.state->uncut, device->uncut(), __ATOMIC_SEQ_CST);
-  __atomic_store_n(&maps_.state->device, device->index(), __ATOMIC_SEQ_CST);
+  device->take_over();
   if (device_) read_frames(kMaxHeld);
   device_.swap(device);
 }

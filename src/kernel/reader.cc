@@ -15,10 +15,12 @@ __u64 current(const __u64& count) { return __atomic_load_n(&count, __ATOMIC_ACQU
 
 }  // namespace
 
-Reader::Reader(Ring ring, Shared& shared, const SlotCounts* counts, Frames::Options options)
+Reader::Reader(Ring ring, Shared& shared, const SlotCounts* counts, Frames::Options options,
+               CouldSample could_sample)
     : ring_(std::move(ring)),
       shared_(shared),
       counts_(counts),
+      could_sample_(std::move(could_sample)),
       through_(io::monotonic_now()),
       counted_at_(through_),
       frames_(options) {}
@@ -89,6 +91,15 @@ void Reader::read(Bytes room, Sink& sink) {
   slot.whole_at = std::max(slot.whole_at, stamp);
   if (record.form == Record::kFragment)
     return read_fragment(record, room.subspan(sizeof record, record.size), sink);
+  // With no device, it is not known what packets the frame is, nor how many. Otherwise its sender may have
+  // made it so, and must get no excuse.
+  if ((record.flags & Record::kUnanswered) != 0) {
+    if (!could_sample_(stamp)) {
+      ++taken_;
+      return tell(tap::Lapse::Kind::kUnwatched, slot, stamp, last_time_, 0, sink);
+    }
+    tell_doubt(slot, stamp, last_time_, sink);
+  }
   const Frames::Outcome outcome = take(room, sink);
   if (outcome == Frames::Outcome::kUnreadable) tell_loss(slot, stamp, last_time_, record.packets, sink);
 }
@@ -143,9 +154,14 @@ void Reader::tell_doubts(Nanos time, Sink& sink) {
 }
 
 void Reader::tell_doubt(const Slot& slot, Nanos from, Nanos to, Sink& sink) {
+  tell(tap::Lapse::Kind::kDoubt, slot, from, to, 0, sink);
+}
+
+void Reader::tell(tap::Lapse::Kind kind, const Slot& slot, Nanos from, Nanos to, uint64_t packets,
+                  Sink& sink) {
   if (slot.lapse.chain == 0) return;
   flush(sink);
-  sink.add_lapse({tap::Lapse::Kind::kDoubt, slot.lapse.side, from, to, 0, slot.lapse.chain});
+  sink.add_lapse({kind, slot.lapse.side, from, to, packets, slot.lapse.chain});
 }
 
 // Those after a slot's last record. A packet is counted before it passes on.
@@ -171,11 +187,8 @@ void Reader::tell_count(Slot& slot, uint64_t lost, Nanos time, Sink& sink) {
 }
 
 void Reader::tell_loss(const Slot& slot, Nanos from, Nanos to, uint64_t packets, Sink& sink) {
-  if (slot.lapse.chain == 0) return;
-  flush(sink);
-  stats_.unlogged += packets;
-  sink.add_lapse(
-      {slot.lapse.kind, slot.lapse.side, from, to, packets * slot.lapse.packets, slot.lapse.chain});
+  if (slot.lapse.chain != 0) stats_.unlogged += packets;
+  tell(slot.lapse.kind, slot, from, to, packets * slot.lapse.packets, sink);
 }
 
 void Reader::flush(Sink& sink) {

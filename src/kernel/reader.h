@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "kernel/frames.h"
 #include "kernel/reassembler.h"
@@ -33,8 +34,13 @@ class Reader {
     uint64_t damaged = 0;
   };
 
+  // Whether the program had the devices of programs/sample.h at this time.
+  using CouldSample = std::function<bool(Nanos)>;
+
   // The maps must outlive it. `counts` has kMaxSlots.
-  Reader(Ring ring, Shared& shared, const SlotCounts* counts, Frames::Options options = {});
+  Reader(
+      Ring ring, Shared& shared, const SlotCounts* counts, Frames::Options options = {},
+      CouldSample could_sample = [](Nanos /*time*/) { return true; });
 
   // Nothing if none is free.
   std::optional<uint32_t> open_slot();
@@ -74,6 +80,7 @@ class Reader {
   void read_fragment(const Record& record, Bytes frame, Sink& sink);
   void tell_doubts(Nanos time, Sink& sink);
   void tell_doubt(const Slot& slot, Nanos from, Nanos to, Sink& sink);
+  void tell(tap::Lapse::Kind kind, const Slot& slot, Nanos from, Nanos to, uint64_t packets, Sink& sink);
   void tell_losses(Sink& sink);
   void tell_count(Slot& slot, uint64_t lost, Nanos time, Sink& sink);
   void tell_loss(const Slot& slot, Nanos from, Nanos to, uint64_t packets, Sink& sink);
@@ -82,6 +89,7 @@ class Reader {
   Ring ring_;
   Shared& shared_;
   const SlotCounts* counts_;
+  CouldSample could_sample_;
   std::vector<Slot> slots_{kFragmentsSlot + 1};
   std::deque<uint32_t> closed_;
   std::optional<Mark> mark_;  // Until the ring has been read that far.

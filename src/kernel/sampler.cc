@@ -1,17 +1,52 @@
 #include "kernel/sampler.h"
 
 #include <linux/if_tun.h>
+#include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
+
+#include <algorithm>
+
+#include "io/clock.h"
 
 namespace cw::kernel {
 
-Result<TapDevice> open_sampler(const Program& program) {
-  Result<TapDevice> device = TapDevice::make("cwcut", "the tap's cutting device", /*queue_length=*/1);
-  if (!device) return device;
-  const int filter = program.function("on_piece");
+Result<std::unique_ptr<Sampler>> Sampler::open(const Program& program) {
+  std::unique_ptr<Sampler> sampler(new Sampler(program));
+  if (const Status provided = sampler->provide_both(); !provided) return provided.error();
+  return sampler;
+}
+
+// Whatever kept it from making a device may do so again, so it then tries only now and then.
+void Sampler::mend(bool interfaces_changed) {
+  if (status_ ? !interfaces_changed || works() : io::monotonic_now() < mended_at_ + kSecond) return;
+  if (status_) spdlog::warn("a cutting device of the tap's was removed or set down; mending it");
+  status_ = provide_both();
+  mended_at_ = io::monotonic_now();
+}
+
+bool Sampler::works() const {
+  return std::ranges::all_of(devices_, [](const auto& device) { return device && device->is_up(); });
+}
+
+Status Sampler::provide_both() {
+  const Status first = provide(kCuttingDevice);
+  return first ? provide(kBareDevice) : first;
+}
+
+// It has its filter before any copy is sent to it.
+Status Sampler::provide(OwnDevice which) {
+  std::optional<TapDevice>& kept = devices_.at(which);
+  if (kept && (kept->is_up() || kept->bring_up()) && kept->serve(program_, which)) return {};
+  kept.reset();
+  Result<TapDevice> device = TapDevice::make("cwcut", "the tap's cutting device", /*queue_length=*/1,
+                                             /*offloads=*/which != kBareDevice);
+  if (!device) return device.error();
+  const int filter = program_.function("on_piece");
   if (ioctl(device->fd(), TUNSETFILTEREBPF, &filter) < 0) return device->failed_to("attach to");
-  if (const Status up = device->bring_up(); !up) return up.error();
-  return device;
+  if (const Status up = device->bring_up(); !up) return up;
+  if (!device->serve(program_, which)) return device->failed_to("tell the kernel program of");
+  kept = std::move(*device);
+  return {};
 }
 
 }  // namespace cw::kernel

@@ -1,11 +1,36 @@
 #pragma once
 
-#include "kernel/program.h"
+#include <array>
+#include <optional>
+
+#include "base/time.h"
 #include "kernel/tap_device.h"
 
 namespace cw::kernel {
 
-// The device on which a program has Linux cut a copy of a merged frame (programs/sample.h).
-Result<TapDevice> open_sampler(const Program& program);
+// The two devices on which a program has Linux finish or cut a copy of a frame (programs/sample.h).
+class Sampler {
+ public:
+  static Result<std::unique_ptr<Sampler>> open(const Program& program);
+
+  // Brings up or replaces a device that has been set down or removed. Call it often.
+  void mend(bool interfaces_changed);
+  const Status& status() const { return status_; }  // Why that has not helped.
+
+  // Whether both devices have been up from then until now. It asks the kernel.
+  bool has_worked_since(Nanos time) const { return time > mended_at_ && works(); }
+
+ private:
+  explicit Sampler(Program program) : program_(std::move(program)) {}
+
+  bool works() const;
+  Status provide(OwnDevice which);
+  Status provide_both();
+
+  Program program_;
+  std::array<std::optional<TapDevice>, 2> devices_;  // By OwnDevice.
+  Status status_;
+  Nanos mended_at_ = kLongAgo;  // Or tried to be.
+};
 
 }  // namespace cw::kernel

@@ -1,5 +1,6 @@
 #include "kernel/tap_device.h"
 
+#include <bpf/bpf.h>
 #include <fcntl.h>
 #include <linux/if_tun.h>
 #include <linux/pkt_sched.h>
@@ -11,10 +12,13 @@
 #include <system_error>
 
 #include "kernel/held_frame.h"
-#include "kernel/programs/layout.h"
 
 namespace cw::kernel {
 namespace {
+
+constexpr short kKind = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR | IFF_MULTI_QUEUE;
+
+io::Descriptor open_queue() { return io::Descriptor(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC)); }
 
 struct Offer {
   unsigned offloads = 0;
@@ -56,21 +60,23 @@ bool send_unqueued(int netlink, int index) {
 
 }  // namespace
 
-Result<TapDevice> TapDevice::make(const char* prefix, std::string title, int queue_length) {
+Result<TapDevice> TapDevice::make(const char* prefix, std::string title, int queue_length, bool offloads) {
   TapDevice device(std::move(title));
-  device.fd_ = io::Descriptor(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  device.fd_ = open_queue();
   const int fd = device.fd();
   if (fd < 0) return device.failed_to("open /dev/net/tun for");
   ifreq request{};
   fmt::format_to_n(request.ifr_name, sizeof request.ifr_name - 1, "{}%d", prefix);
-  request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
+  request.ifr_flags = kKind;
   if (ioctl(fd, TUNSETIFF, &request) < 0) return device.failed_to("make");
   const int header_size = sizeof(HeldFrame::Offloads);
-  const auto* const taken = std::ranges::find_if(
-      kOffers, [fd](const Offer& offer) { return ioctl(fd, TUNSETOFFLOAD, offer.offloads) == 0; });
-  if (taken == kOffers.end() || ioctl(fd, TUNSETVNETHDRSZ, &header_size) < 0)
-    return device.failed_to("set the offloads of");
-  device.uncut_ = taken->uncut;
+  if (ioctl(fd, TUNSETVNETHDRSZ, &header_size) < 0) return device.failed_to("set the header size of");
+  if (offloads) {
+    const auto* const taken = std::ranges::find_if(
+        kOffers, [fd](const Offer& offer) { return ioctl(fd, TUNSETOFFLOAD, offer.offloads) == 0; });
+    if (taken == kOffers.end()) return device.failed_to("set the offloads of");
+    device.uncut_ = taken->uncut;
+  }
 
   device.control_ = io::Descriptor(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
   const int netlink = device.control_.get();
@@ -82,6 +88,20 @@ Result<TapDevice> TapDevice::make(const char* prefix, std::string title, int que
   return device;
 }
 
+// A queue that has been detached still takes frames, and marks them with its old number. Linux steers no
+// frame that bears the number of a queue which the device lacks.
+Result<io::Descriptor> TapDevice::open_unsteered() const {
+  io::Descriptor queue = open_queue();
+  ifreq request{};
+  ifreq detach{};
+  detach.ifr_flags = IFF_DETACH_QUEUE;
+  const bool named = queue.get() >= 0 && ioctl(fd(), TUNGETIFF, &request) == 0;
+  request.ifr_flags = kKind;
+  if (!named || ioctl(queue.get(), TUNSETIFF, &request) < 0 || ioctl(queue.get(), TUNSETQUEUE, &detach) < 0)
+    return failed_to("add a queue to");
+  return queue;
+}
+
 Status TapDevice::bring_up() const {
   ifreq request{};
   request.ifr_ifindex = index_;
@@ -89,6 +109,10 @@ Status TapDevice::bring_up() const {
   request.ifr_flags = IFF_UP | IFF_NOARP;
   if (!named || ioctl(control_.get(), SIOCSIFFLAGS, &request) < 0) return failed_to("bring up");
   return {};
+}
+
+bool TapDevice::serve(const Program& program, OwnDevice as) const {
+  return bpf_map_update_elem(program.map("devices"), &as, &index_, BPF_ANY) == 0;
 }
 
 bool TapDevice::is_up() const {

@@ -2,16 +2,26 @@
 
 #include "base/result.h"
 #include "io/udp.h"
+#include "kernel/program.h"
+#include "kernel/programs/layout.h"
 
 namespace cw::kernel {
 
-// A tap device of this process's own, with no queueing discipline and with the offloads that Linux has for
-// one. It goes when this does.
+// A tap device of this process's own, with no queueing discipline. It goes when this does.
 class TapDevice {
  public:
-  // It is named `prefix` and a number, and errors call it `title`. It is down at first.
-  static Result<TapDevice> make(const char* prefix, std::string title, int queue_length);
+  // It is named `prefix` and a number, and errors call it `title`. It is down at first. It has all the
+  // offloads that Linux has for one, or none.
+  static Result<TapDevice> make(const char* prefix, std::string title, int queue_length, bool offloads);
   Status bring_up() const;
+
+  // Has the program send its copies of that kind here. It sets errno if it fails, as when the device has
+  // gone.
+  bool serve(const Program& program, OwnDevice as) const;
+
+  // A descriptor for writing alone. What is written to it is received on the writer's CPU, even if the host
+  // has given the device receive steering.
+  Result<io::Descriptor> open_unsteered() const;
 
   int fd() const { return fd_.get(); }
   int index() const { return index_; }

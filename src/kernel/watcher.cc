@@ -6,7 +6,6 @@
 #include <system_error>
 
 #include "kernel/clock_offset.h"
-#include "kernel/sampler.h"
 
 namespace cw::kernel {
 namespace {
@@ -65,7 +64,7 @@ Status Watcher::load() {
   if (!program) return program.error();
   Result<std::unique_ptr<Gates>> gates = holds ? Gates::open(*program) : std::unique_ptr<Gates>();
   if (!gates) return gates.error();
-  Result<TapDevice> sampler = open_sampler(*program);
+  Result<std::unique_ptr<Sampler>> sampler = Sampler::open(*program);
   if (!sampler) return sampler.error();
   Result<Ring> ring = Ring::map(program->map("ring"), options_.ring_bytes);
   if (!ring) return ring.error();
@@ -82,11 +81,11 @@ Status Watcher::load() {
   state = {.wake_bytes = std::min(kWakeBytes, options_.ring_bytes / 8),
            .asleep = 1,
            .ring_bytes = options_.ring_bytes,
-           .clock_offset = clock_offset(),
-           .sampler = static_cast<__u64>(sampler->index())};
+           .clock_offset = clock_offset()};
+  const auto could_sample = [&own = **sampler](Nanos time) { return own.has_worked_since(time); };
   loaded_.emplace(*program, shared, counts, std::move(*sampler), PointMap(program->map("points")),
                   Reader(std::move(*ring), state, static_cast<const SlotCounts*>(counts.get()),
-                         {.at_entry = holds, .zero_lengths = ZeroLengths::of_this_kernel()}),
+                         {.at_entry = holds, .zero_lengths = ZeroLengths::of_this_kernel()}, could_sample),
                   std::move(*hooks), std::move(*gates));
   return {};
 }
@@ -250,8 +249,8 @@ void Watcher::hear_changes() {
   };
   const bool changed = std::ranges::any_of(events, is_news);
   if (gates() != nullptr) gates()->mend(changed);
+  loaded_->sampler->mend(changed);
   if (!changed) return;
-  mend_sampler();
 
   std::vector<Spot> spots;
   for (const Hooks::Hook& hook : loaded_->hooks->mend()) {
@@ -265,14 +264,6 @@ void Watcher::hear_changes() {
     for (const SideId& id : claims_.at(spot).sides)
       note_unwatched(id, since, fail(Code::kIo, "its program was off {} for a moment", spot.hook.interface));
   }
-}
-
-void Watcher::mend_sampler() {
-  if (loaded_->sampler.is_up() || loaded_->sampler.bring_up()) return;
-  Result<TapDevice> sampler = open_sampler(loaded_->program);
-  if (!sampler) return spdlog::warn("{}", sampler.error().message);
-  loaded_->sampler = std::move(*sampler);
-  static_cast<Shared*>(loaded_->shared.get())->sampler = loaded_->sampler.index();
 }
 
 void Watcher::tell_unwatched(Sink& sink) {
@@ -307,6 +298,7 @@ WatcherStats Watcher::stats() const {
   WatcherStats stats{.ring = loaded_ ? loaded_->reader.stats() : Reader::Stats()};
   if (gates() != nullptr) stats.holder = gates()->stats();
   if (gates() != nullptr && !gates()->status()) stats.trouble = gates()->status().error().message;
+  if (loaded_ && !loaded_->sampler->status()) stats.trouble = loaded_->sampler->status().error().message;
   stats.chains = std::ranges::count(sides_, Side::kIn, [](const auto& each) { return each.first.second; });
   for (const auto& [id, since] : unwatched_) {
     const Status watched = check(id);

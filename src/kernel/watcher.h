@@ -6,7 +6,7 @@
 #include "kernel/hooks.h"
 #include "kernel/point_map.h"
 #include "kernel/reader.h"
-#include "kernel/tap_device.h"
+#include "kernel/sampler.h"
 
 namespace cw::kernel {
 
@@ -22,7 +22,7 @@ struct WatcherStats {
   Holder::Stats holder;  // Tagger only.
   uint64_t chains = 0;
   uint64_t unwatched = 0;  // Sides of chains, now.
-  std::string trouble;     // Why one of those is, or why a tagger holds nothing. It names no chain.
+  std::string trouble;     // Why one of those is, or why a device of its own is missing. It names no chain.
 };
 
 // Watches one node's chains at their points, from the kernel. Whatever keeps it from seeing a chain's packets
@@ -79,7 +79,7 @@ class Watcher {
     Program program;
     std::shared_ptr<void> shared;
     std::shared_ptr<void> counts;
-    TapDevice sampler;
+    std::unique_ptr<Sampler> sampler;
     PointMap points;
     Reader reader;
     std::unique_ptr<Hooks> hooks;
@@ -102,7 +102,6 @@ class Watcher {
   Status check(SideId id) const;
   void note_unwatched(SideId id, Nanos since, const Error& why);
   void hear_changes();
-  void mend_sampler();
   void tell_unwatched(Sink& sink);
 
   WatcherOptions options_;

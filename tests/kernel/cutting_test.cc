@@ -179,13 +179,118 @@ TEST_F(CuttingTest, Open_K24_UdpDatagramsWithOneIdThatAreMergedKeepIt) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sink.got[0] == sink.got[1]), "");
 }
 
-// The frame is as a sender leaves it, but the kernel has been told to put its checksum into the payload.
-TEST_F(CuttingTest, Open_N120_AChecksumThatIsFinishedInTheWrongPlaceShows) {
+// The frame is as a sender leaves it, but the kernel has been told to put its checksum into the payload, or
+// to sum from too late a byte.
+TEST_F(CuttingTest, AChecksumThatIsFinishedInTheWrongPlaceShows) {
   OwnNetwork::run("ethtool -K a tx off >/dev/null");
   watcher->set_chain(chain(1));
-  send(unfinished(numbered_frame(1)), {1, 0, 0, 0, kUdpAt, 12});
-  drain_until([&] { return !sink.got[1].empty(); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sink.got[0] == sink.got[1]), "");
+  for (const Offload& wrong : {Offload{1, 0, 0, 0, kUdpAt, 12}, Offload{1, 0, 0, 0, kUdpAt + 2, 4}}) {
+    sink = {};
+    send(unfinished(numbered_frame(1)), wrong);
+    drain_until([&] { return !sink.got[1].empty(); });
+    EXPECT_EQ(in_hex(sink.got[0]), in_hex(sink.got[1]));
+    EXPECT_NE(sink.got[0].at(0), in_vxlan(numbered_frame(1), 1));
+  }
+}
+
+TEST_F(CuttingTest, SoDoesOneFarInsideADatagramOfATunnel) {
+  watcher->set_chain(
+      chain(1, {"a:tx:4789 from 192.0.2.8 to 192.0.2.9 mac 02:00:00:00:00:09"}, {"a:rx:4789"}));
+  Packet frame = unfinished(udp_frame(in_vxlan(numbered_frame(1, 1000), 1)));
+  std::ranges::copy(MacAddress{2, 0, 0, 0, 0, 9}, frame.begin());
+  send(frame, kUnfinishedUdp);
+  send(frame, {1, 0, 0, 0, kUdpAt, 900});
+  drain();
+  EXPECT_EQ(sink.story, "iI");
+}
+
+// Linux refuses to cut these, unless it is too old to look. Then it spoils them.
+TEST_F(CuttingTest, AMergedFrameWhoseChecksumStartsInTheWrongPlaceIsNotVouchedFor) {
+  OwnNetwork::run("ethtool -K a tx off >/dev/null");
+  watcher->set_chain(chain(1));
+  Offload wrong = merged_tcp(1000);
+  wrong.checksum_start += 4;
+  try_to_send(unfinished(stream_frame(0, 3000, 7)), wrong);
+  drain();
+  if (sink.got[0] == sink.got[1]) GTEST_SKIP() << "this kernel cuts it, or refuses it at once";
+  ASSERT_EQ(sink.lapses.size(), 1);
+  EXPECT_EQ(sink.lapses[0].kind, tap::Lapse::Kind::kDoubt);
+}
+
+// Where a train would have its datagrams, the payload looks like those of VNI 2. The tunnel's frames get
+// their tags as they would from two VLAN devices.
+TEST_F(CuttingTest, BehindTwoVlanTagsAGuestsPayloadIsNoOtherChainsAndATrainHidesNothing) {
+  add_tunnel("dstport 4789 udpcsum");
+  add_pair("c", "d");
+  OwnNetwork::run("ip link set dev c mtu 1600 && ip link set dev d mtu 1600");
+  std::vector<bpf_insn> steps{{BPF_ALU64 | BPF_MOV | BPF_X, 6, 1, 0, 0}};
+  for (const int tag : {7, 8}) {
+    steps.insert(steps.end(), {{BPF_ALU64 | BPF_MOV | BPF_X, 1, 6, 0, 0},
+                               {BPF_ALU64 | BPF_MOV | BPF_K, 2, 0, 0, htons(0x8100)},
+                               {BPF_ALU64 | BPF_MOV | BPF_K, 3, 0, 0, tag},
+                               {BPF_JMP | BPF_CALL, 0, 0, 0, BPF_FUNC_skb_vlan_push}});
+  }
+  steps.insert(steps.end(), {{BPF_ALU64 | BPF_MOV | BPF_K, 1, 0, 0, static_cast<int>(if_nametoindex("c"))},
+                             {BPF_ALU64 | BPF_MOV | BPF_K, 2, 0, 0, 0},
+                             {BPF_JMP | BPF_CALL, 0, 0, 0, BPF_FUNC_redirect},
+                             {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}});
+  add_first_filter("a", Point::Direction::kTx, steps);
+  for (const ChainId id : {1, 2}) watcher->set_chain(chain(id, {"c:tx:4789"}, {"c:rx:4789"}));
+
+  Packet frame = stream_frame(0, 3000, 7);
+  for (const size_t at : {1000, 2000})
+    std::ranges::copy(in_vxlan(numbered_frame(1), 2), &frame[at - packet::kVxlanSize]);
+  lab::fix_checksums(frame);
+  send(unfinished(frame), merged_tcp(1000), "vx");
+  const auto vnis = [&] {
+    drain();
+    std::vector<uint32_t> all;
+    for (const Packet& datagram : sink.got[0]) all.push_back(*packet::read_vxlan(datagram));
+    sink = {};
+    return all;
+  };
+  EXPECT_THAT(vnis(), testing::ElementsAre(1, 1, 1));
+
+  Packet train;
+  for (const uint32_t vni : {9, 2, 1})
+    std::ranges::copy(in_vxlan(numbered_frame(1), vni), std::back_inserter(train));
+  send_train(train, train.size() / 3);
+  EXPECT_THAT(vnis(), testing::ElementsAre(2, 1));
+}
+
+TEST_F(CuttingTest, WithoutItsDevicesATapIsBlindToWhatNeedsThemAndUnhealthy) {
+  watcher->set_chain(chain(1, {"a:tx"}, {"a:rx"}));
+  for (const char* device : {"cwcut0", "cwcut1"}) {
+    const bool cuts = device == std::string_view("cwcut0");
+    const auto send_one = [&] {
+      sink = {};
+      cuts ? send(unfinished(stream_frame(0, 2000, 7)), merged_tcp(1000))
+           : send(unfinished(numbered_frame(1)), kUnfinishedUdp);
+    };
+    OwnNetwork::run(fmt::format("ip link delete dev {}", device));
+    send_one();
+    without_privilege([&] { drain(); });
+    ASSERT_EQ(sink.story, "L");
+    EXPECT_EQ(sink.lapses[0].kind, tap::Lapse::Kind::kUnwatched);
+    EXPECT_THAT(watcher->stats().trouble, testing::HasSubstr("cutting device"));
+
+    drain_until([&] { return watcher->stats().trouble.empty(); });
+    send_one();
+    drain();
+    EXPECT_EQ(sink.story, cuts ? "ii" : "i");
+  }
+}
+
+// A killed process leaves its program behind, and its devices go.
+TEST_F(CuttingTest, NoCopyGoesToADeviceThatTakesTheIndexOfTheTaps) {
+  watcher->set_chain(chain(1));
+  const unsigned index = if_nametoindex("cwcut0");
+  OwnNetwork::run(
+      fmt::format("ip link delete dev cwcut0 && ip link add name c index {} up type veth peer name d && ip "
+                  "link set dev d up",
+                  index));
+  send(unfinished(stream_frame(0, 2000, 7)), merged_tcp(1000));
+  OwnNetwork::run("ip -s -j link show dev c | grep -q '\"tx\":{\"bytes\":0,'");
 }
 
 // The kernel chooses the fragments' id only as it cuts.

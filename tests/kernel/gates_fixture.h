@@ -1,6 +1,5 @@
 #pragma once
 
-#include <bpf/bpf.h>
 #include <gmock/gmock.h>
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
@@ -13,7 +12,6 @@
 #include <filesystem>
 #include <fstream>
 
-#include "kernel/tc_filter.h"
 #include "kernel/watcher.h"
 #include "packet/checksum.h"
 #include "tests/kernel/privilege.h"
@@ -81,14 +79,6 @@ class Stall {
     --stuck;
   });
 };
-
-// Puts a program of somebody else's on an interface, where it runs before any that is there.
-inline void add_first_filter(const char* interface, Point::Direction direction,
-                             const std::vector<bpf_insn>& steps) {
-  const io::Descriptor program(
-      bpf_prog_load(BPF_PROG_TYPE_SCHED_CLS, "other", "", steps.data(), steps.size(), nullptr));
-  ASSERT_TRUE((TcFilter{static_cast<int>(if_nametoindex(interface)), direction, 4, 1}.attach(program.get())));
-}
 
 // The frames that an interface receives.
 class Wire {

@@ -253,50 +253,44 @@ TEST_P(GatesTest, AnXdpProgramMayCopyAHeldFrame) {
   EXPECT_GT(watcher->stats().holder.held, 0);
 }
 
-TEST_P(GatesTest, Open_N144_AFrameMayBeBothCopiedAndOverwritten) {
+TEST_P(GatesTest, AFrameMayBeBothCopiedAndOverwritten) {
   if (point().direction != Point::Direction::kRx) GTEST_SKIP() << "XDP does not run there";
   const io::Descriptor link = add_passing_xdp("b");
   start(kPatient, {{1, kShut}});
   add_overwriting_filter(point());
   send_slowly(100);
   wait_until([&] { return read_at.size() == sent || watcher->stats().holder.lost > 0; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_at.size(), sent), "");
+  EXPECT_EQ(delivered, offered);
+  EXPECT_GT(watcher->stats().holder.held, 0);
 }
 
 class SteeredGatesTest : public GatesTest {
  protected:
-  // New interfaces steer what they receive to the CPUs of this test, by its hash.
   void SetUp() override {
     GatesTest::SetUp();
     if (IsSkipped() || HasFailure()) return;
-    std::ofstream mask("/proc/sys/net/core/rps_default_mask");
-    if (!mask) GTEST_SKIP() << "it needs Linux 6.3";
+    if (access(kMask, W_OK) != 0) GTEST_SKIP() << "it needs Linux 6.3";
+  }
+
+  // New interfaces then steer what they receive to these CPUs, by its hash. The /sys here is another
+  // namespace's, so nothing can undo that.
+  static void steer_to(const cpu_set_t& cpus) {
+    std::ofstream mask(kMask);
     for (int word = (sysconf(_SC_NPROCESSORS_CONF) - 1) / 32; word >= 0; --word) {
       uint32_t bits = 0;
-      for (int bit = 0; bit < 32; ++bit) bits |= CPU_ISSET(word * 32 + bit, &all_cpus) ? 1U << bit : 0;
+      for (int bit = 0; bit < 32; ++bit) bits |= CPU_ISSET(word * 32 + bit, &cpus) ? 1U << bit : 0;
       mask << std::hex << bits << (word > 0 ? "," : "");
     }
     ASSERT_TRUE(mask.flush());
   }
 
-  // Whether the hold device does, of a tagger that has this namespace's /sys mounted so.
-  bool steers_with_sys(const std::string& access) {
-    std::string cpus;
-    std::thread([&] {
-      ASSERT_EQ(unshare(CLONE_NEWNS), 0);
-      OwnNetwork::run("mount --make-rprivate / && mount -t sysfs none /sys && mount -o remount,bind," +
-                      access + " /sys");
-      start(kPatient, {{1, kShut}});
-      EXPECT_TRUE(std::ifstream("/sys/class/net/cwhold0/queues/rx-0/rps_cpus") >> cpus);
-    }).join();
-    return cpus.find_first_not_of("0,") != std::string::npos;
-  }
+  static constexpr const char* kMask = "/proc/sys/net/core/rps_default_mask";
 };
 
 INSTANTIATE_TEST_SUITE_P(Points, SteeredGatesTest, testing::Values("a:tx:4789"));
 
-// The /sys here is another namespace's, so the tagger cannot turn that off.
-TEST_P(SteeredGatesTest, AFrameThatComesBackAfterItsFenceIsNotLost) {
+TEST_P(SteeredGatesTest, NoFrameOfManyConnectionsIsLost) {
+  steer_to(all_cpus);
   start(kPatient, {{1, kShut}});
   for (int round = 0; round < 40; ++round) {
     send_to("192.0.2.9:4789");
@@ -307,11 +301,28 @@ TEST_P(SteeredGatesTest, AFrameThatComesBackAfterItsFenceIsNotLost) {
   EXPECT_GT(watcher->stats().holder.held, 0);
 }
 
-TEST_P(SteeredGatesTest, TheHoldDeviceSteersNothing) { EXPECT_FALSE(steers_with_sys("rw")); }
-
-TEST_P(SteeredGatesTest, Open_N140_NorDoesItIfSysCannotBeWritten) {
-  const bool steers = steers_with_sys("ro");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(steers), "");
+// The hold device would steer to a CPU that the tagger does not use, and a filter drops what gets there.
+TEST_P(SteeredGatesTest, TheHoldDeviceSteersNothing) {
+  if (CPU_COUNT(&all_cpus) < 2) GTEST_SKIP() << "it needs two CPUs";
+  const int avoided = sched_getcpu();
+  cpu_set_t one{};
+  CPU_SET(avoided, &one);
+  steer_to(one);
+  cpu_set_t others{};
+  CPU_XOR(&others, &all_cpus, &one);
+  ASSERT_EQ(sched_setaffinity(0, sizeof others, &others), 0);
+  start(kPatient, {{1, kShut}});
+  add_first_filter("cwhold0", Point::Direction::kRx,
+                   {{BPF_JMP | BPF_CALL, 0, 0, 0, BPF_FUNC_get_smp_processor_id},
+                    {BPF_ALU64 | BPF_MOV | BPF_X, 2, 0, 0, 0},
+                    {BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, TC_ACT_UNSPEC},
+                    {BPF_JMP | BPF_JNE | BPF_K, 2, 0, 1, avoided},
+                    {BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, TC_ACT_SHOT},
+                    {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}});
+  send_slowly(100);
+  wait_until([&] { return read_at.size() == sent || watcher->stats().holder.lost > 0; });
+  EXPECT_EQ(delivered, offered);
+  EXPECT_GT(watcher->stats().holder.held, 0);
 }
 
 class BridgeGatesTest : public GatesTest {};

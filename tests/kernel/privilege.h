@@ -1,10 +1,13 @@
 #pragma once
 
+#include <bpf/bpf.h>
+#include <net/if.h>
 #include <sys/syscall.h>
 
 #include <thread>
 
 #include "kernel/program.h"
+#include "kernel/tc_filter.h"
 #include "tests/io/own_network.h"
 
 namespace cw::kernel {
@@ -14,6 +17,14 @@ inline void without_privilege(const std::function<void()>& work) {
     ASSERT_EQ(syscall(SYS_setresuid, 65534, 65534, 65534), 0);  // For this thread alone.
     work();
   }).join();
+}
+
+// Puts a program of somebody else's on an interface, where it runs before any that is there.
+inline void add_first_filter(const char* interface, Point::Direction direction,
+                             const std::vector<bpf_insn>& steps) {
+  const io::Descriptor program(
+      bpf_prog_load(BPF_PROG_TYPE_SCHED_CLS, "other", "", steps.data(), steps.size(), nullptr));
+  ASSERT_TRUE((TcFilter{static_cast<int>(if_nametoindex(interface)), direction, 4, 1}.attach(program.get())));
 }
 
 // For tests that attach programs, in a network namespace of their own. A derived SetUp() must return if

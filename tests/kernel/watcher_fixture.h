@@ -82,7 +82,7 @@ class WatcherTest : public InOwnNetwork {
 
   void watch_tunnel(ChainId id) { watcher->set_chain(chain(id, {"a:tx:4789"}, {"b:rx:4789"})); }
 
-  void send(const Packet& frame, Offload offload = {}, const char* from = "a") const {
+  bool try_to_send(const Packet& frame, Offload offload, const char* from = "a") const {
     Packet message(sizeof offload);
     std::memcpy(message.data(), &offload, sizeof offload);
     message.insert(message.end(), frame.begin(), frame.end());
@@ -91,17 +91,20 @@ class WatcherTest : public InOwnNetwork {
                          .sll_ifindex = static_cast<int>(if_nametoindex(from))};
     const int on = 1;
     setsockopt(raw.get(), SOL_PACKET, PACKET_VNET_HDR, &on, sizeof on);
-    ASSERT_EQ(sendto(raw.get(), message.data(), message.size(), 0, reinterpret_cast<const sockaddr*>(&to),
-                     sizeof to),
-              message.size())
-        << errno;
+    return sendto(raw.get(), message.data(), message.size(), 0, reinterpret_cast<const sockaddr*>(&to),
+                  sizeof to) == std::ssize(message);
+  }
+
+  void send(const Packet& frame, Offload offload = {}, const char* from = "a") const {
+    ASSERT_TRUE(try_to_send(frame, offload, from)) << errno;
   }
 
   // Linux 6.1 takes a train only from a UDP socket.
   void send_train(const Packet& datagrams, int each) {
     if (udp.get() < 0) {
       io::OwnNetwork::run(
-          "ip address add 192.0.2.8/24 dev a && ip neighbour add 192.0.2.9 lladdr 02:00:00:00:00:09 dev a");
+          "ip address replace 192.0.2.8/24 dev a && ip neighbour replace 192.0.2.9 lladdr 02:00:00:00:00:09 "
+          "dev a");
       udp = io::Descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
     }
     setsockopt(udp.get(), SOL_UDP, UDP_SEGMENT, &each, sizeof each);

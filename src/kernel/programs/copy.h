@@ -3,7 +3,6 @@
 #include <linux/if_packet.h>
 
 #include "match.h"
-#include "sample.h"
 
 // Fills the ring that kernel::Reader drains.
 
@@ -68,22 +67,25 @@ CW_INLINE void with_room(__u64 size, Use use) {
 
 // Puts the match into the ring and returns true, or counts its packets as lost. In the first case,
 // `note_for(time)` gives the record's note before the reader can see it, and may put that time back a little.
+// Unless it is a fragment, call ask_linux() first.
 template <typename NoteFor>
 CW_INLINE bool copy(__sk_buff* frame, const Match& match, NoteFor note_for) {
   const __u32 slot = match.point->slot;
   SlotCounts* counts = look_up<SlotCounts>(&slots, slot);
   Shared* state = look_up<Shared>(&shared, __u32{0});
-  if (counts == nullptr || state == nullptr) return false;
+  const Sampling* answer = last_sampling();
+  if (counts == nullptr || state == nullptr || answer == nullptr) return false;
 
   const __u32 packets = wire_packets(frame, match);
   const __u64 used = call<__u64>(BPF_FUNC_ringbuf_query, &ring, BPF_RB_AVAIL_DATA);
   Record* record = nullptr;
   bool whole = false;
-  const bool sampled =
-      (merging_of(frame) & Record::kMergedTcp) != 0 && take_sample(frame, state->sampler) != 0;
+  __u32 flags = match.form == Record::kFragment ? 0 : answer->flags;
+  if (match.form == Record::kDatagrams) flags &= ~Record::kSampled;
+  const bool sampled = (flags & Record::kSampled) != 0;
   const __u32 tail_size = match.form == Record::kDatagrams ? sizeof(TrainHead) : sampled ? sizeof(Sample) : 0;
   __u8* end = nullptr;
-  with_room<136, 264, 648, 1544, 4040, 9224, 16328, 32712, kLongestFrame + sizeof(Sample), 3 << 16,
+  with_room<136, 264, 456, 648, 1736, 4040, 9224, 16328, 32712, kLongestFrame + sizeof(Sample), 3 << 16,
             kLongestMerged>(match.size + tail_size, [&]<__u64 kRoom>() __attribute__((always_inline)) {
     if (!has_share(*counts, *state, used, sizeof(Record) + kRoom)) return;
     record = call<Record*>(BPF_FUNC_ringbuf_reserve, &ring, sizeof(Record) + kRoom, 0);
@@ -104,8 +106,8 @@ CW_INLINE bool copy(__sk_buff* frame, const Match& match, NoteFor note_for) {
     head.frame_size = frame->len;
     head.end = match.at + match.size;
     load(frame, 0, head.bytes);
-  } else if (const Sampling* taken = sampled ? look_up<Sampling>(&sampling, __u32{0}) : nullptr) {
-    reinterpret_cast<Sample*>(end)[-1] = taken->second;
+  } else if (sampled) {
+    reinterpret_cast<Sample*>(end)[-1] = answer->sample;
   }
   record->lost = counts->lost;
   record->slot = slot;
@@ -114,8 +116,7 @@ CW_INLINE bool copy(__sk_buff* frame, const Match& match, NoteFor note_for) {
   record->packets = packets < 0xffff ? packets : 0xffff;
   record->vlan_type = frame->vlan_present != 0 ? frame->vlan_proto : 0;
   record->vlan_tag = frame->vlan_tci;
-  record->flags = offload_flags(frame) | (frame->pkt_type == PACKET_HOST ? Record::kForHost : 0) |
-                  (sampled ? Record::kSampled : 0);
+  record->flags = flags | (frame->pkt_type == PACKET_HOST ? Record::kForHost : 0);
   record->point = match.point->point;
   record->note = note_for(record->time);
   record->form = match.form;

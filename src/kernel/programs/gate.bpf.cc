@@ -209,7 +209,7 @@ extern "C" __attribute__((noinline)) int divert(__sk_buff* frame, const Passage*
   const TicketLabel label{.place = static_cast<__u32>(first % kMaxHeld)};
   const bool labelled =
       note_origin(frame, passage->sent != 0, ticket->origin) && store(frame, TicketLabel::kAt, label);
-  const bool diverted = labelled && call(BPF_FUNC_clone_redirect, frame, state->device, 0) == 0;
+  const bool diverted = labelled && send_copy(frame, kHoldDevice);
   if (diverted) {
     note_hash(frame, ticket->origin);
   } else {
@@ -270,6 +270,7 @@ static CW_INLINE int tag(__sk_buff* frame, bool sent) {
   decide_on(tour, whole);
   if (start.step != 0) call(BPF_FUNC_loop, kMostInTrain, decide_on_datagram, &tour, 0);
   if (prepare(frame, &passage) == 0) return TC_ACT_UNSPEC;
+  ask_linux(frame);
   tour.walk = start;
   act_on(tour, whole);
   if (start.step != 0) call(BPF_FUNC_loop, kMostInTrain, act_on_datagram, &tour, 0);
@@ -279,3 +280,4 @@ static CW_INLINE int tag(__sk_buff* frame, bool sent) {
 extern "C" CW_SECTION("tc") int on_rx(__sk_buff* frame) { return tag(frame, false); }
 extern "C" CW_SECTION("tc") int on_tx(__sk_buff* frame) { return tag(frame, true); }
 extern "C" CW_SECTION("tc") int on_release(__sk_buff* frame) { return release(frame); }
+extern "C" CW_SECTION("tc") int on_turn(__sk_buff* frame) { return turn_back(frame); }

@@ -104,8 +104,6 @@ struct HoldState {
   __u64 fence = 0;     // The number of the last that has come back.
   __s64 holds_until = 0;  // No spell holds a packet from then on. A process that runs keeps putting it off.
   __u64 socket = 0;       // The cookie of the hold device's, which owns what is written to it.
-  __u64 secret = 0;       // Random. What has been written to that device is stamped with it.
-  __u32 device = 0;       // The index of the hold device.
   __u32 uncut = 0;        // The Record flags of the merged frames that it takes whole.
   __u32 pace = 0;         // The nanoseconds that the process needs for a small frame.
   PauseFlag process;

@@ -36,11 +36,6 @@ BellMap alarm CW_SECTION(".maps");
 
 namespace cw::kernel {
 
-template <typename Value>
-CW_INLINE Value current(const Value& value) {
-  return *static_cast<const volatile Value*>(&value);
-}
-
 CW_INLINE HoldState* hold_state() { return look_up<HoldState>(&hold, __u32{0}); }
 CW_INLINE SlotGate* gate_at(__u32 slot) { return look_up<SlotGate>(&gates, slot); }
 

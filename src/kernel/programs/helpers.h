@@ -24,6 +24,11 @@ CW_INLINE Value* look_up(void* map, const Key& key) {
   return call<Value*>(BPF_FUNC_map_lookup_elem, map, &key);
 }
 
+template <typename Value>
+CW_INLINE Value current(const Value& value) {
+  return *static_cast<const volatile Value*>(&value);
+}
+
 // False if the frame ends before that.
 template <typename Value>
 CW_INLINE bool load(__sk_buff* frame, __u32 at, Value& value) {

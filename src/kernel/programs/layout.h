@@ -14,6 +14,14 @@ inline constexpr __u32 kLongestMerged = (1 << 19) + 512;  // With BIG TCP.
 inline constexpr __u32 kFragmentsSlot = 0;
 inline constexpr __u32 kFragmentsVni = 1 << 24;
 
+// The tap devices of the process, to which its program sends copies.
+enum OwnDevice : __u32 {
+  kCuttingDevice,  // It has a card's ordinary offloads.
+  kBareDevice,     // It has none.
+  kHoldDevice,
+  kOwnDevices,
+};
+
 // Which packets. `port` and `vni` are 0 for every frame of the interface.
 struct PointKey {
   __u32 interface = 0;
@@ -48,7 +56,6 @@ struct Shared {
   __u64 asleep = 0;
   __u64 ring_bytes = 0;
   __s64 clock_offset = 0;  // From the kernel's monotonic clock to the process's.
-  __u64 sampler = 0;       // The index of the device of sample.h.
 };
 
 // The start of a record in the ring. Its bytes follow, as the interface had them.
@@ -72,6 +79,8 @@ struct Record {
     kMergedInTunnel = 32,  // With one of those two: what is cut is the packet inside a tunnel.
 
     kSampled = 64,  // The record ends in a Sample.
+    kUnanswered =
+        128,  // Nothing came of its copy: Linux refused to finish or cut it, or had no device for it.
   };
 
   __u64 time;  // The process's CLOCK_MONOTONIC, read after the record had its place in the ring.
@@ -89,7 +98,7 @@ struct Record {
   __u8 vxlan[8];  // Makes a datagram of a plain frame.
 };
 
-// The start of the second packet into which Linux has cut a copy of the frame.
+// The start of what Linux has made of a copy of the frame: the finished packet, or the second piece.
 struct Sample {
   alignas(8) __u8 bytes[160];
 };

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "offloads.h"
+#include "sample.h"
 
 // Finds whose packets a frame has.
 
@@ -123,13 +123,18 @@ CW_INLINE __u32 vni_at(__sk_buff* frame, __u32 at) {
   return __builtin_bswap32(header[1]) >> 8;
 }
 
-// A sender may write any lengths, so only the kernel's account counts. It gives none unless it takes the
-// frame for IP, as behind a second VLAN tag. Such a frame is taken for a train, in which no datagram can
-// hide.
-CW_INLINE bool is_train(__sk_buff* frame) {
-  if (frame->gso_size == 0) return false;
+// A sender may write any lengths, so only the kernel's account counts. No helper gives it behind a second
+// VLAN tag, so there it is read from a copy's first piece, which in a tunnel has more headers than a train's.
+// A frame that Linux will not cut is taken for a train, in which no datagram can hide.
+//
+// The kernel checks a global function once.
+extern "C" __attribute__((noinline)) int is_train(__sk_buff* frame, __u32 datagrams_at) {
+  if (frame->gso_size == 0) return 0;
   const __u32 type = __builtin_bswap16(frame->protocol);
-  return (type != 0x0800 && type != 0x86dd) || merging_of(frame) == Record::kMergedUdp;
+  if (type == 0x0800 || type == 0x86dd) return merging_of(frame) == Record::kMergedUdp ? 1 : 0;
+  ask_linux(frame);
+  const Sampling* cut = last_sampling();
+  return cut == nullptr || cut->first_size <= datagrams_at + frame->gso_size ? 1 : 0;
 }
 
 CW_INLINE bool was_seen_before(__sk_buff* frame, bool sent) {
@@ -150,7 +155,7 @@ CW_INLINE Match begin_walk(__sk_buff* frame, bool sent, Walk& walk) {
   walk.key.port = __builtin_bswap16(port);
   walk.stretch = walk.next = udp + 8;
   walk.key.vni = vni_at(frame, walk.next);
-  if (is_train(frame)) {
+  if (is_train(frame, walk.next) != 0) {
     walk.step = frame->gso_size;
     return {};
   }

@@ -6,8 +6,7 @@
 // A held frame's way back: from the hold device to its own interface, with what the kernel kept beside it.
 
 // The numbers of the labels of frames on that way, by the frames' addresses. Filters that run before the
-// tagger's may overwrite anything that a program can write, but not where a frame is or whose it is. An XDP
-// program changes just those, if Linux copies the frame for it. So the frame bears a stamp as well.
+// tagger's may overwrite anything that a program can write, but not where a frame is or whose it is.
 struct ReturningMap {
   CW_MAP_NUMBER(type, BPF_MAP_TYPE_LRU_HASH);
   CW_MAP_NUMBER(max_entries, 1 << 14);
@@ -30,7 +29,6 @@ BridgesMap bridges CW_SECTION(".maps");
 namespace cw::kernel {
 
 inline constexpr int kNotReturning = -2;
-inline constexpr __u64 kNoLabel = ~__u64{0};
 
 // A frame goes through a CPU's backlog once for each virtual device on its way, and a fence this often.
 inline constexpr __u32 kFenceLaps = 8;
@@ -79,34 +77,10 @@ CW_INLINE void restore_marks(__sk_buff* frame, const Origin& origin) {
   call(BPF_FUNC_skb_change_type, frame, origin.type);
 }
 
-// In the frame's scratch space, which no packet's sender can read.
-CW_INLINE void stamp(__sk_buff* frame, __u64 secret, __u64 number) {
-  volatile __u32* words = frame->cb;
-  words[1] = secret;
-  words[2] = secret >> 32;
-  words[3] = number;
-  words[4] = number >> 32;
-}
-
-CW_INLINE __u64 stamped_at(__sk_buff* frame, int word) {
-  const volatile __u32* words = frame->cb;
-  return words[word] | __u64{words[word + 1]} << 32;
-}
-
-// The number of the frame's label, or kNoLabel if it is not on its way back to this interface.
-CW_INLINE __u64 label_of(__sk_buff* frame, const HoldState& state) {
-  if (call<__u64>(BPF_FUNC_get_socket_cookie, frame) == state.socket) {
-    __sk_buff* const address = frame;
-    if (const __u64* entry = look_up<__u64>(&returning, address)) {
-      const __u64 number = *entry;
-      call(BPF_FUNC_map_delete_elem, &returning, &address);
-      return number;
-    }
-  }
-  if (stamped_at(frame, 1) != state.secret) return kNoLabel;
-  const __u64 number = stamped_at(frame, 3);
-  const Ticket* label = ticket_at(number);
-  return label != nullptr && label->origin.interface == frame->ifindex ? number : kNoLabel;
+// The number of the frame's label. Null if it is not on its way back.
+CW_INLINE const __u64* label_of(__sk_buff* frame, const HoldState* state) {
+  if (state == nullptr || call<__u64>(BPF_FUNC_get_socket_cookie, frame) != state->socket) return nullptr;
+  return look_up<__u64>(&returning, frame);
 }
 
 CW_INLINE int pass_fence(__sk_buff* frame, HoldState& state) {
@@ -134,13 +108,21 @@ CW_INLINE int release(__sk_buff* frame) {
       call(BPF_FUNC_map_update_elem, &returning, &address, &number, BPF_ANY) != 0)
     return TC_ACT_SHOT;
   restore_marks(frame, origin);
-  if (origin.sent == 0) stamp(frame, state->secret, number);
   frame->queue_mapping = origin.queue;
   if (origin.checked != 0) call(BPF_FUNC_csum_level, frame, BPF_CSUM_LEVEL_INC);
   call(BPF_FUNC_set_hash_invalid, frame);
   if (origin.hash_kind == Origin::kWorkedOut) call(BPF_FUNC_get_hash_recalc, frame);
   if (origin.hash_kind == Origin::kGivenHash) call(BPF_FUNC_set_hash, frame, origin.hash);
-  return call(BPF_FUNC_redirect, origin.interface, origin.sent != 0 ? 0 : BPF_F_INGRESS);
+  return call(BPF_FUNC_redirect, origin.sent != 0 ? origin.interface : current(frame->ifindex), 0);
+}
+
+// At the hold device's tx hook. A received frame goes back by way of it, since Linux then counts it as
+// redirected and runs no generic XDP program on it again. For one, Linux may make a copy with another
+// address.
+CW_INLINE int turn_back(__sk_buff* frame) {
+  const __u64* number = label_of(frame, hold_state());
+  const Ticket* label = number != nullptr ? ticket_at(*number) : nullptr;
+  return label != nullptr ? call(BPF_FUNC_redirect, label->origin.interface, BPF_F_INGRESS) : TC_ACT_UNSPEC;
 }
 
 // Tells the ticket's gate that it is leaving, unless it has been overtaken. A packet that would overtake it
@@ -167,10 +149,11 @@ static long check_part(__u32 index, Leaving* leaving) {
 // What becomes of a frame that is back at its interface, or kNotReturning. This is the last place at which
 // one that has been overtaken can be stopped.
 extern "C" __attribute__((noinline)) int take_back(__sk_buff* frame) {
-  const HoldState* state = hold_state();
-  const __u64 number = state != nullptr ? label_of(frame, *state) : kNoLabel;
-  if (number == kNoLabel) return kNotReturning;
-  stamp(frame, 0, 0);
+  const __u64* entry = label_of(frame, hold_state());
+  if (entry == nullptr) return kNotReturning;
+  const __u64 number = *entry;
+  __sk_buff* const address = frame;
+  call(BPF_FUNC_map_delete_elem, &returning, &address);
   Ticket* label = ticket_at(number);
   if (label == nullptr || label->number != number) return TC_ACT_SHOT;
 

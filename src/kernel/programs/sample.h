@@ -1,16 +1,21 @@
 #pragma once
 
+#include "devices.h"
 #include "offloads.h"
 
-// Two facts about a merged TCP frame are kept where no program can read them: whether its segments all have
-// one IPv4 id, and whether they all keep CWR. So a copy is sent to a device that can leave neither to a card.
-// If either holds, Linux cuts the copy there and then, and the device's filter sees the pieces on this CPU.
+// Much of what a frame leaves to a card is kept where no program can read it: where its checksum goes,
+// whether its segments all have one IPv4 id or all keep CWR, and behind two VLAN tags how it is cut at all.
+// So a copy is sent to a device that cannot do that work. Linux does it there and then, and the device's
+// filter sees the pieces on this CPU.
 
 namespace cw::kernel {
 
+// Of the frame that was last asked about.
 struct Sampling {
-  __u64 pieces;
-  Sample second;
+  __u32 pieces;
+  __u32 first_size;
+  __u64 flags;  // For its Records.
+  Sample sample;
 };
 
 }  // namespace cw::kernel
@@ -26,26 +31,37 @@ SamplingMap sampling CW_SECTION(".maps");
 
 namespace cw::kernel {
 
-// The device's filter. It lets nothing through.
+CW_INLINE Sampling* last_sampling() { return look_up<Sampling>(&sampling, __u32{0}); }
+
+// The devices' filter. It lets nothing through.
 extern "C" CW_SECTION("socket") int on_piece(__sk_buff* piece) {
-  Sampling* state = look_up<Sampling>(&sampling, __u32{0});
-  if (state == nullptr || ++state->pieces != 2) return 0;
-  constexpr __u64 kRoom = sizeof state->second;
-  if (!load_at_most<kRoom>(piece, 0, &state->second, piece->len < kRoom ? piece->len : kRoom))
-    state->pieces = 0;
+  Sampling* state = last_sampling();
+  if (state == nullptr || ++state->pieces > 2) return 0;
+  if (state->pieces == 1) state->first_size = piece->len;
+  constexpr __u64 kRoom = sizeof state->sample;
+  load_at_most<kRoom>(piece, 0, &state->sample, piece->len < kRoom ? piece->len : kRoom);
   return 0;
 }
 
-// Returns 1 if this CPU's Sampling now has the frame's second piece.
+// Fills this CPU's Sampling in. Most merged frames need no cutting, and the first device takes those whole.
 //
 // The kernel checks a global function once.
-extern "C" __attribute__((noinline)) int take_sample(__sk_buff* frame, __u32 device) {
-  Sampling* state = look_up<Sampling>(&sampling, __u32{0});
+extern "C" __attribute__((noinline)) int ask_linux(__sk_buff* frame) {
+  Sampling* state = last_sampling();
+  if (state == nullptr) return 0;
+  const __u32 flags = offload_flags(frame);
+  const bool merged = frame->gso_size != 0;
+  state->flags = flags;
+  if (!merged && (flags & Record::kUnfinished) == 0) return 0;
+
+  state->pieces = state->first_size = 0;
   // To drop the copy must not touch what the frame shares with its sender's socket.
-  if (state == nullptr || call(BPF_FUNC_skb_pull_data, frame, 0) != 0) return 0;
-  state->pieces = 0;
-  call(BPF_FUNC_clone_redirect, frame, device, 0);
-  return state->pieces >= 2 ? 1 : 0;
+  if (call(BPF_FUNC_skb_pull_data, frame, 0) == 0)
+    send_copy(frame, (flags & (Record::kMergedTcp | Record::kMergedUdp)) != 0 ? kCuttingDevice : kBareDevice);
+  const __u32 pieces = current(state->pieces);
+  if (pieces == 0) state->flags |= Record::kUnanswered;
+  if (merged ? pieces > 1 : current(state->first_size) == frame->len) state->flags |= Record::kSampled;
+  return 0;
 }
 
 }  // namespace cw::kernel

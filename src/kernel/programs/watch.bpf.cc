@@ -3,22 +3,30 @@
 
 using namespace cw::kernel;
 
-static CW_INLINE void copy_if_matched(__sk_buff* frame, const Match& match) {
-  if (match.point != nullptr) copy(frame, match, [](__u64 /*time*/) { return 0; });
+struct Tour {
+  Walk walk;
+  __u64 asked;  // Linux, about the frame.
+};
+
+static CW_INLINE void copy_if_matched(Tour& tour, const Match& match) {
+  if (match.point == nullptr) return;
+  if (tour.asked == 0) ask_linux(tour.walk.frame);
+  tour.asked = 1;
+  copy(tour.walk.frame, match, [](__u64 /*time*/) { return 0; });
 }
 
 // The kernel wants a name for each parameter.
-static long watch_datagram([[maybe_unused]] __u32 index, Walk* walk) {
-  copy_if_matched(walk->frame, next_match(*walk));
-  return has_ended(*walk) ? 1 : 0;
+static long watch_datagram([[maybe_unused]] __u32 index, Tour* tour) {
+  copy_if_matched(*tour, next_match(tour->walk));
+  return has_ended(tour->walk) ? 1 : 0;
 }
 
 static CW_INLINE int watch(__sk_buff* frame, bool sent) {
-  Walk walk;
-  const Match whole = begin_walk(frame, sent, walk);
-  copy_if_matched(frame, whole);
+  Tour tour{};
+  const Match whole = begin_walk(frame, sent, tour.walk);
+  copy_if_matched(tour, whole);
   if (whole.point == nullptr) copy_if_fragment(frame, sent);
-  if (walk.step != 0) call(BPF_FUNC_loop, kMostInTrain, watch_datagram, &walk, 0);
+  if (tour.walk.step != 0) call(BPF_FUNC_loop, kMostInTrain, watch_datagram, &tour, 0);
   return TC_ACT_UNSPEC;
 }
 
