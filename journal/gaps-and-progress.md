@@ -19,8 +19,8 @@ A verifier learned of a gap from the next round, by its numbers or by a block th
 | Where to name the record | Outcome |
 |---|---|
 | Among the strays, whose numbers are the verifier's own | The simplest. But the API says that it is on the pool, and the ledger's index relies on that. |
-| With a spare number above 2^52 | Breaks the pool's order for every gap. It is kept for an unreadable mark. |
-| **The pool's next number, and shift what follows** | Needs no new state, since the mark has that number. If the mark is later damaged too, a shifted number could come again. |
+| With a spare number above 2^52 | Breaks the pool's order for every gap. After an unreadable mark the pool numbers on from there. |
+| **The pool's next number, and shift what follows** | Needs no new state, since the mark has that number. |
 
 Two seeds had other causes. One stray was dated 50 ms early, by a tagger's clock that was known only that well, so strays' times now allow for
 the error. And the audit let a block that was cut off take its neighbour's last packet.

@@ -1,16 +1,16 @@
 # K14: If a tagger is down for over 30 s and the chain's traffic ends meanwhile, the record of that time raises no incident
 
-Status: open
+Status: fixed
 
 **Found by.** The project's own documents.
 
-**How it showed.** By reading; the test now shows it.
+**How it showed.** By reading, and then in a test of the ledger.
 
-**Cause.** The record runs from the last packet to the restart, and so does that of an idle chain whose tagger restarts at once.
+**Cause.** The record ran from the last packet to the restart, and so did that of an idle chain whose tagger restarted at once. The ledger looked only at its end.
 
-**Fix.** Not tried, for lack of time. The verifier knows when it last heard the old log, and could begin the record there; the ledger could
-then go by its length.
+**Fix.** On an idle chain the record begins when the old log was last heard. The ledger withholds a record only if it lasts 30 s at most, and no packet is within 30 s
+of either end.
 
-**Test.** `LongOutage.Open_K14_RaisesAnIncidentThoughNoTrafficFollows`.
+**Test.** `LongOutage.*` and `RecordOnAnIdleChain.*`.
 
-**Cost.** None yet.
+**Cost.** That time is not saved while a chain is idle. So if its verifier and its tagger or exit fail together, the record begins at the last verdict and raises an incident.

@@ -1,16 +1,21 @@
-# K51: Tampering on the first link gets no finding if the tagger restarts before its sums are read
+# K51: Tampering on the first link gets a record of unknown contents, and no finding, if the tagger restarts within 2 s
 
 Status: open
 
 **Found by.** The project's own documents.
 
-**How it showed.** By reading; the test now shows it. Its blocks are of unknown contents.
+**How it showed.** By reading; the test now shows it.
 
 **Cause.** The tagger keeps its sums back until a MAC fails, so that clean rests on timing. They die with it. Likewise nothing is proved
 while taps are blind at their start.
 
-**Fix.** None. Sending the sums early would end it, at the price of what the timing is for.
+**Fix.** None is possible in full. Only the tagger knows what it sent, and promise 1 forbids it to hold a packet until a verifier has that. So
+some packets' evidence always dies with it. Sending the sums early would shorten that time from about 2 s to one poll.
 
-**Test.** `Played.Open_K51_AModificationOnTheFirstLinkIsToldThoughTheTaggerRestarts`.
+A developer (a model) argues that this is no bug. Promise 4 lets a dead tap excuse its own time without a bound, if the blocks are not clean and raise an
+incident, and promise 3 gives unknown contents to what is undecided. That has yet to be agreed by a reviewer.
 
-**Cost.** None yet.
+**Test.** `Played.Open_K51_AModificationOnTheFirstLinkIsToldThoughTheTaggerRestarts`. `LostLog.OfTheTaggerLeavesARecordOfWhatTheFirstLinkAltered` shows that
+the deed has a finding or a record over its time, with the restart from 0 to 2.5 s later.
+
+**Cost.** None.

@@ -1,17 +1,17 @@
-# K9: An injection that never reaches the exit is not told if every tap that saw it restarts before it is read
+# K9: An injection that never reaches the exit leaves no verdict if every tap that saw it restarts before it is read
 
-Status: open
+Status: fixed
 
 **Found by.** The project's own documents.
 
-**How it showed.** The simulator's audit has to excuse it.
+**How it showed.** The simulator's audit had to excuse it.
 
-**Cause.** Logs are in memory, so no evidence is left.
+**Cause.** Logs are in memory, so no finding is possible. But only the exit's lost log got a record, so on an idle chain nothing was said.
 
-**Fix.** No finding is possible. On a chain with traffic the blocks of that time read `tap_blind`; on an idle one nothing is said. A stray
-for each witness's lost log, as the exit has, would say so, and would raise an incident on every idle chain at every restart. It was not
-tried.
+**Fix.** Every lost part of any tap's log gets a `tap_blind` stray of no packets, and a witness's raises an incident. Reading the code showed
+a second way: the verifier has read a run's sum, and the witness restarts or overruns before it is asked for the run in full. That run's time gets
+a record too. The audit now excuses only an injection that no tap ever logged and that never left the chain.
 
-**Test.** `Played.Open_K9_AnInjectionThatOnlyARestartedWitnessSawLeavesARecord`.
+**Test.** `LostLog.OfTheOnlyWitnessOfAnInjectionLeavesARecord` and `LostLog.OfThatWitnessLeavesARecordUnderANewOwnerToo`, with the restart from 0 to 2.5 s after the deed.
 
-**Cost.** None yet.
+**Cost.** A witness's restart gives each of its chains one verdict and an incident, idle chains too.

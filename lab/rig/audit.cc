@@ -145,15 +145,14 @@ class Auditor {
   // For an act that no finding tells of.
   bool excuse(const Act& act) {
     const bool injected = act.kind == Kind::kInject;
-    if (injected ? act.logged_by == 0 && !act.delivered : blocks_.block_of(act.packet) == BlockMap::kNoBlock)
+    if (injected ? !act.logged && !act.delivered : blocks_.block_of(act.packet) == BlockMap::kNoBlock)
       return true;
     if (blocks_.written_off(act.time)) return true;
     // No log holds such a packet, so the most that can be said is that the tap had a lapse.
     const auto tells_of_lapse = [&](size_t block) {
       return verdicts_[block].reason == Reason::kTapOverflow && blocks_.near(act, block, kLongestWait);
     };
-    if (injected && act.logged_by == 0 && std::ranges::any_of(all_blocks(), tells_of_lapse) &&
-        spend_allowance(act))
+    if (injected && !act.logged && std::ranges::any_of(all_blocks(), tells_of_lapse) && spend_allowance(act))
       return true;
     const Nanos began = injected ? act.time : history_.packets[act.packet].departed;
     const auto pleads = [&](size_t block) {

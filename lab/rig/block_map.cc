@@ -15,6 +15,10 @@ namespace {
 
 constexpr Nanos kRounding = 2 * kMicrosecond;
 
+bool tells_of_lost_mark(const Verdict& verdict) {
+  return verdict.open_ended && verdict.reason == Reason::kNoEvidence;
+}
+
 }  // namespace
 
 BlockMap::BlockMap(const History& history, const std::vector<Verdict>& verdicts,
@@ -35,11 +39,12 @@ void BlockMap::index_flows() {
     const Verdict& verdict = verdicts_[block];
     auto& [next, connection, previous] = flows[{verdict.log, verdict.flow}];
     // Only an open-ended record of the same log, since the flow's last verdict, stands for missing blocks.
-    const bool may_skip =
-        verdict.flow != kStrayFlow && std::ranges::any_of(open_ended_, [&, since = previous](size_t record) {
-          return record >= since && verdicts_[record].log == verdict.log;
-        });
-    if (may_skip ? verdict.block < next : verdict.block != next)
+    // The strays lose their count only with the mark, whose record is itself numbered anew.
+    const bool may_skip = std::ranges::any_of(open_ended_, [&, since = previous](size_t record) {
+      return record >= since && verdicts_[record].log == verdict.log &&
+             (verdict.flow != kStrayFlow || tells_of_lost_mark(verdicts_[record]));
+    });
+    if (may_skip || tells_of_lost_mark(verdict) ? verdict.block < next : verdict.block != next)
       wrong_.push_back("out of order: " + format_line("", verdict, false));
     next = verdict.block + 1;
     previous = block;

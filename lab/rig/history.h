@@ -34,9 +34,8 @@ struct History {
     Nanos tagger_asleep = 0;  // For how long. Its blocks stay open meanwhile.
     size_t from = 0;          // The places between which it was done.
     size_t to = 0;
-    // For an injection: a bit for each tap that logged it and never restarted after, and whether the
-    // exit passed it on.
-    uint32_t logged_by = 0;
+    // For an injection: whether any tap logged it, and whether the exit passed it on.
+    bool logged = false;
     bool delivered = false;
     Nanos last_passed = 0;  // When a tap last passed it on.
     bool optional = false;  // A rerouted packet took so long to reappear that it may be told as dropped too.

@@ -130,7 +130,7 @@ class SimPath {
   void enter_tap(size_t place, tap::Side side, Flight flight);
   void watch(size_t place, tap::Side side, const Flight& flight);
   void note_reappearance(Flight& flight);
-  void note_logged(size_t place, const Flight& flight);
+  void note_logged(const Flight& flight);
   void add_lapse(size_t place, tap::Lapse lapse, bool allowed);
   void note_full_socket(sim::Process& process, uint64_t packets);
   void provoke(Leg leg);

@@ -31,7 +31,6 @@ void SimPath::on_start(const sim::Process& process) {
   if (place == taps_.end()) return;
   place->inside.clear();
   note_new_log();
-  for (History::Act& act : history_.acts) act.logged_by &= ~(1U << (place - taps_.begin()));
 }
 
 void SimPath::note_pause(const sim::Process& process, Nanos time) {
@@ -76,7 +75,7 @@ void SimPath::on_sent(const sim::Process& process, const SimTap::Sent& sent) {
   Flight flight =
       std::move(inside.extract(inside.lower_bound({sent.side, fingerprint(sent.datagram)})).mapped());
   if (place == 0) history_.packets[flight.packet].departed = now() - (process.now() - sent.logged);
-  note_logged(place, flight);
+  note_logged(flight);
   if (flight.honest && place < places() - 1 && mishaps_.chance(settings_.mishaps.failed_sends)) {
     return add_lapse(place, {Lapse::Kind::kSendFailed, sent.side, sent.logged, process.now(), 1, vni_},
                      false);
@@ -92,7 +91,7 @@ void SimPath::watch(size_t place, Side side, const Flight& flight) {
     unread = process.paused() ? unread + 1 : 0;
     const double missed = place >= settings_.mishaps.unlogged_from ? settings_.mishaps.unlogged : 0;
     if (process.up() && unread <= kRingPackets && !mishaps_.chance(missed)) {
-      note_logged(place, flight);
+      note_logged(flight);
       return process.program<SimTap>()->receive(side, flight.datagram);
     }
     if (flight.packet != Flight::kForeign) history_.packets[flight.packet].unlogged = true;
@@ -106,8 +105,8 @@ void SimPath::watch(size_t place, Side side, const Flight& flight) {
       : log();
 }
 
-void SimPath::note_logged(size_t place, const Flight& flight) {
-  if (flight.injection) history_.acts[*flight.injection].logged_by |= 1U << place;
+void SimPath::note_logged(const Flight& flight) {
+  if (flight.injection) history_.acts[*flight.injection].logged = true;
 }
 
 void SimPath::add_lapse(size_t place, Lapse lapse, bool allowed) {

@@ -46,7 +46,8 @@ bool is_empty_gap(const Verdict& verdict) {
           verdict.reason == Reason::kTapBlind);
 }
 
-// Of the records that a lost log leaves, only the exit's is a stray, and none follows on from another.
+// The ends of a chain show that it was idle, but not what was injected and dropped between them. And a lost
+// log leaves one record, which follows on from no other.
 bool is_of_unwatched_point(const Verdict& verdict, const pb::Incident& incident) {
   const bool follows_on =
       verdict.first_time > incident.first_time() && verdict.first_time <= incident.last_time();
@@ -171,7 +172,12 @@ void IncidentWriter::add_unverifiable(const Verdict& verdict, uint64_t sequence)
   const bool idle = head_.last_packet_time() == 0 || is_gap(head_.last_packet_time(), verdict.last_time);
   incident.set_withheld((incident.blocks() == 0 || incident.withheld()) && idle && is_empty_gap(verdict) &&
                         !first_rules_);
-  if (third_rules_ && is_of_unwatched_point(verdict, incident)) incident.set_withheld(false);
+  // Traffic may have gone on into the gap, or have come and gone within a long one.
+  const bool may_hide_traffic =
+      is_gap(verdict.first_time, verdict.last_time) ||
+      (head_.last_packet_time() != 0 && !is_gap(head_.last_packet_time(), verdict.first_time));
+  if (third_rules_ && (may_hide_traffic || is_of_unwatched_point(verdict, incident)))
+    incident.set_withheld(false);
   if (incident.withheld() && third_rules_) release_lost_ends(verdict, incident);
   any_withheld_ |= incident.withheld();
   grow(incident, verdict, sequence);

@@ -90,6 +90,11 @@ Nanos ChainFeeds::clock_error() const {
   return most;
 }
 
+bool ChainFeeds::have_read_to_end() const {
+  return std::ranges::all_of(points_,
+                             [](const Point& point) { return point.link->has_read_to_end(point.feed); });
+}
+
 bool ChainFeeds::all_answer(Nanos now) const {
   return std::ranges::all_of(links_, [&](const TapLink* link) { return link->last_heard() > now - kSecond; });
 }

@@ -53,6 +53,7 @@ class ChainFeeds {
   Nanos links_through() const;
   Nanos clock_error() const;
 
+  bool have_read_to_end() const;
   bool all_answer(Nanos now) const;
   bool all_give(Nanos now) const;   // They answer, and have the chain's logs.
   bool unreached(Nanos now) const;  // For so long that another verifier might do better.

@@ -11,6 +11,10 @@ constexpr Nanos kSlowCheckpointEvery = 10 * kSecond;
 constexpr uint64_t kPacketsWorthACheckpoint = 2000;
 constexpr uint64_t kPacketsWorthAVerdict = 10;  // In the time that a replay takes.
 
+Mark first_mark(const pb::Chain& settings) {
+  return {.settings_version = 1, .last_time = settings.added_at() / kMillisecond * kMillisecond};
+}
+
 }  // namespace
 
 std::unique_ptr<ChainList> ChainList::open(Runtime& runtime, VerdictSink& sink, const pb::Chain& settings,
@@ -25,21 +29,29 @@ std::unique_ptr<ChainList> ChainList::open(Runtime& runtime, VerdictSink& sink, 
       spdlog::error("chain {} goes on from the present: {}", settings.id(), error->message);
   }
   std::unique_ptr<ChainList> list(new ChainList(runtime, {sink, settings.id(), saved, std::move(hooks)}));
-  const Mark first{.settings_version = 1, .last_time = settings.added_at() / kMillisecond * kMillisecond};
-  list->mark_ = mark && *mark != Mark() ? *mark : first;
-  if (!mark) {
-    // No earlier record can have had these numbers, since there were not so many.
-    list->mark_.next_pool_block = Mark::kSpareBlocks + saved.next_sequence;
-    list->mark_.next_stray_block = saved.next_sequence;
-  }
+  list->mark_ = mark && *mark != Mark() ? *mark : first_mark(settings);
+  if (!mark) list->forget_mark(settings);
   if (saved.after_loss) {
     // The records that close the old log must not take the names of blocks whose verdicts were lost.
     list->mark_.next_pool_block = (list->mark_.stands_in() ? Mark::kSpareBlocks : 0) + saved.next_sequence;
     list->mark_.next_stray_block = saved.next_sequence;
   }
-  list->skipping_ = !mark || !checkpoint;
-  if (!list->skipping_) list->checkpoint_ = *checkpoint;
+  if (mark && checkpoint) list->checkpoint_ = *checkpoint;
+  if (!checkpoint) list->forget_checkpoint();
   return list;
+}
+
+// No earlier verdict can have had these numbers, since there were not so many.
+void ChainList::forget_mark(const pb::Chain& settings) {
+  mark_ = first_mark(settings);
+  mark_.next_pool_block = Mark::kSpareBlocks + outbox_.next_sequence();
+  mark_.next_stray_block = outbox_.next_sequence();
+  forget_checkpoint();
+}
+
+void ChainList::forget_checkpoint() {
+  checkpoint_ = {};
+  skip();
 }
 
 bool ChainList::add(std::vector<Verdict> verdicts, ChainVerifier& verifier, const Progress& progress) {

@@ -40,6 +40,13 @@ class ChainList {
   bool skipping() const { return skipping_; }
   void skip() { skipping_ = true; }
 
+  // What was saved cannot be true. The chain goes on from the present without it.
+  void forget_mark(const pb::Chain& settings);
+  void forget_checkpoint();
+
+  // Takes the time from a mark that differs in nothing else, to be saved with the next verdict.
+  void set_last_time(Nanos time) { mark_.last_time = time; }
+
   const Outbox& outbox() const { return outbox_; }
   Nanos claimed_at() const { return claimed_at_; }
 

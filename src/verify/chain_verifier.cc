@@ -28,6 +28,13 @@ Points points_in_kernel(const pb::Chain& chain) {
 }  // namespace
 
 struct ChainVerifier::Parts {
+  // A log below the tagger, whose first start has something unread before it.
+  struct LaterLog {
+    size_t point;
+    Nanos since;
+    bool is_new;  // No checkpoint names what was before. Otherwise it does not resume at its cursor.
+  };
+
   Parts(const pb::Chain& chain, Options given)
       : options(std::move(given)),
         chain_id(chain.id()),
@@ -81,10 +88,11 @@ struct ChainVerifier::Parts {
   }
 
   void begin() {
-    // The record of the tagger's lost log ends where its new one begins, and an exit may have changed later.
-    if (exit_renewed > tagger_start + kClockError) judge.note_exit_gap(tagger_start, exit_renewed);
-    // The last verdict's time alone would not do, since the wall clock may have stepped back.
-    if (exit_lost_until) judge.note_exit_gap(tagger_start, *exit_lost_until, true);
+    for (const auto& [point, since, is_new] : later_logs) {
+      // The record of the tagger's lost log ends where its new one begins, and another tap may have changed
+      // later. The last verdict's time alone would not do, since the wall clock may have stepped back.
+      if (!is_new || since > tagger_start + kClockError) judge.note_gap(point, tagger_start, since, !is_new);
+    }
     for (PointLog& log : logs) log.trouble.add_blind(kLongAgo, options.doubt_until);
     replay.begin(options.began);
     for (const std::unique_ptr<Hop>& hop : hops) hop->begin();
@@ -134,8 +142,7 @@ struct ChainVerifier::Parts {
   Assembler assembler;
   ReplayPoint replay;
   Nanos tagger_start = kForever;
-  Nanos exit_renewed = kLongAgo;         // When its log began, if that follows one which no checkpoint names.
-  std::optional<Nanos> exit_lost_until;  // If its log does not resume at the checkpoint.
+  std::vector<LaterLog> later_logs;
   uint32_t advances = 0;
   bool begun = false;
   bool unfinished = false;
@@ -162,14 +169,10 @@ void ChainVerifier::start(size_t point, const tap::LogStart& start, Nanos offset
   if (point == 0) {
     parts.tagger_start = std::min(parts.tagger_start, since);
     parts.assembler.start(start.log, log.next_id(), since, start.blocks);
-  } else if (point == parts.layout.exit()) {
-    // Only the exit sees every injection, so what it missed must be said even if the chain seemed idle.
-    if (after_gap && first) {
-      parts.exit_lost_until = since;
-    } else if (after_gap) {
-      parts.judge.note_exit_gap(log.through(), since);
-    }
-    if (is_new && tap::follows_another(start.log)) parts.exit_renewed = since;
+  } else if (!first) {
+    parts.judge.note_gap(point, log.through(), since);
+  } else if (after_gap || (is_new && tap::follows_another(start.log))) {
+    parts.later_logs.push_back({point, since, is_new});
   }
 }
 
@@ -237,12 +240,17 @@ std::vector<Verdict> ChainVerifier::advance(size_t most_bytes, const std::functi
   if (parts.options.eager) parts.logs[0].ask_unasked_sums();
   while (!parts.unfinished && parts.resolve()) parts.unfinished = out_of_time();
 
+  for (size_t point = 1; point < parts.logs.size(); ++point) {
+    if (const auto lost = std::exchange(parts.logs[point].passed_over, std::nullopt))
+      parts.judge.note_gap(point, lost->from, lost->to);
+  }
+
   std::vector<Verdict> verdicts;
   Progress progress = parts.assembler.progress();
   progress.resolved = parts.tally.resolved();
   parts.judge.decide(progress, most_bytes, verdicts);
   parts.must_save |= parts.notebook.take_news();
-  parts.must_save |= parts.replay.follow_new_logs(parts.judge.has_exit_gap());
+  parts.must_save |= parts.replay.follow_new_logs(parts.judge.has_gaps());
 
   for (size_t point = 0; point < parts.logs.size(); ++point) {
     if (parts.logs[point].has_details()) parts.logs[point].forget_details_before(parts.oldest_run(point));
@@ -271,9 +279,10 @@ Checkpoint ChainVerifier::checkpoint() {
   parts.must_save = false;
   Checkpoint checkpoint = parts.replay.checkpoint();
   parts.unlogged.save(parts.replay.saved(), checkpoint);
-  // A replay must meet the exit's gap again until its record has been given.
-  if (parts.judge.has_exit_gap() && parts.exit_lost_until)
-    checkpoint.cursors.back() = parts.replay.saved().cursors.back();
+  // A replay must meet each gap again until its record has been given.
+  for (const auto& [point, since, is_new] : parts.later_logs) {
+    if (parts.judge.has_gaps() && !is_new) checkpoint.cursors[point] = parts.replay.saved().cursors[point];
+  }
   return checkpoint;
 }
 
@@ -346,6 +355,10 @@ bool ChainVerifier::unfinished() const { return parts_->unfinished; }
 bool ChainVerifier::must_rewind() const { return parts_->sums.differs(); }
 void ChainVerifier::set_wall_offset(Nanos offset, Nanos error) {
   parts_->assembler.set_wall_offset(offset, error);
+}
+void ChainVerifier::note_idle(Nanos until) {
+  if (until > kLongAgo)
+    parts_->judge.note_idle(until - kClockError + parts_->assembler.progress().wall_offset);
 }
 void ChainVerifier::stop_being_eager() { parts_->options.eager = false; }
 const Mark& ChainVerifier::mark() const { return parts_->judge.mark(); }

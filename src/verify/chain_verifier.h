@@ -65,6 +65,9 @@ class ChainVerifier {
   // An extra packet seen by this time may have come by an earlier path, so it proves no injection.
   void expect_old_packets(Nanos until);
 
+  // It was idle() until this time on the timeline, so a record of lost blocks need reach no further back.
+  void note_idle(Nanos until);
+
   // Dates what no manifest does, such as an idle chain's strays. It is as in Options, to within `error`.
   void set_wall_offset(Nanos offset, Nanos error);
 

@@ -24,8 +24,8 @@ struct Mark {
   Nanos last_time = 0;  // Wall clock, in whole milliseconds. No block that has no verdict began before it.
   uint32_t wasted_seconds = 0;  // See CatchUp.
 
-  // It takes the place of one that was lost, and no pool block has had a verdict since. So the pool's real
-  // numbers are unknown, and its records take spare ones.
+  // It takes the place of one that was lost. Which numbers the pool has used is then unknown, so it takes
+  // spare ones until the log ends.
   bool stands_in() const { return next_pool_block >= kSpareBlocks; }
 
   bool operator==(const Mark&) const = default;

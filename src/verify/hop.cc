@@ -182,9 +182,7 @@ bool Hop::match_without_details() {
   if (found == Fit::kWhole) {
     accept_guess(guess);
   } else if (ends_.point > 0) {
-    ends_.up.trouble.add_blind(run.first, run.last);
-    ends_.up.note_seam(run.id, seam());
-    ends_.up.runs().pop();
+    ends_.up.pass_over(seam());
   } else if (const auto places = cut_by_marker(ends_, first_free_, delay_)) {
     accept_cut(*places);
   } else {

@@ -55,15 +55,17 @@ std::optional<Home> Judge::find(std::optional<Tag> tag, Passing packet) {
   return std::nullopt;
 }
 
-void Judge::note_exit_gap(Nanos from, Nanos until, bool since_verdict) {
-  const Gap gap = exit_gap_.value_or(Gap{from, until, since_verdict});
-  exit_gap_ = {std::min(gap.from, from), std::max(gap.until, until), gap.since_verdict || since_verdict};
+void Judge::note_gap(size_t point, Nanos from, Nanos until, bool since_verdict) {
+  Gap& gap = gaps_.try_emplace(layout_.tap_name(point), Gap{from, until, since_verdict}).first->second;
+  gap = {std::min(gap.from, from), std::max(gap.until, until), gap.since_verdict || since_verdict};
 }
+
+void Judge::note_idle(Nanos until) { mark_.last_time = whole(until, kMillisecond); }
 
 void Judge::decide(const Progress& progress, size_t& room, std::vector<Verdict>& verdicts) {
   Sitting sitting{progress, room, verdicts};
   for (; room > 0; rounds_.pop()) {
-    if (mark_.log != 0 && exit_gap_) tell_exit_gap(sitting);
+    if (mark_.log != 0 && has_gaps()) tell_gaps(sitting);
     if (mark_.log != 0) tell_strays(sitting);
     if (rounds_.empty()) break;
     Round& round = rounds_.front();
@@ -127,15 +129,16 @@ void Judge::doubt_repeats(Notes& notes) const {
 }
 
 // Readers may have been told that the chain was complete up to `began`, so the record reaches that far.
-void Judge::tell_exit_gap(Sitting& sitting) {
-  const Gap gap = *std::exchange(exit_gap_, std::nullopt);
+void Judge::tell_gaps(Sitting& sitting) {
   const Nanos wall_offset = sitting.progress.wall_offset;
-  const Nanos until = whole(std::max(gap.until, options_.began) + wall_offset, kMicrosecond);
-  const Nanos from = gap.from > kLongAgo ? whole(gap.from + wall_offset, kMicrosecond) : until;
-  Verdict record =
-      stray(std::min({from, until, gap.since_verdict ? mark_.last_time : until}), until, Reason::kTapBlind);
-  record.where = layout_.tap_name(layout_.exit());
-  tell(std::move(record), sitting);
+  for (const auto& [tap, gap] : std::exchange(gaps_, {})) {
+    const Nanos until = whole(std::max(gap.until, options_.began) + wall_offset, kMicrosecond);
+    const Nanos from = gap.from > kLongAgo ? whole(gap.from + wall_offset, kMicrosecond) : until;
+    Verdict record =
+        stray(std::min({from, until, gap.since_verdict ? mark_.last_time : until}), until, Reason::kTapBlind);
+    record.where = tap;
+    tell(std::move(record), sitting);
+  }
 }
 
 // They are told under the log of their time.
@@ -369,7 +372,7 @@ bool Judge::decide_block(const Round& round, ClosedBlock& block, Nanos reach, Si
   }
 
   if (block.home.flow == kPoolFlow) {
-    if (!mark_.stands_in()) verdict.block = std::max(verdict.block, mark_.next_pool_block);
+    verdict.block = std::max(verdict.block, mark_.next_pool_block);
     mark_.next_pool_block = verdict.block + 1;
   }
   const bool ends_round = round.decided + 1 == round.blocks.size();
@@ -417,7 +420,8 @@ Nanos Judge::oldest_start() const {
 }
 
 Nanos Judge::oldest_undecided() const {
-  Nanos oldest = std::min(notebook_.oldest_stray(), exit_gap_ ? exit_gap_->until : kForever);
+  Nanos oldest = notebook_.oldest_stray();
+  for (const auto& [tap, gap] : gaps_) oldest = std::min(oldest, gap.until);
   for (const Round& round : rounds_) {
     if (round.new_log) oldest = std::min({oldest, round.start, round.last + round.offset});
     // An open-ended record will stand for blocks that may have ended at any time since the mark.

@@ -58,15 +58,18 @@ class Judge {
   // Appends verdicts until they have used up `room`, by bytes_at_most().
   void decide(const Progress& progress, size_t& room, std::vector<Verdict>& verdicts);
 
-  // The exit's log for this time on the timeline is lost. With `since_verdict`, so is all since the last
-  // verdict.
-  void note_exit_gap(Nanos from, Nanos until, bool since_verdict = false);
-  bool has_exit_gap() const { return exit_gap_.has_value(); }
+  // The log of a point below the tagger is lost for this time on the timeline. With `since_verdict`, so is
+  // all since the last verdict. It may have been the only one to show an injection, so its tap gets a record.
+  void note_gap(size_t point, Nanos from, Nanos until, bool since_verdict = false);
+  bool has_gaps() const { return !gaps_.empty(); }
+
+  // No block that has no verdict began before this time on the wall clock.
+  void note_idle(Nanos until);
 
   void prefetch() const { rounds_.prefetch(2); }
 
   const Mark& mark() const { return mark_; }
-  bool idle() const { return rounds_.empty() && !exit_gap_ && notebook_.first_strays() == nullptr; }
+  bool idle() const { return rounds_.empty() && !has_gaps() && notebook_.first_strays() == nullptr; }
   size_t undecided() const;
 
   // Times on the timeline, among all that awaits a verdict: of the earliest first packet, and last packet.
@@ -96,7 +99,7 @@ class Judge {
   void doubt_repeats(Notes& notes) const;
   void doubt_unwatched(const Round& round, const ClosedBlock& block);
   void tell(Verdict verdict, Sitting& sitting);
-  void tell_exit_gap(Sitting& sitting);
+  void tell_gaps(Sitting& sitting);
   void tell_strays(Sitting& sitting);
   bool tell_as_stray(const Round& round, const ClosedBlock& block, Nanos reach, Sitting& sitting);
   void reach_called_complete(Verdict& verdict, Nanos last, const Sitting& sitting) const;
@@ -117,7 +120,7 @@ class Judge {
   const Copies& copies_;
   SumCheck& sums_;
   Fifo<Round> rounds_;
-  std::optional<Gap> exit_gap_;
+  std::map<std::string, Gap> gaps_;  // By the name of the tap.
   uint64_t verdicts_given_ = 0;
   std::vector<Explanation> explanations_;
 };

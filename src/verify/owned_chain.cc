@@ -163,13 +163,37 @@ void OwnedChain::resume() {
                                         .folds = &host_.folds,
                                         .mark = list_->mark(),
                                         .checkpoint = list_->checkpoint()});
+  // A tap that has stopped watching a removed chain says so for a long time ahead.
+  saved_check_ = settings_.removed() ? nullptr : std::make_unique<SavedCheck>(feeds_.size());
   first_sequence_ = list_->outbox().next_sequence();
   ++host_.counters.replays;
   host_.schedule.set_due(settings_.id(), kLongAgo);
 }
 
+// Returns whether it has begun again from the present.
+bool OwnedChain::rejects_saved() {
+  if (!saved_check_ || !feeds_.have_read_to_end()) return false;
+  const std::unique_ptr<SavedCheck> check = std::move(saved_check_);
+  const bool false_mark = check->is_ahead(list_->mark());
+  if (!false_mark && !check->is_ahead(list_->checkpoint())) return false;
+  spdlog::error("chain {} goes on from the present: what was saved for it is ahead of its taps",
+                settings_.id());
+  set_aside();
+  false_mark ? list_->forget_mark(settings_) : list_->forget_checkpoint();
+  resume();
+  return true;
+}
+
+// A record of lost blocks then says how long nobody was watching, not how long ago the last packet was.
+void OwnedChain::note_idle() {
+  if (!idle_) return;
+  verifier_->note_idle(feeds_.through());
+  list_->set_last_time(verifier_->mark().last_time);
+}
+
 void OwnedChain::set_aside() {
   if (!verifier_) return;
+  note_idle();
   decided_ = decided_through();
   resting_ = idle_ = awake_ = clock_jumped_ = backed_up_ = false;
   if (!away()) list_->set_checkpoint(verifier_->checkpoint());
@@ -189,7 +213,9 @@ void OwnedChain::give(auto input) {
 }
 
 void OwnedChain::on_start(size_t point, const tap::LogStart& start, Nanos offset) {
+  note_idle();
   stir();
+  if (saved_check_) saved_check_->start(point, start, host_.runtime.now() - offset);
   feed_progress(point);
   tap::LogStart placed = start;
   if (start.since > kLongAgo) placed.since += feeds_.excess_error(point);
@@ -201,6 +227,7 @@ void OwnedChain::on_runs(size_t point, std::vector<tap::Run> runs, Nanos offset)
   stir();
   const Nanos now = host_.runtime.now();
   const Nanos error = feeds_.link(point).placing_error();
+  if (saved_check_) saved_check_->add(point, runs);
   for (const tap::Run& run : runs) {
     packets_ += run.sightings.size();
     host_.counters.packets += run.sightings.size();
@@ -279,7 +306,7 @@ void OwnedChain::feed_progress(size_t point) {
 
 void OwnedChain::work() {
   resting_ = awake_ = false;
-  if (!verifier_) return;
+  if (!verifier_ || rejects_saved()) return;
   if (std::exchange(unworked_packets_, 0) >= kHeavyPackets) make_heavy();
   for (size_t point = 0; point < feeds_.size(); ++point) feed_progress(point);
   give([until = old_packets_until_, offset = feeds_.link(0).wall_offset(),
@@ -374,7 +401,7 @@ void OwnedChain::end_step(std::vector<Verdict> verdicts) {
       return feeds_.all_give(host_.runtime.now()) ? skip_backlog("has more than its tenant's share of memory")
                                                   : set_aside();
   }
-  idle_ = !more && !heavy_ && verifier_->idle();
+  idle_ = !more && !heavy_ && !saved_check_ && verifier_->idle();
   if (!idle_) stir();
   plan_poll();
   if (more && heavy_) step_aside();

@@ -6,6 +6,7 @@
 #include "verify/explanations.h"
 #include "verify/memory_shares.h"
 #include "verify/poll_schedule.h"
+#include "verify/saved_check.h"
 #include "verify/side_threads.h"
 
 namespace cw::verify {
@@ -29,8 +30,8 @@ struct Counters {
 //
 // Whatever goes wrong, the remedy is the same. It sets its verifier aside, keeping only a checkpoint, and
 // replays from there once its taps and the ledger answer. That also bounds its memory. If the checkpoint is
-// unreadable, or the chain is far behind and gains nothing, it skips to the present as if the logs had
-// overrun.
+// unreadable or false, or the chain is far behind and gains nothing, it skips to the present as if the logs
+// had overrun.
 class OwnedChain final : private TapLink::Reader {
  public:
   // What the chains of one verifier share.
@@ -122,9 +123,11 @@ class OwnedChain final : private TapLink::Reader {
   void claim();
   void take_saved(const SavedChain& saved);
   void resume();
+  bool rejects_saved();
   void watch_backlog(Nanos now);
   void skip_backlog(std::string_view why);
   void set_aside();
+  void note_idle();
   void stir();
   void plan_poll();
   void watch_removal(Nanos now);
@@ -155,6 +158,7 @@ class OwnedChain final : private TapLink::Reader {
   std::unique_ptr<ChainList> list_;  // Set once the chain is claimed.
   std::optional<Nanos> claim_again_at_;
   std::shared_ptr<ChainVerifier> verifier_;
+  std::unique_ptr<SavedCheck> saved_check_;  // From resume() until the logs have been read to their ends.
   std::shared_ptr<Heavy> heavy_;
   uint64_t unworked_packets_ = 0;  // Read from all points since the last work().
   uint64_t first_sequence_ = 0;    // Of its verdicts.

@@ -52,6 +52,14 @@ void PointLog::note_seam(RunId id, Seam after) {
   next_seam_ = std::move(after);
 }
 
+void PointLog::pass_over(Seam after) {
+  const Entry& run = runs_.front();
+  trouble.add_blind(run.first, run.last);
+  passed_over = {passed_over ? passed_over->from : run.first, run.last};
+  note_seam(run.id, std::move(after));
+  runs_.pop();
+}
+
 const PointLog::Seam& PointLog::seam_before(RunId id) const {
   const Past* run = std::ranges::lower_bound(past_, id, {}, &Past::id);
   return run != past_.end() && run->id < first_unseamed_ ? run->seam : next_seam_;

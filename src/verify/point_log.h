@@ -105,6 +105,10 @@ class PointLog {
   std::vector<tap::Question> take_questions() { return std::exchange(questions_, {}); }
   void answer(tap::Evidence evidence);
 
+  // Drops the first run, which cannot be matched and which its tap no longer has in full.
+  void pass_over(Seam after);
+  std::optional<Spells::Spell> passed_over;  // The time of those runs, until it has its record.
+
   Trouble trouble;
   RunId first_new_run;             // In a replay, the runs before it have packets that it does not see sent.
   bool has_gap = false;            // Part of what the tap logged was never read.

@@ -85,9 +85,9 @@ void ReplayPoint::begin(Nanos began) {
 }
 
 // A tap keeps one log, so a replay could not read from before its start anyway.
-bool ReplayPoint::follow_new_logs(bool keep_exit) {
-  bool moved = !keep_exit && std::exchange(fresh_, false);
-  for (size_t point = 0; point < cursors_.size() - (keep_exit ? 1 : 0); ++point) {
+bool ReplayPoint::follow_new_logs(bool only_tagger) {
+  bool moved = !only_tagger && std::exchange(fresh_, false);
+  for (size_t point = 0; point < (only_tagger ? 1 : cursors_.size()); ++point) {
     const PointLog& log = evidence_.logs[point];
     if (cursors_[point].id >= log.life_began()) continue;
     cursors_[point] = {log.life_began(), kLongAgo, kLongAgo};

@@ -26,8 +26,8 @@ class ReplayPoint {
   // Moves as far as it can. All that is earlier than `undecided` has been told.
   void advance(Fifo<Cut>& cuts, Nanos undecided);
 
-  // Returns whether a point's cursor has gone to a new log. With `keep_exit` the exit's does not.
-  bool follow_new_logs(bool keep_exit);
+  // Returns whether a point's cursor has gone to a new log. With `only_tagger` no other's does.
+  bool follow_new_logs(bool only_tagger);
 
   Checkpoint checkpoint() const;
 

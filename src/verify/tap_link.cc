@@ -205,6 +205,7 @@ void TapLink::take_progress(tap::PullAnswer& answer, bool swept) {
   if (swept) {
     ++sweeps_;
     through_ = through;
+    if (!answer.more) last_whole_sweep_ = sweeps_;
   }
   for (const tap::LogKey key : std::exchange(being_hurried_, {})) {
     Feed* feed = find(key);
@@ -264,6 +265,7 @@ void TapLink::take_start(Feed& feed, const tap::LogStart& start) {
   feed.next.run = start.run;
   feed.started = true;
   feed.state = Feed::State::kLive;
+  feed.started_in_sweep = sweeps_;
   feed.held_in_sweep = sweeps_;  // The last sweep spoke of none of the runs that follow.
 }
 

@@ -42,7 +42,8 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
     enum class State : uint8_t { kUnsent, kSent, kLive, kPaused };
     State state = State::kUnsent;
     bool started = false;
-    uint64_t serial = 0;           // Tells it from earlier feeds with its key.
+    uint64_t serial = 0;  // Tells it from earlier feeds with its key.
+    uint64_t started_in_sweep = 0;
     uint64_t held_in_sweep = 0;    // The last in or after which it got a `through` of its own.
     Nanos own_through = kLongAgo;  // That, or a pull of few chains', or where it stopped being live.
   };
@@ -85,6 +86,11 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
     return feed.state == Feed::State::kLive && feed.held_in_sweep != sweeps_;
   }
   Nanos through() const { return through_; }
+
+  // Whether a feed has brought every run that its log had closed when it started.
+  bool has_read_to_end(const Feed& feed) const {
+    return feed.state == Feed::State::kLive && feed.started_in_sweep < last_whole_sweep_;
+  }
 
   const LapseHistory& lapses() const { return lapses_; }
   Nanos clock_error() const { return clock_error_; }      // Of the times that it has lately placed.
@@ -137,7 +143,8 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   uint64_t session_ = 0;
   size_t runs_for_a_tenant_;  // In full, in one pull.
   uint64_t sequence_ = 0;
-  uint64_t sweeps_ = 1;  // Counts the answers that were for all chains.
+  uint64_t sweeps_ = 1;            // Counts the answers that were for all chains.
+  uint64_t last_whole_sweep_ = 0;  // Of those, the last that left nothing for another.
   uint64_t boot_ = 0;
   TapClock clock_;
   Nanos clock_error_ = 0;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "base/verdict_text.h"
 #include "tests/verify/verdicts/expect.h"
 
@@ -222,16 +220,7 @@ TEST_P(UnreadableState, CostsOneGapAndNoName) {
   rig.finish();
   History history = rig.history();
   history.last_blindness = skipped_at;  // To the verifier, a skip is every tap's blindness.
-  Audit audit = lab::audit(history, rig.ledger().chains.begin()->second);
-  // Without a mark a record's number leaps, so as to be new. Its flow's blocks go on below it.
-  std::map<std::pair<LogId, uint64_t>, uint64_t> next;
-  for (const Verdict& verdict : rig.verdicts()) {
-    if (verdict.open_ended) continue;
-    EXPECT_GE(verdict.block, std::exchange(next[{verdict.log, verdict.flow}], verdict.block + 1));
-  }
-  if (part == &SavedChain::mark)
-    std::erase_if(audit.wrong, [](const std::string& line) { return line.starts_with("out of order"); });
-  EXPECT_THAT(audit.wrong, testing::IsEmpty());
+  EXPECT_THAT(lab::audit(history, rig.ledger().chains.begin()->second).wrong, testing::IsEmpty());
   expect_no_name_twice(rig.verdicts());
 }
 
@@ -256,6 +245,17 @@ class FalseState : public testing::Test {
       saved.mark = verify::encode(mark);
     });
   }
+  void take_over_with(const std::function<void(verify::Cursor&)>& forge) {
+    take_over_after([&](SavedChain& saved) {
+      verify::Checkpoint checkpoint = *verify::decode_checkpoint(saved.checkpoint);
+      std::ranges::for_each(checkpoint.cursors, forge);
+      saved.checkpoint = verify::encode(checkpoint);
+    });
+  }
+  bool tells_an_injection() {
+    rig.inject(kCall, 1, 2);
+    return rig.finish().acts[static_cast<size_t>(Kind::kInject)].tampered == 1;
+  }
   bool gives_clean_verdicts() {
     const size_t before = rig.verdicts().size();
     rig.run_traffic(3 * kSecond);
@@ -272,13 +272,14 @@ TEST_F(FalseState, AMarkOfALaterFormatDoesNotStopTheChain) {
   expect_no_name_twice(rig.verdicts());
 }
 
-TEST_F(FalseState, Open_N130_AFlowStaysInBlockOrderAfterAnUnreadableMark) {
+TEST_F(FalseState, AFlowStaysInBlockOrderAfterAnUnreadableMark) {
   take_over_after([](SavedChain& saved) { saved.mark.resize(3); });
   std::vector<uint64_t> blocks;
   for (const Verdict& verdict : rig.verdicts()) {
     if (verdict.flow == kPoolFlow) blocks.push_back(verdict.block);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(std::ranges::is_sorted(blocks)), "");
+  EXPECT_TRUE(std::ranges::is_sorted(blocks));
+  EXPECT_THAT(rig.finish().wrong, testing::IsEmpty());
 }
 
 TEST_F(FalseState, ACheckpointOfALaterFormatDoesNotStopTheChain) {
@@ -299,10 +300,20 @@ TEST_F(FalseState, AMarkThatIsAheadOfTheTaggerEndsWithItsLog) {
   EXPECT_TRUE(gives_clean_verdicts());
 }
 
-TEST_F(FalseState, Open_K66_AMarkThatIsAheadOfTheTaggerDoesNotSilenceTheChain) {
+TEST_F(FalseState, AMarkThatIsAheadOfTheTaggerDoesNotSilenceTheChain) {
   take_over_at_block(1'000'000'000);
-  const bool heard = gives_clean_verdicts();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(heard), "");
+  EXPECT_TRUE(gives_clean_verdicts());
+  EXPECT_THAT(rig.finish().wrong, testing::IsEmpty());
+}
+
+TEST_F(FalseState, ACheckpointThatCallsLaterRunsToldHidesNoInjection) {
+  take_over_with([](verify::Cursor& cursor) { cursor.untold_run = cursor.new_run += 1'000'000; });
+  EXPECT_TRUE(tells_an_injection());
+}
+
+TEST_F(FalseState, ACheckpointThatCallsTheTapsBlindForHoursHidesNoInjection) {
+  take_over_with([](verify::Cursor& cursor) { cursor.unsure_until = 10'000'000 * kSecond; });
+  EXPECT_TRUE(tells_an_injection());
 }
 
 class TapRestart : public testing::TestWithParam<std::tuple<double, int>> {};

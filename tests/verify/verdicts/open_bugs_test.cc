@@ -92,13 +92,6 @@ TEST_F(Played, Open_K3_TheBlockOfAPacketThatIsLetGoLateAndDroppedIsNotVouchedFor
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(vouches(chain.block_of(kPort, sent))), "");
 }
 
-TEST_F(Played, Open_K9_AnInjectionThatOnlyARestartedWitnessSawLeavesARecord) {
-  at_hop(4, [&](const Datagram&) { chain.tap(2).restart(); });
-  chain.deliver(2, PlayedChain::packet(kMarked));
-  chain.findings();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chain.saved().verdicts, Not(IsEmpty())), "");
-}
-
 TEST_F(Played, Open_K37_AnInjectionIsToldThoughATapHasLeftThePathUnheard) {
   chain.verifier->program<SimVerifier>()->service.expect_old_packets(1, kForever);
   chain.world.after(60 * kSecond, [&] { chain.deliver(2, PlayedChain::packet(kMarked)); });
@@ -214,18 +207,6 @@ TEST(Tags, Open_K16_TwoConnectionsWithOneTagHaveAFlowEach) {
     if (verdict.connection) flows.insert(verdict.flow);
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(flows.size(), 2), "");
-}
-
-TEST(UnreadableMark, Open_K15_LeavesThePoolInBlockOrder) {
-  Rig rig({.rate = 500});
-  rig.run_traffic(4 * kSecond);
-  rig.verifier().kill();
-  rig.saved().saved.mark.resize(3);
-  rig.verifier().start();
-  rig.run_traffic(6 * kSecond);
-  const Audit audit = rig.finish();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(audit.wrong, testing::Each(Not(testing::StartsWith("out of order")))),
-                          "");
 }
 
 TEST(Jamming, Open_K90_WithDenseTamperingLeavesVerdictsOnTime) {

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <span>
+
+#include "tap/pull.h"
+#include "verify/checkpoint.h"
+
+namespace cw::verify {
+
+// Holds a mark and a checkpoint against the logs, since the owner that saved them may have been a thief.
+//
+// They were saved before any of these logs was asked for. So once a log has been read to its end, they can
+// tell of no block, run or time beyond that. One that does would keep verdicts or findings from being told.
+class SavedCheck {
+ public:
+  explicit SavedCheck(size_t points) : ends_(points) {}
+
+  // `now` is on the tap's clock.
+  void start(size_t point, const tap::LogStart& start, Nanos now);
+  void add(size_t point, std::span<const tap::Run> runs);
+
+  // Call these once every log has been read to its end.
+  bool is_ahead(const Mark& mark) const;
+  bool is_ahead(const Checkpoint& checkpoint) const;
+
+ private:
+  struct End {
+    LogId log = 0;
+    uint64_t runs = 0;
+    uint64_t blocks = 0;
+    Nanos time = 0;
+  };
+
+  std::vector<End> ends_;
+};
+
+}  // namespace cw::verify
