@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "packet/bytes.h"
+
 namespace cw::packet {
 namespace {
 
@@ -73,6 +75,20 @@ bool DatagramPart::differs(const DatagramPart& piece, uint32_t from, uint32_t si
     }
   }
   return !std::equal(ours + at, ours + size, theirs + at);
+}
+
+uint64_t opening_of(const Parsed& packet) {
+  const uint8_t proto = packet.connection.proto;
+  const Bytes bytes = packet.body.subspan(packet.transport);
+  // A cut may move the start to an extension header.
+  const bool is_extended = packet.connection.family == 6 &&
+                           (proto == kDestinationOptions ||
+                            packet.transport > kIpv6Size + (packet.fragment ? kFragmentHeaderSize : 0));
+  if (is_extended || bytes.size() < kUdpSize) return 0;
+  uint64_t kept = load_be32(&bytes[4]);
+  if (proto == kUdp) kept = kept >> 16 << 16 | Ports::of(packet).value_or(Ports()).other_sum;
+  if (proto == kIcmp || proto == kIcmp6) kept = load_be16(&bytes[6]);
+  return kept << 8 | proto;
 }
 
 }  // namespace cw::packet

@@ -28,4 +28,7 @@ struct DatagramPart {
   Bytes bytes;
 };
 
+// For a whole packet or a first fragment: what of its datagram's first 8 bytes no cut or translation changes.
+uint64_t opening_of(const Parsed& packet);
+
 }  // namespace cw::packet

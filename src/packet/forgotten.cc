@@ -16,29 +16,22 @@ uint64_t place_of(uint32_t seq, uint32_t ack, uint64_t edits, uint32_t id) {
 
 }  // namespace
 
-void Forgotten::add(const Held& packet, Nanos now) {
+void Forgotten::add(const Held& packet) {
   const Keyed& shape = packet.shape;
   traces_.push_back({shape, shape.contents, shape.connection, shape.edits,
                      shape.quoted ? hash_(*shape.quoted) : 0, packet.time, !shape.quoted && !shape.follows});
   for (const Entry& entry : entries_of(first_ + traces_.size() - 1)) index_.insert(entry);
-
-  const Nanos until = packet.time + longest_stay_;
-  if (until < now || (allowed_ & kNormalize) == 0) return;
-  const uint64_t key = hosts_key(shape);
-  const Early* known = early_.find(key);
-  const Early before = known != nullptr && known->until >= now ? *known : Early();
-  early_.put(key, {before.bytes + packet.parsed.body.size(), before.packets + 1, until}, now);
 }
 
 void Forgotten::expire(Nanos now) {
-  if (untraced_.until < now) untraced_ = {};
+  untraced_.expire(now);
   for (; !traces_.empty(); traces_.pop_front(), ++first_) {
     const Trace& oldest = traces_.front();
     if (traces_.size() <= kMostTraces && oldest.time + kMemory >= now) break;
     if (oldest.taken) continue;
     remove(first_);
     if (oldest.time + longest_stay_ >= now)
-      untraced_ = {0, untraced_.packets + 1, oldest.time + longest_stay_};
+      untraced_.add(mark_of(oldest.header, oldest.contents, oldest.connection, oldest.edits), oldest.time);
   }
 }
 
@@ -104,25 +97,16 @@ std::pair<Forgotten::Match, uint64_t> Forgotten::search(const Keyed& left,
 Forgotten::Match Forgotten::take(const Keyed& left, const Translations::Way* way) {
   const auto [found, number] = search(left, way);
   if (found != Match::kNone) remove(number);
-  if (found != Match::kNone || untraced_.packets == 0) return found;
-  --untraced_.packets;
-  return Match::kLookalike;
+  if (found != Match::kNone) return found;
+  return untraced_.take(mark_of(left, left.contents, left.connection, left.edits)) ? Match::kLookalike
+                                                                                   : found;
 }
 
-// A piece does not say which hosts a NAT has replaced.
-uint64_t Forgotten::hosts_key(const Header& header) const {
-  return (allowed_ & kNat) != 0 ? header.ends.proto : hash_(hosts_of(header.ends));
-}
-
-uint32_t Forgotten::take_parts(const Keyed& left, Nanos now) {
-  const Early* known = early_.find(hosts_key(left));
-  if (known == nullptr || known->until < now || left.size == 0 || known->bytes < left.size) return 0;
-  Early early = *known;
-  const uint32_t packets = 1 + uint64_t{left.size} * early.packets / early.bytes;
-  early.bytes -= left.size;
-  early.packets -= std::min(early.packets, packets - 1);
-  early_.put(hosts_key(left), early, now);
-  return packets;
+// Of all that the function's permissions do not let it change.
+uint64_t Forgotten::mark_of(const Header& header, uint64_t contents, uint64_t connection,
+                            uint64_t edits) const {
+  return combined(contents, (allowed_ & kNat) != 0 ? 0 : connection,
+                  (allowed_ & kNormalize) != 0 ? 0 : combined(header.seq, header.ack, header.id, edits));
 }
 
 }  // namespace cw::packet

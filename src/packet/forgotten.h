@@ -3,6 +3,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "packet/held_packets.h"
+#include "packet/marks.h"
 #include "packet/translations.h"
 
 namespace cw::packet {
@@ -18,7 +19,7 @@ class Forgotten {
   Forgotten(Permissions allowed, Nanos longest_stay, const Translations& translations, const KeyedHash& hash)
       : allowed_(allowed), longest_stay_(longest_stay), translations_(translations), hash_(hash) {}
 
-  void add(const Held& packet, Nanos now);
+  void add(const Held& packet);
   void expire(Nanos now);
 
   // How much a packet has kept of what `normalize` may change.
@@ -28,9 +29,6 @@ class Forgotten {
   // `way` is the one that leads to this packet's connection, if there is any.
   Match find(const Keyed& left, const Translations::Way* way) { return search(left, way).first; }
   Match take(const Keyed& left, const Translations::Way* way);
-
-  // For a packet that may hold bytes of some that were given up early, for lack of room: how many of them.
-  uint32_t take_parts(const Keyed& left, Nanos now);
 
  private:
   struct Trace {
@@ -44,20 +42,13 @@ class Forgotten {
     bool taken = false;
   };
 
-  // Packets that the function may well be holding still.
-  struct Early {
-    uint64_t bytes = 0;
-    uint32_t packets = 0;
-    Nanos until = kLongAgo;
-  };
-
   using Entry = std::array<uint64_t, 3>;  // A key, what may have been normalized, and the trace's own number.
 
   std::pair<Match, uint64_t> search(const Keyed& left, const Translations::Way* way) const;
   Match match(const Trace& trace, const Keyed& left) const;
   boost::container::static_vector<Entry, 2> entries_of(uint64_t number) const;
   void remove(uint64_t number);
-  uint64_t hosts_key(const Header& header) const;
+  uint64_t mark_of(const Header& header, uint64_t contents, uint64_t connection, uint64_t edits) const;
 
   Permissions allowed_;
   Nanos longest_stay_;
@@ -66,8 +57,7 @@ class Forgotten {
   std::deque<Trace> traces_;  // In the order that they entered.
   uint64_t first_ = 0;
   std::set<Entry> index_;
-  RecentTable<Early> early_{longest_stay_};  // By their hosts.
-  Early untraced_;
+  Marks untraced_{longest_stay_};  // Those whose traces were given up too, while they may well be inside.
 };
 
 }  // namespace cw::packet

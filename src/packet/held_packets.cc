@@ -1,5 +1,7 @@
 #include "packet/held_packets.h"
 
+#include "packet/datagram_part.h"
+
 namespace cw::packet {
 namespace {
 
@@ -12,7 +14,8 @@ Keyed::Keyed(const Parsed& packet, const KeyedHash& hash)
     : Shape(packet),
       contents(combined(hash(Bytes(rest.data(), rest.size())), hash(data), size, flags, window)),
       connection(hash(ends)),
-      edits(options.empty() ? 0 : hash(options)) {}
+      edits(options.empty() ? 0 : hash(options)),
+      opening(follows ? 0 : opening_of(packet)) {}
 
 Refusal::Refusal(const Parsed& packet)
     : bytes(packet.body.begin(), packet.body.end()), shape(parse_body(bytes, packet.ether_type)) {}
@@ -105,6 +108,8 @@ uint64_t HeldPackets::key_of(By by, const Keyed& shape, bool of_fragment) const 
       return combined(kind, of_fragment);
     case By::kId:
       return combined(kind, shape.id);
+    case By::kOpening:
+      return key_of_opening(shape.opening, of_fragment);
   }
   return 0;
 }
@@ -122,6 +127,7 @@ std::optional<HeldPackets::Entry> HeldPackets::entry_of(By by, const Held& packe
   const Keyed& shape = packet.shape;
   if ((by == By::kStream || by == By::kHead) && !is_stream_data(shape)) return std::nullopt;
   if (by >= By::kDatagram && !shape.fragment && fragment_of(packet.parsed).forbidden) return std::nullopt;
+  if (by == By::kOpening && shape.follows) return std::nullopt;
   if (by == By::kDatagram)
     return Entry{datagram_of(packet), fragment_of(packet.parsed).offset, packet.number};
   return Entry{key_of(by, shape), by == By::kStream ? shape.seq : 0, packet.number};

@@ -29,6 +29,7 @@ struct Keyed : Shape {
   uint64_t contents;    // Of what no permission lets change.
   uint64_t connection;  // Of `ends`.
   uint64_t edits;       // Of the options.
+  uint64_t opening;     // Not a hash: see opening_of().
 };
 
 // A reset or an ICMP error that the function has sent.
@@ -87,6 +88,7 @@ class HeldPackets {
     kHosts,     // And whether they are fragments, as for the next.
     kProtocol,
     kId,
+    kOpening,  // What opening_of() gives, and whether they are fragments.
   };
 
   // `is_gone` is optional: the caller knows that the packet is not inside.
@@ -118,6 +120,7 @@ class HeldPackets {
   // For kDatagram it is that of a fragment.
   uint64_t key_of(By by, const Keyed& shape, bool of_fragment) const;
   uint64_t key_of(By by, const Keyed& shape) const { return key_of(by, shape, shape.fragment); }
+  static uint64_t key_of_opening(uint64_t opening, bool of_fragment) { return opening << 1 | of_fragment; }
   uint64_t key_of_both(const Keyed& shape, uint64_t connection, uint32_t seq, uint32_t ack) const;
   uint64_t datagram_of(const Held& packet) const;
 
@@ -161,7 +164,7 @@ class HeldPackets {
   uint64_t next_ = 0;  // After the latest that has left.
   size_t bytes_ = 0;
   std::vector<uint64_t> to_free_;
-  std::array<Index, static_cast<size_t>(By::kId) + 1> indexes_;
+  std::array<Index, static_cast<size_t>(By::kOpening) + 1> indexes_;
   int64_t steps_ = kMostSteps;
   bool fell_short_ = false;
 };

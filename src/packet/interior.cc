@@ -22,7 +22,8 @@ Interior::Interior(const Digester& digester, Settings settings)
       settings_(std::move(settings)),
       young_until_(settings_.began + kMemory),
       held_(hash_, settings_.allowed, settings_.is_gone),
-      forgotten_(settings_.allowed, kMemory, translations_, hash_) {}
+      forgotten_(settings_.allowed, kMemory, translations_, hash_),
+      given_up_(settings_.allowed, kMemory, held_, hash_) {}
 
 void Interior::enter(Packet packet) {
   if (packet.parsed.connection.family != 0) held_.add(std::move(packet));
@@ -39,8 +40,11 @@ void Interior::forget(Nanos time) {
   for (Held* oldest = held_.oldest(); oldest != nullptr; held_.pop_oldest(), oldest = held_.oldest()) {
     if (!held_.is_inside(*oldest)) continue;
     if (oldest->time + kMemory >= time && held_.bytes() <= settings_.most_bytes) break;
-    if (settings_.allowed != 0) forgotten_.add(*oldest, time);
+    if (settings_.allowed != 0 && oldest->is_whole()) forgotten_.add(*oldest);
+    if (allows(kNormalize)) given_up_.add(*oldest, time);
   }
+  given_up_.expire(time);
+  partly_left_.expire(time);
   forgotten_.expire(time);
 }
 
@@ -137,12 +141,14 @@ std::optional<Interior::Tie> Interior::excuse(const Leaving& left) {
   const Forgotten::Match match = forgotten_.take(left, left.way);
   if (match == Forgotten::Match::kUnchanged) return Tie();  // Its digest says all.
   if (match != Forgotten::Match::kNone) return untied(left);
+  // Its digest would pass for the packet's, whose pieces are then extra bytes that nothing tells of.
+  if (allows(kNormalize) && partly_left_.take(left.digest)) return Tie{.kind = TieKind::kRefused};
   if (may_be_unseen(left)) {
     translations_.spend_unseen(*left.way, 1 + left.size);
     return Tie{.kind = TieKind::kForgotten};
   }
   if (!allows(kNormalize)) return std::nullopt;
-  const uint32_t parts = forgotten_.take_parts(left, left.time);
+  const uint32_t parts = may_hold_given_up(left) ? given_up_.take_bytes(left, left.time) : 0;
   const uint32_t held = parts != 0 || is_young(left.time) ? count_held_in(left) : 0;
   return parts + held == 0 ? std::nullopt : std::optional(untied(left, parts + held));
 }

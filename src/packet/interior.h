@@ -2,6 +2,7 @@
 
 #include "packet/datagram_part.h"
 #include "packet/forgotten.h"
+#include "packet/given_up.h"
 #include "packet/tie.h"
 
 namespace cw::packet {
@@ -110,8 +111,8 @@ class Interior {
     uint64_t leaves_as = 0;
     Nanos used = 0;
     uint32_t gone = 0;
-    uint32_t size = 0;  // Once its last bytes have left.
-    bool has_first = false;
+    uint32_t size = 0;                // Once its last bytes have left.
+    std::optional<uint64_t> opening;  // Once its first bytes have left.
   };
 
   // How many packets a search looks at in each direction, if what it misses only costs a name or a hint.
@@ -154,6 +155,8 @@ class Interior {
   std::optional<Recut> find_fragments(const Leaving& left, bool exact);
   std::optional<Recut> cut_datagram(Held& first, const DatagramPart& piece, const Leaving& left, bool exact);
   const Datagram* open_datagram(const Held& packet, const Leaving& left) const;
+  const uint64_t* begun_as(const Leaving& left) const;
+  bool may_hold_given_up(const Leaving& left);
   Fit fit_datagram(const Held& packet, const Leaving& left) const;
   void learn_datagram(const Held& packet, const Leaving& left);
 
@@ -163,6 +166,8 @@ class Interior {
   Translations translations_{hash_};
   HeldPackets held_;
   Forgotten forgotten_;
+  GivenUp given_up_;
+  Marks partly_left_{Forgotten::kMemory};     // The digests of packets of which only some pieces have left.
   RecentTable<Datagram> datagrams_{kMemory};  // By the one that enters.
   RecentTable<uint64_t> begun_{kMemory};      // Their keys, by the one that leaves.
 };

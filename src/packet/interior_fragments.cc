@@ -18,7 +18,7 @@ const Interior::Datagram* Interior::open_datagram(const Held& packet, const Leav
   const Datagram* datagram = datagrams_.find(held_.datagram_of(packet));
   if (datagram == nullptr || left.time > datagram->used + kMemory) return nullptr;
   const bool is_again =
-      (datagram->has_first && !left.follows) || (datagram->size != 0 && !fragment_of(left.parsed).more);
+      (datagram->opening && !left.follows) || (datagram->size != 0 && !fragment_of(left.parsed).more);
   return is_again && packet.is_whole() ? nullptr : datagram;
 }
 
@@ -36,7 +36,7 @@ void Interior::learn_datagram(const Held& packet, const Leaving& left) {
   const uint32_t size = left.parsed.body.size() - left.parsed.transport;
   datagram.used = std::max(left.time, packet.time);
   datagram.gone += size;
-  datagram.has_first |= place.offset == 0;
+  if (!left.follows) datagram.opening = left.opening;
   if (!place.more) datagram.size = place.offset + size;
 
   const uint64_t key = held_.datagram_of(packet);
@@ -49,12 +49,30 @@ void Interior::learn_datagram(const Held& packet, const Leaving& left) {
   begun_.put(datagram.leaves_as, key, datagram.used);
 }
 
+// For a later fragment: the key of the datagram whose first bytes have left with its hosts and id.
+const uint64_t* Interior::begun_as(const Leaving& left) const {
+  const uint64_t* key = left.follows ? begun_.find(held_.key_of(By::kDatagram, left)) : nullptr;
+  const Datagram* datagram = key != nullptr ? datagrams_.find(*key) : nullptr;
+  return datagram != nullptr && datagram->opening && left.time <= datagram->used + kMemory ? key : nullptr;
+}
+
+// A later fragment that leaves before its datagram's first says nothing of whose it is.
+bool Interior::may_hold_given_up(const Leaving& left) {
+  if (left.follows) return begun_as(left) == nullptr || given_up_.has_datagram(*begun_as(left));
+  bool may = given_up_.has_stream(left, left.way) || given_up_.take_opening(left, left.way);
+  held_.each(By::kOpening, held_.key_of(By::kOpening, left, true),
+             [&](const Held& first) { return may |= given_up_.has_datagram(held_.datagram_of(first)); });
+  return may;
+}
+
 // Different datagrams may hold the same bytes, so the likeliest are tried first.
 std::optional<Interior::Recut> Interior::find_fragments(const Leaving& left, bool exact) {
   std::optional<Recut> best;
   const auto rank = [&](const Recut& recut) {
     return std::tuple(allows(recut.needs), recut.equal, recut.fit);
   };
+  std::optional<uint64_t> opening = left.follows ? std::nullopt : std::optional(left.opening);
+  if (const uint64_t* key = begun_as(left)) opening = datagrams_.find(*key)->opening;
   for (const DatagramPart& piece : DatagramPart::of(left.parsed)) {
     const auto found = [&] { return exact && best && best->fit > Fit::kUnsure && allows(best->needs); };
     const auto attempt = [&](Held& first) {
@@ -63,10 +81,21 @@ std::optional<Interior::Recut> Interior::find_fragments(const Leaving& left, boo
       if (recut && (!best || rank(*recut) > rank(*best))) best = std::move(recut);
       return found();
     };
+    // Where the datagram's opening is known, a flood of others must not use up the budget.
     const auto search = [&](By by, bool among_fragments, Permissions needs) {
-      if (!found())
-        held_.each(by, held_.key_of(by, left, among_fragments), attempt,
-                   exact && allows(needs) ? SIZE_MAX : kGlance);
+      const uint64_t key = held_.key_of(by, left, among_fragments);
+      const bool is_needed = exact && allows(needs);
+      if (found()) return;
+      if (!is_needed || !opening) return held_.each(by, key, attempt, is_needed ? SIZE_MAX : kGlance);
+      const auto attempt_datagram = [&](Held& first) {
+        if (held_.key_of(by, first.shape) != key) return false;
+        if (!left.follows) return attempt(first);
+        held_.each_at(By::kDatagram, held_.datagram_of(first), piece.offset, attempt);
+        return found();
+      };
+      held_.each(By::kOpening, HeldPackets::key_of_opening(*opening, true), attempt_datagram);
+      if (left.fragment && !found())
+        held_.each(By::kOpening, HeldPackets::key_of_opening(*opening, false), attempt_datagram);
     };
 
     const uint64_t own = held_.key_of(By::kDatagram, left);

@@ -71,6 +71,8 @@ Interior::Tie Interior::take_recut(const Recut& recut, const Leaving& left) {
     if (packet->gone.iterative_size() > parts) held_.count(*packet, kGapBytes);
     const bool is_gone = (packet->gone_bytes += to - from) == size;
     if (is_gone) held_.let_out(*packet);
+    if (!is_gone && parts == 0) partly_left_.add(packet->digest, left.time);
+    if (is_gone && parts != 0) partly_left_.take(packet->digest);
     if (!told) (is_gone || other_bytes ? tie.entered : tie.unfinished).push_back(packet);
   }
   tie.kind = tie.entered.empty() ? TieKind::kPiece : TieKind::kChanged;

@@ -125,7 +125,7 @@ Interior::Tie Interior::take_whole(const Choice& choice, const Leaving& left) {
   }
   // If the choice is wrong, the packet itself has yet to leave.
   if ((choice.other_ends || choice.other_numbers) && packet.shape.is_mere_lookalike(left))
-    forgotten_.add(packet, kForever);
+    forgotten_.add(packet);
   held_.let_out(packet);
   if (is_refused) return {.kind = TieKind::kRefused, .like = &packet.identity};
   packet.doubtful |= is_unsure && choice.needs != 0;

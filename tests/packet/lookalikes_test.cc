@@ -58,26 +58,6 @@ TEST(Lookalikes, ABlockedPacketExcusesOnlyWhatTheFunctionMayMakeOfIt) {
   }
 }
 
-TEST(Lookalikes, AFullTableExcusesAsManyAsItGaveUp) {
-  Function function({.allowed = kNat, .most_bytes = 0});
-  for (uint32_t each = 0; each < Forgotten::kMostTraces + 3; ++each) {
-    function.enter(bare(kInner, each, 1));
-    function.interior.forget(function.now);
-  }
-  size_t excused = 0;
-  for (uint32_t each = 0; each < 10; ++each)
-    excused += function.leave(segment(kOuter, each, 9)).kind == kForgotten;
-  EXPECT_EQ(excused, 3);
-}
-
-TEST(Lookalikes, APacketThatWasGivenUpForRoomMayStillBeCut) {
-  Function function({.allowed = kNormalize, .most_bytes = 0});
-  function.enter(segment(kInner, 0, 1000));
-  EXPECT_EQ(function.leave(segment(kStranger, 0, 500)).kind, kUnknown);
-  for (const uint32_t from : {0, 500}) EXPECT_EQ(function.leave(segment(kInner, from, 500)).kind, kForgotten);
-  EXPECT_EQ(function.leave(segment(kInner, 1000, 500)).kind, kUnknown);
-}
-
 TEST(Lookalikes, AResetMayOvertakeASegmentThatPasses) {
   for (const bool is_cut : {false, true}) {
     Function function(kReject | kNormalize);

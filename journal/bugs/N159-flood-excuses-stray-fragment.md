@@ -1,0 +1,18 @@
+# N159: while a flood fills its witness, a function with `normalize` can have a forged piece read `tap_overflow` and not `tampered`, if the piece may be of the flood
+
+Status: open
+
+**Found by.** A developer (a model), while fixing [N157](N157-flood-excuses-forgery.md).
+
+**How it showed.** The function cuts a packet, alters the second fragment, and sends that first. A flood between the same hosts, or with `nat` any
+flood of that protocol, excuses it. The block is not clean, and raises an incident. So it is for a TCP segment among blocked ones of its own
+connection, and with `nat` for a segment of a connection that has never left the function.
+
+**Cause.** The witness has given up the flood's bytes. A piece's headers alone then fit an honest cut of one of those packets.
+
+**Fix.** None. No witness with bounded memory can check one piece against bytes that it no longer has. A hash that adds up over pieces could check a
+whole packet once its last piece has left. The verifier would then have to wait for that, which we did not build.
+
+**Test.** `Floods.Open_N159_OneExcusesNoAlteredFragmentThatLeavesBeforeTheFirst`.
+
+**Cost.** None yet.

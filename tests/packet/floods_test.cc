@@ -1,0 +1,146 @@
+#include <gtest/gtest-spi.h>
+
+#include "tests/packet/played_function.h"
+
+// What is excused once a witness has had to give packets up, or has more than it can search.
+namespace cw::packet::played {
+namespace {
+
+const Connection kFlooder = from_port(kInner, 666);
+constexpr std::array<Permissions, 2> kNormalizers{kNormalize, kNat | kNormalize};
+
+const Connection& outer(Permissions allowed) { return (allowed & kNat) != 0 ? kOuter : kInner; }
+
+Frame bare(const Connection& ends, uint32_t seq) {
+  return lab::build_frame({.connection = ends, .tcp_seq = seq});
+}
+
+// Each `nth` has other bytes.
+std::vector<Frame> datagram(const Connection& ends, uint16_t nth, size_t piece, size_t size = 1200) {
+  const lab::PacketSpec spec{.connection = udp(ends), .payload = stream(nth % 4000, size), .ip_id = nth};
+  return piece > size ? std::vector<Frame>{lab::build_frame(spec)} : lab::build_fragments(spec, piece);
+}
+
+// One that a router may cut.
+Frame cuttable(const Frame& frame) {
+  return lab::rewritten(frame, [](Frame& bytes) { bytes[kIpAt + 6] &= ~0x40; });
+}
+
+void block_a_flood(Function& function, uint16_t packets) {
+  for (uint16_t nth = 1; nth <= packets; ++nth) {
+    function.enter(segment(kFlooder, nth % 4000, 1000));
+    function.enter(cuttable(datagram(kFlooder, nth, 2000)[0]));
+    for (const Frame& fragment : datagram(kFlooder, nth, 800, 1100)) function.enter(fragment);
+    function.interior.forget(function.now);
+  }
+}
+
+bool is_accused(const Interior::Tie& tie) {
+  return tie.kind == kUnknown || std::ranges::any_of(tie.entered, &Interior::Packet::altered);
+}
+
+void expect_changes_to_be_told(Function& function, const Connection& ends) {
+  EXPECT_TRUE(is_allowed(function.pass(segment(kInner, 0, 100), segment(ends, 0, 100))));
+  EXPECT_TRUE(
+      is_accused(function.pass(segment(kInner, 100, 99), with_last_byte_flipped(segment(ends, 100, 99)))));
+  for (uint16_t nth = 5001; nth < 5020; ++nth) {
+    const Frame altered = with_last_byte_flipped(datagram(ends, nth, 2000, 300)[0]);
+    EXPECT_TRUE(is_accused(function.pass(datagram(kInner, nth, 2000, 300)[0], altered)));
+  }
+  for (uint16_t nth = 6001; nth < 6020; ++nth) {
+    std::vector<Frame> pieces = datagram(ends, nth, 200, 300);
+    pieces[1].back() ^= 1;
+    EXPECT_EQ(function.pass(cuttable(datagram(kInner, nth, 2000, 300)[0]), pieces[0]).kind, kPiece);
+    EXPECT_TRUE(is_accused(function.leave(pieces[1])));
+  }
+}
+
+TEST(Floods, OneThatFillsTheWitnessExcusesNoChangeToAnotherConnection) {
+  for (const Permissions allowed : kNormalizers) {
+    Function function({.allowed = allowed, .most_bytes = 100'000});
+    block_a_flood(function, 1000);
+    expect_changes_to_be_told(function, outer(allowed));
+  }
+}
+
+TEST(Floods, OneOfFragmentsLeavesTheBudgetToSearchWith) {
+  for (const Permissions allowed : kNormalizers) {
+    Function function(allowed);
+    block_a_flood(function, 20'000);
+    expect_changes_to_be_told(function, outer(allowed));
+  }
+}
+
+TEST(Floods, AConnectionsBlockedSegmentsExcuseNoChangeFurtherOn) {
+  Function function({.allowed = kNormalize, .most_bytes = 100'000});
+  function.pass(segment(kInner, 0, 100), segment(kInner, 0, 100));
+  function.enter(segment(kInner, 100, 1000));
+  block_a_flood(function, 100);
+  const Frame later = segment(kInner, 7000, 100);
+  EXPECT_TRUE(is_accused(function.pass(later, with_last_byte_flipped(later))));
+}
+
+TEST(Floods, AFullTableExcusesOnlyThePacketsThatItGaveUp) {
+  Function function({.allowed = kNat, .most_bytes = 0});
+  for (uint32_t each = 0; each < Forgotten::kMostTraces + 3; ++each) {
+    function.enter(bare(kInner, each));
+    function.interior.forget(function.now);
+  }
+  EXPECT_EQ(function.leave(segment(kOuter, 0, 9)).kind, kUnknown);
+  EXPECT_EQ(function.leave(bare(kOuter, 9'999'999)).kind, kUnknown);
+  for (const TieKind kind : {kForgotten, kUnknown}) {
+    for (uint32_t each = 0; each < 3; ++each) EXPECT_EQ(function.leave(bare(kOuter, each)).kind, kind);
+  }
+}
+
+TEST(Floods, ASegmentThatWasGivenUpMayStillBeCut) {
+  Function function({.allowed = kNormalize, .most_bytes = 0});
+  function.enter(segment(kInner, 0, 1000));
+  EXPECT_EQ(function.leave(segment(kFlooder, 0, 500)).kind, kUnknown);
+  for (const uint32_t from : {0, 500}) EXPECT_EQ(function.leave(segment(kInner, from, 500)).kind, kForgotten);
+  EXPECT_EQ(function.leave(segment(kInner, 1000, 500)).kind, kUnknown);
+}
+
+// The flood comes after so many of its fragments have entered, or else after the first piece has left.
+void expect_no_accusation(Permissions allowed, const std::vector<Frame>& in, const std::vector<Frame>& out,
+                          size_t before_flood) {
+  Function function({.allowed = allowed, .most_bytes = 100'000});
+  for (size_t nth = 0; nth < in.size(); ++nth) {
+    function.enter(in[nth]);
+    if (nth + 1 == before_flood) block_a_flood(function, 100);
+  }
+  for (const Frame& piece : out) {
+    EXPECT_FALSE(is_accused(function.leave(piece)));
+    if (std::exchange(before_flood, 1) == 0) block_a_flood(function, 100);
+  }
+}
+
+TEST(Floods, ADatagramThatWasGivenUpMayStillBeCutOrJoined) {
+  for (const Permissions allowed : kNormalizers) {
+    for (const size_t from : {400, 2000}) {
+      for (const size_t to : {size_t{256}, 2400 - from}) {
+        std::vector<Frame> in = datagram(kInner, 7000, from);
+        if (in.size() == 1) in[0] = cuttable(in[0]);
+        for (size_t run = 0; run < 2 * (in.size() + 1); ++run) {
+          SCOPED_TRACE(fmt::format("allowed {}, from {} to {}, run {}", allowed, from, to, run));
+          std::ranges::reverse(in);
+          std::vector<Frame> out = datagram(outer(allowed), 7000, to);
+          if (out.size() == 1) out[0] = cuttable(out[0]);
+          expect_no_accusation(allowed, in, out, run / 2);
+        }
+      }
+    }
+  }
+}
+
+TEST(Floods, Open_N159_OneExcusesNoAlteredFragmentThatLeavesBeforeTheFirst) {
+  Function function({.allowed = kNormalize, .most_bytes = 100'000});
+  block_a_flood(function, 1000);
+  std::vector<Frame> pieces = datagram(kInner, 7000, 800);
+  pieces[1].back() ^= 1;
+  const Interior::Tie tie = function.pass(cuttable(datagram(kInner, 7000, 2000)[0]), pieces[1]);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_accused(tie)), "");
+}
+
+}  // namespace
+}  // namespace cw::packet::played
