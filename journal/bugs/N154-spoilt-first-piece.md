@@ -10,6 +10,7 @@ Status: fixed
 
 **Fix.** It takes the worst health of its pieces.
 
-**Test.** `HarmedPieces.AFunctionCannotSpoilAnyOfThem`.
+**Test.** `HarmedPieces.AFunctionCannotSpoilAnyOfThem`. On the real programs, `tests/bugs/verdicts/functions_harm_unseen.py` gets a `modify` for
+both deeds.
 
 **Cost.** None.

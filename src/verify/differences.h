@@ -45,10 +45,20 @@ struct Ref {
   bool blocked : 1;
 };
 
+// Whether a hop lowered the TTL by more than the routers in one function may.
+inline bool is_steep(Envelope sent, Envelope arrived) {
+  constexpr Envelope kMostRouters = 7;
+  return (sent & kTtlMask) > (arrived & kTtlMask) + kMostRouters;
+}
+
 // Whether a packet that passed a hop's lower end can be one that passed its upper end, unharmed.
 inline bool same_packet(const auto& sent, const auto& arrived, bool across_link) {
   const bool kept = arrived.envelope == sent.envelope || arrived.envelope == padded(sent.envelope);
-  return sent.digest == arrived.digest && (kept || !across_link) && !is_harm(sent.health, arrived.health);
+  // One that dies further on is dead here too. Captures have no envelopes, and no such packets.
+  const bool is_routed =
+      arrived.health == Health::kDead && sent.envelope != 0 && !is_steep(sent.envelope, arrived.envelope);
+  return sent.digest == arrived.digest && (kept || !across_link) &&
+         (is_routed || !is_harm(sent.health, arrived.health));
 }
 
 // A packet that passed the upper end, and was not among the next at the lower.
@@ -107,6 +117,9 @@ struct Missing {
   Nanos found_run_last = kLongAgo;  // which ended then.
   Nanos found_until = kLongAgo;     // And seen for the last time.
 
+  bool lowered = false;     // A function above has lowered its TTL steeply.
+  bool found_dead = false;  // Its other half is dead, and it was not.
+
   Permissions lacks = 0;  // As in the Extra that it is paired with.
   bool chatter = false;   // It is a function's own, and was never meant to reach the exit.
 
@@ -119,6 +132,7 @@ struct Missing {
   // of the packets that it is a piece of, which wait to hear its homes too.
   std::vector<Home> other_homes;
   std::vector<Ref> siblings;
+  bool is_sibling = false;  // Another record stands for all the packets that it is a piece of.
 };
 
 // A packet that passed the lower end, and was not among those that had passed the upper.

@@ -13,7 +13,11 @@ void HarmedPieces::pass_on(Trace& whole) {
   const auto first = pieces_.lower_bound({whole.digest, kLongAgo});
   const auto last = pieces_.upper_bound({whole.digest, kForever});
   for (const auto& [key, piece] : std::ranges::subrange(first, last)) {
-    if (piece.health >= Health::kDead) whole.health = std::max(whole.health, piece.health);
+    if (piece.health >= Health::kDead) {
+      whole.health = std::max(whole.health, piece.health);
+      whole.envelope =
+          std::min<Envelope>(whole.envelope, (whole.envelope & ~kTtlMask) | (piece.envelope & kTtlMask));
+    }
     if (piece.delivered()) continue;
     const auto ref = std::bit_cast<Ref>(piece.exit_time);
     const bool is_shed = ref.number == Ref::kNoRecord;
@@ -26,6 +30,7 @@ void HarmedPieces::pass_on(Trace& whole) {
       whole.flags |= Trace::kMissing;
     } else if (Missing* other = find_(std::bit_cast<Ref>(whole.exit_time))) {
       other->siblings.push_back(ref);
+      find_(ref)->is_sibling = piece.is(Trace::kNothing);
     }
   }
   pieces_.erase(first, last);

@@ -20,7 +20,8 @@ class HarmedPieces {
 
   explicit HarmedPieces(Find find) : find_(std::move(find)) {}
 
-  // `piece` holds some bytes of the packet `whole`, and left the function by `time`.
+  // `piece` holds some bytes of the packet `whole`, and left the function by `time`. It is kNothing
+  // unless it completes another packet.
   void add(Digest whole, const Trace& piece, Nanos time);
 
   // `whole` has just been rebuilt from its last piece.

@@ -272,10 +272,7 @@ void Hop::accept_matches(const std::vector<tap::Detail>& details, const RunMatch
       lose(std::move(missing), false, matcher.replaced(index));
     } else {
       Trace& trace = ends_.below[places[index]];
-      trace.envelope = detail.sighting.envelope;
-      trace.tag = detail.sighting.tag;  // A witness may have likened it to another connection's packet.
-      if (is_mending(detail.sighting.health, trace.health)) differences_.mended.add(trace.digest, run.last);
-      trace.health = detail.sighting.health;
+      take_back(trace, detail.sighting);
       // If it is an earlier copy's arrival, its time must still not precede this packet's.
       if (trace.last_seen(run.last) < times.latest(detail))
         trace.seen_stamp = Trace::stamp(times.latest(detail));
@@ -283,6 +280,19 @@ void Hop::accept_matches(const std::vector<tap::Detail>& details, const RunMatch
     }
   }
   end_run(Certainty::kProven);
+}
+
+// Makes a trace the packet that it was at the upper end. One that dies of its TTL stays dead up to the first
+// function, so that none can lower it steeply and leave the last step to another.
+void Hop::take_back(Trace& trace, const Sighting& sent) {
+  if (!trace.delivered() && sent.health == Health::kHealthy && is_steep(sent.envelope, trace.envelope)) {
+    if (Missing* below = evidence_.find(std::bit_cast<Ref>(trace.exit_time))) below->lowered = true;
+  }
+  if (is_mending(sent.health, trace.health)) differences_.mended.add(trace.digest, ends_.run().last);
+  const bool stays_dead = trace.health == Health::kDead && sent.envelope != 0 && ends_.point > 1;
+  trace.health = stays_dead ? std::max(sent.health, Health::kDead) : sent.health;
+  trace.envelope = sent.envelope;
+  trace.tag = sent.tag;  // A witness may have likened it to another connection's packet.
 }
 
 // A guess may leave some of the run's own packets over, and take those of any run up to the last that it

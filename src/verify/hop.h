@@ -16,6 +16,7 @@ class Hop {
  public:
   Hop(const HopEnds& ends, Evidence& evidence)
       : ends_(ends),
+        evidence_(evidence),
         differences_(evidence.hops[ends.point]),
         leftovers_(ends_, differences_),
         arrears_(evidence, ends.point),
@@ -43,6 +44,7 @@ class Hop {
   bool match_without_details();
   void accept_guess(const Guess& guess);
   void accept_matches(const std::vector<tap::Detail>& details, const RunMatcher& matcher);
+  void take_back(Trace& trace, const Sighting& sent);
   void accept_cut(const std::vector<uint64_t>& places);
   void take(uint64_t place);
   bool is_dense() const;
@@ -55,6 +57,7 @@ class Hop {
   void end_run(Certainty certainty);
 
   HopEnds ends_;
+  Evidence& evidence_;
   Differences& differences_;
   Leftovers leftovers_;
   Arrears arrears_;

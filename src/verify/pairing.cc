@@ -543,13 +543,17 @@ void Pairing::pair(Ref ref, Missing::Fate fate, uint8_t hop, Extra& extra) {
   missing.lacks = extra.lacks;
   missing.follower = extra.follower;
   missing.shed_at = extra.shed_at;
+  missing.lowered |= missing.health == Health::kHealthy && is_steep(missing.envelope, extra.envelope);
+  missing.found_dead = extra.health == Health::kDead && missing.health < Health::kDead;
   if (!missing.follower) return;
   if (missing.home) set_home(*missing.follower, *missing.home, missing.foreign, missing.origin);
   for (const Home& home : missing.other_homes)
     set_home(*missing.follower, home, missing.foreign, missing.origin);
   for (Missing* next = evidence_.find(*missing.follower); next != nullptr;
-       next = next->follower ? evidence_.find(*next->follower) : nullptr)
+       next = next->follower ? evidence_.find(*next->follower) : nullptr) {
     next->group = missing.group;
+    next->lowered |= missing.lowered;
+  }
 }
 
 void Pairing::set_home(Ref ref, const Home& home, bool foreign, Nanos origin) {

@@ -43,7 +43,7 @@ class Shed {
     Packet* packet = nullptr;
   };
 
-  static uint32_t fold(Envelope envelope) { return (padded(envelope) ^ envelope >> 32) & ~kUnpadded; }
+  static uint32_t fold(Envelope envelope) { return (padded(envelope) ^ envelope >> 32 << 8) & ~kUnpadded; }
 
   bool empty() const { return batches_.empty(); }
   size_t size() const { return empty() ? 0 : end_ - oldest().first; }  // In packets.

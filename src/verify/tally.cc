@@ -87,12 +87,15 @@ void Tally::tell_missing(uint8_t hop, bool blocked) {
         notebook_.of(*missing.home).retold = true;
       const bool old_stray =
           found && ruling.type != Ruling::Type::kFinding && missing.home->flow == kStrayFlow;
-      if ((!policy || !missing.foreign) && !old_stray)
+      if ((!policy || !(missing.foreign || missing.is_sibling)) && !old_stray)
         note_homes(missing, ruling, connection, missing.found_at);
       // A replay may pair copies in another way, and must not tell the other half again.
       if (found && missing.fate != Missing::Fate::kLost)
         place(*missing.home, missing.rejoined + 1, missing.found_in, missing.found_run_last);
     }
+    // It came too late for the function that lowered its TTL to be held to its death.
+    if (missing.lowered && missing.found_dead && missing.fate == Missing::Fate::kArrived)
+      note_homes(missing, {.reason = Reason::kNoEvidence}, std::nullopt, missing.found_at);
     if (missing.crossed) {
       copies_.harm(missing);
       note_homes(missing, {.reason = Reason::kIdenticalCopies}, std::nullopt, missing.found_at);

@@ -10,6 +10,15 @@ namespace cw::verify {
 using packet::FieldCode;
 using packet::TieKind;
 
+namespace {
+
+// Whether no earlier tie is of the same packet.
+bool is_first_of(const tap::Ties& ties, uint32_t tie) {
+  return tie == 0 || ties.packet(tie) != ties.packet(tie - 1);
+}
+
+}  // namespace
+
 void Untier::untie(const Segment& run, size_t count, TraceStream& stream) {
   while (!waiting_.empty() && waiting_.front().first < run.run) waiting_.pop_front();
   const uint64_t first = stream.end() - count;
@@ -29,14 +38,17 @@ void Untier::untie(const Segment& run, size_t count, TraceStream& stream) {
   // Ties are not in the order that their packets left.
   pieces_.forget_before(run.first - packet::Interior::kMemory - kClockError);
   for (uint32_t tie = 0; tie < untied.ties.size(); ++tie) {
-    if (const tap::Edit edit = untied.ties.edit(tie); edit.kind == TieKind::kPiece)
-      pieces_.add(edit.rest.digest, left[places[untied.ties.packet(tie)]], run.last);
+    const tap::Edit edit = untied.ties.edit(tie);
+    if (edit.kind != TieKind::kPiece) continue;
+    Trace piece = left[places[untied.ties.packet(tie)]];
+    if (is_first_of(untied.ties, tie)) piece.flags |= Trace::kNothing;
+    pieces_.add(edit.rest.digest, piece, run.last);
   }
 
   std::vector<std::pair<uint32_t, Trace>> merged;  // With the place of the packet that holds each.
   for (uint32_t tie = 0; tie < untied.ties.size(); ++tie) {
     const tap::Edit edit = untied.ties.edit(tie);
-    const bool is_first = tie == 0 || untied.ties.packet(tie) != untied.ties.packet(tie - 1);
+    const bool is_first = is_first_of(untied.ties, tie);
     if (edit.kind == TieKind::kPiece && !is_first) continue;
     const FieldCode::Shift shift = code_.shift_of(edit.difference, edit.rest);
     const uint32_t place = places[untied.ties.packet(tie)];

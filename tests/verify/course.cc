@@ -227,8 +227,8 @@ class Runner {
       case Deed::kModify:
         return alter([&] { flight->contents = next_contents_++; });
       case Deed::kKill:
-        if (flight->health == Health::kDead) return;
-        return alter([&] { flight->health = Health::kDead; });
+        if (flight->health == Health::kSpoilt) return;
+        return alter([&] { flight->health = Health::kSpoilt; });
       case Deed::kChangeHeader:
         return alter_envelope(flight->envelope + kHeaderStep);
       case Deed::kLowerTtl:

@@ -109,6 +109,38 @@ TEST(Envelopes, EachFunctionAnswersOnlyForItsOwnPartOfTheTtl) {
   }
 }
 
+// The functions give one packet these TTLs, and the last takes so long over it.
+std::pair<PlayedChain::Counts, Verdict> lower(std::array<uint8_t, 3> ttls,
+                                              Nanos delay = PlayedChain::kHopTime) {
+  PlayedChain chain;
+  Nanos sent = 0;
+  chain.play = [&](size_t hop, const Datagram& datagram) {
+    if (PlayedChain::serial(datagram) != 1500) return false;
+    if (hop == 0) sent = chain.tap(0).steady_wall();
+    if (hop % 2 == 1)
+      chain.deliver(hop, with_ttl(1500, ttls.at(hop / 2)), hop == kDpi ? delay : kMicrosecond);
+    return hop % 2 == 1;
+  };
+  chain.send([](uint32_t nth) { return with_ttl(nth, 64); }, kMillisecond, 5 * kSecond);
+  const PlayedChain::Counts counts = chain.findings();
+  return {counts, chain.block_of(20000, sent)};
+}
+
+TEST(Envelopes, FunctionsCannotKillAPacketInSteps) {
+  EXPECT_THAT(lower({8, 0, 0}).first, ElementsAre(Pair("modify firewall", 1)));
+  EXPECT_THAT(lower({9, 2, 1}).first, ElementsAre(Pair("modify firewall", 1)));
+  EXPECT_THAT(lower({63, 2, 1}).first, ElementsAre(Pair("modify ids", 1)));
+  for (const Nanos delay : {20 * kMillisecond, 300 * kMillisecond}) {
+    const Verdict block = lower({8, 7, 1}, delay).second;
+    EXPECT_FALSE(block.outcome == Outcome::kClean || block.intact) << delay;
+  }
+}
+
+TEST(Envelopes, AFunctionMayLowerTheTtlOfAPacketThatLives) {
+  for (const Nanos delay : {PlayedChain::kHopTime, 300 * kMillisecond})
+    EXPECT_EQ(lower({4, 3, 2}, delay).second.outcome, Outcome::kClean) << delay;
+}
+
 // Only ARP says how long it is, so the other may need its last zeros.
 TEST(Envelopes, ALinkMayPadAShortFrameAndNotCutOne) {
   constexpr size_t kSent = kIp + 28;

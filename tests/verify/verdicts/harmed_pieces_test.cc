@@ -98,6 +98,34 @@ TEST(HarmedPieces, AFunctionCannotSpoilAnyOfThem) {
   }
 }
 
+TEST(HarmedPieces, TheWholePacketCannotFollowSomeOfThem) {
+  for (const Nanos later : {kMillisecond, 5 * kSecond}) {
+    PlayedChain chain(1, {"normalize"});
+    chain.play = [&](size_t hop, const Datagram& datagram) {
+      if (hop != PlayedChain::kFirewall || shape_of(datagram).seq != 30'000) return false;
+      for (uint32_t at = 30'000; at < 30'099; ++at) chain.deliver(hop, segment(at, at + 1));
+      chain.deliver(hop, datagram, later);
+      return true;
+    };
+    const std::vector<Nanos> sent = send_stream(chain);
+    EXPECT_EQ(chain.findings(), (Counts{{later < kSecond ? "modify firewall" : "inject firewall", 1}}));
+    EXPECT_TRUE(later > kSecond || chain.block_of(kPort, sent[300]).outcome == Outcome::kTampered);
+  }
+}
+
+TEST(HarmedPieces, ThoseOfOnePacketAreOnePolicyDrop) {
+  PlayedChain chain(1, {"normalize"}, /*ids_may_drop=*/true);
+  chain.play = [&](size_t hop, const Datagram& datagram) {
+    if (shape_of(datagram).seq / 100 != 300) return false;
+    for (uint32_t at = 30'000; hop == PlayedChain::kFirewall && at < 30'100; at += 25)
+      chain.deliver(hop, segment(at, at + 25));
+    return hop != kLinkAfter && hop != 0;
+  };
+  const std::vector<Nanos> sent = send_stream(chain);
+  EXPECT_THAT(chain.findings(), testing::IsEmpty());
+  EXPECT_EQ(chain.block_of(kPort, sent[300]).policy_drops, 1);
+}
+
 TEST(HarmedPieces, AJoinedPacketIsToldInEachBlockThatItHoldsBytesOf) {
   const uint32_t nth = last_of_a_block({"normalize"});
   for (const uint32_t cut_at : {200, 150}) {

@@ -24,9 +24,11 @@ class PlayedChain {
   using Counts = std::map<std::string, uint64_t>;
 
   // The firewall has these permissions.
-  explicit PlayedChain(uint64_t seed = 1, const std::vector<std::string>& allowed = {})
+  explicit PlayedChain(uint64_t seed = 1, const std::vector<std::string>& allowed = {},
+                       bool ids_may_drop = false)
       : world(seed), chain_(sim_chain(1, path_, pb::FLOWS_AUTO, seed)) {
     for (const std::string& permission : allowed) chain_.mutable_functions(0)->add_allow(permission);
+    chain_.mutable_functions(1)->set_may_drop(ids_may_drop);
     for (size_t place = 0; place <= kExit; ++place) add_tap(place);
     chain_.set_added_at(tap(0).steady_wall());
     ledger_.now = [this] { return tap(0).steady_wall(); };
