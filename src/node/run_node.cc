@@ -58,7 +58,7 @@ class Process {
     if (status) status = start_service();
     if (status) status = start_monitor();
     if (!status) return status;
-    renewer_.emplace(*runtime_, service_->agent(), data_.identity(node_.name));
+    renewer_.emplace(*runtime_, service_->agent(), data_, node_.name);
     spdlog::info("{} {} is running at {}", role_name(node_.role), node_.name, node_.address(node_.port));
     loop_.run();
     return outcome_;

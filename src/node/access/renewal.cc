@@ -18,8 +18,13 @@ constexpr Nanos kRetry = 10 * kSecond;
 
 }  // namespace
 
-Renewer::Renewer(io::NetRuntime& runtime, const control::Agent& agent, std::filesystem::path file)
-    : runtime_(runtime), agent_(agent), file_(std::move(file)) {
+Renewer::Renewer(io::NetRuntime& runtime, const control::Agent& agent, const DataFolder& data,
+                 const std::string& node)
+    : runtime_(runtime),
+      agent_(agent),
+      file_(data.identity(node)),
+      authority_file_(data.authority()),
+      authority_(io::read_file(authority_file_)) {
   runtime_.offload([this] { (void)io::keep_spare(file_); }, [this] { check(); });
 }
 
@@ -27,6 +32,10 @@ void Renewer::check() {
   if (agent_.synced_at() == kLongAgo || agent_.directory().trust().time() == 0)
     return runtime_.after(kAwaitCluster, [this] { check(); });
   if (!is_due()) return finish({});
+  renew();
+}
+
+void Renewer::renew() {
   const io::KeyPair keys = io::KeyPair::generate();
   pb::RenewalRequest request;
   request.set_public_key(keys.public_key);
@@ -44,14 +53,30 @@ bool Renewer::is_due() const {
   return !saved || saved->not_after - runtime_.wall() < own.life() / 2;
 }
 
+// kConflict if only the node's own certificate has been replaced. An unreadable file is no replacement.
+Status Renewer::check_unreplaced(const pb::Identity& own) const {
+  if (const auto authority = io::read_file(authority_file_);
+      authority && authority_ && *authority != *authority_)
+    return fail(Code::kInvalid, "{} is of a new authority; restart this node", authority_file_.string());
+  const auto saved = io::read_certificate(file_);
+  if (saved && saved->identity.SerializeAsString() != own.SerializeAsString())
+    return fail(Code::kConflict, "{} has been replaced", file_.string());
+  return {};
+}
+
 void Renewer::save(const Result<pb::Renewal>& renewal, const std::string& private_key) {
   if (!renewal) return finish(renewal.error());
   const auto written = std::make_shared<Status>();
   runtime_.offload(
-      [this, written, pem = renewal->certificate() + private_key] {
-        *written = io::replace_through_spare(file_, pem);
+      [this, written, own = runtime_.identity(), pem = renewal->certificate() + private_key] {
+        *written = check_unreplaced(own);
+        if (*written) *written = io::replace_through_spare(file_, pem);
       },
-      [this, written] { finish(*written ? runtime_.reload_credentials() : *written); });
+      [this, written] {
+        const bool replaced = !*written && written->error().code == Code::kConflict;
+        const Status outcome = *written || replaced ? runtime_.reload_credentials() : *written;
+        replaced&& outcome ? renew() : finish(outcome);
+      });
 }
 
 void Renewer::finish(const Status& outcome) {
