@@ -30,7 +30,21 @@ Nanos Copies::open_until(const CopyGroup& group) const {
   return until;
 }
 
-Nanos Copies::closes(const CopyGroup& group) const { return std::max(end_of(group), group.until + kReach); }
+// Of each hop's missing copies it keeps the last, and the one of the others that is awaited longest.
+void Copies::keep_open_for(CopyGroup& group, Ref missing) const {
+  const auto limit = [&](Ref ref) {
+    const Missing* each = evidence_.find(ref);
+    return each != nullptr ? evidence_.limit(ref.hop, *each, false) : kLongAgo;
+  };
+  auto same = group.awaited | std::views::filter([&](Ref each) { return each.hop == missing.hop; });
+  if (std::ranges::distance(same) < 2) return group.awaited.push_back(missing);
+  *std::ranges::min_element(
+      same, {}, [&](Ref each) { return std::pair(limit(each), uint64_t{each.number}); }) = missing;
+}
+
+Nanos Copies::closes(const CopyGroup& group) const {
+  return std::max(open_until(group) + kTrailing, group.until + kReach);
+}
 
 bool Copies::joins(Digest digest, Nanos time) const {
   const auto found = sent_.groups.find(digest);
@@ -66,6 +80,10 @@ std::shared_ptr<CopyGroup> Copies::add(const Sent& sent) {
   watching_until_ = std::max(watching_until_, group->until);
   note_connection(*group);
   add_block(group, {sent.home, sent.time});
+  if (const auto found = group->packets == 1 ? found_.find(sent.digest) : found_.end();
+      found != found_.end() && std::max(sent.time, now_) <= found->second.until) {
+    for (const CopyGroup::Block& block : found->second.blocks) add_suspect(group, block);
+  }
   return group;
 }
 
@@ -116,10 +134,35 @@ void Copies::add_suspect(const std::shared_ptr<CopyGroup>& group, CopyGroup::Blo
   std::ranges::rotate(blocks, blocks.end() - 1);
 }
 
+void Copies::note_found(const Missing& missing) {
+  if (!missing.home || missing.foreign || missing.home->serial == Home::kNobody) return;
+  if (missing.group && missing.group->endless) return;
+  std::vector<CopyGroup::Block> blocks{{*missing.home, missing.sent}};
+  if (missing.group) {
+    missing.group->found_until = std::max(missing.group->found_until, missing.found_until);
+    std::ranges::copy_if(
+        missing.group->blocks, std::back_inserter(blocks),
+        [&](const CopyGroup::Block& block) { return block.first_sent + kLongestCount > missing.sent; });
+  }
+  Nanos& reach = notebook_.of(*missing.home).reach;
+  reach = std::max(reach, missing.found_until);
+
+  const Digest digest = name(missing.digest);
+  if (const auto groups = sent_.groups.find(digest); groups != sent_.groups.end()) {
+    for (const std::shared_ptr<CopyGroup>& group : groups->second) {
+      if (group == missing.group || group->first_sent > missing.found_until ||
+          group->last_sent < missing.sent)
+        continue;
+      for (const CopyGroup::Block& block : blocks) add_suspect(group, block);
+    }
+  }
+  if (missing.found_until > now_) found_[digest] = {missing.found_until, std::move(blocks)};
+}
+
 void Copies::await(CopyGroup& group, Ref missing) {
   if (group.blocks.size() == 1 && !std::exchange(group.first_awaited, true))
     notebook_.of(group.blocks.front().home);
-  group.await(missing);
+  keep_open_for(group, missing);
   group.missed_at = group.until;
   watching_until_ = std::max(watching_until_, open_until(group));
   note_connection(group);
@@ -144,7 +187,7 @@ void Copies::add_extra(uint8_t hop, const Extra& extra, bool another) {
   group.resumed |= extra.segment.run < evidence_.logs[point].first_new_run && group.packets > 0;
   if (another || group.packets == 0) count(group, extra.arrived, extra.last_seen);
   group.until = std::max(group.until, extra.last_seen);
-  if (extra.follower && !extra.follower->blocked) group.await(*extra.follower);
+  if (extra.follower && !extra.follower->blocked) keep_open_for(group, *extra.follower);
 }
 
 void Copies::note_inside(Nanos sent, Nanos last_seen) {
@@ -307,6 +350,7 @@ void Copies::forget_before(Nanos time) {
   if (time < next_sweep_) return;
   next_sweep_ = std::min(time, kForever / 2) + kSecond;
   slow_.forget_before(time);
+  erase_if(found_, [&](const auto& each) { return each.second.until < time; });
   for (auto& [tag, windows] : windows_by_tag_) windows.forget_before(time);
   erase_if(windows_by_tag_, [](const auto& each) { return each.second.empty(); });
 }

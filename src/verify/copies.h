@@ -58,6 +58,10 @@ class Copies {
   // That block holds an earlier copy, which is of no group with these but may be the one that was harmed.
   void add_suspect(const std::shared_ptr<CopyGroup>& group, CopyGroup::Block block);
 
+  // A missing packet has been paired, and so was inside for longer than its trace showed. Its block, and
+  // those of its group, are suspects of every group that began meanwhile.
+  void note_found(const Missing& missing);
+
   // Every extra packet, in the order of time. The tagger's traces do not show how it went on, so it is kept
   // apart. It is not `another` if it is taken for an earlier extra one that went missing.
   void add_extra(uint8_t hop, const Extra& extra, bool another);
@@ -75,7 +79,9 @@ class Copies {
   void harm(const Missing& missing);
 
   // No packet can join the group after this, nor be found to have harmed it.
-  Nanos end_of(const CopyGroup& group) const { return open_until(group) + kTrailing; }
+  Nanos end_of(const CopyGroup& group) const {
+    return std::max(open_until(group), group.found_until) + kTrailing;
+  }
 
   // Windows go by the copies sent up to this time, however many more have been read.
   void set_now(Nanos now) { now_ = now; }
@@ -125,6 +131,12 @@ class Copies {
     Nanos troubled_at = kForever;  // Of its groups that have been forgotten.
   };
 
+  struct Found {
+    Nanos until = kLongAgo;
+    std::vector<CopyGroup::Block> blocks;
+  };
+
+  void keep_open_for(CopyGroup& group, Ref missing) const;
   Digest name(Digest digest) const { return evidence_.names.of(digest); }
   Nanos open_until(const CopyGroup& group) const;
   Nanos closes(const CopyGroup& group) const;
@@ -139,6 +151,7 @@ class Copies {
   Table sent_;
   Table extra_;
   boost::unordered_flat_map<Tag, Stalls> windows_by_tag_;
+  boost::unordered_flat_map<Digest, Found> found_;  // For the groups that have yet to begin.
   Stalls slow_;
   Nanos now_ = kLongAgo;
   Nanos next_sweep_ = kLongAgo;

@@ -22,7 +22,8 @@ struct CopyGroup {
   Nanos last_sent = 0;
   Nanos until = kLongAgo;                          // Its packets had all been seen for the last time by then.
   Nanos unbroken_since = 0;                        // Since then each has come soon after the last one left.
-  boost::container::small_vector<Ref, 1> awaited;  // The last missing one of each hop.
+  boost::container::small_vector<Ref, 1> awaited;  // See Copies::keep_open_for().
+  Nanos found_until = kLongAgo;                    // As `until`, for those that were missing and have come.
   Nanos missed_at = kLongAgo;
   Nanos longest = 0;  // That any one was inside.
   RunId last_run;
@@ -31,11 +32,6 @@ struct CopyGroup {
 
   // When a copy was first extra or met a tap's trouble. A replay from later than that may be out of step.
   Nanos troubled_at = kForever;
-
-  void await(Ref missing) {
-    const auto same = std::ranges::find_if(awaited, [&](Ref each) { return each.hop == missing.hop; });
-    (same != awaited.end() ? *same : awaited.emplace_back()) = missing;
-  }
 
   // A copy that a tap missed may leave a later one missing at any hop, or extra, long after the trouble. This
   // says how many more of each may still come of that.

@@ -52,6 +52,13 @@ Nanos InFlight::last_seen_of(const RecentPackets::Packet& packet) const {
   return packet.trace.last_seen(run_.last) - evidence_.spare_error;
 }
 
+// A blocked packet reached its function only once its witness's stall was over, with all that came meanwhile.
+Nanos InFlight::let_in_at(const Trace& trace) const {
+  const auto ref = std::bit_cast<Ref>(trace.exit_time);
+  const Nanos seen = trace.last_seen(run_.last);
+  return ref.blocked ? evidence_.deadline(ref.hop, seen, 0) : seen;
+}
+
 Nanos InFlight::sent_time(Digest digest) {
   const auto found = sent_times_.find(digest);
   if (found == sent_times_.end() || found->second.empty()) return run_.first;

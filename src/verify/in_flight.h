@@ -30,7 +30,7 @@ class InFlight {
       last_delivered_ = last_seen;
     } else {
       // A witness may have listed the wrong copy as blocked, if both were in its function at once.
-      last_seen = std::max(last_seen, last_delivered_);
+      last_seen = std::max({last_seen, last_delivered_, let_in_at(trace) + margin_});
     }
     trace.seen_stamp = Trace::stamp(last_seen);
     last_seen_ = std::max(last_seen_, last_seen);
@@ -53,6 +53,7 @@ class InFlight {
  private:
   bool follows_a_copy(Digest name, const Segment& run);
   Nanos last_seen_of(const RecentPackets::Packet& packet) const;
+  Nanos let_in_at(const Trace& trace) const;
   Nanos sent_time(Digest digest);
   void group(RecentPackets::Packet& packet, RecentPackets::Packet* before);
   void join(RecentPackets::Packet& packet, RunId run, Nanos sent);

@@ -373,7 +373,7 @@ bool Pairing::hold_as_rerouted(uint8_t hop, uint64_t number, Nanos sent_by, Choi
   missing.rejoined_as = number;
   evidence_.list_of(*extra.maybe_rerouted).set_aside(extra.maybe_rerouted->number);
   missing.found_at = extra.seen;
-  missing.loose = missing.sent > extra.seen || may_be_late;
+  missing.loose = missing.sent > extra.seen || may_be_late || extra.repeats;
   return true;
 }
 
@@ -545,6 +545,7 @@ void Pairing::pair(Ref ref, Missing::Fate fate, uint8_t hop, Extra& extra) {
   missing.shed_at = extra.shed_at;
   missing.lowered |= missing.health == Health::kHealthy && is_steep(missing.envelope, extra.envelope);
   missing.found_dead = extra.health == Health::kDead && missing.health < Health::kDead;
+  copies_.note_found(missing);
   if (!missing.follower) return;
   if (missing.home) set_home(*missing.follower, *missing.home, missing.foreign, missing.origin);
   for (const Home& home : missing.other_homes)

@@ -62,8 +62,10 @@ Inheritance Proof::inheritance(uint8_t hop, const Extra& extra) const {
   const Copies::Window window = copies_.window(hop, extra);
   if (window.group == nullptr) return {};
   const Nanos from = window.since - kOvertakenLimit;
-  const bool blind = window.group->resumed || trouble(hop).was_blind(from, extra.seen) ||
-                     trouble(hop + 1).was_blind(from, extra.seen) || trouble(hop).guessed(from, extra.seen) ||
+  // The copy that is missing in its place may be a later one, which a tap was blind to.
+  const Nanos to = claim_of(hop, extra).to;
+  const bool blind = window.group->resumed || trouble(hop).was_blind(from, to) ||
+                     trouble(hop + 1).was_blind(from, to) || trouble(hop).guessed(from, to) ||
                      (evidence_.logs[0].restarted() && trouble(0).was_blind(from, extra.seen));
   return {window, hop, false, extra.arrived, blind, trouble(hop).forgot(from)};
 }

@@ -120,6 +120,101 @@ TEST(Vouching, PacketsThatAFunctionMakesIdenticalAreCopies) {
   }
 }
 
+// Three links each hold the first copy within their limit, so that it arrives in the second's place. The last
+// drops it.
+TEST(Vouching, ALateCopyIsInTheChainUntilItHasLeft) {
+  constexpr Nanos kHeld = 380 * kMillisecond;
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    PlayedChain chain(seed);
+    Background others(chain);
+    std::array<int, PlayedChain::kLastLink + 1> copies{};
+    chain.play = [&](size_t hop, const Datagram& datagram) {
+      if (PlayedChain::serial(datagram) != kRepeated) return false;
+      const int nth = ++copies.at(hop);
+      if (hop == PlayedChain::kLastLink) return nth == 1;
+      if (hop % 2 == 1 || (nth == 2 && hop < 4)) return false;
+      chain.deliver(hop, datagram, nth == 1 ? kHeld : 10 * kMillisecond);
+      return true;
+    };
+    others.run(2 * kSecond + seed * 37 * kMillisecond);
+    const Nanos sent = chain.tap(0).steady_wall();
+    chain.send(PlayedChain::packet(kRepeated, kPort));
+    others.run(3 * kHeld);
+    chain.send(PlayedChain::packet(kRepeated, kPort));
+    others.run(3 * kSecond);
+    EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop dpi>exit", 1)));
+    EXPECT_FALSE(vouches(chain.block_of(kPort, sent))) << seed;
+  }
+}
+
+// Three copies wait in a paused witness, and so reach the firewall together. It blocks the last, and the next
+// link drops the first.
+TEST(Vouching, CopiesThatWaitedInAWitnessAreOneGroup) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    PlayedChain chain(seed);
+    Background others(chain);
+    std::array<int, PlayedChain::kLastLink + 1> copies{};
+    chain.play = [&](size_t hop, const Datagram& datagram) {
+      if (PlayedChain::serial(datagram) != kRepeated) return false;
+      const int nth = ++copies.at(hop);
+      return (hop == PlayedChain::kFirewall && nth == 3) || (hop == 2 && nth == 1);
+    };
+    others.run(2 * kSecond + seed * 37 * kMillisecond);
+    chain.world.run_for(kSecond);
+    chain.tap(1).pause();
+    const Nanos sent = chain.tap(0).steady_wall();
+    for (int copy = 0; copy < 3; ++copy) {
+      chain.send(PlayedChain::packet(kRepeated, kPort));
+      chain.world.run_for(1300 * kMillisecond);
+    }
+    chain.tap(1).resume();
+    others.run(3 * kSecond);
+    EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop firewall>ids", 1)));
+    EXPECT_FALSE(vouches(chain.block_of(kPort, sent))) << seed;
+  }
+}
+
+// A witness dies with the first copy in its socket, and nothing overtakes that for 3 s. The next two are
+// given up sooner.
+TEST(Vouching, AGroupStaysOpenForItsLongestWait) {
+  constexpr Nanos kPeriod = 950 * kMillisecond;
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    PlayedChain chain(seed);
+    sim::Process& witness = chain.tap(2);
+    const Nanos lost = 3 * kSecond + seed * 37 * kMillisecond;
+    chain.play = [&, until = chain.world.now() + lost + 600 * kMillisecond](size_t hop, const Datagram&) {
+      return hop == 2 && chain.world.now() < until && chain.world.now() > until - 610 * kMillisecond;
+    };
+    chain.world.after(lost + 600 * kMillisecond, [&] { witness.kill(); });
+    chain.world.after(lost + 2700 * kMillisecond, [&] { witness.start(); });
+    chain.world.after(lost - kPeriod, [&] {
+      chain.every(kPeriod, 6 * kSecond, [&] { chain.send(PlayedChain::packet(kRepeated, kPort)); });
+    });
+    Background(chain).run(12 * kSecond);
+    EXPECT_THAT(chain.findings(), IsEmpty()) << seed;
+  }
+}
+
+TEST(Vouching, AReplayBesideABlockedCopyIsNoSureReroute) {
+  PlayedChain chain;
+  Background others(chain);
+  int copies = 0;
+  chain.play = [&](size_t hop, const Datagram& datagram) {
+    if (PlayedChain::serial(datagram) != kRepeated) return false;
+    if (hop == 4) chain.deliver(hop, datagram);
+    return hop == PlayedChain::kFirewall && ++copies == 1;
+  };
+  others.run(2 * kSecond);
+  for (const Nanos then : {80 * kMillisecond, 2 * kSecond}) {
+    chain.send(PlayedChain::packet(kRepeated, kPort));
+    others.run(then);
+  }
+  ASSERT_THAT(chain.findings(), ElementsAre(Pair(testing::_, 1)));
+  const std::vector<Verdict>& verdicts = chain.saved().verdicts;
+  const Verdict& told = *std::ranges::find(verdicts, Outcome::kTampered, &Verdict::outcome);
+  EXPECT_TRUE(allows(told.findings.front(), Kind::kInject, "ids>dpi"));
+}
+
 TEST(Vouching, AKeepaliveBehindANatOutlivesTheExitsRestart) {
   for (const Nanos gap : {20 * kMillisecond, 70 * kMillisecond, 250 * kMillisecond}) {
     for (uint64_t seed = 1; seed <= 4; ++seed) {
