@@ -73,7 +73,9 @@ void Leftovers::list_head(const Segment& segment, const std::vector<tap::Detail>
               .last_seen = trace.last_seen(segment.last),
               .position = passed_};
   extra.old = trace.is(Trace::kOld);
-  extra.repeats = std::ranges::count(last_passed_, extra.digest) > 0;
+  extra.repeats = std::ranges::any_of(last_passed_, [&](const Passed& each) {
+    return each.digest == extra.digest && each.seen + kOvertakenLimit >= extra.last_seen;
+  });
   if (trace.delivered()) {
     extra.exit_time = trace.exit_time;
   } else {
@@ -123,7 +125,7 @@ void Leftovers::pass_taken(uint64_t end) {
   }
   passed_ += end - below.head();
   for (uint64_t back = 1; back <= std::min(last_passed_.size(), end - below.head()); ++back)
-    last_passed_.at((passed_ - back) % last_passed_.size()) = below[end - back].digest;
+    last_passed_.at((passed_ - back) % last_passed_.size()) = {below[end - back].digest, below[end - back].last_seen(below.front().last)};
   below.pop_to(end);
 }
 

@@ -31,13 +31,18 @@ class Leftovers {
     Nanos arrived;
   };
 
+  struct Passed {
+    Digest digest = 0;
+    Nanos seen = kLongAgo;  // For the last time.
+  };
+
   void list_head(const Segment& segment, const std::vector<tap::Detail>* details);
 
   const HopEnds& ends_;
   Differences& differences_;
   uint64_t passed_ = 0;                  // The traces that were taken, of all that have been read.
   std::optional<Trace> last_delivered_;  // Of those.
-  std::array<Digest, 8> last_passed_{};  // By their place among those.
+  std::array<Passed, 8> last_passed_{};  // By their place among those.
   Fifo<Crossing> crossings_;
 
   // The packets of the last run that had extra ones.

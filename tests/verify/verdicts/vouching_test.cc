@@ -196,23 +196,43 @@ TEST(Vouching, AGroupStaysOpenForItsLongestWait) {
 }
 
 TEST(Vouching, AReplayBesideABlockedCopyIsNoSureReroute) {
-  PlayedChain chain;
-  Background others(chain);
-  int copies = 0;
-  chain.play = [&](size_t hop, const Datagram& datagram) {
-    if (PlayedChain::serial(datagram) != kRepeated) return false;
-    if (hop == 4) chain.deliver(hop, datagram);
-    return hop == PlayedChain::kFirewall && ++copies == 1;
-  };
-  others.run(2 * kSecond);
-  for (const Nanos then : {80 * kMillisecond, 2 * kSecond}) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    PlayedChain chain(seed);
+    Background others(chain);
+    int copies = 0;
+    chain.play = [&](size_t hop, const Datagram& datagram) {
+      if (PlayedChain::serial(datagram) != kRepeated) return false;
+      if (hop == 4) chain.deliver(hop, datagram);
+      return hop == PlayedChain::kFirewall && ++copies == 1;
+    };
+    others.run(2 * kSecond + seed * 37 * kMillisecond);
     chain.send(PlayedChain::packet(kRepeated, kPort));
-    others.run(then);
+    chain.world.run_for(95 * kMillisecond);
+    chain.send(PlayedChain::packet(kRepeated, kPort));
+    others.run(2 * kSecond);
+    ASSERT_THAT(chain.findings(), ElementsAre(Pair(testing::_, 1)));
+    const std::vector<Verdict>& verdicts = chain.saved().verdicts;
+    const Verdict& told = *std::ranges::find(verdicts, Outcome::kTampered, &Verdict::outcome);
+    EXPECT_TRUE(allows(told.findings.front(), Kind::kInject, "ids>dpi")) << seed;
   }
-  ASSERT_THAT(chain.findings(), ElementsAre(Pair(testing::_, 1)));
-  const std::vector<Verdict>& verdicts = chain.saved().verdicts;
-  const Verdict& told = *std::ranges::find(verdicts, Outcome::kTampered, &Verdict::outcome);
-  EXPECT_TRUE(allows(told.findings.front(), Kind::kInject, "ids>dpi"));
+}
+
+// A query is lost while the exit is down. Its retry waits in a link that stalls until after the exit is back.
+TEST(Vouching, ALateRetryIsNotTakenForItsLostQuery) {
+  PlayedChain chain;
+  const auto at = [start = chain.world.now()](int ms) { return start + ms * kMillisecond; };
+  chain.play = [&](size_t hop, const Datagram& datagram) {
+    const Nanos now = chain.world.now();
+    const bool stalled = hop == PlayedChain::kLastLink && now >= at(5500) && now < at(7000);
+    if (stalled) chain.deliver(hop, datagram, at(7000) - now);
+    return stalled;
+  };
+  chain.world.after(2 * kSecond, [&] { chain.tap(PlayedChain::kExit).kill(); });
+  chain.world.after(6 * kSecond, [&] { chain.tap(PlayedChain::kExit).start(); });
+  for (const int ms : {2300, 5600})
+    chain.world.after(ms * kMillisecond, [&] { chain.send(PlayedChain::packet(kRepeated, kPort)); });
+  Background(chain).run(12 * kSecond);
+  EXPECT_THAT(chain.findings(), IsEmpty());
 }
 
 TEST(Vouching, AKeepaliveBehindANatOutlivesTheExitsRestart) {
