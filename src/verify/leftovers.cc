@@ -125,7 +125,8 @@ void Leftovers::pass_taken(uint64_t end) {
   }
   passed_ += end - below.head();
   for (uint64_t back = 1; back <= std::min(last_passed_.size(), end - below.head()); ++back)
-    last_passed_.at((passed_ - back) % last_passed_.size()) = {below[end - back].digest, below[end - back].last_seen(below.front().last)};
+    last_passed_.at((passed_ - back) % last_passed_.size()) = {
+        below[end - back].digest, below[end - back].last_seen(below.front().last)};
   below.pop_to(end);
 }
 

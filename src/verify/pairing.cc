@@ -614,7 +614,8 @@ bool Pairing::claim_blocked(uint8_t hop, const Extra& extra) {
   return number.has_value();
 }
 
-// A packet that the hop `left` lost, and that this extra one of `hop` may be. One that was told comes first, and then one that would be within its limit.
+// A packet that the hop `left` lost, and that this extra one of `hop` may be. One that was told comes first,
+// and then one that would be within its limit.
 std::optional<Ref> Pairing::find_lost(uint8_t left, uint8_t hop, const Extra& extra) {
   enum Pass : uint8_t { kTold, kInTime, kExcused, kBlocked };
   for (const Pass pass : {kTold, kInTime, kExcused, kBlocked}) {
@@ -624,7 +625,8 @@ std::optional<Ref> Pairing::find_lost(uint8_t left, uint8_t hop, const Extra& ex
     const auto number = list.find(
         extra.digest, list.begin(), list.end(),
         [&](const Missing& missing) {
-          if (pass == kInTime && extra.arrived > evidence_.deadline(hop, missing.sent_by, kStallLimit)) return false;
+          if (pass == kInTime && extra.arrived > evidence_.deadline(hop, missing.sent_by, kStallLimit))
+            return false;
           // What a function lets out late is in `returned`, unless its witness was in trouble.
           const bool forgotten =
               left == hop && blocked && evidence_.logs[hop + 1].trouble.blind(missing.sent, extra.seen);

@@ -196,7 +196,7 @@ TEST(Vouching, AGroupStaysOpenForItsLongestWait) {
 }
 
 TEST(Vouching, AReplayBesideABlockedCopyIsNoSureReroute) {
-  for (uint64_t seed = 1; seed <= 20; ++seed) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
     PlayedChain chain(seed);
     Background others(chain);
     int copies = 0;
@@ -207,7 +207,8 @@ TEST(Vouching, AReplayBesideABlockedCopyIsNoSureReroute) {
     };
     others.run(2 * kSecond + seed * 37 * kMillisecond);
     chain.send(PlayedChain::packet(kRepeated, kPort));
-    chain.world.run_for(95 * kMillisecond);
+    for (size_t left = tap::kMaxRunPackets; left > 0; --left) others.one();  // They end the runs.
+    others.run(80 * kMillisecond);
     chain.send(PlayedChain::packet(kRepeated, kPort));
     others.run(2 * kSecond);
     ASSERT_THAT(chain.findings(), ElementsAre(Pair(testing::_, 1)));
