@@ -4,7 +4,7 @@ import {causeOf, getVerdicts} from './api.js';
 import {byId, html, note} from './dom.js';
 import {isOpenEnded} from './format.js';
 import {verdictRow} from './rows.js';
-import {matches, parseSearch} from './search_query.js';
+import {hidesPorts, matches, parseSearch} from './search_query.js';
 import {PAGE, verdictList} from './verdict_list.js';
 
 const CONNECTION_PARTS = 5;
@@ -15,6 +15,8 @@ const PARTIAL =
   'Only connections with a flow of their own show here. Short ones share a pool, and are named only if they were tampered with.';
 const NAMELESS =
   'So many connections were harmed in some of these blocks that not all are named. This one may be among them.';
+const FRAGMENTS =
+  'Some of these are of IP fragments, whose ports are not known. They may be any connection’s between those addresses.';
 const IN_THE_POOL =
   'A connection’s first packets, or all of a short one, travel in the pool, which keeps no list of them. It may have been in these.';
 
@@ -43,6 +45,9 @@ function ofConnection(chain, wanted, outcomes, span, stop) {
   const read = (place) =>
     getVerdicts(chain, lookUp ? 'connection' : 'verdicts', {...wanted.query, ...span.query, verdict: outcomes, ...place}, stop);
   let anyNameless = false;
+  let anyFragments = false;
+  /** @type {(named: Connection) => boolean} */
+  const isFragment = (named) => hidesPorts(named) && matches(wanted, named);
   const list = verdictList(
     {
       read: (before) => read({last: PAGE, before}),
@@ -50,11 +55,13 @@ function ofConnection(chain, wanted, outcomes, span, stop) {
       next: ({earlier}) => earlier,
       rows({verdicts}) {
         anyNameless ||= parts > 0 && verdicts.some((verdict) => nameless(verdict).length > 0);
+        anyFragments ||= parts > 0 && verdicts.some((verdict) => [verdict, ...verdict.findings].some(isFragment));
         return verdicts.toReversed().flatMap(rowsOf);
       },
       preface: ({pooled, verdicts}) => [
         pooled && note(POOLED, 'pooled'),
         anyNameless && note(NAMELESS, 'warn'),
+        anyFragments && note(FRAGMENTS),
         !tampered && !lookUp && parts > 0 && note(PARTIAL),
         parts > 0 && verdicts.some(isOpenEnded) && note('A gap in the record may concern any connection.'),
       ],

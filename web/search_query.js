@@ -38,12 +38,27 @@ export function parseSearch(text) {
   return {query: Object.fromEntries(all.filter(([, value]) => value !== undefined)), oneEnd: !b && !!a.joined};
 }
 
+const WITH_PORTS = /^(tcp|udp|sctp)$/i;
+const EXTENSIONS = /^(0|43|44|60)$/;
+
+/** An IPv6 fragment may be named by the header that follows its own.
+ * @type {(connection: Connection) => boolean} */
+const hidesProtocol = ({src_ip = '', proto = ''}) => src_ip.includes(':') && EXTENSIONS.test(proto);
+
+/** IP fragments are named with no ports, so they may have any.
+ * @type {(connection: Connection) => boolean} */
+export const hidesPorts = (connection) =>
+  hidesProtocol(connection) ||
+  (WITH_PORTS.test(connection.proto ?? '') && connection.src_port === 0 && connection.dest_port === 0);
+
 /** The gateway's test, but that takes `ip` and `port` from either end, and "address:port" means one.
  * @type {(wanted: Wanted, connection: Connection) => boolean} */
-export function matches({query, oneEnd}, {src_ip = '', dest_ip = '', src_port, dest_port, proto}) {
+export function matches({query, oneEnd}, connection) {
+  const {src_ip = '', dest_ip = '', src_port, dest_port, proto} = connection;
+  const anyPort = hidesPorts(connection);
   /** @type {(ip: string, port?: number) => boolean} */
   const isEnd = (ip, port) => canonical(ip) === query.ip && port === query.port;
-  if (oneEnd && !isEnd(src_ip, src_port) && !isEnd(dest_ip, dest_port)) return false;
+  if (oneEnd && !anyPort && !isEnd(src_ip, src_port) && !isEnd(dest_ip, dest_port)) return false;
   /** @type {Record<string, unknown[]>} */
   const values = {
     src_ip: [canonical(src_ip)],
@@ -54,5 +69,7 @@ export function matches({query, oneEnd}, {src_ip = '', dest_ip = '', src_port, d
     port: [src_port, dest_port],
     proto: [proto?.toUpperCase()],
   };
-  return Object.entries(query).every(([name, value]) => values[name].includes(value));
+  /** @type {(name: string) => boolean} */
+  const isHidden = (name) => (name === 'proto' ? hidesProtocol(connection) : anyPort && name.endsWith('port'));
+  return Object.entries(query).every(([name, value]) => isHidden(name) || values[name].includes(value));
 }

@@ -1,5 +1,7 @@
 #include "ledger/filter.h"
 
+#include <netinet/in.h>
+
 namespace cw::ledger {
 namespace {
 
@@ -11,6 +13,23 @@ bool overlaps(const pb::VerdictFilter& filter, Nanos first, Nanos last) {
   return (!filter.has_since() || last >= filter.since()) && (!filter.has_until() || first <= filter.until());
 }
 
+// IPv6 headers that may follow a fragment's own, and hide the protocol.
+bool is_extension(const Connection& connection) {
+  const uint8_t proto = connection.proto;
+  return connection.family == 6 && (proto == IPPROTO_HOPOPTS || proto == IPPROTO_ROUTING ||
+                                    proto == IPPROTO_FRAGMENT || proto == IPPROTO_DSTOPTS);
+}
+
+bool matches_ports(const pb::AddressFilter& filter, const Connection& connection) {
+  const uint8_t proto = connection.proto;
+  const bool has_ports = proto == IPPROTO_TCP || proto == IPPROTO_UDP || proto == IPPROTO_SCTP;
+  if (has_ports && connection.src_port == 0 && connection.dest_port == 0) return true;
+  return (!filter.has_port() || filter.port() == connection.src_port ||
+          filter.port() == connection.dest_port) &&
+         (!filter.has_src_port() || filter.src_port() == connection.src_port) &&
+         (!filter.has_dest_port() || filter.dest_port() == connection.dest_port);
+}
+
 }  // namespace
 
 bool matches(const pb::AddressFilter& filter, const Connection& connection) {
@@ -18,11 +37,18 @@ bool matches(const pb::AddressFilter& filter, const Connection& connection) {
   return (is_address(filter.ip(), connection.src, size) || is_address(filter.ip(), connection.dest, size)) &&
          is_address(filter.src_ip(), connection.src, size) &&
          is_address(filter.dest_ip(), connection.dest, size) &&
-         (!filter.has_port() || filter.port() == connection.src_port ||
-          filter.port() == connection.dest_port) &&
-         (!filter.has_src_port() || filter.src_port() == connection.src_port) &&
-         (!filter.has_dest_port() || filter.dest_port() == connection.dest_port) &&
-         (!filter.has_proto() || filter.proto() == connection.proto);
+         (is_extension(connection) ||
+          (matches_ports(filter, connection) && (!filter.has_proto() || filter.proto() == connection.proto)));
+}
+
+pb::AddressFilter filter_for(const Connection& connection) {
+  pb::AddressFilter filter;
+  filter.set_src_ip(connection.src.data(), connection.address_size());
+  filter.set_dest_ip(connection.dest.data(), connection.address_size());
+  filter.set_src_port(connection.src_port);
+  filter.set_dest_port(connection.dest_port);
+  filter.set_proto(connection.proto);
+  return filter;
 }
 
 bool in_scope(const pb::VerdictFilter& filter, const Verdict& verdict) {

@@ -5,7 +5,10 @@
 
 namespace cw::ledger {
 
+// Whether the connection's packets may be wanted. IP fragments are named with no ports, so they may have any.
 bool matches(const pb::AddressFilter& filter, const Connection& connection);
+
+pb::AddressFilter filter_for(const Connection& connection);
 
 // Each function below checks one part of a filter.
 

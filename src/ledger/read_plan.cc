@@ -24,7 +24,10 @@ ReadPlan::ReadPlan(const ChainList& chain, const pb::VerdictQuery& query, Rows& 
       to_(std::max(from_, std::min(query.has_to() ? query.to() : UINT64_MAX, chain.next_sequence()))) {
   if (from_ == to_) return;
   if (filter_.has_findings_of()) {
-    find_findings_of(unpack_connection(filter_.findings_of()));
+    Connection connection = unpack_connection(filter_.findings_of());
+    find_findings_of(connection);
+    connection.src_port = connection.dest_port = 0;  // As its fragments are named.
+    find_findings_of(connection);
   } else if (filter_.has_flows_of()) {
     find_flows_of(unpack_connection(filter_.flows_of()));
   } else if (filter_.has_flow()) {
@@ -103,9 +106,10 @@ void ReadPlan::find_flows_of(const Connection& connection) {
 
 void ReadPlan::find_findings_of(const Connection& connection) {
   const RowKey prefix = RowKey(Table::kConnectionFinding, chain_.id()) / connection;
+  size_t found = 0;
   rows_.scan(prefix / from_, prefix / to_, backward_, [&](std::string_view key, std::string_view) {
     findings_.insert(last_number(key));
-    if (findings_.size() < kMaxFindingRows) return true;
+    if (++found < kMaxFindingRows) return true;
     stop_at(last_number(key));
     return false;
   });

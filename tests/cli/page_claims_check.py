@@ -93,6 +93,14 @@ class Claims(Browser):
         self.see(HARMED, "may be among them")
         self.picture("unnamed")
 
+    def test_a_search_does_not_clear_a_connection_whose_fragment_was_harmed(self) -> None:
+        fragment = {"kind": "modify", "packets": 1, "where": "fw>ids"} | CALL | {"src_port": 0, "dest_port": 0}
+        self.verdicts = [verdict(0, "tampered", findings=[fragment])]
+        self.visit("chain=web&find=192.0.2.7:5060")
+        self.see(f"{HARMED} a", "1 packet altered")
+        self.see(HARMED, "IP fragments")
+        self.picture("fragments")
+
     def test_a_search_shows_the_pool_beside_a_connections_own_flow(self) -> None:
         unknown = {"reason": "tap_blind", "contents": "unknown"}
         self.verdicts = [verdict(0, "unverifiable", **unknown), verdict(1, flow="00c0ffee00c0ffee-2", **CALL)]
