@@ -291,13 +291,16 @@ std::string format_findings(const std::vector<Finding>& findings) {
   return text;
 }
 
-std::string format_line(std::string_view chain, const Verdict& verdict, bool colour) {
+std::string format_line(std::string_view chain, const Verdict& verdict, bool colour, uint64_t earlier) {
   constexpr std::array kColours{fmt::terminal_color::green, fmt::terminal_color::red,
                                 fmt::terminal_color::yellow};
   const fmt::text_style style =
       colour ? fg(kColours.at(static_cast<size_t>(verdict.outcome))) : fmt::text_style();
-  return fmt::format("{} {} {} block {}{}, {} packet{}: {}{}", format_time(verdict.last_time), chain,
-                     format_flow({verdict.log, verdict.flow}), verdict.block, verdict.open_ended ? " on" : "",
+  const std::string blocks = earlier == 0
+                                 ? fmt::format("block {}", verdict.block)
+                                 : fmt::format("blocks {}-{}", verdict.block - earlier, verdict.block);
+  return fmt::format("{} {} {} {}{}, {} packet{}: {}{}", format_time(verdict.last_time), chain,
+                     format_flow({verdict.log, verdict.flow}), blocks, verdict.open_ended ? " on" : "",
                      verdict.packets, verdict.packets == 1 ? "" : "s",
                      fmt::styled(name_of(verdict.outcome), style), describe(verdict));
 }

@@ -42,7 +42,7 @@ Result<Verdict> verdict_from_json(const nlohmann::json& object);
 // "drop 2 at firewall>ids (UDP 192.0.2.7:16384 > 198.51.100.9:20000)"; the first few, then a count.
 std::string format_findings(const std::vector<Finding>& findings);
 
-// One line for a terminal, with no line end.
-std::string format_line(std::string_view chain, const Verdict& verdict, bool colour);
+// One line for a terminal, with no line end. The verdict may be a sum that includes so many `earlier` blocks.
+std::string format_line(std::string_view chain, const Verdict& verdict, bool colour, uint64_t earlier = 0);
 
 }  // namespace cw

@@ -92,6 +92,19 @@ class Claims(unittest.TestCase):
             given = some + [status()] if follow else page(incidents=some)
             self.assertEqual(self.finish(lambda *_: given, "incidents", "--all", *follow, stdout=full)[0], 2)
 
+    def test_a_follower_is_told_of_each_loss(self) -> None:
+        lines = [status(lost_chains=["web"]), status(), status(lost_chains=["web"]), {"error": "no more"}]
+
+        def answer(_: str, query: Any, __: str) -> Any:
+            return lines if "follow" in query else (400, "no more")
+
+        self.assertEqual(self.finish(answer, "observe", "web", "--follow", "--all")[2].count("has lost verdicts"), 2)
+
+    def test_a_new_place_in_an_incident_is_shown_at_once(self) -> None:
+        lines = [incident(1), incident(1, summary="more"), incident(1, where="ids", summary="moved"), incident(2)]
+        follower = self.start(lambda *_: lines, "incidents", "--follow")
+        self.assertEqual([follower.stdout.readline().split()[-1] for _ in range(2)], ["1", "moved"])
+
     def test_a_gateway_that_says_nothing_is_passed_over(self) -> None:
         paused = self.enterContext(socket.create_server(("127.0.0.1", 0)))
         first = f"http://127.0.0.1:{paused.getsockname()[1]},"

@@ -61,13 +61,18 @@ Status download(Options& options, const std::string& path) {
   const http::Fields query = options.flags.fields();
   const auto chain = api->chain_path(options.chain, query);
   if (!chain) return chain.error();
-  if (Status made = io::write_file(path, ""); !made) return made;
-  std::ofstream out(path, std::ios::binary);
-  Status got = api->download(*chain + "/export", query, [&](std::string_view line) -> Status {
+  std::ofstream out;
+  const auto start = [&] {
+    Status made = io::write_file(path, "");
+    out = std::ofstream(path, std::ios::binary);
+    return made;
+  };
+  Status got = api->download(*chain + "/export", query, start, [&](std::string_view line) -> Status {
     if (line.starts_with(R"({"error")")) return fail(Code::kUnavailable, "the gateway gave up: {}", line);
     return out << line << '\n' ? Status() : fail(Code::kIo, "it cannot be written");
   });
-  return out.flush() ? got : fail(Code::kIo, "cannot write {}: {}", path, std::strerror(errno));
+  return !out.is_open() || out.flush() ? got
+                                       : fail(Code::kIo, "cannot write {}: {}", path, std::strerror(errno));
 }
 
 // The file appears only if it is whole.

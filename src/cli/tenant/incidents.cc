@@ -1,4 +1,5 @@
 #include <deque>
+#include <set>
 #include <unordered_set>
 
 #include "cli/commands.h"
@@ -27,8 +28,17 @@ struct Options {
 
 std::string text_at(const Json& object, const char* name) { return object.at(name).get<std::string>(); }
 
-// The feed sends an incident again whenever it grows. JSON has every update; lines have one now and then,
-// and the last.
+// What an incident says happened and where, without how much.
+std::set<Json> gist_of(const Json& incident) {
+  std::set<Json> gist{incident.at("type"), incident.value("where", Json()),
+                      incident.value("contents", Json())};
+  for (const Json& finding : incident.value("findings", Json::array()))
+    gist.insert(Json::array({finding.at("kind"), finding.at("where"), finding.value("or", Json())}));
+  return gist;
+}
+
+// The feed sends an incident again whenever it grows. JSON has every update. Lines have each that changes its
+// gist, another now and then, and the last.
 class IncidentPrinter {
  public:
   explicit IncidentPrinter(bool json) : json_(json) {}
@@ -40,7 +50,7 @@ class IncidentPrinter {
     const auto [entry, is_new] = seen_.try_emplace(text_at(incident, "id"));
     Seen& seen = entry->second;
     seen.unshown = incident;
-    if (is_new || seen.type != text_at(incident, "type")) show(seen);
+    if (is_new || seen.gist != gist_of(incident)) show(seen);
   }
 
   // `now` is the age of the stream, and so starts again when that reconnects.
@@ -66,7 +76,7 @@ class IncidentPrinter {
 
  private:
   struct Seen {
-    std::string type;
+    std::set<Json> gist;
     Json unshown;
     Nanos shown_at = 0;
   };
@@ -86,11 +96,11 @@ class IncidentPrinter {
 
   void show(Seen& seen) const {
     const Json incident = std::exchange(seen.unshown, {});
-    seen.type = text_at(incident, "type");
+    seen.gist = gist_of(incident);
     seen.shown_at = now_;
     const std::string owner = incident.contains("tenant") ? text_at(incident, "tenant") + "/" : "";
     fmt::print("{} {}{} {}: {}\n", text_at(incident, "last_time"), owner, text_at(incident, "chain"),
-               seen.type, text_at(incident, "summary"));
+               text_at(incident, "type"), text_at(incident, "summary"));
   }
 
   bool json_;

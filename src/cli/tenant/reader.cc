@@ -104,17 +104,22 @@ std::string ApiReader::target_of(std::string_view path, const http::Fields& quer
   return target;
 }
 
+// Every gateway has had its full time, and they have been tried for long enough.
+bool ApiReader::is_in_vain(const Error& error, size_t tries, Nanos began) const {
+  return error.code != Code::kUnavailable ||
+         (tries >= 2 * client_->servers() - 1 && io::monotonic_now() > began + kRetryFor);
+}
+
 // A gateway that is paused takes the request and says nothing. So while others are untried, each gets little
 // time.
 Result<std::string> ApiReader::fetch(std::string_view path, const http::Fields& query) {
-  const Nanos deadline = io::monotonic_now() + kRetryFor;
+  const Nanos began = io::monotonic_now();
   for (size_t tries = 1;; ++tries, std::this_thread::sleep_for(kRetryPause)) {
     const bool hasty = tries < client_->servers();
     auto response = client_->stream(target_of(path, query), hasty ? kHastyWait : kPatientWait, {});
     if (response && response->status == 200) return std::move(response->body);
     Error error = response ? refusal_of(*response) : response.error();
-    const bool all_had_time = tries >= 2 * client_->servers() - 1;
-    if (error.code != Code::kUnavailable || (all_had_time && io::monotonic_now() > deadline)) return error;
+    if (is_in_vain(error, tries, began)) return error;
   }
 }
 
@@ -161,6 +166,8 @@ Status ApiReader::follow(std::string_view path, http::Fields query,
       if (line.contains("status")) {
         const Nanos elapsed = place.at("elapsed_ms").get<Nanos>() * kMillisecond;
         tell_gaps(place);
+        // It has passed all gaps, so the next is news.
+        if (!place.at("freshness").value("behind", true)) told_expiry_ = told_loss_ = false;
         began = std::min(began, io::monotonic_now() - elapsed);
         notice.complete_at(complete_at(place, began + elapsed));
       }
@@ -191,16 +198,21 @@ Error ApiReader::why_refused(std::string_view path, http::Fields query) {
 }
 
 Status ApiReader::download(std::string_view path, const http::Fields& query,
+                           const std::function<Status()>& on_start,
                            const std::function<Status(std::string_view)>& on_line) {
-  // An export may be long in beginning, so a quick request finds a gateway that answers.
-  if (const auto found = fetch("/v1/signer"); !found) return found.error();
-  Status used;
-  const auto response = client_->stream(target_of(path, query), kLongestSearch, [&](std::string_view line) {
-    return static_cast<bool>(used = on_line(line));
-  });
-  if (!used) return used;
-  if (!response) return response.error();
-  return response->status == 200 ? Status() : refusal_of(*response);
+  const Nanos began = io::monotonic_now();
+  for (size_t tries = 1;; ++tries, std::this_thread::sleep_for(kRetryPause)) {
+    // An export may be long in beginning, so a quick request finds a gateway that answers.
+    if (const auto found = fetch("/v1/signer"); !found) return found.error();
+    Status got = on_start();
+    if (!got) return got;
+    const auto response = client_->stream(target_of(path, query), kLongestSearch, [&](std::string_view line) {
+      return static_cast<bool>(got = on_line(line));
+    });
+    if (got && (!response || response->status != 200))
+      got = response ? refusal_of(*response) : response.error();
+    if (got || is_in_vain(got.error(), tries, began)) return got;
+  }
 }
 
 Result<std::string> ApiReader::chain_path(std::string& name, const http::Fields& query) {
@@ -241,7 +253,7 @@ void ApiReader::tell_gaps(const Json& answer) {
   };
   tell(answer.value("expired", false) || !answer.value("expired_chains", Json()).empty(), told_expiry_,
        "older history has expired under the operator's retention time");
-  tell(answer.value("lost", false), told_loss_,
+  tell(answer.value("lost", false) || !answer.value("lost_chains", Json()).empty(), told_loss_,
        "the ledger was restored from a backup, and has lost verdicts that may have been of this time");
   tell(answer.contains("replaced_by") || !answer.value("replaced_chains", Json()).empty(), told_replacement_,
        "this chain was removed, and a new one has its name; read that with no --cursor or --chain-id");

@@ -45,8 +45,9 @@ class ApiReader {
   // if the request is refused.
   Status follow(std::string_view path, http::Fields query, const std::function<Status(const Json&)>& on_line);
 
-  // Hands over the lines of one answer, until it ends or `on_line` fails.
-  Status download(std::string_view path, const http::Fields& query,
+  // Hands over the lines of one answer, until it ends or `on_line` fails. It tries as fetch() does, and each
+  // try starts afresh.
+  Status download(std::string_view path, const http::Fields& query, const std::function<Status()>& on_start,
                   const std::function<Status(std::string_view)>& on_line);
 
   // The path of the named chain, or of the only one if `name` is empty, which it then fills in.
@@ -59,6 +60,7 @@ class ApiReader {
   explicit ApiReader(std::unique_ptr<http::Client> client);
 
   std::string target_of(std::string_view path, const http::Fields& query) const;
+  bool is_in_vain(const Error& error, size_t tries, Nanos began) const;
   Error why_refused(std::string_view path, http::Fields query);
   void tell_gaps(const Json& answer);
 

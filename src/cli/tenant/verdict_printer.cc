@@ -1,23 +1,19 @@
 #include "cli/tenant/verdict_printer.h"
 
-#include <fmt/color.h>
-
 #include <algorithm>
-
-#include "base/text.h"
 
 namespace cw::cli {
 namespace {
 
 constexpr Nanos kOverAfter = 4 * kSecond;  // With no further block.
-constexpr Nanos kShowEvery = 10 * kSecond;
-constexpr size_t kMaxHeld = 100'000;  // Open incidents, or lines behind one.
+constexpr size_t kMaxHeld = 100'000;       // Open incidents, or lines behind one.
 
 void add_findings(const std::vector<Finding>& more, std::vector<Finding>& all) {
   for (Finding finding : more) {
     const auto same = [&](const Finding& known) {
       return known.kind == finding.kind && known.connection == finding.connection &&
-             known.where == finding.where;
+             known.where == finding.where && known.others == finding.others &&
+             known.explained_by == finding.explained_by;
     };
     if (all.size() >= kMaxFindings && std::ranges::none_of(all, same)) finding.connection.reset();
     const auto known = std::ranges::find_if(all, same);
@@ -31,33 +27,43 @@ void add_findings(const std::vector<Finding>& more, std::vector<Finding>& all) {
 
 }  // namespace
 
+// The sum has a range only if one of its blocks had, and it then holds them all.
+bool VerdictPrinter::Incident::grow(const Verdict& verdict) {
+  if (verdict.outcome != Outcome::kTampered || verdict.block != sum.block + 1 ||
+      verdict.packets > UINT32_MAX - sum.packets) {
+    return false;
+  }
+  if ((sum.blocks_before | sum.blocks_after | verdict.blocks_before | verdict.blocks_after) != 0) {
+    const auto own = static_cast<uint32_t>(verdict.block - first_block);
+    sum.blocks_before = std::max({sum.blocks_before + 1, verdict.blocks_before, own});
+    sum.blocks_after = std::max(std::max(sum.blocks_after, 1U) - 1, verdict.blocks_after);
+  }
+  if (sum.policy_drops == 0) sum.dropped_by = verdict.dropped_by;
+  if (verdict.policy_drops != 0 && verdict.dropped_by != sum.dropped_by) sum.dropped_by.clear();
+  sum.block = verdict.block;
+  sum.packets += verdict.packets;
+  sum.policy_drops += verdict.policy_drops;
+  sum.policy_sends += verdict.policy_sends;
+  sum.policy_changes += verdict.policy_changes;
+  sum.last_time = verdict.last_time;
+  add_findings(verdict.findings, sum.findings);
+  return true;
+}
+
 std::string VerdictPrinter::add(const Verdict& verdict, Nanos now) {
   const bool tampered = verdict.outcome == Outcome::kTampered;
   const FlowKey flow = {verdict.log, verdict.flow};
   std::string lines = options_.live && open_.size() >= kMaxHeld ? finish() : "";
   ++place_;
-  if (const auto open = open_.find(flow); open != open_.end()) {
-    Incident& incident = open->second;
-    if (tampered && verdict.block == incident.sum.block + 1) {
-      incident.sum.block = verdict.block;
-      incident.sum.packets += verdict.packets;
-      incident.sum.last_time = verdict.last_time;
-      add_findings(verdict.findings, incident.sum.findings);
-      incident.shown = false;
-      incident.grew_at = now;
-      if (held_.erase(std::exchange(incident.place, place_)) != 0) held_[place_] = flow;
-      return lines + release(kMaxHeld);
-    }
+  if (const auto open = open_.find(flow); open != open_.end() && !open->second.grow(verdict))
     lines += close(flow);
+  if (tampered) {
+    Incident& incident = open_.try_emplace(flow, Incident{verdict, verdict.block}).first->second;
+    incident.grew_at = now;
+    held_.erase(std::exchange(incident.place, place_));
+    if (!options_.live) held_[place_] = flow;
   }
-  if (!tampered) {
-    lines += put(place_, format_line(chain_, verdict, options_.colour) + '\n');
-  } else if (Incident& incident = open_[flow] = {verdict, verdict.block, false, now, now, place_};
-             options_.live) {
-    lines += show(incident);
-  } else {
-    held_[place_] = flow;
-  }
+  if (!tampered || options_.live) lines += put(place_, format_line(chain_, verdict, options_.colour) + '\n');
   return lines + release(kMaxHeld);
 }
 
@@ -89,12 +95,11 @@ std::string VerdictPrinter::release(size_t most_held) {
 
 std::string VerdictPrinter::pass_time(Nanos now) {
   std::string lines;
-  for (auto& [flow, incident] : open_) {
-    if (now - incident.grew_at < kOverAfter && now - incident.shown_at < kShowEvery) continue;
-    lines += show(incident);
-    incident.shown_at = now;
-  }
-  std::erase_if(open_, [&](const auto& entry) { return now - entry.second.grew_at >= kOverAfter; });
+  std::erase_if(open_, [&](const auto& entry) {
+    const bool over = now - entry.second.grew_at >= kOverAfter;
+    if (over) lines += show(entry.second);
+    return over;
+  });
   return lines;
 }
 
@@ -104,14 +109,10 @@ std::string VerdictPrinter::finish() {
   return lines;
 }
 
-std::string VerdictPrinter::show(Incident& incident) const {
-  const Verdict& sum = incident.sum;
-  if (std::exchange(incident.shown, true)) return "";
-  if (sum.block == incident.first_block) return format_line(chain_, sum, options_.colour) + '\n';
-  const fmt::text_style style = options_.colour ? fg(fmt::terminal_color::red) : fmt::text_style();
-  return fmt::format("{} {} {} blocks {}-{}, {} packets: {} {}\n", format_time(sum.last_time), chain_,
-                     format_flow({sum.log, sum.flow}), incident.first_block, sum.block, sum.packets,
-                     fmt::styled("tampered", style), format_findings(sum.findings));
+std::string VerdictPrinter::show(const Incident& incident) const {
+  const uint64_t earlier = incident.sum.block - incident.first_block;
+  if (options_.live && earlier == 0) return "";
+  return format_line(chain_, incident.sum, options_.colour, earlier) + '\n';
 }
 
 }  // namespace cw::cli

@@ -13,7 +13,7 @@ class VerdictPrinter {
  public:
   struct Options {
     bool colour = false;
-    bool live = false;  // Show an incident's first block at once, and its range so far every few seconds.
+    bool live = false;  // Show every block at once, and the sum of an incident once it is over.
   };
 
   VerdictPrinter(std::string chain, Options options) : chain_(std::move(chain)), options_(options) {}
@@ -27,16 +27,17 @@ class VerdictPrinter {
   struct Incident {
     Verdict sum;  // Its `block` is the last.
     uint64_t first_block = 0;
-    bool shown = false;
-    Nanos shown_at = 0;
     Nanos grew_at = 0;
     uint64_t place = 0;  // Of its last block.
+
+    // Returns false if the verdict does not continue it.
+    bool grow(const Verdict& verdict);
   };
 
   using FlowKey = std::pair<LogId, uint64_t>;
   using Line = std::variant<std::string, FlowKey>;  // Final, or that of an open incident.
 
-  std::string show(Incident& incident) const;
+  std::string show(const Incident& incident) const;
   std::string put(uint64_t place, std::string line);
   std::string close(FlowKey flow);
   std::string release(size_t most_held);

@@ -13,13 +13,13 @@ namespace {
 
 constexpr const char* kPooledNote =
     "This connection had no flow of its own at that time. These are the verdicts of the pool, which holds "
-    "all such "
-    "connections and does not record which of them were there. Any tampering with it is in `findings`.";
+    "all such connections and does not record which of them were there. IP fragments go apart, with ports "
+    "of 0. Any tampering with it is in `findings`.";
 
 constexpr const char* kOwnFlowNote =
     "These are the verdicts of this connection's own flows. Some of its packets, such as the first, may have "
-    "been in "
-    "the pool. Any tampering with those is in `findings`.";
+    "been in the pool, and IP fragments go apart, with ports of 0. Any tampering with those is in "
+    "`findings`.";
 
 Result<pb::FlowName> parse_flow_name(std::string_view text) {
   const auto parsed = parse_flow(text);
@@ -173,6 +173,7 @@ void TenantApi::follow_from_last(const std::shared_ptr<VerdictStream>& stream, p
                   if (!query.has_to()) place.next = last->to;
                   if (!last->verdicts.empty()) place.next = last->verdicts.front().sequence;
                   place.expired |= last->expired;
+                  place.lost |= last->lost;
                   query.set_limit(query.limit() - last->verdicts.size());
                   query.set_to(last->from);
                   const bool found = query.limit() == 0 || !last->more || stream->closed();

@@ -38,8 +38,10 @@ class News {
     if (slice_.skew() != 0) skewed = ledger::on_taggers_clock(stream.filter, slice_.skew());
     const pb::VerdictFilter& filter = skewed ? *skewed : stream.filter;
     for (size_t i = 0; i < verdicts_.size(); ++i) {
-      if (verdicts_[i].sequence >= place.next && ledger::matches(filter, verdicts_[i].verdict))
-        stream.write(line(i, place.chain));
+      const auto& [sequence, verdict] = verdicts_[i];
+      if (sequence < place.next) continue;
+      place.lost |= verdict.reason == Reason::kVerdictsLost;
+      if (ledger::matches(filter, verdict)) stream.write(line(i, place.chain));
     }
     place.advance_to(slice_.to());
   }
@@ -91,6 +93,7 @@ void give(const VerdictRange& range, VerdictStream& stream, VerdictStream::Place
   stream.write(lines);
   place.advance_to(range.to);
   place.expired |= range.expired;
+  place.lost |= range.lost;
   if (!range.more) place.complete_at = std::max(place.complete_at, range.complete_at);
 }
 
@@ -127,10 +130,12 @@ Nanos VerdictStream::least_current(Nanos now) const {
 std::string VerdictStream::status(Nanos now) {
   std::vector<std::string> behind;
   std::vector<std::string> expired;
+  std::vector<std::string> lost;
   std::vector<std::string> replaced;
   for (Place& place : places) {
     if (ledger::is_behind(place.complete_at, now)) behind.push_back(dump(place.chain.name));
     if (std::exchange(place.expired, false)) expired.push_back(dump(place.chain.name));
+    if (std::exchange(place.lost, false)) lost.push_back(dump(place.chain.name));
     if (replacement_of(directory(), place.chain.id)) replaced.push_back(dump(place.chain.name));
   }
   const std::string cursor =
@@ -139,8 +144,10 @@ std::string VerdictStream::status(Nanos now) {
       behind.empty() || behind.size() == places.size()
           ? ""
           : fmt::format(R"("others_age_ms":{},)", ledger::age_of(least_current(now), now));
-  return fmt::format(R"({}{}"behind_chains":[{}],"expired_chains":[{}],"replaced_chains":[{}])", cursor,
-                     others, fmt::join(behind, ","), fmt::join(expired, ","), fmt::join(replaced, ","));
+  return fmt::format(
+      R"({}{}"behind_chains":[{}],"expired_chains":[{}],"lost_chains":[{}],"replaced_chains":[{}])", cursor,
+      others, fmt::join(behind, ","), fmt::join(expired, ","), fmt::join(lost, ","),
+      fmt::join(replaced, ","));
 }
 
 void Followers::add(const std::shared_ptr<VerdictStream>& stream) {

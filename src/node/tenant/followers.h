@@ -16,7 +16,8 @@ class VerdictStream final : public Stream {
     uint64_t next = 0;  // All before this has been written, or does not match.
     Nanos complete_at = kLongAgo;
     bool reading = false;  // For itself, or waiting to.
-    bool expired = false;  // Since the last status.
+    bool expired = false;  // Both since the last status.
+    bool lost = false;
     std::vector<std::pair<uint64_t, Nanos>>
         ahead;  // Ends that polls have found beyond `next`, with their times.
 

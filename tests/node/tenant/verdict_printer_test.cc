@@ -53,13 +53,30 @@ TEST(VerdictPrinter, AGapBeginsANewIncident) {
   EXPECT_THAT(printer.finish(), HasSubstr("block 43,"));
 }
 
-TEST(VerdictPrinter, LiveShowsTheFirstBlockAtOnceAndTheRangeWhenItIsOver) {
+TEST(VerdictPrinter, LiveShowsEveryBlockAtOnceAndTheRangeWhenItIsOver) {
   VerdictPrinter printer("web", {.live = true});
   EXPECT_THAT(printer.add(tampered(2, 41), 0), HasSubstr("block 41,"));
-  EXPECT_EQ(printer.add(tampered(2, 42), kSecond), "");
+  EXPECT_THAT(printer.add(tampered(2, 42, Kind::kModify), kSecond),
+              testing::ContainsRegex("block 42,.*modify"));
   EXPECT_EQ(printer.pass_time(2 * kSecond), "");
   EXPECT_THAT(printer.pass_time(6 * kSecond), HasSubstr("blocks 41-42,"));
+  EXPECT_THAT(printer.add(tampered(2, 50), 7 * kSecond), HasSubstr("block 50,"));
   EXPECT_EQ(printer.finish(), "");
+}
+
+TEST(VerdictPrinter, ASumClaimsNoMoreThanItsBlocksDid) {
+  VerdictPrinter printer("web", {});
+  Verdict unsure = tampered(2, 42);
+  unsure.blocks_before = 3;
+  unsure.blocks_after = 4;
+  unsure.policy_drops = 5;
+  unsure.dropped_by = "firewall";
+  unsure.findings[0].others = {{Kind::kModify, "ids"}};
+  for (const Verdict& verdict : {tampered(2, 41), unsure, tampered(2, 43)}) printer.add(verdict, 0);
+  EXPECT_THAT(printer.finish(),
+              testing::AllOf(HasSubstr("blocks 41-43,"), HasSubstr("drop 4 at firewall>ids ("),
+                             HasSubstr("drop 2 at firewall>ids or modify at ids"),
+                             HasSubstr("[somewhere in blocks 39 to 46] [5 dropped by policy at firewall]")));
 }
 
 }  // namespace
