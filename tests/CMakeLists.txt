@@ -52,10 +52,9 @@ foreach(path ${paths})
 endforeach()
 
 if(CMAKE_BUILD_TYPE STREQUAL "Fuzz")
-  add_executable(fuzzer fuzz/libfuzzer/main.cc fuzz/ledger_commands.cc fuzz/targets.cc
-                        ../lab/traffic/packet_builder.cc)
+  add_executable(fuzzer fuzz/libfuzzer/main.cc fuzz/ledger_commands.cc fuzz/lying_tap.cc fuzz/targets.cc)
   target_include_directories(fuzzer PRIVATE ${CMAKE_SOURCE_DIR})
-  target_link_libraries(fuzzer cw_cli -fsanitize=fuzzer)
+  target_link_libraries(fuzzer cw_models -fsanitize=fuzzer)
 endif()
 
 target_link_libraries(node_tests cw_lab)

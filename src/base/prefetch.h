@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 namespace cw {
 
@@ -13,7 +14,7 @@ template <size_t Bytes = 1>
 void prefetch(const void* object) {
 #pragma GCC unroll 16
   for (size_t at = 0; at < Bytes; at += kCacheLine)
-    asm volatile("prefetcht0 (%0)" : : "r"(static_cast<const char*>(object) + at));
+    asm volatile("prefetcht0 (%0)" : : "r"(reinterpret_cast<uintptr_t>(object) + at));
 }
 
 // The same for a line that is about to be written, and that another core may have.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "io/files.h"
+#include "tests/fuzz/lying_tap.h"
 #include "tests/fuzz/targets.h"
 
 namespace {
@@ -12,7 +13,9 @@ const cw::test::FuzzTarget* target = nullptr;
 }  // namespace
 
 extern "C" int LLVMFuzzerInitialize(int* argc, char*** argv) {
-  const auto targets = cw::test::fuzz_targets();
+  // The lies are not among the mutation test's targets, since each input runs a simulated chain.
+  static std::vector targets(cw::test::fuzz_targets().begin(), cw::test::fuzz_targets().end());
+  targets.push_back({"lies", cw::test::lies_seeds, cw::test::run_lies});
   const auto found = std::ranges::find(targets, *argc < 3 ? "" : (*argv)[1], &cw::test::FuzzTarget::name);
   if (found == targets.end()) {
     for (const cw::test::FuzzTarget& known : targets) fmt::print("{}\n", known.name);
