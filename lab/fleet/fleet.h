@@ -49,6 +49,8 @@ class Fleet {
   control::LedgerRole& ledger(const std::string& node);
   MeteredRuntime& meter(const std::string& ledger);
 
+  std::string& cache(const std::string& node) { return nodes_.at(node).cache; }  // It is read at each start.
+
   // How many times the node's on_chain hook has run, over all its lives.
   int chain_events(const std::string& node) const { return nodes_.at(node).chain_events; }
 

@@ -3,7 +3,6 @@
 #include <cstdlib>
 
 #include "io/files.h"
-#include "node/data_folder.h"
 
 namespace cw::cli {
 namespace {
@@ -49,8 +48,15 @@ void GatewayOptions::add_to(CLI::App& command) {
       ->group(group);
 }
 
+std::optional<node::DataFolder> GatewayOptions::own_folder() const {
+  const node::DataFolder data = node::data_folder(data_dir);
+  const auto used = find_token(*this, data);
+  const auto own = io::read_trimmed(data.operator_token());
+  return gateways.empty() || (used && own && *used == *own) ? std::optional(data) : std::nullopt;
+}
+
 Result<std::unique_ptr<http::Client>> GatewayOptions::connect() const {
-  const node::DataFolder data{data_dir.empty() ? node::kDefaultDataFolder : data_dir};
+  const node::DataFolder data = node::data_folder(data_dir);
   auto urls = gateways.empty() ? local_gateways(data) : gateways;
   if (!urls) return urls.error();
   auto token = find_token(*this, data);

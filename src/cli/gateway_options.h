@@ -1,8 +1,10 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <optional>
 
 #include "io/http_client.h"
+#include "node/data_folder.h"
 
 namespace cw::cli {
 
@@ -18,6 +20,9 @@ struct GatewayOptions {
   void add_to(CLI::App& command);
 
   Result<std::unique_ptr<http::Client>> connect() const;
+
+  // The data folder, if it is that of the cluster which these options reach.
+  std::optional<node::DataFolder> own_folder() const;
 };
 
 }  // namespace cw::cli

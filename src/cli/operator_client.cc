@@ -71,7 +71,7 @@ void on_operator_run(CLI::App& command, std::function<Result<int>(OperatorClient
   on_run(command, [options, action = std::move(action)]() -> Result<int> {
     auto http = options->gateway.connect();
     if (!http) return http.error();
-    OperatorClient client(std::move(*http), options->json);
+    OperatorClient client(std::move(*http), options->json, options->gateway.own_folder());
     return action(client);
   });
 }

@@ -10,7 +10,11 @@ namespace cw::cli {
 // Calls a gateway's operator endpoints.
 class OperatorClient {
  public:
-  OperatorClient(std::unique_ptr<http::Client> http, bool json) : http_(std::move(http)), json_(json) {}
+  OperatorClient(std::unique_ptr<http::Client> http, bool json, std::optional<node::DataFolder> folder = {})
+      : http_(std::move(http)), json_(json), folder_(std::move(folder)) {}
+
+  // As GatewayOptions::own_folder.
+  const std::optional<node::DataFolder>& own_folder() const { return folder_; }
 
   // `path` follows "/v1/operator/". The gateway's refusal becomes the error.
   template <typename Answer>
@@ -34,6 +38,7 @@ class OperatorClient {
 
   std::unique_ptr<http::Client> http_;
   bool json_;
+  std::optional<node::DataFolder> folder_;
   bool has_chosen_ = false;
 };
 

@@ -116,11 +116,11 @@ void add_status(CLI::App& app) {
       *app.add_subcommand("status", "Show the nodes, their lag and chains, and the replicas' health");
   const CLI::Option* all = command.add_flag("--all")->description("List every node of a large cluster");
   const CLI::Option* check = command.add_flag("--check")->description("Exit 1 unless the cluster is healthy");
-  on_operator_run(command, [all, check, &command](OperatorClient& client) -> Result<int> {
+  on_operator_run(command, [all, check](OperatorClient& client) -> Result<int> {
     const auto status = client.ask<pb::ClusterStatus>("GET", "status");
     if (!status) return status.error();
-    if (!*command.get_option("--gateway") && std::ranges::none_of(status->groups(), is_leaderless))
-      node::forget_seeds(node::data_folder(command.get_option("--data-dir")->as<std::string>()));
+    if (client.own_folder() && std::ranges::none_of(status->groups(), is_leaderless))
+      node::forget_seeds(*client.own_folder());
     client.print(*status, fmt::format("{}\n{}\n{}", summary(*status), node_table(*status, all->count() > 0),
                                       group_table(*status)));
     return *check && status->health() != "healthy" ? 1 : 0;

@@ -16,6 +16,15 @@ Status check_room(std::string_view what, size_t wanted, size_t limit) {
   return fail(Code::kLimit, "the limit of {} {} would be passed", limit, what);
 }
 
+// The node's gate has checked this, but another registration or a memory may have come in between.
+Status check_enrolment(Edit edit, const pb::NodeSpec& node) {
+  const uint64_t enrolment = edit.command.enrolment();
+  if (enrolment == 0) return {};
+  if (!edit.state.trust().admits(node, enrolment))
+    return fail(Code::kDenied, "node '{}' was removed or has moved, or its server was expelled", node.name());
+  return check_not_left_behind(edit.state, node, enrolment);
+}
+
 Status admit_nodes(const ClusterState& state, const pb::ApplySpecs& specs) {
   size_t count = state.nodes().size();
   for (const pb::NodeSpec& node : specs.nodes()) {
@@ -113,8 +122,8 @@ void save_node(Edit edit, const pb::NodeSpec& spec, const FindNode& find_node) {
   if (old != nullptr && old->spec().SerializeAsString() == spec.SerializeAsString()) return;
   pb::NodeRecord record = old == nullptr ? pb::NodeRecord() : *old;
   const uint64_t began = edit.state.revision();
-  const bool has_moved =
-      old != nullptr && edit.command.edition() >= 1 && note_move(spec, edit.command.time(), record);
+  const bool has_moved = old != nullptr && edit.command.edition() >= 1 && note_move(edit, spec, record);
+  if (edit.command.enrolment() != 0) record.set_enrolment(edit.command.enrolment());
   *record.mutable_spec() = spec;
   edit.state.put(std::move(record));
 
@@ -145,6 +154,9 @@ void save_tenant(Edit edit, const pb::TenantSpec& spec) {
 
 Status apply_specs(Edit edit, const pb::ApplySpecs& specs) {
   if (Status checked = check_specs(specs); !checked) return checked;
+  for (const pb::NodeSpec& node : specs.nodes()) {
+    if (Status own = check_enrolment(edit, node); !own) return own;
+  }
   for (const auto admit : {admit_nodes, admit_tenants, admit_chains}) {
     if (Status admitted = admit(edit.state, specs); !admitted) return admitted;
   }

@@ -16,7 +16,8 @@ constexpr char kGroup = 'g';
 constexpr char kNode = 'n';
 constexpr char kSettings = 's';
 constexpr char kTenant = 't';
-constexpr char kExpulsion = 'x';  // Then 's' for a server or 'n' for a node, before the name.
+constexpr char kExpulsion =
+    'x';  // Then 's' for a server, 'n' for a node or 'm' for its moves, before the name.
 
 constexpr size_t kAnswersKept = 4096;
 
@@ -182,8 +183,8 @@ void ClusterState::put(pb::Group group) {
 
 void ClusterState::put(pb::Expulsion expulsion) {
   expulsion.set_revision(++revision_);
-  unsaved_.put(key_of(kExpulsion, (expulsion.whole_server() ? 's' : 'n') + expulsion.name()),
-               expulsion.SerializeAsString());
+  const char kind = expulsion.whole_server() ? 's' : expulsion.moved() ? 'm' : 'n';
+  unsaved_.put(key_of(kExpulsion, kind + expulsion.name()), expulsion.SerializeAsString());
   trust_.put(expulsion);
 }
 
@@ -199,7 +200,7 @@ void ClusterState::put(pb::ChainRecord record) {
     const pb::ChainRecord& old = chains_[id - 1];
     concerns_taps = old.changed_at() != record.changed_at() || old.leaving_size() != record.leaving_size() ||
                     record.retired() || old.verifier() != record.verifier();
-    if (old.chain().vni() != record.chain().vni()) record.clear_as_of();
+    if (old.chain().vni() != record.chain().vni() && !record.lost()) record.clear_as_of();
     if (old.lost() && old.chain().vni() != 0) touch_all();
     if (concerns_taps) note_former_holders(old, record);
     touch(old, concerns_taps);

@@ -30,6 +30,7 @@ Status seed(Edit edit, const pb::ClusterSeed& seed) {
   settings.set_operator_token_hash(seed.operator_token_hash());
   settings.set_replicas(seed.replicas());
   settings.set_retention(seed.retention());
+  if (edit.command.edition() >= 1) settings.set_export_key(new_export_key(edit));
   edit.state.put(std::move(settings));
   return {};
 }
@@ -176,6 +177,7 @@ Status decide(Edit edit, const Command::Decisions& decisions) {
   for (const Command::Heard& heard : decisions.heard()) hear_group(edit, heard);
   for (const Command::Move& chain : decisions.gone_back()) restore_list(edit, chain);
   for (const std::string& server : decisions.cut_off()) rotate_owed_keys(edit, server);
+  for (const std::string& node : decisions.returned()) end_write_off(state, node);
   return {};
 }
 

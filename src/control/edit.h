@@ -44,12 +44,15 @@ Status admit(Edit edit, const pb::Admission& admission);
 void rotate_owed_keys(Edit edit, const std::string& server);
 // Puts back an expulsion, or an admission, that a restore had lost.
 void repeat_expulsion(Edit edit, pb::Expulsion expulsion);
+// For a ledger node that the operator has rebuilt, since a restored group lists it.
+void end_write_off(ClusterState& state, const std::string& name);
 // `began` is the revision before this command, if it may have changed chains already.
 void rotate_keys_known_to(Edit edit, const NodeNames& nodes, uint64_t began = UINT64_MAX);
-// If `to` is on another machine than the record's spec, notes the one that it leaves, and returns true. That
-// machine keeps the node's keys, so they must be rotated.
-bool note_move(const pb::NodeSpec& to, Nanos time, pb::NodeRecord& record);
-// Refuses a process on a machine that its node has left, unless its certificate was issued since.
-Status check_not_left_behind(const ClusterState& state, const pb::NodeSpec& node, Nanos issued);
+// If `to` is on another machine than the record's spec, notes the one that it leaves, refuses the node's
+// earlier enrolments, and returns true. That machine keeps the node's keys, so they must be rotated.
+bool note_move(Edit edit, const pb::NodeSpec& to, pb::NodeRecord& record);
+// A node belongs to the machine with the latest enrolment. Bundles of earlier releases have equal ones, and
+// of those a machine that the node has left is refused.
+Status check_not_left_behind(const ClusterState& state, const pb::NodeSpec& node, uint64_t enrolment);
 
 }  // namespace cw::control

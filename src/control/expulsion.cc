@@ -67,6 +67,14 @@ pb::Expulsion new_expulsion(Edit edit, const std::string& name, bool whole_serve
   return expulsion;
 }
 
+void write_off(const ClusterState& state, const NodeNames& nodes, pb::Expulsion& expulsion) {
+  for (const std::string& name : nodes) {
+    if (!state.ledgers().contains(name)) continue;
+    const std::string& address = state.node(name)->spec().rpc_address();
+    if (std::ranges::count(expulsion.ledgers(), address) == 0) expulsion.add_ledgers(address);
+  }
+}
+
 void rotate_all_keys(Edit edit) {
   for (const pb::ChainRecord& record : edit.state.chains()) {
     if (record.chain().removed()) continue;
@@ -78,6 +86,13 @@ void rotate_all_keys(Edit edit) {
 std::string host_of(const pb::NodeSpec& node) {
   const auto address = parse_host_port(node.rpc_address());
   return address ? address->host : "";
+}
+
+pb::NodeRecord::Former machine_of(const pb::NodeSpec& node) {
+  pb::NodeRecord::Former machine;
+  machine.set_server(node.host());
+  machine.set_host(host_of(node));
+  return machine;
 }
 
 bool is_on(const pb::NodeSpec& node, const pb::NodeRecord::Former& machine) {
@@ -144,10 +159,7 @@ Status expel_server(Edit edit, const std::string& server) {
   if (server.size() > kLongestServerName) return fail(Code::kInvalid, "no server has so long a name");
   if (Status safe = check_cluster_survives(edit, nodes); !safe) return safe;
   pb::Expulsion expulsion = new_expulsion(edit, server, true);
-  for (const std::string& name : nodes) {
-    if (edit.command.edition() >= 1 && edit.state.ledgers().contains(name))
-      expulsion.add_ledgers(edit.state.node(name)->spec().rpc_address());
-  }
+  if (edit.command.edition() >= 1) write_off(edit.state, nodes, expulsion);
   expulsion.set_keys_owed(!expulsion.ledgers().empty());
   edit.state.put(std::move(expulsion));
   rotate_keys_known_to(edit, nodes);
@@ -170,29 +182,48 @@ void repeat_expulsion(Edit edit, pb::Expulsion expulsion) {
   expulsion.clear_seal();
   expulsion.set_listed(std::ranges::any_of(
       nodes, [&](const std::string& name) { return edit.state.ledgers().contains(name); }));
-  if (expulsion.listed()) expulsion.clear_ledgers();
+  if (!expulsion.has_admitted_from()) write_off(edit.state, nodes, expulsion);
   expulsion.set_keys_owed(expulsion.listed() && expulsion.whole_server());
   edit.state.put(std::move(expulsion));
   rotate_keys_known_to(edit, nodes);
 }
 
-bool note_move(const pb::NodeSpec& to, Nanos time, pb::NodeRecord& record) {
-  pb::NodeRecord::Former from;
-  from.set_server(record.spec().host());
-  from.set_host(host_of(record.spec()));
-  from.set_left_at(time);
+void end_write_off(ClusterState& state, const std::string& name) {
+  if (state.node(name) == nullptr) return;
+  const pb::NodeSpec& node = state.node(name)->spec();
+  for (const Trust::Key& key : {Trust::Key{true, node.host()}, Trust::Key{false, name}}) {
+    const auto found = state.trust().expulsions().find(key);
+    if (found == state.trust().expulsions().end()) continue;
+    pb::Expulsion expulsion = found->second;
+    const auto address = std::ranges::find(expulsion.ledgers(), node.rpc_address());
+    if (address == expulsion.ledgers().end()) continue;
+    expulsion.mutable_ledgers()->erase(address);
+    state.put(std::move(expulsion));
+  }
+}
+
+bool note_move(Edit edit, const pb::NodeSpec& to, pb::NodeRecord& record) {
+  pb::NodeRecord::Former from = machine_of(record.spec());
   if (is_on(to, from)) return false;
   auto& former = *record.mutable_past()->mutable_machines();
   former.erase(std::remove_if(former.begin(), former.end(), std::bind_front(is_on, to)), former.end());
   *former.Add() = std::move(from);
+
+  // Enrolments order a node's moves across restores, as revisions cannot.
+  pb::Expulsion left;
+  left.set_name(to.name());
+  left.set_moved(true);
+  left.set_admitted_from(edit.command.enrolment());
+  left.set_as_of(edit.command.enrolment());
+  if (edit.command.enrolment() != 0) edit.state.put(std::move(left));
   return true;
 }
 
-Status check_not_left_behind(const ClusterState& state, const pb::NodeSpec& node, Nanos issued) {
+Status check_not_left_behind(const ClusterState& state, const pb::NodeSpec& node, uint64_t enrolment) {
   const pb::NodeRecord* known = state.node(node.name());
-  if (known == nullptr) return {};
-  const auto left = std::ranges::find_if(known->past().machines(), std::bind_front(is_on, node));
-  if (left == known->past().machines().end() || issued > left->left_at()) return {};
+  if (known == nullptr || is_on(node, machine_of(known->spec())) || enrolment > known->enrolment()) return {};
+  const bool was_here = std::ranges::any_of(known->past().machines(), std::bind_front(is_on, node));
+  if (enrolment == known->enrolment() && !was_here) return {};
   return fail(Code::kDenied,
               "node '{}' has moved to {}; to bring it back here, make this server a new bundle", node.name(),
               known->spec().rpc_address());
@@ -201,7 +232,7 @@ Status check_not_left_behind(const ClusterState& state, const pb::NodeSpec& node
 Status admit(Edit edit, const pb::Admission& admission) {
   ClusterState& state = edit.state;
   std::vector<Trust::Key> keys{{true, admission.server()}};
-  for (const std::string& node : admission.nodes()) keys.emplace_back(false, node);
+  for (const std::string& node : admission.nodes()) keys.push_back({false, node});
   const uint64_t before = state.revision();
   for (const Trust::Key& key : keys) {
     const auto found = state.trust().expulsions().find(key);

@@ -16,6 +16,7 @@ std::string seal_of(const ClusterState& state, Record record) {
   const auto key = Key::from_bytes(state.settings().export_key());
   if (!key) return {};
   record.clear_seal();
+  if constexpr (std::is_same_v<Record, pb::Tenure>) record.clear_let_go();
   const std::string label = fmt::format("seal of {} {}", record.GetTypeName(), record.SerializeAsString());
   return key->derive(label).to_bytes().substr(0, kSealBytes);
 }
@@ -68,9 +69,12 @@ Due due_for(const ClusterState& state, const pb::Tenure& tenure) {
   // A tap also remembers the VNIs that the lost chain had before its last.
   const bool outdated =
       own != nullptr && own->lost() && own->chain().vni() != 0 && own->chain().version() < tenure.version();
-  return tenure.forwards() && (unnoted || outdated) && !state.orphans().contains(tenure.vni())
-             ? Due::kForward
-             : Due::kNothing;
+  const auto rival = state.orphans().find(tenure.vni());
+  const bool latest =
+      rival == state.orphans().end() ||
+      (rival->second != tenure.chain() && state.chain(rival->second)->as_of() < tenure.as_of());
+  return tenure.forwards() && !tenure.let_go() && (unnoted || outdated) && latest ? Due::kForward
+                                                                                  : Due::kNothing;
 }
 
 pb::Memory believed(const ClusterState& state, pb::NodeSpec::Role role, pb::Memory memory) {
@@ -93,7 +97,7 @@ pb::Memory news_in(const ClusterState& state, const pb::Memory& memory) {
   const auto& expulsions = state.trust().expulsions();
   std::set<Trust::Key> taken;
   for (const pb::Expulsion& expulsion : memory.expulsions()) {
-    const Trust::Key key{expulsion.whole_server(), expulsion.name()};
+    const Trust::Key key = Trust::Key::of(expulsion);
     const auto held = expulsions.find(key);
     if ((held == expulsions.end() || as_of(held->second) < as_of(expulsion)) && taken.insert(key).second)
       *news.add_expulsions() = expulsion;

@@ -1,5 +1,7 @@
 #include "control/recollection.h"
 
+#include <set>
+
 #include "control/memory.h"
 
 namespace cw::control {
@@ -52,6 +54,10 @@ bool Recollection::learn(const pb::SyncUpdate& update) {
   bool changed = false;
   for (const pb::TenantRecord& tenant : update.tenants()) changed |= learn(tenant);
   for (const pb::Tenure& tenure : update.tenures()) changed |= learn(tenure);
+  if (update.has_keep()) {
+    const std::set<ChainId> kept(update.keep().ids().begin(), update.keep().ids().end());
+    for (auto& [key, tenure] : tenures_) tenure.set_let_go(!kept.contains(tenure.chain()) || tenure.let_go());
+  }
   const pb::ClusterSettings& settings = update.settings();
   if (operator_token_as_of(settings) <= rest_.operator_token_as_of()) return changed;
   changed |= rest_.operator_token_hash() != settings.operator_token_hash();

@@ -78,7 +78,9 @@ void take_in(Edit edit, const pb::Tenure& tenure) {
     (void)remove_chain(edit, name);
   } else if (due == Due::kForward) {
     reserve_ids(state, tenure.chain());
+    end_orphan(state, tenure.vni());
     pb::ChainRecord orphan = *state.chain(tenure.chain());
+    orphan.set_as_of(tenure.as_of());
     orphan.mutable_chain()->set_vni(tenure.vni());
     orphan.mutable_chain()->set_tenant(tenure.tenant());
     orphan.mutable_chain()->set_version(tenure.version());
@@ -138,6 +140,10 @@ pb::ControlCommand restore_command(uint64_t term, Nanos wall, const std::functio
   return command;
 }
 
+std::string new_export_key(Edit edit) {
+  return Key::from_bytes(edit.command.entropy())->derive("exports").to_bytes();
+}
+
 Status recover(Edit edit, const pb::ControlCommand::Recovery& seen) {
   ClusterState& state = edit.state;
   if (!state.seeded()) return fail(Code::kUnavailable, "the cluster has not been set up");
@@ -156,7 +162,7 @@ Status recover(Edit edit, const pb::ControlCommand::Recovery& seen) {
   }
   if (state.settings().export_key().empty()) {
     pb::ClusterSettings settings = state.settings();
-    settings.set_export_key(Key::from_bytes(edit.command.entropy())->derive("exports").to_bytes());
+    settings.set_export_key(new_export_key(edit));
     state.put(std::move(settings));
   }
   state.set_pulse(state.settings().pulse() + 1);

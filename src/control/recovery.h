@@ -7,6 +7,9 @@ namespace cw::control {
 // The first command of a leader of group 0 that restored disks have elected (raft::HostOptions).
 pb::ControlCommand restore_command(uint64_t term, Nanos wall, const std::function<uint64_t()>& random);
 
+// A cluster's seed makes it, or else its first pulse. It also seals cursors, and what nodes remember.
+std::string new_export_key(Edit edit);
+
 // Restores the cluster if the command says to, or if its sender has seen a later state than this one, which
 // is so only when the ledgers were put back from copies of their files. A restore makes every counter leap
 // (base/restore_stamp.h), and gives every chain a new key, version and assignment. The taps then begin new

@@ -43,6 +43,19 @@ void plan_owed_keys(const ClusterState& state, const Roster& roster, Nanos now,
   }
 }
 
+// Only a node that the cluster admits gets news of its own expulsion.
+void plan_returns(const ClusterState& state, const Roster& roster, Nanos now,
+                  pb::ControlCommand::Decisions& decisions) {
+  for (const auto& [key, expulsion] : state.trust().expulsions()) {
+    if (!expulsion.listed()) continue;
+    for (const std::string& name : state.ledgers()) {
+      if (std::ranges::count(expulsion.ledgers(), state.node(name)->spec().rpc_address()) > 0 &&
+          roster.steady(name, now) && roster.find(name)->revision >= expulsion.revision())
+        decisions.add_returned(name);
+    }
+  }
+}
+
 }  // namespace
 
 void report_holdings(const raft::Host& host, const Directory& directory, const DescribeGroup& describe,
@@ -63,6 +76,7 @@ void plan_recovery(const ClusterState& state, const Roster& roster, Nanos now,
                    pb::ControlCommand::Decisions& decisions) {
   if (state.settings().went_back().empty()) plan_lists(state, roster, decisions);
   plan_owed_keys(state, roster, now, decisions);
+  plan_returns(state, roster, now, decisions);
   std::map<uint32_t, const pb::ReplicaReport*> leaders;
   for (const std::string& ledger : state.ledgers()) {
     if (!roster.steady(ledger, now)) continue;

@@ -14,8 +14,8 @@ using DescribeGroup = std::function<void(const raft::StateMachine&, const pb::Gr
 void report_holdings(const raft::Host& host, const Directory& directory, const DescribeGroup& describe,
                      pb::NodeReport& report);
 
-// Adds the groups that are to be heard and the lists that have gone back (recovery.h), and the keys that are
-// owed.
+// Adds the groups that are to be heard and the lists that have gone back (recovery.h), the keys that are
+// owed, and the written-off nodes that are back.
 void plan_recovery(const ClusterState& state, const Roster& roster, Nanos now,
                    pb::ControlCommand::Decisions& decisions);
 

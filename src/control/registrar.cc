@@ -13,9 +13,10 @@ Result<pb::SyncUpdate> ask_again_after(const Result<pb::ControlResult>& result) 
 
 }  // namespace
 
-void Registrar::register_node(const pb::NodeSpec& node, SyncAnswer answer) {
+void Registrar::register_node(const pb::SyncRequest& request, SyncAnswer answer) {
   pb::ControlCommand command;
-  *command.mutable_apply()->add_nodes() = node;
+  *command.mutable_apply()->add_nodes() = request.node();
+  command.set_enrolment(request.enrolment());
   client_.submit(std::move(command), [answer = std::move(answer)](const Result<pb::ControlResult>& result) {
     answer(ask_again_after(result));
   });

@@ -16,7 +16,7 @@ class Registrar {
   explicit Registrar(Client& client) : client_(client) {}
 
   // The node is new, or has new addresses.
-  void register_node(const pb::NodeSpec& node, SyncAnswer answer);
+  void register_node(const pb::SyncRequest& request, SyncAnswer answer);
 
   // A tagger or an exit has a new process.
   void note_start(const std::string& tap, uint64_t life, SyncAnswer answer);

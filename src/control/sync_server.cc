@@ -69,8 +69,8 @@ void SyncServer::on_sync(pb::SyncRequest request, SyncAnswer answer) {
   if (known == nullptr || !same_spec(known->spec(), node)) {
     if (state->revision() < request.revision()) return answer(router_.redirect(node.role()));
     const bool missed_restore = request.restored_at() != state->settings().restored_at();
-    if (known == nullptr || request.first() || missed_restore)
-      return registrar_.register_node(node, std::move(answer));
+    if (known == nullptr || request.first() || missed_restore || request.enrolment() > known->enrolment())
+      return registrar_.register_node(request, std::move(answer));
     return answer(fail(Code::kConflict, "another process has since registered as '{}', at {}", node.name(),
                        known->spec().rpc_address()));
   }

@@ -29,13 +29,22 @@ Result<pb::Identity> Trust::standing(pb::Identity holder, Nanos wall) const {
   }
   leave_out(false);
   if (nodes.empty()) return fail(Code::kDenied, "every node of server '{}' was removed", holder.server());
+  const auto has_moved = [&](const pb::Identity::Node& node) {
+    return refuses({.name = node.name(), .moved = true}, holder.enrolment(), Rebuilt::kRefused);
+  };
+  nodes.erase(std::remove_if(nodes.begin(), nodes.end(), has_moved), nodes.end());
+  if (nodes.empty()) {
+    return fail(Code::kDenied, "every node of server '{}' has moved; to bring one back, make it a new bundle",
+                holder.server());
+  }
   return holder;
 }
 
 bool Trust::admits(const pb::NodeSpec& node, uint64_t enrolment) const {
   const Rebuilt rebuilt = node.role() == pb::NodeSpec::LEDGER ? Rebuilt::kIfListed : Rebuilt::kRefused;
   return !refuses({true, node.host()}, enrolment, rebuilt) &&
-         !refuses({false, node.name()}, enrolment, rebuilt);
+         !refuses({false, node.name()}, enrolment, rebuilt) &&
+         !refuses({.name = node.name(), .moved = true}, enrolment, rebuilt);
 }
 
 bool Trust::refuses(const Key& key, uint64_t enrolment, Rebuilt rebuilt) const {
@@ -48,7 +57,7 @@ bool Trust::refuses(const Key& key, uint64_t enrolment, Rebuilt rebuilt) const {
 }
 
 void Trust::put(const pb::Expulsion& expulsion) {
-  expulsions_[{expulsion.whole_server(), expulsion.name()}] = expulsion;
+  expulsions_[Key::of(expulsion)] = expulsion;
   revision_ = std::max(revision_, expulsion.revision());
 }
 
@@ -64,7 +73,7 @@ bool Trust::learn(const pb::SyncUpdate& update) {
   const std::pair before(revision_, time_);
   // A replica that lags must not take back what the node's cache remembers.
   for (const pb::Expulsion& expulsion : update.expulsions()) {
-    const auto held = expulsions_.find({expulsion.whole_server(), expulsion.name()});
+    const auto held = expulsions_.find(Key::of(expulsion));
     if (held == expulsions_.end() || held->second.revision() < expulsion.revision()) put(expulsion);
   }
   if (update.has_certificate_time()) time_ = update.certificate_time();

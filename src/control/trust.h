@@ -17,10 +17,20 @@ namespace cw::control {
 // down.
 class Trust {
  public:
-  using Key = std::pair<bool, std::string>;  // Whether it is a whole server, and its name.
+  struct Key {
+    bool whole_server = false;
+    std::string name;
+    bool moved = false;  // A node's moves are kept apart, so that none can undo its removal.
 
-  // The holder without its expelled nodes. Fails with kDenied if none is left, or the certificate has
-  // expired. It has not if it is within its life by `wall`, as a new one is after the clocks were set back.
+    static Key of(const pb::Expulsion& expulsion) {
+      return {expulsion.whole_server(), expulsion.name(), expulsion.moved()};
+    }
+    auto operator<=>(const Key&) const = default;
+  };
+
+  // The holder without its expelled nodes, and those that have moved. Fails with kDenied if none is left, or
+  // the certificate has expired. It has not if it is within its life by `wall`, as a new one is after the
+  // clocks were set back.
   //
   // A ledger node whose certificate was made after its expulsion is left in, since a restored group may need
   // its vote before anyone can be told so. It does not join the cluster for that: see admits().

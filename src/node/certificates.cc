@@ -60,6 +60,12 @@ Status issue_with(const io::Authority& authority, const Settings& settings, Reis
       const auto held = io::read_certificate(settings.data.identity(node.name()));
       current = current && held && serves_as(*held, identity, now);
       if (held) identity.set_enrolment(std::max(identity.enrolment(), held->identity.enrolment()));
+      // The machine that it leaves has the held enrolment, whatever the clocks say.
+      if (held && least_enrolment == 0 &&
+          (held->identity.server() != identity.server() || held->identity.host() != identity.host())) {
+        identity.set_enrolment(
+            std::max<uint64_t>({identity.enrolment(), held->identity.enrolment() + 1, uint64_t(now)}));
+      }
       if (node.role() != pb::NodeSpec::LEDGER) continue;
       current = current && reissue == Reissue::kStale && can_sign(settings.data, authority, node.name());
       if (reissue != Reissue::kStale && least_enrolment == 0)

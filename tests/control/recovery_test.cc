@@ -36,7 +36,7 @@ class Recovery : public testing::Test {
       process.disk().restore(image);
       ASSERT_TRUE(!marked || raft::put_back(process.disk(), 0, stamp_at(process.wall()), std::nullopt));
     }
-    for (const std::string& name : fleet_.ledgers()) fleet_.process(name).start();
+    for (const auto& [name, image] : copies_) fleet_.process(name).start();
     fleet_.world().run_for(10 * kSecond);
   }
 
@@ -58,12 +58,16 @@ class Recovery : public testing::Test {
     return result;
   }
 
-  void remove_first_chain() {
+  void begin_removal(const std::string& name) {
     pb::ControlCommand command;
-    command.mutable_remove_chain()->set_name("chain-0");
+    command.mutable_remove_chain()->set_name(name);
     fleet_.must(command);
+  }
+
+  void remove_chain(const std::string& name, ChainId id) {
+    begin_removal(name);
     const auto is_over = [&] {
-      return fleet_.state()->chain(1)->retired() && fleet_.state()->releasing().empty();
+      return fleet_.state()->chain(id)->retired() && fleet_.state()->releasing().empty();
     };
     ASSERT_LT(fleet_.time_until(is_over, 60 * kSecond), kForever);
   }
@@ -102,6 +106,30 @@ class Recovery : public testing::Test {
     fleet_.world().run_for(3 * kSecond);
     EXPECT_EQ(fleet_.state()->node(name)->spec().rpc_address(), address);
     return spec;
+  }
+
+  // As a tagger on no chain does, with a certificate of that enrolment.
+  Result<pb::ControlResult> register_on(const std::string& server, uint64_t enrolment) {
+    pb::ControlCommand command;
+    *command.mutable_apply()->add_nodes() = node_spec(Role::TAGGER, 9, server);
+    command.set_enrolment(enrolment);
+    return control::outcome_of(fleet_.submit(command));
+  }
+
+  void copy_again() {
+    fleet_.world().run_for(kSecond);
+    for (auto& [name, image] : copies_) image = fleet_.process(name).disk().image();
+  }
+
+  bool all_groups_have_leaders() {
+    const auto status = fleet_.status();
+    return status && std::ranges::none_of(status->groups(), &std::string::empty, &pb::GroupStatus::leader);
+  }
+
+  void restart_all_but_the_last() {
+    for (const std::string& name : fleet_.ledgers()) fleet_.process(name).kill();
+    for (int i = 0; i < 4; ++i) fleet_.process(fleet_.ledgers()[i]).start();
+    fleet_.world().run_for(5 * kSecond);
   }
 
   std::string key() { return fleet_.state()->chain(1)->chain().key(); }
@@ -143,8 +171,7 @@ TEST_F(Recovery, RemovedTenantsGetNoTokenBackHoweverManyThereAre) {
     remove.mutable_remove()->add_tenants(tenant.name());
   }
   fleet_.must(add);
-  fleet_.world().run_for(kSecond);
-  for (auto& [name, image] : copies_) image = fleet_.process(name).disk().image();
+  copy_again();
   fleet_.must(remove);
   restore();
   EXPECT_TRUE(opens("acme"));
@@ -202,7 +229,7 @@ TEST_F(Recovery, ARunningTapThatMovedAfterTheCopyKeepsItsName) {
 }
 
 TEST_F(Recovery, AVniThatWentToAnotherTenantDoesNotGoBackIfAGatewayRemembers) {
-  remove_first_chain();
+  remove_chain("chain-0", 1);
   ASSERT_TRUE(add_chain("other", 1, 1));
   for (const std::string& node : fleet_.nodes_on("server-1")) fleet_.process(node).kill();
   fleet_.process("gateway-0").restart();
@@ -212,7 +239,7 @@ TEST_F(Recovery, AVniThatWentToAnotherTenantDoesNotGoBackIfAGatewayRemembers) {
 }
 
 TEST_F(Recovery, NorIfOnlyTheTapsRememberWhichNeverTakeTheOldChain) {
-  remove_first_chain();
+  remove_chain("chain-0", 1);
   ASSERT_TRUE(add_chain("other", 1));
   fleet_.process("gateway-0").kill();
   bool taken = false;
@@ -228,7 +255,7 @@ TEST_F(Recovery, NorIfOnlyTheTapsRememberWhichNeverTakeTheOldChain) {
 }
 
 TEST_F(Recovery, AVniThatStayedWithItsTenantGoesBackToTheOldChain) {
-  remove_first_chain();
+  remove_chain("chain-0", 1);
   ASSERT_TRUE(add_chain("acme", 1));
   restore();
   EXPECT_FALSE(fleet_.state()->chain(1)->chain().removed());
@@ -252,6 +279,39 @@ TEST_F(Recovery, ALostChainsLastVniIsTheOneThatIsKeptFromOthers) {
   for (const uint32_t vni : {77, 79, 78}) ASSERT_TRUE(add_chain("acme", vni));
   restore();
   EXPECT_THAT(add_chain("other", 78).error().message, HasSubstr("still forward VNI 78"));
+}
+
+// The taps of the first lost chain remember it, and are heard before those of the second.
+TEST_F(Recovery, ALostVniGoesToItsLatestTenantWhoeverIsHeardFirst) {
+  ASSERT_TRUE(add_chain("acme", 77));
+  const std::string stale = fleet_.cache("tagger-0");
+  remove_chain("chain-50", 3);
+  ASSERT_TRUE(add_chain("other", 77, 1));
+  fleet_.process("tagger-0").kill();
+  fleet_.cache("tagger-0") = stale;
+  fleet_.process("tagger-0").start();
+  fleet_.world().network().isolate(fleet_.process("tagger-0").address());
+  for (const std::string& node : fleet_.nodes_on("server-1")) fleet_.process(node).pause();
+  restore();
+  fleet_.world().network().heal();
+  fleet_.world().run_for(10 * kSecond);
+  ASSERT_EQ(fleet_.state()->orphans().at(77), 3);
+  for (const std::string& node : fleet_.nodes_on("server-1")) fleet_.process(node).resume();
+  fleet_.world().run_for(10 * kSecond);
+  for (const char* tap : {"tagger-1", "witness-1", "exit-1"}) EXPECT_TRUE(holds(tap, 4)) << tap;
+  EXPECT_TRUE(add_chain("other", 77, 1));
+}
+
+TEST_F(Recovery, ATapKeepsNoVniForALostChainThatItHasLetGo) {
+  ASSERT_TRUE(add_chain("acme", 77));
+  fleet_.process("witness-0").pause();
+  begin_removal("chain-50");
+  fleet_.world().run_for(150 * kSecond);
+  fleet_.process("witness-0").resume();
+  fleet_.world().run_for(10 * kSecond);
+  ASSERT_FALSE(holds("witness-0", 3));
+  restore();
+  EXPECT_TRUE(add_chain("other", 77, 1));
 }
 
 // With a wrong clock, a certificate that was made before an expulsion can seem to be later.
@@ -297,14 +357,34 @@ TEST_F(Moves, TheMachineThatATapLeavesKeepsNoLiveKeyAndCanBeExpelled) {
   EXPECT_TRUE(expel("lone"));
 }
 
-TEST_F(Moves, OnlyANewCertificateBringsATapBack) {
-  const pb::NodeSpec old = fleet_.state()->node("tagger-0")->spec();
-  const Nanos issued = fleet_.process("ledger-0").wall() - 3600 * kSecond;
-  const pb::NodeSpec fresh = move("tagger-0", "fresh", "fresh:7100");
-  EXPECT_THAT(control::check_not_left_behind(*fleet_.state(), old, issued).error().message,
-              HasSubstr("has moved"));
-  EXPECT_TRUE(control::check_not_left_behind(*fleet_.state(), old, issued + 7200 * kSecond));
-  EXPECT_TRUE(control::check_not_left_behind(*fleet_.state(), fresh, issued));
+TEST_F(Moves, OnlyALaterEnrolmentBringsATapBackWhateverTheClocksSay) {
+  ASSERT_TRUE(register_on("old", 5) && register_on("fresh", 6));
+  for (const std::string& name : fleet_.ledgers()) fleet_.process(name).step_wall(-3600 * kSecond);
+  EXPECT_THAT(register_on("old", 5).error().message, HasSubstr("has moved"));
+  EXPECT_THAT(register_on("old", 6).error().message, HasSubstr("has moved"));
+  EXPECT_TRUE(register_on("old", 7));
+}
+
+TEST_F(Moves, NoMachineThatANodeLeftGetsItBackFromARestore) {
+  ASSERT_TRUE(register_on("first", 5) && register_on("middle", 6) && register_on("last", 7));
+  restore();
+  for (const auto& [server, enrolment] : {std::pair("first", 5), {"middle", 6}}) {
+    EXPECT_FALSE(register_on(server, enrolment)) << server;
+    pb::Identity left = identity_of(node_spec(Role::TAGGER, 9, server), fleet_.process("exit-0").wall());
+    left.set_enrolment(enrolment);
+    EXPECT_THAT(fleet_.agent("verifier-0").directory().trust().standing(left).error().message,
+                HasSubstr("has moved"));
+  }
+  EXPECT_TRUE(register_on("last", 7));
+}
+
+TEST_F(Moves, AMoveThatIsRememberedFirstDoesNotUndoARemoval) {
+  ASSERT_TRUE(register_on("first", 5) && register_on("last", UINT64_MAX / 4));
+  pb::ControlCommand command;
+  command.set_expel_node("tagger-9");
+  fleet_.must(command);
+  restore();
+  EXPECT_FALSE(register_on("last", UINT64_MAX / 4));
 }
 
 using Expulsions = Recovery;
@@ -349,12 +429,25 @@ TEST_F(Expulsions, NodesThatAreDownMakeNoMajority) {
 TEST_F(Expulsions, TheOtherLedgerNodesRestartTogetherWithoutAnExpelledOne) {
   ASSERT_TRUE(expel("store-4"));
   fleet_.world().run_for(kSecond);
-  for (const std::string& name : fleet_.ledgers()) fleet_.process(name).kill();
-  for (int i = 0; i < 4; ++i) fleet_.process(fleet_.ledgers()[i]).start();
-  fleet_.world().run_for(5 * kSecond);
-  const auto status = fleet_.status();
-  ASSERT_TRUE(status);
-  for (const pb::GroupStatus& group : status->groups()) EXPECT_NE(group.leader(), "");
+  restart_all_but_the_last();
+  EXPECT_TRUE(all_groups_have_leaders());
+}
+
+TEST_F(Expulsions, AWriteOffOutlastsARestore) {
+  ASSERT_TRUE(expel("store-4"));
+  fleet_.process("ledger-4").kill();
+  copies_.erase("ledger-4");
+  restore();
+  restart_all_but_the_last();
+  EXPECT_TRUE(all_groups_have_leaders());
+}
+
+// These nodes have no gates, so this one is admitted as if it had a later certificate.
+TEST_F(Expulsions, AWriteOffEndsWhenTheRebuiltNodeIsBack) {
+  ASSERT_TRUE(expel("store-4"));
+  restore();
+  restart_all_but_the_last();
+  EXPECT_FALSE(all_groups_have_leaders());
 }
 
 TEST(Trust, ANewCertificateCountsAfterTheClocksAreSetBack) {

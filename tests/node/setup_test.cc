@@ -101,6 +101,17 @@ TEST_F(SetupTest, TheNodesOfAServerShareAnIdentityThatFollowsTheSettings) {
   EXPECT_EQ(*io::read_file(data_.identity("ledger-b")), untouched);
 }
 
+TEST_F(SetupTest, EachMoveOfANodeRaisesItsEnrolment) {
+  settings_.nodes.push_back(make_node("exit", Role::kExit, "first", 8000));
+  uint64_t before = 0;
+  for (const char* host : {"first", "a", "second", "first"}) {
+    settings_.nodes.back().host = host;
+    ASSERT_TRUE(set_up(settings_));
+    const uint64_t enrolment = io::read_certificate(data_.identity("exit"))->identity.enrolment();
+    EXPECT_GT(enrolment, std::exchange(before, enrolment)) << host;
+  }
+}
+
 TEST_F(SetupTest, CertificatesThatNameNoNodeAreReplacedUnderTheSameAuthority) {
   ASSERT_TRUE(set_up(settings_));
   const std::string trusted = *io::read_file(data_.authority());

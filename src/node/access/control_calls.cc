@@ -16,7 +16,7 @@ using control::ClusterState;
 Status check_admitted(const raft::Host& host, const pb::NodeSpec& node, uint64_t enrolment) {
   const ClusterState* state = control::state_on(host);
   if (state == nullptr || state->trust().admits(node, enrolment)) return {};
-  return fail(Code::kDenied, "node '{}' was removed, or its server expelled", node.name());
+  return fail(Code::kDenied, "node '{}' was removed or has moved, or its server was expelled", node.name());
 }
 
 // Otherwise an edge server could keep its taps back, and pass for a spare, which may be given any chain.
@@ -41,9 +41,11 @@ void inspect_sync(const raft::Host& host, control::CertificateClock& clock, cons
   Status allowed = sync ? check_described(caller, sync->node()) : sync.error();
   if (allowed) allowed = check_admitted(host, sync->node(), caller.enrolment());
   if (const ClusterState* state = control::state_on(host); allowed && state != nullptr)
-    allowed = control::check_not_left_behind(*state, sync->node(), caller.issued());
+    allowed = control::check_not_left_behind(*state, sync->node(), caller.enrolment());
   if (allowed) allowed = check_no_false_spare(control::state_on(host), caller, sync->node());
   if (!allowed) return reply(allowed.error());
+  sync->set_enrolment(caller.enrolment());
+  request = sync->SerializeAsString();
   handler(std::move(request), [&host, node = std::move(*sync->mutable_node()), enrolment = caller.enrolment(),
                                reply = std::move(reply)](Result<std::string> answer) {
     const Status admitted = check_admitted(host, node, enrolment);

@@ -57,9 +57,10 @@ bool is_at(const pb::Identity& holder, const std::string& address) {
 Status check_described(const pb::Identity& holder, const pb::NodeSpec& node) {
   const pb::Identity::Node* listed = find_node(holder, node.name(), node.role());
   if (listed == nullptr) {
-    return fail(Code::kDenied,
-                "server '{}' may not run a {} named '{}': its certificate lists none, or it was removed",
-                holder.server(), control::role_name(node.role()), node.name());
+    return fail(
+        Code::kDenied,
+        "server '{}' may not run a {} named '{}': its certificate lists none, or it was removed or has moved",
+        holder.server(), control::role_name(node.role()), node.name());
   }
   if (node.host() != holder.server() || !is_at(holder, node.rpc_address())) {
     return fail(Code::kDenied, "the certificate of '{}' is for server '{}' at {}, not for '{}' at {}",

@@ -1,19 +1,27 @@
 """A tagger is moved to another server, and the traffic with it. Later the old server restarts, with the data folder
-that it had. Nobody tampers. With --control the old server stays off.
+that it had. Nobody tampers. With --control the old server stays off. With --fast the first bundles are made on a
+machine whose clock is an hour ahead.
 """
 
 # Fixed: F10
+# Fixed: N182 --fast
 
+import os
+import sys
 import time
+from unittest import mock
 
-from fleet import CONTROL, main
+from fleet import CONTROL, faked, main
 
 OLD, FRESH = "127.0.4.1", "127.0.4.2"
 
 
 def scene(f):
     f.nodes["tagger"]["host"], f.tagger = OLD, (OLD, 7100)
-    f.boot()
+    with mock.patch.dict(os.environ, faked(f.root / "clock", 3600) if "--fast" in sys.argv else {}):
+        f.install(f.init())
+    f.start()
+    assert f.healthy()
     f.traffic()
     time.sleep(3)
     f.stop("tagger")
