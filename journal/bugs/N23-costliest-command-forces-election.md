@@ -1,6 +1,6 @@
-# N23: the costliest command that a server may send holds a ledger node's thread for about 0.3 s, and can force an election
+# N23: the costliest command that a server may send held a ledger node's thread for about 0.3 s, and could force an election
 
-Status: open
+Status: fixed
 
 **Found by.** Me, in measuring what the new limits still allow.
 
@@ -12,11 +12,21 @@ did not follow the new leader.
 **Cause.** A command is applied in one turn, and followers wait 275 to 550 ms for their leader. Such a verdict changes three or four rows,
 where most change none.
 
-**Fix.** None beyond the limit on weight, which cut the most verdicts in a command from over a million to 20,000. A lower limit would cap an
-honest chain, which has one batch on its way at a time: 500,000 live flows need about 15,000 verdicts in each. A weight that counts rows
-must be known to the verifier as it judges, since a batch and its mark are saved together. Applying a command over several turns would leave
-the one write of 60,000 rows. Heartbeats from another thread would end it, and are the thing to try.
+**Fix.** Before a process applies 64 KiB of commands or more, it tells the followers of every group that it leads to wait longer: 25 ms for each 8 KiB, and
+1 s at most. The costliest verdicts for their bytes need under half of that. The thread is still held for the 0.3 s, and commands of tenants with much to write take turns, so a
+neighbour's read waits for about one of them.
 
-**Test.** `Limits.Open_N23_NoCommandThatIsLetInHoldsTheThreadForAnElection`, expected to fail. It counts rows, not time.
+| Also weighed | Why not |
+|---|---|
+| A lower limit on weight | It would cap an honest chain, which has one batch on its way at a time: 500,000 live flows need about 15,000 verdicts in each. |
+| A weight that counts rows | The verifier must know it as it judges, and then every verdict still has its connection, so all would weigh as the worst. |
+| Apply a command over several turns | The one write of 60,000 rows would be left. |
+| Heartbeats from another thread | A leader whose main thread hangs would never be replaced, and the simulator has one thread. |
 
-**Cost.** None.
+On the real programs, one server appended 13,000 such verdicts at a time (546 KB), 30 times over, with five ledger nodes on three cores of a busy machine. Before the fix there was an election at the 30th, and 1
+of a neighbour's 46 reads was behind. After it there was no election, and no read was behind; the slowest took 0.48 s.
+
+**Test.** `HostTest.ALeaderThatAppliesALargeCommandKeepsAllItsGroups` and `HostTest.ALeaderThatDiesOverALargeCommandIsStillReplaced`.
+`Limits.NoCommandHoldsTheThreadForLongerThanItsFollowersAreToldToWait` replaces the open test, which asked for fewer rows: it holds the same count of rows against the longer wait.
+
+**Cost.** A leader that dies while it applies a large command is replaced up to 1 s later. One new Raft message, which earlier releases ignore.

@@ -19,6 +19,7 @@ Driver::Driver(Runtime& runtime, Store& store, HostOptions options)
       store_(store),
       options_(std::move(options)),
       transport_(runtime, options_.address, [this](const Address& from, pb::Message& message) {
+        written_off_.erase(from);
         if (Group* group = find(message.group())) {
           group->replica().receive(from, message);
           wake(message.group());
@@ -46,6 +47,15 @@ Status Driver::leave(GroupId id) {
   Status erased = group->replica().core().log.erase();
   groups_.erase(id);
   return check(std::move(erased));
+}
+
+void Driver::write_off(const Address& member) {
+  if (member == address()) return;
+  written_off_.insert(member);
+  for (const auto& [id, group] : groups_) {
+    group->replica().core().written_off.insert(member);
+    wake(id);
+  }
 }
 
 Group* Driver::find(GroupId id) const {
@@ -80,6 +90,7 @@ Status Driver::open(GroupId id) {
   if (Status loaded = group->load(options_.make_machine); !loaded) return loaded;
   if (options_.restore_command)
     group->replica().core().restore_command = std::bind_front(options_.restore_command, id);
+  group->replica().core().written_off = written_off_;
   groups_[id] = std::move(group);
   wake(id);
   return {};
@@ -115,10 +126,27 @@ void Driver::flush() {
     if (!check(store_.failure()) || !check(core.failure)) return;
     transport_.post(core.outbox);
   }
+  warn_if_busy(awake);
   transport_.flush();
   if (std::ranges::any_of(awake, [](const auto& group) { return group->replica().needs_sync(); })) sync();
   for (const auto& group : awake) {
     if (check(group->apply()) && group->has_more_to_apply()) wake(group->replica().core().group);
+  }
+}
+
+// Every group that it leads falls silent, and not only those that have the commands.
+void Driver::warn_if_busy(const std::vector<std::shared_ptr<Group>>& applying) {
+  size_t bytes = 0;
+  for (const auto& group : applying) {
+    const Core& core = group->replica().core();
+    bytes += core.log.bytes_between(core.state.applied(), core.commit);
+  }
+  const auto ticks = static_cast<int>(std::min<size_t>(bytes / kBytesPerBusyTick, kSilenceTicks));
+  if (ticks < kLeastBusyTicks) return;
+  for (const auto& [id, group] : groups_) {
+    if (group->replica().leader() == nullptr) continue;
+    group->replica().leader()->warn_busy(ticks);
+    transport_.post(group->replica().core().outbox);
   }
 }
 

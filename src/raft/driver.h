@@ -18,6 +18,7 @@ class Driver {
 
   Status join(GroupId id, const Addresses& founders, Milestone passed);
   Status leave(GroupId id);
+  void write_off(const Address& member);
 
   Group* find(GroupId id) const;
   std::vector<GroupId> ids() const;
@@ -33,6 +34,7 @@ class Driver {
   Status open(GroupId id);
   void tick(int count);
   void flush();
+  void warn_if_busy(const std::vector<std::shared_ptr<Group>>& applying);
   void sync();
   // Returns `status`, having stopped every replica if it is a failure.
   Status check(Status status);
@@ -45,6 +47,7 @@ class Driver {
   // Shared, since a group's callbacks may make it leave while it is running them.
   std::map<GroupId, std::shared_ptr<Group>> groups_;
   std::set<GroupId> awake_;
+  std::set<Address> written_off_;  // For the replicas that are opened later, as after a full disk.
   uint64_t ticks_ = 0;
   bool syncing_ = false;
   Status health_;

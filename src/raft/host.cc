@@ -23,13 +23,7 @@ Status Host::join_after(GroupId group, Milestone passed) { return driver_->join(
 
 Status Host::leave(GroupId group) { return driver_->leave(group); }
 
-void Host::write_off(const Address& member) {
-  if (member == driver_->address()) return;
-  for (const GroupId group : groups()) {
-    driver_->find(group)->replica().core().written_off.insert(member);
-    driver_->wake(group);
-  }
-}
+void Host::write_off(const Address& member) { driver_->write_off(member); }
 
 void Host::propose(GroupId group, std::string command, Runtime::Reply done) {
   const auto led = led_group(group);

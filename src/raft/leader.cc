@@ -51,6 +51,10 @@ void Leader::flush() {
   advance_hand_over();
 }
 
+void Leader::warn_busy(int ticks) {
+  for (const auto& [address, peer] : peers_) core_.send(address).set_busy_ticks(ticks);
+}
+
 Result<Index> Leader::propose(std::string command) {
   if (hand_over_ticks_ > 0) return fail(Code::kUnavailable, "group {} is changing its leader", core_.group);
   if (core_.log.bytes_between(core_.state.applied(), core_.log.last()) > core_.limits.backlog_bytes) {

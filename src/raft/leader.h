@@ -18,6 +18,7 @@ class Leader {
   void receive(const Address& from, const pb::Message& message);
   // Commits what it can, takes the next step of any change, and sends what is due.
   void flush();
+  void warn_busy(int ticks);
 
   // Whether an entry of this term is committed, and with it all that earlier leaders committed.
   bool established() const { return core_.commit >= first_index_; }

@@ -53,6 +53,13 @@ void Replica::receive(const Address& from, pb::Message& message) {
     case pb::Message::kTakeOver:
       if (!leader_ && may_stand()) campaign();
       return;
+    case pb::Message::kBusyTicks:
+      if (follow(from) != nullptr) {
+        const int busy = static_cast<int>(std::min<uint32_t>(message.busy_ticks(), kSilenceTicks));
+        loyal_ticks_ += busy;
+        ticks_to_poll_ += busy;
+      }
+      return;
     case pb::Message::BODY_NOT_SET:
       return;
   }

@@ -18,6 +18,12 @@ inline constexpr int kRetryTicks = 3;     // Between polls that fail, with the s
 inline constexpr int kSilenceTicks = 40;  // A leader gives up on a member, or on its majority, after this.
 inline constexpr int kStallTicks = 120;   // A member that owes a sync for this long is not healthy.
 
+// A command is applied in one turn, in which its process sends no heartbeat. So before it applies many bytes,
+// a process asks its followers for a tick of patience for each so many. The costliest verdicts take half of
+// that time.
+inline constexpr size_t kBytesPerBusyTick = 8 << 10;
+inline constexpr int kLeastBusyTicks = 8;
+
 // Sizes, for each replica. Tests shrink them, to reach snapshots and full windows with little data.
 struct Limits {
   size_t message_bytes = 1 << 20;   // Of entries in one append, or of state in one chunk of a snapshot.

@@ -1,7 +1,5 @@
 // What a ledger refuses to save, and what it makes of such a thing if its log has it already.
 
-#include <gtest/gtest-spi.h>
-
 #include <bit>
 #include <nlohmann/json.hpp>
 
@@ -11,6 +9,7 @@
 #include "ledger/patch.h"
 #include "ledger/write_check.h"
 #include "ledger/write_queue.h"
+#include "raft/tuning.h"
 #include "tests/ledger/fixture.h"
 
 namespace cw::ledger::test {
@@ -117,17 +116,27 @@ TEST_F(Limits, VerdictsAreWeighedAsTheyAreWhenUnpacked) {
   EXPECT_THAT(refusal_of(append_command(std::vector(most + 1, verdict))), HasSubstr("when unpacked"));
 }
 
-// A replica changes some 200,000 rows a second, and its followers wait 275 ms for it.
-TEST_F(Limits, Open_N23_NoCommandThatIsLetInHoldsTheThreadForAnElection) {
-  std::vector<Verdict> verdicts;
-  for (uint64_t i = 1; i <= 20'000; ++i) {
-    verdicts.push_back(clean(i * kBucketFlows, 0));
-    verdicts.back().connection = connection_of(i);
+// A replica changes some 200,000 rows a second. These are the verdicts that change the most for their bytes.
+TEST_F(Limits, NoCommandHoldsTheThreadForLongerThanItsFollowersAreToldToWait) {
+  constexpr Nanos kPerRow = kSecond / 200'000;
+  for (const bool named : {false, true}) {
+    for (const bool found : {false, true}) {
+      std::vector<Verdict> verdicts;
+      for (size_t weight = 0; weight < kMaxCommandWeight - 1000; weight += bytes_at_most(verdicts.back())) {
+        Verdict& verdict = verdicts.emplace_back(clean((verdicts.size() + 1) * kBucketFlows, 0));
+        verdict.last_time = verdict.first_time;
+        if (named) verdict.connection = connection_of(verdicts.size());
+        if (found) verdict.outcome = Outcome::kTampered;
+        if (found) verdict.findings = {{Kind::kDrop, 1, "", verdict.connection}};
+      }
+      Ledger ledger((Layout()));
+      ledger.append(verdicts);
+      const auto ticks =
+          std::min<Nanos>(encode_page(verdicts).size() / raft::kBytesPerBusyTick, raft::kSilenceTicks);
+      EXPECT_LT(static_cast<Nanos>(ledger.store().largest_write) * kPerRow, ticks * raft::kTick / 2)
+          << named << found;
+    }
   }
-  Ledger ledger((Layout()));
-  if (refusal_of(append_command(verdicts)).empty()) ledger.append(verdicts);
-  const size_t rows = ledger.store().largest_write;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(rows, 25'000), "");
 }
 
 TEST_F(Limits, AVerifierFillsNoCommandPastTheWeight) {

@@ -100,6 +100,43 @@ TEST_F(HostTest, AFollowerThatWakesOrReturnsDoesNotDeposeTheLeader) {
   EXPECT_EQ(cluster->status(leader).term, term);
 }
 
+TEST_F(HostTest, ALeaderThatAppliesALargeCommandKeepsAllItsGroups) {
+  start({.groups = 2});
+  ASSERT_TRUE(cluster->host(cluster->leader(1))->transfer_leadership(1, Cluster::address(leader)));
+  cluster->world().run_for(kSecond);
+  const auto terms = [&] {
+    return std::pair(cluster->status(follower, 0).term, cluster->status(follower, 1).term);
+  };
+  const auto before = terms();
+  cluster->record().on_commit = [&](GroupId, std::string_view) {
+    cluster->node(leader).pause();
+    cluster->world().after(800 * kMillisecond, [&] { cluster->node(leader).resume(); });
+  };
+  ASSERT_TRUE(cluster->write(std::string(300'000, 'x')));
+  cluster->world().run_for(2 * kSecond);
+  EXPECT_EQ(terms(), before);
+}
+
+TEST_F(HostTest, ALeaderThatDiesOverALargeCommandIsStillReplaced) {
+  start();
+  cluster->record().on_commit = [&](GroupId, std::string_view) { cluster->node(leader).pause(); };
+  cluster->start_write(0, std::string(4 << 20, 'x'), [](const auto&) {});
+  ASSERT_TRUE(cluster->world().run_until([&] { return cluster->node(leader).paused(); }, kSecond));
+  cluster->world().run_for(1800 * kMillisecond);
+  EXPECT_GT(cluster->status(follower).term, cluster->status(leader).term);
+}
+
+TEST_F(HostTest, AWriteOffOutlastsAFullDisk) {
+  start({.voters = 3});
+  cluster->node(2).kill();
+  for (const int i : {0, 1}) cluster->host(i)->write_off(Cluster::address(2));
+  ASSERT_GE(cluster->await_leader(), 0);
+  for (const int i : {0, 1}) cluster->node(i).disk().set_full(true);
+  EXPECT_FALSE(cluster->write("no room"));
+  for (const int i : {0, 1}) cluster->node(i).disk().set_full(false);
+  EXPECT_GE(cluster->await_leader(), 0);
+}
+
 TEST_F(HostTest, AMemberWhoseSyncHangsIsNotHealthy) {
   for (const bool leads : {false, true}) {
     start();
