@@ -13,7 +13,7 @@ wrong clock hid tampering ([N72](bugs/N72-export-complete-by-wrong-clock.md), [N
 
 None of those was built. A verifier already knows each tagger's clock, and already reports freshness to each leader several times
 a second. The report now holds the verifier's own wall clock, and the skew of each chain that differs from it by over 100 ms. So right clocks cost
-about 11 bytes a report. Nothing is logged.
+about 11 bytes a report.
 
 A filter marks which of its ends were durations, and a query holds the asker's wall clock. The leader moves those ends by the chain's skew, and returns
 the skew, so that the gateway matches a stream's news alike. A difference under a second is taken for none, since it may be the query's time on the way.
@@ -21,4 +21,16 @@ With right clocks every answer is therefore what it was. An export uses the cloc
 
 A first version put the wall clock in every poll, and a test of polls' bytes failed. It goes only where a follower has a duration.
 
-A leader forgets a skew with the chain's verifier, so a removed chain's durations fall back to the gateway's clock. Keeping the skew in the chain's head would mend that.
+## Steps
+
+A removed chain has no verifier to report its clock, and an export must know of steps that are long past ([N184](bugs/N184-clock-step-hides-blocks-from-export.md),
+[N185](bugs/N185-removed-chain-durations.md)). So the leader's tick logs each skew that has changed by a second, and the head keeps it with the last 16 spans that the clock skipped or showed twice. Older spans are merged.
+
+| Option | Why not |
+|---|---|
+| Have the export look at the verdicts next to its ends | A step forward looks like an idle time, and a small step back leaves no trace in a sparse list. |
+| Have the verifier save a record for each step | It is exact, but adds a reason that every reader must learn, for a block that does not exist. |
+| Note every period that overlaps a span | A step inside the period hides nothing, since all between the first and last verdict is sent. Only the ends matter. |
+| Keep whole spans | A clock that was a month ahead for a minute would mark a month of exports. Spans are cut to the time in which the clock differed from the leader's. |
+
+None of those was built. A step is missed if it is under 5 s, is undone between two ticks, or comes before the chain's first tick. It is dated to within 15 s of when the leader hears of it, which is too late if the chain had no verifier then.

@@ -1,19 +1,20 @@
-# K93: a busy ledger node, another tenant's heavy chain, or another tenant's new chain can make a tenant read as behind for moments
+# K93: a busy ledger node, or another tenant's heavy chain, can make a tenant read as behind for moments
 
 Status: open
 
 **Found by.** The project's own earlier checks; it was on the list of known bugs.
 
 **How it showed.** Three ways, none of which gives a wrong answer. A ledger node whose thread is busy asks all verifiers for fewer reports.
-Heavy chains on one verifier wait for each other's longest steps. And a gateway that has not heard of a new chain stops every tenant's
+Heavy chains on one verifier wait for each other's longest steps. And a gateway that had not heard of a new chain stopped every tenant's
 incident feed before that chain's first incident.
 
-**Cause.** Threads are shared, and a read of incidents does not say whose it is.
+**Cause.** Threads are shared, and a read of incidents did not say whose it is.
 
-**Fix.** None. Searches, expiry and applying now take short turns (F36, F37), which makes the first rarer. The third is now within reach,
-since a chain's list knows its tenant: the query needs a field for the tenant, and `horizon_of` can then pass over foreign chains. I left it
-for graver bugs.
+**Fix.** The third is fixed: a read of incidents names its tenant, and passes over chains whose lists are another's. The first two are left. Searches, expiry and applying take short
+turns (F36, F37), which makes the first rarer. A quiet chain's verdicts are complete 1.5 s late at best, so it has 0.47 s to spare, and a busy leader asks for reports only every 0.6 s. Letting urgent reports through would not do:
+nearly every verifier has a quiet chain, so all reports would be urgent just when the leader has no time for them. I did not try that, or the second way.
 
-**Test.** `Lagging.Open_K93_AnotherTenantsNewChainDoesNotHoldUpTheFeed`, expected to fail. It shows only the third way.
+**Test.** `Lagging.AnotherTenantsNewChainDoesNotHoldUpTheFeed`; it now binds the list to its tenant, as a ledger node's gate does.
+`BusyLedger.Open_K93_AQuietChainStaysCurrentWhileOthersKeepTheThreadBusy` shows the first way, and is expected to fail.
 
 **Cost.** None.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/key.h"
 #include "control/directory.h"
 #include "control/token.h"
 
@@ -39,6 +40,8 @@ class DirectoryBuilder {
 
   void apply(pb::SyncUpdate update) {
     update.set_revision(std::max(update.revision(), directory_.revision() + 1));
+    if ((update.has_settings() || directory_.export_key().empty()) && update.settings().export_key().empty())
+      update.mutable_settings()->set_export_key(std::string(Key::kSize, 'k'));
     directory_.apply(update);
   }
 

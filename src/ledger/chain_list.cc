@@ -2,6 +2,7 @@
 
 #include "ledger/coverage.h"
 #include "ledger/incident_writer.h"
+#include "ledger/incidents.h"
 #include "ledger/patch.h"
 
 namespace cw::ledger {
@@ -107,7 +108,10 @@ bool ChainList::catch_up(std::span<const std::string> rows) {
 void ChainList::fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& changes, Rows* rows) {
   PageReader reader(step.page, unpack_context(head_.context()));
   IncidentWriter incidents(id_, head_, meta, changes, reader.version());
+  Nanos block_end = 0;  // Of the last verdict, if the tagger dated it.
   for (Verdict verdict; reader.next(verdict);) {
+    block_end =
+        verdict.packets > 0 && verdict.flow != kStrayFlow && !verdict.open_ended ? verdict.last_time : 0;
     if (rows != nullptr) indexer_.add(verdict, next_sequence(), *rows, changes);
     count_coverage(verdict, head_);
     if (verdict.reason == Reason::kVerdictsLost) {
@@ -121,6 +125,7 @@ void ChainList::fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& change
     if (tail_.count() >= layout_.full_page || tail().size() >= layout_.full_page_bytes) seal_tail(changes);
   }
   incidents.finish();
+  if (block_end != 0 && reader.version() >= 3) follow_clock_back(block_end, *head_.mutable_latest());
   head_.set_context(pack(reader.context()));
   head_.set_mark(apply_patch(head_.mark(), step.mark).value_or(""));
   head_.set_serial(step.serial);

@@ -62,11 +62,28 @@ void note_heavy_drop(const pb::Incident& incident, const pb::Coverage& recent, p
     latest.set_heavy_drop(std::max<Nanos>({latest.heavy_drop(), incident.last_time(), 1}));
 }
 
+void follow_clock_back(Nanos block_end, pb::LatestIncidents& latest) {
+  constexpr Nanos kFar = 60 * kSecond;
+  const auto within = [&](Nanos time) {
+    if (block_end <= 0 || time <= block_end || time - block_end <= kFar) return time;
+    latest.set_set_back_from(std::max(latest.set_back_from(), time));
+    return block_end;
+  };
+  latest.set_tampering(within(latest.tampering()));
+  latest.set_drop(within(latest.drop()));
+  latest.set_heavy_drop(within(latest.heavy_drop()));
+  latest.set_coverage_lost(within(latest.coverage_lost()));
+  latest.set_contents_unknown(within(latest.contents_unknown()));
+  latest.set_blackout(within(latest.blackout()));
+  latest.set_unsorted(within(latest.unsorted()));
+}
+
 Nanos latest_of(const pb::LatestIncidents& latest, uint32_t types) {
   const auto of = [&](IncidentType type, Nanos time) {
     return among(types, type) && time != 0 ? time : kLongAgo;
   };
   return std::max({latest.unsorted() != 0 ? latest.unsorted() : kLongAgo,
+                   latest.set_back_from() != 0 ? latest.set_back_from() : kLongAgo,
                    of(IncidentType::kTampering, latest.tampering()), of(IncidentType::kDrop, latest.drop()),
                    of(IncidentType::kCoverageLost, latest.coverage_lost()),
                    of(IncidentType::kBlackout, latest.blackout())});

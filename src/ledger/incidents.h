@@ -32,6 +32,9 @@ void note_latest(const pb::Incident& incident, pb::LatestIncidents& latest);
 // For an incident that has just grown, with the chain's traffic as of then.
 void note_heavy_drop(const pb::Incident& incident, const pb::Coverage& recent, pb::LatestIncidents& latest);
 
+// For a chain's newest block. A time far past its end is from before the tagger's clock was set back.
+void follow_clock_back(Nanos block_end, pb::LatestIncidents& latest);
+
 // No incident of these types, given as bits or as 0 for all, ended later than this. It is kLongAgo if
 // there has been none.
 Nanos latest_of(const pb::LatestIncidents& latest, uint32_t types = 0);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "ledger/clock_watch.h"
 #include "ledger/command.h"
 #include "ledger/patch.h"
 #include "ledger/restore.h"
@@ -11,6 +12,10 @@ namespace cw::ledger {
 namespace {
 
 constexpr int kFormerOwners = 4;
+
+// For so long after a group's upgrade, gateways may still be giving out plain cursors. A new group has had
+// none.
+constexpr Nanos kTimeToUpgrade = kSecond * 3600 * 24 * 7;
 
 // Earlier releases let any command into the log. These are far above what their verifiers sent, so that no
 // replica refuses what another has applied.
@@ -150,6 +155,18 @@ Age Machine::age(const ChainList& chain, Nanos now) const {
 }
 
 Nanos Machine::taggers_clock(const ChainList& chain, Nanos now) const {
+  const Nanos reported = reported_clock(chain, now);
+  if (reported != 0 || !chain.head().has_clock() || !leadership_.wall_offset) return reported;
+  return now + *leadership_.wall_offset + chain.head().clock().skew();
+}
+
+std::optional<pb::TaggersClock> Machine::unsaved_clock(const ChainList& chain, Nanos now) const {
+  const Nanos reported = reported_clock(chain, now);
+  if (reported == 0 || !leadership_.wall_offset) return std::nullopt;
+  return clock_news(chain.head(), reported, now + *leadership_.wall_offset);
+}
+
+Nanos Machine::reported_clock(const ChainList& chain, Nanos now) const {
   return leadership_.freshness ? leadership_.freshness->taggers_clock(chain.id(), chain.head().owner(), now)
                                : 0;
 }
@@ -174,15 +191,27 @@ Result<std::string> Machine::apply(std::string_view bytes, raft::Batch& changes)
     if (!done) answer.set_refusal(done.error().message);
   }
   if (command.restored() != 0) disown_chains(chains_, command.restored(), transaction);
-  if (command.has_tick()) {
-    meta_.set_clock(meta_.clock() + std::clamp<Nanos>(command.tick().elapsed(), 0, kLongestTick));
-    const Nanos retention = command.tick().retention();
-    if (retention > 0) result.set_more_to_expire(expire(chains_, retention, transaction));
-  }
+  if (command.has_tick()) result.set_more_to_expire(tick(command.tick(), transaction));
   meta_.set_commands(meta_.commands() + 1);
   changes.put(RowKey(Table::kMeta), meta_.SerializeAsString());
   result.set_commands(meta_.commands());
   return result.SerializeAsString();
+}
+
+bool Machine::tick(const pb::LedgerCommand::Tick& tick, Transaction& transaction) {
+  if (tick.seals_cursors() && (!meta_.has_plain_until() || meta_.clock() < meta_.plain_until())) {
+    if (!meta_.has_plain_until())
+      meta_.set_plain_until(meta_.clock() == 0 ? 0 : meta_.clock() + kTimeToUpgrade);
+    meta_.set_plain_through(meta_.incidents());
+  }
+  meta_.set_clock(meta_.clock() + std::clamp<Nanos>(tick.elapsed(), 0, kLongestTick));
+  for (const auto& [id, clock] : tick.clocks()) {
+    const auto chain = chains_.find(id);
+    if (chain == chains_.end()) continue;
+    *chain->second.head().mutable_clock() = clock;
+    chain->second.save(transaction.changes);
+  }
+  return tick.retention() > 0 && expire(chains_, tick.retention(), transaction);
 }
 
 Status Machine::claim(const pb::LedgerCommand& command, const Write& write, Transaction& transaction) {

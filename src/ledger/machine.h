@@ -33,13 +33,18 @@ class Machine final : public raft::StateMachine {
   struct Leadership {
     std::optional<Freshness> freshness;
     std::optional<Nanos> ticked_at;
+    std::optional<Nanos>
+        wall_offset;  // Fixed at its first tick, so that its own clock's steps are no tagger's.
     bool ticking = false;
   };
   Leadership& leadership() { return leadership_; }
 
   Age age(const ChainList& chain, Nanos now) const;
   Age age(ChainId id, Nanos now) const { return age(chain(id), now); }
-  Nanos taggers_clock(const ChainList& chain, Nanos now) const;  // 0 if unknown.
+  // 0 if unknown. While the chain has no verifier, it is reckoned from the last skew that was saved.
+  Nanos taggers_clock(const ChainList& chain, Nanos now) const;
+  // What the chain's head has yet to be told of that clock.
+  std::optional<pb::TaggersClock> unsaved_clock(const ChainList& chain, Nanos now) const;
   ConnectionCache& connections() const { return connections_; }
   PollSessions& polls() const { return polls_; }
 
@@ -48,6 +53,8 @@ class Machine final : public raft::StateMachine {
 
   Status claim(const pb::LedgerCommand& command, const Write& write, Transaction& transaction);
   Status append(const Write& write, Transaction& transaction);
+  bool tick(const pb::LedgerCommand::Tick& tick, Transaction& transaction);  // Whether more is due to expire.
+  Nanos reported_clock(const ChainList& chain, Nanos now) const;
 
   const raft::View& state_;
   const Layout layout_;

@@ -5,6 +5,7 @@
 #include "ledger/incidents.h"
 #include "ledger/period.h"
 #include "ledger/reads.h"
+#include "ledger/tenancy.h"
 
 namespace cw::ledger {
 namespace {
@@ -40,6 +41,7 @@ uint64_t horizon_of(const Machine& machine, const pb::IncidentQuery& query, Rows
   for (auto at = machine.chains().upper_bound(query.known_through()); at != machine.chains().end(); ++at) {
     const auto& [id, chain] = *at;
     if (chain.head().last_incident() <= query.after() || asked.contains(id)) continue;
+    if (is_foreign(chain.head(), query.tenant())) continue;
     if (++seeks > kSeeksPerStep) return query.after();
     horizon = find_position(rows, id, query.after() + 1, horizon, false).value_or(horizon + 1) - 1;
   }
@@ -156,8 +158,11 @@ void IncidentSearch::step(const Machine& machine) {
 
 Result<pb::IncidentList> IncidentSearch::answer(const Machine& machine, Nanos now) const {
   const pb::IncidentQuery& query = query_;
-  if (query.after() > machine.meta().incidents())
-    return fail(Code::kInvalid, "the cursor is past the last incident");
+  const pb::LedgerMeta& meta = machine.meta();
+  // Otherwise a tenant could search for its incidents' positions, and count the others' between them.
+  if (meta.has_plain_until() && meta.clock() >= meta.plain_until() && query.plain() > meta.plain_through())
+    return fail(Code::kInvalid, "the cursor is not one that this cluster gave");
+  if (query.after() > meta.incidents()) return fail(Code::kInvalid, "the cursor is past the last incident");
   pb::IncidentList list;
   Rows rows(machine.state());
   Merge merge(query, rows, list);

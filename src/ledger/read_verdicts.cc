@@ -1,3 +1,4 @@
+#include "ledger/clock_watch.h"
 #include "ledger/filter.h"
 #include "ledger/period.h"
 #include "ledger/read_plan.h"
@@ -163,6 +164,10 @@ Result<pb::VerdictSlice> read_verdicts(const Machine& machine, const pb::Verdict
   slice.set_expired(query.from() < slice.from() && slice.from() == head.oldest_sequence() &&
                     has_expired(head, query.filter()));
   slice.set_lost(slice.from() < head.loss_end() && has_lost(head, query.filter()));
+  const pb::VerdictFilter& period = query.filter();
+  const pb::TaggersClock seen = machine.unsaved_clock(chain, now).value_or(head.clock());
+  slice.set_stepped((period.has_since() && is_stepped_over(seen, period.since())) ||
+                    (period.has_until() && is_stepped_over(seen, period.until())));
   return slice;
 }
 

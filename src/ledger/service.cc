@@ -10,9 +10,17 @@ namespace {
 constexpr Nanos kTickEvery = kLongestTick / 2;
 constexpr Nanos kExpiryPause = 10 * kMillisecond;  // Between ticks, while more is due to expire.
 constexpr Nanos kLongestSearch = 5 * kSecond;      // By then its asker has given up.
+constexpr int kClocksPerTick = 2'000;
 
 Error no_verdicts(raft::GroupId group) {
   return fail(Code::kUnavailable, "no verdicts of group {} are here", group);
+}
+
+void add_clocks(const Machine& machine, Nanos now, pb::LedgerCommand::Tick& tick) {
+  for (const auto& [id, chain] : machine.chains()) {
+    if (auto news = machine.unsaved_clock(chain, now)) (*tick.mutable_clocks())[id] = std::move(*news);
+    if (tick.clocks_size() == kClocksPerTick) return;
+  }
 }
 
 bool needs_confirming(const google::protobuf::MessageLite& /*query*/) { return true; }
@@ -139,12 +147,12 @@ Result<pb::FreshnessReply> Service::take_report(raft::GroupId group, const pb::F
 }
 
 void Service::keep_ticking() {
-  for (const raft::GroupId group : host_.groups()) tick(group);
+  for (const raft::GroupId group : host_.groups()) tick(group, true);
   runtime_.after(kTickEvery, [this] { keep_ticking(); });
 }
 
 // A leader counts only time that passed while it led, so no time is counted twice.
-void Service::tick(raft::GroupId group) {
+void Service::tick(raft::GroupId group, bool routine) {
   if (machine(group) == nullptr || !host_.leads(group)) return;
   Machine::Leadership& leadership = machine(group)->leadership();
   if (std::exchange(leadership.ticking, true)) return;
@@ -156,11 +164,15 @@ void Service::tick(raft::GroupId group) {
   command.set_format(kFormat);
   command.mutable_tick()->set_elapsed(now - leadership.ticked_at.value_or(now));
   command.mutable_tick()->set_retention(retention_());
+  command.mutable_tick()->set_seals_cursors(true);
+  if (!leadership.wall_offset) leadership.wall_offset = runtime_.wall() - now;
+  if (routine) add_clocks(*machine(group), now, *command.mutable_tick());
   leadership.ticked_at = now;
   host_.propose(group, command.SerializeAsString(), [this, group](const Result<std::string>& bytes) {
     if (machine(group) != nullptr) machine(group)->leadership().ticking = false;
     const auto result = bytes ? parse_message<pb::LedgerResult>(*bytes) : bytes.error();
-    if (result && result->more_to_expire()) runtime_.after(kExpiryPause, [this, group] { tick(group); });
+    if (result && result->more_to_expire())
+      runtime_.after(kExpiryPause, [this, group] { tick(group, false); });
   });
 }
 

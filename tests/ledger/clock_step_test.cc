@@ -1,12 +1,11 @@
-#include <gtest/gtest-spi.h>
-
+#include "ledger/clock_watch.h"
 #include "ledger/incidents.h"
 #include "tests/ledger/fixture.h"
 
 namespace cw::ledger::test {
 namespace {
 
-TEST(ClockSteps, Open_F110_TheLatestTamperingIsNotInTheFutureOnceTheClockIsBack) {
+TEST(ClockSteps, TheLatestTamperingIsNotInTheFutureOnceTheClockIsBack) {
   Ledger ledger;
   Verdict stepped = tampered(2, 0, Kind::kModify);
   stepped.first_time += 30 * 86'400 * kSecond;
@@ -15,7 +14,38 @@ TEST(ClockSteps, Open_F110_TheLatestTamperingIsNotInTheFutureOnceTheClockIsBack)
   const Verdict last = tampered(4, 1, Kind::kModify);
   ledger.append({last});
   const Nanos latest = latest_incidents(ledger.machine().chain(kChain).head()).tampering();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(latest, last.last_time), "");
+  EXPECT_EQ(latest, last.last_time);
+
+  pb::IncidentQuery query;
+  query.add_chains(kChain);
+  query.set_limit(10);
+  query.mutable_filter()->set_since(stepped.first_time);
+  for (const bool newest : {false, true}) {
+    query.set_newest(newest);
+    EXPECT_EQ(read_incidents(ledger.machine(), query, 0)->incidents_size(), 1);
+  }
+}
+
+// The clock is right, is wrong by `error` from hour 10 to hour 12, and is right again.
+std::vector<int> doubtful_half_hours(Nanos error) {
+  constexpr Nanos kHour = 3600 * kSecond;
+  pb::ChainHead head;
+  for (int hour = 0; hour < 24; ++hour) {
+    const Nanos wall = kStart + hour * kHour;
+    if (auto news = clock_news(head, wall + (hour >= 10 && hour < 12 ? error : 0), wall))
+      *head.mutable_clock() = *news;
+  }
+  std::vector<int> hours;
+  for (int hour = -48; hour < 48; ++hour) {
+    if (is_stepped_over(head.clock(), kStart + hour * kHour + kHour / 2)) hours.push_back(hour);
+  }
+  return hours;
+}
+
+TEST(ClockSteps, OnlyTimesAtWhichTheClockWasWrongAreInDoubt) {
+  EXPECT_THAT(doubtful_half_hours(30 * 86'400 * kSecond), testing::ElementsAre(10, 11));
+  EXPECT_THAT(doubtful_half_hours(kSecond - kStart), testing::ElementsAre(10, 11));
+  EXPECT_THAT(doubtful_half_hours(2 * kSecond), testing::IsEmpty());
 }
 
 }  // namespace

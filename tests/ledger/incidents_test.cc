@@ -349,5 +349,31 @@ TEST_F(Incidents, AReadOfExpiredOnesSaysSo) {
   EXPECT_FALSE(read(position).expired());
 }
 
+TEST(Cursors, PlainOnesAreTakenForAWeekAfterAnUpgradeAndThoseGivenByThenForGood) {
+  Ledger ledger;
+  const auto takes = [&](uint64_t position) {
+    pb::IncidentQuery query;
+    query.set_after(position);
+    query.set_plain(position);
+    return static_cast<bool>(read_incidents(ledger.machine(), query, 0));
+  };
+  const auto pass_days = [&](int days) {
+    pb::LedgerCommand tick;
+    tick.set_format(kFormat);
+    tick.mutable_tick()->set_elapsed(kLongestTick);
+    tick.mutable_tick()->set_seals_cursors(true);
+    for (Nanos left = kSecond * 86'400 * days; left > 0; left -= kLongestTick) ledger.apply(tick);
+  };
+  ledger.tick(kSecond, 0);
+  ledger.append({tampered(2, 0)});
+  pass_days(6);
+  ledger.append({tampered(3, 0)});
+  EXPECT_TRUE(takes(2));
+  pass_days(2);
+  ledger.append({tampered(4, 0)});
+  EXPECT_TRUE(takes(2));
+  EXPECT_FALSE(takes(3));
+}
+
 }  // namespace
 }  // namespace cw::ledger::test

@@ -155,7 +155,10 @@ Status TenantApi::list_chains(Call& call) {
 }
 
 Status TenantApi::list_incidents(Call& call) {
-  FeedQuery query = FeedQuery::from(call.params);
+  const auto secret = Key::from_bytes(directory_.export_key());
+  if (!secret) return fail(Code::kUnavailable, "the cluster has yet to make its key for cursors; try again");
+  const Key key = secret->derive("cursors");
+  FeedQuery query = FeedQuery::from(call.params, key);
   query.tenant = call.tenant;
   const auto name = call.params.text("chain");
   const auto id = call.params.count("chain_id", 1, UINT32_MAX);
@@ -179,28 +182,28 @@ Status TenantApi::list_incidents(Call& call) {
     if (query.before) return fail(Code::kInvalid, "a stream has no end, so it takes no 'before'");
     const size_t chains = std::ranges::count(read, false, &pb::ChainRecord::retired);
     const auto stream =
-        std::make_shared<IncidentStream>(call.share(true), call.token(), call.responder, query, chains);
+        std::make_shared<IncidentStream>(call.share(true), call.token(), call.responder, query, chains, key);
     if (Status admitted = streams_.admit(stream); !admitted) return admitted;
     incident_followers_.add(stream);
     return {};
   }
-  incidents_.read(call.share(), query,
-                  [this, share = call.share(), responder = call.responder](const Result<FeedPage>& page) {
-                    if (!page) return respond(*responder, page.error());
-                    if (!page->answered && !page->silent.empty())
-                      return respond(*responder,
-                                     fail(Code::kUnavailable, "the ledger does not answer; try again"));
-                    Json answer{{"incidents", Json::array()},
-                                {"cursor", page->cursor.format()},
-                                {"more", page->more},
-                                {"expired", page->expired},
-                                {"freshness", freshness_json(page->complete_at, runtime_.now())}};
-                    for (const FeedItem& item : page->items)
-                      answer["incidents"].push_back(incidents_.json_of(item, share));
-                    if (page->lost) answer["lost"] = true;
-                    if (page->earlier) answer["earlier"] = page->earlier->format();
-                    respond(*responder, answer);
-                  });
+  incidents_.read(
+      call.share(), query,
+      [this, key, share = call.share(), responder = call.responder](const Result<FeedPage>& page) {
+        if (!page) return respond(*responder, page.error());
+        if (!page->answered && !page->silent.empty())
+          return respond(*responder, fail(Code::kUnavailable, "the ledger does not answer; try again"));
+        Json answer{{"incidents", Json::array()},
+                    {"cursor", page->cursor.format(key)},
+                    {"more", page->more},
+                    {"expired", page->expired},
+                    {"freshness", freshness_json(page->complete_at, runtime_.now())}};
+        for (const FeedItem& item : page->items)
+          answer["incidents"].push_back(incidents_.json_of(item, share));
+        if (page->lost) answer["lost"] = true;
+        if (page->earlier) answer["earlier"] = page->earlier->format(key);
+        respond(*responder, answer);
+      });
   return {};
 }
 

@@ -70,12 +70,14 @@ class Export : public std::enable_shared_from_this<Export> {
   std::optional<Nanos> whole_until(const VerdictRange& range) const {
     if (range.taggers_time) return *range.taggers_time - kBlockUnderWay;
     if (range.complete_at == kLongAgo) return std::nullopt;
-    return ledger_.runtime().wall() - (ledger_.runtime().now() - range.complete_at);  // It is retired.
+    // It is retired.
+    return ledger_.runtime().wall() + range.skew - (ledger_.runtime().now() - range.complete_at);
   }
 
   void find_last(const VerdictRange& range) {
     if (!query_.has_to()) {
       complete_until_ = whole_until(range);
+      stepped_ = range.stepped;
       *query_.mutable_filter() = period_ = ledger::on_taggers_clock(order_.period, range.skew);
     }
     if (range.verdicts.empty() && range.more) {
@@ -115,6 +117,7 @@ class Export : public std::enable_shared_from_this<Export> {
             {"end_sequence", query_.to()},
             {"expired", expired_},
             {"clock", "tagger"},
+            {"clock_stepped", stepped_},
             {"made_at", format_time(ledger_.runtime().wall())},
             {"signer", signer_of(order_.secret)}};
   }
@@ -154,6 +157,7 @@ class Export : public std::enable_shared_from_this<Export> {
   pb::VerdictFilter period_;  // Both are on the tagger's clock.
   std::optional<Nanos> complete_until_;
   bool expired_ = false;
+  bool stepped_ = false;
   bool begun_ = false;
 };
 

@@ -173,6 +173,10 @@ std::vector<std::string> ExportSummary::shortfalls() const {
   }
   if (header.at("expired"))
     all.emplace_back("earlier verdicts had expired, and some may have been of this period");
+  if (header.value("clock_stepped", false))
+    all.emplace_back(
+        "the tagger's clock stepped over an end of this period, so some of its blocks may be dated outside "
+        "it");
   if (lost_spans > 0)
     all.emplace_back(
         "the ledger was restored, and lost verdicts of this period; see the `verdicts_lost` records");

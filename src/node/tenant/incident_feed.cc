@@ -52,6 +52,9 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
       if (!query_.chain || query_.heirs) asked.set_known_through(directory.chains_known_through());
       asked.set_after(query_.cursor.at(group));
       if (query_.before) asked.set_through(query_.before->at(group));
+      asked.set_plain(
+          std::max(query_.cursor.plain_at(group), query_.before ? query_.before->plain_at(group) : 0));
+      asked.set_tenant(query_.tenant);
       asked.set_newest(query_.newest);
       asked.set_limit(query_.limit);
       *asked.mutable_filter() = query_.filter;
@@ -148,10 +151,12 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     done_(std::move(page_));
   }
 
-  // Each source gives up its items in order, so that one position says which were taken.
+  // Each source gives up its items in order, so that one position says which were taken. A group that is
+  // still searching back may have newer ones than any that are left.
   bool take_next() {
     std::deque<FeedItem>* best = nullptr;
     for (auto& [source, offer] : offers_) {
+      if (query_.newest && offer.items.empty() && offer.more && !page_.silent.contains(source)) return false;
       if (offer.items.empty()) continue;
       if (best == nullptr || (offer.items.front().last_time > best->front().last_time) == query_.newest)
         best = &offer.items;
@@ -170,6 +175,8 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     if (!query_.newest) return;
     if (!page_.earlier) page_.earlier = FeedCursor{.chain = query_.cursor.chain};
     page_.earlier->advance(source, left ? offer.items.front().position : offer.earlier);
+    if (query_.before && page_.earlier->at(source) == query_.before->plain_at(source))
+      page_.earlier->plain.insert(source);
   }
 
   LedgerAccess& ledger_;

@@ -9,7 +9,8 @@ constexpr size_t kBytesPerLook = 16;  // What it costs to match an incident agai
 }  // namespace
 
 std::string IncidentStream::status(Nanos /*now*/) {
-  const std::string cursor = query_.newest ? "" : fmt::format(R"("cursor":"{}",)", query_.cursor.format());
+  const std::string cursor =
+      query_.newest ? "" : fmt::format(R"("cursor":"{}",)", query_.cursor.format(cursor_key_));
   return fmt::format(R"({}{}"expired":{})", cursor, std::exchange(lost_, false) ? R"("lost":true,)" : "",
                      std::exchange(expired_, false));
 }

@@ -8,10 +8,11 @@ namespace cw::node::tenant {
 class IncidentStream final : public Stream {
  public:
   IncidentStream(Share share, std::string token, std::shared_ptr<http::Responder> responder, FeedQuery query,
-                 size_t chains)
+                 size_t chains, const Key& cursor_key)
       : Stream(std::move(share), std::move(token), std::move(responder)),
         query_(std::move(query)),
-        chains_(chains) {}
+        chains_(chains),
+        cursor_key_(cursor_key) {}
 
   size_t chains() const override { return chains_; }
 
@@ -25,6 +26,7 @@ class IncidentStream final : public Stream {
 
   FeedQuery query_;  // Its cursor moves on as incidents are written.
   const size_t chains_;
+  const Key cursor_key_;
   bool started_ = false;  // Its first read has been answered.
   bool reading_ = false;  // For itself.
   bool expired_ = false;

@@ -48,53 +48,16 @@ Result<Id> parse_id(std::string_view text) {
 
 }  // namespace
 
-uint64_t FeedCursor::at(Source source) const {
-  const auto found = positions.find(source);
-  return found == positions.end() ? 0 : found->second;
-}
-
-void FeedCursor::advance(Source source, uint64_t position) {
-  if (position > at(source)) positions[source] = position;
-}
-
-std::string FeedCursor::format() const {
-  std::string text = std::to_string(at(kSettings));
-  for (const auto& [source, position] : positions) {
-    if (source != kSettings) text += fmt::format("_{}-{}", source, position);
-  }
-  return chain == 0 ? text : fmt::format("{}_c{}", text, chain);
-}
-
-Result<FeedCursor> FeedCursor::parse(std::string_view text) {
-  const Error malformed = fail(Code::kInvalid, "'{}' is not a cursor of the incident feed", text);
-  const std::vector<std::string_view> parts = split(text, '_');
-  const auto revision = parse_count(parts[0], 0, INT64_MAX);
-  if (!revision) return malformed;
-  FeedCursor cursor;
-  cursor.advance(kSettings, *revision);
-  for (const std::string_view part : std::span(parts).subspan(1)) {
-    if (const auto chain = parse_count(part.starts_with('c') ? part.substr(1) : "", 1, UINT32_MAX)) {
-      cursor.chain = *chain;
-      continue;
-    }
-    const std::vector<std::string_view> pair = split(part, '-');
-    const auto group = parse_count(pair.front(), 1, UINT32_MAX);
-    const auto position = parse_count(pair.back(), 0, INT64_MAX);
-    if (pair.size() != 2 || !group || !position) return malformed;
-    cursor.advance(*group, *position);
-  }
-  return cursor;
-}
-
 std::string incident_id(const pb::Incident& incident) {
   const std::string first = format_cursor(incident.chain(), incident.first_sequence());
   return incident.part() == 0 ? first : fmt::format("{}.{}", first, incident.part());
 }
 
-FeedQuery FeedQuery::from(Params& params) {
+FeedQuery FeedQuery::from(Params& params, const Key& cursor_key) {
+  const auto parse_cursor = std::bind_front(FeedCursor::parse, cursor_key);
   FeedQuery query;
-  query.cursor = params.get("cursor", FeedCursor::parse).value_or(FeedCursor());
-  query.before = params.get("before", FeedCursor::parse);
+  query.cursor = params.get("cursor", parse_cursor).value_or(FeedCursor());
+  query.before = params.get("before", parse_cursor);
   const auto limit = params.count("limit", 1, ledger::kMaxReadIncidents);
   const auto last = params.count("last", 0, ledger::kMaxReadIncidents);
   query.limit = last.value_or(limit.value_or(kDefaultLimit));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ledger/incidents.h"
+#include "node/tenant/feed_cursor.h"
 #include "node/tenant/params.h"
 
 namespace cw::node::tenant {
@@ -8,23 +9,6 @@ namespace cw::node::tenant {
 // The names of ledger::IncidentType.
 inline constexpr auto kIncidentTypes =
     std::to_array<std::string_view>({"tampering", "drop", "coverage_lost", "settings_changed", "blackout"});
-
-// Incidents come from the verdict groups, by their numbers, and from the history of settings, where a
-// position is a revision.
-using Source = uint32_t;
-inline constexpr Source kSettings = 0;
-
-// A place in a tenant's incidents: just after a position in each source.
-struct FeedCursor {
-  std::map<Source, uint64_t> positions;
-  ChainId chain = 0;  // In a read by name: the chain that had the name when the reader began.
-
-  uint64_t at(Source source) const;
-  void advance(Source source, uint64_t position);  // Never back.
-
-  std::string format() const;
-  static Result<FeedCursor> parse(std::string_view text);
-};
 
 std::string incident_id(const pb::Incident& incident);
 
@@ -44,7 +28,7 @@ struct FeedQuery {
   FeedCursor reached;
 
   // Reads all but `tenant`, and `chain` unless an incident's id gives it.
-  static FeedQuery from(Params& params);
+  static FeedQuery from(Params& params, const Key& cursor_key);
 };
 
 }  // namespace cw::node::tenant

@@ -49,6 +49,7 @@ class Search : public std::enable_shared_from_this<Search> {
     }
     range_.expired |= slice.expired();
     range_.lost |= slice.lost();
+    range_.stepped |= slice.stepped();
     bytes_ += slice.page().size();
     advance(slice);
     const bool full = query_.limit() == 0 || bytes_ > kMaxPageBytes;

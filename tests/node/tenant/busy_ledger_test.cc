@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <ranges>
 
 #include "tests/node/tenant/fixture.h"
@@ -111,6 +113,23 @@ TEST_F(BusyLedger, AsksForFewerReportsUntilItHasRecovered) {
   EXPECT_LT(reports_, usual);
   world.run_for(kSecond);
   EXPECT_GT(reports_in(6 * kSecond), 2 * usual);  // Those now keep the chains from reading as behind.
+}
+
+TEST_F(BusyLedger, Open_K93_AQuietChainStaysCurrentWhileOthersKeepTheThreadBusy) {
+  complete_at[kWeb] = [](Nanos now) { return now - 1500 * kMillisecond; };
+  claim(kWeb);
+  const auto stream = send("/v1/chains/web/verdicts?follow=true");
+  const auto ever_behind = [&](Nanos stall) {
+    stream->lines.clear();
+    for (const Nanos end = world.now() + 10 * kSecond; world.now() < end; world.run_for(kMillisecond))
+      stall_leader(stall);
+    return std::ranges::any_of(stream->lines_with("status"), [](const Json& line) {
+      return line["status"]["freshness"]["behind"] == true;
+    });
+  };
+  world.run_for(kSecond);
+  ASSERT_FALSE(ever_behind(10 * kMillisecond));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(ever_behind(140 * kMillisecond)), "");
 }
 
 TEST_F(BusyLedger, AStallTooShortForAnElectionStartsNoHandshake) {

@@ -277,11 +277,76 @@ TEST_F(Claims, Open_K94_APausedGatewaysReaderIsToldThatItIsBehind) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(behind, true), "");
 }
 
-TEST_F(Claims, Open_F44_ACursorDoesNotCountOtherTenantsIncidents) {
+TEST_F(Claims, ACursorDoesNotCountOtherTenantsIncidents) {
   for (uint64_t block = 0; block < 1234; block += 2) save(kSecret, {tampered(2, block)});
   save(kWeb, {tampered(2, 0)});
   const std::string cursor = get("/v1/incidents")->body["cursor"];
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(cursor, testing::Not(HasSubstr("1-618"))), "");
+  EXPECT_THAT(cursor, testing::Not(HasSubstr("1-618")));
+  save(kWeb, {tampered(3, 0)});
+  EXPECT_THAT(get("/v1/incidents?cursor=" + cursor)->body["incidents"], SizeIs(1));
+
+  world.run_for(6 * kSecond);
+  for (const std::string guess : {"cursor=0_1-617", "cursor=0_1-9999", "last=5&before=0_1-618"})
+    EXPECT_THAT(get("/v1/incidents?" + guess)->body.dump(), HasSubstr("not one that this cluster gave"));
+  EXPECT_THAT(get("/v1/incidents?chain=voice&cursor=0_1-618")->body["cursor"], HasSubstr("1-618"))
+      << "a made-up position gets no seal";
+  std::string edited = cursor;
+  edited.back() = edited.back() == '0' ? '1' : '0';
+  EXPECT_EQ(get("/v1/incidents?cursor=" + edited)->status, 400);
+}
+
+TEST_F(Claims, AnExportTellsOfAStepOfTheClockOverItsEnd) {
+  set_taggers_clock(0);
+  world.run_for(30 * kSecond);
+  const Nanos start = wall();
+  const auto period = [&](int since, int until) {
+    return fmt::format("since={}&until={}", format_time(start + since * kSecond),
+                       format_time(start + until * kSecond));
+  };
+  set_taggers_clock(86'400 * kSecond);
+  EXPECT_THAT(shortfalls(period(-25, 20)), ElementsAre(HasSubstr("clock stepped")));
+  world.run_for(40 * kSecond);
+  set_taggers_clock(0);
+  world.run_for(40 * kSecond);
+  leader(1)->restart();
+  world.run_for(10 * kSecond);
+  EXPECT_THAT(shortfalls(period(-25, 20)), ElementsAre(HasSubstr("clock stepped")));
+  EXPECT_THAT(shortfalls(period(20, 60)), ElementsAre(HasSubstr("clock stepped")));
+  for (const auto& [since, until] : {std::pair(-25, -20), {-25, 60}, {55, 60}})
+    EXPECT_THAT(shortfalls(period(since, until)), IsEmpty()) << since << " " << until;
+}
+
+TEST_F(Claims, ADurationStaysOnTheTaggersClockOnceTheChainHasNoVerifier) {
+  constexpr Nanos kSkew = -300 * kSecond;
+  set_taggers_clock(kSkew);
+  world.run_for(6 * kSecond);
+  save(kWeb, {at(wall() + kSkew, tampered(2, 0))});
+  sink().release(kWeb);
+  leader(1)->restart();
+  world.run_for(10 * kSecond);
+  EXPECT_THAT(get("/v1/chains/web/verdicts?since=1m")->body["verdicts"], SizeIs(1));
+  EXPECT_THAT(get("/v1/incidents?since=1m")->body["incidents"], SizeIs(1));
+}
+
+// The newest match lies behind more rows than one group can search in the time that an answer has.
+TEST_F(Claims, TheLastIncidentIsNotTakenFromAFastGroupWhileASlowOneSearches) {
+  save(kVoice, {tampered(2, 0, Kind::kModify)});
+  save(kWeb, {tampered(2, 2, Kind::kModify)});
+  std::vector<Verdict> verdicts;
+  for (uint64_t block = 4; block < 18'000; block += 2) verdicts.push_back(tampered(2, block));
+  save(kWeb, verdicts);
+  world.network().filter = [](const sim::Packet& packet) {
+    return packet.to == "gateway:0" ? 350 * kMillisecond : 0;
+  };
+  const auto stream = send("/v1/incidents?type=tampering&last=1&follow=true");
+  Json answer = get("/v1/incidents?type=tampering&last=1")->body;
+  EXPECT_THAT(answer["incidents"], IsEmpty());
+  while (answer["incidents"].empty())
+    answer =
+        get("/v1/incidents?type=tampering&last=1&before=" + answer.at("earlier").get<std::string>())->body;
+  EXPECT_THAT(column(answer["incidents"], "chain"), ElementsAre("web"));
+  world.run_for(5 * kSecond);
+  EXPECT_THAT(column(stream->lines_with("id"), "chain"), ElementsAre("web"));
 }
 
 TEST(CheckExport, RefusesAHeaderThatNestsDeeply) {

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "tests/node/tenant/fixture.h"
 
 namespace cw::node::test {
@@ -41,12 +39,14 @@ TEST_F(Lagging, SkipsNoIncidentOfAChainThatItHasNotHeardOf) {
   EXPECT_THAT(read_on("coverage_lost"), testing::UnorderedElementsAre("new", "web"));
 }
 
-TEST_F(Lagging, Open_K93_AnotherTenantsNewChainDoesNotHoldUpTheFeed) {
-  tenant_at_ledger[kNew] = "stranger";
+TEST_F(Lagging, AnotherTenantsNewChainDoesNotHoldUpTheFeed) {
+  pb::LedgerCommand claim =
+      Ledger().claim_command(1, 0, kNew);  // With its tenant, as a ledger node's gate adds.
+  (*claim.mutable_tenants())[kNew] = tenant_at_ledger[kNew] = "stranger";
+  leader(1)->program<Replica>()->host.propose(1, claim.SerializeAsString(), [](const auto&) {});
   lose_coverage(kNew);
   lose_coverage(kWeb);
-  const std::vector<Json> chains = read_on("coverage_lost");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chains, testing::ElementsAre("web")), "");
+  EXPECT_THAT(read_on("coverage_lost"), testing::ElementsAre("web"));
 }
 
 TEST_F(Lagging, SkipsNoIncidentOfAChainWhoseGroupItHasNotHeardOf) {

@@ -1,0 +1,49 @@
+#include "ledger/clock_watch.h"
+
+#include "ledger/period.h"
+
+namespace cw::ledger {
+namespace {
+
+constexpr Nanos kNoticedWithin = 15 * kSecond;  // A tick, and an election.
+constexpr int kMostSpans = 16;
+
+using Span = pb::TaggersClock::Span;
+
+bool is_right(Nanos skew) { return std::abs(skew) < kLeastStep; }
+
+// Blocks from while the clock was right have their true dates, so no span reaches into such a time.
+void note_step(Nanos from, Nanos to, Nanos wall, pb::TaggersClock& clock) {
+  const Nanos earliest = wall - kNoticedWithin;
+  if (is_right(from)) clock.set_wrong_since(earliest);
+  auto& spans = *clock.mutable_stepped();
+  Span& added = *spans.Add();
+  added.set_first(is_right(from) ? earliest : std::max(earliest + std::min(from, to), clock.wrong_since()));
+  added.set_last(std::max(wall + std::max(from, to), added.first()));
+  for (Span& span : spans) {
+    if (is_right(to)) span.set_last(std::min(span.last(), wall));
+  }
+  if (spans.size() <= kMostSpans) return;
+  spans[1].set_first(std::min(spans[0].first(), spans[1].first()));
+  spans[1].set_last(std::max(spans[0].last(), spans[1].last()));
+  spans.erase(spans.begin());
+}
+
+}  // namespace
+
+std::optional<pb::TaggersClock> clock_news(const pb::ChainHead& head, Nanos clock, Nanos wall) {
+  const Nanos skew = clock - wall;
+  const Nanos change = std::abs(skew - head.clock().skew());
+  if (head.has_clock() && change < kLeastSkew) return std::nullopt;
+  pb::TaggersClock news = head.clock();
+  if (head.has_clock() && change >= kLeastStep) note_step(news.skew(), skew, wall, news);
+  news.set_skew(skew_of(clock, wall));
+  return news;
+}
+
+bool is_stepped_over(const pb::TaggersClock& clock, Nanos time) {
+  return std::ranges::any_of(clock.stepped(),
+                             [&](const Span& span) { return span.first() <= time && time <= span.last(); });
+}
+
+}  // namespace cw::ledger

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <optional>
+
+#include "ledger/protocol.h"
+
+// Verdicts are dated by their tagger's wall clock. When that steps, some blocks of a period may be dated
+// outside it. So a leader compares each tagger's clock with its own, and logs what changes.
+namespace cw::ledger {
+
+// A smaller change may be a report that was held up.
+inline constexpr Nanos kLeastStep = 5 * kSecond;
+
+// What a chain's head should say, now that its tagger's clock shows `clock` and the leader's `wall`. Nothing
+// if it does.
+std::optional<pb::TaggersClock> clock_news(const pb::ChainHead& head, Nanos clock, Nanos wall);
+
+// Whether the clock skipped that time, or showed it twice. A period that ends there may lack blocks.
+bool is_stepped_over(const pb::TaggersClock& clock, Nanos time);
+
+}  // namespace cw::ledger
