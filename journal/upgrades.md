@@ -19,3 +19,13 @@ CI has no old release, so it runs the last row from this one. `ReleasedDataOpens
 steps were not run, since they need a virtual machine.
 
 Old and new ledger nodes apply some commands differently, so the replication protocol has a new version, and they do not talk. Verdicts pause until the last one is upgraded.
+
+## A replica that lags across the upgrade from 9bb1a7a
+
+A tester (a model) suspected that such a replica, which applies old entries with the new program, would differ from its peers. A throwaway program was linked against each release's ledger. The old one made and applied 8 random logs of
+about 600 commands each, with every kind of finding, blackouts, floods of flows and a retention of 30 s. The new one applied the same bytes.
+
+After every command both had the same list lengths, coverage, `latest` times and incident position, and all 98,508 incident rows were the same byte for byte, drop rates included.
+
+Only expiry differed, since a tick now does less work. A replica may therefore erase a window at another tick than its peers, and verdicts past their retention time can show again for a while after a failover. That is no fault:
+each replica erases a window only once the retention time has passed since it closed, and neither a write's result nor an incident's position depends on windows.

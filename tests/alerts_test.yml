@@ -74,6 +74,20 @@ tests:
             exp_annotations: {summary: "Tampering was found: inject."}
       - {alertname: ChainWitnessTampering, eval_time: 3m}
 
+  # The verifier restarts during a loss that lasts.
+  - interval: 5s
+    input_series:
+      - {series: 'chainwitness_verdict_packets_total{instance="a",verdict="clean"}', values: 0+1000x24 stale _ _ 0+1000x24}
+      - {series: 'chainwitness_finding_packets_total{instance="a",kind="drop"}', values: 0+20x24 stale _ _ 0+20x24}
+    alert_rule_test:
+      - &still_firing
+        alertname: ChainWitnessPacketsDropped
+        eval_time: 135s
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "Over 0.1% of the packets that a judges were dropped."}
+      - {<<: *still_firing, eval_time: 145s}
+
   # At first, and on "busy" throughout, 1 packet in 100,000 is lost.
   - interval: 5s
     input_series:

@@ -11,3 +11,5 @@ then, or it has not read that far. A second drop needs a recorded hold, and is s
 starved run checks less. What a misreport near them does to a run is K107.
 
 **Test.** `CheckerTest.TakesASecondDropOnlyOfAPacketThatALinkHeldAndTheLabThenLost`, `CatchesATapsOwnLossCalledADrop`.
+
+**Second opinion.** Another developer (a model) read `Station::inquest` and the uses of `second_drops`, and agrees. No branch reads a verdict. "A packet lost inside the chain, or held there past a stated limit, is a `drop`" (promise 4) covers both excuses. It did not rerun the starved runs.

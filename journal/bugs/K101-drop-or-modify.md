@@ -11,3 +11,5 @@ end. The test still wants exactly 4,000 packets told, and `modify` at the right 
 hedged.
 
 **Test.** `Streams.ChangedEnvelopesOfManyCopiesAreEachToldOnce`.
+
+**Second opinion.** Another developer (a model) agrees. Promise 3 lets a finding among identical copies be "told once, with its range", and the test asks for that count exactly. Promise 2 asks for the kind, and the true kind and hop must be in every such verdict. A change that hedged all 4,000 would still pass.

@@ -1,6 +1,6 @@
 # K12: If most ledger disks are put back from copies without `restore --in-place`, and no running node remembers more, sequence numbers are used again and the loss may never be told
 
-Status: open
+Status: not a bug
 
 **Found by.** A model that read the manual's own list of limits.
 
@@ -20,7 +20,10 @@ can tell the two apart. And a verifier that was restarted too can write before a
 no verdict could be saved after a power cut until every gateway was back. We judged that worse, for a fault that the promises
 exclude: they allow only a minority of disks to be rolled back.
 
+**Second opinion.** From a developer (a model) that wrote neither the code nor the argument. The requirements' promises begin: "At most a minority of a group's disks is lost or
+rolled back at once." Both cases that are left need most of a group's disks rolled back together, so no promise covers them. The way to put such copies back is `restore --in-place`, which records the loss. I agree too that the first
+case cannot be told from a power cut. The expected-to-fail test, which rolled back every disk of the verdict groups and emptied every other witness, asked for what no rule can give, and is removed.
+
 **Test.** `Restores.AVerifierNoticesPlainCopiesOfItsGroupAlone`.
-`Restores.Open_K12_PlainCopiesThatNoNodeRemembersAreRecordedAsALoss` shows what is left.
 
 **Cost.** A verifier keeps a number for each chain that it has had.

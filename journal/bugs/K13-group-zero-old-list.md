@@ -18,6 +18,11 @@ I looked for a way round in three places. Refusing a blank vote in group 0 is sa
 an operator: a far likelier outage for a far rarer loss. Keeping the removed node a member until the replaced one has heard never ends if
 that one is dead. Other nodes' caches know of the move, but the schedule may cut those off too.
 
+**Second opinion.** From a developer (a model) that wrote neither the code nor the argument. It stays a bug. The clause on a minority of disks does not excuse it: of the group as it then is, only B is damaged, since A and C have left it.
+The argument that no rule at A, B or C can tell the two histories apart is sound. The requirements would allow the safe side, a group 0 that waits for the operator whenever it needs a blank vote. But the project has also promised
+that an empty disk needs no operator, and the two promises cannot both hold in this schedule. I looked at two more ways. Having A ask a gateway before it offers its vote fails if a stale gateway is cut off with them.
+Marking A's certificate when it leaves the group fails, since the emptied machine is given its old bundle or a new one that `init` made with no knowledge of the move.
+
 **Test.** `Members.Open_K13_AWipedReplicaOfGroupZeroElectsNoLeaderByTheOldList`, expected to fail.
 
 **Cost.** The manual tells the operator to empty the disk of a member that was replaced while it was away.

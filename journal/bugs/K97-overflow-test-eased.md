@@ -11,3 +11,5 @@ whose bound covers the true loss, and an exact count. Another running tap could 
 its own socket.
 
 **Test.** `TapPumpTest.AnOverflowIsALapseThoughNothingFollowsIt`, `AnOverflowIsNotPassedThoughTheKernelStampedNothing`.
+
+**Second opinion.** Another developer (a model) read both tests against promise 4, "a proven upper bound on the packets that it lost", and agrees. The first asks for exactly one lapse, a bound no less than the loss and an exact count. The second cannot be helped by another tap.

@@ -11,3 +11,5 @@ coverage. Verdicts add up over the repeats, so a repeat cannot wipe out a findin
 these scripts are no evidence for the coverage figure.
 
 **Test.** `WitnessInNamespaces`, `KernelTapsInNamespaces`, `RealFunctionsInNamespaces`.
+
+**Second opinion.** Another developer (a model) agrees: "A fault may cost time or coverage, never a right answer." In all three scripts the checks for findings come after the repeats, and cover their verdicts too. On a smooth path there is no repeat, and no clean block fails the script.

@@ -18,4 +18,5 @@ use up the minute.
 
 **Cost.** The alert has no `instance` label any more. The ledger nodes must be scraped, as the manual's example does; the tester's
 script scraped only the verifier, and was rerun with them added. `PacketsDropped` still reads only verifiers' counters: it is
-about a loss that lasts.
+about a loss that lasts. It was later suspected of clearing when a verifier restarts, and does not: a case in `tests/alerts_test.yml` has it fire through 15 s without samples and a reset of the counters.
+Drops that a verifier found after its last scrape are still missing from the share.

@@ -1,6 +1,5 @@
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "base/restore_stamp.h"
@@ -429,17 +428,6 @@ TEST_P(Restores, AVerifierNoticesPlainCopiesOfItsGroupAlone) {
   EXPECT_GT(now.size(), saved.size() + 2);
   for (const auto& [sequence, verdict] : now)
     EXPECT_TRUE(!shown.contains(sequence) || shown.at(sequence) == verdict);
-}
-
-// The ledgers and all who heard from them are just as they were at the copies, so nothing can tell.
-TEST_P(Restores, Open_K12_PlainCopiesThatNoNodeRemembersAreRecordedAsALoss) {
-  const Backup backup = back_up();
-  world_.run_for(5 * kSecond);
-  stop_ledgers();
-  for (const Role::Role role : {Role::GATEWAY, Role::VERIFIER}) forget(role);
-  put_back_verdict_groups(backup, false);
-  start_ledgers();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(losses_in(list_of(1)), 1), "");
 }
 
 TEST_P(Restores, AnExpelledLedgerNodeNeverSeesTheNewKeys) {
