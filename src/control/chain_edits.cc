@@ -62,10 +62,11 @@ void take_effect(Edit edit, pb::ChainRecord record, pb::Chain chain, bool keep_n
   put_with_history(edit, std::move(record), std::move(what));
 }
 
-// No hop sends to the taps that were leaving any more. An exit sends nothing into the chain.
+// No hop of the path sends to the taps that were leaving any more. A witness that left with them still may.
 void let_leave(Edit edit, pb::ChainRecord record) {
   for (const std::string& tap : record.leaving()) {
-    if (edit.state.node(tap)->spec().role() != pb::NodeSpec::EXIT) record.add_departed(tap);
+    if (is_current(edit) || edit.state.node(tap)->spec().role() != pb::NodeSpec::EXIT)
+      record.add_departed(tap);
   }
   record.clear_leaving();
   put_changed(edit, std::move(record));

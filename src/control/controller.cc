@@ -24,6 +24,12 @@ constexpr Nanos kClosingTime = 10 * kSecond;
 
 constexpr int kMostChainSteps = 500;  // Of each kind in one command, so that it holds up no replica for long.
 
+// An exit sends nothing into its chain.
+bool may_send_on(const ClusterState& state, const std::string& tap) {
+  const pb::NodeRecord* node = state.node(tap);
+  return node != nullptr && node->spec().role() != pb::NodeSpec::EXIT;
+}
+
 void log_decisions(const ClusterState& state, const pb::ControlCommand::Decisions& decisions) {
   std::map<std::string_view, size_t> taken;
   for (const auto& move : decisions.moves()) ++taken[state.chain(move.chain())->verifier()];
@@ -98,7 +104,9 @@ void Controller::confirm_changes(const ClusterState& state, Nanos now, Decisions
   });
   for (const ChainId id : state.awaiting()) {
     const pb::ChainRecord& record = *state.chain(id);
-    const auto has_heard = [&](const std::string& tap) { return knows(tap, record); };
+    const auto has_heard = [&](const std::string& tap) {
+      return knows(tap, record) || (awaits_departed(record) && !may_send_on(state, tap));
+    };
     if (!std::ranges::all_of(awaited_taps(record), has_heard)) continue;
     if (awaits_departed(record) && !has_lingered(record, now)) continue;
     pb::ControlCommand::Confirmed& confirmed = *decisions.add_confirmed();

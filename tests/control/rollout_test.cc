@@ -204,6 +204,20 @@ TEST_F(Rollout, AWitnessIsNotSafeToStopWhileItLingers) {
   EXPECT_TRUE(fleet_.becomes_safe("witness-0", 5 * kSecond));
 }
 
+TEST_F(Rollout, NorIsAnExitToWhichThatWitnessSends) {
+  fleet_.drain("exit-0");
+  apply({}, "exit-1");
+  EXPECT_FALSE(fleet_.becomes_safe("exit-0", control::kLingering));
+  EXPECT_TRUE(fleet_.becomes_safe("exit-0", 5 * kSecond));
+}
+
+TEST_F(Rollout, ADeadExitThatIsReplacedKeepsNoPathOpen) {
+  fleet_.process("exit-0").kill();
+  apply({"witness-0"}, "exit-1");
+  fleet_.world().run_for(8 * kSecond);
+  EXPECT_FALSE(verifier_expects_old_packets());
+}
+
 TEST_F(Rollout, AChangedVniIsFreeOnlyOnceEveryTapHasHeard) {
   isolate("exit-0");
   ASSERT_TRUE(change(0, [](pb::ChainSpec& spec) { spec.set_vni(9000); }));
