@@ -1,5 +1,3 @@
-#include <fmt/ranges.h>
-
 #include <chrono>
 #include <thread>
 
@@ -8,8 +6,8 @@
 #include "cli/operator_commands.h"
 #include "cli/up.h"
 #include "control/protocol.h"
-#include "io/files.h"
 #include "node/certificates.h"
+#include "node/gateway_list.h"
 #include "node/settings_file.h"
 
 namespace cw::cli {
@@ -59,6 +57,26 @@ Result<int> drain(OperatorClient& client, const std::string& name, const std::st
   }
 }
 
+Result<int> bar(const std::string& data_dir, const pb::ClusterStatus& cluster, const std::string& server,
+                const std::string& name = {}) {
+  const node::DataFolder data = node::data_folder(data_dir);
+  const Status barred =
+      as_owner_of(data.root, [&] { return node::bar_gateways(data, cluster, server, name); });
+  return barred ? Result<int>(0) : barred.error();
+}
+
+Result<int> remove_node(OperatorClient& client, const std::string& name, const std::string& data_dir) {
+  auto before = client.ask<pb::ClusterStatus>("GET", node_path(name));
+  if (!before) return before.error();
+  const pb::NodeSpec spec = before->nodes().empty() ? pb::NodeSpec() : before->nodes(0).record().spec();
+  const bool is_gateway = spec.role() == pb::NodeSpec::GATEWAY;
+  if (is_gateway) before = client.ask<pb::ClusterStatus>("GET", "status");
+  if (!before) return before.error();
+  const Result<int> removed =
+      client.change("DELETE", node_path(name), fmt::format("removed node '{}'", name));
+  return removed && is_gateway ? bar(data_dir, *before, spec.host(), name) : removed;
+}
+
 void add_node(CLI::App& node) {
   CLI::App& empty =
       *node.add_subcommand("drain", "Move a node's work elsewhere, and say when it is safe to stop");
@@ -75,26 +93,8 @@ void add_node(CLI::App& node) {
 
   CLI::App& remove =
       *node.add_subcommand("remove", "Forget a node that holds nothing, and refuse it from now on");
-  on_operator_run(remove, [name = add_name(remove)](OperatorClient& client) {
-    return client.change("DELETE", node_path(*name), fmt::format("removed node '{}'", *name));
-  });
-}
-
-// The commands send the operator's token to whichever gateways the data folder lists.
-Status forget_gateways(const node::DataFolder& data, const pb::ClusterStatus& before,
-                       const std::string& server) {
-  auto urls = io::read_words(data.gateways());
-  if (!urls) return {};
-  const size_t listed = urls->size();
-  for (const pb::NodeStatus& node : before.nodes()) {
-    const pb::NodeSpec& spec = node.record().spec();
-    if (spec.role() != pb::NodeSpec::GATEWAY || spec.host() != server) continue;
-    const std::string host = "//" + spec.rpc_address().substr(0, spec.rpc_address().rfind(':') + 1);
-    std::erase_if(*urls, [&](const std::string& url) { return url.find(host) != std::string::npos; });
-  }
-  if (urls->size() == listed) return {};
-  return as_owner_of(data.root, [&] {
-    return io::write_file(data.gateways(), fmt::format("{}\n", fmt::join(*urls, "\n")));
+  on_operator_run(remove, [name = add_name(remove), &remove](OperatorClient& client) {
+    return remove_node(client, *name, remove.get_option("--data-dir")->as<std::string>());
   });
 }
 
@@ -106,9 +106,7 @@ Result<int> expel(OperatorClient& client, const std::string& server, bool unseen
   if (!answer) return answer.error();
   client.print(*answer, fmt::format("expelled server '{}', and rotated the keys of {} chain(s)\n", server,
                                     answer->changed()));
-  const Status forgotten = before ? forget_gateways(node::data_folder(data_dir), *before, server) : Status();
-  if (!forgotten) return forgotten.error();
-  return 0;
+  return bar(data_dir, before ? *before : pb::ClusterStatus(), server);
 }
 
 Result<int> admit(OperatorClient& client, const std::string& server, const std::string& settings_file,
@@ -123,10 +121,14 @@ Result<int> admit(OperatorClient& client, const std::string& server, const std::
     return admission ? Status() : admission.error();
   });
   if (!enrolled) return enrolled.error();
-  return client.change(
+  Result<int> admitted = client.change(
       "POST", "admit",
       fmt::format("server '{}' may join again with its new certificate, and no older one", server),
       &*admission);
+  if (!admitted) return admitted;
+  const Status unbarred =
+      as_owner_of(settings->data.root, [&] { return node::unbar_gateways(settings->data, server); });
+  return unbarred ? admitted : unbarred.error();
 }
 
 void add_server(CLI::App& server) {

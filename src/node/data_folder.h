@@ -21,7 +21,8 @@ struct DataFolder {
   Path authority_key() const { return root / "ca.key"; }
   Path gateways() const { return root / "gateways"; }  // One URL a line.
   Path control() const { return root / "control"; }    // Group 0's first members, one address a line.
-  Path unfinished() const { return root / "setup-unfinished"; }  // There only during the first set-up.
+  Path barred_gateways() const { return root / "barred-gateways"; }  // gateway_list.h
+  Path unfinished() const { return root / "setup-unfinished"; }      // There only during the first set-up.
   Path authority_unfinished() const { return root / "authority-unfinished"; }  // While it is replaced.
   Path founding() const { return root / "founding"; }  // A hash of the settings that count only at first.
   Path operator_token() const { return root / "operator.token"; }

@@ -14,6 +14,7 @@
 #include "io/clock.h"
 #include "io/files.h"
 #include "node/founding.h"
+#include "node/gateway_list.h"
 #include "node/settings_file.h"
 
 namespace cw::node {
@@ -23,8 +24,6 @@ namespace fs = std::filesystem;
 
 using Files = std::vector<std::pair<fs::path, std::string>>;
 using Machines = std::map<std::string, std::vector<NodeSettings>>;
-
-constexpr size_t kGatewaysListed = 16;
 
 bool is_there(const fs::path& path) { return access(path.c_str(), F_OK) == 0; }
 
@@ -108,14 +107,6 @@ Status found_cluster(const Settings& settings) {
   return status;
 }
 
-std::string gateway_list(const Settings& settings) {
-  std::vector<std::string> urls;
-  for (const NodeSettings& node : settings.nodes) {
-    if (node.role == Role::kGateway && urls.size() < kGatewaysListed) urls.push_back(node.api_url());
-  }
-  return urls.empty() ? "" : lines(urls);
-}
-
 // If it is cut short, the folder's certificates are of two authorities, so the mark has it done again.
 Status change_authority(const Settings& settings) {
   const DataFolder& data = settings.data;
@@ -142,10 +133,7 @@ Status set_up_locked(const Settings& settings, Reissue reissue) {
   if (status) status = issue_certificates(settings, reissue);
   if (!is_there(data.authority_key())) return status;  // A bundle, whose settings lack the other machines.
   if (status) status = sync_disk(data.root);
-  const std::string gateways = gateway_list(settings);
-  const auto listed = io::read_file(data.gateways());
-  if (!status || (listed && (gateways.empty() || *listed == gateways))) return status;
-  return io::write_file(data.gateways(), gateways);
+  return status ? list_gateways(settings) : status;
 }
 
 Status write_bundle(const Settings& settings, const DataFolder& to, const std::vector<NodeSettings>& nodes) {
