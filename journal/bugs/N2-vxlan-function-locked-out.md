@@ -1,6 +1,6 @@
 # N2: a VXLAN function on an inline witness's own host is locked out and accused, if one of its first eight flows meets its own port
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), on the real programs.
 
@@ -14,8 +14,15 @@ host, where all share an interface, the rule stays, but not for a function that 
 **Test.** `FunctionLink.AFunctionThatSendsFromManyPortsMayUseItsOwnToo` and `AForgedSourceOnAnotherInterfaceIsRefusedAndANewLinkIsFollowed` failed before. The
 tester's script passed 600,000 of 600,000, 12 of them from the function's own port.
 
-**Cost.** Another program on the function's own host or link can now forge its packets from any port; both were trusted already. A VXLAN device on the witness's
-own host is still locked out if one of its first eight flows meets its own port: about one start in 8,000, and only if its port range holds that port.
+**Review.** A reviewer (a model) opened this again: a device on the witness's own host was still locked out if one of its first eight flows met its own port.
+The reviewer then mended that.
 
-**Review.** A reviewer (a model) opened this again, since a rare false `drop` is still one. It is mended for a function on another host.
-`FunctionLink.Open_N2_ALocalDeviceWhoseFirstFlowMeetsItsOwnPortIsNotLockedOut` shows what is left.
+**Second fix.** Before it refuses another port, the witness asks the kernel about the socket on the function's port (`sock_diag`), at most every 10 ms. Linux does
+not say whose a socket is, and a tunnel's has an inode like any other. But `setup_udp_tunnel_sock` turns multicast loopback off, and that shows. A list of VXLAN
+devices was not used, since it misses one that was moved to another namespace and left its socket behind.
+
+**Second test.** `FunctionLink.ALocalDeviceWhoseFirstFlowMeetsItsOwnPortIsNotLockedOut`, in IPv4 and IPv6. On the real programs, with a device of four source ports,
+78 of 400 packets passed before and 322 read `drop`; now all pass. That device needed `nolocalbypass`, without which it sends nothing to a program on its own host.
+
+**Cost.** Another program on the function's own host or link can forge the packets of a VXLAN device from any port; both were trusted already. So it can for a
+function that turns multicast loopback off. On a kernel without `udp_diag`, only the rule of eight ports is left.

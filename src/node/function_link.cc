@@ -24,11 +24,21 @@ bool FunctionLink::admits(const io::Endpoint& function, const io::Origin& origin
     next_look_up_ = now + kLookUpGap;
   }
   if (!leads_to_function(origin.interface)) return false;
-  if (!route_->local || port_changes_ >= kChangesOfADevice) return true;
-  const uint16_t port = origin.source.port();
-  if (last_port_ == function.port()) return port == last_port_;
-  port_changes_ += std::exchange(last_port_, port) != port ? 1 : 0;
-  return true;
+  return !route_->local || may_use(origin.source.port(), now);
+}
+
+bool FunctionLink::may_use(uint16_t port, Nanos now) {
+  if (uses_any_port_ || port == last_port_) return true;
+  if (last_port_ != function_.port()) {
+    last_port_ = port;
+    uses_any_port_ = ++port_changes_ >= kChangesOfADevice;
+    return true;
+  }
+  if (now >= next_port_look_up_) {
+    uses_any_port_ = io::is_tunnel_port(function_);
+    next_port_look_up_ = now + kLookUpGap;
+  }
+  return uses_any_port_;
 }
 
 // The kernel takes no packet from outside that claims a loopback address, or any IPv4 address of this host.

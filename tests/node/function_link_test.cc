@@ -1,7 +1,5 @@
 #include "node/function_link.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "tests/io/own_network.h"
 
 namespace cw::node {
@@ -25,14 +23,22 @@ TEST(FunctionLink, AFunctionThatSendsFromManyPortsMayUseItsOwnToo) {
     EXPECT_TRUE(link.admits(function, {at(fmt::format("127.0.0.1:{}", port)), 1}, 0)) << port;
 }
 
-TEST(FunctionLink, Open_N2_ALocalDeviceWhoseFirstFlowMeetsItsOwnPortIsNotLockedOut) {
-  FunctionLink link;
-  const io::Endpoint function = at("127.0.0.1:9001");
-  ASSERT_TRUE(link.admits(function, {function, 1}, 0));
-  bool admitted = false;
-  for (int port = 50'000; port < 50'100; ++port)
-    admitted = link.admits(function, {at(fmt::format("127.0.0.1:{}", port)), 1}, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(admitted), "");
+TEST(FunctionLink, ALocalDeviceWhoseFirstFlowMeetsItsOwnPortIsNotLockedOut) {
+  const io::OwnNetwork network;
+  if (!network.entered()) GTEST_SKIP() << "making a network namespace needs root";
+  io::OwnNetwork::run(
+      "ip link add four up type vxlan id 1 dstport 9001 && "
+      "ip link add six up type vxlan id 1 dstport 9001 local ::1");
+  for (const std::string host : {"127.0.0.1", "[::1]"}) {
+    const auto admits_another_port = [&](const io::Endpoint& function) {
+      FunctionLink link;
+      return link.admits(function, {function, 1}, 0) && link.admits(function, {at(host + ":50000"), 1}, 0);
+    };
+    const auto program = io::UdpSocket::open(host + ":9002");
+    ASSERT_TRUE(program);
+    EXPECT_TRUE(admits_another_port(at(host + ":9001"))) << host;
+    EXPECT_FALSE(admits_another_port(at(host + ":9002"))) << host;
+  }
 }
 
 TEST(FunctionLink, AForgedSourceOnAnotherInterfaceIsRefusedAndANewLinkIsFollowed) {
