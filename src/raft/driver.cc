@@ -23,6 +23,8 @@ Driver::Driver(Runtime& runtime, Store& store, HostOptions options)
         if (Group* group = find(message.group())) {
           group->replica().receive(from, message);
           wake(message.group());
+        } else if (message.has_vote_request()) {
+          missed_votes_.insert(message.group());
         }
       }) {}
 

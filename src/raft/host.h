@@ -52,6 +52,9 @@ class Host {
   // Stops the replica and erases its data. Only for a replica that a settled leader does not list.
   Status leave(GroupId group);
 
+  // Whether, since the last call, a candidate has asked for a vote in a group that had no replica here.
+  bool take_missed_vote(GroupId group);
+
   // Takes the operator's word that a member's disk is lost. Until it is heard from, or this process ends, a
   // quorum of all the voters needs only the others. It counts as one of the damaged minority meanwhile.
   void write_off(const Address& member);

@@ -182,6 +182,7 @@ Replica::Tally Replica::ask_for_votes(bool poll) {
     request.set_last_index(core_.log.last());
     request.set_last_term(core_.log.term_at(core_.log.last()));
     request.set_founded(core_.state.applied() > kSeeded.index);
+    request.set_restored(core_.restored.held());
   }
   return {{core_.self, Claim{.value = 1, .recovering = core_.recovering, .on_roll = true}}};
 }
@@ -190,7 +191,9 @@ void Replica::on_vote_request(const Address& from, const pb::Message& message) {
   const pb::VoteRequest& request = message.vote_request();
   const Log& log = core_.log;
   const bool willing = request.poll() ? !leader_ && loyal_ticks_ == 0 : may_vote_;
-  const bool up_to_date = Log::End(request.last_term(), request.last_index()) >= log.furthest_end();
+  // A restore goes back past a replica's leaving on purpose, so only a copy that it still has counts then.
+  const Log::End least = request.restored() ? log.end() : log.furthest_end();
+  const bool up_to_date = Log::End(request.last_term(), request.last_index()) >= least;
   if (!willing || !up_to_date) return;
 
   pb::Message& answer = request.poll() ? core_.send(from) : core_.send_after_sync(from);

@@ -1,0 +1,45 @@
+"""A replica moves after a backup. The backup is then restored on every ledger machine but one, which keeps its newer
+store: a member that stayed, or with --left the one that the replica left, or with --joined the one that it went to.
+Every group must get a leader. With --control no replica moves.
+"""
+
+# Fixed: N188
+# Fixed: N188 --left
+# Fixed: N188 --joined
+
+import sys
+
+from fleet import CONTROL, ledger, main, wait
+
+
+def scene(f):
+    def members(number):
+        (group,) = (group for group in f.status()["groups"] if group.get("id", 0) == number)
+        return {replica["node"] for replica in group["replicas"]}
+
+    f.nodes |= ledger(6) | ledger(7)
+    ledgers = [node for node in f.nodes if node.startswith("ledger")]
+    f.boot()
+    f.traffic()
+    assert wait(f.verdicts, 30)
+    f.operator("backup", "monday.cwb")
+    before = members(1)
+    if not CONTROL:
+        f.operator("node", "drain", min(before))
+        assert f.healthy()
+    after = members(1)
+    kept = max(before - after if "--left" in sys.argv else after - before if "--joined" in sys.argv else before & after)
+    f.stop(*ledgers)
+    for node in ledgers:
+        if node != kept:
+            f.on(node, "restore", "monday.cwb")
+    f.start(*ledgers)
+    healthy = f.healthy(40)
+    status = f.status()
+    return not healthy, (
+        f"group 1 gained {sorted(after - before)}, and {kept} kept its store; "
+        f"status: {status['health'][:90]} {status.get('problems')}"
+    )
+
+
+main(scene)
