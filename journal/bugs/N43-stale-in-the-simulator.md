@@ -1,17 +1,17 @@
 # N43: Under faults, a verdict is rarely dated before a time up to which its list had been called complete
 
-Status: open
+Status: fixed
 
 **Found by.** A developer (a model), in the batch of 100,000 simulated seeds in [two-gates.md](../two-gates.md).
 
-**How it showed.** Seeds 2013820, 2031388, 2074935 and 2086422, at commit `2e2c660`. At least two are strays of 0 packets with findings.
+**How it showed.** Seeds 2013820, 2031388, 2074935 and 2086422, at commit `2e2c660`. Those were not run again. Three more in 40,000 seeds had the
+same form: a stray of 0 packets with findings, just after a step of the tagger's wall clock. One was traced.
 
-**Cause.** Not traced. [K11](K11-finding-dated-too-early.md) mended one way to it. The stray that takes a block's unplaced findings, in
-`Judge::decide_block`, is not made to last until that time, and is the first thing to try.
+**Cause.** The stray that takes a block's findings had its start by the wall clock of the block's time, and its end by the present one. After a
+step, the later of its two possible ends was chosen by comparing the two clocks, and so could be the earlier.
 
-**Fix.** None.
+**Fix.** One function dates all such strays. It finds the end on the timeline, no earlier than the list was called complete, and converts both times by the round's clock.
 
-**Test.** None. Only a seed shows it, and seeds play out otherwise after any change to the cluster, so a test on one would fail by chance.
-It needs a played story.
+**Test.** `HomelessFindings.AreDatedByTheirBlocksClockThoughItHasSteppedSince`.
 
-**Cost.** None yet.
+**Cost.** None.

@@ -33,7 +33,7 @@ struct TapProgram {
                    },
                .on_chain_gone = [this](ChainId id) { tap.remove_chain(id); },
                .save = membership.save}),
-        gate(process, agent.directory()) {
+        gate(process, agent.directory(), [this] { agent.expect_news(); }) {
     agent.start(membership.cache);
   }
 

@@ -58,12 +58,11 @@ class Simulation {
     for (const Record& record : records_)
       calms_.push_back({record.now() + kAftermath - kCalm, false, kLongAgo});
     watch_old_paths(end + kAftermath + kWindDown);
+    world_.after(kAftermath - kCalm - verify::kStallLimit, [this] { evictions_ = cluster_.evictions(); });
     if (!await_current("after the faults")) return;
     report_.recovery = world_.now() - end;
-    world_.run_for(std::max<Nanos>(end + kAftermath - kCalm - verify::kStallLimit - world_.now(), 0));
-    const uint64_t evictions = cluster_.evictions();
     world_.run_for(end + kAftermath + kWindDown - world_.now());
-    for (Record::Calm& calm : calms_) calm.logs_overran = cluster_.evictions() > evictions;
+    for (Record::Calm& calm : calms_) calm.logs_overran = cluster_.evictions() > evictions_;
     if (!await_current("at the end")) return;
 
     read_all_again();
@@ -106,6 +105,7 @@ class Simulation {
   std::deque<Reader> readers_;  // Before the cluster, whose gateways hold their connections.
   std::vector<Record*> all_;
   std::vector<Record::Calm> calms_;
+  uint64_t evictions_ = 0;  // Before any packet that must meet no trouble can have been awaited.
   Cluster cluster_;
   sim::World& world_;
   WriteWatch writes_;

@@ -175,7 +175,9 @@ class Auditor {
     };
     auto fitting = allowances_ | std::views::filter(fits);
     const auto nearest = std::ranges::min_element(fitting, {}, [&](const History::Allowance& allowance) {
-      return std::abs(act.time - std::clamp(act.time, allowance.from, allowance.to));
+      // A missing packet is the lower tap's to excuse, and must leave the upper one's to the link above.
+      return std::pair(allowance.place != (act.kind == Kind::kInject ? act.from : act.to),
+                       std::abs(act.time - std::clamp(act.time, allowance.from, allowance.to)));
     });
     if (nearest != fitting.end()) --nearest->packets;
     return nearest != fitting.end();
@@ -259,6 +261,12 @@ class Auditor {
 
   bool justified(size_t block) const {
     const Reason reason = verdicts_[block].reason;
+    // A tampered block's doubt is told in the next verdict.
+    if (verdicts_[block].flow == kStrayFlow && reason == Reason::kFunctionSilent &&
+        verdicts_[block].packets == 0)
+      return block > 0 && any_packet(block - 1, [](const History::Packet&, const CopyGroup& group) {
+               return group.blocked;
+             });
     if (verdicts_[block].flow == kStrayFlow)
       return reason == Reason::kIdenticalCopies && harmed_copy_near(block);
     return any_packet(block, [&](const History::Packet& packet, const CopyGroup& group) {

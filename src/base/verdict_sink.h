@@ -40,7 +40,8 @@ class VerdictSink {
   virtual ~VerdictSink() = default;
 
   // Takes the chain's next epoch, so that no earlier owner can write. Fails with kConflict if a later
-  // assignment has claimed the chain.
+  // assignment has claimed the chain. If another claim later displaces it, `done` may run again with that
+  // error.
   virtual void claim(ChainId chain, uint32_t group, uint64_t assignment, Completeness completeness,
                      std::function<void(Result<SavedChain>)> done) = 0;
 

@@ -51,7 +51,7 @@ class Agent {
   const std::string& replica() const { return uplink_.replica(); }
 
   // Another node speaks of a change that this one has not heard of.
-  void expect_news() { uplink_.doubt(); }
+  void expect_news() { uplink_.expect_news(); }
 
  private:
   pb::SyncRequest request() const;

@@ -29,6 +29,7 @@ constexpr Nanos kTimeToJoin = 20 * kSecond;
 // long, until one is answered quickly.
 constexpr Nanos kDoubtTimeout = 150 * kMillisecond;
 constexpr int kMostDoubtDoublings = 4;
+constexpr Nanos kNewsPatience = kSecond;
 constexpr Nanos kSeniorsPatience = 60 * kSecond;
 constexpr Nanos kLookForSeniorEvery = 2 * kSecond;
 
@@ -146,6 +147,17 @@ void Uplink::take(const pb::SyncUpdate& update, Nanos asked_at) {
 void Uplink::fail_once() {
   ++failures_;
   juniors_.close();
+}
+
+void Uplink::expect_news() {
+  doubt();
+  news_alarm_.ring_within(kNewsPatience);
+}
+
+void Uplink::ask_again_if_unanswered() {
+  if (failures_ > 0 || !refusal_.empty() || answered_at_ >= runtime_.now() - kNewsPatience) return;
+  failures_ = 1;
+  sync();
 }
 
 void Uplink::doubt() {

@@ -34,9 +34,10 @@ class Uplink {
 
   void start();
 
-  // There may be news that it has not had. If its senior is paused or out of touch, it soon goes on to the
-  // next, and does not wait out its sync.
-  void doubt();
+  // There may be news that it has not had, so it does not wait out its sync. If its senior is paused or out
+  // of touch, it soon goes on to the next. If no answer has come a second later, that may be lost, and it
+  // asks again.
+  void expect_news();
 
   // The replica that it calls, or that last answered through a senior.
   const std::string& replica() const { return replica_; }
@@ -52,6 +53,8 @@ class Uplink {
   void take(const pb::SyncUpdate& update, Nanos asked_at);
   void fail_once();
 
+  void doubt();
+  void ask_again_if_unanswered();
   void leave_senior();
   void look_for_earlier_senior();
   void move_to_senior(size_t senior);
@@ -81,6 +84,7 @@ class Uplink {
   Nanos arrived_at_ = 0;  // At its senior or replica.
   Nanos answered_at_ = kLongAgo;
   Alarm look_alarm_{runtime_, [this] { look_for_earlier_senior(); }};
+  Alarm news_alarm_{runtime_, [this] { ask_again_if_unanswered(); }};
 };
 
 }  // namespace cw::control

@@ -50,6 +50,18 @@ pb::FreshnessReply Freshness::take(const pb::FreshnessReport& report, uint64_t c
   return reply;
 }
 
+std::vector<ChainId> Freshness::displaced(uint64_t owner, const std::function<uint64_t(ChainId)>& epoch_of,
+                                          Nanos now) {
+  Owner& said = owners_.use(owner, now);
+  std::vector<ChainId> chains;
+  if (now < said.epochs_checked_at + kSecond) return chains;
+  said.epochs_checked_at = now;
+  for (const auto& [chain, epoch] : said.epochs) {
+    if (epoch < epoch_of(chain)) chains.push_back(chain);
+  }
+  return chains;
+}
+
 Nanos Freshness::complete_at(ChainId chain, uint64_t owner, uint64_t epoch) const {
   const Owner* found = owners_.find(owner);
   if (found == nullptr) return kLongAgo;

@@ -18,6 +18,10 @@ class Freshness {
   // `commands` is how many this replica has applied.
   pb::FreshnessReply take(const pb::FreshnessReport& report, uint64_t commands, Nanos now);
 
+  // The chains of that owner's roster that have a later epoch. One that has nothing to write would never hear
+  // of it otherwise. It looks once a second.
+  std::vector<ChainId> displaced(uint64_t owner, const std::function<uint64_t(ChainId)>& epoch_of, Nanos now);
+
   // kLongAgo unless the chain's present owner has vouched for it in its present epoch.
   Nanos complete_at(ChainId chain, uint64_t owner, uint64_t epoch) const;
 
@@ -34,6 +38,7 @@ class Freshness {
     uint64_t serial = 0;
     uint64_t roster_version = 0;
     boost::unordered_flat_map<ChainId, uint64_t> epochs;
+    Nanos epochs_checked_at = kLongAgo;
     Nanos complete_at = kLongAgo;
     boost::unordered_flat_map<ChainId, Nanos> late;
     std::optional<Nanos> wall_offset;  // From the leader's clock.
@@ -59,6 +64,9 @@ class Reporter {
   void watch_clock(ChainId chain, std::function<std::optional<Nanos>()> wall_offset);
   void release(ChainId chain);
   bool empty() const { return held_.empty(); }
+  bool is_of_present_roster(const pb::FreshnessReply& reply) const {
+    return reply.roster_version() == roster_version_;
+  }
 
   // The group had applied this many commands when it acknowledged a write.
   void acknowledged(uint64_t commands) { commands_ = std::max(commands_, commands); }

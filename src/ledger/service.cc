@@ -142,6 +142,9 @@ Result<pb::FreshnessReply> Service::take_report(raft::GroupId group, const pb::F
   std::optional<Freshness>& freshness = found->leadership().freshness;
   if (!freshness) freshness.emplace(runtime_.random() | 1);
   pb::FreshnessReply reply = freshness->take(report, found->meta().commands(), runtime_.now());
+  const auto epoch_of = [&](ChainId chain) { return found->chain(chain).head().epoch(); };
+  for (const ChainId chain : freshness->displaced(report.owner(), epoch_of, runtime_.now()))
+    reply.add_displaced(chain);
   reply.set_least_gap_ms(pressure_.report_gap() / kMillisecond);
   return reply;
 }

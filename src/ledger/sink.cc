@@ -49,6 +49,7 @@ void Sink::claim(ChainId chain, uint32_t group, uint64_t assignment, Completenes
               return done(saved.error());
             }
             chains_.at(chain).saved = {.mark = saved->mark(), .checkpoint = saved->checkpoint()};
+            chains_.at(chain).claimed = done;
             Group& its = groups_.at(group);
             its.reporter.hold(chain, saved->epoch(), completeness);
             its.reporting = true;
@@ -208,9 +209,22 @@ void Sink::report(uint32_t id) {
                                  [this, id, &group](const auto& reply) {
                                    group.report_out = false;
                                    group.report_due |= reply && group.reporter.take(*reply, runtime_.now());
+                                   if (reply) give_up_displaced(id, *reply);
                                    plan_report(id);
                                  },
                                  {.timeout = kReportTimeout});
+}
+
+// One that has a write under way hears of it from that.
+void Sink::give_up_displaced(uint32_t id, const pb::FreshnessReply& reply) {
+  if (!groups_.at(id).reporter.is_of_present_roster(reply)) return;
+  for (const ChainId displaced : reply.displaced()) {
+    const auto chain = chains_.find(displaced);
+    if (chain == chains_.end() || chain->second.answer) continue;
+    const auto claimed = std::move(chain->second.claimed);
+    release(displaced);
+    claimed(fail(Code::kConflict, "chain {} has been claimed since", displaced));
+  }
 }
 
 }  // namespace cw::ledger

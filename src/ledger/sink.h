@@ -55,6 +55,7 @@ class Sink final : public VerdictSink {
     Answer answer;
     Saved saved;
     NamedFlows named;
+    std::function<void(Result<SavedChain>)> claimed;  // Kept once it has succeeded.
   };
   struct Group {
     Group(Sink& sink, uint32_t id);
@@ -79,6 +80,7 @@ class Sink final : public VerdictSink {
                  const Result<pb::LedgerResult>& result);
   void plan_report(uint32_t group);
   void report(uint32_t group);
+  void give_up_displaced(uint32_t id, const pb::FreshnessReply& reply);
 
   Runtime& runtime_;
   raft::GroupClient& client_;

@@ -156,7 +156,10 @@ void Assembler::deal(const Entry& entry, std::span<const Trace> traces) {
       if (trace.is(Trace::kChanged))
         parts_.notebook.of(block.home).add({.type = Ruling::Type::kPolicyChange}, std::nullopt);
     }
-    if (trace.delivered()) block.leaving_from = std::min(block.leaving_from, trace.exit_time);
+    if (trace.delivered()) {
+      block.leaving_from = std::min(block.leaving_from, trace.exit_time);
+      block.left_at = std::max(block.left_at, trace.exit_time);
+    }
     const uint64_t term = tap::mac_term(trace);
     sum += term;
     block.sum += term;
@@ -276,9 +279,10 @@ void Assembler::end_round(const Entry& entry) {
 ClosedBlock Assembler::close(Open&& block, const tap::Closed& closed, Nanos leaving_until) {
   macs_.add_block(block.home.flow, block.home.number, block.packets, block.sum);
   if (block.packets != closed.packets || block.home.flow == ClosedBlock::kUnknownFlow) macs_.spoil_round();
+  // A stall that held up only its round's later packets did not keep it in the chain.
   return {block.home,
           closed,
-          {block.leaving_from, leaving_until, block.start},
+          {block.leaving_from, std::min(leaving_until, block.left_at + tap::kMaxBlockTime), block.start},
           std::move(block.connection),
           block.guessed,
           block.packets != closed.packets};

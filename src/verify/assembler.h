@@ -95,6 +95,7 @@ class Assembler {
     uint64_t sum = 0;
     Nanos last_seen = 0;
     Nanos leaving_from = kForever;
+    Nanos left_at = kLongAgo;  // Its last packet that did, on the exit's clock.
     uint32_t packets = 0;
     bool flooded = false;
     bool guessed = false;

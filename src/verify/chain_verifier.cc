@@ -94,6 +94,12 @@ struct ChainVerifier::Parts {
       if (!is_new || since > tagger_start + kClockError) judge.note_gap(point, tagger_start, since, !is_new);
     }
     for (PointLog& log : logs) log.trouble.add_blind(kLongAgo, options.doubt_until);
+    // A block with no verdict began at the mark's time, and those that have one ended before it did.
+    if (logs[0].has_gap && options.mark.next_block > 0) {
+      const Nanos marked = options.mark.last_time - assembler.progress().wall_offset;
+      tally.set_judged_until(
+          std::min({marked + tap::kMaxBlockTime + kClockError, tagger_start, options.began}));
+    }
     replay.begin(options.began);
     for (const std::unique_ptr<Hop>& hop : hops) hop->begin();
     begun = true;
@@ -142,7 +148,7 @@ struct ChainVerifier::Parts {
   Assembler assembler;
   ReplayPoint replay;
   Nanos tagger_start = kForever;
-  std::vector<LaterLog> later_logs;
+  std::vector<LaterLog> later_logs;  // Until their records have been given.
   uint32_t advances = 0;
   bool begun = false;
   bool unfinished = false;
@@ -249,6 +255,7 @@ std::vector<Verdict> ChainVerifier::advance(size_t most_bytes, const std::functi
   Progress progress = parts.assembler.progress();
   progress.resolved = parts.tally.resolved();
   parts.judge.decide(progress, most_bytes, verdicts);
+  if (!parts.judge.has_gaps()) parts.later_logs.clear();
   parts.must_save |= parts.notebook.take_news();
   parts.must_save |= parts.replay.follow_new_logs(parts.judge.has_gaps());
 
@@ -281,7 +288,7 @@ Checkpoint ChainVerifier::checkpoint() {
   parts.unlogged.save(parts.replay.saved(), checkpoint);
   // A replay must meet each gap again until its record has been given.
   for (const auto& [point, since, is_new] : parts.later_logs) {
-    if (parts.judge.has_gaps() && !is_new) checkpoint.cursors[point] = parts.replay.saved().cursors[point];
+    if (!is_new) checkpoint.cursors[point] = parts.replay.saved().cursors[point];
   }
   return checkpoint;
 }

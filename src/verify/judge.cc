@@ -157,14 +157,15 @@ void Judge::tell_strays(Sitting& sitting) {
 
       const Nanos least_offset = sitting.progress.wall_offset - sitting.progress.wall_error;
       const Nanos most_offset = sitting.progress.wall_offset + sitting.progress.wall_error;
-      Verdict verdict = stray(strays->first + least_offset, strays->last + most_offset, Reason::kNone);
+      const Nanos last =
+          std::max(strays->last + most_offset, options_.called_complete + sitting.progress.wall_offset);
+      Verdict verdict = stray(strays->first + least_offset, last, Reason::kNone);
       verdict.packets = notes.extras;
       notes.count_policy(layout_, verdict);
       if (!notes.decide(layout_, verdict)) {
         verdict.reason = Reason::kTooFewCarriers;  // A function's own packets, which no MAC covers.
         verdict.intact = true;
       }
-      reach_called_complete(verdict, strays->last, sitting);
       tell(std::move(verdict), sitting);
     }
     notebook_.close_first_strays(has_news);
@@ -180,20 +181,19 @@ bool Judge::tell_as_stray(const Round& round, const ClosedBlock& block, Nanos re
   if (sums == SumCheck::Result::kPending) return false;
   if (!notes->has_findings()) return true;
   if (sums == SumCheck::Result::kUnavailable) notes->doubt_tagger(live());
-  const Nanos last = block.closed.last + round.wall_offset;
-  Verdict verdict = stray(round.new_log ? last : block.closed.first + round.wall_offset,
-                          std::max(last, notes->reach + sitting.progress.wall_offset), Reason::kNone);
-  reach_called_complete(verdict, block.closed.last + round.offset, sitting);
-  notes->decide(layout_, verdict);
-  tell(std::move(verdict), sitting);
+  tell_findings(round, block, *notes, sitting);
   return true;
 }
 
-// The first pass may have had no such doubt, or have put the packet in a block that ended later.
-void Judge::reach_called_complete(Verdict& verdict, Nanos last, const Sitting& sitting) const {
-  if (last >= options_.called_complete) return;
-  verdict.last_time = std::max(verdict.last_time,
-                               whole(options_.called_complete + sitting.progress.wall_offset, kMicrosecond));
+// Both times are by the round's wall clock, which may have stepped since. The first pass may have had no such
+// doubt, or have put the packet in a block that ended later, so it lasts until the list was called complete.
+void Judge::tell_findings(const Round& round, const ClosedBlock& block, const Notes& notes,
+                          Sitting& sitting) {
+  const Nanos last = std::max({block.closed.last + round.offset, notes.reach, options_.called_complete});
+  Verdict verdict = stray((round.new_log ? block.closed.last : block.closed.first) + round.wall_offset,
+                          last - round.offset + round.wall_offset, Reason::kNone);
+  notes.decide(layout_, verdict);
+  tell(std::move(verdict), sitting);
 }
 
 // What the evidence showed about the old log's open blocks would be lost with them, so it becomes strays.
@@ -386,13 +386,12 @@ bool Judge::decide_block(const Round& round, ClosedBlock& block, Nanos reach, Si
 
   // A verdict has room for findings or for a doubt. If its block has both, a stray takes the other.
   if (unplaced) {
-    Verdict findings =
-        stray(first, std::max(last, notes->reach + sitting.progress.wall_offset), Reason::kNone);
-    notes->decide(layout_, findings);
-    tell(std::move(findings), sitting);
+    tell_findings(round, block, *notes, sitting);
   } else if (differs && notes->has_findings() &&
              (notes->hides_a_doubt() || sums == SumCheck::Result::kUnavailable)) {
-    tell(stray(first, last, Reason::kNoEvidence), sitting);
+    Verdict doubt = stray(first, last, Reason::kNoEvidence);
+    if (notes->hides_a_doubt()) notes->tell_doubt(layout_, doubt);
+    tell(std::move(doubt), sitting);
   }
   return true;
 }

@@ -102,7 +102,7 @@ class Judge {
   void tell_gaps(Sitting& sitting);
   void tell_strays(Sitting& sitting);
   bool tell_as_stray(const Round& round, const ClosedBlock& block, Nanos reach, Sitting& sitting);
-  void reach_called_complete(Verdict& verdict, Nanos last, const Sitting& sitting) const;
+  void tell_findings(const Round& round, const ClosedBlock& block, const Notes& notes, Sitting& sitting);
   bool change_log(Round& lost, Sitting& sitting);
   bool tell_unlisted(Round& round, Sitting& sitting);
   bool decide_round(Round& round, Sitting& sitting);

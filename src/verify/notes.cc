@@ -89,16 +89,20 @@ bool Notes::decide(const Layout& layout, Verdict& verdict) const {
     verdict.blocks_before = verdict.block - std::min(first_block_, verdict.block);
     verdict.blocks_after = std::max(last_block_, verdict.block) - verdict.block;
   } else if (excuse_) {
-    const auto [reason, where] = *excuse_;
-    verdict.outcome = Outcome::kUnverifiable;
-    verdict.reason = reason;
-    if (reason == Reason::kLateOrInjected) {
-      verdict.where = layout.hop_name(where);
-    } else if (reason != Reason::kIdenticalCopies) {
-      verdict.where = layout.tap_name(where);
-    }
+    tell_doubt(layout, verdict);
   }
   return has_findings() || excuse_;
+}
+
+void Notes::tell_doubt(const Layout& layout, Verdict& verdict) const {
+  const auto [reason, where] = *excuse_;
+  verdict.outcome = Outcome::kUnverifiable;
+  verdict.reason = reason;
+  if (reason == Reason::kLateOrInjected) {
+    verdict.where = layout.hop_name(where);
+  } else if (reason != Reason::kIdenticalCopies) {
+    verdict.where = layout.tap_name(where);
+  }
 }
 
 }  // namespace cw::verify

@@ -36,6 +36,9 @@ class Notes {
   // Sets the verdict's outcome if the notes decide it, and returns whether they do. Call it with `block` set.
   bool decide(const Layout& layout, Verdict& verdict) const;
 
+  // The same by its doubt alone, as if it had no findings. It must have one.
+  void tell_doubt(const Layout& layout, Verdict& verdict) const;
+
   Nanos reach = kLongAgo;  // The notes are whole once all differences up to this time are.
   uint32_t extras = 0;     // The packets that a stray record counts.
   std::vector<std::shared_ptr<CopyGroup>> groups;  // Those that it shares with other blocks.

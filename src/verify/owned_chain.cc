@@ -97,6 +97,7 @@ void OwnedChain::claim() {
         if (saved) return take_saved(*saved);
         spdlog::info("chain {} was not claimed: {}", settings_.id(), saved.error().message);
         claim_again_at_ = host_.runtime.now() + kClaimRetry;
+        set_aside();
       });
 }
 

@@ -276,6 +276,8 @@ Ruling Proof::of_bypass(uint8_t hop, const Missing& missing, bool blocked) {
     return unknown(Reason::kLateOrInjected, hop);
   if (trouble(hop).guessed(missing.sent, missing.passed.to)) return unknown(Reason::kNoEvidence, hop);
   if (const auto point = blind_point_on_bypass(missing)) return unknown(Reason::kTapBlind, *point);
+  if (missing.inherits && copies_.window(missing).group == nullptr)
+    return unknown(Reason::kTapBlind, missing.rejoined);
   if (missing.inherits) return unknown(Reason::kIdenticalCopies, hop);
   if (missing.skipped == 0) return unknown(Reason::kTapOverflow, hop + 1);
 

@@ -275,7 +275,8 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
   }
   const Home strays = notebook_.stray_home(point, extra);
   note(strays, ruling, connection, kLongAgo);
-  if (strays.serial != Home::kNobody) ++notebook_.of(strays).extras;
+  const bool may_be_counted = excused && ruling.reason == Reason::kTapBlind && extra.arrived < judged_until_;
+  if (strays.serial != Home::kNobody && !may_be_counted) ++notebook_.of(strays).extras;
   // Unless a lapse accounts for it, it may be a packet that has its verdict.
   lead(excused && ruling.reason != Reason::kTapOverflow && extra.arrived < began_ ? Home() : strays);
 }

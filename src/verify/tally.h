@@ -27,6 +27,10 @@ class Tally {
   // The tagger sent this missing packet, in this block.
   void set_home(Ref ref, const Home& home) { pairing_.set_home(ref, home, false, kForever); }
 
+  // The tagger's log is lost, so an extra packet from before this time may be in a block that has its
+  // verdict.
+  void set_judged_until(Nanos time) { judged_until_ = time; }
+
   // Every difference before this time has been listed, and every packet sent before it dealt.
   void advance(Nanos listed);
 
@@ -71,6 +75,7 @@ class Tally {
   Copies& copies_;
   FindBlock find_block_;
   Nanos began_;
+  Nanos judged_until_ = kLongAgo;
   Proof proof_{evidence_, copies_};
   Pairing pairing_{evidence_, copies_, proof_};
   Chatter chatter_;

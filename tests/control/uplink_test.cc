@@ -73,6 +73,20 @@ TEST(Uplink, TapsThatExpectNewsGetItThoughTheirVerifierIsPausedOrCutOff) {
   }
 }
 
+TEST(Uplink, TapsThatExpectNewsAskAgainIfTheAnswerWasLost) {
+  for (const std::string tap : {"tagger-0", "exit-0"}) {  // The first calls a replica itself.
+    Started fleet({.servers = 2, .pooled_verifiers = 2}, 2);
+    fleet.world().network().isolate(fleet.process(tap).address());
+    fleet.drain(fleet.state()->chain(1)->verifier());
+    ASSERT_LT(fleet.time_until([&] { return !knows_owner(fleet, tap); }, 3 * kSecond), kForever);
+    fleet.world().run_for(300 * kMillisecond);
+    fleet.world().network().heal();
+    fleet.expect_news(tap);
+    EXPECT_LT(fleet.time_until([&] { return knows_owner(fleet, tap); }, 20 * kSecond), 1200 * kMillisecond)
+        << tap;
+  }
+}
+
 TEST(Uplink, TapsLeaveACutOffVerifierUnprompted) {
   Started fleet({}, 3);
   for (const std::string& ledger : fleet.ledgers())

@@ -25,17 +25,23 @@ class FirstChain : public testing::TestWithParam<int> {
     return world_.run_until([&] { return record().retired(); }, limit);
   }
 
+  // The leader of its group, and its machine.
+  std::pair<sim::Process*, const ledger::Machine*> leader() {
+    for (const Cluster::Node* node : cluster_.nodes_in(pb::NodeSpec::LEDGER)) {
+      raft::Host& host = *Cluster::host_of(*node);
+      if (host.leads(record().group()))
+        return {node->process, &dynamic_cast<ledger::Machine&>(*host.machine(record().group()))};
+    }
+    return {};
+  }
+
   std::vector<Verdict> verdicts() {
     pb::VerdictQuery query;
     query.set_chain(1);
     query.set_limit(ledger::kMaxReadVerdicts);
-    for (const Cluster::Node* node : cluster_.nodes_in(pb::NodeSpec::LEDGER)) {
-      raft::Host& host = *Cluster::host_of(*node);
-      if (!host.leads(record().group())) continue;
-      const auto& machine = dynamic_cast<ledger::Machine&>(*host.machine(record().group()));
-      return *ledger::decode_page(ledger::read_verdicts(machine, query, 0)->page());
-    }
-    return {};
+    const ledger::Machine* machine = leader().second;
+    if (machine == nullptr) return {};
+    return *ledger::decode_page(ledger::read_verdicts(*machine, query, 0)->page());
   }
 
   Cluster cluster_{static_cast<uint64_t>(GetParam())};
@@ -109,6 +115,26 @@ TEST_P(Ownership, FirstStartOfATaggerLeavesNoRecord) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Ownership, testing::Range(1, 4));
+
+using IdleChain = FirstChain;
+
+TEST_P(IdleChain, IsCurrentAgainAfterALateClaimOfItsVerifiersLastLife) {
+  world_.run_for(15 * kSecond);
+  sim::Process& verifier = *world_.find(record().verifier_address());
+  world_.network().filter = [&](const sim::Packet& packet) {
+    return packet.from == verifier.address() && packet.method == ledger::kWrite ? 3 * kSecond : 0;
+  };
+  verifier.restart();
+  world_.run_for(500 * kMillisecond);
+  world_.network().filter = {};
+  verifier.restart();
+  world_.run_for(15 * kSecond);
+  const auto [process, machine] = leader();
+  ASSERT_NE(machine, nullptr);
+  EXPECT_THAT(machine->age(1, process->now()), testing::AllOf(testing::Gt(0), testing::Lt(2000)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, IdleChain, testing::Range(1, 4));
 
 using NewChain = FirstChain;
 

@@ -17,13 +17,13 @@ class HomelessFindings : public testing::Test {
   }
 
   // The verdicts that have findings.
-  std::vector<Verdict> told(Round round) {
+  std::vector<Verdict> told(Round round, Nanos wall_step = 0) {
     round.log = kLog;
     round.last = round.open_from = kLast;
     judge_.open(std::move(round));
     std::vector<Verdict> verdicts;
     size_t room = SIZE_MAX;
-    judge_.decide({.dealt = kForever, .resolved = kForever}, room, verdicts);
+    judge_.decide({.wall_offset = wall_step, .dealt = kForever, .resolved = kForever}, room, verdicts);
     std::erase_if(verdicts, [](const Verdict& verdict) { return verdict.findings.empty(); });
     return verdicts;
   }
@@ -46,6 +46,13 @@ TEST_F(HomelessFindings, OfALostLogLastUntilTheListWasCalledComplete) {
   Round lost{.new_log = true};
   lost.blocks.push_back({.home = home, .closed = {.last = kLast}});
   EXPECT_THAT(told(std::move(lost)),
+              testing::ElementsAre(testing::Field(&Verdict::last_time, kCalledComplete)));
+}
+
+TEST_F(HomelessFindings, AreDatedByTheirBlocksClockThoughItHasSteppedSince) {
+  Round round;
+  round.blocks.push_back({.home = home, .closed = {.first = kLast, .last = kLast}});
+  EXPECT_THAT(told(std::move(round), -3600 * kSecond),
               testing::ElementsAre(testing::Field(&Verdict::last_time, kCalledComplete)));
 }
 

@@ -64,6 +64,20 @@ TEST_P(LostLog, OfTheTaggerLeavesARecordOfWhatTheFirstLinkAltered) {
   EXPECT_TRUE(is_told_or_has_a_record());
 }
 
+TEST_P(LostLog, OfTheTaggerHasNoPacketCountedTwiceByANewOwner) {
+  chain.world.after(6 * kSecond + GetParam() * kMillisecond, [&] {
+    chain.verifier->kill();
+    chain.world.after(4 * kSecond, [&] { chain.tap(0).restart(); });
+    chain.world.after(5 * kSecond, [&] { chain.verifier->start(); });
+  });
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, 2 * kMillisecond, 18 * kSecond);
+  EXPECT_THAT(chain.findings(), testing::IsEmpty());
+  uint64_t counted = 0;
+  for (const Verdict& verdict : chain.saved().verdicts) counted += verdict.packets;
+  EXPECT_LE(counted, 9000);
+  EXPECT_GE(counted, 8000);  // The record stands for the rest, which are of under 2 s.
+}
+
 INSTANTIATE_TEST_SUITE_P(, LostLog, testing::Values(0, 100, 200, 300, 400, 500, 700, 1000, 1500, 2500));
 
 // The ledger goes by its length, to tell a restart from an outage.

@@ -105,19 +105,6 @@ TEST_F(Played, Open_K47_AChangedPortReadsAsOneModification) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chain.findings(), ElementsAre(Pair("modify firewall>ids", 1))), "");
 }
 
-TEST_F(Played, Open_K49_AReplayCountsNoPacketAsAStrayThatHasAVerdict) {
-  chain.world.after(6 * kSecond, [&] {
-    chain.verifier->kill();
-    chain.tap(0).restart();
-    chain.world.after(kSecond, [&] { chain.verifier->start(); });
-  });
-  run(14 * kSecond);
-  EXPECT_THAT(chain.findings(), IsEmpty());
-  uint64_t counted = 0;
-  for (const Verdict& verdict : chain.saved().verdicts) counted += verdict.packets;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(counted, 7000), "");
-}
-
 TEST_F(Played, Open_K51_AModificationOnTheFirstLinkIsToldThoughTheTaggerRestarts) {
   at_hop(0, [&](const Datagram&) {
     chain.deliver(0, PlayedChain::packet(kMarked + 1));

@@ -1,0 +1,51 @@
+// Which verdict tells of a finding or a doubt.
+#include "tests/verify/verdicts/expect.h"
+#include "tests/verify/verdicts/played_chain.h"
+
+namespace cw::lab {
+namespace {
+
+using Datagram = PlayedChain::Datagram;
+using testing::AllOf;
+using testing::Contains;
+using testing::Field;
+
+TEST(Homes, ATamperedBlocksDoubtKeepsItsReason) {
+  PlayedChain chain;
+  chain.play = [](size_t hop, const Datagram& datagram) {
+    const uint32_t serial = PlayedChain::serial(datagram);
+    return (hop == 4 && serial == 5) || (hop == PlayedChain::kFirewall && serial >= 10);
+  };
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, 2 * kMillisecond, 100 * kMillisecond);
+  EXPECT_THAT(chain.findings(), testing::SizeIs(1));
+  EXPECT_THAT(chain.saved().verdicts, Contains(AllOf(Field(&Verdict::flow, kStrayFlow),
+                                                     Field(&Verdict::reason, Reason::kFunctionSilent),
+                                                     Field(&Verdict::where, "firewall"))));
+}
+
+// The parameter is how many milliseconds the call goes on before the witness is paused.
+class LongStall : public testing::TestWithParam<int> {};
+
+TEST_P(LongStall, AnInjectionIsNotToldInABlockThatLeftLongBefore) {
+  PlayedChain chain;
+  const auto call = [&](uint32_t first, Nanos time) {
+    chain.send([&](uint32_t nth) { return PlayedChain::packet(first + nth); }, 20 * kMillisecond, time);
+  };
+  call(0, 5 * kSecond + GetParam() * kMillisecond);
+  chain.send(PlayedChain::packet(1000, 53));
+  call(2000, 20 * kMillisecond);
+  chain.tap(1).pause();
+  call(3000, 6 * kSecond);
+  const Nanos injected = chain.tap(0).steady_wall();
+  chain.deliver(2, PlayedChain::packet(4000, 54));
+  call(5000, 2 * kSecond);
+  chain.tap(1).resume();
+  ASSERT_THAT(chain.findings(), testing::SizeIs(1));
+  const auto told = std::ranges::find(chain.saved().verdicts, Outcome::kTampered, &Verdict::outcome);
+  EXPECT_GE(told->last_time, injected);
+}
+
+INSTANTIATE_TEST_SUITE_P(, LongStall, testing::Values(0, 200, 400));
+
+}  // namespace
+}  // namespace cw::lab
