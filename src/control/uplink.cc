@@ -79,14 +79,18 @@ void Uplink::sync_after(Nanos pause) {
   });
 }
 
-void Uplink::sync() {
+pb::SyncRequest Uplink::request() const {
   pb::SyncRequest request = hooks_.request();
   request.set_at_once(failures_ > 0);
   if (failures_ == 0) request.clear_mark();
   request.set_junior(!direct());
+  return request;
+}
+
+void Uplink::sync() {
   const auto [address, method] = route();
   call<pb::SyncUpdate>(
-      runtime_, address, method, request, direct() ? timeout() : JuniorSyncs::kLongestWait + kAnswerMargin,
+      runtime_, address, method, request(), direct() ? timeout() : JuniorSyncs::kLongestWait + kAnswerMargin,
       [this, turn = ++turn_, asked_at = runtime_.now()](const Result<pb::SyncUpdate>& update) {
         if (turn == turn_)
           direct() ? on_replicas_answer(update, asked_at) : on_seniors_answer(update, asked_at);
@@ -154,10 +158,14 @@ void Uplink::expect_news() {
   news_alarm_.ring_within(kNewsPatience);
 }
 
+// A long outage makes the search patient, and its last call may have been lost in that. The first call still
+// says when to try elsewhere.
 void Uplink::ask_again_if_unanswered() {
-  if (failures_ > 0 || !refusal_.empty() || answered_at_ >= runtime_.now() - kNewsPatience) return;
-  failures_ = 1;
-  sync();
+  if (!direct() || failures_ == 0 || runtime_.now() < arrived_at_ + kNewsPatience) return;
+  call<pb::SyncUpdate>(runtime_, replica_, kSync, request(), timeout(),
+                       [this, turn = turn_, asked_at = runtime_.now()](const Result<pb::SyncUpdate>& update) {
+                         if (turn == turn_ && update && !update->redirected()) on_replicas_answer(update, asked_at);
+                       });
 }
 
 void Uplink::doubt() {

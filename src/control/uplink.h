@@ -34,9 +34,8 @@ class Uplink {
 
   void start();
 
-  // There may be news that it has not had, so it does not wait out its sync. If its senior is paused or out
-  // of touch, it soon goes on to the next. If no answer has come a second later, that may be lost, and it
-  // asks again.
+  // There may be news that it has not had. If its senior is paused or out of touch, it soon goes on to the
+  // next, and does not wait out its sync. If it is waiting for a replica that has not answered, it asks again.
   void expect_news();
 
   // The replica that it calls, or that last answered through a senior.
@@ -48,6 +47,7 @@ class Uplink {
   JuniorSyncs::Route route() const;
   void sync_after(Nanos pause);
   void sync();
+  pb::SyncRequest request() const;
   void on_seniors_answer(const Result<pb::SyncUpdate>& update, Nanos asked_at);
   void on_replicas_answer(const Result<pb::SyncUpdate>& update, Nanos asked_at);
   void take(const pb::SyncUpdate& update, Nanos asked_at);

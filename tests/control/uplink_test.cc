@@ -73,17 +73,16 @@ TEST(Uplink, TapsThatExpectNewsGetItThoughTheirVerifierIsPausedOrCutOff) {
   }
 }
 
-TEST(Uplink, TapsThatExpectNewsAskAgainIfTheAnswerWasLost) {
-  for (const std::string tap : {"tagger-0", "exit-0"}) {  // The first calls a replica itself.
+TEST(Uplink, TapsThatExpectNewsGetItSoonAfterALongPartition) {
+  for (Nanos cut_off = 12 * kSecond; cut_off < 30 * kSecond; cut_off += 3 * kSecond) {
     Started fleet({.servers = 2, .pooled_verifiers = 2}, 2);
-    fleet.world().network().isolate(fleet.process(tap).address());
+    fleet.world().network().isolate("tagger-0:7000");
     fleet.drain(fleet.state()->chain(1)->verifier());
-    ASSERT_LT(fleet.time_until([&] { return !knows_owner(fleet, tap); }, 3 * kSecond), kForever);
-    fleet.world().run_for(300 * kMillisecond);
+    fleet.world().run_for(cut_off);
+    ASSERT_FALSE(knows_owner(fleet, "tagger-0"));
     fleet.world().network().heal();
-    fleet.expect_news(tap);
-    EXPECT_LT(fleet.time_until([&] { return knows_owner(fleet, tap); }, 20 * kSecond), 1200 * kMillisecond)
-        << tap;
+    fleet.expect_news("tagger-0");
+    EXPECT_LT(fleet.time_until([&] { return knows_owner(fleet, "tagger-0"); }, 20 * kSecond), 1200 * kMillisecond);
   }
 }
 
