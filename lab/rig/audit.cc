@@ -158,7 +158,9 @@ class Auditor {
     const auto pleads = [&](size_t block) {
       return pleads_blindness(verdicts_[block]) && blocks_.near(act, block, kLongestWait);
     };
-    const bool blind = injected ? may_be_from_blindness(act) : may_have_been_blind(began);
+    // Whatever leaves a packet extra looks like one that waited in a paused tap.
+    const bool blind =
+        (act.kind != Kind::kDrop && may_be_from_blindness(act)) || (!injected && may_have_been_blind(began));
     if (blind && std::ranges::any_of(all_blocks(), pleads)) return true;
     if (!injected)
       return history_.packets[act.packet].lost_by_tap || history_.packets[act.packet].unlogged ||

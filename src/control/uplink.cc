@@ -164,7 +164,8 @@ void Uplink::ask_again_if_unanswered() {
   if (!direct() || failures_ == 0 || runtime_.now() < arrived_at_ + kNewsPatience) return;
   call<pb::SyncUpdate>(runtime_, replica_, kSync, request(), timeout(),
                        [this, turn = turn_, asked_at = runtime_.now()](const Result<pb::SyncUpdate>& update) {
-                         if (turn == turn_ && update && !update->redirected()) on_replicas_answer(update, asked_at);
+                         if (turn == turn_ && update && !update->redirected())
+                           on_replicas_answer(update, asked_at);
                        });
 }
 

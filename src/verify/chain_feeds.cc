@@ -38,7 +38,7 @@ void ChainFeeds::subscribe(TapLink::Reader& reader, const Checkpoint& checkpoint
     if (fits(checkpoint))
       point.feed.next = {point.key, checkpoint.cursors[index].log, checkpoint.cursors[index].run};
     if (from_the_present) point.feed.next.run = tap::Subscribe::kNextRun;
-    point.lapses_read = 0;
+    point.lapses_read = {};
     point.moved_at = now;
     point.link->subscribe(point.feed);
   }

@@ -39,10 +39,11 @@ class ChainFeeds {
 
   // Visits the point's lapses that are new since subscribe() or the last call, and their offsets.
   void read_lapses(size_t point, const auto& visit) {
-    link(point).lapses().read(points_[point].lapses_read, [&](const tap::Lapse& lapse, Nanos offset) {
-      if (lapse.side == points_[point].key.side || lapse.kind == tap::Lapse::Kind::kStall)
-        visit(lapse, offset);
-    });
+    link(point).lapses().read(
+        points_[point].key.chain, points_[point].lapses_read, [&](const tap::Lapse& lapse, Nanos offset) {
+          if (lapse.side == points_[point].key.side || lapse.kind == tap::Lapse::Kind::kStall)
+            visit(lapse, offset);
+        });
   }
 
   Nanos through(size_t point) const { return link(point).through(points_[point].feed); }
@@ -68,7 +69,7 @@ class ChainFeeds {
     std::shared_ptr<TapLink> link;
     tap::LogKey key;
     TapLink::Feed feed;
-    uint64_t lapses_read = 0;
+    LapseHistory::Position lapses_read;
     Nanos tended_through = kLongAgo;
     Nanos moved_at = 0;
   };

@@ -60,11 +60,13 @@ bool ChainList::add(std::vector<Verdict> verdicts, ChainVerifier& verifier, cons
   const bool moved = new_log || mark_.next_block != before.next_block;
   mark_.wasted_seconds = moved ? 0 : before.wasted_seconds;
   skipping_ &= verdicts.empty();  // The first of them tells of the gap, and has a checkpoint from after it.
-  if (verdicts.empty() && !new_log) return moved;
+  const bool owed = owes_checkpoint(progress.old_packets_until) && !skipping_ && outbox_.empty() &&
+                    checkpoint_due(progress);
+  if (verdicts.empty() && !new_log && !owed) return moved;
   Outbox::Item item{std::move(verdicts), mark_, std::nullopt, progress.decided};
   if (new_log || verifier.must_save_checkpoint() || checkpoint_due(progress)) {
     item.checkpoint = checkpoint_ = verifier.checkpoint();
-    last_ = {runtime_.now(), progress.packets, outbox_.next_sequence()};
+    last_ = {runtime_.now(), progress.packets, outbox_.next_sequence(), checkpoint_.past_old_packets};
   }
   outbox_.add(std::move(item));
   return moved;

@@ -25,6 +25,11 @@ class ChainList {
   // passed any block.
   bool add(std::vector<Verdict> verdicts, ChainVerifier& verifier, const Progress& progress);
 
+  // Whether a next owner would take packets of an earlier path to be possible for longer than this one does.
+  bool owes_checkpoint(Nanos old_packets_until) const {
+    return old_packets_until > kLongAgo && old_packets_until < kForever && !last_.past_old_packets;
+  }
+
   // Saves Mark::wasted_seconds, if it has changed and the ledger is keeping up.
   void set_wasted(uint32_t seconds, Nanos decided);
 
@@ -67,6 +72,7 @@ class ChainList {
     Nanos time = kLongAgo;
     uint64_t packets = 0;
     uint64_t sequence = 0;
+    bool past_old_packets = false;
   } last_;
 };
 

@@ -68,6 +68,15 @@ void write_debt(Writer& out, const Debt& debt) {
   for (const Tag tag : debt.tags) out.fixed(tag, sizeof(Tag));
 }
 
+void write_forgotten(Writer& out, const Cursor& cursor) {
+  write_time(out, *cursor.forgotten_at);
+  out.varint(cursor.forgotten_drops.size());
+  for (const Cursor::Drops& drops : cursor.forgotten_drops) {
+    write_time(out, drops.sent_by);
+    out.varint(drops.packets);
+  }
+}
+
 Debt read_debt(Reader& in) {
   const uint64_t kind = in.fixed(1);
   Debt debt{static_cast<tap::Lapse::Kind>(kind >> 1), in.zigzag(), in.zigzag(), in.varint(), read_blocks(in)};
@@ -115,6 +124,8 @@ void read_checkpoint(Reader& in, uint8_t format, Checkpoint& checkpoint) {
     for (uint16_t back = 0; uint16_t& each : cursor.but_for) each = back += in.varint();
     if ((flags & kUnsure) != 0) cursor.unsure_until = read_time(in);
     if ((flags & kForgotten) != 0) cursor.forgotten_at = read_time(in);
+    cursor.forgotten_drops.resize(cursor.forgotten_at && format > 3 ? in.count() : 0);
+    for (Cursor::Drops& drops : cursor.forgotten_drops) drops = {read_time(in), in.varint()};
     cursor.losses.resize((flags & kHasLosses) != 0 ? in.count() : 0);
     uint64_t time = 0;
     for (Cursor::Loss& loss : cursor.losses) {
@@ -194,7 +205,7 @@ std::string encode(const Checkpoint& checkpoint) {
     for (uint16_t back = 0; const uint16_t each : cursor.but_for)
       out.varint(each - std::exchange(back, each));
     if (cursor.unsure_until) write_time(out, *cursor.unsure_until);
-    if (cursor.forgotten_at) write_time(out, *cursor.forgotten_at);
+    if (cursor.forgotten_at) write_forgotten(out, cursor);
     if (!cursor.losses.empty()) out.varint(cursor.losses.size());
     Nanos time = 0;
     for (const Cursor::Loss& loss : cursor.losses) {

@@ -80,6 +80,14 @@ struct Cursor {
     bool operator==(const Loss&) const = default;
   };
 
+  // So many more that were told as dropped, the last of which was sent then.
+  struct Drops {
+    Nanos sent_by = 0;
+    uint64_t packets = 0;
+
+    bool operator==(const Drops&) const = default;
+  };
+
   LogId log = 0;
   uint64_t run = 0;
   uint64_t new_run = 0;  // The runs before it may have packets that the point above logged before its cursor.
@@ -89,8 +97,9 @@ struct Cursor {
   std::optional<Nanos> unsure_until;  // Set if the tap had lately been blind.
   bool had_gap = false;               // And part of its log was never read.
   std::vector<Loss> losses;
-  std::optional<Nanos> forgotten_at;  // Set if there were more: when the last of those was sent.
-  std::vector<Half> told;             // Those in its log from here on that have been told.
+  std::optional<Nanos> forgotten_at;   // Set if there were more: when the last of those was sent.
+  std::vector<Drops> forgotten_drops;  // Those of them that have been told.
+  std::vector<Half> told;              // Those in its log from here on that have been told.
   std::vector<Debt> debts;
   std::optional<Nanos> recorded_until;  // Exact. What the tap missed up to then has had its records.
 

@@ -5,6 +5,7 @@
 
 #include "base/verdict.h"
 #include "tap/records.h"
+#include "verify/forgotten_drops.h"
 #include "verify/layout.h"
 #include "verify/mended.h"
 #include "verify/shed.h"
@@ -120,6 +121,8 @@ struct Missing {
   bool lowered = false;     // A function above has lowered its TTL steeply.
   bool found_dead = false;  // Its other half is dead, and it was not.
 
+  std::optional<RunId> came_late_in;  // It has been told, and has since arrived in that run of the lower end.
+
   Permissions lacks = 0;  // As in the Extra that it is paired with.
   bool chatter = false;   // It is a function's own, and was never meant to reach the exit.
 
@@ -203,6 +206,7 @@ class MissingList : public Numbered<Missing> {
   uint64_t told = 0;
   uint64_t open = 0;              // None before it is open.
   Nanos forgotten_at = kLongAgo;  // A lost one that was sent by then is no longer remembered.
+  ForgottenDrops forgotten_drops;
 
   // What a search need not look at. Either keeps it short among thousands of copies.
   struct Bounds {

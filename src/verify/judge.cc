@@ -311,6 +311,10 @@ void Judge::doubt_unwatched(const Round& round, const ClosedBlock& block) {
     if (evidence_.logs[point].trouble.unwatched(block.closed.first + round.offset, round.reach))
       notebook_.of(block.home).add({.reason = Reason::kTapBlind, .where = point}, std::nullopt);
   }
+  // No later point shows which packets the exit lost.
+  const auto exit = static_cast<uint8_t>(layout_.exit());
+  if (evidence_.logs[exit].trouble.failed_to_send(block.closed.first + round.offset, round.reach))
+    notebook_.of(block.home).add({.reason = Reason::kTapOverflow, .where = exit}, std::nullopt);
 }
 
 bool Judge::decide_block(const Round& round, ClosedBlock& block, Nanos reach, Sitting& sitting) {

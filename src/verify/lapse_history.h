@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "tap/records.h"
@@ -7,56 +8,60 @@
 
 namespace cw::verify {
 
-// One tap's lapses, for all the chains that use it. Each chain reads them when it next has
-// work, so idle chains pay nothing. The oldest are merged and not dropped, since a forgotten loss of the
-// tap's own would read as tampering.
+// One tap's lapses, for all the chains that use it. Each chain reads them when it next has work, so idle
+// chains pay nothing. The oldest are merged and not dropped, since a forgotten loss of the tap's own would
+// read as tampering. Each chain has its own room, so another's lapses merge none of its.
 class LapseHistory {
  public:
+  // How many a reader has had of its chain's, and of those that name no chain.
+  struct Position {
+    uint64_t own = 0;
+    uint64_t shared = 0;
+  };
+
   // A new session is sent all the tap's lapses again, and they must not be budgets twice.
   void begin_session() { known_through_ = heard_through_; }
   void begin_boot() { known_through_ = heard_through_ = {}; }
 
-  void add(const tap::Lapse& lapse, Nanos offset) {
-    const Cause cause{lapse.kind, lapse.side, lapse.chain};
-    if (const auto known = known_through_.find(cause);
-        known != known_through_.end() && lapse.to <= known->second)
-      return;
-    Nanos& heard = heard_through_.try_emplace(cause, lapse.to).first->second;
-    heard = std::max(heard, lapse.to);
-
-    recent_.push({lapse, offset});
-    if (recent_.size() <= kMost) return;
-    const auto [old, old_offset] = recent_.front();
-    if (const auto [entry, is_new] = merged_.try_emplace({old.kind, old.side, old.chain}, recent_.front());
-        !is_new) {
-      auto& [merged, merged_offset] = entry->second;
-      const Nanos shift = std::exchange(merged_offset, old_offset) - old_offset;
-      merged.from = std::min(merged.from + shift, old.from);
-      merged.to = std::max(merged.to + shift, old.to);
-      merged.packets += old.packets;
-    }
-    recent_.pop();
-    ++first_;
-  }
+  void add(const tap::Lapse& lapse, Nanos offset);
 
   // Visits those from `position` on, each with its offset to the timeline, and moves it to the end.
-  template <typename Visit>
-  void read(uint64_t& position, Visit visit) const {
-    if (position < first_) {
-      for (const auto& [key, each] : merged_) std::apply(visit, each);
-      position = first_;
-    }
-    for (; position < first_ + recent_.size(); ++position) std::apply(visit, recent_[position - first_]);
+  void read(ChainId chain, Position& position, const auto& visit) const {
+    shared_.read(position.shared, visit);
+    if (const auto own = by_chain_.find(chain); own != by_chain_.end()) own->second.read(position.own, visit);
   }
 
  private:
-  static constexpr size_t kMost = 2048;
   using Cause = std::tuple<tap::Lapse::Kind, tap::Side, ChainId>;
-  using Placed = std::pair<tap::Lapse, Nanos>;
 
-  Fifo<Placed> recent_;
-  uint64_t first_ = 0;
-  std::map<Cause, Placed> merged_;
+  struct Placed {
+    tap::Lapse lapse;
+    Nanos offset;
+    uint64_t number;  // Of the last that it stands for.
+
+    void merge(const Placed& later);
+  };
+
+  struct List {
+    Fifo<Placed> recent;
+    uint64_t first = 0;
+    std::map<Cause, std::deque<Placed>> merged;
+
+    void add(const tap::Lapse& lapse, Nanos offset, size_t most);
+
+    void read(uint64_t& position, const auto& visit) const {
+      for (auto cause = merged.begin(); position < first && cause != merged.end(); ++cause) {
+        for (const Placed& each : cause->second) {
+          if (each.number >= position) visit(each.lapse, each.offset);
+        }
+      }
+      for (position = std::max(position, first); position < first + recent.size(); ++position)
+        visit(recent[position - first].lapse, recent[position - first].offset);
+    }
+  };
+
+  List shared_;
+  std::map<ChainId, List> by_chain_;
   std::map<Cause, Nanos> heard_through_;  // On the tap's clock.
   std::map<Cause, Nanos> known_through_;  // The same, before this session.
 };

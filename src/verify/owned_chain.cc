@@ -449,6 +449,7 @@ void OwnedChain::tend() {
   } else if (verifier_) {
     watch_backlog(now);
     if (!idle_ && feeds_.stuck(now)) set_aside();
+    if (idle_ && list_->owes_checkpoint(old_packets_until_)) stir();
     resting_ = now >= eager_until_ && idle_ && !settings_.removed() && all_saved() && feeds_.keep_up();
   } else if (all_saved() && feeds_.all_answer(now)) {
     resume();

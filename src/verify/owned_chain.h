@@ -58,7 +58,10 @@ class OwnedChain final : private TapLink::Reader {
   void set_settings(const pb::Chain& settings);
 
   // Taps that these settings leave out may let old packets into the chain until this time.
-  void expect_old_packets(Nanos until) { old_packets_until_ = until; }
+  void expect_old_packets(Nanos until) {
+    old_packets_until_ = until;
+    resting_ = false;
+  }
 
   // The chain is removed and its tagger admits no more packets. May be repeated.
   void wind_up();

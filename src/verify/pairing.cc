@@ -650,6 +650,7 @@ std::optional<Proof::Lost> Pairing::claim_lost(uint8_t hop, const Extra& extra) 
     // One that is seen further down may be a copy, so its own hop may still deliver it.
     Missing& missing = *evidence_.find(*ref);
     missing.seen_below = true;
+    if (left == hop) missing.came_late_in = extra.segment.run;
     MissingList& list = evidence_.list_of(*ref);
     left == hop ? list.turned_up(ref->number) : list.set_aside(ref->number);
     return Proof::Lost{left, missing.sent, missing.excused || ref->blocked};

@@ -87,8 +87,11 @@ Ruling Proof::of_missing(uint8_t hop, const Missing& missing, bool blocked) {
     if (shared.first_block) ruling.widen(*shared.first_block);
     if (shared.last_block) ruling.widen(*shared.last_block);
     if (missing.last_rival) ruling.widen(*missing.last_rival);
-    if (missing.loose && !evidence_.layout.may_drop(hop)) ruling.harms.push_back(harm(Kind::kDrop, hop));
-    if (missing.loose && !evidence_.layout.may_send(hop)) ruling.harms.push_back(harm(Kind::kInject, hop));
+    // What stands in its place may be a late packet that is no longer remembered.
+    const bool loose =
+        missing.loose || evidence_.hops[hop].missing.forgotten_at + kLateLimit >= missing.found_at;
+    if (loose && !evidence_.layout.may_drop(hop)) ruling.harms.push_back(harm(Kind::kDrop, hop));
+    if (loose && !evidence_.layout.may_send(hop)) ruling.harms.push_back(harm(Kind::kInject, hop));
   }
 
   if (ruling.type != Ruling::Type::kFinding) return ruling;
@@ -422,6 +425,9 @@ Ruling Proof::accuse_extra(uint8_t hop, const Extra& extra, std::optional<Lost> 
     ruling.of_no_block = true;
   } else if (may_be_forgotten(hop, extra)) {
     return unknown(Reason::kTapBlind, hop + 1);
+  } else if (!extra.replaces && extra.segment.run >= evidence_.logs[hop + 1].first_new_run &&
+             evidence_.hops[hop].missing.forgotten_drops.take(extra.arrived, extra.segment.run)) {
+    return unknown(Reason::kLateOrInjected, hop);
   } else if (hop > 0 && trouble(0).guessed(from, extra.seen)) {
     // The tagger cannot say whether it sent this packet.
     ruling.harms.insert(ruling.harms.begin() + !trouble(0).guessed_short(from, extra.seen), bypass(0, hop));

@@ -13,7 +13,7 @@ constexpr Nanos kMargin = tap::kMaxRunTime + 2 * kClockError;
 constexpr Nanos kWaitForCopies = 2 * kLongestCount;
 constexpr size_t kMostSpanning = 65'536;
 
-constexpr size_t kMostSavedLosses = 1024;
+constexpr size_t kMostSavedLosses = 4096;
 constexpr size_t kMostSavedExcused = 32;  // A tap that is down excuses thousands.
 
 Nanos on_own_clock(Nanos time, const PointLog& log) {
@@ -53,6 +53,8 @@ bool ReplayPoint::resume(size_t point, const tap::LogStart& start, Nanos since, 
                    .excused = loss.excused,
                    .seen_below = loss.seen_below});
   if (cursor.forgotten_at) list.forgotten_at = on_timeline(*cursor.forgotten_at);
+  for (const Cursor::Drops& drops : cursor.forgotten_drops)
+    list.forgotten_drops.add({on_timeline(drops.sent_by), drops.packets});
   return resumes;
 }
 
@@ -144,6 +146,7 @@ bool ReplayPoint::move_to(const Cut& cut, Nanos time, Nanos undecided) {
   earliest_ = std::max(earliest_, time);
   notebook_.told.forget_before(earliest_ - kClockError);
   for (PointLog& log : evidence_.logs) log.trouble.forget_before(earliest_ - kTroubleLingers);
+  for (Differences& hop : evidence_.hops) hop.missing.forgotten_drops.forget_before(earliest_);
   return true;
 }
 
@@ -208,30 +211,36 @@ void ReplayPoint::save_seam(size_t hop, Cursor& cursor) const {
   cursor.but_for = seam.free;
 }
 
-// Those that a replay may not find again, even if they have turned up since.
+// Those that a replay may not find again. One that has turned up since is listed only if the replay will see
+// it do so, or it would take the next copy for its arrival.
 void ReplayPoint::save_losses(size_t hop, Cursor& cursor) const {
   const MissingList& list = evidence_.hops[hop].missing;
   const PointLog& log = evidence_.logs[hop];
   Nanos forgotten_at = list.forgotten_at;
+  ForgottenDrops forgotten = list.forgotten_drops;
   for (uint64_t number = list.end(); number-- > list.begin();) {
     const Missing& missing = list[number];
     if (missing.sent_by + kLateLimit < earliest_) break;
     if (missing.fate == Missing::Fate::kArrived || (missing.run >= new_runs_[hop] && missing.sent > kLongAgo))
       continue;
+    if (missing.came_late_in && *missing.came_late_in < new_runs_[hop + 1]) continue;
     if (missing.shed || (missing.excused && cursor.losses.size() >= kMostSavedExcused)) {
       if (missing.fate == Missing::Fate::kLost) forgotten_at = std::max(forgotten_at, missing.sent_by);
       continue;
     }
     if (cursor.losses.size() == kMostSavedLosses) {
       forgotten_at = std::max(forgotten_at, missing.sent_by);
-      break;
+      forgotten.add({missing.sent_by, 1});
+      continue;
     }
     cursor.losses.push_back({missing.digest, on_own_clock(missing.sent_by, log),
                              missing.seen_below || missing.fate != Missing::Fate::kLost, missing.excused});
   }
   std::ranges::reverse(cursor.losses);
-  if (forgotten_at > kLongAgo && forgotten_at + kLateLimit >= earliest_)
-    cursor.forgotten_at = on_own_clock(forgotten_at, log);
+  if (forgotten_at <= kLongAgo || forgotten_at + kLateLimit < earliest_) return;
+  cursor.forgotten_at = on_own_clock(forgotten_at, log);
+  cursor.forgotten_drops = forgotten.before(new_runs_[hop + 1]);
+  for (Cursor::Drops& drops : cursor.forgotten_drops) drops.sent_by = on_own_clock(drops.sent_by, log);
 }
 
 }  // namespace cw::verify

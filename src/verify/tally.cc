@@ -122,8 +122,10 @@ void Tally::forget_missing(uint8_t hop, bool blocked, Nanos resolved) {
     const Missing& oldest = list[list.begin()];
     if (oldest.sent_by >= expired) {
       if (list.told - list.begin() <= kMostRemembered) break;
-      if (oldest.fate != Missing::Fate::kArrived)
+      if (oldest.fate != Missing::Fate::kArrived && !oldest.came_late_in) {
         list.forgotten_at = std::max(list.forgotten_at, oldest.sent_by);
+        if (!oldest.excused && !blocked) list.forgotten_drops.add({oldest.sent_by, 1});
+      }
     }
     list.forget_oldest();
   }

@@ -82,7 +82,8 @@ TEST(Uplink, TapsThatExpectNewsGetItSoonAfterALongPartition) {
     ASSERT_FALSE(knows_owner(fleet, "tagger-0"));
     fleet.world().network().heal();
     fleet.expect_news("tagger-0");
-    EXPECT_LT(fleet.time_until([&] { return knows_owner(fleet, "tagger-0"); }, 20 * kSecond), 1200 * kMillisecond);
+    EXPECT_LT(fleet.time_until([&] { return knows_owner(fleet, "tagger-0"); }, 20 * kSecond),
+              1200 * kMillisecond);
   }
 }
 

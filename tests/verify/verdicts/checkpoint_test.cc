@@ -22,6 +22,7 @@ TEST(Checkpoint, ComesBackAsItWasSaved) {
                    .but_for = {1, 3, 200},
                    .losses = {{kDigestMask, -3 * kSecond}, {2, kSecond}},
                    .forgotten_at = -4 * kSecond,
+                   .forgotten_drops = {{-5 * kSecond, 7}, {-4 * kSecond, 300}},
                    .debts = {{tap::Lapse::Kind::kUnlogged, 7001, 9003, 12, {{2, 40}}, {5, 6}, true}},
                    .recorded_until = 9003}},
       .copies = {0xdeadbeefdeadbe, 5},

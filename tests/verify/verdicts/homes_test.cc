@@ -23,6 +23,22 @@ TEST(Homes, ATamperedBlocksDoubtKeepsItsReason) {
                                                      Field(&Verdict::where, "firewall"))));
 }
 
+TEST(Homes, NoBlockIsVouchedForWhileTheExitFailsToSend) {
+  PlayedChain chain;
+  Nanos sent = 0;
+  chain.world.after(2 * kSecond, [&] {
+    sim::Process& exit = chain.tap(PlayedChain::kExit);
+    sent = chain.tap(0).steady_wall();
+    exit.program<SimTap>()->tap().add_lapse(
+        {tap::Lapse::Kind::kSendFailed, tap::Side::kIn, exit.now(), exit.now(), 1, 1});
+  });
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, kMillisecond, 6 * kSecond);
+  EXPECT_THAT(chain.findings(), testing::IsEmpty());
+  EXPECT_THAT(chain.block_of(20000, sent),
+              AllOf(Field(&Verdict::reason, Reason::kTapOverflow), Field(&Verdict::where, "exit")));
+  EXPECT_EQ(chain.block_of(20000, sent + 2 * kSecond).outcome, Outcome::kClean);
+}
+
 // The parameter is how many milliseconds the call goes on before the witness is paused.
 class LongStall : public testing::TestWithParam<int> {};
 

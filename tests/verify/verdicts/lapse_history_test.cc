@@ -1,0 +1,61 @@
+#include "verify/lapse_history.h"
+
+#include <gmock/gmock.h>
+
+namespace cw::verify {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+class Lapses : public testing::Test {
+ protected:
+  static constexpr ChainId kChain = 1;
+
+  void add(ChainId chain, Nanos from, Nanos to) {
+    history_.add({tap::Lapse::Kind::kUnwatched, tap::Side::kIn, from, to, 0, chain}, 0);
+  }
+  void add_many(ChainId chain, Nanos from) {
+    for (Nanos time = from; time < from + 1000 * kSecond; time += kSecond / 5) add(chain, time, time + kSecond / 5);
+  }
+
+  // In whole seconds.
+  std::vector<std::pair<Nanos, Nanos>> read() {
+    std::vector<std::pair<Nanos, Nanos>> spans;
+    history_.read(kChain, position_, [&](const tap::Lapse& lapse, Nanos /*offset*/) {
+      spans.emplace_back(lapse.from / kSecond, lapse.to / kSecond);
+    });
+    return spans;
+  }
+
+ private:
+  LapseHistory history_;
+  LapseHistory::Position position_;
+};
+
+TEST_F(Lapses, OfAnotherChainMergeNoneOfAChainsOwn) {
+  add(kChain, 1 * kSecond, 2 * kSecond);
+  add(kChain, 13 * kSecond, 14 * kSecond);
+  add_many(kChain + 1, 0);
+  EXPECT_THAT(read(), ElementsAre(Pair(1, 2), Pair(13, 14)));
+}
+
+TEST_F(Lapses, ThatHaveBeenReadAreNotReadAgain) {
+  add(kChain, 1 * kSecond, 2 * kSecond);
+  read();
+  add_many(kChain + 1, 0);
+  EXPECT_THAT(read(), IsEmpty());
+}
+
+TEST_F(Lapses, ThatAreMergedExcuseNoTimeBetweenThem) {
+  add(kChain, 1 * kSecond, 2 * kSecond);
+  add_many(kChain, 13 * kSecond);
+  const auto spans = read();
+  EXPECT_THAT(spans.at(0), Pair(1, 2));
+  EXPECT_EQ(spans.at(1).first, 13);
+  EXPECT_EQ(spans.back().second, 1013);
+}
+
+}  // namespace
+}  // namespace cw::verify
