@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** Every block that was in the chain while the exit failed to send is `tap_overflow`, since the lapse does not name its packets. It excuses no finding.
 
-**Test.** `Homes.NoBlockIsVouchedForWhileTheExitFailsToSend`.
+**Test.** `Homes.NoBlockIsVouchedForWhileTheExitFailsToSend`. The reference of the `Histories` tests called such a doubt causeless. It now allows one around such a lapse, and demands one for the packet that was lost.
 
 **Cost.** One failed send costs the chain's blocks of that moment their coverage.

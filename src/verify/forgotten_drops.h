@@ -8,12 +8,13 @@
 
 namespace cw::verify {
 
-// Counts the packets that a hop has been told to have dropped, and whose digests there was no room to keep. Each
-// may still turn up there, and must not then be told again. Times are on the timeline.
+// Counts the packets that a hop has been told to have dropped, and whose digests there was no room to keep.
+// Each may still turn up there, and must not then be told again. Times are on the timeline.
 class ForgottenDrops {
  public:
   void add(Cursor::Drops drops) {
-    Cursor::Drops& all = by_second_.try_emplace(drops.sent_by / kSecond, Cursor::Drops{drops.sent_by}).first->second;
+    Cursor::Drops& all =
+        by_second_.try_emplace(drops.sent_by / kSecond, Cursor::Drops{drops.sent_by}).first->second;
     all = {std::max(all.sent_by, drops.sent_by), all.packets + drops.packets};
   }
 

@@ -13,11 +13,13 @@ constexpr size_t kMostMerged = 32;  // Of one cause.
 
 void LapseHistory::add(const tap::Lapse& lapse, Nanos offset) {
   const Cause cause{lapse.kind, lapse.side, lapse.chain};
-  if (const auto known = known_through_.find(cause); known != known_through_.end() && lapse.to <= known->second)
+  if (const auto known = known_through_.find(cause);
+      known != known_through_.end() && lapse.to <= known->second)
     return;
   Nanos& heard = heard_through_.try_emplace(cause, lapse.to).first->second;
   heard = std::max(heard, lapse.to);
-  lapse.chain == 0 ? shared_.add(lapse, offset, kMostShared) : by_chain_[lapse.chain].add(lapse, offset, kMostForAChain);
+  lapse.chain == 0 ? shared_.add(lapse, offset, kMostShared)
+                   : by_chain_[lapse.chain].add(lapse, offset, kMostForAChain);
 }
 
 void LapseHistory::Placed::merge(const Placed& later) {
@@ -34,7 +36,8 @@ void LapseHistory::List::add(const tap::Lapse& lapse, Nanos offset, size_t most)
   if (recent.size() <= most) return;
   const Placed& old = recent.front();
   std::deque<Placed>& spans = merged[{old.lapse.kind, old.lapse.side, old.lapse.chain}];
-  if (!spans.empty() && old.lapse.from + old.offset <= spans.back().lapse.to + spans.back().offset + kClockError) {
+  if (!spans.empty() &&
+      old.lapse.from + old.offset <= spans.back().lapse.to + spans.back().offset + kClockError) {
     spans.back().merge(old);
   } else {
     spans.push_back(old);

@@ -219,7 +219,13 @@ bool Duties::casts_doubt(const Difference& difference) const {
          covered(difference) || other_half(difference) != nullptr;
 }
 
+bool Duties::fails_to_leave(const PointLapse& given) const {
+  return given.point == course_.logged.size() - 1 && given.lapse.kind == Lapse::Kind::kSendFailed && given.lapse.chain == kChain;
+}
+
 bool Duties::must_doubt(size_t packet) const {
+  const auto loses_it = [&](const PointLapse& given) { return fails_to_leave(given) && given.victim == packet; };
+  if (std::ranges::any_of(course_.lapses, loses_it)) return true;
   return std::ranges::any_of(differences_, [&](const Difference& each) {
     if (!each.missing || !each.flight.pristine || may_cancel(each)) return false;
     const Difference* half = other_half(each);
@@ -237,7 +243,10 @@ bool Duties::must_doubt(size_t packet) const {
 bool Duties::may_doubt(size_t packet) const {
   const Flight flight{
       .id = packet, .origin = packet, .contents = packets_[packet].contents, .time = packets_[packet].time};
-  if (near_blindness(flight, false)) return true;
+  const auto may_lose_it = [&](const PointLapse& given) {
+    return fails_to_leave(given) && flight.time <= given.lapse.to + kSlack && given.lapse.from <= flight.time + kLongestWait;
+  };
+  if (near_blindness(flight, false) || std::ranges::any_of(course_.lapses, may_lose_it)) return true;
   Nanos last = 0;
   for (size_t other = 0; other < packets_.size(); ++other) {
     if (group_[other] == group_[packet]) last = std::max(last, course_.last_moved[other]);

@@ -14,6 +14,9 @@ class Duties {
 
   bool must_doubt(size_t packet) const;  // Its block may not be vouched for.
   bool may_doubt(size_t packet) const;   // Its block need not be.
+
+  // The exit lost a packet, or may have. No later point shows which.
+  bool fails_to_leave(const PointLapse& given) const;
   bool surely_blocked(size_t packet) const;
   bool maybe_blocked(size_t packet) const;
 

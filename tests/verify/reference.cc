@@ -169,6 +169,8 @@ class Reference {
       if (std::ranges::any_of(course_.lapses, [&](const PointLapse& each) { return records(verdict, each); }))
         continue;
       // Any other of no packets says that a tampered block had an excused loss too.
+      const auto at_exit = [&](const PointLapse& each) { return duties_.fails_to_leave(each); };
+      if (verdict.packets == 0 && std::ranges::any_of(course_.lapses, at_exit)) continue;
       if (verdict.packets == 0 ? std::ranges::none_of(course_.differences, excusable)
                                : std::ranges::none_of(course_.differences, unproven))
         object("no stray is unknown without cause", verdict);

@@ -17,7 +17,8 @@ class Lapses : public testing::Test {
     history_.add({tap::Lapse::Kind::kUnwatched, tap::Side::kIn, from, to, 0, chain}, 0);
   }
   void add_many(ChainId chain, Nanos from) {
-    for (Nanos time = from; time < from + 1000 * kSecond; time += kSecond / 5) add(chain, time, time + kSecond / 5);
+    for (Nanos time = from; time < from + 1000 * kSecond; time += kSecond / 5)
+      add(chain, time, time + kSecond / 5);
   }
 
   // In whole seconds.

@@ -21,7 +21,8 @@ class NextOwner : public testing::TestWithParam<int> {
       return true;
     };
     for (uint32_t nth = 0; nth < held; ++nth)
-      chain.world.after(kSecond + nth * kSecond / held, [=, this] { chain.send(PlayedChain::packet(kFirstHeld + nth, 5000)); });
+      chain.world.after(kSecond + nth * kSecond / held,
+                        [=, this] { chain.send(PlayedChain::packet(kFirstHeld + nth, 5000)); });
     chain.world.after(GetParam() * kMillisecond, [this] { chain.verifier->restart(); });
     chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, 2 * kMillisecond, 22 * kSecond);
     return chain.findings();
@@ -31,7 +32,8 @@ class NextOwner : public testing::TestWithParam<int> {
 };
 
 TEST_P(NextOwner, AReplayOfAPacketThatCameLateIsTold) {
-  EXPECT_THAT(findings(20, {2 * kSecond, 17 * kSecond}), ElementsAre(Pair("drop dpi>exit", 20), Pair("inject dpi>exit", 20)));
+  EXPECT_THAT(findings(20, {2 * kSecond, 17 * kSecond}),
+              ElementsAre(Pair("drop dpi>exit", 20), Pair("inject dpi>exit", 20)));
 }
 
 TEST_P(NextOwner, MoreLatePacketsThanACheckpointListsAreEachToldOnce) {
@@ -48,7 +50,9 @@ INSTANTIATE_TEST_SUITE_P(Milliseconds, NextOwner, testing::Values(7000, 10'000, 
 
 TEST(OldPath, ThatClosedLongAgoOnAnIdleChainExcusesNothingUnderANewOwner) {
   PlayedChain chain;
-  const auto hear = [&] { chain.verifier->program<SimVerifier>()->service.expect_old_packets(1, chain.verifier->now()); };
+  const auto hear = [&] {
+    chain.verifier->program<SimVerifier>()->service.expect_old_packets(1, chain.verifier->now());
+  };
   hear();
   chain.world.run_for(20 * kSecond);
   chain.verifier->kill();
