@@ -32,6 +32,13 @@ std::optional<Nanos> near(std::span<const Nanos> times, Nanos expected) {
 Aligner::Aligner(PacketSource source, std::function<Nanos()> extend)
     : source_(std::move(source)), extend_(std::move(extend)) {}
 
+void Aligner::add(Landmark landmark) {
+  landmarks_.add(landmark);
+  if (landmark.run_count == 0) return;
+  while (!markers_.empty() && markers_.front().time < landmarks_.frontier()) markers_.pop_front();
+  markers_.push_back(landmark);
+}
+
 bool Aligner::have_packet(size_t index) {
   while (waiting_.size() <= index && !source_ended_) {
     const std::optional<CapturedPacket> packet = source_();
@@ -185,12 +192,22 @@ bool Aligner::on_time(Nanos clock, Nanos time) const {
 }
 
 // Between two known packets the clock may have stepped. The nearer one is the better guide.
-Nanos Aligner::time_of_unknown(Nanos clock) const {
+Nanos Aligner::time_by_clock(Nanos clock) const {
   if (!anchor_->landmark) return clock + *offset_;
   const Nanos anchor_time = anchor_->landmark->time;
   const Nanos until_anchor = waiting_[anchor_->index].clock - clock;
   if (!offset_ || until_anchor < clock - last_known_clock_) return anchor_time - until_anchor;
   return std::min(clock + *offset_, anchor_time);
+}
+
+// Whatever the clock says, as many packets as a run has, up to its marker, may be that run's.
+Nanos Aligner::time_of_unknown(Nanos clock) const {
+  const Nanos time = time_by_clock(clock);
+  if (!anchor_->landmark) return time;
+  const auto marker = std::ranges::lower_bound(markers_, anchor_->landmark->time, {}, &Landmark::time);
+  const bool in_run =
+      marker != markers_.end() && marker->key == anchor_->landmark->key && anchor_->index < marker->run_count;
+  return in_run ? std::max(time, marker->run_first) : time;
 }
 
 Nanos Aligner::time_of_known(Nanos clock, Landmark landmark) {
@@ -252,6 +269,7 @@ std::optional<Aligner::Placed> Aligner::next() {
     placed.due = on_time(clock, matched)
                      ? matched
                      : std::min(matched, choices_for(placed.packet).behind.value_or(matched));
+    placed.by_marker = Landmark::is_marker(anchor_->landmark->key);
     note_if_held(placed, *anchor_->landmark);
   }
   const Nanos time = known ? time_of_known(clock, *anchor_->landmark) : time_of_unknown(clock);

@@ -52,6 +52,7 @@ class Aligner {
 
     // Set if it matched a landmark: its time, or that of an earlier copy which it might be instead.
     std::optional<Nanos> due;
+    bool by_marker = false;  // That landmark gives only a few bits of its digest.
     bool held = false;  // Others overtook it, and it came long after them on a clock that had not stepped.
   };
 
@@ -59,7 +60,7 @@ class Aligner {
   // and returns how far on the timeline they all are: kForever at their end.
   Aligner(PacketSource source, std::function<Nanos()> extend);
 
-  void add(Landmark landmark) { landmarks_.add(landmark); }
+  void add(Landmark landmark);
 
   // Nothing at the capture's end, or once it is unrelated().
   std::optional<Placed> next();
@@ -103,6 +104,7 @@ class Aligner {
   std::optional<Anchor> search();
   Anchor find_anchor();
   bool on_time(Nanos clock, Nanos time) const;
+  Nanos time_by_clock(Nanos clock) const;
   Nanos time_of_unknown(Nanos clock) const;
   Nanos time_of_known(Nanos clock, Landmark landmark);
   void note_in_order(Nanos clock, Nanos time);
@@ -114,7 +116,8 @@ class Aligner {
   bool source_ended_ = false;
   boost::unordered_flat_map<Digest, size_t> counts_;  // Of `waiting_`, for those asked about since its end.
   Landmarks landmarks_;
-  Nanos covered_ = kLongAgo;  // All landmarks before this time have been added.
+  std::deque<Landmark> markers_;  // Those that have not been passed.
+  Nanos covered_ = kLongAgo;      // All landmarks before this time have been added.
 
   std::optional<Anchor> anchor_;
   std::optional<Nanos> offset_;   // Added to the clock, gives the timeline.

@@ -200,6 +200,8 @@ Status CaptureSet::open(const std::optional<CaptureInput>& entry, std::vector<Ca
           *ordered, reference,
           {.point = i + 1 - skipped,
            .after_function = i % 2 == 1,
+           .before_change = i % 2 == 0 && i + 1 < captures.size() &&
+                            (permissions_of(recording.chain.functions(i / 2)) & (kNat | kNormalize)) != 0,
            .is_exit = i + 1 == captures.size(),
            .may_drop = i % 2 == 1 && recording.chain.functions(i / 2).may_drop(),
            .allowed = i % 2 == 1 ? permissions_of(recording.chain.functions(i / 2)) : Permissions{0}});

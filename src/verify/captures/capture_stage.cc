@@ -78,11 +78,8 @@ void CaptureStage::log(const Aligner::Placed& placed) {
   if (moved) offset_ = placed.time - clock;
   last_ = placed;
 
-  if (placed.due) {
-    excuse_if_just_overtaken(placed);
-  } else {
-    announce_({digested.digest, placed.time});
-  }
+  if (placed.due) excuse_if_just_overtaken(placed);
+  if (!placed.due || placed.by_marker) announce_({digested.digest, placed.time});
 }
 
 void CaptureStage::log_ties(const CapturedPacket& packet) {

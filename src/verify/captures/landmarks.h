@@ -17,6 +17,10 @@ struct Landmark {
   Nanos time = 0;
 
   static constexpr uint64_t marker_key(uint32_t marker) { return kDigestMask + 1 + marker; }
+  // Of a marker: when its run began, and how many packets that has.
+  Nanos run_first = 0;
+  uint32_t run_count = 0;
+
   static constexpr bool is_marker(uint64_t key) { return key > kDigestMask; }
 };
 

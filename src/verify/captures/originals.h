@@ -24,6 +24,7 @@ struct Original {
     bool doubtful = false;
     Health health = Health::kHealthy;
     Nanos last_clock = 0;
+    bool changed = false;  // By the function before that point, as it is allowed to.
 
     // The part of it that was passed on as a packet of its own, because the rest did not come in time.
     struct Told {
@@ -33,6 +34,16 @@ struct Original {
     bool settled = false;  // The point has stopped waiting for the rest.
     bool lossy = false;    // Its capture may have missed that.
     std::optional<Told> told;
+
+    bool overlaps(uint32_t from, uint32_t to) const {
+      return std::ranges::any_of(ranges,
+                                 [&](const auto& range) { return range.first < to && from < range.second; });
+    }
+    void add_harm(const Cover& other) {
+      altered |= other.altered;
+      doubtful |= other.doubtful;
+      health = std::max(health, other.health);
+    }
   };
 
   Dissected packet;
@@ -46,6 +57,17 @@ struct Original {
   // A packet that a function was allowed to change goes on as a new Original, with the old one's identity.
   bool of_reference = point == 0;        // It is one of the reference's packets, or has succeeded one.
   std::vector<packet::Digested> merged;  // Others that it stands for too.
+
+  // Such a function is given frames, and not the packets that they were recut from. Each such frame is an
+  // Original too, which only that function's ties know of.
+  struct Part {
+    std::shared_ptr<Original> of;  // Null if no packet has these bytes.
+    uint32_t from = 0;
+    uint32_t to = 0;
+    uint32_t size = 0;  // Of all that packet's.
+    packet::Digested left_over;
+  };
+  std::vector<Part> parts;
 
   bool awaited_at(size_t later) const { return point < later && (taken >> later & 1) == 0; }
   Cover* cover_at(size_t at) {

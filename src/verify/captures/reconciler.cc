@@ -29,12 +29,11 @@ Reconciler::Reconciler(Place place, FrameSource frames, const Survey& survey, co
       recut_(originals, place_.point, !place_.after_function),
       other_subnet_(survey.on_another_subnet_than(reference)),
       other_ttls_(survey.is_routed_from(reference)),
-      interior_(digester,
-                {.allowed = place_.allowed,
-                 .segments_free = true,
-                 .is_gone = [this](const packet::Interior::Packet& packet) {
-                   return !static_cast<const Original*>(packet.owner.get())->awaited_at(place_.point);
-                 }}) {
+      interior_(digester, {.allowed = place_.allowed,
+                           .segments_free = true,
+                           .is_gone = [this](const packet::Interior::Packet& packet) {
+                             return is_gone(*Given::of(packet).original);
+                           }}) {
   const auto pair_with = [&](const Survey& earlier) {
     pairs_.push_back({earlier,
                       {survey.wrappings, earlier.wrappings},
@@ -92,17 +91,15 @@ bool Reconciler::step() {
   read_ahead(waiting_.front());
   packet::Interior::Tie tied;
   if (place_.allowed != 0) tied = tie_in_reach(waiting_.front());
-  const bool is_tied = tied.kind != packet::TieKind::kUnknown && tied.kind != packet::TieKind::kForgotten;
-  Original* original = is_tied ? nullptr : find(waiting_.front());
-  std::vector<Piece> pieces;
-  if (!is_tied && original == nullptr) pieces = pieces_of(waiting_.front());
-  if (place_.allowed == 0 && original == nullptr && pieces.empty()) {
+  const bool is_tied = tied.kind != packet::TieKind::kUnknown && tied.kind != packet::TieKind::kForgotten &&
+                       !is_only_recut(tied);
+  Match found = is_tied ? Match() : match(waiting_.front());
+  if (place_.allowed == 0 && found.whole == nullptr && found.pieces.empty()) {
     if (searched_ == 0) searched_ = search();
     // It may be a packet that an earlier capture was the first to hold.
     for (Reconciler* earlier : place_.earlier)
       earlier->run_until(std::max(reached_, waiting_.front().clock + offset_.value_or(0)));
-    original = find(waiting_.front());
-    if (original == nullptr) pieces = pieces_of(waiting_.front());
+    found = match(waiting_.front());
   }
   Dissected frame = std::move(waiting_.front());
   waiting_.pop_front();
@@ -112,7 +109,7 @@ bool Reconciler::step() {
   lost_ += frame.lost_before;
   all_lost_ += frame.lost_before;
 
-  if (original != nullptr) {
+  if (Original* original = found.whole) {
     // It has come whole, so the pieces of it that came before were extra.
     if (const Original::Cover* cover = original->cover_at(place_.point); cover != nullptr && !cover->told)
       pass_left_over(frame, 0);
@@ -121,11 +118,12 @@ bool Reconciler::step() {
                                      fit(frame, *original, true) == Likeness::kDoubtful};
     if (compared) note_health(frame, *original, Offloads::Cut::kAsItWas, seen);
     take(frame, *original, seen);
-  } else if (!pieces.empty()) {
-    take_pieces(frame, pieces);
-  } else if (!is_tied || !take_tied(frame, tied)) {
+  } else if (!found.pieces.empty()) {
+    take_pieces(std::move(frame), found.pieces);
+  } else if (!take_tied(frame, tied)) {
     // Only to say what the function would need.
     if (place_.after_function && place_.allowed == 0 && hints_in_vain_ < kMaxHintsInVain) {
+      enter_until(kForever);
       tied = tie(frame);
       hints_in_vain_ += tied.lacks == 0;
       if (tied.lacks == 0) tied = {};
@@ -141,7 +139,11 @@ bool Reconciler::step() {
 
 // It goes a little further, since the clocks may be out.
 void Reconciler::run_until(Nanos time) {
-  while (!offset_ || clock_ + *offset_ < time + (originals_.crowded() ? 2 * Aligner::kTolerance : kSecond)) {
+  run_just_until(time + (originals_.crowded() ? 2 * Aligner::kTolerance : kSecond));
+}
+
+void Reconciler::run_just_until(Nanos time) {
+  while (!offset_ || clock_ + *offset_ < time) {
     if (ready_.size() >= Aligner::kMaxReach || !step()) return;
   }
 }
@@ -325,6 +327,7 @@ void Reconciler::take(const Dissected& frame, Original& original, const Original
   reconciles_ |= frame.identity.digest != first.identity.digest;
   if (original.of_reference) {
     offset_ = original.time - frame.clock;
+    last_taken_ = original.time;
     recent_.push_back({original.time, original.number});
     const auto [time, number] = std::ranges::min(recent_);
     reached_ = std::max(reached_, time);
@@ -356,6 +359,9 @@ void Reconciler::pass_unknown(Dissected frame, packet::Interior::Tie tie) {
       (!place_.is_exit || stays_on_its_link(frame.chatter)))
     return;
   name_as_sent(frame, tie);
+  // A piece's health is passed on to its packet, so an offload must not read as harm.
+  if (tie.kind == packet::TieKind::kPiece && !survey_.offloads.is_killed(frame))
+    frame.identity.health = frame.vitals.ttl;
   if (frame.partial)
     frame.identity.digest = other_than(frame.digest, 0);  // It was of the first segment alone.
   // A link that undoes a function's change has changed the packet too.

@@ -5,6 +5,7 @@
 
 #include "packet/interior.h"
 #include "verify/captures/aligner.h"
+#include "verify/captures/given.h"
 #include "verify/captures/recut.h"
 #include "verify/captures/survey.h"
 #include "verify/limits.h"
@@ -23,6 +24,7 @@ class Reconciler {
   struct Place {
     size_t point = 0;  // As Originals numbers it.
     bool after_function = false;
+    bool before_change = false;  // The next function may translate or normalize.
     bool is_exit = false;
     bool may_drop = false;  // These are that function's.
     Permissions allowed = 0;
@@ -54,6 +56,15 @@ class Reconciler {
     bool recuts_datagrams;
   };
 
+  // What a frame is: one original, or pieces of some, or neither.
+  struct Match {
+    Original* whole = nullptr;
+    std::vector<Piece> pieces;
+  };
+
+  // An original that has now left a function, and what has befallen it.
+  using Left = std::pair<Original*, Original::Cover>;
+
   // Chatter of the reference that this capture does not have.
   struct Unheard {
     uint64_t number = 0;
@@ -66,20 +77,28 @@ class Reconciler {
   void read_ahead(const Dissected& frame);
   size_t search();
   void run_until(Nanos time);
+  void run_just_until(Nanos time);
 
   bool read_through(uint64_t number);
   void await_changes(uint64_t number, Nanos time);
 
   // These are in reconciler_ties.cc.
+  void keep_for_function(Dissected frame, std::vector<Original::Part> parts);
+  bool is_gone(Original& given) const;
+  void enter_until(Nanos time);
   packet::Interior::Tie tie(const Dissected& frame);
   packet::Interior::Tie tie_in_reach(const Dissected& frame);
-  bool take_tied(Dissected& frame, const packet::Interior::Tie& tie);
+  bool is_only_recut(const packet::Interior::Tie& tie) const;
+  void note_left(const Original& given, const Original::Cover& seen, std::vector<Left>& left);
+  bool take_tied(Dissected& frame, packet::Interior::Tie& tie);
   void note_unfinished(const packet::Interior::Tie& tie);
   void name_as_sent(Dissected& frame, const packet::Interior::Tie& tie);
 
   // These are in reconciler_pieces.cc.
   std::vector<Piece> pieces_of(const Dissected& frame) const;
-  void take_pieces(const Dissected& frame, const std::vector<Piece>& pieces);
+  Whereabouts whereabouts_of(const Dissected& frame) const;
+  Match match(const Dissected& frame) const;
+  void take_pieces(Dissected frame, const std::vector<Piece>& pieces);
   void settle_begun();
   const Original::Cover* cover_before(Original& original);
   std::optional<CapturedPacket> settle(const Begun& begun);
@@ -115,8 +134,11 @@ class Reconciler {
   bool other_forms_ = false;  // Than some earlier capture.
 
   packet::Interior interior_;  // Of the function before this point, if there is one.
-  uint64_t entered_ = 0;       // The serial of the next Original to enter it.
+  Twins twins_;
+  uint64_t entered_ = 0;  // The serial of the next Original to enter it.
   size_t hints_in_vain_ = 0;
+  std::deque<std::shared_ptr<Original>>
+      recut_frames_;  // That have yet to enter the function after this point.
 
   std::deque<Dissected> waiting_;
   size_t waiting_bytes_ = 0;
@@ -132,6 +154,7 @@ class Reconciler {
   boost::circular_buffer<std::pair<Nanos, uint64_t>> recent_{16};
   Nanos reached_ = kLongAgo;
   uint64_t reached_number_ = 0;
+  Nanos last_taken_ = kLongAgo;
   std::optional<Nanos> offset_;  // From this capture's clock to the reference's.
   Nanos clock_ = 0;
 

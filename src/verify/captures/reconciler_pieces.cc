@@ -29,7 +29,7 @@ bool keeps_frames_whole(const Cover& cover, const Cover& part) {
 }  // namespace
 
 std::vector<Piece> Reconciler::pieces_of(const Dissected& frame) const {
-  std::vector<Piece> pieces = recut_.pieces_of(frame, reached_ - kOvertakenLimit);
+  std::vector<Piece> pieces = recut_.pieces_of(frame, whereabouts_of(frame), reached_ - kOvertakenLimit);
   for (Piece& piece : pieces) {
     if (piece.original == nullptr) continue;
     const Dissected& original = piece.original->packet;
@@ -49,12 +49,34 @@ std::vector<Piece> Reconciler::pieces_of(const Dissected& frame) const {
   return pieces;
 }
 
-void Reconciler::take_pieces(const Dissected& frame, const std::vector<Piece>& pieces) {
+Whereabouts Reconciler::whereabouts_of(const Dissected& frame) const {
+  return {offset_ ? std::optional(frame.clock + *offset_) : std::nullopt, last_taken_};
+}
+
+// A part of one packet may equal the whole of another, which was sent again.
+Reconciler::Match Reconciler::match(const Dissected& frame) const {
+  Original* whole = find(frame);
+  if (whole == nullptr) return {nullptr, pieces_of(frame)};
+  const Whereabouts where = whereabouts_of(frame);
+  const bool is_plain = !reconciles_ && where.place_of(whole->time) == Whereabouts::Place::kOnTime;
+  if (is_plain || frame.inner.connection.proto != packet::kTcp) return {whole};
+  std::vector<Piece> pieces = pieces_of(frame);
+  const auto is_likelier = [&](const Piece& piece) {
+    return piece.original != nullptr && !piece.altered &&
+           where.rank_of(piece.original->time) < where.rank_of(whole->time);
+  };
+  if (pieces.empty() || !std::ranges::all_of(pieces, is_likelier)) return {whole};
+  return {nullptr, std::move(pieces)};
+}
+
+void Reconciler::take_pieces(Dissected frame, const std::vector<Piece>& pieces) {
+  std::vector<Original::Part> parts;
   most_merged_ = std::max(most_merged_, pieces.size());
   const bool merged = pieces.size() > 1 && !frame.inner.fragment;
   for (const Piece& piece : pieces) {
     if (piece.original == nullptr) {
       pass_left_over(frame, &piece - pieces.data());
+      if (place_.before_change) parts.push_back({.left_over = ready_.back()->digested});
       continue;
     }
     Original& original = *piece.original;
@@ -67,6 +89,8 @@ void Reconciler::take_pieces(const Dissected& frame, const std::vector<Piece>& p
     cover.doubtful |= piece.doubtful || frame.snapped;
     note_health(frame, original, merged ? Offloads::Cut::kMerged : Offloads::Cut::kOther, cover);
     cover.last_clock = clock_;
+    if (place_.before_change)
+      parts.push_back({originals_.since(original.serial).front(), piece.from, piece.to, piece.size});
     if (cover.size == piece.size) {
       cover.settled |= begins;
       take(frame, original, cover);
@@ -76,6 +100,7 @@ void Reconciler::take_pieces(const Dissected& frame, const std::vector<Piece>& p
       ready_.emplace_back();
     }
   }
+  if (place_.before_change) keep_for_function(std::move(frame), std::move(parts));
 }
 
 void Reconciler::settle_begun() {

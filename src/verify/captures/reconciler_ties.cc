@@ -10,61 +10,171 @@ using packet::TieKind;
 // How many packets in a row a function may drop before the clock is needed to find the next.
 constexpr uint64_t kFarReach = 1 << 14;
 
-Original& original_of(const Interior::Packet& packet) { return *static_cast<Original*>(packet.owner.get()); }
+Original& original_of(const Interior::Packet& packet) { return *Given::of(packet).original; }
 
 }  // namespace
 
-// All that the function may have been given is taken to be inside. The verifier sees what never entered.
-Interior::Tie Reconciler::tie(const Dissected& frame) {
-  for (const std::shared_ptr<Original>& original : originals_.since(entered_)) {
-    const Dissected& packet = original->packet;
-    if (original->awaited_at(place_.point))
-      interior_.enter({original, packet.inner, packet.digest, packet.identity, original->time});
-    entered_ = original->serial + 1;
-  }
-  return interior_.leave(frame.inner, frame.digest, reached_);
+void Reconciler::keep_for_function(Dissected frame, std::vector<Original::Part> parts) {
+  const Original& first =
+      *std::ranges::find_if(parts, [](const auto& part) { return part.of != nullptr; })->of;
+  frame.identity = first.packet.identity;
+  recut_frames_.push_back(std::make_shared<Original>(Original{.packet = std::move(frame),
+                                                              .time = first.time,
+                                                              .number = first.number,
+                                                              .point = place_.point,
+                                                              .parts = std::move(parts)}));
 }
 
+// A packet that came to the function recut is inside only as those frames.
+bool Reconciler::is_gone(Original& given) const {
+  if (given.parts.empty()) {
+    return !given.awaited_at(place_.point) ||
+           (!place_.earlier.empty() && place_.earlier.back()->place_.before_change &&
+            given.cover_at(place_.point - 1) != nullptr);
+  }
+  return std::ranges::any_of(given.parts, [&](const Original::Part& part) {
+    if (part.of == nullptr) return false;
+    const Original::Cover* cover = part.of->cover_at(place_.point);
+    return !part.of->awaited_at(place_.point) || (cover != nullptr && cover->overlaps(part.from, part.to));
+  });
+}
+
+// All that the function may have been given is taken to be inside. The verifier sees what never entered.
+void Reconciler::enter_until(Nanos time) {
+  const auto enter = [&](const std::shared_ptr<Original>& original) {
+    if (is_gone(*original)) return;
+    const auto given = std::make_shared<Given>(Given{original, original});
+    const Dissected& packet = original->packet;
+    interior_.enter({given, packet.inner, packet.digest, packet.identity, original->time});
+    twins_.add(given);
+  };
+  const auto enter_frames_until = [&](Nanos until) {
+    if (place_.earlier.empty()) return;
+    for (auto& frames = place_.earlier.back()->recut_frames_;
+         !frames.empty() && frames.front()->time <= until; frames.pop_front())
+      enter(frames.front());
+  };
+  for (const std::shared_ptr<Original>& original : originals_.since(entered_)) {
+    if (original->point == 0 && original->time > time) break;
+    enter_frames_until(original->time);
+    enter(original);
+    entered_ = original->serial + 1;
+  }
+  enter_frames_until(time);
+}
+
+Interior::Tie Reconciler::tie(const Dissected& frame) {
+  Interior::Tie tied = interior_.leave(frame.inner, frame.digest, reached_);
+  for (const Interior::Packet* entered : tied.entered)
+    twins_.put_likeliest_in(Given::of(*entered), whereabouts_of(frame),
+                            std::bind_front(&Reconciler::is_gone, this));
+  return tied;
+}
+
+// A live witness has only what has entered so far. So more is put inside only as the frame needs it.
 Interior::Tie Reconciler::tie_in_reach(const Dissected& frame) {
-  if (Interior::Tie tied = tie(frame); tied.kind != TieKind::kUnknown) return tied;
+  const auto due = [&] {
+    return std::max(reached_, offset_ ? frame.clock + *offset_ : originals_.read_time());
+  };
+  // A normalizer's packet would be tied to a lookalike if its own were not inside yet.
+  const bool takes_all = (place_.allowed & kNormalize) != 0;
+  for (const Nanos ahead : {Nanos{0}, kMillisecond, Aligner::kTolerance, kOvertakenLimit}) {
+    // Only the capture before the function shows in which frames a packet went in.
+    if (!place_.earlier.empty())
+      place_.earlier.back()->run_just_until(due() +
+                                            (takes_all ? kOvertakenLimit : ahead + Aligner::kTolerance));
+    enter_until(takes_all ? kForever : due() + ahead);
+    if (Interior::Tie tied = tie(frame); tied.kind != TieKind::kUnknown) return tied;
+    if (takes_all) break;
+  }
   read_through(reached_number_ + kFarReach);
   // It may be a packet that an earlier capture was the first to hold.
-  for (Reconciler* earlier : place_.earlier)
-    earlier->run_until(std::max(reached_, offset_ ? frame.clock + *offset_ : originals_.read_time()));
+  for (Reconciler* earlier : place_.earlier) earlier->run_until(due());
+  enter_until(kForever);
   return tie(frame);
 }
 
-// False if it is none of the packets that entered.
-bool Reconciler::take_tied(Dissected& frame, const Interior::Tie& tie) {
-  if (tie.entered.empty()) return false;
+// Whether it is a frame that left as it entered, of packets that the function has not changed.
+bool Reconciler::is_only_recut(const Interior::Tie& tie) const {
+  if (tie.kind != TieKind::kSame || tie.entered.empty()) return false;
+  const std::vector<Original::Part>& parts = original_of(*tie.entered.front()).parts;
+  return !parts.empty() && std::ranges::none_of(parts, [&](const Original::Part& part) {
+    const Original::Cover* cover = part.of != nullptr ? part.of->cover_at(place_.point) : nullptr;
+    return cover != nullptr && cover->changed;
+  });
+}
+
+// `given` is a frame with parts. It adds the packets that this completes.
+void Reconciler::note_left(const Original& given, const Original::Cover& seen, std::vector<Left>& left) {
+  for (const Original::Part& part : given.parts) {
+    if (part.of == nullptr) {
+      pass(part.left_over, false, false);
+      continue;
+    }
+    Original& original = *part.of;
+    const Original::Cover before = *cover_before(original);
+    if (original.cover_at(place_.point) == nullptr)
+      original.covers.push_back({.point = place_.point, .settled = true});
+    Original::Cover& cover = *original.cover_at(place_.point);
+    cover.ranges.emplace_back(part.from, part.to);
+    cover.size += part.to - part.from;
+    cover.changed = true;
+    cover.add_harm(seen);
+    cover.add_harm(before);
+    // If only some of it came this far, that was passed on as a packet of its own.
+    if (original.awaited_at(given.point)) cover.told = before.told;
+    if (cover.size == (cover.told ? cover.told->size : part.size)) left.emplace_back(&original, cover);
+  }
+}
+
+// False if it completes none of the packets that entered. `tie` then says what it is instead.
+bool Reconciler::take_tied(Dissected& frame, Interior::Tie& tie) {
+  if (tie.kind == TieKind::kUnknown || tie.entered.empty()) return false;
   for (const Interior::Packet* entered : tie.entered) pass_unheard(original_of(*entered).number);
   const size_t first_passed = ready_.size();
+  const bool same = tie.kind == TieKind::kSame;
+  std::vector<Left> left;
   for (const Interior::Packet* entered : tie.entered) {
-    Original& original = original_of(*entered);
-    const bool same = tie.kind == TieKind::kSame;
-    const Likeness around = fit(frame, original, same);
+    Original& given = original_of(*entered);
+    const Likeness around = fit(frame, given, same);
     Original::Cover seen{.altered = entered->altered || around == Likeness::kChanged,
                          .doubtful = entered->doubtful || frame.snapped || around == Likeness::kDoubtful};
     using enum Offloads::Cut;
-    note_health(frame, original, same ? kAsItWas : tie.entered.size() > 1 ? kMerged : kOther, seen);
-    take(frame, original, seen);
+    note_health(frame, given, same ? kAsItWas : tie.entered.size() > 1 ? kMerged : kOther, seen);
+    if (given.parts.empty()) {
+      left.emplace_back(&given, seen);
+    } else {
+      note_left(given, seen, left);
+      tie.unfinished.push_back(entered);
+    }
   }
-  if (tie.kind == TieKind::kSame) return true;
+  if (left.empty()) {
+    tie.kind = TieKind::kPiece;
+    tie.like = &tie.entered.front()->identity;
+    return false;
+  }
+  const size_t first_taken = ready_.size();
+  for (const auto& [original, seen] : left) {
+    const size_t taken = ready_.size();
+    take(frame, *original, seen);
+    if (seen.told) ready_[taken]->digested.digest = seen.told->digest;
+  }
+  if (same && tie.unfinished.empty()) return true;
 
-  for (size_t passed = first_passed; passed < ready_.size(); ++passed)
-    ready_[passed]->tie = TieKind::kChanged;
+  for (size_t passed = first_taken; passed < ready_.size(); ++passed) ready_[passed]->tie = TieKind::kChanged;
   note_unfinished(tie);
-  const Original& first = original_of(*tie.entered.front());
-  frame.identity = ready_[first_passed]->digested;
+  const Original& first = *left.front().first;
+  frame.identity = ready_[first_taken]->digested;
   frame.identity.health = first.packet.identity.health;
   Original successor{.packet = std::move(frame),
                      .time = first.time,
                      .number = first.number,
                      .point = place_.point,
                      .of_reference = first.of_reference};
-  for (const Interior::Packet* entered : tie.entered) originals_.succeed(original_of(*entered), place_.point);
-  for (size_t passed = first_passed + 1; passed < ready_.size(); ++passed)
-    successor.merged.push_back(ready_[passed]->digested);
+  for (const auto& [original, seen] : left) originals_.succeed(*original, place_.point);
+  for (size_t passed = first_passed; passed < ready_.size(); ++passed) {
+    if (passed != first_taken) successor.merged.push_back(ready_[passed]->digested);
+  }
   originals_.add(std::move(successor));
   return true;
 }
@@ -72,7 +182,14 @@ bool Reconciler::take_tied(Dissected& frame, const Interior::Tie& tie) {
 // On the packet that was last passed on.
 void Reconciler::note_unfinished(const Interior::Tie& tie) {
   std::optional<CapturedPacket>& passed = ready_.back();
-  for (const Interior::Packet* whole : tie.unfinished) passed->unfinished.push_back(whole->identity.digest);
+  for (const Interior::Packet* entered : tie.unfinished) {
+    const std::vector<Original::Part>& parts = original_of(*entered).parts;
+    if (parts.empty()) passed->unfinished.push_back(original_of(*entered).packet.identity.digest);
+    for (const Original::Part& part : parts) {
+      if (part.of != nullptr && part.of->awaited_at(place_.point))
+        passed->unfinished.push_back(part.of->packet.identity.digest);
+    }
+  }
 }
 
 void Reconciler::name_as_sent(Dissected& frame, const Interior::Tie& tie) {

@@ -188,11 +188,8 @@ Originals::Keys Recut::keys_of(const Dissected& frame) {
 
 bool Recut::unseen(const Piece& piece) const {
   const Original::Cover* cover = cover_of(*piece.original);
-  const auto overlaps = [&](const auto& range) {
-    return range.first < piece.to && piece.from < range.second;
-  };
   return cover == nullptr ||
-         (cover->fragment_id == piece.fragment_id && std::ranges::none_of(cover->ranges, overlaps));
+         (cover->fragment_id == piece.fragment_id && !cover->overlaps(piece.from, piece.to));
 }
 
 // The piece of `original` that follows the frame's first `done` bytes.
@@ -206,6 +203,8 @@ std::optional<Piece> Recut::piece_at(const Stretch& frame, uint32_t done, Origin
   Piece piece{&original, from, from + size, whole.size,
               fragments ? packet::fragment_of(*frame.packet).id : 0};
   if (!unseen(piece)) return std::nullopt;
+  if (!fragments && from < done && frame.packet->connection.family == 4)
+    piece.ids_on = load_be16(&whole.packet->body[4]) - load_be16(&frame.packet->body[4]);
 
   // A whole packet's checksum may be left to an offload, though its first fragment's never is.
   const Stretch& joined = frame.packet->fragment ? whole : frame;
@@ -235,12 +234,15 @@ uint32_t Recut::next_start(const Stretch& frame, uint32_t done) const {
   return next;
 }
 
-// A retransmission offers the same bytes twice. The one that is begun comes first, and then the oldest.
-std::vector<Piece> Recut::tile(const Stretch& frame) const {
+// A retransmission offers the same bytes twice. Unless the clock says which, the one that is begun comes
+// first.
+std::vector<Piece> Recut::tile(const Stretch& frame, const Whereabouts& where) const {
   std::vector<Piece> pieces;
   for (uint32_t done = 0; done < frame.size; done += pieces.back().to - pieces.back().from) {
     const auto rank = [&](const Piece& piece) {
-      return std::pair(piece.altered, cover_of(*piece.original) == nullptr);
+      const auto [place, order] = where.rank_of(piece.original->time);
+      const bool waits = place != Whereabouts::Place::kOnTime && cover_of(*piece.original) == nullptr;
+      return std::tuple(piece.altered, piece.ids_on, place, waits, order);
     };
     std::optional<Piece> best;
     const uint32_t position = frame.start + done;
@@ -335,12 +337,12 @@ std::vector<Piece> Recut::merged_datagrams(const Dissected& frame, Nanos since) 
   return pieces;
 }
 
-std::vector<Piece> Recut::pieces_of(const Dissected& frame, Nanos since) const {
+std::vector<Piece> Recut::pieces_of(const Dissected& frame, const Whereabouts& where, Nanos since) const {
   if (frame.inner.cut && !frame.snapped) return {};
   originals_.index_by(keys_of);
   for (const Stretch& stretch : Stretch::all_of(frame)) {
     if (stretch.is_whole_packet() && !may_join_fragments_) continue;
-    if (std::vector<Piece> pieces = tile(stretch); !pieces.empty()) return pieces;
+    if (std::vector<Piece> pieces = tile(stretch, where); !pieces.empty()) return pieces;
   }
   if (!is_datagram(frame)) return {};
   std::vector<Piece> pieces = split_datagram(frame, since);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "verify/captures/originals.h"
+#include "verify/captures/whereabouts.h"
 
 // The same bytes in other frames: TCP segments and UDP datagrams that an offload merged or split, and
 // fragments.
@@ -13,6 +14,7 @@ struct Piece {
   uint32_t to = 0;
   uint32_t size = 0;
   uint32_t fragment_id = 0;
+  uint16_t ids_on = 0;  // How far a later segment's IPv4 id is past the frame's. An offload counts them up.
   bool altered = false;
   bool doubtful = false;
 };
@@ -25,7 +27,7 @@ class Recut {
 
   // The pieces of which `frame` is made, in order, or none. Each is of bytes that this point has not seen,
   // under headers that differ only as cutting makes them. Datagrams are sought from the time `since` on.
-  std::vector<Piece> pieces_of(const Dissected& frame, Nanos since) const;
+  std::vector<Piece> pieces_of(const Dissected& frame, const Whereabouts& where, Nanos since) const;
 
  private:
   struct Stretch;
@@ -36,7 +38,7 @@ class Recut {
   std::optional<Piece> piece_at(const Stretch& frame, uint32_t done, Original& original,
                                 const Stretch& whole) const;
   uint32_t next_start(const Stretch& frame, uint32_t done) const;
-  std::vector<Piece> tile(const Stretch& frame) const;
+  std::vector<Piece> tile(const Stretch& frame, const Whereabouts& where) const;
   std::vector<Original*> datagrams(uint64_t key, Nanos since) const;
   std::vector<Piece> split_datagram(const Dissected& frame, Nanos since) const;
   std::vector<Piece> merged_datagrams(const Dissected& frame, Nanos since) const;

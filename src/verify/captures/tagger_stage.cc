@@ -39,7 +39,7 @@ Status TaggerStage::step() {
   if (entry_) {
     if (Status read = read_entry(*run); !read) return read;
   } else if (run->count != 0) {
-    announce_({Landmark::marker_key(run->manifest.marker), run->last});
+    announce_({Landmark::marker_key(run->manifest.marker), run->last, run->first, run->count});
   }
   doubts_.end_run(run->manifest);
   covered_ = run->last;

@@ -64,11 +64,11 @@ struct Sample {
   Nanos sent = 0;  // In the reference.
 };
 
-size_t overtaken(const std::vector<Sample>& samples) {
+size_t overtaken(const std::vector<Sample>& samples, Nanos by = kHarmless) {
   Nanos latest = 0;
   size_t count = 0;
   for (const Sample& sample : samples) {
-    if (sample.sent < latest - kHarmless) ++count;
+    if (sample.sent < latest - by) ++count;
     latest = std::max(latest, sample.sent);
   }
   return count;
@@ -80,9 +80,14 @@ bool is_both_joined_and_stepped(const std::vector<Sample>& samples) {
   bool stepped = false;
   for (size_t next = 1; next < samples.size(); ++next) {
     if (samples[next].captured >= samples[next - 1].captured - kHarmless) continue;
-    const Nanos passed = samples[next].sent - samples[next - 1].sent;
-    joined |= passed < -kOvertakenLimit / 2;
-    stepped |= samples[next].captured - samples[next - 1].captured - passed < -kOvertakenLimit / 2;
+    joined |= samples[next].sent < samples[next - 1].sent - kOvertakenLimit / 2;
+    // One late packet at a part's end is no step.
+    const auto is_further_behind = [&](const Sample& sample) {
+      return sample.captured - sample.sent >
+             samples[next].captured - samples[next].sent + kOvertakenLimit / 2;
+    };
+    stepped |=
+        std::all_of(&samples[next - std::min<size_t>(next, kHabit)], &samples[next], is_further_behind);
   }
   return joined && stepped;
 }
@@ -123,16 +128,16 @@ Result<CaptureInput> in_true_order(const CaptureInput& input, const Survey& surv
   }
   if (!read) return read.error();
 
-  if (is_both_joined_and_stepped(samples)) {
+  std::vector<Sample> by_time = samples;
+  std::ranges::stable_sort(by_time, {}, &Sample::captured);
+  const bool sorts = overtaken(by_time) < overtaken(samples);
+  if (is_both_joined_and_stepped(samples) && overtaken(sorts ? by_time : samples, kOvertakenLimit / 2) != 0) {
     return fail(Code::kInvalid,
                 "{} is out of time order, and its clock also steps back, so its true order is unknown; "
                 "capture to one file, or verify a part without the step",
                 input.name);
   }
-  const size_t as_written = overtaken(samples);
-  std::ranges::stable_sort(samples, {}, &Sample::captured);
-  if (overtaken(samples) >= as_written) return input;
-  return sorted(input, survey);
+  return sorts ? sorted(input, survey) : input;
 }
 
 }  // namespace cw::verify

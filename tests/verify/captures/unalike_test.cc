@@ -1,6 +1,7 @@
 // Honest captures that differ too much for a plain comparison. They are reconciled, unknown or refused, and
 // never accused.
 
+#include <gtest/gtest-spi.h>
 #include <pcap/dlt.h>
 
 #include "tests/verify/captures/changes.h"
@@ -190,10 +191,58 @@ TEST_F(Unalike, AClockStepAmongManyIdenticalPacketsIsNoDrop) {
   EXPECT_THAT(verified.of(wire[200].block), AnyOf("tampered", "unknown"));
 }
 
+TEST_F(Unalike, WithoutAnEntryTheClockStepsInARunAfterASilence) {
+  Trace input = call_traffic();
+  shift(input, 600, 10 * kSecond);
+  const Trace wire = tag_and_cross(input);
+  verify_options_.entry.clear();
+  for (const size_t at : {1, 4, 601, 604}) {
+    Trace exit = wire;
+    shift(exit, at, 2 * kSecond);
+    expect_exit_code(verify(exit), 3);
+  }
+}
+
+TEST_F(Unalike, WithoutAnEntryARunsLastPacketIsKnownFarAheadOfItsTime) {
+  Trace input;
+  for (int i = 0; i < 6000; ++i) input.push_back(made_up(kStart + i * 100 * kMicrosecond, i));
+  const Trace sent = tag(input);
+  const Trace in(sent.begin(), sent.end() - 1);
+  Trace out = in;
+  shift(out, 0, 200 * kMillisecond);
+  Trace exit = out;
+  exit.push_back(sent.back());
+  sort_by_time(exit);
+  verify_options_.entry.clear();
+  EXPECT_THAT(verify(exit, {{"ids", sent, sent}, {"dpi", in, out}}).findings(),
+              ElementsAre(Pair("reroute at dpi", 1)));
+}
+
 TEST_F(Unalike, AFileThatIsOutOfOrderAndSteppedIsRefused) {
   Trace wire = tag_and_cross();
   shift(wire, 500, -2 * kSecond);
   EXPECT_THAT(verify(joined(wire)).error, HasSubstr("its clock also steps back"));
+}
+
+TEST_F(Unalike, AReplayAtTheEndOfAJoinedPartIsNoStep) {
+  Trace wire = tag_and_cross();
+  wire.push_back(*std::ranges::find_if(wire, [](const Packet& packet) { return packet.bytes.size() > 100; }));
+  wire.back().time += 20 * kSecond;
+  EXPECT_THAT(verify(joined(wire)).findings(), ElementsAre(Pair("inject at tagger>exit", 1)));
+}
+
+TEST_F(Unalike, Open_N267_AClockStepsBesideABlockedCopy) {
+  Trace input;
+  for (int i = 0; i < 40; ++i)
+    input.push_back(made_up(kStart + i * 700 * kMillisecond, i == 21 || i == 22 ? 20 : i));
+  const Trace sent = tag(input);
+  Trace exit = sent;
+  exit.erase(exit.begin() + 20);
+  Trace out = exit;
+  shift(out, 20, 2 * kSecond);
+  verify_options_.may_drop = {"firewall"};
+  const Verified verified = verify(exit, {{"firewall", sent, out}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(verified.findings(), IsEmpty()), "");
 }
 
 }  // namespace
