@@ -220,11 +220,14 @@ bool Duties::casts_doubt(const Difference& difference) const {
 }
 
 bool Duties::fails_to_leave(const PointLapse& given) const {
-  return given.point == course_.logged.size() - 1 && given.lapse.kind == Lapse::Kind::kSendFailed && given.lapse.chain == kChain;
+  return given.point == course_.logged.size() - 1 && given.lapse.kind == Lapse::Kind::kSendFailed &&
+         given.lapse.chain == kChain;
 }
 
 bool Duties::must_doubt(size_t packet) const {
-  const auto loses_it = [&](const PointLapse& given) { return fails_to_leave(given) && given.victim == packet; };
+  const auto loses_it = [&](const PointLapse& given) {
+    return fails_to_leave(given) && given.victim == packet;
+  };
   if (std::ranges::any_of(course_.lapses, loses_it)) return true;
   return std::ranges::any_of(differences_, [&](const Difference& each) {
     if (!each.missing || !each.flight.pristine || may_cancel(each)) return false;
@@ -244,7 +247,8 @@ bool Duties::may_doubt(size_t packet) const {
   const Flight flight{
       .id = packet, .origin = packet, .contents = packets_[packet].contents, .time = packets_[packet].time};
   const auto may_lose_it = [&](const PointLapse& given) {
-    return fails_to_leave(given) && flight.time <= given.lapse.to + kSlack && given.lapse.from <= flight.time + kLongestWait;
+    return fails_to_leave(given) && flight.time <= given.lapse.to + kSlack &&
+           given.lapse.from <= flight.time + kLongestWait;
   };
   if (near_blindness(flight, false) || std::ranges::any_of(course_.lapses, may_lose_it)) return true;
   Nanos last = 0;
