@@ -32,4 +32,17 @@ an incident of its own, took 170 to 340 ms to apply.
 
 ## Fuzzing
 
-The target `ledger` ran under libFuzzer with both sanitizers for 171 s: 50,587 inputs, and no failure. It has not yet run for ten minutes.
+Each target ran for ten minutes under libFuzzer, with both sanitizers, 2 GiB of memory and 10 s for an input. They ran side by side at idle priority on a busy machine,
+so each had far less CPU time than that.
+
+| Target | Inputs | CPU seconds | Most memory, MiB | Failures |
+|---|---|---|---|---|
+| `packet` | 6,357,063 | 209 | 492 | 0 |
+| `manifest` | 168,350 | 64 | 441 | 0 |
+| `runs` | 315,530 | 122 | 409 | 0 |
+| `pull` | 4,862,394 | 199 | 531 | 0 |
+| `answer` | 3,666,176 | 195 | 508 | 0 |
+| `ledger` | 74,318 | 206 | 552 | 0 |
+
+Those runs were of 48fe1a4. The target `lies`, in which taps change their answers to a real verifier, stopped at its first input: a prefetch added an offset to a null pointer. That is
+undefined, though it did no harm, and the offset is now added to a number. It has not yet run for ten minutes.

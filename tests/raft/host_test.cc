@@ -130,11 +130,15 @@ TEST_F(HostTest, AWriteOffOutlastsAFullDisk) {
   start({.voters = 3});
   cluster->node(2).kill();
   for (const int i : {0, 1}) cluster->host(i)->write_off(Cluster::address(2));
-  ASSERT_GE(cluster->await_leader(), 0);
-  for (const int i : {0, 1}) cluster->node(i).disk().set_full(true);
-  EXPECT_FALSE(cluster->write("no room"));
-  for (const int i : {0, 1}) cluster->node(i).disk().set_full(false);
-  EXPECT_GE(cluster->await_leader(), 0);
+  for (const int i : {0, 1}) {
+    ASSERT_GE(cluster->await_leader(), 0);
+    cluster->node(i).disk().set_full(true);
+    EXPECT_FALSE(cluster->write("no room"));
+    ASSERT_FALSE(cluster->host(i)->health());
+    cluster->node(i).disk().set_full(false);
+    cluster->world().run_for(3 * kSecond);
+  }
+  EXPECT_TRUE(cluster->write("room again"));
 }
 
 TEST_F(HostTest, AMemberWhoseSyncHangsIsNotHealthy) {
