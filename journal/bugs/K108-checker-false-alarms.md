@@ -6,7 +6,7 @@ Status: open
 
 **How it showed.** For packets that passed a full tagger's ring, the lab's own injections, packets over 10 s old, and a shared tag across a new key.
 
-**Judgement.** The first is confirmed: promise 8 asks only for an `unverifiable` record, and the checker calls those packets skipped. The others were
-not tried, and none is mended.
+**Judgement.** The first was confirmed, and is mended (K6). The last has a cause: of two connections that share a tag, one gets another number at a new key. The
+others were not tried.
 
-**Test.** `CheckerTest.Open_K108_TakesARecordForWhatPassedTheTaggerUnlogged`.
+**Test.** `ConnectionIds.Open_K108_ConnectionsThatSharedATagKeepTheirNumbersOverANewKey`.

@@ -9,7 +9,11 @@ Status: open
 **Cause.** The findings are true. A copy of the packet has passed the exit's point without passing the function, which is what an attack on the links looks like.
 
 **Fix.** None. We think that it is no bug: the requirements let links "copy or redirect any packet" only as the untrusted party, and promise 4 judges by the deed "whatever the motive". To forgive a
-copy with the wrong Ethernet address would let a link leak packets to a receiver that listens to all. The guide says to give the bridge static entries. Nobody has agreed to this argument yet.
+copy with the wrong Ethernet address would let a link leak packets to a receiver that listens to all. The guide says to give the bridge static entries.
+
+**Review.** A second developer (a model), who wrote none of that code, agrees that it is no bug. The requirements name the "virtual switches between taps" as untrusted, and list copying and redirecting among their deeds.
+A flooded frame really reaches the exit without its function, and a receiver that listens to all gets it. Promise 4 forbids only that jitter, lost state and ChainWitness's own troubles read as tampering, and this is none
+of them. The same holds for wiring that differs from the settings: those packets did not pass the functions that the tenant was told they would.
 
 **Test.** `tests/bugs/kernel/flooding_bridge_reads_as_tampering.py`.
 

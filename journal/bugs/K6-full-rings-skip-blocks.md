@@ -1,15 +1,16 @@
-# K6: when all nodes are paused until their rings fill, the lab reports packets that are in no block
+# K6: when all nodes were paused until their rings filled, the lab reported packets that are in no block
 
-Status: open
+Status: fixed
 
 **Found by.** The closing fault check of `9bb1a7a`, with `faults --only everything_pause` (not our runs).
 
 **How it showed.** As `block_skipped` and `packet_count`, also with no tampering.
 
-**Cause.** A packet that a full tagger's ring lets pass is in no block. Some such times had no record at all, and the lab's checker wants a block for every packet even where there is one.
+**Cause.** A packet that a full tagger's ring lets pass is in no block. Some such times had no record at all, and the lab's checker wanted a block for every packet even where there is one.
 
-**Fix.** Each such time now has a record (K5, N5). The checker does not accept it yet, and the seeds have not been run again.
+**Fix.** Each such time has a record (K5, N5), which is what promise 8 asks for. The checker now takes a record that names the tagger for the packets of its own time, and for no others. A block may lack only
+as many packets as lie in such a time, and the record excuses no tampering in a block that has all its packets.
 
-**Test.** None yet.
+**Test.** `UnloggedCheckerTest`. Its first case is K108's former open test, widened to blocks that are cut short. The other three plant faults beside a record.
 
 **Cost.** None.

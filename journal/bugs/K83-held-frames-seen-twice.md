@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** A held frame leaves the kernel, and a program can send the new one only to the start of an interface's hooks.
 
-**Fix.** Mended: a frame with a tunnel key is never held. Earlier filters may overwrite marks (F115), and the hash and queue come back (F76). Frames that an
+**Fix.** Mended: a frame with a tunnel key is never held. Earlier filters may overwrite marks (F115), the hash and queue come back (F76), and from Linux 6.4 a generic XDP program runs once (N144). Frames that an
 older kernel cuts up count as all their packets against the process's pace, so they do not slow TCP to a fifth, but lose coverage (reasoned; not run on such a
 kernel). Left: the second pass, the socket, the route and IPsec state. No helper restores those. `ifb` would keep them, but skips the filters *behind* the
 tagger too, and needs a queue that can hold ([holding-without-harm.md](../holding-without-harm.md)).

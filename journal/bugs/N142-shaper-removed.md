@@ -1,6 +1,6 @@
-# N142: removing the filter to an `ifb` shaper that other interfaces still use makes its queue read `inject`
+# N142: removing the filter to an `ifb` shaper made its queue read `inject`
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), trying the fix for F81.
 
@@ -8,10 +8,10 @@ Status: open
 
 **Cause.** The node forgot a shaper as soon as its filter had gone. What was still queued came back through the point, and was logged again.
 
-**Fix.** Mended: a former shaper counts until it is deleted or serves another interface. Keeping it for ever would hide all that it shapes for an interface above.
-Left: a shaper that is shared, or moved while it has a queue. That needs the node to watch the queue until it is empty.
+**Fix.** A former shaper counts until it is deleted. If it serves another interface, keeping it would hide all that it shapes for one above. So it then counts only until the node has seen its queue empty,
+and the point says that it is unwatched meanwhile, since nothing tells the two interfaces' frames apart. A busy shaper may never be empty, so that lasts 10 s at most.
 
-**Test.** `ShapedGatesTest.WhatAShaperHoldsWhenItsFilterGoesIsLoggedOnce` failed before, and the tester's script now gets no finding.
-`AShaperThatMovesToAnInterfaceAboveHidesNothing` guards against hiding. `Open_N142_SoIsWhatASharedShaperHolds` shows what is left.
+**Test.** `ShapedGatesTest.WhatAShaperHoldsWhenItsFilterGoesIsLoggedOnce` and `SoIsWhatASharedShaperHoldsAndThePointIsBlindUntilItIsEmpty` failed before.
+`AShaperThatMovesToAnInterfaceAboveHidesNothing` guards against hiding.
 
-**Cost.** While a former shaper exists, each change to an interface makes the node list every interface's filters.
+**Cost.** Up to 10 s of `tap_blind` after such a change. A frame that waits longer than that is logged twice. While a former shaper exists, each change to an interface makes the node list every interface's filters.

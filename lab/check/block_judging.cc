@@ -4,6 +4,7 @@
 #include "base/text.h"
 #include "base/verdict_text.h"
 #include "lab/check/chain_checker.h"
+#include "lab/check/findings.h"
 
 namespace cw::lab {
 namespace {
@@ -40,6 +41,7 @@ ChainChecker::Bounds ChainChecker::gather(const Reading& reading) {
   const Verdict& verdict = reading.verdict;
   const bool pool = verdict.flow == kPoolFlow;
   members_.clear();
+  sure_.clear();
   if (pool) departures_.find(verdict.first_time, verdict.last_time, members_);
   if (reading.connection != 0)
     departures_.find(reading.connection, verdict.first_time, verdict.last_time, members_);
@@ -52,6 +54,7 @@ ChainChecker::Bounds ChainChecker::gather(const Reading& reading) {
     const bool sure = holds_all || (packet->surely_in(verdict.first_time, verdict.last_time) &&
                                     !(pool && packet->maybe_owned));
     bounds.least_packets += sure;
+    if (sure) sure_.push_back(packet);
     // Which of several copies a function blocked cannot be known.
     bounds.least_blocked += sure && packet->fate == Fate::kBlocked && !packet->has_copies;
     bounds.most_blocked += packet->fate == Fate::kBlocked || packet->fate == Fate::kUnsure ||
@@ -76,7 +79,12 @@ bool ChainChecker::check_counts(const Reading& reading, const Bounds& bounds) {
       behind_since_ != kForever && last_current_ < verdict.last_time + kOpenBlockReach + kTimely;
   const bool others_untold =
       verdict.flow == kPoolFlow && (still_behind || open_ended(verdict.first_time, verdict.last_time));
-  if (verdict.packets > bounds.most_packets || (verdict.packets < bounds.least_packets && !others_untold)) {
+  for (Departure* packet : members_) packet->maybe_left_out |= verdict.packets < bounds.least_packets;
+  if (verdict.packets < bounds.least_packets && !others_untold) {
+    shortfalls_.push_back({verdict, bounds, sure_});
+    return false;
+  }
+  if (verdict.packets > bounds.most_packets) {
     violation("packet_count", verdict,
               fmt::format("{} to {} packets fit", bounds.least_packets, bounds.most_packets));
     return false;
@@ -89,6 +97,30 @@ bool ChainChecker::check_counts(const Reading& reading, const Bounds& bounds) {
     return false;
   }
   return true;
+}
+
+// Before any of their packets is retired. Each that a block lacks must lie in a record's time.
+void ChainChecker::settle_shortfalls(Nanos before) {
+  std::erase_if(shortfalls_, [&](const Shortfall& each) {
+    const auto& [verdict, bounds, sure] = each;
+    if (sure.front()->latest >= before) return false;
+    uint64_t recorded = 0;
+    uint64_t blocked = 0;
+    for (const Departure* packet : sure) {
+      recorded += packet->recorded;
+      blocked += packet->recorded && packet->fate == Fate::kBlocked && !packet->has_copies;
+    }
+    const uint64_t lacks = bounds.least_packets - verdict.packets;
+    if (lacks > recorded) {
+      violation("packet_count", verdict,
+                fmt::format("{} to {} packets fit", bounds.least_packets - recorded, bounds.most_packets));
+    } else if (verdict.policy_drops > bounds.most_blocked ||
+               (vouches(verdict) && verdict.policy_drops + std::min(blocked, lacks) < bounds.least_blocked)) {
+      violation("policy_count", verdict,
+                fmt::format("{} to {} were blocked", bounds.least_blocked, bounds.most_blocked));
+    }
+    return true;
+  });
 }
 
 // Marks the packets that a finding describes, and returns how many of its own that explains.
@@ -264,6 +296,11 @@ void ChainChecker::mark(const Reading& reading, bool right) {
     packet->marks.untimely |= untimely;
     packet->marks.unknown |= unknown;
     packet->marks.tampered |= verdict.outcome == Outcome::kTampered;
+  }
+  if (records_unlogged(verdict)) {
+    std::vector<Departure*> passed;
+    departures_.find(verdict.first_time, verdict.last_time, passed);
+    for (Departure* packet : passed) packet->recorded = true;
   }
   if (!unknown) return;
   for (Injected& injection : injected_) injection.marks.unknown |= within_reach(injection, verdict);

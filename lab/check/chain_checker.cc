@@ -237,11 +237,18 @@ void ChainChecker::advance(Nanos now) {
 bool ChainChecker::complete() { return readings_.empty() && departures_.first_unjudged() == kForever; }
 
 void ChainChecker::retire(Nanos before) {
+  settle_shortfalls(before);
   while (!departures_.empty() && departures_.oldest().latest < before) retire(departures_.oldest());
 }
 
-void ChainChecker::retire(const Departure& packet) {
-  const Departure::Marks& marks = packet.marks;
+void ChainChecker::retire(Departure packet) {
+  Departure::Marks& marks = packet.marks;
+  totals_.maybe_unlogged += packet.recorded;
+  // A record excuses nothing in a block that has all its packets.
+  if (packet.recorded && (!marks.judged || packet.maybe_left_out)) {
+    if (!marks.judged) tally_.outcomes["unlogged"] += packet.measured;
+    marks.judged = marks.untimely = marks.unknown = true;
+  }
   bool timely = marks.judged && !marks.untimely;
   if (!marks.judged) {
     ++totals_.without_verdict;
@@ -331,7 +338,8 @@ void ChainChecker::account(Kind kind, Nanos time, const Departure::Marks& marks,
 void ChainChecker::check_totals() {
   const auto& totals = totals_;
   if (totals.in_verdicts > totals.departed + totals.unseen ||
-      (totals.in_verdicts < totals.departed && totals.without_verdict == 0 && open_ends_.empty())) {
+      (totals.in_verdicts + totals.maybe_unlogged < totals.departed && totals.without_verdict == 0 &&
+       open_ends_.empty())) {
     tally_.violation("packet_count", fmt::format("{}: {} packets left the tagger, but its blocks hold {}",
                                                  chain_, totals.departed, totals.in_verdicts));
   }

@@ -76,6 +76,13 @@ class ChainChecker {
     uint64_t most_blocked = 0;
   };
 
+  // A block with too few packets. That is right if a record, which may come later, has the rest.
+  struct Shortfall {
+    Verdict verdict;
+    Bounds bounds;
+    std::vector<const Departure*> sure;
+  };
+
   struct Injected : Injection {
     Departure::Marks marks;
   };
@@ -100,12 +107,13 @@ class ChainChecker {
   bool touched(const Verdict& verdict, const std::vector<Departure*>& suspects);
   uint32_t explain_as_returned(const Verdict& strays, const Finding& finding, uint32_t most);
   bool touches_returned(const Verdict& strays);
+  void settle_shortfalls(Nanos before);
   void mark(const Reading& reading, bool right);
   uint64_t unseen_near(const std::deque<Nanos>& unseen, const Verdict& verdict) const;
 
   bool open_ended(Nanos first, Nanos last) const;
   void retire(Nanos before);
-  void retire(const Departure& packet);
+  void retire(Departure packet);
   void note_trouble(const PacketTruth& packet);
   bool excusable(Nanos time) const;
   void settle(Nanos before);
@@ -141,6 +149,9 @@ class ChainChecker {
   std::deque<Reading> readings_;  // Waiting for their truth.
   std::deque<Reading> pooled_;    // Waiting for the connections' blocks that overlap them.
   std::vector<Departure*> members_;
+  std::vector<const Departure*>
+      sure_;  // Those of them that are surely in the block, if the tagger logged them.
+  std::deque<Shortfall> shortfalls_;
 
   Nanos last_current_ = kLongAgo;
   Nanos behind_since_ = kForever;
@@ -154,6 +165,7 @@ class ChainChecker {
     uint64_t unseen = 0;
     uint64_t without_verdict = 0;
     uint64_t in_verdicts = 0;
+    uint64_t maybe_unlogged = 0;
     uint64_t policy_sends = 0;
     uint64_t policy_sends_shown = 0;
     bool contents_known = true;

@@ -47,7 +47,8 @@ void Departures::find(uint64_t connection, Nanos first, Nanos last, std::vector<
 Nanos Departures::first_unjudged() {
   const uint64_t end = first_place_ + list_.size();
   first_unjudged_ = std::max(first_unjudged_, first_place_);
-  while (first_unjudged_ < end && at(first_unjudged_).marks.judged) ++first_unjudged_;
+  while (first_unjudged_ < end && (at(first_unjudged_).marks.judged || at(first_unjudged_).recorded))
+    ++first_unjudged_;
   return first_unjudged_ < end ? at(first_unjudged_).earliest : kForever;
 }
 

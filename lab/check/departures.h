@@ -27,6 +27,8 @@ struct Departure {
   bool owned : 1 = false;  // Surely in a block of its connection's own flow.
   bool maybe_owned : 1 = false;
   bool returned : 1 = false;  // A function that may drop let it go so late that it may count as blocked.
+  bool recorded : 1 = false;  // A record says that packets of its time passed the tagger unlogged.
+  bool maybe_left_out : 1 = false;  // A block of its time and flow has too few packets.
 
   // Each of these is set if any block that may hold the packet has such a verdict.
   struct Marks {
@@ -63,7 +65,7 @@ class Departures {
   const Departure& oldest() const { return list_.front(); }
   Departure& newest() { return list_.back(); }  // It stays in place until it is removed.
 
-  // The earliest time of the first packet that has no verdict; kForever if all have one.
+  // The earliest time of the first packet that has no verdict or record; kForever if all have one.
   Nanos first_unjudged();
 
   // What became of a connection, once none of its packets is left.

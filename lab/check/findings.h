@@ -19,6 +19,12 @@ inline bool pleads_blindness(const Verdict& verdict) {
          verdict.reason != Reason::kIdenticalCopies && verdict.reason != Reason::kFunctionSilent;
 }
 
+// Whether it is the record of a time in which packets passed the tagger and are in no block.
+inline bool records_unlogged(const Verdict& verdict) {
+  return verdict.flow == kStrayFlow && is_unknown(verdict) && verdict.where == "tagger" &&
+         (verdict.reason == Reason::kTapOverflow || verdict.reason == Reason::kTapBlind);
+}
+
 inline bool same_flow(const Verdict& one, const Verdict& other) {
   return one.log == other.log && one.flow == other.flow;
 }

@@ -152,7 +152,7 @@ Frames::Outcome Frames::read_merged_tunnel(const Record& record, const Ends& end
   const Parsed outer = packet::parse(frame);
   const Bytes datagram = outer.body.subspan(std::min(outer.body.size(), outer.transport + packet::kUdpSize));
   const Parsed inner = packet::parse(datagram.subspan(std::min(datagram.size(), kVxlanSize)));
-  if (!has_room_for_vxlan(outer) || !states_its_length({outer, inner}, frame, options_.zero_lengths)) {
+  if (!has_room_for_vxlan(outer) || !states_its_length({outer, inner}, frame, zero_lengths_)) {
     out.push_back(whole);
     return Outcome::kRead;
   }
@@ -173,14 +173,13 @@ Frames::Outcome Frames::add_merged(const Record& record, const tap::Arrival& arr
                                    bool fragments, std::vector<tap::Arrival>& out) {
   const Bytes datagram = without_jumbo_option(arrival.datagram);
   const Bytes frame = datagram.subspan(kVxlanSize);
-  ZeroLengths taken = options_.zero_lengths;
+  ZeroLengths taken = zero_lengths_;
   taken.ipv6 |= datagram.size() != arrival.datagram.size();
   auto segmenter = packet::Segmenter::of(frame, record.segment_size, layer);
   const bool unknown = fragments && !(segmenter && segmenter->cut_into_fragments());
-  if (unknown && options_.at_entry) return Outcome::kUnreadable;
   if (unknown || !segmenter || !states_its_length(segmenter->layers(), frame, taken)) {
     out.push_back(arrival);
-    return Outcome::kRead;
+    return unknown ? Outcome::kUncut : Outcome::kRead;
   }
   if (!sample_.empty()) {
     // The sample begins where the record's bytes do, and has no VLAN tag that was kept outside them.

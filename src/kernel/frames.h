@@ -13,18 +13,13 @@ namespace cw::kernel {
 // one datagram, so that it is an extra packet if a link has made it.
 class Frames {
  public:
-  struct Options {
-    bool at_entry = false;  // No link of the chain comes before these points.
-    ZeroLengths zero_lengths;
-  };
-
   enum class Outcome : uint8_t {
     kRead,
-    kDamaged,     // Its outer headers are wrong, so whoever receives it will discard it.
-    kUnreadable,  // Only at the entry: the kernel will cut it in a way that cannot be worked out.
+    kDamaged,  // Its outer headers are wrong, so whoever receives it will discard it.
+    kUncut,    // The kernel will cut it in a way that cannot be worked out, so it is one datagram.
   };
 
-  explicit Frames(Options options) : options_(options) {}
+  explicit Frames(ZeroLengths zero_lengths) : zero_lengths_(zero_lengths) {}
 
   // Appends the datagrams of the record that fills `room`, if they can be read. Its bytes may be any. Those
   // that are not addressed as `ends` says are astray. The datagrams last as long as the record does, and
@@ -45,7 +40,7 @@ class Frames {
   void follow_sample(std::span<uint8_t> frame) const;
   std::span<uint8_t> copy_of(Bytes bytes);
 
-  Options options_;
+  ZeroLengths zero_lengths_;
   tap::Cutter cutter_;
   Bytes sample_;  // The record's that is being read, if it has one.
 };

@@ -4,11 +4,16 @@
 #include <sys/eventfd.h>
 
 #include <system_error>
+#include <thread>
 
 #include "io/clock.h"
 
 namespace cw::kernel {
 namespace {
+
+// In microseconds.
+constexpr int64_t kNap = 100;
+constexpr int64_t kMoment = 100'000;
 
 template <typename Value>
 std::shared_ptr<Value> map_of(const Program& program, const char* name, size_t count) {
@@ -57,6 +62,20 @@ void Gates::set_chain(ChainId chain, uint32_t slot, uint32_t max_delay_us) {
 void Gates::remove_chain(ChainId chain) {
   set_schedule(chain, {});
   slots_.erase(chain);
+}
+
+// A program may just be taking a frame for the spell that is going on, so it waits for that to end too.
+void Gates::let_go(ChainId chain) {
+  SlotGate& gate = maps_.gates[slots_.at(chain)];
+  const auto now = [] { return io::monotonic_now() / kMicrosecond; };
+  const int64_t limit = now() + std::min<int64_t>(gate.max_delay + kMoment, kLongestStall);
+  __atomic_store_n(&gate.rests_until, limit + kMoment, __ATOMIC_SEQ_CST);
+  const int64_t opens = __atomic_load_n(&gate.gate.opens, __ATOMIC_SEQ_CST);
+  const auto holds = [&] { return __atomic_load_n(&gate.held, __ATOMIC_SEQ_CST) != 0; };
+  while (now() < limit && (now() - kNap < opens || holds()))
+    std::this_thread::sleep_for(std::chrono::microseconds(kNap));
+  if (holds()) __atomic_fetch_add(&gate.era, 1, __ATOMIC_SEQ_CST);
+  __atomic_store_n(&gate.rests_until, now() + kMoment, __ATOMIC_SEQ_CST);
 }
 
 void Gates::set_schedule(ChainId chain, const timing::Schedule& schedule) {

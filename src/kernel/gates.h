@@ -19,6 +19,10 @@ class Gates {
   void set_chain(ChainId chain, uint32_t slot, uint32_t max_delay_us);
   void remove_chain(ChainId chain);
 
+  // Waits until none of the chain's packets is held, and begins no spell for a moment. Call it before the
+  // program stops matching them, or later ones would pass. If that takes too long, it gives the held ones up.
+  void let_go(ChainId chain);
+
   // Does nothing for a chain that has not been set.
   void set_schedule(ChainId chain, const timing::Schedule& schedule);
 

@@ -7,8 +7,10 @@
 #include <sys/ioctl.h>
 #include <zlib.h>
 
+#include <algorithm>
 #include <system_error>
 
+#include "io/clock.h"
 #include "kernel/programs/layout.h"
 #include "kernel/shapers.h"
 
@@ -18,6 +20,12 @@ namespace {
 using Direction = Point::Direction;
 
 constexpr uint8_t kYes = 1;
+
+// A busy shaper may never be empty.
+constexpr Nanos kLongestQueue = 10 * kSecond;
+
+// For the last frame to get from its queue back to the interface.
+constexpr Nanos kWayBack = 100 * kMillisecond;
 
 std::string cause(int error) { return std::system_category().message(error); }
 
@@ -72,28 +80,50 @@ void Hooks::remove(const Hook& hook) {
 }
 
 // A failed attempt to attach makes and removes a filter chain, which must not cause another attempt.
-bool Hooks::read_news() const {
-  bool any = false;
-  for (nlmsghdr news{}; recv(changes_.get(), &news, sizeof news, 0) >= 0 || errno == ENOBUFS; news = {})
-    any |= news.nlmsg_type != RTM_NEWCHAIN && news.nlmsg_type != RTM_DELCHAIN;
-  return any;
+Hooks::News Hooks::read_news() const {
+  static_assert(offsetof(ifinfomsg, ifi_index) == offsetof(tcmsg, tcm_ifindex));
+  struct {
+    nlmsghdr header;
+    ifinfomsg place;
+  } message{};
+  News news;
+  for (; recv(changes_.get(), &message, sizeof message, 0) >= 0 || errno == ENOBUFS; message = {}) {
+    const uint16_t type = message.header.nlmsg_type;
+    if (type == RTM_NEWCHAIN || type == RTM_DELCHAIN) continue;
+    const bool of_link = type == RTM_NEWLINK || type == RTM_DELLINK;
+    news.names |= of_link;
+    // The rest is an overflow, an action, or a block of filters that interfaces share.
+    if ((of_link || (type >= RTM_NEWQDISC && type <= RTM_DELTFILTER)) && message.place.ifi_index > 0) {
+      news.interfaces.insert(message.place.ifi_index);
+    } else {
+      news.anything = true;
+    }
+  }
+  return news;
 }
 
-// It checks every hook, so it misses nothing if the socket has overflowed. All are detached before any is
-// attached, since two interfaces may have swapped their names.
+// Each attachment is news too, so it asks the kernel only about the hooks that the news concerns. All are
+// detached before any is attached, since two interfaces may have swapped their names.
 std::vector<Hooks::Hook> Hooks::mend() {
   std::vector<Hook> off;
-  if (!read_news()) return off;
+  const News news = read_news();
   for (auto& [hook, state] : hooks_) {
-    if (is_attached(hook, state)) continue;
+    const bool concerned = news.concerns(state.named) || (state.named == 0 && news.names);
+    if (!concerned || is_attached(hook, state)) continue;
     if (const Result<int> found = find_interface(hook.interface); !found || *found != state.index)
       detach(hook, state);
     off.push_back(hook);
   }
   for (const Hook& hook : off) attach(hook, hooks_.at(hook));
+  awaits_shaper_ = false;
   for (auto& [hook, state] : hooks_) {
-    if (state.index != 0 && hook.direction == Direction::kTx && set_shapers(state, find_shapers(state)))
-      off.push_back(hook);
+    if (state.index == 0 || hook.direction != Direction::kTx) continue;
+    const bool concerned =
+        news.concerns(state.index) || (state.has_former && !news.interfaces.empty()) ||
+        std::ranges::any_of(state.shapers, [&](int shaper) { return news.concerns(shaper); });
+    if ((concerned && set_shapers(state, find_shapers(state))) || !state.leaving.empty()) off.push_back(hook);
+    forget_empty_shapers(state);
+    awaits_shaper_ |= !state.leaving.empty();
   }
   return off;
 }
@@ -112,6 +142,7 @@ Result<int> Hooks::find_interface(const std::string& name) const {
 
 void Hooks::attach(const Hook& hook, State& state) const {
   state.interface = find_interface(hook.interface);
+  state.named = state.interface ? *state.interface : 0;
   if (!state.interface) return;
   const std::optional<uint32_t> program =
       owner_.filter(*state.interface, hook.direction)
@@ -139,24 +170,43 @@ void Hooks::attach(const Hook& hook, State& state) const {
 void Hooks::detach(const Hook& hook, State& state) const {
   owner_.filter(state.index, hook.direction).detach();
   set_shapers(state, {});
+  state.leaving.clear();
   if (hook.direction == Direction::kRx) bpf_map_delete_elem(program_.map("bridges"), &state.index);
   state.index = 0;
 }
 
-// A shaper whose filter has gone still gives back what it holds. So it counts until it goes too, or serves
-// another interface, whose frames may come here from it for the first time.
-std::set<int> Hooks::find_shapers(const State& state) const {
+// A shaper whose filter has gone still gives back what it holds. So it counts until it goes too, or is
+// leaving.
+std::set<int> Hooks::find_shapers(State& state) const {
   std::set<int> shapers = shapers_of(state.index);
   std::set<int> former = state.shapers;
   std::erase_if(former, [&](int shaper) {
     return shapers.contains(shaper) || !has_driver(changes_.get(), shaper, "ifb");
   });
+  std::erase_if(state.leaving, [&](const auto& each) { return !former.contains(each.first); });
+  state.has_former = !former.empty();
   if (former.empty()) return shapers;
   for (const int interface : all_interfaces()) {
-    for (const int shaper : shapers_of(interface)) former.erase(shaper);
+    for (const int shaper : shapers_of(interface)) {
+      if (former.contains(shaper))
+        state.leaving.try_emplace(shaper, has_queue(shaper) ? io::monotonic_now() + kLongestQueue : kLongAgo);
+    }
   }
   shapers.merge(former);
   return shapers;
+}
+
+// Another interface's frames may come here from such a shaper for the first time, and nothing tells them from
+// those that it still holds of this one's.
+void Hooks::forget_empty_shapers(State& state) const {
+  std::set<int> shapers = state.shapers;
+  const Nanos now = io::monotonic_now();
+  for (auto& [shaper, until] : state.leaving) {
+    if (!has_queue(shaper)) until = std::min(until, now + kWayBack);
+    if (until < now) shapers.erase(shaper);
+  }
+  std::erase_if(state.leaving, [&](const auto& each) { return !shapers.contains(each.first); });
+  set_shapers(state, shapers);
 }
 
 // Returns whether they have changed.

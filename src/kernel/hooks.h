@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/point.h"
+#include "base/time.h"
 #include "io/udp.h"
 #include "kernel/program.h"
 #include "kernel/tc_filter.h"
@@ -45,26 +46,41 @@ class Hooks {
   // Can be read once an interface or a filter has changed.
   int fd() const { return changes_.get(); }
 
-  // Reads that news, and attaches what it can. Returns the hooks that have been off, or have not known of a
-  // shaper, at any time since the last call.
+  // Reads that news, and attaches what it can. Returns the hooks that have been off, or have not known whose
+  // frames a shaper gives back, at any time since the last call.
   std::vector<Hook> mend();
+  bool awaits_shaper() const { return awaits_shaper_; }  // Then mend() has work even without news.
 
  private:
   struct State {
     size_t users = 0;
+    int named = 0;         // The index of the interface that had its name when it was last attached, if any.
     int index = 0;         // Of the interface that has the filter, if any.
     uint32_t program = 0;  // The kernel's id for it.
     std::set<int> shapers;
+    bool has_former = false;  // No filter of its own leads to one of those.
+    std::map<int, Nanos>
+        leaving;  // Those of them that serve only other interfaces now, and until when each counts.
     Result<int> interface = 0;
+  };
+
+  // What may have changed.
+  struct News {
+    std::set<int> interfaces;
+    bool names = false;
+    bool anything = false;
+
+    bool concerns(int interface) const { return anything || interfaces.contains(interface); }
   };
 
   Hooks(Program program, Owner owner, io::Descriptor changes);
 
-  bool read_news() const;
+  News read_news() const;
   Result<int> find_interface(const std::string& name) const;
   void attach(const Hook& hook, State& state) const;
   void detach(const Hook& hook, State& state) const;
-  std::set<int> find_shapers(const State& state) const;
+  std::set<int> find_shapers(State& state) const;
+  void forget_empty_shapers(State& state) const;
   bool set_shapers(State& state, const std::set<int>& shapers) const;
   bool is_attached(const Hook& hook, const State& state) const;
 
@@ -72,6 +88,7 @@ class Hooks {
   Owner owner_;
   io::Descriptor changes_;
   std::map<Hook, State> hooks_;
+  bool awaits_shaper_ = false;
 };
 
 }  // namespace cw::kernel

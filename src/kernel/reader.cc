@@ -15,7 +15,7 @@ __u64 current(const __u64& count) { return __atomic_load_n(&count, __ATOMIC_ACQU
 
 }  // namespace
 
-Reader::Reader(Ring ring, Shared& shared, const SlotCounts* counts, Frames::Options options,
+Reader::Reader(Ring ring, Shared& shared, const SlotCounts* counts, ZeroLengths zero_lengths,
                CouldSample could_sample)
     : ring_(std::move(ring)),
       shared_(shared),
@@ -23,7 +23,7 @@ Reader::Reader(Ring ring, Shared& shared, const SlotCounts* counts, Frames::Opti
       could_sample_(std::move(could_sample)),
       through_(io::monotonic_now()),
       counted_at_(through_),
-      frames_(options) {}
+      frames_(zero_lengths) {}
 
 std::optional<uint32_t> Reader::open_slot() {
   if (closed_.size() <= kRestingSlots && slots_.size() < kMaxSlots) {
@@ -37,7 +37,10 @@ std::optional<uint32_t> Reader::open_slot() {
   return slot;
 }
 
-void Reader::describe_slot(uint32_t slot, const tap::Lapse& lapse) { slots_[slot].lapse = lapse; }
+void Reader::describe_slot(uint32_t slot, const tap::Lapse& lapse, bool is_source) {
+  slots_[slot].lapse = lapse;
+  slots_[slot].is_source = is_source;
+}
 
 void Reader::describe_point(uint32_t slot, uint16_t number, const Point& point) {
   std::vector<Point>& all = slots_[slot].points;
@@ -100,8 +103,10 @@ void Reader::read(Bytes room, Sink& sink) {
     }
     tell_doubt(slot, stamp, last_time_, sink);
   }
-  const Frames::Outcome outcome = take(room, sink);
-  if (outcome == Frames::Outcome::kUnreadable) tell_loss(slot, stamp, last_time_, record.packets, sink);
+  if (take(room, sink) != Frames::Outcome::kUncut || !slot.is_source) return;
+  batch_.pop_back();
+  stats_.unlogged += record.packets;
+  tell(tap::Lapse::Kind::kUncut, slot, stamp, last_time_, record.packets, sink);
 }
 
 Frames::Outcome Reader::take(Bytes room, Sink& sink) {

@@ -39,14 +39,16 @@ class Reader {
 
   // The maps must outlive it. `counts` has kMaxSlots.
   Reader(
-      Ring ring, Shared& shared, const SlotCounts* counts, Frames::Options options = {},
+      Ring ring, Shared& shared, const SlotCounts* counts, ZeroLengths zero_lengths = {},
       CouldSample could_sample = [](Nanos /*time*/) { return true; });
 
   // Nothing if none is free.
   std::optional<uint32_t> open_slot();
 
   // Its losses are told as `lapse`, with their time filled in, and its `packets` for each that was missed.
-  void describe_slot(uint32_t slot, const tap::Lapse& lapse);
+  // If it `is_source`, packets that are new there are no tampering, so it need not log one that it cannot
+  // cut.
+  void describe_slot(uint32_t slot, const tap::Lapse& lapse, bool is_source = false);
 
   // `number` is as its records give it.
   void describe_point(uint32_t slot, uint16_t number, const Point& point);
@@ -66,6 +68,7 @@ class Reader {
     tap::Lapse lapse;           // Of chain 0 while it is closed.
     uint64_t lost = 0;          // What has been told of its count.
     Nanos whole_at = kLongAgo;  // The count was no higher at this time.
+    bool is_source = false;
     std::vector<Point> points{1};
   };
 

@@ -1,6 +1,7 @@
 #include "kernel/shapers.h"
 
 #include <linux/ethtool.h>
+#include <linux/pkt_sched.h>
 #include <linux/rtnetlink.h>
 #include <linux/sockios.h>
 #include <linux/tc_act/tc_mirred.h>
@@ -8,6 +9,7 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "io/udp.h"
 #include "packet/bytes.h"
@@ -55,6 +57,31 @@ void add_redirections(Bytes filter, std::set<int>& devices) {
   }
 }
 
+// Gives `visit` each entry of one of tc's lists, with its attributes.
+void list(int netlink, uint16_t what, const tcmsg& place,
+          const std::function<void(const tcmsg&, Bytes)>& visit) {
+  const struct {
+    nlmsghdr header;
+    tcmsg place;
+  } request{{.nlmsg_len = sizeof request, .nlmsg_type = what, .nlmsg_flags = NLM_F_REQUEST | NLM_F_DUMP},
+            place};
+  std::vector<uint8_t> answer(1 << 15);  // The kernel makes no longer part of a list.
+  for (bool more = send(netlink, &request, sizeof request, 0) >= 0; more;) {
+    int size = recv(netlink, answer.data(), answer.size(), 0);
+    more = size > 0;
+    for (auto* each = reinterpret_cast<nlmsghdr*>(answer.data()); more && NLMSG_OK(each, size);
+         each = NLMSG_NEXT(each, size)) {
+      more = each->nlmsg_type >= NLMSG_MIN_TYPE;
+      const Bytes message(static_cast<const uint8_t*>(NLMSG_DATA(each)), NLMSG_PAYLOAD(each, 0));
+      if (more) visit(load<tcmsg>(message.data()), message.subspan(sizeof(tcmsg)));
+    }
+  }
+}
+
+io::Descriptor open_netlink() {
+  return io::Descriptor(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
+}
+
 }  // namespace
 
 bool has_driver(int socket, int index, std::string_view driver) {
@@ -68,27 +95,23 @@ bool has_driver(int socket, int index, std::string_view driver) {
 
 std::set<int> shapers_of(int interface) {
   std::set<int> devices;
-  const io::Descriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
-  if (netlink.get() < 0) return devices;
-  const struct {
-    nlmsghdr header;
-    tcmsg place;
-  } request{
-      {.nlmsg_len = sizeof request, .nlmsg_type = RTM_GETTFILTER, .nlmsg_flags = NLM_F_REQUEST | NLM_F_DUMP},
-      {.tcm_ifindex = interface, .tcm_parent = TC_H_MAKE(TC_H_CLSACT, TC_H_MIN_EGRESS)}};
-  std::vector<uint8_t> answer(1 << 15);  // The kernel makes no longer part of a list.
-  for (bool more = send(netlink.get(), &request, sizeof request, 0) >= 0; more;) {
-    int size = recv(netlink.get(), answer.data(), answer.size(), 0);
-    more = size > 0;
-    for (auto* each = reinterpret_cast<nlmsghdr*>(answer.data()); more && NLMSG_OK(each, size);
-         each = NLMSG_NEXT(each, size)) {
-      more = each->nlmsg_type == RTM_NEWTFILTER;
-      const Bytes message(static_cast<const uint8_t*>(NLMSG_DATA(each)), NLMSG_PAYLOAD(each, 0));
-      if (more) add_redirections(message.subspan(sizeof(tcmsg)), devices);
-    }
-  }
+  const io::Descriptor netlink = open_netlink();
+  list(netlink.get(), RTM_GETTFILTER,
+       {.tcm_ifindex = interface, .tcm_parent = TC_H_MAKE(TC_H_CLSACT, TC_H_MIN_EGRESS)},
+       [&](const tcmsg& /*place*/, Bytes filter) { add_redirections(filter, devices); });
   std::erase_if(devices, [&](int index) { return !has_driver(netlink.get(), index, "ifb"); });
   return devices;
+}
+
+bool has_queue(int interface) {
+  bool any = false;
+  list(open_netlink().get(), RTM_GETQDISC, {.tcm_ifindex = interface},
+       [&](const tcmsg& place, Bytes discipline) {
+         const Bytes counts = value_in(discipline, TCA_STATS);
+         any |= place.tcm_ifindex == interface && counts.size() >= sizeof(tc_stats) &&
+                load<tc_stats>(counts.data()).qlen != 0;
+       });
+  return any;
 }
 
 }  // namespace cw::kernel

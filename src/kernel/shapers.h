@@ -12,4 +12,7 @@ bool has_driver(int socket, int index, std::string_view driver);
 // each frame back to the interface, whose filters then all run again.
 std::set<int> shapers_of(int interface);
 
+// Whether a frame waits in one of the interface's queueing disciplines.
+bool has_queue(int interface);
+
 }  // namespace cw::kernel

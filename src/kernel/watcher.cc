@@ -36,6 +36,13 @@ Lapse one_missed(ChainId chain, Side side, Permissions allowed) {
           .chain = chain};
 }
 
+// No link comes before a tagger, and a function that may send needs no excuse for a packet of its own.
+bool is_source(const pb::Chain& settings, const WatcherOptions& options, Side side) {
+  if (options.role != tap::Role::kWitness) return options.role == tap::Role::kTagger;
+  return side == Side::kOut &&
+         settings.functions(tap::find_place(settings, options.role, options.node)->function).may_send();
+}
+
 Error failed_to(std::string_view what) {
   return fail(Code::kIo, "cannot {}: {}", what, std::system_category().message(errno));
 }
@@ -85,7 +92,7 @@ Status Watcher::load() {
   const auto could_sample = [&own = **sampler](Nanos time) { return own.has_worked_since(time); };
   loaded_.emplace(*program, shared, counts, std::move(*sampler), PointMap(program->map("points")),
                   Reader(std::move(*ring), state, static_cast<const SlotCounts*>(counts.get()),
-                         {.at_entry = holds, .zero_lengths = ZeroLengths::of_this_kernel()}, could_sample),
+                         ZeroLengths::of_this_kernel(), could_sample),
                   std::move(*hooks), std::move(*gates));
   return {};
 }
@@ -128,7 +135,8 @@ void Watcher::set_side(SideId id, const pb::Chain& settings, std::span<const Poi
   side.removed = settings.removed();
   if (is_new || !side.slot) side.slot = open_slot();
   if (!side.slot) return note_unwatched(id, now, side.slot.error());
-  loaded_->reader.describe_slot(*side.slot, one_missed(id.first, id.second, allowed));
+  loaded_->reader.describe_slot(*side.slot, one_missed(id.first, id.second, allowed),
+                                is_source(settings, options_, id.second));
   if (gates() != nullptr) gates()->set_chain(id.first, *side.slot, settings.max_delay_us());
 
   const std::vector<Spot> old = std::exchange(side.spots, {});
@@ -202,7 +210,9 @@ Result<Watcher::SideId> Watcher::choose_holder(const Spot& spot) const {
 // Brings the program's map into line with the claims. Those that fail have been unwatched from `since`.
 void Watcher::settle(const Spot& spot, Nanos since) {
   Claims& claims = claims_.at(spot);
-  claims.holder = choose_holder(spot);
+  const Result<SideId> former = std::exchange(claims.holder, choose_holder(spot));
+  if (gates() != nullptr && claims.key && !(claims.holder && *claims.holder == *former))
+    gates()->let_go(former->first);
   const std::optional<PointKey> old = std::exchange(claims.key, std::nullopt);
   if (claims.holder) {
     const WatchedSide& holder = sides_.at(*claims.holder);
@@ -250,12 +260,17 @@ void Watcher::hear_changes() {
   const bool changed = std::ranges::any_of(events, is_news);
   if (gates() != nullptr) gates()->mend(changed);
   loaded_->sampler->mend(changed);
-  if (!changed) return;
+  if (!changed && !loaded_->hooks->awaits_shaper()) return;
 
   std::vector<Spot> spots;
   for (const Hooks::Hook& hook : loaded_->hooks->mend()) {
+    const Result<int>& interface = loaded_->hooks->attached(hook);
     for (const Spot& spot : spots_on(hook)) {
-      if (const auto key = std::exchange(claims_.at(spot).key, std::nullopt)) loaded_->points.erase(*key);
+      std::optional<PointKey>& key = claims_.at(spot).key;
+      if (key && !(interface && key->interface == static_cast<__u32>(*interface))) {
+        loaded_->points.erase(*key);
+        key.reset();
+      }
       spots.push_back(spot);
     }
   }

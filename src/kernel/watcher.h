@@ -29,6 +29,8 @@ struct WatcherStats {
 // becomes a lapse, for as long as it lasts. It loads nothing until a chain has points. For one thread.
 class Watcher {
  public:
+  static constexpr Nanos kLongestDeaf = 200 * kMillisecond;
+
   static Result<std::unique_ptr<Watcher>> open(WatcherOptions options);
 
   // Watches the chain from now on, if these settings give the node points. There is no gap at those that it
@@ -39,6 +41,10 @@ class Watcher {
   // As for a Reader. Call it when fd() can be read, and before through() is needed.
   bool drain(Sink& sink);
   Nanos through() const;  // kForever while it watches no chain.
+
+  // Drain by then too. A change to an interface has no date, and so excuses all the time since the last
+  // drain.
+  Nanos next_drain() const { return loaded_ && !sides_.empty() ? heard_at_ + kLongestDeaf : kForever; }
 
   // Can be read when the ring is filling or an interface has changed, and not for each packet.
   int fd() const { return events_.get(); }

@@ -46,7 +46,8 @@ class TapPump : private tap::Outlet, private kernel::Sink {
 
   // It has passed if a pull has left the ring half read, since the kernel may not wake anyone for the rest.
   Nanos next_deadline() const {
-    return ring_drained_ ? std::min(tap_->next_deadline(), linked_deadline_) : 0;
+    const Nanos next_drain = watcher_ != nullptr ? watcher_->next_drain() : kForever;
+    return ring_drained_ ? std::min({tap_->next_deadline(), linked_deadline_, next_drain}) : 0;
   }
 
   // Until an address is given here, sending to it fails.

@@ -86,6 +86,11 @@ TapServer::~TapServer() {
   thread_.join();
 }
 
+bool TapServer::forwards(const pb::Chain& settings) const {
+  const auto place = tap::find_place(settings, role_, node_);
+  return place && place->points[0].empty();
+}
+
 void TapServer::set_chain(const pb::Chain& settings) {
   if (const auto place = tap::find_place(settings, role_, node_); place && place->points[0].empty()) {
     for (const std::string& address : place->instances) learn_address(address);

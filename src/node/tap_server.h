@@ -39,6 +39,8 @@ class TapServer {
   static Result<std::unique_ptr<TapServer>> open(Runtime& runtime, const TapServerOptions& options);
   ~TapServer();
 
+  bool forwards(const pb::Chain& settings) const;  // Whether they make it an inline tap.
+
   // These return at once, and take effect in order. A chain that gives this node no place is ignored.
   void set_chain(const pb::Chain& settings);
   void remove_chain(ChainId id);

@@ -188,6 +188,7 @@ struct Lapse {
     kDoubt,       // Others may have done so. It excuses nothing.
     kUnwatched,   // Any number may have done so, whatever `packets` says.
     kRemoved,     // The same, because the chain has been removed.
+    kUncut,       // As kUnlogged. They were merged, and later points may see them whole or in pieces.
   };
 
   Kind kind = Kind::kOverflow;
@@ -205,6 +206,8 @@ constexpr bool spoils_its_time(const Lapse& lapse) {
   return lapse.kind == Lapse::Kind::kDoubt || lapse.kind == Lapse::Kind::kUnwatched;
 }
 
-constexpr bool is_boundless(const Lapse& lapse) { return lapse.kind >= Lapse::Kind::kUnwatched; }
+constexpr bool is_boundless(const Lapse& lapse) {
+  return lapse.kind == Lapse::Kind::kUnwatched || lapse.kind == Lapse::Kind::kRemoved;
+}
 
 }  // namespace cw::tap

@@ -204,6 +204,8 @@ void ChainVerifier::add(size_t point, tap::Run&& run, Nanos offset, Nanos error)
 void ChainVerifier::add(size_t point, tap::Lapse lapse, Nanos offset, Nanos excess_error) {
   // One that names no chain is about the tap's sockets.
   if (lapse.chain == 0 ? (parts_->in_kernel >> point & 1) != 0 : lapse.chain != parts_->chain_id) return;
+  const bool uncut = lapse.kind == tap::Lapse::Kind::kUncut;
+  if (uncut) lapse.kind = tap::Lapse::Kind::kUnlogged;
   parts_->unlogged.add(point, lapse, offset);
   const Nanos ended = lapse.to;
   lapse.from -= excess_error;
@@ -211,6 +213,8 @@ void ChainVerifier::add(size_t point, tap::Lapse lapse, Nanos offset, Nanos exce
   lapse.from += offset;
   lapse.to += offset;
   parts_->logs[point].trouble.add(lapse, ended);
+  for (size_t later = point + 1; uncut && later < parts_->logs.size(); ++later)
+    parts_->logs[later].trouble.borrow(lapse);
 }
 
 void ChainVerifier::progress(size_t point, Nanos through, Nanos error) {

@@ -68,6 +68,15 @@ void Trouble::add(const tap::Lapse& lapse, Nanos ended) {
                           {lapse.kind, from, to, lapse.packets, passed_on, lapse.packets, ended}));
 }
 
+void Trouble::borrow(const tap::Lapse& lapse) {
+  const Nanos from = lapse.from - kError;
+  const Nanos to = lapse.to + kError + kOvertakenLimit;
+  longest_ = std::max(longest_, to - from);
+  budgets_.insert(
+      std::ranges::upper_bound(budgets_, to, {}, &Budget::to),
+      {lapse.kind, from, to, lapse.packets, lapse.packets, lapse.packets, kLongAgo, /*borrowed=*/true});
+}
+
 // Of that budget, and of the earlier ones whose packets it may have paid for, and so on.
 Trouble::Blame Trouble::blame_through(const Budget& last) const {
   Blame blame;
@@ -87,7 +96,7 @@ Debt Trouble::debt(tap::Lapse::Kind kind, RunId cursor, Nanos from, uint32_t lif
   for (const Budget& budget :
        std::span(std::ranges::lower_bound(budgets_, from, {}, &Budget::to), budgets_.end())) {
     for (const auto& [before, packets] : budget.spent) {
-      if (budget.kind != kind || before > cursor) continue;
+      if (budget.kind != kind || budget.borrowed || before > cursor) continue;
       debt.packets += packets;
       debt.first = std::min(debt.first, budget.ended);
       debt.last = std::max(debt.last, budget.ended);

@@ -68,6 +68,7 @@ class Trouble {
     uint64_t extra;
     uint64_t packets;  // How many it could at first.
     Nanos ended;       // On the tap's clock, which names it to any verifier.
+    bool borrowed = false;
     Claims paid;
     Blame blame;
 
@@ -82,6 +83,10 @@ class Trouble {
   // These take times that are good to half of kClockError.
   void add(const tap::Lapse& lapse, Nanos ended);
   void add_blind(Nanos from, Nanos to);
+
+  // An earlier point has passed merged packets unlogged, which may be cut on either side of this one. A
+  // replay is given all of this budget again.
+  void borrow(const tap::Lapse& lapse);
 
   // The tagger's packets were matched without evidence. If `short_of_some`, too few were found.
   void add_guess(Nanos from, Nanos to, bool short_of_some);

@@ -293,17 +293,6 @@ TEST_F(CuttingTest, NoCopyGoesToADeviceThatTakesTheIndexOfTheTaps) {
   OwnNetwork::run("ip -s -j link show dev c | grep -q '\"tx\":{\"bytes\":0,'");
 }
 
-// The kernel chooses the fragments' id only as it cuts.
-TEST_F(CuttingTest, Open_N121_AnIpv6DatagramThatIsLeftToTheHostToFragment) {
-  OwnNetwork::run("ethtool -K a tx off >/dev/null");
-  watcher->set_chain(chain(1));
-  constexpr uint16_t kUdp6At = kIp + packet::kIpv6Size;
-  send(unfinished(test::frame_of(test::v6(packet::kUdp), 3000)),
-       {1, kFragments, kUdp6At + 8, 1200, kUdp6At, 6});
-  drain_until([&] { return sink.got[1].size() == 3; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sink.got[0] == sink.got[1]), "");
-}
-
 // Otherwise a link could make a receiver discard a packet, and the chain call it whole.
 TEST_F(CuttingTest, FinishesAChecksumOnlyIfTheKernelWill) {
   watcher->set_chain(chain(1));

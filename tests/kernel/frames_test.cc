@@ -71,7 +71,7 @@ class FramesTest : public testing::Test {
 
   void name_the_ends() { ends = parse_point("a:rx:4789 from 192.0.2.8 to 192.0.2.9")->ends; }
 
-  Frames frames{{}};
+  Frames frames{ZeroLengths()};
   Ends ends;
   Frames::Outcome outcome{};
   std::vector<bool> astray;
@@ -110,7 +110,7 @@ TEST_F(FramesTest, AMergedFrameWithAWrongIpLengthIsLoggedAsItIs) {
 }
 
 TEST_F(FramesTest, AnIpLengthOfZeroIsCutOnlyWhereLinuxTakesIt) {
-  frames = Frames({.zero_lengths = {.ipv4 = true}});
+  frames = Frames({.ipv4 = true});
   const Packet tcp = unfinished(stream_frame(0, 3000, 1));
   const std::vector<Packet> pieces = read(tcp, kTcp);
   EXPECT_EQ(read(with_word(tcp, kIp + 2, 0), kTcp), pieces);
@@ -169,12 +169,10 @@ TEST_F(FramesTest, ATrainWithASpoiltSeedIsAstray) {
   }
 }
 
-TEST_F(FramesTest, OnlyTheEntryCountsAFrameThatLinuxCutsInAnUnknownWay) {
+TEST_F(FramesTest, AFrameThatLinuxCutsInAnUnknownWayIsOneDatagram) {
   const Packet frame = test::frame_of(test::v4(packet::kSctp), 3000);
   EXPECT_THAT(read(frame, {.segment_size = 0xffff}), ElementsAre(frame));
-  frames = Frames({.at_entry = true});
-  EXPECT_THAT(read(frame, {.segment_size = 0xffff}), ElementsAre());
-  EXPECT_EQ(outcome, Frames::Outcome::kUnreadable);
+  EXPECT_EQ(outcome, Frames::Outcome::kUncut);
 }
 
 // RFC 3720, B.4, gives the CRC of 32 zero bytes.

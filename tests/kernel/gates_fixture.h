@@ -134,19 +134,25 @@ class GatesTest : public InOwnNetwork, public testing::WithParamInterface<const 
     if (CPU_COUNT(&all_cpus) > 0) sched_setaffinity(0, sizeof all_cpus, &all_cpus);
   }
 
-  void start(uint32_t max_delay_us, const std::map<ChainId, timing::Schedule>& chains) {
-    watcher = std::move(*Watcher::open({tap::Role::kTagger, "t", 1 << 24}));
+  static std::unique_ptr<Watcher> tagger(const std::string& node, uint32_t max_delay_us,
+                                         const std::map<ChainId, timing::Schedule>& chains) {
+    std::unique_ptr<Watcher> made = std::move(*Watcher::open({tap::Role::kTagger, node, 1 << 24}));
     for (const auto& [id, schedule] : chains) {
       pb::Chain settings;
       settings.set_id(id);
       settings.set_vni(id);
       settings.set_max_delay_us(max_delay_us);
-      settings.mutable_tagger()->set_node("t");
+      settings.mutable_tagger()->set_node(node);
       settings.mutable_tagger()->add_points(GetParam());
-      watcher->set_chain(settings);
-      ASSERT_EQ(watcher->stats().trouble, "");
-      watcher->gates()->set_schedule(id, schedule);
+      made->set_chain(settings);
+      if (made->gates() != nullptr) made->gates()->set_schedule(id, schedule);
     }
+    return made;
+  }
+
+  void start(uint32_t max_delay_us, const std::map<ChainId, timing::Schedule>& chains) {
+    watcher = tagger("t", max_delay_us, chains);
+    ASSERT_EQ(watcher->stats().trouble, "");
     sink.gates = watcher->gates();
     sink.gates->hold_until(kForever);
   }

@@ -133,6 +133,44 @@ TEST_P(GatesTest, StoppingLosesNothing) {
   expect_all_in_order();
 }
 
+TEST_P(GatesTest, NoPacketPassesTheHeldOnesOfAChainThatIsTakenAway) {
+  start(kPatient, {{1, kShut}});
+  std::jthread late;
+  {
+    auto stall = std::make_unique<Stall>();
+    send_until_one_waits();
+    late = std::jthread([stall = std::move(stall)]() mutable {
+      std::this_thread::sleep_for(std::chrono::milliseconds(50));
+      stall.reset();
+    });
+  }
+  const Nanos begin = io::monotonic_now();
+  watcher->remove_chain(1);
+  if (io::monotonic_now() - begin > kLongestStall * kMicrosecond)
+    GTEST_SKIP() << "this machine paused the test";
+  send();
+  expect_all_in_order();
+}
+
+// As while a chain moves from one node to another of the same server.
+TEST_P(GatesTest, TwoTaggersAtOnePointKeepTheOrderAndLogEachPacketOnce) {
+  start(kPatient, {{1, kShut}});
+  timing::Schedule other = kShut;
+  other.key0 = 7;
+  const std::unique_ptr<Watcher> heir = tagger("u", kPatient, {{1, other}});
+  SettledSink heirs;
+  heirs.gates = heir->gates();
+  heirs.gates->hold_until(kForever);
+  send_slowly(200);
+  wait_until(
+      [&] { return read_at.size() == sent || watcher->stats().holder.lost + heir->stats().holder.lost > 0; });
+  ASSERT_EQ(delivered, offered);
+  wait_until([&] { return watcher->drain(sink) && sink.times.size() >= sent; });
+  wait_until([&] { return heir->drain(heirs) && heirs.times.size() >= sent; });
+  EXPECT_EQ(sink.times.size(), sent);
+  EXPECT_EQ(heirs.times.size(), sent);
+}
+
 TEST_P(GatesTest, AKillLosesOnlyWhatWasHeld) {
   start_child(kPatient);
   ask_child(kStall);

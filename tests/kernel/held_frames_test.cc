@@ -379,11 +379,21 @@ TEST_P(ShapedGatesTest, WhatAShaperHoldsWhenItsFilterGoesIsLoggedOnce) {
   EXPECT_EQ(logged_in_the_end(), sent);
 }
 
-TEST_P(ShapedGatesTest, Open_N142_SoIsWhatASharedShaperHolds) {
+TEST_P(ShapedGatesTest, SoIsWhatASharedShaperHoldsAndThePointIsBlindUntilItIsEmpty) {
   shape("b");
   remove_filter_before_queue();
-  const size_t logged = logged_in_the_end();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(logged, sent), "");
+  wait_until([&] { return watcher->drain(sink) && read_at.size() == sent; });
+  EXPECT_EQ(logged_in_the_end(), sent);
+  ASSERT_THAT(sink.lapses, testing::Not(IsEmpty()));
+  EXPECT_GT(sink.lapses.back().to, read_at[sent - 2]);
+
+  wait_until([&] {
+    sink.lapses.clear();
+    return watcher->drain(sink) && sink.lapses.empty();
+  });
+  send();
+  EXPECT_EQ(logged_in_the_end(), sent);
+  EXPECT_THAT(sink.lapses, IsEmpty());
 }
 
 TEST_P(ShapedGatesTest, AShaperThatMovesToAnInterfaceAboveHidesNothing) {

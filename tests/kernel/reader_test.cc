@@ -220,6 +220,18 @@ TEST_F(ReaderTest, AMergedFrameThatCannotBeCutIsLoggedWholeAndExcusesNothing) {
   EXPECT_THAT(sink.got[0], ElementsAre(in_vxlan(frame, kVni)));
 }
 
+TEST_F(ReaderTest, WhereItMayBeNewSuchAFrameIsCountedInstead) {
+  reader.describe_slot(in, {.kind = Lapse::Kind::kUnlogged, .packets = 1, .chain = 1}, /*is_source=*/true);
+  Packet frame = numbered_frame(1, 3000);
+  frame[packet::kEthernetSize + 9] = packet::kSctp;
+  put(in, numbered_frame(1));
+  put(in, frame, {.segment_size = 1000, .packets = 3});
+  reader.drain(sink);
+  ASSERT_EQ(sink.story, "iL");
+  EXPECT_EQ(sink.lapses[0].kind, Lapse::Kind::kUncut);
+  EXPECT_EQ(sink.unlogged(1), 3);
+}
+
 TEST_F(ReaderTest, ADatagramThatIsNotAddressedAsThePointSaysIsAstray) {
   const Packet right = tunnelled_from("192.0.2.8", "192.0.2.9");
   const std::tuple<const char*, Packet, const char*> table[] = {

@@ -1,4 +1,5 @@
 #include <gtest/gtest-spi.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <fstream>
@@ -231,6 +232,21 @@ TEST_F(WatcherTest, IsBlindForAsLongAsItsProgramWasOff) {
     drain();
     EXPECT_EQ(sink.story, "") << change;
   }
+}
+
+// To ask about a filter takes a new descriptor, and a hook that gets no answer counts as off.
+TEST_F(WatcherTest, NewsOfOneInterfaceMakesItAskAboutNoOther) {
+  add_pair("c", "d");
+  watcher->set_chain(chain(1));
+  drain();
+  OwnNetwork::run("tc qdisc add dev c clsact");
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit none{0, usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &none);
+  drain();
+  setrlimit(RLIMIT_NOFILE, &usual);
+  EXPECT_THAT(sink.lapses, IsEmpty());
 }
 
 TEST_F(WatcherTest, AnIngressQdiscCannotShowWhatIsSent) {

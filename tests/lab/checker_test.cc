@@ -485,17 +485,49 @@ TEST_F(CheckerTest, Open_K107_OnePacketThatATapLostExcusesOneDropAtMost) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(violations, Contains(Key("finding_missed"))), "");
 }
 
-TEST_F(CheckerTest, Open_K108_TakesARecordForWhatPassedTheTaggerUnlogged) {
-  const Verdict record{.log = 1,
-                       .flow = kStrayFlow,
-                       .first_time = kStart + (kPackets - kRoundPackets) * kGap,
-                       .last_time = kStart + kPackets * kGap,
-                       .reason = Reason::kTapOverflow,
-                       .where = "tagger"};
-  verdicts_.pop_back();
-  verdicts_.back() = record;
-  const Counts violations = check().violations;
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(violations, IsEmpty()), "block_skipped");
+class UnloggedCheckerTest : public CheckerTest {
+ protected:
+  // The tagger misses packets 1090 to 1199: the ends of two blocks, and two whole ones.
+  UnloggedCheckerTest() {
+    verdicts_.erase(verdicts_.begin() + place_of(1101), verdicts_.begin() + place_of(1201));
+    for (size_t place = place_of(1101); place < verdicts_.size(); ++place) --verdicts_[place].block;
+    for (const uint32_t packet : {1000, 1001}) verdict_of(packet).packets -= 5;
+    verdicts_.insert(verdicts_.begin() + place_of(1101), {.log = 1,
+                                                          .flow = kStrayFlow,
+                                                          .first_time = kStart + 1090 * kGap,
+                                                          .last_time = kStart + 1199 * kGap,
+                                                          .reason = Reason::kTapOverflow,
+                                                          .where = "tagger"});
+  }
+
+  Verdict& record() { return verdicts_[place_of(1101)]; }
+};
+
+TEST_F(UnloggedCheckerTest, TakesARecordForWhatPassedTheTaggerUnlogged) {
+  befall(1150, Fate::kDropped);
+  const Tally tally = check();
+  EXPECT_THAT(tally.examples, IsEmpty());
+  EXPECT_EQ(tally.timely, kPackets - 200);
+}
+
+TEST_F(UnloggedCheckerTest, ARecordStandsForNoPacketOutsideItsTime) {
+  record().last_time -= 10 * kGap;
+  EXPECT_EQ(check().violations, (Counts{{"block_skipped", 10}}));
+  record().last_time += 10 * kGap;
+  record().first_time += 2 * kGap;
+  verdict_of(1000).packets -= 2;
+  EXPECT_THAT(check().violations, Contains(Key("packet_count")));
+}
+
+TEST_F(UnloggedCheckerTest, NorDoesAnotherTaps) {
+  record().where = "exit";
+  EXPECT_THAT(check().violations, Contains(Key("block_skipped")));
+}
+
+TEST_F(UnloggedCheckerTest, ARecordExcusesNoTamperingInABlockThatHasAllItsPackets) {
+  record().last_time += 50 * kGap;
+  befall(1220, Fate::kDropped);
+  EXPECT_EQ(check().violations, (Counts{{"false_clean", 1}}));
 }
 
 TEST_F(CheckerTest, LetsALapseExcuseADropOnlyWhenATapWasUnderStrain) {
@@ -616,20 +648,32 @@ TEST_F(CheckerTest, TakesAnOpenEndedRecordForTheRestOfALog) {
   EXPECT_EQ(check().violations, (Counts{{"block_skipped", 10}}));
 }
 
+std::pair<Connection, Connection> colliding(const cw::Key& key) {
+  const packet::Digester digester(key);
+  std::unordered_map<Tag, Connection> seen;
+  for (uint32_t number = 0;; ++number) {
+    const Connection connection{.src_port = static_cast<uint16_t>(number),
+                                .dest_port = static_cast<uint16_t>(number >> 16),
+                                .proto = 17,
+                                .family = 4};
+    const auto [entry, fresh] = seen.emplace(digester.tag(connection), connection);
+    if (!fresh) return std::pair(entry->second, connection);
+  }
+}
+
+// The checker finds a block's packets by these numbers.
+TEST(ConnectionIds, Open_K108_ConnectionsThatSharedATagKeepTheirNumbersOverANewKey) {
+  const cw::Key first = cw::Key{}.derive("first");
+  const auto [one, other] = colliding(first);
+  const ConnectionIds ids(first);
+  const std::array before{ids.of(one), ids.of(other)};
+  ids.follow(cw::Key{}.derive("second"));
+  const std::array after{ids.of(one), ids.of(other)};
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(after, before), "");
+}
+
 TEST(ConnectionIds, ShareAFlowOnlyIfTheirTagsCollideUnderTheNewestKey) {
   const std::array keys{cw::Key{}.derive("first"), cw::Key{}.derive("second")};
-  const auto colliding = [](const cw::Key& key) {
-    const packet::Digester digester(key);
-    std::unordered_map<Tag, Connection> seen;
-    for (uint32_t number = 0;; ++number) {
-      const Connection connection{.src_port = static_cast<uint16_t>(number),
-                                  .dest_port = static_cast<uint16_t>(number >> 16),
-                                  .proto = 17,
-                                  .family = 4};
-      const auto [entry, fresh] = seen.emplace(digester.tag(connection), connection);
-      if (!fresh) return std::pair(entry->second, connection);
-    }
-  };
   const ConnectionIds ids(keys[0]);
   const auto share = [&](const std::pair<Connection, Connection>& two) {
     return ((ids.of(two.first) ^ ids.of(two.second)) & ids.flow_mask()) == 0;

@@ -30,6 +30,9 @@ namespace cw::kernel {
 
 inline constexpr int kNotReturning = -2;
 
+// The `tc_index` of a frame on its way back. Another tagger at the same hook has seen such a frame already.
+inline constexpr __u16 kOnItsWayBack = 0xc302;
+
 // A frame goes through a CPU's backlog once for each virtual device on its way, and a fence this often.
 inline constexpr __u32 kFenceLaps = 8;
 
@@ -108,6 +111,7 @@ CW_INLINE int release(__sk_buff* frame) {
       call(BPF_FUNC_map_update_elem, &returning, &address, &number, BPF_ANY) != 0)
     return TC_ACT_SHOT;
   restore_marks(frame, origin);
+  frame->tc_index = kOnItsWayBack;
   frame->queue_mapping = origin.queue;
   if (origin.checked != 0) call(BPF_FUNC_csum_level, frame, BPF_CSUM_LEVEL_INC);
   call(BPF_FUNC_set_hash_invalid, frame);
@@ -150,7 +154,7 @@ static long check_part(__u32 index, Leaving* leaving) {
 // one that has been overtaken can be stopped.
 extern "C" __attribute__((noinline)) int take_back(__sk_buff* frame) {
   const __u64* entry = label_of(frame, hold_state());
-  if (entry == nullptr) return kNotReturning;
+  if (entry == nullptr) return frame->tc_index == kOnItsWayBack ? TC_ACT_UNSPEC : kNotReturning;
   const __u64 number = *entry;
   __sk_buff* const address = frame;
   call(BPF_FUNC_map_delete_elem, &returning, &address);

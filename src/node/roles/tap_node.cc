@@ -1,5 +1,7 @@
 #include "node/roles/tap_node.h"
 
+#include <algorithm>
+
 #include "base/text.h"
 #include "node/access/identity.h"
 
@@ -26,7 +28,7 @@ TapNode::TapNode(GatedRuntime& runtime, std::unique_ptr<TapServer> server, Membe
       server_(std::move(server)),
       agent_(runtime, membership.self,
              {std::move(membership.control), seniors_of(runtime.identity(), membership.self)},
-             {.on_chain = [this](const pb::ChainRecord& record) { server_->set_chain(record.chain()); },
+             {.on_chain = [this](const pb::ChainRecord& record) { set_chain(record.chain()); },
               .on_chain_gone = [this](ChainId id) { server_->remove_chain(id); },
               .on_trust = reviewing_peers(runtime),
               .report =
@@ -35,7 +37,16 @@ TapNode::TapNode(GatedRuntime& runtime, std::unique_ptr<TapServer> server, Membe
                   },
               .save = std::move(membership.save)}),
       gate_(runtime, agent_.directory(), [this] { agent_.expect_news(); }) {
+  // Inline chains lose packets until they are set, and each point in the kernel takes a while to attach.
+  remembered_.emplace();
   agent_.start(membership.cache);
+  std::vector<pb::Chain> chains = *std::exchange(remembered_, std::nullopt);
+  std::ranges::stable_partition(chains, [this](const pb::Chain& chain) { return server_->forwards(chain); });
+  for (const pb::Chain& chain : chains) set_chain(chain);
+}
+
+void TapNode::set_chain(const pb::Chain& settings) {
+  remembered_ ? remembered_->push_back(settings) : server_->set_chain(settings);
 }
 
 Status TapNode::health() {

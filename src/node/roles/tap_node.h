@@ -21,7 +21,10 @@ class TapNode final : public Service {
   void report(io::Metrics& metrics) override;
 
  private:
+  void set_chain(const pb::Chain& settings);
+
   Runtime& runtime_;
+  std::optional<std::vector<pb::Chain>> remembered_;  // Only while the agent starts.
   const std::unique_ptr<TapServer> server_;
   control::Agent agent_;
   PullGate gate_;
