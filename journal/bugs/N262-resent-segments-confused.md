@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** One ranking for wholes and pieces (`whereabouts.h`): on time and nearest, then not yet passed, then passed. In a merged IPv4 frame the ids come first. The clock alone, with its 10 ms of tolerance, left 2 honest runs in 420 of the tester's random traffic accused, where a resend came within a millisecond. With the ids none of 407 was, against 7 of 415 before.
 
-**Test.** The three tests of `Resent`. The tester's scripts pass, in all four forms.
+**Test.** The tests of `Resent`. The tester's scripts pass, in all four forms.
 
 **Cost.** In a capture that recuts anything, each TCP segment is also looked for as a piece.

@@ -62,7 +62,7 @@ Reconciler::Match Reconciler::match(const Dissected& frame) const {
   if (is_plain || frame.inner.connection.proto != packet::kTcp) return {whole};
   std::vector<Piece> pieces = pieces_of(frame);
   const auto is_likelier = [&](const Piece& piece) {
-    return piece.original != nullptr && !piece.altered &&
+    return piece.original != nullptr && !piece.altered && piece.id_misfit == 0 &&
            where.rank_of(piece.original->time) < where.rank_of(whole->time);
   };
   if (pieces.empty() || !std::ranges::all_of(pieces, is_likelier)) return {whole};

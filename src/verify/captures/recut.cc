@@ -203,8 +203,12 @@ std::optional<Piece> Recut::piece_at(const Stretch& frame, uint32_t done, Origin
   Piece piece{&original, from, from + size, whole.size,
               fragments ? packet::fragment_of(*frame.packet).id : 0};
   if (!unseen(piece)) return std::nullopt;
-  if (!fragments && from < done && frame.packet->connection.family == 4)
-    piece.ids_on = load_be16(&whole.packet->body[4]) - load_be16(&frame.packet->body[4]);
+  if (!fragments && frame.packet->connection.family == 4) {
+    const uint16_t steps = load_be16(&frame.packet->body[4]) - load_be16(&whole.packet->body[4]);
+    const Original::Cover* cover = cover_of(original);
+    const uint32_t segment = cover != nullptr ? cover->ranges[0].second - cover->ranges[0].first : frame.size;
+    piece.id_misfit = from < done ? -steps : steps != 0 && steps * segment != from - done;
+  }
 
   // A whole packet's checksum may be left to an offload, though its first fragment's never is.
   const Stretch& joined = frame.packet->fragment ? whole : frame;
@@ -242,7 +246,7 @@ std::vector<Piece> Recut::tile(const Stretch& frame, const Whereabouts& where) c
     const auto rank = [&](const Piece& piece) {
       const auto [place, order] = where.rank_of(piece.original->time);
       const bool waits = place != Whereabouts::Place::kOnTime && cover_of(*piece.original) == nullptr;
-      return std::tuple(piece.altered, piece.ids_on, place, waits, order);
+      return std::tuple(piece.altered, piece.id_misfit, place, waits, order);
     };
     std::optional<Piece> best;
     const uint32_t position = frame.start + done;

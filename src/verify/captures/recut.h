@@ -14,7 +14,7 @@ struct Piece {
   uint32_t to = 0;
   uint32_t size = 0;
   uint32_t fragment_id = 0;
-  uint16_t ids_on = 0;  // How far a later segment's IPv4 id is past the frame's. An offload counts them up.
+  uint16_t id_misfit = 0;  // Least where the IPv4 ids are as an offload counts them up.
   bool altered = false;
   bool doubtful = false;
 };

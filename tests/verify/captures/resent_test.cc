@@ -95,6 +95,16 @@ TEST_F(Resent, ALostPacketIsNotMadeUpOfALaterOnesPart) {
   EXPECT_EQ(verified.of(sent[index_of(sent, 0)].block), "tampered");
 }
 
+TEST_F(Resent, TheIdsTellWhatTheClockCannot) {
+  // The second's id would also fit the first, if that had been cut into shorter segments.
+  const Trace sent = tag_sends(v4(kTcp), {{0, 0, 5, 100}, {0, 2, 3, 105}});
+  const Change interleave = [](Trace tcp) {
+    std::swap(tcp[1].bytes, tcp[5].bytes);
+    return tcp;
+  };
+  EXPECT_EQ(verify(of_tcp(on_the_wire(sent), interleave)).exit_code, 0);
+}
+
 class BeforeANat : public Resent {
  protected:
   Verified through_nat(const Trace& in, const Change& inside = unchanged, const Change& after = unchanged) {
