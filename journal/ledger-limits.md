@@ -32,8 +32,8 @@ an incident of its own, took 170 to 340 ms to apply.
 
 ## Fuzzing
 
-Each target ran for ten minutes under libFuzzer, with both sanitizers, 2 GiB of memory and 10 s for an input. They ran side by side at idle priority on a busy machine,
-so each had far less CPU time than that.
+Each target ran for ten minutes under libFuzzer, with both sanitizers, 2 GiB of memory and 10 s for an input. The first six runs, of 48fe1a4, were at idle priority on a busy machine,
+and so had far less CPU time than that. The last two, of 335a7bc, had a core each.
 
 | Target | Inputs | CPU seconds | Most memory, MiB | Failures |
 |---|---|---|---|---|
@@ -43,6 +43,8 @@ so each had far less CPU time than that.
 | `pull` | 4,862,394 | 199 | 531 | 0 |
 | `answer` | 3,666,176 | 195 | 508 | 0 |
 | `ledger` | 74,318 | 206 | 552 | 0 |
+| `ledger`, going on from that corpus | 195,177 | 572 | 550 | 0 |
+| `lies` | 2,965 | 577 | 530 | 0 |
 
-Those runs were of 48fe1a4. The target `lies`, in which taps change their answers to a real verifier, stopped at its first input: a prefetch added an offset to a null pointer. That is
-undefined, though it did no harm, and the offset is now added to a number. It has not yet run for ten minutes.
+The target `lies`, in which taps change their answers to a real verifier, at first stopped on a seed: a prefetch added an offset to a null pointer. That is
+undefined, though it did no harm, and the offset is now added to a number. Each of its inputs runs a simulated chain, so ten minutes search it only thinly.
