@@ -6,9 +6,11 @@ Status: open
 
 **How it showed.** With `faults --seed 77208 --seconds 70 --rate 40000 --chains 80 --servers 4 --only everything_pause --tamper 0.002`.
 
-**Cause.** Not traced.
+**Cause.** Not traced. It still shows, now that the checker takes the tagger's records (K6). Four cores fill the rings with `faults --seed 77208 --seconds 50 --rate 30000 --traffic bulk --chains 8 --servers 2
+--only everything_pause --tamper 0.002`. Three such runs, with about 10,000 deeds in all, gave one stray `modify` that the checker could not match to a deed, and three injections that it found neither told nor excused.
+About 3% of the deeds had no finding in a block that was `tampered` for others, probably because a lapse excused them. The checker keeps no record by which to trace any of these (K108).
 
-**Fix.** None was tried, and the seeds have not been run again since the verifier's handling of budgets changed.
+**Fix.** None was tried.
 
 **Test.** None yet: no case is known that fails every time.
 

@@ -13,4 +13,7 @@ as many packets as lie in such a time, and the record excuses no tampering in a 
 
 **Test.** `UnloggedCheckerTest`. Its first case is K108's former open test, widened to blocks that are cut short. The other three plant faults beside a record.
 
+The original command does not fill a ring on four cores, where it ends in `no_recovery`. Large packets do: `faults --seed 77020 --seconds 50 --rate 30000 --traffic bulk --chains 8 --servers 2 --only everything_pause`, with no
+tampering, left 262,100 packets to records, and had no violation. Two runs with tampering had neither `block_skipped` nor `packet_count`.
+
 **Cost.** None.

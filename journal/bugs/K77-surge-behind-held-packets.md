@@ -13,7 +13,7 @@ without end. The tagger cannot slow the sender, cannot let a later packet pass, 
 first version assumed a fixed 4 µs a frame. This machine needed about 8, so a steady 155,000 packets/s lost 98,000 in 12 s, against 22,000 before. With the
 measured pace, 132,000 a second lost none. Left: a surge that begins inside a spell cannot be foreseen. Holding frames in a qdisc would end it, and
 [holding-without-harm.md](../holding-without-harm.md) says why that failed here. Keeping order by connection rather than by chain would let many streams go free
-one by one, but not one flood.
+one by one, but not one flood. Nothing can without such a queue: a packet behind a held one must wait, pass it or be dropped, and a program can make it wait only in the process.
 
 **Test.** `GatesTest.ABacklogLosesNothing` fails on `9bb1a7a`; `PaceTest` checks the measure. `FloodedGatesTest.Open_K77_AFloodBehindHeldPacketsLosesNone` shows
 what is left.

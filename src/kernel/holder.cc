@@ -164,7 +164,8 @@ void Holder::release_due() {
     const std::lock_guard lock(mutex_);
     if (news_.lateness.size() < kMostLatenesses) news_.lateness.push_back(now - lines_.due() * kMicrosecond);
   }
-  std::vector<Part> parts = lines_.take(now / kMicrosecond);
+  std::vector<Part> parts =
+      lines_.take(now / kMicrosecond, [&](const Part& part) { return is_ready(part, now); });
   std::erase_if(parts, [this](const Part& part) {
     const bool gone = is_gone(part);
     if (gone) settle(part.ticket, part.first, /*lost=*/ticket(part.first).diverted != 0);
@@ -180,6 +181,12 @@ void Holder::release_due() {
   }
   if (!batch_.empty()) flush();
   __atomic_store_n(&maps_.state->worked, io::monotonic_now() / kMicrosecond, __ATOMIC_RELAXED);
+}
+
+// A full backlog may have dropped the sweep.
+bool Holder::is_ready(const Part& part, Nanos now) const {
+  return current(ticket(part.first).cleared) != 0 || is_gone(part) ||
+         now > ticket(part.first).came * kMicrosecond + kLongestSweep;
 }
 
 // It has passed already, has been overtaken, or never came out of the device.

@@ -39,6 +39,9 @@ class Holder {
   // A frame that is not back at its interface this long after it was written counts as lost.
   static constexpr Nanos kLongestFlight = 500 * kMillisecond;
 
+  // A held frame waits this long at most for those that passed before it to get through their CPU's backlog.
+  static constexpr Nanos kLongestSweep = 200 * kMillisecond;
+
   // What it has done to a slot's packets, other than hold them.
   struct Mishap {
     uint32_t slot = 0;
@@ -101,6 +104,7 @@ class Holder {
 
   Ticket& ticket(uint64_t number) const { return maps_.tickets[number % kMaxHeld]; }
   Waiting& waiting(uint64_t first) { return waiting_[first % kMaxHeld]; }
+  bool is_ready(const Part& part, Nanos now) const;
   bool is_gone(const Part& part) const;
 
   GateMaps maps_;

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <functional>
 #include <queue>
 #include <vector>
 
@@ -23,14 +24,19 @@ class Lines {
   // Whole frames. To count other parts would cut a backlog of trains into far more frames than it has.
   static constexpr size_t kTurn = 32;
 
+  static constexpr int64_t kSoon = 50;
+
   // By rising ticket.
   void add(uint32_t slot, const Part& part);
 
   // When the next may leave, or INT64_MAX. None leaves before an earlier one of its line.
   int64_t due() const { return heads_.empty() ? INT64_MAX : heads_.top().first; }
 
-  // One turn of each line that is due, by rising ticket.
-  std::vector<Part> take(int64_t now);
+  // One turn of each line that is due, by rising ticket. A line whose next part is not ready is due again
+  // soon.
+  std::vector<Part> take(
+      int64_t now,
+      const std::function<bool(const Part&)>& is_ready = [](const Part& /*part*/) { return true; });
 
  private:
   using Head = std::pair<int64_t, uint32_t>;

@@ -241,6 +241,46 @@ TEST_P(GatesTest, InAPauseNoPacketPassesOneThatHasJustLeft) {
   EXPECT_FALSE(read_at.contains(sent - 1));
 }
 
+class SlowCpuGatesTest : public GatesTest {};
+INSTANTIATE_TEST_SUITE_P(Points, SlowCpuGatesTest, testing::Values("b:rx:4789"));
+
+// Two datagrams come at once. The first passes the gate, and the sender's CPU then takes many milliseconds
+// over its next hop. The second is held, and let go on another CPU. Only the chains differ from one
+// connection at a spell's start.
+TEST_P(SlowCpuGatesTest, AHeldPacketDoesNotPassOneThatIsStillInABacklog) {
+  if (CPU_COUNT(&all_cpus) < 2) GTEST_SKIP() << "it needs two CPUs";
+  OwnNetwork::run(
+      "ethtool -K a tx-udp-segmentation off >/dev/null && ip link add name c up type veth peer name d && "
+      "ip link set dev d address 02:00:00:00:00:09 up && ip address add 192.0.2.10/24 dev d && "
+      "sysctl -qw net.ipv4.conf.d.accept_local=1 net.ipv4.conf.d.rp_filter=0 && tc qdisc add dev b clsact && "
+      "tc filter add dev b ingress priority 10 u32 match u32 0 0 action mirred egress redirect dev c");
+  const int slow = sched_getcpu();
+  std::vector<bpf_insn> steps{{BPF_JMP | BPF_CALL, 0, 0, 0, BPF_FUNC_get_smp_processor_id},
+                              {BPF_JMP | BPF_JNE | BPF_K, 0, 0, 103, slow},
+                              {BPF_ALU64 | BPF_MOV | BPF_K, 6, 0, 0, 4000}};
+  steps.insert(steps.end(), 100, {BPF_JMP | BPF_CALL, 0, 0, 0, BPF_FUNC_ktime_get_ns});
+  steps.insert(steps.end(), {{BPF_ALU64 | BPF_SUB | BPF_K, 6, 0, 0, 1},
+                             {BPF_JMP | BPF_JNE | BPF_K, 6, 0, -102, 0},
+                             {BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, TC_ACT_UNSPEC},
+                             {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}});
+  add_first_filter("d", Point::Direction::kRx, steps);
+
+  cpu_set_t one{};
+  CPU_SET(slow, &one);
+  cpu_set_t others{};
+  CPU_XOR(&others, &all_cpus, &one);
+  ASSERT_EQ(sched_setaffinity(0, sizeof others, &others), 0);
+  start(kPatient, {{1, kSpells}, {2, {}}});
+  ASSERT_EQ(sched_setaffinity(0, sizeof one, &one), 0);
+  while (watcher->stats().holder.held < 5) {
+    const Nanos begin = io::monotonic_now();
+    send({2, 1});
+    ASSERT_NO_FATAL_FAILURE(expect_all_in_order());
+    const bool paused = io::monotonic_now() - begin > Holder::kLongestSweep;
+    ASSERT_TRUE(paused || read_at[sent - 2] <= read_at[sent - 1]);
+  }
+}
+
 TEST_P(GatesTest, ALateProcessLosesNothing) {
   constexpr uint32_t kMaxDelayUs = 17'000;
   start(kMaxDelayUs, {{1, kShut}});

@@ -16,9 +16,14 @@ DevicesMap devices CW_SECTION(".maps");
 
 namespace cw::kernel {
 
-CW_INLINE bool send_copy(__sk_buff* frame, OwnDevice device) {
+// 0 if it has gone.
+CW_INLINE __u32 index_of(OwnDevice device) {
   const __u32* index = look_up<__u32>(&devices, device);
-  return index != nullptr && call(BPF_FUNC_clone_redirect, frame, *index, 0) == 0;
+  return index != nullptr ? *index : 0;
+}
+
+CW_INLINE bool send_copy(__sk_buff* frame, OwnDevice device) {
+  return call(BPF_FUNC_clone_redirect, frame, index_of(device), 0) == 0;
 }
 
 }  // namespace cw::kernel

@@ -220,12 +220,13 @@ extern "C" __attribute__((noinline)) int divert(__sk_buff* frame, const Passage*
   ticket->taken = passage->packets;
   ticket->filled = passage->filled;
   ticket->diverted = diverted;
+  ticket->cleared = 0;
   __atomic_exchange_n(&ticket->issued, first + 1, __ATOMIC_SEQ_CST);
   if (passage->soonest < current(state->due)) {
     state->due = passage->soonest;
     call(BPF_FUNC_ringbuf_output, &bell, &label, sizeof label, BPF_RB_FORCE_WAKEUP);
   }
-  return diverted ? TC_ACT_STOLEN : TC_ACT_UNSPEC;
+  return diverted ? sweep(frame, label.place) : TC_ACT_UNSPEC;
 }
 
 struct Tour {

@@ -67,6 +67,7 @@ struct Ticket {
   __u32 taken = 0;
   __u32 filled = 0;
   __u32 diverted = 0;  // If 0, that device would not have the frame, so it has passed.
+  __u32 cleared = 0;   // What had passed before it on its CPU is out of that CPU's backlog.
   Origin origin;       // The process copies it to each label.
 
   // In a label: the first of the tickets whose parts the process writes back as one.
@@ -82,6 +83,7 @@ struct __attribute__((packed)) TicketLabel {
   static constexpr __u32 kAt = 6;
   static constexpr __u16 kHeld = 0xc302;  // Locally administered addresses begin so.
   static constexpr __u16 kFence = 0xc306;
+  static constexpr __u16 kSweep = 0xc30a;
 
   __u16 kind = kHeld;
   __u32 place = 0;  // A fence has none. Its number follows its Ethernet header.

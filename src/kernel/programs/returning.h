@@ -1,5 +1,6 @@
 #pragma once
 
+#include "devices.h"
 #include "gate_maps.h"
 #include "offloads.h"
 
@@ -86,10 +87,26 @@ CW_INLINE const __u64* label_of(__sk_buff* frame, const HoldState* state) {
   return look_up<__u64>(&returning, frame);
 }
 
-CW_INLINE int pass_fence(__sk_buff* frame, HoldState& state) {
+// Packets that have passed the gate may still lie in this CPU's backlog, and a held frame that is let go on
+// another CPU would pass them. So once its copy is in the hold device, the frame itself follows them as a
+// fence does.
+CW_INLINE int sweep(__sk_buff* frame, __u32 place) {
+  constexpr __u32 kUnsteered = 2;  // As for what the process writes: a queue that the device lacks.
+  frame->tc_index = 0;
+  frame->queue_mapping = kUnsteered;
+  if (!store(frame, TicketLabel::kAt, TicketLabel{TicketLabel::kSweep, place})) return TC_ACT_STOLEN;
+  return call(BPF_FUNC_redirect, index_of(kHoldDevice), BPF_F_INGRESS);
+}
+
+CW_INLINE int pass_fence(__sk_buff* frame, HoldState& state, const TicketLabel& label) {
   if (++frame->tc_index <= kFenceLaps) return call(BPF_FUNC_redirect, frame->ifindex, BPF_F_INGRESS);
+  if (label.kind == TicketLabel::kSweep) {
+    if (Ticket* ticket = ticket_at(label.place)) ticket->cleared = 1;
+    return TC_ACT_STOLEN;
+  }
   __u64 number = 0;
-  if (load(frame, TicketLabel::kAt + sizeof(TicketLabel) + 2, number) && number > state.fence)
+  if (label.kind == TicketLabel::kFence && load(frame, TicketLabel::kAt + sizeof(TicketLabel) + 2, number) &&
+      number > state.fence)
     __atomic_exchange_n(&state.fence, number, __ATOMIC_SEQ_CST);
   return TC_ACT_SHOT;
 }
@@ -99,7 +116,7 @@ CW_INLINE int release(__sk_buff* frame) {
   HoldState* state = hold_state();
   TicketLabel label;
   if (state == nullptr || !load(frame, TicketLabel::kAt, label)) return TC_ACT_SHOT;
-  if (label.kind == TicketLabel::kFence) return pass_fence(frame, *state);
+  if (label.kind != TicketLabel::kHeld) return pass_fence(frame, *state, label);
   const Ticket* ticket = ticket_at(label.place);
   if (ticket == nullptr) return TC_ACT_SHOT;
 
