@@ -7,7 +7,9 @@ in doubt.
 
 from bisect import bisect_left
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass, field
+from itertools import combinations, islice, product
 
 from readers import Json
 from record import Packet, Record, connection_of, seconds
@@ -17,6 +19,7 @@ from trouble import Trouble
 
 CLOCK_SLACK_S = 0.0002
 LONGEST_BLOCK_S = 1.5
+MOST_TRIES = 300  # For one block of the pool. If they run out, the block is a violation.
 
 
 @dataclass(eq=False)
@@ -30,6 +33,7 @@ class Block:
         default_factory=list
     )  # Its own, or unlogged, or of a block that ended with the tagger's log.
     fits: bool = True
+    follows: bool = True  # No packet of the flow lies between it and the block before.
     choices: int = 1  # Where a flow begins inside a burst, several starts may fit its times.
     choice: int = 0
 
@@ -64,7 +68,7 @@ def window(packets: list[Packet], first: float, last: float, least: int = 0) -> 
 def misfit(blocks: list[Block], packets: list[Packet], start: int) -> tuple[int, float]:
     """Less is better: minus how many blocks fit end to end, then how far their times are from the sender's."""
     count, error = 0, 0.0
-    for block in blocks[:4]:
+    for block in blocks:
         if not fits(block, packets, start):
             break
         end = start + block.row["packets"]
@@ -83,15 +87,25 @@ def fill(blocks: list[Block], packets: list[Packet]) -> None:
             if follows and fits(block, packets, at)
             else [start for start in window(packets, block.first, block.first, at) if fits(block, packets, start)]
         )
+        if len(choices) > 1:
+            scores = sorted((*misfit(blocks[index:], packets, start), start) for start in choices)
+            choices = [start for count, _, start in scores if count == scores[0][0] or block.kind == "pool"]
         block.fits, block.choices, block.packets, block.maybe = bool(choices), len(choices), [], []
         if not choices:
             block.maybe = [packets[place] for place in window(packets, block.first, block.last, at)]
             continue
-        if len(choices) > 1:
-            choices.sort(key=lambda k: (misfit(blocks[index:], packets, k), k))
         start = choices[min(block.choice, len(choices) - 1)]
+        block.follows = start == at or not index
         at = start + block.row["packets"]
         block.packets = packets[start:at]
+
+
+def other_starts(blocks: list[Block]) -> Iterator[dict[Block, int]]:
+    """Every other way to choose these blocks' starts, those that change the fewest first."""
+    others = {block: [each for each in range(block.choices) if each != block.choice] for block in blocks}
+    for count in range(1, len(blocks) + 1):
+        for some in combinations(blocks, count):
+            yield from (dict(zip(some, choices)) for choices in product(*map(others.get, some)))
 
 
 def lay_out_log(blocks: list[Block], packets: list[Packet], gaps: list[tuple[float, float]]) -> None:
@@ -108,32 +122,43 @@ def lay_out_log(blocks: list[Block], packets: list[Packet], gaps: list[tuple[flo
     def in_gap(block: Block) -> bool:
         return any(since <= block.last and block.first <= until for since, until in gaps)
 
-    def deal(*connections: Connection | None) -> int:
-        """Returns how many blocks do not fit."""
+    def deal(*connections: Connection | None) -> list[Block]:
+        """Returns the pool's blocks that do not fit, or do not take up where the last one ended."""
         for connection in connections:
             fill(sorted(own[connection], key=lambda block: block.first), sent[connection])
         taken = {
             packet for its_blocks in own.values() for block in its_blocks for packet in block.packets + block.maybe
         }
-        fill(pool, [packet for packet in packets if packet not in taken])
-        return sum(not block.fits for block in blocks)
+        rest = [packet for packet in packets if packet not in taken]
+        fill(pool, rest)
+        return [block for block in pool if not (block.fits and block.follows or in_gap(block))]
 
-    deal(*own)
-    # The pool's exact counts settle which start is the true one.
-    for unfit in [block for block in pool if not block.fits and not in_gap(block)][:20]:
-        for block in [
-            b
-            for b in blocks
-            if b.kind == "connection"
-            and b.choices > 1
-            and unfit.first - LONGEST_BLOCK_S <= b.first <= unfit.last + 0.01
-        ]:
-            if not unfit.fits:
-                scores = []
-                for block.choice in range(min(block.choices, 8)):
-                    scores.append(deal(connection_of(block.row)))
-                block.choice = scores.index(min(scores))
-                deal(connection_of(block.row))
+    def choose(starts: dict[Block, int]) -> list[Block]:
+        for block, choice in starts.items():
+            block.choice = choice
+        return deal(*{connection_of(block.row) for block in starts})
+
+    # The pool's exact counts settle which start is the true one. A wrong one shows anywhere in its flow's life.
+    ends = {block.row["flow"]: block.last for block in blocks}
+    unfit, tried = deal(*own), set[Block]()
+    while first := next((block for block in unfit if block not in tried), None):
+        tried.add(first)
+        unsure = [
+            block
+            for block in blocks
+            if block.kind == "connection"
+            and block.choices > 1
+            and block.first <= first.last + LONGEST_BLOCK_S
+            and ends[block.row["flow"]] >= first.first - 2 * LONGEST_BLOCK_S
+        ]
+        unsure.sort(key=lambda block: abs(block.first - first.first))
+        for starts in islice(other_starts(unsure), MOST_TRIES):
+            before = {block: block.choice for block in starts}
+            then = choose(starts)
+            if first not in then and all(block in unfit or block.first > first.first for block in then):
+                unfit = then
+                break
+            choose(before)
     for block in blocks:
         block.fits |= in_gap(block) and 0 < block.row["packets"] <= len(block.maybe)
 

@@ -23,6 +23,13 @@ def names(part: Json, query: Json) -> bool:
     )
 
 
+def may_be_about(block: Block, query: Json) -> bool:
+    """api.md: in the pool or the strays, a finding that names no connection may be of any."""
+    return any(
+        names(each, query) or "src_ip" not in each and block.kind != "connection" for each in block.row["findings"]
+    )
+
+
 def matches(block: Block, query: Json) -> bool:
     row = block.row
     if "verdict" in query:
@@ -31,7 +38,7 @@ def matches(block: Block, query: Json) -> bool:
         return bool(row["flow"] == query["flow"] or block.kind == "open" and query["flow"].startswith(block.log))
     if "since" in query:
         return bool(row["last_time"] >= query["since"] and row["first_time"] <= query["until"])
-    return not query or block.kind == "open" or any(names(part, query) for part in (row, *row["findings"]))
+    return not query or block.kind == "open" or names(row, query) or may_be_about(block, query)
 
 
 def check_incidents(record: Record, chain: Chain, blocks: list[Block], tally: Tally) -> None:
@@ -100,11 +107,7 @@ def check_answers(record: Record, chain: Chain, layout: Layout, tally: Tally) ->
     for name, query, pooled, verdicts, findings in asked["connections"]:
         if name == chain.name:
             own = [block.row["sequence"] for block in blocks if names(block.row, query)]
-            named = [
-                block.row["sequence"]
-                for block in blocks
-                if any(names(finding, query) for finding in block.row["findings"])
-            ]
+            named = [block.row["sequence"] for block in blocks if may_be_about(block, query)]
             if pooled == bool(own) or not set(own) <= set(verdicts) or sorted(findings) != named[-100:]:
                 tally.broke(
                     "connection_read_wrong",

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from blocks import LONGEST_BLOCK_S, Block, Layout
 from record import Packet, Record, connection_of
 from tally import Tally
-from topology import FUNCTIONS, Chain
+from topology import FUNCTIONS, STATIONS, Chain
 from traffic import Action, Connection, Planned
 from trouble import NEAR_S, OVERTAKEN_HOLD_S, Troubles
 
@@ -190,6 +190,23 @@ class Judge:
             and (home is None or bool(self.troubles.near(packet.done, packet.done)))
         )
 
+    def match_overdue_reroutes(self) -> None:
+        """A packet that is led onto a stalled link is first missing for too long, and then seen past the function.
+
+        verdicts.md: that is a drop in its own block, and then a stray reroute. Neither is taken without the other.
+        """
+        for packet in [packet for packet in self.unreported if packet.tampering == "reroute"]:
+            link, back = packet.plan.station, packet.passed[packet.plan.station + 2]
+            near = [claim for claim in self.claims if self.about(claim, packet)]
+            drops = [
+                claim for claim in near if ("drop", STATIONS[link]) in claim.readings and self.in_place(claim, packet)
+            ]
+            strays = [claim for claim in near if claim.block.kind == "strays" and claim.names(packet)]
+            if back - packet.done > OVERTAKEN_HOLD_S and drops and strays and drops[0] is not strays[0]:
+                self.claims.remove(drops[0])
+                self.proven.add(drops[0].block)
+                self.match(lambda c, p: c is strays[0] and p is packet, "reroutes_told_after_their_drops")
+
     def shares_a_lapse(self, claim: Claim, packet: Packet) -> bool:
         """One more packet is missing than a tap missed. The finding may go to the flow of any of them."""
         home = self.may_be_home.get(packet)
@@ -223,6 +240,7 @@ class Judge:
         tally = self.tally
         tally.counts["tamperings"] += len(self.tampered)
         tally.counts["tamperings_of_repeats"] += sum(bool(packet.plan.copies) for packet in self.tampered)
+        self.match_overdue_reroutes()
         self.match(
             lambda c, p: c.names(p, 1) and bool(c.connection) and self.in_place(c, p), "tamperings_named_exactly"
         )

@@ -8,8 +8,8 @@ from blocks import Block, lay_out
 from check_reads import is_steady
 from checks import check
 from readers import Json
-from record import Packet, Record
-from topology import CHAINS
+from record import Packet, Record, connection_of
+from topology import CHAINS, STATIONS
 
 PLANTS: list[tuple[str, str, Callable[["Forgery"], None]]] = []
 
@@ -235,6 +235,28 @@ def stretch_a_range_over_a_clean_block(f: Forgery) -> None:
 def tell_a_finding_twice(f: Forgery) -> None:
     block = f.tampered()
     f.rewrite(block, findings=block.row["findings"] + block.row["findings"][:1])
+
+
+@plants("told_twice")
+def tell_a_prompt_reroute_as_a_drop_and_a_stray(f: Forgery) -> None:
+    def rerouted(block: Block) -> list[Packet]:
+        return [packet for packet in block.packets if packet.tampering == "reroute" and not packet.plan.copies]
+
+    block = f.block(rerouted)
+    packet, findings = rerouted(block)[0], block.row["findings"]
+    told = next(finding for finding in findings if connection_of(finding) == packet.plan.connection)
+    drop = told | {"kind": "drop", "where": STATIONS[packet.plan.station], "or": []}
+    f.rewrite(block, findings=[drop if finding is told else finding for finding in findings])
+    flow = f"{block.log}-stray"
+    f.record.run["flows"] = {f.chain.name: [*f.record.run["flows"][f.chain.name], {"flow": flow, "type": "strays"}]}
+    f.rows.append(block.row | {"flow": flow, "block": 0, "range": [0, 0], "packets": 1, "findings": [told]})
+    f.renumber()
+
+
+@plants("block_matches_no_packets", "r3000")
+def miscount_a_busy_pool(f: Forgery) -> None:
+    block = f.block(lambda block: block.kind == "pool")
+    f.rewrite(block, packets=block.row["packets"] + 1)
 
 
 @plants("wrong_block")

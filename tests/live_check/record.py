@@ -57,7 +57,7 @@ class Packet:
         return max(self.sent, *self.seen, *self.passed)
 
 
-@dataclass
+@dataclass(eq=False)
 class Record:
     run: Json
     packets: dict[str, list[Packet]]

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import cache
 from itertools import accumulate
 
 from record import Packet, Record
@@ -34,6 +35,7 @@ def last_handover(packet: Packet, chain: Chain) -> tuple[str, float]:
     return chain.taps[station // 2 + 1], packet.passed[station] if station >= 0 else packet.sent
 
 
+@cache
 def filled_at(record: Record, tap: str, since: float, until: float) -> float | None:
     """When a paused tap may first have been full. A socket charges about twice a datagram's size, or 1 KiB."""
     sizes = []
