@@ -7,7 +7,7 @@
 **Which packets a block holds.** Where a flow begins inside a burst, several starts fit its times. The old search looked four blocks ahead, changed one flow at a
 time, and tried only flows that began near the pool's block that did not fit, though a wrong start shows anywhere in the flow's life. It now looks at the whole flow, and
 tries flows together. A block must still fit exactly. No real run here showed the flaw, so it was provoked in two true records by widening the times: with 1 ms of slack
-and the sending dated 20 ms early, the old search failed on 109 and 203 blocks, and the new one on none.
+and the sending dated 20 ms early, the old search failed on 96 and 208 blocks, and the new one on none.
 
 **A reroute onto a stalled link** is a `drop` and then a stray `reroute`, as the manual says. That is now taken, but only both together, and only if the packet waited
 there over 0.35 s. Seed 31004 has one.

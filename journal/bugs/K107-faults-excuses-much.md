@@ -1,12 +1,21 @@
-# K107: near a tap's fault `faults` excuses any number of missed deeds, and a misreport fails no run
+# K107: near a tap's fault `faults` excused any number of missed deeds, and a misreport failed no run
 
-Status: open
+Status: fixed
 
-**Found by.** The project's own records, as a test in doubt. The judgement is a reviewer's (a model) that wrote none of it.
+**Found by.** The project's own records, as a test in doubt. The judgement and the fix are a reviewer's (a model) that wrote none of the product.
 
-**How it showed.** Within 5 s of a fault it takes any excuse. It never replays or reroutes a copy, and late warnings and delay fail nothing.
+**How it showed.** Within 5 s of any fault of a tap, even a cut or a short pause, it took any excuse. Within 5 s of one packet that the lab lost, any wrong finding passed.
 
-**Judgement.** It is weaker than promise 4. Failing on `misreported` as it is counted now would fail right runs: that includes a deed which a blind
-tap hid, in a block with another finding. The checker must first be given the taps' lapses, as the simulator's audit is. That was not built.
+**Cause.** The checker knew when faults were staged, but not what the taps had missed.
 
-**Test.** `CheckerTest.Open_K107_OnePacketThatATapLostExcusesOneDropAtMost`.
+**Fix.** A staged fault now excuses nothing. Each chain has a budget: one deed for each of its packets that a tap lost, and for each that a tap's metrics count as
+unlogged, or 128 as overflowed. `send_failed` and `flood` are left out of those, as the provoker raises them all the time for its own chain. A deed that is untold in a
+tampered block draws on the same budget, so `misreported` is gone. A wrong finding fails the run unless the lab lost sight of a packet of that very connection.
+
+**Test.** `CheckerTest.EachPacketThatATapLostOrCountedExcusesOneDropAtMost`, `AFindingAtAnotherHopIsWrongThoughTheLabLostSightOfAnotherConnection`, and live,
+`Planted.AFindingAtAnotherHopIsCaughtAndCanBeTraced`. The runs are in [live-check-runs.md](../live-check-runs.md).
+
+**Left as it is.** A dead tap has no bound in promise 4, so a verdict that pleads blindness is still taken at its word. A late warning is a `stale_read`; late neighbours and
+delay are times, which no test may check. `faults` still replays and reroutes no copy; tests/live_check and `simulate` do.
+
+**Cost.** The lab reads each tap's metrics every 0.4 s.

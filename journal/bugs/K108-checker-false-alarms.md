@@ -1,12 +1,20 @@
-# K108: the live checker raises false alarms, and keeps no record of the lab's deeds to trace them by
+# K108: the lab's live checker can raise a false alarm when two connections share a tag across a new key
 
 Status: open
 
-**Found by.** The project's own records, as a test in doubt. The judgement is a reviewer's (a model) that wrote none of it.
+**Found by.** The project's own records, as a test in doubt. The judgement and the fix are a reviewer's (a model) that wrote none of the product.
 
-**How it showed.** For packets that passed a full tagger's ring, the lab's own injections, packets over 10 s old, and a shared tag across a new key.
+**How it showed.** False alarms for packets that passed a full tagger's ring, the lab's own injections, packets over 10 s old, and a shared tag across a new key. No
+record of the lab's deeds was kept to trace them by.
 
-**Judgement.** The first was confirmed, and is mended (K6). The last has a cause: of two connections that share a tag, one gets another number at a new key. The
-others were not tried.
+**Mended.** A failed run of `faults` keeps its folder, with `deeds.log` and `verdicts.log`. The first alarm went with K6. The second is K20's: the lab held its own
+injected packet for seconds, and the checker did not know that this is a true `drop`.
 
-**Test.** `ConnectionIds.Open_K108_ConnectionsThatSharedATagKeepTheirNumbersOverANewKey`.
+The record at once traced two alarms that K6's change had brought in (`faults --overlap --attach kernel --tamper 0.005 --seed 31102`). A stray's true finding about a
+packet that passed a dead tagger was refused, as the packet counted as judged but had no block. And such packets were retired while their blocks waited behind a
+stray with a later time.
+
+**Left.** Of two connections that share a tag, one gets another number at a new key. Packets over 10 s old were not tried.
+
+**Test.** `ConnectionIds.Open_K108_ConnectionsThatSharedATagKeepTheirNumbersOverANewKey`. For what is mended: `CheckerTest.TakesADropOfTheLabsOwnPacketOnlyWhereTheLabHeldIt`,
+`UnloggedCheckerTest.AStrayMayTellOfAPacketThatPassedUnlogged` and `Planted.AFindingAtAnotherHopIsCaughtAndCanBeTraced`. The early retiring has no test of its own.

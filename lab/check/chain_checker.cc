@@ -18,7 +18,6 @@ constexpr Nanos kFastGap = 20 * kMillisecond;
 constexpr Nanos kLongestBlock = 1500 * kMillisecond;
 constexpr Nanos kReaderLag = kSecond;  // Allowed for the lab's own delay in reading a status.
 constexpr Nanos kPoolPatience = 20 * kSecond;
-constexpr Nanos kExcuseReach = 5 * kSecond;
 constexpr Nanos kHorizon = 60 * kSecond;
 constexpr double kCoveredChain = 0.95;
 constexpr double kBusyChainRate = 50;
@@ -49,6 +48,7 @@ void ChainChecker::note_holds(const PacketTruth& packet) {
   for (auto [hold, end] = long_holds_.equal_range(packet.serial); hold != end; ++hold)
     holds.push_back(hold->second);
   second_drops_.add(packet, holds);
+  for (const LongHold& hold : holds) mislaid_[hold.until / kSecond].insert(packet.connection);
   for (const LongHold& hold : holds) {
     if (!hold.in_function || path_.functions[hold.hop].drop_share == 0) continue;
     departures_.newest().returned = true;
@@ -56,11 +56,26 @@ void ChainChecker::note_holds(const PacketTruth& packet) {
   }
 }
 
+// A later hop that holds the lab's own packet for long has dropped it, as it has one that returned.
+void ChainChecker::note_injection(const Injection& injection) {
+  injected_.push_back({injection});
+  const uint64_t connection = ids_.of(injection.connection);
+  mislaid_[injection.time / kSecond].insert(connection);
+  std::vector<LongHold> holds{{.hop = injection.hop, .until = injection.time}};
+  for (auto [hold, end] = long_holds_.equal_range(injection.serial); hold != end; ++hold) {
+    if (hold->second.until > injection.time) holds.push_back(hold->second);
+  }
+  second_drops_.add({.connection = connection}, holds);
+}
+
 void ChainChecker::note_trouble(const PacketTruth& packet) {
   const Nanos time = std::max(packet.sent, packet.departed);
-  if (packet.fate == Fate::kLostByTap && strained_ != nullptr) strained_->add(time, time);
-  if (packet.fate == Fate::kLost || packet.fate == Fate::kUnsure || packet.fate == Fate::kModifiedThenUnsure)
+  if (packet.fate == Fate::kLostByTap && counted_ != nullptr) lost_by_taps_.insert(time);
+  if (packet.fate == Fate::kLost || packet.fate == Fate::kUnsure ||
+      packet.fate == Fate::kModifiedThenUnsure) {
     lab_troubles_.add(time, time);
+    mislaid_[time / kSecond].insert(packet.connection);
+  }
 }
 
 void ChainChecker::add(const Truth& truth) {
@@ -86,7 +101,7 @@ void ChainChecker::add(const Truth& truth) {
     ++(packet.fate == Fate::kLost ? tally_.lost_by_lab : tally_.lost_by_taps);
     totals_.offered += measured_.has(packet.sent);
   }
-  for (const Injection& injection : truth.injections) injected_.push_back({injection});
+  for (const Injection& injection : truth.injections) note_injection(injection);
   tally_.violation("bytes_changed", chain_, truth.changed);
   tally_.violation("packet_invented", chain_, truth.invented);
   totals_.departed += truth.packets.size();
@@ -205,7 +220,7 @@ void ChainChecker::advance(Nanos now) {
   Nanos unsettled = std::min({departures_.first_unjudged(), truth_through_, now - kTimely});
   // One block that may hold it is not enough: its own may be the next, for which the reader still waits.
   unsettled = std::min(unsettled, std::max(newest_told_, last_current_ - kTimely - kReaderLag));
-  if (!readings_.empty()) unsettled = std::min(unsettled, readings_.front().verdict.last_time);
+  for (const Reading& reading : readings_) unsettled = std::min(unsettled, reading.verdict.last_time);
   if (!pooled_.empty()) unsettled = std::min(unsettled, pooled_.front().verdict.last_time);
 
   // An injection or a return is in no block's time, so give it until the reader has been current well past
@@ -229,6 +244,8 @@ void ChainChecker::advance(Nanos now) {
   }
   std::erase_if(long_holds_, [&](const auto& hold) { return hold.second.until < now - kHorizon; });
   second_drops_.forget_before(now - kHorizon);
+  mislaid_.erase(mislaid_.begin(), mislaid_.lower_bound((settled - kHorizon) / kSecond));
+  lost_by_taps_.erase(lost_by_taps_.begin(), lost_by_taps_.lower_bound(settled - kHorizon));
   for (std::deque<Nanos>* unseen : {&unseen_, &unseen_lost_}) {
     while (!unseen->empty() && unseen->front() < now - kHorizon) unseen->pop_front();
   }
@@ -245,7 +262,8 @@ void ChainChecker::retire(Departure packet) {
   Departure::Marks& marks = packet.marks;
   totals_.maybe_unlogged += packet.recorded;
   // A record excuses nothing in a block that has all its packets.
-  if (packet.recorded && (!marks.judged || packet.maybe_left_out)) {
+  packet.recorded = packet.recorded && (!marks.judged || packet.maybe_left_out);
+  if (packet.recorded) {
     if (!marks.judged) tally_.outcomes["unlogged"] += packet.measured;
     marks.judged = marks.untimely = marks.unknown = true;
   }
@@ -289,21 +307,35 @@ void ChainChecker::account(const Departure& packet) {
     account(kind_of(packet.fate), packet.latest, packet.marks, path_.link_name(packet.hop));
 }
 
-// Where the lab lost sight of packets, it cannot tell what else befell them.
+bool ChainChecker::mislaid_near(const LooseEnds::Claim& claim) const {
+  const Verdict& verdict = claim.verdict;
+  const auto has_it = [&](const auto& second) {
+    return claim.connection == 0 || second.second.contains(claim.connection);
+  };
+  return lab_troubles_.any_near(verdict.last_time, kExcuseReach) &&
+         std::any_of(mislaid_.lower_bound((verdict.first_time - 2 * kExcuseReach) / kSecond),
+                     mislaid_.upper_bound((verdict.last_time + kExcuseReach) / kSecond), has_it);
+}
+
+// Where the lab lost sight of a packet, it cannot tell what else befell it.
 void ChainChecker::account(const LooseEnds::Claim& claim) {
   const Verdict& verdict = claim.verdict;
   const std::string finding = format_findings({claim.finding});
   if (!claim.touched) return violation("false_tampered", verdict, "nothing was done to it");
-  if (!lab_troubles_.any_near(verdict.last_time, kExcuseReach))
-    return violation("wrong_finding", verdict, "this did not happen: " + finding);
+  if (!mislaid_near(claim)) return violation("wrong_finding", verdict, "this did not happen: " + finding);
   tally_.stray_findings += claim.finding.packets;
   tally_.misreport(
       fmt::format("{}: this did not happen by {}: {}", chain_, format_time(verdict.last_time), finding));
 }
 
-bool ChainChecker::excusable(Nanos time) const {
-  return blind_.any_near(time, kExcuseReach) || lab_troubles_.any_near(time, kExcuseReach) ||
-         (strained_ != nullptr ? *strained_ : unknown_).any_near(time, kExcuseReach);
+bool ChainChecker::excuse(Nanos time) {
+  if (blind_.any_near(time, kExcuseReach) || lab_troubles_.any_near(time, kExcuseReach)) return true;
+  if (counted_ == nullptr) return unknown_.any_near(time, kExcuseReach);
+  if (counted_->spend(time, spent_)) return true;
+  const auto lost = lost_by_taps_.lower_bound(time - kExcuseReach);
+  if (lost == lost_by_taps_.end() || *lost > time + kExcuseReach) return false;
+  lost_by_taps_.erase(lost);
+  return true;
 }
 
 void ChainChecker::account(Injected injection) {
@@ -318,17 +350,14 @@ void ChainChecker::account(Kind kind, Nanos time, const Departure::Marks& marks,
   const std::string name(name_of(kind));
 
   ++tally_.tamperings[name];
+  const bool doubted = marks.unknown || marks.tampered;
   if (marks.reported) {
     ++tally_.reported[name];
-  } else if (!marks.judged || open_ended(time, time) || (marks.unknown && excusable(time))) {
+  } else if (!marks.judged || open_ended(time, time) || (doubted && excuse(time))) {
     ++tally_.excused[name];
-  } else if ((marks.unknown || marks.tampered) && !excusable(time)) {
+  } else if (doubted) {
     tally_.violation("finding_missed", fmt::format("{}: nothing excuses the {} on {} at {}", chain_, name,
                                                    place, format_time(time)));
-  } else if (marks.tampered) {
-    ++tally_.misreported[name];
-    tally_.misreport(
-        fmt::format("{}: the truth was a {} on {} at {}", chain_, name, place, format_time(time)));
   } else {
     tally_.violation("false_clean", fmt::format("{}: no verdict shows the {} on {} at {}", chain_, name,
                                                 place, format_time(time)));

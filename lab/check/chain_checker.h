@@ -2,10 +2,12 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <string>
 
 #include "base/verdict.h"
 #include "lab/check/block_order.h"
+#include "lab/check/excuses.h"
 #include "lab/check/loose_ends.h"
 #include "lab/check/second_drops.h"
 #include "lab/check/seconds.h"
@@ -15,6 +17,9 @@
 namespace cw::lab {
 
 inline constexpr Nanos kTimely = 2 * kSecond;
+
+// How far a deed may be from the trouble that hides it.
+inline constexpr Nanos kExcuseReach = 5 * kSecond;
 
 // Packets sent in this time count towards coverage and delays. Rightness is checked at all times.
 struct MeasuredTime {
@@ -39,10 +44,10 @@ class ChainChecker {
   ChainChecker(std::string chain, const PathSettings& path, MeasuredTime measured, Tally& tally,
                ConnectionIds ids = {});
 
-  // Without this, any block of unknown contents excuses what was done near it. With it, a tap's lapse does so
-  // only in these seconds, to which the checker adds those in which a tap lost a packet. It must outlive
-  // this.
-  void doubt_lapses(Seconds& strained) { strained_ = &strained; }
+  // Without this, any block of unknown contents excuses what was done near it. With it, a running tap's
+  // trouble excuses one deed for each of the chain's packets that a tap lost, and for each in `counted`,
+  // which must outlive this.
+  void doubt_lapses(const Excuses& counted) { counted_ = &counted; }
 
   void add(const Truth& truth);
   void add(Verdict verdict, Nanos read);
@@ -94,6 +99,7 @@ class ChainChecker {
   };
 
   void note_holds(const PacketTruth& packet);
+  void note_injection(const Injection& injection);
   void judge_readings(Nanos now);
   bool neighbours_judged(const Verdict& pool) const;
   bool judge(const Reading& reading, bool last_chance);
@@ -115,7 +121,8 @@ class ChainChecker {
   void retire(Nanos before);
   void retire(Departure packet);
   void note_trouble(const PacketTruth& packet);
-  bool excusable(Nanos time) const;
+  bool mislaid_near(const LooseEnds::Claim& claim) const;
+  bool excuse(Nanos time);
   void settle(Nanos before);
   void account(const Departure& packet);
   void account(const LooseEnds::Claim& claim);
@@ -144,7 +151,11 @@ class ChainChecker {
   Seconds lab_troubles_;  // It lost sight of a packet, or held one for long.
   Seconds blind_;         // A verdict says that evidence was lost.
   Seconds unknown_;       // A verdict is of unknown contents, for whatever reason.
-  Seconds* strained_ = nullptr;
+  std::map<Nanos, std::set<uint64_t>>
+      mislaid_;  // By second, the connections whose packets the lab could not follow.
+  const Excuses* counted_ = nullptr;
+  Excuses::Spent spent_;
+  std::multiset<Nanos> lost_by_taps_;  // Those that have excused nothing yet.
 
   std::deque<Reading> readings_;  // Waiting for their truth.
   std::deque<Reading> pooled_;    // Waiting for the connections' blocks that overlap them.

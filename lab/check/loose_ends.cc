@@ -74,7 +74,7 @@ bool LooseEnds::pair(const Departure& packet) {
     const auto may_stand_for = [&](const Verdict* home) {
       return in_range(told, *home) || !same_flow(told, *home);
     };
-    if (packet.marks.judged && std::ranges::none_of(*homes, may_stand_for)) continue;
+    if (packet.marks.judged && !packet.recorded && std::ranges::none_of(*homes, may_stand_for)) continue;
     near.push_back(&claim);
     if (describes(claim.finding, packet, path_)) choices.push_back(first_claim_ + index);
   }

@@ -39,12 +39,10 @@ struct Tally {
 
   // Over the whole run.
   uint64_t blocks = 0;
-  Counts tamperings;   // By kind. Packets that links lose are drops.
-  Counts reported;     // Those found with the right kind, hop and connection.
-  Counts misreported;  // Those that a tap's or the lab's trouble hid, in a block that has other findings.
-  Counts excused;      // Those in a block whose contents are unknown, or which has no verdict yet.
-  uint64_t stray_findings =
-      0;  // Packets of findings that describe nothing, where the lab lost sight of packets.
+  Counts tamperings;  // By kind. Packets that links lose are drops.
+  Counts reported;    // Those found with the right kind, hop and connection.
+  Counts excused;     // Those that a tap's or the lab's trouble hid, or whose block has no verdict yet.
+  uint64_t stray_findings = 0;  // Findings' packets that the lab lost sight of, and so cannot confirm.
   uint64_t lost_by_taps = 0;
   uint64_t lost_by_lab = 0;
   uint64_t unjudged = 0;     // Packets still without a verdict, of which readers were warned.
@@ -53,7 +51,7 @@ struct Tally {
   Counts checked;            // What the second readers went through.
   Counts violations;         // Broken promises, by name. See docs/lab.md.
   std::vector<std::string> examples;
-  std::vector<std::string> misreports;  // Examples of misreported tamperings and stray findings.
+  std::vector<std::string> misreports;  // Examples of stray findings.
 
   void violation(const std::string& name, const std::string& example, uint64_t count = 1);
   void misreport(const std::string& example);
@@ -70,9 +68,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, offered, timely, connections, timely_c
                                    covered_chains, busy_chains, covered_busy_chains, chain_coverage_sum,
                                    added_delay, path_delay, verdict_delay, delay_from_first,
                                    fast_verdict_delay, late_verdicts, outcomes, most_delay_ms_by_second,
-                                   late_by_second, behind_by_second, blocks, tamperings, reported,
-                                   misreported, excused, stray_findings, lost_by_taps, lost_by_lab, unjudged,
-                                   shared_tags, behind, checked, violations, examples, misreports)
+                                   late_by_second, behind_by_second, blocks, tamperings, reported, excused,
+                                   stray_findings, lost_by_taps, lost_by_lab, unjudged, shared_tags, behind,
+                                   checked, violations, examples, misreports)
 
 // Adds numbers, arrays and objects member by member. Of lists of text it keeps the first few, and within a
 // member whose name begins with "most_", the greater numbers.

@@ -64,6 +64,7 @@ struct Injection {
   Connection connection;
   uint8_t hop = 0;
   bool delivered = false;
+  uint32_t serial = 0;  // A copy has its original's.
 };
 
 // A link or function of the lab kept a packet so long that it may rightly count as dropped there.

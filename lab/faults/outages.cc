@@ -30,7 +30,7 @@ void Outages::killed(const std::string& node, Nanos time) {
 
   // What it had not yet reported has died with it.
   Reports& reports = reports_[node];
-  reports.excuses.push_back({reports.asked - kLongestTrip, time, UINT64_MAX});
+  reports.excuses.add(reports.asked - kLongestTrip, time, UINT64_MAX);
   reports.asked = time;
   reports.lost = 0;
 }
@@ -40,20 +40,28 @@ void Outages::reported(const std::string& tagger, uint64_t lost, Nanos asked) {
   Reports& reports = reports_[tagger];
   if (asked < reports.asked) return;  // The process that answered has been killed.
   if (lost > reports.lost)
-    reports.excuses.push_back({reports.asked - kLongestStall, asked + kLongestStall, lost - reports.lost});
+    reports.excuses.add(reports.asked - kLongestStall, asked + kLongestStall, lost - reports.lost);
   reports.asked = asked;
   reports.lost = lost;
 }
 
 bool Outages::excuse_loss(const std::string& tagger, Nanos sent) {
   Reports& reports = reports_[tagger];
-  const auto excuse = std::ranges::find_if(reports.excuses, [&](const Excuse& each) {
-    return each.packets > 0 && sent >= each.from && sent <= each.to;
-  });
-  if (excuse == reports.excuses.end())
-    return sent > reports.asked - kLongestTrip;  // Its report is still to come.
-  --excuse->packets;
-  return true;
+  const bool still_to_report = sent > reports.asked - kLongestTrip;
+  return reports.excuses.spend(sent, reports.spent) || still_to_report;
+}
+
+// A stall that the lab's own signal cut short need not have lasted.
+bool Outages::stood_still(const Chain& chain, Nanos sent) {
+  const auto explains = [&](const Standstill& still) {
+    const auto ends_it = [&](const Spell& spell) {
+      return spell.from >= sent && spell.from <= still.to + kStillHolding;
+    };
+    return sent >= still.from && sent <= still.to &&
+           (still.to - still.from >= kLeastStall ||
+            std::ranges::any_of(spells_[chain.taps.front()], ends_it));
+  };
+  return sent >= chain.last_sent || std::ranges::any_of(chain.standstills, explains);
 }
 
 void Outages::back(const std::string& node, Nanos time) {
@@ -62,11 +70,16 @@ void Outages::back(const std::string& node, Nanos time) {
 }
 
 void Outages::see(uint32_t vni, const Truth& truth) {
-  const auto chain = chains_.find(vni);
-  if (chain == chains_.end()) return;
+  if (!chains_.contains(vni)) return;
   const std::scoped_lock lock(mutex_);
-  for (const PacketTruth& packet : truth.packets) check(chain->second, packet);
-  for (const PacketTruth& packet : truth.unseen) check(chain->second, packet);
+  Chain& chain = chains_.at(vni);
+  for (const PacketTruth& packet : truth.packets) {
+    if (packet.departed - chain.last_sent >= kStillHolding / 2)
+      chain.standstills.push_back({chain.last_sent, packet.departed});
+    chain.last_sent = std::max(chain.last_sent, packet.sent);
+    check(chain, packet);
+  }
+  for (const PacketTruth& packet : truth.unseen) check(chain, packet);
 }
 
 void Outages::check(const Chain& chain, const PacketTruth& packet) {
@@ -90,6 +103,8 @@ void Outages::check(const Chain& chain, const PacketTruth& packet) {
   }
 
   if (!lost) return;
+  if (!stood_still(chain, packet.sent))
+    return violation("traffic_lost", "vanished in a tagger that had not stalled");
   if (!excuse_loss(chain.taps.front(), packet.sent))
     return violation("traffic_lost", "vanished in a running tagger, which reported no such loss");
   ++tally_.checked["lost_in_running_taggers"];

@@ -2,6 +2,7 @@
 
 #include "base/verdict_text.h"
 #include "io/temp_folder.h"
+#include "lab/faults/deed_log.h"
 #include "lab/faults/drill.h"
 #include "lab/live/cost_meter.h"
 #include "lab/live/verdict_log.h"
@@ -12,6 +13,12 @@ namespace {
 constexpr Nanos kLeadIn = 2 * kSecond;
 constexpr Nanos kLeadOut = 2 * kSecond;
 constexpr Nanos kBriefEvery = 100 * kMillisecond;
+constexpr Nanos kAskEvery = 400 * kMillisecond;
+
+constexpr const char* kSendFailures = R"(chainwitness_tap_lost_total{cause="send_failed"})";
+constexpr const char* kOverflows = R"(chainwitness_tap_lost_total{cause="overflow"})";
+constexpr const char* kUnlogged = "chainwitness_tap_unlogged_total";
+constexpr uint64_t kLongestTrain = 128;  // Linux counts a train that a socket drops as one.
 
 // After a recovery, so that the fault's last late verdicts are charged to it.
 constexpr double kSettleSeconds = 0.5;
@@ -38,7 +45,8 @@ Result<std::vector<Deck>> deal(const TrialOptions& options) {
 
 class Trial {
  public:
-  Trial(const TrialOptions& options, FaultCluster& cluster) : options_(options), cluster_(cluster) {}
+  Trial(const TrialOptions& options, FaultCluster& cluster, const std::filesystem::path& folder)
+      : options_(options), cluster_(cluster), folder_(folder), deeds_(folder / "deeds.log") {}
 
   Status start_readers();
   Result<TrialResult> run(const std::vector<Deck>& decks);
@@ -46,14 +54,17 @@ class Trial {
  private:
   void hear(const std::string& chain, const Heard& heard);
   void hear_probe(const std::string& chain, const Heard& heard);
+  void see(uint32_t vni, const Truth& truth);
   void brief_checkers(const std::stop_token& stop);
-  void ask_taggers(const std::stop_token& stop);
+  void ask_tap(const std::string& tap, const std::stop_token& stop);
   void start_provokers();
   void play(Deck deck, uint64_t seed, Nanos until);
   bool stage(const FaultKind& kind, uint64_t seed, bool alone);
 
   const TrialOptions& options_;
   FaultCluster& cluster_;
+  std::filesystem::path folder_;
+  DeedLog deeds_;
   Experiment::Listener log_;
   Timeline timeline_;
   std::unique_ptr<AlertWatch> alerts_;
@@ -62,8 +73,7 @@ class Trial {
   std::mutex mutex_;  // Guards the next two.
   TrialResult result_;
   Tally tally_;
-  std::atomic<int> straining_ = 0;  // The faults in hand that may make a tap overflow.
-  Seconds strained_;
+  Excuses counted_;
   std::optional<Follower> probe_follower_;
   Experiment experiment_{std::bind_front(&Trial::hear, this)};
 };
@@ -88,9 +98,16 @@ void Trial::hear_probe(const std::string& chain, const Heard& heard) {
   if (heard.verdict.outcome == Outcome::kTampered) violation("false_tampered", "nothing is done to a probe");
 }
 
+void Trial::see(uint32_t vni, const Truth& truth) {
+  const auto vni_of = [](const ChainPlan& chain) { return chain.route.vni; };
+  deeds_.see(std::ranges::find(cluster_.plan().chains, vni, vni_of)->name, truth);
+  cluster_.outages().see(vni, truth);
+}
+
 Status Trial::start_readers() {
   const Plan& plan = cluster_.plan();
-  const auto log = open_verdict_log(options_.verdict_log);
+  const auto log = open_verdict_log(options_.verdict_log.empty() ? (folder_ / "verdicts.log").string()
+                                                                 : options_.verdict_log);
   if (!log) return log.error();
   log_ = *log;
   SecondReaders::Tenant probes{.name = Probe::kTenant};
@@ -117,21 +134,28 @@ Status Trial::start_readers() {
 }
 
 void Trial::brief_checkers(const std::stop_token& stop) {
-  for (; !stop.stop_requested(); sleep_until(lab_now() + kBriefEvery)) {
-    experiment_.follow_keys();
-    if (straining_ > 0) strained_.add(lab_now(), lab_now());
-  }
+  for (; !stop.stop_requested(); sleep_until(lab_now() + kBriefEvery)) experiment_.follow_keys();
 }
 
-void Trial::ask_taggers(const std::stop_token& stop) {
-  constexpr const char* kLost = R"(chainwitness_tap_lost_total{cause="send_failed"})";
-  for (; !stop.stop_requested(); sleep_until(lab_now() + 2 * kBriefEvery)) {
-    for (const std::string& tagger : cluster_.all(node::Role::kTagger)) {
-      const Nanos asked = lab_now();
-      const std::map<std::string, double> metrics = read_metrics(*cluster_.settings().find(tagger));
-      if (metrics.contains(kLost))
-        cluster_.outages().reported(tagger, std::llround(metrics.at(kLost)), asked);
+// The lab sees for itself which of a chain's packets a tap shed or failed to send.
+void Trial::ask_tap(const std::string& tap, const std::stop_token& stop) {
+  const node::NodeSettings& node = *cluster_.settings().find(tap);
+  uint64_t known = 0;
+  for (Nanos last = lab_now(); !stop.stop_requested(); sleep_until(lab_now() + kAskEvery)) {
+    const Nanos asked = lab_now();
+    const std::map<std::string, double> metrics = read_metrics(node);
+    if (!metrics.contains(kSendFailures)) continue;
+    const auto count = [&](const char* name) { return static_cast<uint64_t>(metrics.at(name)); };
+    cluster_.outages().reported(tap, count(kSendFailures), asked);
+
+    const uint64_t missed = kLongestTrain * count(kOverflows) + count(kUnlogged);
+    const uint64_t more = missed < known ? missed : missed - known;  // It may have restarted.
+    if (more > 0) {
+      counted_.add(last - kExcuseReach, lab_now() + kExcuseReach, more);
+      deeds_.note(asked, fmt::format("{} has missed up to {} more packets", tap, more));
     }
+    known = missed;
+    last = asked;
   }
 }
 
@@ -149,10 +173,7 @@ void Trial::start_provokers() {
 bool Trial::stage(const FaultKind& kind, uint64_t seed, bool alone) {
   Scene scene(cluster_, *readers_, timeline_, seed);
   const Nanos start = lab_now();
-  const bool strains = kind.lane == Lane::kTaps || kind.lane == Lane::kAll;
-  straining_ += strains;
   kind.stage(scene);
-  straining_ -= strains;
   const Nanos ended = lab_now();
   if (alone || kind.lane == Lane::kLedgers) wait_until_ledgers_whole(scene);
   if (alone) scene.wait_until("recovery", [&] { return timeline_.recovered_since(ended); });
@@ -160,6 +181,7 @@ bool Trial::stage(const FaultKind& kind, uint64_t seed, bool alone) {
   const Impact impact = timeline_.impact(start, scene.marked.value_or(ended), lab_now(), scene.touched);
   const std::set<std::string> firing = alerts_ ? alerts_->fired_since(start) : std::set<std::string>();
 
+  deeds_.note(start, fmt::format("{}: {}", kind.name, fmt::join(scene.notes, "; ")));
   const std::scoped_lock lock(mutex_);
   fmt::print(stderr, "{}{}: {}\n", kind.name,
              alone ? fmt::format(", {} ms", impact.recovery / kMillisecond) : "",
@@ -182,13 +204,15 @@ void Trial::play(Deck deck, uint64_t seed, Nanos until) {
 Result<TrialResult> Trial::run(const std::vector<Deck>& decks) {
   const Schedule schedule{
       .start = lab_now(), .length = options_.length, .lead_in = kLeadIn, .lead_out = kLeadOut};
-  experiment_.doubt_lapses(strained_);
-  experiment_.tell_truth(std::bind_front(&Outages::see, &cluster_.outages()));
+  experiment_.doubt_lapses(counted_);
+  experiment_.tell_truth(std::bind_front(&Trial::see, this));
   experiment_.start(schedule);
   const std::jthread briefer(std::bind_front(&Trial::brief_checkers, this));
-  std::jthread asker;
-  if (options_.shape.attach == Attach::kKernel)
-    asker = std::jthread(std::bind_front(&Trial::ask_taggers, this));
+  std::vector<std::jthread> askers;
+  for (const node::Role role : {node::Role::kTagger, node::Role::kWitness, node::Role::kExit}) {
+    for (const std::string& tap : cluster_.all(role))
+      askers.emplace_back(std::bind_front(&Trial::ask_tap, this, tap));
+  }
   start_provokers();
   for (const auto& probe : cluster_.probes())
     probe->start(std::bind_front(&Timeline::delivered, &timeline_, probe->spec().name()));
@@ -228,7 +252,7 @@ Result<TrialResult> Trial::run(const std::vector<Deck>& decks) {
 Result<TrialResult> run_trial(const TrialOptions& options) {
   const auto decks = deal(options);
   if (!decks) return decks.error();
-  const io::TempFolder temporary;
+  io::TempFolder temporary;
   const std::filesystem::path folder =
       options.data_dir.empty() ? temporary.path().string() : options.data_dir;
   if (std::error_code error; exists(folder, error) && !is_empty(folder, error))
@@ -238,9 +262,14 @@ Result<TrialResult> run_trial(const TrialOptions& options) {
   if (options.drill) script_drill(*plan);
   const auto cluster = FaultCluster::start(std::move(*plan));
   if (!cluster) return cluster.error();
-  Trial trial(options, **cluster);
+  Trial trial(options, **cluster, folder);
   if (Status started = trial.start_readers(); !started) return started.error();
-  return trial.run(*decks);
+  Result<TrialResult> result = trial.run(*decks);
+  if (result && !result->summary.right() && options.keep_if_wrong) {
+    if (options.data_dir.empty()) temporary.keep();
+    fmt::print(stderr, "The run's record is in {}\n", folder.string());
+  }
+  return result;
 }
 
 }  // namespace cw::lab

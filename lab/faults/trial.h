@@ -19,9 +19,10 @@ struct TrialOptions {
   std::vector<std::string> kinds;  // Empty for all.
   bool overlap = false;            // Each lane runs its faults at the same time as the others.
   bool alerts = false;
-  bool drill = false;    // Stages the faults of drill.h instead. Needs `alerts`.
-  std::string data_dir;  // Empty for a temporary one.
-  std::string verdict_log;
+  bool drill = false;               // Stages the faults of drill.h instead. Needs `alerts`.
+  std::string data_dir;             // Empty for a temporary one.
+  bool keep_if_wrong = true;        // Whether a temporary one outlasts a run that breaks a promise.
+  std::string verdict_log;          // Empty for one in the data folder.
   Experiment::ClientFilter filter;  // Stands between the first readers and the gateways.
 };
 

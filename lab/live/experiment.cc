@@ -119,8 +119,8 @@ void Experiment::follow_keys() const {
   }
 }
 
-void Experiment::doubt_lapses(Seconds& strained) {
-  for (const Part& part : parts_) part.referee->doubt_lapses(strained);
+void Experiment::doubt_lapses(const Excuses& counted) {
+  for (const Part& part : parts_) part.referee->doubt_lapses(counted);
 }
 
 void Experiment::start(const Schedule& schedule) {

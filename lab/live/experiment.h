@@ -53,7 +53,7 @@ class Experiment {
   Status wait_current(Nanos deadline);
 
   // Before start(). See ChainChecker::doubt_lapses().
-  void doubt_lapses(Seconds& strained);
+  void doubt_lapses(const Excuses& counted);
 
   // Before start(). It sees all the truth, on the stations' threads.
   void tell_truth(std::function<void(uint32_t vni, const Truth&)> confidant) {

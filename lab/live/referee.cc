@@ -16,7 +16,7 @@ void Referee::start(Nanos start, MeasuredTime measured) {
   start_ = start;
   for (auto& [vni, chain] : chains_) {
     chain.checker.emplace(chain.name, path_, measured, tallies_[chain.spread], chain.ids);
-    if (strained_ != nullptr) chain.checker->doubt_lapses(*strained_);
+    if (counted_ != nullptr) chain.checker->doubt_lapses(*counted_);
   }
   thread_ = std::jthread([this](const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), "referee");

@@ -18,7 +18,7 @@ class Referee {
   void add_chain(uint32_t vni, std::string name, bool spread);
   void set_connection_ids(uint32_t vni, ConnectionIds ids) { chains_.at(vni).ids = std::move(ids); }
 
-  void doubt_lapses(Seconds& strained) { strained_ = &strained; }  // As a ChainChecker does.
+  void doubt_lapses(const Excuses& counted) { counted_ = &counted; }  // As a ChainChecker does.
 
   // Verdicts read before `start` are of earlier traffic, and only their order is checked.
   void start(Nanos start, MeasuredTime measured);
@@ -48,7 +48,7 @@ class Referee {
   void hear(Heard& heard);
 
   PathSettings path_;
-  Seconds* strained_ = nullptr;
+  const Excuses* counted_ = nullptr;
   Nanos start_ = 0;
   std::map<uint32_t, Chain> chains_;
   std::array<Tally, 2> tallies_;

@@ -59,10 +59,8 @@ Figures tampering_figures(const Tally& tally) {
     return counts.contains(kind) ? counts.at(kind) : 0;
   };
   for (const auto& [kind, done] : tally.tamperings) {
-    kinds[kind] = {{"done", done},
-                   {"reported", count(tally.reported, kind)},
-                   {"misreported", count(tally.misreported, kind)},
-                   {"excused", count(tally.excused, kind)}};
+    kinds[kind] = {
+        {"done", done}, {"reported", count(tally.reported, kind)}, {"excused", count(tally.excused, kind)}};
   }
   return {{"blocks", tally.blocks},
           {"kinds", kinds},

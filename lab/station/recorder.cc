@@ -68,7 +68,7 @@ void Recorder::note_delivery(Bytes frame, Flight* flight, Nanos time) {
   if (flight == nullptr || flight->tamper || changed) {
     const std::scoped_lock lock(mutex_);
     news_.changed += changed;
-    for (Extra& extra : extras_) extra.copies -= stamped_ && extra.serial == own_serial_of(frame);
+    for (Extra& extra : extras_) extra.copies -= stamped_ && extra.injection.serial == own_serial_of(frame);
   }
   if (flight == nullptr) return;
   flight->truth.transit_us = std::clamp<Nanos>((time - flight->truth.departed) / kMicrosecond, 1, UINT16_MAX);
@@ -77,7 +77,8 @@ void Recorder::note_delivery(Bytes frame, Flight* flight, Nanos time) {
 
 void Recorder::injected(const Injection& injection, uint32_t serial, int copies) {
   const std::scoped_lock lock(mutex_);
-  extras_.push_back({injection, serial, copies});
+  extras_.push_back({injection, copies});
+  extras_.back().injection.serial = serial;
 }
 
 void Recorder::held_long(uint32_t serial, Stage stage, Nanos until) {
@@ -86,7 +87,8 @@ void Recorder::held_long(uint32_t serial, Stage stage, Nanos until) {
 
   // No tap can see an injection before its link lets it go.
   for (Extra& extra : extras_) {
-    if (extra.serial == serial && link_stage(extra.injection.hop) == stage) extra.injection.time = until;
+    if (extra.injection.serial == serial && link_stage(extra.injection.hop) == stage)
+      extra.injection.time = until;
   }
 }
 

@@ -44,7 +44,6 @@ class Recorder {
  private:
   struct Extra {
     Injection injection;
-    uint32_t serial = 0;
     int copies = 0;
   };
 

@@ -82,7 +82,7 @@ class CheckerTest : public testing::Test {
   Tally check(Nanos delay = 300 * kMillisecond, bool behind = false) {
     Tally tally;
     ChainChecker checker("web", path_, {}, tally, ids_);
-    if (strained_) checker.doubt_lapses(*strained_);
+    if (counted_) checker.doubt_lapses(*counted_);
     truth_.through = kForever;
     checker.add(truth_);
     auto next = verdicts_.begin();
@@ -101,7 +101,7 @@ class CheckerTest : public testing::Test {
 
   PathSettings path_ = reference_path();
   ConnectionIds ids_;
-  std::optional<Seconds> strained_;
+  std::optional<Excuses> counted_;
   Truth truth_;
   std::vector<Verdict> verdicts_;
   ptrdiff_t late_from_ = kPackets;  // From this verdict on, they are read 4 s later still.
@@ -475,14 +475,45 @@ TEST(BlockOrder, LetsOnlyAFlowThatMayHaveLivedInAGapSkipNumbers) {
   EXPECT_FALSE(takes(1, 7, 10 * kSecond, false));
 }
 
-TEST_F(CheckerTest, Open_K107_OnePacketThatATapLostExcusesOneDropAtMost) {
+TEST_F(CheckerTest, EachPacketThatATapLostOrCountedExcusesOneDropAtMost) {
   for (const uint32_t packet : {250, 254, 258}) befall(packet, Fate::kDropped, 2);
   befall(252, Fate::kLostByTap, 2);
   verdict_of(250).outcome = Outcome::kUnverifiable;
   verdict_of(250).reason = Reason::kTapOverflow;
-  strained_.emplace();
-  const Counts violations = check().violations;
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(violations, Contains(Key("finding_missed"))), "");
+  counted_.emplace();
+  EXPECT_EQ(check().violations, (Counts{{"finding_missed", 2}}));
+  counted_->add(kStart, kStart + 2 * kSecond, 1);
+  counted_->add(kStart + 2 * kSecond, kForever, 100);
+  EXPECT_EQ(check().violations, (Counts{{"finding_missed", 1}}));
+}
+
+TEST_F(CheckerTest, TakesADropOfTheLabsOwnPacketOnlyWhereTheLabHeldIt) {
+  const Nanos time = kStart + 251 * kGap;
+  truth_.injections.push_back({time, connection_of(251), 0, true, kPackets});
+  verdicts_.insert(
+      verdicts_.begin() + place_of(1000),
+      {.log = 1,
+       .flow = kStrayFlow,
+       .packets = 1,
+       .first_time = time,
+       .last_time = time,
+       .outcome = Outcome::kTampered,
+       .findings = {
+           {Kind::kDrop, 1, "ids>dpi", connection_of(251)},
+           {Kind::kInject, 1, "tagger>firewall", connection_of(251), {{Kind::kModify, "tagger>firewall"}}}}});
+  EXPECT_EQ(check().violations, (Counts{{"wrong_finding", 1}}));
+  truth_.long_holds.push_back({kPackets, 1, false, time + 4 * kSecond});
+  EXPECT_EQ(check().stray_findings, 1);
+  truth_.long_holds.back().hop = 2;
+  EXPECT_THAT(check().examples, IsEmpty());
+  EXPECT_THAT(check().misreports, IsEmpty());
+}
+
+TEST_F(CheckerTest, AFindingAtAnotherHopIsWrongThoughTheLabLostSightOfAnotherConnection) {
+  befall(251, Fate::kDropped, 2);
+  accuse(251, Kind::kDrop, "dpi>exit");
+  befall(350, Fate::kUnsure);
+  EXPECT_EQ(check().violations, (Counts{{"wrong_finding", 1}}));
 }
 
 class UnloggedCheckerTest : public CheckerTest {
@@ -510,6 +541,18 @@ TEST_F(UnloggedCheckerTest, TakesARecordForWhatPassedTheTaggerUnlogged) {
   EXPECT_EQ(tally.timely, kPackets - 200);
 }
 
+TEST_F(UnloggedCheckerTest, AStrayMayTellOfAPacketThatPassedUnlogged) {
+  befall(1150, Fate::kDropped, 1);
+  Verdict stray = record();
+  stray.block = stray.packets = 1;
+  stray.outcome = Outcome::kTampered;
+  stray.findings = {{Kind::kDrop, 1, "firewall>ids", connection_of(1150)}};
+  verdicts_.insert(verdicts_.begin() + place_of(1101) + 1, stray);
+  const Tally tally = check();
+  EXPECT_THAT(tally.examples, IsEmpty());
+  EXPECT_EQ(tally.reported, (Counts{{"drop", 1}}));
+}
+
 TEST_F(UnloggedCheckerTest, ARecordStandsForNoPacketOutsideItsTime) {
   record().last_time -= 10 * kGap;
   EXPECT_EQ(check().violations, (Counts{{"block_skipped", 10}}));
@@ -530,11 +573,11 @@ TEST_F(UnloggedCheckerTest, ARecordExcusesNoTamperingInABlockThatHasAllItsPacket
   EXPECT_EQ(check().violations, (Counts{{"false_clean", 1}}));
 }
 
-TEST_F(CheckerTest, LetsALapseExcuseADropOnlyWhenATapWasUnderStrain) {
+TEST_F(CheckerTest, LetsALapseExcuseADropOnlyWhenATapMissedAPacket) {
   befall(250, Fate::kDropped, 2);
   verdict_of(250).outcome = Outcome::kUnverifiable;
   verdict_of(250).reason = Reason::kTapOverflow;
-  strained_.emplace();
+  counted_.emplace();
   EXPECT_EQ(check().violations, (Counts{{"finding_missed", 1}}));
   befall(252, Fate::kLostByTap, 2);
   EXPECT_THAT(check().examples, IsEmpty());

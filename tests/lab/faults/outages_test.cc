@@ -1,6 +1,5 @@
 #include "lab/faults/outages.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace cw::lab {
@@ -84,12 +83,23 @@ TEST_F(OutagesTest, LetARunningTaggerLoseOnlyWhatItReports) {
   EXPECT_EQ(violations(), (Counts{{"traffic_lost", 2}}));
 }
 
-TEST_F(OutagesTest, Open_K105_LetATaggerThatNeverStalledLoseNothing) {
-  outages_.reported("tagger", 0, kStopped);
-  outages_.reported("tagger", 1, kStopped + 200 * kMillisecond);
+TEST_F(OutagesTest, LetATaggerThatNeverStalledLoseNothing) {
+  outages_.reported("tagger", 0, 10 * kSecond);
+  outages_.reported("tagger", 2, 11 * kSecond);
+  outages_.reported("tagger", 2, 30 * kSecond);
+  for (const Nanos time : {10'000, 10'500, 11'500}) pass(time * kMillisecond, time * kMillisecond);
+  lose_in_tagger(10'600 * kMillisecond);
+  EXPECT_EQ(violations(), Counts());
+  lose_in_tagger(10'100 * kMillisecond);
+  EXPECT_EQ(violations(), (Counts{{"traffic_lost", 1}}));
+}
+
+TEST_F(OutagesTest, LetAPauseEndAStallEarly) {
   outages_.reported("tagger", 1, kBack);
-  lose_in_tagger(kStopped + 100 * kMillisecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violations(), (Counts{{"traffic_lost", 1}})), "");
+  stop("tagger", false);
+  for (const Nanos time : {kStopped - 400 * kMillisecond, kStopped}) pass(time, time);
+  lose_in_tagger(kStopped - 300 * kMillisecond);
+  EXPECT_EQ(violations(), Counts());
 }
 
 TEST_F(OutagesTest, LetOnlyHeldPacketsWaitForAPausedTagger) {

@@ -3,11 +3,15 @@
 
 #include <gmock/gmock.h>
 
+#include "io/files.h"
+#include "io/temp_folder.h"
+
 namespace cw::lab {
 namespace {
 
 using nlohmann::json;
 using testing::Contains;
+using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Key;
 
@@ -63,6 +67,7 @@ TEST(Trial, RefusesAnUnknownKind) {
 TEST(Planted, AnEarlyAcknowledgementIsCaught) {
   TrialOptions options = light_run({"majority_pause"}, kSecond);
   options.shape.replicas = 1;
+  options.keep_if_wrong = false;
   EXPECT_THAT(run(options).summary.all().violations, Contains(Key("shown_unsaved")));
 }
 
@@ -95,8 +100,10 @@ class LyingClient final : public http::Client {
   Lie lie_;
 };
 
-Counts violations_of(const Lie& lie, Nanos length = kSecond) {
+Counts violations_of(const Lie& lie, Nanos length = kSecond, const std::string& data_dir = "") {
   TrialOptions options = light_run({"move"}, length);
+  options.keep_if_wrong = false;
+  options.data_dir = data_dir;
   options.filter = [&](std::unique_ptr<http::Client> honest) {
     return std::make_unique<LyingClient>(std::move(honest), lie);
   };
@@ -142,6 +149,21 @@ TEST(Planted, AFalseCleanIsCaught) {
     return std::vector{line};
   });
   EXPECT_THAT(violations, Contains(Key("false_clean")));
+}
+
+TEST(Planted, AFindingAtAnotherHopIsCaughtAndCanBeTraced) {
+  const io::TempFolder folder;
+  const auto lie = [](json line) {
+    if (line.contains("findings")) {
+      for (json& finding : line["findings"]) finding.update({{"where", "dpi"}, {"or", json::array()}});
+    }
+    return std::vector{line};
+  };
+  const Counts violations = violations_of(lie, kSecond, folder.path());
+  EXPECT_THAT(violations, testing::AnyOf(Contains(Key("wrong_finding")), Contains(Key("finding_missed"))));
+  EXPECT_THAT(*io::read_file(folder.path() / "deeds.log"),
+              testing::AllOf(HasSubstr("ed at hop "), HasSubstr(" move: ")));
+  EXPECT_THAT(*io::read_file(folder.path() / "verdicts.log"), HasSubstr(" at dpi "));
 }
 
 // The statuses pass, while each chain's verdicts are held until it has been called current for 3 s.
