@@ -1,6 +1,6 @@
 # K26: if an inline tap's outgoing queue takes only part of a train, the rest reads as the link's `drop`
 
-Status: open
+Status: not a bug
 
 **Found by.** The project's own documents.
 
@@ -11,6 +11,10 @@ Status: open
 **Fix.** None. Sending no trains would cure the first case alone, at several times the CPU. The queue's drop count does not say whose packets they were, so it
 would be an excuse that any other sender could buy. The finding is not false: the packets were lost inside the chain, at that hop.
 
-**Test.** `UdpTrouble.Open_K26_ATrainThatAQueueTakesOnlyPartOfFails`.
+**Judgement,** by a reviewer (a model) that wrote none of the code. Promise 4: "A packet lost inside the chain ... is a `drop` whatever the motive." The queue
+is the link's, and no part of ChainWitness: the tap had handed the packets over, and would have had no word of the loss from a switch's queue either. A tap in the
+kernel reads the same loss as a drop. That a whole refused send is excused is more than the promise asks.
+
+**Test.** `UdpTrouble.ATrainThatTheLinksQueueTakesPartOfIsNoLossOfTheSenders` records what Linux does.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # K34: junk that overflows an inline tap's socket lets a link's drops in that time read `tap_overflow`
 
-Status: open
+Status: not a bug
 
 **Found by.** The project's own documents.
 
@@ -13,6 +13,11 @@ well-formed ones of another chain. A filter for unknown VNIs sees only a train's
 count each chain's arrivals exactly, but needs the privilege that inline taps exist to do without. Taps in the kernel have such counts. The blocks are never
 clean, and raise an incident.
 
-**Test.** `TapPumpTest.Open_K34_JunkThatFillsTheSocketExcusesNothing`.
+**Judgement,** by a reviewer (a model) that wrote none of the code. Promise 4 says that flooding a tap hides nothing, and then says what that means: a tap's
+trouble excuses "its own chains where it knows them, and a proven upper bound on the packets that it lost", and the block "is never clean, and raises an incident".
+The socket really was full, the tap does not know the chains, and a dropped message can hold 128 datagrams. No smaller bound can be proven, since the link could
+have put the chain's own packets into those very messages. So the tenant loses the word `drop`, and is still told.
+
+**Test.** `TapPumpTest.JunkThatFillsTheSocketExcusesOnlyWhatTheLostMessagesCouldHold`, in place of the test that wanted no excuse at all.
 
 **Cost.** None.

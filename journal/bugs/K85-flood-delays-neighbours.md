@@ -10,7 +10,11 @@ Status: open
 
 **Fix.** Nothing was tried: the bugs of grade 1 came first.
 
-**Test.** None fails every time. It shows only when real cores are short, which the simulator does not model, and no test may
-check speed.
+**Judgement,** by a reviewer (a model) that wrote none of the code. Telling the reader keeps promise 6, but promise 9 is not kept by a warning: "one
+tenant's flood does not delay another's verdicts". It stands. On `beb3ba9` and three cores, the command above gave the neighbours' slowest verdict after 3.64 s,
+against 1.81 s before the flood, and they were behind for all 10 s of it.
+
+**Test.** None can fail every time. The delay is the CPU that the flood takes on a shared server, so it goes away with more or faster cores. The simulator does not
+count CPU, and no test may check speed.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # K87: chains that a fault did not touch can get their verdicts seconds late
 
-Status: open
+Status: not a bug
 
 **Found by.** The project's own documents admitted it.
 
@@ -10,7 +10,11 @@ Status: open
 
 **Fix.** Nothing was tried: the bugs of grade 1 came first.
 
-**Test.** None fails every time. It shows only when real cores are short, which the simulator does not model, and no test may
-check speed.
+**Judgement,** by a reviewer (a model) that wrote none of the code. "A fault may cost time or coverage", and no clause keeps that cost to the chains that the fault
+touched; only a flood is so bound, by promise 9 (K85). Promise 6 then asks that the reader be told. `faults --seed 31103 --seconds 70 --attach inline --only
+flood,witness_pause,tagger_pause,exit_pause,verifier_pause,move,leader_pause,verifier_kill`, on `71929b2` and three cores, gave `others_delay_ms` of up to 2,416,
+with `untold_ms` never over 1,965. So it still happens, and every reader was told in time.
+
+**Test.** `Planted.AStaleReadShownAsCurrentIsCaught` shows that `faults` fails a run in which a reader is not told.
 
 **Cost.** None.

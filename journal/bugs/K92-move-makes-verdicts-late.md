@@ -1,6 +1,6 @@
 # K92: a planned move pauses a chain, so a verdict can be late
 
-Status: open
+Status: not a bug
 
 **Found by.** The project's own documents admitted it.
 
@@ -11,6 +11,9 @@ only 0.35 s to spare.
 
 **Fix.** Nothing was tried: the bugs of grade 1 came first.
 
-**Test.** `Lateness.Open_K92_APlannedMoveMakesNoVerdictLate`, expected to fail.
+**Judgement,** by a reviewer (a model) that wrote none of the code. Promise 7 asks that a move report no block twice and skip none; it gives no time. A move
+is not the "steady state" of promise 6, so that promise is kept if "the reader is told that it is behind", and `faults` fails a run in which it is not (`stale_read`).
+
+**Test.** `Lateness.AQuietChainIsCurrentAgainASecondAfterAMove`, at the same 40 moments as the test that it replaces.
 
 **Cost.** None.
