@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** Probably that of K58.
 
-**Fix.** Nothing was tried: the bugs of grade 1 came first.
+**Fix.** Nothing was tried. It costs coverage and gives no wrong answer: what is lost gets its record. The fix is that of K58, which is work on speed.
 
 **Test.** `HeavyChain.Open_K58_K63_LosesOnlyWhatItsTapsLost`, expected to fail. The simulator does not count CPU, so the test
 gives each step a fixed long time; it shows the outcome, not the cause.

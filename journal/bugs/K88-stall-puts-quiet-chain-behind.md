@@ -9,7 +9,7 @@ moments, and one of 400 ms did.
 
 **Cause.** A quiet chain's block waits 1.65 s for its MAC, which leaves 0.35 s for all else. Readers are told.
 
-**Fix.** Nothing was tried: the bugs of grade 1 came first. A shorter wait would cost quiet chains coverage.
+**Fix.** Nothing was tried. A shorter wait would cost quiet chains coverage.
 
 **Judgement,** by a reviewer (a model) that wrote none of the code. The stall is allowed: "A fault may cost time", and the reader is told. The rest is not,
 since promise 6 wants 2 s "in steady state". tests/live_check saw it too with no fault: three blocks after 2.02 to 2.08 s, in each of two runs with inline taps on busy

@@ -166,7 +166,7 @@ void ChainVerifier::start(size_t point, const tap::LogStart& start, Nanos offset
   const Nanos since = start.since <= kLongAgo ? kLongAgo : start.since + offset;
   const bool first = !log.started();
   const bool is_new = first && parts.replay.saved().cursors[point].log == 0 && start.run == 0;
-  const bool resumes = first && parts.replay.resume(point, start, since, offset);
+  const bool resumes = first && parts.replay.resume(point, start, offset);
   const bool after_gap = !is_new && !resumes;
   log.has_gap |= after_gap;
   if (!resumes) log.trouble.add_blind(log.through(), since);

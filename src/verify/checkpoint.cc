@@ -134,6 +134,7 @@ void read_checkpoint(Reader& in, uint8_t format, Checkpoint& checkpoint) {
       const uint64_t kind = in.fixed(1);
       loss.seen_below = (kind & 1) != 0;
       loss.excused = (kind & 2) != 0;
+      loss.due = (kind & 4) != 0;
     }
     cursor.told.resize((flags & kHasTold) != 0 ? in.count() : 0);
     for (Half& half : cursor.told) {
@@ -211,7 +212,7 @@ std::string encode(const Checkpoint& checkpoint) {
     for (const Cursor::Loss& loss : cursor.losses) {
       out.fixed(loss.digest, kDigestBytes);
       write_time(out, loss.sent_by - std::exchange(time, loss.sent_by));
-      out.fixed((loss.seen_below ? 1 : 0) | (loss.excused ? 2 : 0), 1);
+      out.fixed((loss.seen_below ? 1 : 0) | (loss.excused ? 2 : 0) | (loss.due ? 4 : 0), 1);
     }
     if (!cursor.told.empty()) out.varint(cursor.told.size());
     for (const Half& half : cursor.told) {

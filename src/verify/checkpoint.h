@@ -76,6 +76,7 @@ struct Cursor {
     Nanos sent_by = 0;
     bool seen_below = false;  // It was altered or rerouted, so only its own hop can still deliver it.
     bool excused = false;
+    bool due = false;  // It was only slow, and the replay reads its arrival. A new copy may take that.
 
     bool operator==(const Loss&) const = default;
   };

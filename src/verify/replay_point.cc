@@ -22,7 +22,7 @@ Nanos on_own_clock(Nanos time, const PointLog& log) {
 
 }  // namespace
 
-bool ReplayPoint::resume(size_t point, const tap::LogStart& start, Nanos since, Nanos offset) {
+bool ReplayPoint::resume(size_t point, const tap::LogStart& start, Nanos offset) {
   const Cursor& cursor = saved_.cursors[point];
   const bool same_log = cursor.log == start.log;
   const bool resumes = same_log && cursor.run == start.run;
@@ -41,21 +41,29 @@ bool ReplayPoint::resume(size_t point, const tap::LogStart& start, Nanos since, 
     half.until += offset;
     notebook_.told.resume(half);
   }
+  return resumes;
+}
 
-  if (point == evidence_.hops.size()) return resumes;
-  const auto on_timeline = [&](Nanos time) { return same_log ? time + offset : since; };
+void ReplayPoint::resume_losses(size_t point) {
+  const Cursor& cursor = saved_.cursors[point];
+  const PointLog& log = evidence_.logs[point];
+  const auto on_timeline = [&](Nanos time) {
+    return log.log_of(log.life_began()) == cursor.log ? time + log.offset() : log.began_at(log.life_began());
+  };
   MissingList& list = evidence_.hops[point].missing;
-  for (const Cursor::Loss& loss : cursor.losses)
+  for (const Cursor::Loss& loss : cursor.losses) {
+    if (loss.due && (resumed_ >> point & 3) != 3) continue;
     list.remember({.digest = loss.digest,
                    .sent = kLongAgo,
                    .sent_by = on_timeline(loss.sent_by),
                    .hop = static_cast<uint8_t>(point),
                    .excused = loss.excused,
-                   .seen_below = loss.seen_below});
+                   .seen_below = loss.seen_below,
+                   .due = loss.due});
+  }
   if (cursor.forgotten_at) list.forgotten_at = on_timeline(*cursor.forgotten_at);
   for (const Cursor::Drops& drops : cursor.forgotten_drops)
     list.forgotten_drops.add({on_timeline(drops.sent_by), drops.packets});
-  return resumes;
 }
 
 void ReplayPoint::begin(Nanos began) {
@@ -66,6 +74,7 @@ void ReplayPoint::begin(Nanos began) {
   }
   for (size_t point = 0; point < evidence_.hops.size(); ++point) {
     const Cursor& cursor = saved_.cursors[point];
+    resume_losses(point);
     if ((resumed_ >> point & 3) == 3)
       evidence_.logs[point].set_first_seam({.below = cursor.old_below, .free = cursor.but_for});
   }
@@ -218,10 +227,27 @@ void ReplayPoint::save_losses(size_t hop, Cursor& cursor) const {
   const PointLog& log = evidence_.logs[hop];
   Nanos forgotten_at = list.forgotten_at;
   ForgottenDrops forgotten = list.forgotten_drops;
+  // The seam has only the arrivals that runs took. A slow copy's was paired later, and is one too many in a
+  // replay.
+  const boost::unordered_flat_set<Digest> repeated(spanning_.digests.begin(), spanning_.digests.end());
+  const auto is_past_seam = [&](RunId run) {
+    return run >= cursors_[hop + 1].id &&
+           evidence_.logs[hop + 1].seam_before(run).place >= log.seam_before(cursors_[hop].id).below;
+  };
+  const auto is_due = [&](const Missing& missing) {
+    if (missing.due) return !missing.came_late_in || is_past_seam(*missing.came_late_in);
+    return missing.fate == Missing::Fate::kArrived && missing.run < cursors_[hop].id &&
+           missing.found_at > kLongAgo && repeated.contains(evidence_.names.of(missing.digest)) &&
+           is_past_seam(missing.found_in);
+  };
   for (uint64_t number = list.end(); number-- > list.begin();) {
     const Missing& missing = list[number];
     if (missing.sent_by + kLateLimit < earliest_) break;
-    if (missing.fate == Missing::Fate::kArrived || (missing.run >= new_runs_[hop] && missing.sent > kLongAgo))
+    if (is_due(missing) && cursor.losses.size() < kMostSavedLosses)
+      cursor.losses.push_back(
+          {.digest = missing.digest, .sent_by = on_own_clock(missing.sent_by, log), .due = true});
+    if (missing.due || missing.fate == Missing::Fate::kArrived ||
+        (missing.run >= new_runs_[hop] && missing.sent > kLongAgo))
       continue;
     if (missing.came_late_in && *missing.came_late_in < new_runs_[hop + 1]) continue;
     if (missing.shed || (missing.excused && cursor.losses.size() >= kMostSavedExcused)) {

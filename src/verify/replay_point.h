@@ -18,7 +18,7 @@ class ReplayPoint {
   const Checkpoint& saved() const { return saved_; }
 
   // Takes up the saved cursor at a point's first start. Returns whether the log goes on from it.
-  bool resume(size_t point, const tap::LogStart& start, Nanos since, Nanos offset);
+  bool resume(size_t point, const tap::LogStart& start, Nanos offset);
 
   // Call it once all points have started.
   void begin(Nanos began);
@@ -32,6 +32,7 @@ class ReplayPoint {
   Checkpoint checkpoint() const;
 
  private:
+  void resume_losses(size_t point);
   bool move_to(const Cut& cut, Nanos time, Nanos undecided);
   void save_debts(size_t point, Cursor& cursor) const;
   void save_seam(size_t hop, Cursor& cursor) const;

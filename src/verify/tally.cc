@@ -105,8 +105,11 @@ void Tally::tell_missing(uint8_t hop, bool blocked) {
       Nanos& reach = notebook_.of(*missing.home).reach;
       reach = std::max(reach, blocked ? kLongAgo : evidence_.limit(hop, missing, false));
     }
-    // The checkpoint has listed those that were lost.
-    if (!blocked && missing.run < evidence_.logs[hop].first_new_run) {
+    // The checkpoint has listed those that the first pass lost. Any other is still awaited.
+    const auto is_listed = [](const Missing& other) { return other.sent == kLongAgo && !other.due; };
+    if (!blocked && missing.run < evidence_.logs[hop].first_new_run &&
+        (missing.fate != Missing::Fate::kLost ||
+         list.find(missing.digest, list.begin(), list.told, is_listed))) {
       list.turned_up(list.told);
       missing.fate = Missing::Fate::kArrived;
     }

@@ -1,4 +1,6 @@
 // What a chain's next owner must know of the time before its checkpoint.
+#include <gtest/gtest-spi.h>
+
 #include "tests/verify/verdicts/expect.h"
 #include "tests/verify/verdicts/played_chain.h"
 
@@ -48,11 +50,55 @@ TEST_P(NextOwner, ThoseThatAreNotListedExcuseNoMoreThanTheirNumber) {
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, NextOwner, testing::Values(7000, 10'000, 13'500));
 
+// A firewall holds every packet, so a copy of each keepalive is in it wherever a replay begins. Returns the
+// first of so many stories in which anything is found, or 0.
+uint64_t first_accusing_seed(Nanos hold, uint64_t seeds) {
+  for (uint64_t seed = 1; seed <= seeds; ++seed) {
+    PlayedChain chain(seed);
+    Random random(seed);
+    const auto below = [&](Nanos most) { return static_cast<Nanos>(random.below(most)); };
+    chain.play = [&](size_t hop, const Datagram& datagram) {
+      if (hop != PlayedChain::kFirewall && hop != 2) return false;
+      chain.deliver(hop, datagram, hop == 2 ? 200 * kMillisecond : hold + below(2 * kMillisecond));
+      return true;
+    };
+    const Nanos time = 12 * kSecond + below(10 * kSecond);
+    for (uint16_t port = 4500; port < 4506; ++port) {
+      const auto keepalive = [&, port] { chain.send(PlayedChain::packet(0, port)); };
+      chain.world.after(below(kSecond), [&, keepalive] { chain.every(kSecond, time - kSecond, keepalive); });
+    }
+    chain.world.network().weather = {.jitter = below(60 * kMillisecond)};
+    const Nanos end = chain.world.now() + time;
+    for (uint32_t nth = 1; chain.world.now() < end; ++nth) {
+      chain.send(PlayedChain::packet(nth, 1000 + random.below(2000)));
+      chain.world.run_for(below(20 * kMillisecond));
+      if (random.below(600) == 0) chain.verifier->restart();
+    }
+    chain.world.run_for(18 * kSecond);
+    chain.verifier->restart();
+    if (!chain.findings().empty()) return seed;
+  }
+  return 0;
+}
+
+TEST(SlowFirewall, ItsKeepalivesGetNoFindingFromANewOwner) {
+  EXPECT_EQ(first_accusing_seed(900 * kMillisecond, 40), 0);
+}
+
+TEST(SlowFirewall, Open_N229_NorIfEachLeavesAsTheNextEnters) {
+  const uint64_t seed = first_accusing_seed(985 * kMillisecond, 300);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seed, 0), "");
+}
+
 TEST(OldPath, ThatClosedLongAgoOnAnIdleChainExcusesNothingUnderANewOwner) {
   PlayedChain chain;
   const auto hear = [&] {
     chain.verifier->program<SimVerifier>()->service.expect_old_packets(1, chain.verifier->now());
   };
+  Random random(1);
+  chain.rotate_key(random);
+  chain.verifier->program<SimVerifier>()->service.expect_old_packets(1, kForever);
+  chain.world.run_for(3 * kSecond);
   hear();
   chain.world.run_for(20 * kSecond);
   chain.verifier->kill();
