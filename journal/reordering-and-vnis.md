@@ -14,6 +14,19 @@ another ([N80](bugs/N80-removed-chains-vni.md), [N81](bugs/N81-changed-vni.md)),
 
 What is left: a tap that confirms, and then returns with an older disk while it is cut off, forwards by the old chain until it next syncs.
 
+## Plain points
+
+A plain point ignores the VNI, so it needs the same tenure ([N291](bugs/N291-points-given-away-early.md), [N292](bugs/N292-restore-gives-points-back.md)). The
+hard part is to name it. An interface belongs to a network namespace, of which the cluster knows nothing.
+
+| An interface is named by | Why not, or why |
+|---|---|
+| Its tap | The next tenant may use another tap of that server. |
+| Its server | Taps in containers may each have their own `eth0`. They would be refused, or removed by a restore. |
+| **Its server, except while two tenants' live chains share the name on different taps** | Chosen. That sharing is allowed, and nobody remembers it as a change of hands. |
+
+What is left: if the next tenant's chain is added on another tap before the first is removed, it looks like such sharing.
+
 ## A new order
 
 | Option | Why not, or why |

@@ -26,8 +26,8 @@ void Agent::start(const std::string& cache) {
     auto saved = parse_message<pb::SyncUpdate>(cache);
     if (saved && saved->format() == kFormat) {
       for (pb::ChainRecord& record : *saved->mutable_chains()) record.mutable_chain()->set_remembered(true);
-      // Until caches held this, taps were not told when a chain changed verifiers.
-      if (!saved->has_certificate_time()) saved->clear_revision();
+      // An earlier release's cache has no tenures, which come only with their chains.
+      if (!saved->chains().empty() && saved->memory().tenures().empty()) saved->clear_revision();
       recollection_.load(*saved);
       learn_trust(*saved);
       learn(*saved);
@@ -113,6 +113,7 @@ bool Agent::is_news(const pb::ChainRecord& record) const {
   if (held == nullptr) return true;
   return held->chain().version() != record.chain().version() ||
          held->chain().removed() != record.chain().removed() ||
+         held->chain().evicted() != record.chain().evicted() ||
          (!is_tap(self_.role()) &&
           (held->assignment() != record.assignment() || held->tagger_stopped() != record.tagger_stopped() ||
            old_path_open(*held) != old_path_open(record)));

@@ -75,7 +75,7 @@ Status admit_chain(const ClusterState& state, const pb::ChainSpec& spec, bool on
   for (const pb::ChainRecord* former : state.chains_releasing(spec.vni())) {
     if (former->chain().tenant() == spec.tenant() && former->chain().name() == spec.name()) continue;
     const auto& held =
-        *std::ranges::find(former->former_vnis(), spec.vni(), &pb::ChainRecord::FormerVni::vni);
+        *std::ranges::find(former->given_up(), spec.vni(), &pb::ChainRecord::GivenUp::vni);
     return fail(
         Code::kConflict,
         "VNI {} was that of chain '{}' of tenant '{}'. It is free a few seconds after each of these taps has "
@@ -87,6 +87,29 @@ Status admit_chain(const ClusterState& state, const pb::ChainSpec& spec, bool on
   return fail(Code::kConflict, "VNI {} belongs to chain '{}' of tenant '{}'{}", spec.vni(),
               holder->chain().name(), holder->chain().tenant(),
               holder->chain().removed() ? " for about 10 s more" : "");
+}
+
+// Two taps of a server may be in different network namespaces, so both may watch an interface of one name.
+Status admit_places(const ClusterState& state, const pb::Chain& chain, const FindNode& find_node) {
+  const pb::ChainRecord* old = state.chain(chain.tenant(), chain.name());
+  const Places had = old == nullptr ? Places() : places_of(old->chain());
+  for (const Place& place : places_of(chain)) {
+    if (had.contains(place)) continue;
+    for (const auto& [rival, held] : state.rivals_for(find_node(place.tap)->host(), place.hook, chain.tenant())) {
+      const pb::Chain& other = rival->chain();
+      if (other.removed() || !plain_places_of(*rival).contains(held)) {
+        return fail(Code::kConflict,
+                    "{} was a point of chain '{}' of tenant '{}'. It is free some seconds after tap '{}' has "
+                    "heard so, or has been removed",
+                    held.hook, other.name(), other.tenant(), held.tap);
+      }
+      if (held == place) {
+        return fail(Code::kConflict, "{} of tap '{}' belongs to chain '{}' of tenant '{}'", held.hook, held.tap,
+                    other.name(), other.tenant());
+      }
+    }
+  }
+  return {};
 }
 
 Status admit_chains(const ClusterState& state, const pb::ApplySpecs& specs) {
@@ -178,6 +201,8 @@ Status apply_specs(Edit edit, const pb::ApplySpecs& specs) {
     if (std::ranges::count(taps_of(*chain), plain, &pb::Tap::packet_address) > 0)
       return about_chain(spec,
                          fail(Code::kInvalid, "its egress is one of its own taps, so packets would loop"));
+    const Status free = edit.command.edition() >= 1 ? admit_places(edit.state, *chain, find_node) : Status();
+    if (!free) return about_chain(spec, free.error());
     chains.push_back(std::move(*chain));
   }
 

@@ -14,7 +14,11 @@ std::string new_key(Edit edit, const pb::Chain& chain) {
   return entropy.derive(fmt::format("chain {} version {}", chain.id(), chain.version())).to_bytes();
 }
 
+bool is_current(Edit edit) { return edit.command.edition() >= 1; }
+
 void put_changed(Edit edit, pb::ChainRecord record) {
+  const pb::ChainRecord* old = edit.state.chain(record.chain().id());
+  if (old != nullptr && is_current(edit)) hold_places(*old, record);
   record.set_changed_at(edit.state.revision() + 1);
   edit.state.put(std::move(record));
 }
@@ -37,12 +41,10 @@ uint32_t new_version(pb::ChainRecord& record) {
   return record.last_version();
 }
 
-bool is_current(Edit edit) { return edit.command.edition() >= 1; }
-
 // `chain` has its id and version. Any settings that were waiting are dropped, unless they are to go on
 // waiting.
 void take_effect(Edit edit, pb::ChainRecord record, pb::Chain chain, bool keep_next = false) {
-  if (is_current(edit) && chain.vni() != record.chain().vni()) hold_vni(record);
+  if (is_current(edit) && chain.vni() != record.chain().vni()) hold_vni(record, record.chain().vni());
   NodeNames leaving = (is_current(edit) ? taps_only_in : receivers_only_in)(record.chain(), chain);
   leaving.insert(record.leaving().begin(), record.leaving().end());
   NodeNames departed(record.departed().begin(), record.departed().end());
@@ -111,6 +113,12 @@ void add_chain(Edit edit, pb::Chain chain) {
   put_with_history(edit, std::move(record), "chain added");
 }
 
+void begin_closing(Edit edit, pb::ChainRecord record) {
+  record.mutable_chain()->set_removed(true);
+  record.clear_next();
+  put_with_history(edit, std::move(record), "chain removed");
+}
+
 Result<const pb::ChainRecord*> find_chain(const ClusterState& state, const pb::ChainName& name) {
   const auto of = [&](const std::string& tenant) {
     const pb::ChainRecord* record = state.chain(tenant, name.name());
@@ -156,16 +164,40 @@ void save_chain(Edit edit, const pb::ChainRecord* old, pb::Chain chain) {
   if (describe_change(wanted_settings(*old), chain).empty()) {
     edit.result.set_unchanged(edit.result.unchanged() + 1);
   } else {
-    change_chain(edit, *old, std::move(chain));
+    pb::ChainRecord record = *old;
+    record.clear_ran_version();
+    if (!std::ranges::includes(places_of(old->chain()), places_of(chain))) record.clear_as_of();
+    change_chain(edit, std::move(record), std::move(chain));
     edit.result.set_changed(edit.result.changed() + 1);
   }
   if (edit.state.chain(id)->has_next()) edit.result.add_waiting(id);
 }
 
+// A path from before a restore may have taps that have yet to register again.
 void readdress_chain(Edit edit, ChainId id, const FindNode& find_node) {
   const pb::ChainRecord old = *edit.state.chain(id);
-  save_chain(edit, edit.state.chain(id), *resolve(spec_of(old.chain()), find_node));
+  if (auto chain = resolve(spec_of(old.chain()), find_node)) save_chain(edit, edit.state.chain(id), *chain);
   if (old.has_next()) save_chain(edit, edit.state.chain(id), *resolve(spec_of(old.next()), find_node));
+}
+
+// A change of VNI takes effect at once, so the old one, which another chain may have, is never put back.
+void roll_out_from(Edit edit, pb::Chain running, std::string why) {
+  pb::ChainRecord record = *edit.state.chain(running.id());
+  pb::Chain wanted = wanted_settings(record);
+  record.set_ran_version(running.version());
+  running.set_version(new_version(record));
+  running.set_key(record.chain().key());
+  for (auto* former : {record.mutable_leaving(), record.mutable_departed()}) {
+    for (const pb::Tap* tap : taps_of(running))
+      former->erase(std::remove(former->begin(), former->end(), tap->node()), former->end());
+  }
+  *record.mutable_chain() = std::move(running);
+  record.clear_next();
+  if (wanted.vni() == record.chain().vni()) {
+    put_with_history(edit, std::move(record), std::move(why));
+    record = *edit.state.chain(wanted.id());
+  }
+  change_chain(edit, std::move(record), std::move(wanted));
 }
 
 void confirm_change(Edit edit, const pb::ControlCommand::Confirmed& confirmed) {
@@ -183,11 +215,13 @@ void confirm_change(Edit edit, const pb::ControlCommand::Confirmed& confirmed) {
 Status remove_chain(Edit edit, const pb::ChainName& name) {
   const auto found = find_chain(edit.state, name);
   if (!found) return found.error();
-  pb::ChainRecord record = **found;
-  record.mutable_chain()->set_removed(true);
-  record.clear_next();
-  put_with_history(edit, std::move(record), "chain removed");
+  begin_closing(edit, **found);
   return {};
+}
+
+void evict_chain(Edit edit, pb::ChainRecord record) {
+  record.mutable_chain()->set_evicted(true);
+  (record.chain().removed() ? put_changed : begin_closing)(edit, std::move(record));
 }
 
 Status rotate_key(Edit edit, const pb::ChainName& name) {

@@ -134,6 +134,20 @@ std::vector<const pb::ChainRecord*> ClusterState::chains_releasing(uint32_t vni)
   return records;
 }
 
+ClusterState::Rivals ClusterState::rivals_for(const std::string& server, const std::string& hook,
+                                              const std::string& tenant) const {
+  Rivals rivals;
+  const HostId* host = find_in(host_ids_, server);
+  if (host == nullptr || by_place_.empty()) return rivals;
+  for (auto tap = taps_by_host_.lower_bound({*host, ""}); tap != taps_by_host_.end() && tap->first == *host; ++tap) {
+    const Place place{tap->second, hook};
+    for (auto at = by_place_.lower_bound({place, 0}); at != by_place_.end() && at->first == place; ++at) {
+      if (chain(at->second)->chain().tenant() != tenant) rivals.emplace_back(chain(at->second), place);
+    }
+  }
+  return rivals;
+}
+
 const pb::ControlResult* ClusterState::answer_to(uint64_t command) const {
   for (const auto& [place, answered] : answered_) {
     if (answered.id() == command) return &answered.result();
@@ -301,8 +315,9 @@ void ClusterState::index(const pb::ChainRecord& record) {
   placings_[chain.id()] = {work(chain.exit().node()).host, record.group(), chain.removed(),
                            std::hash<std::string>()(chain.tagger().node() + '\n' + chain.exit().node())};
   if (record.lost() && chain.vni() != 0) orphans_[chain.vni()] = chain.id();
-  for (const auto& former : record.former_vnis()) by_former_vni_.emplace(former.vni(), chain.id());
-  if (!record.former_vnis().empty()) releasing_.insert(chain.id());
+  for (const auto& former : record.given_up()) by_former_vni_.emplace(former.vni(), chain.id());
+  for (const Place& place : held_places(record)) by_place_.emplace(place, chain.id());
+  if (!record.given_up().empty()) releasing_.insert(chain.id());
   if (record.retired()) return;
   by_name_[{chain.tenant(), chain.name()}] = chain.id();
   by_vni_[chain.vni()] = chain.id();
@@ -317,7 +332,8 @@ void ClusterState::unindex(const pb::ChainRecord& record) {
   const pb::Chain& chain = record.chain();
   by_revision_.erase(record.revision());
   if (record.lost()) orphans_.erase(chain.vni());
-  for (const auto& former : record.former_vnis()) by_former_vni_.erase({former.vni(), chain.id()});
+  for (const auto& former : record.given_up()) by_former_vni_.erase({former.vni(), chain.id()});
+  for (const Place& place : held_places(record)) by_place_.erase({place, chain.id()});
   releasing_.erase(chain.id());
   if (record.retired()) return;
   by_name_.erase({chain.tenant(), chain.name()});

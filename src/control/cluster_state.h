@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/verdict.h"
+#include "control/places.h"
 #include "control/rollout.h"
 #include "control/trust.h"
 #include "raft/store.h"
@@ -65,7 +66,7 @@ class ClusterState {
   const std::set<ChainId>& awaiting() const { return awaiting_; }  // Those with awaited_taps().
   // By VNI, the chains that a restore has lost and that taps still forward.
   const std::map<uint32_t, ChainId>& orphans() const { return orphans_; }
-  const std::set<ChainId>& releasing() const { return releasing_; }  // Those with former VNIs.
+  const std::set<ChainId>& releasing() const { return releasing_; }  // Those that hold what they gave up.
   size_t chain_count(const std::string& tenant) const;
 
   // Each gives null if there is none. By name and by VNI, retired chains are not found.
@@ -77,6 +78,10 @@ class ClusterState {
   const pb::ControlResult* answer_to(uint64_t command) const;
 
   std::vector<const pb::ChainRecord*> chains_releasing(uint32_t vni) const;
+
+  // The chains of other tenants that hold this hook on any tap of the server, each with that place.
+  using Rivals = std::vector<std::pair<const pb::ChainRecord*, Place>>;
+  Rivals rivals_for(const std::string& server, const std::string& hook, const std::string& tenant) const;
 
   const Work& work(const std::string& node) const;
   bool has_taps(HostId host) const;
@@ -124,6 +129,7 @@ class ClusterState {
   std::map<std::pair<std::string, std::string>, ChainId> by_name_;
   std::map<uint32_t, ChainId> by_vni_;
   std::set<std::pair<uint32_t, ChainId>> by_former_vni_;
+  std::set<std::pair<Place, ChainId>> by_place_;
   std::map<uint32_t, ChainId> orphans_;
   std::map<std::string, size_t> chain_counts_;
   std::unordered_map<std::string, Work> work_;

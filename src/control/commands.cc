@@ -140,8 +140,11 @@ void retire_chain(Edit edit, ChainId id) {
   ClusterState& state = edit.state;
   if (!state.closing().contains(id)) return;
   pb::ChainRecord record = *state.chain(id);
-  if (edit.command.edition() >= 1) hold_vni(record);
   record.set_retired(true);
+  if (edit.command.edition() >= 1) {
+    hold_vni(record, record.chain().vni());
+    hold_places(*state.chain(id), record);
+  }
   record.clear_leaving();
   record.clear_departed();
   record.clear_verifier();
@@ -150,11 +153,11 @@ void retire_chain(Edit edit, ChainId id) {
   state.put(std::move(record));
 }
 
-void release_vnis(ClusterState& state, const Command::Released& released) {
+void release(ClusterState& state, const Command::Released& released) {
   const pb::ChainRecord* old = state.chain(released.chain());
   if (old == nullptr || old->revision() != released.revision()) return;
   pb::ChainRecord record = *old;
-  record.clear_former_vnis();
+  record.clear_given_up();
   state.put(std::move(record));
 }
 
@@ -172,7 +175,7 @@ Status decide(Edit edit, const Command::Decisions& decisions) {
   for (const Command::Confirmed& confirmed : decisions.confirmed()) confirm_change(edit, confirmed);
   for (const Command::Move& move : decisions.moves()) move_chain(state, move);
   for (const ChainId id : decisions.retired()) retire_chain(edit, id);
-  for (const Command::Released& released : decisions.released()) release_vnis(state, released);
+  for (const Command::Released& released : decisions.released()) release(state, released);
   for (const pb::Group& group : decisions.groups()) change_group(state, group);
   for (const Command::Heard& heard : decisions.heard()) hear_group(edit, heard);
   for (const Command::Move& chain : decisions.gone_back()) restore_list(edit, chain);

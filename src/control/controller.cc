@@ -74,7 +74,7 @@ Controller::Decisions Controller::decide(const ClusterState& state, Nanos now) {
   decisions.mutable_moves()->Assign(moves.begin(), moves.end());
   confirm_changes(state, now, decisions);
   retire_closed_chains(state, now, decisions);
-  release_vnis(state, now, decisions);
+  release(state, now, decisions);
   plan_recovery(state, roster_, now, decisions);
   if (now >= next_replica_plan_ && !waits_for_groups(state)) {
     next_replica_plan_ = now + kReplicaPeriod;
@@ -116,15 +116,15 @@ void Controller::confirm_changes(const ClusterState& state, Nanos now, Decisions
   }
 }
 
-// A chain that has been retired has carried nothing for long.
-void Controller::release_vnis(const ClusterState& state, Nanos now, Decisions& decisions) {
+// A tap that is leaving keeps its old settings. A chain that has been retired has carried nothing for long.
+void Controller::release(const ClusterState& state, Nanos now, Decisions& decisions) {
   for (const ChainId id : state.releasing()) {
     const pb::ChainRecord& record = *state.chain(id);
     const auto has_let_go = [&](const std::string& tap) {
-      return state.node(tap) == nullptr || knows(tap, record);
+      return state.node(tap) == nullptr || (knows(tap, record) && std::ranges::count(record.leaving(), tap) == 0);
     };
     const auto is_free = [&](const auto& former) { return std::ranges::all_of(former.taps(), has_let_go); };
-    if (!std::ranges::all_of(record.former_vnis(), is_free)) continue;
+    if (!std::ranges::all_of(record.given_up(), is_free)) continue;
     if (!record.retired() && !has_lingered(record, now)) continue;
     pb::ControlCommand::Released& released = *decisions.add_released();
     released.set_chain(id);

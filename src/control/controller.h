@@ -22,7 +22,7 @@ class Controller {
   Decisions decide(const ClusterState& state, Nanos now);
   bool knows(const std::string& tap, const pb::ChainRecord& record) const;
   bool has_lingered(const pb::ChainRecord& record, Nanos now);
-  void release_vnis(const ClusterState& state, Nanos now, Decisions& decisions);
+  void release(const ClusterState& state, Nanos now, Decisions& decisions);
   void confirm_changes(const ClusterState& state, Nanos now, Decisions& decisions);
   void retire_closed_chains(const ClusterState& state, Nanos now, Decisions& decisions);
   void propose(Decisions decisions);

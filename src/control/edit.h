@@ -22,9 +22,13 @@ Status apply_specs(Edit edit, const pb::ApplySpecs& specs);
 void save_chain(Edit edit, const pb::ChainRecord* old, pb::Chain chain);
 // Gives the chain its taps' present addresses.
 void readdress_chain(Edit edit, ChainId id, const FindNode& find_node);
+// Its taps run these settings, which a restore has lost. They get to the restored ones as to any others.
+void roll_out_from(Edit edit, pb::Chain running, std::string why);
 // Takes the step that waited for the chain's taps, unless the chain has changed since.
 void confirm_change(Edit edit, const pb::ControlCommand::Confirmed& confirmed);
 Status remove_chain(Edit edit, const pb::ChainName& name);
+// Removes it if need be, and has its taps take no packet for it while it closes.
+void evict_chain(Edit edit, pb::ChainRecord record);
 Status rotate_key(Edit edit, const pb::ChainName& name);
 void give_new_key(Edit edit, pb::ChainRecord record, std::string why = "key rotated");
 // The same for a version that this very command has made, and so no node has seen.

@@ -3,6 +3,7 @@
 #include <sodium.h>
 
 #include "base/key.h"
+#include "control/chain_settings.h"
 #include "control/protocol.h"
 
 namespace cw::control {
@@ -28,23 +29,67 @@ bool is_sealed(const ClusterState& state, const Record& record) {
          sodium_memcmp(seal.data(), record.seal().data(), kSealBytes) == 0;
 }
 
+pb::Tenure tenure_of(const ClusterState& state, const pb::ChainRecord& record) {
+  pb::Tenure tenure;
+  tenure.set_tenant(record.chain().tenant());
+  tenure.set_chain(record.chain().id());
+  tenure.set_as_of(as_of(record));
+  tenure.set_restored_at(state.settings().restored_at());
+  return tenure;
+}
+
+// `record` is the node's view, which for a tap that joins has the settings that wait.
+pb::Tenure vni_tenure(const ClusterState& state, const pb::NodeSpec& node, const pb::ChainRecord& record) {
+  const pb::Chain& chain = record.chain();
+  pb::Tenure tenure = tenure_of(state, record);
+  tenure.set_vni(chain.vni());
+  tenure.set_version(std::max(record.last_version(), chain.version()));
+  if (!is_tap(node.role())) {
+    tenure.set_forwards(has_inline_tap(chain));
+    return tenure;
+  }
+  if (chain.removed() || !has_inline_tap(chain)) return tenure;
+  tenure.set_forwards(std::ranges::any_of(
+      taps_of(chain), [&](const pb::Tap* tap) { return tap->node() == node.name() && tap->points().empty(); }));
+  *tenure.mutable_path() = state.chain(chain.id())->chain();
+  tenure.mutable_path()->clear_key();
+  return tenure;
+}
+
+// A hook that another tenant holds too is in another network namespace, or at least says nothing of an heir.
+void add_place_tenures(const ClusterState& state, const pb::NodeSpec& node, const pb::ChainRecord& record,
+                       pb::SyncUpdate& update) {
+  for (const Place& place : places_of(record.chain())) {
+    const pb::NodeRecord* tap = state.node(place.tap);
+    if (tap == nullptr || (is_tap(node.role()) && place.tap != node.name())) continue;
+    if (!state.rivals_for(tap->spec().host(), place.hook, record.chain().tenant()).empty()) continue;
+    pb::Tenure& tenure = *update.add_tenures() = tenure_of(state, record);
+    tenure.set_server(tap->spec().host());
+    tenure.set_hook(place.hook);
+  }
+}
+
+Due due_for_live_chain(const ClusterState& state, const pb::ChainRecord& own, const pb::Tenure& tenure) {
+  if (tenure.version() >= own.chain().version()) return Due::kRenumber;
+  if (tenure.let_go()) return Due::kNothing;
+  if (own.ran_version() != 0 && tenure.path().version() > own.ran_version() &&
+      !describe_change(tenure.path(), own.chain()).empty())
+    return Due::kRollOut;
+  const bool is_held = state.chain_with_vni(tenure.vni()) != nullptr ||
+                       std::ranges::count(own.given_up(), tenure.vni(), &pb::ChainRecord::GivenUp::vni) > 0;
+  return tenure.forwards() && !is_held ? Due::kHold : Due::kNothing;
+}
+
 }  // namespace
 
 void seal_news(const ClusterState& state, const pb::NodeSpec& node, pb::SyncUpdate& update) {
   for (const pb::ChainRecord& record : update.chains()) {
     if (record.retired() || (!is_tap(node.role()) && node.role() != pb::NodeSpec::GATEWAY)) continue;
-    const pb::Chain& chain = record.chain();
-    pb::Tenure& tenure = *update.add_tenures();
-    tenure.set_vni(chain.vni());
-    tenure.set_tenant(chain.tenant());
-    tenure.set_chain(chain.id());
-    tenure.set_as_of(as_of(record));
-    tenure.set_version(std::max(record.last_version(), chain.version()));
-    if (!is_tap(node.role())) continue;
-    tenure.set_forwards(!chain.removed() && std::ranges::any_of(taps_of(chain), [&](const pb::Tap* tap) {
-      return tap->node() == node.name() && tap->points().empty();
-    }));
-    tenure.set_seal(seal_of(state, tenure));
+    *update.add_tenures() = vni_tenure(state, node, record);
+    add_place_tenures(state, node, record, update);
+  }
+  for (pb::Tenure& tenure : *update.mutable_tenures()) {
+    if (is_tap(node.role())) tenure.set_seal(seal_of(state, tenure));
   }
   pb::Mark& mark = *update.mutable_mark();
   mark.set_revision(state.revision());
@@ -57,14 +102,26 @@ bool is_ahead(const ClusterState& state, const pb::Mark& mark) {
   return mark.revision() > state.revision() && is_sealed(state, mark);
 }
 
-Due due_for(const ClusterState& state, const pb::Tenure& tenure) {
-  const pb::ChainRecord* own = state.chain(tenure.chain());
-  if (own != nullptr && !own->chain().removed() && tenure.version() >= own->chain().version())
-    return Due::kRenumber;
-  if (const pb::ChainRecord* holder = state.chain_with_vni(tenure.vni())) {
-    const bool stale = holder->chain().tenant() != tenure.tenant() && as_of(*holder) < tenure.as_of();
-    return stale && !holder->chain().removed() ? Due::kEvict : Due::kNothing;
+const pb::ChainRecord* usurper_of(const ClusterState& state, const pb::Tenure& tenure) {
+  const auto is_stale = [&](const pb::ChainRecord* holder) {
+    return holder != nullptr && !holder->chain().evicted() && holder->chain().tenant() != tenure.tenant() &&
+           as_of(*holder) < tenure.as_of();
+  };
+  for (const auto& [rival, place] : state.rivals_for(tenure.server(), tenure.hook(), tenure.tenant())) {
+    if (is_stale(rival) && plain_places_of(*rival).contains(place)) return rival;
   }
+  const pb::ChainRecord* holder = state.chain_with_vni(tenure.vni());
+  return is_stale(holder) ? holder : nullptr;
+}
+
+// What was given out since the last restore is no memory. A tap could repeat it for ever.
+Due due_for(const ClusterState& state, const pb::Tenure& tenure) {
+  if (tenure.restored_at() == state.settings().restored_at()) return Due::kNothing;
+  if (usurper_of(state, tenure) != nullptr) return Due::kEvict;
+  if (tenure.vni() == 0) return Due::kNothing;
+  const pb::ChainRecord* own = state.chain(tenure.chain());
+  if (own != nullptr && !own->chain().removed()) return due_for_live_chain(state, *own, tenure);
+  if (state.chain_with_vni(tenure.vni()) != nullptr) return Due::kNothing;
   const bool unnoted = own == nullptr || (own->lost() && own->chain().tenant().empty());
   // A tap also remembers the VNIs that the lost chain had before its last.
   const bool outdated =

@@ -3,8 +3,8 @@
 #include "control/cluster_state.h"
 
 // A restore takes group 0 back in time, and must not give back a power or a chain's id. So every node
-// remembers the expulsions and how far the cluster had got. Taps and gateways remember whose each VNI is, and
-// gateways the tokens. After a restore it tells the cluster all that before it takes any news.
+// remembers the expulsions and how far the cluster had got. Taps and gateways remember whose each VNI and
+// interface is, taps their chains' paths, and gateways the tokens. After a restore it tells the cluster all that before it takes any news.
 //
 // Taps and verifiers are not trusted. What they remember bears group 0's seal, so they can only repeat it.
 namespace cw::control {
@@ -30,11 +30,16 @@ bool is_ahead(const ClusterState& state, const pb::Mark& mark);
 // What a remembered tenure calls for.
 enum class Due : uint8_t {
   kNothing,
-  kEvict,     // An earlier chain of another tenant has the VNI back, and would get this tenant's packets.
+  kEvict,     // An earlier chain of another tenant has it back, and would get this tenant's packets.
   kRenumber,  // Its chain has had this version, or a later one, since an earlier restore by a faster clock.
   kForward,   // The restore has lost its chain, whose taps are to carry on until the operator adds it again.
+  kRollOut,   // Its chain's taps run a later path than the restored one.
+  kHold,      // Its chain has another VNI now, and some of its taps may not hear so.
 };
 Due due_for(const ClusterState& state, const pb::Tenure& tenure);
+
+// The chain that kEvict is for, or null.
+const pb::ChainRecord* usurper_of(const ClusterState& state, const pb::Tenure& tenure);
 
 // The part of a memory that may be believed from a node of that role.
 pb::Memory believed(const ClusterState& state, pb::NodeSpec::Role role, pb::Memory memory);

@@ -32,7 +32,6 @@ pb::ChainRecord assignment_of(const pb::ChainRecord& record) {
 
 pb::ChainRecord view_for(pb::ChainRecord record, const pb::NodeSpec& node, ChainId chains_at_restart) {
   record.clear_former_holders();
-  record.clear_former_vnis();
   if (node.role() == pb::NodeSpec::LEDGER) return assignment_of(record);
   if (node.role() == pb::NodeSpec::GATEWAY) {
     record.mutable_chain()->clear_key();
@@ -43,6 +42,7 @@ pb::ChainRecord view_for(pb::ChainRecord record, const pb::NodeSpec& node, Chain
     record.mutable_chain()->Swap(record.mutable_next());
   }
   record.mutable_chain()->set_remembered(record.chain().id() <= chains_at_restart);
+  record.clear_given_up();
   record.clear_next();
   record.clear_history();
   return record;

@@ -54,10 +54,7 @@ bool Recollection::learn(const pb::SyncUpdate& update) {
   bool changed = false;
   for (const pb::TenantRecord& tenant : update.tenants()) changed |= learn(tenant);
   for (const pb::Tenure& tenure : update.tenures()) changed |= learn(tenure);
-  if (update.has_keep()) {
-    const std::set<ChainId> kept(update.keep().ids().begin(), update.keep().ids().end());
-    for (auto& [key, tenure] : tenures_) tenure.set_let_go(!kept.contains(tenure.chain()) || tenure.let_go());
-  }
+  changed |= let_go(update);
   const pb::ClusterSettings& settings = update.settings();
   if (operator_token_as_of(settings) <= rest_.operator_token_as_of()) return changed;
   changed |= rest_.operator_token_hash() != settings.operator_token_hash();
@@ -74,10 +71,29 @@ bool Recollection::learn(const pb::TenantRecord& tenant) {
 }
 
 bool Recollection::learn(const pb::Tenure& tenure) {
-  const bool earlier = tenure.as_of() < tenures_[{tenure.vni(), false}].as_of();
-  if (!earlier) tenures_.erase({tenure.vni(), true});
-  pb::Tenure& held = tenures_[{tenure.vni(), earlier}];
-  return std::exchange(held, tenure).tenant() != tenure.tenant();
+  const Subject subject{tenure.vni(), tenure.server(), tenure.hook()};
+  const bool earlier = tenure.as_of() < tenures_[{subject, false}].as_of();
+  if (!earlier) tenures_.erase({subject, true});
+  const pb::Tenure held = std::exchange(tenures_[{subject, earlier}], tenure);
+  return held.tenant() != tenure.tenant() || held.chain() != tenure.chain() || held.forwards() != tenure.forwards();
+}
+
+// A tap is told which chains to keep. A gateway sees that one has retired, and that all its taps have heard.
+bool Recollection::let_go(const pb::SyncUpdate& update) {
+  std::set<ChainId> over;
+  for (const pb::ChainRecord& record : update.chains()) {
+    if (record.retired() && !record.lost() && record.given_up().empty()) over.insert(record.chain().id());
+  }
+  if (over.empty() && !update.has_keep()) return false;
+  const std::set<ChainId> kept(update.keep().ids().begin(), update.keep().ids().end());
+  bool changed = false;
+  for (auto& [key, tenure] : tenures_) {
+    const bool gone = update.has_keep() ? !kept.contains(tenure.chain()) : over.contains(tenure.chain());
+    if (!gone || tenure.let_go()) continue;
+    tenure.set_let_go(true);
+    changed = true;
+  }
+  return changed;
 }
 
 pb::Memory Recollection::page(size_t number) const {

@@ -20,20 +20,23 @@ class Recollection {
   // False for an answer from a cluster that has yet to hear all. Take nothing from that.
   bool is_news(const pb::SyncUpdate& update);
 
-  // Returns whether a token or a VNI has changed hands, which is worth a write.
+  // Returns whether a token, a VNI or an interface has changed hands, which is worth a write.
   bool learn(const pb::SyncUpdate& update);
 
  private:
   bool learn(const pb::TenantRecord& tenant);
   bool learn(const pb::Tenure& tenure);
+  bool let_go(const pb::SyncUpdate& update);
   pb::Memory page(size_t number) const;
 
   const Trust& trust_;
   Nanos restored_at_ = 0;
   pb::Memory rest_;  // Without the lists.
   std::map<std::string, pb::TenantRecord> tenants_;
-  // By VNI. A restore can bring back an earlier tenure, which is then kept beside the latest, under `true`.
-  std::map<std::pair<uint32_t, bool>, pb::Tenure> tenures_;
+  // By VNI, or server and hook. A restore can bring back an earlier tenure, which is then kept beside the
+  // latest, under `true`.
+  using Subject = std::tuple<uint32_t, std::string, std::string>;
+  std::map<std::pair<Subject, bool>, pb::Tenure> tenures_;
   Nanos telling_of_ = 0;        // The restore for which
   std::optional<size_t> page_;  // it is telling this page.
 };

@@ -48,8 +48,10 @@ void restore(Edit edit, uint64_t highest_seen) {
     group.set_unheard(asks_survivors && id != kControlGroup);
     state.put(std::move(group));
   }
-  for (const pb::ChainRecord& record : state.chains()) {
-    if (!record.retired()) restore_chain(edit, record, stamp);
+  for (pb::ChainRecord record : state.chains()) {
+    if (record.retired()) continue;
+    if (asks_survivors) record.set_ran_version(record.chain().version());
+    restore_chain(edit, std::move(record), stamp);
   }
 }
 
@@ -72,10 +74,13 @@ void take_in(Edit edit, const pb::Tenure& tenure) {
     record.set_last_version(std::max(record.last_version(), tenure.version()));
     give_new_key(edit, std::move(record), kRestoreNote);
   } else if (due == Due::kEvict) {
-    pb::ChainName name;
-    name.set_tenant(state.chain_with_vni(tenure.vni())->chain().tenant());
-    name.set_name(state.chain_with_vni(tenure.vni())->chain().name());
-    (void)remove_chain(edit, name);
+    evict_chain(edit, *usurper_of(state, tenure));
+  } else if (due == Due::kRollOut) {
+    roll_out_from(edit, tenure.path(), kRestoreNote);
+  } else if (due == Due::kHold) {
+    pb::ChainRecord record = *state.chain(tenure.chain());
+    hold_vni(record, tenure.vni());
+    state.put(std::move(record));
   } else if (due == Due::kForward) {
     reserve_ids(state, tenure.chain());
     end_orphan(state, tenure.vni());

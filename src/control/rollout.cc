@@ -27,6 +27,10 @@ std::vector<const pb::Tap*> taps_of(const pb::Chain& chain) {
   return taps;
 }
 
+bool has_inline_tap(const pb::Chain& chain) {
+  return forwards(chain.tagger()) || steers(chain) || forwards(chain.exit());
+}
+
 NodeNames receivers_only_in(const pb::Chain& chain, const pb::Chain& other) {
   NodeNames names = names_of_taps(chain);
   names.erase(chain.tagger().node());
@@ -85,11 +89,11 @@ NodeNames awaited_taps(const pb::ChainRecord& record) {
   return names_of_taps(record.chain());
 }
 
-void hold_vni(pb::ChainRecord& record) {
+void hold_vni(pb::ChainRecord& record, uint32_t vni) {
   NodeNames taps = involved_taps(record);
   taps.insert(record.departed().begin(), record.departed().end());
-  pb::ChainRecord::FormerVni& former = *record.add_former_vnis();
-  former.set_vni(record.chain().vni());
+  pb::ChainRecord::GivenUp& former = *record.add_given_up();
+  former.set_vni(vni);
   former.mutable_taps()->Assign(taps.begin(), taps.end());
 }
 

@@ -20,6 +20,9 @@ using NodeNames = std::set<std::string>;
 // The taps of a chain, in the order that packets cross them.
 std::vector<const pb::Tap*> taps_of(const pb::Chain& chain);
 
+// Whether any of them forwards its packets.
+bool has_inline_tap(const pb::Chain& chain);
+
 // The witnesses and the exit of `chain` that `other` lacks.
 NodeNames receivers_only_in(const pb::Chain& chain, const pb::Chain& other);
 
@@ -57,7 +60,7 @@ inline constexpr Nanos kLingering = 3 * kSecond;
 NodeNames awaited_taps(const pb::ChainRecord& record);
 
 // Call it as a chain gives up its VNI. No other chain gets that while a tap may still take it for this one's.
-void hold_vni(pb::ChainRecord& record);
+void hold_vni(pb::ChainRecord& record, uint32_t vni);
 
 // Every tap that is to keep the chain if it has it: those of its path, of its next one, and those that leave.
 NodeNames involved_taps(const pb::ChainRecord& record);

@@ -97,6 +97,7 @@ Status Tap::set_chain(const pb::Chain& settings, Nanos now) {
     if (!settings.removed() || !by_vni_.contains(chain->vni)) by_vni_[chain->vni] = chain;
   }
   chain->next = outlet_.route(logs_.role() == Role::kWitness ? Side::kOut : Side::kIn, place->next_address);
+  if (settings.evicted()) stop_admitting(*chain);
   if (!settings.removed() || wind_down(*chain, loggable(now))) return {};
   stop_admitting(*chain);
   // While it waits for its last verdicts, its packets still pass the kernel. Some are in the ring already.

@@ -40,6 +40,36 @@ class Started : public Fleet {
     must(command);
   }
 
+  // These three are about chain 0.
+  const pb::Chain* held_by(const std::string& node) {
+    const pb::ChainRecord* record = agent(node).directory().find_chain(1);
+    return record == nullptr ? nullptr : &record->chain();
+  }
+
+  // Follows a packet from the tagger, as each tap's own settings would send it. Gives the taps that it meets.
+  std::string route() {
+    std::string met;
+    for (std::string node = "tagger-0"; !node.starts_with("exit");) {
+      const auto taps = control::taps_of(*held_by(node));
+      node = (*(std::ranges::find(taps, node, &pb::Tap::node) + 1))->node();
+      if (held_by(node) == nullptr || met.find(node) != std::string::npos) return "lost";  // Or in a loop.
+      met += node + " ";
+    }
+    return met;
+  }
+
+  void set_path(std::initializer_list<const char*> witnesses, const char* exit = "exit-0") {
+    pb::ControlCommand command;
+    pb::ChainSpec& spec = *command.mutable_apply()->add_chains() = chain_spec(0, 0);
+    spec.clear_functions();
+    spec.set_exit(exit);
+    for (const char* witness : witnesses) {
+      spec.add_functions()->set_name(witness);
+      spec.mutable_functions()->rbegin()->set_witness(witness);
+    }
+    must(command);
+  }
+
   pb::NodeStatus status_of(const std::string& node) { return status(node)->nodes(0); }
 
   bool becomes_safe(const std::string& node, Nanos limit) {

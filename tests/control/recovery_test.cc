@@ -45,7 +45,8 @@ class Recovery : public testing::Test {
     ASSERT_NE(fleet_.state()->settings().restored_at(), 0);
   }
 
-  Result<pb::ControlResult> add_chain(const std::string& tenant, uint32_t vni, int server = 0) {
+  Result<pb::ControlResult> add_chain(const std::string& tenant, uint32_t vni, int server = 0,
+ const std::string& point = "") {
     pb::ControlCommand command;
     pb::TenantSpec& owner = *command.mutable_apply()->add_tenants();
     owner.set_name(tenant);
@@ -53,6 +54,7 @@ class Recovery : public testing::Test {
     pb::ChainSpec& chain = *command.mutable_apply()->add_chains() = chain_spec(50, server);
     chain.set_tenant(tenant);
     chain.set_vni(vni);
+    if (!point.empty()) chain.add_tagger_at(point);
     auto result = fleet_.submit(command);
     fleet_.world().run_for(kSecond);
     return result;
@@ -292,6 +294,7 @@ TEST_F(Recovery, ALostVniGoesToItsLatestTenantWhoeverIsHeardFirst) {
   fleet_.process("tagger-0").start();
   fleet_.world().network().isolate(fleet_.process("tagger-0").address());
   for (const std::string& node : fleet_.nodes_on("server-1")) fleet_.process(node).pause();
+  fleet_.process("gateway-0").kill();
   restore();
   fleet_.world().network().heal();
   fleet_.world().run_for(10 * kSecond);
@@ -304,10 +307,10 @@ TEST_F(Recovery, ALostVniGoesToItsLatestTenantWhoeverIsHeardFirst) {
 
 TEST_F(Recovery, ATapKeepsNoVniForALostChainThatItHasLetGo) {
   ASSERT_TRUE(add_chain("acme", 77));
-  fleet_.process("witness-0").pause();
+  fleet_.process("witness-0").kill();
   begin_removal("chain-50");
   fleet_.world().run_for(150 * kSecond);
-  fleet_.process("witness-0").resume();
+  fleet_.process("witness-0").start();
   fleet_.world().run_for(10 * kSecond);
   ASSERT_FALSE(holds("witness-0", 3));
   restore();
@@ -344,6 +347,157 @@ TEST_F(Recovery, TheAlarmForPlainCopiesStaysUntilARestore) {
   EXPECT_THAT(fleet_.status()->problems(), testing::Contains(HasSubstr("gone back in time")));
   restore();
   EXPECT_EQ(fleet_.status()->health(), "healthy");
+}
+
+TEST_F(Recovery, AGatewayKeepsALostChainsVniWhileItsTapsAreAway) {
+  ASSERT_TRUE(add_chain("acme", 77));
+  for (const std::string& node : fleet_.nodes_on("server-0")) fleet_.process(node).pause();
+  fleet_.process("gateway-0").restart();
+  restore();
+  EXPECT_THAT(add_chain("other", 77, 1).error().message, HasSubstr("still forward VNI 77"));
+}
+
+TEST_F(Recovery, AndALaterVniOfARestoredChainUntilTheyAreBack) {
+  ASSERT_TRUE(add_chain("acme", 77));
+  copy_again();
+  ASSERT_TRUE(add_chain("acme", 78));
+  for (const std::string& node : fleet_.nodes_on("server-0")) fleet_.process(node).pause();
+  restore();
+  EXPECT_THAT(add_chain("other", 78, 1).error().message, HasSubstr("VNI 78 was that of"));
+  for (const std::string& node : fleet_.nodes_on("server-0")) fleet_.process(node).resume();
+  fleet_.world().run_for(15 * kSecond);
+  EXPECT_TRUE(add_chain("other", 78, 1));
+}
+
+TEST_F(Recovery, ATapWithAnEarlierReleasesCacheComesToRememberItsChains) {
+  ASSERT_TRUE(add_chain("acme", 77));
+  fleet_.process("gateway-0").kill();
+  for (const std::string& node : fleet_.nodes_on("server-0")) {
+    fleet_.process(node).kill();
+    pb::SyncUpdate cache = *parse_message<pb::SyncUpdate>(fleet_.cache(node));
+    cache.clear_memory();
+    fleet_.cache(node) = cache.SerializeAsString();
+    fleet_.process(node).start();
+  }
+  fleet_.world().run_for(5 * kSecond);
+  restore();
+  EXPECT_TRUE(holds("tagger-0", 3));
+}
+
+class Points : public Recovery, public testing::WithParamInterface<const char*> {};
+
+TEST_P(Points, OneThatWentToAnotherTenantDoesNotGoBackWhoeverIsAway) {
+  ASSERT_TRUE(add_chain("acme", 77, 0, "eth0:rx"));
+  copy_again();
+  remove_chain("chain-50", 3);
+  ASSERT_TRUE(add_chain("other", 78, 0, "eth0:rx"));
+  fleet_.process(GetParam()).kill();
+  restore();
+  EXPECT_TRUE(fleet_.state()->chain(3)->chain().removed());
+  EXPECT_TRUE(fleet_.state()->chain(3)->chain().evicted());
+}
+
+TEST_P(Points, NorToAChainThatWasClosingInTheCopy) {
+  ASSERT_TRUE(add_chain("acme", 77, 0, "eth0:rx"));
+  begin_removal("chain-50");
+  copy_again();
+  fleet_.world().run_for(30 * kSecond);
+  ASSERT_TRUE(add_chain("other", 78, 0, "eth0:rx"));
+  fleet_.process(GetParam()).kill();
+  restore();
+  EXPECT_TRUE(fleet_.state()->chain(3)->chain().evicted());
+}
+
+INSTANTIATE_TEST_SUITE_P(Recovery, Points, testing::Values("gateway-0", "tagger-0"));
+
+TEST_F(Recovery, TwoTapsOfAServerKeepTheirInterfacesOfOneName) {
+  fleet_.add(node_spec(Role::TAGGER, 9, "server-0"));
+  ASSERT_TRUE(add_chain("other", 78, 0, "eth0:rx"));
+  pb::ControlCommand command;
+  pb::ChainSpec& spec = *command.mutable_apply()->add_chains() = chain_spec(0, 0);
+  spec.set_tagger("tagger-9");
+  spec.add_tagger_at("eth0:rx");
+  fleet_.must(command);
+  copy_again();
+  fleet_.rotate_key("chain-0");
+  restore();
+  EXPECT_TRUE(fleet_.state()->closing().empty());
+}
+
+class Paths : public Recovery {
+ protected:
+  void settle_on(std::initializer_list<const char*> witnesses) {
+    fleet_.set_path(witnesses);
+    fleet_.world().run_for(10 * kSecond);
+  }
+
+  // From now on, and every millisecond.
+  void follow_packets() {
+    lost_ |= fleet_.route() == "lost";
+    const control::ClusterState* state = fleet_.state();
+    was_open_ |= state != nullptr && control::old_path_open(*state->chain(1));
+    fleet_.world().after(kMillisecond, [this] { follow_packets(); });
+  }
+
+  bool lost_ = false;
+  bool was_open_ = false;
+};
+
+TEST_F(Paths, AWitnessThatARestoreTakesOutLeavesAsAnyOtherThoughItIsNew) {
+  fleet_.add(node_spec(Role::WITNESS, 9, "server-9"));
+  fleet_.world().run_for(kSecond);
+  settle_on({"witness-0", "witness-9"});
+  follow_packets();
+  restore();
+  fleet_.world().run_for(10 * kSecond);
+  EXPECT_TRUE(was_open_ && !lost_);
+  EXPECT_EQ(fleet_.route(), "witness-0 exit-0 ");
+  EXPECT_TRUE(fleet_.state()->awaiting().empty() && fleet_.in_step());
+}
+
+TEST_F(Paths, OneThatARestoreBringsBackJoinsFirst) {
+  settle_on({});
+  fleet_.process("witness-0").pause();
+  follow_packets();
+  restore();
+  fleet_.process("witness-0").resume();
+  fleet_.world().run_for(10 * kSecond);
+  EXPECT_FALSE(lost_);
+  EXPECT_EQ(fleet_.route(), "witness-0 exit-0 ");
+}
+
+TEST_F(Paths, NoCutMakesALoopOfARestoredOrder) {
+  settle_on({"witness-0", "witness-1"});
+  copy_again();
+  follow_packets();
+  for (const char* cut : {"tagger-0", "witness-0", "witness-1"}) {
+    settle_on({"witness-1", "witness-0"});
+    fleet_.world().network().isolate(fleet_.process(cut).address());
+    restore();
+    fleet_.world().network().heal();
+    fleet_.world().run_for(20 * kSecond);
+    EXPECT_FALSE(lost_) << cut;
+    EXPECT_EQ(fleet_.route(), "witness-0 witness-1 exit-0 ") << cut;
+  }
+}
+
+TEST_F(Paths, ATapThatComesLateUndoesNoChangeSinceTheRestore) {
+  settle_on({"witness-0", "witness-1"});
+  fleet_.process("witness-1").pause();
+  settle_on({"witness-0"});
+  restore();
+  settle_on({});
+  const uint32_t version = fleet_.state()->chain(1)->chain().version();
+  fleet_.process("witness-1").resume();
+  fleet_.world().run_for(10 * kSecond);
+  EXPECT_EQ(fleet_.state()->chain(1)->chain().version(), version);
+}
+
+TEST_F(Paths, WhatATapWasToldSinceTheRestoreCallsForNothing) {
+  restore();
+  const pb::Memory memory = parse_message<pb::SyncUpdate>(fleet_.cache("tagger-0"))->memory();
+  ASSERT_EQ(memory.tenures_size(), 1);
+  EXPECT_TRUE(control::news_in(*fleet_.state(), memory).tenures().empty());
 }
 
 using Moves = Recovery;

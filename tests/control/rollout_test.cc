@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "control/token.h"
 #include "tests/control/fixture.h"
 
 namespace cw::fleet {
@@ -7,33 +8,10 @@ namespace {
 
 class Rollout : public testing::Test {
  protected:
-  const pb::Chain* held_by(const std::string& node) {
-    const pb::ChainRecord* record = fleet_.agent(node).directory().find_chain(1);
-    return record == nullptr ? nullptr : &record->chain();
-  }
-
-  // Follows a packet from the tagger, as each tap's own settings would send it. Gives the taps that it meets.
-  std::string route() {
-    std::string met;
-    for (std::string node = "tagger-0"; !node.starts_with("exit");) {
-      const auto taps = control::taps_of(*held_by(node));
-      node = (*(std::ranges::find(taps, node, &pb::Tap::node) + 1))->node();
-      if (held_by(node) == nullptr || met.find(node) != std::string::npos) return "lost";  // Or in a loop.
-      met += node + " ";
-    }
-    return met;
-  }
-
+  const pb::Chain* held_by(const std::string& node) { return fleet_.held_by(node); }
+  std::string route() { return fleet_.route(); }
   void apply(std::initializer_list<const char*> witnesses, const char* exit = "exit-0") {
-    pb::ControlCommand command;
-    pb::ChainSpec& spec = *command.mutable_apply()->add_chains() = chain_spec(0, 0);
-    spec.clear_functions();
-    spec.set_exit(exit);
-    for (const char* witness : witnesses) {
-      spec.add_functions()->set_name(witness);
-      spec.mutable_functions()->rbegin()->set_witness(witness);
-    }
-    fleet_.must(command);
+    fleet_.set_path(witnesses, exit);
   }
 
   bool verifier_expects_old_packets() {
@@ -54,6 +32,20 @@ class Rollout : public testing::Test {
 
   bool another_chain_gets_the_vni() {
     return static_cast<bool>(change(7, [](pb::ChainSpec& spec) { spec.set_vni(chain_spec(0, 0).vni()); }));
+  }
+
+  // Gives the tenant a chain whose tagger watches this point.
+  Result<pb::ControlResult> watch(const std::string& tenant, const std::string& point,
+                                  const std::string& tagger = "tagger-0") {
+    pb::ControlCommand command;
+    pb::TenantSpec& owner = *command.mutable_apply()->add_tenants();
+    owner.set_name(tenant);
+    owner.set_token_hash(control::hash_token(tenant));
+    pb::ChainSpec& spec = *command.mutable_apply()->add_chains() = chain_spec(tenant == "acme" ? 0 : 7, 0);
+    spec.set_tenant(tenant);
+    spec.set_tagger(tagger);
+    spec.add_tagger_at(point);
+    return fleet_.submit(command);
   }
 
   void isolate(const std::string& node) { fleet_.world().network().isolate(fleet_.process(node).address()); }
@@ -253,6 +245,57 @@ TEST_F(Rollout, ARemovedChainsVniIsFreeOnlyOnceEveryTapHasHeardOrIsGone) {
   fleet_.must(command);
   fleet_.world().run_for(kSecond);
   EXPECT_TRUE(takes_it());
+}
+
+TEST_F(Rollout, APlainPointGoesToAnotherTenantOnlyOnceItsTapHasHeard) {
+  ASSERT_TRUE(watch("acme", "eth0:rx"));
+  EXPECT_THAT(watch("other", "eth0:rx").error().message, testing::HasSubstr("belongs to chain 'chain-0'"));
+  fleet_.world().run_for(kSecond);
+  isolate("tagger-0");
+  ASSERT_TRUE(watch("acme", "eth1:rx"));
+  fleet_.world().run_for(30 * kSecond);
+  for (const char* point : {"eth0:rx", "eth0:rx:4789"})
+    EXPECT_THAT(watch("other", point).error().message, testing::HasSubstr("after tap 'tagger-0' has heard"));
+  heal();
+  fleet_.world().run_for(15 * kSecond);
+  EXPECT_TRUE(watch("other", "eth0:rx"));
+}
+
+TEST_F(Rollout, ARemovedChainsPointIsKeptFromEveryTapOfItsServerAlone) {
+  fleet_.add(node_spec(pb::NodeSpec::TAGGER, 9, "server-0"));
+  pb::ControlCommand command;
+  pb::ChainSpec& spec = *command.mutable_apply()->add_chains() = chain_spec(0, 0);
+  spec.add_exit_at("eth0:rx");
+  spec.clear_functions();
+  fleet_.must(command);
+  fleet_.world().run_for(8 * kSecond);
+  isolate("exit-0");
+  command.mutable_remove_chain()->set_name("chain-0");
+  fleet_.must(command);
+  EXPECT_FALSE(watch("other", "eth0:rx", "tagger-9"));
+  fleet_.world().run_for(30 * kSecond);
+  ASSERT_TRUE(fleet_.state()->chain(1)->retired());
+  EXPECT_FALSE(watch("other", "eth0:rx", "tagger-9"));
+  EXPECT_TRUE(watch("other", "eth0:rx", "tagger-1"));
+  heal();
+  fleet_.world().run_for(15 * kSecond);
+  EXPECT_TRUE(watch("other", "eth0:rx", "tagger-9"));
+}
+
+TEST_F(Rollout, ATapThatIsLeavingStillHoldsItsPoint) {
+  const auto set_exit = [&](const char* exit) {
+    return change(0, [&](pb::ChainSpec& spec) {
+      spec.set_exit(exit);
+      spec.add_exit_at("eth1:rx");
+    });
+  };
+  ASSERT_TRUE(set_exit("exit-0"));
+  fleet_.world().run_for(10 * kSecond);
+  isolate("witness-0");
+  ASSERT_TRUE(set_exit("exit-1"));
+  fleet_.world().run_for(30 * kSecond);
+  ASSERT_NE(held_by("exit-0"), nullptr);
+  EXPECT_FALSE(watch("other", "eth1:rx"));
 }
 
 }  // namespace

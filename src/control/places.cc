@@ -1,0 +1,55 @@
+#include "control/places.h"
+
+#include "base/point.h"
+#include "control/rollout.h"
+
+namespace cw::control {
+namespace {
+
+void add_places(const pb::Chain& chain, bool plain_only, Places& places) {
+  for (const pb::Tap* tap : taps_of(chain)) {
+    for (const auto* texts : {&tap->points(), &tap->return_points()}) {
+      for (const std::string& text : *texts) {
+        const Result<Point> point = parse_point(text);
+        if (point && (point->port == 0 || !plain_only))
+          places.insert({tap->node(), format_point({point->interface, point->direction})});
+      }
+    }
+  }
+}
+
+}  // namespace
+
+Places places_of(const pb::Chain& chain) {
+  Places places;
+  add_places(chain, false, places);
+  return places;
+}
+
+Places plain_places_of(const pb::ChainRecord& record) {
+  Places places;
+  if (record.retired()) return places;
+  add_places(record.chain(), true, places);
+  add_places(record.next(), true, places);
+  return places;
+}
+
+void hold_places(const pb::ChainRecord& before, pb::ChainRecord& record) {
+  const Places held = held_places(record);
+  for (const Place& place : plain_places_of(before)) {
+    if (held.contains(place)) continue;
+    pb::ChainRecord::GivenUp& given_up = *record.add_given_up();
+    given_up.set_hook(place.hook);
+    given_up.add_taps(place.tap);
+  }
+}
+
+Places held_places(const pb::ChainRecord& record) {
+  Places places = plain_places_of(record);
+  for (const pb::ChainRecord::GivenUp& given_up : record.given_up()) {
+    if (!given_up.hook().empty()) places.insert({given_up.taps(0), given_up.hook()});
+  }
+  return places;
+}
+
+}  // namespace cw::control
