@@ -182,9 +182,10 @@ void Cluster::found() {
 
 std::shared_ptr<void> Cluster::boot(Node& node) {
   sim::Process& process = *node.process;
-  node::Membership membership{node.spec, founders_, node.cache, [&node](std::string cache) {
+  node::Membership membership{node.spec, founders_, node.cache, [&node](std::string cache, const auto& done) {
                                 node.process->offload(
-                                    [&node, cache = std::move(cache)] { node.cache = cache; }, [] {});
+                                    [&node, cache = std::move(cache)] { node.cache = cache; },
+                                    [done] { done({}); });
                               }};
   if (control::is_tap(node.spec.role())) return boot_tap(node, membership);
   if (node.spec.role() == Role::VERIFIER)

@@ -126,6 +126,18 @@ sim::Process& Fleet::add_stopped(const pb::NodeSpec& spec) {
   return *node.process;
 }
 
+void Fleet::Node::save(std::string contents, const std::function<void(const Status&)>& done) {
+  const int number = ++saves;
+  if (!disk_full) {
+    cache = std::move(contents);
+    return done({});
+  }
+  done(fail(Code::kIo, "the disk is full"));
+  process->after(kSecond, [=, this] {
+    if (number == saves) save(contents, done);
+  });
+}
+
 std::shared_ptr<void> Fleet::boot_ledger(Node& node) {
   control::LedgerRole::Options options{
       .self = node.spec,
@@ -133,7 +145,7 @@ std::shared_ptr<void> Fleet::boot_ledger(Node& node) {
       .make_machine = [](raft::GroupId, const raft::View&) { return std::make_unique<EmptyMachine>(); },
       .stopped = [&node](const Error&) { node.process->exit(); },
       .cache = node.cache,
-      .save = [&node](std::string cache) { node.cache = std::move(cache); }};
+      .save = std::bind_front(&Node::save, &node)};
   return std::make_shared<LedgerProgram>(*node.process, std::move(options));
 }
 
@@ -141,7 +153,7 @@ std::shared_ptr<void> Fleet::boot_agent(Node& node) {
   const auto program = std::make_shared<AgentProgram>();
   control::AgentHooks hooks{.on_chain = [&node](const pb::ChainRecord&) { ++node.chain_events; },
                             .on_chain_gone = [&self = *program](ChainId id) { self.packets.erase(id); },
-                            .save = [&node](std::string cache) { node.cache = std::move(cache); }};
+                            .save = std::bind_front(&Node::save, &node)};
   if (node.spec.role() == Role::VERIFIER) {
     hooks.report = [this, &node, &self = *program](pb::NodeReport& report) {
       const Nanos elapsed = world_.now() - std::exchange(self.counted_at, world_.now());

@@ -67,6 +67,9 @@ class Fleet {
   void cut_from_taps(const std::string& verifier) { nodes_.at(verifier).cut_off = true; }
   void make_deaf(const std::string& tap) { nodes_.at(tap).cut_off = true; }
 
+  // While it is, the node's cache cannot be saved.
+  void set_disk_full(const std::string& node, bool full) { nodes_.at(node).disk_full = full; }
+
   // Each runs the world until the operator has an answer.
   Result<pb::ControlResult> submit(const pb::ControlCommand& command);
   Result<pb::ClusterStatus> status(const std::string& node = "");
@@ -87,6 +90,10 @@ class Fleet {
     std::string cache;
     int chain_events = 0;
     bool cut_off = false;  // Taps and verifiers, from each other.
+    bool disk_full = false;
+    int saves = 0;
+
+    void save(std::string contents, const std::function<void(const Status&)>& done);
   };
 
   sim::Process& add_stopped(const pb::NodeSpec& spec);

@@ -47,6 +47,8 @@ pb::SyncRequest Agent::request() const {
   if (synced_at_ == kLongAgo) request.set_life(life_);
   request.mutable_report()->set_version(std::string(version()));
   recollection_.add_to(request);
+  if (saved_) request.mutable_report()->set_saved(*saved_);
+  request.mutable_report()->set_disk_full(!disk_);
   if (hooks_.report) hooks_.report(*request.mutable_report());
   return request;
 }
@@ -59,11 +61,23 @@ void Agent::on_update(const pb::SyncUpdate& update, Nanos asked_at) {
   if (self_.role() == pb::NodeSpec::LEDGER && directory_.trust().confirm() && hooks_.on_trust)
     hooks_.on_trust();
   const bool tokens_changed = recollection_.learn(update);
+  const uint64_t before = directory_.revision();
   learn(update);
   // Only a tap's cache holds chains, so only their news is worth a write.
   const bool chains_changed = is_tap(self_.role()) && update.has_keep();
   if (hooks_.save && (chains_changed || trust_changed || tokens_changed || !update.groups().empty()))
-    hooks_.save(cache());
+    save(before);
+}
+
+// A tap starts again from its cache, so it has not confirmed a change until that is saved.
+void Agent::save(uint64_t revision_before) {
+  if (is_tap(self_.role()) && !saved_) saved_ = revision_before;
+  hooks_.save(cache(), [this, number = ++saves_, revision = directory_.revision()](const Status& outcome) {
+    disk_ = outcome;
+    if (!saved_) return;
+    if (outcome) saved_ = number == saves_ ? std::nullopt : std::optional(revision);
+    uplink_.report_now();
+  });
 }
 
 void Agent::learn(const pb::SyncUpdate& update) {

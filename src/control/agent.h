@@ -11,6 +11,9 @@
 
 namespace cw::control {
 
+// Stores a cache. `done` gets the outcome of each try, unless a later cache has taken this one's place.
+using SaveCache = std::function<void(std::string cache, std::function<void(const Status&)> done)>;
+
 // What a role hears from its agent and tells it. Each is optional, and runs with the directory up to date.
 struct AgentHooks {
   // A chain is new to this node, or its settings, its `removed` flag or (except on a tap) its assignment
@@ -29,7 +32,7 @@ struct AgentHooks {
   std::function<void(pb::NodeReport&)> report;
 
   // Gives what to pass to start() after a restart. A tap's cache holds its chains' keys.
-  std::function<void(std::string cache)> save;
+  SaveCache save;
 };
 
 // Every node runs one. It registers the node, sends its heartbeats and keeps its Directory current.
@@ -47,6 +50,9 @@ class Agent {
   // When it last asked group 0 and so came to have the whole directory, on the runtime's clock, or kLongAgo.
   Nanos synced_at() const { return synced_at_; }
 
+  // The outcome of its last try to save.
+  const Status& disk() const { return disk_; }
+
   // The RPC address that last answered: group 0's leader, if syncs_with_leader().
   const std::string& replica() const { return uplink_.replica(); }
 
@@ -61,6 +67,7 @@ class Agent {
   void let_go(const pb::Chain& chain);
   void end_lingering(uint32_t vni);
   bool is_news(const pb::ChainRecord& record) const;
+  void save(uint64_t revision_before);
   std::string cache() const;
 
   Runtime& runtime_;
@@ -72,6 +79,9 @@ class Agent {
   std::map<uint32_t, pb::Chain> lingering_;  // By VNI.
   Nanos synced_at_ = kLongAgo;
   bool answered_ = false;
+  std::optional<uint64_t> saved_;  // As in NodeReport.
+  uint64_t saves_ = 0;
+  Status disk_;
   Uplink uplink_;
 };
 

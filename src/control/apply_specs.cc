@@ -74,8 +74,7 @@ Status admit_chain(const ClusterState& state, const pb::ChainSpec& spec, bool on
   if (Status free = check_no_orphan(state, spec.vni(), spec.tenant()); !free) return free;
   for (const pb::ChainRecord* former : state.chains_releasing(spec.vni())) {
     if (former->chain().tenant() == spec.tenant() && former->chain().name() == spec.name()) continue;
-    const auto& held =
-        *std::ranges::find(former->given_up(), spec.vni(), &pb::ChainRecord::GivenUp::vni);
+    const auto& held = *std::ranges::find(former->given_up(), spec.vni(), &pb::ChainRecord::GivenUp::vni);
     return fail(
         Code::kConflict,
         "VNI {} was that of chain '{}' of tenant '{}'. It is free a few seconds after each of these taps has "
@@ -95,7 +94,8 @@ Status admit_places(const ClusterState& state, const pb::Chain& chain, const Fin
   const Places had = old == nullptr ? Places() : places_of(old->chain());
   for (const Place& place : places_of(chain)) {
     if (had.contains(place)) continue;
-    for (const auto& [rival, held] : state.rivals_for(find_node(place.tap)->host(), place.hook, chain.tenant())) {
+    for (const auto& [rival, held] :
+         state.rivals_for(find_node(place.tap)->host(), place.hook, chain.tenant())) {
       const pb::Chain& other = rival->chain();
       if (other.removed() || !plain_places_of(*rival).contains(held)) {
         return fail(Code::kConflict,
@@ -104,8 +104,8 @@ Status admit_places(const ClusterState& state, const pb::Chain& chain, const Fin
                     held.hook, other.name(), other.tenant(), held.tap);
       }
       if (held == place) {
-        return fail(Code::kConflict, "{} of tap '{}' belongs to chain '{}' of tenant '{}'", held.hook, held.tap,
-                    other.name(), other.tenant());
+        return fail(Code::kConflict, "{} of tap '{}' belongs to chain '{}' of tenant '{}'", held.hook,
+                    held.tap, other.name(), other.tenant());
       }
     }
   }

@@ -139,7 +139,8 @@ ClusterState::Rivals ClusterState::rivals_for(const std::string& server, const s
   Rivals rivals;
   const HostId* host = find_in(host_ids_, server);
   if (host == nullptr || by_place_.empty()) return rivals;
-  for (auto tap = taps_by_host_.lower_bound({*host, ""}); tap != taps_by_host_.end() && tap->first == *host; ++tap) {
+  for (auto tap = taps_by_host_.lower_bound({*host, ""}); tap != taps_by_host_.end() && tap->first == *host;
+       ++tap) {
     const Place place{tap->second, hook};
     for (auto at = by_place_.lower_bound({place, 0}); at != by_place_.end() && at->first == place; ++at) {
       if (chain(at->second)->chain().tenant() != tenant) rivals.emplace_back(chain(at->second), place);

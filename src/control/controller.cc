@@ -121,7 +121,8 @@ void Controller::release(const ClusterState& state, Nanos now, Decisions& decisi
   for (const ChainId id : state.releasing()) {
     const pb::ChainRecord& record = *state.chain(id);
     const auto has_let_go = [&](const std::string& tap) {
-      return state.node(tap) == nullptr || (knows(tap, record) && std::ranges::count(record.leaving(), tap) == 0);
+      return state.node(tap) == nullptr ||
+             (knows(tap, record) && std::ranges::count(record.leaving(), tap) == 0);
     };
     const auto is_free = [&](const auto& former) { return std::ranges::all_of(former.taps(), has_let_go); };
     if (!std::ranges::all_of(record.given_up(), is_free)) continue;

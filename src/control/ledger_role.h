@@ -19,7 +19,7 @@ class LedgerRole {
     raft::MachineFactory make_machine;          // For every group but 0.
     std::function<void(const Error&)> stopped;  // The store has failed; the process should exit.
     std::string cache;                          // As for Agent::start.
-    std::function<void(std::string cache)> save;
+    SaveCache save;
     raft::Limits limits;
     pb::Identity identity;           // This node's own.
     std::function<void()> on_trust;  // As for Agent.

@@ -49,8 +49,9 @@ pb::Tenure vni_tenure(const ClusterState& state, const pb::NodeSpec& node, const
     return tenure;
   }
   if (chain.removed() || !has_inline_tap(chain)) return tenure;
-  tenure.set_forwards(std::ranges::any_of(
-      taps_of(chain), [&](const pb::Tap* tap) { return tap->node() == node.name() && tap->points().empty(); }));
+  tenure.set_forwards(std::ranges::any_of(taps_of(chain), [&](const pb::Tap* tap) {
+    return tap->node() == node.name() && tap->points().empty();
+  }));
   *tenure.mutable_path() = state.chain(chain.id())->chain();
   tenure.mutable_path()->clear_key();
   return tenure;

@@ -4,7 +4,8 @@
 
 // A restore takes group 0 back in time, and must not give back a power or a chain's id. So every node
 // remembers the expulsions and how far the cluster had got. Taps and gateways remember whose each VNI and
-// interface is, taps their chains' paths, and gateways the tokens. After a restore it tells the cluster all that before it takes any news.
+// interface is, taps their chains' paths, and gateways the tokens. After a restore it tells the cluster all
+// that before it takes any news.
 //
 // Taps and verifiers are not trusted. What they remember bears group 0's seal, so they can only repeat it.
 namespace cw::control {

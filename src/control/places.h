@@ -6,7 +6,8 @@
 #include "control.pb.h"
 
 // A plain point takes every frame for its chain's, whatever the VNI. So a chain holds it as it holds its VNI:
-// no other tenant gets it while a tap may still take it for this chain's, and a restore does not give it back.
+// no other tenant gets it while a tap may still take it for this chain's, and a restore does not give it
+// back.
 namespace cw::control {
 
 // An interface and a direction, at which a tap watches from the kernel.

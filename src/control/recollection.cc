@@ -75,7 +75,8 @@ bool Recollection::learn(const pb::Tenure& tenure) {
   const bool earlier = tenure.as_of() < tenures_[{subject, false}].as_of();
   if (!earlier) tenures_.erase({subject, true});
   const pb::Tenure held = std::exchange(tenures_[{subject, earlier}], tenure);
-  return held.tenant() != tenure.tenant() || held.chain() != tenure.chain() || held.forwards() != tenure.forwards();
+  return held.tenant() != tenure.tenant() || held.chain() != tenure.chain() ||
+         held.forwards() != tenure.forwards();
 }
 
 // A tap is told which chains to keep. A gateway sees that one has retired, and that all its taps have heard.

@@ -34,7 +34,7 @@ Roster::Entry& Roster::note(const ClusterState& state, const std::string& node, 
   if (entry.heard_at == kLongAgo) entry.first_heard_at = now;
   if (first || entry.heard_at < now - kSilenceLimit) entry.up_since = now;
   entry.heard_at = now;
-  entry.revision = revision;
+  entry.revision = report.has_saved() ? std::min(revision, report.saved()) : revision;
   entry.max_lag_ms = report.max_lag_ms();
   entry.version = report.version();
   entry.unwatched = report.unwatched();

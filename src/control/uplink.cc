@@ -169,6 +169,10 @@ void Uplink::ask_again_if_unanswered() {
                        });
 }
 
+void Uplink::report_now() {
+  if (failures_ == 0 && refusal_.empty()) sync_after(0);
+}
+
 void Uplink::doubt() {
   if (direct() || doubting_ || runtime_.now() < arrived_at_ + kTimeToStart) return;
   doubting_ = true;

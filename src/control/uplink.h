@@ -39,6 +39,9 @@ class Uplink {
   // again.
   void expect_news();
 
+  // Its report has changed, so it syncs again without waiting for the answer.
+  void report_now();
+
   // The replica that it calls, or that last answered through a senior.
   const std::string& replica() const { return replica_; }
 

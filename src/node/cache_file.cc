@@ -33,8 +33,8 @@ std::string CacheFile::load() const {
   return "";
 }
 
-void CacheFile::save(const std::string& contents) {
-  waiting_ = header_for(contents) + contents;
+void CacheFile::save(const std::string& contents, Done done) {
+  waiting_ = Draft{header_for(contents) + contents, std::move(done)};
   if (!busy_) write_waiting();
 }
 
@@ -42,11 +42,13 @@ void CacheFile::write_waiting() {
   busy_ = waiting_.has_value();
   if (!busy_) return;
   writing_ = *std::exchange(waiting_, std::nullopt);
-  runtime_.offload([this] { outcome_ = io::write_file(path_, writing_); }, [this] { on_written(); });
+  runtime_.offload([this] { outcome_ = io::replace_through_spare(path_, writing_.bytes); },
+                   [this] { on_written(); });
 }
 
 void CacheFile::on_written() {
-  std::string written = std::exchange(writing_, {});
+  Draft written = std::exchange(writing_, {});
+  if (written.done) written.done(outcome_);
   if (outcome_) return write_waiting();
   spdlog::warn("{}; trying again", outcome_.error().message);
   if (!waiting_) waiting_ = std::move(written);

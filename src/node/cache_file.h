@@ -7,7 +7,8 @@
 
 namespace cw::node {
 
-// Keeps the latest of a node's caches on disk, without making the runtime's thread wait. It must last until
+// Keeps the latest of a node's caches on disk, without making the runtime's thread wait. A full disk
+// stops only one that has outgrown the last. It must last until
 // the runtime's offloaded work has finished.
 class CacheFile {
  public:
@@ -16,16 +17,23 @@ class CacheFile {
   // Empty if there is none, or if it is damaged.
   std::string load() const;
 
-  void save(const std::string& contents);
+  // It keeps trying. `done` gets the outcome of each try, until later contents take the place of these.
+  using Done = std::function<void(const Status&)>;
+  void save(const std::string& contents, Done done = {});
 
  private:
+  struct Draft {
+    std::string bytes;
+    Done done;
+  };
+
   void write_waiting();
   void on_written();
 
   Runtime& runtime_;
   const std::filesystem::path path_;
-  std::optional<std::string> waiting_;
-  std::string writing_;
+  std::optional<Draft> waiting_;
+  Draft writing_;
   Status outcome_;
   bool busy_ = false;
 };

@@ -92,7 +92,7 @@ class Process {
   Status start_service() {
     cache_.emplace(*runtime_, data_.cache(node_.name));
     Membership membership{node_.spec(), options_.control, cache_->load(),
-                          [this](const std::string& cache) { cache_->save(cache); }};
+                          std::bind_front(&CacheFile::save, &*cache_)};
     if (membership.control.empty()) {
       if (Status read = keep(membership.control, io::read_words(data_.control())); !read) return read;
     }

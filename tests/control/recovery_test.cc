@@ -46,7 +46,7 @@ class Recovery : public testing::Test {
   }
 
   Result<pb::ControlResult> add_chain(const std::string& tenant, uint32_t vni, int server = 0,
- const std::string& point = "") {
+                                      const std::string& point = "") {
     pb::ControlCommand command;
     pb::TenantSpec& owner = *command.mutable_apply()->add_tenants();
     owner.set_name(tenant);

@@ -220,6 +220,19 @@ TEST_F(Rollout, AChangedVniIsFreeOnlyOnceEveryTapHasHeard) {
   EXPECT_TRUE(another_chain_gets_the_vni());
 }
 
+TEST_F(Rollout, ATapConfirmsOnlyWhatItHasSaved) {
+  fleet_.set_disk_full("exit-0", true);
+  ASSERT_TRUE(change(0, [](pb::ChainSpec& spec) { spec.set_vni(9000); }));
+  fleet_.world().run_for(30 * kSecond);
+  EXPECT_EQ(held_by("exit-0")->vni(), 9000);
+  EXPECT_FALSE(another_chain_gets_the_vni());
+  EXPECT_THAT(fleet_.status()->problems(), testing::ElementsAre("nodes whose disks are full: exit-0"));
+  fleet_.set_disk_full("exit-0", false);
+  fleet_.world().run_for(control::kLingering + 1500 * kMillisecond);
+  EXPECT_EQ(fleet_.status()->health(), "healthy");
+  EXPECT_TRUE(another_chain_gets_the_vni());
+}
+
 TEST_F(Rollout, Open_K84_AChangeOfVniLosesNoPacket) {
   isolate("exit-0");
   ASSERT_TRUE(change(0, [](pb::ChainSpec& spec) { spec.set_vni(9000); }));

@@ -32,6 +32,18 @@ TEST_F(CacheFileTest, NoFlippedBitOrLostEndIsBelieved) {
   }
 }
 
+TEST_F(CacheFileTest, EachTryIsToldUntilOneSucceeds) {
+  const std::filesystem::path obstacle = folder_.path() / "cache.spare";
+  std::filesystem::create_directory(obstacle);
+  std::vector<bool> outcomes;
+  file_.save(contents_, [&](const Status& outcome) { outcomes.push_back(static_cast<bool>(outcome)); });
+  world_.run_for(kSecond);
+  std::filesystem::remove(obstacle);
+  world_.run_for(60 * kSecond);
+  EXPECT_EQ(outcomes, (std::vector{false, true}));
+  EXPECT_EQ(file_.load(), contents_);
+}
+
 TEST_F(CacheFileTest, AnEarlierReleasesFileIsReadAsItIs) {
   ASSERT_TRUE(io::write_file(path_, contents_));
   EXPECT_EQ(file_.load(), contents_);

@@ -10,10 +10,10 @@ namespace cw::node {
 // What a node needs in order to find its cluster.
 struct Membership {
   pb::NodeSpec self;
-  std::vector<std::string> control;             // Where to look for group 0 at first.
-  std::string cache;                            // What `save` last got. May be empty.
-  std::function<void(std::string cache)> save;  // May be empty.
-  std::string pulse;                            // These two are the same, for a gateway's control::Pulse.
+  std::vector<std::string> control;  // Where to look for group 0 at first.
+  std::string cache;                 // What `save` last got. May be empty.
+  control::SaveCache save;           // May be empty.
+  std::string pulse;                 // These two are the same, for a gateway's control::Pulse.
   std::function<void(std::string pulse)> save_pulse;
 };
 
@@ -38,7 +38,7 @@ inline std::function<void()> reviewing_peers(GatedRuntime& runtime) {
 // The answer to /healthz.
 http::Response health_response(const Status& health);
 
-// Fails unless the agent has heard from group 0 lately.
+// Fails unless the agent has heard from group 0 lately, and on a tap has saved what it heard.
 Status check_contact(const control::Agent& agent, Nanos now);
 
 }  // namespace cw::node

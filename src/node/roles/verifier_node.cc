@@ -31,7 +31,7 @@ VerifierNode::VerifierNode(GatedRuntime& runtime, Membership membership, verify:
   agent_.start(membership.cache);
 }
 
-control::AgentHooks VerifierNode::hooks(std::function<void(std::string)> save) {
+control::AgentHooks VerifierNode::hooks(control::SaveCache save) {
   control::AgentHooks hooks{.on_trust = reviewing_peers(runtime_), .save = std::move(save)};
   hooks.on_chain = [this](const pb::ChainRecord& record) {
     verifier_.assign(record.chain(), record.group(), record.assignment());

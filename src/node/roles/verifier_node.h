@@ -19,7 +19,7 @@ class VerifierNode final : public Service {
   void report(io::Metrics& metrics) override;
 
  private:
-  control::AgentHooks hooks(std::function<void(std::string)> save);
+  control::AgentHooks hooks(control::SaveCache save);
   void report_load(pb::NodeReport& report) const;
 
   GatedRuntime& runtime_;
