@@ -57,9 +57,7 @@ void zero_ip_fields(std::span<uint8_t> header, uint8_t family, bool is_quote) {
   }
 }
 
-bool quotes(const Shape& error, const Shape& packet) {
-  if (error.quoted != packet.ends || error.ends.dest != packet.ends.src) return false;
-  if (error.id != packet.id || error.seq != packet.seq) return false;
+bool quotes_data(const Shape& error, const Shape& packet) {
   const size_t both = std::min(error.data.size(), packet.data.size());
   return std::ranges::equal(error.data.first(both), packet.data.first(both)) &&
          std::ranges::all_of(error.data.subspan(both), [](uint8_t byte) { return byte == 0; });
@@ -211,10 +209,19 @@ std::optional<Ports> Ports::of(const Parsed& packet) {
   return ports;
 }
 
-// RFC 9293 says which numbers a reset has. No reset answers a reset, and no error an error.
+// No error answers an error.
 Answer answer_to(const Shape& dropped, const Shape& left) {
-  if (dropped.quoted) return Answer::kNone;
-  if (left.quoted) return quotes(left, dropped) ? Answer::kToSender : Answer::kNone;
+  const Answer answer = dropped.quoted ? Answer::kNone : answer_to_header(dropped, left);
+  return answer != Answer::kNone && left.quoted && !quotes_data(left, dropped) ? Answer::kNone : answer;
+}
+
+// RFC 9293 says which numbers a reset has. No reset answers a reset.
+Answer answer_to_header(const Header& dropped, const Shape& left) {
+  if (left.quoted) {
+    const bool quotes = left.quoted == dropped.ends && left.ends.dest == dropped.ends.src &&
+                        left.id == dropped.id && left.seq == dropped.seq;
+    return quotes ? Answer::kToSender : Answer::kNone;
+  }
   if ((left.flags & (kTcpRst | kTcpSyn)) != kTcpRst || left.size != 0 || (dropped.flags & kTcpRst) != 0)
     return Answer::kNone;
   const uint32_t next = dropped.seq + dropped.size + ((dropped.flags & kTcpSyn) != 0 ? 1 : 0) +

@@ -95,4 +95,7 @@ enum class Answer : uint8_t { kNone = 0, kToSender = 1, kToReceiver = 2 };
 // Whether `left` is a reset or an ICMP error that says that `dropped` was refused.
 Answer answer_to(const Shape& dropped, const Shape& left);
 
+// The same as far as a header shows, for a packet that is no ICMP error.
+Answer answer_to_header(const Header& dropped, const Shape& left);
+
 }  // namespace cw::packet

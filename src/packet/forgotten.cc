@@ -4,6 +4,7 @@ namespace cw::packet {
 namespace {
 
 constexpr int kMostTries = 32;
+constexpr int kMostAnswered = 1024;  // Of one connection.
 
 constexpr uint64_t kNumbersMask = 0xffff'ffff'0000'0000;
 constexpr uint64_t kOptionsMask = 0xffff'ffff'ffff'0000;
@@ -35,12 +36,13 @@ void Forgotten::expire(Nanos now) {
   }
 }
 
-boost::container::static_vector<Forgotten::Entry, 2> Forgotten::entries_of(uint64_t number) const {
+boost::container::static_vector<Forgotten::Entry, 3> Forgotten::entries_of(uint64_t number) const {
   const Trace& trace = traces_[number - first_];
   const uint64_t place = place_of(trace.header.seq, trace.header.ack, trace.edits, trace.header.id);
-  boost::container::static_vector<Entry, 2> entries{
+  boost::container::static_vector<Entry, 3> entries{
       {combined(trace.contents, trace.connection), place, number}};
   if ((allowed_ & kNat) != 0) entries.push_back({trace.contents, place, number});
+  if ((allowed_ & kReject) != 0 && trace.quoted == 0) entries.push_back({trace.connection, 0, number});
   return entries;
 }
 
@@ -100,6 +102,28 @@ Forgotten::Match Forgotten::take(const Keyed& left, const Translations::Way* way
   if (found != Match::kNone) return found;
   return untraced_.take(mark_of(left, left.contents, left.connection, left.edits)) ? Match::kLookalike
                                                                                    : found;
+}
+
+bool Forgotten::take_answered(const Keyed& left, const Translations::Way* way) {
+  if (left.fragment || (!left.quoted && (left.flags & kTcpRst) == 0)) return false;
+  Shape answer = left;
+  const auto take_among = [&](const Connection& ends) {
+    const uint64_t key = hash_(ends);
+    auto entry = index_.upper_bound({key, 0, UINT64_MAX});
+    for (int tries = 0; tries < kMostAnswered && entry != index_.begin() && (*--entry)[0] == key; ++tries) {
+      Trace& trace = traces_[(*entry)[2] - first_];
+      const auto kind = static_cast<uint8_t>(answer_to_header(trace.header, answer));
+      if ((kind & ~trace.answers) == 0) continue;
+      trace.answers |= kind;
+      return true;
+    }
+    return false;
+  };
+  if (take_among(left.quoted.value_or(reversed(left.ends))) || take_among(left.ends)) return true;
+  if (way == nullptr) return false;
+  answer.ends = way->source();
+  answer.seq -= way->seq_offset.value_or(0);
+  return take_among(answer.ends);
 }
 
 // Of all that the function's permissions do not let it change.

@@ -30,6 +30,9 @@ class Forgotten {
   Match find(const Keyed& left, const Translations::Way* way) { return search(left, way).first; }
   Match take(const Keyed& left, const Translations::Way* way);
 
+  // Whether the packet may reject one that has no such answer yet.
+  bool take_answered(const Keyed& left, const Translations::Way* way);
+
  private:
   struct Trace {
     Header header;
@@ -40,13 +43,14 @@ class Forgotten {
     Nanos time;
     bool has_way;  // It is no ICMP error, and no fragment without ports.
     bool taken = false;
+    uint8_t answers = 0;  // A bit for each kind of Answer.
   };
 
   using Entry = std::array<uint64_t, 3>;  // A key, what may have been normalized, and the trace's own number.
 
   std::pair<Match, uint64_t> search(const Keyed& left, const Translations::Way* way) const;
   Match match(const Trace& trace, const Keyed& left) const;
-  boost::container::static_vector<Entry, 2> entries_of(uint64_t number) const;
+  boost::container::static_vector<Entry, 3> entries_of(uint64_t number) const;
   void remove(uint64_t number);
   uint64_t mark_of(const Header& header, uint64_t contents, uint64_t connection, uint64_t edits) const;
 

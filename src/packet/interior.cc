@@ -39,12 +39,16 @@ void Interior::forget(Nanos time) {
   held_.tidy();
   for (Held* oldest = held_.oldest(); oldest != nullptr; held_.pop_oldest(), oldest = held_.oldest()) {
     if (!held_.is_inside(*oldest)) continue;
-    if (oldest->time + kMemory >= time && held_.bytes() <= settings_.most_bytes) break;
+    if (std::max(oldest->time, stalled_until_) + kMemory >= time && held_.bytes() <= settings_.most_bytes) break;
+    if (oldest->surely_answered) {
+      spent_.add(oldest->digest, oldest->time);
+      continue;
+    }
     if (settings_.allowed != 0 && oldest->is_whole()) forgotten_.add(*oldest);
     if (allows(kNormalize)) given_up_.add(*oldest, time);
   }
   given_up_.expire(time);
-  partly_left_.expire(time);
+  spent_.expire(time);
   forgotten_.expire(time);
 }
 
@@ -77,6 +81,8 @@ Interior::Tie Interior::leave(const Parsed& packet, Digest digest, Nanos time) {
   if (is_allowed) return take_whole(*whole, left);
   if (std::optional<Tie> tie = excuse(left)) return std::move(*tie);
   if (unchecked) return untied(left);
+  if (allows(kNormalize) && left.way != nullptr && translations_.doubt_offsets(*left.way))
+    return leave(packet, digest, time);
 
   if (std::optional<Tie> tie = whole ? blame_lookalike(*whole, left) : std::nullopt) return std::move(*tie);
   if (unallowed) return *unallowed;
@@ -141,15 +147,16 @@ std::optional<Interior::Tie> Interior::excuse(const Leaving& left) {
   const Forgotten::Match match = forgotten_.take(left, left.way);
   if (match == Forgotten::Match::kUnchanged) return Tie();  // Its digest says all.
   if (match != Forgotten::Match::kNone) return untied(left);
-  // Its digest would pass for the packet's, whose pieces are then extra bytes that nothing tells of.
-  if (allows(kNormalize) && partly_left_.take(left.digest)) return Tie{.kind = TieKind::kRefused};
+  // Its digest would pass for the packet's, and nothing would tell of the pieces or the answer.
+  if (spent_.take(left.digest)) return Tie{.kind = TieKind::kRefused};
+  if (allows(kReject) && forgotten_.take_answered(left, left.way)) return untied(left, 0);
   if (may_be_unseen(left)) {
     translations_.spend_unseen(*left.way, 1 + left.size);
     return Tie{.kind = TieKind::kForgotten};
   }
   if (!allows(kNormalize)) return std::nullopt;
   const uint32_t parts = may_hold_given_up(left) ? given_up_.take_bytes(left, left.time) : 0;
-  const uint32_t held = parts != 0 || is_young(left.time) ? count_held_in(left) : 0;
+  const uint32_t held = parts != 0 || (is_young(left.time) && !has_all_places_of(left)) ? count_held_in(left) : 0;
   return parts + held == 0 ? std::nullopt : std::optional(untied(left, parts + held));
 }
 

@@ -59,6 +59,12 @@ class Interior {
   // The function may have been given packets until this time that enter() was not.
   void missed_until(Nanos time);
 
+  // So many packets that entered or left by this time were not given to enter() or leave().
+  void missed(uint64_t packets, Nanos time) { translations_.missed(packets, time); }
+
+  // Until this time, packets may have waited on their way to the function or back. That does not age them.
+  void stalled_until(Nanos time) { stalled_until_ = std::max(stalled_until_, time); }
+
   // Frees what has left, or entered kMemory before `time`. leave() does this too.
   void forget(Nanos time);
 
@@ -149,6 +155,7 @@ class Interior {
   // interior_segments.cc
   std::optional<Recut> find_segments(const Leaving& left, bool exact);
   std::optional<Recut> cut_stream(const Held& first, uint32_t start, const Leaving& left, bool exact);
+  bool has_all_places_of(const Leaving& left);
   void find_header(Recut& recut, uint32_t start, const Leaving& left);
 
   // interior_fragments.cc
@@ -163,11 +170,13 @@ class Interior {
   KeyedHash hash_;
   Settings settings_;
   Nanos young_until_;  // Packets from before `began` may leave until then.
+  Nanos stalled_until_ = kLongAgo;
   Translations translations_{hash_};
   HeldPackets held_;
   Forgotten forgotten_;
   GivenUp given_up_;
-  Marks partly_left_{Forgotten::kMemory};     // The digests of packets of which only some pieces have left.
+  // The digests of packets that may not leave as they entered: pieces of them have, or an answer to them.
+  Marks spent_{Forgotten::kMemory};
   RecentTable<Datagram> datagrams_{kMemory};  // By the one that enters.
   RecentTable<uint64_t> begun_{kMemory};      // Their keys, by the one that leaves.
 };

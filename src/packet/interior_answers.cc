@@ -52,6 +52,7 @@ std::optional<Interior::Tie> Interior::tie_answer(const Leaving& left) {
   held_.count(*best, bytes_of(*refusal));
   std::unique_ptr<Refusal>* place = place_for(answer, *best);
   *place = std::move(refusal);
+  best->surely_answered |= fitting == 1;
   held_.overtake(*best);
   return Tie{.kind = TieKind::kAnswer, .rejected = best, .surely_rejected = fitting == 1};
 }
@@ -83,6 +84,7 @@ bool Interior::pass_answers_on(Held& packet) {
     packet.doubtful = true;
     packet.answers = {};
   }
+  packet.surely_answered &= packet.answered();
   return !packet.answered();
 }
 

@@ -11,6 +11,7 @@ using Interval = boost::icl::interval<uint32_t>;
 constexpr size_t kGapBytes = 64;      // What a part that has left apart from the others takes to remember.
 constexpr size_t kSearchBytes = 512;  // A step's worth.
 constexpr size_t kMostJoined = 64;
+constexpr size_t kFragmentUnit = 8;
 
 }  // namespace
 
@@ -71,8 +72,8 @@ Interior::Tie Interior::take_recut(const Recut& recut, const Leaving& left) {
     if (packet->gone.iterative_size() > parts) held_.count(*packet, kGapBytes);
     const bool is_gone = (packet->gone_bytes += to - from) == size;
     if (is_gone) held_.let_out(*packet);
-    if (!is_gone && parts == 0) partly_left_.add(packet->digest, left.time);
-    if (is_gone && parts != 0) partly_left_.take(packet->digest);
+    if (!is_gone && parts == 0 && allows(kNormalize)) spent_.add(packet->digest, left.time);
+    if (is_gone && parts != 0) spent_.take(packet->digest);
     if (!told) (is_gone || other_bytes ? tie.entered : tie.unfinished).push_back(packet);
   }
   tie.kind = tie.entered.empty() ? TieKind::kPiece : TieKind::kChanged;
@@ -97,7 +98,9 @@ uint32_t Interior::count_held_in(const Leaving& left) {
   const auto count_from = [&](size_t from) {
     return [&, from](const Held& packet) {
       const bool may_be_part = from == 0 ? packet.shape.size < left.size : is_stream_data(packet.shape);
-      count += may_be_part && packet.is_whole() && find_start(packet.shape.data, left.data, from);
+      const Bytes data = packet.shape.data;
+      const auto start = may_be_part && packet.is_whole() ? find_start(data, left.data, from) : std::nullopt;
+      count += start && (from != 0 || left.data.size() - *start >= std::min(kFragmentUnit, data.size()));
       return false;
     };
   };

@@ -88,6 +88,16 @@ std::optional<Interior::Recut> Interior::cut_stream(const Held& first, uint32_t 
   return recut;
 }
 
+// Whether the packets inside fill a segment's stretch of its stream. It then holds no unseen bytes.
+bool Interior::has_all_places_of(const Leaving& left) {
+  if (!is_stream_data(left) || left.way == nullptr || !left.way->seq_offset || left.way->guessed) return false;
+  const uint32_t start = left.seq - *left.way->seq_offset;
+  bool has = false;
+  held_.each_at(By::kStream, left.source, start,
+                [&](const Held& first) { return has = cut_stream(first, start, left, false).has_value(); });
+  return has;
+}
+
 // A piece has the acknowledgement and the window of one of the segments that were joined to make it. Those
 // are its own shares, the ones that follow them, and the one before.
 void Interior::find_header(Recut& recut, uint32_t start, const Leaving& left) {

@@ -2,53 +2,51 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <deque>
+#include <map>
 
 #include "base/time.h"
 
 namespace cw::packet {
 
-// Counts keyed hashes of packets. Each lasts for `memory` after its packet's time, or a little longer,
+// Counts keyed hashes of packets. Each lasts for `memory` after its packet's time, or an eighth longer,
 // however many there are: a bound on their number would let a flood push out what it liked.
 class Marks {
  public:
   explicit Marks(Nanos memory) : memory_(memory) {}
 
   void add(uint64_t key, Nanos time) {
-    if (spans_.empty() || spans_.back().until < time + memory_)
-      spans_.push_back({time + memory_ + memory_ / kSpans});
-    ++spans_.back().counts[key];
+    const Nanos span = memory_ / 8;
+    ++spans_[((time + memory_) / span + 1) * span][key];
   }
 
   bool has(uint64_t key) const {
-    return std::ranges::any_of(spans_, [&](const Span& span) { return span.counts.contains(key); });
+    return std::ranges::any_of(spans_, [&](const auto& span) { return span.second.contains(key); });
   }
 
   // Takes the oldest away. Returns whether there was one.
   bool take(uint64_t key) {
-    for (Span& span : spans_) {
-      const auto found = span.counts.find(key);
-      if (found == span.counts.end()) continue;
-      if (--found->second == 0) span.counts.erase(found);
+    for (auto& [until, counts] : spans_) {
+      const auto found = counts.find(key);
+      if (found == counts.end()) continue;
+      if (--found->second == 0) counts.erase(found);
       return true;
     }
     return false;
   }
 
+  size_t size() const {
+    size_t keys = 0;
+    for (const auto& [until, counts] : spans_) keys += counts.size();
+    return keys;
+  }
+
   void expire(Nanos now) {
-    while (!spans_.empty() && spans_.front().until < now) spans_.pop_front();
+    while (!spans_.empty() && spans_.begin()->first < now) spans_.erase(spans_.begin());
   }
 
  private:
-  static constexpr int kSpans = 8;
-
-  struct Span {
-    Nanos until;
-    boost::unordered_flat_map<uint64_t, uint32_t> counts;
-  };
-
   Nanos memory_;
-  std::deque<Span> spans_;
+  std::map<Nanos, boost::unordered_flat_map<uint64_t, uint32_t>> spans_;  // By when they end.
 };
 
 }  // namespace cw::packet

@@ -24,7 +24,15 @@ class RecentTable {
   }
 
   T& put(uint64_t key, T value, Nanos time) {
+    return put(key, std::move(value), time, [](const T&) {});
+  }
+
+  // `push_out` is shown each value that has to make room.
+  T& put(uint64_t key, T value, Nanos time, const auto& push_out) {
     if (recent_.size() == kGeneration || time > recent_since_ + memory_) {
+      for (const auto& [its_key, old] : older_) {
+        if (its_key != key && !recent_.contains(its_key)) push_out(old);
+      }
       older_ = std::exchange(recent_, {});
       recent_since_ = time;
     }

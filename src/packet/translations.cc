@@ -87,6 +87,8 @@ Fit Translations::fit(const Header& entered, const Header& left, Nanos time) con
 
 // A function could pass off a forgery as the translation of some lookalike that it has blocked.
 Fit Translations::fit_new(const Header& entered, const Header& left, Nanos time) const {
+  const PushedOut& pushed_out = entered.ends.proto == kTcp ? tcp_pushed_out_ : others_pushed_out_;
+  if (!entered.opens() && pushed_out.may_differ(entered, left, time)) return Fit::kUnsure;
   if (entered.ends == left.ends) return Fit::kNew;
   const bool is_anybodys = entered.is_mere_lookalike(left) && !entered.opens();
   const Way* taken = way_to(left.ends, left.vlans, time);
@@ -144,11 +146,35 @@ Translations::Way* Translations::learn(const Header& entered, const Digested& pa
   way.used = std::max(time, goes_on ? way.used : kLongAgo);
   sources_.put(hash_(way.left), key, time);
   if (left.vlans != Vlans{}) tagged_sources_.put(hash_(left.ends), key, time);
-  return &ways_.put(key, way, time);
+  return &put(way, time);
+}
+
+// A connection of one packet is nearly always over, and half of all are such.
+Translations::Way& Translations::put(const Way& way, Nanos time) {
+  tcp_pushed_out_.expire(time);
+  others_pushed_out_.expire(time);
+  return ways_.put(hash_(way.entered), way, time, [&](const Way& old) {
+    if (!old.is_stream || old.guessed_ends) return;
+    (old.entered.proto == kTcp ? tcp_pushed_out_ : others_pushed_out_)
+        .add(old.entered, with_vlans(old.left, {}), old.seq_offset.value_or(0), old.used);
+  });
 }
 
 void Translations::spend_unseen(const Way& way, uint32_t bytes) {
-  ways_.put(hash_(way.entered), way, way.used).unseen -= bytes;
+  put(way, way.used).unseen -= bytes;
+}
+
+void Translations::missed(uint64_t packets, Nanos time) {
+  if (time > missed_at_ + kTcpMemory) unseen_starts_ = 0;
+  unseen_starts_ += 2 * packets;
+  missed_at_ = time;
+}
+
+bool Translations::doubt_offsets(const Way& way) {
+  if (unseen_starts_ == 0 || way.entered.proto != kTcp || way.guessed || way.used > missed_at_) return false;
+  --unseen_starts_;
+  put(way, way.used).guessed = true;
+  return true;
 }
 
 }  // namespace cw::packet

@@ -2,6 +2,7 @@
 
 #include "packet/change.h"
 #include "packet/keyed_hash.h"
+#include "packet/pushed_out.h"
 #include "packet/recent_table.h"
 
 namespace cw::packet {
@@ -63,7 +64,14 @@ class Translations {
   const Way* way_to(const Connection& left, Vlans vlans, Nanos time) const;
   void spend_unseen(const Way& way, uint32_t bytes);
 
+  // So many packets have passed unseen by this time, and each may have been a SYN.
+  void missed(uint64_t packets, Nanos time);
+
+  // If one of those may have begun this connection anew, takes its offsets for guesses and returns true.
+  bool doubt_offsets(const Way& way);
+
  private:
+  Way& put(const Way& way, Nanos time);
   const Way* way_by(uint64_t entered, Nanos time) const;
   const Way* opposite_of(const Connection& ends, Vlans vlans, Nanos time) const;
   Fit fit_new(const Header& entered, const Header& left, Nanos time) const;
@@ -72,6 +80,10 @@ class Translations {
   RecentTable<Way> ways_{kTcpMemory};                 // By the connection that enters.
   RecentTable<uint64_t> sources_{kTcpMemory};         // Their keys, by the one that leaves.
   RecentTable<uint64_t> tagged_sources_{kTcpMemory};  // The same without its VLANs, if it has any.
+  PushedOut tcp_pushed_out_{kTcpMemory, hash_};
+  PushedOut others_pushed_out_{kOtherMemory, hash_};
+  Nanos missed_at_ = kLongAgo;
+  uint64_t unseen_starts_ = 0;  // In either direction.
 };
 
 }  // namespace cw::packet

@@ -56,6 +56,10 @@ void LapseLog::add(Lapse lapse) {
     Nanos& last = list.last_missed[static_cast<size_t>(lapse.side)];
     last = std::max(last, lapse.to);
   }
+  if (lapse.kind == Lapse::Kind::kUnlogged || is_boundless(lapse)) {
+    list.unlogged.packets += is_boundless(lapse) ? UINT32_MAX : lapse.packets;
+    list.unlogged.until = std::max(list.unlogged.until, lapse.to);
+  }
   if (list.join_to_recent(lapse)) return;
   list.lapses.push_back({lapse, ++changes_});
   if (list.lapses.size() <= kMaxLapses) return;
@@ -83,6 +87,11 @@ Nanos LapseLog::last_missed(ChainId chain, Side side) const {
       last = std::max(last, list->second.last_missed[static_cast<size_t>(side)]);
   }
   return last;
+}
+
+LapseLog::Unlogged LapseLog::unlogged(ChainId chain) const {
+  const auto list = lists_.find(chain);
+  return list != lists_.end() ? list->second.unlogged : Unlogged();
 }
 
 bool LapseLog::List::join_to_recent(const Lapse& lapse) {

@@ -54,6 +54,13 @@ class LapseLog {
   // The end of the last lapse in which packets of the chain may have reached that side and not been logged.
   Nanos last_missed(ChainId chain, Side side) const;
 
+  // The chain's packets that have passed either side unlogged, in all. A lapse without a bound counts as very many.
+  struct Unlogged {
+    uint64_t packets = 0;
+    Nanos until = kLongAgo;
+  };
+  Unlogged unlogged(ChainId chain) const;
+
  private:
   struct Numbered {
     Lapse lapse;
@@ -64,6 +71,7 @@ class LapseLog {
     std::vector<Numbered> lapses;                          // By rising number.
     uint64_t read = 0;                                     // The last number that any reader has had.
     std::array<Nanos, 2> last_missed{kLongAgo, kLongAgo};  // By side.
+    Unlogged unlogged;
 
     bool join_to_recent(const Lapse& lapse);
     void join_older_half(Nanos reach);

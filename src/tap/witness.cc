@@ -58,11 +58,12 @@ void Witness::prefetch_end(Side side) const {
     prefetch<2 * kCacheLine>(&waiting_[expected_ - first_waiting_]);
 }
 
-void Witness::enter(Bytes frame, const packet::Digested& packet, Nanos time) {
+void Witness::enter(Bytes frame, const packet::Digested& packet, Nanos time, Nanos handed) {
   const Sighting sighting = packet.at(time);
   const Connection& connection = packet.connection;
   if (ties_) [[unlikely]] {
-    ties_->enter(frame, packet, time);
+    ties_->stalled_until(handed > time + kLeastStall ? handed : logs_.lapses().last_stall_end());
+    ties_->enter(frame, packet, std::max(time, handed));
     if (settings_.allowed == 0 && time > suspected_until_) ties_.reset();
   }
   if (!may_drop_) {
@@ -77,6 +78,11 @@ void Witness::enter(Bytes frame, const packet::Digested& packet, Nanos time) {
   waiting_.push_back(Waiting{.sighting = sighting, .connection = connection});
   prefetch_after(waiting_.back());
   if (!early_.empty() && take_early(sighting)) mark_left(end_waiting() - 1, sighting.time);
+}
+
+void Witness::note_early(Digest digest, Nanos time) {
+  if (early_.full()) early_.set_capacity(std::clamp(2 * early_.size(), kLeastRoom, kMaxEarly));
+  early_.push_back({digest, time});
 }
 
 bool Witness::take_early(const Sighting& entering) {
@@ -101,13 +107,25 @@ void Witness::leave(Bytes frame, const packet::Digested& packet, Nanos time) {
   if (may_drop_) log_decided(time, /*by_silence=*/false);
 }
 
+void Witness::tell_ties_of_lapses() {
+  ties_->stalled_until(logs_.lapses().last_stall_end());
+  if (!settings_.watches) return;
+  ties_->missed_until(logs_.lapses().last_missed(settings_.chain, Side::kIn));
+  const auto [packets, until] = logs_.lapses().unlogged(settings_.chain);
+  if (packets > unlogged_) ties_->missed(packets - unlogged_, until);
+  unlogged_ = packets;
+}
+
 // Returns false if there is nothing to say of it.
 bool Witness::leave_tied(Bytes frame, const packet::Digested& packet, Nanos time) {
-  if (settings_.watches) ties_->missed_until(logs_.lapses().last_missed(settings_.chain, Side::kIn));
+  tell_ties_of_lapses();
   const WitnessTies::Tied tied = ties_->leave(frame, packet, time);
   // It may have entered as it is, before the ties began.
   if (tied.forged && may_drop_ && settings_.allowed == 0 && find_first(packet.digest)) return false;
   for (const Digest digest : tied.entered) tick_off(digest, time);
+  // Or it may be about to be seen entering, and is then not the packet that it was likened to.
+  if (may_drop_ && tied.forged && !tied.entered.empty() && tied.entered.front() != packet.digest)
+    note_early(packet.digest, time);
   if (tied.forged) note_forged(*tied.forged);
   if (tied.may_be_anybodys) any_forged_ = end_waiting();
   if (tied.rejected && may_drop_) mark_rejected(*tied.rejected, tied.surely_rejected, time);
@@ -151,8 +169,7 @@ bool Witness::tick_off(Digest entered, Nanos time) {
   } else {
     // It may have been inside since before the logs began.
     if (settings_.follows && time < since_ + packet::Interior::kMemory) slow_lane_.saw(time - since_, time);
-    if (early_.full()) early_.set_capacity(std::clamp(2 * early_.size(), kLeastRoom, kMaxEarly));
-    early_.push_back({entered, time});
+    note_early(entered, time);
     return false;
   }
   return true;
@@ -281,6 +298,14 @@ void Witness::forget_absent(Nanos time) {
   }
 }
 
+// Only after unseen packets can one have been taken for a later copy, however long the function keeps it.
+bool Witness::may_be_slow(const Waiting& packet, Nanos time) const {
+  if (!slow_lane_.may_hold(packet.sighting.time, time)) return false;
+  const Nanos unseen_until = std::max({settings_.follows ? since_ : kLongAgo, logs_.lapses().last_missed(settings_.chain, Side::kIn),
+                                       logs_.lapses().last_missed(settings_.chain, Side::kOut)});
+  return time < packet.overtaken_at + kSlowLaneLimit || time < unseen_until + kAbsentMemory;
+}
+
 // Every packet that left up to `time` has been seen. Silence does not count while the tap itself stalled,
 // nor does being overtaken while the function lets out earlier stragglers.
 void Witness::log_decided(Nanos time, bool by_silence) {
@@ -289,7 +314,7 @@ void Witness::log_decided(Nanos time, bool by_silence) {
     const bool decided =
         oldest.left ||
         (std::max(oldest.overtaken_at + kOvertakenLimit, stragglers_until()) <= time &&
-         !slow_lane_.may_hold(oldest.sighting.time, time)) ||
+         !may_be_slow(oldest, time)) ||
         (by_silence &&
          std::max(oldest.sighting.time, logs_.lapses().last_stall_end()) + kSilenceLimit <= time);
     if (!decided) return;

@@ -16,7 +16,7 @@ namespace cw::tap {
 //
 // If the function may drop, a packet joins the kIn log only once it is known whether it left. It is
 // absent when a later packet left kOvertakenLimit ago, or when it entered kSilenceLimit ago and nothing
-// later has left. It has longer, up to that limit, while the function has a SlowLane. If it leaves within
+// later has left. It has longer while the function has a SlowLane. If it leaves within
 // kAbsentMemory after that, it is marked as returned.
 //
 // It is not listed as absent if a new packet of its connection left meanwhile, which may be its altered form.
@@ -29,6 +29,7 @@ namespace cw::tap {
 class Witness {
  public:
   static constexpr Nanos kOvertakenLimit = 50 * kMillisecond;
+  static constexpr Nanos kSlowLaneLimit = 600 * kMillisecond;  // Longer would make verdicts late.
   static constexpr Nanos kSilenceLimit = 1200 * kMillisecond;
   static constexpr Nanos kAbsentMemory = 30 * kSecond;
   static constexpr Nanos kSidesApart = kMillisecond;  // By which a packet may seem to leave before it enters.
@@ -56,8 +57,9 @@ class Witness {
   Witness& operator=(const Witness&) = delete;
 
   // Times never fall on either side. A packet may be given to leave() before enter(), unless the
-  // function has permissions. `frame` is the Ethernet frame, and need not last.
-  void enter(Bytes frame, const packet::Digested& packet, Nanos time);
+  // function has permissions. `frame` is the Ethernet frame, and need not last. An inline tap gives the time at
+  // which it hands the packet to the function, too.
+  void enter(Bytes frame, const packet::Digested& packet, Nanos time, Nanos handed = kLongAgo);
   void leave(Bytes frame, const packet::Digested& packet, Nanos time);
 
   // As for a Log, before a packet enters or leaves.
@@ -92,6 +94,7 @@ class Witness {
   Waiting& waiting(uint64_t number) { return waiting_[number - first_waiting_]; }
   uint64_t end_waiting() const { return first_waiting_ + waiting_.size(); }
 
+  void tell_ties_of_lapses();
   bool leave_tied(Bytes frame, const packet::Digested& packet, Nanos time);
   bool tick_off(Digest entered, Nanos time);
   void note_forged(Tag tag);
@@ -105,6 +108,7 @@ class Witness {
     return first_waiting_ < straggled_ ? kLongAgo : last_straggler_ + kOvertakenLimit;
   }
   uint64_t choose_copy(uint64_t first, Nanos time);
+  void note_early(Digest digest, Nanos time);
   bool take_early(const Sighting& entering);
   void index_the_rest();
   void index(uint64_t number);
@@ -112,6 +116,7 @@ class Witness {
   void mark_left(uint64_t number, Nanos time);
   bool take_absent(Digest digest, Nanos time);
   void forget_absent(Nanos time);
+  bool may_be_slow(const Waiting& packet, Nanos time) const;
   void log_decided(Nanos time, bool by_silence);
   void log_oldest(Nanos time);
   Absent::Doubt doubt_about_oldest(Nanos time);
@@ -152,6 +157,7 @@ class Witness {
   Settings settings_;
   Nanos since_;
   Nanos suspected_until_ = kLongAgo;
+  uint64_t unlogged_ = 0;  // As many as the ties have been told of.
 };
 
 }  // namespace cw::tap

@@ -36,12 +36,12 @@ std::unique_ptr<Tap::Chain> WitnessTap::begin(const pb::Chain& settings, const K
   return chain;
 }
 
-void WitnessTap::handle(Side side, std::span<const Arrival> arrivals, Nanos /*now*/) {
+void WitnessTap::handle(Side side, std::span<const Arrival> arrivals, Nanos now) {
   for_each_packet<WitnessChain>(
       side, arrivals, [&](WitnessChain& chain, const Arrival& arrival, const auto& packet) {
         const Bytes frame = arrival.datagram.subspan(packet::kVxlanSize);
         if (side == Side::kIn) {
-          chain.witness.enter(frame, packet, loggable(arrival.time));
+          chain.witness.enter(frame, packet, loggable(arrival.time), watching() ? kLongAgo : now);
         } else {
           chain.witness.leave(frame, packet, loggable(arrival.time));
         }

@@ -29,6 +29,8 @@ class WitnessTies {
 
   void enter(Bytes frame, const packet::Digested& packet, Nanos time);
   void missed_until(Nanos time) { interior_.missed_until(time); }
+  void missed(uint64_t packets, Nanos time) { interior_.missed(packets, time); }
+  void stalled_until(Nanos time) { interior_.stalled_until(time); }
   Tied leave(Bytes frame, const packet::Digested& packet, Nanos time);
 
  private:

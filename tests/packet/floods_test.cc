@@ -133,6 +133,62 @@ TEST(Floods, ADatagramThatWasGivenUpMayStillBeCutOrJoined) {
   }
 }
 
+TEST(Floods, APacketThatWasRejectedAndGivenUpMayNotLeave) {
+  Function function({.allowed = kReject, .most_bytes = 100'000});
+  EXPECT_EQ(function.pass(segment(kInner, 0, 100), reset(reversed(kInner), 77)).kind, kAnswer);
+  block_a_flood(function, 100);
+  EXPECT_EQ(function.leave(segment(kInner, 0, 100)).kind, kRefused);
+}
+
+TEST(Floods, OneOfConnectionsDoesNotFreeANatToRedirectAnother) {
+  Function function(kNat);
+  const auto pass = [&](uint16_t port, uint32_t from, const Connection& ends) {
+    return function.pass(segment(from_port(kInner, port), from, 10), segment(from_port(ends, port), from, 10));
+  };
+  for (const uint16_t port : {1, 2}) {
+    for (const uint32_t from : {0, 10}) pass(port, from, kOuter);
+  }
+  for (uint32_t nth = 0; nth < 2 * RecentTable<int>::kGeneration; ++nth) {
+    Connection ends = from_port(udp(kInner), nth);
+    ends.dest_port = nth >> 16;
+    function.pass(bare(ends, 0), bare(ends, 0));
+  }
+  Connection elsewhere = kOuter;
+  elsewhere.dest_port = 9;
+  EXPECT_TRUE(is_allowed(pass(1, 20, kOuter)));
+  EXPECT_TRUE(is_in_doubt(pass(2, 20, elsewhere)));
+}
+
+TEST(Misses, ASynAmongThemMayHaveChangedOneConnectionsOffsets) {
+  Function function(kNormalize);
+  const auto pass = [&](uint16_t port, uint32_t from, uint32_t offset) {
+    return function.pass(segment(from_port(kInner, port), from, 50), segment(from_port(kInner, port), from, 50, offset));
+  };
+  for (const uint16_t port : {1, 2, 3}) pass(port, 0, 1000);
+  function.interior.missed(1, function.now += kSecond);
+  function.now += kSecond;
+  for (const uint16_t port : {1, 2}) {
+    EXPECT_TRUE(is_in_doubt(pass(port, 100 * port, 2000)));
+    EXPECT_TRUE(is_allowed(pass(port, 100 * port + 50, 2000)));
+  }
+  EXPECT_TRUE(is_accused(pass(3, 300, 2000)));
+}
+
+// Its last byte is the first of a packet that is inside, which may have been joined to unseen ones.
+TEST(Misses, TheyExcuseNoChangeToAPacketThatWasSeen) {
+  Function function(kNormalize);
+  function.pass(segment(kInner, 0, 100), segment(kInner, 0, 100));
+  function.interior.missed_until(function.now);
+  const auto ending_in = [](const Frame& frame, uint8_t byte) {
+    return lab::rewritten(frame, [&](Frame& bytes) { bytes.back() = byte; });
+  };
+  const Frame next = segment(kInner, 100, 100);
+  EXPECT_TRUE(is_accused(function.pass(next, ending_in(next, stream(100, 1)[0]))));
+  function.enter(datagram(kFlooder, 500, 80)[0]);
+  const Frame query = datagram(kInner, 9, 2000, 300)[0];
+  EXPECT_TRUE(is_accused(function.pass(query, ending_in(query, stream(500, 1)[0]))));
+}
+
 TEST(Floods, Open_N159_OneExcusesNoAlteredFragmentThatLeavesBeforeTheFirst) {
   Function function({.allowed = kNormalize, .most_bytes = 100'000});
   block_a_flood(function, 1000);

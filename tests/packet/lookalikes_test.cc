@@ -58,6 +58,19 @@ TEST(Lookalikes, ABlockedPacketExcusesOnlyWhatTheFunctionMayMakeOfIt) {
   }
 }
 
+TEST(Lookalikes, AForgottenPacketMayBeRejectedOnce) {
+  Function function(kReject);
+  const Frame query = segment(udp(kInner), 0, 50);
+  function.enter(query);
+  function.enter(segment(kInner, 0, 50));
+  function.now += 2 * Interior::kMemory;
+  EXPECT_EQ(function.leave(reset(reversed(kInner), 78)).kind, kUnknown);
+  for (const TieKind kind : {kForgotten, kUnknown}) {
+    EXPECT_EQ(function.leave(icmp_error(query, "192.0.2.1")).kind, kind);
+    EXPECT_EQ(function.leave(reset(reversed(kInner), 77)).kind, kind);
+  }
+}
+
 TEST(Lookalikes, AResetMayOvertakeASegmentThatPasses) {
   for (const bool is_cut : {false, true}) {
     Function function(kReject | kNormalize);

@@ -70,6 +70,28 @@ class WitnessTest : public ::testing::Test {
   Nanos in_through = kLongAgo;
 };
 
+// The first packet makes the witness keep copies, by which it likens each new packet to one that entered.
+TEST_F(WitnessTest, AnAcknowledgementThatIsSeenLeavingFirstIsNotBlocked) {
+  const packet::Digester digester{Key{}};
+  const Connection ends = lab::make_connection(packet::kTcp, "10.0.0.5", 40000, "198.51.100.9", 443);
+  const auto show = [&](Side side, uint32_t ack, Nanos ms) {
+    const lab::Frame frame = lab::build_frame({.connection = ends, .tcp_ack = ack});
+    if (side == Side::kIn) witness.enter(frame, digester.digest(frame), ms * kMillisecond);
+    if (side == Side::kOut) witness.leave(frame, digester.digest(frame), ms * kMillisecond);
+  };
+  leave(1, 2000);
+  enter(2, 2010);
+  leave(2, 2010);
+  show(Side::kIn, 100, 3000);
+  show(Side::kOut, 200, 3000);
+  show(Side::kIn, 200, 3000);
+  enter(3, 3100);
+  leave(3, 3100);
+  pull(5000);
+  EXPECT_EQ(entered.size(), 4);
+  EXPECT_THAT(absent, testing::Not(testing::Contains(entered.at(2))));
+}
+
 class StrictWitnessTest : public WitnessTest {
  protected:
   StrictWitnessTest() : WitnessTest(false) {}
