@@ -23,7 +23,7 @@ All our figures are from a 32-core machine with 50 to 90 runnable threads. Cache
 | When to drain? | At each pull, and when the ring holds 1 MiB | There is no timer. A typical server's pulls come before the mark, so its packets wake nobody. |
 | Where did a loss lie? | Each record carries its slot's running count | The lapse then spans one gap of one chain's side, and reaches the witness before the next packet does. |
 | A flood of one chain | In the ring's second half, a slot may take only what it leaves free | A fixed share needs the number of flooders. This costs one counter. |
-| A loss at a function with permissions | With `reject` alone, twice the count on the way in, for two resets. Otherwise blindness. | See [below](#misses-at-a-function-that-changes-packets). |
+| A loss at a function with permissions | With `reject`, twice the count on the way in, for two resets. Otherwise the count, and at first blindness. | See [below](#misses-at-a-function-that-changes-packets). |
 | Was the program always attached? | Netlink tells of changes, and each makes it check every hook | Asking at each pull would be two calls a hook, twelve times a second. |
 
 ### A function's drops
@@ -46,8 +46,8 @@ With `nat` it is one packet for one, so we expected the exact count to do. We tr
 | Addresses | The NAT's witness, 0.1% and 1% | 0.2% | 21 of 24 |
 | Addresses | The other watchers, 0.1% and 1% | 0.2% | 0 of 12, and 4 of 12 |
 
-So the count is right, but findings are not. The likely cause is that a missed packet has no tie, and so is lost on one hop and new on the next. A tampered packet can take its excuse, and the finding
-then falls on another block. We did not trace it further, and kept blindness. A bound needs the verifier to join those two halves.
+So the count was right and the findings were not, and we kept blindness at first. Once traced, the wrong findings were true deeds told twice. A miss
+is now counted at every function, and at one with `normalize` it counts connections ([K35](bugs/K35-excuses-without-a-bound.md)).
 
 ### Unfinished checksums
 

@@ -1,16 +1,18 @@
-# F113: A late replay behind a NAT is named by its translated connection
+# F113: A finding behind a NAT is named by its translated connection, if the NAT's witness missed that connection or the verifier has changed since
 
 Status: open
 
 **Found by.** A tester (a model).
 
-**How it showed.** The connection had sent nothing in the 0.4 s before the replay.
+**How it showed.** A link replayed a packet, and its connection had sent nothing in the 0.4 s before.
 
-**Cause.** The verifier undoes a translation by the ties of that time, and keeps none for longer than 3 s.
+**Cause.** The verifier undid a translation only by the ties of that time.
 
-**Fix.** Not tried, for lack of time. It needs a table of translations for each NAT, and in the checkpoint too, or a replay would name the
-packet otherwise.
+**Fix.** In part. It now remembers each NAT's translations for 30 s, for at least 65,536 connections, so a late replay has its true name. The table is
+not in the checkpoint, where it could take megabytes. So it gives only the name, and never decides the block. A connection whose every packet the
+witness missed has no tie at all.
 
-**Test.** `BehindANat.Open_F113_ALateReplayIsNamedAsItWasSent`.
+**Test.** `BehindANat.ALateReplayIsNamedAsItWasSent`. `BehindANat.Open_F113_ALateReplayIsNamedAsItWasSentByTheNextVerifierToo` shows what is left.
 
-**Cost.** None yet.
+**Cost.** Two lookups for each translated packet, and about 100 bytes for each connection, up to 17 MB a NAT. Neither was measured, and the verifier's
+memory shares do not count it.

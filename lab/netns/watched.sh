@@ -159,7 +159,7 @@ check_pause
 check_trouble "a witness's death" tap_blind kill_taps witness-2
 check_trouble "the death of all" tap_blind kill_taps "${taps[@]}"
 check_trouble "a witness's overflow" tap_overflow overflow witness-3
-check_trouble "the firewall's witness's overflow" tap_blind overflow witness-1
+check_trouble "the firewall's witness's overflow" tap_overflow overflow witness-1
 check_trouble "the exit's overflow" tap_overflow overflow exit
 check_trouble "a new interface" tap_blind replug
 check_tampering

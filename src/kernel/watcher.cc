@@ -27,10 +27,10 @@ Hooks::Owner owner_of(const WatcherOptions& options) {
   return {options.node, priority};
 }
 
-// What one missed packet can explain. A rejected one comes out as up to two resets. One that a function may
-// change has lost its tie, and no count makes up for that (journal/kernel-taps.md).
+// What one missed packet can explain. A rejected one comes out as up to two resets. The verifier knows
+// what more to allow a function that cuts and joins.
 Lapse one_missed(ChainId chain, Side side, Permissions allowed) {
-  return {.kind = (allowed & (kNat | kNormalize)) != 0 ? Lapse::Kind::kUnwatched : Lapse::Kind::kUnlogged,
+  return {.kind = Lapse::Kind::kUnlogged,
           .side = side,
           .packets = (allowed & kReject) != 0 && side == Side::kIn ? 2U : 1U,
           .chain = chain};

@@ -180,7 +180,8 @@ Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
     return unknown(Reason::kTapBlind, down);
   if (trouble(hop).guessed(missing.sent, missing.sent_by)) return unknown(Reason::kNoEvidence, hop);
   if (missing.doubt == tap::Absent::Doubt::kOverflow) return unknown(Reason::kTapOverflow, down);
-  if (const auto point = missed_a_part(hop, missing.sent - kOvertakenLimit, claim.to))
+  if (const auto point = missed_a_part(hop, missing.sent - kOvertakenLimit, claim.to);
+      point && (evidence_.layout.may_drop(hop) || missing.replaced))
     return unknown(Reason::kTapOverflow, *point);
 
   if (!blocked && !missing.replaced && inheritance(hop, missing, down).spend()) {
@@ -211,6 +212,8 @@ Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
     Excuses::spend(search, blame_of(missing), missing.run);
     return unknown(Reason::kTapOverflow, search.own.point);
   }
+  if (auto excuse = excuse_part(hop, missing.tag, missing.sent - kOvertakenLimit, claim.to, blame_of(missing)))
+    return std::move(*excuse);
   const Copies::Window window = copies_.window(missing);
   if (early_.take(hop, missing, window)) return unknown(Reason::kIdenticalCopies, hop);
   if (window.closes > missing.decided_at) early_.add(hop, missing);
@@ -220,6 +223,7 @@ Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
   if (missing.maybe_rejoined) ruling.harms.push_back(bypass(hop, *missing.maybe_rejoined));
   const Excuses::Sources tried = excuses_.tried(hop, search);
   share_blame(ruling, missing, tried);
+  ruling.nameless |= missed_a_part(hop, missing.sent - kOvertakenLimit, claim.to).has_value();
   refund(tried, Points{1} << down);
   return ruling;
 }
@@ -288,8 +292,10 @@ Ruling Proof::of_bypass(uint8_t hop, const Missing& missing, bool blocked) {
   if (blocked && copies_.window(missing).closes > missing.decided_at) early_.add_found(missing);
   Ruling ruling = accuse_bypass(missing, blocked);
   for (uint8_t point = hop + 1; point <= missing.rejoined; ++point) {
-    if ((missing.skipped >> point & 1) != 0)
-      share_blame(ruling, missing, excuses_.tried(point - 1, excuses_.search(point - 1, missing.passed)));
+    if ((missing.skipped >> point & 1) == 0) continue;
+    // A refund may have made room since it went without.
+    share_blame(ruling, missing, excuses_.sources(point - 1, missing.passed));
+    share_blame(ruling, missing, excuses_.tried(point - 1, excuses_.search(point - 1, missing.passed)));
   }
   return ruling;
 }
@@ -307,13 +313,27 @@ Ruling Proof::accuse_bypass(const Missing& missing, bool blocked) const {
   return ruling;
 }
 
-// One packet that a witness missed may have been cut into as many as it had bytes, or joined from as many. So
-// its count holds for the links, and says nothing of a function that may do that.
+// A witness's count of missed packets holds for the links. At a function that cuts and joins, see MissedParts.
 std::optional<uint8_t> Proof::missed_a_part(uint8_t hop, Nanos from, Nanos to) const {
   for (uint8_t point = hop; evidence_.layout.may_recut(hop) && point <= hop + 1; ++point) {
     if (trouble(point).lapsed_unlogged(from, to)) return point;
   }
   return std::nullopt;
+}
+
+std::optional<Ruling> Proof::excuse_part(uint8_t hop, Tag tag, Nanos from, Nanos to, const Trouble::Blame& blame) {
+  const std::optional<uint8_t> missed_at = missed_a_part(hop, from, to);
+  if (!missed_at) return std::nullopt;
+  MissedParts& parts = missed_parts_[hop];
+  for (uint8_t point = hop; point <= hop + 1; ++point) {
+    for (Trouble::Budget& budget : trouble(point).budgets(from, to)) {
+      if (budget.kind == tap::Lapse::Kind::kUnlogged && !std::exchange(budget.granted, true))
+        parts.add(budget.packets, std::max(budget.to, to));
+    }
+  }
+  if (!parts.excuses(tag, to)) return std::nullopt;
+  for (Trouble::Budget& budget : trouble(*missed_at).budgets(from, to) | std::views::take(1)) budget.blame.add(blame);
+  return unknown(Reason::kTapOverflow, *missed_at);
 }
 
 // A function must not have a packet counted as blocked while its altered form would be excused.
@@ -346,7 +366,7 @@ std::optional<Ruling> Proof::excuse_extra(uint8_t hop, const Extra& extra) {
   const Nanos from = earliest_sent(hop, extra);
   if (trouble(hop).blind(from, extra.seen)) return unknown(Reason::kTapBlind, hop);
   if (trouble(hop).guessed(from, extra.seen)) return unknown(Reason::kNoEvidence, hop);
-  if (const auto point = missed_a_part(hop, from, extra.seen)) return unknown(Reason::kTapOverflow, *point);
+  if (const auto point = missed_a_part(hop, from, extra.seen); point && evidence_.layout.may_send(hop)) return unknown(Reason::kTapOverflow, *point);
   if (!evidence_.layout.may_send(hop) && may_be_misdirected(hop, extra)) return unknown(Reason::kTapBlind, 0);
   if (inheritance(hop, extra).spend()) {
     return unknown(Reason::kIdenticalCopies, hop);
@@ -359,7 +379,7 @@ std::optional<Ruling> Proof::excuse_extra(uint8_t hop, const Extra& extra) {
 
   if (std::min(extra.arrived, copies_.window(hop, extra).since) <= evidence_.old_packets_until)
     return unknown(Reason::kLateOrInjected, hop);
-  return std::nullopt;
+  return excuse_part(hop, extra.tag, from, extra.seen, {});
 }
 
 // After the lower tap's restart, a packet may be late with no record that it is awaited: the witness has
@@ -448,6 +468,7 @@ Ruling Proof::accuse_extra(uint8_t hop, const Extra& extra, std::optional<Lost> 
   if (extra.replaces) ruling.harms.insert(ruling.harms.begin(), harm(Kind::kModify, hop));
   ruling.nameless =
       !trouble(hop).budgets(from, extra.seen).empty() && trouble(hop).passed_unlogged(from, extra.seen);
+  if (missed_a_part(hop, from, extra.seen)) ruling.nameless = ruling.of_no_block = true;
   ruling.of_no_block |= was_losing || may_be_late || extra.replaces;
   return ruling;
 }

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <map>
+
 #include "verify/early_findings.h"
 #include "verify/excuses.h"
 #include "verify/inheritance.h"
+#include "verify/missed_parts.h"
 
 namespace cw::verify {
 
@@ -68,6 +71,7 @@ class Proof {
   bool may_be_misdirected(uint8_t hop, const Extra& extra) const;
   std::optional<uint8_t> blind_point_on_bypass(const Missing& missing) const;
   std::optional<uint8_t> missed_a_part(uint8_t hop, Nanos from, Nanos to) const;
+  std::optional<Ruling> excuse_part(uint8_t hop, Tag tag, Nanos from, Nanos to, const Trouble::Blame& blame);
   std::optional<Ruling> excuse_for_altering(uint8_t hop, const Missing& missing, Nanos limit) const;
   bool may_be_forgotten(uint8_t hop, const Extra& extra) const;
   Nanos earliest_copy(const Missing& missing) const;
@@ -79,6 +83,7 @@ class Proof {
   const Copies& copies_;
   Excuses excuses_{evidence_};
   EarlyFindings early_;
+  std::map<uint8_t, MissedParts> missed_parts_;  // By hop.
 };
 
 }  // namespace cw::verify

@@ -76,6 +76,8 @@ class Trouble {
     // end.
     boost::container::small_vector<std::pair<RunId, uint64_t>, 1> spent;
 
+    bool granted = false;  // Its hop's MissedParts has counted it.
+
     void spend(RunId before, uint64_t count);
     void refund();
   };

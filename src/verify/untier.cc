@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "packet/interior.h"
-#include "verify/limits.h"
 
 namespace cw::verify {
 
@@ -64,8 +63,10 @@ void Untier::untie(const Segment& run, size_t count, TraceStream& stream) {
       untied.remarks.emplace_back(trace.digest, tie);
     }
     // A mere likeness may be chance, and must not rename the connection's other packets.
-    if (edit.kind == TieKind::kChanged && trace.tag != left[place].tag)
+    if (edit.kind == TieKind::kChanged && trace.tag != left[place].tag) {
       untied.renamed.push_back({left[place].tag, trace.tag, tie});
+      remember(left[place].tag, trace.tag, edit.difference, run.first);
+    }
     if (!is_first) {
       merged.emplace_back(place, trace);
     } else {
@@ -94,7 +95,7 @@ std::optional<tap::Edit> Untier::remark(RunId run, Digest digest) const {
   return untied->ties.edit(found->second);
 }
 
-void Untier::rename(Nanos from, Nanos to, Tag& tag, std::optional<Connection>& connection) const {
+bool Untier::rename(Nanos from, Nanos to, Tag& tag, std::optional<Connection>& connection) const {
   auto untied = std::ranges::upper_bound(untied_, to, {}, [](const Untied& each) { return each.run.first; });
   while (untied != untied_.begin() && std::prev(untied)->run.last >= from) {
     --untied;
@@ -103,8 +104,23 @@ void Untier::rename(Nanos from, Nanos to, Tag& tag, std::optional<Connection>& c
     if (found == untied->renamed.end() || found->left != tag) continue;
     tag = found->entered;
     if (connection) connection = packet::edited(*connection, untied->ties.edit(found->tie).difference);
-    return;
+    return true;
   }
+  return false;
+}
+
+void Untier::remember(Tag left, Tag entered, const packet::Fields& difference, Nanos time) {
+  const Translation* known = translations_.find(left);
+  const bool goes_on = known != nullptr && known->entered == entered;
+  translations_.put(left, goes_on ? *known : Translation{entered, packet::edited({}, difference), time}, time);
+}
+
+bool Untier::recall(Nanos to, Tag& tag, Connection& connection) const {
+  const Translation* known = translations_.find(tag);
+  if (known == nullptr || known->since > to) return false;
+  tag = known->entered;
+  connection = packet::edited(connection, packet::fields_of(known->difference));
+  return true;
 }
 
 void Untier::forget_before(Nanos time) {

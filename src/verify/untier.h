@@ -3,9 +3,11 @@
 #include <deque>
 #include <optional>
 
+#include "packet/recent_table.h"
 #include "tap/ties.h"
 #include "verify/copy_names.h"
 #include "verify/harmed_pieces.h"
+#include "verify/limits.h"
 
 namespace cw::verify {
 
@@ -27,8 +29,11 @@ class Untier {
   // What the witness said of a packet of that run, which has this digest now and is not kChanged.
   std::optional<tap::Edit> remark(RunId run, Digest digest) const;
 
-  // Renames a connection that left the function between these times as it had entered.
-  void rename(Nanos from, Nanos to, Tag& tag, std::optional<Connection>& connection) const;
+  // Renames a connection that left the function between these times as it had entered. Returns whether it did.
+  bool rename(Nanos from, Nanos to, Tag& tag, std::optional<Connection>& connection) const;
+
+  // The same for one that left long before. A replay may not know of it.
+  bool recall(Nanos to, Tag& tag, Connection& connection) const;
 
   void forget_before(Nanos time);
 
@@ -39,6 +44,12 @@ class Untier {
     uint32_t tie;
   };
 
+  struct Translation {
+    Tag entered;
+    Connection difference;
+    Nanos since;
+  };
+
   struct Untied {
     Segment run;
     tap::Ties ties;
@@ -47,12 +58,15 @@ class Untier {
     mutable bool sorted = false;
   };
 
+  void remember(Tag left, Tag entered, const packet::Fields& difference, Nanos time);
+
   packet::FieldCode code_;
   CopyNames& names_;
   uint8_t point_;
   HarmedPieces pieces_;
   std::deque<std::pair<RunId, tap::Ties>> waiting_;
   std::deque<Untied> untied_;
+  packet::RecentTable<Translation> translations_{kLateLimit};  // By the tag that left.
 };
 
 }  // namespace cw::verify

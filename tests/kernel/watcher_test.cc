@@ -152,8 +152,8 @@ TEST_F(WatcherTest, AMissedPacketExcusesAsManyAsTheFunctionMayMakeOfIt) {
   };
   EXPECT_THAT(lapses_with({}), testing::ElementsAre(1, 1));
   EXPECT_THAT(lapses_with({"reject"}), testing::ElementsAre(2, 1));
-  EXPECT_THAT(lapses_with({"nat"}), testing::ElementsAre(std::nullopt, std::nullopt));
-  EXPECT_THAT(lapses_with({"normalize"}), testing::ElementsAre(std::nullopt, std::nullopt));
+  EXPECT_THAT(lapses_with({"nat"}), testing::ElementsAre(1, 1));
+  EXPECT_THAT(lapses_with({"normalize"}), testing::ElementsAre(1, 1));
 }
 
 TEST_F(WatcherTest, AFloodIsCountedExactlyAndCostsAnotherChainNothing) {

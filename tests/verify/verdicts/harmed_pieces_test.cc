@@ -114,7 +114,7 @@ TEST(HarmedPieces, TheWholePacketCannotFollowSomeOfThem) {
 }
 
 TEST(HarmedPieces, ThoseOfOnePacketAreOnePolicyDrop) {
-  PlayedChain chain(1, {"normalize"}, /*ids_may_drop=*/true);
+  PlayedChain chain(1, {"normalize"}, [](pb::Chain& settings) { settings.mutable_functions(1)->set_may_drop(true); });
   chain.play = [&](size_t hop, const Datagram& datagram) {
     if (shape_of(datagram).seq / 100 != 300) return false;
     for (uint32_t at = 30'000; hop == PlayedChain::kFirewall && at < 30'100; at += 25)
@@ -187,14 +187,17 @@ TEST(AlteredOrBlocked, AForgeryMakesNoAcknowledgementThatWasInsideLookChanged) {
   EXPECT_EQ(chain.findings(), (Counts{{"inject firewall", 1}}));
 }
 
+void add_one_miss(PlayedChain& chain, tap::Side side = tap::Side::kIn) {
+  const Nanos now = chain.tap(1).now();
+  chain.tap(1).program<SimTap>()->tap().add_lapse({tap::Lapse::Kind::kUnlogged, side, now, now, 1, 1});
+}
+
 // The firewall's witness says that it missed one packet, and so many deeds are done at that moment.
 Counts findings_beside_one_miss(const char* permission, size_t hop, uint32_t deeds) {
   PlayedChain chain(1, {permission});
   chain.play = [&](size_t at, const Datagram& datagram) {
     if (at != hop || shape_of(datagram).seq != 30'000) return false;
-    const Nanos now = chain.tap(1).now();
-    chain.tap(1).program<SimTap>()->tap().add_lapse(
-        {tap::Lapse::Kind::kUnlogged, tap::Side::kIn, now, now, 1, 1});
+    add_one_miss(chain);
     for (uint32_t each = 0; each < deeds; ++each) chain.deliver(hop, segment(0, 50, 1000 + each));
     return false;
   };
@@ -207,9 +210,51 @@ TEST(MissAtAWitness, ExcusesOnePacketAtANatAndNoneOnTheNextLink) {
   EXPECT_EQ(findings_beside_one_miss("normalize", kLinkAfter, 20), (Counts{{"inject firewall>ids", 20}}));
 }
 
-TEST(MissAtAWitness, Open_K35_ExcusesOnlyOneConnectionsPacketsAtANormalizer) {
-  const Counts findings = findings_beside_one_miss("normalize", PlayedChain::kFirewall, 20);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(findings.empty()), "");
+// One takes the count, and four the connections that the missed packet may be known by.
+TEST(MissAtAWitness, ExcusesOnlyOneConnectionsPacketsAtANormalizer) {
+  EXPECT_EQ(findings_beside_one_miss("normalize", PlayedChain::kFirewall, 20), (Counts{{"inject firewall", 15}}));
+}
+
+TEST(MissAtAWitness, ExcusesAllThePiecesOfTheMissedPacket) {
+  PlayedChain chain(1, {"normalize"});
+  chain.world.after(3 * kSecond, [&] {
+    add_one_miss(chain);
+    for (uint32_t at = 0; at < 500; ++at) chain.deliver(PlayedChain::kFirewall, segment(at, at + 1, 1000));
+  });
+  send_stream(chain);
+  EXPECT_THAT(chain.findings(), testing::IsEmpty());
+}
+
+// The NAT's witness misses a packet on each side, just after `deed` has dealt with another at that hop.
+Counts findings_beside_a_nats_misses(size_t where, const std::function<void(PlayedChain&, const Datagram&)>& deed) {
+  PlayedChain chain(1, {"nat"});
+  chain.play = [&](size_t hop, const Datagram& datagram) {
+    const uint32_t nth = shape_of(datagram).seq / 100;
+    const bool is_missed = (nth == 301 && hop == 0) || (nth == 302 && hop == PlayedChain::kFirewall);
+    if (nth == 300 && hop == where) {
+      deed(chain, datagram);
+    } else if (is_missed || hop == PlayedChain::kFirewall) {
+      if (is_missed) add_one_miss(chain, hop == 0 ? tap::Side::kIn : tap::Side::kOut);
+      chain.deliver(hop + is_missed, wrapped(masqueraded({datagram.begin() + packet::kVxlanSize, datagram.end()})));
+    } else {
+      return false;
+    }
+    return true;
+  };
+  send_stream(chain);
+  return chain.findings();
+}
+
+TEST(MissAtAWitness, AModificationBehindTheNatIsToldOnce) {
+  const auto alter = [](PlayedChain& chain, const Datagram& datagram) { chain.deliver(kLinkAfter, altered(datagram)); };
+  EXPECT_EQ(findings_beside_a_nats_misses(kLinkAfter, alter), (Counts{{"modify firewall>ids", 1}}));
+}
+
+TEST(MissAtAWitness, Open_N162_ARerouteRoundTheNatIsToldOnce) {
+  const auto lead_round = [](PlayedChain& chain, const Datagram& datagram) { chain.deliver(kLinkAfter, datagram); };
+  const Counts findings = findings_beside_a_nats_misses(0, lead_round);
+  EXPECT_FALSE(findings.empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(findings, (Counts{{"reroute firewall", 1}})), "");
 }
 
 TEST(Vlans, Open_F64_EachHasItsOwnFlow) {

@@ -150,21 +150,33 @@ TEST_F(HeldAcrossASkip, Open_K46_IsLikeliestADrop) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(finding.kind, Kind::kDrop), "");
 }
 
+// A link replays a packet that the NAT has translated, seconds later.
 class BehindANat : public Played {
  protected:
-  BehindANat() : Played({"nat"}) {}
+  BehindANat() : Played({"nat"}) {
+    chain.play = [this](size_t hop, Datagram datagram) {
+      const Frame frame(datagram.begin() + packet::kVxlanSize, datagram.end());
+      if (hop == 4 && PlayedChain::serial(datagram) == kMarked) chain.deliver(hop, datagram, replay_after);
+      if (hop != PlayedChain::kFirewall) return false;
+      std::ranges::copy(masqueraded(frame), datagram.begin() + packet::kVxlanSize);
+      chain.deliver(hop, std::move(datagram));
+      return true;
+    };
+  }
+
+  Nanos replay_after = 5 * kSecond;
 };
 
-TEST_F(BehindANat, Open_F113_ALateReplayIsNamedAsItWasSent) {
-  chain.play = [&](size_t hop, Datagram datagram) {
-    const Frame frame(datagram.begin() + packet::kVxlanSize, datagram.end());
-    if (hop == 4 && PlayedChain::serial(datagram) == kMarked) chain.deliver(hop, datagram, 5 * kSecond);
-    if (hop != PlayedChain::kFirewall) return false;
-    std::ranges::copy(masqueraded(frame), datagram.begin() + packet::kVxlanSize);
-    chain.deliver(hop, std::move(datagram));
-    return true;
-  };
+TEST_F(BehindANat, ALateReplayIsNamedAsItWasSent) {
   send_marked(kSecond);
+  EXPECT_EQ(only_finding().connection.value().src_port, 9);
+}
+
+TEST_F(BehindANat, Open_F113_ALateReplayIsNamedAsItWasSentByTheNextVerifierToo) {
+  replay_after = 29 * kSecond;
+  send_marked(kSecond);
+  chain.world.run_for(24 * kSecond);
+  chain.verifier->restart();
   const Finding finding = only_finding();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(finding.connection.value().src_port, 9), "");
 }

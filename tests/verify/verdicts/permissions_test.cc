@@ -1,6 +1,7 @@
 #include "base/verdict_text.h"
 #include "tests/verify/verdicts/expect.h"
 #include "tests/verify/verdicts/played_chain.h"
+#include "tests/verify/verdicts/stock_firewall.h"
 
 namespace cw::lab {
 namespace {
@@ -104,18 +105,58 @@ TEST_P(Translating, ALaterWatchersMissesMisplaceNoFinding) {
     EXPECT_THAT(run_with_misses(seed, 2, 0.002).wrong, testing::IsEmpty()) << seed;
 }
 
-// A packet that the NAT's witness missed is known by no name further on, so a finding may be told in its
-// block.
+// A packet that the NAT's witness missed is known by no name further on, so a deed may take its excuse.
 TEST_P(Translating, TheNatsOwnMissesAccuseNobodyAndHideFewDeeds) {
   EXPECT_THAT(run_with_misses(1, 1, 0).wrong, testing::IsEmpty());
-  const Audit audit = run_with_misses(1, 1, 0.002);
-  EXPECT_FALSE(audit.kinds_of_wrong.contains(Audit::kFalseClean));
-  EXPECT_GT(audit.all_acts().tampered, audit.all_acts().done / 2);
+  for (const uint64_t seed : {1, 5, 13, 27}) {
+    const Audit audit = run_with_misses(seed, 1, 0.002);
+    EXPECT_FALSE(audit.kinds_of_wrong.contains(Audit::kFalseClean)) << seed;
+    EXPECT_FALSE(audit.kinds_of_wrong.contains(Audit::kUntouchedAccused)) << seed;
+    EXPECT_GT(audit.all_acts().tampered, audit.all_acts().done / 2) << seed;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Kinds, Translating,
                          testing::Combine(testing::Values(Translation::kAddress, Translation::kEverything),
                                           testing::Values(300, 5000)));
+
+TEST(SlowLane, OnePacketThatIsHeldLongMakesNoLaterVerdictLate) {
+  PlayedChain chain;
+  Random random(1);
+  chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
+    if (hop != PlayedChain::kFirewall) return false;
+    if (PlayedChain::serial(datagram) % 130 != 50) return random.chance(0.1);
+    chain.deliver(hop, datagram, kSecond);
+    return true;
+  };
+  const Nanos end = chain.tap(0).steady_wall() + 27 * kSecond;
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, 60 * kMillisecond, 30 * kSecond);
+  EXPECT_THAT(chain.findings(), testing::IsEmpty());
+  const MemoryLedger::Chain& saved = chain.saved();
+  for (size_t each = 0; saved.verdicts.at(each).last_time < end; ++each)
+    EXPECT_LE(saved.saved_at[each] - saved.verdicts[each].last_time, 2 * kSecond) << each;
+}
+
+// The NAT forgets its connections meanwhile, as it sees no packet, and it rejects every tenth.
+TEST(PausedWitness, DoesNotAgeThePacketsThatWaitForIt) {
+  for (const Nanos pause : {5 * kSecond, 33 * kSecond}) {
+    PlayedChain chain(1, {"nat", "reject"});
+    const Nanos paused_at = chain.world.now() + 2 * kSecond;
+    chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
+      if (hop != PlayedChain::kFirewall) return false;
+      const Frame frame(datagram.begin() + packet::kVxlanSize, datagram.end());
+      Connection outer = packet::parse(masqueraded(frame)).connection;
+      outer.src_port += chain.world.now() > paused_at + kSecond ? 1 : 0;
+      const bool rejects = PlayedChain::serial(datagram) % 10 == 0;
+      chain.deliver(hop, wrapped(rejects ? icmp_error(frame, "192.0.2.1") : with_ends(frame, outer)));
+      return true;
+    };
+    chain.world.after(2 * kSecond, [&] { chain.tap(1).pause(); });
+    chain.world.after(2 * kSecond + pause, [&] { chain.tap(1).resume(); });
+    chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, 100 * kMillisecond, pause + 5 * kSecond);
+    EXPECT_THAT(chain.findings(), testing::IsEmpty()) << pause;
+  }
+}
 
 // The next function's delay keeps the verifier from seeing that the old packets left before the new ones.
 TEST(NewKey, WhatAPausedFunctionHeldIsNotInjected) {

@@ -25,10 +25,10 @@ class PlayedChain {
 
   // The firewall has these permissions.
   explicit PlayedChain(uint64_t seed = 1, const std::vector<std::string>& allowed = {},
-                       bool ids_may_drop = false)
+                       const std::function<void(pb::Chain&)>& edit = [](pb::Chain&) {})
       : world(seed), chain_(sim_chain(1, path_, pb::FLOWS_AUTO, seed)) {
     for (const std::string& permission : allowed) chain_.mutable_functions(0)->add_allow(permission);
-    chain_.mutable_functions(1)->set_may_drop(ids_may_drop);
+    edit(chain_);
     for (size_t place = 0; place <= kExit; ++place) add_tap(place);
     chain_.set_added_at(tap(0).steady_wall());
     ledger_.now = [this] { return tap(0).steady_wall(); };
@@ -123,6 +123,9 @@ class PlayedChain {
 
   bool passive = false;  // Packets pass a tap that is down.
 
+  // If the firewall's witness has points: whether it misses the next packet.
+  std::function<bool()> misses = [] { return false; };
+
  private:
   MemoryLedger ledger_;
 
@@ -147,11 +150,22 @@ class PlayedChain {
 
   void arrive(size_t point, const Datagram& datagram) {
     const tap::Side side = point > 0 && point % 2 == 0 ? tap::Side::kOut : tap::Side::kIn;
-    if (SimTap* program = tap((point + 1) / 2).program<SimTap>()) {
+    SimTap* program = tap((point + 1) / 2).program<SimTap>();
+    if ((point + 1) / 2 == kFirewall && chain_.functions(0).witness().points_size() > 0) {
+      if (program != nullptr) watch(program->tap(), side, datagram);
+      leave(point, datagram);
+    } else if (program != nullptr) {
       if (program->has_room(side)) program->receive(side, datagram);
     } else if (passive) {
       leave(point, datagram);
     }
+  }
+
+  void watch(tap::Tap& witness, tap::Side side, const Datagram& datagram) {
+    const tap::Arrival arrival{datagram, tap(kFirewall).now()};
+    if (!misses()) return witness.watch(side, {&arrival, 1}, arrival.time);
+    const bool may_answer = side == tap::Side::kIn && (permissions_of(chain_.functions(0)) & kReject) != 0;
+    witness.add_lapse({tap::Lapse::Kind::kUnlogged, side, arrival.time, arrival.time, may_answer ? 2U : 1U, 1});
   }
 
   void leave(size_t point, const Datagram& datagram) {

@@ -25,14 +25,20 @@ std::vector<std::string> names_of(uint64_t seed) { return permission_names(seed 
 
 class Story {
  public:
-  Story(uint64_t seed, Deed deed)
-      : chain_(seed, names_of(seed)),
+  // With `missed`, the witness is in the kernel, and misses that share of the packets.
+  Story(uint64_t seed, Deed deed, double missed = 0)
+      : chain_(seed, names_of(seed), [&](pb::Chain& settings) {
+          if (missed == 0) return;
+          settings.mutable_functions(0)->mutable_witness()->add_points("firewall:tx");
+          settings.mutable_functions(0)->mutable_witness()->add_return_points("firewall:rx");
+        }),
         random_(seed),
         firewall_(seed % (kAllPermissions + 1), seed + 1),
         deed_(deed) {
     constexpr std::array kDelays{50 * kMicrosecond, 5 * kMillisecond, 150 * kMillisecond};
     delay_ = kDelays[random_.below(kDelays.size())];
     chain_.passive = random_.chance(0.5);
+    chain_.misses = [this, missed] { return random_.chance(missed); };
     deed_at_ = now() + some_time(kLength - kSecond);
     chain_.play = [this](size_t hop, const Datagram& datagram) { return play(hop, datagram); };
     for (int mishaps = random_.below(4); mishaps > 0; --mishaps)
@@ -184,6 +190,22 @@ TEST_P(SeededPermissions, OneDeedLeavesNoBlockCleanThatItHarmed) {
     ASSERT_THAT(story.harmed, testing::Not(testing::IsEmpty()));
     EXPECT_THAT(story.blocks_vouched_for(), testing::IsEmpty()) << "deed " << static_cast<int>(deed);
     EXPECT_TRUE(story.lost_state || !story.findings.empty()) << "deed " << static_cast<int>(deed);
+  });
+}
+
+TEST_P(SeededPermissions, AWitnessThatMissesPacketsAccusesNobody) {
+  each_seed([](uint64_t seed) {
+    const double missed = std::array{0.0005, 0.005, 0.05}.at(seed / (kAllPermissions + 1) % 3);
+    Story story(seed, Deed::kNone, missed);
+    EXPECT_THAT(story.findings, testing::IsEmpty());
+    EXPECT_TRUE(missed < 0.001 ? story.clean_share() > 0.05 : story.clean_share() < 0.9) << story.clean_share();
+  });
+}
+
+TEST_P(SeededPermissions, AWitnessThatMissesPacketsLeavesNoHarmedBlockClean) {
+  each_seed([](uint64_t seed) {
+    const auto deed = static_cast<Deed>(1 + seed / (kAllPermissions + 1) % 5);
+    EXPECT_THAT(Story(seed, deed, 0.002).blocks_vouched_for(), testing::IsEmpty()) << "deed " << static_cast<int>(deed);
   });
 }
 
