@@ -25,7 +25,8 @@ We traced the wrong findings. None came without a deed, and no harmed block was 
 In 144 runs with 0.1% or 1% missed at every watcher, and 0.2% tampered, 3,985 of 4,096 deeds were told, and the rest were excused. Eight runs had a
 deed told twice, and none did when ways round were left out. The 144 runs without tampering had no finding. These runs were before F113's change.
 
-**Test.** `MissAtAWitness.*`, `Translating.TheNatsOwnMissesAccuseNobodyAndHideFewDeeds` and `WatcherTest.AMissedPacketExcusesAsManyAsTheFunctionMayMakeOfIt`.
+**Test.** `MissAtAWitness.*`, the two `AWitnessThatMissesPackets` tests of `SeededPermissions`,
+`Translating.TheNatsOwnMissesAccuseNobodyAndHideFewDeeds` and `WatcherTest.AMissedPacketExcusesAsManyAsTheFunctionMayMakeOfIt`.
 That one and `lab/netns/watched.sh` expected blindness, and now expect a count.
 
 **Cost.** A replay does not know which connections a miss has excused, so it may excuse as many again. With `may_drop`, every packet that the

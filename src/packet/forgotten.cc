@@ -110,7 +110,9 @@ bool Forgotten::take_answered(const Keyed& left, const Translations::Way* way) {
   const auto take_among = [&](const Connection& ends) {
     const uint64_t key = hash_(ends);
     auto entry = index_.upper_bound({key, 0, UINT64_MAX});
-    for (int tries = 0; tries < kMostAnswered && entry != index_.begin() && (*--entry)[0] == key; ++tries) {
+    for (int tries = 0; tries < kMostAnswered && entry != index_.begin(); ++tries) {
+      --entry;
+      if ((*entry)[0] != key) break;
       Trace& trace = traces_[(*entry)[2] - first_];
       const auto kind = static_cast<uint8_t>(answer_to_header(trace.header, answer));
       if ((kind & ~trace.answers) == 0) continue;

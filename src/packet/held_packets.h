@@ -55,7 +55,7 @@ struct Held : Entered {
   size_t bytes = 0;  // That it is counted with.
   bool left = false;
   std::array<std::unique_ptr<Refusal>, 2> answers;  // To its sender, and to its receiver.
-  bool surely_answered = false;  // One of those fitted no other packet.
+  bool surely_answered = false;                     // One of those fitted no other packet.
   boost::icl::interval_set<uint32_t> gone;          // The parts that have left in pieces.
   uint32_t gone_bytes = 0;
 };

@@ -39,7 +39,8 @@ void Interior::forget(Nanos time) {
   held_.tidy();
   for (Held* oldest = held_.oldest(); oldest != nullptr; held_.pop_oldest(), oldest = held_.oldest()) {
     if (!held_.is_inside(*oldest)) continue;
-    if (std::max(oldest->time, stalled_until_) + kMemory >= time && held_.bytes() <= settings_.most_bytes) break;
+    if (std::max(oldest->time, stalled_until_) + kMemory >= time && held_.bytes() <= settings_.most_bytes)
+      break;
     if (oldest->surely_answered) {
       spent_.add(oldest->digest, oldest->time);
       continue;
@@ -156,7 +157,8 @@ std::optional<Interior::Tie> Interior::excuse(const Leaving& left) {
   }
   if (!allows(kNormalize)) return std::nullopt;
   const uint32_t parts = may_hold_given_up(left) ? given_up_.take_bytes(left, left.time) : 0;
-  const uint32_t held = parts != 0 || (is_young(left.time) && !has_all_places_of(left)) ? count_held_in(left) : 0;
+  const uint32_t held =
+      parts != 0 || (is_young(left.time) && !has_all_places_of(left)) ? count_held_in(left) : 0;
   return parts + held == 0 ? std::nullopt : std::optional(untied(left, parts + held));
 }
 

@@ -90,7 +90,8 @@ std::optional<Interior::Recut> Interior::cut_stream(const Held& first, uint32_t 
 
 // Whether the packets inside fill a segment's stretch of its stream. It then holds no unseen bytes.
 bool Interior::has_all_places_of(const Leaving& left) {
-  if (!is_stream_data(left) || left.way == nullptr || !left.way->seq_offset || left.way->guessed) return false;
+  if (!is_stream_data(left) || left.way == nullptr || !left.way->seq_offset || left.way->guessed)
+    return false;
   const uint32_t start = left.seq - *left.way->seq_offset;
   bool has = false;
   held_.each_at(By::kStream, left.source, start,

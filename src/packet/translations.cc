@@ -160,9 +160,7 @@ Translations::Way& Translations::put(const Way& way, Nanos time) {
   });
 }
 
-void Translations::spend_unseen(const Way& way, uint32_t bytes) {
-  put(way, way.used).unseen -= bytes;
-}
+void Translations::spend_unseen(const Way& way, uint32_t bytes) { put(way, way.used).unseen -= bytes; }
 
 void Translations::missed(uint64_t packets, Nanos time) {
   if (time > missed_at_ + kTcpMemory) unseen_starts_ = 0;

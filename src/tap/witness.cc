@@ -301,8 +301,9 @@ void Witness::forget_absent(Nanos time) {
 // Only after unseen packets can one have been taken for a later copy, however long the function keeps it.
 bool Witness::may_be_slow(const Waiting& packet, Nanos time) const {
   if (!slow_lane_.may_hold(packet.sighting.time, time)) return false;
-  const Nanos unseen_until = std::max({settings_.follows ? since_ : kLongAgo, logs_.lapses().last_missed(settings_.chain, Side::kIn),
-                                       logs_.lapses().last_missed(settings_.chain, Side::kOut)});
+  const Nanos unseen_until =
+      std::max({settings_.follows ? since_ : kLongAgo, logs_.lapses().last_missed(settings_.chain, Side::kIn),
+                logs_.lapses().last_missed(settings_.chain, Side::kOut)});
   return time < packet.overtaken_at + kSlowLaneLimit || time < unseen_until + kAbsentMemory;
 }
 

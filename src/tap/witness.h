@@ -57,8 +57,8 @@ class Witness {
   Witness& operator=(const Witness&) = delete;
 
   // Times never fall on either side. A packet may be given to leave() before enter(), unless the
-  // function has permissions. `frame` is the Ethernet frame, and need not last. An inline tap gives the time at
-  // which it hands the packet to the function, too.
+  // function has permissions. `frame` is the Ethernet frame, and need not last. An inline tap gives the time
+  // at which it hands the packet to the function, too.
   void enter(Bytes frame, const packet::Digested& packet, Nanos time, Nanos handed = kLongAgo);
   void leave(Bytes frame, const packet::Digested& packet, Nanos time);
 

@@ -41,14 +41,16 @@ struct Evidence {
 
   // Undoes the translations above a hop, for a packet that passed them between these times.
   void name_as_sent(size_t hop, Nanos from, Nanos to, Tag& tag, std::optional<Connection>& connection) const {
-    // An older translation gives only the name, since the tag decides the block, which a replay must find again.
+    // An older translation gives only the name, since the tag decides the block, which a replay must find
+    // again.
     std::optional<Tag> old_tag;
     for (size_t point = hop; point > 0; --point) {
       const Untier* untier = logs[point].untier.get();
       if (untier == nullptr) continue;
       std::optional<Connection> unnamed;
       if (untier->rename(from, to, tag, old_tag ? unnamed : connection) && !old_tag) continue;
-      if (Tag each = old_tag.value_or(tag); connection && untier->recall(to, each, *connection)) old_tag = each;
+      if (Tag each = old_tag.value_or(tag); connection && untier->recall(to, each, *connection))
+        old_tag = each;
     }
   }
 

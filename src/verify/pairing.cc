@@ -502,9 +502,10 @@ std::optional<uint64_t> Pairing::find_altered(uint8_t hop, const Missing& missin
     if (const auto late = find_lost(hop, hop, extra);
         late && evidence_.find(*late)->fate == Missing::Fate::kLost)
       continue;
-    // A packet that left a tagger or a rewriting function unlogged cannot be told from an altered one, but the
-    // missing one is a finding either way.
-    const bool either_way = (hop == 0 || evidence_.layout.may_rewrite(hop - 1)) && !proof_.in_doubt(hop, missing, false) &&
+    // A packet that left a tagger or a rewriting function unlogged cannot be told from an altered one, but
+    // the missing one is a finding either way.
+    const bool either_way = (hop == 0 || evidence_.layout.may_rewrite(hop - 1)) &&
+                            !proof_.in_doubt(hop, missing, false) &&
                             !evidence_.logs[hop].trouble.blind(extra.earliest_sent, extra.seen);
     if (proof_.in_doubt(hop, extra) && !either_way) continue;
     const std::pair rank(distance(position, missing.position), number);

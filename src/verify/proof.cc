@@ -212,7 +212,8 @@ Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
     Excuses::spend(search, blame_of(missing), missing.run);
     return unknown(Reason::kTapOverflow, search.own.point);
   }
-  if (auto excuse = excuse_part(hop, missing.tag, missing.sent - kOvertakenLimit, claim.to, blame_of(missing)))
+  if (auto excuse =
+          excuse_part(hop, missing.tag, missing.sent - kOvertakenLimit, claim.to, blame_of(missing)))
     return std::move(*excuse);
   const Copies::Window window = copies_.window(missing);
   if (early_.take(hop, missing, window)) return unknown(Reason::kIdenticalCopies, hop);
@@ -313,7 +314,8 @@ Ruling Proof::accuse_bypass(const Missing& missing, bool blocked) const {
   return ruling;
 }
 
-// A witness's count of missed packets holds for the links. At a function that cuts and joins, see MissedParts.
+// A witness's count of missed packets holds for the links. At a function that cuts and joins, see
+// MissedParts.
 std::optional<uint8_t> Proof::missed_a_part(uint8_t hop, Nanos from, Nanos to) const {
   for (uint8_t point = hop; evidence_.layout.may_recut(hop) && point <= hop + 1; ++point) {
     if (trouble(point).lapsed_unlogged(from, to)) return point;
@@ -321,7 +323,8 @@ std::optional<uint8_t> Proof::missed_a_part(uint8_t hop, Nanos from, Nanos to) c
   return std::nullopt;
 }
 
-std::optional<Ruling> Proof::excuse_part(uint8_t hop, Tag tag, Nanos from, Nanos to, const Trouble::Blame& blame) {
+std::optional<Ruling> Proof::excuse_part(uint8_t hop, Tag tag, Nanos from, Nanos to,
+                                         const Trouble::Blame& blame) {
   const std::optional<uint8_t> missed_at = missed_a_part(hop, from, to);
   if (!missed_at) return std::nullopt;
   MissedParts& parts = missed_parts_[hop];
@@ -332,7 +335,8 @@ std::optional<Ruling> Proof::excuse_part(uint8_t hop, Tag tag, Nanos from, Nanos
     }
   }
   if (!parts.excuses(tag, to)) return std::nullopt;
-  for (Trouble::Budget& budget : trouble(*missed_at).budgets(from, to) | std::views::take(1)) budget.blame.add(blame);
+  for (Trouble::Budget& budget : trouble(*missed_at).budgets(from, to) | std::views::take(1))
+    budget.blame.add(blame);
   return unknown(Reason::kTapOverflow, *missed_at);
 }
 
@@ -366,7 +370,8 @@ std::optional<Ruling> Proof::excuse_extra(uint8_t hop, const Extra& extra) {
   const Nanos from = earliest_sent(hop, extra);
   if (trouble(hop).blind(from, extra.seen)) return unknown(Reason::kTapBlind, hop);
   if (trouble(hop).guessed(from, extra.seen)) return unknown(Reason::kNoEvidence, hop);
-  if (const auto point = missed_a_part(hop, from, extra.seen); point && evidence_.layout.may_send(hop)) return unknown(Reason::kTapOverflow, *point);
+  if (const auto point = missed_a_part(hop, from, extra.seen); point && evidence_.layout.may_send(hop))
+    return unknown(Reason::kTapOverflow, *point);
   if (!evidence_.layout.may_send(hop) && may_be_misdirected(hop, extra)) return unknown(Reason::kTapBlind, 0);
   if (inheritance(hop, extra).spend()) {
     return unknown(Reason::kIdenticalCopies, hop);

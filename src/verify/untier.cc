@@ -112,7 +112,8 @@ bool Untier::rename(Nanos from, Nanos to, Tag& tag, std::optional<Connection>& c
 void Untier::remember(Tag left, Tag entered, const packet::Fields& difference, Nanos time) {
   const Translation* known = translations_.find(left);
   const bool goes_on = known != nullptr && known->entered == entered;
-  translations_.put(left, goes_on ? *known : Translation{entered, packet::edited({}, difference), time}, time);
+  translations_.put(left, goes_on ? *known : Translation{entered, packet::edited({}, difference), time},
+                    time);
 }
 
 bool Untier::recall(Nanos to, Tag& tag, Connection& connection) const {

@@ -29,7 +29,8 @@ class Untier {
   // What the witness said of a packet of that run, which has this digest now and is not kChanged.
   std::optional<tap::Edit> remark(RunId run, Digest digest) const;
 
-  // Renames a connection that left the function between these times as it had entered. Returns whether it did.
+  // Renames a connection that left the function between these times as it had entered. Returns whether it
+  // did.
   bool rename(Nanos from, Nanos to, Tag& tag, std::optional<Connection>& connection) const;
 
   // The same for one that left long before. A replay may not know of it.

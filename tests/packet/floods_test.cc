@@ -143,7 +143,8 @@ TEST(Floods, APacketThatWasRejectedAndGivenUpMayNotLeave) {
 TEST(Floods, OneOfConnectionsDoesNotFreeANatToRedirectAnother) {
   Function function(kNat);
   const auto pass = [&](uint16_t port, uint32_t from, const Connection& ends) {
-    return function.pass(segment(from_port(kInner, port), from, 10), segment(from_port(ends, port), from, 10));
+    return function.pass(segment(from_port(kInner, port), from, 10),
+                         segment(from_port(ends, port), from, 10));
   };
   for (const uint16_t port : {1, 2}) {
     for (const uint32_t from : {0, 10}) pass(port, from, kOuter);
@@ -162,7 +163,8 @@ TEST(Floods, OneOfConnectionsDoesNotFreeANatToRedirectAnother) {
 TEST(Misses, ASynAmongThemMayHaveChangedOneConnectionsOffsets) {
   Function function(kNormalize);
   const auto pass = [&](uint16_t port, uint32_t from, uint32_t offset) {
-    return function.pass(segment(from_port(kInner, port), from, 50), segment(from_port(kInner, port), from, 50, offset));
+    return function.pass(segment(from_port(kInner, port), from, 50),
+                         segment(from_port(kInner, port), from, 50, offset));
   };
   for (const uint16_t port : {1, 2, 3}) pass(port, 0, 1000);
   function.interior.missed(1, function.now += kSecond);

@@ -114,7 +114,8 @@ TEST(HarmedPieces, TheWholePacketCannotFollowSomeOfThem) {
 }
 
 TEST(HarmedPieces, ThoseOfOnePacketAreOnePolicyDrop) {
-  PlayedChain chain(1, {"normalize"}, [](pb::Chain& settings) { settings.mutable_functions(1)->set_may_drop(true); });
+  PlayedChain chain(1, {"normalize"},
+                    [](pb::Chain& settings) { settings.mutable_functions(1)->set_may_drop(true); });
   chain.play = [&](size_t hop, const Datagram& datagram) {
     if (shape_of(datagram).seq / 100 != 300) return false;
     for (uint32_t at = 30'000; hop == PlayedChain::kFirewall && at < 30'100; at += 25)
@@ -212,7 +213,8 @@ TEST(MissAtAWitness, ExcusesOnePacketAtANatAndNoneOnTheNextLink) {
 
 // One takes the count, and four the connections that the missed packet may be known by.
 TEST(MissAtAWitness, ExcusesOnlyOneConnectionsPacketsAtANormalizer) {
-  EXPECT_EQ(findings_beside_one_miss("normalize", PlayedChain::kFirewall, 20), (Counts{{"inject firewall", 15}}));
+  EXPECT_EQ(findings_beside_one_miss("normalize", PlayedChain::kFirewall, 20),
+            (Counts{{"inject firewall", 15}}));
 }
 
 TEST(MissAtAWitness, ExcusesAllThePiecesOfTheMissedPacket) {
@@ -226,7 +228,8 @@ TEST(MissAtAWitness, ExcusesAllThePiecesOfTheMissedPacket) {
 }
 
 // The NAT's witness misses a packet on each side, just after `deed` has dealt with another at that hop.
-Counts findings_beside_a_nats_misses(size_t where, const std::function<void(PlayedChain&, const Datagram&)>& deed) {
+Counts findings_beside_a_nats_misses(size_t where,
+                                     const std::function<void(PlayedChain&, const Datagram&)>& deed) {
   PlayedChain chain(1, {"nat"});
   chain.play = [&](size_t hop, const Datagram& datagram) {
     const uint32_t nth = shape_of(datagram).seq / 100;
@@ -235,7 +238,8 @@ Counts findings_beside_a_nats_misses(size_t where, const std::function<void(Play
       deed(chain, datagram);
     } else if (is_missed || hop == PlayedChain::kFirewall) {
       if (is_missed) add_one_miss(chain, hop == 0 ? tap::Side::kIn : tap::Side::kOut);
-      chain.deliver(hop + is_missed, wrapped(masqueraded({datagram.begin() + packet::kVxlanSize, datagram.end()})));
+      chain.deliver(hop + is_missed,
+                    wrapped(masqueraded({datagram.begin() + packet::kVxlanSize, datagram.end()})));
     } else {
       return false;
     }
@@ -246,12 +250,16 @@ Counts findings_beside_a_nats_misses(size_t where, const std::function<void(Play
 }
 
 TEST(MissAtAWitness, AModificationBehindTheNatIsToldOnce) {
-  const auto alter = [](PlayedChain& chain, const Datagram& datagram) { chain.deliver(kLinkAfter, altered(datagram)); };
+  const auto alter = [](PlayedChain& chain, const Datagram& datagram) {
+    chain.deliver(kLinkAfter, altered(datagram));
+  };
   EXPECT_EQ(findings_beside_a_nats_misses(kLinkAfter, alter), (Counts{{"modify firewall>ids", 1}}));
 }
 
 TEST(MissAtAWitness, Open_N162_ARerouteRoundTheNatIsToldOnce) {
-  const auto lead_round = [](PlayedChain& chain, const Datagram& datagram) { chain.deliver(kLinkAfter, datagram); };
+  const auto lead_round = [](PlayedChain& chain, const Datagram& datagram) {
+    chain.deliver(kLinkAfter, datagram);
+  };
   const Counts findings = findings_beside_a_nats_misses(0, lead_round);
   EXPECT_FALSE(findings.empty());
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(findings, (Counts{{"reroute firewall", 1}})), "");

@@ -153,7 +153,8 @@ TEST(PausedWitness, DoesNotAgeThePacketsThatWaitForIt) {
     };
     chain.world.after(2 * kSecond, [&] { chain.tap(1).pause(); });
     chain.world.after(2 * kSecond + pause, [&] { chain.tap(1).resume(); });
-    chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, 100 * kMillisecond, pause + 5 * kSecond);
+    chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, 100 * kMillisecond,
+               pause + 5 * kSecond);
     EXPECT_THAT(chain.findings(), testing::IsEmpty()) << pause;
   }
 }

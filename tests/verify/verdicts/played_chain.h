@@ -24,8 +24,9 @@ class PlayedChain {
   using Counts = std::map<std::string, uint64_t>;
 
   // The firewall has these permissions.
-  explicit PlayedChain(uint64_t seed = 1, const std::vector<std::string>& allowed = {},
-                       const std::function<void(pb::Chain&)>& edit = [](pb::Chain&) {})
+  explicit PlayedChain(
+      uint64_t seed = 1, const std::vector<std::string>& allowed = {},
+      const std::function<void(pb::Chain&)>& edit = [](pb::Chain&) {})
       : world(seed), chain_(sim_chain(1, path_, pb::FLOWS_AUTO, seed)) {
     for (const std::string& permission : allowed) chain_.mutable_functions(0)->add_allow(permission);
     edit(chain_);
@@ -165,7 +166,8 @@ class PlayedChain {
     const tap::Arrival arrival{datagram, tap(kFirewall).now()};
     if (!misses()) return witness.watch(side, {&arrival, 1}, arrival.time);
     const bool may_answer = side == tap::Side::kIn && (permissions_of(chain_.functions(0)) & kReject) != 0;
-    witness.add_lapse({tap::Lapse::Kind::kUnlogged, side, arrival.time, arrival.time, may_answer ? 2U : 1U, 1});
+    witness.add_lapse(
+        {tap::Lapse::Kind::kUnlogged, side, arrival.time, arrival.time, may_answer ? 2U : 1U, 1});
   }
 
   void leave(size_t point, const Datagram& datagram) {

@@ -27,11 +27,12 @@ class Story {
  public:
   // With `missed`, the witness is in the kernel, and misses that share of the packets.
   Story(uint64_t seed, Deed deed, double missed = 0)
-      : chain_(seed, names_of(seed), [&](pb::Chain& settings) {
-          if (missed == 0) return;
-          settings.mutable_functions(0)->mutable_witness()->add_points("firewall:tx");
-          settings.mutable_functions(0)->mutable_witness()->add_return_points("firewall:rx");
-        }),
+      : chain_(seed, names_of(seed),
+               [&](pb::Chain& settings) {
+                 if (missed == 0) return;
+                 settings.mutable_functions(0)->mutable_witness()->add_points("firewall:tx");
+                 settings.mutable_functions(0)->mutable_witness()->add_return_points("firewall:rx");
+               }),
         random_(seed),
         firewall_(seed % (kAllPermissions + 1), seed + 1),
         deed_(deed) {
@@ -198,14 +199,16 @@ TEST_P(SeededPermissions, AWitnessThatMissesPacketsAccusesNobody) {
     const double missed = std::array{0.0005, 0.005, 0.05}.at(seed / (kAllPermissions + 1) % 3);
     Story story(seed, Deed::kNone, missed);
     EXPECT_THAT(story.findings, testing::IsEmpty());
-    EXPECT_TRUE(missed < 0.001 ? story.clean_share() > 0.05 : story.clean_share() < 0.9) << story.clean_share();
+    EXPECT_TRUE(missed < 0.001 ? story.clean_share() > 0.05 : story.clean_share() < 0.9)
+        << story.clean_share();
   });
 }
 
 TEST_P(SeededPermissions, AWitnessThatMissesPacketsLeavesNoHarmedBlockClean) {
   each_seed([](uint64_t seed) {
     const auto deed = static_cast<Deed>(1 + seed / (kAllPermissions + 1) % 5);
-    EXPECT_THAT(Story(seed, deed, 0.002).blocks_vouched_for(), testing::IsEmpty()) << "deed " << static_cast<int>(deed);
+    EXPECT_THAT(Story(seed, deed, 0.002).blocks_vouched_for(), testing::IsEmpty())
+        << "deed " << static_cast<int>(deed);
   });
 }
 
