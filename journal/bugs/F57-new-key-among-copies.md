@@ -1,6 +1,6 @@
-# F57: A new key among identical packets accuses an honest function that takes about a second
+# F57: A new key among identical packets accused an honest function that takes about a second
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model).
 
@@ -10,10 +10,14 @@ Status: open
 **Cause.** The new log's first copies take the arrivals of old ones that the function still holds. So the function seems quick, and the
 surplus is an `inject` when the keepalive ends.
 
-**Fix.** In part: copies are kept in step with the other packets, a keepalive counts once as an overtaker, and a stream that met blindness
-may end with extra copies ([copies-in-step.md](../copies-in-step.md)). The real run's remainder was not traced.
+On a hop of over 400 ms every other packet is missing and then late, so none keeps the copies in step. The copies then never seem to
+overlap, are no group, and inherit no excuse. The first of them also seemed to overtake the packets before it, which then read as dropped.
 
-**Test.** `Keepalives.Open_K17_ALoneKeepaliveOnASlowHopIsNotAccused` has such stories. `Keepalives.ANewKeyAccusesNoSlowFunction`, which
-fails on the old code, holds what is mended.
+**Fix.** A stream that has run since a tap was blind may end with copies to spare, whether or not it is a group, and for 3 s after blindness
+it takes three different packets to overtake one ([loose-streams.md](../loose-streams.md)). The tester's script passes on the real programs.
+Stories with several faults at once are left, as [N42](N42-untouched-traffic-in-the-simulator.md).
 
-**Cost.** See [K31](K31-deed-in-a-stream-untold.md).
+**Test.** `Keepalives.ALoneOneMayEndWithCopiesToSpareAfterANewKey` and `Keepalives.OvertakeNothingJustAfterANewKey`. Both fail on the old code.
+
+**Cost.** In such a stream, a replay is of unknown contents if it comes within 3 s of the blindness or when the next copy is overdue, until another
+packet has shown the stream to be in step.

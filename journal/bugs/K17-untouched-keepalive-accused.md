@@ -1,4 +1,4 @@
-# K17: A keepalive can be accused with nobody tampering, mostly where a hop is slower than its period and little else is sent
+# K17: A lone keepalive can be accused with nobody tampering, if a hop takes over 400 ms and longer than its period
 
 Status: open
 
@@ -10,10 +10,12 @@ keys showed far more: 438 of 6,000.
 **Cause.** Copies slip out of step with their arrivals, and the surplus or shortfall shows when they end. With no other packets to go by, a
 hop that takes two periods has the logs of one that dropped two copies.
 
-**Fix.** In part: 74 of those 6,000 stories are left ([copies-in-step.md](../copies-in-step.md)). A finding now also waits for the tagger's
-sums to the end of its copies' window, which the reviewer's seed 499497 needed. What is left needs a hop's delay to be remembered, also
-across a new key.
+**Fix.** In part. Copies are kept in step with other packets ([copies-in-step.md](../copies-in-step.md)), and after blindness a stream may
+end with copies to spare until it has been seen in step ([loose-streams.md](../loose-streams.md)). What is left needs no fault. If a hop takes
+1 s and the first packets that it ever gets are copies 500 ms apart, the logs are those of a quick hop that dropped two. They differ only when
+the stream ends, so either this is accused or a drop in a lone keepalive is never told. Remembering the hop's delay does not help with its first packets.
 
-**Test.** `Keepalives.Open_K17_ALoneKeepaliveOnASlowHopIsNotAccused`; `Keepalives.OutliveRestartsAndNewKeys` for what is mended.
+**Test.** `Keepalives.Open_K17_ALoneKeepaliveOnASlowHopIsNotAccused`; `Keepalives.ALoneOneMayEndWithCopiesToSpareAfterANewKey` and
+`Keepalives.OutliveRestartsAndNewKeys` for what is mended.
 
 **Cost.** See [K31](K31-deed-in-a-stream-untold.md).

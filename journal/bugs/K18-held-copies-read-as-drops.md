@@ -13,7 +13,11 @@ is also how a real drop looks, and the count is cut after 4 s.
 to 0.8 s past its limit. The story that first showed it passes. Of 6,000 seeded stories about 7 with holds are still accused. Never cutting
 the count would end it, and would let a link hide drops for as long as the stream lasts.
 
-**Test.** `Keepalives.Open_K18_K50_CopiesThatAreHeldAgainAndAgainAreNoDrops`; `Streams.CopiesThatAreHeldWithinTheLimitAreNoDrops` for what
+A second developer (a model) traced three stories, and found that no rule can end it. A link that holds every third copy for three periods
+puts each in the next one's place. Until it stops, the logs are exactly those of one drop. Three other rules for who is owed an arrival gained
+nothing ([loose-streams.md](../loose-streams.md)).
+
+**Test.** `Keepalives.Open_K18_CopiesThatAreHeldAgainAndAgainAreNoDrops`; `Streams.CopiesThatAreHeldWithinTheLimitAreNoDrops` for what
 is mended.
 
 **Cost.** While a link keeps holding copies, a drop among them may be told only when it stops. Their blocks are unknown meanwhile.

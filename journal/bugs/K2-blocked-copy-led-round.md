@@ -10,6 +10,8 @@ Status: open
 
 **Fix.** As [K3](K3-blocked-packet-turns-up-late.md): no wait that fits in 2 s closes it.
 
+A second developer (a model) checked that, and agrees.
+
 **Test.** `Played.Open_K2_TheBlockOfABlockedCopyThatIsLedRoundIsNotVouchedFor`.
 
 **Cost.** None yet.

@@ -12,6 +12,11 @@ Status: open
 then the logs are those of an honest policy drop, and the block's final verdict is due within 2 s. Waiting the full 3 s would make nearly
 every block late, since most hold a blocked packet, and would only move the limit. The deed itself is told.
 
+A second developer (a model), who did not write this argument, checked it and agrees. An honest block and this one have the same logs until
+the packet turns up, so any rule that vouches for the one within 2 s vouches for the other. What it leaves was weighed and not built. A stray's
+`range` is in its own flow, so naming the block needs a new field in the saved verdict. The stray already names the connection. Saying less
+would help one case: a firewall that takes 1 s from its first packet has that second's packets counted as blocked (keepalive story 4984).
+
 **Test.** `Played.Open_K3_TheBlockOfABlockedPacketThatIsLedRoundIsNotVouchedFor` and
 `Played.Open_K3_TheBlockOfAPacketThatIsLetGoLateAndDroppedIsNotVouchedFor`.
 

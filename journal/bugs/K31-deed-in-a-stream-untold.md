@@ -9,10 +9,11 @@ Status: open
 **Cause.** A stream that met a blind tap may be out of step by as many copies as are in the chain at once, and nothing shows when it is in
 step again. So that many are excused at each hop, however much later, and as it ends 3 s worth of extra ones.
 
-**Fix.** The slips and the audit are mended ([two-gates.md](../two-gates.md)). Bounding the excuse by the copies between two other packets
-was tried: it told 14 more deeds, and made 91 more stories accuse falsely or twice.
+**Fix.** In part ([loose-streams.md](../loose-streams.md)). A copy that may have arrived unseen no longer takes a later one's arrival. That had made a
+quick hop seem slow for good, so that an honest keepalive stayed `identical_copies` and a replay cancelled the shortfall. And the excuse ends once
+other packets have shown the stream in step. It stays where none do: with no other traffic, on a hop of over 400 ms, after a lapse, and for extra
+copies as the stream ends. In a lone dense stream no fix is possible, since one more copy may always have been lost in the blindness.
 
-**Test.** `Keepalives.Open_K31_ADeedLongAfterARestartIsTold`.
+**Test.** `Keepalives.Open_K31_ADeedLongAfterARestartIsTold`; `Keepalives.AReplayLongAfterANewKeyIsTold` for what is mended, which fails on the old code.
 
-**Cost.** This got worse as [K17](K17-untouched-keepalive-accused.md) got better: the old code left 46 stories untold, though in some of the
-others a false finding stood in for the true one.
+**Cost.** For 3 s after blindness, runs that hold a repeated packet are read in full, except in a flood.

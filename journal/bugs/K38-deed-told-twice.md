@@ -12,6 +12,8 @@ is no longer taken for its other half, or an injection would excuse any later dr
 **Fix.** In part. Findings among copies now list the true kind and hop ([two-gates.md](../two-gates.md)), and 98 of the stories are left
 ([copies-in-step.md](../copies-in-step.md)).
 
+About a quarter of those were a stream that ended with copies to spare after blindness, and are mended ([loose-streams.md](../loose-streams.md)).
+
 **Test.** `Keepalives.Open_K38_K43_ADeedInAStreamIsToldOnce`.
 
 **Cost.** None yet.

@@ -6,10 +6,11 @@ Status: open
 
 **How it showed.** 3 in 263,734 with `bench detect --trials 1000` (the project's figure). It was not run again, for lack of time.
 
-**Cause.** Not traced. The gate on sureness and the audit by counts both bear on it.
+**Cause.** Not traced. It needs no copies. With a fifth of the packets tampered with, on a path that reorders and stalls, the audit objected 52 and 9
+times in two runs of 20 s, and mostly to missing findings. It found no false clean. One denser run without stalls had no objection.
 
 **Fix.** None of its own.
 
-**Test.** None of its own. `OneHistory.Open_K41_ADeedAmongCopiesAndOtherEventsIsToldOnce` shows several deeds at once going wrong.
+**Test.** `DenseTampering.Open_K40_OnARoughPathIsToldAsItWasDone`.
 
 **Cost.** None yet.

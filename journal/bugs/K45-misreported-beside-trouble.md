@@ -6,10 +6,11 @@ Status: open
 
 **How it showed.** `misreports` in `faults --overlap --json`: 946 of 84,857.
 
-**Cause.** Probably those of K41 and K42.
+**Cause.** One is known. If the tap above a link has a lapse's budget to spare, an altered packet is excused as one that passed unlogged, and the
+modification is told by its missing half alone. The rest are probably those of K41 and K42.
 
 **Fix.** The gate on sureness should lessen it, but it was not measured again.
 
-**Test.** Those of K41 and K42 stand for it.
+**Test.** `BesideALapse.Open_K45_AModificationIsToldAsOne`.
 
 **Cost.** None.

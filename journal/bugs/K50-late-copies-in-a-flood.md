@@ -4,12 +4,13 @@ Status: open
 
 **Found by.** The project's own documents.
 
-**How it showed.** Reasoned only. It has not been shown in a flood, and no attempt was made at flood rates.
+**How it showed.** Reasoned only. Six played floods of 110,000 packets/s did not show it. They had a copy each 5, 20 or 100 ms, of which a link
+held a third or an eleventh for 300 ms, and none had a finding. No tap lost packets in them.
 
 **Cause.** In a dense run, only copies within that run are known to be repeated, so those that come once a run are not kept in step.
 
 **Fix.** Outside floods, see [copies-in-step.md](../copies-in-step.md).
 
-**Test.** None of its own. `Keepalives.Open_K18_K50_CopiesThatAreHeldAgainAndAgainAreNoDrops` shows late copies out of step at lower rates.
+**Test.** None that fails, since it could not be shown. `InAFlood.LateCopiesAreNoDrops` passes.
 
 **Cost.** None yet.

@@ -1,4 +1,4 @@
-# N42: Under faults, untouched traffic still gets a finding in about one simulated cluster in 8,000
+# N42: Under faults, an untouched and dense stream of identical packets can still get a finding
 
 Status: open
 
@@ -7,11 +7,21 @@ Status: open
 **How it showed.** Twelve seeds at commit `2e2c660`, such as 2006540, 2012138, 2074304 and 2079260. The first is an `inject` at a function,
 of which the verdict says that `normalize` would explain it.
 
-**Cause.** Not traced, so it is not known how many are [K17](K17-untouched-keepalive-accused.md).
+**Cause.** Four seeds were traced, and had three causes.
 
-**Fix.** None.
+1. A group of copies stayed open for its last missing copy only. An earlier one that died with a tap was awaited longer, and took the arrival
+   of a copy that was by then in no group, and so had no excuse (2012138, 2079260).
+2. A hop left one copy over, and the one that it was then short of fell in a later overrun of the log. Only earlier blindness excused an
+   extra copy (2074304).
+3. The witness refused the ties of two packets that it had seen leave before they entered (2006540). That is not the verifier's.
 
-**Test.** None. Only a seed shows it, and seeds play out otherwise after any change to the cluster, so a test on one would fail by chance.
-It needs a played story.
+A tester found a fourth, [N201](N201-retry-across-restart.md).
 
-**Cost.** None yet.
+**Fix.** In part. A group stays open for the copy that is awaited longest, and blindness anywhere in an extra copy's window excuses it. With
+those two applied to `2e2c660`, the three seeds pass. What is left is mostly in streams of 200 copies a second or more, where the hops' choices
+go wrong for seconds after a fault ([loose-streams.md](../loose-streams.md)). Two later simulator seeds, each a false `drop`, were not traced.
+
+**Test.** `Vouching.AGroupStaysOpenForItsLongestWait` for the first cause, which fails on the old code. The second has none: it needs a hop to
+choose wrongly, and only the seed did that. `Keepalives.Open_N42_ADenseStreamIsNotAccusedAfterFaults` shows what is left.
+
+**Cost.** A replay in a stream is excused if a tap beside it goes blind before the count ends, up to 4 s later.

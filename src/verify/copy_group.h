@@ -72,6 +72,8 @@ struct CopyGroup {
 
   bool has_copies(Nanos known_by = kForever - 1) const { return second_sent <= known_by || resumed; }
 
+  bool ends_at(Nanos time) const { return time > last_sent - tap::kMaxRunTime; }
+
   // At its mean rate.
   uint64_t copies_in(Nanos time) const { return 1 + packets * time / std::max(last_sent - first_sent, time); }
 

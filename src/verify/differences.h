@@ -168,6 +168,7 @@ struct Extra {
   bool may_be_altered() const { return !chatter() && tie != packet::TieKind::kForgotten; }
 
   bool repeats = false;  // The same packet had crossed the hop just before it.
+  bool spare = false;    // Its stream may have been out of step since a tap was blind. See LooseStreams.
   bool paired = false;
   bool was_led = false;   // As the packet that it is paired with.
   bool expected = false;  // Its witness had given it up, or it stands for a packet from before the replay.
@@ -292,6 +293,7 @@ struct Differences {
   ExtraList extra;
   Mended mended;
   Shed shed;
+  std::vector<Spells::Spell> in_step;  // When it had no LooseStreams.
 
   MissingList& list(bool of_blocked) { return of_blocked ? blocked : missing; }
   bool settled() const {

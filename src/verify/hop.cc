@@ -48,7 +48,9 @@ bool Hop::advance() {
   size_t room = kExtrasAtOnce;
   size_t runs = 0;
   set_old_aside();
-  while (leftovers_.list(room) && runs < kRunsAtOnce && !ends_.up.runs().empty() && match_run()) ++runs;
+  find_spares();
+  for (; leftovers_.list(room) && runs < kRunsAtOnce && !ends_.up.runs().empty() && match_run(); ++runs)
+    find_spares();
   ends_.above.set_through(ends_.up.cursor_time());
   return room == 0 || runs == kRunsAtOnce;
 }
@@ -76,6 +78,17 @@ PointLog::Seam Hop::seam() const {
   return seam;
 }
 
+// Looks at each trace that no run has taken, once none can any more.
+void Hop::find_spares() {
+  const TraceStream& below = ends_.below;
+  if (!loose_.has_spares()) return;
+  for (looked_at_ = std::max(looked_at_, below.head()); looked_at_ < below.end(); ++looked_at_) {
+    if (below[looked_at_].is(Trace::kTaken)) continue;
+    if (below.seen_by(looked_at_) >= ends_.up.cursor_time()) return;
+    if (loose_.take_spare(below[looked_at_], below.seen(looked_at_))) leftovers_.note_spare(looked_at_);
+  }
+}
+
 // Matches the first run of `up`, if the input so far is enough.
 bool Hop::match_run() {
   const PointLog::Entry& run = ends_.run();
@@ -85,6 +98,7 @@ bool Hop::match_run() {
          (below[first_free_].is(Trace::kSpokenFor) || below.seen_by(first_free_) < run.first))
     ++first_free_;
 
+  loose_.begin_run(run);
   recent_.advance(run.first);
   arrears_.expire(matcher_ ? kLongAgo : run.first);
 
@@ -114,7 +128,11 @@ Fit Hop::fit(Guess& guess) {
     guess.begin = after_taken_;
     fit = guess_run(ends_, guess);
   }
-  return fit == Fit::kWhole && (ends_too_soon(guess) || takes_anothers_copy(guess)) ? Fit::kDiffers : fit;
+  if (fit != Fit::kWhole) return fit;
+  const PointLog::Entry& run = ends_.run();
+  const bool loose = !is_packed(run) && (ends_.down.trouble.blind(run.first, run.last) ||
+                                         loose_.needs_order(ends_.below.between(guess.begin, guess.end)));
+  return loose || ends_too_soon(guess) || takes_anothers_copy(guess) ? Fit::kDiffers : fit;
 }
 
 // If all had left the chain before the run's last packet came, an earlier copy stands in that one's place.
@@ -251,6 +269,7 @@ void Hop::accept_matches(const std::vector<tap::Detail>& details, const RunMatch
   auto found = places | std::views::filter([](uint64_t place) { return place != RunMatcher::kNowhere; });
   if (matcher.in_step()) leftovers_.note_crossing(run.first, ends_.below.seen(std::ranges::min(found)));
 
+  const bool in_order = is_in_order(matcher);
   const size_t unfound = std::ranges::count(places, RunMatcher::kNowhere);
   const bool sheds = unfound >= kFewestShed && is_flooded(matcher.searched_until());
   Shed::Batch batch{.sent = run.first, .sent_by = run.last};
@@ -279,7 +298,7 @@ void Hop::accept_matches(const std::vector<tap::Detail>& details, const RunMatch
       take(places[index]);
     }
   }
-  end_run(Certainty::kProven);
+  end_run(Certainty::kProven, in_order);
 }
 
 // Makes a trace the packet that it was at the upper end. One that dies of its TTL stays dead up to the first
@@ -323,9 +342,11 @@ void Hop::overtake(Digest digest, Nanos seen) {
   while (overtaken_ < missing.end() && missing[overtaken_].overtaken != kForever) ++overtaken_;
   if (overtaken_ == missing.end()) return;
   // A keepalive counts once, since the hop may only be delivering copies that it held before.
-  if (missing[overtaken_].digest != digest && std::ranges::count(last_overtakers_, digest) > 0) return;
+  const bool own_kind = missing[overtaken_].digest == digest && !loose_.lately_blind();
+  if (!own_kind && std::ranges::count(last_overtakers_, digest) > 0) return;
   last_overtakers_.at(overtakers_++ % last_overtakers_.size()) = digest;
-  const size_t needed = missing.end() - overtaken_ < kMostOvertakers ? 1 : kMostOvertakers;
+  const size_t needed =
+      missing.end() - overtaken_ < kMostOvertakers && !loose_.lately_blind() ? 1 : kMostOvertakers;
   for (; overtaken_ < missing.end() && overtakers_ >= missing[overtaken_].overtakers + needed; ++overtaken_)
     missing[overtaken_].overtaken = seen;
 }
@@ -382,7 +403,23 @@ void Hop::lose(Missing missing, bool blocked, bool replaced) {
   if (owed) arrears_.add();
 }
 
-void Hop::end_run(Certainty certainty) {
+// Whether its packets were the next ones below, one by one, and not all of them copies.
+bool Hop::is_in_order(const RunMatcher& matcher) const {
+  const TraceStream& below = ends_.below;
+  const uint64_t first = std::max(after_taken_, below.head());
+  uint64_t next = first;
+  size_t found = 0;
+  for (const uint64_t place : matcher.places()) {
+    if (place == RunMatcher::kNowhere) continue;
+    while (next < place && below[next].is(Trace::kNothing)) ++next;
+    if (place != next++) return false;
+    ++found;
+  }
+  const auto owed = [&](const Trace& trace) { return arrears_.has(trace.digest); };
+  return found == ends_.run().passed() && std::ranges::none_of(below.between(first, next), owed);
+}
+
+void Hop::end_run(Certainty certainty, bool in_order) {
   const PointLog::Entry& run = ends_.run();
   TraceStream& above = ends_.above;
   last_run_ = {run.last, std::nullopt};
@@ -391,6 +428,7 @@ void Hop::end_run(Certainty certainty) {
   const MissingList& missing = differences_.missing;
   last_run_.arrived = missing.size() == 0 || missing[missing.end() - 1].position < found_;
   const Segment segment{.first = run.first, .last = run.last, .run = run.id, .certainty = certainty};
+  loose_.end_run(run, above.between(above.closed(), above.end()), in_order);
   if (ends_.up.untier) ends_.up.untier->untie(segment, run.count, above);
   above.close(segment);
   ends_.up.note_seam(run.id, seam());

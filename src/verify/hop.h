@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "verify/leftovers.h"
+#include "verify/loose_streams.h"
 #include "verify/run_guess.h"
 #include "verify/run_matcher.h"
 
@@ -20,6 +21,7 @@ class Hop {
         differences_(evidence.hops[ends.point]),
         leftovers_(ends_, differences_),
         arrears_(evidence, ends.point),
+        loose_(evidence, ends.point),
         may_drop_(evidence.layout.may_drop(ends.point)) {}
   Hop(const Hop&) = delete;
   Hop& operator=(const Hop&) = delete;
@@ -36,6 +38,7 @@ class Hop {
  private:
   void set_old_aside();
   PointLog::Seam seam() const;
+  void find_spares();
   bool match_run();
   Fit fit(Guess& guess);
   bool ends_too_soon(const Guess& guess) const;
@@ -54,13 +57,15 @@ class Hop {
   void push_trace(const Missing& missing, Ref ref);
   void lose(Missing missing, bool blocked, bool replaced = false);
   void overtake(Digest digest, Nanos seen);
-  void end_run(Certainty certainty);
+  bool is_in_order(const RunMatcher& matcher) const;
+  void end_run(Certainty certainty, bool in_order = false);
 
   HopEnds ends_;
   Evidence& evidence_;
   Differences& differences_;
   Leftovers leftovers_;
   Arrears arrears_;
+  LooseStreams loose_;
   bool may_drop_;
 
   PointLog::Seam first_seam_;  // In a replay, what the runs before it took is not its own runs' to take.
@@ -69,6 +74,7 @@ class Hop {
   std::unique_ptr<RunMatcher> matcher_;  // For the first run of `up`, while it waits.
   uint64_t first_free_ = 0;              // No trace before it can be in that run.
   uint64_t after_taken_ = 0;             // The trace after the last one taken.
+  uint64_t looked_at_ = 0;               // The next one for find_spares().
   size_t read_ahead_ = 0;                // Grows while run after run has to be read in full.
   RecentDigests recent_;
   std::optional<Nanos> delay_;  // To the exit, of the last packet of a run.

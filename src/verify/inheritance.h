@@ -21,7 +21,7 @@ class Inheritance {
     uint64_t hidden = window.at_once;
     // The copies that a slow hop held as the trouble ended made it seem quick, and are left over when they
     // pause.
-    if (!missing && time > group.last_sent - tap::kMaxRunTime) {
+    if (!missing && group.ends_at(time)) {
       hidden = group.copies_in(kStallLimit);
       if (unbounded && most > 0) most += hidden;
     }

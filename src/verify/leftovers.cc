@@ -72,6 +72,8 @@ void Leftovers::list_head(const Segment& segment, const std::vector<tap::Detail>
               .seen_by = segment.seen_by(trace),
               .last_seen = trace.last_seen(segment.last),
               .position = passed_};
+  extra.spare = !spare_.empty() && spare_.front() == ends_.below.head();
+  if (extra.spare) spare_.pop();
   extra.old = trace.is(Trace::kOld);
   extra.repeats = std::ranges::any_of(last_passed_, [&](const Passed& each) {
     return each.digest == extra.digest && each.seen + kOvertakenLimit >= extra.last_seen;

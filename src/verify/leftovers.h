@@ -15,6 +15,7 @@ class Leftovers {
   bool list(size_t& room);
 
   void pass_taken(uint64_t end);
+  void note_spare(uint64_t place) { spare_.push(place); }  // Rising. See Extra::spare.
 
   // No run that is still to be matched has an earlier packet, and no extra one to come an earlier `seen`.
   Nanos listed_through() const;
@@ -44,6 +45,7 @@ class Leftovers {
   std::optional<Trace> last_delivered_;  // Of those.
   std::array<Passed, 8> last_passed_{};  // By their place among those.
   Fifo<Crossing> crossings_;
+  Fifo<uint64_t> spare_;
 
   // The packets of the last run that had extra ones.
   std::optional<RunId> indexed_run_;

@@ -43,6 +43,16 @@ Nanos Proof::earliest_copy(uint8_t hop, const Extra& extra) const {
   return window.group != nullptr ? window.since - kOvertakenLimit : kForever;
 }
 
+// Whether the hop has been seen in step since the copies' last trouble, and it and those below it were so in
+// this time.
+bool Proof::in_step(uint8_t hop, const Copies::Window& window, Nanos from, Nanos to) const {
+  return std::ranges::all_of(std::views::iota(size_t{hop}, evidence_.hops.size()), [&](size_t each) {
+    return std::ranges::any_of(evidence_.hops[each].in_step, [&](Spells::Spell spell) {
+      return (each > hop || window.last_trouble < spell.from) && spell.from <= from && to <= spell.to;
+    });
+  });
+}
+
 Inheritance Proof::inheritance(uint8_t hop, const Missing& missing, size_t last_point) const {
   const Copies::Window window = copies_.window(missing);
   if (window.group == nullptr) return {};
@@ -55,7 +65,10 @@ Inheritance Proof::inheritance(uint8_t hop, const Missing& missing, size_t last_
                                       std::max(missing.sent_by, std::min(window.until, missing.decided_at)));
     forgotten |= trouble(point).forgot(window.since);
   }
-  return {window, hop, true, missing.sent, blind, forgotten};
+  const Nanos first_half =
+      missing.found_at > kLongAgo ? std::min(missing.sent, missing.found_at) : missing.sent;
+  return {window,   hop, true, missing.sent, blind && !in_step(hop, window, first_half, missing.sent),
+          forgotten};
 }
 
 Inheritance Proof::inheritance(uint8_t hop, const Extra& extra) const {
@@ -67,7 +80,9 @@ Inheritance Proof::inheritance(uint8_t hop, const Extra& extra) const {
   const bool blind = window.group->resumed || trouble(hop).was_blind(from, to) ||
                      trouble(hop + 1).was_blind(from, to) || trouble(hop).guessed(from, to) ||
                      (evidence_.logs[0].restarted() && trouble(0).was_blind(from, extra.seen));
-  return {window, hop, false, extra.arrived, blind, trouble(hop).forgot(from)};
+  // A hop that holds copies for longer than other packets only seems to be in step.
+  const bool settled = in_step(hop, window, extra.arrived, to) && !window.group->ends_at(extra.arrived);
+  return {window, hop, false, extra.arrived, blind && !settled, trouble(hop).forgot(from)};
 }
 
 Ruling Proof::of_missing(uint8_t hop, const Missing& missing, bool blocked) {
@@ -373,7 +388,7 @@ std::optional<Ruling> Proof::excuse_extra(uint8_t hop, const Extra& extra) {
   if (const auto point = missed_a_part(hop, from, extra.seen); point && evidence_.layout.may_send(hop))
     return unknown(Reason::kTapOverflow, *point);
   if (!evidence_.layout.may_send(hop) && may_be_misdirected(hop, extra)) return unknown(Reason::kTapBlind, 0);
-  if (inheritance(hop, extra).spend()) {
+  if (inheritance(hop, extra).spend() || extra.spare) {
     return unknown(Reason::kIdenticalCopies, hop);
   }
   if (const Excuses::Search search = excuses_.search(hop, claim_of(hop, extra)); search.found()) {

@@ -22,8 +22,7 @@ struct Sums {
 };
 
 std::span<const Trace> traces_of(const HopEnds& ends, const Guess& guess) {
-  if (guess.end == guess.begin) return {};
-  return {&ends.below[guess.begin], guess.end - guess.begin};
+  return ends.below.between(guess.begin, guess.end);
 }
 
 // Nearly always the traces are all free and healthy, which takes no branch to see.

@@ -107,12 +107,20 @@ uint32_t* RunMatcher::choose_copy(const Trace& trace, Nanos seen) {
     const auto stranger = replaced_.find(*link);
     if (stranger != replaced_.end() && seen > stranger->second + kOrderTolerance && next_run_began(seen))
       continue;
-    const bool overtaken = stranger != replaced_.end() || is_overtaken(*link);
-    if (is_overtaken(*link) && next_run_began(seen)) continue;
+    const bool passed = is_overtaken(*link) || was_unwatched(*link, seen);
+    const bool overtaken = stranger != replaced_.end() || passed;
+    if (passed && next_run_began(seen)) continue;
     if (chosen == nullptr || !overtaken) chosen = link;
     if (!overtaken) break;
   }
   return chosen;
+}
+
+// Whether it may have arrived unseen, well before this time. If it took the next copy's arrival, the hop
+// would seem slow for as long as the stream lasts, and be a copy short at its end.
+bool RunMatcher::was_unwatched(uint32_t index, Nanos seen) const {
+  const Nanos sent = times_.latest(details_[index]);
+  return seen > sent + kOrderTolerance && ends_.down.trouble.blind(sent, sent);
 }
 
 // Whether the hop is seen to be short of copies as this one comes: the other packet that was sent just before

@@ -64,6 +64,7 @@ class RunMatcher {
   bool is_overtaken(uint32_t index) const {
     return details_[index].sighting.time + kOrderTolerance < last_sent_;
   }
+  bool was_unwatched(uint32_t index, Nanos seen) const;
   bool is_due(uint32_t index) const;
   bool knows_next_run(Nanos time) const { return ends_.up.runs().size() > 1 || ends_.up.through() > time; }
   bool next_run_began(Nanos time) const {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <compare>
 #include <cstdint>
+#include <span>
 
 #include "packet/sighting.h"
 #include "verify/fifo.h"
@@ -90,6 +91,10 @@ class TraceStream {
 
   Trace& operator[](uint64_t index) { return traces_[index - head_]; }
   const Trace& operator[](uint64_t index) const { return traces_[index - head_]; }
+
+  std::span<const Trace> between(uint64_t first, uint64_t end) const {
+    return {first == end ? nullptr : &(*this)[first], end - first};
+  }
 
   const Fifo<Segment>& segments() const { return segments_; }
   const Segment& front() const { return segments_.front(); }

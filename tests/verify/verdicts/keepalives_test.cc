@@ -6,7 +6,9 @@
 namespace cw::lab {
 namespace {
 
+using testing::ElementsAre;
 using testing::IsEmpty;
+using testing::Pair;
 
 TEST(Keepalives, ANewKeyAccusesNoSlowFunction) {
   for (const auto& [delay_ms, period_ms] : {std::pair(150, 70), {300, 70}, {1000, 250}}) {
@@ -27,6 +29,50 @@ TEST(Keepalives, ANewKeyAccusesNoSlowFunction) {
   }
 }
 
+// After the key, each copy takes an older one's arrival, and nothing else is sent that would show it.
+TEST(Keepalives, ALoneOneMayEndWithCopiesToSpareAfterANewKey) {
+  for (const Nanos delay : {300 * kMillisecond, 1100 * kMillisecond}) {
+    for (uint64_t seed = 1; seed <= 6; ++seed) {
+      PlayedChain chain(seed);
+      Random random(seed);
+      chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
+        if (hop == 4) chain.deliver(hop, datagram, delay);
+        return hop == 4;
+      };
+      chain.world.after(4 * kSecond + seed * 37 * kMillisecond, [&] { chain.rotate_key(random); });
+      chain.send([](uint32_t) { return PlayedChain::packet(0, 4500); }, 250 * kMillisecond, 15 * kSecond);
+      EXPECT_THAT(chain.findings(), IsEmpty()) << delay << " " << seed;
+    }
+  }
+}
+
+// The other packets show that the stream is in step again. A lone one is only excused as it ends.
+TEST(Keepalives, AReplayLongAfterANewKeyIsTold) {
+  for (const auto& [period_ms, lone] : {std::pair(70, false), {250, true}}) {
+    for (uint64_t seed = 1; seed <= 6; ++seed) {
+      PlayedChain chain(seed);
+      Random random(seed);
+      const Nanos delay = lone ? PlayedChain::kHopTime : 150 * kMillisecond;
+      Nanos replay_at = chain.world.now() + 12 * kSecond;
+      chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
+        if (hop == 2 && PlayedChain::serial(datagram) == 0 && chain.world.now() > replay_at) {
+          replay_at = kForever;
+          chain.deliver(hop, datagram);
+        }
+        if (hop == 3) chain.deliver(hop, datagram, delay);
+        return hop == 3;
+      };
+      chain.world.after(4 * kSecond + seed * 37 * kMillisecond, [&] { chain.rotate_key(random); });
+      chain.every(period_ms * kMillisecond, 18 * kSecond, [&] { chain.send(PlayedChain::packet(0, 4500)); });
+      if (!lone)
+        chain.send([](uint32_t nth) { return PlayedChain::packet(nth + 1); }, 2007 * kMicrosecond,
+                   18 * kSecond);
+      chain.world.run_for(10 * kSecond);
+      EXPECT_THAT(chain.findings(), ElementsAre(Pair("inject firewall>ids", 1))) << period_ms << " " << seed;
+    }
+  }
+}
+
 std::vector<std::string> wrong_stories(const std::vector<uint64_t>& seeds, std::string_view kind) {
   std::vector<std::string> wrong;
   for (const uint64_t seed : seeds) {
@@ -43,25 +89,37 @@ TEST(Keepalives, OutliveRestartsAndNewKeys) {
       IsEmpty());
 }
 
+// The first copy after the key takes an old arrival, and so seems to overtake a packet on a hop of 1 s.
+TEST(Keepalives, OvertakeNothingJustAfterANewKey) {
+  EXPECT_THAT(wrong_stories({1506, 1831, 1886, 2420}, KeepaliveStory::kAccused), IsEmpty());
+}
+
 TEST(Keepalives, ANewVerifierHidesNoDeed) {
   EXPECT_THAT(wrong_stories({177, 1830, 2455, 3006, 3438, 3905, 4299, 4399}, KeepaliveStory::kNotTold),
               IsEmpty());
 }
 
-// The hop is slower than the keepalive's period, and little else is sent that would show it.
+// The hop is slower than the keepalive's period from the first, and nothing else is sent that would show it.
 TEST(Keepalives, Open_K17_ALoneKeepaliveOnASlowHopIsNotAccused) {
   EXPECT_NONFATAL_FAILURE(
-      EXPECT_THAT(wrong_stories({309, 606, 1336, 1386, 3182}, KeepaliveStory::kAccused), IsEmpty()), "");
+      EXPECT_THAT(wrong_stories({309, 1386, 4443, 5269}, KeepaliveStory::kAccused), IsEmpty()), "");
 }
 
-TEST(Keepalives, Open_K18_K50_CopiesThatAreHeldAgainAndAgainAreNoDrops) {
+// Other packets come often, or no hop is slow.
+TEST(Keepalives, Open_N42_ADenseStreamIsNotAccusedAfterFaults) {
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_THAT(wrong_stories({619, 1654, 1881, 2701, 4049}, KeepaliveStory::kAccused), IsEmpty()), "");
+}
+
+TEST(Keepalives, Open_K18_CopiesThatAreHeldAgainAndAgainAreNoDrops) {
   EXPECT_NONFATAL_FAILURE(
       EXPECT_THAT(wrong_stories({320, 776, 3139, 3546, 5260}, KeepaliveStory::kAccused), IsEmpty()), "");
 }
 
 TEST(Keepalives, Open_K31_ADeedLongAfterARestartIsTold) {
   EXPECT_NONFATAL_FAILURE(
-      EXPECT_THAT(wrong_stories({1095, 1097, 1468, 1825, 2178}, KeepaliveStory::kNotTold), IsEmpty()), "");
+      EXPECT_THAT(wrong_stories({371, 816, 1177, 1311, 1350, 1468}, KeepaliveStory::kNotTold), IsEmpty()),
+      "");
 }
 
 TEST(Keepalives, Open_K38_K43_ADeedInAStreamIsToldOnce) {
