@@ -19,7 +19,9 @@ A tester found a fourth, [N201](N201-retry-across-restart.md).
 
 **Fix.** In part. A group stays open for the copy that is awaited longest, and blindness anywhere in an extra copy's window excuses it. With
 those two applied to `2e2c660`, the three seeds pass. What is left is mostly in streams of 200 copies a second or more, where the hops' choices
-go wrong for seconds after a fault ([loose-streams.md](../loose-streams.md)). Two later simulator seeds, each a false `drop`, were not traced.
+go wrong for seconds after a fault ([loose-streams.md](../loose-streams.md)). Two later simulator seeds, each a false `drop`, were not traced. Nor
+was seed 6006163 at `b89934c` (another developer's run), where a blocked retry was told as a `reroute`. Of 8,000 seeds from 4000001 at `2419331`,
+which had been used for tuning, none had a false clean or a finding on untouched traffic, and five failed otherwise.
 
 **Test.** `Vouching.AGroupStaysOpenForItsLongestWait` for the first cause, which fails on the old code. The second has none: it needs a hop to
 choose wrongly, and only the seed did that. `Keepalives.Open_N42_ADenseStreamIsNotAccusedAfterFaults` shows what is left.
