@@ -122,6 +122,7 @@ struct Missing {
   bool lowered = false;     // A function above has lowered its TTL steeply.
   bool found_dead = false;  // Its other half is dead, and it was not.
 
+  uint64_t found_place = 0;           // As Extra::place, of its other half or its late arrival.
   std::optional<RunId> came_late_in;  // It has been told, and has since arrived in that run of the lower end.
 
   Permissions lacks = 0;  // As in the Extra that it is paired with.
@@ -154,6 +155,7 @@ struct Extra {
   Nanos last_seen = 0;             // At any point.
   std::optional<Nanos> exit_time;  // Its own, or that of the packet before it.
   uint64_t position = 0;
+  uint64_t place = 0;                                 // In its point's stream.
   std::optional<Ref> follower;                        // It went missing further down.
   std::optional<uint8_t> shed_at;                     // Or else it is in the Shed of that hop.
   std::optional<std::pair<uint8_t, Nanos>> was_shed;  // It is taken for one of that hop's Shed, sent then.

@@ -74,6 +74,7 @@ void Leftovers::list_head(const Segment& segment, const std::vector<tap::Detail>
               .position = passed_};
   extra.spare = !spare_.empty() && spare_.front() == ends_.below.head();
   if (extra.spare) spare_.pop();
+  extra.place = ends_.below.head();
   extra.old = trace.is(Trace::kOld);
   extra.repeats = std::ranges::any_of(last_passed_, [&](const Passed& each) {
     return each.digest == extra.digest && each.seen + kOvertakenLimit >= extra.last_seen;

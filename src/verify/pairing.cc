@@ -537,6 +537,7 @@ void Pairing::pair(Ref ref, Missing::Fate fate, uint8_t hop, Extra& extra) {
   missing.found_at = extra.seen;
   missing.found_as = extra.digest;
   missing.found_in = extra.segment.run;
+  missing.found_place = extra.place;
   missing.found_run_last = extra.segment.last;
   missing.found_until = extra.last_seen;
   missing.decided_at = now_;
@@ -651,7 +652,8 @@ std::optional<Proof::Lost> Pairing::claim_lost(uint8_t hop, const Extra& extra) 
     // One that is seen further down may be a copy, so its own hop may still deliver it.
     Missing& missing = *evidence_.find(*ref);
     missing.seen_below = true;
-    if (left == hop) missing.came_late_in = extra.segment.run;
+    if (left == hop)
+      std::tie(missing.came_late_in, missing.found_place) = std::pair(extra.segment.run, extra.place);
     MissingList& list = evidence_.list_of(*ref);
     left == hop ? list.turned_up(ref->number) : list.set_aside(ref->number);
     return Proof::Lost{left, missing.sent, missing.excused || ref->blocked};

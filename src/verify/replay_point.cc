@@ -230,15 +230,16 @@ void ReplayPoint::save_losses(size_t hop, Cursor& cursor) const {
   // The seam has only the arrivals that runs took. A slow copy's was paired later, and is one too many in a
   // replay.
   const boost::unordered_flat_set<Digest> repeated(spanning_.digests.begin(), spanning_.digests.end());
-  const auto is_past_seam = [&](RunId run) {
-    return run >= cursors_[hop + 1].id &&
-           evidence_.logs[hop + 1].seam_before(run).place >= log.seam_before(cursors_[hop].id).below;
+  const PointLog::Seam& seam = log.seam_before(cursors_[hop].id);
+  const auto is_left_free = [&](uint64_t place) {
+    return place >= evidence_.logs[hop + 1].seam_before(cursors_[hop + 1].id).place &&
+           (place >= seam.below || std::ranges::binary_search(seam.free, seam.below - place, std::less()));
   };
   const auto is_due = [&](const Missing& missing) {
-    if (missing.due) return !missing.came_late_in || is_past_seam(*missing.came_late_in);
+    if (missing.due) return !missing.came_late_in || is_left_free(missing.found_place);
     return missing.fate == Missing::Fate::kArrived && missing.run < cursors_[hop].id &&
            missing.found_at > kLongAgo && repeated.contains(evidence_.names.of(missing.digest)) &&
-           is_past_seam(missing.found_in);
+           is_left_free(missing.found_place);
   };
   for (uint64_t number = list.end(); number-- > list.begin();) {
     const Missing& missing = list[number];
