@@ -45,3 +45,32 @@ the old matcher in its place to 100. The rest failed the simulator's other check
 
 The aim was none of the first three kinds, and it is not met. By the old audit the rate of failing seeds is no lower than the reviewer's
 23 in 20,000 before these changes. The gain that we can show is in played stories: see [copies-in-step.md](copies-in-step.md).
+
+## The next batch
+
+`simulate --seed 6000001`, on the verifier of `b89934c`. The machine was shared, and there was time for 21,000 seeds of the 100,000 that were meant. Nine failed. The old matcher
+has been deleted, so it has no count here.
+
+| Kind | Seeds | In 100,000, now and before |
+|---|---|---|
+| A harmed, lost or unlogged packet's block is vouched for | 0 | 0, 3 |
+| A block is skipped or misnumbered | 0 | 0, 0 |
+| Untouched traffic gets a finding | 6006163 | 5, 12 |
+| A finding is doubled or misplaced | 6003620 | 5, 20 |
+| A finding is missing | 6000828, 6013787, 6014297, 6020047 | 19, 29 |
+| Stale is shown as current | 0 | 0, 4 |
+| Unknown contents without cause | 6014422, 6014828 | 10, 31 |
+| Readers behind for too long | 6016110 | 5, 9 |
+
+So few seeds cannot show that a kind with none is gone, and the aim is still not met. All six wrong or missing findings are about repeated packets.
+
+To find the faults' own bugs we also ran about 40,000 seeds with no repeats and twice the faults, in a build that printed each ruling. They gave N43's cause, N220 and N221, and these errors in the audit:
+
+| It did | Now |
+|---|---|
+| Let a drop spend the allowance of the tap above it, which another drop needed | Each act prefers the tap that can excuse it. |
+| Let only an injection be taken for a packet that waited in a paused tap since a blind time | So may the extra half of a modification or a reroute. This is more lenient. |
+| Counted evictions only from when readers had recovered | It counts from a fixed time. This is more lenient. |
+| Excused an injection whose taps all restarted later | A record must cover its time (K9). |
+
+One of their failures is not mended. A modification just after the upper tap had passed another packet unlogged was told as a drop and an injection, each with `modify` among its readings (K38).

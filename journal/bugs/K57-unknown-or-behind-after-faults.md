@@ -7,10 +7,11 @@ Status: open
 **How it showed.** In the batch of 100,000 simulated seeds in [two-gates.md](../two-gates.md): 31 seeds with a verdict of unknown contents
 that the audit cannot justify, 15 of them `no_evidence` after the faults, and 9 others, most of them readers that were behind for 15 s.
 
-**Cause.** Seed 485896 was a wrong reason. Seed 494097, a witness that refuses the new owner for 10 s, was traced by the reviewer (a model)
-and not mended. The rest are not traced.
+**Cause.** Several, traced in fresh seeds: a doubt told with the wrong reason ([N222](N222-doubt-with-wrong-reason.md)), an idle chain that had been displaced
+([N220](N220-displaced-idle-chain.md)), and a tap that waited out a lost call ([N221](N221-lost-news.md)). The audit also began to count evictions too late if readers were slow to recover.
 
-**Fix.** The reason is mended, and a block now gives a tap's trouble before `identical_copies`.
+**Fix.** Those are mended. Three of 21,000 seeds are left, where 40 of 100,000 were: 6014422, 6014828 and 6016110 at commit `b89934c`. They are not traced. The first is a
+`no_evidence` at the firewall, the second an `identical_copies`, and the third has readers behind. Forty stories of dense tampering among copies, with no fault, did not show the first.
 
 **Test.** None. Only a seed shows it, and seeds play out otherwise after any change to the cluster, so a test on one would fail by chance.
 It needs a played story.
